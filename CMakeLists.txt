@@ -1,0 +1,16 @@
+cmake_minimum_required(VERSION 3.25)
+project(Latecomer VERSION 0.1.0 LANGUAGES C CXX
+        DESCRIPTION "Exact collectives for ranks that arrive at different times")
+
+option(LATECOMER_TESTS "Build the tests" ON)
+option(LATECOMER_WERROR "Treat warnings as errors" OFF)
+set(LATECOMER_SANITIZE "" CACHE STRING "Sanitizers to build with, as for -fsanitize=")
+
+include(cmake/Conventions.cmake)
+
+add_subdirectory(src/base)
+add_subdirectory(src/protocol)
+
+if(LATECOMER_TESTS)
+  add_subdirectory(tests)
+endif()

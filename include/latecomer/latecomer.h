@@ -1,0 +1,237 @@
+/* Latecomer: exact collectives for ranks that arrive at different times.
+ *
+ * Every rank of a communicator issues the same collectives in the same order. Each has a blocking
+ * form and a request form (lc_i...). A result exists only once the call, or the wait, has returned
+ * LC_OK; until then both buffers belong to the library. docs/guarantees.md has the contract.
+ *
+ * Threads may use different communicators at once. Calls on one communicator are serialised, and
+ * their order must be the same on every rank. */
+#ifndef LATECOMER_LATECOMER_H
+#define LATECOMER_LATECOMER_H
+
+#include <stddef.h>
+#include <stdint.h>
+
+#define LC_API __attribute__((visibility("default")))
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+/* ---- Status and errors ---- */
+
+typedef enum lc_status {
+  LC_OK = 0,
+  /* This rank's arguments are wrong. A refused collective still takes its place in the order:
+   * if all ranks were refused the communicator goes on, otherwise it fails with a mismatch. */
+  LC_ERR_ARGUMENT = 1,
+  /* The communicator has failed, for good and on every rank. See lc_comm_failure. */
+  LC_ERR_FAILED = 2,
+  LC_ERR_STARTUP = 3,   /* The job could not be formed. */
+  LC_ERR_RESOURCE = 4,  /* Out of memory, ports or file descriptors. */
+  LC_ERR_NO_QUORUM = 5, /* lc_comm_shrink: no agreed verdict lets this rank go on. */
+} lc_status;
+
+LC_API const char* lc_status_name(lc_status status);
+/* This thread's latest error, with rank, host and sequence number. Valid until its next error. */
+LC_API const char* lc_last_error(void);
+LC_API const char* lc_version(void);
+
+/* ---- Starting, stopping and communicators ---- */
+
+typedef struct lc_comm lc_comm;
+
+/* Gives every rank the `bytes` at `mine` of every rank, in rank order. Returns 0 on success. */
+typedef int (*lc_allgather_fn)(const void* mine, void* all, size_t bytes, void* context);
+
+/* Start from LC_CONFIG_INIT. A field left at zero is taken from the environment. */
+typedef struct lc_config {
+  size_t struct_bytes;
+  /* Meet through the caller's allgather instead of a launcher. Needs rank and size. */
+  lc_allgather_fn allgather;
+  void* allgather_context;
+  int rank;
+  int size;
+  const char* interface; /* As LATECOMER_INTERFACE. */
+  const char* ports;     /* As LATECOMER_PORTS. */
+  double timeout_s;      /* As LATECOMER_TIMEOUT. */
+  double deadline_s;     /* As LATECOMER_DEADLINE. */
+  /* Called at least every millisecond by a thread that waits, to keep another library moving. */
+  void (*idle)(void* context);
+  void* idle_context;
+} lc_config;
+
+#ifdef __cplusplus
+#define LC_CONFIG_INIT {sizeof(lc_config), nullptr, nullptr, 0, 0, nullptr, nullptr, 0, 0, nullptr, nullptr}
+#else
+#define LC_CONFIG_INIT {.struct_bytes = sizeof(lc_config)}
+#endif
+
+/* Joins the job and returns the communicator of all its ranks. `config` may be NULL. */
+LC_API lc_status lc_init(const lc_config* config, lc_comm** world);
+/* Collective, unless the communicator has failed. Completes what is in flight, then frees the
+ * communicator whatever the status. Freeing a rank's last communicator leaves the job. */
+LC_API lc_status lc_comm_free(lc_comm* comm);
+
+LC_API int lc_comm_rank(const lc_comm* comm);
+LC_API int lc_comm_size(const lc_comm* comm);
+/* The node that `rank` is on, numbered from 0 within `comm`; -1 if there is no such rank. */
+LC_API int lc_comm_node(const lc_comm* comm, int rank);
+/* The host name of `rank`, or NULL. Valid as long as `comm`. */
+LC_API const char* lc_comm_host(const lc_comm* comm, int rank);
+
+/* Ranks of one colour form a communicator, ordered by key and then by old rank. A negative colour
+ * joins none and yields NULL. */
+LC_API lc_status lc_comm_split(lc_comm* comm, int color, int key, lc_comm** part);
+LC_API lc_status lc_comm_dup(lc_comm* comm, lc_comm** copy);
+
+/* ---- Failure ---- */
+
+typedef enum lc_cause {
+  LC_CAUSE_NONE = 0,     /* The communicator has not failed. */
+  LC_CAUSE_LOST = 1,     /* Ranks died, were stopped for too long, or were cut off. */
+  LC_CAUSE_MISMATCH = 2, /* Ranks disagreed on a collective's operation, type, count or root. */
+  LC_CAUSE_DEADLINE = 3, /* Ranks had not arrived by the optional deadline. */
+  LC_CAUSE_ABORTED = 4,  /* A rank called lc_comm_abort, or ran out of a resource. */
+} lc_cause;
+
+typedef struct lc_failure {
+  lc_cause cause;
+  uint64_t sequence; /* The first collective that failed here; a communicator's first is 1. */
+  int in_doubt;      /* This rank reached no quorum: that collective may have succeeded elsewhere. */
+  int agreed;        /* A quorum decided `cause`, `sequence` and `ranks`, the same for everyone. */
+  const int* ranks;  /* The ranks to blame, ascending. Valid as long as the communicator. */
+  size_t rank_count;
+} lc_failure;
+
+/* Describes the failure that calls on `comm` have reported. */
+LC_API lc_status lc_comm_failure(lc_comm* comm, lc_failure* failure);
+/* Fails the communicator on every rank, blaming this one. Not collective. */
+LC_API lc_status lc_comm_abort(lc_comm* comm);
+/* After a failure, collective over the ranks not blamed: makes a communicator of them, in their
+ * old order. Needs an agreed verdict, so two sides of a split never both go on. If more ranks are
+ * lost meanwhile, the new communicator fails in its turn and can be shrunk again. */
+LC_API lc_status lc_comm_shrink(lc_comm* comm, lc_comm** survivors);
+/* Writes this rank's latest collectives (entered, completed, waiting for whom) to `fd` as text. */
+LC_API lc_status lc_comm_dump(lc_comm* comm, int fd);
+
+/* ---- Collectives ---- */
+
+typedef enum lc_type {
+  LC_FLOAT64,
+  LC_FLOAT32,
+  LC_INT32,
+  LC_UINT32,
+  LC_INT64,
+  LC_UINT64,
+  LC_BYTE, /* Unsigned, 8 bits. */
+  /* For LC_MINLOC and LC_MAXLOC: struct { T value; int32_t index; }, padded as C pads it. */
+  LC_FLOAT64_INDEX,
+  LC_FLOAT32_INDEX,
+  LC_INT32_INDEX,
+  LC_INT64_INDEX,
+} lc_type;
+
+typedef enum lc_op {
+  LC_SUM, /* Floating point: the exact sum, rounded once to nearest-even. Integers wrap. */
+  LC_MIN, /* Floating point: -0 is less than +0, and any NaN gives the canonical NaN. */
+  LC_MAX,
+  LC_MINLOC, /* Among equal values, the lowest index. A NaN beats every number. */
+  LC_MAXLOC,
+  LC_BIT_AND, /* This and the rest: integers only. */
+  LC_BIT_OR,
+  LC_BIT_XOR,
+  LC_LOGICAL_AND, /* The logical operations yield 0 or 1. */
+  LC_LOGICAL_OR,
+  LC_LOGICAL_XOR,
+} lc_op;
+
+/* The size of one element, or 0 for an unknown type. */
+LC_API size_t lc_type_bytes(lc_type type);
+
+typedef struct lc_request lc_request;
+
+/* Waits for a request, frees it and sets `*request` to NULL. Earlier requests of its communicator
+ * are then complete too, but each must still be waited for. Waiting for NULL succeeds. */
+LC_API lc_status lc_wait(lc_request** request);
+/* Waits for all of them, and returns the first error. */
+LC_API lc_status lc_wait_all(size_t count, lc_request** requests);
+/* As lc_wait if the request has completed or failed; otherwise sets `*done` to 0. */
+LC_API lc_status lc_test(lc_request** request, int* done);
+
+/* In place: pass the same pointer twice. Buffers may not overlap in any other way. */
+LC_API lc_status lc_allreduce(lc_comm* comm, const void* in, void* out, uint64_t count,
+                              lc_type type, lc_op op);
+LC_API lc_status lc_iallreduce(lc_comm* comm, const void* in, void* out, uint64_t count,
+                               lc_type type, lc_op op, lc_request** request);
+
+/* `out` is used at the root only. */
+LC_API lc_status lc_reduce(lc_comm* comm, const void* in, void* out, uint64_t count, lc_type type,
+                           lc_op op, int root);
+LC_API lc_status lc_ireduce(lc_comm* comm, const void* in, void* out, uint64_t count, lc_type type,
+                            lc_op op, int root, lc_request** request);
+
+/* `in` holds `count` elements for each rank; rank r gets the r-th block reduced. In place: `out`
+ * is `in`, or this rank's block of it. */
+LC_API lc_status lc_reduce_scatter(lc_comm* comm, const void* in, void* out, uint64_t count,
+                                   lc_type type, lc_op op);
+LC_API lc_status lc_ireduce_scatter(lc_comm* comm, const void* in, void* out, uint64_t count,
+                                    lc_type type, lc_op op, lc_request** request);
+
+LC_API lc_status lc_broadcast(lc_comm* comm, void* data, uint64_t count, lc_type type, int root);
+LC_API lc_status lc_ibroadcast(lc_comm* comm, void* data, uint64_t count, lc_type type, int root,
+                               lc_request** request);
+
+/* `out` gets `count` elements from each rank. In place: `in` is this rank's block of `out`. */
+LC_API lc_status lc_allgather(lc_comm* comm, const void* in, void* out, uint64_t count,
+                              lc_type type);
+LC_API lc_status lc_iallgather(lc_comm* comm, const void* in, void* out, uint64_t count,
+                               lc_type type, lc_request** request);
+
+LC_API lc_status lc_barrier(lc_comm* comm);
+LC_API lc_status lc_ibarrier(lc_comm* comm, lc_request** request);
+
+typedef struct lc_halo_send {
+  int rank;
+  const void* data;
+  uint64_t bytes;
+} lc_halo_send;
+
+typedef struct lc_halo_receive {
+  int rank;
+  void* data;
+  uint64_t bytes;
+} lc_halo_receive;
+
+/* Exchanges blocks with any neighbours, this rank included. The n-th block that A sends to B lands
+ * in the n-th that B receives from A, and their sizes must be equal. Every rank takes part, even
+ * with empty lists. The lists may be reused as soon as the call returns. */
+LC_API lc_status lc_halo(lc_comm* comm, const lc_halo_send* sends, size_t send_count,
+                         const lc_halo_receive* receives, size_t receive_count);
+LC_API lc_status lc_ihalo(lc_comm* comm, const lc_halo_send* sends, size_t send_count,
+                          const lc_halo_receive* receives, size_t receive_count,
+                          lc_request** request);
+
+/* ---- Library buffers ---- */
+
+/* Memory that the node's other ranks can read, so that a reduction takes its input from there
+ * without a copy. Not collective. It serves every communicator that descends from the same
+ * lc_init, and lasts until lc_free or until the last of those is freed. */
+LC_API lc_status lc_alloc(lc_comm* comm, uint64_t bytes, void** buffer);
+LC_API lc_status lc_free(lc_comm* comm, void* buffer);
+
+/* An allreduce with one read-only result for the whole node, so that nothing is copied out. Every
+ * rank must use this form. `*result` is set on success, and valid until this rank passes it to
+ * lc_release or frees the communicator. */
+LC_API lc_status lc_allreduce_shared(lc_comm* comm, const void* in, const void** result,
+                                     uint64_t count, lc_type type, lc_op op);
+LC_API lc_status lc_iallreduce_shared(lc_comm* comm, const void* in, const void** result,
+                                      uint64_t count, lc_type type, lc_op op,
+                                      lc_request** request);
+LC_API lc_status lc_release(lc_comm* comm, const void* result);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif

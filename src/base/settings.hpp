@@ -1,0 +1,30 @@
+#pragma once
+
+#include <string>
+
+#include "base/types.hpp"
+#include "latecomer/latecomer.h"
+
+namespace lc {
+
+// Everything a user can set, read once at start. docs/settings.md describes each variable.
+struct Settings {
+  std::string interface;  // LATECOMER_INTERFACE: names or CIDR blocks; ^ excludes.
+  std::string ports;      // LATECOMER_PORTS: FIRST-LAST, for every socket that listens.
+  std::string node;       // LATECOMER_NODE: ranks with the same value share a node.
+  std::string secret;     // LATECOMER_SECRET
+  std::string transport = "tcp";  // LATECOMER_TRANSPORT
+  // LATECOMER_TIMEOUT: a lost rank is reported within this long.
+  Duration timeout = std::chrono::seconds(2);
+  // LATECOMER_DEADLINE: how long a collective waits for a live rank to arrive; zero is for ever.
+  Duration deadline{0};
+  // LATECOMER_STARTUP_TIMEOUT: how long lc_init waits for the other ranks.
+  Duration startup_timeout = std::chrono::seconds(120);
+  std::string paths_dir;       // LATECOMER_PATHS: where to record the path of every piece.
+  bool dump_on_error = false;  // LATECOMER_DUMP: print the latest collectives after a failure.
+};
+
+// The environment, overridden by `config`. Throws on a malformed value; warns of unknown names.
+Settings load_settings(const lc_config& config);
+
+}  // namespace lc

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <bit>
+#include <cstring>
+#include <type_traits>
+
+#include "base/types.hpp"
+
+namespace lc {
+
+static_assert(std::endian::native == std::endian::little, "wire formats are little-endian");
+
+// Fields without padding, so that no uninitialised byte reaches the wire.
+template <typename T>
+concept WireField = std::has_unique_object_representations_v<T>;
+
+class WireWriter {
+ public:
+  explicit WireWriter(Bytes& out) : out_(out) {}
+
+  template <WireField... T>
+  void put(const T&... fields) {
+    (put_raw(std::as_bytes(std::span(&fields, 1))), ...);
+  }
+  void put_raw(ByteView bytes) {
+    const size_t at = out_.size();
+    out_.resize(at + bytes.size());
+    if (!bytes.empty()) std::memcpy(out_.data() + at, bytes.data(), bytes.size());
+  }
+  void put_sized(ByteView bytes) {
+    put(static_cast<uint32_t>(bytes.size()));
+    put_raw(bytes);
+  }
+
+ private:
+  Bytes& out_;
+};
+
+// Reading past the end yields zeros and clears ok(), so that a decoder checks once, at its end.
+class WireReader {
+ public:
+  explicit WireReader(ByteView in) : rest_(in) {}
+
+  template <WireField T>
+  T get() {
+    T field{};
+    const ByteView bytes = get_raw(sizeof field);
+    if (ok_) std::memcpy(static_cast<void*>(&field), bytes.data(), sizeof field);
+    return field;
+  }
+  template <WireField... T>
+  void get_into(T&... fields) {
+    ((fields = get<T>()), ...);
+  }
+  ByteView get_raw(size_t count) {
+    ok_ = ok_ && count <= rest_.size();
+    if (!ok_) return {};
+    const ByteView bytes = rest_.first(count);
+    rest_ = rest_.subspan(count);
+    return bytes;
+  }
+  ByteView get_sized() { return get_raw(get<uint32_t>()); }
+
+  ByteView rest() const { return rest_; }
+  bool ok() const { return ok_; }
+  bool finished() const { return ok_ && rest_.empty(); }
+
+ private:
+  ByteView rest_;
+  bool ok_ = true;
+};
+
+}  // namespace lc

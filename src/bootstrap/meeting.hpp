@@ -1,0 +1,24 @@
+#pragma once
+
+#include <memory>
+
+#include "base/settings.hpp"
+#include "bootstrap/roster.hpp"
+
+namespace lc::bootstrap {
+
+// One process's way of finding the rest of its job. Used once, at start.
+class Meeting {
+ public:
+  virtual ~Meeting() = default;
+  // The address on which this process should listen.
+  virtual uint32_t local_ip() = 0;
+  // Waits for every rank's card. Throws LC_ERR_STARTUP, naming the ranks that did not come.
+  virtual Roster join(const Card& mine) = 0;
+};
+
+// Chooses by the configuration and the environment: the caller's allgather, a launcher, or a job of
+// one rank.
+std::unique_ptr<Meeting> find_meeting(const lc_config& config, const Settings& settings);
+
+}  // namespace lc::bootstrap

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "net/endpoint.hpp"
+
+namespace lc::bootstrap {
+
+// What a process tells the others about itself at start.
+struct Card {
+  net::TransportAddress transport;
+  net::Endpoint control;  // Its DatagramSocket.
+  // These mean something only on its own node, where /proc/PID/fd opens them.
+  int32_t pid = 0;
+  int32_t heap_fd = -1;      // Its library buffers.
+  int32_t world_fd = -1;     // The first communicator's memory, if it is its node's lowest rank.
+  int32_t doorbell_fd = -1;  // A pipe that wakes its engine.
+};
+
+// The job's processes. Apart from `self`, the same on every rank.
+struct Roster {
+  JobRank self = 0;
+  std::vector<Card> cards;         // By job rank.
+  std::vector<uint32_t> node_of;   // By job rank. Nodes are numbered in order of their lowest rank.
+  std::vector<std::string> hosts;  // By node.
+  net::JobKey key{};
+};
+
+}  // namespace lc::bootstrap

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "base/settings.hpp"
+#include "net/endpoint.hpp"
+
+namespace lc::net {
+
+// Authenticated datagrams between the processes of a job. They may be lost or reordered; strangers'
+// packets and replays are dropped. Never blocks. Used by one thread at a time.
+class DatagramSocket {
+ public:
+  using Directory = std::function<Endpoint(JobRank)>;
+
+  // Anything above about 1,400 bytes may be fragmented, and so is lost more often.
+  static constexpr size_t kMaxBytes = 16 * kKiB;
+
+  struct Datagram {
+    JobRank from;
+    ByteView bytes;  // Valid until the next receive.
+  };
+
+  // Binds to `ip`, at a port that the settings allow.
+  DatagramSocket(const Settings& settings, uint32_t ip);
+  ~DatagramSocket();
+
+  Endpoint endpoint() const;
+  // Readable when a packet waits.
+  int fd() const;
+
+  // Must precede send and receive.
+  void start(JobRank self, Directory directory, const JobKey& key);
+  void send(JobRank to, ByteView bytes);
+  std::optional<Datagram> receive();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace lc::net

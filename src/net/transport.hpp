@@ -1,0 +1,72 @@
+#pragma once
+
+// Frames between the processes of a job. A frame is a small *head*, which is copied, and an
+// optional *body*, which is sent from and received into the caller's memory.
+
+#include <functional>
+#include <memory>
+
+#include "base/settings.hpp"
+#include "net/endpoint.hpp"
+
+namespace lc::net {
+
+// Each reliable lane keeps its frames to one peer in order, and never waits for another lane.
+enum class Lane : uint8_t {
+  kControl,  // Reliable.
+  kBulk,     // Reliable.
+  kExpress,  // Heads only. May be lost, and costs no connection; dropped if too large for a packet.
+};
+
+inline constexpr size_t kMaxHeadBytes = 64 * kKiB;
+
+// Memory that stays valid until `owner` is dropped.
+struct Body {
+  std::span<std::byte> bytes;
+  std::shared_ptr<const void> owner;
+};
+
+// Called only from within Transport::poll. May call Transport::send.
+class Receiver {
+ public:
+  virtual ~Receiver() = default;
+  // Where the `body_bytes` (not 0) of the frame that starts with `head` should land.
+  virtual Body place_body(JobRank from, ByteView head, uint64_t body_bytes) = 0;
+  virtual void on_frame(JobRank from, ByteView head, Body body) = 0;
+  // Bytes for `peer` (or an attempt to connect) have had no answer for 200 ms. Repeats every 100 ms
+  // while that lasts. Congestion can cause this, so it calls for a probe and not for a verdict.
+  virtual void on_stalled(JobRank peer) = 0;
+  // A connection has ended, and frames may be lost. Everything that did arrive was delivered first.
+  virtual void on_lost(JobRank peer, const std::string& reason) = 0;
+};
+
+// Used by one thread at a time. Connects to a peer when first asked to send to it.
+class Transport {
+ public:
+  using Directory = std::function<TransportAddress(JobRank)>;
+
+  virtual ~Transport() = default;
+  virtual TransportAddress address() const = 0;
+  // Must precede every call below. `wake_fd` ends a poll when it is readable; the caller drains it.
+  virtual void start(JobRank self, Directory directory, const JobKey& key, int wake_fd) = 0;
+
+  // Only queues. The next poll writes, so that frames for one peer share a system call. The body's
+  // owner is dropped as soon as its memory is no longer needed.
+  virtual void send(JobRank to, Lane lane, ByteView head, Body body) = 0;
+  // Bytes given to send that have not been handed to the network yet.
+  virtual uint64_t backlog_bytes() const = 0;
+
+  struct Activity {
+    bool progressed = false;  // Bytes moved.
+    bool woken = false;       // `wake_fd` is readable.
+  };
+  // Writes and reads what it can, first waiting up to `timeout` if there is nothing to do.
+  virtual Activity poll(Receiver& receiver, Duration timeout) = 0;
+  // Whether all that was sent has reached its peer's machine, so that closing would lose nothing.
+  virtual bool drained() = 0;
+};
+
+// Listens on `ip`, at a port that the settings allow.
+std::unique_ptr<Transport> open_transport(const Settings& settings, uint32_t ip);
+
+}  // namespace lc::net

@@ -1,0 +1,5 @@
+lc_component(protocol
+  SOURCES
+    layout.cpp
+    ledger.cpp
+  LINKS lc_base)

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/types.hpp"
+#include "latecomer/latecomer.h"
+
+namespace lc::protocol {
+
+// A reason to give up on a communicator, as one rank sees it.
+struct Complaint {
+  static constexpr size_t kMaxDetailBytes = 240;
+
+  lc_cause cause = LC_CAUSE_LOST;
+  std::vector<Rank> blamed;  // Ascending.
+  std::string detail;        // For the user; cut to kMaxDetailBytes on the wire.
+};
+
+// How a failed communicator ends for one rank. Once given, it never changes.
+struct Outcome {
+  // Operations up to here succeed, and so do any that the ledger has committed; the rest fail.
+  Seq last_success = 0;
+  // The small results of the operations that end at last_success, as many as the node may lack.
+  std::vector<Bytes> results;
+  // Failed operations up to here may have succeeded elsewhere. Zero if there is no doubt.
+  Seq last_in_doubt = 0;
+  // A quorum decided last_success and the complaint.
+  bool agreed = false;
+  Complaint complaint;
+};
+
+}  // namespace lc::protocol

@@ -1,0 +1,63 @@
+#include "protocol/ledger.hpp"
+
+#include <algorithm>
+
+#include "base/check.hpp"
+
+namespace lc::protocol {
+
+namespace {
+
+// The word holds `acked`, then how far `voted` lags behind it, then `frozen`. A witness lags by a
+// window at most. Other nodes never vote, so their lag saturates, which reads as no vote.
+constexpr uint64_t kFrozenBit = 1;
+constexpr int kLagShift = 1;
+constexpr uint64_t kMaxLag = 127;
+constexpr int kAckedShift = 8;
+
+Ledger::Promises unpack(uint64_t word) {
+  const Seq acked = word >> kAckedShift;
+  const uint64_t lag = (word >> kLagShift) & kMaxLag;
+  return {acked, lag == kMaxLag ? 0 : acked - lag, (word & kFrozenBit) != 0};
+}
+
+uint64_t pack(Seq acked, Seq voted) {
+  return acked << kAckedShift | std::min(acked - voted, kMaxLag) << kLagShift;
+}
+
+}  // namespace
+
+Ledger::Promises Ledger::promises() const { return unpack(promises_.load()); }
+
+// There is one writer apart from freeze, so a failed exchange here and in vote means frozen.
+bool Ledger::acknowledge(Seq seq) {
+  uint64_t word = promises_.load();
+  const Promises now = unpack(word);
+  if (now.frozen) return false;
+  LC_CHECK(seq == now.acked + 1);
+  return promises_.compare_exchange_strong(word, pack(seq, now.voted));
+}
+
+bool Ledger::vote(Seq seq) {
+  uint64_t word = promises_.load();
+  const Promises now = unpack(word);
+  if (now.frozen) return false;
+  LC_CHECK(seq == now.voted + 1 && seq <= now.acked);
+  return promises_.compare_exchange_strong(word, pack(now.acked, seq));
+}
+
+void Ledger::freeze() { promises_.fetch_or(kFrozenBit); }
+
+void Ledger::record_result(Seq seq, ByteView result) {
+  LC_CHECK(result.size() <= kSmallBytes);
+  Result& slot = results_[seq % results_.size()];
+  slot.bytes = result.size();
+  std::ranges::copy(result, slot.data.begin());
+}
+
+ByteView Ledger::result(Seq seq) const {
+  const Result& slot = results_[seq % results_.size()];
+  return std::span(slot.data).first(slot.bytes);
+}
+
+}  // namespace lc::protocol

@@ -1,0 +1,66 @@
+#pragma once
+
+// What one node has promised about one communicator. It lives in memory that the node's ranks
+// share, any of them may act on it, and any of them may be paused at any instruction. So there are
+// no locks, and the three fields that the agreement's safety rests on change by one compare-and-swap:
+//
+//   acked      every local rank has entered the operations up to here, and the node holds their
+//              results, except the small ones, which come with the commit or the verdict;
+//   voted      this node is a witness and knows that every node has acknowledged up to here;
+//   frozen     a failure is suspected: neither number will ever move again.
+//
+// `committed` says that all witnesses have voted, and is what lets a rank return success.
+// All-zero bytes are a valid new ledger.
+
+#include <array>
+#include <atomic>
+
+#include "base/types.hpp"
+
+namespace lc::protocol {
+
+// No node acknowledges more than this many operations beyond its `committed`...
+inline constexpr uint32_t kWindow = 16;
+// ...nor so many that their small results exceed this. A verdict can then carry all that a node
+// may lack: the longest run of results that ends at the verdict and keeps within both bounds.
+inline constexpr uint32_t kWindowResultBytes = 1024;
+// Results up to this size are *small*.
+inline constexpr uint32_t kSmallBytes = 256;
+
+class Ledger {
+ public:
+  struct Promises {
+    Seq acked;
+    Seq voted;
+    bool frozen;
+  };
+
+  Promises promises() const;
+  bool frozen() const { return promises().frozen; }
+  Seq committed() const { return committed_.load(std::memory_order_acquire); }
+
+  // Each moves its number up by one, to `seq`, and returns false instead if the node is frozen.
+  [[nodiscard]] bool acknowledge(Seq seq);
+  [[nodiscard]] bool vote(Seq seq);
+  void freeze();
+
+  // One writer at a time records every operation's small result (empty for the other operations)
+  // before the vote or the commit. Readers may look at any of the last kWindow up to either.
+  void record_result(Seq seq, ByteView result);
+  ByteView result(Seq seq) const;
+  // A frozen node still honours commits.
+  void commit(Seq seq) { committed_.store(seq, std::memory_order_release); }
+
+ private:
+  struct alignas(kCacheLineBytes) Result {
+    uint64_t bytes;
+    std::array<std::byte, kSmallBytes> data;
+  };
+
+  alignas(kCacheLineBytes) std::atomic<uint64_t> promises_;
+  alignas(kCacheLineBytes) std::atomic<Seq> committed_;
+  // Twice the window, so that a writer who has not yet noticed a freeze overwrites nothing needed.
+  std::array<Result, 2 * kWindow> results_;
+};
+
+}  // namespace lc::protocol

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "base/settings.hpp"
+#include "bootstrap/roster.hpp"
+#include "net/datagram_socket.hpp"
+#include "protocol/failure.hpp"
+#include "protocol/layout.hpp"
+#include "protocol/ledger.hpp"
+
+namespace lc::runtime {
+
+// A process's control thread: it detects lost ranks and drives recovery for every communicator the
+// process is in, whatever the rank itself is doing. All methods are thread-safe.
+class Watchdog {
+ public:
+  // The memory that `Subject::shared` needs on a node with this many of the communicator's ranks.
+  static size_t shared_bytes(uint32_t local_ranks);
+
+  // What it refers to must last until `leave` returns.
+  struct Subject {
+    CommId id;
+    Rank self;
+    std::shared_ptr<const protocol::Layout> layout;
+    std::span<const JobRank> members;  // By rank.
+    protocol::Ledger* ledger;
+    std::span<std::byte> shared;  // Zero at first, cache-line aligned, the same for the whole node.
+    // Ranks leave the rendezvous seconds apart, so until the job's first operation has committed,
+    // silence is given the start-up timeout.
+    bool starting = false;
+    // Called once, on the control thread, when this rank's outcome is known.
+    std::function<void(protocol::Outcome)> on_outcome;
+  };
+
+  // Starts `socket` and the thread. The first two arguments must outlive the watchdog.
+  Watchdog(const bootstrap::Roster& roster, net::DatagramSocket& socket, const Settings& settings);
+  // Lingers, for the timeout at most, until the peers no longer need this process.
+  ~Watchdog();
+
+  void watch(Subject subject);
+  // Fails the communicator. The ledger is frozen before this returns.
+  void raise(CommId id, protocol::Complaint complaint);
+  // Ends the watch, once the communicator's last operation has committed or its outcome is known.
+  // Peers that are still waiting learn how it ended, and do not take this rank for lost.
+  void leave(CommId id);
+
+  // From the transport: see net::Receiver.
+  void report_stalled(JobRank peer);
+  void report_lost(JobRank peer, std::string reason);
+
+ private:
+  class Thread;
+  std::unique_ptr<Thread> thread_;
+};
+
+}  // namespace lc::runtime

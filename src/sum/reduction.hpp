@@ -1,0 +1,51 @@
+#pragma once
+
+// Reductions whose result does not depend on how their inputs were grouped or ordered.
+//
+// A *raw* vector is an array of the user's elements. A *partial* stands for several raw vectors
+// reduced without any rounding, and is also what travels between nodes. For floating-point sums it
+// is an encoding of variable size; for every other reduction it is itself a raw vector.
+
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "base/types.hpp"
+#include "latecomer/latecomer.h"
+
+namespace lc::sum {
+
+struct Reduction {
+  lc_type type = LC_FLOAT64;
+  lc_op op = LC_SUM;
+  bool exact = true;  // The baselines clear this: plain additions, in the order of the operands.
+};
+
+enum class Form : uint8_t { kRaw, kPartial };
+
+// No alignment is assumed.
+struct Operand {
+  Form form;
+  ByteView bytes;
+};
+
+// 0 for an unknown type.
+size_t element_bytes(lc_type type);
+// Whether both are known, and `op` is defined on `type`.
+bool is_defined(lc_type type, lc_op op);
+std::string_view name_of(lc_type type);
+std::string_view name_of(lc_op op);
+
+// The most that a partial of `count` elements can take if it stands for `ranks` raw vectors.
+size_t partial_capacity_bytes(Reduction reduction, size_t count, uint64_t ranks);
+
+// Reduces one or more operands of `count` elements, in one pass, into `out`, which overlaps none
+// of them. A raw output is the final result, rounded once. Returns the bytes written, or nothing
+// if an operand is malformed or `out` is too small.
+//
+// Ignores the caller's floating-point environment and leaves it unchanged. Stays inside its
+// buffers even if an operand changes meanwhile, as a failed rank's may.
+std::optional<size_t> combine(Reduction reduction, size_t count, std::span<const Operand> operands,
+                              Form out_form, std::span<std::byte> out);
+
+}  // namespace lc::sum

@@ -1,0 +1,1 @@
+# One folder for each component, and one for each kind of test that crosses components.
