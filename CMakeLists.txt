@@ -9,6 +9,7 @@ set(LATECOMER_SANITIZE "" CACHE STRING "Sanitizers to build with, as for -fsanit
 include(cmake/Conventions.cmake)
 
 add_subdirectory(src/base)
+add_subdirectory(src/net)
 add_subdirectory(src/protocol)
 
 if(LATECOMER_TESTS)

@@ -1,0 +1,8 @@
+# The archive is preferred, so that the preloadable library brings no dependency into a program.
+pkg_check_modules(SODIUM REQUIRED libsodium)
+find_library(LATECOMER_SODIUM NAMES libsodium.a sodium HINTS ${SODIUM_LIBRARY_DIRS} REQUIRED)
+
+lc_component(net SOURCES auth.cpp endpoint.cpp socket.cpp LINKS lc_base ${LATECOMER_SODIUM})
+target_include_directories(lc_net PRIVATE ${SODIUM_INCLUDE_DIRS})
+# Keeps our copy of libsodium out of the way of a program's own.
+target_link_options(lc_net INTERFACE LINKER:--exclude-libs,libsodium.a)

@@ -1,0 +1,169 @@
+#include "net/socket.hpp"
+
+#include <fmt/format.h>
+#include <netdb.h>
+#include <netinet/tcp.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+
+#include <cerrno>
+#include <charconv>
+#include <optional>
+
+#include "base/error.hpp"
+#include "base/hash.hpp"
+
+namespace lc::net {
+namespace {
+
+constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
+// The kernel caps this at net.core.somaxconn. A full backlog drops SYNs, which costs a second.
+constexpr int kListenBacklog = 65535;
+
+std::optional<uint16_t> parse_port(std::string_view text) {
+  uint16_t port = 0;
+  const char* end = text.data() + text.size();
+  const auto [stop, error] = std::from_chars(text.data(), end, port);
+  if (error != std::errc() || stop != end || port == 0) return std::nullopt;
+  return port;
+}
+
+template <typename Open>
+Fd open_within_limit(Open open) {
+  Fd fd(open());
+  if (fd || errno != EMFILE) return fd;
+  if (raise_open_file_limit()) return Fd(open());
+  errno = EMFILE;
+  return fd;
+}
+
+Fd open_socket(int type) {
+  return open_within_limit([&] { return ::socket(AF_INET, type | kSocketFlags, 0); });
+}
+
+// Returns no socket if the port is in use.
+Fd try_port(int type, Endpoint where) {
+  Fd socket = open_socket(type);
+  if (!socket) throw_errno(LC_ERR_STARTUP, "open a socket");
+  // Lets a job take the port of one that has just ended. For UDP it would share a live port.
+  if (type == SOCK_STREAM) try_socket_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  const sockaddr_in address = to_sockaddr(where);
+  if (::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0 &&
+      (type != SOCK_STREAM || ::listen(socket.get(), kListenBacklog) == 0)) {
+    return socket;
+  }
+  if (errno != EADDRINUSE) throw_errno(LC_ERR_STARTUP, "listen on " + to_string(where));
+  return {};
+}
+
+Fd take_port(int type, uint32_t ip, PortRange ports) {
+  // The ranks of a machine start at different places, so that most succeed at the first try.
+  const uint32_t count = ports.last - ports.first + 1;
+  const uint32_t start = mix(::getpid()) % count;
+  for (uint32_t i = 0; i < count; ++i) {
+    const auto port = static_cast<uint16_t>(ports.first + (start + i) % count);
+    if (Fd socket = try_port(type, {ip, port})) return socket;
+  }
+  const char* protocol = type == SOCK_STREAM ? "TCP" : "UDP";
+  if (count == 1) {
+    throw Error(LC_ERR_STARTUP, fmt::format("cannot listen on {}: the {} port is in use",
+                                            to_string({ip, ports.first}), protocol));
+  }
+  throw Error(LC_ERR_STARTUP,
+              fmt::format("cannot listen on {}-{}: every {} port is in use; widen LATECOMER_PORTS",
+                          to_string({ip, ports.first}), ports.last, protocol));
+}
+
+template <typename Query>
+Endpoint query_endpoint(int socket, Query query) {
+  sockaddr_in address{};
+  socklen_t size = sizeof address;
+  if (query(socket, reinterpret_cast<sockaddr*>(&address), &size) != 0) return {};
+  return from_sockaddr(address);
+}
+
+}  // namespace
+
+PortRange parse_port_range(std::string_view text) {
+  if (text.empty()) return {};
+  const size_t dash = text.find('-');
+  const auto first = parse_port(text.substr(0, dash));
+  const auto last = dash == std::string_view::npos ? first : parse_port(text.substr(dash + 1));
+  if (!first || !last || *first > *last) {
+    throw Error(
+        LC_ERR_ARGUMENT,
+        fmt::format("'{}' is not a range of ports: write FIRST-LAST, within 1-65535", text));
+  }
+  return {*first, *last};
+}
+
+uint32_t resolve_host(const std::string& host) {
+  const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  if (const int error = ::getaddrinfo(host.c_str(), nullptr, &hints, &found); error != 0) {
+    throw Error(LC_ERR_STARTUP, fmt::format("cannot find an IPv4 address for '{}': {}", host,
+                                            ::gai_strerror(error)));
+  }
+  const uint32_t ip = from_sockaddr(*reinterpret_cast<const sockaddr_in*>(found->ai_addr)).ip;
+  ::freeaddrinfo(found);
+  return ip;
+}
+
+Fd listen_tcp(uint32_t ip, PortRange ports) { return take_port(SOCK_STREAM, ip, ports); }
+
+Fd bind_udp(uint32_t ip, PortRange ports) { return take_port(SOCK_DGRAM, ip, ports); }
+
+Connecting connect_tcp(Endpoint to) {
+  Fd socket = open_socket(SOCK_STREAM);
+  if (!socket) return {.error = errno};
+  try_socket_option(socket.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  const sockaddr_in address = to_sockaddr(to);
+  if (::connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 &&
+      errno != EINPROGRESS) {
+    return {.error = errno};
+  }
+  return {std::move(socket)};
+}
+
+int take_socket_error(int socket) {
+  int error = 0;
+  socklen_t size = sizeof error;
+  return ::getsockopt(socket, SOL_SOCKET, SO_ERROR, &error, &size) == 0 ? error : errno;
+}
+
+Fd accept_tcp(int listener) {
+  Fd socket =
+      open_within_limit([&] { return ::accept4(listener, nullptr, nullptr, kSocketFlags); });
+  if (socket) try_socket_option(socket.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  return socket;
+}
+
+ssize_t send_some(int socket, ByteView bytes) {
+  return ::send(socket, bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+}
+
+Endpoint local_endpoint(int socket) { return query_endpoint(socket, ::getsockname); }
+
+Endpoint remote_endpoint(int socket) { return query_endpoint(socket, ::getpeername); }
+
+sockaddr_in to_sockaddr(Endpoint endpoint) {
+  return {
+      .sin_family = AF_INET, .sin_port = htons(endpoint.port), .sin_addr = {htonl(endpoint.ip)}};
+}
+
+Endpoint from_sockaddr(const sockaddr_in& address) {
+  return {ntohl(address.sin_addr.s_addr), ntohs(address.sin_port)};
+}
+
+void try_socket_option(int socket, int level, int name, int value) {
+  ::setsockopt(socket, level, name, &value, sizeof value);
+}
+
+bool raise_open_file_limit() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0 || limit.rlim_cur >= limit.rlim_max) return false;
+  limit.rlim_cur = limit.rlim_max;
+  return ::setrlimit(RLIMIT_NOFILE, &limit) == 0;
+}
+
+}  // namespace lc::net

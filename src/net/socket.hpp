@@ -1,0 +1,59 @@
+#pragma once
+
+// IPv4 sockets. All that are made here are non-blocking and closed on exec.
+
+#include <netinet/in.h>
+
+#include <string_view>
+
+#include "base/fd.hpp"
+#include "net/endpoint.hpp"
+
+namespace lc::net {
+
+// Both ends included. Port 0 lets the kernel choose.
+struct PortRange {
+  uint16_t first = 0;
+  uint16_t last = 0;
+};
+
+// Reads "FIRST-LAST", "PORT", or "" for any port. Throws if `text` is none of these.
+PortRange parse_port_range(std::string_view text);
+
+// The address of a host name or of a dotted quad. Throws if there is none.
+uint32_t resolve_host(const std::string& host);
+
+// These take a free port of the range. They throw, naming the ports, if all are in use.
+Fd listen_tcp(uint32_t ip, PortRange ports);
+Fd bind_udp(uint32_t ip, PortRange ports);
+
+struct Connecting {
+  Fd socket;
+  int error = 0;  // An errno, if the attempt failed at once. Otherwise see `take_socket_error`.
+};
+// Starts to connect, with Nagle's algorithm off. The socket turns writable when the attempt ends.
+Connecting connect_tcp(Endpoint to);
+// Returns and clears the socket's pending errno: 0 after a successful connect.
+int take_socket_error(int socket);
+
+// A waiting connection, with Nagle's algorithm off. If there is none, errno says why.
+Fd accept_tcp(int listener);
+
+// Like send(2), but never blocks and never raises SIGPIPE.
+ssize_t send_some(int socket, ByteView bytes);
+
+// Zero if the socket has no such address.
+Endpoint local_endpoint(int socket);
+Endpoint remote_endpoint(int socket);
+
+sockaddr_in to_sockaddr(Endpoint endpoint);
+Endpoint from_sockaddr(const sockaddr_in& address);
+
+// For options that only tune: a kernel that lacks one still works.
+void try_socket_option(int socket, int level, int name, int value);
+
+// Raises the soft limit on open files to the hard one. False if that gains nothing. The functions
+// above do this when they run out, and not before: a program that uses select(2) relies on it.
+bool raise_open_file_limit();
+
+}  // namespace lc::net
