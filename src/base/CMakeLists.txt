@@ -1,2 +1,3 @@
 # fmt is used header-only so that the preloadable library does not depend on it.
-lc_component(base SOURCES check.cpp error.cpp LINKS fmt::fmt-header-only Threads::Threads)
+lc_component(base SOURCES check.cpp environment.cpp error.cpp settings.cpp
+             LINKS fmt::fmt-header-only Threads::Threads)

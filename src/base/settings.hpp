@@ -8,11 +8,12 @@
 namespace lc {
 
 // Everything a user can set, read once at start. docs/settings.md describes each variable.
+// A new one needs a field here, a row in settings.cpp and a row in that document.
 struct Settings {
-  std::string interface;  // LATECOMER_INTERFACE: names or CIDR blocks; ^ excludes.
-  std::string ports;      // LATECOMER_PORTS: FIRST-LAST, for every socket that listens.
-  std::string node;       // LATECOMER_NODE: ranks with the same value share a node.
-  std::string secret;     // LATECOMER_SECRET
+  std::string interface;          // LATECOMER_INTERFACE: names or CIDR blocks; ^ excludes.
+  std::string ports;              // LATECOMER_PORTS: FIRST-LAST, for every socket that listens.
+  std::string node;               // LATECOMER_NODE: ranks with the same value share a node.
+  std::string secret;             // LATECOMER_SECRET
   std::string transport = "tcp";  // LATECOMER_TRANSPORT
   // LATECOMER_TIMEOUT: a lost rank is reported within this long.
   Duration timeout = std::chrono::seconds(2);
@@ -26,5 +27,12 @@ struct Settings {
 
 // The environment, overridden by `config`. Throws on a malformed value; warns of unknown names.
 Settings load_settings(const lc_config& config);
+
+struct SettingValue {
+  std::string name;
+  std::string value;  // In the form that the variable takes, except that the secret is hidden.
+};
+
+std::vector<SettingValue> describe(const Settings& settings);
 
 }  // namespace lc

@@ -1,0 +1,12 @@
+#pragma once
+
+// Each subcommand of `latecomer` adds itself, with a callback, from its own file. A callback
+// chooses a non-zero exit code by throwing CLI::RuntimeError; main prints any other exception.
+
+#include <CLI/CLI.hpp>
+
+namespace lc::cli {
+
+void add_settings_command(CLI::App& app);
+
+}  // namespace lc::cli

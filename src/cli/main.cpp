@@ -1,0 +1,21 @@
+#include <fmt/core.h>
+
+#include "cli/commands.hpp"
+
+int main(int argc, char** argv) {
+  CLI::App app("Exact collectives for ranks that arrive at different times.", "latecomer");
+  app.set_version_flag("--version", "latecomer " LATECOMER_VERSION);
+  app.require_subcommand(1);
+
+  lc::cli::add_settings_command(app);
+
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "latecomer: {}\n", error.what());
+    return EXIT_FAILURE;
+  }
+  return EXIT_SUCCESS;
+}
