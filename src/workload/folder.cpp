@@ -1,0 +1,177 @@
+#include "workload/folder.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ostream.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "base/error.hpp"
+#include "workload/csv_reader.hpp"
+
+namespace lc::workload {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kLateHeader = "step,rank,late_us";
+constexpr std::string_view kBurstsHeader = "start_us,duration_us,node,share";
+constexpr std::array<std::string_view, 9> kKeys = {"name",         "ranks",      "ranks_per_node",
+                                                   "steps",        "compute_us", "halo_bytes",
+                                                   "vector_bytes", "data",       "seed"};
+
+// workload.toml, with every complaint naming the line and the key.
+class KeyFile {
+ public:
+  explicit KeyFile(const fs::path& path) : path_(path.string()) {
+    std::ifstream file(path);
+    if (!file) throw_errno(LC_ERR_ARGUMENT, "read " + path_);
+    try {
+      table_ = toml::parse(file);
+    } catch (const toml::parse_error& error) {
+      fail_at(error.source(), error.description());
+    }
+    for (const auto& [key, node] : table_) {
+      if (std::ranges::count(kKeys, key.str()) != 0) continue;
+      fail_at(key.source(),
+              fmt::format("unknown key '{}'; the keys are {}", key.str(), fmt::join(kKeys, ", ")));
+    }
+  }
+
+  int64_t integer(std::string_view key, int64_t least, int64_t most) const {
+    const auto value = node(key).value_exact<int64_t>();
+    if (value && *value >= least && *value <= most) return *value;
+    fail(key, fmt::format("a whole number from {} to {}", least, most));
+  }
+
+  Duration time(std::string_view key) const {
+    const auto us = node(key).value<double>();
+    if (us && *us >= 0 && *us <= kMaxTimeUs) return from_us(*us);
+    fail(key, fmt::format("a number from 0 to {:g}", kMaxTimeUs));
+  }
+
+  std::string text(std::string_view key) const {
+    if (auto value = node(key).value_exact<std::string>()) return *value;
+    fail(key, "a string");
+  }
+
+  [[noreturn]] void fail(std::string_view key, std::string_view expected) const {
+    fail_at(node(key).source(), fmt::format("{} must be {}", key, expected));
+  }
+
+ private:
+  const toml::node& node(std::string_view key) const {
+    if (const toml::node* found = table_.get(key)) return *found;
+    throw Error(LC_ERR_ARGUMENT, fmt::format("{}: the key '{}' is missing", path_, key));
+  }
+
+  [[noreturn]] void fail_at(const toml::source_region& where, std::string_view complaint) const {
+    throw Error(LC_ERR_ARGUMENT, fmt::format("{}:{}: {}", path_, where.begin.line, complaint));
+  }
+
+  std::string path_;
+  toml::table table_;
+};
+
+Workload read_keys(const fs::path& path) {
+  const KeyFile keys(path);
+  Workload workload;
+  workload.name = keys.text("name");
+  workload.ranks = keys.integer("ranks", 1, kMaxRanks);
+  workload.ranks_per_node = keys.integer("ranks_per_node", 1, kMaxRanks);
+  workload.steps = keys.integer("steps", 1, kMaxSteps);
+  workload.compute = keys.time("compute_us");
+  workload.halo_bytes = keys.integer("halo_bytes", 0, kMaxBytes);
+  workload.vector_bytes = keys.integer("vector_bytes", 0, kMaxBytes);
+  if (workload.vector_bytes % sizeof(double) != 0) keys.fail("vector_bytes", "a multiple of 8");
+  const auto data = data_kind_named(keys.text("data"));
+  if (!data) keys.fail("data", fmt::format("one of {}", fmt::join(kDataKindNames, ", ")));
+  workload.data = *data;
+  workload.seed = keys.integer("seed", INT64_MIN, INT64_MAX);
+  return workload;
+}
+
+Lateness lateness_row(const CsvReader& csv, const Workload& workload) {
+  return {csv.index(0, workload.steps), csv.index(1, workload.ranks),
+          from_us(csv.number(2, kMaxTimeUs))};
+}
+
+bool same_step_and_rank(const Lateness& a, const Lateness& b) {
+  return a.step == b.step && a.rank == b.rank;
+}
+
+// Sorting has lost the line numbers, so this reads the file again.
+void blame_second_row(const fs::path& path, const Workload& workload, const Lateness& repeated) {
+  bool seen = false;
+  for (CsvReader csv(path, kLateHeader); csv.next();) {
+    if (!same_step_and_rank(lateness_row(csv, workload), repeated)) continue;
+    if (std::exchange(seen, true)) {
+      csv.fail(fmt::format("a second row for rank {} in step {}", repeated.rank, repeated.step));
+    }
+  }
+}
+
+std::vector<Lateness> read_lateness(const fs::path& path, const Workload& workload) {
+  std::vector<Lateness> rows;
+  for (CsvReader csv(path, kLateHeader); csv.next();) rows.push_back(lateness_row(csv, workload));
+  std::ranges::sort(rows);
+  const auto repeated = std::ranges::adjacent_find(rows, same_step_and_rank);
+  if (repeated != rows.end()) blame_second_row(path, workload, *repeated);
+  return rows;
+}
+
+std::vector<Burst> read_bursts(const fs::path& path, const Workload& workload) {
+  std::vector<Burst> rows;
+  for (CsvReader csv(path, kBurstsHeader); csv.next();) {
+    rows.push_back({from_us(csv.number(0, kMaxTimeUs)), from_us(csv.number(1, kMaxTimeUs)),
+                    csv.index(2, workload.nodes()), csv.number(3, 1)});
+  }
+  std::sort(rows.begin(), rows.end());
+  return rows;
+}
+
+template <typename Writer>
+void write_file(const fs::path& path, const Writer& write) {
+  std::ofstream file(path);
+  write(file);
+  if (!file.flush()) throw_errno(LC_ERR_ARGUMENT, "write " + path.string());
+}
+
+void write_keys(std::ostream& out, const Workload& workload) {
+  out << "name = " << toml::json_formatter(toml::value<std::string>(workload.name)) << '\n';
+  fmt::print(out, "ranks = {}\nranks_per_node = {}\nsteps = {}\ncompute_us = {}\n", workload.ranks,
+             workload.ranks_per_node, workload.steps, to_us(workload.compute));
+  fmt::print(out, "halo_bytes = {}\nvector_bytes = {}\ndata = \"{}\"\nseed = {}\n",
+             workload.halo_bytes, workload.vector_bytes, name_of(workload.data),
+             static_cast<int64_t>(workload.seed));
+}
+
+}  // namespace
+
+Workload read_workload(const fs::path& folder) {
+  Workload workload = read_keys(folder / "workload.toml");
+  workload.late = read_lateness(folder / "late.csv", workload);
+  workload.bursts = read_bursts(folder / "bursts.csv", workload);
+  return workload;
+}
+
+void write_workload(const Workload& workload, const fs::path& folder) {
+  std::error_code reported_by_the_first_write;
+  fs::create_directories(folder, reported_by_the_first_write);
+  write_file(folder / "workload.toml", [&](std::ostream& out) { write_keys(out, workload); });
+  write_file(folder / "late.csv", [&](std::ostream& out) {
+    out << kLateHeader << '\n';
+    for (const Lateness& row : workload.late) {
+      fmt::print(out, "{},{},{}\n", row.step, row.rank, to_us(row.late));
+    }
+  });
+  write_file(folder / "bursts.csv", [&](std::ostream& out) {
+    out << kBurstsHeader << '\n';
+    for (const Burst& row : workload.bursts) {
+      fmt::print(out, "{},{},{},{}\n", to_us(row.start), to_us(row.duration), row.node, row.share);
+    }
+  });
+}
+
+}  // namespace lc::workload

@@ -1,0 +1,40 @@
+#include "workload/play_options.hpp"
+
+#include <CLI/CLI.hpp>
+
+namespace lc::workload {
+namespace {
+
+template <typename Choice>
+void add_either(CLI::App& command, const std::string& flag, Choice& choice, Choice first,
+                Choice second, const std::string& help) {
+  const auto choose = [&choice, first, second](const std::string& name) {
+    choice = name == name_of(first) ? first : second;
+  };
+  command.add_option_function<std::string>(flag, choose, help)
+      ->check(CLI::IsMember({name_of(first), name_of(second)}))
+      ->default_str(name_of(choice));
+}
+
+}  // namespace
+
+const char* name_of(Buffers buffers) { return buffers == Buffers::kShared ? "shared" : "private"; }
+const char* name_of(Order order) { return order == Order::kOverlapped ? "overlapped" : "blocking"; }
+
+void add_step_options(CLI::App& command, PlayOptions& options) {
+  add_either(command, "--order", options.order, Order::kOverlapped, Order::kBlocking,
+             "Whether a step's three operations are in flight together");
+  command.add_flag("--json", options.json, "End with the results as one line of JSON");
+}
+
+void add_play_options(CLI::App& command, PlayOptions& options) {
+  command
+      .add_option("--baseline", options.baseline,
+                  "Use a fixed schedule, with plain sums and no agreement")
+      ->check(CLI::IsMember({"binomial", "doubling", "halving", "grid"}));
+  add_either(command, "--buffers", options.buffers, Buffers::kShared, Buffers::kPrivate,
+             "Whether the library or the program allocates the vector and its result");
+  add_step_options(command, options);
+}
+
+}  // namespace lc::workload

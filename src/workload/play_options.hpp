@@ -1,0 +1,40 @@
+#pragma once
+
+// The choices that the benchmark and the simulator share, so that a real run and its prediction are
+// one word apart.
+
+#include <cstdint>
+#include <string>
+
+namespace CLI {
+class App;
+}
+
+namespace lc::workload {
+
+enum class Buffers : uint8_t {
+  kShared,   // Allocated by the library, with one result for each node.
+  kPrivate,  // The program's own.
+};
+
+enum class Order : uint8_t {
+  kOverlapped,  // Halo, 8-byte value and vector are issued in that order, then waited for together.
+  kBlocking,    // Each completes before the next is issued.
+};
+
+struct PlayOptions {
+  std::string baseline;  // binomial, doubling, halving or grid; empty for the library itself.
+  Buffers buffers = Buffers::kShared;
+  Order order = Order::kOverlapped;
+  bool json = false;
+};
+
+const char* name_of(Buffers buffers);
+const char* name_of(Order order);
+
+// --order and --json, which mean something to any library.
+void add_step_options(CLI::App& command, PlayOptions& options);
+// Those two, --baseline and --buffers.
+void add_play_options(CLI::App& command, PlayOptions& options);
+
+}  // namespace lc::workload
