@@ -11,6 +11,7 @@ include(cmake/Conventions.cmake)
 add_subdirectory(src/base)
 add_subdirectory(src/net)
 add_subdirectory(src/protocol)
+add_subdirectory(src/workload)
 add_subdirectory(src/cli)
 
 if(LATECOMER_TESTS)

@@ -3,10 +3,12 @@ find_package(CLI11 REQUIRED)
 add_executable(latecomer_cli
   main.cpp
   settings_command.cpp
+  workload_command.cpp
 )
 set_target_properties(latecomer_cli PROPERTIES OUTPUT_NAME latecomer)
 target_compile_definitions(latecomer_cli PRIVATE LATECOMER_VERSION="${PROJECT_VERSION}")
 target_link_libraries(latecomer_cli PRIVATE
   CLI11::CLI11
   lc_base
+  lc_workload
 )

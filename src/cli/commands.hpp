@@ -8,5 +8,6 @@
 namespace lc::cli {
 
 void add_settings_command(CLI::App& app);
+void add_workload_command(CLI::App& app);
 
 }  // namespace lc::cli

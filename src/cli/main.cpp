@@ -8,6 +8,7 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
 
   lc::cli::add_settings_command(app);
+  lc::cli::add_workload_command(app);
 
   try {
     app.parse(argc, argv);

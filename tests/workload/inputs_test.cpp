@@ -37,7 +37,8 @@ TEST(Inputs, WideValuesAreLogUniformOverTwentyFourDecades) {
 TEST(Inputs, CancellingPairsLeaveLittle) {
   const Inputs inputs(DataKind::kCancelling, 1);
   const auto left_by = [&](Rank a, Rank b) {
-    return mean_over_slots([&](int at) { return std::abs(inputs.draw(a, at) + inputs.draw(b, at)); });
+    return mean_over_slots(
+        [&](int at) { return std::abs(inputs.draw(a, at) + inputs.draw(b, at)); });
   };
   EXPECT_NEAR(left_by(4, 5), 1.13, 0.02);
   EXPECT_GT(left_by(5, 6), 1e11);

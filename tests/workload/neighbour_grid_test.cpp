@@ -17,7 +17,8 @@ TEST(NeighbourGrid, IsAsCubicAsPossible) {
 
 TEST(NeighbourGrid, WrapsAround) {
   std::vector<Rank> neighbours(NeighbourGrid::kDirections);
-  for (size_t d = 0; d < neighbours.size(); ++d) neighbours[d] = NeighbourGrid(27).destination(0, d);
+  for (size_t d = 0; d < neighbours.size(); ++d)
+    neighbours[d] = NeighbourGrid(27).destination(0, d);
   EXPECT_THAT(neighbours, ElementsAre(18, 9, 6, 3, 2, 1));
 }
 

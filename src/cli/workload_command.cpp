@@ -1,0 +1,125 @@
+#include <fmt/format.h>
+
+#include <filesystem>
+#include <optional>
+
+#include "cli/commands.hpp"
+#include "workload/folder.hpp"
+#include "workload/generate.hpp"
+
+namespace lc::cli {
+namespace {
+
+using namespace workload;
+
+// What is not given stays as in the public workload, or in the recording.
+struct WorkloadOptions {
+  std::string source;
+  std::string out;
+  std::optional<uint32_t> ranks, ranks_per_node, steps;
+  std::optional<uint64_t> halo_bytes, vector_bytes, seed;
+  std::optional<Duration> compute;
+  std::string data;
+  double time_scale = 1;
+  Disturbance disturbance;
+  bool aligned = false;
+};
+
+Workload reshape(const Workload& base, const WorkloadOptions& options) {
+  return {.name = base.name,
+          .ranks = options.ranks.value_or(base.ranks),
+          .ranks_per_node = options.ranks_per_node.value_or(base.ranks_per_node),
+          .steps = options.steps.value_or(base.steps),
+          .compute = options.compute.value_or(base.compute),
+          .halo_bytes = options.halo_bytes.value_or(base.halo_bytes),
+          .vector_bytes = options.vector_bytes.value_or(base.vector_bytes),
+          .data = data_kind_named(options.data).value_or(base.data),
+          .seed = options.seed.value_or(base.seed)};
+}
+
+// A public name wins over a folder of that name, which is likely to be an earlier output.
+Workload make(const WorkloadOptions& options) {
+  const bool is_public = std::ranges::count(public_workload_names(), options.source) != 0;
+  if (is_public || !std::filesystem::is_directory(options.source)) {
+    return generate(reshape({.name = options.source}, options), options.disturbance);
+  }
+  const Workload recording = read_workload(options.source);
+  return replay(recording, reshape(recording, options),
+                options.aligned ? Phase::kAligned : Phase::kStaggered);
+}
+
+void run(const WorkloadOptions& options) {
+  if (options.vector_bytes.value_or(0) % sizeof(double) != 0) {
+    throw CLI::ValidationError("--vector-bytes", "must be a multiple of 8");
+  }
+  Workload workload = make(options);
+  stretch(workload, options.time_scale);
+  write_workload(workload, options.out);
+  fmt::print("{}: {} ranks on {} nodes, {} steps, {} late arrivals, {} bursts\n", options.out,
+             workload.ranks, workload.nodes(), workload.steps, workload.late.size(),
+             workload.bursts.size());
+}
+
+template <typename Target>
+CLI::Option* add_time(CLI::App& command, const char* flag, Target& time, const char* help) {
+  return command
+      .add_option_function<double>(
+          flag, [&time](double us) { time = from_us(us); }, help)
+      ->check(CLI::Range(0.0, kMaxTimeUs).description(""));
+}
+
+void add_shape_options(CLI::App& command, WorkloadOptions& options) {
+  const auto count = CLI::Range(1U, kMaxRanks).description("");
+  const auto bytes = CLI::Range(uint64_t{0}, kMaxBytes).description("");
+  const auto units = CLI::AsSizeValue(/*kb_is_1000=*/false).description("");
+  command.add_option("--ranks", options.ranks, "[8192]")->check(count);
+  command.add_option("--ranks-per-node", options.ranks_per_node, "[8]")->check(count);
+  command.add_option("--steps", options.steps, "[200]")->check(count);
+  add_time(command, "--compute-us", options.compute, "Of a rank that is on time [700]");
+  command.add_option("--halo-bytes", options.halo_bytes, "To each of six neighbours [16K]")
+      ->transform(units)
+      ->check(bytes);
+  command.add_option("--vector-bytes", options.vector_bytes, "[4M]")
+      ->transform(units)
+      ->check(bytes);
+  command.add_option("--data", options.data, "[forces]")
+      ->check(
+          CLI::IsMember(std::vector<std::string>(kDataKindNames.begin(), kDataKindNames.end())));
+  command.add_option("--seed", options.seed, "[1]");
+  command.add_option("--time-scale", options.time_scale, "Stretches every time, for slow networks")
+      ->check(CLI::PositiveNumber);
+}
+
+void add_disturbance_options(CLI::App& command, Disturbance& disturbance) {
+  const char* group = "Public workloads only";
+  add_time(command, "--late-us", disturbance.late, "The most that a rank is late by [400]")
+      ->group(group);
+  add_time(command, "--burst-us", disturbance.burst, "How long a burst lasts [200]")
+      ->check(CLI::PositiveNumber)
+      ->group(group);
+  add_time(command, "--burst-gap-us", disturbance.burst_gap, "The mean gap on each link [20000]")
+      ->group(group);
+  command.add_option("--burst-share", disturbance.burst_share, "Of the link [0.6]")
+      ->check(CLI::Range(0.0, 1.0))
+      ->group(group);
+}
+
+}  // namespace
+
+void add_workload_command(CLI::App& app) {
+  auto options = std::make_shared<WorkloadOptions>();
+  CLI::App& command = *app.add_subcommand("workload", "Write a workload for bench or sim");
+  command
+      .add_option("NAME", options->source,
+                  fmt::format("{}; or a recorded workload's folder, to replay it at another size",
+                              fmt::join(public_workload_names(), ", ")))
+      ->required();
+  command.add_option("OUT", options->out, "The folder to write")->required();
+  add_shape_options(command, *options);
+  add_disturbance_options(command, options->disturbance);
+  command.add_flag("--aligned", options->aligned, "All copies of the recording play the same step")
+      ->group("Recordings only");
+  command.callback([options] { run(*options); });
+}
+
+}  // namespace lc::cli
