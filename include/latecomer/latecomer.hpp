@@ -1,0 +1,371 @@
+// The C API of latecomer.h with owners, ranges and exceptions. Header only; C++20.
+//
+// Requests, buffers and shared results must not outlive the communicator that made them.
+#pragma once
+
+#include <algorithm>
+#include <exception>
+#include <memory>
+#include <optional>
+#include <ranges>
+#include <span>
+#include <stdexcept>
+#include <string>
+#include <type_traits>
+#include <utility>
+#include <vector>
+
+#include "latecomer/latecomer.h"
+
+namespace latecomer {
+
+// Why a communicator failed: lc_failure, but still valid once the communicator is gone.
+struct Failure {
+  lc_cause cause;
+  uint64_t sequence;
+  bool in_doubt;
+  bool agreed;
+  std::vector<int> ranks;
+};
+
+class Error : public std::runtime_error {
+ public:
+  Error(lc_status status, const std::string& text) : std::runtime_error(text), status_(status) {}
+  lc_status status() const { return status_; }
+
+ private:
+  lc_status status_;
+};
+
+// The communicator has failed for good. The survivors may shrink it and go on.
+class Failed : public Error {
+ public:
+  Failed(const std::string& text, Failure failure)
+      : Error(LC_ERR_FAILED, text), failure_(std::move(failure)) {}
+  const Failure& failure() const { return failure_; }
+
+ private:
+  Failure failure_;
+};
+
+// An element for LC_MINLOC and LC_MAXLOC.
+template <typename T>
+struct Indexed {
+  T value;
+  int32_t index;
+};
+
+namespace detail {
+
+inline void check(lc_status status, lc_comm* comm) {
+  if (status == LC_OK) return;
+  const std::string text = lc_last_error();
+  lc_failure why{};
+  if (status != LC_ERR_FAILED || comm == nullptr || lc_comm_failure(comm, &why) != LC_OK) {
+    throw Error(status, text);
+  }
+  throw Failed(text, {why.cause, why.sequence, why.in_doubt != 0, why.agreed != 0,
+                      std::vector<int>(why.ranks, why.ranks + why.rank_count)});
+}
+
+template <typename T>
+constexpr std::optional<lc_type> find_type() {
+  if (std::is_same_v<T, double>) return LC_FLOAT64;
+  if (std::is_same_v<T, float>) return LC_FLOAT32;
+  if (std::is_integral_v<T> && sizeof(T) == 4) return std::is_signed_v<T> ? LC_INT32 : LC_UINT32;
+  if (std::is_integral_v<T> && sizeof(T) == 8) return std::is_signed_v<T> ? LC_INT64 : LC_UINT64;
+  if (std::is_same_v<T, uint8_t> || std::is_same_v<T, std::byte>) return LC_BYTE;
+  if (std::is_same_v<T, Indexed<double>>) return LC_FLOAT64_INDEX;
+  if (std::is_same_v<T, Indexed<float>>) return LC_FLOAT32_INDEX;
+  if (std::is_same_v<T, Indexed<int32_t>>) return LC_INT32_INDEX;
+  if (std::is_same_v<T, Indexed<int64_t>>) return LC_INT64_INDEX;
+  return std::nullopt;
+}
+
+template <typename T>
+constexpr lc_type type_of() {
+  static_assert(find_type<T>().has_value(), "Latecomer cannot reduce elements of this type");
+  return *find_type<T>();
+}
+
+template <typename Range>
+using Element = std::ranges::range_value_t<Range>;
+
+// Read-only elements of the same type as those of `Range`.
+template <typename Range>
+using InputLike = std::span<const Element<Range>>;
+
+// A temporary container is refused: it would be gone before a request completes.
+template <typename Range>
+concept Array = std::ranges::contiguous_range<Range> && std::ranges::borrowed_range<Range> &&
+                std::is_trivially_copyable_v<Element<Range>>;
+
+}  // namespace detail
+
+// A collective in flight. Its buffers belong to the library until it is over, so dropping a
+// request waits for it; any failure then shows in the communicator's next call.
+class [[nodiscard]] Request {
+ public:
+  Request() = default;
+  Request(lc_comm* comm, lc_request* request) : comm_(comm), request_(request) {}
+
+  void wait() {
+    lc_request* request = request_.release();
+    detail::check(lc_wait(&request), comm_);
+  }
+
+  // Whether it has completed. Does not block.
+  bool test() {
+    int done = 1;
+    lc_request* request = request_.release();
+    const lc_status status = request != nullptr ? lc_test(&request, &done) : LC_OK;
+    request_.reset(request);
+    detail::check(status, comm_);
+    return done != 0;
+  }
+
+ private:
+  struct Wait {
+    void operator()(lc_request* request) const { lc_wait(&request); }
+  };
+
+  lc_comm* comm_ = nullptr;
+  std::unique_ptr<lc_request, Wait> request_;
+};
+
+// Elements in memory that the library lends, and takes back through `GiveBack`.
+template <typename T, auto GiveBack>
+class Lent {
+ public:
+  Lent() = default;
+  Lent(lc_comm* comm, T* data, size_t count) : data_(data, Return{comm}), count_(count) {}
+
+  T* data() const { return data_.get(); }
+  size_t size() const { return data_ ? count_ : 0; }
+  T* begin() const { return data(); }
+  T* end() const { return data() + size(); }
+  T& operator[](size_t index) const { return data()[index]; }
+
+ private:
+  struct Return {
+    lc_comm* comm;
+    void operator()(T* data) const { GiveBack(comm, data); }
+  };
+
+  std::unique_ptr<T, Return> data_;
+  size_t count_ = 0;
+};
+
+// An input that a reduction reads without a copy. Its elements start with no particular value.
+template <typename T>
+using Buffer = Lent<T, lc_free>;
+
+// The one result that a node's ranks share.
+template <typename T>
+using SharedResult = Lent<const T, lc_release>;
+
+// An allreduce in flight whose result will be shared.
+template <typename T>
+class [[nodiscard]] SharedRequest {
+ public:
+  SharedRequest(lc_comm* comm, std::span<const T> in, lc_op op)
+      : state_(std::make_unique<State>(comm, in.size())) {
+    lc_request* request = nullptr;
+    detail::check(lc_iallreduce_shared(comm, in.data(), &state_->result, in.size(),
+                                       detail::type_of<T>(), op, &request),
+                  comm);
+    state_->request = Request(comm, request);
+  }
+
+  bool test() { return state_->request.test(); }
+
+  SharedResult<T> wait() {
+    state_->request.wait();
+    const void* result = std::exchange(state_->result, nullptr);
+    return {state_->comm, static_cast<const T*>(result), state_->count};
+  }
+
+ private:
+  // On the heap, because the library keeps the address of `result`.
+  struct State {
+    State(lc_comm* of, size_t elements) : comm(of), count(elements) {}
+    ~State() {
+      request = {};
+      if (result != nullptr) lc_release(comm, result);
+    }
+
+    lc_comm* comm;
+    size_t count;
+    const void* result = nullptr;
+    Request request;
+  };
+
+  std::unique_ptr<State> state_;
+};
+
+template <detail::Array Block>
+lc_halo_send send_to(int rank, Block&& block) {
+  return {rank, std::ranges::data(block), std::span(block).size_bytes()};
+}
+
+template <detail::Array Block>
+lc_halo_receive receive_from(int rank, Block&& block) {
+  return {rank, std::ranges::data(block), std::span(block).size_bytes()};
+}
+
+// Each collective is the C function of the same name. For a reduction in place, pass one range
+// twice. Ranges whose sizes do not fit are refused as a null buffer would be.
+class Communicator {
+ public:
+  // Joins the job.
+  static Communicator init(const lc_config& config = LC_CONFIG_INIT) {
+    lc_comm* world = nullptr;
+    detail::check(lc_init(&config, &world), nullptr);
+    return Communicator(world);
+  }
+
+  // Takes `comm` over. Destruction is collective, except when an exception passes: the other ranks
+  // cannot know of that, so the communicator is aborted first and they get an error.
+  explicit Communicator(lc_comm* comm) : comm_(comm, Free{std::uncaught_exceptions()}) {}
+
+  lc_comm* get() const { return comm_.get(); }
+  int rank() const { return lc_comm_rank(get()); }
+  int size() const { return lc_comm_size(get()); }
+  int node(int rank) const { return lc_comm_node(get(), rank); }
+  const char* host(int rank) const { return lc_comm_host(get(), rank); }
+
+  Communicator dup() { return Communicator(make(lc_comm_dup)); }
+  Communicator shrink() { return Communicator(make(lc_comm_shrink)); }
+  std::optional<Communicator> split(int color, int key) {
+    lc_comm* part = make(lc_comm_split, color, key);
+    return part != nullptr ? std::optional(Communicator(part)) : std::nullopt;
+  }
+  void abort() { check(lc_comm_abort(get())); }
+  void dump(int fd) { check(lc_comm_dump(get(), fd)); }
+
+  template <typename T>
+  Buffer<T> allocate(size_t count) {
+    static_assert(std::is_trivially_copyable_v<T>);
+    if (count > SIZE_MAX / sizeof(T)) throw std::bad_array_new_length();
+    void* memory = nullptr;
+    check(lc_alloc(get(), count * sizeof(T), &memory));
+    return {get(), static_cast<T*>(memory), count};
+  }
+
+  template <detail::Array Out>
+  Request iallreduce(detail::InputLike<Out> in, Out&& out, lc_op op = LC_SUM) {
+    const size_t count = std::max(in.size(), std::ranges::size(out));
+    return start(lc_iallreduce, if_sized(in, count), if_sized(out, count), count, kType<Out>, op);
+  }
+
+  template <detail::Array In>
+  SharedRequest<detail::Element<In>> iallreduce_shared(In&& in, lc_op op = LC_SUM) {
+    return {get(), in, op};
+  }
+
+  // `out` may be empty except at the root.
+  template <detail::Array Out>
+  Request ireduce(detail::InputLike<Out> in, Out&& out, lc_op op, int root) {
+    return start(lc_ireduce, in.data(), if_sized(out, in.size()), in.size(), kType<Out>, op, root);
+  }
+
+  template <detail::Array Out>
+  Request ireduce_scatter(detail::InputLike<Out> in, Out&& out, lc_op op = LC_SUM) {
+    const size_t count = std::ranges::size(out);
+    return start(lc_ireduce_scatter, if_sized(in, count * size()), std::ranges::data(out), count,
+                 kType<Out>, op);
+  }
+
+  // This and the allgather move elements of any trivially copyable type.
+  template <detail::Array Data>
+  Request ibroadcast(Data&& data, int root) {
+    return start(lc_ibroadcast, std::ranges::data(data), std::span(data).size_bytes(), LC_BYTE,
+                 root);
+  }
+
+  template <detail::Array Out>
+  Request iallgather(detail::InputLike<Out> in, Out&& out) {
+    return start(lc_iallgather, in.data(), if_sized(out, in.size() * size()), in.size_bytes(),
+                 LC_BYTE);
+  }
+
+  Request ibarrier() { return start(lc_ibarrier); }
+
+  Request ihalo(std::span<const lc_halo_send> sends, std::span<const lc_halo_receive> receives) {
+    return start(lc_ihalo, sends.data(), sends.size(), receives.data(), receives.size());
+  }
+
+  template <detail::Array Out>
+  void allreduce(detail::InputLike<Out> in, Out&& out, lc_op op = LC_SUM) {
+    iallreduce(in, out, op).wait();
+  }
+  template <typename T>
+    requires(!std::ranges::range<T>)
+  [[nodiscard]] T allreduce(T value, lc_op op = LC_SUM) {
+    check(lc_allreduce(get(), &value, &value, 1, detail::type_of<T>(), op));
+    return value;
+  }
+  template <detail::Array In>
+  SharedResult<detail::Element<In>> allreduce_shared(In&& in, lc_op op = LC_SUM) {
+    return iallreduce_shared(in, op).wait();
+  }
+  template <detail::Array Out>
+  void reduce(detail::InputLike<Out> in, Out&& out, lc_op op, int root) {
+    ireduce(in, out, op, root).wait();
+  }
+  template <detail::Array Out>
+  void reduce_scatter(detail::InputLike<Out> in, Out&& out, lc_op op = LC_SUM) {
+    ireduce_scatter(in, out, op).wait();
+  }
+  template <detail::Array Data>
+  void broadcast(Data&& data, int root) {
+    ibroadcast(data, root).wait();
+  }
+  template <detail::Array Out>
+  void allgather(detail::InputLike<Out> in, Out&& out) {
+    iallgather(in, out).wait();
+  }
+  void barrier() { check(lc_barrier(get())); }
+  void halo(std::span<const lc_halo_send> sends, std::span<const lc_halo_receive> receives) {
+    ihalo(sends, receives).wait();
+  }
+
+ private:
+  struct Free {
+    int exceptions_at_start;
+    void operator()(lc_comm* comm) const {
+      if (std::uncaught_exceptions() > exceptions_at_start) lc_comm_abort(comm);
+      lc_comm_free(comm);
+    }
+  };
+
+  template <typename Range>
+  static constexpr lc_type kType = detail::type_of<detail::Element<Range>>();
+
+  // Throwing here would let this rank skip a collective that the others enter. Handing the library
+  // a null buffer instead makes the refused call take its place in the order.
+  template <typename Range>
+  static auto* if_sized(Range& range, size_t count) {
+    return std::ranges::size(range) == count ? std::ranges::data(range) : nullptr;
+  }
+
+  void check(lc_status status) const { detail::check(status, get()); }
+
+  template <typename Function, typename... Arguments>
+  Request start(Function function, Arguments... arguments) {
+    lc_request* request = nullptr;
+    check(function(get(), arguments..., &request));
+    return {get(), request};
+  }
+
+  template <typename Function, typename... Arguments>
+  lc_comm* make(Function function, Arguments... arguments) {
+    lc_comm* made = nullptr;
+    check(function(get(), arguments..., &made));
+    return made;
+  }
+
+  std::unique_ptr<lc_comm, Free> comm_;
+};
+
+}  // namespace latecomer
