@@ -4,11 +4,13 @@ project(Latecomer VERSION 0.1.0 LANGUAGES C CXX
 
 option(LATECOMER_TESTS "Build the tests" ON)
 option(LATECOMER_WERROR "Treat warnings as errors" OFF)
+option(LATECOMER_FUZZ "Build the fuzzers in tests/fuzz; needs Clang" OFF)
 set(LATECOMER_SANITIZE "" CACHE STRING "Sanitizers to build with, as for -fsanitize=")
 
 include(cmake/Conventions.cmake)
 
 add_subdirectory(src/base)
+add_subdirectory(src/sum)
 add_subdirectory(src/net)
 add_subdirectory(src/protocol)
 add_subdirectory(src/workload)

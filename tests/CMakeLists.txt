@@ -1,3 +1,8 @@
 # One folder for each component, and one for each kind of test that crosses components.
 add_subdirectory(base)
 add_subdirectory(workload)
+add_subdirectory(support)
+add_subdirectory(sum)
+if(LATECOMER_FUZZ)
+  add_subdirectory(fuzz)
+endif()

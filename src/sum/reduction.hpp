@@ -23,7 +23,7 @@ struct Reduction {
 
 enum class Form : uint8_t { kRaw, kPartial };
 
-// No alignment is assumed.
+// No alignment is assumed. `bytes` has neither more nor less than the operand.
 struct Operand {
   Form form;
   ByteView bytes;
@@ -35,6 +35,8 @@ size_t element_bytes(lc_type type);
 bool is_defined(lc_type type, lc_op op);
 std::string_view name_of(lc_type type);
 std::string_view name_of(lc_op op);
+// The kernels chosen for this processor: "AVX-512", "AVX2", "portable", and so on.
+std::string_view kernel_set();
 
 // The most that a partial of `count` elements can take if it stands for `ranks` raw vectors.
 size_t partial_capacity_bytes(Reduction reduction, size_t count, uint64_t ranks);

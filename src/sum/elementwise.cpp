@@ -1,0 +1,135 @@
+// Plain loops, compiled once for each instruction set and vectorised by the compiler.
+
+#include "sum/elementwise.hpp"
+
+#include "base/check.hpp"
+#include "sum/operations.hpp"
+#include "sum/unaligned.hpp"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "sum/elementwise.cpp"
+#include <hwy/foreach_target.h>
+// This comes after foreach_target.h.
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace lc::sum::HWY_NAMESPACE {
+namespace {
+
+using Kernel = void (*)(size_t count, std::span<const Operand> operands, std::byte* out);
+
+// Folds elements from `first` on, in tiles of kTile whose state stays in registers across all the
+// operands. Returns where the last whole tile ended.
+template <typename Op, size_t kTile>
+HWY_INLINE size_t fold_tiles(size_t first, size_t count, std::span<const Operand> operands,
+                             std::byte* HWY_RESTRICT out) {
+  using Element = typename Op::Element;
+  for (; first + kTile <= count; first += kTile) {
+    Element state[kTile];
+    const std::byte* in = operands.front().bytes.data();
+    for (size_t i = 0; i < kTile; ++i) state[i] = Op::lift(load<Element>(in, first + i));
+    for (const Operand& operand : operands.subspan(1)) {
+      in = operand.bytes.data();
+      for (size_t i = 0; i < kTile; ++i) {
+        state[i] = Op::merge(state[i], Op::lift(load<Element>(in, first + i)));
+      }
+    }
+    for (size_t i = 0; i < kTile; ++i) store(Op::lower(state[i]), out, first + i);
+  }
+  return first;
+}
+
+template <typename Op>
+void fold(size_t count, std::span<const Operand> operands, std::byte* out) {
+  constexpr size_t kTile = 4 * kCacheLineBytes / sizeof(typename Op::Element);
+  const size_t done = fold_tiles<Op, kTile>(0, count, operands, out);
+  fold_tiles<Op, 1>(done, count, operands, out);
+}
+
+template <typename T>
+Kernel bitwise_kernel(lc_op op) {
+  switch (op) {
+    case LC_BIT_AND:
+      return fold<Plain<T, std::bit_and<>>>;
+    case LC_BIT_OR:
+      return fold<Plain<T, std::bit_or<>>>;
+    case LC_BIT_XOR:
+      return fold<Plain<T, std::bit_xor<>>>;
+    case LC_LOGICAL_AND:
+      return fold<Logical<T, std::bit_and<>>>;
+    case LC_LOGICAL_OR:
+      return fold<Logical<T, std::bit_or<>>>;
+    case LC_LOGICAL_XOR:
+      return fold<Logical<T, std::bit_xor<>>>;
+    default:
+      return nullptr;
+  }
+}
+
+// Only comparisons need the sign of an integer: the rest works on Wrapping, which may overflow.
+template <typename T, typename Wrapping = T>
+Kernel number_kernel(lc_op op) {
+  if (op == LC_SUM) return fold<Plain<Wrapping, std::plus<>>>;
+  if (op == LC_MIN) return fold<Extreme<T, std::less<>>>;
+  if (op == LC_MAX) return fold<Extreme<T, std::greater<>>>;
+  if constexpr (std::integral<T>) return bitwise_kernel<Wrapping>(op);
+  return nullptr;
+}
+
+template <typename T>
+Kernel pair_kernel(lc_op op) {
+  return op == LC_MINLOC ? fold<ExtremeLocation<T, std::less<>>>
+                         : fold<ExtremeLocation<T, std::greater<>>>;
+}
+
+Kernel kernel_for(lc_type type, lc_op op) {
+  switch (type) {
+    case LC_FLOAT64:
+      return number_kernel<double>(op);
+    case LC_FLOAT32:
+      return number_kernel<float>(op);
+    case LC_INT32:
+      return number_kernel<int32_t, uint32_t>(op);
+    case LC_UINT32:
+      return number_kernel<uint32_t>(op);
+    case LC_INT64:
+      return number_kernel<int64_t, uint64_t>(op);
+    case LC_UINT64:
+      return number_kernel<uint64_t>(op);
+    case LC_BYTE:
+      return number_kernel<uint8_t>(op);
+    case LC_FLOAT64_INDEX:
+      return pair_kernel<double>(op);
+    case LC_FLOAT32_INDEX:
+      return pair_kernel<float>(op);
+    case LC_INT32_INDEX:
+      return pair_kernel<int32_t>(op);
+    case LC_INT64_INDEX:
+      return pair_kernel<int64_t>(op);
+  }
+  return nullptr;
+}
+
+int64_t this_target() { return HWY_TARGET; }
+
+}  // namespace
+}  // namespace lc::sum::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace lc::sum {
+
+HWY_EXPORT(kernel_for);
+HWY_EXPORT(this_target);
+
+void reduce_elementwise(Reduction reduction, size_t count, std::span<const Operand> operands,
+                        std::byte* out) {
+  const auto kernel = HWY_DYNAMIC_DISPATCH(kernel_for)(reduction.type, reduction.op);
+  LC_CHECK(kernel != nullptr);
+  kernel(count, operands, out);
+}
+
+int64_t dispatched_target() { return HWY_DYNAMIC_DISPATCH(this_target)(); }
+
+}  // namespace lc::sum
+#endif

@@ -1,0 +1,100 @@
+#include "sum/reduction.hpp"
+
+#include <hwy/targets.h>
+
+#include <array>
+
+#include "sum/elementwise.hpp"
+#include "sum/exact_sum.hpp"
+#include "sum/float_environment.hpp"
+
+namespace lc::sum {
+namespace {
+
+enum class Family : uint8_t { kUnknown, kFloat, kInteger, kPair };
+
+struct TypeFacts {
+  std::string_view name;
+  size_t bytes;
+  Family family;
+};
+
+// In the order of lc_type.
+constexpr std::array<TypeFacts, 11> kTypes{{
+    {"float64", 8, Family::kFloat},
+    {"float32", 4, Family::kFloat},
+    {"int32", 4, Family::kInteger},
+    {"uint32", 4, Family::kInteger},
+    {"int64", 8, Family::kInteger},
+    {"uint64", 8, Family::kInteger},
+    {"byte", 1, Family::kInteger},
+    {"float64_index", 16, Family::kPair},
+    {"float32_index", 8, Family::kPair},
+    {"int32_index", 8, Family::kPair},
+    {"int64_index", 16, Family::kPair},
+}};
+
+// In the order of lc_op.
+constexpr std::array<std::string_view, 11> kOpNames{
+    "sum",    "min",     "max",         "minloc",     "maxloc",     "bit_and",
+    "bit_or", "bit_xor", "logical_and", "logical_or", "logical_xor"};
+
+TypeFacts facts_of(lc_type type) {
+  const auto index = static_cast<size_t>(type);
+  return index < kTypes.size() ? kTypes[index] : TypeFacts{"unknown", 0, Family::kUnknown};
+}
+
+bool is_exact_sum(Reduction reduction) {
+  return reduction.exact && reduction.op == LC_SUM &&
+         facts_of(reduction.type).family == Family::kFloat;
+}
+
+}  // namespace
+
+size_t element_bytes(lc_type type) { return facts_of(type).bytes; }
+
+bool is_defined(lc_type type, lc_op op) {
+  if (static_cast<size_t>(op) >= kOpNames.size()) return false;
+  const Family family = facts_of(type).family;
+  if (op == LC_MINLOC || op == LC_MAXLOC) return family == Family::kPair;
+  const bool arithmetic = op == LC_SUM || op == LC_MIN || op == LC_MAX;
+  return family == Family::kInteger || (family == Family::kFloat && arithmetic);
+}
+
+std::string_view name_of(lc_type type) { return facts_of(type).name; }
+
+std::string_view name_of(lc_op op) {
+  const auto index = static_cast<size_t>(op);
+  return index < kOpNames.size() ? kOpNames[index] : "unknown";
+}
+
+std::string_view kernel_set() {
+  const int64_t target = dispatched_target();
+  if (target == HWY_AVX3) return "AVX-512";
+  if (target == HWY_EMU128 || target == HWY_SCALAR) return "portable";
+  return hwy::TargetName(target);
+}
+
+size_t partial_capacity_bytes(Reduction reduction, size_t count, uint64_t ranks) {
+  return is_exact_sum(reduction) ? exact_capacity_bytes(reduction.type, count, ranks)
+                                 : count * element_bytes(reduction.type);
+}
+
+std::optional<size_t> combine(Reduction reduction, size_t count, std::span<const Operand> operands,
+                              Form out_form, std::span<std::byte> out) {
+  if (operands.empty() || !is_defined(reduction.type, reduction.op)) return std::nullopt;
+  const bool encoded = is_exact_sum(reduction);
+  const size_t raw_bytes = count * element_bytes(reduction.type);
+  const auto is_raw = [encoded](Form form) { return !encoded || form == Form::kRaw; };
+  for (const Operand& operand : operands) {
+    if (is_raw(operand.form) && operand.bytes.size() != raw_bytes) return std::nullopt;
+  }
+  if (is_raw(out_form) && out.size() < raw_bytes) return std::nullopt;
+
+  const DefaultFloatEnvironment environment;
+  if (encoded) return sum_exactly(reduction.type, count, operands, out_form, out);
+  reduce_elementwise(reduction, count, operands, out.data());
+  return raw_bytes;
+}
+
+}  // namespace lc::sum

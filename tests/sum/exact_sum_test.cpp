@@ -1,0 +1,143 @@
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "sum/grouping.hpp"
+#include "support/hostile_values.hpp"
+
+#ifdef __x86_64__
+#include <xmmintrin.h>
+#endif
+
+namespace lc::sum {
+namespace {
+
+using test::Hostility;
+using test::Inputs;
+
+template <typename T>
+constexpr Reduction kSum{sizeof(T) == 8 ? LC_FLOAT64 : LC_FLOAT32, LC_SUM};
+
+class ExactSum : public OnEveryTarget {
+ protected:
+  template <typename T>
+  std::vector<T> sum(const Inputs<T>& inputs) {
+    return elements_of<T>(
+        reduced_along_random_tree(kSum<T>, inputs[0].size(), raw_operands(inputs), random_));
+  }
+
+  template <typename T>
+  void check(const Inputs<T>& inputs, int trees = 2) {
+    const std::vector<T> expected = test::exact_sum(inputs);
+    for (int tree = 0; tree < trees; ++tree) {
+      ASSERT_EQ(test::first_difference(sum(inputs), expected), "");
+    }
+  }
+
+  template <typename T>
+  void check_hostile(Hostility hostility, size_t ranks, size_t count) {
+    const uint64_t seed = random_();
+    SCOPED_TRACE(fmt::format("{}-byte floats, hostility {}, {} ranks, {} elements, seed {}",
+                             sizeof(T), static_cast<int>(hostility), ranks, count, seed));
+    check(test::hostile_inputs<T>(hostility, ranks, count, seed));
+  }
+
+  // The expected value is written by hand, so this checks the oracle too.
+  template <typename T>
+  void check_known(const std::vector<T>& terms, T total) {
+    for (const size_t count : {1, 19, 300}) {
+      Inputs<T> inputs;
+      for (const T term : terms) inputs.emplace_back(count, term);
+      ASSERT_EQ(test::first_difference(test::exact_sum(inputs), std::vector(count, total)), "");
+      check(inputs, 8);
+    }
+  }
+
+  template <typename T>
+  void check_corners() {
+    using Limits = std::numeric_limits<T>;
+    const T inf = Limits::infinity();
+    const T max = Limits::max();
+    const T tiny = Limits::denorm_min();
+    const T ulp = Limits::epsilon();
+    const T half_top_ulp = std::ldexp(ulp, Limits::max_exponent - 2);
+    check_known<T>({-0.0, -0.0, -0.0}, -0.0);
+    check_known<T>({-0.0, 0.0, -0.0}, 0.0);
+    check_known<T>({-1, 1, -0.0}, 0.0);
+    check_known<T>({inf, -max, -max}, inf);
+    check_known<T>({inf, 1, -inf}, Limits::quiet_NaN());
+    check_known<T>({-Limits::signaling_NaN()}, Limits::quiet_NaN());
+    check_known<T>({max, max, max, -max, -max}, max);
+    check_known<T>({max, max, tiny, -max, -max}, tiny);
+    check_known<T>({-max, -half_top_ulp}, -inf);
+    check_known<T>({max, half_top_ulp, -tiny}, max);
+    check_known<T>({Limits::min(), -tiny}, std::nextafter(Limits::min(), T{0}));
+    check_known<T>({1, ulp / 2}, 1);
+    check_known<T>({1, ulp / 2, tiny}, 1 + ulp);
+    check_known<T>({1 + ulp, ulp / 2}, 1 + 2 * ulp);
+    check_known<T>({1 + ulp, ulp / 2, -tiny}, 1 + ulp);
+    check_known<T>({-1, ulp / 4, tiny}, -1 + ulp / 2);
+  }
+};
+LC_ON_EVERY_TARGET(ExactSum);
+
+TEST_P(ExactSum, CornersFollowTheContract) {
+  check_corners<double>();
+  check_corners<float>();
+}
+
+TEST_P(ExactSum, HostileValuesMatchTheOracle) {
+  for (const Hostility hostility : test::kHostilities) {
+    for (int round = 0; round < 60 && !HasFailure(); ++round) {
+      const size_t ranks = 1 + random_() % (round % 4 == 0 ? 40 : 6);
+      const size_t count = 1 + random_() % (round % 3 == 0 ? 12 : 500);
+      check_hostile<double>(hostility, ranks, count);
+      check_hostile<float>(hostility, ranks, count);
+    }
+  }
+}
+
+TEST_P(ExactSum, EveryLengthWorks) {
+  for (size_t count = 0; count <= 270 && !HasFailure(); ++count) {
+    check_hostile<double>(Hostility::kPatchwork, 5, count);
+    check_hostile<float>(Hostility::kPatchwork, 5, count);
+  }
+}
+
+TEST_P(ExactSum, ThousandsOfOperandsInOneCallDoNotOverflow) {
+  for (const double value : {std::nextafter(2.0, 0.0), -std::nextafter(2.0, 0.0)}) {
+    Inputs<double> inputs(70'000, std::vector(17, value));
+    inputs[0].assign(17, 0x1.0000000000001p-20);
+    const OwnedOperand total = combined(kSum<double>, 17, raw_operands(inputs), Form::kRaw);
+    EXPECT_EQ(test::first_difference(elements_of<double>(total), test::exact_sum(inputs)), "");
+  }
+}
+
+#ifdef __x86_64__
+TEST_P(ExactSum, TheCallersEnvironmentIsIgnoredAndKept) {
+  constexpr unsigned kDefault = 0x1f80;
+  constexpr unsigned kFlushSubnormals = 0x8040;
+  constexpr unsigned kEveryTrap = 0;
+  for (const unsigned modes : {kDefault, kDefault | _MM_ROUND_UP, kDefault | _MM_ROUND_DOWN,
+                               kDefault | _MM_ROUND_TOWARD_ZERO | _MM_EXCEPT_DIV_ZERO,
+                               kDefault | kFlushSubnormals, kEveryTrap}) {
+    for (const Hostility hostility : test::kHostilities) {
+      for (const size_t count : {2, 200}) {
+        const auto doubles = test::hostile_inputs<double>(hostility, 6, count, random_());
+        const auto floats = test::hostile_inputs<float>(hostility, 6, count, random_());
+        _mm_setcsr(modes);
+        const std::vector<double> double_sums = sum(doubles);
+        const std::vector<float> float_sums = sum(floats);
+        const unsigned modes_after = _mm_getcsr();
+        _mm_setcsr(kDefault);
+        EXPECT_EQ(modes_after, modes);
+        EXPECT_EQ(test::first_difference(double_sums, test::exact_sum(doubles)), "");
+        EXPECT_EQ(test::first_difference(float_sums, test::exact_sum(floats)), "");
+      }
+    }
+  }
+}
+#endif
+
+}  // namespace
+}  // namespace lc::sum

@@ -1,0 +1,93 @@
+#pragma once
+
+// What the tests of combine() share: running on every kernel set, and reducing along random trees.
+
+#include <gtest/gtest.h>
+#include <hwy/targets.h>
+
+#include <algorithm>
+#include <random>
+
+#include "sum/reduction.hpp"
+#include "support/oracle.hpp"
+
+namespace lc::sum {
+
+class OnEveryTarget : public testing::TestWithParam<int64_t> {
+ protected:
+  void SetUp() override { hwy::SetSupportedTargetsForTest(GetParam()); }
+  void TearDown() override { hwy::SetSupportedTargetsForTest(0); }
+
+  std::mt19937_64 random_{1};
+};
+
+#define LC_ON_EVERY_TARGET(suite)                                                             \
+  INSTANTIATE_TEST_SUITE_P(On, suite, testing::ValuesIn(hwy::SupportedAndGeneratedTargets()), \
+                           [](const auto& target) { return hwy::TargetName(target.param); })
+
+// An operand that is misaligned at will, and ends where its allocation does, so that a sanitizer
+// sees any read beyond it.
+struct OwnedOperand {
+  OwnedOperand(Form its_form, ByteView content, uint64_t its_ranks = 1, size_t its_offset = 0)
+      : form(its_form), ranks(its_ranks), offset(its_offset), storage(offset + content.size()) {
+    std::ranges::copy(content, storage.begin() + offset);
+  }
+  ByteView bytes() const { return ByteView(storage).subspan(offset); }
+  Operand view() const { return {form, bytes()}; }
+
+  Form form;
+  uint64_t ranks;
+  size_t offset;
+  Bytes storage;
+};
+
+template <typename T>
+std::vector<OwnedOperand> raw_operands(const test::Inputs<T>& inputs) {
+  std::vector<OwnedOperand> operands;
+  for (const std::vector<T>& input : inputs) {
+    operands.emplace_back(Form::kRaw, std::as_bytes(std::span(input)), 1, operands.size() % 11);
+  }
+  return operands;
+}
+
+template <typename T>
+std::vector<T> elements_of(const OwnedOperand& raw) {
+  std::vector<T> elements(raw.bytes().size() / sizeof(T));
+  std::ranges::copy(raw.bytes(), std::as_writable_bytes(std::span(elements)).begin());
+  return elements;
+}
+
+// Gives combine() exactly the room that is promised to be enough. Throws if it refuses.
+inline OwnedOperand combined(Reduction reduction, size_t count, std::span<const OwnedOperand> group,
+                             Form form) {
+  std::vector<Operand> operands;
+  uint64_t ranks = 0;
+  for (const OwnedOperand& operand : group) {
+    operands.push_back(operand.view());
+    ranks += operand.ranks;
+  }
+  const size_t offset = ranks % 9;
+  Bytes storage(offset + (form == Form::kRaw ? count * element_bytes(reduction.type)
+                                             : partial_capacity_bytes(reduction, count, ranks)),
+                std::byte{0xa5});
+  const std::span out = std::span(storage).subspan(offset);
+  return {form, out.first(combine(reduction, count, operands, form, out).value()), ranks, offset};
+}
+
+// Replaces random groups of operands by their partials a random number of times, then finishes.
+inline OwnedOperand reduced_along_random_tree(Reduction reduction, size_t count,
+                                              std::vector<OwnedOperand> operands,
+                                              std::mt19937_64& random) {
+  for (size_t steps = random() % (operands.size() + 2); steps > 0; --steps) {
+    std::ranges::shuffle(operands, random);
+    const size_t size = 1 + random() % std::min<size_t>(operands.size(), 2 << random() % 5);
+    OwnedOperand partial =
+        combined(reduction, count, std::span(operands).last(size), Form::kPartial);
+    operands.erase(operands.end() - size, operands.end());
+    operands.push_back(std::move(partial));
+  }
+  std::ranges::shuffle(operands, random);
+  return combined(reduction, count, operands, Form::kRaw);
+}
+
+}  // namespace lc::sum
