@@ -1,0 +1,40 @@
+#pragma once
+
+#include "protocol/host.hpp"
+
+namespace lc::protocol {
+
+// One operation's view of its node and of the driver.
+class Channel {
+ public:
+  Channel(const Layout& layout, NodeId self, Host& host, Seq seq, const Operation& operation)
+      : layout_(layout), self_(self), host_(host), seq_(seq), operation_(operation) {}
+
+  const Layout& layout() const { return layout_; }
+  NodeId self() const { return self_; }
+  Host& host() const { return host_; }
+  Seq seq() const { return seq_; }
+  const Operation& operation() const { return operation_; }
+
+  void tell(NodeId to, Message::Topic topic) {
+    host_.send(to, Urgency::kControl, {seq_, operation_, topic});
+  }
+  void send(NodeId to, Urgency urgency, Message::Topic topic, Payload payload) {
+    if (payload) ++unsent_;
+    host_.send(to, urgency, {seq_, operation_, topic, {}, std::move(payload)});
+  }
+
+  void note_sent() { --unsent_; }
+  // Whether every payload has left the node.
+  bool drained() const { return unsent_ == 0; }
+
+ private:
+  const Layout& layout_;
+  NodeId self_;
+  Host& host_;
+  Seq seq_;
+  Operation operation_;
+  uint32_t unsent_ = 0;
+};
+
+}  // namespace lc::protocol

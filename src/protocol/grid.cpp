@@ -1,0 +1,41 @@
+#include "protocol/grid.hpp"
+
+namespace lc::protocol {
+
+Grid::Grid(uint32_t node_count, const Plan& plan)
+    : hierarchy_(node_count, plan.row_nodes, plan.upper_radix), place_values_{0, 1} {
+  for (uint32_t level = 1; level < hierarchy_.top().level; ++level) {
+    place_values_.push_back(place_values_.back() * hierarchy_.radix(level));
+  }
+}
+
+uint32_t Grid::owning_child(Group group, uint32_t piece) const {
+  // Adding the lower digits spreads the roots even when there are fewer pieces than nodes.
+  const uint32_t place = place_values_[group.level];
+  return (piece / place + piece % place) % hierarchy_.child_count(group);
+}
+
+NodeId Grid::owner(Group group, uint32_t piece) const {
+  while (group.level > 0) group = hierarchy_.child(group, owning_child(group, piece));
+  return group.index;
+}
+
+Group Grid::realm(NodeId node, uint32_t piece) const {
+  Group group{0, node};
+  while (group != hierarchy_.top()) {
+    const Group parent = hierarchy_.parent(group);
+    if (hierarchy_.child(parent, owning_child(parent, piece)) != group) break;
+    group = parent;
+  }
+  return group;
+}
+
+PieceOrder::PieceOrder(const Operation& operation, uint32_t node_count, NodeId node)
+    : piece_count_(operation.piece_count()) {
+  if (piece_count_ == 1 || node_count == 1) return;
+  const Hierarchy hierarchy(node_count, operation.plan.row_nodes, operation.plan.upper_radix);
+  row_nodes_ = hierarchy.child_count(hierarchy.parent({0, node}));
+  shift_ = hierarchy.position({0, node}) + 1;
+}
+
+}  // namespace lc::protocol

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "protocol/failure.hpp"
+#include "protocol/message.hpp"
+
+namespace lc::protocol {
+
+// Which message a node's link should carry first.
+enum class Urgency : uint8_t {
+  kExpress,   // As kControl, but a shortcut that may be lost and that needs no connection.
+  kControl,   // No payload. Never waits behind one.
+  kUpward,    // Between rows, towards a root.
+  kDownward,  // From a root towards the rows, and to delegates.
+  kHalo,
+  kHandover,
+  kContribution,
+  kFanOut,
+};
+inline constexpr size_t kUrgencies = static_cast<size_t>(Urgency::kFanOut) + 1;
+
+// One piece of the inputs of some ranks.
+struct Addend {
+  Payload payload;
+  sum::Form form;
+  uint32_t ranks;
+};
+
+// A call of sum::combine for the driver to make, on any of the node's cores.
+struct Job {
+  static constexpr size_t kMaxAddends = 32;
+
+  Seq seq;
+  uint32_t piece;
+  std::vector<Addend> addends;
+  // If so, the output is raw and belongs in the operation's result. Otherwise it is a partial.
+  bool final;
+
+  uint32_t ranks() const {
+    uint32_t total = 0;
+    for (const Addend& addend : addends) total += addend.ranks;
+    return total;
+  }
+};
+
+// What the core asks of its driver. None of these may call back into the core.
+class Host {
+ public:
+  virtual ~Host() = default;
+  // Reliable, unless express. Messages with payloads may overtake each other.
+  virtual void send(NodeId to, Urgency urgency, Message message) = 0;
+  // Puts a finished piece into the operation's result, if the payload is not there already.
+  virtual void store_result(Seq seq, uint32_t piece, const Payload& payload) = 0;
+  // Gives a local rank the block for the `index`-th entry of its receive list.
+  virtual void store_halo(Seq seq, Rank rank, uint32_t index, const Payload& payload) = 0;
+  // The ledger has committed `seq`.
+  virtual void committed(Seq seq) = 0;
+  // The local ranks that have not entered `seq`.
+  virtual std::vector<Rank> absent_ranks(Seq seq) = 0;
+  virtual void complain(Complaint complaint) = 0;
+};
+
+}  // namespace lc::protocol

@@ -1,0 +1,55 @@
+#include "protocol/message.hpp"
+
+#include "base/wire.hpp"
+
+namespace lc::protocol {
+
+namespace {
+
+template <size_t Index = 0>
+std::optional<Message::Topic> read_topic(size_t index, WireReader& reader) {
+  if constexpr (Index == std::variant_size_v<Message::Topic>) {
+    return std::nullopt;
+  } else {
+    using Topic = std::variant_alternative_t<Index, Message::Topic>;
+    if (index != Index) return read_topic<Index + 1>(index, reader);
+    if constexpr (std::is_empty_v<Topic>) {
+      return Topic{};
+    } else {
+      return reader.get<Topic>();
+    }
+  }
+}
+
+}  // namespace
+
+void encode(const Message& message, Bytes& out) {
+  WireWriter writer(out);
+  writer.put(message.seq, message.operation, static_cast<uint8_t>(message.topic.index()));
+  std::visit(
+      [&]<typename Topic>(const Topic& topic) {
+        if constexpr (!std::is_empty_v<Topic>) writer.put(topic);
+      },
+      message.topic);
+  writer.put_raw(message.value);
+}
+
+std::optional<Message> decode(ByteView bytes) {
+  WireReader reader(bytes);
+  Message message;
+  reader.get_into(message.seq, message.operation);
+  const auto topic = read_topic(reader.get<uint8_t>(), reader);
+  if (!topic || !reader.ok() || !message.operation.well_formed()) return std::nullopt;
+  message.topic = *topic;
+  message.value.assign(reader.rest().begin(), reader.rest().end());
+  return message;
+}
+
+std::string_view topic_name(const Message& message) {
+  static constexpr std::array<std::string_view, std::variant_size_v<Message::Topic>> kNames{
+      "present",     "ahead", "contribution", "result", "halo",    "halo_wanted", "report",
+      "go_straight", "vote",  "commit",       "probe",  "overdue", "absent"};
+  return kNames[message.topic.index()];
+}
+
+}  // namespace lc::protocol

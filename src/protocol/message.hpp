@@ -1,0 +1,103 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <variant>
+
+#include "protocol/operation.hpp"
+
+namespace lc::protocol {
+
+// Bulk data. The core only passes it around: where it lives and what it holds is the driver's
+// affair.
+struct Block {
+  uint64_t bytes = 0;
+};
+using Payload = std::shared_ptr<const Block>;
+
+// ---- Bulk operations: see grid_schedule.hpp ----
+
+// The sender has entered the operation, and will sum the pieces that it owns.
+struct Present {};
+// The sender got this far with its contributions before the receiver arrived.
+struct Ahead {
+  uint32_t percent;
+};
+// The payload is one piece of the inputs of `ranks` ranks. They are in no other contribution.
+struct Contribution {
+  uint32_t piece;
+  uint32_t ranks;
+  uint16_t raw;    // Whether the payload is one rank's own input, rather than a partial.
+  uint16_t round;  // For schedules that work in rounds.
+};
+// The payload is a finished piece.
+struct Result {
+  uint32_t piece;
+  uint32_t delegated;  // Whether the receiver is to pass it on in the sender's stead.
+};
+
+// ---- Halo exchanges: see halo_exchange.hpp ----
+
+// The payload, if any, is the `ordinal`-th block that rank `from` sends to rank `to`.
+struct HaloBlock {
+  Rank from;
+  Rank to;
+  uint32_t ordinal;
+
+  auto operator<=>(const HaloBlock&) const = default;
+};
+// The sender has long been waiting for this block.
+struct HaloWanted {
+  uint64_t bytes;
+  HaloBlock block;
+  uint32_t padding;
+};
+
+// ---- Small values and the commit: see agreement.hpp ----
+
+enum class Route : uint32_t {
+  kToLeader,
+  kUntouched,  // Up the tree, but not to be combined: a copy has gone straight.
+  kToWitness,
+};
+// Nodes with `ranks` ranks in all have acknowledged, and the value is their partial.
+struct Report {
+  NodeId origin;  // One of them, which tells a copy from a new report.
+  uint32_t ranks;
+  Route route;
+};
+// The receiver's leader has stopped waiting for it.
+struct GoStraight {};
+// For both of these, the value is the small result.
+struct Vote {};
+struct Commit {};
+
+// ---- Operations that take too long ----
+
+// The sender's ranks have long been in this operation: are the receiver's in the same one?
+struct Probe {};
+
+// See roll_call.hpp. The value of an Absent is a list of ranks.
+struct Overdue {};
+struct Absent {};
+
+struct Message {
+  using Topic = std::variant<Present, Ahead, Contribution, Result, HaloBlock, HaloWanted, Report,
+                             GoStraight, Vote, Commit, Probe, Overdue, Absent>;
+
+  Seq seq = 0;
+  // As the sender knows it. A receiver that was called differently can then never use the message.
+  Operation operation;
+  Topic topic;
+  Bytes value;
+  Payload payload;
+};
+
+// Appends everything but the payload.
+void encode(const Message& message, Bytes& out);
+std::optional<Message> decode(ByteView bytes);
+
+std::string_view topic_name(const Message& message);
+
+}  // namespace lc::protocol
