@@ -1,0 +1,212 @@
+#include "protocol/grid_schedule.hpp"
+
+#include <utility>
+
+#include "base/hash.hpp"
+
+namespace lc::protocol {
+
+GridSchedule::GridSchedule(Channel& channel, bool adaptive)
+    : channel_(channel),
+      adaptive_(adaptive),
+      grid_(channel.layout().node_count(), channel.operation().plan),
+      row_(grid_.row_of(channel.self())),
+      row_nodes_(grid_.hierarchy().nodes(row_)),
+      neighbours_(row_nodes_.size()) {
+  const Operation& operation = channel.operation();
+  for (uint32_t piece = 0; piece < operation.piece_count(); ++piece) {
+    result_awaited_.push_back(operation.sinks(piece, channel.layout()).contains(channel.self()));
+    results_missing_ += result_awaited_.back();
+  }
+  const bool announces = adaptive && operation.plan.stand_ins;
+  for (NodeId node = row_nodes_.first; node < row_nodes_.end; ++node) {
+    neighbour(node).present = !announces || node == channel.self();
+    if (!neighbour(node).present) channel.tell(node, Present{});
+  }
+}
+
+uint32_t GridSchedule::pieces_owned() const {
+  const uint32_t later_owners = row_nodes_.end - 1 - channel_.self();
+  return (channel_.operation().piece_count() + later_owners) / row_nodes_.size();
+}
+
+void GridSchedule::handle_local(uint32_t piece, Addend addend) {
+  if (!std::exchange(contributing_, true)) note_leads();
+  const NodeId owner = row_owner(piece);
+  if (neighbour(owner).present) {
+    contribute(owner, Urgency::kContribution, piece, std::move(addend));
+  } else {
+    neighbour(owner).held.emplace_back(piece, std::move(addend));
+  }
+}
+
+void GridSchedule::handle_message(NodeId from, Message message) {
+  if (const auto* contribution = std::get_if<Contribution>(&message.topic)) {
+    const sum::Form form = contribution->raw ? sum::Form::kRaw : sum::Form::kPartial;
+    handle_contribution(from, contribution->piece,
+                        {std::move(message.payload), form, contribution->ranks});
+  } else if (const auto* result = std::get_if<Result>(&message.topic)) {
+    handle_result(result->piece, message.payload, result->delegated ? from : channel_.self());
+  } else if (!row_nodes_.contains(from)) {
+    return;
+  } else if (const auto* ahead = std::get_if<Ahead>(&message.topic)) {
+    neighbour(from).lead = std::max(neighbour(from).lead, ahead->percent / 100.0);
+  } else if (std::holds_alternative<Present>(message.topic)) {
+    handle_present(from);
+  }
+}
+
+void GridSchedule::handle_contribution(NodeId from, uint32_t piece, Addend addend) {
+  const NodeId owner = row_owner(piece);
+  if (owner == channel_.self() && row_nodes_.contains(from)) {
+    neighbour(from).ranks_received += addend.ranks;
+  }
+  if (neighbour(owner).present) {
+    contribute(owner, Urgency::kHandover, piece, std::move(addend));
+  } else {
+    accumulate(piece, std::move(addend));
+  }
+}
+
+void GridSchedule::contribute(NodeId to, Urgency urgency, uint32_t piece, Addend addend) {
+  if (to == channel_.self()) return accumulate(piece, std::move(addend));
+  const Contribution topic{piece, addend.ranks, addend.form == sum::Form::kRaw, 0};
+  channel_.send(to, urgency, topic, std::move(addend.payload));
+}
+
+void GridSchedule::accumulate(uint32_t piece, Addend addend) {
+  const Group realm = grid_.realm(channel_.self(), piece);
+  const NodeRange sources =
+      grid_.hierarchy().nodes(realm) & channel_.operation().sources(piece, channel_.layout());
+  const uint32_t ranks = realm.level == 0 ? 0 : channel_.layout().ranks_in(sources);
+  sums_.add(piece, {ranks, realm == grid_.hierarchy().top()}, std::move(addend));
+  pass_on_if_complete(piece);
+}
+
+void GridSchedule::handle_job_done(const Job& job, Payload output) {
+  sums_.handle_job_done(job, std::move(output));
+  const NodeId owner = row_owner(job.piece);
+  if (owner == channel_.self()) {
+    pass_on_if_complete(job.piece);
+  } else if (neighbour(owner).present) {
+    hand_over(job.piece);
+  }
+}
+
+void GridSchedule::pass_on_if_complete(uint32_t piece) {
+  std::optional<Addend> total = sums_.take_complete(piece);
+  if (!total) return;
+  const Hierarchy& hierarchy = grid_.hierarchy();
+  const Group realm = grid_.realm(channel_.self(), piece);
+  if (realm == hierarchy.top()) return handle_result(piece, total->payload, channel_.self());
+  contribute(grid_.owner(hierarchy.parent(realm), piece), Urgency::kUpward, piece,
+             std::move(*total));
+}
+
+void GridSchedule::handle_present(NodeId owner) {
+  if (std::exchange(neighbour(owner).present, true)) return;
+  if (!neighbour(owner).held.empty()) {
+    // What has left our socket buffers is unknown, but in a row everyone sends at the same pace.
+    uint64_t received = 0;
+    for (const Neighbour& other : neighbours_) received += other.ranks_received;
+    const uint64_t expected = uint64_t{pieces_owned()} * channel_.layout().ranks_in(row_nodes_);
+    if (received > 0 && received * 4 >= expected) tell_ahead(owner, 1.0 * received / expected);
+  }
+  for (auto& [piece, addend] : std::exchange(neighbour(owner).held, {})) {
+    contribute(owner, Urgency::kContribution, piece, std::move(addend));
+  }
+  for (uint32_t piece = owner - row_nodes_.first; piece < channel_.operation().piece_count();
+       piece += row_nodes_.size()) {
+    hand_over(piece);
+  }
+}
+
+void GridSchedule::hand_over(uint32_t piece) {
+  for (Addend& addend : sums_.take_idle(piece)) {
+    contribute(row_owner(piece), Urgency::kHandover, piece, std::move(addend));
+  }
+}
+
+void GridSchedule::handle_lull() {
+  if (!adaptive_) return;
+  for (NodeId owner = row_nodes_.first; owner < row_nodes_.end; ++owner) {
+    for (auto& [piece, addend] : std::exchange(neighbour(owner).held, {})) {
+      const NodeId stand_in = stand_in_for(piece);
+      if (stand_in != channel_.self()) tell_ahead(owner, 1);
+      contribute(stand_in, Urgency::kContribution, piece, std::move(addend));
+    }
+  }
+  sums_.handle_lull();
+}
+
+// The highest score wins, so nodes that see nearly the same neighbours mostly choose the same one.
+NodeId GridSchedule::stand_in_for(uint32_t piece) const {
+  const auto score = [&](NodeId node) { return mix(channel_.seq(), piece, node); };
+  NodeId best = channel_.self();
+  for (NodeId node = row_nodes_.first; node < row_nodes_.end; ++node) {
+    if (neighbours_[node - row_nodes_.first].present && score(node) > score(best)) best = node;
+  }
+  return best;
+}
+
+void GridSchedule::tell_ahead(NodeId node, double lead) {
+  if (std::exchange(neighbour(node).told_ahead, true)) return;
+  channel_.tell(node, Ahead{static_cast<uint32_t>(100 * lead)});
+}
+
+void GridSchedule::note_leads() {
+  if (pieces_owned() == 0) return;
+  for (NodeId node = row_nodes_.first; node < row_nodes_.end; ++node) {
+    const double expected = 1.0 * pieces_owned() * channel_.layout().ranks_on(node).size();
+    Neighbour& other = neighbour(node);
+    other.lead = std::clamp(other.ranks_received / expected, other.lead, std::max(1.0, other.lead));
+  }
+}
+
+void GridSchedule::handle_result(uint32_t piece, const Payload& payload, NodeId duty_of) {
+  if (result_awaited_[piece]) {
+    result_awaited_[piece] = false;
+    --results_missing_;
+    channel_.host().store_result(channel_.seq(), piece, payload);
+  }
+  if (duty_of != row_owner(piece)) return;
+  const auto delegate = duty_of == channel_.self() ? next_delegate() : std::nullopt;
+  if (delegate) {
+    channel_.send(*delegate, Urgency::kDownward, Result{piece, true}, payload);
+  } else {
+    distribute(piece, payload, duty_of);
+  }
+}
+
+std::optional<NodeId> GridSchedule::next_delegate() {
+  if (!adaptive_) return std::nullopt;
+  if (!delegation_) {
+    std::vector<double> leads;
+    leads.reserve(neighbours_.size());
+    for (const Neighbour& other : neighbours_) leads.push_back(other.lead);
+    delegation_.emplace(leads, channel_.self() - row_nodes_.first);
+  }
+  const auto position = delegation_->next();
+  return position ? std::optional(row_nodes_.first + *position) : std::nullopt;
+}
+
+void GridSchedule::distribute(uint32_t piece, const Payload& payload, NodeId duty_of) {
+  const Hierarchy& hierarchy = grid_.hierarchy();
+  const NodeRange sinks = channel_.operation().sinks(piece, channel_.layout());
+  // The largest groups first: they have the longest way to go.
+  for (Group group = grid_.realm(duty_of, piece); group.level > 0;) {
+    Group own{0, channel_.self()};
+    while (own.level + 1 < group.level) own = hierarchy.parent(own);
+    const uint32_t children = hierarchy.child_count(group);
+    const Urgency urgency = group.level > 1 ? Urgency::kDownward : Urgency::kFanOut;
+    for (uint32_t i = 1; i < children; ++i) {
+      const Group child = hierarchy.child(group, (hierarchy.position(own) + i) % children);
+      const NodeId to = grid_.owner(child, piece);
+      if (to == duty_of || (hierarchy.nodes(child) & sinks).size() == 0) continue;
+      channel_.send(to, urgency, Result{piece, false}, payload);
+    }
+    group = own;
+  }
+}
+
+}  // namespace lc::protocol

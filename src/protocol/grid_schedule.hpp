@@ -1,0 +1,84 @@
+#pragma once
+
+// The schedule for large vectors. (grid.hpp defines rows, owners, roots and realms.)
+//
+// Each node sends each piece to its row's owner. An owner sums what its realm contributes and sends
+// that to the owner of the next larger group, until the root rounds the result, which returns the
+// same way. Every piece moves as soon as it can. That much is a fixed schedule, and the "grid"
+// baseline. Two rules make it follow arrivals:
+//
+// Stand-ins. Owners announce themselves, and pieces for an owner who has not are held back. In a
+// lull they go to a stand-in, chosen by hash among those present, who sums them and hands the sum
+// over when the owner comes. So a node that is late finds its row's work done.
+//
+// Delegates. A node that is late still has its whole vector to send while the results already flow.
+// It passes each result that it owns to one early neighbour, who distributes it in its stead. So
+// the late node sends one vector's worth and receives one.
+//
+// Nobody agrees on any of this. An addend is in one place at a time and says how many ranks it
+// stands for, so whatever path it takes, a sum is complete exactly when the ranks add up.
+
+#include "protocol/delegation.hpp"
+#include "protocol/grid.hpp"
+#include "protocol/piece_sums.hpp"
+#include "protocol/schedule.hpp"
+
+namespace lc::protocol {
+
+class GridSchedule final : public Schedule {
+ public:
+  GridSchedule(Channel& channel, bool adaptive);
+
+  void handle_local(uint32_t piece, Addend addend) override;
+  void handle_message(NodeId from, Message message) override;
+  void handle_job_done(const Job& job, Payload output) override;
+  void handle_lull() override;
+  std::optional<Job> poll_job(Priority priority) override { return sums_.poll_job(priority); }
+  bool finished() const override { return results_missing_ == 0; }
+
+ private:
+  // Another node of this row, or this one.
+  struct Neighbour {
+    bool present = false;
+    bool told_ahead = false;
+    uint64_t ranks_received = 0;  // From it, over all pieces.
+    double lead = 0;
+    std::vector<std::pair<uint32_t, Addend>> held;  // For it, by piece.
+  };
+
+  Neighbour& neighbour(NodeId node) { return neighbours_[node - row_nodes_.first]; }
+  NodeId row_owner(uint32_t piece) const { return grid_.owner(row_, piece); }
+  uint32_t pieces_owned() const;
+
+  // On the way up.
+  void handle_contribution(NodeId from, uint32_t piece, Addend addend);
+  void accumulate(uint32_t piece, Addend addend);
+  void pass_on_if_complete(uint32_t piece);
+  void contribute(NodeId to, Urgency urgency, uint32_t piece, Addend addend);
+
+  // Stand-ins.
+  void handle_present(NodeId owner);
+  NodeId stand_in_for(uint32_t piece) const;
+  void hand_over(uint32_t piece);
+  void tell_ahead(NodeId node, double lead);
+
+  // On the way down.
+  void note_leads();
+  void handle_result(uint32_t piece, const Payload& payload, NodeId duty_of);
+  std::optional<NodeId> next_delegate();
+  void distribute(uint32_t piece, const Payload& payload, NodeId duty_of);
+
+  Channel& channel_;
+  bool adaptive_;
+  Grid grid_;
+  Group row_;
+  NodeRange row_nodes_;
+  std::vector<Neighbour> neighbours_;
+  PieceSums sums_;
+  std::vector<bool> result_awaited_;  // By piece.
+  uint32_t results_missing_ = 0;
+  bool contributing_ = false;
+  std::optional<Delegation> delegation_;
+};
+
+}  // namespace lc::protocol

@@ -1,0 +1,52 @@
+#pragma once
+
+// The addends that a node holds for each piece, and the jobs that shrink them to one. A piece has
+// at most one job at a time. Jobs are formed when a core asks for one, so they fuse all that has
+// come.
+
+#include <deque>
+#include <unordered_map>
+
+#include "protocol/schedule.hpp"
+
+namespace lc::protocol {
+
+class PieceSums {
+ public:
+  // What a piece is waiting for.
+  struct Goal {
+    uint32_t ranks;  // Zero for a stand-in, which never completes a sum.
+    bool final;      // Whether the complete sum is the result.
+  };
+
+  void add(uint32_t piece, Goal goal, Addend addend);
+  void handle_job_done(const Job& job, Payload output);
+  // Makes every piece with several addends worth a spare job.
+  void handle_lull();
+  std::optional<Job> poll_job(Priority priority);
+
+  // Removes the piece's sum if it is complete, in one addend, and no job is left to do for it.
+  std::optional<Addend> take_complete(uint32_t piece);
+  // Removes the addends that no job is reading.
+  std::vector<Addend> take_idle(uint32_t piece);
+
+ private:
+  struct Sum {
+    Goal goal{};
+    std::vector<Addend> addends;
+    uint32_t ranks = 0;  // Including those in the running job.
+    bool running = false;
+    bool rounded = false;
+
+    bool complete() const { return ranks == goal.ranks; }
+    bool has_work() const;
+  };
+
+  void enqueue(uint32_t piece, const Sum& sum);
+
+  std::unordered_map<uint32_t, Sum> sums_;
+  std::deque<uint32_t> needed_;  // Both may hold pieces that have since been served.
+  std::deque<uint32_t> spare_;
+};
+
+}  // namespace lc::protocol
