@@ -1,0 +1,154 @@
+#include "protocol/agreement.hpp"
+
+#include <utility>
+
+namespace lc::protocol {
+
+namespace {
+// With more missing, the lateness is general, and their reports would swamp the witnesses.
+constexpr size_t kMostStragglers = 2;
+}  // namespace
+
+Agreement::Wave::Wave(Seq number, const Operation& op, const CommitTree& place)
+    : seq(number), operation(op), tree(place), missing(place.followers), gathered(op), tally(op) {}
+
+bool Agreement::handles(const Message& message) {
+  const Message::Topic& topic = message.topic;
+  return std::holds_alternative<Report>(topic) || std::holds_alternative<GoStraight>(topic) ||
+         std::holds_alternative<Vote>(topic) || std::holds_alternative<Commit>(topic);
+}
+
+// Returns nothing if nodes disagree on the operation. It then never commits, and a probe finds why.
+Agreement::Wave* Agreement::find_wave(Seq seq, const Operation& operation) {
+  const uint32_t radix = operation.plan.tree_radix;
+  const CommitTree& tree = trees_.try_emplace(radix, layout_, self_, radix).first->second;
+  const auto [entry, added] = waves_.try_emplace(seq, seq, operation, tree);
+  if (added) entry->second.missing.push_back(self_);
+  return entry->second.operation == operation ? &entry->second : nullptr;
+}
+
+void Agreement::report(Time give_up, Seq seq, const Operation& operation, const Bytes& partial) {
+  Wave* wave = find_wave(seq, operation);
+  if (!wave) return;
+  const Report own{self_, static_cast<uint32_t>(layout_.ranks_on(self_).size()), Route::kToLeader};
+  gather(give_up, *wave, self_, own, partial);
+}
+
+void Agreement::handle_message(Time give_up, NodeId from, const Message& message) {
+  Wave* found = find_wave(message.seq, message.operation);
+  if (!found) return;
+  Wave& wave = *found;
+  const bool fits = message.value.size() == wave.operation.small_result_bytes();
+  if (const auto* report = std::get_if<Report>(&message.topic)) {
+    if (report->route == Route::kToWitness) return tally(wave, *report, message.value);
+    gather(give_up, wave, from, *report, message.value);
+  } else if (std::holds_alternative<GoStraight>(message.topic)) {
+    wave.go_straight = true;
+  } else if (std::holds_alternative<Vote>(message.topic)) {
+    if (fits && layout_.is_witness(from)) count_vote(wave, from, message.value);
+  } else if (fits) {
+    decide(wave, message.value);
+  }
+}
+
+void Agreement::gather(Time give_up, Wave& wave, NodeId from, Report report, const Bytes& partial) {
+  if (report.route == Route::kUntouched) return send_up(wave, report, partial);
+  if (std::erase(wave.missing, from) == 0) return;
+  if (wave.sent_up) return send_straight(wave, report, partial);
+  if (!wave.gathered.add(partial, report.ranks)) return;
+  wave.origin = report.origin;
+  if (wave.missing.empty()) return send_gathered(wave);
+  wave.give_up = wave.missing.size() <= kMostStragglers ? give_up : kNever;
+}
+
+void Agreement::handle_timeout(Time now) {
+  for (auto& [seq, wave] : waves_) {
+    if (wave.give_up > now) continue;
+    for (const NodeId straggler : wave.missing) {
+      if (straggler != self_) tell(straggler, wave, GoStraight{}, {});
+    }
+    send_gathered(wave);
+  }
+}
+
+Time Agreement::poll_timeout() const {
+  Time earliest = kNever;
+  for (const auto& [seq, wave] : waves_) earliest = std::min(earliest, wave.give_up);
+  return earliest;
+}
+
+void Agreement::send_gathered(Wave& wave) {
+  wave.sent_up = true;
+  wave.give_up = kNever;
+  const Report report{wave.origin, wave.gathered.ranks(), Route::kToLeader};
+  if (wave.go_straight) return send_straight(wave, report, wave.gathered.partial());
+  send_up(wave, report, wave.gathered.partial());
+}
+
+void Agreement::send_straight(Wave& wave, Report report, const Bytes& partial) {
+  if (wave.tree.leader) send_to_witnesses(wave, report, partial, Urgency::kExpress);
+  report.route = Route::kUntouched;
+  send_up(wave, report, partial);
+}
+
+void Agreement::send_up(Wave& wave, Report report, const Bytes& partial) {
+  if (wave.tree.leader) return tell(*wave.tree.leader, wave, report, partial);
+  send_to_witnesses(wave, report, partial, Urgency::kControl);
+}
+
+void Agreement::send_to_witnesses(Wave& wave, Report report, const Bytes& partial,
+                                  Urgency urgency) {
+  report.route = Route::kToWitness;
+  for (const NodeId witness : layout_.witnesses()) {
+    if (witness != self_) tell(witness, wave, report, partial, urgency);
+  }
+  tally(wave, report, partial);
+}
+
+void Agreement::tally(Wave& wave, Report report, const Bytes& partial) {
+  if (!layout_.is_witness(self_) || !wave.origins.insert(report.origin).second) return;
+  if (wave.tally.add(partial, report.ranks)) vote_in_order();
+}
+
+void Agreement::vote_in_order() {
+  for (auto entry = waves_.find(ledger_.promises().voted + 1); entry != waves_.end();
+       entry = waves_.find(entry->first + 1)) {
+    Wave& wave = entry->second;
+    if (wave.tally.ranks() != layout_.rank_count() || wave.seq > ledger_.promises().acked) return;
+    std::optional<Bytes> result = wave.tally.rounded();
+    if (!result) return;
+    if (wave.operation.call.kind == Kind::kHalo) {
+      if (*result != Bytes(result->size())) return;  // The block's receiver will complain.
+      result->clear();
+    }
+    ledger_.record_result(wave.seq, *result);
+    if (!ledger_.vote(wave.seq)) return;
+    for (const NodeId leader : wave.tree.top_leaders) {
+      if (leader != self_) tell(leader, wave, Vote{}, *result);
+    }
+    if (!wave.tree.leader) count_vote(wave, self_, *result);
+  }
+}
+
+void Agreement::count_vote(Wave& wave, NodeId witness, const Bytes& result) {
+  wave.voters.insert(witness);
+  if (wave.voters.size() == layout_.witnesses().size()) decide(wave, result);
+}
+
+void Agreement::decide(Wave& wave, const Bytes& result) {
+  if (wave.decision) return;
+  wave.decision = result;
+  for (const NodeId follower : wave.tree.followers) tell(follower, wave, Commit{}, result);
+}
+
+const Bytes* Agreement::decision(Seq seq) const {
+  const auto entry = waves_.find(seq);
+  return entry != waves_.end() && entry->second.decision ? &*entry->second.decision : nullptr;
+}
+
+void Agreement::tell(NodeId to, const Wave& wave, Message::Topic topic, const Bytes& value,
+                     Urgency urgency) {
+  host_.send(to, urgency, {wave.seq, wave.operation, topic, value});
+}
+
+}  // namespace lc::protocol

@@ -1,0 +1,93 @@
+#pragma once
+
+// The fault-free half of the agreement, which is also the schedule for small values.
+//
+// A node *reports* each operation once it has acknowledged it. Leaders combine their followers'
+// reports, and the top leaders send theirs to every witness. A witness that has reports for all
+// ranks rounds the small result and *votes*. A top leader with every witness's vote *commits*, and
+// the commit goes down the tree with the result. recovery/ takes over if any of this stops.
+//
+// A leader that is left waiting for one or two sends up what it has, and tells them to go
+// *straight*: to the witnesses, in one hop. That hop may be lost, so the report also climbs the
+// tree. Nobody combines a straight report, so any two reports that reach a witness are either
+// disjoint or copies of each other, and the witness counts each origin once.
+
+#include <map>
+#include <set>
+
+#include "protocol/commit_tree.hpp"
+#include "protocol/host.hpp"
+#include "protocol/small_sum.hpp"
+
+namespace lc::protocol {
+
+class Agreement {
+ public:
+  Agreement(const Layout& layout, NodeId self, Ledger& ledger, Host& host)
+      : layout_(layout), self_(self), ledger_(ledger), host_(host) {}
+
+  static bool handles(const Message& message);
+
+  // The ledger must have acknowledged `seq`. A leader that is then left waiting gives up at
+  // `give_up`.
+  void report(Time give_up, Seq seq, const Operation& operation, const Bytes& partial);
+  void handle_message(Time give_up, NodeId from, const Message& message);
+  void handle_timeout(Time now);
+  Time poll_timeout() const;
+
+  // The votes for `seq` are in, or a commit has come: its small result.
+  const Bytes* decision(Seq seq) const;
+  // Drops the state of operations up to `seq`, which are committed.
+  void forget(Seq seq) { waves_.erase(waves_.begin(), waves_.upper_bound(seq)); }
+
+ private:
+  // What this node knows of one operation, in each of its roles.
+  struct Wave {
+    Wave(Seq number, const Operation& op, const CommitTree& place);
+
+    Seq seq;
+    Operation operation;
+    const CommitTree& tree;
+
+    // As a leader, if only of itself.
+    std::vector<NodeId> missing;
+    SmallSum gathered;
+    NodeId origin = 0;  // Any node that is in `gathered`.
+    Time give_up = kNever;
+    bool sent_up = false;
+    bool go_straight = false;
+
+    // As a witness.
+    std::set<NodeId> origins;
+    SmallSum tally;
+
+    // As a top leader, or a follower.
+    std::set<NodeId> voters;
+    std::optional<Bytes> decision;
+  };
+
+  Wave* find_wave(Seq seq, const Operation& operation);
+
+  void gather(Time give_up, Wave& wave, NodeId from, Report report, const Bytes& partial);
+  void send_gathered(Wave& wave);
+  void send_straight(Wave& wave, Report report, const Bytes& partial);
+  void send_up(Wave& wave, Report report, const Bytes& partial);
+  void send_to_witnesses(Wave& wave, Report report, const Bytes& partial, Urgency urgency);
+
+  void tally(Wave& wave, Report report, const Bytes& partial);
+  void vote_in_order();
+  void count_vote(Wave& wave, NodeId witness, const Bytes& result);
+  void decide(Wave& wave, const Bytes& result);
+
+  void tell(NodeId to, const Wave& wave, Message::Topic topic, const Bytes& value,
+            Urgency urgency = Urgency::kControl);
+
+  const Layout& layout_;
+  NodeId self_;
+  Ledger& ledger_;
+  Host& host_;
+  std::map<uint32_t, CommitTree> trees_;  // By radix.
+  std::map<Seq, Wave> waves_;
+};
+
+}  // namespace lc::protocol

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "protocol/operation.hpp"
+
+namespace lc::protocol {
+
+// The partials that ride on an operation's reports, summed as they come. For a small operation they
+// are the ranks' inputs, for a halo exchange the balances, and for a bulk operation empty.
+class SmallSum {
+ public:
+  explicit SmallSum(const Operation& operation);
+
+  // Returns false, and adds nothing, if `partial` is malformed.
+  [[nodiscard]] bool add(ByteView partial, uint32_t ranks);
+
+  uint32_t ranks() const { return ranks_; }
+  const Bytes& partial() const { return partial_; }
+  std::optional<Bytes> rounded() const;
+
+ private:
+  sum::Reduction reduction_;
+  uint32_t count_;
+  uint32_t ranks_ = 0;
+  Bytes partial_;
+};
+
+}  // namespace lc::protocol
