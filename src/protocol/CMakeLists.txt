@@ -1,5 +1,22 @@
 lc_component(protocol
   SOURCES
+    agreement.cpp
+    commit_tree.cpp
+    delegation.cpp
+    fold_board.cpp
+    grid.cpp
+    grid_schedule.cpp
+    halo_exchange.cpp
+    hierarchy.cpp
     layout.cpp
     ledger.cpp
-  LINKS lc_base)
+    message.cpp
+    operation.cpp
+    outbox.cpp
+    participant.cpp
+    piece_sums.cpp
+    planner.cpp
+    roll_call.cpp
+    schedule.cpp
+    small_sum.cpp
+  LINKS lc_base lc_sum)

@@ -26,7 +26,8 @@ Layout::Layout(std::span<const uint32_t> label_of_rank) {
   std::partial_sum(first_member_.begin(), first_member_.end(), first_member_.begin());
 
   const uint32_t witness_count = std::min(kMaxWitnesses, node_count());
-  for (uint32_t i = 0; i < witness_count; ++i) witnesses_.push_back(i * node_count() / witness_count);
+  for (uint32_t i = 0; i < witness_count; ++i)
+    witnesses_.push_back(i * node_count() / witness_count);
 }
 
 uint32_t Layout::local_index(Rank rank) const {

@@ -2,7 +2,8 @@
 
 // What one node has promised about one communicator. It lives in memory that the node's ranks
 // share, any of them may act on it, and any of them may be paused at any instruction. So there are
-// no locks, and the three fields that the agreement's safety rests on change by one compare-and-swap:
+// no locks, and the three fields that the agreement's safety rests on change by one
+// compare-and-swap:
 //
 //   acked      every local rank has entered the operations up to here, and the node holds their
 //              results, except the small ones, which come with the commit or the verdict;

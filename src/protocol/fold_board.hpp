@@ -1,0 +1,72 @@
+#pragma once
+
+// How the ranks of one node share the summing of their own inputs, with nobody in charge.
+//
+// Inputs are numbered in order of arrival, and pieces by their position in the node's PieceOrder.
+// To *fold* a piece is to sum a run of inputs into the piece's partial. While some ranks are
+// missing, those that wait make *early* folds. Once a piece of every input is there, its *final*
+// fold goes to whoever claims it. So a late rank's input meets a finished sum, and the others add
+// it.
+//
+// Each piece has two *sides* for its partial, one to read and one to write. Nobody ever waits for a
+// claim: a final fold that finds an early one running leaves the piece to that rank to finish.
+
+#include <atomic>
+#include <optional>
+#include <span>
+
+#include "base/types.hpp"
+
+namespace lc::protocol {
+
+struct FoldedPiece {
+  uint32_t inputs = 0;  // The partial holds the first this many. If none, there is no partial.
+  uint32_t side = 0;
+  uint32_t bytes = 0;
+};
+
+struct Fold {
+  uint32_t position;
+  FoldedPiece before;
+  uint32_t inputs;  // To be held afterwards.
+  bool final;
+
+  uint32_t output_side() const { return 1 - before.side; }
+};
+
+// A view of state that may be shared between processes.
+class FoldBoard {
+ public:
+  struct Counters {
+    std::atomic<uint32_t> claimed;  // Final folds.
+    std::atomic<uint32_t> finished;
+  };
+  using Cell = std::atomic<uint64_t>;
+
+  // `cells` has one for each piece.
+  FoldBoard(Counters& counters, std::span<Cell> cells, uint32_t local_ranks)
+      : counters_(&counters), cells_(cells), local_ranks_(local_ranks) {}
+
+  // By the first rank to arrive, before anyone else looks.
+  void reset();
+
+  // The first `ready_pieces` of every input are there.
+  std::optional<Fold> claim_final(uint32_t ready_pieces);
+  // The first `ready_inputs` are there whole. `scan` is the caller's place among the pieces: it
+  // starts at zero, and again whenever `ready_inputs` grows.
+  std::optional<Fold> claim_early(uint32_t ready_inputs, uint32_t& scan);
+  // Ends a fold that wrote `bytes`. The caller must also make the fold that this may return.
+  std::optional<Fold> publish(const Fold& fold, uint32_t bytes);
+
+  // Final folds up to here have been started.
+  uint32_t claimed() const { return counters_->claimed.load(); }
+  std::optional<FoldedPiece> finished(uint32_t position) const;
+  bool all_finished() const { return counters_->finished.load() == cells_.size(); }
+
+ private:
+  Counters* counters_;
+  std::span<Cell> cells_;
+  uint32_t local_ranks_;
+};
+
+}  // namespace lc::protocol

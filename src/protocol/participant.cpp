@@ -1,0 +1,268 @@
+#include "protocol/participant.hpp"
+
+#include <fmt/format.h>
+
+#include "base/check.hpp"
+#include "base/wire.hpp"
+
+namespace lc::protocol {
+
+namespace {
+
+// Nodes in different operations may never send each other anything, so after this long each asks
+// the next. If any two differ, so do two neighbours.
+constexpr Duration kStall = std::chrono::milliseconds(250);
+
+// Gaps between messages grow with the time that they take, so a lull must also last this fraction
+// of the time that the node has been sending.
+constexpr int kLullDivisor = 8;
+
+bool fits(const Message& message, const Operation& operation) {
+  const auto is_raw_piece = [&](uint32_t piece) {
+    return message.payload->bytes == operation.piece(piece).count * operation.element_bytes();
+  };
+  if (const auto* part = std::get_if<Contribution>(&message.topic)) {
+    return message.payload && part->piece < operation.piece_count() && part->ranks > 0 &&
+           (!part->raw || is_raw_piece(part->piece));
+  }
+  const auto* result = std::get_if<Result>(&message.topic);
+  return !result || (message.payload && result->piece < operation.piece_count() &&
+                     is_raw_piece(result->piece));
+}
+
+Complaint call_mismatch(const Layout& layout, NodeId a, const Call& a_call, NodeId b,
+                        const Call& b_call) {
+  Complaint complaint{LC_CAUSE_MISMATCH};
+  std::ranges::merge(layout.ranks_on(a), layout.ranks_on(b), std::back_inserter(complaint.blamed));
+  complaint.detail = fmt::format("rank {} called {} but rank {} called {}", layout.ranks_on(a)[0],
+                                 describe(a_call), layout.ranks_on(b)[0], describe(b_call));
+  return complaint;
+}
+
+}  // namespace
+
+Participant::Participant(const Layout& layout, NodeId self, Ledger& ledger, Host& host,
+                         Options options)
+    : layout_(layout),
+      self_(self),
+      ledger_(ledger),
+      host_(host),
+      options_(options),
+      agreement_(layout, self, ledger, host),
+      roll_call_(layout, self, host) {}
+
+bool Participant::Active::holds_result() const {
+  return arrived && (!schedule || schedule->finished()) && (!halo || halo->finished());
+}
+
+Participant::Active* Participant::find(Seq seq) {
+  const auto entry = active_.find(seq);
+  return entry == active_.end() ? nullptr : &entry->second;
+}
+
+void Participant::handle_entry(Time now, Seq seq, const Operation& operation) {
+  LC_CHECK(seq == ledger_.committed() + active_.size() + 1);
+  Active& active =
+      active_.emplace(seq, Active{Channel(layout_, self_, host_, seq, operation)}).first->second;
+  if (options_.deadline > Duration::zero()) active.overdue = now + options_.deadline;
+  if (is_scheduled(options_.algorithm, operation)) {
+    active.schedule = make_schedule(options_.algorithm, active.channel);
+  } else if (operation.call.kind == Kind::kHalo) {
+    active.halo.emplace(active.channel);
+  }
+  while (!early_.empty() && early_.begin()->first == seq) {
+    auto [from, message] = std::move(early_.extract(early_.begin()).mapped());
+    deliver(now, active, from, std::move(message));
+  }
+}
+
+void Participant::handle_halo(Time now, Seq seq, Rank rank, HaloLists lists) {
+  active_.at(seq).halo->handle_rank(rank, std::move(lists));
+  advance(now);
+}
+
+void Participant::handle_local(Time now, Seq seq, uint32_t piece, Addend addend) {
+  Active& active = active_.at(seq);
+  active.busy_since = std::min(active.busy_since, now);
+  note_activity(now, active);
+  active.schedule->handle_local(piece, std::move(addend));
+  advance(now);
+}
+
+void Participant::handle_arrival(Time now, Seq seq, Bytes partial) {
+  Active& active = active_.at(seq);
+  active.arrived = true;
+  active.stall = now + kStall;
+  active.partial = std::move(partial);
+  if (active.halo) {
+    active.partial.clear();
+    WireWriter(active.partial).put(active.halo->balance());
+  }
+  advance(now);
+}
+
+void Participant::handle_message(Time now, NodeId from, Message message) {
+  // A peer is at most a window ahead of its commits, and those at most a window ahead of ours.
+  const Seq committed = ledger_.committed();
+  if (message.seq <= committed || message.seq > committed + 2 * kWindow) return;
+  if (from >= layout_.node_count() || from == self_) return;
+  if (Agreement::handles(message)) {
+    agreement_.handle_message(now + options_.patience, from, message);
+  } else if (RollCall::handles(message)) {
+    roll_call_.handle_message(from, message);
+  } else if (Active* active = find(message.seq)) {
+    deliver(now, *active, from, std::move(message));
+  } else {
+    const Seq seq = message.seq;
+    early_.emplace(seq, std::pair(from, std::move(message)));
+  }
+  advance(now);
+}
+
+void Participant::deliver(Time now, Active& active, NodeId from, Message message) {
+  const Operation& operation = active.channel.operation();
+  if (message.operation != operation) {
+    // Only a probe is known to speak for all of its node's ranks.
+    if (std::holds_alternative<Probe>(message.topic))
+      active.dissenter = {from, message.operation.call};
+  } else if (active.halo) {
+    active.halo->handle_message(std::move(message));
+  } else if (active.schedule && fits(message, operation)) {
+    note_activity(now, active);
+    active.schedule->handle_message(from, std::move(message));
+  }
+}
+
+void Participant::handle_sent(Time now, Seq seq) {
+  Active* active = find(seq);
+  if (!active) return;
+  active->channel.note_sent();
+  note_activity(now, *active);
+  advance(now);
+}
+
+void Participant::handle_job_done(Time now, const Job& job, Payload output) {
+  Active& active = active_.at(job.seq);
+  note_activity(now, active);
+  active.schedule->handle_job_done(job, std::move(output));
+  advance(now);
+}
+
+void Participant::note_activity(Time now, Active& active) const {
+  if (!active.schedule || is_baseline(options_.algorithm)) return;
+  const Duration busy = now - std::min(now, active.busy_since);
+  active.lull = now + std::max(options_.patience, busy / kLullDivisor);
+}
+
+void Participant::handle_timeout(Time now) {
+  agreement_.handle_timeout(now);
+  for (auto& [seq, active] : active_) {
+    if (active.lull <= now) {
+      active.lull = kNever;
+      if (active.channel.drained()) active.schedule->handle_lull();
+    }
+    if (active.stall <= now) {
+      active.stall = kNever;
+      active.channel.tell((self_ + 1) % layout_.node_count(), Probe{});
+      if (active.halo) active.halo->handle_stall();
+    }
+    if (active.overdue <= now) {
+      active.overdue = kNever;
+      roll_call_.request(seq);
+    }
+  }
+  advance(now);
+}
+
+Time Participant::poll_timeout() const {
+  Time earliest = agreement_.poll_timeout();
+  for (const auto& [seq, active] : active_) {
+    earliest = std::min({earliest, active.lull, active.stall, active.overdue});
+  }
+  return earliest;
+}
+
+std::optional<Job> Participant::poll_job(Priority priority) {
+  for (auto& [seq, active] : active_) {
+    if (std::optional<Job> job =
+            active.schedule ? active.schedule->poll_job(priority) : std::nullopt) {
+      job->seq = seq;
+      return job;
+    }
+  }
+  return std::nullopt;
+}
+
+void Participant::advance(Time now) {
+  while (acknowledge_next(now) || commit_next()) {
+  }
+  complain_about_oldest();
+}
+
+bool Participant::needs_agreement(const Active& active) const {
+  const Kind kind = active.channel.operation().call.kind;
+  return !is_baseline(options_.algorithm) ||
+         !(active.halo || (active.schedule && kind == Kind::kAllreduce));
+}
+
+bool Participant::acknowledge_next(Time now) {
+  const Seq seq = ledger_.promises().acked + 1;
+  Active* next = find(seq);
+  if (!next || !next->holds_result()) return false;
+  uint32_t unconfirmed_bytes = 0;
+  for (auto entry = active_.begin(); entry != active_.upper_bound(seq); ++entry) {
+    unconfirmed_bytes += entry->second.channel.operation().small_result_bytes();
+  }
+  if (unconfirmed_bytes > kWindowResultBytes || seq > ledger_.committed() + kWindow) return false;
+
+  if (!needs_agreement(*next)) return commit_alone(*next);
+  if (!ledger_.acknowledge(seq)) return false;
+  agreement_.report(now + options_.patience, seq, next->channel.operation(), next->partial);
+  return true;
+}
+
+// A baseline's operation ends when this node has its result and has done its part for the others.
+bool Participant::commit_alone(Active& active) {
+  const Seq seq = active.channel.seq();
+  if (seq != ledger_.committed() + 1 || !active.channel.drained()) return false;
+  if (!ledger_.acknowledge(seq)) return false;
+  ledger_.record_result(seq, {});
+  if (layout_.is_witness(self_) && !ledger_.vote(seq)) return false;
+  commit(seq);
+  return true;
+}
+
+bool Participant::commit_next() {
+  const Seq seq = ledger_.committed() + 1;
+  const Bytes* result = agreement_.decision(seq);
+  if (!result || seq > ledger_.promises().acked) return false;
+  // A witness recorded it when it voted, and recovery may be reading that record.
+  if (!layout_.is_witness(self_)) ledger_.record_result(seq, *result);
+  commit(seq);
+  return true;
+}
+
+void Participant::commit(Seq seq) {
+  ledger_.commit(seq);
+  agreement_.forget(seq);
+  roll_call_.forget(seq);
+  active_.erase(seq);
+  host_.committed(seq);
+}
+
+// A mismatch waits until the operations before it have committed, so that those succeed.
+void Participant::complain_about_oldest() {
+  if (complained_ || active_.empty()) return;
+  const Active& oldest = active_.begin()->second;
+  if (oldest.halo && oldest.halo->complaint()) {
+    host_.complain(*oldest.halo->complaint());
+  } else if (oldest.arrived && oldest.dissenter) {
+    const auto& [node, call] = *oldest.dissenter;
+    host_.complain(call_mismatch(layout_, node, call, self_, oldest.channel.operation().call));
+  } else {
+    return;
+  }
+  complained_ = true;
+}
+
+}  // namespace lc::protocol

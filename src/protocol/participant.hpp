@@ -1,0 +1,93 @@
+#pragma once
+
+// One node's part in one communicator of several nodes: the whole fault-free protocol, without I/O.
+//
+// The driver tells it what the local ranks have done, for each operation in this order:
+//
+//   handle_entry      the first local rank has entered (operations in order);
+//   handle_halo       for a halo exchange: each local rank's lists, as it enters;
+//   handle_local      for a scheduled operation: the local ranks' sum of each piece that this node
+//                     is a source of;
+//   handle_arrival    all local ranks have entered, with the same call. May precede handle_local.
+//
+// After any handle_ method, the driver runs what poll_job offers and wakes at poll_timeout. The
+// participant answers through its Host, and through the ledger, from which ranks learn of success.
+
+#include <map>
+
+#include "protocol/agreement.hpp"
+#include "protocol/halo_exchange.hpp"
+#include "protocol/roll_call.hpp"
+#include "protocol/schedule.hpp"
+
+namespace lc::protocol {
+
+class Participant {
+ public:
+  struct Options {
+    Algorithm algorithm = Algorithm::kLatecomer;
+    // The shortest silence that is taken for lateness: about one round trip.
+    Duration patience = std::chrono::microseconds(200);
+    // How long an operation may wait for a rank to enter it. Zero is for ever.
+    Duration deadline{0};
+  };
+
+  Participant(const Layout& layout, NodeId self, Ledger& ledger, Host& host, Options options);
+
+  void handle_entry(Time now, Seq seq, const Operation& operation);
+  void handle_halo(Time now, Seq seq, Rank rank, HaloLists lists);
+  void handle_local(Time now, Seq seq, uint32_t piece, Addend addend);
+  // `partial` is the local ranks' sum, for a small operation that is not scheduled.
+  void handle_arrival(Time now, Seq seq, Bytes partial);
+
+  void handle_message(Time now, NodeId from, Message message);
+  // A payload of this operation has left the node. Once for each that was given to Host::send.
+  void handle_sent(Time now, Seq seq);
+  void handle_job_done(Time now, const Job& job, Payload output);
+  void handle_timeout(Time now);
+
+  std::optional<Job> poll_job(Priority priority);
+  Time poll_timeout() const;
+
+ private:
+  // An operation that a local rank has entered and that is not committed yet.
+  struct Active {
+    Channel channel;
+    std::unique_ptr<Schedule> schedule;
+    std::optional<HaloExchange> halo;
+    bool arrived = false;
+    Bytes partial;
+    Time busy_since = kNever;  // When this node began to contribute.
+    Time lull = kNever;
+    Time stall = kNever;
+    Time overdue = kNever;
+    std::optional<std::pair<NodeId, Call>> dissenter;  // A node that is in a different operation.
+
+    bool holds_result() const;
+  };
+
+  Active* find(Seq seq);
+  void deliver(Time now, Active& active, NodeId from, Message message);
+  void note_activity(Time now, Active& active) const;
+
+  void advance(Time now);
+  bool acknowledge_next(Time now);
+  bool commit_alone(Active& active);
+  bool commit_next();
+  void commit(Seq seq);
+  bool needs_agreement(const Active& active) const;
+  void complain_about_oldest();
+
+  const Layout& layout_;
+  NodeId self_;
+  Ledger& ledger_;
+  Host& host_;
+  Options options_;
+  Agreement agreement_;
+  RollCall roll_call_;
+  std::map<Seq, Active> active_;
+  std::multimap<Seq, std::pair<NodeId, Message>> early_;  // For operations not entered yet.
+  bool complained_ = false;
+};
+
+}  // namespace lc::protocol
