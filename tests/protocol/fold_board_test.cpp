@@ -1,0 +1,44 @@
+#include "protocol/fold_board.hpp"
+
+#include <gtest/gtest.h>
+
+#include <array>
+
+namespace lc::protocol {
+namespace {
+
+class EightRanks : public testing::Test {
+ protected:
+  FoldBoard::Counters counters_{};
+  std::array<FoldBoard::Cell, 2> cells_{};
+  FoldBoard board_{counters_, cells_, 8};
+  uint32_t scan_ = 0;
+};
+
+TEST_F(EightRanks, FewEarlyRanksAreNotWorthAFold) { EXPECT_FALSE(board_.claim_early(3, scan_)); }
+
+TEST_F(EightRanks, TheLateInputMeetsAFinishedSum) {
+  const Fold early = board_.claim_early(7, scan_).value();
+  EXPECT_FALSE(board_.publish(early, 100));
+  const Fold last = board_.claim_final(1).value();
+  EXPECT_EQ(last.before.inputs, 7);
+  EXPECT_EQ(last.before.bytes, 100);
+  EXPECT_NE(last.output_side(), early.output_side());
+  EXPECT_FALSE(board_.claim_final(1)) << "the second piece is not there yet";
+}
+
+TEST_F(EightRanks, AFinalFoldIsLeftToTheRankThatHoldsThePiece) {
+  const Fold early = board_.claim_early(7, scan_).value();
+  const Fold other = board_.claim_final(2).value();
+  EXPECT_EQ(other.position, 1);
+  EXPECT_FALSE(board_.publish(other, 8));
+  EXPECT_FALSE(board_.all_finished());
+
+  const Fold handed = board_.publish(early, 100).value();
+  EXPECT_TRUE(handed.final);
+  EXPECT_FALSE(board_.publish(handed, 8));
+  EXPECT_TRUE(board_.all_finished());
+}
+
+}  // namespace
+}  // namespace lc::protocol

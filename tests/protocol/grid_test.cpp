@@ -1,0 +1,72 @@
+#include "protocol/grid.hpp"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <numeric>
+#include <set>
+
+#include "protocol/commit_tree.hpp"
+#include "protocol/planner.hpp"
+
+namespace lc::protocol {
+namespace {
+
+Layout one_rank_each(uint32_t nodes) {
+  std::vector<uint32_t> labels(nodes);
+  std::iota(labels.begin(), labels.end(), 0);
+  return Layout(labels);
+}
+
+Operation four_mebibytes(const Layout& layout) {
+  const Call call{512 * kKiB, 0, Kind::kAllreduce, LC_FLOAT64, LC_SUM};
+  return plan_operation(call, 0, layout, {.piece_bytes = 16 * kKiB});
+}
+
+class AnyNodeCount : public testing::TestWithParam<uint32_t> {};
+
+TEST_P(AnyNodeCount, ANodeTalksToFewOthers) {
+  const uint32_t nodes = GetParam();
+  const Operation operation = four_mebibytes(one_rank_each(nodes));
+  const Grid grid(nodes, operation.plan);
+  std::vector<std::set<NodeId>> peers(nodes);
+  for (NodeId node = 0; node < nodes; ++node) {
+    for (uint32_t piece = 0; piece < operation.piece_count(); ++piece) {
+      const Group realm = grid.realm(node, piece);
+      ASSERT_EQ(grid.owner(realm, piece), node);
+      if (realm == grid.hierarchy().top()) continue;
+      const NodeId above = grid.owner(grid.hierarchy().parent(realm), piece);
+      peers[node].insert(above);
+      peers[above].insert(node);
+    }
+  }
+  for (const auto& some : peers) EXPECT_LE(some.size(), 32 + 2 * std::sqrt(nodes));
+}
+
+TEST_P(AnyNodeCount, EveryPieceHasOnePlaceInTheOrder) {
+  const Operation operation = four_mebibytes(one_rank_each(GetParam()));
+  const PieceOrder order(operation, GetParam(), GetParam() - 1);
+  std::set<uint32_t> pieces;
+  for (uint32_t i = 0; i < operation.piece_count(); ++i) pieces.insert(order.piece_at(i));
+  EXPECT_EQ(pieces.size(), operation.piece_count());
+  EXPECT_EQ(*pieces.rbegin(), operation.piece_count() - 1);
+}
+
+TEST_P(AnyNodeCount, TheCommitTreeReachesEveryNodeOnce) {
+  const Layout layout = one_rank_each(GetParam());
+  std::vector<NodeId> reached = CommitTree(layout, 0, 11).top_leaders;
+  for (size_t i = 0; i < reached.size(); ++i) {
+    for (const NodeId follower : CommitTree(layout, reached[i], 11).followers) {
+      EXPECT_EQ(CommitTree(layout, follower, 11).leader, reached[i]);
+      reached.push_back(follower);
+    }
+  }
+  EXPECT_EQ(reached.size(), GetParam());
+  EXPECT_EQ(std::set(reached.begin(), reached.end()).size(), GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(Sizes, AnyNodeCount,
+                         testing::Values(2, 3, 7, 33, 67, 256, 997, 1000, 1024));
+
+}  // namespace
+}  // namespace lc::protocol

@@ -1,0 +1,238 @@
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "protocol/grid.hpp"
+#include "protocol/test_cluster.hpp"
+
+namespace lc::protocol {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+constexpr Tuning kTinyPieces{.piece_bytes = 512, .row_nodes = 8, .upper_radix = 3, .tree_radix = 4};
+
+Call sum_of(uint64_t count, Kind kind = Kind::kAllreduce) {
+  return {count, 0, kind, LC_FLOAT64, LC_SUM};
+}
+
+// Whole numbers, so that plain additions are a reference. tests/sum covers the rounding.
+struct Inputs {
+  Inputs(uint32_t ranks, size_t count, uint64_t seed) {
+    std::mt19937_64 random(seed);
+    std::vector<double> total(count);
+    for (Rank rank = 0; rank < ranks; ++rank) {
+      std::vector<double> values(count);
+      for (size_t i = 0; i < count; ++i) total[i] += values[i] = 1 + random() % 1'000'000;
+      by_rank.push_back(bytes_of(values));
+    }
+    sum = bytes_of(total);
+  }
+
+  static Bytes bytes_of(const std::vector<double>& values) {
+    const ByteView view = std::as_bytes(std::span(values));
+    return {view.begin(), view.end()};
+  }
+
+  std::vector<Bytes> by_rank;
+  Bytes sum;
+};
+
+void run_random_job(uint64_t seed, Algorithm algorithm) {
+  std::mt19937_64 random(seed);
+  const auto between = [&](uint32_t low, uint32_t high) -> uint16_t {
+    return low + random() % (high - low + 1);
+  };
+  std::vector<uint32_t> ranks_by_node(between(2, 40));
+  for (uint32_t& ranks : ranks_by_node) ranks = between(1, 3);
+  TestCluster cluster(ranks_by_node, seed, {algorithm, between(1, 100) * 1us});
+  const Tuning tuning{512, between(2, 12), between(2, 5), between(2, 6)};
+
+  std::deque<Inputs> inputs;
+  std::vector<Time> clock(ranks_by_node.size());
+  for (Seq seq = 1; seq <= 8; ++seq) {
+    const size_t count = random() % 2 ? between(0, 32) : between(33, 2000);
+    inputs.emplace_back(cluster.layout().rank_count(), count, random());
+    const Operation operation = plan_operation(sum_of(count), 0, cluster.layout(), tuning);
+    for (NodeId node = 0; node < clock.size(); ++node) {
+      const auto lateness = [&] { return random() % 6 == 0 ? between(0, 2000) * 1us : 0us; };
+      const Time entry = clock[node] + lateness();
+      clock[node] = entry + lateness();
+      cluster.issue(node, seq, operation, inputs.back().by_rank, entry, clock[node]);
+    }
+  }
+  cluster.run();
+
+  for (NodeId node = 0; node < clock.size(); ++node) {
+    ASSERT_EQ(cluster.committed(node), 8) << "seed " << seed << ", node " << node;
+    for (Seq seq = 1; seq <= 8; ++seq) {
+      ASSERT_EQ(cluster.result(node, seq), inputs[seq - 1].sum) << "seed " << seed;
+    }
+  }
+  EXPECT_TRUE(cluster.complaints().empty());
+}
+
+class AnyShape : public testing::TestWithParam<Algorithm> {};
+
+TEST_P(AnyShape, CountsEveryRankOnceWhateverTheArrivals) {
+  for (uint64_t seed = 0; seed < 150 && !HasFailure(); ++seed) run_random_job(seed, GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(Algorithms, AnyShape,
+                         testing::Values(Algorithm::kLatecomer, Algorithm::kGrid));
+
+constexpr Time kLate = 10ms;
+
+struct Lateness {
+  NodeId node;
+  bool whole_node;
+};
+
+// 64 nodes of two ranks, one of which comes long after the others.
+class OneLate : public testing::TestWithParam<Lateness> {
+ protected:
+  void run(size_t count) {
+    inputs_.emplace(cluster_.layout().rank_count(), count, 1);
+    operation_ = plan_operation(sum_of(count), 0, cluster_.layout(), kTinyPieces);
+    for (NodeId node = 0; node < 64; ++node) {
+      const Time arrival = node == late() ? kLate : 0ms;
+      cluster_.issue(node, 1, operation_, inputs_->by_rank, GetParam().whole_node ? arrival : 0ms,
+                     arrival);
+    }
+    cluster_.run();
+    ASSERT_EQ(cluster_.result(late(), 1), inputs_->sum);
+  }
+
+  template <typename Topic, typename Filter>
+  size_t count(Filter filter) const {
+    return std::ranges::count_if(cluster_.sent(), [&](const TestCluster::Sent& sent) {
+      const Topic* topic = std::get_if<Topic>(&sent.message.topic);
+      return topic && filter(sent, *topic);
+    });
+  }
+
+  static NodeId late() { return GetParam().node; }
+
+  TestCluster cluster_{std::vector<uint32_t>(64, 2), 7};
+  std::optional<Inputs> inputs_;
+  Operation operation_;
+};
+
+TEST_P(OneLate, ItsSmallValueGoesStraightToTheWitnesses) {
+  run(1);
+  const NodeId witness = cluster_.layout().witnesses().back();
+  uint32_t ranks_there_early = 0;
+  count<Report>([&](const auto& sent, const Report& report) {
+    const bool reliable = sent.urgency == Urgency::kControl && report.route == Route::kToWitness;
+    if (sent.at < kLate && sent.to == witness && reliable) ranks_there_early += report.ranks;
+    return true;
+  });
+  EXPECT_EQ(ranks_there_early, 126);
+  EXPECT_EQ(count<Report>([&](const auto& sent, const Report& report) {
+              return sent.at == kLate && sent.from == late() && sent.to == witness &&
+                     report.route == Route::kToWitness && report.ranks == 2;
+            }),
+            1);
+}
+
+TEST_P(OneLate, ItsVectorIsSentOnceAndTheResultReceivedOnce) {
+  run(64 * 64);
+  const uint32_t pieces = operation_.piece_count();
+  const auto from_late = [&](const auto& sent, const auto&) { return sent.from == late(); };
+  const auto to_late = [&](const auto& sent, const auto&) { return sent.to == late(); };
+  // It makes the result of a piece whose root it is, rather than receive it.
+  const Grid grid(64, operation_.plan);
+  uint32_t roots = 0;
+  for (uint32_t i = 0; i < pieces; ++i) roots += grid.owner(grid.hierarchy().top(), i) == late();
+  EXPECT_EQ(count<Contribution>(from_late), pieces - roots);
+  EXPECT_EQ(count<Result>(to_late), pieces - roots);
+  EXPECT_EQ(count<Result>(from_late), pieces / 8);
+  EXPECT_EQ(count<Result>([&](const auto& sent, const Result& result) {
+              return sent.from == late() && !result.delegated;
+            }),
+            0);
+}
+
+TEST_P(OneLate, TheOthersHaveCombinedBeforeItComes) {
+  run(64 * 64);
+  // Whatever moves afterwards holds the late node's part, or is the rest of its row in one piece.
+  EXPECT_EQ(count<Contribution>([&](const auto& sent, const Contribution& part) {
+              const bool handover = sent.to == late() && part.ranks == 14;
+              return sent.at >= kLate && sent.from != late() && part.ranks < 16 && !handover;
+            }),
+            0);
+  const size_t handovers = count<Contribution>(
+      [](const auto& sent, const auto&) { return sent.urgency == Urgency::kHandover; });
+  EXPECT_EQ(handovers, GetParam().whole_node ? operation_.piece_count() / 8 : 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Nodes, OneLate,
+                         testing::Values(Lateness{0, false}, Lateness{0, true}, Lateness{13, false},
+                                         Lateness{13, true}, Lateness{36, true}));
+
+TEST(Mismatch, IsFoundBetweenNodesThatShareNoMessageAndSparesEarlierOperations) {
+  TestCluster cluster(std::vector<uint32_t>(20, 1), 3);
+  const Inputs inputs(20, 1000, 1);
+  for (NodeId node = 0; node < 20; ++node) {
+    for (Seq seq = 1; seq <= 2; ++seq) {
+      const Call call = sum_of(seq == 2 && node >= 8 ? 1 : 1000);
+      cluster.issue(node, seq, plan_operation(call, 0, cluster.layout(), kTinyPieces),
+                    inputs.by_rank, 0ms, 0ms);
+    }
+  }
+  cluster.run();
+  for (NodeId node = 0; node < 20; ++node) EXPECT_EQ(cluster.committed(node), 1);
+  ASSERT_EQ(cluster.complaints().size(), 2);
+  for (const Complaint& complaint : cluster.complaints()) {
+    EXPECT_THAT(complaint.blamed, testing::AnyOf(ElementsAre(7, 8), ElementsAre(0, 19)));
+  }
+}
+
+TEST(Deadline, NamesEveryNodeThatNeverCame) {
+  TestCluster cluster(std::vector<uint32_t>(40, 1), 3, {.deadline = 1s});
+  const Inputs inputs(40, 1, 1);
+  const Operation operation = plan_operation(sum_of(1), 0, cluster.layout(), kTinyPieces);
+  for (NodeId node = 1; node < 39; ++node)
+    cluster.issue(node, 1, operation, inputs.by_rank, 0s, 0s);
+  cluster.run(999ms);
+  EXPECT_TRUE(cluster.complaints().empty());
+  cluster.run();
+  ASSERT_EQ(cluster.complaints().size(), 1);
+  EXPECT_THAT(cluster.complaints()[0].blamed, ElementsAre(0, 39));
+}
+
+struct HaloCase {
+  std::optional<uint64_t> sent_bytes;
+  std::optional<uint64_t> expected_bytes;
+};
+
+class Halo : public testing::TestWithParam<HaloCase> {};
+
+TEST_P(Halo, CommitsOnlyIfTheListsMatch) {
+  const auto [sent_bytes, expected_bytes] = GetParam();
+  TestCluster cluster({1, 1, 1}, 5);
+  const HaloBlock block{1, 2, 0};
+  HaloLists sender;
+  HaloLists receiver;
+  if (sent_bytes) sender.sends.push_back({block, TestCluster::payload_of(Bytes(*sent_bytes))});
+  if (expected_bytes) receiver.receives.push_back({block, *expected_bytes, 0});
+  cluster.issue_halo(0, 1, {}, 0ms);
+  cluster.issue_halo(1, 1, sender, 5ms);
+  cluster.issue_halo(2, 1, receiver, 0ms);
+  cluster.run();
+
+  const bool match = sent_bytes == expected_bytes;
+  for (NodeId node = 0; node < 3; ++node) EXPECT_EQ(cluster.committed(node), match ? 1 : 0);
+  ASSERT_EQ(cluster.complaints().size(), match ? 0 : 1);
+  if (!match) {
+    EXPECT_THAT(cluster.complaints()[0].blamed, ElementsAre(1, 2));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Lists, Halo,
+                         testing::Values(HaloCase{10, 10}, HaloCase{10, 12},
+                                         HaloCase{10, std::nullopt}, HaloCase{std::nullopt, 10}));
+
+}  // namespace
+}  // namespace lc::protocol

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <random>
+
+#include "protocol/participant.hpp"
+#include "protocol/planner.hpp"
+
+namespace lc::protocol {
+
+// Participants joined by a network that delays every message at random and loses half the express
+// ones. Each node stands for all its ranks, which arrive together. Sums are real.
+class TestCluster {
+ public:
+  struct Sent {
+    Time at;
+    NodeId from;
+    NodeId to;
+    Urgency urgency;
+    Message message;
+  };
+
+  TestCluster(const std::vector<uint32_t>& ranks_by_node, uint64_t seed,
+              Participant::Options options = {});
+  ~TestCluster();
+
+  const Layout& layout() const { return layout_; }
+
+  // The node's first rank enters at `entry`, and the rest at `arrival`. `inputs` has a whole vector
+  // for each rank of the communicator, and must outlive the run.
+  void issue(NodeId node, Seq seq, const Operation& operation, const std::vector<Bytes>& inputs,
+             Time entry, Time arrival);
+  void issue_halo(NodeId node, Seq seq, HaloLists lists, Time at);
+  // Until nothing is left to do before `limit`.
+  void run(Time limit = std::chrono::seconds(10));
+
+  Seq committed(NodeId node) const;
+  // The whole vector for a scheduled operation, and otherwise the small result.
+  const Bytes& result(NodeId node, Seq seq) const;
+  const std::vector<Sent>& sent() const { return sent_; }
+  const std::vector<Complaint>& complaints() const { return complaints_; }
+
+  static Payload payload_of(Bytes bytes);
+
+ private:
+  class Node;
+
+  void at(Time when, NodeId node, std::function<void()> action);
+  Duration jitter();
+
+  Layout layout_;
+  Participant::Options options_;
+  std::mt19937_64 random_;
+  std::vector<std::unique_ptr<Node>> nodes_;
+  std::multimap<Time, std::pair<NodeId, std::function<void()>>> events_;
+  Time now_{0};
+  std::vector<Sent> sent_;
+  std::vector<Complaint> complaints_;
+};
+
+}  // namespace lc::protocol
