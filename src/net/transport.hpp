@@ -30,13 +30,15 @@ struct Body {
 class Receiver {
  public:
   virtual ~Receiver() = default;
-  // Where the `body_bytes` (not 0) of the frame that starts with `head` should land.
+  // Where the `body_bytes` (not 0) of the frame that starts with `head` should land. If the
+  // result is too small, or empty, the frame is skipped: on_frame is not called for it.
   virtual Body place_body(JobRank from, ByteView head, uint64_t body_bytes) = 0;
   virtual void on_frame(JobRank from, ByteView head, Body body) = 0;
   // Bytes for `peer` (or an attempt to connect) have had no answer for 200 ms. Repeats every 100 ms
   // while that lasts. Congestion can cause this, so it calls for a probe and not for a verdict.
   virtual void on_stalled(JobRank peer) = 0;
   // A connection has ended, and frames may be lost. Everything that did arrive was delivered first.
+  // This is final: whatever is sent to `peer` later is dropped, and reported here again.
   virtual void on_lost(JobRank peer, const std::string& reason) = 0;
 };
 
@@ -50,8 +52,8 @@ class Transport {
   // Must precede every call below. `wake_fd` ends a poll when it is readable; the caller drains it.
   virtual void start(JobRank self, Directory directory, const JobKey& key, int wake_fd) = 0;
 
-  // Only queues. The next poll writes, so that frames for one peer share a system call. The body's
-  // owner is dropped as soon as its memory is no longer needed.
+  // `to` is not this process. Only queues. The next poll writes, so that frames for one peer share
+  // a system call. The body's owner is dropped as soon as its memory is no longer needed.
   virtual void send(JobRank to, Lane lane, ByteView head, Body body) = 0;
   // Bytes given to send that have not been handed to the network yet.
   virtual uint64_t backlog_bytes() const = 0;
@@ -60,7 +62,8 @@ class Transport {
     bool progressed = false;  // Bytes moved.
     bool woken = false;       // `wake_fd` is readable.
   };
-  // Writes and reads what it can, first waiting up to `timeout` if there is nothing to do.
+  // Writes and reads what it can, first waiting up to `timeout` if there is nothing to do. It may
+  // return sooner. Throws if the process has run out of descriptors.
   virtual Activity poll(Receiver& receiver, Duration timeout) = 0;
   // Whether all that was sent has reached its peer's machine, so that closing would lose nothing.
   virtual bool drained() = 0;

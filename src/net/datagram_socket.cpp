@@ -1,0 +1,64 @@
+#include "net/datagram_socket.hpp"
+
+#include <sys/socket.h>
+
+#include "base/check.hpp"
+#include "net/datagram_seal.hpp"
+#include "net/socket.hpp"
+
+namespace lc::net {
+namespace {
+
+// Room for a burst from every peer while the reader is off its core. The kernel caps it at
+// net.core.rmem_max or wmem_max, and charges only for what is queued.
+constexpr int kSocketBufferBytes = 4 * kMiB;
+// So that a flood of garbage cannot keep the caller from its timers.
+constexpr int kMaxRefusalsPerReceive = 1024;
+
+}  // namespace
+
+struct DatagramSocket::State {
+  Fd socket;
+  Directory directory;
+  std::optional<DatagramSeal> seal;
+  std::array<std::byte, DatagramSeal::kOverheadBytes + kMaxBytes> packet;
+};
+
+DatagramSocket::DatagramSocket(const Settings& settings, uint32_t ip)
+    : state_(std::make_unique<State>()) {
+  state_->socket = bind_udp(ip, parse_port_range(settings.ports));
+  try_socket_option(fd(), SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
+  try_socket_option(fd(), SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
+}
+
+DatagramSocket::~DatagramSocket() = default;
+
+Endpoint DatagramSocket::endpoint() const { return local_endpoint(fd()); }
+
+int DatagramSocket::fd() const { return state_->socket.get(); }
+
+void DatagramSocket::start(JobRank self, Directory directory, const JobKey& key) {
+  state_->directory = std::move(directory);
+  state_->seal.emplace(self, key);
+}
+
+void DatagramSocket::send(JobRank to, ByteView bytes) {
+  LC_CHECK(state_->seal && bytes.size() <= kMaxBytes);
+  const ByteView packet = state_->seal->seal(to, bytes);
+  const sockaddr_in address = to_sockaddr(state_->directory(to));
+  // An error here is one more way of losing a datagram.
+  ::sendto(fd(), packet.data(), packet.size(), 0, reinterpret_cast<const sockaddr*>(&address),
+           sizeof address);
+}
+
+std::optional<DatagramSocket::Datagram> DatagramSocket::receive() {
+  LC_CHECK(state_->seal);
+  for (int refusals = 0; refusals < kMaxRefusalsPerReceive; ++refusals) {
+    const ssize_t count = ::recv(fd(), state_->packet.data(), state_->packet.size(), 0);
+    if (count < 0) break;
+    if (auto datagram = state_->seal->open(ByteView(state_->packet).first(count))) return datagram;
+  }
+  return std::nullopt;
+}
+
+}  // namespace lc::net

@@ -1,0 +1,55 @@
+#include "net/express_lane.hpp"
+
+#include "net/auth.hpp"
+
+namespace lc::net {
+namespace {
+
+// Heads share a packet only while it would pass a 1,500-byte link, or a tunnel, in one piece.
+constexpr size_t kSharedPacketBytes = 1300;
+constexpr int kMaxPacketsPerReceive = 64;
+
+}  // namespace
+
+void ExpressLane::start(JobRank self, DatagramSocket::Directory directory, const JobKey& key) {
+  // With the job's own key, a packet could be replayed to the process's other DatagramSocket.
+  socket_.start(self, std::move(directory), derive_key(key, "express lane"));
+}
+
+void ExpressLane::queue(JobRank to, ByteView head) {
+  const size_t bytes = sizeof(uint32_t) + head.size();
+  if (bytes <= DatagramSocket::kMaxBytes) WireWriter(packet_for(to, bytes).bytes).put_sized(head);
+}
+
+ExpressLane::Packet& ExpressLane::packet_for(JobRank to, size_t bytes) {
+  for (size_t i = packets_used_; i-- > 0;) {
+    if (packets_[i].to != to) continue;
+    if (packets_[i].bytes.size() + bytes <= kSharedPacketBytes) return packets_[i];
+    break;
+  }
+  if (packets_used_ == packets_.size()) packets_.emplace_back();
+  Packet& packet = packets_[packets_used_++];
+  packet.to = to;
+  packet.bytes.clear();
+  return packet;
+}
+
+bool ExpressLane::flush() {
+  for (size_t i = 0; i < packets_used_; ++i) socket_.send(packets_[i].to, packets_[i].bytes);
+  return std::exchange(packets_used_, 0) > 0;
+}
+
+bool ExpressLane::receive(Receiver& receiver) {
+  int packets = 0;
+  for (; packets < kMaxPacketsPerReceive; ++packets) {
+    const auto datagram = socket_.receive();
+    if (!datagram) break;
+    WireReader in(datagram->bytes);
+    for (ByteView head = in.get_sized(); in.ok(); head = in.get_sized()) {
+      receiver.on_frame(datagram->from, head, {});
+    }
+  }
+  return packets > 0;
+}
+
+}  // namespace lc::net

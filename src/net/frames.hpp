@@ -1,0 +1,69 @@
+#pragma once
+
+// Frames as a stream of bytes, with no I/O. Each is the size of its head (32 bits), the size of its
+// body (64 bits), the head, and the body.
+
+#include <sys/uio.h>
+
+#include <deque>
+
+#include "net/transport.hpp"
+
+namespace lc::net {
+
+inline constexpr size_t kFramePrefixBytes = sizeof(uint32_t) + sizeof(uint64_t);
+
+// The part of a stream that has not been written yet.
+class FrameQueue {
+ public:
+  void push(ByteView head, Body body);
+  uint64_t bytes() const { return bytes_; }
+
+  struct Gathered {
+    size_t pieces = 0;
+    size_t bytes = 0;
+  };
+  // Points `pieces` at the front of the stream. They are valid until the queue changes.
+  Gathered gather(std::span<iovec> pieces, size_t max_bytes);
+  void pop(size_t count);
+
+ private:
+  // Some of `copied_`, then a body. Frames without a body of their own join the next run.
+  struct Run {
+    size_t copied_bytes = 0;
+    Body body;
+  };
+
+  std::deque<Run> runs_;
+  Bytes copied_;
+  size_t copied_popped_ = 0;
+  uint64_t bytes_ = 0;
+};
+
+// Turns one peer's stream back into frames.
+class FrameParser {
+ public:
+  explicit FrameParser(JobRank from) : from_(from) {}
+
+  // Where the stream's next bytes belong, if they are part of a body. Reading straight into it
+  // saves a copy.
+  std::span<std::byte> body_room() const;
+  // Says that the next `count` bytes were put in body_room().
+  void body_arrived(size_t count, Receiver& receiver);
+
+  // Takes the stream's next bytes. False if the stream is malformed, and so at its end.
+  [[nodiscard]] bool feed(ByteView bytes, Receiver& receiver);
+
+ private:
+  ByteView feed_body(ByteView bytes, Receiver& receiver);
+  ByteView feed_head(ByteView bytes, Receiver& receiver);
+  void begin_frame(ByteView prefix_and_head, Receiver& receiver);
+
+  JobRank from_;
+  bool malformed_ = false;
+  Bytes held_;  // The frame's prefix and head, when they must outlast a call to feed.
+  Body body_;   // Empty if the body is being skipped.
+  uint64_t body_missing_ = 0;
+};
+
+}  // namespace lc::net

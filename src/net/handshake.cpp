@@ -1,0 +1,42 @@
+#include "net/handshake.hpp"
+
+namespace lc::net {
+namespace {
+
+constexpr uint64_t kMagic = 0x31'70'63'74'65'74'61'4c;  // "Latetcp1"
+
+}  // namespace
+
+Challenge Handshake::challenge() { return {kMagic, random_nonce()}; }
+
+std::optional<ChannelId> Handshake::check_hello(const Challenge& challenge,
+                                                const Hello& hello) const {
+  if (!same_mac(hello.mac, hello_mac(challenge, hello))) return std::nullopt;
+  if (hello.to != self_ || hello.from == self_ || hello.lane >= kReliableLanes.size()) {
+    return std::nullopt;
+  }
+  return ChannelId{hello.from, kReliableLanes[hello.lane]};
+}
+
+// The Hello's own MAC brings in the acceptor's nonce.
+Welcome Handshake::welcome(const Hello& hello) const {
+  return {compute_mac(key_, "tcp welcome", {bytes_of(hello)})};
+}
+
+std::optional<Hello> Handshake::hello(const Challenge& challenge, ChannelId channel) const {
+  if (challenge.magic != kMagic) return std::nullopt;
+  Hello hello{self_, channel.peer, static_cast<uint32_t>(channel.lane), random_nonce()};
+  hello.mac = hello_mac(challenge, hello);
+  return hello;
+}
+
+bool Handshake::check_welcome(const Hello& hello, const Welcome& answer) const {
+  return same_mac(answer.mac, welcome(hello).mac);
+}
+
+Mac Handshake::hello_mac(const Challenge& challenge, const Hello& hello) const {
+  return compute_mac(key_, "tcp hello",
+                     {bytes_of(challenge), bytes_of(hello).first(offsetof(Hello, mac))});
+}
+
+}  // namespace lc::net

@@ -1,0 +1,69 @@
+#pragma once
+
+// How the two ends of a connection prove that they hold the job's key, with no I/O.
+//
+// The *acceptor* opens with a Challenge. The *dialer* answers with a Hello, which names both ranks
+// and the lane. The acceptor, if it wants the connection, ends with a Welcome. The last two carry a
+// MAC over a fresh nonce of each side, so a recorded handshake is of no use. No frame is sent
+// before the Welcome: until then, either end may drop the connection and lose nothing.
+
+#include <optional>
+
+#include "net/auth.hpp"
+#include "net/transport.hpp"
+
+namespace lc::net {
+
+// A reliable lane to one peer.
+struct ChannelId {
+  JobRank peer;
+  Lane lane;
+
+  bool operator==(const ChannelId&) const = default;
+  // For tables and pollers. Always below 2^33.
+  uint64_t packed() const { return uint64_t{peer} << 1 | static_cast<uint64_t>(lane); }
+  static ChannelId unpack(uint64_t packed) {
+    return {static_cast<JobRank>(packed >> 1), static_cast<Lane>(packed & 1)};
+  }
+};
+
+inline constexpr std::array kReliableLanes{Lane::kControl, Lane::kBulk};
+
+struct Challenge {
+  uint64_t magic;  // Tells the dialer at once if it has reached some other service.
+  Nonce nonce;
+};
+
+struct Hello {
+  JobRank from;
+  JobRank to;
+  uint32_t lane;
+  Nonce nonce;
+  Mac mac;
+};
+
+struct Welcome {
+  Mac mac;
+};
+
+class Handshake {
+ public:
+  Handshake(JobRank self, const JobKey& key) : self_(self), key_(key) {}
+
+  // The acceptor's part.
+  static Challenge challenge();
+  std::optional<ChannelId> check_hello(const Challenge& challenge, const Hello& hello) const;
+  Welcome welcome(const Hello& hello) const;
+
+  // The dialer's part.
+  std::optional<Hello> hello(const Challenge& challenge, ChannelId channel) const;
+  bool check_welcome(const Hello& hello, const Welcome& answer) const;
+
+ private:
+  Mac hello_mac(const Challenge& challenge, const Hello& hello) const;
+
+  JobRank self_;
+  JobKey key_;
+};
+
+}  // namespace lc::net

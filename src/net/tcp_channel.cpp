@@ -1,0 +1,114 @@
+#include "net/tcp_channel.hpp"
+
+#include <linux/sockios.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
+#include <cerrno>
+
+#include "net/socket.hpp"
+
+namespace lc::net {
+namespace {
+
+// A turn takes about 100 us, which is how long a large body can hold up a small frame.
+constexpr size_t kTurnBytes = 512 * kKiB;
+constexpr size_t kMaxPiecesPerWrite = 128;
+
+// Unlike strerror, this is thread-safe and ignores the locale.
+const char* describe(int error) { return ::strerrordesc_np(error); }
+
+uint64_t queued_in_kernel(int socket, unsigned long which) {
+  int bytes = 0;
+  return ::ioctl(socket, which, &bytes) == 0 ? bytes : 0;
+}
+
+}  // namespace
+
+void TcpChannel::attach(Poller& poller, Fd socket) {
+  socket_.emplace(poller, std::move(socket), id_.packed());
+}
+
+TcpChannel::Moved TcpChannel::write(Time now) {
+  std::array<iovec, kMaxPiecesPerWrite> pieces;
+  const FrameQueue::Gathered gathered = queue_.gather(pieces, kTurnBytes);
+  const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = gathered.pieces};
+  const ssize_t result = ::sendmsg(socket_->get(), &message, MSG_NOSIGNAL);
+  if (result < 0 && errno != EAGAIN) return {.end = describe(errno)};
+
+  const size_t count = std::max<ssize_t>(result, 0);
+  queue_.pop(count);
+  written_bytes_ += count;
+  if (!std::exchange(needs_checks_, true)) clock_.restart(now);
+  const bool blocked = count < gathered.bytes;
+  if (std::exchange(blocked_, blocked) != blocked) socket_->watch_output(blocked);
+  return {count};
+}
+
+TcpChannel::Moved TcpChannel::read(Receiver& receiver, std::span<std::byte> scratch) {
+  Moved total;
+  for (bool more = true; more && total.bytes < kTurnBytes;) {
+    const Moved moved = read_once(receiver, scratch, more);
+    total = {total.bytes + moved.bytes, moved.end};
+  }
+  return total;
+}
+
+// One call takes the rest of a body, straight to its place, and the frames that follow it.
+TcpChannel::Moved TcpChannel::read_once(Receiver& receiver, std::span<std::byte> scratch,
+                                        bool& more) {
+  more = false;
+  std::span<std::byte> room = parser_.body_room();
+  if (room.size() > kTurnBytes) {
+    room = room.first(kTurnBytes);
+    scratch = {};
+  }
+  std::array pieces{iovec{room.data(), room.size()}, iovec{scratch.data(), scratch.size()}};
+  msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
+  const ssize_t result = room.empty() ? ::recv(socket_->get(), scratch.data(), scratch.size(), 0)
+                                      : ::recvmsg(socket_->get(), &message, 0);
+  if (result == 0) return {.end = "the peer closed it"};
+  if (result < 0) return {.end = errno == EAGAIN ? nullptr : describe(errno)};
+
+  const auto count = static_cast<size_t>(result);
+  const size_t of_body = std::min(count, room.size());
+  if (of_body > 0) parser_.body_arrived(of_body, receiver);
+  if (!parser_.feed(scratch.first(count - of_body), receiver)) return {count, "a malformed frame"};
+  more = count == room.size() + scratch.size();
+  return {count};
+}
+
+void TcpChannel::read_remains(Receiver& receiver, std::span<std::byte> scratch) {
+  for (uint64_t left = queued_in_kernel(socket_->get(), SIOCINQ); left > 0;) {
+    const Moved moved = read(receiver, scratch);
+    if (moved.end != nullptr || moved.bytes == 0) return;
+    left -= std::min<uint64_t>(left, moved.bytes);
+  }
+}
+
+uint64_t TcpChannel::unacknowledged_bytes() const {
+  return needs_checks_ ? queued_in_kernel(socket_->get(), SIOCOUTQ) : 0;
+}
+
+// Progress is read from the kernel, so a pause of this process does not look like a stall.
+TcpChannel::Health TcpChannel::check(Time now, Duration dead_path_timeout) {
+  const uint64_t outstanding = unacknowledged_bytes();
+  // The Welcome was not counted as written, and may be outstanding.
+  const uint64_t acknowledged = written_bytes_ - std::min(outstanding, written_bytes_);
+  if (std::exchange(acknowledged_bytes_, acknowledged) != acknowledged) clock_.restart(now);
+  needs_checks_ = outstanding > 0;
+  if (!needs_checks_) return Health::kIdle;
+  if (clock_.silence(now) >= dead_path_timeout && path_is_silent()) return Health::kDead;
+  return clock_.take_report(now) ? Health::kStalled : Health::kWaiting;
+}
+
+// The machine of a reader that is merely paused answers every probe of its closed window.
+bool TcpChannel::path_is_silent() const {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket_->get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_retransmits >= 2 || info.tcpi_probes >= 2;
+}
+
+}  // namespace lc::net

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "net/transport.hpp"
+
+namespace lc::net {
+
+// A TCP connection for each reliable lane to each peer in use, and UDP for the express lane.
+std::unique_ptr<Transport> open_tcp_transport(const Settings& settings, uint32_t ip);
+
+// What such a transport's address says.
+struct TcpAddress {
+  Endpoint stream;
+  Endpoint express;
+};
+TcpAddress decode_tcp_address(const TransportAddress& address);
+TransportAddress encode_tcp_address(const TcpAddress& address);
+
+}  // namespace lc::net
