@@ -1,5 +1,7 @@
 #include "net/express_lane.hpp"
 
+#include <utility>
+
 #include "net/auth.hpp"
 
 namespace lc::net {

@@ -1,0 +1,161 @@
+// What every transport must do when packets vanish. Each test has a network namespace of its own.
+
+#include <fcntl.h>
+#include <sched.h>
+
+#include "net/transport_fixture.hpp"
+
+namespace lc::net {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+bool shell(const std::string& command) { return std::system(command.c_str()) == 0; }
+
+class Cut : public TransportFixture {
+ protected:
+  void SetUp() override {
+    if (::unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "making a network namespace needs root";
+    entered_ = true;
+    ASSERT_TRUE(shell("ip link set lo up && ip address add 127.0.0.2/8 dev lo"));
+    if (!shell("nft 'add table cut; add chain cut input { type filter hook input priority 0; };"
+               "add chain cut output { type filter hook output priority 0; }'")) {
+      GTEST_SKIP() << "nftables is not available";
+    }
+  }
+  void TearDown() override {
+    if (entered_) ::setns(home_.get(), CLONE_NEWNET);
+  }
+
+  void start() {
+    a = &add(0, kLoopback);
+    b = &add(1, kLoopback + 1);
+  }
+  static void drop(const std::string& rule) {
+    ASSERT_TRUE(shell("nft add rule cut " + rule + " drop"));
+  }
+  static void heal() { ASSERT_TRUE(shell("nft flush table cut")); }
+
+  // The bounds leave room for a busy machine; the journal has the usual figures.
+  void expect_stall_then_delivery(const std::string& rule) {
+    drop(rule);
+    const Time sent = monotonic_now();
+    a->transport->send(1, Lane::kBulk, pattern(8, 1), {});
+    ASSERT_TRUE(run_until([&] { return a->stalls.size() >= 3; }));
+    EXPECT_EQ(a->stalls[0].first, 1);
+    EXPECT_GE(a->stalls[0].second - sent, 200ms);
+    EXPECT_LE(a->stalls[0].second - sent, 1s);
+    RecordProperty("first_stall_ms", (a->stalls[0].second - sent) / 1ms);
+    heal();
+    ASSERT_TRUE(run_until([&] { return b->frames.size() == 1 && a->transport->drained(); }));
+    a->stalls.clear();
+    b->frames.clear();
+    run_for(300ms);
+    EXPECT_THAT(a->stalls, IsEmpty());
+    EXPECT_THAT(a->losses, IsEmpty());
+  }
+
+  void expect_loss() {
+    ASSERT_TRUE(run_until([&] { return !a->losses.empty(); }));
+    EXPECT_THAT(a->losses[0].reason, AllOf(HasSubstr("127.0.0.1:"), HasSubstr("127.0.0.2:")));
+  }
+
+  Process* a = nullptr;
+  Process* b = nullptr;
+
+ private:
+  Fd home_{::open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC)};
+  bool entered_ = false;
+};
+
+TEST_P(Cut, BeforeConnectingIsAStall) {
+  start();
+  expect_stall_then_delivery("input");
+}
+
+TEST_P(Cut, OnTheWayThereIsAStall) {
+  start();
+  connect(*a, *b, 1);
+  expect_stall_then_delivery("input ip daddr 127.0.0.2");
+}
+
+TEST_P(Cut, OnTheWayBackIsAStall) {
+  start();
+  connect(*a, *b, 1);
+  expect_stall_then_delivery("input ip saddr 127.0.0.2");
+}
+
+// The kernel does not count a packet that it could not send as one in flight.
+TEST_P(Cut, InTheSendersOwnFirewallIsAStall) {
+  start();
+  connect(*a, *b, 1);
+  expect_stall_then_delivery("output ip daddr 127.0.0.2");
+}
+
+TEST_P(Cut, ForGoodBeforeConnectingIsALoss) {
+  settings.timeout = 100ms;
+  start();
+  drop("input");
+  a->transport->send(1, Lane::kControl, {}, {});
+  expect_loss();
+}
+
+TEST_P(Cut, ForGoodDuringTheHandshakeIsALoss) {
+  settings.timeout = 100ms;
+  start();
+  b->paused = true;
+  a->transport->send(1, Lane::kControl, {}, {});
+  run_for(100ms);
+  drop("input");
+  b->paused = false;
+  expect_loss();
+}
+
+TEST_P(Cut, ForGoodIsALoss) {
+  settings.timeout = 100ms;
+  start();
+  connect(*a, *b, 1);
+  drop("output");
+  a->transport->send(1, Lane::kControl, {}, {});
+  expect_loss();
+}
+
+TEST_P(Cut, ForGoodBehindAClosedWindowIsALoss) {
+  settings.timeout = 100ms;
+  start();
+  connect(*a, *b, 1);
+  b->paused = true;
+  a->transport->send(1, Lane::kBulk, {}, body_of(Bytes(64 * kMiB)));
+  run_for(300ms);
+  drop("input");
+  expect_loss();
+}
+
+TEST_P(Cut, OfLargePacketsOnlyIsALoss) {
+  settings.timeout = 100ms;
+  start();
+  connect(*a, *b, 1);
+  drop("input meta length gt 1000");
+  a->transport->send(1, Lane::kBulk, {}, body_of(Bytes(kMiB)));
+  expect_loss();
+}
+
+TEST_P(Cut, OfSomePacketsCostsOnlyTime) {
+  start();
+  drop("input numgen inc mod 23 == 1");
+  std::vector<Frame> sent;
+  for (int i = 0; i < 30; ++i) {
+    sent.push_back({0, pattern(30, i), pattern(i * 5000, -i)});
+    a->transport->send(1, Lane::kBulk, sent.back().head, body_of(sent.back().body));
+  }
+  ASSERT_TRUE(run_until([&] { return b->frames.size() == sent.size(); }));
+  EXPECT_TRUE(b->frames == sent);
+  EXPECT_THAT(a->losses, IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(All, Cut, testing::ValuesIn(kTransports), transport_test_name);
+
+}  // namespace
+}  // namespace lc::net

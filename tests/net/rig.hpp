@@ -1,0 +1,122 @@
+#pragma once
+
+// Several transports in one thread, with a record of all that each was told.
+
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <deque>
+#include <map>
+
+#include "base/clock.hpp"
+#include "base/fd.hpp"
+#include "base/hash.hpp"
+#include "net/auth.hpp"
+#include "net/transport.hpp"
+
+namespace lc::net {
+
+using namespace std::chrono_literals;
+
+inline constexpr uint32_t kLoopback = 0x7f000001;
+
+inline Bytes pattern(size_t size, uint64_t seed) {
+  Bytes bytes(size);
+  for (size_t at = 0; at < size; at += sizeof(uint64_t)) {
+    const uint64_t word = mix(seed, at);
+    std::memcpy(&bytes[at], &word, std::min(sizeof word, size - at));
+  }
+  return bytes;
+}
+
+inline Body body_of(Bytes bytes) {
+  auto owner = std::make_shared<Bytes>(std::move(bytes));
+  return {*owner, owner};
+}
+
+struct Frame {
+  JobRank from;
+  Bytes head;
+  Bytes body;
+
+  bool operator==(const Frame&) const = default;
+};
+
+struct Recorder : Receiver {
+  Body place_body(JobRank /*from*/, ByteView /*head*/, uint64_t body_bytes) override {
+    return place ? place(body_bytes) : body_of(Bytes(body_bytes));
+  }
+  void on_frame(JobRank from, ByteView head, Body body) override {
+    ++frame_count;
+    if (handle) return handle(from, head, body);
+    frames.push_back({from, {head.begin(), head.end()}, {body.bytes.begin(), body.bytes.end()}});
+  }
+  void on_stalled(JobRank peer) override { stalls.emplace_back(peer, monotonic_now()); }
+  void on_lost(JobRank peer, const std::string& reason) override {
+    losses.push_back({peer, reason, frame_count});
+  }
+
+  struct Loss {
+    JobRank peer;
+    std::string reason;
+    size_t frames_before;
+  };
+
+  // If set, these replace fresh memory and the record of frames.
+  std::function<Body(uint64_t)> place;
+  std::function<void(JobRank, ByteView, const Body&)> handle;
+
+  size_t frame_count = 0;
+  std::vector<Frame> frames;
+  std::vector<std::pair<JobRank, Time>> stalls;
+  std::vector<Loss> losses;
+};
+
+struct Process : Recorder {
+  Fd wake{::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
+  std::unique_ptr<Transport> transport;  // Resetting it ends the process.
+  bool paused = false;
+};
+
+class Rig {
+ public:
+  Process& add(JobRank rank, uint32_t ip = kLoopback) { return add(rank, ip, key); }
+  Process& add(JobRank rank, uint32_t ip, const JobKey& its_key) {
+    Process& process = processes_.emplace_back();
+    process.transport = open_transport(settings, ip);
+    addresses.try_emplace(rank, process.transport->address());
+    process.transport->start(
+        rank, [this](JobRank peer) { return addresses.at(peer); }, its_key, process.wake.get());
+    return process;
+  }
+
+  // Polls every running process until `done`. False if that takes longer than `limit`.
+  bool run_until(const std::function<bool()>& done, Duration limit = 60s) {
+    const Time deadline = monotonic_now() + limit;
+    for (bool busy = true; !done(); busy = poll_all(busy ? 0us : 100us)) {
+      if (monotonic_now() > deadline) return false;
+    }
+    return true;
+  }
+  void run_for(Duration duration) {
+    run_until([] { return false; }, duration);
+  }
+
+  Settings settings;
+  JobKey key = random_key();
+  std::map<JobRank, TransportAddress> addresses;
+
+ private:
+  bool poll_all(Duration timeout) {
+    bool busy = false;
+    for (Process& process : processes_) {
+      if (!process.transport || process.paused) continue;
+      busy |= process.transport->poll(process, std::exchange(timeout, {})).progressed;
+    }
+    return busy;
+  }
+
+  std::deque<Process> processes_;
+};
+
+}  // namespace lc::net

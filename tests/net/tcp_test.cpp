@@ -1,0 +1,178 @@
+// The TCP transport against callers that are not ranks, and its use of connections.
+
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+
+#include <filesystem>
+#include <random>
+
+#include "net/rig.hpp"
+#include "net/socket.hpp"
+#include "net/tcp_connector.hpp"
+#include "net/tcp_transport.hpp"
+
+namespace lc::net {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+size_t open_descriptors() {
+  return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
+}
+
+class Tcp : public testing::Test, protected Rig {
+ protected:
+  Fd call_b() { return connect_tcp(decode_tcp_address(addresses.at(1)).stream).socket; }
+
+  // Nothing, if the other end hangs up first.
+  template <WireField Message>
+  std::optional<Message> await(const Fd& socket) {
+    Message message{};
+    ssize_t count = -1;
+    EXPECT_TRUE(run_until([&] {
+      count = ::recv(socket.get(), &message, sizeof message, 0);
+      return count >= 0 || errno != EAGAIN;
+    }));
+    return count == sizeof message ? std::optional(message) : std::nullopt;
+  }
+
+  // Has `a` call rank 7, whose part the test then plays.
+  Fd be_called() {
+    const Fd listener = listen_tcp(kLoopback, {});
+    addresses[7] = encode_tcp_address({local_endpoint(listener.get())});
+    a.transport->send(7, Lane::kControl, pattern(8, 1), {});
+    Fd socket;
+    EXPECT_TRUE(run_until([&] { return bool(socket = accept_tcp(listener.get())); }));
+    return socket;
+  }
+
+  void expect_undisturbed() {
+    a.transport->send(1, Lane::kControl, pattern(8, 1), {});
+    ASSERT_TRUE(run_until([&] { return !b.frames.empty(); }));
+    EXPECT_TRUE(b.frames == (std::vector<Frame>{{0, pattern(8, 1)}}));
+    EXPECT_THAT(a.losses, IsEmpty());
+    EXPECT_THAT(b.losses, IsEmpty());
+  }
+
+  Process& a = add(0);
+  Process& b = add(1);
+};
+
+TEST_F(Tcp, BothDirectionsShareAConnectionInAnyInterleaving) {
+  std::mt19937 random(1);
+  for (int trial = 0; trial < 300; ++trial) {
+    Rig rig;
+    std::array pair{&rig.add(0), &rig.add(1)};
+    const size_t before = open_descriptors();
+    for (const JobRank rank : {0, 1}) pair[rank]->transport->send(1 - rank, Lane::kBulk, {}, {});
+    for (int step = 0; step < 12; ++step) {
+      Process& process = *pair[random() % 2];
+      process.transport->poll(process, 0s);
+    }
+    ASSERT_TRUE(rig.run_until([&] {
+      return pair[0]->frame_count == 1 && pair[1]->frame_count == 1 &&
+             open_descriptors() == before + 2;
+    }));
+    ASSERT_TRUE(pair[0]->losses.empty() && pair[1]->losses.empty());
+  }
+}
+
+TEST_F(Tcp, DropsScansAndGarbage) {
+  for (const size_t size : {0, 1, 43, 44, 45, 100000}) {
+    const Fd stranger = call_b();
+    ASSERT_TRUE(await<Challenge>(stranger));
+    send_some(stranger.get(), pattern(size, size));
+    if (size >= sizeof(Hello)) {
+      EXPECT_FALSE(await<std::byte>(stranger));
+    }
+    call_b();
+  }
+  expect_undisturbed();
+}
+
+TEST_F(Tcp, KeepsFewIdleStrangersAndStillLetsRanksIn) {
+  const size_t before = open_descriptors();
+  std::vector<Fd> strangers;
+  while (strangers.size() < 3 * TcpConnector::kMaxCallers) {
+    strangers.push_back(call_b());
+    run_for(0s);
+  }
+  expect_undisturbed();
+  EXPECT_LE(open_descriptors(), before + strangers.size() + TcpConnector::kMaxCallers + 2);
+}
+
+TEST_F(Tcp, ARankEvictedWhilePausedDialsAgain) {
+  a.transport->send(1, Lane::kControl, pattern(8, 1), {});
+  a.transport->poll(a, 0s);
+  a.paused = true;
+  std::vector<Fd> strangers;
+  while (strangers.size() <= TcpConnector::kMaxCallers) strangers.push_back(call_b());
+  ASSERT_TRUE(await<Challenge>(strangers.back()));
+  a.paused = false;
+  EXPECT_TRUE(run_until([&] { return !b.frames.empty(); }));
+  EXPECT_THAT(a.losses, IsEmpty());
+}
+
+TEST_F(Tcp, RefusesAReplayedHello) {
+  const Fd first = call_b();
+  const Hello hello = *Handshake(0, key).hello(*await<Challenge>(first), {1, Lane::kBulk});
+  const Fd second = call_b();
+  ASSERT_TRUE(await<Challenge>(second));
+  send_some(second.get(), bytes_of(hello));
+  EXPECT_FALSE(await<Welcome>(second));
+  send_some(first.get(), bytes_of(hello));
+  EXPECT_TRUE(await<Welcome>(first));
+}
+
+TEST_F(Tcp, RefusesAHelloMeantForAnotherRank) {
+  const Fd caller = call_b();
+  const Hello hello = *Handshake(0, key).hello(*await<Challenge>(caller), {2, Lane::kControl});
+  send_some(caller.get(), bytes_of(hello));
+  EXPECT_FALSE(await<Welcome>(caller));
+  expect_undisturbed();
+}
+
+TEST_F(Tcp, SendsNoFrameToAnAcceptorWithoutTheKey) {
+  const Fd socket = be_called();
+  send_some(socket.get(), bytes_of(Handshake::challenge()));
+  send_some(socket.get(), bytes_of(Handshake(7, random_key()).welcome(*await<Hello>(socket))));
+  EXPECT_FALSE(await<std::byte>(socket));
+  ASSERT_EQ(a.losses.size(), 1);
+  EXPECT_THAT(a.losses[0].reason, HasSubstr("this job's key"));
+}
+
+TEST_F(Tcp, RecognisesAnotherService) {
+  const Fd socket = be_called();
+  send_some(socket.get(), pattern(100, 1));
+  ASSERT_TRUE(run_until([&] { return !a.losses.empty(); }));
+  EXPECT_THAT(a.losses[0].reason, HasSubstr("other program"));
+}
+
+TEST_F(Tcp, GivesUpOnAnotherJob) {
+  add(2, kLoopback, random_key());
+  a.transport->send(2, Lane::kControl, {}, {});
+  EXPECT_TRUE(run_until([&] { return !a.losses.empty(); }));
+}
+
+TEST_F(Tcp, AMalformedStreamIsALoss) {
+  const Fd caller = call_b();
+  send_some(caller.get(), bytes_of(*Handshake(5, key).hello(*await<Challenge>(caller), {1})));
+  ASSERT_TRUE(await<Welcome>(caller));
+  addresses[5] = addresses[0];
+  send_some(caller.get(), Bytes(12, std::byte{0xff}));
+  ASSERT_TRUE(run_until([&] { return !b.losses.empty(); }));
+  EXPECT_THAT(b.losses[0].reason, HasSubstr("malformed"));
+}
+
+TEST_F(Tcp, RaisesTheLimitOnOpenFiles) {
+  rlimit limit{};
+  ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &limit), 0);
+  limit.rlim_cur = 3;
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &limit), 0);
+  expect_undisturbed();
+}
+
+}  // namespace
+}  // namespace lc::net

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <cctype>
+
+#include "net/rig.hpp"
+
+namespace lc::net {
+
+// Values of LATECOMER_TRANSPORT.
+inline const std::vector<std::string> kTransports{"tcp"};
+
+inline std::string transport_test_name(const testing::TestParamInfo<std::string>& info) {
+  std::string name = info.param;
+  std::ranges::replace_if(
+      name, [](char c) { return std::isalnum(c) == 0; }, '_');
+  return name;
+}
+
+class TransportFixture : public testing::TestWithParam<std::string>, protected Rig {
+ protected:
+  TransportFixture() { settings.transport = GetParam(); }
+
+  // Leaves both reliable lanes connected and nothing on record.
+  void connect(Process& from, Process& to, JobRank to_rank) {
+    from.transport->send(to_rank, Lane::kControl, pattern(8, 0), {});
+    from.transport->send(to_rank, Lane::kBulk, pattern(8, 0), {});
+    ASSERT_TRUE(run_until([&] { return to.frames.size() == 2 && from.transport->drained(); }));
+    to.frames.clear();
+    to.frame_count = 0;
+    from.stalls.clear();
+  }
+};
+
+}  // namespace lc::net
