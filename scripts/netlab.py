@@ -1,0 +1,137 @@
+"""Several nodes on one machine: network namespaces joined by a bridge. Needs root.
+
+    with Lab(4) as lab:
+        subprocess.run(lab.nodes[1].command("ping", "-c1", lab.nodes[0].address))
+        lab.cut(senders=[0], receivers=[1, 2, 3])
+
+Each node has one interface, `eth0`. Its other end, `node.port`, is on a bridge in a further
+namespace, `lab.switch`. No namespace has a name: each is held only by a descriptor of this process
+and by the programs inside it. So labs cannot collide or reach the machine's own network, and
+nothing is left behind, even after kill -9.
+"""
+
+import ctypes
+import ipaddress
+import itertools
+import os
+import shutil
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+INTERFACE = "eth0"
+BRIDGE = "br0"
+SUBNET = ipaddress.ip_network("10.0.0.0/16")
+
+_CLONE_NEWNET = 0x40000000
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+def _check(result):
+    if result != 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+
+
+def _in_new_thread(function):
+    """A network namespace belongs to a thread, so a throwaway one can change it freely."""
+    with ThreadPoolExecutor(1) as thread:
+        return thread.submit(function).result()
+
+
+class Namespace:
+    def __init__(self):
+        def create():
+            _check(_libc.unshare(_CLONE_NEWNET))
+            return os.open("/proc/thread-self/ns/net", os.O_RDONLY)
+
+        self._fd = _in_new_thread(create)
+        self.path = f"/proc/{os.getpid()}/fd/{self._fd}"
+
+    def close(self):
+        os.close(self._fd)
+
+    def command(self, *argv):
+        """The command line that runs `argv` in here, as the same process."""
+        return ["nsenter", f"--net={self.path}", *map(str, argv)]
+
+    def run(self, *argv, script=None):
+        """Runs a command to its end, with `script` as its input, and returns its output."""
+        done = subprocess.run(self.command(*argv), input=script, text=True, capture_output=True)
+        if done.returncode != 0:
+            raise OSError(f"{' '.join(map(str, argv))}: {done.stderr.strip()}")
+        return done.stdout
+
+    def call(self, function):
+        """Returns function(), called in here. Sockets that it opens stay in the namespace."""
+
+        def enter_and_call():
+            _check(_libc.setns(self._fd, _CLONE_NEWNET))
+            return function()
+
+        return _in_new_thread(enter_and_call)
+
+
+class Node(Namespace):
+    def __init__(self, index):
+        super().__init__()
+        self.address = str(SUBNET[index + 1])
+        self.port = f"port{index}"
+
+
+class Lab:
+    def __init__(self, node_count, mtu=1500):
+        self.switch = Namespace()
+        self.nodes = [Node(index) for index in range(node_count)]
+        self._cut_numbers = itertools.count()
+        links = [f"link add {BRIDGE} up type bridge"]
+        for node in self.nodes:
+            links += [
+                f"link add {node.port} mtu {mtu} type veth"
+                f" peer name {INTERFACE} mtu {mtu} netns {node.path}",
+                f"link set {node.port} master {BRIDGE} up",
+            ]
+        self.switch.run("ip", "-batch", "-", script="\n".join(links) + "\n")
+        for node in self.nodes:
+            node.run("ip", "-batch", "-", script=(
+                f"address add {node.address}/{SUBNET.prefixlen} dev {INTERFACE}\n"
+                f"link set {INTERFACE} up\n"
+                "link set lo up\n"))
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        for namespace in [*self.nodes, self.switch]:
+            namespace.close()
+
+    def cut(self, senders, receivers, both_ways=True):
+        """Silently drops what the senders send to the receivers. Returns a handle for heal()."""
+        table = f"cut{next(self._cut_numbers)}"
+        rules = [self._drop_rule(senders, receivers)]
+        if both_ways:
+            rules.append(self._drop_rule(receivers, senders))
+        self.switch.run("nft", "-f", "-", script=(
+            f"table bridge {table} {{\n chain forward {{\n"
+            f"  type filter hook forward priority 0;\n{''.join(rules)} }}\n}}\n"))
+        return table
+
+    def heal(self, cut):
+        self.switch.run("nft", "delete", "table", "bridge", cut)
+
+    def _drop_rule(self, senders, receivers):
+        def ports(indices):
+            return ", ".join(self.nodes[index].port for index in indices)
+
+        return f"  iifname {{ {ports(senders)} }} oifname {{ {ports(receivers)} }} drop\n"
+
+
+def why_unavailable():
+    """What keeps a Lab from being built here, or None."""
+    for program in ("ip", "nft", "nsenter"):
+        if not shutil.which(program):
+            return f"the program '{program}' is not installed"
+    try:
+        with Lab(2) as lab:
+            lab.heal(lab.cut([0], [1]))
+    except OSError as error:
+        return f"network namespaces with nftables cannot be set up, which needs root ({error})"
+    return None
