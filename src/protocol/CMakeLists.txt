@@ -1,6 +1,9 @@
 lc_component(protocol
   SOURCES
     agreement.cpp
+    algorithm.cpp
+    baselines/fixed_schedule.cpp
+    baselines/itinerary.cpp
     commit_tree.cpp
     delegation.cpp
     fold_board.cpp

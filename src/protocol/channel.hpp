@@ -23,6 +23,10 @@ class Channel {
     if (payload) ++unsent_;
     host_.send(to, urgency, {seq_, operation_, topic, {}, std::move(payload)});
   }
+  void contribute(NodeId to, Urgency urgency, uint32_t piece, Addend addend) {
+    const Contribution topic{piece, addend.ranks, addend.form == sum::Form::kRaw};
+    send(to, urgency, topic, std::move(addend.payload));
+  }
 
   void note_sent() { --unsent_; }
   // Whether every payload has left the node.

@@ -1,5 +1,7 @@
 #include "protocol/grid.hpp"
 
+#include "protocol/baselines/itinerary.hpp"
+
 namespace lc::protocol {
 
 Grid::Grid(uint32_t node_count, const Plan& plan)
@@ -30,9 +32,16 @@ Group Grid::realm(NodeId node, uint32_t piece) const {
   return group;
 }
 
-PieceOrder::PieceOrder(const Operation& operation, uint32_t node_count, NodeId node)
+PieceOrder::PieceOrder(const Operation& operation, uint32_t node_count, NodeId node,
+                       Algorithm algorithm)
     : piece_count_(operation.piece_count()) {
   if (piece_count_ == 1 || node_count == 1) return;
+  algorithm = algorithm_for(algorithm, operation.call);
+  if (algorithm == Algorithm::kBinomial) return;
+  if (const auto butterfly = Butterfly::of(algorithm, node_count, piece_count_)) {
+    flip_ = butterfly->home_piece(node) ^ (butterfly->period() - 1);
+    return;
+  }
   const Hierarchy hierarchy(node_count, operation.plan.row_nodes, operation.plan.upper_radix);
   row_nodes_ = hierarchy.child_count(hierarchy.parent({0, node}));
   shift_ = hierarchy.position({0, node}) + 1;

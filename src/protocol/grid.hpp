@@ -6,8 +6,8 @@
 // level, so the work is spread evenly and a node talks only to its row and to its own place in
 // other rows.
 
+#include "protocol/algorithm.hpp"
 #include "protocol/hierarchy.hpp"
-#include "protocol/operation.hpp"
 
 namespace lc::protocol {
 
@@ -30,12 +30,15 @@ class Grid {
 
 // The order in which a node prepares and sends its pieces. Each *round* has one piece for every
 // owner in the row. Nodes start their rounds at different owners, or all would send to one at once.
+// The butterfly baselines instead begin with the pieces that have the most hops to go.
 class PieceOrder {
  public:
   PieceOrder() = default;
-  PieceOrder(const Operation& operation, uint32_t node_count, NodeId node);
+  PieceOrder(const Operation& operation, uint32_t node_count, NodeId node,
+             Algorithm algorithm = Algorithm::kLatecomer);
 
   uint32_t piece_at(uint32_t position) const {
+    if (flip_ != 0) return (position ^ flip_) < piece_count_ ? position ^ flip_ : position;
     const uint32_t start = position - position % row_nodes_;
     const uint32_t length = std::min(row_nodes_, piece_count_ - start);
     return start + (position - start + shift_) % length;
@@ -45,6 +48,7 @@ class PieceOrder {
   uint32_t piece_count_ = 1;
   uint32_t row_nodes_ = 1;
   uint32_t shift_ = 0;
+  uint32_t flip_ = 0;  // The bits in which a piece differs from its position, if both exist.
 };
 
 }  // namespace lc::protocol

@@ -42,9 +42,8 @@ void GridSchedule::handle_local(uint32_t piece, Addend addend) {
 
 void GridSchedule::handle_message(NodeId from, Message message) {
   if (const auto* contribution = std::get_if<Contribution>(&message.topic)) {
-    const sum::Form form = contribution->raw ? sum::Form::kRaw : sum::Form::kPartial;
     handle_contribution(from, contribution->piece,
-                        {std::move(message.payload), form, contribution->ranks});
+                        addend_of(*contribution, std::move(message.payload)));
   } else if (const auto* result = std::get_if<Result>(&message.topic)) {
     handle_result(result->piece, message.payload, result->delegated ? from : channel_.self());
   } else if (!row_nodes_.contains(from)) {
@@ -70,8 +69,7 @@ void GridSchedule::handle_contribution(NodeId from, uint32_t piece, Addend adden
 
 void GridSchedule::contribute(NodeId to, Urgency urgency, uint32_t piece, Addend addend) {
   if (to == channel_.self()) return accumulate(piece, std::move(addend));
-  const Contribution topic{piece, addend.ranks, addend.form == sum::Form::kRaw, 0};
-  channel_.send(to, urgency, topic, std::move(addend.payload));
+  channel_.contribute(to, urgency, piece, std::move(addend));
 }
 
 void GridSchedule::accumulate(uint32_t piece, Addend addend) {

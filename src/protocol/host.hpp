@@ -25,6 +25,10 @@ struct Addend {
   uint32_t ranks;
 };
 
+inline Addend addend_of(const Contribution& part, Payload payload) {
+  return {std::move(payload), part.raw ? sum::Form::kRaw : sum::Form::kPartial, part.ranks};
+}
+
 // A call of sum::combine for the driver to make, on any of the node's cores.
 struct Job {
   static constexpr size_t kMaxAddends = 32;

@@ -28,8 +28,7 @@ struct Ahead {
 struct Contribution {
   uint32_t piece;
   uint32_t ranks;
-  uint16_t raw;    // Whether the payload is one rank's own input, rather than a partial.
-  uint16_t round;  // For schedules that work in rounds.
+  uint32_t raw;  // Whether the payload is one rank's own input, rather than a partial.
 };
 // The payload is a finished piece.
 struct Result {

@@ -1,5 +1,8 @@
 #include "protocol/planner.hpp"
 
+#include <bit>
+
+#include "protocol/baselines/itinerary.hpp"
 #include "protocol/hierarchy.hpp"
 
 namespace lc::protocol {
@@ -13,6 +16,9 @@ constexpr uint64_t kSmallestLocalPieceBytes = 2 * kKiB;
 
 // Pieces start on a cache line, whatever the element.
 constexpr uint64_t kPieceUnitElements = 64;
+
+// How much smaller than the tuning's a baseline's pieces may be.
+constexpr uint64_t kBaselinePieceDivisor = 8;
 
 // Operations of equal length, so that a vector just over the limit does not end in a sliver.
 uint64_t operation_elements(uint64_t vector_elements, size_t element_bytes) {
@@ -41,10 +47,31 @@ uint64_t network_pieces(uint64_t bytes, uint32_t row, const Tuning& tuning) {
   return 2 * pieces < row ? pieces : round_up(pieces, row);
 }
 
+// A pipeline needs about as many pieces as it has rounds, even if they are smaller than the tuning
+// likes, and a butterfly's load is level only over whole periods.
+uint64_t baseline_pieces(uint64_t bytes, uint32_t nodes, const Tuning& tuning,
+                         Algorithm algorithm) {
+  const uint64_t rounds = std::bit_width(nodes - 1);
+  const uint64_t affordable = bytes * kBaselinePieceDivisor / tuning.piece_bytes;
+  const uint64_t pieces = std::max<uint64_t>(ceil_div(bytes, tuning.piece_bytes),
+                                             std::bit_floor(std::min(rounds, affordable)));
+  const auto butterfly = Butterfly::of(algorithm, nodes, pieces);
+  return butterfly && pieces > 1 ? round_up(pieces, butterfly->period()) : pieces;
+}
+
+uint64_t pieces_of(const Operation& operation, const Layout& layout, const Tuning& tuning,
+                   Algorithm algorithm) {
+  if (layout.node_count() == 1) return local_pieces(operation.bytes(), layout.rank_count());
+  if (algorithm == Algorithm::kLatecomer || algorithm == Algorithm::kGrid) {
+    return network_pieces(operation.bytes(), operation.plan.row_nodes, tuning);
+  }
+  return baseline_pieces(operation.bytes(), layout.node_count(), tuning, algorithm);
+}
+
 }  // namespace
 
 Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
-                         const Tuning& tuning) {
+                         const Tuning& tuning, Algorithm algorithm) {
   Operation operation{call, first};
   const uint64_t total = call.vector_elements(layout.rank_count());
   operation.count = std::min(total - first, operation_elements(total, operation.element_bytes()));
@@ -55,9 +82,7 @@ Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
   plan.row_nodes = row_nodes(layout.node_count(), tuning.row_nodes);
   if (!operation.is_bulk()) return operation;
 
-  const uint64_t pieces = layout.node_count() == 1
-                              ? local_pieces(operation.bytes(), layout.rank_count())
-                              : network_pieces(operation.bytes(), plan.row_nodes, tuning);
+  const uint64_t pieces = pieces_of(operation, layout, tuning, algorithm_for(algorithm, call));
   const uint64_t elements = ceil_div(operation.count, std::min<uint64_t>(pieces, kMaxPieces));
   plan.piece_elements = round_up(elements, kPieceUnitElements);
   // With fewer pieces latency matters most, and waiting for announcements would add a hop.

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/operation.hpp"
+#include "protocol/algorithm.hpp"
 
 namespace lc::protocol {
 
@@ -19,6 +19,6 @@ inline constexpr uint64_t kOperationBytes = 4 * kMiB;
 
 // The operation of `call` that starts at element `first` of its vector.
 Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
-                         const Tuning& tuning);
+                         const Tuning& tuning, Algorithm algorithm = Algorithm::kLatecomer);
 
 }  // namespace lc::protocol

@@ -1,13 +1,9 @@
 #include "protocol/schedule.hpp"
 
+#include "protocol/baselines/fixed_schedule.hpp"
 #include "protocol/grid_schedule.hpp"
 
 namespace lc::protocol {
-
-std::optional<Algorithm> baseline_named(std::string_view name) {
-  if (name == "grid") return Algorithm::kGrid;
-  return std::nullopt;
-}
 
 bool is_scheduled(Algorithm algorithm, const Operation& operation) {
   // Without an agreement to ride on, small values need a schedule too.
@@ -16,9 +12,19 @@ bool is_scheduled(Algorithm algorithm, const Operation& operation) {
 }
 
 std::unique_ptr<Schedule> make_schedule(Algorithm algorithm, Channel& channel) {
-  const bool adaptive =
-      !is_baseline(algorithm) && channel.operation().call.kind == Kind::kAllreduce;
-  return std::make_unique<GridSchedule>(channel, adaptive);
+  const Operation& operation = channel.operation();
+  const uint32_t nodes = channel.layout().node_count();
+  const NodeId self = channel.self();
+  algorithm = algorithm_for(algorithm, operation.call);
+  if (algorithm == Algorithm::kBinomial) {
+    return std::make_unique<FixedSchedule>(
+        channel, [&](uint32_t /*piece*/) { return binomial_itinerary(nodes, self); });
+  }
+  if (const auto butterfly = Butterfly::of(algorithm, nodes, operation.piece_count())) {
+    return std::make_unique<FixedSchedule>(
+        channel, [&](uint32_t piece) { return butterfly->itinerary(self, piece); });
+  }
+  return std::make_unique<GridSchedule>(channel, !is_baseline(algorithm));
 }
 
 }  // namespace lc::protocol

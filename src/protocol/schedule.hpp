@@ -1,20 +1,11 @@
 #pragma once
 
 #include <optional>
-#include <string_view>
 
+#include "protocol/algorithm.hpp"
 #include "protocol/channel.hpp"
 
 namespace lc::protocol {
-
-// The library's own schedule, and the fixed ones that it is measured against.
-enum class Algorithm : uint8_t { kLatecomer, kGrid };
-
-std::optional<Algorithm> baseline_named(std::string_view name);
-
-// Whether an algorithm sums exactly, follows arrivals and agrees on the outcome, or does none of
-// it.
-constexpr bool is_baseline(Algorithm algorithm) { return algorithm != Algorithm::kLatecomer; }
 
 // Whether an operation's pieces go through a Schedule. If not, its value rides on the agreement.
 bool is_scheduled(Algorithm algorithm, const Operation& operation);

@@ -1,3 +1,3 @@
 lc_test(protocol
-  SOURCES fold_board_test.cpp grid_test.cpp participant_test.cpp test_cluster.cpp
+  SOURCES baselines_test.cpp fold_board_test.cpp grid_test.cpp participant_test.cpp test_cluster.cpp
   LINKS lc_protocol)

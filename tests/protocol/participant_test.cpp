@@ -54,7 +54,8 @@ void run_random_job(uint64_t seed, Algorithm algorithm) {
   for (Seq seq = 1; seq <= 8; ++seq) {
     const size_t count = random() % 2 ? between(0, 32) : between(33, 2000);
     inputs.emplace_back(cluster.layout().rank_count(), count, random());
-    const Operation operation = plan_operation(sum_of(count), 0, cluster.layout(), tuning);
+    const Operation operation =
+        plan_operation(sum_of(count), 0, cluster.layout(), tuning, algorithm);
     for (NodeId node = 0; node < clock.size(); ++node) {
       const auto lateness = [&] { return random() % 6 == 0 ? between(0, 2000) * 1us : 0us; };
       const Time entry = clock[node] + lateness();
@@ -80,7 +81,9 @@ TEST_P(AnyShape, CountsEveryRankOnceWhateverTheArrivals) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Algorithms, AnyShape,
-                         testing::Values(Algorithm::kLatecomer, Algorithm::kGrid));
+                         testing::Values(Algorithm::kLatecomer, Algorithm::kGrid,
+                                         Algorithm::kBinomial, Algorithm::kDoubling,
+                                         Algorithm::kHalving));
 
 constexpr Time kLate = 10ms;
 

@@ -84,7 +84,7 @@ class TestCluster::Node : public Host {
     }
     participant.handle_arrival(now(), seq, {});
     const Layout& layout = cluster_.layout_;
-    const PieceOrder order(operation, layout.node_count(), self_);
+    const PieceOrder order(operation, layout.node_count(), self_, cluster_.options_.algorithm);
     for (uint32_t position = 0; position < operation.piece_count(); ++position) {
       const uint32_t piece = order.piece_at(position);
       if (!operation.sources(piece, layout).contains(self_)) continue;

@@ -1,0 +1,13 @@
+#include "protocol/algorithm.hpp"
+
+namespace lc::protocol {
+
+std::optional<Algorithm> baseline_named(std::string_view name) {
+  if (name == "grid") return Algorithm::kGrid;
+  if (name == "binomial") return Algorithm::kBinomial;
+  if (name == "doubling") return Algorithm::kDoubling;
+  if (name == "halving") return Algorithm::kHalving;
+  return std::nullopt;
+}
+
+}  // namespace lc::protocol
