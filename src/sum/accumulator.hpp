@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory_resource>
+#include <vector>
+
+#include "sum/kernels.hpp"
+
+namespace lc::sum {
+
+// The exact sums of the finite parts of one block's terms. It gives the kernels the whole rows
+// that they need, and is reused from block to block.
+class Accumulator {
+ public:
+  Accumulator(const Kernels& kernels, const RawKernels& raw_kernels, std::pmr::memory_resource* memory);
+
+  // Makes the sums of `raws` and `sections`, whose bits all lie in `range`.
+  void sum(RawBlocks raws, std::span<const Section> sections, BitRange range);
+
+  // Then either: writes whole rows of rounded sums. True if any may be zero.
+  bool round(std::byte* out);
+
+  // Or, in this order: measures the sums, perhaps drops the zeros, and packs what is left.
+  Extent normalise() { return kernels_.normalise(limbs_); }
+  ElementMask non_zeros() const { return kernels_.find_non_zeros(limbs_); }
+  void keep_only(const ElementMask& elements);
+  void pack(PlaneLayout layout, int shift, std::byte* planes);
+
+  int base() const { return limbs_.base; }
+
+ private:
+  bool near_overflow() const { return limbs_.unit(limbs_.top()) > kHighestVectorUnit; }
+  void add(const Section& section);
+  void add_sparse(const Section& section, const std::byte* planes);
+  std::byte* whole_rows_for(PlaneLayout layout);
+
+  const Kernels& kernels_;
+  const RawKernels& raw_kernels_;
+  Limbs limbs_{};
+  std::pmr::vector<Limb> storage_;
+  std::pmr::vector<Limb> sparse_storage_;  // A sparse section's integers, before they are spread.
+  std::pmr::vector<std::byte> whole_rows_;  // Planes whose rows are short on the wire.
+};
+
+}  // namespace lc::sum

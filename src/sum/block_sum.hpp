@@ -1,0 +1,45 @@
+#pragma once
+
+#include "sum/accumulator.hpp"
+#include "sum/reduction.hpp"
+
+namespace lc::sum {
+
+// Sums operands whose elements are of type T, one block after another. The integers of the
+// Accumulator know nothing of infinities, NaNs or the sign of zero; those are kept here as masks,
+// which are worked out only for blocks that show some trace of them.
+template <typename T>
+class BlockSum {
+ public:
+  BlockSum(std::span<const Operand> operands, std::pmr::memory_resource* memory);
+
+  // Sums the next `count` elements, at most a block. False if an operand is malformed.
+  bool sum_next(size_t count);
+  bool operands_are_used_up() const;
+
+  // One of these follows each sum_next(). The second returns the bytes written, if they fit.
+  void write_rounded(std::byte* out);
+  std::optional<size_t> write_sections(std::span<std::byte> out);
+
+ private:
+  bool gather_terms();
+  void pad_raws_to_whole_rows();
+  void find_infinities(bool in_raws);
+  ElementMask minus_zeros() const;
+  size_t verbatim_bytes() const;
+  void write_verbatim(std::byte* out) const;
+
+  const Kernels& kernels_;
+  const RawKernels& raw_kernels_;
+  Accumulator accumulator_;
+  std::pmr::vector<Operand> unread_;
+
+  // The current block.
+  size_t count_ = 0;
+  std::pmr::vector<const std::byte*> raws_;  // Of raw operands and of verbatim sections.
+  std::pmr::vector<Section> sections_;       // The packed ones.
+  ElementMask plus_infinities_;              // A NaN is in both.
+  ElementMask minus_infinities_;
+};
+
+}  // namespace lc::sum

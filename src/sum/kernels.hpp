@@ -1,0 +1,64 @@
+#pragma once
+
+// The vector kernels of the exact sums. Each works on whole rows of one block, and needs the
+// default floating-point environment.
+
+#include <span>
+
+#include "sum/block.hpp"
+#include "sum/section.hpp"
+
+namespace lc::sum {
+
+// The kernels pass between doubles and integers by way of 1.5 * 2^(unit + 52), whose last bit is
+// worth 2^unit. That works for integers of up to 51 bits, and while the constant is finite.
+inline constexpr int kTopLimbBits = 51;
+inline constexpr int kHighestVectorUnit = kHighestBit<double> - 54;
+
+// The same block of several raw vectors.
+struct RawBlocks {
+  std::span<const std::byte* const> each;
+  size_t rows;
+  bool mask_non_finite;  // Read infinities and NaNs as zeros, at a small cost.
+};
+
+enum class Special : uint8_t { kPlusInfinityOrNan, kMinusInfinityOrNan, kMinusZero };
+
+// The kernels that depend on the type of the elements.
+struct RawKernels {
+  // Reaches above kHighestBit of the type if an element is not finite.
+  BitRange (*scan)(RawBlocks blocks);
+  ElementMask (*find)(const std::byte* block, size_t rows, Special special);
+  // Adds the blocks to the limbs or, if `overwrite`, to zero.
+  void (*split)(RawBlocks blocks, const Limbs& limbs, bool overwrite);
+  // Writes the elements nearest to the integers, and may ruin the limbs. True if any is zero.
+  bool (*round)(const Limbs& limbs, std::byte* out);
+};
+
+// The bits that a block's integers really need, counted from the lowest bit of limb 0.
+struct Extent {
+  int shift = 0;
+  int width = 0;  // With the sign, or 0 if all are zero.
+  bool has_zeros = true;
+};
+
+struct Kernels {
+  RawKernels float64;
+  RawKernels float32;
+  // Adds the integers of planes whose rows are kRowBytes long, shifted left by `shift` bits.
+  void (*unpack)(const std::byte* planes, int width, int shift, const Limbs& limbs);
+  // Carries, so that every limb but the top one is a digit. The two kernels below need that.
+  Extent (*normalise)(const Limbs& limbs);
+  ElementMask (*find_non_zeros)(const Limbs& limbs);
+  void (*pack)(const Limbs& limbs, int width, int shift, std::byte* planes);
+
+  template <typename T>
+  const RawKernels& of() const {
+    return sizeof(T) == sizeof(double) ? float64 : float32;
+  }
+};
+
+// The best that this processor can run.
+const Kernels& dispatched_kernels();
+
+}  // namespace lc::sum

@@ -1,0 +1,58 @@
+#include "sum/near_overflow.hpp"
+
+#include <cerrno>
+#include <cmath>
+
+namespace lc::sum {
+namespace {
+
+void add_element(uint64_t bits, const Limbs& limbs, size_t element) {
+  constexpr int kFractionBits = 52;
+  const int biased = static_cast<int>(bits >> kFractionBits) & 0x7ff;
+  if (biased == 0x7ff) return;
+  const uint64_t hidden_bit = biased != 0 ? uint64_t{1} << kFractionBits : 0;
+  const uint64_t significand = (bits << 12 >> 12) | hidden_bit;
+  // Only zeros, and elements that have changed since they were scanned, lie outside the limbs.
+  const int position = std::max(biased - 1, 0) + kLowestBit<double> - limbs.base;
+  if (position < 0 || position / kDigitBits > limbs.top()) return;
+
+  const int64_t sign = static_cast<int64_t>(bits) >> 63 | 1;
+  __int128_t rest = __int128_t{sign * static_cast<int64_t>(significand)} << position % kDigitBits;
+  int j = position / kDigitBits;
+  for (const int last = std::min(j + 2, limbs.top()); j < last; ++j, rest >>= kDigitBits) {
+    limbs.at[j].of[element] += static_cast<uint64_t>(rest) & kDigitMask;
+  }
+  limbs.at[j].of[element] += static_cast<uint64_t>(rest);
+}
+
+// Takes limbs until there are more bits than a double has. The rest are not negative, and are
+// together less than the last bit taken, so setting that bit can stand for them.
+double nearest(const Limbs& limbs, size_t element) {
+  constexpr __int128_t kEnough = __int128_t{1} << 60;
+  int j = limbs.top();
+  __int128_t head = static_cast<int64_t>(limbs.at[j].of[element]);
+  while (j > 0 && -kEnough < head && head < kEnough) {
+    head = head << kDigitBits | limbs.at[--j].of[element];
+  }
+  const int unit = limbs.unit(j);
+  while (j > 0 && (head & 1) == 0) head |= limbs.at[--j].of[element] != 0 ? 1 : 0;
+  return std::ldexp(static_cast<double>(head), unit);
+}
+
+}  // namespace
+
+void split_near_overflow(RawBlocks blocks, const Limbs& limbs, bool overwrite) {
+  const size_t count = limbs.rows * kRowElements;
+  for (int j = 0; overwrite && j < limbs.count; ++j) std::fill_n(limbs.at[j].of, count, 0);
+  for (const std::byte* block : blocks.each) {
+    for (size_t i = 0; i < count; ++i) add_element(load<uint64_t>(block, i), limbs, i);
+  }
+}
+
+void round_near_overflow(const Limbs& limbs, std::byte* out) {
+  const int callers_errno = errno;  // ldexp reports an overflow there.
+  for (size_t i = 0; i < limbs.rows * kRowElements; ++i) store(nearest(limbs, i), out, i);
+  errno = callers_errno;
+}
+
+}  // namespace lc::sum

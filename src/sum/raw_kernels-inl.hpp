@@ -1,0 +1,167 @@
+// From raw elements to limbs, in two passes. The first finds the block's range of bits. The second,
+// with the block in cache, cuts each number into digits: adding the top limb's pivot rounds off the
+// top digit, subtracting that digit leaves an exact remainder, and so on down.
+
+#if defined(LC_SUM_RAW_KERNELS) == defined(HWY_TARGET_TOGGLE)
+#ifdef LC_SUM_RAW_KERNELS
+#undef LC_SUM_RAW_KERNELS
+#else
+#define LC_SUM_RAW_KERNELS
+#endif
+
+#include "sum/lanes-inl.hpp"
+
+HWY_BEFORE_NAMESPACE();
+namespace lc::sum::HWY_NAMESPACE {
+
+template <typename T, bool kMaskNonFinite = false>
+HWY_INLINE Doubles load_elements(const std::byte* block, size_t element) {
+  const hn::Rebind<T, decltype(kDoubles)> tag;
+  const auto elements = hn::LoadU(tag, reinterpret_cast<const T*>(block + element * sizeof(T)));
+  Doubles doubles;
+  if constexpr (std::is_same_v<T, float>) {
+    doubles = hn::PromoteTo(kDoubles, elements);
+  } else {
+    doubles = elements;
+  }
+  return kMaskNonFinite ? hn::IfThenElseZero(hn::IsFinite(doubles), doubles) : doubles;
+}
+
+// AVX2 compares only 32 bits at a time, and the exponent is all in a double's upper half.
+#if HWY_TARGET == HWY_SCALAR
+inline constexpr auto kHalves = kWords;
+#else
+inline constexpr hn::Repartition<uint32_t, decltype(kWords)> kHalves;
+#endif
+
+template <typename Halves>
+HWY_INLINE int highest_exponent(Halves unsigned_doubles) {
+  const auto exponents = hn::BitCast(kHalves, hn::ShiftRight<53>(hn::BitCast(kWords, unsigned_doubles)));
+  return hn::GetLane(hn::MaxOfLanes(kHalves, exponents));
+}
+
+template <typename T, bool kMaskNonFinite>
+HWY_INLINE BitRange scan_blocks(RawBlocks blocks) {
+  // Doubling drops the sign. Negating as well keeps zero last, and puts the least non-zero first.
+  auto greatest = hn::Zero(kHalves);
+  auto least_negated = hn::Zero(kHalves);
+  for (const std::byte* block : blocks.each) {
+    HWY_UNROLL(4)
+    for (size_t i = 0; i < blocks.rows * kRowElements; i += kLanes) {
+      const Words bits = bits_of(load_elements<T, kMaskNonFinite>(block, i));
+      const Words doubled = hn::Add(bits, bits);
+      greatest = hn::Max(greatest, hn::BitCast(kHalves, doubled));
+      least_negated = hn::Max(least_negated, hn::BitCast(kHalves, hn::Sub(hn::Zero(kWords), doubled)));
+    }
+  }
+  constexpr int kBias = 1023;
+  const int highest = highest_exponent(greatest);
+  const int negated = highest_exponent(least_negated);
+  if (highest == 0 && negated == 0) return {};
+  const int last_bit = 0x7ff - negated - kBias - (std::numeric_limits<T>::digits - 1);
+  return {std::max(last_bit, kLowestBit<T>), highest - kBias + 1};
+}
+
+template <typename T>
+BitRange scan(RawBlocks blocks) {
+  return blocks.mask_non_finite ? scan_blocks<T, true>(blocks) : scan_blocks<T, false>(blocks);
+}
+
+template <typename T>
+ElementMask find(const std::byte* block, size_t rows, Special special) {
+  using Limits = std::numeric_limits<double>;
+  const double wanted = special == Special::kPlusInfinityOrNan    ? Limits::infinity()
+                        : special == Special::kMinusInfinityOrNan ? -Limits::infinity()
+                                                                  : -0.0;
+  ElementMask mask;
+  for (size_t i = 0; i < rows * kRowElements; i += kLanes) {
+    const Doubles elements = load_elements<T>(block, i);
+    auto found = hn::Eq(bits_of(elements), bits_of(hn::Set(kDoubles, wanted)));
+    if (special != Special::kMinusZero) found = hn::Or(found, hn::RebindMask(kWords, hn::IsNaN(elements)));
+    if (!hn::AllFalse(kWords, found)) note(found, i, mask);
+  }
+  return mask;
+}
+
+// Takes the leading digit off `rest`. Returns it plus the pivot's bits.
+HWY_INLINE Words take_digit(Doubles& rest, Doubles pivot) {
+  const Doubles rounded = hn::Add(rest, pivot);
+  rest = hn::Sub(rest, hn::Sub(rounded, pivot));
+  return bits_of(rounded);
+}
+
+// Keeps the limbs of kVectors vectors in registers while it goes through the blocks.
+template <typename T, int kLimbs, size_t kVectors>
+HWY_INLINE size_t split_in_registers(RawBlocks blocks, Limbs limbs, bool overwrite, size_t first) {
+  Doubles pivots[kLimbs];
+  Words starts[kLimbs];  // Cancel all the pivots' bits in advance.
+  for (int j = 0; j < kLimbs; ++j) {
+    pivots[j] = pivot_for(limbs.unit(j));
+    starts[j] = hn::Set(kWords, -blocks.each.size() * hn::GetLane(bits_of(pivots[j])));
+  }
+  for (; first + kVectors * kLanes <= limbs.rows * kRowElements; first += kVectors * kLanes) {
+    Words sums[kVectors][kLimbs];
+    for (size_t v = 0; v < kVectors; ++v) {
+      for (int j = 0; j < kLimbs; ++j) {
+        sums[v][j] = overwrite ? starts[j] : hn::Add(starts[j], get(limbs.at[j], first + v * kLanes));
+      }
+    }
+    for (const std::byte* block : blocks.each) {
+      for (size_t v = 0; v < kVectors; ++v) {
+        const size_t i = first + v * kLanes;
+        if (v * kLanes * sizeof(T) % kCacheLineBytes == 0) prefetch_later(block + i * sizeof(T));
+        Doubles rest = load_elements<T>(block, i);
+        for (int j = kLimbs - 1; j >= 0; --j) sums[v][j] = hn::Add(sums[v][j], take_digit(rest, pivots[j]));
+      }
+    }
+    for (size_t v = 0; v < kVectors; ++v) {
+      for (int j = 0; j < kLimbs; ++j) put(sums[v][j], limbs.at[j], first + v * kLanes);
+    }
+  }
+  return first;
+}
+
+template <typename T, int kLimbs>
+void split_into_few(RawBlocks blocks, const Limbs& limbs, bool overwrite) {
+  const size_t done = split_in_registers<T, kLimbs, kLanes == 8 ? 4 : 2>(blocks, limbs, overwrite, 0);
+  if (done < limbs.rows * kRowElements) split_in_registers<T, kLimbs, 1>(blocks, limbs, overwrite, done);
+}
+
+// One limb at a time: the steps for one element depend on each other, and there are many.
+template <typename T>
+void split_into_any(RawBlocks blocks, Limbs limbs, bool overwrite) {
+  const size_t count = limbs.rows * kRowElements;
+  for (int j = 0; overwrite && j < limbs.count; ++j) {
+    for (size_t i = 0; i < count; i += kLanes) put(hn::Zero(kWords), limbs.at[j], i);
+  }
+  Limb rests;
+  for (const std::byte* block : blocks.each) {
+    for (size_t i = 0; i < count; i += kLanes) {
+      prefetch_later(block + i * sizeof(T));
+      put(bits_of(load_elements<T, true>(block, i)), rests, i);
+    }
+    for (int j = limbs.top(); j >= 0; --j) {
+      const Doubles pivot = pivot_for(limbs.unit(j));
+      for (size_t i = 0; i < count; i += kLanes) {
+        Doubles rest = doubles_of(get(rests, i));
+        add(hn::Sub(take_digit(rest, pivot), bits_of(pivot)), limbs.at[j], i);
+        put(bits_of(rest), rests, i);
+      }
+    }
+  }
+}
+
+template <typename T>
+void split(RawBlocks blocks, const Limbs& limbs, bool overwrite) {
+  switch (blocks.mask_non_finite ? kAnyLimbs : limbs.count) {
+    case 1: return split_into_few<T, 1>(blocks, limbs, overwrite);
+    case 2: return split_into_few<T, 2>(blocks, limbs, overwrite);
+    case 3: return split_into_few<T, 3>(blocks, limbs, overwrite);
+    default: return split_into_any<T>(blocks, limbs, overwrite);
+  }
+}
+
+}  // namespace lc::sum::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif
