@@ -13,6 +13,8 @@ add_subdirectory(src/base)
 add_subdirectory(src/sum)
 add_subdirectory(src/net)
 add_subdirectory(src/protocol)
+add_subdirectory(src/protocol/recovery)
+add_subdirectory(src/runtime)
 add_subdirectory(src/workload)
 add_subdirectory(src/cli)
 

@@ -31,7 +31,9 @@ class Watchdog {
     // Ranks leave the rendezvous seconds apart, so until the job's first operation has committed,
     // silence is given the start-up timeout.
     bool starting = false;
-    // Called once, on the control thread, when this rank's outcome is known.
+    // Called once at most, on the control thread, when this rank's outcome is known. That may also
+    // be an orderly end, learned from a peer that has left: then no operation fails. `watch` and
+    // `leave` wait for a callback that is running, so it must not wait for their callers.
     std::function<void(protocol::Outcome)> on_outcome;
   };
 
@@ -49,7 +51,7 @@ class Watchdog {
 
   // From the transport: see net::Receiver.
   void report_stalled(JobRank peer);
-  void report_lost(JobRank peer, std::string reason);
+  void report_lost(JobRank peer, const std::string& reason);
 
  private:
   class Thread;

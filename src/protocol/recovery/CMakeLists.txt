@@ -1,0 +1,15 @@
+lc_component(recovery
+  SOURCES
+    archive.cpp
+    board.cpp
+    coordinator.cpp
+    detector.cpp
+    gossip.cpp
+    knowledge.cpp
+    knowledge_codec.cpp
+    message.cpp
+    overlay.cpp
+    rank_set.cpp
+    recovery.cpp
+    supervisor.cpp
+  LINKS lc_protocol)

@@ -1,0 +1,77 @@
+#include "protocol/recovery/archive.hpp"
+
+namespace lc::protocol::recovery {
+
+namespace {
+
+constexpr size_t kKeptOfEachKind = 4096;
+
+bool includes(const Archive::Audience& audience, JobRank process) {
+  return std::ranges::find(audience, process) != audience.end();
+}
+
+}  // namespace
+
+void Archive::keep(CommId comm, const Knowledge& known) {
+  if (!last_words_.insert_or_assign(comm, encode(known)).second) return;
+  std::deque<CommId>& order = known.ended ? ended_ : failed_;
+  order.push_back(comm);
+  if (order.size() > kKeptOfEachKind) {
+    last_words_.erase(order.front());
+    order.pop_front();
+  }
+}
+
+void Archive::announce(CommId comm, Audience audience, Time now) {
+  announcements_.emplace(comm, Announcement{std::move(audience), now, now});
+}
+
+void Archive::announce_at_exit(CommId comm, Audience audience) {
+  const JobRank first = audience.front();
+  farewells_[first] = {comm, std::move(audience)};
+}
+
+void Archive::begin_exit(Time now) {
+  for (auto& [first, farewell] : std::exchange(farewells_, {})) {
+    announce(farewell.first, std::move(farewell.second), now);
+  }
+}
+
+void Archive::confirmed(JobRank by, CommId comm) {
+  for (auto [at, end] = announcements_.equal_range(comm); at != end;) {
+    at = includes(at->second.audience, by) ? announcements_.erase(at) : std::next(at);
+  }
+  const auto farewell = farewells_.find(by);
+  if (farewell != farewells_.end() && farewell->second.first == comm) farewells_.erase(farewell);
+}
+
+// Retries go to the whole audience. If the node is paused, each of its ranks then finds the word in
+// its socket's buffer, whichever is resumed and however long after this process has gone.
+Time Archive::advance(Time now) {
+  Time next = kNever;
+  for (auto at = announcements_.begin(); at != announcements_.end();) {
+    auto& [audience, started_at, due_at] = at->second;
+    if (now - started_at >= timing_.linger) {
+      at = announcements_.erase(at);
+      continue;
+    }
+    if (due_at <= now) {
+      const size_t count = due_at == started_at ? 1 : audience.size();
+      for (const JobRank to : std::span(audience).first(count)) send(to, at->first, true);
+      due_at =
+          std::min(now + timing_.first_retry + (now - started_at), started_at + timing_.linger);
+    }
+    next = std::min(next, due_at);
+    ++at;
+  }
+  return next;
+}
+
+bool Archive::send(JobRank to, CommId comm, bool wants_reply) {
+  const auto found = last_words_.find(comm);
+  if (found == last_words_.end()) return false;
+  sink_.send(to, encode_news(wants_reply, comm, found->second));
+  return true;
+}
+
+}  // namespace lc::protocol::recovery

@@ -1,0 +1,58 @@
+#pragma once
+
+// What a process remembers of communicators that are over, so that it can tell a rank that was
+// slow, paused or cut off how they ended. It needs neither their shared memory nor their layout,
+// and it keeps only the latest few thousand.
+//
+// A *last word* is pushed to some nodes until each confirms it: at once after a failure, but after
+// an orderly end only when the process is about to exit, and then only for the latest communicator
+// shared with each node. Until then, whoever needs it gets it in reply to a heartbeat.
+
+#include <deque>
+#include <map>
+#include <unordered_map>
+
+#include "protocol/recovery/message.hpp"
+#include "protocol/recovery/timing.hpp"
+
+namespace lc::protocol::recovery {
+
+class Archive {
+ public:
+  // The processes of one node, the likeliest to answer first. Any one confirms for all.
+  using Audience = std::vector<JobRank>;
+
+  Archive(const Timing& timing, DatagramSink& sink) : timing_(timing), sink_(sink) {}
+
+  void keep(CommId comm, const Knowledge& known);
+  void announce(CommId comm, Audience audience, Time now);
+  void announce_at_exit(CommId comm, Audience audience);
+  void begin_exit(Time now);
+
+  // Sends the last word on `comm`, or returns false if there is none.
+  bool tell(JobRank to, CommId comm) { return send(to, comm, false); }
+  void confirmed(JobRank by, CommId comm);
+
+  // Sends what is due, and returns when more will be: kNever once all is confirmed or given up.
+  Time advance(Time now);
+
+ private:
+  struct Announcement {
+    Audience audience;
+    Time started_at;
+    Time due_at;
+  };
+
+  bool send(JobRank to, CommId comm, bool wants_reply);
+
+  const Timing& timing_;
+  DatagramSink& sink_;
+  std::unordered_map<CommId, Bytes> last_words_;
+  // Oldest first. Apart, so that a flurry of short-lived communicators evicts no verdict.
+  std::deque<CommId> ended_;
+  std::deque<CommId> failed_;
+  std::multimap<CommId, Announcement> announcements_;
+  std::map<JobRank, std::pair<CommId, Audience>> farewells_;  // By the first of the audience.
+};
+
+}  // namespace lc::protocol::recovery

@@ -1,0 +1,64 @@
+#pragma once
+
+// One rank's view of the memory through which a node's ranks take part in recovery together. Any of
+// them may be paused at any instruction, so each writes only to its own slot, and a slot has two
+// pages: the writer fills the one that is not on show, then turns to it by raising its version. A
+// reader copies the page on show, and starts again only if the version moved meanwhile.
+// All-zero bytes are a valid new board.
+
+#include <atomic>
+#include <optional>
+
+#include "protocol/recovery/knowledge.hpp"
+
+namespace lc::protocol::recovery {
+
+class Board {
+ public:
+  static size_t bytes_for(uint32_t local_ranks);
+
+  // `self` and every `index` count the node's ranks from zero.
+  Board(std::span<std::byte> memory, uint32_t local_ranks, uint32_t self);
+
+  // A sign of life that costs no datagram.
+  void beat() { slot(self_).pulse.fetch_add(1, std::memory_order_relaxed); }
+  uint64_t pulse(uint32_t index) const { return slot(index).pulse.load(std::memory_order_relaxed); }
+
+  // Posts and reads are sequentially consistent: of two ranks that each post and then read the
+  // other's slot, at least one sees the other's post.
+  void post(ByteView bytes);
+  // Zero until the first post.
+  uint64_t version(uint32_t index) const { return slot(index).version.load(); }
+  // Returns the version that it copied.
+  uint64_t read(uint32_t index, Bytes& bytes) const;
+
+  // The rank that speaks for the node keeps raising this number. Two speakers only waste datagrams.
+  uint64_t lease() const { return header().lease.load(); }
+  bool renew_lease(uint64_t seen) { return header().lease.compare_exchange_strong(seen, seen + 1); }
+
+ private:
+  struct alignas(kCacheLineBytes) Header {
+    std::atomic<uint64_t> lease;
+  };
+  struct alignas(kCacheLineBytes) Slot {
+    std::atomic<uint64_t> pulse;
+    std::atomic<uint64_t> version;
+  };
+  // Pages lie behind all the slots, where a run without faults never touches them.
+  struct Page {
+    std::atomic<uint64_t> bytes;
+    std::atomic<uint64_t> words[kMaxKnowledgeBytes / sizeof(uint64_t)];
+  };
+
+  Header& header() const { return *reinterpret_cast<Header*>(memory_); }
+  Slot& slot(uint32_t index) const { return reinterpret_cast<Slot*>(&header() + 1)[index]; }
+  Page& page(uint32_t index, uint64_t version) const {
+    return reinterpret_cast<Page*>(&slot(0) + local_ranks_)[2 * index + version % 2];
+  }
+
+  std::byte* memory_;
+  uint32_t local_ranks_;
+  uint32_t self_;
+};
+
+}  // namespace lc::protocol::recovery

@@ -1,0 +1,37 @@
+#pragma once
+
+// Closes the roll call, starts ballots and makes proposals. There is no election: any node's
+// speaker starts a ballot when it is ready and sees none advancing, and the highest ballot wins.
+//
+// A ballot starts only after the roll call has closed, and the proposal is made up only once the
+// promises are in. They bring the roll as a majority knows it, so a coordinator that was cut off
+// for a while does not blame all those it failed to hear.
+
+#include "protocol/recovery/membership.hpp"
+#include "protocol/recovery/timing.hpp"
+
+namespace lc::protocol::recovery {
+
+class Coordinator {
+ public:
+  Coordinator(const Membership& member, const Timing& timing) : member_(member), timing_(timing) {}
+
+  // Takes the next step that is due, if any, and returns whether that changed `known`.
+  bool step(Knowledge& known, bool may_start_ballot, Time now);
+  // What this rank has timed so far means nothing, because it was paused.
+  void restart_timers();
+
+ private:
+  bool ready(const Knowledge& known, Time now) const;
+  bool ballot_due(const Knowledge& known, Time now);
+  Verdict make_verdict(const Knowledge& known) const;
+
+  const Membership& member_;
+  const Timing& timing_;
+  std::optional<Time> roll_opened_at_;
+  std::optional<Time> progress_at_;
+  std::tuple<Ballot, Seats, Ballot, Seats> progress_;
+  uint32_t ballots_started_ = 0;
+};
+
+}  // namespace lc::protocol::recovery

@@ -1,0 +1,54 @@
+#include "protocol/recovery/detector.hpp"
+
+namespace lc::protocol::recovery {
+
+bool Detector::ever_heard(JobRank peer) const {
+  const auto found = peers_.find(peer);
+  return found != peers_.end() && found->second.heard_at;
+}
+
+Duration Detector::expect(JobRank peer, CommId comm, Contact contact, Time now) {
+  Peer& state = peers_[peer];
+  if (state.expected_in_round != round_) {
+    if (state.expected_in_round != round_ - 1) {
+      // Probes start because data has already gone unanswered for a while.
+      state.expected_since = contact == Contact::kProbes ? now - timing_.overdue : now;
+    }
+    state.expected_in_round = round_;
+    state.contact = contact;
+    expected_.push_back(peer);
+  }
+  state.contact = std::max(state.contact, contact);
+  state.comms.push_back(comm);
+  return state.silence(now);
+}
+
+Time Detector::finish_round(Time now) {
+  Duration wait = timing_.heartbeat;
+  for (const JobRank peer : expected_) {
+    Peer& state = peers_[peer];
+    const Duration silence = state.silence(now);
+    const bool wants_reply = silence > timing_.overdue || state.contact == Contact::kProbes;
+    std::vector<CommId> comms = std::exchange(state.comms, {});
+    if (wants_reply || state.contact == Contact::kHeartbeats) {
+      send_heartbeat(peer, std::move(comms), wants_reply);
+    }
+    if (wants_reply && silence < timing_.silence) {
+      wait = std::min({wait, timing_.probe, timing_.silence - silence});
+    }
+  }
+  expected_.clear();
+  ++round_;
+  return now + wait;
+}
+
+// More communicators than fit into a heartbeat take turns.
+void Detector::send_heartbeat(JobRank to, std::vector<CommId> comms, bool wants_reply) {
+  if (comms.size() > Heartbeat::kMaxComms) {
+    std::ranges::rotate(comms, comms.begin() + round_ * Heartbeat::kMaxComms % comms.size());
+    comms.resize(Heartbeat::kMaxComms);
+  }
+  sink_.send(to, encode(Heartbeat{wants_reply, std::move(comms)}));
+}
+
+}  // namespace lc::protocol::recovery

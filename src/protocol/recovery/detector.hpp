@@ -1,0 +1,54 @@
+#pragma once
+
+// Measures the silence of other processes, once for all communicators. It works in rounds: each
+// communicator says whom it expects to hear from, and then every such peer gets one heartbeat at
+// most. Nothing is kept for a communicator, so one that lives for less than a round costs nothing.
+
+#include <unordered_map>
+
+#include "protocol/recovery/message.hpp"
+#include "protocol/recovery/timing.hpp"
+
+namespace lc::protocol::recovery {
+
+class Detector {
+ public:
+  enum class Contact : uint8_t {
+    kSharedMemory,  // Shows its pulse there; gets datagrams only when overdue.
+    kHeartbeats,    // Sends heartbeats, and expects them.
+    kProbes,        // Does not watch this process, and so must be asked.
+  };
+
+  Detector(const Timing& timing, DatagramSink& sink) : timing_(timing), sink_(sink) {}
+
+  void heard(JobRank peer, Time now) { peers_[peer].heard_at = now; }
+  bool ever_heard(JobRank peer) const;
+
+  // Returns how long the peer has been silent while expected in every round.
+  Duration expect(JobRank peer, CommId comm, Contact contact, Time now);
+  // Sends the round's heartbeats, and returns when the next round is due.
+  Time finish_round(Time now);
+
+ private:
+  struct Peer {
+    std::optional<Time> heard_at;
+    Time expected_since{};
+    uint64_t expected_in_round = 0;
+    Contact contact = Contact::kSharedMemory;  // The most demanding one of that round.
+    std::vector<CommId> comms;
+
+    Duration silence(Time now) const {
+      return now - std::max(expected_since, heard_at.value_or(expected_since));
+    }
+  };
+
+  void send_heartbeat(JobRank to, std::vector<CommId> comms, bool wants_reply);
+
+  const Timing& timing_;
+  DatagramSink& sink_;
+  std::unordered_map<JobRank, Peer> peers_;
+  std::vector<JobRank> expected_;  // In this round.
+  uint64_t round_ = 2;             // A new Peer was expected neither in this round nor in the last.
+};
+
+}  // namespace lc::protocol::recovery

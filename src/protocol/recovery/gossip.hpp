@@ -1,0 +1,56 @@
+#pragma once
+
+// When a node's speaker sends its Knowledge, and to which ranks. Each link gets news soon after it
+// is learned, and again now and then in case it was lost. The intervals grow with the number of
+// links, which bounds the datagrams that a node sends, and receives, in a second.
+//
+// A link that stops answering is served at a crawl: a paused process must have room left in its
+// socket's buffer for the verdict. Its ranks are then tried in turn, because any one can answer.
+
+#include "protocol/recovery/membership.hpp"
+#include "protocol/recovery/timing.hpp"
+
+namespace lc::protocol::recovery {
+
+class Gossip {
+ public:
+  Gossip(const Membership& member, const Timing& timing);
+
+  bool is_linked(NodeId node) const;
+  // News came from `rank`, unasked if it speaks for its node.
+  void heard(Rank rank, bool unasked);
+  // `rank` runs but has not joined, so its node may have no speaker to report the others.
+  void shrugged(Rank rank);
+  // The rank of a linked node that is most likely to answer.
+  Rank contact(NodeId node) const;
+
+  // Adds the ranks that are due to be told. `version` rises with every change of `known`. A node
+  // that is `isolated` goes beyond its links, to the committee. Returns when to ask again.
+  Time collect_due(const Knowledge& known, uint64_t version, bool isolated, Time now,
+                   std::vector<Rank>& due);
+
+ private:
+  struct Link {
+    NodeId node;
+    uint32_t turn;  // Counts through the node's ranks.
+    std::optional<Rank> contact;
+    std::optional<Time> sent_at;
+    uint64_t sent_version = 0;
+    uint32_t unanswered = 0;
+    bool shrugged = false;
+  };
+
+  Time due_at(const Link& link, uint64_t version) const;
+  void address(Link& link, const Knowledge& known, std::vector<Rank>& due) const;
+  void address_committee(std::vector<Rank>& due);
+
+  const Membership& member_;
+  std::vector<Link> links_;  // Ascending.
+  Duration news_gap_;
+  Duration repeat_gap_;
+  Duration crawl_gap_;
+  Time committee_due_at_{0};
+  uint32_t committee_turn_;
+};
+
+}  // namespace lc::protocol::recovery

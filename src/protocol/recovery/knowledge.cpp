@@ -1,0 +1,108 @@
+#include "protocol/recovery/knowledge.hpp"
+
+#include <algorithm>
+#include <tuple>
+
+namespace lc::protocol::recovery {
+
+namespace {
+
+template <typename T>
+bool assign(T& field, T value) {
+  return std::exchange(field, value) != value;
+}
+
+template <typename T>
+bool lift(T& field, T value) {
+  return assign(field, std::max(field, value));
+}
+
+// A total order, so that merging is commutative. A mismatch or an abort comes before a loss, which
+// is often its consequence.
+bool explains_better(const Complaint& a, const Complaint& b) {
+  const auto key = [](const Complaint& c) {
+    return std::tuple<bool, bool, bool, lc_cause, const std::vector<Rank>&, const std::string&>(
+        c.cause == LC_CAUSE_NONE, c.cause == LC_CAUSE_LOST, c.blamed.empty(), c.cause, c.blamed,
+        c.detail);
+  };
+  return key(a) < key(b);
+}
+
+bool merge_facts(Knowledge& into, const Knowledge& from) {
+  bool learned = lift(into.committed, from.committed);
+  learned |= assign(into.ceiling, std::min(into.ceiling, from.ceiling));
+  learned |= lift(into.voted, from.voted);
+  learned |= lift(into.ended, from.ended);
+  learned |= lift(into.urgent, from.urgent);
+  learned |= lift(into.abandoned, from.abandoned);
+  if (!lift(into.results_end, from.results_end)) return learned;
+  into.results = from.results;
+  return true;
+}
+
+bool merge_ballot(Knowledge& into, const Knowledge& from) {
+  if (into.decided) return false;
+  bool learned = lift(into.ballot, from.ballot);
+  if (learned) into.promised = 0;
+  if (from.ballot == into.ballot) learned |= assign(into.promised, into.promised | from.promised);
+  if (from.decided || from.proposed > into.proposed) {
+    into.propose(from.proposed, from.proposal);
+    into.decided = from.decided;
+    learned = true;
+  }
+  if (from.proposed == into.proposed)
+    learned |= assign(into.accepted, into.accepted | from.accepted);
+  return learned;
+}
+
+}  // namespace
+
+bool Knowledge::merge(const Knowledge& other) {
+  bool learned = merge_facts(*this, other);
+  learned |= merge_ballot(*this, other);
+  learned |= assign(awake, awake | other.awake);
+  learned |= proposed == 0 && present.insert(other.present);
+  learned |= complain(other.complaint);
+  return learned;
+}
+
+bool Knowledge::complain(const Complaint& other) {
+  if (proposed != 0 || !explains_better(other, complaint)) return false;
+  complaint = other;
+  return true;
+}
+
+void Knowledge::propose(Ballot in_ballot, Verdict verdict) {
+  proposed = in_ballot;
+  proposal = std::move(verdict);
+  accepted = 0;
+  present = {};
+  complaint = {LC_CAUSE_NONE};
+}
+
+std::optional<Seq> Knowledge::safe_last_success() const {
+  return committed == ceiling ? committed : voted;
+}
+
+Outcome Knowledge::outcome() const {
+  Outcome outcome;
+  outcome.last_success = decided ? proposal.last_success : committed;
+  outcome.last_in_doubt = conclusive() || ceiling == committed ? 0 : ceiling;
+  outcome.agreed = decided && proposal.binding;
+  outcome.complaint = proposed != 0 ? proposal.complaint : complaint;
+  if (outcome.complaint.cause == LC_CAUSE_NONE) {
+    outcome.complaint = {LC_CAUSE_LOST, {}, "another rank has left the communicator"};
+  }
+  const size_t surplus = std::min<Seq>(results_end - outcome.last_success, results.size());
+  outcome.results.assign(results.begin(), results.end() - surplus);
+  return outcome;
+}
+
+bool Knowledge::fits(uint32_t rank_count) const {
+  const auto within = [&](const Complaint& c) {
+    return c.blamed.empty() || c.blamed.back() < rank_count;
+  };
+  return present.bound() <= rank_count && within(complaint) && within(proposal.complaint);
+}
+
+}  // namespace lc::protocol::recovery

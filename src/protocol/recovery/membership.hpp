@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "protocol/layout.hpp"
+#include "protocol/ledger.hpp"
+#include "protocol/recovery/board.hpp"
+#include "protocol/recovery/overlay.hpp"
+
+namespace lc::protocol::recovery {
+
+// One process's place in one communicator.
+struct Membership {
+  CommId id;
+  Rank self;
+  std::shared_ptr<const Layout> layout;
+  std::span<const JobRank> members;  // By rank.
+  Ledger* ledger;
+  std::span<std::byte> shared;  // Board::bytes_for the node's ranks; zero at first.
+  // Until the first commit, a process that has never been heard from may not have started yet.
+  bool starting = false;
+  uint32_t max_seats = kCommitteeSeats;
+
+  NodeId node() const { return layout->node_of(self); }
+  std::span<const Rank> local_ranks() const { return layout->ranks_on(node()); }
+  // A node's lowest rank exchanges its heartbeats.
+  bool leads_node() const { return local_ranks().front() == self; }
+  JobRank leader_of(NodeId other) const { return members[layout->ranks_on(other).front()]; }
+  Overlay overlay() const { return {layout->node_count(), max_seats}; }
+  Board board() const {
+    return {shared, static_cast<uint32_t>(local_ranks().size()), layout->local_index(self)};
+  }
+  std::optional<Rank> rank_of(JobRank process) const {
+    if (process < members.size() && members[process] == process) return process;
+    const auto found = std::ranges::find(members, process);
+    return found == members.end() ? std::nullopt : std::optional<Rank>(found - members.begin());
+  }
+};
+
+}  // namespace lc::protocol::recovery

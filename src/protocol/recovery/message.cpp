@@ -1,0 +1,61 @@
+#include "protocol/recovery/message.hpp"
+
+namespace lc::protocol::recovery {
+
+namespace {
+
+enum class Kind : uint8_t { kHeartbeat, kNews, kShrug };
+
+Bytes header(Kind kind, bool wants_reply) {
+  return {static_cast<std::byte>(kind), static_cast<std::byte>(wants_reply)};
+}
+
+}  // namespace
+
+Bytes encode(const Heartbeat& heartbeat) {
+  Bytes datagram = header(Kind::kHeartbeat, heartbeat.wants_reply);
+  WireWriter(datagram).put_raw(std::as_bytes(std::span(heartbeat.comms)));
+  return datagram;
+}
+
+Bytes encode(const Shrug& shrug) {
+  Bytes datagram = header(Kind::kShrug, false);
+  WireWriter(datagram).put(shrug.comm);
+  return datagram;
+}
+
+Bytes encode(const Knowledge& knowledge) {
+  Bytes bytes;
+  WireWriter out(bytes);
+  knowledge.encode(out);
+  return bytes;
+}
+
+Bytes encode_news(bool wants_reply, CommId comm, ByteView encoded_knowledge) {
+  Bytes datagram = header(Kind::kNews, wants_reply);
+  WireWriter out(datagram);
+  out.put(comm);
+  out.put_raw(encoded_knowledge);
+  return datagram;
+}
+
+std::optional<Message> decode_message(ByteView datagram) {
+  WireReader in(datagram);
+  const auto kind = in.get<Kind>();
+  const bool wants_reply = in.get<uint8_t>() != 0;
+  if (kind == Kind::kHeartbeat) {
+    Heartbeat heartbeat{wants_reply};
+    while (in.ok() && !in.finished() && heartbeat.comms.size() < Heartbeat::kMaxComms) {
+      heartbeat.comms.push_back(in.get<CommId>());
+    }
+    return in.finished() ? std::optional<Message>(std::move(heartbeat)) : std::nullopt;
+  }
+  const auto comm = in.get<CommId>();
+  if (kind == Kind::kShrug && in.finished()) return Shrug{comm};
+  if (kind != Kind::kNews || !in.ok()) return std::nullopt;
+  std::optional<Knowledge> knowledge = Knowledge::decode(in.rest());
+  if (!knowledge) return std::nullopt;
+  return News{wants_reply, comm, std::move(*knowledge)};
+}
+
+}  // namespace lc::protocol::recovery

@@ -1,0 +1,53 @@
+#include "protocol/recovery/overlay.hpp"
+
+namespace lc::protocol::recovery {
+
+namespace {
+
+std::vector<NodeId> tidy(std::vector<NodeId> links, NodeId self) {
+  std::erase(links, self);
+  std::ranges::sort(links);
+  links.erase(std::unique(links.begin(), links.end()), links.end());
+  return links;
+}
+
+}  // namespace
+
+Seats Overlay::seat_of(NodeId node) const {
+  const uint32_t seat = ceil_div(uint64_t{node} * seat_count_, node_count_);
+  return seat < seat_count_ && node_at(seat) == node ? Seats{1} << seat : 0;
+}
+
+bool Overlay::is_majority(Seats seats) const {
+  return 2 * static_cast<uint32_t>(std::popcount(seats)) + (seats & 1) > seat_count_;
+}
+
+std::vector<NodeId> Overlay::heartbeat_links(NodeId node) const {
+  std::vector<NodeId> links;
+  for (const int exponent : {0, longest_exponent() / 2, longest_exponent()}) {
+    add_both_ways(node, exponent, links);
+  }
+  return tidy(std::move(links), node);
+}
+
+std::vector<NodeId> Overlay::links(NodeId node) const {
+  std::vector<NodeId> links;
+  for (int exponent = 0; exponent <= longest_exponent(); ++exponent) {
+    add_both_ways(node, exponent, links);
+  }
+  if (seat_of(node) != 0) {
+    for (uint32_t seat = 0; seat < seat_count_; ++seat) links.push_back(node_at(seat));
+  }
+  return tidy(std::move(links), node);
+}
+
+// Of the greatest power of two that reaches at most half way round.
+int Overlay::longest_exponent() const { return std::bit_width(node_count_ / 4); }
+
+void Overlay::add_both_ways(NodeId node, int exponent, std::vector<NodeId>& links) const {
+  const uint32_t distance = 1U << exponent;
+  links.push_back((node + distance) % node_count_);
+  links.push_back((node + node_count_ - distance) % node_count_);
+}
+
+}  // namespace lc::protocol::recovery

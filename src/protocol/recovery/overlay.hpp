@@ -1,0 +1,40 @@
+#pragma once
+
+// Who talks to whom. Nodes form a ring, and each is linked to those at distances 1, 2, 4, ... in
+// both directions: 18 links at 1,000 nodes. Three of the distances, 1 among them, carry heartbeats,
+// so every surviving stretch of the ring borders on a silent node and finds a fault by itself. The
+// *committee* is a few nodes spread evenly over the ring, all linked to each other.
+
+#include "protocol/layout.hpp"
+#include "protocol/recovery/knowledge.hpp"
+
+namespace lc::protocol::recovery {
+
+// Odd, and a multiple of three, so that even spacing gives each witness a seat.
+inline constexpr uint32_t kCommitteeSeats = 27;
+
+class Overlay {
+ public:
+  Overlay(uint32_t node_count, uint32_t max_seats)
+      : node_count_(node_count), seat_count_(std::min(node_count, max_seats)) {}
+
+  uint32_t seat_count() const { return seat_count_; }
+  NodeId node_at(uint32_t seat) const { return uint64_t{seat} * node_count_ / seat_count_; }
+  // Zero if the node has no seat.
+  Seats seat_of(NodeId node) const;
+  // Node 0 breaks a tie.
+  bool is_majority(Seats seats) const;
+
+  // Both are symmetric and ascending, and leave out `node` itself.
+  std::vector<NodeId> heartbeat_links(NodeId node) const;
+  std::vector<NodeId> links(NodeId node) const;
+
+ private:
+  int longest_exponent() const;
+  void add_both_ways(NodeId node, int exponent, std::vector<NodeId>& links) const;
+
+  uint32_t node_count_;
+  uint32_t seat_count_;
+};
+
+}  // namespace lc::protocol::recovery

@@ -1,0 +1,208 @@
+#include "protocol/recovery/recovery.hpp"
+
+#include "base/check.hpp"
+
+namespace lc::protocol::recovery {
+
+namespace {
+
+void read_results(const Ledger& ledger, Seq last, Knowledge& known) {
+  Seq first = last + 1;
+  for (size_t bytes = 0; first > 1 && last + 1 - first < kWindow; --first) {
+    bytes += ledger.result(first - 1).size();
+    if (bytes > kWindowResultBytes) break;
+  }
+  known.results_end = last;
+  known.results.clear();
+  for (Seq seq = first; seq <= last; ++seq) {
+    const ByteView result = ledger.result(seq);
+    known.results.emplace_back(result.begin(), result.end());
+  }
+}
+
+bool add_seat(Seats& seats, Seats seat) { return (seat & ~std::exchange(seats, seats | seat)) != 0; }
+
+}  // namespace
+
+Knowledge read_commits(const Ledger& ledger) {
+  Knowledge known;
+  known.committed = ledger.committed();
+  read_results(ledger, known.committed, known);
+  return known;
+}
+
+Recovery::Recovery(const Membership& member, const Timing& timing, DatagramSink& sink, Time now)
+    : member_(member),
+      timing_(timing),
+      sink_(sink),
+      board_(member.board()),
+      gossip_(member, timing),
+      coordinator_(member, timing),
+      versions_read_(member.local_ranks().size()),
+      started_at_(now),
+      lease_seen_at_(now),
+      local_call_at_(now) {
+  member.ledger->freeze();
+  const Ledger::Promises promises = member.ledger->promises();
+  known_ = read_commits(*member.ledger);
+  known_.ceiling = promises.acked;
+  known_.awake = member.overlay().seat_of(member.node());
+  if (member.layout->is_witness(member.node())) {
+    known_.voted = promises.voted;
+    read_results(*member.ledger, promises.voted, known_);
+  }
+}
+
+void Recovery::complain(Complaint complaint, bool urgent) {
+  complaint.detail.resize(std::min(complaint.detail.size(), Complaint::kMaxDetailBytes));
+  learn(known_.complain(complaint));
+  learn(urgent && !std::exchange(known_.urgent, true));
+}
+
+void Recovery::handle_news(Rank from, const News& news) {
+  if (!news.knowledge.fits(member_.layout->rank_count())) return;
+  learn(known_.merge(news.knowledge));
+  const NodeId node = member_.layout->node_of(from);
+  if (node == member_.node()) return;
+  gossip_.heard(from, news.wants_reply);
+  if (news.knowledge.conclusive()) informed_.push_back(node);
+  if (news.wants_reply) awaiting_reply_.push_back(from);
+}
+
+// A rank that is merely late in joining is not lost.
+void Recovery::handle_shrug(Rank from) {
+  gossip_.shrugged(from);
+  if (known_.proposed == 0 && member_.overlay().is_majority(known_.awake)) {
+    learn(known_.present.insert(from));
+  }
+}
+
+void Recovery::handle_own_pause(Time now) {
+  started_at_ = now;
+  urgent_at_.reset();
+  coordinator_.restart_timers();
+}
+
+Time Recovery::advance(Time now) {
+  if (member_.ledger->committed() > known_.committed) {
+    learn(known_.merge(read_commits(*member_.ledger)));
+  }
+  if (!gave_up_) hold_or_watch_lease(now);
+  do {
+    pool_with_node();
+    if (known_.conclusive()) break;
+    learn(sign() || coordinator_.step(known_, speaking_ && !gave_up_, now));
+  } while (unposted_);
+
+  if (known_.urgent && !urgent_at_) urgent_at_ = now;
+  if (!known_.conclusive() && now >= give_up_at()) give_up();
+
+  const bool active = !known_.conclusive() && !gave_up_;
+  if (active && speaking_) {
+    std::erase_if(awaiting_reply_,
+                  [&](Rank rank) { return gossip_.is_linked(member_.layout->node_of(rank)); });
+  }
+  send(std::exchange(awaiting_reply_, {}), false);
+  if (!active) return kNever;
+  return std::min({now + timing_.poll, give_up_at(), speaking_ ? speak(now) : kNever});
+}
+
+void Recovery::give_up() {
+  gave_up_ = true;
+  learn(!std::exchange(known_.abandoned, true));
+  pool_with_node();
+}
+
+std::optional<Rank> Recovery::uninformed_contact(NodeId node) const {
+  if (std::ranges::find(informed_, node) != informed_.end()) return std::nullopt;
+  return gossip_.contact(node);
+}
+
+void Recovery::learn(bool learned) {
+  version_ += learned ? 1 : 0;
+  unposted_ |= learned;
+}
+
+// Ends with a pass over the board that began after all of `known_` was on it, and found nothing
+// new.
+void Recovery::pool_with_node() {
+  if (std::exchange(unposted_, false)) {
+    first_to_know_ = known_.conclusive();
+    board_.post(encode(known_));
+    const uint32_t self = member_.layout->local_index(member_.self);
+    versions_read_[self] = board_.version(self);
+  }
+  Bytes posted;
+  for (bool quiet = false; !std::exchange(quiet, true);) {
+    for (uint32_t index = 0; index < versions_read_.size(); ++index) {
+      if (board_.version(index) == versions_read_[index]) continue;
+      versions_read_[index] = board_.read(index, posted);
+      const std::optional<Knowledge> theirs = Knowledge::decode(posted);
+      LC_CHECK(theirs);
+      if (!known_.merge(*theirs)) continue;
+      ++version_;
+      quiet = false;
+    }
+  }
+}
+
+// Presence needs news of a majority, so that a rank that can send but not hear counts as absent.
+bool Recovery::sign() {
+  const Overlay overlay = member_.overlay();
+  const Seats seat = overlay.seat_of(member_.node());
+  bool changed = false;
+  if (known_.proposed == 0 && overlay.is_majority(known_.awake)) {
+    changed |= known_.present.insert(member_.self);
+  }
+  if (known_.ballot != 0) {
+    changed |= add_seat(known_.proposed == known_.ballot ? known_.accepted : known_.promised, seat);
+  }
+  known_.decided = known_.proposed != 0 && overlay.is_majority(known_.accepted);
+  return changed || known_.decided;
+}
+
+void Recovery::hold_or_watch_lease(Time now) {
+  const uint64_t lease = board_.lease();
+  if (std::exchange(lease_seen_, lease) != lease) {
+    speaking_ = false;
+    lease_seen_at_ = now;
+  }
+  if (speaking_ || lease == 0 || now - lease_seen_at_ >= timing_.speaker_lease) {
+    speaking_ = board_.renew_lease(lease);
+    lease_seen_ += speaking_ ? 1 : 0;
+  }
+}
+
+Time Recovery::speak(Time now) {
+  std::vector<Rank> due;
+  if (now >= local_call_at_) {
+    // Wakes the node's other ranks, which would otherwise notice the freeze only at their next
+    // beat.
+    const std::span<const Rank> ranks = member_.local_ranks();
+    for (uint32_t index = 0; index < ranks.size(); ++index) {
+      if (versions_read_[index] == 0) due.push_back(ranks[index]);
+    }
+    local_call_at_ = now + timing_.probe;
+  }
+  const Duration age = now - started_at_;
+  const bool isolated = member_.overlay().is_majority(known_.awake)
+                            ? give_up_at() - now < timing_.urgent_roll_call
+                            : age >= timing_.isolation;
+  const Time next = gossip_.collect_due(known_, version_, isolated, now, due);
+  send(due, true);
+  return next;
+}
+
+void Recovery::send(std::span<const Rank> ranks, bool wants_reply) {
+  if (ranks.empty()) return;
+  const Bytes datagram = encode_news(wants_reply, member_.id, encode(known_));
+  for (const Rank rank : ranks) sink_.send(member_.members[rank], datagram);
+}
+
+Time Recovery::give_up_at() const {
+  if (gave_up_) return kNever;
+  return std::min(started_at_ + timing_.give_up,
+                  urgent_at_ ? *urgent_at_ + timing_.urgent_give_up : kNever);
+}
+
+}  // namespace lc::protocol::recovery

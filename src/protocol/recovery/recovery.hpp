@@ -1,0 +1,76 @@
+#pragma once
+
+// One rank's part in the recovery of one communicator, from the freeze to the verdict.
+//
+// The rank pools its Knowledge with the node's other ranks through the Board. One of them, the
+// *speaker*, gossips with other nodes, and is replaced if it stops. If the node has a seat, any of
+// its ranks promises and accepts for it, without a lock: it first makes sure that the ballot or the
+// proposal is on the board, then reads every other slot, and signs only if nothing there is newer.
+// Of a rank that accepts and one that promises a later ballot, one therefore sees the other.
+
+#include "protocol/recovery/coordinator.hpp"
+#include "protocol/recovery/gossip.hpp"
+#include "protocol/recovery/message.hpp"
+
+namespace lc::protocol::recovery {
+
+// The commit number and the results that go with it. The ledger must be frozen, or finished with.
+Knowledge read_commits(const Ledger& ledger);
+
+class Recovery {
+ public:
+  // Freezes the ledger.
+  Recovery(const Membership& member, const Timing& timing, DatagramSink& sink, Time now);
+
+  // These only take note, so that a burst of them is answered by one `advance`.
+  void complain(Complaint complaint, bool urgent);
+  void handle_news(Rank from, const News& news);
+  void handle_shrug(Rank from);
+  void handle_own_pause(Time now);
+
+  // Returns when to call it again.
+  Time advance(Time now);
+  // Stops waiting for the verdict. The rank still answers for its node when asked.
+  void give_up();
+
+  const Knowledge& known() const { return known_; }
+  bool gave_up() const { return gave_up_; }
+  // Whether this rank, and not another of its node, should pass on how it ended.
+  bool is_messenger() const { return speaking_ || first_to_know_; }
+  // The rank to tell on a linked node, unless that node knows already.
+  std::optional<Rank> uninformed_contact(NodeId node) const;
+
+ private:
+  void learn(bool learned);
+  void pool_with_node();
+  bool sign();
+  void hold_or_watch_lease(Time now);
+  Time speak(Time now);
+  void send(std::span<const Rank> ranks, bool wants_reply);
+  Time give_up_at() const;
+
+  const Membership& member_;
+  const Timing& timing_;
+  DatagramSink& sink_;
+  Board board_;
+  Gossip gossip_;
+  Coordinator coordinator_;
+
+  Knowledge known_;
+  uint64_t version_ = 1;                 // Rises whenever `known_` changes.
+  bool unposted_ = true;                 // `known_` holds something that may not be on the board.
+  std::vector<uint64_t> versions_read_;  // By local index.
+  std::vector<Rank> awaiting_reply_;
+  std::vector<NodeId> informed_;
+
+  Time started_at_;
+  std::optional<Time> urgent_at_;
+  uint64_t lease_seen_ = 0;
+  Time lease_seen_at_;
+  Time local_call_at_;
+  bool speaking_ = false;
+  bool first_to_know_ = false;
+  bool gave_up_ = false;
+};
+
+}  // namespace lc::protocol::recovery

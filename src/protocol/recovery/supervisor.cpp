@@ -1,0 +1,258 @@
+#include "protocol/recovery/supervisor.hpp"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "base/check.hpp"
+
+namespace lc::protocol::recovery {
+
+namespace {
+
+// The transport repeats its report every 100 ms while a stall lasts, whatever the timeout.
+constexpr Duration kStallMemory = std::chrono::milliseconds(300);
+
+Archive::Audience audience_of(const Membership& member, Rank first) {
+  Archive::Audience audience{member.members[first]};
+  for (const Rank rank : member.layout->ranks_on(member.layout->node_of(first))) {
+    if (rank != first) audience.push_back(member.members[rank]);
+  }
+  return audience;
+}
+
+}  // namespace
+
+Supervisor::Supervisor(const Timing& timing, DatagramSink& sink)
+    : timing_(timing),
+      sink_(sink),
+      clock_(timing.longest_gap),
+      detector_(timing_, sink),
+      archive_(timing_, sink) {}
+
+void Supervisor::watch(Membership member) {
+  LC_CHECK(member.layout->rank_count() <= kMaxRanks);
+  const CommId comm = member.id;
+  LC_CHECK(watched_.emplace(comm, Watched{std::move(member)}).second);
+}
+
+void Supervisor::raise(CommId comm, Complaint complaint, Time real_now) {
+  set_time(real_now);
+  const auto found = watched_.find(comm);
+  if (found != watched_.end()) recover(found->second).complain(std::move(complaint), false);
+}
+
+bool Supervisor::leave(CommId comm, Time real_now) {
+  set_time(real_now);
+  const auto found = watched_.find(comm);
+  if (found == watched_.end()) return false;
+  Watched& watched = found->second;
+  const Membership& member = watched.member;
+  const bool orderly =
+      !watched.reported && member.ledger->promises().acked == member.ledger->committed();
+  if (orderly) {
+    Knowledge last_word = read_commits(*member.ledger);
+    last_word.ended = true;
+    if (watched.recovery) last_word.merge(watched.recovery->known());
+    archive_.keep(comm, last_word);
+    if (member.leads_node()) {
+      for (const NodeId node : member.overlay().heartbeat_links(member.node())) {
+        archive_.announce_at_exit(comm, audience_of(member, member.layout->ranks_on(node).front()));
+      }
+    }
+  } else if (!watched.reported) {
+    recover(watched).give_up();
+    archive_recovery(watched);
+  }
+  recoveries_due_at_.erase(comm);
+  watched_.erase(found);
+  return !orderly;
+}
+
+void Supervisor::handle_datagram(JobRank from, ByteView datagram, Time real_now) {
+  const std::optional<Message> message = decode_message(datagram);
+  if (!message) return;
+  detector_.heard(from, set_time(real_now));
+  std::visit([&](const auto& each) { handle(from, each); }, *message);
+}
+
+void Supervisor::handle_stalled(JobRank peer, Time real_now) {
+  const Time now = set_time(real_now);
+  if (stalled_at_.insert_or_assign(peer, now).second) round_due_at_ = now;
+}
+
+// The peer may only have exited after an orderly end. Freezing is harmless then: the last operation
+// has committed, and recovery will find that out if the commit itself does not arrive first.
+void Supervisor::handle_lost(JobRank peer, const std::string& reason, Time real_now) {
+  set_time(real_now);
+  for (auto& [comm, watched] : watched_) {
+    if (const std::optional<Rank> rank = watched.member.rank_of(peer)) {
+      const std::string detail =
+          fmt::format("rank {} lost its connection: {}", watched.member.self, reason);
+      recover(watched).complain({LC_CAUSE_LOST, {*rank}, detail}, false);
+    }
+  }
+}
+
+Time Supervisor::advance(Time real_now) {
+  const Time now = set_time(real_now);
+  if (now >= round_due_at_) run_round(now);
+  Time next = round_due_at_;
+  for (auto at = recoveries_due_at_.begin(); at != recoveries_due_at_.end();) {
+    auto& [comm, due_at] = *at;
+    if (due_at <= now) due_at = advance_recovery(comm, now);
+    next = std::min(next, due_at);
+    at = due_at == kNever ? recoveries_due_at_.erase(at) : std::next(at);
+  }
+  archive_due_at_ = archive_.advance(now);
+  return clock_.to_real(std::min(next, archive_due_at_));
+}
+
+void Supervisor::begin_exit(Time real_now) {
+  archive_due_at_ = set_time(real_now);
+  archive_.begin_exit(archive_due_at_);
+}
+
+Time Supervisor::set_time(Time real_now) {
+  if (clock_.set(real_now)) {
+    for (const auto& [comm, due_at] : recoveries_due_at_) {
+      watched_.at(comm).recovery->handle_own_pause(clock_.now());
+    }
+  }
+  return clock_.now();
+}
+
+Recovery& Supervisor::recover(Watched& watched) {
+  if (!watched.recovery) {
+    watched.recovery = std::make_unique<Recovery>(watched.member, timing_, sink_, clock_.now());
+  }
+  recoveries_due_at_[watched.member.id] = clock_.now();
+  return *watched.recovery;
+}
+
+void Supervisor::handle(JobRank from, const Heartbeat& heartbeat) {
+  if (heartbeat.wants_reply) sink_.send(from, encode(Heartbeat{}));
+  for (const CommId comm : heartbeat.comms) archive_.tell(from, comm);
+}
+
+void Supervisor::handle(JobRank from, const News& news) {
+  if (news.knowledge.conclusive()) archive_.confirmed(from, news.comm);
+  const auto found = watched_.find(news.comm);
+  if (found == watched_.end()) {
+    if (news.wants_reply && !archive_.tell(from, news.comm)) {
+      sink_.send(from, encode(Shrug{news.comm}));
+    }
+  } else if (const std::optional<Rank> rank = found->second.member.rank_of(from)) {
+    recover(found->second).handle_news(*rank, news);
+  }
+}
+
+void Supervisor::handle(JobRank from, const Shrug& shrug) {
+  archive_.confirmed(from, shrug.comm);
+  const auto found = watched_.find(shrug.comm);
+  if (found == watched_.end() || !found->second.recovery) return;
+  if (const std::optional<Rank> rank = found->second.member.rank_of(from)) {
+    recover(found->second).handle_shrug(*rank);
+  }
+}
+
+void Supervisor::run_round(Time now) {
+  std::erase_if(stalled_at_, [&](const auto& stall) { return now - stall.second > kStallMemory; });
+  for (auto& [comm, watched] : watched_) {
+    watched.member.board().beat();
+    if (!watched.recovery && watched.member.ledger->frozen()) recover(watched);
+    // Once it is urgent, more suspicion adds nothing, and probes would fill a paused peer's buffer.
+    if (!watched.reported && !(watched.recovery && watched.recovery->known().urgent)) {
+      check_peers(watched, now);
+    }
+  }
+  round_due_at_ = detector_.finish_round(now);
+  if (now >= warming_due_at_ && !watched_.empty()) {
+    keep_paths_warm();
+    warming_due_at_ = now + timing_.keep_warm;
+  }
+}
+
+void Supervisor::check_peers(Watched& watched, Time now) {
+  const Membership& member = watched.member;
+  const Board board = member.board();
+  const std::span<const Rank> local = member.local_ranks();
+  const uint32_t self = member.layout->local_index(member.self);
+  for (uint32_t i = 0; i < kLocalRanksWatched && i + 1 < local.size(); ++i) {
+    const uint32_t index = (self + 1 + i) % local.size();
+    const uint64_t pulse = board.pulse(index);
+    if (std::exchange(watched.pulses[i], pulse) != pulse) {
+      detector_.heard(member.members[local[index]], now);
+    }
+    check_peer(watched, local[index], Detector::Contact::kSharedMemory, now);
+  }
+  if (member.leads_node()) {
+    for (const NodeId node : member.overlay().heartbeat_links(member.node())) {
+      check_peer(watched, member.layout->ranks_on(node).front(), Detector::Contact::kHeartbeats,
+                 now);
+    }
+  }
+  for (const auto& [peer, stalled_at] : stalled_at_) {
+    if (const std::optional<Rank> rank = member.rank_of(peer)) {
+      check_peer(watched, *rank, Detector::Contact::kProbes, now);
+    }
+  }
+}
+
+void Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact contact, Time now) {
+  const Membership& member = watched.member;
+  const JobRank process = member.members[peer];
+  const Duration silence = detector_.expect(process, member.id, contact, now);
+  if (silence < timing_.silence) return;
+  const bool may_be_starting =
+      member.starting && member.ledger->committed() == 0 && !detector_.ever_heard(process);
+  if (may_be_starting && silence < timing_.startup_silence) return;
+  const auto silence_ms = std::chrono::duration_cast<std::chrono::milliseconds>(silence).count();
+  const std::string detail =
+      fmt::format("rank {} heard nothing for {} ms", member.self, silence_ms);
+  recover(watched).complain({LC_CAUSE_LOST, {peer}, detail}, true);
+}
+
+// In a large network, the first packet on a path that has been idle can take seconds.
+void Supervisor::keep_paths_warm() {
+  std::set<JobRank> peers;
+  for (const auto& [comm, watched] : watched_) {
+    const Membership& member = watched.member;
+    if (!member.leads_node() || watched.recovery) continue;
+    for (const NodeId node : member.overlay().links(member.node())) {
+      peers.insert(member.leader_of(node));
+    }
+  }
+  const Bytes heartbeat = encode(Heartbeat{});
+  for (const JobRank peer : peers) sink_.send(peer, heartbeat);
+}
+
+Time Supervisor::advance_recovery(CommId comm, Time now) {
+  Watched& watched = watched_.at(comm);
+  const Time due_at = watched.recovery->advance(now);
+  const Knowledge& known = watched.recovery->known();
+  const bool first_report =
+      !watched.reported && (known.conclusive() || watched.recovery->gave_up());
+  if (first_report) outcomes_.emplace_back(comm, known.outcome());
+  if (first_report || known.conclusive()) archive_recovery(watched);
+  watched.reported |= first_report;
+  if (known.conclusive()) watched_.erase(comm);
+  return due_at;
+}
+
+// After an orderly end only the heartbeat links are told, as only they wait for this process.
+void Supervisor::archive_recovery(const Watched& watched) {
+  const Membership& member = watched.member;
+  const Recovery& recovery = *watched.recovery;
+  archive_.keep(member.id, recovery.known());
+  if (!recovery.is_messenger()) return;
+  const Overlay overlay = member.overlay();
+  for (const NodeId node : recovery.known().ended ? overlay.heartbeat_links(member.node())
+                                                  : overlay.links(member.node())) {
+    if (const std::optional<Rank> contact = recovery.uninformed_contact(node)) {
+      archive_.announce(member.id, audience_of(member, *contact), clock_.now());
+    }
+  }
+}
+
+}  // namespace lc::protocol::recovery

@@ -1,0 +1,84 @@
+#pragma once
+
+// Failure detection and recovery for all the communicators of one process. It has no sockets,
+// threads or clocks: its driver passes in events and the time, and calls `advance` after each batch
+// of events and whenever the time that `advance` last returned has come.
+//
+// A rank watches the next few ranks of its node, by their pulses on the Board; a node's lowest rank
+// also watches a few other nodes (see Overlay), and any rank watches peers to which data has
+// stalled. Suspicion starts a Recovery, which ends in an Outcome and leaves a last word in the
+// Archive.
+
+#include <map>
+
+#include "protocol/recovery/archive.hpp"
+#include "protocol/recovery/detector.hpp"
+#include "protocol/recovery/recovery.hpp"
+
+namespace lc::protocol::recovery {
+
+class Supervisor {
+ public:
+  Supervisor(const Timing& timing, DatagramSink& sink);
+  Supervisor(const Supervisor&) = delete;
+  Supervisor& operator=(const Supervisor&) = delete;
+
+  // What `member` refers to must last until `leave`.
+  void watch(Membership member);
+  // Freezes the ledger, and fails the communicator.
+  void raise(CommId comm, Complaint complaint, Time real_now);
+  // For when the last operation has committed, or the outcome is known. Returns whether `advance`
+  // has work to do, which after an orderly end it has not.
+  bool leave(CommId comm, Time real_now);
+
+  void handle_datagram(JobRank from, ByteView datagram, Time real_now);
+  // See net::Receiver.
+  void handle_stalled(JobRank peer, Time real_now);
+  void handle_lost(JobRank peer, const std::string& reason, Time real_now);
+
+  Time advance(Time real_now);
+  // Each communicator's outcome is reported once at most.
+  std::vector<std::pair<CommId, Outcome>> take_outcomes() { return std::exchange(outcomes_, {}); }
+
+  // Says goodbye. The process should then keep calling `advance` until it `may_exit`.
+  void begin_exit(Time real_now);
+  bool may_exit() const { return archive_due_at_ == kNever; }
+
+ private:
+  static constexpr uint32_t kLocalRanksWatched = 3;
+
+  struct Watched {
+    Membership member;
+    std::array<uint64_t, kLocalRanksWatched> pulses{};
+    std::unique_ptr<Recovery> recovery;  // Once frozen.
+    bool reported = false;
+  };
+
+  Time set_time(Time real_now);
+  Recovery& recover(Watched& watched);
+  void handle(JobRank from, const Heartbeat& heartbeat);
+  void handle(JobRank from, const News& news);
+  void handle(JobRank from, const Shrug& shrug);
+
+  void run_round(Time now);
+  void check_peers(Watched& watched, Time now);
+  void check_peer(Watched& watched, Rank peer, Detector::Contact contact, Time now);
+  void keep_paths_warm();
+  Time advance_recovery(CommId comm, Time now);
+  void archive_recovery(const Watched& watched);
+
+  const Timing timing_;
+  DatagramSink& sink_;
+  RunningClock clock_;
+  Detector detector_;
+  Archive archive_;
+  std::map<CommId, Watched> watched_;
+  std::map<CommId, Time> recoveries_due_at_;
+  std::map<JobRank, Time> stalled_at_;
+  std::vector<std::pair<CommId, Outcome>> outcomes_;
+  Time round_due_at_{0};
+  Time warming_due_at_{0};
+  Time archive_due_at_ = kNever;
+};
+
+}  // namespace lc::protocol::recovery

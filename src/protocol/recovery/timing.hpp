@@ -1,0 +1,64 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/types.hpp"
+
+namespace lc::protocol::recovery {
+
+// Every timer of detection and recovery, as a share of the promised time to an error. Comments give
+// the values for the default of 2 s. Safety depends on none of them.
+struct Timing {
+  explicit Timing(Duration timeout, Duration startup_timeout)
+      : unit(timeout / 2000), startup_silence(std::max(startup_timeout, silence)) {}
+
+  Duration unit;  // 1 ms.
+
+  Duration heartbeat = 100 * unit;
+  Duration overdue = 150 * unit;  // A peer that is silent for longer is probed...
+  Duration probe = 50 * unit;     // ...this often...
+  Duration silence = 750 * unit;  // ...and suspected after this long.
+  Duration startup_silence;       // The same, for a process that may not have started yet.
+  Duration keep_warm = 5000 * unit;
+  // A longer gap between two calls means that this process was itself paused, or starved.
+  Duration longest_gap = 200 * unit;
+
+  Duration poll = 10 * unit;           // Of the node's shared memory, during recovery.
+  Duration speaker_lease = 60 * unit;  // Before another rank speaks for the node.
+  Duration isolation = 100 * unit;     // Without news of a majority, before going to the committee.
+  Duration stalled_ballot = 80 * unit;
+  // A recovery is *urgent* once some rank has used up `silence` in detecting the fault.
+  Duration roll_call = 700 * unit;
+  Duration urgent_roll_call = 350 * unit;
+  Duration give_up = 1600 * unit;
+  Duration urgent_give_up = 900 * unit;
+
+  Duration first_retry = 25 * unit;  // Of a last word; doubles each time.
+  Duration linger = 1000 * unit;
+};
+
+// Time as this process has lived it. A rank that was paused must not mistake its own absence for
+// the silence of others, so a gap counts for `longest_gap` at most.
+class RunningClock {
+ public:
+  explicit RunningClock(Duration longest_gap) : longest_gap_(longest_gap) {}
+
+  // Returns whether the process was paused since the last call.
+  bool set(Time real) {
+    const Duration gap = started_ ? std::max(real - real_, Duration(0)) : Duration(0);
+    real_ = started_ ? real_ + gap : real;
+    started_ = true;
+    now_ += std::min(gap, longest_gap_);
+    return gap > longest_gap_;
+  }
+  Time now() const { return now_; }
+  Time to_real(Time running) const { return real_ + (running - now_); }
+
+ private:
+  Duration longest_gap_;
+  bool started_ = false;
+  Time real_{0};
+  Time now_{0};
+};
+
+}  // namespace lc::protocol::recovery

@@ -1,0 +1,1 @@
+lc_component(watchdog SOURCES watchdog.cpp LINKS lc_recovery lc_net)

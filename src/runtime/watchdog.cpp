@@ -1,0 +1,177 @@
+#include "runtime/watchdog.hpp"
+
+#include <fmt/format.h>
+#include <poll.h>
+#include <pthread.h>
+#include <sys/eventfd.h>
+
+#include <csignal>
+#include <mutex>
+#include <thread>
+#include <unordered_map>
+
+#include "base/clock.hpp"
+#include "base/error.hpp"
+#include "base/fd.hpp"
+#include "protocol/recovery/supervisor.hpp"
+
+namespace lc::runtime {
+
+namespace recovery = protocol::recovery;
+
+namespace {
+
+// More than a socket's buffer holds, so that nobody is judged while its heartbeat waits to be read;
+// but a bound, so that a flood cannot keep the timers from running.
+constexpr int kMaxDatagramsAtOnce = 4096;
+
+// A thread inherits its signal mask, so the application's signals never land on one made meanwhile.
+class SignalsBlocked {
+ public:
+  SignalsBlocked() {
+    sigset_t all;
+    sigfillset(&all);
+    pthread_sigmask(SIG_SETMASK, &all, &previous_);
+  }
+  ~SignalsBlocked() { pthread_sigmask(SIG_SETMASK, &previous_, nullptr); }
+
+ private:
+  sigset_t previous_{};
+};
+
+}  // namespace
+
+class Watchdog::Thread : recovery::DatagramSink {
+ public:
+  Thread(net::DatagramSocket& socket, const Settings& settings)
+      : socket_(socket),
+        wake_fd_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+        supervisor_(recovery::Timing(settings.timeout, settings.startup_timeout), *this) {
+    if (!wake_fd_) throw_errno(LC_ERR_RESOURCE, "create an eventfd");
+    const SignalsBlocked blocked;
+    thread_ = std::thread([this] { run(); });
+  }
+
+  ~Thread() override {
+    notify([&](recovery::Supervisor& supervisor, Time now) {
+      supervisor.begin_exit(now);
+      exiting_ = true;
+    });
+    thread_.join();
+  }
+
+  void watch(Subject subject) {
+    const std::scoped_lock lock(callback_mutex_, mutex_);
+    callbacks_.emplace(subject.id, std::move(subject.on_outcome));
+    supervisor_.watch({subject.id, subject.self, std::move(subject.layout), subject.members,
+                       subject.ledger, subject.shared, subject.starting});
+  }
+
+  void leave(CommId id) {
+    const std::scoped_lock lock(callback_mutex_, mutex_);
+    callbacks_.erase(id);
+    if (supervisor_.leave(id, monotonic_now())) wake();
+  }
+
+  // Passes an event to the supervisor, and has the thread act on it.
+  void notify(const auto& event) {
+    const std::scoped_lock lock(mutex_);
+    event(supervisor_, monotonic_now());
+    wake();
+  }
+
+ private:
+  void send(JobRank to, ByteView datagram) override { socket_.send(to, datagram); }
+  void wake() { eventfd_write(wake_fd_.get(), 1); }
+
+  void run() {
+    pthread_setname_np(pthread_self(), "lc-watchdog");
+    for (;;) {
+      std::unique_lock lock(mutex_);
+      receive();
+      const Time due_at = supervisor_.advance(monotonic_now());
+      if (exiting_ && supervisor_.may_exit()) return;
+      auto outcomes = supervisor_.take_outcomes();
+      lock.unlock();
+      for (auto& [id, outcome] : outcomes) report(id, std::move(outcome));
+      sleep_until(due_at);
+    }
+  }
+
+  void receive() {
+    for (int i = 0; i < kMaxDatagramsAtOnce; ++i) {
+      const std::optional<net::DatagramSocket::Datagram> datagram = socket_.receive();
+      if (!datagram) return;
+      supervisor_.handle_datagram(datagram->from, datagram->bytes, monotonic_now());
+    }
+  }
+
+  void report(CommId id, protocol::Outcome outcome) {
+    const std::scoped_lock lock(callback_mutex_);
+    const auto found = callbacks_.find(id);
+    if (found != callbacks_.end()) found->second(std::move(outcome));
+  }
+
+  void sleep_until(Time due_at) {
+    const Duration wait = std::max(due_at - monotonic_now(), Duration(0));
+    const auto seconds = std::chrono::duration_cast<std::chrono::seconds>(wait);
+    const timespec timeout{seconds.count(), (wait - seconds).count()};
+    pollfd fds[] = {{socket_.fd(), POLLIN}, {wake_fd_.get(), POLLIN}};
+    ppoll(fds, std::size(fds), &timeout, nullptr);
+    eventfd_t wakes = 0;
+    if (fds[1].revents != 0) eventfd_read(wake_fd_.get(), &wakes);
+  }
+
+  net::DatagramSocket& socket_;
+  Fd wake_fd_;
+
+  std::mutex mutex_;
+  recovery::Supervisor supervisor_;
+  bool exiting_ = false;
+
+  // Held during a callback, so that none runs after `leave`. A callback may still `raise`.
+  std::mutex callback_mutex_;
+  std::unordered_map<CommId, std::function<void(protocol::Outcome)>> callbacks_;
+
+  std::thread thread_;
+};
+
+size_t Watchdog::shared_bytes(uint32_t local_ranks) {
+  return recovery::Board::bytes_for(local_ranks);
+}
+
+Watchdog::Watchdog(const bootstrap::Roster& roster, net::DatagramSocket& socket,
+                   const Settings& settings) {
+  if (roster.cards.size() > recovery::kMaxRanks) {
+    throw Error(LC_ERR_RESOURCE,
+                fmt::format("a job may have {} ranks at most", recovery::kMaxRanks));
+  }
+  socket.start(
+      roster.self, [&roster](JobRank rank) { return roster.cards.at(rank).control; }, roster.key);
+  thread_ = std::make_unique<Thread>(socket, settings);
+}
+
+Watchdog::~Watchdog() = default;
+
+void Watchdog::watch(Subject subject) { thread_->watch(std::move(subject)); }
+
+void Watchdog::raise(CommId id, protocol::Complaint complaint) {
+  thread_->notify([&](recovery::Supervisor& supervisor, Time now) {
+    supervisor.raise(id, std::move(complaint), now);
+  });
+}
+
+void Watchdog::leave(CommId id) { thread_->leave(id); }
+
+void Watchdog::report_stalled(JobRank peer) {
+  thread_->notify(
+      [&](recovery::Supervisor& supervisor, Time now) { supervisor.handle_stalled(peer, now); });
+}
+
+void Watchdog::report_lost(JobRank peer, const std::string& reason) {
+  thread_->notify([&](recovery::Supervisor& supervisor, Time now) {
+    supervisor.handle_lost(peer, reason, now);
+  });
+}
+
+}  // namespace lc::runtime

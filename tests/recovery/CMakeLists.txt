@@ -1,0 +1,1 @@
+lc_test(watchdog SOURCES watchdog_test.cpp LINKS lc_watchdog)

@@ -1,0 +1,168 @@
+// Real threads, sockets and clocks, with each "process" a Watchdog in this one.
+
+#include "runtime/watchdog.hpp"
+
+#include <gmock/gmock.h>
+#include <netinet/in.h>
+
+#include <deque>
+#include <future>
+#include <numeric>
+
+#include "base/clock.hpp"
+#include "recovery/node_memory.hpp"
+
+namespace lc::runtime {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::Outcome;
+using protocol::recovery::NodeMemory;
+using testing::ElementsAre;
+
+class Job {
+ public:
+  struct Comm {
+    CommId id;
+    std::deque<NodeMemory> nodes;
+    std::deque<std::promise<Outcome>> promises;
+    std::vector<std::shared_future<Outcome>> outcomes;
+  };
+
+  explicit Job(const std::vector<uint32_t>& node_of)
+      : layout_(std::make_shared<protocol::Layout>(node_of)), members_(node_of.size()) {
+    std::iota(members_.begin(), members_.end(), 0);
+    bootstrap::Roster roster;
+    for (size_t i = 0; i < node_of.size(); ++i) {
+      roster.cards.push_back(
+          {.control = sockets_.emplace_back(Settings{}, INADDR_LOOPBACK).endpoint()});
+    }
+    for (const JobRank rank : members_) {
+      roster.self = rank;
+      dogs_.push_back(
+          std::make_unique<Watchdog>(rosters_.emplace_back(roster), sockets_[rank], Settings{}));
+    }
+  }
+
+  Comm& make_comm() {
+    Comm& comm = comms_.emplace_back();
+    comm.id = comms_.size();
+    for (NodeId node = 0; node < layout_->node_count(); ++node) {
+      comm.nodes.emplace_back(layout_->ranks_on(node).size());
+    }
+    for (size_t i = 0; i < members_.size(); ++i) {
+      comm.outcomes.emplace_back(comm.promises.emplace_back().get_future());
+    }
+    return comm;
+  }
+
+  void watch(Comm& comm, Rank rank) {
+    NodeMemory& node = comm.nodes[layout_->node_of(rank)];
+    dogs_[rank]->watch(
+        {comm.id, rank, layout_, members_, &node.ledger(), node.board(), false,
+         [&comm, rank](Outcome outcome) { comm.promises[rank].set_value(std::move(outcome)); }});
+  }
+
+  Comm& watch_new_comm() {
+    Comm& comm = make_comm();
+    for (const Rank rank : members_) watch(comm, rank);
+    return comm;
+  }
+
+  // Takes the first operation as far as the witnesses' votes.
+  void vote(Comm& comm, ByteView result) {
+    for (NodeId node = 0; node < layout_->node_count(); ++node) {
+      protocol::Ledger& ledger = comm.nodes[node].ledger();
+      ledger.record_result(1, result);
+      ASSERT_TRUE(ledger.acknowledge(1));
+      ASSERT_TRUE(!layout_->is_witness(node) || ledger.vote(1));
+    }
+  }
+
+  Watchdog& dog(Rank rank) { return *dogs_[rank]; }
+  void exit(Rank rank) { dogs_[rank].reset(); }
+
+ private:
+  std::shared_ptr<const protocol::Layout> layout_;
+  std::vector<JobRank> members_;
+  std::deque<Comm> comms_;
+  std::deque<net::DatagramSocket> sockets_;
+  std::deque<bootstrap::Roster> rosters_;
+  std::vector<std::unique_ptr<Watchdog>> dogs_;
+};
+
+const Bytes kResult{std::byte{4}, std::byte{2}};
+
+TEST(Watchdog, BlamesAWholeLostNodeInTimeAndKeepsWhatWasVoted) {
+  Job job({0, 0, 1, 1, 2, 2, 3, 3});
+  Job::Comm& comm = job.watch_new_comm();
+  job.vote(comm, kResult);
+  job.exit(0);
+  job.exit(1);
+  const auto deadline = std::chrono::steady_clock::now() + 2s;
+  for (Rank rank = 2; rank < 8; ++rank) {
+    ASSERT_EQ(comm.outcomes[rank].wait_until(deadline), std::future_status::ready);
+    const Outcome& outcome = comm.outcomes[rank].get();
+    EXPECT_TRUE(outcome.agreed);
+    EXPECT_EQ(outcome.last_success, 1);
+    EXPECT_THAT(outcome.results, ElementsAre(kResult));
+    EXPECT_THAT(outcome.complaint.blamed, ElementsAre(0, 1));
+  }
+}
+
+TEST(Watchdog, ARankWithoutAQuorumIsInDoubt) {
+  Job job({0, 1, 2});
+  Job::Comm& comm = job.watch_new_comm();
+  job.vote(comm, kResult);
+  job.exit(0);
+  job.exit(1);
+  ASSERT_EQ(comm.outcomes[2].wait_for(2s), std::future_status::ready);
+  EXPECT_FALSE(comm.outcomes[2].get().agreed);
+  EXPECT_EQ(comm.outcomes[2].get().last_success, 0);
+  EXPECT_EQ(comm.outcomes[2].get().last_in_doubt, 1);
+}
+
+TEST(Watchdog, ARaisedComplaintFailsOnlyItsCommunicator) {
+  Job job({0, 0, 1});
+  Job::Comm& failing = job.watch_new_comm();
+  Job::Comm& healthy = job.watch_new_comm();
+  job.dog(2).raise(failing.id, {LC_CAUSE_ABORTED, {2}, "out of coffee"});
+  EXPECT_TRUE(failing.nodes[1].ledger().frozen());
+  for (const auto& outcome : failing.outcomes) {
+    EXPECT_EQ(outcome.get().complaint.cause, LC_CAUSE_ABORTED);
+    EXPECT_EQ(outcome.get().complaint.detail, "out of coffee");
+  }
+  EXPECT_EQ(healthy.outcomes[0].wait_for(1500ms), std::future_status::timeout);
+  for (NodeMemory& node : healthy.nodes) EXPECT_FALSE(node.ledger().frozen());
+}
+
+TEST(Watchdog, ARankThatIsLateInJoiningIsNotBlamedAndLearnsTheVerdict) {
+  Job job({0, 1, 2, 3, 3, 4});
+  Job::Comm& comm = job.make_comm();
+  for (const Rank rank : {0, 1, 2, 5}) job.watch(comm, rank);
+  job.exit(5);
+  EXPECT_THAT(comm.outcomes[0].get().complaint.blamed, ElementsAre(5));
+  std::this_thread::sleep_for(1200ms);  // Until nobody announces the verdict any more.
+  for (const Rank rank : {3, 4}) {
+    job.watch(comm, rank);
+    EXPECT_TRUE(comm.outcomes[rank].get().agreed);
+    EXPECT_THAT(comm.outcomes[rank].get().complaint.blamed, ElementsAre(5));
+  }
+}
+
+TEST(Watchdog, ARankThatLeavesAndExitsPassesOnTheLastCommit) {
+  Job job({0, 1, 2});
+  Job::Comm& comm = job.watch_new_comm();
+  job.vote(comm, kResult);
+  comm.nodes[0].ledger().commit(1);
+  job.dog(0).leave(comm.id);
+  job.exit(0);
+  for (const Rank rank : {1, 2}) {
+    job.dog(rank).report_lost(0, "closed");
+    EXPECT_EQ(comm.outcomes[rank].get().last_success, 1);
+    EXPECT_THAT(comm.outcomes[rank].get().results, ElementsAre(kResult));
+  }
+}
+
+}  // namespace
+}  // namespace lc::runtime
