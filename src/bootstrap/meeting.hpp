@@ -18,7 +18,7 @@ class Meeting {
 };
 
 // Chooses by the configuration and the environment: the caller's allgather, a launcher, or a job of
-// one rank.
+// one rank. Waits for the other ranks, and throws, as `join` does.
 std::unique_ptr<Meeting> find_meeting(const lc_config& config, const Settings& settings);
 
 }  // namespace lc::bootstrap

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+
+#include "base/settings.hpp"
+#include "bootstrap/rendezvous.hpp"
+
+namespace lc::bootstrap {
+
+// A process's place in its job.
+struct Place {
+  JobRank rank = 0;
+  uint32_t size = 1;
+  uint32_t route_ip = 0;  // An address of ours that the other machines are known to reach, or 0.
+};
+
+// All that a Meeting needs from whatever started the job.
+class Exchange {
+ public:
+  static constexpr size_t kMaxRecordBytes = 190;
+
+  virtual ~Exchange() = default;
+  virtual Place place() const = 0;
+  // Every rank's record, by rank. Throws LC_ERR_STARTUP if they cannot be had.
+  virtual std::vector<Bytes> allgather(ByteView mine) = 0;
+};
+
+// Through a Hub: under `latecomer run`, after a rendezvous, or alone.
+std::unique_ptr<Exchange> open_tree_exchange(Place place, Tree tree, const Settings& settings);
+// Through the allgather in `config`.
+std::unique_ptr<Exchange> open_caller_exchange(const lc_config& config);
+
+// Chooses by the configuration and the environment.
+std::unique_ptr<Exchange> find_exchange(const lc_config& config, const Settings& settings);
+
+// What `latecomer run` tells its ranks, besides RANK and WORLD_SIZE.
+inline constexpr const char* kLauncherFdVariable = "LATECOMER_INTERNAL_LAUNCHER_FD";
+inline constexpr const char* kRouteVariable = "LATECOMER_INTERNAL_ROUTE";
+
+}  // namespace lc::bootstrap

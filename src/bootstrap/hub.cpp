@@ -1,0 +1,134 @@
+#include "bootstrap/hub.hpp"
+
+#include <fmt/format.h>
+
+#include "base/clock.hpp"
+#include "bootstrap/rank_list.hpp"
+
+namespace lc::bootstrap {
+namespace {
+
+constexpr Duration kLongestFarewell = std::chrono::seconds(10);
+
+}  // namespace
+
+Hub::Hub(Tree tree, uint32_t ranks, std::string self)
+    : ranks_(ranks), self_(std::move(self)), root_(!tree.parent) {
+  if (tree.parent) add(std::move(*tree.parent), Kind::kParent);
+  for (Link& child : tree.children) add(std::move(child), Kind::kChild);
+}
+
+Hub::~Hub() {
+  // After a failure all that can be lost is its explanation, and a neighbour may well be gone.
+  const Time deadline = monotonic_now() + (failure_ ? std::chrono::seconds(1) : kLongestFarewell);
+  for (auto& [fd, neighbour] : neighbours_) neighbour.link.drain(deadline);
+}
+
+void Hub::add_leaf(Link link) { add(std::move(link), Kind::kLeaf); }
+
+void Hub::add(Link link, Kind kind) {
+  const int fd = link.fd();
+  poller_.watch(fd);
+  neighbours_.emplace(fd, Neighbour{std::move(link), kind});
+}
+
+void Hub::service() {
+  for (const int fd : poller_.take_changed()) listen_to(fd);
+}
+
+void Hub::listen_to(int fd) {
+  const auto found = neighbours_.find(fd);
+  if (found == neighbours_.end()) return;
+  Neighbour& neighbour = found->second;
+  while (auto message = neighbour.link.receive()) handle(neighbour, std::move(*message));
+  if (neighbour.link.state() == Link::State::kOpen) return;
+
+  const Kind kind = neighbour.kind;
+  neighbours_.erase(found);
+  // The launcher reports a leaf's end itself, and knows better how it came about.
+  if (kind == Kind::kLeaf) return;
+  fail(fmt::format("a process that {} was connected to has ended", self_));
+}
+
+void Hub::handle(Neighbour& from, Message message) {
+  if (auto* record = std::get_if<Record>(&message); record && from.kind != Kind::kParent) {
+    from.waiting = !failure_;
+    if (failure_ && from.kind == Kind::kLeaf) from.link.send(*failure_);
+    collect(std::move(*record));
+  } else if (auto* table = std::get_if<Table>(&message); table && from.kind == Kind::kParent) {
+    end_round(std::move(*table));
+  } else if (std::holds_alternative<GiveUp>(message) && from.kind != Kind::kParent) {
+    if (from.waiting) give_up();
+  } else if (const auto* failure = std::get_if<Failure>(&message)) {
+    fail(failure->reason);
+  } else if (const auto* order = std::get_if<Abort>(&message)) {
+    abort(*order);
+  } else {
+    fail(self_ + " received a message that has no place in start-up");
+  }
+}
+
+void Hub::send_up(const Message& message) {
+  for (auto& [fd, neighbour] : neighbours_) {
+    if (neighbour.kind == Kind::kParent) neighbour.link.send(message);
+  }
+}
+
+void Hub::contribute(Record record) {
+  waiting_ = true;
+  collect(std::move(record));
+}
+
+void Hub::collect(Record record) {
+  if (failure_) return;
+  if (!root_) return send_up(std::move(record));
+  if (record.rank >= ranks_) {
+    return fail(fmt::format("there is no rank {} in a job of {}", record.rank, ranks_));
+  }
+  if (!records_.emplace(record.rank, std::move(record.bytes)).second) {
+    return fail(fmt::format("two processes claim to be rank {}", record.rank));
+  }
+  if (records_.size() < ranks_) return;
+  Table table;
+  for (auto& [rank, bytes] : std::exchange(records_, {})) table.records.push_back(std::move(bytes));
+  end_round(std::move(table));
+}
+
+void Hub::end_round(Table table) {
+  if (table.records.size() != ranks_) {
+    return fail(fmt::format("{} expects {} ranks, but the job has {}", self_, ranks_,
+                            table.records.size()));
+  }
+  Message message = std::move(table);
+  for (auto& [fd, neighbour] : neighbours_) {
+    if (std::exchange(neighbour.waiting, false)) neighbour.link.send(message);
+  }
+  if (std::exchange(waiting_, false)) table_ = std::get<Table>(std::move(message));
+}
+
+void Hub::give_up() {
+  if (!root_) return send_up(GiveUp{});
+  if (records_.empty()) return;  // The round has just ended after all.
+  const auto absent = [&](JobRank rank) { return !records_.contains(rank); };
+  fail(name_those("rank", ranks_, absent) + " did not join the job within the start-up timeout");
+}
+
+// Echoing the news to its bearer is simpler than not, and stops there.
+void Hub::fail(const std::string& reason) {
+  if (failure_) return;
+  failure_ = Failure{reason};
+  for (auto& [fd, neighbour] : neighbours_) {
+    if (neighbour.kind == Kind::kLeaf && !std::exchange(neighbour.waiting, false)) continue;
+    neighbour.link.send(*failure_);
+  }
+}
+
+void Hub::abort(const Abort& abort) {
+  if (abort_) return;
+  abort_ = abort;
+  for (auto& [fd, neighbour] : neighbours_) {
+    if (neighbour.kind != Kind::kLeaf) neighbour.link.send(abort);
+  }
+}
+
+}  // namespace lc::bootstrap

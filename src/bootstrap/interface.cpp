@@ -1,0 +1,128 @@
+#include "bootstrap/interface.hpp"
+
+#include <arpa/inet.h>
+#include <fmt/format.h>
+#include <fnmatch.h>
+#include <ifaddrs.h>
+#include <net/if.h>
+
+#include <algorithm>
+#include <memory>
+#include <sstream>
+
+#include "base/environment.hpp"
+#include "base/error.hpp"
+#include "net/socket.hpp"
+
+namespace lc::bootstrap {
+namespace {
+
+// These exist on every machine of a cluster, often with the same address, and lead nowhere.
+constexpr std::string_view kBridgePrefixes[] = {"docker", "br-", "veth",   "virbr", "lxc",
+                                                "lxd",    "cni", "podman", "cali",  "flannel"};
+
+struct Wishes {
+  std::vector<std::string> included;
+  std::vector<std::string> excluded;
+};
+
+Wishes parse_wishes(std::string_view wanted) {
+  Wishes wishes;
+  std::istringstream entries{std::string(wanted)};
+  bool excluding = false;
+  for (std::string entry; std::getline(entries >> std::ws, entry, ',');) {
+    excluding = std::erase(entry, '^') > 0 || excluding;
+    (excluding ? wishes.excluded : wishes.included).push_back(entry);
+  }
+  return wishes;
+}
+
+bool matches(const std::string& entry, const Interface& interface) {
+  const size_t slash = entry.find('/');
+  const auto network = parse_ip(entry.substr(0, slash));
+  if (slash == std::string::npos) {
+    return network ? *network == interface.ip
+                   : ::fnmatch(entry.c_str(), interface.name.c_str(), 0) == 0;
+  }
+  const auto bits = parse_number<uint32_t>(std::string_view(entry).substr(slash + 1));
+  if (!network || !bits || *bits > 32) {
+    throw Error(LC_ERR_ARGUMENT,
+                fmt::format("'{}' in LATECOMER_INTERFACE is not a block like 10.1.0.0/16", entry));
+  }
+  return uint64_t{*network ^ interface.ip} >> (32 - *bits) == 0;
+}
+
+// entries.size() if none matches.
+size_t first_match(const std::vector<std::string>& entries, const Interface& interface) {
+  const auto fits = [&](const std::string& entry) { return matches(entry, interface); };
+  return std::ranges::find_if(entries, fits) - entries.begin();
+}
+
+// Lower is better.
+int preference(const Interface& interface, const Routes& routes) {
+  if (is_loopback(interface.ip)) return routes.all_local ? 0 : 5;
+  if (interface.ip == routes.proven_ip) return 1;
+  if (interface.ip == routes.default_ip) return 2;
+  const auto begins = [&](std::string_view prefix) { return interface.name.starts_with(prefix); };
+  return std::ranges::any_of(kBridgePrefixes, begins) ? 4 : 3;
+}
+
+}  // namespace
+
+std::optional<uint32_t> parse_ip(const std::string& text) {
+  in_addr address{};
+  if (::inet_pton(AF_INET, text.c_str(), &address) != 1) return std::nullopt;
+  return ntohl(address.s_addr);
+}
+
+std::string ip_to_string(uint32_t ip) {
+  const std::string endpoint = net::to_string({ip, 0});
+  return endpoint.substr(0, endpoint.find(':'));
+}
+
+std::vector<Interface> list_interfaces() {
+  ifaddrs* first = nullptr;
+  if (::getifaddrs(&first) != 0) throw_errno(LC_ERR_STARTUP, "list the network interfaces");
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first, ::freeifaddrs);
+  std::vector<Interface> interfaces;
+  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
+    const auto* address = reinterpret_cast<const sockaddr_in*>(entry->ifa_addr);
+    if (address != nullptr && address->sin_family == AF_INET && (entry->ifa_flags & IFF_UP) != 0) {
+      interfaces.push_back({entry->ifa_name, net::from_sockaddr(*address).ip});
+    }
+  }
+  return interfaces;
+}
+
+uint32_t default_route_ip() {
+  // Connecting a UDP socket only looks up the route. RFC 5737 keeps this address off real networks.
+  const sockaddr_in far_away = net::to_sockaddr({*parse_ip("203.0.113.1"), 9});
+  const Fd socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const auto* address = reinterpret_cast<const sockaddr*>(&far_away);
+  if (::connect(socket.get(), address, sizeof far_away) != 0) return 0;
+  return net::local_endpoint(socket.get()).ip;
+}
+
+uint32_t choose_ip(std::string_view wanted, std::span<const Interface> interfaces,
+                   const Routes& routes) {
+  const auto [included, excluded] = parse_wishes(wanted);
+  std::optional<std::pair<size_t, int>> best_score;
+  uint32_t best_ip = 0;
+  std::string offered;
+  for (const Interface& interface : interfaces) {
+    offered += fmt::format(" {} ({})", interface.name, ip_to_string(interface.ip));
+    const std::pair score(first_match(included, interface), preference(interface, routes));
+    const bool allowed = (included.empty() || score.first < included.size()) &&
+                         first_match(excluded, interface) == excluded.size();
+    if (allowed && (!best_score || score < *best_score)) {
+      best_score = score;
+      best_ip = interface.ip;
+    }
+  }
+  if (best_score) return best_ip;
+  throw Error(LC_ERR_STARTUP,
+              fmt::format("no network interface fits LATECOMER_INTERFACE=\"{}\"; those up are:{}",
+                          wanted, offered.empty() ? " none" : offered));
+}
+
+}  // namespace lc::bootstrap

@@ -1,0 +1,45 @@
+#pragma once
+
+// Which of a machine's addresses to listen on. All are IPv4, in host byte order.
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/types.hpp"
+
+namespace lc::bootstrap {
+
+inline constexpr uint32_t kLoopbackIp = 0x7f000001;
+
+constexpr bool is_loopback(uint32_t ip) { return ip >> 24 == kLoopbackIp >> 24; }
+
+// Dotted quads.
+std::optional<uint32_t> parse_ip(const std::string& text);
+std::string ip_to_string(uint32_t ip);
+
+struct Interface {
+  std::string name;
+  uint32_t ip = 0;
+};
+
+// Those that are up. One with several addresses is listed once for each.
+std::vector<Interface> list_interfaces();
+
+// Our address on the default route, or 0. Sends nothing.
+uint32_t default_route_ip();
+
+// What is known of the way to the other ranks.
+struct Routes {
+  bool all_local = false;  // They are all on this machine, and in this network namespace.
+  uint32_t proven_ip = 0;  // From which we have reached the rendezvous, or 0.
+  uint32_t default_ip = 0;
+};
+
+// `wanted` is LATECOMER_INTERFACE. Of the interfaces that it does not exclude, those that match its
+// earliest entry remain. Among them the order is: loopback if that will do, the proven route, the
+// default route, physical interfaces, container bridges. Throws if none remains.
+uint32_t choose_ip(std::string_view wanted, std::span<const Interface> interfaces,
+                   const Routes& routes);
+
+}  // namespace lc::bootstrap

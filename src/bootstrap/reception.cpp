@@ -1,0 +1,71 @@
+#include "bootstrap/reception.hpp"
+
+#include <poll.h>
+
+#include "base/error.hpp"
+#include "net/socket.hpp"
+
+namespace lc::bootstrap {
+namespace {
+
+constexpr size_t kSpareStrangers = 256;
+
+}  // namespace
+
+Reception::Reception(Fd listener, const net::JobKey& key, size_t expected_guests)
+    : listener_(std::move(listener)),
+      key_(key),
+      max_strangers_(expected_guests + kSpareStrangers) {}
+
+std::optional<Reception::Event> Reception::await_event(Time deadline) {
+  while (true) {
+    for (; !changed_.empty(); changed_.pop_back()) {
+      if (auto event = listen_to(changed_.back())) return event;
+    }
+    if (!await_events({poller_.fd(), listener_.get()}, POLLIN, deadline)) return std::nullopt;
+    accept_callers();
+    changed_ = poller_.take_changed();
+  }
+}
+
+// A few at a time, so that a flood of calls cannot keep us from those who are half way in.
+void Reception::accept_callers() {
+  for (int i = 0; i < 16; ++i) {
+    Fd socket = net::accept_tcp(listener_.get());
+    if (!socket && (errno == EMFILE || errno == ENFILE)) {
+      if (i > 0) return;
+      if (strangers_.empty()) throw_errno(LC_ERR_RESOURCE, "accept every member of the job");
+      drop_oldest_stranger();
+    }
+    if (!socket) return;
+    if (strangers_.size() >= max_strangers_) drop_oldest_stranger();
+    const int fd = socket.get();
+    poller_.watch(fd);
+    strangers_[++arrivals_] = fd;
+    callers_.emplace(fd, Caller{Link(std::move(socket), Cipher::Role::kAnswerer, key_), arrivals_});
+  }
+}
+
+void Reception::drop_oldest_stranger() {
+  callers_.erase(strangers_.extract(strangers_.begin()).mapped());
+}
+
+std::optional<Reception::Event> Reception::listen_to(int fd) {
+  const auto found = callers_.find(fd);
+  if (found == callers_.end()) return std::nullopt;
+  auto& [link, arrival] = found->second;
+  auto message = link.receive();
+  if (!message && link.state() == Link::State::kOpen) return std::nullopt;
+
+  const bool was_stranger = strangers_.erase(arrival) > 0;
+  if (!message) {
+    if (link.state() == Link::State::kRefused) ++refusals_;
+    callers_.erase(found);
+    if (was_stranger) return std::nullopt;
+  }
+  return Event{fd, std::move(message)};
+}
+
+Link Reception::release(Guest guest) { return std::move(callers_.extract(guest).mapped().link); }
+
+}  // namespace lc::bootstrap

@@ -1,0 +1,51 @@
+#pragma once
+
+// How processes that know only one address become a tree.
+//
+// The *members* are the launchers of a job or, where there are none, its ranks. Member 0, the
+// *host*, listens at the address. Each other member calls it and sends a Join. When all are there,
+// the host numbers the ranks and nodes, and its Welcome tells each member where its parent listens.
+// The members attach to their parents and hang up on the host, whose port then closes. Whatever is
+// large travels down the tree afterwards, so nobody sends it more than kFanout times.
+
+#include "base/settings.hpp"
+#include "bootstrap/link.hpp"
+
+namespace lc::bootstrap {
+
+inline constexpr uint32_t kFanout = 16;
+
+// How long one who has sent GiveUp waits to be told who is missing.
+inline constexpr Duration kAnswerPatience = std::chrono::seconds(3);
+
+struct Rendezvous {
+  std::string host;
+  uint16_t port = 0;
+  const char* noun = "rank";  // What messages call a member.
+  uint32_t member = 0;
+  uint32_t members = 1;
+  uint32_t ranks = 1;  // That this member stands for,
+  uint32_t nodes = 1;  // and the nodes that they make up, as `ranks_on_node` divides them.
+};
+
+// One member's connections.
+struct Tree {
+  std::optional<Link> parent;
+  std::vector<Link> children;
+};
+
+struct Membership {
+  Welcome welcome;
+  Tree tree;
+};
+
+// Throws LC_ERR_STARTUP, on every member that can be told, if the members disagree, if one is lost
+// or if some have not come by the start-up timeout. A lone member opens no socket.
+Membership form_tree(const Rendezvous& rendezvous, const Settings& settings);
+
+// Divides ranks into blocks, of which the first ones may be larger by one.
+constexpr uint32_t ranks_on_node(uint32_t ranks, uint32_t nodes, uint32_t node) {
+  return ranks / nodes + (node < ranks % nodes ? 1 : 0);
+}
+
+}  // namespace lc::bootstrap

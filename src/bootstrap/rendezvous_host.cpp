@@ -1,0 +1,133 @@
+#include "bootstrap/rendezvous_host.hpp"
+
+#include <fmt/format.h>
+
+#include "base/clock.hpp"
+#include "base/error.hpp"
+#include "bootstrap/interface.hpp"
+#include "bootstrap/rank_list.hpp"
+#include "net/auth.hpp"
+#include "net/socket.hpp"
+
+namespace lc::bootstrap {
+
+RendezvousHost::RendezvousHost(Rendezvous rendezvous, Fd listener, const net::JobKey& key)
+    : rendezvous_(std::move(rendezvous)),
+      reception_(std::move(listener), key, rendezvous_.members),
+      joins_(rendezvous_.members),
+      ranks_(rendezvous_.ranks) {
+  joins_[0] = {.ranks = rendezvous_.ranks, .nodes = rendezvous_.nodes};
+}
+
+Membership RendezvousHost::run(Time deadline) {
+  while (member_.size() + 1 < joins_.size()) {
+    const auto event = reception_.await_event(deadline);
+    if (!event) fail(describe_absent());
+    if (!event->message) {
+      const auto lost = member_.extract(event->guest);
+      if (!lost) continue;
+      fail(fmt::format("{} {} ended before the job had formed", rendezvous_.noun, lost.mapped()));
+    }
+    if (const auto* join = std::get_if<Join>(&*event->message)) admit(event->guest, *join);
+    if (std::holds_alternative<GiveUp>(*event->message)) fail(describe_absent());
+  }
+  return welcome_all();
+}
+
+void RendezvousHost::admit(Reception::Guest guest, const Join& join) {
+  const char* noun = rendezvous_.noun;
+  const std::string caller = ip_to_string(net::remote_endpoint(reception_.link(guest).fd()).ip);
+  const bool first_join = member_.emplace(guest, join.member).second;
+  ranks_ += join.ranks;
+  if (join.members != joins_.size()) {
+    fail(fmt::format("{0} {1} (at {2}) says that the job has {3} {0}s, but {0} 0 says {4}", noun,
+                     join.member, caller, join.members, joins_.size()));
+  }
+  if (!first_join || join.member >= join.members || join.nodes == 0 || join.nodes > join.ranks ||
+      ranks_ > kMaxRanks) {
+    fail(fmt::format("{} {} (at {}) asks for an impossible place", noun, join.member, caller));
+  }
+  if (joins_[join.member].ranks != 0) {
+    fail(fmt::format("two processes claim to be {} {}; the second is at {}", noun, join.member,
+                     caller));
+  }
+  joins_[join.member] = join;
+}
+
+std::string RendezvousHost::describe_absent() const {
+  const auto absent = [&](uint32_t member) { return joins_[member].ranks == 0; };
+  std::string text = name_those(rendezvous_.noun, joins_.size(), absent) +
+                     " did not come to the rendezvous within the start-up timeout";
+  if (reception_.refusals() > 0) {
+    text += fmt::format(" (callers refused for having another LATECOMER_SECRET: {})",
+                        reception_.refusals());
+  }
+  return text;
+}
+
+// Stays a little for those who are still on their way, who would otherwise wait out their timeout.
+void RendezvousHost::fail(const std::string& reason) {
+  for (const auto& [guest, member] : member_) reception_.link(guest).send(Failure{reason});
+  const Time deadline = monotonic_now() + std::chrono::seconds(1);
+  while (const auto event = reception_.await_event(deadline)) {
+    if (event->message) reception_.link(event->guest).send(Failure{reason});
+  }
+  throw Error(LC_ERR_STARTUP, reason);
+}
+
+std::vector<Welcome> RendezvousHost::number_ranks(std::span<const Join> joins) {
+  std::vector<Welcome> welcomes;
+  std::vector<NodeRun> runs;
+  Welcome next;
+  for (const Join& join : joins) {
+    welcomes.push_back(next);
+    next.first_rank += join.ranks;
+    next.first_node += join.nodes;
+    for (uint32_t node = 0; node < join.nodes; ++node) {
+      const uint32_t ranks = ranks_on_node(join.ranks, join.nodes, node);
+      if (runs.empty() || runs.back().ranks_each != ranks) runs.push_back({.ranks_each = ranks});
+      ++runs.back().nodes;
+    }
+  }
+  for (Welcome& welcome : welcomes) welcome.nodes = runs;
+  return welcomes;
+}
+
+// Those on the host's machine may have called over loopback, because many systems map their own
+// name to it. They, and the host, get the address at which the other machines have reached it.
+std::vector<uint32_t> RendezvousHost::route_ips() {
+  std::vector<uint32_t> ips(joins_.size(), kLoopbackIp);
+  uint32_t host_ip = kLoopbackIp;
+  for (const auto& [guest, member] : member_) {
+    const int fd = reception_.link(guest).fd();
+    ips[member] = net::remote_endpoint(fd).ip;
+    if (!is_loopback(ips[member])) host_ip = net::local_endpoint(fd).ip;
+  }
+  std::ranges::replace_if(ips, is_loopback, host_ip);
+  return ips;
+}
+
+Membership RendezvousHost::welcome_all() {
+  std::vector<Welcome> welcomes = number_ranks(joins_);
+  const std::vector<uint32_t> ips = route_ips();
+  const net::JobKey tree_key = net::random_key();
+  for (const auto& [guest, member] : member_) {
+    const uint32_t parent = (member - 1) / kFanout;
+    Welcome& welcome = welcomes[member];
+    welcome.route_ip = ips[member];
+    welcome.parent = {ips[parent], joins_[parent].port};
+    welcome.tree_key = tree_key;
+    reception_.link(guest).send(welcome);
+  }
+  Membership mine{.welcome = welcomes[0]};
+  mine.welcome.route_ip = ips[0];
+  const Time deadline = monotonic_now() + kAnswerPatience;
+  for (const auto& [guest, member] : member_) {
+    // The host's own children keep the links that they have.
+    Link link = reception_.release(guest);
+    member <= kFanout ? mine.tree.children.push_back(std::move(link)) : link.drain(deadline);
+  }
+  return mine;
+}
+
+}  // namespace lc::bootstrap

@@ -1,0 +1,17 @@
+#pragma once
+
+// Reading what a launcher has left in the environment. Each throws LC_ERR_STARTUP if it is wrong.
+
+#include <cstdint>
+
+#include "base/fd.hpp"
+
+namespace lc::bootstrap {
+
+// `last` is included.
+uint32_t number_variable(const char* name, uint32_t first, uint32_t last);
+
+// A copy of the inherited socket whose number is in the variable. The original stays open.
+Fd socket_variable(const char* name);
+
+}  // namespace lc::bootstrap
