@@ -2,6 +2,7 @@ find_package(CLI11 REQUIRED)
 
 add_executable(latecomer_cli
   main.cpp
+  run_command.cpp
   settings_command.cpp
   workload_command.cpp
 )
@@ -10,5 +11,6 @@ target_compile_definitions(latecomer_cli PRIVATE LATECOMER_VERSION="${PROJECT_VE
 target_link_libraries(latecomer_cli PRIVATE
   CLI11::CLI11
   lc_base
+  lc_launch
   lc_workload
 )

@@ -4,9 +4,11 @@
 // chooses a non-zero exit code by throwing CLI::RuntimeError; main prints any other exception.
 
 #include <CLI/CLI.hpp>
+#include <span>
 
 namespace lc::cli {
 
+void add_run_command(CLI::App& app, std::span<char*> argv);
 void add_settings_command(CLI::App& app);
 void add_workload_command(CLI::App& app);
 

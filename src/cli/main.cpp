@@ -7,6 +7,7 @@ int main(int argc, char** argv) {
   app.set_version_flag("--version", "latecomer " LATECOMER_VERSION);
   app.require_subcommand(1);
 
+  lc::cli::add_run_command(app, std::span(argv, argc));
   lc::cli::add_settings_command(app);
   lc::cli::add_workload_command(app);
 

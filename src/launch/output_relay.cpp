@@ -1,0 +1,89 @@
+#include "launch/output_relay.hpp"
+
+#include <poll.h>
+
+#include "bootstrap/poller.hpp"
+
+namespace lc::launch {
+namespace {
+
+// A pipe's capacity. A longer line is passed on in parts.
+constexpr size_t kChunkBytes = 64 * kKiB;
+constexpr const char* kLineEnds = "\n\r";
+
+bool write_all(int fd, std::string_view text) {
+  while (!text.empty()) {
+    const ssize_t count = ::write(fd, text.data(), text.size());
+    if (count >= 0) {
+      text.remove_prefix(count);
+    } else if (errno == EAGAIN) {
+      bootstrap::await_events({fd}, POLLOUT, kNever);
+    } else if (errno != EINTR) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+Fd OutputRelay::open(int stream, std::string label) {
+  Ends pipe = open_pipe();
+  sources_.push_back({std::move(pipe.ours), stream, std::move(label)});
+  return std::move(pipe.theirs);
+}
+
+void OutputRelay::start() {
+  thread_ = std::thread([this] { run(); });
+}
+
+void OutputRelay::finish() {
+  stop_.theirs = Fd();
+  if (thread_.joinable()) thread_.join();
+}
+
+void OutputRelay::run() {
+  std::vector<pollfd> entries(sources_.size() + 1, {.fd = stop_.ours.get(), .events = POLLIN});
+  while (true) {
+    for (size_t i = 0; i < sources_.size(); ++i) entries[i].fd = sources_[i].pipe.get();
+    const int ready = ::poll(entries.data(), entries.size(), -1);
+    if (ready == 1 && entries.back().revents != 0) break;
+    for (size_t i = 0; ready > 0 && i < sources_.size(); ++i) {
+      if (entries[i].revents != 0) relay(sources_[i]);
+    }
+  }
+  for (Source& source : sources_) emit(source, source.held.size());
+}
+
+void OutputRelay::relay(Source& source) {
+  std::array<char, kChunkBytes> chunk;
+  const ssize_t count = ::read(source.pipe.get(), chunk.data(), chunk.size());
+  if (count > 0) {
+    source.held.append(chunk.data(), count);
+  } else {
+    source.pipe = Fd();
+  }
+  const size_t whole_lines_bytes = source.held.find_last_of(kLineEnds) + 1;
+  const bool hold_rest = source.pipe && source.held.size() - whole_lines_bytes < kChunkBytes;
+  emit(source, hold_rest ? whole_lines_bytes : source.held.size());
+}
+
+void OutputRelay::emit(Source& source, size_t bytes) {
+  const Source*& mid_line = mid_line_[source.stream];
+  std::string text;
+  for (std::string_view rest(source.held.data(), bytes); !rest.empty();) {
+    const size_t end = rest.find_first_of(kLineEnds);
+    const std::string_view line = rest.substr(0, end == std::string_view::npos ? end : end + 1);
+    const bool completes_crlf = line == "\n" && text.ends_with('\r');
+    if (mid_line != nullptr && mid_line != &source) text += '\n';
+    if (mid_line != &source && !completes_crlf) text += source.label;
+    text += line;
+    mid_line = end == std::string_view::npos ? &source : nullptr;
+    rest.remove_prefix(line.size());
+  }
+  source.held.erase(0, bytes);
+  // When our reader has gone, the rank should find that out as it would without us.
+  if (!write_all(source.stream, text)) source.pipe = Fd();
+}
+
+}  // namespace lc::launch

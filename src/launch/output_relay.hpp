@@ -1,0 +1,43 @@
+#pragma once
+
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "launch/process.hpp"
+
+namespace lc::launch {
+
+// Copies what ranks write to our standard output and error, whole lines at a time, so that lines
+// never mix. A carriage return ends a line too, for progress bars. It has a thread of its own: a
+// reader that stalls must stall the ranks' writes, but not the launcher's other duties.
+class OutputRelay {
+ public:
+  ~OutputRelay() { finish(); }
+
+  // Returns the end to write to. `stream` is ours, and `label` goes before each line.
+  Fd open(int stream, std::string label);
+  // Nothing can be opened afterwards.
+  void start();
+  // Passes on what has been written so far, and stops.
+  void finish();
+
+ private:
+  struct Source {
+    Fd pipe;
+    int stream;
+    std::string label;
+    std::string held;  // The start of a line.
+  };
+
+  void run();
+  void relay(Source& source);
+  void emit(Source& source, size_t bytes);
+
+  std::vector<Source> sources_;
+  std::array<const Source*, 3> mid_line_{};  // By stream: whose unfinished line it ends with.
+  Ends stop_ = open_pipe();
+  std::thread thread_;
+};
+
+}  // namespace lc::launch

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <sys/resource.h>
+#include <sys/types.h>
+
+#include <map>
+
+#include "base/error.hpp"
+#include "base/fd.hpp"
+#include "launch/binding.hpp"
+
+namespace lc::launch {
+
+// Both ends are closed on exec.
+struct Ends {
+  Fd ours;
+  Fd theirs;
+};
+// We read, they write.
+Ends open_pipe();
+Ends open_socket_pair();
+
+using Variables = std::map<std::string, std::string>;
+
+struct ProcessSpec {
+  std::span<const std::string> command;
+  Variables variables;                        // On top of the launcher's own.
+  std::array<int, 3> streams = {-1, -1, -1};  // Standard input, output and error; -1 inherits.
+  std::vector<int> inherited_fds;
+  Cpus cpus;
+  rlimit open_files{};
+};
+
+// The program could not be run. Carries the exit code that a shell would give.
+class ExecError : public Error {
+ public:
+  ExecError(const std::string& program, int error);
+  int exit_code() const { return exit_code_; }
+
+ private:
+  int exit_code_;
+};
+
+// Starts a child that dies with the calling thread, which must be the process's only one. It stays
+// in our process group, so that a terminal treats the job as it would a pipeline.
+pid_t spawn(const ProcessSpec& spec);
+
+// From waitpid's status: "exited with status 3", or "killed by SIGKILL".
+std::string describe_status(int status);
+// As a shell reports it.
+int exit_code_of(int status);
+
+}  // namespace lc::launch
