@@ -21,6 +21,10 @@ void add_either(CLI::App& command, const std::string& flag, Choice& choice, Choi
 const char* name_of(Buffers buffers) { return buffers == Buffers::kShared ? "shared" : "private"; }
 const char* name_of(Order order) { return order == Order::kOverlapped ? "overlapped" : "blocking"; }
 
+std::string schedule_name(const PlayOptions& options) {
+  return options.baseline.empty() ? "latecomer" : options.baseline;
+}
+
 void add_step_options(CLI::App& command, PlayOptions& options) {
   add_either(command, "--order", options.order, Order::kOverlapped, Order::kBlocking,
              "Whether a step's three operations are in flight together");

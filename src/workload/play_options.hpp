@@ -31,6 +31,8 @@ struct PlayOptions {
 
 const char* name_of(Buffers buffers);
 const char* name_of(Order order);
+// The baseline, or "latecomer".
+std::string schedule_name(const PlayOptions& options);
 
 // --order and --json, which mean something to any library.
 void add_step_options(CLI::App& command, PlayOptions& options);

@@ -1,0 +1,124 @@
+#include "bench/bench.hpp"
+
+#include <fmt/ostream.h>
+
+#include <fstream>
+
+#include "base/error.hpp"
+#include "base/hash.hpp"
+#include "bench/results.hpp"
+#include "bench/sweep.hpp"
+#include "workload/folder.hpp"
+#include "workload/summary.hpp"
+
+namespace lc::bench {
+namespace {
+
+using namespace workload;
+
+// Runs `action` on every rank. If it throws anywhere, only the lowest such rank complains, and all
+// learn of it: nobody is left waiting, and a large job does not print one error thousands of times.
+template <typename Action>
+bool succeeds_everywhere(Collectives& job, std::ostream& errors, const Action& action) {
+  std::string complaint;
+  try {
+    action();
+  } catch (const Error& error) {
+    complaint = error.what();
+  }
+  const int64_t own_claim = complaint.empty() ? 0 : job.size() - job.rank();
+  const int64_t best_claim = job.combined(own_claim, Combine::kMax);
+  if (best_claim != 0 && best_claim == own_claim) errors << "latecomer: " << complaint << std::endl;
+  return best_claim == 0;
+}
+
+void refuse_if(bool condition, const std::string& complaint) {
+  if (condition) throw Error(LC_ERR_ARGUMENT, complaint);
+}
+
+Workload read_for(const Collectives& job, const std::string& folder) {
+  Workload workload = read_workload(folder);
+  refuse_if(workload.ranks != job.size(),
+            fmt::format("{0}/workload.toml is for {1} ranks, but this job has {2}. Start it with "
+                        "`latecomer run -n {1}`, or resize it with `latecomer workload {0} OUT "
+                        "--ranks {2}`",
+                        folder, workload.ranks, job.size()));
+  return workload;
+}
+
+int64_t fingerprint(const Workload& workload, const BenchOptions& options) {
+  return static_cast<int64_t>(mix(workload.steps, workload.compute.count(), workload.halo_bytes,
+                                  workload.vector_bytes, static_cast<uint64_t>(workload.data),
+                                  workload.seed, workload.late.size(), options.warmup_steps,
+                                  options.record_file.empty()));
+}
+
+Summary summary_of(const Workload& workload, const BenchOptions& options, const Results& results) {
+  const Tally& tally = results.tally;
+  Summary summary = summarise(workload, options.play, results.steps, tally.wrong);
+  summary["nodes"] = results.nodes;
+  summary["inexact"] = tally.inexact;
+  summary["unequal_steps"] = results.unequal_steps;
+  summary["checked_share"] =
+      tally.blocks_received == 0 ? 1 : double(tally.blocks_checked) / tally.blocks_received;
+  if (!results.after_last_arrival.empty()) {
+    const Distribution tail = distribution_of(results.after_last_arrival);
+    summary["mean_after_last_arrival_us"] = tail.mean_us;
+    summary["p50_after_last_arrival_us"] = tail.p50_us;
+    summary["p99_after_last_arrival_us"] = tail.p99_us;
+  }
+  summary["mean_call_us"] = to_us(results.mean_call);
+  summary["mean_overrun_us"] = to_us(results.mean_overrun);
+  summary["node_cpu_s"] = std::chrono::duration<double>(results.most_cpu_on_a_node).count();
+  summary["node_peak_mib"] = double(results.most_memory_on_a_node_bytes) / kMiB;
+  return summary;
+}
+
+int run_workload(Collectives& job, const BenchOptions& options, std::ostream& out,
+                 std::ostream& errors) {
+  const bool recording = !options.record_file.empty();
+  Workload workload;
+  std::ofstream record;
+  const auto flush_record = [&] {
+    if (!recording || job.rank() != 0) return;
+    if (!record.flush()) throw_errno(LC_ERR_ARGUMENT, "write " + options.record_file);
+  };
+  const auto open_files = [&] {
+    workload = read_for(job, options.folder);
+    if (recording && job.rank() == 0) record.open(options.record_file);
+    flush_record();
+  };
+  const auto compare_workloads = [&] {
+    refuse_if(!job.all_equal(fingerprint(workload, options)),
+              fmt::format("{} or the options differ between ranks", options.folder));
+  };
+  if (!succeeds_everywhere(job, errors, open_files)) return EXIT_FAILURE;
+  if (!succeeds_everywhere(job, errors, compare_workloads)) return EXIT_FAILURE;
+
+  const Placement placement = find_placement(job);
+  const Performance own = play(job, placement, workload, options);
+  const Results results = merge(job, placement, workload, own);
+  if (recording) write_record(job, own, record);
+  if (job.rank() == 0) print_summary(out, summary_of(workload, options, results), options.play.json);
+  // This rank's own count does not depend on the library under test to add it up.
+  const bool right = results.tally.wrong == 0 && own.tally.wrong == 0;
+  return succeeds_everywhere(job, errors, flush_record) && right ? EXIT_SUCCESS : EXIT_FAILURE;
+}
+
+int run_sweep(Collectives& job, const BenchOptions& options, std::ostream& out,
+              std::ostream& errors) {
+  const auto check_sizes = [&] {
+    refuse_if(options.sweep.begin_bytes > options.sweep.end_bytes, "--begin is beyond --end");
+  };
+  if (!succeeds_everywhere(job, errors, check_sizes)) return EXIT_FAILURE;
+  return sweep(job, options, out) == 0 ? EXIT_SUCCESS : EXIT_FAILURE;
+}
+
+}  // namespace
+
+int run_bench(Collectives& job, const BenchOptions& options, std::ostream& out,
+              std::ostream& errors) {
+  return (options.sweep.enabled ? run_sweep : run_workload)(job, options, out, errors);
+}
+
+}  // namespace lc::bench

@@ -1,0 +1,77 @@
+#pragma once
+
+// What the step player needs from a communication library. Latecomer, its baselines and its peers
+// all sit behind this, so that they are timed and checked by the same code.
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/types.hpp"
+#include "workload/play_options.hpp"
+
+namespace lc::bench {
+
+struct HaloBlock {
+  Rank peer;
+  std::span<std::byte> bytes;
+};
+
+// What every step of a run exchanges.
+struct ExchangePlan {
+  std::vector<HaloBlock> sends;     // Empty if there is no halo.
+  std::vector<HaloBlock> receives;  // Receive n is the peer's send n.
+  bool has_scalar = true;
+  size_t vector_count = 0;
+  workload::Order order = workload::Order::kOverlapped;
+};
+
+struct Sums {
+  double scalar = 0;
+  std::span<const double> vector;
+};
+
+// The exchange that ends a step, with the buffers of its vector.
+class Exchange {
+ public:
+  virtual ~Exchange() = default;
+
+  // Where to write the next vector. The sums of the step before stay intact meanwhile.
+  virtual std::span<double> input() = 0;
+  // The halo, then the sum of `scalar`, then the sum of the vector.
+  virtual Sums run(double scalar) = 0;
+  // Says that the latest sums are no longer needed.
+  virtual void release() {}
+};
+
+enum class Combine : uint8_t { kSum, kMax };
+
+class Collectives {
+ public:
+  virtual ~Collectives() = default;
+
+  virtual Rank rank() const = 0;
+  virtual uint32_t size() const = 0;
+  // Names this rank's node by a number below size().
+  virtual NodeId node() const = 0;
+  // Whether a sum must equal the reference in every bit, or only within the error of rounding.
+  virtual bool sums_exactly() const = 0;
+
+  // Collective.
+  virtual std::unique_ptr<Exchange> prepare(const ExchangePlan& plan) = 0;
+  // An allreduce in place. All of the player's bookkeeping goes through it, outside the timing.
+  virtual void combine(std::span<int64_t> values, Combine how) = 0;
+
+  int64_t combined(int64_t value, Combine how) {
+    combine({&value, 1}, how);
+    return value;
+  }
+  void barrier() { combined(0, Combine::kMax); }
+  bool all_equal(int64_t value) {
+    int64_t extremes[] = {value, ~value};
+    combine(extremes, Combine::kMax);
+    return extremes[0] == ~extremes[1];
+  }
+};
+
+}  // namespace lc::bench

@@ -1,0 +1,108 @@
+#include "bench/library_collectives.hpp"
+
+#include "latecomer/baseline.h"
+#include "latecomer/latecomer.hpp"
+
+namespace lc::bench {
+namespace {
+
+using latecomer::Communicator;
+using latecomer::Request;
+using workload::Buffers;
+
+class LibraryExchange final : public Exchange {
+ public:
+  LibraryExchange(Communicator& comm, const ExchangePlan& plan, Buffers buffers)
+      : comm_(comm), plan_(plan), shared_(buffers == Buffers::kShared) {
+    for (const auto& [peer, bytes] : plan.sends) sends_.push_back(latecomer::send_to(peer, bytes));
+    for (const auto& [peer, bytes] : plan.receives) {
+      receives_.push_back(latecomer::receive_from(peer, bytes));
+    }
+    if (plan.vector_count == 0) return;
+    if (shared_) {
+      library_input_ = comm.allocate<double>(plan.vector_count);
+    } else {
+      private_input_.resize(plan.vector_count);
+      private_result_.resize(plan.vector_count);
+    }
+  }
+
+  std::span<double> input() override {
+    return shared_ ? std::span(library_input_) : std::span(private_input_);
+  }
+
+  Sums run(double scalar) override {
+    Sums sums;
+    Request halo;
+    Request small;
+    if (!sends_.empty()) halo = in_order(comm_.ihalo(sends_, receives_));
+    if (plan_.has_scalar) small = in_order(comm_.iallreduce({&scalar, 1}, std::span(&sums.scalar, 1)));
+    // Collectives complete in order, so waiting for the last first loses nothing.
+    if (plan_.vector_count != 0) sums.vector = sum_vector();
+    small.wait();
+    halo.wait();
+    return sums;
+  }
+
+  void release() override { shared_result_ = {}; }
+
+ private:
+  Request in_order(Request request) const {
+    if (plan_.order == workload::Order::kBlocking) request.wait();
+    return request;
+  }
+
+  std::span<const double> sum_vector() {
+    if (shared_) return shared_result_ = comm_.allreduce_shared(library_input_);
+    comm_.allreduce(private_input_, private_result_);
+    return private_result_;
+  }
+
+  Communicator& comm_;
+  const ExchangePlan plan_;
+  const bool shared_;
+  std::vector<lc_halo_send> sends_;
+  std::vector<lc_halo_receive> receives_;
+  latecomer::Buffer<double> library_input_;
+  latecomer::SharedResult<double> shared_result_;
+  std::vector<double> private_input_;
+  std::vector<double> private_result_;
+};
+
+class LibraryCollectives final : public Collectives {
+ public:
+  explicit LibraryCollectives(const workload::PlayOptions& options)
+      : world_(Communicator::init()), buffers_(options.buffers) {
+    if (options.baseline.empty()) return;
+    lc_comm* baseline = nullptr;
+    latecomer::detail::check(
+        lc_comm_dup_baseline(world_.get(), options.baseline.c_str(), &baseline), world_.get());
+    baseline_.emplace(baseline);
+  }
+
+  Rank rank() const override { return world_.rank(); }
+  uint32_t size() const override { return world_.size(); }
+  NodeId node() const override { return world_.node(world_.rank()); }
+  bool sums_exactly() const override { return !baseline_; }
+
+  std::unique_ptr<Exchange> prepare(const ExchangePlan& plan) override {
+    return std::make_unique<LibraryExchange>(baseline_ ? *baseline_ : world_, plan, buffers_);
+  }
+
+  void combine(std::span<int64_t> values, Combine how) override {
+    world_.allreduce(values, values, how == Combine::kSum ? LC_SUM : LC_MAX);
+  }
+
+ private:
+  Communicator world_;
+  std::optional<Communicator> baseline_;
+  const Buffers buffers_;
+};
+
+}  // namespace
+
+std::unique_ptr<Collectives> join_through_library(const workload::PlayOptions& options) {
+  return std::make_unique<LibraryCollectives>(options);
+}
+
+}  // namespace lc::bench

@@ -1,0 +1,165 @@
+#include "bench/player.hpp"
+
+#include <sys/prctl.h>
+
+#include <thread>
+
+#include "base/clock.hpp"
+#include "bench/progress_bar.hpp"
+#include "bench/usage.hpp"
+#include "workload/neighbour_grid.hpp"
+
+namespace lc::bench {
+namespace {
+
+using namespace std::chrono_literals;
+using workload::NeighbourGrid;
+using workload::Workload;
+
+// Checking stops this long before the deadline: enough for a last block and for the release.
+constexpr Duration kCheckMargin = 20us;
+// Where ranks share a core, optional checking may take this much of its compute time in all.
+constexpr double kSharedCoreCheckShare = 0.25;
+
+ExchangePlan plan_exchange(const Workload& workload, const BenchOptions& options, Rank rank,
+                           std::span<std::byte> halo_memory) {
+  ExchangePlan plan{.has_scalar = !options.sweep.enabled,
+                    .vector_count = workload.vector_count(),
+                    .order = options.play.order};
+  if (workload.halo_bytes == 0) return plan;
+  const NeighbourGrid grid(workload.ranks);
+  const auto block = [&](size_t index) {
+    return halo_memory.subspan(index * workload.halo_bytes, workload.halo_bytes);
+  };
+  for (size_t direction = 0; direction < NeighbourGrid::kDirections; ++direction) {
+    plan.sends.push_back({grid.destination(rank, direction), block(2 * direction)});
+    plan.receives.push_back({grid.source(rank, direction), block(2 * direction + 1)});
+  }
+  return plan;
+}
+
+// The player counts *turns*: the warm-up steps, and then the workload's own.
+class Player {
+ public:
+  Player(Collectives& job, const Placement& placement, const Workload& workload,
+         const BenchOptions& options)
+      : job_(job),
+        placement_(placement),
+        workload_(workload),
+        options_(options),
+        inputs_(workload),
+        ring_(inputs_, job.rank()),
+        halo_memory_(2 * NeighbourGrid::kDirections * workload.halo_bytes),
+        plan_(plan_exchange(workload, options, job.rank(), halo_memory_)),
+        checker_(job, inputs_, plan_),
+        exchange_(job.prepare(plan_)),
+        seen_{.arrivals = std::vector<Time>(workload.steps),
+              .ends = std::vector<Time>(workload.steps),
+              .hashes = std::vector<StepHashes>(workload.steps)} {
+    if (job.rank() == 0 && !options.sweep.enabled) progress_.emplace(turns());
+  }
+
+  Performance run() && {
+    const Time origin = agree_on_origin();
+    while (turn_ < options_.warmup_steps) take_turn();
+    seen_.start = turn_start_ - origin;
+    const Duration cpu_before = cpu_time();
+    for (uint32_t step = 0; step < workload_.steps; ++step) {
+      seen_.arrivals[step] = take_turn() - origin;
+      seen_.ends[step] = turn_start_ - origin;
+    }
+    seen_.cpu = cpu_time() - cpu_before;
+
+    job_.barrier();  // What follows must not take a core from a rank that is still being timed.
+    seen_.peak_memory_bytes = peak_memory_bytes();
+    check_previous_turn(kNever);
+    seen_.tally = checker_.tally();
+    return std::move(seen_);
+  }
+
+ private:
+  uint64_t turns() const { return uint64_t{options_.warmup_steps} + workload_.steps; }
+
+  Time agree_on_origin() {
+    const Time latest(job_.combined(monotonic_now().count(), Combine::kMax));
+    turn_start_ = monotonic_now();
+    return placement_.one_machine ? latest : turn_start_;
+  }
+
+  // Returns when the rank arrived.
+  Time take_turn() {
+    const Time deadline = turn_start_ + workload_.compute + lateness();
+    write_inputs();
+    if (progress_) progress_->update(turn_, turn_start_);
+    if (turn_ > 0) check_previous_turn(when_to_stop_checking(deadline));
+    const Time arrival = wait_until(deadline);
+    sums_ = exchange_->run(ring_.scalar(turn_));
+    turn_start_ = monotonic_now();
+    ++turn_;
+    return arrival;
+  }
+
+  // The warm-up borrows the lateness of the workload's last steps.
+  Duration lateness() const {
+    const uint64_t turns_to_go = turns() - 1 - turn_;
+    return workload_.lateness(workload_.steps - 1 - turns_to_go % workload_.steps, job_.rank());
+  }
+
+  void write_inputs() {
+    ring_.write_vector(turn_, exchange_->input());
+    for (size_t direction = 0; direction < plan_.sends.size(); ++direction) {
+      inputs_.write_halo(job_.rank(), turn_, direction, plan_.sends[direction].bytes);
+    }
+  }
+
+  Time when_to_stop_checking(Time deadline) const {
+    const bool early_in_warmup = turn_ <= options_.warmup_steps / 2;
+    if (options_.checking == Checking::kAll || early_in_warmup) return kNever;
+    if (options_.checking == Checking::kDue) return Time::min();
+    if (!placement_.shares_cores()) return deadline - kCheckMargin;
+    const auto allowance = workload_.compute * kSharedCoreCheckShare / placement_.ranks_per_core;
+    return std::min(deadline - kCheckMargin, monotonic_now() + duration_cast<Duration>(allowance));
+  }
+
+  void check_previous_turn(Time stop) {
+    const uint64_t turn = turn_ - 1;
+    const StepHashes hashes = checker_.check(turn, sums_, stop);
+    if (turn >= options_.warmup_steps) seen_.hashes[turn - options_.warmup_steps] = hashes;
+    exchange_->release();
+  }
+
+  Time wait_until(Time deadline) const {
+    Time now = monotonic_now();
+    for (; now < deadline; now = monotonic_now()) {
+      if (placement_.shares_cores()) std::this_thread::sleep_for(deadline - now);
+    }
+    return now;
+  }
+
+  Collectives& job_;
+  const Placement& placement_;
+  const Workload& workload_;
+  const BenchOptions& options_;
+  const workload::Inputs inputs_;
+  const workload::InputRing ring_;
+  Bytes halo_memory_;
+  const ExchangePlan plan_;
+  Checker checker_;
+  const std::unique_ptr<Exchange> exchange_;
+  std::optional<ProgressBar> progress_;
+
+  uint64_t turn_ = 0;
+  Time turn_start_{0};
+  Sums sums_;  // Of the previous turn.
+  Performance seen_;
+};
+
+}  // namespace
+
+Performance play(Collectives& job, const Placement& placement, const Workload& workload,
+                 const BenchOptions& options) {
+  prctl(PR_SET_TIMERSLACK, 1);  // By default every sleep may run 50 us over.
+  return Player(job, placement, workload, options).run();
+}
+
+}  // namespace lc::bench

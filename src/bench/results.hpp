@@ -1,0 +1,31 @@
+#pragma once
+
+// Merges what the ranks saw, once the clock has stopped. Both functions are collective.
+
+#include <iosfwd>
+
+#include "bench/player.hpp"
+
+namespace lc::bench {
+
+struct Results {
+  std::vector<Duration> steps;
+  // From each step's last arrival to its end. Empty unless all ranks read one clock.
+  std::vector<Duration> after_last_arrival;
+  Duration mean_call{0};     // In the exchange, over all ranks and steps.
+  Duration mean_overrun{0};  // Of an arrival past its deadline, likewise.
+  Tally tally;
+  int64_t unequal_steps = 0;  // In which the hashes of two ranks differed.
+
+  uint32_t nodes = 0;
+  Duration most_cpu_on_a_node{0};
+  int64_t most_memory_on_a_node_bytes = 0;
+};
+
+Results merge(Collectives& job, const Placement& placement, const workload::Workload& workload,
+              const Performance& own);
+
+// Rank 0 writes every rank's arrival and end in every step to `out`, as CSV.
+void write_record(Collectives& job, const Performance& own, std::ostream& out);
+
+}  // namespace lc::bench

@@ -1,0 +1,99 @@
+#include "bench/sweep.hpp"
+
+#include <fmt/ostream.h>
+
+#include <algorithm>
+#include <ostream>
+
+#include "bench/results.hpp"
+#include "workload/generate.hpp"
+#include "workload/summary.hpp"
+
+namespace lc::bench {
+namespace {
+
+using namespace std::chrono_literals;
+using namespace workload;
+
+Workload workload_of_size(uint64_t bytes, uint32_t ranks, const SweepOptions& sweep) {
+  // Enough for a slow core to write its input in time, so that ranks arrive together.
+  const Duration compute = 20us + Duration(bytes / 2);
+  const uint32_t default_steps = std::clamp<uint64_t>(256 * kMiB / bytes, 20, 1000);
+  return generate({.name = sweep.late_us > 0 ? "one-late" : "calm",
+                   .ranks = ranks,
+                   .steps = sweep.steps != 0 ? sweep.steps : default_steps,
+                   .compute = compute,
+                   .halo_bytes = 0,
+                   .vector_bytes = bytes,
+                   .data = *data_kind_named(sweep.data)},
+                  {.late = from_us(sweep.late_us)});
+}
+
+// Without a common clock, the exposed time stands in for the time after the last arrival.
+Distribution tail_of(const Workload& workload, const Results& results) {
+  if (!results.after_last_arrival.empty()) return distribution_of(results.after_last_arrival);
+  std::vector<Duration> exposed = results.steps;
+  for (uint32_t step = 0; step < exposed.size(); ++step) {
+    exposed[step] -= workload.compute + workload.worst_lateness(step);
+  }
+  return distribution_of(exposed);
+}
+
+Summary row_of(const Workload& workload, const Results& results) {
+  const Distribution tail = tail_of(workload, results);
+  const double gbyte_s = workload.vector_bytes / tail.mean_us / 1e3;
+  return {{"bytes", workload.vector_bytes},
+          {"mean_call_us", to_us(results.mean_call)},
+          {"mean_tail_us", tail.mean_us},
+          {"p50_tail_us", tail.p50_us},
+          {"p99_tail_us", tail.p99_us},
+          {"algbw_gbyte_s", gbyte_s},
+          {"busbw_gbyte_s", gbyte_s * 2 * (workload.ranks - 1) / workload.ranks},
+          {"wrong", results.tally.wrong}};
+}
+
+void print_header(std::ostream& out, uint32_t ranks, const BenchOptions& options) {
+  fmt::print(out, "# Allreduce of float64 sums: {}, {} ranks, {} buffers, one rank {} us late\n",
+             schedule_name(options.play), ranks, name_of(options.play.buffers),
+             options.sweep.late_us);
+  out << "# Latency is a rank's time in the call. The tail, on which the bandwidths are based,\n"
+         "# runs from the last arrival to the last return.\n";
+  fmt::print(out, "{:<12}{:>16}{:>14}{:>14}{:>14}{:>14}{:>14}{:>8}\n", "# Size", "Avg Latency(us)",
+             "Avg Tail(us)", "P50 Tail(us)", "P99 Tail(us)", "algbw(GB/s)", "busbw(GB/s)", "#wrong");
+}
+
+void print_row(std::ostream& out, const Summary& row) {
+  const auto real = [&](const char* key) { return row[key].get<double>(); };
+  fmt::print(out, "{:<12}{:>16.2f}{:>14.2f}{:>14.2f}{:>14.2f}{:>14.3f}{:>14.3f}{:>8}\n",
+             row["bytes"].dump(), real("mean_call_us"), real("mean_tail_us"), real("p50_tail_us"),
+             real("p99_tail_us"), real("algbw_gbyte_s"), real("busbw_gbyte_s"), row["wrong"].dump());
+  out.flush();
+}
+
+}  // namespace
+
+int64_t sweep(Collectives& job, const BenchOptions& options, std::ostream& out) {
+  const Placement placement = find_placement(job);
+  if (job.rank() == 0) print_header(out, job.size(), options);
+  Summary rows = Summary::array();
+  int64_t wrong = 0;
+  for (uint64_t bytes = round_up(options.sweep.begin_bytes, sizeof(double));
+       bytes <= options.sweep.end_bytes; bytes *= options.sweep.factor) {
+    const Workload workload = workload_of_size(bytes, job.size(), options.sweep);
+    const Results results = merge(job, placement, workload, play(job, placement, workload, options));
+    wrong += results.tally.wrong;
+    rows.push_back(row_of(workload, results));
+    if (job.rank() == 0) print_row(out, rows.back());
+  }
+  if (job.rank() == 0 && options.play.json) {
+    const Summary summary = {{"schedule", schedule_name(options.play)},
+                             {"ranks", job.size()},
+                             {"late_us", options.sweep.late_us},
+                             {"rows", rows},
+                             {"wrong", wrong}};
+    print_summary(out, summary, /*json=*/true);
+  }
+  return wrong;
+}
+
+}  // namespace lc::bench

@@ -1,0 +1,34 @@
+#include "bench/usage.hpp"
+
+#include <ctime>
+#include <fstream>
+#include <string>
+
+namespace lc::bench {
+namespace {
+
+// From a line such as "VmRSS:   1234 kB"; 0 if the kernel has none.
+int64_t bytes_in(const char* path, std::string_view label) {
+  std::ifstream file(path);
+  for (std::string line; std::getline(file, line);) {
+    if (line.starts_with(label)) return std::stoll(line.substr(label.size())) * kKiB;
+  }
+  return 0;
+}
+
+}  // namespace
+
+Duration cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+// The kernel keeps no peak of the proportional size, so what has been given back counts in full.
+int64_t peak_memory_bytes() {
+  const int64_t given_back =
+      bytes_in("/proc/self/status", "VmHWM:") - bytes_in("/proc/self/status", "VmRSS:");
+  return bytes_in("/proc/self/smaps_rollup", "Pss:") + given_back;
+}
+
+}  // namespace lc::bench
