@@ -5,3 +5,7 @@ lc_component(bench
   SOURCES bench.cpp checker.cpp options.cpp placement.cpp player.cpp progress_bar.cpp reference.cpp
           results.cpp sweep.cpp usage.cpp
   LINKS lc_workload PkgConfig::MPFR)
+
+if(TARGET latecomer)
+  lc_component(bench_library SOURCES library_collectives.cpp LINKS lc_bench latecomer)
+endif()

@@ -99,7 +99,8 @@ int run_workload(Collectives& job, const BenchOptions& options, std::ostream& ou
   const Performance own = play(job, placement, workload, options);
   const Results results = merge(job, placement, workload, own);
   if (recording) write_record(job, own, record);
-  if (job.rank() == 0) print_summary(out, summary_of(workload, options, results), options.play.json);
+  if (job.rank() == 0)
+    print_summary(out, summary_of(workload, options, results), options.play.json);
   // This rank's own count does not depend on the library under test to add it up.
   const bool right = results.tally.wrong == 0 && own.tally.wrong == 0;
   return succeeds_everywhere(job, errors, flush_record) && right ? EXIT_SUCCESS : EXIT_FAILURE;

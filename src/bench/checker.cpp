@@ -53,9 +53,9 @@ StepHashes Checker::check_vector(uint64_t step, std::span<const double> vector, 
   Comparison total;
   const auto check_block = [&](uint64_t places_after_common) {
     const size_t first = (common_block + places_after_common) % blocks * kBlockElements;
-    const Comparison block = reference_.compare(
-        workload::vector_slot(step, first),
-        vector.subspan(first, std::min(kBlockElements, vector.size() - first)));
+    const Comparison block =
+        reference_.compare(workload::vector_slot(step, first),
+                           vector.subspan(first, std::min(kBlockElements, vector.size() - first)));
     total.differs |= block.differs;
     total.beyond_rounding |= block.beyond_rounding;
     total.hash += mix(first, block.hash);  // A sum, because ranks take the blocks in any order.

@@ -36,7 +36,8 @@ class LibraryExchange final : public Exchange {
     Request halo;
     Request small;
     if (!sends_.empty()) halo = in_order(comm_.ihalo(sends_, receives_));
-    if (plan_.has_scalar) small = in_order(comm_.iallreduce({&scalar, 1}, std::span(&sums.scalar, 1)));
+    if (plan_.has_scalar)
+      small = in_order(comm_.iallreduce({&scalar, 1}, std::span(&sums.scalar, 1)));
     // Collectives complete in order, so waiting for the last first loses nothing.
     if (plan_.vector_count != 0) sums.vector = sum_vector();
     small.wait();

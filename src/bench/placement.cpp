@@ -51,7 +51,9 @@ int64_t machine_id() {
 
 Placement find_placement(Collectives& job) {
   std::vector<int64_t> seats(job.size() * kSeatWords);
-  const auto seat_of = [&](Rank rank) { return Seat(seats).subspan(rank * kSeatWords, kSeatWords); };
+  const auto seat_of = [&](Rank rank) {
+    return Seat(seats).subspan(rank * kSeatWords, kSeatWords);
+  };
   const Seat own = seat_of(job.rank());
   fill_own_seat(own);
   job.combine(seats, Combine::kSum);

@@ -13,9 +13,9 @@ namespace lc::bench {
 
 // How a run of results compares with the reference.
 struct Comparison {
-  bool differs = false;           // In any bit.
-  bool beyond_rounding = false;   // By more than plain additions in any order could explain.
-  uint64_t hash = 0;              // Equal on ranks that hold equal results.
+  bool differs = false;          // In any bit.
+  bool beyond_rounding = false;  // By more than plain additions in any order could explain.
+  uint64_t hash = 0;             // Equal on ranks that hold equal results.
 };
 
 class Reference {

@@ -50,8 +50,10 @@ void mark_unequal(Collectives& job, const Hash& hash_of, std::vector<bool>& uneq
 
 int64_t count_unequal_steps(Collectives& job, std::span<const StepHashes> hashes) {
   std::vector<bool> unequal(hashes.size());
-  mark_unequal(job, [&](size_t step) { return hashes[step].common; }, unequal);
-  mark_unequal(job, [&](size_t step) { return hashes[step].whole; }, unequal);
+  mark_unequal(
+      job, [&](size_t step) { return hashes[step].common; }, unequal);
+  mark_unequal(
+      job, [&](size_t step) { return hashes[step].whole; }, unequal);
   return std::count(unequal.begin(), unequal.end(), true);
 }
 

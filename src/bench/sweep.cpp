@@ -59,14 +59,16 @@ void print_header(std::ostream& out, uint32_t ranks, const BenchOptions& options
   out << "# Latency is a rank's time in the call. The tail, on which the bandwidths are based,\n"
          "# runs from the last arrival to the last return.\n";
   fmt::print(out, "{:<12}{:>16}{:>14}{:>14}{:>14}{:>14}{:>14}{:>8}\n", "# Size", "Avg Latency(us)",
-             "Avg Tail(us)", "P50 Tail(us)", "P99 Tail(us)", "algbw(GB/s)", "busbw(GB/s)", "#wrong");
+             "Avg Tail(us)", "P50 Tail(us)", "P99 Tail(us)", "algbw(GB/s)", "busbw(GB/s)",
+             "#wrong");
 }
 
 void print_row(std::ostream& out, const Summary& row) {
   const auto real = [&](const char* key) { return row[key].get<double>(); };
   fmt::print(out, "{:<12}{:>16.2f}{:>14.2f}{:>14.2f}{:>14.2f}{:>14.3f}{:>14.3f}{:>8}\n",
              row["bytes"].dump(), real("mean_call_us"), real("mean_tail_us"), real("p50_tail_us"),
-             real("p99_tail_us"), real("algbw_gbyte_s"), real("busbw_gbyte_s"), row["wrong"].dump());
+             real("p99_tail_us"), real("algbw_gbyte_s"), real("busbw_gbyte_s"),
+             row["wrong"].dump());
   out.flush();
 }
 
@@ -80,7 +82,8 @@ int64_t sweep(Collectives& job, const BenchOptions& options, std::ostream& out) 
   for (uint64_t bytes = round_up(options.sweep.begin_bytes, sizeof(double));
        bytes <= options.sweep.end_bytes; bytes *= options.sweep.factor) {
     const Workload workload = workload_of_size(bytes, job.size(), options.sweep);
-    const Results results = merge(job, placement, workload, play(job, placement, workload, options));
+    const Results results =
+        merge(job, placement, workload, play(job, placement, workload, options));
     wrong += results.tally.wrong;
     rows.push_back(row_of(workload, results));
     if (job.rank() == 0) print_row(out, rows.back());

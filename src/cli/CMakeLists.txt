@@ -14,3 +14,8 @@ target_link_libraries(latecomer_cli PRIVATE
   lc_launch
   lc_workload
 )
+if(TARGET latecomer)
+  target_sources(latecomer_cli PRIVATE bench_command.cpp)
+  target_link_libraries(latecomer_cli PRIVATE lc_bench_library)
+  target_compile_definitions(latecomer_cli PRIVATE LC_HAS_RUNTIME)
+endif()

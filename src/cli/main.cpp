@@ -9,6 +9,9 @@ int main(int argc, char** argv) {
 
   lc::cli::add_run_command(app, std::span(argv, argc));
   lc::cli::add_settings_command(app);
+#ifdef LC_HAS_RUNTIME
+  lc::cli::add_bench_command(app);
+#endif
   lc::cli::add_workload_command(app);
 
   try {
