@@ -38,7 +38,7 @@ class Ledger {
 
   Promises promises() const;
   bool frozen() const { return promises().frozen; }
-  Seq committed() const { return committed_.load(std::memory_order_acquire); }
+  Seq committed() const { return committed_.load(); }
 
   // Each moves its number up by one, to `seq`, and returns false instead if the node is frozen.
   [[nodiscard]] bool acknowledge(Seq seq);
@@ -50,7 +50,7 @@ class Ledger {
   void record_result(Seq seq, ByteView result);
   ByteView result(Seq seq) const;
   // A frozen node still honours commits.
-  void commit(Seq seq) { committed_.store(seq, std::memory_order_release); }
+  void commit(Seq seq) { committed_.store(seq); }
 
  private:
   struct alignas(kCacheLineBytes) Result {

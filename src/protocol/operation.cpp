@@ -29,6 +29,19 @@ uint64_t Call::vector_elements(uint32_t rank_count) const {
   return block_elements() * (block_each ? rank_count : 1);
 }
 
+ElementRange Call::input_of(Rank rank, uint32_t rank_count) const {
+  if (!gathers()) return {0, vector_elements(rank_count)};
+  if (kind == Kind::kBroadcast) return {0, rank == root ? block_elements() : 0};
+  return {rank * block_elements(), block_elements()};
+}
+
+ElementRange Call::output_of(Rank rank, uint32_t rank_count) const {
+  if (kind == Kind::kReduceScatter) return {rank * count, count};
+  const bool none =
+      (kind == Kind::kReduce && rank != root) || (kind == Kind::kBroadcast && rank == root);
+  return {0, none ? 0 : vector_elements(rank_count)};
+}
+
 std::string describe(const Call& call) {
   const std::string data =
       fmt::format("{} x {}", call.count, sum::name_of(static_cast<lc_type>(call.type)));
@@ -56,6 +69,12 @@ std::string describe(const Call& call) {
       return "comm_free";
   }
   return "an unknown collective";
+}
+
+std::string describe_mismatch(Rank a, const Call& a_call, Rank b, const Call& b_call) {
+  if (a_call == b_call) return fmt::format("ranks {} and {} have different settings", a, b);
+  return fmt::format("rank {} called {} but rank {} called {}", a, describe(a_call), b,
+                     describe(b_call));
 }
 
 ElementRange Operation::piece(uint32_t index) const {

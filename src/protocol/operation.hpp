@@ -27,6 +27,17 @@ enum class Kind : uint8_t {
   kFree,     // A communicator's last barrier.
 };
 
+struct ElementRange {
+  uint64_t first = 0;
+  uint64_t count = 0;
+
+  uint64_t end() const { return first + count; }
+  ElementRange operator&(ElementRange other) const {
+    const uint64_t low = std::max(first, other.first);
+    return {low, std::max(low, std::min(end(), other.end())) - low};
+  }
+};
+
 struct Call {
   uint64_t count = 0;  // As the user gave it.
   Rank root = 0;
@@ -45,9 +56,13 @@ struct Call {
   // The elements of the vector that one rank's `count` stands for.
   uint64_t block_elements() const;
   uint64_t vector_elements(uint32_t rank_count) const;
+  // The part of the vector that a rank gives, and the part that it gets.
+  ElementRange input_of(Rank rank, uint32_t rank_count) const;
+  ElementRange output_of(Rank rank, uint32_t rank_count) const;
 };
 
 std::string describe(const Call& call);
+std::string describe_mismatch(Rank a, const Call& a_call, Rank b, const Call& b_call);
 
 // The choices that every node must make alike for one operation.
 struct Plan {
@@ -58,17 +73,6 @@ struct Plan {
   uint16_t stand_ins = 0;    // Whether owners announce themselves, and absent ones are replaced.
 
   bool operator==(const Plan&) const = default;
-};
-
-struct ElementRange {
-  uint64_t first = 0;
-  uint64_t count = 0;
-
-  uint64_t end() const { return first + count; }
-  ElementRange operator&(ElementRange other) const {
-    const uint64_t low = std::max(first, other.first);
-    return {low, std::max(low, std::min(end(), other.end())) - low};
-  }
 };
 
 inline constexpr uint32_t kMaxPieces = 1024;

@@ -1,7 +1,5 @@
 #include "protocol/participant.hpp"
 
-#include <fmt/format.h>
-
 #include "base/check.hpp"
 #include "base/wire.hpp"
 
@@ -34,8 +32,8 @@ Complaint call_mismatch(const Layout& layout, NodeId a, const Call& a_call, Node
                         const Call& b_call) {
   Complaint complaint{LC_CAUSE_MISMATCH};
   std::ranges::merge(layout.ranks_on(a), layout.ranks_on(b), std::back_inserter(complaint.blamed));
-  complaint.detail = fmt::format("rank {} called {} but rank {} called {}", layout.ranks_on(a)[0],
-                                 describe(a_call), layout.ranks_on(b)[0], describe(b_call));
+  complaint.detail =
+      describe_mismatch(layout.ranks_on(a)[0], a_call, layout.ranks_on(b)[0], b_call);
   return complaint;
 }
 

@@ -19,3 +19,4 @@ function(lc_fuzzer name)
 endfunction()
 
 lc_fuzzer(partial_sum SOURCES partial_sum_fuzzer.cpp LINKS lc_sum)
+lc_fuzzer(participant SOURCES participant_fuzzer.cpp LINKS lc_protocol)
