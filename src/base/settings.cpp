@@ -39,6 +39,9 @@ constexpr Row kRows[] = {
     {"LATECOMER_TIMEOUT", &Settings::timeout},
     {"LATECOMER_DEADLINE", &Settings::deadline},
     {"LATECOMER_STARTUP_TIMEOUT", &Settings::startup_timeout},
+    {"LATECOMER_PIECE_BYTES", &Settings::piece_bytes},
+    {"LATECOMER_ROW_NODES", &Settings::row_nodes},
+    {"LATECOMER_TREE_RADIX", &Settings::tree_radix},
     {"LATECOMER_PATHS", &Settings::paths_dir},
     {"LATECOMER_DUMP", &Settings::dump_on_error},
 };

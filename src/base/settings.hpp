@@ -21,6 +21,11 @@ struct Settings {
   Duration deadline{0};
   // LATECOMER_STARTUP_TIMEOUT: how long lc_init waits for the other ranks.
   Duration startup_timeout = std::chrono::seconds(120);
+  // LATECOMER_PIECE_BYTES, LATECOMER_ROW_NODES and LATECOMER_TREE_RADIX: for experiments, these
+  // override the library's choices. Zero does not.
+  uint64_t piece_bytes = 0;
+  uint64_t row_nodes = 0;
+  uint64_t tree_radix = 0;
   std::string paths_dir;       // LATECOMER_PATHS: where to record the path of every piece.
   bool dump_on_error = false;  // LATECOMER_DUMP: print the latest collectives after a failure.
 };
