@@ -1,0 +1,13 @@
+lc_component(node
+  SOURCES
+    bell.cpp
+    block_pool.cpp
+    comm_memory.cpp
+    halo_table.cpp
+    heap.cpp
+    neighbour.cpp
+    path_log.cpp
+    region.cpp
+    site.cpp
+    workbench.cpp
+  LINKS lc_protocol)

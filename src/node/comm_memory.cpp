@@ -1,0 +1,116 @@
+#include "node/comm_memory.hpp"
+
+#include <fmt/format.h>
+
+#include "base/error.hpp"
+
+namespace lc::node {
+
+namespace {
+
+using protocol::kSmallBytes;
+using protocol::kWindow;
+
+constexpr uint32_t kRegionsPerGeneration = 2048;
+constexpr uint32_t kAreasPerRank = Address::kHeap - Address::kStaging;
+static_assert(Address::kStaging + kAreasPerRank * CommMemory::kMaxLocalRanks <=
+              kRegionsPerGeneration);
+
+uint64_t largest_small_partial(uint32_t ranks) {
+  const uint64_t doubles =
+      sum::partial_capacity_bytes({LC_FLOAT64, LC_SUM}, kSmallBytes / 8, ranks);
+  const uint64_t floats = sum::partial_capacity_bytes({LC_FLOAT32, LC_SUM}, kSmallBytes / 4, ranks);
+  return round_up(std::max({doubles, floats, uint64_t{kSmallBytes}}), kCacheLineBytes);
+}
+
+// Lays arrays out one after another.
+class Carver {
+ public:
+  explicit Carver(std::span<std::byte> memory) : rest_(memory) {}
+
+  template <typename T>
+  std::span<T> take(size_t count) {
+    const std::span array(reinterpret_cast<T*>(rest_.data()), count);
+    rest_ = rest_.subspan(round_up(array.size_bytes(), alignof(Entry)));
+    return array;
+  }
+
+ private:
+  std::span<std::byte> rest_;
+};
+
+}  // namespace
+
+CommMemory::CommMemory(Place place, std::vector<std::shared_ptr<Neighbour>> neighbours,
+                       size_t recovery_bytes)
+    : place_(std::move(place)),
+      neighbours_(std::move(neighbours)),
+      read_only_results_(place_.file->get(), file_offset(Address::kResults),
+                         Region::Access::kReadOnly),
+      small_partial_bytes_(largest_small_partial(local_ranks())) {
+  if (local_ranks() > kMaxLocalRanks) {
+    throw Error(LC_ERR_RESOURCE,
+                fmt::format("a node may have {} ranks at most; split it with LATECOMER_NODE",
+                            kMaxLocalRanks));
+  }
+  if (file_offset(kRegionsPerGeneration) > kSharedFileBytes) {
+    throw Error(LC_ERR_RESOURCE, "this communicator has been shrunk too often; duplicate it first");
+  }
+  for (uint32_t i = 0; i < Address::kStaging + kAreasPerRank * local_ranks(); ++i) {
+    regions_.push_back(std::make_unique<Region>(place_.file->get(), file_offset(i)));
+  }
+
+  const uint64_t slot_bytes =
+      sizeof(Slot) + local_ranks() * sizeof(Entry) + 2 * small_partial_bytes_;
+  const uint64_t bytes = sizeof(Commons) + local_ranks() * sizeof(Seat) + recovery_bytes +
+                         kWindow * slot_bytes + kPageBytes;
+  Carver carver(regions_[Address::kControl]->at(0, bytes));
+  commons_ = carver.take<Commons>(1).data();
+  seats_ = carver.take<Seat>(local_ranks());
+  recovery_ = carver.take<std::byte>(recovery_bytes);
+  slots_ = carver.take<Slot>(kWindow);
+  entries_ = carver.take<Entry>(kWindow * local_ranks());
+  small_partials_ = carver.take<std::byte>(kWindow * 2 * small_partial_bytes_);
+}
+
+uint64_t CommMemory::file_offset(uint32_t region) const {
+  return (uint64_t{place_.generation} * kRegionsPerGeneration + region) * kRegionBytes;
+}
+
+Seq CommMemory::completed_by_all() const {
+  Seq least = UINT64_MAX;
+  for (const Seat& seat : seats_) least = std::min(least, seat.completed.load());
+  return least;
+}
+
+std::vector<uint32_t> CommMemory::absent(Seq seq) {
+  std::vector<bool> here(local_ranks());
+  for (uint32_t ticket = 0; ticket < local_ranks(); ++ticket) {
+    const Entry& some = entry(seq, ticket);
+    if (some.seq.load() == seq) here[some.local_index] = true;
+  }
+  std::vector<uint32_t> indices;
+  for (uint32_t i = 0; i < local_ranks(); ++i) {
+    if (!here[i]) indices.push_back(i);
+  }
+  return indices;
+}
+
+Address CommMemory::small_partials(Seq seq) const {
+  return control_address(&small_partials_[seq % kWindow * 2 * small_partial_bytes_]);
+}
+
+Address CommMemory::control_address(const void* field) const {
+  const uint64_t offset =
+      static_cast<const std::byte*>(field) - reinterpret_cast<std::byte*>(commons_);
+  return {Address::kControl, 0, offset};
+}
+
+std::span<std::byte> CommMemory::at(Address address, uint64_t bytes) {
+  Region& region = address.area == Address::kHeap
+                       ? neighbours_[address.owner]->heap()
+                       : *regions_[address.area + kAreasPerRank * address.owner];
+  return region.at(address.offset, bytes);
+}
+
+}  // namespace lc::node

@@ -1,0 +1,118 @@
+#pragma once
+
+// What the local ranks of one communicator share. Every structure in it is valid when zero, so
+// nobody has to set it up, and each field has one writer or is changed atomically.
+//
+// Operation k uses slot k mod kWindow, which is free once every local rank has completed
+// k - kWindow. Each rank that enters draws a ticket and fills in the entry of that number, so the
+// entries are in order of arrival. The first, the *opener*, also prepares the slot.
+
+#include <memory>
+
+#include "node/bell.hpp"
+#include "node/block_pool.hpp"
+#include "node/job_board.hpp"
+#include "node/neighbour.hpp"
+#include "protocol/fold_board.hpp"
+
+namespace lc::node {
+
+struct Commons {
+  protocol::Ledger ledger;
+  Bell bell;
+  alignas(kCacheLineBytes) std::atomic<bool> slot_wanted;  // Somebody waits for a seat to move.
+  JobBoard jobs;
+  BlockPool results;  // Openers take turns with these two.
+  BlockPool partials;
+};
+
+struct alignas(kCacheLineBytes) Seat {
+  std::atomic<Seq> completed;  // This rank is done with everything up to here.
+};
+
+// All that a small operation changes lies in the first cache line.
+struct alignas(kCacheLineBytes) Slot {
+  std::atomic<uint64_t> tickets;
+  std::atomic<Seq> committer;  // On a single node, whoever moves this commits the operation.
+  protocol::FoldBoard::Counters counters;
+  std::array<protocol::FoldBoard::Cell, protocol::kMaxPieces> cells;
+
+  // For a scheduled operation.
+  alignas(kCacheLineBytes) Address result;
+  uint32_t result_block;
+  Address partials;
+  std::array<std::atomic<bool>, protocol::kMaxPieces> stored;  // Pieces of the result.
+};
+
+struct alignas(2 * kCacheLineBytes) Entry {
+  std::atomic<Seq> seq;  // Stored last.
+  protocol::Operation operation;
+  uint32_t local_index;
+  std::atomic<uint32_t> ready_pieces;  // Of `input`, in the node's PieceOrder.
+  Address input;  // The rank's part of the operation's elements, or its HaloTable.
+  std::array<std::byte, protocol::kSmallBytes> small_input;
+};
+
+class CommMemory {
+ public:
+  static constexpr uint32_t kMaxLocalRanks = 1000;
+
+  // A communicator made by shrinking takes the next `generation` of its parent's file, because the
+  // survivors have no working collective with which to share a new one.
+  struct Place {
+    std::shared_ptr<Fd> file;
+    uint32_t generation = 0;
+  };
+
+  // `neighbours` is by local index. `recovery_bytes` are set aside for the watchdog.
+  CommMemory(Place place, std::vector<std::shared_ptr<Neighbour>> neighbours,
+             size_t recovery_bytes);
+
+  const Place& place() const { return place_; }
+  uint32_t local_ranks() const { return neighbours_.size(); }
+  // The lowest local rank's process runs the engine.
+  Neighbour& engine_host() { return *neighbours_.front(); }
+
+  Commons& commons() { return *commons_; }
+  protocol::Ledger& ledger() { return commons_->ledger; }
+  std::span<std::byte> recovery() { return recovery_; }
+  Seat& seat(uint32_t local_index) { return seats_[local_index]; }
+  // Every local rank has completed the operations up to here.
+  Seq completed_by_all() const;
+
+  Slot& slot(Seq seq) { return slots_[seq % protocol::kWindow]; }
+  Entry& entry(Seq seq, uint32_t ticket) {
+    return entries_[seq % protocol::kWindow * local_ranks() + ticket];
+  }
+  bool is_open(Seq seq) { return entry(seq, 0).seq.load() == seq; }
+  // The local indices that have no entry for `seq`, which must not be over.
+  std::vector<uint32_t> absent(Seq seq);
+
+  // Room for both sides of a small operation's partial.
+  Address small_partials(Seq seq) const;
+  uint64_t small_partial_bytes() const { return small_partial_bytes_; }
+
+  std::span<std::byte> at(Address address, uint64_t bytes);
+  ByteView read_only_result(Address address, uint64_t bytes) {
+    return read_only_results_.at(address.offset, bytes);
+  }
+  Address control_address(const void* field) const;
+
+ private:
+  uint64_t file_offset(uint32_t region) const;
+
+  Place place_;
+  std::vector<std::shared_ptr<Neighbour>> neighbours_;
+  std::vector<std::unique_ptr<Region>> regions_;
+  Region read_only_results_;
+  uint64_t small_partial_bytes_;
+
+  Commons* commons_;
+  std::span<Seat> seats_;
+  std::span<std::byte> recovery_;
+  std::span<Slot> slots_;
+  std::span<Entry> entries_;
+  std::span<std::byte> small_partials_;
+};
+
+}  // namespace lc::node

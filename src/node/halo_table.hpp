@@ -1,0 +1,38 @@
+#pragma once
+
+#include "node/comm_memory.hpp"
+#include "node/membership.hpp"
+
+namespace lc::node {
+
+// A view of one rank's lists for a halo exchange, in shared memory with copies of what it sends.
+// Whoever matches a block, on this node or off the network, writes its address into the receiver's
+// table, and the receiver copies it from there.
+class HaloTable {
+ public:
+  struct Item {
+    Rank peer;
+    uint32_t ordinal;  // How many items for the same peer precede it.
+    uint64_t bytes;
+    Address data;
+  };
+
+  static uint64_t bytes_needed(std::span<const lc_halo_send> sends, size_t receive_count);
+  static void write(CommMemory& memory, Address address, std::span<const lc_halo_send> sends,
+                    std::span<const lc_halo_receive> receives);
+
+  HaloTable(CommMemory& memory, Address address);
+
+  std::span<Item> sends() const { return sends_; }
+  std::span<Item> receives() const { return receives_; }
+
+ private:
+  std::span<Item> sends_;
+  std::span<Item> receives_;
+};
+
+// Matches the blocks that stay on the node, once all its ranks have entered `seq`.
+std::optional<protocol::Complaint> match_local_halo(CommMemory& memory,
+                                                    const Membership& membership, Seq seq);
+
+}  // namespace lc::node

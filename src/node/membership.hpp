@@ -1,0 +1,31 @@
+#pragma once
+
+#include "protocol/schedule.hpp"
+
+namespace lc::node {
+
+// One rank's place in one communicator.
+struct Membership {
+  CommId id = 0;
+  std::shared_ptr<const protocol::Layout> layout;
+  Rank rank = 0;
+  protocol::Algorithm algorithm = protocol::Algorithm::kLatecomer;
+
+  NodeId node() const { return layout->node_of(rank); }
+  std::span<const Rank> local_ranks() const { return layout->ranks_on(node()); }
+  bool is_local(Rank other) const { return layout->node_of(other) == node(); }
+  // A communicator on a single node has no engine: its ranks finish and commit by themselves.
+  bool single_node() const { return layout->node_count() == 1; }
+
+  // Whether the result comes in pieces to the results area, rather than through the ledger.
+  bool is_scheduled(const protocol::Operation& operation) const {
+    return single_node() ? operation.is_bulk() : protocol::is_scheduled(algorithm, operation);
+  }
+  sum::Reduction reduction(const protocol::Call& call) const {
+    sum::Reduction plain_or_exact = call.reduction();
+    plain_or_exact.exact = !is_baseline(algorithm) || call.kind != protocol::Kind::kAllreduce;
+    return plain_or_exact;
+  }
+};
+
+}  // namespace lc::node

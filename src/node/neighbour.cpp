@@ -1,0 +1,25 @@
+#include "node/neighbour.hpp"
+
+#include <array>
+
+namespace lc::node {
+
+Neighbour::Neighbour(Fd heap_file, Fd doorbell)
+    : heap_file_(std::move(heap_file)),
+      doorbell_(std::move(doorbell)),
+      heap_(heap_file_.get(), 0),
+      engine_asleep_(reinterpret_cast<std::atomic<bool>*>(heap_.at(0, kHeapStartBytes).data())) {}
+
+void Neighbour::wake_engine() {
+  if (!engine_asleep_->load() || !engine_asleep_->exchange(false)) return;
+  // A full pipe is already ringing, so the outcome does not matter.
+  [[maybe_unused]] const ssize_t written = ::write(doorbell_.get(), "", 1);
+}
+
+void Neighbour::drain_doorbell() {
+  std::array<char, 256> bytes;
+  while (::read(doorbell_.get(), bytes.data(), bytes.size()) == std::ssize(bytes)) {
+  }
+}
+
+}  // namespace lc::node

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdio>
+#include <memory>
+#include <string>
+
+#include "base/types.hpp"
+
+namespace lc::node {
+
+// A record of the way that every piece and value took, one CSV file for each process. Thread-safe.
+class PathLog {
+ public:
+  struct Event {
+    CommId comm;
+    Seq seq;
+    std::string_view what;
+    uint32_t piece = 0;
+    int64_t peer = -1;   // A node.
+    uint32_t ranks = 0;  // Whose inputs it holds.
+    uint64_t bytes = 0;
+  };
+
+  // Records nothing if `directory` is empty.
+  PathLog(const std::string& directory, JobRank self);
+
+  bool enabled() const { return file_ != nullptr; }
+  void record(const Event& event) {
+    if (enabled()) write(event);
+  }
+
+ private:
+  void write(const Event& event);
+
+  std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_{nullptr, &std::fclose};
+};
+
+}  // namespace lc::node
