@@ -1,0 +1,171 @@
+#include "runtime/api_support.hpp"
+#include "runtime/lifecycle.hpp"
+
+using lc::protocol::Kind;
+using namespace lc::runtime;
+
+namespace {
+
+// `prepare` fills in a request from the user's arguments.
+template <typename Prepare>
+lc_status run(const char* function, lc_comm* handle, Prepare prepare) {
+  return guarded(function, handle, [&] {
+    Communicator& comm = unwrap(handle);
+    Request request;
+    check_or_refuse(comm, [&] { prepare(request, comm.group()); });
+    comm.run(request);
+    check(request);
+  });
+}
+
+template <typename Prepare>
+lc_status start(const char* function, lc_comm* handle, Prepare prepare, lc_request** started) {
+  return guarded(function, handle, [&] {
+    if (started) *started = nullptr;
+    Communicator& comm = unwrap(handle);
+    auto request = std::make_unique<Request>();
+    check_or_refuse(comm, [&] {
+      require(started != nullptr, "the pointer for the request is null");
+      prepare(*request, comm.group());
+    });
+    *started = reinterpret_cast<lc_request*>(request.get());
+    comm.start(*request.release());
+  });
+}
+
+auto vector(VectorArguments arguments) {
+  return [=](Request& request, const Group& group) { prepare(request, group, arguments); };
+}
+
+auto shared(const void* in, const void** result, uint64_t count, lc_type type, lc_op op) {
+  return [=](Request& request, const Group& group) {
+    prepare_shared(request, group, {Kind::kAllreduce, in, nullptr, count, type, op}, result);
+  };
+}
+
+auto halo(const lc_halo_send* sends, size_t send_count, const lc_halo_receive* receives,
+          size_t receive_count) {
+  return [=](Request& request, const Group& group) {
+    prepare_halo(request, group, sends, send_count, receives, receive_count);
+  };
+}
+
+Request* request_at(lc_request** handle) {
+  require(handle != nullptr, "the pointer to the request is null");
+  return reinterpret_cast<Request*>(*handle);
+}
+
+void retire(lc_request** handle) {
+  const std::unique_ptr<Request> request(request_at(handle));
+  *handle = nullptr;
+  if (request) check(*request);
+}
+
+}  // namespace
+
+size_t lc_type_bytes(lc_type type) { return lc::sum::element_bytes(type); }
+
+lc_status lc_wait(lc_request** request) {
+  return guarded(__func__, nullptr, [&] {
+    Request* awaited = request_at(request);
+    if (awaited && awaited->pending()) awaited->comm->wait(*awaited);
+    retire(request);
+  });
+}
+
+lc_status lc_wait_all(size_t count, lc_request** requests) {
+  return guarded(__func__, nullptr, [&] {
+    require(requests != nullptr || count == 0, "the list of requests is null");
+    std::optional<lc::Error> first;
+    for (lc_request*& request : std::span(requests, count)) {
+      const lc_status status = lc_wait(&request);
+      if (status != LC_OK && !first) first.emplace(status, lc_last_error());
+    }
+    if (first) throw lc::Error(*first);
+  });
+}
+
+lc_status lc_test(lc_request** request, int* done) {
+  return guarded(__func__, nullptr, [&] {
+    require(done != nullptr, "the pointer for the flag is null");
+    Request* tested = request_at(request);
+    if (tested && tested->pending()) tested->comm->test(*tested);
+    *done = !tested || !tested->pending();
+    if (*done) retire(request);
+  });
+}
+
+lc_status lc_allreduce(lc_comm* comm, const void* in, void* out, uint64_t count, lc_type type,
+                       lc_op op) {
+  return run(__func__, comm, vector({Kind::kAllreduce, in, out, count, type, op}));
+}
+
+lc_status lc_iallreduce(lc_comm* comm, const void* in, void* out, uint64_t count, lc_type type,
+                        lc_op op, lc_request** request) {
+  return start(__func__, comm, vector({Kind::kAllreduce, in, out, count, type, op}), request);
+}
+
+lc_status lc_allreduce_shared(lc_comm* comm, const void* in, const void** result, uint64_t count,
+                              lc_type type, lc_op op) {
+  return run(__func__, comm, shared(in, result, count, type, op));
+}
+
+lc_status lc_iallreduce_shared(lc_comm* comm, const void* in, const void** result, uint64_t count,
+                               lc_type type, lc_op op, lc_request** request) {
+  return start(__func__, comm, shared(in, result, count, type, op), request);
+}
+
+lc_status lc_reduce(lc_comm* comm, const void* in, void* out, uint64_t count, lc_type type,
+                    lc_op op, int root) {
+  return run(__func__, comm, vector({Kind::kReduce, in, out, count, type, op, root}));
+}
+
+lc_status lc_ireduce(lc_comm* comm, const void* in, void* out, uint64_t count, lc_type type,
+                     lc_op op, int root, lc_request** request) {
+  return start(__func__, comm, vector({Kind::kReduce, in, out, count, type, op, root}), request);
+}
+
+lc_status lc_reduce_scatter(lc_comm* comm, const void* in, void* out, uint64_t count, lc_type type,
+                            lc_op op) {
+  return run(__func__, comm, vector({Kind::kReduceScatter, in, out, count, type, op}));
+}
+
+lc_status lc_ireduce_scatter(lc_comm* comm, const void* in, void* out, uint64_t count, lc_type type,
+                             lc_op op, lc_request** request) {
+  return start(__func__, comm, vector({Kind::kReduceScatter, in, out, count, type, op}), request);
+}
+
+lc_status lc_broadcast(lc_comm* comm, void* data, uint64_t count, lc_type type, int root) {
+  return run(__func__, comm, vector({Kind::kBroadcast, data, data, count, type, LC_BIT_OR, root}));
+}
+
+lc_status lc_ibroadcast(lc_comm* comm, void* data, uint64_t count, lc_type type, int root,
+                        lc_request** request) {
+  return start(__func__, comm, vector({Kind::kBroadcast, data, data, count, type, LC_BIT_OR, root}),
+               request);
+}
+
+lc_status lc_allgather(lc_comm* comm, const void* in, void* out, uint64_t count, lc_type type) {
+  return run(__func__, comm, vector({Kind::kAllgather, in, out, count, type}));
+}
+
+lc_status lc_iallgather(lc_comm* comm, const void* in, void* out, uint64_t count, lc_type type,
+                        lc_request** request) {
+  return start(__func__, comm, vector({Kind::kAllgather, in, out, count, type}), request);
+}
+
+lc_status lc_barrier(lc_comm* comm) { return run(__func__, comm, vector({Kind::kBarrier})); }
+
+lc_status lc_ibarrier(lc_comm* comm, lc_request** request) {
+  return start(__func__, comm, vector({Kind::kBarrier}), request);
+}
+
+lc_status lc_halo(lc_comm* comm, const lc_halo_send* sends, size_t send_count,
+                  const lc_halo_receive* receives, size_t receive_count) {
+  return run(__func__, comm, halo(sends, send_count, receives, receive_count));
+}
+
+lc_status lc_ihalo(lc_comm* comm, const lc_halo_send* sends, size_t send_count,
+                   const lc_halo_receive* receives, size_t receive_count, lc_request** request) {
+  return start(__func__, comm, halo(sends, send_count, receives, receive_count), request);
+}

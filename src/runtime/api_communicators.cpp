@@ -1,0 +1,132 @@
+#include <cstring>
+
+#include "latecomer/baseline.h"
+#include "runtime/api_support.hpp"
+#include "runtime/lifecycle.hpp"
+
+using lc::protocol::Algorithm;
+using namespace lc::runtime;
+
+namespace {
+
+const Communicator* with_rank(const lc_comm* comm, int rank) {
+  const bool exists = rank >= 0 && rank < lc_comm_size(comm);
+  return exists ? reinterpret_cast<const Communicator*>(comm) : nullptr;
+}
+
+// A caller built against an older header passes a shorter struct.
+lc_config full_config(const lc_config* given) {
+  lc_config config = LC_CONFIG_INIT;
+  if (!given) return config;
+  require(given->struct_bytes >= sizeof given->struct_bytes,
+          "the config must start as LC_CONFIG_INIT");
+  std::memcpy(&config, given, std::min(given->struct_bytes, sizeof config));
+  return config;
+}
+
+lc_status split_into(const char* function, lc_comm* comm, int color, int key,
+                     std::optional<Algorithm> algorithm, lc_comm** part) {
+  return guarded(function, comm, [&] {
+    check_or_refuse(unwrap(comm), [&] {
+      require(part != nullptr, "the pointer for the new communicator is null");
+      *part = nullptr;
+      require(algorithm.has_value(), "the schedule must be binomial, doubling, halving or grid");
+    });
+    *part = wrap(split(unwrap(comm), color, key, *algorithm));
+  });
+}
+
+}  // namespace
+
+const char* lc_version() { return LATECOMER_VERSION; }
+
+lc_status lc_init(const lc_config* config, lc_comm** world) {
+  return guarded(__func__, nullptr, [&] {
+    require(world != nullptr, "the pointer for the communicator is null");
+    *world = nullptr;
+    *world = wrap(join_job(full_config(config)));
+  });
+}
+
+lc_status lc_comm_free(lc_comm* comm) {
+  if (!comm) return LC_OK;
+  return guarded(__func__, nullptr, [&] { close(std::unique_ptr<Communicator>(&unwrap(comm))); });
+}
+
+int lc_comm_rank(const lc_comm* comm) {
+  return comm ? static_cast<int>(with_rank(comm, 0)->group().membership.rank) : -1;
+}
+
+int lc_comm_size(const lc_comm* comm) {
+  return comm ? reinterpret_cast<const Communicator*>(comm)->group().members.size() : 0;
+}
+
+int lc_comm_node(const lc_comm* comm, int rank) {
+  const Communicator* found = with_rank(comm, rank);
+  return found ? static_cast<int>(found->group().layout().node_of(rank)) : -1;
+}
+
+const char* lc_comm_host(const lc_comm* comm, int rank) {
+  const Communicator* found = with_rank(comm, rank);
+  return found ? found->process()->host_of(found->group().members[rank]).c_str() : nullptr;
+}
+
+lc_status lc_comm_split(lc_comm* comm, int color, int key, lc_comm** part) {
+  return split_into(__func__, comm, color, key, Algorithm::kLatecomer, part);
+}
+
+lc_status lc_comm_dup(lc_comm* comm, lc_comm** copy) {
+  return split_into(__func__, comm, 0, 0, Algorithm::kLatecomer, copy);
+}
+
+lc_status lc_comm_dup_baseline(lc_comm* comm, const char* schedule, lc_comm** copy) {
+  return split_into(__func__, comm, 0, 0, lc::protocol::baseline_named(schedule ? schedule : ""),
+                    copy);
+}
+
+lc_status lc_comm_failure(lc_comm* comm, lc_failure* failure) {
+  return guarded(__func__, comm, [&] {
+    require(failure != nullptr, "the pointer for the failure is null");
+    *failure = unwrap(comm).failure();
+  });
+}
+
+lc_status lc_comm_abort(lc_comm* comm) {
+  return guarded(__func__, comm, [&] { unwrap(comm).abort("it called lc_comm_abort"); });
+}
+
+lc_status lc_comm_shrink(lc_comm* comm, lc_comm** survivors) {
+  return guarded(__func__, comm, [&] {
+    require(survivors != nullptr, "the pointer for the new communicator is null");
+    *survivors = nullptr;
+    *survivors = wrap(shrink(unwrap(comm)));
+  });
+}
+
+lc_status lc_comm_dump(lc_comm* comm, int fd) {
+  return guarded(__func__, comm, [&] {
+    if (::dprintf(fd, "%s", unwrap(comm).dump().c_str()) < 0)
+      lc::throw_errno(LC_ERR_ARGUMENT, "write");
+  });
+}
+
+lc_status lc_alloc(lc_comm* comm, uint64_t bytes, void** buffer) {
+  return guarded(__func__, comm, [&] {
+    require(buffer != nullptr, "the pointer for the buffer is null");
+    *buffer = nullptr;
+    *buffer = unwrap(comm).process()->heap().allocate(bytes);
+  });
+}
+
+lc_status lc_free(lc_comm* comm, void* buffer) {
+  return guarded(__func__, comm, [&] {
+    require(!buffer || unwrap(comm).process()->heap().free(buffer),
+            "this is not a buffer from lc_alloc");
+  });
+}
+
+lc_status lc_release(lc_comm* comm, const void* result) {
+  return guarded(__func__, comm, [&] {
+    require(!result || unwrap(comm).release(result), "this rank holds no such shared result");
+  });
+}

@@ -1,0 +1,41 @@
+#include "runtime/arena.hpp"
+
+#include <bit>
+
+#include "base/error.hpp"
+
+namespace lc::runtime {
+
+struct Arena::Lease : SharedBlock {
+  Lease(std::shared_ptr<Arena> owner, node::Address place, uint64_t size)
+      : SharedBlock{{size}, place, owner->memory_->at(place, size).data()},
+        arena(std::move(owner)) {}
+  Lease(const Lease&) = delete;
+  ~Lease() {
+    if (free_list) free_list->push_back(address.offset);
+  }
+
+  std::shared_ptr<Arena> arena;
+  std::vector<uint64_t>* free_list = nullptr;
+};
+
+std::shared_ptr<SharedBlock> Arena::view(node::Address address, uint64_t bytes) {
+  return std::make_shared<Lease>(shared_from_this(), address, bytes);
+}
+
+std::shared_ptr<SharedBlock> Arena::allocate(uint64_t bytes) {
+  if (bytes > node::kRegionBytes) throw Error(LC_ERR_RESOURCE, "out of shared memory");
+  const uint64_t size = std::bit_ceil(std::max<uint64_t>(bytes, kCacheLineBytes));
+  std::vector<uint64_t>& free_list = free_[std::countr_zero(size)];
+  if (free_list.empty()) {
+    free_list.push_back(end_offset_);
+    end_offset_ += size;
+  }
+  const node::Address address{node::Address::kArena, 0, free_list.back()};
+  auto lease = std::make_shared<Lease>(shared_from_this(), address, bytes);
+  free_list.pop_back();
+  lease->free_list = &free_list;
+  return lease;
+}
+
+}  // namespace lc::runtime

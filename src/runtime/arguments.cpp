@@ -1,0 +1,109 @@
+#include "runtime/arguments.hpp"
+
+#include <fmt/format.h>
+
+#include "base/error.hpp"
+
+namespace lc::runtime {
+
+namespace {
+
+using protocol::Call;
+using protocol::Kind;
+
+// No machine has more, and sizes below it cannot overflow.
+constexpr uint64_t kMostBytes = uint64_t{1} << 56;
+
+struct Extent {
+  uintptr_t first;
+  uint64_t bytes;
+
+  Extent(const void* data, uint64_t size) : first(reinterpret_cast<uintptr_t>(data)), bytes(size) {}
+  bool overlaps(const Extent& other) const {
+    return bytes > 0 && other.bytes > 0 && first < other.first + other.bytes &&
+           other.first < first + bytes;
+  }
+};
+
+void require_rank(int rank, const Group& group, const char* role) {
+  if (rank >= 0 && std::cmp_less(rank, group.members.size())) return;
+  throw Error(LC_ERR_ARGUMENT, fmt::format("the {} is {}, but the ranks are 0 to {}", role, rank,
+                                           group.members.size() - 1));
+}
+
+Call checked_call(const Group& group, const VectorArguments& arguments) {
+  const size_t size = sum::element_bytes(arguments.type);
+  require(size > 0, "the type is unknown");
+  const Call call{arguments.count, static_cast<Rank>(arguments.root), arguments.kind,
+                  static_cast<uint8_t>(arguments.type), static_cast<uint8_t>(arguments.op)};
+  if (!call.gathers() && !sum::is_defined(arguments.type, arguments.op)) {
+    throw Error(LC_ERR_ARGUMENT, fmt::format("{} is not defined on {}", sum::name_of(arguments.op),
+                                             sum::name_of(arguments.type)));
+  }
+  require_rank(arguments.root, group, "root");
+  require(arguments.count < kMostBytes / size / group.members.size(), "the count is too large");
+  return call;
+}
+
+template <typename Spec>
+std::vector<Spec> checked_list(const Spec* specs, size_t count, const Group& group) {
+  require(specs != nullptr || count == 0, "a halo list is null");
+  for (const Spec& spec : std::span(specs, count)) {
+    require_rank(spec.rank, group, "neighbour");
+    require(spec.data != nullptr || spec.bytes == 0, "a halo block is null");
+    require(spec.bytes < kMostBytes, "a halo block is too large");
+  }
+  return {specs, specs + count};
+}
+
+}  // namespace
+
+void require(bool condition, const char* otherwise) {
+  if (!condition) throw Error(LC_ERR_ARGUMENT, otherwise);
+}
+
+void prepare(Request& request, const Group& group, const VectorArguments& arguments) {
+  const Call& call = request.call = checked_call(group, arguments);
+  request.in = static_cast<const std::byte*>(arguments.in);
+  request.out = static_cast<std::byte*>(arguments.out);
+
+  const size_t size = sum::element_bytes(call.reduction().type);
+  const protocol::ElementRange given = call.input_of(group.membership.rank, group.members.size());
+  const protocol::ElementRange wanted = call.output_of(group.membership.rank, group.members.size());
+  const Extent in(request.in, given.count * size);
+  const Extent out(request.out, wanted.count * size);
+  require(request.in != nullptr || in.bytes == 0, "the input buffer is null");
+  require(request.out != nullptr || out.bytes == 0, "the output buffer is null");
+  const bool same_elements = in.first + wanted.first * size == out.first + given.first * size;
+  const bool scatters_to_front = call.kind == Kind::kReduceScatter && in.first == out.first;
+  require(!in.overlaps(out) || same_elements || scatters_to_front,
+          "the buffers overlap, but the call is not in place");
+}
+
+void prepare_shared(Request& request, const Group& group, const VectorArguments& arguments,
+                    const void** result) {
+  request.call = checked_call(group, arguments);
+  require(arguments.in != nullptr || arguments.count == 0, "the input buffer is null");
+  require(result != nullptr, "the pointer for the result is null");
+  request.call.shared_result = true;
+  request.in = static_cast<const std::byte*>(arguments.in);
+  request.shared_result = result;
+}
+
+void prepare_halo(Request& request, const Group& group, const lc_halo_send* sends,
+                  size_t send_count, const lc_halo_receive* receives, size_t receive_count) {
+  request.call.kind = Kind::kHalo;
+  request.sends = checked_list(sends, send_count, group);
+  request.receives = checked_list(receives, receive_count, group);
+
+  // Blocks to send are copied before any is received, so only those received may not overlap.
+  std::vector<Extent> extents;
+  for (const lc_halo_receive& receive : request.receives) {
+    if (receive.bytes > 0) extents.emplace_back(receive.data, receive.bytes);
+  }
+  std::ranges::sort(extents, {}, &Extent::first);
+  const auto clash = std::ranges::adjacent_find(extents, &Extent::overlaps);
+  require(clash == extents.end(), "two halo blocks to receive overlap");
+}
+
+}  // namespace lc::runtime

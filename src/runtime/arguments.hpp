@@ -1,0 +1,28 @@
+#pragma once
+
+// Checks the user's arguments and turns them into requests. All throw LC_ERR_ARGUMENT.
+
+#include "runtime/group.hpp"
+#include "runtime/request.hpp"
+
+namespace lc::runtime {
+
+struct VectorArguments {
+  protocol::Kind kind;
+  const void* in = nullptr;
+  void* out = nullptr;
+  uint64_t count = 0;
+  lc_type type = LC_BYTE;
+  lc_op op = LC_BIT_OR;
+  int root = 0;
+};
+
+void prepare(Request& request, const Group& group, const VectorArguments& arguments);
+void prepare_shared(Request& request, const Group& group, const VectorArguments& arguments,
+                    const void** result);
+void prepare_halo(Request& request, const Group& group, const lc_halo_send* sends,
+                  size_t send_count, const lc_halo_receive* receives, size_t receive_count);
+
+void require(bool condition, const char* otherwise);
+
+}  // namespace lc::runtime

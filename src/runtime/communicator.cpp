@@ -1,0 +1,337 @@
+#include "runtime/communicator.hpp"
+
+#include <fmt/format.h>
+
+#include "base/clock.hpp"
+#include "base/thread.hpp"
+#include "runtime/wording.hpp"
+
+namespace lc::runtime {
+
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::Kind;
+using protocol::Operation;
+
+constexpr Duration kLongestSleep = 100ms;
+constexpr Duration kLongestSleepWithIdleHook = 500us;
+
+// Two operations keep a pipeline full. A longer vector may have more, so that the early ranks can
+// get further ahead, as long as all its copies stay within three times its own size.
+uint64_t window_bytes(const Operation& operation, uint32_t rank_count) {
+  const uint64_t vector_bytes =
+      operation.call.vector_elements(rank_count) * operation.element_bytes();
+  return std::max(2 * protocol::kOperationBytes, vector_bytes / 2);
+}
+
+}  // namespace
+
+Communicator::Communicator(std::shared_ptr<Process> process, std::shared_ptr<const Group> group,
+                           bool starting)
+    : process_(std::move(process)),
+      group_(std::move(group)),
+      memory_(*group_->memory),
+      poster_(*process_, *group_),
+      collector_(*group_),
+      workbench_(memory_, group_->membership, process_->paths()) {
+  const auto on_outcome = [this](protocol::Outcome outcome) {
+    outcome_ = std::move(outcome);
+    outcome_known_ = true;
+    memory_.commons().bell.ring();
+  };
+  process_->watchdog().watch({group_->id(), group_->membership.rank, group_->membership.layout,
+                              group_->members, &memory_.ledger(), memory_.recovery(), starting,
+                              on_outcome});
+  if (group_->runs_engine()) process_->engine().attach(group_);
+}
+
+Communicator::~Communicator() {
+  if (!closed_) {
+    abort("the communicator was dropped");
+    outcome();
+  }
+  if (streamer_.joinable()) {
+    std::unique_lock lock(mutex_);
+    stopping_ = true;
+    lock.unlock();
+    backlog_or_stop_.notify_one();
+    streamer_.join();
+  }
+  if (group_->runs_engine()) process_->engine().detach(group_->id());
+  process_->watchdog().leave(group_->id());
+}
+
+void Communicator::start(Request& request) {
+  const std::lock_guard lock(mutex_);
+  enqueue(request);
+  leave_to_others();
+}
+
+void Communicator::run(Request& request) {
+  {
+    const std::lock_guard lock(mutex_);
+    enqueue(request);
+  }
+  wait(request);
+}
+
+void Communicator::wait(Request& request) {
+  work_until([&] { return !request.pending(); }, true);
+}
+
+void Communicator::test(Request& request) {
+  const std::lock_guard lock(mutex_);
+  while (request.pending() && progress(monotonic_now(), Effort::kWholeNode)) {
+  }
+}
+
+uint64_t Communicator::refuse() {
+  const std::lock_guard lock(mutex_);
+  refused_.remove_if([](const Request& request) { return !request.pending(); });
+  Request& request = refused_.emplace_back();
+  request.call.kind = Kind::kRefused;
+  enqueue(request);
+  leave_to_others();
+  return request.number;
+}
+
+void Communicator::enqueue(Request& request) {
+  const Time now = monotonic_now();
+  request.comm = this;
+  request.number = request.internal ? calls_ : ++calls_;
+  if (!request.internal) history_.note_entered(request.number, request.call, now);
+  if (queue_.empty()) oldest_since_ = now;
+  queue_.push_back(&request);
+  while (has_backlog() && progress(now, Effort::kOwnRequests)) {
+  }
+}
+
+// The user is about to go and compute, and nobody else may have to wait for that.
+void Communicator::leave_to_others() {
+  if (group_->membership.single_node()) ring_if_all_arrived();
+  if (!has_backlog()) return;
+  if (!streamer_.joinable())
+    streamer_ = start_background_thread("lc-stream", [this] { stream_backlog(); });
+  backlog_or_stop_.notify_one();
+}
+
+void Communicator::ring_if_all_arrived() {
+  if (in_flight_.empty()) return;
+  const uint64_t tickets = memory_.slot(in_flight_.back().seq).tickets.load();
+  if (tickets % memory_.local_ranks() == 0) memory_.commons().bell.ring(1);
+}
+
+void Communicator::stream_backlog() {
+  std::unique_lock lock(mutex_);
+  while (backlog_or_stop_.wait(lock, [&] { return stopping_ || has_backlog(); }), !stopping_) {
+    lock.unlock();
+    work_until([&] { return stopping_ || !has_backlog(); }, false);
+    memory_.commons().bell.ring();
+    lock.lock();
+  }
+}
+
+template <typename Done>
+void Communicator::work_until(Done done, bool may_spin) {
+  Spinner spinner(process_->crowding());
+  bool finished = false;
+  const auto step = [&](Time now) {
+    const std::lock_guard lock(mutex_);
+    const bool advanced = !done() && progress(now, Effort::kWholeNode);
+    finished = done();
+    if (advanced) spinner.note_progress();
+    return advanced || finished;
+  };
+  while (!finished) {
+    const Time now = monotonic_now();
+    if (step(now)) continue;
+    if (may_spin) process_->call_idle_hook();
+    if (may_spin && spinner.spin(now)) continue;
+    memory_.commons().bell.sleep_unless([&] { return step(monotonic_now()); }, time_to_sleep(now));
+  }
+}
+
+Duration Communicator::time_to_sleep(Time now) {
+  const std::lock_guard lock(mutex_);
+  Time wake = now + (process_->has_idle_hook() ? kLongestSleepWithIdleHook : kLongestSleep);
+  // One timer for the early folds is enough, so the latest rank to arrive keeps it.
+  for (const Posted& posted : in_flight_) {
+    node::Site* site = posted.operation.is_bulk() ? workbench_.site(posted.seq) : nullptr;
+    if (site && site->survey() == posted.ticket + 1)
+      wake = std::min(wake, site->early_due(patience()));
+  }
+  return std::max<Duration>(wake - now, 1us);
+}
+
+// Ranks that share cores come one after another, with nobody late.
+Duration Communicator::patience() const {
+  return std::cmp_less(process_->crowding().node_cores, memory_.local_ranks()) ? 1ms : 10us;
+}
+
+bool Communicator::progress(Time now, Effort effort) {
+  if (queue_.empty()) return false;
+  try {
+    if (!failure_ && (complete_next(now) || post_next())) return true;
+    return (effort == Effort::kWholeNode && !failure_ && help(now)) || check_health(now);
+  } catch (const std::exception& error) {
+    // This rank cannot do its part, and the others must not wait for it.
+    abort(error.what());
+    return check_health(now);
+  }
+}
+
+bool Communicator::complete_next(Time now) {
+  if (in_flight_.empty()) return false;
+  Posted& posted = in_flight_.front();
+  ByteView small_result;
+  if (posted.seq <= memory_.ledger().committed()) {
+    small_result = memory_.ledger().result(posted.seq);
+  } else if (!outcome_known_ || posted.seq > outcome_.last_success) {
+    return false;
+  } else if (posted.operation.small_result_bytes() > 0) {
+    small_result =
+        outcome_.results.at(outcome_.results.size() - 1 - (outcome_.last_success - posted.seq));
+  }
+  collector_.complete(posted, small_result);
+
+  Request& request = *posted.request;
+  const bool last = posted.seq == request.last_seq;
+  bytes_in_flight_ -= posted.operation.bytes();
+  in_flight_.pop_front();
+  oldest_since_ = now;
+  if (last) {
+    closed_ = request.call.kind == Kind::kFree;
+    queue_.pop_front();
+    --unposted_;
+    end(request, Request::State::kSucceeded, now);
+  }
+  return true;
+}
+
+bool Communicator::post_next() {
+  if (!has_backlog() || raised_ || memory_.ledger().frozen()) return false;
+  Request& request = *queue_[unposted_];
+  const uint32_t ranks = group_->layout().rank_count();
+  const Operation operation = plan_operation(request.call, request.next_element, group_->layout(),
+                                             process_->tuning(), group_->membership.algorithm);
+  // The small values that come with a vector should not push it out of the window.
+  const bool over_window = operation.is_bulk() && bytes_in_flight_ + operation.bytes() >
+                                                      window_bytes(operation, ranks) +
+                                                          protocol::kWindow * protocol::kSmallBytes;
+  if (over_window || !poster_.slot_free()) return false;
+
+  in_flight_.push_back(poster_.post(request, operation));
+  bytes_in_flight_ += operation.bytes();
+  request.next_element += operation.count;
+  if (request.next_element == request.call.vector_elements(ranks)) {
+    request.last_seq = poster_.last_posted();
+    ++unposted_;
+  }
+  return true;
+}
+
+// In order of how soon somebody needs the work.
+bool Communicator::help(Time now) {
+  const Seq last = poster_.last_posted();
+  if (group_->membership.single_node() ? workbench_.commit(last) : workbench_.run_job())
+    return true;
+  if (workbench_.fold_final(last)) return true;
+  for (Posted& posted : in_flight_) {
+    if (collector_.copy_ahead(posted)) return true;
+  }
+  return workbench_.fold_early(last, now, patience());
+}
+
+bool Communicator::check_health(Time now) {
+  if (outcome_known_) {
+    if (!failure_ && complete_next(now)) return true;
+    fail_all(now);
+    return true;
+  }
+  if (const protocol::Complaint* complaint = workbench_.complaint(poster_.last_posted()))
+    raise(*complaint);
+
+  // Between nodes the engine keeps the deadline.
+  const Duration deadline = process_->settings().deadline;
+  if (deadline > 0s && group_->membership.single_node() && !in_flight_.empty() &&
+      now > oldest_since_ + deadline) {
+    std::vector<Rank> absent = group_->absent_ranks(in_flight_.front().seq);
+    if (!absent.empty()) raise(protocol::deadline_missed(std::move(absent)));
+  }
+  return false;
+}
+
+void Communicator::end(Request& request, Request::State state, Time now) {
+  if (!request.internal)
+    history_.note_ended(request.number, state == Request::State::kSucceeded, now);
+  request.state.store(state, std::memory_order_release);
+}
+
+void Communicator::fail_all(Time now) {
+  const auto in_doubt = [&](const Request& request) {
+    return request.last_seq != 0 && request.last_seq <= outcome_.last_in_doubt;
+  };
+  if (!failure_) {
+    if (process_->settings().dump_on_error) fmt::print(stderr, "{}", dump_locked(now));
+    blamed_.assign(outcome_.complaint.blamed.begin(), outcome_.complaint.blamed.end());
+    failure_ = {outcome_.complaint.cause, queue_.front()->number, in_doubt(*queue_.front()),
+                outcome_.agreed,          blamed_.data(),         blamed_.size()};
+  }
+  in_flight_.clear();
+  unposted_ = 0;
+  for (Request* request : std::exchange(queue_, {})) {
+    request->error = describe_failure(*process_, *group_, *request, outcome_, in_doubt(*request));
+    end(*request, Request::State::kFailed, now);
+  }
+}
+
+void Communicator::raise(protocol::Complaint complaint) {
+  if (!raised_.exchange(true)) process_->watchdog().raise(group_->id(), std::move(complaint));
+}
+
+void Communicator::abort(std::string reason) {
+  // A frozen communicator is failing already, and this rank is not to blame.
+  if (!memory_.ledger().frozen())
+    raise({LC_CAUSE_ABORTED, {group_->membership.rank}, std::move(reason)});
+}
+
+std::optional<protocol::Outcome> Communicator::outcome() {
+  if (!outcome_known_ && !memory_.ledger().frozen()) return std::nullopt;
+  while (!outcome_known_) {
+    memory_.commons().bell.sleep_unless([&] { return outcome_known_.load(); }, kLongestSleep);
+  }
+  return outcome_;
+}
+
+lc_failure Communicator::failure() {
+  const std::lock_guard lock(mutex_);
+  return failure_.value_or(lc_failure{});
+}
+
+uint64_t Communicator::calls() const {
+  const std::lock_guard lock(mutex_);
+  return calls_;
+}
+
+bool Communicator::release(const void* shared_result) {
+  const std::lock_guard lock(mutex_);
+  return collector_.release(shared_result);
+}
+
+std::string Communicator::dump() {
+  const std::lock_guard lock(mutex_);
+  return dump_locked(monotonic_now());
+}
+
+std::string Communicator::dump_locked(Time now) {
+  std::string text =
+      fmt::format("latecomer: {}, communicator {:016x}:\n{}", name_self(*process_, *group_),
+                  group_->id(), history_.to_text(now));
+  if (poster_.last_posted() > memory_.ledger().committed()) {
+    text += fmt::format("  {}\n", describe_wait(*process_, *group_));
+  }
+  return text;
+}
+
+}  // namespace lc::runtime

@@ -1,0 +1,104 @@
+#pragma once
+
+// One rank's end of a communicator. A request waits in the queue until all its operations have been
+// posted, as slots and memory allow, and ends when the last has been committed and copied out. A
+// thread that waits for a request works for the whole node meanwhile.
+
+#include <condition_variable>
+#include <deque>
+#include <list>
+
+#include "runtime/collector.hpp"
+#include "runtime/history.hpp"
+#include "runtime/poster.hpp"
+
+namespace lc::runtime {
+
+class Communicator {
+ public:
+  // `starting` is for the job's first communicator.
+  Communicator(std::shared_ptr<Process> process, std::shared_ptr<const Group> group, bool starting);
+  // Unless the last barrier has been passed, the communicator is aborted.
+  ~Communicator();
+
+  const std::shared_ptr<Process>& process() const { return process_; }
+  const Group& group() const { return *group_; }
+
+  // `request` must stay where it is until it has ended. It advances even if nobody waits for it.
+  void start(Request& request);
+  // These three return once the request has ended, or as soon as there is nothing to do.
+  void run(Request& request);
+  void wait(Request& request);
+  void test(Request& request);
+  // Takes the place of a call whose arguments were wrong, and returns that call's number.
+  uint64_t refuse();
+  // The number of the latest call.
+  uint64_t calls() const;
+
+  bool release(const void* shared_result);
+  void abort(std::string reason);
+  // If the communicator is failing, waits until it has.
+  std::optional<protocol::Outcome> outcome();
+  lc_failure failure();
+  std::string dump();
+  // Returns false the second time.
+  bool claim_shrink() { return !shrunk_.exchange(true); }
+
+ private:
+  enum class Effort : uint8_t { kOwnRequests, kWholeNode };
+
+  void enqueue(Request& request);
+  bool has_backlog() const { return unposted_ < queue_.size(); }
+  void leave_to_others();
+  void ring_if_all_arrived();
+  void stream_backlog();
+  template <typename Done>
+  void work_until(Done done, bool may_spin);
+
+  // Each of these needs the mutex, and returns whether it achieved anything.
+  bool progress(Time now, Effort effort);
+  bool complete_next(Time now);
+  bool post_next();
+  bool help(Time now);
+  bool check_health(Time now);
+
+  void end(Request& request, Request::State state, Time now);
+  void fail_all(Time now);
+  void raise(protocol::Complaint complaint);
+  std::string dump_locked(Time now);
+  Duration time_to_sleep(Time now);
+  Duration patience() const;
+
+  std::shared_ptr<Process> process_;
+  std::shared_ptr<const Group> group_;
+  node::CommMemory& memory_;
+
+  // Written once, by the watchdog.
+  protocol::Outcome outcome_;
+  std::atomic<bool> outcome_known_ = false;
+  std::atomic<bool> raised_ = false;
+  std::atomic<bool> shrunk_ = false;
+
+  mutable std::mutex mutex_;
+  Poster poster_;
+  Collector collector_;
+  node::Workbench workbench_;
+  History history_;
+  uint64_t calls_ = 0;
+  std::deque<Request*> queue_;  // Pending, in order.
+  size_t unposted_ = 0;         // The first in the queue with operations left to post.
+  std::deque<Posted> in_flight_;
+  uint64_t bytes_in_flight_ = 0;
+  std::list<Request> refused_;
+  Time oldest_since_{};  // When the first operation in flight became the first.
+  bool closed_ = false;  // The last barrier has been passed.
+  std::optional<lc_failure> failure_;
+  std::vector<int> blamed_;
+
+  // Posts the backlog while the user is elsewhere. Started when there first is one.
+  std::thread streamer_;
+  std::condition_variable backlog_or_stop_;
+  bool stopping_ = false;
+};
+
+}  // namespace lc::runtime

@@ -1,0 +1,64 @@
+#include "runtime/crowding.hpp"
+
+#include <algorithm>
+#include <set>
+
+namespace lc::runtime {
+
+namespace {
+
+using namespace std::chrono_literals;
+
+// Waking a sleeper takes tens of microseconds, which is small beside a wait of this length.
+constexpr Duration kRoomySpin = 3ms;
+// About what sleeping and waking cost, so that spinning never wastes more than sleeping would.
+constexpr Duration kCrowdedSpin = 50us;
+// Other programs may want the core even if this job does not.
+constexpr Duration kSpinBeforeYielding = 20us;
+
+void relax() {
+#if defined(__x86_64__)
+  __builtin_ia32_pause();
+#elif defined(__aarch64__)
+  asm volatile("yield");
+#endif
+}
+
+}  // namespace
+
+Crowding Crowding::of(const bootstrap::Roster& roster) {
+  const uint32_t own_node = roster.node_of[roster.self];
+  Crowding crowding;
+  cpu_set_t machine_cpus{};
+  std::set<uint32_t> nodes;
+  int ranks = 0;
+  for (JobRank rank = 0; rank < roster.cards.size(); ++rank) {
+    const uint32_t node = roster.node_of[rank];
+    if (roster.hosts[node] != roster.hosts[own_node]) continue;
+    ++ranks;
+    nodes.insert(node);
+    cpu_set_t cpus{};
+    if (::sched_getaffinity(roster.cards[rank].pid, sizeof cpus, &cpus) != 0) continue;
+    CPU_OR(&machine_cpus, &machine_cpus, &cpus);
+    if (node == own_node) CPU_OR(&crowding.node_cpus, &crowding.node_cpus, &cpus);
+  }
+  const int cores = CPU_COUNT(&machine_cpus);
+  const int engines = roster.hosts.size() > 1 ? nodes.size() : 0;
+  crowding.roomy = ranks + engines <= cores;
+  crowding.node_cores = std::max<int>(1, cores / nodes.size());
+  return crowding;
+}
+
+bool Spinner::spin(Time now) {
+  idle_since_ = std::min(idle_since_, now);
+  const Duration idle = now - idle_since_;
+  if (idle > (roomy_ ? kRoomySpin : kCrowdedSpin)) return false;
+  if (roomy_ && idle < kSpinBeforeYielding) {
+    relax();
+  } else {
+    ::sched_yield();
+  }
+  return true;
+}
+
+}  // namespace lc::runtime

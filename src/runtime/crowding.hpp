@@ -1,0 +1,35 @@
+#pragma once
+
+#include <sched.h>
+
+#include "bootstrap/roster.hpp"
+
+namespace lc::runtime {
+
+// How the job's threads on this machine compare with the cores that they may use.
+struct Crowding {
+  static Crowding of(const bootstrap::Roster& roster);
+
+  // Whether a thread that spins takes a core from nobody.
+  bool roomy = true;
+  // This node's share of the machine's cores: more threads than this cannot work at once.
+  int node_cores = 1;
+  // All that this node's ranks may run on.
+  cpu_set_t node_cpus{};
+};
+
+// Decides, for a thread that has found nothing to do, whether to look again or to sleep.
+class Spinner {
+ public:
+  explicit Spinner(const Crowding& crowding) : roomy_(crowding.roomy) {}
+
+  void note_progress() { idle_since_ = kNever; }
+  // Pauses briefly and returns true, or returns false once it is time to sleep.
+  bool spin(Time now);
+
+ private:
+  bool roomy_;
+  Time idle_since_ = kNever;
+};
+
+}  // namespace lc::runtime

@@ -1,0 +1,84 @@
+#pragma once
+
+// A node's side of the network. It is a thread of its own in the process of a communicator's lowest
+// local rank, so it runs whether or not that rank has arrived. One engine serves every communicator
+// for which its process has that role, and starts with the first.
+
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "net/transport.hpp"
+#include "runtime/liaison.hpp"
+
+namespace lc::runtime {
+
+class Engine final : net::Receiver {
+ public:
+  // All must outlive the engine.
+  struct Surroundings {
+    const Settings& settings;
+    const bootstrap::Roster& roster;
+    const Crowding& crowding;
+    node::Neighbour& self;
+    Watchdog& watchdog;
+    node::PathLog& paths;
+  };
+
+  Engine(Surroundings surroundings, std::unique_ptr<net::Transport> transport);
+  // First lets what has been sent reach its peers, for a short while at most.
+  ~Engine() override;
+
+  // These two may be called from any thread.
+  void attach(std::shared_ptr<const Group> group);
+  void detach(CommId id);
+
+ private:
+  struct Command {
+    CommId id;
+    std::shared_ptr<const Group> group;  // None to detach.
+  };
+  // For a communicator that this process has not made yet, or has freed.
+  struct Stray {
+    CommId id;
+    JobRank from;
+    protocol::Message message;
+  };
+  struct Shipment;
+
+  net::Body place_body(JobRank from, ByteView head, uint64_t body_bytes) override;
+  void on_frame(JobRank from, ByteView head, net::Body body) override;
+  void on_stalled(JobRank peer) override { around_.watchdog.report_stalled(peer); }
+  void on_lost(JobRank peer, const std::string& reason) override {
+    around_.watchdog.report_lost(peer, reason);
+  }
+
+  void submit(Command command);
+  void run();
+  void turn(Spinner& spinner);
+  bool serve(Time now);
+  void exchange(Duration timeout, Spinner& spinner);
+  void obey_commands();
+  Liaison* find(CommId id);
+  void flush_outbox();
+  Duration time_to_sleep(Time now) const;
+  void drain();
+
+  Surroundings around_;
+
+  std::mutex mutex_;
+  std::vector<Command> commands_;
+  std::atomic<bool> commands_waiting_ = false;
+  std::atomic<bool> stopping_ = false;
+  std::thread thread_;
+
+  // The rest belongs to the thread.
+  std::vector<std::pair<CommId, Seq>> shipped_;  // Payloads that the transport has finished with.
+  std::unique_ptr<net::Transport> transport_;
+  protocol::Outbox outbox_;
+  std::map<CommId, std::unique_ptr<Liaison>> liaisons_;
+  std::deque<Stray> strays_;
+  Bytes head_;
+};
+
+}  // namespace lc::runtime

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <array>
+
+#include "protocol/operation.hpp"
+
+namespace lc::runtime {
+
+// A rank's latest calls on one communicator, for finding out what went wrong.
+class History {
+ public:
+  void note_entered(uint64_t number, const protocol::Call& call, Time now) {
+    latest_ = number;
+    at(number) = {call, now};
+  }
+  void note_ended(uint64_t number, bool succeeded, Time now) {
+    if (number + kLength <= latest_) return;
+    at(number).ended = now;
+    at(number).succeeded = succeeded;
+  }
+
+  // A line for each call, oldest first.
+  std::string to_text(Time now) const;
+
+ private:
+  static constexpr uint64_t kLength = 32;
+
+  struct Record {
+    protocol::Call call;
+    Time entered{};
+    Time ended = kNever;
+    bool succeeded = false;
+  };
+
+  Record& at(uint64_t number) { return records_[number % kLength]; }
+
+  std::array<Record, kLength> records_;
+  uint64_t latest_ = 0;
+};
+
+}  // namespace lc::runtime

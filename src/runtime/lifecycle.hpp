@@ -1,0 +1,20 @@
+#pragma once
+
+// How communicators are made and ended. Each is made behind a barrier, so that a rank which holds
+// one knows that every other has its memory mapped and its engine listening.
+
+#include "runtime/communicator.hpp"
+
+namespace lc::runtime {
+
+std::unique_ptr<Communicator> join_job(const lc_config& config);
+// Nothing for a negative colour.
+std::unique_ptr<Communicator> split(Communicator& parent, int color, int key,
+                                    protocol::Algorithm algorithm);
+std::unique_ptr<Communicator> shrink(Communicator& parent);
+void close(std::unique_ptr<Communicator> comm);
+
+// Throws the request's error, if it has failed.
+void check(const Request& request);
+
+}  // namespace lc::runtime

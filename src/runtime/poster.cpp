@@ -1,0 +1,156 @@
+#include "runtime/poster.hpp"
+
+#include <cstring>
+
+#include "base/error.hpp"
+#include "node/halo_table.hpp"
+
+namespace lc::runtime {
+
+using node::Address;
+using protocol::ElementRange;
+using protocol::Kind;
+using protocol::Operation;
+
+namespace {
+
+node::BlockPool& made(std::unique_ptr<node::BlockPool>& pool) {
+  if (!pool) pool = std::make_unique<node::BlockPool>();
+  return *pool;
+}
+
+}  // namespace
+
+Poster::Poster(Process& process, const Group& group)
+    : process_(process),
+      group_(group),
+      memory_(*group.memory),
+      local_index_(group.layout().local_index(group.membership.rank)) {}
+
+bool Poster::slot_free() {
+  const auto is_free = [&] { return last_posted_ < completed_by_all_ + protocol::kWindow; };
+  if (is_free()) return true;
+  completed_by_all_ = memory_.completed_by_all();
+  if (is_free()) return true;
+  memory_.commons().slot_wanted = true;
+  completed_by_all_ = memory_.completed_by_all();
+  return is_free();
+}
+
+Posted Poster::post(Request& request, const Operation& operation) {
+  const Seq seq = last_posted_ + 1;
+  const protocol::Call& call = operation.call;
+  const ElementRange own = call.input_of(group_.membership.rank, group_.layout().rank_count());
+  const ElementRange given = own & operation.elements();
+  const size_t size = operation.element_bytes();
+  const ByteView source = given.count == 0 ? ByteView()
+                                           : ByteView(request.in + (given.first - own.first) * size,
+                                                      given.count * size);
+
+  // Only an allreduce reads a library buffer in place. In the others a node can acknowledge before
+  // its input has left, and a rank that is then given an error may overwrite what others commit.
+  std::optional<uint64_t> in_heap;
+  if (operation.is_bulk() && call.kind == Kind::kAllreduce)
+    in_heap = process_.heap().offset_of(source);
+  const bool staged = operation.is_bulk() && !in_heap && !source.empty();
+  Address input{Address::kHeap, local_index_, in_heap.value_or(0)};
+  if (call.kind == Kind::kHalo) input = stage_halo(seq, request);
+  if (staged) {
+    const auto loan = made(staging_).lend(source.size(), seq, memory_.ledger().committed());
+    input = {Address::kStaging, local_index_, loan.offset};
+  }
+
+  const uint32_t ticket = memory_.slot(seq).tickets.fetch_add(1) % memory_.local_ranks();
+  if (ticket == 0) open(seq, operation);
+  node::Entry& entry = memory_.entry(seq, ticket);
+  if (!operation.is_bulk() && !source.empty()) {
+    std::memcpy(entry.small_input.data(), source.data(), source.size());
+    input = memory_.control_address(&entry.small_input);
+  }
+  entry.operation = operation;
+  entry.local_index = local_index_;
+  entry.input = input;
+  entry.ready_pieces.store(staged ? 0 : operation.piece_count(), std::memory_order_relaxed);
+  entry.seq.store(seq);
+  last_posted_ = seq;
+  process_.paths().record({group_.id(), seq, "entered"});
+
+  announce(operation.is_bulk());
+  if (staged) stage_pieces(entry, source.data(), given);
+  return {seq, operation, &request, ticket, in_heap && request.in == request.out};
+}
+
+void Poster::open(Seq seq, const Operation& operation) {
+  node::Slot& slot = memory_.slot(seq);
+  const uint32_t pieces = operation.piece_count();
+  const uint32_t ranks = memory_.local_ranks();
+  protocol::FoldBoard(slot.counters, std::span(slot.cells).first(pieces), ranks).reset();
+  if (!group_.membership.is_scheduled(operation)) return;
+
+  await_earlier_openers(seq);
+  for (auto& stored : std::span(slot.stored).first(pieces))
+    stored.store(false, std::memory_order_relaxed);
+  node::Commons& commons = memory_.commons();
+  const uint64_t partial_bytes = 2 * pieces * partial_stride_bytes(group_.membership, operation);
+  slot.partials = {Address::kPartials, 0,
+                   commons.partials.lend(partial_bytes, seq, commons.ledger.committed()).offset};
+
+  const bool shared = operation.call.shared_result;
+  if (shared && operation.first > 0) {
+    const node::Slot& previous = memory_.slot(seq - 1);
+    slot.result = previous.result + memory_.entry(seq - 1, 0).operation.bytes();
+    slot.result_block = previous.result_block;
+    return;
+  }
+  const uint64_t bytes =
+      shared ? operation.call.count * operation.element_bytes() : operation.bytes();
+  const auto loan =
+      commons.results.lend(bytes, seq, memory_.completed_by_all(), shared ? ranks : 0);
+  slot.result = {Address::kResults, 0, loan.offset};
+  slot.result_block = loan.block;
+}
+
+// This is how openers take turns with the pools. An opener is a few instructions from publishing,
+// unless it has been paused.
+void Poster::await_earlier_openers(Seq seq) {
+  for (Seq earlier = memory_.ledger().committed() + 1; earlier < seq; ++earlier) {
+    while (!memory_.is_open(earlier)) {
+      if (memory_.ledger().frozen()) throw Error(LC_ERR_FAILED, "the communicator has failed");
+      std::this_thread::yield();
+    }
+  }
+}
+
+Address Poster::stage_halo(Seq seq, const Request& request) {
+  const uint64_t bytes = node::HaloTable::bytes_needed(request.sends, request.receives.size());
+  const auto loan = made(halo_staging_).lend(bytes, seq, memory_.completed_by_all());
+  const Address table{Address::kHalo, local_index_, loan.offset};
+  node::HaloTable::write(memory_, table, request.sends, request.receives);
+  return table;
+}
+
+// Piece by piece, so that the others can fold the first while this rank copies the rest.
+void Poster::stage_pieces(node::Entry& entry, const std::byte* source, ElementRange given) {
+  const Operation& operation = entry.operation;
+  const size_t size = operation.element_bytes();
+  std::byte* staging = memory_.at(entry.input, given.count * size).data();
+  const protocol::PieceOrder order(operation, group_.layout().node_count(),
+                                   group_.membership.node(), group_.membership.algorithm);
+  for (uint32_t position = 0; position < operation.piece_count(); ++position) {
+    const ElementRange part = operation.piece(order.piece_at(position)) & given;
+    const uint64_t offset = (part.first - given.first) * size;
+    if (part.count > 0) std::memcpy(staging + offset, source + offset, part.count * size);
+    entry.ready_pieces.store(position + 1);
+    announce(true);
+  }
+}
+
+// A bulk operation that everyone has entered has work for every core. This rank's is one.
+void Poster::announce(bool bulk) {
+  if (!group_.membership.single_node()) memory_.engine_host().wake_engine();
+  if (bulk && memory_.slot(last_posted_).tickets.load() % memory_.local_ranks() == 0) {
+    memory_.commons().bell.ring(process_.crowding().node_cores - 1);
+  }
+}
+
+}  // namespace lc::runtime

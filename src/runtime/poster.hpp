@@ -1,0 +1,36 @@
+#pragma once
+
+#include "runtime/group.hpp"
+#include "runtime/process.hpp"
+#include "runtime/request.hpp"
+
+namespace lc::runtime {
+
+// Enters one rank into operations: puts its input where the node can read it, and tells the node.
+class Poster {
+ public:
+  Poster(Process& process, const Group& group);
+
+  Seq last_posted() const { return last_posted_; }
+  // Whether the next operation's slot is free. If not, the bell rings when it may be.
+  bool slot_free();
+  Posted post(Request& request, const protocol::Operation& operation);
+
+ private:
+  void open(Seq seq, const protocol::Operation& operation);
+  void await_earlier_openers(Seq seq);
+  node::Address stage_halo(Seq seq, const Request& request);
+  void stage_pieces(node::Entry& entry, const std::byte* source, protocol::ElementRange given);
+  void announce(bool bulk);
+
+  Process& process_;
+  const Group& group_;
+  node::CommMemory& memory_;
+  uint32_t local_index_;
+  Seq last_posted_ = 0;
+  Seq completed_by_all_ = 0;                  // As last seen.
+  std::unique_ptr<node::BlockPool> staging_;  // Both are made when first needed.
+  std::unique_ptr<node::BlockPool> halo_staging_;
+};
+
+}  // namespace lc::runtime

@@ -1,0 +1,92 @@
+#include "runtime/process.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include "base/error.hpp"
+#include "bootstrap/meeting.hpp"
+
+namespace lc::runtime {
+
+namespace {
+
+// Both ends of a new pipe in one descriptor. Unlike an eventfd, other processes can open it.
+Fd create_doorbell() {
+  int ends[2];
+  if (::pipe2(ends, O_CLOEXEC) != 0) throw_errno(LC_ERR_RESOURCE, "create a pipe");
+  const Fd reading(ends[0]);
+  const Fd writing(ends[1]);
+  return node::open_descriptor_of(::getpid(), reading.get());
+}
+
+template <typename Field>
+void override_with(Field& field, uint64_t setting, const char* name, uint64_t least,
+                   uint64_t most) {
+  if (setting == 0) return;
+  if (setting < least || setting > most) {
+    throw Error(LC_ERR_ARGUMENT, fmt::format("{} must be from {} to {}", name, least, most));
+  }
+  field = setting;
+}
+
+protocol::Tuning tuning_from(const Settings& settings) {
+  protocol::Tuning tuning;
+  override_with(tuning.piece_bytes, settings.piece_bytes, "LATECOMER_PIECE_BYTES", 512,
+                protocol::kOperationBytes);
+  override_with(tuning.row_nodes, settings.row_nodes, "LATECOMER_ROW_NODES", 2, 1024);
+  override_with(tuning.tree_radix, settings.tree_radix, "LATECOMER_TREE_RADIX", 2, 1024);
+  return tuning;
+}
+
+}  // namespace
+
+Process::Process(const lc_config& config)
+    : config_(config),
+      settings_(load_settings(config)),
+      tuning_(tuning_from(settings_)),
+      world_file_(node::create_shared_file("latecomer-comm")) {
+  const std::unique_ptr<bootstrap::Meeting> meeting = bootstrap::find_meeting(config, settings_);
+  const uint32_t ip = meeting->local_ip();
+  std::unique_ptr<net::Transport> transport = net::open_transport(settings_, ip);
+  control_socket_ = std::make_unique<net::DatagramSocket>(settings_, ip);
+  Fd heap_file = node::create_shared_file("latecomer-heap");
+  Fd doorbell = create_doorbell();
+
+  roster_ = meeting->join({transport->address(), control_socket_->endpoint(), ::getpid(),
+                           heap_file.get(), world_file_.get(), doorbell.get()});
+  watchdog_ = std::make_unique<Watchdog>(roster_, *control_socket_, settings_);
+  const auto self = std::make_shared<node::Neighbour>(std::move(heap_file), std::move(doorbell));
+  neighbours_.emplace(roster_.self, self);
+  open_neighbours();
+  crowding_ = Crowding::of(roster_);
+  heap_ = std::make_unique<node::Heap>(*self);
+  paths_ = std::make_unique<node::PathLog>(settings_.paths_dir, roster_.self);
+  engine_ = std::make_unique<Engine>(
+      Engine::Surroundings{settings_, roster_, crowding_, *self, *watchdog_, *paths_},
+      std::move(transport));
+}
+
+// All at once, and now: a process's descriptors cannot be opened after it has died.
+void Process::open_neighbours() {
+  for (JobRank rank = 0; rank < roster_.cards.size(); ++rank) {
+    if (roster_.node_of[rank] != roster_.node_of[roster_.self] || rank == roster_.self) continue;
+    const bootstrap::Card& card = roster_.cards[rank];
+    try {
+      neighbours_.emplace(rank, std::make_shared<node::Neighbour>(
+                                    node::open_descriptor_of(card.pid, card.heap_fd),
+                                    node::open_descriptor_of(card.pid, card.doorbell_fd)));
+    } catch (const Error& error) {
+      throw Error(LC_ERR_STARTUP, fmt::format("rank {} may have died: {}", rank, error.what()));
+    }
+  }
+}
+
+std::shared_ptr<Fd> Process::take_world_file() {
+  const JobRank lowest = neighbours_.begin()->first;
+  Fd own = std::move(world_file_);
+  if (lowest == roster_.self) return std::make_shared<Fd>(std::move(own));
+  const bootstrap::Card& card = roster_.cards[lowest];
+  return std::make_shared<Fd>(node::open_descriptor_of(card.pid, card.world_fd));
+}
+
+}  // namespace lc::runtime

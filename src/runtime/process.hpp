@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+
+#include "node/heap.hpp"
+#include "protocol/planner.hpp"
+#include "runtime/engine.hpp"
+
+namespace lc::runtime {
+
+// This process's place in a job: all that its communicators share. Lives as long as any of them.
+class Process {
+ public:
+  // Meets the other ranks.
+  explicit Process(const lc_config& config);
+
+  const Settings& settings() const { return settings_; }
+  const bootstrap::Roster& roster() const { return roster_; }
+  const Crowding& crowding() const { return crowding_; }
+  const protocol::Tuning& tuning() const { return tuning_; }
+  node::Heap& heap() { return *heap_; }
+  node::PathLog& paths() { return *paths_; }
+  Watchdog& watchdog() { return *watchdog_; }
+  Engine& engine() { return *engine_; }
+
+  // The file that holds the memory of the job's first communicator.
+  std::shared_ptr<Fd> take_world_file();
+  std::shared_ptr<node::Neighbour> neighbour(JobRank rank) const { return neighbours_.at(rank); }
+  const std::string& host_of(JobRank rank) const { return roster_.hosts[roster_.node_of[rank]]; }
+
+  bool has_idle_hook() const { return config_.idle != nullptr; }
+  void call_idle_hook() const {
+    if (has_idle_hook()) config_.idle(config_.idle_context);
+  }
+
+ private:
+  void open_neighbours();
+
+  // In order of dependence.
+  lc_config config_;
+  Settings settings_;
+  protocol::Tuning tuning_;
+  bootstrap::Roster roster_;
+  Crowding crowding_;
+  Fd world_file_;
+  std::map<JobRank, std::shared_ptr<node::Neighbour>> neighbours_;
+  std::unique_ptr<node::Heap> heap_;
+  std::unique_ptr<node::PathLog> paths_;
+  std::unique_ptr<net::DatagramSocket> control_socket_;
+  std::unique_ptr<Watchdog> watchdog_;
+  std::unique_ptr<Engine> engine_;
+};
+
+}  // namespace lc::runtime

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "protocol/operation.hpp"
+
+namespace lc::runtime {
+
+class Communicator;
+
+// One call of a collective, from its issue until the user has seen how it ended.
+struct Request {
+  enum class State : uint8_t { kPending, kSucceeded, kFailed };
+
+  protocol::Call call;
+  const std::byte* in = nullptr;  // This rank's part of the vector.
+  std::byte* out = nullptr;
+  const void** shared_result = nullptr;
+  std::vector<lc_halo_send> sends;
+  std::vector<lc_halo_receive> receives;
+  // A part of the previous call, or of making the communicator: it has no number of its own.
+  bool internal = false;
+
+  // The rest is filled in by the communicator, which is not touched once the request has ended.
+  Communicator* comm = nullptr;
+  uint64_t number = 0;
+  uint64_t next_element = 0;  // The first that no posted operation covers.
+  Seq last_seq = 0;           // Set once the last operation is posted.
+  std::atomic<State> state = State::kPending;
+  std::string error;
+
+  bool pending() const { return state.load(std::memory_order_acquire) == State::kPending; }
+};
+
+// An operation that this rank has posted and not completed.
+struct Posted {
+  Seq seq;
+  protocol::Operation operation;
+  Request* request;
+  uint32_t ticket;
+  // In place in a library buffer: the input must stay as it is until the commit.
+  bool output_is_input;
+  uint32_t copied_pieces = 0;
+};
+
+}  // namespace lc::runtime

@@ -1,0 +1,20 @@
+#pragma once
+
+// The texts in which a communicator's troubles reach the user.
+
+#include "runtime/group.hpp"
+#include "runtime/process.hpp"
+#include "runtime/request.hpp"
+
+namespace lc::runtime {
+
+// "rank 3 on alpha, ranks 8-15 on beta", cut short if there are many hosts.
+std::string name_ranks(const Process& process, const Group& group, std::span<const Rank> ranks);
+std::string name_self(const Process& process, const Group& group);
+
+std::string describe_failure(const Process& process, const Group& group, const Request& request,
+                             const protocol::Outcome& outcome, bool in_doubt);
+// What the oldest uncommitted operation lacks, as far as this node knows.
+std::string describe_wait(const Process& process, const Group& group);
+
+}  // namespace lc::runtime
