@@ -1,0 +1,30 @@
+add_executable(runtime_test collectives_test.cpp errors_test.cpp job.cpp paths_test.cpp
+                            resources_test.cpp)
+set_target_properties(runtime_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+target_link_libraries(runtime_test PRIVATE latecomer lc_test_support lc_workload GTest::gmock
+                                           GTest::gtest_main)
+
+# job_test(NAME RANKS NODES FILTER [SETTING=VALUE ...])
+function(job_test name ranks nodes filter)
+  add_test(NAME runtime.${name}
+           COMMAND latecomer_cli run -n ${ranks} --emulate-nodes ${nodes} --
+                   $<TARGET_FILE:runtime_test> --gtest_brief=1 --gtest_filter=${filter})
+  set_tests_properties(runtime.${name} PROPERTIES ENVIRONMENT "${ARGN}" LABELS runtime TIMEOUT 600
+                                                  PROCESSORS ${ranks})
+endfunction()
+
+set(api "Collectives.*:Errors.*")
+job_test(alone 1 1 ${api})
+job_test(one_node 7 1 ${api})
+job_test(two_nodes 2 2 ${api})
+job_test(ragged_nodes 11 4 ${api})
+job_test(deep_grid 13 11 ${api} LATECOMER_ROW_NODES=3 LATECOMER_TREE_RADIX=2 LATECOMER_PIECE_BYTES=8192)
+job_test(paths 48 16 "Late/Paths.*" LATECOMER_ROW_NODES=4 LATECOMER_TREE_RADIX=4 LATECOMER_PIECE_BYTES=32768)
+
+# Sanitizers keep freed memory, and shadow the rest.
+if(NOT LATECOMER_SANITIZE)
+  job_test(resources_one_node 4 1 "Resources.*")
+  job_test(resources_two_ranks_a_node 6 3 "Resources.*")
+  job_test(resources_one_rank_a_node 3 3 "Resources.*")
+  job_test(huge 3 2 "Huge.*")
+endif()

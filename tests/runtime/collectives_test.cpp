@@ -1,0 +1,223 @@
+#include <cfenv>
+#include <numeric>
+
+#include "latecomer/baseline.h"
+#include "runtime/job.hpp"
+#include "support/hostile_values.hpp"
+#include "support/oracle.hpp"
+#include "workload/inputs.hpp"
+
+namespace lc::test {
+namespace {
+
+// Around the limit of a small value, of one piece, and of one operation.
+constexpr std::array<size_t, 9> kCounts{0, 1, 32, 33, 1000, 16'385, 100'000, 524'288, 1'300'001};
+
+class Collectives : public Job {
+ protected:
+  template <typename T>
+  void expect_exact(const Inputs<T>& inputs) {
+    std::vector<T> out(inputs[rank].size());
+    dawdle();
+    std::fesetround(rank % 2 == 0 ? FE_UPWARD : FE_TOWARDZERO);
+    comm.allreduce(inputs[rank], out);
+    std::fesetround(FE_TONEAREST);
+    EXPECT_EQ(first_difference(out, exact_sum(inputs)), "");
+  }
+};
+
+TEST_F(Collectives, HostileSumsEqualTheOracle) {
+  for (const Hostility hostility : kHostilities) {
+    for (const size_t count : {1, 31, 3000}) {
+      expect_exact(hostile_inputs<double>(hostility, size, count, count));
+      expect_exact(hostile_inputs<float>(hostility, size, count, count));
+    }
+  }
+}
+
+TEST_F(Collectives, EveryKindOfDataEqualsTheOracle) {
+  using enum workload::DataKind;
+  for (const auto kind : {kForces, kWide, kCancelling, kSparse}) {
+    const workload::Inputs source(kind, 1);
+    Inputs<double> inputs;
+    for (int other = 0; other < size; ++other) {
+      inputs.push_back(tabulate(40'001, [&](size_t i) { return source.draw(other, i); }));
+    }
+    expect_exact(inputs);
+  }
+}
+
+TEST_F(Collectives, AllreduceOfAnyLengthFromAnyBuffer) {
+  for (const size_t count : kCounts) {
+    const std::vector<double> in = input_of(rank, count);
+    const std::vector<double> expected = total_of(size, count);
+    std::vector<double> out(count);
+    dawdle();
+    comm.allreduce(in, out);
+    EXPECT_EQ(first_difference(out, expected), "") << count;
+
+    // Ranks need not agree on the kind of their buffers.
+    auto library = comm.allocate<double>(count);
+    const std::span<double> own = rank % 3 == 2 ? std::span(out) : std::span(library);
+    std::ranges::copy(in, own.begin());
+    dawdle();
+    const auto shared = comm.allreduce_shared(own);
+    comm.allreduce(own, own);
+    EXPECT_TRUE(std::ranges::equal(own, expected)) << count;
+    EXPECT_TRUE(std::ranges::equal(shared, expected)) << count;
+  }
+}
+
+TEST_F(Collectives, ASharedResultLastsUntilItsRankReleasesIt) {
+  std::vector<latecomer::SharedResult<double>> held;
+  for (int step = 0; step < 40; ++step) {
+    const std::vector<double> in(5000, step);
+    auto result = comm.allreduce_shared(in);
+    if (step % size == rank) held.push_back(std::move(result));
+  }
+  for (size_t i = 0; i < held.size(); ++i) {
+    EXPECT_EQ(std::ranges::count(held[i], (rank + i * size) * size), 5000);
+  }
+}
+
+TEST_F(Collectives, ReduceAndBroadcastAtAnyRoot) {
+  int root = 0;
+  for (const size_t count : kCounts) {
+    root = (root + 3) % size;
+    std::vector<double> data = input_of(rank, count);
+    dawdle();
+    comm.reduce(data, data, LC_SUM, root);
+    EXPECT_EQ(first_difference(data, rank == root ? total_of(size, count) : input_of(rank, count)),
+              "");
+    dawdle();
+    comm.broadcast(data, root);
+    EXPECT_EQ(first_difference(data, total_of(size, count)), "") << count;
+  }
+}
+
+TEST_F(Collectives, ReduceScatterThenAllgatherInPlace) {
+  for (const size_t total : kCounts) {
+    const size_t count = (total + size - 1) / size;
+    std::vector<double> data = input_of(rank, count * size);
+    const std::span<double> own = std::span(data).subspan(rank * count, count);
+    dawdle();
+    comm.reduce_scatter(data, own);
+    dawdle();
+    comm.allgather(own, data);
+    EXPECT_EQ(first_difference(data, total_of(size, count * size)), "") << count;
+  }
+}
+
+TEST_F(Collectives, OtherOperations) {
+  for (const size_t count : {1, 5000}) {
+    const auto reduced = [&](auto value, lc_op op) {
+      std::vector data(count, value);
+      comm.allreduce(data, data, op);
+      return data.back();
+    };
+    EXPECT_EQ(reduced(int64_t{rank} << 40, LC_SUM), int64_t{size} * (size - 1) << 39);
+    EXPECT_EQ(reduced(5 - rank, LC_MIN), 6 - size);
+    EXPECT_EQ(reduced(0.5F * rank, LC_MAX), 0.5F * (size - 1));
+    EXPECT_EQ(reduced(uint64_t{1} << rank, LC_BIT_OR), (uint64_t{1} << size) - 1);
+    EXPECT_EQ(reduced(7, LC_LOGICAL_AND), 1);
+    EXPECT_EQ(reduced(7, LC_LOGICAL_XOR), size % 2);
+    const latecomer::Indexed<double> own{rank >= size / 2 ? 1.0 : 0.0, rank};
+    EXPECT_EQ(reduced(own, LC_MAXLOC).index, size / 2);
+  }
+}
+
+TEST_F(Collectives, HaloWithUnevenRepeatedAndEmptyBlocks) {
+  const auto block = [&](int from, int index, int step) {
+    return tabulate((from * 7 + index * 3 + step) % 5 * 1001,
+                    [&](size_t i) { return value_of(from, i) + index + step; });
+  };
+  constexpr std::array kHops{0, 1, 1, 2, 5};
+  for (int step = 0; step < 20; ++step) {
+    std::array<std::vector<double>, kHops.size()> sent;
+    std::array<std::vector<double>, kHops.size()> received;
+    std::vector<lc_halo_send> sends;
+    std::vector<lc_halo_receive> receives;
+    for (size_t i = 0; i < kHops.size(); ++i) {
+      const int from = (rank + 5 * size - kHops[i]) % size;
+      sent[i] = block(rank, i, step);
+      received[i].resize(block(from, i, step).size());
+      sends.push_back(latecomer::send_to((rank + kHops[i]) % size, sent[i]));
+      receives.push_back(latecomer::receive_from(from, received[i]));
+    }
+    dawdle();
+    comm.halo(sends, receives);
+    for (size_t i = 0; i < kHops.size(); ++i) {
+      EXPECT_EQ(first_difference(received[i], block(receives[i].rank, i, step)), "");
+    }
+  }
+}
+
+TEST_F(Collectives, ManyRequestsCompleteInOrder) {
+  std::vector<std::vector<double>> data;
+  std::vector<latecomer::Request> requests;
+  for (size_t i = 0; i < 100; ++i) {
+    data.push_back(input_of(rank, i % 7 == 0 ? 20'000 : i % 33));
+    requests.push_back(comm.iallreduce(data[i], data[i]));
+    if (i % 10 == 0) dawdle();
+  }
+  requests.back().wait();
+  for (size_t i = 0; i < 100; ++i) {
+    EXPECT_EQ(first_difference(data[i], total_of(size, data[i].size())), "");
+    EXPECT_TRUE(requests[i].test());
+  }
+}
+
+TEST_F(Collectives, AStreamedRequestAdvancesWhileItsRankIsElsewhere) {
+  latecomer::Communicator other = comm.dup();
+  std::vector<double> data = input_of(rank, 3'000'000);
+  latecomer::Request request = comm.iallreduce(data, data);
+  if (rank != 0) request.wait();
+  other.barrier();
+  request.wait();
+  EXPECT_EQ(first_difference(data, total_of(size, data.size())), "");
+}
+
+TEST_F(Collectives, SplitOrdersByKeyAndItsPartsWorkAtOnce) {
+  std::optional<latecomer::Communicator> part = comm.split(rank == 3 ? -1 : rank % 2, -rank);
+  EXPECT_EQ(part.has_value(), rank != 3);
+  std::jthread other_thread([&] {
+    if (!part) return;
+    std::vector<int> expected;
+    for (int other = size - 1; other >= 0; --other) {
+      if (other != 3 && other % 2 == rank % 2) expected.insert(expected.end(), 3000, other);
+    }
+    const std::vector<int> own(3000, rank);
+    std::vector<int> all(own.size() * part->size());
+    part->allgather(own, all);
+    EXPECT_TRUE(all == expected);
+  });
+  for (int i = 0; i < 10; ++i) EXPECT_EQ(comm.allreduce(i), i * size);
+}
+
+// Nodes are then not runs of ranks.
+TEST_F(Collectives, BlocksOfRanksInAnyOrder) {
+  latecomer::Communicator mixed = comm.split(0, rank % 3).value();
+  const size_t count = 9001;
+  std::vector<double> data = input_of(mixed.rank(), count * size);
+  std::vector<double> own(count);
+  mixed.reduce_scatter(data, own);
+  mixed.allgather(own, data);
+  EXPECT_EQ(first_difference(data, total_of(size, data.size())), "");
+}
+
+TEST_F(Collectives, BaselinesAddUpToo) {
+  for (const char* schedule : {"binomial", "doubling", "halving", "grid"}) {
+    lc_comm* made = nullptr;
+    EXPECT_EQ(lc_comm_dup_baseline(comm.get(), schedule, &made), LC_OK);
+    latecomer::Communicator baseline(made);
+    for (const size_t count : kCounts) {
+      std::vector<double> data = input_of(rank, count);
+      dawdle();
+      baseline.allreduce(data, data);
+      EXPECT_EQ(first_difference(data, total_of(size, count)), "") << schedule << count;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace lc::test

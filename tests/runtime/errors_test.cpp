@@ -1,0 +1,147 @@
+#include <sys/mman.h>
+
+#include "runtime/job.hpp"
+
+namespace lc::test {
+namespace {
+
+using ::testing::Contains;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+class Errors : public Job {
+ protected:
+  void SetUp() override {
+    if (size < 2) GTEST_SKIP() << "one rank cannot disagree";
+  }
+
+  // One collective succeeds, and in the second the last rank does something else.
+  template <typename Usual, typename Odd>
+  void expect_mismatch(Usual usual, Odd odd) {
+    latecomer::Communicator doomed = comm.dup();
+    int one = 1;
+    latecomer::Request before = doomed.iallreduce({&one, 1}, std::span(&one, 1));
+    const latecomer::Failed failed =
+        failure_of([&] { rank == size - 1 ? odd(doomed) : usual(doomed); });
+    before.wait();
+    EXPECT_EQ(one, size);
+    EXPECT_EQ(failed.failure().cause, LC_CAUSE_MISMATCH) << failed.what();
+    EXPECT_EQ(failed.failure().sequence, 2);
+    EXPECT_THAT(failed.failure().ranks, Contains(size - 1));
+    EXPECT_THAT(failed.what(),
+                HasSubstr("rank " + std::to_string(rank) + " on " + comm.host(rank)));
+    EXPECT_THAT(failed.what(), HasSubstr("collective #"));
+    EXPECT_EQ(lc_barrier(doomed.get()), LC_ERR_FAILED);
+  }
+};
+
+auto allreduce(size_t count, lc_op op = LC_SUM) {
+  return [=](latecomer::Communicator& comm) {
+    std::vector<double> data(count);
+    comm.allreduce(data, data, op);
+  };
+}
+
+TEST_F(Errors, RanksDisagreeOnTheCount) {
+  expect_mismatch(allreduce(1), allreduce(2));
+  expect_mismatch(allreduce(600'000), allreduce(1));
+  expect_mismatch(allreduce(1000), allreduce(2'000'000));
+}
+
+TEST_F(Errors, RanksDisagreeOnTheOperationOrType) {
+  expect_mismatch(allreduce(5000), allreduce(5000, LC_MAX));
+  expect_mismatch(allreduce(1), [](auto& doomed) { (void)doomed.allreduce(int64_t{1}); });
+  expect_mismatch(allreduce(0), [](auto& doomed) { doomed.barrier(); });
+}
+
+TEST_F(Errors, HaloListsDoNotMatch) {
+  std::array<double, 4> block{};
+  const auto nothing = [](auto& doomed) { doomed.halo({}, {}); };
+  const std::array send{latecomer::send_to(0, block)};
+  const std::array receive{latecomer::receive_from(0, block)};
+  expect_mismatch(nothing, [&](auto& doomed) { doomed.halo(send, {}); });
+  expect_mismatch(nothing, [&](auto& doomed) { doomed.halo({}, receive); });
+}
+
+TEST_F(Errors, OneRanksBadArgumentsDoNotLeaveTheOthersWaiting) {
+  expect_mismatch(allreduce(1), [](auto& doomed) {
+    double out = 0;
+    EXPECT_EQ(lc_allreduce(doomed.get(), nullptr, &out, 1, LC_FLOAT64, LC_SUM), LC_ERR_ARGUMENT);
+    doomed.barrier();
+  });
+}
+
+TEST_F(Errors, BadArgumentsOnEveryRankLeaveTheCommunicatorWorking) {
+  std::array<double, 8> data{};
+  const auto expect_refused = [](lc_status status, const char* text) {
+    EXPECT_EQ(status, LC_ERR_ARGUMENT);
+    EXPECT_THAT(lc_last_error(), HasSubstr(text));
+  };
+  lc_comm* c = comm.get();
+  double* p = data.data();
+  expect_refused(lc_allreduce(c, p, nullptr, 4, LC_FLOAT64, LC_SUM), "output buffer is null");
+  expect_refused(lc_allreduce(c, p, p + 1, 4, LC_FLOAT64, LC_SUM), "overlap");
+  expect_refused(lc_allreduce(c, p, p, 4, LC_FLOAT64, LC_BIT_OR), "not defined");
+  expect_refused(lc_allreduce(c, p, p, UINT64_MAX, LC_FLOAT64, LC_SUM), "too large");
+  expect_refused(lc_broadcast(c, p, 4, LC_FLOAT64, size), "root");
+  expect_refused(lc_ibarrier(c, nullptr), "request");
+  const lc_halo_send stranger{-1, p, 8};
+  expect_refused(lc_halo(c, &stranger, 1, nullptr, 0), "neighbour");
+  expect_refused(lc_barrier(nullptr), "communicator is null");
+  expect_refused(lc_release(c, p), "no such shared result");
+  expect_refused(lc_free(c, p), "lc_alloc");
+  void* buffer = nullptr;
+  EXPECT_EQ(lc_alloc(c, uint64_t{1} << 60, &buffer), LC_ERR_RESOURCE);
+  EXPECT_EQ(comm.allreduce(1), size);
+}
+
+TEST_F(Errors, SurvivorsOfAnAbortShrinkAndGoOn) {
+  if (rank == 0) comm.abort();
+  const latecomer::Failed failed = failure_of([&] { comm.barrier(); });
+  EXPECT_EQ(failed.failure().cause, LC_CAUSE_ABORTED);
+  EXPECT_THAT(failed.failure().ranks, ElementsAre(0));
+  if (rank == 0) {
+    lc_comm* none = nullptr;
+    EXPECT_EQ(lc_comm_shrink(comm.get(), &none), LC_ERR_NO_QUORUM);
+    return;
+  }
+  dawdle();
+  latecomer::Communicator rest = comm.shrink();
+  EXPECT_EQ(rest.rank(), rank - 1);
+  std::vector<double> data = input_of(rest.rank(), 50'000);
+  rest.allreduce(data, data);
+  EXPECT_TRUE(data == total_of(size - 1, data.size()));
+}
+
+TEST_F(Errors, TheDumpSaysWhoIsAwaited) {
+  latecomer::Communicator side = comm.dup();
+  latecomer::Request request;
+  if (rank == 0) {
+    request = comm.ibarrier();
+    const int file = memfd_create("dump", 0);
+    comm.dump(file);
+    std::string text(4096, ' ');
+    text.resize(pread(file, text.data(), text.size(), 0));
+    close(file);
+    EXPECT_THAT(text, HasSubstr("#2 barrier"));
+    EXPECT_THAT(text, HasSubstr(comm.node(1) == 0 ? "waiting for rank" : "waiting for"));
+  }
+  side.barrier();
+  rank == 0 ? request.wait() : comm.barrier();
+}
+
+TEST_F(Errors, TheDeadlineNamesTheRankThatNeverCame) {
+  lc_config config = LC_CONFIG_INIT;
+  config.deadline_s = 3;
+  latecomer::Communicator impatient = latecomer::Communicator::init(config);
+  const auto enter = [&] { return failure_of([&] { impatient.barrier(); }).failure(); };
+  latecomer::Failure failure{};
+  if (rank != size - 1) failure = enter();
+  comm.barrier();
+  if (rank == size - 1) failure = enter();
+  EXPECT_EQ(failure.cause, LC_CAUSE_DEADLINE);
+  EXPECT_THAT(failure.ranks, ElementsAre(size - 1));
+}
+
+}  // namespace
+}  // namespace lc::test

@@ -1,0 +1,106 @@
+#include <sys/stat.h>
+
+#include <filesystem>
+#include <fstream>
+#include <numeric>
+
+#include "runtime/job.hpp"
+
+namespace lc::test {
+namespace {
+
+constexpr int64_t kMiB = 1 << 20;
+
+class Resources : public Job {
+ protected:
+  // The mean over ranks of private memory, and of the pages in their nodes' communicator files.
+  int64_t bytes_a_rank() {
+    comm.barrier();
+    int64_t bytes = private_bytes();
+    const bool first_on_node = rank == 0 || comm.node(rank) != comm.node(rank - 1);
+    for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+      std::error_code gone;
+      struct stat status {};
+      const bool ours = read_symlink(entry, gone).string().starts_with("/memfd:latecomer-comm");
+      if (ours && first_on_node && stat(entry.path().c_str(), &status) == 0)
+        bytes += status.st_blocks * 512;
+    }
+    return comm.allreduce(bytes) / size;
+  }
+
+  void step(std::span<double> vector) {
+    std::array<double, 16> ghost{};
+    const std::array send{latecomer::send_to((rank + 1) % size, vector.first(ghost.size()))};
+    const std::array receive{latecomer::receive_from((rank + size - 1) % size, ghost)};
+    double energy = 1;
+    const auto halo = comm.ihalo(send, receive);
+    const auto scalar = comm.iallreduce({&energy, 1}, std::span(&energy, 1));
+    comm.allreduce_shared(vector);
+  }
+
+ private:
+  static int64_t private_bytes() {
+    std::ifstream status("/proc/self/status");
+    std::string word;
+    while (status >> word && word != "RssAnon:") {
+    }
+    int64_t kibibytes = 0;
+    status >> kibibytes;
+    return kibibytes * 1024;
+  }
+};
+
+TEST_F(Resources, ThreeVectorsAndEightMebibytesARank) {
+  for (const int64_t vector_bytes : {4 * kMiB, 64 * kMiB}) {
+    std::mt19937_64 random(rank);
+    const auto wide = [&](size_t) {
+      return std::ldexp(1.0 + random() % (1ULL << 52), random() % 80);
+    };
+    const std::vector<double> in = tabulate(vector_bytes / 8, wide);
+    std::vector<double> out(in.size());
+    comm = comm.dup();
+    const int64_t before = bytes_a_rank();
+    for (int i = 0; i < 10; ++i) {
+      dawdle();
+      comm.allreduce(in, out);
+    }
+    EXPECT_LE(bytes_a_rank() - before, 8 * kMiB + 3 * vector_bytes);
+  }
+}
+
+// LATECOMER_INTERNAL_STEPS=1000000 makes this the long run.
+TEST_F(Resources, NothingGrowsWithTheSteps) {
+  const char* asked = std::getenv("LATECOMER_INTERNAL_STEPS");
+  const int steps = asked ? std::stoi(asked) : 20'000;
+  std::vector<double> vector = input_of(rank, 512);
+  for (int i = 0; i < 2000; ++i) step(vector);
+  const int64_t before = bytes_a_rank();
+  for (int i = 0; i < steps; ++i) step(vector);
+  EXPECT_LT(bytes_a_rank() - before, 128 * 1024);
+}
+
+TEST_F(Resources, CommunicatorsLeaveNothingBehind) {
+  const auto descriptors = [] {
+    return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));
+  };
+  for (int i = 0; i < 100; ++i) comm.dup();
+  const auto before = descriptors();
+  for (int i = 0; i < 1500; ++i) EXPECT_EQ(comm.dup().allreduce(1), size);
+  EXPECT_LE(descriptors(), before + 4);
+}
+
+class Huge : public Job {};
+
+TEST_F(Huge, AVectorBeyondFourGibibytes) {
+  constexpr size_t kCount = (size_t{1} << 32) + 1001;
+  std::vector<uint8_t> data(kCount, 1 << rank);
+  const auto marks = {size_t{0}, size_t{1} << 31, size_t{1} << 32, kCount - 1};
+  for (const size_t mark : marks) data[mark] = 16 << rank;
+  comm.allreduce(data, data, LC_SUM);
+  const int all = (1 << size) - 1;
+  EXPECT_EQ(std::ranges::count(data, all), kCount - marks.size());
+  for (const size_t mark : marks) EXPECT_EQ(data[mark], 16 * all);
+}
+
+}  // namespace
+}  // namespace lc::test
