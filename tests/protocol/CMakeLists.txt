@@ -1,3 +1,6 @@
+lc_component(test_node SOURCES test_node.cpp LINKS lc_protocol)
+target_include_directories(lc_test_node PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+
 lc_test(protocol
   SOURCES baselines_test.cpp fold_board_test.cpp grid_test.cpp participant_test.cpp test_cluster.cpp
-  LINKS lc_protocol)
+  LINKS lc_test_node)

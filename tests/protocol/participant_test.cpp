@@ -218,7 +218,7 @@ TEST_P(Halo, CommitsOnlyIfTheListsMatch) {
   const HaloBlock block{1, 2, 0};
   HaloLists sender;
   HaloLists receiver;
-  if (sent_bytes) sender.sends.push_back({block, TestCluster::payload_of(Bytes(*sent_bytes))});
+  if (sent_bytes) sender.sends.push_back({block, payload_of(Bytes(*sent_bytes))});
   if (expected_bytes) receiver.receives.push_back({block, *expected_bytes, 0});
   cluster.issue_halo(0, 1, {}, 0ms);
   cluster.issue_halo(1, 1, sender, 5ms);

@@ -1,17 +1,16 @@
 #pragma once
 
-#include <functional>
-#include <map>
+#include <deque>
 #include <random>
 
-#include "protocol/participant.hpp"
 #include "protocol/planner.hpp"
+#include "protocol/test_node.hpp"
 
 namespace lc::protocol {
 
 // Participants joined by a network that delays every message at random and loses half the express
 // ones. Each node stands for all its ranks, which arrive together. Sums are real.
-class TestCluster {
+class TestCluster : public TestNode::Surroundings {
  public:
   struct Sent {
     Time at;
@@ -23,7 +22,6 @@ class TestCluster {
 
   TestCluster(const std::vector<uint32_t>& ranks_by_node, uint64_t seed,
               Participant::Options options = {});
-  ~TestCluster();
 
   const Layout& layout() const { return layout_; }
 
@@ -35,25 +33,25 @@ class TestCluster {
   // Until nothing is left to do before `limit`.
   void run(Time limit = std::chrono::seconds(10));
 
-  Seq committed(NodeId node) const;
+  Seq committed(NodeId node) const { return ledgers_[node].committed(); }
   // The whole vector for a scheduled operation, and otherwise the small result.
-  const Bytes& result(NodeId node, Seq seq) const;
+  const Bytes& result(NodeId node, Seq seq) const { return nodes_[node].results().at(seq); }
   const std::vector<Sent>& sent() const { return sent_; }
   const std::vector<Complaint>& complaints() const { return complaints_; }
 
-  static Payload payload_of(Bytes bytes);
-
  private:
-  class Node;
-
-  void at(Time when, NodeId node, std::function<void()> action);
-  Duration jitter();
+  Time now() const override { return now_; }
+  Duration jitter() override;
+  void at(Time when, NodeId node, TestNode::Action action) override;
+  void carry(NodeId from, NodeId to, Urgency urgency, const Message& message,
+             Time arrival) override;
+  void on_complaint(NodeId node, Complaint complaint) override;
 
   Layout layout_;
-  Participant::Options options_;
   std::mt19937_64 random_;
-  std::vector<std::unique_ptr<Node>> nodes_;
-  std::multimap<Time, std::pair<NodeId, std::function<void()>>> events_;
+  std::vector<Ledger> ledgers_;
+  std::deque<TestNode> nodes_;
+  std::multimap<Time, std::pair<NodeId, TestNode::Action>> events_;
   Time now_{0};
   std::vector<Sent> sent_;
   std::vector<Complaint> complaints_;

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "protocol/participant.hpp"
+
+namespace lc::protocol {
+
+Payload payload_of(Bytes bytes);
+Layout layout_of(const std::vector<uint32_t>& ranks_by_node);
+
+// A Participant with a host that keeps everything in memory. Sums are real.
+class TestNode : Host {
+ public:
+  using Action = std::function<void()>;
+
+  // The time and the network. It calls `settle` after each action that it runs for a node.
+  class Surroundings {
+   public:
+    virtual ~Surroundings() = default;
+    virtual Time now() const = 0;
+    virtual Duration jitter() = 0;
+    virtual void at(Time when, NodeId node, Action action) = 0;
+    // Should end in `receive` on the node `to`, at `arrival` or later.
+    virtual void carry(NodeId from, NodeId to, Urgency urgency, const Message& message,
+                       Time arrival) = 0;
+    virtual void on_committed(NodeId /*node*/) {}
+    virtual void on_complaint(NodeId node, Complaint complaint) = 0;
+  };
+
+  TestNode(Surroundings& surroundings, const Layout& layout, NodeId self, Ledger& ledger,
+           Participant::Options options);
+
+  // The node's first rank enters.
+  void enter(Seq seq, const Operation& operation);
+  // All its ranks have entered. `inputs` has a whole vector for each rank of the communicator.
+  void arrive(Seq seq, const std::vector<Bytes>& inputs);
+  void exchange_halo(Seq seq, HaloLists lists);
+  // The message passes through its wire form.
+  void receive(NodeId from, const Message& message);
+  void settle();
+
+  // The whole vector for a scheduled operation, and otherwise the small result once committed.
+  const std::map<Seq, Bytes>& results() const { return results_; }
+
+ private:
+  void send(NodeId to, Urgency urgency, Message message) override;
+  void store_result(Seq seq, uint32_t piece, const Payload& payload) override;
+  void store_halo(Seq seq, Rank rank, uint32_t index, const Payload& payload) override;
+  void committed(Seq seq) override;
+  std::vector<Rank> absent_ranks(Seq seq) override;
+  void complain(Complaint complaint) override;
+
+  Time now() const { return surroundings_.now(); }
+  Bytes combine(const Operation& operation, uint32_t piece, std::span<const sum::Operand> operands,
+                sum::Form form) const;
+  Bytes fold(const Operation& operation, uint32_t piece, const std::vector<Bytes>& inputs) const;
+  Payload run(const Job& job) const;
+
+  Surroundings& surroundings_;
+  const Layout& layout_;
+  NodeId self_;
+  Ledger& ledger_;
+  Algorithm algorithm_;
+  Participant participant_;
+  std::map<Seq, Operation> operations_;
+  std::map<Seq, Bytes> results_;
+  Time alarm_ = kNever;
+};
+
+}  // namespace lc::protocol
