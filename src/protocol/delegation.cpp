@@ -4,11 +4,6 @@
 
 namespace lc::protocol {
 
-namespace {
-// A smaller lead is jitter, and not worth a delegate's extra hop.
-constexpr double kLeastLead = 0.25;
-}  // namespace
-
 Delegation::Delegation(std::span<const double> leads, uint32_t own_position) {
   const double n = leads.size();
   if (n <= 2) return;  // The delegate would be the only recipient.

@@ -22,6 +22,9 @@ namespace lc::protocol {
 
 class Delegation {
  public:
+  // A smaller lead is jitter, and not worth a delegate's extra hop.
+  static constexpr double kLeastLead = 0.25;
+
   // `leads` has a number from 0 to 1 for each position in the row; this node's is 0.
   Delegation(std::span<const double> leads, uint32_t own_position);
 

@@ -50,6 +50,7 @@ void GridSchedule::handle_message(NodeId from, Message message) {
     return;
   } else if (const auto* ahead = std::get_if<Ahead>(&message.topic)) {
     neighbour(from).lead = std::max(neighbour(from).lead, ahead->percent / 100.0);
+    delegation_.reset();
   } else if (std::holds_alternative<Present>(message.topic)) {
     handle_present(from);
   }
@@ -59,6 +60,7 @@ void GridSchedule::handle_contribution(NodeId from, uint32_t piece, Addend adden
   const NodeId owner = row_owner(piece);
   if (owner == channel_.self() && row_nodes_.contains(from)) {
     neighbour(from).ranks_received += addend.ranks;
+    ranks_received_ += addend.ranks;
   }
   if (neighbour(owner).present) {
     contribute(owner, Urgency::kHandover, piece, std::move(addend));
@@ -103,13 +105,7 @@ void GridSchedule::pass_on_if_complete(uint32_t piece) {
 
 void GridSchedule::handle_present(NodeId owner) {
   if (std::exchange(neighbour(owner).present, true)) return;
-  if (!neighbour(owner).held.empty()) {
-    // What has left our socket buffers is unknown, but in a row everyone sends at the same pace.
-    uint64_t received = 0;
-    for (const Neighbour& other : neighbours_) received += other.ranks_received;
-    const uint64_t expected = uint64_t{pieces_owned()} * channel_.layout().ranks_in(row_nodes_);
-    if (received > 0 && received * 4 >= expected) tell_ahead(owner, 1.0 * received / expected);
-  }
+  tell_ahead(owner);
   for (auto& [piece, addend] : std::exchange(neighbour(owner).held, {})) {
     contribute(owner, Urgency::kContribution, piece, std::move(addend));
   }
@@ -127,14 +123,24 @@ void GridSchedule::hand_over(uint32_t piece) {
 
 void GridSchedule::handle_lull() {
   if (!adaptive_) return;
+  for (uint32_t piece = 0; piece < channel_.operation().piece_count(); ++piece) {
+    if (!neighbour(row_owner(piece)).present) yield_to_better_stand_in(piece);
+  }
   for (NodeId owner = row_nodes_.first; owner < row_nodes_.end; ++owner) {
+    if (!neighbour(owner).present) tell_ahead(owner);
     for (auto& [piece, addend] : std::exchange(neighbour(owner).held, {})) {
-      const NodeId stand_in = stand_in_for(piece);
-      if (stand_in != channel_.self()) tell_ahead(owner, 1);
-      contribute(stand_in, Urgency::kContribution, piece, std::move(addend));
+      contribute(stand_in_for(piece), Urgency::kContribution, piece, std::move(addend));
     }
   }
   sums_.handle_lull();
+}
+
+// Nodes that came one by one chose different stand-ins. Scores only rise, so this ends.
+void GridSchedule::yield_to_better_stand_in(uint32_t piece) {
+  if (!sums_.is_one_addend(piece)) return;
+  const NodeId best = stand_in_for(piece);
+  if (best == channel_.self()) return;
+  contribute(best, Urgency::kContribution, piece, std::move(sums_.take_idle(piece).front()));
 }
 
 // The highest score wins, so nodes that see nearly the same neighbours mostly choose the same one.
@@ -147,9 +153,17 @@ NodeId GridSchedule::stand_in_for(uint32_t piece) const {
   return best;
 }
 
-void GridSchedule::tell_ahead(NodeId node, double lead) {
-  if (std::exchange(neighbour(node).told_ahead, true)) return;
-  channel_.tell(node, Ahead{static_cast<uint32_t>(100 * lead)});
+// How much has really left this node is hidden in buffers, but a row sends at one pace, so what has
+// come from the others is a good measure.
+void GridSchedule::tell_ahead(NodeId late) {
+  if (!contributing_) return;
+  const Layout& layout = channel_.layout();
+  const uint64_t others = layout.ranks_in(row_nodes_) - layout.ranks_on(late).size() -
+                          layout.ranks_on(channel_.self()).size();
+  const double lead = std::min(1.0, ranks_received_ / std::max(1.0, 1.0 * others * pieces_owned()));
+  if (lead < neighbour(late).told_lead + Delegation::kLeastLead) return;
+  neighbour(late).told_lead = lead;
+  channel_.tell(late, Ahead{static_cast<uint32_t>(100 * lead)});
 }
 
 void GridSchedule::note_leads() {

@@ -40,7 +40,7 @@ class GridSchedule final : public Schedule {
   // Another node of this row, or this one.
   struct Neighbour {
     bool present = false;
-    bool told_ahead = false;
+    double told_lead = 0;         // Ours.
     uint64_t ranks_received = 0;  // From it, over all pieces.
     double lead = 0;
     std::vector<std::pair<uint32_t, Addend>> held;  // For it, by piece.
@@ -59,8 +59,9 @@ class GridSchedule final : public Schedule {
   // Stand-ins.
   void handle_present(NodeId owner);
   NodeId stand_in_for(uint32_t piece) const;
+  void yield_to_better_stand_in(uint32_t piece);
   void hand_over(uint32_t piece);
-  void tell_ahead(NodeId node, double lead);
+  void tell_ahead(NodeId late);
 
   // On the way down.
   void note_leads();
@@ -77,6 +78,7 @@ class GridSchedule final : public Schedule {
   PieceSums sums_;
   std::vector<bool> result_awaited_;  // By piece.
   uint32_t results_missing_ = 0;
+  uint64_t ranks_received_ = 0;  // From the row, for the pieces that this node owns.
   bool contributing_ = false;
   std::optional<Delegation> delegation_;
 };

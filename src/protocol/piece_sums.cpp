@@ -77,6 +77,11 @@ std::optional<Addend> PieceSums::take_complete(uint32_t piece) {
   return total;
 }
 
+bool PieceSums::is_one_addend(uint32_t piece) const {
+  const auto found = sums_.find(piece);
+  return found != sums_.end() && !found->second.running && found->second.addends.size() == 1;
+}
+
 std::vector<Addend> PieceSums::take_idle(uint32_t piece) {
   const auto found = sums_.find(piece);
   if (found == sums_.end()) return {};
