@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "workload/csv_reader.hpp"
+#include "workload/key_file.hpp"
 
 namespace lc::workload {
 namespace {
@@ -21,61 +22,8 @@ constexpr std::array<std::string_view, 9> kKeys = {"name",         "ranks",     
                                                    "steps",        "compute_us", "halo_bytes",
                                                    "vector_bytes", "data",       "seed"};
 
-// workload.toml, with every complaint naming the line and the key.
-class KeyFile {
- public:
-  explicit KeyFile(const fs::path& path) : path_(path.string()) {
-    std::ifstream file(path);
-    if (!file) throw_errno(LC_ERR_ARGUMENT, "read " + path_);
-    try {
-      table_ = toml::parse(file);
-    } catch (const toml::parse_error& error) {
-      fail_at(error.source(), error.description());
-    }
-    for (const auto& [key, node] : table_) {
-      if (std::ranges::count(kKeys, key.str()) != 0) continue;
-      fail_at(key.source(),
-              fmt::format("unknown key '{}'; the keys are {}", key.str(), fmt::join(kKeys, ", ")));
-    }
-  }
-
-  int64_t integer(std::string_view key, int64_t least, int64_t most) const {
-    const auto value = node(key).value_exact<int64_t>();
-    if (value && *value >= least && *value <= most) return *value;
-    fail(key, fmt::format("a whole number from {} to {}", least, most));
-  }
-
-  Duration time(std::string_view key) const {
-    const auto us = node(key).value<double>();
-    if (us && *us >= 0 && *us <= kMaxTimeUs) return from_us(*us);
-    fail(key, fmt::format("a number from 0 to {:g}", kMaxTimeUs));
-  }
-
-  std::string text(std::string_view key) const {
-    if (auto value = node(key).value_exact<std::string>()) return *value;
-    fail(key, "a string");
-  }
-
-  [[noreturn]] void fail(std::string_view key, std::string_view expected) const {
-    fail_at(node(key).source(), fmt::format("{} must be {}", key, expected));
-  }
-
- private:
-  const toml::node& node(std::string_view key) const {
-    if (const toml::node* found = table_.get(key)) return *found;
-    throw Error(LC_ERR_ARGUMENT, fmt::format("{}: the key '{}' is missing", path_, key));
-  }
-
-  [[noreturn]] void fail_at(const toml::source_region& where, std::string_view complaint) const {
-    throw Error(LC_ERR_ARGUMENT, fmt::format("{}:{}: {}", path_, where.begin.line, complaint));
-  }
-
-  std::string path_;
-  toml::table table_;
-};
-
 Workload read_keys(const fs::path& path) {
-  const KeyFile keys(path);
+  const KeyFile keys(path, kKeys);
   Workload workload;
   workload.name = keys.text("name");
   workload.ranks = keys.integer("ranks", 1, kMaxRanks);
