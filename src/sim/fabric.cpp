@@ -1,0 +1,211 @@
+#include "sim/fabric.hpp"
+
+#include <algorithm>
+
+#include "base/hash.hpp"
+#include "sim/noise.hpp"
+
+namespace lc::sim {
+
+Fabric::Fabric(const FabricFigures& figures, std::vector<SpareCapacity> spare, Options options,
+               Events& events, Listener& listener)
+    : figures_(figures),
+      spare_(std::move(spare)),
+      events_(events),
+      listener_(listener),
+      nodes_(spare_.size()),
+      leaves_(ceil_div(nodes_, figures.nodes_per_leaf)),
+      train_bytes_(figures.wire_bytes(figures.packet_bytes) * options.train_packets),
+      packet_time_(
+          std::max(Duration(1), figures.link.time_for(figures.wire_bytes(figures.packet_bytes)))),
+      drop_depth_(figures.link.time_for(figures.port_buffer_bytes)),
+      ports_(2 * (nodes_ + leaves_)),
+      jitter_state_(mix(options.seed)) {
+  const double spine_links = figures.nodes_per_leaf / figures.oversubscription;
+  trunk_rate_ = {figures.link.bytes_per_ns * spine_links};
+  trunk_buffer_bytes_ = leaves_ > 1 ? figures.port_buffer_bytes * spine_links : 0;
+}
+
+void Fabric::send(Transfer transfer) {
+  transfer.posted = events_.now();
+  Port& card = ports_[transfer.from];
+  const Train whole{transfers_.put(transfer), transfer.to, figures_.wire_bytes(transfer.bytes)};
+  (transfer.bulk ? card.queue : card.urgent).push(whole);
+  serve(transfer.from);
+}
+
+Duration Fabric::queue_delay(NodeId node) const {
+  const Time empty_at = ports_[nodes_ + node].free_at;
+  if (empty_at <= events_.now()) return Duration::zero();
+  return spare_[node].work_between(events_.now(), empty_at);
+}
+
+Fabric::PortId Fabric::next_port(PortId id, NodeId to) const {
+  const PortId first_up = 2 * nodes_;
+  const PortId first_down = first_up + leaves_;
+  if (is_card(id)) return leaf_of(id) == leaf_of(to) ? nodes_ + to : first_up + leaf_of(id);
+  return id < first_down ? first_down + leaf_of(to) : nodes_ + to;
+}
+
+// ---- Cards and trunks ----
+
+void Fabric::serve(PortId id) {
+  Port& port = ports_[id];
+  if (port.paused) return;
+  while (!port.urgent.empty()) {
+    if (!start_urgent(id)) return;
+  }
+  while (!port.queue.empty()) {
+    if (port.free_at > events_.now()) return serve_when_free(id);
+    if (!(is_card(id) ? start_bulk(id) : start_on_trunk(id))) return;
+  }
+}
+
+void Fabric::serve_when_free(PortId id) {
+  Port& port = ports_[id];
+  if (std::exchange(port.will_serve, true)) return;
+  const Leg leg = is_card(id) ? Leg{port.free_at, Stage::kLink, id}
+                              : Leg{port.free_at, Stage::kQueue, port.queue.front().to};
+  events_.schedule<&Fabric::on_free>(this, id, leg);
+}
+
+void Fabric::on_free(PortId id) {
+  ports_[id].will_serve = false;
+  serve(id);
+}
+
+bool Fabric::start_urgent(NodeId card) {
+  Port& port = ports_[card];
+  const PortId next = next_port(card, port.urgent.front().to);
+  if (!may_enter(next, card)) return false;
+  Train train = port.urgent.pop();
+  const Time now = events_.now();
+  const Time packet_end = port.free_at > now ? now + (port.free_at - now) % packet_time_ : now;
+  const Duration work = figures_.link.time_for(train.bytes);
+  train.left = now;
+  train.tail = port.urgent_free_at =
+      spare_[card].finish(std::max(packet_end, port.urgent_free_at), work);
+  port.free_at = spare_[card].finish(std::max(port.free_at, now), work);
+  enter(next, train);
+  return true;
+}
+
+bool Fabric::start_bulk(NodeId card) {
+  Port& port = ports_[card];
+  Train& rest = port.queue.front();
+  const PortId next = next_port(card, rest.to);
+  if (!may_enter(next, card)) return false;
+  Train train = rest;
+  train.bytes = std::min(rest.bytes, train_bytes_);
+  train.last = train.bytes == rest.bytes;
+  train.left = events_.now();
+  train.tail = port.free_at = spare_[card].finish(train.left, figures_.link.time_for(train.bytes));
+  rest.bytes -= train.bytes;
+  rest.first = false;
+  if (train.last) {
+    port.queue.pop();
+    train.tail = std::max(train.tail, transfers_[train.transfer].written);
+    events_.schedule<&Fabric::on_sent>(this, train.transfer, Leg{train.tail, Stage::kLink, card});
+  }
+  enter(next, train);
+  return true;
+}
+
+bool Fabric::start_on_trunk(PortId id) {
+  Port& port = ports_[id];
+  const PortId next = next_port(id, port.queue.front().to);
+  if (!may_enter(next, id)) return false;
+  Train train = port.queue.pop();
+  port.queued_bytes -= train.bytes;
+  port.free_at = events_.now() + trunk_rate_.time_for(train.bytes);
+  train.tail = std::max(train.tail, port.free_at);
+  resume_when_room(id);
+  enter(next, train);
+  return true;
+}
+
+// ---- Backpressure ----
+
+bool Fabric::is_full(PortId id) const {
+  if (!is_drop(id)) return ports_[id].queued_bytes >= trunk_buffer_bytes_;
+  return ports_[id].free_at > events_.now() + drop_depth_ && queue_delay(id - nodes_) > drop_depth_;
+}
+
+// Pauses the feeder if not. Paused feeders get in by turns, one train each.
+bool Fabric::may_enter(PortId id, PortId feeder) {
+  Port& port = ports_[id];
+  if (!is_full(id) && (port.feeders.empty() || resumed_ == feeder)) return true;
+  ++pauses_;
+  ports_[feeder].paused = true;
+  port.feeders.push(feeder);
+  resume_when_room(id);
+  return false;
+}
+
+void Fabric::resume_when_room(PortId id) {
+  Port& port = ports_[id];
+  if (port.feeders.empty() || port.will_resume) return;
+  Leg leg{events_.now(), Stage::kQueue, 0};
+  if (is_drop(id)) {
+    leg.node = id - nodes_;
+    const Duration excess = queue_delay(leg.node) - drop_depth_;
+    if (excess > Duration::zero()) leg.end = spare_[leg.node].finish(leg.end, excess);
+  } else if (is_full(id)) {
+    return;  // Until the trunk moves.
+  }
+  port.will_resume = true;
+  events_.schedule<&Fabric::on_room>(this, id, leg);
+}
+
+void Fabric::on_room(PortId id) {
+  Port& port = ports_[id];
+  while (!port.feeders.empty() && !is_full(id)) {
+    resumed_ = port.feeders.pop();
+    ports_[resumed_].paused = false;
+    serve(resumed_);
+  }
+  resumed_ = UINT32_MAX;
+  port.will_resume = false;
+  resume_when_room(id);
+}
+
+// ---- Arrival ----
+
+void Fabric::enter(PortId id, const Train& train) {
+  if (is_drop(id)) return enter_drop(train);
+  ports_[id].queue.push(train);
+  ports_[id].queued_bytes += train.bytes;
+  serve(id);
+}
+
+void Fabric::enter_drop(const Train& train) {
+  const Time start = events_.now() + queue_delay(train.to);
+  const Duration work = figures_.link.time_for(train.bytes);
+  Time& empty_at = ports_[nodes_ + train.to].free_at;
+  empty_at = spare_[train.to].finish(std::max(empty_at, events_.now()), work);
+  if (!train.first && !train.last) return;
+
+  Transfer& transfer = transfers_[train.transfer];
+  const Duration latency = leaf_of(transfer.from) == leaf_of(transfer.to)
+                               ? figures_.same_leaf_latency
+                               : figures_.cross_leaf_latency;
+  if (train.first) transfer.head_arrived = start + latency;
+  if (!train.last) return;
+  transfer.queued = start - train.left;
+  const Time end = std::max(start + work, train.tail);
+  const bool bulk = transfer.bulk;
+  events_.schedule<&Fabric::on_delivered>(
+      this, train.transfer, Leg{start, bulk ? Stage::kQueue : Stage::kControlQueue, train.to},
+      Leg{end, bulk ? Stage::kLink : Stage::kControl, transfer.from},
+      Leg{with_jitter(transfer, end + latency), bulk ? Stage::kLatency : Stage::kControl,
+          train.to});
+}
+
+Time Fabric::with_jitter(const Transfer& transfer, Time arrival) {
+  if (figures_.jitter == Duration::zero()) return arrival;
+  Time& last = last_arrival_[(uint64_t{transfer.from} * nodes_ + transfer.to) * 2 + transfer.bulk];
+  last = std::max(last, arrival + exponential_delay(figures_.jitter, mix(jitter_state_++)));
+  return last;
+}
+
+}  // namespace lc::sim

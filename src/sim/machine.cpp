@@ -1,0 +1,80 @@
+#include "sim/machine.hpp"
+
+#include <array>
+
+#include "workload/key_file.hpp"
+#include "workload/workload.hpp"
+
+namespace lc::sim {
+namespace {
+
+using workload::KeyFile;
+
+constexpr auto kKeys = std::to_array<std::string_view>(
+    {"cluster.nodes", "cluster.ranks_per_node", "fabric.nodes_per_leaf", "fabric.oversubscription",
+     "fabric.link_gbit", "fabric.same_leaf_latency_us", "fabric.cross_leaf_latency_us",
+     "fabric.jitter_us", "fabric.port_buffer_bytes", "fabric.packet_bytes", "fabric.header_bytes",
+     "host.cores", "host.core_copy_gbyte", "host.node_memory_gbyte", "host.message_cpu_us",
+     "host.byte_cpu_ns", "host.shared_memory_latency_us", "host.wake_us", "host.jitter_us"});
+
+constexpr double kSlowest = 1e-3;  // In gigabits or gigabytes a second.
+constexpr double kFastest = 1e6;
+constexpr int64_t kMostPacketBytes = kMiB;
+
+Duration time_or_zero(const KeyFile& keys, std::string_view key) {
+  return keys.has(key) ? keys.time(key) : Duration::zero();
+}
+
+FabricFigures read_fabric(const KeyFile& keys) {
+  FabricFigures fabric;
+  fabric.link = {keys.number("fabric.link_gbit", kSlowest, kFastest) / 8};
+  fabric.same_leaf_latency = fabric.cross_leaf_latency = keys.time("fabric.same_leaf_latency_us");
+  if (keys.has("fabric.nodes_per_leaf") || keys.has("fabric.cross_leaf_latency_us") ||
+      keys.has("fabric.oversubscription")) {
+    fabric.nodes_per_leaf = keys.integer("fabric.nodes_per_leaf", 1, workload::kMaxRanks);
+    fabric.cross_leaf_latency = keys.time("fabric.cross_leaf_latency_us");
+  }
+  if (fabric.cross_leaf_latency < fabric.same_leaf_latency) {
+    keys.fail("fabric.cross_leaf_latency_us", "at least fabric.same_leaf_latency_us");
+  }
+  if (keys.has("fabric.oversubscription")) {
+    fabric.oversubscription = keys.number("fabric.oversubscription", 1, fabric.nodes_per_leaf);
+  }
+  fabric.jitter = time_or_zero(keys, "fabric.jitter_us");
+  if (keys.has("fabric.packet_bytes")) {
+    fabric.packet_bytes = keys.integer("fabric.packet_bytes", 64, kMostPacketBytes);
+  }
+  fabric.header_bytes = keys.integer("fabric.header_bytes", 0, fabric.packet_bytes);
+  fabric.port_buffer_bytes = keys.integer(
+      "fabric.port_buffer_bytes", fabric.wire_bytes(fabric.packet_bytes), workload::kMaxBytes);
+  return fabric;
+}
+
+HostFigures read_host(const KeyFile& keys, Rate link) {
+  HostFigures host;
+  host.cores = keys.integer("cluster.ranks_per_node", 1, workload::kMaxRanks);
+  if (keys.has("host.cores")) host.cores = keys.integer("host.cores", 1, workload::kMaxRanks);
+  host.core_copy = {keys.number("host.core_copy_gbyte", kSlowest, kFastest)};
+  host.memory = {keys.number("host.node_memory_gbyte", kSlowest, kFastest)};
+  if (host.memory.bytes_per_ns < 2 * link.bytes_per_ns) {
+    keys.fail("host.node_memory_gbyte", "enough to feed the link in both directions");
+  }
+  host.message_cpu = keys.time("host.message_cpu_us");
+  if (keys.has("host.byte_cpu_ns")) host.byte_cpu_ns = keys.number("host.byte_cpu_ns", 0, 1e3);
+  host.shared_memory_latency = keys.time("host.shared_memory_latency_us");
+  host.wake = time_or_zero(keys, "host.wake_us");
+  host.jitter = time_or_zero(keys, "host.jitter_us");
+  return host;
+}
+
+}  // namespace
+
+Machine read_machine(const std::filesystem::path& path) {
+  const KeyFile keys(path, kKeys);
+  // Only for the reader: a workload brings its own number of nodes.
+  if (keys.has("cluster.nodes")) keys.integer("cluster.nodes", 1, workload::kMaxRanks);
+  const FabricFigures fabric = read_fabric(keys);
+  return {fabric, read_host(keys, fabric.link)};
+}
+
+}  // namespace lc::sim

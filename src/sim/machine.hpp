@@ -1,0 +1,56 @@
+#pragma once
+
+// The figures of a modelled cluster. docs/simulator.md describes the file that holds them.
+
+#include <filesystem>
+
+#include "base/types.hpp"
+
+namespace lc::sim {
+
+// A speed, which turns bytes into time.
+struct Rate {
+  double bytes_per_ns = 1;  // That is, gigabytes a second.
+
+  Duration time_for(double bytes) const {
+    // NOLINTNEXTLINE(bugprone-incorrect-roundings): never negative, and llround is a library call.
+    return Duration(static_cast<int64_t>(bytes / bytes_per_ns + 0.5));
+  }
+};
+
+struct FabricFigures {
+  uint32_t nodes_per_leaf = UINT32_MAX;  // By default, one switch.
+  double oversubscription = 1;           // A leaf's links to nodes, over its links to spines.
+  Rate link;
+  Duration same_leaf_latency{0};
+  Duration cross_leaf_latency{0};
+  Duration jitter{0};  // The mean of an exponential delay added to each message.
+  uint64_t port_buffer_bytes = 0;
+  uint32_t packet_bytes = 4096;
+  uint32_t header_bytes = 0;
+
+  uint64_t wire_bytes(uint64_t bytes) const {
+    return bytes + header_bytes * ceil_div(bytes, packet_bytes);
+  }
+};
+
+struct HostFigures {
+  uint32_t cores = 1;
+  Rate core_copy;
+  Rate memory;  // Reads plus writes.
+  Duration message_cpu{0};
+  double byte_cpu_ns = 0;  // Like message_cpu, for each byte of a message.
+  Duration shared_memory_latency{0};
+  Duration wake{0};    // Of a thread that has gone to sleep.
+  Duration jitter{0};  // The mean of an exponential delay added to each rank's compute.
+};
+
+struct Machine {
+  FabricFigures fabric;
+  HostFigures host;
+};
+
+// Throws lc::Error naming the file, the line and the key that is wrong.
+Machine read_machine(const std::filesystem::path& path);
+
+}  // namespace lc::sim
