@@ -4,6 +4,7 @@ add_executable(latecomer_cli
   main.cpp
   run_command.cpp
   settings_command.cpp
+  sim_command.cpp
   workload_command.cpp
 )
 set_target_properties(latecomer_cli PROPERTIES OUTPUT_NAME latecomer)
@@ -12,6 +13,7 @@ target_link_libraries(latecomer_cli PRIVATE
   CLI11::CLI11
   lc_base
   lc_launch
+  lc_sim
   lc_workload
 )
 if(TARGET latecomer)

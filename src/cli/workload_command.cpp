@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "cli/commands.hpp"
+#include "cli/option_types.hpp"
 #include "workload/folder.hpp"
 #include "workload/generate.hpp"
 
@@ -60,28 +61,14 @@ void run(const WorkloadOptions& options) {
              workload.bursts.size());
 }
 
-template <typename Target>
-CLI::Option* add_time(CLI::App& command, const char* flag, Target& time, const char* help) {
-  return command
-      .add_option_function<double>(
-          flag, [&time](double us) { time = from_us(us); }, help)
-      ->check(CLI::Range(0.0, kMaxTimeUs).description(""));
-}
-
 void add_shape_options(CLI::App& command, WorkloadOptions& options) {
   const auto count = CLI::Range(1U, kMaxRanks).description("");
-  const auto bytes = CLI::Range(uint64_t{0}, kMaxBytes).description("");
-  const auto units = CLI::AsSizeValue(/*kb_is_1000=*/false).description("");
   command.add_option("--ranks", options.ranks, "[8192]")->check(count);
   command.add_option("--ranks-per-node", options.ranks_per_node, "[8]")->check(count);
   command.add_option("--steps", options.steps, "[200]")->check(count);
   add_time(command, "--compute-us", options.compute, "Of a rank that is on time [700]");
-  command.add_option("--halo-bytes", options.halo_bytes, "To each of six neighbours [16K]")
-      ->transform(units)
-      ->check(bytes);
-  command.add_option("--vector-bytes", options.vector_bytes, "[4M]")
-      ->transform(units)
-      ->check(bytes);
+  add_size(command, "--halo-bytes", options.halo_bytes, "To each of six neighbours [16K]");
+  add_size(command, "--vector-bytes", options.vector_bytes, "[4M]");
   command.add_option("--data", options.data, "[forces]")
       ->check(
           CLI::IsMember(std::vector<std::string>(kDataKindNames.begin(), kDataKindNames.end())));

@@ -69,7 +69,7 @@ class Events {
   static constexpr size_t kSlots = 256;
 
   void extend(Event& event, Leg leg) {
-    links_.push_back({leg.end, event.cause, leg.node, leg.stage});
+    links_.push_back(Link{leg.end, event.cause, leg.node, leg.stage});
     event.cause = first_link_ + links_.size() - 1;
     event.at = leg.end;
   }

@@ -1,0 +1,19 @@
+lc_component(sim
+  SOURCES
+    costs.cpp
+    crew.cpp
+    engine.cpp
+    events.cpp
+    fabric.cpp
+    floor.cpp
+    halo_lists.cpp
+    machine.cpp
+    program.cpp
+    simulation.cpp
+    site.cpp
+    spare_capacity.cpp
+    summary.cpp
+    values.cpp
+    workbench.cpp
+    world.cpp
+  LINKS lc_base lc_protocol lc_sum lc_workload)

@@ -1,0 +1,68 @@
+#pragma once
+
+// The ranks of one node. Each computes, posts the step's operations, and waits for them. As in
+// runtime::Communicator, a waiting rank takes the first there is of: finishing or posting an
+// operation of its own; a job; a final fold; copying a piece of its result out; an early fold.
+
+#include "sim/workbench.hpp"
+
+namespace lc::sim {
+
+class Node;
+
+class Crew {
+ public:
+  Crew(World& world, Node& node);
+
+  void start();
+  // Puts waiting ranks to work, as far as there are cores.
+  void dispatch();
+  // The engine takes the core of a rank that is using it.
+  void interrupt(Duration time);
+  std::vector<Rank> absent_from(Seq seq) const;
+
+ private:
+  enum class Task : uint8_t { kGone, kNone, kCompute, kPost, kCopyIn, kWork, kCopyOut, kReturn };
+
+  struct Member {
+    Rank rank;
+    Task task = Task::kNone;
+    Time until{0};  // The end of its task, or of the last one.
+    Seq posted = 0;
+    Seq finished = 0;
+    uint32_t ticket = 0;      // In the last operation posted...
+    uint32_t to_copy_in = 0;  // ...of which so many pieces are not in shared memory yet.
+    uint32_t copied_out = 0;  // Pieces of the first operation not finished.
+    std::optional<Work> work;
+  };
+
+  bool copies(const Site& site) const;
+  bool may_post(const Member& member) const;
+  void start_own(Member& member);
+  void start_copy_out(Member& member);
+  Effort copy_of(const Site& site, uint32_t pieces) const;
+  Effort halo_copy() const;
+  void start_work(Member& member, Work work);
+  void start_compute(Member& member);
+  void start(Member& member, Task task, Stage stage, Effort effort, int handoffs);
+  bool offer(void (Crew::*starter)(Member&));
+  void offer_work(std::optional<Work> (Workbench::*claim)());
+  void set_alarm();
+
+  void on_done(uint32_t index);
+  void end_task(Member& member, Task task);
+  void post(Member& member);
+  void finish(Member& member);
+  void on_alarm(uint32_t);
+
+  World& world_;
+  Node& node_;
+  std::vector<Member> members_;
+  uint32_t idle_ = 0;
+  // Whether an idle rank may have something of its own to do.
+  bool own_due_ = false;
+  bool copies_due_ = false;
+  Time alarm_ = kNever;
+};
+
+}  // namespace lc::sim

@@ -1,0 +1,211 @@
+#include "sim/engine.hpp"
+
+#include "base/error.hpp"
+#include "sim/halo_lists.hpp"
+#include "sim/node.hpp"
+
+namespace lc::sim {
+
+using protocol::Message;
+using protocol::Payload;
+
+namespace {
+
+constexpr CommId kComm = 1;
+
+protocol::Participant::Options options_of(const Scenario& scenario) {
+  const auto& [fabric, host] = scenario.machine;
+  const Duration round_trip =
+      2 * (fabric.cross_leaf_latency + fabric.jitter + 2 * host.message_cpu);
+  return {scenario.algorithm(), scenario.choices.patience.value_or(round_trip)};
+}
+
+uint64_t size_of(const Message& message) {
+  thread_local Bytes head;
+  head.clear();
+  encode(message, head);
+  return head.size() + (message.payload ? message.payload->bytes : 0);
+}
+
+Stage cpu_stage(const Transfer& transfer) {
+  return transfer.bulk ? Stage::kMessageCpu : Stage::kControl;
+}
+
+}  // namespace
+
+Engine::Engine(World& world, Node& node)
+    : world_(world),
+      node_(node),
+      participant_(world.layout, node.id, ledger_, *this, options_of(world.scenario)) {}
+
+// ---- The participant's host ----
+
+void Engine::send(NodeId to, protocol::Urgency urgency, Message message) {
+  outbox_.push({world_.layout.ranks_on(to)[0], kComm, urgency, std::move(message)});
+}
+
+void Engine::store_result(Seq seq, uint32_t piece, const Payload& payload) {
+  node_.workbench.store_result(seq, piece, payload);
+}
+
+void Engine::store_halo(Seq seq, Rank rank, uint32_t index, const Payload& payload) {
+  node_.workbench.site(seq).store_halo(rank, index, payload);
+}
+
+void Engine::committed(Seq seq) { node_.workbench.commit(seq, ledger_.result(seq)); }
+
+std::vector<Rank> Engine::absent_ranks(Seq seq) { return node_.crew.absent_from(seq); }
+
+void Engine::complain(protocol::Complaint complaint) {
+  throw Error(LC_ERR_ARGUMENT, "the protocol gave up: " + complaint.detail);
+}
+
+// ---- News ----
+
+void Engine::catch_up() {
+  const auto is_due = [&] { return timeout_ <= world_.now(); };
+  if (busy_ || (notices_.empty() && arrived_.empty() && !is_due())) return;
+  if (const Duration wake = node_.cores.wake_time(idle_since_); wake > Duration::zero()) {
+    busy_ = true;
+    world_.events.schedule<&Engine::on_free>(this, 0,
+                                             Leg{world_.now() + wake, Stage::kHandoff, node_.id});
+    return;
+  }
+  idle_since_ = world_.now();
+  while (!notices_.empty()) {
+    std::visit([this](auto news) { handle(std::move(news)); }, notices_.pop());
+  }
+  // A message that is waiting may be the one whose absence the timer is about.
+  if (is_due() && arrived_.empty()) participant_.handle_timeout(world_.now());
+}
+
+void Engine::handle(notice::Entry entry) {
+  participant_.handle_entry(world_.now(), entry.seq, node_.workbench.site(entry.seq).operation);
+}
+
+void Engine::handle(notice::Halo halo) {
+  participant_.handle_halo(world_.now(), halo.seq, halo.rank,
+                           halo_lists(world_, halo.rank, world_.program.step_of(halo.seq)));
+}
+
+void Engine::handle(notice::Local local) {
+  participant_.handle_local(world_.now(), local.seq, local.piece, std::move(local.addend));
+}
+
+void Engine::handle(notice::Arrival arrival) {
+  participant_.handle_arrival(world_.now(), arrival.seq, std::move(arrival.partial));
+}
+
+void Engine::handle(notice::JobDone done) {
+  participant_.handle_job_done(world_.now(), done.job, std::move(done.output));
+}
+
+void Engine::handle(notice::Sent sent) {
+  backlog_bytes_ -= sent.bytes;
+  participant_.handle_sent(world_.now(), sent.seq);
+}
+
+// ---- Work ----
+
+void Engine::proceed() {
+  if (busy_ || start_sending() || start_receiving()) return;
+  // Waiting ranks have had their chance: they see new work while the engine polls the network.
+  if (world_.scenario.choices.engine_helps) {
+    if (auto work = node_.workbench.claim_due()) return start_work(std::move(*work));
+  }
+  set_alarm();
+}
+
+// Takes a free core, or else a rank's.
+template <auto Then>
+void Engine::occupy(Stage stage, Effort effort) {
+  const Time end = node_.cores.spend(world_.now(), stage, effort);
+  busy_ = true;
+  holds_core_ = node_.cores.any_free();
+  holds_core_ ? node_.cores.take() : node_.crew.interrupt(end - world_.now());
+  world_.events.schedule<Then>(this, 0, Leg{end, stage, node_.id});
+}
+
+void Engine::vacate() {
+  if (std::exchange(holds_core_, false)) node_.cores.release();
+  busy_ = false;
+  worked_until_ = idle_since_ = world_.now();
+}
+
+void Engine::on_free(uint32_t /*unused*/) {
+  vacate();
+  node_.settle();
+}
+
+Duration Engine::byte_cost(uint64_t bytes) const {
+  return Duration(static_cast<int64_t>(bytes * world_.host.byte_cpu_ns));
+}
+
+bool Engine::start_sending() {
+  auto parcel = outbox_.poll(backlog_bytes_ < world_.scenario.choices.backlog_bytes);
+  if (!parcel) return false;
+  transfer_ = {.from = node_.id,
+               .to = world_.layout.node_of(parcel->to),
+               .bytes = size_of(parcel->message),
+               .bulk = parcel->message.payload != nullptr};
+  transfer_.tag = world_.parcels.put(std::move(*parcel));
+  if (transfer_.bulk) backlog_bytes_ += transfer_.bytes;
+  occupy<&Engine::on_posted>(cpu_stage(transfer_), {world_.host.message_cpu});
+  return true;
+}
+
+// A core that must copy a payload does so while the link carries it.
+void Engine::on_posted(uint32_t /*unused*/) {
+  const Duration copying = byte_cost(transfer_.bytes);
+  transfer_.written = world_.now() + copying;
+  node_.cores.use_memory(transfer_.bytes);
+  world_.fabric.send(transfer_);
+  vacate();
+  if (copying > Duration::zero()) occupy<&Engine::on_free>(cpu_stage(transfer_), {copying});
+  node_.settle();
+}
+
+bool Engine::start_receiving() {
+  if (arrived_.empty()) return false;
+  transfer_ = arrived_.pop();
+  node_.cores.use_memory(transfer_.bytes);
+  // Likewise: while it had nothing else to do, it has read what had come of the message.
+  const Time reading_since = std::max(worked_until_, transfer_.head_arrived);
+  const Duration unread = byte_cost(transfer_.bytes) - (world_.now() - reading_since);
+  occupy<&Engine::on_received>(cpu_stage(transfer_),
+                               {world_.host.message_cpu + std::max(Duration::zero(), unread)});
+  return true;
+}
+
+void Engine::on_received(uint32_t /*unused*/) {
+  participant_.handle_message(world_.now(), transfer_.from,
+                              world_.parcels.take(transfer_.tag).message);
+  on_free(0);
+}
+
+void Engine::start_work(Work work) {
+  work_ = std::move(work);
+  occupy<&Engine::on_worked>(work_->stage(), work_->effort);
+}
+
+void Engine::on_worked(uint32_t /*unused*/) {
+  vacate();
+  if (auto next = node_.workbench.publish(std::move(*work_))) start_work(std::move(*next));
+  node_.settle();
+}
+
+// An alarm that has become too early is left to ring, which is cheaper than moving it.
+void Engine::set_alarm() {
+  timeout_ = std::max(participant_.poll_timeout(), world_.now());
+  if (timeout_ >= alarm_) return;
+  alarm_ = timeout_;
+  world_.events.schedule<&Engine::on_alarm>(this, 0, Leg{alarm_, Stage::kPatience, node_.id});
+}
+
+void Engine::on_alarm(uint32_t /*unused*/) {
+  if (alarm_ != world_.now()) return;
+  alarm_ = kNever;
+  node_.settle();
+}
+
+}  // namespace lc::sim

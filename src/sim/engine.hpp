@@ -1,0 +1,109 @@
+#pragma once
+
+// The thread that drives a node's network side: the participant, the outbox and the card. It does
+// one thing at a time, and pays for every message that it sends or receives.
+
+#include "protocol/participant.hpp"
+#include "sim/workbench.hpp"
+
+namespace lc::sim {
+
+class Node;
+
+// What the engine learns of, other than messages. Each stands for a call of the participant.
+namespace notice {
+struct Entry {
+  Seq seq;
+};
+struct Halo {
+  Seq seq;
+  Rank rank;
+};
+struct Local {
+  Seq seq;
+  uint32_t piece;
+  protocol::Addend addend;
+};
+struct Arrival {
+  Seq seq;
+  Bytes partial;
+};
+struct JobDone {
+  protocol::Job job;
+  protocol::Payload output;
+};
+struct Sent {
+  Seq seq;
+  uint64_t bytes;
+};
+}  // namespace notice
+
+class Engine final : protocol::Host {
+ public:
+  using Notice = std::variant<notice::Entry, notice::Halo, notice::Local, notice::Arrival,
+                              notice::JobDone, notice::Sent>;
+
+  Engine(World& world, Node& node);
+
+  // These two only queue.
+  void notify(Notice notice) { notices_.push(std::move(notice)); }
+  void deliver(const Transfer& transfer) { arrived_.push(transfer); }
+
+  // Unless the engine is busy: tells the participant the news.
+  void catch_up();
+  // Unless the engine is busy: starts its next piece of work.
+  void proceed();
+
+  std::optional<protocol::Job> poll_job(protocol::Priority priority) {
+    return participant_.poll_job(priority);
+  }
+
+ private:
+  void send(NodeId to, protocol::Urgency urgency, protocol::Message message) override;
+  void store_result(Seq seq, uint32_t piece, const protocol::Payload& payload) override;
+  void store_halo(Seq seq, Rank rank, uint32_t index, const protocol::Payload& payload) override;
+  void committed(Seq seq) override;
+  std::vector<Rank> absent_ranks(Seq seq) override;
+  void complain(protocol::Complaint complaint) override;
+
+  void handle(notice::Entry entry);
+  void handle(notice::Halo halo);
+  void handle(notice::Local local);
+  void handle(notice::Arrival arrival);
+  void handle(notice::JobDone done);
+  void handle(notice::Sent sent);
+
+  bool start_sending();
+  bool start_receiving();
+  void start_work(Work work);
+  template <auto Then>
+  void occupy(Stage stage, Effort effort);
+  void vacate();
+  Duration byte_cost(uint64_t bytes) const;
+  void set_alarm();
+
+  void on_posted(uint32_t);
+  void on_received(uint32_t);
+  void on_worked(uint32_t);
+  void on_free(uint32_t);
+  void on_alarm(uint32_t);
+
+  World& world_;
+  Node& node_;
+  bool busy_ = false;
+  bool holds_core_ = false;
+  Time worked_until_{0};
+  Time idle_since_{0};  // Also counts news that cost nothing.
+  Time alarm_ = kNever;
+  Time timeout_ = kNever;
+  uint64_t backlog_bytes_ = 0;  // Of payloads in the card.
+  Fifo<Notice> notices_;
+  Fifo<Transfer> arrived_;
+  Transfer transfer_{};  // The one in hand.
+  std::optional<Work> work_;
+  protocol::Outbox outbox_;
+  protocol::Participant participant_;
+  protocol::Ledger ledger_{};
+};
+
+}  // namespace lc::sim

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "sim/cores.hpp"
+#include "sim/crew.hpp"
+#include "sim/engine.hpp"
+
+namespace lc::sim {
+
+// One machine, and what runs on it.
+class Node {
+ public:
+  Node(World& world, NodeId self)
+      : id(self),
+        cores(world, world.layout.ranks_on(self).size()),
+        engine(world.layout.node_count() > 1 ? std::make_unique<Engine>(world, *this) : nullptr),
+        workbench(world, self, engine.get()),
+        crew(world, *this) {}
+  Node(const Node&) = delete;
+
+  // Starts whatever can start. Every event on the node ends with this.
+  void settle() {
+    if (engine) engine->catch_up();
+    crew.dispatch();
+    if (engine) engine->proceed();
+  }
+
+  const NodeId id;
+  Cores cores;
+  const std::unique_ptr<Engine> engine;
+  Workbench workbench;
+  Crew crew;
+};
+
+}  // namespace lc::sim

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "sim/events.hpp"
+#include "sim/histogram.hpp"
+
+namespace lc::sim {
+
+using StageTimes = std::array<Duration, kStageNames.size()>;
+
+struct StepOutcome {
+  Time last_arrival{0};
+  Rank last_rank = 0;
+  Time end{0};           // When the last rank had every result.
+  StageTimes path{};     // The critical path from the last arrival to the end.
+  Duration floor{0};     // The least that this could have taken...
+  Duration burst_floor;  // ...and the least for the receiver that the bursts hit hardest.
+};
+
+// What a run came to.
+struct Outcome {
+  std::vector<StepOutcome> steps;  // Those that every rank finished.
+  // Both count a result once for each rank that got it.
+  uint64_t wrong = 0;
+  uint64_t inexact = 0;
+  uint64_t digest = 0;  // Of the bits of the sampled results on node 0.
+
+  uint64_t messages = 0;
+  uint64_t wire_bytes = 0;
+  uint64_t pauses = 0;
+  Histogram bulk_queue;  // The time that messages spent in switches.
+  Histogram control_queue;
+  StageTimes core_time{};  // Over all cores.
+  uint64_t events = 0;
+};
+
+}  // namespace lc::sim

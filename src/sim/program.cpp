@@ -1,0 +1,32 @@
+#include "sim/program.hpp"
+
+namespace lc::sim {
+
+using protocol::Call;
+using protocol::Kind;
+
+Program::Program(const workload::Workload& workload, const protocol::Layout& layout,
+                 bool shared_result)
+    : most_bytes_in_flight_(std::max(2 * protocol::kOperationBytes, workload.vector_bytes / 2)) {
+  if (workload.halo_bytes > 0) entries_.push_back({Role::kHalo, {.kind = Kind::kHalo}});
+  Call call{.count = 1, .kind = Kind::kAllreduce, .type = LC_FLOAT64, .op = LC_SUM};
+  entries_.push_back({Role::kScalar, call});
+
+  call.count = workload.vector_count();
+  call.shared_result = shared_result;
+  for (uint64_t first = 0; first < call.count;) {
+    // Where a vector is cut into operations does not depend on the tuning.
+    const protocol::Operation operation = plan_operation(call, first, layout, {});
+    entries_.push_back({Role::kVector, call, first, operation.bytes()});
+    first += operation.count;
+  }
+}
+
+bool Program::has_room(Seq finished, Seq seq) const {
+  if (seq > finished + protocol::kWindow) return false;
+  uint64_t bytes = 0;
+  for (Seq other = finished + 1; other <= seq; ++other) bytes += (*this)[other].bytes;
+  return bytes <= most_bytes_in_flight_;
+}
+
+}  // namespace lc::sim

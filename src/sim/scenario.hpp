@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/planner.hpp"
+#include "sim/machine.hpp"
+#include "workload/play_options.hpp"
+#include "workload/workload.hpp"
+
+namespace lc::sim {
+
+// What the runtime decides for itself.
+struct Choices {
+  protocol::Tuning tuning;
+  // The participant's. By default the machine's round trip, which a real node can measure.
+  std::optional<Duration> patience;
+  // How long no input must have come before an early fold.
+  std::optional<Duration> fold_patience;
+  // The link has room while the card holds less than this.
+  uint64_t backlog_bytes = UINT64_MAX;
+  // Whether an engine with nothing else to do takes jobs and final folds.
+  bool engine_helps = true;
+};
+
+// Everything that a run depends on.
+struct Scenario {
+  workload::Workload workload;
+  Machine machine;
+  workload::PlayOptions play;
+  Choices choices;
+  uint32_t train_packets = 4;
+  // The library's schedule with plain additions, to show what exactness buys and costs.
+  bool plain_sums = false;
+
+  protocol::Algorithm algorithm() const {
+    return protocol::baseline_named(play.baseline).value_or(protocol::Algorithm::kLatecomer);
+  }
+  bool exact() const { return !plain_sums && play.baseline.empty(); }
+};
+
+}  // namespace lc::sim

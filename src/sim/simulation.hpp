@@ -1,0 +1,16 @@
+#pragma once
+
+// Plays a workload on a modelled cluster. The nodes run the protocol's own participant, outbox,
+// fold board and planner; only what a real machine would do for them is modelled.
+
+#include <functional>
+
+#include "sim/outcome.hpp"
+#include "sim/scenario.hpp"
+
+namespace lc::sim {
+
+// `on_step` is told how many steps are done, after each.
+Outcome simulate(const Scenario& scenario, const std::function<void(uint32_t)>& on_step = {});
+
+}  // namespace lc::sim

@@ -1,0 +1,78 @@
+#include "sim/summary.hpp"
+
+#include <fmt/format.h>
+
+namespace lc::sim {
+namespace {
+
+using workload::Summary;
+using workload::to_us;
+
+constexpr double kStepsOfARun = 2.4e6;
+constexpr double kUsPerHour = 3.6e9;
+
+template <typename Measure>
+double mean_us(const Outcome& outcome, Measure measure) {
+  Duration total{0};
+  for (const StepOutcome& step : outcome.steps) total += measure(step);
+  return to_us(total) / outcome.steps.size();
+}
+
+void add_floors(Summary& summary, const Outcome& outcome) {
+  const double step_us = summary["mean_step_us"];
+  const double unavoidable_us = step_us - summary["exposed_us"].get<double>();
+  const double floor_us = unavoidable_us + mean_us(outcome, std::mem_fn(&StepOutcome::floor));
+  summary["floor_step_us"] = floor_us;
+  summary["floor_in_bursts_us"] =
+      unavoidable_us + mean_us(outcome, std::mem_fn(&StepOutcome::burst_floor));
+  summary["run_hours"] = step_us * kStepsOfARun / kUsPerHour;
+  summary["floor_hours"] = floor_us * kStepsOfARun / kUsPerHour;
+}
+
+// The parts add up to exposed_us.
+void add_breakdown(Summary& summary, const Outcome& outcome) {
+  const double after_us =
+      mean_us(outcome, [](const StepOutcome& step) { return step.end - step.last_arrival; });
+  summary["after_last_arrival_us"] = after_us;
+  summary["exposed_arrival_us"] = summary["exposed_us"].get<double>() - after_us;
+  for (size_t stage = 1; stage < kStageNames.size(); ++stage) {
+    summary[fmt::format("exposed_{}_us", kStageNames[stage])] =
+        mean_us(outcome, [&](const StepOutcome& step) { return step.path[stage]; });
+  }
+}
+
+void add_load(Summary& summary, const Scenario& scenario, const Outcome& outcome) {
+  const double node_steps = 1.0 * scenario.workload.nodes() * outcome.steps.size();
+  summary["node_messages"] = outcome.messages / node_steps;
+  summary["node_link_us"] =
+      to_us(scenario.machine.fabric.link.time_for(outcome.wire_bytes / node_steps));
+  for (const Stage stage :
+       {Stage::kCopy, Stage::kFold, Stage::kSum, Stage::kMessageCpu, Stage::kControl}) {
+    summary[fmt::format("node_{}_us", name_of(stage))] =
+        to_us(outcome.core_time[static_cast<size_t>(stage)]) / node_steps;
+  }
+  summary["node_pauses"] = outcome.pauses / node_steps;
+  summary["p99_bulk_queue_us"] = to_us(outcome.bulk_queue.percentile(99));
+  summary["p99_control_queue_us"] = to_us(outcome.control_queue.percentile(99));
+}
+
+}  // namespace
+
+Summary summarise(const Scenario& scenario, const Outcome& outcome) {
+  std::vector<Time> ends;
+  ends.reserve(outcome.steps.size());
+  for (const StepOutcome& step : outcome.steps) ends.push_back(step.end);
+  Summary summary = workload::summarise(scenario.workload, scenario.play,
+                                        workload::step_times(Time(0), ends), outcome.wrong);
+  summary["modelled"] = true;
+  summary["inexact"] = outcome.inexact;
+  summary["digest"] = fmt::format("{:016x}", outcome.digest);
+  if (ends.empty()) return summary;
+  add_floors(summary, outcome);
+  add_breakdown(summary, outcome);
+  add_load(summary, scenario, outcome);
+  summary["events"] = outcome.events;
+  return summary;
+}
+
+}  // namespace lc::sim

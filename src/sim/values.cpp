@@ -1,0 +1,131 @@
+#include "sim/values.hpp"
+
+#include <cmath>
+#include <cstring>
+
+#include "base/hash.hpp"
+
+namespace lc::sim {
+
+using protocol::Addend;
+using protocol::Payload;
+
+namespace {
+
+constexpr uint32_t kSampledPieces = 4;  // Of an operation.
+constexpr uint64_t kSampledElements = 4;
+
+uint64_t weight_of(Rank rank) { return mix(rank); }
+
+ByteView bytes_of(std::span<const double> values) { return std::as_bytes(values); }
+
+}  // namespace
+
+PieceId::PieceId(uint32_t in_step, Role of_role, const protocol::Operation& operation,
+                 uint32_t index)
+    : step(in_step), role(of_role), elements(operation.piece(index)), sampled(elements.count) {
+  if (!operation.is_bulk()) return;
+  const uint32_t stride = ceil_div(operation.piece_count(), kSampledPieces);
+  sampled = (index + step) % stride == 0 ? std::min(elements.count, kSampledElements) : 0;
+}
+
+uint64_t PieceId::key() const { return mix(step, static_cast<uint64_t>(role), elements.first) | 1; }
+
+Values::Values(const workload::Workload& workload)
+    : inputs_(workload), ranks_(workload.ranks), halo_bytes_(workload.halo_bytes) {
+  for (Rank rank = 0; rank < ranks_; ++rank) weight_of_all_ += weight_of(rank);
+}
+
+void Values::draw(const PieceId& piece, Rank rank, std::span<double> out) const {
+  for (size_t i = 0; i < out.size(); ++i) {
+    out[i] = piece.role == Role::kScalar
+                 ? inputs_.scalar(rank, piece.step)
+                 : inputs_.element(rank, piece.step, piece.elements.first + i);
+  }
+}
+
+Payload Values::input(const PieceId& piece, Rank rank) const {
+  std::vector<double> values(piece.sampled);
+  draw(piece, rank, values);
+  const ByteView raw = bytes_of(values);
+  return std::make_shared<Sample>(Sample{{piece.elements.count * sizeof(double)},
+                                         weight_of(rank) * piece.key(),
+                                         {raw.begin(), raw.end()}});
+}
+
+Payload Values::combine(const PieceId& piece, std::span<const Addend> addends,
+                        std::span<const Rank> ranks, bool exact, sum::Form form, uint64_t bytes) {
+  Sample total{{bytes}};
+  for (const Rank rank : ranks) total.tally += weight_of(rank);
+  total.tally *= piece.key();
+  for (const Addend& addend : addends) total.tally += sample_of(addend.payload).tally;
+  if (piece.sampled == 0) return std::make_shared<Sample>(std::move(total));
+
+  operands_.clear();
+  uint64_t inputs = ranks.size();
+  for (const Addend& addend : addends) {
+    operands_.push_back({addend.form, sample_of(addend.payload).values});
+    inputs += addend.ranks;
+  }
+  drawn_.resize(ranks.size() * piece.sampled);
+  for (size_t i = 0; i < ranks.size(); ++i) {
+    const std::span<double> values = std::span(drawn_).subspan(i * piece.sampled, piece.sampled);
+    draw(piece, ranks[i], values);
+    operands_.push_back({sum::Form::kRaw, bytes_of(values)});
+  }
+  const sum::Reduction reduction{.exact = exact};
+  output_.resize(std::max(output_.size(), sum::partial_capacity_bytes({}, piece.sampled, inputs)));
+  // Addends of different pieces may not fit together, and the tally will tell.
+  const size_t size = sum::combine(reduction, piece.sampled, operands_, form, output_).value_or(0);
+  total.values.assign(output_.begin(), output_.begin() + size);
+  return std::make_shared<Sample>(std::move(total));
+}
+
+// In one call and from raw inputs alone, so that no partial and no schedule has a part in it.
+Values::Reference Values::make_reference(const PieceId& piece) const {
+  Reference reference{std::vector<double>(piece.sampled), std::vector<double>(piece.sampled)};
+  std::vector<double> all(size_t{ranks_} * piece.sampled);
+  std::vector<sum::Operand> operands;
+  operands.reserve(ranks_);
+  for (Rank rank = 0; rank < ranks_; ++rank) {
+    const auto values = std::span(all).subspan(size_t{rank} * piece.sampled, piece.sampled);
+    draw(piece, rank, values);
+    operands.push_back({sum::Form::kRaw, bytes_of(values)});
+    for (size_t i = 0; i < values.size(); ++i) {
+      reference.tolerances[i] += std::abs(values[i]) * ranks_ * 0x1p-53;
+    }
+  }
+  const auto out = std::as_writable_bytes(std::span(reference.sums));
+  sum::combine({}, piece.sampled, operands, sum::Form::kRaw, out).value();
+  return reference;
+}
+
+Verdict Values::judge(const PieceId& piece, ByteView values) {
+  if (values.size() != piece.sampled * sizeof(double)) return Verdict::kWrong;
+  if (values.empty()) return Verdict::kExact;
+  const auto [entry, added] = references_.try_emplace(piece.key());
+  if (added) entry->second = make_reference(piece);
+  const Reference& reference = entry->second;
+  if (std::ranges::equal(values, bytes_of(reference.sums))) return Verdict::kExact;
+  for (size_t i = 0; i < piece.sampled; ++i) {
+    double value = 0;
+    std::memcpy(&value, &values[i * sizeof value], sizeof value);
+    if (!(std::abs(value - reference.sums[i]) <= reference.tolerances[i])) return Verdict::kWrong;
+  }
+  return Verdict::kInexact;
+}
+
+Verdict Values::judge(const PieceId& piece, const Sample& result) {
+  if (result.tally != weight_of_all_ * piece.key()) return Verdict::kWrong;
+  return judge(piece, result.values);
+}
+
+Payload Values::halo_block(Rank from, uint32_t step, size_t direction) const {
+  return std::make_shared<Sample>(Sample{{halo_bytes_}, halo_tally(from, step, direction)});
+}
+
+uint64_t Values::halo_tally(Rank from, uint32_t step, size_t direction) {
+  return mix(from, step, direction);
+}
+
+}  // namespace lc::sim

@@ -1,0 +1,81 @@
+#pragma once
+
+// What travels in place of the data, so that a wrong result shows.
+//
+// A few elements of a few pieces of each operation are real: the workload's values, summed by the
+// library's kernels. Which pieces those are changes with the step. Small operations are real
+// throughout. Besides, every payload has a *tally*, the sum of a hash of each input that it holds,
+// which is right at the end only if each rank's input for that very piece was counted once.
+
+#include <map>
+
+#include "protocol/host.hpp"
+#include "sim/program.hpp"
+#include "workload/inputs.hpp"
+
+namespace lc::sim {
+
+struct Sample : protocol::Block {
+  uint64_t tally = 0;
+  Bytes values;  // Raw or partial, like the payload. Empty for a piece that is not sampled.
+};
+
+inline const Sample& sample_of(const protocol::Payload& payload) {
+  return static_cast<const Sample&>(*payload);
+}
+
+struct PieceId {
+  PieceId(uint32_t in_step, Role of_role, const protocol::Operation& operation, uint32_t index);
+
+  uint32_t step;
+  Role role;
+  protocol::ElementRange elements;
+  uint32_t sampled;  // So many of its first elements are real.
+
+  uint64_t key() const;
+};
+
+enum class Verdict : uint8_t {
+  kExact,
+  kInexact,  // Differs from the reference, but no more than plain additions may.
+  kWrong,
+};
+
+class Values {
+ public:
+  explicit Values(const workload::Workload& workload);
+
+  protocol::Payload input(const PieceId& piece, Rank rank) const;
+  // The sum of `addends` and the inputs of `ranks`. Its size on the wire is to be `bytes`.
+  protocol::Payload combine(const PieceId& piece, std::span<const protocol::Addend> addends,
+                            std::span<const Rank> ranks, bool exact, sum::Form form,
+                            uint64_t bytes);
+
+  Verdict judge(const PieceId& piece, ByteView values);
+  Verdict judge(const PieceId& piece, const Sample& result);
+  void forget_references() { references_.clear(); }
+
+  protocol::Payload halo_block(Rank from, uint32_t step, size_t direction) const;
+  static uint64_t halo_tally(Rank from, uint32_t step, size_t direction);
+
+ private:
+  struct Reference {
+    std::vector<double> sums;
+    std::vector<double> tolerances;
+  };
+
+  void draw(const PieceId& piece, Rank rank, std::span<double> out) const;
+  Reference make_reference(const PieceId& piece) const;
+
+  workload::Inputs inputs_;
+  uint32_t ranks_;
+  uint64_t halo_bytes_;
+  uint64_t weight_of_all_ = 0;
+  std::map<uint64_t, Reference> references_;  // By key.
+
+  std::vector<double> drawn_;  // Working space.
+  std::vector<sum::Operand> operands_;
+  Bytes output_;
+};
+
+}  // namespace lc::sim
