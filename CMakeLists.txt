@@ -23,6 +23,7 @@ add_subdirectory(src/sim)
 add_subdirectory(src/bench)
 add_subdirectory(src/cli)
 add_subdirectory(benchmarks/peers)
+add_subdirectory(examples)
 
 if(LATECOMER_TESTS)
   add_subdirectory(tests)

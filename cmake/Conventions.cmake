@@ -57,3 +57,16 @@ function(lc_test name)
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
                        PROPERTIES TIMEOUT 300 LABELS ${name})
 endfunction()
+
+# lc_program_tests(LABEL FILE CLASS...): Python tests of the built programs, a CTest test a class.
+function(lc_program_tests label file)
+  find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
+  set(environment LC_TEST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
+                  PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support)
+  foreach(class ${ARGN})
+    add_test(NAME ${label}.${class}
+             COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/${file} ${class})
+    set_tests_properties(${label}.${class} PROPERTIES ENVIRONMENT "${environment}" LABELS ${label}
+                         TIMEOUT 600 PROCESSORS 4 SKIP_REGULAR_EXPRESSION "OK \\(skipped")
+  endforeach()
+endfunction()

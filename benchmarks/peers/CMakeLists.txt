@@ -17,7 +17,7 @@ if(PEER_MPICH_FOUND)
 endif()
 
 find_library(GLOO_LIBRARY gloo)
-if(GLOO_LIBRARY AND TARGET latecomer)
+if(GLOO_LIBRARY)
   lc_peer(gloo gloo_peer.cpp "${GLOO_LIBRARY};latecomer")
   # Gloo's additions are templates, compiled here: give them what a tuned build would have.
   target_compile_options(bench-gloo PRIVATE -O3)

@@ -208,8 +208,9 @@ class GlooCollectives final : public Collectives {
 }  // namespace lc::peers
 
 int main(int argc, char** argv) {
-  lc::bench::BenchOptions options{
-      .play = {.baseline = PEER_NAME, .buffers = lc::workload::Buffers::kPrivate}};
+  lc::bench::BenchOptions options;
+  options.play.baseline = PEER_NAME;
+  options.play.buffers = lc::workload::Buffers::kPrivate;
   std::string algorithm = "halving-doubling";
   std::string interface = "lo";
   CLI::App app("`latecomer bench` over Gloo. Start it with `latecomer run`.");

@@ -120,8 +120,9 @@ class MpiCollectives final : public Collectives {
 }  // namespace lc::peers
 
 int main(int argc, char** argv) {
-  lc::bench::BenchOptions options{
-      .play = {.baseline = PEER_NAME, .buffers = lc::workload::Buffers::kPrivate}};
+  lc::bench::BenchOptions options;
+  options.play.baseline = PEER_NAME;
+  options.play.buffers = lc::workload::Buffers::kPrivate;
   bool in_place = false;
   CLI::App app("`latecomer bench` over MPI. Overlapped order uses its nonblocking calls.");
   lc::workload::add_step_options(app, options.play);

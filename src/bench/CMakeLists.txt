@@ -6,6 +6,4 @@ lc_component(bench
           results.cpp sweep.cpp usage.cpp
   LINKS lc_workload PkgConfig::MPFR)
 
-if(TARGET latecomer)
-  lc_component(bench_library SOURCES library_collectives.cpp LINKS lc_bench latecomer)
-endif()
+lc_component(bench_library SOURCES library_collectives.cpp LINKS lc_bench latecomer)

@@ -1,6 +1,7 @@
 find_package(CLI11 REQUIRED)
 
 add_executable(latecomer_cli
+  bench_command.cpp
   main.cpp
   run_command.cpp
   settings_command.cpp
@@ -12,12 +13,8 @@ target_compile_definitions(latecomer_cli PRIVATE LATECOMER_VERSION="${PROJECT_VE
 target_link_libraries(latecomer_cli PRIVATE
   CLI11::CLI11
   lc_base
+  lc_bench_library
   lc_launch
   lc_sim
   lc_workload
 )
-if(TARGET latecomer)
-  target_sources(latecomer_cli PRIVATE bench_command.cpp)
-  target_link_libraries(latecomer_cli PRIVATE lc_bench_library)
-  target_compile_definitions(latecomer_cli PRIVATE LC_HAS_RUNTIME)
-endif()

@@ -10,9 +10,7 @@ int main(int argc, char** argv) {
   lc::cli::add_run_command(app, std::span(argv, argc));
   lc::cli::add_settings_command(app);
   lc::cli::add_sim_command(app);
-#ifdef LC_HAS_RUNTIME
   lc::cli::add_bench_command(app);
-#endif
   lc::cli::add_workload_command(app);
 
   try {

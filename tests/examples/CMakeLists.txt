@@ -1,0 +1,1 @@
+lc_program_tests(examples examples_test.py Allreduce MolecularDynamics)

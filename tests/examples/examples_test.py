@@ -1,0 +1,53 @@
+import re
+import unittest
+
+from programs import BIN, ProgramTest, run, run_job
+
+MD = (BIN / "example-md", "--lattice", 8, "--steps", 60, "--report-every", 10)
+
+
+def final_state(output):
+    return re.search(r"final state (\w+)", output)[1]
+
+
+class Allreduce(ProgramTest):
+    def test_gives_every_rank_the_exact_sum(self):
+        output = self.output_of(run_job(4, 2, BIN / "example-allreduce"))
+        self.assertEqual(output.count("has the sum 2\n"), 4)
+
+
+class MolecularDynamics(ProgramTest):
+    def test_conserves_the_energy_that_the_crystal_started_with(self):
+        output = self.output_of(run_job(3, 1, *MD, "--thermostat-time", 0))
+        energies = [float(energy) for energy in re.findall(r"energy (\S+)", output)]
+        # The lattice sum with the cutoff's shift, and 3/2 of the temperature.
+        self.assertAlmostEqual(energies[0], -6.3328 + 1.5 * 1.44, delta=0.1)
+        self.assertLess(max(energies) - min(energies), 0.005)
+
+    def test_lateness_and_placement_change_no_bit_of_the_state_or_the_density_map(self):
+        punctual = self.output_of(run_job(7, 1, *MD))
+        for nodes in (1, 3, 7):
+            self.assertEqual(self.output_of(run_job(7, nodes, *MD, "--late-us", 5000)), punctual)
+
+    def test_the_number_of_ranks_changes_no_bit_of_the_state(self):
+        alone = final_state(self.output_of(run(*MD)))
+        for ranks in (2, 11):
+            self.assertEqual(final_state(self.output_of(run_job(ranks, 2, *MD))), alone)
+
+    def test_resumes_from_its_checkpoint_each_time_that_it_loses_a_rank(self):
+        finished = run_job(6, 3, *MD, "--checkpoint", self.scratch / "state",
+                           "--checkpoint-every", 20, "--crash", "0@25", "--crash", "3@47")
+        self.assertIn("on 5 ranks, from step 20", finished.stdout)
+        self.assertIn("on 4 ranks, from step 40", finished.stdout)
+        self.assertEqual(final_state(finished.stdout), final_state(self.output_of(run(*MD))))
+
+    def test_refuses_the_checkpoint_of_another_model_without_hanging(self):
+        checkpoint = ("--checkpoint", self.scratch / "state")
+        self.output_of(run(*MD, *checkpoint))
+        finished = run_job(3, 1, *MD, *checkpoint, "--thermostat-time", 0)
+        self.assertNotEqual(finished.returncode, 0)
+        self.assertIn("not a checkpoint of this model", finished.stderr)
+
+
+if __name__ == "__main__":
+    unittest.main()
