@@ -1,1 +1,7 @@
 lc_test(bench SOURCES player_test.cpp LINKS lc_bench lc_test_support)
+lc_program_tests(bench commands_test.py Bench ShapedLinks)
+
+# The peers' libraries are not built with the sanitizers, and would not pass them.
+if(NOT LATECOMER_SANITIZE)
+  lc_program_tests(bench commands_test.py Peers)
+endif()

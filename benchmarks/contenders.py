@@ -1,0 +1,95 @@
+"""Who takes part in a comparison, and the settings that each may be tuned over.
+
+An *axis* is a list of settings that exclude each other; its first is the default. A contender runs
+with one setting from each of its axes. Latecomer has no axes: it is meant to need no tuning.
+"""
+
+from dataclasses import dataclass, field
+
+
+@dataclass
+class Setting:
+    name: str
+    arguments: tuple = ()
+    env: dict = field(default_factory=dict)
+
+
+@dataclass
+class Contender:
+    name: str
+    program: tuple  # Its first word is a file in build/bin.
+    axes: list = field(default_factory=list)
+    mpi: str = None  # Which MPI has to launch it.
+
+
+DEFAULT = Setting("")
+_BLOCKING = ("--order", "blocking")
+_IN_PLACE = [DEFAULT, Setting("in place", ("--in-place",))]
+# Both MPIs allocate scratch space in every call, which costs page faults unless malloc keeps it.
+_MALLOC = [DEFAULT, Setting("malloc keeps memory", env={"MALLOC_MMAP_THRESHOLD_": str(1 << 25),
+                                                        "MALLOC_TRIM_THRESHOLD_": str(1 << 30)})]
+
+
+def _mca(**parameters):
+    return {f"OMPI_MCA_{name}": str(value) for name, value in parameters.items()}
+
+
+def _cvars(**parameters):
+    return {f"MPIR_CVAR_{name.upper()}": str(value) for name, value in parameters.items()}
+
+
+def latecomer(buffers):
+    return Contender(f"Latecomer, {buffers}", ("latecomer", "bench", "--buffers", buffers))
+
+
+def fixed_schedule():
+    schedules = [Setting(name, ("--baseline", name))
+                 for name in ("grid", "halving", "doubling", "binomial")]
+    return Contender("fixed schedule", ("latecomer", "bench"), [schedules])
+
+
+def open_mpi(networked):
+    algorithms = [Setting("blocking", _BLOCKING), Setting("nonblocking")]
+    for name in ("ring", "segmented_ring", "rabenseifner", "recursive_doubling"):
+        forced = _mca(coll_tuned_use_dynamic_rules=1, coll_tuned_allreduce_algorithm=name)
+        algorithms.append(Setting(f"blocking {name}", _BLOCKING, forced))
+    for name in ("ring", "rabenseifner", "recursive_doubling"):
+        algorithms.append(
+            Setting(f"nonblocking {name}", env=_mca(coll_libnbc_iallreduce_algorithm=name)))
+    if networked:
+        algorithms.append(Setting("blocking han", _BLOCKING, _mca(coll_han_priority=100)))
+        transport = Setting("large eager", env=_mca(btl_tcp_eager_limit=1 << 22,
+                                                    btl_tcp_max_send_size=1 << 22))
+    else:
+        algorithms.append(Setting("blocking sm", _BLOCKING, _mca(coll_sm_priority=100)))
+        transport = Setting("no CMA", env=_mca(btl_vader_single_copy_mechanism="none"))
+    yielding = [DEFAULT, Setting("yielding", env=_mca(mpi_yield_when_idle=1))]
+    axes = [algorithms, _IN_PLACE, _MALLOC, [DEFAULT, transport], yielding]
+    return Contender("Open MPI", ("bench-openmpi",), axes, mpi="openmpi")
+
+
+def mpich(networked):
+    algorithms = [Setting("blocking", _BLOCKING), Setting("nonblocking")]
+    for name in ("reduce_scatter_allgather", "recursive_doubling", "smp"):
+        forced = _cvars(allreduce_device_collective=0, allreduce_intra_algorithm=name)
+        algorithms.append(Setting(f"blocking {name}", _BLOCKING, forced))
+    for name in ("tsp_ring", "sched_reduce_scatter_allgather", "sched_smp",
+                 "tsp_recexch_reduce_scatter_recexch_allgatherv"):
+        forced = _cvars(iallreduce_device_collective=0, iallreduce_intra_algorithm=name)
+        algorithms.append(Setting(f"nonblocking {name}", env=forced))
+    if networked:
+        transports = [Setting("large segments", env={"UCX_TCP_TX_SEG_SIZE": "256k",
+                                                     "UCX_TCP_RX_SEG_SIZE": "256k",
+                                                     "UCX_RNDV_THRESH": "inf"}), DEFAULT]
+    else:
+        algorithms.append(Setting("blocking release_gather", _BLOCKING,
+                                  _cvars(allreduce_posix_intra_algorithm="release_gather")))
+        transports = [DEFAULT, Setting("UCX within the node", env=_cvars(nolocal=1))]
+    axes = [algorithms, _IN_PLACE, _MALLOC, transports]
+    return Contender("MPICH", ("bench-mpich",), axes, mpi="mpich")
+
+
+def gloo(interface):
+    algorithms = [Setting(name, ("--algorithm", name))
+                  for name in ("halving-doubling", "ring-chunked", "ring", "bcube")]
+    return Contender("Gloo", ("bench-gloo", "--interface", interface), [algorithms, _MALLOC])

@@ -1,0 +1,122 @@
+"""The benchmark programs and scripts, end to end on real ranks."""
+
+import re
+import shutil
+import sys
+import time
+import unittest
+from pathlib import Path
+
+from programs import BIN, LATECOMER, ProgramTest, run, run_job
+
+ROOT = Path(__file__).resolve().parents[2]
+sys.path.insert(0, str(ROOT / "scripts"))
+
+import netlab  # noqa: E402
+import shaped_lab  # noqa: E402
+
+SMALL = ("--ranks", 5, "--steps", 6, "--vector-bytes", 300_008, "--halo-bytes", 1001)
+
+
+class Bench(ProgramTest):
+    def bench(self, workload, *options):
+        return self.summary_of(
+            run_job(5, 3, LATECOMER, "bench", workload, "--json", "--check", "all", *options))
+
+    def test_is_exact_with_any_buffers_order_and_data(self):
+        for buffers, order, data in (("shared", "overlapped", "forces"),
+                                     ("shared", "blocking", "wide"),
+                                     ("private", "overlapped", "cancelling"),
+                                     ("private", "blocking", "sparse")):
+            summary = self.bench(self.workload("few-late", *SMALL, "--data", data),
+                                 "--buffers", buffers, "--order", order)
+            expected = {"buffers": buffers, "order": order, "data": data, "nodes": 3, "wrong": 0,
+                        "inexact": 0, "checked_share": 1}
+            self.assertEqual({key: summary[key] for key in expected}, expected)
+
+    def test_baselines_are_right_within_rounding_but_not_exact(self):
+        workload = self.workload("one-late", *SMALL)
+        for baseline in ("binomial", "doubling", "halving", "grid"):
+            summary = self.bench(workload, "--baseline", baseline)
+            self.assertEqual(summary["wrong"], 0, baseline)
+            self.assertGreater(summary["inexact"], 0, baseline)
+
+    def test_plays_a_resized_recording_without_halo_or_vector(self):
+        summary = self.bench(self.workload(ROOT / "workloads/lammps-ewald", "--ranks", 5,
+                                           "--steps", 3, "--vector-bytes", 0))
+        self.assertEqual((summary["workload"], summary["wrong"]), ("lammps-ewald", 0))
+        self.assertGreater(summary["mean_step_us"], 3266)
+
+    def test_names_the_line_of_a_malformed_workload_once(self):
+        workload = self.workload("calm", *SMALL)
+        (workload / "late.csv").write_text("step,rank,late_us\n0,5,1\n")
+        finished = run_job(5, 2, LATECOMER, "bench", workload)
+        self.assertNotEqual(finished.returncode, 0)
+        self.assertEqual(finished.stderr.count("late.csv:2: rank"), 1)
+
+    def test_sweeps_in_rows_that_start_with_size_and_latency(self):
+        output = self.output_of(
+            run_job(3, 2, LATECOMER, "bench", "--sweep", "-e", "32K", "-f", 64, "-n", 3))
+        self.assertEqual(re.findall(r"^(\d+) +\d+\.\d+ .* 0$", output, re.M), ["8", "512", "32768"])
+
+    def test_the_demo_shows_both_schedules(self):
+        output = self.output_of(run(ROOT / "scripts/demo.py", "--bin", BIN, "--steps", 3))
+        self.assertRegex(output, r"\nLatecomer .*exact")
+        self.assertRegex(output, r"\nfixed grid .*rounded")
+
+
+class Peers(ProgramTest):
+    def check(self, name, launcher, variants):
+        program = BIN / f"bench-{name}"
+        if not program.exists() or not shutil.which(launcher[0]):
+            self.skipTest(f"{name} is not installed")
+        workload = self.workload("one-late", *SMALL)
+        for variant in variants:
+            summary = self.summary_of(run(*launcher, program, workload, "--json", "-w", 1, *variant))
+            self.assertEqual((summary["schedule"], summary["wrong"]), (name, 0), variant)
+
+    MPI_VARIANTS = ([], ["--order", "blocking", "--in-place"])
+
+    def test_open_mpi(self):
+        self.check("openmpi", ["mpirun.openmpi", "--allow-run-as-root", "--oversubscribe",
+                               "--bind-to", "none", "-n", 5], self.MPI_VARIANTS)
+
+    def test_mpich(self):
+        self.check("mpich", ["mpirun.mpich", "-n", 5], self.MPI_VARIANTS)
+
+    def test_gloo(self):
+        self.check("gloo", [LATECOMER, "run", "-n", 5, "--"], [[], ["--algorithm", "ring"]])
+
+
+class ShapedLinks(ProgramTest):
+    def setUp(self):
+        super().setUp()
+        if reason := netlab.why_unavailable():
+            self.skipTest(reason)
+
+    def test_no_step_is_faster_than_the_wire(self):
+        workload = self.workload("calm", "--ranks", 4, "--steps", 3, "--vector-bytes", 1_000_000)
+        summary = self.summary_of(run(
+            ROOT / "scripts/shaped_lab.py", "--launcher", LATECOMER, "--nodes", 2, "--mbit", 100,
+            "--", LATECOMER, "bench", workload, "--json", "-w", 1))
+        self.assertEqual((summary["nodes"], summary["wrong"]), (2, 0))
+        self.assertGreater(summary["mean_step_us"], 75_000)
+
+    def test_a_burst_loads_both_directions_of_one_link_at_its_share(self):
+        (self.scratch / "bursts.csv").write_text("start_us,duration_us,node,share\n0,1e5,1,0.5\n")
+
+        def carried_bytes(node):
+            counters = re.search(rf"{netlab.INTERFACE}:(.*)", node.run("cat", "/proc/net/dev"))[1]
+            return [int(counters.split()[column]) for column in (0, 8)]
+
+        with shaped_lab.ShapedLab(2, mbit=80) as lab:
+            start = time.monotonic()
+            with lab.bursts(self.scratch):
+                while min(carried_bytes(lab.workers[1])) < 2e6:
+                    self.assertLess(time.monotonic() - start, 60)
+            self.assertGreater(time.monotonic() - start, 0.38)
+            self.assertLess(max(carried_bytes(lab.workers[0])), 1e5)
+
+
+if __name__ == "__main__":
+    unittest.main()
