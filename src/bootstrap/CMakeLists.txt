@@ -1,7 +1,15 @@
 lc_component(bootstrap
   SOURCES caller_exchange.cpp cipher.cpp dial.cpp find_exchange.cpp hub.cpp identity.cpp
-          interface.cpp link.cpp meeting.cpp messages.cpp poller.cpp rank_list.cpp reception.cpp
-          rendezvous.cpp rendezvous_host.cpp tree_exchange.cpp variables.cpp
-  LINKS lc_base lc_net)
-pkg_check_modules(SODIUM REQUIRED libsodium)
+          interface.cpp link.cpp meeting.cpp messages.cpp pmi_client.cpp pmi_exchange.cpp
+          pmi_wire.cpp poller.cpp rank_list.cpp reception.cpp rendezvous.cpp rendezvous_host.cpp
+          tree_exchange.cpp variables.cpp
+  LINKS lc_base lc_net ${CMAKE_DL_LIBS})
 target_include_directories(lc_bootstrap PRIVATE ${SODIUM_INCLUDE_DIRS})
+
+# Only the headers: the library is loaded when a launcher offers it.
+pkg_check_modules(PMIX pmix)
+if(PMIX_FOUND)
+  target_sources(lc_bootstrap PRIVATE pmix_exchange.cpp)
+  target_include_directories(lc_bootstrap SYSTEM PRIVATE ${PMIX_INCLUDE_DIRS})
+  target_compile_definitions(lc_bootstrap PRIVATE LATECOMER_HAVE_PMIX)
+endif()

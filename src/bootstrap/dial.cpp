@@ -7,9 +7,9 @@
 #include <thread>
 
 #include "base/clock.hpp"
+#include "base/environment.hpp"
 #include "base/error.hpp"
 #include "bootstrap/poller.hpp"
-#include "net/socket.hpp"
 
 namespace lc::bootstrap {
 namespace {
@@ -20,26 +20,33 @@ using namespace std::chrono_literals;
 constexpr Duration kConnectPatience = 4s;
 constexpr Duration kLongestPause = 500ms;
 
-// Returns an errno, or 0.
-int finish_connecting(const net::Connecting& attempt, net::Endpoint to, Time deadline) {
-  if (attempt.error != 0) return attempt.error;
-  const int fd = attempt.socket.get();
-  if (!await_events({fd}, POLLOUT, deadline)) return ETIMEDOUT;
-  if (const int error = net::take_socket_error(fd)) return error;
-  // While nobody listens on a local port, the kernel may lend us that very port to call from.
-  return net::local_endpoint(fd) == to ? ECONNREFUSED : 0;
+}  // namespace
+
+std::optional<HostPort> parse_host_port(const std::string& text) {
+  const size_t colon = text.rfind(':');
+  if (colon == std::string::npos || colon == 0) return std::nullopt;
+  const auto port = parse_number<uint16_t>(text.substr(colon + 1));
+  if (!port || *port == 0) return std::nullopt;
+  return HostPort{text.substr(0, colon), *port};
 }
 
-}  // namespace
+net::Connecting connect_once(net::Endpoint to, Time deadline) {
+  net::Connecting attempt = net::connect_tcp(to);
+  if (attempt.error != 0) return attempt;
+  const int fd = attempt.socket.get();
+  if (!await_events({fd}, POLLOUT, deadline)) return {.error = ETIMEDOUT};
+  if (const int error = net::take_socket_error(fd)) return {.error = error};
+  // While nobody listens on a local port, the kernel may lend us that very port to call from.
+  if (net::local_endpoint(fd) == to) return {.error = ECONNREFUSED};
+  return attempt;
+}
 
 Link dial(net::Endpoint to, const net::JobKey& key, Time deadline, const std::string& whom) {
   for (Duration pause = 2ms;; pause = std::min(2 * pause, kLongestPause)) {
     std::string obstacle = "what listens there is not a Latecomer job of this version";
-    net::Connecting attempt = net::connect_tcp(to);
-    const Time patience = std::min(deadline, monotonic_now() + kConnectPatience);
-    if (const int error = finish_connecting(attempt, to, patience)) {
-      obstacle = std::generic_category().message(error);
-      attempt.socket = Fd();
+    net::Connecting attempt = connect_once(to, monotonic_now() + kConnectPatience);
+    if (attempt.error != 0) {
+      obstacle = std::generic_category().message(attempt.error);
     } else if (Link link(std::move(attempt.socket), Cipher::Role::kCaller, key);
                link.await_greeting(deadline)) {
       return link;

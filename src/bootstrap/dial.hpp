@@ -1,8 +1,20 @@
 #pragma once
 
 #include "bootstrap/link.hpp"
+#include "net/socket.hpp"
 
 namespace lc::bootstrap {
+
+struct HostPort {
+  std::string host;
+  uint16_t port = 0;
+};
+
+// Reads "HOST:PORT".
+std::optional<HostPort> parse_host_port(const std::string& text);
+
+// Gives a connected socket or an errno.
+net::Connecting connect_once(net::Endpoint to, Time deadline);
 
 // Calls `to` again and again until a Reception greets us: it may not be listening yet. At the
 // deadline it throws, saying that `whom` cannot be reached and why.

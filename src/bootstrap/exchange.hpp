@@ -29,6 +29,9 @@ class Exchange {
 std::unique_ptr<Exchange> open_tree_exchange(Place place, Tree tree, const Settings& settings);
 // Through the allgather in `config`.
 std::unique_ptr<Exchange> open_caller_exchange(const lc_config& config);
+// Through another project's launcher. The second exists only if PMIx was found at build time.
+std::unique_ptr<Exchange> open_pmi_exchange(const Settings& settings);
+std::unique_ptr<Exchange> open_pmix_exchange(const Settings& settings);
 
 // Chooses by the configuration and the environment.
 std::unique_ptr<Exchange> find_exchange(const lc_config& config, const Settings& settings);

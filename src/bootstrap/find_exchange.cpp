@@ -30,11 +30,11 @@ std::unique_ptr<Exchange> through_launcher(const Settings& settings) {
 
 std::unique_ptr<Exchange> through_rendezvous(Place place, const Settings& settings) {
   Rendezvous rendezvous{
-      .host = *environment_value("MASTER_ADDR"), .member = place.rank, .members = place.size};
+      .address = {*environment_value("MASTER_ADDR")}, .member = place.rank, .members = place.size};
   if (place.size > 1) {
     // torchrun keeps its own store at MASTER_PORT.
     const uint16_t shift = environment_value("TORCHELASTIC_USE_AGENT_STORE") == "True" ? 1 : 0;
-    rendezvous.port = number_variable("MASTER_PORT", 1, UINT16_MAX - shift) + shift;
+    rendezvous.address.port = number_variable("MASTER_PORT", 1, UINT16_MAX - shift) + shift;
   }
   Membership membership = form_tree(rendezvous, settings);
   place.route_ip = membership.welcome.route_ip;
@@ -66,6 +66,11 @@ std::unique_ptr<Exchange> find_exchange(const lc_config& config, const Settings&
   if (is_set("MASTER_ADDR") && is_set("RANK")) {
     return through_rendezvous(read_place("RANK", "WORLD_SIZE"), settings);
   }
+#ifdef LATECOMER_HAVE_PMIX
+  // An inherited descriptor can only come from the nearest launcher, so it goes first.
+  if (is_set("PMIX_RANK") && !is_set("PMI_FD")) return open_pmix_exchange(settings);
+#endif
+  if (is_set("PMI_FD") || is_set("PMI_PORT")) return open_pmi_exchange(settings);
   if (is_set("MASTER_ADDR") && is_set("SLURM_STEP_NUM_TASKS")) {
     return through_rendezvous(read_place("SLURM_PROCID", "SLURM_STEP_NUM_TASKS"), settings);
   }

@@ -6,7 +6,6 @@
 
 #include "base/clock.hpp"
 #include "base/error.hpp"
-#include "bootstrap/dial.hpp"
 #include "bootstrap/interface.hpp"
 #include "bootstrap/rank_list.hpp"
 #include "bootstrap/rendezvous_host.hpp"
@@ -47,7 +46,7 @@ Welcome await_welcome(Link& host, const Rendezvous& rendezvous, Time deadline) {
     what = "refused us: its LATECOMER_SECRET differs, or it belongs to another job";
   }
   throw Error(LC_ERR_STARTUP, fmt::format("{} 0, the rendezvous at {}:{}, {}", rendezvous.noun,
-                                          rendezvous.host, rendezvous.port, what));
+                                          rendezvous.address.host, rendezvous.address.port, what));
 }
 
 void accept_children(Fd listener, const Rendezvous& rendezvous, Time deadline, Membership& mine) {
@@ -72,11 +71,12 @@ void accept_children(Fd listener, const Rendezvous& rendezvous, Time deadline, M
 
 Membership visit_host(const Rendezvous& rendezvous, const Settings& settings,
                       const net::JobKey& key, Time deadline) {
-  const net::Endpoint address{net::resolve_host(rendezvous.host), rendezvous.port};
+  const net::Endpoint address{net::resolve_host(rendezvous.address.host), rendezvous.address.port};
   Link host = dial(address, key, deadline, "the rendezvous");
   Fd listener;
   if (!children_of(rendezvous).empty()) {
-    const uint32_t ip = is_loopback(listening_ip(rendezvous.host)) ? kLoopbackIp : INADDR_ANY;
+    const uint32_t ip =
+        is_loopback(listening_ip(rendezvous.address.host)) ? kLoopbackIp : INADDR_ANY;
     listener = net::listen_tcp(ip, net::parse_port_range(settings.ports));
   }
   host.send(Join{rendezvous.member, rendezvous.members, rendezvous.ranks, rendezvous.nodes,
@@ -107,13 +107,13 @@ Membership form_tree(const Rendezvous& rendezvous, const Settings& settings) {
   const net::JobKey key = net::key_from_secret(settings.secret);
   if (rendezvous.member != 0) return visit_host(rendezvous, settings, key, deadline);
 
-  const uint32_t ip = listening_ip(rendezvous.host);
-  Fd listener = net::listen_tcp(ip, {rendezvous.port, rendezvous.port});
+  const uint32_t ip = listening_ip(rendezvous.address.host);
+  Fd listener = net::listen_tcp(ip, {rendezvous.address.port, rendezvous.address.port});
   if (settings.secret.empty() && !is_loopback(ip)) {
     fmt::print(stderr,
                "latecomer: warning: LATECOMER_SECRET is not set, so until the job has formed, "
                "anyone who can reach port {} can join it\n",
-               rendezvous.port);
+               rendezvous.address.port);
   }
   return RendezvousHost(rendezvous, std::move(listener), key).run(deadline);
 }

@@ -9,7 +9,7 @@
 // large travels down the tree afterwards, so nobody sends it more than kFanout times.
 
 #include "base/settings.hpp"
-#include "bootstrap/link.hpp"
+#include "bootstrap/dial.hpp"
 
 namespace lc::bootstrap {
 
@@ -19,8 +19,7 @@ inline constexpr uint32_t kFanout = 16;
 inline constexpr Duration kAnswerPatience = std::chrono::seconds(3);
 
 struct Rendezvous {
-  std::string host;
-  uint16_t port = 0;
+  HostPort address;
   const char* noun = "rank";  // What messages call a member.
   uint32_t member = 0;
   uint32_t members = 1;

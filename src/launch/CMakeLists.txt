@@ -1,6 +1,14 @@
+include(GNUInstallDirs)
 pkg_check_modules(HWLOC REQUIRED IMPORTED_TARGET hwloc)
 
 lc_component(launch
-  SOURCES binding.cpp fates.cpp guardian.cpp launcher.cpp output_relay.cpp process.cpp
-          process_table.cpp seating.cpp signals.cpp
+  SOURCES binding.cpp fates.cpp guardian.cpp launcher.cpp mpi_variables.cpp output_relay.cpp
+          pmi_server.cpp process.cpp process_table.cpp seating.cpp signals.cpp
   LINKS lc_bootstrap PkgConfig::HWLOC)
+file(RELATIVE_PATH bin_to_lib ${CMAKE_INSTALL_FULL_BINDIR} ${CMAKE_INSTALL_FULL_LIBDIR})
+target_compile_definitions(lc_launch PRIVATE LATECOMER_BIN_TO_LIB="${bin_to_lib}")
+
+add_library(latecomer-pmi MODULE pmi_library.cpp)
+target_link_libraries(latecomer-pmi PRIVATE lc_bootstrap)
+add_dependencies(lc_launch latecomer-pmi)
+install(TARGETS latecomer-pmi LIBRARY DESTINATION ${CMAKE_INSTALL_LIBDIR})

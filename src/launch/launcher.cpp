@@ -3,18 +3,20 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <algorithm>
 
 #include "base/clock.hpp"
-#include "base/environment.hpp"
 #include "bootstrap/exchange.hpp"
 #include "bootstrap/hub.hpp"
 #include "bootstrap/identity.hpp"
 #include "launch/fates.hpp"
 #include "launch/guardian.hpp"
+#include "launch/mpi_variables.hpp"
 #include "launch/output_relay.hpp"
+#include "launch/pmi_server.hpp"
 #include "launch/process_table.hpp"
 #include "launch/seating.hpp"
 #include "launch/signals.hpp"
@@ -34,24 +36,23 @@ bootstrap::Membership meet_launchers(const Options& options, const Settings& set
                                    .ranks = options.ranks,
                                    .nodes = options.emulated_nodes};
   if (options.launchers > 1) {
-    const size_t colon = options.rendezvous.rfind(':');
-    const auto port = parse_number<uint16_t>(options.rendezvous.substr(colon + 1));
-    if (colon == std::string::npos || colon == 0 || port.value_or(0) == 0) {
-      throw Error(LC_ERR_ARGUMENT, "with several --nodes, --rendezvous must be HOST:PORT");
-    }
-    rendezvous.host = options.rendezvous.substr(0, colon);
-    rendezvous.port = *port;
+    const auto address = bootstrap::parse_host_port(options.rendezvous);
+    if (!address) throw Error(LC_ERR_ARGUMENT, "several --nodes need --rendezvous HOST:PORT");
+    rendezvous.address = *address;
   }
   return bootstrap::form_tree(rendezvous, settings);
 }
 
 class Launcher {
  public:
-  Launcher(const Options& options, bootstrap::Membership membership)
+  Launcher(const Options& options, const Settings& settings, bootstrap::Membership membership)
       : options_(options),
+        settings_(settings),
         welcome_(std::move(membership.welcome)),
+        seats_(seat_ranks(options, welcome_)),
         hub_(std::move(membership.tree), count_ranks(welcome_.nodes),
-             fmt::format("the launcher of node {} ({})", options.launcher, host_)) {}
+             fmt::format("the launcher of node {} ({})", options.launcher, host_)),
+        pmi_(hub_, welcome_.nodes, [this] { make_node_folders(); }) {}
 
   int run(const rlimit& open_files) {
     try {
@@ -61,23 +62,24 @@ class Launcher {
       throw;
     }
     while (!running_.empty()) {
-      bootstrap::await_events({signals_.fd(), hub_.fd()}, POLLIN, next_timer());
+      bootstrap::await_events({signals_.fd(), hub_.fd(), pmi_.fd()}, POLLIN,
+                              std::min({abort_at_, kill_at_, check_at_}));
       hub_.service();
       while (const auto signal = signals_.take()) handle(*signal);
+      pmi_.service();
       handle_timers();
     }
     guardian_.sweep();
     signals_.release();
     if (fates_.failures() > 1) say(fmt::format("on {}: {}", host_, fates_.summary()));
-    return fates_.exit_code(std::nullopt);
+    return fates_.exit_code(abort_code_);
   }
 
  private:
   void start_ranks(const rlimit& open_files) {
-    const std::vector<Seat> seats = seat_ranks(options_, welcome_);
     const std::vector<Cpus> cpus = plan_binding(options_.ranks, options_.binding);
-    for (size_t i = 0; i < seats.size(); ++i) {
-      start_rank(seats[i],
+    for (size_t i = 0; i < seats_.size(); ++i) {
+      start_rank(seats_[i],
                  {.command = options_.command, .cpus = cpus[i], .open_files = open_files});
     }
     // Opened last, so that what a rank wrote comes out before what we say about it.
@@ -91,12 +93,23 @@ class Launcher {
                           open_output(seat.rank, STDERR_FILENO)};
     std::ranges::transform(streams, spec.streams.begin(), &Fd::get);
     Ends link = open_socket_pair();
-    spec.inherited_fds = {link.theirs.get()};
+    Ends pmi = open_socket_pair();
+    spec.inherited_fds = {link.theirs.get(), pmi.theirs.get()};
     spec.variables = seat_variables(seat, welcome_);
     spec.variables.merge(guardian_.mark());
+    spec.variables.merge(mpi_variables(seat, count_ranks(welcome_.nodes), pmi.theirs.get(),
+                                       guardian_.scratch(), options_.ranks > allowed_cpu_count()));
     spec.variables[bootstrap::kLauncherFdVariable] = std::to_string(link.theirs.get());
     running_[spawn(spec)] = seat.rank;
     hub_.add_leaf(bootstrap::Link(std::move(link.ours)));
+    pmi_.add_rank(seat.rank, std::move(pmi.ours));
+  }
+
+  void make_node_folders() const {
+    if (::mkdir(guardian_.scratch().c_str(), S_IRWXU) != 0) return;
+    for (const Seat& seat : seats_) {
+      ::mkdir((guardian_.scratch() / std::to_string(seat.node)).c_str(), S_IRWXU);
+    }
   }
 
   // Rank 0 has a terminal to itself if it needs no label, so that prompts and progress bars work.
@@ -130,6 +143,7 @@ class Launcher {
   }
 
   void reap() {
+    pmi_.service();  // A rank's last request may explain its end.
     int status = 0;
     for (pid_t pid = 0; (pid = ::waitpid(-1, &status, WNOHANG)) > 0;) {
       if (const auto ended = running_.extract(pid)) handle_end(ended.mapped(), pid, status);
@@ -143,12 +157,30 @@ class Launcher {
     if (status != 0 && (fates_.failures() == 0 || (WIFSIGNALED(status) && !ending_))) say(news);
     fates_.record(rank, status, ending_);
     hub_.fail(news);
+    // MPI's survivors would wait for ever. Any that use Latecomer first get time to report it.
+    if (pmi_.in_session(rank) && !ending_) {
+      const auto delay = std::min<Duration>(settings_.timeout + 1s, 24h);
+      hub_.abort({std::max(exit_code_of(status), EXIT_FAILURE), static_cast<uint32_t>(delay / 1ms),
+                  news + " before MPI_Finalize"});
+    }
   }
 
-  Time next_timer() const { return std::min(kill_at_, check_at_); }
+  void handle_abort(const bootstrap::Abort& abort, Time now) {
+    if (!abort_code_) {
+      abort_code_ = abort.exit_code;
+      abort_at_ = now + std::chrono::milliseconds(abort.delay_ms);
+    }
+    if (now < abort_at_) return;
+    abort_at_ = kNever;
+    if (ending_) return;
+    say("ending the job: " + abort.reason);
+    guardian_.signal(SIGTERM);
+    begin_ending();
+  }
 
   void handle_timers() {
     const Time now = monotonic_now();
+    if (hub_.aborted()) handle_abort(*hub_.aborted(), now);
     // The hub fails when the first rank of the job ends, on whichever machine.
     if (hub_.failure() && check_at_ == kNever) check_at_ = now + kStopCheckPeriod;
     if (now >= check_at_) {
@@ -180,16 +212,21 @@ class Launcher {
   }
 
   const Options& options_;
+  const Settings& settings_;
   const std::string host_ = bootstrap::host_name();
   const bootstrap::Welcome welcome_;
+  const std::vector<Seat> seats_;
   Signals signals_;
   OutputRelay relay_;
   Fd voice_;
   Guardian guardian_;
   bootstrap::Hub hub_;
+  PmiServer pmi_;
   std::map<pid_t, JobRank> running_;
   Fates fates_;
   bool ending_ = false;  // We have told the ranks to end.
+  std::optional<int> abort_code_;
+  Time abort_at_ = kNever;
   Time kill_at_ = kNever;
   Time check_at_ = kNever;
   Time all_stopped_since_ = kNever;
@@ -209,7 +246,7 @@ int run_job(const Options& options, const Settings& settings) {
   rlimit open_files{};  // The ranks get the limit that we were given.
   ::getrlimit(RLIMIT_NOFILE, &open_files);
   net::raise_open_file_limit();
-  return Launcher(options, meet_launchers(options, settings)).run(open_files);
+  return Launcher(options, settings, meet_launchers(options, settings)).run(open_files);
 }
 
 }  // namespace lc::launch

@@ -1,0 +1,75 @@
+#include <fmt/format.h>
+#include <sodium.h>
+
+#include "base/clock.hpp"
+#include "base/error.hpp"
+#include "bootstrap/exchange.hpp"
+#include "bootstrap/pmi_client.hpp"
+
+namespace lc::bootstrap {
+namespace {
+
+static_assert(2 * Exchange::kMaxRecordBytes < kPmiValueBytes);
+
+// A launcher allows a process one session, so it serves every lc_init and ends with the process.
+// An MPI library in the process may share the connection, and may end the session first.
+struct Session {
+  explicit Session(Time deadline) : client(deadline) {}
+  ~Session() {
+    try {
+      if (owner == ::getpid()) client.finalize(monotonic_now() + kAnswerPatience);
+    } catch (const Error&) {
+      // It has ended already.
+    }
+  }
+
+  PmiClient client;
+  pid_t owner = ::getpid();  // Not a forked child.
+  uint32_t rounds = 0;       // Keys cannot be put twice.
+};
+
+// Stops at the first other character: some launchers add words after a value.
+Bytes from_hex(std::string_view text) {
+  Bytes bytes(text.size() / 2);
+  size_t count = 0;
+  const char* end = nullptr;
+  sodium_hex2bin(reinterpret_cast<unsigned char*>(bytes.data()), bytes.size(), text.data(),
+                 text.size(), nullptr, &count, &end);
+  bytes.resize(count);
+  return bytes;
+}
+
+class PmiExchange : public Exchange {
+ public:
+  PmiExchange(Session& session, Duration timeout) : session_(session), timeout_(timeout) {}
+
+  Place place() const override { return {session_.client.rank(), session_.client.size()}; }
+
+  std::vector<Bytes> allgather(ByteView mine) override {
+    PmiClient& client = session_.client;
+    const auto key = [round = session_.rounds++](JobRank rank) {
+      return fmt::format("latecomer-{}-{}", round, rank);
+    };
+    const Time deadline = monotonic_now() + timeout_;
+    client.put(key(client.rank()), fmt::format("{:02x}", fmt::join(mine, "")), deadline);
+    client.barrier(deadline);
+    std::vector<Bytes> records;
+    for (JobRank rank = 0; rank < client.size(); ++rank) {
+      records.push_back(from_hex(client.get(key(rank), monotonic_now() + timeout_).value_or("")));
+    }
+    return records;
+  }
+
+ private:
+  Session& session_;
+  Duration timeout_;
+};
+
+}  // namespace
+
+std::unique_ptr<Exchange> open_pmi_exchange(const Settings& settings) {
+  static Session session(monotonic_now() + settings.startup_timeout);
+  return std::make_unique<PmiExchange>(session, settings.startup_timeout);
+}
+
+}  // namespace lc::bootstrap

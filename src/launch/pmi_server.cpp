@@ -1,0 +1,113 @@
+#include "launch/pmi_server.hpp"
+
+#include <fmt/format.h>
+
+#include "base/environment.hpp"
+#include "bootstrap/codec.hpp"
+#include "launch/seating.hpp"
+
+namespace lc::launch {
+namespace {
+
+using namespace bootstrap;
+
+// Blocks of (first node, nodes, ranks on each).
+std::string process_mapping(std::span<const NodeRun> nodes) {
+  std::string text = "(vector";
+  uint32_t first_node = 0;
+  for (const NodeRun& run : nodes) {
+    text += fmt::format(",({},{},{})", first_node, run.nodes, run.ranks_each);
+    first_node += run.nodes;
+  }
+  return text + ")";
+}
+
+}  // namespace
+
+PmiServer::PmiServer(Hub& hub, std::span<const NodeRun> nodes, std::function<void()> on_init)
+    : hub_(hub), ranks_(count_ranks(nodes)), on_init_(std::move(on_init)) {
+  // Without it MPICH goes by host names, which is slower but right for real machines.
+  if (std::string mapping = process_mapping(nodes);
+      mapping.size() < kPmiValueBytes - kPmiKeyBytes) {
+    store_["PMI_process_mapping"] = std::move(mapping);
+  }
+}
+
+void PmiServer::add_rank(JobRank rank, Fd socket) {
+  const int fd = socket.get();
+  poller_.watch(fd);
+  clients_.emplace(fd, Client{rank, PmiSocket(std::move(socket))});
+}
+
+void PmiServer::service() {
+  for (const int fd : poller_.take_changed()) {
+    Client& client = clients_.at(fd);
+    while (const auto request = client.socket.receive()) {
+      if (auto reply = answer(client, *request)) client.socket.send(std::move(*reply));
+    }
+  }
+  if (const auto table = hub_.take_table()) end_barrier(*table);
+  // PMI-1 cannot say that a barrier has failed.
+  if (barrier_begun_ && hub_.failure()) {
+    hub_.abort({EXIT_FAILURE, 0, "MPI is waiting for all ranks, but " + hub_.failure()->reason});
+  }
+}
+
+std::optional<std::string> PmiServer::answer(Client& client, const PmiLine& request) {
+  const std::string command = request["cmd"];
+  if (command == "get") return look_up(request["key"]);
+  if (command == "get_appnum") return "cmd=appnum appnum=0";
+  if (command == "get_my_kvsname") return "cmd=my_kvsname kvsname=latecomer";
+  if (command == "get_universe_size") return fmt::format("cmd=universe_size size={}", ranks_);
+  if (command == "get_maxes") {
+    return fmt::format("cmd=maxes kvsname_max={} keylen_max={} vallen_max={}", kPmiNameBytes,
+                       kPmiKeyBytes, kPmiValueBytes);
+  }
+  if (command == "init") {
+    on_init_();
+    sessions_.insert(client.rank);
+    return "cmd=response_to_init pmi_version=1 pmi_subversion=1 rc=0";
+  }
+  if (command == "put") {
+    client.fresh.push_back({request["key"], request["value"]});
+    store_[request["key"]] = request["value"];
+    return "cmd=put_result rc=0 msg=success";
+  }
+  if (command == "finalize") {
+    sessions_.erase(client.rank);
+    return "cmd=finalize_ack";
+  }
+  if (command == "barrier_in") {
+    client.in_barrier = barrier_begun_ = true;
+    hub_.contribute({client.rank, to_bytes(std::exchange(client.fresh, {}))});
+  } else if (command == "abort") {
+    hub_.abort({parse_number<int>(request["exitcode"]).value_or(EXIT_FAILURE), 0,
+                fmt::format("rank {} called MPI_Abort", client.rank)});
+  } else {
+    hub_.abort({EXIT_FAILURE, 0,
+                fmt::format("rank {} asked for a part of PMI that `latecomer run` lacks, such as "
+                            "spawning or name publishing",
+                            client.rank)});
+  }
+  return std::nullopt;
+}
+
+std::string PmiServer::look_up(const std::string& key) const {
+  const auto found = store_.find(key);
+  if (found == store_.end()) return "cmd=get_result rc=-1 msg=key_not_found";
+  return "cmd=get_result rc=0 msg=success value=" + found->second;
+}
+
+void PmiServer::end_barrier(const Table& table) {
+  for (JobRank rank = 0; rank < table.records.size(); ++rank) {
+    auto entries = from_bytes<std::vector<Entry>>(table.records[rank]);
+    if (!entries) return hub_.fail(fmt::format("rank {} has called lc_init instead", rank));
+    for (Entry& entry : *entries) store_[std::move(entry.key)] = std::move(entry.value);
+  }
+  barrier_begun_ = false;
+  for (auto& [fd, client] : clients_) {
+    if (std::exchange(client.in_barrier, false)) client.socket.send("cmd=barrier_out");
+  }
+}
+
+}  // namespace lc::launch

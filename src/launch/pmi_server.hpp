@@ -1,0 +1,60 @@
+#pragma once
+
+// Lets MPI programs start under our launcher, by serving them PMI-1. A barrier is a round of the
+// launchers' hubs, in which each rank's record holds the keys that it has put since the last one.
+// So every launcher has every key, and answers each of the many gets by itself.
+
+#include <functional>
+#include <set>
+#include <unordered_map>
+
+#include "bootstrap/hub.hpp"
+#include "bootstrap/pmi_wire.hpp"
+
+namespace lc::launch {
+
+class PmiServer {
+ public:
+  // `on_init` is called before a rank's session begins.
+  PmiServer(bootstrap::Hub& hub, std::span<const bootstrap::NodeRun> nodes,
+            std::function<void()> on_init);
+
+  void add_rank(JobRank rank, Fd socket);
+
+  // Call `service` whenever this is readable, and after anything has happened to the hub.
+  int fd() const { return poller_.fd(); }
+  void service();
+
+  // Whether the rank has begun a session and not ended it: its peers will then wait for it.
+  bool in_session(JobRank rank) const { return sessions_.contains(rank); }
+
+ private:
+  struct Entry {
+    std::string key;
+    std::string value;
+
+    auto fields() { return std::tie(key, value); }
+  };
+
+  struct Client {
+    JobRank rank;
+    bootstrap::PmiSocket socket;
+    std::vector<Entry> fresh;  // Put since the last barrier.
+    bool in_barrier = false;
+  };
+
+  std::optional<std::string> answer(Client& client, const bootstrap::PmiLine& request);
+  std::string look_up(const std::string& key) const;
+  void end_barrier(const bootstrap::Table& table);
+
+  bootstrap::Hub& hub_;
+  uint32_t ranks_;
+  std::function<void()> on_init_;
+  bootstrap::Poller poller_;
+  std::map<int, Client> clients_;  // By descriptor.
+  std::set<JobRank> sessions_;
+  bool barrier_begun_ = false;
+  std::unordered_map<std::string, std::string> store_;
+};
+
+}  // namespace lc::launch
