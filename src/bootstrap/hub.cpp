@@ -8,7 +8,10 @@
 namespace lc::bootstrap {
 namespace {
 
-constexpr Duration kLongestFarewell = std::chrono::seconds(10);
+// A table must arrive, however slow the network. All else that could be lost is an explanation,
+// and a neighbour that has been cut off should not hold us up for that.
+constexpr Duration kTablePatience = std::chrono::seconds(20);
+constexpr Duration kFarewellPatience = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -19,8 +22,7 @@ Hub::Hub(Tree tree, uint32_t ranks, std::string self)
 }
 
 Hub::~Hub() {
-  // After a failure all that can be lost is its explanation, and a neighbour may well be gone.
-  const Time deadline = monotonic_now() + (failure_ ? std::chrono::seconds(1) : kLongestFarewell);
+  const Time deadline = std::max(table_due_, monotonic_now() + kFarewellPatience);
   for (auto& [fd, neighbour] : neighbours_) neighbour.link.drain(deadline);
 }
 
@@ -99,6 +101,7 @@ void Hub::end_round(Table table) {
     return fail(fmt::format("{} expects {} ranks, but the job has {}", self_, ranks_,
                             table.records.size()));
   }
+  table_due_ = monotonic_now() + kTablePatience;
   Message message = std::move(table);
   for (auto& [fd, neighbour] : neighbours_) {
     if (std::exchange(neighbour.waiting, false)) neighbour.link.send(message);

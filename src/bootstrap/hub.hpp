@@ -68,6 +68,7 @@ class Hub {
   std::map<JobRank, Bytes> records_;     // At the root: the current round so far.
   bool waiting_ = false;                 // As for a neighbour.
   std::optional<Table> table_;
+  Time table_due_{};  // Until then the latest table may still be on its way down.
   std::optional<Failure> failure_;
   std::optional<Abort> abort_;
 };

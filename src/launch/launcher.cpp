@@ -17,17 +17,14 @@
 #include "launch/mpi_variables.hpp"
 #include "launch/output_relay.hpp"
 #include "launch/pmi_server.hpp"
-#include "launch/process_table.hpp"
 #include "launch/seating.hpp"
-#include "launch/signals.hpp"
+#include "launch/shutdown.hpp"
 #include "net/socket.hpp"
 
 namespace lc::launch {
 namespace {
 
 using namespace std::chrono_literals;
-
-constexpr Duration kStopCheckPeriod = 1s;
 
 bootstrap::Membership meet_launchers(const Options& options, const Settings& settings) {
   bootstrap::Rendezvous rendezvous{.noun = "node",
@@ -52,7 +49,8 @@ class Launcher {
         seats_(seat_ranks(options, welcome_)),
         hub_(std::move(membership.tree), count_ranks(welcome_.nodes),
              fmt::format("the launcher of node {} ({})", options.launcher, host_)),
-        pmi_(hub_, welcome_.nodes, [this] { make_node_folders(); }) {}
+        pmi_(hub_, welcome_.nodes, [this] { make_node_folders(); }),
+ shutdown_(guardian_, running_, options.grace, [this](const auto& text) { say(text); }) {}
 
   int run(const rlimit& open_files) {
     try {
@@ -63,16 +61,13 @@ class Launcher {
     }
     while (!running_.empty()) {
       bootstrap::await_events({signals_.fd(), hub_.fd(), pmi_.fd()}, POLLIN,
-                              std::min({abort_at_, kill_at_, check_at_}));
-      hub_.service();
-      while (const auto signal = signals_.take()) handle(*signal);
-      pmi_.service();
-      handle_timers();
+                              shutdown_.next_timer());
+      handle_events(monotonic_now());
     }
     guardian_.sweep();
     signals_.release();
-    if (fates_.failures() > 1) say(fmt::format("on {}: {}", host_, fates_.summary()));
-    return fates_.exit_code(abort_code_);
+    if (fates_.failures() > failures_told_) say(fmt::format("on {}: {}", host_, fates_.summary()));
+    return fates_.exit_code(shutdown_.abort_code());
   }
 
  private:
@@ -125,21 +120,15 @@ class Launcher {
     std::ignore = ::write(voice_.get(), line.data(), line.size());
   }
 
-  void handle(Signals::Signal signal) {
-    if (signal.number == SIGCHLD) return reap();
-    const bool ends_job = signal.number != SIGUSR1 && signal.number != SIGUSR2;
-    if (ending_ && signal.from_terminal) {
-      kill_at_ = monotonic_now();  // A second Ctrl-C.
-      return;
+  void handle_events(Time now) {
+    hub_.service();
+    while (const auto signal = signals_.take()) {
+      signal->number == SIGCHLD ? reap() : shutdown_.handle_signal(*signal, now);
     }
-    if (!signal.from_terminal) guardian_.signal(signal.number);
-    if (ends_job) begin_ending();
-  }
-
-  void begin_ending() {
-    if (std::exchange(ending_, true)) return;
-    guardian_.signal(SIGCONT);  // A stopped rank would not see its signal.
-    kill_at_ = monotonic_now() + options_.grace;
+    pmi_.service();
+    if (hub_.failure()) shutdown_.handle_rank_ended_somewhere(now);
+    if (hub_.aborted()) shutdown_.handle_abort(*hub_.aborted(), now);
+    shutdown_.handle_timers(now);
   }
 
   void reap() {
@@ -150,65 +139,23 @@ class Launcher {
     }
   }
 
-  // The other ranks are left to run: they will be told, and may well go on without this one.
   void handle_end(JobRank rank, pid_t pid, int status) {
     const std::string news =
         fmt::format("rank {} (pid {} on {}) {}", rank, pid, host_, describe_status(status));
-    if (status != 0 && (fates_.failures() == 0 || (WIFSIGNALED(status) && !ending_))) say(news);
-    fates_.record(rank, status, ending_);
+    // Once one rank has failed, the survivors' exit statuses can wait for the summary.
+    const bool is_news = status != 0 && (fates_.failures() == 0 || WIFSIGNALED(status));
+    if (is_news && !shutdown_.begun()) {
+      say(news);
+      ++failures_told_;
+    }
+    fates_.record(rank, status, shutdown_.begun());
     hub_.fail(news);
     // MPI's survivors would wait for ever. Any that use Latecomer first get time to report it.
-    if (pmi_.in_session(rank) && !ending_) {
+    if (pmi_.in_session(rank)) {
       const auto delay = std::min<Duration>(settings_.timeout + 1s, 24h);
       hub_.abort({std::max(exit_code_of(status), EXIT_FAILURE), static_cast<uint32_t>(delay / 1ms),
                   news + " before MPI_Finalize"});
     }
-  }
-
-  void handle_abort(const bootstrap::Abort& abort, Time now) {
-    if (!abort_code_) {
-      abort_code_ = abort.exit_code;
-      abort_at_ = now + std::chrono::milliseconds(abort.delay_ms);
-    }
-    if (now < abort_at_) return;
-    abort_at_ = kNever;
-    if (ending_) return;
-    say("ending the job: " + abort.reason);
-    guardian_.signal(SIGTERM);
-    begin_ending();
-  }
-
-  void handle_timers() {
-    const Time now = monotonic_now();
-    if (hub_.aborted()) handle_abort(*hub_.aborted(), now);
-    // The hub fails when the first rank of the job ends, on whichever machine.
-    if (hub_.failure() && check_at_ == kNever) check_at_ = now + kStopCheckPeriod;
-    if (now >= check_at_) {
-      check_at_ = now + kStopCheckPeriod;
-      check_for_stopped_ranks(now);
-    }
-    if (now >= kill_at_) {
-      kill_at_ = kNever;
-      guardian_.signal(SIGKILL);
-    }
-  }
-
-  // A job that is stopped as a whole may be resumed at any time; one that has left ranks behind
-  // is unlikely to come back for them.
-  void check_for_stopped_ranks(Time now) {
-    const ProcessTable table;
-    const auto stopped = [&](const auto& rank) { return table.stopped_within(rank.first); };
-    if (!std::ranges::all_of(running_, stopped)) {
-      all_stopped_since_ = kNever;
-      return;
-    }
-    all_stopped_since_ = std::min(all_stopped_since_, now);
-    if (ending_ || running_.empty() || now - all_stopped_since_ < options_.grace) return;
-    for (const auto& [pid, rank] : running_) {
-      say(fmt::format("rank {} (pid {} on {}) is still stopped; killing it", rank, pid, host_));
-    }
-    ending_ = true;
-    kill_at_ = now;
   }
 
   const Options& options_;
@@ -222,14 +169,10 @@ class Launcher {
   Guardian guardian_;
   bootstrap::Hub hub_;
   PmiServer pmi_;
-  std::map<pid_t, JobRank> running_;
+  Shutdown::Ranks running_;
   Fates fates_;
-  bool ending_ = false;  // We have told the ranks to end.
-  std::optional<int> abort_code_;
-  Time abort_at_ = kNever;
-  Time kill_at_ = kNever;
-  Time check_at_ = kNever;
-  Time all_stopped_since_ = kNever;
+  size_t failures_told_ = 0;
+  Shutdown shutdown_;
 };
 
 // Otherwise one of our pipes would take the number of a stream that we were started without.
@@ -243,6 +186,8 @@ void open_standard_streams() {
 
 int run_job(const Options& options, const Settings& settings) {
   open_standard_streams();
+  ::unsetenv("PMIX_RANK");  // If srun started us, its offer was to us and not to our ranks.
+  ::unsetenv("PMIX_NAMESPACE");
   rlimit open_files{};  // The ranks get the limit that we were given.
   ::getrlimit(RLIMIT_NOFILE, &open_files);
   net::raise_open_file_limit();

@@ -22,7 +22,7 @@ Variables mpi_variables(const Seat& seat, uint32_t job_ranks, int pmi_fd,
   const std::string folder = scratch / std::to_string(seat.node);
   Variables variables = {{"OMPI_MCA_btl_vader_backing_directory", folder},
                          {"OMPI_MCA_orte_tmpdir_base", folder}};
-  if (oversubscribed) variables["OMPI_MCA_mpi_yield_when_idle"] = "1";
+  if (oversubscribed) variables.emplace("OMPI_MCA_mpi_yield_when_idle", "1");
   // So far these were advice, and the user's own values stand.
   std::erase_if(variables,
                 [](const auto& entry) { return environment_value(entry.first.c_str()); });

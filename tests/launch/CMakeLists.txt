@@ -1,3 +1,24 @@
 add_executable(meet meet.cpp)
 target_link_libraries(meet PRIVATE lc_bootstrap)
 set_target_properties(meet PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+
+lc_test(launch SOURCES launcher_test.cpp mpi_test.cpp namespace_test.cpp rendezvous_test.cpp
+        LINKS lc_bootstrap lc_test_command)
+add_dependencies(launch_test latecomer_cli meet)
+target_compile_definitions(launch_test PRIVATE
+  LATECOMER_PROGRAM="$<TARGET_FILE:latecomer_cli>"
+  TEST_PROGRAMS="${PROJECT_BINARY_DIR}/tests"
+  WITH_SLURM="${CMAKE_CURRENT_SOURCE_DIR}/with-slurm"
+  $<$<BOOL:${PMIX_FOUND}>:HAVE_PMIX>)
+
+# Built by each MPI's own compiler, as a user's program would be. An uninstrumented program cannot
+# load our PMI library if that has sanitizers in it.
+foreach(mpi openmpi mpich)
+  find_program(LATECOMER_MPICC_${mpi} mpicc.${mpi})
+  if(LATECOMER_MPICC_${mpi} AND NOT LATECOMER_SANITIZE)
+    set(program ${PROJECT_BINARY_DIR}/tests/mpi_program_${mpi})
+    add_custom_command(OUTPUT ${program} DEPENDS mpi_program.c
+      COMMAND ${LATECOMER_MPICC_${mpi}} ${CMAKE_CURRENT_SOURCE_DIR}/mpi_program.c -o ${program})
+    target_sources(launch_test PRIVATE ${program})
+  endif()
+endforeach()

@@ -1,0 +1,75 @@
+#include "launch/shutdown.hpp"
+
+#include <algorithm>
+
+#include "bootstrap/rank_list.hpp"
+#include "launch/process_table.hpp"
+
+namespace lc::launch {
+
+void Shutdown::handle_signal(Signals::Signal signal, Time now) {
+  if (!signal.from_terminal) guardian_.signal(signal.number);
+  if (signal.number == SIGUSR1 || signal.number == SIGUSR2) return;
+  const bool second_ctrl_c = begun_ && signal.from_terminal;
+  begin(second_ctrl_c ? now : now + grace_);
+}
+
+void Shutdown::handle_abort(const bootstrap::Abort& abort, Time now) {
+  if (abort_) return;
+  abort_ = abort;
+  abort_at_ = now + std::chrono::milliseconds(abort.delay_ms);
+}
+
+void Shutdown::handle_rank_ended_somewhere(Time now) {
+  check_at_ = std::min(check_at_, now + check_period());
+}
+
+void Shutdown::handle_timers(Time now) {
+  if (now >= abort_at_) {
+    say_("ending the job: " + abort_->reason);
+    abort_code_ = abort_->exit_code;
+    guardian_.signal(SIGTERM);
+    begin(now + grace_);
+  }
+  if (now >= check_at_) {
+    check_at_ = now + check_period();
+    if (!begun_) check_for_stopped_ranks(now);
+  }
+  if (now >= kill_at_) {
+    kill_at_ = kNever;
+    guardian_.signal(SIGKILL);
+  }
+}
+
+void Shutdown::begin(Time kill_at) {
+  begun_ = true;
+  abort_at_ = kNever;
+  kill_at_ = std::min(kill_at_, kill_at);
+  guardian_.signal(SIGCONT);  // A stopped rank would not see its signal.
+}
+
+// A check reads all of /proc, so there are few, and none if the ranks end at about the same time.
+Duration Shutdown::check_period() const {
+  return std::max<Duration>(grace_ / 4, std::chrono::milliseconds(100));
+}
+
+// A job that is stopped as a whole may be resumed at any time, so checks start only once a rank has
+// ended: nobody is likely to come back for those that were left behind.
+void Shutdown::check_for_stopped_ranks(Time now) {
+  const ProcessTable table;
+  const auto stopped = [&](const auto& rank) { return table.stopped_within(rank.first); };
+  if (running_.empty() || !std::ranges::all_of(running_, stopped)) {
+    all_stopped_since_ = kNever;
+    return;
+  }
+  all_stopped_since_ = std::min(all_stopped_since_, now);
+  if (now - all_stopped_since_ < grace_) return;
+  std::vector<JobRank> ranks;
+  for (const auto& [pid, rank] : running_) ranks.push_back(rank);
+  std::ranges::sort(ranks);
+  say_("killing what was left stopped: " + bootstrap::name_all("rank", ranks));
+  guardian_.signal(SIGKILL);
+  begin(kNever);
+}
+
+}  // namespace lc::launch

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <functional>
+
+#include "bootstrap/messages.hpp"
+#include "launch/guardian.hpp"
+#include "launch/signals.hpp"
+
+namespace lc::launch {
+
+// Decides when ranks are made to end: after a signal, after an MPI abort, or when all that remain
+// of a job are stopped. A rank's failure is no reason, because the survivors may go on without it.
+class Shutdown {
+ public:
+  using Ranks = std::map<pid_t, JobRank>;
+  using Voice = std::function<void(const std::string&)>;
+
+  Shutdown(const Guardian& guardian, const Ranks& running, Duration grace, Voice say)
+      : guardian_(guardian), running_(running), grace_(grace), say_(std::move(say)) {}
+
+  void handle_signal(Signals::Signal signal, Time now);
+  // These two may be repeated.
+  void handle_abort(const bootstrap::Abort& abort, Time now);
+  void handle_rank_ended_somewhere(Time now);
+
+  Time next_timer() const { return std::min({abort_at_, check_at_, kill_at_}); }
+  void handle_timers(Time now);
+
+  bool begun() const { return begun_; }
+  // If it was an abort that began it.
+  std::optional<int> abort_code() const { return abort_code_; }
+
+ private:
+  void begin(Time kill_at);
+  Duration check_period() const;
+  void check_for_stopped_ranks(Time now);
+
+  const Guardian& guardian_;
+  const Ranks& running_;
+  Duration grace_;
+  Voice say_;
+  bool begun_ = false;
+  std::optional<bootstrap::Abort> abort_;
+  std::optional<int> abort_code_;
+  Time abort_at_ = kNever;
+  Time check_at_ = kNever;
+  Time kill_at_ = kNever;
+  Time all_stopped_since_ = kNever;
+};
+
+}  // namespace lc::launch

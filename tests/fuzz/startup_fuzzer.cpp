@@ -1,0 +1,83 @@
+// Everything that is decoded while a job starts. The first byte of the input picks the decoder.
+
+#include <sys/socket.h>
+
+#include <algorithm>
+
+#include "base/check.hpp"
+#include "base/error.hpp"
+#include "bootstrap/hub.hpp"
+#include "bootstrap/meeting.hpp"
+#include "bootstrap/pmi_wire.hpp"
+#include "net/socket.hpp"
+
+namespace {
+
+using namespace lc;
+using namespace lc::bootstrap;
+
+// A socket from which `bytes`, and then the end of the stream, can be read.
+Fd socket_with(ByteView bytes) {
+  int fds[2];
+  LC_CHECK(::socketpair(AF_UNIX, SOCK_STREAM, 0, fds) == 0);
+  net::send_some(Fd(fds[1]).get(), bytes);
+  return Fd(fds[0]);
+}
+
+void fuzz_message(ByteView input) {
+  if (const auto message = decode_message(input)) {
+    LC_CHECK(std::ranges::equal(encode(*message), input));
+  }
+}
+
+void fuzz_stranger(ByteView input) {
+  Link link(socket_with(input), Cipher::Role::kAnswerer, {});
+  LC_CHECK(!link.receive());
+  LC_CHECK(link.state() != Link::State::kOpen);
+}
+
+void fuzz_hub(ByteView input) {
+  Tree above{.parent = Link(socket_with(input))};
+  Hub(std::move(above), 2, "child").service();
+  Hub root({}, 2, "root");
+  root.add_leaf(Link(socket_with(input)));
+  root.service();
+}
+
+void fuzz_pmi(ByteView input) {
+  PmiSocket socket(socket_with(input));
+  while (const auto line = socket.receive()) {
+    LC_CHECK((*line)["cmd"].find_first_of(" \n") == std::string::npos);
+  }
+}
+
+// Rank 1's record is rank 0's, with the input laid over it.
+void fuzz_records(ByteView input) {
+  lc_config config = LC_CONFIG_INIT;
+  config.size = 2;
+  config.allgather_context = &input;
+  config.allgather = [](const void* mine, void* all, size_t bytes, void* context) {
+    ByteView& rest = *static_cast<ByteView*>(context);
+    auto* other = static_cast<std::byte*>(all) + bytes;
+    std::memcpy(all, mine, bytes);
+    std::memcpy(other, mine, bytes);
+    for (size_t i = 0; i < bytes && !rest.empty(); ++i, rest = rest.subspan(1)) other[i] ^= rest[0];
+    return 0;
+  };
+  try {
+    const Roster roster = find_meeting(config, {})->join({});
+    LC_CHECK(roster.cards.size() == 2 && roster.node_of[1] < roster.hosts.size());
+    LC_CHECK(roster.cards[1].transport.bytes <= roster.cards[1].transport.data.size());
+  } catch (const Error&) {
+    // As it should, mostly.
+  }
+}
+
+}  // namespace
+
+// NOLINTNEXTLINE(readability-identifier-naming)
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  constexpr std::array kTargets = {fuzz_message, fuzz_stranger, fuzz_hub, fuzz_pmi, fuzz_records};
+  if (size > 0) kTargets[data[0] % kTargets.size()](std::as_bytes(std::span(data + 1, size - 1)));
+  return 0;
+}

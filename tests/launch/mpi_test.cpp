@@ -1,0 +1,103 @@
+// Our ranks under other projects' launchers, and their programs under ours.
+
+#include <csignal>
+#include <filesystem>
+
+#include "launch/jobs.hpp"
+
+namespace lc::testing {
+namespace {
+
+using namespace ::testing;
+
+constexpr int kSkipped = 77;
+
+class UnderLauncher : public TestWithParam<std::pair<const char*, const char*>> {};
+
+TEST_P(UnderLauncher, RanksMeetTwiceWithNothingConfigured) {
+  const std::string launcher = GetParam().second;
+  Command job(fmt::format("command -v {} || exit {}; exec {} -n 3 {} 2",
+                          launcher.substr(0, launcher.find(' ')), kSkipped, launcher, kMeet));
+  if (job.wait() == kSkipped) GTEST_SKIP() << "not available here: " << job.err();
+  EXPECT_EQ(job.wait(), 0) << job.err();
+  const Views views = Views().add(job);
+  EXPECT_EQ(views.places, places_of({0, 0, 0}, 2));
+  EXPECT_THAT(views.ips, Each("127.0.0.1"));
+  EXPECT_THAT(views.keys, SizeIs(2));
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    , UnderLauncher,
+    Values(std::pair("mpich", "mpiexec.mpich"), std::pair("mpich_port", "mpiexec.mpich -pmi-port"),
+#ifdef HAVE_PMIX
+           std::pair("openmpi", "mpirun.openmpi --allow-run-as-root --oversubscribe"),
+           std::pair("slurm_pmix", WITH_SLURM " srun --mpi=pmix"),
+#endif
+           std::pair("slurm_pmi2", WITH_SLURM " srun --mpi=pmi2"),
+           std::pair("slurm_port", WITH_SLURM " env MASTER_ADDR=localhost MASTER_PORT=7000 srun")),
+    [](const auto& test) { return test.param.first; });
+
+TEST(UnderSlurm, RanksRefuseToRunAloneWhenItOffersNoPmi) {
+  Command job(WITH_SLURM " srun --mpi=none -n 2 " + kMeet);
+  if (job.wait() == kSkipped) GTEST_SKIP() << "not available here: " << job.err();
+  EXPECT_GT(job.wait(), 0);
+  EXPECT_THAT(job.err(), HasSubstr("SLURM_STEP_NUM_TASKS=2 says that this process is not alone"));
+}
+
+class MpiProgram : public TestWithParam<const char*> {
+ protected:
+  void SetUp() override {
+    if (!std::filesystem::exists(program_)) GTEST_SKIP() << "that MPI is not installed";
+  }
+
+  const std::string program_ = fmt::format("{}/mpi_program_{}", TEST_PROGRAMS, GetParam());
+  const std::string loopback_ = "OMPI_MCA_btl_tcp_if_include=lo UCX_TLS=self,sm ";
+  Job job_;
+};
+
+TEST_P(MpiProgram, RunsAcrossLaunchersAndEmulatedNodes) {
+  const Command& first = job_.launcher(0, 2, "-n 3 --emulate-nodes 2 " + program_, loopback_);
+  const Command& second = job_.launcher(1, 2, "-n 2 " + program_, loopback_);
+  job_.expect_success();
+  EXPECT_THAT(first.lines(), UnorderedElementsAre("rank 0/5 beside 2", "[1] rank 1/5 beside 2",
+                                                  "[2] rank 2/5 beside 1"));
+  EXPECT_THAT(second.lines(),
+              UnorderedElementsAre("[3] rank 3/5 beside 2", "[4] rank 4/5 beside 2"));
+}
+
+TEST_P(MpiProgram, AnAbortEndsEveryNodeWithItsCode) {
+  Command& first = job_.launcher(0, 2, "-n 1 " + program_ + " abort", loopback_);
+  job_.launcher(1, 2, "-n 2 " + program_ + " abort", loopback_);
+  job_.expect_all_to_fail_with("ending the job: rank 2 called MPI_Abort");
+  EXPECT_EQ(first.wait(), 7);
+}
+
+TEST_P(MpiProgram, ACrashEndsEveryNode) {
+  const std::string variables = loopback_ + "LATECOMER_TIMEOUT=0.1";
+  job_.launcher(0, 2, "-n 1 " + program_ + " crash", variables);
+  job_.launcher(1, 2, "-n 2 " + program_ + " crash", variables);
+  job_.expect_all_to_fail_with("rank 2 .* killed by SIGKILL before MPI_Finalize");
+}
+
+TEST_P(MpiProgram, ARankThatNeverStartsMpiEndsTheJob) {
+  job_.launcher(0, 2, "-n 2 " + program_, loopback_);
+  job_.launcher(1, 2, "-n 2 sh -c '[ $RANK = 3 ] || exec " + program_ + "'", loopback_);
+  job_.expect_all_to_fail_with("MPI is waiting for all ranks, but rank 3");
+}
+
+TEST_P(MpiProgram, ItsFilesGoEvenIfTheLauncherIsKilled) {
+  const Command job(fmt::format(
+      "{} exec {} -n 1 sh -c '{}; echo $OMPI_MCA_orte_tmpdir_base; sleep 1000'", loopback_, kRun,
+      program_));
+  ASSERT_TRUE(eventually([&] { return job.lines().size() == 2; }));
+  const std::filesystem::path folder = job.lines().back();
+  ASSERT_TRUE(exists(folder));
+  ::kill(job.pid(), SIGKILL);
+  EXPECT_TRUE(eventually([&] { return !exists(folder.parent_path()); }));
+}
+
+INSTANTIATE_TEST_SUITE_P(, MpiProgram, Values("openmpi", "mpich"),
+                         [](const auto& test) { return test.param; });
+
+}  // namespace
+}  // namespace lc::testing

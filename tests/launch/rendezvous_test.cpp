@@ -1,0 +1,219 @@
+// Jobs that meet at a port: several launchers, or ranks that were started by hand.
+
+#include <csignal>
+#include <random>
+
+#include "base/clock.hpp"
+#include "bootstrap/interface.hpp"
+#include "bootstrap/rendezvous.hpp"
+#include "launch/jobs.hpp"
+#include "net/auth.hpp"
+
+namespace lc::testing {
+namespace {
+
+using namespace ::testing;
+using namespace bootstrap;
+
+// Enough for some members' parent not to be the host.
+constexpr int kManyMembers = 2 * kFanout + 3;
+
+Time soon() { return monotonic_now() + std::chrono::minutes(1); }
+
+Fd call(const Job& job) {
+  Fd socket;
+  EXPECT_TRUE(eventually([&] {
+    socket = connect_once({kLoopbackIp, job.port()}, soon()).socket;
+    return static_cast<bool>(socket);
+  }));
+  return socket;
+}
+
+// Plays a member's part as far as its Join.
+Link join(const Job& job, uint32_t member, uint32_t members, const std::string& secret = "") {
+  Link link = dial({kLoopbackIp, job.port()}, net::key_from_secret(secret), soon(), "the job");
+  link.send(Join{member, members, 1, 1});
+  return link;
+}
+
+TEST(Launchers, NumberTheirRanksNodeByNodeAndMeetAgain) {
+  Job job;
+  std::vector<int> node_of;
+  for (int node = kManyMembers - 1; node >= 0; --node) {
+    job.launcher(node, kManyMembers, fmt::format("--bind none -n {} {} 2", 1 + node % 3, kMeet));
+    node_of.insert(node_of.begin(), 1 + node % 3, node);
+  }
+  const Views views = job.expect_success();
+  EXPECT_EQ(views.places, places_of(node_of, 2));
+  EXPECT_THAT(views.keys, SizeIs(2));
+}
+
+TEST(Launchers, MayEmulateNodesToo) {
+  Job job;
+  job.launcher(0, 2, "-n 3 --emulate-nodes 2 " + kMeet);
+  job.launcher(1, 2, "-n 2 " + kMeet);
+  EXPECT_EQ(job.expect_success().places, places_of({0, 0, 1, 2, 2}));
+}
+
+TEST(Launchers, CloseTheRendezvousOnceTheyHaveMet) {
+  Job job;
+  const Command& host = job.launcher(0, 2, "-n 1 sh -c 'echo up; sleep 1000'");
+  job.launcher(1, 2, "-n 1 sleep 1000");
+  ASSERT_TRUE(eventually([&] { return host.out() == "up\n"; }));
+  EXPECT_EQ(connect_once({kLoopbackIp, job.port()}, soon()).error, ECONNREFUSED);
+}
+
+TEST(Launchers, AllLearnOfAProgramThatIsMissingOnOne) {
+  Job job;
+  for (int node = 0; node < kManyMembers; ++node) {
+    const bool last = node == kManyMembers - 1;
+    job.launcher(node, kManyMembers, "--bind none -n 1 " + (last ? "/missing" : kMeet), kPatient);
+  }
+  job.expect_all_to_fail_with("cannot run /missing");
+}
+
+TEST(Launchers, ALostLauncherFailsTheStartAtOnce) {
+  Job job;
+  Command& survivor = job.launcher(0, 2, "-n 1 " + kMeet, kPatient);
+  const Command& victim = job.launcher(1, 2, "-n 1 sh -c 'echo up; sleep 1000'");
+  ASSERT_TRUE(eventually([&] { return !victim.out().empty(); }));
+  ::kill(victim.pid(), SIGKILL);
+  EXPECT_GT(survivor.wait(), 0);
+  EXPECT_THAT(survivor.err(), HasSubstr("the job cannot form"));
+}
+
+TEST(Launchers, ANodeThatIsLeftStoppedIsKilled) {
+  Job job;
+  job.launcher(0, 2, "-n 1 true");
+  EXPECT_EQ(job.launcher(1, 2, "-n 2 --grace 0.2 sh -c 'kill -STOP $$'").wait(), 128 + SIGKILL);
+}
+
+TEST(ByHand, RanksMeetTwiceAndShareNodesAsTold) {
+  Job job;
+  std::vector<int> node_of;
+  for (int rank = 0; rank < kManyMembers; ++rank) {
+    job.rank(rank, kManyMembers, fmt::format("LATECOMER_NODE=n{}", 9 - rank % 3), "2");
+    node_of.push_back(rank % 3);
+  }
+  const Views views = job.expect_success();
+  EXPECT_EQ(views.places, places_of(node_of, 2));
+  EXPECT_THAT(views.keys, SizeIs(2));
+}
+
+TEST(ByHand, RanksKeepClearOfTorchrunsStore) {
+  Job job;
+  const auto variables = fmt::format("TORCHELASTIC_USE_AGENT_STORE=True MASTER_PORT={}", job.port() - 1);
+  job.rank(0, 2, variables);
+  job.rank(1, 2);
+  EXPECT_EQ(job.expect_success().places, places_of({0, 0}));
+}
+
+TEST(ByHand, ALoneRankNeedsNothing) {
+  Command alone(kMeet);
+  EXPECT_EQ(alone.wait(), 0);
+  EXPECT_EQ(Views().add(alone).places, places_of({0}));
+}
+
+TEST(ByHand, ARankDoesNotRunAloneWhenTheEnvironmentSaysOtherwise) {
+  for (const std::string name :
+       {"WORLD_SIZE", "SLURM_NTASKS", "OMPI_COMM_WORLD_SIZE", "PMI_SIZE", "RANK"}) {
+    Command alone(fmt::format("{}=4 {}", name, kMeet));
+    EXPECT_GT(alone.wait(), 0);
+    EXPECT_THAT(alone.err(), StartsWith(name));
+  }
+  EXPECT_EQ(Command("SLURM_NTASKS=4 WORLD_SIZE=1 " + kMeet).wait(), 0);
+}
+
+TEST(ByHand, AnImpossiblePlaceIsRefused) {
+  Job job;
+  job.rank(2, 2);
+  job.expect_all_to_fail_with("RANK is 2, but must be a number from 0 to 1");
+}
+
+TEST(Rendezvous, AbsentMembersAreNamedToWhoeverTiresFirst) {
+  Job job;
+  job.rank(0, 6, kPatient);
+  call(job);
+  job.rank(2, 6, "LATECOMER_STARTUP_TIMEOUT=3");
+  job.expect_all_to_fail_with("ranks 1, 3-5 did not come");
+}
+
+TEST(Rendezvous, ADuplicateIsAnError) {
+  Job job;
+  job.rank(0, 3, kPatient);
+  job.rank(1, 3, kPatient);
+  job.rank(1, 3, kPatient);
+  job.expect_all_to_fail_with("two processes claim to be rank 1");
+}
+
+TEST(Rendezvous, DisagreeingSizesAreAnError) {
+  Job job;
+  job.launcher(0, 2, "-n 1 true", kPatient);
+  job.launcher(1, 3, "-n 1 true", kPatient);
+  job.expect_all_to_fail_with("node 1 .* has 3 nodes, but node 0 says 2");
+}
+
+TEST(Rendezvous, AMemberThatEndsFailsTheOthersAtOnce) {
+  Job job;
+  job.rank(0, 3, kPatient);
+  join(job, 1, 3);
+  job.expect_all_to_fail_with("rank 1 ended before the job had formed");
+}
+
+TEST(Rendezvous, APortInUseIsAnError) {
+  Job job;
+  const Fd squatter = net::listen_tcp(kLoopbackIp, {job.port(), job.port()});
+  job.rank(0, 2, kPatient);
+  job.expect_all_to_fail_with(fmt::format("{}: the TCP port is in use", job.port()));
+}
+
+TEST(Rendezvous, NobodyThereIsAnError) {
+  Job job;
+  job.rank(1, 2, "LATECOMER_STARTUP_TIMEOUT=0.2");
+  job.expect_all_to_fail_with("cannot reach the rendezvous at 127.0.0.1:.*refused");
+}
+
+TEST(Rendezvous, SomeOtherServerThereIsAnError) {
+  Job job;
+  const Fd silent = net::listen_tcp(kLoopbackIp, {job.port(), job.port()});
+  job.rank(1, 2, "LATECOMER_STARTUP_TIMEOUT=0.2");
+  job.expect_all_to_fail_with("not a Latecomer job");
+}
+
+TEST(Rendezvous, RanksWithDifferentTransportsAreNamed) {
+  Job job;
+  for (int rank = 0; rank < 3; ++rank) job.rank(rank, 3, rank == 1 ? "LATECOMER_TRANSPORT=x" : "");
+  job.expect_all_to_fail_with("differs between rank 0 and rank 1");
+}
+
+TEST(Rendezvous, StrangersDoNotDisturbIt) {
+  Job job;
+  // So few descriptors that the idle callers alone would use them up.
+  Command host(fmt::format("ulimit -n 64; LATECOMER_SECRET=ours RANK=0 WORLD_SIZE=2 "
+                           "MASTER_ADDR=localhost MASTER_PORT={} {}",
+                           job.port(), kMeet));
+  std::mt19937 random(1);
+  std::vector<Fd> idle;
+  for (int i = 0; i < 600; ++i) {
+    Fd socket = call(job);
+    Bytes garbage;
+    WireWriter(garbage).put(static_cast<uint32_t>(i % 2 == 0 ? random() : 40));
+    for (size_t left = random() % 100; left > 0; --left) garbage.push_back(std::byte(random()));
+    if (i % 3 == 0) net::send_some(socket.get(), garbage);
+    if (i % 5 != 0) idle.push_back(std::move(socket));
+  }
+  for (const char* secret : {"theirs", ""}) {
+    Link intruder = join(job, 1, 2, secret);
+    EXPECT_FALSE(intruder.await_message(soon()));
+    EXPECT_EQ(intruder.state(), Link::State::kRefused);
+  }
+  Command& outsider = job.rank(1, 5, kPatient + "LATECOMER_SECRET=theirs");
+  EXPECT_GT(outsider.wait(), 0);
+  EXPECT_THAT(outsider.err(), HasSubstr("LATECOMER_SECRET differs"));
+
+  EXPECT_EQ(job.rank(1, 2, "LATECOMER_SECRET=ours").wait(), 0);
+  EXPECT_EQ(host.wait(), 0) << host.err();
+}
+
+}  // namespace
+}  // namespace lc::testing
