@@ -1,5 +1,6 @@
 # One folder for each component, and one for each kind of test that crosses components.
 add_subdirectory(base)
+add_subdirectory(bootstrap)
 add_subdirectory(launch)
 add_subdirectory(workload)
 add_subdirectory(support)

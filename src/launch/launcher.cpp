@@ -50,7 +50,7 @@ class Launcher {
         hub_(std::move(membership.tree), count_ranks(welcome_.nodes),
              fmt::format("the launcher of node {} ({})", options.launcher, host_)),
         pmi_(hub_, welcome_.nodes, [this] { make_node_folders(); }),
- shutdown_(guardian_, running_, options.grace, [this](const auto& text) { say(text); }) {}
+        shutdown_(guardian_, running_, options.grace, [this](const auto& text) { say(text); }) {}
 
   int run(const rlimit& open_files) {
     try {

@@ -20,3 +20,4 @@ endfunction()
 
 lc_fuzzer(partial_sum SOURCES partial_sum_fuzzer.cpp LINKS lc_sum)
 lc_fuzzer(participant SOURCES participant_fuzzer.cpp LINKS lc_protocol)
+lc_fuzzer(startup SOURCES startup_fuzzer.cpp LINKS lc_bootstrap)

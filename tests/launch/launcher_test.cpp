@@ -37,8 +37,9 @@ TEST(Launcher, EveryMeetingHasAFreshKeyEvenUnderOneSecret) {
 }
 
 TEST(Launcher, RanksAreToldTheirPlace) {
-  Command job(kRun + "-n 3 --emulate-nodes 2 --ports 5-9 sh -c 'echo $RANK $WORLD_SIZE $LOCAL_RANK "
-                     "$LOCAL_WORLD_SIZE $NODE_RANK $LATECOMER_PORTS'");
+  Command job(kRun +
+              "-n 3 --emulate-nodes 2 --ports 5-9 sh -c 'echo $RANK $WORLD_SIZE $LOCAL_RANK "
+              "$LOCAL_WORLD_SIZE $NODE_RANK $LATECOMER_PORTS'");
   ASSERT_EQ(job.wait(), 0);
   EXPECT_THAT(job.lines(),
               UnorderedElementsAre("0 3 0 2 0 5-9", "[1] 1 3 1 2 0 5-9", "[2] 2 3 0 1 1 5-9"));
@@ -59,7 +60,8 @@ TEST(Launcher, OnlyRankZeroReadsStandardInput) {
 }
 
 TEST(Launcher, LinesNeverMixAndNoneIsLost) {
-  Command job(kRun + "-n 4 --label none sh -c 'yes $RANK$RANK$RANK$RANK$RANK$RANK | head -n 50000'");
+  Command job(kRun +
+              "-n 4 --label none sh -c 'yes $RANK$RANK$RANK$RANK$RANK$RANK | head -n 50000'");
   ASSERT_EQ(job.wait(), 0);
   std::map<std::string, int> counts;
   for (const std::string& line : job.lines()) ++counts[line];

@@ -86,9 +86,9 @@ TEST_P(MpiProgram, ARankThatNeverStartsMpiEndsTheJob) {
 }
 
 TEST_P(MpiProgram, ItsFilesGoEvenIfTheLauncherIsKilled) {
-  const Command job(fmt::format(
-      "{} exec {} -n 1 sh -c '{}; echo $OMPI_MCA_orte_tmpdir_base; sleep 1000'", loopback_, kRun,
-      program_));
+  const Command job(
+      fmt::format("{} exec {} -n 1 sh -c '{}; echo $OMPI_MCA_orte_tmpdir_base; sleep 1000'",
+                  loopback_, kRun, program_));
   ASSERT_TRUE(eventually([&] { return job.lines().size() == 2; }));
   const std::filesystem::path folder = job.lines().back();
   ASSERT_TRUE(exists(folder));

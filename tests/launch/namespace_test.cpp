@@ -10,7 +10,7 @@ using namespace ::testing;
 class Namespaces : public Test {
  protected:
   void SetUp() override {
-    if (Command(kInside + "'ip link add a type veth && ip link add b type bridge'").wait() != 0) {
+    if (Command(kInside + "'ip link add type veth && ip link add type bridge'").wait() != 0) {
       GTEST_SKIP() << "cannot make namespaces here";
     }
   }
@@ -33,7 +33,8 @@ class Namespaces : public Test {
       ip link add wire type veth peer name wire netns one
       ip address add 10.1.0.1/24 dev wire && ip link set wire up
       $on1 ip address add 10.1.0.2/24 dev wire && $on1 ip link set wire up
-      )" + script + "\nwait'";
+      )" + script +
+           "\nwait'";
   }
 
   static inline const std::string kInside =

@@ -102,7 +102,8 @@ TEST(ByHand, RanksMeetTwiceAndShareNodesAsTold) {
 
 TEST(ByHand, RanksKeepClearOfTorchrunsStore) {
   Job job;
-  const auto variables = fmt::format("TORCHELASTIC_USE_AGENT_STORE=True MASTER_PORT={}", job.port() - 1);
+  const auto variables =
+      fmt::format("TORCHELASTIC_USE_AGENT_STORE=True MASTER_PORT={}", job.port() - 1);
   job.rank(0, 2, variables);
   job.rank(1, 2);
   EXPECT_EQ(job.expect_success().places, places_of({0, 0}));
@@ -189,9 +190,10 @@ TEST(Rendezvous, RanksWithDifferentTransportsAreNamed) {
 TEST(Rendezvous, StrangersDoNotDisturbIt) {
   Job job;
   // So few descriptors that the idle callers alone would use them up.
-  Command host(fmt::format("ulimit -n 64; LATECOMER_SECRET=ours RANK=0 WORLD_SIZE=2 "
-                           "MASTER_ADDR=localhost MASTER_PORT={} {}",
-                           job.port(), kMeet));
+  Command host(
+      fmt::format("ulimit -n 64; LATECOMER_SECRET=ours RANK=0 WORLD_SIZE=2 "
+                  "MASTER_ADDR=localhost MASTER_PORT={} {}",
+                  job.port(), kMeet));
   std::mt19937 random(1);
   std::vector<Fd> idle;
   for (int i = 0; i < 600; ++i) {
