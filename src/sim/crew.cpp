@@ -55,7 +55,7 @@ void Crew::set_alarm() {
   const Time due = node_.workbench.early_due();
   if (due <= world_.now() || due >= alarm_) return;
   alarm_ = due;
-  world_.events.schedule<&Crew::on_alarm>(this, 0, Leg{due, Stage::kPatience, node_.id});
+  world_.events.schedule<&Crew::on_alarm>(node_.id, this, 0, Leg{due, Stage::kPatience, node_.id});
 }
 
 void Crew::on_alarm(uint32_t /*unused*/) {
@@ -122,7 +122,7 @@ void Crew::start(Member& member, Task task, Stage stage, Effort effort, int hand
   node_.cores.take();
   member.task = task;
   member.until = node_.cores.spend(begin, stage, effort);
-  world_.events.schedule<&Crew::on_done>(this, &member - members_.data(),
+  world_.events.schedule<&Crew::on_done>(node_.id, this, &member - members_.data(),
                                          Leg{begin, Stage::kHandoff, node_.id},
                                          Leg{member.until, stage, node_.id});
 }
@@ -133,7 +133,7 @@ void Crew::start_compute(Member& member) {
   if (member.task == Task::kGone) return;
   if (!node_.cores.shared()) node_.cores.take();
   member.until = world_.now() + world_.compute_time(step, member.rank);
-  world_.events.schedule<&Crew::on_done>(this, &member - members_.data(),
+  world_.events.schedule<&Crew::on_done>(node_.id, this, &member - members_.data(),
                                          Leg{member.until, Stage::kCompute, node_.id});
 }
 
@@ -154,7 +154,7 @@ void Crew::on_done(uint32_t index) {
   Member& member = members_[index];
   if (member.until > world_.now()) {
     const Leg interrupted{member.until, Stage::kMessageCpu, node_.id};
-    return world_.events.schedule<&Crew::on_done>(this, index, interrupted);
+    return world_.events.schedule<&Crew::on_done>(node_.id, this, index, interrupted);
   }
   if (member.task != Task::kCompute || !node_.cores.shared()) node_.cores.release();
   ++idle_;

@@ -67,7 +67,7 @@ void Engine::catch_up() {
   if (busy_ || (notices_.empty() && arrived_.empty() && !is_due())) return;
   if (const Duration wake = node_.cores.wake_time(idle_since_); wake > Duration::zero()) {
     busy_ = true;
-    world_.events.schedule<&Engine::on_free>(this, 0,
+    world_.events.schedule<&Engine::on_free>(node_.id, this, 0,
                                              Leg{world_.now() + wake, Stage::kHandoff, node_.id});
     return;
   }
@@ -76,36 +76,45 @@ void Engine::catch_up() {
     std::visit([this](auto news) { handle(std::move(news)); }, notices_.pop());
   }
   // A message that is waiting may be the one whose absence the timer is about.
-  if (is_due() && arrived_.empty()) participant_.handle_timeout(world_.now());
+  if (is_due() && arrived_.empty()) participant().handle_timeout(world_.now());
 }
 
 void Engine::handle(notice::Entry entry) {
-  participant_.handle_entry(world_.now(), entry.seq, node_.workbench.site(entry.seq).operation);
+  participant().handle_entry(world_.now(), entry.seq, node_.workbench.site(entry.seq).operation);
 }
 
 void Engine::handle(notice::Halo halo) {
-  participant_.handle_halo(world_.now(), halo.seq, halo.rank,
-                           halo_lists(world_, halo.rank, world_.program.step_of(halo.seq)));
+  participant().handle_halo(world_.now(), halo.seq, halo.rank,
+                            halo_lists(world_, halo.rank, world_.program.step_of(halo.seq)));
 }
 
 void Engine::handle(notice::Local local) {
-  participant_.handle_local(world_.now(), local.seq, local.piece, std::move(local.addend));
+  participant().handle_local(world_.now(), local.seq, local.piece, std::move(local.addend));
 }
 
 void Engine::handle(notice::Arrival arrival) {
-  participant_.handle_arrival(world_.now(), arrival.seq, std::move(arrival.partial));
+  participant().handle_arrival(world_.now(), arrival.seq, std::move(arrival.partial));
 }
 
 void Engine::handle(notice::JobDone done) {
-  participant_.handle_job_done(world_.now(), done.job, std::move(done.output));
+  participant().handle_job_done(world_.now(), done.job, std::move(done.output));
 }
 
-void Engine::handle(notice::Sent sent) {
-  backlog_bytes_ -= sent.bytes;
-  participant_.handle_sent(world_.now(), sent.seq);
+void Engine::handle(notice::Sent /*sent*/) {
+  const auto [seq, bytes] = in_card_.pop();
+  backlog_bytes_ -= bytes;
+  participant().handle_sent(world_.now(), seq);
 }
 
 // ---- Work ----
+
+std::optional<protocol::Job> Engine::poll_job() {
+  if (!may_have_jobs_) return std::nullopt;
+  std::optional<protocol::Job> job = participant_.poll_job(protocol::Priority::kNeeded);
+  if (!job) job = participant_.poll_job(protocol::Priority::kSpare);
+  may_have_jobs_ = job.has_value();
+  return job;
+}
 
 void Engine::proceed() {
   if (busy_ || start_sending() || start_receiving()) return;
@@ -123,7 +132,7 @@ void Engine::occupy(Stage stage, Effort effort) {
   busy_ = true;
   holds_core_ = node_.cores.any_free();
   holds_core_ ? node_.cores.take() : node_.crew.interrupt(end - world_.now());
-  world_.events.schedule<Then>(this, 0, Leg{end, stage, node_.id});
+  world_.events.schedule<Then>(node_.id, this, 0, Leg{end, stage, node_.id});
 }
 
 void Engine::vacate() {
@@ -148,8 +157,11 @@ bool Engine::start_sending() {
                .to = world_.layout.node_of(parcel->to),
                .bytes = size_of(parcel->message),
                .bulk = parcel->message.payload != nullptr};
+  if (transfer_.bulk) {
+    in_card_.push({parcel->message.seq, transfer_.bytes});
+    backlog_bytes_ += transfer_.bytes;
+  }
   transfer_.tag = world_.parcels.put(std::move(*parcel));
-  if (transfer_.bulk) backlog_bytes_ += transfer_.bytes;
   occupy<&Engine::on_posted>(cpu_stage(transfer_), {world_.host.message_cpu});
   return true;
 }
@@ -178,8 +190,8 @@ bool Engine::start_receiving() {
 }
 
 void Engine::on_received(uint32_t /*unused*/) {
-  participant_.handle_message(world_.now(), transfer_.from,
-                              world_.parcels.take(transfer_.tag).message);
+  participant().handle_message(world_.now(), transfer_.from,
+                               world_.parcels.take(transfer_.tag).message);
   on_free(0);
 }
 
@@ -196,10 +208,11 @@ void Engine::on_worked(uint32_t /*unused*/) {
 
 // An alarm that has become too early is left to ring, which is cheaper than moving it.
 void Engine::set_alarm() {
-  timeout_ = std::max(participant_.poll_timeout(), world_.now());
+  if (std::exchange(timeout_stale_, false)) timeout_ = participant_.poll_timeout();
   if (timeout_ >= alarm_) return;
-  alarm_ = timeout_;
-  world_.events.schedule<&Engine::on_alarm>(this, 0, Leg{alarm_, Stage::kPatience, node_.id});
+  alarm_ = std::max(timeout_, world_.now());
+  world_.events.schedule<&Engine::on_alarm>(node_.id, this, 0,
+                                            Leg{alarm_, Stage::kPatience, node_.id});
 }
 
 void Engine::on_alarm(uint32_t /*unused*/) {

@@ -32,10 +32,7 @@ struct JobDone {
   protocol::Job job;
   protocol::Payload output;
 };
-struct Sent {
-  Seq seq;
-  uint64_t bytes;
-};
+struct Sent {};
 }  // namespace notice
 
 class Engine final : protocol::Host {
@@ -54,9 +51,8 @@ class Engine final : protocol::Host {
   // Unless the engine is busy: starts its next piece of work.
   void proceed();
 
-  std::optional<protocol::Job> poll_job(protocol::Priority priority) {
-    return participant_.poll_job(priority);
-  }
+  // A needed one if there is any, and otherwise a spare one.
+  std::optional<protocol::Job> poll_job();
 
  private:
   void send(NodeId to, protocol::Urgency urgency, protocol::Message message) override;
@@ -66,6 +62,11 @@ class Engine final : protocol::Host {
   std::vector<Rank> absent_ranks(Seq seq) override;
   void complain(protocol::Complaint complaint) override;
 
+  // For telling it something. It is asked for jobs and timeouts only after that.
+  protocol::Participant& participant() {
+    may_have_jobs_ = timeout_stale_ = true;
+    return participant_;
+  }
   void handle(notice::Entry entry);
   void handle(notice::Halo halo);
   void handle(notice::Local local);
@@ -92,11 +93,14 @@ class Engine final : protocol::Host {
   Node& node_;
   bool busy_ = false;
   bool holds_core_ = false;
+  bool may_have_jobs_ = false;
+  bool timeout_stale_ = false;
   Time worked_until_{0};
   Time idle_since_{0};  // Also counts news that cost nothing.
   Time alarm_ = kNever;
   Time timeout_ = kNever;
-  uint64_t backlog_bytes_ = 0;  // Of payloads in the card.
+  Fifo<std::pair<Seq, uint64_t>> in_card_;  // Each payload's operation and bytes.
+  uint64_t backlog_bytes_ = 0;
   Fifo<Notice> notices_;
   Fifo<Transfer> arrived_;
   Transfer transfer_{};  // The one in hand.

@@ -1,60 +1,75 @@
 #include "sim/events.hpp"
 
-#include <algorithm>
-#include <bit>
-
-#include "base/check.hpp"
+#include <utility>
 
 namespace lc::sim {
 
+Events::Events(uint32_t nodes, Duration window)
+    : window_(window), node_events_(window.count()), last_in_batch_(nodes, kNone) {}
+
 void Events::file(const Event& event) {
   LC_CHECK(event.at >= now_);
-  const uint64_t at = event.at.count();
-  const size_t level = (std::bit_width((at ^ now_.count()) | 1) - 1) / 8;
-  const size_t slot = level * kSlots + (at >> 8 * level) % kSlots;
-  slots_[slot].push_back(event);
-  occupied_[slot / 64] |= uint64_t{1} << slot % 64;
+  if (event.home == kFabric) return fabric_events_.push(event);
+  if (event.at >= window_end_) return node_events_.push(event);
+  LC_CHECK(event.home == running_);
+  const auto later = [&](const Event& other) { return other.at > event.at; };
+  agenda_.insert(std::ranges::partition_point(agenda_, later), event);
 }
 
-bool Events::run_next() {
-  if (due_done_ == slots_[due_slot_].size() && !advance()) return false;
-  const Event event = slots_[due_slot_][due_done_++];
-  cause_ = event.cause;
-  ++count_;
-  event.handler(event.target, event.argument);
+bool Events::run_window() {
+  const uint64_t fabric_bound = fabric_events_.bound();
+  if (std::min(fabric_bound, node_events_.bound()) == UINT64_MAX) return false;
+  const uint64_t number = std::min(fabric_bound / window_.count(), node_events_.bound());
+  window_end_ = (number + 1) * window_;
+
+  if (node_events_.take(number + 1, batch_)) run_nodes();
+  while (fabric_events_.take(window_end_.count(), instant_)) {
+    for (const Event& event : instant_) run(event);
+  }
   return true;
 }
 
-bool Events::advance() {
-  due_done_ = 0;
-  for (size_t slot = due_slot_;;) {
-    // Slots of the upper levels take turns at holding nearly every event.
-    if (slot >= 2 * kSlots) slots_[slot] = std::vector<Event>();
-    slots_[slot].clear();
-    occupied_[slot / 64] &= ~(uint64_t{1} << slot % 64);
+void Events::run_nodes() {
+  nodes_in_batch_.clear();
+  for (uint32_t index = 0; index < batch_.size(); ++index) {
+    Event& event = batch_[index];
+    event.previous = std::exchange(last_in_batch_[event.home], index);
+    if (event.previous == kNone) nodes_in_batch_.push_back(event.home);
+  }
+  for (const NodeId node : nodes_in_batch_) run_node(node);
+  running_ = kFabric;
+}
 
-    const auto* word = std::ranges::find_if(occupied_, [](uint64_t bits) { return bits != 0; });
-    if (word == occupied_.end()) return false;
-    slot = 64 * (word - occupied_.begin()) + std::countr_zero(*word);
-    const size_t shift = 8 * (slot / kSlots);
-    now_ = Time(slots_[slot].front().at.count() >> shift << shift);
-    if (slot < kSlots) {
-      due_slot_ = slot;
-      return true;
-    }
-    for (const Event& event : slots_[slot]) file(event);
+void Events::run_node(NodeId node) {
+  running_ = node;
+  for (uint32_t index = std::exchange(last_in_batch_[node], kNone); index != kNone;
+       index = batch_[index].previous) {
+    const auto not_earlier = [&](const Event& other) { return other.at >= batch_[index].at; };
+    agenda_.insert(std::ranges::partition_point(agenda_, not_earlier), batch_[index]);
+  }
+  while (!agenda_.empty()) {
+    const Event event = agenda_.back();
+    agenda_.pop_back();
+    run(event);
   }
 }
 
-std::vector<Leg> Events::critical_path(Time since) const {
+void Events::run(const Event& event) {
+  now_ = event.at;
+  cause_ = event.cause;
+  ++count_;
+  event.handler(event.target, event.argument);
+}
+
+std::vector<Leg> Events::critical_path(Cause cause, Time since) const {
   std::vector<Leg> path;
-  for (LinkId id = cause_; id - first_link_ < links_.size();) {
-    const Link& link = links_[id - first_link_];
+  while (cause - first_link_ < links_.size()) {
+    const Link& link = links_[cause - first_link_];
     if (link.end <= since) break;
     if (path.empty() || path.back().stage != link.stage || path.back().node != link.node) {
       path.push_back({link.end, link.stage, link.node});
     }
-    id = link.previous;
+    cause = link.previous;
   }
   std::ranges::reverse(path);
   return path;

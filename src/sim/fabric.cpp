@@ -7,6 +7,10 @@
 
 namespace lc::sim {
 
+Duration Fabric::window_for(const FabricFigures& figures) {
+  return std::min<Duration>(figures.same_leaf_latency, std::chrono::microseconds(2));
+}
+
 Fabric::Fabric(const FabricFigures& figures, std::vector<SpareCapacity> spare, Options options,
                Events& events, Listener& listener)
     : figures_(figures),
@@ -28,8 +32,13 @@ Fabric::Fabric(const FabricFigures& figures, std::vector<SpareCapacity> spare, O
 
 void Fabric::send(Transfer transfer) {
   transfer.posted = events_.now();
+  events_.schedule<&Fabric::on_posted>(Events::kFabric, this, transfers_.put(transfer));
+}
+
+void Fabric::on_posted(uint32_t number) {
+  const Transfer& transfer = transfers_[number];
   Port& card = ports_[transfer.from];
-  const Train whole{transfers_.put(transfer), transfer.to, figures_.wire_bytes(transfer.bytes)};
+  const Train whole{number, transfer.to, figures_.wire_bytes(transfer.bytes)};
   (transfer.bulk ? card.queue : card.urgent).push(whole);
   serve(transfer.from);
 }
@@ -66,7 +75,7 @@ void Fabric::serve_when_free(PortId id) {
   if (std::exchange(port.will_serve, true)) return;
   const Leg leg = is_card(id) ? Leg{port.free_at, Stage::kLink, id}
                               : Leg{port.free_at, Stage::kQueue, port.queue.front().to};
-  events_.schedule<&Fabric::on_free>(this, id, leg);
+  events_.schedule<&Fabric::on_free>(Events::kFabric, this, id, leg);
 }
 
 void Fabric::on_free(PortId id) {
@@ -96,7 +105,8 @@ bool Fabric::start_bulk(NodeId card) {
   const PortId next = next_port(card, rest.to);
   if (!may_enter(next, card)) return false;
   Train train = rest;
-  train.bytes = std::min(rest.bytes, train_bytes_);
+  // A short remainder joins the train before it.
+  if (2 * rest.bytes > 3 * train_bytes_) train.bytes = train_bytes_;
   train.last = train.bytes == rest.bytes;
   train.left = events_.now();
   train.tail = port.free_at = spare_[card].finish(train.left, figures_.link.time_for(train.bytes));
@@ -105,7 +115,9 @@ bool Fabric::start_bulk(NodeId card) {
   if (train.last) {
     port.queue.pop();
     train.tail = std::max(train.tail, transfers_[train.transfer].written);
-    events_.schedule<&Fabric::on_sent>(this, train.transfer, Leg{train.tail, Stage::kLink, card});
+    events_.schedule<&Listener::on_sent>(card, &listener_, card,
+                                         Leg{train.tail, Stage::kLink, card},
+                                         Leg{train.tail + events_.window(), Stage::kLatency, card});
   }
   enter(next, train);
   return true;
@@ -154,7 +166,7 @@ void Fabric::resume_when_room(PortId id) {
     return;  // Until the trunk moves.
   }
   port.will_resume = true;
-  events_.schedule<&Fabric::on_room>(this, id, leg);
+  events_.schedule<&Fabric::on_room>(Events::kFabric, this, id, leg);
 }
 
 void Fabric::on_room(PortId id) {
@@ -195,7 +207,8 @@ void Fabric::enter_drop(const Train& train) {
   const Time end = std::max(start + work, train.tail);
   const bool bulk = transfer.bulk;
   events_.schedule<&Fabric::on_delivered>(
-      this, train.transfer, Leg{start, bulk ? Stage::kQueue : Stage::kControlQueue, train.to},
+      train.to, this, train.transfer,
+      Leg{start, bulk ? Stage::kQueue : Stage::kControlQueue, train.to},
       Leg{end, bulk ? Stage::kLink : Stage::kControl, transfer.from},
       Leg{with_jitter(transfer, end + latency), bulk ? Stage::kLatency : Stage::kControl,
           train.to});

@@ -42,8 +42,8 @@ class Fabric {
   class Listener {
    public:
     virtual ~Listener() = default;
-    // A bulk message has left its node.
-    virtual void on_sent(const Transfer& transfer) = 0;
+    // The oldest bulk message in the node's card has left it.
+    virtual void on_sent(NodeId node) = 0;
     virtual void on_delivered(const Transfer& transfer) = 0;
   };
 
@@ -52,13 +52,16 @@ class Fabric {
     uint64_t seed = 0;           // Of the jitter.
   };
 
+  // For the events. A sender also learns this much later that a message has left.
+  static Duration window_for(const FabricFigures& figures);
+
   // `spare` has an entry for each node.
   Fabric(const FabricFigures& figures, std::vector<SpareCapacity> spare, Options options,
          Events& events, Listener& listener);
 
   void send(Transfer transfer);
 
-  // What a packet would now wait in the node's drop.
+  // What a packet would now wait in the node's drop. For events of the fabric only.
   Duration queue_delay(NodeId node) const;
   const SpareCapacity& spare(NodeId node) const { return spare_[node]; }
   // How often a full port has paused a feeder.
@@ -93,6 +96,7 @@ class Fabric {
   uint32_t leaf_of(NodeId node) const { return node / figures_.nodes_per_leaf; }
   PortId next_port(PortId id, NodeId to) const;
 
+  void on_posted(uint32_t number);
   void serve(PortId id);
   void serve_when_free(PortId id);
   void on_free(PortId id);
@@ -108,7 +112,6 @@ class Fabric {
   void enter(PortId id, const Train& train);
   void enter_drop(const Train& train);
   Time with_jitter(const Transfer& transfer, Time arrival);
-  void on_sent(uint32_t number) { listener_.on_sent(Transfer(transfers_[number])); }
   void on_delivered(uint32_t number) { listener_.on_delivered(transfers_.take(number)); }
 
   FabricFigures figures_;

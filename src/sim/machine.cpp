@@ -29,6 +29,9 @@ FabricFigures read_fabric(const KeyFile& keys) {
   FabricFigures fabric;
   fabric.link = {keys.number("fabric.link_gbit", kSlowest, kFastest) / 8};
   fabric.same_leaf_latency = fabric.cross_leaf_latency = keys.time("fabric.same_leaf_latency_us");
+  if (fabric.same_leaf_latency == Duration::zero()) {
+    keys.fail("fabric.same_leaf_latency_us", "at least 0.001");
+  }
   if (keys.has("fabric.nodes_per_leaf") || keys.has("fabric.cross_leaf_latency_us") ||
       keys.has("fabric.oversubscription")) {
     fabric.nodes_per_leaf = keys.integer("fabric.nodes_per_leaf", 1, workload::kMaxRanks);

@@ -10,10 +10,10 @@ using StageTimes = std::array<Duration, kStageNames.size()>;
 struct StepOutcome {
   Time last_arrival{0};
   Rank last_rank = 0;
-  Time end{0};           // When the last rank had every result.
-  StageTimes path{};     // The critical path from the last arrival to the end.
-  Duration floor{0};     // The least that this could have taken...
-  Duration burst_floor;  // ...and the least for the receiver that the bursts hit hardest.
+  Time end{0};              // When the last rank had every result.
+  StageTimes path{};        // The critical path from the last arrival to the end.
+  Duration floor{0};        // The least that this could have taken...
+  Duration burst_floor{0};  // ...and the least for the receiver that the bursts hit hardest.
 };
 
 // What a run came to.

@@ -19,8 +19,8 @@ class Simulation final : Fabric::Listener {
 
   void run_step() {
     const size_t step = world_.outcome.steps.size();
-    while (world_.outcome.steps.size() == step) {
-      if (world_.events.run_next()) continue;
+    while (!world_.close_step()) {
+      if (world_.events.run_window()) continue;
       throw Error(LC_ERR_ARGUMENT, fmt::format("step {} never ends: every rank is waiting", step));
     }
   }
@@ -32,10 +32,9 @@ class Simulation final : Fabric::Listener {
   }
 
  private:
-  void on_sent(const Transfer& transfer) override {
-    Node& node = *nodes_[transfer.from];
-    node.engine->notify(notice::Sent{world_.parcels[transfer.tag].message.seq, transfer.bytes});
-    node.settle();
+  void on_sent(NodeId id) override {
+    nodes_[id]->engine->notify(notice::Sent{});
+    nodes_[id]->settle();
   }
 
   void on_delivered(const Transfer& transfer) override {

@@ -7,7 +7,6 @@ namespace lc::sim {
 using protocol::Addend;
 using protocol::Fold;
 using protocol::Job;
-using protocol::Priority;
 using sum::Form;
 
 uint32_t Workbench::enter(Seq seq, Rank rank) {
@@ -45,11 +44,7 @@ void Workbench::finish(Seq seq, Rank rank) {
 }
 
 std::optional<Work> Workbench::claim_due() {
-  for (const Priority priority : {Priority::kNeeded, Priority::kSpare}) {
-    if (auto job = engine_ ? engine_->poll_job(priority) : std::nullopt) {
-      return prepare(std::move(*job));
-    }
-  }
+  if (auto job = engine_ ? engine_->poll_job() : std::nullopt) return prepare(std::move(*job));
   for (const auto& open : sites_) {
     if (const auto fold = open->claim_final()) return prepare(*open, *fold);
   }

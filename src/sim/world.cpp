@@ -1,6 +1,5 @@
 #include "sim/world.hpp"
 
-#include "base/check.hpp"
 #include "base/hash.hpp"
 #include "sim/floor.hpp"
 #include "sim/noise.hpp"
@@ -25,6 +24,7 @@ World::World(const Scenario& run, Fabric::Listener& listener)
       program(run.workload, layout, run.play.buffers == workload::Buffers::kShared),
       costs(run),
       values(run.workload),
+      events(layout.node_count(), Fabric::window_for(run.machine.fabric)),
       fabric(run.machine.fabric, spare_capacities(run.workload),
              {run.train_packets, run.workload.seed}, events, listener) {}
 
@@ -34,15 +34,25 @@ Duration World::compute_time(uint32_t step, Rank rank) const {
          exponential_delay(host.jitter, mix(~workload.seed, step, rank));
 }
 
+World::OpenStep& World::open_step(uint32_t step) {
+  const size_t index = step - outcome.steps.size();
+  if (index == open_steps_.size()) open_steps_.emplace_back();
+  return open_steps_[index];
+}
+
 void World::note_arrival(uint32_t step, Rank rank) {
-  if (step != outcome.steps.size()) return;
-  last_arrival_ = now();
-  last_rank_ = rank;
+  StepOutcome& open = open_step(step).outcome;
+  if (now() < open.last_arrival) return;
+  open.last_arrival = now();
+  open.last_rank = rank;
 }
 
 void World::note_finish(uint32_t step) {
-  LC_CHECK(step == outcome.steps.size());
-  if (++finished_ == layout.rank_count()) end_step();
+  OpenStep& open = open_step(step);
+  ++open.finished_ranks;
+  if (now() < open.outcome.end) return;
+  open.outcome.end = now();
+  open.cause = events.cause();
 }
 
 void World::note_result(Verdict verdict) {
@@ -50,18 +60,20 @@ void World::note_result(Verdict verdict) {
   outcome.wrong += verdict == Verdict::kWrong || (verdict == Verdict::kInexact && scenario.exact());
 }
 
-void World::end_step() {
-  StepOutcome step{last_arrival_, last_rank_, now()};
-  Time start = last_arrival_;
-  for (const Leg& leg : events.critical_path(start)) {
+bool World::close_step() {
+  if (open_steps_.empty() || open_steps_.front().finished_ranks < layout.rank_count()) return false;
+  StepOutcome& step = outcome.steps.emplace_back(open_steps_.front().outcome);
+  Time start = step.last_arrival;
+  for (const Leg& leg : events.critical_path(open_steps_.front().cause, start)) {
     step.path[static_cast<size_t>(leg.stage)] += leg.end - std::exchange(start, leg.end);
   }
-  step.floor = floor_of(scenario, outcome.steps.size());
-  step.burst_floor = std::max(step.floor, floor_in_bursts(scenario, fabric, last_arrival_));
-  outcome.steps.push_back(step);
-  finished_ = 0;
+  step.floor = floor_of(scenario, outcome.steps.size() - 1);
+  step.burst_floor = std::max(step.floor, floor_in_bursts(scenario, fabric, step.last_arrival));
+  open_steps_.pop_front();
+  // The next step's path starts at its last arrival, which comes after the end of this one.
   events.forget_causes();
   values.forget_references();
+  return true;
 }
 
 }  // namespace lc::sim

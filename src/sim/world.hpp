@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "protocol/outbox.hpp"
 #include "sim/costs.hpp"
 #include "sim/fabric.hpp"
@@ -21,6 +23,8 @@ class World {
   void note_arrival(uint32_t step, Rank rank);
   void note_finish(uint32_t step);
   void note_result(Verdict verdict);
+  // Between windows: moves a step that every rank has finished to the outcome, if there is one.
+  bool close_step();
 
   const Scenario& scenario;
   const HostFigures& host;
@@ -36,12 +40,15 @@ class World {
   Outcome outcome;
 
  private:
-  void end_step();
+  struct OpenStep {
+    StepOutcome outcome;
+    uint32_t finished_ranks = 0;
+    Events::Cause cause = 0;  // Of the latest finish.
+  };
 
-  // Every rank has finished a step before the last one arrives in the next, or any finishes it.
-  Time last_arrival_{0};
-  Rank last_rank_ = 0;
-  uint32_t finished_ = 0;
+  OpenStep& open_step(uint32_t step);
+
+  std::deque<OpenStep> open_steps_;  // Those after the outcome's.
 };
 
 }  // namespace lc::sim
