@@ -16,7 +16,7 @@ class DatagramSocket {
   using Directory = std::function<Endpoint(JobRank)>;
 
   // Anything above about 1,400 bytes may be fragmented, and so is lost more often.
-  static constexpr size_t kMaxBytes = 16 * kKiB;
+  static constexpr size_t kMaxBytes = 60 * kKiB;
 
   struct Datagram {
     JobRank from;

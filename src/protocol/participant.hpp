@@ -4,7 +4,7 @@
 //
 // The driver tells it what the local ranks have done, for each operation in this order:
 //
-//   handle_entry      the first local rank has entered (operations in order);
+//   handle_entry      the first local rank has entered (in order, and kWindow past the commit at most);
 //   handle_halo       for a halo exchange: each local rank's lists, as it enters;
 //   handle_local      for a scheduled operation: the local ranks' sum of each piece that this node
 //                     is a source of;

@@ -28,7 +28,7 @@ std::unique_ptr<Communicator> make(const std::shared_ptr<Process>& process, Comm
   std::vector<std::shared_ptr<node::Neighbour>> neighbours;
   for (const Rank local : membership.local_ranks())
     neighbours.push_back(process->neighbour(members[local]));
-  const size_t recovery_bytes = Watchdog::shared_bytes(neighbours.size());
+  const size_t recovery_bytes = Watchdog::shared_bytes(neighbours.size(), members.size());
   auto memory =
       std::make_shared<node::CommMemory>(std::move(place), std::move(neighbours), recovery_bytes);
   auto group = std::make_shared<Group>(Group{membership, std::move(members), std::move(memory)});

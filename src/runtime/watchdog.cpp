@@ -2,17 +2,15 @@
 
 #include <fmt/format.h>
 #include <poll.h>
-#include <pthread.h>
 #include <sys/eventfd.h>
 
-#include <csignal>
 #include <mutex>
-#include <thread>
 #include <unordered_map>
 
 #include "base/clock.hpp"
 #include "base/error.hpp"
 #include "base/fd.hpp"
+#include "base/thread.hpp"
 #include "protocol/recovery/supervisor.hpp"
 
 namespace lc::runtime {
@@ -25,19 +23,9 @@ namespace {
 // but a bound, so that a flood cannot keep the timers from running.
 constexpr int kMaxDatagramsAtOnce = 4096;
 
-// A thread inherits its signal mask, so the application's signals never land on one made meanwhile.
-class SignalsBlocked {
- public:
-  SignalsBlocked() {
-    sigset_t all;
-    sigfillset(&all);
-    pthread_sigmask(SIG_SETMASK, &all, &previous_);
-  }
-  ~SignalsBlocked() { pthread_sigmask(SIG_SETMASK, &previous_, nullptr); }
-
- private:
-  sigset_t previous_{};
-};
+constexpr size_t kNewsHeaderBytes = 16;
+static_assert(kNewsHeaderBytes + recovery::max_knowledge_bytes(recovery::kMaxRanks) <=
+              net::DatagramSocket::kMaxBytes);
 
 }  // namespace
 
@@ -48,8 +36,7 @@ class Watchdog::Thread : recovery::DatagramSink {
         wake_fd_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
         supervisor_(recovery::Timing(settings.timeout, settings.startup_timeout), *this) {
     if (!wake_fd_) throw_errno(LC_ERR_RESOURCE, "create an eventfd");
-    const SignalsBlocked blocked;
-    thread_ = std::thread([this] { run(); });
+    thread_ = start_background_thread("lc-watchdog", [this] { run(); });
   }
 
   ~Thread() override {
@@ -85,7 +72,6 @@ class Watchdog::Thread : recovery::DatagramSink {
   void wake() { eventfd_write(wake_fd_.get(), 1); }
 
   void run() {
-    pthread_setname_np(pthread_self(), "lc-watchdog");
     for (;;) {
       std::unique_lock lock(mutex_);
       receive();
@@ -136,8 +122,8 @@ class Watchdog::Thread : recovery::DatagramSink {
   std::thread thread_;
 };
 
-size_t Watchdog::shared_bytes(uint32_t local_ranks) {
-  return recovery::Board::bytes_for(local_ranks);
+size_t Watchdog::shared_bytes(uint32_t local_ranks, uint32_t rank_count) {
+  return recovery::Board::bytes_for(local_ranks, rank_count);
 }
 
 Watchdog::Watchdog(const bootstrap::Roster& roster, net::DatagramSocket& socket,

@@ -18,7 +18,7 @@ namespace lc::runtime {
 class Watchdog {
  public:
   // The memory that `Subject::shared` needs on a node with this many of the communicator's ranks.
-  static size_t shared_bytes(uint32_t local_ranks);
+  static size_t shared_bytes(uint32_t local_ranks, uint32_t rank_count);
 
   // What it refers to must last until `leave` returns.
   struct Subject {

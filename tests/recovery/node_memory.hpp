@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/layout.hpp"
 #include "protocol/ledger.hpp"
 #include "protocol/recovery/board.hpp"
 
@@ -8,8 +9,9 @@ namespace lc::protocol::recovery {
 // What the ranks of one node share for one communicator.
 class NodeMemory {
  public:
-  explicit NodeMemory(uint32_t local_ranks)
-      : lines_(Board::bytes_for(local_ranks) / kCacheLineBytes) {}
+  NodeMemory(const Layout& layout, NodeId node)
+      : lines_(Board::bytes_for(layout.ranks_on(node).size(), layout.rank_count()) /
+               kCacheLineBytes) {}
 
   Ledger& ledger() { return ledger_; }
   std::span<std::byte> board() { return std::as_writable_bytes(std::span(lines_)); }

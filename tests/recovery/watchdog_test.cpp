@@ -48,7 +48,7 @@ class Job {
     Comm& comm = comms_.emplace_back();
     comm.id = comms_.size();
     for (NodeId node = 0; node < layout_->node_count(); ++node) {
-      comm.nodes.emplace_back(layout_->ranks_on(node).size());
+      comm.nodes.emplace_back(*layout_, node);
     }
     for (size_t i = 0; i < members_.size(); ++i) {
       comm.outcomes.emplace_back(comm.promises.emplace_back().get_future());

@@ -70,7 +70,7 @@ Time Archive::advance(Time now) {
 bool Archive::send(JobRank to, CommId comm, bool wants_reply) {
   const auto found = last_words_.find(comm);
   if (found == last_words_.end()) return false;
-  sink_.send(to, encode_news(wants_reply, comm, found->second));
+  sink_.send(to, encode_news(wants_reply, /*archived=*/true, comm, found->second));
   return true;
 }
 

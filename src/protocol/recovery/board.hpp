@@ -15,10 +15,10 @@ namespace lc::protocol::recovery {
 
 class Board {
  public:
-  static size_t bytes_for(uint32_t local_ranks);
+  static size_t bytes_for(uint32_t local_ranks, uint32_t rank_count);
 
   // `self` and every `index` count the node's ranks from zero.
-  Board(std::span<std::byte> memory, uint32_t local_ranks, uint32_t self);
+  Board(std::span<std::byte> memory, uint32_t local_ranks, uint32_t rank_count, uint32_t self);
 
   // A sign of life that costs no datagram.
   void beat() { slot(self_).pulse.fetch_add(1, std::memory_order_relaxed); }
@@ -44,20 +44,17 @@ class Board {
     std::atomic<uint64_t> pulse;
     std::atomic<uint64_t> version;
   };
-  // Pages lie behind all the slots, where a run without faults never touches them.
-  struct Page {
-    std::atomic<uint64_t> bytes;
-    std::atomic<uint64_t> words[kMaxKnowledgeBytes / sizeof(uint64_t)];
-  };
+  // Its length in bytes, then its contents. Pages lie behind all the slots, where a run without
+  // faults never touches them.
+  using Page = std::span<std::atomic<uint64_t>>;
 
   Header& header() const { return *reinterpret_cast<Header*>(memory_); }
   Slot& slot(uint32_t index) const { return reinterpret_cast<Slot*>(&header() + 1)[index]; }
-  Page& page(uint32_t index, uint64_t version) const {
-    return reinterpret_cast<Page*>(&slot(0) + local_ranks_)[2 * index + version % 2];
-  }
+  Page page(uint32_t index, uint64_t version) const;
 
   std::byte* memory_;
   uint32_t local_ranks_;
+  uint32_t page_words_;
   uint32_t self_;
 };
 

@@ -34,13 +34,12 @@ bool Coordinator::step(Knowledge& known, bool may_start_ballot, Time now) {
   if (!ballot_due(known, now) || !may_start_ballot) return false;
   known.ballot = ballot_after(known.ballot, member_.self);
   known.promised = 0;
-  ++ballots_started_;
   return true;
 }
 
 void Coordinator::restart_timers() {
   roll_opened_at_.reset();
-  progress_at_.reset();
+  awaited_ballot_.reset();
 }
 
 bool Coordinator::ready(const Knowledge& known, Time now) const {
@@ -50,20 +49,20 @@ bool Coordinator::ready(const Knowledge& known, Time now) const {
          now - *roll_opened_at_ >= (known.urgent ? timing_.urgent_roll_call : timing_.roll_call);
 }
 
-// A rank whose ballots keep failing may be one that can send but not hear. It backs off, so that it
-// does not keep spoiling those of the others.
+// Promises and acceptances reach everyone, so a new ballot helps only when the owner of the last
+// one has its promises and fails to propose. Ranks that can send but not hear never see that, and
+// so cannot keep spoiling the ballots of the others.
 bool Coordinator::ballot_due(const Knowledge& known, Time now) {
-  const auto progress = std::tuple(known.ballot, known.promised, known.proposed, known.accepted);
-  if (std::exchange(progress_, progress) != progress || !progress_at_) progress_at_ = now;
+  const Overlay overlay = member_.overlay();
+  const bool stuck = known.proposed < known.ballot && overlay.is_majority(known.promised);
+  if (known.ballot != 0 && !stuck) return false;
+  if (std::exchange(awaited_ballot_, known.ballot) != known.ballot) awaited_since_ = now;
 
   const Duration patience = timing_.stalled_ballot;
-  const bool seated = member_.overlay().seat_of(member_.node()) != 0;
-  Duration wait = seated ? Duration(0) : 2 * patience;
-  if (known.ballot != 0) {
-    const int jitter_percent = mix(member_.self, known.ballot) % 50;
-    wait += patience * (1 + ballots_started_) + patience * jitter_percent / 100;
-  }
-  return now - *progress_at_ >= wait;
+  Duration wait = overlay.seat_of(member_.node()) != 0 ? Duration(0) : 2 * patience;
+  const int jitter_percent = mix(member_.self, known.ballot) % 50;
+  if (stuck) wait += patience + patience * jitter_percent / 100;
+  return now - awaited_since_ >= wait;
 }
 
 // Those who missed the roll call are to blame. If nobody did, a link is cut or a rank has come

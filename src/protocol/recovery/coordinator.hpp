@@ -1,7 +1,7 @@
 #pragma once
 
 // Closes the roll call, starts ballots and makes proposals. There is no election: any node's
-// speaker starts a ballot when it is ready and sees none advancing, and the highest ballot wins.
+// speaker starts a ballot when it is ready and sees none under way, and the highest ballot wins.
 //
 // A ballot starts only after the roll call has closed, and the proposal is made up only once the
 // promises are in. They bring the roll as a majority knows it, so a coordinator that was cut off
@@ -29,9 +29,8 @@ class Coordinator {
   const Membership& member_;
   const Timing& timing_;
   std::optional<Time> roll_opened_at_;
-  std::optional<Time> progress_at_;
-  std::tuple<Ballot, Seats, Ballot, Seats> progress_;
-  uint32_t ballots_started_ = 0;
+  std::optional<Ballot> awaited_ballot_;
+  Time awaited_since_{};
 };
 
 }  // namespace lc::protocol::recovery

@@ -2,6 +2,14 @@
 
 namespace lc::protocol::recovery {
 
+void Detector::handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time now) {
+  Peer& peer = peers_[from];
+  if (heartbeat.serial <= peer.serial) return;
+  peer.serial = heartbeat.serial;
+  peer.heard_at = now;
+  if (heartbeat.wants_reply) send_heartbeat(from);
+}
+
 bool Detector::ever_heard(JobRank peer) const {
   const auto found = peers_.find(peer);
   return found != peers_.end() && found->second.heard_at;
@@ -11,7 +19,7 @@ Duration Detector::expect(JobRank peer, CommId comm, Contact contact, Time now) 
   Peer& state = peers_[peer];
   if (state.expected_in_round != round_) {
     if (state.expected_in_round != round_ - 1) {
-      // Probes start because data has already gone unanswered for a while.
+      // Probes start only when something has been amiss for a while.
       state.expected_since = contact == Contact::kProbes ? now - timing_.overdue : now;
     }
     state.expected_in_round = round_;
@@ -48,7 +56,7 @@ void Detector::send_heartbeat(JobRank to, std::vector<CommId> comms, bool wants_
     std::ranges::rotate(comms, comms.begin() + round_ * Heartbeat::kMaxComms % comms.size());
     comms.resize(Heartbeat::kMaxComms);
   }
-  sink_.send(to, encode(Heartbeat{wants_reply, std::move(comms)}));
+  sink_.send(to, encode(Heartbeat{wants_reply, ++serial_, std::move(comms)}));
 }
 
 }  // namespace lc::protocol::recovery

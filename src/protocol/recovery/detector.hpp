@@ -22,7 +22,9 @@ class Detector {
   Detector(const Timing& timing, DatagramSink& sink) : timing_(timing), sink_(sink) {}
 
   void heard(JobRank peer, Time now) { peers_[peer].heard_at = now; }
+  void handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time now);
   bool ever_heard(JobRank peer) const;
+  void send_heartbeat(JobRank to, std::vector<CommId> comms = {}, bool wants_reply = false);
 
   // Returns how long the peer has been silent while expected in every round.
   Duration expect(JobRank peer, CommId comm, Contact contact, Time now);
@@ -32,6 +34,7 @@ class Detector {
  private:
   struct Peer {
     std::optional<Time> heard_at;
+    uint64_t serial = 0;
     Time expected_since{};
     uint64_t expected_in_round = 0;
     Contact contact = Contact::kSharedMemory;  // The most demanding one of that round.
@@ -42,11 +45,10 @@ class Detector {
     }
   };
 
-  void send_heartbeat(JobRank to, std::vector<CommId> comms, bool wants_reply);
-
   const Timing& timing_;
   DatagramSink& sink_;
   std::unordered_map<JobRank, Peer> peers_;
+  uint64_t serial_ = 0;
   std::vector<JobRank> expected_;  // In this round.
   uint64_t round_ = 2;             // A new Peer was expected neither in this round nor in the last.
 };

@@ -37,23 +37,22 @@ void Gossip::heard(Rank rank, bool unasked) {
   link->unanswered = 0;
 }
 
-void Gossip::shrugged(Rank rank) {
+void Gossip::declined(Rank rank) {
   Link* link = find_link(links_, member_.layout->node_of(rank));
   if (link == nullptr) return;
-  link->shrugged = true;
-  link->unanswered = 0;
+  if (link->contact == rank) link->contact.reset();
+  link->declined = true;
 }
 
 Rank Gossip::contact(NodeId node) const {
   return find_link(links_, node)->contact.value_or(member_.layout->ranks_on(node).front());
 }
 
-Time Gossip::collect_due(const Knowledge& known, uint64_t version, bool isolated, Time now,
-                         std::vector<Rank>& due) {
+Time Gossip::collect_due(uint64_t version, bool isolated, Time now, std::vector<Rank>& due) {
   Time next = kNever;
   for (Link& link : links_) {
     if (due_at(link, version) <= now) {
-      address(link, known, due);
+      address(link, due);
       link.sent_at = now;
       link.sent_version = version;
     }
@@ -72,14 +71,13 @@ Time Gossip::due_at(const Link& link, uint64_t version) const {
   return *link.sent_at + (link.sent_version != version ? news_gap_ : repeat_gap_);
 }
 
-void Gossip::address(Link& link, const Knowledge& known, std::vector<Rank>& due) const {
+void Gossip::address(Link& link, std::vector<Rank>& due) const {
   const std::span<const Rank> ranks = member_.layout->ranks_on(link.node);
   if (++link.unanswered > kMaxUnanswered) link.contact.reset();
   if (link.contact) {
     due.push_back(*link.contact);
-  } else if (std::exchange(link.shrugged, false)) {
-    std::ranges::copy_if(ranks, std::back_inserter(due),
-                         [&](Rank rank) { return !known.present.contains(rank); });
+  } else if (link.declined) {
+    due.insert(due.end(), ranks.begin(), ranks.end());
   } else {
     // Together, the node's neighbours then try about all of its ranks at once.
     for (size_t i = 0; i < ceil_div(ranks.size(), links_.size()); ++i) {

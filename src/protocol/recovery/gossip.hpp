@@ -19,15 +19,14 @@ class Gossip {
   bool is_linked(NodeId node) const;
   // News came from `rank`, unasked if it speaks for its node.
   void heard(Rank rank, bool unasked);
-  // `rank` runs but has not joined, so its node may have no speaker to report the others.
-  void shrugged(Rank rank);
+  // `rank` runs but has not joined, or has left, so each of the node's others must be asked.
+  void declined(Rank rank);
   // The rank of a linked node that is most likely to answer.
   Rank contact(NodeId node) const;
 
-  // Adds the ranks that are due to be told. `version` rises with every change of `known`. A node
-  // that is `isolated` goes beyond its links, to the committee. Returns when to ask again.
-  Time collect_due(const Knowledge& known, uint64_t version, bool isolated, Time now,
-                   std::vector<Rank>& due);
+  // Adds the ranks that are due to be told. `version` rises with every change of the Knowledge. A
+  // node that is `isolated` goes beyond its links, to the committee. Returns when to ask again.
+  Time collect_due(uint64_t version, bool isolated, Time now, std::vector<Rank>& due);
 
  private:
   struct Link {
@@ -37,11 +36,11 @@ class Gossip {
     std::optional<Time> sent_at;
     uint64_t sent_version = 0;
     uint32_t unanswered = 0;
-    bool shrugged = false;
+    bool declined = false;
   };
 
   Time due_at(const Link& link, uint64_t version) const;
-  void address(Link& link, const Knowledge& known, std::vector<Rank>& due) const;
+  void address(Link& link, std::vector<Rank>& due) const;
   void address_committee(std::vector<Rank>& due);
 
   const Membership& member_;

@@ -16,6 +16,7 @@
 #include <utility>
 
 #include "protocol/failure.hpp"
+#include "protocol/ledger.hpp"
 #include "protocol/recovery/rank_set.hpp"
 
 namespace lc::protocol::recovery {
@@ -85,7 +86,9 @@ struct Knowledge {
   bool operator==(const Knowledge&) const = default;
 };
 
-// No encoded Knowledge is longer.
-inline constexpr size_t kMaxKnowledgeBytes = 15 * kKiB;
+// No encoded Knowledge that `fits` is longer: numbers and lengths, results, a detail and two sets.
+constexpr size_t max_knowledge_bytes(uint32_t rank_count) {
+  return 256 + kWindowResultBytes + Complaint::kMaxDetailBytes + 2 * round_up(rank_count, 64) / 8;
+}
 
 }  // namespace lc::protocol::recovery

@@ -1,6 +1,5 @@
 // The wire form of Knowledge, which is also its form in shared memory.
 
-#include "protocol/ledger.hpp"
 #include "protocol/recovery/knowledge.hpp"
 
 namespace lc::protocol::recovery {
@@ -15,10 +14,6 @@ enum Flag : uint8_t {
   kDecided = 16,
   kBinding = 32,
 };
-
-constexpr size_t kFixedBytes = 256;  // More than all the numbers and lengths together.
-static_assert(kFixedBytes + kWindowResultBytes + Complaint::kMaxDetailBytes + 2 * kMaxRanks / 8 <=
-              kMaxKnowledgeBytes);
 
 void put_complaint(WireWriter& out, const Complaint& complaint) {
   const ByteView detail = std::as_bytes(std::span(complaint.detail));

@@ -29,7 +29,8 @@ struct Membership {
   JobRank leader_of(NodeId other) const { return members[layout->ranks_on(other).front()]; }
   Overlay overlay() const { return {layout->node_count(), max_seats}; }
   Board board() const {
-    return {shared, static_cast<uint32_t>(local_ranks().size()), layout->local_index(self)};
+    return {shared, static_cast<uint32_t>(local_ranks().size()), layout->rank_count(),
+            layout->local_index(self)};
   }
   std::optional<Rank> rank_of(JobRank process) const {
     if (process < members.size() && members[process] == process) return process;

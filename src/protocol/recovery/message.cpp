@@ -4,7 +4,7 @@ namespace lc::protocol::recovery {
 
 namespace {
 
-enum class Kind : uint8_t { kHeartbeat, kNews, kShrug };
+enum class Kind : uint8_t { kHeartbeat, kNews, kArchivedNews, kShrug };
 
 Bytes header(Kind kind, bool wants_reply) {
   return {static_cast<std::byte>(kind), static_cast<std::byte>(wants_reply)};
@@ -14,7 +14,9 @@ Bytes header(Kind kind, bool wants_reply) {
 
 Bytes encode(const Heartbeat& heartbeat) {
   Bytes datagram = header(Kind::kHeartbeat, heartbeat.wants_reply);
-  WireWriter(datagram).put_raw(std::as_bytes(std::span(heartbeat.comms)));
+  WireWriter out(datagram);
+  out.put(heartbeat.serial);
+  out.put_raw(std::as_bytes(std::span(heartbeat.comms)));
   return datagram;
 }
 
@@ -31,8 +33,8 @@ Bytes encode(const Knowledge& knowledge) {
   return bytes;
 }
 
-Bytes encode_news(bool wants_reply, CommId comm, ByteView encoded_knowledge) {
-  Bytes datagram = header(Kind::kNews, wants_reply);
+Bytes encode_news(bool wants_reply, bool archived, CommId comm, ByteView encoded_knowledge) {
+  Bytes datagram = header(archived ? Kind::kArchivedNews : Kind::kNews, wants_reply);
   WireWriter out(datagram);
   out.put(comm);
   out.put_raw(encoded_knowledge);
@@ -44,7 +46,7 @@ std::optional<Message> decode_message(ByteView datagram) {
   const auto kind = in.get<Kind>();
   const bool wants_reply = in.get<uint8_t>() != 0;
   if (kind == Kind::kHeartbeat) {
-    Heartbeat heartbeat{wants_reply};
+    Heartbeat heartbeat{wants_reply, in.get<uint64_t>()};
     while (in.ok() && !in.finished() && heartbeat.comms.size() < Heartbeat::kMaxComms) {
       heartbeat.comms.push_back(in.get<CommId>());
     }
@@ -52,10 +54,11 @@ std::optional<Message> decode_message(ByteView datagram) {
   }
   const auto comm = in.get<CommId>();
   if (kind == Kind::kShrug && in.finished()) return Shrug{comm};
-  if (kind != Kind::kNews || !in.ok()) return std::nullopt;
+  const bool archived = kind == Kind::kArchivedNews;
+  if ((kind != Kind::kNews && !archived) || !in.ok()) return std::nullopt;
   std::optional<Knowledge> knowledge = Knowledge::decode(in.rest());
   if (!knowledge) return std::nullopt;
-  return News{wants_reply, comm, std::move(*knowledge)};
+  return News{wants_reply, archived, comm, std::move(*knowledge)};
 }
 
 }  // namespace lc::protocol::recovery

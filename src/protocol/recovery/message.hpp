@@ -14,6 +14,7 @@ struct Heartbeat {
   static constexpr size_t kMaxComms = 128;
 
   bool wants_reply = false;
+  uint64_t serial = 0;  // One that a later heartbeat has overtaken is no sign of life.
   std::vector<CommId> comms;
 
   bool operator==(const Heartbeat&) const = default;
@@ -22,6 +23,7 @@ struct Heartbeat {
 // "This communicator is frozen, and here is what I know."
 struct News {
   bool wants_reply = false;
+  bool archived = false;  // The sender may no longer act for its node.
   CommId comm = 0;
   Knowledge knowledge;
 
@@ -40,7 +42,7 @@ using Message = std::variant<Heartbeat, News, Shrug>;
 Bytes encode(const Heartbeat& heartbeat);
 Bytes encode(const Shrug& shrug);
 Bytes encode(const Knowledge& knowledge);
-Bytes encode_news(bool wants_reply, CommId comm, ByteView encoded_knowledge);
+Bytes encode_news(bool wants_reply, bool archived, CommId comm, ByteView encoded_knowledge);
 std::optional<Message> decode_message(ByteView datagram);
 
 // Where datagrams go. Sending never blocks, and may lose them.

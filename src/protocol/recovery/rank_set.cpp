@@ -1,6 +1,7 @@
 #include "protocol/recovery/rank_set.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.hpp"
 
@@ -10,19 +11,37 @@ namespace {
 
 enum class Form : uint8_t { kRuns, kBitmap };
 
-// The ranks at which membership changes: first, end, first, end...
-std::vector<uint16_t> edges_of(std::span<const uint64_t> words) {
-  static_assert(kMaxRanks <= UINT16_MAX);
-  std::vector<uint16_t> edges;
+// Seven bits a byte, lowest first.
+void put_length(WireWriter& out, uint32_t length) {
+  for (; length >= 128; length >>= 7) out.put(static_cast<uint8_t>(length | 128));
+  out.put(static_cast<uint8_t>(length));
+}
+
+uint32_t get_length(WireReader& in) {
+  uint32_t length = 0;
+  for (int shift = 0; shift < 28; shift += 7) {
+    const auto byte = in.get<uint8_t>();
+    length |= (byte & 127) << shift;
+    if (byte < 128) break;
+  }
+  return length;
+}
+
+// The lengths of the gaps and of the runs of members, in turn.
+Bytes runs_of(std::span<const uint64_t> words) {
+  Bytes runs;
+  WireWriter out(runs);
+  Rank previous_edge = 0;
   uint64_t carry = 0;
   for (size_t i = 0; i <= words.size(); ++i) {
     const uint64_t word = i < words.size() ? words[i] : 0;
     for (uint64_t flips = word ^ (word << 1 | carry); flips != 0; flips &= flips - 1) {
-      edges.push_back(i * 64 + std::countr_zero(flips));
+      const Rank edge = i * 64 + std::countr_zero(flips);
+      put_length(out, edge - std::exchange(previous_edge, edge));
     }
     carry = word >> 63;
   }
-  return edges;
+  return runs;
 }
 
 }  // namespace
@@ -43,8 +62,10 @@ uint32_t RankSet::size() const {
 
 std::vector<Rank> RankSet::ascending() const {
   std::vector<Rank> ranks;
-  for (Rank rank = 0; rank < words_.size() * 64; ++rank) {
-    if (contains(rank)) ranks.push_back(rank);
+  for (size_t i = 0; i < words_.size(); ++i) {
+    for (uint64_t word = words_[i]; word != 0; word &= word - 1) {
+      ranks.push_back(i * 64 + std::countr_zero(word));
+    }
   }
   return ranks;
 }
@@ -68,35 +89,31 @@ bool RankSet::insert(const RankSet& others) {
 }
 
 void RankSet::encode(WireWriter& out) const {
-  const std::vector<uint16_t> edges = edges_of(words_);
-  const ByteView runs = std::as_bytes(std::span(edges));
+  const Bytes runs = runs_of(words_);
   const ByteView bitmap = std::as_bytes(std::span(words_));
-  if (runs.size() <= bitmap.size()) {
-    out.put(Form::kRuns, static_cast<uint16_t>(edges.size() / 2));
-    out.put_raw(runs);
-  } else {
-    out.put(Form::kBitmap, static_cast<uint16_t>(words_.size()));
-    out.put_raw(bitmap);
-  }
+  const bool as_runs = runs.size() <= bitmap.size();
+  const ByteView body = as_runs ? runs : bitmap;
+  static_assert(kMaxRanks / 8 <= UINT16_MAX);
+  out.put(as_runs ? Form::kRuns : Form::kBitmap, static_cast<uint16_t>(body.size()));
+  out.put_raw(body);
 }
 
 std::optional<RankSet> RankSet::decode(WireReader& in) {
   const auto form = in.get<Form>();
-  const auto count = in.get<uint16_t>();
+  WireReader body(in.get_raw(in.get<uint16_t>()));
   RankSet set;
-  if (form == Form::kBitmap && count <= kMaxRanks / 64) {
-    for (uint32_t i = 0; i < count; ++i) set.words_.push_back(in.get<uint64_t>());
-    while (!set.words_.empty() && set.words_.back() == 0) set.words_.pop_back();
-    return set;
+  while (form == Form::kBitmap && body.ok() && !body.finished()) {
+    set.words_.push_back(body.get<uint64_t>());
   }
-  if (form != Form::kRuns) return std::nullopt;
-  for (uint32_t i = 0; i < count; ++i) {
-    const Rank first = in.get<uint16_t>();
-    const Rank end = in.get<uint16_t>();
-    if (first < set.bound() || end <= first || end > kMaxRanks) return std::nullopt;
+  for (Rank end = 0; form == Form::kRuns && body.ok() && !body.finished();) {
+    const Rank first = end + get_length(body);
+    end = first + get_length(body);
+    if (end > kMaxRanks) return std::nullopt;
     set.words_.resize(ceil_div(end, 64));
     for (Rank rank = first; rank < end; ++rank) set.words_[rank / 64] |= uint64_t{1} << rank % 64;
   }
+  while (!set.words_.empty() && set.words_.back() == 0) set.words_.pop_back();
+  if (!body.finished() || set.bound() > kMaxRanks) return std::nullopt;
   return set;
 }
 

@@ -7,10 +7,10 @@
 namespace lc::protocol::recovery {
 
 // The largest communicator for which two arbitrary sets of ranks still fit into one datagram.
-inline constexpr uint32_t kMaxRanks = 48 * 1024;
+inline constexpr uint32_t kMaxRanks = 224 * 1024;
 
 // A set of ranks below kMaxRanks. On the wire it is a list of runs or a bitmap, whichever is
-// shorter: one dead rack takes 7 bytes, and no set of 8,192 ranks takes more than 1,027.
+// shorter: one dead rack takes under 10 bytes, and no set of 8,192 ranks takes more than 1,027.
 class RankSet {
  public:
   RankSet() = default;

@@ -20,7 +20,9 @@ void read_results(const Ledger& ledger, Seq last, Knowledge& known) {
   }
 }
 
-bool add_seat(Seats& seats, Seats seat) { return (seat & ~std::exchange(seats, seats | seat)) != 0; }
+bool add_seat(Seats& seats, Seats seat) {
+  return (seat & ~std::exchange(seats, seats | seat)) != 0;
+}
 
 }  // namespace
 
@@ -64,17 +66,19 @@ void Recovery::handle_news(Rank from, const News& news) {
   learn(known_.merge(news.knowledge));
   const NodeId node = member_.layout->node_of(from);
   if (node == member_.node()) return;
-  gossip_.heard(from, news.wants_reply);
-  if (news.knowledge.conclusive()) informed_.push_back(node);
-  if (news.wants_reply) awaiting_reply_.push_back(from);
+  if (news.archived) {
+    gossip_.declined(from);
+  } else {
+    gossip_.heard(from, news.wants_reply);
+  }
+  if (news.knowledge.conclusive()) informed_.insert(node);
+  if (news.wants_reply) awaiting_reply_.insert(from);
 }
 
 // A rank that is merely late in joining is not lost.
 void Recovery::handle_shrug(Rank from) {
-  gossip_.shrugged(from);
-  if (known_.proposed == 0 && member_.overlay().is_majority(known_.awake)) {
-    learn(known_.present.insert(from));
-  }
+  gossip_.declined(from);
+  not_joined_.insert(from);
 }
 
 void Recovery::handle_own_pause(Time now) {
@@ -98,11 +102,11 @@ Time Recovery::advance(Time now) {
   if (!known_.conclusive() && now >= give_up_at()) give_up();
 
   const bool active = !known_.conclusive() && !gave_up_;
-  if (active && speaking_) {
-    std::erase_if(awaiting_reply_,
-                  [&](Rank rank) { return gossip_.is_linked(member_.layout->node_of(rank)); });
-  }
-  send(std::exchange(awaiting_reply_, {}), false);
+  std::vector<Rank> askers = std::exchange(awaiting_reply_, {}).ascending();
+  std::erase_if(askers, [&](Rank rank) {
+    return active && speaking_ && gossip_.is_linked(member_.layout->node_of(rank));
+  });
+  send(askers, false);
   if (!active) return kNever;
   return std::min({now + timing_.poll, give_up_at(), speaking_ ? speak(now) : kNever});
 }
@@ -114,7 +118,7 @@ void Recovery::give_up() {
 }
 
 std::optional<Rank> Recovery::uninformed_contact(NodeId node) const {
-  if (std::ranges::find(informed_, node) != informed_.end()) return std::nullopt;
+  if (informed_.contains(node)) return std::nullopt;
   return gossip_.contact(node);
 }
 
@@ -153,6 +157,7 @@ bool Recovery::sign() {
   bool changed = false;
   if (known_.proposed == 0 && overlay.is_majority(known_.awake)) {
     changed |= known_.present.insert(member_.self);
+    changed |= known_.present.insert(not_joined_);
   }
   if (known_.ballot != 0) {
     changed |= add_seat(known_.proposed == known_.ballot ? known_.accepted : known_.promised, seat);
@@ -188,14 +193,14 @@ Time Recovery::speak(Time now) {
   const bool isolated = member_.overlay().is_majority(known_.awake)
                             ? give_up_at() - now < timing_.urgent_roll_call
                             : age >= timing_.isolation;
-  const Time next = gossip_.collect_due(known_, version_, isolated, now, due);
+  const Time next = gossip_.collect_due(version_, isolated, now, due);
   send(due, true);
   return next;
 }
 
 void Recovery::send(std::span<const Rank> ranks, bool wants_reply) {
   if (ranks.empty()) return;
-  const Bytes datagram = encode_news(wants_reply, member_.id, encode(known_));
+  const Bytes datagram = encode_news(wants_reply, /*archived=*/false, member_.id, encode(known_));
   for (const Rank rank : ranks) sink_.send(member_.members[rank], datagram);
 }
 

@@ -8,6 +8,8 @@
 // proposal is on the board, then reads every other slot, and signs only if nothing there is newer.
 // Of a rank that accepts and one that promises a later ballot, one therefore sees the other.
 
+#include <set>
+
 #include "protocol/recovery/coordinator.hpp"
 #include "protocol/recovery/gossip.hpp"
 #include "protocol/recovery/message.hpp"
@@ -60,8 +62,9 @@ class Recovery {
   uint64_t version_ = 1;                 // Rises whenever `known_` changes.
   bool unposted_ = true;                 // `known_` holds something that may not be on the board.
   std::vector<uint64_t> versions_read_;  // By local index.
-  std::vector<Rank> awaiting_reply_;
-  std::vector<NodeId> informed_;
+  RankSet awaiting_reply_;
+  RankSet not_joined_;
+  std::set<NodeId> informed_;  // Nodes that know how it ended.
 
   Time started_at_;
   std::optional<Time> urgent_at_;

@@ -72,7 +72,7 @@ bool Supervisor::leave(CommId comm, Time real_now) {
 void Supervisor::handle_datagram(JobRank from, ByteView datagram, Time real_now) {
   const std::optional<Message> message = decode_message(datagram);
   if (!message) return;
-  detector_.heard(from, set_time(real_now));
+  set_time(real_now);
   std::visit([&](const auto& each) { handle(from, each); }, *message);
 }
 
@@ -131,7 +131,7 @@ Recovery& Supervisor::recover(Watched& watched) {
 }
 
 void Supervisor::handle(JobRank from, const Heartbeat& heartbeat) {
-  if (heartbeat.wants_reply) sink_.send(from, encode(Heartbeat{}));
+  detector_.handle_heartbeat(from, heartbeat, clock_.now());
   for (const CommId comm : heartbeat.comms) archive_.tell(from, comm);
 }
 
@@ -175,6 +175,21 @@ void Supervisor::run_round(Time now) {
 
 void Supervisor::check_peers(Watched& watched, Time now) {
   const Membership& member = watched.member;
+  check_local_ranks(watched, now);
+  if (member.leads_node()) {
+    check_other_nodes(watched, Detector::Contact::kHeartbeats, now);
+  } else if (member.layout->local_index(member.self) <= kDeputies) {
+    deputise(watched, now);
+  }
+  for (const auto& [peer, stalled_at] : stalled_at_) {
+    if (const std::optional<Rank> rank = member.rank_of(peer)) {
+      check_peer(watched, *rank, Detector::Contact::kProbes, now);
+    }
+  }
+}
+
+void Supervisor::check_local_ranks(Watched& watched, Time now) {
+  const Membership& member = watched.member;
   const Board board = member.board();
   const std::span<const Rank> local = member.local_ranks();
   const uint32_t self = member.layout->local_index(member.self);
@@ -186,31 +201,45 @@ void Supervisor::check_peers(Watched& watched, Time now) {
     }
     check_peer(watched, local[index], Detector::Contact::kSharedMemory, now);
   }
-  if (member.leads_node()) {
-    for (const NodeId node : member.overlay().heartbeat_links(member.node())) {
-      check_peer(watched, member.layout->ranks_on(node).front(), Detector::Contact::kHeartbeats,
-                 now);
-    }
-  }
-  for (const auto& [peer, stalled_at] : stalled_at_) {
-    if (const std::optional<Rank> rank = member.rank_of(peer)) {
-      check_peer(watched, *rank, Detector::Contact::kProbes, now);
-    }
-  }
 }
 
-void Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact contact, Time now) {
+// While the node's lowest rank is paused, or has not joined, the next ranks watch the other nodes
+// for it. They see any silence through to its end, because the leader does not count what it
+// missed.
+void Supervisor::deputise(Watched& watched, Time now) {
+  const uint64_t pulse = watched.member.board().pulse(0);
+  if (std::exchange(watched.leader_pulse, pulse) != pulse || !watched.leader_pulse_at) {
+    watched.leader_pulse_at = now;
+  }
+  const bool leader_absent = now - *watched.leader_pulse_at > timing_.overdue;
+  if (!leader_absent && !watched.deputising) return;
+  watched.deputising =
+      check_other_nodes(watched, Detector::Contact::kProbes, now) >= timing_.overdue;
+}
+
+// Returns the longest silence.
+Duration Supervisor::check_other_nodes(Watched& watched, Detector::Contact contact, Time now) {
+  const Membership& member = watched.member;
+  Duration longest{0};
+  for (const NodeId node : member.overlay().heartbeat_links(member.node())) {
+    longest =
+        std::max(longest, check_peer(watched, member.layout->ranks_on(node).front(), contact, now));
+  }
+  return longest;
+}
+
+Duration Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact contact, Time now) {
   const Membership& member = watched.member;
   const JobRank process = member.members[peer];
   const Duration silence = detector_.expect(process, member.id, contact, now);
-  if (silence < timing_.silence) return;
   const bool may_be_starting =
       member.starting && member.ledger->committed() == 0 && !detector_.ever_heard(process);
-  if (may_be_starting && silence < timing_.startup_silence) return;
-  const auto silence_ms = std::chrono::duration_cast<std::chrono::milliseconds>(silence).count();
-  const std::string detail =
-      fmt::format("rank {} heard nothing for {} ms", member.self, silence_ms);
-  recover(watched).complain({LC_CAUSE_LOST, {peer}, detail}, true);
+  if (silence >= (may_be_starting ? timing_.startup_silence : timing_.silence)) {
+    const std::string detail = fmt::format("rank {} heard nothing for {} ms", member.self,
+                                           silence / std::chrono::milliseconds(1));
+    recover(watched).complain({LC_CAUSE_LOST, {peer}, detail}, true);
+  }
+  return silence;
 }
 
 // In a large network, the first packet on a path that has been idle can take seconds.
@@ -223,8 +252,7 @@ void Supervisor::keep_paths_warm() {
       peers.insert(member.leader_of(node));
     }
   }
-  const Bytes heartbeat = encode(Heartbeat{});
-  for (const JobRank peer : peers) sink_.send(peer, heartbeat);
+  for (const JobRank peer : peers) detector_.send_heartbeat(peer);
 }
 
 Time Supervisor::advance_recovery(CommId comm, Time now) {

@@ -46,10 +46,14 @@ class Supervisor {
 
  private:
   static constexpr uint32_t kLocalRanksWatched = 3;
+  static constexpr uint32_t kDeputies = 3;
 
   struct Watched {
     Membership member;
     std::array<uint64_t, kLocalRanksWatched> pulses{};
+    uint64_t leader_pulse = 0;
+    std::optional<Time> leader_pulse_at;
+    bool deputising = false;
     std::unique_ptr<Recovery> recovery;  // Once frozen.
     bool reported = false;
   };
@@ -62,7 +66,10 @@ class Supervisor {
 
   void run_round(Time now);
   void check_peers(Watched& watched, Time now);
-  void check_peer(Watched& watched, Rank peer, Detector::Contact contact, Time now);
+  void check_local_ranks(Watched& watched, Time now);
+  void deputise(Watched& watched, Time now);
+  Duration check_other_nodes(Watched& watched, Detector::Contact contact, Time now);
+  Duration check_peer(Watched& watched, Rank peer, Detector::Contact contact, Time now);
   void keep_paths_warm();
   Time advance_recovery(CommId comm, Time now);
   void archive_recovery(const Watched& watched);
