@@ -1,0 +1,18 @@
+find_package(CLI11 REQUIRED)
+
+add_executable(fault_sim checker.cpp main.cpp network.cpp process.cpp scenario.cpp scheduler.cpp
+                         world.cpp)
+set_target_properties(fault_sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+target_link_libraries(fault_sim PRIVATE lc_recovery lc_test_node CLI11::CLI11)
+
+# Sanitizers slow it down tenfold and more.
+if(LATECOMER_SANITIZE)
+  set(seeds 1000)
+  set(nodes 64)
+else()
+  set(seeds 20000)
+  set(nodes 250)
+endif()
+add_test(NAME recovery.seeds COMMAND fault_sim --seeds ${seeds} --threads 4)
+add_test(NAME recovery.large_jobs COMMAND fault_sim --nodes ${nodes} --seeds 8 --threads 4)
+set_tests_properties(recovery.seeds recovery.large_jobs PROPERTIES LABELS recovery PROCESSORS 4)

@@ -1,0 +1,244 @@
+// The invariants of docs/guarantees.md, from its words alone: nothing here looks into the protocol.
+
+#include <fmt/ranges.h>
+
+#include <set>
+
+#include "protocol/test_node.hpp"
+#include "recovery/sim/history.hpp"
+
+namespace lc::faultsim {
+
+namespace {
+
+using Kind = Fault::Kind;
+using Strike = History::Strike;
+
+constexpr Duration kTimeout = 2s;
+constexpr Duration kHarmless = 400ms;
+// No rank gives up on a quorum sooner.
+constexpr Duration kShortestWait = 900ms;
+
+struct Violation {
+  std::string text;
+};
+
+bool stops_ranks(const Strike& strike) {
+  const Kind kind = strike.fault->kind;
+  return kind == Kind::kKill || kind == Kind::kPowerLoss || kind == Kind::kPause;
+}
+
+bool names(const std::vector<Rank>& ranks, Rank rank) {
+  return std::ranges::find(ranks, rank) != ranks.end();
+}
+
+class Checker {
+ public:
+  Checker(const Scenario& scenario, const History& history)
+      : scenario_(scenario),
+        history_(history),
+        layout_(protocol::layout_of(scenario.ranks_by_node)) {
+    for (const History::Program& program : history.programs) {
+      if (program.joined_at != kNever) all_joined_at_ = std::max(all_joined_at_, program.joined_at);
+      for (const History::Call& call : program.calls) {
+        if (call.error && !call.error->agreed)
+          gave_up_at_ = std::min(gave_up_at_, call.error->known_at);
+      }
+    }
+  }
+
+  void run() {
+    for (seq_ = 1; seq_ <= scenario_.calls.size(); ++seq_) {
+      summarise_call();
+      for (rank_ = 0; rank_ < layout_.rank_count(); ++rank_) {
+        const History::Call* call = call_of(rank_, seq_);
+        if (call == nullptr) continue;
+        check_deadline(*call);
+        if (call->result) check_success(*call);
+        if (call->error) check_error(*call->error);
+      }
+    }
+  }
+
+ private:
+  void require(bool holds, const char* invariant) const {
+    if (!holds) throw Violation{fmt::format("{} (rank {}, call {})", invariant, rank_, seq_)};
+  }
+
+  const History::Call* call_of(Rank rank, Seq seq) const {
+    const auto& calls = history_.programs[rank].calls;
+    return seq <= calls.size() ? &calls[seq - 1] : nullptr;
+  }
+
+  void summarise_call() {
+    std::vector<int64_t> sum(scenario_.calls[seq_ - 1].elements);
+    last_start_ = Time(0);
+    succeeded_ = false;
+    for (Rank rank = 0; rank < layout_.rank_count(); ++rank) {
+      std::ranges::transform(sum, input_of(scenario_, rank, seq_), sum.begin(), std::plus{});
+      const History::Call* call = call_of(rank, seq_);
+      last_start_ = std::max(last_start_, call != nullptr ? call->started_at : kNever);
+      succeeded_ |= call != nullptr && call->result;
+    }
+    const ByteView bytes = std::as_bytes(std::span(sum));
+    reference_.assign(bytes.begin(), bytes.end());
+  }
+
+  void check_success(const History::Call& call) const {
+    require(*call.result == reference_, "value: a wrong result");
+    const History::Call* previous = seq_ > 1 ? call_of(rank_, seq_ - 1) : nullptr;
+    require(!previous || (previous->result && previous->returned_at <= call.returned_at),
+            "order: success before the previous call's");
+    require(call.returned_at >= last_start_, "entry: success before every rank had started");
+  }
+
+  void check_error(const History::Error& error) {
+    require(!succeeded_ || error.in_doubt, "agreement: a certain error beside a success");
+    require(!faults_are_harmless(), "false alarm");
+    if (error.agreed) return check_verdict(error);
+    if (scenario_.hostile_network() || !had_quorum(error.known_at)) return;
+    require(!error.in_doubt, "doubt: in doubt with a quorum in reach");
+    require(gave_up_at_ < error.known_at, "doubt: no verdict with a quorum in reach");
+  }
+
+  void check_verdict(const History::Error& error) {
+    require(!error.in_doubt, "identity: agreed, yet in doubt");
+    const auto& blamed = error.complaint.blamed;
+    if (verdict_ != nullptr) {
+      return require(verdict_->first_failed == error.first_failed &&
+                         verdict_->complaint.blamed == blamed &&
+                         verdict_->complaint.cause == error.complaint.cause,
+                     "identity: two verdicts");
+    }
+    verdict_ = &error;
+    require(!blamed.empty(), "identity: nobody is blamed");
+    if (scenario_.hostile_network()) return;
+    const std::set<Rank> touched = touched_ranks();
+    for (const Rank rank : blamed)
+      require(touched.contains(rank), "identity: a healthy rank is blamed");
+
+    // Ranks that were gone before anything else happened, and stayed away, cannot have answered.
+    const Strike& first = history_.strikes.front();
+    if (error.complaint.cause != LC_CAUSE_LOST || !stops_ranks(first)) return;
+    if (first.ends_at() <= first_verdict_at()) return;
+    require(std::ranges::includes(blamed,
+                                  std::set(first.fault->ranks.begin(), first.fault->ranks.end())),
+            "identity: a lost rank is not blamed");
+  }
+
+  Time first_verdict_at() const {
+    Time first = kNever;
+    for (const History::Program& program : history_.programs) {
+      for (const History::Call& call : program.calls) {
+        if (call.error && call.error->agreed) first = std::min(first, call.error->known_at);
+      }
+    }
+    return first;
+  }
+
+  std::set<Rank> touched_ranks() const {
+    std::set<Rank> ranks;
+    std::set<NodeId> nodes;
+    for (const Strike& strike : history_.strikes) {
+      ranks.insert(strike.fault->ranks.begin(), strike.fault->ranks.end());
+      for (const auto& [from, to] : strike.fault->links) nodes.insert({from, to});
+    }
+    for (const NodeId node : nodes)
+      ranks.insert(layout_.ranks_on(node).begin(), layout_.ranks_on(node).end());
+    return ranks;
+  }
+
+  // Pauses and cuts that follow each other closely count as one.
+  bool faults_are_harmless() const {
+    Time begin = Time::min();
+    Time end = Time::min();
+    for (const Strike& strike : history_.strikes) {
+      if (strike.fault->lasts == kNever) return false;
+      if (strike.at - kHarmless > end) begin = strike.at;
+      end = std::max(end, strike.ends_at());
+      if (end - begin >= kHarmless) return false;
+    }
+    return !scenario_.hostile_network();
+  }
+
+  bool stopped_during(Rank rank, Time from, Time to) const {
+    return std::ranges::any_of(history_.strikes, [&](const Strike& strike) {
+      return stops_ranks(strike) && strike.at <= to && strike.ends_at() >= from &&
+             names(strike.fault->ranks, rank);
+    });
+  }
+
+  // Whether this rank ran, in two-way contact with a running quorum, throughout its wait.
+  bool had_quorum(Time to) const {
+    const Time from = to - kShortestWait;
+    if (stopped_during(rank_, from, to)) return false;
+    const NodeId self = layout_.node_of(rank_);
+    const auto in_reach = [&](NodeId node) {
+      for (const Strike& strike : history_.strikes) {
+        if (strike.fault->kind != Kind::kCut || strike.at > to || strike.ends_at() < from) continue;
+        for (const auto& [a, b] : strike.fault->links) {
+          if ((a == self && b == node) || (a == node && b == self)) return false;
+        }
+      }
+      return std::ranges::any_of(layout_.ranks_on(node), [&](Rank rank) {
+        const History::Program& program = history_.programs[rank];
+        return program.joined_at < from && program.left_at > to && !stopped_during(rank, from, to);
+      });
+    };
+    const uint32_t nodes = layout_.node_count();
+    const uint32_t seats = std::min(nodes, scenario_.max_seats);
+    uint32_t half_votes = in_reach(0) ? 1 : 0;
+    for (uint32_t seat = 0; seat < seats; ++seat)
+      half_votes += in_reach(seat * nodes / seats) ? 2 : 0;
+    return half_votes > seats && std::ranges::any_of(layout_.witnesses(), in_reach);
+  }
+
+  void check_deadline(const History::Call& call) const {
+    if (stopped_during(rank_, kNever, kNever)) return;  // Killed.
+    require(call.returned_at != kNever, "deadline: the call never returned");
+    if (scenario_.hostile_network()) return;
+    bool lasting_fault = false;
+    Time clock_starts = std::max(call.started_at, all_joined_at_);
+    for (const Strike& strike : history_.strikes) {
+      const Kind kind = strike.fault->kind;
+      const Time felt_at = kind == Kind::kCut ? strike.felt_at : strike.at;
+      if (strike.at > call.returned_at) continue;
+      clock_starts = std::max(clock_starts, felt_at < call.returned_at ? felt_at : strike.at);
+      if (kind == Kind::kPause && names(strike.fault->ranks, rank_)) {
+        clock_starts = std::max(clock_starts, strike.ends_at());
+      }
+      const bool lasts = felt_at < call.returned_at && strike.ends_at() - felt_at >= kTimeout;
+      // A job that is suspended as a whole has lost nobody.
+      const bool partial = strike.fault->ranks.size() < layout_.rank_count();
+      lasting_fault |= lasts && (kind == Kind::kCut || (stops_ranks(strike) && partial));
+    }
+    require(!lasting_fault || call.returned_at <= clock_starts + kTimeout, "deadline: too late");
+  }
+
+  const Scenario& scenario_;
+  const History& history_;
+  const protocol::Layout layout_;
+  Time all_joined_at_{0};
+  Time gave_up_at_ = kNever;
+  const History::Error* verdict_ = nullptr;
+
+  // Of the call being checked.
+  Seq seq_ = 0;
+  Rank rank_ = 0;
+  Bytes reference_;
+  Time last_start_{};
+  bool succeeded_ = false;
+};
+
+}  // namespace
+
+std::optional<std::string> check(const Scenario& scenario, const History& history) {
+  try {
+    Checker(scenario, history).run();
+  } catch (const Violation& violation) {
+    return violation.text;
+  }
+  return std::nullopt;
+}
+
+}  // namespace lc::faultsim

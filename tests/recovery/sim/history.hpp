@@ -1,0 +1,62 @@
+#pragma once
+
+// All that the checker sees of a run: what was done to the job, and what its programs got back.
+
+#include <optional>
+
+#include "protocol/failure.hpp"
+#include "recovery/sim/scenario.hpp"
+
+namespace lc::faultsim {
+
+struct History {
+  struct Strike {
+    const Fault* fault;
+    Time at;
+    // For a cut: when it first held up data. It may never have been in use.
+    Time felt_at = kNever;
+
+    Time ends_at() const { return fault->lasts == kNever ? kNever : at + fault->lasts; }
+  };
+
+  struct Error {
+    bool in_doubt;
+    bool agreed;
+    Seq first_failed;
+    protocol::Complaint complaint;
+    Time known_at;  // To the rank's control thread.
+  };
+
+  struct Call {
+    Time started_at;
+    Time returned_at = kNever;
+    std::optional<Bytes> result;
+    std::optional<Error> error;
+  };
+
+  struct Program {
+    Time joined_at = kNever;
+    Time left_at = kNever;
+    std::vector<Call> calls;
+  };
+
+  std::vector<Strike> strikes;
+  std::vector<Program> programs;  // By rank.
+
+  uint64_t datagrams = 0;
+  uint64_t largest_datagram_bytes = 0;
+  uint64_t most_datagrams_to_a_node = 0;
+  uint64_t overflowed_datagrams = 0;
+  bool stopped_inside_a_step = false;
+};
+
+// Each rank's input to the call numbered `seq`, and so what defines its right result.
+std::vector<int64_t> input_of(const Scenario& scenario, Rank rank, Seq seq);
+
+// Runs the real protocol through the scenario. With `trace`, prints every event.
+History simulate(const Scenario& scenario, bool trace);
+
+// The first invariant of docs/guarantees.md that the history breaks.
+std::optional<std::string> check(const Scenario& scenario, const History& history);
+
+}  // namespace lc::faultsim

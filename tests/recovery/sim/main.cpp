@@ -1,0 +1,163 @@
+// Runs the real protocol through seeded faults, and checks every history.
+//
+//   fault_sim --seeds 20000              seeds 0 to 19,999
+//   fault_sim --first 123 --trace        replays one, event by event
+//   fault_sim --nodes 1000 --seeds 20    large jobs, eight ranks to a one-core node
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <atomic>
+#include <csignal>
+#include <mutex>
+#include <thread>
+
+#include "recovery/sim/history.hpp"
+
+namespace lc::faultsim {
+namespace {
+
+struct Options {
+  uint64_t first = 0;
+  uint64_t seeds = 1;
+  uint32_t threads = std::min(8U, std::thread::hardware_concurrency());
+  uint32_t nodes = 0;
+  uint32_t ranks_per_node = 8;
+  uint32_t most_failures = 10;
+  bool trace = false;
+};
+
+// What the runs came to, so that a change that makes them trivial is noticed.
+class Tally {
+ public:
+  void add(const Scenario& scenario, const History& history) {
+    Counts seen{.runs = 1,
+                .stopped_inside = history.stopped_inside_a_step,
+                .overflows = history.overflowed_datagrams > 0};
+    Seq last_success = 0;
+    Seq first_doubt = ~Seq{0};
+    Time last_error_at{0};
+    for (Rank rank = 0; rank < history.programs.size(); ++rank) {
+      const auto& calls = history.programs[rank].calls;
+      for (Seq seq = 1; seq <= calls.size(); ++seq) {
+        const auto& error = calls[seq - 1].error;
+        if (calls[seq - 1].result) last_success = std::max(last_success, seq);
+        if (!error) continue;
+        seen.errors = 1;
+        seen.verdicts |= error->agreed ? 1 : 0;
+        if (error->in_doubt) first_doubt = std::min(first_doubt, seq);
+        if (is_timed(scenario, history, rank))
+          last_error_at = std::max(last_error_at, error->known_at);
+      }
+    }
+    seen.doubts = first_doubt != ~Seq{0} ? 1 : 0;
+    seen.mixed = first_doubt <= last_success ? 1 : 0;
+    const std::scoped_lock lock(mutex_);
+    total_ += seen;
+    largest_datagram_bytes_ = std::max(largest_datagram_bytes_, history.largest_datagram_bytes);
+    most_datagrams_ = std::max(most_datagrams_, history.most_datagrams_to_a_node);
+    if (last_error_at > Time(0)) times_to_error_.push_back(last_error_at - history.strikes[0].at);
+  }
+
+  void print() {
+    fmt::print(
+        "{} runs: {} stopped a rank inside a step, {} overflowed a socket, {} had errors, {} a "
+        "verdict, "
+        "{} a rank in doubt, {} doubt beside success\n",
+        total_.runs, total_.stopped_inside, total_.overflows, total_.errors, total_.verdicts,
+        total_.doubts, total_.mixed);
+    fmt::print("largest datagram {} bytes; at most {} datagrams to one node in a run\n",
+               largest_datagram_bytes_, most_datagrams_);
+    if (times_to_error_.empty()) return;
+    std::ranges::sort(times_to_error_);
+    const auto ms = [&](double share) {
+      return times_to_error_[(times_to_error_.size() - 1) * share] / 1ms;
+    };
+    fmt::print(
+        "from a single kill or pause to the last survivor's error, in {} runs: median {} ms, "
+        "99% {} ms, worst {} ms\n",
+        times_to_error_.size(), ms(0.5), ms(0.99), ms(1));
+  }
+
+ private:
+  struct Counts {
+    uint64_t runs, stopped_inside, overflows, errors, verdicts, doubts, mixed;
+
+    void operator+=(const Counts& other) {
+      for (const auto count :
+           {&Counts::runs, &Counts::stopped_inside, &Counts::overflows, &Counts::errors,
+            &Counts::verdicts, &Counts::doubts, &Counts::mixed}) {
+        this->*count += other.*count;
+      }
+    }
+  };
+
+  static bool is_timed(const Scenario& scenario, const History& history, Rank rank) {
+    if (history.strikes.size() != 1 || scenario.hostile_network()) return false;
+    const Fault& fault = *history.strikes[0].fault;
+    return !fault.ranks.empty() && fault.kind != Fault::Kind::kAbort &&
+           std::ranges::find(fault.ranks, rank) == fault.ranks.end();
+  }
+
+  std::mutex mutex_;
+  Counts total_{};
+  uint64_t largest_datagram_bytes_ = 0;
+  uint64_t most_datagrams_ = 0;
+  std::vector<Duration> times_to_error_;
+};
+
+// A broken LC_CHECK aborts, and its seed should not be lost.
+thread_local char seed_note[48];
+void print_seed_note(int /*signal*/) { (void)!write(STDERR_FILENO, seed_note, strlen(seed_note)); }
+
+bool run_seed(const Options& options, uint64_t seed, Tally& tally) {
+  *fmt::format_to(seed_note, "FAILED seed {}: aborted\n", seed) = '\0';
+  const Scenario scenario = options.nodes == 0
+                                ? small_scenario(seed)
+                                : large_scenario(seed, options.nodes, options.ranks_per_node);
+  if (options.trace) fmt::print("{}\n", describe(scenario));
+  const History history = simulate(scenario, options.trace);
+  tally.add(scenario, history);
+  const std::optional<std::string> violation = check(scenario, history);
+  if (violation) fmt::print("FAILED seed {}: {}\n", seed, *violation);
+  return !violation;
+}
+
+int run(const Options& options) {
+  std::signal(SIGABRT, print_seed_note);
+  Tally tally;
+  std::atomic<uint64_t> next = 0;
+  std::atomic<uint32_t> failures = 0;
+  {
+    std::vector<std::jthread> threads(std::max(1U, options.threads));
+    for (std::jthread& thread : threads) {
+      thread = std::jthread([&] {
+        for (uint64_t i = next++; i < options.seeds && failures < options.most_failures;
+             i = next++) {
+          failures += run_seed(options, options.first + i, tally) ? 0 : 1;
+        }
+      });
+    }
+  }
+  tally.print();
+  fmt::print("{} failures\n", failures.load());
+  return failures == 0 ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace lc::faultsim
+
+int main(int argc, char** argv) {
+  lc::faultsim::Options options;
+  CLI::App app("Seeded simulation of crashes, pauses and cuts");
+  app.add_option("--first", options.first, "The first seed");
+  app.add_option("--seeds", options.seeds, "How many seeds");
+  app.add_option("--threads", options.threads);
+  app.add_option("--nodes", options.nodes, "Run large jobs of this many nodes");
+  app.add_option("--ranks-per-node", options.ranks_per_node, "In large jobs");
+  app.add_option("--most-failures", options.most_failures, "Stop after this many");
+  app.add_flag("--trace", options.trace, "Print every event");
+  CLI11_PARSE(app, argc, argv);
+  return lc::faultsim::run(options);
+}

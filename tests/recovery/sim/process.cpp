@@ -1,0 +1,159 @@
+#include <fmt/ranges.h>
+
+#include "recovery/sim/world.hpp"
+
+namespace lc::faultsim {
+
+namespace recovery = protocol::recovery;
+
+namespace {
+
+// What Linux's default limit on a socket's buffer holds, of small datagrams.
+constexpr size_t kSocketDatagrams = 500;
+
+}  // namespace
+
+Process::Process(World& world, Rank self)
+    : world_(world),
+      scheduler_(world.scheduler),
+      self_(self),
+      node_(world.layout->node_of(self)),
+      program_(world.history.programs[self]),
+      supervisor_(recovery::Timing(2s, 120s), *this) {
+  wake_at(world.dice.up_to(1ms));
+  scheduler_.at(world.scenario.habits[self].joins_at, self, [this] { join(); });
+}
+
+void Process::notify(std::function<void(recovery::Supervisor&, Time)> event) {
+  scheduler_.at(scheduler_.now(), self_, [this, event = std::move(event)] {
+    event(supervisor_, scheduler_.now());
+    wake_at(scheduler_.now());
+  });
+}
+
+void Process::send(JobRank to, ByteView datagram) {
+  scheduler_.point(self_);
+  world_.on_datagram(self_, to, datagram);
+  auto copy = std::make_shared<const Bytes>(datagram.begin(), datagram.end());
+  world_.network.send_datagram(self_, to, datagram.size(),
+                               [this, to, copy] { world_.processes[to].deliver(self_, copy); });
+}
+
+void Process::deliver(JobRank from, std::shared_ptr<const Bytes> datagram) {
+  if (scheduler_.ended(self_)) return;
+  if (socket_.size() == kSocketDatagrams) {
+    ++world_.history.overflowed_datagrams;
+    return;
+  }
+  socket_.emplace_back(from, std::move(datagram));
+  wake_at(scheduler_.now());
+}
+
+// Even on a crowded core, most wake-ups are prompt.
+void Process::wake_at(Time when) {
+  if (when >= wakes_at_) return;
+  wakes_at_ = when;
+  const Duration worst = world_.scenario.worst_wake_up;
+  scheduler_.at(when + world_.dice.up_to(world_.dice.percent(5) ? worst : worst / 20), self_,
+                [this, when] {
+                  if (wakes_at_ == when) run_control_thread();
+                });
+}
+
+void Process::run_control_thread() {
+  wakes_at_ = kNever;
+  for (const auto& [from, datagram] : std::exchange(socket_, {})) {
+    supervisor_.handle_datagram(from, *datagram, scheduler_.now());
+  }
+  wake_at(supervisor_.advance(scheduler_.now()));
+  for (auto& [comm, outcome] : supervisor_.take_outcomes()) {
+    world_.trace(self_,
+                 fmt::format("outcome: last success {}, doubt to {}, agreed {}, blames {}: {}",
+                             outcome.last_success, outcome.last_in_doubt, outcome.agreed,
+                             outcome.complaint.blamed, outcome.complaint.detail));
+    outcome_ = std::move(outcome);
+    outcome_at_ = scheduler_.now();
+    nudge();
+  }
+  if (exiting_ && supervisor_.may_exit()) world_.on_exit(self_, false);
+}
+
+void Process::join() {
+  recovery::NodeMemory& memory = world_.memories[node_];
+  supervisor_.watch({kComm, self_, world_.layout, world_.members, &memory.ledger(), memory.board(),
+                     false, world_.scenario.max_seats});
+  program_.joined_at = scheduler_.now();
+  world_.trace(self_, "joins");
+  schedule_call();
+}
+
+void Process::schedule_call() {
+  const Scenario& scenario = world_.scenario;
+  if (call_scheduled_ || finished_ || entered() == scenario.calls.size()) return;
+  if (!scenario.calls[entered()].overlaps && returned_ < entered()) return;
+  call_scheduled_ = true;
+  const bool late =
+      !scenario.calls[entered()].overlaps && world_.dice.percent(scenario.late_percent);
+  scheduler_.at(scheduler_.now() + world_.dice.up_to(late ? scenario.worst_lateness : 5us), self_,
+                [this] { start_call(); });
+}
+
+void Process::start_call() {
+  call_scheduled_ = false;
+  if (finished_) return;
+  program_.calls.push_back({scheduler_.now()});
+  world_.on_entry(self_, entered());
+  return_calls();
+}
+
+void Process::nudge() {
+  scheduler_.at(scheduler_.now() + world_.dice.up_to(10us), self_, [this] { return_calls(); });
+}
+
+void Process::return_calls() {
+  if (finished_ || scheduler_.over() || !is_member()) return;
+  while (returned_ < entered() && settle(returned_ + 1, program_.calls[returned_])) {
+    program_.calls[returned_++].returned_at = scheduler_.now();
+  }
+  const bool failed = returned_ > 0 && program_.calls[returned_ - 1].error;
+  if (failed || returned_ == world_.scenario.calls.size()) return finish(failed);
+  schedule_call();
+}
+
+// The rule by which the runtime turns the ledger and the outcome into what a call returns.
+bool Process::settle(Seq seq, History::Call& call) const {
+  if (seq <= world_.memories[node_].ledger().committed()) {
+    call.result = world_.stored_result(node_, seq);
+  } else if (!outcome_) {
+    return false;
+  } else if (seq > outcome_->last_success) {
+    call.error = {seq <= outcome_->last_in_doubt, outcome_->agreed, outcome_->last_success + 1,
+                  outcome_->complaint, outcome_at_};
+  } else if (world_.is_bulk(seq)) {
+    call.result = world_.stored_result(node_, seq);
+  } else {
+    const Seq from_end = outcome_->last_success - seq;
+    const Bytes missing(1);
+    call.result =
+        from_end < outcome_->results.size() ? outcome_->results.rbegin()[from_end] : missing;
+  }
+  return true;
+}
+
+void Process::finish(bool failed) {
+  finished_ = true;
+  const Scenario::Habits& habits = world_.scenario.habits[self_];
+  const Time leaves_at = scheduler_.now() + (failed ? habits.leaves_after : 0s);
+  scheduler_.at(leaves_at, self_, [this, &habits] {
+    world_.trace(self_, "leaves");
+    program_.left_at = scheduler_.now();
+    if (supervisor_.leave(kComm, scheduler_.now())) wake_at(scheduler_.now());
+    scheduler_.at(scheduler_.now() + habits.exits_after, self_, [this] {
+      supervisor_.begin_exit(scheduler_.now());
+      exiting_ = true;
+      wake_at(scheduler_.now());
+    });
+  });
+}
+
+}  // namespace lc::faultsim

@@ -1,0 +1,85 @@
+#pragma once
+
+// What a seed stands for: a job, its calls, its network and the faults that strike it.
+
+#include <string>
+
+#include "protocol/planner.hpp"
+
+namespace lc::faultsim {
+
+using namespace std::chrono_literals;
+
+struct Fault {
+  enum class Kind : uint8_t {
+    kKill,       // Of `ranks`; their connections are reset.
+    kPowerLoss,  // Of `ranks`; their connections fall silent.
+    kPause,      // Of `ranks`.
+    kCut,        // Of `links`, each in one direction.
+    kReset,      // Of the connections on `links`.
+    kAbort,      // By `ranks`.
+  };
+  // Most interleavings that matter last microseconds, so faults are aimed at events.
+  enum class Anchor : uint8_t {
+    kLastEntry,
+    kPreviousFault,
+    kFirstNews,
+    kFirstProposal,
+    kFirstVerdict
+  };
+
+  Kind kind;
+  std::vector<Rank> ranks;
+  std::vector<std::pair<NodeId, NodeId>> links;
+  Duration lasts = kNever;
+
+  Anchor anchor = Anchor::kLastEntry;
+  Seq seq = 1;  // For kLastEntry.
+  Duration delay{0};
+  // If not zero, the fault waits for the first of `ranks` to reach this many more points inside a
+  // step of the protocol, and stops it there.
+  uint32_t steps = 0;
+};
+
+struct Scenario {
+  struct Call {
+    uint32_t elements;  // Of an allreduce.
+    // Whether it is issued without waiting for the calls before it.
+    bool overlaps;
+  };
+  // How one rank's program behaves.
+  struct Habits {
+    Time joins_at{0};
+    Duration leaves_after{0};  // An error.
+    Duration exits_after{0};   // Leaving.
+  };
+
+  uint64_t seed;
+  std::vector<uint32_t> ranks_by_node;
+  uint32_t max_seats;
+  protocol::Tuning tuning;
+  std::vector<Call> calls;  // The last one frees the communicator.
+  std::vector<Habits> habits;
+  uint32_t late_percent = 0;
+  Duration worst_lateness{0};
+  std::vector<Fault> faults;
+
+  uint32_t loss_percent = 0;  // Of each packet of a datagram.
+  uint32_t duplicate_percent = 0;
+  Duration worst_latency = 1ms;
+  Duration worst_wake_up = 100us;  // Of a control thread.
+  Duration datagram_cost{0};       // On a node's only core, to send or to receive.
+
+  // So lossy that heartbeats cannot be said to get through: any link may count as cut.
+  bool hostile_network() const { return loss_percent > 5; }
+};
+
+// A job of up to 16 nodes, with anything from no fault to four.
+Scenario small_scenario(uint64_t seed);
+// A job of the given size on one-core nodes, with one lasting fault.
+Scenario large_scenario(uint64_t seed, uint32_t nodes, uint32_t ranks_per_node);
+
+std::string describe(const Fault& fault);
+std::string describe(const Scenario& scenario);
+
+}  // namespace lc::faultsim

@@ -1,0 +1,253 @@
+#include "recovery/sim/world.hpp"
+
+#include <fmt/ranges.h>
+
+#include <numeric>
+
+#include "base/check.hpp"
+
+namespace lc::faultsim {
+
+namespace recovery = protocol::recovery;
+using Anchor = Fault::Anchor;
+using Kind = Fault::Kind;
+
+namespace {
+
+// Far beyond the end of any run that does not hang.
+constexpr Time kTimeLimit = 300s;
+
+Bytes bytes_of(const std::vector<int64_t>& values) {
+  const ByteView view = std::as_bytes(std::span(values));
+  return {view.begin(), view.end()};
+}
+
+std::string describe(const recovery::Knowledge& known) {
+  return fmt::format(
+      "committed {} ceiling {} voted {} awake {:b} present {} suspects {} ballot {:x} promised "
+      "{:b} "
+      "proposed {:x} accepted {:b}{}{}{}{}",
+      known.committed, known.ceiling, known.voted.value_or(0), known.awake,
+      known.present.ascending(), known.complaint.blamed, known.ballot, known.promised,
+      known.proposed, known.accepted, known.urgent ? " urgent" : "",
+      known.abandoned ? " abandoned" : "", known.decided ? " decided" : "",
+      known.ended ? " ended" : "");
+}
+
+}  // namespace
+
+std::vector<int64_t> input_of(const Scenario& scenario, Rank rank, Seq seq) {
+  std::vector<int64_t> input(scenario.calls[seq - 1].elements);
+  for (size_t i = 0; i < input.size(); ++i) input[i] = mix(scenario.seed, rank, seq, i) >> 24;
+  return input;
+}
+
+History simulate(const Scenario& scenario, bool trace) { return World(scenario, trace).run(); }
+
+World::World(const Scenario& plan, bool tracing)
+    : scenario(plan),
+      layout(std::make_shared<protocol::Layout>(protocol::layout_of(plan.ranks_by_node))),
+      members(layout->rank_count()),
+      scheduler(layout->rank_count()),
+      network(plan, *layout, scheduler, history, *this),
+      dice(mix(plan.seed, 2)),
+      tracing_(tracing),
+      entries_(plan.calls.size()),
+      engines_(layout->node_count()),
+      aimed_(plan.faults.size()) {
+  std::iota(members.begin(), members.end(), 0);
+  history.programs.resize(members.size());
+  for (Seq seq = 1; seq <= plan.calls.size(); ++seq) {
+    const protocol::Call call{plan.calls[seq - 1].elements, 0, protocol::Kind::kAllreduce, LC_INT64,
+                              LC_SUM};
+    operations_.push_back(plan_operation(call, 0, *layout, plan.tuning));
+    std::vector<Bytes>& inputs = inputs_.emplace_back();
+    for (const Rank rank : members) inputs.push_back(bytes_of(input_of(plan, rank, seq)));
+  }
+  Surroundings& surroundings = *this;
+  for (NodeId node = 0; node < layout->node_count(); ++node) {
+    protocol::Ledger& ledger = memories.emplace_back(*layout, node).ledger();
+    nodes_.emplace_back(surroundings, *layout, node, ledger, protocol::Participant::Options{});
+  }
+  for (const Rank rank : members) processes.emplace_back(*this, rank);
+}
+
+History World::run() {
+  scheduler.run(kTimeLimit);
+  history.stopped_inside_a_step = scheduler.stopped_inside_a_step();
+  return std::move(history);
+}
+
+void World::trace(Rank rank, const std::string& event) const {
+  if (tracing_) fmt::print("{:10.3f} ms  rank {}: {}\n", now() / 1.0ms, rank, event);
+}
+
+void World::on_entry(Rank rank, Seq seq) {
+  const NodeId node = layout->node_of(rank);
+  const bool last = ++entries_[seq - 1] == layout->rank_count();
+  if (last) reach(Anchor::kLastEntry, seq);
+  if (layout->node_count() > 1) return at(now() + jitter(), node, [=, this] { feed_engine(node); });
+  // Later than the entry, so that a fault that is aimed at the entry can strike first.
+  if (last) scheduler.at(now() + 1ns, rank, [=, this] { commit_alone(rank, seq); });
+}
+
+void World::feed_engine(NodeId node) {
+  Seq first = 0;
+  Seq all = scenario.calls.size();
+  for (const Rank rank : layout->ranks_on(node)) {
+    first = std::max(first, processes[rank].entered());
+    all = std::min(all, processes[rank].entered());
+  }
+  // As in the runtime, a node has room for one window of operations.
+  const Seq room = memories[node].ledger().committed() + protocol::kWindow;
+  first = std::min(first, room);
+  all = std::min(all, room);
+  Engine& engine = engines_[node];
+  for (; engine.entered < first; ++engine.entered) {
+    nodes_[node].enter(engine.entered + 1, operations_[engine.entered]);
+  }
+  for (; engine.arrived < all; ++engine.arrived) {
+    nodes_[node].arrive(engine.arrived + 1, inputs_[engine.arrived]);
+  }
+}
+
+// On a single node there is no engine: the last rank to enter does it all.
+void World::commit_alone(Rank rank, Seq seq) {
+  protocol::Ledger& ledger = memories[0].ledger();
+  std::vector<int64_t> sum(scenario.calls[seq - 1].elements);
+  for (const Rank each : members) {
+    std::ranges::transform(sum, input_of(scenario, each, seq), sum.begin(), std::plus{});
+  }
+  if (ledger.committed() + 1 != seq) {
+    if (!ledger.frozen()) scheduler.at(now() + 1ms, rank, [=, this] { commit_alone(rank, seq); });
+    return;
+  }
+  lone_results_[seq] = bytes_of(sum);
+  ledger.record_result(seq, is_bulk(seq) ? ByteView() : lone_results_[seq]);
+  scheduler.point(rank);
+  if (!ledger.acknowledge(seq)) return;
+  scheduler.point(rank);
+  if (!ledger.vote(seq)) return;
+  scheduler.point(rank);
+  ledger.commit(seq);
+  nudge_ranks(0);
+}
+
+Bytes World::stored_result(NodeId node, Seq seq) const {
+  const auto& results = layout->node_count() == 1 ? lone_results_ : nodes_[node].results();
+  const auto found = results.find(seq);
+  return found == results.end() ? Bytes(1) : found->second;
+}
+
+// The engine stops for good when its rank leaves, whatever it has not yet passed on.
+void World::at(Time when, NodeId node, Scheduler::Action action) {
+  const Rank leader = leader_of(node);
+  scheduler.at(when, leader, [=, this, action = std::move(action)] {
+    if (history.programs[leader].joined_at == kNever) return at(now() + 10ms, node, action);
+    if (!processes[leader].is_member()) return;
+    action();
+    nodes_[node].settle();
+  });
+}
+
+void World::carry(NodeId from, NodeId to, protocol::Urgency urgency,
+                  const protocol::Message& message, Time arrival) {
+  scheduler.point(leader_of(from));
+  const auto arrive = [=, this] {
+    at(now(), to, [=, this] { nodes_[to].receive(from, message); });
+  };
+  if (urgency != protocol::Urgency::kExpress) return network.send_frame(from, to, arrival, arrive);
+  if (!network.is_cut(from, to) && dice.percent(50)) scheduler.at(arrival, arrive);
+}
+
+void World::on_committed(NodeId node) {
+  trace(leader_of(node), "commits " + std::to_string(memories[node].ledger().committed()));
+  nudge_ranks(node);
+  at(now(), node, [=, this] { feed_engine(node); });
+  scheduler.point(leader_of(node));
+}
+
+void World::nudge_ranks(NodeId node) {
+  for (const Rank rank : layout->ranks_on(node)) processes[rank].nudge();
+}
+
+// All ranks make the same calls.
+void World::on_complaint(NodeId /*node*/, protocol::Complaint /*complaint*/) { LC_CHECK(false); }
+
+void World::on_stalled(NodeId node, NodeId peer) {
+  processes[leader_of(node)].notify([=, this](recovery::Supervisor& supervisor, Time time) {
+    supervisor.handle_stalled(leader_of(peer), time);
+  });
+}
+
+void World::on_lost(NodeId node, NodeId peer) {
+  processes[leader_of(node)].notify([=, this](recovery::Supervisor& supervisor, Time time) {
+    supervisor.handle_lost(leader_of(peer), "reset", time);
+  });
+}
+
+void World::on_exit(Rank rank, bool silently) {
+  trace(rank, "ends");
+  scheduler.end(rank);
+  if (rank == leader_of(layout->node_of(rank))) network.close(layout->node_of(rank), silently);
+}
+
+void World::on_datagram(Rank from, Rank to, ByteView datagram) {
+  if (!tracing_ && std::ranges::find(aimed_, false) == aimed_.end()) return;
+  const recovery::Message message = recovery::decode_message(datagram).value();
+  const auto* news = std::get_if<recovery::News>(&message);
+  if (news == nullptr) return;
+  if (tracing_) {
+    trace(from, fmt::format("{} {}: {}", news->wants_reply ? "asks" : "tells", to,
+                            describe(news->knowledge)));
+  }
+  reach(Anchor::kFirstNews, 0);
+  if (news->knowledge.proposed != 0) reach(Anchor::kFirstProposal, 0);
+  if (news->knowledge.decided) reach(Anchor::kFirstVerdict, 0);
+}
+
+// `index` is the number of the call, or the position of the fault that follows.
+void World::reach(Anchor anchor, size_t index) {
+  for (size_t i = 0; i < aimed_.size(); ++i) {
+    const Fault& fault = scenario.faults[i];
+    const size_t wanted = anchor == Anchor::kLastEntry       ? fault.seq
+                          : anchor == Anchor::kPreviousFault ? i
+                                                             : 0;
+    if (aimed_[i] || fault.anchor != anchor || wanted != index) continue;
+    aimed_[i] = true;
+    scheduler.at(now() + fault.delay, [=, this] { aim(i); });
+  }
+}
+
+void World::aim(size_t index) {
+  const Fault& fault = scenario.faults[index];
+  if (fault.steps > 0 &&
+      scheduler.set_trap(fault.ranks[0], fault.steps, [=, this] { strike(index); })) {
+    return scheduler.at(now() + 150ms, [this] { scheduler.spring_trap(); });
+  }
+  strike(index);
+}
+
+void World::strike(size_t index) {
+  const Fault& fault = scenario.faults[index];
+  if (tracing_) fmt::print("{:10.3f} ms  FAULT: {}\n", now() / 1.0ms, describe(fault));
+  history.strikes.push_back({&fault, now()});
+  if (fault.kind == Kind::kCut) network.cut(history.strikes.size() - 1);
+  for (const auto& [a, b] : fault.links) {
+    if (fault.kind == Kind::kReset) network.reset(a, b);
+  }
+  for (const Rank rank : fault.ranks) {
+    if (fault.kind == Kind::kPause) {
+      scheduler.pause(rank, now() + fault.lasts);
+    } else if (fault.kind == Kind::kAbort) {
+      processes[rank].notify([rank](recovery::Supervisor& supervisor, Time time) {
+        supervisor.raise(kComm, {LC_CAUSE_ABORTED, {rank}, "aborted"}, time);
+      });
+    } else {
+      on_exit(rank, fault.kind == Kind::kPowerLoss);
+    }
+  }
+  reach(Anchor::kPreviousFault, index + 1);
+}
+
+}  // namespace lc::faultsim

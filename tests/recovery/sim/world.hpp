@@ -1,0 +1,121 @@
+#pragma once
+
+// The simulated job. Each rank is a Process with the real Supervisor, and each node has the real
+// Participant, which runs in its lowest rank's process, and a real Ledger and Board.
+
+#include <deque>
+
+#include "protocol/recovery/supervisor.hpp"
+#include "protocol/test_node.hpp"
+#include "recovery/node_memory.hpp"
+#include "recovery/sim/network.hpp"
+
+namespace lc::faultsim {
+
+inline constexpr CommId kComm = 7;
+
+class World;
+
+// A rank's program, and its control thread.
+class Process : protocol::recovery::DatagramSink {
+ public:
+  Process(World& world, Rank self);
+
+  Seq entered() const { return program_.calls.size(); }
+  bool is_member() const { return program_.joined_at != kNever && program_.left_at == kNever; }
+
+  // Has the program look at the ledger.
+  void nudge();
+  // Passes an event to the supervisor, as soon as the process runs.
+  void notify(std::function<void(protocol::recovery::Supervisor&, Time)> event);
+
+ private:
+  void send(JobRank to, ByteView datagram) override;
+  void deliver(JobRank from, std::shared_ptr<const Bytes> datagram);
+  void wake_at(Time when);
+  void run_control_thread();
+
+  void join();
+  void schedule_call();
+  void start_call();
+  void return_calls();
+  bool settle(Seq seq, History::Call& call) const;
+  void finish(bool failed);
+
+  World& world_;
+  Scheduler& scheduler_;
+  Rank self_;
+  NodeId node_;
+  History::Program& program_;
+  protocol::recovery::Supervisor supervisor_;
+  std::vector<std::pair<JobRank, std::shared_ptr<const Bytes>>> socket_;
+  Time wakes_at_ = kNever;
+  bool exiting_ = false;
+
+  std::optional<protocol::Outcome> outcome_;
+  Time outcome_at_{};
+  Seq returned_ = 0;
+  bool call_scheduled_ = false;
+  bool finished_ = false;
+};
+
+class World : protocol::TestNode::Surroundings, Network::Listener {
+ public:
+  World(const Scenario& plan, bool tracing);
+  History run();
+
+  // For processes.
+  const Scenario& scenario;
+  const std::shared_ptr<const protocol::Layout> layout;
+  std::vector<JobRank> members;
+  History history;
+  Scheduler scheduler;
+  Network network;
+  Dice dice;
+  std::deque<protocol::recovery::NodeMemory> memories;  // By node.
+  std::deque<Process> processes;
+
+  void on_entry(Rank rank, Seq seq);
+  void on_datagram(Rank from, Rank to, ByteView datagram);
+  void on_exit(Rank rank, bool silently);
+  // The node's copy of a large result, or of any committed one.
+  Bytes stored_result(NodeId node, Seq seq) const;
+  bool is_bulk(Seq seq) const { return operations_[seq - 1].is_bulk(); }
+  void trace(Rank rank, const std::string& event) const;
+
+ private:
+  struct Engine {
+    Seq entered = 0;
+    Seq arrived = 0;
+  };
+
+  Time now() const override { return scheduler.now(); }
+  Duration jitter() override { return dice.between(1us, 40us); }
+  void at(Time when, NodeId node, Scheduler::Action action) override;
+  void carry(NodeId from, NodeId to, protocol::Urgency urgency, const protocol::Message& message,
+             Time arrival) override;
+  void on_committed(NodeId node) override;
+  void on_complaint(NodeId node, protocol::Complaint complaint) override;
+  void on_stalled(NodeId node, NodeId peer) override;
+  void on_lost(NodeId node, NodeId peer) override;
+
+  Rank leader_of(NodeId node) const { return layout->ranks_on(node).front(); }
+  void feed_engine(NodeId node);
+  void commit_alone(Rank rank, Seq seq);
+  void nudge_ranks(NodeId node);
+
+  void reach(Fault::Anchor anchor, size_t index);
+  void aim(size_t index);
+  void strike(size_t index);
+
+  bool tracing_;
+  std::vector<protocol::Operation> operations_;
+  std::vector<std::vector<Bytes>> inputs_;  // By call, then by rank.
+  std::vector<uint32_t> entries_;           // By call.
+  std::deque<protocol::TestNode> nodes_;
+  std::vector<Engine> engines_;
+  std::map<Seq, Bytes> lone_results_;  // Of a job on one node.
+  std::vector<bool> aimed_;            // By fault.
+};
+
+}  // namespace lc::faultsim
