@@ -271,8 +271,8 @@ class Communicator {
 
   template <detail::Array Out>
   Request ireduce_scatter(detail::InputLike<Out> in, Out&& out, lc_op op = LC_SUM) {
-    const size_t count = std::ranges::size(out);
-    return start(lc_ireduce_scatter, if_sized(in, count * size()), std::ranges::data(out), count,
+    const size_t count = std::max(share_of(in), std::ranges::size(out));
+    return start(lc_ireduce_scatter, if_sized(in, count * size()), if_sized(out, count), count,
                  kType<Out>, op);
   }
 
@@ -285,8 +285,9 @@ class Communicator {
 
   template <detail::Array Out>
   Request iallgather(detail::InputLike<Out> in, Out&& out) {
-    return start(lc_iallgather, in.data(), if_sized(out, in.size() * size()), in.size_bytes(),
-                 LC_BYTE);
+    const size_t count = std::max(in.size(), share_of(out));
+    return start(lc_iallgather, if_sized(in, count), if_sized(out, count * size()),
+                 count * sizeof(detail::Element<Out>), LC_BYTE);
   }
 
   Request ibarrier() { return start(lc_ibarrier); }
@@ -347,6 +348,12 @@ class Communicator {
   template <typename Range>
   static auto* if_sized(Range& range, size_t count) {
     return std::ranges::size(range) == count ? std::ranges::data(range) : nullptr;
+  }
+
+  // The elements for each rank, rounded up.
+  template <typename Range>
+  size_t share_of(Range& range) const {
+    return (std::ranges::size(range) + size() - 1) / size();
   }
 
   void check(lc_status status) const { detail::check(status, get()); }

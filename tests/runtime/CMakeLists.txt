@@ -1,5 +1,5 @@
-add_executable(runtime_test collectives_test.cpp errors_test.cpp job.cpp paths_test.cpp
-                            resources_test.cpp)
+add_executable(runtime_test collectives_test.cpp cpp_api_test.cpp errors_test.cpp job.cpp
+                            paths_test.cpp resources_test.cpp)
 set_target_properties(runtime_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 target_link_libraries(runtime_test PRIVATE latecomer lc_test_support lc_workload GTest::gmock
                                            GTest::gtest_main)
@@ -15,6 +15,7 @@ endfunction()
 
 set(api "Collectives.*:Errors.*")
 job_test(alone 1 1 ${api})
+job_test(cpp_api 4 2 "CppApi.*")
 job_test(one_node 7 1 ${api})
 job_test(two_nodes 2 2 ${api})
 job_test(ragged_nodes 11 4 ${api})
