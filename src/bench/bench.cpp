@@ -74,6 +74,17 @@ Summary summary_of(const Workload& workload, const BenchOptions& options, const 
   return summary;
 }
 
+// What the ranks cannot arrange for themselves.
+void print_notes(std::ostream& errors, const Workload& workload, const Results& results) {
+  if (results.nodes != workload.nodes()) {
+    fmt::print(errors, "note: the workload is for {} nodes, and this job had {}\n",
+               workload.nodes(), results.nodes);
+  }
+  if (!workload.bursts.empty()) {
+    errors << "note: bursts.csv has an effect only under `scripts/shaped_lab.py --bursts`\n";
+  }
+}
+
 int run_workload(Collectives& job, const BenchOptions& options, std::ostream& out,
                  std::ostream& errors) {
   const bool recording = !options.record_file.empty();
@@ -99,8 +110,10 @@ int run_workload(Collectives& job, const BenchOptions& options, std::ostream& ou
   const Performance own = play(job, placement, workload, options);
   const Results results = merge(job, placement, workload, own);
   if (recording) write_record(job, own, record);
-  if (job.rank() == 0)
+  if (job.rank() == 0) {
+    print_notes(errors, workload, results);
     print_summary(out, summary_of(workload, options, results), options.play.json);
+  }
   // This rank's own count does not depend on the library under test to add it up.
   const bool right = results.tally.wrong == 0 && own.tally.wrong == 0;
   return succeeds_everywhere(job, errors, flush_record) && right ? EXIT_SUCCESS : EXIT_FAILURE;

@@ -6,8 +6,6 @@
 #include <cmath>
 #include <limits>
 
-#include "base/hash.hpp"
-
 namespace lc::bench {
 namespace {
 
@@ -38,37 +36,6 @@ std::vector<double> completed(Collectives& job, std::span<int64_t> own_share) {
   return table;
 }
 
-// Two lanes exist on every 64-bit processor, and keep up with memory.
-using Doubles = double __attribute__((vector_size(16)));
-using Words = uint64_t __attribute__((vector_size(16)));
-
-class Comparer {
- public:
-  void add(Doubles results, Doubles sums, Doubles tolerances) {
-    const Words difference = std::bit_cast<Words>(results) ^ std::bit_cast<Words>(sums);
-    const auto error = std::bit_cast<Doubles>(std::bit_cast<Words>(results - sums) & kMagnitude);
-    within_ &= std::bit_cast<Words>(error <= tolerances);
-    differences_ |= difference;
-    // Fletcher's checksum: the second sum makes it depend on position.
-    first_sum_ += difference;
-    second_sum_ += first_sum_;
-  }
-
-  Comparison result() const {
-    return {.differs = (differences_[0] | differences_[1]) != 0,
-            .beyond_rounding = (within_[0] & within_[1]) == 0,
-            .hash = mix(first_sum_[0], first_sum_[1], second_sum_[0], second_sum_[1])};
-  }
-
- private:
-  static constexpr uint64_t kMagnitude = ~uint64_t{0} >> 1;
-
-  Words within_ = ~Words{};
-  Words differences_{};
-  Words first_sum_{};
-  Words second_sum_{};
-};
-
 }  // namespace
 
 Reference::Reference(Collectives& job, const workload::Inputs& inputs) {
@@ -85,18 +52,7 @@ Reference::Reference(Collectives& job, const workload::Inputs& inputs) {
 }
 
 Comparison Reference::compare(uint32_t first_slot, std::span<const double> results) const {
-  const double* sums = &sums_[first_slot];
-  const double* tolerances = &tolerances_[first_slot];
-  Comparer comparer;
-  size_t i = 0;
-  for (; i + 1 < results.size(); i += 2) {
-    comparer.add(Doubles{results[i], results[i + 1]}, Doubles{sums[i], sums[i + 1]},
-                 Doubles{tolerances[i], tolerances[i + 1]});
-  }
-  if (i < results.size()) {
-    comparer.add(Doubles{results[i]}, Doubles{sums[i]}, Doubles{tolerances[i]});
-  }
-  return comparer.result();
+  return bench::compare(results, &sums_[first_slot], &tolerances_[first_slot]);
 }
 
 }  // namespace lc::bench

@@ -7,16 +7,10 @@
 // before the clock starts, which takes the same few milliseconds in a job of any size.
 
 #include "bench/collectives.hpp"
+#include "bench/comparison.hpp"
 #include "workload/inputs.hpp"
 
 namespace lc::bench {
-
-// How a run of results compares with the reference.
-struct Comparison {
-  bool differs = false;          // In any bit.
-  bool beyond_rounding = false;  // By more than plain additions in any order could explain.
-  uint64_t hash = 0;             // Equal on ranks that hold equal results.
-};
 
 class Reference {
  public:
@@ -25,8 +19,8 @@ class Reference {
   // Collective.
   Reference(Collectives& job, const workload::Inputs& inputs);
 
-  // At most kMaxRun results, for consecutive slots. Takes as long whether or not they differ, so
-  // that libraries which round are not slowed down by being checked.
+  // At most kMaxRun results, for consecutive slots. The tolerance is what plain additions, in any
+  // order, could explain.
   Comparison compare(uint32_t first_slot, std::span<const double> results) const;
 
  private:

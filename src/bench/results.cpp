@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ostream>
 
+#include "base/check.hpp"
 #include "workload/summary.hpp"
 
 namespace lc::bench {
@@ -69,6 +70,7 @@ void merge_times(Collectives& job, const Placement& placement, const Performance
 
 void merge_means(Collectives& job, const Workload& workload, const Performance& own,
                  Results& results) {
+  LC_CHECK(workload.steps > 0);
   Duration calls{0};
   Duration overruns{0};
   for (uint32_t step = 0; step < workload.steps; ++step) {

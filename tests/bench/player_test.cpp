@@ -43,7 +43,8 @@ class PlayerTest : public testing::Test {
     return Summary::parse(last_line, nullptr, /*allow_exceptions=*/false);
   }
 
-  void spoil(std::optional<Rank> rank, uint64_t turn, std::function<void(const Delivery&)> how) {
+  void spoil(std::optional<Rank> rank, uint64_t turn,
+             const std::function<void(const Delivery&)>& how) {
     job.tamper = [=](const Delivery& delivery) {
       if (delivery.rank == rank.value_or(delivery.rank) && delivery.turn == turn) how(delivery);
     };
