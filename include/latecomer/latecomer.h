@@ -84,6 +84,11 @@ LC_API const char* lc_comm_host(const lc_comm* comm, int rank);
  * joins none and yields NULL. */
 LC_API lc_status lc_comm_split(lc_comm* comm, int color, int key, lc_comm** part);
 LC_API lc_status lc_comm_dup(lc_comm* comm, lc_comm** copy);
+/* Makes a communicator of the listed `ranks` of `comm`, in that order. Collective over those alone,
+ * who all pass the same list and meet through `allgather`, which must span them in that order. It
+ * takes no place among the collectives of `comm`. */
+LC_API lc_status lc_comm_create(lc_comm* comm, const int* ranks, size_t rank_count,
+                                lc_allgather_fn allgather, void* context, lc_comm** part);
 
 /* ---- Failure ---- */
 

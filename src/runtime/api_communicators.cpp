@@ -79,6 +79,25 @@ lc_status lc_comm_dup(lc_comm* comm, lc_comm** copy) {
   return split_into(__func__, comm, 0, 0, Algorithm::kLatecomer, copy);
 }
 
+lc_status lc_comm_create(lc_comm* comm, const int* ranks, size_t rank_count,
+                         lc_allgather_fn allgather, void* context, lc_comm** part) {
+  return guarded(__func__, comm, [&] {
+    require(part != nullptr, "the pointer for the new communicator is null");
+    *part = nullptr;
+    require(ranks != nullptr && allgather != nullptr, "the list or the allgather is null");
+    const Group& group = unwrap(comm).group();
+    const std::vector<lc::Rank> members(ranks, ranks + rank_count);
+    std::vector<bool> listed(group.members.size());
+    for (const lc::Rank rank : members) {
+      require(rank < listed.size() && !listed[rank],
+              "a listed rank does not exist, or is there twice");
+      listed[rank] = true;
+    }
+    require(listed[group.membership.rank], "this rank is not in the list");
+    *part = wrap(create(unwrap(comm), members, {allgather, context}));
+  });
+}
+
 lc_status lc_comm_dup_baseline(lc_comm* comm, const char* schedule, lc_comm** copy) {
   return split_into(__func__, comm, 0, 0, lc::protocol::baseline_named(schedule ? schedule : ""),
                     copy);

@@ -58,6 +58,26 @@ std::vector<Wish> exchange_wishes(Communicator& parent, const Wish& own) {
   return wishes;
 }
 
+// `fd_of` gives the file that the member at a position in `ranks` has offered.
+template <typename FdOf>
+std::unique_ptr<Communicator> make_of(Communicator& parent, std::span<const Rank> ranks, CommId id,
+                                      const std::shared_ptr<Fd>& own_file, FdOf fd_of,
+                                      Algorithm algorithm) {
+  const Group& group = parent.group();
+  std::vector<JobRank> members;
+  members.reserve(ranks.size());
+  for (const Rank rank : ranks) members.push_back(group.members[rank]);
+
+  const size_t lowest =
+      std::ranges::find_if(ranks, [&](Rank rank) { return group.membership.is_local(rank); }) -
+      ranks.begin();
+  const int pid = parent.process()->roster().cards[members[lowest]].pid;
+  const auto file = ranks[lowest] == group.membership.rank
+                        ? own_file
+                        : std::make_shared<Fd>(node::open_descriptor_of(pid, fd_of(lowest)));
+  return make(parent.process(), id, std::move(members), {file}, algorithm);
+}
+
 std::unique_ptr<Communicator> make_part(Communicator& parent, const std::vector<Wish>& wishes,
                                         const std::shared_ptr<Fd>& own_file) {
   const Group& group = parent.group();
@@ -69,19 +89,30 @@ std::unique_ptr<Communicator> make_part(Communicator& parent, const std::vector<
       throw Error(LC_ERR_ARGUMENT, "the baselines differ");
   }
   std::ranges::stable_sort(ranks, {}, [&](Rank rank) { return wishes[rank].key; });
-  std::vector<JobRank> members;
-  members.reserve(ranks.size());
-  for (const Rank rank : ranks) members.push_back(group.members[rank]);
+  return make_of(
+      parent, ranks, mix(group.id(), parent.calls(), own.color), own_file,
+      [&](size_t member) { return wishes[ranks[member]].file_fd; },
+      static_cast<Algorithm>(own.algorithm));
+}
 
-  const Rank lowest =
-      *std::ranges::find_if(ranks, [&](Rank rank) { return group.membership.is_local(rank); });
-  const int pid = parent.process()->roster().cards[group.members[lowest]].pid;
-  const auto file =
-      lowest == group.membership.rank
-          ? own_file
-          : std::make_shared<Fd>(node::open_descriptor_of(pid, wishes[lowest].file_fd));
-  return make(parent.process(), mix(group.id(), parent.calls(), own.color), std::move(members),
-              {file}, static_cast<Algorithm>(own.algorithm));
+// What each member tells the others in lc_comm_create.
+struct Bid {
+  uint64_t list_hash;
+  uint32_t serial;  // The first member's tells this communicator from others of the same ranks.
+  int32_t file_fd;  // As in a Wish. Negative if the member has failed.
+};
+
+std::vector<Bid> exchange_bids(const Gather& gather, size_t members, const Bid& own) {
+  std::vector<Bid> bids(members);
+  if (gather.function(&own, bids.data(), sizeof own, gather.context) != 0)
+    throw Error(LC_ERR_STARTUP, "the caller's allgather failed");
+  for (const Bid& bid : bids) {
+    if (bid.list_hash != own.list_hash)
+      throw Error(LC_ERR_ARGUMENT, "the members' lists of ranks differ");
+    if (bid.file_fd < 0 && own.file_fd >= 0)
+      throw Error(LC_ERR_RESOURCE, "another member ran out of a resource");
+  }
+  return bids;
 }
 
 }  // namespace
@@ -121,6 +152,35 @@ std::unique_ptr<Communicator> split(Communicator& parent, int color, int key, Al
   Request barrier{.call = {.kind = Kind::kSplit}};
   run_barrier(parent, barrier);
   check(barrier);
+  return part;
+}
+
+std::unique_ptr<Communicator> create(Communicator& parent, std::span<const Rank> ranks,
+                                     const Gather& gather) {
+  static std::atomic<uint32_t> serial = 0;
+  Bid own{parent.group().id(), ++serial, 0};
+  for (const Rank rank : ranks) own.list_hash = mix(own.list_hash, rank);
+  // A member that cannot do its part still tells the others, so that it ends alike for everyone.
+  const auto together = [&](auto step) {
+    try {
+      step();
+    } catch (const std::exception&) {
+      exchange_bids(gather, ranks.size(), {own.list_hash, own.serial, -1});
+      throw;
+    }
+    return exchange_bids(gather, ranks.size(), own);
+  };
+  const auto file = std::make_shared<Fd>();
+  const std::vector<Bid> bids = together([&] {
+    *file = node::create_shared_file("latecomer-comm");
+    own.file_fd = file->get();
+  });
+  std::unique_ptr<Communicator> part;
+  together([&] {
+    part = make_of(
+        parent, ranks, mix(own.list_hash, bids[0].serial), file,
+        [&](size_t member) { return bids[member].file_fd; }, Algorithm::kLatecomer);
+  });
   return part;
 }
 

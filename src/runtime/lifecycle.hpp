@@ -11,6 +11,14 @@ std::unique_ptr<Communicator> join_job(const lc_config& config);
 // Nothing for a negative colour.
 std::unique_ptr<Communicator> split(Communicator& parent, int color, int key,
                                     protocol::Algorithm algorithm);
+// The caller's allgather.
+struct Gather {
+  lc_allgather_fn function;
+  void* context;
+};
+// Collective over `ranks` of the parent alone, which are distinct and include this one.
+std::unique_ptr<Communicator> create(Communicator& parent, std::span<const Rank> ranks,
+                                     const Gather& gather);
 std::unique_ptr<Communicator> shrink(Communicator& parent);
 void close(std::unique_ptr<Communicator> comm);
 

@@ -194,6 +194,34 @@ TEST_F(Collectives, SplitOrdersByKeyAndItsPartsWorkAtOnce) {
   for (int i = 0; i < 10; ++i) EXPECT_EQ(comm.allreduce(i), i * size);
 }
 
+int allgather_over(const void* mine, void* all, size_t bytes, void* comm) {
+  return lc_allgather(static_cast<lc_comm*>(comm), mine, all, bytes, LC_BYTE);
+}
+
+TEST_F(Collectives, CreateNeedsOnlyItsMembersAndTheSameListFromEach) {
+  std::optional<latecomer::Communicator> messenger = comm.split(rank == 1 ? -1 : 0, -rank);
+  if (!messenger) return;
+  std::vector<int> ranks;
+  for (int other = size - 1; other >= 0; --other) {
+    if (other != 1) ranks.push_back(other);
+  }
+  lc_comm* part = nullptr;
+  const auto create = [&] {
+    return lc_comm_create(comm.get(), ranks.data(), ranks.size(), allgather_over, messenger->get(),
+                          &part);
+  };
+  EXPECT_EQ(create(), LC_OK);
+  std::vector<int> gathered(ranks.size());
+  EXPECT_EQ(lc_allgather(part, &rank, gathered.data(), 1, LC_INT32), LC_OK);
+  EXPECT_EQ(gathered, ranks);
+  EXPECT_EQ(lc_comm_free(part), LC_OK);
+
+  if (ranks.size() < 2) return;
+  if (rank == 0) std::swap(ranks.front(), ranks.back());
+  EXPECT_EQ(create(), LC_ERR_ARGUMENT);
+  EXPECT_EQ(part, nullptr);
+}
+
 // Nodes are then not runs of ranks.
 TEST_F(Collectives, BlocksOfRanksInAnyOrder) {
   latecomer::Communicator mixed = comm.split(0, rank % 3).value();
