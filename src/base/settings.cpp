@@ -44,6 +44,8 @@ constexpr Row kRows[] = {
     {"LATECOMER_TREE_RADIX", &Settings::tree_radix},
     {"LATECOMER_PATHS", &Settings::paths_dir},
     {"LATECOMER_DUMP", &Settings::dump_on_error},
+    {"LATECOMER_MPI_CALLS", &Settings::mpi_calls},
+    {"LATECOMER_MPI_SUMMARY", &Settings::mpi_summary},
 };
 
 [[noreturn]] void reject(std::string_view name, std::string_view text, std::string_view expected) {
@@ -134,15 +136,20 @@ void apply(const lc_config& config, Settings& settings) {
 
 }  // namespace
 
-Settings load_settings(const lc_config& config) {
-  // `latecomer run` has warned already, once for all its ranks.
-  if (!environment_value("LATECOMER_INTERNAL_LAUNCHER_FD")) warn_of_unknown_names();
+Settings read_settings() {
   Settings settings;
   for (const Row& row : kRows) {
     if (const auto text = environment_value(row.name)) {
       std::visit([&](auto field) { parse(row.name, *text, settings.*field); }, row.field);
     }
   }
+  return settings;
+}
+
+Settings load_settings(const lc_config& config) {
+  // `latecomer run` has warned already, once for all its ranks.
+  if (!environment_value("LATECOMER_INTERNAL_LAUNCHER_FD")) warn_of_unknown_names();
+  Settings settings = read_settings();
   apply(config, settings);
   if (settings.timeout == 0s) reject("LATECOMER_TIMEOUT", "0", "more than that");
   if (settings.startup_timeout == 0s) reject("LATECOMER_STARTUP_TIMEOUT", "0", "more than that");

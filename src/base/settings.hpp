@@ -26,10 +26,14 @@ struct Settings {
   uint64_t piece_bytes = 0;
   uint64_t row_nodes = 0;
   uint64_t tree_radix = 0;
-  std::string paths_dir;       // LATECOMER_PATHS: where to record the path of every piece.
-  bool dump_on_error = false;  // LATECOMER_DUMP: print the latest collectives after a failure.
+  std::string paths_dir;          // LATECOMER_PATHS: where to record the path of every piece.
+  bool dump_on_error = false;     // LATECOMER_DUMP: print the latest collectives after a failure.
+  std::string mpi_calls = "all";  // LATECOMER_MPI_CALLS: those that the MPI shim takes.
+  bool mpi_summary = false;       // LATECOMER_MPI_SUMMARY
 };
 
+// The environment alone, without warnings. Throws on a malformed value.
+Settings read_settings();
 // The environment, overridden by `config`. Throws on a malformed value; warns of unknown names.
 Settings load_settings(const lc_config& config);
 

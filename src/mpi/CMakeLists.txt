@@ -1,0 +1,32 @@
+# The MPI shim, built once for each MPI that is installed, because their handles differ.
+
+lc_component(mpi_calls SOURCES calls.cpp LINKS lc_base)
+
+# lc_mpi_shim(NAME PACKAGE): build/lib/liblatecomer-NAME.so, if pkg-config knows PACKAGE.
+function(lc_mpi_shim name package)
+  pkg_check_modules(mpi_${name} QUIET IMPORTED_TARGET GLOBAL ${package})
+  if(NOT mpi_${name}_FOUND)
+    message(STATUS "No shim for ${name}: pkg-config does not know ${package}")
+    return()
+  endif()
+  add_library(latecomer-${name} SHARED
+    collectives.cpp
+    comm_pool.cpp
+    communicator.cpp
+    interpose_collectives.cpp
+    interpose_requests.cpp
+    interpose_session.cpp
+    offer.cpp
+    reductions.cpp
+    requests.cpp
+    session.cpp
+    staging.cpp)
+  target_compile_definitions(latecomer-${name} PUBLIC OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
+  target_link_libraries(latecomer-${name} PRIVATE latecomer lc_mpi_calls PkgConfig::mpi_${name}
+                                                  ${CMAKE_DL_LIBS})
+  target_link_options(latecomer-${name} PRIVATE
+                      LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+endfunction()
+
+lc_mpi_shim(openmpi ompi-c)
+lc_mpi_shim(mpich mpich)

@@ -1,0 +1,144 @@
+#include "mpi/collectives.hpp"
+
+#include <climits>
+
+#include "base/error.hpp"
+#include "mpi/reductions.hpp"
+
+namespace lc::mpi {
+
+namespace {
+
+// A reduction's arguments as the library takes them.
+struct Vector {
+  uint64_t count;
+  lc_type type;
+  lc_op op;
+
+  int64_t bytes() const { return count * lc_type_bytes(type); }
+};
+
+std::optional<Vector> check_reduction(Offer& offer, int64_t count, MPI_Datatype type, MPI_Op op) {
+  offer.require(count >= 0, Fate::kInvalid);
+  offer.require(count > 0, Fate::kEmpty);
+  const std::optional<lc_op> our_op = operation_of(op);
+  if (!offer.require(our_op.has_value(), Fate::kOperation)) return std::nullopt;
+  const std::optional<Reduction> reduction = reduction_of(type, *our_op);
+  if (!offer.require(reduction.has_value(), Fate::kDatatype)) return std::nullopt;
+  return Vector{static_cast<uint64_t>(count) * reduction->lanes, reduction->type, reduction->op};
+}
+
+bool check_root(Offer& offer, int root) {
+  return offer.open() && offer.require(0 <= root && root < offer.comm().size(), Fate::kInvalid);
+}
+
+// Some rank may have to pack them, and MPI_Pack counts in an int.
+bool check_copy(Offer& offer, int64_t bytes) {
+  offer.require(bytes > 0, Fate::kEmpty);
+  return offer.require(bytes <= INT_MAX, Fate::kHuge);
+}
+
+// For the two reductions with a result on every rank.
+template <typename Blocking, typename Nonblocking>
+Outcome reduce_for_all(Offer offer, Blocking blocking, Nonblocking nonblocking, const void* in,
+                       void* out, int64_t count, MPI_Datatype type, MPI_Op op) {
+  const std::optional<Vector> vector = check_reduction(offer, count, type, op);
+  if (!vector) return std::nullopt;
+  return offer.take(vector->bytes(), [&](lc_comm* comm, Staging&, lc_request** request) {
+    return call_either(blocking, nonblocking, request, comm, in == MPI_IN_PLACE ? out : in, out,
+                       vector->count, vector->type, vector->op);
+  });
+}
+
+}  // namespace
+
+Outcome allreduce(const void* in, void* out, int64_t count, MPI_Datatype type, MPI_Op op,
+                  MPI_Comm comm, MPI_Request* request) {
+  return reduce_for_all({Call::kAllreduce, comm, request}, lc_allreduce, lc_iallreduce, in, out,
+                        count, type, op);
+}
+
+Outcome reduce_scatter_block(const void* in, void* out, int64_t count, MPI_Datatype type, MPI_Op op,
+                             MPI_Comm comm, MPI_Request* request) {
+  return reduce_for_all({Call::kReduceScatterBlock, comm, request}, lc_reduce_scatter,
+                        lc_ireduce_scatter, in, out, count, type, op);
+}
+
+Outcome reduce(const void* in, void* out, int64_t count, MPI_Datatype type, MPI_Op op, int root,
+               MPI_Comm comm, MPI_Request* request) {
+  Offer offer(Call::kReduce, comm, request);
+  check_root(offer, root);
+  const std::optional<Vector> vector = check_reduction(offer, count, type, op);
+  if (!vector) return std::nullopt;
+  void* result = offer.comm().rank() == root ? out : nullptr;
+  return offer.take(vector->bytes(), [&](lc_comm* ours, Staging&, lc_request** pending) {
+    return call_either(lc_reduce, lc_ireduce, pending, ours, in == MPI_IN_PLACE ? result : in,
+                       result, vector->count, vector->type, vector->op, root);
+  });
+}
+
+Outcome bcast(void* data, int64_t count, MPI_Datatype type, int root, MPI_Comm comm,
+              MPI_Request* request) {
+  Offer offer(Call::kBcast, comm, request);
+  const Elements elements{data, count, type};
+  if (!check_root(offer, root) || !offer.require(elements.valid(), Fate::kInvalid))
+    return std::nullopt;
+  const int64_t bytes = elements.bytes();
+  check_copy(offer, bytes);
+  return offer.take(bytes, [&](lc_comm* ours, Staging& staging, lc_request** pending) {
+    void* plain = offer.comm().rank() == root ? const_cast<void*>(staging.source(elements))
+                                              : staging.target(elements);
+    return call_either(lc_broadcast, lc_ibroadcast, pending, ours, plain, bytes, LC_BYTE, root);
+  });
+}
+
+Outcome allgather(const void* in, int64_t in_count, MPI_Datatype in_type, void* out,
+                  int64_t out_count, MPI_Datatype out_type, MPI_Comm comm, MPI_Request* request) {
+  Offer offer(Call::kAllgather, comm, request);
+  const Elements first{out, out_count, out_type};
+  if (!offer.require(first.valid(), Fate::kInvalid)) return std::nullopt;
+  const Elements own = in == MPI_IN_PLACE ? first.after_elements(offer.comm().rank() * out_count)
+                                          : Elements{in, in_count, in_type};
+  const Elements all{out, out_count * offer.comm().size(), out_type};
+  const int64_t bytes = first.bytes();
+  offer.require(own.valid() && own.bytes() == bytes, Fate::kInvalid);
+  check_copy(offer, all.bytes());
+  return offer.take(bytes, [&](lc_comm* ours, Staging& staging, lc_request** pending) {
+    return call_either(lc_allgather, lc_iallgather, pending, ours, staging.source(own),
+                       staging.target(all), bytes, LC_BYTE);
+  });
+}
+
+Outcome barrier(MPI_Comm comm, MPI_Request* request) {
+  return Offer(Call::kBarrier, comm, request)
+      .take(0, [](lc_comm* ours, Staging&, lc_request** pending) {
+        return call_either(lc_barrier, lc_ibarrier, pending, ours);
+      });
+}
+
+// Sizes differ from rank to rank, so nothing about them can decline the call.
+Outcome exchange(const Blocks& sent, const Blocks& received, MPI_Comm comm, MPI_Request* request) {
+  Offer offer(Call::kNeighborAlltoall, comm, request);
+  if (offer.open()) offer.require(offer.comm().neighbourhood().has_value(), Fate::kInvalid);
+  const auto checked = [](const Elements& elements) {
+    if (!elements.valid())
+      throw Error(LC_ERR_ARGUMENT, "a neighbour's count or datatype is invalid");
+    return elements;
+  };
+  return offer.take(0, [&](lc_comm* ours, Staging& staging, lc_request** pending) {
+    std::vector<lc_halo_send> sends;
+    std::vector<lc_halo_receive> receives;
+    for (const auto [rank, block] : offer.comm().neighbourhood()->targets) {
+      const Elements elements = checked(sent(block));
+      sends.push_back({rank, staging.source(elements), static_cast<uint64_t>(elements.bytes())});
+    }
+    for (const auto [rank, block] : offer.comm().neighbourhood()->sources) {
+      const Elements elements = checked(received(block));
+      receives.push_back({rank, staging.target(elements), static_cast<uint64_t>(elements.bytes())});
+    }
+    return call_either(lc_halo, lc_ihalo, pending, ours, sends.data(), sends.size(),
+                       receives.data(), receives.size());
+  });
+}
+
+}  // namespace lc::mpi

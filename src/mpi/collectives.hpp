@@ -1,0 +1,69 @@
+#pragma once
+
+// MPI's collectives in terms of the library's. Each has MPI's parameters, with counts wide enough
+// for the large-count forms, and a request that is null for the blocking form.
+
+#include <functional>
+
+#include "mpi/offer.hpp"
+
+namespace lc::mpi {
+
+Outcome allreduce(const void* in, void* out, int64_t count, MPI_Datatype type, MPI_Op op,
+                  MPI_Comm comm, MPI_Request* request);
+Outcome reduce(const void* in, void* out, int64_t count, MPI_Datatype type, MPI_Op op, int root,
+               MPI_Comm comm, MPI_Request* request);
+Outcome reduce_scatter_block(const void* in, void* out, int64_t count, MPI_Datatype type, MPI_Op op,
+                             MPI_Comm comm, MPI_Request* request);
+Outcome bcast(void* data, int64_t count, MPI_Datatype type, int root, MPI_Comm comm,
+              MPI_Request* request);
+Outcome allgather(const void* in, int64_t in_count, MPI_Datatype in_type, void* out,
+                  int64_t out_count, MPI_Datatype out_type, MPI_Comm comm, MPI_Request* request);
+Outcome barrier(MPI_Comm comm, MPI_Request* request);
+
+// The elements for, or from, the neighbour with this index in the topology.
+using Blocks = std::function<Elements(int block)>;
+
+Outcome exchange(const Blocks& sent, const Blocks& received, MPI_Comm comm, MPI_Request* request);
+
+inline Outcome neighbor_alltoall(const void* in, int64_t in_count, MPI_Datatype in_type, void* out,
+                                 int64_t out_count, MPI_Datatype out_type, MPI_Comm comm,
+                                 MPI_Request* request) {
+  const auto evenly = [](Elements first) {
+    return [=](int i) { return first.after_elements(i * first.count); };
+  };
+  return exchange(evenly({in, in_count, in_type}), evenly({out, out_count, out_type}), comm,
+                  request);
+}
+
+template <typename Count, typename Offset>
+Outcome neighbor_alltoallv(const void* in, const Count* in_counts, const Offset* in_offsets,
+                           MPI_Datatype in_type, void* out, const Count* out_counts,
+                           const Offset* out_offsets, MPI_Datatype out_type, MPI_Comm comm,
+                           MPI_Request* request) {
+  return exchange(
+      [&](int i) {
+        return Elements{in, in_counts[i], in_type}.after_elements(in_offsets[i]);
+      },
+      [&](int i) {
+        return Elements{out, out_counts[i], out_type}.after_elements(out_offsets[i]);
+      },
+      comm, request);
+}
+
+template <typename Count>
+Outcome neighbor_alltoallw(const void* in, const Count* in_counts, const MPI_Aint* in_offsets,
+                           const MPI_Datatype* in_types, void* out, const Count* out_counts,
+                           const MPI_Aint* out_offsets, const MPI_Datatype* out_types,
+                           MPI_Comm comm, MPI_Request* request) {
+  return exchange(
+      [&](int i) {
+        return Elements{in, in_counts[i], in_types[i]}.after_bytes(in_offsets[i]);
+      },
+      [&](int i) {
+        return Elements{out, out_counts[i], out_types[i]}.after_bytes(out_offsets[i]);
+      },
+      comm, request);
+}
+
+}  // namespace lc::mpi

@@ -1,0 +1,99 @@
+#include "mpi/comm_pool.hpp"
+
+#include <algorithm>
+
+namespace lc::mpi {
+
+namespace {
+
+// Each holds a descriptor, and memory for the largest vectors that it has reduced.
+constexpr size_t kMostParked = 32;
+
+// Without waiting for the other members, whose calls on it have all been committed.
+void drop(lc_comm* comm) {
+  lc_comm_abort(comm);
+  lc_comm_free(comm);
+}
+
+}  // namespace
+
+int allgather_over_mpi(const void* mine, void* all, size_t bytes, void* context) {
+  return LC_REAL(Allgather)(mine, bytes, MPI_BYTE, all, bytes, MPI_BYTE,
+                            *static_cast<MPI_Comm*>(context));
+}
+
+lc_comm* CommPool::lease(MPI_Comm comm, const std::vector<int>& members, size_t limit) {
+  Ballot ballot{};
+  lc_comm* offered = fill_in(ballot, members, limit);
+  LC_REAL(Allreduce)
+  (MPI_IN_PLACE, &ballot, sizeof ballot / sizeof(int64_t), MPI_INT64_T, MPI_MAX, comm);
+  if (offered && ballot.parked_serial == -ballot.negated_serial) return offered;
+  if (offered) park(offered);
+  return ballot.full ? nullptr : create(comm, members, ballot.new_serial);
+}
+
+// Offers the newest match: after a disagreement, that is the one which they then made together.
+lc_comm* CommPool::fill_in(Ballot& ballot, const std::vector<int>& members, size_t limit) {
+  const std::lock_guard lock(mutex_);
+  ballot.full = static_cast<size_t>(std::ranges::count(entries_, false, &Entry::parked)) >= limit;
+  if (members.front() == lc_comm_rank(world_)) ballot.new_serial = ++last_serial_;
+  Entry* newest = nullptr;
+  for (Entry& entry : entries_) {
+    if (!entry.parked || entry.members != members) continue;
+    if (!newest || entry.serial > newest->serial) newest = &entry;
+  }
+  if (!newest) return nullptr;
+  newest->parked = false;
+  ballot.parked_serial = newest->serial;
+  ballot.negated_serial = -newest->serial;
+  return newest->comm;
+}
+
+lc_comm* CommPool::create(MPI_Comm comm, const std::vector<int>& members, int64_t serial) {
+  while (lc_comm* oldest = evict()) drop(oldest);
+  lc_comm* created = nullptr;
+  if (lc_comm_create(world_, members.data(), members.size(), allgather_over_mpi, &comm, &created) !=
+      LC_OK) {
+    return nullptr;
+  }
+  const std::lock_guard lock(mutex_);
+  return entries_.emplace_back(Entry{members, serial, created, false}).comm;
+}
+
+lc_comm* CommPool::evict() {
+  const std::lock_guard lock(mutex_);
+  const size_t parked = std::ranges::count(entries_, true, &Entry::parked);
+  if (parked < kMostParked) return nullptr;
+  const auto oldest = std::ranges::find(entries_, true, &Entry::parked);
+  lc_comm* comm = oldest->comm;
+  entries_.erase(oldest);
+  return comm;
+}
+
+void CommPool::park(lc_comm* comm) {
+  std::unique_lock lock(mutex_);
+  const auto entry = std::ranges::find(entries_, comm, &Entry::comm);
+  if (entry == entries_.end()) return;  // The pool is closed.
+  lc_failure failure{};
+  lc_comm_failure(comm, &failure);
+  if (failure.cause == LC_CAUSE_NONE) {
+    entry->parked = true;
+    entries_.splice(entries_.end(), entries_, entry);
+  } else {
+    entries_.erase(entry);
+    lock.unlock();
+    drop(comm);
+  }
+}
+
+void CommPool::close() {
+  const std::lock_guard lock(mutex_);
+  // Each is a barrier, so all ranks must take them in one order.
+  entries_.sort([](const Entry& a, const Entry& b) {
+    return std::tie(a.members[0], a.serial) < std::tie(b.members[0], b.serial);
+  });
+  for (const Entry& entry : entries_) lc_comm_free(entry.comm);
+  entries_.clear();
+}
+
+}  // namespace lc::mpi

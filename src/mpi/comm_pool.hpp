@@ -1,0 +1,59 @@
+#pragma once
+
+// The library's communicators that stand behind a process's MPI communicators.
+//
+// Some programs make and free thousands, mostly of the same few groups, and free them in a
+// different order on each rank. So freeing only *parks* the library's communicator, which is local.
+// The next MPI communicator of the same ranks takes it over if all its members still have it
+// parked.
+
+#include <list>
+#include <mutex>
+#include <vector>
+
+#include "latecomer/latecomer.h"
+#include "mpi/real_mpi.hpp"
+
+namespace lc::mpi {
+
+// An lc_allgather_fn over the real MPI. The context points to an MPI_Comm.
+int allgather_over_mpi(const void* mine, void* all, size_t bytes, void* context);
+
+class CommPool {
+ public:
+  explicit CommPool(lc_comm* world) : world_(world) {}
+
+  // Collective over `comm`, whose ranks are `members` of the world. Returns null, on all of them,
+  // if a new communicator is needed and any has `limit` in use already, or lacks the resources.
+  lc_comm* lease(MPI_Comm comm, const std::vector<int>& members, size_t limit);
+  void park(lc_comm* comm);
+  // Collective over the world. Frees every communicator, parked or not.
+  void close();
+
+ private:
+  struct Entry {
+    std::vector<int> members;
+    int64_t serial;  // Chosen by the first member, so that with them it names a communicator.
+    lc_comm* comm;
+    bool parked;
+  };
+
+  // What the members must agree on. They take the maximum of each field.
+  struct Ballot {
+    int64_t parked_serial;  // Zero if there is none.
+    int64_t negated_serial;
+    int64_t new_serial;
+    int64_t full;
+  };
+
+  lc_comm* fill_in(Ballot& ballot, const std::vector<int>& members, size_t limit);
+  lc_comm* create(MPI_Comm comm, const std::vector<int>& members, int64_t serial);
+  lc_comm* evict();
+
+  lc_comm* world_;
+  std::mutex mutex_;
+  std::list<Entry> entries_;  // The most recently parked last.
+  int64_t last_serial_ = 0;
+};
+
+}  // namespace lc::mpi

@@ -1,0 +1,152 @@
+#include "mpi/communicator.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <numeric>
+
+namespace lc::mpi {
+
+namespace {
+
+constexpr size_t kMostInUse = 128;
+constexpr size_t kFewInUse = 8;
+
+// Nothing if some are from another job.
+std::optional<std::vector<int>> world_ranks_of(MPI_Comm comm, int size) {
+  MPI_Group group = MPI_GROUP_NULL;
+  MPI_Group world = MPI_GROUP_NULL;
+  PMPI_Comm_group(comm, &group);
+  PMPI_Comm_group(MPI_COMM_WORLD, &world);
+  std::vector<int> ranks(size);
+  std::vector<int> world_ranks(size);
+  std::iota(ranks.begin(), ranks.end(), 0);
+  PMPI_Group_translate_ranks(group, size, ranks.data(), world, world_ranks.data());
+  PMPI_Group_free(&group);
+  PMPI_Group_free(&world);
+  if (std::ranges::count(world_ranks, MPI_UNDEFINED) > 0) return std::nullopt;
+  return world_ranks;
+}
+
+std::vector<Neighbour> numbered(const std::vector<int>& ranks) {
+  std::vector<Neighbour> neighbours;
+  for (size_t block = 0; block < ranks.size(); ++block) {
+    if (ranks[block] != MPI_PROC_NULL)
+      neighbours.push_back({ranks[block], static_cast<int>(block)});
+  }
+  return neighbours;
+}
+
+// What is sent downwards arrives from above. Listing the sources in that order keeps the two blocks
+// apart in a periodic dimension of one or two ranks, where both neighbours are the same rank.
+Neighbourhood cartesian_neighbours(MPI_Comm comm) {
+  int dimensions = 0;
+  PMPI_Cartdim_get(comm, &dimensions);
+  std::vector<int> ranks(2 * dimensions);
+  for (int d = 0; d < dimensions; ++d)
+    PMPI_Cart_shift(comm, d, 1, &ranks[2 * d], &ranks[2 * d + 1]);
+  Neighbourhood neighbourhood{numbered(ranks), numbered(ranks)};
+  std::ranges::reverse(neighbourhood.sources);
+  std::ranges::stable_sort(neighbourhood.sources, {},
+                           [](Neighbour source) { return source.block / 2; });
+  return neighbourhood;
+}
+
+Neighbourhood graph_neighbours(MPI_Comm comm, int rank) {
+  int count = 0;
+  PMPI_Graph_neighbors_count(comm, rank, &count);
+  std::vector<int> ranks(count);
+  if (count > 0) PMPI_Graph_neighbors(comm, rank, count, ranks.data());
+  return {numbered(ranks), numbered(ranks)};
+}
+
+Neighbourhood distributed_graph_neighbours(MPI_Comm comm) {
+  int in = 0;
+  int out = 0;
+  int weighted = 0;
+  PMPI_Dist_graph_neighbors_count(comm, &in, &out, &weighted);
+  // MPI refuses null arrays, even for no neighbours.
+  std::vector<int> sources(in + 1, MPI_PROC_NULL);
+  std::vector<int> targets(out + 1, MPI_PROC_NULL);
+  std::vector<int> weights(std::max(in, out) + 1);
+  PMPI_Dist_graph_neighbors(comm, in, sources.data(), weights.data(), out, targets.data(),
+                            weights.data());
+  return {numbered(targets), numbered(sources)};
+}
+
+}  // namespace
+
+Communicator::Communicator(lc_comm* world)
+    : comm_(MPI_COMM_WORLD),
+      rank_(lc_comm_rank(world)),
+      size_(lc_comm_size(world)),
+      fate_(size_ == 1 ? Fate::kOneRank : Fate::kTaken),
+      library_(world) {}
+
+Communicator::Communicator(MPI_Comm comm, std::shared_ptr<CommPool> pool)
+    : comm_(comm), pool_(std::move(pool)) {
+  int inter = 0;
+  PMPI_Comm_test_inter(comm, &inter);
+  PMPI_Comm_rank(comm, &rank_);
+  PMPI_Comm_size(comm, &size_);
+  if (size_ == 1) fate_ = Fate::kOneRank;
+  if (inter) fate_ = Fate::kForeignComm;
+}
+
+Communicator::~Communicator() {
+  if (pool_ && library_) pool_->park(library_);
+}
+
+void Communicator::set_up() {
+  if (fate_ == Fate::kNotSetUp && !lease(kMostInUse)) fate_ = Fate::kNoRoom;
+}
+
+void Communicator::set_up_if_cheap() {
+  if (fate_ == Fate::kNotSetUp) lease(kFewInUse);
+}
+
+// Returns whether the fate is now settled.
+bool Communicator::lease(size_t limit) {
+  if (const auto members = world_ranks_of(comm_, size_)) {
+    library_ = pool_->lease(comm_, *members, limit);
+    if (library_) fate_ = Fate::kTaken;
+  } else {
+    fate_ = Fate::kForeignComm;
+  }
+  return fate_ != Fate::kNotSetUp;
+}
+
+const std::optional<Neighbourhood>& Communicator::neighbourhood() {
+  if (neighbourhood_) return neighbourhood_;
+  int topology = MPI_UNDEFINED;
+  PMPI_Topo_test(comm_, &topology);
+  if (topology == MPI_CART) neighbourhood_ = cartesian_neighbours(comm_);
+  if (topology == MPI_GRAPH) neighbourhood_ = graph_neighbours(comm_, rank_);
+  if (topology == MPI_DIST_GRAPH) neighbourhood_ = distributed_graph_neighbours(comm_);
+  return neighbourhood_;
+}
+
+int Communicator::raise(const std::string& text) const { return raise_on(comm_, text); }
+
+int raise_on(MPI_Comm comm, const std::string& text) {
+  // One code for all, because MPI has only so many and a failed communicator fails every call.
+  static const int code = [] {
+    // MPICH 4.0 garbles the string of a code that is added to a predefined class.
+    int error_class = MPI_ERR_OTHER;
+    int added = MPI_ERR_OTHER;
+    PMPI_Add_error_class(&error_class);
+    PMPI_Add_error_code(error_class, &added);
+    return added;
+  }();
+  const std::string line = "latecomer: " + text;
+  PMPI_Add_error_string(code, line.substr(0, MPI_MAX_ERROR_STRING - 1).c_str());
+  // The fatal handler may cut the text short, or be killed before it has printed anything.
+  MPI_Errhandler handler = MPI_ERRHANDLER_NULL;
+  PMPI_Comm_get_errhandler(comm, &handler);
+  if (handler == MPI_ERRORS_ARE_FATAL) fmt::print(stderr, "{}\n", line);
+  PMPI_Errhandler_free(&handler);
+  PMPI_Comm_call_errhandler(comm, code);
+  return code;
+}
+
+}  // namespace lc::mpi

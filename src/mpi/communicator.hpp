@@ -1,0 +1,66 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "mpi/calls.hpp"
+#include "mpi/comm_pool.hpp"
+
+namespace lc::mpi {
+
+// One end of an edge in a communicator's topology.
+struct Neighbour {
+  int rank;
+  int block;  // In the call's buffer.
+};
+
+// In the order in which lc_halo matches blocks.
+struct Neighbourhood {
+  std::vector<Neighbour> targets;
+  std::vector<Neighbour> sources;
+};
+
+// What the shim knows of one MPI communicator. MPI orders the collective calls on it, so it needs
+// no lock. Requests keep it alive after the program has freed it.
+class Communicator {
+ public:
+  // MPI_COMM_WORLD.
+  explicit Communicator(lc_comm* world);
+  Communicator(MPI_Comm comm, std::shared_ptr<CommPool> pool);
+  Communicator(const Communicator&) = delete;
+  ~Communicator();
+
+  int rank() const { return rank_; }
+  int size() const { return size_; }
+  // kTaken once there is a library communicator, kNotSetUp while there still may be.
+  Fate fate() const { return fate_; }
+  lc_comm* library() const { return library_; }
+  // Nothing without a topology.
+  const std::optional<Neighbourhood>& neighbourhood();
+
+  // Both are collective, and block. The second is for a communicator that may never be used: it
+  // leaves things as they are unless the process has few.
+  void set_up();
+  void set_up_if_cheap();
+
+  void note_freed() { comm_ = MPI_COMM_WORLD; }
+  // Calls the error handler, and returns the code for the program.
+  int raise(const std::string& text) const;
+
+ private:
+  bool lease(size_t limit);
+
+  std::atomic<MPI_Comm> comm_;
+  std::shared_ptr<CommPool> pool_;
+  int rank_ = 0;
+  int size_ = 0;
+  Fate fate_ = Fate::kNotSetUp;
+  lc_comm* library_ = nullptr;
+  std::optional<Neighbourhood> neighbourhood_;
+};
+
+// Calls the error handler of `comm` with a code of the shim's own class, whose string is `text`.
+int raise_on(MPI_Comm comm, const std::string& text);
+
+}  // namespace lc::mpi

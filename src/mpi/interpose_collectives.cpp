@@ -1,0 +1,56 @@
+// MPI's names for the functions of collectives.hpp.
+
+#include "mpi/collectives.hpp"
+
+#define LC_LIST(...) __VA_ARGS__
+
+// A collective's blocking and nonblocking forms. A null request is MPI's to refuse.
+#define LC_COLLECTIVE(Name, Iname, function, arguments, ...)                                  \
+  LC_INTERPOSE(Name, __VA_ARGS__) {                                                           \
+    const lc::mpi::Outcome code = lc::mpi::function(LC_LIST arguments, nullptr);              \
+    return code ? *code : LC_REAL(Name)(LC_LIST arguments);                                   \
+  }                                                                                           \
+  LC_INTERPOSE(Iname, __VA_ARGS__, MPI_Request* request) {                                    \
+    const auto code = request ? lc::mpi::function(LC_LIST arguments, request) : std::nullopt; \
+    return code ? *code : LC_REAL(Iname)(LC_LIST arguments, request);                         \
+  }
+
+// Those with counts. MPI 4 has each a second time with wider ones, and ranks may mix the two.
+#define LC_COUNTED_COLLECTIVES(suffix, Count, Offset)                                              \
+  LC_COLLECTIVE(Allreduce##suffix, Iallreduce##suffix, allreduce,                                  \
+                (in, out, count, type, op, comm), const void* in, void* out, Count count,          \
+                MPI_Datatype type, MPI_Op op, MPI_Comm comm)                                       \
+  LC_COLLECTIVE(Reduce##suffix, Ireduce##suffix, reduce, (in, out, count, type, op, root, comm),   \
+                const void* in, void* out, Count count, MPI_Datatype type, MPI_Op op, int root,    \
+                MPI_Comm comm)                                                                     \
+  LC_COLLECTIVE(Reduce_scatter_block##suffix, Ireduce_scatter_block##suffix, reduce_scatter_block, \
+                (in, out, count, type, op, comm), const void* in, void* out, Count count,          \
+                MPI_Datatype type, MPI_Op op, MPI_Comm comm)                                       \
+  LC_COLLECTIVE(Bcast##suffix, Ibcast##suffix, bcast, (data, count, type, root, comm), void* data, \
+                Count count, MPI_Datatype type, int root, MPI_Comm comm)                           \
+  LC_COLLECTIVE(Allgather##suffix, Iallgather##suffix, allgather,                                  \
+                (in, in_count, in_type, out, out_count, out_type, comm), const void* in,           \
+                Count in_count, MPI_Datatype in_type, void* out, Count out_count,                  \
+                MPI_Datatype out_type, MPI_Comm comm)                                              \
+  LC_COLLECTIVE(Neighbor_alltoall##suffix, Ineighbor_alltoall##suffix, neighbor_alltoall,          \
+                (in, in_count, in_type, out, out_count, out_type, comm), const void* in,           \
+                Count in_count, MPI_Datatype in_type, void* out, Count out_count,                  \
+                MPI_Datatype out_type, MPI_Comm comm)                                              \
+  LC_COLLECTIVE(                                                                                   \
+      Neighbor_alltoallv##suffix, Ineighbor_alltoallv##suffix, neighbor_alltoallv,                 \
+      (in, in_counts, in_offsets, in_type, out, out_counts, out_offsets, out_type, comm),          \
+      const void* in, const Count in_counts[], const Offset in_offsets[], MPI_Datatype in_type,    \
+      void* out, const Count out_counts[], const Offset out_offsets[], MPI_Datatype out_type,      \
+      MPI_Comm comm)                                                                               \
+  LC_COLLECTIVE(                                                                                   \
+      Neighbor_alltoallw##suffix, Ineighbor_alltoallw##suffix, neighbor_alltoallw,                 \
+      (in, in_counts, in_offsets, in_types, out, out_counts, out_offsets, out_types, comm),        \
+      const void* in, const Count in_counts[], const MPI_Aint in_offsets[],                        \
+      const MPI_Datatype in_types[], void* out, const Count out_counts[],                          \
+      const MPI_Aint out_offsets[], const MPI_Datatype out_types[], MPI_Comm comm)
+
+LC_COLLECTIVE(Barrier, Ibarrier, barrier, (comm), MPI_Comm comm)
+LC_COUNTED_COLLECTIVES(, int, int)
+#if MPI_VERSION >= 4
+LC_COUNTED_COLLECTIVES(_c, MPI_Count, MPI_Aint)
+#endif

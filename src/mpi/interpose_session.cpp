@@ -1,0 +1,96 @@
+// Start-up, memory, and the calls that make communicators.
+
+#include "mpi/session.hpp"
+
+namespace {
+
+using lc::mpi::Session;
+
+// A nonblocking call cannot set a communicator up, so one that saw only such calls would never be
+// taken. Its constructor is the one blocking call that it is sure to see.
+int adopt(int code, const MPI_Comm* made) {
+  Session* session = Session::current();
+  if (code == MPI_SUCCESS && session && *made != MPI_COMM_NULL)
+    session->find(*made)->set_up_if_cheap();
+  return code;
+}
+
+}  // namespace
+
+LC_INTERPOSE(Init, int* argc, char*** argv) {
+  const int code = LC_REAL(Init)(argc, argv);
+  return code == MPI_SUCCESS ? Session::start() : code;
+}
+
+LC_INTERPOSE(Init_thread, int* argc, char*** argv, int required, int* provided) {
+  const int code = LC_REAL(Init_thread)(argc, argv, required, provided);
+  return code == MPI_SUCCESS ? Session::start() : code;
+}
+
+// A hint may ask for a kind of memory that only MPI has.
+LC_INTERPOSE(Alloc_mem, MPI_Aint bytes, MPI_Info hints, void* buffer) {
+  const Session* session = Session::current();
+  const bool taken = session && bytes > 0 && hints == MPI_INFO_NULL &&
+                     lc_alloc(session->world(), bytes, static_cast<void**>(buffer)) == LC_OK;
+  return taken ? MPI_SUCCESS : LC_REAL(Alloc_mem)(bytes, hints, buffer);
+}
+
+LC_INTERPOSE(Free_mem, void* buffer) {
+  const Session* session = Session::current();
+  const bool ours = session && buffer && lc_free(session->world(), buffer) == LC_OK;
+  return ours ? MPI_SUCCESS : LC_REAL(Free_mem)(buffer);
+}
+
+LC_INTERPOSE(Comm_dup, MPI_Comm comm, MPI_Comm* made) {
+  return adopt(LC_REAL(Comm_dup)(comm, made), made);
+}
+
+LC_INTERPOSE(Comm_dup_with_info, MPI_Comm comm, MPI_Info hints, MPI_Comm* made) {
+  return adopt(LC_REAL(Comm_dup_with_info)(comm, hints, made), made);
+}
+
+LC_INTERPOSE(Comm_split, MPI_Comm comm, int color, int key, MPI_Comm* made) {
+  return adopt(LC_REAL(Comm_split)(comm, color, key, made), made);
+}
+
+LC_INTERPOSE(Comm_split_type, MPI_Comm comm, int type, int key, MPI_Info hints, MPI_Comm* made) {
+  return adopt(LC_REAL(Comm_split_type)(comm, type, key, hints, made), made);
+}
+
+LC_INTERPOSE(Comm_create, MPI_Comm comm, MPI_Group group, MPI_Comm* made) {
+  return adopt(LC_REAL(Comm_create)(comm, group, made), made);
+}
+
+LC_INTERPOSE(Comm_create_group, MPI_Comm comm, MPI_Group group, int tag, MPI_Comm* made) {
+  return adopt(LC_REAL(Comm_create_group)(comm, group, tag, made), made);
+}
+
+LC_INTERPOSE(Cart_create, MPI_Comm comm, int dimensions, const int lengths[], const int periodic[],
+             int reorder, MPI_Comm* made) {
+  return adopt(LC_REAL(Cart_create)(comm, dimensions, lengths, periodic, reorder, made), made);
+}
+
+LC_INTERPOSE(Cart_sub, MPI_Comm comm, const int kept[], MPI_Comm* made) {
+  return adopt(LC_REAL(Cart_sub)(comm, kept, made), made);
+}
+
+LC_INTERPOSE(Graph_create, MPI_Comm comm, int nodes, const int ends[], const int edges[],
+             int reorder, MPI_Comm* made) {
+  return adopt(LC_REAL(Graph_create)(comm, nodes, ends, edges, reorder, made), made);
+}
+
+LC_INTERPOSE(Dist_graph_create, MPI_Comm comm, int count, const int sources[], const int degrees[],
+             const int targets[], const int weights[], MPI_Info hints, int reorder,
+             MPI_Comm* made) {
+  return adopt(LC_REAL(Dist_graph_create)(comm, count, sources, degrees, targets, weights, hints,
+                                          reorder, made),
+               made);
+}
+
+LC_INTERPOSE(Dist_graph_create_adjacent, MPI_Comm comm, int in, const int sources[],
+             const int in_weights[], int out, const int targets[], const int out_weights[],
+             MPI_Info hints, int reorder, MPI_Comm* made) {
+  return adopt(LC_REAL(Dist_graph_create_adjacent)(comm, in, sources, in_weights, out, targets,
+                                                   out_weights, hints, reorder, made),
+               made);
+}

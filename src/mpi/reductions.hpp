@@ -1,0 +1,20 @@
+#pragma once
+
+#include <optional>
+
+#include "latecomer/latecomer.h"
+#include "mpi/real_mpi.hpp"
+
+namespace lc::mpi {
+
+struct Reduction {
+  lc_type type;
+  lc_op op;
+  uint32_t lanes;  // Elements of `type` in one of MPI's: a complex sum is two real ones.
+};
+
+// MPI requires the same datatype and operation on every rank, so all get the same answers.
+std::optional<lc_op> operation_of(MPI_Op op);
+std::optional<Reduction> reduction_of(MPI_Datatype datatype, lc_op op);
+
+}  // namespace lc::mpi

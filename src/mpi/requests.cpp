@@ -1,0 +1,94 @@
+#include "mpi/requests.hpp"
+
+#include <algorithm>
+
+namespace lc::mpi {
+
+namespace {
+
+int describe_completion(void* /*pending*/, MPI_Status* status) {
+  status->MPI_SOURCE = MPI_ANY_SOURCE;
+  status->MPI_TAG = MPI_ANY_TAG;
+  PMPI_Status_set_cancelled(status, 0);
+  return PMPI_Status_set_elements(status, MPI_BYTE, 0);
+}
+
+int ignore_cancel(void* /*pending*/, int /*complete*/) { return MPI_SUCCESS; }
+
+}  // namespace
+
+void Pending::settle(Effort effort) {
+  if (!request) return;
+  int done = 0;
+  const lc_status status = effort == Effort::kWait ? lc_wait(&request) : lc_test(&request, &done);
+  if (request) return;
+  if (status != LC_OK) error = lc_last_error();
+  staging.finish(!error);
+  PMPI_Grequest_complete(handle);
+}
+
+MPI_Request Requests::add(const std::shared_ptr<Pending>& pending) {
+  pending->owner = this;
+  PMPI_Grequest_start(describe_completion, forget, ignore_cancel, pending.get(), &pending->handle);
+  const std::lock_guard lock(mutex_);
+  by_handle_[pending->handle] = pending;
+  count_ = by_handle_.size();
+  return pending->handle;
+}
+
+int Requests::forget(void* pending) {
+  Requests& self = *static_cast<Pending*>(pending)->owner;
+  decltype(by_handle_)::node_type entry;  // To be destroyed outside the lock.
+  const std::lock_guard lock(self.mutex_);
+  entry = self.by_handle_.extract(static_cast<Pending*>(pending)->handle);
+  self.count_ = self.by_handle_.size();
+  return MPI_SUCCESS;
+}
+
+std::shared_ptr<Pending> Requests::find(MPI_Request handle) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = by_handle_.find(handle);
+  return entry == by_handle_.end() ? nullptr : entry->second;
+}
+
+Batch::Batch(Requests* requests, int count, const MPI_Request* handles) : handles_(handles) {
+  if (!requests || requests->empty() || !handles) return;
+  for (int index = 0; index < count; ++index) {
+    if (auto pending = requests->find(handles[index]))
+      members_.emplace_back(index, std::move(pending));
+  }
+}
+
+void Batch::settle(Pending::Effort effort) {
+  for (const auto& [index, pending] : members_) pending->settle(effort);
+}
+
+int Batch::conclude_one(int code) const {
+  for (const auto& [index, pending] : members_) {
+    if (handles_[index] == MPI_REQUEST_NULL && pending->error)
+      return pending->comm->raise(*pending->error);
+  }
+  return code;
+}
+
+int Batch::conclude_many(int code, int completed, const int* indices, MPI_Status* statuses) const {
+  const bool reports = statuses != MPI_STATUSES_IGNORE;
+  for (const auto& [index, pending] : members_) {
+    if (handles_[index] != MPI_REQUEST_NULL || !pending->error) continue;
+    // MPI fills in these fields only when it has an error to report itself.
+    for (int i = 0; reports && code == MPI_SUCCESS && i < completed; ++i)
+      statuses[i].MPI_ERROR = MPI_SUCCESS;
+    code = MPI_ERR_IN_STATUS;
+    const int error = pending->comm->raise(*pending->error);
+    const int place = indices ? std::find(indices, indices + completed, index) - indices : index;
+    if (reports) statuses[place].MPI_ERROR = error;
+  }
+  return code;
+}
+
+int Batch::conclude_kept(int code) const {
+  const Pending* pending = empty() ? nullptr : members_.front().second.get();
+  return pending && pending->error ? pending->comm->raise(*pending->error) : code;
+}
+
+}  // namespace lc::mpi

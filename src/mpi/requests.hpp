@@ -1,0 +1,69 @@
+#pragma once
+
+// A nonblocking call that is taken returns one of MPI's own *generalised* requests, so that it can
+// be converted for Fortran and stand in any array. Each wait or test first *settles* those of ours
+// that it is given, by telling MPI that they are complete, and then lets the real MPI do the rest.
+// The library advances a request by itself, so a rank may block in any other MPI call meanwhile.
+
+#include <mutex>
+#include <unordered_map>
+
+#include "mpi/communicator.hpp"
+#include "mpi/staging.hpp"
+
+namespace lc::mpi {
+
+class Requests;
+
+// MPI lets only one thread at a time wait for a request, so this needs no lock.
+struct Pending {
+  enum class Effort : uint8_t { kTest, kWait };
+
+  void settle(Effort effort);
+
+  std::shared_ptr<Communicator> comm;
+  Staging staging;
+  lc_request* request = nullptr;  // Null once settled.
+  std::optional<std::string> error;
+  Requests* owner = nullptr;
+  MPI_Request handle = MPI_REQUEST_NULL;
+};
+
+// The requests that MPI has not freed yet. Thread-safe.
+class Requests {
+ public:
+  MPI_Request add(const std::shared_ptr<Pending>& pending);
+  bool empty() const { return count_.load() == 0; }
+  std::shared_ptr<Pending> find(MPI_Request handle);
+
+ private:
+  static int forget(void* pending);
+
+  std::mutex mutex_;
+  std::unordered_map<MPI_Request, std::shared_ptr<Pending>> by_handle_;
+  std::atomic<size_t> count_ = 0;
+};
+
+// Those among the arguments of one wait or test that are ours.
+class Batch {
+ public:
+  // `requests` is null while the shim is not running.
+  Batch(Requests* requests, int count, const MPI_Request* handles);
+
+  bool empty() const { return members_.empty(); }
+  void settle(Pending::Effort effort);
+
+  // Each takes the real call's code and returns the program's, after raising the failures among the
+  // requests that the call has freed...
+  int conclude_one(int code) const;
+  // ...where `indices` lists them if they are not all, and `statuses` follows that list.
+  int conclude_many(int code, int completed, const int* indices, MPI_Status* statuses) const;
+  // For a call that has reported completion but frees nothing.
+  int conclude_kept(int code) const;
+
+ private:
+  const MPI_Request* handles_;
+  std::vector<std::pair<int, std::shared_ptr<Pending>>> members_;  // With their indices.
+};
+
+}  // namespace lc::mpi

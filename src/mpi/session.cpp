@@ -1,0 +1,112 @@
+#include "mpi/session.hpp"
+
+#include <fmt/format.h>
+
+#include "base/error.hpp"
+#include "base/settings.hpp"
+
+namespace lc::mpi {
+
+namespace {
+
+using Attribute = std::shared_ptr<Communicator>;
+
+int forget_communicator(MPI_Comm /*comm*/, int /*key*/, void* attribute, void* /*context*/) {
+  const std::unique_ptr<Attribute> owner(static_cast<Attribute*>(attribute));
+  (*owner)->note_freed();
+  return MPI_SUCCESS;
+}
+
+// Another rank may be blocked in a send that only this one's MPI can complete.
+void keep_mpi_moving(void* silent_comm) {
+  int found = 0;
+  PMPI_Iprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, *static_cast<MPI_Comm*>(silent_comm), &found,
+              MPI_STATUS_IGNORE);
+}
+
+}  // namespace
+
+int Session::start() {
+  try {
+    // Never deleted: MPI may free a request or a communicator of ours after we have stopped.
+    running = new Session;
+  } catch (const std::exception& error) {
+    return raise_on(MPI_COMM_WORLD, error.what());
+  }
+  // MPI_Finalize begins by deleting these attributes, the oldest last. So libraries that clean up
+  // in the same way can still free their buffers and use their communicators.
+  const auto on_finalize = [](MPI_Comm, int, void* session, void*) {
+    static_cast<Session*>(session)->stop();
+    return MPI_SUCCESS;
+  };
+  int key = MPI_KEYVAL_INVALID;
+  PMPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, on_finalize, &key, nullptr);
+  PMPI_Comm_set_attr(MPI_COMM_SELF, key, running);
+  return PMPI_Comm_free_keyval(&key);
+}
+
+Session::Session() {
+  agree_on_settings();
+  // Not of MPI_COMM_SELF: MPICH answers a probe of one rank without polling the network.
+  LC_REAL(Comm_dup)(MPI_COMM_WORLD, &silent_comm_);
+  PMPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, forget_communicator, &comm_key_, nullptr);
+  world_ = std::make_shared<Communicator>(join());
+  pool_ = std::make_shared<CommPool>(world());
+}
+
+// A launcher may forward a variable to some machines only.
+void Session::agree_on_settings() {
+  const Settings settings = read_settings();
+  choice_ = Choice::parse(settings.mpi_calls);
+  summary_ = settings.mpi_summary;
+  LC_REAL(Allreduce)
+  (MPI_IN_PLACE, choice_.least_bytes.data(), kCalls, MPI_INT64_T, MPI_MAX, MPI_COMM_WORLD);
+  LC_REAL(Allreduce)(MPI_IN_PLACE, &summary_, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
+}
+
+lc_comm* Session::join() {
+  MPI_Comm everyone = MPI_COMM_WORLD;
+  lc_config config = LC_CONFIG_INIT;
+  config.allgather = allgather_over_mpi;
+  config.allgather_context = &everyone;
+  config.idle = keep_mpi_moving;
+  config.idle_context = &silent_comm_;
+  PMPI_Comm_rank(everyone, &config.rank);
+  PMPI_Comm_size(everyone, &config.size);
+  lc_comm* world = nullptr;
+  if (const lc_status status = lc_init(&config, &world); status != LC_OK)
+    throw Error(status, lc_last_error());
+  return world;
+}
+
+void Session::stop() {
+  running = nullptr;
+  pool_->close();
+  // With a rank gone, the real MPI would wait for its counts for ever.
+  if (lc_comm_free(world()) == LC_OK && summary_) print_summary();
+  PMPI_Comm_free(&silent_comm_);
+  PMPI_Comm_free_keyval(&comm_key_);
+}
+
+void Session::print_summary() const {
+  const Tally::Counts own = tally_.counts();
+  Tally::Counts total{};
+  LC_REAL(Reduce)(own.data(), total.data(), own.size(), MPI_UINT64_T, MPI_SUM, 0, MPI_COMM_WORLD);
+  if (world_->rank() != 0) return;
+  fmt::print(stderr, "latecomer: MPI collectives, counted over all {} ranks\n{}", world_->size(),
+             Tally::describe(total));
+}
+
+const std::shared_ptr<Communicator>& Session::find(MPI_Comm comm) {
+  if (comm == MPI_COMM_WORLD) return world_;
+  Attribute* attribute = nullptr;
+  int found = 0;
+  PMPI_Comm_get_attr(comm, comm_key_, &attribute, &found);
+  if (!found) {
+    attribute = new Attribute(std::make_shared<Communicator>(comm, pool_));
+    PMPI_Comm_set_attr(comm, comm_key_, attribute);
+  }
+  return *attribute;
+}
+
+}  // namespace lc::mpi

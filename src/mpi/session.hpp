@@ -1,0 +1,41 @@
+#pragma once
+
+#include "mpi/requests.hpp"
+
+namespace lc::mpi {
+
+// The shim's state, from MPI_Init to MPI_Finalize.
+class Session {
+ public:
+  // After the real MPI has started. Returns an MPI code.
+  static int start();
+  // Null outside that time, when every call goes to the real MPI.
+  static Session* current() { return running; }
+
+  // Valid until the program frees `comm`.
+  const std::shared_ptr<Communicator>& find(MPI_Comm comm);
+  lc_comm* world() const { return world_->library(); }
+  const Choice& choice() const { return choice_; }
+  Tally& tally() { return tally_; }
+  Requests& requests() { return requests_; }
+
+ private:
+  Session();
+  void agree_on_settings();
+  lc_comm* join();
+  void stop();
+  void print_summary() const;
+
+  static inline Session* running = nullptr;
+
+  Choice choice_;
+  int summary_ = 0;
+  MPI_Comm silent_comm_ = MPI_COMM_NULL;  // Carries no message, so a probe of it always polls.
+  int comm_key_ = MPI_KEYVAL_INVALID;
+  std::shared_ptr<Communicator> world_;
+  std::shared_ptr<CommPool> pool_;
+  Tally tally_;
+  Requests requests_;
+};
+
+}  // namespace lc::mpi

@@ -1,0 +1,100 @@
+#include "mpi/staging.hpp"
+
+#include <climits>
+
+#include "base/error.hpp"
+
+namespace lc::mpi {
+
+namespace {
+
+int64_t extent_bytes(MPI_Datatype datatype) {
+  MPI_Count lower_bound = 0;
+  MPI_Count extent = 0;
+  PMPI_Type_get_extent_x(datatype, &lower_bound, &extent);
+  return extent;
+}
+
+bool is_predefined(MPI_Datatype datatype) {
+  int combiner = 0;
+#if MPI_VERSION >= 4
+  MPI_Count unused = 0;
+  PMPI_Type_get_envelope_c(datatype, &unused, &unused, &unused, &unused, &combiner);
+#else
+  int unused = 0;
+  PMPI_Type_get_envelope(datatype, &unused, &unused, &unused, &combiner);
+#endif
+  return combiner == MPI_COMBINER_NAMED;
+}
+
+// A derived datatype without gaps may still list its bytes out of order.
+bool is_plain(const Elements& elements) {
+  const int64_t bytes = elements.bytes();
+  return bytes == 0 || (is_predefined(elements.datatype) &&
+                        bytes == elements.count * extent_bytes(elements.datatype));
+}
+
+// All the elements as one datatype of our own, counted from `anchor`. The program may free its
+// datatype while a call is in flight, and MPICH refuses to pack from MPI_BOTTOM.
+MPI_Datatype anchored(const Elements& elements, const void* anchor) {
+  const MPI_Aint offset =
+      reinterpret_cast<uintptr_t>(elements.address) - reinterpret_cast<uintptr_t>(anchor);
+  MPI_Datatype datatype = MPI_DATATYPE_NULL;
+  PMPI_Type_create_hindexed_block(1, elements.count, &offset, elements.datatype, &datatype);
+  PMPI_Type_commit(&datatype);
+  return datatype;
+}
+
+}  // namespace
+
+int64_t Elements::bytes() const {
+  MPI_Count size = 0;
+  if (count != 0) PMPI_Type_size_x(datatype, &size);
+  return count * size;
+}
+
+Elements Elements::after_bytes(int64_t offset) const {
+  // As integers, because the address may be MPI_BOTTOM, which is null.
+  const uintptr_t moved = reinterpret_cast<uintptr_t>(address) + offset;
+  return {reinterpret_cast<const void*>(moved), count, datatype};  // NOLINT(*-no-int-to-ptr)
+}
+
+Elements Elements::after_elements(int64_t offset) const {
+  return count == 0 ? *this : after_bytes(offset * extent_bytes(datatype));
+}
+
+std::span<std::byte> Staging::allocate(int64_t bytes) {
+  if (bytes > INT_MAX) {
+    throw Error(LC_ERR_RESOURCE, "cannot pack a block of 2 GiB or more with a derived datatype");
+  }
+  return copies_.emplace_back(bytes);
+}
+
+const void* Staging::source(const Elements& elements) {
+  if (is_plain(elements)) return elements.address;
+  const std::span<std::byte> packed = allocate(elements.bytes());
+  MPI_Datatype datatype = anchored(elements, this);
+  int position = 0;
+  PMPI_Pack(this, 1, datatype, packed.data(), packed.size(), &position, MPI_COMM_SELF);
+  PMPI_Type_free(&datatype);
+  return packed.data();
+}
+
+void* Staging::target(const Elements& elements) {
+  if (is_plain(elements)) return const_cast<void*>(elements.address);
+  const std::span<std::byte> packed = allocate(elements.bytes());
+  targets_.push_back({packed, anchored(elements, this)});
+  return packed.data();
+}
+
+void Staging::finish(bool succeeded) {
+  for (auto& [packed, datatype] : targets_) {
+    int position = 0;
+    if (succeeded)
+      PMPI_Unpack(packed.data(), packed.size(), &position, this, 1, datatype, MPI_COMM_SELF);
+    PMPI_Type_free(&datatype);
+  }
+  targets_.clear();
+}
+
+}  // namespace lc::mpi

@@ -1,0 +1,52 @@
+#pragma once
+
+// In calls that only move data, ranks may describe the same bytes with different datatypes, so no
+// rank can pass a call on because of its own. Instead the library always moves plain bytes, and a
+// rank whose datatype is not a plain array has MPI pack and unpack them.
+
+#include <vector>
+
+#include "base/types.hpp"
+#include "mpi/real_mpi.hpp"
+
+namespace lc::mpi {
+
+// One of MPI's buffer arguments.
+struct Elements {
+  const void* address;
+  int64_t count;
+  MPI_Datatype datatype;
+
+  bool valid() const { return count == 0 || (count > 0 && datatype != MPI_DATATYPE_NULL); }
+  // Without gaps. Equal on all ranks whose type signatures match.
+  int64_t bytes() const;
+  Elements after_bytes(int64_t offset) const;
+  Elements after_elements(int64_t offset) const;
+};
+
+// The packed copies that one call needs.
+class Staging {
+ public:
+  Staging() = default;
+  Staging(const Staging&) = delete;
+  ~Staging() { finish(false); }
+
+  // Where the library is to read or write these elements.
+  const void* source(const Elements& elements);
+  void* target(const Elements& elements);
+  // Unpacks the targets if the call has succeeded. Nothing calls MPI after this.
+  void finish(bool succeeded);
+
+ private:
+  struct Target {
+    ByteView packed;
+    MPI_Datatype datatype;  // Where the bytes belong, counted from this object.
+  };
+
+  std::span<std::byte> allocate(int64_t bytes);
+
+  std::vector<Bytes> copies_;
+  std::vector<Target> targets_;
+};
+
+}  // namespace lc::mpi

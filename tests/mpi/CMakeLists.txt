@@ -1,0 +1,65 @@
+lc_test(mpi_calls SOURCES calls_test.cpp LINKS lc_mpi_calls)
+
+set(launch ${CMAKE_CURRENT_SOURCE_DIR}/launch)
+
+# mpi_test(NAME COMMAND...)
+function(mpi_test name)
+  add_test(NAME mpi.${name} COMMAND ${ARGN})
+  set_tests_properties(mpi.${name} PROPERTIES LABELS mpi TIMEOUT 300 PROCESSORS 4
+                                              ENVIRONMENT ASAN_OPTIONS=detect_leaks=0)
+endfunction()
+
+# Compiled by the MPI's own wrapper, since the project itself has no Fortran.
+function(fortran_tests mpi)
+  find_program(mpif90_${mpi} mpif90.${mpi})
+  if(NOT mpif90_${mpi})
+    return()
+  endif()
+  foreach(binding USE_HEADER USE_MODULE USE_F08)
+    string(TOLOWER fortran_${mpi}_${binding} name)
+    set(program ${PROJECT_BINARY_DIR}/tests/${name})
+    set(source ${CMAKE_CURRENT_SOURCE_DIR}/bindings.F90)
+    add_custom_command(OUTPUT ${program} DEPENDS ${source}
+      COMMAND ${mpif90_${mpi}} -D${binding} -w -fallow-argument-mismatch ${source} -o ${program})
+    add_custom_target(${name} ALL DEPENDS ${program})
+    mpi_test(${name} ${launch} ${mpi} 3 2 LD_PRELOAD=$<TARGET_FILE:latecomer-${mpi}> ${program})
+  endforeach()
+endfunction()
+
+foreach(mpi openmpi mpich)
+  if(NOT TARGET latecomer-${mpi})
+    continue()
+  endif()
+  add_executable(${mpi}_test collectives_test.cpp communicators_test.cpp failures_test.cpp main.cpp
+                             requests_test.cpp)
+  set_target_properties(${mpi}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  target_include_directories(${mpi}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${mpi}_test PRIVATE latecomer-${mpi} PkgConfig::mpi_${mpi} GTest::gmock)
+
+  set(program $<TARGET_FILE:${mpi}_test> --gtest_brief=1)
+  mpi_test(${mpi}_one_node ${launch} ${mpi} 4 1 ${program} --gtest_filter=-LostRank.*)
+  mpi_test(${mpi}_three_nodes ${launch} ${mpi} 4 3 ${program} --gtest_filter=-LostRank.*)
+  mpi_test(${mpi}_lost_rank ${launch} ${mpi} 4 3 ${program} --gtest_filter=LostRank.*)
+  mpi_test(${mpi}_choice ${CMAKE_CURRENT_SOURCE_DIR}/choice_test ${mpi} $<TARGET_FILE:${mpi}_test>)
+  # A sanitized library cannot be preloaded into a program that is not.
+  if(NOT LATECOMER_SANITIZE)
+    fortran_tests(${mpi})
+  endif()
+endforeach()
+
+# Debian builds both of these against Open MPI, and mpi4py for its own Python.
+if(TARGET latecomer-openmpi AND NOT LATECOMER_SANITIZE)
+  set(shim $<TARGET_FILE:latecomer-openmpi>)
+  find_program(lammps lmp)
+  execute_process(COMMAND /usr/bin/python3 -c "import mpi4py, numpy" RESULT_VARIABLE no_mpi4py
+                  ERROR_QUIET)
+  foreach(nodes 1 3)
+    if(lammps)
+      mpi_test(lammps_on_${nodes} ${CMAKE_CURRENT_SOURCE_DIR}/lammps_test ${shim} ${nodes})
+    endif()
+    if(NOT no_mpi4py)
+      mpi_test(mpi4py_on_${nodes} ${launch} openmpi 4 ${nodes} LD_PRELOAD=${shim} /usr/bin/python3
+               -m mpi4py ${CMAKE_CURRENT_SOURCE_DIR}/mpi4py_test.py)
+    endif()
+  endforeach()
+endif()

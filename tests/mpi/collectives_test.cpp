@@ -1,0 +1,239 @@
+#include <complex>
+#include <numeric>
+
+#include "mpi/job.hpp"
+
+namespace lc::test {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+
+class Collectives : public MpiJob {
+ protected:
+  // MPI's own local reduction is the reference. The values are small and whole, so it is exact.
+  template <typename T, typename Make>
+  void expect_as_mpi(MPI_Datatype type, std::initializer_list<MPI_Op> ops, Make make) {
+    constexpr int kCount = 300;
+    const auto input_of = [&](int owner) {
+      std::vector<T> values;
+      values.reserve(kCount);
+      for (int i = 0; i < kCount; ++i)
+        values.push_back(make((i * 7 + owner * (i / 11)) % 11, owner));
+      return values;
+    };
+    for (MPI_Op op : ops) {
+      std::vector<T> expected = input_of(0);
+      for (int other = 1; other < size; ++other)
+        MPI_Reduce_local(input_of(other).data(), expected.data(), kCount, type, op);
+      std::vector<T> result(kCount);
+      MPI_Allreduce(input_of(rank).data(), result.data(), kCount, type, op, comm);
+      EXPECT_TRUE(result == expected) << typeid(T).name() << ", operation " << MPI_Op_c2f(op);
+    }
+  }
+
+  template <typename T>
+  void expect_integers_as_mpi(MPI_Datatype type) {
+    expect_as_mpi<T>(type,
+                     {MPI_SUM, MPI_MIN, MPI_MAX, MPI_BAND, MPI_BOR, MPI_BXOR, MPI_LAND, MPI_LOR,
+                      MPI_LXOR, MPI_PROD},
+                     [](int value, int) {
+                       return static_cast<T>(std::is_signed_v<T> ? value % 5 - 2 : value % 3);
+                     });
+  }
+
+  template <typename T>
+  void expect_pairs_as_mpi(MPI_Datatype type) {
+    expect_as_mpi<std::pair<T, int>>(type, {MPI_MINLOC, MPI_MAXLOC}, [](int value, int owner) {
+      return std::pair<T, int>(value - 5, owner);
+    });
+  }
+
+  // Every second int, of which there are `count`.
+  static MPI_Datatype strided(int count) {
+    MPI_Datatype vector = MPI_DATATYPE_NULL;
+    MPI_Datatype padded = MPI_DATATYPE_NULL;
+    MPI_Type_vector(count, 1, 2, MPI_INT, &vector);
+    MPI_Type_create_resized(vector, 0, 2 * sizeof(int) * count, &padded);
+    MPI_Type_free(&vector);
+    MPI_Type_commit(&padded);
+    return padded;
+  }
+};
+
+TEST_F(Collectives, SumsAreExact) {
+  EXPECT_EQ(telltale_sum(MPI_COMM_WORLD), kExactSum);
+  const std::vector<std::complex<double>> in(size * 1000, {telltale(comm), -telltale(comm)});
+  std::vector<std::complex<double>> out(1000);
+  MPI_Reduce_scatter_block(in.data(), out.data(), out.size(), MPI_CXX_DOUBLE_COMPLEX, MPI_SUM,
+                           comm);
+  EXPECT_THAT(out, Each(std::complex(kExactSum, -kExactSum)));
+
+  double value = telltale(comm);
+  MPI_Reduce(rank == 1 ? MPI_IN_PLACE : &value, &value, 1, MPI_DOUBLE, MPI_SUM, 1, comm);
+  EXPECT_EQ(value, rank == 1 ? kExactSum : telltale(comm));
+}
+
+TEST_F(Collectives, EveryReductionGivesWhatMpiDefines) {
+  expect_integers_as_mpi<int>(MPI_INT);
+  expect_integers_as_mpi<long long>(MPI_LONG_LONG);
+  expect_integers_as_mpi<unsigned>(MPI_UNSIGNED);
+  expect_integers_as_mpi<uint64_t>(MPI_UINT64_T);
+  expect_integers_as_mpi<unsigned char>(MPI_UNSIGNED_CHAR);
+  expect_integers_as_mpi<short>(MPI_SHORT);
+  const auto centred = [](int value, int) { return value - 5; };
+  expect_as_mpi<float>(MPI_FLOAT, {MPI_SUM, MPI_MIN, MPI_MAX}, centred);
+  expect_as_mpi<double>(MPI_DOUBLE_PRECISION, {MPI_SUM, MPI_MIN, MPI_MAX}, centred);
+  expect_as_mpi<long double>(MPI_LONG_DOUBLE, {MPI_SUM}, centred);
+  expect_as_mpi<uint8_t>(MPI_C_BOOL, {MPI_LAND, MPI_LOR, MPI_LXOR},
+                         [](int value, int) { return value % 2; });
+  expect_pairs_as_mpi<double>(MPI_DOUBLE_INT);
+  expect_pairs_as_mpi<float>(MPI_FLOAT_INT);
+  expect_pairs_as_mpi<int>(MPI_2INT);
+  expect_pairs_as_mpi<long>(MPI_LONG_INT);
+}
+
+TEST_F(Collectives, TheProgramsOwnOperationOnDoublesIsLeftToMpi) {
+  const auto add = [](void* in, void* out, int*, MPI_Datatype*) {
+    *static_cast<double*>(out) += *static_cast<double*>(in);
+  };
+  MPI_Op op = MPI_OP_NULL;
+  MPI_Op_create(add, 1, &op);
+  double value = telltale(comm);
+  MPI_Allreduce(MPI_IN_PLACE, &value, 1, MPI_DOUBLE, op, comm);
+  EXPECT_EQ(value, kRoundedSum);
+  MPI_Op_free(&op);
+}
+
+TEST_F(Collectives, RanksMayDescribeABroadcastWithDifferentDatatypes) {
+  for (const int root : {0, 1}) {
+    const bool sparse = rank % 2 == 1;
+    MPI_Datatype type = strided(3);
+    std::vector<int> data(6, -1);
+    for (int i = 0; rank == root && i < 3; ++i) data[sparse ? 2 * i : i] = 10 + i;
+    MPI_Request request = MPI_REQUEST_NULL;
+    MPI_Ibcast(data.data(), sparse ? 1 : 3, sparse ? type : MPI_INT, root, comm, &request);
+    MPI_Type_free(&type);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+    EXPECT_EQ(data,
+              (sparse ? std::vector{10, -1, 11, -1, 12, -1} : std::vector{10, 11, 12, -1, -1, -1}));
+  }
+}
+
+TEST_F(Collectives, RanksMayDescribeAnAllgatherInPlaceWithDifferentDatatypes) {
+  const int stride = 1 + rank % 2;
+  MPI_Datatype type = strided(500);
+  std::vector<int> data(size * 500 * stride, -1);
+  std::vector<int> expected = data;
+  for (int i = 0; i < size * 500; ++i) {
+    expected[i * stride] = i;
+    if (i / 500 == rank) data[i * stride] = i;
+  }
+  MPI_Allgather(MPI_IN_PLACE, 0, MPI_DATATYPE_NULL, data.data(), stride == 1 ? 500 : 1,
+                stride == 1 ? MPI_INT : type, comm);
+  EXPECT_EQ(data, expected);
+  MPI_Type_free(&type);
+}
+
+TEST_F(Collectives, ADatatypeWithoutGapsMayStillReorder) {
+  const int places[] = {1, 0};
+  MPI_Datatype swapped = MPI_DATATYPE_NULL;
+  MPI_Type_create_indexed_block(2, 1, places, MPI_INT, &swapped);
+  MPI_Type_commit(&swapped);
+  int data[] = {1, 2};
+  MPI_Bcast(data, rank == 0 ? 1 : 2, rank == 0 ? swapped : MPI_INT, 0, comm);
+  EXPECT_EQ(data[0], rank == 0 ? 1 : 2);
+  MPI_Type_free(&swapped);
+}
+
+TEST_F(Collectives, AbsoluteAddressesWork) {
+  int value = rank;
+  MPI_Aint address = 0;
+  MPI_Get_address(&value, &address);
+  MPI_Datatype type = MPI_DATATYPE_NULL;
+  MPI_Type_create_hindexed_block(1, 1, &address, MPI_INT, &type);
+  MPI_Type_commit(&type);
+  MPI_Bcast(MPI_BOTTOM, 1, type, 2, comm);
+  EXPECT_EQ(value, 2);
+  MPI_Type_free(&type);
+}
+
+// A line with ends, and rings of two ranks and of one, in which both neighbours are the same rank.
+TEST_F(Collectives, CartesianBlocksArriveFromTheOppositeSide) {
+  const int lengths[] = {size / 2, 2, 1};
+  const int periodic[] = {0, 1, 1};
+  MPI_Comm grid = MPI_COMM_NULL;
+  MPI_Cart_create(comm, 3, lengths, periodic, 0, &grid);
+  std::vector<int> sent(6);
+  std::iota(sent.begin(), sent.end(), 10 * rank);
+  std::vector<int> received(6, -1);
+  MPI_Neighbor_alltoall(sent.data(), 1, MPI_INT, received.data(), 1, MPI_INT, grid);
+  for (int block = 0; block < 6; ++block) {
+    int sides[2];
+    MPI_Cart_shift(grid, block / 2, 1, &sides[0], &sides[1]);
+    const int from = sides[block % 2];
+    EXPECT_EQ(received[block], from == MPI_PROC_NULL ? -1 : 10 * from + (block ^ 1));
+  }
+  MPI_Comm_free(&grid);
+}
+
+TEST_F(Collectives, UnevenBlocksFollowADistributedGraph) {
+  const int sources[] = {previous, previous};
+  const int targets[] = {next, next};
+  MPI_Comm graph = MPI_COMM_NULL;
+  const int weights[] = {1, 1};
+  MPI_Dist_graph_create_adjacent(comm, 2, sources, weights, 2, targets, weights, MPI_INFO_NULL, 0,
+                                 &graph);
+  const int sent[] = {rank, 100, 101};
+  const int counts[] = {1, 2};
+  const int from[] = {0, 1};
+  const int to[] = {5, 0};
+  std::vector<int> received(6, -1);
+  MPI_Neighbor_alltoallv(sent, counts, from, MPI_INT, received.data(), counts, to, MPI_INT, graph);
+  EXPECT_THAT(received, ElementsAre(100, 101, -1, -1, -1, previous));
+
+  MPI_Datatype out_types[] = {MPI_INT, strided(2)};
+  const MPI_Datatype in_types[] = {MPI_INT, MPI_INT};
+  const int ones[] = {1, 1};
+  const MPI_Aint from_bytes[] = {0, sizeof(int)};
+  const MPI_Aint to_bytes[] = {sizeof(int), 0};
+  received.assign(3, -1);
+  MPI_Neighbor_alltoallw(sent, counts, from_bytes, in_types, received.data(), ones, to_bytes,
+                         out_types, graph);
+  EXPECT_THAT(received, ElementsAre(100, previous, 101));
+  MPI_Type_free(&out_types[1]);
+  MPI_Comm_free(&graph);
+}
+
+TEST_F(Collectives, AllocatedMemoryIsEachRanksOwnAndCanBeReduced) {
+  constexpr int kCount = 100'000;
+  double* data = nullptr;
+  MPI_Alloc_mem(kCount * sizeof(double), MPI_INFO_NULL, &data);
+  std::fill_n(data, kCount, telltale(comm));
+  MPI_Allreduce(MPI_IN_PLACE, data, kCount, MPI_DOUBLE, MPI_SUM, comm);
+  data[0] = rank;
+  MPI_Barrier(comm);
+  EXPECT_EQ(data[0], rank);
+  EXPECT_EQ(std::count(data + 1, data + kCount, kExactSum), kCount - 1);
+  EXPECT_EQ(MPI_Free_mem(data), MPI_SUCCESS);
+}
+
+// ROMIO calls the PMPI_ functions, and so the shim, from inside MPI.
+TEST_F(Collectives, FilesCanBeWrittenCollectively) {
+  MPI_File file = MPI_FILE_NULL;
+  const std::string path = testing::TempDir() + "latecomer-mpi-" + std::to_string(getppid());
+  EXPECT_EQ(
+      MPI_File_open(comm, path.c_str(), MPI_MODE_CREATE | MPI_MODE_RDWR | MPI_MODE_DELETE_ON_CLOSE,
+                    MPI_INFO_NULL, &file),
+      MPI_SUCCESS);
+  MPI_File_write_at_all(file, rank * sizeof rank, &rank, 1, MPI_INT, MPI_STATUS_IGNORE);
+  MPI_File_sync(file);
+  MPI_Barrier(comm);
+  int read = -1;
+  MPI_File_read_at_all(file, next * sizeof read, &read, 1, MPI_INT, MPI_STATUS_IGNORE);
+  EXPECT_EQ(read, next);
+  MPI_File_close(&file);
+}
+
+}  // namespace
+}  // namespace lc::test

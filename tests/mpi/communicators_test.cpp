@@ -1,0 +1,103 @@
+#include <algorithm>
+#include <filesystem>
+#include <numeric>
+#include <thread>
+
+#include "mpi/job.hpp"
+
+namespace lc::test {
+namespace {
+
+size_t open_descriptors() {
+  return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
+}
+
+class Communicators : public MpiJob {
+ protected:
+  MPI_Comm split(int color, int key) const {
+    MPI_Comm part = MPI_COMM_NULL;
+    MPI_Comm_split(comm, color, key, &part);
+    return part;
+  }
+};
+
+TEST_F(Communicators, APartWorksWithoutTheOtherRanks) {
+  MPI_Comm part = split(rank == 0 ? MPI_UNDEFINED : 0, -rank);
+  if (rank == 0) return;
+  EXPECT_EQ(telltale_sum(part), kExactSum);
+  int first = rank;
+  MPI_Bcast(&first, 1, MPI_INT, 0, part);
+  EXPECT_EQ(first, size - 1);
+  MPI_Comm_free(&part);
+}
+
+TEST_F(Communicators, FreeingWaitsForNobody) {
+  MPI_Comm both[] = {split(0, 0), split(0, 0)};
+  for (MPI_Comm one : both) EXPECT_EQ(telltale_sum(one), kExactSum);
+  MPI_Comm_free(&both[rank % 2]);
+  // The ranks have now parked different ones.
+  MPI_Comm third = split(0, 0);
+  EXPECT_EQ(telltale_sum(third), kExactSum);
+  MPI_Comm_free(&third);
+  MPI_Comm_free(&both[1 - rank % 2]);
+}
+
+TEST_F(Communicators, ManyGroupsInTurnUseBoundedResources) {
+  const size_t before = open_descriptors();
+  std::vector<int> keys(size);
+  std::iota(keys.begin(), keys.end(), 0);
+  for (int round = 0; round < 24; ++round, std::ranges::next_permutation(keys)) {
+    const int rotated = keys[size - 1 - rank];
+    MPI_Comm parts[] = {split(0, rotated), split(0, rotated), split(0, rotated)};
+    for (MPI_Comm& part : parts) {
+      EXPECT_EQ(telltale_sum(part), kExactSum);
+      MPI_Comm_free(&part);
+    }
+  }
+  EXPECT_LT(open_descriptors(), before + 50);
+}
+
+TEST_F(Communicators, AFirstNonblockingCallWaitsForNobody) {
+  MPI_Comm copy = MPI_COMM_NULL;
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Comm_idup(comm, &copy, &request);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  if (rank == 1) MPI_Recv(nullptr, 0, MPI_INT, 0, 0, comm, MPI_STATUS_IGNORE);
+  MPI_Ibarrier(copy, &request);
+  if (rank == 0) MPI_Send(nullptr, 0, MPI_INT, 1, 0, comm);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  EXPECT_EQ(telltale_sum(copy), kExactSum);
+  MPI_Comm_free(&copy);
+}
+
+TEST_F(Communicators, AnIntercommunicatorIsLeftToMpi) {
+  MPI_Comm half = split(rank % 2, 0);
+  MPI_Comm bridge = MPI_COMM_NULL;
+  MPI_Intercomm_create(half, 0, comm, 1 - rank % 2, 0, &bridge);
+  const int parity = rank % 2;
+  int theirs = -1;
+  MPI_Allreduce(&parity, &theirs, 1, MPI_INT, MPI_MAX, bridge);
+  EXPECT_EQ(theirs, 1 - parity);
+  MPI_Comm_free(&bridge);
+  MPI_Comm_free(&half);
+}
+
+TEST_F(Communicators, ThreadsUseOneEach) {
+  MPI_Comm copies[] = {split(0, 0), split(0, 0), split(0, 0)};
+  std::vector<std::jthread> threads;
+  for (MPI_Comm& copy : copies) {
+    threads.emplace_back([&copy] {
+      for (int i = 0; i < 50; ++i) {
+        double value = telltale(copy);
+        MPI_Request request = MPI_REQUEST_NULL;
+        MPI_Iallreduce(MPI_IN_PLACE, &value, 1, MPI_DOUBLE, MPI_SUM, copy, &request);
+        MPI_Wait(&request, MPI_STATUS_IGNORE);
+        EXPECT_EQ(value, kExactSum);
+      }
+      MPI_Comm_free(&copy);
+    });
+  }
+}
+
+}  // namespace
+}  // namespace lc::test

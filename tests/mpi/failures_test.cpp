@@ -1,0 +1,100 @@
+#include <unistd.h>
+
+#include <csignal>
+
+#include "mpi/job.hpp"
+
+namespace lc::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+std::string text_of(int code) {
+  char text[MPI_MAX_ERROR_STRING];
+  int length = 0;
+  MPI_Error_string(code, text, &length);
+  return text;
+}
+
+class Failures : public MpiJob {
+ protected:
+  Failures() {
+    handled.clear();
+    MPI_Errhandler handler = MPI_ERRHANDLER_NULL;
+    MPI_Comm_create_errhandler(note, &handler);
+    MPI_Comm_set_errhandler(comm, handler);
+    MPI_Errhandler_free(&handler);
+  }
+
+  // Rank 1 disagrees on the count.
+  MPI_Request start_mismatch() {
+    MPI_Request request = MPI_REQUEST_NULL;
+    MPI_Iallreduce(MPI_IN_PLACE, values, rank == 1 ? 2 : 1, MPI_DOUBLE, MPI_SUM, comm, &request);
+    return request;
+  }
+
+  static void note(MPI_Comm* failed, int* /*code*/, ...) { handled.push_back(*failed); }
+
+  static inline std::vector<MPI_Comm> handled;
+  double values[2] = {};
+};
+
+TEST_F(Failures, AMismatchReachesTheHandlerAndSparesOtherCommunicators) {
+  const int code =
+      MPI_Allreduce(MPI_IN_PLACE, values, rank == 1 ? 2 : 1, MPI_DOUBLE, MPI_SUM, comm);
+  EXPECT_THAT(text_of(code), HasSubstr("allreduce(2 x"));
+  EXPECT_THAT(handled, ElementsAre(comm));
+  EXPECT_NE(MPI_Barrier(comm), MPI_SUCCESS);
+  EXPECT_EQ(telltale_sum(MPI_COMM_WORLD), kExactSum);
+}
+
+TEST_F(Failures, ARequestsErrorIsInItsStatus) {
+  MPI_Request requests[] = {MPI_REQUEST_NULL, start_mismatch()};
+  MPI_Isend(nullptr, 0, MPI_INT, MPI_PROC_NULL, 0, comm, &requests[0]);
+  MPI_Status statuses[2];
+  statuses[0].MPI_ERROR = -1;
+  EXPECT_EQ(MPI_Waitall(2, requests, statuses), MPI_ERR_IN_STATUS);
+  EXPECT_EQ(statuses[0].MPI_ERROR, MPI_SUCCESS);
+  EXPECT_THAT(text_of(statuses[1].MPI_ERROR), HasSubstr("latecomer"));
+  EXPECT_THAT(handled, ElementsAre(comm));
+}
+
+TEST_F(Failures, NoWayOfAskingReportsAFailedRequestAsSuccess) {
+  MPI_Request request = start_mismatch();
+  int code = MPI_SUCCESS;
+  for (int done = 0; !done; sched_yield())
+    code = MPI_Request_get_status(request, &done, MPI_STATUS_IGNORE);
+  EXPECT_NE(code, MPI_SUCCESS);
+  int index = 0;
+  EXPECT_NE(MPI_Waitany(1, &request, &index, MPI_STATUS_IGNORE), MPI_SUCCESS);
+
+  request = start_mismatch();
+  int count = 0;
+  EXPECT_EQ(MPI_Waitsome(1, &request, &count, &index, MPI_STATUSES_IGNORE), MPI_ERR_IN_STATUS);
+}
+
+TEST_F(Failures, InvalidArgumentsAreMpisToReport) {
+  int error_class = 0;
+  MPI_Error_class(MPI_Bcast(values, 1, MPI_DOUBLE, size, comm), &error_class);
+  EXPECT_EQ(error_class, MPI_ERR_ROOT);
+  EXPECT_EQ(telltale_sum(comm), kExactSum);
+}
+
+// Fails every communicator, so it has a job to itself.
+class LostRank : public Failures {};
+
+TEST_F(LostRank, AStoppedRankIsNamedAndGetsTheErrorTooOnceItResumes) {
+  int pid = getpid();
+  MPI_Bcast(&pid, 1, MPI_INT, 1, comm);
+  if (rank == 1) raise(SIGSTOP);
+  const double start_s = MPI_Wtime();
+  const int code = MPI_Allreduce(MPI_IN_PLACE, values, 1, MPI_DOUBLE, MPI_SUM, comm);
+  EXPECT_LT(MPI_Wtime() - start_s, 2);
+  if (rank == 0) kill(pid, SIGCONT);
+  EXPECT_THAT(text_of(code), HasSubstr("rank 1"));
+  EXPECT_THAT(handled, ElementsAre(comm));
+}
+
+}  // namespace
+}  // namespace lc::test
