@@ -1,0 +1,62 @@
+#pragma once
+
+// Times sum::combine() on a workload's kind of data, side by side with memcpy.
+
+#include <vector>
+
+#include "sum/reduction.hpp"
+#include "workload/workload.hpp"
+
+namespace lc::kernel_costs {
+
+// The operands and the output of a call.
+struct Shape {
+  size_t raws = 0;
+  size_t partials = 0;
+  uint64_t ranks_per_partial = 8;
+  sum::Form out_form = sum::Form::kRaw;
+  sum::Reduction reduction;
+};
+
+// The calls go round `footprint_bytes` of buffers in pieces of `piece_count` elements.
+struct Regime {
+  size_t piece_count;
+  size_t footprint_bytes;
+};
+inline constexpr Regime kOutOfCache{8192, 384 * kMiB};
+inline constexpr Regime kInCache{2048, 512 * kKiB};
+
+// Times are medians over several rounds.
+struct Timing {
+  double call_ns;
+  double memcpy_ns;              // For a raw piece.
+  double copies;                 // The ratio of the two, taken round by round.
+  double partial_operand_bytes;  // For each element of one operand.
+  double out_bytes;              // For each element.
+};
+
+class KernelTimer {
+ public:
+  explicit KernelTimer(workload::DataKind kind);
+
+  Timing time(const Shape& shape, Regime regime);
+
+ private:
+  struct Stream;
+
+  Bytes raw_piece(lc_type type, size_t count);
+  Bytes partial_piece(sum::Reduction reduction, uint64_t ranks, size_t count);
+  std::vector<Stream> lay_out(const Shape& shape, Regime regime);
+
+  // Drawing values is slow, so a pair of ranks takes a window on what ranks 0 and 1 drew.
+  std::array<std::vector<double>, 2> drawn_;
+  uint64_t next_rank_ = 0;
+  Bytes memory_;
+  Bytes copy_memory_;
+};
+
+// The bytes an element of a partial that stands for `ranks` ranks, from the real encoder on a sample
+// of fresh values. Takes a second for 8,192 ranks.
+double partial_bytes_per_element(workload::DataKind kind, uint64_t ranks, lc_type type = LC_FLOAT64);
+
+}  // namespace lc::kernel_costs
