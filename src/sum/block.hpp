@@ -15,7 +15,7 @@
 namespace lc::sum {
 
 // Part of the wire format. journal/wire-format.md compares other sizes.
-inline constexpr size_t kBlockElements = 128;
+inline constexpr size_t kBlockElements = 256;
 inline constexpr size_t kRowElements = 8;
 inline constexpr size_t kRowBytes = kRowElements * sizeof(uint64_t);
 inline constexpr int kWordBits = 64;
