@@ -5,8 +5,14 @@
 namespace lc::sum {
 namespace {
 
-// A term adds at most three digits to a limb, so this many keep it well within 63 bits.
-constexpr size_t kTermsBetweenCarries = 2048;
+constexpr size_t kStreams = 8;
+// A wrong guess of more would waste too much. One limb is then used just to find the range.
+constexpr int kMostGuessedLimbs = 4;
+
+BitRange united(BitRange a, BitRange b) {
+  a.include(b);
+  return a;
+}
 
 int limbs_for(int magnitude_bits) {
   return 1 + ceil_div(std::max(magnitude_bits - kTopLimbBits, 0), kDigitBits);
@@ -31,29 +37,64 @@ void copy_rows(PlaneLayout layout, const std::byte* from, size_t from_stride, st
 
 Accumulator::Accumulator(const Kernels& kernels, const RawKernels& raw_kernels,
                          std::pmr::memory_resource* memory)
-    : kernels_(kernels), raw_kernels_(raw_kernels), storage_(memory), sparse_storage_(memory), whole_rows_(memory) {}
+    : kernels_(kernels), raw_kernels_(raw_kernels), guess_{-raw_kernels.digits - 16, 4}, storage_(memory), sparse_storage_(memory), whole_rows_(memory) {}
 
-void Accumulator::sum(RawBlocks raws, std::span<const Section> sections, BitRange range) {
-  if (range.empty()) {
-    range = {0, 0};
-    raws.each = {};
-  }
-  const int growth_bits = std::bit_width(raws.each.size() + sections.size());
-  const int count = limbs_for(range.high + growth_bits - range.low);
-  limbs_ = {at_least(count, storage_), count, range.low, raws.rows};
+bool Accumulator::sum(std::span<const std::byte* const> raws, std::span<const Section> sections, size_t rows) {
+  limbs_.rows = rows;
+  growth_bits_ = std::bit_width(raws.size() + sections.size());
+  BitRange packed;
+  for (const Section& section : sections) packed.include(section.header.range());
 
-  const auto split = near_overflow() ? split_near_overflow : raw_kernels_.split;
-  for (std::span rest = raws.each;; normalise()) {
-    const bool first = rest.data() == raws.each.data();
-    const std::span batch = rest.first(std::min(rest.size(), kTermsBetweenCarries));
-    split({batch, raws.rows, raws.mask_non_finite}, limbs_, first);
-    rest = rest.subspan(batch.size());
-    if (rest.empty()) break;
+  RawBlocks blocks{raws, false};
+  cover(raws.empty() ? packed : united(packed, guess_));
+  if (!raws.empty() && (limbs_.count > kMostGuessedLimbs || near_overflow())) cover({});
+  BitRange found = split(blocks);
+  if (found.high > raw_kernels_.highest_bit) {
+    blocks.mask_non_finite = true;
+    found = split(blocks);
   }
+  if (!found.empty()) guess_ = found;
+  if (const BitRange all = united(packed, found); !covers(all)) {
+    cover(all);
+    split(blocks);
+  }
+
   for (size_t i = 0; i < sections.size(); ++i) {
     add(sections[i]);
     if ((i + 1) % kTermsBetweenCarries == 0) normalise();
   }
+  return !blocks.mask_non_finite;
+}
+
+// Most of the bits to spare go at the bottom: the least of many numbers varies more than the greatest.
+void Accumulator::cover(BitRange range) {
+  if (range.empty()) range = {0, 0};
+  const int needed_bits = range.high + growth_bits_ - range.low;
+  limbs_.count = limbs_for(needed_bits);
+  limbs_.at = at_least(limbs_.count, storage_);
+  const int spare_bits = kTopLimbBits + limbs_.top() * kDigitBits - needed_bits;
+  limbs_.base = std::max(range.low - spare_bits * 3 / 4, kLowestBit<double>);
+}
+
+bool Accumulator::covers(BitRange range) const {
+  return range.low >= limbs_.base && range.high + growth_bits_ <= limbs_.unit(limbs_.top()) + kTopLimbBits;
+}
+
+// The processor follows only so many streams of memory at once, so the blocks go in groups.
+BitRange Accumulator::split(RawBlocks raws) {
+  BitRange found;
+  if (near_overflow()) {
+    split_near_overflow(raws.each, limbs_);
+    return found;
+  }
+  size_t done = 0;
+  do {
+    const std::span group = raws.each.subspan(done, std::min(raws.each.size() - done, kStreams));
+    found.include(raw_kernels_.split({group, raws.mask_non_finite}, limbs_, done == 0));
+    done += group.size();
+    if (done > 0 && done % kTermsBetweenCarries == 0) normalise();
+  } while (done < raws.each.size());
+  return found;
 }
 
 void Accumulator::add(const Section& section) {

@@ -7,14 +7,17 @@
 
 namespace lc::sum {
 
-// The exact sums of the finite parts of one block's terms. It gives the kernels the whole rows
-// that they need, and is reused from block to block.
+// The exact sums of the finite parts of one block's terms, in as few limbs as their bits need.
+//
+// A packed section's header says which bits it has. Raw elements do not, and a pass to find out
+// would leave memory idle during the pass that adds them. So the accumulator guesses that they are
+// like the previous block's, and adds them again, from cache, if they were not.
 class Accumulator {
  public:
   Accumulator(const Kernels& kernels, const RawKernels& raw_kernels, std::pmr::memory_resource* memory);
 
-  // Makes the sums of `raws` and `sections`, whose bits all lie in `range`.
-  void sum(RawBlocks raws, std::span<const Section> sections, BitRange range);
+  // Makes the sums of `rows` rows of the terms. False if a raw element was left out, not being finite.
+  bool sum(std::span<const std::byte* const> raws, std::span<const Section> sections, size_t rows);
 
   // Then either: writes whole rows of rounded sums. True if any may be zero.
   bool round(std::byte* out);
@@ -29,6 +32,9 @@ class Accumulator {
 
  private:
   bool near_overflow() const { return limbs_.unit(limbs_.top()) > kHighestVectorUnit; }
+  void cover(BitRange range);
+  bool covers(BitRange range) const;
+  BitRange split(RawBlocks raws);
   void add(const Section& section);
   void add_sparse(const Section& section, const std::byte* planes);
   std::byte* whole_rows_for(PlaneLayout layout);
@@ -36,6 +42,8 @@ class Accumulator {
   const Kernels& kernels_;
   const RawKernels& raw_kernels_;
   Limbs limbs_{};
+  int growth_bits_ = 0;  // How far the sums may outgrow the terms.
+  BitRange guess_;
   std::pmr::vector<Limb> storage_;
   std::pmr::vector<Limb> sparse_storage_;  // A sparse section's integers, before they are spread.
   std::pmr::vector<std::byte> whole_rows_;  // Planes whose rows are short on the wire.

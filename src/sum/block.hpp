@@ -21,6 +21,8 @@ inline constexpr size_t kRowBytes = kRowElements * sizeof(uint64_t);
 inline constexpr int kWordBits = 64;
 inline constexpr int kDigitBits = 48;
 inline constexpr uint64_t kDigitMask = (uint64_t{1} << kDigitBits) - 1;
+// A term adds at most three digits to a limb, so this many keep it well within 63 bits.
+inline constexpr size_t kTermsBetweenCarries = 2048;
 
 constexpr size_t rows_of(size_t elements) { return (elements + kRowElements - 1) / kRowElements; }
 

@@ -33,15 +33,8 @@ bool BlockSum<T>::sum_next(size_t count) {
   if (!gather_terms()) return false;
   if (count_ % kRowElements != 0) pad_raws_to_whole_rows();
 
-  RawBlocks raws{raws_, rows_of(count_), false};
-  BitRange range = raws_.empty() ? BitRange{} : raw_kernels_.scan(raws);
-  if (range.high > kHighestBit<T>) {
-    raws.mask_non_finite = true;
-    range = raw_kernels_.scan(raws);
-  }
-  for (const Section& section : sections_) range.include(section.header.range());
-  find_infinities(raws.mask_non_finite);
-  accumulator_.sum(raws, sections_, range);
+  const bool raws_are_finite = accumulator_.sum(raws_, sections_, rows_of(count_));
+  find_infinities(!raws_are_finite);
   return true;
 }
 

@@ -18,7 +18,6 @@ inline constexpr int kHighestVectorUnit = kHighestBit<double> - 54;
 // The same block of several raw vectors.
 struct RawBlocks {
   std::span<const std::byte* const> each;
-  size_t rows;
   bool mask_non_finite;  // Read infinities and NaNs as zeros, at a small cost.
 };
 
@@ -26,11 +25,12 @@ enum class Special : uint8_t { kPlusInfinityOrNan, kMinusInfinityOrNan, kMinusZe
 
 // The kernels that depend on the type of the elements.
 struct RawKernels {
-  // Reaches above kHighestBit of the type if an element is not finite.
-  BitRange (*scan)(RawBlocks blocks);
+  int digits;
+  int highest_bit;
   ElementMask (*find)(const std::byte* block, size_t rows, Special special);
-  // Adds the blocks to the limbs or, if `overwrite`, to zero.
-  void (*split)(RawBlocks blocks, const Limbs& limbs, bool overwrite);
+  // Adds the blocks to the limbs or, if `overwrite`, to zero. Returns their range, which reaches above
+  // kHighestBit of the type if one is not finite. Unless the limbs cover it, they now hold nonsense.
+  BitRange (*split)(RawBlocks blocks, const Limbs& limbs, bool overwrite);
   // Writes the elements nearest to the integers, and may ruin the limbs. True if any is zero.
   bool (*round)(const Limbs& limbs, std::byte* out);
 };

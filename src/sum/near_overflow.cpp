@@ -41,11 +41,12 @@ double nearest(const Limbs& limbs, size_t element) {
 
 }  // namespace
 
-void split_near_overflow(RawBlocks blocks, const Limbs& limbs, bool overwrite) {
+void split_near_overflow(std::span<const std::byte* const> blocks, const Limbs& limbs) {
   const size_t count = limbs.rows * kRowElements;
-  for (int j = 0; overwrite && j < limbs.count; ++j) std::fill_n(limbs.at[j].of, count, 0);
-  for (const std::byte* block : blocks.each) {
-    for (size_t i = 0; i < count; ++i) add_element(load<uint64_t>(block, i), limbs, i);
+  for (int j = 0; j < limbs.count; ++j) std::fill_n(limbs.at[j].of, count, 0);
+  for (size_t done = 0; done < blocks.size();) {
+    for (size_t i = 0; i < count; ++i) add_element(load<uint64_t>(blocks[done], i), limbs, i);
+    if (++done % kTermsBetweenCarries == 0) dispatched_kernels().normalise(limbs);
   }
 }
 

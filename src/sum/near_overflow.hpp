@@ -8,7 +8,7 @@
 
 namespace lc::sum {
 
-void split_near_overflow(RawBlocks blocks, const Limbs& limbs, bool overwrite);
+void split_near_overflow(std::span<const std::byte* const> blocks, const Limbs& limbs);
 // The limbs must have been normalised.
 void round_near_overflow(const Limbs& limbs, std::byte* out);
 

@@ -1,6 +1,6 @@
-// From raw elements to limbs, in two passes. The first finds the block's range of bits. The second,
-// with the block in cache, cuts each number into digits: adding the top limb's pivot rounds off the
-// top digit, subtracting that digit leaves an exact remainder, and so on down.
+// From raw elements to limbs. Each number is cut into digits: adding the top limb's pivot rounds off
+// the top digit, subtracting that digit leaves an exact remainder, and so on down. That is right only
+// if the limbs cover all the number's bits, so the range of bits is found in the same pass.
 
 #if defined(LC_SUM_RAW_KERNELS) == defined(HWY_TARGET_TOGGLE)
 #ifdef LC_SUM_RAW_KERNELS
@@ -34,38 +34,40 @@ inline constexpr auto kHalves = kWords;
 inline constexpr hn::Repartition<uint32_t, decltype(kWords)> kHalves;
 #endif
 
-template <typename Halves>
-HWY_INLINE int highest_exponent(Halves unsigned_doubles) {
-  const auto exponents = hn::BitCast(kHalves, hn::ShiftRight<53>(hn::BitCast(kWords, unsigned_doubles)));
-  return hn::GetLane(hn::MaxOfLanes(kHalves, exponents));
-}
-
-template <typename T, bool kMaskNonFinite>
-HWY_INLINE BitRange scan_blocks(RawBlocks blocks) {
-  // Doubling drops the sign. Negating as well keeps zero last, and puts the least non-zero first.
-  auto greatest = hn::Zero(kHalves);
-  auto least_negated = hn::Zero(kHalves);
-  for (const std::byte* block : blocks.each) {
-    HWY_UNROLL(4)
-    for (size_t i = 0; i < blocks.rows * kRowElements; i += kLanes) {
-      const Words bits = bits_of(load_elements<T, kMaskNonFinite>(block, i));
-      const Words doubled = hn::Add(bits, bits);
-      greatest = hn::Max(greatest, hn::BitCast(kHalves, doubled));
-      least_negated = hn::Max(least_negated, hn::BitCast(kHalves, hn::Sub(hn::Zero(kWords), doubled)));
-    }
-  }
-  constexpr int kBias = 1023;
-  const int highest = highest_exponent(greatest);
-  const int negated = highest_exponent(least_negated);
-  if (highest == 0 && negated == 0) return {};
-  const int last_bit = 0x7ff - negated - kBias - (std::numeric_limits<T>::digits - 1);
-  return {std::max(last_bit, kLowestBit<T>), highest - kBias + 1};
-}
-
+// Finds the BitRange of numbers that were of type T.
 template <typename T>
-BitRange scan(RawBlocks blocks) {
-  return blocks.mask_non_finite ? scan_blocks<T, true>(blocks) : scan_blocks<T, false>(blocks);
-}
+class RangeFinder {
+ public:
+  // Doubling drops the sign. Negating as well keeps zero last, and puts the least non-zero first.
+  HWY_INLINE void see(Doubles numbers) {
+    const Words doubled = hn::Add(bits_of(numbers), bits_of(numbers));
+    const Words negated = hn::Sub(hn::Zero(kWords), doubled);
+    greatest_ = hn::Max(greatest_, hn::BitCast(kHalves, doubled));
+    least_negated_ = hn::Max(least_negated_, hn::BitCast(kHalves, negated));
+  }
+
+  HWY_INLINE BitRange range() const {
+    constexpr int kBias = 1023;
+    const int highest = highest_exponent(greatest_);
+    const int negated = highest_exponent(least_negated_);
+    if (highest == 0 && negated == 0) return {};
+    const int last_bit = 0x7ff - negated - kBias - (std::numeric_limits<T>::digits - 1);
+    return {std::max(last_bit, kLowestBit<T>), highest - kBias + 1};
+  }
+
+  HWY_INLINE RangeFinder() : greatest_(hn::Zero(kHalves)), least_negated_(greatest_) {}
+
+ private:
+  using Halves = hn::Vec<decltype(kHalves)>;
+
+  static HWY_INLINE int highest_exponent(Halves doubled) {
+    const Words exponents = hn::ShiftRight<53>(hn::BitCast(kWords, doubled));
+    return hn::GetLane(hn::MaxOfLanes(kHalves, hn::BitCast(kHalves, exponents)));
+  }
+
+  Halves greatest_;
+  Halves least_negated_;
+};
 
 template <typename T>
 ElementMask find(const std::byte* block, size_t rows, Special special) {
@@ -92,7 +94,7 @@ HWY_INLINE Words take_digit(Doubles& rest, Doubles pivot) {
 
 // Keeps the limbs of kVectors vectors in registers while it goes through the blocks.
 template <typename T, int kLimbs, size_t kVectors>
-HWY_INLINE size_t split_in_registers(RawBlocks blocks, Limbs limbs, bool overwrite, size_t first) {
+HWY_INLINE size_t split_in_registers(RawBlocks blocks, Limbs limbs, bool overwrite, size_t first, RangeFinder<T>& finder) {
   Doubles pivots[kLimbs];
   Words starts[kLimbs];  // Cancel all the pivots' bits in advance.
   for (int j = 0; j < kLimbs; ++j) {
@@ -111,6 +113,7 @@ HWY_INLINE size_t split_in_registers(RawBlocks blocks, Limbs limbs, bool overwri
         const size_t i = first + v * kLanes;
         if (v * kLanes * sizeof(T) % kCacheLineBytes == 0) prefetch_later(block + i * sizeof(T));
         Doubles rest = load_elements<T>(block, i);
+        finder.see(rest);
         for (int j = kLimbs - 1; j >= 0; --j) sums[v][j] = hn::Add(sums[v][j], take_digit(rest, pivots[j]));
       }
     }
@@ -122,23 +125,29 @@ HWY_INLINE size_t split_in_registers(RawBlocks blocks, Limbs limbs, bool overwri
 }
 
 template <typename T, int kLimbs>
-void split_into_few(RawBlocks blocks, const Limbs& limbs, bool overwrite) {
-  const size_t done = split_in_registers<T, kLimbs, kLanes == 8 ? 4 : 2>(blocks, limbs, overwrite, 0);
-  if (done < limbs.rows * kRowElements) split_in_registers<T, kLimbs, 1>(blocks, limbs, overwrite, done);
+BitRange split_into_few(RawBlocks blocks, const Limbs& limbs, bool overwrite) {
+  constexpr size_t kVectors = kLanes == kRowElements ? 4 : 2;  // As the registers allow.
+  RangeFinder<T> finder;
+  const size_t done = split_in_registers<T, kLimbs, kVectors>(blocks, limbs, overwrite, 0, finder);
+  if (done < limbs.rows * kRowElements) split_in_registers<T, kLimbs, 1>(blocks, limbs, overwrite, done, finder);
+  return finder.range();
 }
 
 // One limb at a time: the steps for one element depend on each other, and there are many.
-template <typename T>
-void split_into_any(RawBlocks blocks, Limbs limbs, bool overwrite) {
+template <typename T, bool kMaskNonFinite>
+BitRange split_into_any(RawBlocks blocks, Limbs limbs, bool overwrite) {
   const size_t count = limbs.rows * kRowElements;
   for (int j = 0; overwrite && j < limbs.count; ++j) {
     for (size_t i = 0; i < count; i += kLanes) put(hn::Zero(kWords), limbs.at[j], i);
   }
+  RangeFinder<T> finder;
   Limb rests;
   for (const std::byte* block : blocks.each) {
     for (size_t i = 0; i < count; i += kLanes) {
       prefetch_later(block + i * sizeof(T));
-      put(bits_of(load_elements<T, true>(block, i)), rests, i);
+      const Doubles elements = load_elements<T, kMaskNonFinite>(block, i);
+      finder.see(elements);
+      put(bits_of(elements), rests, i);
     }
     for (int j = limbs.top(); j >= 0; --j) {
       const Doubles pivot = pivot_for(limbs.unit(j));
@@ -149,15 +158,17 @@ void split_into_any(RawBlocks blocks, Limbs limbs, bool overwrite) {
       }
     }
   }
+  return finder.range();
 }
 
 template <typename T>
-void split(RawBlocks blocks, const Limbs& limbs, bool overwrite) {
-  switch (blocks.mask_non_finite ? kAnyLimbs : limbs.count) {
+BitRange split(RawBlocks blocks, const Limbs& limbs, bool overwrite) {
+  if (blocks.mask_non_finite) return split_into_any<T, true>(blocks, limbs, overwrite);
+  switch (limbs.count) {
     case 1: return split_into_few<T, 1>(blocks, limbs, overwrite);
     case 2: return split_into_few<T, 2>(blocks, limbs, overwrite);
     case 3: return split_into_few<T, 3>(blocks, limbs, overwrite);
-    default: return split_into_any<T>(blocks, limbs, overwrite);
+    default: return split_into_any<T, false>(blocks, limbs, overwrite);
   }
 }
 
