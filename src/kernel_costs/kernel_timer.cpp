@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cstring>
+#include <numeric>
+#include <random>
 
 #include "base/hash.hpp"
 #include "sum/unaligned.hpp"
@@ -115,6 +117,8 @@ std::vector<KernelTimer::Stream> KernelTimer::lay_out(const Shape& shape, Regime
       const Bytes& bytes = stream.distinct[piece % stream.distinct.size()];
       stream.pieces.emplace_back(at, std::ranges::copy(bytes, at).out);
     }
+    // Ranks claim pieces in turn, so a call does not find its piece prefetched by the one before.
+    std::ranges::shuffle(stream.pieces, std::mt19937(kSeed));
   }
   return streams;
 }
@@ -133,7 +137,11 @@ Timing KernelTimer::time(const Shape& shape, Regime regime) {
   const size_t raw_bytes = count * sum::element_bytes(shape.reduction.type);
   const size_t copy_pieces = ceil_div(regime.footprint_bytes, 2 * raw_bytes);
   copy_memory_.resize(std::max(copy_memory_.size(), 2 * copy_pieces * raw_bytes), std::byte{1});
-  const auto copy = [&](size_t piece) {
+  std::vector<size_t> copy_order(copy_pieces);
+  std::iota(copy_order.begin(), copy_order.end(), 0);
+  std::ranges::shuffle(copy_order, std::mt19937(kSeed));
+  const auto copy = [&](size_t turn) {
+    const size_t piece = copy_order[turn];
     std::memcpy(&copy_memory_[(copy_pieces + piece) * raw_bytes], &copy_memory_[piece * raw_bytes], raw_bytes);
   };
 

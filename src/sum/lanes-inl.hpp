@@ -73,7 +73,7 @@ HWY_INLINE Doubles pivot_for(int unit) {
 // Asks for the line that is as far into a later block. The passes over a block take turns, so the
 // processor's own prefetcher would leave memory idle during most of them.
 HWY_INLINE void prefetch_later(const std::byte* in) {
-  constexpr size_t kDistanceBytes = 2 * kKiB;
+  constexpr size_t kDistanceBytes = 4 * kKiB;
   hwy::Prefetch(in + kDistanceBytes);
 }
 

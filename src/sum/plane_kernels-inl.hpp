@@ -66,15 +66,16 @@ HWY_INLINE void pack_words(Place place, size_t rows, std::byte* plane) {
   }
 }
 
-template <int kSpan>
-HWY_INLINE void unpack_top(const std::byte* plane, size_t rows, int bits, Place place) {
+// Calls use(field, element) with each vector of a top plane's fields, sign-extended.
+template <typename Use>
+HWY_INLINE void read_top(const std::byte* plane, size_t rows, int bits, Use use) {
   for (size_t column = 0; column < kRowElements; column += kLanes) {
     const std::byte* in = plane + column * sizeof(uint64_t);
     Words unread = hn::Zero(kWords);  // At the top of the word.
     int unread_bits = 0;
     for (size_t i = column; i < rows * kRowElements; i += kRowElements) {
       Words field = unread;
-      if (unread_bits >= bits) {
+      if (HWY_LIKELY(unread_bits >= bits)) {
         unread = hn::ShiftLeftSame(unread, bits);
       } else {
         prefetch_later(in);
@@ -85,45 +86,87 @@ HWY_INLINE void unpack_top(const std::byte* plane, size_t rows, int bits, Place 
         unread_bits += kWordBits;
       }
       unread_bits -= bits;
-      add_field<kSpan, true>(shift_right<true>(field, kWordBits - bits), place, i);
+      use(shift_right<true>(field, kWordBits - bits), i);
     }
+  }
+}
+
+// Writes a top plane of the low `bits` bits of field_at(element).
+template <typename FieldAt>
+HWY_INLINE void write_top(std::byte* plane, size_t rows, int bits, FieldAt field_at) {
+  const Words mask = hn::Set(kWords, ~uint64_t{0} >> (kWordBits - bits));
+  for (size_t column = 0; column < kRowElements; column += kLanes) {
+    std::byte* out = plane + column * sizeof(uint64_t);
+    Words pending = hn::Zero(kWords);  // At the bottom of the word, under bits that will fall off.
+    int free_bits = kWordBits;
+    for (size_t i = column; i < rows * kRowElements; i += kRowElements) {
+      const Words field = hn::And(field_at(i), mask);
+      if (HWY_LIKELY(free_bits > bits)) {
+        pending = hn::Or(hn::ShiftLeftSame(pending, bits), field);
+      } else {
+        prefetch_later(out);
+        const Words earlier = hn::ShiftLeftSame(hn::Add(pending, pending), free_bits - 1);
+        store_words(hn::Or(earlier, hn::ShiftRightSame(field, bits - free_bits)), out);
+        out += kRowBytes;
+        pending = field;
+        free_bits += kWordBits;
+      }
+      free_bits -= bits;
+    }
+    if (free_bits < kWordBits) store_words(hn::ShiftLeftSame(pending, free_bits), out);
   }
 }
 
 template <int kSpan>
-HWY_INLINE void pack_top(Place place, size_t rows, int bits, std::byte* plane) {
-  for (size_t column = 0; column < kRowElements; column += kLanes) {
-    std::byte* out = plane + column * sizeof(uint64_t);
-    Words pending = hn::Zero(kWords);  // At the top of the word.
-    int pending_bits = 0;
-    for (size_t i = column; i < rows * kRowElements; i += kRowElements) {
-      const Words field = hn::ShiftLeftSame(get_field<kSpan>(place, i), kWordBits - bits);
-      pending = hn::Or(pending, hn::ShiftRightSame(field, pending_bits));
-      if (pending_bits + bits >= kWordBits) {
-        prefetch_later(out);
-        store_words(pending, out);
-        out += kRowBytes;
-        pending = hn::ShiftLeftSame(hn::Add(field, field), kWordBits - 1 - pending_bits);
-        pending_bits -= kWordBits;
-      }
-      pending_bits += bits;
-    }
-    if (pending_bits > 0) store_words(pending, out);
-  }
+HWY_INLINE void unpack_top(const std::byte* plane, size_t rows, int bits, Place place) {
+  read_top(plane, rows, bits, [=](Words field, size_t i) HWY_ATTR { add_field<kSpan, true>(field, place, i); });
 }
 
+template <int kSpan>
+HWY_INLINE void pack_top(Place place, size_t rows, int bits, std::byte* plane) {
+  write_top(plane, rows, bits, [=](size_t i) HWY_ATTR { return get_field<kSpan>(place, i); });
+}
+
+// The last whole word and the top field usually share two limbs, and then take one pass together.
+HWY_INLINE bool is_last_pair(const Limbs& limbs, Place word, int words_left) {
+  return words_left == 1 && word.at + 1 == limbs.at + limbs.top();
+}
+
+HWY_INLINE void unpack_last_pair(const std::byte* planes, size_t rows, int bits, Place place) {
+  read_top(planes + rows * kRowBytes, rows, bits, [=](Words top, size_t i) HWY_ATTR {
+    const std::byte* in = planes + i * sizeof(uint64_t);
+    prefetch_later(in);
+    const Words word = load_words(in);
+    const Words high = hn::Or(hn::ShiftRightSame(word, kDigitBits - place.offset),
+                              hn::ShiftLeftSame(top, kWordBits - kDigitBits + place.offset));
+    add(digit_of(hn::ShiftLeftSame(word, place.offset)), place.at[0], i);
+    add(high, place.at[1], i);
+  });
+}
+
+HWY_INLINE void pack_last_pair(Place place, size_t rows, int bits, std::byte* planes) {
+  write_top(planes + rows * kRowBytes, rows, bits, [=](size_t i) HWY_ATTR {
+    const Words top = shift_right<true>(get(place.at[1], i), kWordBits - kDigitBits + place.offset);
+    std::byte* out = planes + i * sizeof(uint64_t);
+    prefetch_later(out);
+    store_words(get_field<2>(place, i), out);
+    return top;
+  });
+}
+
+// No limb can hold a whole word, so those span two or three.
 inline void unpack(const std::byte* planes, int width, int shift, const Limbs& limbs) {
   const size_t rows = limbs.rows;
   const PlaneLayout layout{width, rows * kRowElements};
-  for (int word = 0; word < layout.whole_words(); ++word) {
-    // No limb can hold a whole word.
+  const int bits = layout.top_bits();
+  for (int words = layout.whole_words(); words > 0; --words) {
     const Place place(limbs, shift, kWordBits);
+    if (is_last_pair(limbs, place, words)) return unpack_last_pair(planes, rows, bits, place);
     if (place.span == 2) unpack_words<2>(planes, rows, place);
     if (place.span == 3) unpack_words<3>(planes, rows, place);
     planes += rows * kRowBytes;
     shift += kWordBits;
   }
-  const int bits = layout.top_bits();
   const Place place(limbs, shift, bits);
   if (place.span == 1) unpack_top<1>(planes, rows, bits, place);
   if (place.span == 2) unpack_top<2>(planes, rows, bits, place);
@@ -133,14 +176,15 @@ inline void unpack(const std::byte* planes, int width, int shift, const Limbs& l
 inline void pack(const Limbs& limbs, int width, int shift, std::byte* planes) {
   const size_t rows = limbs.rows;
   const PlaneLayout layout{width, rows * kRowElements};
-  for (int word = 0; word < layout.whole_words(); ++word) {
+  const int bits = layout.top_bits();
+  for (int words = layout.whole_words(); words > 0; --words) {
     const Place place(limbs, shift, kWordBits);
+    if (is_last_pair(limbs, place, words)) return pack_last_pair(place, rows, bits, planes);
     if (place.span == 2) pack_words<2>(place, rows, planes);
     if (place.span == 3) pack_words<3>(place, rows, planes);
     planes += rows * kRowBytes;
     shift += kWordBits;
   }
-  const int bits = layout.top_bits();
   const Place place(limbs, shift, bits);
   if (place.span == 1) pack_top<1>(place, rows, bits, planes);
   if (place.span == 2) pack_top<2>(place, rows, bits, planes);
