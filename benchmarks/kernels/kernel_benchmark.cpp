@@ -69,7 +69,7 @@ void print_shapes(const Kinds& kinds) {
       for (const Regime regime : {kOutOfCache, kInCache}) {
         const Timing timing = timer.time(shape, regime);
         const double pieces = 4.0 * kMiB / (regime.piece_count * sum::element_bytes(shape.reduction.type));
-        fmt::print("{:8.0f}{:8.0f}{:8.2f}", timing.call_ns * pieces / 1e3, timing.memcpy_ns * pieces / 1e3, timing.copies);
+        fmt::print("{:8.0f}{:8.0f}{:8.2f}", timing.call_ns * pieces / 1e3, timing.memcpy_ns * pieces / 1e3, timing.copies());
       }
       fmt::print("\n");
     }

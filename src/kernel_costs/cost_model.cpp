@@ -71,7 +71,7 @@ Calibration measure_costs(workload::DataKind kind) {
   for (const Shape& shape : calibration_shapes()) {
     const Timing timing = timer.time(shape, kOutOfCache);
     const Call call{shape.raws, shape.partials, timing.partial_operand_bytes, shape.out_form, timing.out_bytes, shape.reduction.exact};
-    observations.push_back({call, timing.copies});
+    observations.push_back({call, timing.copies()});
   }
   Calibration calibration{fit_costs(observations), 0};
   for (const auto& [call, copies] : observations) {

@@ -18,8 +18,10 @@ constexpr uint64_t kSeed = 20;
 constexpr size_t kDrawnValues = size_t{1} << 20;
 // Of each operand: more blocks than a branch predictor can learn by heart.
 constexpr size_t kDistinctPieces = 8;
-constexpr size_t kRounds = 5;
-constexpr size_t kLeastRoundBytes = 32 * kMiB;
+// Rounds are short and many, so that on a shared machine plenty of them go undisturbed.
+constexpr size_t kRounds = 200;
+constexpr size_t kRoundBytes = 4 * kMiB;
+constexpr size_t kMostCallsInRound = 1000;
 
 Bytes as_type(lc_type type, std::span<const double> values) {
   Bytes raw(values.size() * sum::element_bytes(type));
@@ -48,19 +50,35 @@ Bytes partial_of(sum::Reduction reduction, uint64_t ranks, size_t count, NextRaw
   return total;
 }
 
-// The mean nanoseconds of call(piece), going round the pieces.
-template <typename Call>
-double time_calls(size_t calls, size_t pieces, Call call) {
-  const auto start = std::chrono::steady_clock::now();
-  for (size_t i = 0, piece = 0; i < calls; ++i, piece = piece + 1 == pieces ? 0 : piece + 1) call(piece);
-  const std::chrono::duration<double, std::nano> taken = std::chrono::steady_clock::now() - start;
-  return taken.count() / calls;
-}
+// Times rounds of call(piece), going on through the pieces from one round to the next.
+class Rounds {
+ public:
+  Rounds(size_t pieces, size_t footprint_bytes)
+      : pieces_(pieces), calls_(std::min(kMostCallsInRound, ceil_div(kRoundBytes * pieces, footprint_bytes))) {}
 
-double median(std::vector<double> values) {
-  std::ranges::sort(values);
-  return values[values.size() / 2];
-}
+  template <typename Call>
+  void run(Call call) {
+    const auto start = std::chrono::steady_clock::now();
+    for (size_t i = 0; i < calls_; ++i) {
+      call(next_);
+      next_ = next_ + 1 == pieces_ ? 0 : next_ + 1;
+    }
+    const std::chrono::duration<double, std::nano> taken = std::chrono::steady_clock::now() - start;
+    call_ns_.push_back(taken.count() / calls_);
+  }
+
+  size_t calls_made() const { return calls_ * call_ns_.size(); }
+  double lower_quartile_ns() {
+    std::ranges::sort(call_ns_);
+    return call_ns_[call_ns_.size() / 4];
+  }
+
+ private:
+  size_t pieces_;
+  size_t calls_;
+  size_t next_ = 0;
+  std::vector<double> call_ns_;
+};
 
 }  // namespace
 
@@ -145,16 +163,15 @@ Timing KernelTimer::time(const Shape& shape, Regime regime) {
     std::memcpy(&copy_memory_[(copy_pieces + piece) * raw_bytes], &copy_memory_[piece * raw_bytes], raw_bytes);
   };
 
-  const size_t laps = ceil_div(kLeastRoundBytes, regime.footprint_bytes);
-  std::vector<double> call_ns, memcpy_ns, ratios;
+  Rounds copies(copy_pieces, regime.footprint_bytes);
+  Rounds calls(pieces, regime.footprint_bytes);
   for (size_t round = 0; round < kRounds; ++round) {
-    memcpy_ns.push_back(time_calls(laps * copy_pieces, copy_pieces, copy));
-    call_ns.push_back(time_calls(laps * pieces, pieces, reduce));
-    ratios.push_back(call_ns.back() / memcpy_ns.back());
+    copies.run(copy);
+    calls.run(reduce);
   }
   const double partial_bytes = shape.partials > 0 ? streams[0].distinct[0].size() : 0;
-  return {median(call_ns), median(memcpy_ns), median(ratios), partial_bytes / count,
-          static_cast<double>(out_bytes) / (kRounds * laps * pieces * count)};
+  return {calls.lower_quartile_ns(), copies.lower_quartile_ns(), partial_bytes / count,
+          static_cast<double>(out_bytes) / (calls.calls_made() * count)};
 }
 
 double partial_bytes_per_element(workload::DataKind kind, uint64_t ranks, lc_type type) {

@@ -26,13 +26,14 @@ struct Regime {
 inline constexpr Regime kOutOfCache{8192, 384 * kMiB};
 inline constexpr Regime kInCache{2048, 512 * kKiB};
 
-// Times are medians over several rounds.
+// Times are the lower quartile of many short rounds, in which the two take turns.
 struct Timing {
   double call_ns;
   double memcpy_ns;              // For a raw piece.
-  double copies;                 // The ratio of the two, taken round by round.
   double partial_operand_bytes;  // For each element of one operand.
   double out_bytes;              // For each element.
+
+  double copies() const { return call_ns / memcpy_ns; }
 };
 
 class KernelTimer {

@@ -5,7 +5,6 @@
 namespace lc::sum {
 namespace {
 
-constexpr size_t kStreams = 8;
 // A wrong guess of more would waste too much. One limb is then used just to find the range.
 constexpr int kMostGuessedLimbs = 4;
 
@@ -80,7 +79,6 @@ bool Accumulator::covers(BitRange range) const {
   return range.low >= limbs_.base && range.high + growth_bits_ <= limbs_.unit(limbs_.top()) + kTopLimbBits;
 }
 
-// The processor follows only so many streams of memory at once, so the blocks go in groups.
 BitRange Accumulator::split(RawBlocks raws) {
   BitRange found;
   if (near_overflow()) {
@@ -112,7 +110,7 @@ void Accumulator::add(const Section& section) {
 
 void Accumulator::add_sparse(const Section& section, const std::byte* planes) {
   const Limbs dense{at_least(limbs_.count, sparse_storage_), limbs_.count, limbs_.base,
-                    section.layout().rows()};
+                    section.layout().rows(), limbs_.ahead_bytes};
   for (int j = 0; j < dense.count; ++j) std::fill_n(dense.at[j].of, dense.rows * kRowElements, 0);
   kernels_.unpack(planes, section.header.width, section.header.base - dense.base, dense);
   for (int j = 0; j < dense.count; ++j) {

@@ -16,6 +16,8 @@ class Accumulator {
  public:
   Accumulator(const Kernels& kernels, const RawKernels& raw_kernels, std::pmr::memory_resource* memory);
 
+  void prefetch_ahead(size_t bytes) { limbs_.ahead_bytes = bytes; }
+
   // Makes the sums of `rows` rows of the terms. False if a raw element was left out, not being finite.
   bool sum(std::span<const std::byte* const> raws, std::span<const Section> sections, size_t rows);
 

@@ -23,6 +23,8 @@ inline constexpr int kDigitBits = 48;
 inline constexpr uint64_t kDigitMask = (uint64_t{1} << kDigitBits) - 1;
 // A term adds at most three digits to a limb, so this many keep it well within 63 bits.
 inline constexpr size_t kTermsBetweenCarries = 2048;
+// A processor follows only so many streams of memory well, so raw operands are read in groups.
+inline constexpr size_t kStreams = 8;
 
 constexpr size_t rows_of(size_t elements) { return (elements + kRowElements - 1) / kRowElements; }
 
@@ -58,6 +60,9 @@ struct Limbs {
   int count;
   int base;
   size_t rows;
+  // Kernels prefetch this far beyond what they read or write. The passes over a block take turns,
+  // so the processor's own prefetcher would leave memory idle during most of them.
+  size_t ahead_bytes = 0;
 
   int top() const { return count - 1; }
   int unit(int limb) const { return base + kDigitBits * limb; }

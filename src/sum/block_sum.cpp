@@ -3,6 +3,8 @@
 namespace lc::sum {
 namespace {
 
+constexpr size_t kPrefetchBytes = 2 * kKiB;
+
 // Spreading a sparse section's integers is scalar work, so it has to save a good deal.
 bool is_worth_a_mask(PlaneLayout sparse, PlaneLayout dense) {
   return 4 * (sizeof(ElementMask) + sparse.bytes()) <= 3 * dense.bytes();
@@ -25,11 +27,18 @@ BlockSum<T>::BlockSum(std::span<const Operand> operands, std::pmr::memory_resour
       sections_(memory) {
   raws_.reserve(operands.size());
   sections_.reserve(std::ranges::count(operands, Form::kPartial, &Operand::form));
+  // The kernels ask for each block while they work on the one before, and the first has none.
+  for (const Operand& operand : operands) {
+    const size_t bytes = std::min(operand.bytes.size(), kPrefetchBytes);
+    for (size_t at = 0; at < bytes; at += kCacheLineBytes) __builtin_prefetch(&operand.bytes[at]);
+  }
 }
 
 template <typename T>
-bool BlockSum<T>::sum_next(size_t count) {
-  count_ = count;
+bool BlockSum<T>::sum_next(size_t elements_left) {
+  count_ = std::min(elements_left, kBlockElements);
+  // What lies beyond the operands is likely to be another core's work.
+  accumulator_.prefetch_ahead(std::min(kPrefetchBytes, (elements_left - count_) * sizeof(T)));
   if (!gather_terms()) return false;
   if (count_ % kRowElements != 0) pad_raws_to_whole_rows();
 
@@ -108,7 +117,7 @@ ElementMask BlockSum<T>::minus_zeros() const {
 }
 
 template <typename T>
-void BlockSum<T>::write_rounded(std::byte* out) {
+size_t BlockSum<T>::write_rounded(std::byte* out) {
   using Limits = std::numeric_limits<T>;
   const bool whole_rows = count_ % kRowElements == 0;
   std::byte padded[kBlockElements * sizeof(T)];
@@ -120,6 +129,7 @@ void BlockSum<T>::write_rounded(std::byte* out) {
   minus_infinities_.for_each([&](size_t i) {
     store(plus_infinities_.test(i) ? Limits::quiet_NaN() : -Limits::infinity(), out, i);
   });
+  return count_ * sizeof(T);
 }
 
 template <typename T>

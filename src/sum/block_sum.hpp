@@ -13,12 +13,12 @@ class BlockSum {
  public:
   BlockSum(std::span<const Operand> operands, std::pmr::memory_resource* memory);
 
-  // Sums the next `count` elements, at most a block. False if an operand is malformed.
-  bool sum_next(size_t count);
+  // Sums the next block. False if an operand is malformed.
+  bool sum_next(size_t elements_left);
   bool operands_are_used_up() const;
 
-  // One of these follows each sum_next(). The second returns the bytes written, if they fit.
-  void write_rounded(std::byte* out);
+  // One of these follows each sum_next(), and returns the bytes written, if they fit.
+  size_t write_rounded(std::byte* out);
   std::optional<size_t> write_sections(std::span<std::byte> out);
 
  private:

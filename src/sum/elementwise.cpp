@@ -3,13 +3,15 @@
 #include "sum/elementwise.hpp"
 
 #include "base/check.hpp"
+#include "sum/block.hpp"
 #include "sum/operations.hpp"
 #include "sum/unaligned.hpp"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "sum/elementwise.cpp"
 #include <hwy/foreach_target.h>
-// This comes after foreach_target.h.
+// These come after foreach_target.h.
+#include <hwy/cache_control.h>
 #include <hwy/highway.h>
 
 HWY_BEFORE_NAMESPACE();
@@ -18,13 +20,25 @@ namespace {
 
 using Kernel = void (*)(size_t count, std::span<const Operand> operands, std::byte* out);
 
+constexpr size_t kTileBytes = 4 * kCacheLineBytes;
+constexpr size_t kPrefetchBytes = kKiB;
+
+HWY_INLINE void prefetch_tile(const std::byte* tile) {
+  for (size_t at = 0; at < kTileBytes; at += kCacheLineBytes) hwy::Prefetch(tile + at);
+}
+
 // Folds elements from `first` on, in tiles of kTile whose state stays in registers across all the
 // operands. Returns where the last whole tile ended.
 template <typename Op, size_t kTile>
 HWY_INLINE size_t fold_tiles(size_t first, size_t count, std::span<const Operand> operands,
-                             std::byte* HWY_RESTRICT out) {
+                             std::byte* out) {
   using Element = typename Op::Element;
   for (; first + kTile <= count; first += kTile) {
+    if (kTile > 1 && (count - first) * sizeof(Element) > kPrefetchBytes) {
+      const size_t ahead = first * sizeof(Element) + kPrefetchBytes;
+      for (const Operand& operand : operands) prefetch_tile(operand.bytes.data() + ahead);
+      prefetch_tile(out + ahead);
+    }
     Element state[kTile];
     const std::byte* in = operands.front().bytes.data();
     for (size_t i = 0; i < kTile; ++i) state[i] = Op::lift(load<Element>(in, first + i));
@@ -41,7 +55,7 @@ HWY_INLINE size_t fold_tiles(size_t first, size_t count, std::span<const Operand
 
 template <typename Op>
 void fold(size_t count, std::span<const Operand> operands, std::byte* out) {
-  constexpr size_t kTile = 4 * kCacheLineBytes / sizeof(typename Op::Element);
+  constexpr size_t kTile = kTileBytes / sizeof(typename Op::Element);
   const size_t done = fold_tiles<Op, kTile>(0, count, operands, out);
   fold_tiles<Op, 1>(done, count, operands, out);
 }
@@ -126,7 +140,23 @@ void reduce_elementwise(Reduction reduction, size_t count, std::span<const Opera
                         std::byte* out) {
   const auto kernel = HWY_DYNAMIC_DISPATCH(kernel_for)(reduction.type, reduction.op);
   LC_CHECK(kernel != nullptr);
-  kernel(count, operands, out);
+  if (operands.size() <= kStreams || count * element_bytes(reduction.type) <= kCacheLineBytes * kStreams) return kernel(count, operands, out);
+
+  // A stretch of the output stays in cache while it takes in one group of operands after another.
+  constexpr size_t kStretchBytes = 64 * kKiB;
+  const size_t size = element_bytes(reduction.type);
+  for (size_t first = 0; first < count * size; first += kStretchBytes) {
+    const size_t bytes = std::min(kStretchBytes, count * size - first);
+    std::array<Operand, kStreams + 1> group;
+    size_t members = 0;
+    for (size_t i = 0; i < operands.size(); ++i) {
+      group[members++] = {Form::kRaw, operands[i].bytes.subspan(first, bytes)};
+      if ((i + 1) % kStreams != 0 && i + 1 < operands.size()) continue;
+      kernel(bytes / size, std::span(group).first(members), out + first);
+      group[0] = {Form::kRaw, {out + first, bytes}};
+      members = 1;
+    }
+  }
 }
 
 int64_t dispatched_target() { return HWY_DYNAMIC_DISPATCH(this_target)(); }

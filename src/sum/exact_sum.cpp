@@ -35,16 +35,10 @@ template <typename T>
   BlockSum<T> blocks(operands, &memory);
   size_t written = 0;
   for (size_t first = 0; first < count; first += kBlockElements) {
-    const size_t block_count = std::min(kBlockElements, count - first);
-    if (!blocks.sum_next(block_count)) return std::nullopt;
-    if (out_form == Form::kRaw) {
-      blocks.write_rounded(out.data() + written);
-      written += block_count * sizeof(T);
-    } else if (const std::optional<size_t> bytes = blocks.write_sections(out.subspan(written))) {
-      written += *bytes;
-    } else {
-      return std::nullopt;
-    }
+    if (!blocks.sum_next(count - first)) return std::nullopt;
+    const std::optional<size_t> bytes = out_form == Form::kRaw ? blocks.write_rounded(out.data() + written) : blocks.write_sections(out.subspan(written));
+    if (!bytes) return std::nullopt;
+    written += *bytes;
   }
   if (!blocks.operands_are_used_up()) return std::nullopt;
   return written;

@@ -70,13 +70,6 @@ HWY_INLINE Doubles pivot_for(int unit) {
   return doubles_of(hn::Set(kWords, exponent << 52 | uint64_t{1} << 51));
 }
 
-// Asks for the line that is as far into a later block. The passes over a block take turns, so the
-// processor's own prefetcher would leave memory idle during most of them.
-HWY_INLINE void prefetch_later(const std::byte* in) {
-  constexpr size_t kDistanceBytes = 4 * kKiB;
-  hwy::Prefetch(in + kDistanceBytes);
-}
-
 // Notes a comparison's results, the first of which is for `element`.
 template <typename Comparison>
 HWY_INLINE void note(Comparison comparison, size_t element, ElementMask& mask) {

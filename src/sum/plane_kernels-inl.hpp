@@ -14,7 +14,7 @@ namespace lc::sum::HWY_NAMESPACE {
 
 // Where a field lies: from bit `offset` of one limb, over `span` limbs, which is 1, 2 or 3.
 struct Place {
-  HWY_INLINE Place(const Limbs& limbs, unsigned position, unsigned bits) {
+  HWY_INLINE Place(const Limbs& limbs, unsigned position, unsigned bits) : ahead_bytes(limbs.ahead_bytes) {
     const int first = std::min<int>(position / kDigitBits, limbs.top());
     at = limbs.at + first;
     offset = position - first * kDigitBits;
@@ -24,6 +24,7 @@ struct Place {
   Limb* at;
   int offset;
   int span;
+  size_t ahead_bytes;
 };
 
 template <int kSpan, bool kIsSigned>
@@ -51,7 +52,7 @@ HWY_INLINE void unpack_words(const std::byte* plane, size_t rows, Place place) {
   HWY_UNROLL(4)
   for (size_t i = 0; i < rows * kRowElements; i += kLanes) {
     const std::byte* in = plane + i * sizeof(uint64_t);
-    prefetch_later(in);
+    hwy::Prefetch(in + place.ahead_bytes);
     add_field<kSpan, false>(load_words(in), place, i);
   }
 }
@@ -61,14 +62,14 @@ HWY_INLINE void pack_words(Place place, size_t rows, std::byte* plane) {
   HWY_UNROLL(4)
   for (size_t i = 0; i < rows * kRowElements; i += kLanes) {
     std::byte* out = plane + i * sizeof(uint64_t);
-    prefetch_later(out);
+    hwy::Prefetch(out + place.ahead_bytes);
     store_words(get_field<kSpan>(place, i), out);
   }
 }
 
 // Calls use(field, element) with each vector of a top plane's fields, sign-extended.
 template <typename Use>
-HWY_INLINE void read_top(const std::byte* plane, size_t rows, int bits, Use use) {
+HWY_INLINE void read_top(const std::byte* plane, size_t rows, int bits, Place place, Use use) {
   for (size_t column = 0; column < kRowElements; column += kLanes) {
     const std::byte* in = plane + column * sizeof(uint64_t);
     Words unread = hn::Zero(kWords);  // At the top of the word.
@@ -78,7 +79,7 @@ HWY_INLINE void read_top(const std::byte* plane, size_t rows, int bits, Use use)
       if (HWY_LIKELY(unread_bits >= bits)) {
         unread = hn::ShiftLeftSame(unread, bits);
       } else {
-        prefetch_later(in);
+        hwy::Prefetch(in + place.ahead_bytes);
         const Words next = load_words(in);
         in += kRowBytes;
         field = hn::Or(field, hn::ShiftRightSame(next, unread_bits));
@@ -93,7 +94,7 @@ HWY_INLINE void read_top(const std::byte* plane, size_t rows, int bits, Use use)
 
 // Writes a top plane of the low `bits` bits of field_at(element).
 template <typename FieldAt>
-HWY_INLINE void write_top(std::byte* plane, size_t rows, int bits, FieldAt field_at) {
+HWY_INLINE void write_top(std::byte* plane, size_t rows, int bits, Place place, FieldAt field_at) {
   const Words mask = hn::Set(kWords, ~uint64_t{0} >> (kWordBits - bits));
   for (size_t column = 0; column < kRowElements; column += kLanes) {
     std::byte* out = plane + column * sizeof(uint64_t);
@@ -104,7 +105,7 @@ HWY_INLINE void write_top(std::byte* plane, size_t rows, int bits, FieldAt field
       if (HWY_LIKELY(free_bits > bits)) {
         pending = hn::Or(hn::ShiftLeftSame(pending, bits), field);
       } else {
-        prefetch_later(out);
+        hwy::Prefetch(out + place.ahead_bytes);
         const Words earlier = hn::ShiftLeftSame(hn::Add(pending, pending), free_bits - 1);
         store_words(hn::Or(earlier, hn::ShiftRightSame(field, bits - free_bits)), out);
         out += kRowBytes;
@@ -119,12 +120,12 @@ HWY_INLINE void write_top(std::byte* plane, size_t rows, int bits, FieldAt field
 
 template <int kSpan>
 HWY_INLINE void unpack_top(const std::byte* plane, size_t rows, int bits, Place place) {
-  read_top(plane, rows, bits, [=](Words field, size_t i) HWY_ATTR { add_field<kSpan, true>(field, place, i); });
+  read_top(plane, rows, bits, place, [=](Words field, size_t i) HWY_ATTR { add_field<kSpan, true>(field, place, i); });
 }
 
 template <int kSpan>
 HWY_INLINE void pack_top(Place place, size_t rows, int bits, std::byte* plane) {
-  write_top(plane, rows, bits, [=](size_t i) HWY_ATTR { return get_field<kSpan>(place, i); });
+  write_top(plane, rows, bits, place, [=](size_t i) HWY_ATTR { return get_field<kSpan>(place, i); });
 }
 
 // The last whole word and the top field usually share two limbs, and then take one pass together.
@@ -133,9 +134,9 @@ HWY_INLINE bool is_last_pair(const Limbs& limbs, Place word, int words_left) {
 }
 
 HWY_INLINE void unpack_last_pair(const std::byte* planes, size_t rows, int bits, Place place) {
-  read_top(planes + rows * kRowBytes, rows, bits, [=](Words top, size_t i) HWY_ATTR {
+  read_top(planes + rows * kRowBytes, rows, bits, place, [=](Words top, size_t i) HWY_ATTR {
     const std::byte* in = planes + i * sizeof(uint64_t);
-    prefetch_later(in);
+    hwy::Prefetch(in + place.ahead_bytes);
     const Words word = load_words(in);
     const Words high = hn::Or(hn::ShiftRightSame(word, kDigitBits - place.offset),
                               hn::ShiftLeftSame(top, kWordBits - kDigitBits + place.offset));
@@ -145,10 +146,10 @@ HWY_INLINE void unpack_last_pair(const std::byte* planes, size_t rows, int bits,
 }
 
 HWY_INLINE void pack_last_pair(Place place, size_t rows, int bits, std::byte* planes) {
-  write_top(planes + rows * kRowBytes, rows, bits, [=](size_t i) HWY_ATTR {
+  write_top(planes + rows * kRowBytes, rows, bits, place, [=](size_t i) HWY_ATTR {
     const Words top = shift_right<true>(get(place.at[1], i), kWordBits - kDigitBits + place.offset);
     std::byte* out = planes + i * sizeof(uint64_t);
-    prefetch_later(out);
+    hwy::Prefetch(out + place.ahead_bytes);
     store_words(get_field<2>(place, i), out);
     return top;
   });

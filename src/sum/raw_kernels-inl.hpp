@@ -111,7 +111,7 @@ HWY_INLINE size_t split_in_registers(RawBlocks blocks, Limbs limbs, bool overwri
     for (const std::byte* block : blocks.each) {
       for (size_t v = 0; v < kVectors; ++v) {
         const size_t i = first + v * kLanes;
-        if (v * kLanes * sizeof(T) % kCacheLineBytes == 0) prefetch_later(block + i * sizeof(T));
+        if (v * kLanes * sizeof(T) % kCacheLineBytes == 0) hwy::Prefetch(block + i * sizeof(T) + limbs.ahead_bytes);
         Doubles rest = load_elements<T>(block, i);
         finder.see(rest);
         for (int j = kLimbs - 1; j >= 0; --j) sums[v][j] = hn::Add(sums[v][j], take_digit(rest, pivots[j]));
@@ -144,7 +144,7 @@ BitRange split_into_any(RawBlocks blocks, Limbs limbs, bool overwrite) {
   Limb rests;
   for (const std::byte* block : blocks.each) {
     for (size_t i = 0; i < count; i += kLanes) {
-      prefetch_later(block + i * sizeof(T));
+      hwy::Prefetch(block + i * sizeof(T) + limbs.ahead_bytes);
       const Doubles elements = load_elements<T, kMaskNonFinite>(block, i);
       finder.see(elements);
       put(bits_of(elements), rests, i);

@@ -155,7 +155,7 @@ bool round_limbs(Limbs limbs, std::byte* out) {
   for (size_t i = 0; i < limbs.rows * kRowElements; i += kLanes) {
     const Doubles totals = nearest<T, kLimbs>(limbs, i);
     zeros = hn::Or(zeros, hn::Eq(totals, hn::Zero(kDoubles)));
-    prefetch_later(out + i * sizeof(T));
+    hwy::Prefetch(out + i * sizeof(T) + limbs.ahead_bytes);
     store_elements<T>(totals, out + i * sizeof(T));
   }
   return !hn::AllFalse(kDoubles, zeros);
