@@ -40,8 +40,11 @@ void measure_fixed_costs(KernelTimer& timer, CostModel& costs) {
 
 double CostModel::copies(const Call& call) const {
   if (!call.exact) return (call.raws + call.partials) * plain_operand + plain_output;
-  const double output = call.out_form == Form::kRaw ? raw_output : partial_output + call.out_width * partial_output_byte;
-  return call.raws * raw_operand + call.partials * (partial_operand + call.partial_width * partial_operand_byte) + output;
+  const double output = call.out_form == Form::kRaw
+                            ? raw_output
+                            : partial_output + call.out_width * partial_output_byte;
+  return call.raws * raw_operand +
+         call.partials * (partial_operand + call.partial_width * partial_operand_byte) + output;
 }
 
 // Coordinate descent: sets each cost in turn to what is best given the others, until none moves.
@@ -70,7 +73,8 @@ Calibration measure_costs(workload::DataKind kind) {
   std::vector<Observation> observations;
   for (const Shape& shape : calibration_shapes()) {
     const Timing timing = timer.time(shape, kOutOfCache);
-    const Call call{shape.raws, shape.partials, timing.partial_operand_bytes, shape.out_form, timing.out_bytes, shape.reduction.exact};
+    const Call call{shape.raws,     shape.partials,   timing.partial_operand_bytes,
+                    shape.out_form, timing.out_bytes, shape.reduction.exact};
     observations.push_back({call, timing.copies()});
   }
   Calibration calibration{fit_costs(observations), 0};
@@ -84,8 +88,7 @@ Calibration measure_costs(workload::DataKind kind) {
 
 CostModel recorded_costs(workload::DataKind kind) {
   // In the order of DataKind.
-  constexpr std::array<CostModel, 4> kRecorded{{
-  }};
+  constexpr std::array<CostModel, 4> kRecorded{{}};
   return kRecorded.at(static_cast<size_t>(kind));
 }
 

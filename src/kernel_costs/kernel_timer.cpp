@@ -26,7 +26,8 @@ constexpr size_t kMostCallsInRound = 1000;
 Bytes as_type(lc_type type, std::span<const double> values) {
   Bytes raw(values.size() * sum::element_bytes(type));
   if (type == LC_FLOAT32) {
-    for (size_t i = 0; i < values.size(); ++i) sum::store(static_cast<float>(values[i]), raw.data(), i);
+    for (size_t i = 0; i < values.size(); ++i)
+      sum::store(static_cast<float>(values[i]), raw.data(), i);
   } else {
     std::memcpy(raw.data(), values.data(), raw.size());
   }
@@ -54,7 +55,8 @@ Bytes partial_of(sum::Reduction reduction, uint64_t ranks, size_t count, NextRaw
 class Rounds {
  public:
   Rounds(size_t pieces, size_t footprint_bytes)
-      : pieces_(pieces), calls_(std::min(kMostCallsInRound, ceil_div(kRoundBytes * pieces, footprint_bytes))) {}
+      : pieces_(pieces),
+        calls_(std::min(kMostCallsInRound, ceil_div(kRoundBytes * pieces, footprint_bytes))) {}
 
   template <typename Call>
   void run(Call call) {
@@ -93,7 +95,8 @@ struct KernelTimer::Stream {
 KernelTimer::KernelTimer(workload::DataKind kind) {
   const workload::Inputs inputs(kind, kSeed);
   for (Rank rank = 0; rank < drawn_.size(); ++rank) {
-    for (size_t slot = 0; slot < kDrawnValues; ++slot) drawn_[rank].push_back(inputs.draw(rank, slot));
+    for (size_t slot = 0; slot < kDrawnValues; ++slot)
+      drawn_[rank].push_back(inputs.draw(rank, slot));
   }
 }
 
@@ -115,8 +118,9 @@ std::vector<KernelTimer::Stream> KernelTimer::lay_out(const Shape& shape, Regime
     next_rank_ = round_up(next_rank_, 2);
     for (Stream& stream : streams) {
       const Bytes& bytes = stream.distinct.emplace_back(
-          stream.form == Form::kRaw ? raw_piece(shape.reduction.type, regime.piece_count)
-                                    : partial_piece(shape.reduction, shape.ranks_per_partial, regime.piece_count));
+          stream.form == Form::kRaw
+              ? raw_piece(shape.reduction.type, regime.piece_count)
+              : partial_piece(shape.reduction, shape.ranks_per_partial, regime.piece_count));
       stream.stride = std::max(stream.stride, round_up(bytes.size(), kCacheLineBytes));
     }
   }
@@ -148,8 +152,11 @@ Timing KernelTimer::time(const Shape& shape, Regime regime) {
   std::vector<sum::Operand> operands(streams.size() - 1);
   size_t out_bytes = 0;
   const auto reduce = [&](size_t piece) {
-    for (size_t i = 0; i < operands.size(); ++i) operands[i] = {streams[i].form, streams[i].pieces[piece]};
-    out_bytes += sum::combine(shape.reduction, count, operands, shape.out_form, streams.back().pieces[piece]).value();
+    for (size_t i = 0; i < operands.size(); ++i)
+      operands[i] = {streams[i].form, streams[i].pieces[piece]};
+    out_bytes +=
+        sum::combine(shape.reduction, count, operands, shape.out_form, streams.back().pieces[piece])
+            .value();
   };
 
   const size_t raw_bytes = count * sum::element_bytes(shape.reduction.type);
@@ -160,7 +167,8 @@ Timing KernelTimer::time(const Shape& shape, Regime regime) {
   std::ranges::shuffle(copy_order, std::mt19937(kSeed));
   const auto copy = [&](size_t turn) {
     const size_t piece = copy_order[turn];
-    std::memcpy(&copy_memory_[(copy_pieces + piece) * raw_bytes], &copy_memory_[piece * raw_bytes], raw_bytes);
+    std::memcpy(&copy_memory_[(copy_pieces + piece) * raw_bytes], &copy_memory_[piece * raw_bytes],
+                raw_bytes);
   };
 
   Rounds copies(copy_pieces, regime.footprint_bytes);

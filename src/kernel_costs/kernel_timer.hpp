@@ -56,8 +56,9 @@ class KernelTimer {
   Bytes copy_memory_;
 };
 
-// The bytes an element of a partial that stands for `ranks` ranks, from the real encoder on a sample
-// of fresh values. Takes a second for 8,192 ranks.
-double partial_bytes_per_element(workload::DataKind kind, uint64_t ranks, lc_type type = LC_FLOAT64);
+// The bytes an element of a partial that stands for `ranks` ranks, from the real encoder on a
+// sample of fresh values. Takes a second for 8,192 ranks.
+double partial_bytes_per_element(workload::DataKind kind, uint64_t ranks,
+                                 lc_type type = LC_FLOAT64);
 
 }  // namespace lc::kernel_costs

@@ -13,6 +13,18 @@ BitRange united(BitRange a, BitRange b) {
   return a;
 }
 
+// The elements of a mask. Walking the bits mispredicts, so it is done once and not for every limb.
+struct ElementList {
+  explicit ElementList(const ElementMask& mask) {
+    uint16_t* next = at;
+    mask.for_each([&next](size_t element) { *next++ = element; });
+    count = next - at;
+  }
+
+  uint16_t at[kBlockElements];
+  size_t count;
+};
+
 int limbs_for(int magnitude_bits) {
   return 1 + ceil_div(std::max(magnitude_bits - kTopLimbBits, 0), kDigitBits);
 }
@@ -36,9 +48,15 @@ void copy_rows(PlaneLayout layout, const std::byte* from, size_t from_stride, st
 
 Accumulator::Accumulator(const Kernels& kernels, const RawKernels& raw_kernels,
                          std::pmr::memory_resource* memory)
-    : kernels_(kernels), raw_kernels_(raw_kernels), guess_{-raw_kernels.digits - 16, 4}, storage_(memory), sparse_storage_(memory), whole_rows_(memory) {}
+    : kernels_(kernels),
+      raw_kernels_(raw_kernels),
+      guess_{-raw_kernels.digits - 16, 4},
+      storage_(memory),
+      sparse_storage_(memory),
+      whole_rows_(memory) {}
 
-bool Accumulator::sum(std::span<const std::byte* const> raws, std::span<const Section> sections, size_t rows) {
+bool Accumulator::sum(std::span<const std::byte* const> raws, std::span<const Section> sections,
+                      size_t rows) {
   limbs_.rows = rows;
   growth_bits_ = std::bit_width(raws.size() + sections.size());
   BitRange packed;
@@ -65,7 +83,8 @@ bool Accumulator::sum(std::span<const std::byte* const> raws, std::span<const Se
   return !blocks.mask_non_finite;
 }
 
-// Most of the bits to spare go at the bottom: the least of many numbers varies more than the greatest.
+// Most of the bits to spare go at the bottom: the least of many numbers varies more than the
+// greatest.
 void Accumulator::cover(BitRange range) {
   if (range.empty()) range = {0, 0};
   const int needed_bits = range.high + growth_bits_ - range.low;
@@ -76,7 +95,8 @@ void Accumulator::cover(BitRange range) {
 }
 
 bool Accumulator::covers(BitRange range) const {
-  return range.low >= limbs_.base && range.high + growth_bits_ <= limbs_.unit(limbs_.top()) + kTopLimbBits;
+  return range.low >= limbs_.base &&
+         range.high + growth_bits_ <= limbs_.unit(limbs_.top()) + kTopLimbBits;
 }
 
 BitRange Accumulator::split(RawBlocks raws) {
@@ -113,9 +133,10 @@ void Accumulator::add_sparse(const Section& section, const std::byte* planes) {
                     section.layout().rows(), limbs_.ahead_bytes};
   for (int j = 0; j < dense.count; ++j) std::fill_n(dense.at[j].of, dense.rows * kRowElements, 0);
   kernels_.unpack(planes, section.header.width, section.header.base - dense.base, dense);
+  const ElementList elements(section.present);
   for (int j = 0; j < dense.count; ++j) {
-    section.present.for_each(
-        [from = dense.at[j].of, to = limbs_.at[j].of](size_t i) mutable { to[i] += *from++; });
+    for (size_t k = 0; k < elements.count; ++k)
+      limbs_.at[j].of[elements.at[k]] += dense.at[j].of[k];
   }
 }
 
@@ -126,13 +147,13 @@ bool Accumulator::round(std::byte* out) {
   return has_zeros;
 }
 
-void Accumulator::keep_only(const ElementMask& elements) {
-  limbs_.rows = rows_of(elements.count());
+void Accumulator::keep_only(const ElementMask& mask) {
+  const ElementList elements(mask);
+  limbs_.rows = rows_of(elements.count);
   for (int j = 0; j < limbs_.count; ++j) {
     uint64_t* const limb = limbs_.at[j].of;
-    uint64_t* kept = limb;
-    elements.for_each([&](size_t i) { *kept++ = limb[i]; });
-    std::fill(kept, limb + limbs_.rows * kRowElements, 0);
+    for (size_t k = 0; k < elements.count; ++k) limb[k] = limb[elements.at[k]];
+    std::fill(limb + elements.count, limb + limbs_.rows * kRowElements, 0);
   }
 }
 

@@ -14,11 +14,13 @@ namespace lc::sum {
 // like the previous block's, and adds them again, from cache, if they were not.
 class Accumulator {
  public:
-  Accumulator(const Kernels& kernels, const RawKernels& raw_kernels, std::pmr::memory_resource* memory);
+  Accumulator(const Kernels& kernels, const RawKernels& raw_kernels,
+              std::pmr::memory_resource* memory);
 
   void prefetch_ahead(size_t bytes) { limbs_.ahead_bytes = bytes; }
 
-  // Makes the sums of `rows` rows of the terms. False if a raw element was left out, not being finite.
+  // Makes the sums of `rows` rows of the terms. False if a raw element was left out, not being
+  // finite.
   bool sum(std::span<const std::byte* const> raws, std::span<const Section> sections, size_t rows);
 
   // Then either: writes whole rows of rounded sums. True if any may be zero.
@@ -27,7 +29,7 @@ class Accumulator {
   // Or, in this order: measures the sums, perhaps drops the zeros, and packs what is left.
   Extent normalise() { return kernels_.normalise(limbs_); }
   ElementMask non_zeros() const { return kernels_.find_non_zeros(limbs_); }
-  void keep_only(const ElementMask& elements);
+  void keep_only(const ElementMask& mask);
   void pack(PlaneLayout layout, int shift, std::byte* planes);
 
   int base() const { return limbs_.base; }
@@ -47,7 +49,7 @@ class Accumulator {
   int growth_bits_ = 0;  // How far the sums may outgrow the terms.
   BitRange guess_;
   std::pmr::vector<Limb> storage_;
-  std::pmr::vector<Limb> sparse_storage_;  // A sparse section's integers, before they are spread.
+  std::pmr::vector<Limb> sparse_storage_;   // A sparse section's integers, before they are spread.
   std::pmr::vector<std::byte> whole_rows_;  // Planes whose rows are short on the wire.
 };
 

@@ -89,7 +89,9 @@ struct ElementMask {
     for (const uint64_t word : words) total += std::popcount(word);
     return total;
   }
-  bool test(size_t element) const { return (words[element / kWordBits] >> element % kWordBits & 1) != 0; }
+  bool test(size_t element) const {
+    return (words[element / kWordBits] >> element % kWordBits & 1) != 0;
+  }
 
   // Visits the elements whose bits are set, in ascending order.
   template <typename Visit>

@@ -124,7 +124,11 @@ size_t BlockSum<T>::write_rounded(std::byte* out) {
   const bool has_zeros = accumulator_.round(whole_rows ? out : padded);
   if (!whole_rows) std::memcpy(out, padded, count_ * sizeof(T));
 
-  if (has_zeros) minus_zeros().for_each([out](size_t i) { store(-T{0}, out, i); });
+  if (has_zeros) {
+    minus_zeros().for_each([out](size_t i) {
+      if (load<T>(out, i) == 0) store(-T{0}, out, i);
+    });
+  }
   plus_infinities_.for_each([out](size_t i) { store(Limits::infinity(), out, i); });
   minus_infinities_.for_each([&](size_t i) {
     store(plus_infinities_.test(i) ? Limits::quiet_NaN() : -Limits::infinity(), out, i);
@@ -158,7 +162,8 @@ std::optional<size_t> BlockSum<T>::write_sections(std::span<std::byte> out) {
   }
   header.write(out.data());
   std::byte* body = out.data() + SectionHeader::kBytes;
-  if (header.has(SectionHeader::kInfinities)) body = append(minus_infinities_, append(plus_infinities_, body));
+  if (header.has(SectionHeader::kInfinities))
+    body = append(minus_infinities_, append(plus_infinities_, body));
   if (header.has(SectionHeader::kMinusZeros)) body = append(negative_zeros, body);
   if (header.has(SectionHeader::kSparse)) {
     body = append(present, body);

@@ -140,7 +140,9 @@ void reduce_elementwise(Reduction reduction, size_t count, std::span<const Opera
                         std::byte* out) {
   const auto kernel = HWY_DYNAMIC_DISPATCH(kernel_for)(reduction.type, reduction.op);
   LC_CHECK(kernel != nullptr);
-  if (operands.size() <= kStreams || count * element_bytes(reduction.type) <= kCacheLineBytes * kStreams) return kernel(count, operands, out);
+  if (operands.size() <= kStreams ||
+      count * element_bytes(reduction.type) <= kCacheLineBytes * kStreams)
+    return kernel(count, operands, out);
 
   // A stretch of the output stays in cache while it takes in one group of operands after another.
   constexpr size_t kStretchBytes = 64 * kKiB;

@@ -7,15 +7,16 @@ namespace lc::sum {
 namespace {
 
 constexpr size_t kMostTwoTermElements = 7;
-// Enough for a hundred operands of ordinary data. Beyond that the heap is used.
-constexpr size_t kStackBytes = 24 * kKiB;
+// Enough for 64 operands of ordinary data. Beyond that the heap is used.
+constexpr size_t kStackBytes = 32 * kKiB;
 
 template <typename T>
 size_t block_capacity_bytes(size_t count, uint64_t ranks) {
   if (count == 0) return 0;
   const int width = kHighestBit<T> - kLowestBit<T> + std::bit_width(ranks) + 1;
   const SectionHeader all_masks{SectionHeader::kInfinities | SectionHeader::kMinusZeros};
-  const size_t packed = SectionHeader::kBytes + all_masks.mask_bytes() + PlaneLayout{width, count}.bytes();
+  const size_t packed =
+      SectionHeader::kBytes + all_masks.mask_bytes() + PlaneLayout{width, count}.bytes();
   const size_t verbatim = SectionHeader::kBytes + count * sizeof(T);
   return ranks <= packed / verbatim ? ranks * verbatim : packed;
 }
@@ -28,15 +29,17 @@ size_t capacity_bytes(size_t count, uint64_t ranks) {
 
 // Not inlined, so that small sums do without its large stack frame.
 template <typename T>
-[[gnu::noinline]] std::optional<size_t> sum_blocks(size_t count, std::span<const Operand> operands, Form out_form,
-                                 std::span<std::byte> out) {
+[[gnu::noinline]] std::optional<size_t> sum_blocks(size_t count, std::span<const Operand> operands,
+                                                   Form out_form, std::span<std::byte> out) {
   alignas(Limb) std::byte stack[kStackBytes];
   std::pmr::monotonic_buffer_resource memory(stack, sizeof stack);
   BlockSum<T> blocks(operands, &memory);
   size_t written = 0;
   for (size_t first = 0; first < count; first += kBlockElements) {
     if (!blocks.sum_next(count - first)) return std::nullopt;
-    const std::optional<size_t> bytes = out_form == Form::kRaw ? blocks.write_rounded(out.data() + written) : blocks.write_sections(out.subspan(written));
+    const std::optional<size_t> bytes = out_form == Form::kRaw
+                                            ? blocks.write_rounded(out.data() + written)
+                                            : blocks.write_sections(out.subspan(written));
     if (!bytes) return std::nullopt;
     written += *bytes;
   }
@@ -59,7 +62,8 @@ std::optional<size_t> sum(size_t count, std::span<const Operand> operands, Form 
 }  // namespace
 
 size_t exact_capacity_bytes(lc_type type, size_t count, uint64_t ranks) {
-  return type == LC_FLOAT64 ? capacity_bytes<double>(count, ranks) : capacity_bytes<float>(count, ranks);
+  return type == LC_FLOAT64 ? capacity_bytes<double>(count, ranks)
+                            : capacity_bytes<float>(count, ranks);
 }
 
 std::optional<size_t> sum_exactly(lc_type type, size_t count, std::span<const Operand> operands,

@@ -12,7 +12,8 @@ HWY_BEFORE_NAMESPACE();
 namespace lc::sum::HWY_NAMESPACE {
 
 template <typename T>
-constexpr RawKernels kRawKernels{std::numeric_limits<T>::digits, kHighestBit<T>, find<T>, split<T>, round<T>};
+constexpr RawKernels kRawKernels{std::numeric_limits<T>::digits, kHighestBit<T>, find<T>, split<T>,
+                                 round<T>};
 
 const Kernels* kernel_table() {
   static constexpr Kernels kKernels{kRawKernels<double>, kRawKernels<float>, unpack,

@@ -28,8 +28,9 @@ struct RawKernels {
   int digits;
   int highest_bit;
   ElementMask (*find)(const std::byte* block, size_t rows, Special special);
-  // Adds the blocks to the limbs or, if `overwrite`, to zero. Returns their range, which reaches above
-  // kHighestBit of the type if one is not finite. Unless the limbs cover it, they now hold nonsense.
+  // Adds the blocks to the limbs or, if `overwrite`, to zero. Returns their range, which reaches
+  // above kHighestBit of the type if one is not finite. Unless the limbs cover it, they now hold
+  // nonsense.
   BitRange (*split)(RawBlocks blocks, const Limbs& limbs, bool overwrite);
   // Writes the elements nearest to the integers, and may ruin the limbs. True if any is zero.
   bool (*round)(const Limbs& limbs, std::byte* out);

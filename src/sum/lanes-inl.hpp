@@ -33,7 +33,9 @@ HWY_INLINE int top_limb(const Limbs& limbs) {
 }
 
 // Vector stores may alias anything, so these take the limbs' address and not a Limbs in memory.
-HWY_INLINE Words get(const Limb& limb, size_t element) { return hn::Load(kWords, limb.of + element); }
+HWY_INLINE Words get(const Limb& limb, size_t element) {
+  return hn::Load(kWords, limb.of + element);
+}
 HWY_INLINE void put(Words words, Limb& limb, size_t element) {
   hn::Store(words, kWords, limb.of + element);
 }

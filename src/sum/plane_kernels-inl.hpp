@@ -14,7 +14,8 @@ namespace lc::sum::HWY_NAMESPACE {
 
 // Where a field lies: from bit `offset` of one limb, over `span` limbs, which is 1, 2 or 3.
 struct Place {
-  HWY_INLINE Place(const Limbs& limbs, unsigned position, unsigned bits) : ahead_bytes(limbs.ahead_bytes) {
+  HWY_INLINE Place(const Limbs& limbs, unsigned position, unsigned bits)
+      : ahead_bytes(limbs.ahead_bytes) {
     const int first = std::min<int>(position / kDigitBits, limbs.top());
     at = limbs.at + first;
     offset = position - first * kDigitBits;
@@ -42,7 +43,8 @@ template <int kSpan>
 HWY_INLINE Words get_field(Place place, size_t element) {
   Words field = shift_right<kSpan == 1>(get(place.at[0], element), place.offset);
   for (int j = 1; j < kSpan; ++j) {
-    field = hn::Or(field, hn::ShiftLeftSame(get(place.at[j], element), j * kDigitBits - place.offset));
+    field =
+        hn::Or(field, hn::ShiftLeftSame(get(place.at[j], element), j * kDigitBits - place.offset));
   }
   return field;
 }
@@ -120,12 +122,14 @@ HWY_INLINE void write_top(std::byte* plane, size_t rows, int bits, Place place, 
 
 template <int kSpan>
 HWY_INLINE void unpack_top(const std::byte* plane, size_t rows, int bits, Place place) {
-  read_top(plane, rows, bits, place, [=](Words field, size_t i) HWY_ATTR { add_field<kSpan, true>(field, place, i); });
+  read_top(plane, rows, bits, place,
+           [=](Words field, size_t i) HWY_ATTR { add_field<kSpan, true>(field, place, i); });
 }
 
 template <int kSpan>
 HWY_INLINE void pack_top(Place place, size_t rows, int bits, std::byte* plane) {
-  write_top(plane, rows, bits, place, [=](size_t i) HWY_ATTR { return get_field<kSpan>(place, i); });
+  write_top(plane, rows, bits, place,
+            [=](size_t i) HWY_ATTR { return get_field<kSpan>(place, i); });
 }
 
 // The last whole word and the top field usually share two limbs, and then take one pass together.

@@ -1,6 +1,7 @@
-// From raw elements to limbs. Each number is cut into digits: adding the top limb's pivot rounds off
-// the top digit, subtracting that digit leaves an exact remainder, and so on down. That is right only
-// if the limbs cover all the number's bits, so the range of bits is found in the same pass.
+// From raw elements to limbs. Each number is cut into digits: adding the top limb's pivot rounds
+// off the top digit, subtracting that digit leaves an exact remainder, and so on down. That is
+// right only if the limbs cover all the number's bits, so the range of bits is found in the same
+// pass.
 
 #if defined(LC_SUM_RAW_KERNELS) == defined(HWY_TARGET_TOGGLE)
 #ifdef LC_SUM_RAW_KERNELS
@@ -79,7 +80,8 @@ ElementMask find(const std::byte* block, size_t rows, Special special) {
   for (size_t i = 0; i < rows * kRowElements; i += kLanes) {
     const Doubles elements = load_elements<T>(block, i);
     auto found = hn::Eq(bits_of(elements), bits_of(hn::Set(kDoubles, wanted)));
-    if (special != Special::kMinusZero) found = hn::Or(found, hn::RebindMask(kWords, hn::IsNaN(elements)));
+    if (special != Special::kMinusZero)
+      found = hn::Or(found, hn::RebindMask(kWords, hn::IsNaN(elements)));
     if (!hn::AllFalse(kWords, found)) note(found, i, mask);
   }
   return mask;
@@ -94,7 +96,8 @@ HWY_INLINE Words take_digit(Doubles& rest, Doubles pivot) {
 
 // Keeps the limbs of kVectors vectors in registers while it goes through the blocks.
 template <typename T, int kLimbs, size_t kVectors>
-HWY_INLINE size_t split_in_registers(RawBlocks blocks, Limbs limbs, bool overwrite, size_t first, RangeFinder<T>& finder) {
+HWY_INLINE size_t split_in_registers(RawBlocks blocks, Limbs limbs, bool overwrite, size_t first,
+                                     RangeFinder<T>& finder) {
   Doubles pivots[kLimbs];
   Words starts[kLimbs];  // Cancel all the pivots' bits in advance.
   for (int j = 0; j < kLimbs; ++j) {
@@ -105,16 +108,19 @@ HWY_INLINE size_t split_in_registers(RawBlocks blocks, Limbs limbs, bool overwri
     Words sums[kVectors][kLimbs];
     for (size_t v = 0; v < kVectors; ++v) {
       for (int j = 0; j < kLimbs; ++j) {
-        sums[v][j] = overwrite ? starts[j] : hn::Add(starts[j], get(limbs.at[j], first + v * kLanes));
+        sums[v][j] =
+            overwrite ? starts[j] : hn::Add(starts[j], get(limbs.at[j], first + v * kLanes));
       }
     }
     for (const std::byte* block : blocks.each) {
       for (size_t v = 0; v < kVectors; ++v) {
         const size_t i = first + v * kLanes;
-        if (v * kLanes * sizeof(T) % kCacheLineBytes == 0) hwy::Prefetch(block + i * sizeof(T) + limbs.ahead_bytes);
+        if (v * kLanes * sizeof(T) % kCacheLineBytes == 0)
+          hwy::Prefetch(block + i * sizeof(T) + limbs.ahead_bytes);
         Doubles rest = load_elements<T>(block, i);
         finder.see(rest);
-        for (int j = kLimbs - 1; j >= 0; --j) sums[v][j] = hn::Add(sums[v][j], take_digit(rest, pivots[j]));
+        for (int j = kLimbs - 1; j >= 0; --j)
+          sums[v][j] = hn::Add(sums[v][j], take_digit(rest, pivots[j]));
       }
     }
     for (size_t v = 0; v < kVectors; ++v) {
@@ -129,7 +135,8 @@ BitRange split_into_few(RawBlocks blocks, const Limbs& limbs, bool overwrite) {
   constexpr size_t kVectors = kLanes == kRowElements ? 4 : 2;  // As the registers allow.
   RangeFinder<T> finder;
   const size_t done = split_in_registers<T, kLimbs, kVectors>(blocks, limbs, overwrite, 0, finder);
-  if (done < limbs.rows * kRowElements) split_in_registers<T, kLimbs, 1>(blocks, limbs, overwrite, done, finder);
+  if (done < limbs.rows * kRowElements)
+    split_in_registers<T, kLimbs, 1>(blocks, limbs, overwrite, done, finder);
   return finder.range();
 }
 
@@ -165,10 +172,14 @@ template <typename T>
 BitRange split(RawBlocks blocks, const Limbs& limbs, bool overwrite) {
   if (blocks.mask_non_finite) return split_into_any<T, true>(blocks, limbs, overwrite);
   switch (limbs.count) {
-    case 1: return split_into_few<T, 1>(blocks, limbs, overwrite);
-    case 2: return split_into_few<T, 2>(blocks, limbs, overwrite);
-    case 3: return split_into_few<T, 3>(blocks, limbs, overwrite);
-    default: return split_into_any<T, false>(blocks, limbs, overwrite);
+    case 1:
+      return split_into_few<T, 1>(blocks, limbs, overwrite);
+    case 2:
+      return split_into_few<T, 2>(blocks, limbs, overwrite);
+    case 3:
+      return split_into_few<T, 3>(blocks, limbs, overwrite);
+    default:
+      return split_into_any<T, false>(blocks, limbs, overwrite);
   }
 }
 

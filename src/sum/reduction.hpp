@@ -38,15 +38,18 @@ std::string_view name_of(lc_op op);
 // The kernels chosen for this processor: "AVX-512", "AVX2", "portable", and so on.
 std::string_view kernel_set();
 
-// The most that a partial of `count` elements can take if it stands for `ranks` raw vectors.
+// The most that a partial of `count` elements can take if it stands for `ranks` raw vectors. That
+// is never more than those vectors, with four bytes for every 256 elements of each, nor much more
+// than 270 bytes an element. Ordinary data takes 8 to 11.
 size_t partial_capacity_bytes(Reduction reduction, size_t count, uint64_t ranks);
 
 // Reduces one or more operands of `count` elements, in one pass, into `out`, which overlaps none
 // of them. A raw output is the final result, rounded once. Returns the bytes written, or nothing
 // if an operand is malformed or `out` is too small.
 //
-// Ignores the caller's floating-point environment and leaves it unchanged. Stays inside its
-// buffers even if an operand changes meanwhile, as a failed rank's may.
+// Uses up to 40 KiB of stack, and the heap only for very many operands or a vast range of
+// magnitudes. Ignores the caller's floating-point environment and leaves it unchanged. Stays inside
+// its buffers even if an operand changes meanwhile, as a failed rank's may.
 std::optional<size_t> combine(Reduction reduction, size_t count, std::span<const Operand> operands,
                               Form out_form, std::span<std::byte> out);
 

@@ -9,7 +9,7 @@
 //   - the elements that have an integer below, as a mask, if flagged; otherwise all have one;
 //   - integers of `width` bits in two's complement, which count units of 2^base.
 // The integers are cut into *fields*, lowest first: as many of 64 bits as leave a top field of 1 to
-// 64, which is widened to a multiple of four. Each field has its own *plane* of rows of eight
+// 64, which is widened to a multiple of two. Each field has its own *plane* of rows of eight
 // words. Column c of a plane is a stream of bits, most significant first, with the field of
 // integers c, c + 8, c + 16 and so on. So a vector unit packs and unpacks with shifts alone. If
 // there are fewer than eight integers, the rows are only that long.
@@ -61,7 +61,7 @@ struct SectionHeader {
 
 // The planes of a packed section.
 struct PlaneLayout {
-  // Four bits from each row of a whole block fill one word.
+  // This many bits from each row of a whole block fill one word.
   static constexpr int kGranuleBits = kWordBits / rows_of(kBlockElements);
 
   int width;

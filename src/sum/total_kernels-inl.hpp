@@ -42,7 +42,9 @@ uint64_t bits_in_use(const Limbs& limbs, int limb) {
   Words all = hn::Zero(kWords);
   for (size_t i = 0; i < limbs.rows * kRowElements; i += kLanes) {
     const Words words = get(limbs.at[limb], i);
-    all = hn::Or(all, kOfMagnitude ? digit_of(hn::Xor(words, sign_of(get(limbs.at[limbs.top()], i)))) : words);
+    all =
+        hn::Or(all, kOfMagnitude ? digit_of(hn::Xor(words, sign_of(get(limbs.at[limbs.top()], i))))
+                                 : words);
   }
   return or_of_lanes(all);
 }
@@ -76,10 +78,14 @@ Extent normalise_limbs(const Limbs& limbs) {
 
 inline Extent normalise(const Limbs& limbs) {
   switch (limbs.count) {
-    case 1: return normalise_limbs<1>(limbs);
-    case 2: return normalise_limbs<2>(limbs);
-    case 3: return normalise_limbs<3>(limbs);
-    default: return normalise_limbs<kAnyLimbs>(limbs);
+    case 1:
+      return normalise_limbs<1>(limbs);
+    case 2:
+      return normalise_limbs<2>(limbs);
+    case 3:
+      return normalise_limbs<3>(limbs);
+    default:
+      return normalise_limbs<kAnyLimbs>(limbs);
   }
 }
 
@@ -97,7 +103,9 @@ HWY_INLINE Doubles value_of(Words limb, int unit) {
 }
 
 // What `sum`, the rounded a + b, falls short by. `a` must be a multiple of b's last bit.
-HWY_INLINE Doubles error_of(Doubles a, Doubles b, Doubles sum) { return hn::Sub(b, hn::Sub(sum, a)); }
+HWY_INLINE Doubles error_of(Doubles a, Doubles b, Doubles sum) {
+  return hn::Sub(b, hn::Sub(sum, a));
+}
 
 // a + b with its last bit set if it is inexact, so that a second rounding, to float, is right.
 HWY_INLINE Doubles add_to_odd(Doubles a, Doubles b) {
@@ -129,7 +137,8 @@ HWY_INLINE Doubles nearest(Limbs limbs, size_t element) {
   }
   if (top > 1) {
     const Words step = hn::Or(sign_of(bits_of(tail)), hn::Set(kWords, 1));
-    tail = doubles_of(hn::Add(bits_of(tail), hn::IfThenZeroElse(hn::Eq(sticky, hn::Zero(kWords)), step)));
+    tail = doubles_of(
+        hn::Add(bits_of(tail), hn::IfThenZeroElse(hn::Eq(sticky, hn::Zero(kWords)), step)));
   }
   return std::is_same_v<T, float> ? add_to_odd(head, tail) : hn::Add(head, tail);
 }
@@ -141,7 +150,8 @@ HWY_INLINE void store_elements(Doubles doubles, std::byte* out) {
   } else {
 #if HWY_TARGET == HWY_SCALAR || HWY_TARGET == HWY_EMU128
     // Here Highway's conversion stops at the largest float instead of overflowing.
-    for (size_t i = 0; i < kLanes; ++i) store(static_cast<float>(hn::ExtractLane(doubles, i)), out, i);
+    for (size_t i = 0; i < kLanes; ++i)
+      store(static_cast<float>(hn::ExtractLane(doubles, i)), out, i);
 #else
     const hn::Rebind<float, decltype(kDoubles)> floats;
     hn::StoreU(hn::DemoteTo(floats, doubles), floats, reinterpret_cast<float*>(out));
@@ -164,10 +174,14 @@ bool round_limbs(Limbs limbs, std::byte* out) {
 template <typename T>
 bool round(const Limbs& limbs, std::byte* out) {
   switch (limbs.count) {
-    case 1: return round_limbs<T, 1>(limbs, out);
-    case 2: return round_limbs<T, 2>(limbs, out);
-    case 3: return round_limbs<T, 3>(limbs, out);
-    default: return round_limbs<T, kAnyLimbs>(limbs, out);
+    case 1:
+      return round_limbs<T, 1>(limbs, out);
+    case 2:
+      return round_limbs<T, 2>(limbs, out);
+    case 3:
+      return round_limbs<T, 3>(limbs, out);
+    default:
+      return round_limbs<T, kAnyLimbs>(limbs, out);
   }
 }
 

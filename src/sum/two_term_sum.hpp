@@ -1,11 +1,11 @@
 #pragma once
 
-// A short cut for a few elements, where setting up a block costs more than summing. Each sum is kept
-// as two floats: the rounded sum, and the sum of the rounding errors. That is exact unless adding up
-// the errors rounds too, which is checked; the caller then takes the general path. A partial is
-// one or two verbatim sections.
+// A short cut for a few elements, where setting up a block costs more than summing. Each sum is
+// kept as two floats: the rounded sum, and the sum of the rounding errors. That is exact unless
+// adding up the errors rounds too, which is checked; the caller then takes the general path. A
+// partial is one or two verbatim sections.
 
-#include <array>
+#include <algorithm>
 #include <cmath>
 
 #include "sum/reduction.hpp"
@@ -16,6 +16,8 @@ namespace lc::sum {
 template <typename T, size_t kCount>
 class TwoTermSum {
  public:
+  TwoTermSum() { std::ranges::fill(high_, -T{0}); }
+
   // False unless the operands are well formed and verbatim, and two terms hold their sums.
   bool add(std::span<const Operand> operands) {
     for (const Operand& operand : operands) {
@@ -45,7 +47,8 @@ class TwoTermSum {
   }
 
  private:
-  using Terms = std::array<T, kCount>;
+  // Not a std::array, which GCC would keep in an integer register.
+  using Terms = T[kCount];
   static constexpr size_t kSectionBytes = SectionHeader::kBytes + sizeof(Terms);
 
   // Knuth's TwoSum: adds `term` to `sum`, and returns the rounding error.
@@ -77,16 +80,10 @@ class TwoTermSum {
     SectionHeader header{SectionHeader::kVerbatim};
     header.set(SectionHeader::kMore, more);
     header.write(out);
-    store(terms, out + SectionHeader::kBytes);
+    for (size_t i = 0; i < kCount; ++i) store(terms[i], out + SectionHeader::kBytes, i);
   }
 
-  static constexpr Terms minus_zeros() {
-    Terms terms;
-    terms.fill(-T{0});
-    return terms;
-  }
-
-  Terms high_ = minus_zeros();
+  Terms high_;
   Terms low_{};
   Terms lost_{};
 };

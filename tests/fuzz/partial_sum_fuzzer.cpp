@@ -1,17 +1,59 @@
-// Gives combine() arbitrary bytes as a partial sum. It must stay inside its buffers.
+// Gives combine() arbitrary bytes as a partial sum. It must stay inside its buffers; and if it
+// accepts them, every kernel set must read the same sum, before and after encoding it again.
 
+#include <hwy/targets.h>
+
+#include "base/check.hpp"
 #include "base/wire.hpp"
 #include "sum/reduction.hpp"
 
+namespace lc::sum {
+namespace {
+
+using Result = std::optional<Bytes>;
+
+Result combined(Reduction reduction, size_t count, std::span<const Operand> operands, Form form) {
+  Bytes out(form == Form::kRaw ? count * element_bytes(reduction.type)
+                               : partial_capacity_bytes(reduction, count, ~uint64_t{0}));
+  const std::optional<size_t> bytes = combine(reduction, count, operands, form, out);
+  if (!bytes) return std::nullopt;
+  return Bytes(out.begin(), out.begin() + *bytes);
+}
+
+Result checked_sum(Reduction reduction, size_t count, std::span<const Operand> operands) {
+  Result direct = combined(reduction, count, operands, Form::kRaw);
+  if (const Result partial = combined(reduction, count, operands, Form::kPartial)) {
+    // The sum of made-up sections may be too large to be accepted in its turn.
+    const Result again = combined(reduction, count, {{{Form::kPartial, *partial}}}, Form::kRaw);
+    LC_CHECK(direct && (!again || again == direct));
+  }
+  return direct;
+}
+
+void fuzz(WireReader in) {
+  const auto choices = in.get<uint8_t>();
+  const Reduction reduction{(choices & 1) == 0 ? LC_FLOAT64 : LC_FLOAT32, LC_SUM};
+  const size_t count = in.get<uint8_t>() + ((choices & 2) == 0 ? 0 : 200);
+  std::vector<Operand> operands;
+  if ((choices & 4) != 0)
+    operands.push_back({Form::kRaw, in.get_raw(count * element_bytes(reduction.type))});
+  if ((choices & 8) != 0) operands.push_back({Form::kPartial, in.get_raw(4 * in.get<uint8_t>())});
+  operands.push_back({Form::kPartial, in.rest()});
+
+  static const std::vector<int64_t> targets = hwy::SupportedAndGeneratedTargets();
+  std::vector<Result> results;
+  for (const int64_t target : targets) {
+    hwy::SetSupportedTargetsForTest(target);
+    results.push_back(checked_sum(reduction, count, operands));
+    LC_CHECK(results.back() == results.front());
+  }
+}
+
+}  // namespace
+}  // namespace lc::sum
+
 // NOLINTNEXTLINE(readability-identifier-naming): libFuzzer chooses the name.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  using namespace lc::sum;
-  lc::WireReader in(std::as_bytes(std::span(data, size)));
-  const Reduction reduction{in.get<uint8_t>() % 2 == 0 ? LC_FLOAT64 : LC_FLOAT32, LC_SUM};
-  const size_t count = in.get<uint8_t>();
-  const std::array operands{Operand{Form::kPartial, in.rest()}};
-  lc::Bytes out(partial_capacity_bytes(reduction, count, 1));
-  for (const Form form : {Form::kRaw, Form::kPartial})
-    combine(reduction, count, operands, form, out);
+  lc::sum::fuzz(lc::WireReader(std::as_bytes(std::span(data, size))));
   return 0;
 }

@@ -145,9 +145,23 @@ TEST_P(Elementwise, ASingleOperandIsMadeCanonical) {
 TEST_P(Elementwise, PlainSumsAddInTheOrderGiven) {
   const Reduction plain{LC_FLOAT64, LC_SUM, false};
   Inputs<double> inputs;
-  for (const double term : {1.0, 1e100, -1e100, 2.0}) inputs.emplace_back(99, term);
+  for (const double term : {1.0, 1e100, 3.0, 4.0, 5.0, 6.0, 7.0, 8.0, -1e100, 2.0})
+    inputs.emplace_back(99, term);
   const OwnedOperand total = combined(plain, 99, raw_operands(inputs), Form::kPartial);
   EXPECT_EQ(elements_of<double>(total), std::vector(99, 2.0));
+}
+
+TEST_P(Elementwise, ManyLongOperandsAllCountOnce) {
+  constexpr size_t kCount = 17'001;
+  for (const uint64_t ranks : {8, 9, 16, 17, 30}) {
+    Inputs<uint64_t> inputs(ranks, std::vector<uint64_t>(kCount));
+    std::vector<uint64_t> expected(kCount);
+    for (std::vector<uint64_t>& input : inputs) {
+      for (size_t i = 0; i < kCount; ++i) expected[i] += input[i] = random_();
+    }
+    const OwnedOperand total = combined({LC_UINT64}, kCount, raw_operands(inputs), Form::kRaw);
+    EXPECT_EQ(elements_of<uint64_t>(total), expected) << ranks << " ranks";
+  }
 }
 
 TEST_P(Elementwise, WrongSizesAndUndefinedReductionsAreRefused) {

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "sum/block.hpp"
 #include "sum/grouping.hpp"
 #include "support/hostile_values.hpp"
 
@@ -45,7 +46,7 @@ class ExactSum : public OnEveryTarget {
   // The expected value is written by hand, so this checks the oracle too.
   template <typename T>
   void check_known(const std::vector<T>& terms, T total) {
-    for (const size_t count : {1, 19, 300}) {
+    for (const size_t count : {1, 19, 600}) {
       Inputs<T> inputs;
       for (const T term : terms) inputs.emplace_back(count, term);
       ASSERT_EQ(test::first_difference(test::exact_sum(inputs), std::vector(count, total)), "");
@@ -90,7 +91,7 @@ TEST_P(ExactSum, HostileValuesMatchTheOracle) {
   for (const Hostility hostility : test::kHostilities) {
     for (int round = 0; round < 60 && !HasFailure(); ++round) {
       const size_t ranks = 1 + random_() % (round % 4 == 0 ? 40 : 6);
-      const size_t count = 1 + random_() % (round % 3 == 0 ? 12 : 500);
+      const size_t count = 1 + random_() % (round % 3 == 0 ? 12 : 900);
       check_hostile<double>(hostility, ranks, count);
       check_hostile<float>(hostility, ranks, count);
     }
@@ -98,18 +99,52 @@ TEST_P(ExactSum, HostileValuesMatchTheOracle) {
 }
 
 TEST_P(ExactSum, EveryLengthWorks) {
-  for (size_t count = 0; count <= 270 && !HasFailure(); ++count) {
+  for (size_t count = 0; count <= 530 && !HasFailure(); ++count) {
     check_hostile<double>(Hostility::kPatchwork, 5, count);
     check_hostile<float>(Hostility::kPatchwork, 5, count);
   }
 }
 
-TEST_P(ExactSum, ThousandsOfOperandsInOneCallDoNotOverflow) {
-  for (const double value : {std::nextafter(2.0, 0.0), -std::nextafter(2.0, 0.0)}) {
-    Inputs<double> inputs(70'000, std::vector(17, value));
-    inputs[0].assign(17, 0x1.0000000000001p-20);
-    const OwnedOperand total = combined(kSum<double>, 17, raw_operands(inputs), Form::kRaw);
-    EXPECT_EQ(test::first_difference(elements_of<double>(total), test::exact_sum(inputs)), "");
+TEST_P(ExactSum, TheWorkloadsDataMatchesTheOracle) {
+  for (const std::string_view name : workload::kDataKindNames) {
+    for (const size_t ranks : {2, 7, 16, 300}) {
+      SCOPED_TRACE(fmt::format("{} ranks of {}", ranks, name));
+      check(workload_inputs<double>(*workload::data_kind_named(name), ranks, 1003, random_()));
+      check(workload_inputs<float>(*workload::data_kind_named(name), ranks, 1003, random_()));
+    }
+  }
+}
+
+// Each block's range of bits is guessed from the one before. Here it is just inside or just outside
+// every edge that the limbs may have had.
+TEST_P(ExactSum, ABlockMayBeUnlikeTheOneBefore) {
+  constexpr size_t kCount = 2 * kBlockElements;
+  for (int exponent = -110; exponent <= 60; ++exponent) {
+    for (const double sign : {1.0, -1.0}) {
+      Inputs<double> inputs(3, std::vector(kCount, sign * std::nextafter(2.0, 0.0)));
+      for (std::vector<double>& input : inputs) input.back() = std::ldexp(input.back(), exponent);
+      check(inputs, 4);
+    }
+  }
+}
+
+// Every term has the same, largest, digits, at every alignment to the limbs, near overflow or not.
+TEST_P(ExactSum, VeryManyOperandsInOneCallDoNotOverflowALimb) {
+  constexpr size_t kRanks = 70'000;
+  constexpr size_t kCount = 48;
+  for (const int exponent : {0, 950}) {
+    std::vector<double> input(kCount);
+    for (size_t i = 0; i < kCount; ++i) input[i] = std::ldexp(0x1.fffff7fffffffp0, exponent + i);
+    std::vector<double> expected = input;
+    for (double& total : expected) total *= kRanks;  // Exact, and rounded once.
+
+    const std::vector<OwnedOperand> pair = raw_operands<double>({input, input});
+    const OwnedOperand partial = combined(kSum<double>, kCount, pair, Form::kPartial);
+    for (const OwnedOperand& operand : {pair[0], partial}) {
+      const std::vector operands(kRanks / operand.ranks, operand);
+      const OwnedOperand total = combined(kSum<double>, kCount, operands, Form::kRaw);
+      EXPECT_EQ(test::first_difference(elements_of<double>(total), expected), "");
+    }
   }
 }
 

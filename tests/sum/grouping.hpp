@@ -10,6 +10,7 @@
 
 #include "sum/reduction.hpp"
 #include "support/oracle.hpp"
+#include "workload/inputs.hpp"
 
 namespace lc::sum {
 
@@ -24,6 +25,17 @@ class OnEveryTarget : public testing::TestWithParam<int64_t> {
 #define LC_ON_EVERY_TARGET(suite)                                                             \
   INSTANTIATE_TEST_SUITE_P(On, suite, testing::ValuesIn(hwy::SupportedAndGeneratedTargets()), \
                            [](const auto& target) { return hwy::TargetName(target.param); })
+
+template <typename T>
+test::Inputs<T> workload_inputs(workload::DataKind kind, size_t ranks, size_t count,
+                                uint64_t seed) {
+  const workload::Inputs source(kind, seed);
+  test::Inputs<T> inputs(ranks, std::vector<T>(count));
+  for (Rank rank = 0; rank < ranks; ++rank) {
+    for (size_t i = 0; i < count; ++i) inputs[rank][i] = static_cast<T>(source.draw(rank, i));
+  }
+  return inputs;
+}
 
 // An operand that is misaligned at will, and ends where its allocation does, so that a sanitizer
 // sees any read beyond it.
