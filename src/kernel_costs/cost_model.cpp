@@ -88,7 +88,12 @@ Calibration measure_costs(workload::DataKind kind) {
 
 CostModel recorded_costs(workload::DataKind kind) {
   // In the order of DataKind.
-  constexpr std::array<CostModel, 4> kRecorded{{}};
+  constexpr std::array<CostModel, 4> kRecorded{{
+      {0.746, 0.000, 0.132, 0.380, 0.000, 0.100, 0.707, 0.327, 22.6, 4.5},
+      {0.844, 0.000, 0.154, 0.625, 1.816, 0.000, 0.780, 0.223, 0.0, 27.9},
+      {0.624, 0.335, 0.032, 0.905, 0.452, 0.159, 0.642, 0.163, 20.9, 5.6},
+      {0.644, 1.009, 0.000, 0.784, 1.666, 0.000, 0.739, 0.056, 20.8, 6.1},
+  }};
   return kRecorded.at(static_cast<size_t>(kind));
 }
 
