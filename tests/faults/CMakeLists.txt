@@ -1,0 +1,24 @@
+find_package(CLI11 REQUIRED)
+find_package(nlohmann_json REQUIRED)
+find_package(ZLIB REQUIRED)
+find_package(Python3 3.10 REQUIRED COMPONENTS Interpreter)
+
+add_executable(fault_client client/call.cpp client/history.cpp client/load.cpp client/main.cpp
+                            client/payload.cpp client/player.cpp client/process.cpp)
+set_target_properties(fault_client PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+target_include_directories(fault_client PRIVATE ${PROJECT_SOURCE_DIR}/tests
+                                                ${PROJECT_SOURCE_DIR}/src)
+target_link_libraries(fault_client PRIVATE latecomer CLI11::CLI11 fmt::fmt
+                                           nlohmann_json::nlohmann_json Threads::Threads ZLIB::ZLIB)
+add_dependencies(fault_client latecomer_cli)
+
+add_test(NAME faults.checker
+         COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/check_test.py)
+set_tests_properties(faults.checker PROPERTIES LABELS faults TIMEOUT 300 PROCESSORS 4
+                                               ENVIRONMENT BUILD_FOLDER=${PROJECT_BINARY_DIR})
+
+# It fills the machine by itself, and judges deadlines.
+add_test(NAME faults.real_processes
+         COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/drive.py
+                 --build ${PROJECT_BINARY_DIR} --faults 100)
+set_tests_properties(faults.real_processes PROPERTIES LABELS faults TIMEOUT 1800 RUN_SERIAL ON)

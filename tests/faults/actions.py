@@ -1,0 +1,130 @@
+"""The things that can be done to a running job. Each is played by a thread of its own."""
+
+import json
+import signal
+import time
+from dataclasses import dataclass
+
+
+def log_fault(job, kind, start, in_effect, lasted=False, **who):
+    entry = {"kind": kind, "start": start, "in_effect": in_effect, **who}
+    if lasted:
+        entry["end"] = time.time()
+    with open(job.folder / "faults.jsonl", "a") as log:
+        log.write(json.dumps(entry) + "\n")
+
+
+def _timed(function, *arguments):
+    """Returns the times before and after, and the result."""
+    start = time.time()
+    result = function(*arguments)
+    return start, time.time(), result
+
+
+@dataclass
+class Kill:
+    ranks: list
+    after_s: float = 0.0
+
+    def play(self, job):
+        start, in_effect, _ = _timed(job.signal, self.ranks, signal.SIGKILL)
+        log_fault(job, "kill", start, in_effect, ranks=self.ranks)
+
+
+@dataclass
+class KillLaunchers:
+    """Only the launchers get the signal. Their ranks must not outlive them."""
+
+    nodes: list
+    after_s: float = 0.0
+
+    def play(self, job):
+        start = time.time()
+        for node in self.nodes:
+            job.launchers[node if job.lab else 0].kill()
+        log_fault(job, "kill", start, time.time(), nodes=self.nodes)
+
+
+@dataclass
+class Pause:
+    ranks: list
+    seconds: float
+    after_s: float = 0.0
+
+    def play(self, job):
+        start, in_effect, _ = _timed(job.signal, self.ranks, signal.SIGSTOP)
+        time.sleep(self.seconds)
+        job.signal(self.ranks, signal.SIGCONT)
+        log_fault(job, "pause", start, in_effect, lasted=True, ranks=self.ranks)
+
+
+@dataclass
+class Cut:
+    nodes: list
+    others: list
+    seconds: float
+    one_way: bool = False
+    after_s: float = 0.0
+
+    def play(self, job):
+        start, in_effect, cut = _timed(job.lab.cut, self.nodes, self.others, not self.one_way)
+        time.sleep(self.seconds)
+        job.lab.heal(cut)
+        log_fault(job, "cut", start, in_effect, lasted=True, nodes=self.nodes, others=self.others,
+                  one_way=self.one_way)
+
+
+@dataclass
+class Restart:
+    """Kills a rank, and starts another process with the same environment, secret and all."""
+
+    rank: int
+    delay_s: float
+    after_s: float = 0.0
+
+    def play(self, job):
+        environment = job.environment_of(self.rank)
+        Kill([self.rank]).play(job)
+        time.sleep(self.delay_s)
+        job.restart_rank(self.rank, environment)
+
+
+@dataclass
+class Reboot:
+    """Kills a node's launcher, and runs the same command again."""
+
+    node: int
+    delay_s: float
+    after_s: float = 0.0
+
+    def play(self, job):
+        KillLaunchers([self.node]).play(job)
+        time.sleep(self.delay_s)
+        job.launch_node(self.node, "--restarted")
+
+
+@dataclass
+class Trap:
+    """Ranks signal themselves shortly after entering a phase. With no `pause_s`, they die."""
+
+    phase: str
+    ranks: list
+    delay_us: int
+    pause_s: float | None
+
+    def arguments(self):
+        return ["--trap", self.phase, "--trap-ranks", ",".join(map(str, self.ranks)),
+                "--trap-us", self.delay_us,
+                "--trap-signal", int(signal.SIGSTOP if self.pause_s else signal.SIGKILL)]
+
+    def watch(self, job, rank):
+        """Returns whether the rank reached the phase."""
+        event = job.await_event(rank, "trap")
+        if event:
+            due = event["due_ns"] / 1e9
+            if self.pause_s:
+                time.sleep(max(0, due + self.pause_s - time.time()))
+                job.signal([rank], signal.SIGCONT)
+            log_fault(job, "pause" if self.pause_s else "kill", due, due, bool(self.pause_s),
+                      ranks=[rank])
+        return event is not None

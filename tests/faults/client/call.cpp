@@ -1,0 +1,186 @@
+#include "faults/client/call.hpp"
+
+#include <algorithm>
+#include <stdexcept>
+
+namespace lc::faults {
+namespace {
+
+constexpr int kSealValue = 77;
+
+void require(lc_status status) {
+  if (status != LC_OK) throw std::runtime_error(lc_last_error());
+}
+
+// Calls the blocking or the request form of a collective.
+template <typename Blocking, typename Nonblocking, typename... Args>
+lc_status either(Blocking blocking, Nonblocking nonblocking, lc_request** request, Args... args) {
+  return request == nullptr ? blocking(args...) : nonblocking(args..., request);
+}
+
+}  // namespace
+
+Call::Call(lc_comm* comm, const Payload& payload, Shape shape)
+    : comm_(comm),
+      payload_(payload),
+      shape_(shape),
+      rank_(lc_comm_rank(comm)),
+      size_(lc_comm_size(comm)) {
+  const uint64_t words = shape.words;
+  switch (shape.kind) {
+    case Kind::kSum:
+    case Kind::kReduce:
+    case Kind::kReduceScatter:
+      own_terms_.resize(shape.kind == Kind::kReduceScatter ? words * size_ : words);
+      terms_ = own_terms_;
+      sums_.resize(words);
+      break;
+    case Kind::kSumInPlace:
+      sums_.resize(words);
+      terms_ = sums_;
+      break;
+    case Kind::kSumShared: {
+      void* buffer = nullptr;
+      require(lc_alloc(comm, words * sizeof(double), &buffer));
+      terms_ = {static_cast<double*>(buffer), words};
+      break;
+    }
+    case Kind::kHalo:
+      sent_.resize(kNeighbours * (words + kNeighbours));
+      received_.resize(sent_.size());
+      break;
+    default:
+      sent_.resize(words);
+      received_.resize(shape.kind == Kind::kAllgather ? words * size_ : words);
+  }
+}
+
+Call::~Call() {
+  release();
+  if (shape_.kind == Kind::kSumShared) require(lc_free(comm_, terms_.data()));
+}
+
+void Call::release() {
+  if (shared_result_ != nullptr) require(lc_release(comm_, shared_result_));
+  shared_result_ = nullptr;
+}
+
+// The ranks lie on a helix, which is a periodic three-dimensional grid for any number of them.
+int Call::neighbour(int direction) const {
+  int side = 1;
+  while (side * side * side < size_) ++side;
+  const int distance = std::array{1, side, side * side}[direction / 2] % size_;
+  return (rank_ + (direction % 2 == 0 ? distance : size_ - distance)) % size_;
+}
+
+std::span<uint64_t> Call::halo_block(std::vector<uint64_t>& words, int direction) const {
+  return std::span(words).subspan(direction * (shape_.words + kNeighbours),
+                                  shape_.words + direction);
+}
+
+std::span<const double> Call::shared_result() const {
+  return {static_cast<const double*>(shared_result_), shape_.words};
+}
+
+void Call::prepare(uint32_t number, bool vote) {
+  release();
+  number_ = number;
+  payload_.write_terms(number, rank_, terms_);
+  if (kind() == Kind::kVote) sent_[0] = vote;
+  if (kind() == Kind::kAllgather) payload_.write_block(number, rank_, 0, sent_);
+  if (kind() == Kind::kBroadcast) payload_.write_block(number, rank_, 0, received_);
+  for (int direction = 0; kind() == Kind::kHalo && direction < kNeighbours; ++direction) {
+    payload_.write_block(number, rank_, direction, halo_block(sent_, direction));
+  }
+}
+
+lc_status Call::issue_halo(lc_request** request) {
+  std::array<lc_halo_send, kNeighbours> sends;
+  std::array<lc_halo_receive, kNeighbours> receives;
+  for (int direction = 0; direction < kNeighbours; ++direction) {
+    const auto out = halo_block(sent_, direction);
+    const auto in = halo_block(received_, direction);
+    sends[direction] = {neighbour(direction), out.data(), out.size_bytes()};
+    receives[direction] = {neighbour(direction ^ 1), in.data(), in.size_bytes()};
+  }
+  return either(lc_halo, lc_ihalo, request, comm_, sends.data(), sends.size(), receives.data(),
+                receives.size());
+}
+
+lc_status Call::issue(lc_request** request) {
+  const uint64_t words = shape_.words;
+  switch (kind()) {
+    case Kind::kSum:
+    case Kind::kSumInPlace:
+      return either(lc_allreduce, lc_iallreduce, request, comm_, terms_.data(), sums_.data(), words,
+                    LC_FLOAT64, LC_SUM);
+    case Kind::kSumShared:
+      return either(lc_allreduce_shared, lc_iallreduce_shared, request, comm_, terms_.data(),
+                    &shared_result_, words, LC_FLOAT64, LC_SUM);
+    case Kind::kReduce:
+      return either(lc_reduce, lc_ireduce, request, comm_, terms_.data(), sums_.data(), words,
+                    LC_FLOAT64, LC_SUM, root());
+    case Kind::kReduceScatter:
+      return either(lc_reduce_scatter, lc_ireduce_scatter, request, comm_, terms_.data(),
+                    sums_.data(), words, LC_FLOAT64, LC_SUM);
+    case Kind::kHalo:
+      return issue_halo(request);
+    case Kind::kBroadcast:
+      return either(lc_broadcast, lc_ibroadcast, request, comm_, received_.data(), words, LC_UINT64,
+                    root());
+    case Kind::kAllgather:
+      return either(lc_allgather, lc_iallgather, request, comm_, sent_.data(), received_.data(),
+                    words, LC_UINT64);
+    case Kind::kVote:
+      return either(lc_allreduce, lc_iallreduce, request, comm_, sent_.data(), received_.data(),
+                    words, LC_UINT64, LC_MAX);
+    default:
+      return either(lc_barrier, lc_ibarrier, request, comm_);
+  }
+}
+
+uint32_t Call::digest(uint32_t so_far) {
+  switch (kind()) {
+    case Kind::kSumShared:
+      shared_digest_ = digest_sums(0, shared_result());
+      return digest_word(so_far, shared_digest_);
+    case Kind::kReduce:
+      return rank_ == root() ? digest_word(so_far, digest_sums(0, sums_)) : so_far;
+    case Kind::kVote:
+      return digest_word(so_far, received_[0]);
+    case Kind::kBarrier:
+      return so_far;
+    case Kind::kHalo:
+    case Kind::kBroadcast:
+    case Kind::kAllgather:
+      return digest_word(so_far, digest_blocks());
+    default:
+      return digest_word(so_far, digest_sums(0, sums_));
+  }
+}
+
+uint32_t Call::digest_blocks() {
+  uint32_t digest = 0;
+  const size_t blocks = kind() == Kind::kHalo ? kNeighbours : received_.size() / shape_.words;
+  for (size_t block = 0; block < blocks; ++block) {
+    digest = digest_block(digest, kind() == Kind::kHalo ? halo_block(received_, block)
+                                                        : std::span(received_).subspan(
+                                                              block * shape_.words, shape_.words));
+  }
+  return digest;
+}
+
+void Call::seal() {
+  std::ranges::fill(sums_, kSealValue);
+  std::ranges::fill(received_, kSealValue);
+  sealed_ = true;
+}
+
+bool Call::untouched() const {
+  if (shared_result_ != nullptr) return digest_sums(0, shared_result()) == shared_digest_;
+  const auto holds_seal = [](auto value) { return value == kSealValue; };
+  return !sealed_ ||
+         (std::ranges::all_of(sums_, holds_seal) && std::ranges::all_of(received_, holds_seal));
+}
+
+}  // namespace lc::faults

@@ -1,0 +1,56 @@
+#include "faults/client/load.hpp"
+
+namespace lc::faults {
+namespace {
+
+// In the order of Kind.
+constexpr const char* kKindNames[] = {"sum",  "sum",       "sum",       "reduce",  "reduce_scatter",
+                                      "halo", "broadcast", "allgather", "barrier", "vote",
+                                      "split"};
+
+std::vector<Shape> md_step(const Options& options) {
+  const Kind vector = options.buffers == "shared"     ? Kind::kSumShared
+                      : options.buffers == "in-place" ? Kind::kSumInPlace
+                                                      : Kind::kSum;
+  return {
+      {Kind::kHalo, options.halo_bytes / 8}, {Kind::kSum, 1}, {vector, options.vector_bytes / 8}};
+}
+
+// Each collective both small and large, since the two may travel differently.
+std::vector<Shape> other_collectives() {
+  return {{Kind::kBarrier},         {Kind::kBroadcast, 1},     {Kind::kBroadcast, 40'000},
+          {Kind::kAllgather, 1},    {Kind::kAllgather, 3'000}, {Kind::kReduce, 2},
+          {Kind::kReduce, 50'000},  {Kind::kReduceScatter, 1}, {Kind::kReduceScatter, 5'000},
+          {Kind::kSumInPlace, 700}, {Kind::kSumShared, 3},     {Kind::kHalo, 1}};
+}
+
+Load repeat(const std::vector<Shape>& shapes, uint32_t rounds, const Options& options) {
+  if (options.order == "overlapped") return {.batches = {shapes}, .rounds = rounds};
+  Load load{.rounds = rounds};
+  for (const Shape& shape : shapes) load.batches.push_back({shape});
+  return load;
+}
+
+}  // namespace
+
+Load make_load(const std::string& name, const Options& options) {
+  if (name == "small") return repeat(std::vector<Shape>(6, {Kind::kSum, 1}), 8, options);
+  if (name == "others") return repeat(other_collectives(), 2, options);
+  if (name == "splits") return {.batches = {{{Kind::kSum, 1}}, {{Kind::kSplit}}}};
+  if (name == "part") return repeat({{Kind::kSum, 1}, {Kind::kSum, 20'000}}, 1, options);
+  Load load = repeat(md_step(options), 3, options);
+  load.starts_threads = name == "threads";
+  return load;
+}
+
+nlohmann::json describe(const Load& load) {
+  nlohmann::json calls = nlohmann::json::array();
+  for (const auto& batch : load.batches) {
+    for (const Shape& shape : batch) {
+      calls.push_back({kKindNames[static_cast<size_t>(shape.kind)], shape.words});
+    }
+  }
+  return {{"prologue", load.starts_threads ? 2 : 0}, {"calls", calls}, {"rounds", load.rounds}};
+}
+
+}  // namespace lc::faults

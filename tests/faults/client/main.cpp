@@ -1,0 +1,72 @@
+// The program that the ranks run in fault tests. It uses only the public API. See ../README.md.
+
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+
+#include "faults/client/player.hpp"
+
+namespace lc::faults {
+namespace {
+
+void add_load_options(CLI::App& app, Options& options) {
+  app.add_option("--load", options.load,
+                 "step: the MD step; small: 8-byte sums; others: the other collectives; splits: "
+                 "short-lived communicators; threads: three communicators at once")
+      ->check(CLI::IsMember({"step", "small", "others", "splits", "threads"}));
+  app.add_option("--order", options.order)->check(CLI::IsMember({"overlapped", "blocking"}));
+  app.add_option("--buffers", options.buffers, "Of the step's vector")
+      ->check(CLI::IsMember({"shared", "private", "in-place"}));
+  app.add_option("--vector-bytes", options.vector_bytes)->check(CLI::Range(8.0, 1e12));
+  app.add_option("--halo-bytes", options.halo_bytes)->check(CLI::Range(8.0, 1e9));
+  app.add_option("--compute-us", options.compute_us, "Every rank sleeps this long before a batch");
+  app.add_option("--late-us", options.late_us, "And one rank, a different one each time, this too");
+  app.add_option("--stall-us", options.stall_us, "Once, in the second cycle, it is this late");
+  app.add_flag("--spin", options.spin, "Keep a thread busy all the time, to starve shared cores");
+}
+
+void add_run_options(CLI::App& app, Options& options) {
+  app.add_option("--history", options.history_folder, "The folder to record in")->required();
+  app.add_option("--seed", options.seed);
+  app.add_option("--keep", options.kept_calls, "Calls kept in detail; 0 suits the job's size");
+  app.add_option("--seconds", options.seconds, "Stop this long after start-up");
+  app.add_option("--cycles", options.cycles, "Stop after this many cycles on a communicator");
+  app.add_option("--stop-file", options.stop_file, "Stop when any rank sees this file");
+  app.add_flag("--shrink", options.shrink, "After an error, go on with the survivors");
+  app.add_flag("--restarted", options.restarted, "This process poses as a rank that has died");
+  app.add_option("--trap", options.trap_phase, "The phase in which ranks signal themselves")
+      ->check(CLI::IsMember({"init", "split", "shrink", "last", "free"}));
+  app.add_option("--trap-ranks", options.trap_ranks)->delimiter(',');
+  app.add_option("--trap-signal", options.trap_signal, "The signal's number");
+  app.add_option("--trap-us", options.trap_us, "How long after entering the phase");
+}
+
+bool run(const Options& options) {
+  Process process(options);
+  lc_comm* world = process.join();
+  std::jthread spinner([&](const std::stop_token& stop) {
+    while (options.spin && !stop.stop_requested()) continue;
+  });
+  const bool finished = world != nullptr && play(process, world, "w", options.load);
+  process.threads().clear();
+  process.history().log("exit");
+  return finished;
+}
+
+}  // namespace
+}  // namespace lc::faults
+
+int main(int argc, char** argv) {
+  CLI::App app("Plays collectives and records what was sent and got back, for check.py.");
+  app.option_defaults()->always_capture_default();
+  lc::faults::Options options;
+  lc::faults::add_run_options(app, options);
+  lc::faults::add_load_options(app, options);
+  CLI11_PARSE(app, argc, argv);
+  try {
+    return lc::faults::run(options) ? 0 : 1;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "fault_client: {}\n", error.what());
+    return 2;
+  }
+}

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace lc::faults {
+
+// main.cpp describes each.
+struct Options {
+  std::string history_folder;
+  uint32_t seed = 1;
+  size_t kept_calls = 0;
+
+  std::string load = "step";
+  std::string order = "overlapped";
+  std::string buffers = "shared";
+  uint64_t vector_bytes = 4 << 20;
+  uint64_t halo_bytes = 16 << 10;
+
+  uint32_t compute_us = 0;
+  uint32_t late_us = 0;
+  uint32_t stall_us = 0;
+  bool spin = false;
+
+  double seconds = 0;
+  uint32_t cycles = 0;
+  std::string stop_file;
+  bool shrink = false;
+  bool restarted = false;
+
+  std::string trap_phase;
+  std::vector<int> trap_ranks;
+  int trap_signal = 0;
+  uint32_t trap_us = 0;
+};
+
+}  // namespace lc::faults

@@ -1,0 +1,66 @@
+#include "faults/client/payload.hpp"
+
+#include <zlib.h>
+
+#include <algorithm>
+#include <cmath>
+#include <cstring>
+
+#include "base/hash.hpp"
+
+namespace lc::faults {
+namespace {
+
+constexpr size_t kPeriod = 251;
+constexpr uint64_t kWordStep = 0x9e3779b97f4a7c15;
+constexpr unsigned kWeightBinades = 21;
+constexpr unsigned kFactorBinades = 41;
+
+// Either sign, 26 significant bits, times a power of two below 2^binades.
+double draw(uint64_t random, unsigned binades) {
+  constexpr uint64_t kLeadingBit = 1 << 25;
+  const double size = std::ldexp(kLeadingBit + random % kLeadingBit, (random >> 32) % binades);
+  return (random & kLeadingBit) != 0 ? -size : size;
+}
+
+uint32_t crc(uint32_t so_far, const void* data, size_t bytes) {
+  return crc32_z(so_far, static_cast<const Bytef*>(data), bytes);
+}
+
+}  // namespace
+
+Payload::Payload(uint32_t seed, const std::string& communicator)
+    : tag_(crc(seed, communicator.data(), communicator.size())) {}
+
+uint64_t Payload::salt(uint32_t call) const { return mix(tag_ << 32 | call); }
+
+void Payload::write_terms(uint32_t call, int rank, std::span<double> terms) const {
+  const double weight = draw(mix(salt(0) + rank), kWeightBinades);
+  size_t filled = std::min(kPeriod, terms.size());
+  for (size_t i = 0; i < filled; ++i) terms[i] = weight * draw(mix(salt(call) + i), kFactorBinades);
+  for (; filled < terms.size(); filled *= 2) {
+    std::copy_n(terms.begin(), std::min(filled, terms.size() - filled), terms.begin() + filled);
+  }
+}
+
+void Payload::write_block(uint32_t call, int rank, int block, std::span<uint64_t> words) const {
+  const uint64_t first = mix(salt(call) + 8 * uint64_t(rank) + block);
+  for (size_t i = 0; i < words.size(); ++i) words[i] = first + i * kWordStep;
+}
+
+uint32_t digest_word(uint32_t so_far, uint64_t word) { return crc(so_far, &word, sizeof word); }
+
+uint32_t digest_sums(uint32_t so_far, std::span<const double> sums) {
+  const auto period = sums.first(std::min(kPeriod, sums.size()));
+  const auto rest = sums.subspan(period.size());
+  const bool irregular = std::memcmp(rest.data(), sums.data(), rest.size_bytes()) != 0;
+  return digest_word(crc(so_far, period.data(), period.size_bytes()), irregular);
+}
+
+uint32_t digest_block(uint32_t so_far, std::span<const uint64_t> words) {
+  uint64_t irregular = 0;
+  for (size_t i = 0; i < words.size(); ++i) irregular |= words[i] ^ (words[0] + i * kWordStep);
+  return digest_word(digest_word(so_far, words[0]), irregular);
+}
+
+}  // namespace lc::faults

@@ -1,0 +1,41 @@
+#pragma once
+
+// What ranks send, and the digest of what they get. reference.py derives the right digests from the
+// same definitions, in integer arithmetic and without the library.
+//
+// A *term* of a sum is the rank's weight times the element's factor. Each has 26 significant bits,
+// so the product is exact, and the exact sum is the sum of the weights times the factor: cheap to
+// derive even for 8,192 ranks. Weights span 20 binades. That makes plain floating-point addition
+// round, and still lets no contribution hide below the result's last bit. Factors are drawn afresh
+// for every call, and repeat along the vector with a prime period.
+//
+// A *block*, for collectives that only move data, is an arithmetic progression of 64-bit words.
+//
+// Results are digested at the speed of memory, so that ranks spend their time in the library: the
+// first period or word is hashed, with one more word that says whether the rest follows from it.
+
+#include <cstdint>
+#include <span>
+#include <string>
+
+namespace lc::faults {
+
+class Payload {
+ public:
+  Payload(uint32_t seed, const std::string& communicator);
+
+  // Differs for every call of every communicator.
+  uint64_t salt(uint32_t call) const;
+
+  void write_terms(uint32_t call, int rank, std::span<double> terms) const;
+  void write_block(uint32_t call, int rank, int block, std::span<uint64_t> words) const;
+
+ private:
+  uint64_t tag_;
+};
+
+uint32_t digest_word(uint32_t so_far, uint64_t word);
+uint32_t digest_sums(uint32_t so_far, std::span<const double> sums);
+uint32_t digest_block(uint32_t so_far, std::span<const uint64_t> words);
+
+}  // namespace lc::faults

@@ -1,0 +1,247 @@
+#include "faults/client/player.hpp"
+
+#include <fmt/core.h>
+#include <sys/mman.h>
+
+#include <utility>
+
+namespace lc::faults {
+namespace {
+
+// As [first, last] pairs: half of 8,192 ranks would not fit in a history one by one.
+nlohmann::json blamed_ranges(const lc_failure& failure) {
+  std::vector<std::array<int, 2>> ranges;
+  for (const int rank : std::span(failure.ranks, failure.rank_count)) {
+    if (ranges.empty() || ranges.back()[1] + 1 != rank) ranges.push_back({rank, rank});
+    ranges.back()[1] = rank;
+  }
+  return ranges;
+}
+
+off_t dump_bytes(lc_comm* comm) {
+  const Fd file(memfd_create("dump", MFD_CLOEXEC));
+  return lc_comm_dump(comm, file.get()) == LC_OK ? lseek(file.get(), 0, SEEK_END) : 0;
+}
+
+}  // namespace
+
+bool play(Process& process, lc_comm* comm, std::string name, std::string load) {
+  for (;; name += "_s") {
+    Player player(process, comm, name, make_load(load, process.options()));
+    const bool finished = player.run(process.options().cycles);
+    comm = !finished && process.options().shrink ? player.shrink() : nullptr;
+    player.leave();
+    if (comm == nullptr) return finished;
+    if (load == "threads") load = "step";  // The threads that it started are still at work.
+  }
+}
+
+Player::Player(Process& process, lc_comm* comm, std::string name, Load load)
+    : process_(process),
+      comm_(comm),
+      name_(std::move(name)),
+      load_(std::move(load)),
+      payload_(process.options().seed, name_),
+      ring_(process.history(), name_, process.kept_calls()) {
+  const int rank = lc_comm_rank(comm);
+  process.history().log("join", {{"comm", name_},
+                                 {"rank", rank},
+                                 {"size", lc_comm_size(comm)},
+                                 {"node", lc_comm_node(comm, rank)},
+                                 {"load", describe(load_)}});
+  for (const auto& shapes : load_.batches) {
+    Batch& batch = batches_.emplace_back();
+    for (const Shape& shape : shapes) batch.emplace_back(comm, payload_, shape);
+  }
+  vote_.emplace_back(comm, payload_, Shape{Kind::kVote, 1});
+}
+
+bool Player::run(uint32_t cycles) {
+  bool going = !load_.starts_threads || start_threads();
+  while (going) {
+    const bool is_last = ++cycle_ == cycles;
+    going = run_cycle(is_last) && !is_last && !vote_.front().vote_passed();
+  }
+  if (!failed_) return true;
+  // An error is permanent, so this must fail too.
+  const uint32_t number = start_call();
+  finish_call(number, lc_barrier(comm_));
+  return false;
+}
+
+bool Player::start_threads() {
+  for (const bool duplicate : {true, false}) {
+    std::string name;
+    lc_comm* comm = derive(duplicate, name);
+    if (comm == nullptr) return false;
+    process_.threads().emplace_back(play, std::ref(process_), comm, name,
+                                    duplicate ? "small" : "step");
+  }
+  return true;
+}
+
+bool Player::run_cycle(bool is_last) {
+  for (uint32_t round = 0; round < load_.rounds; ++round) {
+    for (Batch& batch : batches_) {
+      compute();
+      if (!run_batch(batch)) return false;
+    }
+  }
+  compute();
+  if (is_last && name_ == "w") process_.enter_phase("last");
+  return run_batch(vote_, process_.wants_to_stop());
+}
+
+bool Player::run_batch(Batch& batch, bool vote) {
+  if (batch.front().kind() == Kind::kSplit) return run_part();
+  uint32_t number = next_number_;
+  for (Call& call : batch) {
+    check_untouched(call);
+    call.prepare(number++, vote);
+  }
+  return batch.size() == 1 ? run_blocking(batch.front(), vote) : run_overlapped(batch);
+}
+
+bool Player::run_blocking(Call& call, bool vote) {
+  const uint32_t number = start_call(vote);
+  return take_result(call, number, finish_call(number, call.issue(nullptr)));
+}
+
+// Every other batch is waited for from its end. The earlier requests must then be complete.
+bool Player::run_overlapped(Batch& batch) {
+  const uint32_t first = next_number_;
+  std::vector<lc_request*> requests(batch.size());
+  std::vector<char> succeeded(batch.size());
+  for (Call& call : batch) {
+    const uint32_t number = start_call();
+    const lc_status status = call.issue(&requests[number - first]);
+    if (status != LC_OK) finish_call(number, status);
+  }
+  const bool backwards = payload_.salt(first) >> 63 != 0;
+  bool later_one_succeeded = false;
+  for (size_t turn = 0; turn < batch.size(); ++turn) {
+    const size_t i = backwards ? batch.size() - 1 - turn : turn;
+    if (requests[i] == nullptr) continue;
+    succeeded[i] = finish_call(first + i, complete(&requests[i], later_one_succeeded));
+    later_one_succeeded |= backwards && succeeded[i] != 0;
+  }
+  for (size_t i = 0; Call & call : batch) {
+    take_result(call, first + i, succeeded[i] != 0);
+    ++i;
+  }
+  return !failed_;
+}
+
+lc_status Player::complete(lc_request** request, bool must_be_done) const {
+  if (!must_be_done) return lc_wait(request);
+  int done = 0;
+  const lc_status status = lc_test(request, &done);
+  if (*request == nullptr) return status;
+  report("order", "a request was not complete after a later one had succeeded");
+  return lc_wait(request);
+}
+
+bool Player::take_result(Call& call, uint32_t number, bool succeeded) {
+  if (succeeded) {
+    digest_ = call.digest(digest_);
+    ring_.add_digest(number, digest_);
+  } else {
+    call.seal();
+  }
+  return succeeded;
+}
+
+bool Player::run_part() {
+  std::string name;
+  lc_comm* comm = derive(false, name);
+  if (comm == nullptr) return false;
+  Player part(process_, comm, name, make_load("part", process_.options()));
+  part.run(1);
+  part.leave();
+  return true;
+}
+
+// A split separates odd ranks from even ones, and reverses their order.
+lc_comm* Player::derive(bool duplicate, std::string& name) {
+  const int rank = lc_comm_rank(comm_);
+  lc_comm* child = nullptr;
+  process_.enter_phase("split");
+  const uint32_t number = start_call();
+  name = fmt::format("{}_{}{}", name_, number, duplicate ? "d" : rank % 2 == 0 ? "p0" : "p1");
+  const lc_status status =
+      duplicate ? lc_comm_dup(comm_, &child) : lc_comm_split(comm_, rank % 2, -rank, &child);
+  return finish_call(number, status) ? child : nullptr;
+}
+
+// A different rank is late each time. Once, in the world's second cycle, one is very late.
+void Player::compute() {
+  const Options& options = process_.options();
+  const bool stalls = name_ == "w" && cycle_ == 2 && !std::exchange(stalled_, true);
+  const bool is_late =
+      std::cmp_equal(payload_.salt(next_number_) % lc_comm_size(comm_), lc_comm_rank(comm_));
+  const uint32_t late_us = stalls ? options.stall_us : options.late_us;
+  std::this_thread::sleep_for(std::chrono::microseconds(options.compute_us + is_late * late_us));
+}
+
+uint32_t Player::start_call(bool vote) {
+  ++next_number_;
+  return ring_.start(vote);
+}
+
+bool Player::finish_call(uint32_t number, lc_status status) {
+  ring_.finish(number, status);
+  if (status != LC_OK && !std::exchange(failed_, true)) record_failure();
+  return status == LC_OK;
+}
+
+void Player::record_failure() {
+  const std::string text = lc_last_error();
+  lc_failure failure{};
+  lc_comm_failure(comm_, &failure);
+  const char* host = failure.rank_count != 0 ? lc_comm_host(comm_, failure.ranks[0]) : "";
+  process_.history().log("failure", {{"comm", name_},
+                                     {"cause", failure.cause},
+                                     {"sequence", failure.sequence},
+                                     {"in_doubt", failure.in_doubt != 0},
+                                     {"agreed", failure.agreed != 0},
+                                     {"blamed", blamed_ranges(failure)},
+                                     {"blamed_host", host},
+                                     {"text", text.substr(0, 300)},
+                                     {"dump_bytes", dump_bytes(comm_)}});
+}
+
+lc_comm* Player::shrink() {
+  process_.history().log("shrinking", {{"comm", name_}});
+  process_.enter_phase("shrink");
+  lc_comm* survivors = nullptr;
+  const lc_status status = lc_comm_shrink(comm_, &survivors);
+  process_.history().log("shrunk", {{"comm", name_}, {"status", status}});
+  return status == LC_OK ? survivors : nullptr;
+}
+
+void Player::leave() {
+  for (const Batch& batch : batches_) {
+    for (const Call& call : batch) check_untouched(call);
+  }
+  batches_.clear();
+  if (failed_) {
+    process_.history().log("leaving", {{"comm", name_}});
+    lc_comm_free(comm_);
+  } else {
+    compute();
+    if (name_ == "w") process_.enter_phase("free");
+    const uint32_t number = ring_.start(false, true);
+    ring_.finish(number, lc_comm_free(comm_));
+  }
+  process_.history().log("left", {{"comm", name_}});
+}
+
+void Player::check_untouched(const Call& call) const {
+  if (!call.untouched()) report("buffers", "a buffer changed while it was the caller's");
+}
+
+void Player::report(const char* promise, const char* text) const {
+  process_.history().log("broken", {{"comm", name_}, {"promise", promise}, {"text", text}});
+}
+
+}  // namespace lc::faults

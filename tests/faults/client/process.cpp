@@ -1,0 +1,76 @@
+#include "faults/client/process.hpp"
+
+#include <algorithm>
+#include <csignal>
+#include <ctime>
+#include <system_error>
+
+namespace lc::faults {
+namespace {
+
+constexpr int64_t kNsPerSecond = 1'000'000'000;
+
+// A rank that never gets through lc_init has only the launcher's word for who it is.
+int from_launcher(const char* variable) {
+  const char* value = std::getenv(variable);
+  return value != nullptr ? std::stoi(value) : -1;
+}
+
+void signal_self_at(int signal, int64_t due_ns) {
+  sigevent event{};
+  event.sigev_notify = SIGEV_SIGNAL;
+  event.sigev_signo = signal;
+  const itimerspec due{.it_value = {due_ns / kNsPerSecond, due_ns % kNsPerSecond}};
+  timer_t timer;
+  if (timer_create(CLOCK_REALTIME, &event, &timer) != 0 ||
+      timer_settime(timer, TIMER_ABSTIME, &due, nullptr) != 0) {
+    throw std::system_error(errno, std::generic_category(), "setting the trap");
+  }
+}
+
+}  // namespace
+
+Process::Process(Options options)
+    : options_(std::move(options)),
+      history_(options_.history_folder),
+      rank_(from_launcher("RANK")) {}
+
+lc_comm* Process::join() {
+  history_.log("start", {{"rank", rank_},
+                         {"node", from_launcher("NODE_RANK")},
+                         {"pid", getpid()},
+                         {"seed", options_.seed},
+                         {"restarted", options_.restarted}});
+  enter_phase("init");
+  lc_comm* world = nullptr;
+  const lc_status status = lc_init(nullptr, &world);
+  history_.log("init", {{"status", status}, {"text", status == LC_OK ? "" : lc_last_error()}});
+  if (status != LC_OK) return nullptr;
+  rank_ = lc_comm_rank(world);
+  size_ = lc_comm_size(world);
+  joined_ns_ = wall_clock_ns();
+  return world;
+}
+
+bool Process::wants_to_stop() const {
+  if (options_.seconds > 0 && wall_clock_ns() - joined_ns_ > options_.seconds * kNsPerSecond) {
+    return true;
+  }
+  return !options_.stop_file.empty() && access(options_.stop_file.c_str(), F_OK) == 0;
+}
+
+// 12 MiB for all the rings of a communicator, but always room for the largest batch, twice.
+size_t Process::kept_calls() const {
+  if (options_.kept_calls != 0) return options_.kept_calls;
+  return std::clamp(393'216 / size_, 32, 8'192);
+}
+
+void Process::enter_phase(const std::string& phase) {
+  if (phase != options_.trap_phase || std::ranges::count(options_.trap_ranks, rank_) == 0) return;
+  if (trap_set_.test_and_set()) return;
+  const int64_t due_ns = wall_clock_ns() + int64_t{options_.trap_us} * 1000;
+  history_.log("trap", {{"due_ns", due_ns}});
+  signal_self_at(options_.trap_signal, due_ns);
+}
+
+}  // namespace lc::faults

@@ -1,0 +1,44 @@
+"""The log of what was done to a job: one JSON object a line, described in README.md."""
+
+import json
+from dataclasses import dataclass
+
+from history import NEVER
+
+
+@dataclass(frozen=True)
+class Fault:
+    kind: str  # kill, pause or cut
+    start: float  # Nothing had happened before this,
+    in_effect: float  # and all of it had by this.
+    end: float
+    ranks: frozenset  # In the world. Of a cut: the ranks at both ends.
+    senders: frozenset = frozenset()  # Nodes. Unless the cut is one-way, they do not hear either.
+    receivers: frozenset = frozenset()
+
+    def separates(self, node, other):
+        """Whether the two nodes lack two-way contact."""
+        return (node in self.senders and other in self.receivers
+                or other in self.senders and node in self.receivers)
+
+
+def read_faults(path, node_of):
+    with open(path) as lines:
+        return [parse_fault(json.loads(line), node_of) for line in lines if line.strip()]
+
+
+def parse_fault(entry, node_of):
+    unknown = entry.keys() - {"kind", "start", "in_effect", "end", "ranks", "nodes", "others",
+                              "one_way"}
+    if unknown or entry["kind"] not in ("kill", "pause", "cut"):
+        raise ValueError(f"not a fault: {entry}")
+    times = entry["start"], entry.get("in_effect", entry["start"]), entry.get("end", NEVER)
+    nodes = frozenset(entry.get("nodes", ()))
+
+    def ranks_on(some_nodes):
+        return frozenset(rank for rank, node in node_of.items() if node in some_nodes)
+
+    if entry["kind"] != "cut":
+        return Fault(entry["kind"], *times, ranks_on(nodes) | frozenset(entry.get("ranks", ())))
+    others = frozenset(entry.get("others", set(node_of.values()) - nodes))
+    return Fault("cut", *times, ranks_on(nodes | others), nodes, others)

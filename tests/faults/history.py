@@ -1,0 +1,203 @@
+"""Reads what fault_client recorded (see client/history.hpp). All times are Unix seconds."""
+
+import json
+import math
+import struct
+from dataclasses import dataclass, field
+from functools import cached_property
+from pathlib import Path
+
+OK, ERR_FAILED, ERR_STARTUP, ERR_NO_QUORUM = 0, 2, 3, 5
+CAUSE_LOST = 1
+NEVER = math.inf
+
+_RECORD = struct.Struct("<qqIIBB??4x")
+_STARTED, _RETURNED, _DIGESTED = 1, 2, 3
+
+
+@dataclass(slots=True)
+class Call:
+    number: int
+    started: float
+    returned: float = NEVER
+    status: int | None = None
+    digest_so_far: int | None = None
+    vote: bool = False
+    is_free: bool = False
+
+    @property
+    def succeeded(self):
+        return self.status == OK
+
+    @property
+    def failed(self):
+        return self.status not in (OK, None)
+
+
+@dataclass(eq=False)
+class Process:
+    rank: int
+    node: int
+    seed: int
+    restarted: bool
+    init: Call
+    init_text: str = ""
+    exited: float = NEVER
+    members: dict = field(default_factory=dict)
+
+
+@dataclass(eq=False)
+class Member:
+    """One process's part in one communicator."""
+
+    process: Process
+    comm: str
+    rank: int
+    size: int
+    node: int
+    load: dict
+    joined: float
+    calls: list  # The latest ones, in order.
+    failure: dict | None = None
+    shrink: Call | None = None
+    leaving: Call | None = None  # Freeing the communicator after it has failed.
+    left: float = NEVER
+    broken: list = field(default_factory=list)
+
+    def __str__(self):
+        return f"rank {self.process.rank} on {self.comm}"
+
+    @property
+    def first_error(self):
+        return next((call for call in self.calls if call.failed), None)
+
+    @property
+    def last_number(self):
+        return self.calls[-1].number if self.calls else 0
+
+    @property
+    def agreed(self):
+        return bool(self.failure and self.failure["agreed"])
+
+    @property
+    def in_doubt(self):
+        return bool(self.failure and self.failure["in_doubt"])
+
+    @property
+    def blamed(self):
+        return {rank for first, last in self.failure["blamed"] for rank in range(first, last + 1)}
+
+
+@dataclass(eq=False)
+class Communicator:
+    name: str
+    parent: "Communicator | None"
+    members: list = field(default_factory=list)
+
+    @cached_property
+    def verdict(self):
+        """A member whose failure a quorum decided, if there is one."""
+        return next((member for member in self.members if member.agreed), None)
+
+    @cached_property
+    def world_ranks(self):
+        """Who belongs here, in order, going by how the communicator was made."""
+        if self.parent is None:
+            return range(self.members[0].size)
+        ranks = self.parent.world_ranks
+        if self.name.endswith("s"):
+            blamed = self.parent.verdict.blamed if self.parent.verdict else ()
+            return [rank for index, rank in enumerate(ranks) if index not in blamed]
+        if self.name.endswith("d"):
+            return ranks
+        return ranks[int(self.name[-1])::2][::-1]
+
+
+class History:
+    def __init__(self, folder):
+        """Finds the files at any depth, so each machine's may be in a folder of its own."""
+        everyone = filter(None, map(_read_process, sorted(Path(folder).rglob("*.events"))))
+        self.processes, self.restarted = {}, []
+        for process in everyone:
+            if process.restarted or process.rank in self.processes:
+                self.restarted.append(process)
+            else:
+                self.processes[process.rank] = process
+        self.communicators = {}
+        for process in self.processes.values():
+            for name, member in process.members.items():
+                parent = self.communicators.get(name.rpartition("_")[0])
+                self.communicators.setdefault(name, Communicator(name, parent)).members.append(member)
+
+    @cached_property
+    def node_of(self):
+        """By world rank. Ranks whose files were lost are shared among the nodes that have none."""
+        nodes = {rank: process.node for rank, process in self.processes.items()}
+        world = self.communicators.get("w")
+        lost = [rank for rank in (world.world_ranks if world else ()) if rank not in nodes]
+        known = set(nodes.values())
+        silent = [node for node in range(max(known, default=0) + 2) if node not in known]
+        if lost and lost[-1] != world.world_ranks[-1] and len(silent) > 1:
+            silent.pop()
+        return nodes | {rank: silent[i * len(silent) // len(lost)] for i, rank in enumerate(lost)}
+
+
+def read_events(path):
+    """Leaves out a last line that is still being written."""
+    return [json.loads(line) for line in path.read_text().split("\n")[:-1]]
+
+
+def read_calls(path):
+    calls = []
+    for started, returned, number, digest, stage, status, *flags in _RECORD.iter_unpack(
+            path.read_bytes()):
+        if stage >= _STARTED:
+            outcome = (returned / 1e9, status) if stage >= _RETURNED else (NEVER, None)
+            calls.append(
+                Call(number, started / 1e9, *outcome, digest if stage == _DIGESTED else None, *flags))
+    return sorted(calls, key=lambda call: call.number)
+
+
+def _read_process(path):
+    events = read_events(path)
+    if not events:
+        return None
+    start = events[0]
+    process = Process(start["rank"], start["node"], start["seed"], start["restarted"],
+                      Call(0, start["ns"] / 1e9))
+    for event in events[1:]:
+        time = event["ns"] / 1e9
+        match event["event"]:
+            case "init":
+                process.init.returned, process.init.status = time, event["status"]
+                process.init_text = event["text"]
+            case "join":
+                name = event["comm"]
+                process.members[name] = Member(
+                    process, name, event["rank"], event["size"], event["node"], event["load"], time,
+                    read_calls(path.with_suffix(f".{name}.calls")))
+                if name == "w":
+                    process.rank, process.node = event["rank"], event["node"]
+            case "exit":
+                process.exited = time
+            case _ if "comm" in event:
+                _apply(process.members[event["comm"]], event, time)
+    return process
+
+
+def _apply(member, event, time):
+    match event["event"]:
+        case "failure":
+            member.failure = event
+        case "shrinking":
+            member.shrink = Call(0, time)
+        case "shrunk":
+            member.shrink.returned, member.shrink.status = time, event["status"]
+        case "leaving":
+            member.leaving = Call(0, time)
+        case "left":
+            member.left = time
+            if member.leaving:
+                member.leaving.returned = time
+        case "broken":
+            member.broken.append(event)

@@ -1,0 +1,150 @@
+"""Starts fault_client under `latecomer run`, and finds and signals the processes of that job."""
+
+import contextlib
+import os
+import secrets
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from history import read_events
+
+STARTUP_TIMEOUT_S = 10
+# What has not happened after this long never will, and the checker says who hung where.
+HANG_S = 60
+RENDEZVOUS_PORT = 19999
+PORTS = range(20000, 20100)
+_POLL_S = 0.005
+
+
+class Job:
+    """`sizes` are the ranks on each node. With no `lab`, one launcher emulates the nodes."""
+
+    def __init__(self, build, folder, sizes, arguments, lab=None, secret=None):
+        self.folder, self.sizes, self.lab = folder, sizes, lab
+        self.secret = secret or secrets.token_hex(16)
+        self.stop_file = folder / "stop"
+        self._launcher = build / "bin/latecomer"
+        self._client = [build / "tests/fault_client", "--history", folder,
+                        "--stop-file", self.stop_file, *arguments]
+        self._children = []
+        self._ranks = {}  # The pid, a pidfd that stays safe after it ends, and its file of events.
+        self.launchers = []
+        folder.mkdir(parents=True)
+        self._output = (folder / "output.txt").open("a")
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.kill_all()
+        for child in self._children:
+            child.wait()
+        for _, pidfd, _ in self._ranks.values():
+            if pidfd is not None:
+                os.close(pidfd)
+        self._output.close()
+
+    def start(self):
+        if self.lab:
+            self.launchers = [self.launch_node(node) for node in range(len(self.sizes))]
+        else:
+            self.launchers = [self._launch(0, ["-n", sum(self.sizes),
+                                               "--emulate-nodes", len(self.sizes)])]
+
+    def launch_node(self, node, *client_arguments, secret=None):
+        options = ["-n", self.sizes[node], "--node", node, "--nodes", len(self.sizes),
+                   "--rendezvous", f"{self.lab.nodes[0].address}:{RENDEZVOUS_PORT}",
+                   "--ports", f"{PORTS[0]}-{PORTS[-1]}"]
+        return self._launch(node, options, client_arguments, secret)
+
+    def _launch(self, node, options, client_arguments=(), secret=None):
+        # Jobs share the machine, so they are not bound; and a pause must not outlast the grace.
+        argv = [self._launcher, "run", *options, "--bind", "none", "--label", "all", "--grace", 60,
+                "--", *self._client, *client_arguments]
+        return self._spawn(node, argv, os.environ | {
+            "LATECOMER_SECRET": secret or self.secret,
+            "LATECOMER_STARTUP_TIMEOUT": str(STARTUP_TIMEOUT_S)})
+
+    def restart_rank(self, rank, environment):
+        self._spawn(self.node_of(rank), [*self._client, "--restarted"], environment)
+
+    def _spawn(self, node, argv, environment):
+        argv = self.lab.nodes[node].command(*argv) if self.lab else list(map(str, argv))
+        child = subprocess.Popen(argv, env=environment, stdin=subprocess.DEVNULL,
+                                 stdout=self._output, stderr=self._output)
+        self._children.append(child)
+        return child
+
+    def node_of(self, rank):
+        return next(node for node in range(len(self.sizes)) if rank < sum(self.sizes[:node + 1]))
+
+    def _find_ranks(self):
+        for path in set(self.folder.glob("*.events")) - {r[2] for r in list(self._ranks.values())}:
+            for start in read_events(path)[:1]:
+                if not start["restarted"]:
+                    try:
+                        pidfd = os.pidfd_open(start["pid"])
+                    except ProcessLookupError:
+                        pidfd = None
+                    self._ranks[start["rank"]] = start["pid"], pidfd, path
+
+    def await_event(self, rank, name):
+        """Returns the rank's first such event, or None if the job ends or hangs without it."""
+        give_up = time.monotonic() + HANG_S
+        while True:
+            over = self.has_ended() or time.monotonic() > give_up
+            if rank not in self._ranks:
+                self._find_ranks()
+            events = read_events(self._ranks[rank][2]) if rank in self._ranks else []
+            found = next((event for event in events if event["event"] == name), None)
+            if found or over:
+                return found
+            time.sleep(_POLL_S)
+
+    def signal(self, ranks, number):
+        for rank in ranks:
+            if self._ranks[rank][1] is not None:
+                with contextlib.suppress(ProcessLookupError):
+                    signal.pidfd_send_signal(self._ranks[rank][1], number)
+
+    def environment_of(self, rank):
+        text = Path(f"/proc/{self._ranks[rank][0]}/environ").read_text()
+        return dict(entry.split("=", 1) for entry in text.split("\0") if "=" in entry)
+
+    def kill_all(self):
+        for pid in self.running():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+
+    def has_ended(self):
+        return all(child.poll() is not None for child in list(self._children))
+
+    def running(self):
+        """The pids of all launchers and ranks, known by the stop file on their command lines."""
+        return [pid for pid, line in command_lines() if str(self.stop_file).encode() in line]
+
+    def named_memory(self):
+        """Files in /dev/shm that the job has mapped. They would outlive a kill."""
+        paths = set()
+        for pid in self.running():
+            with contextlib.suppress(OSError):
+                paths.update(word for word in Path(f"/proc/{pid}/maps").read_text().split()
+                             if word.startswith("/dev/shm/"))
+        return paths
+
+
+def command_lines():
+    for entry in filter(str.isdigit, os.listdir("/proc")):
+        with contextlib.suppress(OSError):
+            yield int(entry), Path(f"/proc/{entry}/cmdline").read_bytes()
+
+
+def wait_until(condition, timeout_s):
+    give_up = time.monotonic() + timeout_s
+    while not condition():
+        if time.monotonic() > give_up:
+            return False
+        time.sleep(10 * _POLL_S)
+    return True

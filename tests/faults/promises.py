@@ -1,0 +1,117 @@
+"""What the documents promise beyond the eight invariants. README.md says where each is made."""
+
+import re
+
+from history import CAUSE_LOST, ERR_FAILED, ERR_NO_QUORUM, ERR_STARTUP, NEVER, OK
+from invariants import overdue
+from situation import due_time
+
+# ---- For each communicator ----
+
+
+def membership(comm):
+    """Also catches two sides of a split both going on, since both would claim the same name."""
+    ranks = comm.world_ranks
+    for member in comm.members:
+        if member.size != len(ranks) or ranks[member.rank] != member.process.rank:
+            yield f"{member} is {member.rank} of {member.size}, among {list(ranks)[:20]}"
+
+
+def explanation(situation):
+    for member in situation.comm.members:
+        failure, error = member.failure, member.first_error
+        if not (failure and error):
+            continue
+        if failure["cause"] != CAUSE_LOST or failure["sequence"] != error.number:
+            yield (f"{member} first failed at {error.number}, but is told of cause"
+                   f" {failure['cause']} at {failure['sequence']}")
+        numbers = set(map(int, re.findall(r"\d+", failure["text"])))
+        if (failure["blamed_host"] not in failure["text"]
+                or not any(call.failed and call.number in numbers for call in member.calls)
+                or failure["blamed"] and failure["blamed"][0][0] not in numbers):
+            yield f"{member} is not told the collective, rank and host: {failure['text']}"
+        if failure["dump_bytes"] == 0:
+            yield f"{member} could not dump its latest collectives"
+
+
+def verdict_arrives(situation):
+    for member in situation.comm.members:
+        if not member.failure or not member.first_error or member.agreed:
+            continue
+        quorum_came_late = situation.was_paused(member) and situation.someone_gave_up_before(member)
+        if situation.had_quorum(member) and not quorum_came_late:
+            yield f"{member} has no verdict although it could reach a quorum"
+
+
+def shrink(situation):
+    comm = situation.comm
+    blamed = comm.verdict.blamed if comm.verdict else set()
+    for member in comm.members:
+        if not member.shrink or member.shrink.status is None:
+            continue
+        may_go_on = comm.verdict and member.rank not in blamed
+        # A verdict may arrive between the error and the call.
+        allowed = ({OK} if member.agreed else {OK, ERR_NO_QUORUM}) if may_go_on else {ERR_NO_QUORUM}
+        if member.shrink.status not in allowed:
+            yield f"{member} got status {member.shrink.status} from lc_comm_shrink"
+    for member in comm.members if comm.name.endswith("_s") else ():
+        call = member.process.members[comm.parent.name].shrink
+        yield from overdue(situation, member, call, situation.lasting, "lc_comm_shrink")
+
+
+def buffers(situation):
+    for member in situation.comm.members:
+        yield from (f"{member}: {event['text']}" for event in member.broken
+                    if event["promise"] == "buffers")
+
+
+def leaving(situation):
+    for member in situation.comm.members:
+        if member.leaving and member.leaving.returned > due_time(
+                member.process, member.leaving.started, situation.limits.timeout_s,
+                situation.logged_faults):
+            yield f"{member} took {member.left - member.leaving.started:.3f} s to free it"
+
+
+FOR_COMMUNICATORS = [explanation, verdict_arrives, shrink, buffers, leaving]
+
+# ---- For the job ----
+
+
+def start_up(history, faults, limits):
+    if not history.processes:
+        yield "there is no history"
+    serious = [fault for fault in faults if not limits.is_harmless(fault)]
+    for process in history.processes.values():
+        init = process.init
+        if init.failed and (init.status not in (ERR_STARTUP, ERR_FAILED)
+                            or not any(fault.start <= init.returned for fault in serious)):
+            yield f"rank {process.rank} got status {init.status} from lc_init: {process.init_text}"
+        wait_s = limits.startup_timeout_s + limits.timeout_s
+        if init.returned > due_time(process, init.started, wait_s, faults):
+            yield f"rank {process.rank} spent {init.returned - init.started:.1f} s in lc_init"
+
+
+def everyone_ends(history, faults, limits):
+    """No hang, no crash, and no survivor ended by the launcher."""
+    lost = set().union(*(fault.ranks for fault in faults
+                         if fault.kind != "cut" and fault.end == NEVER))
+    # A machine that stays cut off may have been unable to hand in its files.
+    unreachable = set().union(*(fault.senders for fault in faults if fault.end == NEVER))
+    for rank, node in history.node_of.items():
+        process = history.processes.get(rank)
+        if process is None and rank not in lost and node not in unreachable:
+            yield f"rank {rank} left no history"
+        elif process and process.exited == NEVER and rank not in lost:
+            stuck = [f"{member.comm} at {member.last_number}" for member in process.members.values()
+                     if member.left == NEVER]
+            yield f"rank {rank} never finished; it was in {stuck or 'lc_init'}"
+
+
+def no_rejoining(history, faults, limits):
+    for process in history.restarted:
+        if process.init.status != ERR_STARTUP:
+            yield f"a restarted rank {process.rank} got status {process.init.status} from lc_init"
+
+
+FOR_THE_JOB = [start_up, everyone_ends, no_rejoining]

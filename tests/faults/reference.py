@@ -1,0 +1,104 @@
+"""The results that each rank should get, from the definitions in client/payload.hpp.
+
+Sums are exact Python integers, and float() rounds those once, to nearest-even.
+"""
+
+import struct
+from functools import cache
+from zlib import crc32
+
+PERIOD = 251
+WEIGHT_BINADES = 21
+FACTOR_BINADES = 41
+_MASK = 2**64 - 1
+_LEADING_BIT = 1 << 25
+_REGULAR = bytes(8)
+
+
+def _mix(x):
+    x = (x + 0x9E3779B97F4A7C15) & _MASK
+    x = ((x ^ (x >> 30)) * 0xBF58476D1CE4E5B9) & _MASK
+    x = ((x ^ (x >> 27)) * 0x94D049BB133111EB) & _MASK
+    return x ^ (x >> 31)
+
+
+def _draw(random, binades):
+    size = (_LEADING_BIT + random % _LEADING_BIT) << (random >> 32) % binades
+    return -size if random & _LEADING_BIT else size
+
+
+def _word(value):
+    return value.to_bytes(8, "little")
+
+
+class Reference:
+    """For one communicator. `yes_votes` holds the calls in which some rank voted to stop."""
+
+    def __init__(self, seed, name, size, load, yes_votes):
+        self._tag = crc32(name.encode(), seed)
+        self._size = size
+        self._prologue = load["prologue"]
+        self._cycle = load["calls"] * load["rounds"] + [["vote", 1]]
+        self._yes_votes = yes_votes
+        self._salt = cache(self._salt)
+        self._sums = cache(self._sums)
+        self._gathered = cache(self._gathered)
+        self._total_weight = sum(map(self.weight, range(size)))
+        side = next(side for side in range(1, size + 1) if side**3 >= size)
+        self._halo_offsets = [sign * side**axis for axis in range(3) for sign in (1, -1)]
+
+    def weight(self, rank):
+        return _draw(_mix(self._salt(0) + rank), WEIGHT_BINADES)
+
+    def shape(self, number):
+        """The kind of a call, and its count."""
+        if number <= self._prologue:
+            return "split", 0
+        return self._cycle[(number - self._prologue - 1) % len(self._cycle)]
+
+    def digests(self, rank, last_number):
+        """The digest of all that `rank` has got after each call, indexed by the call's number."""
+        digests = [0]
+        for number in range(1, last_number + 1):
+            result = self._result(rank, number)
+            digests.append(digests[-1] if result is None else crc32(_word(result), digests[-1]))
+        return digests
+
+    def _result(self, rank, number):
+        kind, words = self.shape(number)
+        root = number % self._size
+        match kind:
+            case "sum":
+                return self._sums(number, 0, words)
+            case "reduce" if rank == root:
+                return self._sums(number, 0, words)
+            case "reduce_scatter":
+                return self._sums(number, rank * words % PERIOD, words)
+            case "halo":
+                return self._blocks(number, [((rank - offset) % self._size, direction)
+                                             for direction, offset in enumerate(self._halo_offsets)])
+            case "broadcast":
+                return self._blocks(number, [(root, 0)])
+            case "allgather":
+                return self._gathered(number)
+            case "vote":
+                return int(number in self._yes_votes)
+        return None
+
+    def _salt(self, number):
+        return _mix(self._tag << 32 | number)
+
+    def _sums(self, number, first_element, count):
+        salt = self._salt(number)
+        sums = [float(self._total_weight
+                      * _draw(_mix(salt + (first_element + i) % PERIOD), FACTOR_BINADES))
+                for i in range(min(count, PERIOD))]
+        return crc32(struct.pack(f"<{len(sums)}d", *sums) + _REGULAR)
+
+    def _blocks(self, number, sources):
+        salt = self._salt(number)
+        return crc32(b"".join(_word(_mix(salt + 8 * rank + block)) + _REGULAR
+                              for rank, block in sources))
+
+    def _gathered(self, number):
+        return self._blocks(number, [(rank, 0) for rank in range(self._size)])

@@ -1,0 +1,255 @@
+"""Turns a seed into a plan: a job, its load, and what happens to it when."""
+
+import math
+import random
+from dataclasses import dataclass, field
+
+from actions import Cut, Kill, KillLaunchers, Pause, Reboot, Restart, Trap
+
+LOADS = [
+    *(["--load", "step", "--compute-us", 700, "--late-us", 400, "--order", order,
+       "--buffers", buffers]
+      for order in ("overlapped", "blocking") for buffers in ("shared", "private")),
+    ["--load", "step", "--compute-us", 700, "--late-us", 20_000],
+    ["--load", "step", "--buffers", "in-place", "--vector-bytes", 80 << 20],
+    ["--load", "small", "--order", "blocking"],
+    ["--load", "small", "--order", "overlapped"],
+    ["--load", "small", "--order", "blocking", "--late-us", 3000],
+    ["--load", "others", "--order", "blocking", "--late-us", 2000],
+    ["--load", "others", "--order", "overlapped"],
+    ["--load", "threads", "--compute-us", 700, "--vector-bytes", 1 << 20],
+    ["--load", "splits", "--compute-us", 2000, "--keep", 512],
+]
+
+
+@dataclass
+class Plan:
+    name: str
+    seed: int
+    sizes: list  # Ranks on each node.
+    in_lab: bool
+    arguments: list
+    actions: list = field(default_factory=list)
+    trap: Trap | None = None
+    # After start-up. By default the job is told to stop a while after the last action has ended.
+    stop_after_s: float | None = None
+    intruder: bool = False
+    link_mbit_s: int | None = None
+
+
+class Planner:
+    """Each public method is a scenario, and fills in the plan."""
+
+    def __init__(self, name, seed, in_lab):
+        self._random = random.Random(seed)
+        node_count = self._random.choice([1, 2, 3, 4, 4, 5, 6, 7, 9] if name in WITH_ONE_NODE
+                                         else [2, 3, 4, 4, 5, 6, 7, 9])
+        in_lab = in_lab and (name in NEED_A_LAB or self._random.random() < 0.8)
+        most = max(2, 9 // node_count)
+        sizes = ([self._random.randint(2 if node_count == 1 else 1, most) for _ in range(node_count)]
+                 if in_lab else [2] * node_count)
+        arguments = ["--seed", seed, *self._random.choice(LOADS)]
+        if self._random.random() < 0.7:
+            arguments.append("--shrink")
+        self.plan = Plan(name, seed, sizes, in_lab, arguments)
+        self._nodes = list(range(node_count))
+        self._witnesses = sorted({third * node_count // 3 for third in range(3)})
+
+    # ---- Choices ----
+
+    def _ranks_on(self, nodes):
+        sizes = self.plan.sizes
+        return [sum(sizes[:node]) + i for node in nodes for i in range(sizes[node])]
+
+    def _rest(self, nodes):
+        return [node for node in self._nodes if node not in nodes]
+
+    def _some_nodes(self, count):
+        return sorted(self._random.sample(self._nodes, count))
+
+    def _one_rank(self, nodes=None):
+        return [self._random.choice(self._ranks_on(nodes or self._nodes))]
+
+    def _rank_or_node(self, node=None):
+        nodes = self._some_nodes(1) if node is None else [node]
+        whole = len(self._nodes) > 1 and self._random.random() < 0.5
+        return self._ranks_on(nodes) if whole else self._one_rank(nodes)
+
+    def _log_uniform(self, low, high):
+        return round(math.exp(self._random.uniform(math.log(low), math.log(high))), 4)
+
+    def _instant(self):
+        return round(self._random.uniform(0.05, 0.6), 4)
+
+    def _set_load(self, *arguments):
+        self.plan.arguments = ["--seed", self.plan.seed, *arguments]
+
+    def _add(self, action, after_s=None):
+        action.after_s = self._instant() if after_s is None else round(after_s, 4)
+        self.plan.actions.append(action)
+        return action
+
+    def _kill_or_pause(self, ranks):
+        return self._random.choice([Kill(ranks), Pause(ranks, self._log_uniform(0.05, 10)),
+                                    Pause(ranks, self._log_uniform(0.6, 4))])
+
+    def _cut(self, nodes, others, one_way=False):
+        return Cut(nodes, others, self._log_uniform(0.6, 5), one_way)
+
+    def _any_fault(self, node):
+        if self.plan.in_lab and self._random.random() < 0.3:
+            return self._cut([node], self._rest([node]), self._random.random() < 0.3)
+        return self._kill_or_pause(self._rank_or_node(node))
+
+    def _trap(self, phase, longest_delay_us, ranks=None):
+        pause_s = self._random.choice([None, self._log_uniform(0.05, 10), 4.0])
+        self.plan.trap = Trap(phase, ranks or self._rank_or_node(),
+                              int(self._log_uniform(5, longest_delay_us)), pause_s)
+
+    # ---- Signals ----
+
+    def one_rank(self):
+        self._add(self._kill_or_pause(self._one_rank()))
+
+    def rank_zero(self):
+        self._add(self._kill_or_pause([0]))
+
+    def one_node(self):
+        self._add(self._kill_or_pause(self._ranks_on(self._some_nodes(1))))
+
+    def witness(self):
+        self._add(self._kill_or_pause(self._ranks_on([self._random.choice(self._witnesses)])))
+
+    def all_witnesses(self):
+        self._add(self._kill_or_pause(self._ranks_on(self._witnesses)))
+
+    def majority(self):
+        self._add(self._kill_or_pause(self._ranks_on(self._some_nodes(len(self._nodes) // 2 + 1))))
+
+    def half_the_ranks(self):
+        ranks = self._ranks_on(self._nodes)
+        self._add(self._kill_or_pause(sorted(self._random.sample(ranks, len(ranks) // 2))))
+
+    def brief_pauses(self):
+        for turn in range(3):
+            self._add(Pause(self._rank_or_node(), self._log_uniform(0.05, 0.37)),
+                      turn + self._instant() / 2)
+
+    def two_at_once(self):
+        first, second = self._random.sample(self._nodes, 2)
+        start_s = self._add(self._any_fault(first)).after_s
+        self._add(self._any_fault(second), start_s + self._random.uniform(0, 0.01))
+
+    def second_during_recovery(self):
+        first, second = self._random.sample(self._nodes, 2)
+        start_s = self._add(self._any_fault(first)).after_s
+        self._add(self._any_fault(second), start_s + self._random.uniform(0, 1.8))
+
+    def resumed_after_the_rest_left(self):
+        self.plan.stop_after_s = self._add(Pause(self._rank_or_node(), 6.0)).after_s + 0.5
+
+    def very_late_rank(self):
+        self._set_load("--stall-us", 4_000_000, "--shrink")
+        if self._random.random() < 0.6:
+            self._add(self._kill_or_pause(self._rank_or_node()), self._random.uniform(0.5, 3))
+        else:
+            self.plan.stop_after_s = 2.0
+
+    def restarted_rank(self):
+        self._add(Restart(self._one_rank()[0], self._log_uniform(0.001, 1.5)))
+
+    def all_launchers_killed(self):
+        self._add(KillLaunchers(self._nodes))
+
+    # ---- Brief phases ----
+
+    def during_start_up(self):
+        self._trap("init", 30_000)
+
+    def during_split(self):
+        self._set_load("--load", self._random.choice(["threads", "splits"]), "--compute-us", 700,
+                       "--vector-bytes", 1 << 20, "--keep", 2048, "--shrink")
+        self._trap("split", 5000)
+
+    def during_shrink(self):
+        self._set_load(*self._random.choice(LOADS), "--shrink")
+        first, second = self._random.sample(self._nodes, 2)
+        self._add(Kill(self._one_rank([first])))
+        self._trap("shrink", 3000, self._rank_or_node(second))
+
+    def during_the_last_call(self):
+        self._set_load("--load", "small", "--late-us", 3000, "--cycles", 2)
+        self._trap("last", 4000)
+
+    def during_shutdown(self):
+        self._set_load("--late-us", 3000, "--cycles", 2)
+        self._trap("free", 4000)
+
+    # ---- The network ----
+
+    def node_cut_off(self):
+        nodes = self._some_nodes(1)
+        self._add(self._cut(nodes, self._rest(nodes)))
+
+    def partition(self):
+        nodes = self._some_nodes(len(self._nodes) // 2)
+        self._add(self._cut(nodes, self._rest(nodes)))
+
+    def one_way_partition(self):
+        nodes = self._some_nodes(self._random.choice([1, len(self._nodes) // 2]))
+        sides = self._random.sample([nodes, self._rest(nodes)], 2)
+        self._add(self._cut(*sides, one_way=True))
+
+    def single_link(self):
+        first, second = self._random.sample(self._nodes, 2)
+        self._add(self._cut([first], [second], one_way=self._random.random() < 0.4))
+
+    def brief_cuts(self):
+        for turn in range(3):
+            nodes = self._some_nodes(self._random.randrange(1, len(self._nodes)))
+            self._add(Cut(nodes, self._rest(nodes), self._log_uniform(0.05, 0.3),
+                          self._random.random() < 0.3), turn + self._instant() / 2)
+
+    def frozen_machine(self):
+        """A suspended virtual machine neither runs nor buffers what is sent to it."""
+        nodes, seconds = self._some_nodes(1), self._log_uniform(0.1, 6)
+        start_s = self._add(Cut(nodes, self._rest(nodes), seconds)).after_s
+        self._add(Pause(self._ranks_on(nodes), seconds), start_s)
+
+    def power_loss(self):
+        """Its connections are not closed."""
+        nodes = self._some_nodes(1)
+        start_s = self._add(Cut(nodes, self._rest(nodes), 3.0)).after_s
+        self._add(KillLaunchers(nodes), start_s + 0.1)
+
+    def rebooted_node(self):
+        self._add(Reboot(self._some_nodes(1)[0], self._log_uniform(0.02, 1.5)))
+
+    def intruder(self):
+        self.plan.intruder = True
+        self.plan.stop_after_s = 3.0
+
+    def intruder_hides_a_loss(self):
+        self.plan.intruder = True
+        self._add(Pause(self._ranks_on(self._some_nodes(1)), 3.0), 1 + self._instant())
+
+    def congested(self):
+        self._set_load("--vector-bytes", 1 << 20, "--shrink")
+        self.plan.link_mbit_s = self._random.choice([50, 100, 200])
+        if self._random.random() < 0.7:
+            self._add(self._kill_or_pause(self._rank_or_node()), 1 + self._instant())
+        else:
+            self.plan.stop_after_s = 3.0
+
+
+SCENARIOS = [name for name in vars(Planner) if not name.startswith("_")]
+NEED_A_LAB = set(SCENARIOS[SCENARIOS.index("node_cut_off"):])
+WITH_ONE_NODE = {"one_rank", "rank_zero", "half_the_ranks", "brief_pauses", "very_late_rank",
+                 "resumed_after_the_rest_left", "during_start_up", "during_split",
+                 "during_shutdown"}
+
+
+def make_plan(name, seed, in_lab):
+    planner = Planner(name, seed, in_lab)
+    getattr(planner, name)()
+    return planner.plan

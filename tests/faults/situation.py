@@ -1,0 +1,134 @@
+"""What the faults meant for one communicator: who was hit, who had a quorum, what was due when."""
+
+from dataclasses import dataclass
+from functools import cache
+
+from fault_log import Fault
+from history import NEVER
+
+COMMITTEE_LIMIT = 27
+
+
+@dataclass(frozen=True)
+class Limits:
+    timeout_s: float = 2.0
+    startup_timeout_s: float = 120.0
+    # How far two machines' clocks may disagree. It is granted only where they are compared.
+    allowance_s: float = 0.0
+
+    @property
+    def harmless_s(self):
+        return self.timeout_s / 5
+
+    def is_harmless(self, fault):
+        return fault.end - fault.start < self.harmless_s
+
+    def is_lasting(self, fault):
+        return fault.end - fault.in_effect > self.timeout_s
+
+
+def is_quorum(nodes, node_count):
+    """As docs/guarantees.md defines it."""
+    seats = min(node_count, COMMITTEE_LIMIT)
+    present = sum(seat * node_count // seats in nodes for seat in range(seats))
+    majority = 2 * present > seats or 2 * present == seats and 0 in nodes
+    return majority and any(third * node_count // 3 in nodes for third in range(3))
+
+
+def due_time(process, since, wait_s, faults):
+    """When `wait_s` of uninterrupted running are over for a process. NEVER if it dies first."""
+    due = since + wait_s
+    for fault in sorted(faults, key=lambda fault: fault.start):
+        if fault.kind != "cut" and process.rank in fault.ranks and fault.start <= due:
+            due = max(due, fault.end + wait_s)
+    return due
+
+
+class Situation:
+    def __init__(self, history, comm, faults, limits):
+        self.history, self.comm, self.limits = history, comm, limits
+        self.logged_faults = faults
+        self.ranks = set(comm.world_ranks)
+        self.nodes = {history.node_of[rank] for rank in self.ranks}
+        self.absent = [history.processes[rank] for rank in self.ranks & history.processes.keys()
+                       if comm.name not in history.processes[rank].members]
+        self.faults = [fault for fault in faults if self._touches(fault)]
+        self.faults += map(self._absence, self.absent)
+        self.serious = [fault for fault in self.faults if not limits.is_harmless(fault)]
+        self.lasting = [fault for fault in self.faults if limits.is_lasting(fault)]
+        self.succeeded = {call.number for member in comm.members for call in member.calls
+                          if call.succeeded}
+        self._node_numbers = self._number_nodes()
+        self._down_nodes = cache(self._down_nodes)
+        self._first_to_give_up = min(
+            (member.left for member in comm.members if member.failure and not member.agreed),
+            default=NEVER)
+        self._gave_up = frozenset(member.process.rank for member in comm.members
+                                  if member.failure and not member.agreed)
+
+    def _touches(self, fault):
+        if fault.kind == "cut":
+            return bool(fault.senders & self.nodes and fault.receivers & self.nodes)
+        return bool(fault.ranks & self.ranks)
+
+    def _absence(self, process):
+        """A rank that an earlier error kept from joining is lost to this communicator."""
+        before = process.members.get(self.comm.parent.name) if self.comm.parent else None
+        error = before.first_error if before else process.init
+        start = min(error.returned if error else NEVER, process.exited)
+        return Fault("kill", start, process.exited, NEVER, frozenset([process.rank]))
+
+    def _number_nodes(self):
+        """World node to lc_comm_node. Nodes with no record take the unused numbers in order."""
+        numbers = {member.process.node: member.node for member in self.comm.members}
+        unused = (number for number in range(len(self.nodes)) if number not in numbers.values())
+        for rank in self.comm.world_ranks:
+            if self.history.node_of[rank] not in numbers:
+                numbers[self.history.node_of[rank]] = next(unused)
+        return numbers
+
+    def faults_behind_error(self, member, faults):
+        """Those that began before the member's first error, and were not long over."""
+        healthy = max((call.started for call in member.calls if call.succeeded), default=-NEVER)
+        returned = min(call.returned for call in member.calls if call.failed)
+        return [fault for fault in faults if fault.start <= returned + self.limits.allowance_s
+                and fault.end + self.limits.timeout_s > healthy]
+
+    def someone_gave_up_before(self, member):
+        return self._first_to_give_up <= member.first_error.returned + self.limits.allowance_s
+
+    def was_paused(self, member):
+        return any(fault.kind == "pause" and member.process.rank in fault.ranks
+                   for fault in self.serious)
+
+    def had_quorum(self, member):
+        """Whether the member had two-way contact with a quorum all through its failed wait.
+
+        Ranks that left with a verdict count as reachable: they must have passed it on.
+        """
+        faults = self.faults_behind_error(member, self.faults)
+        stopped = tuple(fault for fault in faults if fault.kind != "cut")
+        cuts = [fault for fault in faults if fault.kind == "cut"]
+        here = member.process.node
+        down = self._down_nodes(stopped, self.was_paused(member)) - {here}
+        reachable = {self._node_numbers[node] for node in self.nodes - down
+                     if not any(cut.separates(here, node) for cut in cuts)}
+        return is_quorum(reachable, len(self.nodes))
+
+    def _down_nodes(self, faults, after_a_pause):
+        out = frozenset().union(*(fault.ranks for fault in faults))
+        if after_a_pause:
+            out |= self._gave_up
+        return self.nodes - {self.history.node_of[rank] for rank in self.ranks - out}
+
+    def cause_of_error(self, member):
+        """The fault from which the time to the member's error counts, if there is one."""
+        lasting = self.faults_behind_error(member, self.lasting)
+        if lasting:
+            return min(lasting, key=lambda fault: fault.in_effect)
+        serious = self.faults_behind_error(member, self.serious)
+        return max(serious, key=lambda fault: fault.in_effect, default=None)
+
+    def due_after(self, fault, process, call):
+        since = max(fault.in_effect + self.limits.allowance_s, call.started)
+        return due_time(process, since, self.limits.timeout_s, self.logged_faults)

@@ -1,0 +1,46 @@
+#!/usr/bin/env python3
+"""Looks for false alarms: the MD step on starved cores and saturated links, with no faults.
+
+Every rank keeps a thread spinning. Choose the cores with taskset.
+"""
+
+import argparse
+import json
+import os
+import shutil
+import sys
+import tempfile
+from pathlib import Path
+
+from scenarios import Plan
+from trial import netlab, run_trial
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--build", type=Path, default="build", help="the build folder")
+    parser.add_argument("--minutes", type=float, default=30)
+    parser.add_argument("--ranks-per-core", type=int, default=32)
+    parser.add_argument("--nodes", type=int, default=8)
+    parser.add_argument("--link-mbit-s", type=int, default=100)
+    options = parser.parse_args()
+    if obstacle := netlab.why_unavailable():
+        sys.exit(f"Cannot run: {obstacle}.")
+    cores = len(os.sched_getaffinity(0))
+    sizes = [-(-options.ranks_per_core * cores // options.nodes)] * options.nodes
+    plan = Plan("soak", 1, sizes, True, ["--spin", "--compute-us", 700, "--late-us", 400],
+                stop_after_s=60 * options.minutes, link_mbit_s=options.link_mbit_s)
+    folder = Path(tempfile.mkdtemp(prefix="latecomer-soak-"))
+    report = run_trial(plan, options.build.resolve(), folder)
+    for promise, text in report.violations:
+        print(f"VIOLATED {promise}: {text}")
+    print(json.dumps({"minutes": options.minutes, "cores": cores, "ranks": sum(sizes),
+                      "nodes": options.nodes, "link_mbit_s": options.link_mbit_s}
+                     | report.summary() | report.link_usage))
+    if report.violations:
+        sys.exit(f"Histories are in {folder}")
+    shutil.rmtree(folder)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,99 @@
+"""Carries out one plan and checks what came of it."""
+
+import contextlib
+import os
+import secrets
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "scripts"))
+
+import netlab  # noqa: E402
+from actions import Kill  # noqa: E402
+from check import check_folder  # noqa: E402
+from job import HANG_S, STARTUP_TIMEOUT_S, Job, command_lines, wait_until  # noqa: E402
+from situation import Limits  # noqa: E402
+from traffic import Congestion, Intruder  # noqa: E402
+
+LIMITS = Limits(startup_timeout_s=STARTUP_TIMEOUT_S)
+# Long enough for an alarm that the last fault may have set off.
+AFTERMATH_S = 1.0
+
+
+def run_trial(plan, build, folder):
+    """Returns a check.Report. The histories and the fault log are left in `folder`."""
+    with contextlib.ExitStack() as stack:
+        lab = plan.in_lab and stack.enter_context(netlab.Lab(len(plan.sizes) + plan.intruder))
+        congestion = plan.link_mbit_s and stack.enter_context(Congestion(lab, plan.link_mbit_s))
+        intruder = plan.intruder and stack.enter_context(Intruder(lab, plan.seed))
+        arguments = plan.arguments + (plan.trap.arguments() if plan.trap else [])
+        with Job(build, folder / "job", plan.sizes, arguments, lab) as job:
+            (job.folder / "faults.jsonl").touch()
+            if intruder:
+                _prepare_intrusion(plan, build, job, intruder)
+            faults, violations = _play(plan, job)
+        usage = congestion.usage() if congestion else {}
+    report = check_folder(job.folder, job.folder / "faults.jsonl", LIMITS)
+    report.violations += violations
+    report.counts.update(trials=1, faults=faults)
+    report.link_usage = usage
+    if intruder:
+        report.counts.update(forged_datagrams=intruder.datagrams_sent,
+                             strange_connections=intruder.connections_made)
+        if intruder.saw_a_secret:
+            report.violations.append(("secret", "it was on the wire in the clear"))
+    return report
+
+
+def _prepare_intrusion(plan, build, job, intruder):
+    """Lets the intruder record a failing job on the same addresses, and sends in a stranger."""
+    intruder.secrets.append(job.secret)
+    secret = job.secret if plan.seed % 2 else None  # Users keep one secret for many jobs.
+    with Job(build, job.folder.with_name("earlier"), plan.sizes, ["--load", "small"], job.lab,
+             secret) as earlier:
+        earlier.start()
+        if all(earlier.await_event(rank, "join") for rank in range(sum(plan.sizes))):
+            time.sleep(0.3)
+            Kill([0]).play(earlier)
+        wait_until(earlier.has_ended, HANG_S)
+    job.launch_node(len(plan.sizes) - 1, "--restarted", secret=secrets.token_hex(16))
+
+
+def _play(plan, job):
+    """Returns the number of faults dealt, and violations that a history cannot show."""
+    violations = []
+    job.start()
+    with ThreadPoolExecutor(sum(plan.sizes) + len(plan.actions)) as threads:
+        traps = [threads.submit(plan.trap.watch, job, rank)
+                 for rank in (plan.trap.ranks if plan.trap else ())]
+        try:
+            started = all(job.await_event(rank, "join") for rank in range(sum(plan.sizes)))
+            named_memory = job.named_memory()
+            if any(job.secret.encode() in line for _, line in command_lines()):
+                violations.append(("secret", "it was on a command line"))
+            if started:
+                _deal_faults(plan, job, threads)
+            wait_until(job.has_ended, HANG_S)
+            if not wait_until(lambda: not job.running(), 2):
+                violations.append(("nothing_is_left", f"still running: {job.running()}"))
+        finally:
+            job.kill_all()
+    violations += [("nothing_is_left", path) for path in named_memory if os.path.exists(path)]
+    return started * len(plan.actions) + any([trap.result() for trap in traps]), violations
+
+
+def _deal_faults(plan, job, threads):
+    def play(action):
+        time.sleep(action.after_s)
+        action.play(job)
+
+    playing = [threads.submit(play, action) for action in plan.actions]
+    if plan.stop_after_s is not None:
+        wait_until(job.has_ended, plan.stop_after_s)
+        job.stop_file.touch()
+    for action in playing:
+        action.result()
+    wait_until(job.has_ended, AFTERMATH_S)
+    job.stop_file.touch()
