@@ -69,12 +69,11 @@ def _play(plan, job):
         traps = [threads.submit(plan.trap.watch, job, rank)
                  for rank in (plan.trap.ranks if plan.trap else ())]
         try:
-            started = all(job.await_event(rank, "join") for rank in range(sum(plan.sizes)))
+            started = _await_start_up(plan, job)
             named_memory = job.named_memory()
             if any(job.secret.encode() in line for _, line in command_lines()):
                 violations.append(("secret", "it was on a command line"))
-            if started:
-                _deal_faults(plan, job, threads)
+            _deal_faults(plan, job, threads, plan.actions if started else [])
             wait_until(job.has_ended, HANG_S)
             if not wait_until(lambda: not job.running(), 2):
                 violations.append(("nothing_is_left", f"still running: {job.running()}"))
@@ -84,12 +83,19 @@ def _play(plan, job):
     return started * len(plan.actions) + any([trap.result() for trap in traps]), violations
 
 
-def _deal_faults(plan, job, threads):
+def _await_start_up(plan, job):
+    """Ranks that are trapped in lc_init may never get through, while the others go on."""
+    trapped = plan.trap.ranks if plan.trap and plan.trap.phase == "init" else []
+    return all(job.await_event(rank, "join")
+               for rank in range(sum(plan.sizes)) if rank not in trapped)
+
+
+def _deal_faults(plan, job, threads, actions):
     def play(action):
         time.sleep(action.after_s)
         action.play(job)
 
-    playing = [threads.submit(play, action) for action in plan.actions]
+    playing = [threads.submit(play, action) for action in actions]
     if plan.stop_after_s is not None:
         wait_until(job.has_ended, plan.stop_after_s)
         job.stop_file.touch()

@@ -1,0 +1,233 @@
+#!/usr/bin/env python3
+"""Shows that the checker accepts real histories, and rejects each way of doctoring them."""
+
+import json
+import os
+import tempfile
+import unittest
+from dataclasses import replace
+from pathlib import Path
+
+from actions import Kill, Pause
+from check import check
+from fault_log import parse_fault, read_faults
+from history import ERR_FAILED, ERR_NO_QUORUM, ERR_STARTUP, NEVER, OK, Call, History
+from reference import Reference
+from scenarios import SCENARIOS, Plan, make_plan
+from situation import is_quorum
+from trial import LIMITS, run_trial
+
+BUILD = Path(os.environ.get("BUILD_FOLDER", "build")).resolve()
+
+
+class Doctoring(unittest.TestCase):
+    """Records the plan once. Each test gets a fresh copy of its history."""
+
+    plan = None
+
+    @classmethod
+    def setUpClass(cls):
+        folder = tempfile.TemporaryDirectory()
+        cls.addClassCleanup(folder.cleanup)
+        cls.report = run_trial(cls.plan, BUILD, Path(folder.name))
+        cls.folder = Path(folder.name) / "job"
+
+    def setUp(self):
+        self.assertEqual(self.report.violations, [])
+        self.history = History(self.folder)
+        self.faults = read_faults(self.folder / "faults.jsonl", self.history.node_of)
+        self.limits = LIMITS
+
+    def member(self, rank, comm="w"):
+        return self.history.processes[rank].members[comm]
+
+    def broken(self):
+        return {name for name, _ in check(self.history, self.faults, self.limits).violations}
+
+    def assert_breaks(self, promise):
+        self.assertIn(promise, self.broken())
+
+
+class WithoutFaults(Doctoring):
+    plan = Plan("calm", 1, [2, 2], False, ["--load", "others", "--cycles", 4, "--keep", 32])
+
+    def test_a_wrong_bit(self):
+        self.member(3).calls[5].digest_so_far ^= 1
+        self.assert_breaks("value")
+
+    def test_results_that_all_ranks_share_but_other_inputs_would_give(self):
+        for process in self.history.processes.values():
+            process.seed += 1
+        self.assert_breaks("value")
+
+    def test_a_vote_that_was_dropped(self):
+        self.member(2).calls[-2].vote = True
+        self.assert_breaks("value")
+
+    def test_success_before_a_rank_started(self):
+        self.member(0).calls[9].started = self.member(3).calls[9].returned + 0.02
+        self.assert_breaks("entry")
+        self.limits = replace(LIMITS, allowance_s=5)
+        self.assertEqual(self.broken(), set())
+
+    def test_success_at_a_call_that_a_rank_never_made(self):
+        self.member(1).calls.pop()
+        self.assert_breaks("entry")
+
+    def test_a_request_that_was_overtaken(self):
+        self.member(1).broken.append({"promise": "order", "text": ""})
+        self.assert_breaks("order")
+
+    def test_a_buffer_that_changed(self):
+        self.member(1).broken.append({"promise": "buffers", "text": ""})
+        self.assert_breaks("buffers")
+
+    def test_a_shutdown_that_fails_on_one_rank(self):
+        self.member(1).calls[-1].status = ERR_FAILED
+        self.assertEqual(self.broken(), {"agreement", "no_false_alarm"})
+
+    def test_a_hang_or_a_crash(self):
+        self.history.processes[2].exited = NEVER
+        self.assert_breaks("everyone_ends")
+
+    def test_a_start_up_that_fails_without_cause(self):
+        self.history.processes[2].init.status = ERR_STARTUP
+        self.assert_breaks("start_up")
+
+    def test_a_restarted_rank_that_gets_in(self):
+        self.history.restarted.append(self.history.processes[2])
+        self.assert_breaks("no_rejoining")
+
+    def test_a_rank_that_goes_on_after_a_long_pause(self):
+        now = self.member(0).calls[0].started
+        for rank in range(4):
+            self.member(rank).joined -= 10
+        self.faults = [parse_fault({"kind": "pause", "ranks": [3], "start": now - 5, "end": now}, {})]
+        self.assert_breaks("deadline")
+
+    def test_a_lost_machine_needs_a_fault(self):
+        for rank in (2, 3):
+            for path in self.folder.glob("*.events"):
+                if json.loads(path.read_text().split("\n")[0])["rank"] == rank:
+                    self.addCleanup(path.with_suffix(".lost").rename, path)
+                    path.rename(path.with_suffix(".lost"))
+        self.history = History(self.folder)
+        self.assert_breaks("everyone_ends")
+        self.faults = [parse_fault({"kind": "kill", "nodes": [1], "start": 4e9}, self.history.node_of)]
+        self.assertEqual(self.broken(), set())
+
+
+class AfterAKill(Doctoring):
+    plan = Plan("kill", 1, [2, 2, 2], False, ["--load", "small", "--order", "blocking", "--shrink"],
+                [Kill([3], after_s=0.5)])
+
+    def test_success_after_an_error(self):
+        self.member(0).calls[-1].status = OK
+        self.assert_breaks("order")
+
+    def test_a_certain_error_beside_a_success(self):
+        member = self.member(0)
+        member.calls[member.calls.index(member.first_error) - 1].status = ERR_FAILED
+        self.assert_breaks("agreement")
+
+    def test_another_status(self):
+        self.member(0).first_error.status = ERR_NO_QUORUM
+        self.assert_breaks("identity")
+
+    def test_two_verdicts(self):
+        self.member(5).failure["blamed"] = [[2, 3]]
+        self.assert_breaks("identity")
+
+    def test_blame_for_an_innocent_rank(self):
+        self.faults = [replace(self.faults[0], ranks=frozenset([2]))]
+        self.assert_breaks("identity")
+
+    def test_a_late_error(self):
+        error = self.member(4).first_error
+        error.returned = max(error.started, self.faults[0].in_effect) + 1.99
+        self.assertEqual(self.broken(), set())
+        error.returned += 0.02
+        self.assertEqual(self.broken(), {"deadline"})
+
+    def test_a_call_that_never_returns(self):
+        self.member(4).calls[-1] = Call(self.member(4).last_number, self.faults[0].start)
+        self.assert_breaks("deadline")
+
+    def test_doubt_with_a_quorum(self):
+        self.member(0).failure["in_doubt"] = True
+        self.assert_breaks("doubt_is_confined")
+        cut = {"kind": "cut", "nodes": [0], "start": self.faults[0].start}
+        self.faults.append(parse_fault(cut, self.history.node_of))
+        self.assertNotIn("doubt_is_confined", self.broken())
+
+    def test_an_error_after_a_brief_pause(self):
+        self.faults = [replace(self.faults[0], kind="pause", end=self.faults[0].start + 0.39)]
+        self.assert_breaks("no_false_alarm")
+
+    def test_an_error_before_the_fault(self):
+        later = self.faults[0].start + 3
+        self.faults = [replace(self.faults[0], start=later, in_effect=later)]
+        self.assert_breaks("no_false_alarm")
+
+    def test_a_wrong_sequence_number(self):
+        self.member(1).failure["sequence"] += 1
+        self.assert_breaks("explanation")
+
+    def test_a_text_that_names_nobody(self):
+        self.member(1).failure["text"] = "failed"
+        self.assert_breaks("explanation")
+
+    def test_a_survivor_that_may_not_go_on(self):
+        self.member(1).shrink.status = ERR_NO_QUORUM
+        self.assert_breaks("shrink")
+
+    def test_two_sides_that_both_go_on(self):
+        self.member(4, "w_s").rank = 0
+        self.assert_breaks("membership")
+
+    def test_a_slow_farewell(self):
+        self.member(1).leaving.returned += 2
+        self.assert_breaks("leaving")
+
+
+class AfterAPause(Doctoring):
+    plan = Plan("pause", 1, [2, 2, 2], False, ["--vector-bytes", 1 << 20],
+                [Pause([2, 3], 3.0, after_s=0.3)])
+
+    def test_the_resumed_rank_alone_has_no_verdict(self):
+        self.member(2).failure["agreed"] = False
+        self.assert_breaks("verdict_arrives")
+
+    def test_its_time_counts_from_its_resumption(self):
+        self.member(2).first_error.returned = self.faults[0].end + 1.99
+        self.assertEqual(self.broken(), set())
+        self.member(2).first_error.returned += 3
+        self.assert_breaks("deadline")
+
+
+class Definitions(unittest.TestCase):
+    def test_quorums(self):
+        self.assertTrue(is_quorum({0}, 2))
+        self.assertFalse(is_quorum({1}, 2))
+        self.assertFalse(is_quorum({1, 2, 4, 5, 7, 8}, 9))  # No witness.
+        self.assertTrue(is_quorum({seat * 1000 // 27 for seat in range(13, 27)}, 1000))
+        self.assertFalse(is_quorum(set(range(1000)) - {s * 1000 // 27 for s in range(14)}, 1000))
+
+    def test_the_inputs_expose_plain_addition_and_any_dropped_rank(self):
+        reference = Reference(1, "w", 8192, {"prologue": 0, "calls": [], "rounds": 1}, set())
+        terms = [reference.weight(rank) * (2**26 - 1) for rank in range(8192)]
+        exact = sum(terms)
+        plain = 0.0
+        for term in terms:
+            self.assertEqual(float(term), term)
+            self.assertNotEqual(float(exact - term), float(exact))
+            plain += term
+        self.assertNotEqual(plain, float(exact))
+
+    def test_a_seed_fixes_its_plan(self):
+        for name in SCENARIOS:
+            self.assertEqual(make_plan(name, 7, True), make_plan(name, 7, True))
+
+
+if __name__ == "__main__":
+    unittest.main()
