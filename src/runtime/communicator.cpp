@@ -275,8 +275,10 @@ void Communicator::fail_all(Time now) {
   if (!failure_) {
     if (process_->settings().dump_on_error) fmt::print(stderr, "{}", dump_locked(now));
     blamed_.assign(outcome_.complaint.blamed.begin(), outcome_.complaint.blamed.end());
-    failure_ = {outcome_.complaint.cause, queue_.front()->number, in_doubt(*queue_.front()),
-                outcome_.agreed,          blamed_.data(),         blamed_.size()};
+    // If the barrier that opens the communicator fails, the first call that fails is the first.
+    const uint64_t first = std::max<uint64_t>(1, queue_.front()->number);
+    failure_ = {outcome_.complaint.cause, first,          in_doubt(*queue_.front()),
+                outcome_.agreed,          blamed_.data(), blamed_.size()};
   }
   in_flight_.clear();
   unposted_ = 0;
