@@ -66,11 +66,13 @@ class Comparison:
                 code = "none: timed out"
             out.seek(0)
             errors.seek(0)
+            complaint = next((line.strip() for line in errors if " s left" not in line), "")
             objects = [json.loads(line) for line in out if line.startswith("{")]
-            succeeded = code == 0 and objects
+            # A peer that has reported right results is forgiven a crash on its way out.
+            succeeded = objects and objects[-1]["wrong"] == 0 and (code == 0 or contender.mpi)
             figures = objects[-1].get("rows", objects)[-1] if succeeded else {}
             outcome = (f"{figures[case.metric]:.1f}" if succeeded
-                       else f"FAILED, exit code {code} {errors.readline().strip()[:100]}")
+                       else f"FAILED, exit code {code} {complaint[:100]}")
         print(f"{case.name}: {contender.name} ({describe(settings)}): {outcome}", file=sys.stderr)
         self.runs.append({"case": case.name, "contender": contender.name,
                           "settings": describe(settings), **figures})
@@ -116,7 +118,7 @@ def print_table(case, field, tuned, times):
 
     medians = [statistics.median(runs) for runs in times]
     best_mpi = min((us for each, us in zip(field, medians) if each.mpi), default=math.inf)
-    print(f"\n### {case.title}\n")
+    print(f"\n### {case.title}\n\nLoad average {os.getloadavg()[0]:.0f} on {os.cpu_count()} cores.\n")
     print(f"| | {case.metric}, median run | every run | best MPI / this | settings |")
     print("|---|--:|---|--:|---|")
     for contender, settings, median, runs in zip(field, tuned, medians, times):
@@ -179,19 +181,20 @@ def compare_on_one_node(comparison):
 def compare_on_shaped_links(comparison, lab):
     options = comparison.options
     wire_us = VECTOR_BYTES * 8 / options.mbit
-    # As on the modelled machine, where the vector takes 168 us, but with less time spent computing.
+    # Lateness and bursts last as many wire times as on the modelled machine. Bursts are eight times
+    # as frequent, so that a few nodes meet some, and compute is short, so that runs are.
     shape = ("--ranks", options.nodes * options.ranks_per_node,
              "--ranks-per-node", options.ranks_per_node, "--compute-us", wire_us / 4,
              "--late-us", 2.4 * wire_us, "--burst-us", 1.2 * wire_us,
-             "--burst-gap-us", 120 * wire_us / 8)
+             "--burst-gap-us", 15 * wire_us)
     tcp_only = {"UCX_TLS": "tcp,self", "UCX_NET_DEVICES": netlab.INTERFACE,
                 "OMPI_MCA_btl_tcp_if_include": netlab.INTERFACE}
 
-    def launch(contender, program, env, **streams):
-        launcher = [comparison.latecomer, "run", *(["--mpi", contender.mpi] if contender.mpi else [])]
-        with lab.bursts(next(word for word in program if word.startswith(comparison.scratch))):
-            return lab.run_job(options.ranks_per_node, program, launcher, {**tcp_only, **env},
-                               **streams)
+    def launch(_contender, program, env, **streams):
+        workload = next(word for word in program if word.startswith(comparison.scratch))
+        with lab.bursts(workload):
+            return lab.run_job(options.ranks_per_node, program, comparison.latecomer,
+                               {**tcp_only, **env}, **streams)
 
     field = [contenders.latecomer("shared"), contenders.fixed_schedule(),
              contenders.open_mpi(networked=True), contenders.mpich(networked=True),

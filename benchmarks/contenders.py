@@ -58,6 +58,8 @@ def open_mpi(networked):
             Setting(f"nonblocking {name}", env=_mca(coll_libnbc_iallreduce_algorithm=name)))
     if networked:
         algorithms.append(Setting("blocking han", _BLOCKING, _mca(coll_han_priority=100)))
+        algorithms.append(Setting("blocking han, unsegmented", _BLOCKING,
+                                  _mca(coll_han_priority=100, coll_han_use_simple_allreduce=1)))
         transport = Setting("large eager", env=_mca(btl_tcp_eager_limit=1 << 22,
                                                     btl_tcp_max_send_size=1 << 22))
     else:

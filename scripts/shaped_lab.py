@@ -48,13 +48,13 @@ class ShapedLab(netlab.Lab):
             node.run("tc", "qdisc", "add", "dev", netlab.INTERFACE, *shape)
             self.switch.run("tc", "qdisc", "add", "dev", node.port, *shape)
 
-    def run_job(self, ranks_per_node, program, launcher=(DEFAULT_LAUNCHER, "run"), env=None,
-                timeout_s=None, **streams):
+    def run_job(self, ranks_per_node, program, launcher=DEFAULT_LAUNCHER, env=None, timeout_s=None,
+                **streams):
         """Starts the launcher on every node. Returns the first exit code that is not 0, or 0."""
         env = {**os.environ, "LATECOMER_SECRET": secrets.token_hex(32), **(env or {})}
         count = len(self.workers)
         commands = [
-            node.command("taskset", "-c", ",".join(map(str, cores)), *launcher,
+            node.command("taskset", "-c", ",".join(map(str, cores)), launcher, "run",
                          "-n", ranks_per_node, "--node", index, "--nodes", count,
                          "--rendezvous", f"{self.workers[0].address}:{RENDEZVOUS_PORT}",
                          "--", *program)
@@ -190,8 +190,7 @@ def main():
     try:
         with build_lab(options) as lab:
             with lab.bursts(options.bursts) if options.bursts else contextlib.nullcontext():
-                return lab.run_job(options.ranks_per_node, options.program,
-                                   (options.launcher, "run"))
+                return lab.run_job(options.ranks_per_node, options.program, options.launcher)
     except (OSError, ValueError) as error:
         return str(error)
 

@@ -5,6 +5,7 @@
 #include <mpi.h>
 
 #include <CLI/CLI.hpp>
+#include <bit>
 #include <climits>
 #include <iostream>
 #include <thread>
@@ -16,6 +17,7 @@ namespace lc::peers {
 namespace {
 
 using namespace bench;
+using namespace std::chrono_literals;
 
 int mpi_count(size_t count) {
   if (count > INT_MAX) throw std::length_error("a buffer is too long for MPI's counts");
@@ -86,10 +88,15 @@ class MpiCollectives final : public Collectives {
     MPI_Comm_free(&node);
   }
 
-  // MPICH 4.0 over UCX's TCP transport hangs in MPI_Finalize unless all traffic has died down.
-  void leave() {
+  // MPICH 4.0 over UCX's TCP transport hangs in MPI_Finalize unless all traffic has died down, and
+  // on a busy machine sometimes even then.
+  void leave(int exit_code) {
     MPI_Barrier(MPI_COMM_WORLD);
-    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    std::thread([exit_code] {
+      std::this_thread::sleep_for(5s);
+      std::_Exit(exit_code);
+    }).detach();
+    std::this_thread::sleep_for(100ms);
     MPI_Finalize();
   }
 
@@ -102,11 +109,15 @@ class MpiCollectives final : public Collectives {
     return std::make_unique<MpiExchange>(plan, in_place_);
   }
 
-  // Out of place, because Open MPI 4.1's hierarchical allreduce crashes on large ones in place.
+  // Out of place and padded, because Open MPI 4.1's hierarchical allreduce crashes on large vectors
+  // in place, and corrupts the heap if the last of its segments is short.
   void combine(std::span<int64_t> values, Combine how) override {
-    const std::vector<int64_t> own(values.begin(), values.end());
-    MPI_Allreduce(own.data(), values.data(), mpi_count(values.size()), MPI_INT64_T,
+    std::vector<int64_t> own(std::bit_ceil(values.size()));
+    std::vector<int64_t> all(own.size());
+    std::ranges::copy(values, own.begin());
+    MPI_Allreduce(own.data(), all.data(), mpi_count(own.size()), MPI_INT64_T,
                   how == Combine::kSum ? MPI_SUM : MPI_MAX, MPI_COMM_WORLD);
+    std::copy_n(all.begin(), values.size(), values.begin());
   }
 
  private:
@@ -132,6 +143,6 @@ int main(int argc, char** argv) {
 
   lc::peers::MpiCollectives job(in_place);
   const int code = lc::bench::run_bench(job, options, std::cout, std::cerr);
-  job.leave();
+  job.leave(code);
   return code;
 }
