@@ -50,6 +50,7 @@ Accumulator::Accumulator(const Kernels& kernels, const RawKernels& raw_kernels,
                          std::pmr::memory_resource* memory)
     : kernels_(kernels),
       raw_kernels_(raw_kernels),
+      // Numbers near 1.
       guess_{-raw_kernels.digits - 16, 4},
       storage_(memory),
       sparse_storage_(memory),

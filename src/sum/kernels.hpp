@@ -25,7 +25,7 @@ enum class Special : uint8_t { kPlusInfinityOrNan, kMinusInfinityOrNan, kMinusZe
 
 // The kernels that depend on the type of the elements.
 struct RawKernels {
-  int digits;
+  int digits;  // Of the significand.
   int highest_bit;
   ElementMask (*find)(const std::byte* block, size_t rows, Special special);
   // Adds the blocks to the limbs or, if `overwrite`, to zero. Returns their range, which reaches

@@ -140,32 +140,43 @@ BitRange split_into_few(RawBlocks blocks, const Limbs& limbs, bool overwrite) {
   return finder.range();
 }
 
-// One limb at a time: the steps for one element depend on each other, and there are many.
+// Moves one digit of every number in `rests` to a limb.
+HWY_INLINE void move_digits(Limb& rests, Limbs limbs, int limb) {
+  const Doubles pivot = pivot_for(limbs.unit(limb));
+  for (size_t i = 0; i < limbs.rows * kRowElements; i += kLanes) {
+    Doubles rest = doubles_of(get(rests, i));
+    add(hn::Sub(take_digit(rest, pivot), bits_of(pivot)), limbs.at[limb], i);
+    put(bits_of(rest), rests, i);
+  }
+}
+
+// One limb at a time, only over those that a block's own range reaches: often a few outliers are
+// the only reason for so many limbs.
 template <typename T, bool kMaskNonFinite>
 BitRange split_into_any(RawBlocks blocks, Limbs limbs, bool overwrite) {
   const size_t count = limbs.rows * kRowElements;
   for (int j = 0; overwrite && j < limbs.count; ++j) {
     for (size_t i = 0; i < count; i += kLanes) put(hn::Zero(kWords), limbs.at[j], i);
   }
-  RangeFinder<T> finder;
+  BitRange found;
   Limb rests;
   for (const std::byte* block : blocks.each) {
+    RangeFinder<T> finder;
     for (size_t i = 0; i < count; i += kLanes) {
       hwy::Prefetch(block + i * sizeof(T) + limbs.ahead_bytes);
       const Doubles elements = load_elements<T, kMaskNonFinite>(block, i);
       finder.see(elements);
       put(bits_of(elements), rests, i);
     }
-    for (int j = limbs.top(); j >= 0; --j) {
-      const Doubles pivot = pivot_for(limbs.unit(j));
-      for (size_t i = 0; i < count; i += kLanes) {
-        Doubles rest = doubles_of(get(rests, i));
-        add(hn::Sub(take_digit(rest, pivot), bits_of(pivot)), limbs.at[j], i);
-        put(bits_of(rest), rests, i);
-      }
-    }
+    const BitRange range = finder.range();
+    if (range.empty()) continue;
+    found.include(range);
+    const auto limb_of = [&](int bit) {
+      return std::clamp((bit - limbs.base) / kDigitBits, 0, limbs.top());
+    };
+    for (int j = limb_of(range.high); j >= limb_of(range.low); --j) move_digits(rests, limbs, j);
   }
-  return finder.range();
+  return found;
 }
 
 template <typename T>
@@ -178,6 +189,8 @@ BitRange split(RawBlocks blocks, const Limbs& limbs, bool overwrite) {
       return split_into_few<T, 2>(blocks, limbs, overwrite);
     case 3:
       return split_into_few<T, 3>(blocks, limbs, overwrite);
+    case 4:
+      return split_into_few<T, 4>(blocks, limbs, overwrite);
     default:
       return split_into_any<T, false>(blocks, limbs, overwrite);
   }
