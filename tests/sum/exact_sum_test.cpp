@@ -30,6 +30,9 @@ class ExactSum : public OnEveryTarget {
   template <typename T>
   void check(const Inputs<T>& inputs, int trees = 2) {
     const std::vector<T> expected = test::exact_sum(inputs);
+    const OwnedOperand at_once =
+        combined(kSum<T>, expected.size(), raw_operands(inputs), Form::kRaw);
+    ASSERT_EQ(test::first_difference(elements_of<T>(at_once), expected), "");
     for (int tree = 0; tree < trees; ++tree) {
       ASSERT_EQ(test::first_difference(sum(inputs), expected), "");
     }
