@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/eventfd.h>
+#include <sys/syscall.h>
 
 #include <mutex>
 #include <unordered_map>
@@ -26,6 +27,21 @@ constexpr int kMaxDatagramsAtOnce = 4096;
 constexpr size_t kNewsHeaderBytes = 16;
 static_assert(kNewsHeaderBytes + recovery::max_knowledge_bytes(recovery::kMaxRanks) <=
               net::DatagramSocket::kMaxBytes);
+
+// Since Linux 6.12 a thread that asks for a short time slice gets on a crowded core sooner, though
+// no more of it. That needs no privilege, and older kernels ignore it.
+void ask_for_short_slices() {
+  struct {  // struct sched_attr, which the C library does not declare.
+    uint32_t size, policy;
+    uint64_t flags;
+    int32_t nice;
+    uint32_t priority;
+    uint64_t runtime_ns, deadline_ns, period_ns;
+  } attributes{};
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0) return;
+  attributes.runtime_ns = 100'000;
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
 
 }  // namespace
 
@@ -60,6 +76,11 @@ class Watchdog::Thread : recovery::DatagramSink {
     if (supervisor_.leave(id, monotonic_now())) wake();
   }
 
+  void report_stalled(JobRank peer) {
+    const std::scoped_lock lock(mutex_);
+    if (supervisor_.handle_stalled(peer, monotonic_now())) wake();
+  }
+
   // Passes an event to the supervisor, and has the thread act on it.
   void notify(const auto& event) {
     const std::scoped_lock lock(mutex_);
@@ -72,6 +93,7 @@ class Watchdog::Thread : recovery::DatagramSink {
   void wake() { eventfd_write(wake_fd_.get(), 1); }
 
   void run() {
+    ask_for_short_slices();
     for (;;) {
       std::unique_lock lock(mutex_);
       receive();
@@ -149,10 +171,7 @@ void Watchdog::raise(CommId id, protocol::Complaint complaint) {
 
 void Watchdog::leave(CommId id) { thread_->leave(id); }
 
-void Watchdog::report_stalled(JobRank peer) {
-  thread_->notify(
-      [&](recovery::Supervisor& supervisor, Time now) { supervisor.handle_stalled(peer, now); });
-}
+void Watchdog::report_stalled(JobRank peer) { thread_->report_stalled(peer); }
 
 void Watchdog::report_lost(JobRank peer, const std::string& reason) {
   thread_->notify([&](recovery::Supervisor& supervisor, Time now) {

@@ -39,7 +39,7 @@ class Watchdog {
 
   // Starts `socket` and the thread. The first two arguments must outlive the watchdog.
   Watchdog(const bootstrap::Roster& roster, net::DatagramSocket& socket, const Settings& settings);
-  // Lingers, for the timeout at most, until the peers no longer need this process.
+  // Lingers, for a third of the timeout at most, until the peers no longer need this process.
   ~Watchdog();
 
   void watch(Subject subject);

@@ -22,8 +22,10 @@ void Archive::keep(CommId comm, const Knowledge& known) {
   }
 }
 
-void Archive::announce(CommId comm, Audience audience, Time now) {
-  announcements_.emplace(comm, Announcement{std::move(audience), now, now});
+void Archive::announce(CommId comm, Audience audience, Time now, Time until) {
+  const Time ends_at =
+      std::clamp(until, now + timing_.shortest_linger, now + timing_.longest_linger);
+  announcements_.emplace(comm, Announcement{std::move(audience), now, now, ends_at});
 }
 
 void Archive::announce_at_exit(CommId comm, Audience audience) {
@@ -45,24 +47,27 @@ void Archive::confirmed(JobRank by, CommId comm) {
   if (farewell != farewells_.end() && farewell->second.first == comm) farewells_.erase(farewell);
 }
 
+void Archive::declined(JobRank by, CommId comm) {
+  for (auto [at, end] = announcements_.equal_range(comm); at != end;) {
+    std::erase(at->second.audience, by);
+    at = at->second.audience.empty() ? announcements_.erase(at) : std::next(at);
+  }
+}
+
 // Retries go to the whole audience. If the node is paused, each of its ranks then finds the word in
 // its socket's buffer, whichever is resumed and however long after this process has gone.
 Time Archive::advance(Time now) {
   Time next = kNever;
   for (auto at = announcements_.begin(); at != announcements_.end();) {
-    auto& [audience, started_at, due_at] = at->second;
-    if (now - started_at >= timing_.linger) {
-      at = announcements_.erase(at);
-      continue;
-    }
+    auto& [audience, started_at, due_at, ends_at] = at->second;
     if (due_at <= now) {
-      const size_t count = due_at == started_at ? 1 : audience.size();
+      const size_t count = due_at == started_at && now < ends_at ? 1 : audience.size();
       for (const JobRank to : std::span(audience).first(count)) send(to, at->first, true);
-      due_at =
-          std::min(now + timing_.first_retry + (now - started_at), started_at + timing_.linger);
+      const Duration wait = std::min(timing_.first_retry + (now - started_at), timing_.heartbeat);
+      due_at = now < ends_at ? std::min(now + wait, ends_at) : kNever;
     }
     next = std::min(next, due_at);
-    ++at;
+    at = due_at == kNever ? announcements_.erase(at) : std::next(at);
   }
   return next;
 }

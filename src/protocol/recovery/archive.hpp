@@ -25,13 +25,16 @@ class Archive {
   Archive(const Timing& timing, DatagramSink& sink) : timing_(timing), sink_(sink) {}
 
   void keep(CommId comm, const Knowledge& known);
-  void announce(CommId comm, Audience audience, Time now);
+  // Keeps trying until about `until`, within the bounds that Timing sets.
+  void announce(CommId comm, Audience audience, Time now, Time until = kNever);
   void announce_at_exit(CommId comm, Audience audience);
   void begin_exit(Time now);
 
   // Sends the last word on `comm`, or returns false if there is none.
   bool tell(JobRank to, CommId comm) { return send(to, comm, false); }
   void confirmed(JobRank by, CommId comm);
+  // The process does not know the communicator, and so cannot pass the word on within its node.
+  void declined(JobRank by, CommId comm);
 
   // Sends what is due, and returns when more will be: kNever once all is confirmed or given up.
   Time advance(Time now);
@@ -41,6 +44,7 @@ class Archive {
     Audience audience;
     Time started_at;
     Time due_at;
+    Time ends_at;
   };
 
   bool send(JobRank to, CommId comm, bool wants_reply);

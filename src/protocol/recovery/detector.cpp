@@ -36,12 +36,16 @@ Time Detector::finish_round(Time now) {
   for (const JobRank peer : expected_) {
     Peer& state = peers_[peer];
     const Duration silence = state.silence(now);
-    const bool wants_reply = silence > timing_.overdue || state.contact == Contact::kProbes;
+    const bool overdue = silence >= timing_.overdue;
+    // Rounds come early when any peer is overdue, which is no reason to bother the others.
+    const bool due =
+        now - state.sent_at >= (overdue ? timing_.probe / 2 : timing_.heartbeat * 3 / 4);
     std::vector<CommId> comms = std::exchange(state.comms, {});
-    if (wants_reply || state.contact == Contact::kHeartbeats) {
-      send_heartbeat(peer, std::move(comms), wants_reply);
+    if (due && (overdue || state.contact != Contact::kSharedMemory)) {
+      send_heartbeat(peer, std::move(comms), overdue || state.contact == Contact::kProbes);
+      state.sent_at = now;
     }
-    if (wants_reply && silence < timing_.silence) {
+    if (overdue && silence < timing_.silence) {
       wait = std::min({wait, timing_.probe, timing_.silence - silence});
     }
   }

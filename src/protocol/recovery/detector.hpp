@@ -35,6 +35,7 @@ class Detector {
   struct Peer {
     std::optional<Time> heard_at;
     uint64_t serial = 0;
+    Time sent_at = -kNever / 2;
     Time expected_since{};
     uint64_t expected_in_round = 0;
     Contact contact = Contact::kSharedMemory;  // The most demanding one of that round.

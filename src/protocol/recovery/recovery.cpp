@@ -99,7 +99,7 @@ Time Recovery::advance(Time now) {
   } while (unposted_);
 
   if (known_.urgent && !urgent_at_) urgent_at_ = now;
-  if (!known_.conclusive() && now >= give_up_at()) give_up();
+  if (!known_.conclusive() && !gave_up_ && now >= give_up_at()) give_up();
 
   const bool active = !known_.conclusive() && !gave_up_;
   std::vector<Rank> askers = std::exchange(awaiting_reply_, {}).ascending();
@@ -205,7 +205,6 @@ void Recovery::send(std::span<const Rank> ranks, bool wants_reply) {
 }
 
 Time Recovery::give_up_at() const {
-  if (gave_up_) return kNever;
   return std::min(started_at_ + timing_.give_up,
                   urgent_at_ ? *urgent_at_ + timing_.urgent_give_up : kNever);
 }

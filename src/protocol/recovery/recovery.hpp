@@ -36,6 +36,8 @@ class Recovery {
   void give_up();
 
   const Knowledge& known() const { return known_; }
+  // When this rank stops waiting for the verdict, as the others do at about the same time.
+  Time give_up_at() const;
   bool gave_up() const { return gave_up_; }
   // Whether this rank, and not another of its node, should pass on how it ended.
   bool is_messenger() const { return speaking_ || first_to_know_; }
@@ -49,8 +51,6 @@ class Recovery {
   void hold_or_watch_lease(Time now);
   Time speak(Time now);
   void send(std::span<const Rank> ranks, bool wants_reply);
-  Time give_up_at() const;
-
   const Membership& member_;
   const Timing& timing_;
   DatagramSink& sink_;

@@ -13,6 +13,8 @@ namespace {
 // The transport repeats its report every 100 ms while a stall lasts, whatever the timeout.
 constexpr Duration kStallMemory = std::chrono::milliseconds(300);
 
+constexpr size_t kEarlyNewsKept = 64;
+
 Archive::Audience audience_of(const Membership& member, Rank first) {
   Archive::Audience audience{member.members[first]};
   for (const Rank rank : member.layout->ranks_on(member.layout->node_of(first))) {
@@ -76,9 +78,11 @@ void Supervisor::handle_datagram(JobRank from, ByteView datagram, Time real_now)
   std::visit([&](const auto& each) { handle(from, each); }, *message);
 }
 
-void Supervisor::handle_stalled(JobRank peer, Time real_now) {
+bool Supervisor::handle_stalled(JobRank peer, Time real_now) {
   const Time now = set_time(real_now);
-  if (stalled_at_.insert_or_assign(peer, now).second) round_due_at_ = now;
+  const bool fresh = stalled_at_.insert_or_assign(peer, now).second;
+  if (fresh) round_due_at_ = now;
+  return fresh;
 }
 
 // The peer may only have exited after an orderly end. Freezing is harmless then: the last operation
@@ -139,16 +143,16 @@ void Supervisor::handle(JobRank from, const News& news) {
   if (news.knowledge.conclusive()) archive_.confirmed(from, news.comm);
   const auto found = watched_.find(news.comm);
   if (found == watched_.end()) {
-    if (news.wants_reply && !archive_.tell(from, news.comm)) {
-      sink_.send(from, encode(Shrug{news.comm}));
-    }
+    if (!news.wants_reply || archive_.tell(from, news.comm)) return;
+    sink_.send(from, encode(Shrug{news.comm}));
+    if (news.archived) keep_early(from, news);
   } else if (const std::optional<Rank> rank = found->second.member.rank_of(from)) {
     recover(found->second).handle_news(*rank, news);
   }
 }
 
 void Supervisor::handle(JobRank from, const Shrug& shrug) {
-  archive_.confirmed(from, shrug.comm);
+  archive_.declined(from, shrug.comm);
   const auto found = watched_.find(shrug.comm);
   if (found == watched_.end() || !found->second.recovery) return;
   if (const std::optional<Rank> rank = found->second.member.rank_of(from)) {
@@ -156,7 +160,26 @@ void Supervisor::handle(JobRank from, const Shrug& shrug) {
   }
 }
 
+void Supervisor::keep_early(JobRank from, const News& news) {
+  for (auto& [sender, kept] : early_news_) {
+    if (kept.comm != news.comm) continue;
+    kept.knowledge.merge(news.knowledge);
+    return;
+  }
+  if (early_news_.size() == kEarlyNewsKept) early_news_.pop_front();
+  early_news_.emplace_back(from, news);
+}
+
+void Supervisor::replay_early_news() {
+  std::erase_if(early_news_, [&](const auto& early) {
+    if (!watched_.contains(early.second.comm)) return false;
+    handle(early.first, early.second);
+    return true;
+  });
+}
+
 void Supervisor::run_round(Time now) {
+  replay_early_news();
   std::erase_if(stalled_at_, [&](const auto& stall) { return now - stall.second > kStallMemory; });
   for (auto& [comm, watched] : watched_) {
     watched.member.board().beat();
@@ -269,6 +292,8 @@ Time Supervisor::advance_recovery(CommId comm, Time now) {
 }
 
 // After an orderly end only the heartbeat links are told, as only they wait for this process.
+// Lingering ends with the time for recovery, because the call that frees a communicator waits for
+// it.
 void Supervisor::archive_recovery(const Watched& watched) {
   const Membership& member = watched.member;
   const Recovery& recovery = *watched.recovery;
@@ -278,7 +303,8 @@ void Supervisor::archive_recovery(const Watched& watched) {
   for (const NodeId node : recovery.known().ended ? overlay.heartbeat_links(member.node())
                                                   : overlay.links(member.node())) {
     if (const std::optional<Rank> contact = recovery.uninformed_contact(node)) {
-      archive_.announce(member.id, audience_of(member, *contact), clock_.now());
+      archive_.announce(member.id, audience_of(member, *contact), clock_.now(),
+                        recovery.give_up_at());
     }
   }
 }

@@ -32,8 +32,8 @@ class Supervisor {
   bool leave(CommId comm, Time real_now);
 
   void handle_datagram(JobRank from, ByteView datagram, Time real_now);
-  // See net::Receiver.
-  void handle_stalled(JobRank peer, Time real_now);
+  // See net::Receiver. The first returns whether `advance` has work to do.
+  bool handle_stalled(JobRank peer, Time real_now);
   void handle_lost(JobRank peer, const std::string& reason, Time real_now);
 
   Time advance(Time real_now);
@@ -64,6 +64,9 @@ class Supervisor {
   void handle(JobRank from, const News& news);
   void handle(JobRank from, const Shrug& shrug);
 
+  void keep_early(JobRank from, const News& news);
+  void replay_early_news();
+
   void run_round(Time now);
   void check_peers(Watched& watched, Time now);
   void check_local_ranks(Watched& watched, Time now);
@@ -81,6 +84,9 @@ class Supervisor {
   Archive archive_;
   std::map<CommId, Watched> watched_;
   std::map<CommId, Time> recoveries_due_at_;
+  // Last words on communicators that this process has not joined yet; their senders may soon be
+  // gone.
+  std::deque<std::pair<JobRank, News>> early_news_;
   std::map<JobRank, Time> stalled_at_;
   std::vector<std::pair<CommId, Outcome>> outcomes_;
   Time round_due_at_{0};

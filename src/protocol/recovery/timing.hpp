@@ -33,8 +33,10 @@ struct Timing {
   Duration give_up = 1600 * unit;
   Duration urgent_give_up = 900 * unit;
 
-  Duration first_retry = 25 * unit;  // Of a last word; doubles each time.
-  Duration linger = 1000 * unit;
+  Duration first_retry = 20 * unit;  // Of a last word; doubles each time, up to `heartbeat`.
+  // How long a last word is repeated, which may keep the process from exiting.
+  Duration shortest_linger = 60 * unit;
+  Duration longest_linger = 600 * unit;
 };
 
 // Time as this process has lived it. A rank that was paused must not mistake its own absence for

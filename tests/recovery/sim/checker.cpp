@@ -41,8 +41,9 @@ class Checker {
     for (const History::Program& program : history.programs) {
       if (program.joined_at != kNever) all_joined_at_ = std::max(all_joined_at_, program.joined_at);
       for (const History::Call& call : program.calls) {
-        if (call.error && !call.error->agreed)
-          gave_up_at_ = std::min(gave_up_at_, call.error->known_at);
+        if (!call.error) continue;
+        Time& first = call.error->agreed ? first_verdict_at_ : gave_up_at_;
+        first = std::min(first, call.error->known_at);
       }
     }
   }
@@ -96,7 +97,12 @@ class Checker {
     require(!succeeded_ || error.in_doubt, "agreement: a certain error beside a success");
     require(!faults_are_harmless(), "false alarm");
     if (error.agreed) return check_verdict(error);
-    if (scenario_.hostile_network() || !had_quorum(error.known_at)) return;
+    if (scenario_.hostile_network()) return;
+    // A rank that was only paused, or late, finds the verdict however long afterwards.
+    const bool one_stop = history_.strikes.size() == 1 && history_.strikes[0].fault->links.empty();
+    require(!one_stop || first_verdict_at_ > error.known_at - kShortestWait,
+            "identity: a rank has missed the verdict");
+    if (!had_quorum(error.known_at)) return;
     require(!error.in_doubt, "doubt: in doubt with a quorum in reach");
     require(gave_up_at_ < error.known_at, "doubt: no verdict with a quorum in reach");
   }
@@ -120,20 +126,10 @@ class Checker {
     // Ranks that were gone before anything else happened, and stayed away, cannot have answered.
     const Strike& first = history_.strikes.front();
     if (error.complaint.cause != LC_CAUSE_LOST || !stops_ranks(first)) return;
-    if (first.ends_at() <= first_verdict_at()) return;
+    if (first.ends_at() <= first_verdict_at_) return;
     require(std::ranges::includes(blamed,
                                   std::set(first.fault->ranks.begin(), first.fault->ranks.end())),
             "identity: a lost rank is not blamed");
-  }
-
-  Time first_verdict_at() const {
-    Time first = kNever;
-    for (const History::Program& program : history_.programs) {
-      for (const History::Call& call : program.calls) {
-        if (call.error && call.error->agreed) first = std::min(first, call.error->known_at);
-      }
-    }
-    return first;
   }
 
   std::set<Rank> touched_ranks() const {
@@ -193,26 +189,35 @@ class Checker {
     return half_votes > seats && std::ranges::any_of(layout_.witnesses(), in_reach);
   }
 
+  // Freeing a process's last communicator returns only when the process may exit.
+  Time return_time(const History::Call& call) const {
+    const Scenario::Habits& habits = scenario_.habits[rank_];
+    const bool exits =
+        seq_ == scenario_.calls.size() && habits.leaves_after + habits.exits_after == 0s;
+    return exits ? history_.programs[rank_].exited_at : call.returned_at;
+  }
+
   void check_deadline(const History::Call& call) const {
     if (stopped_during(rank_, kNever, kNever)) return;  // Killed.
-    require(call.returned_at != kNever, "deadline: the call never returned");
+    const Time returned_at = return_time(call);
+    require(returned_at != kNever, "deadline: the call never returned");
     if (scenario_.hostile_network()) return;
     bool lasting_fault = false;
     Time clock_starts = std::max(call.started_at, all_joined_at_);
     for (const Strike& strike : history_.strikes) {
       const Kind kind = strike.fault->kind;
       const Time felt_at = kind == Kind::kCut ? strike.felt_at : strike.at;
-      if (strike.at > call.returned_at) continue;
-      clock_starts = std::max(clock_starts, felt_at < call.returned_at ? felt_at : strike.at);
+      if (strike.at > returned_at) continue;
+      clock_starts = std::max(clock_starts, felt_at < returned_at ? felt_at : strike.at);
       if (kind == Kind::kPause && names(strike.fault->ranks, rank_)) {
         clock_starts = std::max(clock_starts, strike.ends_at());
       }
-      const bool lasts = felt_at < call.returned_at && strike.ends_at() - felt_at >= kTimeout;
+      const bool lasts = felt_at < returned_at && strike.ends_at() - felt_at >= kTimeout;
       // A job that is suspended as a whole has lost nobody.
       const bool partial = strike.fault->ranks.size() < layout_.rank_count();
       lasting_fault |= lasts && (kind == Kind::kCut || (stops_ranks(strike) && partial));
     }
-    require(!lasting_fault || call.returned_at <= clock_starts + kTimeout, "deadline: too late");
+    require(!lasting_fault || returned_at <= clock_starts + kTimeout, "deadline: too late");
   }
 
   const Scenario& scenario_;
@@ -220,6 +225,7 @@ class Checker {
   const protocol::Layout layout_;
   Time all_joined_at_{0};
   Time gave_up_at_ = kNever;
+  Time first_verdict_at_ = kNever;
   const History::Error* verdict_ = nullptr;
 
   // Of the call being checked.

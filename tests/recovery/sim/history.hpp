@@ -37,6 +37,7 @@ struct History {
   struct Program {
     Time joined_at = kNever;
     Time left_at = kNever;
+    Time exited_at = kNever;
     std::vector<Call> calls;
   };
 

@@ -96,7 +96,8 @@ class Tally {
   static bool is_timed(const Scenario& scenario, const History& history, Rank rank) {
     if (history.strikes.size() != 1 || scenario.hostile_network()) return false;
     const Fault& fault = *history.strikes[0].fault;
-    return !fault.ranks.empty() && fault.kind != Fault::Kind::kAbort &&
+    return !fault.ranks.empty() && fault.anchor != Fault::Anchor::kStart &&
+           fault.kind != Fault::Kind::kAbort &&
            std::ranges::find(fault.ranks, rank) == fault.ranks.end();
   }
 

@@ -75,7 +75,9 @@ void Process::run_control_thread() {
     outcome_at_ = scheduler_.now();
     nudge();
   }
-  if (exiting_ && supervisor_.may_exit()) world_.on_exit(self_, false);
+  if (!exiting_ || !supervisor_.may_exit()) return;
+  program_.exited_at = scheduler_.now();
+  world_.on_exit(self_, false);
 }
 
 void Process::join() {
@@ -94,7 +96,8 @@ void Process::schedule_call() {
   call_scheduled_ = true;
   const bool late =
       !scenario.calls[entered()].overlaps && world_.dice.percent(scenario.late_percent);
-  scheduler_.at(scheduler_.now() + world_.dice.up_to(late ? scenario.worst_lateness : 5us), self_,
+  const Duration lateness = world_.dice.up_to(late ? scenario.worst_lateness : 5us);
+  scheduler_.at(scheduler_.now() + scenario.calls[entered()].computes_for + lateness, self_,
                 [this] { start_call(); });
 }
 

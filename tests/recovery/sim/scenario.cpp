@@ -95,7 +95,8 @@ void aim(Dice& dice, Fault& fault, bool first, Seq calls) {
       first ? Anchor::kLastEntry
             : dice.one_of({Anchor::kPreviousFault, Anchor::kPreviousFault, Anchor::kFirstNews,
                            Anchor::kFirstProposal, Anchor::kFirstVerdict});
-  fault.seq = dice.percent(20) ? calls : dice.between(1, calls);
+  fault.seq = dice.between(1, calls);
+  if (first && dice.percent(5)) fault.anchor = Anchor::kStart;
   const Duration long_delay = fault.anchor == Anchor::kPreviousFault ? 1800ms : 300ms;
   fault.delay = dice.up_to(dice.one_of<Duration>({0us, 100us, 300us, 3ms, long_delay}));
 }
@@ -109,8 +110,9 @@ std::vector<Scenario::Call> draw_calls(Dice& dice) {
     call.elements =
         dice.percent(burst ? 3 : 30) ? dice.between(33, 200) : dice.between(0, largest_small);
     call.overlaps = dice.percent(burst ? 97 : 50);
+    if (!call.overlaps && dice.percent(25)) call.computes_for = dice.up_to(500ms);
   }
-  calls.push_back({0, false});
+  calls.push_back({0, false, dice.percent(70) ? dice.up_to(2500ms) : 0ms});
   return calls;
 }
 

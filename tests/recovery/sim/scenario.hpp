@@ -21,6 +21,7 @@ struct Fault {
   };
   // Most interleavings that matter last microseconds, so faults are aimed at events.
   enum class Anchor : uint8_t {
+    kStart,
     kLastEntry,
     kPreviousFault,
     kFirstNews,
@@ -46,6 +47,7 @@ struct Scenario {
     uint32_t elements;  // Of an allreduce.
     // Whether it is issued without waiting for the calls before it.
     bool overlaps;
+    Duration computes_for{0};  // Every rank, before it.
   };
   // How one rank's program behaves.
   struct Habits {

@@ -73,6 +73,7 @@ World::World(const Scenario& plan, bool tracing)
 }
 
 History World::run() {
+  reach(Anchor::kStart, 0);
   scheduler.run(kTimeLimit);
   history.stopped_inside_a_step = scheduler.stopped_inside_a_step();
   return std::move(history);
