@@ -89,9 +89,11 @@ def main():
                         help="LATECOMER_TIMEOUT, if the job changed it")
     parser.add_argument("--startup-timeout", type=float, default=Limits.startup_timeout_s,
                         metavar="SECONDS", help="likewise LATECOMER_STARTUP_TIMEOUT")
+    parser.add_argument("--deadline", type=float, default=Limits.deadline_s, metavar="SECONDS",
+                        help="likewise LATECOMER_DEADLINE")
     options = parser.parse_args()
-    report = check_folder(options.folder, options.faults,
-                          Limits(options.timeout, options.startup_timeout, options.allowance))
+    limits = Limits(options.timeout, options.startup_timeout, options.deadline, options.allowance)
+    report = check_folder(options.folder, options.faults, limits)
     for promise, text in report.violations:
         print(f"VIOLATED {promise}: {text}")
     print(json.dumps(report.summary()))

@@ -15,7 +15,7 @@ from history import ERR_FAILED, ERR_NO_QUORUM, ERR_STARTUP, NEVER, OK, Call, His
 from reference import Reference
 from scenarios import SCENARIOS, Plan, make_plan
 from situation import is_quorum
-from trial import LIMITS, run_trial
+from trial import run_trial
 
 BUILD = Path(os.environ.get("BUILD_FOLDER", "build")).resolve()
 
@@ -36,7 +36,7 @@ class Doctoring(unittest.TestCase):
         self.assertEqual(self.report.violations, [])
         self.history = History(self.folder)
         self.faults = read_faults(self.folder / "faults.jsonl", self.history.node_of)
-        self.limits = LIMITS
+        self.limits = self.plan.limits
 
     def member(self, rank, comm="w"):
         return self.history.processes[rank].members[comm]
@@ -67,7 +67,7 @@ class WithoutFaults(Doctoring):
     def test_success_before_a_rank_started(self):
         self.member(0).calls[9].started = self.member(3).calls[9].returned + 0.02
         self.assert_breaks("entry")
-        self.limits = replace(LIMITS, allowance_s=5)
+        self.limits = replace(self.limits, allowance_s=5)
         self.assertEqual(self.broken(), set())
 
     def test_success_at_a_call_that_a_rank_never_made(self):
@@ -103,6 +103,11 @@ class WithoutFaults(Doctoring):
         for rank in range(4):
             self.member(rank).joined -= 10
         self.faults = [parse_fault({"kind": "pause", "ranks": [3], "start": now - 5, "end": now}, {})]
+        self.assert_breaks("deadline")
+
+    def test_an_abort_that_is_ignored(self):
+        self.member(1).aborted = self.member(1).calls[0].started
+        self.member(0).calls[-1].returned += 3
         self.assert_breaks("deadline")
 
     def test_a_lost_machine_needs_a_fault(self):

@@ -3,18 +3,26 @@
 import json
 from dataclasses import dataclass
 
-from history import NEVER
+from history import CAUSE_ABORTED, CAUSE_DEADLINE, CAUSE_LOST, NEVER
 
 
 @dataclass(frozen=True)
 class Fault:
-    kind: str  # kill, pause or cut
+    kind: str  # kill, pause or cut; or, found in the history itself, abort or overstay
     start: float  # Nothing had happened before this,
     in_effect: float  # and all of it had by this.
     end: float
     ranks: frozenset  # In the world. Of a cut: the ranks at both ends.
     senders: frozenset = frozenset()  # Nodes. Unless the cut is one-way, they do not hear either.
     receivers: frozenset = frozenset()
+
+    @property
+    def stops_ranks(self):
+        return self.kind in ("kill", "pause")
+
+    @property
+    def cause(self):
+        return {"abort": CAUSE_ABORTED, "overstay": CAUSE_DEADLINE}.get(self.kind, CAUSE_LOST)
 
     def separates(self, node, other):
         """Whether the two nodes lack two-way contact."""

@@ -8,7 +8,7 @@ from functools import cached_property
 from pathlib import Path
 
 OK, ERR_FAILED, ERR_STARTUP, ERR_NO_QUORUM = 0, 2, 3, 5
-CAUSE_LOST = 1
+CAUSE_LOST, CAUSE_DEADLINE, CAUSE_ABORTED = 1, 3, 4
 NEVER = math.inf
 
 _RECORD = struct.Struct("<qqIIBB??4x")
@@ -62,6 +62,7 @@ class Member:
     shrink: Call | None = None
     leaving: Call | None = None  # Freeing the communicator after it has failed.
     left: float = NEVER
+    aborted: float = NEVER
     broken: list = field(default_factory=list)
 
     def __str__(self):
@@ -199,5 +200,7 @@ def _apply(member, event, time):
             member.left = time
             if member.leaving:
                 member.leaving.returned = time
+        case "aborting":
+            member.aborted = time
         case "broken":
             member.broken.append(event)

@@ -8,9 +8,8 @@ import subprocess
 import time
 from pathlib import Path
 
-from history import read_events
+from history import NEVER, read_events
 
-STARTUP_TIMEOUT_S = 10
 # What has not happened after this long never will, and the checker says who hung where.
 HANG_S = 60
 RENDEZVOUS_PORT = 19999
@@ -21,8 +20,8 @@ _POLL_S = 0.005
 class Job:
     """`sizes` are the ranks on each node. With no `lab`, one launcher emulates the nodes."""
 
-    def __init__(self, build, folder, sizes, arguments, lab=None, secret=None):
-        self.folder, self.sizes, self.lab = folder, sizes, lab
+    def __init__(self, build, folder, sizes, arguments, limits, lab=None, secret=None):
+        self.folder, self.sizes, self.lab, self._limits = folder, sizes, lab, limits
         self.secret = secret or secrets.token_hex(16)
         self.stop_file = folder / "stop"
         self._launcher = build / "bin/latecomer"
@@ -63,9 +62,12 @@ class Job:
         # Jobs share the machine, so they are not bound; and a pause must not outlast the grace.
         argv = [self._launcher, "run", *options, "--bind", "none", "--label", "all", "--grace", 60,
                 "--", *self._client, *client_arguments]
+        limits = self._limits
         return self._spawn(node, argv, os.environ | {
             "LATECOMER_SECRET": secret or self.secret,
-            "LATECOMER_STARTUP_TIMEOUT": str(STARTUP_TIMEOUT_S)})
+            "LATECOMER_TIMEOUT": str(limits.timeout_s),
+            "LATECOMER_STARTUP_TIMEOUT": str(limits.startup_timeout_s),
+            "LATECOMER_DEADLINE": str(0 if limits.deadline_s == NEVER else limits.deadline_s)})
 
     def restart_rank(self, rank, environment):
         self._spawn(self.node_of(rank), [*self._client, "--restarted"], environment)

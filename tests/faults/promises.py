@@ -2,7 +2,7 @@
 
 import re
 
-from history import CAUSE_LOST, ERR_FAILED, ERR_NO_QUORUM, ERR_STARTUP, NEVER, OK
+from history import ERR_FAILED, ERR_NO_QUORUM, ERR_STARTUP, NEVER, OK
 from invariants import overdue
 from situation import due_time
 
@@ -18,11 +18,12 @@ def membership(comm):
 
 
 def explanation(situation):
+    causes = {fault.cause for fault in situation.faults}
     for member in situation.comm.members:
         failure, error = member.failure, member.first_error
         if not (failure and error):
             continue
-        if failure["cause"] != CAUSE_LOST or failure["sequence"] != error.number:
+        if failure["cause"] not in causes or failure["sequence"] != error.number:
             yield (f"{member} first failed at {error.number}, but is told of cause"
                    f" {failure['cause']} at {failure['sequence']}")
         numbers = set(map(int, re.findall(r"\d+", failure["text"])))
@@ -95,7 +96,7 @@ def start_up(history, faults, limits):
 def everyone_ends(history, faults, limits):
     """No hang, no crash, and no survivor ended by the launcher."""
     lost = set().union(*(fault.ranks for fault in faults
-                         if fault.kind != "cut" and fault.end == NEVER))
+                         if fault.stops_ranks and fault.end == NEVER))
     # A machine that stays cut off may have been unable to hand in its files.
     unreachable = set().union(*(fault.senders for fault in faults if fault.end == NEVER))
     for rank, node in history.node_of.items():

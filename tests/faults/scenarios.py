@@ -2,9 +2,10 @@
 
 import math
 import random
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from actions import Cut, Kill, KillLaunchers, Pause, Reboot, Restart, Trap
+from situation import COMMITTEE_LIMIT, Limits
 
 LOADS = [
     *(["--load", "step", "--compute-us", 700, "--late-us", 400, "--order", order,
@@ -35,6 +36,7 @@ class Plan:
     stop_after_s: float | None = None
     intruder: bool = False
     link_mbit_s: int | None = None
+    limits: Limits = Limits(startup_timeout_s=10)
 
 
 class Planner:
@@ -44,6 +46,8 @@ class Planner:
         self._random = random.Random(seed)
         node_count = self._random.choice([1, 2, 3, 4, 4, 5, 6, 7, 9] if name in WITH_ONE_NODE
                                          else [2, 3, 4, 4, 5, 6, 7, 9])
+        if name.startswith("large_job"):
+            node_count = self._random.randint(COMMITTEE_LIMIT + 1, 48)
         in_lab = in_lab and (name in NEED_A_LAB or self._random.random() < 0.8)
         most = max(2, 9 // node_count)
         sizes = ([self._random.randint(2 if node_count == 1 else 1, most) for _ in range(node_count)]
@@ -161,6 +165,27 @@ class Planner:
     def all_launchers_killed(self):
         self._add(KillLaunchers(self._nodes))
 
+    def large_job(self):
+        """It has more nodes than its committee."""
+        self._set_load("--vector-bytes", 256 << 10, "--compute-us", 20_000, "--shrink")
+        count = self._random.choice([1, 3, len(self._nodes) // 3, len(self._nodes) // 2])
+        self._add(self._kill_or_pause(self._ranks_on(self._some_nodes(count))))
+
+    # ---- Settings, and errors that are asked for ----
+
+    def longer_timeout(self):
+        self.plan.limits = replace(self.plan.limits, timeout_s=8)
+        self._add(Pause(self._rank_or_node(), self._random.choice([1.5, 9.0])))
+
+    def missed_deadline(self):
+        self.plan.limits = replace(self.plan.limits, deadline_s=2)
+        self._set_load(*self._random.choice(LOADS[:4]), "--stall-us", 5_000_000, "--shrink")
+        self.plan.stop_after_s = 3.0
+
+    def aborted(self):
+        self.plan.arguments += ["--abort", "--stall-us", self._random.randrange(5000)]
+        self.plan.stop_after_s = 1.0
+
     # ---- Brief phases ----
 
     def during_start_up(self):
@@ -204,6 +229,13 @@ class Planner:
         first, second = self._random.sample(self._nodes, 2)
         self._add(self._cut([first], [second], one_way=self._random.random() < 0.4))
 
+    def large_job_cut(self):
+        self._set_load(*self._random.choice([["--vector-bytes", 256 << 10], ["--load", "small"]]),
+                       "--compute-us", 20_000, "--shrink")
+        nodes = self._some_nodes(self._random.choice([1, len(self._nodes) // 2]))
+        others = self._random.choice([self._rest(nodes), self._rest(nodes)[:1]])
+        self._add(self._cut(*self._random.sample([nodes, others], 2), self._random.random() < 0.4))
+
     def brief_cuts(self):
         for turn in range(3):
             nodes = self._some_nodes(self._random.randrange(1, len(self._nodes)))
@@ -246,7 +278,7 @@ SCENARIOS = [name for name in vars(Planner) if not name.startswith("_")]
 NEED_A_LAB = set(SCENARIOS[SCENARIOS.index("node_cut_off"):])
 WITH_ONE_NODE = {"one_rank", "rank_zero", "half_the_ranks", "brief_pauses", "very_late_rank",
                  "resumed_after_the_rest_left", "during_start_up", "during_split",
-                 "during_shutdown"}
+                 "during_shutdown", "longer_timeout", "missed_deadline", "aborted"}
 
 
 def make_plan(name, seed, in_lab):

@@ -13,6 +13,7 @@ COMMITTEE_LIMIT = 27
 class Limits:
     timeout_s: float = 2.0
     startup_timeout_s: float = 120.0
+    deadline_s: float = NEVER
     # How far two machines' clocks may disagree. It is granted only where they are compared.
     allowance_s: float = 0.0
 
@@ -39,7 +40,7 @@ def due_time(process, since, wait_s, faults):
     """When `wait_s` of uninterrupted running are over for a process. NEVER if it dies first."""
     due = since + wait_s
     for fault in sorted(faults, key=lambda fault: fault.start):
-        if fault.kind != "cut" and process.rank in fault.ranks and fault.start <= due:
+        if fault.stops_ranks and process.rank in fault.ranks and fault.start <= due:
             due = max(due, fault.end + wait_s)
     return due
 
@@ -53,7 +54,7 @@ class Situation:
         self.absent = [history.processes[rank] for rank in self.ranks & history.processes.keys()
                        if comm.name not in history.processes[rank].members]
         self.faults = [fault for fault in faults if self._touches(fault)]
-        self.faults += map(self._absence, self.absent)
+        self.faults += [*map(self._absence, self.absent), *self._aborts(), *self._overstays()]
         self.serious = [fault for fault in self.faults if not limits.is_harmless(fault)]
         self.lasting = [fault for fault in self.faults if limits.is_lasting(fault)]
         self.succeeded = {call.number for member in comm.members for call in member.calls
@@ -77,6 +78,24 @@ class Situation:
         error = before.first_error if before else process.init
         start = min(error.returned if error else NEVER, process.exited)
         return Fault("kill", start, process.exited, NEVER, frozenset([process.rank]))
+
+    def _aborts(self):
+        for member in self.comm.members:
+            if member.aborted != NEVER:
+                yield Fault("abort", member.aborted, member.aborted, NEVER,
+                            frozenset([member.process.rank]))
+
+    def _overstays(self):
+        """Ranks that started a call later than the optional deadline allows."""
+        first_start = {}
+        for member in self.comm.members:
+            for call in member.calls:
+                first_start[call.number] = min(call.started, first_start.get(call.number, NEVER))
+        for member in self.comm.members:
+            for call in member.calls:
+                due = first_start[call.number] + self.limits.deadline_s
+                if call.started > due:
+                    yield Fault("overstay", due, due, call.started, frozenset([member.process.rank]))
 
     def _number_nodes(self):
         """World node to lc_comm_node. Nodes with no record take the unused numbers in order."""
@@ -107,7 +126,7 @@ class Situation:
         Ranks that left with a verdict count as reachable: they must have passed it on.
         """
         faults = self.faults_behind_error(member, self.faults)
-        stopped = tuple(fault for fault in faults if fault.kind != "cut")
+        stopped = tuple(fault for fault in faults if fault.stops_ranks)
         cuts = [fault for fault in faults if fault.kind == "cut"]
         here = member.process.node
         down = self._down_nodes(stopped, self.was_paused(member)) - {here}

@@ -13,11 +13,10 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "scripts"))
 import netlab  # noqa: E402
 from actions import Kill  # noqa: E402
 from check import check_folder  # noqa: E402
-from job import HANG_S, STARTUP_TIMEOUT_S, Job, command_lines, wait_until  # noqa: E402
+from job import HANG_S, Job, command_lines, wait_until  # noqa: E402
 from situation import Limits  # noqa: E402
 from traffic import Congestion, Intruder  # noqa: E402
 
-LIMITS = Limits(startup_timeout_s=STARTUP_TIMEOUT_S)
 # Long enough for an alarm that the last fault may have set off.
 AFTERMATH_S = 1.0
 
@@ -29,16 +28,18 @@ def run_trial(plan, build, folder):
         congestion = plan.link_mbit_s and stack.enter_context(Congestion(lab, plan.link_mbit_s))
         intruder = plan.intruder and stack.enter_context(Intruder(lab, plan.seed))
         arguments = plan.arguments + (plan.trap.arguments() if plan.trap else [])
-        with Job(build, folder / "job", plan.sizes, arguments, lab) as job:
+        with Job(build, folder / "job", plan.sizes, arguments, plan.limits, lab) as job:
             (job.folder / "faults.jsonl").touch()
             if intruder:
                 _prepare_intrusion(plan, build, job, intruder)
             faults, violations = _play(plan, job)
         usage = congestion.usage() if congestion else {}
-    report = check_folder(job.folder, job.folder / "faults.jsonl", LIMITS)
+    report = check_folder(job.folder, job.folder / "faults.jsonl", plan.limits)
     report.violations += violations
     report.counts.update(trials=1, faults=faults)
     report.link_usage = usage
+    if plan.limits.timeout_s != Limits.timeout_s:
+        report.error_times_s.clear()  # They are on another scale than the rest.
     if intruder:
         report.counts.update(forged_datagrams=intruder.datagrams_sent,
                              strange_connections=intruder.connections_made)
@@ -51,8 +52,8 @@ def _prepare_intrusion(plan, build, job, intruder):
     """Lets the intruder record a failing job on the same addresses, and sends in a stranger."""
     intruder.secrets.append(job.secret)
     secret = job.secret if plan.seed % 2 else None  # Users keep one secret for many jobs.
-    with Job(build, job.folder.with_name("earlier"), plan.sizes, ["--load", "small"], job.lab,
-             secret) as earlier:
+    with Job(build, job.folder.with_name("earlier"), plan.sizes, ["--load", "small"],
+             plan.limits, job.lab, secret) as earlier:
         earlier.start()
         if all(earlier.await_event(rank, "join") for rank in range(sum(plan.sizes))):
             time.sleep(0.3)
