@@ -54,6 +54,10 @@ FrameQueue::Gathered FrameQueue::gather(std::span<iovec> pieces, size_t max_byte
   return gathered;
 }
 
+const Body* FrameQueue::front_body() const {
+  return !runs_.empty() && runs_.front().copied_bytes == 0 ? &runs_.front().body : nullptr;
+}
+
 void FrameQueue::pop(size_t count) {
   LC_CHECK(count <= bytes_);
   bytes_ -= count;

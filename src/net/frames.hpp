@@ -25,6 +25,8 @@ class FrameQueue {
   };
   // Points `pieces` at the front of the stream. They are valid until the queue changes.
   Gathered gather(std::span<iovec> pieces, size_t max_bytes);
+  // The rest of the body, if the front of the stream is in one that was not copied.
+  const Body* front_body() const;
   void pop(size_t count);
 
  private:
@@ -48,7 +50,10 @@ class FrameParser {
   // Where the stream's next bytes belong, if they are part of a body. Reading straight into it
   // saves a copy.
   std::span<std::byte> body_room() const;
-  // Says that the next `count` bytes were put in body_room().
+  const std::shared_ptr<const void>& body_owner() const { return body_.owner; }
+  // More than the room, if the body is being skipped.
+  uint64_t body_missing() const { return body_missing_; }
+  // Says that the next `count` bytes were put in body_room(), or were skipped.
   void body_arrived(size_t count, Receiver& receiver);
 
   // Takes the stream's next bytes. False if the stream is malformed, and so at its end.

@@ -18,6 +18,11 @@ void control(int epoll, int operation, int fd, uint32_t events, uint64_t tag) {
 
 }  // namespace
 
+timespec to_timespec(Duration duration) {
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(duration);
+  return {.tv_sec = seconds.count(), .tv_nsec = (duration - seconds).count()};
+}
+
 Poller::Poller() : epoll_(::epoll_create1(EPOLL_CLOEXEC)) {
   if (!epoll_) throw_errno(LC_ERR_RESOURCE, "create an epoll set");
 }
@@ -41,8 +46,7 @@ std::span<const epoll_event> Poller::wait(Duration timeout) {
 
 // epoll_wait counts whole milliseconds, and a whole step takes little more than one.
 int Poller::wait_for(Duration timeout) {
-  const auto seconds = std::chrono::floor<std::chrono::seconds>(timeout);
-  const timespec span{.tv_sec = seconds.count(), .tv_nsec = (timeout - seconds).count()};
+  const timespec span = to_timespec(timeout);
 #ifdef SYS_epoll_pwait2
   if (has_pwait2_) {
     const long count = ::syscall(SYS_epoll_pwait2, epoll_.get(), events_.data(), events_.size(),

@@ -9,6 +9,8 @@
 
 namespace lc::net {
 
+timespec to_timespec(Duration duration);
+
 // A level-triggered epoll set. Each descriptor has a tag, which its events carry in `data.u64`.
 class Poller {
  public:

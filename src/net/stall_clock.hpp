@@ -15,6 +15,9 @@ inline Duration dead_path_timeout(const Settings& settings) { return 10 * settin
 // Decides when Receiver::on_stalled is due.
 class StallClock {
  public:
+  static constexpr Duration kFirstReport = std::chrono::milliseconds(200);
+  static constexpr Duration kRepeat = std::chrono::milliseconds(100);
+
   // The peer has answered, or has only now been asked.
   void restart(Time now) {
     since_ = now;
@@ -30,9 +33,6 @@ class StallClock {
   }
 
  private:
-  static constexpr Duration kFirstReport = std::chrono::milliseconds(200);
-  static constexpr Duration kRepeat = std::chrono::milliseconds(100);
-
   Time since_{};
   Time next_report_ = kNever;
 };

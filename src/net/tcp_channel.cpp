@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 
 #include <cerrno>
+#include <cstring>
 
 #include "net/socket.hpp"
 
@@ -15,9 +16,6 @@ namespace {
 // A turn takes about 100 us, which is how long a large body can hold up a small frame.
 constexpr size_t kTurnBytes = 512 * kKiB;
 constexpr size_t kMaxPiecesPerWrite = 128;
-
-// Unlike strerror, this is thread-safe and ignores the locale.
-const char* describe(int error) { return ::strerrordesc_np(error); }
 
 uint64_t queued_in_kernel(int socket, unsigned long which) {
   int bytes = 0;
@@ -35,7 +33,7 @@ TcpChannel::Moved TcpChannel::write(Time now) {
   const FrameQueue::Gathered gathered = queue_.gather(pieces, kTurnBytes);
   const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = gathered.pieces};
   const ssize_t result = ::sendmsg(socket_->get(), &message, MSG_NOSIGNAL);
-  if (result < 0 && errno != EAGAIN) return {.end = describe(errno)};
+  if (result < 0 && errno != EAGAIN) return {.end = std::strerror(errno)};
 
   const size_t count = std::max<ssize_t>(result, 0);
   queue_.pop(count);
@@ -69,7 +67,7 @@ TcpChannel::Moved TcpChannel::read_once(Receiver& receiver, std::span<std::byte>
   const ssize_t result = room.empty() ? ::recv(socket_->get(), scratch.data(), scratch.size(), 0)
                                       : ::recvmsg(socket_->get(), &message, 0);
   if (result == 0) return {.end = "the peer closed it"};
-  if (result < 0) return {.end = errno == EAGAIN ? nullptr : describe(errno)};
+  if (result < 0) return {.end = errno == EAGAIN ? nullptr : std::strerror(errno)};
 
   const auto count = static_cast<size_t>(result);
   const size_t of_body = std::min(count, room.size());

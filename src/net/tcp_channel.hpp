@@ -2,8 +2,8 @@
 
 #include <optional>
 
+#include "net/channel_id.hpp"
 #include "net/frames.hpp"
-#include "net/handshake.hpp"
 #include "net/poller.hpp"
 #include "net/stall_clock.hpp"
 

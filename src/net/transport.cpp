@@ -1,13 +1,26 @@
 #include "net/transport.hpp"
 
 #include "base/error.hpp"
+#include "net/fabric/transport.hpp"
 #include "net/tcp_transport.hpp"
 
 namespace lc::net {
 
 std::unique_ptr<Transport> open_transport(const Settings& settings, uint32_t ip) {
-  if (settings.transport == "tcp") return open_tcp_transport(settings, ip);
-  throw Error(LC_ERR_ARGUMENT, "LATECOMER_TRANSPORT is '" + settings.transport + "': write tcp");
+  const std::string& choice = settings.transport;
+  if (choice == "tcp") return open_tcp_transport(settings, ip);
+
+  const size_t colon = choice.find(':');
+  if (choice.substr(0, colon) != "libfabric") {
+    throw Error(LC_ERR_ARGUMENT, "LATECOMER_TRANSPORT is '" + choice +
+                                     "': write tcp, libfabric or libfabric:PROVIDER");
+  }
+#ifdef LATECOMER_HAS_LIBFABRIC
+  return fabric::open_transport(settings, ip,
+                                colon == std::string::npos ? "" : choice.substr(colon + 1));
+#else
+  throw Error(LC_ERR_STARTUP, "this Latecomer was built without libfabric's headers");
+#endif
 }
 
 }  // namespace lc::net

@@ -1,4 +1,11 @@
 lc_test(net
-  SOURCES cut_test.cpp datagram_test.cpp frames_test.cpp socket_test.cpp tcp_test.cpp
-          transport_test.cpp
+  SOURCES cut_test.cpp datagram_test.cpp fabric_link_test.cpp frames_test.cpp socket_test.cpp
+          tcp_test.cpp transport_test.cpp
   LINKS lc_net)
+
+# Not a test: it prints timings.
+add_executable(transport_bench transport_bench.cpp)
+set_target_properties(transport_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY
+                                                 ${PROJECT_BINARY_DIR}/tests)
+target_include_directories(transport_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(transport_bench PRIVATE lc_net)

@@ -9,7 +9,14 @@
 namespace lc::net {
 
 // Values of LATECOMER_TRANSPORT.
-inline const std::vector<std::string> kTransports{"tcp"};
+inline const std::vector<std::string> kTransports{
+    "tcp",
+#ifdef LATECOMER_HAS_LIBFABRIC
+    "libfabric:tcp;ofi_rxm",
+    "libfabric:net",
+    "libfabric:udp;ofi_rxd",
+#endif
+};
 
 inline std::string transport_test_name(const testing::TestParamInfo<std::string>& info) {
   std::string name = info.param;

@@ -3,9 +3,12 @@
 #include <malloc.h>
 #include <sys/mman.h>
 
+#include <atomic>
+#include <csignal>
 #include <random>
 #include <thread>
 
+#include "base/error.hpp"
 #include "net/transport_fixture.hpp"
 
 namespace lc::net {
@@ -128,6 +131,7 @@ TEST_P(Frames, AreSkippedWithoutAPlace) {
 }
 
 TEST_P(Frames, MayExceedFourGibibytes) {
+  if (GetParam().ends_with("rxd")) GTEST_SKIP() << "this takes two minutes in 1,500-byte packets";
   constexpr size_t kStretch = 4 * kMiB;
   constexpr size_t kTail = 12345;
   constexpr size_t kSize = 4096 * kMiB + kTail;
@@ -246,14 +250,60 @@ TEST_P(Frames, OrTheWakeDescriptorEndALongPoll) {
   EXPECT_FALSE(b.transport->poll(b, 50us).woken);
 
   int polls = 0;
+  std::atomic<bool> received = false;
   std::jthread sleeper([&] {
     for (; b.frames.empty(); ++polls) b.transport->poll(b, Duration::max());
+    received = true;
   });
   std::this_thread::sleep_for(300ms);
   a.transport->send(kB, Lane::kControl, {}, {});
-  while (!a.transport->drained()) a.transport->poll(a, 1ms);
+  while (!received) a.transport->poll(a, 1ms);
   sleeper.join();
   EXPECT_LT(polls, 2000) << "an idle poll should sleep";
+}
+
+TEST(OpenTransport, RefusesWhatItCannotProvide) {
+  for (const char* choice : {"", "udp", "libfabrics", "libfabric:none", "libfabric:sockets"}) {
+    EXPECT_THROW(open_transport({.transport = choice}, kLoopback), Error) << choice;
+  }
+}
+
+TEST_P(Frames, NeedNoSignalHandlers) {
+  for (const int signal : {SIGINT, SIGTERM}) {
+    const auto handler = std::signal(signal, SIG_DFL);
+    EXPECT_TRUE(handler == SIG_DFL || handler == SIG_IGN);
+  }
+}
+
+TEST_P(Frames, ToARankWithAnotherTransportEndInALoss) {
+  if (GetParam() == "tcp") GTEST_SKIP() << "the others are tried against this one";
+  settings.transport = "tcp";
+  Process& c = add(2);
+  a.transport->send(2, Lane::kControl, {}, {});
+  c.transport->send(kB, Lane::kControl, {}, {});
+  EXPECT_TRUE(run_until([&] { return !a.losses.empty() && !c.losses.empty(); }));
+}
+
+// The sender's pages must not be read, nor the receiver's written, once their owners are gone.
+TEST_P(Frames, CutShortTouchNoMemoryThatWasDropped) {
+  connect(a, b, kB);
+  std::weak_ptr<const void> placed;
+  b.place = [&](uint64_t bytes) {
+    Body body = repeating_memory(bytes, kMiB);
+    placed = body.owner;
+    return body;
+  };
+  Body body = repeating_memory(512 * kMiB, kMiB);
+  const std::weak_ptr<const void> sent = body.owner;
+  a.transport->send(kB, Lane::kBulk, {}, std::move(body));
+  ASSERT_TRUE(run_until([&] { return !placed.expired(); }));
+  run_for(1ms);
+  b.transport.reset();
+  EXPECT_TRUE(placed.expired());
+  ASSERT_TRUE(run_until([&] { return !a.losses.empty(); }));
+  EXPECT_EQ(b.frame_count, 0);
+  a.transport.reset();
+  EXPECT_TRUE(sent.expired());
 }
 
 INSTANTIATE_TEST_SUITE_P(All, Frames, testing::ValuesIn(kTransports), transport_test_name);

@@ -1,0 +1,99 @@
+#include "net/fabric/library.hpp"
+
+#include <dlfcn.h>
+#include <fmt/format.h>
+
+#include <csignal>
+#include <cstring>
+#include <map>
+
+#include "base/error.hpp"
+#include "net/endpoint.hpp"
+
+namespace lc::net::fabric {
+namespace {
+
+constexpr uint32_t kApiVersion = FI_VERSION(1, 11);
+
+// Debian's libfabric brings in libinfinipath, which takes these signals over as it loads and turns
+// them into exit(1).
+void* open_keeping_signals(const char* name) {
+  std::map<int, struct sigaction> actions;
+  for (const int signal : {SIGINT, SIGILL, SIGABRT, SIGBUS, SIGSEGV, SIGTERM}) {
+    ::sigaction(signal, nullptr, &actions[signal]);
+  }
+  void* handle = ::dlopen(name, RTLD_NOW | RTLD_LOCAL);
+  for (const auto& [signal, action] : actions) ::sigaction(signal, &action, nullptr);
+  return handle;
+}
+
+template <typename Function>
+void find_function(void* handle, const char* name, Function& function) {
+  function = reinterpret_cast<Function>(::dlsym(handle, name));
+  if (function == nullptr) throw Error(LC_ERR_STARTUP, fmt::format("libfabric lacks {}", name));
+}
+
+Library load() {
+  void* handle = open_keeping_signals("libfabric.so.1");
+  if (handle == nullptr) {
+    throw Error(LC_ERR_STARTUP, fmt::format("cannot load libfabric: {}", ::dlerror()));
+  }
+  Library loaded{};
+  find_function(handle, "fi_getinfo", loaded.getinfo);
+  find_function(handle, "fi_dupinfo", loaded.dupinfo);
+  find_function(handle, "fi_freeinfo", loaded.freeinfo);
+  find_function(handle, "fi_fabric", loaded.fabric);
+  find_function(handle, "fi_strerror", loaded.strerror);
+  return loaded;
+}
+
+// Neither ordering nor remote writes are asked for.
+Info requirements(const std::string& provider) {
+  Info hints(library().dupinfo(nullptr));
+  if (!hints) throw std::bad_alloc();
+  hints->caps = FI_MSG | FI_SEND | FI_RECV | FI_RMA | FI_READ | FI_REMOTE_READ | FI_LOCAL_COMM |
+                FI_REMOTE_COMM;
+  hints->mode = FI_CONTEXT | FI_CONTEXT2;
+  hints->ep_attr->type = FI_EP_RDM;
+  hints->domain_attr->threading = FI_THREAD_DOMAIN;
+  hints->domain_attr->data_progress = FI_PROGRESS_MANUAL;
+  hints->domain_attr->resource_mgmt = FI_RM_ENABLED;
+  hints->domain_attr->mr_mode =
+      FI_MR_LOCAL | FI_MR_VIRT_ADDR | FI_MR_ALLOCATED | FI_MR_PROV_KEY | FI_MR_ENDPOINT;
+  if (!provider.empty()) hints->fabric_attr->prov_name = ::strdup(provider.c_str());
+  return hints;
+}
+
+// The best match, or none. With a `source`, it must listen at that address.
+Info query(const std::string& provider, const char* source) {
+  fi_info* best = nullptr;
+  const int status =
+      library().getinfo(kApiVersion, source, nullptr, source != nullptr ? FI_SOURCE : 0,
+                        requirements(provider).get(), &best);
+  return Info(status == 0 ? best : nullptr);
+}
+
+}  // namespace
+
+const Library& library() {
+  static const Library loaded = load();
+  return loaded;
+}
+
+Info find_provider(const std::string& name, uint32_t ip) {
+  Info best = query(name, nullptr);
+  if (!best) {
+    throw Error(LC_ERR_STARTUP,
+                fmt::format("libfabric has no provider {}with reliable datagrams and remote reads",
+                            name.empty() ? "" : "'" + name + "' "));
+  }
+  if (std::string_view(best->fabric_attr->prov_name) == "sockets") {
+    throw Error(LC_ERR_STARTUP,
+                "libfabric's sockets provider blocks for seconds on a cut link: use tcp;ofi_rxm");
+  }
+  const std::string endpoint = to_string({ip, 0});
+  Info at_ip = query(best->fabric_attr->prov_name, endpoint.substr(0, endpoint.find(':')).c_str());
+  return std::move(at_ip ? at_ip : best);
+}
+
+}  // namespace lc::net::fabric

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <rdma/fabric.h>
+
+#include <memory>
+#include <string>
+
+namespace lc::net::fabric {
+
+// What we use of the functions that libfabric exports. The rest of its API is inline.
+struct Library {
+  decltype(&fi_getinfo) getinfo;
+  decltype(&fi_dupinfo) dupinfo;
+  decltype(&fi_freeinfo) freeinfo;
+  decltype(&fi_fabric) fabric;
+  decltype(&fi_strerror) strerror;
+};
+
+// Loads libfabric on first use, for good. Throws if it is not installed.
+const Library& library();
+
+struct FreeInfo {
+  void operator()(fi_info* info) const { library().freeinfo(info); }
+};
+using Info = std::unique_ptr<fi_info, FreeInfo>;
+
+struct CloseObject {
+  template <typename T>
+  void operator()(T* object) const {
+    fi_close(&object->fid);
+  }
+};
+template <typename T>
+using Object = std::unique_ptr<T, CloseObject>;
+
+// The best provider of that name (any, if empty) that can do what we need, on the interface that
+// has `ip` if it has such a one. Throws if there is none.
+Info find_provider(const std::string& name, uint32_t ip);
+
+}  // namespace lc::net::fabric
