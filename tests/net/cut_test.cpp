@@ -133,6 +133,34 @@ TEST_P(Cut, ForGoodBehindAClosedWindowIsALoss) {
   expect_loss();
 }
 
+// By now every connection that a transport makes for a stalled peer is there, and idle.
+TEST_P(Cut, ForGoodDuringASecondPauseIsALoss) {
+  settings.timeout = 100ms;
+  start();
+  for (const bool pause : {true, false, true}) {
+    b->paused = pause;
+    a->transport->send(1, Lane::kBulk, {}, body_of(Bytes(16 * kMiB)));
+    run_for(500ms);
+  }
+  drop("input");
+  expect_loss();
+}
+
+TEST_P(Cut, ByTheSendersEndInTheMiddleOfABodyIsALoss) {
+  ASSERT_TRUE(shell("echo 4096 16384 16384 > /proc/sys/net/ipv4/tcp_wmem"));  // No write is whole.
+  start();
+  connect(*b, *a, 0);
+  const Body place = body_of(Bytes(8 * kMiB, std::byte{1}));
+  a->place = [&](uint64_t) { return place; };
+  b->transport->send(0, Lane::kBulk, {}, body_of(Bytes(8 * kMiB)));
+  ASSERT_TRUE(run_until([&] { return place.bytes[100 * kKiB] == std::byte{0}; }));
+  b->transport.reset();
+  a->transport->send(1, Lane::kControl, {}, {});
+  expect_loss();
+  EXPECT_EQ(a->frame_count, 0);
+  a->transport.reset();
+}
+
 TEST_P(Cut, OfLargePacketsOnlyIsALoss) {
   settings.timeout = 100ms;
   start();

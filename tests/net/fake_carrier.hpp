@@ -10,6 +10,7 @@ struct FakeCarrier : Carrier {
     if (!busy) posted.emplace_back(packet.begin(), packet.end());
     return !busy;
   }
+  bool can_pull() const override { return true; }
   std::optional<Offer> expose(ChannelId /*to*/, uint64_t packet_number, Body body) override {
     exposed[packet_number] = body;
     return Offer{.key = packet_number, .bytes = body.bytes.size()};

@@ -14,6 +14,7 @@ inline const std::vector<std::string> kTransports{
 #ifdef LATECOMER_HAS_LIBFABRIC
     "libfabric:tcp;ofi_rxm",
     "libfabric:net",
+    "libfabric:net;ofi_rxm",
     "libfabric:udp;ofi_rxd",
 #endif
 };

@@ -39,6 +39,7 @@ Library load() {
     throw Error(LC_ERR_STARTUP, fmt::format("cannot load libfabric: {}", ::dlerror()));
   }
   Library loaded{};
+  find_function(handle, "fi_version", loaded.version);
   find_function(handle, "fi_getinfo", loaded.getinfo);
   find_function(handle, "fi_dupinfo", loaded.dupinfo);
   find_function(handle, "fi_freeinfo", loaded.freeinfo);
@@ -89,7 +90,7 @@ Info find_provider(const std::string& name, uint32_t ip) {
   }
   if (std::string_view(best->fabric_attr->prov_name) == "sockets") {
     throw Error(LC_ERR_STARTUP,
-                "libfabric's sockets provider blocks for seconds on a cut link: use tcp;ofi_rxm");
+                "libfabric's sockets provider blocks for seconds on a cut link: use net or tcp");
   }
   const std::string endpoint = to_string({ip, 0});
   Info at_ip = query(best->fabric_attr->prov_name, endpoint.substr(0, endpoint.find(':')).c_str());

@@ -71,7 +71,7 @@ bool Link::stage() {
 Offer Link::fill_staged() {
   while (queue_.bytes() > 0 && staged_.size() < kPacketBytes) {
     const Body* body = queue_.front_body();
-    if (body != nullptr && body->bytes.size() > kCopiedBodyBytes) {
+    if (body != nullptr && body->bytes.size() > kCopiedBodyBytes && carrier_.can_pull()) {
       const auto stretch = body->bytes.first(std::min(body->bytes.size(), kMaxOfferBytes));
       const std::optional<Offer> offer = carrier_.expose(id_, sent_, {stretch, body->owner});
       if (!offer) break;

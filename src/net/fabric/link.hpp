@@ -57,6 +57,8 @@ class Carrier {
   virtual ~Carrier() = default;
   // Copies the packet. False means: try again later.
   virtual bool post(JobRank to, ByteView packet) = 0;
+  // If not, large bodies are copied into packets like the rest.
+  virtual bool can_pull() const = 0;
   // Lets the peer read `body`, and keeps its owner, until the offer in that packet is withdrawn.
   virtual std::optional<Offer> expose(ChannelId to, uint64_t packet_number, Body body) = 0;
   virtual void withdraw(ChannelId to, uint64_t packet_number) = 0;

@@ -155,6 +155,12 @@ bool Port::post(JobRank to, ByteView packet) {
   return started(send, status, "send");
 }
 
+// This provider crashes if its endpoint is closed in the middle of a read. In libfabric 1.18 the
+// one called net took its name.
+bool Port::can_pull() const {
+  return provider() != "tcp;ofi_rxm" || FI_VERSION_GE(library().version(), FI_VERSION(1, 18));
+}
+
 std::optional<Offer> Port::expose(ChannelId to, uint64_t packet_number, Body body) {
   const auto address = reinterpret_cast<uintptr_t>(body.bytes.data());
   Region region{std::move(body)};

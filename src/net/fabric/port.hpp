@@ -34,9 +34,10 @@ class Port final : public Carrier {
   ~Port() override;
 
   Bytes address() const;
-  std::string provider() const { return info_->fabric_attr->prov_name; }
+  std::string_view provider() const { return info_->fabric_attr->prov_name; }
 
   bool post(JobRank to, ByteView packet) override;
+  bool can_pull() const override;
   std::optional<Offer> expose(ChannelId to, uint64_t packet_number, Body body) override;
   void withdraw(ChannelId to, uint64_t packet_number) override;
   bool pull(ChannelId from, const Offer& offer, Body into) override;

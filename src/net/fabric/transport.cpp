@@ -26,7 +26,9 @@ namespace {
 // Enough to empty the completion queue, though other peers may keep filling it.
 constexpr int kMaxProgressBeforeLoss = 128;
 
-enum class Side : uint8_t { kPing, kPong };
+// One ping at a time awaits its pong, or a peer that resumes would answer many at once. Meanwhile
+// nudges, which get no answer, let TCP find out whether the peer's machine is still there.
+enum class Side : uint8_t { kPing, kPong, kNudge };
 
 class FabricTransport final : public Transport, Port::Client, Receiver {
  public:
@@ -187,9 +189,9 @@ void FabricTransport::on_failed(JobRank peer, const std::string& why) {
 }
 
 void FabricTransport::on_frame(JobRank from, ByteView head, Body /*body*/) {
-  if (WireReader(head).get<Side>() == Side::kPing) {
-    return side_->send(from, Lane::kControl, bytes_of(Side::kPong), {});
-  }
+  const auto message = WireReader(head).get<Side>();
+  if (message == Side::kPing) side_->send(from, Lane::kControl, bytes_of(Side::kPong), {});
+  if (message != Side::kPong) return;
   pinged_.erase(from);
   for (const Lane lane : kReliableLanes) {
     const auto entry = channels_.find(ChannelId{from, lane}.packed());
@@ -247,7 +249,8 @@ void FabricTransport::tick(Time now) {
     if (is_stalled(each, now)) stalled.insert(each.link.id().peer);
   }
   for (const JobRank peer : stalled) {
-    if (pinged_.insert(peer).second) side_->send(peer, Lane::kControl, bytes_of(Side::kPing), {});
+    const Side message = pinged_.insert(peer).second ? Side::kPing : Side::kNudge;
+    side_->send(peer, Lane::kControl, bytes_of(message), {});
     receiver_->on_stalled(peer);
   }
   // The second poll writes what the first has queued.
