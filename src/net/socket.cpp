@@ -113,10 +113,11 @@ Fd listen_tcp(uint32_t ip, PortRange ports) { return take_port(SOCK_STREAM, ip, 
 
 Fd bind_udp(uint32_t ip, PortRange ports) { return take_port(SOCK_DGRAM, ip, ports); }
 
-Connecting connect_tcp(Endpoint to) {
+Connecting connect_tcp(Endpoint to, std::string_view congestion_control) {
   Fd socket = open_socket(SOCK_STREAM);
   if (!socket) return {.error = errno};
   try_socket_option(socket.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  if (!congestion_control.empty()) set_congestion_control(socket.get(), congestion_control);
   const sockaddr_in address = to_sockaddr(to);
   if (::connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 &&
       errno != EINPROGRESS) {
@@ -157,6 +158,17 @@ Endpoint from_sockaddr(const sockaddr_in& address) {
 
 void try_socket_option(int socket, int level, int name, int value) {
   ::setsockopt(socket, level, name, &value, sizeof value);
+}
+
+bool set_congestion_control(int socket, std::string_view name) {
+  return ::setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0;
+}
+
+std::string congestion_control_of(int socket) {
+  std::array<char, 32> name{};
+  socklen_t size = name.size() - 1;
+  ::getsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size);
+  return name.data();
 }
 
 bool raise_open_file_limit() {

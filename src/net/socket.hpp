@@ -32,7 +32,8 @@ struct Connecting {
   int error = 0;  // An errno, if the attempt failed at once. Otherwise see `take_socket_error`.
 };
 // Starts to connect, with Nagle's algorithm off. The socket turns writable when the attempt ends.
-Connecting connect_tcp(Endpoint to);
+// Unless it is empty, `congestion_control` names the algorithm to use.
+Connecting connect_tcp(Endpoint to, std::string_view congestion_control = {});
 // Returns and clears the socket's pending errno: 0 after a successful connect.
 int take_socket_error(int socket);
 
@@ -51,6 +52,11 @@ Endpoint from_sockaddr(const sockaddr_in& address);
 
 // For options that only tune: a kernel that lacks one still works.
 void try_socket_option(int socket, int level, int name, int value);
+
+// False if this user may not use that algorithm. A listener passes its choice on to what it
+// accepts.
+bool set_congestion_control(int socket, std::string_view name);
+std::string congestion_control_of(int socket);
 
 // Raises the soft limit on open files to the hard one. False if that gains nothing. The functions
 // above do this when they run out, and not before: a program that uses select(2) relies on it.

@@ -50,15 +50,30 @@ void limit_silence(int socket, Duration timeout) {
   try_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE, ms > 0);
 }
 
+// The system's choice stands, unless it is BBR: that paces a step's short bursts at a rate it has
+// estimated from them, and every ten seconds all but stops to measure (journal/transport.md).
+std::string choose_congestion_control(int listener, const std::string& wanted) {
+  if (!wanted.empty() && !set_congestion_control(listener, wanted)) {
+    throw_errno(LC_ERR_ARGUMENT, "use the TCP congestion control '" + wanted + "'");
+  }
+  if (wanted.empty() && congestion_control_of(listener).starts_with("bbr") &&
+      !set_congestion_control(listener, "cubic")) {
+    set_congestion_control(listener, "reno");  // Any user may.
+  }
+  return congestion_control_of(listener);
+}
+
 bool out_of_descriptors(int error) { return error == EMFILE || error == ENFILE; }
 
 }  // namespace
 
-TcpConnector::TcpConnector(const Settings& settings, uint32_t ip, Client& client)
+TcpConnector::TcpConnector(const Settings& settings, uint32_t ip,
+                           const std::string& congestion_control, Client& client)
     : client_(client),
       dead_path_timeout_(dead_path_timeout(settings)),
       listener_(listen_tcp(ip, parse_port_range(settings.ports))),
-      endpoint_(local_endpoint(listener_.get())) {
+      endpoint_(local_endpoint(listener_.get())),
+      congestion_control_(choose_congestion_control(listener_.get(), congestion_control)) {
   poller_.add(listener_.get(), EPOLLIN, kListenerTag);
 }
 
@@ -112,10 +127,10 @@ void TcpConnector::tick(Time now, std::vector<JobRank>& stalled) {
 
 void TcpConnector::attempt(ChannelId channel, Dial& dial) {
   ++dial.attempts;
-  Connecting connecting = connect_tcp(directory_(channel.peer));
+  Connecting connecting = connect_tcp(directory_(channel.peer), congestion_control_);
   if (out_of_descriptors(connecting.error) && !callers_.empty()) {
     callers_.erase(callers_.begin());
-    connecting = connect_tcp(directory_(channel.peer));
+    connecting = connect_tcp(directory_(channel.peer), congestion_control_);
   }
   if (connecting.error != 0) {
     return fail_dial(channel, std::generic_category().message(connecting.error));

@@ -33,7 +33,8 @@ class TcpConnector {
     virtual void on_unreachable(JobRank peer, std::string reason) = 0;
   };
 
-  TcpConnector(const Settings& settings, uint32_t ip, Client& client);
+  TcpConnector(const Settings& settings, uint32_t ip, const std::string& congestion_control,
+               Client& client);
 
   Endpoint endpoint() const { return endpoint_; }
   void start(JobRank self, DatagramSocket::Directory directory, const JobKey& key);
@@ -83,6 +84,7 @@ class TcpConnector {
   Poller poller_;
   Fd listener_;
   Endpoint endpoint_;
+  std::string congestion_control_;
   bool accepting_ = true;
 
   JobRank self_ = 0;

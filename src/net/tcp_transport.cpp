@@ -24,9 +24,9 @@ constexpr size_t kScratchBytes = 16 * kKiB;
 
 class TcpTransport final : public Transport, TcpConnector::Client {
  public:
-  TcpTransport(const Settings& settings, uint32_t ip)
+  TcpTransport(const Settings& settings, uint32_t ip, const std::string& congestion_control)
       : dead_path_timeout_(dead_path_timeout(settings)),
-        connector_(settings, ip, *this),
+        connector_(settings, ip, congestion_control, *this),
         express_(settings, ip) {}
 
   TransportAddress address() const override {
@@ -216,8 +216,9 @@ void TcpTransport::report_losses(Receiver& receiver) {
 
 }  // namespace
 
-std::unique_ptr<Transport> open_tcp_transport(const Settings& settings, uint32_t ip) {
-  return std::make_unique<TcpTransport>(settings, ip);
+std::unique_ptr<Transport> open_tcp_transport(const Settings& settings, uint32_t ip,
+                                              const std::string& congestion_control) {
+  return std::make_unique<TcpTransport>(settings, ip, congestion_control);
 }
 
 TcpAddress decode_tcp_address(const TransportAddress& address) {

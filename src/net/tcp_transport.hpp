@@ -4,8 +4,10 @@
 
 namespace lc::net {
 
-// A TCP connection for each reliable lane to each peer in use, and UDP for the express lane.
-std::unique_ptr<Transport> open_tcp_transport(const Settings& settings, uint32_t ip);
+// A TCP connection for each reliable lane to each peer in use, and UDP for the express lane. An
+// empty `congestion_control` leaves the choice to us.
+std::unique_ptr<Transport> open_tcp_transport(const Settings& settings, uint32_t ip,
+                                              const std::string& congestion_control = {});
 
 // What such a transport's address says.
 struct TcpAddress {

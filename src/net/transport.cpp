@@ -8,16 +8,16 @@ namespace lc::net {
 
 std::unique_ptr<Transport> open_transport(const Settings& settings, uint32_t ip) {
   const std::string& choice = settings.transport;
-  if (choice == "tcp") return open_tcp_transport(settings, ip);
-
   const size_t colon = choice.find(':');
-  if (choice.substr(0, colon) != "libfabric") {
+  const std::string kind = choice.substr(0, colon);
+  const std::string variant = colon == std::string::npos ? "" : choice.substr(colon + 1);
+  if (kind == "tcp") return open_tcp_transport(settings, ip, variant);
+  if (kind != "libfabric") {
     throw Error(LC_ERR_ARGUMENT, "LATECOMER_TRANSPORT is '" + choice +
-                                     "': write tcp, libfabric or libfabric:PROVIDER");
+                                     "': write tcp[:CONGESTION_CONTROL] or libfabric[:PROVIDER]");
   }
 #ifdef LATECOMER_HAS_LIBFABRIC
-  return fabric::open_transport(settings, ip,
-                                colon == std::string::npos ? "" : choice.substr(colon + 1));
+  return fabric::open_transport(settings, ip, variant);
 #else
   throw Error(LC_ERR_STARTUP, "this Latecomer was built without libfabric's headers");
 #endif

@@ -79,6 +79,21 @@ TEST_F(Tcp, BothDirectionsShareAConnectionInAnyInterleaving) {
   }
 }
 
+TEST_F(Tcp, BothEndsUseTheCongestionControlAskedFor) {
+  const auto sockets_with_reno = [] {
+    return std::ranges::count_if(
+        std::filesystem::directory_iterator("/proc/self/fd"),
+        [](auto& fd) { return congestion_control_of(std::stoi(fd.path().filename())) == "reno"; });
+  };
+  settings.transport = "tcp:reno";
+  Process& c = add(2);
+  Process& d = add(3);
+  const auto before = sockets_with_reno();
+  c.transport->send(3, Lane::kBulk, {}, {});
+  ASSERT_TRUE(run_until([&] { return d.frame_count == 1; }));
+  EXPECT_EQ(sockets_with_reno(), before + 2);
+}
+
 TEST_F(Tcp, DropsScansAndGarbage) {
   for (const size_t size : {0, 1, 43, 44, 45, 100000}) {
     const Fd stranger = call_b();

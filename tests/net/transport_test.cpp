@@ -263,7 +263,8 @@ TEST_P(Frames, OrTheWakeDescriptorEndALongPoll) {
 }
 
 TEST(OpenTransport, RefusesWhatItCannotProvide) {
-  for (const char* choice : {"", "udp", "libfabrics", "libfabric:none", "libfabric:sockets"}) {
+  for (const char* choice :
+       {"", "udp", "tcp:none", "libfabrics", "libfabric:none", "libfabric:sockets"}) {
     EXPECT_THROW(open_transport({.transport = choice}, kLoopback), Error) << choice;
   }
 }
