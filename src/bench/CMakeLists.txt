@@ -4,7 +4,7 @@ pkg_check_modules(MPFR REQUIRED IMPORTED_TARGET mpfr)
 # The player knows nothing of the library: benchmarks/peers puts others behind it.
 lc_component(bench
   SOURCES bench.cpp checker.cpp comparison.cpp options.cpp placement.cpp player.cpp
-          progress_bar.cpp reference.cpp results.cpp sweep.cpp usage.cpp
+          reference.cpp results.cpp sweep.cpp usage.cpp
   LINKS lc_workload PkgConfig::HIGHWAY PkgConfig::MPFR)
 
 lc_component(bench_library SOURCES library_collectives.cpp LINKS lc_bench latecomer)

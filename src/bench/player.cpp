@@ -5,9 +5,9 @@
 #include <thread>
 
 #include "base/clock.hpp"
-#include "bench/progress_bar.hpp"
 #include "bench/usage.hpp"
 #include "workload/neighbour_grid.hpp"
+#include "workload/progress_bar.hpp"
 
 namespace lc::bench {
 namespace {
@@ -146,7 +146,7 @@ class Player {
   const ExchangePlan plan_;
   Checker checker_;
   const std::unique_ptr<Exchange> exchange_;
-  std::optional<ProgressBar> progress_;
+  std::optional<workload::ProgressBar> progress_;
 
   uint64_t turn_ = 0;
   Time turn_start_{0};

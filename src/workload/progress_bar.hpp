@@ -2,7 +2,7 @@
 
 #include "base/types.hpp"
 
-namespace lc::bench {
+namespace lc::workload {
 
 // On standard error. Redrawn in place on a terminal; in a log, a new line every few seconds.
 class ProgressBar {
@@ -22,4 +22,4 @@ class ProgressBar {
   Time last_drawn_;
 };
 
-}  // namespace lc::bench
+}  // namespace lc::workload

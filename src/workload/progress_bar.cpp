@@ -1,11 +1,11 @@
-#include "bench/progress_bar.hpp"
+#include "workload/progress_bar.hpp"
 
 #include <fmt/format.h>
 #include <unistd.h>
 
 #include "base/clock.hpp"
 
-namespace lc::bench {
+namespace lc::workload {
 
 using namespace std::chrono_literals;
 
@@ -31,4 +31,4 @@ void ProgressBar::update(uint64_t steps_done, Time now) {
              elapsed_s * (steps_ - steps_done) / steps_done, on_terminal_ ? "" : "\n");
 }
 
-}  // namespace lc::bench
+}  // namespace lc::workload
