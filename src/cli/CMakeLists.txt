@@ -6,6 +6,8 @@ add_executable(latecomer_cli
   run_command.cpp
   settings_command.cpp
   sim_command.cpp
+  sim_options.cpp
+  sweep_command.cpp
   workload_command.cpp
 )
 set_target_properties(latecomer_cli PROPERTIES OUTPUT_NAME latecomer)

@@ -1,3 +1,5 @@
+pkg_check_modules(MPFR REQUIRED IMPORTED_TARGET mpfr)
+
 lc_component(sim
   SOURCES
     costs.cpp
@@ -5,15 +7,20 @@ lc_component(sim
     engine.cpp
     events.cpp
     fabric.cpp
+    fault.cpp
     floor.cpp
+    footprint.cpp
     halo_lists.cpp
     machine.cpp
     program.cpp
+    recorder.cpp
     simulation.cpp
     site.cpp
     spare_capacity.cpp
     summary.cpp
+    sweep.cpp
     values.cpp
+    watchdogs.cpp
     workbench.cpp
     world.cpp
-  LINKS lc_base lc_protocol lc_sum lc_workload)
+  LINKS lc_base lc_kernel_costs lc_protocol lc_record lc_recovery lc_sum lc_workload PkgConfig::MPFR Threads::Threads)

@@ -8,16 +8,12 @@
 namespace lc::sim {
 namespace {
 
-// A few of the codec's blocks. Beyond this many ranks, widths grow steadily and are extrapolated.
+// Two of the codec's blocks for each partial, and many partials of the small sizes that make most
+// of the traffic. Beyond the most ranks, widths grow steadily and are extrapolated.
 constexpr size_t kMeasuredElements = 512;
+constexpr uint32_t kFewestMeasuredRanks = 256;
 constexpr uint32_t kMostMeasuredRanks = 2048;
 constexpr size_t kDoublingsOfTrend = 4;
-
-// Against a copy of one raw vector.
-constexpr double kRawOperandCost = 0.54;
-constexpr double kPartialOperandCost = 1.78;
-constexpr double kRawOutputCost = 0.5;
-constexpr double kPartialOutputCost = 2.47;
 
 // The partial of ranks [first, first + count), where count is a power of two. Adds the size of
 // every partial on the way to `bytes`, by the logarithm of its ranks.
@@ -41,14 +37,14 @@ Bytes measure(const workload::Inputs& inputs, Rank first, uint32_t count,
 }
 
 std::vector<double> measure_element_bytes(const workload::Workload& workload) {
-  const uint32_t ranks = std::min(std::bit_ceil(workload.ranks), kMostMeasuredRanks);
+  const uint32_t ranks =
+      std::clamp(std::bit_ceil(workload.ranks), kFewestMeasuredRanks, kMostMeasuredRanks);
   std::vector<double> bytes(std::bit_width(ranks));
   measure(workload::Inputs(workload), 0, ranks, bytes);
   for (size_t level = 0; level < bytes.size(); ++level) {
     bytes[level] /= kMeasuredElements * (ranks >> level);
   }
-  const size_t span = std::min(kDoublingsOfTrend, bytes.size() - 1);
-  const double trend = span == 0 ? 0 : (bytes.back() - bytes.end()[-1 - span]) / span;
+  const double trend = (bytes.back() - bytes.rbegin()[kDoublingsOfTrend]) / kDoublingsOfTrend;
   while (bytes.size() <= std::bit_width(workload.ranks)) {
     bytes.push_back(bytes.back() + std::max(0.0, trend));
   }
@@ -58,7 +54,9 @@ std::vector<double> measure_element_bytes(const workload::Workload& workload) {
 }  // namespace
 
 Costs::Costs(const Scenario& scenario)
-    : copy_rate_(scenario.machine.host.core_copy), exact_(scenario.exact()) {
+    : copy_rate_(scenario.machine.host.core_copy),
+      kernels_(kernel_costs::recorded_costs(scenario.workload.data)),
+      exact_(scenario.exact()) {
   if (exact_) element_bytes_ = measure_element_bytes(scenario.workload);
 }
 
@@ -70,11 +68,18 @@ uint64_t Costs::bytes_of(sum::Form form, uint64_t count, uint32_t ranks) const {
 }
 
 Effort Costs::combine(uint64_t count, Shape operands, Shape output) const {
-  const double copies = exact_ ? operands.raws * kRawOperandCost +
-                                     operands.partials * kPartialOperandCost +
-                                     (output.raws ? kRawOutputCost : kPartialOutputCost)
-                               : (operands.raws + operands.partials + 1) * kRawOutputCost;
-  return {copy_rate_.time_for(copies * count * sizeof(double)), operands.bytes + output.bytes};
+  const uint64_t raw_bytes = count * sizeof(double);
+  const double partial_bytes = operands.bytes - operands.raws * raw_bytes;
+  const kernel_costs::Call call{
+      .raws = operands.raws,
+      .partials = operands.partials,
+      .partial_width = operands.partials > 0 ? partial_bytes / operands.partials / count : 0,
+      .out_form = output.raws > 0 ? sum::Form::kRaw : sum::Form::kPartial,
+      .out_width = 1.0 * output.bytes / count,
+      .exact = exact_};
+  const Duration fixed(static_cast<int64_t>(kernels_.fixed_ns(call)));
+  return {fixed + copy_rate_.time_for(kernels_.copies(call) * raw_bytes),
+          operands.bytes + output.bytes};
 }
 
 }  // namespace lc::sim

@@ -2,8 +2,7 @@
 
 // What copying and summing cost, and how large a partial sum is.
 
-#include <span>
-
+#include "kernel_costs/cost_model.hpp"
 #include "sim/scenario.hpp"
 
 namespace lc::sim {
@@ -38,6 +37,7 @@ class Costs {
 
  private:
   Rate copy_rate_;
+  kernel_costs::CostModel kernels_;
   bool exact_;
   std::vector<double> element_bytes_;  // In a partial of 1, 2, 4, 8... inputs.
 };

@@ -1,5 +1,6 @@
 #include "sim/crew.hpp"
 
+#include "base/check.hpp"
 #include "sim/node.hpp"
 
 namespace lc::sim {
@@ -7,6 +8,7 @@ namespace lc::sim {
 Crew::Crew(World& world, Node& node) : world_(world), node_(node) {
   members_.reserve(world.layout.ranks_on(node.id).size());
   for (const Rank rank : world.layout.ranks_on(node.id)) members_.push_back({rank});
+  idle_ = members_.size();
 }
 
 void Crew::start() {
@@ -120,7 +122,9 @@ void Crew::start(Member& member, Task task, Stage stage, Effort effort, int hand
                      handoffs * world_.host.shared_memory_latency;
   --idle_;
   node_.cores.take();
+  member.holds_core = true;
   member.task = task;
+  member.since = world_.now();
   member.until = node_.cores.spend(begin, stage, effort);
   world_.events.schedule<&Crew::on_done>(node_.id, this, &member - members_.data(),
                                          Leg{begin, Stage::kHandoff, node_.id},
@@ -129,10 +133,13 @@ void Crew::start(Member& member, Task task, Stage stage, Effort effort, int hand
 
 void Crew::start_compute(Member& member) {
   const uint32_t step = world_.program.step_of(member.finished + 1);
-  member.task = step < world_.scenario.workload.steps ? Task::kCompute : Task::kGone;
-  if (member.task == Task::kGone) return;
-  if (!node_.cores.shared()) node_.cores.take();
+  if (step == world_.scenario.workload.steps) return stop(member);
+  --idle_;
+  member.task = Task::kCompute;
+  member.holds_core = !node_.cores.shared();
+  if (member.holds_core) node_.cores.take();
   member.until = world_.now() + world_.compute_time(step, member.rank);
+  world_.last_activity = std::max(world_.last_activity, member.until);
   world_.events.schedule<&Crew::on_done>(node_.id, this, &member - members_.data(),
                                          Leg{member.until, Stage::kCompute, node_.id});
 }
@@ -140,23 +147,53 @@ void Crew::start_compute(Member& member) {
 // The engine stays where it last ran, and that is a waiting rank's core if there has been one.
 void Crew::interrupt(Duration time) {
   const auto appeal = [](const Member& member) {
-    return member.task == Task::kWork      ? 3
-           : member.task > Task::kCompute  ? 2
+    return !member.holds_core              ? 0
            : member.task == Task::kCompute ? 1
-                                           : 0;
+           : member.task == Task::kWork    ? 3
+                                           : 2;
   };
   std::ranges::max_element(members_, {}, appeal)->until += time;
 }
 
 // ---- The end of a task ----
 
+void Crew::leave_core(Member& member) {
+  if (std::exchange(member.holds_core, false)) node_.cores.release();
+}
+
+void Crew::stop(Member& member) {
+  if (member.task == Task::kGone) return;
+  if (member.task == Task::kNone) --idle_;
+  member.task = Task::kGone;
+  leave_core(member);
+  ++world_.ranks_stopped;
+}
+
+void Crew::record(const Member& member) {
+  const auto note = [&](Seq seq, std::string_view what, uint32_t piece) {
+    world_.recorder->note_work(seq, what, node_.id, member.rank, piece, member.since, world_.now());
+  };
+  if (member.task == Task::kWork) node_.workbench.record(*member.work, member.rank);
+  if (member.task == Task::kPost) note(member.posted + 1, "post", 0);
+  if (member.task == Task::kCopyIn) note(member.posted, "copy_in", next_to_copy_in(member));
+  if (member.task == Task::kCopyOut) note(member.finished + 1, "copy_out", member.copied_out);
+  if (member.task == Task::kReturn) note(member.finished + 1, "return", 0);
+}
+
+uint32_t Crew::next_to_copy_in(const Member& member) const {
+  const Site& site = node_.workbench.site(member.posted);
+  return site.order.piece_at(site.piece_count - member.to_copy_in);
+}
+
 void Crew::on_done(uint32_t index) {
   Member& member = members_[index];
+  if (member.task == Task::kGone) return;
   if (member.until > world_.now()) {
     const Leg interrupted{member.until, Stage::kMessageCpu, node_.id};
     return world_.events.schedule<&Crew::on_done>(node_.id, this, index, interrupted);
   }
-  if (member.task != Task::kCompute || !node_.cores.shared()) node_.cores.release();
+  if (world_.recorder) record(member);
+  leave_core(member);
   ++idle_;
   end_task(member, std::exchange(member.task, Task::kNone));
   own_due_ = copies_due_ = true;
@@ -177,7 +214,7 @@ void Crew::end_task(Member& member, Task task) {
       start_work(member, std::move(*next));
   } else if (task == Task::kCopyOut) {
     ++member.copied_out;
-  } else {
+  } else if (task == Task::kReturn) {
     finish(member);
   }
 }
@@ -196,9 +233,41 @@ void Crew::finish(Member& member) {
   node_.workbench.finish(++member.finished, member.rank);
   member.copied_out = 0;
   if (!world_.program.starts_step(member.finished + 1)) return;
-  world_.note_finish(world_.program.step_of(member.finished));
-  --idle_;
+  world_.note_finish(world_.program.step_of(member.finished), member.rank);
   start_compute(member);
+}
+
+// ---- Faults ----
+
+void Crew::suspend(Rank rank, Time end) {
+  const uint32_t index = world_.layout.local_index(rank);
+  Member& member = members_[index];
+  if (end == kNever) return stop(member);
+  leave_core(member);
+  member.until = std::max(member.until, end);
+  if (member.task != Task::kNone) return;
+  --idle_;
+  member.task = Task::kSuspended;
+  world_.events.schedule<&Crew::on_done>(node_.id, this, index,
+                                         Leg{end, Stage::kCompute, node_.id});
+}
+
+void Crew::fail(Rank rank, const protocol::Outcome& outcome) {
+  Member& member = members_[world_.layout.local_index(rank)];
+  if (member.task == Task::kGone) return;
+  Workbench& workbench = node_.workbench;
+  while (member.finished < std::max(outcome.last_success, workbench.committed())) {
+    const Seq seq = ++member.finished;
+    LC_CHECK(seq <= member.posted);
+    if (seq > workbench.committed() && workbench.site(seq).operation.small_result_bytes() > 0) {
+      workbench.site(seq).store_small(outcome.results.rbegin()[outcome.last_success - seq]);
+    }
+    workbench.finish(seq, rank);
+  }
+  const Seq failed = member.finished + 1;
+  world_.outcome.failures.push_back(
+      {rank, world_.now(), failed, failed <= outcome.last_in_doubt, outcome});
+  stop(member);
 }
 
 }  // namespace lc::sim

@@ -21,12 +21,29 @@ class Crew {
   void interrupt(Duration time);
   std::vector<Rank> absent_from(Seq seq) const;
 
+  // Until `end`, which may be never. A fold or job that the rank has claimed waits for it.
+  void suspend(Rank rank, Time end);
+  // The rank's watchdog has an outcome. The rank takes the results that this allows, and stops.
+  void fail(Rank rank, const protocol::Outcome& outcome);
+
  private:
-  enum class Task : uint8_t { kGone, kNone, kCompute, kPost, kCopyIn, kWork, kCopyOut, kReturn };
+  enum class Task : uint8_t {
+    kGone,
+    kSuspended,
+    kNone,
+    kCompute,
+    kPost,
+    kCopyIn,
+    kWork,
+    kCopyOut,
+    kReturn
+  };
 
   struct Member {
     Rank rank;
     Task task = Task::kNone;
+    bool holds_core = false;
+    Time since{0};
     Time until{0};  // The end of its task, or of the last one.
     Seq posted = 0;
     Seq finished = 0;
@@ -49,6 +66,10 @@ class Crew {
   void offer_work(std::optional<Work> (Workbench::*claim)());
   void set_alarm();
 
+  void leave_core(Member& member);
+  void stop(Member& member);
+  void record(const Member& member);
+  uint32_t next_to_copy_in(const Member& member) const;
   void on_done(uint32_t index);
   void end_task(Member& member, Task task);
   void post(Member& member);

@@ -11,8 +11,6 @@ using protocol::Payload;
 
 namespace {
 
-constexpr CommId kComm = 1;
-
 protocol::Participant::Options options_of(const Scenario& scenario) {
   const auto& [fabric, host] = scenario.machine;
   const Duration round_trip =
@@ -36,7 +34,7 @@ Stage cpu_stage(const Transfer& transfer) {
 Engine::Engine(World& world, Node& node)
     : world_(world),
       node_(node),
-      participant_(world.layout, node.id, ledger_, *this, options_of(world.scenario)) {}
+      participant_(world.layout, node.id, node.ledger, *this, options_of(world.scenario)) {}
 
 // ---- The participant's host ----
 
@@ -52,7 +50,7 @@ void Engine::store_halo(Seq seq, Rank rank, uint32_t index, const Payload& paylo
   node_.workbench.site(seq).store_halo(rank, index, payload);
 }
 
-void Engine::committed(Seq seq) { node_.workbench.commit(seq, ledger_.result(seq)); }
+void Engine::committed(Seq seq) { node_.workbench.commit(seq, node_.ledger.result(seq)); }
 
 std::vector<Rank> Engine::absent_ranks(Seq seq) { return node_.crew.absent_from(seq); }
 
@@ -64,7 +62,7 @@ void Engine::complain(protocol::Complaint complaint) {
 
 void Engine::catch_up() {
   const auto is_due = [&] { return timeout_ <= world_.now(); };
-  if (busy_ || (notices_.empty() && arrived_.empty() && !is_due())) return;
+  if (!can_act() || (notices_.empty() && arrived_.empty() && !is_due())) return;
   if (const Duration wake = node_.cores.wake_time(idle_since_); wake > Duration::zero()) {
     busy_ = true;
     world_.events.schedule<&Engine::on_free>(node_.id, this, 0,
@@ -109,7 +107,7 @@ void Engine::handle(notice::Sent /*sent*/) {
 // ---- Work ----
 
 std::optional<protocol::Job> Engine::poll_job() {
-  if (!may_have_jobs_) return std::nullopt;
+  if (!may_have_jobs_ || world_.now() < suspended_until_) return std::nullopt;
   std::optional<protocol::Job> job = participant_.poll_job(protocol::Priority::kNeeded);
   if (!job) job = participant_.poll_job(protocol::Priority::kSpare);
   may_have_jobs_ = job.has_value();
@@ -117,7 +115,7 @@ std::optional<protocol::Job> Engine::poll_job() {
 }
 
 void Engine::proceed() {
-  if (busy_ || start_sending() || start_receiving()) return;
+  if (!can_act() || start_sending() || start_receiving()) return;
   // Waiting ranks have had their chance: they see new work while the engine polls the network.
   if (world_.scenario.choices.engine_helps) {
     if (auto work = node_.workbench.claim_due()) return start_work(std::move(*work));
@@ -202,6 +200,7 @@ void Engine::start_work(Work work) {
 
 void Engine::on_worked(uint32_t /*unused*/) {
   vacate();
+  node_.workbench.record(*work_, -1);
   if (auto next = node_.workbench.publish(std::move(*work_))) start_work(std::move(*next));
   node_.settle();
 }
@@ -220,5 +219,15 @@ void Engine::on_alarm(uint32_t /*unused*/) {
   alarm_ = kNever;
   node_.settle();
 }
+
+// What the engine has in hand is finished first.
+void Engine::suspend(Time end) {
+  suspended_until_ = std::max(suspended_until_, end);
+  if (end == kNever) return;
+  world_.events.schedule<&Engine::on_resumed>(node_.id, this, 0,
+                                              Leg{end, Stage::kCompute, node_.id});
+}
+
+void Engine::on_resumed(uint32_t /*unused*/) { node_.settle(); }
 
 }  // namespace lc::sim

@@ -51,6 +51,10 @@ class Engine final : protocol::Host {
   // Unless the engine is busy: starts its next piece of work.
   void proceed();
 
+  // With its process. `end` may be never.
+  void suspend(Time end);
+  uint64_t backlog_bytes() const { return backlog_bytes_; }
+
   // A needed one if there is any, and otherwise a spare one.
   std::optional<protocol::Job> poll_job();
 
@@ -74,6 +78,7 @@ class Engine final : protocol::Host {
   void handle(notice::JobDone done);
   void handle(notice::Sent sent);
 
+  bool can_act() const { return !busy_ && world_.now() >= suspended_until_; }
   bool start_sending();
   bool start_receiving();
   void start_work(Work work);
@@ -88,6 +93,7 @@ class Engine final : protocol::Host {
   void on_worked(uint32_t);
   void on_free(uint32_t);
   void on_alarm(uint32_t);
+  void on_resumed(uint32_t);
 
   World& world_;
   Node& node_;
@@ -97,6 +103,7 @@ class Engine final : protocol::Host {
   bool timeout_stale_ = false;
   Time worked_until_{0};
   Time idle_since_{0};  // Also counts news that cost nothing.
+  Time suspended_until_{0};
   Time alarm_ = kNever;
   Time timeout_ = kNever;
   Fifo<std::pair<Seq, uint64_t>> in_card_;  // Each payload's operation and bytes.
@@ -107,7 +114,6 @@ class Engine final : protocol::Host {
   std::optional<Work> work_;
   protocol::Outbox outbox_;
   protocol::Participant participant_;
-  protocol::Ledger ledger_{};
 };
 
 }  // namespace lc::sim

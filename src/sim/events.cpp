@@ -26,6 +26,7 @@ bool Events::run_window() {
   while (fabric_events_.take(window_end_.count(), instant_)) {
     for (const Event& event : instant_) run(event);
   }
+  now_ = window_end_;
   return true;
 }
 

@@ -27,8 +27,9 @@ struct Transfer {
   NodeId from;
   NodeId to;
   uint64_t bytes;  // Without the packets' headers.
-  bool bulk;
-  uint32_t tag;     // The caller's.
+  bool bulk = false;
+  bool datagram = false;  // This and the tag are only for the caller.
+  uint32_t tag = 0;
   Time written{0};  // When a core will have given the card its last byte.
 
   // Filled in on the way.
@@ -61,7 +62,7 @@ class Fabric {
 
   void send(Transfer transfer);
 
-  // What a packet would now wait in the node's drop. For events of the fabric only.
+  // What a packet would now wait in the node's drop. Not for the events of nodes.
   Duration queue_delay(NodeId node) const;
   const SpareCapacity& spare(NodeId node) const { return spare_[node]; }
   // How often a full port has paused a feeder.

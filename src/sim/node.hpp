@@ -13,7 +13,7 @@ class Node {
       : id(self),
         cores(world, world.layout.ranks_on(self).size()),
         engine(world.layout.node_count() > 1 ? std::make_unique<Engine>(world, *this) : nullptr),
-        workbench(world, self, engine.get()),
+        workbench(world, self, ledger, engine.get()),
         crew(world, *this) {}
   Node(const Node&) = delete;
 
@@ -29,6 +29,7 @@ class Node {
   const std::unique_ptr<Engine> engine;
   Workbench workbench;
   Crew crew;
+  protocol::Ledger ledger{};
 };
 
 }  // namespace lc::sim

@@ -1,5 +1,7 @@
 #pragma once
 
+#include "protocol/failure.hpp"
+#include "record/record.hpp"
 #include "sim/events.hpp"
 #include "sim/histogram.hpp"
 
@@ -14,6 +16,15 @@ struct StepOutcome {
   StageTimes path{};        // The critical path from the last arrival to the end.
   Duration floor{0};        // The least that this could have taken...
   Duration burst_floor{0};  // ...and the least for the receiver that the bursts hit hardest.
+};
+
+// The error that one rank was given.
+struct Failure {
+  Rank rank;
+  Time at;
+  Seq operation;  // The first that failed.
+  bool in_doubt;
+  protocol::Outcome outcome;
 };
 
 // What a run came to.
@@ -31,6 +42,10 @@ struct Outcome {
   Histogram control_queue;
   StageTimes core_time{};  // Over all cores.
   uint64_t events = 0;
+
+  std::vector<Failure> failures;
+  Seq last_success = 0;                  // On any rank.
+  std::optional<record::Record> record;  // Without its summary.
 };
 
 }  // namespace lc::sim

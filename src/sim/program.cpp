@@ -14,10 +14,11 @@ Program::Program(const workload::Workload& workload, const protocol::Layout& lay
 
   call.count = workload.vector_count();
   call.shared_result = shared_result;
+  uint32_t part = 0;
   for (uint64_t first = 0; first < call.count;) {
     // Where a vector is cut into operations does not depend on the tuning.
     const protocol::Operation operation = plan_operation(call, first, layout, {});
-    entries_.push_back({Role::kVector, call, first, operation.bytes()});
+    entries_.push_back({Role::kVector, call, first, operation.bytes(), part++});
     first += operation.count;
   }
 }

@@ -7,6 +7,10 @@ namespace lc::sim {
 
 enum class Role : uint8_t { kHalo, kScalar, kVector };
 
+inline std::string_view name_of(Role role) {
+  return std::array{"halo", "scalar", "vector"}[static_cast<size_t>(role)];
+}
+
 // The operations that every rank posts, step after step.
 class Program {
  public:
@@ -15,6 +19,7 @@ class Program {
     protocol::Call call;
     uint64_t first;  // For plan_operation.
     uint64_t bytes;
+    uint32_t part;  // Counts the call's operations.
   };
 
   Program(const workload::Workload& workload, const protocol::Layout& layout, bool shared_result);

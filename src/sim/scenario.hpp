@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "protocol/planner.hpp"
+#include "sim/fault.hpp"
 #include "sim/machine.hpp"
 #include "workload/play_options.hpp"
 #include "workload/workload.hpp"
@@ -31,6 +32,9 @@ struct Scenario {
   uint32_t train_packets = 4;
   // The library's schedule with plain additions, to show what exactness buys and costs.
   bool plain_sums = false;
+  std::vector<Fault> faults;
+  Duration timeout = std::chrono::seconds(2);  // As LATECOMER_TIMEOUT.
+  std::optional<uint32_t> recorded_step;       // No record is kept without one.
 
   protocol::Algorithm algorithm() const {
     return protocol::baseline_named(play.baseline).value_or(protocol::Algorithm::kLatecomer);

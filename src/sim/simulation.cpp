@@ -3,10 +3,14 @@
 #include <fmt/format.h>
 
 #include "base/error.hpp"
-#include "sim/node.hpp"
+#include "sim/footprint.hpp"
+#include "sim/watchdogs.hpp"
 
 namespace lc::sim {
 namespace {
+
+// Watchdogs never run out of events, so with faults a hang shows as this many timeouts of nothing.
+constexpr int kTimeoutsOfAHang = 10;
 
 class Simulation final : Fabric::Listener {
  public:
@@ -15,19 +19,33 @@ class Simulation final : Fabric::Listener {
       nodes_.push_back(std::make_unique<Node>(world_, id));
       nodes_.back()->crew.start();
     }
+    if (scenario.faults.empty()) return;
+    watchdogs_.emplace(world_, nodes_);
+    for (const Fault& fault : scenario.faults) schedule(fault);
   }
 
-  void run_step() {
-    const size_t step = world_.outcome.steps.size();
+  // Returns false if, instead, every rank has had an error or has been killed.
+  bool run_step() {
     while (!world_.close_step()) {
-      if (world_.events.run_window()) continue;
-      throw Error(LC_ERR_ARGUMENT, fmt::format("step {} never ends: every rank is waiting", step));
+      if (world_.ranks_stopped == world_.layout.rank_count()) return false;
+      if (!world_.events.run_window() || is_hung()) {
+        throw Error(LC_ERR_FAILED, fmt::format("step {} never ends: every rank is waiting",
+                                               world_.outcome.steps.size()));
+      }
+      if (world_.recorder && world_.recorder->wants_links(world_.now())) sample_links();
     }
+    return true;
   }
 
   Outcome finish() {
+    // A plain error for an operation that succeeded elsewhere is as wrong as a wrong sum.
+    for (const Failure& failure : world_.outcome.failures) {
+      const bool split = !failure.in_doubt && failure.operation <= world_.outcome.last_success;
+      world_.outcome.wrong += split && !is_baseline(world_.algorithm);
+    }
     world_.outcome.pauses = world_.fabric.pauses();
     world_.outcome.events = world_.events.count();
+    if (world_.recorder) world_.outcome.record = world_.recorder->take();
     return std::move(world_.outcome);
   }
 
@@ -38,25 +56,100 @@ class Simulation final : Fabric::Listener {
   }
 
   void on_delivered(const Transfer& transfer) override {
+    if (const Time healed = cut_until(transfer); healed > world_.now()) {
+      return hold_or_drop(transfer, healed);
+    }
+    if (transfer.datagram) return watchdogs_->deliver(transfer);
+
     Outcome& outcome = world_.outcome;
     ++outcome.messages;
     outcome.wire_bytes += world_.scenario.machine.fabric.wire_bytes(transfer.bytes);
     (transfer.bulk ? outcome.bulk_queue : outcome.control_queue).add(transfer.queued);
+    if (world_.recorder) {
+      world_.recorder->note_message(transfer, world_.parcels[transfer.tag].message, world_.now());
+    }
     Node& node = *nodes_[transfer.to];
     node.engine->deliver(transfer);
     node.settle();
   }
 
+  void sample_links() {
+    std::vector<record::LinkRow> links;
+    for (const auto& node : nodes_) {
+      if (!node->engine) return;
+      links.push_back({node->id, workload::to_us(world_.now()),
+                       workload::to_us(world_.fabric.queue_delay(node->id)),
+                       1 - world_.fabric.spare(node->id).share_at(world_.now()),
+                       node->engine->backlog_bytes()});
+    }
+    world_.recorder->note_links(world_.now(), std::move(links));
+  }
+
+  // ---- Faults ----
+
+  void schedule(const Fault& fault) {
+    faults_over_ = std::max(faults_over_, fault.end == kNever ? fault.start : fault.end);
+    if (fault.kind == Fault::Kind::kCut) return;
+    for (Rank rank = fault.first; rank <= fault.last; ++rank) {
+      const NodeId node = world_.layout.node_of(rank);
+      world_.events.schedule<&Simulation::on_suspend>(node, this,
+                                                      suspensions_.put({rank, fault.end}),
+                                                      Leg{fault.start, Stage::kPatience, node});
+    }
+  }
+
+  void on_suspend(uint32_t number) {
+    const auto [rank, end] = suspensions_.take(number);
+    Node& node = *nodes_[world_.layout.node_of(rank)];
+    watchdogs_->suspend(rank, end);
+    node.crew.suspend(rank, end);
+    if (node.engine && world_.layout.local_index(rank) == 0) node.engine->suspend(end);
+    node.settle();
+  }
+
+  Time cut_until(const Transfer& transfer) const {
+    Time until{0};
+    for (const Fault& fault : world_.scenario.faults) {
+      const bool parted = fault.covers(transfer.from) != fault.covers(transfer.to);
+      if (fault.kind == Fault::Kind::kCut && parted && fault.start <= world_.now()) {
+        until = std::max(until, fault.end);
+      }
+    }
+    return until;
+  }
+
+  // What a reliable lane loses is sent again, and arrives as the cut heals.
+  void hold_or_drop(const Transfer& transfer, Time healed) {
+    if (transfer.datagram) return watchdogs_->drop(transfer);
+    if (healed == kNever || world_.parcels[transfer.tag].urgency == protocol::Urgency::kExpress) {
+      world_.parcels.take(transfer.tag);
+      return;
+    }
+    world_.events.schedule<&Simulation::on_healed>(transfer.to, this, held_.put(transfer),
+                                                   Leg{healed, Stage::kLatency, transfer.to});
+  }
+
+  void on_healed(uint32_t number) { on_delivered(held_.take(number)); }
+
+  bool is_hung() const {
+    const Time quiet_since = std::max(faults_over_, world_.last_activity);
+    return watchdogs_ && world_.now() > quiet_since + kTimeoutsOfAHang * world_.scenario.timeout;
+  }
+
   World world_;
   std::vector<std::unique_ptr<Node>> nodes_;
+  std::optional<Watchdogs> watchdogs_;
+  Pool<std::pair<Rank, Time>> suspensions_;
+  Pool<Transfer> held_;
+  Time faults_over_{0};
 };
 
 }  // namespace
 
 Outcome simulate(const Scenario& scenario, const std::function<void(uint32_t)>& on_step) {
+  refuse_if_too_large(scenario, available_memory_bytes());
   const auto simulation = std::make_unique<Simulation>(scenario);
-  for (uint32_t step = 0; step < scenario.workload.steps; ++step) {
-    simulation->run_step();
+  for (uint32_t step = 0; step < scenario.workload.steps && simulation->run_step(); ++step) {
     if (on_step) on_step(step + 1);
   }
   return simulation->finish();

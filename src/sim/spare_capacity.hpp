@@ -13,6 +13,7 @@ class SpareCapacity {
   SpareCapacity() = default;
   explicit SpareCapacity(std::span<const workload::Burst> bursts);
 
+  double share_at(Time time) const { return changes_.empty() ? 1 : change_before(time)->spare; }
   // When `work` is done that starts at `start`.
   Time finish(Time start, Duration work) const {
     return is_quiet(start, start + work) ? start + work : finish_among_bursts(start, work);

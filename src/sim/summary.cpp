@@ -56,6 +56,34 @@ void add_load(Summary& summary, const Scenario& scenario, const Outcome& outcome
   summary["p99_control_queue_us"] = to_us(outcome.control_queue.percentile(99));
 }
 
+// Such a rank learns of an error when it resumes, and has no deadline.
+bool was_paused(const Scenario& scenario, Rank rank) {
+  return std::ranges::any_of(scenario.faults, [&](const Fault& fault) {
+    return fault.kind == Fault::Kind::kPause && fault.covers(rank);
+  });
+}
+
+void add_failures(Summary& summary, const Scenario& scenario, const Outcome& outcome) {
+  summary["failed_ranks"] = outcome.failures.size();
+  if (outcome.failures.empty()) return;
+  const Time start = std::ranges::min(scenario.faults, {}, &Fault::start).start;
+  const Failure* first = &outcome.failures.front();
+  Time last = start;
+  for (const Failure& failure : outcome.failures) {
+    if (std::pair(!failure.outcome.agreed, failure.at) <
+        std::pair(!first->outcome.agreed, first->at)) {
+      first = &failure;
+    }
+    if (!was_paused(scenario, failure.rank)) last = std::max(last, failure.at);
+  }
+  summary["in_doubt_ranks"] = std::ranges::count(outcome.failures, true, &Failure::in_doubt);
+  summary["first_error_us"] =
+      to_us(std::ranges::min(outcome.failures, {}, &Failure::at).at - start);
+  summary["last_error_us"] = to_us(last - start);
+  summary["blamed"] = first->outcome.complaint.blamed;
+  summary["error"] = first->outcome.complaint.detail;
+}
+
 }  // namespace
 
 Summary summarise(const Scenario& scenario, const Outcome& outcome) {
@@ -67,6 +95,7 @@ Summary summarise(const Scenario& scenario, const Outcome& outcome) {
   summary["modelled"] = true;
   summary["inexact"] = outcome.inexact;
   summary["digest"] = fmt::format("{:016x}", outcome.digest);
+  if (!scenario.faults.empty()) add_failures(summary, scenario, outcome);
   if (ends.empty()) return summary;
   add_floors(summary, outcome);
   add_breakdown(summary, outcome);

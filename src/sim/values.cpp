@@ -1,5 +1,7 @@
 #include "sim/values.hpp"
 
+#include <mpfr.h>
+
 #include <cmath>
 #include <cstring>
 
@@ -36,12 +38,15 @@ Values::Values(const workload::Workload& workload)
   for (Rank rank = 0; rank < ranks_; ++rank) weight_of_all_ += weight_of(rank);
 }
 
+double Values::draw(const PieceId& piece, Rank rank, uint32_t element) const {
+  return piece.role == Role::kScalar
+             ? inputs_.scalar(rank, piece.step)
+             : inputs_.element(rank, piece.step, piece.elements.first + element);
+}
+
 void Values::draw(const PieceId& piece, Rank rank, std::span<double> out) const {
-  for (size_t i = 0; i < out.size(); ++i) {
-    out[i] = piece.role == Role::kScalar
-                 ? inputs_.scalar(rank, piece.step)
-                 : inputs_.element(rank, piece.step, piece.elements.first + i);
-  }
+  for (uint32_t element = 0; element < out.size(); ++element)
+    out[element] = draw(piece, rank, element);
 }
 
 Payload Values::input(const PieceId& piece, Rank rank) const {
@@ -81,22 +86,22 @@ Payload Values::combine(const PieceId& piece, std::span<const Addend> addends,
   return std::make_shared<Sample>(std::move(total));
 }
 
-// In one call and from raw inputs alone, so that no partial and no schedule has a part in it.
+// MPFR shares no code with the library. The precision spans every double, with room for carries.
 Values::Reference Values::make_reference(const PieceId& piece) const {
-  Reference reference{std::vector<double>(piece.sampled), std::vector<double>(piece.sampled)};
-  std::vector<double> all(size_t{ranks_} * piece.sampled);
-  std::vector<sum::Operand> operands;
-  operands.reserve(ranks_);
-  for (Rank rank = 0; rank < ranks_; ++rank) {
-    const auto values = std::span(all).subspan(size_t{rank} * piece.sampled, piece.sampled);
-    draw(piece, rank, values);
-    operands.push_back({sum::Form::kRaw, bytes_of(values)});
-    for (size_t i = 0; i < values.size(); ++i) {
-      reference.tolerances[i] += std::abs(values[i]) * ranks_ * 0x1p-53;
+  constexpr mpfr_prec_t kPrecision = 2176;
+  MPFR_DECL_INIT(total, kPrecision);
+  Reference reference;
+  for (uint32_t element = 0; element < piece.sampled; ++element) {
+    double magnitudes = 0;
+    mpfr_set_zero(total, -1);
+    for (Rank rank = 0; rank < ranks_; ++rank) {
+      const double value = draw(piece, rank, element);
+      mpfr_add_d(total, total, value, MPFR_RNDN);
+      magnitudes += std::abs(value);
     }
+    reference.sums.push_back(mpfr_get_d(total, MPFR_RNDN));
+    reference.tolerances.push_back(magnitudes * ranks_ * 0x1p-53);
   }
-  const auto out = std::as_writable_bytes(std::span(reference.sums));
-  sum::combine({}, piece.sampled, operands, sum::Form::kRaw, out).value();
   return reference;
 }
 

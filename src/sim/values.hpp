@@ -64,6 +64,7 @@ class Values {
     std::vector<double> tolerances;
   };
 
+  double draw(const PieceId& piece, Rank rank, uint32_t element) const;
   void draw(const PieceId& piece, Rank rank, std::span<double> out) const;
   Reference make_reference(const PieceId& piece) const;
 

@@ -39,8 +39,10 @@ void Workbench::set_ready(Seq seq, uint32_t ticket, uint32_t first_position,
 
 void Workbench::finish(Seq seq, Rank rank) {
   Site& open = site(seq);
-  world_.note_result(open.verdict(rank));
-  if (++open.finished_ranks == open.entered.size()) sites_.erase(sites_.begin());
+  world_.note_result(seq, open.verdict(rank));
+  // After a failure the engine may still be at work on operations that never commit here.
+  if (++open.finished_ranks == open.entered.size() && seq <= committed_)
+    sites_.erase(sites_.begin());
 }
 
 std::optional<Work> Workbench::claim_due() {
@@ -66,6 +68,7 @@ Time Workbench::early_due() const {
 
 Work Workbench::prepare(Site& site, const Fold& fold) {
   Work work{site.seq, site.order.piece_at(fold.position), fold};
+  work.start = world_.now();
   if (site.role == Role::kHalo) return work;
   const Addend before{site.partials[fold.position], Form::kPartial, fold.before.inputs};
   combine(work, {&before, before.ranks > 0 ? 1U : 0U},
@@ -75,7 +78,7 @@ Work Workbench::prepare(Site& site, const Fold& fold) {
 }
 
 Work Workbench::prepare(Job job) {
-  Work work{job.seq, job.piece};
+  Work work{.seq = job.seq, .piece = job.piece, .start = world_.now()};
   combine(work, job.addends, {}, job.final ? Form::kRaw : Form::kPartial);
   work.what = std::move(job);
   return work;
@@ -113,11 +116,19 @@ std::optional<Work> Workbench::publish(Work work) {
   return std::nullopt;
 }
 
+void Workbench::record(const Work& work, int64_t rank) {
+  if (!world_.recorder) return;
+  const Fold* fold = std::get_if<Fold>(&work.what);
+  const char* what = !fold ? "sum" : fold->final ? "fold_final" : "fold_early";
+  world_.recorder->note_work(work.seq, what, node_, rank, work.piece, work.start, world_.now());
+}
+
 void Workbench::pass_on(Site& site, uint32_t position) {
   const uint32_t piece = site.order.piece_at(position);
   protocol::Payload total = std::move(site.partials[position]);
   if (!engine_) {
     if (total) store_result(site.seq, piece, total);
+    ledger_.record_result(site.seq, total && !site.scheduled ? sample_of(total).values : Bytes());
     commit_alone();
   } else if (site.scheduled) {
     const uint32_t ranks = site.entered.size();
@@ -128,7 +139,11 @@ void Workbench::pass_on(Site& site, uint32_t position) {
 }
 
 void Workbench::commit_alone() {
-  for (; is_open(committed_ + 1) && site(committed_ + 1).all_folded(); ++committed_) news_ = true;
+  for (Seq seq = committed_ + 1; is_open(seq) && site(seq).all_folded(); ++seq) {
+    if (!ledger_.acknowledge(seq) || !ledger_.vote(seq)) return;
+    ledger_.commit(committed_ = seq);
+    news_ = true;
+  }
 }
 
 void Workbench::commit(Seq seq, ByteView small_result) {

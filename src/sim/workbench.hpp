@@ -18,6 +18,7 @@ struct Work {
   std::variant<protocol::Fold, protocol::Job> what;
   protocol::Payload output;
   Effort effort;
+  Time start;
 
   Stage stage() const { return what.index() == 0 ? Stage::kFold : Stage::kSum; }
 };
@@ -25,8 +26,8 @@ struct Work {
 class Workbench {
  public:
   // There is no engine if the job has a single node.
-  Workbench(World& world, NodeId node, Engine* engine)
-      : world_(world), node_(node), engine_(engine) {}
+  Workbench(World& world, NodeId node, protocol::Ledger& ledger, Engine* engine)
+      : world_(world), node_(node), ledger_(ledger), engine_(engine) {}
 
   Site& site(Seq seq) { return *sites_[seq - sites_.front()->seq]; }
   bool is_open(Seq seq) const { return seq <= opened_; }
@@ -45,6 +46,9 @@ class Workbench {
   // The caller must also do the work that this may return.
   std::optional<Work> publish(Work work);
 
+  // Work that has just ended. `rank` is -1 for the engine.
+  void record(const Work& work, int64_t rank);
+
   void commit(Seq seq, ByteView small_result);
   // Whether an operation has committed, or a piece of a result has come, since the last call.
   bool take_news() { return std::exchange(news_, false); }
@@ -60,6 +64,7 @@ class Workbench {
 
   World& world_;
   NodeId node_;
+  protocol::Ledger& ledger_;
   Engine* engine_;
   std::vector<std::unique_ptr<Site>> sites_;  // Until every rank has finished with them.
   Seq opened_ = 0;

@@ -26,7 +26,9 @@ World::World(const Scenario& run, Fabric::Listener& listener)
       values(run.workload),
       events(layout.node_count(), Fabric::window_for(run.machine.fabric)),
       fabric(run.machine.fabric, spare_capacities(run.workload),
-             {run.train_packets, run.workload.seed}, events, listener) {}
+             {run.train_packets, run.workload.seed}, events, listener) {
+  if (run.recorded_step) recorder.emplace(run, program, *run.recorded_step);
+}
 
 Duration World::compute_time(uint32_t step, Rank rank) const {
   const workload::Workload& workload = scenario.workload;
@@ -41,13 +43,15 @@ World::OpenStep& World::open_step(uint32_t step) {
 }
 
 void World::note_arrival(uint32_t step, Rank rank) {
+  if (recorder) recorder->note_arrival(step, rank, now());
   StepOutcome& open = open_step(step).outcome;
   if (now() < open.last_arrival) return;
   open.last_arrival = now();
   open.last_rank = rank;
 }
 
-void World::note_finish(uint32_t step) {
+void World::note_finish(uint32_t step, Rank rank) {
+  if (recorder) recorder->note_finish(step, rank, now());
   OpenStep& open = open_step(step);
   ++open.finished_ranks;
   if (now() < open.outcome.end) return;
@@ -55,7 +59,8 @@ void World::note_finish(uint32_t step) {
   open.cause = events.cause();
 }
 
-void World::note_result(Verdict verdict) {
+void World::note_result(Seq seq, Verdict verdict) {
+  outcome.last_success = std::max(outcome.last_success, seq);
   outcome.inexact += verdict == Verdict::kInexact;
   outcome.wrong += verdict == Verdict::kWrong || (verdict == Verdict::kInexact && scenario.exact());
 }
@@ -64,7 +69,9 @@ bool World::close_step() {
   if (open_steps_.empty() || open_steps_.front().finished_ranks < layout.rank_count()) return false;
   StepOutcome& step = outcome.steps.emplace_back(open_steps_.front().outcome);
   Time start = step.last_arrival;
-  for (const Leg& leg : events.critical_path(open_steps_.front().cause, start)) {
+  const std::vector<Leg> path = events.critical_path(open_steps_.front().cause, start);
+  if (recorder) recorder->close_step(path);
+  for (const Leg& leg : path) {
     step.path[static_cast<size_t>(leg.stage)] += leg.end - std::exchange(start, leg.end);
   }
   step.floor = floor_of(scenario, outcome.steps.size() - 1);

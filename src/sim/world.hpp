@@ -6,10 +6,13 @@
 #include "sim/costs.hpp"
 #include "sim/fabric.hpp"
 #include "sim/outcome.hpp"
+#include "sim/recorder.hpp"
 #include "sim/values.hpp"
 #include "workload/neighbour_grid.hpp"
 
 namespace lc::sim {
+
+inline constexpr CommId kComm = 1;
 
 // What the nodes of a run share. The protocol sees none of it but the layout.
 class World {
@@ -21,8 +24,8 @@ class World {
   Duration compute_time(uint32_t step, Rank rank) const;
 
   void note_arrival(uint32_t step, Rank rank);
-  void note_finish(uint32_t step);
-  void note_result(Verdict verdict);
+  void note_finish(uint32_t step, Rank rank);
+  void note_result(Seq seq, Verdict verdict);
   // Between windows: moves a step that every rank has finished to the outcome, if there is one.
   bool close_step();
 
@@ -38,6 +41,9 @@ class World {
   Fabric fabric;
   Pool<protocol::Parcel> parcels;  // Those in the fabric, by their transfer's tag.
   Outcome outcome;
+  std::optional<Recorder> recorder;
+  uint32_t ranks_stopped = 0;  // By the end of the workload, an error or a kill.
+  Time last_activity{0};       // Of any rank, including the compute that it has begun.
 
  private:
   struct OpenStep {

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "cli/option_types.hpp"
+#include "sim/scenario.hpp"
+
+namespace lc::cli {
+
+inline constexpr const char* kChoicesGroup = "The runtime's choices";
+
+// Those that sim and sweep share. The machine file is read as soon as it is named.
+void add_model_options(CLI::App& command, sim::Scenario& scenario);
+
+// Takes one size or several.
+template <typename Target>
+CLI::Option* add_piece_bytes(CLI::App& command, Target& bytes) {
+  return add_size(command, "--piece-bytes", bytes, "Between nodes [128K]")
+      ->check(CLI::Range(uint64_t{512}, protocol::kOperationBytes).description(""))
+      ->group(kChoicesGroup);
+}
+
+}  // namespace lc::cli

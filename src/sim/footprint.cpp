@@ -1,0 +1,88 @@
+#include "sim/footprint.hpp"
+
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include <cmath>
+#include <fstream>
+
+#include "base/error.hpp"
+
+namespace lc::sim {
+namespace {
+
+// Fitted to the peaks of the runs in journal/simulator.md.
+constexpr double kProcessBytes = 32 * kMiB;
+constexpr double kNodeBytes = 20 * kKiB;
+constexpr double kRankBytes = 1 * kKiB;
+constexpr double kRankBytesForHalo = 4 * kKiB;
+constexpr double kRankBytesForFaults = 48 * kKiB;
+constexpr double kMessageBytes = 400;
+constexpr double kRecordedMessageBytes = 800;
+constexpr double kTrainBytes = 64;
+
+constexpr double kGiB = 1024.0 * kMiB;
+
+double vectors_sent(const Scenario& scenario) {
+  const bool doubling = scenario.algorithm() == protocol::Algorithm::kDoubling;
+  return doubling ? std::log2(scenario.workload.nodes()) + 1 : 2;
+}
+
+uint64_t machine_available_bytes() {
+  std::ifstream file("/proc/meminfo");
+  for (std::string word; file >> word;) {
+    if (uint64_t kib = 0; word == "MemAvailable:" && file >> kib) return kib * kKiB;
+  }
+  return UINT64_MAX;
+}
+
+// The lowest limit of this process's group and those above it. A file that says "max" has none.
+uint64_t group_limit_bytes() {
+  uint64_t least = UINT64_MAX;
+  std::ifstream groups("/proc/self/cgroup");
+  for (std::string line; std::getline(groups, line);) {
+    if (!line.starts_with("0::/")) continue;
+    for (std::filesystem::path group = line.substr(4);; group = group.parent_path()) {
+      std::ifstream file("/sys/fs/cgroup" / group / "memory.max");
+      if (uint64_t limit = 0; file >> limit) least = std::min(least, limit);
+      if (group.empty()) break;
+    }
+  }
+  return least;
+}
+
+}  // namespace
+
+uint64_t footprint_bytes(const Scenario& scenario) {
+  const workload::Workload& workload = scenario.workload;
+  const double sent_bytes = vectors_sent(scenario) * workload.vector_bytes;
+  const double messages = sent_bytes / scenario.choices.tuning.piece_bytes;
+  const double trains = sent_bytes / scenario.machine.fabric.packet_bytes / scenario.train_packets;
+  const double node_bytes =
+      kNodeBytes + trains * kTrainBytes +
+      messages * (kMessageBytes + (scenario.recorded_step ? kRecordedMessageBytes : 0));
+  const double rank_bytes = kRankBytes + (workload.halo_bytes > 0 ? kRankBytesForHalo : 0) +
+                            (scenario.faults.empty() ? 0 : kRankBytesForFaults) +
+                            (scenario.recorded_step ? 8 * kRecordedMessageBytes : 0);
+  const double total = kProcessBytes + workload.nodes() * node_bytes + workload.ranks * rank_bytes;
+  return std::min(total, 0x1p63);
+}
+
+uint64_t available_memory_bytes() {
+  rlimit address_space{};
+  getrlimit(RLIMIT_AS, &address_space);
+  return std::min<uint64_t>(
+      {machine_available_bytes(), group_limit_bytes(), address_space.rlim_cur});
+}
+
+void refuse_if_too_large(const Scenario& scenario, uint64_t available_bytes) {
+  const uint64_t needed = footprint_bytes(scenario);
+  if (needed <= available_bytes) return;
+  throw Error(LC_ERR_RESOURCE,
+              fmt::format("simulating {} ranks with a vector of {} bytes takes about {:.1f} GiB of "
+                          "memory, and {:.1f} GiB are available",
+                          scenario.workload.ranks, scenario.workload.vector_bytes, needed / kGiB,
+                          available_bytes / kGiB));
+}
+
+}  // namespace lc::sim

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "sim/scenario.hpp"
+
+namespace lc::sim {
+
+// About how much memory a simulation takes; rather more than less.
+uint64_t footprint_bytes(const Scenario& scenario);
+
+// What this process may still take, by the machine's, its control group's and its own limits.
+uint64_t available_memory_bytes();
+
+// Throws lc::Error with both figures.
+void refuse_if_too_large(const Scenario& scenario, uint64_t available_bytes);
+
+}  // namespace lc::sim

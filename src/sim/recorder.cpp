@@ -1,0 +1,111 @@
+#include "sim/recorder.hpp"
+
+#include <numeric>
+
+#include "sim/floor.hpp"
+
+namespace lc::sim {
+
+using workload::to_us;
+
+namespace {
+constexpr int kSamplesInFloor = 64;
+constexpr size_t kMostSamples = 1024;
+constexpr size_t kLinksKept = 8;
+}  // namespace
+
+Recorder::Recorder(const Scenario& scenario, const Program& program, uint32_t chosen_step)
+    : program_(program),
+      record_{.chosen_step = chosen_step},
+      sample_interval_(floor_of(scenario, chosen_step) / kSamplesInFloor + Duration(1)) {
+  for (Rank rank = 0; rank < scenario.workload.ranks; ++rank) {
+    record_.ranks.push_back({rank / scenario.workload.ranks_per_node});
+  }
+}
+
+Recorder::OpenStep& Recorder::open_step(uint32_t step) {
+  OpenStep& open = open_steps_[step];
+  open.arrivals.resize(record_.ranks.size());
+  open.ends.resize(record_.ranks.size());
+  return open;
+}
+
+void Recorder::close_step(std::span<const Leg> path) {
+  const auto closed = open_steps_.extract(record_.steps.size());
+  add_step(record_, closed.mapped().arrivals, closed.mapped().ends);
+  if (closed.key() != record_.chosen_step) return;
+  for (const Leg& leg : path) {
+    record_.path.push_back({std::string(name_of(leg.stage)), leg.node, to_us(leg.end)});
+  }
+}
+
+void Recorder::note_message(const Transfer& transfer, const protocol::Message& message, Time now) {
+  if (!is_chosen(message.seq)) return;
+  const Program::Entry& entry = program_[message.seq];
+  record::MessageRow row{.call = std::string(name_of(entry.role)),
+                         .part = entry.part,
+                         .topic = std::string(topic_name(message)),
+                         .from = transfer.from,
+                         .to = transfer.to,
+                         .bytes = transfer.bytes,
+                         .sent_us = to_us(transfer.posted),
+                         .received_us = to_us(now),
+                         .queued_us = to_us(transfer.queued)};
+  std::visit(
+      [&](const auto& topic) {
+        if constexpr (requires { topic.piece; }) row.piece = topic.piece;
+        if constexpr (requires { topic.ranks; }) row.ranks = topic.ranks;
+        if constexpr (requires { topic.delegated; })
+          row.topic += topic.delegated ? "_delegated" : "";
+      },
+      message.topic);
+  record_.messages.push_back(std::move(row));
+}
+
+void Recorder::note_work(Seq seq, std::string_view what, NodeId node, int64_t rank, uint32_t piece,
+                         Time start, Time end) {
+  if (!is_chosen(seq)) return;
+  record_.work.push_back({std::string(name_of(program_[seq].role)), program_[seq].part,
+                          std::string(what), node, rank, piece, to_us(start), to_us(end)});
+}
+
+bool Recorder::wants_links(Time now) const {
+  return now >= sample_due_ && open_steps_.contains(record_.chosen_step);
+}
+
+void Recorder::note_links(Time now, std::vector<record::LinkRow> links) {
+  samples_.push_back(std::move(links));
+  if (samples_.size() == kMostSamples) {
+    for (size_t i = 1; i < kMostSamples / 2; ++i) samples_[i] = std::move(samples_[2 * i]);
+    samples_.resize(kMostSamples / 2);
+    sample_interval_ *= 2;
+  }
+  sample_due_ = now + sample_interval_;
+}
+
+// The last node to arrive, and those where packets waited longest over the step.
+void Recorder::keep_telling_links() {
+  std::vector<double> interest(samples_.front().size());
+  for (const auto& sample : samples_) {
+    for (const record::LinkRow& link : sample) interest[link.node] += link.queue_us;
+  }
+  if (record_.chosen_step < record_.steps.size()) {
+    interest[record_.ranks[record_.steps[record_.chosen_step].last_rank].node] = HUGE_VAL;
+  }
+  std::vector<NodeId> nodes(interest.size());
+  std::iota(nodes.begin(), nodes.end(), 0);
+  std::ranges::stable_sort(nodes, std::greater(), [&](NodeId node) { return interest[node]; });
+  nodes.resize(std::min(nodes.size(), kLinksKept));
+  for (const NodeId node : nodes) {
+    for (const auto& sample : samples_) record_.links.push_back(sample[node]);
+  }
+}
+
+record::Record Recorder::take() {
+  if (!samples_.empty()) keep_telling_links();
+  std::ranges::stable_sort(record_.messages, {}, &record::MessageRow::sent_us);
+  std::ranges::stable_sort(record_.work, {}, &record::WorkRow::start_us);
+  return std::move(record_);
+}
+
+}  // namespace lc::sim
