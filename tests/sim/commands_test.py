@@ -1,0 +1,85 @@
+"""latecomer sim and latecomer sweep, as a user runs them."""
+
+import csv
+import json
+import unittest
+from pathlib import Path
+
+from programs import LATECOMER, ProgramTest, run
+
+ROOT = Path(__file__).parents[2]
+KARSVIK = ROOT / "machines/karsvik.toml"
+
+
+class Sim(ProgramTest):
+    def sim(self, *options, machine=KARSVIK, ranks=64):
+        folder = self.workload("one-late", "--ranks", ranks, "--steps", 3)
+        return run(LATECOMER, "sim", folder, "--machine", machine, "--json", *options)
+
+    def assert_refused(self, finished, text):
+        self.assertNotEqual(finished.returncode, 0)
+        self.assertIn(text, finished.stderr)
+
+    def test_every_shipped_machine_runs(self):
+        for machine in KARSVIK.parent.glob("*.toml"):
+            summary = self.summary_of(self.sim(machine=machine))
+            self.assertEqual(summary["wrong"], 0)
+            self.assertGreater(summary["run_hours"], summary["floor_hours"])
+
+    def test_a_mistake_in_the_machine_file_names_its_key(self):
+        for old, new, key in [
+            ("link_gbit", "link_gbits", "unknown key 'fabric.link_gbits'"),
+            ("[host]", "[hots]", "unknown key 'hots."),
+            ("header_bytes", "# header_bytes", "'fabric.header_bytes' is missing"),
+            ("link_gbit = 200", "link_gbit = 0", "fabric.link_gbit must be"),
+            ("= 524288", "= 100", "fabric.port_buffer_bytes must be"),
+            ("= 2.5", "= 1", "fabric.cross_leaf_latency_us must be"),
+            ("= 400", "= 4", "host.node_memory_gbyte must be"),
+            ("= 0.25", '= "fast"', "host.message_cpu_us must be"),
+        ]:
+            machine = self.scratch / "machine.toml"
+            machine.write_text(KARSVIK.read_text().replace(old, new))
+            self.assert_refused(self.sim(machine=machine), key)
+
+    def test_an_impossible_option_is_named(self):
+        self.assert_refused(self.sim("--piece-bytes", "8"), "--piece-bytes")
+        self.assert_refused(self.sim("--fault", "kill:64@0"), "the ranks are 0 to 63")
+        self.assert_refused(self.sim("--fault", "pause:1@0"), "needs a length")
+        self.assert_refused(self.sim("--record", "x", "--record-step", 3), "--record-step")
+
+    def test_a_run_too_large_for_memory_is_refused(self):
+        self.assert_refused(self.sim(ranks=2**30), "GiB")
+
+    def test_the_record_repeats_the_summary(self):
+        path = self.scratch / "run.json"
+        summary = self.summary_of(self.sim("--record", path))
+        record = json.loads(path.read_text())
+        self.assertEqual(record["summary"], summary)
+        self.assertEqual(record["chosen_step"], 2)
+        self.assertIn("contribution", record["messages"]["topic"])
+
+
+class Sweep(ProgramTest):
+    def sweep(self, name, *options):
+        self.output_of(run(LATECOMER, "sweep", "karsvik", "--machine", KARSVIK, "--steps", 2,
+                           "--ranks", "16,40", "--late-us", "100,400", "--vector-bytes", "0,1M",
+                           "--algorithm", "latecomer,grid", "-o", self.scratch / name, *options))
+        return (self.scratch / name).read_text()
+
+    def test_rows_do_not_depend_on_the_number_of_jobs(self):
+        text = self.sweep("one.csv", "-j", 1)
+        self.assertEqual(self.sweep("four.csv", "-j", 4), text)
+        settings = {(row["ranks"], row["late_us"], row["vector_bytes"], row["schedule"])
+                    for row in csv.DictReader(text.splitlines())}
+        self.assertEqual(len(settings), 16)
+
+    def test_a_row_is_what_sim_prints(self):
+        row = json.loads(self.sweep("all.json"))[-1]
+        folder = self.workload("karsvik", "--ranks", 40, "--steps", 2, "--vector-bytes", "1M")
+        summary = self.summary_of(
+            run(LATECOMER, "sim", folder, "--machine", KARSVIK, "--baseline", "grid", "--json"))
+        self.assertEqual({key: row[key] for key in summary}, summary)
+
+
+if __name__ == "__main__":
+    unittest.main()

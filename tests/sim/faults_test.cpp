@@ -1,0 +1,68 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "sim/scenarios.hpp"
+
+namespace lc::sim {
+namespace {
+
+using testing::ElementsAre;
+using workload::Summary;
+
+constexpr double kPromisedUs = 2e6;
+
+Summary with_fault(const std::string& fault, uint32_t ranks = 24) {
+  Scenario scenario = small_job("karsvik", ranks, 4);
+  scenario.faults = {parse_fault(fault, scenario.workload)};
+  return summary_of(scenario);
+}
+
+std::vector<Rank> blamed(const Summary& summary) { return summary["blamed"]; }
+
+TEST(Faults, AKilledRankIsNamedToEverySurvivorInTime) {
+  for (const uint32_t ranks : {4, 24}) {
+    const Summary summary = with_fault("kill:2@1500", ranks);
+    EXPECT_EQ(summary["failed_ranks"], ranks - 1);
+    EXPECT_THAT(blamed(summary), ElementsAre(2));
+    EXPECT_LT(summary["last_error_us"], kPromisedUs);
+    EXPECT_EQ(summary["wrong"], 0);
+  }
+}
+
+TEST(Faults, ACutNodeAndTheOthersAllGetAnErrorInTime) {
+  const Summary summary = with_fault("cut:1@1500");
+  EXPECT_EQ(summary["failed_ranks"], 24);
+  EXPECT_THAT(blamed(summary), ElementsAre(4, 5, 6, 7));
+  EXPECT_LT(summary["last_error_us"], kPromisedUs);
+}
+
+TEST(Faults, AShortPauseOrCutCostsOnlyItsTime) {
+  for (const char* fault : {"pause:4@1500+300000", "pause:5@1500+300000", "cut:1@1500+300000"}) {
+    const Summary summary = with_fault(fault);
+    EXPECT_EQ(summary["failed_ranks"], 0);
+    EXPECT_EQ(summary["steps"], 3);
+    EXPECT_EQ(summary["wrong"], 0);
+    EXPECT_NEAR(summary["max_step_us"], 300'000, 2000);
+  }
+}
+
+TEST(Faults, ARankThatResumesTooLateGetsTheErrorToo) {
+  EXPECT_EQ(with_fault("pause:4@1500+5000000")["failed_ranks"], 24);
+}
+
+// From the first step's last arrival until well after its commit, in steps of less than two hops.
+TEST(Faults, NoMomentGivesAWrongOrASplitResult) {
+  const double end_us = workload::to_us(simulate(small_job("karsvik", 24, 4)).steps[0].end);
+  for (double at_us = 1090; at_us < end_us + 5; at_us += at_us < end_us - 25 ? 20 : 1) {
+    for (const char* form : {"kill:0@{}", "kill:13@{}", "cut:2@{}", "pause:8@{}+3000000"}) {
+      const std::string fault = fmt::format(fmt::runtime(form), at_us);
+      const Summary summary = with_fault(fault);
+      EXPECT_EQ(summary["wrong"], 0) << fault;
+      EXPECT_GE(summary["failed_ranks"], 23) << fault;
+      EXPECT_LT(summary["last_error_us"], kPromisedUs) << fault;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace lc::sim

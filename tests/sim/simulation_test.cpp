@@ -1,0 +1,176 @@
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "base/error.hpp"
+#include "sim/costs.hpp"
+#include "sim/footprint.hpp"
+#include "sim/scenarios.hpp"
+
+namespace lc::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using workload::Summary;
+
+template <typename Value>
+Value any_of(std::mt19937_64& random, std::initializer_list<Value> values) {
+  return values.begin()[random() % values.size()];
+}
+
+Scenario random_scenario(std::mt19937_64& random) {
+  const auto names = workload::public_workload_names();
+  Scenario scenario = small_job("calm", 1);
+  scenario.workload = workload::generate(
+      {.name = names[random() % names.size()],
+       .ranks = static_cast<uint32_t>(1 + random() % any_of(random, {4, 20, 120})),
+       .ranks_per_node = any_of(random, {1U, 2U, 3U, 8U}),
+       .steps = 3,
+       .compute = any_of(random, {0us, 700us}),
+       .halo_bytes = any_of<uint64_t>(random, {0, 16 * kKiB}),
+       .vector_bytes = any_of<uint64_t>(random, {0, 8, 256, 264, 70'000, kMiB, 13 * kMiB + 8}),
+       .data = static_cast<workload::DataKind>(random() % 4),
+       .seed = random()},
+      {.burst_gap = 1ms});
+  scenario.play = {any_of(random, {"", "", "", "", "binomial", "doubling", "halving", "grid"}),
+                   static_cast<workload::Buffers>(random() % 2),
+                   static_cast<workload::Order>(random() % 2)};
+  scenario.choices.tuning = {any_of(random, {32U << 10, 128U << 10}),
+                             any_of<uint16_t>(random, {3, 8, 32}), any_of<uint16_t>(random, {2, 8}),
+                             any_of<uint16_t>(random, {2, 16})};
+  scenario.choices.backlog_bytes = any_of<uint64_t>(random, {1, UINT64_MAX});
+  scenario.choices.engine_helps = random() % 2 == 0;
+  scenario.train_packets = 16;
+  auto& [fabric, host] = scenario.machine;
+  fabric.nodes_per_leaf = any_of(random, {2U, 32U});
+  fabric.port_buffer_bytes = any_of(random, {8 * kKiB, 512 * kKiB});
+  fabric.jitter = host.jitter = host.wake = any_of(random, {0us, 30us});
+  host.cores = any_of(random, {1U, 8U, 9U});
+  host.byte_cpu_ns = any_of(random, {0.0, 0.2});
+  return scenario;
+}
+
+TEST(Simulation, AnyJobOnAnyMachineIsRightAndNoFasterThanItsFloor) {
+  for (uint64_t seed = 0; seed < 150; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const Scenario scenario = random_scenario(random);
+    const Outcome outcome = simulate(scenario);
+    ASSERT_EQ(outcome.wrong, 0);
+    ASSERT_EQ(outcome.steps.size(), 3);
+    // Only the first step starts on all ranks at once.
+    const Time due = scenario.workload.compute + scenario.workload.worst_lateness(0);
+    EXPECT_GE(outcome.steps[0].end, due + outcome.steps[0].floor);
+  }
+}
+
+TEST(Simulation, TheSameSeedGivesTheSameOutputAndAnotherDoesNot) {
+  Scenario scenario = small_job("diffuse", 64);
+  scenario.machine.fabric.jitter = scenario.machine.host.jitter = 5us;
+  const Summary first = summary_of(scenario);
+  EXPECT_EQ(summary_of(scenario), first);
+  ++scenario.workload.seed;
+  EXPECT_NE(summary_of(scenario)["mean_step_us"], first["mean_step_us"]);
+}
+
+TEST(Simulation, ThePartsOfTheExposedTimeAddUp) {
+  const Summary summary = summary_of(small_job("karsvik", 512));
+  double total_us = 0;
+  for (const auto& item : summary.items()) {
+    if (item.key().starts_with("exposed_") && item.key() != "exposed_us") {
+      total_us += item.value().get<double>();
+    }
+  }
+  EXPECT_NEAR(total_us, summary["exposed_us"], 1e-6);
+  EXPECT_GT(summary["mean_step_us"], summary["floor_step_us"]);
+}
+
+TEST(Simulation, PrivateBuffersCostACopyInAndOneOut) {
+  Scenario scenario = small_job("calm", 32);
+  scenario.workload.halo_bytes = 0;
+  EXPECT_EQ(figure(scenario, "node_copy_us"), 0);
+  scenario.play.buffers = workload::Buffers::kPrivate;
+  EXPECT_NEAR(figure(scenario, "node_copy_us") / (8 * 2 * kMiB / 14e3), 1, 0.01);
+}
+
+TEST(Simulation, ABlockingScalarHidesTheSkewFromTheVector) {
+  Scenario scenario = small_job("one-late", 256);
+  scenario.choices.tuning.piece_bytes = 8 * kKiB;
+  const double overlapped_us = figure(scenario, "exposed_us");
+  scenario.play.order = workload::Order::kBlocking;
+  EXPECT_GT(figure(scenario, "exposed_us"), overlapped_us + 30);
+}
+
+TEST(Simulation, FoldingIsBoundByTheCoresAndThenByTheMemory) {
+  Scenario scenario = small_job("calm", 8);
+  scenario.workload.halo_bytes = 0;
+  const double eight_cores_us = figure(scenario, "exposed_us");
+  scenario.machine.host.cores = 2;
+  EXPECT_NEAR(figure(scenario, "exposed_us") / eight_cores_us, 4, 0.2);
+  scenario.machine.host.cores = 8;
+  scenario.machine.host.memory = {10};
+  EXPECT_NEAR(figure(scenario, "exposed_us") / (9 * kMiB / 10e3), 1, 0.02);
+}
+
+TEST(Simulation, TheEngineDelaysARankWhenAllCoresCompute) {
+  Scenario scenario = small_job("node-late", 64);
+  scenario.workload.steps = 1;
+  const auto last_arrival = [&] { return simulate(scenario).steps[0].last_arrival; };
+  EXPECT_GT(last_arrival(), 1100us);
+  scenario.machine.host.cores = 9;
+  EXPECT_EQ(last_arrival(), 1100us);
+}
+
+TEST(Simulation, ACoreThatCopiesEveryByteLimitsAFastLink) {
+  Scenario scenario = small_job("calm", 2, 1);
+  scenario.workload.halo_bytes = 0;
+  scenario.play.baseline = "grid";
+  scenario.machine.host.byte_cpu_ns = 1;
+  EXPECT_NEAR(figure(scenario, "exposed_us") / (2 * kMiB / 1e3), 1, 0.05);
+}
+
+TEST(Simulation, TheRecordHoldsTheChosenStep) {
+  Scenario scenario = small_job("one-late", 64);
+  scenario.recorded_step = 1;
+  const Outcome outcome = simulate(scenario);
+  const record::Record& record = outcome.record.value();
+  ASSERT_EQ(record.steps.size(), 3);
+  EXPECT_EQ(record.steps[1].last_rank, scenario.workload.late_in(1)[0].rank);
+  EXPECT_EQ(record.steps[1].end_us, workload::to_us(outcome.steps[1].end));
+  EXPECT_EQ(record.path.back().end_us, record.steps[1].end_us);
+  EXPECT_EQ(record.links.front().node, record.steps[1].last_rank / 8);
+  for (const record::MessageRow& row : record.messages) {
+    EXPECT_GT(row.sent_us, record.steps[0].end_us);
+  }
+  const auto is_final_fold = [](const record::WorkRow& row) {
+    return row.call == "vector" && row.what == "fold_final";
+  };
+  EXPECT_EQ(std::ranges::count_if(record.work, is_final_fold), 8 * 8);
+
+  const Summary recorded = summarise(scenario, outcome);
+  scenario.recorded_step.reset();
+  EXPECT_EQ(summary_of(scenario), recorded);
+}
+
+TEST(Costs, PartialsHaveTheWidthThatTheCodecGivesOnALargerSample) {
+  for (const auto kind : {workload::DataKind::kForces, workload::DataKind::kWide}) {
+    Scenario scenario = small_job("calm", 512);
+    scenario.workload.data = kind;
+    const Costs costs(scenario);
+    for (const uint32_t ranks : {8, 48, 256}) {
+      EXPECT_NEAR(costs.bytes_of(sum::Form::kPartial, 1000, ranks) / 1000.0 /
+                      kernel_costs::partial_bytes_per_element(kind, ranks),
+                  1, 0.03);
+    }
+  }
+}
+
+TEST(Footprint, ARunThatDoesNotFitIsRefusedWithAnEstimate) {
+  const Scenario scenario = small_job("calm", 1 << 20);
+  refuse_if_too_large(scenario, 64 * kKiB * kMiB);
+  EXPECT_THAT([&] { refuse_if_too_large(scenario, kKiB * kMiB); },
+              testing::ThrowsMessage<Error>(testing::ContainsRegex("about [0-9.]+ GiB.*1.0 GiB")));
+}
+
+}  // namespace
+}  // namespace lc::sim

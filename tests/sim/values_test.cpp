@@ -1,0 +1,70 @@
+// That `wrong` means something: each mistake a schedule could make must show.
+
+#include "sim/values.hpp"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+namespace lc::sim {
+namespace {
+
+using protocol::Addend;
+using sum::Form;
+
+class ValuesTest : public testing::TestWithParam<uint32_t> {
+ protected:
+  static PieceId piece(uint32_t index, uint32_t step = 0) {
+    const protocol::Operation operation{.call = {.count = 4096,
+                                                 .kind = protocol::Kind::kAllreduce,
+                                                 .type = LC_FLOAT64,
+                                                 .op = LC_SUM},
+                                        .count = 4096,
+                                        .plan = {.piece_elements = 64}};
+    return {step, Role::kVector, operation, index};
+  }
+
+  Addend partial(const PieceId& of, Rank first, uint32_t count, bool exact = true) {
+    std::vector<Rank> ranks(count);
+    std::iota(ranks.begin(), ranks.end(), first);
+    return {values_.combine(of, {}, ranks, exact, Form::kPartial, 1), Form::kPartial, count};
+  }
+
+  Verdict verdict_on(const std::vector<Addend>& addends, bool exact = true) {
+    return values_.judge(own, sample_of(values_.combine(own, addends, {}, exact, Form::kRaw, 1)));
+  }
+
+  const PieceId own = piece(GetParam());
+
+ private:
+  Values values_{{.ranks = 1000}};
+};
+
+TEST_P(ValuesTest, EveryInputOnceIsRight) {
+  EXPECT_EQ(verdict_on({partial(own, 300, 700), partial(own, 0, 300)}), Verdict::kExact);
+}
+
+TEST_P(ValuesTest, AMissingInputIsWrong) {
+  EXPECT_EQ(verdict_on({partial(own, 0, 999)}), Verdict::kWrong);
+}
+
+TEST_P(ValuesTest, OneInputTwiceInPlaceOfAnotherIsWrong) {
+  EXPECT_EQ(verdict_on({partial(own, 0, 999), partial(own, 5, 1)}), Verdict::kWrong);
+}
+
+TEST_P(ValuesTest, AnInputOfAnotherPieceOrStepIsWrong) {
+  EXPECT_EQ(verdict_on({partial(own, 0, 999), partial(piece(GetParam() + 16), 999, 1)}),
+            Verdict::kWrong);
+  EXPECT_EQ(verdict_on({partial(own, 0, 999), partial(piece(GetParam(), 16), 999, 1)}),
+            Verdict::kWrong);
+}
+
+TEST_P(ValuesTest, RoundingShowsWhereValuesAreReal) {
+  EXPECT_EQ(verdict_on({partial(own, 0, 1000, false)}, false),
+            GetParam() == 0 ? Verdict::kInexact : Verdict::kExact);
+}
+
+INSTANTIATE_TEST_SUITE_P(SampledAndNot, ValuesTest, testing::Values(0, 1));
+
+}  // namespace
+}  // namespace lc::sim
