@@ -69,7 +69,8 @@ class Comparison:
             complaint = next((line.strip() for line in errors if " s left" not in line), "")
             objects = [json.loads(line) for line in out if line.startswith("{")]
             # A peer that has reported right results is forgiven a crash on its way out.
-            succeeded = objects and objects[-1]["wrong"] == 0 and (code == 0 or contender.mpi)
+            forgiven = contender.mpi and not contender.preloaded
+            succeeded = objects and objects[-1]["wrong"] == 0 and (code == 0 or forgiven)
             figures = objects[-1].get("rows", objects)[-1] if succeeded else {}
             outcome = (f"{figures[case.metric]:.1f}" if succeeded
                        else f"FAILED, exit code {code} {complaint[:100]}")
@@ -117,7 +118,8 @@ def print_table(case, field, tuned, times):
         return "failed" if math.isinf(us) else f"{us:,.{0 if us >= 100 else 2}f}"
 
     medians = [statistics.median(runs) for runs in times]
-    best_mpi = min((us for each, us in zip(field, medians) if each.mpi), default=math.inf)
+    best_mpi = min((us for each, us in zip(field, medians) if each.mpi and not each.preloaded),
+                   default=math.inf)
     print(f"\n### {case.title}\n\nLoad average {os.getloadavg()[0]:.0f} on {os.cpu_count()} cores.\n")
     print(f"| | {case.metric}, median run | every run | best MPI / this | settings |")
     print("|---|--:|---|--:|---|")
@@ -178,6 +180,20 @@ def compare_on_one_node(comparison):
         comparison.compare(case, field)
 
 
+def compare_with_shim(comparison):
+    ranks = comparison.options.ranks
+    launch = launcher_on(sorted(os.sched_getaffinity(0))[:ranks], ranks, comparison.latecomer)
+    peers = [contenders.open_mpi(networked=False), contenders.mpich(networked=False)]
+    field = [*peers, *(contenders.under_shim(peer, comparison.options.build) for peer in peers)]
+    for name, workload, late_us in (("calm", "calm", 0), ("late", "one-late", 400),
+                                    ("very-late", "one-late", 3000)):
+        shape = ("--ranks", ranks, "--ranks-per-node", ranks, "--late-us", late_us)
+        title = f"{ranks} ranks, the MD step in plain MPI, the last rank {late_us} us late"
+        comparison.compare(
+            Case(name, title, "exposed_us",
+                 lambda n, w=workload, s=shape: [comparison.workload(w, n, *s)], 200, launch), field)
+
+
 def compare_on_shaped_links(comparison, lab):
     options = comparison.options
     wire_us = VECTOR_BYTES * 8 / options.mbit
@@ -219,8 +235,9 @@ def parse_options():
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
     suites = parser.add_subparsers(dest="suite", required=True)
-    node = suites.add_parser("node", parents=[common], help="within one node")
-    node.add_argument("--ranks", type=int, default=16, help="[16]")
+    for name, text in (("node", "within one node"), ("shim", "MPI with and without the preload")):
+        suite = suites.add_parser(name, parents=[common], help=text)
+        suite.add_argument("--ranks", type=int, default=16, help="[16]")
     links = suites.add_parser("links", parents=[common], help="over shaped links; needs root")
     shaped_lab.add_link_options(links)
     links.add_argument("--steps", type=int, default=40, help="[40]")
@@ -233,6 +250,8 @@ def main():
         comparison = Comparison(options, scratch)
         if options.suite == "node":
             compare_on_one_node(comparison)
+        elif options.suite == "shim":
+            compare_with_shim(comparison)
         else:
             with shaped_lab.build_lab(options) as lab:
                 compare_on_shaped_links(comparison, lab)

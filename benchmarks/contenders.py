@@ -20,6 +20,7 @@ class Contender:
     program: tuple  # Its first word is a file in build/bin.
     axes: list = field(default_factory=list)
     mpi: str = None  # Which MPI has to launch it.
+    preloaded: bool = False  # Whether that MPI's collectives go to Latecomer.
 
 
 DEFAULT = Setting("")
@@ -89,6 +90,12 @@ def mpich(networked):
         transports = [DEFAULT, Setting("UCX within the node", env=_cvars(nolocal=1))]
     axes = [algorithms, _IN_PLACE, _MALLOC, transports]
     return Contender("MPICH", ("bench-mpich",), axes, mpi="mpich")
+
+
+def under_shim(peer, build):
+    """The same binary with the shim preloaded, and nothing tuned."""
+    preload = Setting("", env={"LD_PRELOAD": str(build / f"lib/liblatecomer-{peer.mpi}.so")})
+    return Contender(f"{peer.name} with the shim", peer.program, [[preload]], peer.mpi, True)
 
 
 def gloo(interface):

@@ -23,7 +23,7 @@ auto* next_definition(const char* name) {
 }  // namespace lc::mpi
 
 // The real MPI's version of a function that the shim defines. Others can be called as PMPI_Name.
-#define LC_REAL(Name) lc::mpi::next_definition<&PMPI_##Name>("PMPI_" #Name)
+#define LC_REAL(Name) (lc::mpi::next_definition<&PMPI_##Name>("PMPI_" #Name))
 
 // Begins the definition of MPI_Name and PMPI_Name.
 #define LC_INTERPOSE(Name, ...)                                                              \

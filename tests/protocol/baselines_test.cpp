@@ -62,7 +62,7 @@ TEST(Binomial, SendsTheVectorOnceEachWayAlongEveryEdge) {
   for (const uint32_t nodes : {2, 7, 16, 21}) {
     const std::vector<uint64_t> sent = pieces_sent(Algorithm::kBinomial, nodes, 8);
     EXPECT_EQ(sent[0], 8 * std::bit_width(nodes - 1));
-    EXPECT_EQ(std::accumulate(sent.begin(), sent.end(), 0U), 8 * 2 * (nodes - 1));
+    EXPECT_EQ(std::accumulate(sent.begin(), sent.end(), uint64_t{0}), 8 * 2 * (nodes - 1));
   }
 }
 
