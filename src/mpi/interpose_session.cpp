@@ -1,10 +1,25 @@
 // Start-up, memory, and the calls that make communicators.
 
+#include <cstdio>
+#include <cstdlib>
+
 #include "mpi/session.hpp"
 
 namespace {
 
 using lc::mpi::Session;
+
+// With the other MPI's shim, the first handle that we passed would crash the program.
+void require_our_mpi() {
+#ifdef OPEN_MPI
+  const auto [other, its_symbol] = std::pair("mpich", "MPIR_Dup_fn");
+#else
+  const auto [other, its_symbol] = std::pair("openmpi", "ompi_mpi_comm_world");
+#endif
+  if (!dlsym(RTLD_DEFAULT, its_symbol)) return;
+  std::fprintf(stderr, "latecomer: this program's MPI needs liblatecomer-%s.so instead\n", other);
+  std::exit(EXIT_FAILURE);
+}
 
 // A nonblocking call cannot set a communicator up, so one that saw only such calls would never be
 // taken. Its constructor is the one blocking call that it is sure to see.
@@ -18,11 +33,13 @@ int adopt(int code, const MPI_Comm* made) {
 }  // namespace
 
 LC_INTERPOSE(Init, int* argc, char*** argv) {
+  require_our_mpi();
   const int code = LC_REAL(Init)(argc, argv);
   return code == MPI_SUCCESS ? Session::start() : code;
 }
 
 LC_INTERPOSE(Init_thread, int* argc, char*** argv, int required, int* provided) {
+  require_our_mpi();
   const int code = LC_REAL(Init_thread)(argc, argv, required, provided);
   return code == MPI_SUCCESS ? Session::start() : code;
 }

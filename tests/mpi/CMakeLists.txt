@@ -47,6 +47,12 @@ foreach(mpi openmpi mpich)
   endif()
 endforeach()
 
+if(TARGET latecomer-openmpi AND TARGET latecomer-mpich AND mpif90_mpich AND NOT LATECOMER_SANITIZE)
+  mpi_test(wrong_shim ${launch} mpich 1 1 LD_PRELOAD=$<TARGET_FILE:latecomer-openmpi>
+           ${PROJECT_BINARY_DIR}/tests/fortran_mpich_use_f08)
+  set_tests_properties(mpi.wrong_shim PROPERTIES PASS_REGULAR_EXPRESSION "needs liblatecomer-mpich")
+endif()
+
 # Debian builds both of these against Open MPI, and mpi4py for its own Python.
 if(TARGET latecomer-openmpi AND NOT LATECOMER_SANITIZE)
   set(shim $<TARGET_FILE:latecomer-openmpi>)
