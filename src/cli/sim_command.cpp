@@ -3,6 +3,7 @@
 #include "base/clock.hpp"
 #include "cli/commands.hpp"
 #include "cli/sim_options.hpp"
+#include "sim/footprint.hpp"
 #include "sim/simulation.hpp"
 #include "sim/summary.hpp"
 #include "workload/folder.hpp"
@@ -34,6 +35,7 @@ void complete_scenario(SimOptions& options) {
 }
 
 sim::Outcome simulate_with_progress(const sim::Scenario& scenario) {
+  sim::prefer_huge_pages(sim::footprint_bytes(scenario));
   workload::ProgressBar progress(scenario.workload.steps);
   return sim::simulate(scenario, [&](uint32_t done) { progress.update(done, monotonic_now()); });
 }

@@ -1,6 +1,8 @@
 #include "sim/footprint.hpp"
 
 #include <fmt/format.h>
+#include <malloc.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 
 #include <cmath>
@@ -73,6 +75,15 @@ uint64_t available_memory_bytes() {
   getrlimit(RLIMIT_AS, &address_space);
   return std::min<uint64_t>(
       {machine_available_bytes(), group_limit_bytes(), address_space.rlim_cur});
+}
+
+void prefer_huge_pages(uint64_t bytes) {
+  constexpr uint64_t kHugePageBytes = 2 * kMiB;
+  mallopt(M_MMAP_MAX, 0);
+  mallopt(M_TRIM_THRESHOLD, -1);
+  void* room = std::aligned_alloc(kHugePageBytes, round_up(bytes, kHugePageBytes));
+  if (room) madvise(room, bytes, MADV_HUGEPAGE);
+  std::free(room);
 }
 
 void refuse_if_too_large(const Scenario& scenario, uint64_t available_bytes) {

@@ -10,6 +10,10 @@ uint64_t footprint_bytes(const Scenario& scenario);
 // What this process may still take, by the machine's, its control group's and its own limits.
 uint64_t available_memory_bytes();
 
+// A simulation touches memory all over, and spends much of its time finding the pages. This makes
+// the main thread's next allocations, up to `bytes`, come from huge pages where the system has them.
+void prefer_huge_pages(uint64_t bytes);
+
 // Throws lc::Error with both figures.
 void refuse_if_too_large(const Scenario& scenario, uint64_t available_bytes);
 
