@@ -11,7 +11,8 @@ uint64_t footprint_bytes(const Scenario& scenario);
 uint64_t available_memory_bytes();
 
 // A simulation touches memory all over, and spends much of its time finding the pages. This makes
-// the main thread's next allocations, up to `bytes`, come from huge pages where the system has them.
+// the main thread's next allocations, up to `bytes`, come from huge pages where the system has
+// them.
 void prefer_huge_pages(uint64_t bytes);
 
 // Throws lc::Error with both figures.

@@ -1,5 +1,7 @@
 #include "sim/site.hpp"
 
+#include <cstring>
+
 #include "base/hash.hpp"
 #include "protocol/schedule.hpp"
 
@@ -85,10 +87,11 @@ void Site::note_result(uint32_t index, ByteView values, Verdict verdict) {
   if (stored_[index]) return;
   stored_[index] = true;
   ++pieces_stored_;
-  if (node_ != 0 || values.empty()) return;
-  uint64_t hash = piece(index).key();
-  for (const std::byte byte : values) hash = mix(hash, static_cast<uint64_t>(byte));
-  world_.outcome.digest += hash;
+  for (uint32_t sample = 0; node_ == 0 && sample < values.size() / sizeof(double); ++sample) {
+    uint64_t bits = 0;
+    std::memcpy(&bits, &values[sample * sizeof bits], sizeof bits);
+    world_.outcome.digest += mix(step, piece(index).element(sample), bits);
+  }
 }
 
 void Site::store_halo(Rank rank, uint32_t direction, const Payload& payload) {

@@ -14,8 +14,7 @@ using protocol::Payload;
 
 namespace {
 
-constexpr uint32_t kSampledPieces = 4;  // Of an operation.
-constexpr uint64_t kSampledElements = 4;
+constexpr uint32_t kSampledElements = 12;  // Of an operation.
 
 uint64_t weight_of(Rank rank) { return mix(rank); }
 
@@ -25,10 +24,16 @@ ByteView bytes_of(std::span<const double> values) { return std::as_bytes(values)
 
 PieceId::PieceId(uint32_t in_step, Role of_role, const protocol::Operation& operation,
                  uint32_t index)
-    : step(in_step), role(of_role), elements(operation.piece(index)), sampled(elements.count) {
+    : step(in_step),
+      role(of_role),
+      elements(operation.piece(index)),
+      sampled(elements.count),
+      first_sampled(elements.first) {
   if (!operation.is_bulk()) return;
-  const uint32_t stride = ceil_div(operation.piece_count(), kSampledPieces);
-  sampled = (index + step) % stride == 0 ? std::min(elements.count, kSampledElements) : 0;
+  stride = ceil_div(operation.count, kSampledElements);
+  const uint64_t skipped = (mix(step) % stride + stride - elements.first % stride) % stride;
+  first_sampled += skipped;
+  sampled = skipped < elements.count ? ceil_div(elements.count - skipped, stride) : 0;
 }
 
 uint64_t PieceId::key() const { return mix(step, static_cast<uint64_t>(role), elements.first) | 1; }
@@ -38,15 +43,13 @@ Values::Values(const workload::Workload& workload)
   for (Rank rank = 0; rank < ranks_; ++rank) weight_of_all_ += weight_of(rank);
 }
 
-double Values::draw(const PieceId& piece, Rank rank, uint32_t element) const {
-  return piece.role == Role::kScalar
-             ? inputs_.scalar(rank, piece.step)
-             : inputs_.element(rank, piece.step, piece.elements.first + element);
+double Values::draw(const PieceId& piece, Rank rank, uint32_t sample) const {
+  return piece.role == Role::kScalar ? inputs_.scalar(rank, piece.step)
+                                     : inputs_.element(rank, piece.step, piece.element(sample));
 }
 
 void Values::draw(const PieceId& piece, Rank rank, std::span<double> out) const {
-  for (uint32_t element = 0; element < out.size(); ++element)
-    out[element] = draw(piece, rank, element);
+  for (uint32_t sample = 0; sample < out.size(); ++sample) out[sample] = draw(piece, rank, sample);
 }
 
 Payload Values::input(const PieceId& piece, Rank rank) const {
@@ -91,11 +94,11 @@ Values::Reference Values::make_reference(const PieceId& piece) const {
   constexpr mpfr_prec_t kPrecision = 2176;
   MPFR_DECL_INIT(total, kPrecision);
   Reference reference;
-  for (uint32_t element = 0; element < piece.sampled; ++element) {
+  for (uint32_t sample = 0; sample < piece.sampled; ++sample) {
     double magnitudes = 0;
     mpfr_set_zero(total, -1);
     for (Rank rank = 0; rank < ranks_; ++rank) {
-      const double value = draw(piece, rank, element);
+      const double value = draw(piece, rank, sample);
       mpfr_add_d(total, total, value, MPFR_RNDN);
       magnitudes += std::abs(value);
     }

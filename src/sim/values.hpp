@@ -2,10 +2,11 @@
 
 // What travels in place of the data, so that a wrong result shows.
 //
-// A few elements of a few pieces of each operation are real: the workload's values, summed by the
-// library's kernels. Which pieces those are changes with the step. Small operations are real
-// throughout. Besides, every payload has a *tally*, the sum of a hash of each input that it holds,
-// which is right at the end only if each rank's input for that very piece was counted once.
+// A few evenly spaced elements of each operation are real: the workload's values, summed by the
+// library's kernels. Which they are changes with the step, and not with the plan. Small operations
+// are real throughout. Besides, every payload has a *tally*, the sum of a hash of each input that
+// it holds, which is right at the end only if each rank's input for that very piece was counted
+// once.
 
 #include <map>
 
@@ -30,9 +31,12 @@ struct PieceId {
   uint32_t step;
   Role role;
   protocol::ElementRange elements;
-  uint32_t sampled;  // So many of its first elements are real.
+  uint32_t sampled;  // How many of them are real.
+  uint64_t first_sampled;
+  uint32_t stride = 1;
 
   uint64_t key() const;
+  uint64_t element(uint32_t sample) const { return first_sampled + uint64_t{sample} * stride; }
 };
 
 enum class Verdict : uint8_t {
@@ -64,7 +68,7 @@ class Values {
     std::vector<double> tolerances;
   };
 
-  double draw(const PieceId& piece, Rank rank, uint32_t element) const;
+  double draw(const PieceId& piece, Rank rank, uint32_t sample) const;
   void draw(const PieceId& piece, Rank rank, std::span<double> out) const;
   Reference make_reference(const PieceId& piece) const;
 

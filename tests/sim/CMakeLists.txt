@@ -3,4 +3,4 @@ lc_test(sim
           values_test.cpp
   LINKS lc_sim)
 target_compile_definitions(sim_test PRIVATE MACHINES="${PROJECT_SOURCE_DIR}/machines")
-lc_program_tests(sim commands_test.py Sim Sweep)
+lc_program_tests(sim commands_test.py Sim Sweep ThreeFailures)

@@ -2,6 +2,7 @@
 
 import csv
 import json
+import sys
 import unittest
 from pathlib import Path
 
@@ -79,6 +80,17 @@ class Sweep(ProgramTest):
         summary = self.summary_of(
             run(LATECOMER, "sim", folder, "--machine", KARSVIK, "--baseline", "grid", "--json"))
         self.assertEqual({key: row[key] for key in summary}, summary)
+
+
+class ThreeFailures(ProgramTest):
+    def test_the_failures_show_and_the_library_escapes_them(self):
+        found = self.summary_of(run(sys.executable, ROOT / "scripts/three_failures.py", "--latecomer",
+                                    LATECOMER, "--ranks", 256, "--steps", 4, "--json"))
+        late = found["late rank"]
+        self.assertAlmostEqual(late["binomial, blocking"]["added_us"], 400, delta=40)
+        self.assertLess(late["latecomer"]["added_us"], 300)
+        self.assertGreater(found["bits"]["plain additions"]["distinct_results"], 1)
+        self.assertEqual(found["bits"]["latecomer"]["distinct_results"], 1)
 
 
 if __name__ == "__main__":

@@ -73,6 +73,15 @@ TEST(Simulation, TheSameSeedGivesTheSameOutputAndAnotherDoesNot) {
   EXPECT_NE(summary_of(scenario)["mean_step_us"], first["mean_step_us"]);
 }
 
+TEST(Simulation, TheDigestDependsOnTheInputsAndNotOnThePlan) {
+  Scenario scenario = small_job("diffuse", 64);
+  const Summary digest = summary_of(scenario)["digest"];
+  scenario.choices.tuning = {.piece_bytes = 8 * kKiB, .row_nodes = 3};
+  EXPECT_EQ(summary_of(scenario)["digest"], digest);
+  ++scenario.workload.seed;
+  EXPECT_NE(summary_of(scenario)["digest"], digest);
+}
+
 TEST(Simulation, ThePartsOfTheExposedTimeAddUp) {
   const Summary summary = summary_of(small_job("karsvik", 512));
   double total_us = 0;

@@ -14,13 +14,16 @@ using sum::Form;
 
 class ValuesTest : public testing::TestWithParam<uint32_t> {
  protected:
+  // Pieces with several real elements, and with none.
+  static constexpr std::array<uint32_t, 2> kPieceElements{2048, 1};
+
   static PieceId piece(uint32_t index, uint32_t step = 0) {
     const protocol::Operation operation{.call = {.count = 4096,
                                                  .kind = protocol::Kind::kAllreduce,
                                                  .type = LC_FLOAT64,
                                                  .op = LC_SUM},
                                         .count = 4096,
-                                        .plan = {.piece_elements = 64}};
+                                        .plan = {.piece_elements = kPieceElements[GetParam()]}};
     return {step, Role::kVector, operation, index};
   }
 
@@ -34,7 +37,7 @@ class ValuesTest : public testing::TestWithParam<uint32_t> {
     return values_.judge(own, sample_of(values_.combine(own, addends, {}, exact, Form::kRaw, 1)));
   }
 
-  const PieceId own = piece(GetParam());
+  const PieceId own = piece(0);
 
  private:
   Values values_{{.ranks = 1000}};
@@ -53,10 +56,8 @@ TEST_P(ValuesTest, OneInputTwiceInPlaceOfAnotherIsWrong) {
 }
 
 TEST_P(ValuesTest, AnInputOfAnotherPieceOrStepIsWrong) {
-  EXPECT_EQ(verdict_on({partial(own, 0, 999), partial(piece(GetParam() + 16), 999, 1)}),
-            Verdict::kWrong);
-  EXPECT_EQ(verdict_on({partial(own, 0, 999), partial(piece(GetParam(), 16), 999, 1)}),
-            Verdict::kWrong);
+  EXPECT_EQ(verdict_on({partial(own, 0, 999), partial(piece(1), 999, 1)}), Verdict::kWrong);
+  EXPECT_EQ(verdict_on({partial(own, 0, 999), partial(piece(0, 1), 999, 1)}), Verdict::kWrong);
 }
 
 TEST_P(ValuesTest, RoundingShowsWhereValuesAreReal) {
