@@ -100,8 +100,8 @@ std::optional<Message> Link::handle_frame(ByteView frame) {
     }
     return std::nullopt;
   }
-  std::optional<Bytes> opened;
-  if (cipher_ && !(opened = cipher_->open(frame))) {
+  const std::optional<Bytes> opened = cipher_ ? cipher_->open(frame) : std::nullopt;
+  if (cipher_ && !opened) {
     state_ = State::kRefused;
     send_frame({});
     return std::nullopt;

@@ -34,14 +34,15 @@ void require(bool condition, std::string_view what) {
 
 }  // namespace
 
-PmiClient::PmiClient(Time deadline) : socket_(connect_to_launcher(deadline)) {
+PmiClient::PmiClient(Time deadline, bool begun) : socket_(connect_to_launcher(deadline)) {
   if (environment_value("PMI_FD")) {
     size_ = number_variable("PMI_SIZE", 1, kMaxRanks);
     rank_ = number_variable("PMI_RANK", 0, size_ - 1);
   } else {
     introduce_at_port(deadline);
   }
-  require(succeeded(ask("cmd=init pmi_version=1 pmi_subversion=1", "response_to_init", deadline)),
+  require(begun || succeeded(ask("cmd=init pmi_version=1 pmi_subversion=1", "response_to_init",
+                                 deadline)),
           "does not speak version 1");
   store_name_ = ask("cmd=get_my_kvsname", "my_kvsname", deadline)["kvsname"];
 }
@@ -77,8 +78,11 @@ void PmiClient::abort(int exit_code) {
 }
 
 PmiLine PmiClient::ask(std::string request, std::string_view reply, Time deadline) {
+  require(std::exchange(answered_, false), "has left an earlier question unanswered");
   socket_.send(std::move(request));
-  return await(reply, deadline);
+  PmiLine answer = await(reply, deadline);
+  answered_ = true;
+  return answer;
 }
 
 PmiLine PmiClient::await(std::string_view reply, Time deadline) {

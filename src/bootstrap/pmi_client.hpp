@@ -10,7 +10,8 @@ namespace lc::bootstrap {
 // refuses, hangs up, or has not answered by their deadline.
 class PmiClient {
  public:
-  explicit PmiClient(Time deadline);
+  // If `begun`, someone else in this process has begun the session on PMI_FD, and we share it.
+  explicit PmiClient(Time deadline, bool begun = false);
 
   JobRank rank() const { return rank_; }
   uint32_t size() const { return size_; }
@@ -29,6 +30,7 @@ class PmiClient {
   PmiLine ask(std::string request, std::string_view reply, Time deadline);
 
   PmiSocket socket_;
+  bool answered_ = true;  // Otherwise a late answer would be taken for that to the next question.
   JobRank rank_ = 0;
   uint32_t size_ = 0;
   std::string store_name_;

@@ -1,7 +1,9 @@
+#include <dlfcn.h>
 #include <fmt/format.h>
 #include <sodium.h>
 
 #include "base/clock.hpp"
+#include "base/environment.hpp"
 #include "base/error.hpp"
 #include "bootstrap/exchange.hpp"
 #include "bootstrap/pmi_client.hpp"
@@ -11,15 +13,23 @@ namespace {
 
 static_assert(2 * Exchange::kMaxRecordBytes < kPmiValueBytes);
 
+// Slurm never answers a second beginning on one connection.
+bool mpi_has_begun_session() {
+  auto* ask = reinterpret_cast<int (*)(int*)>(::dlsym(RTLD_DEFAULT, "MPI_Initialized"));
+  int initialised = 0;
+  return environment_value("PMI_FD") && ask != nullptr && ask(&initialised) == 0 &&
+         initialised != 0;
+}
+
 // A launcher allows a process one session, so it serves every lc_init and ends with the process.
 // An MPI library in the process may share the connection, and may end the session first.
 struct Session {
-  explicit Session(Time deadline) : client(deadline) {}
+  explicit Session(Time deadline) : client(deadline, mpi_has_begun_session()) {}
   ~Session() {
     try {
       if (owner == ::getpid()) client.finalize(monotonic_now() + kAnswerPatience);
     } catch (const Error&) {
-      // It has ended already.
+      // It has ended already, or a round has failed: then the launcher should end the job.
     }
   }
 

@@ -23,11 +23,15 @@ template <typename Choice>
 void add_choice(CLI::App& command, const char* option, Choice& choice,
                 const std::map<std::string, Choice>& names, const char* help) {
   const auto choose = [&choice, names](const std::string& name) { choice = names.at(name); };
-  command.add_option_function<std::string>(option, choose, help)->check(CLI::IsMember(names));
+  command.add_option(option)
+      ->description(help)
+      ->type_name("ONE OF")
+      ->check(CLI::IsMember(names))
+      ->each(choose);
 }
 
 void add_job_options(CLI::App& command, launch::Options& options) {
-  const CLI::Range count(1U, bootstrap::kMaxRanks, "");
+  const CLI::Validator count = CLI::Range(1U, bootstrap::kMaxRanks).description("");
   command.add_option("-n,--ranks", options.ranks, "Ranks to start on this machine")
       ->required()
       ->check(count);
@@ -60,7 +64,7 @@ void add_process_options(CLI::App& command, launch::Options& options) {
                                    "Before killing ranks that outlast a signal, or that are left "
                                    "stopped when the rest have ended (default 10)")
       ->type_name("SECONDS")
-      ->check(CLI::Range(0.0, 1e9, ""));
+      ->check(CLI::Range(0.0, 1e9).description(""));
 }
 
 void run(const launch::Options& options) {

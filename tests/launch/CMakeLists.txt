@@ -4,9 +4,10 @@ set_target_properties(meet PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_
 
 lc_test(launch SOURCES launcher_test.cpp mpi_test.cpp namespace_test.cpp rendezvous_test.cpp
         LINKS lc_bootstrap lc_test_command)
-add_dependencies(launch_test latecomer_cli meet)
+add_dependencies(launch_test latecomer latecomer_cli meet)
 target_compile_definitions(launch_test PRIVATE
   LATECOMER_PROGRAM="$<TARGET_FILE:latecomer_cli>"
+  LATECOMER_LIBRARY="$<TARGET_FILE:latecomer>"
   TEST_PROGRAMS="${PROJECT_BINARY_DIR}/tests"
   WITH_SLURM="${CMAKE_CURRENT_SOURCE_DIR}/with-slurm"
   $<$<BOOL:${PMIX_FOUND}>:HAVE_PMIX>)

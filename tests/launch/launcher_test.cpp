@@ -1,5 +1,7 @@
 // `latecomer run` on one machine.
 
+#include <fcntl.h>
+
 #include <csignal>
 #include <fstream>
 
@@ -143,6 +145,28 @@ TEST(Launcher, RanksThatIgnoreASignalAreKilled) {
   ASSERT_TRUE(await_lines(job, 2));
   ::kill(job.pid(), SIGINT);
   EXPECT_EQ(job.wait(), 128 + SIGKILL);
+}
+
+TEST(Launcher, RankZeroHasTheTerminalAndOnlyASecondCtrlCKills) {
+  const Fd keyboard(::posix_openpt(O_RDWR | O_NOCTTY | O_CLOEXEC));
+  ASSERT_EQ(::unlockpt(keyboard.get()), 0);
+  Command job(fmt::format(
+      "exec setsid --wait --ctty {} -n 1 --grace 1000 sh -c 'trap \"echo interrupted >&2\" INT; "
+      "[ -t 1 ] && read line && echo $line >&2; while :; do sleep 0.05; done' <>{} >&0",
+      kRun, ::ptsname(keyboard.get())));
+  const auto type = [&](std::string_view keys, const std::string& expected) {
+    return ::write(keyboard.get(), keys.data(), keys.size()) > 0 &&
+           eventually([&] { return job.err() == expected; });
+  };
+  EXPECT_TRUE(type("hello\n", "hello\n"));
+  EXPECT_TRUE(type("\003", "hello\ninterrupted\n"));
+  ::usleep(200'000);
+  EXPECT_EQ(job.err(), "hello\ninterrupted\n");
+  // Repeated, because two that come before the launcher has looked count as one.
+  EXPECT_TRUE(eventually([&] {
+    std::ignore = ::write(keyboard.get(), "\003", 1);
+    return job.err().find("SIGKILL") != std::string::npos;
+  }));
 }
 
 TEST(Launcher, LeavesNoDaemonBehind) {

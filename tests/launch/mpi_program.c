@@ -1,6 +1,7 @@
-/* A plain MPI program: `mpi_program [abort|crash]`. Checks a sum, and prints its view of the job.
- */
+/* A plain MPI program: `mpi_program [abort | crash | latecomer LIBRARY]`. Checks a sum, prints its
+ * view of the job, and then ends as told. */
 
+#include <dlfcn.h>
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
@@ -8,6 +9,15 @@
 #include <unistd.h>
 
 enum { kCount = 1 << 16, kAbortCode = 7 };
+
+/* Loaded here so that the program is otherwise untouched by Latecomer. */
+static int join_and_leave(const char* path) {
+  void* library = dlopen(path, RTLD_NOW);
+  int (*init)(const void*, void**) = dlsym(library, "lc_init");
+  int (*leave)(void*) = dlsym(library, "lc_comm_free");
+  void* world;
+  return init(NULL, &world) == 0 && leave(world) == 0;
+}
 
 int main(int argc, char** argv) {
   static int values[kCount];
@@ -28,7 +38,8 @@ int main(int argc, char** argv) {
   fflush(stdout);
 
   MPI_Barrier(MPI_COMM_WORLD);
-  if (argc > 1) {
+  if (argc == 3 && !join_and_leave(argv[2])) return 1;
+  if (argc == 2) {
     /* The others make no MPI call, so only the launcher can end them. */
     if (rank != size - 1) pause();
     if (strcmp(argv[1], "abort") == 0) MPI_Abort(MPI_COMM_WORLD, kAbortCode);

@@ -44,6 +44,22 @@ TEST(UnderSlurm, RanksRefuseToRunAloneWhenItOffersNoPmi) {
   EXPECT_THAT(job.err(), HasSubstr("SLURM_STEP_NUM_TASKS=2 says that this process is not alone"));
 }
 
+TEST(UnderSlurm, RanksShareTheSessionOfAnMpiThatBeganFirst) {
+  const std::string program = TEST_PROGRAMS "/mpi_program_mpich";
+  if (!std::filesystem::exists(program)) GTEST_SKIP() << "MPICH is not installed";
+  Command job(fmt::format("{} srun --mpi=pmi2 -n 2 {} latecomer {}", WITH_SLURM, program,
+                          LATECOMER_LIBRARY));
+  if (job.wait() == kSkipped) GTEST_SKIP() << "not available here: " << job.err();
+  EXPECT_EQ(job.wait(), 0) << job.err();
+}
+
+TEST(UnderMpiexec, ARankThatNeverJoinsEndsTheJob) {
+  if (Command("command -v mpiexec.mpich").wait() != 0) GTEST_SKIP() << "MPICH is not installed";
+  Command job("LATECOMER_STARTUP_TIMEOUT=1 mpiexec.mpich -n 1 " + kMeet + " : -n 1 sleep 1000");
+  EXPECT_GT(job.wait(), 0);
+  EXPECT_THAT(job.err(), HasSubstr("did not answer within the start-up timeout"));
+}
+
 class MpiProgram : public TestWithParam<const char*> {
  protected:
   void SetUp() override {
