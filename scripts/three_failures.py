@@ -53,12 +53,15 @@ def late_rank(lab):
         "latecomer, blocking": ["--order", "blocking"],
         "latecomer": [],
     }
-    runs = {name: [lab.start(folder, *argv) for folder in workloads]
+    # Ranks start only the first step together. Later, one that left a tree early has time in hand.
+    runs = {name: [lab.start(folder, *argv, "--steps", steps)
+                   for steps in (lab.options.steps, 1) for folder in workloads]
             for name, argv in contenders.items()}
     rows = {}
-    for name, pair in runs.items():
-        calm, late = (run.result()["mean_step_us"] for run in pair)
-        rows[name] = {"calm_us": calm, "one_late_us": late, "added_us": late - calm}
+    for name, futures in runs.items():
+        calm, late, first_calm, first_late = (run.result()["mean_step_us"] for run in futures)
+        rows[name] = {"calm_us": calm, "one_late_us": late, "added_us": late - calm,
+                      "added_to_first_step_us": first_late - first_calm}
     return rows
 
 

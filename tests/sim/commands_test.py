@@ -87,8 +87,8 @@ class ThreeFailures(ProgramTest):
         found = self.summary_of(run(sys.executable, ROOT / "scripts/three_failures.py", "--latecomer",
                                     LATECOMER, "--ranks", 256, "--steps", 4, "--json"))
         late = found["late rank"]
-        self.assertAlmostEqual(late["binomial, blocking"]["added_us"], 400, delta=40)
-        self.assertLess(late["latecomer"]["added_us"], 300)
+        self.assertAlmostEqual(late["binomial, blocking"]["added_to_first_step_us"], 400, delta=20)
+        self.assertLess(late["latecomer"]["added_to_first_step_us"], 350)
         self.assertGreater(found["bits"]["plain additions"]["distinct_results"], 1)
         self.assertEqual(found["bits"]["latecomer"]["distinct_results"], 1)
 
