@@ -23,7 +23,7 @@ class Report:
     counts: Counter = field(default_factory=Counter)
     # From a fault's start, or the call's if later, to the first error of each rank that ran on.
     error_times_s: list = field(default_factory=list)
-    link_usage: dict = field(default_factory=dict)  # If the links were shaped.
+    conditions: dict = field(default_factory=dict)  # Of the machine, if a driver measured them.
 
     def run(self, promise, *arguments):
         found = itertools.islice(promise(*arguments), EXAMPLES_OF_EACH)

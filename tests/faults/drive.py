@@ -54,6 +54,7 @@ def print_outcome(plan, report, folder, options, in_lab):
     print(f"FAILED {plan}")
     for promise, text in report.violations:
         print(f"  {promise}: {text}")
+    print(f"  conditions: {report.conditions}")
     print(f"  histories: {folder}\n  replay: {sys.argv[0]} --build {options.build}"
           f" --only {plan.name} --seed {plan.seed}{'' if in_lab else ' --no-lab'}", flush=True)
 

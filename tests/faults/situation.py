@@ -61,11 +61,11 @@ class Situation:
                           if call.succeeded}
         self._node_numbers = self._number_nodes()
         self._down_nodes = cache(self._down_nodes)
-        self._first_to_give_up = min(
-            (member.left for member in comm.members if member.failure and not member.agreed),
-            default=NEVER)
-        self._gave_up = frozenset(member.process.rank for member in comm.members
-                                  if member.failure and not member.agreed)
+        gave_up = [member for member in comm.members
+                   if member.failure and member.first_error and not member.agreed]
+        self._first_to_give_up = min((member.first_error.returned for member in gave_up),
+                                     default=NEVER)
+        self._gave_up = frozenset(member.process.rank for member in gave_up)
 
     def _touches(self, fault):
         if fault.kind == "cut":
@@ -114,7 +114,7 @@ class Situation:
                 and fault.end + self.limits.timeout_s > healthy]
 
     def someone_gave_up_before(self, member):
-        return self._first_to_give_up <= member.first_error.returned + self.limits.allowance_s
+        return self._first_to_give_up < member.first_error.returned + self.limits.allowance_s
 
     def was_paused(self, member):
         return any(fault.kind == "pause" and member.process.rank in fault.ranks

@@ -36,7 +36,7 @@ def main():
         print(f"VIOLATED {promise}: {text}")
     print(json.dumps({"minutes": options.minutes, "cores": cores, "ranks": sum(sizes),
                       "nodes": options.nodes, "link_mbit_s": options.link_mbit_s}
-                     | report.summary() | report.link_usage))
+                     | report.summary() | report.conditions))
     if report.violations:
         sys.exit(f"Histories are in {folder}")
     shutil.rmtree(folder)

@@ -6,10 +6,10 @@ import json
 import random
 import socket
 import struct
-import threading
 import time
 
 import netlab
+from background import Background
 from job import PORTS, RENDEZVOUS_PORT
 
 _ALL_PROTOCOLS = 3
@@ -18,30 +18,7 @@ _TCP, _UDP = 6, 17
 _BULK_PORT = 5001
 
 
-class _Threads:
-    """Calls each function again and again, until the `with` block ends."""
-
-    def __init__(self, functions):
-        self._over = threading.Event()
-        self._threads = [threading.Thread(target=self._repeat, args=[f]) for f in functions]
-
-    def _repeat(self, function):
-        while not self._over.is_set():
-            with contextlib.suppress(TimeoutError, ConnectionError):
-                function()
-
-    def __enter__(self):
-        for thread in self._threads:
-            thread.start()
-        return self
-
-    def __exit__(self, *_):
-        self._over.set()
-        for thread in self._threads:
-            thread.join()
-
-
-class Intruder(_Threads):
+class Intruder(Background):
     """Works from the lab's last node, and taps the switch.
 
     It replays recorded datagrams with their true source address, whole or damaged, and even
@@ -113,7 +90,7 @@ class Intruder(_Threads):
         return self._random.choice([b"", *list(self._openings.values())])
 
 
-class Congestion(_Threads):
+class Congestion(Background):
     """Narrows every link, both ways, and keeps its queue full with bulk TCP round the nodes."""
 
     def __init__(self, lab, mbit_s, queue_ms=100):

@@ -12,6 +12,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "scripts"))
 
 import netlab  # noqa: E402
 from actions import Kill  # noqa: E402
+from background import StallMeter  # noqa: E402
 from check import check_folder  # noqa: E402
 from job import HANG_S, Job, command_lines, wait_until  # noqa: E402
 from situation import Limits  # noqa: E402
@@ -25,6 +26,7 @@ def run_trial(plan, build, folder):
     """Returns a check.Report. The histories and the fault log are left in `folder`."""
     with contextlib.ExitStack() as stack:
         lab = plan.in_lab and stack.enter_context(netlab.Lab(len(plan.sizes) + plan.intruder))
+        stalls = stack.enter_context(StallMeter())
         congestion = plan.link_mbit_s and stack.enter_context(Congestion(lab, plan.link_mbit_s))
         intruder = plan.intruder and stack.enter_context(Intruder(lab, plan.seed))
         arguments = plan.arguments + (plan.trap.arguments() if plan.trap else [])
@@ -33,11 +35,12 @@ def run_trial(plan, build, folder):
             if intruder:
                 _prepare_intrusion(plan, build, job, intruder)
             faults, violations = _play(plan, job)
-        usage = congestion.usage() if congestion else {}
+        conditions = congestion.usage() if congestion else {}
     report = check_folder(job.folder, job.folder / "faults.jsonl", plan.limits)
     report.violations += violations
     report.counts.update(trials=1, faults=faults)
-    report.link_usage = usage
+    report.conditions = conditions | {"longest_stall_s": round(stalls.longest_s, 3),
+                                      "load_average": round(os.getloadavg()[0])}
     if plan.limits.timeout_s != Limits.timeout_s:
         report.error_times_s.clear()  # They are on another scale than the rest.
     if intruder:
