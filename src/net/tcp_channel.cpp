@@ -17,6 +17,10 @@ namespace {
 constexpr size_t kTurnBytes = 512 * kKiB;
 constexpr size_t kMaxPiecesPerWrite = 128;
 
+// TCP_RTO_MIN_US, of Linux 6.15. Otherwise losing the end of a burst costs 200 ms.
+constexpr int kMinRetransmitOption = 45;
+constexpr int kMinRetransmitUs = 20'000;
+
 uint64_t queued_in_kernel(int socket, unsigned long which) {
   int bytes = 0;
   return ::ioctl(socket, which, &bytes) == 0 ? bytes : 0;
@@ -25,6 +29,7 @@ uint64_t queued_in_kernel(int socket, unsigned long which) {
 }  // namespace
 
 void TcpChannel::attach(Poller& poller, Fd socket) {
+  try_socket_option(socket.get(), IPPROTO_TCP, kMinRetransmitOption, kMinRetransmitUs);
   socket_.emplace(poller, std::move(socket), id_.packed());
 }
 
