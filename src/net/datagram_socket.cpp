@@ -43,7 +43,8 @@ void DatagramSocket::start(JobRank self, Directory directory, const JobKey& key)
 }
 
 void DatagramSocket::send(JobRank to, ByteView bytes) {
-  LC_CHECK(state_->seal && bytes.size() <= kMaxBytes);
+  LC_CHECK(state_->seal);
+  LC_CHECK(bytes.size() <= kMaxBytes);
   const ByteView packet = state_->seal->seal(to, bytes);
   const sockaddr_in address = to_sockaddr(state_->directory(to));
   // An error here is one more way of losing a datagram.

@@ -11,6 +11,7 @@ namespace {
 
 // Copying a body this small costs less than two more entries in a system call's vector.
 constexpr size_t kCopiedBodyBytes = 512;
+constexpr size_t kMaxBytesBeforeBody = kFramePrefixBytes + kMaxHeadBytes;
 
 // How many bytes a frame has before its body, as far as its first bytes, `start`, tell.
 size_t bytes_before_body(ByteView start) {
@@ -85,16 +86,16 @@ void FrameParser::body_arrived(size_t count, Receiver& receiver) {
   body_missing_ -= count;
   if (body_missing_ > 0) return;
   if (!body_.bytes.empty()) {
-    receiver.on_frame(from_, ByteView(held_).subspan(kFramePrefixBytes), std::exchange(body_, {}));
+    deliver(ByteView(held_).subspan(kFramePrefixBytes), receiver);
   }
   held_.clear();
 }
 
 bool FrameParser::feed(ByteView bytes, Receiver& receiver) {
-  while (!bytes.empty() && !malformed_) {
+  while (!bytes.empty() && !broken_) {
     bytes = body_missing_ > 0 ? feed_body(bytes, receiver) : feed_head(bytes, receiver);
   }
-  return !malformed_;
+  return !broken_;
 }
 
 ByteView FrameParser::feed_body(ByteView bytes, Receiver& receiver) {
@@ -106,14 +107,15 @@ ByteView FrameParser::feed_body(ByteView bytes, Receiver& receiver) {
 
 ByteView FrameParser::feed_head(ByteView bytes, Receiver& receiver) {
   const size_t wanted = bytes_before_body(held_.empty() ? bytes : ByteView(held_));
-  malformed_ = wanted > kFramePrefixBytes + kMaxHeadBytes;
-  if (malformed_) return {};
+  broken_ = wanted > kMaxBytesBeforeBody;
+  if (broken_) return {};
   if (held_.empty() && wanted <= bytes.size()) {
     begin_frame(bytes.first(wanted), receiver);
     return bytes.subspan(wanted);
   }
   const size_t count = std::min(bytes.size(), wanted - held_.size());
   WireWriter(held_).put_raw(bytes.first(count));
+  broken_ = bytes_before_body(held_) > kMaxBytesBeforeBody;
   if (held_.size() == bytes_before_body(held_)) begin_frame(held_, receiver);
   return bytes.subspan(count);
 }
@@ -122,17 +124,25 @@ void FrameParser::begin_frame(ByteView prefix_and_head, Receiver& receiver) {
   const ByteView head = prefix_and_head.subspan(kFramePrefixBytes);
   body_missing_ = WireReader(prefix_and_head.subspan(sizeof(uint32_t))).get<uint64_t>();
   if (body_missing_ == 0) {
-    receiver.on_frame(from_, head, {});
+    deliver(head, receiver);
     held_.clear();
     return;
   }
   if (held_.empty()) WireWriter(held_).put_raw(prefix_and_head);
+  broken_ = true;
   body_ = receiver.place_body(from_, head, body_missing_);
+  broken_ = false;
   if (body_.bytes.size() >= body_missing_) {
     body_.bytes = body_.bytes.first(body_missing_);
   } else {
     body_ = {};
   }
+}
+
+void FrameParser::deliver(ByteView head, Receiver& receiver) {
+  broken_ = true;
+  receiver.on_frame(from_, head, std::exchange(body_, {}));
+  broken_ = false;
 }
 
 }  // namespace lc::net

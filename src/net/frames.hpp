@@ -56,16 +56,19 @@ class FrameParser {
   // Says that the next `count` bytes were put in body_room(), or were skipped.
   void body_arrived(size_t count, Receiver& receiver);
 
-  // Takes the stream's next bytes. False if the stream is malformed, and so at its end.
+  // Takes the stream's next bytes. False if it cannot be followed any further.
   [[nodiscard]] bool feed(ByteView bytes, Receiver& receiver);
+  bool broken() const { return broken_; }
 
  private:
   ByteView feed_body(ByteView bytes, Receiver& receiver);
   ByteView feed_head(ByteView bytes, Receiver& receiver);
   void begin_frame(ByteView prefix_and_head, Receiver& receiver);
+  void deliver(ByteView head, Receiver& receiver);
 
   JobRank from_;
-  bool malformed_ = false;
+  // Also set while the receiver runs: if that throws, the rest of the bytes fed are lost with it.
+  bool broken_ = false;
   Bytes held_;  // The frame's prefix and head, when they must outlast a call to feed.
   Body body_;   // Empty if the body is being skipped.
   uint64_t body_missing_ = 0;

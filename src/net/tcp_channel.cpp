@@ -77,7 +77,8 @@ TcpChannel::Moved TcpChannel::read_once(Receiver& receiver, std::span<std::byte>
   const auto count = static_cast<size_t>(result);
   const size_t of_body = std::min(count, room.size());
   if (of_body > 0) parser_.body_arrived(of_body, receiver);
-  if (!parser_.feed(scratch.first(count - of_body), receiver)) return {count, "a malformed frame"};
+  if (!parser_.feed(scratch.first(count - of_body), receiver))
+    return {count, "a frame was malformed, or was refused"};
   more = count == room.size() + scratch.size();
   return {count};
 }

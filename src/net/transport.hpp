@@ -26,7 +26,8 @@ struct Body {
   std::shared_ptr<const void> owner;
 };
 
-// Called only from within Transport::poll. May call Transport::send.
+// Called only from within Transport::poll. May call Transport::send. An exception passes through
+// the poll, and costs the connection to that peer.
 class Receiver {
  public:
   virtual ~Receiver() = default;

@@ -39,7 +39,9 @@ TEST(FrameStream, EndsAtAHeadThatIsTooLarge) {
   WireWriter(stream).put(uint32_t{kMaxHeadBytes + 1}, uint64_t{0});
   FrameParser parser(0);
   Recorder recorder;
-  EXPECT_FALSE(parser.feed(stream, recorder));
+  EXPECT_FALSE(FrameParser(0).feed(stream, recorder));
+  EXPECT_TRUE(parser.feed(ByteView(stream).first(5), recorder));
+  EXPECT_FALSE(parser.feed(ByteView(stream).subspan(5), recorder));
   EXPECT_FALSE(parser.feed(Bytes(100), recorder));
   EXPECT_EQ(recorder.frame_count, 0);
 }

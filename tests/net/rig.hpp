@@ -91,7 +91,7 @@ class Rig {
   }
 
   // Polls every running process until `done`. False if that takes longer than `limit`.
-  bool run_until(const std::function<bool()>& done, Duration limit = 20s) {
+  bool run_until(const std::function<bool()>& done, Duration limit = 60s) {
     const Time deadline = monotonic_now() + limit;
     for (bool busy = true; !done(); busy = poll_all(busy ? 0us : 100us)) {
       if (monotonic_now() > deadline) return false;

@@ -130,6 +130,16 @@ TEST_P(Frames, AreSkippedWithoutAPlace) {
   EXPECT_TRUE(b.frames == (std::vector<Frame>{{kA, pattern(4, 100000), pattern(100000, 100000)}}));
 }
 
+TEST_P(Frames, AfterOneThatThrewAreNeverMisread) {
+  b.place = [](uint64_t) -> Body { throw std::bad_alloc(); };
+  a.transport->send(kB, Lane::kBulk, {}, body_of(Bytes(100)));
+  EXPECT_THROW(run_until([] { return false; }), std::bad_alloc);
+  b.place = nullptr;
+  a.transport->send(kB, Lane::kBulk, {}, body_of(Bytes(1000)));
+  ASSERT_TRUE(run_until([&] { return !b.losses.empty(); }));
+  EXPECT_EQ(b.frame_count, 0);
+}
+
 TEST_P(Frames, MayExceedFourGibibytes) {
   if (GetParam().ends_with("rxd")) GTEST_SKIP() << "this takes two minutes in 1,500-byte packets";
   constexpr size_t kStretch = 4 * kMiB;

@@ -93,7 +93,7 @@ void Link::handle_packet(const Packet& packet, Receiver& receiver) {
   handle_acknowledgement(header.taken);
   const bool has_data = !packet.payload.empty() || header.offer.bytes > 0;
   const uint64_t next = taken_ + (pull_ ? 1 : 0);
-  if (malformed_ || !has_data || header.number < next) return;  // The last is a replay.
+  if (malformed() || !has_data || header.number < next) return;  // The last is a replay.
   if (header.number - taken_ >= kWindowPackets) {
     malformed_ = true;
   } else if (header.number == taken_) {

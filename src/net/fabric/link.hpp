@@ -86,7 +86,7 @@ class Link {
   // Returns whether the carrier took anything.
   bool advance();
 
-  bool malformed() const { return malformed_; }
+  bool malformed() const { return malformed_ || parser_.broken(); }
   // What the peer has yet to receive, apart from packets that the carrier has copied.
   uint64_t backlog_bytes() const { return queue_.bytes() + offered_bytes_; }
   bool awaits_peer() const { return queue_.bytes() > 0 || acknowledged_ < sent_; }

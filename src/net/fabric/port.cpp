@@ -222,9 +222,17 @@ bool Port::progress() {
     return true;
   }
   if (count < 0) require(count, "read its completion queue");
+  std::exception_ptr thrown;  // By the client. It must not cost other peers their packets.
   for (const fi_cq_msg_entry& entry : std::span(entries).first(count)) {
-    complete(*static_cast<Operation*>(entry.op_context), entry.len);
+    Operation& operation = *static_cast<Operation*>(entry.op_context);
+    try {
+      complete(operation, entry.len);
+    } catch (const std::exception&) {
+      thrown = std::current_exception();
+    }
+    release(operation);
   }
+  if (thrown) std::rethrow_exception(thrown);
   return true;
 }
 
@@ -234,7 +242,6 @@ void Port::complete(Operation& operation, size_t bytes) {
     client_.on_packet(operation.buffer.first(std::min(bytes, kPacketBytes)));
   }
   if (operation.kind == Operation::Kind::kPull) client_.on_pulled(operation.channel);
-  release(operation);
 }
 
 // A failed receive names no peer, and a stranger can cause one. If it was a rank's packet, that

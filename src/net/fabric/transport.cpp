@@ -128,7 +128,8 @@ void FabricTransport::start(JobRank self, Directory directory, const JobKey& key
 }
 
 void FabricTransport::send(JobRank to, Lane lane, ByteView head, Body body) {
-  LC_CHECK(to != credentials_.self && (lane != Lane::kExpress || body.bytes.empty()));
+  LC_CHECK(to != credentials_.self);
+  LC_CHECK(lane != Lane::kExpress || body.bytes.empty());
   const bool express = lane == Lane::kExpress;
   if (lost_.contains(to)) {
     if (!express) losses_to_report_.insert(to);
@@ -214,7 +215,8 @@ FabricTransport::Channel& FabricTransport::channel(ChannelId id) {
 void FabricTransport::note_change(Channel& changed) {
   const uint64_t backlog = changed.link.backlog_bytes();
   backlog_bytes_ += backlog - std::exchange(changed.counted_backlog, backlog);
-  if (changed.link.malformed()) on_failed(changed.link.id().peer, "a malformed packet");
+  if (changed.link.malformed())
+    on_failed(changed.link.id().peer, "a packet was malformed, or was refused");
   if (changed.link.has_work() && !std::exchange(changed.scheduled, true)) {
     scheduled_.push_back(&changed);
   }
