@@ -126,7 +126,8 @@ void Accumulator::add(const Section& section) {
     planes = widened;
   }
   if (section.header.has(SectionHeader::kSparse)) return add_sparse(section, planes);
-  kernels_.unpack(planes, layout.width, section.header.base - limbs_.base, limbs_);
+  kernels_.unpack(planes, layout.width, section.header.base - limbs_.base,
+                  limbs_for_planes(layout));
 }
 
 void Accumulator::add_sparse(const Section& section, const std::byte* planes) {
@@ -160,10 +161,18 @@ void Accumulator::keep_only(const ElementMask& mask) {
 
 void Accumulator::pack(PlaneLayout layout, int shift, std::byte* planes) {
   if (layout.bytes() == 0) return;
-  if (layout.row_bytes() == kRowBytes) return kernels_.pack(limbs_, layout.width, shift, planes);
+  if (layout.row_bytes() == kRowBytes)
+    return kernels_.pack(limbs_for_planes(layout), layout.width, shift, planes);
   std::byte* whole = whole_rows_for(layout);
   kernels_.pack(limbs_, layout.width, shift, whole);
   copy_rows(layout, whole, kRowBytes, planes, layout.row_bytes());
+}
+
+// Planes are read side by side, so a distance of less than a section would fetch the top one late.
+Limbs Accumulator::limbs_for_planes(PlaneLayout layout) const {
+  Limbs limbs = limbs_;
+  if (limbs.ahead_bytes > 0) limbs.ahead_bytes = std::max(limbs.ahead_bytes, layout.bytes());
+  return limbs;
 }
 
 std::byte* Accumulator::whole_rows_for(PlaneLayout layout) {

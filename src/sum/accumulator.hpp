@@ -41,6 +41,7 @@ class Accumulator {
   BitRange split(RawBlocks raws);
   void add(const Section& section);
   void add_sparse(const Section& section, const std::byte* planes);
+  Limbs limbs_for_planes(PlaneLayout layout) const;
   std::byte* whole_rows_for(PlaneLayout layout);
 
   const Kernels& kernels_;
