@@ -72,7 +72,9 @@ void add_sim_command(CLI::App& app) {
   add_time(command, "--timeout-us", scenario.timeout, "As LATECOMER_TIMEOUT [2000000]")
       ->check(CLI::Range(1e3, 1e9).description(""));
   add_model_options(command, scenario);
-  add_piece_bytes(command, scenario.choices.tuning.piece_bytes);
+  add_piece_bytes(command, scenario.choices.tuning.piece_bytes)->each([&](const std::string&) {
+    scenario.choices.tuning.piece_forced = true;
+  });
   command.callback([options] { run(*options); });
 }
 

@@ -5,7 +5,10 @@ namespace {
 
 void add_choice_options(CLI::App& command, sim::Choices& choices) {
   const auto radix = CLI::Range(2, 1024).description("");
-  command.add_option("--row-nodes", choices.tuning.row_nodes, "The grid's first dimension [32]")
+  command
+      .add_option("--row-nodes", choices.tuning.row_nodes,
+                  "The grid's first dimension [chosen online]")
+      ->each([&](const std::string&) { choices.tuning.row_forced = true; })
       ->check(radix)
       ->group(kChoicesGroup);
   command.add_option("--upper-radix", choices.tuning.upper_radix, "Its other dimensions [8]")

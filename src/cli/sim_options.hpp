@@ -15,7 +15,8 @@ void add_model_options(CLI::App& command, sim::Scenario& scenario);
 // Takes one size or several.
 template <typename Target>
 CLI::Option* add_piece_bytes(CLI::App& command, Target& bytes) {
-  return add_size(command, "--piece-bytes", bytes, "Between nodes [128K]")
+  return add_size(command, "--piece-bytes", bytes,
+                  "Between nodes [chosen online; 32K for a baseline]")
       ->check(CLI::Range(uint64_t{512}, protocol::kOperationBytes).description(""))
       ->group(kChoicesGroup);
 }

@@ -31,7 +31,7 @@ SweepOptions default_options() {
   sweep.vector_bytes = {sweep.base.workload.vector_bytes};
   sweep.seeds = {sweep.base.workload.seed};
   sweep.algorithms = {"latecomer"};
-  sweep.piece_bytes = {sweep.base.choices.tuning.piece_bytes};
+  sweep.piece_bytes = {0};
   return options;
 }
 

@@ -21,5 +21,6 @@ lc_component(protocol
     planner.cpp
     roll_call.cpp
     schedule.cpp
+    selector.cpp
     small_sum.cpp
   LINKS lc_base lc_sum)

@@ -27,41 +27,49 @@ Agreement::Wave* Agreement::find_wave(Seq seq, const Operation& operation) {
   return entry->second.operation == operation ? &entry->second : nullptr;
 }
 
-void Agreement::report(Time give_up, Seq seq, const Operation& operation, const Bytes& partial) {
+void Agreement::report(Time now, Time arrival, Seq seq, const Operation& operation,
+                       const Bytes& partial) {
+  now_ = now;
   Wave* wave = find_wave(seq, operation);
   if (!wave) return;
-  const Report own{self_, static_cast<uint32_t>(layout_.ranks_on(self_).size()), Route::kToLeader};
-  gather(give_up, *wave, self_, own, partial);
+  wave->reported = now;
+  const Observation seen{now - arrival, std::exchange(round_trip_, Observation::kUnknown)};
+  const Report own{self_, static_cast<uint32_t>(layout_.ranks_on(self_).size()), Route::kToLeader,
+                   seen};
+  gather(*wave, self_, own, partial);
 }
 
-void Agreement::handle_message(Time give_up, NodeId from, const Message& message) {
+void Agreement::handle_message(Time now, NodeId from, const Message& message) {
+  now_ = now;
   Wave* found = find_wave(message.seq, message.operation);
   if (!found) return;
   Wave& wave = *found;
   const bool fits = message.value.size() == wave.operation.small_result_bytes();
   if (const auto* report = std::get_if<Report>(&message.topic)) {
     if (report->route == Route::kToWitness) return tally(wave, *report, message.value);
-    gather(give_up, wave, from, *report, message.value);
+    gather(wave, from, *report, message.value);
   } else if (std::holds_alternative<GoStraight>(message.topic)) {
     wave.go_straight = true;
-  } else if (std::holds_alternative<Vote>(message.topic)) {
-    if (fits && layout_.is_witness(from)) count_vote(wave, from, message.value);
+  } else if (const auto* vote = std::get_if<Vote>(&message.topic)) {
+    if (fits && layout_.is_witness(from)) count_vote(wave, from, *vote, message.value);
   } else if (fits) {
-    decide(wave, message.value);
+    decide(wave, {message.value, std::get<Commit>(message.topic).seen});
   }
 }
 
-void Agreement::gather(Time give_up, Wave& wave, NodeId from, Report report, const Bytes& partial) {
+void Agreement::gather(Wave& wave, NodeId from, Report report, const Bytes& partial) {
   if (report.route == Route::kUntouched) return send_up(wave, report, partial);
   if (std::erase(wave.missing, from) == 0) return;
   if (wave.sent_up) return send_straight(wave, report, partial);
   if (!wave.gathered.add(partial, report.ranks)) return;
   wave.origin = report.origin;
+  wave.gathered_seen.add(now_, report.seen);
   if (wave.missing.empty()) return send_gathered(wave);
-  wave.give_up = wave.missing.size() <= kMostStragglers ? give_up : kNever;
+  wave.give_up = wave.missing.size() <= kMostStragglers ? now_ + patience_.get() : kNever;
 }
 
 void Agreement::handle_timeout(Time now) {
+  now_ = now;
   for (auto& [seq, wave] : waves_) {
     if (wave.give_up > now) continue;
     for (const NodeId straggler : wave.missing) {
@@ -80,7 +88,8 @@ Time Agreement::poll_timeout() const {
 void Agreement::send_gathered(Wave& wave) {
   wave.sent_up = true;
   wave.give_up = kNever;
-  const Report report{wave.origin, wave.gathered.ranks(), Route::kToLeader};
+  const Report report{wave.origin, wave.gathered.ranks(), Route::kToLeader,
+                      wave.gathered_seen.at(now_)};
   if (wave.go_straight) return send_straight(wave, report, wave.gathered.partial());
   send_up(wave, report, wave.gathered.partial());
 }
@@ -107,6 +116,7 @@ void Agreement::send_to_witnesses(Wave& wave, Report report, const Bytes& partia
 
 void Agreement::tally(Wave& wave, Report report, const Bytes& partial) {
   if (!layout_.is_witness(self_) || !wave.origins.insert(report.origin).second) return;
+  wave.tally_seen.add(now_, report.seen);
   if (wave.tally.add(partial, report.ranks)) vote_in_order();
 }
 
@@ -123,25 +133,32 @@ void Agreement::vote_in_order() {
     }
     ledger_.record_result(wave.seq, *result);
     if (!ledger_.vote(wave.seq)) return;
+    const Vote vote{wave.tally_seen.at(now_)};
     for (const NodeId leader : wave.tree.top_leaders) {
-      if (leader != self_) tell(leader, wave, Vote{}, *result);
+      if (leader != self_) tell(leader, wave, vote, *result);
     }
-    if (!wave.tree.leader) count_vote(wave, self_, *result);
+    if (!wave.tree.leader) count_vote(wave, self_, vote, *result);
   }
 }
 
-void Agreement::count_vote(Wave& wave, NodeId witness, const Bytes& result) {
+void Agreement::count_vote(Wave& wave, NodeId witness, Vote vote, const Bytes& result) {
+  // Witnesses time things slightly differently, and all nodes must be told the same.
+  if (witness == layout_.witnesses().front()) wave.first_witness_saw = vote.seen;
   wave.voters.insert(witness);
-  if (wave.voters.size() == layout_.witnesses().size()) decide(wave, result);
+  if (wave.voters.size() == layout_.witnesses().size())
+    decide(wave, {result, wave.first_witness_saw});
 }
 
-void Agreement::decide(Wave& wave, const Bytes& result) {
+void Agreement::decide(Wave& wave, Decision decision) {
   if (wave.decision) return;
-  wave.decision = result;
-  for (const NodeId follower : wave.tree.followers) tell(follower, wave, Commit{}, result);
+  for (const NodeId follower : wave.tree.followers)
+    tell(follower, wave, Commit{decision.seen}, decision.result);
+  wave.decision = std::move(decision);
+  if (wave.reported <= now_)
+    round_trip_ = std::min(round_trip_, (now_ - wave.reported) / wave.tree.levels);
 }
 
-const Bytes* Agreement::decision(Seq seq) const {
+const Agreement::Decision* Agreement::decision(Seq seq) const {
   const auto entry = waves_.find(seq);
   return entry != waves_.end() && entry->second.decision ? &*entry->second.decision : nullptr;
 }

@@ -17,26 +17,31 @@
 
 #include "protocol/commit_tree.hpp"
 #include "protocol/host.hpp"
+#include "protocol/patience.hpp"
 #include "protocol/small_sum.hpp"
 
 namespace lc::protocol {
 
 class Agreement {
  public:
-  Agreement(const Layout& layout, NodeId self, Ledger& ledger, Host& host)
-      : layout_(layout), self_(self), ledger_(ledger), host_(host) {}
+  struct Decision {
+    Bytes result;  // The small one.
+    Observation seen;
+  };
+
+  Agreement(const Layout& layout, NodeId self, Ledger& ledger, Host& host, const Patience& patience)
+      : layout_(layout), self_(self), ledger_(ledger), host_(host), patience_(patience) {}
 
   static bool handles(const Message& message);
 
-  // The ledger must have acknowledged `seq`. A leader that is then left waiting gives up at
-  // `give_up`.
-  void report(Time give_up, Seq seq, const Operation& operation, const Bytes& partial);
-  void handle_message(Time give_up, NodeId from, const Message& message);
+  // The ledger must have acknowledged `seq`. The node's last rank entered it at `arrival`.
+  void report(Time now, Time arrival, Seq seq, const Operation& operation, const Bytes& partial);
+  void handle_message(Time now, NodeId from, const Message& message);
   void handle_timeout(Time now);
   Time poll_timeout() const;
 
-  // The votes for `seq` are in, or a commit has come: its small result.
-  const Bytes* decision(Seq seq) const;
+  // Nothing until the votes for `seq` are in, or its commit has come.
+  const Decision* decision(Seq seq) const;
   // Drops the state of operations up to `seq`, which are committed.
   void forget(Seq seq) { waves_.erase(waves_.begin(), waves_.upper_bound(seq)); }
 
@@ -52,6 +57,7 @@ class Agreement {
     // As a leader, if only of itself.
     std::vector<NodeId> missing;
     SmallSum gathered;
+    Observer gathered_seen;
     NodeId origin = 0;  // Any node that is in `gathered`.
     Time give_up = kNever;
     bool sent_up = false;
@@ -60,15 +66,18 @@ class Agreement {
     // As a witness.
     std::set<NodeId> origins;
     SmallSum tally;
+    Observer tally_seen;
 
     // As a top leader, or a follower.
     std::set<NodeId> voters;
-    std::optional<Bytes> decision;
+    Observation first_witness_saw;
+    Time reported = kNever;
+    std::optional<Decision> decision;
   };
 
   Wave* find_wave(Seq seq, const Operation& operation);
 
-  void gather(Time give_up, Wave& wave, NodeId from, Report report, const Bytes& partial);
+  void gather(Wave& wave, NodeId from, Report report, const Bytes& partial);
   void send_gathered(Wave& wave);
   void send_straight(Wave& wave, Report report, const Bytes& partial);
   void send_up(Wave& wave, Report report, const Bytes& partial);
@@ -76,8 +85,8 @@ class Agreement {
 
   void tally(Wave& wave, Report report, const Bytes& partial);
   void vote_in_order();
-  void count_vote(Wave& wave, NodeId witness, const Bytes& result);
-  void decide(Wave& wave, const Bytes& result);
+  void count_vote(Wave& wave, NodeId witness, Vote vote, const Bytes& result);
+  void decide(Wave& wave, Decision decision);
 
   void tell(NodeId to, const Wave& wave, Message::Topic topic, const Bytes& value,
             Urgency urgency = Urgency::kControl);
@@ -86,7 +95,10 @@ class Agreement {
   NodeId self_;
   Ledger& ledger_;
   Host& host_;
-  std::map<uint32_t, CommitTree> trees_;  // By radix.
+  const Patience& patience_;
+  Time now_{};
+  Duration round_trip_ = Observation::kUnknown;  // The quickest since the last report.
+  std::map<uint32_t, CommitTree> trees_;         // By radix.
   std::map<Seq, Wave> waves_;
 };
 

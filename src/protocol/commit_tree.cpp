@@ -7,6 +7,7 @@ namespace lc::protocol {
 CommitTree::CommitTree(const Layout& layout, NodeId self, uint32_t radix) {
   const uint32_t nodes = layout.node_count();
   const Hierarchy hierarchy(nodes, Hierarchy::even_radix(nodes, radix), radix);
+  levels = hierarchy.top().level;
   const auto leader_of = [&](Group group) { return hierarchy.nodes(group).first; };
 
   Group group = hierarchy.parent({0, self});

@@ -12,6 +12,7 @@ namespace lc::protocol {
 struct CommitTree {
   CommitTree(const Layout& layout, NodeId self, uint32_t radix);
 
+  uint32_t levels;
   std::optional<NodeId> leader;     // None for a top leader.
   std::vector<NodeId> followers;    // Those with the most followers of their own first.
   std::vector<NodeId> top_leaders;  // Filled in for a witness only.

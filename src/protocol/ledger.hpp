@@ -17,6 +17,7 @@
 #include <atomic>
 
 #include "base/types.hpp"
+#include "protocol/shape.hpp"
 
 namespace lc::protocol {
 
@@ -49,6 +50,12 @@ class Ledger {
   // before the vote or the commit. Readers may look at any of the last kWindow up to either.
   void record_result(Seq seq, ByteView result);
   ByteView result(Seq seq) const;
+  // What is chosen at the commit of one operation applies a window later. No rank can enter that
+  // one before the commit, so all plan it alike.
+  void record_shapes(Seq committing, const Shapes& shapes) {
+    shapes_[committing % kWindow] = shapes;
+  }
+  const Shapes& shapes_for(Seq seq) const { return shapes_[seq % kWindow]; }
   // A frozen node still honours commits.
   void commit(Seq seq) { committed_.store(seq); }
 
@@ -62,6 +69,7 @@ class Ledger {
   alignas(kCacheLineBytes) std::atomic<Seq> committed_;
   // Twice the window, so that a writer who has not yet noticed a freeze overwrites nothing needed.
   std::array<Result, 2 * kWindow> results_;
+  std::array<Shapes, kWindow> shapes_;
 };
 
 }  // namespace lc::protocol

@@ -5,6 +5,7 @@
 #include <string>
 #include <variant>
 
+#include "protocol/observation.hpp"
 #include "protocol/operation.hpp"
 
 namespace lc::protocol {
@@ -55,7 +56,7 @@ struct HaloWanted {
 
 // ---- Small values and the commit: see agreement.hpp ----
 
-enum class Route : uint32_t {
+enum class Route : uint64_t {
   kToLeader,
   kUntouched,  // Up the tree, but not to be combined: a copy has gone straight.
   kToWitness,
@@ -65,12 +66,17 @@ struct Report {
   NodeId origin;  // One of them, which tells a copy from a new report.
   uint32_t ranks;
   Route route;
+  Observation seen;
 };
 // The receiver's leader has stopped waiting for it.
 struct GoStraight {};
 // For both of these, the value is the small result.
-struct Vote {};
-struct Commit {};
+struct Vote {
+  Observation seen;
+};
+struct Commit {
+  Observation seen;
+};
 
 // ---- Operations that take too long ----
 

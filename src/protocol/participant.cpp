@@ -46,7 +46,9 @@ Participant::Participant(const Layout& layout, NodeId self, Ledger& ledger, Host
       ledger_(ledger),
       host_(host),
       options_(options),
-      agreement_(layout, self, ledger, host),
+      patience_(options.patience),
+      selector_(layout, options.tuning),
+      agreement_(layout, self, ledger, host, patience_),
       roll_call_(layout, self, host) {}
 
 bool Participant::Active::holds_result() const {
@@ -90,6 +92,7 @@ void Participant::handle_local(Time now, Seq seq, uint32_t piece, Addend addend)
 void Participant::handle_arrival(Time now, Seq seq, Bytes partial) {
   Active& active = active_.at(seq);
   active.arrived = true;
+  active.arrival = now;
   active.stall = now + kStall;
   active.partial = std::move(partial);
   if (active.halo) {
@@ -105,7 +108,7 @@ void Participant::handle_message(Time now, NodeId from, Message message) {
   if (message.seq <= committed || message.seq > committed + 2 * kWindow) return;
   if (from >= layout_.node_count() || from == self_) return;
   if (Agreement::handles(message)) {
-    agreement_.handle_message(now + options_.patience, from, message);
+    agreement_.handle_message(now, from, message);
   } else if (RollCall::handles(message)) {
     roll_call_.handle_message(from, message);
   } else if (Active* active = find(message.seq)) {
@@ -149,7 +152,7 @@ void Participant::handle_job_done(Time now, const Job& job, Payload output) {
 void Participant::note_activity(Time now, Active& active) const {
   if (!active.schedule || is_baseline(options_.algorithm)) return;
   const Duration busy = now - std::min(now, active.busy_since);
-  active.lull = now + std::max(options_.patience, busy / kLullDivisor);
+  active.lull = now + std::max(patience_.get(), busy / kLullDivisor);
 }
 
 void Participant::handle_timeout(Time now) {
@@ -215,7 +218,7 @@ bool Participant::acknowledge_next(Time now) {
 
   if (!needs_agreement(*next)) return commit_alone(*next);
   if (!ledger_.acknowledge(seq)) return false;
-  agreement_.report(now + options_.patience, seq, next->channel.operation(), next->partial);
+  agreement_.report(now, next->arrival, seq, next->channel.operation(), next->partial);
   return true;
 }
 
@@ -232,12 +235,24 @@ bool Participant::commit_alone(Active& active) {
 
 bool Participant::commit_next() {
   const Seq seq = ledger_.committed() + 1;
-  const Bytes* result = agreement_.decision(seq);
-  if (!result || seq > ledger_.promises().acked) return false;
+  const Agreement::Decision* decision = agreement_.decision(seq);
+  if (!decision || seq > ledger_.promises().acked) return false;
   // A witness recorded it when it voted, and recovery may be reading that record.
-  if (!layout_.is_witness(self_)) ledger_.record_result(seq, *result);
+  if (!layout_.is_witness(self_)) ledger_.record_result(seq, decision->result);
+  learn(seq, decision->seen);
   commit(seq);
   return true;
+}
+
+void Participant::learn(Seq seq, const Observation& seen) {
+  if (is_baseline(options_.algorithm)) return;
+  if (seen.plausible()) {
+    const Operation& operation = active_.at(seq).channel.operation();
+    patience_.observe(seen.round_trip);
+    selector_.observe(operation, ledger_.shapes_for(seq)[size_class(operation.bytes())],
+                      seen.since_arrival);
+  }
+  ledger_.record_shapes(seq, selector_.shapes());
 }
 
 void Participant::commit(Seq seq) {

@@ -4,8 +4,8 @@
 //
 // The driver tells it what the local ranks have done, for each operation in this order:
 //
-//   handle_entry      the first local rank has entered (in order, and kWindow past the commit at most);
-//   handle_halo       for a halo exchange: each local rank's lists, as it enters;
+//   handle_entry      the first local rank has entered (in order, and kWindow past the commit at
+//   most); handle_halo       for a halo exchange: each local rank's lists, as it enters;
 //   handle_local      for a scheduled operation: the local ranks' sum of each piece that this node
 //                     is a source of;
 //   handle_arrival    all local ranks have entered, with the same call. May precede handle_local.
@@ -19,6 +19,7 @@
 #include "protocol/halo_exchange.hpp"
 #include "protocol/roll_call.hpp"
 #include "protocol/schedule.hpp"
+#include "protocol/selector.hpp"
 
 namespace lc::protocol {
 
@@ -26,10 +27,10 @@ class Participant {
  public:
   struct Options {
     Algorithm algorithm = Algorithm::kLatecomer;
-    // The shortest silence that is taken for lateness: about one round trip.
-    Duration patience = std::chrono::microseconds(200);
+    std::optional<Duration> patience;  // To force one.
     // How long an operation may wait for a rank to enter it. Zero is for ever.
     Duration deadline{0};
+    Tuning tuning;
   };
 
   Participant(const Layout& layout, NodeId self, Ledger& ledger, Host& host, Options options);
@@ -49,6 +50,9 @@ class Participant {
   std::optional<Job> poll_job(Priority priority);
   Time poll_timeout() const;
 
+  Duration patience() const { return patience_.get(); }
+  const Selector& selector() const { return selector_; }
+
  private:
   // An operation that a local rank has entered and that is not committed yet.
   struct Active {
@@ -56,6 +60,7 @@ class Participant {
     std::unique_ptr<Schedule> schedule;
     std::optional<HaloExchange> halo;
     bool arrived = false;
+    Time arrival{};
     Bytes partial;
     Time busy_since = kNever;  // When this node began to contribute.
     Time lull = kNever;
@@ -74,6 +79,7 @@ class Participant {
   bool acknowledge_next(Time now);
   bool commit_alone(Active& active);
   bool commit_next();
+  void learn(Seq seq, const Observation& seen);
   void commit(Seq seq);
   bool needs_agreement(const Active& active) const;
   void complain_about_oldest();
@@ -83,6 +89,8 @@ class Participant {
   Ledger& ledger_;
   Host& host_;
   Options options_;
+  Patience patience_;
+  Selector selector_;
   Agreement agreement_;
   RollCall roll_call_;
   std::map<Seq, Active> active_;

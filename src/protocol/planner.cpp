@@ -1,6 +1,7 @@
 #include "protocol/planner.hpp"
 
 #include <bit>
+#include <cmath>
 
 #include "protocol/baselines/itinerary.hpp"
 #include "protocol/hierarchy.hpp"
@@ -14,8 +15,10 @@ constexpr uint64_t kLargestLocalPieceBytes = 32 * kKiB;
 // ...and claiming it, which moves a cache line or two, should cost much less than summing it.
 constexpr uint64_t kSmallestLocalPieceBytes = 2 * kKiB;
 
-// Pieces start on a cache line, whatever the element.
+// Pieces start on a cache line, whatever the element, and large ones hold whole blocks of the
+// codec.
 constexpr uint64_t kPieceUnitElements = 64;
+constexpr uint64_t kLargePieceUnitElements = 256;
 
 // How much smaller than the tuning's a baseline's pieces may be.
 constexpr uint64_t kBaselinePieceDivisor = 8;
@@ -68,14 +71,23 @@ uint64_t pieces_of(const Operation& operation, const Layout& layout, const Tunin
   return baseline_pieces(operation.bytes(), layout.node_count(), tuning, algorithm);
 }
 
+Tuning shaped(Tuning tuning, Shape shape, const Layout& layout) {
+  tuning.piece_bytes = std::max(1.0, std::ldexp(tuning.piece_bytes, shape.piece_doublings));
+  const uint32_t row = std::min<uint32_t>(tuning.row_nodes, layout.node_count());
+  tuning.row_nodes = std::max(2U, row >> shape.row_halvings);
+  return tuning;
+}
+
 }  // namespace
 
 Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
-                         const Tuning& tuning, Algorithm algorithm) {
+                         const Tuning& start, Algorithm algorithm, const Shapes& shapes) {
   Operation operation{call, first};
   const uint64_t total = call.vector_elements(layout.rank_count());
   operation.count = std::min(total - first, operation_elements(total, operation.element_bytes()));
 
+  const Tuning tuning =
+      operation.is_bulk() ? shaped(start, shapes[size_class(operation.bytes())], layout) : start;
   Plan& plan = operation.plan;
   plan.tree_radix = tuning.tree_radix;
   plan.upper_radix = tuning.upper_radix;
@@ -84,7 +96,9 @@ Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
 
   const uint64_t pieces = pieces_of(operation, layout, tuning, algorithm_for(algorithm, call));
   const uint64_t elements = ceil_div(operation.count, std::min<uint64_t>(pieces, kMaxPieces));
-  plan.piece_elements = round_up(elements, kPieceUnitElements);
+  plan.piece_elements =
+      round_up(elements, elements > 8 * kLargePieceUnitElements ? kLargePieceUnitElements
+                                                                : kPieceUnitElements);
   // With fewer pieces latency matters most, and waiting for announcements would add a hop.
   plan.stand_ins = operation.piece_count() >= plan.row_nodes && plan.row_nodes > 2 &&
                    operation.bytes() >= uint64_t{2} * tuning.piece_bytes;

@@ -1,15 +1,18 @@
 #pragma once
 
 #include "protocol/algorithm.hpp"
+#include "protocol/shape.hpp"
 
 namespace lc::protocol {
 
-// What plans are made from. Every rank must use the same tuning for the same operation.
+// What plans are made from, before the Selector has had its say. The same on every rank.
 struct Tuning {
-  uint32_t piece_bytes = 128 * kKiB;  // Between nodes.
-  uint16_t row_nodes = 32;            // Each of these three is a limit.
+  uint32_t piece_bytes = 32 * kKiB;  // Between nodes.
+  uint16_t row_nodes = 32;           // Each of these three is a limit.
   uint16_t upper_radix = 8;
   uint16_t tree_radix = 16;
+  bool piece_forced = false;  // The Selector leaves these alone.
+  bool row_forced = false;
 
   bool operator==(const Tuning&) const = default;
 };
@@ -19,6 +22,7 @@ inline constexpr uint64_t kOperationBytes = 4 * kMiB;
 
 // The operation of `call` that starts at element `first` of its vector.
 Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
-                         const Tuning& tuning, Algorithm algorithm = Algorithm::kLatecomer);
+                         const Tuning& tuning, Algorithm algorithm = Algorithm::kLatecomer,
+                         const Shapes& shapes = {});
 
 }  // namespace lc::protocol

@@ -210,16 +210,17 @@ bool Communicator::complete_next(Time now) {
 }
 
 bool Communicator::post_next() {
-  if (!has_backlog() || raised_ || memory_.ledger().frozen()) return false;
+  if (!has_backlog() || raised_ || !poster_.slot_free() || memory_.ledger().frozen()) return false;
   Request& request = *queue_[unposted_];
   const uint32_t ranks = group_->layout().rank_count();
-  const Operation operation = plan_operation(request.call, request.next_element, group_->layout(),
-                                             process_->tuning(), group_->membership.algorithm);
+  const Operation operation = plan_operation(
+      request.call, request.next_element, group_->layout(), process_->tuning(),
+      group_->membership.algorithm, memory_.ledger().shapes_for(poster_.last_posted() + 1));
   // The small values that come with a vector should not push it out of the window.
   const bool over_window = operation.is_bulk() && bytes_in_flight_ + operation.bytes() >
                                                       window_bytes(operation, ranks) +
                                                           protocol::kWindow * protocol::kSmallBytes;
-  if (over_window || !poster_.slot_free()) return false;
+  if (over_window) return false;
 
   in_flight_.push_back(poster_.post(request, operation));
   bytes_in_flight_ += operation.bytes();

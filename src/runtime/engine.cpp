@@ -151,7 +151,8 @@ void Engine::obey_commands() {
       continue;
     }
     const protocol::Participant::Options options{.algorithm = group->membership.algorithm,
-                                                 .deadline = around_.settings.deadline};
+                                                 .deadline = around_.settings.deadline,
+                                                 .tuning = around_.tuning};
     const Liaison::Services services{outbox_, around_.watchdog, around_.paths, around_.crowding};
     Liaison& liaison = *(liaisons_[id] = std::make_unique<Liaison>(group, services, options));
     std::erase_if(strays_, [&, id = id](Stray& stray) {

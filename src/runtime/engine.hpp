@@ -18,6 +18,7 @@ class Engine final : net::Receiver {
   // All must outlive the engine.
   struct Surroundings {
     const Settings& settings;
+    const protocol::Tuning& tuning;
     const bootstrap::Roster& roster;
     const Crowding& crowding;
     node::Neighbour& self;

@@ -35,6 +35,8 @@ protocol::Tuning tuning_from(const Settings& settings) {
                 protocol::kOperationBytes);
   override_with(tuning.row_nodes, settings.row_nodes, "LATECOMER_ROW_NODES", 2, 1024);
   override_with(tuning.tree_radix, settings.tree_radix, "LATECOMER_TREE_RADIX", 2, 1024);
+  tuning.piece_forced = settings.piece_bytes != 0;
+  tuning.row_forced = settings.row_nodes != 0;
   return tuning;
 }
 
@@ -62,7 +64,7 @@ Process::Process(const lc_config& config)
   heap_ = std::make_unique<node::Heap>(*self);
   paths_ = std::make_unique<node::PathLog>(settings_.paths_dir, roster_.self);
   engine_ = std::make_unique<Engine>(
-      Engine::Surroundings{settings_, roster_, crowding_, *self, *watchdog_, *paths_},
+      Engine::Surroundings{settings_, tuning_, roster_, crowding_, *self, *watchdog_, *paths_},
       std::move(transport));
 }
 

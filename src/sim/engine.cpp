@@ -12,10 +12,9 @@ using protocol::Payload;
 namespace {
 
 protocol::Participant::Options options_of(const Scenario& scenario) {
-  const auto& [fabric, host] = scenario.machine;
-  const Duration round_trip =
-      2 * (fabric.cross_leaf_latency + fabric.jitter + 2 * host.message_cpu);
-  return {scenario.algorithm(), scenario.choices.patience.value_or(round_trip)};
+  return {.algorithm = scenario.algorithm(),
+          .patience = scenario.choices.patience,
+          .tuning = scenario.choices.tuning};
 }
 
 uint64_t size_of(const Message& message) {

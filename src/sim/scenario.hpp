@@ -13,7 +13,7 @@ namespace lc::sim {
 // What the runtime decides for itself.
 struct Choices {
   protocol::Tuning tuning;
-  // The participant's. By default the machine's round trip, which a real node can measure.
+  // The participant's, which it otherwise measures.
   std::optional<Duration> patience;
   // How long no input must have come before an early fold.
   std::optional<Duration> fold_patience;

@@ -27,7 +27,10 @@ Point point_at(const Sweep& sweep, size_t index) {
   };
   Point point{sweep.base};
   Scenario& scenario = point.scenario;
-  scenario.choices.tuning.piece_bytes = pick(sweep.piece_bytes);
+  if (const uint32_t forced = pick(sweep.piece_bytes)) {
+    scenario.choices.tuning.piece_bytes = forced;
+    scenario.choices.tuning.piece_forced = true;
+  }
   const std::string algorithm = pick(sweep.algorithms);
   scenario.play.baseline = protocol::baseline_named(algorithm) ? algorithm : "";
   scenario.workload.seed = pick(sweep.seeds);
@@ -45,7 +48,8 @@ Summary run_point(Point point, const std::function<void(uint32_t)>& on_step) {
   Summary row{{"late_us", workload::to_us(point.disturbance.late)},
               {"burst_gap_us", workload::to_us(point.disturbance.burst_gap)},
               {"seed", scenario.workload.seed},
-              {"piece_bytes", scenario.choices.tuning.piece_bytes}};
+              {"piece_bytes",
+               scenario.choices.tuning.piece_forced ? scenario.choices.tuning.piece_bytes : 0}};
   row.update(summarise(scenario, simulate(scenario, on_step)));
   return row;
 }

@@ -23,7 +23,7 @@ struct Sweep {
   std::vector<uint64_t> vector_bytes;
   std::vector<uint64_t> seeds;
   std::vector<std::string> algorithms;  // "latecomer", or a baseline.
-  std::vector<uint32_t> piece_bytes;
+  std::vector<uint32_t> piece_bytes;    // Zero leaves it to the library.
 
   size_t size() const;
 };

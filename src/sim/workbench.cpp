@@ -12,8 +12,9 @@ using sum::Form;
 uint32_t Workbench::enter(Seq seq, Rank rank) {
   if (!is_open(seq)) {
     const Program::Entry& entry = world_.program[seq];
-    const protocol::Operation operation = plan_operation(
-        entry.call, entry.first, world_.layout, world_.scenario.choices.tuning, world_.algorithm);
+    const protocol::Operation operation =
+        plan_operation(entry.call, entry.first, world_.layout, world_.scenario.choices.tuning,
+                       world_.algorithm, ledger_.shapes_for(seq));
     sites_.push_back(std::make_unique<Site>(world_, node_, seq, operation));
     opened_ = seq;
     if (engine_) engine_->notify(notice::Entry{seq});

@@ -140,6 +140,7 @@ TEST(Simulation, ACoreThatCopiesEveryByteLimitsAFastLink) {
 
 TEST(Simulation, TheRecordHoldsTheChosenStep) {
   Scenario scenario = small_job("one-late", 64);
+  scenario.choices.tuning = {.piece_bytes = 128 * kKiB, .piece_forced = true};
   scenario.recorded_step = 1;
   const Outcome outcome = simulate(scenario);
   const record::Record& record = outcome.record.value();

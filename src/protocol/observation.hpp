@@ -1,0 +1,44 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/types.hpp"
+
+namespace lc::protocol {
+
+// What the nodes have seen of one operation. It rides up on the reports and down on the commit, so
+// it costs no message and every node ends with the same. It holds durations, since clocks differ.
+struct Observation {
+  static constexpr Duration kUnknown = Duration::max();
+
+  // Since the last rank arrived, less the time that the reports spent on the wire. In a commit,
+  // this is how much of the operation no lateness could hide.
+  Duration since_arrival = kUnknown;
+  // Between two nodes: the quickest that any has lately seen its report come back as a commit, for
+  // each level of the tree.
+  Duration round_trip = kUnknown;
+
+  bool plausible() const { return since_arrival.count() >= 0 && round_trip.count() >= 0; }
+};
+
+// Merges observations, and ages them while they wait on a node.
+class Observer {
+ public:
+  void add(Time now, const Observation& seen) {
+    if (!seen.plausible()) return;
+    last_arrival_ = std::max(last_arrival_, now - std::min(seen.since_arrival, kLongest));
+    round_trip_ = std::min(round_trip_, seen.round_trip);
+  }
+  Observation at(Time now) const {
+    return {last_arrival_ == Time::min() ? Observation::kUnknown : now - last_arrival_,
+            round_trip_};
+  }
+
+ private:
+  static constexpr Duration kLongest = std::chrono::hours(24);
+
+  Time last_arrival_ = Time::min();
+  Duration round_trip_ = Observation::kUnknown;
+};
+
+}  // namespace lc::protocol

@@ -1,0 +1,78 @@
+#pragma once
+
+// Chooses the piece size and the grid's shape from how long the program's own allreduces take.
+//
+// What a message, a byte and a hop cost decides the best plan, but much of that is spent where a
+// node cannot see it: in a card, a tunnel, a neighbour's queue. So the selector measures the one
+// thing that matters, the time from the last arrival to the commit, which lateness does not
+// disturb.
+//
+// For each size of vector it has a *favourite* shape. Its *rivals* are one step away in piece size
+// or in row length. Rivals take turns with the favourite until each has a few samples or is plainly
+// worse, and one that wins clearly becomes the favourite, with new rivals. Then the search rests,
+// until the favourite's time moves so far that the old samples say nothing.
+//
+// Every node is given the same samples in the same order, so all choose alike without a word.
+
+#include <deque>
+#include <map>
+
+#include "protocol/planner.hpp"
+
+namespace lc::protocol {
+
+class Selector {
+ public:
+  Selector(const Layout& layout, const Tuning& tuning) : layout_(layout), tuning_(tuning) {}
+
+  // `operation` was planned with `shape`, and took `exposed` after the last arrival.
+  void observe(const Operation& operation, Shape shape, Duration exposed);
+  // What to plan with next.
+  const Shapes& shapes() const { return shapes_; }
+
+  struct Trial {
+    Plan plan;
+    Duration exposed;  // The median.
+    size_t samples;
+    bool favourite;
+  };
+  // What has been tried for vectors of this size, and how it went.
+  std::vector<Trial> trials(uint64_t bytes) const;
+
+ private:
+  // The latest few.
+  class Samples {
+   public:
+    void add(Duration sample);
+    size_t size() const { return latest_.size(); }
+    Duration quantile(double share) const;
+
+   private:
+    std::deque<Duration> latest_;
+  };
+
+  struct Search {
+    Operation typical;
+    uint32_t unlike_in_a_row = 0;
+    Shape favourite;
+    std::map<Shape, Samples> samples;
+    std::optional<Duration> rested_at;  // The favourite's time when the search came to rest.
+    uint32_t rested_for = 0;
+    uint32_t turn = 0;
+  };
+
+  static bool is_typical(Search& search, const Operation& operation);
+  static void notice_change(Search& search);
+  static void crown_winner(Search& search);
+  static bool needs_samples(const Search& search, Shape rival);
+  Shape next_to_try(Search& search) const;
+  std::vector<Shape> rivals(const Search& search) const;
+  Plan plan_of(const Search& search, Shape shape) const;
+
+  const Layout& layout_;
+  Tuning tuning_;
+  std::map<size_t, Search> searches_;  // By size class.
+  Shapes shapes_{};
+};
+
+}  // namespace lc::protocol

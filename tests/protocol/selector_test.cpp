@@ -1,0 +1,90 @@
+#include "protocol/selector.hpp"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <functional>
+#include <numeric>
+#include <random>
+
+namespace lc::protocol {
+namespace {
+
+// A program whose choices take effect six steps late, as with three operations a step.
+class Steps : public testing::Test {
+ protected:
+  // A network on which every doubling away from the best piece or row costs 12%.
+  struct Network {
+    double best_piece_bytes;
+    double best_row;
+    double best_us;
+    double noise = 0.01;
+  };
+
+  // Returns the plans of the steps.
+  std::vector<Plan> run(size_t steps, Network network) {
+    std::vector<Plan> plans;
+    for (size_t step = 0; step < steps; ++step) {
+      const Shapes shapes = pipeline_.front();
+      const Operation operation =
+          plan_operation(kCall, 0, layout_, {}, Algorithm::kLatecomer, shapes);
+      const double doublings =
+          std::abs(std::log2(operation.plan.piece_elements * 8 / network.best_piece_bytes)) +
+          std::abs(std::log2(operation.plan.row_nodes / network.best_row));
+      const double noise = std::lognormal_distribution(0.0, network.noise)(random_);
+      const std::chrono::duration<double, std::micro> exposed(network.best_us *
+                                                              (1 + 0.12 * doublings) * noise);
+      selector_.observe(operation, shapes[size_class(operation.bytes())],
+                        std::chrono::round<Duration>(exposed));
+      pipeline_.pop_front();
+      pipeline_.push_back(selector_.shapes());
+      plans.push_back(operation.plan);
+    }
+    return plans;
+  }
+
+  static size_t changes(std::span<const Plan> plans) {
+    return std::inner_product(plans.begin() + 1, plans.end(), plans.begin(), 0, std::plus(),
+                              std::not_equal_to());
+  }
+
+ private:
+  static constexpr Call kCall{512 * kKiB, 0, Kind::kAllreduce, LC_FLOAT64, LC_SUM};
+
+  static Layout nodes(uint32_t count) {
+    std::vector<uint32_t> labels(count);
+    std::iota(labels.begin(), labels.end(), 0);
+    return Layout(labels);
+  }
+
+  Layout layout_ = nodes(256);
+  Selector selector_{layout_, {}};
+  std::deque<Shapes> pipeline_{6};
+  std::mt19937_64 random_{1};
+};
+
+TEST_F(Steps, SettleOnTheBestPlanWithinFiftyAndStayThere) {
+  run(50, {128 * kKiB, 32, 30'000});
+  const std::vector<Plan> plans = run(2000, {128 * kKiB, 32, 30'000});
+  EXPECT_EQ(changes(plans), 0);
+  EXPECT_EQ(plans.back().piece_elements * 8, 128 * kKiB);
+  EXPECT_EQ(plans.back().row_nodes, 32);
+}
+
+TEST_F(Steps, FollowAChangeOfRegimeWithinFifty) {
+  run(300, {16 * kKiB, 32, 300});
+  run(50, {32 * kKiB, 16, 900});
+  const std::vector<Plan> plans = run(500, {32 * kKiB, 16, 900});
+  EXPECT_EQ(changes(plans), 0);
+  EXPECT_EQ(plans.back().piece_elements * 8, 32 * kKiB);
+  EXPECT_EQ(plans.back().row_nodes, 16);
+}
+
+TEST_F(Steps, DoNotChaseNoise) {
+  const Network jittery{32 * kKiB, 32, 30'000, 0.15};
+  run(100, jittery);
+  EXPECT_LT(changes(run(3000, jittery)), 100);
+}
+
+}  // namespace
+}  // namespace lc::protocol
