@@ -17,7 +17,7 @@ namespace {
 constexpr double kProcessBytes = 32 * kMiB;
 constexpr double kNodeBytes = 20 * kKiB;
 constexpr double kRankBytes = 1 * kKiB;
-constexpr double kRankBytesForHalo = 4 * kKiB;
+constexpr double kRankBytesForHalo = 6 * kKiB;
 constexpr double kRankBytesForFaults = 48 * kKiB;
 constexpr double kMessageBytes = 400;
 constexpr double kRecordedMessageBytes = 800;
