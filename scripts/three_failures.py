@@ -54,8 +54,8 @@ def late_rank(lab):
         "latecomer": [],
     }
     # Ranks start only the first step together. Later, one that left a tree early has time in hand.
-    runs = {name: [lab.start(folder, *argv, "--steps", steps)
-                   for steps in (lab.options.steps, 1) for folder in workloads]
+    runs = {name: [lab.start(folder, *argv, *span)
+                   for span in ([], ["--warmup", 0, "--steps", 1]) for folder in workloads]
             for name, argv in contenders.items()}
     rows = {}
     for name, futures in runs.items():

@@ -36,7 +36,7 @@ void complete_scenario(SimOptions& options) {
 
 sim::Outcome simulate_with_progress(const sim::Scenario& scenario) {
   sim::prefer_huge_pages(sim::footprint_bytes(scenario));
-  workload::ProgressBar progress(scenario.workload.steps);
+  workload::ProgressBar progress(scenario.turns());
   return sim::simulate(scenario, [&](uint32_t done) { progress.update(done, monotonic_now()); });
 }
 

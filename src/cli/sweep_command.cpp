@@ -36,7 +36,7 @@ SweepOptions default_options() {
 }
 
 std::vector<workload::Summary> run_with_progress(const SweepOptions& options) {
-  workload::ProgressBar progress(options.sweep.size() * options.sweep.base.workload.steps);
+  workload::ProgressBar progress(options.sweep.size() * options.sweep.base.turns());
   return run_sweep(options.sweep, options.jobs,
                    [&](uint64_t done) { progress.update(done, monotonic_now()); });
 }

@@ -38,7 +38,7 @@ class Cores {
   Time spend(Time start, Stage stage, Effort effort) {
     Time end = start + effort.core;
     if (effort.memory_bytes > 0) end = std::max(end, use_memory(effort.memory_bytes));
-    world_.outcome.core_time[static_cast<size_t>(stage)] += end - start;
+    world_.outcome.load.core_time[static_cast<size_t>(stage)] += end - start;
     return end;
   }
 

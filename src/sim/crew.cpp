@@ -133,7 +133,7 @@ void Crew::start(Member& member, Task task, Stage stage, Effort effort, int hand
 
 void Crew::start_compute(Member& member) {
   const uint32_t step = world_.program.step_of(member.finished + 1);
-  if (step == world_.scenario.workload.steps) return stop(member);
+  if (step == world_.scenario.turns()) return stop(member);
   --idle_;
   member.task = Task::kCompute;
   member.holds_core = !node_.cores.shared();

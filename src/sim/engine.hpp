@@ -53,6 +53,7 @@ class Engine final : protocol::Host {
 
   // With its process. `end` may be never.
   void suspend(Time end);
+  const protocol::Selector& selector() const { return participant_.selector(); }
   uint64_t backlog_bytes() const { return backlog_bytes_; }
 
   // A needed one if there is any, and otherwise a spare one.

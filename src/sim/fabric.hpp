@@ -65,6 +65,7 @@ class Fabric {
   // What a packet would now wait in the node's drop. Not for the events of nodes.
   Duration queue_delay(NodeId node) const;
   const SpareCapacity& spare(NodeId node) const { return spare_[node]; }
+  void set_spare(std::vector<SpareCapacity> spare) { spare_ = std::move(spare); }
   // How often a full port has paused a feeder.
   uint64_t pauses() const { return pauses_; }
 

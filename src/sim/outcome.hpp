@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/failure.hpp"
+#include "protocol/operation.hpp"
 #include "record/record.hpp"
 #include "sim/events.hpp"
 #include "sim/histogram.hpp"
@@ -16,6 +17,16 @@ struct StepOutcome {
   StageTimes path{};        // The critical path from the last arrival to the end.
   Duration floor{0};        // The least that this could have taken...
   Duration burst_floor{0};  // ...and the least for the receiver that the bursts hit hardest.
+};
+
+// Over all nodes and steps.
+struct Load {
+  uint64_t messages = 0;
+  uint64_t wire_bytes = 0;
+  uint64_t pauses = 0;
+  Histogram bulk_queue;  // The time that messages spent in switches.
+  Histogram control_queue;
+  StageTimes core_time{};
 };
 
 // The error that one rank was given.
@@ -35,12 +46,10 @@ struct Outcome {
   uint64_t inexact = 0;
   uint64_t digest = 0;  // Of the bits of the sampled results on node 0.
 
-  uint64_t messages = 0;
-  uint64_t wire_bytes = 0;
-  uint64_t pauses = 0;
-  Histogram bulk_queue;  // The time that messages spent in switches.
-  Histogram control_queue;
-  StageTimes core_time{};  // Over all cores.
+  Load load;
+  protocol::Plan plan{0,
+                      0};  // For the vector: the selector's favourite, or else the last one used.
+  uint32_t plans_tried = 0;
   uint64_t events = 0;
 
   std::vector<Failure> failures;

@@ -16,6 +16,8 @@ constexpr size_t kLinksKept = 8;
 
 Recorder::Recorder(const Scenario& scenario, const Program& program, uint32_t chosen_step)
     : program_(program),
+      warmup_steps_(scenario.warmup_steps),
+      chosen_turn_(warmup_steps_ + chosen_step),
       record_{.chosen_step = chosen_step},
       sample_interval_(floor_of(scenario, chosen_step) / kSamplesInFloor + Duration(1)) {
   for (Rank rank = 0; rank < scenario.workload.ranks; ++rank) {
@@ -31,11 +33,18 @@ Recorder::OpenStep& Recorder::open_step(uint32_t step) {
 }
 
 void Recorder::close_step(std::span<const Leg> path) {
-  const auto closed = open_steps_.extract(record_.steps.size());
-  add_step(record_, closed.mapped().arrivals, closed.mapped().ends);
-  if (closed.key() != record_.chosen_step) return;
+  const auto closed = open_steps_.extract(open_steps_.begin());
+  auto& [arrivals, ends] = closed.mapped();
+  if (closed.key() < warmup_steps_) {
+    origin_ = std::ranges::max(ends);
+    return;
+  }
+  for (Time& time : arrivals) time -= origin_;
+  for (Time& time : ends) time -= origin_;
+  add_step(record_, arrivals, ends);
+  if (closed.key() != chosen_turn_) return;
   for (const Leg& leg : path) {
-    record_.path.push_back({std::string(name_of(leg.stage)), leg.node, to_us(leg.end)});
+    record_.path.push_back({std::string(name_of(leg.stage)), leg.node, to_us(leg.end - origin_)});
   }
 }
 
@@ -70,7 +79,7 @@ void Recorder::note_work(Seq seq, std::string_view what, NodeId node, int64_t ra
 }
 
 bool Recorder::wants_links(Time now) const {
-  return now >= sample_due_ && open_steps_.contains(record_.chosen_step);
+  return now >= sample_due_ && open_steps_.contains(chosen_turn_);
 }
 
 void Recorder::note_links(Time now, std::vector<record::LinkRow> links) {
@@ -101,8 +110,17 @@ void Recorder::keep_telling_links() {
   }
 }
 
+// Some of these rows come before the warm-up has ended on every rank.
+void Recorder::count_from_origin() {
+  const auto shift = [&](auto&... us) { ((us = to_us(workload::from_us(us) - origin_)), ...); };
+  for (record::MessageRow& row : record_.messages) shift(row.sent_us, row.received_us);
+  for (record::WorkRow& row : record_.work) shift(row.start_us, row.end_us);
+  for (record::LinkRow& row : record_.links) shift(row.at_us);
+}
+
 record::Record Recorder::take() {
   if (!samples_.empty()) keep_telling_links();
+  count_from_origin();
   std::ranges::stable_sort(record_.messages, {}, &record::MessageRow::sent_us);
   std::ranges::stable_sort(record_.work, {}, &record::WorkRow::start_us);
   return std::move(record_);

@@ -38,10 +38,14 @@ class Recorder {
   };
 
   OpenStep& open_step(uint32_t step);
-  bool is_chosen(Seq seq) const { return program_.step_of(seq) == record_.chosen_step; }
+  bool is_chosen(Seq seq) const { return program_.step_of(seq) == chosen_turn_; }
   void keep_telling_links();
+  void count_from_origin();
 
   const Program& program_;
+  uint32_t warmup_steps_;
+  uint32_t chosen_turn_;
+  Time origin_{0};  // The end of the warm-up.
   record::Record record_;
   std::map<uint32_t, OpenStep> open_steps_;
   std::vector<std::vector<record::LinkRow>> samples_;  // Each has every node.

@@ -29,6 +29,8 @@ struct Scenario {
   Machine machine;
   workload::PlayOptions play;
   Choices choices;
+  // These come first, and only their wrong results count. All times are from their end.
+  uint32_t warmup_steps = 0;
   uint32_t train_packets = 4;
   // The library's schedule with plain additions, to show what exactness buys and costs.
   bool plain_sums = false;
@@ -38,6 +40,11 @@ struct Scenario {
 
   protocol::Algorithm algorithm() const {
     return protocol::baseline_named(play.baseline).value_or(protocol::Algorithm::kLatecomer);
+  }
+  uint32_t turns() const { return warmup_steps + workload.steps; }
+  // Whose lateness a turn plays. The warm-up borrows that of the last steps, as in the benchmark.
+  uint32_t step_played(uint32_t turn) const {
+    return workload.steps - 1 - (turns() - 1 - turn) % workload.steps;
   }
   bool exact() const { return !plain_sums && play.baseline.empty(); }
 };

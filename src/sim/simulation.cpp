@@ -19,9 +19,22 @@ class Simulation final : Fabric::Listener {
       nodes_.push_back(std::make_unique<Node>(world_, id));
       nodes_.back()->crew.start();
     }
+  }
+
+  // Ends the warm-up. The bursts start again, so that its length does not decide which are met.
+  void start_clock() {
+    const Scenario& scenario = world_.scenario;
+    if (scenario.warmup_steps > 0) origin_ = world_.outcome.steps.back().end;
+    world_.fabric.set_spare(spare_capacities(scenario.workload, origin_));
+    world_.outcome.load = {};
+    pauses_in_warmup_ = world_.fabric.pauses();
     if (scenario.faults.empty()) return;
     watchdogs_.emplace(world_, nodes_);
-    for (const Fault& fault : scenario.faults) schedule(fault);
+    for (Fault fault : scenario.faults) {
+      fault.start = std::max(origin_ + fault.start, world_.now());
+      if (fault.end != kNever) fault.end = std::max(origin_ + fault.end, fault.start);
+      schedule(faults_.emplace_back(fault));
+    }
   }
 
   // Returns false if, instead, every rank has had an error or has been killed.
@@ -38,18 +51,37 @@ class Simulation final : Fabric::Listener {
   }
 
   Outcome finish() {
-    // A plain error for an operation that succeeded elsewhere is as wrong as a wrong sum.
-    for (const Failure& failure : world_.outcome.failures) {
-      const bool split = !failure.in_doubt && failure.operation <= world_.outcome.last_success;
-      world_.outcome.wrong += split && !is_baseline(world_.algorithm);
+    Outcome& outcome = world_.outcome;
+    outcome.steps.erase(outcome.steps.begin(),
+                        outcome.steps.begin() + world_.scenario.warmup_steps);
+    for (StepOutcome& step : outcome.steps) {
+      step.last_arrival -= origin_;
+      step.end -= origin_;
     }
-    world_.outcome.pauses = world_.fabric.pauses();
-    world_.outcome.events = world_.events.count();
-    if (world_.recorder) world_.outcome.record = world_.recorder->take();
-    return std::move(world_.outcome);
+    for (Failure& failure : outcome.failures) {
+      failure.at -= origin_;
+      // A plain error for an operation that succeeded elsewhere is as wrong as a wrong sum.
+      const bool split = !failure.in_doubt && failure.operation <= outcome.last_success;
+      outcome.wrong += split && !is_baseline(world_.algorithm);
+    }
+    note_choice();
+    outcome.load.pauses = world_.fabric.pauses() - pauses_in_warmup_;
+    outcome.events = world_.events.count();
+    if (world_.recorder) outcome.record = world_.recorder->take();
+    return std::move(outcome);
   }
 
  private:
+  void note_choice() {
+    if (!nodes_[0]->engine) return;
+    const Seq last_of_step = world_.program.operations_in_step();
+    for (const auto& trial :
+         nodes_[0]->engine->selector().trials(world_.program[last_of_step].bytes)) {
+      ++world_.outcome.plans_tried;
+      if (trial.favourite) world_.outcome.plan = trial.plan;
+    }
+  }
+
   void on_sent(NodeId id) override {
     nodes_[id]->engine->notify(notice::Sent{});
     nodes_[id]->settle();
@@ -61,10 +93,10 @@ class Simulation final : Fabric::Listener {
     }
     if (transfer.datagram) return watchdogs_->deliver(transfer);
 
-    Outcome& outcome = world_.outcome;
-    ++outcome.messages;
-    outcome.wire_bytes += world_.scenario.machine.fabric.wire_bytes(transfer.bytes);
-    (transfer.bulk ? outcome.bulk_queue : outcome.control_queue).add(transfer.queued);
+    Load& load = world_.outcome.load;
+    ++load.messages;
+    load.wire_bytes += world_.scenario.machine.fabric.wire_bytes(transfer.bytes);
+    (transfer.bulk ? load.bulk_queue : load.control_queue).add(transfer.queued);
     if (world_.recorder) {
       world_.recorder->note_message(transfer, world_.parcels[transfer.tag].message, world_.now());
     }
@@ -109,7 +141,7 @@ class Simulation final : Fabric::Listener {
 
   Time cut_until(const Transfer& transfer) const {
     Time until{0};
-    for (const Fault& fault : world_.scenario.faults) {
+    for (const Fault& fault : faults_) {
       const bool parted = fault.covers(transfer.from) != fault.covers(transfer.to);
       if (fault.kind == Fault::Kind::kCut && parted && fault.start <= world_.now()) {
         until = std::max(until, fault.end);
@@ -138,6 +170,9 @@ class Simulation final : Fabric::Listener {
 
   World world_;
   std::vector<std::unique_ptr<Node>> nodes_;
+  Time origin_{0};
+  uint64_t pauses_in_warmup_ = 0;
+  std::vector<Fault> faults_;
   std::optional<Watchdogs> watchdogs_;
   Pool<std::pair<Rank, Time>> suspensions_;
   Pool<Transfer> held_;
@@ -149,8 +184,10 @@ class Simulation final : Fabric::Listener {
 Outcome simulate(const Scenario& scenario, const std::function<void(uint32_t)>& on_step) {
   refuse_if_too_large(scenario, available_memory_bytes());
   const auto simulation = std::make_unique<Simulation>(scenario);
-  for (uint32_t step = 0; step < scenario.workload.steps && simulation->run_step(); ++step) {
-    if (on_step) on_step(step + 1);
+  for (uint32_t turn = 0; turn < scenario.turns(); ++turn) {
+    if (turn == scenario.warmup_steps) simulation->start_clock();
+    if (!simulation->run_step()) break;
+    if (on_step) on_step(turn + 1);
   }
   return simulation->finish();
 }

@@ -10,7 +10,7 @@
 
 namespace lc::sim {
 
-// `on_step` is told how many steps are done, after each.
+// `on_step` is told how many steps are done, those of the warm-up included, after each.
 Outcome simulate(const Scenario& scenario, const std::function<void(uint32_t)>& on_step = {});
 
 }  // namespace lc::sim

@@ -50,9 +50,12 @@ Duration SpareCapacity::work_among_bursts(Time start, Time end) const {
   return std::chrono::floor<Duration>(work);
 }
 
-std::vector<SpareCapacity> spare_capacities(const workload::Workload& workload) {
+std::vector<SpareCapacity> spare_capacities(const workload::Workload& workload, Time origin) {
   std::map<NodeId, std::vector<workload::Burst>> by_node;
-  for (const workload::Burst& burst : workload.bursts) by_node[burst.node].push_back(burst);
+  for (workload::Burst burst : workload.bursts) {
+    burst.start += origin;
+    by_node[burst.node].push_back(burst);
+  }
   std::vector<SpareCapacity> capacities(workload.nodes());
   for (const auto& [node, bursts] : by_node) capacities[node] = SpareCapacity(bursts);
   return capacities;

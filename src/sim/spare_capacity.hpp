@@ -40,7 +40,7 @@ class SpareCapacity {
   mutable Time quiet_until_ = kNever;
 };
 
-// For each node of the workload.
-std::vector<SpareCapacity> spare_capacities(const workload::Workload& workload);
+// For each node of the workload, if its clock starts at `origin`.
+std::vector<SpareCapacity> spare_capacities(const workload::Workload& workload, Time origin = {});
 
 }  // namespace lc::sim

@@ -43,17 +43,17 @@ void add_breakdown(Summary& summary, const Outcome& outcome) {
 
 void add_load(Summary& summary, const Scenario& scenario, const Outcome& outcome) {
   const double node_steps = 1.0 * scenario.workload.nodes() * outcome.steps.size();
-  summary["node_messages"] = outcome.messages / node_steps;
+  summary["node_messages"] = outcome.load.messages / node_steps;
   summary["node_link_us"] =
-      to_us(scenario.machine.fabric.link.time_for(outcome.wire_bytes / node_steps));
+      to_us(scenario.machine.fabric.link.time_for(outcome.load.wire_bytes / node_steps));
   for (const Stage stage :
        {Stage::kCopy, Stage::kFold, Stage::kSum, Stage::kMessageCpu, Stage::kControl}) {
     summary[fmt::format("node_{}_us", name_of(stage))] =
-        to_us(outcome.core_time[static_cast<size_t>(stage)]) / node_steps;
+        to_us(outcome.load.core_time[static_cast<size_t>(stage)]) / node_steps;
   }
-  summary["node_pauses"] = outcome.pauses / node_steps;
-  summary["p99_bulk_queue_us"] = to_us(outcome.bulk_queue.percentile(99));
-  summary["p99_control_queue_us"] = to_us(outcome.control_queue.percentile(99));
+  summary["node_pauses"] = outcome.load.pauses / node_steps;
+  summary["p99_bulk_queue_us"] = to_us(outcome.load.bulk_queue.percentile(99));
+  summary["p99_control_queue_us"] = to_us(outcome.load.control_queue.percentile(99));
 }
 
 // Such a rank learns of an error when it resumes, and has no deadline.
@@ -97,6 +97,9 @@ Summary summarise(const Scenario& scenario, const Outcome& outcome) {
   summary["digest"] = fmt::format("{:016x}", outcome.digest);
   if (!scenario.faults.empty()) add_failures(summary, scenario, outcome);
   if (ends.empty()) return summary;
+  summary["plan_piece_bytes"] = outcome.plan.piece_elements * sizeof(double);
+  summary["plan_row_nodes"] = outcome.plan.row_nodes;
+  summary["plans_tried"] = outcome.plans_tried;
   add_floors(summary, outcome);
   add_breakdown(summary, outcome);
   add_load(summary, scenario, outcome);

@@ -31,7 +31,8 @@ Watchdogs::Watchdogs(World& world, std::span<const std::unique_ptr<Node>> nodes)
       watchdog.supervisor.watch(
           {kComm, rank, layout, members_, &node->ledger, std::as_writable_bytes(board)});
       // Real processes do not beat in step.
-      wake_at(watchdog, Duration(mix(world.scenario.workload.seed, rank) >> 1) % timing_.heartbeat);
+      const Duration phase(mix(world.scenario.workload.seed, rank) >> 1);
+      wake_at(watchdog, world.now() + phase % timing_.heartbeat);
     }
   }
 }

@@ -17,6 +17,7 @@ uint32_t Workbench::enter(Seq seq, Rank rank) {
                        world_.algorithm, ledger_.shapes_for(seq));
     sites_.push_back(std::make_unique<Site>(world_, node_, seq, operation));
     opened_ = seq;
+    if (node_ == 0 && operation.is_bulk()) world_.outcome.plan = operation.plan;
     if (engine_) engine_->notify(notice::Entry{seq});
   }
   Site& open = site(seq);

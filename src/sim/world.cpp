@@ -32,7 +32,7 @@ World::World(const Scenario& run, Fabric::Listener& listener)
 
 Duration World::compute_time(uint32_t step, Rank rank) const {
   const workload::Workload& workload = scenario.workload;
-  return workload.compute + workload.lateness(step, rank) +
+  return workload.compute + workload.lateness(scenario.step_played(step), rank) +
          exponential_delay(host.jitter, mix(~workload.seed, step, rank));
 }
 
@@ -74,7 +74,7 @@ bool World::close_step() {
   for (const Leg& leg : path) {
     step.path[static_cast<size_t>(leg.stage)] += leg.end - std::exchange(start, leg.end);
   }
-  step.floor = floor_of(scenario, outcome.steps.size() - 1);
+  step.floor = floor_of(scenario, scenario.step_played(outcome.steps.size() - 1));
   step.burst_floor = std::max(step.floor, floor_in_bursts(scenario, fabric, step.last_arrival));
   open_steps_.pop_front();
   // The next step's path starts at its last arrival, which comes after the end of this one.

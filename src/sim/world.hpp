@@ -14,7 +14,8 @@ namespace lc::sim {
 
 inline constexpr CommId kComm = 1;
 
-// What the nodes of a run share. The protocol sees none of it but the layout.
+// What the nodes of a run share. The protocol sees none of it but the layout. Here and in the
+// nodes, steps and times count from the start of the warm-up.
 class World {
  public:
   World(const Scenario& run, Fabric::Listener& listener);

@@ -46,6 +46,15 @@ TEST(Faults, AShortPauseOrCutCostsOnlyItsTime) {
   }
 }
 
+TEST(Faults, TheirTimesCountFromTheEndOfTheWarmUp) {
+  Scenario scenario = small_job("calm", 16);
+  scenario.warmup_steps = 4;
+  scenario.faults = {parse_fault("kill:3@1200", scenario.workload)};
+  const Summary summary = summary_of(scenario);
+  EXPECT_EQ(summary["steps"], 1);
+  EXPECT_EQ(summary["failed_ranks"], 15);
+}
+
 TEST(Faults, ARankThatResumesTooLateGetsTheErrorToo) {
   EXPECT_EQ(with_fault("pause:4@1500+5000000")["failed_ranks"], 24);
 }

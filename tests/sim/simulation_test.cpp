@@ -82,6 +82,19 @@ TEST(Simulation, TheDigestDependsOnTheInputsAndNotOnThePlan) {
   EXPECT_NE(summary_of(scenario)["digest"], digest);
 }
 
+TEST(Simulation, TheWarmUpIsLeftOutAndTheBurstsStartAfterIt) {
+  Scenario scenario = small_job("calm", 16);
+  scenario.choices.tuning = {.piece_forced = true, .row_forced = true};
+  scenario.workload.bursts = {{.start = 0us, .duration = 2ms, .node = 0, .share = 1}};
+  const Summary cold = summary_of(scenario);
+  scenario.warmup_steps = 5;
+  const Summary warm = summary_of(scenario);
+  EXPECT_EQ(warm["steps"], 3);
+  EXPECT_GT(warm["max_step_us"], 2000);
+  EXPECT_NEAR(warm["mean_step_us"], cold["mean_step_us"], 20);
+  EXPECT_NEAR(warm["node_link_us"], cold["node_link_us"], 1);
+}
+
 TEST(Simulation, ThePartsOfTheExposedTimeAddUp) {
   const Summary summary = summary_of(small_job("karsvik", 512));
   double total_us = 0;
@@ -141,6 +154,7 @@ TEST(Simulation, ACoreThatCopiesEveryByteLimitsAFastLink) {
 TEST(Simulation, TheRecordHoldsTheChosenStep) {
   Scenario scenario = small_job("one-late", 64);
   scenario.choices.tuning = {.piece_bytes = 128 * kKiB, .piece_forced = true};
+  scenario.warmup_steps = 2;
   scenario.recorded_step = 1;
   const Outcome outcome = simulate(scenario);
   const record::Record& record = outcome.record.value();
@@ -151,6 +165,7 @@ TEST(Simulation, TheRecordHoldsTheChosenStep) {
   EXPECT_EQ(record.links.front().node, record.steps[1].last_rank / 8);
   for (const record::MessageRow& row : record.messages) {
     EXPECT_GT(row.sent_us, record.steps[0].end_us);
+    EXPECT_LT(row.sent_us, record.steps[2].median_arrival_us);
   }
   const auto is_final_fold = [](const record::WorkRow& row) {
     return row.call == "vector" && row.what == "fold_final";
