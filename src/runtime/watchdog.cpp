@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/eventfd.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 
 #include <mutex>
@@ -28,9 +29,10 @@ constexpr size_t kNewsHeaderBytes = 16;
 static_assert(kNewsHeaderBytes + recovery::max_knowledge_bytes(recovery::kMaxRanks) <=
               net::DatagramSocket::kMaxBytes);
 
-// Since Linux 6.12 a thread that asks for a short time slice gets on a crowded core sooner, though
-// no more of it. That needs no privilege, and older kernels ignore it.
-void ask_for_short_slices() {
+// On a crowded core the calling thread must still run on time. Since Linux 6.12 one that asks for a
+// short time slice runs sooner, which needs no privilege. A larger share does, and is not relied
+// on.
+void ask_to_run_promptly() {
   struct {  // struct sched_attr, which the C library does not declare.
     uint32_t size, policy;
     uint64_t flags;
@@ -41,6 +43,7 @@ void ask_for_short_slices() {
   if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0) return;
   attributes.runtime_ns = 100'000;
   syscall(SYS_sched_setattr, 0, &attributes, 0);
+  setpriority(PRIO_PROCESS, gettid(), PRIO_MIN);
 }
 
 }  // namespace
@@ -93,7 +96,7 @@ class Watchdog::Thread : recovery::DatagramSink {
   void wake() { eventfd_write(wake_fd_.get(), 1); }
 
   void run() {
-    ask_for_short_slices();
+    ask_to_run_promptly();
     for (;;) {
       std::unique_lock lock(mutex_);
       receive();

@@ -7,6 +7,7 @@ lc_component(recovery
     gossip.cpp
     knowledge.cpp
     knowledge_codec.cpp
+    membership.cpp
     message.cpp
     overlay.cpp
     rank_set.cpp

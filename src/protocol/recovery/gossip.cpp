@@ -44,8 +44,13 @@ void Gossip::declined(Rank rank) {
   link->declined = true;
 }
 
-Rank Gossip::contact(NodeId node) const {
-  return find_link(links_, node)->contact.value_or(member_.layout->ranks_on(node).front());
+std::vector<Rank> Gossip::contacts() const {
+  std::vector<Rank> ranks;
+  ranks.reserve(links_.size());
+  for (const Link& link : links_) {
+    ranks.push_back(link.contact.value_or(member_.layout->ranks_on(link.node).front()));
+  }
+  return ranks;
 }
 
 Time Gossip::collect_due(uint64_t version, bool isolated, Time now, std::vector<Rank>& due) {

@@ -21,8 +21,8 @@ class Gossip {
   void heard(Rank rank, bool unasked);
   // `rank` runs but has not joined, or has left, so each of the node's others must be asked.
   void declined(Rank rank);
-  // The rank of a linked node that is most likely to answer.
-  Rank contact(NodeId node) const;
+  // The rank of each linked node that is most likely to answer.
+  std::vector<Rank> contacts() const;
 
   // Adds the ranks that are due to be told. `version` rises with every change of the Knowledge. A
   // node that is `isolated` goes beyond its links, to the committee. Returns when to ask again.

@@ -24,19 +24,14 @@ struct Membership {
 
   NodeId node() const { return layout->node_of(self); }
   std::span<const Rank> local_ranks() const { return layout->ranks_on(node()); }
-  // A node's lowest rank exchanges its heartbeats.
-  bool leads_node() const { return local_ranks().front() == self; }
-  JobRank leader_of(NodeId other) const { return members[layout->ranks_on(other).front()]; }
+  // The ranks on other nodes with which this one exchanges heartbeats.
+  std::vector<Rank> partners() const;
   Overlay overlay() const { return {layout->node_count(), max_seats}; }
   Board board() const {
     return {shared, static_cast<uint32_t>(local_ranks().size()), layout->rank_count(),
             layout->local_index(self)};
   }
-  std::optional<Rank> rank_of(JobRank process) const {
-    if (process < members.size() && members[process] == process) return process;
-    const auto found = std::ranges::find(members, process);
-    return found == members.end() ? std::nullopt : std::optional<Rank>(found - members.begin());
-  }
+  std::optional<Rank> rank_of(JobRank process) const;
 };
 
 }  // namespace lc::protocol::recovery

@@ -22,11 +22,9 @@ bool Overlay::is_majority(Seats seats) const {
   return 2 * static_cast<uint32_t>(std::popcount(seats)) + (seats & 1) > seat_count_;
 }
 
-std::vector<NodeId> Overlay::heartbeat_links(NodeId node) const {
+std::vector<NodeId> Overlay::lane_links(NodeId node, uint32_t lane) const {
   std::vector<NodeId> links;
-  for (const int exponent : {0, longest_exponent() / 2, longest_exponent()}) {
-    add_both_ways(node, exponent, links);
-  }
+  add_both_ways(node, longest_exponent() * lane / (kLanes - 1), links);
   return tidy(std::move(links), node);
 }
 

@@ -1,9 +1,13 @@
 #pragma once
 
 // Who talks to whom. Nodes form a ring, and each is linked to those at distances 1, 2, 4, ... in
-// both directions: 18 links at 1,000 nodes. Three of the distances, 1 among them, carry heartbeats,
-// so every surviving stretch of the ring borders on a silent node and finds a fault by itself. The
-// *committee* is a few nodes spread evenly over the ring, all linked to each other.
+// both directions: 18 links at 1,000 nodes. The *committee* is a few nodes spread evenly over the
+// ring, all linked to each other.
+//
+// Heartbeats run in three *lanes*, each at one of those distances. The first is at distance 1, so
+// every surviving stretch of the ring borders on a silent node and finds a fault by itself. Each
+// lane has a rank of its own where a node has enough: that shares out the work on a crowded core,
+// and a node keeps watch while one of its ranks is paused.
 
 #include "protocol/layout.hpp"
 #include "protocol/recovery/knowledge.hpp"
@@ -12,6 +16,8 @@ namespace lc::protocol::recovery {
 
 // Odd, and a multiple of three, so that even spacing gives each witness a seat.
 inline constexpr uint32_t kCommitteeSeats = 27;
+
+inline constexpr uint32_t kLanes = 3;
 
 class Overlay {
  public:
@@ -26,7 +32,7 @@ class Overlay {
   bool is_majority(Seats seats) const;
 
   // Both are symmetric and ascending, and leave out `node` itself.
-  std::vector<NodeId> heartbeat_links(NodeId node) const;
+  std::vector<NodeId> lane_links(NodeId node, uint32_t lane) const;
   std::vector<NodeId> links(NodeId node) const;
 
  private:

@@ -117,9 +117,17 @@ void Recovery::give_up() {
   pool_with_node();
 }
 
-std::optional<Rank> Recovery::uninformed_contact(NodeId node) const {
-  if (informed_.contains(node)) return std::nullopt;
-  return gossip_.contact(node);
+// An orderly end goes only to partners, as no others wait for this process before they exit.
+std::vector<Rank> Recovery::ranks_to_tell() const {
+  std::vector<Rank> ranks;
+  if (known_.ended) {
+    ranks = member_.partners();
+  } else if (speaking_ || first_to_know_) {
+    ranks = gossip_.contacts();
+  }
+  std::erase_if(ranks,
+                [&](Rank rank) { return informed_.contains(member_.layout->node_of(rank)); });
+  return ranks;
 }
 
 void Recovery::learn(bool learned) {

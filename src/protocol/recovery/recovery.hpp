@@ -39,10 +39,8 @@ class Recovery {
   // When this rank stops waiting for the verdict, as the others do at about the same time.
   Time give_up_at() const;
   bool gave_up() const { return gave_up_; }
-  // Whether this rank, and not another of its node, should pass on how it ended.
-  bool is_messenger() const { return speaking_ || first_to_know_; }
-  // The rank to tell on a linked node, unless that node knows already.
-  std::optional<Rank> uninformed_contact(NodeId node) const;
+  // To whom this rank should pass on how it ended: one rank on each of some nodes.
+  std::vector<Rank> ranks_to_tell() const;
 
  private:
   void learn(bool learned);

@@ -57,10 +57,8 @@ bool Supervisor::leave(CommId comm, Time real_now) {
     last_word.ended = true;
     if (watched.recovery) last_word.merge(watched.recovery->known());
     archive_.keep(comm, last_word);
-    if (member.leads_node()) {
-      for (const NodeId node : member.overlay().heartbeat_links(member.node())) {
-        archive_.announce_at_exit(comm, audience_of(member, member.layout->ranks_on(node).front()));
-      }
+    for (const Rank partner : member.partners()) {
+      archive_.announce_at_exit(comm, audience_of(member, partner));
     }
   } else if (!watched.reported) {
     recover(watched).give_up();
@@ -199,10 +197,8 @@ void Supervisor::run_round(Time now) {
 void Supervisor::check_peers(Watched& watched, Time now) {
   const Membership& member = watched.member;
   check_local_ranks(watched, now);
-  if (member.leads_node()) {
-    check_other_nodes(watched, Detector::Contact::kHeartbeats, now);
-  } else if (member.layout->local_index(member.self) <= kDeputies) {
-    deputise(watched, now);
+  for (const Rank partner : member.partners()) {
+    check_peer(watched, partner, Detector::Contact::kHeartbeats, now);
   }
   for (const auto& [peer, stalled_at] : stalled_at_) {
     if (const std::optional<Rank> rank = member.rank_of(peer)) {
@@ -226,32 +222,7 @@ void Supervisor::check_local_ranks(Watched& watched, Time now) {
   }
 }
 
-// While the node's lowest rank is paused, or has not joined, the next ranks watch the other nodes
-// for it. They see any silence through to its end, because the leader does not count what it
-// missed.
-void Supervisor::deputise(Watched& watched, Time now) {
-  const uint64_t pulse = watched.member.board().pulse(0);
-  if (std::exchange(watched.leader_pulse, pulse) != pulse || !watched.leader_pulse_at) {
-    watched.leader_pulse_at = now;
-  }
-  const bool leader_absent = now - *watched.leader_pulse_at > timing_.overdue;
-  if (!leader_absent && !watched.deputising) return;
-  watched.deputising =
-      check_other_nodes(watched, Detector::Contact::kProbes, now) >= timing_.overdue;
-}
-
-// Returns the longest silence.
-Duration Supervisor::check_other_nodes(Watched& watched, Detector::Contact contact, Time now) {
-  const Membership& member = watched.member;
-  Duration longest{0};
-  for (const NodeId node : member.overlay().heartbeat_links(member.node())) {
-    longest =
-        std::max(longest, check_peer(watched, member.layout->ranks_on(node).front(), contact, now));
-  }
-  return longest;
-}
-
-Duration Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact contact, Time now) {
+void Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact contact, Time now) {
   const Membership& member = watched.member;
   const JobRank process = member.members[peer];
   const Duration silence = detector_.expect(process, member.id, contact, now);
@@ -262,17 +233,17 @@ Duration Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact c
                                            silence / std::chrono::milliseconds(1));
     recover(watched).complain({LC_CAUSE_LOST, {peer}, detail}, true);
   }
-  return silence;
 }
 
-// In a large network, the first packet on a path that has been idle can take seconds.
+// In a large network, the first packet on a path that has been idle can take seconds. A
+// node's highest rank sees to that, having the least else to do.
 void Supervisor::keep_paths_warm() {
   std::set<JobRank> peers;
   for (const auto& [comm, watched] : watched_) {
     const Membership& member = watched.member;
-    if (!member.leads_node() || watched.recovery) continue;
+    if (member.self != member.local_ranks().back() || watched.recovery) continue;
     for (const NodeId node : member.overlay().links(member.node())) {
-      peers.insert(member.leader_of(node));
+      peers.insert(member.members[member.layout->ranks_on(node).back()]);
     }
   }
   for (const JobRank peer : peers) detector_.send_heartbeat(peer);
@@ -291,21 +262,14 @@ Time Supervisor::advance_recovery(CommId comm, Time now) {
   return due_at;
 }
 
-// After an orderly end only the heartbeat links are told, as only they wait for this process.
 // Lingering ends with the time for recovery, because the call that frees a communicator waits for
 // it.
 void Supervisor::archive_recovery(const Watched& watched) {
   const Membership& member = watched.member;
   const Recovery& recovery = *watched.recovery;
   archive_.keep(member.id, recovery.known());
-  if (!recovery.is_messenger()) return;
-  const Overlay overlay = member.overlay();
-  for (const NodeId node : recovery.known().ended ? overlay.heartbeat_links(member.node())
-                                                  : overlay.links(member.node())) {
-    if (const std::optional<Rank> contact = recovery.uninformed_contact(node)) {
-      archive_.announce(member.id, audience_of(member, *contact), clock_.now(),
-                        recovery.give_up_at());
-    }
+  for (const Rank rank : recovery.ranks_to_tell()) {
+    archive_.announce(member.id, audience_of(member, rank), clock_.now(), recovery.give_up_at());
   }
 }
 

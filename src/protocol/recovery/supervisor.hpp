@@ -4,10 +4,9 @@
 // threads or clocks: its driver passes in events and the time, and calls `advance` after each batch
 // of events and whenever the time that `advance` last returned has come.
 //
-// A rank watches the next few ranks of its node, by their pulses on the Board; a node's lowest rank
-// also watches a few other nodes (see Overlay), and any rank watches peers to which data has
-// stalled. Suspicion starts a Recovery, which ends in an Outcome and leaves a last word in the
-// Archive.
+// A rank watches the next few ranks of its node by their pulses on the Board, its partners on other
+// nodes by heartbeats (see Overlay), and peers to which data has stalled by probes. Suspicion
+// starts a Recovery, which ends in an Outcome and leaves a last word in the Archive.
 
 #include <map>
 
@@ -46,14 +45,10 @@ class Supervisor {
 
  private:
   static constexpr uint32_t kLocalRanksWatched = 3;
-  static constexpr uint32_t kDeputies = 3;
 
   struct Watched {
     Membership member;
     std::array<uint64_t, kLocalRanksWatched> pulses{};
-    uint64_t leader_pulse = 0;
-    std::optional<Time> leader_pulse_at;
-    bool deputising = false;
     std::unique_ptr<Recovery> recovery;  // Once frozen.
     bool reported = false;
   };
@@ -70,9 +65,7 @@ class Supervisor {
   void run_round(Time now);
   void check_peers(Watched& watched, Time now);
   void check_local_ranks(Watched& watched, Time now);
-  void deputise(Watched& watched, Time now);
-  Duration check_other_nodes(Watched& watched, Detector::Contact contact, Time now);
-  Duration check_peer(Watched& watched, Rank peer, Detector::Contact contact, Time now);
+  void check_peer(Watched& watched, Rank peer, Detector::Contact contact, Time now);
   void keep_paths_warm();
   Time advance_recovery(CommId comm, Time now);
   void archive_recovery(const Watched& watched);

@@ -1,0 +1,26 @@
+#include "protocol/recovery/membership.hpp"
+
+namespace lc::protocol::recovery {
+
+std::vector<Rank> Membership::partners() const {
+  std::vector<Rank> ranks;
+  for (uint32_t lane = 0; lane < kLanes; ++lane) {
+    const auto rank_in_lane = [&](NodeId of) {
+      return layout->ranks_on(of)[lane % layout->ranks_on(of).size()];
+    };
+    if (rank_in_lane(node()) != self) continue;
+    for (const NodeId other : overlay().lane_links(node(), lane)) {
+      const Rank partner = rank_in_lane(other);
+      if (std::ranges::find(ranks, partner) == ranks.end()) ranks.push_back(partner);
+    }
+  }
+  return ranks;
+}
+
+std::optional<Rank> Membership::rank_of(JobRank process) const {
+  if (process < members.size() && members[process] == process) return process;
+  const auto found = std::ranges::find(members, process);
+  return found == members.end() ? std::nullopt : std::optional<Rank>(found - members.begin());
+}
+
+}  // namespace lc::protocol::recovery
