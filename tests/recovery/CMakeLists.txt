@@ -1,2 +1,14 @@
+lc_test(recovery
+  SOURCES board_test.cpp knowledge_test.cpp overlay_test.cpp supervisor_test.cpp
+  LINKS lc_recovery)
 lc_test(watchdog SOURCES watchdog_test.cpp LINKS lc_watchdog)
 add_subdirectory(sim)
+
+# Neither uses this build's flags, so once is enough.
+if(NOT LATECOMER_SANITIZE)
+  add_test(NAME recovery.models COMMAND ${PROJECT_SOURCE_DIR}/models/check)
+  add_test(NAME recovery.planted_bugs
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/plant_bugs.py --build ${PROJECT_BINARY_DIR})
+  set_tests_properties(recovery.models recovery.planted_bugs
+                       PROPERTIES LABELS recovery PROCESSORS 4)
+endif()

@@ -1,0 +1,50 @@
+// Control datagrams: the decoder, and a supervisor that is fed whatever gets past it.
+
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include "base/check.hpp"
+#include "protocol/recovery/supervisor.hpp"
+#include "recovery/node_memory.hpp"
+
+namespace lc::protocol::recovery {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Whatever a supervisor has been told, what it says must be readable.
+struct CheckingSink : DatagramSink {
+  void send(JobRank /*to*/, ByteView datagram) override { LC_CHECK(decode_message(datagram)); }
+};
+
+void check_round_trip(ByteView datagram) {
+  const std::optional<Message> message = decode_message(datagram);
+  if (const News* news = message ? std::get_if<News>(&*message) : nullptr) {
+    LC_CHECK(Knowledge::decode(encode(news->knowledge)) == news->knowledge);
+  }
+}
+
+void run(FuzzedDataProvider& input) {
+  static const std::vector<JobRank> members{0, 1, 2, 3, 4};
+  static const auto layout = std::make_shared<Layout>(std::vector<uint32_t>{0, 0, 1, 1, 2});
+  NodeMemory memory(*layout, 0);
+  CheckingSink sink;
+  Supervisor supervisor(Timing(2s, 2s), sink);
+  supervisor.watch({0, 0, layout, members, &memory.ledger(), memory.board()});
+  for (Time now{0}; input.remaining_bytes() > 0; now += 150ms) {
+    const auto from = input.ConsumeIntegralInRange<JobRank>(1, 5);
+    const auto datagram = input.ConsumeBytes<std::byte>(input.ConsumeIntegral<uint8_t>());
+    check_round_trip(datagram);
+    supervisor.handle_datagram(from, datagram, now);
+    supervisor.advance(now);
+  }
+}
+
+}  // namespace
+}  // namespace lc::protocol::recovery
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  lc::protocol::recovery::check_round_trip(std::as_bytes(std::span(data, size)));
+  FuzzedDataProvider input(data, size);
+  lc::protocol::recovery::run(input);
+  return 0;
+}

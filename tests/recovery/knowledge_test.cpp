@@ -1,0 +1,100 @@
+#include <gmock/gmock.h>
+
+#include "protocol/recovery/message.hpp"
+#include "recovery/sim/dice.hpp"
+
+namespace lc::protocol::recovery {
+namespace {
+
+using faultsim::Dice;
+using testing::ElementsAre;
+
+std::vector<Rank> some_ranks(Dice& dice, Rank bound, uint32_t percent) {
+  std::vector<Rank> ranks;
+  for (Rank rank = 0; rank < bound; ++rank) {
+    if (dice.percent(percent)) ranks.push_back(rank);
+  }
+  return ranks;
+}
+
+// As in a real run, results and proposals are functions of their numbers.
+Knowledge some_knowledge(Dice& dice) {
+  Knowledge k{.committed = dice.below(3), .ceiling = dice.between(3, 5), .results_end = dice.between(2, 3)};
+  if (dice.percent(50)) k.voted = dice.below(3);
+  k.results = {Bytes(8, static_cast<std::byte>(k.results_end)), {}};
+  k.urgent = dice.percent(30);
+  k.abandoned = dice.percent(30);
+  k.awake = dice.below(8);
+  k.present = RankSet(some_ranks(dice, 200, dice.one_of({0, 2, 50, 100})));
+  k.complain({dice.one_of({LC_CAUSE_LOST, LC_CAUSE_ABORTED}), some_ranks(dice, 3, 50), "why"});
+  k.ballot = dice.below(4);
+  k.promised = dice.below(8);
+  if (const Ballot proposed = dice.between(0, k.ballot)) {
+    k.propose(proposed, {proposed % 3, true, {LC_CAUSE_LOST, {static_cast<Rank>(proposed)}, "x"}});
+    k.accepted = dice.below(8);
+  }
+  return k;
+}
+
+Knowledge merged(Knowledge a, const Knowledge& b) {
+  const Knowledge before = a;
+  const bool learned = a.merge(b);
+  EXPECT_EQ(learned, a != before);
+  return a;
+}
+
+TEST(Knowledge, MergesAlikeInAnyOrderAndAnyNumberOfTimes) {
+  Dice dice(1);
+  for (int i = 0; i < 5000; ++i) {
+    const Knowledge a = some_knowledge(dice);
+    const Knowledge b = some_knowledge(dice);
+    const Knowledge c = some_knowledge(dice);
+    ASSERT_EQ(merged(a, b), merged(b, a));
+    ASSERT_EQ(merged(merged(a, b), c), merged(a, merged(b, c)));
+    ASSERT_EQ(merged(merged(a, b), b), merged(a, b));
+    // What models/ballot.pml takes for granted: a relayed promise keeps its proposal, or a later.
+    ASSERT_EQ(merged(a, b).proposed, std::max(a.proposed, b.proposed));
+  }
+}
+
+TEST(Knowledge, SurvivesTheWireAndRefusesEveryTruncation) {
+  Dice dice(2);
+  for (int i = 0; i < 300; ++i) {
+    const News news{dice.percent(50), dice.percent(50), 99, some_knowledge(dice)};
+    const Bytes datagram = encode_news(news.wants_reply, news.archived, news.comm, encode(news.knowledge));
+    ASSERT_EQ(decode_message(datagram), Message(news));
+    for (size_t bytes = 0; bytes < datagram.size(); ++bytes) {
+      ASSERT_FALSE(decode_message(ByteView(datagram).first(bytes)));
+    }
+  }
+}
+
+TEST(Knowledge, TheLargestKeepsWithinItsBound) {
+  Dice dice(3);
+  for (const Rank ranks : {1U, 65U, 8192U, kMaxRanks}) {
+    Knowledge k{.results_end = kWindow, .results = std::vector(kWindow, Bytes(kWindowResultBytes / kWindow))};
+    k.present = RankSet(some_ranks(dice, ranks, 50));
+    k.complaint = {LC_CAUSE_DEADLINE, some_ranks(dice, ranks, 50), std::string(Complaint::kMaxDetailBytes, 'x')};
+    EXPECT_LE(encode(k).size(), max_knowledge_bytes(ranks));
+    EXPECT_EQ(Knowledge::decode(encode(k)), k);
+  }
+}
+
+TEST(Knowledge, AVerdictOnThousandsOfAdjacentRanksIsShort) {
+  std::vector<Rank> far_side(4000);
+  for (size_t i = 0; i < far_side.size(); ++i) far_side[i] = 3000 + i;
+  Knowledge k{.ballot = 1};
+  k.propose(1, {0, true, {LC_CAUSE_LOST, far_side}});
+  EXPECT_LT(encode(k).size(), 100);
+}
+
+TEST(Knowledge, AnOutcomeGetsTheResultsThatEndAtItsLastSuccess) {
+  const Bytes a(1), b(2), c(3);
+  const Knowledge k{.committed = 6, .ceiling = 8, .voted = 7, .results_end = 7, .results = {a, b, c}};
+  EXPECT_EQ(k.outcome().last_success, 6);
+  EXPECT_EQ(k.outcome().last_in_doubt, 8);
+  EXPECT_THAT(k.outcome().results, ElementsAre(a, b));
+}
+
+}  // namespace
+}  // namespace lc::protocol::recovery

@@ -1,0 +1,56 @@
+#include <gmock/gmock.h>
+
+#include "protocol/recovery/membership.hpp"
+
+namespace lc::protocol::recovery {
+namespace {
+
+using testing::Contains;
+
+// Two ranks on every third node, and four on every seventh.
+std::shared_ptr<Layout> ragged(uint32_t nodes) {
+  std::vector<uint32_t> labels;
+  for (const uint32_t step : {1, 3, 7, 7}) {
+    for (uint32_t node = 0; node < nodes; node += step) labels.push_back(node);
+  }
+  return std::make_shared<Layout>(labels);
+}
+
+class AnySize : public testing::TestWithParam<uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(Overlay, AnySize, testing::Values(1, 2, 3, 4, 5, 26, 27, 28, 100, 1000));
+
+TEST_P(AnySize, EveryWitnessHasASeatAndEverySeatOneNode) {
+  const Overlay overlay(GetParam(), kCommitteeSeats);
+  const auto layout = ragged(GetParam());
+  for (const NodeId witness : layout->witnesses()) EXPECT_NE(overlay.seat_of(witness), 0);
+  uint64_t seats = 0;
+  for (NodeId node = 0; node < GetParam(); ++node) seats += overlay.seat_of(node);
+  EXPECT_EQ(seats, (uint64_t{1} << overlay.seat_count()) - 1);
+}
+
+TEST_P(AnySize, LinksAndPartnersAreMutualAndFew) {
+  const Overlay overlay(GetParam(), kCommitteeSeats);
+  for (NodeId node = 0; node < GetParam(); ++node) {
+    EXPECT_LE(overlay.links(node).size(), 18 + kCommitteeSeats);
+    for (const NodeId other : overlay.links(node)) ASSERT_THAT(overlay.links(other), Contains(node));
+  }
+  const auto layout = ragged(GetParam());
+  const auto partners = [&](Rank rank) { return Membership{1, rank, layout}.partners(); };
+  for (Rank rank = 0; rank < layout->rank_count(); ++rank) {
+    EXPECT_LE(partners(rank).size(), 2 * kLanes);
+    for (const Rank other : partners(rank)) ASSERT_THAT(partners(other), Contains(rank));
+  }
+}
+
+TEST(Overlay, ExactlyOneSideOfASplitIsAMajority) {
+  for (uint32_t seats = 1; seats <= 8; ++seats) {
+    const Overlay overlay(seats, kCommitteeSeats);
+    const Seats all = (1U << seats) - 1;
+    for (Seats side = 0; side <= all; ++side) {
+      ASSERT_NE(overlay.is_majority(side), overlay.is_majority(all & ~side));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace lc::protocol::recovery

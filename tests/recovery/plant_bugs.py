@@ -1,0 +1,91 @@
+#!/usr/bin/env python3
+"""Shows that the fault simulation can fail: plants one bug at a time, and expects it to be caught.
+
+Each bug is an edit to a copy of one source file. The copy is compiled as the build compiles the
+original, and linked ahead of the build's libraries.
+"""
+
+import argparse
+import json
+import re
+import shlex
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+SOURCES = Path(__file__).resolve().parents[2] / "src/protocol"
+
+# What is broken: the file, some of its text (spaced in any way), and what replaces that.
+BUGS = {
+    "a commit on the first vote": (
+        "agreement.cpp", "wave.voters.size() == layout_.witnesses().size()", "true"),
+    "a frozen witness votes": (
+        "ledger.cpp", "if (now.frozen) return false; LC_CHECK(seq == now.voted + 1",
+        "LC_CHECK(seq == now.voted + 1"),
+    "the verdict ignores the votes": (
+        "recovery/knowledge.cpp", "committed == ceiling ? committed : voted",
+        "committed"),
+    "no doubt without a quorum": (
+        "recovery/knowledge.cpp", "conclusive() || ceiling == committed ? 0 : ceiling", "0"),
+    "results beyond the last success are kept": (
+        "recovery/knowledge.cpp", "results.end() - surplus", "results.end()"),
+    "a verdict carries half a window": (
+        "recovery/recovery.cpp", "last + 1 - first < kWindow", "last + 1 - first < kWindow / 2"),
+    "a new ballot ignores the last proposal": (
+        "recovery/coordinator.cpp", "known.proposed != 0 ? known.proposal : make_verdict(known)",
+        "make_verdict(known)"),
+    "any half is a majority": ("recovery/overlay.cpp", "(seats & 1) > seat_count_", "1 > seat_count_"),
+    "the roll call closes at once": (
+        "recovery/coordinator.cpp", "!needs_roll_call(known) || only", "true || only"),
+    "a rank that is late in joining is blamed": (
+        "recovery/recovery.cpp", "not_joined_.insert(from);", ""),
+    "a paused rank counts its own absence": (
+        "recovery/supervisor.cpp", "clock_(timing.longest_gap)", "clock_(timing.startup_silence)"),
+    "stalled links are not probed": (
+        "recovery/supervisor.cpp", "check_peer(watched, *rank, Detector::Contact::kProbes, now);", ""),
+    "no goodbye": ("recovery/archive.cpp", "announce(farewell.first, std::move(farewell.second), now);", ""),
+    "a paused speaker is never replaced": (
+        "recovery/recovery.cpp", "now - lease_seen_at_ >= timing_.speaker_lease", "false"),
+}
+
+
+def plant(name, text):
+    _, old, new = BUGS[name]
+    planted, count = re.subn(r"\s+".join(map(re.escape, old.split())), lambda _: new, text)
+    if count != 1:
+        sys.exit(f"'{name}' matches the source {count} times: bring it up to date")
+    return planted
+
+
+def hunt(name, options):
+    source = SOURCES / BUGS[name][0]
+    commands = json.loads((options.build / "compile_commands.json").read_text())
+    compile_words = next(shlex.split(each["command"]) for each in commands
+                         if Path(each["file"]).resolve() == source)
+    flags = compile_words[:compile_words.index("-o")]
+    inputs = (options.build / "tests/fault_sim.inputs").read_text().split(";")
+    with tempfile.TemporaryDirectory() as folder:
+        copy, program = Path(folder, "planted.cpp"), Path(folder, "fault_sim")
+        copy.write_text(plant(name, source.read_text()))
+        subprocess.run([*flags, "-w", "-g0", "-O1", copy, "-Wl,--start-group", *inputs,
+                        "-Wl,--end-group", "-s", "-o", program], check=True)
+        run = subprocess.run([program, "--seeds", str(options.seeds), "--threads", "2",
+                              "--most-failures", "1"], text=True, capture_output=True)
+    caught = re.search("FAILED (seed .*)", run.stdout + run.stderr)
+    print(f"{name}: {caught[1] if caught else 'NOT CAUGHT'}", flush=True)
+    return bool(caught)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--build", type=Path, default="build", help="with fault_sim built")
+    parser.add_argument("--seeds", type=int, default=20000)
+    options = parser.parse_args()
+    with ThreadPoolExecutor(4) as pool:
+        sys.exit(not all(list(pool.map(lambda name: hunt(name, options), BUGS))))
+
+
+if __name__ == "__main__":
+    main()

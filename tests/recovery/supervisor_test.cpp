@@ -1,0 +1,162 @@
+// What concerns several communicators, or other timeouts. sim/ covers the faults of one.
+
+#include "protocol/recovery/supervisor.hpp"
+
+#include <gmock/gmock.h>
+#include <malloc.h>
+
+#include "recovery/node_memory.hpp"
+
+namespace lc::protocol::recovery {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Processes with a node each, on a perfect network, stepped a millisecond at a time.
+class Job {
+ public:
+  explicit Job(uint32_t size, Duration timeout = 2s) {
+    for (JobRank self = 0; self < size; ++self) processes_.emplace_back(*this, self, Timing(timeout, 60s));
+  }
+
+  void watch(CommId id, std::vector<JobRank> members, bool starting = false) {
+    Comm& comm = comms_[id];
+    comm.members = std::move(members);
+    const auto layout = std::make_shared<Layout>(comm.members);
+    for (Rank rank = 0; rank < comm.members.size(); ++rank) {
+      NodeMemory& memory = comm.nodes.emplace_back(*layout, rank);
+      at(comm.members[rank]).watch({id, rank, layout, comm.members, &memory.ledger(), memory.board(), starting});
+    }
+  }
+
+  void leave(CommId id) {
+    for (const JobRank member : comms_[id].members) at(member).leave(id, now);
+    comms_.erase(id);
+  }
+
+  void run(Duration span) {
+    for (const Time end = now + span; now < end; now += 1ms) {
+      for (Process& process : processes_) {
+        if (!stopped.contains(process.self)) process.step();
+      }
+    }
+  }
+
+  Supervisor& at(JobRank process) { return processes_[process].supervisor; }
+  const std::map<CommId, Outcome>& outcomes(JobRank process) { return processes_[process].outcomes; }
+
+  Time now{0};
+  std::set<JobRank> stopped;
+  uint64_t datagrams = 0;
+
+ private:
+  struct Comm {
+    std::vector<JobRank> members;
+    std::deque<NodeMemory> nodes;
+  };
+
+  struct Process : DatagramSink {
+    Process(Job& owner, JobRank rank, const Timing& timing) : job(owner), self(rank), supervisor(timing, *this) {}
+
+    void send(JobRank to, ByteView datagram) override {
+      ++job.datagrams;
+      job.processes_[to].socket.emplace_back(self, Bytes(datagram.begin(), datagram.end()));
+    }
+
+    void step() {
+      for (const auto& [from, datagram] : std::exchange(socket, {})) {
+        supervisor.handle_datagram(from, datagram, job.now);
+      }
+      supervisor.advance(job.now);
+      for (auto& [id, outcome] : supervisor.take_outcomes()) {
+        EXPECT_TRUE(outcomes.emplace(id, std::move(outcome)).second);
+      }
+    }
+
+    Job& job;
+    JobRank self;
+    Supervisor supervisor;
+    std::vector<std::pair<JobRank, Bytes>> socket;
+    std::map<CommId, Outcome> outcomes;
+  };
+
+  std::map<CommId, Comm> comms_;
+  std::deque<Process> processes_;
+};
+
+TEST(Supervisor, ALossFailsOnlyTheCommunicatorsThatItTouchesAndBlamesByTheirRanks) {
+  Job job(4);
+  job.watch(1, {0, 1, 2, 3});
+  job.watch(2, {0, 1, 2});
+  job.watch(3, {2, 3, 0});
+  job.stopped = {3};
+  job.at(0).handle_lost(3, "reset", job.now);
+  job.run(5s);
+  EXPECT_THAT(job.outcomes(0).at(1).complaint.blamed, ElementsAre(3));
+  EXPECT_THAT(job.outcomes(2).at(3).complaint.blamed, ElementsAre(1));
+  for (const JobRank process : {0, 1, 2}) EXPECT_FALSE(job.outcomes(process).contains(2));
+}
+
+TEST(Supervisor, CommunicatorsShareHeartbeats) {
+  Job one(4);
+  Job many(4);
+  one.watch(0, {0, 1, 2, 3});
+  for (CommId id = 0; id < 300; ++id) many.watch(id, {0, 1, 2, 3});
+  one.run(3s);
+  many.run(3s);
+  EXPECT_EQ(many.datagrams, one.datagrams);
+  EXPECT_THAT(many.outcomes(0), IsEmpty());
+}
+
+TEST(Supervisor, ShortLivedCommunicatorsCostNoDatagramsAndBoundedMemory) {
+  Job job(3);
+  auto churn = [&, id = CommId{0}]() mutable {
+    for (int i = 0; i < 5000; ++i) {
+      job.watch(++id, {0, 1, 2});
+      job.leave(id);
+    }
+    job.run(200ms);
+    return mallinfo2().uordblks;
+  };
+  const size_t warm_bytes = churn();
+  EXPECT_LE(churn(), warm_bytes + 16 * kKiB);
+  EXPECT_EQ(job.datagrams, 0);
+}
+
+TEST(Supervisor, TheTimeoutScalesEverything) {
+  Job job(3, 20s);
+  job.watch(1, {0, 1, 2});
+  job.stopped = {2};
+  job.run(3900ms);
+  job.stopped = {};
+  job.run(10s);
+  EXPECT_THAT(job.outcomes(0), IsEmpty());
+  job.stopped = {0, 1};
+  job.run(20s);
+  EXPECT_FALSE(job.outcomes(2).at(1).agreed);
+}
+
+TEST(Supervisor, AProcessThatHasNotStartedGetsTheStartupTimeout) {
+  Job job(3);
+  job.watch(1, {0, 1, 2}, /*starting=*/true);
+  job.stopped = {2};
+  job.run(59s);
+  EXPECT_THAT(job.outcomes(0), IsEmpty());
+  job.run(3s);
+  EXPECT_THAT(job.outcomes(0).at(1).complaint.blamed, ElementsAre(2));
+}
+
+TEST(Supervisor, AStalledPeerThatAnswersProbesIsNotLost) {
+  Job job(16);
+  job.watch(1, {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15});
+  for (int i = 0; i < 50; ++i) {
+    job.at(0).handle_stalled(5, job.now);
+    job.run(100ms);
+  }
+  EXPECT_THAT(job.outcomes(0), IsEmpty());
+}
+
+}  // namespace
+}  // namespace lc::protocol::recovery
