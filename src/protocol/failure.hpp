@@ -15,6 +15,8 @@ struct Complaint {
   lc_cause cause = LC_CAUSE_LOST;
   std::vector<Rank> blamed;  // Ascending.
   std::string detail;        // For the user; cut to kMaxDetailBytes on the wire.
+
+  bool operator==(const Complaint&) const = default;
 };
 
 // How a failed communicator ends for one rank. Once given, it never changes.

@@ -80,19 +80,23 @@ class Watchdog::Thread : recovery::DatagramSink {
   }
 
   void report_stalled(JobRank peer) {
-    const std::scoped_lock lock(mutex_);
-    if (supervisor_.handle_stalled(peer, monotonic_now())) wake();
+    std::unique_lock lock(mutex_);
+    const bool fresh = supervisor_.handle_stalled(peer, monotonic_now());
+    lock.unlock();
+    if (fresh) wake();
   }
 
   // Passes an event to the supervisor, and has the thread act on it.
   void notify(const auto& event) {
-    const std::scoped_lock lock(mutex_);
+    std::unique_lock lock(mutex_);
     event(supervisor_, monotonic_now());
+    lock.unlock();
     wake();
   }
 
  private:
   void send(JobRank to, ByteView datagram) override { socket_.send(to, datagram); }
+  // Best called without the mutex: the thread may take the caller's core at once.
   void wake() { eventfd_write(wake_fd_.get(), 1); }
 
   void run() {

@@ -19,7 +19,8 @@ std::vector<Rank> some_ranks(Dice& dice, Rank bound, uint32_t percent) {
 
 // As in a real run, results and proposals are functions of their numbers.
 Knowledge some_knowledge(Dice& dice) {
-  Knowledge k{.committed = dice.below(3), .ceiling = dice.between(3, 5), .results_end = dice.between(2, 3)};
+  Knowledge k{
+      .committed = dice.below(3), .ceiling = dice.between(3, 5), .results_end = dice.between(2, 3)};
   if (dice.percent(50)) k.voted = dice.below(3);
   k.results = {Bytes(8, static_cast<std::byte>(k.results_end)), {}};
   k.urgent = dice.percent(30);
@@ -61,7 +62,8 @@ TEST(Knowledge, SurvivesTheWireAndRefusesEveryTruncation) {
   Dice dice(2);
   for (int i = 0; i < 300; ++i) {
     const News news{dice.percent(50), dice.percent(50), 99, some_knowledge(dice)};
-    const Bytes datagram = encode_news(news.wants_reply, news.archived, news.comm, encode(news.knowledge));
+    const Bytes datagram =
+        encode_news(news.wants_reply, news.archived, news.comm, encode(news.knowledge));
     ASSERT_EQ(decode_message(datagram), Message(news));
     for (size_t bytes = 0; bytes < datagram.size(); ++bytes) {
       ASSERT_FALSE(decode_message(ByteView(datagram).first(bytes)));
@@ -72,9 +74,11 @@ TEST(Knowledge, SurvivesTheWireAndRefusesEveryTruncation) {
 TEST(Knowledge, TheLargestKeepsWithinItsBound) {
   Dice dice(3);
   for (const Rank ranks : {1U, 65U, 8192U, kMaxRanks}) {
-    Knowledge k{.results_end = kWindow, .results = std::vector(kWindow, Bytes(kWindowResultBytes / kWindow))};
+    Knowledge k{.results_end = kWindow,
+                .results = std::vector(kWindow, Bytes(kWindowResultBytes / kWindow))};
     k.present = RankSet(some_ranks(dice, ranks, 50));
-    k.complaint = {LC_CAUSE_DEADLINE, some_ranks(dice, ranks, 50), std::string(Complaint::kMaxDetailBytes, 'x')};
+    k.complaint = {LC_CAUSE_DEADLINE, some_ranks(dice, ranks, 50),
+                   std::string(Complaint::kMaxDetailBytes, 'x')};
     EXPECT_LE(encode(k).size(), max_knowledge_bytes(ranks));
     EXPECT_EQ(Knowledge::decode(encode(k)), k);
   }
@@ -90,7 +94,8 @@ TEST(Knowledge, AVerdictOnThousandsOfAdjacentRanksIsShort) {
 
 TEST(Knowledge, AnOutcomeGetsTheResultsThatEndAtItsLastSuccess) {
   const Bytes a(1), b(2), c(3);
-  const Knowledge k{.committed = 6, .ceiling = 8, .voted = 7, .results_end = 7, .results = {a, b, c}};
+  const Knowledge k{
+      .committed = 6, .ceiling = 8, .voted = 7, .results_end = 7, .results = {a, b, c}};
   EXPECT_EQ(k.outcome().last_success, 6);
   EXPECT_EQ(k.outcome().last_in_doubt, 8);
   EXPECT_THAT(k.outcome().results, ElementsAre(a, b));

@@ -32,7 +32,8 @@ TEST_P(AnySize, LinksAndPartnersAreMutualAndFew) {
   const Overlay overlay(GetParam(), kCommitteeSeats);
   for (NodeId node = 0; node < GetParam(); ++node) {
     EXPECT_LE(overlay.links(node).size(), 18 + kCommitteeSeats);
-    for (const NodeId other : overlay.links(node)) ASSERT_THAT(overlay.links(other), Contains(node));
+    for (const NodeId other : overlay.links(node))
+      ASSERT_THAT(overlay.links(other), Contains(node));
   }
   const auto layout = ragged(GetParam());
   const auto partners = [&](Rank rank) { return Membership{1, rank, layout}.partners(); };

@@ -18,7 +18,8 @@ using testing::IsEmpty;
 class Job {
  public:
   explicit Job(uint32_t size, Duration timeout = 2s) {
-    for (JobRank self = 0; self < size; ++self) processes_.emplace_back(*this, self, Timing(timeout, 60s));
+    for (JobRank self = 0; self < size; ++self)
+      processes_.emplace_back(*this, self, Timing(timeout, 60s));
   }
 
   void watch(CommId id, std::vector<JobRank> members, bool starting = false) {
@@ -27,7 +28,8 @@ class Job {
     const auto layout = std::make_shared<Layout>(comm.members);
     for (Rank rank = 0; rank < comm.members.size(); ++rank) {
       NodeMemory& memory = comm.nodes.emplace_back(*layout, rank);
-      at(comm.members[rank]).watch({id, rank, layout, comm.members, &memory.ledger(), memory.board(), starting});
+      at(comm.members[rank])
+          .watch({id, rank, layout, comm.members, &memory.ledger(), memory.board(), starting});
     }
   }
 
@@ -45,7 +47,9 @@ class Job {
   }
 
   Supervisor& at(JobRank process) { return processes_[process].supervisor; }
-  const std::map<CommId, Outcome>& outcomes(JobRank process) { return processes_[process].outcomes; }
+  const std::map<CommId, Outcome>& outcomes(JobRank process) {
+    return processes_[process].outcomes;
+  }
 
   Time now{0};
   std::set<JobRank> stopped;
@@ -58,7 +62,8 @@ class Job {
   };
 
   struct Process : DatagramSink {
-    Process(Job& owner, JobRank rank, const Timing& timing) : job(owner), self(rank), supervisor(timing, *this) {}
+    Process(Job& owner, JobRank rank, const Timing& timing)
+        : job(owner), self(rank), supervisor(timing, *this) {}
 
     void send(JobRank to, ByteView datagram) override {
       ++job.datagrams;

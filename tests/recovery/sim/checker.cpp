@@ -144,8 +144,15 @@ class Checker {
     return ranks;
   }
 
+  // A job that is paused as a whole has lost nobody.
+  bool suspends_job(const Strike& strike) const {
+    return strike.fault->kind == Kind::kPause && strike.fault->ranks.size() == layout_.rank_count();
+  }
+
   // Pauses and cuts that follow each other closely count as one.
   bool faults_are_harmless() const {
+    if (scenario_.hostile_network()) return false;
+    if (history_.strikes.size() == 1 && suspends_job(history_.strikes[0])) return true;
     Time begin = Time::min();
     Time end = Time::min();
     for (const Strike& strike : history_.strikes) {
@@ -154,7 +161,7 @@ class Checker {
       end = std::max(end, strike.ends_at());
       if (end - begin >= kHarmless) return false;
     }
-    return !scenario_.hostile_network();
+    return true;
   }
 
   bool stopped_during(Rank rank, Time from, Time to) const {
@@ -213,9 +220,8 @@ class Checker {
         clock_starts = std::max(clock_starts, strike.ends_at());
       }
       const bool lasts = felt_at < returned_at && strike.ends_at() - felt_at >= kTimeout;
-      // A job that is suspended as a whole has lost nobody.
-      const bool partial = strike.fault->ranks.size() < layout_.rank_count();
-      lasting_fault |= lasts && (kind == Kind::kCut || (stops_ranks(strike) && partial));
+      lasting_fault |=
+          lasts && (kind == Kind::kCut || (stops_ranks(strike) && !suspends_job(strike)));
     }
     require(!lasting_fault || returned_at <= clock_starts + kTimeout, "deadline: too late");
   }
