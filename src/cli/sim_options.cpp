@@ -24,8 +24,6 @@ void add_choice_options(CLI::App& command, sim::Choices& choices) {
   add_size(command, "--backlog-bytes", choices.backlog_bytes, "Given to the card at a time [all]")
       ->check(CLI::PositiveNumber.description(""))
       ->group(kChoicesGroup);
-  command.add_flag("!--no-engine-help", choices.engine_helps, "Leave all summing to the ranks")
-      ->group(kChoicesGroup);
 }
 
 }  // namespace

@@ -21,6 +21,7 @@ struct Commons {
   protocol::Ledger ledger;
   Bell bell;
   alignas(kCacheLineBytes) std::atomic<bool> slot_wanted;  // Somebody waits for a seat to move.
+  alignas(kCacheLineBytes) std::atomic<uint32_t> awake;    // Waiting ranks that look for work.
   JobBoard jobs;
   BlockPool results;  // Openers take turns with these two.
   BlockPool partials;

@@ -35,6 +35,8 @@ void GridSchedule::handle_local(uint32_t piece, Addend addend) {
   const NodeId owner = row_owner(piece);
   if (neighbour(owner).present) {
     contribute(owner, Urgency::kContribution, piece, std::move(addend));
+  } else if (far_ahead_) {
+    contribute(stand_in_for(piece), Urgency::kContribution, piece, std::move(addend));
   } else {
     neighbour(owner).held.emplace_back(piece, std::move(addend));
   }
@@ -61,6 +63,7 @@ void GridSchedule::handle_contribution(NodeId from, uint32_t piece, Addend adden
   if (owner == channel_.self() && row_nodes_.contains(from)) {
     neighbour(from).ranks_received += addend.ranks;
     ranks_received_ += addend.ranks;
+    divert_if_far_ahead();
   }
   if (neighbour(owner).present) {
     contribute(owner, Urgency::kHandover, piece, std::move(addend));
@@ -128,11 +131,29 @@ void GridSchedule::handle_lull() {
   }
   for (NodeId owner = row_nodes_.first; owner < row_nodes_.end; ++owner) {
     if (!neighbour(owner).present) tell_ahead(owner);
-    for (auto& [piece, addend] : std::exchange(neighbour(owner).held, {})) {
+  }
+  divert_held();
+  sums_.handle_lull();
+}
+
+void GridSchedule::handle_grace_over() {
+  grace_over_ = adaptive_;
+  divert_if_far_ahead();
+}
+
+void GridSchedule::divert_if_far_ahead() {
+  if (!grace_over_ || far_ahead_) return;
+  const uint64_t expected = uint64_t{pieces_owned()} * channel_.layout().ranks_in(row_nodes_);
+  far_ahead_ = ranks_received_ >= Delegation::kLeastLead * expected;
+  if (far_ahead_) divert_held();
+}
+
+void GridSchedule::divert_held() {
+  for (Neighbour& owner : neighbours_) {
+    for (auto& [piece, addend] : std::exchange(owner.held, {})) {
       contribute(stand_in_for(piece), Urgency::kContribution, piece, std::move(addend));
     }
   }
-  sums_.handle_lull();
 }
 
 // Nodes that came one by one chose different stand-ins. Scores only rise, so this ends.

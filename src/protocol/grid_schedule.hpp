@@ -7,9 +7,10 @@
 // same way. Every piece moves as soon as it can. That much is a fixed schedule, and the "grid"
 // baseline. Two rules make it follow arrivals:
 //
-// Stand-ins. Owners announce themselves, and pieces for an owner who has not are held back. In a
-// lull they go to a stand-in, chosen by hash among those present, who sums them and hands the sum
-// over when the owner comes. So a node that is late finds its row's work done.
+// Stand-ins. Owners announce themselves, and pieces for an owner who has not are held back. Once
+// the row is well under way, or in a lull, they go to a stand-in, chosen by hash among those
+// present, who sums them and hands the sum over when the owner comes. So a late node finds its
+// row's work done.
 //
 // Delegates. A node that is late still has its whole vector to send while the results already flow.
 // It passes each result that it owns to one early neighbour, who distributes it in its stead. So
@@ -32,6 +33,7 @@ class GridSchedule final : public Schedule {
   void handle_local(uint32_t piece, Addend addend) override;
   void handle_message(NodeId from, Message message) override;
   void handle_job_done(const Job& job, Payload output) override;
+  void handle_grace_over() override;
   void handle_lull() override;
   std::optional<Job> poll_job(Priority priority) override { return sums_.poll_job(priority); }
   bool finished() const override { return results_missing_ == 0; }
@@ -59,6 +61,8 @@ class GridSchedule final : public Schedule {
   // Stand-ins.
   void handle_present(NodeId owner);
   NodeId stand_in_for(uint32_t piece) const;
+  void divert_if_far_ahead();
+  void divert_held();
   void yield_to_better_stand_in(uint32_t piece);
   void hand_over(uint32_t piece);
   void tell_ahead(NodeId late);
@@ -79,6 +83,8 @@ class GridSchedule final : public Schedule {
   std::vector<bool> result_awaited_;  // By piece.
   uint32_t results_missing_ = 0;
   uint64_t ranks_received_ = 0;  // From the row, for the pieces that this node owns.
+  bool grace_over_ = false;
+  bool far_ahead_ = false;  // Of any owner that is still absent.
   bool contributing_ = false;
   std::optional<Delegation> delegation_;
 };

@@ -14,6 +14,8 @@ constexpr Duration kStall = std::chrono::milliseconds(250);
 // Gaps between messages grow with the time that they take, so a lull must also last this fraction
 // of the time that the node has been sending.
 constexpr int kLullDivisor = 8;
+// Enough for an announcement to come, even through a queue.
+constexpr int kGraceRoundTrips = 4;
 
 bool fits(const Message& message, const Operation& operation) {
   const auto is_raw_piece = [&](uint32_t piece) {
@@ -83,7 +85,10 @@ void Participant::handle_halo(Time now, Seq seq, Rank rank, HaloLists lists) {
 
 void Participant::handle_local(Time now, Seq seq, uint32_t piece, Addend addend) {
   Active& active = active_.at(seq);
-  active.busy_since = std::min(active.busy_since, now);
+  if (active.busy_since == kNever) {
+    active.busy_since = now;
+    active.grace = now + kGraceRoundTrips * patience_.get();
+  }
   note_activity(now, active);
   active.schedule->handle_local(piece, std::move(addend));
   advance(now);
@@ -158,6 +163,10 @@ void Participant::note_activity(Time now, Active& active) const {
 void Participant::handle_timeout(Time now) {
   agreement_.handle_timeout(now);
   for (auto& [seq, active] : active_) {
+    if (active.grace <= now) {
+      active.grace = kNever;
+      active.schedule->handle_grace_over();
+    }
     if (active.lull <= now) {
       active.lull = kNever;
       if (active.channel.drained()) active.schedule->handle_lull();
@@ -178,7 +187,7 @@ void Participant::handle_timeout(Time now) {
 Time Participant::poll_timeout() const {
   Time earliest = agreement_.poll_timeout();
   for (const auto& [seq, active] : active_) {
-    earliest = std::min({earliest, active.lull, active.stall, active.overdue});
+    earliest = std::min({earliest, active.grace, active.lull, active.stall, active.overdue});
   }
   return earliest;
 }

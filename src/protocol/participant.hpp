@@ -63,6 +63,7 @@ class Participant {
     Time arrival{};
     Bytes partial;
     Time busy_since = kNever;  // When this node began to contribute.
+    Time grace = kNever;
     Time lull = kNever;
     Time stall = kNever;
     Time overdue = kNever;

@@ -11,7 +11,9 @@ constexpr size_t kSpareJobAddends = 8;
 }  // namespace
 
 bool PieceSums::Sum::has_work() const {
-  return !running && (addends.size() > 1 || (complete() && goal.final && !rounded));
+  // What a running job will join is left for then, unless it is a job's worth by itself.
+  if (running > 0) return addends.size() >= kSpareJobAddends;
+  return addends.size() > 1 || (complete() && goal.final && !rounded);
 }
 
 void PieceSums::add(uint32_t piece, Goal goal, Addend addend) {
@@ -33,7 +35,7 @@ void PieceSums::enqueue(uint32_t piece, const Sum& sum) {
 
 void PieceSums::handle_job_done(const Job& job, Payload output) {
   Sum& sum = sums_[job.piece];
-  sum.running = false;
+  --sum.running;
   sum.rounded = job.final;
   const sum::Form form = job.final ? sum::Form::kRaw : sum::Form::kPartial;
   sum.addends.push_back({std::move(output), form, job.ranks()});
@@ -58,11 +60,15 @@ std::optional<Job> PieceSums::poll_job(Priority priority) {
 
     Sum& sum = found->second;
     Job job{.piece = piece, .addends = std::exchange(sum.addends, {})};
-    for (; job.addends.size() > Job::kMaxAddends; job.addends.pop_back()) {
+    // A heap of addends is shared among the cores.
+    const size_t most =
+        job.addends.size() >= 2 * kSpareJobAddends ? kSpareJobAddends : Job::kMaxAddends;
+    for (; job.addends.size() > most; job.addends.pop_back()) {
       sum.addends.push_back(std::move(job.addends.back()));
     }
-    job.final = sum.goal.final && sum.complete() && sum.addends.empty();
-    sum.running = true;
+    job.final = sum.goal.final && sum.complete() && sum.addends.empty() && sum.running == 0;
+    ++sum.running;
+    enqueue(piece, sum);
     return job;
   }
   return std::nullopt;
@@ -71,7 +77,7 @@ std::optional<Job> PieceSums::poll_job(Priority priority) {
 std::optional<Addend> PieceSums::take_complete(uint32_t piece) {
   const auto found = sums_.find(piece);
   Sum& sum = found->second;
-  if (!sum.complete() || sum.running || sum.has_work()) return std::nullopt;
+  if (!sum.complete() || sum.running > 0 || sum.has_work()) return std::nullopt;
   Addend total = std::move(sum.addends.front());
   sums_.erase(found);
   return total;
@@ -79,7 +85,7 @@ std::optional<Addend> PieceSums::take_complete(uint32_t piece) {
 
 bool PieceSums::is_one_addend(uint32_t piece) const {
   const auto found = sums_.find(piece);
-  return found != sums_.end() && !found->second.running && found->second.addends.size() == 1;
+  return found != sums_.end() && found->second.running == 0 && found->second.addends.size() == 1;
 }
 
 std::vector<Addend> PieceSums::take_idle(uint32_t piece) {

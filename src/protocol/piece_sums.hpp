@@ -1,8 +1,8 @@
 #pragma once
 
-// The addends that a node holds for each piece, and the jobs that shrink them to one. A piece has
-// at most one job at a time. Jobs are formed when a core asks for one, so they fuse all that has
-// come.
+// The addends that a node holds for each piece, and the jobs that shrink them to one. Jobs are
+// formed when a core asks for one, so they fuse what has come by then. Several may run for one
+// piece.
 
 #include <deque>
 #include <unordered_map>
@@ -35,8 +35,8 @@ class PieceSums {
   struct Sum {
     Goal goal{};
     std::vector<Addend> addends;
-    uint32_t ranks = 0;  // Including those in the running job.
-    bool running = false;
+    uint32_t ranks = 0;  // Including those in running jobs.
+    uint32_t running = 0;
     bool rounded = false;
 
     bool complete() const { return ranks == goal.ranks; }

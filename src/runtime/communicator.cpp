@@ -143,12 +143,28 @@ void Communicator::work_until(Done done, bool may_spin) {
     if (advanced) spinner.note_progress();
     return advanced || finished;
   };
+  set_awake(true);
   while (!finished) {
     const Time now = monotonic_now();
     if (step(now)) continue;
     if (may_spin) process_->call_idle_hook();
     if (may_spin && spinner.spin(now)) continue;
+    set_awake(false);
     memory_.commons().bell.sleep_unless([&] { return step(monotonic_now()); }, time_to_sleep(now));
+    set_awake(true);
+  }
+  set_awake(false);
+  if (!group_->membership.single_node()) leave_work_to_engine();
+}
+
+void Communicator::set_awake(bool awake) {
+  if (!group_->membership.single_node()) memory_.commons().awake += awake ? 1 : -1;
+}
+
+// The engine may have gone to sleep in the belief that this rank would make the sums.
+void Communicator::leave_work_to_engine() {
+  if (memory_.commons().awake == 0 && memory_.is_open(memory_.ledger().committed() + 1)) {
+    memory_.engine_host().wake_engine();
   }
 }
 

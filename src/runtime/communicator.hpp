@@ -54,6 +54,8 @@ class Communicator {
   void stream_backlog();
   template <typename Done>
   void work_until(Done done, bool may_spin);
+  void set_awake(bool awake);
+  void leave_work_to_engine();
 
   // Each of these needs the mutex, and returns whether it achieved anything.
   bool progress(Time now, Effort effort);

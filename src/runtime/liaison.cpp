@@ -56,6 +56,8 @@ bool Liaison::poll(Time now) {
 }
 
 bool Liaison::lend_a_hand() {
+  // A sum keeps the engine from the link, so it leaves them to any rank that can take them.
+  if (memory_.commons().awake.load() > 0) return false;
   return busy() && (workbench_.run_job() || workbench_.fold_final(lookout_.entered()));
 }
 

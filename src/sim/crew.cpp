@@ -15,6 +15,14 @@ void Crew::start() {
   for (Member& member : members_) start_compute(member);
 }
 
+bool Crew::any_awake() const {
+  return std::ranges::any_of(members_, [&](const Member& member) {
+    const bool idle = member.task == Task::kNone;
+    return idle ? node_.cores.wake_time(member.until) == Duration::zero()
+                : member.task > Task::kCompute;
+  });
+}
+
 std::vector<Rank> Crew::absent_from(Seq seq) const {
   std::vector<Rank> absent;
   for (const Member& member : members_) {

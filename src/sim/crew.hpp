@@ -19,6 +19,8 @@ class Crew {
   void dispatch();
   // The engine takes the core of a rank that is using it.
   void interrupt(Duration time);
+  // Whether a rank is waiting, and has not gone to sleep.
+  bool any_awake() const;
   std::vector<Rank> absent_from(Seq seq) const;
 
   // Until `end`, which may be never. A fold or job that the rank has claimed waits for it.

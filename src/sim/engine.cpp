@@ -115,8 +115,8 @@ std::optional<protocol::Job> Engine::poll_job() {
 
 void Engine::proceed() {
   if (!can_act() || start_sending() || start_receiving()) return;
-  // Waiting ranks have had their chance: they see new work while the engine polls the network.
-  if (world_.scenario.choices.engine_helps) {
+  // A sum keeps the engine from the link, so it leaves them to any rank that can take them.
+  if (!node_.crew.any_awake()) {
     if (auto work = node_.workbench.claim_due()) return start_work(std::move(*work));
   }
   set_alarm();

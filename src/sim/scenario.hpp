@@ -19,8 +19,6 @@ struct Choices {
   std::optional<Duration> fold_patience;
   // The link has room while the card holds less than this.
   uint64_t backlog_bytes = UINT64_MAX;
-  // Whether an engine with nothing else to do takes jobs and final folds.
-  bool engine_helps = true;
 };
 
 // Everything that a run depends on.

@@ -39,7 +39,6 @@ Scenario random_scenario(std::mt19937_64& random) {
                              any_of<uint16_t>(random, {3, 8, 32}), any_of<uint16_t>(random, {2, 8}),
                              any_of<uint16_t>(random, {2, 16})};
   scenario.choices.backlog_bytes = any_of<uint64_t>(random, {1, UINT64_MAX});
-  scenario.choices.engine_helps = random() % 2 == 0;
   scenario.train_packets = 16;
   auto& [fabric, host] = scenario.machine;
   fabric.nodes_per_leaf = any_of(random, {2U, 32U});
