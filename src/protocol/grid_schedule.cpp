@@ -182,17 +182,34 @@ void GridSchedule::tell_ahead(NodeId late) {
   const uint64_t others = layout.ranks_in(row_nodes_) - layout.ranks_on(late).size() -
                           layout.ranks_on(channel_.self()).size();
   const double lead = std::min(1.0, ranks_received_ / std::max(1.0, 1.0 * others * pieces_owned()));
-  if (lead < neighbour(late).told_lead + Delegation::kLeastLead) return;
+  const double told = neighbour(late).told_lead;
+  if (told == 1 || lead < std::min(1.0, told + Delegation::kLeastLead)) return;
   neighbour(late).told_lead = lead;
   channel_.tell(late, Ahead{static_cast<uint32_t>(100 * lead)});
 }
 
 void GridSchedule::note_leads() {
   if (pieces_owned() == 0) return;
+  const auto expected = [&](NodeId node) {
+    return node == channel_.self() ? 0.0
+                                   : 1.0 * pieces_owned() * channel_.layout().ranks_on(node).size();
+  };
+  const auto unseen = [&](NodeId node) {
+    return std::max(0.0, expected(node) - neighbour(node).ranks_received);
+  };
+  // A stand-in has brought other nodes' parts with its own, so not all that is unseen is still to
+  // come.
+  double all_unseen = 0;
+  double to_come = -1.0 * ranks_received_;
   for (NodeId node = row_nodes_.first; node < row_nodes_.end; ++node) {
-    const double expected = 1.0 * pieces_owned() * channel_.layout().ranks_on(node).size();
-    Neighbour& other = neighbour(node);
-    other.lead = std::clamp(other.ranks_received / expected, other.lead, std::max(1.0, other.lead));
+    all_unseen += unseen(node);
+    to_come += expected(node);
+  }
+  const double share = std::max(0.0, to_come) / std::max(1.0, all_unseen);
+  for (NodeId node = row_nodes_.first; node < row_nodes_.end; ++node) {
+    if (node == channel_.self()) continue;
+    neighbour(node).lead =
+        std::max(neighbour(node).lead, 1 - share * unseen(node) / expected(node));
   }
 }
 
