@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Reproduces the failures of ordinary collectives in the simulator, beside the library's answer.
 
-Every figure is modelled. Options that are not listed here go to `latecomer sim`.
+Every figure is modelled.
 """
 
 import argparse
@@ -15,12 +15,12 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
 ARRIVAL_PATTERNS = 4
+BASELINE_PIECES = ("16K", "32K", "128K")
 
 
 class Lab:
-    def __init__(self, options, sim_options, scratch, pool):
+    def __init__(self, options, scratch, pool):
         self.options = options
-        self.sim_options = sim_options
         self.scratch = scratch
         self.pool = pool
 
@@ -40,28 +40,31 @@ class Lab:
     def start(self, folder, *argv):
         """Returns a future of the summary."""
         return self.pool.submit(lambda: json.loads(self.latecomer(
-            "sim", folder, "--machine", self.options.machine, "--json", *argv, *self.sim_options)))
+            "sim", folder, "--machine", self.options.machine, "--json", *argv)))
+
+
+def tuned(baseline, *argv):
+    """Variants of a baseline, of which the best counts. It learns nothing, so it warms up quickly."""
+    return [["--baseline", baseline, "--piece-bytes", size, "--warmup", 1, *argv]
+            for size in BASELINE_PIECES]
 
 
 def late_rank(lab):
     """A different rank is 400 us late in every step. What does that add?"""
     workloads = lab.workload("calm"), lab.workload("one-late")
     contenders = {
-        "binomial, blocking": ["--baseline", "binomial", "--order", "blocking"],
-        "binomial": ["--baseline", "binomial"],
-        "grid": ["--baseline", "grid"],
-        "latecomer, blocking": ["--order", "blocking"],
-        "latecomer": [],
+        "binomial, blocking": tuned("binomial", "--order", "blocking"),
+        "binomial": tuned("binomial"),
+        "grid": tuned("grid"),
+        "latecomer, blocking": [["--order", "blocking"]],
+        "latecomer": [[]],
     }
-    # Ranks start only the first step together. Later, one that left a tree early has time in hand.
-    runs = {name: [lab.start(folder, *argv, *span)
-                   for span in ([], ["--warmup", 0, "--steps", 1]) for folder in workloads]
-            for name, argv in contenders.items()}
+    runs = {name: [[lab.start(folder, *argv) for argv in variants] for folder in workloads]
+            for name, variants in contenders.items()}
     rows = {}
-    for name, futures in runs.items():
-        calm, late, first_calm, first_late = (run.result()["mean_step_us"] for run in futures)
-        rows[name] = {"calm_us": calm, "one_late_us": late, "added_us": late - calm,
-                      "added_to_first_step_us": first_late - first_calm}
+    for name, pair in runs.items():
+        calm, late = (min(run.result()["mean_step_us"] for run in variants) for variants in pair)
+        rows[name] = {"calm_us": calm, "one_late_us": late, "added_us": late - calm}
     return rows
 
 
@@ -71,7 +74,7 @@ def bits(lab):
     for seed in range(ARRIVAL_PATTERNS):
         workloads.append(lab.workload("calm"))
         shutil.copy(lab.workload("diffuse", "--seed", seed) / "late.csv", workloads[-1])
-    runs = {name: [lab.start(folder, *argv) for folder in workloads]
+    runs = {name: [lab.start(folder, "--warmup", 0, *argv) for folder in workloads]
             for name, argv in {"plain additions": ["--plain-sums"], "latecomer": []}.items()}
     rows = {}
     for name, futures in runs.items():
@@ -79,8 +82,7 @@ def bits(lab):
         rows[name] = {
             "runs": len(summaries),
             "distinct_results": len({summary["digest"] for summary in summaries}),
-            "exact_runs": sum(summary["inexact"] == 0 for summary in summaries),
-            "mean_step_us": sum(summary["mean_step_us"] for summary in summaries) / len(summaries)}
+            "exact_runs": sum(summary["inexact"] == 0 for summary in summaries)}
     return rows
 
 
@@ -96,18 +98,19 @@ def print_table(question, rows):
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--latecomer", default=ROOT / "build/bin/latecomer")
     parser.add_argument("--machine", default=ROOT / "machines/karsvik.toml")
     parser.add_argument("--ranks", type=int, default=8192)
     parser.add_argument("--steps", type=int, default=10)
+    parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--json", action="store_true")
-    options, sim_options = parser.parse_known_args()
+    options = parser.parse_args()
 
     found = {}
-    with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(os.cpu_count()) as pool:
+    with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(options.jobs) as pool:
         for name, experiment in EXPERIMENTS.items():
-            found[name] = experiment(Lab(options, sim_options, scratch, pool))
+            found[name] = experiment(Lab(options, scratch, pool))
             if not options.json:
                 print_table(experiment.__doc__, found[name])
     if options.json:

@@ -69,6 +69,16 @@ TEST_P(ClosedForm, GridSendsJustUnderTwoVectors) {
   EXPECT_NEAR(step_us("grid", 4 * kMiB, 32 * kKiB) / expected, 1, kTolerance);
 }
 
+TEST(ClosedForms, ARankThatIsLateAddsItsLatenessToABlockingBinomialTree) {
+  Scenario scenario = small_job("calm", 512);
+  scenario.workload.steps = 1;
+  scenario.workload.halo_bytes = 0;
+  scenario.play = {.baseline = "binomial", .order = workload::Order::kBlocking};
+  const double calm_us = figure(scenario, "mean_step_us");
+  scenario.workload.late = {{.step = 0, .rank = 511, .late = std::chrono::microseconds(400)}};
+  EXPECT_NEAR((figure(scenario, "mean_step_us") - calm_us) / 400, 1, kTolerance);
+}
+
 INSTANTIATE_TEST_SUITE_P(Nodes, ClosedForm, testing::Values(2, 4, 16, 64),
                          testing::PrintToStringParamName());
 

@@ -85,10 +85,10 @@ class Sweep(ProgramTest):
 class ThreeFailures(ProgramTest):
     def test_the_failures_show_and_the_library_escapes_them(self):
         found = self.summary_of(run(sys.executable, ROOT / "scripts/three_failures.py", "--latecomer",
-                                    LATECOMER, "--ranks", 256, "--steps", 4, "--json"))
+                                    LATECOMER, "--ranks", 256, "--steps", 4, "--jobs", 4, "--json"))
         late = found["late rank"]
-        self.assertAlmostEqual(late["binomial, blocking"]["added_to_first_step_us"], 400, delta=20)
-        self.assertLess(late["latecomer"]["added_to_first_step_us"], 350)
+        self.assertLess(late["latecomer"]["added_us"], late["binomial, blocking"]["added_us"])
+        self.assertLess(late["latecomer"]["one_late_us"], late["grid"]["one_late_us"])
         self.assertGreater(found["bits"]["plain additions"]["distinct_results"], 1)
         self.assertEqual(found["bits"]["latecomer"]["distinct_results"], 1)
 
