@@ -78,6 +78,17 @@ void FrameQueue::pop(size_t count) {
   }
 }
 
+// If the receiver throws, the rest of the bytes fed are lost with it.
+template <typename Call>
+void FrameParser::call_receiver(Call call) {
+  try {
+    call();
+  } catch (...) {
+    broken_ = true;
+    throw;
+  }
+}
+
 std::span<std::byte> FrameParser::body_room() const {
   return body_.bytes.empty() ? body_.bytes : body_.bytes.last(body_missing_);
 }
@@ -129,9 +140,7 @@ void FrameParser::begin_frame(ByteView prefix_and_head, Receiver& receiver) {
     return;
   }
   if (held_.empty()) WireWriter(held_).put_raw(prefix_and_head);
-  broken_ = true;
-  body_ = receiver.place_body(from_, head, body_missing_);
-  broken_ = false;
+  call_receiver([&] { body_ = receiver.place_body(from_, head, body_missing_); });
   if (body_.bytes.size() >= body_missing_) {
     body_.bytes = body_.bytes.first(body_missing_);
   } else {
@@ -140,9 +149,7 @@ void FrameParser::begin_frame(ByteView prefix_and_head, Receiver& receiver) {
 }
 
 void FrameParser::deliver(ByteView head, Receiver& receiver) {
-  broken_ = true;
-  receiver.on_frame(from_, head, std::exchange(body_, {}));
-  broken_ = false;
+  call_receiver([&] { receiver.on_frame(from_, head, std::exchange(body_, {})); });
 }
 
 }  // namespace lc::net

@@ -64,10 +64,11 @@ class FrameParser {
   ByteView feed_body(ByteView bytes, Receiver& receiver);
   ByteView feed_head(ByteView bytes, Receiver& receiver);
   void begin_frame(ByteView prefix_and_head, Receiver& receiver);
+  template <typename Call>
+  void call_receiver(Call call);
   void deliver(ByteView head, Receiver& receiver);
 
   JobRank from_;
-  // Also set while the receiver runs: if that throws, the rest of the bytes fed are lost with it.
   bool broken_ = false;
   Bytes held_;  // The frame's prefix and head, when they must outlast a call to feed.
   Body body_;   // Empty if the body is being skipped.

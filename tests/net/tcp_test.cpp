@@ -184,8 +184,10 @@ TEST_F(Tcp, AMalformedStreamIsALoss) {
 TEST_F(Tcp, RaisesTheLimitOnOpenFiles) {
   rlimit limit{};
   ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &limit), 0);
-  limit.rlim_cur = 3;
+  limit.rlim_cur = open_descriptors() + 8;
   ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &limit), 0);
+  std::vector<Fd> sockets;
+  while (sockets.size() < 32) ASSERT_TRUE(sockets.emplace_back(call_b()));
   expect_undisturbed();
 }
 

@@ -11,6 +11,12 @@
 #include "base/error.hpp"
 #include "net/transport_fixture.hpp"
 
+// The net provider of libfabric 1.17 leaks a few hundred bytes an endpoint.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" [[gnu::visibility("default")]] const char* __lsan_default_suppressions() {
+  return "leak:libfabric.so";
+}
+
 namespace lc::net {
 namespace {
 
@@ -84,9 +90,12 @@ TEST_P(Frames, MayBeSentFromWithinAPoll) {
   a.handle = [&](JobRank from, ByteView head, const Body& body) {
     a.transport->send(from, Lane::kBulk, head, body);
   };
-  b.transport->send(kA, Lane::kControl, pattern(5, 1), body_of(pattern(kMiB, 2)));
-  ASSERT_TRUE(run_until([&] { return !b.frames.empty(); }));
-  EXPECT_TRUE(b.frames[0] == (Frame{kA, pattern(5, 1), pattern(kMiB, 2)}));
+  for (const Lane lane : {Lane::kControl, Lane::kBulk}) {
+    b.transport->send(kA, lane, pattern(5, 1), body_of(pattern(kMiB, 2)));
+    ASSERT_TRUE(run_until([&] { return !b.frames.empty(); }));
+    EXPECT_TRUE(std::exchange(b.frames, {})[0] == (Frame{kA, pattern(5, 1), pattern(kMiB, 2)}));
+  }
+  EXPECT_THAT(a.losses, IsEmpty());
 }
 
 TEST_P(Frames, OnTheControlLaneOvertakeBulk) {
