@@ -20,6 +20,10 @@ job_test(one_node 7 1 ${api})
 job_test(two_nodes 2 2 ${api})
 job_test(ragged_nodes 11 4 ${api})
 job_test(deep_grid 13 11 ${api} LATECOMER_ROW_NODES=3 LATECOMER_TREE_RADIX=2 LATECOMER_PIECE_BYTES=8192)
+get_target_property(net_definitions lc_net INTERFACE_COMPILE_DEFINITIONS)
+if(LATECOMER_HAS_LIBFABRIC IN_LIST net_definitions)
+  job_test(libfabric 7 3 ${api} LATECOMER_TRANSPORT=libfabric:net ASAN_OPTIONS=detect_leaks=0)
+endif()
 job_test(paths 48 16 "Late/Paths.*" LATECOMER_ROW_NODES=4 LATECOMER_TREE_RADIX=4 LATECOMER_PIECE_BYTES=32768)
 
 # Sanitizers keep freed memory, and shadow the rest.
