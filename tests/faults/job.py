@@ -136,6 +136,16 @@ class Job:
                              if word.startswith("/dev/shm/"))
         return paths
 
+    def exposed_memory(self):
+        """Anonymous shared memory whose mode would let other users in."""
+        names = set()
+        for pid in self.running():
+            with contextlib.suppress(OSError):
+                for link in Path(f"/proc/{pid}/fd").iterdir():
+                    if os.readlink(link).startswith("/memfd:") and link.stat().st_mode & 0o077:
+                        names.add(os.readlink(link))
+        return names - {"/memfd:dump (deleted)"}  # That one is the client's.
+
 
 def command_lines():
     for entry in filter(str.isdigit, os.listdir("/proc")):

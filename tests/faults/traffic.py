@@ -16,6 +16,7 @@ _ALL_PROTOCOLS = 3
 _IP_START, _PORTS_START = 14, 34
 _TCP, _UDP = 6, 17
 _BULK_PORT = 5001
+_MOST_HELD = 600
 
 
 class Intruder(Background):
@@ -79,12 +80,18 @@ class Intruder(Background):
             with socket.socket(type=socket.SOCK_DGRAM) as datagrams:
                 datagrams.sendto(garbage, (address, port))
             with contextlib.suppress(OSError):
-                connection = socket.create_connection((address, port), timeout=0.1)
-                self.connections_made += 1
-                self._held.append(connection)
-                if len(self._held) > 300:
-                    self._held.pop(0).close()
-                connection.sendall(self._random.choice([garbage, b"\xff" * 100_000, self._opening()]))
+                self._connect(address, port).sendall(
+                    self._random.choice([garbage, b"\xff" * 100_000, self._opening()]))
+                # Now and then, more silent connections than a process is willing to hold.
+                for _ in range(300 if self._random.random() < 0.05 else 0):
+                    self._connect(address, port)
+
+    def _connect(self, address, port):
+        if len(self._held) == _MOST_HELD:
+            self._held.pop(0).close()
+        self._held.append(socket.create_connection((address, port), timeout=0.1))
+        self.connections_made += 1
+        return self._held[-1]
 
     def _opening(self):
         return self._random.choice([b"", *list(self._openings.values())])

@@ -75,6 +75,7 @@ def _play(plan, job):
         try:
             started = _await_start_up(plan, job)
             named_memory = job.named_memory()
+            violations += [("private_memory", name) for name in job.exposed_memory()]
             if any(job.secret.encode() in line for _, line in command_lines()):
                 violations.append(("secret", "it was on a command line"))
             _deal_faults(plan, job, threads, plan.actions if started else [])
