@@ -16,3 +16,9 @@ add_test(NAME faults.checker
          COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/check_test.py)
 set_tests_properties(faults.checker PROPERTIES LABELS faults TIMEOUT 300 PROCESSORS 4
                                                ENVIRONMENT BUILD_FOLDER=${PROJECT_BINARY_DIR})
+
+# It fills the machine by itself, and judges deadlines.
+add_test(NAME faults.real_processes
+         COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/drive.py
+                 --build ${PROJECT_BINARY_DIR} --faults 100)
+set_tests_properties(faults.real_processes PROPERTIES LABELS faults TIMEOUT 1800 RUN_SERIAL ON)
