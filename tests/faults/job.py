@@ -120,6 +120,9 @@ class Job:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
 
+    def output(self):
+        return Path(self._output.name).read_text(errors="replace")
+
     def has_ended(self):
         return all(child.poll() is not None for child in list(self._children))
 

@@ -134,6 +134,10 @@ class Planner:
         ranks = self._ranks_on(self._nodes)
         self._add(self._kill_or_pause(sorted(self._random.sample(ranks, len(ranks) // 2))))
 
+    def whole_job_paused(self):
+        """As by Ctrl-Z, or a batch system that suspends it."""
+        self._add(Pause(self._ranks_on(self._nodes), self._log_uniform(0.5, 5)))
+
     def brief_pauses(self):
         for turn in range(3):
             self._add(Pause(self._rank_or_node(), self._log_uniform(0.05, 0.37)),
