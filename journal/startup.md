@@ -74,5 +74,11 @@ launcher is then killed with SIGKILL; and any grandchild, if the guardian is kil
   mended from our side, and is documented.
 - After a timed-out PMI barrier we still sent `finalize` at exit. `mpiexec` took that for a clean end
   and waited for the missing rank. A failed session is now dropped, which ends the job.
+- Idle callers could take every descriptor that rank 0 had. The rendezvous itself coped, by dropping
+  the oldest, but UBSan, which needs a pipe, did not; nor would a program's other threads. Strangers
+  may now hold half of the limit at most.
+- Holding Ctrl-C down kept the launcher from ever killing its ranks: it handled all waiting signals
+  before its timers, and on a busy machine they came faster than it could read /proc. It now takes
+  one signal a turn.
 - `mpiexec -disable-auto-cleanup` was expected to let survivors go on, but they died too. So did
   those under `srun -K0 --mpi=pmix`. The documentation names only what worked.

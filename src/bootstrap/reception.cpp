@@ -1,6 +1,9 @@
 #include "bootstrap/reception.hpp"
 
 #include <poll.h>
+#include <sys/resource.h>
+
+#include <algorithm>
 
 #include "base/error.hpp"
 #include "net/socket.hpp"
@@ -8,14 +11,19 @@
 namespace lc::bootstrap {
 namespace {
 
-constexpr size_t kSpareStrangers = 256;
+// Room for every guest to be on its way in at once, but never for strangers to take the
+// descriptors that the rest of the process needs.
+size_t stranger_limit(size_t expected_guests) {
+  constexpr size_t kSpare = 256;
+  rlimit open_files{};
+  ::getrlimit(RLIMIT_NOFILE, &open_files);
+  return std::clamp<size_t>(open_files.rlim_max / 2, 1, expected_guests + kSpare);
+}
 
 }  // namespace
 
 Reception::Reception(Fd listener, const net::JobKey& key, size_t expected_guests)
-    : listener_(std::move(listener)),
-      key_(key),
-      max_strangers_(expected_guests + kSpareStrangers) {}
+    : listener_(std::move(listener)), key_(key), max_strangers_(stranger_limit(expected_guests)) {}
 
 std::optional<Reception::Event> Reception::await_event(Time deadline) {
   while (true) {

@@ -65,8 +65,9 @@ class Launcher {
       handle_events(monotonic_now());
     }
     guardian_.sweep();
-    signals_.release();
     if (fates_.failures() > failures_told_) say(fmt::format("on {}: {}", host_, fates_.summary()));
+    // One more Ctrl-C should not cut the report short, but must end a wait for a stalled reader.
+    if (!relay_.finish_within(2s)) signals_.release();
     return fates_.exit_code(shutdown_.abort_code());
   }
 
@@ -122,9 +123,10 @@ class Launcher {
 
   void handle_events(Time now) {
     hub_.service();
-    while (const auto signal = signals_.take()) {
-      signal->number == SIGCHLD ? reap() : shutdown_.handle_signal(*signal, now);
-    }
+    // One at a time: passing a signal on is slow, and a stream of them must not hold up the rest.
+    const auto signal = signals_.take();
+    if (signal && signal->number != SIGCHLD) shutdown_.handle_signal(*signal, now);
+    if (signal) reap();
     pmi_.service();
     if (hub_.failure()) shutdown_.handle_rank_ended_somewhere(now);
     if (hub_.aborted()) shutdown_.handle_abort(*hub_.aborted(), now);

@@ -34,12 +34,12 @@ Fd OutputRelay::open(int stream, std::string label) {
 }
 
 void OutputRelay::start() {
-  thread_ = std::thread([this] { run(); });
+  thread_ = std::async(std::launch::async, [this] { run(); });
 }
 
-void OutputRelay::finish() {
+bool OutputRelay::finish_within(Duration patience) {
   stop_.theirs = Fd();
-  if (thread_.joinable()) thread_.join();
+  return thread_.wait_for(patience) == std::future_status::ready;
 }
 
 void OutputRelay::run() {

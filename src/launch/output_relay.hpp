@@ -1,7 +1,7 @@
 #pragma once
 
+#include <future>
 #include <string>
-#include <thread>
 #include <vector>
 
 #include "launch/process.hpp"
@@ -13,14 +13,15 @@ namespace lc::launch {
 // reader that stalls must stall the ranks' writes, but not the launcher's other duties.
 class OutputRelay {
  public:
-  ~OutputRelay() { finish(); }
+  // Waits, however long it takes, until all that has been written has been passed on.
+  ~OutputRelay() { stop_.theirs = Fd(); }
 
   // Returns the end to write to. `stream` is ours, and `label` goes before each line.
   Fd open(int stream, std::string label);
   // Nothing can be opened afterwards.
   void start();
-  // Passes on what has been written so far, and stops.
-  void finish();
+  // Passes on what has been written so far, and stops. False if that is not done in time.
+  bool finish_within(Duration patience);
 
  private:
   struct Source {
@@ -37,7 +38,7 @@ class OutputRelay {
   std::vector<Source> sources_;
   std::array<const Source*, 3> mid_line_{};  // By stream: whose unfinished line it ends with.
   Ends stop_ = open_pipe();
-  std::thread thread_;
+  std::future<void> thread_;  // Last, because its destructor waits for the thread.
 };
 
 }  // namespace lc::launch

@@ -47,6 +47,10 @@ void meet() {
 
 }  // namespace
 
+// PMIx_Init leaks a few bytes.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" LC_API const char* __lsan_default_suppressions() { return "leak:libpmix.so"; }
+
 int main(int argc, char** argv) {
   try {
     for (int left = argc > 1 ? std::stoi(argv[1]) : 1; left > 0; --left) meet();
