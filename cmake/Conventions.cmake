@@ -24,6 +24,8 @@ if(LATECOMER_WERROR)
   add_compile_options(-Werror)
 endif()
 if(LATECOMER_SANITIZE)
+  # Under a sanitizer, GCC 12 sees uninitialised values in <regex> that are not there.
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
   add_compile_options(-fsanitize=${LATECOMER_SANITIZE} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${LATECOMER_SANITIZE})
