@@ -56,7 +56,8 @@ class Comparison:
     def measure(self, case, contender, settings, arguments):
         """The case's metric; infinite if the run failed, gave a wrong result or took too long."""
         program = [self.options.build / "bin" / contender.program[0], *contender.program[1:],
-                   *arguments, "--json", *(word for each in settings for word in each.arguments)]
+                   *arguments, "--json", "--check", self.options.check,
+                   *(word for each in settings for word in each.arguments)]
         env = {name: value for each in settings for name, value in each.env.items()}
         with tempfile.TemporaryFile("w+") as out, tempfile.TemporaryFile("w+") as errors:
             try:
@@ -230,6 +231,8 @@ def parse_options():
     common.add_argument("--only", nargs="+", help="only contenders with these words in their names")
     common.add_argument("--repeats", type=int, default=3, help="[3]")
     common.add_argument("--untuned", action="store_true", help="a quick look, unfair to the peers")
+    common.add_argument("--check", choices=("due", "fit", "all"), default="fit",
+                        help="how much of its result each rank reads, as for bench [fit]")
     common.add_argument("--timeout-s", type=float, default=60, help="of one run [60]")
     common.add_argument("--json", type=Path, help="a file for every run's figures")
     parser = argparse.ArgumentParser(description=__doc__,
