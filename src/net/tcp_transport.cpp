@@ -85,7 +85,7 @@ void TcpTransport::start(JobRank self, Directory directory, const JobKey& key, i
 
 void TcpTransport::send(JobRank to, Lane lane, ByteView head, Body body) {
   LC_CHECK(to != self_);
-  LC_CHECK(lane != Lane::kExpress || body.bytes.empty());
+  if (lane == Lane::kExpress) LC_CHECK(body.bytes.empty());
   if (lane == Lane::kExpress) return express_.queue(to, head);
   if (lost_.contains(to)) {
     losses_to_report_.insert(to);

@@ -129,7 +129,7 @@ void FabricTransport::start(JobRank self, Directory directory, const JobKey& key
 
 void FabricTransport::send(JobRank to, Lane lane, ByteView head, Body body) {
   LC_CHECK(to != credentials_.self);
-  LC_CHECK(lane != Lane::kExpress || body.bytes.empty());
+  if (lane == Lane::kExpress) LC_CHECK(body.bytes.empty());
   const bool express = lane == Lane::kExpress;
   if (lost_.contains(to)) {
     if (!express) losses_to_report_.insert(to);
