@@ -26,7 +26,8 @@ Board::Board(std::span<std::byte> memory, uint32_t local_ranks, uint32_t rank_co
       local_ranks_(local_ranks),
       page_words_(page_words(rank_count)),
       self_(self) {
-  LC_CHECK(memory.size() >= bytes_for(local_ranks, rank_count) && self < local_ranks);
+  LC_CHECK(memory.size() >= bytes_for(local_ranks, rank_count));
+  LC_CHECK(self < local_ranks);
 }
 
 Board::Page Board::page(uint32_t index, uint64_t version) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <initializer_list>
 
 #include "base/hash.hpp"
@@ -12,7 +13,9 @@ class Dice {
  public:
   explicit Dice(uint64_t seed) : seed_(mix(seed)) {}
 
-  uint64_t between(uint64_t low, uint64_t high) { return low + mix(seed_++) % (high - low + 1); }
+  uint64_t between(uint64_t low, uint64_t high) {
+    return low + mix(seed_++) % std::max<uint64_t>(high - low + 1, 1);
+  }
   Duration between(Duration low, Duration high) {
     return Duration(between(low.count(), high.count()));
   }

@@ -125,14 +125,12 @@ void Process::return_calls() {
 
 // The rule by which the runtime turns the ledger and the outcome into what a call returns.
 bool Process::settle(Seq seq, History::Call& call) const {
-  if (seq <= world_.memories[node_].ledger().committed()) {
-    call.result = world_.stored_result(node_, seq);
-  } else if (!outcome_) {
-    return false;
-  } else if (seq > outcome_->last_success) {
+  const bool committed = seq <= world_.memories[node_].ledger().committed();
+  if (!committed && !outcome_) return false;
+  if (!committed && seq > outcome_->last_success) {
     call.error = {seq <= outcome_->last_in_doubt, outcome_->agreed, outcome_->last_success + 1,
                   outcome_->complaint, outcome_at_};
-  } else if (world_.is_bulk(seq)) {
+  } else if (committed || world_.is_bulk(seq)) {
     call.result = world_.stored_result(node_, seq);
   } else {
     const Seq from_end = outcome_->last_success - seq;
