@@ -81,7 +81,7 @@ def hunt(name, options):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--build", type=Path, default="build", help="with fault_sim built")
-    parser.add_argument("--seeds", type=int, default=20000)
+    parser.add_argument("--seeds", type=int, default=200000, help="how long to look")
     options = parser.parse_args()
     with ThreadPoolExecutor(4) as pool:
         sys.exit(not all(list(pool.map(lambda name: hunt(name, options), BUGS))))
