@@ -119,7 +119,7 @@ Results merge(Collectives& job, const Placement& placement, const Workload& work
 void write_record(Collectives& job, const Performance& own, std::ostream& out) {
   const size_t ranks = job.size();
   const size_t steps_at_once = ceil_div(kWordsAtOnce, ranks);
-  const Time start = latest(job, {&own.start, 1})[0];
+  const Time start(-job.combined(-own.start.count(), Combine::kMax));
   if (job.rank() == 0) out << "step,rank,arrival_us,end_us\n";
   for (size_t first = 0; first < own.ends.size(); first += steps_at_once) {
     const size_t steps = std::min(steps_at_once, own.ends.size() - first);

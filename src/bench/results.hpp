@@ -25,7 +25,8 @@ struct Results {
 Results merge(Collectives& job, const Placement& placement, const workload::Workload& workload,
               const Performance& own);
 
-// Rank 0 writes every rank's arrival and end in every step to `out`, as CSV.
+// Rank 0 writes every rank's arrival and end in every step to `out`, as CSV. Times count from
+// when the first rank began step 0, so that none is negative.
 void write_record(Collectives& job, const Performance& own, std::ostream& out);
 
 }  // namespace lc::bench

@@ -141,6 +141,8 @@ TEST_F(PlayerTest, HashesShowRanksThatRoundDifferently) {
 
 TEST_F(PlayerTest, RecordsALateRankAndTheStepThatWaitedForIt) {
   workload = {.ranks = 3, .steps = 3, .compute = 1ms, .vector_bytes = 0, .late = {{1, 2, 30ms}}};
+  // One rank is slow to leave the warm-up, so the others arrive before its first step has begun.
+  spoil(0, 1, [](const Delivery&) { std::this_thread::sleep_for(5ms); });
   options.record_file = folder / "record.csv";
   const Summary summary = play();
   EXPECT_GE(summary["mean_overrun_us"], 0);
@@ -155,7 +157,15 @@ TEST_F(PlayerTest, RecordsALateRankAndTheStepThatWaitedForIt) {
   ASSERT_EQ(ends_us.size(), 9);
   EXPECT_GE(arrivals_us[5] - ends_us[2], 31'000);
   EXPECT_GE(ends_us[3], arrivals_us[5]);
-  EXPECT_NEAR(3 * summary["mean_step_us"].get<double>(), std::ranges::max(ends_us), 0.01);
+  EXPECT_LE(3 * summary["mean_step_us"].get<double>(), std::ranges::max(ends_us) + 0.01);
+
+  const auto end_of = [&](size_t step) {
+    return std::ranges::max(std::span(&ends_us[3 * step], 3));
+  };
+  const double first_start_us = end_of(2) - 3 * summary["mean_step_us"].get<double>();
+  EXPECT_NEAR(summary["max_step_us"].get<double>(),
+              std::max({end_of(0) - first_start_us, end_of(1) - end_of(0), end_of(2) - end_of(1)}),
+              0.01);
 }
 
 TEST_F(PlayerTest, SaysOnceThatTheJobHasTheWrongSize) {
