@@ -4,7 +4,6 @@
 #include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/resource.h>
-#include <sys/syscall.h>
 
 #include <mutex>
 #include <unordered_map>
@@ -28,23 +27,6 @@ constexpr int kMaxDatagramsAtOnce = 4096;
 constexpr size_t kNewsHeaderBytes = 16;
 static_assert(kNewsHeaderBytes + recovery::max_knowledge_bytes(recovery::kMaxRanks) <=
               net::DatagramSocket::kMaxBytes);
-
-// On a crowded core the calling thread must still run on time. Since Linux 6.12 one that asks for a
-// short time slice runs sooner, which needs no privilege. A larger share does, and is not relied
-// on.
-void ask_to_run_promptly() {
-  struct {  // struct sched_attr, which the C library does not declare.
-    uint32_t size, policy;
-    uint64_t flags;
-    int32_t nice;
-    uint32_t priority;
-    uint64_t runtime_ns, deadline_ns, period_ns;
-  } attributes{};
-  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0) return;
-  attributes.runtime_ns = 100'000;
-  syscall(SYS_sched_setattr, 0, &attributes, 0);
-  setpriority(PRIO_PROCESS, gettid(), PRIO_MIN);
-}
 
 }  // namespace
 
@@ -100,7 +82,9 @@ class Watchdog::Thread : recovery::DatagramSink {
   void wake() { eventfd_write(wake_fd_.get(), 1); }
 
   void run() {
-    ask_to_run_promptly();
+    // On a crowded core this thread must still run on time. Few users may ask for that, and
+    // nothing relies on it.
+    setpriority(PRIO_PROCESS, gettid(), PRIO_MIN);
     for (;;) {
       std::unique_lock lock(mutex_);
       receive();
