@@ -132,7 +132,7 @@ void GridSchedule::handle_lull() {
   for (NodeId owner = row_nodes_.first; owner < row_nodes_.end; ++owner) {
     if (!neighbour(owner).present) tell_ahead(owner);
   }
-  divert_held();
+  if (grace_over_) divert_held();
   sums_.handle_lull();
 }
 

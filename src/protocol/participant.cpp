@@ -14,8 +14,11 @@ constexpr Duration kStall = std::chrono::milliseconds(250);
 // Gaps between messages grow with the time that they take, so a lull must also last this fraction
 // of the time that the node has been sending.
 constexpr int kLullDivisor = 8;
-// Enough for an announcement to come, even through a queue.
+// An owner is not replaced before its announcement could have come through a queue, nor while its
+// lateness is only a fraction of the operation's usual time: a stand-in would then just add
+// traffic.
 constexpr int kGraceRoundTrips = 4;
+constexpr int kGraceDivisor = 4;
 
 bool fits(const Message& message, const Operation& operation) {
   const auto is_raw_piece = [&](uint32_t piece) {
@@ -86,8 +89,9 @@ void Participant::handle_halo(Time now, Seq seq, Rank rank, HaloLists lists) {
 void Participant::handle_local(Time now, Seq seq, uint32_t piece, Addend addend) {
   Active& active = active_.at(seq);
   if (active.busy_since == kNever) {
+    const Duration usual = selector_.usual_time(active.channel.operation().bytes());
     active.busy_since = now;
-    active.grace = now + kGraceRoundTrips * patience_.get();
+    active.grace = now + std::max(kGraceRoundTrips * patience_.get(), usual / kGraceDivisor);
   }
   note_activity(now, active);
   active.schedule->handle_local(piece, std::move(addend));
@@ -166,6 +170,7 @@ void Participant::handle_timeout(Time now) {
     if (active.grace <= now) {
       active.grace = kNever;
       active.schedule->handle_grace_over();
+      note_activity(now, active);
     }
     if (active.lull <= now) {
       active.lull = kNever;

@@ -25,7 +25,7 @@ class Schedule {
   // The piece number and the size of a result's payload have been checked.
   virtual void handle_message(NodeId from, Message message) = 0;
   virtual void handle_job_done(const Job& job, Payload output) = 0;
-  // Whatever the nodes that arrived with this one sent at once has had ample time to come.
+  // A node that has not been heard from by now is late, and not just a little behind.
   virtual void handle_grace_over() {}
   // The link is idle and nothing has happened for a while: somebody must be late.
   virtual void handle_lull() {}

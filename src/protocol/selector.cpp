@@ -38,6 +38,7 @@ void Selector::observe(const Operation& operation, Shape shape, Duration exposed
   Search& search = searches_.try_emplace(size, Search{operation}).first->second;
   if (!is_typical(search, operation)) return;
   search.samples[shape].add(exposed);
+  if (shape == search.favourite) search.usual = search.samples[shape].quantile(0.5);
   notice_change(search);
   crown_winner(search);
   shapes_[size] = next_to_try(search);
@@ -117,6 +118,11 @@ Plan Selector::plan_of(const Search& search, Shape shape) const {
   return plan_operation(search.typical.call, search.typical.first, layout_, tuning_,
                         Algorithm::kLatecomer, all)
       .plan;
+}
+
+Duration Selector::usual_time(uint64_t bytes) const {
+  const auto search = searches_.find(size_class(bytes));
+  return search == searches_.end() ? Duration::zero() : search->second.usual;
 }
 
 std::vector<Selector::Trial> Selector::trials(uint64_t bytes) const {

@@ -30,6 +30,9 @@ class Selector {
   // What to plan with next.
   const Shapes& shapes() const { return shapes_; }
 
+  // How long vectors of this size have lately taken. Zero if none has been seen.
+  Duration usual_time(uint64_t bytes) const;
+
   struct Trial {
     Plan plan;
     Duration exposed;  // The median.
@@ -59,6 +62,7 @@ class Selector {
     std::optional<Duration> rested_at;  // The favourite's time when the search came to rest.
     uint32_t rested_for = 0;
     uint32_t turn = 0;
+    Duration usual{0};
   };
 
   static bool is_typical(Search& search, const Operation& operation);
