@@ -97,7 +97,7 @@ latency and a message at each end, and w is the vector's time on a link.
 
 I expected a rank 400 us late to add 400 us to the binomial tree whatever the order of calls. Overlapped and pipelined, it adds 11: the root
 spends 1.7 ms receiving ten vectors, and does the others' first. With blocking calls it adds the full 400 only to a step that all ranks start
-together and that has no halo (a test checks that); with the halo 358, and step after step 307 to 321.
+together and that has no halo (a test checks that); with the halo 358, and step after step 306 to 321.
 
 The last gap is something a baseline has and the library has not. Without agreement, ranks leave a step at different times,
 and whoever leaves late can be hidden by the next step's late rank. So a baseline can hide a receiver in a burst, while a commit waits
