@@ -122,6 +122,11 @@ std::optional<uint32_t> Site::run(const Fold& fold, std::vector<sum::Operand>& o
   const std::span<std::byte> out =
       is_result ? memory_.at(result(piece), piece_bytes(piece))
                 : memory_.at(partial(fold.position, fold.output_side()), stride_bytes_);
+  if (fold.before.ahead) {
+    const ByteView last = memory_.at(input(fold.inputs - 1, piece), piece_bytes(piece));
+    std::memcpy(out.data(), last.data(), last.size());
+    return last.size();
+  }
   const auto bytes = operation_.call.gathers() ? gather(piece, out) : reduce(fold, out, operands);
   if (bytes && is_result) memory_.slot(seq_).stored[piece].store(true, std::memory_order_release);
   return bytes;

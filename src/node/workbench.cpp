@@ -57,7 +57,9 @@ void Workbench::run(Site& site, Fold fold) {
                  site.order().piece_at(fold.position), -1, fold.inputs - fold.before.inputs,
                  *bytes});
   if (const std::optional<Fold> next = site.board().publish(fold, *bytes)) return run(site, *next);
-  if (fold.final && !membership_.single_node()) memory_.engine_host().wake_engine();
+  const bool for_engine =
+      fold.final || (site.scheduled() && fold.inputs + 1 == memory_.local_ranks());
+  if (for_engine && !membership_.single_node()) memory_.engine_host().wake_engine();
 }
 
 bool Workbench::commit(Seq last) {

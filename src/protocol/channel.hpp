@@ -29,6 +29,7 @@ class Channel {
   }
 
   void note_sent() { --unsent_; }
+  uint32_t unsent() const { return unsent_; }
   // Whether every payload has left the node.
   bool drained() const { return unsent_ == 0; }
 

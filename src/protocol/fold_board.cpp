@@ -9,16 +9,18 @@ constexpr uint64_t kSide = 1;
 constexpr uint64_t kEarlyRunning = 2;
 constexpr uint64_t kFinalDue = 4;
 constexpr uint64_t kFinished = 8;
-constexpr int kInputsShift = 4;
+constexpr uint64_t kAhead = 16;
+constexpr int kInputsShift = 5;
 constexpr int kBytesShift = 32;
 
 FoldedPiece unpack(uint64_t cell) {
   return {static_cast<uint32_t>(cell) >> kInputsShift, static_cast<uint32_t>(cell & kSide),
-          static_cast<uint32_t>(cell >> kBytesShift)};
+          static_cast<uint32_t>(cell >> kBytesShift), (cell & kAhead) != 0};
 }
 
 uint64_t pack(FoldedPiece piece) {
-  return uint64_t{piece.bytes} << kBytesShift | piece.inputs << kInputsShift | piece.side;
+  return uint64_t{piece.bytes} << kBytesShift | piece.inputs << kInputsShift | piece.side |
+         (piece.ahead ? kAhead : 0);
 }
 
 // An early fold must at least halve what is left for the final one, which bounds the passes over a
@@ -61,7 +63,7 @@ std::optional<Fold> FoldBoard::claim_early(uint32_t ready_inputs, uint32_t& scan
 }
 
 std::optional<Fold> FoldBoard::publish(const Fold& fold, uint32_t bytes) {
-  const FoldedPiece after{fold.inputs, fold.output_side(), bytes};
+  const FoldedPiece after{fold.inputs, fold.output_side(), bytes, fold.before.ahead};
   Cell& cell = cells_[fold.position];
   if (fold.final) {
     cell.store(pack(after) | kFinalDue | kFinished);
@@ -71,6 +73,15 @@ std::optional<Fold> FoldBoard::publish(const Fold& fold, uint32_t bytes) {
   uint64_t running = pack(fold.before) | kEarlyRunning;
   if (cell.compare_exchange_strong(running, pack(after))) return std::nullopt;
   return Fold{fold.position, after, local_ranks_, true};
+}
+
+std::optional<FoldedPiece> FoldBoard::take_ahead(uint32_t position) {
+  uint64_t cell = cells_[position].load();
+  const FoldedPiece piece = unpack(cell);
+  const bool all_but_one = piece.inputs > 0 && piece.inputs + 1 == local_ranks_;
+  if (!all_but_one || (cell & (kEarlyRunning | kFinalDue | kAhead))) return std::nullopt;
+  if (!cells_[position].compare_exchange_strong(cell, cell | kAhead)) return std::nullopt;
+  return piece;
 }
 
 std::optional<FoldedPiece> FoldBoard::finished(uint32_t position) const {

@@ -10,6 +10,9 @@
 //
 // Each piece has two *sides* for its partial, one to read and one to write. Nobody ever waits for a
 // claim: a final fold that finds an early one running leaves the piece to that rank to finish.
+//
+// While just one input is missing, the engine may take a piece's partial and send it *ahead*. The
+// final fold is then only a copy of that input, which follows raw: a partial would be wider.
 
 #include <atomic>
 #include <optional>
@@ -23,6 +26,7 @@ struct FoldedPiece {
   uint32_t inputs = 0;  // The partial holds the first this many. If none, there is no partial.
   uint32_t side = 0;
   uint32_t bytes = 0;
+  bool ahead = false;  // All inputs but the last have been sent ahead.
 };
 
 struct Fold {
@@ -57,6 +61,10 @@ class FoldBoard {
   std::optional<Fold> claim_early(uint32_t ready_inputs, uint32_t& scan);
   // Ends a fold that wrote `bytes`. The caller must also make the fold that this may return.
   std::optional<Fold> publish(const Fold& fold, uint32_t bytes);
+
+  // The partial of all inputs but the last, if the piece is in that state and nobody has claimed
+  // it.
+  std::optional<FoldedPiece> take_ahead(uint32_t position);
 
   // Final folds up to here have been started.
   uint32_t claimed() const { return counters_->claimed.load(); }

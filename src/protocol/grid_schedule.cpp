@@ -32,6 +32,22 @@ uint32_t GridSchedule::pieces_owned() const {
 
 void GridSchedule::handle_local(uint32_t piece, Addend addend) {
   if (!std::exchange(contributing_, true)) note_leads();
+  route(piece, std::move(addend));
+}
+
+bool GridSchedule::wants_ahead() const {
+  // Few enough that the late rank's own pieces never queue behind them for long.
+  constexpr uint32_t kMostUnsent = 4;
+  const Layout& layout = channel_.layout();
+  const uint64_t others = layout.ranks_in(row_nodes_) - layout.ranks_on(channel_.self()).size();
+  const bool behind =
+      ranks_received_ > 0 && ranks_received_ >= Delegation::kLeastLead * others * pieces_owned();
+  return adaptive_ && behind && channel_.unsent() < kMostUnsent;
+}
+
+void GridSchedule::handle_ahead(uint32_t piece, Addend addend) { route(piece, std::move(addend)); }
+
+void GridSchedule::route(uint32_t piece, Addend addend) {
   const NodeId owner = row_owner(piece);
   if (neighbour(owner).present) {
     contribute(owner, Urgency::kContribution, piece, std::move(addend));
@@ -60,16 +76,24 @@ void GridSchedule::handle_message(NodeId from, Message message) {
 
 void GridSchedule::handle_contribution(NodeId from, uint32_t piece, Addend addend) {
   const NodeId owner = row_owner(piece);
-  if (owner == channel_.self() && row_nodes_.contains(from)) {
-    neighbour(from).ranks_received += addend.ranks;
-    ranks_received_ += addend.ranks;
-    divert_if_far_ahead();
-  }
+  if (owner == channel_.self() && row_nodes_.contains(from)) note_received(from, addend);
   if (neighbour(owner).present) {
     contribute(owner, Urgency::kHandover, piece, std::move(addend));
   } else {
     accumulate(piece, std::move(addend));
   }
+}
+
+// These counts stand for how much of its sending a neighbour has done. One that sends sums ahead
+// still has a whole vector to go, so the raw piece that follows counts for all its ranks.
+void GridSchedule::note_received(NodeId from, const Addend& addend) {
+  const uint32_t all = channel_.layout().ranks_on(from).size();
+  const uint32_t ranks = addend.form == sum::Form::kRaw ? all
+                         : addend.ranks < all           ? 0
+                                                        : addend.ranks;
+  neighbour(from).ranks_received += ranks;
+  ranks_received_ += ranks;
+  divert_if_far_ahead();
 }
 
 void GridSchedule::contribute(NodeId to, Urgency urgency, uint32_t piece, Addend addend) {

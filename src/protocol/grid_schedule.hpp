@@ -5,7 +5,7 @@
 // Each node sends each piece to its row's owner. An owner sums what its realm contributes and sends
 // that to the owner of the next larger group, until the root rounds the result, which returns the
 // same way. Every piece moves as soon as it can. That much is a fixed schedule, and the "grid"
-// baseline. Two rules make it follow arrivals:
+// baseline. Three rules make it follow arrivals:
 //
 // Stand-ins. Owners announce themselves, and pieces for an owner who has not are held back. Once
 // the row is well under way, or in a lull, they go to a stand-in, chosen by hash among those
@@ -15,6 +15,10 @@
 // Delegates. A node that is late still has its whole vector to send while the results already flow.
 // It passes each result that it owns to one early neighbour, who distributes it in its stead. So
 // the late node sends one vector's worth and receives one.
+//
+// Sums ahead. A node that waits for one rank sends what the others have while its link is idle. The
+// late rank's input then follows raw, which is never wider than a partial and is often much
+// narrower.
 //
 // Nobody agrees on any of this. An addend is in one place at a time and says how many ranks it
 // stands for, so whatever path it takes, a sum is complete exactly when the ranks add up.
@@ -31,6 +35,8 @@ class GridSchedule final : public Schedule {
   GridSchedule(Channel& channel, bool adaptive);
 
   void handle_local(uint32_t piece, Addend addend) override;
+  bool wants_ahead() const override;
+  void handle_ahead(uint32_t piece, Addend addend) override;
   void handle_message(NodeId from, Message message) override;
   void handle_job_done(const Job& job, Payload output) override;
   void handle_grace_over() override;
@@ -54,6 +60,8 @@ class GridSchedule final : public Schedule {
 
   // On the way up.
   void handle_contribution(NodeId from, uint32_t piece, Addend addend);
+  void route(uint32_t piece, Addend addend);
+  void note_received(NodeId from, const Addend& addend);
   void accumulate(uint32_t piece, Addend addend);
   void pass_on_if_complete(uint32_t piece);
   void contribute(NodeId to, Urgency urgency, uint32_t piece, Addend addend);

@@ -98,6 +98,19 @@ void Participant::handle_local(Time now, Seq seq, uint32_t piece, Addend addend)
   advance(now);
 }
 
+bool Participant::wants_ahead(Seq seq) const {
+  const auto entry = active_.find(seq);
+  if (entry == active_.end()) return false;
+  const Active& active = entry->second;
+  return !active.arrived && active.schedule && active.schedule->wants_ahead();
+}
+
+void Participant::handle_ahead(Time now, Seq seq, uint32_t piece, Addend addend) {
+  Active& active = active_.at(seq);
+  note_activity(now, active);
+  active.schedule->handle_ahead(piece, std::move(addend));
+}
+
 void Participant::handle_arrival(Time now, Seq seq, Bytes partial) {
   Active& active = active_.at(seq);
   active.arrived = true;

@@ -38,6 +38,9 @@ class Participant {
   void handle_entry(Time now, Seq seq, const Operation& operation);
   void handle_halo(Time now, Seq seq, Rank rank, HaloLists lists);
   void handle_local(Time now, Seq seq, uint32_t piece, Addend addend);
+  // While this holds, the driver may pass on what FoldBoard::take_ahead gives it.
+  bool wants_ahead(Seq seq) const;
+  void handle_ahead(Time now, Seq seq, uint32_t piece, Addend addend);
   // `partial` is the local ranks' sum, for a small operation that is not scheduled.
   void handle_arrival(Time now, Seq seq, Bytes partial);
 

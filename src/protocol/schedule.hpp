@@ -22,6 +22,11 @@ class Schedule {
 
   // Inputs of this node's own ranks.
   virtual void handle_local(uint32_t piece, Addend addend) = 0;
+  // Whether this node is so late that its idle link should carry what its early ranks have.
+  virtual bool wants_ahead() const { return false; }
+  virtual void handle_ahead(uint32_t piece, Addend addend) {
+    handle_local(piece, std::move(addend));
+  }
   // The piece number and the size of a result's payload have been checked.
   virtual void handle_message(NodeId from, Message message) = 0;
   virtual void handle_job_done(const Job& job, Payload output) = 0;

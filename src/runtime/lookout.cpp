@@ -22,6 +22,7 @@ bool Lookout::poll(Time now) {
     Site& site = *workbench_.site(watch.seq);
     if (site.operation().call.kind == protocol::Kind::kHalo) news |= poll_halo(now, site, watch);
     news |= poll_arrival(now, site, watch);
+    news |= poll_ahead(now, site, watch);
     if (!site.scheduled() || !watch.arrived) continue;
     const bool unfolded = passes_through(group_.membership, site.operation());
     news |= unfolded ? poll_input(now, site, watch) : poll_folds(now, site, watch);
@@ -67,6 +68,20 @@ bool Lookout::poll_arrival(Time now, Site& site, Watch& watch) {
   return true;
 }
 
+bool Lookout::poll_ahead(Time now, Site& site, Watch& watch) {
+  const uint32_t before = watch.ahead_position;
+  while (participant_.wants_ahead(watch.seq) &&
+         watch.ahead_position < site.operation().piece_count()) {
+    const auto early = site.board().take_ahead(watch.ahead_position);
+    if (!early) break;
+    const uint32_t position = watch.ahead_position++;
+    const auto payload = arena_.view(site.partial(position, early->side), early->bytes);
+    participant_.handle_ahead(now, watch.seq, site.order().piece_at(position),
+                              {payload, sum::Form::kPartial, early->inputs});
+  }
+  return watch.ahead_position != before;
+}
+
 bool Lookout::poll_input(Time now, Site& site, Watch& watch) {
   const uint32_t before = watch.next_position;
   const std::atomic<uint32_t>& ready = group_.memory->entry(watch.seq, 0).ready_pieces;
@@ -87,9 +102,9 @@ bool Lookout::poll_folds(Time now, Site& site, Watch& watch) {
     const auto folded = over(watch) ? std::nullopt : site.board().finished(position);
     const uint32_t piece = site.order().piece_at(position);
     if (folded && site.is_source(piece)) {
+      const auto payload = arena_.view(site.partial(position, folded->side), folded->bytes);
       participant_.handle_local(now, watch.seq, piece,
-                                {arena_.view(site.partial(position, folded->side), folded->bytes),
-                                 sum::Form::kPartial, group_.memory->local_ranks()});
+                                protocol::final_addend(payload, folded->ahead, folded->inputs));
     }
     return folded.has_value();
   };

@@ -27,12 +27,14 @@ class Lookout {
     Seq seq = 0;
     uint32_t halo_entries = 0;
     bool arrived = false;
+    uint32_t ahead_position = 0;
     uint32_t next_position = 0;
     std::vector<uint32_t> folding;  // Positions below the next whose final folds still run.
   };
 
   bool poll_halo(Time now, node::Site& site, Watch& watch);
   bool poll_arrival(Time now, node::Site& site, Watch& watch);
+  bool poll_ahead(Time now, node::Site& site, Watch& watch);
   bool poll_input(Time now, node::Site& site, Watch& watch);
   bool poll_folds(Time now, node::Site& site, Watch& watch);
   bool over(const Watch& watch) const { return watch.seq <= group_.memory->ledger().committed(); }

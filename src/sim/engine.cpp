@@ -113,7 +113,17 @@ std::optional<protocol::Job> Engine::poll_job() {
   return job;
 }
 
+void Engine::send_ahead() {
+  const Seq seq = node_.workbench.opened();
+  while (participant_.wants_ahead(seq)) {
+    auto early = node_.workbench.site(seq).take_ahead();
+    if (!early) return;
+    participant().handle_ahead(world_.now(), seq, early->first, std::move(early->second));
+  }
+}
+
 void Engine::proceed() {
+  if (can_act()) send_ahead();
   if (!can_act() || start_sending() || start_receiving()) return;
   // A sum keeps the engine from the link, so it leaves them to any rank that can take them.
   if (!node_.crew.any_awake()) {

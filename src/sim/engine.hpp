@@ -80,6 +80,7 @@ class Engine final : protocol::Host {
   void handle(notice::Sent sent);
 
   bool can_act() const { return !busy_ && world_.now() >= suspended_until_; }
+  void send_ahead();
   bool start_sending();
   bool start_receiving();
   void start_work(Work work);

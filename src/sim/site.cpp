@@ -73,6 +73,12 @@ std::optional<Fold> Site::publish(const Fold& fold, Payload output) {
   return board_.publish(fold, bytes);
 }
 
+std::optional<std::pair<uint32_t, protocol::Addend>> Site::take_ahead() {
+  if (ahead_position_ == piece_count || !board_.take_ahead(ahead_position_)) return std::nullopt;
+  const uint32_t position = ahead_position_++;
+  return {{order.piece_at(position), {partials[position], sum::Form::kPartial, local_ranks_ - 1}}};
+}
+
 void Site::store_piece(uint32_t index, const Payload& payload) {
   const Sample& result = sample_of(payload);
   note_result(index, result.values, world_.values.judge(piece(index), result));

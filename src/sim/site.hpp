@@ -25,6 +25,8 @@ class Site {
   // When claim_early may have something, unless more inputs come.
   Time early_due() const { return early_due_; }
   std::optional<protocol::Fold> publish(const protocol::Fold& fold, protocol::Payload output);
+  // The next piece whose early sum can be sent ahead.
+  std::optional<std::pair<uint32_t, protocol::Addend>> take_ahead();
   bool all_folded() const { return board_.all_finished(); }
 
   void store_piece(uint32_t index, const protocol::Payload& payload);
@@ -61,6 +63,7 @@ class Site {
   uint32_t ready_pieces_ = 0;    // In every input.
   uint32_t ready_inputs_ = 0;    // Whole.
   Duration fold_patience_;
+  uint32_t ahead_position_ = 0;
   uint32_t early_scan_ = 0;
   Time early_due_ = kNever;
 

@@ -72,6 +72,11 @@ Work Workbench::prepare(Site& site, const Fold& fold) {
   Work work{site.seq, site.order.piece_at(fold.position), fold};
   work.start = world_.now();
   if (site.role == Role::kHalo) return work;
+  if (fold.before.ahead) {
+    work.output = world_.values.input(site.piece(work.piece), site.entered.back());
+    work.effort = world_.costs.copy(work.output->bytes);
+    return work;
+  }
   const Addend before{site.partials[fold.position], Form::kPartial, fold.before.inputs};
   combine(work, {&before, before.ranks > 0 ? 1U : 0U},
           std::span(site.entered).subspan(before.ranks, fold.inputs - before.ranks),
@@ -114,7 +119,7 @@ std::optional<Work> Workbench::publish(Work work) {
   const Fold& fold = std::get<Fold>(work.what);
   Site& open = site(work.seq);
   if (const auto next = open.publish(fold, std::move(work.output))) return prepare(open, *next);
-  if (fold.final) pass_on(open, fold.position);
+  if (fold.final) pass_on(open, fold);
   return std::nullopt;
 }
 
@@ -125,7 +130,8 @@ void Workbench::record(const Work& work, int64_t rank) {
   world_.recorder->note_work(work.seq, what, node_, rank, work.piece, work.start, world_.now());
 }
 
-void Workbench::pass_on(Site& site, uint32_t position) {
+void Workbench::pass_on(Site& site, const Fold& fold) {
+  const uint32_t position = fold.position;
   const uint32_t piece = site.order.piece_at(position);
   protocol::Payload total = std::move(site.partials[position]);
   if (!engine_) {
@@ -133,8 +139,8 @@ void Workbench::pass_on(Site& site, uint32_t position) {
     ledger_.record_result(site.seq, total && !site.scheduled ? sample_of(total).values : Bytes());
     commit_alone();
   } else if (site.scheduled) {
-    const uint32_t ranks = site.entered.size();
-    engine_->notify(notice::Local{site.seq, piece, {std::move(total), Form::kPartial, ranks}});
+    engine_->notify(notice::Local{site.seq, piece,
+                                  final_addend(std::move(total), fold.before.ahead, fold.inputs)});
   } else {
     engine_->notify(notice::Arrival{site.seq, total ? sample_of(total).values : Bytes()});
   }

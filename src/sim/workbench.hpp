@@ -31,6 +31,7 @@ class Workbench {
 
   Site& site(Seq seq) { return *sites_[seq - sites_.front()->seq]; }
   bool is_open(Seq seq) const { return seq <= opened_; }
+  Seq opened() const { return opened_; }
   Seq committed() const { return committed_; }
 
   // These three are a rank's part in an operation. The first returns its ticket.
@@ -59,7 +60,7 @@ class Workbench {
   Work prepare(protocol::Job job);
   void combine(Work& work, std::span<const protocol::Addend> addends, std::span<const Rank> ranks,
                sum::Form form);
-  void pass_on(Site& site, uint32_t position);
+  void pass_on(Site& site, const protocol::Fold& fold);
   void commit_alone();
 
   World& world_;

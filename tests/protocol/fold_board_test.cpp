@@ -27,6 +27,21 @@ TEST_F(EightRanks, TheLateInputMeetsAFinishedSum) {
   EXPECT_FALSE(board_.claim_final(1)) << "the second piece is not there yet";
 }
 
+TEST_F(EightRanks, OnlyTheSumOfAllButOneGoesAheadAndOnlyOnce) {
+  board_.publish(board_.claim_early(6, scan_).value(), 100);
+  EXPECT_FALSE(board_.take_ahead(0));
+  scan_ = 0;
+  const Fold early = board_.claim_early(7, scan_).value();
+  EXPECT_FALSE(board_.take_ahead(0));
+  board_.publish(early, 110);
+  const FoldedPiece sent = board_.take_ahead(0).value();
+  EXPECT_FALSE(board_.take_ahead(0));
+  const Fold last = board_.claim_final(2).value();
+  EXPECT_TRUE(last.before.ahead);
+  EXPECT_NE(last.output_side(), sent.side);
+  EXPECT_FALSE(board_.claim_final(2)->before.ahead);
+}
+
 TEST_F(EightRanks, AFinalFoldIsLeftToTheRankThatHoldsThePiece) {
   const Fold early = board_.claim_early(7, scan_).value();
   const Fold other = board_.claim_final(2).value();

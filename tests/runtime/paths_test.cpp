@@ -42,6 +42,7 @@ class Paths : public Job, public ::testing::WithParamInterface<Lateness> {
       const auto [first, ranks] = GetParam();
       if (rank >= first && rank < first + ranks) std::this_thread::sleep_for(1500ms);
       traced.allreduce(data, data);
+      EXPECT_TRUE(data == total_of(size, count));
     }
     comm.barrier();
     if (rank != 0) return false;
@@ -114,6 +115,10 @@ TEST_P(Paths, ALateVectorIsSentOnceAndTheResultReceivedOnce) {
       kPieces - kRooted);
   EXPECT_EQ(count_on_late_node("received_result") + count_on_late_node("received_result_delegated"),
             kPieces - kRooted);
+  if (GetParam().ranks == 1) {
+    const auto raw = [&](auto& event) { return on_late_node(event) && event.ranks == 1; };
+    EXPECT_EQ(count("sent_contribution", raw), kPieces - kOwned) << "the early ranks went ahead";
+  }
   EXPECT_EQ(count_on_late_node("sent_result_delegated"), kOwned);
   EXPECT_EQ(count_on_late_node("sent_result"), 0) << "no fan-out is left for it";
 }
