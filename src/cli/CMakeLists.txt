@@ -2,6 +2,7 @@ find_package(CLI11 REQUIRED)
 
 add_executable(latecomer_cli
   bench_command.cpp
+  calibrate_command.cpp
   main.cpp
   run_command.cpp
   settings_command.cpp
@@ -16,6 +17,7 @@ target_link_libraries(latecomer_cli PRIVATE
   CLI11::CLI11
   lc_base
   lc_bench_library
+  lc_calibrate
   lc_launch
   lc_sim
   lc_workload

@@ -12,6 +12,7 @@ void add_run_command(CLI::App& app, std::span<char*> argv);
 void add_settings_command(CLI::App& app);
 void add_sim_command(CLI::App& app);
 void add_bench_command(CLI::App& app);
+void add_calibrate_command(CLI::App& app);
 void add_sweep_command(CLI::App& app);
 void add_workload_command(CLI::App& app);
 

@@ -11,6 +11,7 @@ int main(int argc, char** argv) {
   lc::cli::add_settings_command(app);
   lc::cli::add_sim_command(app);
   lc::cli::add_bench_command(app);
+  lc::cli::add_calibrate_command(app);
   lc::cli::add_sweep_command(app);
   lc::cli::add_workload_command(app);
 

@@ -1,0 +1,114 @@
+#include "calibrate/calibrate.hpp"
+
+#include <fmt/format.h>
+
+#include "base/error.hpp"
+#include "calibrate/host_probes.hpp"
+#include "calibrate/network_probes.hpp"
+#include "runtime/crowding.hpp"
+
+namespace lc::calibrate {
+namespace {
+
+// Times are in nanoseconds, and rates in bytes a nanosecond.
+struct Host {
+  int cores;
+  double core_copy;
+  double all_cores_copy;
+  double handoff;
+  double wake;
+};
+
+struct Network {
+  SmallMessages small;
+  Stream stream;
+  double congested_round_trip;
+};
+
+// Where pings never waited, a port still holds a few packets.
+constexpr double kLeastBufferBytes = 64 * kKiB;
+
+// The cores that the node's ranks are bound to, which are all that the library will use.
+std::vector<int> cpus_in(const cpu_set_t& set) {
+  std::vector<int> cpus;
+  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &set)) cpus.push_back(cpu);
+  }
+  return cpus;
+}
+
+// All nodes do the same at once, in case they share a machine's memory.
+Host measure_host(Party& party, Duration length) {
+  const runtime::Crowding crowding = runtime::Crowding::of(party.roster());
+  ::sched_setaffinity(0, sizeof(cpu_set_t), &crowding.node_cpus);  // As an engine does.
+  const std::vector<int> cpus = cpus_in(crowding.node_cpus);
+  return {static_cast<int>(party.median(crowding.node_cores)),
+          party.median(time_copying(std::span(cpus).first(1), length / 4)),
+          party.median(time_copying(cpus, length / 4)),
+          party.median(time_handoff(cpus, length / 4)),
+          party.median(time_waking(cpus, length / 4))};
+}
+
+Network measure_network(Party& party, Duration length) {
+  const SmallMessages small = time_small_messages(party, length / 4);
+  time_stream(party, length / 8);  // Connects, and lets windows and buffers grow.
+  return {small, time_stream(party, length * 3 / 8), time_congested_round_trip(party, length / 4)};
+}
+
+std::string fabric_table(const Network& network) {
+  const auto& [small, stream, congested_round_trip] = network;
+  const double queued = congested_round_trip - 2 * (small.latency + 2 * small.cpu);
+  return fmt::format(
+      "[fabric]  # taken for one switch\n"
+      "link_gbit = {:.4g}  # of payload, with every link loaded both ways\n"
+      "header_bytes = 0  # they are in that rate\n"
+      "same_leaf_latency_us = {:.3f}\n"
+      "jitter_us = {:.3f}\n"
+      "port_buffer_bytes = {:.0f}  # what an incast put in front of a ping\n",
+      8 * stream.bytes_per_ns, small.latency / 1e3, small.jitter / 1e3,
+      std::max(queued * stream.bytes_per_ns, kLeastBufferBytes));
+}
+
+std::string host_table(const Host& host, const Network& network) {
+  // The stream has shown that the memory can feed the link. The margin outlasts rounding.
+  const double memory = 2 * std::max(host.all_cores_copy, 1.01 * network.stream.bytes_per_ns);
+  return fmt::format(
+      "[host]\n"
+      "cores = {}\n"
+      "core_copy_gbyte = {:.3f}\n"
+      "node_memory_gbyte = {:.3f}\n"
+      "message_cpu_us = {:.3f}\n"
+      "byte_cpu_ns = {:.4f}\n"
+      "shared_memory_latency_us = {:.3f}\n"
+      "wake_us = {:.3f}\n",
+      host.cores, host.core_copy, memory, network.small.cpu / 1e3, network.stream.byte_cpu_ns,
+      host.handoff / 1e3, host.wake / 1e3);
+}
+
+std::string machine_file(const Party& party, const Host& host, const Network& network) {
+  return fmt::format(
+      "# Measured by `latecomer calibrate`. Each figure is the median over the nodes.\n"
+      "[cluster]\nnodes = {}\nranks_per_node = {}\n\n{}\n{}",
+      party.nodes(), std::ranges::count(party.roster().node_of, 0), fabric_table(network),
+      host_table(host, network));
+}
+
+}  // namespace
+
+std::optional<std::string> calibrate(Duration length) {
+  Party party;
+  if (party.nodes() < 2) {
+    throw Error(LC_ERR_ARGUMENT, "a network cannot be measured on one node: run this as a job on "
+                                 "two or more");
+  }
+  std::optional<std::string> text;
+  if (party.speaks()) {
+    const Host host = measure_host(party, length / 4);
+    const Network network = measure_network(party, length * 3 / 4);
+    if (party.node() == 0) text = machine_file(party, host, network);
+  }
+  party.leave();
+  return text;
+}
+
+}  // namespace lc::calibrate

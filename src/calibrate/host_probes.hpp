@@ -1,0 +1,20 @@
+#pragma once
+
+// Microbenchmarks within a node. Each runs for about `length`, in threads bound to the given cores.
+
+#include <span>
+
+#include "base/types.hpp"
+
+namespace lc::calibrate {
+
+// What memcpy moves in a nanosecond out of cache, on all these cores together.
+double time_copying(std::span<const int> cpus, Duration length);
+
+// Nanoseconds until a spinning thread sees another's store, between the first core and the last.
+double time_handoff(std::span<const int> cpus, Duration length);
+
+// The same, if the thread has gone to sleep as a waiting rank does.
+double time_waking(std::span<const int> cpus, Duration length);
+
+}  // namespace lc::calibrate

@@ -1,0 +1,33 @@
+#pragma once
+
+// Microbenchmarks between nodes. Each is collective over the party's speakers, runs for about
+// `length` whatever the network's speed, and gives all of them the median of what they saw.
+
+#include "calibrate/party.hpp"
+
+namespace lc::calibrate {
+
+// In nanoseconds.
+struct SmallMessages {
+  double cpu;      // At each end.
+  double latency;  // One way, without the cores' time.
+  double jitter;   // The mean of an exponential delay on top of it.
+};
+
+// The first half of the nodes play ping-pong with the second, and nobody sleeps.
+SmallMessages time_small_messages(Party& party, Duration length);
+
+struct Stream {
+  double bytes_per_ns;  // Of payload.
+  double byte_cpu_ns;   // At each end.
+};
+
+// Every node sends to the next all that it can, so each link is loaded both ways, as by a
+// collective.
+Stream time_stream(Party& party, Duration length);
+
+// A few nodes send to the first all that they can, while it pings one of them. Returns how long its
+// slower pings took, in nanoseconds.
+double time_congested_round_trip(Party& party, Duration length);
+
+}  // namespace lc::calibrate

@@ -1,0 +1,38 @@
+#include <fstream>
+#include <iostream>
+
+#include "base/error.hpp"
+#include "calibrate/calibrate.hpp"
+#include "cli/commands.hpp"
+
+namespace lc::cli {
+namespace {
+
+struct CalibrateOptions {
+  std::string out;
+  double seconds = 6;
+};
+
+void run(const CalibrateOptions& options) {
+  const std::optional<std::string> text =
+      calibrate::calibrate(duration_cast<Duration>(std::chrono::duration<double>(options.seconds)));
+  if (!text) return;
+  std::cout << *text << std::flush;
+  if (!options.out.empty() && !(std::ofstream(options.out) << *text << std::flush)) {
+    throw_errno(LC_ERR_RESOURCE, "write " + options.out);
+  }
+}
+
+}  // namespace
+
+void add_calibrate_command(CLI::App& app) {
+  auto options = std::make_shared<CalibrateOptions>();
+  CLI::App& command = *app.add_subcommand(
+      "calibrate", "Measure a job's machines for the simulator, as the program of every rank");
+  command.add_option("-o,--out", options->out, "Where rank 0 writes the machine file it prints");
+  command.add_option("--seconds", options->seconds, "For all the measurements together [6]")
+      ->check(CLI::Range(0.1, 60.0).description(""));
+  command.callback([options] { run(*options); });
+}
+
+}  // namespace lc::cli
