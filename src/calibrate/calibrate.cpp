@@ -98,8 +98,9 @@ std::string machine_file(const Party& party, const Host& host, const Network& ne
 std::optional<std::string> calibrate(Duration length) {
   Party party;
   if (party.nodes() < 2) {
-    throw Error(LC_ERR_ARGUMENT, "a network cannot be measured on one node: run this as a job on "
-                                 "two or more");
+    throw Error(LC_ERR_ARGUMENT,
+                "a network cannot be measured on one node: run this as a job on "
+                "two or more");
   }
   std::optional<std::string> text;
   if (party.speaks()) {

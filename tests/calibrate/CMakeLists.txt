@@ -1,0 +1,1 @@
+lc_program_tests(calibrate calibrate_test.py Calibrate ShapedLinks)

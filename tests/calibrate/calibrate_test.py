@@ -1,0 +1,75 @@
+"""`latecomer calibrate` on real ranks, and the validation script that builds on it."""
+
+import json
+import sys
+import tomllib
+import unittest
+from pathlib import Path
+
+from programs import LATECOMER, ProgramTest, run, run_job
+
+ROOT = Path(__file__).resolve().parents[2]
+sys.path.insert(0, str(ROOT / "scripts"))
+
+import netlab  # noqa: E402
+
+CALIBRATE = (LATECOMER, "calibrate", "--seconds", 0.5)
+
+
+class Calibrate(ProgramTest):
+    def test_writes_a_machine_file_that_the_simulator_takes(self):
+        path = self.scratch / "machine.toml"
+        printed = self.output_of(run_job(6, 3, *CALIBRATE, "-o", path))
+        self.assertEqual(printed, path.read_text())
+        machine = tomllib.loads(printed)
+        self.assertEqual(machine["cluster"], {"nodes": 3, "ranks_per_node": 2})
+        for key, figure in machine["host"].items():
+            self.assertGreater(figure, 0, key)
+        workload = self.workload("one-late", "--ranks", 6, "--ranks-per-node", 2, "--steps", 2)
+        summary = self.summary_of(run(LATECOMER, "sim", workload, "--machine", path, "--json"))
+        self.assertEqual(summary["wrong"], 0)
+
+    def test_counts_only_the_cores_that_the_job_may_use(self):
+        one_core = Path("/proc/self/status").read_text().split("Cpus_allowed_list:")[1]
+        one_core = one_core.split()[0].replace("-", ",").split(",")[0]
+        printed = self.output_of(run("taskset", "-c", one_core, LATECOMER, "run", "-n", 4,
+                                     "--emulate-nodes", 2, "--", *CALIBRATE))
+        self.assertEqual(tomllib.loads(printed)["host"]["cores"], 1)
+
+    def test_refuses_a_job_on_one_node(self):
+        finished = run(*CALIBRATE)
+        self.assertEqual(finished.returncode, 1)
+        self.assertIn("two or more", finished.stderr)
+
+    def test_prints_the_figures_even_if_it_cannot_write_them(self):
+        finished = run_job(2, 2, *CALIBRATE, "-o", self.scratch / "missing/machine.toml")
+        self.assertNotEqual(finished.returncode, 0)
+        self.assertIn("cannot write", finished.stderr)
+        self.assertIn("link_gbit", finished.stdout)
+
+
+class ShapedLinks(ProgramTest):
+    def setUp(self):
+        super().setUp()
+        if reason := netlab.why_unavailable():
+            self.skipTest(reason)
+
+    def test_finds_the_rate_of_the_links_and_predicts_a_run_from_it(self):
+        def validate(verb, *options):
+            return self.output_of(run(ROOT / "benchmarks/validation/validate.py", verb, self.scratch,
+                                      "--latecomer", LATECOMER, *options))
+
+        validate("measure", "--nodes", 2, "-n", 1, "--mbit", 200, "--steps", 2, "--warmup", 1,
+                 "--rounds", 1, "--workloads", "calm", "--schedules", "grid")
+        # A busy machine can slow the links, but not speed them up.
+        gbit = tomllib.loads((self.scratch / "machine.toml").read_text())["fabric"]["link_gbit"]
+        self.assertTrue(0.02 < gbit < 0.22, gbit)
+        [real_us] = json.loads((self.scratch / "measured.json").read_text())["exposed_us"]["calm"]["grid"]
+        row = next(line for line in validate("predict").splitlines() if "calm" in line).split("|")
+        self.assertAlmostEqual(float(row[3]), real_us / 1e3, delta=0.06)
+        wire_ms = (4 << 20) * 8 / gbit / 1e6
+        self.assertTrue(wire_ms < float(row[4]) < 2 * wire_ms, row)
+
+
+if __name__ == "__main__":
+    unittest.main()
