@@ -28,6 +28,7 @@ add_subdirectory(src/calibrate)
 add_subdirectory(src/cli)
 add_subdirectory(benchmarks/kernels)
 add_subdirectory(benchmarks/peers)
+add_subdirectory(benchmarks/validation)
 add_subdirectory(examples)
 
 if(LATECOMER_TESTS)
