@@ -23,7 +23,7 @@ bool only_suspects_absent(const Knowledge& known, uint32_t rank_count) {
 
 bool Coordinator::step(Knowledge& known, bool may_start_ballot, Time now) {
   const Overlay overlay = member_.overlay();
-  if (!roll_opened_at_ && overlay.is_majority(known.awake)) roll_opened_at_ = now;
+  if (!last_call_at_ && known.urgent && overlay.is_majority(known.awake)) last_call_at_ = now;
   if (!ready(known, now)) return false;
 
   const bool own_ballot = known.ballot != 0 && owner_of(known.ballot) == member_.self;
@@ -38,15 +38,15 @@ bool Coordinator::step(Knowledge& known, bool may_start_ballot, Time now) {
 }
 
 void Coordinator::restart_timers() {
-  roll_opened_at_.reset();
+  last_call_at_.reset();
   awaited_ballot_.reset();
 }
 
 bool Coordinator::ready(const Knowledge& known, Time now) const {
   if (known.proposed != 0) return true;
-  if (!roll_opened_at_ || !known.safe_last_success()) return false;
+  if (!member_.overlay().is_majority(known.awake) || !known.safe_last_success()) return false;
   return !needs_roll_call(known) || only_suspects_absent(known, member_.layout->rank_count()) ||
-         now - *roll_opened_at_ >= (known.urgent ? timing_.urgent_roll_call : timing_.roll_call);
+         now - last_call_at_.value_or(now) >= timing_.roll_call;
 }
 
 // Promises and acceptances reach everyone, so a new ballot helps only when the owner of the last

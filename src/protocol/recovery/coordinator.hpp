@@ -28,7 +28,7 @@ class Coordinator {
 
   const Membership& member_;
   const Timing& timing_;
-  std::optional<Time> roll_opened_at_;
+  std::optional<Time> last_call_at_;  // Of the roll.
   std::optional<Ballot> awaited_ballot_;
   Time awaited_since_{};
 };

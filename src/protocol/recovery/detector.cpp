@@ -7,6 +7,7 @@ void Detector::handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time n
   if (heartbeat.serial <= peer.serial) return;
   peer.serial = heartbeat.serial;
   peer.heard_at = now;
+  if (!heartbeat.comms.empty()) peer.watched_back_at = now;
   if (heartbeat.wants_reply) send_heartbeat(from);
 }
 
@@ -42,7 +43,9 @@ Time Detector::finish_round(Time now) {
         now - state.sent_at >= (overdue ? timing_.probe / 2 : timing_.heartbeat * 3 / 4);
     std::vector<CommId> comms = std::exchange(state.comms, {});
     if (due && (overdue || state.contact != Contact::kSharedMemory)) {
-      send_heartbeat(peer, std::move(comms), overdue || state.contact == Contact::kProbes);
+      const bool one_sided =
+          state.contact == Contact::kProbes || now - state.watched_back_at >= timing_.overdue;
+      send_heartbeat(peer, std::move(comms), overdue || one_sided);
       state.sent_at = now;
     }
     if (overdue && silence < timing_.silence) {

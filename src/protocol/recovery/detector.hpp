@@ -36,6 +36,7 @@ class Detector {
     std::optional<Time> heard_at;
     uint64_t serial = 0;
     Time sent_at = -kNever / 2;
+    Time watched_back_at = -kNever / 2;  // When it last sent a heartbeat unasked.
     Time expected_since{};
     uint64_t expected_in_round = 0;
     Contact contact = Contact::kSharedMemory;  // The most demanding one of that round.

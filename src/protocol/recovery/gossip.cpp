@@ -10,17 +10,18 @@ constexpr uint32_t kMaxUnanswered = 4;
 // Were every node isolated, the committee would get about this many datagrams in each interval.
 constexpr uint32_t kCommitteeBudget = 1024;
 
-auto* find_link(auto& links, NodeId node) {
-  const auto found = std::ranges::find_if(links, [&](auto& link) { return link.node == node; });
-  return found == links.end() ? nullptr : &*found;
-}
-
 }  // namespace
 
 Gossip::Gossip(const Membership& member, const Timing& timing)
-    : member_(member), committee_turn_(member.node()) {
-  for (const NodeId node : member.overlay().links(member.node())) {
-    links_.push_back({node, static_cast<uint16_t>(mix(member.self, node))});
+    : member_(member), far_crawl_gap_(300 * timing.unit), committee_turn_(member.node()) {
+  const Overlay overlay = member.overlay();
+  const auto link_to = [&](NodeId node) {
+    return Link{node, static_cast<uint16_t>(mix(member.self, node))};
+  };
+  for (const NodeId node : overlay.links(member.node())) links_.push_back(link_to(node));
+  for (uint32_t seat = 0; seat < overlay.seat_count(); ++seat) {
+    const NodeId node = overlay.node_at(seat);
+    if (node != member.node() && !is_linked(node)) far_seats_.push_back(link_to(node));
   }
   const auto count = static_cast<int>(links_.size());
   news_gap_ = timing.unit * count / 2;
@@ -28,17 +29,27 @@ Gossip::Gossip(const Membership& member, const Timing& timing)
   crawl_gap_ = timing.unit * std::max(8 * count, 20);
 }
 
-bool Gossip::is_linked(NodeId node) const { return find_link(links_, node) != nullptr; }
+bool Gossip::is_linked(NodeId node) const {
+  return std::ranges::find(links_, node, &Link::node) != links_.end();
+}
+
+Gossip::Link* Gossip::find(NodeId node) {
+  for (std::vector<Link>* links : {&links_, &far_seats_}) {
+    const auto found = std::ranges::find(*links, node, &Link::node);
+    if (found != links->end()) return &*found;
+  }
+  return nullptr;
+}
 
 void Gossip::heard(Rank rank, bool unasked) {
-  Link* link = find_link(links_, member_.layout->node_of(rank));
+  Link* link = find(member_.layout->node_of(rank));
   if (link == nullptr) return;
   if (unasked || !link->contact) link->contact = rank;
   link->unanswered = 0;
 }
 
 void Gossip::declined(Rank rank) {
-  Link* link = find_link(links_, member_.layout->node_of(rank));
+  Link* link = find(member_.layout->node_of(rank));
   if (link == nullptr) return;
   if (link->contact == rank) link->contact.reset();
   link->declined = true;
@@ -57,14 +68,13 @@ Time Gossip::collect_due(uint64_t version, bool isolated, Time now, std::vector<
   Time next = kNever;
   for (Link& link : links_) {
     if (due_at(link, version) <= now) {
-      address(link, due);
-      link.sent_at = now;
+      address(link, now, due);
       link.sent_version = version;
     }
     next = std::min(next, due_at(link, version));
   }
-  if (isolated && committee_due_at_ <= now) {
-    address_committee(due);
+  if (committee_due_at_ <= now) {
+    address_committee(isolated, now, due);
     committee_due_at_ = now + repeat_gap_;
   }
   return next;
@@ -76,7 +86,8 @@ Time Gossip::due_at(const Link& link, uint64_t version) const {
   return *link.sent_at + (link.sent_version != version ? news_gap_ : repeat_gap_);
 }
 
-void Gossip::address(Link& link, std::vector<Rank>& due) const {
+void Gossip::address(Link& link, Time now, std::vector<Rank>& due) const {
+  link.sent_at = now;
   const std::span<const Rank> ranks = member_.layout->ranks_on(link.node);
   if (++link.unanswered > kMaxUnanswered) link.contact.reset();
   if (link.contact) {
@@ -91,15 +102,15 @@ void Gossip::address(Link& link, std::vector<Rank>& due) const {
   }
 }
 
-void Gossip::address_committee(std::vector<Rank>& due) {
-  const Overlay overlay = member_.overlay();
-  const uint32_t count = ceil_div(kCommitteeBudget, member_.layout->node_count());
-  for (uint32_t i = 0; i < std::min(count, overlay.seat_count()); ++i) {
-    const uint32_t turn = committee_turn_++;
-    const NodeId node = overlay.node_at(turn % overlay.seat_count());
-    if (node == member_.node() || is_linked(node)) continue;
-    const std::span<const Rank> ranks = member_.layout->ranks_on(node);
-    due.push_back(ranks[turn / overlay.seat_count() % ranks.size()]);
+// A seat that has ended this node's isolation may be its only way of being heard, so one is kept.
+void Gossip::address_committee(bool isolated, Time now, std::vector<Rank>& due) {
+  uint32_t allowance = isolated ? ceil_div(kCommitteeBudget, member_.layout->node_count()) : 1;
+  for (size_t i = 0; i < far_seats_.size() && allowance > 0; ++i) {
+    Link& seat = far_seats_[committee_turn_++ % far_seats_.size()];
+    if (!isolated && !seat.contact) continue;
+    if (seat.unanswered >= kMaxUnanswered && now - *seat.sent_at < far_crawl_gap_) continue;
+    address(seat, now, due);
+    --allowance;
   }
 }
 

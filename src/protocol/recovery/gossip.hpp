@@ -40,14 +40,17 @@ class Gossip {
   };
 
   Time due_at(const Link& link, uint64_t version) const;
-  void address(Link& link, std::vector<Rank>& due) const;
-  void address_committee(std::vector<Rank>& due);
+  void address(Link& link, Time now, std::vector<Rank>& due) const;
+  Link* find(NodeId node);
+  void address_committee(bool isolated, Time now, std::vector<Rank>& due);
 
   const Membership& member_;
-  std::vector<Link> links_;  // Ascending.
+  std::vector<Link> links_;
+  std::vector<Link> far_seats_;  // The committee nodes that are not linked to this one.
   Duration news_gap_;
   Duration repeat_gap_;
   Duration crawl_gap_;
+  Duration far_crawl_gap_;
   Time committee_due_at_{0};
   uint32_t committee_turn_;
 };

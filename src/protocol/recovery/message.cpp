@@ -6,8 +6,8 @@ namespace {
 
 enum class Kind : uint8_t { kHeartbeat, kNews, kArchivedNews, kShrug };
 
-Bytes header(Kind kind, bool wants_reply) {
-  return {static_cast<std::byte>(kind), static_cast<std::byte>(wants_reply)};
+Bytes header(Kind kind, bool flag) {
+  return {static_cast<std::byte>(kind), static_cast<std::byte>(flag)};
 }
 
 }  // namespace
@@ -21,7 +21,7 @@ Bytes encode(const Heartbeat& heartbeat) {
 }
 
 Bytes encode(const Shrug& shrug) {
-  Bytes datagram = header(Kind::kShrug, false);
+  Bytes datagram = header(Kind::kShrug, shrug.kept);
   WireWriter(datagram).put(shrug.comm);
   return datagram;
 }
@@ -44,21 +44,21 @@ Bytes encode_news(bool wants_reply, bool archived, CommId comm, ByteView encoded
 std::optional<Message> decode_message(ByteView datagram) {
   WireReader in(datagram);
   const auto kind = in.get<Kind>();
-  const bool wants_reply = in.get<uint8_t>() != 0;
+  const bool flag = in.get<uint8_t>() != 0;
   if (kind == Kind::kHeartbeat) {
-    Heartbeat heartbeat{wants_reply, in.get<uint64_t>()};
+    Heartbeat heartbeat{flag, in.get<uint64_t>()};
     while (in.ok() && !in.finished() && heartbeat.comms.size() < Heartbeat::kMaxComms) {
       heartbeat.comms.push_back(in.get<CommId>());
     }
     return in.finished() ? std::optional<Message>(std::move(heartbeat)) : std::nullopt;
   }
   const auto comm = in.get<CommId>();
-  if (kind == Kind::kShrug && in.finished()) return Shrug{comm};
+  if (kind == Kind::kShrug && in.finished()) return Shrug{comm, flag};
   const bool archived = kind == Kind::kArchivedNews;
   if ((kind != Kind::kNews && !archived) || !in.ok()) return std::nullopt;
   std::optional<Knowledge> knowledge = Knowledge::decode(in.rest());
   if (!knowledge) return std::nullopt;
-  return News{wants_reply, archived, comm, std::move(*knowledge)};
+  return News{flag, archived, comm, std::move(*knowledge)};
 }
 
 }  // namespace lc::protocol::recovery

@@ -33,6 +33,7 @@ struct News {
 // The reply to News of a communicator that this process has not joined yet, or has forgotten.
 struct Shrug {
   CommId comm = 0;
+  bool kept = false;  // The news was a last word, and will be read on joining.
 
   bool operator==(const Shrug&) const = default;
 };

@@ -91,6 +91,7 @@ Time Recovery::advance(Time now) {
   if (member_.ledger->committed() > known_.committed) {
     learn(known_.merge(read_commits(*member_.ledger)));
   }
+  if (now - started_at_ >= timing_.silence) learn(!std::exchange(known_.urgent, true));
   if (!gave_up_) hold_or_watch_lease(now);
   do {
     pool_with_node();
@@ -199,7 +200,7 @@ Time Recovery::speak(Time now) {
   }
   const Duration age = now - started_at_;
   const bool isolated = member_.overlay().is_majority(known_.awake)
-                            ? give_up_at() - now < timing_.urgent_roll_call
+                            ? give_up_at() - now < timing_.roll_call
                             : age >= timing_.isolation;
   const Time next = gossip_.collect_due(version_, isolated, now, due);
   send(due, true);
@@ -213,8 +214,7 @@ void Recovery::send(std::span<const Rank> ranks, bool wants_reply) {
 }
 
 Time Recovery::give_up_at() const {
-  return std::min(started_at_ + timing_.give_up,
-                  urgent_at_ ? *urgent_at_ + timing_.urgent_give_up : kNever);
+  return urgent_at_.value_or(started_at_ + timing_.silence) + timing_.give_up;
 }
 
 }  // namespace lc::protocol::recovery

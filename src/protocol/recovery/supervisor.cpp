@@ -45,7 +45,7 @@ void Supervisor::raise(CommId comm, Complaint complaint, Time real_now) {
 }
 
 bool Supervisor::leave(CommId comm, Time real_now) {
-  set_time(real_now);
+  const Time now = set_time(real_now);
   const auto found = watched_.find(comm);
   if (found == watched_.end()) return false;
   Watched& watched = found->second;
@@ -58,15 +58,20 @@ bool Supervisor::leave(CommId comm, Time real_now) {
     if (watched.recovery) last_word.merge(watched.recovery->known());
     archive_.keep(comm, last_word);
     for (const Rank partner : member.partners()) {
-      archive_.announce_at_exit(comm, audience_of(member, partner));
+      if (watched.recovery) {
+        archive_.announce(comm, audience_of(member, partner), now, watched.recovery->give_up_at());
+      } else {
+        archive_.announce_at_exit(comm, audience_of(member, partner));
+      }
     }
   } else if (!watched.reported) {
     recover(watched).give_up();
     archive_recovery(watched);
   }
+  const bool announced = watched.recovery != nullptr;
   recoveries_due_at_.erase(comm);
   watched_.erase(found);
-  return !orderly;
+  return announced;
 }
 
 void Supervisor::handle_datagram(JobRank from, ByteView datagram, Time real_now) {
@@ -98,6 +103,7 @@ void Supervisor::handle_lost(JobRank peer, const std::string& reason, Time real_
 
 Time Supervisor::advance(Time real_now) {
   const Time now = set_time(real_now);
+  replay_early_news();
   if (now >= round_due_at_) run_round(now);
   Time next = round_due_at_;
   for (auto at = recoveries_due_at_.begin(); at != recoveries_due_at_.end();) {
@@ -142,7 +148,7 @@ void Supervisor::handle(JobRank from, const News& news) {
   const auto found = watched_.find(news.comm);
   if (found == watched_.end()) {
     if (!news.wants_reply || archive_.tell(from, news.comm)) return;
-    sink_.send(from, encode(Shrug{news.comm}));
+    sink_.send(from, encode(Shrug{news.comm, news.archived}));
     if (news.archived) keep_early(from, news);
   } else if (const std::optional<Rank> rank = found->second.member.rank_of(from)) {
     recover(found->second).handle_news(*rank, news);
@@ -150,7 +156,7 @@ void Supervisor::handle(JobRank from, const News& news) {
 }
 
 void Supervisor::handle(JobRank from, const Shrug& shrug) {
-  archive_.declined(from, shrug.comm);
+  if (shrug.kept) archive_.declined(from, shrug.comm);
   const auto found = watched_.find(shrug.comm);
   if (found == watched_.end() || !found->second.recovery) return;
   if (const std::optional<Rank> rank = found->second.member.rank_of(from)) {
@@ -177,7 +183,6 @@ void Supervisor::replay_early_news() {
 }
 
 void Supervisor::run_round(Time now) {
-  replay_early_news();
   std::erase_if(stalled_at_, [&](const auto& stall) { return now - stall.second > kStallMemory; });
   for (auto& [comm, watched] : watched_) {
     watched.member.board().beat();

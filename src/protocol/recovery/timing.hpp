@@ -27,11 +27,10 @@ struct Timing {
   Duration speaker_lease = 60 * unit;  // Before another rank speaks for the node.
   Duration isolation = 100 * unit;     // Without news of a majority, before going to the committee.
   Duration stalled_ballot = 80 * unit;
-  // A recovery is *urgent* once some rank has used up `silence` in detecting the fault.
-  Duration roll_call = 700 * unit;
-  Duration urgent_roll_call = 350 * unit;
-  Duration give_up = 1600 * unit;
-  Duration urgent_give_up = 900 * unit;
+  // A recovery is *urgent* once some rank has spent `silence` on detecting the fault, or on waiting
+  // since. By then even a node whose links have all died has noticed. These two count from there.
+  Duration roll_call = 350 * unit;
+  Duration give_up = 900 * unit;
 
   Duration first_retry = 20 * unit;  // Of a last word; doubles each time, up to `heartbeat`.
   // How long a last word is repeated, which may keep the process from exiting.

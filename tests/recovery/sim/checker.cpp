@@ -149,6 +149,17 @@ class Checker {
     return strike.fault->kind == Kind::kPause && strike.fault->ranks.size() == layout_.rank_count();
   }
 
+  // Nobody ran to see enough of this pause.
+  bool hidden_by_suspension(const Strike& pause) const {
+    return pause.fault->kind == Kind::kPause &&
+           std::ranges::any_of(history_.strikes, [&](const Strike& other) {
+             const Duration shared =
+                 std::min(pause.ends_at(), other.ends_at()) - std::max(pause.at, other.at);
+             return suspends_job(other) &&
+                    pause.fault->lasts - std::max(shared, Duration(0)) < kTimeout;
+           });
+  }
+
   // Pauses and cuts that follow each other closely count as one.
   bool faults_are_harmless() const {
     if (scenario_.hostile_network()) return false;
@@ -221,7 +232,7 @@ class Checker {
       }
       const bool lasts = felt_at < returned_at && strike.ends_at() - felt_at >= kTimeout;
       lasting_fault |=
-          lasts && (kind == Kind::kCut || (stops_ranks(strike) && !suspends_job(strike)));
+          lasts && (kind == Kind::kCut || (stops_ranks(strike) && !hidden_by_suspension(strike)));
     }
     require(!lasting_fault || returned_at <= clock_starts + kTimeout, "deadline: too late");
   }
