@@ -1,0 +1,46 @@
+# Small values, and the commit
+
+## The problem
+
+An 8-byte allreduce should cost no more than recursive doubling, with an agreement on top, and a late
+rank's value should not have to climb a tree.
+
+## The design
+
+Reports climb a tree of radix 16 at most (11, 11 and 9 for 1,024 nodes) to the three witnesses, and
+the commit brings the result down. A leader that has heard nothing for a round trip, and lacks only
+one or two, sends up what it has and tells those to go straight to the witnesses.
+
+**The straight hop is a datagram, and a copy climbs the tree.** Any node may be the late one, so a
+connection for it would leave each witness connected to every node. Nobody combines a straight
+report, so reports at a witness are disjoint or identical, and naming one node of each is enough to
+count it once. We had first planned a bitmap of nodes in every report.
+
+**Leaders have no stand-ins.** The design wanted one for an absent leader. But the engine runs whether
+or not its node has arrived, and combining ten reports takes it about 3 us (modelled). A late leader
+treats its own report as a straggler's. For vectors, where the work is a thousand times larger, there
+are stand-ins.
+
+**A contribution waits until the node holds every earlier result**, and is then the acknowledgement.
+The design allowed contributing first and acknowledging later. Results complete in order anyway, so
+nothing could finish sooner that way, and it would need two kinds of report.
+
+**Small is 256 bytes, with 1,024 unconfirmed at most.** A verdict must carry every small result that
+some node may lack, and should fit a packet.
+
+## Figures (modelled)
+
+`karsvik.toml`, 8,192 ranks, one rank 400 us late, no halo and no vector, 30 steps:
+
+| | mean step, us | above 1,100 |
+|---|--:|--:|
+| Latecomer, radix 16 | 1,115 | 15 |
+| Latecomer, radix 32 (3 steps) | 1,118 | 18 |
+| recursive doubling | 1,116 | 16 |
+| binomial tree | 1,130 | 30 |
+
+A wrong guess: that two levels of 32, as in the design, would beat three of 11. Each leader's 31
+sends at 0.25 us cost more than the hop that they save.
+
+After a vector the commit adds 23 to 42 us (modelled), because all 1,024 reports then come at once.
+On 32 two-core virtual machines it took about 2.3 ms of 21, and radix 32 could not be told from 16.
