@@ -26,6 +26,11 @@ if(LATECOMER_HAS_LIBFABRIC IN_LIST net_definitions)
 endif()
 job_test(paths 48 16 "Late/Paths.*" LATECOMER_ROW_NODES=4 LATECOMER_TREE_RADIX=4 LATECOMER_PIECE_BYTES=32768)
 
+add_test(NAME runtime.full_dev_shm
+         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/with_full_dev_shm.sh $<TARGET_FILE:latecomer_cli> run -n 4
+                 --emulate-nodes 2 -- $<TARGET_FILE:runtime_test> --gtest_filter=*FromAnyBuffer)
+set_tests_properties(runtime.full_dev_shm PROPERTIES LABELS runtime TIMEOUT 600 SKIP_RETURN_CODE 77)
+
 # Sanitizers keep freed memory, and shadow the rest.
 if(NOT LATECOMER_SANITIZE)
   job_test(resources_one_node 4 1 "Resources.*")
