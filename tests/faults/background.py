@@ -1,6 +1,7 @@
 """Work that goes on beside a trial."""
 
 import contextlib
+import os
 import threading
 import time
 
@@ -8,11 +9,14 @@ import time
 class Background:
     """Calls each function again and again, until the `with` block ends."""
 
-    def __init__(self, functions):
+    def __init__(self, functions, nice=0):
+        self._nice = nice
         self._over = threading.Event()
         self._threads = [threading.Thread(target=self._repeat, args=[f]) for f in functions]
 
     def _repeat(self, function):
+        with contextlib.suppress(PermissionError):
+            os.nice(self._nice)  # On Linux, of this thread alone.
         while not self._over.is_set():
             with contextlib.suppress(TimeoutError, ConnectionError):
                 function()

@@ -144,10 +144,18 @@ class Job:
         names = set()
         for pid in self.running():
             with contextlib.suppress(OSError):
-                for link in Path(f"/proc/{pid}/fd").iterdir():
-                    if os.readlink(link).startswith("/memfd:") and link.stat().st_mode & 0o077:
-                        names.add(os.readlink(link))
-        return names - {"/memfd:dump (deleted)"}  # That one is the client's.
+                names.update(map(_name_if_exposed, Path(f"/proc/{pid}/fd").iterdir()))
+        return names - {None, "/memfd:dump (deleted)"}  # That one is the client's.
+
+
+def _name_if_exposed(link):
+    """A memfd is born empty with mode 0777, so the mode counts once it can hold something."""
+    held = os.open(link, os.O_PATH)  # The job may reuse the number at any moment.
+    try:
+        name, status = os.readlink(f"/proc/self/fd/{held}"), os.fstat(held)
+    finally:
+        os.close(held)
+    return name if name.startswith("/memfd:") and status.st_size and status.st_mode & 0o077 else None
 
 
 def command_lines():

@@ -23,7 +23,7 @@ def explanation(situation):
         failure, error = member.failure, member.first_error
         if not (failure and error):
             continue
-        if failure["cause"] not in causes or failure["sequence"] != error.number:
+        if causes and failure["cause"] not in causes or failure["sequence"] != error.number:
             yield (f"{member} first failed at {error.number}, but is told of cause"
                    f" {failure['cause']} at {failure['sequence']}")
         numbers = set(map(int, re.findall(r"\d+", failure["text"])))

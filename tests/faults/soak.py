@@ -31,11 +31,16 @@ def main():
     plan = Plan("soak", 1, sizes, True, ["--spin", "--compute-us", 700, "--late-us", 400],
                 stop_after_s=60 * options.minutes, link_mbit_s=options.link_mbit_s)
     folder = Path(tempfile.mkdtemp(prefix="latecomer-soak-"))
+    before = os.times()
     report = run_trial(plan, options.build.resolve(), folder)
+    after = os.times()
+    # Well under 1 if other programs had the same cores.
+    share = (after.children_user + after.children_system) / (after.elapsed - before.elapsed) / cores
     for promise, text in report.violations:
         print(f"VIOLATED {promise}: {text}")
     print(json.dumps({"minutes": options.minutes, "cores": cores, "ranks": sum(sizes),
-                      "nodes": options.nodes, "link_mbit_s": options.link_mbit_s}
+                      "nodes": options.nodes, "link_mbit_s": options.link_mbit_s,
+                      "share_of_the_cores": round(share, 2)}
                      | report.summary() | report.conditions))
     if report.violations:
         sys.exit(f"Histories are in {folder}")

@@ -109,14 +109,17 @@ class Congestion(Background):
             lab.switch.run("tc", "qdisc", "add", "dev", sender.port, *shape)
             self._streams.append(self._connect(sender, receiver))
         block = bytes(1 << 16)
+        # It must keep sending even where it shares starved cores with the job.
         super().__init__([lambda out=out: out.send(block) for out, _ in self._streams]
-                         + [lambda into=into: into.recv(len(block)) for _, into in self._streams])
+                         + [lambda into=into: into.recv(len(block)) for _, into in self._streams],
+                         nice=-15)
 
     @staticmethod
     def _connect(sender, receiver):
         with receiver.call(lambda: socket.create_server(("", _BULK_PORT))) as listener:
             ends = (sender.call(lambda: socket.create_connection((receiver.address, _BULK_PORT))),
                     listener.accept()[0])
+        ends[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")  # It fills queues.
         for end in ends:
             end.settimeout(0.1)
         return ends
