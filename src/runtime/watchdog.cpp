@@ -11,6 +11,7 @@
 #include "base/clock.hpp"
 #include "base/error.hpp"
 #include "base/fd.hpp"
+#include "base/mailbox.hpp"
 #include "base/thread.hpp"
 #include "protocol/recovery/supervisor.hpp"
 
@@ -61,11 +62,16 @@ class Watchdog::Thread : recovery::DatagramSink {
     if (supervisor_.leave(id, monotonic_now())) wake();
   }
 
+  // The transport reports often on a congested link, so it must not take the mutex: an engine that
+  // lost its core while holding it would silence this process.
   void report_stalled(JobRank peer) {
-    std::unique_lock lock(mutex_);
-    const bool fresh = supervisor_.handle_stalled(peer, monotonic_now());
-    lock.unlock();
-    if (fresh) wake();
+    stalled_.post(peer);
+    wake();
+  }
+
+  void report_lost(JobRank peer, const std::string& reason) {
+    lost_.post({peer, reason});
+    wake();
   }
 
   // Passes an event to the supervisor, and has the thread act on it.
@@ -88,6 +94,7 @@ class Watchdog::Thread : recovery::DatagramSink {
     for (;;) {
       std::unique_lock lock(mutex_);
       receive();
+      take_reports();
       const Time due_at = supervisor_.advance(monotonic_now());
       if (exiting_ && supervisor_.may_exit()) return;
       auto outcomes = supervisor_.take_outcomes();
@@ -102,6 +109,14 @@ class Watchdog::Thread : recovery::DatagramSink {
       const std::optional<net::DatagramSocket::Datagram> datagram = socket_.receive();
       if (!datagram) return;
       supervisor_.handle_datagram(datagram->from, datagram->bytes, monotonic_now());
+    }
+  }
+
+  void take_reports() {
+    for (const JobRank peer : stalled_.take_all())
+      supervisor_.handle_stalled(peer, monotonic_now());
+    for (const auto& [peer, reason] : lost_.take_all()) {
+      supervisor_.handle_lost(peer, reason, monotonic_now());
     }
   }
 
@@ -123,6 +138,8 @@ class Watchdog::Thread : recovery::DatagramSink {
 
   net::DatagramSocket& socket_;
   Fd wake_fd_;
+  Mailbox<JobRank> stalled_;
+  Mailbox<std::pair<JobRank, std::string>> lost_;
 
   std::mutex mutex_;
   recovery::Supervisor supervisor_;
@@ -165,9 +182,7 @@ void Watchdog::leave(CommId id) { thread_->leave(id); }
 void Watchdog::report_stalled(JobRank peer) { thread_->report_stalled(peer); }
 
 void Watchdog::report_lost(JobRank peer, const std::string& reason) {
-  thread_->notify([&](recovery::Supervisor& supervisor, Time now) {
-    supervisor.handle_lost(peer, reason, now);
-  });
+  thread_->report_lost(peer, reason);
 }
 
 }  // namespace lc::runtime
