@@ -1,0 +1,84 @@
+#include "runtime/trace.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <filesystem>
+#include <utility>
+
+#include "base/clock.hpp"
+#include "base/error.hpp"
+
+namespace lc::runtime {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kLongestPollingGap = 20us;
+// Fewer than fill stdio's buffer, so that a rank that is killed leaves only whole rows.
+constexpr uint64_t kRowsInAWrite = 64;
+
+// A workload numbers its ranks node by node, which a job need not.
+size_t place_in_workload(const bootstrap::Roster& roster) {
+  const uint32_t own = roster.node_of[roster.self];
+  return std::ranges::count_if(roster.node_of, [own](uint32_t node) { return node < own; }) +
+         std::count(roster.node_of.begin(), roster.node_of.begin() + roster.self, own);
+}
+
+std::string program_name() {
+  std::string name = program_invocation_short_name;
+  std::ranges::replace_if(
+      name, [](unsigned char letter) { return !std::isalnum(letter); }, '_');
+  return name;
+}
+
+}  // namespace
+
+Trace::Trace(const std::string& directory, const bootstrap::Roster& roster)
+    : job_ranks_(roster.cards.size()), left_at_(monotonic_now()) {
+  std::error_code left_to_fopen;
+  std::filesystem::create_directories(directory, left_to_fopen);
+  if (roster.self == 0) {
+    fmt::print(create(directory + "/trace.toml").get(),
+               "name = \"{}\"\nranks = {}\nranks_per_node = {}\n", program_name(), job_ranks_,
+               std::ranges::count(roster.node_of, 0));
+  }
+  file_ = create(fmt::format("{}/calls-{}.csv", directory, place_in_workload(roster)));
+  std::fputs("busy_ns,call,bytes\n", file_.get());
+}
+
+Trace::File Trace::create(const std::string& path) {
+  File file(std::fopen(path.c_str(), "we"), &std::fclose);
+  if (!file) throw_errno(LC_ERR_RESOURCE, "write " + path);
+  return file;
+}
+
+void Trace::enter(bool polling) {
+  const std::lock_guard lock(mutex_);
+  const Duration away = monotonic_now() - left_at_;
+  const bool still_polling = std::exchange(was_polling_, polling) && polling;
+  if (threads_inside_++ == 0 && !(still_polling && away < kLongestPollingGap)) busy_ += away;
+}
+
+void Trace::leave() {
+  const std::lock_guard lock(mutex_);
+  if (--threads_inside_ == 0) left_at_ = monotonic_now();
+}
+
+// A full disk costs the trace its end, and the program nothing.
+void Trace::note(const Request& request, size_t ranks) {
+  const protocol::Call& call = request.call;
+  const bool is_halo = call.kind == protocol::Kind::kHalo;
+  if (ranks != job_ranks_ || !(is_halo || call.kind == protocol::Kind::kAllreduce)) return;
+  uint64_t bytes = is_halo ? 0 : call.count * sum::element_bytes(call.reduction().type);
+  for (const lc_halo_send& send : request.sends) bytes += send.bytes;
+
+  const std::lock_guard lock(mutex_);
+  const std::string row =
+      fmt::format("{},{},{}\n", busy_.count(), is_halo ? "halo" : "allreduce", bytes);
+  std::fputs(row.c_str(), file_.get());
+  if (++rows_ % kRowsInAWrite == 0) std::fflush(file_.get());
+}
+
+}  // namespace lc::runtime

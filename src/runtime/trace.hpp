@@ -1,0 +1,65 @@
+#pragma once
+
+// LATECOMER_TRACE: notes when this rank enters its collectives, so that the program can be replayed
+// as a workload. workload/trace.hpp reads the files.
+//
+// Machines' clocks differ, so no time is ever compared with another rank's. Each rank keeps a
+// *busy clock*, which stands still while the rank is inside the library. Its advance from one step
+// to the next is the rank's compute time, and that is all that a workload holds.
+
+#include <cstdio>
+#include <memory>
+#include <mutex>
+
+#include "bootstrap/roster.hpp"
+#include "runtime/request.hpp"
+
+namespace lc::runtime {
+
+// Thread-safe.
+class Trace {
+ public:
+  // Stops the busy clock of a trace, if there is one, for as long as it lives.
+  class Stay {
+   public:
+    // The short gaps between the stays of a rank that polls are waiting too.
+    explicit Stay(Trace* trace, bool polling = false) : trace_(trace) {
+      if (trace_) trace_->enter(polling);
+    }
+    ~Stay() {
+      if (trace_) trace_->leave();
+    }
+    Stay(const Stay&) = delete;
+    Stay& operator=(const Stay&) = delete;
+
+    // `ranks` is the size of the request's communicator.
+    void note(const Request& request, size_t ranks) const {
+      if (trace_) trace_->note(request, ranks);
+    }
+
+   private:
+    Trace* trace_;
+  };
+
+  Trace(const std::string& directory, const bootstrap::Roster& roster);
+
+ private:
+  using File = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
+
+  static File create(const std::string& path);
+  void enter(bool polling);
+  void leave();
+  void note(const Request& request, size_t ranks);
+
+  const size_t job_ranks_;
+  File file_{nullptr, &std::fclose};
+
+  std::mutex mutex_;
+  Duration busy_{0};
+  Time left_at_;
+  uint32_t threads_inside_ = 0;
+  bool was_polling_ = false;
+  uint64_t rows_ = 0;
+};
+
+}  // namespace lc::runtime

@@ -1,0 +1,116 @@
+#include "workload/trace.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/error.hpp"
+#include "workload/csv_reader.hpp"
+#include "workload/key_file.hpp"
+#include "workload/neighbour_grid.hpp"
+
+namespace lc::workload {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kKeyFile = "trace.toml";
+constexpr std::array<std::string_view, 3> kKeys = {"name", "ranks", "ranks_per_node"};
+
+struct TracedCall {
+  Duration busy;
+  bool is_halo;
+  uint64_t bytes;
+};
+
+std::vector<TracedCall> read_calls(const fs::path& folder, Rank rank) {
+  std::vector<TracedCall> calls;
+  for (CsvReader csv(folder / fmt::format("calls-{}.csv", rank), "busy_ns,call,bytes");
+       csv.next();) {
+    const Duration busy(static_cast<int64_t>(csv.number(0, kMaxTimeUs * 1000)));
+    if (!calls.empty() && busy < calls.back().busy) csv.fail("busy_ns must not fall");
+    calls.push_back({busy, csv.text(1) == "halo", static_cast<uint64_t>(csv.number(2, kMaxBytes))});
+  }
+  return calls;
+}
+
+uint64_t find_vector_bytes(std::span<const TracedCall> calls) {
+  std::map<uint64_t, uint64_t> times_made;
+  for (const TracedCall& call : calls) {
+    if (!call.is_halo) ++times_made[call.bytes];
+  }
+  std::erase_if(times_made, [](const auto& entry) { return entry.second < 2; });
+  const auto traffic = [](const auto& entry) { return 1.0 * entry.first * entry.second; };
+  return times_made.empty() ? 0 : std::ranges::max_element(times_made, {}, traffic)->first;
+}
+
+struct RankSteps {
+  std::vector<Duration> compute;  // By step.
+  uint64_t halo_bytes = 0;        // Sent in all of them.
+};
+
+RankSteps cut_into_steps(std::span<const TracedCall> calls, uint64_t vector_bytes) {
+  RankSteps steps;
+  std::optional<Duration> previous;
+  uint64_t halo_bytes = 0;
+  for (const TracedCall& call : calls) {
+    if (call.is_halo) {
+      if (previous) halo_bytes += call.bytes;
+    } else if (call.bytes == vector_bytes) {
+      if (previous) steps.compute.push_back(call.busy - *previous);
+      previous = call.busy;
+      steps.halo_bytes = halo_bytes;
+    }
+  }
+  return steps;
+}
+
+void add_lateness(Workload& workload, std::span<const RankSteps> ranks) {
+  std::vector<Duration> quickest(workload.steps, Duration::max());
+  for (const RankSteps& rank : ranks) {
+    std::ranges::transform(quickest, rank.compute, quickest.begin(), std::ranges::min);
+  }
+  const auto median = quickest.begin() + quickest.size() / 2;
+  std::ranges::nth_element(quickest, median);
+  workload.compute = *median;
+  for (uint32_t step = 0; step < workload.steps; ++step) {
+    for (Rank rank = 0; rank < ranks.size(); ++rank) {
+      const Duration late = ranks[rank].compute[step] - workload.compute;
+      if (late > Duration(0)) workload.late.push_back({step, rank, late});
+    }
+  }
+}
+
+}  // namespace
+
+bool holds_trace(const fs::path& folder) { return fs::exists(folder / kKeyFile); }
+
+Workload read_trace(const fs::path& folder) {
+  const KeyFile keys(folder / kKeyFile, kKeys);
+  Workload workload{.name = keys.text("name"), .steps = kMaxSteps};
+  workload.ranks = keys.integer("ranks", 1, kMaxRanks);
+  workload.ranks_per_node = keys.integer("ranks_per_node", 1, kMaxRanks);
+  const uint64_t vector_bytes = find_vector_bytes(read_calls(folder, 0));
+
+  std::vector<RankSteps> ranks;
+  uint64_t halo_bytes_in_a_step = 0;
+  for (Rank rank = 0; rank < workload.ranks; ++rank) {
+    const auto& steps = ranks.emplace_back(cut_into_steps(read_calls(folder, rank), vector_bytes));
+    if (steps.compute.empty()) {
+      throw Error(LC_ERR_ARGUMENT,
+                  fmt::format("{}: rank {} has no step: it repeated no allreduce over all ranks",
+                              folder.string(), rank));
+    }
+    workload.steps = std::min<size_t>(workload.steps, steps.compute.size());
+    halo_bytes_in_a_step += steps.halo_bytes / steps.compute.size();
+  }
+  workload.halo_bytes = halo_bytes_in_a_step / workload.ranks / NeighbourGrid::kDirections;
+  // Every step of a workload sums one number anyway.
+  workload.vector_bytes =
+      vector_bytes > sizeof(double) ? round_up(vector_bytes, sizeof(double)) : 0;
+  add_lateness(workload, ranks);
+  return workload;
+}
+
+}  // namespace lc::workload
