@@ -143,13 +143,13 @@ TEST_F(PlayerTest, RecordsALateRankAndTheStepThatWaitedForIt) {
   workload = {.ranks = 3, .steps = 3, .compute = 1ms, .vector_bytes = 0, .late = {{1, 2, 30ms}}};
   // One rank is slow to leave the warm-up, so the others arrive before its first step has begun.
   spoil(0, 1, [](const Delivery&) { std::this_thread::sleep_for(5ms); });
-  options.record_file = folder / "record.csv";
+  options.times_file = folder / "times.csv";
   const Summary summary = play();
   EXPECT_GE(summary["mean_overrun_us"], 0);
 
   std::vector<double> arrivals_us;
   std::vector<double> ends_us;
-  for (workload::CsvReader csv(options.record_file, "step,rank,arrival_us,end_us"); csv.next();) {
+  for (workload::CsvReader csv(options.times_file, "step,rank,arrival_us,end_us"); csv.next();) {
     ASSERT_EQ(csv.index(0, 3) * 3 + csv.index(1, 3), ends_us.size());
     arrivals_us.push_back(csv.number(2, 1e9));
     ends_us.push_back(csv.number(3, 1e9));
