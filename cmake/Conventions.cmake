@@ -65,14 +65,23 @@ function(lc_test name)
                        PROPERTIES TIMEOUT 300 LABELS ${name})
 endfunction()
 
-# lc_program_tests(LABEL FILE CLASS...): Python tests of the built programs, a CTest test a class.
+# lc_program_tests(LABEL FILE CLASS... [NEEDS MODULE]): Python tests of the built programs, a CTest
+# test a class. If the usual Python lacks MODULE, the system's is used, whose packages have it.
 function(lc_program_tests label file)
+  cmake_parse_arguments(ARG "" "NEEDS" "" ${ARGN})
   find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
+  set(python ${Python3_EXECUTABLE})
+  if(ARG_NEEDS AND EXISTS /usr/bin/python3)
+    execute_process(COMMAND ${python} -c "import ${ARG_NEEDS}" RESULT_VARIABLE lacks ERROR_QUIET)
+    if(lacks)
+      set(python /usr/bin/python3)
+    endif()
+  endif()
   set(environment LC_TEST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
                   PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support)
-  foreach(class ${ARGN})
+  foreach(class ${ARG_UNPARSED_ARGUMENTS})
     add_test(NAME ${label}.${class}
-             COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/${file} ${class})
+             COMMAND ${python} -B ${CMAKE_CURRENT_SOURCE_DIR}/${file} ${class})
     set_tests_properties(${label}.${class} PROPERTIES ENVIRONMENT "${environment}" LABELS ${label}
                          TIMEOUT 600 PROCESSORS 4 SKIP_REGULAR_EXPRESSION "OK \\(skipped")
   endforeach()

@@ -1,0 +1,68 @@
+"""LATECOMER_TRACE, from a running program to a workload of another size."""
+
+import csv
+import tomllib
+import unittest
+
+from programs import BIN, LATECOMER, ProgramTest, run
+
+SHIM = BIN.parent / "lib/liblatecomer-openmpi.so"
+LATE_US = 1_000_000
+
+
+class Trace(ProgramTest):
+    def replay(self, trace, *options):
+        folder = self.workload(trace, *options)
+        with open(folder / "late.csv") as file:
+            late = {(int(row["step"]), int(row["rank"])): float(row["late_us"])
+                    for row in csv.DictReader(file)}
+        return tomllib.loads((folder / "workload.toml").read_text()), late
+
+    def check_trace_of(self, *program, halo_bytes):
+        """Rank 2 is late once. The others wait for it, which must not count as their compute."""
+        played = self.workload("calm", "--ranks", 4, "--steps", 8, "--vector-bytes", "64K",
+                               "--halo-bytes", 600, "--compute-us", 2000)
+        (played / "late.csv").write_text(f"step,rank,late_us\n3,2,{LATE_US}\n")
+        trace = self.scratch / "trace"
+        self.output_of(run("env", f"LATECOMER_TRACE={trace}", LATECOMER, "run", "-n", 4,
+                           "--emulate-nodes", 2, "--", *program, played, "--warmup", 1))
+        keys, late = self.replay(trace, "--ranks", 12, "--aligned")
+        self.assertEqual([keys[key] for key in ("ranks_per_node", "steps", "halo_bytes", "vector_bytes")],
+                         [2, 8, halo_bytes, 65536])
+        self.assertGreater(keys["compute_us"], 1900)
+        self.assertGreater(keys["compute_us"] + late[3, 2], LATE_US)
+        self.assertEqual({place for place, us in late.items() if us > 0.9 * LATE_US},
+                         {(3, 2), (3, 6), (3, 10)})
+
+    def test_a_program_that_overlaps_its_calls(self):
+        self.check_trace_of(LATECOMER, "bench", halo_bytes=600)
+
+    @unittest.skipUnless(SHIM.exists() and (BIN / "bench-openmpi").exists(), "needs Open MPI")
+    def test_an_mpi_program(self):
+        self.check_trace_of("env", f"LD_PRELOAD={SHIM}", "ASAN_OPTIONS=verify_asan_link_order=0:detect_leaks=0",
+                            BIN / "bench-openmpi", halo_bytes=0)  # Its halo is point to point.
+
+    def write_trace(self, *calls):
+        trace = self.scratch / "written"
+        trace.mkdir()
+        (trace / "trace.toml").write_text(f'name = "x"\nranks = {len(calls)}\nranks_per_node = 1\n')
+        for rank, rows in enumerate(calls):
+            lines = "".join(f"{us * 1000},allreduce,{size}\n" for us, size in rows)
+            (trace / f"calls-{rank}.csv").write_text("busy_ns,call,bytes\n" + lines)
+        return trace
+
+    def test_ignores_clock_origins_a_single_large_call_and_steps_that_a_rank_did_not_live_to_see(self):
+        trace = self.write_trace(
+            [(0, 9999), (10, 100), (50, 8), (110, 100), (150, 8), (210, 100), (340, 100), (440, 100)],
+            [(7000, 9999), (7500, 100), (7600, 100), (7725, 100), (7825, 100)])
+        keys, late = self.replay(trace)
+        self.assertEqual((keys["steps"], keys["compute_us"], keys["vector_bytes"]), (3, 100, 104))
+        self.assertEqual(late, {(1, 1): 25, (2, 0): 30})
+
+    def test_says_so_if_the_program_had_no_steps(self):
+        finished = run(LATECOMER, "workload", self.write_trace([(0, 8)]), self.scratch / "out")
+        self.assertIn("rank 0 has no step", finished.stderr)
+
+
+if __name__ == "__main__":
+    unittest.main()
