@@ -108,6 +108,17 @@ TEST_F(Collectives, ReduceScatterThenAllgatherInPlace) {
   }
 }
 
+TEST_F(Collectives, ReduceScatterToTheFrontOfItsInput) {
+  const size_t count = 70'001;
+  std::vector<double> data = input_of(rank, count * size);
+  dawdle();
+  comm.reduce_scatter(data, std::span(data).first(count));
+  data.resize(count);
+  EXPECT_EQ(first_difference(
+                data, tabulate(count, [&](size_t i) { return sum_of(size, rank * count + i); })),
+            "");
+}
+
 TEST_F(Collectives, OtherOperations) {
   for (const size_t count : {1, 5000}) {
     const auto reduced = [&](auto value, lc_op op) {
