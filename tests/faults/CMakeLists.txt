@@ -17,8 +17,13 @@ add_test(NAME faults.checker
 set_tests_properties(faults.checker PROPERTIES LABELS faults TIMEOUT 300 PROCESSORS 4
                                                ENVIRONMENT BUILD_FOLDER=${PROJECT_BINARY_DIR})
 
+# Sanitized builds are slow, and play each scenario once.
+set(faults 100)
+if(LATECOMER_SANITIZE)
+  set(faults 0)
+endif()
 # It fills the machine by itself, and judges deadlines.
 add_test(NAME faults.real_processes
          COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/drive.py
-                 --build ${PROJECT_BINARY_DIR} --faults 100)
+                 --build ${PROJECT_BINARY_DIR} --faults ${faults})
 set_tests_properties(faults.real_processes PROPERTIES LABELS faults TIMEOUT 1800 RUN_SERIAL ON)

@@ -102,7 +102,8 @@ class WithoutFaults(Doctoring):
         now = self.member(0).calls[0].started
         for rank in range(4):
             self.member(rank).joined -= 10
-        self.faults = [parse_fault({"kind": "pause", "ranks": [3], "start": now - 5, "end": now}, {})]
+        pause = {"kind": "pause", "ranks": [3], "start": now - 5, "end": now}
+        self.faults = [parse_fault(pause, self.history.node_of)]
         self.assert_breaks("deadline")
 
     def test_an_abort_that_is_ignored(self):
@@ -118,7 +119,8 @@ class WithoutFaults(Doctoring):
                     path.rename(path.with_suffix(".lost"))
         self.history = History(self.folder)
         self.assert_breaks("everyone_ends")
-        self.faults = [parse_fault({"kind": "kill", "nodes": [1], "start": 4e9}, self.history.node_of)]
+        kill = {"kind": "kill", "nodes": [1], "start": 4e9}
+        self.faults = [parse_fault(kill, self.history.node_of)]
         self.assertEqual(self.broken(), set())
 
 
@@ -202,6 +204,10 @@ class AfterAPause(Doctoring):
     def test_the_resumed_rank_alone_has_no_verdict(self):
         self.member(2).failure["agreed"] = False
         self.assert_breaks("verdict_arrives")
+
+    def test_an_error_although_the_whole_job_was_paused(self):
+        self.faults = [replace(self.faults[0], ranks=frozenset(range(6)))]
+        self.assert_breaks("no_false_alarm")
 
     def test_its_time_counts_from_its_resumption(self):
         self.member(2).first_error.returned = self.faults[0].end + 1.99

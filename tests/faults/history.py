@@ -128,7 +128,8 @@ class History:
         for process in self.processes.values():
             for name, member in process.members.items():
                 parent = self.communicators.get(name.rpartition("_")[0])
-                self.communicators.setdefault(name, Communicator(name, parent)).members.append(member)
+                comm = self.communicators.setdefault(name, Communicator(name, parent))
+                comm.members.append(member)
 
     @cached_property
     def node_of(self):
@@ -154,8 +155,8 @@ def read_calls(path):
             path.read_bytes()):
         if stage >= _STARTED:
             outcome = (returned / 1e9, status) if stage >= _RETURNED else (NEVER, None)
-            calls.append(
-                Call(number, started / 1e9, *outcome, digest if stage == _DIGESTED else None, *flags))
+            digest_so_far = digest if stage == _DIGESTED else None
+            calls.append(Call(number, started / 1e9, *outcome, digest_so_far, *flags))
     return sorted(calls, key=lambda call: call.number)
 
 

@@ -13,7 +13,8 @@ def value(situation):
     for member in members:
         results = [call for call in member.calls if call.digest_so_far is not None]
         expected = reference.digests(member.rank, results[-1].number if results else 0)
-        wrong = next((call for call in results if call.digest_so_far != expected[call.number]), None)
+        wrong = next((call for call in results if call.digest_so_far != expected[call.number]),
+                     None)
         if wrong:
             earlier = " or an earlier one" if wrong is results[0] and wrong.number > 1 else ""
             yield (f"{member} got a wrong result in call {wrong.number}"
@@ -83,7 +84,7 @@ def deadline(situation):
 
 
 def overdue(situation, member, call, faults, what):
-    """A call that fails is bound by its fault. Any other is bound for as long as the fault lasts."""
+    """A call that fails is bound by its fault; any other, for as long as the fault lasts."""
     for fault in faults:
         if call.returned > fault.in_effect + situation.limits.timeout_s:
             due = situation.due_after(fault, member.process, call)
@@ -101,7 +102,8 @@ def _unnoticed(situation, fault):
 
     def could_notice(member):
         since = max(fault.in_effect, member.joined) + limits.allowance_s
-        return due_time(member.process, since, limits.timeout_s, situation.logged_faults) < fault.end
+        due = due_time(member.process, since, limits.timeout_s, situation.logged_faults)
+        return due < fault.end
 
     if fault.end != NEVER and any(map(could_notice, members)):
         for member in members:

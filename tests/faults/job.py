@@ -155,7 +155,8 @@ def _name_if_exposed(link):
         name, status = os.readlink(f"/proc/self/fd/{held}"), os.fstat(held)
     finally:
         os.close(held)
-    return name if name.startswith("/memfd:") and status.st_size and status.st_mode & 0o077 else None
+    exposed = name.startswith("/memfd:") and status.st_size and status.st_mode & 0o077
+    return name if exposed else None
 
 
 def command_lines():

@@ -75,8 +75,8 @@ class Reference:
             case "reduce_scatter":
                 return self._sums(number, rank * words % PERIOD, words)
             case "halo":
-                return self._blocks(number, [((rank - offset) % self._size, direction)
-                                             for direction, offset in enumerate(self._halo_offsets)])
+                sources = [(rank - offset) % self._size for offset in self._halo_offsets]
+                return self._blocks(number, zip(sources, range(len(sources))))
             case "broadcast":
                 return self._blocks(number, [(root, 0)])
             case "allgather":

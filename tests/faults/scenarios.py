@@ -50,7 +50,8 @@ class Planner:
             node_count = self._random.randint(COMMITTEE_LIMIT + 1, 48)
         in_lab = in_lab and (name in NEED_A_LAB or self._random.random() < 0.8)
         most = max(2, 9 // node_count)
-        sizes = ([self._random.randint(2 if node_count == 1 else 1, most) for _ in range(node_count)]
+        fewest = 2 if node_count == 1 else 1
+        sizes = ([self._random.randint(fewest, most) for _ in range(node_count)]
                  if in_lab else [2] * node_count)
         arguments = ["--seed", seed, *self._random.choice(LOADS)]
         if self._random.random() < 0.7:

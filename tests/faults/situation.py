@@ -55,7 +55,8 @@ class Situation:
                        if comm.name not in history.processes[rank].members]
         self.faults = [fault for fault in faults if self._touches(fault)]
         self.faults += [*map(self._absence, self.absent), *self._aborts(), *self._overstays()]
-        self.serious = [fault for fault in self.faults if not limits.is_harmless(fault)]
+        self.serious = [fault for fault in self.faults if not limits.is_harmless(fault)
+                        and not (fault.kind == "pause" and fault.ranks == history.node_of.keys())]
         self.lasting = [fault for fault in self.faults if limits.is_lasting(fault)]
         self.succeeded = {call.number for member in comm.members for call in member.calls
                           if call.succeeded}
@@ -95,7 +96,8 @@ class Situation:
             for call in member.calls:
                 due = first_start[call.number] + self.limits.deadline_s
                 if call.started > due:
-                    yield Fault("overstay", due, due, call.started, frozenset([member.process.rank]))
+                    yield Fault("overstay", due, due, call.started,
+                                frozenset([member.process.rank]))
 
     def _number_nodes(self):
         """World node to lc_comm_node. Nodes with no record take the unused numbers in order."""

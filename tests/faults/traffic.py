@@ -130,9 +130,10 @@ class Congestion(Background):
             end.close()
 
     def usage(self):
-        """The share of its capacity that the least used outgoing link has carried, and all drops."""
-        queues = [json.loads(node.run("tc", "-j", "-s", "qdisc", "show", "dev", netlab.INTERFACE))[0]
-                  for node in self._lab.nodes]
+        """How busy the least busy outgoing link has been, and what all queues dropped."""
+        show = ["tc", "-json", "-stats", "qdisc", "show", "dev"]
+        queues = [json.loads(node.run(*show, netlab.INTERFACE))[0] for node in self._lab.nodes]
+        ports = [json.loads(self._lab.switch.run(*show, node.port))[0] for node in self._lab.nodes]
         capacity_bytes = self._mbit_s * 1e6 / 8 * (time.monotonic() - self._since)
         return {"least_link_use": round(min(q["bytes"] for q in queues) / capacity_bytes, 3),
-                "packets_dropped": sum(queue["drops"] for queue in queues)}
+                "packets_dropped": sum(queue["drops"] for queue in queues + ports)}

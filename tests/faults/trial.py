@@ -84,7 +84,8 @@ def _play(plan, job):
                 violations.append(("nothing_is_left", f"still running: {job.running()}"))
         finally:
             job.kill_all()
-    violations += [("sanitizer", line) for line in job.output().splitlines() if "Sanitizer:" in line]
+    violations += [("sanitizer", line) for line in job.output().splitlines()
+                   if "Sanitizer:" in line]
     violations += [("nothing_is_left", path) for path in named_memory if os.path.exists(path)]
     return started * len(plan.actions) + any([trap.result() for trap in traps]), violations
 
