@@ -43,6 +43,7 @@ constexpr Row kRows[] = {
     {"LATECOMER_ROW_NODES", &Settings::row_nodes},
     {"LATECOMER_TREE_RADIX", &Settings::tree_radix},
     {"LATECOMER_PATHS", &Settings::paths_dir},
+    {"LATECOMER_TRACE", &Settings::trace_dir},
     {"LATECOMER_DUMP", &Settings::dump_on_error},
     {"LATECOMER_MPI_CALLS", &Settings::mpi_calls},
     {"LATECOMER_MPI_SUMMARY", &Settings::mpi_summary},

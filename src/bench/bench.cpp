@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "base/hash.hpp"
 #include "bench/results.hpp"
+#include "bench/run_record.hpp"
 #include "bench/sweep.hpp"
 #include "workload/folder.hpp"
 #include "workload/summary.hpp"
@@ -50,7 +51,8 @@ int64_t fingerprint(const Workload& workload, const BenchOptions& options) {
   return static_cast<int64_t>(mix(workload.steps, workload.compute.count(), workload.halo_bytes,
                                   workload.vector_bytes, static_cast<uint64_t>(workload.data),
                                   workload.seed, workload.late.size(), options.warmup_steps,
-                                  options.record_file.empty()));
+                                  options.times_file.empty(), options.record_file.empty(),
+                                  options.recorded_step.value_or(0)));
 }
 
 Summary summary_of(const Workload& workload, const BenchOptions& options, const Results& results) {
@@ -85,19 +87,42 @@ void print_notes(std::ostream& errors, const Workload& workload, const Results& 
   }
 }
 
+// Better to find out before the run than after it.
+void check_outputs(const Collectives& job, const Workload& workload, const BenchOptions& options) {
+  refuse_if(options.recorded_step >= workload.steps,
+            fmt::format("--record-step must be below {}", workload.steps));
+  for (const std::string& file : {options.times_file, options.record_file}) {
+    if (job.rank() != 0 || file.empty()) continue;
+    if (!std::ofstream(file)) throw_errno(LC_ERR_ARGUMENT, "write " + file);
+  }
+}
+
+// Collective. `summary` is needed at rank 0 only.
+bool write_outputs(Collectives& job, const Workload& workload, const BenchOptions& options,
+                   const Performance& own, const Summary& summary, std::ostream& errors) {
+  std::ofstream times;
+  if (!options.times_file.empty()) {
+    if (job.rank() == 0) times.open(options.times_file);
+    write_times(job, own, times);
+  }
+  std::optional<record::Record> record;
+  if (!options.record_file.empty()) {
+    record = make_record(job, workload, own, options.recorded_step.value_or(workload.steps - 1));
+    record->summary = summary;
+  }
+  return succeeds_everywhere(job, errors, [&] {
+    if (job.rank() != 0) return;
+    if (!times.flush()) throw_errno(LC_ERR_ARGUMENT, "write " + options.times_file);
+    if (record) write_record(*record, options.record_file);
+  });
+}
+
 int run_workload(Collectives& job, const BenchOptions& options, std::ostream& out,
                  std::ostream& errors) {
-  const bool recording = !options.record_file.empty();
   Workload workload;
-  std::ofstream record;
-  const auto flush_record = [&] {
-    if (!recording || job.rank() != 0) return;
-    if (!record.flush()) throw_errno(LC_ERR_ARGUMENT, "write " + options.record_file);
-  };
   const auto open_files = [&] {
     workload = read_for(job, options.folder);
-    if (recording && job.rank() == 0) record.open(options.record_file);
-    flush_record();
+    check_outputs(job, workload, options);
   };
   const auto compare_workloads = [&] {
     refuse_if(!job.all_equal(fingerprint(workload, options)),
@@ -109,14 +134,15 @@ int run_workload(Collectives& job, const BenchOptions& options, std::ostream& ou
   const Placement placement = find_placement(job);
   const Performance own = play(job, placement, workload, options);
   const Results results = merge(job, placement, workload, own);
-  if (recording) write_record(job, own, record);
+  const Summary summary = summary_of(workload, options, results);
   if (job.rank() == 0) {
     print_notes(errors, workload, results);
-    print_summary(out, summary_of(workload, options, results), options.play.json);
+    print_summary(out, summary, options.play.json);
   }
   // This rank's own count does not depend on the library under test to add it up.
   const bool right = results.tally.wrong == 0 && own.tally.wrong == 0;
-  return succeeds_everywhere(job, errors, flush_record) && right ? EXIT_SUCCESS : EXIT_FAILURE;
+  return write_outputs(job, workload, options, own, summary, errors) && right ? EXIT_SUCCESS
+                                                                              : EXIT_FAILURE;
 }
 
 int run_sweep(Collectives& job, const BenchOptions& options, std::ostream& out,

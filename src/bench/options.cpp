@@ -43,8 +43,12 @@ void add_bench_options(CLI::App& command, BenchOptions& options) {
           "--check", choose_checking,
           "Of each vector a rank checks its share, what fits into the compute time, or all [fit]")
       ->check(CLI::IsMember({"due", "fit", "all"}));
-  command.add_option("--record", options.record_file, "A CSV file for every rank's times")
+  command.add_option("--times", options.times_file, "A CSV file for every rank's times")
       ->excludes(sweep);
+  auto* record = command.add_option("--record", options.record_file, "Write a run record here")
+                     ->excludes(sweep);
+  command.add_option("--record-step", options.recorded_step, "The step kept in full [the last]")
+      ->needs(record);
   add_sweep_options(command, sweep, options.sweep);
 }
 

@@ -29,7 +29,9 @@ struct BenchOptions {
   workload::PlayOptions play;
   uint32_t warmup_steps = 10;
   Checking checking = Checking::kFit;
+  std::string times_file;
   std::string record_file;
+  std::optional<uint32_t> recorded_step;  // By default the last.
   SweepOptions sweep;
 };
 

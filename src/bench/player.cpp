@@ -60,7 +60,7 @@ class Player {
   }
 
   Performance run() && {
-    const Time origin = agree_on_origin();
+    const Time origin = seen_.origin = agree_on_origin();
     while (turn_ < options_.warmup_steps) take_turn();
     seen_.start = turn_start_ - origin;
     const Duration cpu_before = cpu_time();

@@ -15,6 +15,7 @@ namespace lc::bench {
 // What one rank saw of the timed steps. Times count from an origin that is the same instant for all
 // ranks of one machine, and otherwise their exit from a barrier.
 struct Performance {
+  Time origin{0};  // On this rank's clock.
   Time start{0};
   std::vector<Time> arrivals;
   std::vector<Time> ends;

@@ -116,11 +116,9 @@ Results merge(Collectives& job, const Placement& placement, const Workload& work
   return results;
 }
 
-void write_record(Collectives& job, const Performance& own, std::ostream& out) {
+void gather_steps(Collectives& job, const Performance& own, Time start, const StepVisitor& visit) {
   const size_t ranks = job.size();
   const size_t steps_at_once = ceil_div(kWordsAtOnce, ranks);
-  const Time start(-job.combined(-own.start.count(), Combine::kMax));
-  if (job.rank() == 0) out << "step,rank,arrival_us,end_us\n";
   for (size_t first = 0; first < own.ends.size(); first += steps_at_once) {
     const size_t steps = std::min(steps_at_once, own.ends.size() - first);
     const auto gather = [&](std::span<const Time> times) {
@@ -129,16 +127,27 @@ void write_record(Collectives& job, const Performance& own, std::ostream& out) {
         rows[step * ranks + job.rank()] = (times[first + step] - start).count();
       }
       job.combine(rows, Combine::kSum);
-      return rows;
+      return std::vector<Time>(rows.begin(), rows.end());
     };
     const auto arrivals = gather(own.arrivals);
     const auto ends = gather(own.ends);
     if (job.rank() != 0) continue;
-    for (size_t row = 0; row < ends.size(); ++row) {
-      fmt::print(out, "{},{},{},{}\n", first + row / ranks, row % ranks, to_us(Time(arrivals[row])),
-                 to_us(Time(ends[row])));
+    for (size_t row = 0; row < ends.size(); row += ranks) {
+      visit({&arrivals[row], ranks}, {&ends[row], ranks});
     }
   }
+}
+
+void write_times(Collectives& job, const Performance& own, std::ostream& out) {
+  const Time start(-job.combined(-own.start.count(), Combine::kMax));
+  if (job.rank() == 0) out << "step,rank,arrival_us,end_us\n";
+  size_t step = 0;
+  gather_steps(job, own, start, [&](std::span<const Time> arrivals, std::span<const Time> ends) {
+    for (Rank rank = 0; rank < ends.size(); ++rank) {
+      fmt::print(out, "{},{},{},{}\n", step, rank, to_us(arrivals[rank]), to_us(ends[rank]));
+    }
+    ++step;
+  });
 }
 
 }  // namespace lc::bench

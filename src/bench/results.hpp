@@ -1,7 +1,8 @@
 #pragma once
 
-// Merges what the ranks saw, once the clock has stopped. Both functions are collective.
+// Merges what the ranks saw, once the clock has stopped. All functions are collective.
 
+#include <functional>
 #include <iosfwd>
 
 #include "bench/player.hpp"
@@ -25,8 +26,12 @@ struct Results {
 Results merge(Collectives& job, const Placement& placement, const workload::Workload& workload,
               const Performance& own);
 
+// Shows rank 0 every rank's times in one step after another, counted from `start`.
+using StepVisitor = std::function<void(std::span<const Time> arrivals, std::span<const Time> ends)>;
+void gather_steps(Collectives& job, const Performance& own, Time start, const StepVisitor& visit);
+
 // Rank 0 writes every rank's arrival and end in every step to `out`, as CSV. Times count from
 // when the first rank began step 0, so that none is negative.
-void write_record(Collectives& job, const Performance& own, std::ostream& out);
+void write_times(Collectives& job, const Performance& own, std::ostream& out);
 
 }  // namespace lc::bench

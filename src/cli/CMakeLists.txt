@@ -4,6 +4,7 @@ add_executable(latecomer_cli
   bench_command.cpp
   calibrate_command.cpp
   main.cpp
+  report_command.cpp
   run_command.cpp
   settings_command.cpp
   sim_command.cpp
@@ -19,6 +20,7 @@ target_link_libraries(latecomer_cli PRIVATE
   lc_bench_library
   lc_calibrate
   lc_launch
+  lc_report
   lc_sim
   lc_workload
 )

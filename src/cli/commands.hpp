@@ -8,6 +8,7 @@
 
 namespace lc::cli {
 
+void add_report_command(CLI::App& app);
 void add_run_command(CLI::App& app, std::span<char*> argv);
 void add_settings_command(CLI::App& app);
 void add_sim_command(CLI::App& app);

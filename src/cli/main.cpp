@@ -14,6 +14,7 @@ int main(int argc, char** argv) {
   lc::cli::add_calibrate_command(app);
   lc::cli::add_sweep_command(app);
   lc::cli::add_workload_command(app);
+  lc::cli::add_report_command(app);
 
   try {
     app.parse(argc, argv);

@@ -17,6 +17,7 @@ add_library(latecomer SHARED
   lookout.cpp
   poster.cpp
   process.cpp
+  trace.cpp
   wording.cpp)
 target_include_directories(latecomer PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_compile_definitions(latecomer PRIVATE LATECOMER_VERSION="${PROJECT_VERSION}")

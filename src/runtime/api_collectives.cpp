@@ -13,6 +13,8 @@ lc_status run(const char* function, lc_comm* handle, Prepare prepare) {
     Communicator& comm = unwrap(handle);
     Request request;
     check_or_refuse(comm, [&] { prepare(request, comm.group()); });
+    const Trace::Stay stay(comm.process()->trace());
+    stay.note(request, comm.group().members.size());
     comm.run(request);
     check(request);
   });
@@ -29,6 +31,8 @@ lc_status start(const char* function, lc_comm* handle, Prepare prepare, lc_reque
       prepare(*request, comm.group());
     });
     *started = reinterpret_cast<lc_request*>(request.get());
+    const Trace::Stay stay(comm.process()->trace());
+    stay.note(*request, comm.group().members.size());
     comm.start(*request.release());
   });
 }
@@ -68,7 +72,10 @@ size_t lc_type_bytes(lc_type type) { return lc::sum::element_bytes(type); }
 lc_status lc_wait(lc_request** request) {
   return guarded(__func__, nullptr, [&] {
     Request* awaited = request_at(request);
-    if (awaited && awaited->pending()) awaited->comm->wait(*awaited);
+    if (awaited && awaited->pending()) {
+      const Trace::Stay stay(awaited->comm->process()->trace());
+      awaited->comm->wait(*awaited);
+    }
     retire(request);
   });
 }
@@ -89,7 +96,10 @@ lc_status lc_test(lc_request** request, int* done) {
   return guarded(__func__, nullptr, [&] {
     require(done != nullptr, "the pointer for the flag is null");
     Request* tested = request_at(request);
-    if (tested && tested->pending()) tested->comm->test(*tested);
+    if (tested && tested->pending()) {
+      const Trace::Stay stay(tested->comm->process()->trace(), /*polling=*/true);
+      tested->comm->test(*tested);
+    }
     *done = !tested || !tested->pending();
     if (*done) retire(request);
   });

@@ -5,6 +5,7 @@
 #include "node/heap.hpp"
 #include "protocol/planner.hpp"
 #include "runtime/engine.hpp"
+#include "runtime/trace.hpp"
 
 namespace lc::runtime {
 
@@ -20,6 +21,7 @@ class Process {
   const protocol::Tuning& tuning() const { return tuning_; }
   node::Heap& heap() { return *heap_; }
   node::PathLog& paths() { return *paths_; }
+  Trace* trace() { return trace_.get(); }  // Null unless it was asked for.
   Watchdog& watchdog() { return *watchdog_; }
   Engine& engine() { return *engine_; }
 
@@ -46,6 +48,7 @@ class Process {
   std::map<JobRank, std::shared_ptr<node::Neighbour>> neighbours_;
   std::unique_ptr<node::Heap> heap_;
   std::unique_ptr<node::PathLog> paths_;
+  std::unique_ptr<Trace> trace_;
   std::unique_ptr<net::DatagramSocket> control_socket_;
   std::unique_ptr<Watchdog> watchdog_;
   std::unique_ptr<Engine> engine_;

@@ -15,6 +15,7 @@ class CsvReader {
 
   // Moves to the next row that is not blank; false at the end.
   bool next();
+  const std::string& text(size_t column) const { return fields_[column]; }
   // The current row's field in `column`, which must lie between 0 and `most`.
   double number(size_t column, double most) const;
   // The same for a whole number below `count`.

@@ -10,6 +10,7 @@
 #include "base/error.hpp"
 #include "workload/csv_reader.hpp"
 #include "workload/key_file.hpp"
+#include "workload/trace.hpp"
 
 namespace lc::workload {
 namespace {
@@ -98,6 +99,7 @@ void write_keys(std::ostream& out, const Workload& workload) {
 }  // namespace
 
 Workload read_workload(const fs::path& folder) {
+  if (holds_trace(folder)) return read_trace(folder);
   Workload workload = read_keys(folder / "workload.toml");
   workload.late = read_lateness(folder / "late.csv", workload);
   workload.bursts = read_bursts(folder / "bursts.csv", workload);
@@ -105,6 +107,9 @@ Workload read_workload(const fs::path& folder) {
 }
 
 void write_workload(const Workload& workload, const fs::path& folder) {
+  if (holds_trace(folder)) {
+    throw Error(LC_ERR_ARGUMENT, folder.string() + " holds a trace: choose another folder");
+  }
   std::error_code reported_by_the_first_write;
   fs::create_directories(folder, reported_by_the_first_write);
   write_file(folder / "workload.toml", [&](std::ostream& out) { write_keys(out, workload); });

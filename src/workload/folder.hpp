@@ -8,6 +8,7 @@
 
 namespace lc::workload {
 
+// The folder may instead hold a program's trace: see trace.hpp.
 // Throws lc::Error naming the file, the line and the key or column that is wrong.
 Workload read_workload(const std::filesystem::path& folder);
 
