@@ -1,7 +1,7 @@
 lc_test(bench SOURCES comparison_test.cpp player_test.cpp LINKS lc_bench lc_test_support)
 lc_program_tests(bench commands_test.py Bench ShapedLinks)
 
-# The peers' libraries are not built with the sanitizers, and would not pass them.
+# The peers' libraries would not pass the sanitizers, and the demo would take minutes under them.
 if(NOT LATECOMER_SANITIZE)
-  lc_program_tests(bench commands_test.py Peers)
+  lc_program_tests(bench commands_test.py Demo Peers)
 endif()

@@ -59,6 +59,8 @@ class Bench(ProgramTest):
             run_job(3, 2, LATECOMER, "bench", "--sweep", "-e", "32K", "-f", 64, "-n", 3))
         self.assertEqual(re.findall(r"^(\d+) +\d+\.\d+ .* 0$", output, re.M), ["8", "512", "32768"])
 
+
+class Demo(ProgramTest):
     def test_the_demo_shows_both_schedules(self):
         output = self.output_of(run(ROOT / "scripts/demo.py", "--bin", BIN, "--steps", 3))
         self.assertRegex(output, r"\nLatecomer .*exact")
