@@ -50,7 +50,7 @@ struct alignas(2 * kCacheLineBytes) Entry {
   protocol::Operation operation;
   uint32_t local_index;
   std::atomic<uint32_t> ready_pieces;  // Of `input`, in the node's PieceOrder.
-  Address input;                       // The operation's elements, their Staging, or a HaloTable.
+  Address input;  // The rank's part of the operation's elements, or its HaloTable.
   std::array<std::byte, protocol::kSmallBytes> small_input;
 };
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "protocol/grid.hpp"
 #include "protocol/schedule.hpp"
 
 namespace lc::node {
@@ -21,9 +20,6 @@ struct Membership {
   // Whether the result comes in pieces to the results area, rather than through the ledger.
   bool is_scheduled(const protocol::Operation& operation) const {
     return single_node() ? operation.is_bulk() : protocol::is_scheduled(algorithm, operation);
-  }
-  protocol::PieceOrder order(const protocol::Operation& operation) const {
-    return {operation, layout->node_count(), node(), algorithm};
   }
   sum::Reduction reduction(const protocol::Call& call) const {
     sum::Reduction plain_or_exact = call.reduction();

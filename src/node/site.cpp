@@ -5,7 +5,6 @@
 #include <cstring>
 
 #include "node/halo_table.hpp"
-#include "node/staging.hpp"
 
 namespace lc::node {
 
@@ -60,7 +59,7 @@ Site::Site(CommMemory& memory, const Membership& membership, Seq seq)
       operation_(memory.entry(seq, 0).operation),
       element_bytes_(operation_.element_bytes()),
       scheduled_(membership.is_scheduled(operation_)),
-      order_(membership.order(operation_)),
+      order_(operation_, membership.layout->node_count(), membership.node(), membership.algorithm),
       board_(memory.slot(seq).counters,
              std::span(memory.slot(seq).cells).first(operation_.piece_count()),
              memory.local_ranks()),
@@ -88,17 +87,13 @@ const std::optional<Complaint>& Site::complaint() {
 
 std::optional<Fold> Site::claim_final() {
   if (!all_agree() || passes_through(membership_, operation_)) return std::nullopt;
-  return board_.claim_final(ready_pieces());
-}
-
-uint32_t Site::ready_pieces() {
   if (ready_pieces_ < operation_.piece_count()) {
     ready_pieces_ = operation_.piece_count();
     for (uint32_t ticket = 0; ticket < agreeing_; ++ticket) {
       ready_pieces_ = std::min(ready_pieces_, memory_.entry(seq_, ticket).ready_pieces.load());
     }
   }
-  return ready_pieces_;
+  return board_.claim_final(ready_pieces_);
 }
 
 std::optional<Fold> Site::claim_early(Time now, Duration patience) {
@@ -128,12 +123,11 @@ std::optional<uint32_t> Site::run(const Fold& fold, std::vector<sum::Operand>& o
       is_result ? memory_.at(result(piece), piece_bytes(piece))
                 : memory_.at(partial(fold.position, fold.output_side()), stride_bytes_);
   if (fold.before.ahead) {
-    const ByteView last = memory_.at(input(fold.inputs - 1, fold.position), piece_bytes(piece));
+    const ByteView last = memory_.at(input(fold.inputs - 1, piece), piece_bytes(piece));
     std::memcpy(out.data(), last.data(), last.size());
     return last.size();
   }
-  const auto bytes =
-      operation_.call.gathers() ? gather(fold.position, out) : reduce(fold, out, operands);
+  const auto bytes = operation_.call.gathers() ? gather(piece, out) : reduce(fold, out, operands);
   if (bytes && is_result) memory_.slot(seq_).stored[piece].store(true, std::memory_order_release);
   return bytes;
 }
@@ -146,9 +140,11 @@ std::optional<uint32_t> Site::reduce(const Fold& fold, std::span<std::byte> out,
     operands.push_back({sum::Form::kPartial,
                         memory_.at(partial(fold.position, fold.before.side), fold.before.bytes)});
   }
+  const uint64_t offset = offset_of(piece);
   const uint64_t raw_bytes = piece_bytes(piece);
   for (uint32_t ticket = fold.before.inputs; ticket < fold.inputs; ++ticket) {
-    operands.push_back({sum::Form::kRaw, memory_.at(input(ticket, fold.position), raw_bytes)});
+    operands.push_back(
+        {sum::Form::kRaw, memory_.at(memory_.entry(seq_, ticket).input + offset, raw_bytes)});
   }
   const sum::Form form =
       fold.final && membership_.single_node() ? sum::Form::kRaw : sum::Form::kPartial;
@@ -158,11 +154,11 @@ std::optional<uint32_t> Site::reduce(const Fold& fold, std::span<std::byte> out,
   return bytes;
 }
 
-uint32_t Site::gather(uint32_t position, std::span<std::byte> out) {
-  const ElementRange range = operation_.piece(order_.piece_at(position));
+uint32_t Site::gather(uint32_t piece, std::span<std::byte> out) {
+  const ElementRange range = operation_.piece(piece);
   const auto given_by = [&](uint32_t ticket) {
     const Rank rank = membership_.local_ranks()[memory_.entry(seq_, ticket).local_index];
-    return operation_.call.input_of(rank, membership_.layout->rank_count());
+    return operation_.call.input_of(rank, membership_.layout->rank_count()) & operation_.elements();
   };
   uint64_t covered = 0;
   for (uint32_t ticket = 0; ticket < agreeing_; ++ticket)
@@ -170,9 +166,10 @@ uint32_t Site::gather(uint32_t position, std::span<std::byte> out) {
   if (covered < range.count) std::memset(out.data(), 0, range.count);
 
   for (uint32_t ticket = 0; ticket < agreeing_; ++ticket) {
-    const ElementRange part = given_by(ticket) & range;
+    const ElementRange given = given_by(ticket);
+    const ElementRange part = given & range;
     if (part.count == 0) continue;
-    const Address source = input(ticket, position) + (part.first - range.first);
+    const Address source = memory_.entry(seq_, ticket).input + (part.first - given.first);
     std::memcpy(&out[part.first - range.first], memory_.at(source, part.count).data(), part.count);
   }
   return range.count;
@@ -182,10 +179,8 @@ bool Site::is_source(uint32_t piece) const {
   return operation_.sources(piece, *membership_.layout).contains(membership_.node());
 }
 
-Address Site::input(uint32_t ticket, uint32_t position) const {
-  const Entry& entry = memory_.entry(seq_, ticket);
-  if (entry.input.area == Address::kStaging) return Staging(memory_, entry).at(position);
-  return entry.input + offset_of(order_.piece_at(position));
+Address Site::input(uint32_t ticket, uint32_t piece) const {
+  return memory_.entry(seq_, ticket).input + offset_of(piece);
 }
 
 Address Site::partial(uint32_t position, uint32_t side) const {

@@ -30,7 +30,6 @@ class Site {
   // Why this operation can never complete, if this thread has found out.
   const std::optional<protocol::Complaint>& complaint();
 
-  uint32_t ready_pieces();
   std::optional<protocol::Fold> claim_final();
   // Only once no input has become ready for `patience`: ranks that come together need one pass.
   std::optional<protocol::Fold> claim_early(Time now, Duration patience);
@@ -45,7 +44,7 @@ class Site {
   uint64_t piece_bytes(uint32_t piece) const {
     return operation_.piece(piece).count * element_bytes_;
   }
-  Address input(uint32_t ticket, uint32_t position) const;
+  Address input(uint32_t ticket, uint32_t piece) const;
   Address partial(uint32_t position, uint32_t side) const;
   Address result(uint32_t piece) const;
 
@@ -55,7 +54,7 @@ class Site {
   }
   std::optional<uint32_t> reduce(const protocol::Fold& fold, std::span<std::byte> out,
                                  std::vector<sum::Operand>& operands);
-  uint32_t gather(uint32_t position, std::span<std::byte> out);
+  uint32_t gather(uint32_t piece, std::span<std::byte> out);
 
   CommMemory& memory_;
   const Membership& membership_;

@@ -2,8 +2,6 @@
 
 #include "protocol/baselines/itinerary.hpp"
 
-#include <bit>
-
 namespace lc::protocol {
 
 Grid::Grid(uint32_t node_count, const Plan& plan)
@@ -37,12 +35,7 @@ Group Grid::realm(NodeId node, uint32_t piece) const {
 PieceOrder::PieceOrder(const Operation& operation, uint32_t node_count, NodeId node,
                        Algorithm algorithm)
     : piece_count_(operation.piece_count()) {
-  if (node_count == 1) {
-    // Back to front: the end of an input that has just been written is what the cache still holds.
-    flip_ = std::bit_ceil(piece_count_) - 1;
-    return;
-  }
-  if (piece_count_ == 1) return;
+  if (piece_count_ == 1 || node_count == 1) return;
   algorithm = algorithm_for(algorithm, operation.call);
   if (algorithm == Algorithm::kBinomial) return;
   if (const auto butterfly = Butterfly::of(algorithm, node_count, piece_count_)) {

@@ -14,15 +14,15 @@ Collector::Collector(const Group& group)
       memory_(*group.memory),
       seat_(memory_.seat(group.layout().local_index(group.membership.rank))) {}
 
-bool Collector::copy_ahead(Posted& posted, node::Workbench& workbench) {
+bool Collector::copy_ahead(Posted& posted) {
   const Operation& operation = posted.operation;
   if (!operation.is_bulk() || operation.call.shared_result || posted.output_is_input) return false;
   // If the opener's call differs, so do its pieces, and they may not cover ours.
-  const node::Site* site = workbench.site(posted.seq);
-  if (!site || site->operation() != operation) return false;
-  if (posted.copied_pieces == operation.piece_count()) return false;
-  const uint32_t piece = site->order().piece_at(posted.copied_pieces);
-  if (!memory_.slot(posted.seq).stored[piece].load()) return false;
+  if (!memory_.is_open(posted.seq) || memory_.entry(posted.seq, 0).operation != operation)
+    return false;
+  const uint32_t piece = posted.copied_pieces;
+  if (piece == operation.piece_count() || !memory_.slot(posted.seq).stored[piece].load())
+    return false;
   copy_out(posted, operation.piece(piece), pieces_of(posted));
   ++posted.copied_pieces;
   return true;
@@ -35,10 +35,9 @@ void Collector::complete(Posted& posted, ByteView small_result) {
   } else if (operation.call.shared_result) {
     if (posted.seq == posted.request->last_seq) share(posted, small_result);
   } else if (group_.membership.is_scheduled(operation)) {
-    const protocol::PieceOrder order = group_.membership.order(operation);
-    for (uint32_t position = posted.copied_pieces; position < operation.piece_count(); ++position) {
-      copy_out(posted, operation.piece(order.piece_at(position)), pieces_of(posted));
-    }
+    const uint64_t copied = uint64_t{posted.copied_pieces} * operation.plan.piece_elements;
+    const ElementRange rest{operation.first + copied, operation.count};
+    copy_out(posted, rest & operation.elements(), pieces_of(posted));
   } else {
     copy_out(posted, operation.elements(), small_result.data());
   }

@@ -2,7 +2,6 @@
 
 #include <unordered_map>
 
-#include "node/workbench.hpp"
 #include "runtime/group.hpp"
 #include "runtime/request.hpp"
 
@@ -14,7 +13,7 @@ class Collector {
   explicit Collector(const Group& group);
 
   // Copies one more piece ahead of the commit, if one is there. Returns whether it did.
-  bool copy_ahead(Posted& posted, node::Workbench& workbench);
+  bool copy_ahead(Posted& posted);
   // Delivers the rest of an operation that has succeeded, and lets go of its slot.
   void complete(Posted& posted, ByteView small_result);
   // Returns false if this rank does not hold that shared result.

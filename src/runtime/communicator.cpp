@@ -189,10 +189,7 @@ bool Communicator::progress(Time now, Effort effort) {
   if (queue_.empty()) return false;
   try {
     if (!failure_ && (complete_next(now) || post_next())) return true;
-    const bool helps = effort == Effort::kWholeNode && !failure_;
-    if (helps && (help() || workbench_.fold_early(poster_.last_posted(), now, patience())))
-      return true;
-    return check_health(now);
+    return (effort == Effort::kWholeNode && !failure_ && help(now)) || check_health(now);
   } catch (const std::exception& error) {
     // This rank cannot do its part, and the others must not wait for it.
     abort(error.what());
@@ -248,18 +245,19 @@ bool Communicator::post_next() {
     request.last_seq = poster_.last_posted();
     ++unposted_;
   }
-  poster_.stage(in_flight_.back(), workbench_, [this] { return help(); });
   return true;
 }
 
 // In order of how soon somebody needs the work.
-bool Communicator::help() {
+bool Communicator::help(Time now) {
   const Seq last = poster_.last_posted();
   if (group_->membership.single_node() ? workbench_.commit(last) : workbench_.run_job())
     return true;
   if (workbench_.fold_final(last)) return true;
-  return std::ranges::any_of(
-      in_flight_, [&](Posted& posted) { return collector_.copy_ahead(posted, workbench_); });
+  for (Posted& posted : in_flight_) {
+    if (collector_.copy_ahead(posted)) return true;
+  }
+  return workbench_.fold_early(last, now, patience());
 }
 
 bool Communicator::check_health(Time now) {

@@ -61,7 +61,7 @@ class Communicator {
   bool progress(Time now, Effort effort);
   bool complete_next(Time now);
   bool post_next();
-  bool help();
+  bool help(Time now);
   bool check_health(Time now);
 
   void end(Request& request, Request::State state, Time now);

@@ -86,11 +86,10 @@ bool Lookout::poll_input(Time now, Site& site, Watch& watch) {
   const uint32_t before = watch.next_position;
   const std::atomic<uint32_t>& ready = group_.memory->entry(watch.seq, 0).ready_pieces;
   while (!over(watch) && watch.next_position < ready.load()) {
-    const uint32_t position = watch.next_position++;
-    const uint32_t piece = site.order().piece_at(position);
+    const uint32_t piece = site.order().piece_at(watch.next_position++);
     participant_.handle_local(
         now, watch.seq, piece,
-        {arena_.view(site.input(0, position), site.piece_bytes(piece)), sum::Form::kRaw, 1});
+        {arena_.view(site.input(0, piece), site.piece_bytes(piece)), sum::Form::kRaw, 1});
   }
   return watch.next_position != before;
 }

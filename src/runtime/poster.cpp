@@ -4,7 +4,6 @@
 
 #include "base/error.hpp"
 #include "node/halo_table.hpp"
-#include "node/staging.hpp"
 
 namespace lc::runtime {
 
@@ -14,9 +13,6 @@ using protocol::Kind;
 using protocol::Operation;
 
 namespace {
-
-// How far a rank gets ahead of the slowest input before it lends a hand with the folds.
-constexpr uint32_t kLeadPieces = 2;
 
 node::BlockPool& made(std::unique_ptr<node::BlockPool>& pool) {
   if (!pool) pool = std::make_unique<node::BlockPool>();
@@ -44,8 +40,12 @@ bool Poster::slot_free() {
 Posted Poster::post(Request& request, const Operation& operation) {
   const Seq seq = last_posted_ + 1;
   const protocol::Call& call = operation.call;
-  const Given given = given_for(request, operation.elements());
-  const ByteView source = given.bytes;
+  const ElementRange own = call.input_of(group_.membership.rank, group_.layout().rank_count());
+  const ElementRange given = own & operation.elements();
+  const size_t size = operation.element_bytes();
+  const ByteView source = given.count == 0 ? ByteView()
+                                           : ByteView(request.in + (given.first - own.first) * size,
+                                                      given.count * size);
 
   // Only an allreduce reads a library buffer in place. In the others a node can acknowledge before
   // its input has left, and a rank that is then given an error may overwrite what others commit.
@@ -56,8 +56,7 @@ Posted Poster::post(Request& request, const Operation& operation) {
   Address input{Address::kHeap, local_index_, in_heap.value_or(0)};
   if (call.kind == Kind::kHalo) input = stage_halo(seq, request);
   if (staged) {
-    const auto loan = made(staging_).lend(node::Staging::bytes_needed(operation), seq,
-                                          memory_.ledger().committed());
+    const auto loan = made(staging_).lend(source.size(), seq, memory_.ledger().committed());
     input = {Address::kStaging, local_index_, loan.offset};
   }
 
@@ -65,7 +64,7 @@ Posted Poster::post(Request& request, const Operation& operation) {
   if (ticket == 0) open(seq, operation);
   node::Entry& entry = memory_.entry(seq, ticket);
   if (!operation.is_bulk() && !source.empty()) {
-    std::memcpy(&entry.small_input[given.offset_bytes], source.data(), source.size());
+    std::memcpy(entry.small_input.data(), source.data(), source.size());
     input = memory_.control_address(&entry.small_input);
   }
   entry.operation = operation;
@@ -77,9 +76,8 @@ Posted Poster::post(Request& request, const Operation& operation) {
   process_.paths().record({group_.id(), seq, "entered"});
 
   announce(operation.is_bulk());
-  const bool overwrites =
-      request.in == request.out && (in_heap || call.kind == Kind::kReduceScatter);
-  return {seq, operation, &request, ticket, overwrites};
+  if (staged) stage_pieces(entry, source.data(), given);
+  return {seq, operation, &request, ticket, in_heap && request.in == request.out};
 }
 
 void Poster::open(Seq seq, const Operation& operation) {
@@ -131,48 +129,17 @@ Address Poster::stage_halo(Seq seq, const Request& request) {
   return table;
 }
 
-Poster::Given Poster::given_for(const Request& request, ElementRange range) const {
-  const ElementRange own =
-      request.call.input_of(group_.membership.rank, group_.layout().rank_count());
-  const ElementRange part = own & range;
-  if (part.count == 0) return {};
-  const size_t size = sum::element_bytes(request.call.reduction().type);
-  return {{request.in + (part.first - own.first) * size, part.count * size},
-          (part.first - range.first) * size};
-}
-
-// Piece by piece, so that the first can be folded while this rank copies the rest.
-void Poster::stage(const Posted& posted, node::Workbench& workbench,
-                   const std::function<bool()>& help) {
-  node::Entry& entry = memory_.entry(posted.seq, posted.ticket);
-  if (entry.input.area != Address::kStaging) return;
-  const Operation& operation = posted.operation;
-  const node::Staging staging(memory_, entry);
-  const protocol::PieceOrder order = group_.membership.order(operation);
-  const auto is_folded = [&](uint32_t position) {
-    node::Site* site = workbench.site(posted.seq);
-    return site && site->all_agree() && site->board().finished(position);
-  };
-  const auto is_ahead = [&](uint32_t position) {
-    node::Site* site = workbench.site(posted.seq);
-    return site && site->all_agree() && position >= site->ready_pieces() + kLeadPieces;
-  };
-
-  std::vector<uint16_t> spare;  // The last is the warmest.
-  uint32_t oldest = 0;  // The first position whose cell has not been used again.
-  uint16_t cells = 0;
+// Piece by piece, so that the others can fold the first while this rank copies the rest.
+void Poster::stage_pieces(node::Entry& entry, const std::byte* source, ElementRange given) {
+  const Operation& operation = entry.operation;
+  const size_t size = operation.element_bytes();
+  std::byte* staging = memory_.at(entry.input, given.count * size).data();
+  const protocol::PieceOrder order(operation, group_.layout().node_count(),
+                                   group_.membership.node(), group_.membership.algorithm);
   for (uint32_t position = 0; position < operation.piece_count(); ++position) {
-    // A rank that is ahead folds, which lets those behind catch up. It never waits for them.
-    while (is_ahead(position) && help()) {
-    }
-    while (oldest < position && is_folded(oldest)) spare.push_back(staging.cell_of(oldest++));
-    if (spare.empty()) spare.push_back(cells++);
-    staging.cell_of(position) = spare.back();
-    spare.pop_back();
-    const Given given = given_for(*posted.request, operation.piece(order.piece_at(position)));
-    const std::span<std::byte> cell =
-        memory_.at(staging.at(position) + given.offset_bytes, given.bytes.size());
-    if (!cell.empty()) std::memcpy(cell.data(), given.bytes.data(), cell.size());
+    const ElementRange part = operation.piece(order.piece_at(position)) & given;
+    const uint64_t offset = (part.first - given.first) * size;
+    if (part.count > 0) std::memcpy(staging + offset, source + offset, part.count * size);
     entry.ready_pieces.store(position + 1);
     announce(true);
   }

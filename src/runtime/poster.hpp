@@ -15,20 +15,12 @@ class Poster {
   // Whether the next operation's slot is free. If not, the bell rings when it may be.
   bool slot_free();
   Posted post(Request& request, const protocol::Operation& operation);
-  // Must follow. `help` does one piece of the node's work, and returns whether there was any.
-  void stage(const Posted& posted, node::Workbench& workbench, const std::function<bool()>& help);
 
  private:
-  // What this rank gives to a range of the vector, and where in that range it starts.
-  struct Given {
-    ByteView bytes;
-    uint64_t offset_bytes = 0;
-  };
-
   void open(Seq seq, const protocol::Operation& operation);
   void await_earlier_openers(Seq seq);
   node::Address stage_halo(Seq seq, const Request& request);
-  Given given_for(const Request& request, protocol::ElementRange range) const;
+  void stage_pieces(node::Entry& entry, const std::byte* source, protocol::ElementRange given);
   void announce(bool bulk);
 
   Process& process_;

@@ -39,7 +39,7 @@ struct Posted {
   protocol::Operation operation;
   Request* request;
   uint32_t ticket;
-  // Copying a piece of the result out might overwrite input that is still needed.
+  // In place in a library buffer: the input must stay as it is until the commit.
   bool output_is_input;
   uint32_t copied_pieces = 0;
 };
