@@ -273,8 +273,12 @@ void Supervisor::archive_recovery(const Watched& watched) {
   const Membership& member = watched.member;
   const Recovery& recovery = *watched.recovery;
   archive_.keep(member.id, recovery.known());
+  const Time now = clock_.now();
+  const Duration linger =
+      recovery.known().ended ? timing_.longest_linger : timing_.linger_after_failure;
+  const Time until = std::min(recovery.give_up_at(), now + linger);
   for (const Rank rank : recovery.ranks_to_tell()) {
-    archive_.announce(member.id, audience_of(member, rank), clock_.now(), recovery.give_up_at());
+    archive_.announce(member.id, audience_of(member, rank), now, until);
   }
 }
 

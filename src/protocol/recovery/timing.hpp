@@ -35,7 +35,8 @@ struct Timing {
   Duration first_retry = 20 * unit;  // Of a last word; doubles each time, up to `heartbeat`.
   // How long a last word is repeated, which may keep the process from exiting.
   Duration shortest_linger = 60 * unit;
-  Duration longest_linger = 600 * unit;
+  Duration linger_after_failure = 200 * unit;
+  Duration longest_linger = 600 * unit;  // Outlasts a cut that must cause no error.
 };
 
 // Time as this process has lived it. A rank that was paused must not mistake its own absence for

@@ -149,15 +149,20 @@ class Checker {
     return strike.fault->kind == Kind::kPause && strike.fault->ranks.size() == layout_.rank_count();
   }
 
-  // Nobody ran to see enough of this pause.
-  bool hidden_by_suspension(const Strike& pause) const {
-    return pause.fault->kind == Kind::kPause &&
-           std::ranges::any_of(history_.strikes, [&](const Strike& other) {
-             const Duration shared =
-                 std::min(pause.ends_at(), other.ends_at()) - std::max(pause.at, other.at);
-             return suspends_job(other) &&
-                    pause.fault->lasts - std::max(shared, Duration(0)) < kTimeout;
-           });
+  // Whether some rank ran for the whole timeout while this pause lasted.
+  bool is_seen(const Strike& pause) const {
+    for (Rank rank = 0; rank < layout_.rank_count(); ++rank) {
+      std::vector<Time> starts{pause.at};
+      for (const Strike& other : history_.strikes) {
+        if (other.ends_at() > pause.at && other.ends_at() < pause.ends_at())
+          starts.push_back(other.ends_at() + 1ns);
+      }
+      for (const Time from : starts) {
+        if (from + kTimeout <= pause.ends_at() && !stopped_during(rank, from, from + kTimeout))
+          return true;
+      }
+    }
+    return false;
   }
 
   // Pauses and cuts that follow each other closely count as one.
@@ -231,8 +236,8 @@ class Checker {
         clock_starts = std::max(clock_starts, strike.ends_at());
       }
       const bool lasts = felt_at < returned_at && strike.ends_at() - felt_at >= kTimeout;
-      lasting_fault |=
-          lasts && (kind == Kind::kCut || (stops_ranks(strike) && !hidden_by_suspension(strike)));
+      lasting_fault |= lasts && (kind == Kind::kCut || (stops_ranks(strike) &&
+                                                        (kind != Kind::kPause || is_seen(strike))));
     }
     require(!lasting_fault || returned_at <= clock_starts + kTimeout, "deadline: too late");
   }

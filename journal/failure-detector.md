@@ -1,0 +1,82 @@
+# The failure detector
+
+It must report a loss within 2 s, stay quiet through a pause of 0.4 s and lateness of any length, and
+cost nothing. Measurements are from a 32-core virtual machine (AMD EPYC, AVX-512, Linux 7.3) that was
+shared with other work at a load of 70 to 300, which matters below.
+
+## The budget
+| Until | What |
+|---|---|
+| 0.75 s, or 0.85 s within a node | Silence. Heartbeats every 100 ms, probes every 50 ms once one is overdue |
+| + 0.35 s | The roll call, unless only suspects are missing |
+| + two round trips | The ballot |
+| 1.75 s | Without a quorum: give up |
+
+From one kill or pause to the last survivor's error, over 79,805 simulated runs: median 0.84 s, worst
+1.80 s. A broken connection starts recovery at once, so a killed rank that held one is reported in
+about the time of the ballot; a killed node of several ranks waits 1.1 s for the roll call.
+
+## Processes are watched, not communicators
+Each round, every communicator names the peers it relies on, and each such peer gets one heartbeat.
+Reference counts on watch and leave were the alternative; this way a communicator that lives for under
+100 ms costs nothing, and 300 live ones send exactly as many datagrams as one. Within a node a counter
+in shared memory replaces the datagram. Each rank watches only the next three, since every run of
+stopped ranks has a running one before it.
+
+A rank counts at most 200 ms of any gap in its own running. So a job that is suspended as a whole
+resumes without an error.
+
+## Who sends the heartbeats: built both ways
+**The node's lowest rank, on six links** (3dccaee, "recovery: the failure detector, the verdict and the
+watchdog"). The simulation showed that a harmless 300 ms pause of that rank, during a cut, delayed its
+neighbours' errors beyond 2 s. *Deputies* that took over after 200 ms fixed that (4314709, "recovery:
+deputies for a paused leader, ..."). But with 32 spinning ranks to a core, its control thread needed
+1.05% of the core in 40 wake-ups a second, against a fair share of under 3%, and was kept waiting
+for up to 1.6 s.
+
+**Three lanes of two links, each on a rank of its own** (174322a, "recovery: heartbeats in three lanes,
+..."). The busiest thread needs 0.6% in 24 wake-ups there, and a node keeps watch while one rank is
+paused, so the deputies went. Kept.
+
+A heartbeat counts only if none sent later has arrived: stale copies once delayed an error to 2.17 s.
+A peer that does not watch us back is asked for a reply each time; asking only when it was overdue
+left too little margin for a 0.4 s cut (1 in a million seeds).
+
+## What it costs a run without faults
+32 ranks on 8 emulated nodes, over 10 s: a control thread took 0.05 to 0.17% of a core, in 11 to 34
+wake-ups a second. A node sends at most 60 heartbeats a second, of 18 bytes and 8 more for each further
+communicator, and one datagram every 5 s on each link that recovery would use, to keep its path warm.
+
+The effect on the step was too small to measure here. With 12 ranks on 3 emulated nodes, 3,000 steps,
+700 us of compute and a 64 KiB vector, alternating the default with `LATECOMER_TIMEOUT=2000`, which
+makes heartbeats a thousand times rarer, the median step in us was:
+
+| Pair | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Heartbeats | 7,999 | 1,291 | 1,042 | 885 |
+| Almost none | 3,982 | 1,463 | 909 | 964 |
+
+The other work on the machine decided these; each side won twice. The share of a core is the figure to
+trust.
+
+## Starved cores: not solved without privilege
+`tests/faults/soak.py` runs 32 spinning ranks to a core on links with up to 200 ms of queue. It raised
+false alarms within a minute, with the control thread runnable but not running. Three remedies:
+
+- **Fewer wake-ups** (the lanes; no extra heartbeats to others while one peer is probed). Kept.
+- **A short time slice** (`sched_setattr`, needs no privilege; f1f12f7, "recovery: keep a verdict that
+  comes early, ..."). In a microbenchmark among 36 spinners it cut the worst lateness from 149 to 33 ms.
+  In the real job it was worse, in both of two side-by-side runs: 57 and 33 delays over 450 ms in 96 and
+  52 s, against 67 and 17 in 185 and 55 s. A 1 ms slice gave 28 in 44 s. Our guess is that the thread is
+  then preempted in mid-round by the peers that it has just woken. Removed.
+- **Nice -20, where the user may** (root, or `ulimit -e`). Kept: a 2-minute run passed beside an
+  unprivileged one that failed.
+
+**Without that privilege, all nine runs that we made ended in a false alarm**, within about three
+minutes. They shared their two cores with the machine's other work; in those that recorded it, a thread
+of the test itself stalled for 0.8 to 1.3 s. Giving the job's session a larger share did not help. We
+had no quiet cores, so we do not know whether 32 ranks to a core alone would do it.
+
+Not built: asking the kernel whether a silent neighbour's thread is merely runnable, and having its node
+vouch for it to others. That would buy about 300 ms more before the 2 s bind. On such a machine, raise
+`LATECOMER_TIMEOUT`.

@@ -1,0 +1,104 @@
+# Recovery: one verdict after a fault
+
+The contract is in [guarantees](../docs/guarantees.md), detection in [failure-detector](failure-detector.md).
+Times marked *simulated* come from `fault_sim`, which runs the real protocol on a modelled network.
+
+## The problem
+A witness may vote and then be paused, while another node returns success on that vote. So survivors
+cannot simply give up: they must find a last success *c* that no commit, past or future, exceeds, and
+that every node has acknowledged. The vote of any frozen witness is such a number. They must also
+agree on whom to blame, or two sides of a split would both shrink and go on.
+
+The starting design was Paxos Commit with a fixed fast quorum: flood a freeze, flood facts, then run
+classic Paxos between a coordinator and 31 nodes, each keeping its acceptor state in one shared word.
+It left open how the blamed set is found, what shutdown does, and how results reach a verdict.
+
+## One growing value in place of six messages
+Freeze, facts, roll call, promise, accept and verdict are fields of one value, `Knowledge`, whose merge
+is commutative, associative and idempotent. Nodes only ever send all they know. This removed
+retransmission logic for each phase, and lets any node relay for any other, so a ballot survives cuts
+between committee members. Three things fell out.
+
+- A promise need not report what was accepted: travelling with *any* proposal at least that high is
+  as safe. So there is no acceptor word, and no compare-and-swap. A rank posts to its own slot, reads
+  the others, and signs if nothing is newer.
+- Small results need not be part of the decided value. The run that ends at the highest vote covers
+  whatever any node lacks, for every possible verdict, so a datagram holds one run and not three.
+- If the highest known commit equals the lowest frozen acknowledgement, *c* is settled without a
+  witness. An idle job can lose all three and still shrink.
+
+The price is size: a datagram carries the roll as well. At 8,192 ranks the largest was 1,167 bytes
+with 8-byte results (*simulated*); a full window of large "small" results would make it two packets.
+
+The committee has 27 seats and not 31, because even spacing then seats the three witnesses.
+
+## Whom to blame
+The suspects are not enough: only the neighbours of a dead rack notice it. Having every node report to
+the coordinator would send 1,000 datagrams at one socket, over paths that have been idle. So presence
+is a set that spreads over the same links as everything else, and the verdict blames its complement.
+
+- A rank marks itself present only after hearing from a majority. Otherwise a node that can send but
+  not hear stays unblamed, never learns the verdict, and hangs the shrink.
+- The roll closes early when only suspects are missing, so one killed rank costs no wait. Otherwise it
+  stays open 350 ms beyond the detection of silence.
+- A process that has not joined the communicator yet answers with a shrug, and counts as present.
+  Survivors may call shrink minutes apart.
+- If a quorum returns only after some ranks have given up, blaming them would accuse healthy ranks, and
+  not blaming them would hang the shrink. The verdict then settles *c*, but is not `agreed`.
+
+**Known weakness.** When everyone answers, the verdict blames one end of one cut link. If one node is
+cut from many, that may be the healthy end, and it can take several shrinks to drop the right node
+(three, with one node cut from 24 of 48).
+
+## Leaving
+LAMMPS made and freed 4,620 communicators in half a second, so a goodbye for each was out. Leaving
+sends nothing. It keeps a last word (the latest 4,096), which is given to anyone whose heartbeat names
+that communicator, and pushed only at exit. Watch and leave together take 1.7 us, at 16 ranks or 8,192.
+
+A broken connection freezes at once, with no wait for a goodbye. If the peer had merely finished, the
+last operation has committed, recovery finds that out, and no call fails.
+
+Verdicts do not also travel on a reliable stream, as first planned. Instead, what goes to a silent
+peer is rationed, so that its buffer has room left, and retries go to every rank of its node.
+
+## What the checks found
+The simulation and the tests with real processes found these, in a protocol that Spin had passed. None
+was a wrong value, or a success beside a certain error; all were about time, doubt or blame.
+
+| What happened | Wrong guess | Fix |
+|---|---|---|
+| Nodes that could send but not hear kept raising ballots, and the quorum ended in doubt | Backoff would do. It slowed the healthy side just as much | Raise a ballot only on seeing the last one's promises go unused, which the deaf never see |
+| A resumed rank stayed in doubt beside a live quorum | Any answer proves a contact. One came from a rank that had left, and hid its neighbour that had not | Archived news is marked, and the node's other ranks are asked |
+| A healthy node with only dead links was blamed (2 in a million seeds) | One answer from the committee ends isolation. The node then never reported itself | Keep talking to a seat that answered; keep the roll open until such a node can have noticed |
+| A paused committee lost the last word to a full buffer | Only links needed rationing | Ration the direct appeals too |
+| A rank gave up while a quorum, back from a pause, still held the roll open | Each rank can time the roll by itself | Whoever has waited longest makes it urgent for all, which also removed two timers |
+| A rank paused just before joining never got the verdict | News of an unknown communicator can be dropped | Keep the latest 64 last words until the join |
+| `lc_comm_free` returned its error after up to 2.65 s | Lingering 1 s is free | Linger 0.2 s after a failure, and never beyond the time for recovery |
+
+## Evidence
+| Command | Result |
+|---|---|
+| `models/check` | Three Spin models hold in 11 exhaustive searches, of up to 1.1 million states; all 14 broken variants fail |
+| `build/tests/fault_sim --first 2000000 --seeds 1000000` | No failure, in 20 core-minutes. 432,465 runs had errors, 379,611 a verdict, 69,951 a rank in doubt, 32,557 doubt beside a success; 190,728 stopped a rank inside a step |
+| `build/tests/fault_sim --nodes 1024 --seeds 60` | No failure, with 8,192 ranks, 2% loss and 40 us of a node's one core for each datagram. The last error came after 1.16 s (median), 1.69 s at worst (*simulated*) |
+| `tests/recovery/plant_bugs.py` | All 14 planted bugs are caught, half of them within 400 seeds |
+
+It took three goes. The first million seeds failed 14 times, and once more after the fixes. The second
+million, unseen until then, failed 4 times; the third is the one above. So expect a rare lapse of
+timing or blame to remain, at about one in a million of these hostile runs.
+
+Sixteen of those 19 were faults of the protocol. The checker was wrong in two ways. It demanded an
+error after a long pause that no rank had been running to see; it now asks that some rank ran for 2 s
+of it, and that a pause of the whole job cause no error at all. And it demanded the verdict of a rank
+whose wait ended just as a quorum came back; it now asks that of ranks that waited after the verdict.
+
+One model of everything was too large: with shared memory and three ballots it passed 70 million
+states at two seats. It is split where the argument splits: any possible proposal is safe (`commit`),
+one is chosen (`ballot`), posts are whole (`board`). Time, the detector and the roll call are left to the
+simulation. That stops ranks at every message they send and around each change of the ledger, but not
+inside the board, which only Spin and a threaded test cover. It runs allreduces on one communicator.
+
+**A limit on the deadline.** A second fault can remove those who were about to detect the first. The
+2 s then count from the second. Judged from the first, 10 of 200,000 seeds were late; the four that we
+read had their second fault 0.7 to 0.8 s after the first. Closing that gap needs suspicion to spread
+before it is acted on, and a third fault would open it again.
