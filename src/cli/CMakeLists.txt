@@ -3,10 +3,10 @@ find_package(CLI11 REQUIRED)
 add_executable(latecomer_cli
   bench_command.cpp
   calibrate_command.cpp
+  info_command.cpp
   main.cpp
   report_command.cpp
   run_command.cpp
-  settings_command.cpp
   sim_command.cpp
   sim_options.cpp
   sweep_command.cpp
@@ -22,5 +22,6 @@ target_link_libraries(latecomer_cli PRIVATE
   lc_launch
   lc_report
   lc_sim
+  lc_sum
   lc_workload
 )

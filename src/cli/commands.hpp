@@ -10,7 +10,7 @@ namespace lc::cli {
 
 void add_report_command(CLI::App& app);
 void add_run_command(CLI::App& app, std::span<char*> argv);
-void add_settings_command(CLI::App& app);
+void add_info_command(CLI::App& app);
 void add_sim_command(CLI::App& app);
 void add_bench_command(CLI::App& app);
 void add_calibrate_command(CLI::App& app);

@@ -8,7 +8,7 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
 
   lc::cli::add_run_command(app, std::span(argv, argc));
-  lc::cli::add_settings_command(app);
+  lc::cli::add_info_command(app);
   lc::cli::add_sim_command(app);
   lc::cli::add_bench_command(app);
   lc::cli::add_calibrate_command(app);

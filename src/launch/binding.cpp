@@ -1,5 +1,6 @@
 #include "launch/binding.hpp"
 
+#include <fmt/format.h>
 #include <hwloc.h>
 #include <sched.h>
 
@@ -71,6 +72,17 @@ uint32_t allowed_cpu_count() {
   CpuMask mask{};
   if (::sched_getaffinity(0, sizeof mask, mask.data()) != 0) return 1;
   return CPU_COUNT_S(sizeof mask, mask.data());
+}
+
+std::string describe_topology() {
+  const Topology topology = load_allowed_topology();
+  const auto count = [&](hwloc_obj_type_t type) {
+    return hwloc_get_nbobjs_by_type(topology.get(), type);
+  };
+  return fmt::format("sockets {}, NUMA nodes {}, L3 caches {}, cores {}, threads {}, memory {} GiB",
+                     count(HWLOC_OBJ_PACKAGE), count(HWLOC_OBJ_NUMANODE), count(HWLOC_OBJ_L3CACHE),
+                     count(HWLOC_OBJ_CORE), count(HWLOC_OBJ_PU),
+                     hwloc_get_root_obj(topology.get())->total_memory / (1024 * kMiB));
 }
 
 void bind_to(const Cpus& cpus) {

@@ -13,6 +13,9 @@ std::vector<Cpus> plan_binding(uint32_t ranks, Binding binding);
 // How many hardware threads the launcher may run on.
 uint32_t allowed_cpu_count();
 
+// What this process may run on, in a line for people.
+std::string describe_topology();
+
 // Applies to the calling process. Binding only tunes, so a refusal is ignored.
 void bind_to(const Cpus& cpus);
 
