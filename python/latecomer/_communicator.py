@@ -1,0 +1,242 @@
+from __future__ import annotations
+
+import functools
+import operator
+from ctypes import byref, c_void_p, sizeof
+from typing import Any, Callable, Iterable, Sequence, Tuple, TypeVar, cast
+
+import numpy as np
+from numpy.typing import ArrayLike, DTypeLike
+
+from ._arrays import Op, c_integer, op_code, output, readable, type_code, writable
+from ._errors import ArgumentError, Error, check
+from ._lifetime import Handle, Job, Loan, adopt
+from ._native import TYPES, Config, HaloBlock, lib
+from ._request import Request
+
+_BYTE = TYPES.index("byte")
+
+Blocks = Iterable[Tuple[int, np.ndarray]]
+Method = TypeVar("Method", bound=Callable[..., Any])
+
+
+def init(*, interface: str | None = None, ports: str | None = None, timeout_s: float = 0,
+         deadline_s: float = 0) -> Communicator:
+    """Joins the job, and returns the communicator of all its ranks.
+
+    The arguments override LATECOMER_INTERFACE, _PORTS, _TIMEOUT and _DEADLINE.
+    """
+    config = Config(struct_bytes=sizeof(Config), timeout_s=timeout_s, deadline_s=deadline_s,
+                    interface=interface.encode() if interface else None,
+                    ports=ports.encode() if ports else None)
+    return Communicator(cast(Handle, adopt(Job(), lib.lc_init, None, byref(config))))
+
+
+def _collective(method: Method) -> Method:
+    """Whatever stops a call before it reaches the library, the call takes its place in the order."""
+
+    @functools.wraps(method)
+    def checked(self: Communicator, *arguments: Any, **keywords: Any) -> Any:
+        try:
+            return method(self, *arguments, **keywords)
+        except Exception as error:
+            if not getattr(error, "_from_library", False):
+                self._handle.refuse()
+            raise
+
+    return cast(Method, checked)
+
+
+def _like(given: Any, result: np.ndarray, out: np.ndarray | None = None) -> Callable[[], Any]:
+    """A number for a number, and otherwise the array."""
+    if out is None and isinstance(given, (int, float, np.generic)):
+        return lambda: result[()]
+    return lambda: result
+
+
+def _halo_list(blocks: list[tuple[int, np.ndarray]]) -> Any:
+    return (HaloBlock * len(blocks))(
+        *((c_integer(rank, "a neighbour"), array.ctypes.data, array.nbytes) for rank, array in blocks))
+
+
+class Communicator:
+    """One rank's end of a group of ranks. It is freed by free(), by `with`, or at exit.
+
+    Arrays must be C-contiguous. A collective returns a new array, or fills and returns `out`; for
+    a reduction in place, pass the input as `out`. Each has a form with an i that returns a Request.
+    """
+
+    def __init__(self, handle: Handle) -> None:
+        self._handle = handle
+        self.rank: int = lib.lc_comm_rank(handle.pointer)
+        self.size: int = lib.lc_comm_size(handle.pointer)
+
+    def __repr__(self) -> str:
+        return f"<latecomer.Communicator: rank {self.rank} of {self.size}>"
+
+    def __enter__(self) -> Communicator:
+        return self
+
+    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        # The other ranks cannot know of an exception, and must not wait for this one.
+        if kind and self._handle.is_open:
+            self.abort()
+        try:
+            self.free()
+        except Error:
+            if not kind:
+                raise
+
+    def free(self) -> None:
+        """Collective. Completes what is in flight. Arrays from the library stay valid."""
+        self._handle.close()
+
+    def node(self, rank: int) -> int:
+        """The node that `rank` is on, numbered from 0."""
+        return lib.lc_comm_node(self._handle.get(), self._existing(rank))
+
+    def host(self, rank: int) -> str:
+        return lib.lc_comm_host(self._handle.get(), self._existing(rank)).decode()
+
+    @_collective
+    def split(self, color: int, key: int = 0) -> Communicator | None:
+        """Ranks of one colour form a communicator, ordered by key. A negative colour joins none."""
+        return self._derive(lib.lc_comm_split, c_integer(color, "color"), c_integer(key, "key"))
+
+    def dup(self) -> Communicator:
+        return cast(Communicator, self.split(0))
+
+    def shrink(self) -> Communicator:
+        """After an agreed failure, collective over the ranks not blamed: a communicator of them."""
+        return cast(Communicator, self._derive(lib.lc_comm_shrink))
+
+    def abort(self) -> None:
+        """Fails the communicator on every rank, blaming this one. Not collective."""
+        check(lib.lc_comm_abort(self._handle.get()), None)
+
+    def dump(self, fd: int = 2) -> None:
+        """Writes this rank's latest collectives to a file descriptor."""
+        check(lib.lc_comm_dump(self._handle.get(), fd), None)
+
+    def empty(self, shape: int | Sequence[int], dtype: DTypeLike = np.float64) -> np.ndarray:
+        """As numpy.empty, but a library buffer, which a reduction reads without a copy."""
+        model = np.broadcast_to(readable(np.empty((), dtype), "the dtype"), shape)
+        if model.nbytes == 0:
+            return model.copy()
+        address, job = c_void_p(), self._handle.job
+        check(lib.lc_alloc(self._handle.get(), model.nbytes, byref(address)), None)
+        loan = Loan(cast(int, address.value), model.nbytes, False, job.free_buffer)
+        job.buffers.add(loan)
+        return loan.view(model.shape, model.dtype)
+
+    def allreduce(self, array: ArrayLike, op: Op = "sum", *, out: np.ndarray | None = None) -> Any:
+        """Floating-point sums are exact, and rounded once. A number gives a number."""
+        return self.iallreduce(array, op, out=out).wait()
+
+    def allreduce_shared(self, array: ArrayLike, op: Op = "sum") -> np.ndarray:
+        """The result is read-only and shared by the node, so nothing is copied out. Drop it soon."""
+        return self.iallreduce_shared(array, op).wait()
+
+    def reduce(self, array: ArrayLike, op: Op = "sum", *, root: int = 0,
+               out: np.ndarray | None = None) -> Any:
+        """Returns None, and ignores `out`, except at the root."""
+        return self.ireduce(array, op, root=root, out=out).wait()
+
+    def reduce_scatter(self, array: ArrayLike, op: Op = "sum", *,
+                       out: np.ndarray | None = None) -> np.ndarray:
+        """Cuts the first axis into a block for each rank, who gets that block reduced."""
+        return self.ireduce_scatter(array, op, out=out).wait()
+
+    def broadcast(self, array: np.ndarray | float, root: int = 0) -> Any:
+        """Overwrites the array with the root's, and returns it. Any dtype but objects will do."""
+        return self.ibroadcast(array, root).wait()
+
+    def allgather(self, array: ArrayLike, *, out: np.ndarray | None = None) -> np.ndarray:
+        """Stacks the ranks' arrays along a new first axis. Any dtype but objects will do."""
+        return self.iallgather(array, out=out).wait()
+
+    def barrier(self) -> None:
+        self.ibarrier().wait()
+
+    def halo(self, sends: Blocks, receives: Blocks) -> None:
+        """Both are (rank, array) pairs. A's n-th array for B fills B's n-th from A."""
+        self.ihalo(sends, receives).wait()
+
+    @_collective
+    def iallreduce(self, array: ArrayLike, op: Op = "sum", *,
+                   out: np.ndarray | None = None) -> Request[Any]:
+        given = readable(array)
+        result = output(out, given.shape, given.dtype)
+        arguments = (given.ctypes.data, result.ctypes.data, given.size, type_code(given), op_code(op))
+        return self._handle.start(lib.lc_iallreduce, arguments, given, _like(array, result, out))
+
+    @_collective
+    def iallreduce_shared(self, array: ArrayLike, op: Op = "sum") -> Request[np.ndarray]:
+        given, address, handle = readable(array), c_void_p(), self._handle
+
+        def finish() -> np.ndarray:
+            if not address.value:
+                return np.empty_like(given)
+            loan = Loan(address.value, given.nbytes, True, handle.release_result)
+            handle.results.add(loan)
+            return loan.view(given.shape, given.dtype)
+
+        arguments = (given.ctypes.data, byref(address), given.size, type_code(given), op_code(op))
+        return handle.start(lib.lc_iallreduce_shared, arguments, given, finish)
+
+    @_collective
+    def ireduce(self, array: ArrayLike, op: Op = "sum", *, root: int = 0,
+                out: np.ndarray | None = None) -> Request[Any]:
+        given = readable(array)
+        how = (given.size, type_code(given), op_code(op), c_integer(root, "root"))
+        if root != self.rank:
+            return self._handle.start(lib.lc_ireduce, (given.ctypes.data, None, *how), given,
+                                      lambda: None)
+        result = output(out, given.shape, given.dtype)
+        return self._handle.start(lib.lc_ireduce, (given.ctypes.data, result.ctypes.data, *how),
+                                  given, _like(array, result, out))
+
+    @_collective
+    def ireduce_scatter(self, array: ArrayLike, op: Op = "sum", *,
+                        out: np.ndarray | None = None) -> Request[np.ndarray]:
+        given = readable(array)
+        if given.ndim == 0 or len(given) % self.size != 0:
+            raise ArgumentError(f"cannot cut shape {given.shape} into {self.size} equal blocks")
+        result = output(out, (len(given) // self.size, *given.shape[1:]), given.dtype)
+        arguments = (given.ctypes.data, result.ctypes.data, result.size, type_code(given), op_code(op))
+        return self._handle.start(lib.lc_ireduce_scatter, arguments, given, lambda: result)
+
+    @_collective
+    def ibroadcast(self, array: np.ndarray | float, root: int = 0) -> Request[Any]:
+        is_number = isinstance(array, (int, float, np.generic))
+        data: Any = np.array(array) if is_number else array
+        data = readable(data) if root == self.rank else writable(data, "the array")
+        arguments = (data.ctypes.data, data.nbytes, _BYTE, c_integer(root, "root"))
+        return self._handle.start(lib.lc_ibroadcast, arguments, data, _like(array, data))
+
+    @_collective
+    def iallgather(self, array: ArrayLike, *, out: np.ndarray | None = None) -> Request[np.ndarray]:
+        given = readable(array)
+        result = output(out, (self.size, *given.shape), given.dtype)
+        arguments = (given.ctypes.data, result.ctypes.data, given.nbytes, _BYTE)
+        return self._handle.start(lib.lc_iallgather, arguments, given, lambda: result)
+
+    def ibarrier(self) -> Request[None]:
+        return self._handle.start(lib.lc_ibarrier, (), None, lambda: None)
+
+    @_collective
+    def ihalo(self, sends: Blocks, receives: Blocks) -> Request[None]:
+        sent = [(rank, readable(array, "a block to send")) for rank, array in sends]
+        filled = [(rank, writable(array, "a block to receive")) for rank, array in receives]
+        arguments = (_halo_list(sent), len(sent), _halo_list(filled), len(filled))
+        return self._handle.start(lib.lc_ihalo, arguments, (sent, filled), lambda: None)
+
+    def _existing(self, rank: int) -> int:
+        if not 0 <= rank < self.size:
+            raise ArgumentError(f"there is no rank {rank}: the ranks are 0 to {self.size - 1}")
+        return operator.index(rank)
+
+    def _derive(self, function: Any, *arguments: int) -> Communicator | None:
+        parent = self._handle.get()
+        handle = adopt(self._handle.job, function, parent, parent, *arguments)
+        return Communicator(handle) if handle else None

@@ -1,0 +1,52 @@
+from __future__ import annotations
+
+from ctypes import byref
+
+from ._native import CAUSES, STATUSES, Failure, lib
+
+
+class Error(Exception):
+    """Anything that the library reports. The text names the rank, its host and the call.
+
+    If `status` is "failed", the communicator has failed for good, and the rest is lc_failure.
+    """
+
+    status: str = "argument"  # Or "failed", "startup", "resource" or "no_quorum".
+    cause: str | None = None  # "lost", "mismatch", "deadline" or "aborted".
+    sequence: int | None = None  # The first collective that failed; a communicator's first is 1.
+    in_doubt: bool = False  # That collective may have succeeded on other ranks.
+    agreed: bool = False  # A quorum decided this verdict, so those not blamed may shrink.
+    _from_library = False  # Rather than from this package's own checks.
+
+    def __init__(self, text: str) -> None:
+        super().__init__(text)
+        self.failed_ranks: list[int] = []  # The ranks to blame, ascending.
+
+
+class ArgumentError(Error, TypeError, ValueError):
+    """This rank's arguments are wrong.
+
+    A refused collective still takes its place in the order: if every rank was refused the
+    communicator goes on, and otherwise it fails with a mismatch.
+    """
+
+
+def error_of(status: int, comm: int | None) -> Error:
+    """Describes the call that has just returned `status` on this thread."""
+    text = lib.lc_last_error().decode(errors="replace")
+    error = ArgumentError(text) if STATUSES[status] == "argument" else Error(text)
+    error._from_library = True
+    error.status = STATUSES[status]
+    failure = Failure()
+    if error.status == "failed" and comm and lib.lc_comm_failure(comm, byref(failure)) == 0:
+        error.cause = CAUSES[failure.cause]
+        error.sequence = failure.sequence
+        error.failed_ranks = failure.ranks[: failure.rank_count]
+        error.in_doubt = bool(failure.in_doubt)
+        error.agreed = bool(failure.agreed)
+    return error
+
+
+def check(status: int, comm: int | None) -> None:
+    if status != 0:
+        raise error_of(status, comm)

@@ -1,0 +1,65 @@
+"""latecomer.h, for ctypes, which releases the GIL during every call."""
+
+from ctypes import CDLL, POINTER, Structure, c_char_p, c_double, c_int, c_size_t, c_uint64, c_void_p
+from pathlib import Path
+
+# The enumerations, in the header's order.
+STATUSES = ("ok", "argument", "failed", "startup", "resource", "no_quorum")
+CAUSES = (None, "lost", "mismatch", "deadline", "aborted")
+TYPES = ("float64", "float32", "int32", "uint32", "int64", "uint64", "byte",
+         "float64_index", "float32_index", "int32_index", "int64_index")
+
+
+class Config(Structure):
+    _fields_ = [("struct_bytes", c_size_t), ("allgather", c_void_p), ("allgather_context", c_void_p),
+                ("rank", c_int), ("size", c_int), ("interface", c_char_p), ("ports", c_char_p),
+                ("timeout_s", c_double), ("deadline_s", c_double)]
+
+
+class Failure(Structure):
+    _fields_ = [("cause", c_int), ("sequence", c_uint64), ("in_doubt", c_int), ("agreed", c_int),
+                ("ranks", POINTER(c_int)), ("rank_count", c_size_t)]
+
+
+class HaloBlock(Structure):
+    _fields_ = [("rank", c_int), ("data", c_void_p), ("bytes", c_uint64)]
+
+
+def _load() -> CDLL:
+    library = CDLL(str(Path(__file__).with_name("liblatecomer.so")))
+    pointer = c_void_p
+    reduction = [pointer, pointer, pointer, c_uint64, c_int, c_int]  # comm, in, out, count, type, op
+    signatures: "dict[str, list]" = {
+        "init": [pointer, pointer],
+        "comm_free": [pointer],
+        "comm_rank": [pointer],
+        "comm_size": [pointer],
+        "comm_node": [pointer, c_int],
+        "comm_host": [pointer, c_int],
+        "comm_split": [pointer, c_int, c_int, pointer],
+        "comm_failure": [pointer, pointer],
+        "comm_abort": [pointer],
+        "comm_shrink": [pointer, pointer],
+        "comm_dump": [pointer, c_int],
+        "wait": [pointer],
+        "test": [pointer, pointer],
+        "iallreduce": [*reduction, pointer],
+        "iallreduce_shared": [*reduction, pointer],
+        "ireduce": [*reduction, c_int, pointer],
+        "ireduce_scatter": [*reduction, pointer],
+        "ibroadcast": [pointer, pointer, c_uint64, c_int, c_int, pointer],
+        "iallgather": [pointer, pointer, pointer, c_uint64, c_int, pointer],
+        "ibarrier": [pointer, pointer],
+        "ihalo": [pointer, pointer, c_size_t, pointer, c_size_t, pointer],
+        "alloc": [pointer, c_uint64, pointer],
+        "free": [pointer, pointer],
+        "release": [pointer, pointer],
+    }
+    for name, arguments in signatures.items():
+        getattr(library, "lc_" + name).argtypes = arguments
+    for function in library.lc_comm_host, library.lc_last_error, library.lc_version:
+        function.restype = c_char_p
+    return library
+
+
+lib = _load()

@@ -1,0 +1,44 @@
+"""`pip install .` builds the library with CMake and puts it inside the package.
+
+PREBUILT_LIBLATECOMER may name a library to take instead, such as build/lib/liblatecomer.so.
+"""
+
+import os
+import re
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+from setuptools import Distribution, setup
+from setuptools.command.build_py import build_py
+
+ROOT = Path(__file__).parent.resolve()
+
+
+def build_library(folder):
+    subprocess.run(["cmake", "-S", ROOT, "-B", folder, "-DCMAKE_BUILD_TYPE=Release",
+                    "-DLATECOMER_TESTS=OFF"], check=True)
+    jobs = os.environ.get("CMAKE_BUILD_PARALLEL_LEVEL", str(len(os.sched_getaffinity(0))))
+    subprocess.run(["cmake", "--build", folder, "--target", "latecomer", "-j", jobs], check=True)
+    return folder / "lib/liblatecomer.so"
+
+
+class BuildWithLibrary(build_py):
+    def run(self):
+        super().run()
+        library = os.environ.get("PREBUILT_LIBLATECOMER") or build_library(Path(scratch, "cmake"))
+        shutil.copy(library, Path(self.build_lib, "latecomer/liblatecomer.so"))
+
+
+class WithMachineCode(Distribution):
+    def has_ext_modules(self):
+        return True
+
+
+# By default setuptools would build in build/, which is CMake's.
+with tempfile.TemporaryDirectory() as scratch:
+    setup(version=re.search(r"Latecomer VERSION (\S+)", (ROOT / "CMakeLists.txt").read_text())[1],
+          distclass=WithMachineCode,
+          cmdclass={"build_py": BuildWithLibrary},
+          options={"build": {"build_base": scratch}})

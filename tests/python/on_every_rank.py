@@ -1,0 +1,215 @@
+"""Tests that all ranks of a job run together. jobs_test.py starts them."""
+
+import gc
+import math
+import os
+import re
+import threading
+import time
+import typing
+import unittest
+import weakref
+from pathlib import Path
+
+import numpy as np
+from numpy.testing import assert_array_equal
+
+import latecomer
+
+comm = latecomer.init()
+RANKS = range(comm.size)
+RANK_SUM = sum(RANKS)
+
+
+def wide(rank, shape=(6 * comm.size, 500)):
+    random = np.random.default_rng(rank)
+    return random.normal(size=shape) * 10.0 ** random.integers(-12, 12, size=shape)
+
+
+EXACT = np.apply_along_axis(math.fsum, 0, [wide(rank) for rank in RANKS])
+
+
+class Collectives(unittest.TestCase):
+    def test_a_sum_is_exact_in_a_new_array_in_out_and_in_place(self):
+        own, out = wide(comm.rank), np.empty(EXACT.size)
+        assert_array_equal(comm.allreduce(own), EXACT, strict=True)
+        assert_array_equal(own, wide(comm.rank))
+        self.assertIs(comm.allreduce(own, out=out), out)
+        assert_array_equal(out, EXACT.ravel())
+        assert_array_equal(comm.allreduce(own, out=own), EXACT)
+
+    def test_every_type_and_operation_agrees_with_numpy(self):
+        arithmetic = {"sum": np.add, "min": np.minimum, "max": np.maximum}
+        bitwise = {f"{kind}_{name}": getattr(np, f"{numpy_kind}_{name}")
+                   for kind, numpy_kind in (("bit", "bitwise"), ("logical", "logical"))
+                   for name in ("and", "or", "xor")}
+        numbers = np.random.default_rng(1).integers(-3, 4, size=(comm.size, 50))
+        for dtype in map(np.dtype, ("f8", "f4", "i4", "u4", "i8", "u8", "u1")):
+            inputs = numbers.astype(dtype)
+            for op, function in {**arithmetic, **({} if dtype.kind == "f" else bitwise)}.items():
+                assert_array_equal(comm.allreduce(inputs[comm.rank], op),
+                                   function.reduce(inputs).astype(dtype), f"{op} {dtype}", strict=True)
+
+    def test_minloc_and_maxloc(self):
+        for dtype in "f8", "f4", "i4", "i8":
+            own = np.array([(-comm.rank, comm.rank)] * 2, latecomer.indexed(dtype))
+            self.assertEqual(comm.allreduce(own, "minloc").tolist(), [(1 - comm.size, comm.size - 1)] * 2)
+            self.assertEqual(comm.allreduce(own, "maxloc").tolist(), [(0, 0)] * 2)
+
+    def test_numbers_and_empty_arrays(self):
+        self.assertIsInstance(comm.allreduce(0.5), float)
+        self.assertEqual(comm.allreduce(comm.rank), RANK_SUM)
+        self.assertEqual(comm.broadcast(comm.rank + 0.5), 0.5)
+        assert_array_equal(comm.allgather(comm.rank), RANKS)
+        for collective in comm.allreduce, comm.allreduce_shared, comm.broadcast:
+            self.assertEqual(collective(comm.empty((0, 3))).shape, (0, 3))
+
+    def test_reduce_and_reduce_scatter(self):
+        root = comm.size - 1
+        assert_array_equal(comm.reduce(wide(comm.rank), root=root), EXACT if comm.rank == root else None)
+        assert_array_equal(comm.reduce_scatter(wide(comm.rank)), np.split(EXACT, comm.size)[comm.rank])
+
+    def test_broadcast_allgather_and_halo_move_any_dtype(self):
+        def of(rank):
+            return wide(rank, (3, 7)) * 1j
+
+        own = of(comm.rank)
+        assert_array_equal(comm.allgather(own), [of(rank) for rank in RANKS])
+        left, right = (comm.rank - 1) % comm.size, (comm.rank + 1) % comm.size
+        ghosts = np.empty((2, 3, 7), complex)
+        comm.halo([(right, own), (left, -own)], zip((left, right), ghosts))
+        assert_array_equal(ghosts, [of(left), -of(right)])
+        self.assertIs(comm.broadcast(own, root=comm.size - 1), own)
+        assert_array_equal(own, of(comm.size - 1))
+
+    def test_split_dup_and_placement(self):
+        part = comm.split(-1 if comm.rank == 0 else 7, key=-comm.rank)
+        self.assertEqual(part is None, comm.rank == 0)
+        if part:
+            with part, part.dup() as copy:
+                assert_array_equal(copy.allgather(comm.rank), RANKS[:0:-1])
+            self.assertRaisesRegex(latecomer.Error, "freed", part.barrier)
+        assert_array_equal(comm.allgather(comm.node(comm.rank)), [comm.node(rank) for rank in RANKS])
+        self.assertEqual(comm.host(0), os.uname().nodename)
+        self.assertRaises(ValueError, comm.host, comm.size)
+
+
+class Requests(unittest.TestCase):
+    def test_keep_their_temporary_inputs_alive(self):
+        requests = [comm.iallreduce(np.full(600_000, i + comm.rank, float)) for i in range(6)]
+        while not requests[0].test():
+            time.sleep(0.001)
+        for i, total in enumerate(latecomer.wait_all(requests)):
+            assert_array_equal(total, i * comm.size + RANK_SUM)
+        self.assertIs(requests[0].wait(), requests[0].wait())
+
+    def test_that_are_dropped_do_not_pile_up(self):
+        first = np.ones(10)
+        comm.iallreduce(first)
+        first = weakref.ref(first)
+        self.assertIsNotNone(first())
+        comm.barrier()
+        for _ in range(100):
+            comm.ibarrier()
+        self.assertIsNone(first())
+
+    def test_other_threads_run_while_one_waits(self):
+        """The barrier on `side` ends only after rank 0's main thread has made ten more calls."""
+        with comm.dup() as side:
+            waiter = threading.Thread(target=side.barrier)
+            if comm.rank == 0:
+                waiter.start()
+            for _ in range(10):
+                time.sleep(0.005)
+                comm.barrier()
+            if comm.rank != 0:
+                waiter.start()
+            waiter.join()
+
+
+class LibraryMemory(unittest.TestCase):
+    def test_a_shared_result_is_exact_and_read_only(self):
+        own = comm.empty(EXACT.shape)
+        own[:] = wide(comm.rank)
+        total = comm.allreduce_shared(own)
+        assert_array_equal(total, EXACT, strict=True)
+        self.assertRaises(ValueError, total.fill, 0)
+        self.assertRaises(ValueError, total.setflags, write=True)
+
+    def test_memory_goes_back_with_its_last_view(self):
+        def shared():
+            total = comm.allreduce_shared(np.ones(100_000))
+            comm.barrier()
+            return total
+
+        for make in shared, lambda: comm.empty(100_000):
+            kept = [make()[1:] for _ in range(20)]
+            self.assertEqual(len({view.ctypes.data for view in kept}), 20)
+            del kept
+            self.assertLess(len({make().ctypes.data for _ in range(200)}), 100)
+
+    def test_arrays_outlive_their_communicator_even_if_only_one_rank_keeps_them(self):
+        with comm.dup() as brief:
+            own = brief.empty(100_000)
+            own[:] = comm.rank
+            total = brief.allreduce_shared(own)
+            if comm.rank != 0:
+                del total
+        gc.collect()
+        assert_array_equal(comm.allreduce(own), RANK_SUM)
+        if comm.rank == 0:
+            assert_array_equal(total, RANK_SUM)
+
+    def test_a_communicator_is_really_freed_otherwise(self):
+        own = comm.empty(100_000)
+        before = len(os.listdir("/proc/self/fd"))
+        for _ in range(40):
+            with comm.dup() as brief:
+                brief.allreduce_shared(own)
+        self.assertLess(len(os.listdir("/proc/self/fd")), before + 30)
+
+
+class Arguments(unittest.TestCase):
+    def test_a_mistake_is_named_and_the_communicator_goes_on(self):
+        good = np.ones((4, 4))
+        for text, call in [
+            ("dtype float16", lambda: comm.allreduce(good.astype("f2"))),
+            ("native byte order", lambda: comm.allreduce(good.astype(">f8"))),
+            ("C-contiguous", lambda: comm.allreduce(good[:, ::2])),
+            ("C-contiguous", lambda: comm.allreduce(good, out=good.copy().T)),
+            ("masked", lambda: comm.allreduce(np.ma.array(good))),
+            ("Python objects", lambda: comm.allgather({})),
+            ("dtype float32, but", lambda: comm.allreduce(good, out=good.astype("f4"))),
+            (r"shape \(3,\), but", lambda: comm.allgather(good, out=np.ones(3))),
+            ("not list", lambda: comm.allreduce(good, out=[0.0] * 16)),
+            ("read-only", lambda: comm.halo([], [(0, np.frombuffer(b"12345678"))])),
+            ("one of sum, min", lambda: comm.allreduce(good, "mean")),
+            ("equal blocks", lambda: comm.reduce_scatter(1.0)),
+            ("out of range", lambda: comm.broadcast(good, root=2**32)),
+            ("the root is 99", lambda: comm.reduce(good, root=99)),
+            ("not defined on", lambda: comm.allreduce(good, "bit_or")),
+        ]:
+            self.assertRaisesRegex(latecomer.ArgumentError, text, call)
+            self.assertEqual(comm.allreduce(1), comm.size)
+
+    @unittest.skipIf(comm.size == 1, "takes two")
+    def test_a_rank_cannot_skip_a_collective_by_getting_it_wrong(self):
+        with comm.dup() as doomed:
+            if comm.rank == 0:
+                self.assertRaises(TypeError, doomed.allreduce, np.float16(1))
+            with self.assertRaises(latecomer.Error) as caught:
+                doomed.allreduce(1.0)
+        self.assertEqual((caught.exception.cause, caught.exception.agreed), ("mismatch", True))
+
+    def test_the_enumerations_are_the_headers(self):
+        header = (Path(__file__).parents[2] / "include/latecomer/latecomer.h").read_text()
+        native = latecomer._native
+        for enum, names in [("status", native.STATUSES), ("cause", ("none", *native.CAUSES[1:])),
+                            ("type", native.TYPES), ("op", typing.get_args(latecomer.Op))]:
+            body = re.search(rf"enum lc_{enum} {{(.*?)}} lc_{enum};", header, re.S)[1]
+            found = re.findall(r"^  LC_(?:ERR_|CAUSE_)?(\w+)", body, re.M)
+            self.assertEqual(tuple(name.lower() for name in found), names)
+
+
+if __name__ == "__main__":
+    unittest.main(failfast=True)
