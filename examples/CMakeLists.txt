@@ -1,6 +1,8 @@
 # The examples see only what an installed Latecomer offers.
 add_executable(example-allreduce allreduce.c)
 target_link_libraries(example-allreduce PRIVATE latecomer)
+add_executable(example-md-loop md_loop.c)
+target_link_libraries(example-md-loop PRIVATE latecomer)
 
 find_package(CLI11 REQUIRED)
 add_executable(example-md md/cell_grid.cpp md/main.cpp md/simulation.cpp md/snapshot.cpp)

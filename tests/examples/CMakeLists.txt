@@ -1,1 +1,1 @@
-lc_program_tests(examples examples_test.py Allreduce MolecularDynamics)
+lc_program_tests(examples examples_test.py Allreduce Guides MolecularDynamics)

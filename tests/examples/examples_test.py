@@ -1,8 +1,10 @@
 import re
 import unittest
+from pathlib import Path
 
 from programs import BIN, ProgramTest, run, run_job
 
+ROOT = Path(__file__).parents[2]
 MD = (BIN / "example-md", "--lattice", 8, "--steps", 60, "--report-every", 10)
 
 
@@ -14,6 +16,25 @@ class Allreduce(ProgramTest):
     def test_gives_every_rank_the_exact_sum(self):
         output = self.output_of(run_job(4, 2, BIN / "example-allreduce"))
         self.assertEqual(output.count("has the sum 2\n"), 4)
+
+
+class Guides(ProgramTest):
+    def test_the_three_loops_give_the_same_bits(self):
+        states = self.output_of(run_job(5, 2, BIN / "example-md-loop")).splitlines()
+        self.assertEqual(states, [states[0]] * 3)
+        self.assertRegex(states[0], r"0x1\.\w+p")
+
+    def test_all_their_code_comes_from_the_examples(self):
+        def words(text):
+            return " ".join(text.split())
+
+        examples = words(" ".join(path.read_text() for path in (ROOT / "examples").rglob("*.*")))
+        for guide in "md-loop.md", "api.md":
+            text = (ROOT / "docs" / guide).read_text()
+            blocks = re.findall(r"```(?:c|cpp|python)\n(.*?)```", text, re.S)
+            self.assertGreater(len(blocks), 2)
+            for block in blocks:
+                self.assertTrue(words(block) in examples, f"{guide} has:\n{block}")
 
 
 class MolecularDynamics(ProgramTest):
