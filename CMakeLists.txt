@@ -7,6 +7,7 @@ option(LATECOMER_WERROR "Treat warnings as errors" OFF)
 option(LATECOMER_FUZZ "Build the fuzzers in tests/fuzz; needs Clang" OFF)
 set(LATECOMER_SANITIZE "" CACHE STRING "Sanitizers to build with, as for -fsanitize=")
 
+include(GNUInstallDirs)
 include(cmake/Conventions.cmake)
 
 add_subdirectory(src/base)
@@ -31,6 +32,8 @@ add_subdirectory(benchmarks/kernels)
 add_subdirectory(benchmarks/peers)
 add_subdirectory(benchmarks/validation)
 add_subdirectory(examples)
+add_subdirectory(python)
+add_subdirectory(packaging)
 
 if(LATECOMER_TESTS)
   add_subdirectory(tests)

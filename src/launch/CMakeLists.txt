@@ -1,4 +1,3 @@
-include(GNUInstallDirs)
 pkg_check_modules(HWLOC REQUIRED IMPORTED_TARGET hwloc)
 
 lc_component(launch
@@ -11,4 +10,3 @@ target_compile_definitions(lc_launch PRIVATE LATECOMER_BIN_TO_LIB="${bin_to_lib}
 add_library(latecomer-pmi MODULE pmi_library.cpp)
 target_link_libraries(latecomer-pmi PRIVATE lc_bootstrap)
 add_dependencies(lc_launch latecomer-pmi)
-install(TARGETS latecomer-pmi LIBRARY DESTINATION ${CMAKE_INSTALL_LIBDIR})

@@ -1,0 +1,34 @@
+# What `cmake --install` installs. Everything finds the rest by relative paths, so a prefix can move.
+include(CMakePackageConfigHelpers)
+
+set(libraries latecomer)
+foreach(mpi openmpi mpich)
+  if(TARGET latecomer-${mpi})
+    list(APPEND libraries latecomer-${mpi})
+    set_target_properties(latecomer-${mpi} PROPERTIES EXPORT_NAME ${mpi})
+  endif()
+endforeach()
+file(RELATIVE_PATH bin_to_lib ${CMAKE_INSTALL_FULL_BINDIR} ${CMAKE_INSTALL_FULL_LIBDIR})
+set_property(TARGET ${libraries} APPEND PROPERTY INSTALL_RPATH $ORIGIN)
+set_property(TARGET latecomer_cli APPEND PROPERTY INSTALL_RPATH $ORIGIN/${bin_to_lib})
+# A site's MPI or Highway may be somewhere that the loader does not look.
+set_property(TARGET ${libraries} latecomer_cli PROPERTY INSTALL_RPATH_USE_LINK_PATH ON)
+
+install(TARGETS ${libraries} EXPORT latecomer INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+install(TARGETS latecomer_cli latecomer-pmi LIBRARY DESTINATION ${CMAKE_INSTALL_LIBDIR})
+install(DIRECTORY ../include/latecomer TYPE INCLUDE)
+install(DIRECTORY ../machines ../workloads DESTINATION ${CMAKE_INSTALL_DATADIR}/latecomer)
+install(FILES ../LICENSE ../CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/latecomer)
+install(DIRECTORY ../docs DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/latecomer)
+install(FILES completion.bash RENAME latecomer
+        DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
+
+set(package_dir ${CMAKE_INSTALL_LIBDIR}/cmake/latecomer)
+install(EXPORT latecomer NAMESPACE latecomer:: FILE latecomer-targets.cmake DESTINATION ${package_dir})
+write_basic_package_version_file(latecomer-config-version.cmake COMPATIBILITY SameMajorVersion)
+install(FILES latecomer-config.cmake ${CMAKE_CURRENT_BINARY_DIR}/latecomer-config-version.cmake
+        DESTINATION ${package_dir})
+
+file(RELATIVE_PATH pc_to_include ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig ${CMAKE_INSTALL_FULL_INCLUDEDIR})
+configure_file(latecomer.pc.in latecomer.pc @ONLY)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/latecomer.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)

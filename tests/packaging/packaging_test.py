@@ -1,0 +1,117 @@
+"""Latecomer as a user gets it: installed by CMake or by pip, and away from its build folder."""
+
+import importlib.util
+import re
+import shlex
+import shutil
+import sys
+import tempfile
+import unittest
+from pathlib import Path
+
+from programs import BIN, LATECOMER, ProgramTest, run
+
+HERE = Path(__file__).parent
+ROOT = HERE.parents[1]
+LOADED = "import latecomer; print(latecomer.init().allreduce(2.5), open('/proc/self/maps').read())"
+
+
+def needs(*modules):
+    return unittest.skipUnless(all(map(importlib.util.find_spec, modules)), f"needs {modules}")
+
+
+class PackageTest(ProgramTest):
+    def assert_python_uses(self, site, prefix):
+        output = self.output_of(run("env", f"PYTHONPATH={site}", sys.executable, "-c", LOADED))
+        self.assertRegex(output, rf"(?s)^2\.5 .*{re.escape(str(prefix))}/\S*liblatecomer")
+
+
+class Installed(PackageTest):
+    @classmethod
+    def setUpClass(cls):
+        """The prefix is moved afterwards, as a module system or a container might."""
+        folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory())).resolve()
+        run("cmake", "--install", BIN.parent, "--prefix", folder / "first").check_returncode()
+        cls.prefix = (folder / "first").rename(folder / "moved")
+        cls.latecomer = cls.prefix / "bin/latecomer"
+        cls.lib = next(cls.prefix.rglob("liblatecomer.so.0")).parent
+
+    def assert_sums(self, *program):
+        output = self.output_of(run(self.latecomer, "run", "-n", 4, "--emulate-nodes", 2, "--", *program))
+        self.assertEqual(output.count("has the sum 2\n"), 4)
+
+    def test_an_outside_project_builds_with_cmake(self):
+        self.output_of(run("cmake", "-S", HERE / "outside", "-B", self.scratch,
+                           f"-DCMAKE_PREFIX_PATH={self.prefix}"))
+        self.output_of(run("cmake", "--build", self.scratch))
+        self.assert_sums(self.scratch / "outside")
+
+    def test_a_c_program_builds_with_pkg_config(self):
+        flags = self.output_of(run("env", f"PKG_CONFIG_PATH={self.lib / 'pkgconfig'}", "pkg-config",
+                                   "--cflags", "--libs", "latecomer"))
+        self.output_of(run("cc", "-std=c99", "-Wall", "-Werror", "-pedantic", ROOT / "examples/allreduce.c",
+                           *shlex.split(flags), "-o", self.scratch / "program"))
+        self.assert_sums("env", f"LD_LIBRARY_PATH={self.lib}", self.scratch / "program")
+
+    def test_the_library_exports_what_its_headers_declare_and_nothing_else(self):
+        headers = "".join(path.read_text() for path in (self.prefix / "include/latecomer").glob("*.h"))
+        symbols = self.output_of(run("nm", "-D", "--defined-only", "-j", self.lib / "liblatecomer.so"))
+        self.assertCountEqual(symbols.split(), re.findall(r"^LC_API .*?(lc_\w+)\(", headers, re.M))
+        self.assertIn("soname: [liblatecomer.so.0]", run("readelf", "-d", self.lib / "liblatecomer.so").stdout)
+
+    def test_every_library_is_there_and_finds_the_installed_one(self):
+        built = {path.name for path in (BIN.parent / "lib").glob("liblatecomer-*.so")}
+        self.assertEqual({path.name for path in self.lib.glob("liblatecomer-*.so")}, built)
+        for path in self.latecomer, *(self.lib / name for name in built - {"liblatecomer-pmi.so"}):
+            self.assertIn(f"liblatecomer.so.0 => {self.prefix}", self.output_of(run("ldd", path)))
+        environment = self.output_of(run(self.latecomer, "run", "-n", 1, "--", "env"))
+        self.assertIn(f"FLUX_PMI_LIBRARY_PATH={self.prefix}", environment)
+
+    @needs("numpy")
+    def test_python_finds_the_installed_library(self):
+        self.assert_python_uses(next(self.prefix.rglob("py.typed")).parents[1], self.prefix)
+
+    def test_the_shell_completes_commands_options_and_values(self):
+        script = self.prefix / "share/bash-completion/completions/latecomer"
+        complete = ('source "$0"; COMP_WORDS=("$@"); COMP_CWORD=$(($# - 1)); _latecomer;'
+                    'echo "${COMPREPLY[@]}"')
+        for words, expected in [(["rep"], ["report"]), (["bench", "--rec"], ["--record", "--record-step"]),
+                                (["report", "--ou"], ["--output"]), (["sim", "--baseline", "h"], ["halving"]),
+                                (["run", "--", "program", "--"], [])]:
+            output = self.output_of(run("bash", "-c", complete, script, self.latecomer, *words))
+            self.assertEqual(output.split(), expected)
+
+
+class Pip(PackageTest):
+    @needs("numpy", "pip", "setuptools", "wheel")
+    def test_installs_a_package_that_holds_its_own_library(self):
+        source, site = self.scratch / "source", self.scratch.resolve() / "site"
+        shutil.copytree(ROOT / "python", source / "python")
+        for name in "CMakeLists.txt", "pyproject.toml", "setup.py":
+            shutil.copy(ROOT / name, source)
+        self.output_of(run("env", f"PREBUILT_LIBLATECOMER={BIN.parent / 'lib/liblatecomer.so'}",
+                           sys.executable, "-m", "pip", "install", "--no-index", "--no-deps",
+                           "--no-build-isolation", "--target", site, source))
+        self.assertTrue((site / "latecomer/py.typed").exists())
+        self.assert_python_uses(site, site)
+
+
+class Info(ProgramTest):
+    def test_prints_the_machine_and_every_documented_setting_but_no_secret(self):
+        output = self.output_of(run("env", "LATECOMER_TIMEOUT=500ms", "LATECOMER_SECRET=hunter2",
+                                    "LATECOMER_INTERFACE=lo", LATECOMER, "info"))
+        for pattern in (r"topology .*cores [1-9]", r"kernels +\w+", r"transport +tcp",
+                        r"lo 127.0.0.1 \(first choice", r"LATECOMER_TIMEOUT=0.5s"):
+            self.assertRegex(output, pattern)
+        self.assertNotIn("hunter2", output)
+        self.assertCountEqual(re.findall(r"^(LATECOMER_\w+)=", output, re.M),
+                              re.findall(r"^\| `(\w+)`", (ROOT / "docs/settings.md").read_text(), re.M))
+
+    def test_fails_as_a_job_would(self):
+        finished = run("env", "LATECOMER_TRANSPORT=pigeon", LATECOMER, "info")
+        self.assertNotEqual(finished.returncode, 0)
+        self.assertIn("LATECOMER_TRANSPORT is 'pigeon'", finished.stderr)
+
+
+if __name__ == "__main__":
+    unittest.main()
