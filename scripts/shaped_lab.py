@@ -29,6 +29,10 @@ RENDEZVOUS_PORT = 29500
 
 # The bucket holds this much of the link's time, or a timer that fires late would cost bandwidth.
 _BUCKET_S = 250e-6
+# It must also hold one of TCP's 64 KiB batches, or the shaper cuts them up and a 2 Gb/s link carries
+# little more than 1. Links so slow that this would be a long time keep up anyway.
+_BATCH_BYTES = 80 * 1024
+_LONGEST_BUCKET_S = 1.4e-3
 _DISCARD_PORT = 9
 _HEADER_BYTES = {"ethernet": 14, "ip and udp": 28}
 _SO_SNDBUFFORCE = 32
@@ -42,7 +46,8 @@ class ShapedLab(netlab.Lab):
         *self.workers, self.outsider = self.nodes
         self.mtu = mtu
         self.bytes_per_s = mbit * 1e6 / 8
-        bucket = max(2 * mtu, round(self.bytes_per_s * _BUCKET_S))
+        batch = min(_BATCH_BYTES, self.bytes_per_s * _LONGEST_BUCKET_S)
+        bucket = round(max(2 * mtu, batch, self.bytes_per_s * _BUCKET_S))
         shape = f"root tbf rate {mbit}mbit burst {bucket} limit {queue_kib * 1024}".split()
         for node in self.workers:
             node.run("tc", "qdisc", "add", "dev", netlab.INTERFACE, *shape)
