@@ -36,6 +36,7 @@ constexpr Row kRows[] = {
     {"LATECOMER_NODE", &Settings::node},
     {"LATECOMER_SECRET", &Settings::secret},
     {"LATECOMER_TRANSPORT", &Settings::transport},
+    {"LATECOMER_PACING", &Settings::pacing},
     {"LATECOMER_TIMEOUT", &Settings::timeout},
     {"LATECOMER_DEADLINE", &Settings::deadline},
     {"LATECOMER_STARTUP_TIMEOUT", &Settings::startup_timeout},

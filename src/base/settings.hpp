@@ -15,6 +15,7 @@ struct Settings {
   std::string node;               // LATECOMER_NODE: ranks with the same value share a node.
   std::string secret;             // LATECOMER_SECRET
   std::string transport = "tcp";  // LATECOMER_TRANSPORT
+  std::string pacing = "auto";    // LATECOMER_PACING
   // LATECOMER_TIMEOUT: a lost rank is reported within this long.
   Duration timeout = std::chrono::seconds(2);
   // LATECOMER_DEADLINE: how long a collective waits for a live rank to arrive; zero is for ever.

@@ -21,9 +21,6 @@ void add_choice_options(CLI::App& command, sim::Choices& choices) {
       ->group(kChoicesGroup);
   add_time(command, "--fold-patience-us", choices.fold_patience, "The same, within a node [10]")
       ->group(kChoicesGroup);
-  add_size(command, "--backlog-bytes", choices.backlog_bytes, "Given to the card at a time [all]")
-      ->check(CLI::PositiveNumber.description(""))
-      ->group(kChoicesGroup);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "net/tcp_channel.hpp"
 
+#include <linux/sock_diag.h>
 #include <linux/sockios.h>
 #include <netinet/tcp.h>
 #include <sys/ioctl.h>
@@ -24,6 +25,14 @@ constexpr int kMinRetransmitUs = 20'000;
 uint64_t queued_in_kernel(int socket, unsigned long which) {
   int bytes = 0;
   return ::ioctl(socket, which, &bytes) == 0 ? bytes : 0;
+}
+
+// Packets that TCP has let go and the card has not sent yet, with their bookkeeping.
+uint64_t queued_in_device(int socket) {
+  std::array<uint32_t, SK_MEMINFO_VARS> memory{};
+  socklen_t size = sizeof memory;
+  ::getsockopt(socket, SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
+  return memory[SK_MEMINFO_WMEM_ALLOC];
 }
 
 }  // namespace
@@ -93,6 +102,15 @@ void TcpChannel::read_remains(Receiver& receiver, std::span<std::byte> scratch) 
 
 uint64_t TcpChannel::unacknowledged_bytes() const {
   return needs_checks_ ? queued_in_kernel(socket_->get(), SIOCOUTQ) : 0;
+}
+
+// With nothing in the device, whatever TCP keeps back waits for the peer or the path.
+std::optional<uint64_t> TcpChannel::departing_bytes() const {
+  if (!connected()) return 0;
+  const uint64_t unsent = queued_in_kernel(socket_->get(), SIOCOUTQNSD);
+  const uint64_t in_device = queued_in_device(socket_->get());
+  if (queue_.bytes() + unsent + in_device == 0) return std::nullopt;
+  return in_device > 0 ? queue_.bytes() + unsent + in_device : 0;
 }
 
 // Progress is read from the kernel, so a pause of this process does not look like a stall.

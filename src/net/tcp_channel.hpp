@@ -37,6 +37,8 @@ class TcpChannel {
 
   // Bytes written that the peer's machine has not acknowledged.
   uint64_t unacknowledged_bytes() const;
+  // As Transport::departing_bytes. Nothing once all that was queued has left the machine.
+  std::optional<uint64_t> departing_bytes() const;
 
   enum class Health { kIdle, kWaiting, kStalled, kDead };
   // To be called every kStallCheckPeriod, from a write until it returns kIdle.

@@ -35,6 +35,7 @@ class TcpTransport final : public Transport, TcpConnector::Client {
   void start(JobRank self, Directory directory, const JobKey& key, int wake_fd) override;
   void send(JobRank to, Lane lane, ByteView head, Body body) override;
   uint64_t backlog_bytes() const override { return backlog_bytes_; }
+  uint64_t departing_bytes() override;
   Activity poll(Receiver& receiver, Duration timeout) override;
   bool drained() override;
 
@@ -63,6 +64,7 @@ class TcpTransport final : public Transport, TcpConnector::Client {
   // By lane: channels that have frames to write or a connection to ask for, in order of asking.
   std::array<std::vector<TcpChannel*>, kReliableLanes.size()> scheduled_;
   std::vector<TcpChannel*> checked_;  // Those that need checks.
+  std::vector<TcpChannel*> departing_;  // Bulk channels that may have such bytes.
   uint64_t backlog_bytes_ = 0;
   Time next_tick_{};
 
@@ -96,6 +98,17 @@ void TcpTransport::send(JobRank to, Lane lane, ByteView head, Body body) {
   out.queue(head, std::move(body));
   backlog_bytes_ += out.queued_bytes() - before;
   if (before == 0) schedule(out);
+  if (lane == Lane::kBulk && std::ranges::find(departing_, &out) == departing_.end()) departing_.push_back(&out);
+}
+
+uint64_t TcpTransport::departing_bytes() {
+  uint64_t total = 0;
+  std::erase_if(departing_, [&](const TcpChannel* out) {
+    const std::optional<uint64_t> bytes = out->departing_bytes();
+    total += bytes.value_or(0);
+    return !bytes;
+  });
+  return total;
 }
 
 Transport::Activity TcpTransport::poll(Receiver& receiver, Duration timeout) {
@@ -208,6 +221,7 @@ void TcpTransport::report_losses(Receiver& receiver) {
       backlog_bytes_ -= ended.queued_bytes();
       std::erase(scheduled_[static_cast<size_t>(lane)], &ended);
       std::erase(checked_, &ended);
+      std::erase(departing_, &ended);
       channels_.erase(ended.id().packed());
     }
     losses_to_report_.erase(peer);

@@ -58,6 +58,9 @@ class Transport {
   virtual void send(JobRank to, Lane lane, ByteView head, Body body) = 0;
   // Bytes given to send that have not been handed to the network yet.
   virtual uint64_t backlog_bytes() const = 0;
+  // Bytes that wait for this machine's link, here or in the kernel: what a frame sent now would
+  // queue behind. As far as can be told, those that wait for their peer instead are left out.
+  virtual uint64_t departing_bytes() { return backlog_bytes(); }
 
   struct Activity {
     bool progressed = false;  // Bytes moved.

@@ -2,11 +2,13 @@ lc_component(protocol
   SOURCES
     agreement.cpp
     algorithm.cpp
+    backlog_limit.cpp
     baselines/fixed_schedule.cpp
     baselines/itinerary.cpp
     commit_tree.cpp
     delegation.cpp
     fold_board.cpp
+    grantor.cpp
     grid.cpp
     grid_schedule.cpp
     halo_exchange.cpp
@@ -16,9 +18,12 @@ lc_component(protocol
     message.cpp
     operation.cpp
     outbox.cpp
+    pacer.cpp
+    pacing.cpp
     participant.cpp
     piece_sums.cpp
     planner.cpp
+    queue_gauge.cpp
     roll_call.cpp
     schedule.cpp
     selector.cpp

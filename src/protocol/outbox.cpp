@@ -1,10 +1,34 @@
 #include "protocol/outbox.hpp"
 
+#include "base/wire.hpp"
+
 namespace lc::protocol {
+
+void encode(const Parcel& parcel, Bytes& out) {
+  WireWriter(out).put(parcel.stamp, parcel.comm);
+  if (parcel.stamp.has_message()) encode(parcel.message, out);
+}
+
+std::optional<Parcel> decode_parcel(ByteView bytes) {
+  Parcel parcel{};
+  WireReader reader(bytes);
+  reader.get_into(parcel.stamp, parcel.comm);
+  if (!reader.ok() || parcel.stamp.kind > Stamp::Kind::kGrant) return std::nullopt;
+  if (!parcel.stamp.has_message()) return parcel;
+  std::optional<Message> message = decode(reader.rest());
+  if (!message) return std::nullopt;
+  parcel.message = std::move(*message);
+  return parcel;
+}
 
 void Outbox::push(Parcel parcel) {
   ++waiting_;
   queues_[static_cast<size_t>(parcel.urgency)].push_back(std::move(parcel));
+}
+
+void Outbox::push_front(Parcel parcel) {
+  ++waiting_;
+  queues_[static_cast<size_t>(parcel.urgency)].push_front(std::move(parcel));
 }
 
 std::optional<Parcel> Outbox::poll(bool link_has_room) {
@@ -22,7 +46,7 @@ std::optional<Parcel> Outbox::poll(bool link_has_room) {
 
 void Outbox::cancel(CommId comm) {
   for (std::deque<Parcel>& queue : queues_) {
-    waiting_ -= std::erase_if(queue, [&](const Parcel& parcel) { return parcel.comm == comm; });
+    waiting_ -= std::erase_if(queue, [&](const Parcel& parcel) { return parcel.comm == comm && parcel.message.payload; });
   }
 }
 

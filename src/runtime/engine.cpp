@@ -5,8 +5,8 @@
 #include <utility>
 
 #include "base/clock.hpp"
+#include "base/error.hpp"
 #include "base/thread.hpp"
-#include "base/wire.hpp"
 
 namespace lc::runtime {
 
@@ -19,13 +19,12 @@ using protocol::Urgency;
 constexpr Duration kLongestSleep = 100ms;
 // Far more than the barrier that opens a communicator can bring one node.
 constexpr size_t kMostStrays = 4096;
+// Nothing wakes the engine when its link has room again, so it looks this often.
+constexpr Duration kLinkCheckPeriod = 100us;
 
-std::optional<std::pair<CommId, protocol::Message>> parse_head(ByteView head) {
-  WireReader reader(head);
-  const auto id = reader.get<CommId>();
-  std::optional<protocol::Message> message = protocol::decode(reader.rest());
-  if (!reader.ok() || !message) return std::nullopt;
-  return std::pair(id, std::move(*message));
+protocol::Pacing pacing_from(const Settings& settings) {
+  if (const auto pacing = protocol::Pacing::parse(settings.pacing)) return *pacing;
+  throw Error(LC_ERR_ARGUMENT, "LATECOMER_PACING must be auto, off or a size such as 256K");
 }
 
 net::Lane lane_of(Urgency urgency) {
@@ -52,7 +51,7 @@ struct Engine::Shipment {
 };
 
 Engine::Engine(Surroundings surroundings, std::unique_ptr<net::Transport> transport)
-    : around_(surroundings), transport_(std::move(transport)) {
+    : around_(surroundings), transport_(std::move(transport)), pacer_(pacing_from(around_.settings)) {
   const bootstrap::Roster& roster = around_.roster;
   transport_->start(
       roster.self, [&roster](JobRank rank) { return roster.cards.at(rank).transport; }, roster.key,
@@ -121,19 +120,19 @@ bool Engine::serve(Time now) {
     if (Liaison* liaison = find(id)) liaison->handle_sent(now, seq);
   }
   for (auto& [id, liaison] : liaisons_) news |= liaison->poll(now);
-  if (news || !outbox_.empty()) return true;
+  if (send_parcels() || news) return true;
   return std::ranges::any_of(liaisons_, [](auto& entry) { return entry.second->lend_a_hand(); });
 }
 
 void Engine::exchange(Duration timeout, Spinner& spinner) {
-  flush_outbox();
   const net::Transport::Activity activity = transport_->poll(*this, timeout);
   if (activity.woken) around_.self.drain_doorbell();
   if (activity.progressed) spinner.note_progress();
 }
 
 Duration Engine::time_to_sleep(Time now) const {
-  Time wake = now + kLongestSleep;
+  Time wake = now + (pacer_.has_parcels() ? kLinkCheckPeriod : kLongestSleep);
+  wake = std::min(wake, pacer_.poll_timeout());
   for (const auto& [id, liaison] : liaisons_) wake = std::min(wake, liaison->poll_timeout());
   return std::max(wake - now, 0ns);
 }
@@ -147,13 +146,14 @@ void Engine::obey_commands() {
 
   for (const auto& [id, group] : commands) {
     if (!group) {
+      pacer_.cancel(id);
       liaisons_.erase(id);
       continue;
     }
     const protocol::Participant::Options options{.algorithm = group->membership.algorithm,
                                                  .deadline = around_.settings.deadline,
                                                  .tuning = around_.tuning};
-    const Liaison::Services services{outbox_, around_.watchdog, around_.paths, around_.crowding};
+    const Liaison::Services services{pacer_, around_.watchdog, around_.paths, around_.crowding};
     Liaison& liaison = *(liaisons_[id] = std::make_unique<Liaison>(group, services, options));
     std::erase_if(strays_, [&, id = id](Stray& stray) {
       if (stray.id == id) liaison.handle_message(monotonic_now(), stray.from, stray.message);
@@ -169,37 +169,54 @@ Liaison* Engine::find(CommId id) {
   return entry == liaisons_.end() ? nullptr : entry->second.get();
 }
 
-void Engine::flush_outbox() {
-  while (std::optional<protocol::Parcel> parcel = outbox_.poll(true)) {
-    head_.clear();
-    WireWriter(head_).put(parcel->comm);
-    encode(parcel->message, head_);
-    net::Body body;
-    if (parcel->message.payload) {
-      const SharedBlock& block = SharedBlock::of(parcel->message.payload);
-      body = {{block.data, block.bytes}, std::make_shared<Shipment>(*this, *parcel)};
-    }
-    transport_->send(parcel->to, lane_of(parcel->urgency), head_, std::move(body));
+bool Engine::send_parcels() {
+  uint64_t backlog_bytes = pacer_.has_parcels() ? transport_->departing_bytes() : 0;
+  const Time now = monotonic_now();
+  bool any = false;
+  while (std::optional<protocol::Parcel> parcel = pacer_.poll(now, backlog_bytes)) {
+    if (parcel->message.payload) backlog_bytes += parcel->message.payload->bytes;
+    send(*parcel);
+    any = true;
   }
+  return any;
 }
 
-net::Body Engine::place_body(JobRank /*from*/, ByteView head, uint64_t body_bytes) {
-  const auto parsed = parse_head(head);
+void Engine::send(protocol::Parcel& parcel) {
+  head_.clear();
+  encode(parcel, head_);
+  net::Body body;
+  if (parcel.message.payload) {
+    const SharedBlock& block = SharedBlock::of(parcel.message.payload);
+    body = {{block.data, block.bytes}, std::make_shared<Shipment>(*this, parcel)};
+  }
+  transport_->send(parcel.to, lane_of(parcel.urgency), head_, std::move(body));
+}
+
+net::Body Engine::place_body(JobRank from, ByteView head, uint64_t body_bytes) {
+  const std::optional<protocol::Parcel> parcel = protocol::decode_parcel(head);
+  if (!parcel || !parcel->stamp.has_message()) return {};
   // A communicator opens with a barrier, so a payload for an unknown one is for one that has
   // failed.
-  Liaison* liaison = parsed ? find(parsed->first) : nullptr;
-  if (!liaison) return {};
-  const std::shared_ptr<SharedBlock> block = liaison->place(parsed->second, body_bytes);
+  Liaison* liaison = find(parcel->comm);
+  if (!liaison) {
+    pacer_.handle_arrival(monotonic_now(), from, parcel->stamp, body_bytes);
+    return {};
+  }
+  const std::shared_ptr<SharedBlock> block = liaison->place(parcel->message, body_bytes);
   return {{block->data, block->bytes}, block};
 }
 
 void Engine::on_frame(JobRank from, ByteView head, net::Body body) {
-  auto parsed = parse_head(head);
-  if (!parsed) return;
-  auto& [id, message] = *parsed;
+  std::optional<protocol::Parcel> parcel = protocol::decode_parcel(head);
+  if (!parcel) return;
+  const Time now = monotonic_now();
+  pacer_.handle_arrival(now, from, parcel->stamp, body.bytes.size());
+  if (!parcel->stamp.has_message()) return;
+  const CommId id = parcel->comm;
+  protocol::Message& message = parcel->message;
   message.payload = std::static_pointer_cast<const SharedBlock>(body.owner);
   if (Liaison* liaison = find(id)) {
-    liaison->handle_message(monotonic_now(), from, std::move(message));
+    liaison->handle_message(now, from, std::move(message));
   } else if (!message.payload) {
     if (strays_.size() == kMostStrays) strays_.pop_front();
     strays_.push_back({id, from, std::move(message)});
@@ -209,7 +226,7 @@ void Engine::on_frame(JobRank from, ByteView head, net::Body body) {
 void Engine::drain() {
   const Time limit = monotonic_now() + around_.settings.timeout / 4;
   around_.self.drain_doorbell();
-  flush_outbox();
+  send_parcels();
   while (!transport_->drained() && monotonic_now() < limit) transport_->poll(*this, 1ms);
 }
 

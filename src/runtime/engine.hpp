@@ -61,7 +61,8 @@ class Engine final : net::Receiver {
   void exchange(Duration timeout, Spinner& spinner);
   void obey_commands();
   Liaison* find(CommId id);
-  void flush_outbox();
+  bool send_parcels();
+  void send(protocol::Parcel& parcel);
   Duration time_to_sleep(Time now) const;
   void drain();
 
@@ -76,7 +77,7 @@ class Engine final : net::Receiver {
   // The rest belongs to the thread.
   std::vector<std::pair<CommId, Seq>> shipped_;  // Payloads that the transport has finished with.
   std::unique_ptr<net::Transport> transport_;
-  protocol::Outbox outbox_;
+  protocol::Pacer pacer_;
   std::map<CommId, std::unique_ptr<Liaison>> liaisons_;
   std::deque<Stray> strays_;
   Bytes head_;

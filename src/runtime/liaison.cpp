@@ -103,7 +103,7 @@ bool Liaison::post_jobs() {
 
 void Liaison::send(NodeId to, protocol::Urgency urgency, Message message) {
   record("sent_", to, message);
-  services_.outbox.push({group_->engine_of(to), group_->id(), urgency, std::move(message)});
+  services_.pacer.push({group_->engine_of(to), group_->id(), urgency, std::move(message)});
 }
 
 void Liaison::store_result(Seq seq, uint32_t piece, const Payload& payload) {

@@ -2,7 +2,7 @@
 
 #include <unordered_map>
 
-#include "protocol/outbox.hpp"
+#include "protocol/pacer.hpp"
 #include "runtime/crowding.hpp"
 #include "runtime/job_desk.hpp"
 #include "runtime/lookout.hpp"
@@ -11,12 +11,12 @@
 namespace lc::runtime {
 
 // The engine's part in one communicator: it drives the node's participant, between the shared
-// memory on one side and the engine's outbox on the other.
+// memory on one side and the engine's pacer on the other.
 class Liaison final : protocol::Host {
  public:
   // Owned by the engine or its process.
   struct Services {
-    protocol::Outbox& outbox;
+    protocol::Pacer& pacer;
     Watchdog& watchdog;
     node::PathLog& paths;
     const Crowding& crowding;

@@ -17,11 +17,21 @@ protocol::Participant::Options options_of(const Scenario& scenario) {
           .tuning = scenario.choices.tuning};
 }
 
-uint64_t size_of(const Message& message) {
+protocol::Pacing pacing_of(const Scenario& scenario) {
+  if (scenario.play.pacing.empty()) return {};
+  if (const auto pacing = protocol::Pacing::parse(scenario.play.pacing)) return *pacing;
+  throw Error(LC_ERR_ARGUMENT, "--pacing must be auto, off or a size such as 256K");
+}
+
+uint64_t payload_bytes(const protocol::Parcel& parcel) {
+  return parcel.message.payload ? parcel.message.payload->bytes : 0;
+}
+
+uint64_t size_of(const protocol::Parcel& parcel) {
   thread_local Bytes head;
   head.clear();
-  encode(message, head);
-  return head.size() + (message.payload ? message.payload->bytes : 0);
+  encode(parcel, head);
+  return head.size() + payload_bytes(parcel);
 }
 
 Stage cpu_stage(const Transfer& transfer) {
@@ -33,12 +43,13 @@ Stage cpu_stage(const Transfer& transfer) {
 Engine::Engine(World& world, Node& node)
     : world_(world),
       node_(node),
+      pacer_(pacing_of(world.scenario)),
       participant_(world.layout, node.id, node.ledger, *this, options_of(world.scenario)) {}
 
 // ---- The participant's host ----
 
 void Engine::send(NodeId to, protocol::Urgency urgency, Message message) {
-  outbox_.push({world_.layout.ranks_on(to)[0], kComm, urgency, std::move(message)});
+  pacer_.push({world_.layout.ranks_on(to)[0], kComm, urgency, std::move(message)});
 }
 
 void Engine::store_result(Seq seq, uint32_t piece, const Payload& payload) {
@@ -158,11 +169,11 @@ Duration Engine::byte_cost(uint64_t bytes) const {
 }
 
 bool Engine::start_sending() {
-  auto parcel = outbox_.poll(backlog_bytes_ < world_.scenario.choices.backlog_bytes);
+  auto parcel = pacer_.poll(world_.now(), backlog_bytes_);
   if (!parcel) return false;
   transfer_ = {.from = node_.id,
                .to = world_.layout.node_of(parcel->to),
-               .bytes = size_of(parcel->message),
+               .bytes = size_of(*parcel),
                .bulk = parcel->message.payload != nullptr};
   if (transfer_.bulk) {
     in_card_.push({parcel->message.seq, transfer_.bytes});
@@ -197,8 +208,12 @@ bool Engine::start_receiving() {
 }
 
 void Engine::on_received(uint32_t /*unused*/) {
-  participant().handle_message(world_.now(), transfer_.from,
-                               world_.parcels.take(transfer_.tag).message);
+  protocol::Parcel parcel = world_.parcels.take(transfer_.tag);
+  pacer_.handle_arrival(world_.now(), world_.layout.ranks_on(transfer_.from)[0], parcel.stamp,
+                        payload_bytes(parcel));
+  if (parcel.stamp.has_message()) {
+    participant().handle_message(world_.now(), transfer_.from, std::move(parcel.message));
+  }
   on_free(0);
 }
 
@@ -217,8 +232,9 @@ void Engine::on_worked(uint32_t /*unused*/) {
 // An alarm that has become too early is left to ring, which is cheaper than moving it.
 void Engine::set_alarm() {
   if (std::exchange(timeout_stale_, false)) timeout_ = participant_.poll_timeout();
-  if (timeout_ >= alarm_) return;
-  alarm_ = std::max(timeout_, world_.now());
+  const Time due = std::min(timeout_, pacer_.poll_timeout());
+  if (due >= alarm_) return;
+  alarm_ = std::max(due, world_.now());
   world_.events.schedule<&Engine::on_alarm>(node_.id, this, 0,
                                             Leg{alarm_, Stage::kPatience, node_.id});
 }

@@ -1,8 +1,9 @@
 #pragma once
 
-// The thread that drives a node's network side: the participant, the outbox and the card. It does
+// The thread that drives a node's network side: the participant, the pacer and the card. It does
 // one thing at a time, and pays for every message that it sends or receives.
 
+#include "protocol/pacer.hpp"
 #include "protocol/participant.hpp"
 #include "sim/workbench.hpp"
 
@@ -55,6 +56,7 @@ class Engine final : protocol::Host {
   void suspend(Time end);
   const protocol::Selector& selector() const { return participant_.selector(); }
   uint64_t backlog_bytes() const { return backlog_bytes_; }
+  uint64_t window_bytes() const { return pacer_.window_bytes(world_.now()); }
 
   // A needed one if there is any, and otherwise a spare one.
   std::optional<protocol::Job> poll_job();
@@ -114,7 +116,7 @@ class Engine final : protocol::Host {
   Fifo<Transfer> arrived_;
   Transfer transfer_{};  // The one in hand.
   std::optional<Work> work_;
-  protocol::Outbox outbox_;
+  protocol::Pacer pacer_;
   protocol::Participant participant_;
 };
 

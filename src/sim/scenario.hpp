@@ -17,8 +17,6 @@ struct Choices {
   std::optional<Duration> patience;
   // How long no input must have come before an early fold.
   std::optional<Duration> fold_patience;
-  // The link has room while the card holds less than this.
-  uint64_t backlog_bytes = UINT64_MAX;
 };
 
 // Everything that a run depends on.

@@ -97,8 +97,9 @@ class Simulation final : Fabric::Listener {
     ++load.messages;
     load.wire_bytes += world_.scenario.machine.fabric.wire_bytes(transfer.bytes);
     (transfer.bulk ? load.bulk_queue : load.control_queue).add(transfer.queued);
-    if (world_.recorder) {
-      world_.recorder->note_message(transfer, world_.parcels[transfer.tag].message, world_.now());
+    const protocol::Parcel& parcel = world_.parcels[transfer.tag];
+    if (world_.recorder && parcel.stamp.has_message()) {
+      world_.recorder->note_message(transfer, parcel.message, world_.now());
     }
     Node& node = *nodes_[transfer.to];
     node.engine->deliver(transfer);
@@ -112,7 +113,7 @@ class Simulation final : Fabric::Listener {
       links.push_back({node->id, workload::to_us(world_.now()),
                        workload::to_us(world_.fabric.queue_delay(node->id)),
                        1 - world_.fabric.spare(node->id).share_at(world_.now()),
-                       node->engine->backlog_bytes()});
+                       node->engine->backlog_bytes(), node->engine->window_bytes()});
     }
     world_.recorder->note_links(world_.now(), std::move(links));
   }

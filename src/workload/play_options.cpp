@@ -38,6 +38,7 @@ void add_play_options(CLI::App& command, PlayOptions& options) {
       ->check(CLI::IsMember({"binomial", "doubling", "halving", "grid"}));
   add_either(command, "--buffers", options.buffers, Buffers::kShared, Buffers::kPrivate,
              "Whether the library or the program allocates the vector and its result");
+  command.add_option("--pacing", options.pacing, "auto, off, or a fixed window such as 256K [auto]");
   add_step_options(command, options);
 }
 

@@ -26,6 +26,7 @@ struct PlayOptions {
   std::string baseline;  // binomial, doubling, halving or grid; empty for the library itself.
   Buffers buffers = Buffers::kShared;
   Order order = Order::kOverlapped;
+  std::string pacing;    // As LATECOMER_PACING; empty for the default.
   bool json = false;
 };
 
@@ -36,7 +37,7 @@ std::string schedule_name(const PlayOptions& options);
 
 // --order and --json, which mean something to any library.
 void add_step_options(CLI::App& command, PlayOptions& options);
-// Those two, --baseline and --buffers.
+// Those two, --baseline, --buffers and --pacing.
 void add_play_options(CLI::App& command, PlayOptions& options);
 
 }  // namespace lc::workload

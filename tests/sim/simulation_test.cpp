@@ -38,7 +38,7 @@ Scenario random_scenario(std::mt19937_64& random) {
   scenario.choices.tuning = {any_of(random, {32U << 10, 128U << 10}),
                              any_of<uint16_t>(random, {3, 8, 32}), any_of<uint16_t>(random, {2, 8}),
                              any_of<uint16_t>(random, {2, 16})};
-  scenario.choices.backlog_bytes = any_of<uint64_t>(random, {1, UINT64_MAX});
+  scenario.play.pacing = any_of(random, {"auto", "off", "1", "256K"});
   scenario.train_packets = 16;
   auto& [fabric, host] = scenario.machine;
   fabric.nodes_per_leaf = any_of(random, {2U, 32U});

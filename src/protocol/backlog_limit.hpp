@@ -1,0 +1,37 @@
+#pragma once
+
+// How much a node may leave with its own link, where nothing can overtake it.
+//
+// The least that keeps the link busy depends on how long the driver stays away, so it is found by
+// trial, as Linux does for its network cards: more after the link has run dry while payloads
+// waited, less after a long stretch in which it never came near that.
+
+#include "base/types.hpp"
+
+namespace lc::protocol {
+
+class BacklogLimit {
+ public:
+  // Asked only while a payload waits. `floor_bytes` is a limit that is known not to be too high.
+  bool has_room(Time now, uint64_t backlog_bytes, uint64_t floor_bytes);
+  // After a refusal: when there will be room even if the backlog has not moved.
+  Time poll_timeout() const { return refused_ ? moved_ + kLongestStandstill : kNever; }
+  void handle_idle() { refused_ = false; }
+
+ private:
+  static constexpr uint64_t kLeastBytes = 64 * kKiB;
+  // A backlog that stands still for this long is for a peer that is gone, and no longer counts.
+  static constexpr Duration kLongestStandstill = std::chrono::milliseconds(10);
+
+  void adapt(uint64_t left_bytes);
+
+  uint64_t limit_bytes_ = kLeastBytes;
+  bool refused_ = false;
+  uint64_t last_bytes_ = 0;
+  Time moved_{0};
+  uint64_t stuck_bytes_ = 0;
+  uint32_t refills_ = 0;
+  uint64_t least_left_bytes_ = UINT64_MAX;  // At those refills.
+};
+
+}  // namespace lc::protocol

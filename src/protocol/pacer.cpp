@@ -1,0 +1,90 @@
+#include "protocol/pacer.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+namespace lc::protocol {
+
+namespace {
+
+constexpr Duration kLongestLease = std::chrono::seconds(1);
+const double kBacklog = getenv("K_B") ? atof(getenv("K_B")) : 1;
+
+uint32_t saturated(uint64_t bytes) { return std::min<uint64_t>(bytes, UINT32_MAX); }
+
+}  // namespace
+
+std::optional<Parcel> Pacer::poll(Time now, uint64_t backlog_bytes) {
+  if (grantor_.poll_timeout() <= now) grantor_.handle_timeout(now);
+  while (!outbox_.empty()) {
+    std::optional<Parcel> parcel = outbox_.poll(/*link_has_room=*/false);
+    if (!parcel) parcel = outbox_.poll(link_has_room(now, backlog_bytes));
+    if (!parcel) return std::nullopt;
+    if (needs_grant(now, *parcel)) {
+      hold(std::move(*parcel));
+      continue;
+    }
+    Stamp& stamp = parcel->stamp;
+    stamp.sent = now;
+    stamp.least_lag = gauge_.least_lag(parcel->to);
+    if (stamp.has_message()) stamp.amount = saturated(backlog_bytes);
+    return parcel;
+  }
+  limit_.handle_idle();
+  return std::nullopt;
+}
+
+// A driver may learn up to a round trip late that bytes have left.
+bool Pacer::link_has_room(Time now, uint64_t backlog_bytes) {
+  return pacing_.mode == Pacing::Mode::kOff ||
+         limit_.has_room(now, backlog_bytes, kBacklog * gauge_.bytes_in(gauge_.round_trip()));
+}
+
+bool Pacer::needs_grant(Time now, const Parcel& parcel) const {
+  if (!parcel.message.payload || parcel.stamp.kind == Stamp::Kind::kGrantedMessage) return false;
+  if (pacing_.mode != Pacing::Mode::kAuto) return pacing_.mode == Pacing::Mode::kStatic;
+  const auto gate = gates_.find(parcel.to);
+  return gate != gates_.end() && (now < gate->second.lease_end || !gate->second.held.empty());
+}
+
+void Pacer::hold(Parcel parcel) {
+  outbox_.push({.to = parcel.to,
+                .urgency = Urgency::kControl,
+                .stamp = {.amount = saturated(parcel.message.payload->bytes),
+                          .kind = Stamp::Kind::kAsk,
+                          .urgency = parcel.urgency}});
+  std::vector<Parcel>& held = gates_[parcel.to].held;
+  const auto place = std::ranges::upper_bound(held, parcel.urgency, {}, &Parcel::urgency);
+  held.insert(place, std::move(parcel));
+}
+
+void Pacer::handle_arrival(Time now, JobRank from, const Stamp& stamp, uint64_t payload_bytes) {
+  gauge_.observe(now, from, stamp, payload_bytes);
+  if (stamp.kind == Stamp::Kind::kAsk) {
+    grantor_.handle_ask(now, from, stamp.urgency, stamp.amount);
+  } else if (stamp.kind == Stamp::Kind::kGrant) {
+    handle_grant(now, from, stamp);
+  } else if (payload_bytes > 0) {
+    grantor_.handle_payload(now, from, payload_bytes, stamp.kind == Stamp::Kind::kGrantedMessage);
+  }
+}
+
+void Pacer::handle_grant(Time now, JobRank from, const Stamp& grant) {
+  Gate& gate = gates_[from];
+  gate.lease_end = now + std::clamp(grant.lease, Duration::zero(), kLongestLease);
+  const auto end = gate.held.begin() + std::min<ptrdiff_t>(grant.amount, std::ssize(gate.held));
+  for (Parcel& parcel : std::span(gate.held.begin(), end) | std::views::reverse) {
+    parcel.stamp.kind = Stamp::Kind::kGrantedMessage;
+    outbox_.push_front(std::move(parcel));
+  }
+  gate.held.erase(gate.held.begin(), end);
+}
+
+void Pacer::cancel(CommId comm) {
+  outbox_.cancel(comm);
+  for (auto& [peer, gate] : gates_) {
+    std::erase_if(gate.held, [&](const Parcel& parcel) { return parcel.comm == comm; });
+  }
+}
+
+}  // namespace lc::protocol

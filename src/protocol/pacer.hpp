@@ -1,0 +1,58 @@
+#pragma once
+
+// Decides when each of a node's messages goes to the network. There is one for an engine, shared by
+// all its communicators.
+//
+// A queue in the network is first in, first out, and on a lossless one it stops bystanders too. So
+// payloads wait here instead, where small and urgent messages pass them. Two things hold one back:
+// the node's own link has enough to do (backlog_limit.hpp), or the receiver has a queue and wants
+// to be asked (grantor.hpp). A payload that waits for a grant steps aside, so a receiver that is
+// slow or gone delays nothing but its own payloads. Messages without a payload never wait.
+//
+// Pacing only ever changes when things are sent. Nodes may even have different settings.
+
+#include "protocol/backlog_limit.hpp"
+#include "protocol/grantor.hpp"
+
+namespace lc::protocol {
+
+class Pacer {
+ public:
+  explicit Pacer(Pacing pacing) : pacing_(pacing), grantor_(pacing, gauge_, outbox_) {}
+  Pacer(const Pacer&) = delete;
+
+  void push(Parcel parcel) { outbox_.push(std::move(parcel)); }
+  // The next parcel to send, stamped. `backlog_bytes` have been sent but have not left the node.
+  std::optional<Parcel> poll(Time now, uint64_t backlog_bytes);
+  // When to poll again, even if nothing has arrived and the backlog has not moved.
+  Time poll_timeout() const { return std::min(limit_.poll_timeout(), grantor_.poll_timeout()); }
+  // For everything that arrives, even if its communicator is gone.
+  void handle_arrival(Time now, JobRank from, const Stamp& stamp, uint64_t payload_bytes);
+  // Drops the payloads that a communicator still has waiting.
+  void cancel(CommId comm);
+
+  // Whether anything waits, other than for a grant.
+  bool has_parcels() const { return !outbox_.empty(); }
+  uint64_t window_bytes(Time now) const { return grantor_.window_bytes(now); }
+
+ private:
+  // A receiver that has wanted to be asked.
+  struct Gate {
+    Time lease_end{0};
+    std::vector<Parcel> held;  // The most urgent first. Each has been asked for.
+  };
+
+  bool link_has_room(Time now, uint64_t backlog_bytes);
+  bool needs_grant(Time now, const Parcel& parcel) const;
+  void hold(Parcel parcel);
+  void handle_grant(Time now, JobRank from, const Stamp& grant);
+
+  Pacing pacing_;
+  Outbox outbox_;
+  QueueGauge gauge_;
+  BacklogLimit limit_;
+  Grantor grantor_;
+  std::unordered_map<JobRank, Gate> gates_;
+};
+
+}  // namespace lc::protocol

@@ -1,0 +1,78 @@
+#include "protocol/queue_gauge.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace lc::protocol {
+
+namespace {
+
+// A least lag rises by one part in this many of the time that passes: more than clocks drift.
+constexpr int kDriftDivisor = 4096;
+constexpr int kSmoothing = 16;
+constexpr uint64_t kBatchPayloads = 16;
+constexpr Duration kLongestRoundTrip = std::chrono::milliseconds(100);
+
+// Stamps come off the wire, so arithmetic on them must not overflow.
+Duration bounded(Duration time) {
+  return std::clamp(time, Duration::min() / 8, Duration::max() / 8);
+}
+
+}  // namespace
+
+void QueueGauge::observe(Time now, JobRank from, const Stamp& stamp, uint64_t payload_bytes) {
+  const Duration excess = excess_lag(now, from, stamp);
+  if (payload_bytes == 0) return;
+  const Duration waited = std::max(Duration::zero(), excess - time_for(stamp.amount));
+  delays_[payloads_ % delays_.size()] = waited - longest_silence(now - waited, now);
+  payload_bytes_ = payloads_ == 0
+                       ? payload_bytes
+                       : (payload_bytes_ * (kSmoothing - 1) + payload_bytes) / kSmoothing;
+  measure_rate(now, payload_bytes);
+}
+
+Duration QueueGauge::least_lag(JobRank peer) const {
+  const auto path = paths_.find(peer);
+  return path == paths_.end() ? Stamp::kUnknown : path->second.least_lag;
+}
+
+Duration QueueGauge::time_for(uint64_t bytes) const {
+  return Duration(ready() ? static_cast<int64_t>(bytes / bytes_per_ns_) : 0);
+}
+
+Duration QueueGauge::excess_lag(Time now, JobRank from, const Stamp& stamp) {
+  const Duration lag = now - bounded(stamp.sent);
+  Path& path = paths_.try_emplace(from, lag, now).first->second;
+  path = {std::min(lag, path.least_lag + (now - path.heard) / kDriftDivisor), now};
+  if (stamp.least_lag != Stamp::kUnknown) {
+    const Duration both_ways =
+        std::clamp(path.least_lag + bounded(stamp.least_lag), Duration::zero(), kLongestRoundTrip);
+    round_trip_ += (both_ways - round_trip_) / kSmoothing;
+  }
+  return lag - path.least_lag;
+}
+
+// Payloads come roughly in the order in which they began to wait, so one silence is enough to keep.
+Duration QueueGauge::longest_silence(Time since, Time now) {
+  const Time previous = std::exchange(last_payload_, now);
+  const Duration latest = now - std::max(previous, since);
+  const Duration kept = silence_end_ - std::max(silence_start_, since);
+  if (kept > latest) return kept;
+  silence_start_ = previous;
+  silence_end_ = now;
+  return latest;
+}
+
+// Most batches span a pause, and a few were read in a rush: hence the upper quartile.
+void QueueGauge::measure_rate(Time now, uint64_t bytes) {
+  batch_bytes_ += bytes;
+  if (++payloads_ % kBatchPayloads != 0) return;
+  const Duration took = std::max(Duration(1), now - std::exchange(batch_start_, now));
+  batch_rates_[payloads_ / kBatchPayloads % batch_rates_.size()] =
+      1.0 * std::exchange(batch_bytes_, 0) / took.count();
+  auto rates = batch_rates_;
+  std::ranges::sort(rates, std::greater());
+  bytes_per_ns_ = rates[rates.size() / 4 - 1];
+}
+
+}  // namespace lc::protocol

@@ -1,0 +1,60 @@
+#pragma once
+
+// Measures the queue in front of a node's link from the stamps of what arrives, without a message
+// of its own.
+//
+// A stamp's *lag* is how far it is behind this node's clock: the way here, plus an unknown offset.
+// The excess over the least lag from that peer is time spent waiting, and the least lags of the two
+// directions add up to the round trip. Two kinds of waiting are not this link's queue, and are left
+// out: behind the sender's own backlog, and through a silence. (A queue delivers steadily. A thread
+// that was not running gets nothing, and then everything at once.)
+
+#include <array>
+#include <unordered_map>
+
+#include "protocol/pacing.hpp"
+
+namespace lc::protocol {
+
+class QueueGauge {
+ public:
+  void observe(Time now, JobRank from, const Stamp& stamp, uint64_t payload_bytes);
+  Duration least_lag(JobRank peer) const;
+
+  // The least of the latest few payloads, so that one slow sender does not count.
+  Duration queue_delay() const { return std::ranges::min(delays_); }
+  // Whether enough has arrived for the rest to mean anything.
+  bool ready() const { return bytes_per_ns_ > 0; }
+  Duration round_trip() const { return round_trip_; }
+  uint64_t payload_bytes() const { return payload_bytes_; }
+  // These two are for the link at its best.
+  Duration time_for(uint64_t bytes) const;
+  uint64_t bytes_in(Duration time) const { return bytes_per_ns_ * time.count(); }
+
+ private:
+  struct Path {
+    Duration least_lag;
+    Time heard;
+  };
+
+  Duration excess_lag(Time now, JobRank from, const Stamp& stamp);
+  Duration longest_silence(Time since, Time now);
+  void measure_rate(Time now, uint64_t bytes);
+
+  std::unordered_map<JobRank, Path> paths_;
+  Duration round_trip_{0};
+  std::array<Duration, 4> delays_{};
+  uint64_t payloads_ = 0;
+  uint64_t payload_bytes_ = 0;  // A running mean.
+
+  Time last_payload_{0};
+  Time silence_start_{0};
+  Time silence_end_{0};
+
+  Time batch_start_{0};
+  uint64_t batch_bytes_ = 0;
+  std::array<double, 16> batch_rates_{};
+  double bytes_per_ns_ = 0;
+};
+
+}  // namespace lc::protocol
