@@ -7,4 +7,4 @@ lc_component(bench
           reference.cpp results.cpp run_record.cpp sweep.cpp usage.cpp
   LINKS lc_record lc_workload PkgConfig::HIGHWAY PkgConfig::MPFR)
 
-lc_component(bench_library SOURCES library_collectives.cpp LINKS lc_bench latecomer)
+lc_component(bench_library SOURCES library_collectives.cpp victim.cpp LINKS lc_bench latecomer)

@@ -48,14 +48,15 @@ Workload read_for(const Collectives& job, const std::string& folder) {
 }
 
 int64_t fingerprint(const Workload& workload, const BenchOptions& options) {
-  return static_cast<int64_t>(mix(workload.steps, workload.compute.count(), workload.halo_bytes,
-                                  workload.vector_bytes, static_cast<uint64_t>(workload.data),
-                                  workload.seed, workload.late.size(), options.warmup_steps,
-                                  options.times_file.empty(), options.record_file.empty(),
-                                  options.recorded_step.value_or(0)));
+  return static_cast<int64_t>(
+      mix(workload.steps, workload.compute.count(), workload.halo_bytes, workload.vector_bytes,
+          static_cast<uint64_t>(workload.data), workload.seed, workload.late.size(),
+          options.warmup_steps, options.times_file.empty(), options.record_file.empty(),
+          options.recorded_step.value_or(0), options.play.victim_pause.has_value()));
 }
 
-Summary summary_of(const Workload& workload, const BenchOptions& options, const Results& results) {
+Summary summary_of(const Workload& workload, const BenchOptions& options, const Results& results,
+                   std::span<const Duration> victim_calls) {
   const Tally& tally = results.tally;
   Summary summary = summarise(workload, options.play, results.steps, tally.wrong);
   summary["nodes"] = results.nodes;
@@ -68,6 +69,11 @@ Summary summary_of(const Workload& workload, const BenchOptions& options, const 
     summary["mean_after_last_arrival_us"] = tail.mean_us;
     summary["p50_after_last_arrival_us"] = tail.p50_us;
     summary["p99_after_last_arrival_us"] = tail.p99_us;
+  }
+  if (!victim_calls.empty()) {
+    const Distribution victim = distribution_of(victim_calls);
+    summary["p50_victim_us"] = victim.p50_us;
+    summary["p99_victim_us"] = victim.p99_us;
   }
   summary["mean_call_us"] = to_us(results.mean_call);
   summary["mean_overrun_us"] = to_us(results.mean_overrun);
@@ -132,9 +138,11 @@ int run_workload(Collectives& job, const BenchOptions& options, std::ostream& ou
   if (!succeeds_everywhere(job, errors, compare_workloads)) return EXIT_FAILURE;
 
   const Placement placement = find_placement(job);
+  if (options.play.victim_pause) job.start_victim(*options.play.victim_pause);
   const Performance own = play(job, placement, workload, options);
+  const std::vector<Duration> victim_calls = job.finish_victim();
   const Results results = merge(job, placement, workload, own);
-  const Summary summary = summary_of(workload, options, results);
+  const Summary summary = summary_of(workload, options, results, victim_calls);
   if (job.rank() == 0) {
     print_notes(errors, workload, results);
     print_summary(out, summary, options.play.json);

@@ -62,6 +62,10 @@ class Collectives {
   // An allreduce in place. All of the player's bookkeeping goes through it, outside the timing.
   virtual void combine(std::span<int64_t> values, Combine how) = 0;
 
+  // Collective, and only for a library that has one: see victim.hpp. The times are those of rank 0.
+  virtual void start_victim(Duration /*pause*/) {}
+  virtual std::vector<Duration> finish_victim() { return {}; }
+
   int64_t combined(int64_t value, Combine how) {
     combine({&value, 1}, how);
     return value;

@@ -1,5 +1,6 @@
 #include "bench/library_collectives.hpp"
 
+#include "bench/victim.hpp"
 #include "latecomer/baseline.h"
 #include "latecomer/latecomer.hpp"
 
@@ -94,9 +95,24 @@ class LibraryCollectives final : public Collectives {
     world_.allreduce(values, values, how == Combine::kSum ? LC_SUM : LC_MAX);
   }
 
+  // On the lowest rank of each node, whose engine also carries the step.
+  void start_victim(Duration pause) override {
+    Rank lowest = 0;
+    while (world_.node(lowest) != world_.node(rank())) ++lowest;
+    if (auto comm = world_.split(lowest == rank() ? 0 : -1, 0))
+      victim_.emplace(std::move(*comm), pause);
+  }
+
+  std::vector<Duration> finish_victim() override {
+    std::vector<Duration> times = victim_ ? victim_->finish() : std::vector<Duration>();
+    victim_.reset();
+    return times;
+  }
+
  private:
   Communicator world_;
   std::optional<Communicator> baseline_;
+  std::optional<Victim> victim_;
   const Buffers buffers_;
 };
 

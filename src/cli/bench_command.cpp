@@ -15,7 +15,8 @@ void add_bench_command(CLI::App& app) {
   command.callback([options] {
     // The library has one pacer for a process, so it is a setting and not part of the API.
     const std::string& pacing = options->play.pacing;
-    if (!pacing.empty()) ::setenv("LATECOMER_PACING", pacing.c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
+    if (!pacing.empty())
+      ::setenv("LATECOMER_PACING", pacing.c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
     const int code = bench::run_bench(*bench::join_through_library(options->play), *options,
                                       std::cout, std::cerr);
     if (code != EXIT_SUCCESS) throw CLI::RuntimeError(code);

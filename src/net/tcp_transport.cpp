@@ -63,7 +63,7 @@ class TcpTransport final : public Transport, TcpConnector::Client {
   std::unordered_map<uint64_t, TcpChannel> channels_;  // By packed id.
   // By lane: channels that have frames to write or a connection to ask for, in order of asking.
   std::array<std::vector<TcpChannel*>, kReliableLanes.size()> scheduled_;
-  std::vector<TcpChannel*> checked_;  // Those that need checks.
+  std::vector<TcpChannel*> checked_;    // Those that need checks.
   std::vector<TcpChannel*> departing_;  // Bulk channels that may have such bytes.
   uint64_t backlog_bytes_ = 0;
   Time next_tick_{};
@@ -98,7 +98,8 @@ void TcpTransport::send(JobRank to, Lane lane, ByteView head, Body body) {
   out.queue(head, std::move(body));
   backlog_bytes_ += out.queued_bytes() - before;
   if (before == 0) schedule(out);
-  if (lane == Lane::kBulk && std::ranges::find(departing_, &out) == departing_.end()) departing_.push_back(&out);
+  if (lane == Lane::kBulk && std::ranges::find(departing_, &out) == departing_.end())
+    departing_.push_back(&out);
 }
 
 uint64_t TcpTransport::departing_bytes() {

@@ -1,38 +1,47 @@
 #include "protocol/grantor.hpp"
 
 #include <algorithm>
-#include <cstdlib>
 
 namespace lc::protocol {
 
 namespace {
 
-double knob(const char* name, double value) {
-  const char* text = getenv(name);
-  return text ? atof(text) : value;
-}
 // Senders that take turns without a plan leave about this many payloads in a queue.
-const double kTargetPayloads = knob("K_TP", 4);
-const double kSteer = knob("K_ST", 0.5);
-const double kGain = knob("K_G", 0.5);
-const double kFloor = knob("K_F", 2);
-// In targets. A lease outlasts a sender's round of its row.
-const int kLeaseTargets = knob("K_L", 8);
-const int kExpiryTargets = knob("K_E", 8);
+constexpr double kTargetPayloads = 2;
+// Where a link is first in, first out, an ask and its grant each wait behind a backlog.
+constexpr double kTargetBacklogs = 2;
 // Before anything has been measured.
 constexpr Duration kFirstTarget = std::chrono::milliseconds(1);
+
+// These are in targets. Asking costs a round trip for each payload, which a queue of the node's own
+// making is worth only if it is long: it delays no payload, as the link is working for them.
+constexpr double kForeignQueueLimit = 0.4;
+constexpr double kOwnQueueLimit = 4;
+constexpr double kQueueAim = 0.5;
+// A lease outlasts a sender's round of its row.
+constexpr int kLeaseTargets = 16;
+constexpr int kExpiryTargets = 8;
+
+// A window starts at this share of what an idle link carries in a target, and is never less than
+// this share of what it carries in a round trip.
+constexpr double kWindowShare = 0.5;
 // Two rounds of the longest row.
-const size_t kRecentPayloads = knob("K_R", 64);
+constexpr size_t kRecentPayloads = 64;
 
 }  // namespace
 
 Duration Grantor::target() const {
   if (!gauge_.ready()) return kFirstTarget;
-  return gauge_.round_trip() + gauge_.time_for(kTargetPayloads * gauge_.payload_bytes());
+  return std::max(gauge_.time_for(kTargetBacklogs * gauge_.backlog_bytes()),
+                  gauge_.round_trip() + gauge_.time_for(kTargetPayloads * gauge_.payload_bytes()));
 }
 
 bool Grantor::congested() const {
-  return pacing_.mode == Pacing::Mode::kAuto && gauge_.ready() && gauge_.queue_delay() > target();
+  if (pacing_.mode != Pacing::Mode::kAuto || !gauge_.ready()) return false;
+  const Duration limit = target();
+  const Duration queue = gauge_.queue_delay();
+  return queue > limit &&
+         (gauge_.foreign_delay() > kForeignQueueLimit * limit || queue > kOwnQueueLimit * limit);
 }
 
 uint64_t Grantor::window_bytes(Time now) const {
@@ -59,16 +68,17 @@ void Grantor::handle_payload(Time now, JobRank from, uint64_t bytes, bool grante
 
 // A whole window of payloads changes the window by half at most.
 void Grantor::steer(uint64_t bytes) {
-  const double aim = kSteer * target().count();
+  const double aim = kQueueAim * target().count();
   const double error = std::max(-1.0, 1 - gauge_.queue_delay().count() / aim);
-  const double change = error < 0 || !asks_.empty() ? kGain * error * bytes : 0;
-  const double least =
-      std::max<double>(kFloor * gauge_.payload_bytes(), gauge_.bytes_in(gauge_.round_trip()));
+  const double change = error < 0 || !asks_.empty() ? error * bytes / 2 : 0;
+  const double least = std::max<double>(2.0 * gauge_.payload_bytes(),
+                                        kWindowShare * gauge_.bytes_in(gauge_.round_trip()));
   window_bytes_ = std::max(least, window_bytes_ + change);
 }
 
 // The one heard from longest ago is likely to be the next to send.
 void Grantor::lease_to_recent_senders(Time now) {
+  if (now >= last_lease_end_) window_bytes_ = kWindowShare * gauge_.bytes_in(target());
   for (const JobRank sender : recent_senders_) {
     if (lease_ends_[sender] <= now) send_grant(now, sender, 0);
   }

@@ -2,10 +2,11 @@
 
 // The receiving half of pacing: decides who may send to this node.
 //
-// While the link's queue is short, nobody needs leave. When it passes the *target*, the recent
-// senders are given a *lease*, during which they ask before each payload. Asks are granted, the
-// most urgent first, as far as they fit the *window*, which grows and shrinks to hold the queue
-// below the target. When the queue is short and nobody waits, leases are left to run out.
+// While the link's queue is short, nobody needs leave. When it passes the *target* with other
+// people's traffic, or several targets without, the recent senders are given a *lease*, during
+// which they ask before each payload. Asks are granted, the most urgent first, as far as they fit
+// the *window*, which grows and shrinks to hold the queue below the target. When the queue is short
+// and nobody waits, leases are left to run out.
 //
 // Every ask is answered. A grant that is not used in time leaves the window, and the other asks of
 // that peer are granted outside it: a peer that is dead, paused or has dropped its payloads costs

@@ -46,7 +46,8 @@ std::optional<Parcel> Outbox::poll(bool link_has_room) {
 
 void Outbox::cancel(CommId comm) {
   for (std::deque<Parcel>& queue : queues_) {
-    waiting_ -= std::erase_if(queue, [&](const Parcel& parcel) { return parcel.comm == comm && parcel.message.payload; });
+    waiting_ -= std::erase_if(
+        queue, [&](const Parcel& parcel) { return parcel.comm == comm && parcel.message.payload; });
   }
 }
 

@@ -8,7 +8,6 @@ namespace lc::protocol {
 namespace {
 
 constexpr Duration kLongestLease = std::chrono::seconds(1);
-const double kBacklog = getenv("K_B") ? atof(getenv("K_B")) : 1;
 
 uint32_t saturated(uint64_t bytes) { return std::min<uint64_t>(bytes, UINT32_MAX); }
 
@@ -37,7 +36,7 @@ std::optional<Parcel> Pacer::poll(Time now, uint64_t backlog_bytes) {
 // A driver may learn up to a round trip late that bytes have left.
 bool Pacer::link_has_room(Time now, uint64_t backlog_bytes) {
   return pacing_.mode == Pacing::Mode::kOff ||
-         limit_.has_room(now, backlog_bytes, kBacklog * gauge_.bytes_in(gauge_.round_trip()));
+         limit_.has_room(now, backlog_bytes, gauge_.bytes_in(gauge_.round_trip()));
 }
 
 bool Pacer::needs_grant(Time now, const Parcel& parcel) const {

@@ -13,6 +13,10 @@ constexpr int kSmoothing = 16;
 constexpr uint64_t kBatchPayloads = 16;
 constexpr Duration kLongestRoundTrip = std::chrono::milliseconds(100);
 
+uint64_t smoothed(uint64_t mean, uint64_t sample) {
+  return (mean * (kSmoothing - 1) + sample) / kSmoothing;
+}
+
 // Stamps come off the wire, so arithmetic on them must not overflow.
 Duration bounded(Duration time) {
   return std::clamp(time, Duration::min() / 8, Duration::max() / 8);
@@ -24,10 +28,15 @@ void QueueGauge::observe(Time now, JobRank from, const Stamp& stamp, uint64_t pa
   const Duration excess = excess_lag(now, from, stamp);
   if (payload_bytes == 0) return;
   const Duration waited = std::max(Duration::zero(), excess - time_for(stamp.amount));
-  delays_[payloads_ % delays_.size()] = waited - longest_silence(now - waited, now);
-  payload_bytes_ = payloads_ == 0
-                       ? payload_bytes
-                       : (payload_bytes_ * (kSmoothing - 1) + payload_bytes) / kSmoothing;
+  const Meanwhile meanwhile = arrivals_since(now - waited, now);
+  const Duration queued =
+      waited - (meanwhile.longest_silence > waited / 2 ? meanwhile.longest_silence
+                                                       : time_for(payload_bytes));
+  delays_[payloads_ % kSamples] = queued;
+  foreign_delays_[payloads_ % kSamples] = queued - time_for(meanwhile.bytes);
+  arrivals_[payloads_ % arrivals_.size()] = {now, payload_bytes};
+  payload_bytes_ = smoothed(payload_bytes_, payload_bytes);
+  backlog_bytes_ = smoothed(backlog_bytes_, stamp.amount);
   measure_rate(now, payload_bytes);
 }
 
@@ -52,15 +61,19 @@ Duration QueueGauge::excess_lag(Time now, JobRank from, const Stamp& stamp) {
   return lag - path.least_lag;
 }
 
-// Payloads come roughly in the order in which they began to wait, so one silence is enough to keep.
-Duration QueueGauge::longest_silence(Time since, Time now) {
-  const Time previous = std::exchange(last_payload_, now);
-  const Duration latest = now - std::max(previous, since);
-  const Duration kept = silence_end_ - std::max(silence_start_, since);
-  if (kept > latest) return kept;
-  silence_start_ = previous;
-  silence_end_ = now;
-  return latest;
+// What is older than the record counts as silence, so a very long queue is underestimated.
+QueueGauge::Meanwhile QueueGauge::arrivals_since(Time since, Time now) const {
+  Meanwhile meanwhile;
+  Time later = now;
+  for (uint64_t age = 1; age <= std::min<uint64_t>(payloads_, arrivals_.size()); ++age) {
+    const Arrival& arrival = arrivals_[(payloads_ - age) % arrivals_.size()];
+    if (arrival.at <= since) break;
+    meanwhile.bytes += arrival.bytes;
+    meanwhile.longest_silence = std::max(meanwhile.longest_silence, later - arrival.at);
+    later = arrival.at;
+  }
+  meanwhile.longest_silence = std::max(meanwhile.longest_silence, later - since);
+  return meanwhile;
 }
 
 // Most batches span a pause, and a few were read in a rush: hence the upper quartile.

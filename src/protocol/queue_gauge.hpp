@@ -9,6 +9,7 @@
 // out: behind the sender's own backlog, and through a silence. (A queue delivers steadily. A thread
 // that was not running gets nothing, and then everything at once.)
 
+#include <algorithm>
 #include <array>
 #include <unordered_map>
 
@@ -23,33 +24,47 @@ class QueueGauge {
 
   // The least of the latest few payloads, so that one slow sender does not count.
   Duration queue_delay() const { return std::ranges::min(delays_); }
+  // The part of it that this node's own payloads do not explain: it is other people's traffic.
+  Duration foreign_delay() const { return std::ranges::min(foreign_delays_); }
   // Whether enough has arrived for the rest to mean anything.
   bool ready() const { return bytes_per_ns_ > 0; }
   Duration round_trip() const { return round_trip_; }
+  // The means of the latest payloads, and of what their senders had ahead of them.
   uint64_t payload_bytes() const { return payload_bytes_; }
+  uint64_t backlog_bytes() const { return backlog_bytes_; }
   // These two are for the link at its best.
   Duration time_for(uint64_t bytes) const;
   uint64_t bytes_in(Duration time) const { return bytes_per_ns_ * time.count(); }
 
  private:
+  static constexpr size_t kSamples = 3;
+
+  struct Arrival {
+    Time at;
+    uint64_t bytes;
+  };
+  // While a payload was waiting.
+  struct Meanwhile {
+    uint64_t bytes = 0;
+    Duration longest_silence{0};
+  };
   struct Path {
     Duration least_lag;
     Time heard;
   };
 
   Duration excess_lag(Time now, JobRank from, const Stamp& stamp);
-  Duration longest_silence(Time since, Time now);
+  Meanwhile arrivals_since(Time since, Time now) const;
   void measure_rate(Time now, uint64_t bytes);
 
   std::unordered_map<JobRank, Path> paths_;
   Duration round_trip_{0};
-  std::array<Duration, 4> delays_{};
+  std::array<Duration, kSamples> delays_{};
+  std::array<Duration, kSamples> foreign_delays_{};
+  std::array<Arrival, 64> arrivals_{};
   uint64_t payloads_ = 0;
-  uint64_t payload_bytes_ = 0;  // A running mean.
-
-  Time last_payload_{0};
-  Time silence_start_{0};
-  Time silence_end_{0};
+  uint64_t payload_bytes_ = 0;
+  uint64_t backlog_bytes_ = 0;
 
   Time batch_start_{0};
   uint64_t batch_bytes_ = 0;

@@ -51,7 +51,9 @@ struct Engine::Shipment {
 };
 
 Engine::Engine(Surroundings surroundings, std::unique_ptr<net::Transport> transport)
-    : around_(surroundings), transport_(std::move(transport)), pacer_(pacing_from(around_.settings)) {
+    : around_(surroundings),
+      transport_(std::move(transport)),
+      pacer_(pacing_from(around_.settings)) {
   const bootstrap::Roster& roster = around_.roster;
   transport_->start(
       roster.self, [&roster](JobRank rank) { return roster.cards.at(rank).transport; }, roster.key,

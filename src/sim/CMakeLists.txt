@@ -20,6 +20,7 @@ lc_component(sim
     summary.cpp
     sweep.cpp
     values.cpp
+    victim.cpp
     watchdogs.cpp
     workbench.cpp
     world.cpp

@@ -44,7 +44,9 @@ Engine::Engine(World& world, Node& node)
     : world_(world),
       node_(node),
       pacer_(pacing_of(world.scenario)),
-      participant_(world.layout, node.id, node.ledger, *this, options_of(world.scenario)) {}
+      participant_(world.layout, node.id, node.ledger, *this, options_of(world.scenario)) {
+  if (world.scenario.play.victim_pause) victim_ = std::make_unique<Victim>(world, node.id, pacer_);
+}
 
 // ---- The participant's host ----
 
@@ -71,7 +73,7 @@ void Engine::complain(protocol::Complaint complaint) {
 // ---- News ----
 
 void Engine::catch_up() {
-  const auto is_due = [&] { return timeout_ <= world_.now(); };
+  const auto is_due = [&] { return std::min(timeout_, victim_timeout()) <= world_.now(); };
   if (!can_act() || (notices_.empty() && arrived_.empty() && !is_due())) return;
   if (const Duration wake = node_.cores.wake_time(idle_since_); wake > Duration::zero()) {
     busy_ = true;
@@ -84,7 +86,8 @@ void Engine::catch_up() {
     std::visit([this](auto news) { handle(std::move(news)); }, notices_.pop());
   }
   // A message that is waiting may be the one whose absence the timer is about.
-  if (is_due() && arrived_.empty()) participant().handle_timeout(world_.now());
+  if (timeout_ <= world_.now() && arrived_.empty()) participant().handle_timeout(world_.now());
+  if (victim_timeout() <= world_.now()) victim_->handle_timeout();
 }
 
 void Engine::handle(notice::Entry entry) {
@@ -211,7 +214,9 @@ void Engine::on_received(uint32_t /*unused*/) {
   protocol::Parcel parcel = world_.parcels.take(transfer_.tag);
   pacer_.handle_arrival(world_.now(), world_.layout.ranks_on(transfer_.from)[0], parcel.stamp,
                         payload_bytes(parcel));
-  if (parcel.stamp.has_message()) {
+  if (parcel.comm == Victim::kId) {
+    victim_->handle_message(transfer_.from, std::move(parcel.message));
+  } else if (parcel.stamp.has_message()) {
     participant().handle_message(world_.now(), transfer_.from, std::move(parcel.message));
   }
   on_free(0);
@@ -232,7 +237,7 @@ void Engine::on_worked(uint32_t /*unused*/) {
 // An alarm that has become too early is left to ring, which is cheaper than moving it.
 void Engine::set_alarm() {
   if (std::exchange(timeout_stale_, false)) timeout_ = participant_.poll_timeout();
-  const Time due = std::min(timeout_, pacer_.poll_timeout());
+  const Time due = std::min({timeout_, pacer_.poll_timeout(), victim_timeout()});
   if (due >= alarm_) return;
   alarm_ = std::max(due, world_.now());
   world_.events.schedule<&Engine::on_alarm>(node_.id, this, 0,

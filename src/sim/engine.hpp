@@ -5,6 +5,7 @@
 
 #include "protocol/pacer.hpp"
 #include "protocol/participant.hpp"
+#include "sim/victim.hpp"
 #include "sim/workbench.hpp"
 
 namespace lc::sim {
@@ -83,6 +84,7 @@ class Engine final : protocol::Host {
 
   bool can_act() const { return !busy_ && world_.now() >= suspended_until_; }
   void send_ahead();
+  Time victim_timeout() const { return victim_ ? victim_->poll_timeout() : kNever; }
   bool start_sending();
   bool start_receiving();
   void start_work(Work work);
@@ -118,6 +120,7 @@ class Engine final : protocol::Host {
   std::optional<Work> work_;
   protocol::Pacer pacer_;
   protocol::Participant participant_;
+  std::unique_ptr<Victim> victim_;
 };
 
 }  // namespace lc::sim

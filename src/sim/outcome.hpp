@@ -26,6 +26,7 @@ struct Load {
   uint64_t pauses = 0;
   Histogram bulk_queue;  // The time that messages spent in switches.
   Histogram control_queue;
+  Histogram victim_calls;
   StageTimes core_time{};
 };
 

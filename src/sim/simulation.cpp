@@ -98,7 +98,7 @@ class Simulation final : Fabric::Listener {
     load.wire_bytes += world_.scenario.machine.fabric.wire_bytes(transfer.bytes);
     (transfer.bulk ? load.bulk_queue : load.control_queue).add(transfer.queued);
     const protocol::Parcel& parcel = world_.parcels[transfer.tag];
-    if (world_.recorder && parcel.stamp.has_message()) {
+    if (world_.recorder && parcel.stamp.has_message() && parcel.comm == kComm) {
       world_.recorder->note_message(transfer, parcel.message, world_.now());
     }
     Node& node = *nodes_[transfer.to];

@@ -54,6 +54,9 @@ void add_load(Summary& summary, const Scenario& scenario, const Outcome& outcome
   summary["node_pauses"] = outcome.load.pauses / node_steps;
   summary["p99_bulk_queue_us"] = to_us(outcome.load.bulk_queue.percentile(99));
   summary["p99_control_queue_us"] = to_us(outcome.load.control_queue.percentile(99));
+  if (!scenario.play.victim_pause) return;
+  summary["p50_victim_us"] = to_us(outcome.load.victim_calls.percentile(50));
+  summary["p99_victim_us"] = to_us(outcome.load.victim_calls.percentile(99));
 }
 
 // Such a rank learns of an error when it resumes, and has no deadline.

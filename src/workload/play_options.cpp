@@ -2,6 +2,8 @@
 
 #include <CLI/CLI.hpp>
 
+#include "workload/workload.hpp"
+
 namespace lc::workload {
 namespace {
 
@@ -38,7 +40,13 @@ void add_play_options(CLI::App& command, PlayOptions& options) {
       ->check(CLI::IsMember({"binomial", "doubling", "halving", "grid"}));
   add_either(command, "--buffers", options.buffers, Buffers::kShared, Buffers::kPrivate,
              "Whether the library or the program allocates the vector and its result");
-  command.add_option("--pacing", options.pacing, "auto, off, or a fixed window such as 256K [auto]");
+  command.add_option("--pacing", options.pacing,
+                     "auto, off, or a fixed window such as 256K [auto]");
+  command
+      .add_option_function<double>(
+          "--victim-us", [&options](double us) { options.victim_pause = from_us(us); },
+          "Time 8-byte allreduces on a second communicator, with this pause between them")
+      ->check(CLI::Range(0.0, kMaxTimeUs).description(""));
   add_step_options(command, options);
 }
 

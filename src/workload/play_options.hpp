@@ -4,7 +4,10 @@
 // one word apart.
 
 #include <cstdint>
+#include <optional>
 #include <string>
+
+#include "base/types.hpp"
 
 namespace CLI {
 class App;
@@ -26,7 +29,8 @@ struct PlayOptions {
   std::string baseline;  // binomial, doubling, halving or grid; empty for the library itself.
   Buffers buffers = Buffers::kShared;
   Order order = Order::kOverlapped;
-  std::string pacing;    // As LATECOMER_PACING; empty for the default.
+  std::string pacing;                    // As LATECOMER_PACING; empty for the default.
+  std::optional<Duration> victim_pause;  // Between the calls of a second communicator, if any.
   bool json = false;
 };
 
@@ -37,7 +41,7 @@ std::string schedule_name(const PlayOptions& options);
 
 // --order and --json, which mean something to any library.
 void add_step_options(CLI::App& command, PlayOptions& options);
-// Those two, --baseline, --buffers and --pacing.
+// Those two, --baseline, --buffers, --pacing and --victim-us.
 void add_play_options(CLI::App& command, PlayOptions& options);
 
 }  // namespace lc::workload

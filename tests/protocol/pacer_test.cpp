@@ -1,0 +1,224 @@
+#include "protocol/pacer.hpp"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+
+namespace lc::protocol {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t kPiece = 32 * kKiB;
+constexpr Pacing kOnePiece{Pacing::Mode::kStatic, kPiece};
+
+Parcel piece_for(JobRank to, CommId comm = 1, Urgency urgency = Urgency::kContribution) {
+  return {to, comm, urgency, {.payload = std::make_shared<Block>(kPiece)}};
+}
+
+uint64_t bytes_of(const Parcel& parcel) {
+  return parcel.message.payload ? parcel.message.payload->bytes : 0;
+}
+
+// Nodes with clocks far apart, around a switch with a first-in, first-out port for each. A piece
+// takes one tick on an idle link.
+class Star {
+ public:
+  static constexpr Duration kTick = 1us;
+
+  struct Node {
+    explicit Node(Pacing pacing) : pacer(pacing) {}
+    Pacer pacer;
+    bool paused = false;
+    int ticks_for_piece = 1;  // In its port.
+    Time port_free{0};
+    std::multimap<Time, std::pair<JobRank, Parcel>> inbox;
+    int pieces_received = 0;
+  };
+
+  Star(JobRank count, Pacing pacing) {
+    for (JobRank i = 0; i < count; ++i) nodes_.emplace_back(pacing);
+  }
+  Node& operator[](JobRank rank) { return nodes_[rank]; }
+  Duration queue_of(JobRank rank) const { return std::max(0ns, nodes_[rank].port_free - now_); }
+
+  void run(int ticks) {
+    for (; ticks > 0; --ticks, now_ += kTick) {
+      for (JobRank rank = 0; rank < nodes_.size(); ++rank) {
+        if (!nodes_[rank].paused) serve(rank);
+      }
+    }
+  }
+  // Node 0 is offered a piece in every tick, by the others in turn.
+  void feed_node_0(int ticks) {
+    for (; ticks > 0; --ticks, run(1))
+      nodes_[1 + turn_++ % (nodes_.size() - 1)].pacer.push(piece_for(0));
+  }
+  // Both say hello, as at the start of a communicator.
+  void introduce(JobRank a, JobRank b) {
+    nodes_[a].pacer.push({b, 1, Urgency::kControl});
+    nodes_[b].pacer.push({a, 1, Urgency::kControl});
+    run(10);
+  }
+
+  int pacing_messages = 0;
+
+ private:
+  void serve(JobRank rank) {
+    Node& node = nodes_[rank];
+    const Time clock = now_ + rank * 1h;
+    while (!node.inbox.empty() && node.inbox.begin()->first <= now_) {
+      const auto [from, parcel] = node.inbox.extract(node.inbox.begin()).mapped();
+      node.pacer.handle_arrival(clock, from, parcel.stamp, bytes_of(parcel));
+      node.pieces_received += bytes_of(parcel) > 0;
+    }
+    while (std::optional<Parcel> parcel = node.pacer.poll(clock, 0)) {
+      Node& to = nodes_[parcel->to];
+      pacing_messages += !parcel->stamp.has_message();
+      to.port_free = std::max(to.port_free, now_);
+      if (bytes_of(*parcel) > 0) to.port_free += to.ticks_for_piece * kTick;
+      to.inbox.emplace(to.port_free + 2 * kTick, std::pair(rank, std::move(*parcel)));
+    }
+  }
+
+  std::deque<Node> nodes_;
+  Time now_{0};
+  uint64_t turn_ = 0;
+};
+
+Star warmed_up(Pacing pacing) {
+  Star star(9, pacing);
+  for (JobRank rank = 1; rank < 9; ++rank) star.introduce(0, rank);
+  star.feed_node_0(400);
+  return star;
+}
+
+TEST(Pacing, IsParsed) {
+  EXPECT_EQ(Pacing::parse("auto").value().mode, Pacing::Mode::kAuto);
+  EXPECT_EQ(Pacing::parse("off").value().mode, Pacing::Mode::kOff);
+  EXPECT_EQ(Pacing::parse("256K").value().window_bytes, 256 * kKiB);
+  for (const char* text : {"", "0", "K", "-1", "fast", "1.5M"}) EXPECT_FALSE(Pacing::parse(text));
+}
+
+TEST(Pacer, AFullLinkHoldsBackOnlyPayloadsAndTheUrgentGoFirst) {
+  Pacer pacer({});
+  pacer.push(piece_for(1, 1, Urgency::kFanOut));
+  pacer.push(piece_for(2, 1, Urgency::kUpward));
+  pacer.push({3, 2, Urgency::kControl});
+  EXPECT_EQ(pacer.poll(0us, kMiB).value().to, 3);
+  EXPECT_FALSE(pacer.poll(0us, kMiB));
+  EXPECT_EQ(pacer.poll(1us, 0).value().to, 2);
+}
+
+TEST(Pacer, ABacklogThatStandsStillIsWrittenOff) {
+  Pacer pacer({});
+  pacer.push(piece_for(1));
+  pacer.push(piece_for(1));
+  EXPECT_FALSE(pacer.poll(1s, kMiB));
+  const Time later = pacer.poll_timeout();
+  ASSERT_LT(later, 1100ms);
+  EXPECT_TRUE(pacer.poll(later, kMiB));
+  EXPECT_TRUE(pacer.poll(later, kMiB + kPiece));
+}
+
+TEST(BacklogLimit, FollowsWhatTheLinkSendsWhileTheDriverIsAway) {
+  BacklogLimit limit;
+  Time now{0};
+  uint64_t backlog = 0;
+  const auto settle = [&](uint64_t sent_meanwhile) {
+    for (int visit = 0; visit < 2000; ++visit, now += 100us) {
+      backlog -= std::min(backlog, sent_meanwhile);
+      while (limit.has_room(now, backlog, 0)) backlog += kPiece;
+    }
+    return backlog;
+  };
+  EXPECT_GT(settle(kMiB), kMiB);
+  EXPECT_LT(backlog, 2 * kMiB);
+  EXPECT_LE(settle(kPiece), 3 * kPiece);
+}
+
+TEST(Pacer, CostsNoMessagesWithoutAQueue) {
+  Star star = warmed_up({});
+  star.run(10);
+  EXPECT_EQ(star[0].pieces_received, 400);
+  EXPECT_EQ(star.pacing_messages, 0);
+}
+
+TEST(Pacer, APausedReceiverDoesNotMistakeItsPauseForAQueue) {
+  Star star = warmed_up({});
+  star[0].paused = true;
+  star.feed_node_0(200);
+  star[0].paused = false;
+  star.feed_node_0(200);
+  EXPECT_EQ(star.pacing_messages, 0);
+}
+
+TEST(Pacer, KeepsASlowedLinkBusyWithAShortQueueAndThenLetsGo) {
+  Star unpaced = warmed_up({Pacing::Mode::kOff});
+  Star paced = warmed_up({});
+  for (Star* star : {&unpaced, &paced}) {
+    (*star)[0].ticks_for_piece = 3;
+    star->feed_node_0(600);
+  }
+  EXPECT_GT(unpaced.queue_of(0), 1000us);
+  EXPECT_LT(paced.queue_of(0), 20us);
+  EXPECT_GT(paced[0].pieces_received - 400, 0.97 * (unpaced[0].pieces_received - 400));
+
+  paced[0].ticks_for_piece = 1;
+  paced.run(440);
+  EXPECT_EQ(paced[0].pieces_received, 1000);
+  paced.run(1000);
+  const int messages = paced.pacing_messages;
+  paced.feed_node_0(100);
+  EXPECT_EQ(paced.pacing_messages, messages);
+}
+
+TEST(Pacer, AReceiverThatIsGoneHoldsBackOnlyItsOwnPayloads) {
+  Star star(3, kOnePiece);
+  star[1].paused = true;
+  for (int i = 0; i < 100; ++i) star[0].pacer.push(piece_for(1));
+  star[0].pacer.push(piece_for(2));
+  star.run(10);
+  EXPECT_EQ(star[2].pieces_received, 1);
+}
+
+TEST(Pacer, ASenderThatIsGoneOrHasFailedCostsOthersOneWait) {
+  for (const bool gone : {true, false}) {
+    Star star(3, kOnePiece);
+    for (int i = 0; i < 100; ++i) star[1].pacer.push(piece_for(0));
+    star.run(1);
+    star[1].paused = gone;
+    if (!gone) star[1].pacer.cancel(1);
+    for (int i = 0; i < 100; ++i) star[2].pacer.push(piece_for(0, 2));
+    star.run(10'000);
+    EXPECT_EQ(star[0].pieces_received, 100);
+
+    star[1].paused = false;
+    star.run(200);
+    EXPECT_EQ(star[0].pieces_received, gone ? 200 : 100);
+  }
+}
+
+TEST(Pacer, EverythingArrivesWhateverPausesAndIsCancelled) {
+  for (uint32_t seed = 0; seed < 20; ++seed) {
+    std::mt19937 random(seed);
+    Star star = warmed_up(seed % 2 == 0 ? Pacing{} : kOnePiece);
+    std::vector<std::weak_ptr<const Block>> payloads;
+    for (int i = 0; i < 2000; ++i, star.run(random() % 2)) {
+      Star::Node& node = star[2 + random() % 7];
+      Parcel parcel = piece_for(random() % 2, 1 + random() % 2, Urgency(2 + random() % 6));
+      payloads.push_back(parcel.message.payload);
+      node.pacer.push(std::move(parcel));
+      if (random() % 50 == 0) node.pacer.cancel(2);
+      if (random() % 20 == 0) star[random() % 9].paused ^= true;
+    }
+    for (JobRank rank = 0; rank < 9; ++rank) star[rank].paused = false;
+    star.run(50'000);
+    EXPECT_TRUE(std::ranges::all_of(payloads, [](auto& payload) { return payload.expired(); }))
+        << seed;
+  }
+}
+
+}  // namespace
+}  // namespace lc::protocol
