@@ -1,5 +1,5 @@
-// The fixed schedules on idle links, against the textbook. A hop costs a latency and a message at
-// each end, and w is one vector's time on a link.
+// The fixed schedules on idle links, unpaced, against the textbook. A hop costs a latency and a
+// message at each end, and w is one vector's time on a link.
 
 #include <gtest/gtest.h>
 
@@ -29,6 +29,7 @@ class ClosedForm : public testing::TestWithParam<uint32_t> {
     // For one element, the kernels' fixed cost is a share of the hop that the textbook leaves out.
     if (vector_bytes == 0) scenario.machine.fabric.same_leaf_latency *= kSmallLatencyFactor;
     scenario.play.baseline = baseline;
+    scenario.play.pacing = "off";
     scenario.choices.tuning = {.piece_bytes = piece_bytes, .row_nodes = 128};
     return figure(scenario, "exposed_us");
   }
@@ -73,7 +74,7 @@ TEST(ClosedForms, ARankThatIsLateAddsItsLatenessToABlockingBinomialTree) {
   Scenario scenario = small_job("calm", 512);
   scenario.workload.steps = 1;
   scenario.workload.halo_bytes = 0;
-  scenario.play = {.baseline = "binomial", .order = workload::Order::kBlocking};
+  scenario.play = {.baseline = "binomial", .order = workload::Order::kBlocking, .pacing = "off"};
   const double calm_us = figure(scenario, "mean_step_us");
   scenario.workload.late = {{.step = 0, .rank = 511, .late = std::chrono::microseconds(400)}};
   EXPECT_NEAR((figure(scenario, "mean_step_us") - calm_us) / 400, 1, kTolerance);
