@@ -55,8 +55,9 @@ def _like(given: Any, result: np.ndarray, out: np.ndarray | None = None) -> Call
 
 
 def _halo_list(blocks: list[tuple[int, np.ndarray]]) -> Any:
-    return (HaloBlock * len(blocks))(
-        *((c_integer(rank, "a neighbour"), array.ctypes.data, array.nbytes) for rank, array in blocks))
+    return (HaloBlock * len(blocks))(*(
+        HaloBlock(c_integer(rank, "a neighbour"), array.ctypes.data, array.nbytes)
+        for rank, array in blocks))
 
 
 class Communicator:

@@ -26,7 +26,7 @@ constexpr std::string_view kReceived = "received_";
 template <typename Visit>
 void for_each_row(const std::string& path, Time until, const Visit& visit) {
   for (CsvReader csv(path, kHeader); csv.next();) {
-    const Time at(static_cast<int64_t>(csv.number(kTime, INT64_MAX)));
+    const Time at(static_cast<int64_t>(csv.number(kTime, 0x1p62)));
     if (at > until) return;
     visit(csv, at, csv.text(kComm) + ':' + csv.text(kSeq));
   }
@@ -104,7 +104,7 @@ std::vector<PathEvent> read_path_events(Rank rank, NodeId node, Time arrival, Ti
     const NodeId peer = csv.text(kPeer) == "-1" ? node : csv.index(kPeer, UINT32_MAX);
     PathEvent& event = events.emplace_back(PathEvent{
         at, rank, node, peer, found->second, csv.index(kPiece, UINT32_MAX),
-        csv.index(kRanks, UINT32_MAX), static_cast<uint64_t>(csv.number(kBytes, INT64_MAX))});
+        csv.index(kRanks, UINT32_MAX), static_cast<uint64_t>(csv.number(kBytes, workload::kMaxBytes))});
     csv.text(kWhat).copy(event.what.data(), event.what.size() - 1);
   });
   return events;

@@ -70,7 +70,7 @@ void Trace::leave() {
 void Trace::note(const Request& request, size_t ranks) {
   const protocol::Call& call = request.call;
   const bool is_halo = call.kind == protocol::Kind::kHalo;
-  if (ranks != job_ranks_ || !(is_halo || call.kind == protocol::Kind::kAllreduce)) return;
+  if (ranks != job_ranks_ || (!is_halo && call.kind != protocol::Kind::kAllreduce)) return;
   uint64_t bytes = is_halo ? 0 : call.count * sum::element_bytes(call.reduction().type);
   for (const lc_halo_send& send : request.sends) bytes += send.bytes;
 
