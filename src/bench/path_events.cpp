@@ -102,9 +102,10 @@ std::vector<PathEvent> read_path_events(Rank rank, NodeId node, Time arrival, Ti
     const auto found = operations.find(operation);
     if (found == operations.end()) return;
     const NodeId peer = csv.text(kPeer) == "-1" ? node : csv.index(kPeer, UINT32_MAX);
-    PathEvent& event = events.emplace_back(PathEvent{
-        at, rank, node, peer, found->second, csv.index(kPiece, UINT32_MAX),
-        csv.index(kRanks, UINT32_MAX), static_cast<uint64_t>(csv.number(kBytes, workload::kMaxBytes))});
+    PathEvent& event = events.emplace_back(
+        PathEvent{at, rank, node, peer, found->second, csv.index(kPiece, UINT32_MAX),
+                  csv.index(kRanks, UINT32_MAX),
+                  static_cast<uint64_t>(csv.number(kBytes, workload::kMaxBytes))});
     csv.text(kWhat).copy(event.what.data(), event.what.size() - 1);
   });
   return events;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 
 #include "base/error.hpp"
@@ -17,6 +18,9 @@ namespace fs = std::filesystem;
 
 constexpr const char* kKeyFile = "trace.toml";
 constexpr std::array<std::string_view, 3> kKeys = {"name", "ranks", "ranks_per_node"};
+// Vectors with a short gap between them belong to one step.
+constexpr size_t kLongGapPercentile = 90;
+constexpr int kShortGapsInALongOne = 10;
 
 struct TracedCall {
   Duration busy;
@@ -45,19 +49,41 @@ uint64_t find_vector_bytes(std::span<const TracedCall> calls) {
   return times_made.empty() ? 0 : std::ranges::max_element(times_made, {}, traffic)->first;
 }
 
+// Which of the vectors, counted from 0, are the first of their step.
+std::vector<size_t> find_step_starts(std::span<const TracedCall> calls, uint64_t vector_bytes) {
+  std::vector<Duration> gaps;
+  std::optional<Duration> previous;
+  for (const TracedCall& call : calls) {
+    if (call.is_halo || call.bytes != vector_bytes) continue;
+    if (previous) gaps.push_back(call.busy - *previous);
+    previous = call.busy;
+  }
+  if (gaps.empty()) return {};
+  std::vector<Duration> sorted = gaps;
+  std::ranges::sort(sorted);
+  const Duration long_gap = sorted[(sorted.size() - 1) * kLongGapPercentile / 100];
+  std::vector<size_t> starts = {0};
+  for (size_t gap = 0; gap < gaps.size(); ++gap) {
+    if (gaps[gap] * kShortGapsInALongOne >= long_gap) starts.push_back(gap + 1);
+  }
+  return starts;
+}
+
 struct RankSteps {
   std::vector<Duration> compute;  // By step.
   uint64_t halo_bytes = 0;        // Sent in all of them.
 };
 
-RankSteps cut_into_steps(std::span<const TracedCall> calls, uint64_t vector_bytes) {
+RankSteps cut_into_steps(std::span<const TracedCall> calls, uint64_t vector_bytes,
+                         std::span<const size_t> starts) {
   RankSteps steps;
   std::optional<Duration> previous;
   uint64_t halo_bytes = 0;
+  size_t vectors = 0;
   for (const TracedCall& call : calls) {
     if (call.is_halo) {
       if (previous) halo_bytes += call.bytes;
-    } else if (call.bytes == vector_bytes) {
+    } else if (call.bytes == vector_bytes && std::ranges::binary_search(starts, vectors++)) {
       if (previous) steps.compute.push_back(call.busy - *previous);
       previous = call.busy;
       steps.halo_bytes = halo_bytes;
@@ -91,12 +117,15 @@ Workload read_trace(const fs::path& folder) {
   Workload workload{.name = keys.text("name"), .steps = kMaxSteps};
   workload.ranks = keys.integer("ranks", 1, kMaxRanks);
   workload.ranks_per_node = keys.integer("ranks_per_node", 1, kMaxRanks);
-  const uint64_t vector_bytes = find_vector_bytes(read_calls(folder, 0));
+  const std::vector<TracedCall> first_calls = read_calls(folder, 0);
+  const uint64_t vector_bytes = find_vector_bytes(first_calls);
+  const std::vector<size_t> starts = find_step_starts(first_calls, vector_bytes);
 
   std::vector<RankSteps> ranks;
   uint64_t halo_bytes_in_a_step = 0;
   for (Rank rank = 0; rank < workload.ranks; ++rank) {
-    const auto& steps = ranks.emplace_back(cut_into_steps(read_calls(folder, rank), vector_bytes));
+    const auto& steps =
+        ranks.emplace_back(cut_into_steps(read_calls(folder, rank), vector_bytes, starts));
     if (steps.compute.empty()) {
       throw Error(LC_ERR_ARGUMENT,
                   fmt::format("{}: rank {} has no step: it repeated no allreduce over all ranks",
@@ -106,9 +135,9 @@ Workload read_trace(const fs::path& folder) {
     halo_bytes_in_a_step += steps.halo_bytes / steps.compute.size();
   }
   workload.halo_bytes = halo_bytes_in_a_step / workload.ranks / NeighbourGrid::kDirections;
+  const uint64_t step_bytes = vector_bytes * std::lround(1.0 * starts.back() / (starts.size() - 1));
   // Every step of a workload sums one number anyway.
-  workload.vector_bytes =
-      vector_bytes > sizeof(double) ? round_up(vector_bytes, sizeof(double)) : 0;
+  workload.vector_bytes = step_bytes > sizeof(double) ? round_up(step_bytes, sizeof(double)) : 0;
   add_lateness(workload, ranks);
   return workload;
 }

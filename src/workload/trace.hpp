@@ -3,9 +3,9 @@
 // Makes a workload of the files that a program leaves under LATECOMER_TRACE (runtime/trace.hpp).
 //
 // The program does not say where its steps end, so its *vector* does: of the allreduces that it
-// repeats, the one that carries most bytes in all. A rank's compute time in a step is the advance
-// of its busy clock from one vector to the next. A rank is on time if it takes as long as the
-// quickest does in the median step.
+// repeats, the one that carries most bytes in all. Several of them back to back count as one. A
+// rank's compute time in a step is the advance of its busy clock from one vector to the next. A
+// rank is on time if it takes as long as the quickest does in the median step.
 
 #include <filesystem>
 

@@ -59,6 +59,11 @@ class Trace(ProgramTest):
         self.assertEqual((keys["steps"], keys["compute_us"], keys["vector_bytes"]), (3, 100, 104))
         self.assertEqual(late, {(1, 1): 25, (2, 0): 30})
 
+    def test_vectors_that_come_back_to_back_are_one_step(self):
+        calls = [(us, 800) for us in (0, 2, 500, 502, 1000, 1003, 1500, 1502)]
+        keys, late = self.replay(self.write_trace(calls))
+        self.assertEqual((keys["steps"], keys["compute_us"], keys["vector_bytes"], late), (3, 500, 1600, {}))
+
     def test_says_so_if_the_program_had_no_steps(self):
         finished = run(LATECOMER, "workload", self.write_trace([(0, 8)]), self.scratch / "out")
         self.assertIn("rank 0 has no step", finished.stderr)
