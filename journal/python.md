@@ -1,0 +1,31 @@
+# The Python package
+
+## ctypes, not an extension module
+A cluster has several Pythons, and the one that CMake finds is often not the user's: on the development machine the first on the path had
+no NumPy at all. With ctypes one copy serves them all, the build needs no Python headers, and the GIL is released in every call. The price, as
+CPU time for an 8-byte allreduce on one rank (three runs on a busy 32-core virtual machine, AMD EPYC):
+
+| | us a call |
+|---|---|
+| `comm.allreduce(a, out=b)` | 4.8 in each run; up to 8.3 when the machine was busier |
+| `lc_allreduce` through bare ctypes | 1.2; up to 1.8 |
+| mpi4py on Open MPI, for comparison | 0.4; up to 0.8 |
+
+So the package adds about 4 us. That is lost in a step of a millisecond, but a loop of tiny collectives would be quicker with mpi4py over the
+shim. An extension on the stable ABI would win most of it back; it was not built.
+
+## Arrays in the library's memory
+In C, a shared result dies with its communicator and a library buffer with the job. In Python, `total` is still in scope after the `with`
+block, and touching it must not crash.
+
+- Refusing to free while arrays are alive makes the ordinary `with` block an error.
+- Putting the free off on the ranks that have arrays deadlocks, since freeing is collective: the others wait in it.
+- Copying results out defeats their purpose.
+
+So `free()` first gathers one flag from each rank, and if any still needs the memory, all put the real free off until exit. The flag travels
+as an `int32` allgather, which the package never issues otherwise. Had it been an ordinary allreduce, a rank that left early could have been
+matched with the others' next allreduce, and have given them a wrong sum instead of a mismatch.
+
+## Mistakes take their place in the order
+If a wrong dtype only raised, a rank that caught the exception would pair its next call with the others' current one. So any exception from
+a collective's checks also makes a refused call, as in C.
