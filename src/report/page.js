@@ -232,7 +232,7 @@ function showLink(samples) {
   draw("queue-chart", "scatter",
     { datasets: [line("wait in the switch", RED, series((sample) => sample.queue)), burst()] },
     scales("µs"));
-  const window = line("window: what may be in flight to the node", BLUE,
+  const window = line("what may be in flight to the node (a gap: no limit)", BLUE,
     series((sample) => sample.window / 1024 || NaN), { stepped: true });
   const backlog = line("waiting in the node's own card", GREEN, series((sample) => sample.backlog / 1024));
   const paced = samples.some((sample) => sample.window > 0);
