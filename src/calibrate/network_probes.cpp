@@ -57,9 +57,12 @@ SmallMessages ping(Party& party, NodeId peer, Duration length) {
   } while (monotonic_now() < end && trips.size() < kMostPings);
   party.send(peer, Kind::kEnd);
 
+  const double in_network = std::max(0.0, trips.median() - 2 * work.median());
+  const double spread = trips.quantile(0.9) - trips.quantile(0.1);
+  // A tail too long for an exponential, as on a busy machine, must not slow the typical trip.
   const double jitter =
-      (trips.quantile(0.9) - trips.quantile(0.1)) / (kTwoDelaysP90 - kTwoDelaysP10);
-  const double latency = (trips.median() - kTwoDelaysP50 * jitter) / 2 - work.median();
+      std::min(spread / (kTwoDelaysP90 - kTwoDelaysP10), in_network / kTwoDelaysP50);
+  const double latency = (in_network - kTwoDelaysP50 * jitter) / 2;
   return {work.median() / 2, std::max(latency, kLeastLatencyNs), jitter};
 }
 
