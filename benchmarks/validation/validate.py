@@ -91,17 +91,22 @@ def measure(options, scratch):
 
 class Case:
     def __init__(self, workload, schedule, runs_us, simulated):
-        self.workload, self.schedule, self.runs_us = workload, schedule, runs_us
+        self.workload, self.schedule = workload, schedule
         self.real_us = statistics.median(runs_us)
+        self.range_us = max(runs_us) - min(runs_us)
         self.predicted_us = simulated["exposed_us"]
         miss_us = self.predicted_us - self.real_us
         self.exposed_error = miss_us / self.real_us
         # The rest of the step is compute and lateness, which the workload dictates to both.
         self.step_error = miss_us / (simulated["mean_step_us"] - miss_us)
 
+    def cell(self):
+        return (f"{self.real_us / 1e3:.1f} ± {self.range_us / 2e3:.1f} / "
+                f"{self.predicted_us / 1e3:.1f} ({self.exposed_error:+.0%})")
+
     def clearly_beats(self, other):
         """By more than the runs of either differ among themselves."""
-        noise_us = max(max(case.runs_us) - min(case.runs_us) for case in (self, other))
+        noise_us = max(self.range_us, other.range_us)
         return self.workload == other.workload and other.real_us - self.real_us > noise_us
 
 
@@ -131,15 +136,19 @@ def print_ranking(cases):
               f"by {1 - a.real_us / b.real_us:.1%}.")
 
 
+def print_table(cases):
+    schedules = dict.fromkeys(case.schedule for case in cases)
+    cells = {(case.workload, case.schedule): case.cell() for case in cases}
+    print("Exposed time, ms: the median run ± half the range / predicted (error).\n")
+    print(f"| | {' | '.join(schedules)} |\n|---|{'---|' * len(schedules)}")
+    for workload in dict.fromkeys(case.workload for case in cases):
+        print(f"| {workload} |", *(f"{cells.get((workload, each), '')} |" for each in schedules))
+    print()
+
+
 def predict(options, scratch):
     cases = list(simulate(options, scratch))
-    print("| workload | schedule | exposed, ms: real runs | predicted | error | of the step |")
-    print("|---|---|---|--:|--:|--:|")
-    for case in cases:
-        runs = ", ".join(f"{us / 1e3:.1f}" for us in case.runs_us)
-        print(f"| {case.workload} | {case.schedule} | {runs} | {case.predicted_us / 1e3:.1f} "
-              f"| {case.exposed_error:+.1%} | {case.step_error:+.1%} |")
-    print()
+    print_table(cases)
     print_errors("exposed time", [case.exposed_error for case in cases])
     print_errors("mean step", [case.step_error for case in cases])
     print_ranking(cases)

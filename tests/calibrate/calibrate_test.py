@@ -1,6 +1,8 @@
 """`latecomer calibrate` on real ranks, and the validation script that builds on it."""
 
 import json
+import os
+import re
 import sys
 import tomllib
 import unittest
@@ -30,8 +32,7 @@ class Calibrate(ProgramTest):
         self.assertEqual(summary["wrong"], 0)
 
     def test_counts_only_the_cores_that_the_job_may_use(self):
-        one_core = Path("/proc/self/status").read_text().split("Cpus_allowed_list:")[1]
-        one_core = one_core.split()[0].replace("-", ",").split(",")[0]
+        one_core = min(os.sched_getaffinity(0))
         printed = self.output_of(run("taskset", "-c", one_core, LATECOMER, "run", "-n", 4,
                                      "--emulate-nodes", 2, "--", *CALIBRATE))
         self.assertEqual(tomllib.loads(printed)["host"]["cores"], 1)
@@ -64,11 +65,12 @@ class ShapedLinks(ProgramTest):
         # A busy machine can slow the links, but not speed them up.
         gbit = tomllib.loads((self.scratch / "machine.toml").read_text())["fabric"]["link_gbit"]
         self.assertTrue(0.02 < gbit < 0.22, gbit)
-        [real_us] = json.loads((self.scratch / "measured.json").read_text())["exposed_us"]["calm"]["grid"]
-        row = next(line for line in validate("predict").splitlines() if "calm" in line).split("|")
-        self.assertAlmostEqual(float(row[3]), real_us / 1e3, delta=0.06)
+        measured = json.loads((self.scratch / "measured.json").read_text())["exposed_us"]
+        cell = re.search(r"\| calm \| (\S+) ± 0.0 / (\S+)", validate("predict"))
+        real_ms, predicted_ms = map(float, cell.groups())
+        self.assertAlmostEqual(real_ms, measured["calm"]["grid"][0] / 1e3, delta=0.06)
         wire_ms = (4 << 20) * 8 / gbit / 1e6
-        self.assertTrue(wire_ms < float(row[4]) < 2 * wire_ms, row)
+        self.assertTrue(wire_ms < predicted_ms < 2 * wire_ms, (wire_ms, predicted_ms))
 
 
 if __name__ == "__main__":
