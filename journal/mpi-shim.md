@@ -1,0 +1,112 @@
+# The MPI shim
+
+Open MPI 4.1.4 and MPICH 4.0.2 from Debian 12, on a 32-core virtual machine (AMD EPYC, AVX-512).
+
+## Reaching Fortran
+Open MPI's three bindings call `PMPI_*`, and so do MPICH's `mpi_f08` calls that have no buffer
+(`MPI_Init`, `MPI_Wait`, `MPI_Barrier`). The usual answer is a Fortran wrapper for each call, in four
+spellings, with each MPI's sentinels and status conversions. Instead the shim defines the `PMPI_` names
+too, and finds the real ones with `dlsym(RTLD_NEXT)`. Each MPI's own binding then does the converting,
+and a profiler can sit on top. The risk was an MPI that calls these names itself: the relocation tables
+showed ROMIO's collectives, and Open MPI's `Alloc_mem` and `Free_mem`. Those are ordinary calls, and there
+is a test with a file. The price is that the shim cannot be used with a static MPI.
+
+ROMIO found a bug at once: it broadcasts from `MPI_BOTTOM`, which MPICH's `MPI_Pack` refuses.
+
+## One decision on all ranks
+A reduction has the same datatype everywhere, so it can be declined by type. A broadcast need not, and
+asking the other ranks would cost a collective. So data is always moved as bytes, and a rank with a
+derived type packs. Only what MPI requires to be equal may decline a call. The settings are agreed at
+start, since a launcher may forward a variable to some machines only.
+
+## Setting communicators up
+LAMMPS's balancer makes thousands of communicators, and `MPI_Comm_free` waits for nobody in practice,
+while `lc_comm_free` is a barrier. Considered: taking calls only after a warm-up count (sums would
+be exact only some of the time), and an `lc_init` for each (threads and sockets for each). Chosen:
+`lc_comm_create`, collective over the members only, at the first blocking call. Freeing parks the
+result, and the next communicator of the same ranks takes it over after a vote of 32 bytes.
+
+Purely lazy set-up never takes a communicator that sees only nonblocking calls, since those may not
+wait for anyone. That is exactly the overlapped MD step on a Cartesian communicator. So constructors set
+up too, while the process has fewer than eight in use.
+
+## Requests and progress
+Requests are MPI's generalised ones, so Fortran handles and mixed arrays need nothing more. A failure is
+raised by the shim and not through the request's query function, which knows no communicator.
+A progress thread was written and deleted: the library already advances a backlog by itself.
+
+Wrong guesses:
+- That probing a copy of `MPI_COMM_SELF` keeps MPI moving. It does in Open MPI. MPICH answers without
+  polling, and the test with a long send hung. The probe is now of a copy of the world.
+- That an error code can be added to `MPI_ERR_OTHER`. MPICH then prints an unrelated message of its own.
+- That the probe in the spin loop explained slow small allreduces. Limited to one in 20 us, 8 bytes took
+  2.7, 2.2, 3.0 us against 2.9, 2.7, 2.3 (Open MPI), and 2.9, 2.2, 3.0 against 2.7, 2.7, 2.7 (MPICH). Not kept.
+
+## Other people's tests
+Run with the shim as first committed. Each case ran plain, with the shim on one node, and with it on
+three emulated nodes. **Nothing that passed plain failed with the shim.**
+
+| suite | MPI | cases | pass plain | pass with the shim, both ways |
+|---|---|--:|--:|--:|
+| MPICH 4.0.2 `test/mpi/coll` | MPICH | 200 | 199 | 199 |
+| its `comm` and `topo` | MPICH | 63 | 63 | 63 |
+| its `coll`, as far as it builds | Open MPI | 180 | 170 | 170 |
+| Intel MPI Benchmarks, `-DCHECK`, to 1 MiB | each | 30 | 29 | 29 |
+| OSU 7.4 collectives, `-c -T mpi_float`, to 1 MiB | each | 40 | 40 | 40 |
+| mpi4py 3.1.4, 47 of its test files | Open MPI | 47 | 47 | 47 |
+
+The plain failures: a large `bcast` that outran our 60 s limit on MPICH; on Open MPI mostly crashes in
+`nonblocking2` and `nonblocking3`; and Intel's `Ireduce_scatter` check on both. They were not run with the
+shim. OSU's default type is `MPI_CHAR`, which the shim passes on and which fails on plain Open MPI.
+
+GROMACS (a 4 nm box of water, PME on two of six ranks, 200 steps, `-reprod`) wrote the same final
+coordinates plain, on one node and on three. Both shims also ran a small program under `srun`.
+
+## Speed
+**The machine was shared, with a load average of 80 to 260, and never had 16 quiet cores.** So these are
+mostly for 8 ranks, and the targets, which are for 16, are not confirmed. `benchmarks/compare.py shim`
+measures the step properly on a quiet machine.
+
+Separate runs differed a hundredfold. What gave repeatable figures for small calls was to alternate
+batches of back-to-back calls, real and shim, in one process. 8 ranks, untuned MPIs, us a call, the best of
+5 to 41 batches, with the median in brackets:
+
+| | Open MPI | with the shim | MPICH | with the shim |
+|---|--:|--:|--:|--:|
+| allreduce, 8 B | 1.7 (1.8) | **2.7 (2.9)** | 2.2 (2.6) | **2.9 (3.4)** |
+| 256 B | 2.0 (2.4) | **3.1 (3.8)** | 5.7 (6.0) | 3.2 (3.4) |
+| 1 KiB | 3.7 (4.0) | **4.3 (5.1)** | 6.8 (7.7) | 4.7 (5.1) |
+| 4 KiB | 25 (95) | 7.0 (8.5) | 9.2 (13) | 6.8 (8.9) |
+| 256 KiB | 156 (227) | 52 (59) | 145 (345) | 61 (643) |
+| 4 MiB | 7,416 (16,552) | 1,452 (5,904) | 3,472 (22,553) | 2,191 (8,089) |
+| 64 MiB | 124,670 (128,626) | 34,048 (37,714) | 121,772 (196,742) | 29,427 (40,231) |
+| broadcast, 8 B | 0.3 (0.5) | 2.9 (3.5) | disturbed | disturbed |
+| reduce, 8 B | 0.4 (0.4) | 2.9 (3.1) | disturbed | disturbed |
+| broadcast, 4 KiB | 9.1 (14) | 4.8 (5.3) | disturbed | disturbed |
+
+**"No allreduce more than 10% slower" is missed** up to 2 KiB against Open MPI (1.3 to 2.1 times over all
+runs) and at 8 bytes against MPICH (1.0 to 1.4). A profile puts the time in the library's spin loop and
+its yields, and under a tenth in MPI's probe. `LATECOMER_MPI_CALLS=all,allreduce:4096` avoids the
+loss, and gives up exact small sums. A small broadcast or reduce, now a barrier, costs seven times as much.
+When another program wants the same core, a small call took 160 to 185 us where MPICH took 4 to 6,
+presumably because we yield and it does not.
+
+The MD step in plain MPI, exposed us, every run that caught a lull at its start. The MPIs block and keep
+their scratch memory, but are otherwise untuned; with the shim the calls overlap.
+
+| ranks, lateness | Open MPI | with the shim | MPICH | with the shim | better MPI / each shim |
+|---|--:|--:|--:|--:|--:|
+| 16, none | 6,126 | 1,470 | 4,418 | 2,162 | 3.0, 2.0 |
+| 8, none | 4,837 | 1,366 | 2,886 | 1,217 | 2.1, 2.4 |
+| 8, none | 5,923 | 2,762 | 5,226 | 1,844 | 1.9, 2.8 |
+| 8, 400 us | 3,868 | 1,643 | 4,859 | 1,432 | 2.4, 2.7 |
+| 8, 400 us | 4,132 | 1,727 | 3,451 | 1,428 | 2.0, 2.4 |
+| 8, 3 ms | 5,528 | 2,453 | 4,504 | 1,193 | 1.8, 3.8 |
+
+With no lull (16 ranks, none late, load 171) the medians of three were 7,846 for MPICH, 3,020 with its
+shim and 8,458 with Open MPI's.
+
+LAMMPS, 8 ranks, loop seconds, plain against shim. With a 4 MB grid summed in every step
+(`tests/mpi/melt.lammps -var cells 12 -var bins 80 -var steps 30`): 0.66 against 0.46 and 0.90 against 0.87 in
+lulls; 2.1, 1.8, 1.1 against 2.1, 2.8, 2.2 under full load. The stock `melt` took 0.19 to 0.78 plain and
+0.11 to 0.62 with the shim. **Neither LAMMPS target can be judged from these.**
