@@ -84,7 +84,11 @@ batches of back-to-back calls, real and shim, in one process. 8 ranks, untuned M
 | reduce, 8 B | 0.4 (0.4) | 2.9 (3.1) | disturbed | disturbed |
 | broadcast, 4 KiB | 9.1 (14) | 4.8 (5.3) | disturbed | disturbed |
 
-**"No allreduce more than 10% slower" is missed** up to 2 KiB against Open MPI (1.3 to 2.1 times over all
+The library was changing meanwhile, and the build behind this table and some of the runs below held a
+small uncommitted experiment in the runtime. A later, clean build gave medians for 8 bytes of 3.5 and 4.0
+against Open MPI's 1.7 and 2.0, and 2.7 and 3.7 against MPICH's 2.1 and 2.6.
+
+**"No allreduce more than 10% slower" is missed** up to 2 KiB against Open MPI (1.2 to 2.1 times over all
 runs) and at 8 bytes against MPICH (1.0 to 1.4). A profile puts the time in the library's spin loop and
 its yields, and under a tenth in MPI's probe. `LATECOMER_MPI_CALLS=all,allreduce:4096` avoids the
 loss, and gives up exact small sums. A small broadcast or reduce, now a barrier, costs seven times as much.
