@@ -4,15 +4,16 @@ namespace lc::protocol {
 
 namespace {
 
+// No floating point is rounded here: nodes in different rounding modes must choose alike.
 constexpr size_t kSamplesKept = 9;
 constexpr size_t kSamplesToJudge = 3;
 // A rival wins if its median is below this share of the favourite's lower quartile. The quartile
 // makes the margin grow with the noise, which is what keeps two equals from trading places.
-constexpr double kWinningShare = 0.99;
+constexpr int kWinningPercent = 99;
 // A rival is plainly worse if its best is above this multiple of the favourite's upper quartile.
-constexpr double kPlainlyWorse = 1.1;
+constexpr int kPlainlyWorsePercent = 110;
 // A favourite whose time has changed by this factor is in a different regime.
-constexpr double kChangeOfRegime = 1.4;
+constexpr int kNewRegimePercent = 140;
 // A regime can also change without that. Searching this rarely costs well under a percent.
 constexpr uint32_t kLongestRest = 4096;
 
@@ -59,7 +60,7 @@ void Selector::notice_change(Search& search) {
   if (!search.rested_at) return;
   const Duration now = search.samples[search.favourite].quantile(0.5);
   const auto [less, more] = std::minmax(now, *search.rested_at);
-  if (more > kChangeOfRegime * less || ++search.rested_for == kLongestRest) {
+  if (more > less * kNewRegimePercent / 100 || ++search.rested_for == kLongestRest) {
     search = {.typical = search.typical, .favourite = search.favourite};
   }
 }
@@ -67,7 +68,7 @@ void Selector::notice_change(Search& search) {
 void Selector::crown_winner(Search& search) {
   const Samples& favourite = search.samples[search.favourite];
   if (search.rested_at || favourite.size() < kSamplesToJudge) return;
-  auto to_beat = kWinningShare * favourite.quantile(0.25);
+  Duration to_beat = favourite.quantile(0.25) * kWinningPercent / 100;
   for (const auto& [shape, samples] : search.samples) {
     if (samples.size() < kSamplesToJudge || samples.quantile(0.5) >= to_beat) continue;
     to_beat = samples.quantile(0.5);
@@ -80,7 +81,8 @@ bool Selector::needs_samples(const Search& search, Shape rival) {
   if (tried == search.samples.end() || tried->second.size() == 0) return true;
   const Samples& favourite = search.samples.at(search.favourite);
   const bool plainly_worse =
-      favourite.size() > 0 && tried->second.quantile(0) > kPlainlyWorse * favourite.quantile(0.75);
+      favourite.size() > 0 &&
+      tried->second.quantile(0) > favourite.quantile(0.75) * kPlainlyWorsePercent / 100;
   return tried->second.size() < kSamplesToJudge && !plainly_worse;
 }
 

@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 using protocol::Kind;
 using protocol::Operation;
 
+constexpr uint32_t kRanksToSpareADriver = 5;
 constexpr Duration kLongestSleep = 100ms;
 constexpr Duration kLongestSleepWithIdleHook = 500us;
 
@@ -134,11 +135,13 @@ void Communicator::stream_backlog() {
 
 template <typename Done>
 void Communicator::work_until(Done done, bool may_spin) {
-  Spinner spinner(process_->crowding());
+  Spinner spinner(process_->crowding().roomy);
+  const bool drives = may_spin && group_->runs_engine() && process_->crowding().roomy;
   bool finished = false;
   const auto step = [&](Time now) {
     const std::lock_guard lock(mutex_);
-    const bool advanced = !done() && progress(now, Effort::kWholeNode);
+    const bool advanced =
+        !done() && progress(now, drives ? effort_of_driver() : Effort::kWholeNode);
     finished = done();
     if (advanced) spinner.note_progress();
     return advanced || finished;
@@ -146,15 +149,23 @@ void Communicator::work_until(Done done, bool may_spin) {
   set_awake(true);
   while (!finished) {
     const Time now = monotonic_now();
+    if (drives && process_->engine().take_turn(now)) spinner.note_progress();
     if (step(now)) continue;
     if (may_spin) process_->call_idle_hook();
     if (may_spin && spinner.spin(now)) continue;
     set_awake(false);
+    if (drives) process_->engine().hand_back();
     memory_.commons().bell.sleep_unless([&] { return step(monotonic_now()); }, time_to_sleep(now));
     set_awake(true);
   }
   set_awake(false);
   if (!group_->membership.single_node()) leave_work_to_engine();
+}
+
+// A sum keeps the driver from the link, which costs more than the loss of one core among several.
+Communicator::Effort Communicator::effort_of_driver() {
+  return memory_.commons().awake >= kRanksToSpareADriver ? Effort::kOwnRequests
+                                                         : Effort::kWholeNode;
 }
 
 void Communicator::set_awake(bool awake) {
@@ -163,9 +174,8 @@ void Communicator::set_awake(bool awake) {
 
 // The engine may have gone to sleep in the belief that this rank would make the sums.
 void Communicator::leave_work_to_engine() {
-  if (memory_.commons().awake == 0 && memory_.is_open(memory_.ledger().committed() + 1)) {
-    memory_.engine_host().wake_engine();
-  }
+  if (!memory_.is_open(memory_.ledger().committed() + 1)) return;
+  if (memory_.commons().awake == 0) memory_.engine_host().wake_engine();
 }
 
 Duration Communicator::time_to_sleep(Time now) {

@@ -54,6 +54,7 @@ class Communicator {
   void stream_backlog();
   template <typename Done>
   void work_until(Done done, bool may_spin);
+  Effort effort_of_driver();
   void set_awake(bool awake);
   void leave_work_to_engine();
 

@@ -44,7 +44,8 @@ Crowding Crowding::of(const bootstrap::Roster& roster) {
   }
   const int cores = CPU_COUNT(&machine_cpus);
   const int engines = roster.hosts.size() > 1 ? nodes.size() : 0;
-  crowding.roomy = ranks + engines <= cores;
+  crowding.roomy = ranks <= cores;
+  crowding.spare_cores = ranks + engines <= cores;
   crowding.node_cores = std::max<int>(1, cores / nodes.size());
   return crowding;
 }

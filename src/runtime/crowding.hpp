@@ -10,8 +10,8 @@ namespace lc::runtime {
 struct Crowding {
   static Crowding of(const bootstrap::Roster& roster);
 
-  // Whether a thread that spins takes a core from nobody.
-  bool roomy = true;
+  bool roomy = true;        // There is a core for each rank...
+  bool spare_cores = true;  // ...and one more for each engine's thread.
   // This node's share of the machine's cores: more threads than this cannot work at once.
   int node_cores = 1;
   // All that this node's ranks may run on.
@@ -21,7 +21,8 @@ struct Crowding {
 // Decides, for a thread that has found nothing to do, whether to look again or to sleep.
 class Spinner {
  public:
-  explicit Spinner(const Crowding& crowding) : roomy_(crowding.roomy) {}
+  // `roomy` is whether the thread has a core to itself.
+  explicit Spinner(bool roomy) : roomy_(roomy) {}
 
   void note_progress() { idle_since_ = kNever; }
   // Pauses briefly and returns true, or returns false once it is time to sleep.

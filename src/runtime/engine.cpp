@@ -17,6 +17,8 @@ using protocol::Urgency;
 
 // In case a rank was paused just before it rang the doorbell.
 constexpr Duration kLongestSleep = 100ms;
+// A program that goes from call to call should not have to wake the thread between them.
+constexpr Duration kGuestLease = 200us;
 // Far more than the barrier that opens a communicator can bring one node.
 constexpr size_t kMostStrays = 4096;
 // Nothing wakes the engine when its link has room again, so it looks this often.
@@ -63,6 +65,7 @@ Engine::Engine(Surroundings surroundings, std::unique_ptr<net::Transport> transp
 Engine::~Engine() {
   if (!thread_.joinable()) return;
   stopping_ = true;
+  hand_back();
   around_.self.wake_engine();
   thread_.join();
 }
@@ -86,17 +89,23 @@ void Engine::run() {
   // The host rank's own core is the one that is busy when that rank is late.
   ::sched_setaffinity(0, sizeof(cpu_set_t), &around_.crowding.node_cpus);
   ::prctl(PR_SET_TIMERSLACK, 1000);
-  Spinner spinner(around_.crowding);
+  Spinner spinner(around_.crowding.spare_cores);
   while (!stopping_) {
+    const auto guest_gone = [&] { return monotonic_now() > guest_seen_.load() + kGuestLease; };
+    if (!guest_gone()) {
+      guest_left_.sleep_unless(guest_gone, kGuestLease);
+      continue;
+    }
+    const std::lock_guard lock(turn_mutex_);
     try {
       turn(spinner);
     } catch (const std::exception& error) {
-      // A message may have been lost with it.
-      for (auto& [id, liaison] : liaisons_) liaison->abort(error.what());
+      abort_all(error.what());
       std::this_thread::sleep_for(kLongestSleep);
     }
   }
   try {
+    const std::lock_guard lock(turn_mutex_);
     drain();
   } catch (const std::exception&) {
     // The watchdog's goodbye tells the peers the same.
@@ -106,13 +115,42 @@ void Engine::run() {
 void Engine::turn(Spinner& spinner) {
   const Time now = monotonic_now();
   if (serve(now)) spinner.note_progress();
-  if (spinner.spin(now)) return exchange(0ns, spinner);
+  if (spinner.spin(now)) {
+    if (exchange(0ns)) spinner.note_progress();
+    return;
+  }
 
   around_.self.set_engine_asleep(true);
-  const bool news = serve(now) || stopping_;
+  const bool news = serve(now) || stopping_ || guest_seen_.load() + kGuestLease > now;
   if (news) spinner.note_progress();
-  exchange(news ? 0ns : time_to_sleep(now), spinner);
+  if (exchange(news ? 0ns : time_to_sleep(now))) spinner.note_progress();
   around_.self.set_engine_asleep(false);
+}
+
+bool Engine::take_turn(Time now) {
+  guest_seen_ = now;
+  const std::unique_lock lock(turn_mutex_, std::try_to_lock);
+  if (!lock) {
+    around_.self.wake_engine();
+    return false;
+  }
+  try {
+    const bool news = serve(now);
+    return exchange(0ns) || news;
+  } catch (const std::exception& error) {
+    abort_all(error.what());
+    return false;
+  }
+}
+
+// A message may have been lost with the exception.
+void Engine::abort_all(const std::string& reason) {
+  for (auto& [id, liaison] : liaisons_) liaison->abort(reason);
+}
+
+void Engine::hand_back() {
+  guest_seen_ = Time{};
+  guest_left_.ring();
 }
 
 bool Engine::serve(Time now) {
@@ -126,10 +164,15 @@ bool Engine::serve(Time now) {
   return std::ranges::any_of(liaisons_, [](auto& entry) { return entry.second->lend_a_hand(); });
 }
 
-void Engine::exchange(Duration timeout, Spinner& spinner) {
-  const net::Transport::Activity activity = transport_->poll(*this, timeout);
-  if (activity.woken) around_.self.drain_doorbell();
-  if (activity.progressed) spinner.note_progress();
+// Answers leave before this returns, since the turn may now pass to a rank that is about to go.
+bool Engine::exchange(Duration timeout) {
+  bool progressed = false;
+  do {
+    const net::Transport::Activity activity = transport_->poll(*this, std::exchange(timeout, 0ns));
+    if (activity.woken) around_.self.drain_doorbell();
+    progressed |= activity.progressed;
+  } while (progressed && send_parcels());
+  return progressed;
 }
 
 Duration Engine::time_to_sleep(Time now) const {

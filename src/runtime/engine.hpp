@@ -1,8 +1,9 @@
 #pragma once
 
-// A node's side of the network. It is a thread of its own in the process of a communicator's lowest
-// local rank, so it runs whether or not that rank has arrived. One engine serves every communicator
-// for which its process has that role, and starts with the first.
+// A node's side of the network, in the process of a communicator's lowest local rank. While that
+// rank waits, it drives the engine itself; otherwise a thread does, so nothing depends on its
+// arrival. One engine serves every communicator for which its process has that role, and starts
+// with the first.
 
 #include <map>
 #include <mutex>
@@ -34,6 +35,12 @@ class Engine final : net::Receiver {
   void attach(std::shared_ptr<const Group> group);
   void detach(CommId id);
 
+  // A rank of this process that is waiting anyway takes a turn in the thread's stead, which saves
+  // two switches between threads for every message. Returns whether anything happened.
+  bool take_turn(Time now);
+  // The thread resumes by itself soon after the last such turn. This makes it resume at once.
+  void hand_back();
+
  private:
   struct Command {
     CommId id;
@@ -58,7 +65,8 @@ class Engine final : net::Receiver {
   void run();
   void turn(Spinner& spinner);
   bool serve(Time now);
-  void exchange(Duration timeout, Spinner& spinner);
+  bool exchange(Duration timeout);
+  void abort_all(const std::string& reason);
   void obey_commands();
   Liaison* find(CommId id);
   bool send_parcels();
@@ -74,7 +82,11 @@ class Engine final : net::Receiver {
   std::atomic<bool> stopping_ = false;
   std::thread thread_;
 
-  // The rest belongs to the thread.
+  std::mutex turn_mutex_;
+  std::atomic<Time> guest_seen_{};
+  node::Bell guest_left_{};
+
+  // The rest belongs to whoever has the turn.
   std::vector<std::pair<CommId, Seq>> shipped_;  // Payloads that the transport has finished with.
   std::unique_ptr<net::Transport> transport_;
   protocol::Pacer pacer_;

@@ -13,8 +13,7 @@ class Cores {
       : world_(world),
         free_(world.host.cores),
         shared_(local_ranks > world.host.cores),
-        spin_(local_ranks + (world.layout.node_count() > 1) <= world.host.cores ? kRoomySpin
-                                                                                : kCrowdedSpin) {}
+        spin_(local_ranks <= world.host.cores ? kRoomySpin : kCrowdedSpin) {}
 
   // Whether there are more ranks than cores. They then sleep through their compute time, as in the
   // benchmark.
