@@ -110,9 +110,11 @@ TEST_P(Paths, ALateVectorIsSentOnceAndTheResultReceivedOnce) {
   if (!record_allreduce(kVectorCount)) return;
   constexpr int kOwned = kPieces / kRowNodes;
   constexpr int kRooted = kPieces / 16;
-  EXPECT_EQ(
-      count("sent_contribution", [&](auto& event) { return on_late_node(event) && !early(event); }),
-      kPieces - kRooted);
+  // Sums that went ahead are not the late vector. The ranks of a late node may send some too.
+  const auto late_part = [&](auto& event) {
+    return on_late_node(event) && !early(event) && event.ranks != kRanksPerNode - 1;
+  };
+  EXPECT_EQ(count("sent_contribution", late_part), kPieces - kRooted);
   EXPECT_EQ(count_on_late_node("received_result") + count_on_late_node("received_result_delegated"),
             kPieces - kRooted);
   if (GetParam().ranks == 1) {
