@@ -269,7 +269,7 @@ void Engine::on_frame(JobRank from, ByteView head, net::Body body) {
 }
 
 void Engine::drain() {
-  const Time limit = monotonic_now() + around_.settings.timeout / 4;
+  const Time limit = monotonic_now() + around_.settings.timeout / 16;
   around_.self.drain_doorbell();
   send_parcels();
   while (!transport_->drained() && monotonic_now() < limit) transport_->poll(*this, 1ms);
