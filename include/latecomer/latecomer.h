@@ -62,9 +62,11 @@ typedef struct lc_config {
 } lc_config;
 
 #ifdef __cplusplus
-#define LC_CONFIG_INIT {sizeof(lc_config), nullptr, nullptr, 0, 0, nullptr, nullptr, 0, 0, nullptr, nullptr}
+#define LC_CONFIG_INIT \
+  { sizeof(lc_config), nullptr, nullptr, 0, 0, nullptr, nullptr, 0, 0, nullptr, nullptr }
 #else
-#define LC_CONFIG_INIT {.struct_bytes = sizeof(lc_config)}
+#define LC_CONFIG_INIT \
+  { .struct_bytes = sizeof(lc_config) }
 #endif
 
 /* Joins the job and returns the communicator of all its ranks. `config` may be NULL. */
@@ -103,9 +105,9 @@ typedef enum lc_cause {
 typedef struct lc_failure {
   lc_cause cause;
   uint64_t sequence; /* The first collective that failed here; a communicator's first is 1. */
-  int in_doubt;      /* This rank reached no quorum: that collective may have succeeded elsewhere. */
-  int agreed;        /* A quorum decided `cause`, `sequence` and `ranks`, the same for everyone. */
-  const int* ranks;  /* The ranks to blame, ascending. Valid as long as the communicator. */
+  int in_doubt;     /* This rank reached no quorum: that collective may have succeeded elsewhere. */
+  int agreed;       /* A quorum decided `cause`, `sequence` and `ranks`, the same for everyone. */
+  const int* ranks; /* The ranks to blame, ascending. Valid as long as the communicator. */
   size_t rank_count;
 } lc_failure;
 
@@ -231,8 +233,7 @@ LC_API lc_status lc_free(lc_comm* comm, void* buffer);
 LC_API lc_status lc_allreduce_shared(lc_comm* comm, const void* in, const void** result,
                                      uint64_t count, lc_type type, lc_op op);
 LC_API lc_status lc_iallreduce_shared(lc_comm* comm, const void* in, const void** result,
-                                      uint64_t count, lc_type type, lc_op op,
-                                      lc_request** request);
+                                      uint64_t count, lc_type type, lc_op op, lc_request** request);
 LC_API lc_status lc_release(lc_comm* comm, const void* result);
 
 #ifdef __cplusplus
