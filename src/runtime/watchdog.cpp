@@ -33,8 +33,9 @@ static_assert(kNewsHeaderBytes + recovery::max_knowledge_bytes(recovery::kMaxRan
 
 class Watchdog::Thread : recovery::DatagramSink {
  public:
-  Thread(net::DatagramSocket& socket, const Settings& settings)
+  Thread(net::DatagramSocket& socket, size_t job_size, const Settings& settings)
       : socket_(socket),
+        job_size_(job_size),
         wake_fd_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
         supervisor_(recovery::Timing(settings.timeout, settings.startup_timeout), *this) {
     if (!wake_fd_) throw_errno(LC_ERR_RESOURCE, "create an eventfd");
@@ -83,7 +84,10 @@ class Watchdog::Thread : recovery::DatagramSink {
   }
 
  private:
-  void send(JobRank to, ByteView datagram) override { socket_.send(to, datagram); }
+  void send(JobRank to, ByteView datagram) override {
+    if (to < job_size_) socket_.send(to, datagram);
+  }
+
   // Best called without the mutex: the thread may take the caller's core at once.
   void wake() { eventfd_write(wake_fd_.get(), 1); }
 
@@ -137,6 +141,7 @@ class Watchdog::Thread : recovery::DatagramSink {
   }
 
   net::DatagramSocket& socket_;
+  size_t job_size_;
   Fd wake_fd_;
   Mailbox<JobRank> stalled_;
   Mailbox<std::pair<JobRank, std::string>> lost_;
@@ -164,7 +169,7 @@ Watchdog::Watchdog(const bootstrap::Roster& roster, net::DatagramSocket& socket,
   }
   socket.start(
       roster.self, [&roster](JobRank rank) { return roster.cards.at(rank).control; }, roster.key);
-  thread_ = std::make_unique<Thread>(socket, settings);
+  thread_ = std::make_unique<Thread>(socket, roster.cards.size(), settings);
 }
 
 Watchdog::~Watchdog() = default;

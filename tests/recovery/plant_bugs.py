@@ -45,6 +45,10 @@ BUGS = {
         "recovery/supervisor.cpp", "clock_(timing.longest_gap)", "clock_(timing.startup_silence)"),
     "stalled links are not probed": (
         "recovery/supervisor.cpp", "check_peer(watched, *rank, Detector::Contact::kProbes, now);", ""),
+    "any heartbeat clears a stalled link": (
+        "recovery/detector.cpp", "if (heartbeat.is_reply) peer.answered_at", "peer.answered_at"),
+    "a stalled link is waited for as long as its peer is vouched for": (
+        "recovery/supervisor.cpp", "stall_limit - silence.unanswered", "stall_limit"),
     "no goodbye": ("recovery/archive.cpp", "announce(farewell.first, std::move(farewell.second), now);", ""),
     "a paused speaker is never replaced": (
         "recovery/recovery.cpp", "now - lease_seen_at_ >= timing_.speaker_lease", "false"),

@@ -14,7 +14,7 @@ using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-// Processes with a node each, on a perfect network, stepped a millisecond at a time.
+// Processes with a node each, on a network without delay, stepped a millisecond at a time.
 class Job {
  public:
   explicit Job(uint32_t size, Duration timeout = 2s) {
@@ -46,6 +46,12 @@ class Job {
     }
   }
 
+  // As the transport reports data that is held up from now on.
+  void run_stalled(JobRank from, JobRank to, Duration span) {
+    const Time end = now + span;
+    for (run(200ms); now < end; run(100ms)) at(from).handle_stalled(to, now);
+  }
+
   Supervisor& at(JobRank process) { return processes_[process].supervisor; }
   const std::map<CommId, Outcome>& outcomes(JobRank process) {
     return processes_[process].outcomes;
@@ -53,6 +59,7 @@ class Job {
 
   Time now{0};
   std::set<JobRank> stopped;
+  std::set<std::pair<JobRank, JobRank>> cut;  // From, to.
   uint64_t datagrams = 0;
 
  private:
@@ -67,6 +74,7 @@ class Job {
 
     void send(JobRank to, ByteView datagram) override {
       ++job.datagrams;
+      if (job.cut.contains({self, to})) return;
       job.processes_[to].socket.emplace_back(self, Bytes(datagram.begin(), datagram.end()));
     }
 
@@ -161,6 +169,48 @@ TEST(Supervisor, AStalledPeerThatAnswersProbesIsNotLost) {
     job.run(100ms);
   }
   EXPECT_THAT(job.outcomes(0), IsEmpty());
+}
+
+TEST(Supervisor, ACutThatHoldsUpNoDataIsNoFault) {
+  Job job(4);
+  job.watch(1, {0, 1, 2, 3});
+  job.cut = {{0, 1}, {1, 0}};
+  job.run(30s);
+  EXPECT_THAT(job.outcomes(0), IsEmpty());
+  job.stopped = {1};
+  job.run(900ms);
+  EXPECT_THAT(job.outcomes(0).at(1).complaint.blamed, ElementsAre(1));
+}
+
+TEST(Supervisor, OnePathMayStallAgainAndAgain) {
+  Job job(4);
+  job.watch(1, {0, 1, 2, 3});
+  for (int i = 0; i < 5; ++i) {
+    job.cut = {{0, 1}, {1, 0}};
+    job.run_stalled(0, 1, 1400ms);
+    job.cut = {};
+    job.run(60ms);
+  }
+  EXPECT_THAT(job.outcomes(0), IsEmpty());
+}
+
+// Rank 0 still hears rank 1, which has no data to send and so no reason to complain.
+TEST(Supervisor, ALastingOneWayCutIsFoundByTheEndWhoseDataIsStalled) {
+  Job job(4);
+  job.watch(1, {0, 1, 2, 3});
+  job.cut = {{0, 1}};
+  job.run_stalled(0, 1, 1600ms);
+  for (const JobRank process : {0, 1, 2, 3}) EXPECT_TRUE(job.outcomes(process).at(1).agreed);
+}
+
+TEST(Supervisor, OnlyAMemberCanVouch) {
+  Job job(3);
+  job.watch(1, {0, 1, 2});
+  job.watch(2, {0, 1});
+  job.cut = {{0, 1}, {1, 0}};
+  job.run(2s);
+  EXPECT_FALSE(job.outcomes(0).contains(1));
+  EXPECT_TRUE(job.outcomes(0).contains(2));
 }
 
 }  // namespace

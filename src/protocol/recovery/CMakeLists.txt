@@ -4,6 +4,7 @@ lc_component(recovery
     board.cpp
     coordinator.cpp
     detector.cpp
+    detours.cpp
     gossip.cpp
     knowledge.cpp
     knowledge_codec.cpp

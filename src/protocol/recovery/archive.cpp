@@ -63,7 +63,11 @@ Time Archive::advance(Time now) {
     if (due_at <= now) {
       const size_t count = due_at == started_at && now < ends_at ? 1 : audience.size();
       for (const JobRank to : std::span(audience).first(count)) send(to, at->first, true);
-      const Duration wait = std::min(timing_.first_retry + (now - started_at), timing_.heartbeat);
+      // The longest harmless cut leaves time for the last few tries only, so they are close.
+      const Duration age = now - started_at;
+      const Duration wait = age >= timing_.longest_linger - timing_.heartbeat
+                                ? timing_.first_retry
+                                : std::min(timing_.first_retry + age, timing_.heartbeat);
       due_at = now < ends_at ? std::min(now + wait, ends_at) : kNever;
     }
     next = std::min(next, due_at);

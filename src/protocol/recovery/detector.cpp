@@ -8,7 +8,8 @@ void Detector::handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time n
   peer.serial = heartbeat.serial;
   peer.heard_at = now;
   if (!heartbeat.comms.empty()) peer.watched_back_at = now;
-  if (heartbeat.wants_reply) send_heartbeat(from);
+  if (heartbeat.is_reply) peer.answered_at = now;
+  if (heartbeat.wants_reply) sink_.send(from, encode(Heartbeat{false, ++serial_, {}, true}));
 }
 
 bool Detector::ever_heard(JobRank peer) const {
@@ -16,45 +17,41 @@ bool Detector::ever_heard(JobRank peer) const {
   return found != peers_.end() && found->second.heard_at;
 }
 
-Duration Detector::expect(JobRank peer, CommId comm, Contact contact, Time now) {
+Detector::Silence Detector::expect(JobRank peer, CommId comm, Contact contact, Time now) {
   Peer& state = peers_[peer];
   if (state.expected_in_round != round_) {
-    if (state.expected_in_round != round_ - 1) {
-      // Probes start only when something has been amiss for a while.
-      state.expected_since = contact == Contact::kProbes ? now - timing_.overdue : now;
-    }
+    if (state.expected_in_round != round_ - 1) state.expected_since = now;
     state.expected_in_round = round_;
     state.contact = contact;
     expected_.push_back(peer);
   }
+  const bool probed = contact == Contact::kProbes;
+  if (probed && std::exchange(state.probed_in_round, round_) < round_ - 1) {
+    // Probes start only when something has been amiss for a while.
+    state.answered_at = std::max(state.answered_at, now - timing_.overdue);
+  }
   state.contact = std::max(state.contact, contact);
   state.comms.push_back(comm);
-  return state.silence(now);
+  return state.silence(now, probed);
 }
 
-Time Detector::finish_round(Time now) {
-  Duration wait = timing_.heartbeat;
+void Detector::finish_round(Time now) {
   for (const JobRank peer : expected_) {
     Peer& state = peers_[peer];
-    const Duration silence = state.silence(now);
-    const bool overdue = silence >= timing_.overdue;
+    const bool probed = state.contact == Contact::kProbes;
+    const bool overdue = state.silence(now, probed).total >= timing_.overdue;
     // Rounds come early when any peer is overdue, which is no reason to bother the others.
     const bool due =
         now - state.sent_at >= (overdue ? timing_.probe / 2 : timing_.heartbeat * 3 / 4);
     std::vector<CommId> comms = std::exchange(state.comms, {});
     if (due && (overdue || state.contact != Contact::kSharedMemory)) {
-      const bool one_sided =
-          state.contact == Contact::kProbes || now - state.watched_back_at >= timing_.overdue;
+      const bool one_sided = probed || now - state.watched_back_at >= timing_.overdue;
       send_heartbeat(peer, std::move(comms), overdue || one_sided);
       state.sent_at = now;
-    }
-    if (overdue && silence < timing_.silence) {
-      wait = std::min({wait, timing_.probe, timing_.silence - silence});
     }
   }
   expected_.clear();
   ++round_;
-  return now + wait;
 }
 
 // More communicators than fit into a heartbeat take turns.

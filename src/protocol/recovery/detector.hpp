@@ -19,6 +19,13 @@ class Detector {
     kProbes,        // Does not watch this process, and so must be asked.
   };
 
+  // Both count only while the peer has been expected in every round.
+  struct Silence {
+    Duration total;
+    // For kProbes, since its last reply. Other heartbeats do not show that it hears this process.
+    Duration unanswered;
+  };
+
   Detector(const Timing& timing, DatagramSink& sink) : timing_(timing), sink_(sink) {}
 
   void heard(JobRank peer, Time now) { peers_[peer].heard_at = now; }
@@ -26,10 +33,9 @@ class Detector {
   bool ever_heard(JobRank peer) const;
   void send_heartbeat(JobRank to, std::vector<CommId> comms = {}, bool wants_reply = false);
 
-  // Returns how long the peer has been silent while expected in every round.
-  Duration expect(JobRank peer, CommId comm, Contact contact, Time now);
-  // Sends the round's heartbeats, and returns when the next round is due.
-  Time finish_round(Time now);
+  Silence expect(JobRank peer, CommId comm, Contact contact, Time now);
+  // Sends the round's heartbeats.
+  void finish_round(Time now);
 
  private:
   struct Peer {
@@ -39,11 +45,15 @@ class Detector {
     Time watched_back_at = -kNever / 2;  // When it last sent a heartbeat unasked.
     Time expected_since{};
     uint64_t expected_in_round = 0;
+    Time answered_at{};  // Or when the probes began.
+    uint64_t probed_in_round = 0;
     Contact contact = Contact::kSharedMemory;  // The most demanding one of that round.
     std::vector<CommId> comms;
 
-    Duration silence(Time now) const {
-      return now - std::max(expected_since, heard_at.value_or(expected_since));
+    Silence silence(Time now, bool probed) const {
+      const Duration unheard = now - std::max(expected_since, heard_at.value_or(expected_since));
+      const Duration unanswered = probed ? now - answered_at : Duration(0);
+      return {std::max(unheard, unanswered), unanswered};
     }
   };
 

@@ -16,8 +16,22 @@ struct Heartbeat {
   bool wants_reply = false;
   uint64_t serial = 0;  // One that a later heartbeat has overtaken is no sign of life.
   std::vector<CommId> comms;
+  bool is_reply = false;  // Which shows that the path works both ways.
 
   bool operator==(const Heartbeat&) const = default;
+};
+
+// A probe that goes to its peer through a third process, the relay, and comes back the same way.
+// Nobody keeps anything for it.
+struct Detour {
+  enum class Leg : uint8_t { kToRelay, kToPeer, kBackToRelay, kBackHome };
+
+  Leg leg = Leg::kToRelay;
+  CommId comm = 0;
+  JobRank far_end = 0;  // The one of the three that is not on this leg.
+  Time sent_at{};       // By the clock of the process that asks.
+
+  bool operator==(const Detour&) const = default;
 };
 
 // "This communicator is frozen, and here is what I know."
@@ -38,15 +52,17 @@ struct Shrug {
   bool operator==(const Shrug&) const = default;
 };
 
-using Message = std::variant<Heartbeat, News, Shrug>;
+using Message = std::variant<Heartbeat, News, Shrug, Detour>;
 
 Bytes encode(const Heartbeat& heartbeat);
 Bytes encode(const Shrug& shrug);
+Bytes encode(const Detour& detour);
 Bytes encode(const Knowledge& knowledge);
 Bytes encode_news(bool wants_reply, bool archived, CommId comm, ByteView encoded_knowledge);
 std::optional<Message> decode_message(ByteView datagram);
 
-// Where datagrams go. Sending never blocks, and may lose them.
+// Where datagrams go. Sending never blocks, and may lose them. An address may have come from the
+// wire, so what is sent to a process that does not exist must be dropped.
 class DatagramSink {
  public:
   virtual ~DatagramSink() = default;

@@ -39,6 +39,13 @@ std::vector<NodeId> Overlay::links(NodeId node) const {
   return tidy(std::move(links), node);
 }
 
+std::vector<NodeId> Overlay::relays(NodeId node, NodeId peer) const {
+  const std::vector<NodeId> own = tidy(links(node), peer);
+  std::vector<NodeId> shared;
+  std::ranges::set_intersection(own, links(peer), std::back_inserter(shared));
+  return shared.empty() ? own : shared;
+}
+
 // Of the greatest power of two that reaches at most half way round.
 int Overlay::longest_exponent() const { return std::bit_width(node_count_ / 4); }
 

@@ -34,6 +34,10 @@ class Overlay {
   // Both are symmetric and ascending, and leave out `node` itself.
   std::vector<NodeId> lane_links(NodeId node, uint32_t lane) const;
   std::vector<NodeId> links(NodeId node) const;
+  // Through whom `node` can probe `peer`: those linked to both, whose paths are kept warm and would
+  // carry a recovery. The two ends of a lane have some, unless they are alone. Others make do with
+  // the links of `node`.
+  std::vector<NodeId> relays(NodeId node, NodeId peer) const;
 
  private:
   int longest_exponent() const;

@@ -123,6 +123,7 @@ void Supervisor::begin_exit(Time real_now) {
 
 Time Supervisor::set_time(Time real_now) {
   if (clock_.set(real_now)) {
+    resumed_at_ = clock_.now();
     for (const auto& [comm, due_at] : recoveries_due_at_) {
       watched_.at(comm).recovery->handle_own_pause(clock_.now());
     }
@@ -164,6 +165,18 @@ void Supervisor::handle(JobRank from, const Shrug& shrug) {
   }
 }
 
+// Only a process to which the communicator is sound, or still unknown, takes part in vouching.
+void Supervisor::handle(JobRank from, const Detour& detour) {
+  const auto found = watched_.find(detour.comm);
+  const bool watching = found != watched_.end();
+  if (watching ? found->second.recovery != nullptr : archive_.tell(from, detour.comm)) return;
+  if (detour.leg != Detour::Leg::kBackHome) return pass_on(detour, from, sink_);
+  if (!watching) return;
+  if (const std::optional<Rank> peer = found->second.member.rank_of(detour.far_end)) {
+    found->second.detours.handle_answer(*peer, detour.sent_at, clock_.now());
+  }
+}
+
 void Supervisor::keep_early(JobRank from, const News& news) {
   for (auto& [sender, kept] : early_news_) {
     if (kept.comm != news.comm) continue;
@@ -183,6 +196,7 @@ void Supervisor::replay_early_news() {
 }
 
 void Supervisor::run_round(Time now) {
+  round_due_at_ = now + timing_.heartbeat;
   std::erase_if(stalled_at_, [&](const auto& stall) { return now - stall.second > kStallMemory; });
   for (auto& [comm, watched] : watched_) {
     watched.member.board().beat();
@@ -192,7 +206,7 @@ void Supervisor::run_round(Time now) {
       check_peers(watched, now);
     }
   }
-  round_due_at_ = detector_.finish_round(now);
+  detector_.finish_round(now);
   if (now >= warming_due_at_ && !watched_.empty()) {
     keep_paths_warm();
     warming_due_at_ = now + timing_.keep_warm;
@@ -229,15 +243,34 @@ void Supervisor::check_local_ranks(Watched& watched, Time now) {
 
 void Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact contact, Time now) {
   const Membership& member = watched.member;
-  const JobRank process = member.members[peer];
-  const Duration silence = detector_.expect(process, member.id, contact, now);
-  const bool may_be_starting =
-      member.starting && member.ledger->committed() == 0 && !detector_.ever_heard(process);
-  if (silence >= (may_be_starting ? timing_.startup_silence : timing_.silence)) {
+  const Detector::Silence silence = detector_.expect(member.members[peer], member.id, contact, now);
+  const Duration left = patience_left(watched, peer, silence, now);
+  if (left <= Duration(0)) {
     const std::string detail = fmt::format("rank {} heard nothing for {} ms", member.self,
-                                           silence / std::chrono::milliseconds(1));
-    recover(watched).complain({LC_CAUSE_LOST, {peer}, detail}, true);
+                                           silence.total / std::chrono::milliseconds(1));
+    return recover(watched).complain({LC_CAUSE_LOST, {peer}, detail}, true);
   }
+  if (silence.total < timing_.overdue || left > timing_.silence) return;
+  // A stalled link that comes back at the last moment must be able to lose a few probes.
+  const Duration gap = silence.unanswered > timing_.silence ? timing_.probe / 2 : timing_.probe;
+  round_due_at_ = std::min(round_due_at_, now + std::min(gap, left));
+  if (silence.total >= timing_.detour && contact != Detector::Contact::kSharedMemory &&
+      !watched.recovery) {
+    watched.detours.probe(member, peer, timing_, sink_, now);
+  }
+}
+
+Duration Supervisor::patience_left(Watched& watched, Rank peer, Detector::Silence silence,
+                                   Time now) {
+  const Membership& member = watched.member;
+  const Duration unvouched = std::min(silence.total, watched.detours.unvouched(peer, now));
+  const bool may_be_starting = member.starting && member.ledger->committed() == 0 &&
+                               !detector_.ever_heard(member.members[peer]);
+  if (may_be_starting) return timing_.startup_silence - unvouched;
+  // After a pause of this process a stall may be older than it seems, with no time to spare.
+  const bool resumed = now - resumed_at_ < timing_.stalled_link;
+  const Duration stall_limit = resumed ? timing_.silence : timing_.stalled_link;
+  return std::min(timing_.silence - unvouched, stall_limit - silence.unanswered);
 }
 
 // In a large network, the first packet on a path that has been idle can take seconds. A

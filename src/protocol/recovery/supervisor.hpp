@@ -7,11 +7,16 @@
 // A rank watches the next few ranks of its node by their pulses on the Board, its partners on other
 // nodes by heartbeats (see Overlay), and peers to which data has stalled by probes. Suspicion
 // starts a Recovery, which ends in an Outcome and leaves a last word in the Archive.
+//
+// A silent peer that answers by a Detour is not lost: only the link is. That is no fault until data
+// stalls on the link, and then it gets all the time that the deadline allows. The ballot is quick
+// in that case: had anyone else been lost, its neighbours would not have waited.
 
 #include <map>
 
 #include "protocol/recovery/archive.hpp"
 #include "protocol/recovery/detector.hpp"
+#include "protocol/recovery/detours.hpp"
 #include "protocol/recovery/recovery.hpp"
 
 namespace lc::protocol::recovery {
@@ -49,6 +54,7 @@ class Supervisor {
   struct Watched {
     Membership member;
     std::array<uint64_t, kLocalRanksWatched> pulses{};
+    Detours detours;
     std::unique_ptr<Recovery> recovery;  // Once frozen.
     bool reported = false;
   };
@@ -58,6 +64,7 @@ class Supervisor {
   void handle(JobRank from, const Heartbeat& heartbeat);
   void handle(JobRank from, const News& news);
   void handle(JobRank from, const Shrug& shrug);
+  void handle(JobRank from, const Detour& detour);
 
   void keep_early(JobRank from, const News& news);
   void replay_early_news();
@@ -66,6 +73,7 @@ class Supervisor {
   void check_peers(Watched& watched, Time now);
   void check_local_ranks(Watched& watched, Time now);
   void check_peer(Watched& watched, Rank peer, Detector::Contact contact, Time now);
+  Duration patience_left(Watched& watched, Rank peer, Detector::Silence silence, Time now);
   void keep_paths_warm();
   Time advance_recovery(CommId comm, Time now);
   void archive_recovery(const Watched& watched);
@@ -83,6 +91,7 @@ class Supervisor {
   std::map<JobRank, Time> stalled_at_;
   std::vector<std::pair<CommId, Outcome>> outcomes_;
   Time round_due_at_{0};
+  Time resumed_at_ = -kNever / 2;  // From this process's last pause.
   Time warming_due_at_{0};
   Time archive_due_at_ = kNever;
 };

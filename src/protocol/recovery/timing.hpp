@@ -19,6 +19,10 @@ struct Timing {
   Duration probe = 50 * unit;     // ...this often...
   Duration silence = 750 * unit;  // ...and suspected after this long.
   Duration startup_silence;       // The same, for a process that may not have started yet.
+  Duration detour = 250 * unit;   // From here on, it is probed through other nodes as well.
+  // How long data may stay stalled to a peer that answers only by a detour. The transport notices a
+  // stall late, so this ends about 1.5 s after the fault, and leaves the rest for the ballot.
+  Duration stalled_link = 1450 * unit;
   Duration keep_warm = 5000 * unit;
   // A longer gap between two calls means that this process was itself paused, or starved.
   Duration longest_gap = 200 * unit;
@@ -36,7 +40,8 @@ struct Timing {
   // How long a last word is repeated, which may keep the process from exiting.
   Duration shortest_linger = 60 * unit;
   Duration linger_after_failure = 200 * unit;
-  Duration longest_linger = 600 * unit;  // Outlasts a cut that must cause no error.
+  // Outlasts a cut that must cause no error, and still fits in after `stalled_link`.
+  Duration longest_linger = 480 * unit;
 };
 
 // Time as this process has lived it. A rank that was paused must not mistake its own absence for

@@ -16,6 +16,7 @@ using Strike = History::Strike;
 
 constexpr Duration kTimeout = 2s;
 constexpr Duration kHarmless = 400ms;
+constexpr Duration kHarmlessStall = 1300ms;
 // No rank gives up on a quorum sooner.
 constexpr Duration kShortestWait = 900ms;
 
@@ -165,10 +166,19 @@ class Checker {
     return false;
   }
 
+  // Of the path between two nodes, with a third at hand, that held up no data or was short.
+  bool is_harmless_stall(const Strike& strike) const {
+    if (strike.fault->kind != Kind::kCut || layout_.node_count() < 3) return false;
+    std::set<NodeId> ends;
+    for (const auto& [from, to] : strike.fault->links) ends.insert({from, to});
+    return ends.size() == 2 && (strike.felt_at == kNever || strike.fault->lasts < kHarmlessStall);
+  }
+
   // Pauses and cuts that follow each other closely count as one.
   bool faults_are_harmless() const {
     if (scenario_.hostile_network()) return false;
     if (history_.strikes.size() == 1 && suspends_job(history_.strikes[0])) return true;
+    if (history_.strikes.size() == 1 && is_harmless_stall(history_.strikes[0])) return true;
     Time begin = Time::min();
     Time end = Time::min();
     for (const Strike& strike : history_.strikes) {

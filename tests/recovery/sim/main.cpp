@@ -2,6 +2,7 @@
 //
 //   fault_sim --seeds 20000              seeds 0 to 19,999
 //   fault_sim --first 123 --trace        replays one, event by event
+//   fault_sim --stalls --seeds 20000     the same jobs, with one path stalled and no other fault
 //   fault_sim --nodes 1000 --seeds 20    large jobs, eight ranks to a one-core node
 
 #include <fmt/format.h>
@@ -25,6 +26,7 @@ struct Options {
   uint32_t nodes = 0;
   uint32_t ranks_per_node = 8;
   uint32_t most_failures = 10;
+  bool stalls = false;
   bool trace = false;
 };
 
@@ -112,11 +114,14 @@ class Tally {
 thread_local char seed_note[48];
 void print_seed_note(int /*signal*/) { (void)!write(STDERR_FILENO, seed_note, strlen(seed_note)); }
 
+Scenario scenario_of(const Options& options, uint64_t seed) {
+  if (options.nodes != 0) return large_scenario(seed, options.nodes, options.ranks_per_node);
+  return options.stalls ? stall_scenario(seed) : small_scenario(seed);
+}
+
 bool run_seed(const Options& options, uint64_t seed, Tally& tally) {
   *fmt::format_to(seed_note, "FAILED seed {}: aborted\n", seed) = '\0';
-  const Scenario scenario = options.nodes == 0
-                                ? small_scenario(seed)
-                                : large_scenario(seed, options.nodes, options.ranks_per_node);
+  const Scenario scenario = scenario_of(options, seed);
   if (options.trace) fmt::print("{}\n", describe(scenario));
   const History history = simulate(scenario, options.trace);
   tally.add(scenario, history);
@@ -158,6 +163,7 @@ int main(int argc, char** argv) {
   app.add_option("--nodes", options.nodes, "Run large jobs of this many nodes");
   app.add_option("--ranks-per-node", options.ranks_per_node, "In large jobs");
   app.add_option("--most-failures", options.most_failures, "Stop after this many");
+  app.add_flag("--stalls", options.stalls, "Stall one path, in place of the seed's faults");
   app.add_flag("--trace", options.trace, "Print every event");
   CLI11_PARSE(app, argc, argv);
   return lc::faultsim::run(options);

@@ -157,6 +157,22 @@ Scenario small_scenario(uint64_t seed) {
   return scenario;
 }
 
+Scenario stall_scenario(uint64_t seed) {
+  Scenario scenario = small_scenario(seed);
+  scenario.faults.clear();
+  const uint32_t nodes = scenario.ranks_by_node.size();
+  if (nodes == 1) return scenario;
+  Dice dice(mix(seed, 3));
+  const NodeId from = dice.below(nodes);
+  const NodeId to = (from + 1 + dice.below(nodes - 1)) % nodes;
+  Fault fault{Kind::kCut, {}, {{from, to}}};
+  if (dice.percent(60)) fault.links.emplace_back(to, from);
+  fault.lasts = dice.one_of({dice.between(700ms, 1299ms), Duration(1299ms), kNever});
+  aim(dice, fault, true, scenario.calls.size());
+  scenario.faults = {fault};
+  return scenario;
+}
+
 Scenario large_scenario(uint64_t seed, uint32_t nodes, uint32_t ranks_per_node) {
   Dice dice(seed);
   Scenario scenario{seed, std::vector(nodes, ranks_per_node), protocol::recovery::kCommitteeSeats};

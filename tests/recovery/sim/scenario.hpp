@@ -78,6 +78,8 @@ struct Scenario {
 
 // A job of up to 16 nodes, with anything from no fault to four.
 Scenario small_scenario(uint64_t seed);
+// The same job, in which the only fault is a stall of the path between two nodes.
+Scenario stall_scenario(uint64_t seed);
 // A job of the given size on one-core nodes, with one lasting fault.
 Scenario large_scenario(uint64_t seed, uint32_t nodes, uint32_t ranks_per_node);
 
