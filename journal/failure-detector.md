@@ -11,10 +11,51 @@ shared with other work at a load of 70 to 300, which matters below.
 | + 0.35 s | The roll call, unless only suspects are missing |
 | + two round trips | The ballot |
 | 1.75 s | Without a quorum: give up |
+| 1.5 s, then the ballot | Instead, for stalled data to a peer that answers through a third node |
 
 From one kill or pause to the last survivor's error, over 79,805 simulated runs: median 0.84 s, worst
 1.80 s. A broken connection starts recovery at once, so a killed rank that held one is reported in
 about the time of the ballot; a killed node of several ranks waits 1.1 s for the roll call.
+
+## A dead link is not a dead peer
+On 32 two-core virtual machines under the 4 MiB load, 5 of 21 five-second runs without faults (and
+earlier 3 of 14) ended in "heard nothing for 750 ms". A separate monitor showed that no machine had
+stalled for even 250 ms. What stalled was one pair's path, UDP and TCP together, for 0.3 s to over
+0.75 s; we guess at a tunnel that retransmits after 0.2, 0.6 and 1.4 s. The contract allowed the error,
+but nobody could have worked there. Our wrong guess had been that a path silent for 0.75 s is dead.
+
+A longer silence for everyone does not fit: giving up takes 0.9 s more. So from 250 ms on, a silent
+peer is also probed by a *detour* through a node that is linked to both, whose paths are kept warm.
+The probe carries the time of sending, so a late answer cannot delay the report of a kill.
+
+| The peer | Is suspected |
+|---|---|
+| Answers neither way | After 750 ms, as before, counted from the last probe that it answered |
+| Answers by a detour; no data is stalled | Never. A recovery could take the same way round |
+| Answers by a detour; data is stalled | 1.5 s after the data was sent |
+
+The last row needs no time for giving up. If all neighbours on the ring are in touch, directly or by a
+detour, there is a quorum, and the roll closes as soon as all have answered. If not, some node has
+applied the first row. Should the cut become a kill, the 2 s count from the kill, as for any second fault.
+
+Four things were needed to keep the promises.
+
+- **Only a reply clears a stall.** In a one-way cut the sender of the data still hears heartbeats. The
+  other end used to raise the alarm, and now has no reason to.
+- **Only a member of the same communicator vouches,** and only while it is not frozen. No other would
+  pass on a verdict.
+- **A rank that has just been paused** allows a stall 750 ms only, not knowing how old it is.
+- **The goodbye lingers 480 ms, not 600.** A last collective that succeeded late in a stall made
+  `lc_comm_free` return after about 2.05 s (1 in 100,000 seeds).
+
+With a limit 50 ms shorter and probes every 50 ms throughout, 2 of 20,000 seeds raised a false alarm
+just after a stall of 1.3 s. Probes now go every 25 ms in the second half. Detours take one relay at a
+time, in turn, as three at once would fill a paused peer's buffer sooner. A healthy job sends none.
+
+`fault_sim --stalls --seeds 100000` passes, as do 200,000 of the ordinary seeds, with the time from a kill
+or pause to the error unchanged (median 0.84 s, worst 1.79 s, *simulated*). With real processes in
+namespaces, a lasting cut of one link is reported after 1.53 to 1.58 s. Two nodes have no third to ask,
+and gain nothing.
 
 ## Processes are watched, not communicators
 Each round, every communicator names the peers it relies on, and each such peer gets one heartbeat.

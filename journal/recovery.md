@@ -81,7 +81,7 @@ was a wrong value, or a success beside a certain error; all were about time, dou
 | `models/check` | Three Spin models hold in 11 exhaustive searches, of up to 1.1 million states; all 14 broken variants fail |
 | `build/tests/fault_sim --first 2000000 --seeds 1000000` | No failure, in 20 core-minutes. 432,465 runs had errors, 379,611 a verdict, 69,951 a rank in doubt, 32,557 doubt beside a success; 190,728 stopped a rank inside a step |
 | `build/tests/fault_sim --nodes 1024 --seeds 60` | No failure, with 8,192 ranks, 2% loss and 40 us of a node's one core for each datagram. The last error came after 1.16 s (median), 1.69 s at worst (*simulated*) |
-| `tests/recovery/plant_bugs.py` | All 14 planted bugs are caught, half of them within 400 seeds |
+| `tests/recovery/plant_bugs.py` | All 16 planted bugs are caught, most of them within 400 seeds |
 
 It took three goes. The first million seeds failed 14 times, and once more after the fixes. The second
 million, unseen until then, failed 4 times; the third is the one above. So expect a rare lapse of
