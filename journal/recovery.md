@@ -92,6 +92,19 @@ error after a long pause that no rank had been running to see; it now asks that 
 of it, and that a pause of the whole job cause no error at all. And it demanded the verdict of a rank
 whose wait ended just as a quorum came back; it now asks that of ranks that waited after the verdict.
 
+**A review of those two changes,** by someone who had not made them, found both old rules wrong and both
+new ones looser than the promises.
+
+- No rank can report a pause that it slept through, and promise 4 lets the paused rank complete. But an
+  unseen pause, like any fault shorter than 2 s, also lifted the deadline from an error that did come.
+  Now every error must be on time. And pausing the whole job had to be harmless only as a run's one
+  fault; now it must be so between other harmless faults too.
+- A verdict cannot reach a rank in the instant before it gives up. But the new rule excused any rank
+  whose wait of 900 ms began before the verdict, so nearly all of them. The allowance is now 400 ms,
+  the longest cut that may change nothing. The old rule was never committed; we judged it by the above.
+
+The protocol passed 100,000 seeds of the stricter rules unchanged.
+
 One model of everything was too large: with shared memory and three ballots it passed 70 million
 states at two seats. It is split where the argument splits: any possible proposal is safe (`commit`),
 one is chosen (`ballot`), posts are whole (`board`). Time, the detector and the roll call are left to the

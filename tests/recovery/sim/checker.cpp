@@ -99,9 +99,10 @@ class Checker {
     require(!faults_are_harmless(), "false alarm");
     if (error.agreed) return check_verdict(error);
     if (scenario_.hostile_network()) return;
-    // A rank that was only paused, or late, finds the verdict however long afterwards.
+    // A rank that was only paused, or late, finds the verdict however long afterwards. One that is
+    // about to give up gets it no slower than across a harmless cut.
     const bool one_stop = history_.strikes.size() == 1 && history_.strikes[0].fault->links.empty();
-    require(!one_stop || first_verdict_at_ > error.known_at - kShortestWait,
+    require(!one_stop || first_verdict_at_ > error.known_at - kHarmless,
             "identity: a rank has missed the verdict");
     if (!had_quorum(error.known_at)) return;
     require(!error.in_doubt, "doubt: in doubt with a quorum in reach");
@@ -177,15 +178,15 @@ class Checker {
   // Pauses and cuts that follow each other closely count as one.
   bool faults_are_harmless() const {
     if (scenario_.hostile_network()) return false;
-    if (history_.strikes.size() == 1 && suspends_job(history_.strikes[0])) return true;
     if (history_.strikes.size() == 1 && is_harmless_stall(history_.strikes[0])) return true;
     Time begin = Time::min();
     Time end = Time::min();
     for (const Strike& strike : history_.strikes) {
       if (strike.fault->lasts == kNever) return false;
-      if (strike.at - kHarmless > end) begin = strike.at;
+      const bool apart = strike.at - kHarmless > end;
+      if (apart) begin = strike.at;
       end = std::max(end, strike.ends_at());
-      if (end - begin >= kHarmless) return false;
+      if (end - begin >= kHarmless && !(apart && suspends_job(strike))) return false;
     }
     return true;
   }
@@ -235,7 +236,8 @@ class Checker {
     const Time returned_at = return_time(call);
     require(returned_at != kNever, "deadline: the call never returned");
     if (scenario_.hostile_network()) return;
-    bool lasting_fault = false;
+    // Whatever caused an error, it must come on time.
+    bool timed = call.error.has_value();
     Time clock_starts = std::max(call.started_at, all_joined_at_);
     for (const Strike& strike : history_.strikes) {
       const Kind kind = strike.fault->kind;
@@ -246,10 +248,10 @@ class Checker {
         clock_starts = std::max(clock_starts, strike.ends_at());
       }
       const bool lasts = felt_at < returned_at && strike.ends_at() - felt_at >= kTimeout;
-      lasting_fault |= lasts && (kind == Kind::kCut || (stops_ranks(strike) &&
-                                                        (kind != Kind::kPause || is_seen(strike))));
+      timed |= lasts && (kind == Kind::kCut ||
+                         (stops_ranks(strike) && (kind != Kind::kPause || is_seen(strike))));
     }
-    require(!lasting_fault || returned_at <= clock_starts + kTimeout, "deadline: too late");
+    require(!timed || returned_at <= clock_starts + kTimeout, "deadline: too late");
   }
 
   const Scenario& scenario_;
