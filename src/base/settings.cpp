@@ -46,6 +46,7 @@ constexpr Row kRows[] = {
     {"LATECOMER_PATHS", &Settings::paths_dir},
     {"LATECOMER_TRACE", &Settings::trace_dir},
     {"LATECOMER_DUMP", &Settings::dump_on_error},
+    {"LATECOMER_SUMMARY", &Settings::summary},
     {"LATECOMER_MPI_CALLS", &Settings::mpi_calls},
     {"LATECOMER_MPI_SUMMARY", &Settings::mpi_summary},
 };

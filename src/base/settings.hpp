@@ -30,6 +30,7 @@ struct Settings {
   std::string paths_dir;          // LATECOMER_PATHS: where to record the path of every piece.
   std::string trace_dir;          // LATECOMER_TRACE: where to record arrivals, as a workload.
   bool dump_on_error = false;     // LATECOMER_DUMP: print the latest collectives after a failure.
+  bool summary = false;           // LATECOMER_SUMMARY: print the status at exit.
   std::string mpi_calls = "all";  // LATECOMER_MPI_CALLS: those that the MPI shim takes.
   bool mpi_summary = false;       // LATECOMER_MPI_SUMMARY
 };

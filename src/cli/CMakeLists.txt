@@ -9,6 +9,7 @@ add_executable(latecomer_cli
   run_command.cpp
   sim_command.cpp
   sim_options.cpp
+  status_command.cpp
   sweep_command.cpp
   workload_command.cpp
 )
@@ -23,5 +24,6 @@ target_link_libraries(latecomer_cli PRIVATE
   lc_report
   lc_sim
   lc_sum
+  lc_status_tools
   lc_workload
 )

@@ -9,6 +9,7 @@ int main(int argc, char** argv) {
 
   lc::cli::add_run_command(app, std::span(argv, argc));
   lc::cli::add_info_command(app);
+  lc::cli::add_status_command(app);
   lc::cli::add_sim_command(app);
   lc::cli::add_bench_command(app);
   lc::cli::add_calibrate_command(app);

@@ -14,7 +14,8 @@ using protocol::kWindow;
 constexpr uint32_t kRegionsPerGeneration = 2048;
 constexpr uint32_t kAreasPerRank = Address::kHeap - Address::kStaging;
 static_assert(Address::kStaging + kAreasPerRank * CommMemory::kMaxLocalRanks <=
-              kRegionsPerGeneration);
+              CommMemory::kDirectory);
+static_assert(CommMemory::kDirectory < kRegionsPerGeneration);
 
 uint64_t largest_small_partial(uint32_t ranks) {
   const uint64_t doubles =
@@ -73,8 +74,8 @@ CommMemory::CommMemory(Place place, std::vector<std::shared_ptr<Neighbour>> neig
   small_partials_ = carver.take<std::byte>(kWindow * 2 * small_partial_bytes_);
 }
 
-uint64_t CommMemory::file_offset(uint32_t region) const {
-  return (uint64_t{place_.generation} * kRegionsPerGeneration + region) * kRegionBytes;
+uint64_t CommMemory::file_offset(uint32_t generation, uint32_t region) {
+  return (uint64_t{generation} * kRegionsPerGeneration + region) * kRegionBytes;
 }
 
 Seq CommMemory::completed_by_all() const {
@@ -94,6 +95,19 @@ std::vector<uint32_t> CommMemory::absent(Seq seq) {
     if (!here[i]) indices.push_back(i);
   }
   return indices;
+}
+
+// A rank that is held up between reading the clock and drawing its ticket has the others' times
+// ahead of its own. Its lead is then negative, and nobody is blamed.
+protocol::Arrivals CommMemory::arrivals(Seq seq) {
+  const Entry& last = entry(seq, local_ranks() - 1);
+  protocol::Arrivals arrivals{.last = last.entered,
+                              .stride = last.stride,
+                              .after_first = last.entered - entry(seq, 0).entered,
+                              .rank = last.local_index};
+  if (local_ranks() > 1)
+    arrivals.after_ranks = last.entered - entry(seq, local_ranks() - 2).entered;
+  return arrivals;
 }
 
 Address CommMemory::small_partials(Seq seq) const {

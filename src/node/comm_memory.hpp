@@ -14,6 +14,7 @@
 #include "node/job_board.hpp"
 #include "node/neighbour.hpp"
 #include "protocol/fold_board.hpp"
+#include "protocol/tally.hpp"
 
 namespace lc::node {
 
@@ -25,10 +26,25 @@ struct Commons {
   JobBoard jobs;
   BlockPool results;  // Openers take turns with these two.
   BlockPool partials;
+  alignas(kCacheLineBytes) protocol::Tally tally;  // The engine's.
+};
+
+// A single node has no engine to keep a tally, so each rank counts the times that it was last.
+struct LateCount {
+  protocol::Score cost;
+  Duration waited;
+
+  void add(const protocol::Arrivals& arrivals) {
+    // Ranks that come together are still a few cache misses apart.
+    constexpr Duration kResolution = std::chrono::microseconds(2);
+    if (arrivals.longest_wait() > kResolution) waited += arrivals.longest_wait();
+    if (arrivals.rank_cost() > kResolution) cost.add(arrivals.rank_cost());
+  }
 };
 
 struct alignas(kCacheLineBytes) Seat {
   std::atomic<Seq> completed;  // This rank is done with everything up to here.
+  LateCount late;
 };
 
 // All that a small operation changes lies in the first cache line.
@@ -51,12 +67,16 @@ struct alignas(2 * kCacheLineBytes) Entry {
   uint32_t local_index;
   std::atomic<uint32_t> ready_pieces;  // Of `input`, in the node's PieceOrder.
   Address input;  // The rank's part of the operation's elements, or its HaloTable.
+  Time entered;
+  Duration stride;  // See protocol/arrivals.hpp.
   std::array<std::byte, protocol::kSmallBytes> small_input;
 };
 
 class CommMemory {
  public:
   static constexpr uint32_t kMaxLocalRanks = 1000;
+  // The region that describes the others to `latecomer status`.
+  static constexpr uint32_t kDirectory = 2047;
 
   // A communicator made by shrinking takes the next `generation` of its parent's file, because the
   // survivors have no working collective with which to share a new one.
@@ -88,6 +108,8 @@ class CommMemory {
   bool is_open(Seq seq) { return entry(seq, 0).seq.load() == seq; }
   // The local indices that have no entry for `seq`, which must not be over.
   std::vector<uint32_t> absent(Seq seq);
+  // Once all have entered `seq`. The rank in it is a local index.
+  protocol::Arrivals arrivals(Seq seq);
 
   // Room for both sides of a small operation's partial.
   Address small_partials(Seq seq) const;
@@ -98,9 +120,10 @@ class CommMemory {
     return read_only_results_.at(address.offset, bytes);
   }
   Address control_address(const void* field) const;
+  static uint64_t file_offset(uint32_t generation, uint32_t region);
 
  private:
-  uint64_t file_offset(uint32_t region) const;
+  uint64_t file_offset(uint32_t region) const { return file_offset(place_.generation, region); }
 
   Place place_;
   std::vector<std::shared_ptr<Neighbour>> neighbours_;

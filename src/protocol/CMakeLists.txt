@@ -28,4 +28,5 @@ lc_component(protocol
     schedule.cpp
     selector.cpp
     small_sum.cpp
+    tally.cpp
   LINKS lc_base lc_sum)

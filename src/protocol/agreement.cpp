@@ -27,13 +27,13 @@ Agreement::Wave* Agreement::find_wave(Seq seq, const Operation& operation) {
   return entry->second.operation == operation ? &entry->second : nullptr;
 }
 
-void Agreement::report(Time now, Time arrival, Seq seq, const Operation& operation,
+void Agreement::report(Time now, Observation seen, Seq seq, const Operation& operation,
                        const Bytes& partial) {
   now_ = now;
   Wave* wave = find_wave(seq, operation);
   if (!wave) return;
   wave->reported = now;
-  const Observation seen{now - arrival, std::exchange(round_trip_, Observation::kUnknown)};
+  seen.round_trip = std::exchange(round_trip_, Observation::kUnknown);
   const Report own{self_, static_cast<uint32_t>(layout_.ranks_on(self_).size()), Route::kToLeader,
                    seen};
   gather(*wave, self_, own, partial);

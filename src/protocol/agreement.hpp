@@ -34,8 +34,9 @@ class Agreement {
 
   static bool handles(const Message& message);
 
-  // The ledger must have acknowledged `seq`. The node's last rank entered it at `arrival`.
-  void report(Time now, Time arrival, Seq seq, const Operation& operation, const Bytes& partial);
+  // The ledger must have acknowledged `seq`. The round trip in `seen` is filled in here.
+  void report(Time now, Observation seen, Seq seq, const Operation& operation,
+              const Bytes& partial);
   void handle_message(Time now, NodeId from, const Message& message);
   void handle_timeout(Time now);
   Time poll_timeout() const;

@@ -1,8 +1,9 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
-#include "base/types.hpp"
+#include "protocol/arrivals.hpp"
 
 namespace lc::protocol {
 
@@ -18,6 +19,14 @@ struct Observation {
   // each level of the tree.
   Duration round_trip = kUnknown;
 
+  // These two only inform the user.
+  Arrivals arrivals;
+  // The longest that payloads have waited in front of any node's link since the operation before.
+  struct Queue {
+    Duration delay{0};
+    uint64_t node = 0;
+  } queue;
+
   bool plausible() const { return since_arrival.count() >= 0 && round_trip.count() >= 0; }
 };
 
@@ -28,10 +37,13 @@ class Observer {
     if (!seen.plausible()) return;
     last_arrival_ = std::max(last_arrival_, now - std::min(seen.since_arrival, kLongest));
     round_trip_ = std::min(round_trip_, seen.round_trip);
+    const Arrivals more = seen.arrivals.shifted(now);
+    arrivals_ = arrivals_ ? merge(*arrivals_, more) : more;
+    if (seen.queue.delay > queue_.delay) queue_ = seen.queue;
   }
   Observation at(Time now) const {
-    return {last_arrival_ == Time::min() ? Observation::kUnknown : now - last_arrival_,
-            round_trip_};
+    return {last_arrival_ == Time::min() ? Observation::kUnknown : now - last_arrival_, round_trip_,
+            arrivals_.value_or(Arrivals{}).shifted(-now), queue_};
   }
 
  private:
@@ -39,6 +51,8 @@ class Observer {
 
   Time last_arrival_ = Time::min();
   Duration round_trip_ = Observation::kUnknown;
+  std::optional<Arrivals> arrivals_;
+  Observation::Queue queue_;
 };
 
 }  // namespace lc::protocol

@@ -1,5 +1,7 @@
 #include "protocol/participant.hpp"
 
+#include <utility>
+
 #include "base/check.hpp"
 #include "base/wire.hpp"
 
@@ -111,10 +113,11 @@ void Participant::handle_ahead(Time now, Seq seq, uint32_t piece, Addend addend)
   active.schedule->handle_ahead(piece, std::move(addend));
 }
 
-void Participant::handle_arrival(Time now, Seq seq, Bytes partial) {
+void Participant::handle_arrival(Time now, Seq seq, Bytes partial, const Arrivals& arrivals) {
   Active& active = active_.at(seq);
   active.arrived = true;
   active.arrival = now;
+  active.arrivals = arrivals;
   active.stall = now + kStall;
   active.partial = std::move(partial);
   if (active.halo) {
@@ -245,7 +248,10 @@ bool Participant::acknowledge_next(Time now) {
 
   if (!needs_agreement(*next)) return commit_alone(*next);
   if (!ledger_.acknowledge(seq)) return false;
-  agreement_.report(now, next->arrival, seq, next->channel.operation(), next->partial);
+  const Observation seen{.since_arrival = now - next->arrival,
+                         .arrivals = next->arrivals.shifted(-now),
+                         .queue = {std::exchange(longest_queue_, {}), self_}};
+  agreement_.report(now, seen, seq, next->channel.operation(), next->partial);
   return true;
 }
 
@@ -266,9 +272,18 @@ bool Participant::commit_next() {
   if (!decision || seq > ledger_.promises().acked) return false;
   // A witness recorded it when it voted, and recovery may be reading that record.
   if (!layout_.is_witness(self_)) ledger_.record_result(seq, decision->result);
-  learn(seq, decision->seen);
+  const Observation seen = decision->seen;
+  const Operation operation = active_.at(seq).channel.operation();
+  learn(seq, seen);
   commit(seq);
+  keep_tally(operation, seen);
   return true;
+}
+
+void Participant::keep_tally(const Operation& operation, const Observation& seen) const {
+  if (!options_.tally || is_baseline(options_.algorithm)) return;
+  options_.tally->add(layout_, seen, patience_.get());
+  options_.tally->note_choice(operation, selector_);
 }
 
 void Participant::learn(Seq seq, const Observation& seen) {

@@ -19,7 +19,7 @@
 #include "protocol/halo_exchange.hpp"
 #include "protocol/roll_call.hpp"
 #include "protocol/schedule.hpp"
-#include "protocol/selector.hpp"
+#include "protocol/tally.hpp"
 
 namespace lc::protocol {
 
@@ -31,6 +31,7 @@ class Participant {
     // How long an operation may wait for a rank to enter it. Zero is for ever.
     Duration deadline{0};
     Tuning tuning;
+    Tally* tally = nullptr;  // To be kept up to date, if anybody is to read it.
   };
 
   Participant(const Layout& layout, NodeId self, Ledger& ledger, Host& host, Options options);
@@ -42,13 +43,15 @@ class Participant {
   bool wants_ahead(Seq seq) const;
   void handle_ahead(Time now, Seq seq, uint32_t piece, Addend addend);
   // `partial` is the local ranks' sum, for a small operation that is not scheduled.
-  void handle_arrival(Time now, Seq seq, Bytes partial);
+  void handle_arrival(Time now, Seq seq, Bytes partial, const Arrivals& arrivals = {});
 
   void handle_message(Time now, NodeId from, Message message);
   // A payload of this operation has left the node. Once for each that was given to Host::send.
   void handle_sent(Time now, Seq seq);
   void handle_job_done(Time now, const Job& job, Payload output);
   void handle_timeout(Time now);
+  // Payloads are waiting this long in front of this node's link.
+  void handle_queue_delay(Duration delay) { longest_queue_ = std::max(longest_queue_, delay); }
 
   std::optional<Job> poll_job(Priority priority);
   Time poll_timeout() const;
@@ -64,6 +67,7 @@ class Participant {
     std::optional<HaloExchange> halo;
     bool arrived = false;
     Time arrival{};
+    Arrivals arrivals;
     Bytes partial;
     Time busy_since = kNever;  // When this node began to contribute.
     Time grace = kNever;
@@ -85,6 +89,7 @@ class Participant {
   bool commit_next();
   void learn(Seq seq, const Observation& seen);
   void commit(Seq seq);
+  void keep_tally(const Operation& operation, const Observation& seen) const;
   bool needs_agreement(const Active& active) const;
   void complain_about_oldest();
 
@@ -99,6 +104,7 @@ class Participant {
   RollCall roll_call_;
   std::map<Seq, Active> active_;
   std::multimap<Seq, std::pair<NodeId, Message>> early_;  // For operations not entered yet.
+  Duration longest_queue_{0};                             // Since the last report.
   bool complained_ = false;
 };
 

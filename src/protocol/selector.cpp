@@ -133,10 +133,17 @@ std::vector<Selector::Trial> Selector::trials(uint64_t bytes) const {
   if (search == searches_.end()) return trials;
   for (const auto& [shape, samples] : search->second.samples) {
     if (samples.size() == 0) continue;
-    trials.push_back({plan_of(search->second, shape), samples.quantile(0.5), samples.size(),
-                      shape == search->second.favourite});
+    const Plan plan = plan_of(search->second, shape);
+    trials.push_back({plan, samples.quantile(0.5), samples.size(),
+                      shape == search->second.favourite,
+                      plan.piece_elements * search->second.typical.element_bytes()});
   }
   return trials;
+}
+
+bool Selector::settled(uint64_t bytes) const {
+  const auto search = searches_.find(size_class(bytes));
+  return search != searches_.end() && search->second.rested_at;
 }
 
 }  // namespace lc::protocol

@@ -38,9 +38,12 @@ class Selector {
     Duration exposed;  // The median.
     size_t samples;
     bool favourite;
+    uint64_t piece_bytes;
   };
   // What has been tried for vectors of this size, and how it went.
   std::vector<Trial> trials(uint64_t bytes) const;
+  // Whether the search for vectors of this size is at rest.
+  bool settled(uint64_t bytes) const;
 
  private:
   // The latest few.

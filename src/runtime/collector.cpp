@@ -42,6 +42,8 @@ void Collector::complete(Posted& posted, ByteView small_result) {
     copy_out(posted, operation.elements(), small_result.data());
   }
 
+  if (posted.ticket + 1 == memory_.local_ranks() && group_.membership.single_node())
+    seat_.late.add(memory_.arrivals(posted.seq));
   seat_.completed.store(posted.seq);
   node::Commons& commons = memory_.commons();
   if (commons.slot_wanted.load() && commons.slot_wanted.exchange(false)) commons.bell.ring();

@@ -61,6 +61,7 @@ Communicator::~Communicator() {
   }
   if (group_->runs_engine()) process_->engine().detach(group_->id());
   process_->watchdog().leave(group_->id());
+  process_->summary().add(memory_.place());
 }
 
 void Communicator::start(Request& request) {
@@ -198,7 +199,7 @@ Duration Communicator::patience() const {
 bool Communicator::progress(Time now, Effort effort) {
   if (queue_.empty()) return false;
   try {
-    if (!failure_ && (complete_next(now) || post_next())) return true;
+    if (!failure_ && (complete_next(now) || post_next(now))) return true;
     return (effort == Effort::kWholeNode && !failure_ && help(now)) || check_health(now);
   } catch (const std::exception& error) {
     // This rank cannot do its part, and the others must not wait for it.
@@ -235,7 +236,7 @@ bool Communicator::complete_next(Time now) {
   return true;
 }
 
-bool Communicator::post_next() {
+bool Communicator::post_next(Time now) {
   if (!has_backlog() || raised_ || !poster_.slot_free() || memory_.ledger().frozen()) return false;
   Request& request = *queue_[unposted_];
   const uint32_t ranks = group_->layout().rank_count();
@@ -248,7 +249,7 @@ bool Communicator::post_next() {
                                                           protocol::kWindow * protocol::kSmallBytes;
   if (over_window) return false;
 
-  in_flight_.push_back(poster_.post(request, operation));
+  in_flight_.push_back(poster_.post(request, operation, now));
   bytes_in_flight_ += operation.bytes();
   request.next_element += operation.count;
   if (request.next_element == request.call.vector_elements(ranks)) {

@@ -61,7 +61,7 @@ class Communicator {
   // Each of these needs the mutex, and returns whether it achieved anything.
   bool progress(Time now, Effort effort);
   bool complete_next(Time now);
-  bool post_next();
+  bool post_next(Time now);
   bool help(Time now);
   bool check_health(Time now);
 

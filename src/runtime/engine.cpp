@@ -197,7 +197,8 @@ void Engine::obey_commands() {
     }
     const protocol::Participant::Options options{.algorithm = group->membership.algorithm,
                                                  .deadline = around_.settings.deadline,
-                                                 .tuning = around_.tuning};
+                                                 .tuning = around_.tuning,
+                                                 .tally = &group->memory->commons().tally};
     const Liaison::Services services{pacer_, around_.watchdog, around_.paths, around_.crowding};
     Liaison& liaison = *(liaisons_[id] = std::make_unique<Liaison>(group, services, options));
     std::erase_if(strays_, [&, id = id](Stray& stray) {

@@ -15,6 +15,20 @@ using protocol::Kind;
 constexpr CommId kWorldId = 1;
 constexpr uint64_t kShrinkSalt = UINT64_MAX;
 
+status::Directory directory_of(const Process& process, const Group& group) {
+  const bootstrap::Roster& roster = process.roster();
+  const bootstrap::Card& first = roster.cards.front();
+  status::Directory directory{{mix(first.pid, first.control.ip, first.control.port), group.id(),
+                               monotonic_now(), static_cast<uint64_t>(roster.cards.size())}};
+  for (Rank rank = 0; rank < group.members.size(); ++rank)
+    directory.members.push_back({group.members[rank], group.layout().node_of(rank)});
+  for (const Rank rank : group.membership.local_ranks())
+    directory.locals.push_back({rank, roster.cards[group.members[rank]].pid});
+  for (NodeId node = 0; node < group.layout().node_count(); ++node)
+    directory.hosts.push_back(process.host_of(group.engine_of(node)));
+  return directory;
+}
+
 std::unique_ptr<Communicator> make(const std::shared_ptr<Process>& process, CommId id,
                                    std::vector<JobRank> members, node::CommMemory::Place place,
                                    Algorithm algorithm) {
@@ -32,6 +46,8 @@ std::unique_ptr<Communicator> make(const std::shared_ptr<Process>& process, Comm
   auto memory =
       std::make_shared<node::CommMemory>(std::move(place), std::move(neighbours), recovery_bytes);
   auto group = std::make_shared<Group>(Group{membership, std::move(members), std::move(memory)});
+  if (rank == membership.local_ranks().front())
+    publish(directory_of(*process, *group), *group->memory);
   return std::make_unique<Communicator>(process, std::move(group), id == kWorldId);
 }
 

@@ -64,7 +64,9 @@ bool Lookout::poll_arrival(Time now, Site& site, Watch& watch) {
     partial.assign(bytes.begin(), bytes.end());
   }
   watch.arrived = true;
-  participant_.handle_arrival(now, watch.seq, std::move(partial));
+  protocol::Arrivals arrivals = group_.memory->arrivals(watch.seq);
+  arrivals.rank = group_.membership.local_ranks()[arrivals.rank];
+  participant_.handle_arrival(now, watch.seq, std::move(partial), arrivals);
   return true;
 }
 

@@ -1,6 +1,7 @@
 #include "runtime/poster.hpp"
 
 #include <cstring>
+#include <utility>
 
 #include "base/error.hpp"
 #include "node/halo_table.hpp"
@@ -37,7 +38,7 @@ bool Poster::slot_free() {
   return is_free();
 }
 
-Posted Poster::post(Request& request, const Operation& operation) {
+Posted Poster::post(Request& request, const Operation& operation, Time now) {
   const Seq seq = last_posted_ + 1;
   const protocol::Call& call = operation.call;
   const ElementRange own = call.input_of(group_.membership.rank, group_.layout().rank_count());
@@ -70,6 +71,9 @@ Posted Poster::post(Request& request, const Operation& operation) {
   entry.operation = operation;
   entry.local_index = local_index_;
   entry.input = input;
+  entry.entered = now;
+  // Whoever writes the program's output is late for the last barrier, which delays no work.
+  entry.stride = call.kind == Kind::kFree ? Duration(0) : now - std::exchange(last_entered_, now);
   entry.ready_pieces.store(staged ? 0 : operation.piece_count(), std::memory_order_relaxed);
   entry.seq.store(seq);
   last_posted_ = seq;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/clock.hpp"
 #include "runtime/group.hpp"
 #include "runtime/process.hpp"
 #include "runtime/request.hpp"
@@ -14,7 +15,7 @@ class Poster {
   Seq last_posted() const { return last_posted_; }
   // Whether the next operation's slot is free. If not, the bell rings when it may be.
   bool slot_free();
-  Posted post(Request& request, const protocol::Operation& operation);
+  Posted post(Request& request, const protocol::Operation& operation, Time now);
 
  private:
   void open(Seq seq, const protocol::Operation& operation);
@@ -28,6 +29,7 @@ class Poster {
   node::CommMemory& memory_;
   uint32_t local_index_;
   Seq last_posted_ = 0;
+  Time last_entered_ = monotonic_now();
   Seq completed_by_all_ = 0;                  // As last seen.
   std::unique_ptr<node::BlockPool> staging_;  // Both are made when first needed.
   std::unique_ptr<node::BlockPool> halo_staging_;

@@ -64,6 +64,7 @@ Process::Process(const lc_config& config)
   heap_ = std::make_unique<node::Heap>(*self);
   paths_ = std::make_unique<node::PathLog>(settings_.paths_dir, roster_.self);
   if (!settings_.trace_dir.empty()) trace_ = std::make_unique<Trace>(settings_.trace_dir, roster_);
+  summary_ = std::make_unique<status::Summary>(settings_.summary && roster_.self == 0);
   engine_ = std::make_unique<Engine>(
       Engine::Surroundings{settings_, tuning_, roster_, crowding_, *self, *watchdog_, *paths_},
       std::move(transport));

@@ -6,6 +6,7 @@
 #include "protocol/planner.hpp"
 #include "runtime/engine.hpp"
 #include "runtime/trace.hpp"
+#include "status/summary.hpp"
 
 namespace lc::runtime {
 
@@ -23,6 +24,7 @@ class Process {
   node::PathLog& paths() { return *paths_; }
   Trace* trace() { return trace_.get(); }  // Null unless it was asked for.
   Watchdog& watchdog() { return *watchdog_; }
+  status::Summary& summary() { return *summary_; }
   Engine& engine() { return *engine_; }
 
   // The file that holds the memory of the job's first communicator.
@@ -48,6 +50,7 @@ class Process {
   std::map<JobRank, std::shared_ptr<node::Neighbour>> neighbours_;
   std::unique_ptr<node::Heap> heap_;
   std::unique_ptr<node::PathLog> paths_;
+  std::unique_ptr<status::Summary> summary_;
   std::unique_ptr<Trace> trace_;
   std::unique_ptr<net::DatagramSocket> control_socket_;
   std::unique_ptr<Watchdog> watchdog_;

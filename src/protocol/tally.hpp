@@ -1,0 +1,34 @@
+#pragma once
+
+// What the commits of a communicator have told one node, added up for `latecomer status`. Nothing
+// depends on it. It has one writer, and all-zero bytes are a valid new tally.
+
+#include "protocol/heavy_hitters.hpp"
+#include "protocol/observation.hpp"
+#include "protocol/selector.hpp"
+
+namespace lc::protocol {
+
+struct Tally {
+  // For the allreduces of one size class.
+  struct Choice {
+    uint64_t operations;
+    uint64_t bytes;  // Of the latest.
+    bool settled;
+    // The favourite, then the quickest of its rivals. Unused ones have no samples.
+    std::array<Selector::Trial, 6> trials;
+  };
+
+  // Times below `resolution` cannot be told from the network's own delays, and do not count.
+  void add(const Layout& layout, const Observation& seen, Duration resolution);
+  void note_choice(const Operation& operation, const Selector& selector);
+
+  Duration waited;  // From the first arrival to the last, over all operations.
+  Duration patience;
+  HeavyHitters late_ranks;
+  HeavyHitters late_nodes;
+  HeavyHitters queues;  // By node: its delay, whenever that was the longest.
+  std::array<Choice, kSizeClasses> choices;
+};
+
+}  // namespace lc::protocol

@@ -1,0 +1,48 @@
+#pragma once
+
+// What an outsider needs to make sense of a communicator's shared file: who the ranks are, and
+// where the interesting fields lie. The node's lowest rank writes it once, into a range of its own.
+
+#include <optional>
+#include <string>
+
+#include "node/comm_memory.hpp"
+
+namespace lc::status {
+
+struct Directory {
+  struct Head {
+    uint64_t job;  // The same for all of a job's communicators.
+    CommId comm;
+    Time created;
+    uint64_t job_ranks;
+  };
+  // Offsets in the file.
+  struct Places {
+    uint64_t ledger;
+    uint64_t tally;
+    uint64_t seats;
+    std::array<uint64_t, protocol::kWindow> entries;  // By slot.
+  };
+  struct Member {
+    JobRank job_rank;
+    NodeId node;
+  };
+  struct Local {
+    Rank rank;
+    int32_t pid;
+  };
+
+  Head head{};
+  Places places{};
+  std::vector<Member> members;     // By rank.
+  std::vector<Local> locals;       // By local index.
+  std::vector<std::string> hosts;  // By node.
+};
+
+// Works out the places itself. A failure is ignored: the job matters more than its status.
+void publish(const Directory& directory, node::CommMemory& memory);
+// Nothing if there is none, or if it is another version's.
+std::optional<Directory> read_directory(int fd, uint32_t generation);
+
+}  // namespace lc::status

@@ -1,0 +1,94 @@
+#include "status/json.hpp"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+namespace lc::status {
+
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+double seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
+
+template <typename Range, typename Convert>
+Json array_of(const Range& items, Convert convert) {
+  Json array = Json::array();
+  for (const auto& item : items) array.push_back(convert(item));
+  return array;
+}
+
+Json with_score(Json json, const protocol::Score& score) {
+  json.update({{"times", score.times},
+               {"total_s", seconds(score.total)},
+               {"worst_s", seconds(score.worst)}});
+  return json;
+}
+
+Json of_who(const Who& who) {
+  return {{"rank", who.rank},
+          {"job_rank", who.job_rank},
+          {"host", who.host},
+          {"pid", who.pid != 0 ? Json(who.pid) : Json()}};
+}
+
+Json of_rank(const RankScore& row) { return with_score(of_who(row.who), row.score); }
+
+Json of_host(const HostScore& row) {
+  return with_score({{"node", row.node}, {"host", row.host}}, row.score);
+}
+
+Json of_wait(const Wait& wait) {
+  return {{"call", wait.call},
+          {"so_far_s", seconds(wait.so_far)},
+          {"absent", array_of(wait.absent, of_who)},
+          {"sees_all_nodes", wait.sees_all_nodes}};
+}
+
+Json of_choice(const protocol::Tally::Choice& choice) {
+  Json trials = Json::array();
+  for (const protocol::Selector::Trial& trial : choice.trials) {
+    if (trial.samples == 0) break;
+    trials.push_back({{"chosen", trial.favourite},
+                      {"piece_bytes", trial.piece_bytes},
+                      {"row_nodes", trial.plan.row_nodes},
+                      {"median_s", seconds(trial.exposed)},
+                      {"samples", trial.samples}});
+  }
+  return {{"bytes", choice.bytes},
+          {"operations", choice.operations},
+          {"settled", choice.settled},
+          {"trials", trials}};
+}
+
+Json of_report(const Report& report) {
+  return {{"id", fmt::format("{:016x}", report.comm)},
+          {"ranks", report.ranks},
+          {"nodes", report.nodes},
+          {"age_s", seconds(report.age)},
+          {"operations", report.operations},
+          {"failed", report.failed},
+          {"waiting", report.wait ? of_wait(*report.wait) : Json()},
+          {"since_last_entry_s", seconds(report.since_last_entry)},
+          {"waited_s", seconds(report.waited)},
+          {"late_ranks", array_of(report.late_ranks, of_rank)},
+          {"late_hosts", array_of(report.late_hosts, of_host)},
+          {"queues", array_of(report.queues, of_host)},
+          {"patience_s", seconds(report.patience)},
+          {"plans", array_of(report.choices, of_choice)}};
+}
+
+Json of_job(const Job& job) {
+  return {{"pid", job.front().pid},
+          {"ranks", job.front().job_ranks},
+          {"communicators", array_of(job, of_report)}};
+}
+
+}  // namespace
+
+std::string to_json_text(const std::vector<Job>& jobs) {
+  return Json{{"jobs", array_of(jobs, of_job)}}.dump();
+}
+
+}  // namespace lc::status

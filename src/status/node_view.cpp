@@ -1,0 +1,54 @@
+#include "status/node_view.hpp"
+
+namespace lc::status {
+
+std::optional<NodeView> NodeView::open(std::shared_ptr<Fd> file, uint32_t generation) {
+  std::optional<Directory> directory = read_directory(file->get(), generation);
+  if (!directory) return std::nullopt;
+  return NodeView(std::move(file), std::move(*directory));
+}
+
+// What cannot be read stays zero, which is valid for everything in the file.
+template <typename T>
+std::vector<T> NodeView::copy(uint64_t offset, size_t count) const {
+  std::vector<T> items(count);
+  std::ignore = ::pread(file_->get(), items.data(), count * sizeof(T), static_cast<off_t>(offset));
+  return items;
+}
+
+NodeView::Progress NodeView::progress() const {
+  const auto ledger = copy<protocol::Ledger>(directory_.places.ledger);
+  return {ledger[0].committed(), ledger[0].frozen()};
+}
+
+protocol::Tally NodeView::tally() const {
+  return copy<protocol::Tally>(directory_.places.tally).front();
+}
+
+std::vector<node::LateCount> NodeView::late_counts() const {
+  std::vector<node::LateCount> counts;
+  for (const node::Seat& seat : copy<node::Seat>(directory_.places.seats, directory_.locals.size()))
+    counts.push_back(seat.late);
+  return counts;
+}
+
+NodeView::Attendance NodeView::attendance(Seq seq) const {
+  const std::vector<Directory::Local>& locals = directory_.locals;
+  Attendance attendance;
+  std::vector<bool> here(locals.size());
+  for (const node::Entry& entry :
+       copy<node::Entry>(directory_.places.entries[seq % protocol::kWindow], locals.size())) {
+    if (seq == 0 || entry.seq != seq || entry.local_index >= locals.size()) continue;
+    here[entry.local_index] = true;
+    if (entry.entered < attendance.first && entry.operation.well_formed())
+      attendance.call = entry.operation.call;
+    attendance.first = std::min(attendance.first, entry.entered);
+    attendance.last = std::max(attendance.last, entry.entered);
+  }
+  for (size_t index = 0; index < locals.size(); ++index) {
+    if (!here[index]) attendance.absent.push_back(locals[index]);
+  }
+  return attendance;
+}
+
+}  // namespace lc::status

@@ -1,0 +1,113 @@
+#include "status/report.hpp"
+
+namespace lc::status {
+
+namespace {
+
+using protocol::HeavyHitters;
+
+Who who_is(Rank rank, std::span<const NodeView> views) {
+  const Directory& directory = views.front().directory();
+  const Directory::Member& member = directory.members[rank];
+  Who who{rank, member.job_rank, directory.hosts[member.node]};
+  for (const NodeView& view : views) {
+    const auto& locals = view.directory().locals;
+    const auto local = std::ranges::find(locals, rank, &Directory::Local::rank);
+    if (local != locals.end()) who.pid = local->pid;
+  }
+  return who;
+}
+
+template <typename Scored>
+void put_largest_first(std::vector<Scored>& list) {
+  std::erase_if(list, [](const Scored& row) { return row.score.times == 0; });
+  std::ranges::sort(list, std::greater(), [](const Scored& row) { return row.score.total; });
+}
+
+std::vector<HostScore> by_host(const HeavyHitters& table, const Directory& directory) {
+  std::vector<HostScore> list;
+  for (const HeavyHitters::Row& row : table.rows()) {
+    if (row.key < directory.hosts.size())
+      list.push_back({static_cast<NodeId>(row.key), directory.hosts[row.key], row.score});
+  }
+  put_largest_first(list);
+  return list;
+}
+
+void add_tally(Report& report, std::span<const NodeView> views) {
+  const protocol::Tally tally = views.front().tally();
+  report.waited = tally.waited;
+  report.patience = tally.patience;
+  for (const HeavyHitters::Row& row : tally.late_ranks.rows()) {
+    if (row.key < report.ranks) report.late_ranks.push_back({who_is(row.key, views), row.score});
+  }
+  report.late_hosts = by_host(tally.late_nodes, views.front().directory());
+  report.queues = by_host(tally.queues, views.front().directory());
+  std::ranges::copy_if(tally.choices, std::back_inserter(report.choices),
+                       [](const auto& choice) { return choice.trials[0].samples > 0; });
+}
+
+void add_late_counts(Report& report, std::span<const NodeView> views) {
+  const std::vector<node::LateCount> counts = views.front().late_counts();
+  for (size_t index = 0; index < counts.size(); ++index) {
+    const Rank rank = views.front().directory().locals[index].rank;
+    report.waited += counts[index].waited;
+    report.late_ranks.push_back({who_is(rank, views), counts[index].cost});
+  }
+}
+
+std::optional<Wait> find_wait(std::span<const NodeView> views, Seq seq, Time now) {
+  Time first = kNever;
+  Wait wait{.sees_all_nodes = views.size() == views.front().directory().hosts.size()};
+  for (const NodeView& view : views) {
+    const NodeView::Attendance attendance = view.attendance(seq);
+    if (attendance.first < first) wait.call = describe(attendance.call);
+    first = std::min(first, attendance.first);
+    for (const Directory::Local& local : attendance.absent)
+      wait.absent.push_back(who_is(local.rank, views));
+  }
+  if (first == kNever) return std::nullopt;
+  wait.so_far = now - std::min(now, first);
+  std::ranges::sort(wait.absent, {}, &Who::rank);
+  return wait;
+}
+
+void add_present(Report& report, std::span<const NodeView> views, Time now) {
+  for (const NodeView& view : views) {
+    const NodeView::Progress progress = view.progress();
+    report.operations = std::max(report.operations, progress.committed);
+    report.failed |= progress.frozen;
+  }
+  report.wait = find_wait(views, report.operations + 1, now);
+  Time last_entry = views.front().directory().head.created;
+  for (const NodeView& view : views)
+    last_entry = std::max(last_entry, view.attendance(report.operations).last);
+  report.since_last_entry = now - std::min(now, last_entry);
+  // A job that has moved on meanwhile may have overwritten the entries, and is anything but idle.
+  if (views.front().progress().committed > report.operations + 1) {
+    report.wait.reset();
+    report.since_last_entry = {};
+  }
+}
+
+}  // namespace
+
+Report make_report(std::span<const NodeView> views, Time now) {
+  const Directory& directory = views.front().directory();
+  Report report{.job_ranks = directory.head.job_ranks,
+                .comm = directory.head.comm,
+                .ranks = static_cast<uint32_t>(directory.members.size()),
+                .nodes = static_cast<uint32_t>(directory.hosts.size()),
+                .pid = directory.locals.front().pid,
+                .age = now - directory.head.created};
+  add_present(report, views, now);
+  if (report.nodes == 1) {
+    add_late_counts(report, views);
+  } else {
+    add_tally(report, views);
+  }
+  put_largest_first(report.late_ranks);
+  return report;
+}
+
+}  // namespace lc::status

@@ -1,0 +1,61 @@
+#pragma once
+
+// The state of one communicator, in the terms in which the user is told of it.
+
+#include "status/node_view.hpp"
+
+namespace lc::status {
+
+struct Who {
+  Rank rank;
+  JobRank job_rank;
+  std::string host;
+  int pid = 0;  // Known only on this machine.
+};
+
+struct RankScore {
+  Who who;
+  protocol::Score score;
+};
+
+struct HostScore {
+  NodeId node;
+  std::string host;
+  protocol::Score score;
+};
+
+// The oldest operation that a rank on this machine has entered, and that has not ended.
+struct Wait {
+  std::string call;
+  Duration so_far;
+  std::vector<Who> absent;
+  bool sees_all_nodes;
+};
+
+struct Report {
+  uint64_t job_ranks;
+  CommId comm;
+  uint32_t ranks;
+  uint32_t nodes;
+  int pid;  // Of the lowest rank on this machine.
+  Duration age;
+  Seq operations;
+  bool failed;
+
+  std::optional<Wait> wait;
+  Duration since_last_entry;
+
+  // Each list has the largest total first.
+  Duration waited;
+  std::vector<RankScore> late_ranks;
+  std::vector<HostScore> late_hosts;
+  std::vector<HostScore> queues;
+
+  Duration patience;
+  std::vector<protocol::Tally::Choice> choices;
+};
+
+// `views` are of one communicator. There are several if the machine has been split into nodes.
+Report make_report(std::span<const NodeView> views, Time now);
+
+}  // namespace lc::status

@@ -1,0 +1,23 @@
+#include "status/summary.hpp"
+
+#include <cstdio>
+
+#include "base/clock.hpp"
+#include "status/text.hpp"
+
+namespace lc::status {
+
+Summary::~Summary() {
+  if (!reports_.empty()) std::fputs(to_text(std::move(reports_), Occasion::kExit).c_str(), stderr);
+}
+
+void Summary::add(const node::CommMemory::Place& place) {
+  if (!wanted_) return;
+  const std::optional<NodeView> view = NodeView::open(place.file, place.generation);
+  if (!view) return;
+  const std::lock_guard lock(mutex_);
+  reports_.push_back(make_report({&*view, 1}, monotonic_now()));
+  keep_busiest(reports_);
+}
+
+}  // namespace lc::status

@@ -1,0 +1,130 @@
+"""`latecomer status` and LATECOMER_SUMMARY, on real jobs with planted lateness."""
+
+import json
+import os
+import re
+import subprocess
+import time
+import unittest
+from unittest import mock
+
+from programs import BIN, LATECOMER, ProgramTest, run, run_job
+
+LAGGARD = BIN.parent / "tests" / "laggard"
+STEPS = 6
+LATE_S = 0.5
+LATENESS = ("--steps", STEPS, "--late-ms", int(1000 * LATE_S), "--late")
+
+
+class StatusTest(ProgramTest):
+    def hold(self, ranks, nodes, held, *options, working=None):
+        """Starts a job, and returns once the `held` ranks are keeping out of its last allreduce."""
+        release = self.scratch / "release"
+        argv = [LATECOMER, "run", "-n", ranks, "--emulate-nodes", nodes, "--", LAGGARD, *options,
+                "--held", *held, "--until", release]
+        job = self.enterContext(subprocess.Popen(list(map(str, argv)), stdout=subprocess.PIPE,
+                                                 stdin=subprocess.DEVNULL, text=True))
+        # Being looked at must not have harmed it.
+        self.addCleanup(lambda: self.assertEqual(job.wait(120), 0))
+        self.addCleanup(release.touch)
+        lines = [job.stdout.readline().split()[-2:] for _ in range(working or ranks)]
+        job.pids = {int(rank): int(pid) for rank, pid in lines}
+        return job
+
+    def communicators(self, pid):
+        (job,) = self.summary_of(run(LATECOMER, "status", pid, "--json"))["jobs"]
+        return job["communicators"]
+
+    def when_waiting_for(self, job, ranks, size):
+        """The report of the communicator of `size` ranks, once it names just `ranks`."""
+        limit = time.monotonic() + 60
+        while True:
+            (report,) = [some for some in self.communicators(job.pid) if some["ranks"] == size]
+            absent = [who["rank"] for who in (report["waiting"] or {}).get("absent", [])]
+            if absent == ranks or time.monotonic() > limit:
+                self.assertEqual(absent, ranks)
+                return report
+            time.sleep(0.05)
+
+    def assert_costs_planted_time(self, row, report):
+        # A busy machine delays the other ranks too, so the lower bound is loose. The upper one is
+        # exact, and counting each of a step's three collectives would break it.
+        self.assertGreater(row["total_s"], STEPS * LATE_S / 2)
+        self.assertLessEqual(row["total_s"], report["waited_s"])
+        self.assertLess(report["waited_s"], report["age_s"])
+
+
+class Lateness(StatusTest):
+    def late_rank_is_named(self, nodes):
+        report = self.when_waiting_for(self.hold(6, nodes, [0], *LATENESS, 3), [0], 6)
+        self.assertEqual(report["late_ranks"][0]["rank"], 3)
+        self.assertGreaterEqual(report["late_ranks"][0]["times"], STEPS)
+        self.assert_costs_planted_time(report["late_ranks"][0], report)
+        return report
+
+    def test_on_one_node(self):
+        self.assertEqual(self.late_rank_is_named(1)["late_hosts"], [])
+
+    def test_on_several_nodes(self):
+        report = self.late_rank_is_named(3)
+        self.assertEqual(report["late_hosts"][0]["node"], 1)
+        (plan,) = report["plans"]
+        self.assertEqual(plan["bytes"], 160_000)
+        self.assertTrue(plan["trials"][0]["chosen"])
+
+    def test_a_slow_host_is_blamed_rather_than_its_ranks(self):
+        report = self.when_waiting_for(self.hold(6, 3, [0], *LATENESS, 4, 5), [0], 6)
+        host = report["late_hosts"][0]
+        self.assertEqual(host["node"], 2)
+        self.assert_costs_planted_time(host, report)
+        ranks_s = sum(row["total_s"] for row in report["late_ranks"] if row["rank"] >= 4)
+        self.assertLess(ranks_s, host["total_s"] / 2)
+
+
+class Stuck(StatusTest):
+    def test_the_call_and_the_absent_ranks_are_named(self):
+        job = self.hold(6, 3, [1, 4])
+        waiting = self.when_waiting_for(job, [1, 4], 6)["waiting"]
+        self.assertEqual(waiting["call"], "allreduce(1 x float64, sum)")
+        self.assertEqual([who["pid"] for who in waiting["absent"]], [job.pids[1], job.pids[4]])
+        self.assertRegex(self.output_of(run(LATECOMER, "status", job.pid)),
+                         rf"waiting for 2 ranks\n +rank 1 on \S+, pid {job.pids[1]}\n")
+
+    def test_a_job_that_computes_waits_for_nobody(self):
+        (report,) = self.communicators(self.hold(2, 1, [0, 1], "--steps", 4).pid)
+        self.assertIsNone(report["waiting"])
+        self.assertEqual(report["operations"], 1 + 3 * 4)
+
+    def test_a_shrunk_communicator_replaces_the_failed_one(self):
+        job = self.hold(4, 1, [2], "--lose-last", working=3)
+        self.assertFalse(self.when_waiting_for(job, [2], 3)["failed"])
+        self.assertEqual(sorted(some["ranks"] for some in self.communicators(job.pid)), [3, 4])
+
+
+class Finding(StatusTest):
+    def test_jobs_are_found_and_told_apart(self):
+        small, large = self.hold(2, 1, [0]), self.hold(3, 3, [0])
+        found = {job["pid"]: job["ranks"]
+                 for job in self.summary_of(run(LATECOMER, "status", "--json"))["jobs"]}
+        self.assertEqual(found[small.pids[0]], 2)
+        self.assertEqual([found[pid] for pid in large.pids.values() if pid in found], [3])
+        self.assertEqual(self.communicators(small.pids[1])[0]["ranks"], 2)
+
+    def test_a_process_that_is_in_no_job(self):
+        finished = run(LATECOMER, "status", os.getpid())
+        self.assertEqual(finished.returncode, 1)
+        self.assertIn("found no job", finished.stderr)
+
+
+class Summary(StatusTest):
+    def test_is_printed_once_and_only_on_request(self):
+        self.assertEqual(run_job(4, 2, LAGGARD).stderr, "")
+        with mock.patch.dict(os.environ, LATECOMER_SUMMARY="1"):
+            finished = run_job(4, 2, LAGGARD, *LATENESS, 3)
+        self.output_of(finished)
+        self.assertEqual(finished.stderr.count("summary of a job of 4 ranks"), 1)
+        self.assertEqual(re.search(r"all other ranks.*\n +rank (\d)", finished.stderr)[1], "3")
+
+
+if __name__ == "__main__":
+    unittest.main()
