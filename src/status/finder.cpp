@@ -31,6 +31,13 @@ std::vector<fs::path> list(const fs::path& folder) {
   return paths;
 }
 
+// A reader like this one holds the same files, but not for writing.
+bool is_a_ranks_file(const fs::path& link) {
+  std::error_code gone;
+  return fs::read_symlink(link, gone).native().starts_with(kLinkPrefix) &&
+         (fs::symlink_status(link, gone).permissions() & fs::perms::owner_write) != fs::perms::none;
+}
+
 // A communicator that has been shrunk lives on in the next generation of its file.
 std::optional<NodeView> latest_view(const std::shared_ptr<Fd>& file) {
   std::optional<NodeView> latest;
@@ -49,8 +56,7 @@ class Finder {
 
   void search(pid_t pid) {
     for (const fs::path& link : list(fmt::format("/proc/{}/fd", pid))) {
-      std::error_code gone;
-      if (!fs::read_symlink(link, gone).native().starts_with(kLinkPrefix)) continue;
+      if (!is_a_ranks_file(link)) continue;
       auto file = std::make_shared<Fd>(::open(link.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
       struct stat facts {};
       if (!*file || ::fstat(file->get(), &facts) != 0) continue;
