@@ -84,8 +84,12 @@ struct Commit {
 struct Probe {};
 
 // See roll_call.hpp. The value of an Absent is a list of ranks.
-struct Overdue {};
-struct Absent {};
+struct Overdue {
+  uint32_t round;
+};
+struct Absent {
+  uint32_t round;
+};
 
 struct Message {
   using Topic = std::variant<Present, Ahead, Contribution, Result, HaloBlock, HaloWanted, Report,

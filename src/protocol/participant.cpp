@@ -56,7 +56,7 @@ Participant::Participant(const Layout& layout, NodeId self, Ledger& ledger, Host
       patience_(options.patience),
       selector_(layout, options.tuning),
       agreement_(layout, self, ledger, host, patience_),
-      roll_call_(layout, self, host) {}
+      roll_call_(layout, self, host, options.tally ? &options.tally->absentees : nullptr) {}
 
 bool Participant::Active::holds_result() const {
   return arrived && (!schedule || schedule->finished()) && (!halo || halo->finished());
@@ -72,6 +72,7 @@ void Participant::handle_entry(Time now, Seq seq, const Operation& operation) {
   Active& active =
       active_.emplace(seq, Active{Channel(layout_, self_, host_, seq, operation)}).first->second;
   if (options_.deadline > Duration::zero()) active.overdue = now + options_.deadline;
+  if (options_.tally) active.inquiry = now + kInquiryPeriod;
   if (is_scheduled(options_.algorithm, operation)) {
     active.schedule = make_schedule(options_.algorithm, active.channel);
   } else if (operation.call.kind == Kind::kHalo) {
@@ -199,7 +200,11 @@ void Participant::handle_timeout(Time now) {
     }
     if (active.overdue <= now) {
       active.overdue = kNever;
-      roll_call_.request(seq);
+      roll_call_.request(seq, 0);
+    }
+    if (active.inquiry <= now) {
+      active.inquiry = ledger_.frozen() ? kNever : now + kInquiryPeriod;
+      if (seq == ledger_.committed() + 1) roll_call_.request(seq, ++active.inquiries);
     }
   }
   advance(now);
@@ -208,7 +213,8 @@ void Participant::handle_timeout(Time now) {
 Time Participant::poll_timeout() const {
   Time earliest = agreement_.poll_timeout();
   for (const auto& [seq, active] : active_) {
-    earliest = std::min({earliest, active.grace, active.lull, active.stall, active.overdue});
+    earliest = std::min(
+        {earliest, active.grace, active.lull, active.stall, active.overdue, active.inquiry});
   }
   return earliest;
 }

@@ -74,6 +74,8 @@ class Participant {
     Time lull = kNever;
     Time stall = kNever;
     Time overdue = kNever;
+    Time inquiry = kNever;
+    uint32_t inquiries = 0;
     std::optional<std::pair<NodeId, Call>> dissenter;  // A node that is in a different operation.
 
     bool holds_result() const;

@@ -5,6 +5,7 @@
 
 #include "protocol/heavy_hitters.hpp"
 #include "protocol/observation.hpp"
+#include "protocol/roll_call.hpp"
 #include "protocol/selector.hpp"
 
 namespace lc::protocol {
@@ -29,6 +30,7 @@ struct Tally {
   HeavyHitters late_nodes;
   HeavyHitters queues;  // By node: its delay, whenever that was the longest.
   std::array<Choice, kSizeClasses> choices;
+  Absentees absentees;
 };
 
 }  // namespace lc::protocol

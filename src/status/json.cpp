@@ -43,7 +43,7 @@ Json of_wait(const Wait& wait) {
   return {{"call", wait.call},
           {"so_far_s", seconds(wait.so_far)},
           {"absent", array_of(wait.absent, of_who)},
-          {"sees_all_nodes", wait.sees_all_nodes}};
+          {"complete", wait.complete}};
 }
 
 Json of_choice(const protocol::Tally::Choice& choice) {

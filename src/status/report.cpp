@@ -56,9 +56,22 @@ void add_late_counts(Report& report, std::span<const NodeView> views) {
   }
 }
 
+// This machine's own ranks are seen as they are now, and the others as of the latest inquiry.
+void add_absent_elsewhere(Wait& wait, const protocol::Absentees& found,
+                          std::span<const NodeView> views) {
+  wait.complete |= found.count < found.ranks.size();
+  wait.so_far = std::max(wait.so_far, found.round * protocol::kInquiryPeriod);
+  for (const Rank rank :
+       std::span(found.ranks).first(std::min<size_t>(found.count, found.ranks.size()))) {
+    if (rank >= views.front().directory().members.size()) continue;
+    if (Who who = who_is(rank, views); who.pid == 0) wait.absent.push_back(std::move(who));
+  }
+}
+
 std::optional<Wait> find_wait(std::span<const NodeView> views, Seq seq, Time now) {
   Time first = kNever;
-  Wait wait{.sees_all_nodes = views.size() == views.front().directory().hosts.size()};
+  Wait wait{.call = "a collective on other machines",
+            .complete = views.size() == views.front().directory().hosts.size()};
   for (const NodeView& view : views) {
     const NodeView::Attendance attendance = view.attendance(seq);
     if (attendance.first < first) wait.call = describe(attendance.call);
@@ -66,8 +79,13 @@ std::optional<Wait> find_wait(std::span<const NodeView> views, Seq seq, Time now
     for (const Directory::Local& local : attendance.absent)
       wait.absent.push_back(who_is(local.rank, views));
   }
-  if (first == kNever) return std::nullopt;
   wait.so_far = now - std::min(now, first);
+  const protocol::Absentees found = views.front().tally().absentees;
+  if (found.seq == seq) {
+    add_absent_elsewhere(wait, found, views);
+  } else if (first == kNever) {
+    return std::nullopt;
+  }
   std::ranges::sort(wait.absent, {}, &Who::rank);
   return wait;
 }

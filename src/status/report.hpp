@@ -24,12 +24,12 @@ struct HostScore {
   protocol::Score score;
 };
 
-// The oldest operation that a rank on this machine has entered, and that has not ended.
+// The oldest operation that some rank has entered, and that has not ended.
 struct Wait {
   std::string call;
   Duration so_far;
   std::vector<Who> absent;
-  bool sees_all_nodes;
+  bool complete;  // No other rank is absent.
 };
 
 struct Report {

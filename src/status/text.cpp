@@ -41,10 +41,10 @@ std::string name(const HostScore& row) { return fmt::format("{} (node {})", row.
 std::string describe_wait(const Wait& wait) {
   std::string text = fmt::format("  Now: in {} for {}", wait.call, show(wait.so_far));
   if (wait.absent.empty()) {
-    return text + (wait.sees_all_nodes ? ", which every rank has entered\n"
-                                       : ", waiting for other machines\n");
+    return text +
+           (wait.complete ? ", which every rank has entered\n" : ", waiting for other machines\n");
   }
-  text += fmt::format(", waiting for {}{}\n", wait.sees_all_nodes ? "" : "at least ",
+  text += fmt::format(", waiting for {}{}\n", wait.complete ? "" : "at least ",
                       count_of(wait.absent.size(), "rank"));
   for (const Who& who : std::span(wait.absent).first(std::min(wait.absent.size(), 2 * kMostRows)))
     text += fmt::format("    {}{}\n", name(who), who.pid ? fmt::format(", pid {}", who.pid) : "");

@@ -4,5 +4,8 @@ lc_test(status SOURCES tally_test.cpp LINKS lc_protocol)
 
 add_executable(laggard laggard.cpp)
 target_link_libraries(laggard PRIVATE latecomer CLI11::CLI11 fmt::fmt)
-set_target_properties(laggard PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+add_executable(one_node_status one_node_status.cpp)
+target_link_libraries(one_node_status PRIVATE lc_status_tools)
+set_target_properties(laggard one_node_status
+                      PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 lc_program_tests(status status_test.py Lateness Stuck Finding Summary)

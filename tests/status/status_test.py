@@ -11,6 +11,7 @@ from unittest import mock
 from programs import BIN, LATECOMER, ProgramTest, run, run_job
 
 LAGGARD = BIN.parent / "tests" / "laggard"
+ONE_NODE = BIN.parent / "tests" / "one_node_status"
 STEPS = 6
 LATE_S = 0.5
 LATENESS = ("--steps", STEPS, "--late-ms", int(1000 * LATE_S), "--late")
@@ -31,15 +32,17 @@ class StatusTest(ProgramTest):
         job.pids = {int(rank): int(pid) for rank, pid in lines}
         return job
 
-    def communicators(self, pid):
-        (job,) = self.summary_of(run(LATECOMER, "status", pid, "--json"))["jobs"]
+    def communicators(self, pid, seen_by=None):
+        """With `seen_by`, as if that process's node were the only one on the machine."""
+        argv = (ONE_NODE, seen_by) if seen_by else (LATECOMER, "status", pid, "--json")
+        (job,) = self.summary_of(run(*argv))["jobs"]
         return job["communicators"]
 
-    def when_waiting_for(self, job, ranks, size):
+    def when_waiting_for(self, job, ranks, size, seen_by=None):
         """The report of the communicator of `size` ranks, once it names just `ranks`."""
         limit = time.monotonic() + 60
         while True:
-            (report,) = [some for some in self.communicators(job.pid) if some["ranks"] == size]
+            (report,) = [some for some in self.communicators(job.pid, seen_by) if some["ranks"] == size]
             absent = [who["rank"] for who in (report["waiting"] or {}).get("absent", [])]
             if absent == ranks or time.monotonic() > limit:
                 self.assertEqual(absent, ranks)
@@ -89,6 +92,13 @@ class Stuck(StatusTest):
         self.assertEqual([who["pid"] for who in waiting["absent"]], [job.pids[1], job.pids[4]])
         self.assertRegex(self.output_of(run(LATECOMER, "status", job.pid)),
                          rf"waiting for 2 ranks\n +rank 1 on \S+, pid {job.pids[1]}\n")
+
+    def test_every_node_learns_of_absent_ranks_on_other_machines(self):
+        job = self.hold(19, 19, [5, 18], "--steps", 1)
+        for rank in (0, 17, 18):  # The tree's root, a leaf two levels down, and an absent one.
+            waiting = self.when_waiting_for(job, [5, 18], 19, seen_by=job.pids[rank])["waiting"]
+            self.assertTrue(waiting["complete"])
+            self.assertIsNone(waiting["absent"][0]["pid"])
 
     def test_a_job_that_computes_waits_for_nobody(self):
         (report,) = self.communicators(self.hold(2, 1, [0, 1], "--steps", 4).pid)
