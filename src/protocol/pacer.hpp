@@ -33,6 +33,8 @@ class Pacer {
 
   // Whether anything waits, other than for a grant.
   bool has_parcels() const { return !outbox_.empty(); }
+  // In front of this node's link, for the latest payloads.
+  Duration queue_delay() const { return gauge_.queue_delay(); }
   uint64_t window_bytes(Time now) const { return grantor_.window_bytes(now); }
 
  private:

@@ -42,6 +42,7 @@ void Liaison::handle_message(Time now, JobRank from, Message message) {
   const auto sender = node_of_engine_.find(from);
   if (sender == node_of_engine_.end()) return;
   record("received_", sender->second, message);
+  if (message.payload) participant_.handle_queue_delay(services_.pacer.queue_delay());
   participant_.handle_message(now, sender->second, std::move(message));
 }
 

@@ -17,8 +17,8 @@ int main(int argc, char** argv) {
     if (!read_symlink(link, gone).native().starts_with("/memfd:latecomer-comm")) continue;
     const auto file = std::make_shared<lc::Fd>(::open(link.path().c_str(), O_RDONLY | O_CLOEXEC));
     if (const auto view = lc::status::NodeView::open(file, 0)) {
-      fmt::print("{}\n",
-                 lc::status::to_json_text({{lc::status::make_report({&*view, 1}, lc::monotonic_now())}}));
+      fmt::print("{}\n", lc::status::to_json_text(
+                             {{lc::status::make_report({&*view, 1}, lc::monotonic_now())}}));
       return EXIT_SUCCESS;
     }
   }
