@@ -30,12 +30,12 @@ Complaint halo_mismatch(HaloBlock block, std::optional<uint64_t> sent_bytes,
                   block.ordinal + 1, block.from, block.to, size(sent_bytes), size(expected_bytes))};
 }
 
-void HaloExchange::handle_rank(Rank rank, HaloLists lists) {
+void HaloExchange::handle_rank(Rank rank, const HaloLists& lists) {
   arrived_.insert(rank);
-  for (auto& [block, payload] : lists.sends) {
+  for (const auto& [block, payload] : lists.sends) {
     sent_.insert(block);
     balance_ += hash_of(block, size_of(payload));
-    channel_.send(channel_.layout().node_of(block.to), Urgency::kHalo, block, std::move(payload));
+    channel_.send(channel_.layout().node_of(block.to), Urgency::kHalo, block, payload);
   }
   for (const HaloLists::Receive& entry : lists.receives) {
     expected_.emplace(entry.block, entry);

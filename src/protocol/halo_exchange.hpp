@@ -41,7 +41,7 @@ class HaloExchange {
  public:
   explicit HaloExchange(Channel& channel) : channel_(channel) {}
 
-  void handle_rank(Rank rank, HaloLists lists);
+  void handle_rank(Rank rank, const HaloLists& lists);
   void handle_message(Message message);
   // The exchange has taken suspiciously long.
   void handle_stall();

@@ -84,8 +84,8 @@ void Participant::handle_entry(Time now, Seq seq, const Operation& operation) {
   }
 }
 
-void Participant::handle_halo(Time now, Seq seq, Rank rank, HaloLists lists) {
-  active_.at(seq).halo->handle_rank(rank, std::move(lists));
+void Participant::handle_halo(Time now, Seq seq, Rank rank, const HaloLists& lists) {
+  active_.at(seq).halo->handle_rank(rank, lists);
   advance(now);
 }
 

@@ -58,10 +58,6 @@ std::vector<Spec> checked_list(const Spec* specs, size_t count, const Group& gro
 
 }  // namespace
 
-void require(bool condition, const char* otherwise) {
-  if (!condition) throw Error(LC_ERR_ARGUMENT, otherwise);
-}
-
 void prepare(Request& request, const Group& group, const VectorArguments& arguments) {
   const Call& call = request.call = checked_call(group, arguments);
   request.in = static_cast<const std::byte*>(arguments.in);

@@ -2,6 +2,7 @@
 
 // Checks the user's arguments and turns them into requests. All throw LC_ERR_ARGUMENT.
 
+#include "base/error.hpp"
 #include "runtime/group.hpp"
 #include "runtime/request.hpp"
 
@@ -23,6 +24,8 @@ void prepare_shared(Request& request, const Group& group, const VectorArguments&
 void prepare_halo(Request& request, const Group& group, const lc_halo_send* sends,
                   size_t send_count, const lc_halo_receive* receives, size_t receive_count);
 
-void require(bool condition, const char* otherwise);
+inline void require(bool condition, const char* otherwise) {
+  if (!condition) throw Error(LC_ERR_ARGUMENT, otherwise);
+}
 
 }  // namespace lc::runtime

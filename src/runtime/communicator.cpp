@@ -148,7 +148,7 @@ void Communicator::work_until(Done done, bool may_spin) {
     return advanced || finished;
   };
   set_awake(true);
-  while (!finished) {
+  while (!finished) {  // NOLINT(bugprone-infinite-loop): step sets it.
     const Time now = monotonic_now();
     if (drives && process_->engine().take_turn(now)) spinner.note_progress();
     if (step(now)) continue;

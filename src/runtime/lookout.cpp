@@ -48,7 +48,7 @@ bool Lookout::poll_halo(Time now, Site& site, Watch& watch) {
     if (membership.is_local(item.peer)) continue;
     lists.receives.push_back({{item.peer, rank, item.ordinal}, item.bytes, index});
   }
-  participant_.handle_halo(now, watch.seq, rank, std::move(lists));
+  participant_.handle_halo(now, watch.seq, rank, lists);
   return true;
 }
 
