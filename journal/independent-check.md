@@ -1,0 +1,91 @@
+# The independent check
+
+A reviewer who had not seen the implementation listed the promises from the user's words and our
+documents, and tested them through the public API ([the list](../tests/faults/README.md)). The code
+was opened only to explain a failure already in hand. Everything ran on one 32-core virtual machine
+(AMD EPYC, AVX-512), which other work kept at a load of 20 to 250.
+
+**In short:** in about 5,000 faults there was no wrong result, no certain error beside a success, and
+no hang. **Thirty minutes without a false alarm on starved cores was not achieved.**
+
+## How, and why
+- **Terms are a rank's weight times an element's factor,** both of 26 bits. The exact sum is then one
+  integer product, so Python derives it for 8,192 ranks with none of our arithmetic, and plain
+  addition still gets it wrong.
+- **A ring of recent calls, each with a digest of all before it,** rather than a full log, which at
+  8,192 ranks would pass 50 MB in 70 steps. 512 ranks with a shrink wrote 4.2 KB each, and were
+  checked in 0.7 s. The price: order and timing are checked only on the calls still in the ring.
+- **Ranks signal themselves** microseconds after entering a start-up, split, shrink or shutdown.
+  Findings 2 and 3 showed only this way.
+- **The deadline counts from the first lasting fault,** as the user wrote it. `docs/guarantees.md`
+  lets a second fault restart it; no trial needed that.
+
+## Findings
+| | What | Fix |
+|---|---|---|
+| 1 | A shrunk communicator that failed before its first call gave `sequence` 0 | b7e59a0 |
+| 2 | A node paused on entering `lc_comm_shrink` missed the verdict, blamed an innocent rank, and could be `in_doubt` | f1f12f7: keep a verdict that comes early |
+| 3 | A failing `lc_comm_free` returned up to 2.65 s after the fault: it lingered after the error | f1f12f7 |
+| 4 | False alarms on starved cores | **Open**; two causes are fixed (below) |
+| 5 | Once, freeing a failed communicator took 2.001 s (80 MiB vectors, load 228); the engine drains for 0.5 s before the linger | e523b05 shortened the linger. The drain remains |
+
+Four trials also missed a limit, by up to 6.5 s, while the machine itself froze. In three, which ran
+at the same moment, there was memory pressure and the test's own code stood still for 7 to 9 s. In
+the fourth its `nft` command took 1.8 s. We blame the machine, but the checker excuses none of this:
+it only reports the longest stall beside a failure.
+
+Within the contract, but poor: when one node was cut from half of 48, successive verdicts blamed two
+healthy neighbours before that node.
+
+## A thousand faults
+`tests/faults/drive.py --seed 10001 --faults 1000`: 983 jobs of 1 to 48 nodes and 1,135 faults, run
+three times as the code changed. Times are from the fault, or the call's start if later, to the error
+on each rank that was not itself paused. [The last run, by scenario](../docs/results/faults-1000.jsonl).
+
+| Commit | Violations | Successes | Errors | p50 | p90 | p99 | Max | `in_doubt` | beside a success |
+|---|---|---|---|---|---|---|---|---|---|
+| c373aa0 | 2, the checker's own (below) | 19.8 M | 9,677 | 0.71 s | 1.09 s | 1.61 s | 1.67 s | 304 | 87 |
+| f59b53b | 1 (finding 5) | 18.6 M | 9,574 | 0.72 s | 1.09 s | 1.63 s | 1.75 s | 203 | 50 |
+| 33acb74 | none | 16.5 M | 9,517 | 0.72 s | 1.10 s | 1.62 s | 1.69 s | 185 | 48 |
+
+Counts are of ranks. Every rank in doubt lacked a quorum. Also clean: 115 faults under ASan with
+UBSan, and 42 under TSan.
+
+## Starved cores: not passed
+`tests/faults/soak.py`: 32 ranks to a core, each with a thread that spins, and bulk TCP on 100 Mbit/s
+links. We had no cores to ourselves, so the real crowding was worse. Every attempt, on two cores and
+as root unless stated ([raw](../docs/results/soak-attempts.jsonl), without the 42 s run):
+
+| Code | Planned | Outcome |
+|---|---|---|
+| as first written | 2 min, 42 s, 72 s | alarm at 12 s; none; alarm at about 20 s |
+| 183deee: fewer wake-ups | 4 min | alarm at about 75 s |
+| c373aa0: heartbeats in lanes, nice -20 | 30 min | alarm at 397 s |
+| 9505e4f (a) | 30 min | alarm at about 35 s |
+| 9505e4f, one core (b) | 30 min | did not get through start-up in its 10 s |
+| 9505e4f with the fix of 344a30f (a) | 30 min | **alarm at 1,288 s**; the job had 66% of its cores, links 85% full |
+| e523b05, one core, 4 nodes, 50 Mbit/s, no `CAP_SYS_NICE` (c) | 15 min | **none**; 93% of the core, links 97% full |
+
+(b) The cross traffic was given priority, because it had filled only half to two thirds of the links.
+It then takes about half a core from the ranks. (c) The job's session had a larger scheduler weight
+(autogroup nice -10), to keep other work off its cores. (a) Both.
+
+Sampling `/proc` showed two causes. First, the control thread of a node's lowest rank used half its
+fair share of the core, and waited in the run queue 55% of the time (see
+[the detector](failure-detector.md)). Second, **priority inversion**: it slept for over 0.57 s on a
+mutex, which the engine takes to report each stalled link. No priority helps there. Since 344a30f
+those reports pass through a lock-free mailbox; `watch`, `leave` and `raise` still take the mutex.
+
+The sampler saw nothing at the last alarm, so its cause is unknown. It came from within a node, as did
+two of the four earlier ones that name an accuser. There the kernel can be asked whether a silent
+process is stopped or only waiting, which is what we would try next. After two of these alarms,
+freeing the failed communicator took up to 3.5 s.
+
+## Where the test was wrong
+Each was replaced by one meant to be as strict. No limit or seed was changed.
+- The driver never told a job to stop if a rank had died just as `lc_init` returned elsewhere, and
+  called the survivors' steady progress a hang.
+- The checker took a rank to have given up on a quorum when it freed the communicator. The documents
+  mean when its error returns (183deee).
+- The check of mode 0600 caught a memfd between its creation and its `fchmod`, while it was still
+  empty. It now judges every one that has a size (92e491a).
