@@ -26,7 +26,7 @@ struct Commons {
   JobBoard jobs;
   BlockPool results;  // Openers take turns with these two.
   BlockPool partials;
-  alignas(kCacheLineBytes) protocol::Tally tally;  // The engine's.
+  protocol::Tally tally;  // The engine's.
 };
 
 // A single node has no engine to keep a tally, so each rank counts the times that it was last.

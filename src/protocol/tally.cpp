@@ -7,8 +7,11 @@ namespace {
 constexpr uint64_t kOperationsBetweenListings = 32;
 }  // namespace
 
-void Tally::add(const Layout& layout, const Observation& seen, Duration resolution) {
-  patience = resolution;
+void Tally::add(const Layout& layout, const Observation& seen, Duration round_trip) {
+  patience = round_trip;
+  const Duration queued = std::clamp(seen.queue.delay, Duration(0), Arrivals::kLongest);
+  // A report that stood in a queue makes its ranks look that much later.
+  const Duration resolution = round_trip + queued;
   const Arrivals arrivals = seen.arrivals.shifted(Duration(0));
   if (arrivals.rank < layout.rank_count() && arrivals.longest_wait() > resolution) {
     waited = std::min(waited, Duration::max() / 4) + arrivals.longest_wait();
@@ -16,8 +19,8 @@ void Tally::add(const Layout& layout, const Observation& seen, Duration resoluti
     if (arrivals.node_cost() > resolution)
       late_nodes.add(layout.node_of(arrivals.rank), arrivals.node_cost());
   }
-  if (seen.queue.node < layout.node_count() && seen.queue.delay > resolution)
-    queues.add(seen.queue.node, std::min(seen.queue.delay, Arrivals::kLongest));
+  if (seen.queue.node < layout.node_count() && queued > round_trip)
+    queues.add(seen.queue.node, queued);
 }
 
 void Tally::note_choice(const Operation& operation, const Selector& selector) {

@@ -20,8 +20,8 @@ struct Tally {
     std::array<Selector::Trial, 6> trials;
   };
 
-  // Times below `resolution` cannot be told from the network's own delays, and do not count.
-  void add(const Layout& layout, const Observation& seen, Duration resolution);
+  // Lateness that cannot be told from the network's own delays does not count.
+  void add(const Layout& layout, const Observation& seen, Duration round_trip);
   void note_choice(const Operation& operation, const Selector& selector);
 
   Duration waited;  // From the first arrival to the last, over all operations.

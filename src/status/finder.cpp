@@ -41,9 +41,11 @@ bool is_a_ranks_file(const fs::path& link) {
 // A communicator that has been shrunk lives on in the next generation of its file.
 std::optional<NodeView> latest_view(const std::shared_ptr<Fd>& file) {
   std::optional<NodeView> latest;
-  for (uint32_t generation = 0; auto view = NodeView::open(file, generation); ++generation)
+  for (uint32_t generation = 0;; ++generation) {
+    std::optional<NodeView> view = NodeView::open(file, generation);
+    if (!view) return latest;
     latest = std::move(view);
-  return latest;
+  }
 }
 
 class Finder {

@@ -66,6 +66,20 @@ TEST(Tally, KeepsTheLongestQueueAndIgnoresStrangers) {
   EXPECT_EQ(tally.queues.rows()[1].score.times, 0);
 }
 
+TEST(Tally, AQueueIsNotTakenForALateNode) {
+  const std::vector<uint32_t> nodes{0, 0, 1, 1};
+  Observer witness;
+  witness.add(0s, node_saw(1, 0us, 1us));
+  Observation delayed = node_saw(3, 0us, 1us);
+  delayed.queue = {3ms, 0};
+  witness.add(2ms, delayed);
+  Tally tally{};
+  tally.add(Layout(nodes), witness.at(2ms), 10us);
+
+  EXPECT_EQ(tally.late_nodes.rows()[0].score.times, 0);
+  EXPECT_EQ(tally.queues.rows()[0].score.total, 3ms);
+}
+
 TEST(HeavyHitters, FindTheCulpritsAmong65536RanksAndNeverOverstate) {
   std::mt19937_64 random(1);
   HeavyHitters table{};
