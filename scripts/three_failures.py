@@ -86,7 +86,18 @@ def bits(lab):
     return rows
 
 
-EXPERIMENTS = {"late rank": late_rank, "bits": bits}
+def pacing(lab):
+    """Bursts of other traffic hit links at random. What do the step and a bystander take?"""
+    folder = lab.workload("karsvik")
+    runs = {window: lab.start(folder, "--pacing", window, "--victim-us", 100, "--warmup", 2,
+                              "--piece-bytes", "32K", "--row-nodes", 32)
+            for window in ("off", "2M", "256K", "32K", "auto")}
+    columns = "mean_step_us", "p99_control_queue_us", "p99_victim_us"
+    return {window: {column: run.result()[column] for column in columns}
+            for window, run in runs.items()}
+
+
+EXPERIMENTS = {"late rank": late_rank, "bits": bits, "pacing": pacing}
 
 
 def print_table(question, rows):

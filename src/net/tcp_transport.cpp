@@ -19,6 +19,8 @@ constexpr uint64_t kWakeTag = uint64_t{1} << 40;
 constexpr uint64_t kExpressTag = kWakeTag + 1;
 constexpr uint64_t kConnectorTag = kWakeTag + 2;
 
+bool is_bulk(uint64_t tag) { return tag < kWakeTag && ChannelId::unpack(tag).lane == Lane::kBulk; }
+
 // Hundreds of small frames fit, and at most this much of a body is copied twice.
 constexpr size_t kScratchBytes = 16 * kKiB;
 
@@ -120,9 +122,13 @@ Transport::Activity TcpTransport::poll(Receiver& receiver, Duration timeout) {
 
   if (activity.progressed || !losses_to_report_.empty()) timeout = Duration::zero();
   if (has_timers()) timeout = std::min(timeout, next_tick_ - now);
-  for (const epoll_event& event : poller_.wait(timeout)) {
-    activity.woken |= event.data.u64 == kWakeTag;
-    activity.progressed |= handle(event, receiver);
+  const std::span<const epoll_event> events = poller_.wait(timeout);
+  for (const bool bulk : {false, true}) {
+    for (const epoll_event& event : events) {
+      if (is_bulk(event.data.u64) != bulk) continue;
+      activity.woken |= event.data.u64 == kWakeTag;
+      activity.progressed |= handle(event, receiver);
+    }
   }
   report_losses(receiver);
   return activity;

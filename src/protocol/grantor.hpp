@@ -2,11 +2,13 @@
 
 // The receiving half of pacing: decides who may send to this node.
 //
-// While the link's queue is short, nobody needs leave. When it passes the *target* with other
-// people's traffic, or several targets without, the recent senders are given a *lease*, during
-// which they ask before each payload. Asks are granted, the most urgent first, as far as they fit
-// the *window*, which grows and shrinks to hold the queue below the target. When the queue is short
-// and nobody waits, leases are left to run out.
+// Normally nobody needs leave. A queue that holds only this node's own payloads delays none of
+// them, as the link is working for them. But when other people's traffic makes payloads wait, the
+// recent senders are given a *lease*, during which they ask before they send. Asks are granted, the
+// most urgent first, as far as they fit the *window*, which grows and shrinks to keep the link busy
+// and its queue short. When nobody waits any more, the leases end.
+//
+// All times are multiples of the *turnaround*: about what it takes from a grant to its payload.
 //
 // Every ask is answered. A grant that is not used in time leaves the window, and the other asks of
 // that peer are granted outside it: a peer that is dead, paused or has dropped its payloads costs
@@ -25,7 +27,7 @@ class Grantor {
   Grantor(Pacing pacing, const QueueGauge& gauge, Outbox& outbox)
       : pacing_(pacing), gauge_(gauge), outbox_(outbox), window_bytes_(pacing.window_bytes) {}
 
-  void handle_ask(Time now, JobRank from, Urgency urgency, uint64_t bytes);
+  void handle_ask(Time now, JobRank from, const Stamp& ask);
   // After the gauge has seen it.
   void handle_payload(Time now, JobRank from, uint64_t bytes, bool granted);
   void handle_timeout(Time now);
@@ -38,7 +40,8 @@ class Grantor {
   struct Ask {
     JobRank from;
     Urgency urgency;
-    uint64_t bytes;
+    uint64_t bytes;  // Of each.
+    uint16_t payloads;
   };
   struct Grant {
     JobRank to;
@@ -46,12 +49,12 @@ class Grantor {
     Time expiry;
   };
 
-  Duration target() const;
+  Duration turnaround() const;
   bool congested() const;
   void steer(uint64_t bytes);
   void lease_to_recent_senders(Time now);
   void grant_what_fits(Time now);
-  void send_grant(Time now, JobRank to, uint32_t payloads);
+  void send_grant(Time now, JobRank to, uint16_t payloads);
 
   Pacing pacing_;
   const QueueGauge& gauge_;

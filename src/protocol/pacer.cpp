@@ -26,7 +26,7 @@ std::optional<Parcel> Pacer::poll(Time now, uint64_t backlog_bytes) {
     Stamp& stamp = parcel->stamp;
     stamp.sent = now;
     stamp.least_lag = gauge_.least_lag(parcel->to);
-    if (stamp.has_message()) stamp.amount = saturated(backlog_bytes);
+    if (stamp.has_message()) stamp.bytes = saturated(backlog_bytes);
     return parcel;
   }
   limit_.handle_idle();
@@ -46,21 +46,32 @@ bool Pacer::needs_grant(Time now, const Parcel& parcel) const {
   return gate != gates_.end() && (now < gate->second.lease_end || !gate->second.held.empty());
 }
 
+// While an ask is open, later payloads wait to share one, unless they are more urgent.
 void Pacer::hold(Parcel parcel) {
-  outbox_.push({.to = parcel.to,
+  Gate& gate = gates_[parcel.to];
+  const auto place = std::ranges::upper_bound(gate.held, parcel.urgency, {}, &Parcel::urgency);
+  const bool first = place == gate.held.begin();
+  gate.held.insert(place, std::move(parcel));
+  if (first) ask_for_the_rest(gate);
+}
+
+void Pacer::ask_for_the_rest(Gate& gate) {
+  if (gate.held.size() <= gate.asked) return;
+  const Parcel& first = gate.held.front();
+  const uint16_t payloads = std::min<size_t>(gate.held.size() - gate.asked, UINT16_MAX);
+  gate.asked += payloads;
+  outbox_.push({.to = first.to,
                 .urgency = Urgency::kControl,
-                .stamp = {.amount = saturated(parcel.message.payload->bytes),
+                .stamp = {.bytes = saturated(first.message.payload->bytes),
+                          .payloads = payloads,
                           .kind = Stamp::Kind::kAsk,
-                          .urgency = parcel.urgency}});
-  std::vector<Parcel>& held = gates_[parcel.to].held;
-  const auto place = std::ranges::upper_bound(held, parcel.urgency, {}, &Parcel::urgency);
-  held.insert(place, std::move(parcel));
+                          .urgency = first.urgency}});
 }
 
 void Pacer::handle_arrival(Time now, JobRank from, const Stamp& stamp, uint64_t payload_bytes) {
   gauge_.observe(now, from, stamp, payload_bytes);
   if (stamp.kind == Stamp::Kind::kAsk) {
-    grantor_.handle_ask(now, from, stamp.urgency, stamp.amount);
+    grantor_.handle_ask(now, from, stamp);
   } else if (stamp.kind == Stamp::Kind::kGrant) {
     handle_grant(now, from, stamp);
   } else if (payload_bytes > 0) {
@@ -71,12 +82,14 @@ void Pacer::handle_arrival(Time now, JobRank from, const Stamp& stamp, uint64_t 
 void Pacer::handle_grant(Time now, JobRank from, const Stamp& grant) {
   Gate& gate = gates_[from];
   gate.lease_end = now + std::clamp(grant.lease, Duration::zero(), kLongestLease);
-  const auto end = gate.held.begin() + std::min<ptrdiff_t>(grant.amount, std::ssize(gate.held));
+  const auto end = gate.held.begin() + std::min<ptrdiff_t>(grant.payloads, std::ssize(gate.held));
   for (Parcel& parcel : std::span(gate.held.begin(), end) | std::views::reverse) {
     parcel.stamp.kind = Stamp::Kind::kGrantedMessage;
     outbox_.push_front(std::move(parcel));
   }
   gate.held.erase(gate.held.begin(), end);
+  gate.asked -= std::min<size_t>(gate.asked, grant.payloads);
+  if (gate.held.size() >= 2 * gate.asked) ask_for_the_rest(gate);
 }
 
 void Pacer::cancel(CommId comm) {

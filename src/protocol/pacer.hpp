@@ -28,6 +28,8 @@ class Pacer {
   Time poll_timeout() const { return std::min(limit_.poll_timeout(), grantor_.poll_timeout()); }
   // For everything that arrives, even if its communicator is gone.
   void handle_arrival(Time now, JobRank from, const Stamp& stamp, uint64_t payload_bytes);
+  // Whatever had reached the node by `time` has been passed to handle_arrival.
+  void handle_caught_up(Time time) { gauge_.handle_caught_up(time); }
   // Drops the payloads that a communicator still has waiting.
   void cancel(CommId comm);
 
@@ -41,12 +43,14 @@ class Pacer {
   // A receiver that has wanted to be asked.
   struct Gate {
     Time lease_end{0};
-    std::vector<Parcel> held;  // The most urgent first. Each has been asked for.
+    std::vector<Parcel> held;  // The most urgent first.
+    size_t asked = 0;          // And not granted yet. Never 0 while any are held.
   };
 
   bool link_has_room(Time now, uint64_t backlog_bytes);
   bool needs_grant(Time now, const Parcel& parcel) const;
   void hold(Parcel parcel);
+  void ask_for_the_rest(Gate& gate);
   void handle_grant(Time now, JobRank from, const Stamp& grant);
 
   Pacing pacing_;

@@ -28,8 +28,8 @@ struct Stamp {
   enum class Kind : uint8_t {
     kMessage,
     kGrantedMessage,
-    kAsk,    // The sender holds one more payload, of `amount` bytes, until it is granted.
-    kGrant,  // For `amount` payloads, which may be none.
+    kAsk,    // The sender holds further payloads until they are granted.
+    kGrant,  // May be for no payloads, just to give a lease.
   };
   static constexpr Duration kUnknown = Duration::max();
 
@@ -37,11 +37,11 @@ struct Stamp {
   // The least by which a stamp going the other way has been behind the sender's clock.
   Duration least_lag = kUnknown;
   Duration lease{0};  // Of a grant: for this long, further payloads must be asked for.
-  // For a message, the bytes that were ahead of it on the sender's own link.
-  uint32_t amount = 0;
+  // Of an ask, the size of a payload. Of a message, what was ahead of it on the sender's own link.
+  uint32_t bytes = 0;
+  uint16_t payloads = 0;  // Asked for, or granted.
   Kind kind = Kind::kMessage;
   Urgency urgency = Urgency::kControl;  // Of what is asked for.
-  uint16_t padding = 0;
 
   bool has_message() const { return kind == Kind::kMessage || kind == Kind::kGrantedMessage; }
 };

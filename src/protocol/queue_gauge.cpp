@@ -27,16 +27,16 @@ Duration bounded(Duration time) {
 void QueueGauge::observe(Time now, JobRank from, const Stamp& stamp, uint64_t payload_bytes) {
   const Duration excess = excess_lag(now, from, stamp);
   if (payload_bytes == 0) return;
-  const Duration waited = std::max(Duration::zero(), excess - time_for(stamp.amount));
+  const Duration waited = std::max(Duration::zero(), excess - time_for(stamp.bytes));
   const Meanwhile meanwhile = arrivals_since(now - waited, now);
-  const Duration queued =
-      waited - (meanwhile.longest_silence > waited / 2 ? meanwhile.longest_silence
-                                                       : time_for(payload_bytes));
+  const Duration stall =
+      meanwhile.longest_silence > waited / 2 ? meanwhile.longest_silence : Duration::zero();
+  const Duration queued = waited - std::max({time_for(payload_bytes), stall, now - caught_up_});
   delays_[payloads_ % kSamples] = queued;
   foreign_delays_[payloads_ % kSamples] = queued - time_for(meanwhile.bytes);
   arrivals_[payloads_ % arrivals_.size()] = {now, payload_bytes};
   payload_bytes_ = smoothed(payload_bytes_, payload_bytes);
-  backlog_bytes_ = smoothed(backlog_bytes_, stamp.amount);
+  backlog_bytes_ = smoothed(backlog_bytes_, stamp.bytes);
   measure_rate(now, payload_bytes);
 }
 

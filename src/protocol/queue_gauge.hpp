@@ -5,9 +5,9 @@
 //
 // A stamp's *lag* is how far it is behind this node's clock: the way here, plus an unknown offset.
 // The excess over the least lag from that peer is time spent waiting, and the least lags of the two
-// directions add up to the round trip. Two kinds of waiting are not this link's queue, and are left
-// out: behind the sender's own backlog, and through a silence. (A queue delivers steadily. A thread
-// that was not running gets nothing, and then everything at once.)
+// directions add up to the round trip. Three kinds of waiting are not this link's queue, and are
+// left out: behind the sender's own backlog, for this node's driver to read, and through a long
+// silence. (A queue delivers steadily. After a machine has stalled, everything comes at once.)
 
 #include <algorithm>
 #include <array>
@@ -20,6 +20,7 @@ namespace lc::protocol {
 class QueueGauge {
  public:
   void observe(Time now, JobRank from, const Stamp& stamp, uint64_t payload_bytes);
+  void handle_caught_up(Time time) { caught_up_ = time; }
   Duration least_lag(JobRank peer) const;
 
   // The least of the latest few payloads, so that one slow sender does not count.
@@ -58,6 +59,7 @@ class QueueGauge {
   void measure_rate(Time now, uint64_t bytes);
 
   std::unordered_map<JobRank, Path> paths_;
+  Time caught_up_{0};
   Duration round_trip_{0};
   std::array<Duration, kSamples> delays_{};
   std::array<Duration, kSamples> foreign_delays_{};

@@ -168,7 +168,9 @@ bool Engine::serve(Time now) {
 bool Engine::exchange(Duration timeout) {
   bool progressed = false;
   do {
+    const Time start = monotonic_now();
     const net::Transport::Activity activity = transport_->poll(*this, std::exchange(timeout, 0ns));
+    pacer_.handle_caught_up(start);
     if (activity.woken) around_.self.drain_doorbell();
     progressed |= activity.progressed;
   } while (progressed && send_parcels());

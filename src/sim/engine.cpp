@@ -72,9 +72,14 @@ void Engine::complain(protocol::Complaint complaint) {
 
 // ---- News ----
 
+void Engine::deliver(const Transfer& transfer) {
+  if (can_act() && !any_arrived()) pacer_.handle_caught_up(world_.now());
+  (transfer.bulk ? arrived_bulk_ : arrived_control_).push(transfer);
+}
+
 void Engine::catch_up() {
   const auto is_due = [&] { return std::min(timeout_, victim_timeout()) <= world_.now(); };
-  if (!can_act() || (notices_.empty() && arrived_.empty() && !is_due())) return;
+  if (!can_act() || (notices_.empty() && !any_arrived() && !is_due())) return;
   if (const Duration wake = node_.cores.wake_time(idle_since_); wake > Duration::zero()) {
     busy_ = true;
     world_.events.schedule<&Engine::on_free>(node_.id, this, 0,
@@ -86,7 +91,7 @@ void Engine::catch_up() {
     std::visit([this](auto news) { handle(std::move(news)); }, notices_.pop());
   }
   // A message that is waiting may be the one whose absence the timer is about.
-  if (timeout_ <= world_.now() && arrived_.empty()) participant().handle_timeout(world_.now());
+  if (timeout_ <= world_.now() && !any_arrived()) participant().handle_timeout(world_.now());
   if (victim_timeout() <= world_.now()) victim_->handle_timeout();
 }
 
@@ -138,7 +143,9 @@ void Engine::send_ahead() {
 
 void Engine::proceed() {
   if (can_act()) send_ahead();
-  if (!can_act() || start_sending() || start_receiving()) return;
+  if (!can_act() || start_sending()) return;
+  if (start_receiving(arrived_control_) || start_receiving(arrived_bulk_)) return;
+  pacer_.handle_caught_up(world_.now());
   // A sum keeps the engine from the link, so it leaves them to any rank that can take them.
   if (!node_.crew.any_awake()) {
     if (auto work = node_.workbench.claim_due()) return start_work(std::move(*work));
@@ -198,9 +205,9 @@ void Engine::on_posted(uint32_t /*unused*/) {
   node_.settle();
 }
 
-bool Engine::start_receiving() {
-  if (arrived_.empty()) return false;
-  transfer_ = arrived_.pop();
+bool Engine::start_receiving(Fifo<Transfer>& arrived) {
+  if (arrived.empty()) return false;
+  transfer_ = arrived.pop();
   node_.cores.use_memory(transfer_.bytes);
   // Likewise: while it had nothing else to do, it has read what had come of the message.
   const Time reading_since = std::max(worked_until_, transfer_.head_arrived);

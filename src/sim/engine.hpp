@@ -46,7 +46,7 @@ class Engine final : protocol::Host {
 
   // These two only queue.
   void notify(Notice notice) { notices_.push(std::move(notice)); }
-  void deliver(const Transfer& transfer) { arrived_.push(transfer); }
+  void deliver(const Transfer& transfer);
 
   // Unless the engine is busy: tells the participant the news.
   void catch_up();
@@ -84,9 +84,10 @@ class Engine final : protocol::Host {
 
   bool can_act() const { return !busy_ && world_.now() >= suspended_until_; }
   void send_ahead();
+  bool any_arrived() const { return !arrived_control_.empty() || !arrived_bulk_.empty(); }
   Time victim_timeout() const { return victim_ ? victim_->poll_timeout() : kNever; }
   bool start_sending();
-  bool start_receiving();
+  bool start_receiving(Fifo<Transfer>& arrived);
   void start_work(Work work);
   template <auto Then>
   void occupy(Stage stage, Effort effort);
@@ -115,7 +116,8 @@ class Engine final : protocol::Host {
   Fifo<std::pair<Seq, uint64_t>> in_card_;  // Each payload's operation and bytes.
   uint64_t backlog_bytes_ = 0;
   Fifo<Notice> notices_;
-  Fifo<Transfer> arrived_;
+  Fifo<Transfer> arrived_control_;
+  Fifo<Transfer> arrived_bulk_;
   Transfer transfer_{};  // The one in hand.
   std::optional<Work> work_;
   protocol::Pacer pacer_;

@@ -73,6 +73,7 @@ class Star {
       node.pacer.handle_arrival(clock, from, parcel.stamp, bytes_of(parcel));
       node.pieces_received += bytes_of(parcel) > 0;
     }
+    node.pacer.handle_caught_up(clock);
     while (std::optional<Parcel> parcel = node.pacer.poll(clock, 0)) {
       Node& to = nodes_[parcel->to];
       pacing_messages += !parcel->stamp.has_message();
