@@ -46,7 +46,10 @@ def latecomer(buffers):
 def fixed_schedule():
     schedules = [Setting(name, ("--baseline", name))
                  for name in ("grid", "halving", "doubling", "binomial")]
-    return Contender("fixed schedule", ("latecomer", "bench"), [schedules])
+    pacings = [DEFAULT, Setting("unpaced", ("--pacing", "off"))]
+    pieces = [DEFAULT, *(Setting(f"{kib}K pieces", env={"LATECOMER_PIECE_BYTES": str(kib << 10)})
+                         for kib in (16, 128))]
+    return Contender("fixed schedule", ("latecomer", "bench"), [schedules, pacings, pieces])
 
 
 def open_mpi(networked):

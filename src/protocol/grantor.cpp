@@ -15,7 +15,6 @@ constexpr Duration kFirstTurnaround = std::chrono::milliseconds(1);
 
 // These are in turnarounds.
 constexpr double kForeignQueueLimit = 0.4;
-constexpr double kQueueLimit = 1;
 constexpr double kQueueAim = 0.5;
 // A lease outlasts a sender's round of its row.
 constexpr int kLease = 16;
@@ -41,8 +40,7 @@ Duration Grantor::turnaround() const {
 bool Grantor::congested() const {
   if (pacing_.mode != Pacing::Mode::kAuto || !gauge_.ready()) return false;
   const Duration limit = turnaround();
-  const Duration queue = gauge_.queue_delay();
-  return queue > kQueueLimit * limit && gauge_.foreign_delay() > kForeignQueueLimit * limit;
+  return gauge_.queue_delay() > limit && gauge_.foreign_delay() > kForeignQueueLimit * limit;
 }
 
 uint64_t Grantor::window_bytes(Time now) const {
