@@ -196,7 +196,7 @@ TEST(Pacer, ASenderThatIsGoneOrHasFailedCostsOthersOneWait) {
     EXPECT_EQ(star[0].pieces_received, 100);
 
     star[1].paused = false;
-    star.run(200);
+    star.run(100 * 5);  // The window lets one piece through in each round trip.
     EXPECT_EQ(star[0].pieces_received, gone ? 200 : 100);
   }
 }
