@@ -6,7 +6,7 @@ are from a 32-core virtual machine (AMD EPYC) that other work kept at a load of 
 
 ## What is real and what is modelled
 
-Each node runs the real `Participant`, `Outbox`, `FoldBoard` and planner, and with faults each rank runs the real `Supervisor`. What
+Each node runs the real `Participant`, `Pacer`, `FoldBoard` and planner, and with faults each rank runs the real `Supervisor`. What
 `src/runtime` does around them is modelled (`Crew`, `Engine`, `Workbench`), since that code is made of threads, atomics and mapped memory.
 So the order in which a waiting rank looks for work, the spin times and the patience before an early fold exist twice, and must be changed
 in both places.

@@ -11,7 +11,8 @@ namespace {
 constexpr int kDriftDivisor = 4096;
 constexpr int kSmoothing = 16;
 constexpr uint64_t kBatchPayloads = 16;
-constexpr Duration kLongestRoundTrip = std::chrono::milliseconds(100);
+// Of any measured time. Anything more is a link that has been idle, or nonsense from a peer.
+constexpr Duration kLongest = std::chrono::milliseconds(100);
 
 uint64_t smoothed(uint64_t mean, uint64_t sample) {
   return (mean * (kSmoothing - 1) + sample) / kSmoothing;
@@ -46,7 +47,8 @@ Duration QueueGauge::least_lag(JobRank peer) const {
 }
 
 Duration QueueGauge::time_for(uint64_t bytes) const {
-  return Duration(ready() ? static_cast<int64_t>(bytes / bytes_per_ns_) : 0);
+  if (!ready()) return Duration::zero();
+  return Duration(static_cast<int64_t>(std::min<double>(bytes / bytes_per_ns_, kLongest.count())));
 }
 
 Duration QueueGauge::excess_lag(Time now, JobRank from, const Stamp& stamp) {
@@ -55,7 +57,7 @@ Duration QueueGauge::excess_lag(Time now, JobRank from, const Stamp& stamp) {
   path = {std::min(lag, path.least_lag + (now - path.heard) / kDriftDivisor), now};
   if (stamp.least_lag != Stamp::kUnknown) {
     const Duration both_ways =
-        std::clamp(path.least_lag + bounded(stamp.least_lag), Duration::zero(), kLongestRoundTrip);
+        std::clamp(path.least_lag + bounded(stamp.least_lag), Duration::zero(), kLongest);
     round_trip_ += (both_ways - round_trip_) / kSmoothing;
   }
   return lag - path.least_lag;
