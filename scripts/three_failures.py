@@ -16,6 +16,7 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[1]
 ARRIVAL_PATTERNS = 4
 BASELINE_PIECES = ("16K", "32K", "128K")
+UNPACED = ("--pacing", "off")  # As ordinary libraries are.
 
 
 class Lab:
@@ -53,9 +54,9 @@ def late_rank(lab):
     """A different rank is 400 us late in every step. What does that add?"""
     workloads = lab.workload("calm"), lab.workload("one-late")
     contenders = {
-        "binomial, blocking": tuned("binomial", "--order", "blocking"),
-        "binomial": tuned("binomial"),
-        "grid": tuned("grid"),
+        "binomial, blocking": tuned("binomial", "--order", "blocking", *UNPACED),
+        "binomial": tuned("binomial", *UNPACED),
+        "grid": tuned("grid") + tuned("grid", *UNPACED),
         "latecomer, blocking": [["--order", "blocking"]],
         "latecomer": [[]],
     }
@@ -92,7 +93,7 @@ def pacing(lab):
     runs = {window: lab.start(folder, "--pacing", window, "--victim-us", 100, "--warmup", 2,
                               "--piece-bytes", "32K", "--row-nodes", 32)
             for window in ("off", "2M", "256K", "32K", "auto")}
-    columns = "mean_step_us", "p99_control_queue_us", "p99_victim_us"
+    columns = "mean_step_us", "p99_victim_us"
     return {window: {column: run.result()[column] for column in columns}
             for window, run in runs.items()}
 

@@ -92,8 +92,9 @@ class ThreeFailures(ProgramTest):
         self.assertGreater(found["bits"]["plain additions"]["distinct_results"], 1)
         self.assertEqual(found["bits"]["latecomer"]["distinct_results"], 1)
         pacing = found["pacing"]
+        self.assertLess(pacing["32K"]["p99_victim_us"], pacing["2M"]["p99_victim_us"])
         self.assertLess(pacing["auto"]["mean_step_us"], pacing["32K"]["mean_step_us"])
-        self.assertLess(pacing["auto"]["exposed_queue_us"], pacing["2M"]["exposed_queue_us"])
+        self.assertLess(pacing["auto"]["mean_step_us"], pacing["2M"]["mean_step_us"])
 
 
 if __name__ == "__main__":
