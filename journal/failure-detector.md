@@ -44,7 +44,8 @@ Four things were needed to keep the promises.
   other end used to raise the alarm, and now has no reason to.
 - **Only a member of the same communicator vouches,** and only while it is not frozen. No other would
   pass on a verdict.
-- **A rank that has just been paused** allows a stall 750 ms only, not knowing how old it is.
+- **A rank that has just been paused** allows a stall 750 ms only, not knowing how old it is. At first a
+  pause before the control thread's first round went unnoticed (seed 3158487, 12 ms late).
 - **The goodbye lingers 480 ms, not 600.** A last collective that succeeded late in a stall made
   `lc_comm_free` return after about 2.05 s (1 in 100,000 seeds).
 
@@ -52,8 +53,8 @@ With a limit 50 ms shorter and probes every 50 ms throughout, 2 of 20,000 seeds 
 just after a stall of 1.3 s. Probes now go every 25 ms in the second half. Detours take one relay at a
 time, in turn, as three at once would fill a paused peer's buffer sooner. A healthy job sends none.
 
-`fault_sim --stalls --seeds 100000` passes, as do 200,000 of the ordinary seeds, with the time from a kill
-or pause to the error unchanged (median 0.84 s, worst 1.79 s, *simulated*). With real processes in
+`fault_sim --stalls --seeds 100000` passes, as do 600,000 of the ordinary seeds, with the time from a kill
+or pause to the error unchanged (median 0.84 s, worst 1.80 s, *simulated*). With real processes in
 namespaces, a lasting cut of one link is reported after 1.53 to 1.58 s. Two nodes have no third to ask,
 and gain nothing.
 
@@ -118,6 +119,11 @@ minutes. They shared their two cores with the machine's other work; in those tha
 of the test itself stalled for 0.8 to 1.3 s. Giving the job's session a larger share did not help. We
 had no quiet cores, so we do not know whether 32 ranks to a core alone would do it.
 
+Detours do not help, as the peer itself must answer them. Of two later three-minute runs without the
+privilege, side by side at a load of about 200, one passed. In the other a rank lost a neighbour on its
+own node, and a thread of the test stalled for 1.2 s.
+
 Not built: asking the kernel whether a silent neighbour's thread is merely runnable, and having its node
-vouch for it to others. That would buy about 300 ms more before the 2 s bind. On such a machine, raise
+vouch for it to others. We expect a starved thread to look runnable also while a stop or a kill is pending,
+so the wait would still have to end in time for the 2 s: that buys about 300 ms. On such a machine, raise
 `LATECOMER_TIMEOUT`.

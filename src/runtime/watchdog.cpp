@@ -37,7 +37,8 @@ class Watchdog::Thread : recovery::DatagramSink {
       : socket_(socket),
         job_size_(job_size),
         wake_fd_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
-        supervisor_(recovery::Timing(settings.timeout, settings.startup_timeout), *this) {
+        supervisor_(recovery::Timing(settings.timeout, settings.startup_timeout), *this,
+                    monotonic_now()) {
     if (!wake_fd_) throw_errno(LC_ERR_RESOURCE, "create an eventfd");
     thread_ = start_background_thread("lc-watchdog", [this] { run(); });
   }

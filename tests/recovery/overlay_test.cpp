@@ -43,6 +43,20 @@ TEST_P(AnySize, LinksAndPartnersAreMutualAndFew) {
   }
 }
 
+TEST_P(AnySize, PartnersHaveARelayThatIsLinkedToBoth) {
+  const Overlay overlay(GetParam(), kCommitteeSeats);
+  for (NodeId node = 0; node < GetParam(); ++node) {
+    for (uint32_t lane = 0; lane < kLanes; ++lane) {
+      for (const NodeId partner : overlay.lane_links(node, lane)) {
+        const std::vector<NodeId> relays = overlay.relays(node, partner);
+        ASSERT_EQ(relays.empty(), GetParam() == 2);
+        ASSERT_TRUE(std::ranges::includes(overlay.links(node), relays));
+        ASSERT_TRUE(std::ranges::includes(overlay.links(partner), relays));
+      }
+    }
+  }
+}
+
 TEST(Overlay, ExactlyOneSideOfASplitIsAMajority) {
   for (uint32_t seats = 1; seats <= 8; ++seats) {
     const Overlay overlay(seats, kCommitteeSeats);

@@ -42,7 +42,7 @@ BUGS = {
     "a rank that is late in joining is blamed": (
         "recovery/recovery.cpp", "not_joined_.insert(from);", ""),
     "a paused rank counts its own absence": (
-        "recovery/supervisor.cpp", "clock_(timing.longest_gap)", "clock_(timing.startup_silence)"),
+        "recovery/supervisor.cpp", "clock_(timing.longest_gap,", "clock_(timing.startup_silence,"),
     "stalled links are not probed": (
         "recovery/supervisor.cpp", "check_peer(watched, *rank, Detector::Contact::kProbes, now);", ""),
     "any heartbeat clears a stalled link": (

@@ -25,10 +25,10 @@ Archive::Audience audience_of(const Membership& member, Rank first) {
 
 }  // namespace
 
-Supervisor::Supervisor(const Timing& timing, DatagramSink& sink)
+Supervisor::Supervisor(const Timing& timing, DatagramSink& sink, Time real_now)
     : timing_(timing),
       sink_(sink),
-      clock_(timing.longest_gap),
+      clock_(timing.longest_gap, real_now),
       detector_(timing_, sink),
       archive_(timing_, sink) {}
 

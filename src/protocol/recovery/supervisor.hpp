@@ -23,7 +23,8 @@ namespace lc::protocol::recovery {
 
 class Supervisor {
  public:
-  Supervisor(const Timing& timing, DatagramSink& sink);
+  // The time is needed to notice a pause that comes before the first `advance`.
+  Supervisor(const Timing& timing, DatagramSink& sink, Time real_now = Time(0));
   Supervisor(const Supervisor&) = delete;
   Supervisor& operator=(const Supervisor&) = delete;
 

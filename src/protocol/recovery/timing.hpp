@@ -48,13 +48,12 @@ struct Timing {
 // the silence of others, so a gap counts for `longest_gap` at most.
 class RunningClock {
  public:
-  explicit RunningClock(Duration longest_gap) : longest_gap_(longest_gap) {}
+  RunningClock(Duration longest_gap, Time real) : longest_gap_(longest_gap), real_(real) {}
 
   // Returns whether the process was paused since the last call.
   bool set(Time real) {
-    const Duration gap = started_ ? std::max(real - real_, Duration(0)) : Duration(0);
-    real_ = started_ ? real_ + gap : real;
-    started_ = true;
+    const Duration gap = std::max(real - real_, Duration(0));
+    real_ += gap;
     now_ += std::min(gap, longest_gap_);
     return gap > longest_gap_;
   }
@@ -63,8 +62,7 @@ class RunningClock {
 
  private:
   Duration longest_gap_;
-  bool started_ = false;
-  Time real_{0};
+  Time real_;
   Time now_{0};
 };
 
