@@ -14,11 +14,6 @@ NodeRange block_nodes(const Call& call, ElementRange range, const Layout& layout
 
 }  // namespace
 
-sum::Reduction Call::reduction() const {
-  if (gathers()) return {LC_BYTE, LC_BIT_OR};
-  return {static_cast<lc_type>(type), static_cast<lc_op>(op)};
-}
-
 uint64_t Call::block_elements() const {
   return gathers() ? count * sum::element_bytes(static_cast<lc_type>(type)) : count;
 }

@@ -52,7 +52,11 @@ struct Call {
   bool gathers() const {
     return kind == Kind::kBroadcast || kind == Kind::kAllgather || kind == Kind::kSplit;
   }
-  sum::Reduction reduction() const;
+  // Inline because returning this structure stalls on a store, many times in each small call.
+  sum::Reduction reduction() const {
+    if (gathers()) return {LC_BYTE, LC_BIT_OR};
+    return {static_cast<lc_type>(type), static_cast<lc_op>(op)};
+  }
   // The elements of the vector that one rank's `count` stands for.
   uint64_t block_elements() const;
   uint64_t vector_elements(uint32_t rank_count) const;
