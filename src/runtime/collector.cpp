@@ -2,12 +2,20 @@
 
 #include <cstring>
 
+#include "base/cache.hpp"
 #include "node/halo_table.hpp"
 
 namespace lc::runtime {
 
 using protocol::ElementRange;
 using protocol::Operation;
+
+namespace {
+
+// If a node's copies of a result come to this much, the user would not find them in a cache anyway.
+constexpr uint64_t kUncachedResultBytes = 64 * kMiB;
+
+}  // namespace
 
 Collector::Collector(const Group& group)
     : group_(group),
@@ -61,8 +69,10 @@ void Collector::copy_out(const Posted& posted, ElementRange range, const std::by
   const ElementRange part = own & range;
   if (part.count == 0) return;
   const size_t size = operation.element_bytes();
-  std::memcpy(posted.request->out + (part.first - own.first) * size,
-              result + (part.first - operation.first) * size, part.count * size);
+  const bool vast = own.count * size * memory_.local_ranks() >= kUncachedResultBytes;
+  copy_lines(posted.request->out + (part.first - own.first) * size,
+             {result + (part.first - operation.first) * size, part.count * size},
+             vast ? Route::kToMemory : Route::kThroughCache);
 }
 
 void Collector::copy_halo(const Posted& posted) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "base/cache.hpp"
+
 namespace lc::runtime {
 
 namespace {
@@ -15,14 +17,6 @@ constexpr Duration kRoomySpin = 3ms;
 constexpr Duration kCrowdedSpin = 50us;
 // Other programs may want the core even if this job does not.
 constexpr Duration kSpinBeforeYielding = 20us;
-
-void relax() {
-#if defined(__x86_64__)
-  __builtin_ia32_pause();
-#elif defined(__aarch64__)
-  asm volatile("yield");
-#endif
-}
 
 }  // namespace
 

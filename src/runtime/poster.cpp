@@ -3,6 +3,7 @@
 #include <cstring>
 #include <utility>
 
+#include "base/cache.hpp"
 #include "base/error.hpp"
 #include "node/halo_table.hpp"
 
@@ -14,6 +15,10 @@ using protocol::Kind;
 using protocol::Operation;
 
 namespace {
+
+// Among this many ranks, whoever folds a staged piece seldom shares a cache with its writer, and
+// reads it sooner from memory.
+constexpr uint32_t kRanksBeyondOneCache = 8;
 
 node::BlockPool& made(std::unique_ptr<node::BlockPool>& pool) {
   if (!pool) pool = std::make_unique<node::BlockPool>();
@@ -140,10 +145,12 @@ void Poster::stage_pieces(node::Entry& entry, const std::byte* source, ElementRa
   std::byte* staging = memory_.at(entry.input, given.count * size).data();
   const protocol::PieceOrder order(operation, group_.layout().node_count(),
                                    group_.membership.node(), group_.membership.algorithm);
+  const bool far = memory_.local_ranks() >= kRanksBeyondOneCache && operation.piece_count() > 1;
+  const Route route = far ? Route::kToMemory : Route::kThroughCache;
   for (uint32_t position = 0; position < operation.piece_count(); ++position) {
     const ElementRange part = operation.piece(order.piece_at(position)) & given;
     const uint64_t offset = (part.first - given.first) * size;
-    if (part.count > 0) std::memcpy(staging + offset, source + offset, part.count * size);
+    if (part.count > 0) copy_lines(staging + offset, {source + offset, part.count * size}, route);
     entry.ready_pieces.store(position + 1);
     announce(true);
   }

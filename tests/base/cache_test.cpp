@@ -1,0 +1,28 @@
+#include "base/cache.hpp"
+
+#include <gtest/gtest.h>
+
+namespace lc {
+namespace {
+
+TEST(CopyLines, CopiesItsBytesAndNoOthersAtEveryAlignment) {
+  constexpr size_t kLongestBytes = 4 * kCacheLineBytes;
+  Bytes source(kLongestBytes + 1);
+  for (size_t i = 0; i < source.size(); ++i) source[i] = static_cast<std::byte>(1 + i % 251);
+
+  for (const Route route : {Route::kThroughCache, Route::kToMemory}) {
+    for (size_t offset = 0; offset < kCacheLineBytes; ++offset) {
+      for (size_t bytes = 0; bytes <= kLongestBytes; ++bytes) {
+        const ByteView from = ByteView(source).subspan(1, bytes);
+        Bytes copy(kLongestBytes + 2 * kCacheLineBytes);
+        Bytes expected = copy;
+        std::ranges::copy(from, &expected[offset]);
+        copy_lines(&copy[offset], from, route);
+        ASSERT_EQ(copy, expected) << bytes << " bytes at " << offset;
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace lc
