@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/cache.hpp"
 #include "base/error.hpp"
 
 namespace lc::node {
@@ -108,6 +109,15 @@ protocol::Arrivals CommMemory::arrivals(Seq seq) {
   if (local_ranks() > 1)
     arrivals.after_ranks = last.entered - entry(seq, local_ranks() - 2).entered;
   return arrivals;
+}
+
+void CommMemory::prefetch_for_folding(Seq seq, uint32_t small_bytes) {
+  for (uint32_t ticket = 0; ticket + 1 < local_ranks(); ++ticket)
+    prefetch(&entry(seq, ticket), offsetof(Entry, small_input) + small_bytes);
+  const std::byte* sides = &small_partials_[seq % kWindow * 2 * small_partial_bytes_];
+  prefetch_for_writing(sides, small_bytes);
+  prefetch_for_writing(sides + small_partial_bytes_, small_bytes);
+  prefetch_for_writing(ledger().result_place(seq), sizeof(uint64_t) + small_bytes);
 }
 
 Address CommMemory::small_partials(Seq seq) const {

@@ -23,6 +23,8 @@ struct Commons {
   Bell bell;
   alignas(kCacheLineBytes) std::atomic<bool> slot_wanted;  // Somebody waits for a seat to move.
   alignas(kCacheLineBytes) std::atomic<uint32_t> awake;    // Waiting ranks that look for work.
+  // A hint, on a single node: this operation's last arriver has gone off without folding it.
+  alignas(kCacheLineBytes) std::atomic<Seq> left_to_others;
   JobBoard jobs;
   BlockPool results;  // Openers take turns with these two.
   BlockPool partials;
@@ -110,6 +112,9 @@ class CommMemory {
   std::vector<uint32_t> absent(Seq seq);
   // Once all have entered `seq`. The rank in it is a local index.
   protocol::Arrivals arrivals(Seq seq);
+
+  // Asks at once for all the lines that folding and committing a small operation will miss.
+  void prefetch_for_folding(Seq seq, uint32_t small_bytes);
 
   // Room for both sides of a small operation's partial.
   Address small_partials(Seq seq) const;

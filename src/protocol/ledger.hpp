@@ -50,6 +50,8 @@ class Ledger {
   // before the vote or the commit. Readers may look at any of the last kWindow up to either.
   void record_result(Seq seq, ByteView result);
   ByteView result(Seq seq) const;
+  // For prefetching.
+  const void* result_place(Seq seq) const { return &results_[seq % results_.size()]; }
   // What is chosen at the commit of one operation applies a window later. No rank can enter that
   // one before the commit, so all plan it alike.
   void record_shapes(Seq committing, const Shapes& shapes) {
@@ -65,8 +67,9 @@ class Ledger {
     std::array<std::byte, kSmallBytes> data;
   };
 
+  // In one line: a single node changes both at once, and then every rank reads both.
   alignas(kCacheLineBytes) std::atomic<uint64_t> promises_;
-  alignas(kCacheLineBytes) std::atomic<Seq> committed_;
+  std::atomic<Seq> committed_;
   // Twice the window, so that a writer who has not yet noticed a freeze overwrites nothing needed.
   std::array<Result, 2 * kWindow> results_;
   std::array<Shapes, kWindow> shapes_;

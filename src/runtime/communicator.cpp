@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/cache.hpp"
 #include "base/clock.hpp"
 #include "base/thread.hpp"
 #include "runtime/wording.hpp"
@@ -15,6 +16,11 @@ using protocol::Kind;
 using protocol::Operation;
 
 constexpr uint32_t kRanksToSpareADriver = 5;
+// Enough to fold, commit and complete a small operation for one lock and one look at the clock.
+constexpr int kTasksPerStep = 3;
+// This often a rank that leaves an operation to the last arriver looks for trouble and early folds.
+constexpr Duration kLongestHandsOff = 20us;
+constexpr int kPollsPerClockRead = 32;
 constexpr Duration kLongestSleep = 100ms;
 constexpr Duration kLongestSleepWithIdleHook = 500us;
 
@@ -120,8 +126,10 @@ void Communicator::leave_to_others() {
 
 void Communicator::ring_if_all_arrived() {
   if (in_flight_.empty()) return;
-  const uint64_t tickets = memory_.slot(in_flight_.back().seq).tickets.load();
-  if (tickets % memory_.local_ranks() == 0) memory_.commons().bell.ring(1);
+  const Seq seq = in_flight_.back().seq;
+  if (memory_.slot(seq).tickets.load() % memory_.local_ranks() != 0) return;
+  memory_.commons().left_to_others.store(seq, std::memory_order_relaxed);
+  memory_.commons().bell.ring(1);
 }
 
 void Communicator::stream_backlog() {
@@ -138,17 +146,21 @@ template <typename Done>
 void Communicator::work_until(Done done, bool may_spin) {
   Spinner spinner(process_->crowding().roomy);
   const bool drives = may_spin && group_->runs_engine() && process_->crowding().roomy;
+  const int most_tasks = group_->membership.single_node() ? kTasksPerStep : 1;
   bool finished = false;
   const auto step = [&](Time now) {
     const std::lock_guard lock(mutex_);
-    const bool advanced =
-        !done() && progress(now, drives ? effort_of_driver() : Effort::kWholeNode);
+    const Effort effort = drives ? effort_of_driver() : Effort::kWholeNode;
+    int tasks = 0;
+    while (tasks < most_tasks && !done() && progress(now, effort)) ++tasks;
+    const bool advanced = tasks > 0;
     finished = done();
     if (advanced) spinner.note_progress();
     return advanced || finished;
   };
   set_awake(true);
   while (!finished) {  // NOLINT(bugprone-infinite-loop): step sets it.
+    if (may_spin) leave_to_last_arriver();
     const Time now = monotonic_now();
     if (drives && process_->engine().take_turn(now)) spinner.note_progress();
     if (step(now)) continue;
@@ -167,6 +179,30 @@ void Communicator::work_until(Done done, bool may_spin) {
 Communicator::Effort Communicator::effort_of_driver() {
   return memory_.commons().awake >= kRanksToSpareADriver ? Effort::kOwnRequests
                                                          : Effort::kWholeNode;
+}
+
+// An operation of one piece is work for one rank, and the last to arrive is at it already. Any
+// other that looked at the slot would only take cache lines away from it.
+void Communicator::leave_to_last_arriver() {
+  if (!group_->membership.single_node() || !process_->crowding().roomy) return;
+  std::unique_lock lock(mutex_);
+  if (in_flight_.size() != 1 || has_backlog()) return;
+  const Posted& posted = in_flight_.front();
+  if (posted.operation.piece_count() > 1 || posted.ticket + 1 == memory_.local_ranks()) return;
+  const Seq seq = posted.seq;
+  const uint32_t small_bytes = posted.operation.small_result_bytes();
+  lock.unlock();
+
+  const node::Commons& commons = memory_.commons();
+  const Time limit = monotonic_now() + kLongestHandsOff;
+  for (int poll = 1; commons.ledger.committed() < seq && commons.left_to_others.load() < seq;
+       ++poll) {
+    relax();
+    if (poll % kPollsPerClockRead != 0) continue;
+    if (monotonic_now() >= limit) return;
+    process_->call_idle_hook();
+  }
+  prefetch(commons.ledger.result_place(seq), sizeof(uint64_t) + small_bytes);
 }
 
 void Communicator::set_awake(bool awake) {

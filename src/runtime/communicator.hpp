@@ -55,6 +55,7 @@ class Communicator {
   template <typename Done>
   void work_until(Done done, bool may_spin);
   Effort effort_of_driver();
+  void leave_to_last_arriver();
   void set_awake(bool awake);
   void leave_work_to_engine();
 

@@ -68,6 +68,10 @@ Posted Poster::post(Request& request, const Operation& operation, Time now) {
 
   const uint32_t ticket = memory_.slot(seq).tickets.fetch_add(1) % memory_.local_ranks();
   if (ticket == 0) open(seq, operation);
+  if (group_.membership.single_node() && ticket + 1 == memory_.local_ranks() &&
+      operation.piece_count() == 1) {
+    memory_.prefetch_for_folding(seq, operation.small_result_bytes());
+  }
   node::Entry& entry = memory_.entry(seq, ticket);
   if (!operation.is_bulk() && !source.empty()) {
     std::memcpy(entry.small_input.data(), source.data(), source.size());
