@@ -16,7 +16,7 @@ endfunction()
 set(api "Collectives.*:Errors.*")
 job_test(alone 1 1 ${api})
 job_test(cpp_api 4 2 "CppApi.*")
-job_test(one_node 7 1 ${api})
+job_test(one_node 9 1 ${api})  # Enough to stage inputs past the cache.
 job_test(two_nodes 2 2 ${api})
 job_test(ragged_nodes 11 4 ${api})
 job_test(deep_grid 13 11 ${api} LATECOMER_ROW_NODES=3 LATECOMER_TREE_RADIX=2 LATECOMER_PIECE_BYTES=8192)
