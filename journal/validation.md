@@ -53,10 +53,11 @@ would let more of each vector through for nothing. The median error of the same 
 
 I took that miss for a fault of the laboratory, and repaired the laboratory. The two setups that came next were new, and both show a rate that
 depends on how many links are busy. At 4 Gb/s the ring gave 3.58, and late cases are predicted too slow. On 32 real machines the ring gave
-1.76 Gb/s, which predicts the calm grid within 4%, while its late node ran at about 3.9. The error favours the library, whose whole gain is
+1.76 Gb/s, which predicts the calm grid within 4%, while the late case implies about 4 (inferred from the step, not measured on the link; a limit for
+each connection may play a part, as the ring has one a node). The error favours the library, whose whole gain is
 that a late node's link carries one vector instead of two.
 
-So the missing mechanism is a capacity that nodes share, beside each link's own, and a probe of one stream alone to tell the two apart.
+So the missing mechanism seems to be a capacity that nodes share, beside each link's own, and a probe of one stream alone to tell the two apart.
 Neither is built. Writing the nominal rate into the file would halve the error at 4 Gb/s, but no user of a cloud has that figure, so the
 published prediction is the calibrated one.
 
