@@ -1,0 +1,150 @@
+# Within a node
+
+The target, for 16 ranks and 4 MiB, is the time after the last arrival against the better of tuned Open MPI and MPICH. **Three of the
+six goals are missed.**
+
+| goal | wanted | measured | |
+|---|--:|--:|---|
+| private buffers, one rank late | 2.5x | 2.7x | met; the worst of our runs against MPI's best is 2.3x |
+| library buffers, one rank late | 6x | 17x | met |
+| 32 ranks on one core | no collapse | 1.5 to 2.4x | met, against Open MPI told to yield and otherwise untuned |
+| private buffers, no skew | 1.8x | 1.5x | **missed**: memory traffic |
+| library buffers, no skew | 6x | 3.6x | **missed**: merely reading the inputs would give 4.7x |
+| 8 bytes | 1x | 0.5x | **missed**: cache-line transfers, and a long path through the code |
+
+Everything here was measured on 32-core virtual machines (AMD EPYC, AVX-512) that ran nothing else, with every answer checked. Their hosts
+differ and have other tenants, so only figures within one table compare. The exceptions, from a shared machine, are the profiles and the shim's own figure.
+Times are us after the last arrival unless it says otherwise.
+
+## The design
+
+**Ranks that wait claim folds** (`protocol/fold_board.hpp`). MPI gives each rank a fixed share, so nothing is summed until the last one
+comes. Here no work belongs to anybody: the early ranks reduce their inputs to one partial sum while they wait, and then add the late
+input piece by piece as it is copied in. In the prototype, the late rank folding its own data took 1,985 us and the waiting ranks 796.
+
+**Memory is a memfd**, opened by the others through `/proc`. A file in `/dev/shm` needs a name, survives `kill -9`, and fails in a
+container that allows 64 MB there. The price is that ranks must see each other's `/proc/PID/fd`. It was not chosen for speed.
+
+**Spin, then sleep** (`runtime/crowding.cpp`). With a core for each rank, a waiter spins for 3 ms, yielding after the first 20 us. With
+fewer cores it yields at once and sleeps on a futex after 50 us, about what sleeping costs. These limits were reasoned, not searched.
+
+## Against tuned peers
+
+`benchmarks/compare.py node`, without Gloo; the median of three runs, and their range.
+
+| 16 ranks | private buffers | library buffers | Open MPI | MPICH |
+|---|--:|--:|--:|--:|
+| 4 MiB, no skew | 3,311 (3,194 - 3,367) | 1,377 (1,294 - 1,392) | 5,009 (4,899 - 5,135) | 5,530 (5,219 - 5,949) |
+| 4 MiB, one 3 ms late | 1,771 (1,623 - 1,990) | 285 (280 - 293) | 4,904 (4,487 - 4,914) | 4,775 (4,770 - 5,292) |
+| 8 bytes, no skew | 5.1 (4.9 - 5.2) | 4.9 (4.9 - 5.5) | 2.8 (2.6 - 2.9) | 3.9 (3.9 - 3.9) |
+| 8 bytes, one 400 us late | 7.4 (6.8 - 8.1) | 8.1 (7.3 - 8.4) | 3.7 (3.6 - 4.1) | 7.7 (7.3 - 8.1) |
+| whole `one-late` step | 4,447 (4,297 - 4,712) | 3,302 (3,211 - 3,350) | 6,818 (5,945 - 7,278) | 7,217 (7,186 - 8,217) |
+| 32 ranks on one core, 8 bytes | 1,095 (1,082 - 1,100) | 1,112 (1,088 - 1,114) | 1,647 (1,634 - 1,664) | not run |
+| the same, whole step, ms | 67 (63 - 75) | 45 (44 - 45) | 106 (91 - 107) | not run |
+
+Tuning chose Open MPI's nonblocking ring (Rabenseifner with a late rank) and, for 8 bytes, its `coll/sm`. In the last two rows Open MPI
+only yields when idle. The [baseline](baseline.md) had us ahead of MPI at 8 bytes; that was against defaults, and did not survive tuning.
+
+The floors on the same machine, for 16 threads with 4 MiB each and no library:
+
+| read its own | copy its own, past the cache | read a sixteenth of everyone's | copy one shared vector out | see another's store |
+|--:|--:|--:|--:|--:|
+| 293 | 1,296 | 1,057 | 1,106 | 0.23 - 0.40 |
+
+The prototype's 308 us on library buffers, from which the goal of 6 came, is not to be had here: any sum has to move the inputs between
+cores, and we are within 30% of doing only that. Private buffers add a copy in and a copy out, and those three floors add up to the 3,300
+that we see. Only fewer passes would help.
+
+## Large vectors: what was tried
+
+**Stores that bypass the cache: kept.** They had done nothing in a microbenchmark on a busy machine. Two rounds, each the median of three
+runs' lower quartiles:
+
+| 16 ranks, 4 MiB, private | no skew | one late |
+|---|--:|--:|
+| `memcpy` both ways | 4,088, 4,254 | 2,046, 2,307 |
+| copy out past the cache | 3,979, 4,187 | 2,000, 2,678 |
+| copy in past the cache | 3,127, 3,586 | 1,742, 2,398 |
+| **both** | **3,045, 3,426** | **1,746, 1,845** |
+| both, pieces of 64 KiB instead of 32 | 2,947, 3,473 | 1,881, 2,034 |
+
+We had expected the gain on the way out. It is on the way in, and even for vectors that fit the cache (128 KiB: 126 to 92, 130 to 88),
+probably because a line is slower to fetch from a distant core's cache than from memory. With 4 ranks it is a tie and with 2 it can lose
+(32 KiB: 6.9 to 12.1), so it starts at 8 ranks, a number that was not itself measured. Copying out past the cache costs 10 to 30% at
+2 MiB on few ranks and leaves the user a cold result, so it starts at 64 MiB for the node.
+
+**A copy loop of our own: kept.** There was a cliff at 256 to 512 KiB. Forbidding glibc its `rep movsb` removed it, and so does a plain
+loop: at 256 KiB, 134 to 61 us on 2 ranks, 207 to 109 on 4, 257 to 168 on 16. Other sizes did not move beyond the noise.
+Neither change was measured on Intel, and other architectures still use `memcpy`.
+
+Both together (`899fda4`), alternating with the commit before, in two rounds on a third host: no skew 4,311 and 4,725 became 3,158 and
+3,627; one late 2,325 and 3,318 became 1,837 and 2,649.
+
+**Staging in cells that are reused while still in cache: dropped** (`2a17d86`, "node: stage private inputs in reused cells, helping only
+when ahead"). It should have saved a whole pass through memory. The first version, in which every stager helped with folds, took
+6,806 - 7,864 with no skew and 5,769 - 6,541 with a late rank, on a slow host where MPICH took 9,285 - 12,493 and 8,484 - 9,206. We blamed
+the late rank for stopping to help. Helping only when ahead did not rescue it. The best of three runs on a very noisy host, with the
+result copied out past the cache:
+
+| | no reuse | cells, no helping | always helping | helping when ahead | and waiting 20 us for a cell |
+|---|--:|--:|--:|--:|--:|
+| no skew | 4,952 | 4,600 | 5,050 | 4,722 | 5,587 |
+| one late | 2,367 | 2,761 | 3,031 | 2,704 | 3,115 |
+
+At best 7% with no skew, which is within the noise, and worse with a late rank. Keeping the data in its writer's cache was the wrong aim, as the opposite then showed. (A first draft used `std::ranges::copy`, which
+compiled to a loop over bytes and doubled the time.)
+
+**Folding back to front: dropped** (`ebecfb8`, "protocol: a single node folds back to front"). The end of an input is what the cache still
+holds. On library buffers it gave 1,935 - 2,302 against 2,161 - 2,701 with no skew, but 428 - 934 against 305 - 480 with a late rank, which
+is the case that the library is for.
+
+**Other piece sizes: no difference.** On library buffers 16, 32 and 64 KiB gave 1,314, 1,362 and 1,348.
+
+## Small values
+
+The last arriver drew a ticket, wrote its entry, read the others', claimed, folded, published, recorded the result, acknowledged, voted and
+committed: by our count a dozen cache-line transfers in a row, since every waiter polled the same lines and raced it for each step. Now:
+
+- Waiters watch only the commit, and look at anything else every 20 us. A last arriver that leaves without folding (a nonblocking call)
+  says so in a line of its own. Claims and the ledger's compare-and-swaps are as before, so a paused rank is no new case.
+- The last arriver prefetches all the entries and the lines that it will write, and the promises share a line with the commit. That
+  leaves five transfers: ticket, entries, ledger, and at the waiter ledger and result.
+- A third of a call on one rank was `Call::reduction`, stalling as it returned a small structure. It is now inline.
+
+That was worth much less than the count promised. Three rounds, each the median of three runs; where the cores lie changes from run to run:
+
+| 8 bytes | 2 ranks | 4 ranks | 16 ranks | 4, one late | 16, one late |
+|---|--:|--:|--:|--:|--:|
+| before | 2.2, 1.7, 1.4 | 2.9, 3.0, 2.7 | 4.3, 4.7, 5.0 | 3.6, 4.5, 3.7 | 5.5, 7.9, 7.2 |
+| **now** (`ca2e603`) | 1.7, 1.9, 1.5 | 1.6, 2.8, 2.8 | 4.2, 4.9, 4.7 | 2.5, 4.6, 2.6 | 5.0, 7.3, 6.8 |
+| now, without the prefetches | 1.8, 1.9, 1.5 | 2.3, 3.0, 2.9 | 5.0, 5.3, 5.1 | 2.8, 3.8, 2.9 | 5.9, 6.9, 6.9 |
+| Open MPI, blocking, untuned | 0.3, 0.6, 0.6 | 1.1, 1.2, 1.5 | 2.8, 3.2, 3.0 | 1.8, 4.6, 1.7 | 5.1, 7.1, 6.2 |
+
+It is about half a microsecond with a late rank, and within the noise without. On another host, switching off just the first two changes
+took 16 ranks from 4.1 and 3.9 to 4.7 and 4.8, and 4 ranks from 2.3 and 2.2 to 2.5 and 2.4. We keep them on that evidence, which is thin.
+
+Tried without gain: waiters that keep prefetching the result; spinning without `pause`; looking every 100 or 1,000 us; no early
+folds; never yielding (perhaps a little faster, but it would starve other programs); link-time optimisation
+(at most 10% of a call on one rank, nothing on two).
+
+What is left: a call costs 0.6 us with no other rank at all, where MPI's costs 0.1, and the profile is flat. Tickets are drawn one
+after another from one line. And agreement puts the ledger's transfers after the data's, where MPI has only the data's. Entries at fixed
+places instead of tickets might close part of the gap, but they are a second protocol that must still detect mismatched calls, and were
+not built.
+
+## Every size
+
+No skew, private buffers, the median of three runs. Both MPIs are blocking, with `malloc` keeping its memory, and otherwise untuned.
+
+| ranks | | 16 B | 256 B | 1 KiB | 4 KiB | 16 KiB | 64 KiB | 256 KiB | 1 MiB | 4 MiB | 16 MiB | 64 MiB |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 2 | Latecomer | 1.0 | 1.3 | 1.7 | 2.5 | 4.4 | 14 | 61 | 214 | 1,125 | 5,740 | 25,454 |
+| | better MPI | 0.3 | 0.4 | 0.6 | 2.7 | 14 | 18 | 135 | 289 | 1,038 | 7,546 | 45,000 |
+| 4 | Latecomer | 2.9 | 3.3 | 5.3 | 8.0 | 12 | 34 | 109 | 433 | 1,915 | 7,865 | 30,625 |
+| | better MPI | 1.4 | 1.8 | 3.2 | 14 | 30 | 69 | 406 | 1,205 | 3,660 | 15,832 | 58,730 |
+| 16 | Latecomer | 6.4 | 5.7 | 9.9 | 15 | 22 | 53 | 168 | 616 | 3,456 | 13,727 | 55,556 |
+| | better MPI | 3.4 | 4.3 | 7.8 | 17 | 57 | 185 | 606 | 1,477 | 8,098 | 34,470 | 141,328 |
+
+There is no cliff. From 4 KiB we are ahead, or within 10% (2 ranks, 4 MiB). **Up to 1 KiB we are 0.7 to 3 us behind, so the MPI shim
+misses its goal of 10% there** (back to back on 4 ranks of a busy machine, it took 1.2 to 1.7 times Open MPI's time for 8 to 256 bytes).
+It cannot hand those sizes to MPI and keep the sums exact.
