@@ -16,6 +16,7 @@ constexpr Duration kFirstTurnaround = std::chrono::milliseconds(1);
 // These are in turnarounds.
 constexpr double kForeignQueueLimit = 0.4;
 constexpr double kQueueAim = 0.5;
+constexpr double kLargestWindow = 2;
 // A lease outlasts a sender's round of its row.
 constexpr int kLease = 16;
 constexpr int kExpiry = 8;
@@ -73,7 +74,8 @@ void Grantor::steer(uint64_t bytes) {
   const double change = error < 0 || !asks_.empty() ? error * bytes / 2 : 0;
   const double least = std::max<double>(2.0 * gauge_.payload_bytes(),
                                         kWindowShare * gauge_.bytes_in(gauge_.round_trip()));
-  window_bytes_ = std::max(least, window_bytes_ + change);
+  const double most = kLargestWindow * gauge_.bytes_in(turnaround());
+  window_bytes_ = std::max(least, std::min(window_bytes_ + change, most));
 }
 
 // The one heard from longest ago is likely to be the next to send.

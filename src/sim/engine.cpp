@@ -73,7 +73,7 @@ void Engine::complain(protocol::Complaint complaint) {
 // ---- News ----
 
 void Engine::deliver(const Transfer& transfer) {
-  if (can_act() && !any_arrived()) pacer_.handle_caught_up(world_.now());
+  if (can_act() && !any_arrived()) polled_ = world_.now();
   (transfer.bulk ? arrived_bulk_ : arrived_control_).push(transfer);
 }
 
@@ -145,7 +145,7 @@ void Engine::proceed() {
   if (can_act()) send_ahead();
   if (!can_act() || start_sending()) return;
   if (start_receiving(arrived_control_) || start_receiving(arrived_bulk_)) return;
-  pacer_.handle_caught_up(world_.now());
+  polled_ = world_.now();
   // A sum keeps the engine from the link, so it leaves them to any rank that can take them.
   if (!node_.crew.any_awake()) {
     if (auto work = node_.workbench.claim_due()) return start_work(std::move(*work));
@@ -205,8 +205,18 @@ void Engine::on_posted(uint32_t /*unused*/) {
   node_.settle();
 }
 
+// As in the runtime, a poll finds all that has arrived, and the next one follows when that is read.
+void Engine::note_payload_read() {
+  if (unread_of_poll_ == 0) {
+    pacer_.handle_caught_up(std::exchange(polled_, world_.now()));
+    unread_of_poll_ = arrived_bulk_.size();
+  }
+  --unread_of_poll_;
+}
+
 bool Engine::start_receiving(Fifo<Transfer>& arrived) {
   if (arrived.empty()) return false;
+  if (arrived.front().bulk) note_payload_read();
   transfer_ = arrived.pop();
   node_.cores.use_memory(transfer_.bytes);
   // Likewise: while it had nothing else to do, it has read what had come of the message.

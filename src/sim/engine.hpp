@@ -87,6 +87,7 @@ class Engine final : protocol::Host {
   bool any_arrived() const { return !arrived_control_.empty() || !arrived_bulk_.empty(); }
   Time victim_timeout() const { return victim_ ? victim_->poll_timeout() : kNever; }
   bool start_sending();
+  void note_payload_read();
   bool start_receiving(Fifo<Transfer>& arrived);
   void start_work(Work work);
   template <auto Then>
@@ -118,6 +119,8 @@ class Engine final : protocol::Host {
   Fifo<Notice> notices_;
   Fifo<Transfer> arrived_control_;
   Fifo<Transfer> arrived_bulk_;
+  Time polled_{0};
+  size_t unread_of_poll_ = 0;
   Transfer transfer_{};  // The one in hand.
   std::optional<Work> work_;
   protocol::Pacer pacer_;

@@ -10,6 +10,7 @@ template <typename Item>
 class Fifo {
  public:
   bool empty() const { return head_ == items_.size(); }
+  std::size_t size() const { return items_.size() - head_; }
   Item& front() { return items_[head_]; }
   void push(Item item) { items_.push_back(std::move(item)); }
 
