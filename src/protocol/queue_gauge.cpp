@@ -11,6 +11,7 @@ namespace {
 constexpr int kDriftDivisor = 4096;
 constexpr int kSmoothing = 16;
 constexpr uint64_t kBatchPayloads = 16;
+constexpr size_t kOutliers = 3;
 // Of any measured time. Anything more is a link that has been idle, or nonsense from a peer.
 constexpr Duration kLongest = std::chrono::milliseconds(100);
 
@@ -78,16 +79,17 @@ QueueGauge::Meanwhile QueueGauge::arrivals_since(Time since, Time now) const {
   return meanwhile;
 }
 
-// Most batches span a pause, and a few were read in a rush: hence the upper quartile.
+// Few batches find the link busy throughout, so the rate is one of the best of many. A batch starts
+// when its first bytes may have come, or reading in a rush would look like a fast link.
 void QueueGauge::measure_rate(Time now, uint64_t bytes) {
   batch_bytes_ += bytes;
   if (++payloads_ % kBatchPayloads != 0) return;
-  const Duration took = std::max(Duration(1), now - std::exchange(batch_start_, now));
+  const Duration took = std::max(Duration(1), now - std::exchange(batch_start_, caught_up_));
   batch_rates_[payloads_ / kBatchPayloads % batch_rates_.size()] =
       1.0 * std::exchange(batch_bytes_, 0) / took.count();
   auto rates = batch_rates_;
-  std::ranges::sort(rates, std::greater());
-  bytes_per_ns_ = rates[rates.size() / 4 - 1];
+  std::ranges::nth_element(rates, rates.begin() + kOutliers, std::greater());
+  bytes_per_ns_ = rates[kOutliers];
 }
 
 }  // namespace lc::protocol

@@ -70,7 +70,7 @@ class QueueGauge {
 
   Time batch_start_{0};
   uint64_t batch_bytes_ = 0;
-  std::array<double, 16> batch_rates_{};
+  std::array<float, 128> batch_rates_{};
   double bytes_per_ns_ = 0;
 };
 
