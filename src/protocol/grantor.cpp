@@ -15,6 +15,10 @@ constexpr Duration kFirstTurnaround = std::chrono::milliseconds(1);
 
 // These are in turnarounds.
 constexpr double kForeignQueueLimit = 0.4;
+// Even a queue that is kept short shows this much, for as long as the other traffic lasts.
+constexpr double kForeignQueueTrace = 0.15;
+// Time enough to work off what senders have held back meanwhile.
+constexpr int kAftermath = 12;
 constexpr double kQueueAim = 0.5;
 constexpr double kLargestWindow = 2;
 // A lease outlasts a sender's round of its row.
@@ -44,6 +48,11 @@ bool Grantor::congested() const {
   return gauge_.queue_delay() > limit && gauge_.foreign_delay() > kForeignQueueLimit * limit;
 }
 
+// A link that its own traffic keeps full always has somebody waiting, so that cannot be the test.
+bool Grantor::released(Time now) const {
+  return pacing_.mode != Pacing::Mode::kStatic && now > foreign_seen_ + kAftermath * turnaround();
+}
+
 uint64_t Grantor::window_bytes(Time now) const {
   return pacing_.mode == Pacing::Mode::kStatic || now < last_lease_end_ ? window_bytes_ : 0;
 }
@@ -63,6 +72,7 @@ void Grantor::handle_payload(Time now, JobRank from, uint64_t bytes, bool grante
     grants_.erase(grant);
   }
   if (pacing_.mode == Pacing::Mode::kAuto && gauge_.ready()) steer(granted ? bytes : 0);
+  if (gauge_.foreign_delay() > kForeignQueueTrace * turnaround()) foreign_seen_ = now;
   grant_what_fits(now);
   if (congested()) lease_to_recent_senders(now);
 }
@@ -87,6 +97,9 @@ void Grantor::lease_to_recent_senders(Time now) {
 }
 
 void Grantor::grant_what_fits(Time now) {
+  for (; !asks_.empty() && released(now); asks_.pop_front()) {
+    send_grant(now, asks_.front().from, asks_.front().payloads);
+  }
   while (!asks_.empty() && (grants_.empty() || granted_bytes_ < window_bytes_)) {
     Ask& ask = asks_.front();
     const JobRank to = ask.from;
@@ -116,7 +129,8 @@ void Grantor::handle_timeout(Time now) {
 }
 
 void Grantor::send_grant(Time now, JobRank to, uint16_t payloads) {
-  const Duration lease = congested() || !asks_.empty() ? kLease * turnaround() : Duration(0);
+  const Duration lease =
+      !released(now) && (congested() || !asks_.empty()) ? kLease * turnaround() : Duration(0);
   lease_ends_[to] = now + lease;
   last_lease_end_ = std::max(last_lease_end_, now + lease);
   outbox_.push({.to = to,

@@ -6,7 +6,8 @@
 // them, as the link is working for them. But when other people's traffic makes payloads wait, the
 // recent senders are given a *lease*, during which they ask before they send. Asks are granted, the
 // most urgent first, as far as they fit the *window*, which grows and shrinks to keep the link busy
-// and its queue short. When nobody waits any more, the leases end.
+// and its queue short. When nobody waits any more, or the other traffic has long been gone, the
+// leases end.
 //
 // All times are multiples of the *turnaround*: about what it takes from a grant to its payload.
 //
@@ -51,6 +52,7 @@ class Grantor {
 
   Duration turnaround() const;
   bool congested() const;
+  bool released(Time now) const;
   void steer(uint64_t bytes);
   void lease_to_recent_senders(Time now);
   void grant_what_fits(Time now);
@@ -66,6 +68,7 @@ class Grantor {
   std::deque<JobRank> recent_senders_;  // Of each of the latest payloads.
   std::unordered_map<JobRank, Time> lease_ends_;
   Time last_lease_end_{0};
+  Time foreign_seen_{0};
 };
 
 }  // namespace lc::protocol

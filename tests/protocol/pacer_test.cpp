@@ -175,6 +175,18 @@ TEST(Pacer, KeepsASlowedLinkBusyWithAShortQueueAndThenLetsGo) {
   EXPECT_EQ(paced.pacing_messages, messages);
 }
 
+TEST(Pacer, LetsGoOfALinkThatItsOwnTrafficKeepsFull) {
+  Star star = warmed_up({});
+  star[0].ticks_for_piece = 3;
+  star.feed_node_0(100);
+  ASSERT_GT(star.pacing_messages, 0);
+  star[0].ticks_for_piece = 1;
+  star.feed_node_0(1000);
+  const int messages = star.pacing_messages;
+  star.feed_node_0(1000);
+  EXPECT_EQ(star.pacing_messages, messages);
+}
+
 TEST(Pacer, AReceiverThatIsGoneHoldsBackOnlyItsOwnPayloads) {
   Star star(3, kOnePiece);
   star[1].paused = true;
