@@ -35,7 +35,8 @@ void QueueGauge::observe(Time now, JobRank from, const Stamp& stamp, uint64_t pa
       meanwhile.longest_silence > waited / 2 ? meanwhile.longest_silence : Duration::zero();
   const Duration queued = waited - std::max({time_for(payload_bytes), stall, now - caught_up_});
   delays_[payloads_ % kSamples] = queued;
-  foreign_delays_[payloads_ % kSamples] = queued - time_for(meanwhile.bytes);
+  foreign_delays_[payloads_ % kSamples] =
+      meanwhile.payloads < arrivals_.size() ? queued - time_for(meanwhile.bytes) : Duration::zero();
   arrivals_[payloads_ % arrivals_.size()] = {now, payload_bytes};
   payload_bytes_ = smoothed(payload_bytes_, payload_bytes);
   backlog_bytes_ = smoothed(backlog_bytes_, stamp.bytes);
@@ -71,6 +72,7 @@ QueueGauge::Meanwhile QueueGauge::arrivals_since(Time since, Time now) const {
   for (uint64_t age = 1; age <= std::min<uint64_t>(payloads_, arrivals_.size()); ++age) {
     const Arrival& arrival = arrivals_[(payloads_ - age) % arrivals_.size()];
     if (arrival.at <= since) break;
+    ++meanwhile.payloads;
     meanwhile.bytes += arrival.bytes;
     meanwhile.longest_silence = std::max(meanwhile.longest_silence, later - arrival.at);
     later = arrival.at;

@@ -46,6 +46,7 @@ class QueueGauge {
   };
   // While a payload was waiting.
   struct Meanwhile {
+    uint64_t payloads = 0;
     uint64_t bytes = 0;
     Duration longest_silence{0};
   };
