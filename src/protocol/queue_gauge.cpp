@@ -11,7 +11,7 @@ namespace {
 constexpr int kDriftDivisor = 4096;
 constexpr int kSmoothing = 16;
 constexpr uint64_t kBatchPayloads = 16;
-constexpr size_t kOutliers = 3;
+constexpr size_t kOutliers = 6;
 // Of any measured time. Anything more is a link that has been idle, or nonsense from a peer.
 constexpr Duration kLongest = std::chrono::milliseconds(100);
 
