@@ -82,7 +82,11 @@ void Pacer::handle_arrival(Time now, JobRank from, const Stamp& stamp, uint64_t 
 void Pacer::handle_grant(Time now, JobRank from, const Stamp& grant) {
   Gate& gate = gates_[from];
   gate.lease_end = now + std::clamp(grant.lease, Duration::zero(), kLongestLease);
-  const auto end = gate.held.begin() + std::min<ptrdiff_t>(grant.payloads, std::ssize(gate.held));
+  // The end of a lease also frees those that have not been asked for yet.
+  const bool free = pacing_.mode == Pacing::Mode::kAuto && gate.lease_end == now;
+  const auto end =
+      free ? gate.held.end()
+           : gate.held.begin() + std::min<ptrdiff_t>(grant.payloads, std::ssize(gate.held));
   for (Parcel& parcel : std::span(gate.held.begin(), end) | std::views::reverse) {
     parcel.stamp.kind = Stamp::Kind::kGrantedMessage;
     outbox_.push_front(std::move(parcel));
