@@ -1,0 +1,88 @@
+# Pacing: a short backlog always, and grants only in other people's traffic
+
+Modelled figures are for 8,192 ranks on `machines/karsvik.toml`, with rows of 32 and 32 KiB pieces unless said otherwise, over 6 to 12
+steps. They move by about 10 us with the seed, and the victim's p99 by a quarter. Real ones are for 8 nodes of 2 ranks in namespaces with
+1 Gb/s links, on an otherwise idle 32-core virtual machine (AMD EPYC, AVX-512): single runs of 16 to 40 steps unless several are shown.
+
+## The problem
+
+The engine gave every message to the network at once, so urgency did nothing: a result that a whole row waited for left behind 4 MiB of
+contributions. And in the model one receiver in a burst filled its switch port, which paused its row: over 100 us of each step.
+
+## What was built
+
+1. **The sender's backlog** (`backlog_limit`). Payloads wait in the outbox while the link holds more than a round trip's worth, 64 KiB at
+   least. The limit grows if the link runs dry. Over TCP the backlog is read from the kernel, since a socket accepts megabytes at once.
+2. **A gauge that costs no message** (`queue_gauge`). Every head carries a 32-byte stamp, which gives queue delay, round trip and rate.
+3. **Grants** (`grantor`), only while other traffic delays payloads. Leases and grants expire, so nothing can leak.
+
+## The options
+
+| modelled, mean step in us | `one-late` | `karsvik` | messages a node |
+|---|---|---|---|
+| no pacing | 1,488 | 1,579 | 328 |
+| the backlog limit alone | 1,461 | 1,571 | 328 |
+| and a grant for every payload, window of 256 KiB (`--pacing 256K`) | | 1,639 | 907 |
+| and grants in any queue above a round trip and four payloads (48d7f52, "pace payloads by the link's backlog...") | 1,463 | 1,565 | 336 |
+| the same, two payloads | 1,465 | 1,535 | 339 |
+
+| real, exposed ms | `calm` | `one-late` | `karsvik` | its victim's p99 |
+|---|---|---|---|---|
+| no pacing | 64.7 | 42.3 \* | 53.2 | 26.2 |
+| the backlog limit alone | 67.2 | 38.6 \* | 49.0 | 14.9 |
+| and a grant for every payload, 256 KiB / 1 MiB | | | 65.7 / 66.4 \* | 7.3 / 12.8 \* |
+| and grants in any queue | 79.0 \* | 38.5 \* | 51.9 \* | 13.8 \* |
+| and grants in a foreign or a very long queue (5844b5c, "ask for grants only in a foreign or a long queue...") | 72.6 | 37.0 | 49.9 | 8.5 |
+
+\* Before the lab's token bucket was corrected, when fully loaded links gave about 0.9 of their rate.
+
+**The backlog limit is most of the gain, and grants are dear.** A grant for every payload triples the messages. On a real link it is slow
+at any window, because ask and grant each wait in a first-in, first-out queue. In a queue of the node's own payloads, asking cost 5 to
+17 ms of a calm step and could gain nothing, as the link was already working for them. So that trigger was removed (aaf2c2a, "batch asks
+and grants..."): only the part of a wait that the node's own arrivals do not explain counts. Batching asks cut the engine's share of the
+critical path from 84 to 49 us with 16 KiB pieces (modelled).
+
+## Wrong guesses
+
+- *Learn the turnaround from grants.* Grants exist only when things are bad, so it came out twice too long and hid the next burst.
+- *The constants matter.* Lease, expiry, aim, first window and trigger each moved the step by less than the seed does. A trace showed
+  why: the link's rate was taken as 15 GB/s instead of 25, from a phase limited by summing, so a burst looked like our own traffic for
+  50 us. A longer memory (bbb34df) cut queueing on the critical path from 82 to 40 us, but the step by only 5: the next bottleneck is the
+  slowed node's own uplink.
+- *Leases can end when nobody waits.* On a full link somebody always does. They now end when the other traffic has long been gone.
+- *A late payload means a queue.* Not if the engine was busy. With links too fast for the cores (40 Gb/s), 60% of payloads were being
+  granted, at a cost of 0 to 26%. Time since the engine last caught up is now left out.
+
+## Against the targets
+
+**`karsvik`, modelled: missed by about 10 us.** With the library choosing its plan, two new seeds of 30 steps gave means of 1,511 and 1,507
+(target 1,500) and p99 of 1,560 and 1,548 (target 1,700: met). That is `one-late` (1,399) plus 110, and the bursts raise the floor by 119,
+so pacing has little left to give. The fixed grid, paced, with plain sums and no agreement, takes 1,481 and **is ahead of us here**: its
+ranks need not wait for the slowest receiver. Not tried: moving a node's fan-out to others while its link is in a burst.
+
+**The victim, modelled: a third only for long bursts.** Step / victim's p99, in us, with no setting changed:
+
+| | off | `auto` | 256K | 128K | 32K |
+|---|---|---|---|---|---|
+| 200 Gb/s, bursts of 200 us | 1,574 / 250 | 1,540 / 117 | 1,637 / 104 | 1,687 / 86 | 2,639 / 61 |
+| bursts of 1,000 us | 1,760 / 352 | 1,696 / 90 | 1,786 / 86 | | |
+| bursts of 50 us | 1,491 / 80 | 1,479 / 86 | 1,585 / 70 | | |
+| 100 Gb/s | 1,960 / 295 | 1,868 / 254 | 2,020 / 125 | | |
+| 400 Gb/s | 1,399 / 80 | 1,397 / 68 | | | |
+
+`auto` has the shortest step in every row, so no static window is better on both. But the victim's p99 is 70 to 80 us with no bursts at
+all, and a port fills in 35 us, about as soon as a receiver can notice and tell 31 senders. These rows are from dfe3809; spot checks of
+later commits gave 106 to 156 for the first row's victim.
+
+**Real, one rank late by 2.4 wire times.** With no setting, 37.2 and 37.3 ms exposed, and 35.9 once the selector has settled; the wire
+alone takes 33.6. The fixed schedules took 48.4 (halving, unpaced), 54.9 (halving; grid, unpaced) and 59.5 (grid), before the lab's
+correction: **1.3 times** at the least. With nobody late we take 71.5, or 64.9 settled, against the grid's 60.5. With stretched bursts the
+victim's p99 fell from 26.2 to 8.5 ms, a third, in one run; neighbouring variants gave 7.6 to 12.3. All of this is from 5844b5c.
+
+**Not measured:** the tuned MPIs on these links (`benchmarks/compare.py links` does it), and the final code on an idle machine.
+
+**Where it costs.** On 32 real two-core machines on a tunnel (2267967, which still asked in long queues of its own), three alternated runs
+gave 47.7, 60.3 and 108.6 ms exposed for `calm` against 46.1, 46.3 and 47.2 unpaced, and 25.5 to 28.4 for `one-late` against 21.3 to 26.3.
+On an overloaded machine the final code took 80 to 89 ms for `calm` against 65 to 73 unpaced, and about the same with grants disabled. So
+the backlog limit itself loses there, probably because an engine that has lost its core leaves the link idle. `LATECOMER_PACING=off` is
+the remedy for now. The limit should learn from the engine's longest absences, and not only from finding the link dry.
