@@ -64,6 +64,9 @@ published prediction is the calibrated one.
 Halving with a late rank is another miss: 33.8 ms predicted, 30.6 if unpaced, and 25.8 real. The real figure is below the 30 ms that the late
 node's link needs, so real nodes must leave a step further apart than modelled ones (4.5 ms of head start), and use that in the next.
 
+Those figures are of commit 224aa43. All was measured again at 63d4434, after pacing had changed: the median errors went from 4.8% and
+12.9% to 5.5% and 14.3%, and the wrongly ranked pairs from 4 of 115 to 7 of 122. Six of the seven are wins of halving that the model misses.
+
 ## ns-3 has no pauses
 
 At first its ports had no limit and ours had 512 KiB. The incast agreed, but the bursts finished 7.5% and 16% later in ours, as senders paused
