@@ -74,12 +74,28 @@ ranks need not wait for the slowest receiver. Not tried: moving a node's fan-out
 all, and a port fills in 35 us, about as soon as a receiver can notice and tell 31 senders. These rows are from dfe3809; spot checks of
 later commits gave 106 to 156 for the first row's victim.
 
-**Real, one rank late by 2.4 wire times.** With no setting, 37.2 and 37.3 ms exposed, and 35.9 once the selector has settled; the wire
-alone takes 33.6. The fixed schedules took 48.4 (halving, unpaced), 54.9 (halving; grid, unpaced) and 59.5 (grid), before the lab's
-correction: **1.3 times** at the least. With nobody late we take 71.5, or 64.9 settled, against the grid's 60.5. With stretched bursts the
-victim's p99 fell from 26.2 to 8.5 ms, a third, in one run; neighbouring variants gave 7.6 to 12.3. All of this is from 5844b5c.
+**Real: ahead of everything with a late rank, but short of 1.5 times the MPIs, and slower with nobody late.** The final code (92b74cd),
+`benchmarks/compare.py links --steps 24`, every rival tuned, three alternated runs, exposed ms. One vector takes 33.6 on the wire.
 
-**Not measured:** the tuned MPIs on these links (`benchmarks/compare.py links` does it), and the final code on an idle machine.
+| | one rank late by 2.4 wire times | nobody late |
+|---|---|---|
+| Latecomer, no setting | 39.1 / 38.4 / 38.5 | 63.6 / 69.6 / 71.9 |
+| the best fixed schedule (halving; grid) | 54.6 / 53.1 / 56.4 | 60.3 / 60.5 / 60.4 |
+| Open MPI, nonblocking ring | 53.3 / 53.7 / 53.6 | 63.9 / 64.5 / 64.0 |
+| MPICH, nonblocking ring | 54.3 / 54.2 / 54.1 | 62.7 / 62.7 / 62.7 |
+
+That is 1.42 times the fixed schedule (target 1.25: met), 1.39 times the best MPI (target 1.5: **missed**), and 11% slower than MPICH with
+nobody late (**missed**). Runs this short include the selector's search: after 40 steps of warm-up, 5844b5c took 35.9 and 64.9.
+
+**The victim, real: a quarter off, where the target was two thirds.** Stretched bursts, the final code, exposed / victim's p99 in ms:
+
+| | off | `auto` | 256K | 1M |
+|---|---|---|---|---|
+| 1 Gb/s | 52.4 / 23.7, 52.7 / 24.7, 53.1 / 25.4 | 53.1 / 18.8, 53.1 / 17.9, 53.1 / 18.4 | 61.4 / 9.5 | 63.1 / 13.6 |
+| 4 Gb/s | 13.2 / 9.2, 13.2 / 9.2 | 12.4 / 8.9, 11.7 / 8.3 | 17.1 / 6.0 | |
+
+5844b5c had 8.5 at 1 Gb/s in its one run, so asking in long queues of our own probably did protect the victim, at the price of the calm
+step. At 40 Gb/s `auto` no longer costs anything: 9.0 and 8.5 ms for `calm`, against 9.8 and 9.6 unpaced.
 
 **Where it costs.** On 32 real two-core machines on a tunnel (2267967, which still asked in long queues of its own), three alternated runs
 gave 47.7, 60.3 and 108.6 ms exposed for `calm` against 46.1, 46.3 and 47.2 unpaced, and 25.5 to 28.4 for `one-late` against 21.3 to 26.3.
