@@ -9,16 +9,16 @@ from dataclasses import dataclass
 def log_fault(job, kind, start, in_effect, lasted=False, **who):
     entry = {"kind": kind, "start": start, "in_effect": in_effect, **who}
     if lasted:
-        entry["end"] = time.time()
+        entry["end"] = time.monotonic()
     with open(job.folder / "faults.jsonl", "a") as log:
         log.write(json.dumps(entry) + "\n")
 
 
 def _timed(function, *arguments):
     """Returns the times before and after, and the result."""
-    start = time.time()
+    start = time.monotonic()
     result = function(*arguments)
-    return start, time.time(), result
+    return start, time.monotonic(), result
 
 
 @dataclass
@@ -39,10 +39,10 @@ class KillLaunchers:
     after_s: float = 0.0
 
     def play(self, job):
-        start = time.time()
+        start = time.monotonic()
         for node in self.nodes:
             job.launchers[node if job.lab else 0].kill()
-        log_fault(job, "kill", start, time.time(), nodes=self.nodes)
+        log_fault(job, "kill", start, time.monotonic(), nodes=self.nodes)
 
 
 @dataclass
@@ -123,7 +123,7 @@ class Trap:
         if event:
             due = event["due_ns"] / 1e9
             if self.pause_s:
-                time.sleep(max(0, due + self.pause_s - time.time()))
+                time.sleep(max(0, due + self.pause_s - time.monotonic()))
                 job.signal([rank], signal.SIGCONT)
             log_fault(job, "pause" if self.pause_s else "kill", due, due, bool(self.pause_s),
                       ranks=[rank])

@@ -25,7 +25,7 @@ class Job:
         self.secret = secret or secrets.token_hex(16)
         self.stop_file = folder / "stop"
         self._launcher = build / "bin/latecomer"
-        self._client = [build / "tests/fault_client", "--history", folder,
+        self._client = [build / "tests/fault_client", "--history", folder, "--one-machine",
                         "--stop-file", self.stop_file, *arguments]
         self._children = []
         self._ranks = {}  # The pid, a pidfd that stays safe after it ends, and its file of events.

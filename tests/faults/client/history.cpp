@@ -29,9 +29,15 @@ std::string host_name() {
   return name;
 }
 
+bool steady = false;
+
 }  // namespace
 
-int64_t wall_clock_ns() {
+void use_steady_clock() { steady = true; }
+
+int64_t history_clock_ns() {
+  if (steady)
+    return std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count();
   return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
 }
 
@@ -43,7 +49,7 @@ History::History(const std::string& folder)
 
 void History::log(const char* event, nlohmann::json fields) const {
   fields["event"] = event;
-  fields["ns"] = wall_clock_ns();
+  fields["ns"] = history_clock_ns();
   const std::string line = fields.dump() + "\n";
   if (write(events_.get(), line.data(), line.size()) != std::ssize(line)) throw_errno(path_stem_);
 }
@@ -72,14 +78,14 @@ uint32_t CallRing::start(bool vote, bool is_free) {
   entry.number = latest_number_;
   entry.vote = vote;
   entry.is_free = is_free;
-  entry.started_ns = wall_clock_ns();
+  entry.started_ns = history_clock_ns();
   set_stage(entry, Stage::kStarted);
   return latest_number_;
 }
 
 void CallRing::finish(uint32_t number, lc_status status) {
   Record& entry = record(number);
-  entry.returned_ns = wall_clock_ns();
+  entry.returned_ns = history_clock_ns();
   entry.status = status;
   set_stage(entry, Stage::kReturned);
 }

@@ -19,7 +19,9 @@
 namespace lc::faults {
 
 // The wall clock, because histories from different machines are compared.
-int64_t wall_clock_ns();
+int64_t history_clock_ns();
+// On one machine the steady clock will do, and it does not jump if a virtual machine is suspended.
+void use_steady_clock();
 
 class History {
  public:

@@ -48,12 +48,12 @@ lc_comm* Process::join() {
   if (status != LC_OK) return nullptr;
   rank_ = lc_comm_rank(world);
   size_ = lc_comm_size(world);
-  joined_ns_ = wall_clock_ns();
+  joined_ns_ = history_clock_ns();
   return world;
 }
 
 bool Process::wants_to_stop() const {
-  if (options_.seconds > 0 && wall_clock_ns() - joined_ns_ > options_.seconds * kNsPerSecond) {
+  if (options_.seconds > 0 && history_clock_ns() - joined_ns_ > options_.seconds * kNsPerSecond) {
     return true;
   }
   return !options_.stop_file.empty() && access(options_.stop_file.c_str(), F_OK) == 0;
@@ -68,7 +68,7 @@ size_t Process::kept_calls() const {
 void Process::enter_phase(const std::string& phase) {
   if (phase != options_.trap_phase || std::ranges::count(options_.trap_ranks, rank_) == 0) return;
   if (trap_set_.test_and_set()) return;
-  const int64_t due_ns = wall_clock_ns() + int64_t{options_.trap_us} * 1000;
+  const int64_t due_ns = history_clock_ns() + int64_t{options_.trap_us} * 1000;
   history_.log("trap", {{"due_ns", due_ns}});
   signal_self_at(options_.trap_signal, due_ns);
 }
