@@ -93,6 +93,7 @@ void GridSchedule::note_received(NodeId from, const Addend& addend) {
                                                         : addend.ranks;
   neighbour(from).ranks_received += ranks;
   ranks_received_ += ranks;
+  ranks_really_received_ += addend.ranks;
   divert_if_far_ahead();
 }
 
@@ -205,11 +206,19 @@ void GridSchedule::tell_ahead(NodeId late) {
   const Layout& layout = channel_.layout();
   const uint64_t others = layout.ranks_in(row_nodes_) - layout.ranks_on(late).size() -
                           layout.ranks_on(channel_.self()).size();
-  const double lead = std::min(1.0, ranks_received_ / std::max(1.0, 1.0 * others * pieces_owned()));
+  const double lead =
+      has_all_of(others)
+          ? 1
+          : std::min(1.0, ranks_received_ / std::max(1.0, 1.0 * others * pieces_owned()));
   const double told = neighbour(late).told_lead;
   if (told == 1 || lead < std::min(1.0, told + Delegation::kLeastLead)) return;
   neighbour(late).told_lead = lead;
   channel_.tell(late, Ahead{static_cast<uint32_t>(100 * lead)});
+}
+
+// The weighted counts fall short if a stand-in has mixed sums that went ahead with others.
+bool GridSchedule::has_all_of(uint64_t ranks) const {
+  return ranks_really_received_ > 0 && ranks_really_received_ >= ranks * pieces_owned();
 }
 
 void GridSchedule::note_leads() {
@@ -229,6 +238,9 @@ void GridSchedule::note_leads() {
     all_unseen += unseen(node);
     to_come += expected(node);
   }
+  const uint64_t others =
+      channel_.layout().ranks_in(row_nodes_) - channel_.layout().ranks_on(channel_.self()).size();
+  if (has_all_of(others)) to_come = 0;
   const double share = std::max(0.0, to_come) / std::max(1.0, all_unseen);
   for (NodeId node = row_nodes_.first; node < row_nodes_.end; ++node) {
     if (node == channel_.self()) continue;

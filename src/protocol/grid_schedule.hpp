@@ -76,6 +76,7 @@ class GridSchedule final : public Schedule {
   void tell_ahead(NodeId late);
 
   // On the way down.
+  bool has_all_of(uint64_t ranks) const;
   void note_leads();
   void handle_result(uint32_t piece, const Payload& payload, NodeId duty_of);
   std::optional<NodeId> next_delegate();
@@ -90,7 +91,8 @@ class GridSchedule final : public Schedule {
   PieceSums sums_;
   std::vector<bool> result_awaited_;  // By piece.
   uint32_t results_missing_ = 0;
-  uint64_t ranks_received_ = 0;  // From the row, for the pieces that this node owns.
+  uint64_t ranks_received_ = 0;         // From the row, for the pieces that this node owns.
+  uint64_t ranks_really_received_ = 0;  // The same, without note_received's weights.
   bool grace_over_ = false;
   bool far_ahead_ = false;  // Of any owner that is still absent.
   bool contributing_ = false;
