@@ -38,8 +38,9 @@ class Trace(ProgramTest):
         self.check_trace_of(LATECOMER, "bench", halo_bytes=600)
 
     @unittest.skipUnless(SHIM.exists() and (BIN / "bench-openmpi").exists(), "needs Open MPI")
+    @unittest.skipIf(b"__asan_init" in LATECOMER.read_bytes(), "Open MPI's start-up fails ASan")
     def test_an_mpi_program(self):
-        self.check_trace_of("env", f"LD_PRELOAD={SHIM}", "ASAN_OPTIONS=verify_asan_link_order=0:detect_leaks=0",
+        self.check_trace_of("env", f"LD_PRELOAD={SHIM}",
                             BIN / "bench-openmpi", halo_bytes=0)  # Its halo is point to point.
 
     def write_trace(self, *calls):
