@@ -8,7 +8,7 @@ import unittest
 from dataclasses import replace
 from pathlib import Path
 
-from actions import Kill, Pause
+from actions import Kill, Pause, Trap
 from check import check
 from fault_log import parse_fault, read_faults
 from history import ERR_FAILED, ERR_NO_QUORUM, ERR_STARTUP, NEVER, OK, Call, History
@@ -214,6 +214,14 @@ class AfterAPause(Doctoring):
         self.assertEqual(self.broken(), set())
         self.member(2).first_error.returned += 3
         self.assert_breaks("deadline")
+
+
+class BeforeATrapIsDue(Doctoring):
+    plan = Plan("trap", 1, [2], False, ["--load", "small", "--cycles", 4],
+                trap=Trap("init", [0], delay_us=600_000_000, pause_s=None))
+
+    def test_the_rank_lives(self):
+        self.assertNotEqual(self.history.processes[0].exited, NEVER)
 
 
 class Definitions(unittest.TestCase):

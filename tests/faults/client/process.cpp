@@ -20,10 +20,12 @@ void signal_self_at(int signal, int64_t due_ns) {
   sigevent event{};
   event.sigev_notify = SIGEV_SIGNAL;
   event.sigev_signo = signal;
-  const itimerspec due{.it_value = {due_ns / kNsPerSecond, due_ns % kNsPerSecond}};
+  // Relative, as the history may use either clock. A delay of zero would disarm the timer.
+  const int64_t delay_ns = std::max<int64_t>(1, due_ns - history_clock_ns());
+  const itimerspec delay{.it_value = {delay_ns / kNsPerSecond, delay_ns % kNsPerSecond}};
   timer_t timer;
-  if (timer_create(CLOCK_REALTIME, &event, &timer) != 0 ||
-      timer_settime(timer, TIMER_ABSTIME, &due, nullptr) != 0) {
+  if (timer_create(CLOCK_MONOTONIC, &event, &timer) != 0 ||
+      timer_settime(timer, 0, &delay, nullptr) != 0) {
     throw std::system_error(errno, std::generic_category(), "setting the trap");
   }
 }
