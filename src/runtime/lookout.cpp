@@ -10,6 +10,9 @@ using node::Site;
 bool Lookout::poll(Time now) {
   bool news = false;
   while (const Site* site = workbench_.site(entered_ + 1)) {
+    // The opener saw that this process's rank had finished with the memory that it lent. If that
+    // was another process, only this load shows the order to ThreadSanitizer.
+    group_.memory->seat(0).completed.load();
     watches_.push_back({++entered_});
     participant_.handle_entry(now, entered_, site->operation());
     news = true;
