@@ -6,7 +6,8 @@ was opened only to explain a failure already in hand. Everything ran on one 32-c
 (AMD EPYC, AVX-512), which other work kept at a load of 20 to 250.
 
 **In short:** in about 5,000 faults there was no wrong result, no certain error beside a success, and
-no hang. **Thirty minutes without a false alarm on starved cores was not achieved.**
+no hang. **Thirty minutes without a false alarm on starved cores was not achieved.** A
+[repeat after the last fixes](#the-repeat-by-a-second-reviewer) had one violation, which is open.
 
 ## How, and why
 - **Terms are a rank's weight times an element's factor,** both of 26 bits. The exact sum is then one
@@ -65,6 +66,7 @@ as root unless stated ([raw](../docs/results/soak-attempts.jsonl), without the 4
 | 9505e4f, one core (b) | 30 min | did not get through start-up in its 10 s |
 | 9505e4f with the fix of 344a30f (a) | 30 min | **alarm at 1,288 s**; the job had 66% of its cores, links 85% full |
 | e523b05, one core, 4 nodes, 50 Mbit/s, no `CAP_SYS_NICE` (c) | 15 min | **none**; 93% of the core, links 97% full |
+| 92b74cd (b) | 30 min | alarm at about 605 s (collective 256), from another node; the job had 63% of its cores at a load of 150, and a thread of the test itself stalled for 2.05 s; freeing took up to 4.2 s |
 
 (b) The cross traffic was given priority, because it had filled only half to two thirds of the links.
 It then takes about half a core from the ranks. (c) The job's session had a larger scheduler weight
@@ -76,10 +78,10 @@ fair share of the core, and waited in the run queue 55% of the time (see
 mutex, which the engine takes to report each stalled link. No priority helps there. Since 344a30f
 those reports pass through a lock-free mailbox; `watch`, `leave` and `raise` still take the mutex.
 
-The sampler saw nothing at the last alarm, so its cause is unknown. It came from within a node, as did
+The sampler saw nothing at 1,288 s, so that alarm's cause is unknown. It came from within a node, as did
 two of the four earlier ones that name an accuser. There the kernel can be asked whether a silent
-process is stopped or only waiting, which is what we would try next. After two of these alarms,
-freeing the failed communicator took up to 3.5 s.
+process is stopped or only waiting, which is what we would try next. After three of the alarms,
+freeing the failed communicator took over 2 s, and at worst 4.2 s.
 
 ## Where the test was wrong
 Each was replaced by one meant to be as strict. No limit or seed was changed.
@@ -89,3 +91,38 @@ Each was replaced by one meant to be as strict. No limit or seed was changed.
   mean when its error returns (183deee).
 - The check of mode 0600 caught a memfd between its creation and its `fchmod`, while it was still
   empty. It now judges every one that has a size (92e491a).
+- Histories were timed by the wall clock. Two trials under ASan had calls 7 to 8 s late at the same
+  instant, in a run that took 39 s by that clock and 30.8 s by the steady one: the virtual machine had
+  been suspended. On one machine they now use the steady clock (1b7b0fe).
+
+## The repeat, by a second reviewer
+This reviewer wrote neither the library nor the tests. Each run was made once, on 16 cores of the
+shared machine, six jobs at a time. After 92b74cd, one heuristic of the grid schedule changed
+(9106ba9), so the second run has that, with other seeds.
+
+| Library | `drive.py` | Jobs | Faults | Violations | Successes | Errors | p50 | p99 | Max | `in_doubt` | beside a success |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| [92b74cd](../docs/results/faults-400.jsonl) | `--seed 20001 --faults 400` | 403 | 455 | **1** | 7.5 M | 3,100 | 0.85 s | 1.63 s | 1.75 s | 77 | 26 |
+| 4300394 | `--seed 21001 --faults 150` | 149 | 170 | none | 5.3 M | 1,402 | 0.76 s | 1.61 s | 1.63 s | 22 | 3 |
+
+There was no wrong result, late error, false alarm or hang. **The violation** is of `verdict_arrives`,
+in `during_start_up` with seed 20128, and the machine had not stalled. Node 0 of two was paused for 4 s
+in `lc_init`. Node 1, with no quorum, failed there, in doubt, and exited. Resumed, node 0 got through
+`lc_init`, and had the same complaint as a certain error within 30 ms, but without `agreed`. The
+guarantees allow that once others have given up. The checker seems to be at fault: it does not count
+ranks that gave up inside `lc_init`. It was left as it is, so this can recur.
+
+| Changed test | Was the old one wrong? | Is the new one strict enough? |
+|---|---|---|
+| The driver's stop (80167b5) | Yes | Yes. Stopping takes a collective, so a real hang still shows |
+| Giving up (183deee) | Yes | On one machine. **With `--allowance`, no:** a paused rank's own error counts as somebody's giving up, and excuses its missing verdict. A doctored history is rejected at 0 and passes at 0.05 |
+| Mode 0600 (92e491a) | Yes | Yes. The mode is set before the size. That commit also skips the check of `cause` where there was no fault, but `no_false_alarm` fails there anyway |
+| The steady clock (1b7b0fe) | Yes, by the figures above; nobody ran in the time that it leaves out | **It was not:** traps were still armed on the wall clock, and all fired at once, not inside the phase. Fixed in 4300394, with a test that failed before. That fix has had no second reader |
+| Simulator, stalled paths (a498ed4) | It lacked the new promise | Yes. It only forbids more errors |
+| Simulator, three rules (6641240) | Yes, too loose | All three are stricter. One older gap remains: it times every cut from when it first holds up data, though the guarantees allow that only if all nodes stay in touch. `tests/faults` times it from the cut |
+| The pacer's 200 ticks, now 500 (94ce5f8) | Not for its own code: the limit was raised after aaf2c2a changed the behaviour | Yes. 200 needed a resumed sender to burst past the window, which nothing promises. 100 pieces at 5 ticks each leave almost no slack, and the counts and the others' one wait are unchanged |
+
+**The list of promises** lacked the stall of 1.3 s on one path, and the cut that holds up no data.
+`tests/faults` accepts an error after any cut of 0.4 s, so only simulated tests enforce these, as the
+list now says. As a spot check, 60 `single_link` jobs of 3 to 9 nodes (seeds from 30001, at 92b74cd)
+had their cut set to 1.2 s, which took 1.23 to 1.39 s with the commands. None had an error.
