@@ -91,6 +91,8 @@ void GridSchedule::note_received(NodeId from, const Addend& addend) {
   const uint32_t ranks = addend.form == sum::Form::kRaw ? all
                          : addend.ranks < all           ? 0
                                                         : addend.ranks;
+  // Whatever it seemed to have done, it had a late rank, and is no delegate.
+  if (addend.form == sum::Form::kRaw && all > 1 && contributing_) neighbour(from).lead = 0;
   neighbour(from).ranks_received += ranks;
   ranks_received_ += ranks;
   ranks_really_received_ += addend.ranks;
@@ -243,7 +245,7 @@ void GridSchedule::note_leads() {
   if (has_all_of(others)) to_come = 0;
   const double share = std::max(0.0, to_come) / std::max(1.0, all_unseen);
   for (NodeId node = row_nodes_.first; node < row_nodes_.end; ++node) {
-    if (node == channel_.self()) continue;
+    if (node == channel_.self() || !neighbour(node).present) continue;
     neighbour(node).lead =
         std::max(neighbour(node).lead, 1 - share * unseen(node) / expected(node));
   }

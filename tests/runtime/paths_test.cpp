@@ -118,7 +118,9 @@ TEST_P(Paths, ALateVectorIsSentOnceAndTheResultReceivedOnce) {
   EXPECT_EQ(count_on_late_node("received_result") + count_on_late_node("received_result_delegated"),
             kPieces - kRooted);
   if (GetParam().ranks == 1) {
-    const auto raw = [&](auto& event) { return on_late_node(event) && event.ranks == 1; };
+    const auto raw = [&](auto& event) {
+      return on_late_node(event) && !early(event) && event.ranks == 1;
+    };
     EXPECT_EQ(count("sent_contribution", raw), kPieces - kOwned) << "the early ranks went ahead";
   }
   EXPECT_EQ(count_on_late_node("sent_result_delegated"), kOwned);
