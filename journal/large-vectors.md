@@ -37,6 +37,10 @@ showed up as a test that failed only on a loaded machine: pieces that came throu
 credited to the stand-in and then capped, and a neighbour that had reported a lead of 0.8 never
 reported 1.
 
+Sums sent ahead brought two more, found the same way: a stand-in could mix them with other sums, so that a
+finished row looked unfinished; and a slightly slow node could credit the really late one with a lead, and
+make it a delegate.
+
 ## Stand-ins, and when to use them
 
 | rule | what happened |

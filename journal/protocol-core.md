@@ -55,6 +55,11 @@ which to share a new one, and whoever made it might die before the others had op
 communicator's pages stay allocated until its last descendant is freed, because a paused rank may
 still need a committed result from them.
 
+## Memory
+
+`tests/runtime/resources_test.cpp` holds a rank to three vectors and 8 MiB on `wide` data. One run of a million
+steps (three ranks as two nodes, halo, 8 bytes and 4 KiB; 119 s) grew by less than 128 KiB a rank, which is that test's limit.
+
 ## Not as the design had it
 
 - `/dev/shm` is not used, so a full one is no error: anonymous files are private to the user, need no
