@@ -190,11 +190,12 @@ class GlooCollectives final : public Collectives {
         context_, plan, sums_.emplace_back(context_, algorithm_, plan.vector_count));
   }
 
+  // Not the ring, whose two hops for each rank would take minutes in all on 1,000 machines.
   void combine(std::span<int64_t> values, Combine how) override {
     const Reduce sum = gloo::sum<int64_t>;
     const Reduce max = gloo::max<int64_t>;
     allreduce_in_place(context_, values, how == Combine::kSum ? sum : max,
-                       gloo::AllreduceOptions::Algorithm::RING);
+                       gloo::AllreduceOptions::Algorithm::BCUBE);
   }
 
  private:

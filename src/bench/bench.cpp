@@ -123,8 +123,15 @@ bool write_outputs(Collectives& job, const Workload& workload, const BenchOption
   });
 }
 
+// Collective: when the last rank made this call, by its own machine's clock.
+double latest_wall_clock_s(Collectives& job) {
+  const Duration now = std::chrono::system_clock::now().time_since_epoch();
+  return std::chrono::duration<double>(Duration(job.combined(now.count(), Combine::kMax))).count();
+}
+
 int run_workload(Collectives& job, const BenchOptions& options, std::ostream& out,
                  std::ostream& errors) {
+  const double ready_unix_s = latest_wall_clock_s(job);
   Workload workload;
   const auto open_files = [&] {
     workload = read_for(job, options.folder);
@@ -142,7 +149,8 @@ int run_workload(Collectives& job, const BenchOptions& options, std::ostream& ou
   const Performance own = play(job, placement, workload, options);
   const std::vector<Duration> victim_calls = job.finish_victim();
   const Results results = merge(job, placement, workload, own);
-  const Summary summary = summary_of(workload, options, results, victim_calls);
+  Summary summary = summary_of(workload, options, results, victim_calls);
+  summary["ready_unix_s"] = ready_unix_s;
   if (job.rank() == 0) {
     print_notes(errors, workload, results);
     print_summary(out, summary, options.play.json);
