@@ -24,10 +24,9 @@ sys.path.insert(0, str(ROOT / "scripts"))
 import contenders  # noqa: E402
 import netlab  # noqa: E402
 import shaped_lab  # noqa: E402
+from contenders import TUNING_MARGIN, describe  # noqa: E402
 
 VECTOR_BYTES = 4 << 20
-# While tuning, a setting must be this much faster to displace another: less is noise.
-TUNING_MARGIN = 0.97
 
 
 @dataclass
@@ -108,10 +107,6 @@ class Comparison:
         wanted = self.options.only or [""]
         return ((self.options.build / "bin" / contender.program[0]).exists()
                 and any(word.lower() in contender.name.lower() for word in wanted))
-
-
-def describe(settings):
-    return ", ".join(setting.name for setting in settings if setting.name) or "defaults"
 
 
 def print_table(case, field, tuned, times):
@@ -204,14 +199,12 @@ def compare_on_shaped_links(comparison, lab):
              "--ranks-per-node", options.ranks_per_node, "--compute-us", wire_us / 4,
              "--late-us", 2.4 * wire_us, "--burst-us", 1.2 * wire_us,
              "--burst-gap-us", 15 * wire_us)
-    tcp_only = {"UCX_TLS": "tcp,self", "UCX_NET_DEVICES": netlab.INTERFACE,
-                "OMPI_MCA_btl_tcp_if_include": netlab.INTERFACE}
 
     def launch(_contender, program, env, **streams):
         workload = next(word for word in program if word.startswith(comparison.scratch))
         with lab.bursts(workload):
             return lab.run_job(options.ranks_per_node, program, comparison.latecomer,
-                               {**tcp_only, **env}, **streams)
+                               {**contenders.over_tcp(netlab.INTERFACE), **env}, **streams)
 
     field = [contenders.latecomer("shared"), contenders.fixed_schedule(),
              contenders.open_mpi(networked=True), contenders.mpich(networked=True),

@@ -24,6 +24,8 @@ class Contender:
 
 
 DEFAULT = Setting("")
+# While tuning, a setting must be this much faster to displace another: less is noise.
+TUNING_MARGIN = 0.97
 _BLOCKING = ("--order", "blocking")
 _IN_PLACE = [DEFAULT, Setting("in place", ("--in-place",))]
 # Both MPIs allocate scratch space in every call, which costs page faults unless malloc keeps it.
@@ -48,8 +50,21 @@ def fixed_schedule():
                  for name in ("grid", "halving", "doubling", "binomial")]
     pacings = [DEFAULT, Setting("unpaced", ("--pacing", "off"))]
     pieces = [DEFAULT, *(Setting(f"{kib}K pieces", env={"LATECOMER_PIECE_BYTES": str(kib << 10)})
-                         for kib in (16, 128))]
-    return Contender("fixed schedule", ("latecomer", "bench"), [schedules, pacings, pieces])
+                         for kib in (16, 128, 512))]
+    rows = [DEFAULT, *(Setting(f"rows of {nodes}", env={"LATECOMER_ROW_NODES": str(nodes)})
+                       for nodes in (4, 8, 16, 32))]
+    return Contender("fixed schedule", ("latecomer", "bench"), [schedules, pacings, pieces, rows])
+
+
+def _han():
+    """Open MPI's hierarchical allreduce, which only blocks: a pipeline, or one level at a time."""
+    def han(name, **parameters):
+        return Setting(f"blocking han{name}", _BLOCKING, _mca(coll_han_priority=100, **parameters))
+
+    return [han(""), han(", 512K segments", coll_han_allreduce_segsize=1 << 19),
+            han(", unsegmented", coll_han_use_simple_allreduce=1),
+            han(" over rabenseifner", coll_han_use_simple_allreduce=1,
+                coll_tuned_use_dynamic_rules=1, coll_tuned_allreduce_algorithm="rabenseifner")]
 
 
 def open_mpi(networked):
@@ -61,16 +76,17 @@ def open_mpi(networked):
         algorithms.append(
             Setting(f"nonblocking {name}", env=_mca(coll_libnbc_iallreduce_algorithm=name)))
     if networked:
-        algorithms.append(Setting("blocking han", _BLOCKING, _mca(coll_han_priority=100)))
-        algorithms.append(Setting("blocking han, unsegmented", _BLOCKING,
-                                  _mca(coll_han_priority=100, coll_han_use_simple_allreduce=1)))
-        transport = Setting("large eager", env=_mca(btl_tcp_eager_limit=1 << 22,
-                                                    btl_tcp_max_send_size=1 << 22))
+        algorithms += _han()
+        eager = [Setting(f"{name} eager", env=_mca(btl_tcp_eager_limit=size,
+                                                   btl_tcp_max_send_size=size))
+                 for name, size in (("512K", 1 << 19), ("large", 1 << 22))]
+        sockets = Setting("4M sockets", env=_mca(btl_tcp_sndbuf=1 << 22, btl_tcp_rcvbuf=1 << 22))
+        transports = [[DEFAULT, *eager], [DEFAULT, sockets]]
     else:
         algorithms.append(Setting("blocking sm", _BLOCKING, _mca(coll_sm_priority=100)))
-        transport = Setting("no CMA", env=_mca(btl_vader_single_copy_mechanism="none"))
+        transports = [[DEFAULT, Setting("no CMA", env=_mca(btl_vader_single_copy_mechanism="none"))]]
     yielding = [DEFAULT, Setting("yielding", env=_mca(mpi_yield_when_idle=1))]
-    axes = [algorithms, _IN_PLACE, _MALLOC, [DEFAULT, transport], yielding]
+    axes = [algorithms, _IN_PLACE, _MALLOC, *transports, yielding]
     return Contender("Open MPI", ("bench-openmpi",), axes, mpi="openmpi")
 
 
@@ -84,14 +100,19 @@ def mpich(networked):
         forced = _cvars(iallreduce_device_collective=0, iallreduce_intra_algorithm=name)
         algorithms.append(Setting(f"nonblocking {name}", env=forced))
     if networked:
-        transports = [Setting("large segments", env={"UCX_TCP_TX_SEG_SIZE": "256k",
-                                                     "UCX_TCP_RX_SEG_SIZE": "256k",
-                                                     "UCX_RNDV_THRESH": "inf"}), DEFAULT]
+        def segments(name, size, rendezvous):
+            return Setting(name, env={"UCX_TCP_TX_SEG_SIZE": size, "UCX_TCP_RX_SEG_SIZE": size,
+                                      "UCX_RNDV_THRESH": rendezvous})
+
+        sockets = Setting("4M sockets", env={"UCX_TCP_SNDBUF": "4m", "UCX_TCP_RCVBUF": "4m"})
+        transports = [[segments("large segments", "256k", "inf"), segments("1M segments", "1m", "inf"),
+                       segments("large segments and rendezvous", "256k", "256k"),
+                       Setting("small segments")], [DEFAULT, sockets]]
     else:
         algorithms.append(Setting("blocking release_gather", _BLOCKING,
                                   _cvars(allreduce_posix_intra_algorithm="release_gather")))
-        transports = [DEFAULT, Setting("UCX within the node", env=_cvars(nolocal=1))]
-    axes = [algorithms, _IN_PLACE, _MALLOC, transports]
+        transports = [[DEFAULT, Setting("UCX within the node", env=_cvars(nolocal=1))]]
+    axes = [algorithms, _IN_PLACE, _MALLOC, *transports]
     return Contender("MPICH", ("bench-mpich",), axes, mpi="mpich")
 
 
@@ -105,3 +126,13 @@ def gloo(interface):
     algorithms = [Setting(name, ("--algorithm", name))
                   for name in ("halving-doubling", "ring-chunked", "ring", "bcube")]
     return Contender("Gloo", ("bench-gloo", "--interface", interface), [algorithms, _MALLOC])
+
+
+def over_tcp(interface):
+    """The environment that keeps both MPIs to TCP on one interface."""
+    return {"UCX_TLS": "tcp,self", "UCX_NET_DEVICES": interface,
+            "OMPI_MCA_btl_tcp_if_include": interface}
+
+
+def describe(settings):
+    return ", ".join(setting.name for setting in settings if setting.name) or "defaults"

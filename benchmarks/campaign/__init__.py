@@ -1,0 +1,1 @@
+"""The parts of machines.py, which plays a plan of benchmark runs on many machines."""
