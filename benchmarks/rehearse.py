@@ -4,7 +4,7 @@
     benchmarks/rehearse.py 8 -- benchmarks/machines.py PLAN --builds DIR --out FILE
 
 The command is given --machine, --machines, --host and --interface. In its own words, {} stands for
-the machine's number.
+the machine's number. Machine 0 is 10.0.0.1, and so on.
 """
 
 import argparse

@@ -42,26 +42,26 @@ def environment(build, interface):
     return {**os.environ, "LD_LIBRARY_PATH": ":".join(libraries), "LATECOMER_INTERFACE": interface}
 
 
-def launcher(build, options, ranks, port):
+def launcher(build, options, ranks, port, *more_options):
     """The command that starts this machine's share of `ranks`, up to the program."""
     return list(map(str, [
         build / "bin/latecomer", "run", "-n", len(share_of(ranks, options.machines, options.machine)),
         "--node", options.machine, "--nodes", options.machines,
-        "--rendezvous", f"{options.host}:{port}", "--"]))
+        "--rendezvous", f"{options.host}:{port}", *more_options, "--"]))
 
 
-def _number_after(label, path):
+def number_after(label, path):
     words = Path(path).read_text().split()
     return int(words[words.index(label) + 1])
 
 
 def free_mib():
-    return _number_after("MemAvailable:", "/proc/meminfo") // 1024
+    return number_after("MemAvailable:", "/proc/meminfo") // 1024
 
 
 def _tcp_sockets():
     """Listening ones too. /proc/net/tcp says more, but reading it would disturb the timing."""
-    return _number_after("inuse", "/proc/net/sockstat")
+    return number_after("inuse", "/proc/net/sockstat")
 
 
 def _busy_s():

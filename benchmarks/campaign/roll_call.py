@@ -1,6 +1,6 @@
 """The barrier between two runs, at which every machine hands in its report on the last.
 
-Machine 0 listens only for the length of a roll call, and all that it ever sends is one byte, once
+Machine 0 listens only for the length of a roll call, and all that it ever sends is the time, once
 everybody is there. A connection that closes without it means that the campaign is over.
 """
 
@@ -8,9 +8,10 @@ import json
 import random
 import selectors
 import socket
+import struct
 import time
 
-_ALL_HERE = b"."
+_TIME = struct.Struct("<d")
 
 
 class Absent(Exception):
@@ -18,7 +19,7 @@ class Absent(Exception):
 
 
 def answer(address, token, machine, report, patience_s):
-    """On any machine but 0. `token` names this roll call of this campaign."""
+    """On any machine but 0: when all were there, or None. `token` names this roll call."""
     deadline = time.monotonic() + patience_s
     line = json.dumps({"token": token, "machine": machine, "report": report}).encode() + b"\n"
     pause_s = 0.02
@@ -35,10 +36,10 @@ def answer(address, token, machine, report, patience_s):
         try:
             connection.settimeout(2 * patience_s)
             connection.sendall(line)
-            go_on = connection.recv(1) == _ALL_HERE
+            reply = connection.makefile("rb").read(_TIME.size)
         except OSError as error:
             raise Absent(f"machine 0 has gone: {error}") from error
-    return go_on
+    return _TIME.unpack(reply)[0] if len(reply) == _TIME.size else None
 
 
 class RollCall:
@@ -77,11 +78,13 @@ class RollCall:
         return [reports[machine] for machine in range(self._machines)]
 
     def release(self):
+        now = time.time()
         for connection in self._connections:
             try:
-                connection.send(_ALL_HERE)
+                connection.send(_TIME.pack(now))
             except OSError:
                 pass  # A stranger, or a machine that the next roll call will miss.
+        return now
 
     @staticmethod
     def _has_ended(connection, received):

@@ -1,0 +1,83 @@
+"""The faults of a plan that machines deal to themselves, each by its own clock."""
+
+import contextlib
+import fcntl
+import os
+import signal
+import struct
+import subprocess
+import time
+from fractions import Fraction
+
+from history import read_events
+
+_TUNSETIFF, _IFF_TUN = 0x400454CA, 1
+_WHICH_RANKS = {"first": slice(1), "last": slice(-1, None), "all": slice(None)}
+
+
+def machines_of(fault, machines):
+    """A plan gives places as shares of the job, so that it suits any number of machines."""
+    first = int(Fraction(fault["at"]) * machines)
+    return range(first, int(Fraction(fault["to"]) * machines) if "to" in fault else first + 1)
+
+
+@contextlib.contextmanager
+def _black_hole():
+    """A device that silently swallows what is routed to it. Its routes end with it, come what may."""
+    with open("/dev/net/tun", "r+b", buffering=0) as device:
+        request = fcntl.ioctl(device, _TUNSETIFF, struct.pack("16sH22x", b"hole%d", _IFF_TUN))
+        name = request[:16].rstrip(b"\0").decode()
+        subprocess.run(["ip", "link", "set", name, "up"], check=True)
+        yield name
+
+
+class OwnFaults:
+    """`wait_until(unix_s)` returns false if the job is to stop instead."""
+
+    def __init__(self, machine, addresses, history_folder, wait_until):
+        self._machine, self._addresses = machine, addresses
+        self._folder, self._wait_until = history_folder, wait_until
+
+    def deal(self, fault, due):
+        """This machine's part in the fault, as an entry of the fault log, if it has one."""
+        hit = machines_of(fault, len(self._addresses))
+        if fault["kind"] == "cut":
+            return self._cut(hit, due, fault["for_s"])
+        if self._machine in hit and self._wait_until(due):
+            return self._signal(fault)
+        return None
+
+    def _signal(self, fault):
+        starts = [read_events(path)[0] for path in self._folder.glob("*.events")]
+        chosen = sorted(starts, key=lambda start: start["rank"])[_WHICH_RANKS[fault["ranks"]]]
+
+        def send(number):
+            for start in chosen:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(start["pid"], number)
+            return time.time()
+
+        entry = {"kind": fault["kind"], "ranks": [start["rank"] for start in chosen],
+                 "start": time.time()}
+        if fault["kind"] == "kill":
+            return {**entry, "in_effect": send(signal.SIGKILL)}
+        try:
+            entry["in_effect"] = send(signal.SIGSTOP)
+            self._wait_until(entry["start"] + fault["for_s"])
+        finally:
+            entry["end"] = send(signal.SIGCONT)
+        return entry
+
+    def _cut(self, hit, due, for_s):
+        inside = self._machine in hit
+        far_side = [address for other, address in enumerate(self._addresses)
+                    if (other in hit) != inside]
+        with _black_hole() as hole:
+            if not self._wait_until(due):
+                return None
+            entry = {"kind": "cut", "nodes": [self._machine] if inside else [], "start": time.time()}
+            subprocess.run(["ip", "-batch", "-"], text=True, check=True,
+                           input="".join(f"route add {address} dev {hole}\n" for address in far_side))
+            entry["in_effect"] = time.time()
+            self._wait_until(due + for_s)
+        return {**entry, "end": time.time()}
