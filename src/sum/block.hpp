@@ -26,6 +26,13 @@ inline constexpr size_t kTermsBetweenCarries = 2048;
 // A processor follows only so many streams of memory well, so raw operands are read in groups.
 inline constexpr size_t kStreams = 8;
 
+// How far ahead to prefetch each of `operands` that are read side by side. A core has only so many
+// misses in flight, and prefetches beyond those hold up the loads that are needed now.
+constexpr size_t prefetch_bytes(size_t operands) {
+  constexpr size_t kBytesInFlight = 4096;
+  return kBytesInFlight / std::bit_ceil(std::clamp<size_t>(operands, 2, kStreams));
+}
+
 constexpr size_t rows_of(size_t elements) { return (elements + kRowElements - 1) / kRowElements; }
 
 // Every finite T is a multiple of 2^kLowestBit<T>, and smaller than 2^kHighestBit<T>.

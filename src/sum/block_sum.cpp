@@ -3,8 +3,6 @@
 namespace lc::sum {
 namespace {
 
-constexpr size_t kPrefetchBytes = 2 * kKiB;
-
 // Spreading a sparse section's integers is scalar work, so it has to save a good deal.
 bool is_worth_a_mask(PlaneLayout sparse, PlaneLayout dense) {
   return 4 * (sizeof(ElementMask) + sparse.bytes()) <= 3 * dense.bytes();
@@ -29,7 +27,7 @@ BlockSum<T>::BlockSum(std::span<const Operand> operands, std::pmr::memory_resour
   sections_.reserve(std::ranges::count(operands, Form::kPartial, &Operand::form));
   // The kernels ask for each block while they work on the one before, and the first has none.
   for (const Operand& operand : operands) {
-    const size_t bytes = std::min(operand.bytes.size(), kPrefetchBytes);
+    const size_t bytes = std::min(operand.bytes.size(), prefetch_bytes(operands.size()));
     for (size_t at = 0; at < bytes; at += kCacheLineBytes) __builtin_prefetch(&operand.bytes[at]);
   }
 }
@@ -38,7 +36,7 @@ template <typename T>
 bool BlockSum<T>::sum_next(size_t elements_left) {
   count_ = std::min(elements_left, kBlockElements);
   // What lies beyond the operands is likely to be another core's work.
-  accumulator_.prefetch_ahead(std::min(kPrefetchBytes, (elements_left - count_) * sizeof(T)));
+  accumulator_.prefetch_ahead(std::min(prefetch_bytes(1), (elements_left - count_) * sizeof(T)));
   if (!gather_terms()) return false;
   if (count_ % kRowElements != 0) pad_raws_to_whole_rows();
 

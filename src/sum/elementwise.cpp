@@ -21,7 +21,6 @@ namespace {
 using Kernel = void (*)(size_t count, std::span<const Operand> operands, std::byte* out);
 
 constexpr size_t kTileBytes = 4 * kCacheLineBytes;
-constexpr size_t kPrefetchBytes = kKiB;
 
 HWY_INLINE void prefetch_tile(const std::byte* tile) {
   for (size_t at = 0; at < kTileBytes; at += kCacheLineBytes) hwy::Prefetch(tile + at);
@@ -33,9 +32,10 @@ template <typename Op, size_t kTile>
 HWY_INLINE size_t fold_tiles(size_t first, size_t count, std::span<const Operand> operands,
                              std::byte* out) {
   using Element = typename Op::Element;
+  const size_t ahead_bytes = prefetch_bytes(operands.size());
   for (; first + kTile <= count; first += kTile) {
-    if (kTile > 1 && (count - first) * sizeof(Element) > kPrefetchBytes) {
-      const size_t ahead = first * sizeof(Element) + kPrefetchBytes;
+    if (kTile > 1 && (count - first) * sizeof(Element) > ahead_bytes) {
+      const size_t ahead = first * sizeof(Element) + ahead_bytes;
       for (const Operand& operand : operands) prefetch_tile(operand.bytes.data() + ahead);
       prefetch_tile(out + ahead);
     }

@@ -98,6 +98,7 @@ HWY_INLINE Words take_digit(Doubles& rest, Doubles pivot) {
 template <typename T, int kLimbs, size_t kVectors>
 HWY_INLINE size_t split_in_registers(RawBlocks blocks, Limbs limbs, bool overwrite, size_t first,
                                      RangeFinder<T>& finder) {
+  const size_t ahead_bytes = std::min(limbs.ahead_bytes, prefetch_bytes(blocks.each.size()));
   Doubles pivots[kLimbs];
   Words starts[kLimbs];  // Cancel all the pivots' bits in advance.
   for (int j = 0; j < kLimbs; ++j) {
@@ -116,7 +117,7 @@ HWY_INLINE size_t split_in_registers(RawBlocks blocks, Limbs limbs, bool overwri
       for (size_t v = 0; v < kVectors; ++v) {
         const size_t i = first + v * kLanes;
         if (v * kLanes * sizeof(T) % kCacheLineBytes == 0)
-          hwy::Prefetch(block + i * sizeof(T) + limbs.ahead_bytes);
+          hwy::Prefetch(block + i * sizeof(T) + ahead_bytes);
         Doubles rest = load_elements<T>(block, i);
         finder.see(rest);
         for (int j = kLimbs - 1; j >= 0; --j)
