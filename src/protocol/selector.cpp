@@ -1,17 +1,29 @@
 #include "protocol/selector.hpp"
 
+#include <numeric>
+
+#include "protocol/ledger.hpp"
+
 namespace lc::protocol {
 
 namespace {
 
 // No floating point is rounded here: nodes in different rounding modes must choose alike.
-constexpr size_t kSamplesKept = 9;
-constexpr size_t kSamplesToJudge = 3;
-// A rival wins if its median is below this share of the favourite's lower quartile. The quartile
-// makes the margin grow with the noise, which is what keeps two equals from trading places.
-constexpr int kWinningPercent = 99;
-// A rival is plainly worse if its best is above this multiple of the favourite's upper quartile.
-constexpr int kPlainlyWorsePercent = 110;
+constexpr size_t kValuesKept = 9;
+// A rival that is still level after this many is not worth more.
+constexpr size_t kMostSamples = 7;
+// A smaller gain is not worth a change...
+constexpr int64_t kLeastGainPermille = 10;
+// ...and one smaller than this is not worth a search.
+constexpr int64_t kIndifferencePermille = 20;
+// Until a few samples have shown the real noise.
+constexpr int64_t kFirstNoisePermille = 100;
+constexpr size_t kLeastNoiseSamples = 3;
+// With more noise than this, one slow sample may be an outlier, however slow it is.
+constexpr int64_t kQuietPermille = 40;
+// Keeps the arithmetic on times from the wire in range.
+constexpr Duration kLongestSample = std::chrono::hours(24);
+constexpr int64_t kWidestGapPermille = 100'000;
 // A favourite whose time has changed by this factor is in a different regime.
 constexpr int kNewRegimePercent = 140;
 // A regime can also change without that. Searching this rarely costs well under a percent.
@@ -20,17 +32,39 @@ constexpr uint32_t kLongestRest = 4096;
 constexpr Shape kLeast{-3, 0};
 constexpr Shape kMost{7, 3};
 
-}  // namespace
-
-void Selector::Samples::add(Duration sample) {
-  if (latest_.size() == kSamplesKept) latest_.pop_front();
-  latest_.push_back(sample);
+// By how much `time` is the longer.
+int64_t gap_permille(int64_t time, int64_t other) {
+  return std::min(kWidestGapPermille, (time - other) * 1000 / std::max<int64_t>(1, other));
 }
 
-Duration Selector::Samples::quantile(double share) const {
-  std::vector<Duration> sorted(latest_.begin(), latest_.end());
-  std::ranges::sort(sorted);
-  return sorted[static_cast<size_t>(share * (sorted.size() - 1))];
+// Whether `gap` is more than the standard error of a difference between means of so many samples.
+bool exceeds_error(int64_t gap, int64_t noise, int64_t samples, int64_t other_samples) {
+  return gap > 0 && gap * gap * samples * other_samples > noise * noise * (samples + other_samples);
+}
+
+}  // namespace
+
+void Selector::Recent::add(int64_t value) {
+  if (values_.size() == kValuesKept) values_.erase(values_.begin());
+  values_.push_back(value);
+}
+
+std::vector<int64_t> Selector::Recent::sorted() const {
+  std::vector<int64_t> values = values_;
+  std::ranges::sort(values);
+  return values;
+}
+
+int64_t Selector::Recent::median() const { return sorted()[(size() - 1) / 2]; }
+
+int64_t Selector::Recent::mean_of_lower_half() const {
+  const std::vector<int64_t> values = sorted();
+  const int64_t half = (std::ssize(values) + 1) / 2;
+  return std::reduce(values.begin(), values.begin() + half) / half;
+}
+
+int64_t Selector::Search::noise() const {
+  return noise_permille.size() < kLeastNoiseSamples ? kFirstNoisePermille : noise_permille.median();
 }
 
 void Selector::observe(const Operation& operation, Shape shape, Duration exposed) {
@@ -38,10 +72,14 @@ void Selector::observe(const Operation& operation, Shape shape, Duration exposed
   const size_t size = size_class(operation.bytes());
   Search& search = searches_.try_emplace(size, Search{operation}).first->second;
   if (!is_typical(search, operation)) return;
-  search.samples[shape].add(exposed);
-  if (shape == search.favourite) search.usual = search.samples[shape].quantile(0.5);
-  notice_change(search);
-  crown_winner(search);
+  add_sample(search, shape, std::min(exposed, kLongestSample));
+  if (search.rested_at_ns) {
+    notice_change(search);
+  } else {
+    for (const Shape rival : shape == search.favourite ? rivals(search) : std::vector{shape}) {
+      if (standing(search, rival) == Standing::kBetter) search.favourite = rival;
+    }
+  }
   shapes_[size] = next_to_try(search);
 }
 
@@ -56,45 +94,63 @@ bool Selector::is_typical(Search& search, const Operation& operation) {
   return true;
 }
 
+void Selector::add_sample(Search& search, Shape shape, Duration exposed) {
+  Recent& times = search.entrants[shape].times_ns;
+  if (times.size() > 0) {
+    const auto [less, more] = std::minmax({times.last(), int64_t{exposed.count()}});
+    search.noise_permille.add(gap_permille(more, less));
+  }
+  times.add(exposed.count());
+  if (shape == search.favourite) search.usual = Duration(times.median());
+  const auto awaited = std::ranges::find(search.awaited, shape);
+  if (awaited != search.awaited.end()) search.awaited.erase(awaited);
+}
+
 void Selector::notice_change(Search& search) {
-  if (!search.rested_at) return;
-  const Duration now = search.samples[search.favourite].quantile(0.5);
-  const auto [less, more] = std::minmax(now, *search.rested_at);
+  const int64_t now_ns = search.entrants[search.favourite].times_ns.median();
+  const auto [less, more] = std::minmax(now_ns, *search.rested_at_ns);
   if (more > less * kNewRegimePercent / 100 || ++search.rested_for == kLongestRest) {
-    search = {.typical = search.typical, .favourite = search.favourite};
+    search = {.typical = search.typical, .favourite = search.favourite, .usual = search.usual};
   }
 }
 
-void Selector::crown_winner(Search& search) {
-  const Samples& favourite = search.samples[search.favourite];
-  if (search.rested_at || favourite.size() < kSamplesToJudge) return;
-  Duration to_beat = favourite.quantile(0.25) * kWinningPercent / 100;
-  for (const auto& [shape, samples] : search.samples) {
-    if (samples.size() < kSamplesToJudge || samples.quantile(0.5) >= to_beat) continue;
-    to_beat = samples.quantile(0.5);
-    search.favourite = shape;
-  }
-}
-
-bool Selector::needs_samples(const Search& search, Shape rival) {
-  const auto tried = search.samples.find(rival);
-  if (tried == search.samples.end() || tried->second.size() == 0) return true;
-  const Samples& favourite = search.samples.at(search.favourite);
-  const bool plainly_worse =
-      favourite.size() > 0 &&
-      tried->second.quantile(0) > favourite.quantile(0.75) * kPlainlyWorsePercent / 100;
-  return tried->second.size() < kSamplesToJudge && !plainly_worse;
+// Half a standard error makes a difference probable, and two make it sure.
+Selector::Standing Selector::standing(Search& search, Shape rival) {
+  const Recent& theirs = search.entrants[rival].times_ns;
+  const Recent& ours = search.entrants[search.favourite].times_ns;
+  if (theirs.size() == 0 || ours.size() == 0) return Standing::kOpen;
+  const int64_t gap = gap_permille(theirs.mean_of_lower_half(), ours.mean_of_lower_half());
+  const int64_t noise = search.noise();
+  const auto stands_out = [&](int64_t difference, int64_t error) {
+    return std::min(theirs.size(), ours.size()) >= kMostSamples ||
+           exceeds_error(difference, error, theirs.size(), ours.size());
+  };
+  if (-gap > kLeastGainPermille && stands_out(-gap, noise / 2)) return Standing::kBetter;
+  if (theirs.size() == 1 && noise > kQuietPermille) return Standing::kOpen;
+  return stands_out(gap + kIndifferencePermille, 2 * noise) ? Standing::kOut : Standing::kOpen;
 }
 
 Shape Selector::next_to_try(Search& search) const {
-  if (search.rested_at) return search.favourite;
+  if (search.rested_at_ns) return search.favourite;
   std::vector<Shape> wanted = rivals(search);
-  std::erase_if(wanted, [&](Shape rival) { return !needs_samples(search, rival); });
-  const Samples& favourite = search.samples.at(search.favourite);
-  if (wanted.empty() && favourite.size() == kSamplesKept)
-    search.rested_at = favourite.quantile(0.5);
+  std::erase_if(wanted, [&](Shape rival) { return standing(search, rival) == Standing::kOut; });
+  const Recent& ours = search.entrants[search.favourite].times_ns;
+  if (wanted.empty() && ours.size() == kValuesKept) search.rested_at_ns = ours.median();
+
+  // A rival may be very slow, and in a quiet network its first sample will say so.
+  std::erase_if(wanted, [&](Shape rival) {
+    const size_t timed = search.entrants[rival].times_ns.size();
+    const size_t most = timed == 0 && search.noise() <= kQuietPermille ? 1 : kMostSamples;
+    return timed + std::ranges::count(search.awaited, rival) >= most;
+  });
   wanted.push_back(search.favourite);
-  return wanted[search.turn++ % wanted.size()];
+  const Shape next =
+      std::ranges::min(wanted, {}, [&](Shape shape) { return search.entrants[shape].chosen_at; });
+  search.entrants[next].chosen_at = ++search.turn;
+  // A choice that has not been timed within a window never will be.
+  if (search.awaited.size() == kWindow) search.awaited.erase(search.awaited.begin());
+  search.awaited.push_back(next);
+  return next;
 }
 
 std::vector<Shape> Selector::rivals(const Search& search) const {
@@ -131,10 +187,11 @@ std::vector<Selector::Trial> Selector::trials(uint64_t bytes) const {
   std::vector<Trial> trials;
   const auto search = searches_.find(size_class(bytes));
   if (search == searches_.end()) return trials;
-  for (const auto& [shape, samples] : search->second.samples) {
-    if (samples.size() == 0) continue;
+  for (const auto& [shape, entrant] : search->second.entrants) {
+    const Recent& times = entrant.times_ns;
+    if (times.size() == 0) continue;
     const Plan plan = plan_of(search->second, shape);
-    trials.push_back({plan, samples.quantile(0.5), samples.size(),
+    trials.push_back({plan, Duration(times.median()), times.size(),
                       shape == search->second.favourite,
                       plan.piece_elements * search->second.typical.element_bytes()});
   }
@@ -143,7 +200,7 @@ std::vector<Selector::Trial> Selector::trials(uint64_t bytes) const {
 
 bool Selector::settled(uint64_t bytes) const {
   const auto search = searches_.find(size_class(bytes));
-  return search != searches_.end() && search->second.rested_at;
+  return search != searches_.end() && search->second.rested_at_ns;
 }
 
 }  // namespace lc::protocol

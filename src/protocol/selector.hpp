@@ -8,13 +8,14 @@
 // disturb.
 //
 // For each size of vector it has a *favourite* shape. Its *rivals* are one step away in piece size
-// or in row length. Rivals take turns with the favourite until each has a few samples or is plainly
-// worse, and one that wins clearly becomes the favourite, with new rivals. Then the search rests,
-// until the favourite's time moves so far that the old samples say nothing.
+// or in row length, and take turns with it. A rival that is probably better becomes the favourite
+// at once, with new rivals: the old favourite is one of them, so a mistake is soon undone. A rival
+// is *out* only while it is surely no better, or still level after several samples. What counts as
+// probable and sure follows from the noise between samples of one shape. With no rival left the
+// search rests, until the favourite's time moves so far that the old samples say nothing.
 //
 // Every node is given the same samples in the same order, so all choose alike without a word.
 
-#include <deque>
 #include <map>
 
 #include "protocol/planner.hpp"
@@ -46,32 +47,48 @@ class Selector {
   bool settled(uint64_t bytes) const;
 
  private:
-  // The latest few.
-  class Samples {
+  // The latest few values of something.
+  class Recent {
    public:
-    void add(Duration sample);
-    size_t size() const { return latest_.size(); }
-    Duration quantile(double share) const;
+    void add(int64_t value);
+    size_t size() const { return values_.size(); }
+    int64_t last() const { return values_.back(); }
+    int64_t median() const;
+    // Disturbances only ever add time, so the better samples say most about a shape.
+    int64_t mean_of_lower_half() const;
 
    private:
-    std::deque<Duration> latest_;
+    std::vector<int64_t> sorted() const;
+
+    std::vector<int64_t> values_;
   };
+
+  struct Entrant {
+    Recent times_ns;
+    uint64_t chosen_at = 0;  // The latest turn.
+  };
+
+  enum class Standing : uint8_t { kOpen, kBetter, kOut };
 
   struct Search {
     Operation typical;
     uint32_t unlike_in_a_row = 0;
     Shape favourite;
-    std::map<Shape, Samples> samples;
-    std::optional<Duration> rested_at;  // The favourite's time when the search came to rest.
+    std::map<Shape, Entrant> entrants;
+    Recent noise_permille;                // Between one sample of a shape and the next.
+    std::vector<Shape> awaited;           // Chosen, but not timed yet.
+    std::optional<int64_t> rested_at_ns;  // The favourite's time when the search came to rest.
     uint32_t rested_for = 0;
-    uint32_t turn = 0;
+    uint64_t turn = 0;
     Duration usual{0};
+
+    int64_t noise() const;
   };
 
   static bool is_typical(Search& search, const Operation& operation);
+  static void add_sample(Search& search, Shape shape, Duration exposed);
   static void notice_change(Search& search);
-  static void crown_winner(Search& search);
-  static bool needs_samples(const Search& search, Shape rival);
+  static Standing standing(Search& search, Shape rival);
   Shape next_to_try(Search& search) const;
   std::vector<Shape> rivals(const Search& search) const;
   Plan plan_of(const Search& search, Shape shape) const;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <deque>
 #include <functional>
 #include <numeric>
 #include <random>
@@ -19,6 +20,8 @@ class Steps : public testing::Test {
     double best_row;
     double best_us;
     double noise = 0.01;
+    // As on real tunnels: delays that only add, a slow drift, and now and then a stall.
+    bool disturbed = false;
   };
 
   // Returns the plans of the steps.
@@ -31,13 +34,14 @@ class Steps : public testing::Test {
       const double doublings =
           std::abs(std::log2(operation.plan.piece_elements * 8 / network.best_piece_bytes)) +
           std::abs(std::log2(operation.plan.row_nodes / network.best_row));
-      const double noise = std::lognormal_distribution(0.0, network.noise)(random_);
+      const double noise = std::lognormal_distribution(0.0, network.noise)(random_) *
+                           (network.disturbed ? disturbance() : 1);
       const std::chrono::duration<double, std::micro> exposed(network.best_us *
                                                               (1 + 0.12 * doublings) * noise);
-      selector_.observe(operation, shapes[size_class(operation.bytes())],
-                        std::chrono::round<Duration>(exposed));
+      selector_->observe(operation, shapes[size_class(operation.bytes())],
+                         std::chrono::round<Duration>(exposed));
       pipeline_.pop_front();
-      pipeline_.push_back(selector_.shapes());
+      pipeline_.push_back(selector_->shapes());
       plans.push_back(operation.plan);
     }
     return plans;
@@ -48,7 +52,18 @@ class Steps : public testing::Test {
                               std::not_equal_to());
   }
 
+  void start_again() {
+    selector_.emplace(layout_, Tuning{});
+    pipeline_.assign(6, {});
+  }
+
  private:
+  double disturbance() {
+    const double drift = 1 + 0.075 * std::sin(++disturbed_steps_ / 8.0);
+    const double stall = std::bernoulli_distribution(1.0 / 30)(random_) ? 5 : 1;
+    return drift * stall * (1 + 0.125 * std::exponential_distribution()(random_));
+  }
+
   static constexpr Call kCall{512 * kKiB, 0, Kind::kAllreduce, LC_FLOAT64, LC_SUM};
 
   static Layout nodes(uint32_t count) {
@@ -58,7 +73,8 @@ class Steps : public testing::Test {
   }
 
   Layout layout_ = nodes(256);
-  Selector selector_{layout_, {}};
+  std::optional<Selector> selector_{std::in_place, layout_, Tuning{}};
+  uint64_t disturbed_steps_ = 0;
   std::deque<Shapes> pipeline_{6};
   std::mt19937_64 random_{1};
 };
@@ -78,6 +94,21 @@ TEST_F(Steps, FollowAChangeOfRegimeWithinFifty) {
   EXPECT_EQ(changes(plans), 0);
   EXPECT_EQ(plans.back().piece_elements * 8, 32 * kKiB);
   EXPECT_EQ(plans.back().row_nodes, 16);
+}
+
+TEST_F(Steps, FindTheBestPlanThroughDriftAndStallsInMostJobs) {
+  int found = 0;
+  for (int job = 0; job < 100; ++job) {
+    start_again();
+    const Plan last = run(100, {128 * kKiB, 32, 100'000, 0.01, true}).back();
+    found += last.piece_elements * 8 == 128 * kKiB && last.row_nodes == 32;
+  }
+  EXPECT_GE(found, 85);
+}
+
+TEST_F(Steps, TryAPlainlyWorsePlanOnceInAQuietNetwork) {
+  const std::vector<Plan> plans = run(200, {32 * kKiB, 32, 300});
+  EXPECT_EQ(std::ranges::count(plans, 64 * kKiB / 8, &Plan::piece_elements), 1);
 }
 
 TEST_F(Steps, DoNotChaseNoise) {
