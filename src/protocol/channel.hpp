@@ -23,8 +23,9 @@ class Channel {
     if (payload) ++unsent_;
     host_.send(to, urgency, {seq_, operation_, topic, {}, std::move(payload)});
   }
-  void contribute(NodeId to, Urgency urgency, uint32_t piece, Addend addend) {
-    const Contribution topic{piece, addend.ranks, addend.form == sum::Form::kRaw};
+  void contribute(NodeId to, Urgency urgency, uint32_t piece, Addend addend,
+                  NodeId delegate = Contribution::kNobody) {
+    const Contribution topic{piece, addend.ranks, addend.form == sum::Form::kRaw, delegate};
     send(to, urgency, topic, std::move(addend.payload));
   }
 

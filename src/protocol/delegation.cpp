@@ -1,10 +1,18 @@
 #include "protocol/delegation.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 namespace lc::protocol {
 
-Delegation::Delegation(std::span<const double> leads, uint32_t own_position) {
+namespace {
+// With a smaller share the lateness is general. The many late nodes then all choose the same few
+// delegates, whose lead is used up before the results come.
+constexpr double kLeastShare = 0.25;
+}  // namespace
+
+Delegation::Delegation(std::span<const double> leads, uint32_t own_position,
+                       uint32_t pieces_owned) {
   const double n = leads.size();
   if (n <= 2) return;  // The delegate would be the only recipient.
   const double least = std::max(kLeastLead, *std::ranges::max_element(leads) / 2);
@@ -16,14 +24,13 @@ Delegation::Delegation(std::span<const double> leads, uint32_t own_position) {
     candidates_.push_back(position);
     total_lead += leads[position];
   }
-  share_ = std::min(1.0, total_lead * (n - 1) / (n * (n - 2)));
+  const double share = std::min(1.0, total_lead * (n - 1) / (n * (n - 2)));
+  if (share >= kLeastShare) delegated_rounds_ = std::lround(share * pieces_owned);
 }
 
-std::optional<uint32_t> Delegation::next() {
-  credit_ += share_;
-  if (credit_ < 1) return std::nullopt;
-  credit_ -= 1;
-  return candidates_[turn_++ % candidates_.size()];
+std::optional<uint32_t> Delegation::delegate(uint32_t round) const {
+  if (round >= delegated_rounds_) return std::nullopt;
+  return candidates_[round % candidates_.size()];
 }
 
 }  // namespace lc::protocol

@@ -10,7 +10,8 @@
 //
 //     y = l f (n - 1) / (n (n - 2)).
 //
-// So a single late node delegates everything, and when half are late they delegate half.
+// So a single late node delegates everything, and when half are late they delegate half: the
+// first half, since their own links are free by the time that the rest come.
 
 #include <optional>
 #include <span>
@@ -26,16 +27,14 @@ class Delegation {
   static constexpr double kLeastLead = 0.25;
 
   // `leads` has a number from 0 to 1 for each position in the row; this node's is 0.
-  Delegation(std::span<const double> leads, uint32_t own_position);
+  Delegation(std::span<const double> leads, uint32_t own_position, uint32_t pieces_owned);
 
-  // The position of the delegate for the next result, if it is to have one.
-  std::optional<uint32_t> next();
+  // The position of the delegate for the node's piece in this round, if it is to have one.
+  std::optional<uint32_t> delegate(uint32_t round) const;
 
  private:
   std::vector<uint32_t> candidates_;
-  double share_ = 0;
-  double credit_ = 0.5;  // Rounds the number of delegated results to the nearest.
-  uint32_t turn_ = 0;
+  uint32_t delegated_rounds_ = 0;
 };
 
 }  // namespace lc::protocol

@@ -6,6 +6,12 @@
 
 namespace lc::protocol {
 
+namespace {
+// A result that goes straight to a delegate may need a new connection. Few rounds mean large
+// pieces, and those are chosen where messages and connections are dear.
+constexpr uint32_t kLeastRoundsToNameDelegates = 8;
+}  // namespace
+
 GridSchedule::GridSchedule(Channel& channel, bool adaptive)
     : channel_(channel),
       adaptive_(adaptive),
@@ -60,10 +66,11 @@ void GridSchedule::route(uint32_t piece, Addend addend) {
 
 void GridSchedule::handle_message(NodeId from, Message message) {
   if (const auto* contribution = std::get_if<Contribution>(&message.topic)) {
+    note_delegate(from, *contribution);
     handle_contribution(from, contribution->piece,
                         addend_of(*contribution, std::move(message.payload)));
   } else if (const auto* result = std::get_if<Result>(&message.topic)) {
-    handle_result(result->piece, message.payload, result->delegated ? from : channel_.self());
+    handle_result(from, *result, message.payload);
   } else if (!row_nodes_.contains(from)) {
     return;
   } else if (const auto* ahead = std::get_if<Ahead>(&message.topic)) {
@@ -128,9 +135,13 @@ void GridSchedule::pass_on_if_complete(uint32_t piece) {
   if (!total) return;
   const Hierarchy& hierarchy = grid_.hierarchy();
   const Group realm = grid_.realm(channel_.self(), piece);
-  if (realm == hierarchy.top()) return handle_result(piece, total->payload, channel_.self());
-  contribute(grid_.owner(hierarchy.parent(realm), piece), Urgency::kUpward, piece,
-             std::move(*total));
+  if (realm == hierarchy.top()) {
+    keep_result(piece, total->payload);
+    return pass_down(piece, total->payload);
+  }
+  const bool named = pieces_owned() >= kLeastRoundsToNameDelegates;
+  channel_.contribute(grid_.owner(hierarchy.parent(realm), piece), Urgency::kUpward, piece,
+                      std::move(*total), named ? delegate_for(piece) : Contribution::kNobody);
 }
 
 void GridSchedule::handle_present(NodeId owner) {
@@ -251,38 +262,50 @@ void GridSchedule::note_leads() {
   }
 }
 
-void GridSchedule::handle_result(uint32_t piece, const Payload& payload, NodeId duty_of) {
-  if (result_awaited_[piece]) {
-    result_awaited_[piece] = false;
-    --results_missing_;
-    channel_.host().store_result(channel_.seq(), piece, payload);
-  }
-  if (duty_of != row_owner(piece)) return;
-  const auto delegate = duty_of == channel_.self() ? next_delegate() : std::nullopt;
-  if (delegate) {
-    channel_.send(*delegate, Urgency::kDownward, Result{piece, true}, payload);
-  } else {
-    distribute(piece, payload, duty_of);
-  }
-}
-
-std::optional<NodeId> GridSchedule::next_delegate() {
-  if (!adaptive_) return std::nullopt;
+NodeId GridSchedule::delegate_for(uint32_t piece) {
+  if (!adaptive_) return Contribution::kNobody;
   if (!delegation_) {
     std::vector<double> leads;
     leads.reserve(neighbours_.size());
     for (const Neighbour& other : neighbours_) leads.push_back(other.lead);
-    delegation_.emplace(leads, channel_.self() - row_nodes_.first);
+    delegation_.emplace(leads, channel_.self() - row_nodes_.first, pieces_owned());
   }
-  const auto position = delegation_->next();
-  return position ? std::optional(row_nodes_.first + *position) : std::nullopt;
+  const auto position = delegation_->delegate(piece / row_nodes_.size());
+  return position ? row_nodes_.first + *position : Contribution::kNobody;
 }
 
-void GridSchedule::distribute(uint32_t piece, const Payload& payload, NodeId duty_of) {
+void GridSchedule::note_delegate(NodeId owner, const Contribution& contribution) {
+  if (contribution.delegate == Contribution::kNobody || contribution.delegate == owner) return;
+  if (!grid_.hierarchy().nodes(grid_.row_of(owner)).contains(contribution.delegate)) return;
+  named_delegates_[{contribution.piece, owner}] = contribution.delegate;
+}
+
+void GridSchedule::handle_result(NodeId from, Result result, const Payload& payload) {
+  keep_result(result.piece, payload);
+  if (result.delegated) return distribute(result.piece, payload, from);
+  // An owner that gets its piece from within the row has it from its own delegate.
+  if (row_owner(result.piece) == channel_.self() && !row_nodes_.contains(from))
+    pass_down(result.piece, payload);
+}
+
+void GridSchedule::keep_result(uint32_t piece, const Payload& payload) {
+  if (!result_awaited_[piece]) return;
+  result_awaited_[piece] = false;
+  --results_missing_;
+  channel_.host().store_result(channel_.seq(), piece, payload);
+}
+
+void GridSchedule::pass_down(uint32_t piece, const Payload& payload) {
+  const NodeId delegate = delegate_for(piece);
+  if (delegate == Contribution::kNobody) return distribute(piece, payload, channel_.self());
+  channel_.send(delegate, Urgency::kDownward, Result{piece, true}, payload);
+}
+
+void GridSchedule::distribute(uint32_t piece, const Payload& payload, NodeId has_it) {
   const Hierarchy& hierarchy = grid_.hierarchy();
   const NodeRange sinks = channel_.operation().sinks(piece, channel_.layout());
   // The largest groups first: they have the longest way to go.
-  for (Group group = grid_.realm(duty_of, piece); group.level > 0;) {
+  for (Group group = grid_.realm(row_owner(piece), piece); group.level > 0;) {
     Group own{0, channel_.self()};
     while (own.level + 1 < group.level) own = hierarchy.parent(own);
     const uint32_t children = hierarchy.child_count(group);
@@ -290,8 +313,10 @@ void GridSchedule::distribute(uint32_t piece, const Payload& payload, NodeId dut
     for (uint32_t i = 1; i < children; ++i) {
       const Group child = hierarchy.child(group, (hierarchy.position(own) + i) % children);
       const NodeId to = grid_.owner(child, piece);
-      if (to == duty_of || (hierarchy.nodes(child) & sinks).size() == 0) continue;
-      channel_.send(to, urgency, Result{piece, false}, payload);
+      if (to == has_it || (hierarchy.nodes(child) & sinks).size() == 0) continue;
+      const auto named = named_delegates_.find({piece, to});
+      const bool delegated = named != named_delegates_.end();
+      channel_.send(delegated ? named->second : to, urgency, Result{piece, delegated}, payload);
     }
     group = own;
   }

@@ -13,8 +13,9 @@
 // row's work done.
 //
 // Delegates. A node that is late still has its whole vector to send while the results already flow.
-// It passes each result that it owns to one early neighbour, who distributes it in its stead. So
-// the late node sends one vector's worth and receives one.
+// So each result that it owns goes to one early neighbour, who distributes it in its stead. The
+// node names that neighbour as its sum goes up, or else passes the result on when it comes. So the
+// late node sends one vector's worth and receives one.
 //
 // Sums ahead. A node that waits for one rank sends what the others have while its link is idle. The
 // late rank's input then follows raw, which is never wider than a partial and is often much
@@ -22,6 +23,8 @@
 //
 // Nobody agrees on any of this. An addend is in one place at a time and says how many ranks it
 // stands for, so whatever path it takes, a sum is complete exactly when the ranks add up.
+
+#include <map>
 
 #include "protocol/delegation.hpp"
 #include "protocol/grid.hpp"
@@ -78,9 +81,13 @@ class GridSchedule final : public Schedule {
   // On the way down.
   bool has_all_of(uint64_t ranks) const;
   void note_leads();
-  void handle_result(uint32_t piece, const Payload& payload, NodeId duty_of);
-  std::optional<NodeId> next_delegate();
-  void distribute(uint32_t piece, const Payload& payload, NodeId duty_of);
+  NodeId delegate_for(uint32_t piece);
+  void note_delegate(NodeId owner, const Contribution& contribution);
+  void handle_result(NodeId from, Result result, const Payload& payload);
+  void keep_result(uint32_t piece, const Payload& payload);
+  void pass_down(uint32_t piece, const Payload& payload);
+  // Does the duty of this row's owner.
+  void distribute(uint32_t piece, const Payload& payload, NodeId has_it);
 
   Channel& channel_;
   bool adaptive_;
@@ -97,6 +104,7 @@ class GridSchedule final : public Schedule {
   bool far_ahead_ = false;  // Of any owner that is still absent.
   bool contributing_ = false;
   std::optional<Delegation> delegation_;
+  std::map<std::pair<uint32_t, NodeId>, NodeId> named_delegates_;  // By piece, and owner below.
 };
 
 }  // namespace lc::protocol

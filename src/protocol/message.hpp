@@ -30,11 +30,15 @@ struct Contribution {
   uint32_t piece;
   uint32_t ranks;
   uint32_t raw;  // Whether the payload is one rank's own input, rather than a partial.
+  // Who in the sender's row is to be given the result in its stead, if anyone.
+  NodeId delegate = kNobody;
+
+  static constexpr NodeId kNobody = UINT32_MAX;
 };
 // The payload is a finished piece.
 struct Result {
   uint32_t piece;
-  uint32_t delegated;  // Whether the receiver is to pass it on in the sender's stead.
+  uint32_t delegated;  // Whether the receiver is to pass it on in its row's owner's stead.
 };
 
 // ---- Halo exchanges: see halo_exchange.hpp ----

@@ -150,11 +150,23 @@ TEST_P(OneLate, ItsVectorIsSentOnceAndTheResultReceivedOnce) {
   for (uint32_t i = 0; i < pieces; ++i) roots += grid.owner(grid.hierarchy().top(), i) == late();
   EXPECT_EQ(count<Contribution>(from_late), pieces - roots);
   EXPECT_EQ(count<Result>(to_late), pieces - roots);
-  EXPECT_EQ(count<Result>(from_late), pieces / 8);
+  EXPECT_EQ(count<Result>(from_late), roots) << "the rest go straight to its delegates";
+  const auto in_its_stead = [&](const auto& sent, const Result& result) {
+    return result.delegated && grid.owner(grid.row_of(sent.to), result.piece) == late();
+  };
+  EXPECT_EQ(count<Result>(in_its_stead), pieces / 8);
   EXPECT_EQ(count<Result>([&](const auto& sent, const Result& result) {
               return sent.from == late() && !result.delegated;
             }),
             0);
+}
+
+TEST_P(OneLate, WithFewRoundsItPassesResultsToItsDelegatesItself) {
+  run(16 * 64);
+  const auto delegated = [&](const auto& sent, const Result& result) {
+    return sent.from == late() && result.delegated;
+  };
+  EXPECT_EQ(count<Result>(delegated), operation_.piece_count() / 8);
 }
 
 TEST_P(OneLate, TheOthersHaveCombinedBeforeItComes) {

@@ -19,6 +19,7 @@ struct Event {
   int rank;
   int64_t time_ns;
   std::string what;
+  int piece = 0;
   int peer;
   int ranks;
 };
@@ -76,7 +77,7 @@ class Paths : public Job, public ::testing::WithParamInterface<Lateness> {
       Event event{other};
       uint64_t unused = 0;
       uint64_t seq = 0;
-      std::istringstream(line) >> event.time_ns >> unused >> seq >> event.what >> unused >>
+      std::istringstream(line) >> event.time_ns >> unused >> seq >> event.what >> event.piece >>
           event.peer >> event.ranks;
       if (seq == 2) events_.push_back(event);  // The first is lc_init's barrier.
     }
@@ -123,7 +124,11 @@ TEST_P(Paths, ALateVectorIsSentOnceAndTheResultReceivedOnce) {
     };
     EXPECT_EQ(count("sent_contribution", raw), kPieces - kOwned) << "the early ranks went ahead";
   }
-  EXPECT_EQ(count_on_late_node("sent_result_delegated"), kOwned);
+  const auto in_its_stead = [](auto& event) {
+    const int owner = event.peer - event.peer % kRowNodes + event.piece % kRowNodes;
+    return owner == GetParam().first_rank / kRanksPerNode;
+  };
+  EXPECT_EQ(count("sent_result_delegated", in_its_stead), kOwned);
   EXPECT_EQ(count_on_late_node("sent_result"), 0) << "no fan-out is left for it";
 }
 
