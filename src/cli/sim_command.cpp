@@ -15,15 +15,24 @@ namespace {
 struct SimOptions {
   std::string folder;
   uint32_t steps = UINT32_MAX;
+  std::optional<uint32_t> nodes;
   std::vector<std::string> faults;
   std::string record;
   sim::Scenario scenario;
 };
 
+void place_on(uint32_t nodes, sim::Scenario& scenario) {
+  if (scenario.workload.ranks / nodes != scenario.workload.ranks_per_node) {
+    throw CLI::ValidationError("--nodes", "must leave each the workload's ranks, or one more");
+  }
+  scenario.fuller_nodes = scenario.workload.ranks % nodes;
+}
+
 void complete_scenario(SimOptions& options) {
   sim::Scenario& scenario = options.scenario;
   workload::Workload& workload = scenario.workload = workload::read_workload(options.folder);
   workload.steps = std::min(workload.steps, options.steps);
+  if (options.nodes) place_on(*options.nodes, scenario);
   for (const std::string& fault : options.faults) {
     scenario.faults.push_back(sim::parse_fault(fault, workload));
   }
@@ -62,6 +71,9 @@ void add_sim_command(CLI::App& app) {
   command.add_option("WORKLOAD", options->folder, "A workload's folder")->required();
   workload::add_play_options(command, scenario.play);
   command.add_option("--steps", options->steps, "Stop after this many")
+      ->check(CLI::PositiveNumber.description(""));
+  command
+      .add_option("--nodes", options->nodes, "Fewer than the workload's: the last get a rank more")
       ->check(CLI::PositiveNumber.description(""));
   CLI::Option* record = command.add_option("--record", options->record, "Write a run record here");
   command.add_option("--record-step", scenario.recorded_step, "The step kept in full [the last]")

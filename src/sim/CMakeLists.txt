@@ -17,8 +17,10 @@ lc_component(sim
     simulation.cpp
     site.cpp
     spare_capacity.cpp
+    stack.cpp
     summary.cpp
     sweep.cpp
+    turns.cpp
     values.cpp
     victim.cpp
     watchdogs.cpp

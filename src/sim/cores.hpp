@@ -1,23 +1,29 @@
 #pragma once
 
 // A node's cores and its memory. A thread holds a core for as long as one piece of work takes.
-// Waiting ranks hold none: they would give way to anyone.
+// Waiting ranks hold none: they would give way to anyone. On a node with a stack, only ranks hold
+// cores, and when anybody's work ends is a matter of turns (turns.hpp).
 
+#include "sim/turns.hpp"
 #include "sim/world.hpp"
 
 namespace lc::sim {
 
 class Cores {
  public:
-  Cores(World& world, uint32_t local_ranks)
+  Cores(World& world, NodeId node, uint32_t local_ranks)
       : world_(world),
         free_(world.host.cores),
+        ranks_(local_ranks),
         shared_(local_ranks > world.host.cores),
-        spin_(local_ranks <= world.host.cores ? kRoomySpin : kCrowdedSpin) {}
+        spin_(local_ranks <= world.host.cores ? kRoomySpin : kCrowdedSpin) {
+    if (world.host.stack) turns_.emplace(world.host, node, world.scenario.workload.seed);
+  }
 
   // Whether there are more ranks than cores. They then sleep through their compute time, as in the
   // benchmark.
   bool shared() const { return shared_; }
+  bool take_turns() const { return turns_.has_value(); }
   bool any_free() const { return free_ > 0; }
   void take() { --free_; }
   void release() { ++free_; }
@@ -35,22 +41,51 @@ class Cores {
 
   // When work ends that starts at `start`.
   Time spend(Time start, Stage stage, Effort effort) {
+    if (turns_) return spend_in_turn(start, stage, effort.core);
     Time end = start + effort.core;
     if (effort.memory_bytes > 0) end = std::max(end, use_memory(effort.memory_bytes));
-    world_.outcome.load.core_time[static_cast<size_t>(stage)] += end - start;
+    count(stage, end - start);
+    return end;
+  }
+
+  // These two are for nodes that take turns. A rank that starts to compute, until `end`, first does
+  // what the benchmark's would: it writes its next input, and checks some of its last result.
+  Time spend_on_packet(Time start, Stage stage, Duration work) {
+    count(stage, work);
+    return turns_->take_for_stack(start, work);
+  }
+  Time compute_until(Time end) {
+    const workload::Workload& workload = world_.scenario.workload;
+    const Duration pass = world_.costs.copy(workload.vector_bytes).core;
+    const Duration checking = shared_ ? workload.compute / 4 * world_.host.cores / ranks_ : pass;
+    end = std::max(end, turns_->take(world_.now(), pass + std::min(pass, checking)));
+    if (!shared_) turns_->spin_until(end);
     return end;
   }
 
  private:
+  void count(Stage stage, Duration time) {
+    world_.outcome.load.core_time[static_cast<size_t>(stage)] += time;
+  }
+
+  Time spend_in_turn(Time start, Stage stage, Duration work) {
+    count(stage, work);
+    const Time end = turns_->take(start, work);
+    turns_->spin_until(end + spin_);
+    return end;
+  }
+
   // How long an idle thread polls before it sleeps, as in runtime::Spinner.
   static constexpr Duration kRoomySpin = std::chrono::milliseconds(3);
   static constexpr Duration kCrowdedSpin = std::chrono::microseconds(50);
 
   World& world_;
   uint32_t free_;
+  uint32_t ranks_;
   bool shared_;
   Duration spin_;
   Time memory_free_at_{0};
+  std::optional<Turns> turns_;
 };
 
 }  // namespace lc::sim

@@ -147,6 +147,7 @@ void Crew::start_compute(Member& member) {
   member.holds_core = !node_.cores.shared();
   if (member.holds_core) node_.cores.take();
   member.until = world_.now() + world_.compute_time(step, member.rank);
+  if (node_.cores.take_turns()) member.until = node_.cores.compute_until(member.until);
   world_.last_activity = std::max(world_.last_activity, member.until);
   world_.events.schedule<&Crew::on_done>(node_.id, this, &member - members_.data(),
                                          Leg{member.until, Stage::kCompute, node_.id});

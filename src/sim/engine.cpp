@@ -144,6 +144,7 @@ void Engine::send_ahead() {
 void Engine::proceed() {
   if (can_act()) send_ahead();
   if (!can_act() || start_sending()) return;
+  if (node_.stack) node_.stack->end_batch();
   if (start_receiving(arrived_control_) || start_receiving(arrived_bulk_)) return;
   polled_ = world_.now();
   // A sum keeps the engine from the link, so it leaves them to any rank that can take them.
@@ -153,13 +154,15 @@ void Engine::proceed() {
   set_alarm();
 }
 
-// Takes a free core, or else a rank's.
+// Takes its turn, or a free core, or else a rank's.
 template <auto Then>
 void Engine::occupy(Stage stage, Effort effort) {
   const Time end = node_.cores.spend(world_.now(), stage, effort);
   busy_ = true;
-  holds_core_ = node_.cores.any_free();
-  holds_core_ ? node_.cores.take() : node_.crew.interrupt(end - world_.now());
+  if (!node_.cores.take_turns()) {
+    holds_core_ = node_.cores.any_free();
+    holds_core_ ? node_.cores.take() : node_.crew.interrupt(end - world_.now());
+  }
   world_.events.schedule<Then>(node_.id, this, 0, Leg{end, stage, node_.id});
 }
 
@@ -199,7 +202,8 @@ void Engine::on_posted(uint32_t /*unused*/) {
   const Duration copying = byte_cost(transfer_.bytes);
   transfer_.written = world_.now() + copying;
   node_.cores.use_memory(transfer_.bytes);
-  world_.fabric.send(transfer_);
+  node_.stack ? node_.stack->send(transfer_) : world_.fabric.send(transfer_);
+  if (node_.stack && transfer_.bulk) notify(notice::Sent{});
   vacate();
   if (copying > Duration::zero()) occupy<&Engine::on_free>(cpu_stage(transfer_), {copying});
   node_.settle();

@@ -24,6 +24,7 @@ Fabric::Fabric(const FabricFigures& figures, std::vector<SpareCapacity> spare, O
           std::max(Duration(1), figures.link.time_for(figures.wire_bytes(figures.packet_bytes)))),
       drop_depth_(figures.link.time_for(figures.port_buffer_bytes)),
       ports_(2 * (nodes_ + leaves_)),
+      seed_(options.seed),
       jitter_state_(mix(options.seed)) {
   const double spine_links = figures.nodes_per_leaf / figures.oversubscription;
   trunk_rate_ = {figures.link.bytes_per_ns * spine_links};
@@ -204,7 +205,7 @@ void Fabric::enter_drop(const Train& train) {
   if (train.first) transfer.head_arrived = start + latency;
   if (!train.last) return;
   transfer.queued = start - train.left;
-  const Time end = std::max(start + work, train.tail);
+  const Time end = at_path_rate(transfer, std::max(start + work, train.tail));
   const bool bulk = transfer.bulk;
   events_.schedule<&Fabric::on_delivered>(
       train.to, this, train.transfer,
@@ -212,6 +213,17 @@ void Fabric::enter_drop(const Train& train) {
       Leg{end, bulk ? Stage::kLink : Stage::kControl, transfer.from},
       Leg{with_jitter(transfer, end + latency), bulk ? Stage::kLatency : Stage::kControl,
           train.to});
+}
+
+// It is a window that limits a path, so an idle one passes the first packet at once.
+Time Fabric::at_path_rate(const Transfer& transfer, Time arrival) {
+  if (figures_.paths.empty()) return arrival;
+  const auto [low, high] = std::minmax(transfer.from, transfer.to);
+  const Rate rate = figures_.paths[mix(seed_, low, high) % figures_.paths.size()];
+  Time& free_at = path_free_at_[uint64_t{transfer.from} * nodes_ + transfer.to];
+  free_at = std::max(free_at, transfer.posted) + rate.time_for(transfer.bytes);
+  return std::max(
+      arrival, free_at - rate.time_for(std::min<uint64_t>(transfer.bytes, figures_.packet_bytes)));
 }
 
 Time Fabric::with_jitter(const Transfer& transfer, Time arrival) {

@@ -30,6 +30,9 @@ struct Transfer {
   bool bulk = false;
   bool datagram = false;  // This and the tag are only for the caller.
   uint32_t tag = 0;
+  // So are these two, for a part of a message (stack.hpp). The last has the size of the whole.
+  bool shares_packet = false;
+  uint64_t completes_bytes = 0;
   Time written{0};  // When a core will have given the card its last byte.
 
   // Filled in on the way.
@@ -50,7 +53,7 @@ class Fabric {
 
   struct Options {
     uint32_t train_packets = 4;  // Fewer are slower to simulate, and interleave more finely.
-    uint64_t seed = 0;           // Of the jitter.
+    uint64_t seed = 0;           // Of the jitter and the paths' rates.
   };
 
   // For the events. A sender also learns this much later that a message has left.
@@ -113,6 +116,7 @@ class Fabric {
 
   void enter(PortId id, const Train& train);
   void enter_drop(const Train& train);
+  Time at_path_rate(const Transfer& transfer, Time arrival);
   Time with_jitter(const Transfer& transfer, Time arrival);
   void on_delivered(uint32_t number) { listener_.on_delivered(transfers_.take(number)); }
 
@@ -132,7 +136,9 @@ class Fabric {
   Pool<Transfer> transfers_;
   PortId resumed_ = UINT32_MAX;  // The feeder whose turn it is.
   uint64_t pauses_ = 0;
+  uint64_t seed_;
   uint64_t jitter_state_;
+  std::unordered_map<uint64_t, Time> path_free_at_;
   std::unordered_map<uint64_t, Time> last_arrival_;  // By lane, which jitter must not reorder.
 };
 

@@ -20,7 +20,7 @@ Duration head_start(const workload::Workload& workload, uint32_t step) {
 
 Duration floor_of(const Scenario& scenario, uint32_t step) {
   const auto& [fabric, host] = scenario.machine;
-  const uint32_t nodes = scenario.workload.nodes();
+  const uint32_t nodes = scenario.nodes();
   if (nodes == 1) return host.memory.time_for(2.0 * scenario.workload.vector_bytes);
 
   const Duration one = vector_time(scenario);
@@ -31,7 +31,7 @@ Duration floor_of(const Scenario& scenario, uint32_t step) {
 }
 
 Duration floor_in_bursts(const Scenario& scenario, const Fabric& fabric, Time last_arrival) {
-  const uint32_t nodes = scenario.workload.nodes();
+  const uint32_t nodes = scenario.nodes();
   const Duration one = vector_time(scenario);
   Time end = last_arrival;
   for (NodeId node = 0; node < nodes && nodes > 1; ++node) {

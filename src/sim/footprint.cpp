@@ -27,7 +27,7 @@ constexpr double kGiB = 1024.0 * kMiB;
 
 double vectors_sent(const Scenario& scenario) {
   const bool doubling = scenario.algorithm() == protocol::Algorithm::kDoubling;
-  return doubling ? std::log2(scenario.workload.nodes()) + 1 : 2;
+  return doubling ? std::log2(scenario.nodes()) + 1 : 2;
 }
 
 uint64_t machine_available_bytes() {

@@ -10,12 +10,31 @@ namespace {
 
 using workload::KeyFile;
 
-constexpr auto kKeys = std::to_array<std::string_view>(
-    {"cluster.nodes", "cluster.ranks_per_node", "fabric.nodes_per_leaf", "fabric.oversubscription",
-     "fabric.link_gbit", "fabric.same_leaf_latency_us", "fabric.cross_leaf_latency_us",
-     "fabric.jitter_us", "fabric.port_buffer_bytes", "fabric.packet_bytes", "fabric.header_bytes",
-     "host.cores", "host.core_copy_gbyte", "host.node_memory_gbyte", "host.message_cpu_us",
-     "host.byte_cpu_ns", "host.shared_memory_latency_us", "host.wake_us", "host.jitter_us"});
+constexpr auto kKeys = std::to_array<std::string_view>({"cluster.nodes",
+                                                        "cluster.ranks_per_node",
+                                                        "fabric.nodes_per_leaf",
+                                                        "fabric.oversubscription",
+                                                        "fabric.link_gbit",
+                                                        "fabric.same_leaf_latency_us",
+                                                        "fabric.cross_leaf_latency_us",
+                                                        "fabric.jitter_us",
+                                                        "fabric.port_buffer_bytes",
+                                                        "fabric.packet_bytes",
+                                                        "fabric.header_bytes",
+                                                        "host.cores",
+                                                        "host.core_copy_gbyte",
+                                                        "host.node_memory_gbyte",
+                                                        "host.message_cpu_us",
+                                                        "host.byte_cpu_ns",
+                                                        "host.shared_memory_latency_us",
+                                                        "host.wake_us",
+                                                        "host.jitter_us",
+                                                        "fabric.path_gbit",
+                                                        "stack.packet_cpu_us",
+                                                        "stack.byte_cpu_ns",
+                                                        "stack.slowdowns",
+                                                        "stack.quota_period_us",
+                                                        "stack.hypervisor_share"});
 
 constexpr double kSlowest = 1e-3;  // In gigabits or gigabytes a second.
 constexpr double kFastest = 1e6;
@@ -28,6 +47,11 @@ Duration time_or_zero(const KeyFile& keys, std::string_view key) {
 FabricFigures read_fabric(const KeyFile& keys) {
   FabricFigures fabric;
   fabric.link = {keys.number("fabric.link_gbit", kSlowest, kFastest) / 8};
+  if (keys.has("fabric.path_gbit")) {
+    for (const double gbit : keys.numbers("fabric.path_gbit", kSlowest, kFastest)) {
+      fabric.paths.push_back({gbit / 8});
+    }
+  }
   fabric.same_leaf_latency = fabric.cross_leaf_latency = keys.time("fabric.same_leaf_latency_us");
   if (fabric.same_leaf_latency == Duration::zero()) {
     keys.fail("fabric.same_leaf_latency_us", "at least 0.001");
@@ -53,6 +77,16 @@ FabricFigures read_fabric(const KeyFile& keys) {
   return fabric;
 }
 
+StackFigures read_stack(const KeyFile& keys) {
+  StackFigures stack{keys.time("stack.packet_cpu_us"), keys.number("stack.byte_cpu_ns", 0, 1e3)};
+  if (keys.has("stack.slowdowns")) stack.slowdowns = keys.numbers("stack.slowdowns", 0.01, 100);
+  if (keys.has("stack.quota_period_us") || keys.has("stack.hypervisor_share")) {
+    stack.quota_period = workload::from_us(keys.number("stack.quota_period_us", 1e3, 1e7));
+    stack.hypervisor_share = keys.number("stack.hypervisor_share", 0, 100);
+  }
+  return stack;
+}
+
 HostFigures read_host(const KeyFile& keys, Rate link) {
   HostFigures host;
   host.cores = keys.integer("cluster.ranks_per_node", 1, workload::kMaxRanks);
@@ -67,6 +101,7 @@ HostFigures read_host(const KeyFile& keys, Rate link) {
   host.shared_memory_latency = keys.time("host.shared_memory_latency_us");
   host.wake = time_or_zero(keys, "host.wake_us");
   host.jitter = time_or_zero(keys, "host.jitter_us");
+  if (keys.has("stack")) host.stack = read_stack(keys);
   return host;
 }
 

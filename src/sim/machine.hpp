@@ -3,10 +3,16 @@
 // The figures of a modelled cluster. docs/simulator.md describes the file that holds them.
 
 #include <filesystem>
+#include <optional>
+#include <vector>
 
 #include "base/types.hpp"
 
 namespace lc::sim {
+
+inline Duration scaled(Duration time, double factor) {
+  return Duration(static_cast<int64_t>(time.count() * factor));
+}
 
 // A speed, which turns bytes into time.
 struct Rate {
@@ -22,6 +28,7 @@ struct FabricFigures {
   uint32_t nodes_per_leaf = UINT32_MAX;  // By default, one switch.
   double oversubscription = 1;           // A leaf's links to nodes, over its links to spines.
   Rate link;
+  std::vector<Rate> paths;  // If there are any, each pair of nodes is limited to one of them.
   Duration same_leaf_latency{0};
   Duration cross_leaf_latency{0};
   Duration jitter{0};  // The mean of an exponential delay added to each message.
@@ -34,6 +41,15 @@ struct FabricFigures {
   }
 };
 
+// Of nodes whose cores also carry their packets (stack.hpp).
+struct StackFigures {
+  Duration packet_cpu{0};  // Both at each end, beyond what the engine pays.
+  double byte_cpu_ns = 0;
+  std::vector<double> slowdowns;  // Of all work on the cores. The nodes have them in turn.
+  Duration quota_period{0};       // Zero without a quota (quota.hpp).
+  double hypervisor_share = 0;    // What else the quota is charged, for the stack's time.
+};
+
 struct HostFigures {
   uint32_t cores = 1;
   Rate core_copy;
@@ -43,6 +59,7 @@ struct HostFigures {
   Duration shared_memory_latency{0};
   Duration wake{0};    // Of a thread that has gone to sleep.
   Duration jitter{0};  // The mean of an exponential delay added to each rank's compute.
+  std::optional<StackFigures> stack;
 };
 
 struct Machine {

@@ -3,15 +3,17 @@
 #include "sim/cores.hpp"
 #include "sim/crew.hpp"
 #include "sim/engine.hpp"
+#include "sim/stack.hpp"
 
 namespace lc::sim {
 
 // One machine, and what runs on it.
 class Node {
  public:
-  Node(World& world, NodeId self)
+  Node(World& world, NodeId self, const Stack::Deliver& deliver)
       : id(self),
-        cores(world, world.layout.ranks_on(self).size()),
+        cores(world, self, world.layout.ranks_on(self).size()),
+        stack(world.host.stack ? std::make_unique<Stack>(world, self, cores, deliver) : nullptr),
         engine(world.layout.node_count() > 1 ? std::make_unique<Engine>(world, *this) : nullptr),
         workbench(world, self, ledger, engine.get()),
         crew(world, *this) {}
@@ -26,6 +28,7 @@ class Node {
 
   const NodeId id;
   Cores cores;
+  const std::unique_ptr<Stack> stack;
   const std::unique_ptr<Engine> engine;
   Workbench workbench;
   Crew crew;

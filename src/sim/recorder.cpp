@@ -21,7 +21,7 @@ Recorder::Recorder(const Scenario& scenario, const Program& program, uint32_t ch
       record_{.chosen_step = chosen_step},
       sample_interval_(floor_of(scenario, chosen_step) / kSamplesInFloor + Duration(1)) {
   for (Rank rank = 0; rank < scenario.workload.ranks; ++rank) {
-    record_.ranks.push_back({rank / scenario.workload.ranks_per_node});
+    record_.ranks.push_back({scenario.node_of(rank)});
   }
 }
 

@@ -34,6 +34,17 @@ struct Scenario {
   Duration timeout = std::chrono::seconds(2);  // As LATECOMER_TIMEOUT.
   std::optional<uint32_t> recorded_step;       // No record is kept without one.
 
+  // The last nodes have one rank more than the workload says, as a launcher would place them.
+  uint32_t fuller_nodes = 0;
+
+  uint32_t nodes() const {
+    return ceil_div(workload.ranks - fuller_nodes, workload.ranks_per_node);
+  }
+  NodeId node_of(Rank rank) const {
+    const Rank first_on_fuller = (nodes() - fuller_nodes) * workload.ranks_per_node;
+    if (rank < first_on_fuller) return rank / workload.ranks_per_node;
+    return nodes() - fuller_nodes + (rank - first_on_fuller) / (workload.ranks_per_node + 1);
+  }
   protocol::Algorithm algorithm() const {
     return protocol::baseline_named(play.baseline).value_or(protocol::Algorithm::kLatecomer);
   }

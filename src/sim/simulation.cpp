@@ -15,8 +15,9 @@ constexpr int kTimeoutsOfAHang = 10;
 class Simulation final : Fabric::Listener {
  public:
   explicit Simulation(const Scenario& scenario) : world_(scenario, *this) {
+    const auto on_message = [this](const Transfer& message) { deliver(message); };
     for (NodeId id = 0; id < world_.layout.node_count(); ++id) {
-      nodes_.push_back(std::make_unique<Node>(world_, id));
+      nodes_.push_back(std::make_unique<Node>(world_, id, on_message));
       nodes_.back()->crew.start();
     }
   }
@@ -83,11 +84,17 @@ class Simulation final : Fabric::Listener {
   }
 
   void on_sent(NodeId id) override {
+    if (nodes_[id]->stack) return;  // Its engine has not waited for this.
     nodes_[id]->engine->notify(notice::Sent{});
     nodes_[id]->settle();
   }
 
   void on_delivered(const Transfer& transfer) override {
+    Stack* stack = transfer.datagram ? nullptr : nodes_[transfer.to]->stack.get();
+    stack ? stack->receive(transfer) : deliver(transfer);
+  }
+
+  void deliver(const Transfer& transfer) {
     if (const Time healed = cut_until(transfer); healed > world_.now()) {
       return hold_or_drop(transfer, healed);
     }
@@ -162,7 +169,7 @@ class Simulation final : Fabric::Listener {
                                                    Leg{healed, Stage::kLatency, transfer.to});
   }
 
-  void on_healed(uint32_t number) { on_delivered(held_.take(number)); }
+  void on_healed(uint32_t number) { deliver(held_.take(number)); }
 
   bool is_hung() const {
     const Time quiet_since = std::max(faults_over_, world_.last_activity);

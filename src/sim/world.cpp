@@ -7,9 +7,9 @@
 namespace lc::sim {
 namespace {
 
-protocol::Layout layout_of(const workload::Workload& workload) {
-  std::vector<uint32_t> nodes(workload.ranks);
-  for (Rank rank = 0; rank < workload.ranks; ++rank) nodes[rank] = rank / workload.ranks_per_node;
+protocol::Layout layout_of(const Scenario& scenario) {
+  std::vector<uint32_t> nodes(scenario.workload.ranks);
+  for (Rank rank = 0; rank < nodes.size(); ++rank) nodes[rank] = scenario.node_of(rank);
   return protocol::Layout(nodes);
 }
 
@@ -19,7 +19,7 @@ World::World(const Scenario& run, Fabric::Listener& listener)
     : scenario(run),
       host(run.machine.host),
       algorithm(run.algorithm()),
-      layout(layout_of(run.workload)),
+      layout(layout_of(run)),
       neighbours(run.workload.ranks),
       program(run.workload, layout, run.play.buffers == workload::Buffers::kShared),
       costs(run),

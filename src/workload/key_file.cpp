@@ -47,6 +47,16 @@ double KeyFile::number(std::string_view key, double least, double most) const {
   fail(key, fmt::format("a number from {:g} to {:g}", least, most));
 }
 
+std::vector<double> KeyFile::numbers(std::string_view key, double least, double most) const {
+  const toml::array* list = node(key).as_array();
+  if (!list || list->empty()) fail(key, "a list of numbers");
+  std::vector<double> values(list->size());
+  for (size_t index = 0; index < values.size(); ++index) {
+    values[index] = number(fmt::format("{}[{}]", key, index), least, most);
+  }
+  return values;
+}
+
 Duration KeyFile::time(std::string_view key) const { return from_us(number(key, 0, kMaxTimeUs)); }
 
 std::string KeyFile::text(std::string_view key) const {

@@ -20,6 +20,8 @@ class KeyFile {
   bool has(std::string_view key) const { return static_cast<bool>(table_.at_path(key)); }
   int64_t integer(std::string_view key, int64_t least, int64_t most) const;
   double number(std::string_view key, double least, double most) const;
+  // A list of one or more.
+  std::vector<double> numbers(std::string_view key, double least, double most) const;
   // In microseconds.
   Duration time(std::string_view key) const;
   std::string text(std::string_view key) const;

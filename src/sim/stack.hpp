@@ -1,0 +1,47 @@
+#pragma once
+
+// A node's network stack, where that is software: a kernel without offloads, or a tunnel's daemon.
+// It is one more thread on the node's cores, so the "link" is as fast as what the sums and the
+// other direction leave of them, and a node that only sends is faster than one that also receives.
+//
+// It cuts messages into packets, which those of one *batch* for one connection share. It outranks
+// the node's other threads, so all its packets go before their next piece of work. The engine
+// therefore never sees a backlog.
+
+#include <functional>
+#include <unordered_map>
+
+#include "sim/cores.hpp"
+
+namespace lc::sim {
+
+class Stack {
+ public:
+  using Deliver = std::function<void(const Transfer& message)>;
+
+  Stack(World& world, NodeId node, Cores& cores, Deliver deliver)
+      : world_(world), node_(node), cores_(cores), deliver_(std::move(deliver)) {}
+
+  void send(const Transfer& message);
+  // The engine has nothing more to send for now.
+  void end_batch() {
+    if (!packet_fill_.empty()) packet_fill_.clear();
+  }
+  void receive(const Transfer& packet);
+
+ private:
+  template <auto Then>
+  void handle(const Transfer& packet);
+  void on_packed(uint32_t number);
+  void on_unpacked(uint32_t number);
+
+  World& world_;
+  NodeId node_;
+  Cores& cores_;
+  Deliver deliver_;
+  std::unordered_map<uint64_t, uint64_t> packet_fill_;  // Bytes, by the batch's connections.
+  Time busy_until_{0};
+  Pool<Transfer> packets_;  // Those that wait for a core.
+};
+
+}  // namespace lc::sim

@@ -1,0 +1,99 @@
+// Nodes whose cores carry their packets, against sums that can be done by hand.
+
+#include <gtest/gtest.h>
+
+#include "sim/quota.hpp"
+#include "sim/scenarios.hpp"
+
+namespace lc::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr double kVectorUs = kMiB / 1e3;  // At a nanosecond a byte.
+
+// Nothing but the stack takes any time to speak of.
+Scenario on_stacks(const std::string& name, uint32_t nodes) {
+  Scenario scenario = small_job(name, nodes, 1);
+  scenario.workload.halo_bytes = 0;
+  scenario.play.baseline = "grid";
+  scenario.play.pacing = "off";
+  scenario.machine.fabric.packet_bytes = 64 * kKiB;
+  scenario.machine.host.cores = 1;
+  scenario.machine.host.core_copy = scenario.machine.host.memory = {1e6};
+  scenario.machine.host.stack = StackFigures{.byte_cpu_ns = 1};
+  return scenario;
+}
+
+// In times that a core takes for a vector.
+double exposed(const Scenario& scenario) { return figure(scenario, "exposed_us") / kVectorUs; }
+
+TEST(Stack, SendingAndReceivingShareTheCore) {
+  EXPECT_NEAR(exposed(on_stacks("calm", 8)), 4 * 7.0 / 8, 0.15);
+}
+
+TEST(Stack, TheSlowestNodeSetsThePace) {
+  Scenario scenario = on_stacks("calm", 8);
+  scenario.machine.host.stack->slowdowns = {1, 1, 1, 2, 1, 1, 1, 1};
+  EXPECT_NEAR(exposed(scenario), 2 * 4 * 7.0 / 8, 0.3);
+}
+
+TEST(Stack, SmallMessagesOfOneBatchShareAPacket) {
+  Scenario scenario = on_stacks("calm", 2);
+  scenario.choices.tuning.piece_bytes = 4 * kKiB;
+  scenario.machine.host.stack = StackFigures{.packet_cpu = 1ms};
+  const workload::Summary summary = summary_of(scenario);
+  const double packets = summary["node_message_cpu_us"].get<double>() / 2e3;
+  // The half that are contributions leave together. Results leave one by one, as they are summed.
+  EXPECT_GT(packets, kMiB / (64 * kKiB));
+  EXPECT_LT(packets, 0.6 * summary["node_messages"].get<double>());
+}
+
+TEST(Stack, AQuotaAlsoPaysForTheHypervisor) {
+  Scenario scenario = on_stacks("calm", 2);
+  scenario.workload.compute = {};
+  scenario.workload.steps = 40;
+  const double unlimited = exposed(scenario);
+  scenario.machine.host.stack->quota_period = 1ms;
+  EXPECT_NEAR(exposed(scenario), unlimited, 0.01);
+  scenario.machine.host.stack->hypervisor_share = 1;
+  EXPECT_NEAR(exposed(scenario) / unlimited, 2, 0.2);
+}
+
+TEST(Stack, ASlowPathLimitsOnePeerButNotMany) {
+  const auto with_slow_paths = [](uint32_t nodes) {
+    Scenario scenario = on_stacks("calm", nodes);
+    scenario.machine.fabric.paths = {{0.2}};
+    return exposed(scenario);
+  };
+  EXPECT_NEAR(with_slow_paths(2), 5, 0.3);
+  EXPECT_NEAR(with_slow_paths(8), 4 * 7.0 / 8, 0.2);
+}
+
+TEST(Quota, FreezesUntilTheNextPeriod) {
+  Quota quota(100ms, 100ms, 0ms);
+  EXPECT_EQ(quota.run(0ms, 40ms, 2), 40ms);
+  EXPECT_EQ(quota.run(40ms, 15ms, 2), 105ms);
+  // What an idle period leaves is not saved up.
+  EXPECT_EQ(quota.run(400ms, 60ms, 2), 510ms);
+}
+
+TEST(Quota, IsUsedUpBySpinning) {
+  Quota quota(100ms, 100ms, 0ms);
+  quota.spin(0ms, 170ms);
+  EXPECT_EQ(quota.run(170ms, 20ms, 2), 205ms);
+}
+
+TEST(Placement, TheLastNodesTakeTheRanksThatAreLeftOver) {
+  Scenario scenario = small_job("one-late", 11, 2);
+  EXPECT_EQ(scenario.node_of(10), 5);
+  scenario.fuller_nodes = 3;
+  EXPECT_EQ(scenario.nodes(), 4);
+  EXPECT_EQ(scenario.node_of(1), 0);
+  EXPECT_EQ(scenario.node_of(4), 1);
+  EXPECT_EQ(scenario.node_of(10), 3);
+  EXPECT_EQ(simulate(scenario).wrong, 0);
+}
+
+}  // namespace
+}  // namespace lc::sim
