@@ -1,3 +1,11 @@
 lc_component(calibrate
-  SOURCES calibrate.cpp host_probes.cpp network_probes.cpp party.cpp
+  SOURCES
+    calibrate.cpp
+    core_usage.cpp
+    host_probes.cpp
+    network_probes.cpp
+    party.cpp
+    stack_fit.cpp
+    stack_probes.cpp
+    traffic.cpp
   LINKS lc_bootstrap lc_crowding lc_net lc_node lc_sim)

@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "calibrate/host_probes.hpp"
 #include "calibrate/network_probes.hpp"
+#include "calibrate/stack_probes.hpp"
 #include "runtime/crowding.hpp"
 
 namespace lc::calibrate {
@@ -23,6 +24,7 @@ struct Network {
   SmallMessages small;
   Stream stream;
   double congested_round_trip;
+  std::optional<StackFit> fit;
 };
 
 // Where pings never waited, a port still holds a few packets.
@@ -38,9 +40,7 @@ std::vector<int> cpus_in(const cpu_set_t& set) {
 }
 
 // All nodes do the same at once, in case they share a machine's memory.
-Host measure_host(Party& party, Duration length) {
-  const runtime::Crowding crowding = runtime::Crowding::of(party.roster());
-  ::sched_setaffinity(0, sizeof(cpu_set_t), &crowding.node_cpus);  // As an engine does.
+Host measure_host(Party& party, const runtime::Crowding& crowding, Duration length) {
   const std::vector<int> cpus = cpus_in(crowding.node_cpus);
   return {static_cast<int>(party.median(crowding.node_cores)),
           party.median(time_copying(std::span(cpus).first(1), length / 4)),
@@ -55,23 +55,50 @@ Network measure_network(Party& party, Duration length) {
   return {small, time_stream(party, length * 3 / 8), time_congested_round_trip(party, length / 4)};
 }
 
-std::string fabric_table(const Network& network) {
-  const auto& [small, stream, congested_round_trip] = network;
-  const double queued = congested_round_trip - 2 * (small.latency + 2 * small.cpu);
+double round_trip_ns(const SmallMessages& small) { return 2 * (small.latency + 2 * small.cpu); }
+
+std::string link_keys(const Network& network) {
+  if (!network.fit) {
+    return fmt::format("link_gbit = {:.4g}  # of payload, with every link loaded both ways\n",
+                       8 * network.stream.bytes_per_ns);
+  }
+  std::vector<double> path_gbit;
+  for (const sim::Rate rate : network.fit->paths) path_gbit.push_back(8 * rate.bytes_per_ns);
   return fmt::format(
-      "[fabric]  # taken for one switch\n"
-      "link_gbit = {:.4g}  # of payload, with every link loaded both ways\n"
+      "link_gbit = {:.4g}  # at least; {:.4g} of payload with every link loaded both ways\n"
+      "path_gbit = [{:.3g}]\n"
+      "packet_bytes = {}\n",
+      8 * network.fit->link.bytes_per_ns, 8 * network.stream.bytes_per_ns,
+      fmt::join(path_gbit, ", "), kStackPacketBytes);
+}
+
+std::string fabric_table(const Network& network) {
+  const auto& [small, stream, congested_round_trip, fit] = network;
+  const double queued = congested_round_trip - round_trip_ns(small);
+  const double in_stacks = fit ? 2.0 * fit->stack.packet_cpu.count() : 0;
+  return fmt::format(
+      "[fabric]  # taken for one switch\n{}"
       "header_bytes = 0  # they are in that rate\n"
       "same_leaf_latency_us = {:.3f}\n"
       "jitter_us = {:.3f}\n"
       "port_buffer_bytes = {:.0f}  # what an incast put in front of a ping\n",
-      8 * stream.bytes_per_ns, small.latency / 1e3, small.jitter / 1e3,
-      std::max(queued * stream.bytes_per_ns, kLeastBufferBytes));
+      link_keys(network), std::max(small.latency - in_stacks, kLeastLatencyNs) / 1e3,
+      small.jitter / 1e3, std::max(queued * stream.bytes_per_ns, kLeastBufferBytes));
+}
+
+std::string stack_table(const sim::StackFigures& stack) {
+  std::string text = fmt::format(
+      "\n[stack]\npacket_cpu_us = {:.3f}\nbyte_cpu_ns = {:.4f}\nslowdowns = [{:.2f}]\n",
+      stack.packet_cpu.count() / 1e3, stack.byte_cpu_ns, fmt::join(stack.slowdowns, ", "));
+  if (stack.quota_period == Duration::zero()) return text;
+  return text + fmt::format("quota_period_us = {:.0f}\nhypervisor_share = {:.3f}\n",
+                            stack.quota_period.count() / 1e3, stack.hypervisor_share);
 }
 
 std::string host_table(const Host& host, const Network& network) {
   // The stream has shown that the memory can feed the link. The margin outlasts rounding.
-  const double memory = 2 * std::max(host.all_cores_copy, 1.01 * network.stream.bytes_per_ns);
+  const double link = network.fit ? network.fit->link.bytes_per_ns : network.stream.bytes_per_ns;
+  const double memory = 2 * std::max(host.all_cores_copy, 1.01 * link);
   return fmt::format(
       "[host]\n"
       "cores = {}\n"
@@ -88,14 +115,28 @@ std::string host_table(const Host& host, const Network& network) {
 std::string machine_file(const Party& party, const Host& host, const Network& network) {
   return fmt::format(
       "# Measured by `latecomer calibrate`. Each figure is the median over the nodes.\n"
-      "[cluster]\nnodes = {}\nranks_per_node = {}\n\n{}\n{}",
+      "[cluster]\nnodes = {}\nranks_per_node = {}\n\n{}\n{}{}",
       party.nodes(), std::ranges::count(party.roster().node_of, 0), fabric_table(network),
-      host_table(host, network));
+      host_table(host, network), network.fit ? stack_table(network.fit->stack) : "");
+}
+
+std::optional<std::string> measure(Party& party, Duration length, bool assume_stack) {
+  const runtime::Crowding crowding = runtime::Crowding::of(party.roster());
+  ::sched_setaffinity(0, sizeof(cpu_set_t), &crowding.node_cpus);  // As an engine does.
+  const Host host = measure_host(party, crowding, length / 4);
+  Network network = measure_network(party, length * 3 / 4);
+  const std::vector<int> cpus = cpus_in(crowding.node_cpus);
+  if (assume_stack || finds_stack(party, cpus, length / 16)) {
+    const StackTolls tolls = probe_stack(party, cpus, 2 * length);
+    if (party.node() == 0) network.fit = fit_stack(tolls, host.cores, round_trip_ns(network.small));
+  }
+  if (party.node() != 0) return std::nullopt;
+  return machine_file(party, host, network);
 }
 
 }  // namespace
 
-std::optional<std::string> calibrate(Duration length) {
+std::optional<std::string> calibrate(Duration length, bool assume_stack) {
   Party party;
   if (party.nodes() < 2) {
     throw Error(LC_ERR_ARGUMENT,
@@ -103,11 +144,7 @@ std::optional<std::string> calibrate(Duration length) {
                 "two or more");
   }
   std::optional<std::string> text;
-  if (party.speaks()) {
-    const Host host = measure_host(party, length / 4);
-    const Network network = measure_network(party, length * 3 / 4);
-    if (party.node() == 0) text = machine_file(party, host, network);
-  }
+  if (party.speaks()) text = measure(party, length, assume_stack);
   party.leave();
   return text;
 }

@@ -2,9 +2,8 @@
 
 #include <sched.h>
 
-#include <ctime>
-
 #include "base/clock.hpp"
+#include "calibrate/core_usage.hpp"
 #include "calibrate/samples.hpp"
 
 namespace lc::calibrate {
@@ -20,14 +19,6 @@ constexpr uint32_t kMostIncastSenders = 4;
 constexpr double kTwoDelaysP10 = 0.532;
 constexpr double kTwoDelaysP50 = 1.678;
 constexpr double kTwoDelaysP90 = 3.890;
-// No message is faster, and the simulator needs some latency.
-constexpr double kLeastLatencyNs = 100;
-
-Duration thread_cpu_time() {
-  timespec time{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
 
 // Returns how long the poll took that brought the frame.
 Duration spin_for(Party& party, NodeId from, Kind kind) {
@@ -70,7 +61,8 @@ SmallMessages ping(Party& party, NodeId peer, Duration length) {
 uint64_t flood(Party& party, NodeId to, Duration length) {
   uint64_t frames = 0;
   for (const Time end = monotonic_now() + length; frames == 0 || monotonic_now() < end;) {
-    for (; party.backlog_bytes() < 4 * Party::kLoadBytes; ++frames) party.send(to, Kind::kLoad);
+    for (; party.backlog_bytes() < 4 * Party::kLoadBytes; ++frames)
+      party.send_load(to, Party::kLoadBytes);
     party.poll(10ms);
   }
   party.send(to, Kind::kEnd);

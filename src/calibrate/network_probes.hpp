@@ -7,6 +7,9 @@
 
 namespace lc::calibrate {
 
+// No message is faster, and the simulator needs some latency.
+inline constexpr double kLeastLatencyNs = 100;
+
 // In nanoseconds.
 struct SmallMessages {
   double cpu;      // At each end.

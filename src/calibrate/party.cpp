@@ -19,6 +19,8 @@ using namespace std::chrono_literals;
 // Several times the whole calibration.
 constexpr std::chrono::seconds kLongestWait = 120s;
 constexpr Duration kLongestSleep = 100ms;
+// Longer than any time slice.
+constexpr Duration kShortestStall = 10ms;
 constexpr Duration kLongestGoodbye = 5s;
 
 }  // namespace
@@ -53,13 +55,27 @@ void Party::send(NodeId to, Kind kind, int64_t value) { send_to_rank(speakers_[t
 void Party::send_to_rank(JobRank to, Kind kind, int64_t value) {
   Bytes head;
   WireWriter(head).put(kind, value);
-  const bool bulk = kind == Kind::kLoad || kind == Kind::kEnd;
-  transport_->send(to, bulk ? net::Lane::kBulk : net::Lane::kControl, head,
-                   kind == Kind::kLoad ? net::Body{load_} : net::Body{});
+  transport_->send(to, kind == Kind::kEnd ? net::Lane::kBulk : net::Lane::kControl, head, {});
 }
 
-net::Body Party::place_body(JobRank /*from*/, ByteView /*head*/, uint64_t /*body_bytes*/) {
-  return {sink_};
+void Party::send_load(NodeId to, size_t bytes, bool wants_receipt) {
+  Bytes head;
+  WireWriter(head).put(Kind::kLoad, int64_t{wants_receipt});
+  transport_->send(speakers_[to], net::Lane::kBulk, head, load_.next(bytes));
+}
+
+void Party::Intake::note(Time now) {
+  if (frames++ == 0) first = last = now;
+  if (now - std::exchange(last, now) > kShortestStall) stall_ends.push_back(now);
+}
+
+net::Body Party::Room::next(size_t bytes) {
+  if (used + bytes > memory.size()) used = 0;
+  return {std::span(memory).subspan(std::exchange(used, used + bytes), bytes)};
+}
+
+net::Body Party::place_body(JobRank /*from*/, ByteView /*head*/, uint64_t body_bytes) {
+  return sink_.next(std::min(body_bytes, kRoomBytes));
 }
 
 void Party::on_frame(JobRank from, ByteView head, net::Body /*body*/) {
@@ -69,8 +85,8 @@ void Party::on_frame(JobRank from, ByteView head, net::Body /*body*/) {
   if (kind == Kind::kPing) {
     send_to_rank(from, Kind::kPong, value);
   } else if (kind == Kind::kLoad) {
-    intake_.last = monotonic_now();
-    if (intake_.frames++ == 0) intake_.first = intake_.last;
+    intake_.note(monotonic_now());
+    if (value != 0) send_to_rank(from, Kind::kPong, 0);
   } else {
     inbox_.emplace(std::pair(from, kind), value);
   }

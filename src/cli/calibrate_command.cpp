@@ -11,11 +11,12 @@ namespace {
 struct CalibrateOptions {
   std::string out;
   double seconds = 6;
+  bool stack = false;
 };
 
 void run(const CalibrateOptions& options) {
-  const std::optional<std::string> text =
-      calibrate::calibrate(duration_cast<Duration>(std::chrono::duration<double>(options.seconds)));
+  const std::optional<std::string> text = calibrate::calibrate(
+      duration_cast<Duration>(std::chrono::duration<double>(options.seconds)), options.stack);
   if (!text) return;
   std::cout << *text << std::flush;
   if (!options.out.empty() && !(std::ofstream(options.out) << *text << std::flush)) {
@@ -30,8 +31,10 @@ void add_calibrate_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand(
       "calibrate", "Measure a job's machines for the simulator, as the program of every rank");
   command.add_option("-o,--out", options->out, "Where rank 0 writes the machine file it prints");
-  command.add_option("--seconds", options->seconds, "For all the measurements together [6]")
+  command.add_option("--seconds", options->seconds, "For all the measurements but a stack's [6]")
       ->check(CLI::Range(0.1, 60.0).description(""));
+  command.add_flag("--stack", options->stack,
+                   "Take it that the cores carry the packets [if they are seen to]");
   command.callback([options] { run(*options); });
 }
 

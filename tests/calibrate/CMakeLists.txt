@@ -1,1 +1,2 @@
+lc_test(calibrate SOURCES stack_fit_test.cpp LINKS lc_calibrate)
 lc_program_tests(calibrate calibrate_test.py Calibrate ShapedLinks)

@@ -1,0 +1,34 @@
+#pragma once
+
+// From what traffic cost the nodes to the figures of the simulator's stack (sim/stack.hpp).
+
+#include "calibrate/traffic.hpp"
+#include "sim/machine.hpp"
+
+namespace lc::calibrate {
+
+// The most that Linux passes down at once. What smaller packets cost more is charged by the byte.
+inline constexpr uint32_t kStackPacketBytes = 64 * kKiB;
+
+// By node, except for the last.
+struct StackTolls {
+  static constexpr uint32_t kBulkFrames = 4;
+  static constexpr uint32_t kPathFrames = 16;
+  static constexpr uint32_t kGroupNodes = 8;
+
+  std::vector<Toll> small;   // Every node sends a few bytes to each of its neighbours...
+  std::vector<Toll> bulk;    // ...and then full frames.
+  std::vector<Toll> fan_in;  // The nodes of a group send full frames to its first.
+  std::vector<Toll> paths;   // Of nodes that send full frames to one that does nothing else.
+};
+
+struct StackFit {
+  sim::StackFigures stack;
+  std::vector<sim::Rate> paths;
+  sim::Rate link;  // Only a lower bound: the most that any node was seen to take in.
+};
+
+// `round_trip_ns` is of a ping.
+StackFit fit_stack(const StackTolls& tolls, int cores, double round_trip_ns);
+
+}  // namespace lc::calibrate

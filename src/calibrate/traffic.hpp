@@ -1,0 +1,33 @@
+#pragma once
+
+// Traffic in *rounds*: a node sends some frames to each of its targets, and waits for a *receipt*
+// from each. Waiting nodes sleep, so the cores' accounts show what frames cost.
+
+#include <span>
+
+#include "calibrate/party.hpp"
+
+namespace lc::calibrate {
+
+struct Traffic {
+  std::vector<NodeId> targets;  // This node's. It may have none.
+  size_t frame_bytes;
+  uint32_t frames = 1;  // For each target in each round.
+};
+
+// What one node saw, in nanoseconds.
+struct Toll {
+  double exchanges;  // Of a round's frames and their receipt with one peer, at either end.
+  double wall;
+  double thread;       // The core time of the thread that sent and received...
+  double others;       // ...and of all else on the node's cores.
+  double stolen;       // From those cores, by a hypervisor.
+  double quick_round;  // The tenth percentile, or zero without targets.
+  double stall_gap;    // The median time from one stall of its intake to the next, or zero.
+};
+
+// Collective. Runs for about `length`, and gives node 0 what each node saw on its `cpus`.
+std::vector<Toll> run_traffic(Party& party, std::span<const int> cpus, const Traffic& traffic,
+                              Duration length);
+
+}  // namespace lc::calibrate

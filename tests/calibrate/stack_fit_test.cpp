@@ -1,0 +1,45 @@
+#include "calibrate/stack_fit.hpp"
+
+#include <gmock/gmock.h>
+
+namespace lc::calibrate {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr double kSecond = 1e9;
+
+// Nodes that pay 50 us a packet and a nanosecond a byte. The last takes half as long again.
+StackTolls tolls_of_three_nodes() {
+  constexpr double kBulkNs = 10 * 50e3 + 512 * kKiB;
+  StackTolls tolls;
+  for (const double slowdown : {1.0, 1.0, 1.5}) {
+    tolls.small.push_back({.exchanges = 100, .wall = kSecond, .others = 100 * 100e3 * slowdown});
+    tolls.bulk.push_back({.exchanges = 100, .wall = kSecond, .others = 100 * kBulkNs * slowdown});
+    tolls.fan_in.push_back({.exchanges = 100, .wall = kSecond});
+  }
+  tolls.paths = {{.quick_round = 2 * kMiB + 1e6}};
+  return tolls;
+}
+
+TEST(StackFit, TellsPacketsFromBytes) {
+  const StackFit fit = fit_stack(tolls_of_three_nodes(), 1, 1e6);
+  EXPECT_EQ(fit.stack.packet_cpu, 50us);
+  EXPECT_DOUBLE_EQ(fit.stack.byte_cpu_ns, 1);
+  EXPECT_THAT(fit.stack.slowdowns, testing::ElementsAre(1, 1, 1.5));
+  EXPECT_DOUBLE_EQ(fit.paths.at(0).bytes_per_ns, 1);
+}
+
+TEST(StackFit, FindsAQuotaOnlyWhereStallsComeWithStolenTime) {
+  StackTolls tolls = tolls_of_three_nodes();
+  tolls.fan_in[0] = {
+      .exchanges = 100, .wall = kSecond, .thread = 1e8, .others = 5e8, .stall_gap = 1e8};
+  EXPECT_EQ(fit_stack(tolls, 1, 1e6).stack.quota_period, 0ms);
+  tolls.fan_in[0].stolen = 3e8;
+  const StackFit fit = fit_stack(tolls, 1, 1e6);
+  EXPECT_EQ(fit.stack.quota_period, 100ms);
+  EXPECT_DOUBLE_EQ(fit.stack.hypervisor_share, 0.8);
+}
+
+}  // namespace
+}  // namespace lc::calibrate
