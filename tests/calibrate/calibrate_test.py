@@ -25,11 +25,25 @@ class Calibrate(ProgramTest):
         self.assertEqual(printed, path.read_text())
         machine = tomllib.loads(printed)
         self.assertEqual(machine["cluster"], {"nodes": 3, "ranks_per_node": 2})
+        self.assertNotIn("stack", machine)
         for key, figure in machine["host"].items():
             self.assertGreater(figure, 0, key)
         workload = self.workload("one-late", "--ranks", 6, "--ranks-per-node", 2, "--steps", 2)
         summary = self.summary_of(run(LATECOMER, "sim", workload, "--machine", path, "--json"))
         self.assertEqual(summary["wrong"], 0)
+
+    def test_measures_a_stack_from_which_a_plan_can_be_predicted(self):
+        path, out = self.scratch / "machine.toml", self.scratch / "predicted.jsonl"
+        printed = self.output_of(run_job(3, 3, *CALIBRATE, "--stack", "-o", path))
+        self.assertEqual(len(tomllib.loads(printed)["stack"]["slowdowns"]), 3)
+        predict = ROOT / "benchmarks/validation/predict.py"
+        self.output_of(run(predict, "simulate", ROOT / "benchmarks/plans/step.toml", "--cases", "late",
+                           "--set", "ranks=4", "--set", "steps=2", "--only", "fixed", "--machines", 3,
+                           "--machine-file", path, "--latecomer", LATECOMER, "--out", out))
+        real = json.loads(out.read_text())
+        real["exposed_us"] *= 2
+        (self.scratch / "runs.jsonl").write_text(json.dumps(real))
+        self.assertIn("(-50%)", self.output_of(run(predict, "compare", out, self.scratch / "runs.jsonl")))
 
     def test_counts_only_the_cores_that_the_job_may_use(self):
         one_core = min(os.sched_getaffinity(0))
