@@ -15,7 +15,9 @@ def _spread(values):
 def record_of(run, figures, reports, commit):
     """`figures` are the benchmark's own, if it got that far; `reports` are the machines'."""
     last_start_s = max(report["start_unix_s"] for report in reports)
-    failures = [report for report in reports if report["exit_code"] != 0]
+    # MPICH often hangs in MPI_Finalize, after the results are in.
+    forgiven = run.keys["kind"] == "mpich" and figures.get("wrong") == 0
+    failures = [report for report in reports if report["exit_code"] != 0 and not forgiven]
     record = {
         "case": run.case, "contender": run.contender, "machines": len(reports),
         "settings": [setting.name for setting in run.settings if setting.name], "commit": commit,

@@ -90,10 +90,10 @@ class MpiCollectives final : public Collectives {
 
   // MPICH 4.0 over UCX's TCP transport hangs in MPI_Finalize unless all traffic has died down, and
   // on a busy machine sometimes even then.
-  void leave(int exit_code) {
+  void leave(int exit_code, std::chrono::milliseconds patience) {
     MPI_Barrier(MPI_COMM_WORLD);
-    std::thread([exit_code] {
-      std::this_thread::sleep_for(5s);
+    std::thread([exit_code, patience] {
+      std::this_thread::sleep_for(patience);
       std::_Exit(exit_code);
     }).detach();
     std::this_thread::sleep_for(100ms);
@@ -135,14 +135,16 @@ int main(int argc, char** argv) {
   options.play.baseline = PEER_NAME;
   options.play.buffers = lc::workload::Buffers::kPrivate;
   bool in_place = false;
+  uint32_t finalize_ms = 5000;
   CLI::App app("`latecomer bench` over MPI. Overlapped order uses its nonblocking calls.");
   lc::workload::add_step_options(app, options.play);
   lc::bench::add_bench_options(app, options);
   app.add_flag("--in-place", in_place, "Sum the vector with MPI_IN_PLACE");
+  app.add_option("--finalize-ms", finalize_ms, "Exit if MPI_Finalize takes longer [5000]");
   CLI11_PARSE(app, argc, argv);
 
   lc::peers::MpiCollectives job(in_place);
   const int code = lc::bench::run_bench(job, options, std::cout, std::cerr);
-  job.leave(code);
+  job.leave(code, std::chrono::milliseconds(finalize_ms));
   return code;
 }
