@@ -63,10 +63,27 @@ GROMACS (a 4 nm box of water, PME on two of six ranks, 200 steps, `-reprod`) wro
 coordinates plain, on one node and on three. Both shims also ran a small program under `srun`.
 
 ## Speed
-**The machine was shared, with a load average of 80 to 260, and never had 16 quiet cores.** So these are
-mostly for 8 ranks, and the targets, which are for 16, are not confirmed. `benchmarks/compare.py shim`
-measures the step properly on a quiet machine.
+`benchmarks/compare.py shim --repeats 5` on a 32-core virtual machine (AMD EPYC) that ran nothing else, commit a285220: the MD step in plain
+MPI on 16 ranks, against tuned MPIs. Exposed us, the median run and the range.
 
+| lateness | Open MPI | with the shim | MPICH | with the shim | better MPI / each shim | goal |
+|---|--:|--:|--:|--:|--:|---|
+| none | 5,758 (5,603 - 6,061) | 4,634 (4,240 - 5,403) | 6,965 (6,333 - 7,513) | 4,429 (4,269 - 4,699) | 1.24, 1.30 | 1.8: **missed** |
+| 400 us | 6,190 (5,726 - 6,292) | 3,811 (3,784 - 5,196) | 6,365 (6,007 - 6,880) | 3,761 (3,512 - 4,140) | 1.62, 1.65 | 2.3: **missed** |
+| 3 ms | 5,929 (5,698 - 6,460) | 1,973 (1,793 - 2,291) | 4,504 (3,753 - 4,553) | 2,073 (1,805 - 2,213) | 2.28, 2.17 | 2.3: just missed |
+
+We had expected 1.8 to 3.8, from single runs in the lulls of a shared machine, mostly of 8 ranks and against MPIs that were hardly tuned.
+**Those ratios were wrong for this case.** The shim sees only private buffers, and gets what the library gets with them ([within a node](within-a-node.md)).
+
+LAMMPS on the same machine, 16 ranks, Open MPI with its default algorithms and malloc keeping its memory; loop seconds of seven alternated runs.
+
+| | plain | with the shim | |
+|---|--:|--:|---|
+| a 4 MB grid summed in every step (`tests/mpi/melt.lammps -var cells 12 -var bins 80 -var steps 150`) | 5.39 (4.97 - 5.93) | 4.12 (3.88 - 4.83) | 1.3 times faster |
+| a plain Lennard-Jones melt of 32,000 atoms, 1,500 steps | 3.02 (2.95 - 3.08) | 2.99 (2.86 - 3.11) | within 2% |
+
+### Single calls
+**These are from a shared machine, with a load average of 80 to 260**, and for 8 ranks.
 Separate runs differed a hundredfold. What gave repeatable figures for small calls was to alternate
 batches of back-to-back calls, real and shim, in one process. 8 ranks, untuned MPIs, us a call, the best of
 5 to 41 batches, with the median in brackets:
@@ -94,23 +111,3 @@ its yields, and under a tenth in MPI's probe. `LATECOMER_MPI_CALLS=all,allreduce
 loss, and gives up exact small sums. A small broadcast or reduce, now a barrier, costs seven times as much.
 When another program wants the same core, a small call took 160 to 185 us where MPICH took 4 to 6,
 presumably because we yield and it does not.
-
-The MD step in plain MPI, exposed us, every run that caught a lull at its start. The MPIs block and keep
-their scratch memory, but are otherwise untuned; with the shim the calls overlap.
-
-| ranks, lateness | Open MPI | with the shim | MPICH | with the shim | better MPI / each shim |
-|---|--:|--:|--:|--:|--:|
-| 16, none | 6,126 | 1,470 | 4,418 | 2,162 | 3.0, 2.0 |
-| 8, none | 4,837 | 1,366 | 2,886 | 1,217 | 2.1, 2.4 |
-| 8, none | 5,923 | 2,762 | 5,226 | 1,844 | 1.9, 2.8 |
-| 8, 400 us | 3,868 | 1,643 | 4,859 | 1,432 | 2.4, 2.7 |
-| 8, 400 us | 4,132 | 1,727 | 3,451 | 1,428 | 2.0, 2.4 |
-| 8, 3 ms | 5,528 | 2,453 | 4,504 | 1,193 | 1.8, 3.8 |
-
-With no lull (16 ranks, none late, load 171) the medians of three were 7,846 for MPICH, 3,020 with its
-shim and 8,458 with Open MPI's.
-
-LAMMPS, 8 ranks, loop seconds, plain against shim. With a 4 MB grid summed in every step
-(`tests/mpi/melt.lammps -var cells 12 -var bins 80 -var steps 30`): 0.66 against 0.46 and 0.90 against 0.87 in
-lulls; 2.1, 1.8, 1.1 against 2.1, 2.8, 2.2 under full load. The stock `melt` took 0.19 to 0.78 plain and
-0.11 to 0.62 with the shim. **Neither LAMMPS target can be judged from these.**

@@ -1,11 +1,11 @@
 # Within a node
 
 The target, for 16 ranks and 4 MiB, is the time after the last arrival against the better of tuned Open MPI and MPICH. **Three of the
-six goals are missed.**
+six goals are missed, and a fourth did not hold when repeated.**
 
 | goal | wanted | measured | |
 |---|--:|--:|---|
-| private buffers, one rank late | 2.5x | 2.7x | met; the worst of our runs against MPI's best is 2.3x |
+| private buffers, one rank late | 2.5x | 2.7x | met once; **1.8x when repeated** on another machine |
 | library buffers, one rank late | 6x | 17x | met |
 | 32 ranks on one core | no collapse | 1.5 to 2.4x | met, against Open MPI told to yield and otherwise untuned |
 | private buffers, no skew | 1.8x | 1.5x | **missed**: memory traffic |
@@ -45,7 +45,20 @@ fewer cores it yields at once and sleeps on a futex after 50 us, about what slee
 Tuning chose Open MPI's nonblocking ring (Rabenseifner with a late rank) and, for 8 bytes, its `coll/sm`. In the last two rows Open MPI
 only yields when idle. The [baseline](baseline.md) had us ahead of MPI at 8 bytes; that was against defaults, and did not survive tuning.
 
-The floors on the same machine, for 16 threads with 4 MiB each and no library:
+The same again at commit a285220, on another such machine and with Gloo. **The first goal was missed this time**: with private buffers and a late rank
+we led by 1.8, not 2.7, partly because the search found a faster MPICH. The lead in the whole step with private buffers all but vanished.
+
+| 16 ranks | private buffers | library buffers | Open MPI | MPICH | Gloo |
+|---|--:|--:|--:|--:|--:|
+| 4 MiB, no skew | 3,930 (3,801 - 4,102) | 1,347 (1,337 - 1,427) | 5,088 (4,921 - 5,399) | 6,394 (5,217 - 6,917) | 18,862 |
+| 4 MiB, one 3 ms late | 2,282 (1,779 - 2,382) | 292 (286 - 308) | 4,394 (4,192 - 4,534) | 4,128 (3,963 - 4,364) | 17,561 |
+| 8 bytes, no skew | 4.5 (4.3 - 5.1) | 4.9 (4.7 - 5.0) | 2.5 (2.3 - 2.6) | 3.3 (3.0 - 3.4) | 850 |
+| 8 bytes, one 400 us late | 5.5 (4.5 - 5.7) | 5.7 (5.1 - 5.8) | 2.4 (2.2 - 3.0) | 3.9 (3.0 - 7.1) | 819 |
+| whole `one-late` step | 5,424 (5,207 - 6,070) | 3,339 (3,032 - 3,391) | 5,758 (5,721 - 6,849) | 9,947 (9,054 - 10,295) | 26,824 |
+| 32 ranks on one core, 8 bytes | 1,083 (1,079 - 1,106) | 1,105 (1,096 - 1,118) | 1,596 (1,566 - 1,599) | not run | not run |
+| the same, whole step, ms | 64 (64 - 65) | 43 (43 - 46) | 94 (93 - 94) | not run | not run |
+
+The floors on the first machine, for 16 threads with 4 MiB each and no library:
 
 | read its own | copy its own, past the cache | read a sixteenth of everyone's | copy one shared vector out | see another's store |
 |--:|--:|--:|--:|--:|
