@@ -5,6 +5,7 @@ Every rank keeps a thread spinning. Choose the cores with taskset.
 """
 
 import argparse
+import ctypes
 import json
 import os
 import shutil
@@ -15,6 +16,14 @@ from pathlib import Path
 from scenarios import Plan
 from trial import netlab, run_trial
 
+_PR_CAPBSET_DROP, _CAP_SYS_NICE = 24, 23
+
+
+def deny_priority_to_children():
+    """The cross traffic, which is this process's own, keeps its priority."""
+    if ctypes.CDLL(None).prctl(_PR_CAPBSET_DROP, _CAP_SYS_NICE, 0, 0, 0) != 0:
+        sys.exit("Cannot drop CAP_SYS_NICE.")
+
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
@@ -23,9 +32,13 @@ def main():
     parser.add_argument("--ranks-per-core", type=int, default=32)
     parser.add_argument("--nodes", type=int, default=8)
     parser.add_argument("--link-mbit-s", type=int, default=100)
+    parser.add_argument("--unprivileged", action="store_true",
+                        help="the job may not raise the priority of its threads, like most users'")
     options = parser.parse_args()
     if obstacle := netlab.why_unavailable():
         sys.exit(f"Cannot run: {obstacle}.")
+    if options.unprivileged:
+        deny_priority_to_children()
     cores = len(os.sched_getaffinity(0))
     sizes = [-(-options.ranks_per_core * cores // options.nodes)] * options.nodes
     plan = Plan("soak", 1, sizes, True, ["--spin", "--compute-us", 700, "--late-us", 400],
@@ -40,7 +53,7 @@ def main():
         print(f"VIOLATED {promise}: {text}")
     print(json.dumps({"minutes": options.minutes, "cores": cores, "ranks": sum(sizes),
                       "nodes": options.nodes, "link_mbit_s": options.link_mbit_s,
-                      "share_of_the_cores": round(share, 2)}
+                      "unprivileged": options.unprivileged, "share_of_the_cores": round(share, 2)}
                      | report.summary() | report.conditions))
     if report.violations:
         sys.exit(f"Histories are in {folder}")
