@@ -1,5 +1,5 @@
 lc_component(crowding SOURCES crowding.cpp)
-lc_component(watchdog SOURCES watchdog.cpp LINKS lc_recovery lc_net)
+lc_component(watchdog SOURCES process_state.cpp watchdog.cpp LINKS lc_recovery lc_net)
 
 add_library(latecomer SHARED
   api_collectives.cpp

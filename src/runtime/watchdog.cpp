@@ -14,6 +14,7 @@
 #include "base/mailbox.hpp"
 #include "base/thread.hpp"
 #include "protocol/recovery/supervisor.hpp"
+#include "runtime/process_state.hpp"
 
 namespace lc::runtime {
 
@@ -25,6 +26,10 @@ namespace {
 // but a bound, so that a flood cannot keep the timers from running.
 constexpr int kMaxDatagramsAtOnce = 4096;
 
+constexpr const char* kThreadName = "lc-watchdog";
+// More than a rank stands in for, but only a few descriptors.
+constexpr size_t kMostNeighboursOpen = 8;
+
 constexpr size_t kNewsHeaderBytes = 16;
 static_assert(kNewsHeaderBytes + recovery::max_knowledge_bytes(recovery::kMaxRanks) <=
               net::DatagramSocket::kMaxBytes);
@@ -33,14 +38,14 @@ static_assert(kNewsHeaderBytes + recovery::max_knowledge_bytes(recovery::kMaxRan
 
 class Watchdog::Thread : recovery::DatagramSink {
  public:
-  Thread(net::DatagramSocket& socket, size_t job_size, const Settings& settings)
+  Thread(net::DatagramSocket& socket, const bootstrap::Roster& roster, const Settings& settings)
       : socket_(socket),
-        job_size_(job_size),
+        roster_(roster),
         wake_fd_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
         supervisor_(recovery::Timing(settings.timeout, settings.startup_timeout), *this,
-                    monotonic_now()) {
+                    monotonic_now(), [this](JobRank rank) { return is_running(rank); }) {
     if (!wake_fd_) throw_errno(LC_ERR_RESOURCE, "create an eventfd");
-    thread_ = start_background_thread("lc-watchdog", [this] { run(); });
+    thread_ = start_background_thread(kThreadName, [this] { run(); });
   }
 
   ~Thread() override {
@@ -86,7 +91,15 @@ class Watchdog::Thread : recovery::DatagramSink {
 
  private:
   void send(JobRank to, ByteView datagram) override {
-    if (to < job_size_) socket_.send(to, datagram);
+    if (to < roster_.cards.size()) socket_.send(to, datagram);
+  }
+
+  bool is_running(JobRank rank) {
+    if (neighbours_.size() > kMostNeighboursOpen) neighbours_.clear();
+    const auto at = neighbours_.try_emplace(rank, roster_.cards[rank].pid, kThreadName).first;
+    if (at->second.is_open()) return at->second.is_running();
+    neighbours_.erase(at);
+    return false;
   }
 
   // Best called without the mutex: the thread may take the caller's core at once.
@@ -142,13 +155,14 @@ class Watchdog::Thread : recovery::DatagramSink {
   }
 
   net::DatagramSocket& socket_;
-  size_t job_size_;
+  const bootstrap::Roster& roster_;
   Fd wake_fd_;
   Mailbox<JobRank> stalled_;
   Mailbox<std::pair<JobRank, std::string>> lost_;
 
   std::mutex mutex_;
   recovery::Supervisor supervisor_;
+  std::unordered_map<JobRank, ProcessState> neighbours_;
   bool exiting_ = false;
 
   // Held during a callback, so that none runs after `leave`. A callback may still `raise`.
@@ -170,7 +184,7 @@ Watchdog::Watchdog(const bootstrap::Roster& roster, net::DatagramSocket& socket,
   }
   socket.start(
       roster.self, [&roster](JobRank rank) { return roster.cards.at(rank).control; }, roster.key);
-  thread_ = std::make_unique<Thread>(socket, roster.cards.size(), settings);
+  thread_ = std::make_unique<Thread>(socket, roster, settings);
 }
 
 Watchdog::~Watchdog() = default;

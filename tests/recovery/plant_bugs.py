@@ -40,15 +40,18 @@ BUGS = {
     "the roll call closes at once": (
         "recovery/coordinator.cpp", "!needs_roll_call(known) || only", "true || only"),
     "a rank that is late in joining is blamed": (
-        "recovery/recovery.cpp", "not_joined_.insert(from);", ""),
+        "recovery/recovery.cpp", "excused_.insert(from);", ""),
     "a paused rank counts its own absence": (
         "recovery/supervisor.cpp", "clock_(timing.longest_gap,", "clock_(timing.startup_silence,"),
     "stalled links are not probed": (
-        "recovery/supervisor.cpp", "check_peer(watched, *rank, Detector::Contact::kProbes, now);", ""),
+        "recovery/supervisor.cpp", "check_stalled(watched, *rank, now);", ";"),
     "any heartbeat clears a stalled link": (
         "recovery/detector.cpp", "if (heartbeat.is_reply) peer.answered_at", "peer.answered_at"),
-    "a stalled link is waited for as long as its peer is vouched for": (
-        "recovery/supervisor.cpp", "stall_limit - silence.unanswered", "stall_limit"),
+    "a stalled link is waited for without end": (
+        "recovery/supervisor.cpp", "limit - unanswered", "limit"),
+    "a stopped rank is stood in for": ("recovery/stand_ins.cpp", "is_running_(process)", "true"),
+    "a stopped rank is excused from the roll call": (
+        "recovery/recovery.cpp", "|| !is_running_(member_.members[rank])", ""),
     "no goodbye": ("recovery/archive.cpp", "announce(farewell.first, std::move(farewell.second), now);", ""),
     "a paused speaker is never replaced": (
         "recovery/recovery.cpp", "now - lease_seen_at_ >= timing_.speaker_lease", "false"),

@@ -13,5 +13,6 @@ lc_component(recovery
     overlay.cpp
     rank_set.cpp
     recovery.cpp
+    stand_ins.cpp
     supervisor.cpp
   LINKS lc_protocol)

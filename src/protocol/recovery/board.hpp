@@ -1,7 +1,7 @@
 #pragma once
 
 // One rank's view of the memory through which a node's ranks take part in recovery together. Any of
-// them may be paused at any instruction, so each writes only to its own slot, and a slot has two
+// them may be paused at any instruction, so each posts only to its own slot, and a slot has two
 // pages: the writer fills the one that is not on show, then turns to it by raising its version. A
 // reader copies the page on show, and starts again only if the version moved meanwhile.
 // All-zero bytes are a valid new board.
@@ -20,9 +20,11 @@ class Board {
   // `self` and every `index` count the node's ranks from zero.
   Board(std::span<std::byte> memory, uint32_t local_ranks, uint32_t rank_count, uint32_t self);
 
-  // A sign of life that costs no datagram.
-  void beat() { slot(self_).pulse.fetch_add(1, std::memory_order_relaxed); }
-  uint64_t pulse(uint32_t index) const { return slot(index).pulse.load(std::memory_order_relaxed); }
+  // A sign of life that costs no datagram: when the rank last ran, but see StandIns.
+  void beat(uint32_t index, Time real_now) {
+    slot(index).pulse.store(real_now, std::memory_order_relaxed);
+  }
+  Time pulse(uint32_t index) const { return slot(index).pulse.load(std::memory_order_relaxed); }
 
   // Posts and reads are sequentially consistent: of two ranks that each post and then read the
   // other's slot, at least one sees the other's post.
@@ -41,7 +43,7 @@ class Board {
     std::atomic<uint64_t> lease;
   };
   struct alignas(kCacheLineBytes) Slot {
-    std::atomic<uint64_t> pulse;
+    std::atomic<Time> pulse;
     std::atomic<uint64_t> version;
   };
   // Its length in bytes, then its contents. Pages lie behind all the slots, where a run without

@@ -9,7 +9,20 @@ void Detector::handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time n
   peer.heard_at = now;
   if (!heartbeat.comms.empty()) peer.watched_back_at = now;
   if (heartbeat.is_reply) peer.answered_at = now;
+  if (heartbeat.is_reply && peer.answers_for) peers_.at(*peer.answers_for).answered_at = now;
   if (heartbeat.wants_reply) sink_.send(from, encode(Heartbeat{false, ++serial_, {}, true}));
+}
+
+void Detector::handle_stand_in(const StandIn& stand_in, Time now) {
+  const auto found = peers_.find(stand_in.starved);
+  if (found == peers_.end() || stand_in.seen_at <= found->second.seen_at) return;
+  found->second.seen_at = stand_in.seen_at;
+  found->second.heard_at = now;
+}
+
+void Detector::probe_beside(JobRank peer, JobRank neighbour) {
+  peers_[neighbour].answers_for = peer;
+  send_heartbeat(neighbour, {}, true);
 }
 
 bool Detector::ever_heard(JobRank peer) const {

@@ -22,7 +22,8 @@ class Detector {
   // Both count only while the peer has been expected in every round.
   struct Silence {
     Duration total;
-    // For kProbes, since its last reply. Other heartbeats do not show that it hears this process.
+    // For kProbes, since its node's last reply. Other heartbeats do not show that it hears this
+    // process.
     Duration unanswered;
   };
 
@@ -30,8 +31,11 @@ class Detector {
 
   void heard(JobRank peer, Time now) { peers_[peer].heard_at = now; }
   void handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time now);
+  void handle_stand_in(const StandIn& stand_in, Time now);
   bool ever_heard(JobRank peer) const;
   void send_heartbeat(JobRank to, std::vector<CommId> comms = {}, bool wants_reply = false);
+  // Probes the path to `peer` at another process of its node, whose reply then counts as its own.
+  void probe_beside(JobRank peer, JobRank neighbour);
 
   Silence expect(JobRank peer, CommId comm, Contact contact, Time now);
   // Sends the round's heartbeats.
@@ -41,12 +45,14 @@ class Detector {
   struct Peer {
     std::optional<Time> heard_at;
     uint64_t serial = 0;
+    Time seen_at{};  // In the newest StandIn for it.
     Time sent_at = -kNever / 2;
     Time watched_back_at = -kNever / 2;  // When it last sent a heartbeat unasked.
     Time expected_since{};
     uint64_t expected_in_round = 0;
     Time answered_at{};  // Or when the probes began.
     uint64_t probed_in_round = 0;
+    std::optional<JobRank> answers_for;
     Contact contact = Contact::kSharedMemory;  // The most demanding one of that round.
     std::vector<CommId> comms;
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -9,6 +10,13 @@
 #include "protocol/recovery/overlay.hpp"
 
 namespace lc::protocol::recovery {
+
+// A rank watches this many of those that follow it on its node.
+inline constexpr uint32_t kLocalRanksWatched = 3;
+
+// Asks the kernel whether another process of this node has a core or waits for one, and is neither
+// stopped nor dying.
+using IsRunning = std::function<bool(JobRank)>;
 
 // One process's place in one communicator.
 struct Membership {
@@ -24,8 +32,12 @@ struct Membership {
 
   NodeId node() const { return layout->node_of(self); }
   std::span<const Rank> local_ranks() const { return layout->ranks_on(node()); }
-  // The ranks on other nodes with which this one exchanges heartbeats.
-  std::vector<Rank> partners() const;
+  uint32_t watched_index(uint32_t nth) const {
+    return (layout->local_index(self) + 1 + nth) % local_ranks().size();
+  }
+  // The ranks on other nodes with which one of this node exchanges heartbeats.
+  std::vector<Rank> partners_of(Rank local) const;
+  std::vector<Rank> partners() const { return partners_of(self); }
   Overlay overlay() const { return {layout->node_count(), max_seats}; }
   Board board() const {
     return {shared, static_cast<uint32_t>(local_ranks().size()), layout->rank_count(),

@@ -4,7 +4,7 @@ namespace lc::protocol::recovery {
 
 namespace {
 
-enum class Kind : uint8_t { kHeartbeat, kNews, kArchivedNews, kShrug, kReply, kDetour };
+enum class Kind : uint8_t { kHeartbeat, kNews, kArchivedNews, kShrug, kReply, kDetour, kStandIn };
 
 Bytes header(Kind kind, bool flag) {
   return {static_cast<std::byte>(kind), static_cast<std::byte>(flag)};
@@ -24,6 +24,12 @@ Bytes encode(const Heartbeat& heartbeat) {
   WireWriter out(datagram);
   out.put(heartbeat.serial);
   out.put_raw(std::as_bytes(std::span(heartbeat.comms)));
+  return datagram;
+}
+
+Bytes encode(const StandIn& stand_in) {
+  Bytes datagram = header(Kind::kStandIn, false);
+  WireWriter(datagram).put(stand_in.starved, stand_in.seen_at.count());
   return datagram;
 }
 
@@ -68,6 +74,10 @@ std::optional<Message> decode_message(ByteView datagram) {
       heartbeat.comms.push_back(in.get<CommId>());
     }
     return in.finished() ? std::optional<Message>(std::move(heartbeat)) : std::nullopt;
+  }
+  if (kind == Kind::kStandIn) {
+    const StandIn stand_in{in.get<JobRank>(), Time(in.get<Time::rep>())};
+    return in.finished() ? std::optional<Message>(stand_in) : std::nullopt;
   }
   const auto comm = in.get<CommId>();
   if (kind == Kind::kShrug && in.finished()) return Shrug{comm, flag};

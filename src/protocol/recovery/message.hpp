@@ -21,6 +21,14 @@ struct Heartbeat {
   bool operator==(const Heartbeat&) const = default;
 };
 
+// "Another process of my node runs, but has no core just now."
+struct StandIn {
+  JobRank starved = 0;
+  Time seen_at{};  // By that node's clock. It serves as a serial, whoever stands in.
+
+  bool operator==(const StandIn&) const = default;
+};
+
 // A probe that goes to its peer through a third process, the relay, and comes back the same way.
 // Nobody keeps anything for it.
 struct Detour {
@@ -52,9 +60,10 @@ struct Shrug {
   bool operator==(const Shrug&) const = default;
 };
 
-using Message = std::variant<Heartbeat, News, Shrug, Detour>;
+using Message = std::variant<Heartbeat, News, Shrug, Detour, StandIn>;
 
 Bytes encode(const Heartbeat& heartbeat);
+Bytes encode(const StandIn& stand_in);
 Bytes encode(const Shrug& shrug);
 Bytes encode(const Detour& detour);
 Bytes encode(const Knowledge& knowledge);

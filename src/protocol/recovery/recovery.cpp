@@ -33,17 +33,20 @@ Knowledge read_commits(const Ledger& ledger) {
   return known;
 }
 
-Recovery::Recovery(const Membership& member, const Timing& timing, DatagramSink& sink, Time now)
+Recovery::Recovery(const Membership& member, const Timing& timing, DatagramSink& sink,
+                   const IsRunning& is_running, Time now)
     : member_(member),
       timing_(timing),
       sink_(sink),
+      is_running_(is_running),
       board_(member.board()),
       gossip_(member, timing),
       coordinator_(member, timing),
       versions_read_(member.local_ranks().size()),
       started_at_(now),
       lease_seen_at_(now),
-      local_call_at_(now) {
+      local_call_at_(now),
+      excuses_due_at_(now + timing.probe) {
   member.ledger->freeze();
   const Ledger::Promises promises = member.ledger->promises();
   known_ = read_commits(*member.ledger);
@@ -78,7 +81,7 @@ void Recovery::handle_news(Rank from, const News& news) {
 // A rank that is merely late in joining is not lost.
 void Recovery::handle_shrug(Rank from) {
   gossip_.declined(from);
-  not_joined_.insert(from);
+  excused_.insert(from);
 }
 
 void Recovery::handle_own_pause(Time now) {
@@ -93,6 +96,7 @@ Time Recovery::advance(Time now) {
   }
   if (now - started_at_ >= timing_.silence) learn(!std::exchange(known_.urgent, true));
   if (!gave_up_) hold_or_watch_lease(now);
+  if (speaking_ && !gave_up_) excuse_the_starved(now);
   do {
     pool_with_node();
     if (known_.conclusive()) break;
@@ -166,7 +170,7 @@ bool Recovery::sign() {
   bool changed = false;
   if (known_.proposed == 0 && overlay.is_majority(known_.awake)) {
     changed |= known_.present.insert(member_.self);
-    changed |= known_.present.insert(not_joined_);
+    changed |= known_.present.insert(excused_);
   }
   if (known_.ballot != 0) {
     changed |= add_seat(known_.proposed == known_.ballot ? known_.accepted : known_.promised, seat);
@@ -184,6 +188,18 @@ void Recovery::hold_or_watch_lease(Time now) {
   if (speaking_ || lease == 0 || now - lease_seen_at_ >= timing_.speaker_lease) {
     speaking_ = board_.renew_lease(lease);
     lease_seen_ += speaking_ ? 1 : 0;
+  }
+}
+
+// They will find the verdict on the board. Not asked before presence can be signed, so that the
+// answer is fresh.
+void Recovery::excuse_the_starved(Time now) {
+  if (now < excuses_due_at_ || known_.proposed != 0) return;
+  if (!member_.overlay().is_majority(known_.awake)) return;
+  excuses_due_at_ = now + timing_.probe;
+  for (const Rank rank : member_.local_ranks()) {
+    if (known_.present.contains(rank) || !is_running_(member_.members[rank])) continue;
+    excused_.insert(rank);
   }
 }
 

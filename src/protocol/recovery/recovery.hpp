@@ -22,7 +22,8 @@ Knowledge read_commits(const Ledger& ledger);
 class Recovery {
  public:
   // Freezes the ledger.
-  Recovery(const Membership& member, const Timing& timing, DatagramSink& sink, Time now);
+  Recovery(const Membership& member, const Timing& timing, DatagramSink& sink,
+           const IsRunning& is_running, Time now);
 
   // These only take note, so that a burst of them is answered by one `advance`.
   void complain(Complaint complaint, bool urgent);
@@ -47,11 +48,13 @@ class Recovery {
   void pool_with_node();
   bool sign();
   void hold_or_watch_lease(Time now);
+  void excuse_the_starved(Time now);
   Time speak(Time now);
   void send(std::span<const Rank> ranks, bool wants_reply);
   const Membership& member_;
   const Timing& timing_;
   DatagramSink& sink_;
+  const IsRunning& is_running_;
   Board board_;
   Gossip gossip_;
   Coordinator coordinator_;
@@ -61,7 +64,7 @@ class Recovery {
   bool unposted_ = true;                 // `known_` holds something that may not be on the board.
   std::vector<uint64_t> versions_read_;  // By local index.
   RankSet awaiting_reply_;
-  RankSet not_joined_;
+  RankSet excused_;  // From answering the roll call: they have not joined yet, or have no core.
   std::set<NodeId> informed_;  // Nodes that know how it ended.
 
   Time started_at_;
@@ -69,6 +72,7 @@ class Recovery {
   uint64_t lease_seen_ = 0;
   Time lease_seen_at_;
   Time local_call_at_;
+  Time excuses_due_at_;
   bool speaking_ = false;
   bool first_to_know_ = false;
   bool gave_up_ = false;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/check.hpp"
+#include "base/hash.hpp"
 
 namespace lc::protocol::recovery {
 
@@ -25,11 +26,14 @@ Archive::Audience audience_of(const Membership& member, Rank first) {
 
 }  // namespace
 
-Supervisor::Supervisor(const Timing& timing, DatagramSink& sink, Time real_now)
+Supervisor::Supervisor(const Timing& timing, DatagramSink& sink, Time real_now,
+                       IsRunning is_running)
     : timing_(timing),
       sink_(sink),
-      clock_(timing.longest_gap, real_now),
+      is_running_(std::move(is_running)),
+      clock_(timing.longest_gap, timing.heartbeat, real_now),
       detector_(timing_, sink),
+      stand_ins_(timing_, is_running_),
       archive_(timing_, sink) {}
 
 void Supervisor::watch(Membership member) {
@@ -122,7 +126,9 @@ void Supervisor::begin_exit(Time real_now) {
 }
 
 Time Supervisor::set_time(Time real_now) {
-  if (clock_.set(real_now)) {
+  if (const Duration pause = clock_.set(real_now); pause > Duration(0)) {
+    if (clock_.now() - resumed_at_ >= timing_.stalled_link) paused_for_ = Duration(0);
+    paused_for_ += pause;
     resumed_at_ = clock_.now();
     for (const auto& [comm, due_at] : recoveries_due_at_) {
       watched_.at(comm).recovery->handle_own_pause(clock_.now());
@@ -133,7 +139,8 @@ Time Supervisor::set_time(Time real_now) {
 
 Recovery& Supervisor::recover(Watched& watched) {
   if (!watched.recovery) {
-    watched.recovery = std::make_unique<Recovery>(watched.member, timing_, sink_, clock_.now());
+    watched.recovery =
+        std::make_unique<Recovery>(watched.member, timing_, sink_, is_running_, clock_.now());
   }
   recoveries_due_at_[watched.member.id] = clock_.now();
   return *watched.recovery;
@@ -177,6 +184,10 @@ void Supervisor::handle(JobRank from, const Detour& detour) {
   }
 }
 
+void Supervisor::handle(JobRank /*from*/, const StandIn& stand_in) {
+  detector_.handle_stand_in(stand_in, clock_.now());
+}
+
 void Supervisor::keep_early(JobRank from, const News& news) {
   for (auto& [sender, kept] : early_news_) {
     if (kept.comm != news.comm) continue;
@@ -199,13 +210,16 @@ void Supervisor::run_round(Time now) {
   round_due_at_ = now + timing_.heartbeat;
   std::erase_if(stalled_at_, [&](const auto& stall) { return now - stall.second > kStallMemory; });
   for (auto& [comm, watched] : watched_) {
-    watched.member.board().beat();
-    if (!watched.recovery && watched.member.ledger->frozen()) recover(watched);
+    const Membership& member = watched.member;
+    member.board().beat(member.layout->local_index(member.self), clock_.to_real(now));
+    if (!watched.recovery && member.ledger->frozen()) recover(watched);
     // Once it is urgent, more suspicion adds nothing, and probes would fill a paused peer's buffer.
     if (!watched.reported && !(watched.recovery && watched.recovery->known().urgent)) {
+      stand_ins_.cover(member, clock_.to_real(now));
       check_peers(watched, now);
     }
   }
+  stand_ins_.finish_round(sink_, clock_.to_real(now));
   detector_.finish_round(now);
   if (now >= warming_due_at_ && !watched_.empty()) {
     keep_paths_warm();
@@ -220,9 +234,7 @@ void Supervisor::check_peers(Watched& watched, Time now) {
     check_peer(watched, partner, Detector::Contact::kHeartbeats, now);
   }
   for (const auto& [peer, stalled_at] : stalled_at_) {
-    if (const std::optional<Rank> rank = member.rank_of(peer)) {
-      check_peer(watched, *rank, Detector::Contact::kProbes, now);
-    }
+    if (const std::optional<Rank> rank = member.rank_of(peer)) check_stalled(watched, *rank, now);
   }
 }
 
@@ -230,10 +242,9 @@ void Supervisor::check_local_ranks(Watched& watched, Time now) {
   const Membership& member = watched.member;
   const Board board = member.board();
   const std::span<const Rank> local = member.local_ranks();
-  const uint32_t self = member.layout->local_index(member.self);
   for (uint32_t i = 0; i < kLocalRanksWatched && i + 1 < local.size(); ++i) {
-    const uint32_t index = (self + 1 + i) % local.size();
-    const uint64_t pulse = board.pulse(index);
+    const uint32_t index = member.watched_index(i);
+    const Time pulse = board.pulse(index);
     if (std::exchange(watched.pulses[i], pulse) != pulse) {
       detector_.heard(member.members[local[index]], now);
     }
@@ -243,34 +254,49 @@ void Supervisor::check_local_ranks(Watched& watched, Time now) {
 
 void Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact contact, Time now) {
   const Membership& member = watched.member;
-  const Detector::Silence silence = detector_.expect(member.members[peer], member.id, contact, now);
-  const Duration left = patience_left(watched, peer, silence, now);
-  if (left <= Duration(0)) {
-    const std::string detail = fmt::format("rank {} heard nothing for {} ms", member.self,
-                                           silence.total / std::chrono::milliseconds(1));
-    return recover(watched).complain({LC_CAUSE_LOST, {peer}, detail}, true);
-  }
-  if (silence.total < timing_.overdue || left > timing_.silence) return;
-  // A stalled link that comes back at the last moment must be able to lose a few probes.
-  const Duration gap = silence.unanswered > timing_.silence ? timing_.probe / 2 : timing_.probe;
-  round_due_at_ = std::min(round_due_at_, now + std::min(gap, left));
-  if (silence.total >= timing_.detour && contact != Detector::Contact::kSharedMemory &&
-      !watched.recovery) {
+  const Duration silence = detector_.expect(member.members[peer], member.id, contact, now).total;
+  const Duration limit = may_be_starting(member, peer) ? timing_.startup_silence : timing_.silence;
+  const Duration left = limit - std::min(silence, watched.detours.unvouched(peer, now));
+  if (left <= Duration(0)) return suspect(watched, peer, silence);
+  if (silence < timing_.overdue || left > timing_.silence) return;
+  round_due_at_ = std::min(round_due_at_, now + std::min(timing_.probe, left));
+  if (silence >= timing_.detour && contact == Detector::Contact::kHeartbeats && !watched.recovery) {
     watched.detours.probe(member, peer, timing_, sink_, now);
   }
 }
 
-Duration Supervisor::patience_left(Watched& watched, Rank peer, Detector::Silence silence,
-                                   Time now) {
+// Only the path is in question, so any rank at its far end may answer.
+void Supervisor::check_stalled(Watched& watched, Rank peer, Time now) {
   const Membership& member = watched.member;
-  const Duration unvouched = std::min(silence.total, watched.detours.unvouched(peer, now));
-  const bool may_be_starting = member.starting && member.ledger->committed() == 0 &&
-                               !detector_.ever_heard(member.members[peer]);
-  if (may_be_starting) return timing_.startup_silence - unvouched;
-  // After a pause of this process a stall may be older than it seems, with no time to spare.
-  const bool resumed = now - resumed_at_ < timing_.stalled_link;
-  const Duration stall_limit = resumed ? timing_.silence : timing_.stalled_link;
-  return std::min(timing_.silence - unvouched, stall_limit - silence.unanswered);
+  const JobRank process = member.members[peer];
+  const Duration unanswered =
+      detector_.expect(process, member.id, Detector::Contact::kProbes, now).unanswered;
+  // A stall may be older than it seems, by as long as this process was paused.
+  const Duration unseen = now - resumed_at_ < timing_.stalled_link ? paused_for_ : Duration(0);
+  const Duration limit = may_be_starting(member, peer)
+                             ? timing_.startup_silence
+                             : std::max(timing_.silence, timing_.stalled_link - unseen);
+  const Duration left = limit - unanswered;
+  if (left <= Duration(0)) return suspect(watched, peer, unanswered);
+  if (unanswered < timing_.overdue || left > timing_.stalled_link) return;
+  // A link that comes back at the last moment must be able to lose a few probes.
+  const Duration gap = unanswered > timing_.silence ? timing_.probe / 2 : timing_.probe;
+  round_due_at_ = std::min(round_due_at_, now + std::min(gap, left));
+  if (unanswered < timing_.detour || watched.recovery) return;
+  const std::span<const Rank> ranks = member.layout->ranks_on(member.layout->node_of(peer));
+  const Rank neighbour = ranks[mix(probes_beside_++) % ranks.size()];
+  if (neighbour != peer) detector_.probe_beside(process, member.members[neighbour]);
+}
+
+bool Supervisor::may_be_starting(const Membership& member, Rank peer) const {
+  return member.starting && member.ledger->committed() == 0 &&
+         !detector_.ever_heard(member.members[peer]);
+}
+
+void Supervisor::suspect(Watched& watched, Rank peer, Duration silence) {
+  const std::string detail = fmt::format("rank {} heard nothing for {} ms", watched.member.self,
+                                         silence / std::chrono::milliseconds(1));
+  recover(watched).complain({LC_CAUSE_LOST, {peer}, detail}, true);
 }
 
 // In a large network, the first packet on a path that has been idle can take seconds. A

@@ -8,9 +8,10 @@
 // nodes by heartbeats (see Overlay), and peers to which data has stalled by probes. Suspicion
 // starts a Recovery, which ends in an Outcome and leaves a last word in the Archive.
 //
-// A silent peer that answers by a Detour is not lost: only the link is. That is no fault until data
-// stalls on the link, and then it gets all the time that the deadline allows. The ballot is quick
-// in that case: had anyone else been lost, its neighbours would not have waited.
+// A silent peer is not lost if it only lacks a core (see StandIns), nor if it answers by a Detour:
+// then only the link is. That is no fault until data stalls on the link, and then it gets all the
+// time that the deadline allows. The ballot is quick in that case: had anyone been lost, that peer
+// included, its neighbours would not have waited.
 
 #include <map>
 
@@ -18,13 +19,16 @@
 #include "protocol/recovery/detector.hpp"
 #include "protocol/recovery/detours.hpp"
 #include "protocol/recovery/recovery.hpp"
+#include "protocol/recovery/stand_ins.hpp"
 
 namespace lc::protocol::recovery {
 
 class Supervisor {
  public:
   // The time is needed to notice a pause that comes before the first `advance`.
-  Supervisor(const Timing& timing, DatagramSink& sink, Time real_now = Time(0));
+  Supervisor(
+      const Timing& timing, DatagramSink& sink, Time real_now = Time(0),
+      IsRunning is_running = [](JobRank) { return false; });
   Supervisor(const Supervisor&) = delete;
   Supervisor& operator=(const Supervisor&) = delete;
 
@@ -50,11 +54,9 @@ class Supervisor {
   bool may_exit() const { return archive_due_at_ == kNever; }
 
  private:
-  static constexpr uint32_t kLocalRanksWatched = 3;
-
   struct Watched {
     Membership member;
-    std::array<uint64_t, kLocalRanksWatched> pulses{};
+    std::array<Time, kLocalRanksWatched> pulses{};
     Detours detours;
     std::unique_ptr<Recovery> recovery;  // Once frozen.
     bool reported = false;
@@ -66,6 +68,7 @@ class Supervisor {
   void handle(JobRank from, const News& news);
   void handle(JobRank from, const Shrug& shrug);
   void handle(JobRank from, const Detour& detour);
+  void handle(JobRank from, const StandIn& stand_in);
 
   void keep_early(JobRank from, const News& news);
   void replay_early_news();
@@ -74,15 +77,19 @@ class Supervisor {
   void check_peers(Watched& watched, Time now);
   void check_local_ranks(Watched& watched, Time now);
   void check_peer(Watched& watched, Rank peer, Detector::Contact contact, Time now);
-  Duration patience_left(Watched& watched, Rank peer, Detector::Silence silence, Time now);
+  void check_stalled(Watched& watched, Rank peer, Time now);
+  bool may_be_starting(const Membership& member, Rank peer) const;
+  void suspect(Watched& watched, Rank peer, Duration silence);
   void keep_paths_warm();
   Time advance_recovery(CommId comm, Time now);
   void archive_recovery(const Watched& watched);
 
   const Timing timing_;
   DatagramSink& sink_;
+  const IsRunning is_running_;
   RunningClock clock_;
   Detector detector_;
+  StandIns stand_ins_;
   Archive archive_;
   std::map<CommId, Watched> watched_;
   std::map<CommId, Time> recoveries_due_at_;
@@ -93,6 +100,8 @@ class Supervisor {
   std::vector<std::pair<CommId, Outcome>> outcomes_;
   Time round_due_at_{0};
   Time resumed_at_ = -kNever / 2;  // From this process's last pause.
+  Duration paused_for_{0};         // In that one, and in those shortly before it.
+  uint32_t probes_beside_ = 0;
   Time warming_due_at_{0};
   Time archive_due_at_ = kNever;
 };

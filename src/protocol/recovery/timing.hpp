@@ -15,12 +15,13 @@ struct Timing {
   Duration unit;  // 1 ms.
 
   Duration heartbeat = 100 * unit;
-  Duration overdue = 150 * unit;  // A peer that is silent for longer is probed...
-  Duration probe = 50 * unit;     // ...this often...
-  Duration silence = 750 * unit;  // ...and suspected after this long.
-  Duration startup_silence;       // The same, for a process that may not have started yet.
-  Duration detour = 250 * unit;   // From here on, it is probed through other nodes as well.
-  // How long data may stay stalled to a peer that answers only by a detour. The transport notices a
+  Duration overdue = 150 * unit;   // A peer that is silent for longer is probed...
+  Duration probe = 50 * unit;      // ...this often...
+  Duration silence = 750 * unit;   // ...and suspected after this long.
+  Duration startup_silence;        // The same, for a process that may not have started yet.
+  Duration detour = 250 * unit;    // From here on, it is probed through other nodes as well.
+  Duration stand_in = 200 * unit;  // A pulse this old may be given by another rank of the node.
+  // How long data may stay stalled to a node that answers no probe. The transport notices a
   // stall late, so this ends about 1.5 s after the fault, and leaves the rest for the ballot.
   Duration stalled_link = 1450 * unit;
   Duration keep_warm = 5000 * unit;
@@ -45,23 +46,26 @@ struct Timing {
 };
 
 // Time as this process has lived it. A rank that was paused must not mistake its own absence for
-// the silence of others, so a gap counts for `longest_gap` at most.
+// the silence of others, so a gap longer than `longest_gap` counts as one round.
 class RunningClock {
  public:
-  RunningClock(Duration longest_gap, Time real) : longest_gap_(longest_gap), real_(real) {}
+  RunningClock(Duration longest_gap, Duration round, Time real)
+      : longest_gap_(longest_gap), round_(round), real_(real) {}
 
-  // Returns whether the process was paused since the last call.
-  bool set(Time real) {
+  // Returns how long the process was paused since the last call, if it was.
+  Duration set(Time real) {
     const Duration gap = std::max(real - real_, Duration(0));
     real_ += gap;
-    now_ += std::min(gap, longest_gap_);
-    return gap > longest_gap_;
+    const bool paused = gap > longest_gap_;
+    now_ += paused ? round_ : gap;
+    return paused ? gap : Duration(0);
   }
   Time now() const { return now_; }
   Time to_real(Time running) const { return real_ + (running - now_); }
 
  private:
   Duration longest_gap_;
+  Duration round_;
   Time real_;
   Time now_{0};
 };

@@ -3,6 +3,7 @@
 //   fault_sim --seeds 20000              seeds 0 to 19,999
 //   fault_sim --first 123 --trace        replays one, event by event
 //   fault_sim --stalls --seeds 20000     the same jobs, with one path stalled and no other fault
+//   fault_sim --starved --seeds 20000    the same jobs, with control threads kept waiting
 //   fault_sim --nodes 1000 --seeds 20    large jobs, eight ranks to a one-core node
 
 #include <fmt/format.h>
@@ -27,6 +28,7 @@ struct Options {
   uint32_t ranks_per_node = 8;
   uint32_t most_failures = 10;
   bool stalls = false;
+  bool starved = false;
   bool trace = false;
 };
 
@@ -116,6 +118,7 @@ void print_seed_note(int /*signal*/) { (void)!write(STDERR_FILENO, seed_note, st
 
 Scenario scenario_of(const Options& options, uint64_t seed) {
   if (options.nodes != 0) return large_scenario(seed, options.nodes, options.ranks_per_node);
+  if (options.starved) return starved_scenario(seed);
   return options.stalls ? stall_scenario(seed) : small_scenario(seed);
 }
 
@@ -164,6 +167,7 @@ int main(int argc, char** argv) {
   app.add_option("--ranks-per-node", options.ranks_per_node, "In large jobs");
   app.add_option("--most-failures", options.most_failures, "Stop after this many");
   app.add_flag("--stalls", options.stalls, "Stall one path, in place of the seed's faults");
+  app.add_flag("--starved", options.starved, "Starve control threads, in place of those faults");
   app.add_flag("--trace", options.trace, "Print every event");
   CLI11_PARSE(app, argc, argv);
   return lc::faultsim::run(options);

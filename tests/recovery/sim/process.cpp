@@ -19,7 +19,9 @@ Process::Process(World& world, Rank self)
       self_(self),
       node_(world.layout->node_of(self)),
       program_(world.history.programs[self]),
-      supervisor_(recovery::Timing(2s, 120s), *this) {
+      supervisor_(recovery::Timing(2s, 120s), *this, Time(0), [this](JobRank rank) {
+        return world_.scenario.ranks_spin && !scheduler_.stopped(rank);
+      }) {
   wake_at(world.dice.up_to(1ms));
   scheduler_.at(world.scenario.habits[self].joins_at, self, [this] { join(); });
 }
@@ -51,6 +53,7 @@ void Process::deliver(JobRank from, std::shared_ptr<const Bytes> datagram) {
 
 // Even on a crowded core, most wake-ups are prompt.
 void Process::wake_at(Time when) {
+  when = std::max(when, starved_until_);
   if (when >= wakes_at_) return;
   wakes_at_ = when;
   const Duration worst = world_.scenario.worst_wake_up;
@@ -60,8 +63,18 @@ void Process::wake_at(Time when) {
                 });
 }
 
+bool Process::may_starve() const {
+  if (world_.scenario.worst_starvation == 0s) return false;
+  const std::span<const Rank> ranks = world_.layout->ranks_on(node_);
+  const Rank spared = ranks[mix(world_.scenario.seed, node_) % ranks.size()];
+  return spared != self_ && world_.processes[spared].is_member();
+}
+
 void Process::run_control_thread() {
   wakes_at_ = kNever;
+  if (may_starve() && world_.dice.percent(10)) {
+    starved_until_ = scheduler_.now() + world_.dice.up_to(world_.scenario.worst_starvation);
+  }
   for (const auto& [from, datagram] : std::exchange(socket_, {})) {
     supervisor_.handle_datagram(from, *datagram, scheduler_.now());
   }

@@ -154,6 +154,7 @@ Scenario small_scenario(uint64_t seed) {
     aim(dice, fault, scenario.faults.empty(), scenario.calls.size());
     scenario.faults.push_back(std::move(fault));
   }
+  scenario.ranks_spin = dice.percent(50);
   return scenario;
 }
 
@@ -170,6 +171,14 @@ Scenario stall_scenario(uint64_t seed) {
   fault.lasts = dice.one_of({dice.between(700ms, 1299ms), Duration(1299ms), kNever});
   aim(dice, fault, true, scenario.calls.size());
   scenario.faults = {fault};
+  return scenario;
+}
+
+Scenario starved_scenario(uint64_t seed) {
+  Scenario scenario = small_scenario(seed);
+  scenario.faults.clear();
+  scenario.ranks_spin = true;
+  scenario.worst_starvation = 3s;
   return scenario;
 }
 

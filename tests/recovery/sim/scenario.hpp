@@ -66,6 +66,11 @@ struct Scenario {
   Duration worst_lateness{0};
   std::vector<Fault> faults;
 
+  // Whether the kernel shows ranks that are not stopped as running, or as asleep.
+  bool ranks_spin = false;
+  // All control threads of a node but one may wait this long for a core.
+  Duration worst_starvation{0};
+
   uint32_t loss_percent = 0;  // Of each packet of a datagram.
   uint32_t duplicate_percent = 0;
   Duration worst_latency = 1ms;
@@ -80,6 +85,8 @@ struct Scenario {
 Scenario small_scenario(uint64_t seed);
 // The same job, in which the only fault is a stall of the path between two nodes.
 Scenario stall_scenario(uint64_t seed);
+// The same job without faults, in which control threads wait for a core for up to 3 s.
+Scenario starved_scenario(uint64_t seed);
 // A job of the given size on one-core nodes, with one lasting fault.
 Scenario large_scenario(uint64_t seed, uint32_t nodes, uint32_t ranks_per_node);
 

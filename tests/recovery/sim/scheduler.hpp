@@ -28,6 +28,7 @@ class Scheduler {
   bool over() const { return over_; }
 
   bool ended(Rank process) const { return processes_[process].paused_until == kNever; }
+  bool stopped(Rank process) const { return processes_[process].paused_until > now_; }
   void pause(Rank process, Time until);
   void end(Rank process);
 

@@ -33,6 +33,7 @@ class Process : protocol::recovery::DatagramSink {
   void send(JobRank to, ByteView datagram) override;
   void deliver(JobRank from, std::shared_ptr<const Bytes> datagram);
   void wake_at(Time when);
+  bool may_starve() const;
   void run_control_thread();
 
   void join();
@@ -50,6 +51,7 @@ class Process : protocol::recovery::DatagramSink {
   protocol::recovery::Supervisor supervisor_;
   std::vector<std::pair<JobRank, std::shared_ptr<const Bytes>>> socket_;
   Time wakes_at_ = kNever;
+  Time starved_until_{0};
   bool exiting_ = false;
 
   std::optional<protocol::Outcome> outcome_;

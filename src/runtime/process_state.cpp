@@ -1,0 +1,83 @@
+#include "runtime/process_state.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <array>
+#include <charconv>
+#include <csignal>
+#include <filesystem>
+
+namespace lc::runtime {
+
+namespace {
+
+namespace fs = std::filesystem;
+
+using Page = std::array<char, 4096>;
+
+// A signal takes effect only when a thread of the process gets a core.
+constexpr uint64_t kStopOrKill = uint64_t{1} << (SIGSTOP - 1) | uint64_t{1} << (SIGKILL - 1);
+
+Fd open_file(const fs::path& path) { return Fd(::open(path.c_str(), O_RDONLY | O_CLOEXEC)); }
+
+std::string_view read_file(const Fd& file, Page& page) {
+  const ssize_t count = ::pread(file.get(), page.data(), page.size(), 0);
+  return {page.data(), static_cast<size_t>(std::max<ssize_t>(count, 0))};
+}
+
+// The rest of the line of a status file that starts with `label`.
+std::string_view field(std::string_view status, std::string_view label) {
+  const size_t at = status.find(label);
+  if (at == std::string_view::npos) return {};
+  status.remove_prefix(at + label.size());
+  return status.substr(0, status.find('\n'));
+}
+
+bool may_hold_stop_or_kill(std::string_view hex_set) {
+  uint64_t signals = kStopOrKill;
+  std::from_chars(hex_set.data(), hex_set.data() + hex_set.size(), signals, 16);
+  return (signals & kStopOrKill) != 0;
+}
+
+enum class Activity { kHalted, kAsleep, kRunnable };
+
+// A large process can run for seconds while it dies: then it dumps core, or has let go of its
+// memory.
+Activity read_activity(const Fd& file) {
+  Page page;
+  const std::string_view status = read_file(file, page);
+  if (may_hold_stop_or_kill(field(status, "\nSigPnd:\t")) ||
+      may_hold_stop_or_kill(field(status, "\nShdPnd:\t")) ||
+      field(status, "\nCoreDumping:\t") != "0") {
+    return Activity::kHalted;
+  }
+  const std::string_view state = field(status, "\nState:\t");
+  if (state.starts_with('R')) return Activity::kRunnable;
+  return state.starts_with('S') || state.starts_with('D') ? Activity::kAsleep : Activity::kHalted;
+}
+
+}  // namespace
+
+ProcessState::ProcessState(pid_t pid, std::string_view thread_name) {
+  const fs::path folder = fmt::format("/proc/{}", pid);
+  process_ = open_file(folder / "status");
+  std::error_code error;
+  for (fs::directory_iterator at(folder / "task", error), end; at != end; at.increment(error)) {
+    Fd thread = open_file(at->path() / "status");
+    Page page;
+    if (field(read_file(thread, page), "Name:\t") != thread_name) continue;
+    thread_ = std::move(thread);
+    break;
+  }
+}
+
+// The main thread is the one that takes a stop, and may hold a lock that the other waits for.
+bool ProcessState::is_running() const {
+  const Activity main = read_activity(process_);
+  if (main == Activity::kHalted) return false;
+  const Activity named = read_activity(thread_);
+  return named != Activity::kHalted && std::max(main, named) == Activity::kRunnable;
+}
+
+}  // namespace lc::runtime

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <string_view>
+
+#include "base/fd.hpp"
+
+namespace lc::runtime {
+
+// What the kernel says of another process of this machine. It is asked when cores are scarce, so it
+// keeps two files open, and a question takes one read of each.
+class ProcessState {
+ public:
+  ProcessState(pid_t pid, std::string_view thread_name);
+
+  // Whether the named thread was found. Without it, the process may have become another program.
+  bool is_open() const { return process_ && thread_; }
+  // Whether that thread, or the main one, is on a core or waits for one, and the process is not
+  // stopped, traced or dying, nor about to be. In any doubt, it is not.
+  bool is_running() const;
+
+ private:
+  Fd process_;
+  Fd thread_;
+};
+
+}  // namespace lc::runtime
