@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <numeric>
 #include <set>
 
 #include "protocol/test_node.hpp"
@@ -50,6 +51,9 @@ class Checker {
   }
 
   void run() {
+    for (const Strike& strike : history_.strikes) {
+      if (strike.fault->kind == Kind::kCut && splits_job(strike)) splits_.insert(&strike);
+    }
     for (seq_ = 1; seq_ <= scenario_.calls.size(); ++seq_) {
       summarise_call();
       for (rank_ = 0; rank_ < layout_.rank_count(); ++rank_) {
@@ -175,6 +179,24 @@ class Checker {
     return ends.size() == 2 && (strike.felt_at == kNever || strike.fault->lasts < kHarmlessStall);
   }
 
+  // Whether the cut leaves some nodes with no chain of two-way links between them.
+  bool splits_job(const Strike& cut) const {
+    std::set<std::pair<NodeId, NodeId>> down;
+    for (const auto& [from, to] : cut.fault->links) down.insert(std::minmax(from, to));
+    std::vector<NodeId> reached{0};
+    std::vector<NodeId> rest(layout_.node_count() - 1);
+    std::iota(rest.begin(), rest.end(), 1);
+    for (size_t i = 0; i < reached.size(); ++i) {
+      const NodeId from = reached[i];
+      std::erase_if(rest, [&](NodeId to) {
+        if (down.contains(std::minmax(from, to))) return false;
+        reached.push_back(to);
+        return true;
+      });
+    }
+    return !rest.empty();
+  }
+
   // Pauses and cuts that follow each other closely count as one.
   bool faults_are_harmless() const {
     if (scenario_.hostile_network()) return false;
@@ -241,7 +263,8 @@ class Checker {
     Time clock_starts = std::max(call.started_at, all_joined_at_);
     for (const Strike& strike : history_.strikes) {
       const Kind kind = strike.fault->kind;
-      const Time felt_at = kind == Kind::kCut ? strike.felt_at : strike.at;
+      const Time felt_at =
+          kind == Kind::kCut && !splits_.contains(&strike) ? strike.felt_at : strike.at;
       if (strike.at > returned_at) continue;
       clock_starts = std::max(clock_starts, felt_at < returned_at ? felt_at : strike.at);
       if (kind == Kind::kPause && names(strike.fault->ranks, rank_)) {
@@ -260,6 +283,7 @@ class Checker {
   Time all_joined_at_{0};
   Time gave_up_at_ = kNever;
   Time first_verdict_at_ = kNever;
+  std::set<const Strike*> splits_;  // Cuts that count from their start, in use or not.
   const History::Error* verdict_ = nullptr;
 
   // Of the call being checked.
