@@ -1,10 +1,12 @@
 // Gives combine() arbitrary bytes as a partial sum. It must stay inside its buffers; and if it
 // accepts them, every kernel set must read the same sum, before and after encoding it again.
+// The same bytes also go to unpack(), and as doubles through pack() and back.
 
 #include <hwy/targets.h>
 
 #include "base/check.hpp"
 #include "base/wire.hpp"
+#include "sum/packing.hpp"
 #include "sum/reduction.hpp"
 
 namespace lc::sum {
@@ -30,10 +32,21 @@ Result checked_sum(Reduction reduction, size_t count, std::span<const Operand> o
   return direct;
 }
 
+void fuzz_packing(ByteView bytes, size_t count) {
+  Bytes doubles(count * sizeof(double));
+  unpack(bytes, doubles);
+
+  Bytes packed(bytes.size());
+  Bytes back(bytes.size());
+  if (const std::optional<size_t> size = pack(bytes, packed))
+    LC_CHECK(unpack(ByteView(packed).first(*size), back) && std::ranges::equal(back, bytes));
+}
+
 void fuzz(WireReader in) {
   const auto choices = in.get<uint8_t>();
   const Reduction reduction{(choices & 1) == 0 ? LC_FLOAT64 : LC_FLOAT32, LC_SUM};
   const size_t count = in.get<uint8_t>() + ((choices & 2) == 0 ? 0 : 200);
+  fuzz_packing(in.rest(), count);
   std::vector<Operand> operands;
   if ((choices & 4) != 0)
     operands.push_back({Form::kRaw, in.get_raw(count * element_bytes(reduction.type))});
