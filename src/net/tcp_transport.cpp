@@ -36,6 +36,7 @@ class TcpTransport final : public Transport, TcpConnector::Client {
   }
   void start(JobRank self, Directory directory, const JobKey& key, int wake_fd) override;
   void send(JobRank to, Lane lane, ByteView head, Body body) override;
+  void flush() override { write_all(monotonic_now()); }
   uint64_t backlog_bytes() const override { return backlog_bytes_; }
   uint64_t departing_bytes() override;
   Activity poll(Receiver& receiver, Duration timeout) override;
@@ -47,7 +48,7 @@ class TcpTransport final : public Transport, TcpConnector::Client {
 
   TcpChannel& channel(ChannelId id) { return channels_.try_emplace(id.packed(), id).first->second; }
   void schedule(TcpChannel& channel);
-  bool write_scheduled(Time now);
+  bool write_all(Time now);
   bool write(TcpChannel& channel, Time now);
   bool handle(const epoll_event& event, Receiver& receiver);
   bool has_timers() const { return !checked_.empty() || connector_.has_timers(); }
@@ -117,8 +118,7 @@ uint64_t TcpTransport::departing_bytes() {
 Transport::Activity TcpTransport::poll(Receiver& receiver, Duration timeout) {
   const Time now = monotonic_now();
   if (now >= next_tick_) tick(receiver, now);
-  Activity activity{.progressed = express_.flush()};
-  activity.progressed |= write_scheduled(now);
+  Activity activity{.progressed = write_all(now)};
 
   if (activity.progressed || !losses_to_report_.empty()) timeout = Duration::zero();
   if (has_timers()) timeout = std::min(timeout, next_tick_ - now);
@@ -155,8 +155,8 @@ void TcpTransport::schedule(TcpChannel& channel) {
 }
 
 // Gives each scheduled channel one turn, the control lanes first.
-bool TcpTransport::write_scheduled(Time now) {
-  bool progressed = false;
+bool TcpTransport::write_all(Time now) {
+  bool progressed = express_.flush();
   for (std::vector<TcpChannel*>& channels : scheduled_) {
     size_t kept = 0;
     for (TcpChannel* out : channels) {

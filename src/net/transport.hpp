@@ -56,6 +56,8 @@ class Transport {
   // `to` is not this process. Only queues. The next poll writes, so that frames for one peer share
   // a system call. The body's owner is dropped as soon as its memory is no longer needed.
   virtual void send(JobRank to, Lane lane, ByteView head, Body body) = 0;
+  // Writes what it can at once, and reads nothing.
+  virtual void flush() = 0;
   // Bytes given to send that have not been handed to the network yet.
   virtual uint64_t backlog_bytes() const = 0;
   // Bytes that wait for this machine's link, here or in the kernel: what a frame sent now would

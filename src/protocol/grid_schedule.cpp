@@ -12,7 +12,7 @@ namespace {
 constexpr uint32_t kLeastRoundsToNameDelegates = 8;
 }  // namespace
 
-GridSchedule::GridSchedule(Channel& channel, bool adaptive)
+GridSchedule::GridSchedule(Channel& channel, bool adaptive, bool slow_link)
     : channel_(channel),
       adaptive_(adaptive),
       grid_(channel.layout().node_count(), channel.operation().plan),
@@ -24,7 +24,7 @@ GridSchedule::GridSchedule(Channel& channel, bool adaptive)
     result_awaited_.push_back(operation.sinks(piece, channel.layout()).contains(channel.self()));
     results_missing_ += result_awaited_.back();
   }
-  const bool announces = adaptive && operation.plan.stand_ins;
+  const bool announces = adaptive && operation.plan.stand_ins && !slow_link;
   for (NodeId node = row_nodes_.first; node < row_nodes_.end; ++node) {
     neighbour(node).present = !announces || node == channel.self();
     if (!neighbour(node).present) channel.tell(node, Present{});
@@ -83,6 +83,7 @@ void GridSchedule::handle_message(NodeId from, Message message) {
 
 void GridSchedule::handle_contribution(NodeId from, uint32_t piece, Addend addend) {
   const NodeId owner = row_owner(piece);
+  if (row_nodes_.contains(from)) handle_present(from);
   if (owner == channel_.self() && row_nodes_.contains(from)) note_received(from, addend);
   if (neighbour(owner).present) {
     contribute(owner, Urgency::kHandover, piece, std::move(addend));
@@ -125,9 +126,19 @@ void GridSchedule::handle_job_done(const Job& job, Payload output) {
   const NodeId owner = row_owner(job.piece);
   if (owner == channel_.self()) {
     pass_on_if_complete(job.piece);
-  } else if (neighbour(owner).present) {
+  } else if (neighbour(owner).present || lacks_only_owner(job.piece)) {
     hand_over(job.piece);
   }
+}
+
+// Nothing more can be done for the owner, who might as well find the sum waiting.
+bool GridSchedule::lacks_only_owner(uint32_t piece) const {
+  const Layout& layout = channel_.layout();
+  const NodeRange sources = row_nodes_ & channel_.operation().sources(piece, layout);
+  const NodeId owner = row_owner(piece);
+  const uint32_t owners_ranks = sources.contains(owner) ? layout.ranks_on(owner).size() : 0;
+  return sums_.is_one_addend(piece) &&
+         sums_.ranks(piece) + owners_ranks == layout.ranks_in(sources);
 }
 
 void GridSchedule::pass_on_if_complete(uint32_t piece) {

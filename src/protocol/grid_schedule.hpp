@@ -9,8 +9,10 @@
 //
 // Stand-ins. Owners announce themselves, and pieces for an owner who has not are held back. Once
 // the row is well under way, or in a lull, they go to a stand-in, chosen by hash among those
-// present, who sums them and hands the sum over when the owner comes. So a late node finds its
-// row's work done.
+// present, who sums them and hands the sum over when it is complete or the owner comes. So a late
+// node finds its row's work done. On a slow link that work is nothing beside the sending, and the
+// announcements are not worth their cost: there a node sends to every owner at once, which shows
+// that it is present.
 //
 // Delegates. A node that is late still has its whole vector to send while the results already flow.
 // So each result that it owns goes to one early neighbour, who distributes it in its stead. The
@@ -35,7 +37,7 @@ namespace lc::protocol {
 
 class GridSchedule final : public Schedule {
  public:
-  GridSchedule(Channel& channel, bool adaptive);
+  GridSchedule(Channel& channel, bool adaptive, bool slow_link);
 
   void handle_local(uint32_t piece, Addend addend) override;
   bool wants_ahead() const override;
@@ -75,6 +77,7 @@ class GridSchedule final : public Schedule {
   void divert_if_far_ahead();
   void divert_held();
   void yield_to_better_stand_in(uint32_t piece);
+  bool lacks_only_owner(uint32_t piece) const;
   void hand_over(uint32_t piece);
   void tell_ahead(NodeId late);
 

@@ -25,7 +25,8 @@ std::optional<Message::Topic> read_topic(size_t index, WireReader& reader) {
 
 void encode(const Message& message, Bytes& out) {
   WireWriter writer(out);
-  writer.put(message.seq, message.operation, static_cast<uint8_t>(message.topic.index()));
+  writer.put(message.seq, message.operation, static_cast<uint8_t>(message.packed),
+             static_cast<uint8_t>(message.topic.index()));
   std::visit(
       [&]<typename Topic>(const Topic& topic) {
         if constexpr (!std::is_empty_v<Topic>) writer.put(topic);
@@ -38,11 +39,22 @@ std::optional<Message> decode(ByteView bytes) {
   WireReader reader(bytes);
   Message message;
   reader.get_into(message.seq, message.operation);
+  message.packed = reader.get<uint8_t>() != 0;
   const auto topic = read_topic(reader.get<uint8_t>(), reader);
   if (!topic || !reader.ok() || !message.operation.well_formed()) return std::nullopt;
   message.topic = *topic;
   message.value.assign(reader.rest().begin(), reader.rest().end());
   return message;
+}
+
+std::optional<uint64_t> bytes_of_doubles(const Message& message) {
+  const auto* contribution = std::get_if<Contribution>(&message.topic);
+  const auto* result = std::get_if<Result>(&message.topic);
+  if (!contribution && !result) return std::nullopt;
+  const uint32_t piece = result ? result->piece : contribution->piece;
+  const Operation& operation = message.operation;
+  if (operation.call.type != LC_FLOAT64 || piece >= operation.piece_count()) return std::nullopt;
+  return operation.piece(piece).count * operation.element_bytes();
 }
 
 std::string_view topic_name(const Message& message) {

@@ -105,12 +105,16 @@ struct Message {
   Topic topic;
   Bytes value;
   Payload payload;
+  // Between drivers only: the payload is a piece of doubles in the form of sum/packing.hpp.
+  bool packed = false;
 };
 
 // Appends everything but the payload.
 void encode(const Message& message, Bytes& out);
 std::optional<Message> decode(ByteView bytes);
 
+// If the message is about a piece of a vector of doubles, the size of that piece.
+std::optional<uint64_t> bytes_of_doubles(const Message& message);
 std::string_view topic_name(const Message& message);
 
 }  // namespace lc::protocol

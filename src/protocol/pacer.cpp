@@ -9,6 +9,13 @@ namespace {
 
 constexpr Duration kLongestLease = std::chrono::seconds(1);
 
+// Packing and unpacking take about as long as a link of three times this rate needs for the bytes
+// that they save.
+constexpr Duration kSlowMiB = std::chrono::microseconds(1750);
+// Lesser operations leave the link idle between them, which makes any link look slow.
+constexpr uint64_t kLeastTellingBytes = kMiB;
+constexpr uint32_t kLeastTellingPieces = 16;
+
 uint32_t saturated(uint64_t bytes) { return std::min<uint64_t>(bytes, UINT32_MAX); }
 
 }  // namespace
@@ -94,6 +101,11 @@ void Pacer::handle_grant(Time now, JobRank from, const Stamp& grant) {
   gate.held.erase(gate.held.begin(), end);
   gate.asked -= std::min<size_t>(gate.asked, grant.payloads);
   if (gate.held.size() >= 2 * gate.asked) ask_for_the_rest(gate);
+}
+
+bool Pacer::link_is_slow_for(const Operation& operation) const {
+  return operation.bytes() >= kLeastTellingBytes &&
+         operation.piece_count() >= kLeastTellingPieces && gauge_.time_for(kMiB) > kSlowMiB;
 }
 
 void Pacer::cancel(CommId comm) {

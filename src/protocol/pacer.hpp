@@ -37,6 +37,8 @@ class Pacer {
   bool has_parcels() const { return !outbox_.empty(); }
   // In front of this node's link, for the latest payloads.
   Duration queue_delay() const { return gauge_.queue_delay(); }
+  // Whether a core can pass over the operation's vector many times while the link carries it once.
+  bool link_is_slow_for(const Operation& operation) const;
   uint64_t window_bytes(Time now) const { return grantor_.window_bytes(now); }
 
  private:

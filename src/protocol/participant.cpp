@@ -67,14 +67,14 @@ Participant::Active* Participant::find(Seq seq) {
   return entry == active_.end() ? nullptr : &entry->second;
 }
 
-void Participant::handle_entry(Time now, Seq seq, const Operation& operation) {
+void Participant::handle_entry(Time now, Seq seq, const Operation& operation, bool slow_link) {
   LC_CHECK(seq == ledger_.committed() + active_.size() + 1);
   Active& active =
       active_.emplace(seq, Active{Channel(layout_, self_, host_, seq, operation)}).first->second;
   if (options_.deadline > Duration::zero()) active.overdue = now + options_.deadline;
   if (options_.tally) active.inquiry = now + kInquiryPeriod;
   if (is_scheduled(options_.algorithm, operation)) {
-    active.schedule = make_schedule(options_.algorithm, active.channel);
+    active.schedule = make_schedule(options_.algorithm, active.channel, slow_link);
   } else if (operation.call.kind == Kind::kHalo) {
     active.halo.emplace(active.channel);
   }

@@ -36,7 +36,8 @@ class Participant {
 
   Participant(const Layout& layout, NodeId self, Ledger& ledger, Host& host, Options options);
 
-  void handle_entry(Time now, Seq seq, const Operation& operation);
+  // Nodes need not agree on `slow_link`: see Pacer::link_is_slow_for.
+  void handle_entry(Time now, Seq seq, const Operation& operation, bool slow_link = false);
   void handle_halo(Time now, Seq seq, Rank rank, const HaloLists& lists);
   void handle_local(Time now, Seq seq, uint32_t piece, Addend addend);
   // While this holds, the driver may pass on what FoldBoard::take_ahead gives it.

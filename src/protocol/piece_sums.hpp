@@ -28,6 +28,7 @@ class PieceSums {
   // Removes the piece's sum if it is complete, in one addend, and no job is left to do for it.
   std::optional<Addend> take_complete(uint32_t piece);
   bool is_one_addend(uint32_t piece) const;
+  uint32_t ranks(uint32_t piece) const { return sums_.at(piece).ranks; }
   // Removes the addends that no job is reading.
   std::vector<Addend> take_idle(uint32_t piece);
 

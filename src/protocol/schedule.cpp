@@ -11,7 +11,7 @@ bool is_scheduled(Algorithm algorithm, const Operation& operation) {
   return operation.is_bulk() || (plain_sum && operation.count > 0);
 }
 
-std::unique_ptr<Schedule> make_schedule(Algorithm algorithm, Channel& channel) {
+std::unique_ptr<Schedule> make_schedule(Algorithm algorithm, Channel& channel, bool slow_link) {
   const Operation& operation = channel.operation();
   const uint32_t nodes = channel.layout().node_count();
   const NodeId self = channel.self();
@@ -24,7 +24,7 @@ std::unique_ptr<Schedule> make_schedule(Algorithm algorithm, Channel& channel) {
     return std::make_unique<FixedSchedule>(
         channel, [&](uint32_t piece) { return butterfly->itinerary(self, piece); });
   }
-  return std::make_unique<GridSchedule>(channel, !is_baseline(algorithm));
+  return std::make_unique<GridSchedule>(channel, !is_baseline(algorithm), slow_link);
 }
 
 }  // namespace lc::protocol

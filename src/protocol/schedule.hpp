@@ -40,6 +40,6 @@ class Schedule {
   virtual bool finished() const = 0;
 };
 
-std::unique_ptr<Schedule> make_schedule(Algorithm algorithm, Channel& channel);
+std::unique_ptr<Schedule> make_schedule(Algorithm algorithm, Channel& channel, bool slow_link);
 
 }  // namespace lc::protocol

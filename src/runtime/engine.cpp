@@ -160,6 +160,7 @@ bool Engine::serve(Time now) {
     if (Liaison* liaison = find(id)) liaison->handle_sent(now, seq);
   }
   for (auto& [id, liaison] : liaisons_) news |= liaison->poll(now);
+  announce_commits();
   if (send_parcels() || news) return true;
   return std::ranges::any_of(liaisons_, [](auto& entry) { return entry.second->lend_a_hand(); });
 }
@@ -173,6 +174,7 @@ bool Engine::exchange(Duration timeout) {
     pacer_.handle_caught_up(start);
     if (activity.woken) around_.self.drain_doorbell();
     progressed |= activity.progressed;
+    announce_commits();
   } while (progressed && send_parcels());
   return progressed;
 }
@@ -215,6 +217,15 @@ Liaison* Engine::find(CommId id) {
   if (!liaisons_.contains(id)) obey_commands();
   const auto entry = liaisons_.find(id);
   return entry == liaisons_.end() ? nullptr : entry->second.get();
+}
+
+// A rank that wakes may take this core for its next step, so the commit is first passed on to the
+// nodes that wait for it.
+void Engine::announce_commits() {
+  if (std::ranges::none_of(liaisons_, [](auto& entry) { return entry.second->commit_untold(); }))
+    return;
+  if (send_parcels()) transport_->flush();
+  for (auto& [id, liaison] : liaisons_) liaison->tell_ranks_of_commit();
 }
 
 bool Engine::send_parcels() {

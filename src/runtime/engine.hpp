@@ -69,6 +69,7 @@ class Engine final : net::Receiver {
   void abort_all(const std::string& reason);
   void obey_commands();
   Liaison* find(CommId id);
+  void announce_commits();
   bool send_parcels();
   void send(protocol::Parcel& parcel);
   Duration time_to_sleep(Time now) const;

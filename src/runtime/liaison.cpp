@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "node/halo_table.hpp"
+#include "sum/packing.hpp"
 
 namespace lc::runtime {
 
@@ -27,6 +28,10 @@ Liaison::Liaison(std::shared_ptr<const Group> group, Services services,
 }
 
 std::shared_ptr<SharedBlock> Liaison::place(const Message& message, uint64_t bytes) {
+  return message.packed ? arena_->allocate(bytes) : place_plain(message, bytes);
+}
+
+std::shared_ptr<SharedBlock> Liaison::place_plain(const Message& message, uint64_t bytes) {
   const auto* result = std::get_if<protocol::Result>(&message.topic);
   if (result && message.seq > memory_.ledger().committed() && message.seq <= lookout_.entered()) {
     const node::Site& site = *workbench_.site(message.seq);
@@ -42,12 +47,40 @@ void Liaison::handle_message(Time now, JobRank from, Message message) {
   const auto sender = node_of_engine_.find(from);
   if (sender == node_of_engine_.end()) return;
   record("received_", sender->second, message);
+  if (message.packed && !unpack(message)) return abort("a malformed packed piece was received");
   if (message.payload) participant_.handle_queue_delay(services_.pacer.queue_delay());
   participant_.handle_message(now, sender->second, std::move(message));
 }
 
+void Liaison::pack(Message& message) {
+  const std::optional<uint64_t> bytes = protocol::bytes_of_doubles(message);
+  if (!bytes || *bytes != message.payload->bytes) return;
+  Payload packed = last_plain_.lock() == message.payload ? last_packed_.lock() : nullptr;
+  if (!packed) {
+    const std::shared_ptr<SharedBlock> block = arena_->allocate(*bytes);
+    const auto size =
+        sum::pack({SharedBlock::of(message.payload).data, *bytes}, {block->data, *bytes});
+    if (!size) return;
+    block->bytes = *size;
+    last_plain_ = message.payload;
+    last_packed_ = packed = block;
+  }
+  message.payload = std::move(packed);
+  message.packed = true;
+}
+
+bool Liaison::unpack(Message& message) {
+  const std::optional<uint64_t> bytes = protocol::bytes_of_doubles(message);
+  if (!bytes || !message.payload) return false;
+  const Payload packed = std::move(message.payload);
+  const std::shared_ptr<SharedBlock> plain = place_plain(message, *bytes);
+  message.payload = plain;
+  message.packed = false;
+  return sum::unpack({SharedBlock::of(packed).data, packed->bytes}, {plain->data, *bytes});
+}
+
 bool Liaison::poll(Time now) {
-  bool news = lookout_.poll(now);
+  bool news = lookout_.poll(now, services_.pacer);
   if (busy()) {
     news |= collect_jobs(now);
     if (const auto* complaint = workbench_.complaint(lookout_.entered())) complain(*complaint);
@@ -103,6 +136,7 @@ bool Liaison::post_jobs() {
 }
 
 void Liaison::send(NodeId to, protocol::Urgency urgency, Message message) {
+  if (services_.pacer.link_is_slow_for(message.operation)) pack(message);
   record("sent_", to, message);
   services_.pacer.push({group_->engine_of(to), group_->id(), urgency, std::move(message)});
 }
@@ -125,11 +159,15 @@ void Liaison::store_halo(Seq seq, Rank rank, uint32_t index, const Payload& payl
 }
 
 void Liaison::committed(Seq seq) {
-  memory_.commons().bell.ring();
+  commit_untold_ = true;
   services_.paths.record({group_->id(), seq, "committed"});
   if (halo_blocks_.empty()) return;
   const Seq copied = memory_.completed_by_all();
   std::erase_if(halo_blocks_, [&](const auto& block) { return block.first <= copied; });
+}
+
+void Liaison::tell_ranks_of_commit() {
+  if (std::exchange(commit_untold_, false)) memory_.commons().bell.ring();
 }
 
 void Liaison::complain(protocol::Complaint complaint) {

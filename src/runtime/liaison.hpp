@@ -36,6 +36,10 @@ class Liaison final : protocol::Host {
   bool lend_a_hand();
   Time poll_timeout() const { return participant_.poll_timeout(); }
 
+  // Sleeping ranks are not woken by a commit until the engine asks for it.
+  bool commit_untold() const { return commit_untold_; }
+  void tell_ranks_of_commit();
+
   bool busy() const { return lookout_.entered() > memory_.ledger().committed(); }
   void abort(std::string reason);
 
@@ -47,6 +51,9 @@ class Liaison final : protocol::Host {
   std::vector<Rank> absent_ranks(Seq seq) override { return group_->absent_ranks(seq); }
   void complain(protocol::Complaint complaint) override;
 
+  std::shared_ptr<SharedBlock> place_plain(const protocol::Message& message, uint64_t bytes);
+  void pack(protocol::Message& message);
+  bool unpack(protocol::Message& message);
   bool collect_jobs(Time now);
   bool post_jobs();
   void record(std::string_view direction, NodeId peer, const protocol::Message& message);
@@ -62,6 +69,10 @@ class Liaison final : protocol::Host {
   JobDesk jobs_;
   // Received halo blocks, until their receivers have copied them.
   std::deque<std::pair<Seq, protocol::Payload>> halo_blocks_;
+  // A result goes to many nodes in a row, and is packed for the first.
+  std::weak_ptr<const protocol::Block> last_plain_;
+  std::weak_ptr<const protocol::Block> last_packed_;
+  bool commit_untold_ = false;
   bool complained_ = false;
 };
 

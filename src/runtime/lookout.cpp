@@ -7,14 +7,15 @@ namespace lc::runtime {
 using node::HaloTable;
 using node::Site;
 
-bool Lookout::poll(Time now) {
+bool Lookout::poll(Time now, const protocol::Pacer& pacer) {
   bool news = false;
   while (const Site* site = workbench_.site(entered_ + 1)) {
     // The opener saw that this process's rank had finished with the memory that it lent. If that
     // was another process, only this load shows the order to ThreadSanitizer.
     group_.memory->seat(0).completed.load();
     watches_.push_back({++entered_});
-    participant_.handle_entry(now, entered_, site->operation());
+    participant_.handle_entry(now, entered_, site->operation(),
+                              pacer.link_is_slow_for(site->operation()));
     news = true;
   }
   while (!watches_.empty() && over(watches_.front())) watches_.pop_front();

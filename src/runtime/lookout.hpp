@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "node/workbench.hpp"
+#include "protocol/pacer.hpp"
 #include "protocol/participant.hpp"
 #include "runtime/arena.hpp"
 #include "runtime/group.hpp"
@@ -17,7 +18,7 @@ class Lookout {
       : group_(group), workbench_(workbench), arena_(arena), participant_(participant) {}
 
   // Returns whether there was news.
-  bool poll(Time now);
+  bool poll(Time now, const protocol::Pacer& pacer);
   // The newest operation that the participant has been told of.
   Seq entered() const { return entered_; }
 

@@ -96,7 +96,9 @@ void Engine::catch_up() {
 }
 
 void Engine::handle(notice::Entry entry) {
-  participant().handle_entry(world_.now(), entry.seq, node_.workbench.site(entry.seq).operation);
+  const protocol::Operation& operation = node_.workbench.site(entry.seq).operation;
+  participant().handle_entry(world_.now(), entry.seq, operation,
+                             pacer_.link_is_slow_for(operation));
 }
 
 void Engine::handle(notice::Halo halo) {

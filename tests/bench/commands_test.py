@@ -1,5 +1,6 @@
 """The benchmark programs and scripts, end to end on real ranks."""
 
+import csv
 import re
 import shutil
 import sys
@@ -103,6 +104,20 @@ class ShapedLinks(ProgramTest):
             "--", LATECOMER, "bench", workload, "--json", "-w", 1))
         self.assertEqual((summary["nodes"], summary["wrong"]), (2, 0))
         self.assertGreater(summary["mean_step_us"], 75_000)
+
+    def test_pieces_are_packed_for_a_slow_link_and_come_out_exact(self):
+        workload = self.workload("calm", "--ranks", 3, "--steps", 10, "--vector-bytes", 1_200_008)
+        summary = self.summary_of(run(
+            ROOT / "scripts/shaped_lab.py", "--launcher", LATECOMER, "--nodes", 3, "-n", 1,
+            "--mbit", 400, "--", "env", f"LATECOMER_PATHS={self.scratch}",
+            "LATECOMER_PIECE_BYTES=32768", LATECOMER, "bench", workload, "--json", "-w", 0,
+            "--check", "all"))
+        self.assertEqual((summary["wrong"], summary["inexact"], summary["checked_share"]), (0, 0, 1))
+        with open(self.scratch / "paths-0.csv") as paths:
+            first_pieces = [row for row in csv.DictReader(paths) if row["piece"] == "1"]
+        for topic in ("sent_contribution", "received_result"):
+            sizes = [int(row["bytes"]) for row in first_pieces if row["what"] == topic]
+            self.assertLess(sizes[9], 0.9 * sizes[0], topic)
 
     def test_a_burst_loads_both_directions_of_one_link_at_its_share(self):
         (self.scratch / "bursts.csv").write_text("start_us,duration_us,node,share\n0,1e5,1,0.5\n")

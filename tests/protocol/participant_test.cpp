@@ -39,7 +39,7 @@ struct Inputs {
   Bytes sum;
 };
 
-void run_random_job(uint64_t seed, Algorithm algorithm) {
+void run_random_job(uint64_t seed, Algorithm algorithm, uint32_t slow_percent = 0) {
   std::mt19937_64 random(seed);
   const auto between = [&](uint32_t low, uint32_t high) -> uint16_t {
     return low + random() % (high - low + 1);
@@ -47,6 +47,7 @@ void run_random_job(uint64_t seed, Algorithm algorithm) {
   std::vector<uint32_t> ranks_by_node(between(2, 40));
   for (uint32_t& ranks : ranks_by_node) ranks = between(1, 3);
   TestCluster cluster(ranks_by_node, seed, {algorithm, between(1, 100) * 1us});
+  cluster.set_slow_links(slow_percent);
   const Tuning tuning{512, between(2, 12), between(2, 5), between(2, 6)};
 
   std::deque<Inputs> inputs;
@@ -84,6 +85,11 @@ INSTANTIATE_TEST_SUITE_P(Algorithms, AnyShape,
                          testing::Values(Algorithm::kLatecomer, Algorithm::kGrid,
                                          Algorithm::kBinomial, Algorithm::kDoubling,
                                          Algorithm::kHalving));
+
+TEST(SlowLinks, NodesNeedNotAgreeOnThem) {
+  for (uint64_t seed = 0; seed < 150 && !HasFailure(); ++seed)
+    run_random_job(seed, Algorithm::kLatecomer, 5 + seed % 95);
+}
 
 constexpr Time kLate = 10ms;
 
@@ -180,6 +186,24 @@ TEST_P(OneLate, TheOthersHaveCombinedBeforeItComes) {
   const size_t handovers = count<Contribution>(
       [](const auto& sent, const auto&) { return sent.urgency == Urgency::kHandover; });
   EXPECT_EQ(handovers, GetParam().whole_node ? operation_.piece_count() / 8 : 0);
+}
+
+TEST_P(OneLate, ItFindsTheOthersSumWaiting) {
+  run(64 * 64);
+  EXPECT_EQ(count<Contribution>([&](const auto& sent, const Contribution& part) {
+              return sent.at >= kLate && sent.to == late() && part.ranks < 16;
+            }),
+            0);
+}
+
+TEST_P(OneLate, OnSlowLinksNobodyIsAnnouncedAndItStillDelegates) {
+  cluster_.set_slow_links(100);
+  run(64 * 64);
+  EXPECT_EQ(count<Present>([](const auto&, const auto&) { return true; }), 0);
+  EXPECT_EQ(count<Result>([&](const auto& sent, const Result& result) {
+              return sent.from == late() && !result.delegated;
+            }),
+            0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Nodes, OneLate,

@@ -25,6 +25,9 @@ class TestCluster : public TestNode::Surroundings {
 
   const Layout& layout() const { return layout_; }
 
+  // From now on a node takes its link for slow in this share of its operations.
+  void set_slow_links(uint32_t percent) { slow_percent_ = percent; }
+
   // The node's first rank enters at `entry`, and the rest at `arrival`. `inputs` has a whole vector
   // for each rank of the communicator, and must outlive the run.
   void issue(NodeId node, Seq seq, const Operation& operation, const std::vector<Bytes>& inputs,
@@ -42,6 +45,7 @@ class TestCluster : public TestNode::Surroundings {
  private:
   Time now() const override { return now_; }
   Duration jitter() override;
+  bool link_seems_slow() override { return slow_percent_ > 0 && random_() % 100 < slow_percent_; }
   void at(Time when, NodeId node, TestNode::Action action) override;
   void carry(NodeId from, NodeId to, Urgency urgency, const Message& message,
              Time arrival) override;
@@ -53,6 +57,7 @@ class TestCluster : public TestNode::Surroundings {
   std::deque<TestNode> nodes_;
   std::multimap<Time, std::pair<NodeId, TestNode::Action>> events_;
   Time now_{0};
+  uint32_t slow_percent_ = 0;
   std::vector<Sent> sent_;
   std::vector<Complaint> complaints_;
 };

@@ -40,7 +40,7 @@ TestNode::TestNode(Surroundings& surroundings, const Layout& layout, NodeId self
 
 void TestNode::enter(Seq seq, const Operation& operation) {
   operations_[seq] = operation;
-  participant_.handle_entry(now(), seq, operation);
+  participant_.handle_entry(now(), seq, operation, surroundings_.link_seems_slow());
 }
 
 void TestNode::arrive(Seq seq, const std::vector<Bytes>& inputs) {

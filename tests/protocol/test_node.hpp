@@ -25,6 +25,7 @@ class TestNode : Host {
     // Should end in `receive` on the node `to`, at `arrival` or later.
     virtual void carry(NodeId from, NodeId to, Urgency urgency, const Message& message,
                        Time arrival) = 0;
+    virtual bool link_seems_slow() { return false; }
     virtual void on_committed(NodeId /*node*/) {}
     virtual void on_complaint(NodeId node, Complaint complaint) = 0;
   };

@@ -47,6 +47,7 @@ class FabricTransport final : public Transport, Port::Client, Receiver {
   TransportAddress address() const override;
   void start(JobRank self, Directory directory, const JobKey& key, int wake_fd) override;
   void send(JobRank to, Lane lane, ByteView head, Body body) override;
+  void flush() override { advance_scheduled(); }
   uint64_t backlog_bytes() const override { return backlog_bytes_; }
   Activity poll(Receiver& receiver, Duration timeout) override;
   bool drained() override;
