@@ -114,10 +114,10 @@ class ShapedLinks(ProgramTest):
             "--check", "all"))
         self.assertEqual((summary["wrong"], summary["inexact"], summary["checked_share"]), (0, 0, 1))
         with open(self.scratch / "paths-0.csv") as paths:
-            first_pieces = [row for row in csv.DictReader(paths) if row["piece"] == "1"]
+            rows = list(csv.DictReader(paths))
         for topic in ("sent_contribution", "received_result"):
-            sizes = [int(row["bytes"]) for row in first_pieces if row["what"] == topic]
-            self.assertLess(sizes[9], 0.9 * sizes[0], topic)
+            shares = {round(int(row["bytes"]) / 32768, 2) for row in rows if row["what"] == topic}
+            self.assertLessEqual({1, 0.88}, shares, "plain until the link is known, then packed")
 
     def test_a_burst_loads_both_directions_of_one_link_at_its_share(self):
         (self.scratch / "bursts.csv").write_text("start_us,duration_us,node,share\n0,1e5,1,0.5\n")
