@@ -7,6 +7,9 @@ namespace lc::protocol {
 namespace {
 // With more missing, the lateness is general, and their reports would swamp the witnesses.
 constexpr size_t kMostStragglers = 2;
+// Somebody is last in every group. A straggler is later than the rest by more than their own
+// spread, and by more than busy links make a report wait.
+constexpr int kStragglerRoundTrips = 4;
 }  // namespace
 
 Agreement::Wave::Wave(Seq number, const Operation& op, const CommitTree& place)
@@ -65,7 +68,10 @@ void Agreement::gather(Wave& wave, NodeId from, Report report, const Bytes& part
   wave.origin = report.origin;
   wave.gathered_seen.add(now_, report.seen);
   if (wave.missing.empty()) return send_gathered(wave);
-  wave.give_up = wave.missing.size() <= kMostStragglers ? now_ + patience_.get() : kNever;
+  wave.first_gathered = std::min(wave.first_gathered, now_);
+  const Duration wait =
+      std::max(kStragglerRoundTrips * patience_.get(), now_ - wave.first_gathered);
+  wave.give_up = wave.missing.size() <= kMostStragglers ? now_ + wait : kNever;
 }
 
 void Agreement::handle_timeout(Time now) {

@@ -60,6 +60,7 @@ class Agreement {
     SmallSum gathered;
     Observer gathered_seen;
     NodeId origin = 0;  // Any node that is in `gathered`.
+    Time first_gathered = kNever;
     Time give_up = kNever;
     bool sent_up = false;
     bool go_straight = false;

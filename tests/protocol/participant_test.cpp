@@ -210,6 +210,23 @@ INSTANTIATE_TEST_SUITE_P(Nodes, OneLate,
                          testing::Values(Lateness{0, false}, Lateness{0, true}, Lateness{13, false},
                                          Lateness{13, true}, Lateness{36, true}));
 
+TEST(SpreadArrivals, MakeNoStragglersOfThoseWhoHappenToBeLast) {
+  TestCluster cluster(std::vector<uint32_t>(64, 1), 7);
+  const Inputs inputs(64, 1, 1);
+  const Operation operation = plan_operation(sum_of(1), 0, cluster.layout(), kTinyPieces);
+  for (NodeId node = 0; node < 64; ++node) {
+    // Each group of four comes at 0, 10, 15 and 20 ms.
+    const Time arrival = node % 4 == 0 ? 0ms : 5ms * (node % 4 + 1);
+    cluster.issue(node, 1, operation, inputs.by_rank, arrival, arrival);
+  }
+  cluster.run();
+  EXPECT_EQ(cluster.result(0, 1), inputs.sum);
+  for (const TestCluster::Sent& sent : cluster.sent()) {
+    if (!std::holds_alternative<GoStraight>(sent.message.topic)) continue;
+    EXPECT_EQ(sent.to % 4, 0) << "node " << sent.to << " was told to go straight";
+  }
+}
+
 TEST(Mismatch, IsFoundBetweenNodesThatShareNoMessageAndSparesEarlierOperations) {
   TestCluster cluster(std::vector<uint32_t>(20, 1), 3);
   const Inputs inputs(20, 1000, 1);
