@@ -28,6 +28,27 @@ std::vector<Shape> calibration_shapes() {
   return shapes;
 }
 
+// The median of several passes over all shapes, since a shared machine's load changes meanwhile.
+std::vector<Observation> observe(KernelTimer& timer) {
+  constexpr size_t kPasses = 5;
+  const std::vector<Shape> shapes = calibration_shapes();
+  std::vector<std::array<Timing, kPasses>> timings(shapes.size());
+  for (size_t pass = 0; pass < kPasses; ++pass) {
+    for (size_t i = 0; i < shapes.size(); ++i)
+      timings[i][pass] = timer.time(shapes[i], kOutOfCache);
+  }
+  std::vector<Observation> observations;
+  for (size_t i = 0; i < shapes.size(); ++i) {
+    std::ranges::sort(timings[i], {}, &Timing::copies);
+    const Shape& shape = shapes[i];
+    const Timing& timing = timings[i][kPasses / 2];
+    const Call call{shape.raws,     shape.partials,   timing.partial_operand_bytes,
+                    shape.out_form, timing.out_bytes, shape.reduction.exact};
+    observations.push_back({call, timing.copies()});
+  }
+  return observations;
+}
+
 void measure_fixed_costs(KernelTimer& timer, CostModel& costs) {
   constexpr Regime kOneElement{1, 16 * kKiB};
   const double two_ns = timer.time({2}, kOneElement).call_ns;
@@ -70,13 +91,7 @@ CostModel fit_costs(std::span<const Observation> observations) {
 
 Calibration measure_costs(workload::DataKind kind) {
   KernelTimer timer(kind);
-  std::vector<Observation> observations;
-  for (const Shape& shape : calibration_shapes()) {
-    const Timing timing = timer.time(shape, kOutOfCache);
-    const Call call{shape.raws,     shape.partials,   timing.partial_operand_bytes,
-                    shape.out_form, timing.out_bytes, shape.reduction.exact};
-    observations.push_back({call, timing.copies()});
-  }
+  const std::vector<Observation> observations = observe(timer);
   Calibration calibration{fit_costs(observations), 0};
   for (const auto& [call, copies] : observations) {
     const double error = std::abs(calibration.costs.copies(call) / copies - 1);
@@ -89,10 +104,10 @@ Calibration measure_costs(workload::DataKind kind) {
 CostModel recorded_costs(workload::DataKind kind) {
   // In the order of DataKind.
   constexpr std::array<CostModel, 4> kRecorded{{
-      {0.741, 0.434, 0.054, 0.699, 0.197, 0.100, 0.768, 0.219, 20.8, 4.2},
-      {0.801, 0.000, 0.098, 0.585, 1.589, 0.000, 0.716, 0.401, 0.0, 30.5},
-      {0.764, 0.466, 0.045, 0.854, 0.755, 0.088, 0.774, 0.274, 15.4, 4.2},
-      {0.794, 0.555, 0.040, 0.281, 0.727, 0.051, 0.749, 0.308, 16.9, 2.5},
+      {0.661, 0.000, 0.096, 0.709, 0.237, 0.067, 0.661, 0.334, 22.3, 5.7},
+      {0.765, 0.017, 0.100, 0.745, 1.819, 0.000, 0.760, 0.471, 0.0, 35.1},
+      {0.669, 0.306, 0.062, 0.669, 0.865, 0.000, 0.709, 0.178, 18.4, 2.9},
+      {0.828, 1.147, 0.007, 0.694, 1.451, 0.000, 0.834, 0.115, 17.2, 4.8},
   }};
   return kRecorded.at(static_cast<size_t>(kind));
 }

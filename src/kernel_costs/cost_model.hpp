@@ -51,7 +51,7 @@ struct Calibration {
   double worst_error;  // Relative, over the shapes that were timed.
 };
 
-// Times this machine, which takes some seconds and a gigabyte of memory.
+// Times this machine, which takes half a minute and a gigabyte of memory.
 Calibration measure_costs(workload::DataKind kind);
 
 // The costs in benchmarks/kernels/results.txt, for simulations that are the same everywhere.
