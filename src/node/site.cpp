@@ -146,9 +146,8 @@ std::optional<uint32_t> Site::reduce(const Fold& fold, std::span<std::byte> out,
     operands.push_back(
         {sum::Form::kRaw, memory_.at(memory_.entry(seq_, ticket).input + offset, raw_bytes)});
   }
-  const sum::Form form = fold.final && (membership_.single_node() || scheduled_)
-                             ? sum::Form::kRaw
-                             : sum::Form::kPartial;
+  const sum::Form form =
+      fold.final && membership_.single_node() ? sum::Form::kRaw : sum::Form::kPartial;
   const auto bytes = sum::combine(membership_.reduction(operation_.call),
                                   operation_.piece(piece).count, operands, form, out);
   if (!bytes) complaint_ = {LC_CAUSE_ABORTED, {membership_.rank}, "an input changed while in use"};

@@ -100,8 +100,7 @@ void GridSchedule::note_received(NodeId from, const Addend& addend) {
                          : addend.ranks < all           ? 0
                                                         : addend.ranks;
   // Whatever it seemed to have done, it had a late rank, and is no delegate.
-  if (addend.form == sum::Form::kRaw && addend.ranks < all && contributing_)
-    neighbour(from).lead = 0;
+  if (addend.form == sum::Form::kRaw && all > 1 && contributing_) neighbour(from).lead = 0;
   neighbour(from).ranks_received += ranks;
   ranks_received_ += ranks;
   ranks_really_received_ += addend.ranks;

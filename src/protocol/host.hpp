@@ -32,7 +32,7 @@ inline Addend addend_of(const Contribution& part, Payload payload) {
 // What a node's final fold of a piece has left: see fold_board.hpp.
 inline Addend final_addend(Payload payload, bool rest_went_ahead, uint32_t local_ranks) {
   if (rest_went_ahead) return {std::move(payload), sum::Form::kRaw, 1};
-  return {std::move(payload), sum::Form::kRaw, local_ranks};
+  return {std::move(payload), sum::Form::kPartial, local_ranks};
 }
 
 // A call of sum::combine for the driver to make, on any of the node's cores.

@@ -80,7 +80,7 @@ Work Workbench::prepare(Site& site, const Fold& fold) {
   const Addend before{site.partials[fold.position], Form::kPartial, fold.before.inputs};
   combine(work, {&before, before.ranks > 0 ? 1U : 0U},
           std::span(site.entered).subspan(before.ranks, fold.inputs - before.ranks),
-          fold.final && (!engine_ || site.scheduled) ? Form::kRaw : Form::kPartial);
+          fold.final && !engine_ ? Form::kRaw : Form::kPartial);
   return work;
 }
 
