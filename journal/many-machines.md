@@ -21,5 +21,10 @@ sender at once, so the routes lead to a tun device that nobody reads. Removing i
 adds `blame`, which counts only the faults behind that error. It also counts times from the fault, not from the failed call: when a roll call lets the stalled collective
 succeed, the next one fails at once, and a pause of a witness showed as 0.0 s where the program had waited 1.04.
 
+**We trusted the clocks, and the first real run broke `entry`** ([record](../docs/results/machines/faults-with-uncorrected-clocks.jsonl)): ranks seemed to succeed up to 58 ms before
+the last had started, where 50 were allowed. By when their votes returned, two of the 32 machines were 98 ms apart, and one constant offset for each machine
+satisfies every recorded call with no allowance at all. But that evidence comes from the library under test. So the machines now measure their clocks themselves (`clocks.py`), and
+the allowance is what the measurement leaves open: 2 ms in a rehearsal with clocks 280 ms apart.
+
 **Rehearsal.** 8,000 ranks under 1,000 launchers played `latecomer bench` with a 64 KiB vector on three cores of a shared machine: ready after 113 s, which is 0.34 core-seconds
 for each launcher and its ranks, and 0.9 for the whole run with its checking. A history of nine ranks packs into 2.6 KB for each communicator.

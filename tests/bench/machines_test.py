@@ -15,6 +15,7 @@ sys.path[:0] = [str(ROOT / folder) for folder in ("benchmarks", "scripts", "test
 import check_machines  # noqa: E402
 import netlab  # noqa: E402
 from campaign import plan, results  # noqa: E402
+from clocks import Clock  # noqa: E402
 
 
 class Bookkeeping(unittest.TestCase):
@@ -44,6 +45,11 @@ class Bookkeeping(unittest.TestCase):
         self.assertEqual([(each["start"], each["in_effect"], each["end"]) for each in faults.values()],
                          [(100.5, 100.55, math.inf), (201, 204.05, 211)])
         self.assertEqual([each["last_sent"] for each in others], [190])
+
+    def test_a_clock_is_corrected_by_its_most_certain_reading(self):
+        clock = Clock([(100, 0.06, 0.001), (105, 0.2, 0.15), (200, 0.07, 0.002)])
+        self.assertEqual([clock.corrected(105), clock.corrected(190)], [105.06, 190.07])
+        self.assertAlmostEqual(clock.worst_error_s, 0.003)
 
 
 class Rehearsal(ProgramTest):

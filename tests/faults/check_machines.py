@@ -8,6 +8,7 @@ import sys
 import tarfile
 import tempfile
 from collections import defaultdict
+from dataclasses import replace
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "benchmarks"))
@@ -15,6 +16,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "benchmarks"))
 import beats  # noqa: E402
 from campaign.machine import share_of  # noqa: E402
 from check import Report, check  # noqa: E402
+from clocks import Clock  # noqa: E402
 from fault_log import parse_fault  # noqa: E402
 from history import NEVER, History  # noqa: E402
 from situation import Limits, Situation  # noqa: E402
@@ -34,6 +36,35 @@ def unpack(archives, folder):
                     archive.extractfile(entry).read())
         logs.append(json.loads((folder / str(index) / "machine.json").read_text()))
     return logs
+
+
+def correct_times(history, logs):
+    """Moves all times to machine 0's clock, and says how far off they were and may still be."""
+    clocks = {log["machine"]: Clock(log.get("clock", [])) for log in logs}
+
+    def correct(machine, fields, *names):
+        for name in names:
+            if machine in clocks and fields.get(name, NEVER) != NEVER:
+                fields[name] = clocks[machine].corrected(fields[name])
+
+    for process in history.processes.values():
+        correct(process.node, vars(process), "exited")
+        calls = [process.init]
+        for member in process.members.values():
+            correct(process.node, vars(member), "joined", "left", "aborted")
+            calls += filter(None, [*member.calls, member.shrink, member.leaving])
+        for call in calls:
+            times = {"started": call.started, "returned": call.returned}
+            correct(process.node, times, *times)
+            call.started, call.returned = times.values()
+    for log in logs:
+        for entry in log["faults"].values():
+            correct(log["machine"], entry, "start", "in_effect", "end")
+        for silence in log["silences"]:
+            correct(silence["from"], silence, "last_sent")
+            correct(log["machine"], silence, "end")
+    offsets = [clock.offset_and_error(logs[0]["stopped"])[0] for clock in clocks.values()]
+    return max(offsets) - min(offsets), 2 * max(clock.worst_error_s for clock in clocks.values())
 
 
 def joined(parts):
@@ -161,6 +192,8 @@ def judge(folder, logs, outside, limits):
     history, job = History(folder), logs[0]
     history.node_of = {rank: node for node in range(job["machines"])
                        for rank in share_of(job["ranks"], job["machines"], node)}
+    apart_s, uncertain_s = correct_times(history, logs)
+    limits = replace(limits, allowance_s=min(limits.allowance_s, uncertain_s))
     entries, silences = all_faults(logs, outside)
     faults = [parse_fault(entry, history.node_of) for entry in entries.values()]
     report = check(history, faults, limits)
@@ -171,6 +204,7 @@ def judge(folder, logs, outside, limits):
                      for each in silences), reverse=True)
     return {"machines": job["machines"], "ranks": job["ranks"], "commit": job["commit"],
             "archives": len(logs), "seconds": round(job["stopped"] - job["origin"]),
+            "clocks_apart_s": round(apart_s, 4), "allowance_s": round(limits.allowance_s, 4),
             "violations": len(report.violations), **report.counts, "violated": report.violations,
             "faults": [{"name": name, "at_s": round(fault.start - job["origin"], 2),
                         "spread_s": round(fault.in_effect - fault.start, 3),
@@ -188,7 +222,7 @@ def main():
     parser.add_argument("--outside", nargs="+", default=[], type=json.loads, metavar="JSON",
                         help="the faults that were dealt from outside, in order")
     parser.add_argument("--allowance", type=float, default=0.05, metavar="SECONDS",
-                        help="how far the machines' clocks may disagree [0.05]")
+                        help="the most that the clocks may disagree once corrected [0.05]")
     parser.add_argument("--timeout", type=float, default=Limits.timeout_s, metavar="SECONDS",
                         help="LATECOMER_TIMEOUT, if the plan changed it")
     parser.add_argument("--out", type=Path, help="a file of JSON lines to append the findings to")

@@ -1,4 +1,4 @@
-"""The faults of a plan that machines deal to themselves, each by its own clock."""
+"""The faults of a plan that machines deal to themselves, by the clock."""
 
 import contextlib
 import fcntl
@@ -44,10 +44,10 @@ class OwnFaults:
         if fault["kind"] == "cut":
             return self._cut(hit, due, fault["for_s"])
         if self._machine in hit and self._wait_until(due):
-            return self._signal(fault)
+            return self._signal(fault, due)
         return None
 
-    def _signal(self, fault):
+    def _signal(self, fault, due):
         starts = [read_events(path)[0] for path in self._folder.glob("*.events")]
         chosen = sorted(starts, key=lambda start: start["rank"])[_WHICH_RANKS[fault["ranks"]]]
 
@@ -63,7 +63,7 @@ class OwnFaults:
             return {**entry, "in_effect": send(signal.SIGKILL)}
         try:
             entry["in_effect"] = send(signal.SIGSTOP)
-            self._wait_until(entry["start"] + fault["for_s"])
+            self._wait_until(due + fault["for_s"])
         finally:
             entry["end"] = send(signal.SIGCONT)
         return entry

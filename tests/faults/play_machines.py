@@ -24,6 +24,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "benchmarks"))
 
 from beats import Beats  # noqa: E402
 from campaign import machine, plan as plans, roll_call  # noqa: E402
+from clocks import ClockWatch  # noqa: E402
 from history import read_events  # noqa: E402
 from own_faults import OwnFaults  # noqa: E402
 
@@ -44,6 +45,7 @@ class Part:
         self.build = options.builds.resolve() / plan["build"]
         self.stopping = threading.Event()
         self.memory = []
+        self.clock_watch = ClockWatch(options.machine, self.addresses, options.port + 1)
 
     def meet(self):
         """Returns the same time on all machines."""
@@ -70,7 +72,10 @@ class Part:
                 stdin=subprocess.DEVNULL, stdout=output, stderr=output)
 
     def wait_until(self, unix_s):
-        return not self.stopping.wait(max(0, unix_s - time.time()))
+        """By machine 0's clock."""
+        now = time.time()
+        offset_s, _ = self.clock_watch.clock.offset_and_error(now)
+        return not self.stopping.wait(max(0, unix_s - now - offset_s))
 
     def sample_memory(self):
         while not self.stopping.wait(self.plan["sample_every_s"]):
@@ -94,9 +99,11 @@ class Part:
         os.nice(-15)  # Faults and beats must be on time, however busy the core.
         beats = Beats(self.options.machine, self.addresses, self.options.port)
         beats.start()
+        self.clock_watch.start()
         threading.Thread(target=self.sample_memory, daemon=True).start()
         own = OwnFaults(self.options.machine, self.addresses, self.folder, self.wait_until)
         try:
+            self.wait_until(dues[0] - 1)  # By then the clock has been measured.
             dealt = {name: own.deal(fault, due)
                      for name, fault, due in zip(self.plan["sequence"], self.faults, dues)}
             self.wait_until(end)
@@ -112,6 +119,7 @@ class Part:
         return {"machine": self.options.machine, "machines": self.options.machines,
                 "ranks": self.ranks, "commit": commit.read_text().strip() if commit.exists() else None,
                 "origin": origin, "stopped": stopped, "silences": silences, "memory": self.memory,
+                "clock": self.clock_watch.clock.readings,
                 "faults": {name: entry for name, entry in dealt.items() if entry}}
 
     def pack(self, log):
