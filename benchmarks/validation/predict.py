@@ -32,7 +32,7 @@ IDENTITY = ("machines", "workload_options", "command", "env")
 
 
 def simulate_run(run, options):
-    words = run.program()[3:]
+    words = [word for word in run.program()[2:] if word != "{workload}"]
     del words[words.index("--check"):words.index("--check") + 2]
     words += [word for name, value in run.env().items() for word in (OPTIONS[name], value)]
     with tempfile.TemporaryDirectory() as folder:
@@ -40,7 +40,7 @@ def simulate_run(run, options):
                        check=True, stdout=subprocess.DEVNULL)
         output = subprocess.run([options.latecomer, "sim", folder, *words, "--nodes",
                                  str(options.machines), "--machine", options.machine_file],
-                                check=True, capture_output=True, text=True).stdout
+                                check=True, stdout=subprocess.PIPE, text=True).stdout
     figures = json.loads(output.splitlines()[-1])
     return {"case": run.case, "contender": run.contender, "machines": options.machines,
             "modelled": True, **{key: figures[key] for key in FIGURES},

@@ -38,9 +38,9 @@ class Calibrate(ProgramTest):
         self.assertEqual(len(tomllib.loads(printed)["stack"]["slowdowns"]), 3)
         predict = ROOT / "benchmarks/validation/predict.py"
         self.output_of(run(predict, "simulate", ROOT / "benchmarks/plans/step.toml", "--cases", "late",
-                           "--set", "ranks=4", "--set", "steps=2", "--only", "fixed", "--machines", 3,
+                           "--set", "ranks=4", "--set", "steps=2", "--machines", 3,
                            "--machine-file", path, "--latecomer", LATECOMER, "--out", out))
-        real = json.loads(out.read_text())
+        real = json.loads(out.read_text().splitlines()[0])
         real["exposed_us"] *= 2
         (self.scratch / "runs.jsonl").write_text(json.dumps(real))
         self.assertIn("(-50%)", self.output_of(run(predict, "compare", out, self.scratch / "runs.jsonl")))
