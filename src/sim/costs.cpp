@@ -3,6 +3,7 @@
 #include <bit>
 #include <cmath>
 
+#include "sum/packing.hpp"
 #include "workload/inputs.hpp"
 
 namespace lc::sim {
@@ -14,6 +15,9 @@ constexpr size_t kMeasuredElements = 512;
 constexpr uint32_t kFewestMeasuredRanks = 256;
 constexpr uint32_t kMostMeasuredRanks = 2048;
 constexpr size_t kDoublingsOfTrend = 4;
+constexpr size_t kPackedElements = 4096;
+// Measured: 0.15 ns a byte, either way, on a core that copies 18 bytes a nanosecond.
+constexpr double kCopiesToPack = 2.7;
 
 // The partial of ranks [first, first + count), where count is a power of two. Adds the size of
 // every partial on the way to `bytes`, by the logarithm of its ranks.
@@ -51,12 +55,22 @@ std::vector<double> measure_element_bytes(const workload::Workload& workload) {
   return bytes;
 }
 
+std::optional<double> measure_packed_share(const workload::Workload& workload) {
+  const workload::Inputs inputs(workload);
+  std::vector<double> doubles(kPackedElements);
+  for (size_t i = 0; i < doubles.size(); ++i) doubles[i] = inputs.draw(0, i);
+  Bytes packed(doubles.size() * sizeof(double));
+  const std::optional<size_t> bytes = sum::pack(std::as_bytes(std::span(doubles)), packed);
+  return bytes ? std::optional(1.0 * *bytes / packed.size()) : std::nullopt;
+}
+
 }  // namespace
 
 Costs::Costs(const Scenario& scenario)
     : copy_rate_(scenario.machine.host.core_copy),
       kernels_(kernel_costs::recorded_costs(scenario.workload.data)),
-      exact_(scenario.exact()) {
+      exact_(scenario.exact()),
+      packed_share_(measure_packed_share(scenario.workload)) {
   if (exact_) element_bytes_ = measure_element_bytes(scenario.workload);
 }
 
@@ -65,6 +79,10 @@ uint64_t Costs::bytes_of(sum::Form form, uint64_t count, uint32_t ranks) const {
   const int level = std::bit_width(ranks) - 1;
   const double beyond = 1.0 * ranks / std::bit_floor(ranks) - 1;
   return std::ceil(count * std::lerp(element_bytes_[level], element_bytes_[level + 1], beyond));
+}
+
+Effort Costs::packing(uint64_t bytes) const {
+  return {copy_rate_.time_for(kCopiesToPack * bytes), 2 * bytes};
 }
 
 Effort Costs::combine(uint64_t count, Shape operands, Shape output) const {

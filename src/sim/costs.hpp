@@ -33,12 +33,17 @@ class Costs {
   uint64_t bytes_of(sum::Form form, uint64_t count, uint32_t ranks) const;
 
   Effort copy(uint64_t bytes) const { return {copy_rate_.time_for(bytes), 2 * bytes}; }
+  // What is left of doubles once they are packed, unless the library would not pack these data.
+  std::optional<double> packed_share() const { return packed_share_; }
+  // Or unpacking.
+  Effort packing(uint64_t bytes) const;
   Effort combine(uint64_t count, Shape operands, Shape output) const;
 
  private:
   Rate copy_rate_;
   kernel_costs::CostModel kernels_;
   bool exact_;
+  std::optional<double> packed_share_;
   std::vector<double> element_bytes_;  // In a partial of 1, 2, 4, 8... inputs.
 };
 

@@ -1,5 +1,7 @@
 #include "sim/engine.hpp"
 
+#include <cmath>
+
 #include "base/error.hpp"
 #include "sim/halo_lists.hpp"
 #include "sim/node.hpp"
@@ -27,11 +29,12 @@ uint64_t payload_bytes(const protocol::Parcel& parcel) {
   return parcel.message.payload ? parcel.message.payload->bytes : 0;
 }
 
-uint64_t size_of(const protocol::Parcel& parcel) {
+uint64_t size_of(const protocol::Parcel& parcel, const Costs& costs) {
   thread_local Bytes head;
   head.clear();
   encode(parcel, head);
-  return head.size() + payload_bytes(parcel);
+  const double share = parcel.message.packed ? costs.packed_share().value_or(1) : 1;
+  return head.size() + std::llround(share * payload_bytes(parcel));
 }
 
 Stage cpu_stage(const Transfer& transfer) {
@@ -51,6 +54,10 @@ Engine::Engine(World& world, Node& node)
 // ---- The participant's host ----
 
 void Engine::send(NodeId to, protocol::Urgency urgency, Message message) {
+  // Only the flag is set. It costs time and saves bytes when the message is sent and received.
+  message.packed = message.payload && pacer_.link_is_slow_for(message.operation) &&
+                   world_.costs.packed_share() &&
+                   protocol::bytes_of_doubles(message) == message.payload->bytes;
   pacer_.push({world_.layout.ranks_on(to)[0], kComm, urgency, std::move(message)});
 }
 
@@ -143,6 +150,15 @@ void Engine::send_ahead() {
   }
 }
 
+bool Engine::send_first() {
+  if (can_act()) {
+    send_ahead();
+    sending_control_ = false;
+    start_sending();
+  }
+  return busy_ && sending_control_;
+}
+
 void Engine::proceed() {
   if (can_act()) send_ahead();
   if (!can_act() || start_sending()) return;
@@ -188,14 +204,21 @@ bool Engine::start_sending() {
   if (!parcel) return false;
   transfer_ = {.from = node_.id,
                .to = world_.layout.node_of(parcel->to),
-               .bytes = size_of(*parcel),
+               .bytes = size_of(*parcel, world_.costs),
                .bulk = parcel->message.payload != nullptr};
   if (transfer_.bulk) {
     in_card_.push({parcel->message.seq, transfer_.bytes});
     backlog_bytes_ += transfer_.bytes;
   }
+  Effort effort;
+  if (const Message& message = parcel->message;
+      message.packed && std::exchange(last_packed_, message.payload) != message.payload) {
+    effort = world_.costs.packing(message.payload->bytes);
+  }
+  effort.core += world_.host.message_cpu;
   transfer_.tag = world_.parcels.put(std::move(*parcel));
-  occupy<&Engine::on_posted>(cpu_stage(transfer_), {world_.host.message_cpu});
+  occupy<&Engine::on_posted>(cpu_stage(transfer_), effort);
+  sending_control_ = !transfer_.bulk;
   return true;
 }
 
@@ -228,8 +251,13 @@ bool Engine::start_receiving(Fifo<Transfer>& arrived) {
   // Likewise: while it had nothing else to do, it has read what had come of the message.
   const Time reading_since = std::max(worked_until_, transfer_.head_arrived);
   const Duration unread = byte_cost(transfer_.bytes) - (world_.now() - reading_since);
-  occupy<&Engine::on_received>(cpu_stage(transfer_),
-                               {world_.host.message_cpu + std::max(Duration::zero(), unread)});
+  Effort effort;
+  if (Message& message = world_.parcels[transfer_.tag].message;
+      std::exchange(message.packed, false)) {
+    effort = world_.costs.packing(message.payload->bytes);
+  }
+  effort.core += world_.host.message_cpu + std::max(Duration::zero(), unread);
+  occupy<&Engine::on_received>(cpu_stage(transfer_), effort);
   return true;
 }
 

@@ -50,6 +50,9 @@ class Engine final : protocol::Host {
 
   // Unless the engine is busy: tells the participant the news.
   void catch_up();
+  // Unless the engine is busy: starts to send, if it can. Returns whether it is sending a message
+  // without a payload, such as a commit, which the runtime does before it wakes any rank.
+  bool send_first();
   // Unless the engine is busy: starts its next piece of work.
   void proceed();
 
@@ -107,6 +110,7 @@ class Engine final : protocol::Host {
   Node& node_;
   bool busy_ = false;
   bool holds_core_ = false;
+  bool sending_control_ = false;
   bool may_have_jobs_ = false;
   bool timeout_stale_ = false;
   Time worked_until_{0};
@@ -121,7 +125,8 @@ class Engine final : protocol::Host {
   Fifo<Transfer> arrived_bulk_;
   Time polled_{0};
   size_t unread_of_poll_ = 0;
-  Transfer transfer_{};  // The one in hand.
+  Transfer transfer_{};            // The one in hand.
+  protocol::Payload last_packed_;  // A result goes to many nodes in a row, and is packed once.
   std::optional<Work> work_;
   protocol::Pacer pacer_;
   protocol::Participant participant_;

@@ -22,6 +22,7 @@ class Node {
   // Starts whatever can start. Every event on the node ends with this.
   void settle() {
     if (engine) engine->catch_up();
+    if (engine && cores.take_turns() && engine->send_first()) return;
     crew.dispatch();
     if (engine) engine->proceed();
   }

@@ -70,6 +70,18 @@ TEST(Stack, ASlowPathLimitsOnePeerButNotMany) {
   EXPECT_NEAR(with_slow_paths(8), 4 * 7.0 / 8, 0.2);
 }
 
+TEST(Stack, PiecesArePackedOnceTheLinkIsKnownToBeSlow) {
+  const auto link_us = [](workload::DataKind data) {
+    Scenario scenario = on_stacks("calm", 8);
+    scenario.workload.data = data;
+    scenario.warmup_steps = 8;
+    scenario.machine.host.stack->byte_cpu_ns = 4;
+    return figure(scenario, "node_link_us");
+  };
+  EXPECT_NEAR(link_us(workload::DataKind::kForces) / link_us(workload::DataKind::kWide), 0.88,
+              0.01);
+}
+
 TEST(Quota, FreezesUntilTheNextPeriod) {
   Quota quota(100ms, 100ms, 0ms);
   EXPECT_EQ(quota.run(0ms, 40ms, 2), 40ms);
