@@ -14,7 +14,7 @@ from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
 from check import Report
-from scenarios import NEED_A_LAB, SCENARIOS, make_plan
+from scenarios import NEED_A_LAB, ON_REQUEST, SCENARIOS, make_plan
 from trial import netlab, run_trial
 
 SKIPPED = 77
@@ -85,7 +85,8 @@ def main():
     obstacle = "--no-lab was given" if options.no_lab else netlab.why_unavailable()
     if obstacle:
         print(f"Skipping cuts, congestion and intruders: {obstacle}.")
-    names = [name for name in options.only or SCENARIOS if not (obstacle and name in NEED_A_LAB)]
+    wanted = options.only or [name for name in SCENARIOS if name not in ON_REQUEST]
+    names = [name for name in wanted if not (obstacle and name in NEED_A_LAB)]
     if not names:
         return SKIPPED
     began = time.monotonic()

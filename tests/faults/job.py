@@ -20,9 +20,11 @@ _POLL_S = 0.005
 class Job:
     """`sizes` are the ranks on each node. With no `lab`, one launcher emulates the nodes."""
 
-    def __init__(self, build, folder, sizes, arguments, limits, lab=None, secret=None):
+    def __init__(self, build, folder, sizes, arguments, limits, lab=None, secret=None,
+                 transport=None):
         self.folder, self.sizes, self.lab, self._limits = folder, sizes, lab, limits
         self.secret = secret or secrets.token_hex(16)
+        self._settings = {"LATECOMER_TRANSPORT": transport} if transport else {}
         self.stop_file = folder / "stop"
         self._launcher = build / "bin/latecomer"
         self._client = [build / "tests/fault_client", "--history", folder, "--one-machine",
@@ -63,7 +65,7 @@ class Job:
         argv = [self._launcher, "run", *options, "--bind", "none", "--label", "all", "--grace", 60,
                 "--", *self._client, *client_arguments]
         limits = self._limits
-        return self._spawn(node, argv, os.environ | {
+        return self._spawn(node, argv, os.environ | self._settings | {
             "LATECOMER_SECRET": secret or self.secret,
             "LATECOMER_TIMEOUT": str(limits.timeout_s),
             "LATECOMER_STARTUP_TIMEOUT": str(limits.startup_timeout_s),

@@ -36,6 +36,7 @@ class Plan:
     stop_after_s: float | None = None
     intruder: bool = False
     link_mbit_s: int | None = None
+    transport: str | None = None
     limits: Limits = Limits(startup_timeout_s=10)
 
 
@@ -201,6 +202,10 @@ class Planner:
                        "--vector-bytes", 1 << 20, "--keep", 2048, "--shrink")
         self._trap("split", 5000)
 
+    def during_create(self):
+        self._set_load("--load", "creates", "--compute-us", 700, "--keep", 2048, "--shrink")
+        self._trap("split", 5000)
+
     def during_shrink(self):
         self._set_load(*self._random.choice(LOADS), "--shrink")
         first, second = self._random.sample(self._nodes, 2)
@@ -278,11 +283,17 @@ class Planner:
         else:
             self.plan.stop_after_s = 3.0
 
+    def over_libfabric(self):
+        self.plan.transport = "libfabric:net"
+        self._add(self._any_fault(self._random.choice(self._nodes)))
+
 
 SCENARIOS = [name for name in vars(Planner) if not name.startswith("_")]
+# A trial's seed follows from its place in the round, so recorded seeds would move if these joined it.
+ON_REQUEST = ["during_create", "over_libfabric"]
 NEED_A_LAB = set(SCENARIOS[SCENARIOS.index("node_cut_off"):])
 WITH_ONE_NODE = {"one_rank", "rank_zero", "half_the_ranks", "brief_pauses", "very_late_rank",
-                 "resumed_after_the_rest_left", "during_start_up", "during_split",
+                 "resumed_after_the_rest_left", "during_start_up", "during_split", "during_create",
                  "during_shutdown", "longer_timeout", "missed_deadline", "aborted"}
 
 

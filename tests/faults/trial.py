@@ -30,7 +30,8 @@ def run_trial(plan, build, folder):
         congestion = plan.link_mbit_s and stack.enter_context(Congestion(lab, plan.link_mbit_s))
         intruder = plan.intruder and stack.enter_context(Intruder(lab, plan.seed))
         arguments = plan.arguments + (plan.trap.arguments() if plan.trap else [])
-        with Job(build, folder / "job", plan.sizes, arguments, plan.limits, lab) as job:
+        with Job(build, folder / "job", plan.sizes, arguments, plan.limits, lab,
+                 transport=plan.transport) as job:
             (job.folder / "faults.jsonl").touch()
             if intruder:
                 _prepare_intrusion(plan, build, job, intruder)

@@ -37,6 +37,7 @@ Load make_load(const std::string& name, const Options& options) {
   if (name == "small") return repeat(std::vector<Shape>(6, {Kind::kSum, 1}), 8, options);
   if (name == "others") return repeat(other_collectives(), 2, options);
   if (name == "splits") return {.batches = {{{Kind::kSum, 1}}, {{Kind::kSplit}}}};
+  if (name == "creates") return {.batches = {{{Kind::kSum, 1}}, {{Kind::kSplit}, {Kind::kSplit}}}};
   if (name == "part") return repeat({{Kind::kSum, 1}, {Kind::kSum, 20'000}}, 1, options);
   Load load = repeat(md_step(options), 3, options);
   load.starts_threads = name == "threads";

@@ -12,8 +12,9 @@ namespace {
 void add_load_options(CLI::App& app, Options& options) {
   app.add_option("--load", options.load,
                  "step: the MD step; small: 8-byte sums; others: the other collectives; splits: "
-                 "short-lived communicators; threads: three communicators at once")
-      ->check(CLI::IsMember({"step", "small", "others", "splits", "threads"}));
+                 "short-lived communicators; creates: the same by lc_comm_create; threads: three "
+                 "communicators at once")
+      ->check(CLI::IsMember({"step", "small", "others", "splits", "creates", "threads"}));
   app.add_option("--order", options.order)->check(CLI::IsMember({"overlapped", "blocking"}));
   app.add_option("--buffers", options.buffers, "Of the step's vector")
       ->check(CLI::IsMember({"shared", "private", "in-place"}));

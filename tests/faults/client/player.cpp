@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <sys/mman.h>
 
+#include <cstring>
+#include <stdexcept>
 #include <utility>
 
 namespace lc::faults {
@@ -93,7 +95,7 @@ bool Player::run_cycle(bool is_last) {
 }
 
 bool Player::run_batch(Batch& batch, bool vote) {
-  if (batch.front().kind() == Kind::kSplit) return run_part();
+  if (batch.front().kind() == Kind::kSplit) return run_part(/*create=*/batch.size() == 2);
   uint32_t number = next_number_;
   for (Call& call : batch) {
     check_untouched(call);
@@ -151,9 +153,9 @@ bool Player::take_result(Call& call, uint32_t number, bool succeeded) {
   return succeeded;
 }
 
-bool Player::run_part() {
+bool Player::run_part(bool create) {
   std::string name;
-  lc_comm* comm = derive(false, name);
+  lc_comm* comm = create ? this->create(name) : derive(false, name);
   if (comm == nullptr) return false;
   Player part(process_, comm, name, make_load("part", process_.options()));
   part.run(1);
@@ -171,6 +173,40 @@ lc_comm* Player::derive(bool duplicate, std::string& name) {
   const lc_status status =
       duplicate ? lc_comm_dup(comm_, &child) : lc_comm_split(comm_, rank % 2, -rank, &child);
   return finish_call(number, status) ? child : nullptr;
+}
+
+// Makes the same parts as a split. Each of its two meetings is an allgather on this communicator,
+// and the last one made is recorded as returning when lc_comm_create does.
+lc_comm* Player::create(std::string& name) {
+  const int parity = lc_comm_rank(comm_) % 2;
+  part_ranks_.clear();
+  for (int rank = lc_comm_size(comm_) - 1; rank >= 0; --rank) {
+    if (rank % 2 == parity) part_ranks_.push_back(rank);
+  }
+  name = fmt::format("{}_{}p{}", name_, next_number_, parity);
+  const auto gather = [](const void* mine, void* all, size_t bytes, void* self) {
+    return static_cast<Player*>(self)->gather_for_create(mine, all, bytes);
+  };
+  gathers_ = 0;
+  lc_comm* part = nullptr;
+  process_.enter_phase("split");
+  const lc_status status =
+      lc_comm_create(comm_, part_ranks_.data(), part_ranks_.size(), gather, this, &part);
+  if ((status == LC_OK) != (gather_status_ == LC_OK)) throw std::runtime_error(lc_last_error());
+  return finish_call(next_number_ - 1, gather_status_) ? part : nullptr;
+}
+
+int Player::gather_for_create(const void* mine, void* all, size_t bytes) {
+  if (gathers_++ > 0) finish_call(next_number_ - 1, gather_status_);
+  start_call();
+  std::vector<char> everyone(bytes * lc_comm_size(comm_));
+  gather_status_ = lc_allgather(comm_, mine, everyone.data(), bytes, LC_BYTE);
+  // Now, while the text of the error is still the collective's.
+  if (gather_status_ != LC_OK && !std::exchange(failed_, true)) record_failure();
+  for (size_t i = 0; i < part_ranks_.size(); ++i) {
+    std::memcpy(static_cast<char*>(all) + i * bytes, &everyone[part_ranks_[i] * bytes], bytes);
+  }
+  return gather_status_;
 }
 
 // A different rank is late each time. Once, in the world's second cycle, one is very late.

@@ -36,8 +36,10 @@ class Player {
   bool run_overlapped(Batch& batch);
   lc_status complete(lc_request** request, bool must_be_done) const;
   bool take_result(Call& call, uint32_t number, bool succeeded);
-  bool run_part();
+  bool run_part(bool create);
   lc_comm* derive(bool duplicate, std::string& name);
+  lc_comm* create(std::string& name);
+  int gather_for_create(const void* mine, void* all, size_t bytes);
 
   void compute();
   uint32_t start_call(bool vote = false);
@@ -58,6 +60,9 @@ class Player {
   uint32_t next_number_ = 1;
   uint32_t cycle_ = 0;
   uint32_t digest_ = 0;
+  std::vector<int> part_ranks_;
+  lc_status gather_status_ = LC_OK;
+  uint32_t gathers_ = 0;
   bool stalled_ = false;
   bool failed_ = false;
 };
