@@ -205,6 +205,23 @@ class AfterAPause(Doctoring):
         self.member(2).failure["agreed"] = False
         self.assert_breaks("verdict_arrives")
 
+    def test_resumed_ranks_cannot_excuse_themselves_or_each_other_by_the_allowance(self):
+        self.limits = replace(self.limits, allowance_s=0.05)
+        for rank in (2, 3):
+            self.member(rank).failure["agreed"] = False
+            self.assert_breaks("verdict_arrives")
+
+    def test_a_rank_that_failed_in_start_up_is_an_excuse_only_if_it_gave_up_first(self):
+        self.member(2).failure["agreed"] = False
+        process = self.history.processes[5]
+        self.history.communicators["w"].members.remove(process.members.pop("w"))
+        process.init.status = ERR_STARTUP
+        self.assert_breaks("verdict_arrives")
+        process.init_text = "failed; in doubt: this rank reached no quorum"
+        self.assertNotIn("verdict_arrives", self.broken())
+        process.init.returned = self.member(2).first_error.returned + 0.01
+        self.assert_breaks("verdict_arrives")
+
     def test_an_error_although_the_whole_job_was_paused(self):
         self.faults = [replace(self.faults[0], ranks=frozenset(range(6)))]
         self.assert_breaks("no_false_alarm")

@@ -1,7 +1,7 @@
 """What the faults meant for one communicator: who was hit, who had a quorum, what was due when."""
 
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, cached_property
 
 from fault_log import Fault
 from history import NEVER
@@ -62,11 +62,9 @@ class Situation:
                           if call.succeeded}
         self._node_numbers = self._number_nodes()
         self._down_nodes = cache(self._down_nodes)
-        gave_up = [member for member in comm.members
-                   if member.failure and member.first_error and not member.agreed]
-        self._first_to_give_up = min((member.first_error.returned for member in gave_up),
-                                     default=NEVER)
-        self._gave_up = frozenset(member.process.rank for member in gave_up)
+        self._quitters = [member for member in comm.members
+                          if member.failure and member.first_error and not member.agreed]
+        self._gave_up = frozenset(member.process.rank for member in self._quitters)
 
     def _touches(self, fault):
         if fault.kind == "cut":
@@ -116,7 +114,20 @@ class Situation:
                 and fault.end + self.limits.timeout_s > healthy]
 
     def someone_gave_up_before(self, member):
-        return self._first_to_give_up < member.first_error.returned + self.limits.allowance_s
+        return self._excuses_from < member.first_error.returned
+
+    @cached_property
+    def _excuses_from(self):
+        """Clocks get the benefit of the doubt only for a rank that needs no such excuse itself."""
+        allowance_s = self.limits.allowance_s
+        times = [member.first_error.returned
+                 - (0 if self.was_paused(member) and self.had_quorum(member) else allowance_s)
+                 for member in self._quitters]
+        if self.comm.parent is None:
+            # If others got through lc_init, whoever gave up in there was in doubt, and says so.
+            times += [process.init.returned - allowance_s for process in self.absent
+                      if process.init.failed and "reached no quorum" in process.init_text]
+        return min(times, default=NEVER)
 
     def was_paused(self, member):
         return any(fault.kind == "pause" and member.process.rank in fault.ranks
