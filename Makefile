@@ -2,11 +2,17 @@
 
 JOBS ?= $(shell nproc)
 
-.PHONY: all packages test demo lint sanitize clean
+PRESETS = default asan tsan fuzz
 
-all: packages
-	cmake --preset default
-	cmake --build --preset default --parallel $(JOBS)
+.PHONY: all packages test demo lint sanitize clean $(PRESETS:%=configure-%) $(PRESETS:%=compile-%)
+
+all: compile-default
+
+$(PRESETS:%=configure-%): configure-%: packages
+	cmake --preset $*
+
+$(PRESETS:%=compile-%): compile-%: configure-%
+	cmake --build --preset $* --parallel $(JOBS)
 
 packages:
 	@scripts/install-packages
@@ -14,16 +20,13 @@ packages:
 test: all
 	ctest --preset default --parallel $(JOBS)
 
-lint: all
+lint: configure-default
 	@scripts/install-packages scripts/packages-ci.txt
 	JOBS=$(JOBS) scripts/lint
 
 # The tests under AddressSanitizer with UBSan and under ThreadSanitizer, and every fuzzer briefly.
-sanitize: packages
-	for preset in asan tsan fuzz; do \
-	  cmake --preset $$preset && cmake --build --preset $$preset --parallel $(JOBS) && \
-	  ctest --preset $$preset --parallel $(JOBS) || exit 1; \
-	done
+sanitize: compile-asan compile-tsan compile-fuzz
+	for preset in asan tsan fuzz; do ctest --preset $$preset --parallel $(JOBS) || exit 1; done
 
 demo: all
 	@scripts/demo.py

@@ -72,7 +72,8 @@ ProcessState::ProcessState(pid_t pid, std::string_view thread_name) {
   }
 }
 
-// The main thread is the one that takes a stop, and may hold a lock that the other waits for.
+// The main thread may hold a lock that the other waits for, and is the one that takes a stop. Just
+// after a resumption a third thread can take it, and it then shows when one of these two runs.
 bool ProcessState::is_running() const {
   const Activity main = read_activity(process_);
   if (main == Activity::kHalted) return false;

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 #include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -16,7 +17,8 @@ constexpr const char* kName = "State: odd";
 
 class Child {
  public:
-  explicit Child(bool spins) : pid_(::fork()) {
+  // Not by fork(), after which ThreadSanitizer adds a thread that can take a stop.
+  explicit Child(bool spins) : pid_(::syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0)) {
     if (pid_ != 0) return;
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
     ::prctl(PR_SET_NAME, kName);
