@@ -24,6 +24,8 @@ class StallClock {
     next_report_ = now + kFirstReport;
   }
   Duration silence(Time now) const { return now - since_; }
+  // Two checks have found no answer.
+  bool is_silent(Time now) const { return silence(now) > kStallCheckPeriod * 3 / 2; }
 
   bool take_report(Time now) {
     if (now < next_report_) return false;

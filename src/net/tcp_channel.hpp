@@ -43,6 +43,7 @@ class TcpChannel {
   enum class Health { kIdle, kWaiting, kStalled, kDead };
   // To be called every kStallCheckPeriod, from a write until it returns kIdle.
   Health check(Time now, Duration dead_path_timeout);
+  bool is_silent(Time now) const { return needs_checks_ && clock_.is_silent(now); }
   bool needs_checks() const { return needs_checks_; }
 
  private:

@@ -202,12 +202,15 @@ void TcpTransport::tick(Receiver& receiver, Time now) {
   next_tick_ = now + kStallCheckPeriod;
   std::vector<JobRank> stalled;
   connector_.tick(now, stalled);
+  std::set silent(stalled.begin(), stalled.end());
   for (TcpChannel* out : checked_) {
     const TcpChannel::Health health = out->check(now, dead_path_timeout_);
     if (health == TcpChannel::Health::kStalled) stalled.push_back(out->id().peer);
+    if (out->is_silent(now)) silent.insert(out->id().peer);
     if (health == TcpChannel::Health::kDead) note_end(out->id().peer, "nothing gets through");
   }
   std::erase_if(checked_, [](auto* out) { return !out->needs_checks(); });
+  for (const JobRank peer : silent) receiver.on_silent(peer);
   for (const JobRank peer : std::set(stalled.begin(), stalled.end())) receiver.on_stalled(peer);
 }
 

@@ -39,6 +39,7 @@ class Pacer {
   Duration queue_delay() const { return gauge_.queue_delay(); }
   // Whether a core can pass over the operation's vector many times while the link carries it once.
   bool link_is_slow_for(const Operation& operation) const;
+  Duration round_trip() const { return gauge_.round_trip(); }
   uint64_t window_bytes(Time now) const { return grantor_.window_bytes(now); }
 
  private:

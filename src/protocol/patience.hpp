@@ -7,6 +7,9 @@
 
 namespace lc::protocol {
 
+// A round trip this long is spent in software rather than in switches, so every message is dear.
+inline constexpr Duration kLongRoundTrip = std::chrono::microseconds(250);
+
 // The shortest silence that a node takes for somebody's lateness: about one round trip.
 class Patience {
  public:

@@ -2,6 +2,7 @@
 
 #include <sys/prctl.h>
 
+#include <cstring>
 #include <utility>
 
 #include "base/clock.hpp"
@@ -23,6 +24,8 @@ constexpr Duration kGuestLease = 200us;
 constexpr size_t kMostStrays = 4096;
 // Nothing wakes the engine when its link has room again, so it looks this often.
 constexpr Duration kLinkCheckPeriod = 100us;
+// Only large operations show that a link is slow, and the small ones between them share its paths.
+constexpr Duration kSlowLinkMemory = 60s;
 
 protocol::Pacing pacing_from(const Settings& settings) {
   if (const auto pacing = protocol::Pacing::parse(settings.pacing)) return *pacing;
@@ -38,11 +41,8 @@ net::Lane lane_of(Urgency urgency) {
 
 // Owns a payload while the transport needs it.
 struct Engine::Shipment {
-  Shipment(Engine& by, protocol::Parcel& parcel)
-      : engine(by),
-        id(parcel.comm),
-        seq(parcel.message.seq),
-        payload(std::move(parcel.message.payload)) {}
+  Shipment(Engine& by, const protocol::Parcel& parcel)
+      : engine(by), id(parcel.comm), seq(parcel.message.seq), payload(parcel.message.payload) {}
   Shipment(const Shipment&) = delete;
   ~Shipment() { engine.shipped_.emplace_back(id, seq); }
 
@@ -55,7 +55,8 @@ struct Engine::Shipment {
 Engine::Engine(Surroundings surroundings, std::unique_ptr<net::Transport> transport)
     : around_(surroundings),
       transport_(std::move(transport)),
-      pacer_(pacing_from(around_.settings)) {
+      pacer_(pacing_from(around_.settings)),
+      bypass_(around_.roster.self, around_.roster.cards.size()) {
   const bootstrap::Roster& roster = around_.roster;
   transport_->start(
       roster.self, [&roster](JobRank rank) { return roster.cards.at(rank).transport; }, roster.key,
@@ -196,6 +197,7 @@ void Engine::obey_commands() {
   for (const auto& [id, group] : commands) {
     if (!group) {
       pacer_.cancel(id);
+      bypass_.cancel(id);
       liaisons_.erase(id);
       continue;
     }
@@ -234,19 +236,42 @@ bool Engine::send_parcels() {
   bool any = false;
   while (std::optional<protocol::Parcel> parcel = pacer_.poll(now, backlog_bytes)) {
     if (parcel->message.payload) backlog_bytes += parcel->message.payload->bytes;
-    send(*parcel);
+    keep_if_worthwhile(now, *parcel);
+    send(*parcel, parcel->message.payload ? std::make_shared<Shipment>(*this, *parcel) : nullptr);
+    any = true;
+  }
+  while (const std::optional<protocol::Parcel> parcel = bypass_.poll()) {
+    send(*parcel, parcel->message.payload);
     any = true;
   }
   return any;
 }
 
-void Engine::send(protocol::Parcel& parcel) {
+// Where messages or bytes are dear, the copies that a bypass needs cost little beside them.
+void Engine::keep_if_worthwhile(Time now, protocol::Parcel& parcel) {
+  if (parcel.urgency == Urgency::kExpress) return;
+  protocol::Message& message = parcel.message;
+  if (message.payload && pacer_.link_is_slow_for(message.operation))
+    slow_link_until_ = now + kSlowLinkMemory;
+  if (now >= slow_link_until_ && pacer_.round_trip() < protocol::kLongRoundTrip)
+    return bypass_.note_unkept(now);
+  // With a bypass the operation can end, and its memory be reused, before this has been sent.
+  if (message.payload && !message.packed) {
+    const SharedBlock& original = SharedBlock::of(message.payload);
+    const std::shared_ptr<SharedBlock> copy = allocate_private(original.bytes);
+    std::memcpy(copy->data, original.data, original.bytes);
+    message.payload = copy;
+  }
+  bypass_.keep(now, parcel);
+}
+
+void Engine::send(const protocol::Parcel& parcel, std::shared_ptr<const void> body_owner) {
   head_.clear();
   encode(parcel, head_);
   net::Body body;
   if (parcel.message.payload) {
     const SharedBlock& block = SharedBlock::of(parcel.message.payload);
-    body = {{block.data, block.bytes}, std::make_shared<Shipment>(*this, parcel)};
+    body = {{block.data, block.bytes}, std::move(body_owner)};
   }
   transport_->send(parcel.to, lane_of(parcel.urgency), head_, std::move(body));
 }
@@ -254,14 +279,19 @@ void Engine::send(protocol::Parcel& parcel) {
 net::Body Engine::place_body(JobRank from, ByteView head, uint64_t body_bytes) {
   const std::optional<protocol::Parcel> parcel = protocol::decode_parcel(head);
   if (!parcel || !parcel->stamp.has_message()) return {};
-  // A communicator opens with a barrier, so a payload for an unknown one is for one that has
-  // failed.
-  Liaison* liaison = find(parcel->comm);
-  if (!liaison) {
-    pacer_.handle_arrival(monotonic_now(), from, parcel->stamp, body_bytes);
+  if (!bypass_.is_new(from, parcel->trail)) return {};
+  std::shared_ptr<SharedBlock> block;
+  if (bypass_.is_for_another(parcel->trail)) {
+    block = allocate_private(body_bytes);
+  } else if (Liaison* liaison = find(parcel->comm)) {
+    block = liaison->place(parcel->message, body_bytes, /*has_copies=*/parcel->trail.serial > 0);
+  } else {
+    // A communicator opens with a barrier, so an unknown one has failed.
+    const Time now = monotonic_now();
+    if (const std::optional<JobRank> sender = bypass_.handle_arrival(now, from, *parcel))
+      pacer_.handle_arrival(now, *sender, parcel->stamp, body_bytes);
     return {};
   }
-  const std::shared_ptr<SharedBlock> block = liaison->place(parcel->message, body_bytes);
   return {{block->data, block->bytes}, block};
 }
 
@@ -269,17 +299,25 @@ void Engine::on_frame(JobRank from, ByteView head, net::Body body) {
   std::optional<protocol::Parcel> parcel = protocol::decode_parcel(head);
   if (!parcel) return;
   const Time now = monotonic_now();
-  pacer_.handle_arrival(now, from, parcel->stamp, body.bytes.size());
-  if (!parcel->stamp.has_message()) return;
-  const CommId id = parcel->comm;
   protocol::Message& message = parcel->message;
   message.payload = std::static_pointer_cast<const SharedBlock>(body.owner);
+  const std::optional<JobRank> sender = bypass_.handle_arrival(now, from, *parcel);
+  if (!sender) return;
+  pacer_.handle_arrival(now, *sender, parcel->stamp, body.bytes.size());
+  if (!parcel->stamp.has_message()) return;
+  const CommId id = parcel->comm;
   if (Liaison* liaison = find(id)) {
-    liaison->handle_message(now, from, std::move(message));
+    liaison->handle_message(now, *sender, std::move(message));
   } else if (!message.payload) {
     if (strays_.size() == kMostStrays) strays_.pop_front();
-    strays_.push_back({id, from, std::move(message)});
+    strays_.push_back({id, *sender, std::move(message)});
   }
+}
+
+void Engine::on_silent(JobRank peer) { bypass_.handle_silence(monotonic_now(), peer); }
+
+void Engine::on_stalled(JobRank peer) {
+  if (!bypass_.carries_all(monotonic_now(), peer)) around_.watchdog.report_stalled(peer);
 }
 
 void Engine::drain() {

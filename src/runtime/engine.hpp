@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "net/transport.hpp"
+#include "protocol/bypass.hpp"
 #include "runtime/liaison.hpp"
 
 namespace lc::runtime {
@@ -56,7 +57,8 @@ class Engine final : net::Receiver {
 
   net::Body place_body(JobRank from, ByteView head, uint64_t body_bytes) override;
   void on_frame(JobRank from, ByteView head, net::Body body) override;
-  void on_stalled(JobRank peer) override { around_.watchdog.report_stalled(peer); }
+  void on_silent(JobRank peer) override;
+  void on_stalled(JobRank peer) override;
   void on_lost(JobRank peer, const std::string& reason) override {
     around_.watchdog.report_lost(peer, reason);
   }
@@ -71,7 +73,8 @@ class Engine final : net::Receiver {
   Liaison* find(CommId id);
   void announce_commits();
   bool send_parcels();
-  void send(protocol::Parcel& parcel);
+  void keep_if_worthwhile(Time now, protocol::Parcel& parcel);
+  void send(const protocol::Parcel& parcel, std::shared_ptr<const void> body_owner);
   Duration time_to_sleep(Time now) const;
   void drain();
 
@@ -91,6 +94,8 @@ class Engine final : net::Receiver {
   std::vector<std::pair<CommId, Seq>> shipped_;  // Payloads that the transport has finished with.
   std::unique_ptr<net::Transport> transport_;
   protocol::Pacer pacer_;
+  protocol::Bypass bypass_;
+  Time slow_link_until_{};
   std::map<CommId, std::unique_ptr<Liaison>> liaisons_;
   std::deque<Stray> strays_;
   Bytes head_;

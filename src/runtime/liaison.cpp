@@ -27,8 +27,9 @@ Liaison::Liaison(std::shared_ptr<const Group> group, Services services,
   }
 }
 
-std::shared_ptr<SharedBlock> Liaison::place(const Message& message, uint64_t bytes) {
-  return message.packed ? arena_->allocate(bytes) : place_plain(message, bytes);
+std::shared_ptr<SharedBlock> Liaison::place(const Message& message, uint64_t bytes,
+                                            bool has_copies) {
+  return message.packed || has_copies ? arena_->allocate(bytes) : place_plain(message, bytes);
 }
 
 std::shared_ptr<SharedBlock> Liaison::place_plain(const Message& message, uint64_t bytes) {

@@ -25,8 +25,10 @@ class Liaison final : protocol::Host {
   Liaison(std::shared_ptr<const Group> group, Services services,
           protocol::Participant::Options options);
 
-  // Where the payload of `message` should land.
-  std::shared_ptr<SharedBlock> place(const protocol::Message& message, uint64_t bytes);
+  // Where the payload of `message` should land. One that has copies may still be coming in when
+  // another has ended the operation.
+  std::shared_ptr<SharedBlock> place(const protocol::Message& message, uint64_t bytes,
+                                     bool has_copies);
   void handle_message(Time now, JobRank from, protocol::Message message);
   void handle_sent(Time now, Seq seq) { participant_.handle_sent(now, seq); }
 

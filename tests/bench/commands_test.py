@@ -4,6 +4,7 @@ import csv
 import re
 import shutil
 import sys
+import threading
 import time
 import unittest
 from pathlib import Path
@@ -118,6 +119,23 @@ class ShapedLinks(ProgramTest):
         for topic in ("sent_contribution", "received_result"):
             shares = {round(int(row["bytes"]) / 32768, 2) for row in rows if row["what"] == topic}
             self.assertLessEqual({1, 0.88}, shares, "plain until the link is known, then packed")
+
+    def test_a_path_that_stalls_for_longer_than_the_timeout_is_bypassed(self):
+        workload = self.workload("calm", "--ranks", 8, "--steps", 150, "--vector-bytes", 1_200_008)
+        with shaped_lab.ShapedLab(4, mbit=400) as lab:
+            def stall():
+                time.sleep(3.5)
+                cut = lab.cut([1], [2])
+                time.sleep(2.5)
+                lab.heal(cut)
+
+            staller = threading.Thread(target=stall)
+            staller.start()
+            status = lab.run_job(2, [LATECOMER, "bench", workload, "--check", "all"],
+                                 LATECOMER, {"LATECOMER_PIECE_BYTES": "32768"}, timeout_s=120)
+            self.assertFalse(staller.is_alive(), "the job must outlast the stall")
+            staller.join()
+        self.assertEqual(status, 0)
 
     def test_a_burst_loads_both_directions_of_one_link_at_its_share(self):
         (self.scratch / "bursts.csv").write_text("start_us,duration_us,node,share\n0,1e5,1,0.5\n")

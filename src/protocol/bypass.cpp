@@ -1,0 +1,159 @@
+#include "protocol/bypass.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace lc::protocol {
+
+namespace {
+
+using namespace std::chrono_literals;
+
+// A few of the transport's checks: how long a silence, and an answer through a relay, are believed.
+constexpr Duration kBelief = 200ms;
+// A parcel that is still missing after this long means that the relays do not help.
+constexpr Duration kLongestDelivery = 400ms;
+// By then a parcel that was not kept has either arrived or caused an error.
+constexpr Duration kUnkeptSettled = 2s;
+// A peer that has been quiet for longer may have left the job.
+constexpr Duration kLongestQuiet = 5s;
+// Nodes with near numbers are likely to have connections to the same others. Several take turns,
+// since a relay's own paths can stall.
+constexpr size_t kRelays = 4;
+// A peer that only sends is given a receipt after this much, which bounds what it keeps.
+constexpr uint64_t kMostUntoldBytes = kMiB;
+constexpr uint64_t kKeptParcelBytes = kKiB;
+
+uint64_t distance(JobRank a, JobRank b) { return a > b ? a - b : b - a; }
+
+}  // namespace
+
+void Bypass::keep(Time now, Parcel& parcel) {
+  Peer& peer = peers_[parcel.to];
+  parcel.trail = {.serial = ++peer.serial, .received = peer.received};
+  peer.untold_bytes = 0;
+  Kept& kept = peer.kept.emplace_back(Kept{parcel, now});
+  if (now >= std::min(peer.relay_until, peer.silent_until)) return;
+  kept.relayed = now;
+  send(parcel, peer.relay);
+}
+
+// The serial stays, or the receipts would stop at it.
+void Bypass::cancel(CommId comm) {
+  for (auto& [rank, peer] : peers_) {
+    for (Kept& kept : peer.kept) {
+      if (kept.parcel.comm != comm || !kept.parcel.message.payload) continue;
+      kept.parcel.message = {};
+      kept.parcel.stamp.kind = Stamp::Kind::kReceipt;
+    }
+  }
+}
+
+bool Bypass::is_valid(JobRank from, const Trail& trail) const {
+  if (!trail.relayed()) return true;
+  return trail.origin < job_ranks_ && trail.target < job_ranks_ && trail.origin != self_ &&
+         trail.target != from && (trail.target == self_) == (trail.origin != from);
+}
+
+bool Bypass::is_new(JobRank from, const Trail& trail) const {
+  if (!is_valid(from, trail)) return false;
+  if (trail.serial == 0 || is_for_another(trail)) return true;
+  const auto peer = peers_.find(trail.relayed() ? trail.origin : from);
+  return peer == peers_.end() ||
+         (trail.serial > peer->second.received && !peer->second.beyond.contains(trail.serial));
+}
+
+std::optional<JobRank> Bypass::handle_arrival(Time now, JobRank from, const Parcel& parcel) {
+  const Trail& trail = parcel.trail;
+  const Stamp::Kind kind = parcel.stamp.kind;
+  const bool own_affair = kind == Stamp::Kind::kQuestion || kind == Stamp::Kind::kReceipt;
+  if (trail.serial == 0 && !trail.relayed() && !own_affair) return from;
+  if (!is_valid(from, trail)) return std::nullopt;
+  if (is_for_another(trail)) {
+    outgoing_.push_back(parcel);
+    outgoing_.back().to = trail.target;
+    outgoing_.back().urgency = parcel.message.payload ? Urgency::kHandover : Urgency::kControl;
+    return std::nullopt;
+  }
+
+  const JobRank origin = trail.relayed() ? trail.origin : from;
+  Peer& peer = peers_[origin];
+  peer.heard = now;
+  while (!peer.kept.empty() && peer.kept.front().parcel.trail.serial <= trail.received)
+    peer.kept.pop_front();
+  const bool first_copy = note_serial(peer, trail.serial);
+  if (first_copy)
+    peer.untold_bytes += parcel.message.payload ? parcel.message.payload->bytes : kKeptParcelBytes;
+  if (kind == Stamp::Kind::kQuestion || peer.untold_bytes > kMostUntoldBytes)
+    tell(origin, Stamp::Kind::kReceipt, from);
+  if (kind == Stamp::Kind::kReceipt && trail.relayed()) handle_answer(now, origin, from);
+  return first_copy && !own_affair ? std::optional(origin) : std::nullopt;
+}
+
+bool Bypass::note_serial(Peer& peer, uint64_t serial) {
+  if (serial <= peer.received || !peer.beyond.insert(serial).second) return false;
+  while (peer.beyond.erase(peer.received + 1) > 0) ++peer.received;
+  return true;
+}
+
+void Bypass::handle_silence(Time now, JobRank peer) {
+  const auto found = peers_.find(peer);
+  if (found == peers_.end()) return;
+  found->second.silent_until = now + kBelief;
+  if (const auto relay = next_relay(now, peer)) tell(peer, Stamp::Kind::kQuestion, *relay);
+}
+
+void Bypass::handle_answer(Time now, JobRank origin, JobRank relay) {
+  Peer& peer = peers_.at(origin);
+  if (now >= peer.silent_until) return;
+  peer.relay = relay;
+  peer.relay_until = now + kBelief;
+  // Receipts do not tell what has come beyond a gap, so only the gap is ever relayed again.
+  for (Kept& kept : peer.kept) {
+    if (kept.relayed && (&kept != &peer.kept.front() || now < *kept.relayed + kBelief)) continue;
+    kept.relayed = now;
+    send(kept.parcel, relay);
+  }
+}
+
+std::optional<JobRank> Bypass::next_relay(Time now, JobRank target) {
+  std::vector<JobRank> fit;
+  for (const auto& [rank, peer] : peers_) {
+    const bool heard = peer.received > 0 && now < peer.heard + kLongestQuiet;
+    if (rank != target && heard && now >= peer.silent_until) fit.push_back(rank);
+  }
+  if (fit.empty()) return std::nullopt;
+  std::ranges::stable_sort(fit, {}, [&](JobRank rank) { return distance(rank, target); });
+  return fit[peers_.at(target).questions++ % std::min(kRelays, fit.size())];
+}
+
+bool Bypass::carries_all(Time now, JobRank peer) const {
+  const auto found = peers_.find(peer);
+  if (found == peers_.end() || (unkept_at_ && now < *unkept_at_ + kUnkeptSettled)) return false;
+  const std::deque<Kept>& kept = found->second.kept;
+  return now < found->second.relay_until &&
+         (kept.empty() || now < kept.front().sent + kLongestDelivery);
+}
+
+void Bypass::tell(JobRank to, Stamp::Kind kind, JobRank through) {
+  peers_.at(to).untold_bytes = 0;
+  send({.to = to, .urgency = Urgency::kControl, .stamp = {.kind = kind}}, through);
+}
+
+void Bypass::send(Parcel parcel, JobRank through) {
+  parcel.trail.received = peers_.at(parcel.to).received;
+  if (through != parcel.to) {
+    parcel.trail.origin = self_;
+    parcel.trail.target = std::exchange(parcel.to, through);
+  }
+  outgoing_.push_back(std::move(parcel));
+}
+
+std::optional<Parcel> Bypass::poll() {
+  if (outgoing_.empty()) return std::nullopt;
+  Parcel parcel = std::move(outgoing_.front());
+  outgoing_.pop_front();
+  return parcel;
+}
+
+}  // namespace lc::protocol
