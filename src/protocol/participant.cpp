@@ -298,7 +298,7 @@ void Participant::learn(Seq seq, const Observation& seen) {
     const Operation& operation = active_.at(seq).channel.operation();
     patience_.observe(seen.round_trip);
     selector_.observe(operation, ledger_.shapes_for(seq)[size_class(operation.bytes())],
-                      seen.since_arrival);
+                      seen.since_arrival, patience_.get());
   }
   ledger_.record_shapes(seq, selector_.shapes());
 }

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "protocol/ledger.hpp"
+#include "protocol/patience.hpp"
 
 namespace lc::protocol {
 
@@ -29,6 +30,8 @@ constexpr int kNewRegimePercent = 140;
 // A regime can also change without that. Searching this rarely costs well under a percent.
 constexpr uint32_t kLongestRest = 4096;
 
+// Networks with dear messages are also noisy, and every step of a search takes long there.
+constexpr Shape kForDearMessages{2, 0};
 constexpr Shape kLeast{-3, 0};
 constexpr Shape kMost{7, 3};
 
@@ -67,10 +70,13 @@ int64_t Selector::Search::noise() const {
   return noise_permille.size() < kLeastNoiseSamples ? kFirstNoisePermille : noise_permille.median();
 }
 
-void Selector::observe(const Operation& operation, Shape shape, Duration exposed) {
+void Selector::observe(const Operation& operation, Shape shape, Duration exposed,
+                       Duration round_trip) {
   if (operation.call.kind != Kind::kAllreduce || !operation.is_bulk()) return;
   const size_t size = size_class(operation.bytes());
-  Search& search = searches_.try_emplace(size, Search{operation}).first->second;
+  const bool dear = round_trip >= kLongRoundTrip && !tuning_.piece_forced;
+  const Search fresh{.typical = operation, .favourite = dear ? kForDearMessages : Shape{}};
+  Search& search = searches_.try_emplace(size, fresh).first->second;
   if (!is_typical(search, operation)) return;
   add_sample(search, shape, std::min(exposed, kLongestSample));
   if (search.rested_at_ns) {

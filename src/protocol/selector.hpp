@@ -27,7 +27,8 @@ class Selector {
   Selector(const Layout& layout, const Tuning& tuning) : layout_(layout), tuning_(tuning) {}
 
   // `operation` was planned with `shape`, and took `exposed` after the last arrival.
-  void observe(const Operation& operation, Shape shape, Duration exposed);
+  // `round_trip`, the same on every node, only decides where a search begins.
+  void observe(const Operation& operation, Shape shape, Duration exposed, Duration round_trip = {});
   // What to plan with next.
   const Shapes& shapes() const { return shapes_; }
 

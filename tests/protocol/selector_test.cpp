@@ -22,6 +22,7 @@ class Steps : public testing::Test {
     double noise = 0.01;
     // As on real tunnels: delays that only add, a slow drift, and now and then a stall.
     bool disturbed = false;
+    Duration round_trip{0};
   };
 
   // Returns the plans of the steps.
@@ -39,7 +40,7 @@ class Steps : public testing::Test {
       const std::chrono::duration<double, std::micro> exposed(network.best_us *
                                                               (1 + 0.12 * doublings) * noise);
       selector_->observe(operation, shapes[size_class(operation.bytes())],
-                         std::chrono::round<Duration>(exposed));
+                         std::chrono::round<Duration>(exposed), network.round_trip);
       pipeline_.pop_front();
       pipeline_.push_back(selector_->shapes());
       plans.push_back(operation.plan);
@@ -115,6 +116,13 @@ TEST_F(Steps, DoNotChaseNoise) {
   const Network jittery{32 * kKiB, 32, 30'000, 0.15};
   run(100, jittery);
   EXPECT_LT(changes(run(3000, jittery)), 100);
+}
+
+TEST_F(Steps, ALongRoundTripStartsTheSearchAtLargePiecesButDoesNotBindIt) {
+  const std::vector<Plan> plans =
+      run(80, {16.0 * kKiB, 32, 50'000, 0.01, false, std::chrono::milliseconds(1)});
+  EXPECT_GE(plans[6].piece_elements * 8, 64 * kKiB);
+  EXPECT_EQ(plans.back().piece_elements * 8, 16 * kKiB);
 }
 
 }  // namespace
