@@ -1,0 +1,39 @@
+# Going around a path that stalls
+
+## The problem
+
+On tunnelled machines the path between two healthy ones stops now and then, both ways, for TCP and UDP alike, while
+their other paths work. Among 32 machines a step met a stall of 0.3 to 1 s about every ten seconds. One lasted over 1.45 s and
+ended a benchmark with "lost rank 16": a false alarm, in the first minute of a comparison. A job on 1,000 machines has thirty
+times as many paths.
+
+## Options
+
+1. **Wait longer.** The 2 s leave no room: the limit had just been raised from 1.3 to 1.45 s.
+2. **Let any node that has a result supply it.** Results can be repeated freely, but contributions, reports and halos cannot.
+3. **Send everything twice.** Doubles the load where load is the limit.
+4. **Number the parcels, and relay the missing ones when a path falls silent** (kept). It lies below the schedules, so it
+   serves them all, and nothing above it can tell which way a parcel came.
+
+We first meant to relay at once. But a peer that is frozen or congested is silent to all its senders, who would then double its
+load together. So the sender asks through the relay first, and copies follow only an answer.
+
+## What it had to be kept from breaking
+
+- An operation can now end while an original is still on its way. So a payload with copies is never a view of the
+  caller's memory, and never lands in the result's place.
+- The detector is told nothing of a stalled path only while answers come and no parcel is older than 400 ms. A peer that nobody
+  reaches gives no answers, so its error is no later than before.
+- Copies cost time, so they are kept only where the link is slow or the round trip is over 250 us.
+
+## Result
+
+32 one-core virtual machines, nobody late, 300 steps a run, alternated; ms:
+
+| | median step | mean step | the three longest steps |
+|---|---|---|---|
+| without | 97.5, 98.0, 96.5 | 103.1, 103.4, 97.8 | 493, 442, 399; 1,009, 376, 336; 402, 298, 173 |
+| with | 100.8, 100.3, 99.4 | 102.1, 101.9, 100.7 | 178, 172, 170; 242, 179, 177; 371, 228, 186 |
+
+It costs 3% of the median, which we have not traced, and at this size the mean is a tie. On shaped links a pair that is cut for
+2.5 s now costs no error (`tests/bench/commands_test.py`); without the bypass that test ends in one.

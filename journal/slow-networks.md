@@ -1,0 +1,54 @@
+# A network that is made of processor time
+
+## The problem
+
+On 32 one-core virtual machines, joined by a user-space tunnel, the library lost to our own fixed grid:
+102 to 107 ms exposed against 88 to 92 with nobody late, and 48 to 50 against 33 to 35 with a rank 96 ms late
+(pieces of 128 KiB, no pacing). Left to choose its own plan it took 110 to 156.
+
+`perf` showed no wire at all. The tunnel's daemon took 30% of the core, the kernel's side of it 12% and our
+threads 25%. The "steal" time was a quota: a busy machine freezes for 25 to 40 ms in every 100
+([validation](validation.md)). So sending and receiving share one budget, and a small message costs about
+70 us at each end.
+
+All figures below are the median step's exposed ms, in runs of 25 or 30 steps that alternated.
+
+## What was tried
+
+| change | before | after | |
+|---|---|---|---|
+| Pass the commit on before waking the ranks | the commit took 8 to 12 ms to reach everyone | under 2 ms | kept |
+| No announcements, so no stand-ins; nobody late | 116, 102, 101 | 107, 90, 94 | kept, for slow links |
+| the same, one late | 45, 44, 46 | 47, 46, 44 | |
+| Pack doubles into seven bytes; nobody late | 91, 95, 94 | 92, 96, 94 | kept, see below |
+| Read after every 256 KiB written; nobody late | 99, 100 | 110, 113 | dropped |
+| the same, one late | 45, 50 | 51, 54 | |
+| Sum and delegate the late node's own piece first | 45, 45, 43 | 48, 44, 48 | dropped |
+| Never spin; nobody late | 92, 91, 93 | 88, 92, 91 | dropped: within the noise |
+| the same, one late | 48, 45, 44 | 43, 43, 44 | |
+| One level in the commit's tree | 92, 96, 94 | 91, 95, 89 | dropped: within the noise |
+| No delegates, one late | 47, 46, 44 | 45, 46, 47 | they neither help nor harm here |
+
+- **The commit.** A leader woke its rank, which took the only core for its next step while the followers'
+  commits sat in the outbox: 5 ms at each level. The step gained less than the trace promised (2 to 4 ms).
+- **Stand-ins** spare a late node the summing of a vector, 1 ms here, and cost every node 62 small messages
+  in every step. A node now leaves them out if its link is slow. That needs no agreement, since a
+  contribution shows presence as well as an announcement does.
+- **Packing** sends 11% fewer bytes in 25% fewer packets, and costs 2.2 ms of the core in a step. We expected
+  10% and could not measure any gain on the tunnel. It stays for links where the wire is the limit
+  ([pacing](pacing.md) has those figures). The fixed schedules get it too.
+- **Reading while writing** was our first guess, from a trace in which the late node read nothing for 20 ms.
+  It was wrong: everybody waits for what that node sends, and nobody for what it reads.
+- **The search for a plan** ended on 32 KiB and rows of 16 in one calm run of 60 steps, 20% off. We could find no
+  formula: round trip, bandwidth and their product relate to each other here much as on the modelled fabric,
+  where the best piece is eight times smaller. So a round trip over 250 us only moves the start of the search to 128 KiB.
+
+## Why a late rank gains nothing here
+
+After the last arrival every node still has to receive one vector, and so on average to send one. On a full-duplex
+wire the late node's second vector is the limit, and delegates remove it. Here a send is cheap (10 ms alone)
+and the limit is that round of all nodes, 30 to 40 ms, in either schedule.
+
+What is left is the price of the promises. A fixed schedule lets the next step's late rank start when *its* node has the
+result, typically after 28 ms. With a commit it starts when the *slowest* node has it, and among 32 machines one is
+always frozen.
