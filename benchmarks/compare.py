@@ -200,21 +200,29 @@ def compare_on_shaped_links(comparison, lab):
              "--late-us", 2.4 * wire_us, "--burst-us", 1.2 * wire_us,
              "--burst-gap-us", 15 * wire_us)
 
-    def launch(_contender, program, env, **streams):
+    def launch(contender, program, env, **streams):
         workload = next(word for word in program if word.startswith(comparison.scratch))
+        launcher = program[0] if contender.program[1:2] == ("bench",) else comparison.latecomer
         with lab.bursts(workload):
-            return lab.run_job(options.ranks_per_node, program, comparison.latecomer,
+            return lab.run_job(options.ranks_per_node, program, launcher,
                                {**contenders.over_tcp(netlab.INTERFACE), **env}, **streams)
 
-    field = [contenders.latecomer("shared"), contenders.fixed_schedule(),
+    def case(name, workload, metric, *arguments):
+        title = (f"{options.nodes} nodes of {options.ranks_per_node} ranks at {options.mbit} Mbit/s "
+                 f"(one vector takes {wire_us:,.0f} us): `{workload}`")
+        return Case(name, title, metric,
+                    lambda n: [comparison.workload(workload, n, *shape), *arguments],
+                    options.steps, launch)
+
+    field = [contenders.latecomer("shared"), contenders.latecomer_with("--warmup", "50"),
+             *map(contenders.other_build, options.also), contenders.fixed_schedule(),
              contenders.open_mpi(networked=True), contenders.mpich(networked=True),
              contenders.gloo(netlab.INTERFACE)]
     for name in ("calm", "one-late", "karsvik"):
-        title = (f"{options.nodes} nodes of {options.ranks_per_node} ranks at {options.mbit} Mbit/s "
-                 f"(one vector takes {wire_us:,.0f} us): `{name}`")
-        comparison.compare(Case(name, title, "exposed_us",
-                                lambda n, name=name: [comparison.workload(name, n, *shape)],
-                                options.steps, launch), field)
+        comparison.compare(case(name, name, "exposed_us"), field)
+    comparison.compare(case("victim", "karsvik", "p99_victim_us", "--victim-us", 1000),
+                       [contenders.latecomer_with("--pacing", pacing)
+                        for pacing in ("off", "auto", "256K", "1M")])
 
 
 def parse_options():
@@ -237,6 +245,8 @@ def parse_options():
     links = suites.add_parser("links", parents=[common], help="over shaped links; needs root")
     shaped_lab.add_link_options(links)
     links.add_argument("--steps", type=int, default=40, help="[40]")
+    links.add_argument("--also", nargs="+", type=Path, default=[], metavar="BUILD",
+                       help="the build folders of other commits")
     return parser.parse_args()
 
 

@@ -45,6 +45,14 @@ def latecomer(buffers):
     return Contender(f"Latecomer, {buffers}", ("latecomer", "bench", "--buffers", buffers))
 
 
+def latecomer_with(*arguments):
+    return Contender(f"Latecomer, {' '.join(arguments)}", ("latecomer", "bench", *arguments))
+
+
+def other_build(folder):
+    return Contender(f"Latecomer in {folder}", (folder.resolve() / "bin/latecomer", "bench"))
+
+
 def fixed_schedule():
     schedules = [Setting(name, ("--baseline", name))
                  for name in ("grid", "halving", "doubling", "binomial")]
