@@ -29,13 +29,13 @@ add_test(NAME faults.real_processes
 set_tests_properties(faults.real_processes PROPERTIES LABELS faults TIMEOUT 1800 RUN_SERIAL ON)
 
 if(NOT LATECOMER_SANITIZE)
-  set(on_request during_create)
+  set(on_request during_create bypassed_link)
   get_target_property(net_definitions lc_net INTERFACE_COMPILE_DEFINITIONS)
   if(LATECOMER_HAS_LIBFABRIC IN_LIST net_definitions)
     list(APPEND on_request over_libfabric)
   endif()
   add_test(NAME faults.on_request
            COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/drive.py
-                   --build ${PROJECT_BINARY_DIR} --faults 6 --only ${on_request})
+                   --build ${PROJECT_BINARY_DIR} --faults 9 --only ${on_request})
   set_tests_properties(faults.on_request PROPERTIES LABELS faults TIMEOUT 600 RUN_SERIAL ON)
 endif()

@@ -36,6 +36,7 @@ class Plan:
     stop_after_s: float | None = None
     intruder: bool = False
     link_mbit_s: int | None = None
+    cross_traffic: bool = True  # On links that are narrowed.
     transport: str | None = None
     limits: Limits = Limits(startup_timeout_s=10)
 
@@ -283,6 +284,20 @@ class Planner:
         else:
             self.plan.stop_after_s = 3.0
 
+    def bypassed_link(self):
+        """On slow links vectors are packed, and go round a cut. Then a relay may fail too."""
+        self.plan.sizes = [self._random.randint(1, 2) for _ in range(self._random.randint(3, 6))]
+        self._nodes = list(range(len(self.plan.sizes)))
+        self._set_load("--vector-bytes", 2 << 20, "--shrink",
+                       "--order", self._random.choice(["overlapped", "blocking"]),
+                       "--buffers", self._random.choice(["shared", "private", "in-place"]))
+        self.plan.link_mbit_s, self.plan.cross_traffic = 400, False
+        first, second, third = self._random.sample(self._nodes, 3)
+        cut = Cut([first], [second], self._random.uniform(1.5, 4), self._random.random() < 0.4)
+        start_s = self._add(cut, 2 + self._instant()).after_s
+        if self._random.random() < 0.5:
+            self._add(self._any_fault(third), start_s + self._random.uniform(0, 1.5))
+
     def over_libfabric(self):
         self.plan.transport = "libfabric:net"
         self._add(self._any_fault(self._random.choice(self._nodes)))
@@ -290,7 +305,7 @@ class Planner:
 
 SCENARIOS = [name for name in vars(Planner) if not name.startswith("_")]
 # A trial's seed follows from its place in the round, so recorded seeds would move if these joined it.
-ON_REQUEST = ["during_create", "over_libfabric"]
+ON_REQUEST = ["during_create", "bypassed_link", "over_libfabric"]
 NEED_A_LAB = set(SCENARIOS[SCENARIOS.index("node_cut_off"):])
 WITH_ONE_NODE = {"one_rank", "rank_zero", "half_the_ranks", "brief_pauses", "very_late_rank",
                  "resumed_after_the_rest_left", "during_start_up", "during_split", "during_create",

@@ -98,16 +98,17 @@ class Intruder(Background):
 
 
 class Congestion(Background):
-    """Narrows every link, both ways, and keeps its queue full with bulk TCP round the nodes."""
+    """Narrows every link, both ways, and may keep its queue full with bulk TCP round the nodes."""
 
-    def __init__(self, lab, mbit_s, queue_ms=100):
+    def __init__(self, lab, mbit_s, cross_traffic, queue_ms=100):
         self._lab, self._mbit_s, self._since = lab, mbit_s, time.monotonic()
         shape = ["root", "tbf", "rate", f"{mbit_s}mbit", "burst", "32k", "latency", f"{queue_ms}ms"]
         self._streams = []
         for sender, receiver in itertools.pairwise([*lab.nodes, lab.nodes[0]]):
             sender.run("tc", "qdisc", "add", "dev", netlab.INTERFACE, *shape)
             lab.switch.run("tc", "qdisc", "add", "dev", sender.port, *shape)
-            self._streams.append(self._connect(sender, receiver))
+            if cross_traffic:
+                self._streams.append(self._connect(sender, receiver))
         block = bytes(1 << 16)
         # It must keep sending even where it shares starved cores with the job.
         super().__init__([lambda out=out: out.send(block) for out, _ in self._streams]

@@ -27,7 +27,8 @@ def run_trial(plan, build, folder):
     with contextlib.ExitStack() as stack:
         lab = plan.in_lab and stack.enter_context(netlab.Lab(len(plan.sizes) + plan.intruder))
         stalls = stack.enter_context(StallMeter())
-        congestion = plan.link_mbit_s and stack.enter_context(Congestion(lab, plan.link_mbit_s))
+        congestion = plan.link_mbit_s and stack.enter_context(
+            Congestion(lab, plan.link_mbit_s, plan.cross_traffic))
         intruder = plan.intruder and stack.enter_context(Intruder(lab, plan.seed))
         arguments = plan.arguments + (plan.trap.arguments() if plan.trap else [])
         with Job(build, folder / "job", plan.sizes, arguments, plan.limits, lab,
