@@ -13,8 +13,6 @@ using namespace std::chrono_literals;
 constexpr Duration kBelief = 200ms;
 // A parcel that is still missing after this long means that the relays do not help.
 constexpr Duration kLongestDelivery = 400ms;
-// By then a parcel that was not kept has either arrived or caused an error.
-constexpr Duration kUnkeptSettled = 2s;
 // A peer that has been quiet for longer may have left the job.
 constexpr Duration kLongestQuiet = 5s;
 // Nodes with near numbers are likely to have connections to the same others. Several take turns,
@@ -129,7 +127,7 @@ std::optional<JobRank> Bypass::next_relay(Time now, JobRank target) {
 
 bool Bypass::carries_all(Time now, JobRank peer) const {
   const auto found = peers_.find(peer);
-  if (found == peers_.end() || (unkept_at_ && now < *unkept_at_ + kUnkeptSettled)) return false;
+  if (found == peers_.end() || now < unkept_until_) return false;
   const std::deque<Kept>& kept = found->second.kept;
   return now < found->second.relay_until &&
          (kept.empty() || now < kept.front().sent + kLongestDelivery);

@@ -25,8 +25,9 @@ class Bypass {
 
   // Numbers a parcel that is about to go, and keeps it. Its payload must never change.
   void keep(Time now, Parcel& parcel);
-  // A parcel that must arrive is going without that.
-  void note_unkept(Time now) { unkept_at_ = now; }
+  // A parcel that must arrive is going without that. By `settled_at` it will have, or have caused
+  // an error.
+  void note_unkept(Time settled_at) { unkept_until_ = settled_at; }
   // Forgets the payloads of a communicator that has ended.
   void cancel(CommId comm);
 
@@ -74,7 +75,7 @@ class Bypass {
   uint32_t job_ranks_;
   std::map<JobRank, Peer> peers_;
   std::deque<Parcel> outgoing_;
-  std::optional<Time> unkept_at_;
+  Time unkept_until_{0};
 };
 
 }  // namespace lc::protocol

@@ -156,7 +156,7 @@ TEST(Bypass, StopsVouchingSoonAfterTheRelaysFail) {
 
 TEST(Bypass, DoesNotVouchForParcelsThatItNeverKept) {
   Mesh mesh(5);
-  mesh.node(0).note_unkept(mesh.now());
+  mesh.node(0).note_unkept(mesh.now() + 2s);
   mesh.stall(0, 1, 3s);
   mesh.send(0, 1);
   mesh.run_for(300ms);
