@@ -171,6 +171,14 @@ class AfterAKill(Doctoring):
         self.faults = [replace(self.faults[0], kind="pause", end=self.faults[0].start + 0.39)]
         self.assert_breaks("no_false_alarm")
 
+    def test_an_error_after_one_path_stalled(self):
+        start = self.faults[0].start
+        for lasts_s, is_false_alarm in (1.29, True), (1.31, False):
+            stall = {"kind": "cut", "nodes": [0], "others": [1], "start": start,
+                     "end": start + lasts_s}
+            self.faults = [parse_fault(stall, self.history.node_of)]
+            self.assertEqual("no_false_alarm" in self.broken(), is_false_alarm)
+
     def test_an_error_before_the_fault(self):
         later = self.faults[0].start + 3
         self.faults = [replace(self.faults[0], start=later, in_effect=later)]

@@ -21,10 +21,10 @@ class Job:
     """`sizes` are the ranks on each node. With no `lab`, one launcher emulates the nodes."""
 
     def __init__(self, build, folder, sizes, arguments, limits, lab=None, secret=None,
-                 transport=None):
+                 settings=None):
         self.folder, self.sizes, self.lab, self._limits = folder, sizes, lab, limits
         self.secret = secret or secrets.token_hex(16)
-        self._settings = {"LATECOMER_TRANSPORT": transport} if transport else {}
+        self._settings = settings or {}
         self.stop_file = folder / "stop"
         self._launcher = build / "bin/latecomer"
         self._client = [build / "tests/fault_client", "--history", folder, "--one-machine",

@@ -39,6 +39,7 @@ class Reference:
         self._size = size
         self._prologue = load["prologue"]
         self._cycle = load["calls"] * load["rounds"] + [["vote", 1]]
+        self._binades = load.get("binades", FACTOR_BINADES)
         self._yes_votes = yes_votes
         self._salt = cache(self._salt)
         self._sums = cache(self._sums)
@@ -91,7 +92,7 @@ class Reference:
     def _sums(self, number, first_element, count):
         salt = self._salt(number)
         sums = [float(self._total_weight
-                      * _draw(_mix(salt + (first_element + i) % PERIOD), FACTOR_BINADES))
+                      * _draw(_mix(salt + (first_element + i) % PERIOD), self._binades))
                 for i in range(min(count, PERIOD))]
         return crc32(struct.pack(f"<{len(sums)}d", *sums) + _REGULAR)
 

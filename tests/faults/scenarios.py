@@ -37,7 +37,7 @@ class Plan:
     intruder: bool = False
     link_mbit_s: int | None = None
     cross_traffic: bool = True  # On links that are narrowed.
-    transport: str | None = None
+    settings: dict = field(default_factory=dict)
     limits: Limits = Limits(startup_timeout_s=10)
 
 
@@ -50,6 +50,8 @@ class Planner:
                                          else [2, 3, 4, 4, 5, 6, 7, 9])
         if name.startswith("large_job"):
             node_count = self._random.randint(COMMITTEE_LIMIT + 1, 48)
+        elif name in ON_SLOW_LINKS:
+            node_count = self._random.choice([3, 4, 4, 5, 6, 7, 9])
         in_lab = in_lab and (name in NEED_A_LAB or self._random.random() < 0.8)
         most = max(2, 9 // node_count)
         fewest = 2 if node_count == 1 else 1
@@ -112,6 +114,25 @@ class Planner:
         pause_s = self._random.choice([None, self._log_uniform(0.05, 10), 4.0])
         self.plan.trap = Trap(phase, ranks or self._rank_or_node(),
                               int(self._log_uniform(5, longest_delay_us)), pause_s)
+
+    def _slow_links(self, *arguments):
+        """Pieces are then packed, and kept for a bypass. Returns a time when that has begun."""
+        choose = self._random.choice
+        self.plan.link_mbit_s, self.plan.cross_traffic = choose([300, 600]), False
+        self.plan.settings["LATECOMER_PIECE_BYTES"] = str(choose([16, 32, 64]) << 10)
+        self._set_load("--load", choose(["step", "step", "threads"]), "--shrink", "--keep", 4096,
+                       "--vector-bytes", choose([1 << 20, 1_200_008]),
+                       "--halo-bytes", choose([16 << 10, 16 << 10, 100_000]),
+                       "--buffers", choose(["shared", "private", "in-place"]),
+                       "--order", choose(["overlapped", "blocking"]),
+                       "--binades", choose([3, 3, 41]), "--compute-us", 700,
+                       "--late-us", choose([0, 400, 20_000]), *arguments)
+        return 1.5 + self._instant()
+
+    def _stall(self, shortest_s, longest_s, after_s):
+        first, second = self._random.sample(self._nodes, 2)
+        return self._add(Cut([first], [second], self._log_uniform(shortest_s, longest_s),
+                             self._random.random() < 0.4), after_s)
 
     # ---- Signals ----
 
@@ -288,7 +309,7 @@ class Planner:
         """On slow links vectors are packed, and go round a cut. Then a relay may fail too."""
         self.plan.sizes = [self._random.randint(1, 2) for _ in range(self._random.randint(3, 6))]
         self._nodes = list(range(len(self.plan.sizes)))
-        self._set_load("--vector-bytes", 2 << 20, "--shrink",
+        self._set_load("--vector-bytes", 2 << 20, "--binades", 3, "--shrink",
                        "--order", self._random.choice(["overlapped", "blocking"]),
                        "--buffers", self._random.choice(["shared", "private", "in-place"]))
         self.plan.link_mbit_s, self.plan.cross_traffic = 400, False
@@ -299,13 +320,50 @@ class Planner:
             self._add(self._any_fault(third), start_s + self._random.uniform(0, 1.5))
 
     def over_libfabric(self):
-        self.plan.transport = "libfabric:net"
+        self.plan.settings["LATECOMER_TRANSPORT"] = "libfabric:net"
         self._add(self._any_fault(self._random.choice(self._nodes)))
+
+    # ---- Slow links, on which a stalled path is bypassed ----
+
+    def slow_any_fault(self):
+        ready_s = self._slow_links()
+        self._add(self._any_fault(self._random.choice(self._nodes)), ready_s)
+
+    def slow_brief_stall(self):
+        self._stall(0.1, 1.2, self._slow_links())
+
+    def slow_long_stall(self):
+        """What it held up arrives when the buffers have long been used for other calls."""
+        self.plan.stop_after_s = 12.0
+        self._stall(2.1, 6, self._slow_links())
+
+    def slow_many_stalls(self):
+        ready_s = self._slow_links()
+        for _ in range(6):
+            self._stall(0.1, 3, ready_s + self._random.uniform(0, 4))
+
+    def slow_loss_during_a_stall(self):
+        """Of a relay, or of either end."""
+        start_s = self._stall(3, 5, self._slow_links()).after_s
+        self._add(self._any_fault(self._random.choice(self._nodes)),
+                  start_s + self._log_uniform(0.05, 2))
+
+    def slow_relays_fail(self):
+        stall = self._stall(3, 5, self._slow_links())
+        end = self._random.choice([stall.nodes, stall.others])
+        sides = self._random.sample([end, self._rest(stall.nodes + stall.others)], 2)
+        self._add(self._cut(*sides, self._random.random() < 0.5),
+                  stall.after_s + self._log_uniform(0.05, 2))
+
+    def slow_leaving_during_a_stall(self):
+        stall = self._stall(0.5, 3, self._slow_links())
+        self.plan.stop_after_s = max(0, stall.after_s + self._random.uniform(-0.5, 0.5))
 
 
 SCENARIOS = [name for name in vars(Planner) if not name.startswith("_")]
+ON_SLOW_LINKS = [name for name in SCENARIOS if name.startswith("slow_")]
 # A trial's seed follows from its place in the round, so recorded seeds would move if these joined it.
-ON_REQUEST = ["during_create", "bypassed_link", "over_libfabric"]
+ON_REQUEST = ["during_create", "bypassed_link", "over_libfabric", *ON_SLOW_LINKS]
 NEED_A_LAB = set(SCENARIOS[SCENARIOS.index("node_cut_off"):])
 WITH_ONE_NODE = {"one_rank", "rank_zero", "half_the_ranks", "brief_pauses", "very_late_rank",
                  "resumed_after_the_rest_left", "during_start_up", "during_split", "during_create",

@@ -21,6 +21,10 @@ class Limits:
     def harmless_s(self):
         return self.timeout_s / 5
 
+    @property
+    def harmless_stall_s(self):
+        return self.timeout_s * 0.65
+
     def is_harmless(self, fault):
         return fault.end - fault.start < self.harmless_s
 
@@ -57,6 +61,8 @@ class Situation:
         self.faults += [*map(self._absence, self.absent), *self._aborts(), *self._overstays()]
         self.serious = [fault for fault in self.faults if not limits.is_harmless(fault)
                         and not (fault.kind == "pause" and fault.ranks == history.node_of.keys())]
+        if len(self.faults) == 1 and self._is_harmless_stall(self.faults[0]):
+            self.serious = []
         self.lasting = [fault for fault in self.faults if limits.is_lasting(fault)]
         self.succeeded = {call.number for member in comm.members for call in member.calls
                           if call.succeeded}
@@ -70,6 +76,11 @@ class Situation:
         if fault.kind == "cut":
             return bool(fault.senders & self.nodes and fault.receivers & self.nodes)
         return bool(fault.ranks & self.ranks)
+
+    def _is_harmless_stall(self, fault):
+        ends = (fault.senders | fault.receivers) & self.nodes
+        return (len(ends) == 2 < len(self.nodes)
+                and fault.end - fault.start < self.limits.harmless_stall_s)
 
     def _absence(self, process):
         """A rank that an earlier error kept from joining is lost to this communicator."""

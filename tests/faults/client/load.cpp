@@ -44,14 +44,17 @@ Load make_load(const std::string& name, const Options& options) {
   return load;
 }
 
-nlohmann::json describe(const Load& load) {
+nlohmann::json describe(const Load& load, const Options& options) {
   nlohmann::json calls = nlohmann::json::array();
   for (const auto& batch : load.batches) {
     for (const Shape& shape : batch) {
       calls.push_back({kKindNames[static_cast<size_t>(shape.kind)], shape.words});
     }
   }
-  return {{"prologue", load.starts_threads ? 2 : 0}, {"calls", calls}, {"rounds", load.rounds}};
+  return {{"prologue", load.starts_threads ? 2 : 0},
+          {"calls", calls},
+          {"rounds", load.rounds},
+          {"binades", options.binades}};
 }
 
 }  // namespace lc::faults

@@ -41,6 +41,6 @@ struct Load {
 Load make_load(const std::string& name, const Options& options);
 
 // From which the checker knows what the call of any number was.
-nlohmann::json describe(const Load& load);
+nlohmann::json describe(const Load& load, const Options& options);
 
 }  // namespace lc::faults

@@ -20,6 +20,8 @@ void add_load_options(CLI::App& app, Options& options) {
       ->check(CLI::IsMember({"shared", "private", "in-place"}));
   app.add_option("--vector-bytes", options.vector_bytes)->check(CLI::Range(8.0, 1e12));
   app.add_option("--halo-bytes", options.halo_bytes)->check(CLI::Range(8.0, 1e9));
+  app.add_option("--binades", options.binades, "That a vector spans; only few can be packed")
+      ->check(CLI::Range(1, 41));
   app.add_option("--compute-us", options.compute_us, "Every rank sleeps this long before a batch");
   app.add_option("--late-us", options.late_us, "And one rank, a different one each time, this too");
   app.add_option("--stall-us", options.stall_us, "Once, in the second cycle, it is this late");

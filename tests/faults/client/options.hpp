@@ -17,6 +17,7 @@ struct Options {
   std::string buffers = "shared";
   uint64_t vector_bytes = 4 << 20;
   uint64_t halo_bytes = 16 << 10;
+  uint32_t binades = 41;
 
   uint32_t compute_us = 0;
   uint32_t late_us = 0;

@@ -14,7 +14,6 @@ namespace {
 constexpr size_t kPeriod = 251;
 constexpr uint64_t kWordStep = 0x9e3779b97f4a7c15;
 constexpr unsigned kWeightBinades = 21;
-constexpr unsigned kFactorBinades = 41;
 
 // Either sign, 26 significant bits, times a power of two below 2^binades.
 double draw(uint64_t random, unsigned binades) {
@@ -29,15 +28,15 @@ uint32_t crc(uint32_t so_far, const void* data, size_t bytes) {
 
 }  // namespace
 
-Payload::Payload(uint32_t seed, const std::string& communicator)
-    : tag_(crc(seed, communicator.data(), communicator.size())) {}
+Payload::Payload(uint32_t seed, const std::string& communicator, unsigned binades)
+    : tag_(crc(seed, communicator.data(), communicator.size())), binades_(binades) {}
 
 uint64_t Payload::salt(uint32_t call) const { return mix(tag_ << 32 | call); }
 
 void Payload::write_terms(uint32_t call, int rank, std::span<double> terms) const {
   const double weight = draw(mix(salt(0) + rank), kWeightBinades);
   size_t filled = std::min(kPeriod, terms.size());
-  for (size_t i = 0; i < filled; ++i) terms[i] = weight * draw(mix(salt(call) + i), kFactorBinades);
+  for (size_t i = 0; i < filled; ++i) terms[i] = weight * draw(mix(salt(call) + i), binades_);
   for (; filled < terms.size(); filled *= 2) {
     std::copy_n(terms.begin(), std::min(filled, terms.size() - filled), terms.begin() + filled);
   }

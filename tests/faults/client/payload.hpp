@@ -22,7 +22,8 @@ namespace lc::faults {
 
 class Payload {
  public:
-  Payload(uint32_t seed, const std::string& communicator);
+  // The factors span so many `binades`.
+  Payload(uint32_t seed, const std::string& communicator, unsigned binades);
 
   // Differs for every call of every communicator.
   uint64_t salt(uint32_t call) const;
@@ -32,6 +33,7 @@ class Payload {
 
  private:
   uint64_t tag_;
+  unsigned binades_;
 };
 
 uint32_t digest_word(uint32_t so_far, uint64_t word);

@@ -43,14 +43,14 @@ Player::Player(Process& process, lc_comm* comm, std::string name, Load load)
       comm_(comm),
       name_(std::move(name)),
       load_(std::move(load)),
-      payload_(process.options().seed, name_),
+      payload_(process.options().seed, name_, process.options().binades),
       ring_(process.history(), name_, process.kept_calls()) {
   const int rank = lc_comm_rank(comm);
   process.history().log("join", {{"comm", name_},
                                  {"rank", rank},
                                  {"size", lc_comm_size(comm)},
                                  {"node", lc_comm_node(comm, rank)},
-                                 {"load", describe(load_)}});
+                                 {"load", describe(load_, process.options())}});
   for (const auto& shapes : load_.batches) {
     Batch& batch = batches_.emplace_back();
     for (const Shape& shape : shapes) batch.emplace_back(comm, payload_, shape);
