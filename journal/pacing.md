@@ -55,6 +55,8 @@ critical path from 84 to 49 us with 16 KiB pieces (modelled).
 
 ## Against the targets
 
+The last section has later real figures.
+
 **`karsvik`, modelled: missed by about 10 us.** With the library choosing its plan, two new seeds of 30 steps gave means of 1,511 and 1,507
 (target 1,500) and p99 of 1,560 and 1,548 (target 1,700: met). That is `one-late` (1,399) plus 110, and the bursts raise the floor by 119,
 so pacing has little left to give. The fixed grid, paced, with plain sums and no agreement, takes 1,481 and **is ahead of us here**: its
@@ -74,7 +76,7 @@ ranks need not wait for the slowest receiver. Not tried: moving a node's fan-out
 all, and a port fills in 35 us, about as soon as a receiver can notice and tell 31 senders. These rows are from dfe3809; spot checks of
 later commits gave 106 to 156 for the first row's victim.
 
-**Real: ahead of everything with a late rank, but short of 1.5 times the MPIs, and slower with nobody late.** The final code (92b74cd),
+**Real: ahead of everything with a late rank, but short of 1.5 times the MPIs, and slower with nobody late.** Commit 92b74cd,
 `benchmarks/compare.py links --steps 24`, every rival tuned, three alternated runs, exposed ms. One vector takes 33.6 on the wire.
 
 | | one rank late by 2.4 wire times | nobody late |
@@ -87,7 +89,7 @@ later commits gave 106 to 156 for the first row's victim.
 That is 1.42 times the fixed schedule (target 1.25: met), 1.39 times the best MPI (target 1.5: **missed**), and 11% slower than MPICH with
 nobody late (**missed**). Runs this short include the selector's search: after 40 steps of warm-up, 5844b5c took 35.9 and 64.9.
 
-**The victim, real: a quarter off, where the target was two thirds.** Stretched bursts, the final code, exposed / victim's p99 in ms:
+**The victim, real: a quarter off, where the target was two thirds.** Stretched bursts, 92b74cd, exposed / victim's p99 in ms:
 
 | | off | `auto` | 256K | 1M |
 |---|---|---|---|---|
@@ -99,6 +101,38 @@ step. At 40 Gb/s `auto` no longer costs anything: 9.0 and 8.5 ms for `calm`, aga
 
 **Where it costs.** On 32 real two-core machines on a tunnel (2267967, which still asked in long queues of its own), three alternated runs
 gave 47.7, 60.3 and 108.6 ms exposed for `calm` against 46.1, 46.3 and 47.2 unpaced, and 25.5 to 28.4 for `one-late` against 21.3 to 26.3.
-On an overloaded machine the final code took 80 to 89 ms for `calm` against 65 to 73 unpaced, and about the same with grants disabled. So
+On an overloaded machine 92b74cd took 80 to 89 ms for `calm` against 65 to 73 unpaced, and about the same with grants disabled. So
 the backlog limit itself loses there, probably because an engine that has lost its core leaves the link idle. `LATECOMER_PACING=off` is
 the remedy for now. The limit should learn from the engine's longest absences, and not only from finding the link dry.
+
+## Real again, after [packing](slow-networks.md)
+
+`benchmarks/compare.py links --also BASELINE`, commit d3a6cce, 40 steps, three alternated runs, exposed ms. Every rival was tuned for each case.
+
+| | nobody late | one rank late | `karsvik` |
+|---|---|---|---|
+| Latecomer | 58.1 / 58.2 / 58.1 | 35.9 / 35.6 / 35.6 | 50.6 / 46.3 / 49.1 |
+| the same after 50 steps of warm-up | 58.2 / 58.1 / 58.1 | 35.4 / 35.5 / 35.4 | 48.8 / 45.9 / 47.4 |
+| the baseline commit | 70.0 / 70.1 / 70.3 | 54.2 / 54.8 / 53.9 | 62.7 / 63.3 / 63.3 |
+| the best fixed schedule | 54.0 / 54.1 / 53.9 (grid) | 41.7 / 41.7 / 41.9 (halving, unpaced) | 48.6 / 48.8 / 48.1 (and 128 KiB) |
+| Open MPI, nonblocking | 65.5 / 66.0 / 65.4 | 54.2 / 54.4 / 54.0 (ring) | |
+| MPICH, nonblocking ring | 62.8 / 62.8 / 62.8 | 55.2 / 54.6 / 54.7 | |
+| Gloo, ring | 75.6 / 75.7 / 77.0 | 69.6 / 68.7 / 69.6 | |
+
+The MPIs are within 3% of where they were, so the two tables compare. The calm fixed grid, which the wire limits, went from 60.4 to 54.0: that is the 11% of
+bytes that packing saves, though we did not run this commit without it. We now lead the better MPI by 1.52 with a late rank (met) and by 1.08 without (met).
+**But the fixed schedule gained more than we did**, from 54.6 to 41.7 with a late rank, which packing alone cannot explain and we have not traced. So the lead
+over it fell from 1.42 to 1.17 (**missed**), and there is none in bursts. With nobody late we are 8% behind it (**missed**).
+
+The victim (`--cases victim`: bursts of 1.2 wire times, a small sum every millisecond), as exposed ms / its p99 in ms; ranges of five runs, and of three at 4 Gb/s:
+
+| | off | `auto` | 256K | 1M |
+|---|---|---|---|---|
+| 1 Gb/s | 47.0 - 50.3 / 21.2 - 22.9 | 49.1 - 50.6 / 9.8 - 10.8 | 57.2 - 61.5 / 8.8 - 9.3 | 60.3 - 62.9 / 12.3 - 14.0 |
+| 4 Gb/s | 13.0 - 13.3 / 10.8 - 11.8 | 12.6 / 10.6 - 11.2 | 16.2 - 16.5 / 7.7 - 8.2 | 15.3 / 9.5 - 9.6 |
+
+At 1 Gb/s `auto` more than halves the p99 for about 3% of the exposed time, and comes within a tenth of the best fixed window, which costs 23%. A third is still **missed**, and
+at 4 Gb/s the victim gains nothing to speak of.
+
+One node was as before, in five runs without the peers: with private and with library buffers, 3,403 and 1,513 us for 4 MiB, 1,908 and 283 with a late rank, and 4.6 for 8 bytes.
+The 1,513 is a tenth above the two [earlier machines'](within-a-node.md).
