@@ -33,7 +33,8 @@ bool Detector::ever_heard(JobRank peer) const {
 Detector::Silence Detector::expect(JobRank peer, CommId comm, Contact contact, Time now) {
   Peer& state = peers_[peer];
   if (state.expected_in_round != round_) {
-    if (state.expected_in_round != round_ - 1) state.expected_since = now;
+    const Time since = contact == Contact::kDeputy ? now - timing_.overdue : now;
+    if (state.expected_in_round != round_ - 1) state.expected_since = since;
     state.expected_in_round = round_;
     state.contact = contact;
     expected_.push_back(peer);

@@ -16,6 +16,7 @@ class Detector {
   enum class Contact : uint8_t {
     kSharedMemory,  // Shows its pulse there; gets datagrams only when overdue.
     kHeartbeats,    // Sends heartbeats, and expects them.
+    kDeputy,        // The same, in place of a neighbour that has stopped, and so with a head start.
     kProbes,        // Does not watch this process, and so must be asked.
   };
 

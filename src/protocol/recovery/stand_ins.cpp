@@ -12,9 +12,7 @@ void StandIns::cover(const Membership& member, Time real_now) {
 
 void StandIns::cover(const Membership& member, uint32_t index, Time real_now) {
   Board board = member.board();
-  if (real_now - board.pulse(index) < timing_.stand_in) return;
-  // One that is still starting needs nobody, and the kernel would be asked again and again.
-  if (board.pulse(index) == Time(0) && member.starting) return;
+  if (!is_overdue(member, board.pulse(index), real_now)) return;
   const Rank rank = member.local_ranks()[index];
   const JobRank process = member.members[rank];
   const auto [answer, fresh] = running_.try_emplace(process);
@@ -25,6 +23,20 @@ void StandIns::cover(const Membership& member, uint32_t index, Time real_now) {
   // Heartbeats must fall due again within a round, or a few lost ones would be a silence.
   const Duration lasts = partners.empty() ? timing_.stand_in : timing_.heartbeat * 3 / 4;
   board.beat(index, real_now + lasts - timing_.stand_in);
+}
+
+bool StandIns::needs_deputy(const Membership& member, Time real_now) const {
+  const Board board = member.board();
+  const uint32_t self = member.layout->local_index(member.self);
+  for (uint32_t index = 0; index < self; ++index) {
+    if (!is_overdue(member, board.pulse(index), real_now)) return false;
+  }
+  return self >= kLanes;
+}
+
+// A rank that is still starting needs nobody, and the kernel would be asked again and again.
+bool StandIns::is_overdue(const Membership& member, Time pulse, Time real_now) const {
+  return real_now - pulse >= timing_.stand_in && !(pulse == Time(0) && member.starting);
 }
 
 void StandIns::finish_round(DatagramSink& sink, Time real_now) {

@@ -22,11 +22,15 @@ class StandIns {
 
   // Covers the ranks that this one watches, and those that have a lane.
   void cover(const Membership& member, Time real_now);
+  // Whether all the lanes have stopped, and this is the node's lowest rank that has not. It must
+  // then watch other nodes, or a cut would go unnoticed until the lanes resume. Call after `cover`.
+  bool needs_deputy(const Membership& member, Time real_now) const;
   // Sends each heartbeat once, however many communicators called for it.
   void finish_round(DatagramSink& sink, Time real_now);
 
  private:
   void cover(const Membership& member, uint32_t index, Time real_now);
+  bool is_overdue(const Membership& member, Time pulse, Time real_now) const;
 
   const Timing& timing_;
   const IsRunning& is_running_;

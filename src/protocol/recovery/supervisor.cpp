@@ -230,6 +230,7 @@ void Supervisor::run_round(Time now) {
 void Supervisor::check_peers(Watched& watched, Time now) {
   const Membership& member = watched.member;
   check_local_ranks(watched, now);
+  check_as_deputy(watched, now);
   for (const Rank partner : member.partners()) {
     check_peer(watched, partner, Detector::Contact::kHeartbeats, now);
   }
@@ -252,17 +253,30 @@ void Supervisor::check_local_ranks(Watched& watched, Time now) {
   }
 }
 
-void Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact contact, Time now) {
+// A silence that has begun is seen to its end, since the lanes would start counting afresh.
+void Supervisor::check_as_deputy(Watched& watched, Time now) {
+  const Membership& member = watched.member;
+  const bool needed = stand_ins_.needs_deputy(member, clock_.to_real(now));
+  if (!std::exchange(watched.deputy, needed) && !needed) return;
+  for (const Rank partner : member.partners_of(member.local_ranks().front())) {
+    const Duration silence = check_peer(watched, partner, Detector::Contact::kDeputy, now);
+    watched.deputy |= silence >= timing_.overdue;
+  }
+}
+
+Duration Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact contact, Time now) {
   const Membership& member = watched.member;
   const Duration silence = detector_.expect(member.members[peer], member.id, contact, now).total;
   const Duration limit = may_be_starting(member, peer) ? timing_.startup_silence : timing_.silence;
   const Duration left = limit - std::min(silence, watched.detours.unvouched(peer, now));
-  if (left <= Duration(0)) return suspect(watched, peer, silence);
-  if (silence < timing_.overdue || left > timing_.silence) return;
+  if (left <= Duration(0)) suspect(watched, peer, silence);
+  if (left <= Duration(0) || silence < timing_.overdue || left > timing_.silence) return silence;
   round_due_at_ = std::min(round_due_at_, now + std::min(timing_.probe, left));
-  if (silence >= timing_.detour && contact == Detector::Contact::kHeartbeats && !watched.recovery) {
+  if (silence >= timing_.detour && contact != Detector::Contact::kSharedMemory &&
+      !watched.recovery) {
     watched.detours.probe(member, peer, timing_, sink_, now);
   }
+  return silence;
 }
 
 // Only the path is in question, so any rank at its far end may answer.

@@ -60,6 +60,7 @@ class Supervisor {
     Detours detours;
     std::unique_ptr<Recovery> recovery;  // Once frozen.
     bool reported = false;
+    bool deputy = false;
   };
 
   Time set_time(Time real_now);
@@ -76,7 +77,9 @@ class Supervisor {
   void run_round(Time now);
   void check_peers(Watched& watched, Time now);
   void check_local_ranks(Watched& watched, Time now);
-  void check_peer(Watched& watched, Rank peer, Detector::Contact contact, Time now);
+  void check_as_deputy(Watched& watched, Time now);
+  // Returns how long the peer has been silent.
+  Duration check_peer(Watched& watched, Rank peer, Detector::Contact contact, Time now);
   void check_stalled(Watched& watched, Rank peer, Time now);
   bool may_be_starting(const Membership& member, Rank peer) const;
   void suspect(Watched& watched, Rank peer, Duration silence);
