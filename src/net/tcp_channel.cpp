@@ -21,6 +21,13 @@ constexpr size_t kMaxPiecesPerWrite = 128;
 // TCP_RTO_MIN_US, of Linux 6.15. Otherwise losing the end of a burst costs 200 ms.
 constexpr int kMinRetransmitOption = 45;
 constexpr int kMinRetransmitUs = 20'000;
+// TCP_RTO_MAX_MS, of the same. Otherwise a flow that loses out on a full link backs off for
+// minutes.
+constexpr int kMaxRetransmitOption = 44;
+constexpr int kMaxRetransmitMs = 1000;
+// With retries that close, the kernel would give up after 14 s. This is 17 days, to outlast a
+// paused reader, and still 17 minutes where the kernel counts it in 32 bits of microseconds.
+constexpr int kKernelPatienceMs = 1'500'000'000;
 
 uint64_t queued_in_kernel(int socket, unsigned long which) {
   int bytes = 0;
@@ -39,6 +46,8 @@ uint64_t queued_in_device(int socket) {
 
 void TcpChannel::attach(Poller& poller, Fd socket) {
   try_socket_option(socket.get(), IPPROTO_TCP, kMinRetransmitOption, kMinRetransmitUs);
+  try_socket_option(socket.get(), IPPROTO_TCP, kMaxRetransmitOption, kMaxRetransmitMs);
+  try_socket_option(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, kKernelPatienceMs);
   socket_.emplace(poller, std::move(socket), id_.packed());
 }
 

@@ -24,6 +24,10 @@ bool is_bulk(uint64_t tag) { return tag < kWakeTag && ChannelId::unpack(tag).lan
 // Hundreds of small frames fit, and at most this much of a body is copied twice.
 constexpr size_t kScratchBytes = 16 * kKiB;
 
+// On a busy link a silent connection gets up to this many times as long, unless this much piles up.
+constexpr int kBusyLinkPatience = 15;
+constexpr uint64_t kMostPiledBytes = 1024 * kMiB;
+
 class TcpTransport final : public Transport, TcpConnector::Client {
  public:
   TcpTransport(const Settings& settings, uint32_t ip, const std::string& congestion_control)
@@ -53,6 +57,7 @@ class TcpTransport final : public Transport, TcpConnector::Client {
   bool handle(const epoll_event& event, Receiver& receiver);
   bool has_timers() const { return !checked_.empty() || connector_.has_timers(); }
   void tick(Receiver& receiver, Time now);
+  Duration patience(Time now) const;
   void note_end(JobRank peer, const char* why);
   void report_losses(Receiver& receiver);
 
@@ -70,6 +75,7 @@ class TcpTransport final : public Transport, TcpConnector::Client {
   std::vector<TcpChannel*> departing_;  // Bulk channels that may have such bytes.
   uint64_t backlog_bytes_ = 0;
   Time next_tick_{};
+  Time bulk_read_at_ = -kNever / 2;
 
   std::unordered_map<JobRank, std::string> lost_;  // With the first reason known.
   std::set<JobRank> losses_to_report_;
@@ -194,6 +200,7 @@ bool TcpTransport::handle(const epoll_event& event, Receiver& receiver) {
     const TcpChannel::Moved moved = ready.read(receiver, scratch_);
     if (moved.end != nullptr) note_end(ready.id().peer, moved.end);
     progressed |= moved.bytes > 0;
+    if (moved.bytes > 0 && is_bulk(tag)) bulk_read_at_ = next_tick_;
   }
   return progressed;
 }
@@ -204,7 +211,7 @@ void TcpTransport::tick(Receiver& receiver, Time now) {
   connector_.tick(now, stalled);
   std::set silent(stalled.begin(), stalled.end());
   for (TcpChannel* out : checked_) {
-    const TcpChannel::Health health = out->check(now, dead_path_timeout_);
+    const TcpChannel::Health health = out->check(now, patience(now));
     if (health == TcpChannel::Health::kStalled) stalled.push_back(out->id().peer);
     if (out->is_silent(now)) silent.insert(out->id().peer);
     if (health == TcpChannel::Health::kDead) note_end(out->id().peer, "nothing gets through");
@@ -212,6 +219,13 @@ void TcpTransport::tick(Receiver& receiver, Time now) {
   std::erase_if(checked_, [](auto* out) { return !out->needs_checks(); });
   for (const JobRank peer : silent) receiver.on_silent(peer);
   for (const JobRank peer : std::set(stalled.begin(), stalled.end())) receiver.on_stalled(peer);
+}
+
+// While other connections carry vectors, a silent one may only be losing the fight for a full
+// queue. If the job needs it, they soon stop, and it then has its whole time on an idle link.
+Duration TcpTransport::patience(Time now) const {
+  const bool busy = now - bulk_read_at_ < dead_path_timeout_ && backlog_bytes_ < kMostPiledBytes;
+  return busy ? kBusyLinkPatience * dead_path_timeout_ : dead_path_timeout_;
 }
 
 void TcpTransport::note_end(JobRank peer, const char* why) {

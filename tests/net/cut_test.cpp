@@ -122,6 +122,21 @@ TEST_P(Cut, ForGoodIsALoss) {
   expect_loss();
 }
 
+TEST_P(Cut, IsALossOnlyOnceTheLinkIsIdle) {
+  if (GetParam() != "tcp") GTEST_SKIP() << "a provider has its own flows";
+  settings.timeout = 100ms;
+  start();
+  Process& busy = add(2, kLoopback);
+  connect(*a, *b, 1);
+  drop("input ip daddr 127.0.0.2");
+  a->transport->send(1, Lane::kBulk, {}, {});
+  for (const Time end = monotonic_now() + 2500ms; monotonic_now() < end; run_for(20ms)) {
+    busy.transport->send(0, Lane::kBulk, pattern(8, 1), {});
+  }
+  EXPECT_THAT(a->losses, IsEmpty());
+  expect_loss();
+}
+
 TEST_P(Cut, ForGoodBehindAClosedWindowIsALoss) {
   settings.timeout = 100ms;
   start();
