@@ -6,8 +6,8 @@ was opened only to explain a failure already in hand. Everything ran on one 32-c
 (AMD EPYC, AVX-512), which other work kept at a load of 20 to 250.
 
 **In short:** in about 5,000 faults there was no wrong result, no certain error beside a success, and
-no hang. **Thirty minutes without a false alarm on starved cores was not achieved.** A
-[repeat after the last fixes](#the-repeat-by-a-second-reviewer) had one violation, which is open.
+no hang. Thirty minutes without a false alarm on starved cores [took a change of design](#starved-cores). A
+[repeat](#the-repeat-by-a-second-reviewer) had one violation, which was the checker's.
 
 ## How, and why
 - **Terms are a rank's weight times an element's factor,** both of 26 bits. The exact sum is then one
@@ -27,7 +27,7 @@ no hang. **Thirty minutes without a false alarm on starved cores was not achieve
 | 1 | A shrunk communicator that failed before its first call gave `sequence` 0 | b7e59a0 |
 | 2 | A node paused on entering `lc_comm_shrink` missed the verdict, blamed an innocent rank, and could be `in_doubt` | f1f12f7: keep a verdict that comes early |
 | 3 | A failing `lc_comm_free` returned up to 2.65 s after the fault: it lingered after the error | f1f12f7 |
-| 4 | False alarms on starved cores | **Open**; two causes are fixed (below) |
+| 4 | False alarms on starved cores | c74f46c: ranks stand in for a starved neighbour |
 | 5 | Once, freeing a failed communicator took 2.001 s (80 MiB vectors, load 228); the engine drains for 0.5 s before the linger | e523b05 shortened the linger. The drain remains |
 
 Four trials also missed a limit, by up to 6.5 s, while the machine itself froze. In three, which ran
@@ -52,9 +52,9 @@ on each rank that was not itself paused. [The last run, by scenario](../docs/res
 Counts are of ranks. Every rank in doubt lacked a quorum. Also clean: 115 faults under ASan with
 UBSan, and 42 under TSan.
 
-## Starved cores: not passed
+## Starved cores
 `tests/faults/soak.py`: 32 ranks to a core, each with a thread that spins, and bulk TCP on 100 Mbit/s
-links. We had no cores to ourselves, so the real crowding was worse. Every attempt, on two cores and
+links. We had no cores to ourselves, so the real crowding was worse. The first attempts, on two cores and
 as root unless stated ([raw](../docs/results/soak-attempts.jsonl), without the 42 s run):
 
 | Code | Planned | Outcome |
@@ -79,9 +79,26 @@ mutex, which the engine takes to report each stalled link. No priority helps the
 those reports pass through a lock-free mailbox; `watch`, `leave` and `raise` still take the mutex.
 
 The sampler saw nothing at 1,288 s, so that alarm's cause is unknown. It came from within a node, as did
-two of the four earlier ones that name an accuser. There the kernel can be asked whether a silent
-process is stopped or only waiting, which is what we would try next. After three of the alarms,
+two of the four earlier ones that name an accuser.
+After three of the alarms,
 freeing the failed communicator took over 2 s, and at worst 4.2 s.
+
+**Then on two cores of their own,** two runs at a time, while the machine's other cores were at a load of 100 to
+3,600. The workload and limits were the same; `--unprivileged` takes `CAP_SYS_NICE` from the job. These runs were
+made by the author of the fix, which [the detector's journal](failure-detector.md#starved-cores) explains.
+
+| Code | Privileged | Planned | Outcome |
+|---|---|---|---|
+| aa7f244 | yes | 3 min | none |
+| aa7f244 | no | 3 min, 78 s | alarms at about 71 s and within 18 s |
+| aa7f244, with short time slices set from outside | no | 1 min, twice | alarms at 11 s and 15 s |
+| the first stand-ins | no | 30 min, twice | alarms at about 326 and 344 s |
+| the same, with logging and short slices | no | 3 min, twice | none |
+| cheap questions to the kernel, with logging | no | 30 min, twice | alarms at about 83 s and 45 s; the log's lock was blocking control threads |
+| c74f46c | no | 30 min, twice | **none in either.** Control threads waited over 0.75 s for a core 581 and 460 times; the least busy link was 78 and 81% full, and queues dropped 15,600 packets |
+| d3a6cce, with the bypass | one yes, one no | 30 min each | **none in either.** They completed a fifth fewer calls, and the least busy link was 73 and 55% full; we have not traced why |
+
+The deputy (4687b43) and the patience on busy links came later, and have not had a whole soak.
 
 ## Where the test was wrong
 Each was replaced by one meant to be as strict. No limit or seed was changed.
@@ -110,7 +127,7 @@ in `during_start_up` with seed 20128, and the machine had not stalled. Node 0 of
 in `lc_init`. Node 1, with no quorum, failed there, in doubt, and exited. Resumed, node 0 got through
 `lc_init`, and had the same complaint as a certain error within 30 ms, but without `agreed`. The
 guarantees allow that once others have given up. The checker seems to be at fault: it does not count
-ranks that gave up inside `lc_init`. It was left as it is, so this can recur.
+ranks that gave up inside `lc_init`. It was [replaced later](#changes-since-the-repeat).
 
 | Changed test | Was the old one wrong? | Is the new one strict enough? |
 |---|---|---|
@@ -126,3 +143,18 @@ ranks that gave up inside `lc_init`. It was left as it is, so this can recur.
 `tests/faults` accepts an error after any cut of 0.4 s, so only simulated tests enforce these, as the
 list now says. As a spot check, 60 `single_link` jobs of 3 to 9 nodes (seeds from 30001, at 92b74cd)
 had their cut set to 1.2 s, which took 1.23 to 1.39 s with the commands. None had an error.
+
+## Changes since the repeat
+Made by the author of the stand-ins, and so awaiting another reader.
+
+| Test | What was wrong | Now |
+|---|---|---|
+| `verdict_arrives` in start-up (a2867cf) | It did not count ranks that gave up inside `lc_init` (seed 20128) | They count if they said that they reached no quorum, and did so first. A rank that gives up there without doubt never acknowledged the barrier, so nobody else gets through |
+| The same with `--allowance` (a2867cf) | A paused rank's own error excused it | The allowance goes only to ranks that need no excuse themselves. At 0 the rule is unchanged |
+| The simulator's deadline (ffaeda5) | It timed every cut from when it held up data | A cut that leaves no chain of two-way links counts from its start. The protocol passed unchanged |
+| Planted bugs (c74f46c) | Three no longer matched the source | The same three in the new words, and two more for stand-ins |
+| `ProcessState`, a new unit test (aab00c1) | It failed under ThreadSanitizer, whose extra thread could take the stop just after a resumption | Its child has one thread. The code says that such a stop shows only when the main or control thread next runs |
+
+New scenarios, which CI plays apart so that the others keep their seeds: `during_create` and `over_libfabric` (40
+faults, no violation, slowest error 1.66 s), and `bypassed_link` (36 faults, none, 1.72 s). Reading the bypass found one
+fault: it watched parcels that it had not kept for 2 s, whatever the timeout (e2821c8).

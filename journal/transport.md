@@ -24,6 +24,7 @@ Every 50 ms, for connections with data outstanding only, we ask the kernel how m
 way back, and in the sender's own firewall. TCP_USER_TIMEOUT would end dead paths for us, but it also
 ends a connection whose reader is only paused, so it guards the handshake alone. Afterwards a path is
 dead if nothing was acknowledged for ten timeouts *and* retransmissions or window probes go unanswered.
+A busy link gets longer: see [the detector](failure-detector.md#data-that-stops-while-heartbeats-pass).
 
 ## Against a bare socket
 Round trips over loopback between two spinning threads (`transport_bench`), median us, three runs. The
