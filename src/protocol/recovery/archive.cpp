@@ -54,15 +54,18 @@ void Archive::declined(JobRank by, CommId comm) {
   }
 }
 
-// Retries go to the whole audience. If the node is paused, each of its ranks then finds the word in
-// its socket's buffer, whichever is resumed and however long after this process has gone.
+// The last try goes to the whole audience. If the node is paused, each of its ranks then finds the
+// word in its socket's buffer, whichever is resumed and however long after this process has gone.
+// So do the retries before it, unless many nodes are silent: those may only be busy.
 Time Archive::advance(Time now) {
   Time next = kNever;
+  const size_t retries = ceil_div(kMostDatagramsAtOnce, std::max<size_t>(1, announcements_.size()));
   for (auto at = announcements_.begin(); at != announcements_.end();) {
-    auto& [audience, started_at, due_at, ends_at] = at->second;
+    auto& [audience, started_at, due_at, ends_at, turn] = at->second;
     if (due_at <= now) {
-      const size_t count = due_at == started_at && now < ends_at ? 1 : audience.size();
-      for (const JobRank to : std::span(audience).first(count)) send(to, at->first, true);
+      const size_t wanted = now >= ends_at ? audience.size() : due_at == started_at ? 1 : retries;
+      for (size_t i = 0; i < std::min(wanted, audience.size()); ++i)
+        send(audience[turn++ % audience.size()], at->first, true);
       // The longest harmless cut leaves time for the last few tries only, so they are close.
       const Duration age = now - started_at;
       const Duration wait = age >= timing_.longest_linger - timing_.heartbeat

@@ -45,6 +45,7 @@ class Archive {
     Time started_at;
     Time due_at;
     Time ends_at;
+    size_t turn = 0;  // Counts through the audience.
   };
 
   bool send(JobRank to, CommId comm, bool wants_reply);

@@ -92,13 +92,13 @@ void Gossip::address(Link& link, Time now, std::vector<Rank>& due) const {
   if (++link.unanswered > kMaxUnanswered) link.contact.reset();
   if (link.contact) {
     due.push_back(*link.contact);
-  } else if (link.declined) {
-    due.insert(due.end(), ranks.begin(), ranks.end());
-  } else {
-    // Together, the node's neighbours then try about all of its ranks at once.
-    for (size_t i = 0; i < ceil_div(ranks.size(), links_.size()); ++i) {
-      due.push_back(ranks[link.turn++ % ranks.size()]);
-    }
+    return;
+  }
+  // Together, the node's neighbours then try about all of its ranks at once.
+  const size_t together =
+      link.declined ? std::max(2 * ranks.size(), kMostDatagramsAtOnce) : ranks.size();
+  for (size_t i = 0; i < std::min(ranks.size(), ceil_div(together, links_.size())); ++i) {
+    due.push_back(ranks[link.turn++ % ranks.size()]);
   }
 }
 

@@ -144,7 +144,7 @@ void Recovery::learn(bool learned) {
 // new.
 void Recovery::pool_with_node() {
   if (std::exchange(unposted_, false)) {
-    first_to_know_ = known_.conclusive();
+    first_to_know_ = known_.conclusive() && !end_is_on_board();
     board_.post(encode(known_));
     const uint32_t self = member_.layout->local_index(member_.self);
     versions_read_[self] = board_.version(self);
@@ -161,6 +161,18 @@ void Recovery::pool_with_node() {
       quiet = false;
     }
   }
+}
+
+// If every rank that is told were to tell all links, two crowded nodes would bury each other.
+bool Recovery::end_is_on_board() const {
+  Bytes posted;
+  for (uint32_t index = 0; index < versions_read_.size(); ++index) {
+    if (board_.version(index) == 0) continue;
+    board_.read(index, posted);
+    const std::optional<Knowledge> theirs = Knowledge::decode(posted);
+    if (theirs && theirs->conclusive()) return true;
+  }
+  return false;
 }
 
 // Presence needs news of a majority, so that a rank that can send but not hear counts as absent.

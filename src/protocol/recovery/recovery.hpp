@@ -46,6 +46,7 @@ class Recovery {
  private:
   void learn(bool learned);
   void pool_with_node();
+  bool end_is_on_board() const;
   bool sign();
   void hold_or_watch_lease(Time now);
   void excuse_the_starved(Time now);

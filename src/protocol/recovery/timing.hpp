@@ -6,6 +6,10 @@
 
 namespace lc::protocol::recovery {
 
+// About what a process sends to all its links together, where it would like to reach each of their
+// ranks. A datagram can cost 100 us of a core that dozens of ranks share.
+inline constexpr size_t kMostDatagramsAtOnce = 64;
+
 // Every timer of detection and recovery, as a share of the promised time to an error. Comments give
 // the values for the default of 2 s. Safety depends on none of them.
 struct Timing {
