@@ -108,7 +108,8 @@ ten timeouts, 20 s. We looked for a way to do so in 2 s, and kept the 20.
 connections was declared dead. We infer that the bypass kept the job going and the link full, so that this flow's
 ever rarer retries were all dropped. Retries now come every second at most (Linux 6.15), and while vectors arrive on other
 connections the limit is 300 s, or a backlog of 1 GiB. In namespaces, a cut of 26 s between two of five nodes
-ended in that error before, and in none after. A connection that is given up stays lost, also to later communicators.
+ended in that error before, and in none after. One try at the cap and the loss themselves (16 nodes,
+100 s, no added delay) had no error either way, so the inference is unconfirmed. A connection that is given up stays lost, also to later communicators.
 
 The rank is not cut off in this case: it hears the others, and gets the same verdict.
 
