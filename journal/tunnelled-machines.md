@@ -1,0 +1,52 @@
+# Modelling machines whose cores carry their packets
+
+On 32 two-core virtual machines the simulator had the fixed grid with a late rank 152% too slow, and so ranked it behind the library
+([validation](validation.md)). The next machines had one core each, a tunnel daemon on that core, and there were to be 1,000 of them.
+The results are in [docs/validation.md](../docs/validation.md). All real figures here are from those machines, whose speeds vary between runs.
+
+## What a survey showed
+
+Before touching the model I ran forty kinds of traffic on 32 machines, and took each machine's idle and stolen time from the kernel, so
+that the tunnel counted. No collective was among them. A *round* is frames to some peers and a receipt from each. Medians over the machines:
+
+| traffic | round, ms: mean | 10th percentile | core time, ms |
+|---|--:|--:|--:|
+| 4 MiB to one peer | 25.3 | 18.7 | 10.6 sending, 15 receiving |
+| 3.5 MiB to seven | 15.2 | 9.4 | 9.4 |
+| 4 MiB each way with eight | 36.9 | 20.2 | 24 |
+| the same, 30 ms apart | 20.7 | 15.9 | 24 |
+| 8 bytes each way with eight | 3.6 | 1.7 | 2.1 |
+
+- **The link is the core.** The library's thread took a tenth of that time, and the tunnel and the kernel the rest. The cost of a message
+  steps up at each 60,000 bytes: 65 us a packet and 1.5 ns a byte, at each end, gave seven sizes from 4 to 512 KiB within about 10%.
+- **A busy machine freezes for 25 to 40 ms, ten times a second.** I had expected heavy-tailed delays from other tenants, and meant to fit a
+  distribution. But a pause between rounds removed the stalls and the stolen time, and `calibrate` later timed their beat at 100.03, 99.89 and
+  100.02 ms. That is a quota of one core, to which the hypervisor's work on the packets is charged too: 0.8 s for each second of the tunnel's.
+  The cause is inferred from inside; we cannot see the hosts.
+- **A path has its own rate,** from 0.6 to 3 Gb/s, the same at each visit, and lower where the round trip is longer, as a window would make it.
+  It hardly matters to a grid, which talks to many, and slows halving.
+- **Machines differ,** from 0.7 to 1.5 times the median's core time for the same traffic. The same machine moved by up to 0.2 between two
+  calibrations, which the model does not follow.
+
+I also timed the summing kernels there: 12 to 20% slower against memcpy than the recorded costs, on 2 ms of a 100 ms step. No key was added.
+
+## How the threads share the core
+
+Runs of the step on 32 machines were at hand while I chose among these, so they are no test of the model; only the larger runs are. No figure
+was fitted to them. Exposed ms with one rank a machine and pieces of 128 KiB, at aa7f244:
+
+| model | calm: grid | library, unpaced | paced | late: grid | library, unpaced | paced |
+|---|--:|--:|--:|--:|--:|--:|
+| the stack takes turns, and the engine's messages cut in | 113 | 129 | 167 | 41 | 54 | 83 |
+| the stack outranks all, as the daemon's priority has it | 114 | 124 | 123 | 42 | 56 | 56 |
+| and the hypervisor's work is not slower on a slow machine | 101 | 114 | 114 | 41 | 50 | 50 |
+| the same, calibrated on the machines that ran, not on 32 others | 92 | 102 | 102 | 34 | 42 | 42 |
+| real | 88 to 92 | 102 to 107 | 110 | 33 to 35 | 48 to 50 | |
+
+In the first, an engine emptied its whole vector into the stack's queue, receivers took that wait for other people's traffic, and pacing
+doubled the messages. The second is also the simpler: the stack needs no queue, as each packet books the core when it appears. It errs the other
+way, since pacing now costs nothing where it really cost 5 to 15%. The third came from the survey: throttled machines that were slow had
+lost 0.5 to 0.6 of their tunnel's time to the hypervisor, and the others 0.85. (Only the last is committed; the first two were not kept.)
+
+The last row but one is a warning: two sets of 32 machines differ by 10 to 20%, because the slowest machine sets the pace. The predictions
+for more machines therefore draw on both sets.
