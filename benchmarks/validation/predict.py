@@ -5,11 +5,13 @@
     predict.py compare PREDICTED RUNS...
 
 The plans and the runs are those of benchmarks/machines.py. Only Latecomer and its fixed schedules
-can be simulated. A run belongs to a prediction if it has the same machines, workload and settings.
+can be simulated. A run belongs to a prediction if it has the same machines, workload and settings,
+whatever its length.
 """
 
 import argparse
 import json
+import re
 import statistics
 import subprocess
 import sys
@@ -28,7 +30,6 @@ OPTIONS = {"LATECOMER_PIECE_BYTES": "--piece-bytes", "LATECOMER_ROW_NODES": "--r
            "LATECOMER_PACING": "--pacing"}
 FIGURES = ("mean_step_us", "p50_step_us", "p99_step_us", "exposed_us", "wrong", "plan_piece_bytes",
            "plan_row_nodes", "node_messages")
-IDENTITY = ("machines", "workload_options", "command", "env")
 
 
 def simulate_run(run, options):
@@ -62,11 +63,16 @@ def read_records(*paths):
     return [json.loads(line) for path in paths for line in path.read_text().splitlines()]
 
 
+def identity(record):
+    return (record["machines"], re.sub(r" --steps \d+", "", record["workload_options"]),
+            record["command"], record["env"])
+
+
 def compare(options):
     real = [run for run in read_records(*options.runs) if run.get("wrong") == 0]
     cases, p99_errors = [], []
     for predicted in read_records(options.predicted):
-        runs = [run for run in real if all(run[key] == predicted[key] for key in IDENTITY)]
+        runs = [run for run in real if identity(run) == identity(predicted)]
         if runs:
             cases.append(Case(predicted["case"], predicted["contender"],
                               [run["exposed_us"] for run in runs], predicted))
