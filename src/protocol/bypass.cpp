@@ -26,6 +26,8 @@ uint64_t distance(JobRank a, JobRank b) { return a > b ? a - b : b - a; }
 
 }  // namespace
 
+bool Bypass::Peer::in_touch(Time now) const { return heard && now < *heard + kLongestQuiet; }
+
 void Bypass::keep(Time now, Parcel& parcel) {
   Peer& peer = peers_[parcel.to];
   parcel.trail = {.serial = ++peer.serial, .received = peer.received};
@@ -67,7 +69,11 @@ std::optional<JobRank> Bypass::handle_arrival(Time now, JobRank from, const Parc
   const bool own_affair = kind == Stamp::Kind::kQuestion || kind == Stamp::Kind::kReceipt;
   if (trail.serial == 0 && !trail.relayed() && !own_affair) return from;
   if (!is_valid(from, trail)) return std::nullopt;
+  peers_[from].heard = now;
   if (is_for_another(trail)) {
+    // An untried path is slow to open, and its failure would end a job that never needed it.
+    const auto target = peers_.find(trail.target);
+    if (target == peers_.end() || !target->second.in_touch(now)) return std::nullopt;
     outgoing_.push_back(parcel);
     outgoing_.back().to = trail.target;
     outgoing_.back().urgency = parcel.message.payload ? Urgency::kHandover : Urgency::kControl;
@@ -76,7 +82,6 @@ std::optional<JobRank> Bypass::handle_arrival(Time now, JobRank from, const Parc
 
   const JobRank origin = trail.relayed() ? trail.origin : from;
   Peer& peer = peers_[origin];
-  peer.heard = now;
   while (!peer.kept.empty() && peer.kept.front().parcel.trail.serial <= trail.received)
     peer.kept.pop_front();
   const bool first_copy = note_serial(peer, trail.serial);
@@ -117,8 +122,7 @@ void Bypass::handle_answer(Time now, JobRank origin, JobRank relay) {
 std::optional<JobRank> Bypass::next_relay(Time now, JobRank target) {
   std::vector<JobRank> fit;
   for (const auto& [rank, peer] : peers_) {
-    const bool heard = peer.received > 0 && now < peer.heard + kLongestQuiet;
-    if (rank != target && heard && now >= peer.silent_until) fit.push_back(rank);
+    if (rank != target && peer.in_touch(now) && now >= peer.silent_until) fit.push_back(rank);
   }
   if (fit.empty()) return std::nullopt;
   std::ranges::stable_sort(fit, {}, [&](JobRank rank) { return distance(rank, target); });

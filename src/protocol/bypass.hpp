@@ -61,7 +61,9 @@ class Bypass {
     uint64_t received = 0;      // Every serial up to here has come...
     std::set<uint64_t> beyond;  // ...and these.
     uint64_t untold_bytes = 0;  // What the peer keeps only because it has not been told so.
-    Time heard{0};
+    std::optional<Time> heard;  // Directly.
+
+    bool in_touch(Time now) const;
   };
 
   bool is_valid(JobRank from, const Trail& trail) const;

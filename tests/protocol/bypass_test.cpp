@@ -173,6 +173,16 @@ TEST(Bypass, LetsGoOfPayloadsWhenTheReceiverNeverSendsAnything) {
   EXPECT_EQ(first.use_count(), 1);
 }
 
+TEST(Bypass, ARelayOpensNoPathOfItsOwn) {
+  Bypass relay(0, kNodes);
+  const Parcel for_two{.stamp = {.kind = Stamp::Kind::kQuestion}, .trail = {0, 0, 1, 2}};
+  relay.handle_arrival({}, 1, for_two);
+  EXPECT_FALSE(relay.poll());
+  relay.handle_arrival({}, 2, {.trail = {.serial = 1}});
+  relay.handle_arrival({}, 1, for_two);
+  EXPECT_EQ(relay.poll().value().to, 2);
+}
+
 TEST(Bypass, DropsTrailsThatMakeNoSense) {
   Bypass bypass(0, kNodes);
   for (const auto& [origin, target] : {std::pair(0U, 2U), {1, kNodes}, {2, 1}, {1, 0}, {2, 3}}) {
