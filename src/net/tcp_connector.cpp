@@ -8,6 +8,7 @@
 #include <cerrno>
 #include <climits>
 #include <system_error>
+#include <utility>
 
 #include "base/error.hpp"
 #include "net/socket.hpp"
@@ -115,13 +116,18 @@ void TcpConnector::advance(Time now) {
   if (callers_.size() < kMaxCallers / 2) set_accepting(true);
 }
 
-void TcpConnector::tick(Time now, std::vector<JobRank>& stalled) {
+void TcpConnector::tick(Time now, Duration patience, std::vector<JobRank>& stalled) {
   set_accepting(true);
   for (auto next = dials_.begin(); next != dials_.end();) {
     auto& [packed, dial] = *next++;  // An attempt that fails erases its dial.
     const ChannelId channel = ChannelId::unpack(packed);
     if (dial.clock.take_report(now)) stalled.push_back(channel.peer);
-    if (!dial.socket) attempt(channel, dial);
+    if (dial.socket) continue;
+    if (std::exchange(dial.timed_out, false) && dial.clock.silence(now) >= patience) {
+      fail_dial(channel, std::generic_category().message(ETIMEDOUT));
+    } else {
+      attempt(channel, dial);
+    }
   }
 }
 
@@ -149,12 +155,15 @@ void TcpConnector::advance_dial(ChannelId channel) {
     case Progress::kWaiting:
       return;
     case Progress::kFailed:
-      return fail_dial(channel, std::generic_category().message(errno));
+      if (errno != ETIMEDOUT) return fail_dial(channel, std::generic_category().message(errno));
+      dial.timed_out = true;
+      [[fallthrough]];
     case Progress::kHungUp:
       dial.socket.reset();
       dial.received.clear();
       dial.hello.reset();
-      if (dial.attempts >= kMaxDialAttempts) fail_dial(channel, "it keeps turning this rank away");
+      if (!dial.timed_out && dial.attempts >= kMaxDialAttempts)
+        fail_dial(channel, "it keeps turning this rank away");
       return;
     case Progress::kComplete:
       break;

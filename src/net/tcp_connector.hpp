@@ -50,7 +50,8 @@ class TcpConnector {
 
   // While this holds, `tick` must be called every kStallCheckPeriod.
   bool has_timers() const { return !dials_.empty() || !accepting_; }
-  void tick(Time now, std::vector<JobRank>& stalled);
+  // A dial that times out is made again until it has had `patience`.
+  void tick(Time now, Duration patience, std::vector<JobRank>& stalled);
 
  private:
   // A connection that we are making.
@@ -59,6 +60,7 @@ class TcpConnector {
     Bytes received;
     std::optional<Hello> hello;  // Once sent.
     int attempts = 0;
+    bool timed_out = false;
     StallClock clock;
   };
   // A connection that we have accepted, from a rank or a stranger.

@@ -208,7 +208,7 @@ bool TcpTransport::handle(const epoll_event& event, Receiver& receiver) {
 void TcpTransport::tick(Receiver& receiver, Time now) {
   next_tick_ = now + kStallCheckPeriod;
   std::vector<JobRank> stalled;
-  connector_.tick(now, stalled);
+  connector_.tick(now, patience(now), stalled);
   std::set silent(stalled.begin(), stalled.end());
   for (TcpChannel* out : checked_) {
     const TcpChannel::Health health = out->check(now, patience(now));

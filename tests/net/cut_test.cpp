@@ -137,6 +137,24 @@ TEST_P(Cut, IsALossOnlyOnceTheLinkIsIdle) {
   expect_loss();
 }
 
+TEST_P(Cut, BeforeConnectingIsOutlastedWhileTheLinkIsBusy) {
+  if (GetParam() != "tcp") GTEST_SKIP() << "a provider has its own flows";
+  settings.timeout = 100ms;
+  start();
+  Process& busy = add(2, kLoopback);
+  drop("input ip daddr 127.0.0.2");
+  a->transport->send(1, Lane::kBulk, pattern(8, 1), {});
+  for (const Time end = monotonic_now() + 2500ms; monotonic_now() < end; run_for(20ms)) {
+    busy.transport->send(0, Lane::kBulk, pattern(8, 1), {});
+  }
+  heal();
+  EXPECT_TRUE(run_until([&] {
+    busy.transport->send(0, Lane::kBulk, pattern(8, 1), {});
+    return b->frames.size() == 1;
+  }));
+  EXPECT_THAT(a->losses, IsEmpty());
+}
+
 TEST_P(Cut, ForGoodBehindAClosedWindowIsALoss) {
   settings.timeout = 100ms;
   start();
