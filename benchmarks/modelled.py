@@ -1,81 +1,163 @@
 #!/usr/bin/python3
 """Makes the modelled figures of docs/performance.md.
 
-    benchmarks/modelled.py run       simulates every case into docs/results/modelled.csv (hours of CPU)
-    benchmarks/modelled.py table     prints the tables from that file
-    benchmarks/modelled.py chart     draws docs/modelled.svg from it (needs Matplotlib)
+    benchmarks/modelled.py run [SUITE...]     simulates into docs/results/modelled-SUITE.csv (hours of CPU)
+    benchmarks/modelled.py table [SUITE...]   prints the tables from those files
+    benchmarks/modelled.py chart              draws docs/modelled.svg (needs Matplotlib)
 """
 
 import argparse
 import csv
-import io
+import itertools
+import json
 import os
 import subprocess
+import tempfile
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from statistics import mean
 
 ROOT = Path(__file__).resolve().parent.parent
-RESULTS = ROOT / "docs/results/modelled.csv"
 WORKLOADS = ("karsvik", "one-late", "few-late", "node-late", "calm", "bursts", "diffuse")
-SEEDS = (21, 22)
-COLUMNS = ("case", "side", "seed", "options", "mean_step_us", "p50_step_us", "p99_step_us",
-           "exposed_us", "floor_step_us", "wrong")
-
-# What the fixed schedules are tuned over. They choose nothing online, so few steps suffice.
-GRID = "--algorithm grid --piece-bytes 16K --row-nodes"
-FIXED = (f"{GRID} 16", f"{GRID} 32", "--algorithm halving --piece-bytes 16K")
-SMALL = "one-late --halo-bytes 0 --vector-bytes 0"
-VARIANTS = {
-    "karsvik, blocking calls and private buffers": "karsvik --order blocking --buffers private",
-    **{f"one-late, {kind} data": f"one-late --data {kind}" for kind in ("wide", "cancelling", "sparse")},
-}
+SEEDS = (31, 32, 33)
+TUNING_SEED = 30
+COLUMNS = ("case", "side", "seed", "workload", "options", "mean_step_us", "p50_step_us", "p99_step_us",
+           "exposed_us", "floor_step_us", "p99_victim_us", "plan_piece_bytes", "plan_row_nodes", "wrong")
+KIB = 1024
 
 
-def runs():
-    """Each is a case, a side, a seed, and the options of `latecomer sweep`. The longest come first."""
+def plan(piece_kib, row):
+    return f"--piece-bytes {piece_kib * KIB} --row-nodes {row}"
+
+
+def grid(piece_kib, row):
+    return f"--baseline grid {plan(piece_kib, row)}"
+
+
+# A suite yields runs: a case, a side, a seed, and the options of `latecomer workload` and `latecomer sim`.
+
+def steps():
+    """The headline. The library's steps include its search; the fixed schedule is the best of `plans`."""
+    for name, seed in itertools.product(WORKLOADS, SEEDS):
+        yield name, "library", seed, f"{name} --steps {200 if name == 'karsvik' else 100}", ""
+    tuned = best_by_case(read("plans"))
+    for name, seed in itertools.product(WORKLOADS, SEEDS):
+        yield name, "fixed", seed, f"{name} --steps 30", tuned[name, "fixed"][0]["options"]
+
+
+def plans():
+    """What the library has settled on after 50 steps, against forced plans and fixed schedules."""
+    shapes = [*itertools.product((16,), (4, 8, 16, 32)), *itertools.product((8, 32), (8, 16))]
     for name in WORKLOADS:
-        for seed in SEEDS:
-            yield name, "library", seed, f"{name} --steps {200 if name == 'karsvik' else 100}"
-    large = "one-late --ranks 65536 --piece-bytes 16K --row-nodes 16 --steps 3 -w 2"
-    yield "one-late, 65,536 ranks", "library", SEEDS[0], large
-    yield "one-late, 65,536 ranks", "fixed", SEEDS[0], f"{large} --algorithm grid"
-    for case, options in VARIANTS.items():
-        yield case, "library", SEEDS[0], f"{options} --steps 20 -w 40"
-        yield case, "fixed", SEEDS[0], f"{options} --steps 12 -w 1 {FIXED[0]}"
+        yield name, "library", TUNING_SEED, f"{name} --steps 8", "-w 50"
     for name in WORKLOADS:
-        for seed in SEEDS:
-            for fixed in FIXED[:3 if seed == SEEDS[0] else 2]:
-                yield name, "fixed", seed, f"{name} --steps 15 -w 1 {fixed}"
-    for seed in SEEDS:
-        yield "8 bytes alone, one late", "library", seed, f"{SMALL} --steps 200"
-        yield "8 bytes alone, one late", "fixed", seed, f"{SMALL} --steps 200 --algorithm doubling"
-        yield "8 bytes alone, one late", "binomial", seed, f"{SMALL} --steps 200 --algorithm binomial"
+        sides = [*(("forced", plan(*shape)) for shape in shapes),
+                 *(("fixed", grid(*shape)) for shape in shapes if shape[1] > 4),
+                 ("fixed", f"{grid(16, 16)} --pacing off"), ("fixed", f"{grid(16, 16)} --pacing 512K"),
+                 ("fixed", f"--baseline halving --piece-bytes {16 * KIB}")]
+        for side, options in sides:
+            yield name, side, TUNING_SEED, f"{name} --steps 8", f"-w 2 {options}"
 
 
-def simulate(program, case, side, seed, options):
-    command = [program, "sweep", *options.split(), "--seed", str(seed),
-               "--machine", ROOT / "machines/karsvik.toml"]
-    output = subprocess.run(command, capture_output=True, text=True, check=True).stdout
-    row = next(csv.DictReader(io.StringIO(output)))
-    return {**row, "case": case, "side": side, "seed": seed, "options": options}
+def variants():
+    large = "one-late --ranks 65536 --steps 3"
+    yield "one-late, 65,536 ranks", "library", SEEDS[0], large, f"-w 2 {plan(16, 16)}"
+    yield "one-late, 65,536 ranks", "fixed", SEEDS[0], large, f"-w 2 {grid(16, 16)}"
+    cases = [("karsvik, blocking calls and private buffers", "karsvik", "--order blocking --buffers private"),
+             *((f"one-late, {kind} data", f"one-late --data {kind}", "")
+               for kind in ("wide", "cancelling", "sparse"))]
+    for case, workload, options in cases:
+        yield case, "library", SEEDS[0], f"{workload} --steps 15", f"-w 35 {options}"
+        yield case, "fixed", SEEDS[0], f"{workload} --steps 15", f"-w 2 {options} {grid(16, 16)}"
+    for seed, (side, options) in itertools.product(SEEDS, (
+            ("library", ""), ("fixed", "--baseline doubling"), ("binomial", "--baseline binomial"))):
+        yield "8 bytes alone, one late", side, seed, "one-late --halo-bytes 0 --vector-bytes 0", options
+
+
+def sizes():
+    """One vector, with a rank late and no halo."""
+    for size in (8, 256, 264, *(KIB << shift for shift in (0, 2, 4, 6, 8, 10, 12)), 4160 * KIB,
+                 16384 * KIB, 65536 * KIB):
+        operations = -(-size // (4096 * KIB))
+        workload = f"one-late --halo-bytes 0 --vector-bytes {size} --steps {max(2, 8 // operations)}"
+        case = f"{size:,} bytes"
+        yield case, "library", SEEDS[0], workload, f"-w {max(4, 60 // operations)}"
+        rivals = [grid(16, 16)]
+        if size <= 1024 * KIB:
+            rivals += [grid(4, 16), *(f"--baseline {name} --piece-bytes {piece * KIB}"
+                                      for name in ("doubling", "halving") for piece in (4, 16))]
+        for options in rivals:
+            yield case, "fixed", SEEDS[0], workload, f"-w 1 {options}"
+
+
+def traces():
+    """The recordings from LAMMPS, copied to 8,192 ranks."""
+    for name, phase in itertools.product(("droplet", "ewald", "rigid"), ("", " --aligned")):
+        case = name + phase.replace(" --", ", ")
+        workload = f"workloads/lammps-{name} --ranks 8192 --ranks-per-node 8 --steps 30{phase}"
+        yield case, "library", SEEDS[0], workload, "-w 50"
+        for options in (grid(16, 16), grid(8, 16), *(f"--baseline {name} --piece-bytes {8 * KIB}"
+                                                     for name in ("halving", "doubling"))):
+            if name == "ewald" or "doubling" not in options:
+                yield case, "fixed", SEEDS[0], workload, f"-w 2 {options}"
+
+
+def pacing():
+    """A second communicator's 8-byte allreduces as the victim. No setting but the window changes."""
+    cases = {"200 Gb/s, bursts of 200 us": ("", ""),
+             **{f"bursts of {us:,} us": (f"--burst-us {us}", "") for us in (50, 1000)},
+             **{f"{gbit} Gb/s": ("", f"link_gbit={gbit}") for gbit in (100, 400)}}
+    for (case, (bursts, link)), window in itertools.product(cases.items(), ("auto", "off", "512K", "128K")):
+        yield (case, window, SEEDS[0], f"karsvik --steps 20 {bursts}",
+               f"-w 3 {plan(16, 16)} --victim-us 100 --pacing {window} {link}")
+
+
+SUITES = {suite.__name__: suite for suite in (plans, steps, variants, sizes, traces, pacing)}
+
+
+def results_of(suite):
+    return ROOT / f"docs/results/modelled-{suite}.csv"
+
+
+def read(suite):
+    with open(results_of(suite)) as file:
+        return list(csv.DictReader(file))
+
+
+def simulate(program, case, side, seed, workload, options):
+    """A word KEY=VALUE among the options changes that figure of the machine."""
+    machine = (ROOT / "machines/karsvik.toml").read_text().splitlines()
+    for key, value in (word.split("=") for word in options.split() if "=" in word):
+        machine = [f"{key} = {value}" if line.startswith(key) else line for line in machine]
+    call = lambda *words: subprocess.run([program, *words], cwd=ROOT, capture_output=True, text=True,
+                                         check=True).stdout
+    with tempfile.TemporaryDirectory() as folder:
+        Path(folder, "machine.toml").write_text("\n".join(machine))
+        call("workload", *workload.split(), folder, "--seed", str(seed))
+        output = call("sim", folder, "--machine", f"{folder}/machine.toml", "--json",
+                      *(word for word in options.split() if "=" not in word))
+    figures = {key: round(value, 1) if isinstance(value, float) else value
+               for key, value in json.loads(output.splitlines()[-1]).items()}
+    return {**figures, "case": case, "side": side, "seed": seed, "workload": workload.strip(),
+            "options": options.strip()}
 
 
 def run(arguments):
-    RESULTS.parent.mkdir(exist_ok=True)
-    with ThreadPoolExecutor(arguments.jobs) as pool, open(RESULTS, "w", newline="") as file:
-        writer = csv.DictWriter(file, COLUMNS, extrasaction="ignore", lineterminator="\n")
-        writer.writeheader()
-        writer.writerows(pool.map(lambda one: simulate(arguments.program, *one), runs()))
+    with ThreadPoolExecutor(arguments.jobs) as pool:
+        for suite in arguments.suites:
+            rows = list(pool.map(lambda one: simulate(arguments.program, *one), SUITES[suite]()))
+            with open(results_of(suite), "w", newline="") as file:
+                writer = csv.DictWriter(file, COLUMNS, extrasaction="ignore", lineterminator="\n")
+                writer.writeheader()
+                writer.writerows(rows)
 
 
-def best_by_case():
+def best_by_case(rows):
     """For each case and side, the rows (one a seed) of the options with the lowest mean."""
     groups = defaultdict(lambda: defaultdict(list))
-    with open(RESULTS) as file:
-        for row in csv.DictReader(file):
-            groups[row["case"], row["side"]][row["options"]].append(row)
+    for row in rows:
+        groups[row["case"], row["side"]][row["options"]].append(row)
     return {key: min(options.values(), key=lambda rows: average(rows, "mean_step_us"))
             for key, options in groups.items()}
 
@@ -84,24 +166,24 @@ def average(rows, column):
     return mean(float(row[column]) for row in rows)
 
 
-def table(_):
-    best = best_by_case()
-    listed = lambda rows, column: ", ".join(f"{float(row[column]):,.0f}" for row in rows)
-    print("| workload | mean step | median | p99 | best fixed | lead | floor |\n|---|" + "--:|" * 6)
-    for (case, side), ours in best.items():
-        if side != "library":
-            continue
-        fixed = best[case, "fixed"]
-        lead = average(fixed, "mean_step_us") - average(ours, "mean_step_us")
-        print(f"| {case} | {listed(ours, 'mean_step_us')} | {listed(ours, 'p50_step_us')} "
-              f"| {listed(ours, 'p99_step_us')} | {listed(fixed, 'mean_step_us')} | {lead:+.0f} "
-              f"| {average(ours, 'floor_step_us'):,.0f} |")
+def table(arguments):
+    for suite in arguments.suites:
+        best = best_by_case(read(suite))
+        cases, sides = (dict.fromkeys(names) for names in zip(*best))
+        columns = {"steps": ("mean_step_us", "p99_step_us"), "variants": ("mean_step_us",),
+                   "pacing": ("mean_step_us", "p99_victim_us")}.get(suite, ("exposed_us",))
+        listed = lambda rows, column: ", ".join(f"{float(row[column]):,.0f}" for row in rows)
+        print(f"\n| {' / '.join(columns)} | {' | '.join(sides)} |\n|---|" + "--:|" * len(sides))
+        for case in cases:
+            cells = (" / ".join(listed(best.get((case, side), ()), column) for column in columns)
+                     for side in sides)
+            print(f"| {case} | {' | '.join(cells)} |")
 
 
 def chart(_):
     from matplotlib import pyplot, rcParams
     rcParams.update({"svg.fonttype": "none", "svg.hashsalt": ""})
-    best = best_by_case()
+    best = best_by_case(read("steps"))
     figure, axes = pyplot.subplots(figsize=(7.5, 2.8), layout="constrained")
     sides = (("library", "Latecomer: exact, agreed", "#1f6fb2"),
              ("fixed", "best fixed schedule: rounded, no agreement", "#b5b5b5"))
@@ -121,6 +203,7 @@ def chart(_):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("action", choices=("run", "table", "chart"))
+    parser.add_argument("suites", nargs="*", default=list(SUITES), metavar="SUITE", help=", ".join(SUITES))
     parser.add_argument("--program", default=ROOT / "build/bin/latecomer")
     parser.add_argument("-j", "--jobs", type=int, default=os.cpu_count())
     parsed = parser.parse_args()
