@@ -84,6 +84,22 @@ restoring the floating-point modes is 9. `wide` values overflow two terms and ta
 elements take 200 to 450 ns. GCC kept a `std::array<double, 1>` in an integer register, on the
 dependency chain; it is now a plain array.
 
+## Prefetching less
+A bare loop over eight cold streams, with no prefetch at all, beat our plain sum by a quarter. Ten
+distances were then alternated within one process (pieces of 64 KiB / 16 KiB):
+
+| bytes ahead in each stream | 2,048 | 1,024 | **512** | 256 | none |
+|---|--:|--:|--:|--:|--:|
+| 8 raw to partial | 2,304 / 3,173 | 2,094 / 2,766 | 2,034 / 2,772 | 2,128 / 3,463 | 2,740 / 4,597 |
+| plain, 8 raw | 2,015 / 2,290 | 1,936 / 2,253 | 1,866 / 2,143 | 1,720 / 2,090 | 1,469 / 2,376 |
+| partial + raw to partial | **814 / 1,315** | 860 / 1,474 | 1,029 / 1,589 | 1,042 / 1,707 | 998 / 1,757 |
+
+So what matters seems to be the lines in flight, and the distance is now 4 KiB over the number of
+streams, for exact and plain sums alike (aa82a28). On a quiet machine with another EPYC (AVX2), three
+alternated runs: 8 raw to partial from 2,194, 2,296, 2,244 to 2,120, 2,126, 2,121, and the plain sum
+from 2,063, 2,023, 2,061 to 1,812, 1,912, 1,754. The baselines gained more than we did. Reading one
+operand after another, or touching every page first, was no better.
+
 ## Hostile data
 Cost grows with the range of magnitudes within a block. Eight operands in cache, best of three.
 
@@ -111,6 +127,16 @@ raw `forces` operand came to 0.73 to 0.80 copies and an 8.5-byte partial to 0.86
 shape is usually off by 10 to 20%, and was off by 47% and 61% when the load changed during a fit. Widths
 vary little within one kind of data, so the split between a partial's fixed cost and its cost a byte
 is poorly determined: use each kind's model only at that kind's widths.
+
+Each shape is now the median of five passes. The fit still follows the machine's load: in six runs,
+eight raw operands to a partial came to 5.1 to 6.7 copies (a single pass gave 7.1), and we record the
+median run, at 6.1 (it was 7.0; plain, 5.6 from 6.4). The quiet AVX2 machine repeats within 2% and gives
+4.8 and 4.1, but mostly because its memcpy runs at 9 GB/s, where the modelled core's and this machine's
+run at about 14. We kept the dearer figures, and [large-vectors.md](large-vectors.md) shows all three.
+
+**Where the model is kind.** Costs are timed on pieces of 64 KiB. On cold pieces of 16 KiB, which is what
+the library chooses on the modelled fabric, these kernels take a third longer for each byte, and memcpy
+takes half as long again. The machine file has one rate for memcpy, so neither shows.
 
 ## How we know it is right
 Results are compared with MPFR bit for bit along random trees, on every kernel set. Seven faults were

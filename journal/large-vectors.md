@@ -41,6 +41,31 @@ Sums sent ahead brought two more, found the same way: a stand-in could mix them 
 finished row looked unfinished; and a slightly slow node could credit the really late one with a lead, and
 make it a delegate.
 
+### Not when everybody is late
+
+`diffuse` took 1,631 us against the fixed grid's 1,516, more than a calm step would after the same last
+arrival. Switching things off found the cause: without delegates it was 46 us faster (2,048 ranks). A
+record showed one node, 190 us ahead of its row, doing the fan-out of 15 other nodes' pieces. The formula
+balances links that are busy from the start, but results come no sooner than the last node sends, so
+most of a lead is spent idle before there is anything to take over.
+
+| 2,048 ranks | `diffuse` | one rank late by 150 us | by 250 us |
+|---|--:|--:|--:|
+| no delegates | 1,534 | 1,230 | 1,326 |
+| any share, spread over the results | 1,580 | 1,204 | 1,245 |
+| any share, the first results | 1,611 | | |
+| **a share of a quarter or more, the first results** (bfd08e0) | 1,534 | 1,202 | 1,247 |
+
+Delegating the first results was meant as the cure, and alone it made things worse. It stays because
+it needs no state, so that a node can say in advance who its delegate will be:
+
+### Naming the delegate after all
+
+The late node's link carried 16 results to its delegates besides its 256 pieces. It now names the
+delegate in the sum that it sends up, and the result goes there directly. That is only a hint: a parent
+that has itself delegated sends to the owner, who forwards as before. It may need a new connection, so it
+is used only with eight rounds or more. We expected 14 us on one-late and got 7 (1,390 to 1,383).
+
 ## Stand-ins, and when to use them
 
 | rule | what happened |
@@ -76,13 +101,60 @@ calm step's critical path. Jobs of eight addends side by side, with the engine k
 ([who-drives-the-network](who-drives-the-network.md)), leave 33. Jobs of four were no faster
 (1,201 against 1,204) and took a quarter more core time.
 
+## What exactness costs
+
+9fd2b48 ("experiment: round each node's sum to eight bytes...") sends every node's sum as plain doubles, and
+is removed by the next commit. `--plain-sums` rounds everywhere. Eight steps, pieces of 16 KiB, rows of 16:
+
+| | karsvik | one-late | node-late | calm | bursts | diffuse | calm, `wide` |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| exact | 1,489 | 1,384 | 1,477 | 1,171 | 1,331 | 1,530 | 1,341 |
+| node sums rounded | 1,490 | 1,383 | 1,474 | 1,160 | 1,319 | 1,519 | 1,231 |
+| plain sums throughout | 1,486 | 1,380 | 1,456 | 1,143 | 1,313 | 1,510 | |
+
+With a late rank it would gain nothing, as the late path is raw already. Otherwise it is 1% of the step, and
+8% on `wide` data, for results that depend on placement.
+
 ## The bottleneck that remains
 
-The design assumed that the cores hide behind the link. They do not. Reading a cold input costs 0.75
-copies, not 0.53 ([exact-sums](exact-sums.md)), so folding eight takes each of a node's cores 263 us, while
-the link needs 178. A node that is late as a whole cannot do that early, and with the engine, the
-halo and the tail it cannot finish within about 360 us of its arrival. The fixed grid takes 437, so the
-hoped-for 80 us lead on node-late is out of reach by any schedule on these cores.
+**With one late rank it is latency, and not the cores.** Of 283 us after the arrival, 9 go on the halo's
+copy and the first fold, 173 on the late node's link, 24 on the commit, and 77 on the last piece's way
+through three sums and six hops, and through fan-outs on links that are all fully loaded. Free sums would
+save 4. These ten-line trials were not committed:
+
+| one-late, from 1,383 | |
+|---|---|
+| fan-out in the opposite order, against receivers being hit by all owners at once | 1,384 |
+| summing the early addends at the upper levels while results flow | no change |
+| the late node keeps a sixteenth, or a quarter, of its fan-out | 1,385, 1,384 |
+| rows of 8; of 32; upper levels of 4 | 1,398; 1,385; 1,391 |
+| a commit tree of radix 32; of 6 | 1,382; 1,390 |
+| a backlog of 64 KiB instead of a round trip's worth | 1,378, and the fixed grid gains 9 |
+
+The last works only because the modelled card reports a payload gone after one latency, where a real one
+needs a round trip, so we left it.
+
+**The goal of 80 us ahead rested on a wrong picture of the rival.** The links-only model timed one operation
+until its *last* node had the result. But in a fixed grid only the late node's own row waits for its
+fan-out. The other 63 rows go on about 100 us sooner, and the next step's late rank is nearly always one
+of theirs, so the delayed row catches up unseen if its cores are quick enough. An agreed result makes
+everyone wait for the last. So faster kernels help the rival and not us. Library / fixed grid:
+
+| copies to fold eight inputs | karsvik | one-late | node-late | calm |
+|---|--:|--:|--:|--:|
+| 7.0, the first fit | 1,493 / 1,465 | 1,386 / 1,451 | 1,514 / 1,525 | 1,200 / 1,136 |
+| **6.1, recorded** | 1,489 / 1,450 | 1,384 / 1,426 | 1,477 / 1,501 | 1,171 / 1,115 |
+| 4.8, another processor | 1,493 / 1,413 | 1,385 / 1,378 | 1,439 / 1,451 | 1,150 / 1,090 |
+
+Our lead on one-late fell from 65 to 42 when we made the kernels faster, and with faster ones still it is gone.
+
+**A node that is late as a whole** is bound by its cores: folding eight cold inputs takes each 230 us, while the
+link needs 178, and the engine, the halo and the same tail come on top.
+
+**In bursts,** some receiver always has the burst that ends just as it finishes. It gets 80 us of data in those
+200, so `karsvik` ends 200 us after half of the results have arrived, plus the commit: 165 + 200 + 24. That
+node's incoming link is the limit, so moving its fan-out to a delegate could gain nothing, and was not built. In
+`bursts` a slowed sender and a slowed receiver add up in one step; the fixed grid hides the second in the next step.
 
 On real tunnelled links (32 machines, 128 KiB pieces, medians from the recorded paths) the late node's
 pieces had arrived after 8.6 ms, but the last result only after 18.7, and the commit after 21.0. With one

@@ -8,7 +8,7 @@ rank's value should not have to climb a tree.
 ## The design
 
 Reports climb a tree of radix 16 at most (11, 11 and 9 for 1,024 nodes) to the three witnesses, and
-the commit brings the result down. A leader that has heard nothing for a round trip, and lacks only
+the commit brings the result down. A leader that has heard nothing for a while, and lacks only
 one or two, sends up what it has and tells those to go straight to the witnesses.
 
 **The straight hop is a datagram, and a copy climbs the tree.** Any node may be the late one, so a
@@ -44,3 +44,17 @@ sends at 0.25 us cost more than the hop that they save.
 
 After a vector the commit adds 23 to 42 us (modelled), because all 1,024 reports then come at once.
 On 32 two-core virtual machines it took about 2.3 ms of 21, and radix 32 could not be told from 16.
+
+## Somebody is last in every group
+
+"A while" was one round trip. Beside a vector, an 8-byte allreduce on a second communicator then took over
+100 us once in every step, with no bursts and no queue above 7 us. We had blamed the queues. Printing the slow
+calls showed that they hit all nodes at once, when the links had just become busy. Reports then jitter by more
+than a round trip, so each of 93 leaders may send two followers straight, twice each: up to 400 messages for every witness.
+
+| a leader waits for | victim's p99, one-late | karsvik | 8 bytes alone: one-late | diffuse |
+|---|--:|--:|--:|--:|
+| a round trip | 117 | 125 | 1,115 | 1,132 |
+| and as long as its group's reports have been coming | 74 | 82 | 1,115 | 1,124 |
+| twice each | 45 | 82 | 1,115 | 1,124 |
+| **four round trips, and that long** (fafcac3) | 45 | 76 | 1,115 | 1,124 |
