@@ -21,6 +21,7 @@ from statistics import mean
 ROOT = Path(__file__).resolve().parent.parent
 WORKLOADS = ("karsvik", "one-late", "few-late", "node-late", "calm", "bursts", "diffuse")
 SEEDS = (31, 32, 33)
+MORE_SEEDS = (34, 35, 36)  # For karsvik, which is close to its goal.
 TUNING_SEED = 30
 COLUMNS = ("case", "side", "seed", "workload", "options", "mean_step_us", "p50_step_us", "p99_step_us",
            "exposed_us", "floor_step_us", "p99_victim_us", "plan_piece_bytes", "plan_row_nodes", "wrong")
@@ -39,10 +40,11 @@ def grid(piece_kib, row):
 
 def steps():
     """The headline. The library's steps include its search; the fixed schedule is the best of `plans`."""
-    for name, seed in itertools.product(WORKLOADS, SEEDS):
+    cases = [*itertools.product(WORKLOADS, SEEDS), *(("karsvik", seed) for seed in MORE_SEEDS)]
+    for name, seed in cases:
         yield name, "library", seed, f"{name} --steps {200 if name == 'karsvik' else 100}", ""
     tuned = best_by_case(read("plans"))
-    for name, seed in itertools.product(WORKLOADS, SEEDS):
+    for name, seed in cases:
         yield name, "fixed", seed, f"{name} --steps 30", tuned[name, "fixed"][0]["options"]
 
 

@@ -53,6 +53,9 @@ Once no rival is left the search rests, until the favourite's time changes by 40
 calm under noise. In the noisiest column the search is usually still going at step 50. Steps of two doublings
 were not built: on the fabric one try at 128 KiB costs 750 us.
 
+Bursts make samples vary by more than neighbouring plans differ. One `karsvik` seed of six ended on rows of 8, which cost 10 us, and one `bursts`
+seed of three on the plan that it started with, which cost about 30. The search does not come back for 4,096 operations.
+
 **Known weakness.** A vector of several operations gives samples that are mostly the wait for its earlier
 operations, so they look like noise. Judging it by its first operation alone, or by its last, was better for
 some lengths and worse for others, by up to 2.5% of the step, and neither was kept.
