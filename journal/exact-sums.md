@@ -86,7 +86,7 @@ dependency chain; it is now a plain array.
 
 ## Prefetching less
 A bare loop over eight cold streams, with no prefetch at all, beat our plain sum by a quarter. Ten
-distances were then alternated within one process (pieces of 64 KiB / 16 KiB):
+settings were then alternated within one process (pieces of 64 KiB / 16 KiB):
 
 | bytes ahead in each stream | 2,048 | 1,024 | **512** | 256 | none |
 |---|--:|--:|--:|--:|--:|

@@ -119,7 +119,7 @@ With a late rank it would gain nothing, as the late path is raw already. Otherwi
 
 **With one late rank it is latency, and not the cores.** Of 283 us after the arrival, 9 go on the halo's
 copy and the first fold, 173 on the late node's link, 24 on the commit, and 77 on the last piece's way
-through three sums and six hops, and through fan-outs on links that are all fully loaded. Free sums would
+through three sums and six hops, and through fan-outs on links that are all fully loaded. Plain sums would
 save 4. These ten-line trials were not committed:
 
 | one-late, from 1,383 | |
