@@ -121,6 +121,7 @@ class CommMemory {
   uint64_t small_partial_bytes() const { return small_partial_bytes_; }
 
   std::span<std::byte> at(Address address, uint64_t bytes);
+  const Region& arena() const { return *regions_[Address::kArena]; }
   ByteView read_only_result(Address address, uint64_t bytes) {
     return read_only_results_.at(address.offset, bytes);
   }

@@ -38,7 +38,7 @@ class Region {
     if (!mapping || offset + bytes > mapping->size()) mapping = grow(offset + bytes);
     return mapping->subspan(offset, bytes);
   }
-  // Gives these whole pages back to the system. They read as zeros afterwards.
+  // Gives the whole pages among these bytes back to the system. All read as zeros afterwards.
   void discard(uint64_t offset, uint64_t bytes) const;
 
  private:

@@ -1,5 +1,6 @@
 #include "runtime/arena.hpp"
 
+#include <algorithm>
 #include <bit>
 
 #include "base/error.hpp"
@@ -40,7 +41,8 @@ std::shared_ptr<SharedBlock> Arena::view(node::Address address, uint64_t bytes) 
 std::shared_ptr<SharedBlock> Arena::allocate(uint64_t bytes) {
   if (bytes > node::kRegionBytes) throw Error(LC_ERR_RESOURCE, "out of shared memory");
   const uint64_t size = std::bit_ceil(std::max<uint64_t>(bytes, kCacheLineBytes));
-  std::vector<uint64_t>& free_list = free_[std::countr_zero(size)];
+  FreeList& blocks = free_[std::countr_zero(size)];
+  std::vector<uint64_t>& free_list = blocks.offsets;
   if (free_list.empty()) {
     free_list.push_back(end_offset_);
     end_offset_ += size;
@@ -48,8 +50,21 @@ std::shared_ptr<SharedBlock> Arena::allocate(uint64_t bytes) {
   const node::Address address{node::Address::kArena, 0, free_list.back()};
   auto lease = std::make_shared<Lease>(shared_from_this(), address, bytes);
   free_list.pop_back();
+  blocks.idle = std::min(blocks.idle, free_list.size());
+  blocks.trimmed = std::min(blocks.trimmed, blocks.idle);
   lease->free_list = &free_list;
   return lease;
+}
+
+void Arena::trim() {
+  // Blocks are not aligned, so smaller ones need not hold a whole page.
+  for (size_t power = std::countr_zero(2 * node::kPageBytes); power < free_.size(); ++power) {
+    FreeList& blocks = free_[power];
+    for (; blocks.trimmed < blocks.idle; ++blocks.trimmed) {
+      memory_->arena().discard(blocks.offsets[blocks.trimmed], uint64_t{1} << power);
+    }
+    blocks.idle = blocks.offsets.size();
+  }
 }
 
 }  // namespace lc::runtime

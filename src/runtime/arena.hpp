@@ -29,13 +29,21 @@ class Arena : public std::enable_shared_from_this<Arena> {
   std::shared_ptr<SharedBlock> view(node::Address address, uint64_t bytes);
   // Memory that is reused once the payload is dropped. Its `bytes` may be lowered.
   std::shared_ptr<SharedBlock> allocate(uint64_t bytes);
+  // Gives the system the pages of all blocks that have been free since the last call. Each size has
+  // blocks of its own, so otherwise every plan that was ever tried would keep its memory for good.
+  void trim();
 
  private:
   struct Lease;
+  // The free blocks of one size. The last one freed is the warmest, and the first to be used again.
+  struct FreeList {
+    std::vector<uint64_t> offsets;
+    size_t idle = 0;     // The first so many have not been used since the last trim,
+    size_t trimmed = 0;  // and the first so many of those have no pages.
+  };
 
   std::shared_ptr<node::CommMemory> memory_;
-  // Offsets, by the logarithm of their size. The last one freed is the warmest.
-  std::array<std::vector<uint64_t>, 64> free_;
+  std::array<FreeList, 64> free_;  // By the logarithm of their size.
   uint64_t end_offset_ = 0;
 };
 

@@ -205,7 +205,8 @@ void Engine::obey_commands() {
                                                  .deadline = around_.settings.deadline,
                                                  .tuning = around_.tuning,
                                                  .tally = &group->memory->commons().tally};
-    const Liaison::Services services{pacer_, around_.watchdog, around_.paths, around_.crowding};
+    const Liaison::Services services{pacer_, around_.watchdog, around_.paths, around_.crowding,
+                                     around_.settings.transport == "tcp"};
     Liaison& liaison = *(liaisons_[id] = std::make_unique<Liaison>(group, services, options));
     std::erase_if(strays_, [&, id = id](Stray& stray) {
       if (stray.id == id) liaison.handle_message(monotonic_now(), stray.from, stray.message);

@@ -12,6 +12,9 @@ using protocol::Message;
 using protocol::Payload;
 using protocol::Priority;
 
+// Long enough that faulting the pages in again is never a noticeable share of the time.
+constexpr Duration kTrimEvery = std::chrono::seconds(10);
+
 Liaison::Liaison(std::shared_ptr<const Group> group, Services services,
                  protocol::Participant::Options options)
     : group_(std::move(group)),
@@ -87,6 +90,10 @@ bool Liaison::poll(Time now) {
     if (const auto* complaint = workbench_.complaint(lookout_.entered())) complain(*complaint);
   }
   if (participant_.poll_timeout() <= now) participant_.handle_timeout(now);
+  if (services_.may_give_back_pages && next_trim_ <= now) {
+    arena_->trim();
+    next_trim_ = now + kTrimEvery;
+  }
   return post_jobs() || news;
 }
 

@@ -20,6 +20,8 @@ class Liaison final : protocol::Host {
     Watchdog& watchdog;
     node::PathLog& paths;
     const Crowding& crowding;
+    // A card that has registered a page goes on using it after it has been given back.
+    bool may_give_back_pages;
   };
 
   Liaison(std::shared_ptr<const Group> group, Services services,
@@ -74,6 +76,7 @@ class Liaison final : protocol::Host {
   // A result goes to many nodes in a row, and is packed for the first.
   std::weak_ptr<const protocol::Block> last_plain_;
   std::weak_ptr<const protocol::Block> last_packed_;
+  Time next_trim_{0};
   bool commit_untold_ = false;
   bool complained_ = false;
 };

@@ -4,6 +4,8 @@ set_target_properties(runtime_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT
 target_link_libraries(runtime_test PRIVATE latecomer lc_test_support lc_workload GTest::gmock
                                            GTest::gtest_main)
 
+lc_test(arena SOURCES arena_test.cpp ${PROJECT_SOURCE_DIR}/src/runtime/arena.cpp LINKS lc_node)
+
 # job_test(NAME RANKS NODES FILTER [SETTING=VALUE ...])
 function(job_test name ranks nodes filter)
   add_test(NAME runtime.${name}
