@@ -80,13 +80,20 @@ TEST_F(Resources, NothingGrowsWithTheSteps) {
 }
 
 TEST_F(Resources, CommunicatorsLeaveNothingBehind) {
-  const auto descriptors = [] {
-    return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));
+  // The watchdog opens two status files for a neighbour whenever that first lacks a core.
+  const auto descriptors = [](bool of_status_files) {
+    int count = 0;
+    for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+      std::error_code gone;
+      count += (read_symlink(entry, gone).filename() == "status") == of_status_files;
+    }
+    return count;
   };
   for (int i = 0; i < 100; ++i) comm.dup();
-  const auto before = descriptors();
+  const int before = descriptors(false);
   for (int i = 0; i < 1500; ++i) EXPECT_EQ(comm.dup().allreduce(1), size);
-  EXPECT_LE(descriptors(), before + 4);
+  EXPECT_LE(descriptors(false), before + 4);
+  EXPECT_LE(descriptors(true), 2 * (size - 1));
 }
 
 class Huge : public Job {};
