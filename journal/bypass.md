@@ -37,3 +37,10 @@ load together. So the sender asks through the relay first, and copies follow onl
 
 It costs 3% of the median, which we have not traced, and at this size the mean is a tie. On shaped links a pair that is cut for
 2.5 s now costs no error (`tests/bench/commands_test.py`); without the bypass that test ends in one.
+
+## Since then
+
+A relay used to open a connection to the target if it had none, and a failure of that connection failed the job ([many-machines](many-machines.md)). It now
+passes on only to nodes that it has lately heard from. Paths outside the grid's rows and columns may therefore have no relay.
+
+Under real congestion the copies may do harm: the half-hour runs on saturated links made about 20% fewer calls with the bypass. We have not traced that.

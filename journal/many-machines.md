@@ -34,3 +34,28 @@ three cores. Under libfabric nothing is given back, since a card may go on using
 
 **Rehearsal.** 8,000 ranks under 1,000 launchers played `latecomer bench` with a 64 KiB vector on three cores of a shared machine: ready after 113 s, which is 0.34 core-seconds
 for each launcher and its ranks, and 0.9 for the whole run with its checking. A history of nine ranks packs into 2.6 KB for each communicator.
+
+## What 32 and 256 machines broke
+
+None of these gave a wrong result. Each failed run is kept in [the records](../docs/results/machines/faults.jsonl).
+
+**A path that stalled for over 1.45 s** ended a benchmark on 32 machines. That led to [the bypass](bypass.md).
+
+**A machine capped at 50 Mbit/s, with 3% loss,** had one connection make no progress for 20 s, which the transport took for a dead path. TCP now
+retries every second, and the limit is longer while other connections carry vectors ([failure-detector](failure-detector.md)). The same conditions
+then passed on 32 and on 256 machines, once each. We could not make the old code fail on shaped links, so that is thin evidence.
+
+**With 32 ranks on each of 256 cores, a kill took up to 8.35 s to be reported,** the shrink 10.7 s, and the next communicators failed without cause. Half of all
+ranks knew within 0.34 s, and the 24 slowest machines were all of the committee. A last word that is not confirmed in 20 ms was repeated to every rank of the far node.
+Each rank that it reached took itself for the first on its node to know, and told its 41 links in the same way: 32 x 41 x 32 datagrams a round, on a core that handles about 10,000
+a second. We first suspected the nodes that turn to the committee after 100 ms, but the verdict had been reached before the trouble began. Now a rank passes the word on
+only if it is not on the node's board yet, and retries share a budget of 64 datagrams; the last try still goes to all. The seeded simulation had run 1,000 nodes and seen
+nothing, because its datagrams cost no time. `tests/recovery/crowded_test.cpp` charges 100 us for each: at 256 nodes a kill took 1,544 ms before and 103 after. On the real
+machines the longest was then 0.78 and 0.63 s.
+
+**The next run blamed a rank for a connection that could not be made in 20 s.** By its timing the dial began during a planned cut of 0.2 s, so it was probably a relay
+opening a path that the job never needed; why that path stayed dead we do not know. A relay now uses only paths that it has, and a dial gets the same patience as a
+connection. The run after that had no violation.
+
+**The machines themselves.** Growing from 64 to 256 took 8.5 minutes, six machines missed the first copy of the files, and two had dead links and were replaced at 2
+minutes each. A run on 1,000 needs a way to leave machines out, and a small bundle. We put it off, since 256 had only just passed.
