@@ -23,9 +23,9 @@ SIDES = {"latecomer": ("Latecomer: exact, agreed", "#1f6fb2"),
 MACHINES = {
     "karsvik": {"title": "Karsvik, 200 Gb/s", "file": "machines/karsvik.toml", "most_ranks": 262144,
                 "options": "--piece-bytes 16K --row-nodes 16 --steps 3 -w 2"},
-    "one-core": {"title": "One-core virtual machines, tunnelled TCP", "most_ranks": 131072,
-                 "file": "benchmarks/validation/results/one-core/machine.toml",
-                 "options": "--piece-bytes 128K --row-nodes 32 --steps 16 -w 6 --compute-us 15000 "
+    "one-core": {"title": "One-core virtual machines, tunnelled TCP", "most_ranks": 65536,
+                 "file": "benchmarks/validation/results/one-core/all-256.toml",
+                 "options": "--piece-bytes 128K --row-nodes 32 --steps 10 -w 6 --compute-us 15000 "
                             "--late-us 96000"},
 }
 FEWEST_RANKS = 2048

@@ -58,7 +58,7 @@ each connection may play a part, as the ring has one a node). The error favours 
 that a late node's link carries one vector instead of two.
 
 So the missing mechanism seems to be a capacity that nodes share, beside each link's own, and a probe of one stream alone to tell the two apart.
-Neither is built. Writing the nominal rate into the file would halve the error at 4 Gb/s, but no user of a cloud has that figure, so the
+Neither was built then; [the stack](tunnelled-machines.md) came later, for the real machines only. Writing the nominal rate into the file would halve the error at 4 Gb/s, but no user of a cloud has that figure, so the
 published prediction is the calibrated one.
 
 Halving with a late rank is another miss: 33.8 ms predicted, 30.6 if unpaced, and 25.8 real. The real figure is below the 30 ms that the late

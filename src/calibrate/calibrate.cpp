@@ -66,10 +66,12 @@ std::string link_keys(const Network& network) {
   for (const sim::Rate rate : network.fit->paths) path_gbit.push_back(8 * rate.bytes_per_ns);
   return fmt::format(
       "link_gbit = {:.4g}  # at least; {:.4g} of payload with every link loaded both ways\n"
+      "# {} of these paths stalled for over {} ms, which the simulator will not show.\n"
       "path_gbit = [{:.3g}]\n"
       "packet_bytes = {}\n",
       8 * network.fit->link.bytes_per_ns, 8 * network.stream.bytes_per_ns,
-      fmt::join(path_gbit, ", "), kStackPacketBytes);
+      network.fit->stalled_paths, kLongStall.count(), fmt::join(path_gbit, ", "),
+      kStackPacketBytes);
 }
 
 std::string fabric_table(const Network& network) {

@@ -70,6 +70,7 @@ StackFit fit_stack(const StackTolls& tolls, int cores, double round_trip_ns) {
     const double rate =
         kPathBytes / std::max(toll.quick_round - round_trip_ns, toll.quick_round / 2);
     fit.paths.push_back({rate});
+    fit.stalled_paths += toll.slowest_round - toll.quick_round > Duration(kLongStall).count();
     fit.link.bytes_per_ns = std::max(fit.link.bytes_per_ns, rate);
   }
   return fit;

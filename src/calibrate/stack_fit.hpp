@@ -22,10 +22,15 @@ struct StackTolls {
   std::vector<Toll> paths;   // Of nodes that send full frames to one that does nothing else.
 };
 
+inline constexpr std::chrono::milliseconds kLongStall{100};
+
 struct StackFit {
   sim::StackFigures stack;
   std::vector<sim::Rate> paths;
   sim::Rate link;  // Only a lower bound: the most that any node was seen to take in.
+  // Of those paths, how many stalled for longer than any quota explains. The model has no such
+  // thing.
+  int stalled_paths = 0;
 };
 
 // `round_trip_ns` is of a ping.

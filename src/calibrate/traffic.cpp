@@ -48,6 +48,7 @@ std::vector<Toll> run_traffic(Party& party, std::span<const int> cpus, const Tra
            .others = std::max(0.0, 1.0 * (used.busy - used.stolen - used.thread).count()),
            .stolen = 1.0 * used.stolen.count(),
            .quick_round = rounds.size() > 0 ? rounds.quantile(0.1) : 0,
+           .slowest_round = rounds.size() > 0 ? rounds.largest() : 0,
            .stall_gap = median_gap(intake.stall_ends)});
 }
 

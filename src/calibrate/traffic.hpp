@@ -23,7 +23,8 @@ struct Toll {
   double others;       // ...and of all else on the node's cores.
   double stolen;       // From those cores, by a hypervisor.
   double quick_round;  // The tenth percentile, or zero without targets.
-  double stall_gap;    // The median time from one stall of its intake to the next, or zero.
+  double slowest_round;
+  double stall_gap;  // The median time from one stall of its intake to the next, or zero.
 };
 
 // Collective. Runs for about `length`, and gives node 0 what each node saw on its `cpus`.

@@ -30,6 +30,13 @@ TEST(StackFit, TellsPacketsFromBytes) {
   EXPECT_DOUBLE_EQ(fit.paths.at(0).bytes_per_ns, 1);
 }
 
+TEST(StackFit, CountsThePathsThatStalled) {
+  StackTolls tolls = tolls_of_three_nodes();
+  tolls.paths = {{.quick_round = 90e6, .slowest_round = 130e6},
+                 {.quick_round = 10e6, .slowest_round = 130e6}};
+  EXPECT_EQ(fit_stack(tolls, 1, 1e6).stalled_paths, 1);
+}
+
 TEST(StackFit, FindsAQuotaOnlyWhereStallsComeWithStolenTime) {
   StackTolls tolls = tolls_of_three_nodes();
   tolls.fan_in[0] = {
