@@ -53,17 +53,17 @@ for more machines therefore draw on both sets.
 
 ## The test on 256 machines: missed
 
-The prediction was committed first. Its median error was 30% of the mean step and 53% of the exposed time, and every case was too fast.
+The prediction was committed first. Its median error was 30% of the mean step and 55% of the exposed time, and every case was too fast.
 
 **Found: they were other machines.** I had taken a larger cluster for more draws from the same lot. But the median machine was busy 90 ms a step
 where it had been 62, and `calibrate` on the 256 agreed: 1.93 ns a byte against 1.21, 65 us a packet against 52, memcpy at 13 GB/s against 18.
-Presumably they shared their hosts with more of each other; we cannot see that. With that file the errors are 21% and 41%, and the ranking is
-right, though halving is behind the library by 1 ms and not by 133. This is a new input, not a new mechanism, and it could not have been had in advance.
+Presumably they shared their hosts with more of each other; we cannot see that. With that file the errors are 21% and 44%, and the ranking is
+right, though halving is behind the library by 1 ms and not by 128. This is a new input, not a new mechanism, and it could not have been had in advance.
 
 **Not found: halving,** 222 ms against 54. Gloo and MPICH, which also talk to one peer at a time, took 340 to 380. My guess was a tail of very slow
 paths, as one of 256 measured 0.25 Gb/s. As a trial, not a prediction, I gave 1% and then 2% of the paths 0.1 Gb/s: halving rose to 63 and 69 only, since a
 fixed schedule hides a slow pair behind the next late rank. So that is not it. What is left is stalls: the [bypass](bypass.md) exists because paths stop
-for 0.3 to 1 s, and the baseline commit, which lacks it among much else, took 175 to 187 ms in the case where the library took 89. My probe reports a path's quickest rounds, so
+for 0.3 to 1 s, and the baseline commit, which lacks it among much else, took 175 to 187 ms in the case where the library took 94. My probe reports a path's quickest rounds, so
 it was blind to them by design. It now counts the paths that stall. A model of them needs their rate and length, from machines that we no longer had.
 
 **Not found: ranks that share a core.** Machines were busy about 90, 118 and 217 ms a step with 1, 8 and 32 ranks, and most of the growth was outside our
