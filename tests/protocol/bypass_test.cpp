@@ -150,7 +150,7 @@ TEST(Bypass, StopsVouchingSoonAfterTheRelaysFail) {
   mesh.run_for(300ms);
   ASSERT_TRUE(mesh.node(0).carries_all(mesh.now(), 1));
   for (JobRank other = 0; other < kNodes; ++other) mesh.stall(other, 1, 3s);
-  mesh.run_for(210ms);  // An answer may have been on its last hop.
+  mesh.run_for(203ms);  // An answer may have been on its last hop, which takes up to 3 ms.
   EXPECT_FALSE(mesh.node(0).carries_all(mesh.now(), 1));
 }
 
