@@ -8,6 +8,7 @@ was opened only to explain a failure already in hand. Everything ran on one 32-c
 **In short:** in about 5,000 faults there was no wrong result, no certain error beside a success, and
 no hang. Thirty minutes without a false alarm on starved cores [took a change of design](#starved-cores). A
 [repeat](#the-repeat-by-a-second-reviewer) had one violation, which was the checker's.
+[The last check](#the-last-check-by-a-third-reviewer) had one that is the library's, **and is open.**
 
 ## How, and why
 - **Terms are a rank's weight times an element's factor,** both of 26 bits. The exact sum is then one
@@ -134,7 +135,7 @@ ranks that gave up inside `lc_init`. It was [replaced later](#changes-since-the-
 | The driver's stop (80167b5) | Yes | Yes. Stopping takes a collective, so a real hang still shows |
 | Giving up (183deee) | Yes | On one machine. **With `--allowance`, no:** a paused rank's own error counts as somebody's giving up, and excuses its missing verdict. A doctored history is rejected at 0 and passes at 0.05 |
 | Mode 0600 (92e491a) | Yes | Yes. The mode is set before the size. That commit also skips the check of `cause` where there was no fault, but `no_false_alarm` fails there anyway |
-| The steady clock (1b7b0fe) | Yes, by the figures above; nobody ran in the time that it leaves out | **It was not:** traps were still armed on the wall clock, and all fired at once, not inside the phase. Fixed in 4300394, with a test that failed before. That fix has had no second reader |
+| The steady clock (1b7b0fe) | Yes, by the figures above; nobody ran in the time that it leaves out | **It was not:** traps were still armed on the wall clock, and all fired at once, not inside the phase. Fixed in 4300394, with a test that failed before. The third reviewer read that fix |
 | Simulator, stalled paths (a498ed4) | It lacked the new promise | Yes. It only forbids more errors |
 | Simulator, three rules (6641240) | Yes, too loose | All three are stricter. One older gap remains: it times every cut from when it first holds up data, though the guarantees allow that only if all nodes stay in touch. `tests/faults` times it from the cut |
 | The pacer's 200 ticks, now 500 (94ce5f8) | Not for its own code: the limit was raised after aaf2c2a changed the behaviour | Yes. 200 needed a resumed sender to burst past the window, which nothing promises. 100 pieces at 5 ticks each leave almost no slack, and the counts and the others' one wait are unchanged |
@@ -145,7 +146,7 @@ list now says. As a spot check, 60 `single_link` jobs of 3 to 9 nodes (seeds fro
 had their cut set to 1.2 s, which took 1.23 to 1.39 s with the commands. None had an error.
 
 ## Changes since the repeat
-Made by the author of the stand-ins, and so awaiting another reader.
+Made by the author of the stand-ins, and read by the third reviewer (below).
 
 | Test | What was wrong | Now |
 |---|---|---|
@@ -158,3 +159,49 @@ Made by the author of the stand-ins, and so awaiting another reader.
 New scenarios, which CI plays apart so that the others keep their seeds: `during_create` and `over_libfabric` (40
 faults, no violation, slowest error 1.66 s), and `bypassed_link` (36 faults, none, 1.72 s). Reading the bypass found one
 fault: it watched parcels that it had not kept for 2 s, whatever the timeout (e2821c8).
+
+## The last check, by a third reviewer
+This reviewer wrote none of the library, but read its newest parts to aim at them: packing, the bypass and the stand-ins.
+Each run was made once, at 2b30f06, on 14 cores of the shared machine, ten jobs at a time. Times are as above.
+
+| `drive.py` | Jobs | Faults | Violations | Successes | Errors | p50 | p90 | p99 | Max | `in_doubt` | beside a success |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| [`--seed 410001 --faults 1000`](../docs/results/faults-1000-again.jsonl) | 1,000 | 1,140 | **1** | 21.0 M | 7,552 | 0.75 s | 1.12 s | 1.63 s | 1.75 s | 148 | 59 |
+| [`--seed 420001 --faults 350`](../docs/results/faults-slow-links.jsonl), slow links, `during_create`, `over_libfabric` | 216 | 372 | none | 4.7 M | 1,227 | 0.72 s | 1.13 s | 1.68 s | **1.96 s** | 23 | 11 |
+
+There was no wrong result, late error, false alarm or hang. `odd_values.py` also had 1,000 calls right to the bit, through 43 stalls.
+The 1.96 s came from a one-way cut between two of three nodes, whose only relay was paused 0.34 s later.
+
+**The violation is the library's, and is not fixed** (`resumed_after_the_rest_left`, seed 410984). Node 0 of two, a quorum by itself, was
+paused for 6 s. Node 1 had contributed to call 115, got its error after 1.63 s, in doubt, and exited. Resumed, rank 1 only
+then started 115, and node 0 completed it within 0.5 ms with the right sum. Call 116 failed. The invariant of agreement allows this, but
+promise 4 does not: the survivors had been given an error. We infer that the node acknowledges before its control thread has
+read the alarm. Aimed at, it showed in 16 of 100 jobs of two nodes and 24 of 100 of three, and in none of 200 where the running side had a
+quorum. `drive.py --only paused_quorum --faults 50` plays it. A node that finds it has been stopped could hold its acknowledgements until that
+thread has caught up.
+
+**Before the last fixes** (3ce5834 to 2e1b5b4):
+
+| What | Faults | Violations | Slowest error |
+|---|---|---|---|
+| The new `slow_` scenarios, and faults during recovery | 219 | none | 1.76 s |
+| Those on slow links, with the library under ASan and UBSan | 51 | none | 1.61 s |
+| The usual scenarios, with packing and the bypass forced on | 375 | 4, in 3 jobs: the shell that started the run ended, and the ranks then paused got SIGHUP | 1.69 s |
+| The same build, up to 30 nodes and 10 stalled paths | 413 | none | 1.65 s |
+| 30 to 32 spinning ranks on one core, mostly unprivileged | 110 | none | **1.91 s,** after a cut |
+| One path cut for 150 s, on slow links | 1 | none, and no error; two nodes used about 150 MiB more | |
+
+**The list of promises,** read against the documents, had two with no test from outside. The client's vectors span 41 binades, so **no fault test had ever
+packed one**; `--binades 3` does, and `bypassed_link` now uses it. And the checker now takes an error after one path's stall of under 1.3 s
+for a false alarm. These two changes only add to what is tested, and have had no second reader.
+
+| Changed test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| The traps' clock (4300394) | Yes, every trap fired at once | Stricter |
+| Many machines' clocks (514fea3) | Yes. In that run, right *sums* returned on the same machine up to 46 ms before a contributor began, which only clocks can explain. Later runs measured them 160 to 290 ms apart | Stricter: 3 to 6 ms allowed, not 50. The old record still fails. A destroyed machine leaves no readings, so its end is timed by its own uncorrected clock |
+| Giving up (a2867cf) | Yes | Stricter with an allowance. The new excuse in start-up is one that the guarantees make |
+| The simulator's cuts (ffaeda5), planted bugs (c74f46c) | Too loose; out of date | Stricter. The old seeds deal the same faults |
+| `ProcessState` (aab00c1) | **No.** It found a real delay, in a process with a third thread that is stopped just after resuming | Weaker in that case, which is now described and not tested. It can delay an error by one wait for a core |
+| Seeds of `faults.on_request` (42a8752) | They moved as a scenario joined | Yes. The old ones still pass |
+| The bypass's wait of 200 ms, raised to 210 | Yes: an answer can be 3 ms on its last hop. Of 300 seeds, 69 fail at 200 and none at 203 | It was 7 ms too loose, and is now 203 |
+| Descriptors left by communicators (2b30f06) | Yes, it counted the watchdog's status files | Yes. Those have a bound of their own |

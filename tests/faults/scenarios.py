@@ -180,6 +180,12 @@ class Planner:
     def resumed_after_the_rest_left(self):
         self.plan.stop_after_s = self._add(Pause(self._rank_or_node(), 6.0)).after_s + 0.5
 
+    def paused_quorum(self):
+        """The rest give up meanwhile. It fails about one time in five: see docs/guarantees.md."""
+        self._set_load("--load", "small", "--order", "blocking", "--late-us", 3000)
+        self.plan.sizes, self._nodes = [2, 2], [0, 1]
+        self._add(Pause(self._ranks_on([0]), 2.5))
+
     def very_late_rank(self):
         self._set_load("--stall-us", 4_000_000, "--shrink")
         if self._random.random() < 0.6:
@@ -363,7 +369,8 @@ class Planner:
 SCENARIOS = [name for name in vars(Planner) if not name.startswith("_")]
 ON_SLOW_LINKS = [name for name in SCENARIOS if name.startswith("slow_")]
 # A trial's seed follows from its place in the round, so recorded seeds would move if these joined it.
-ON_REQUEST = ["during_create", "bypassed_link", "over_libfabric", *ON_SLOW_LINKS]
+ON_REQUEST = ["paused_quorum", "during_create", "bypassed_link", "over_libfabric",
+              *ON_SLOW_LINKS]
 NEED_A_LAB = set(SCENARIOS[SCENARIOS.index("node_cut_off"):])
 WITH_ONE_NODE = {"one_rank", "rank_zero", "half_the_ranks", "brief_pauses", "very_late_rank",
                  "resumed_after_the_rest_left", "during_start_up", "during_split", "during_create",
