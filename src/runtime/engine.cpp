@@ -155,6 +155,7 @@ void Engine::hand_back() {
 }
 
 bool Engine::serve(Time now) {
+  around_.watchdog.await_reading(monotonic_now());
   obey_commands();
   bool news = !shipped_.empty();
   for (const auto& [id, seq] : std::exchange(shipped_, {})) {
@@ -300,6 +301,7 @@ void Engine::on_frame(JobRank from, ByteView head, net::Body body) {
   std::optional<protocol::Parcel> parcel = protocol::decode_parcel(head);
   if (!parcel) return;
   const Time now = monotonic_now();
+  around_.watchdog.await_reading(now);
   protocol::Message& message = parcel->message;
   message.payload = std::static_pointer_cast<const SharedBlock>(body.owner);
   const std::optional<JobRank> sender = bypass_.handle_arrival(now, from, *parcel);

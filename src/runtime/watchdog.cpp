@@ -5,6 +5,7 @@
 #include <sys/eventfd.h>
 #include <sys/resource.h>
 
+#include <atomic>
 #include <mutex>
 #include <unordered_map>
 
@@ -26,6 +27,9 @@ namespace {
 // but a bound, so that a flood cannot keep the timers from running.
 constexpr int kMaxDatagramsAtOnce = 4096;
 
+// Several rounds, and well short of the time after which others give up on this process.
+constexpr int kUnreadDivisor = 4;
+constexpr Duration kReadingPollPeriod = std::chrono::microseconds(200);
 constexpr const char* kThreadName = "lc-watchdog";
 // More than a rank stands in for, but only a few descriptors.
 constexpr size_t kMostNeighboursOpen = 8;
@@ -41,6 +45,7 @@ class Watchdog::Thread : recovery::DatagramSink {
   Thread(net::DatagramSocket& socket, const bootstrap::Roster& roster, const Settings& settings)
       : socket_(socket),
         roster_(roster),
+        longest_unread_(settings.timeout / kUnreadDivisor),
         wake_fd_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
         supervisor_(recovery::Timing(settings.timeout, settings.startup_timeout), *this,
                     monotonic_now(), [this](JobRank rank) { return is_running(rank); }) {
@@ -81,6 +86,13 @@ class Watchdog::Thread : recovery::DatagramSink {
     wake();
   }
 
+  void await_reading(Time now) {
+    while (read_at_.load() < now - longest_unread_) {
+      wake();
+      std::this_thread::sleep_for(kReadingPollPeriod);
+    }
+  }
+
   // Passes an event to the supervisor, and has the thread act on it.
   void notify(const auto& event) {
     std::unique_lock lock(mutex_);
@@ -111,8 +123,10 @@ class Watchdog::Thread : recovery::DatagramSink {
     setpriority(PRIO_PROCESS, gettid(), PRIO_MIN);
     for (;;) {
       std::unique_lock lock(mutex_);
+      const Time began = monotonic_now();
       receive();
       take_reports();
+      read_at_ = began;
       const Time due_at = supervisor_.advance(monotonic_now());
       if (exiting_ && supervisor_.may_exit()) return;
       auto outcomes = supervisor_.take_outcomes();
@@ -156,6 +170,8 @@ class Watchdog::Thread : recovery::DatagramSink {
 
   net::DatagramSocket& socket_;
   const bootstrap::Roster& roster_;
+  Duration longest_unread_;
+  std::atomic<Time> read_at_ = monotonic_now();  // All that had come by then has been acted on.
   Fd wake_fd_;
   Mailbox<JobRank> stalled_;
   Mailbox<std::pair<JobRank, std::string>> lost_;
@@ -198,6 +214,8 @@ void Watchdog::raise(CommId id, protocol::Complaint complaint) {
 }
 
 void Watchdog::leave(CommId id) { thread_->leave(id); }
+
+void Watchdog::await_reading(Time now) { thread_->await_reading(now); }
 
 void Watchdog::report_stalled(JobRank peer) { thread_->report_stalled(peer); }
 
