@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Makes the modelled curve of docs/performance.md: one rank late, eight ranks a node, ever more nodes.
 
-    benchmarks/scaling.py run [MACHINE...]   simulates into docs/results/scaling.csv (an hour of CPU, 10 GB a job)
+    benchmarks/scaling.py run [MACHINE...]   simulates into docs/results/scaling.csv (hours of CPU, 10 GB a job)
     benchmarks/scaling.py table              prints the table from that file
     benchmarks/scaling.py chart              draws docs/scaling.svg from it (needs Matplotlib)
 """
@@ -19,7 +19,7 @@ RESULTS = ROOT / "docs/results/scaling.csv"
 COLUMNS = ("machine", "ranks", "algorithm", "options", "mean_step_us", "exposed_us", "wrong")
 SIDES = {"latecomer": ("Latecomer: exact, agreed", "#1f6fb2"),
          "grid": ("fixed grid: rounded, no agreement", "#8a8a8a")}
-# The plans are forced, to those that win at 8,192 ranks: a search would take most of the time.
+# The plans are forced, to ones that do well on smaller jobs: a search would take most of the time.
 MACHINES = {
     "karsvik": {"title": "Karsvik, 200 Gb/s", "file": "machines/karsvik.toml", "most_ranks": 262144,
                 "options": "--piece-bytes 16K --row-nodes 16 --steps 3 -w 2"},
@@ -74,7 +74,7 @@ def table(_):
         for side in SIDES:
             times = exposed_ms(machine, side)
             print(f"| {machine}, {side} |",
-                  *(f"{times[ranks]:#.3g} |" if ranks in times else "|" for ranks in all_sizes))
+                  *(f"{times[ranks]:.{3 if times[ranks] < 1 else 0}f} |" if ranks in times else "|" for ranks in all_sizes))
 
 
 def chart(_):
