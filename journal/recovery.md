@@ -115,3 +115,15 @@ inside the board, which only Spin and a threaded test cover. It runs allreduces 
 2 s then count from the second. Judged from the first, 10 of 200,000 seeds were late; the four that we
 read had their second fault 0.7 to 0.8 s after the first. Closing that gap needs suspicion to spread
 before it is acted on, and a third fault would open it again.
+
+## A paused quorum
+When the paused nodes are themselves the quorum, the others give up with an error that is in doubt. Promise 4 then wants the same error
+for the resumed. We got that wrong in two ways, in 100 jobs of two nodes:
+
+- **The resumed node acknowledged before it had read the alarms** in its socket: 16 to 24 jobs, found by the independent check. The engine now
+  waits while its control thread's last reading is older than a quarter of the timeout.
+- **The verdict took the highest vote that it knew of:** 46 jobs. The running witness had voted and the paused one had not, so nothing had committed,
+  yet the verdict made a success of it. The checker allows that, since the error was in doubt, and we saw it only in a count. Any frozen vote is safe,
+  and our own notes said the lowest. With that it was 0 of 60.
+
+A witness that is paused between its vote and sending it still makes the corner that no system can avoid.

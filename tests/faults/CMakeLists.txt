@@ -37,5 +37,9 @@ if(NOT LATECOMER_SANITIZE)
   add_test(NAME faults.on_request
            COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/drive.py
                    --build ${PROJECT_BINARY_DIR} --faults 9 --only ${on_request})
-  set_tests_properties(faults.on_request PROPERTIES LABELS faults TIMEOUT 600 RUN_SERIAL ON)
+  add_test(NAME faults.paused_quorum
+           COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/drive.py
+                   --build ${PROJECT_BINARY_DIR} --faults 20 --only paused_quorum)
+  set_tests_properties(faults.on_request faults.paused_quorum
+                       PROPERTIES LABELS faults TIMEOUT 600 RUN_SERIAL ON)
 endif()

@@ -101,5 +101,12 @@ TEST(Knowledge, AnOutcomeGetsTheResultsThatEndAtItsLastSuccess) {
   EXPECT_THAT(k.outcome().results, ElementsAre(a, b));
 }
 
+TEST(Knowledge, TheVerdictFollowsTheLowestVote) {
+  Knowledge voter{.committed = 6, .ceiling = 7, .voted = 7, .results_end = 7};
+  voter.merge({.committed = 6, .ceiling = 7, .voted = 6, .results_end = 6});
+  voter.merge({.committed = 6, .ceiling = 7, .results_end = 6});
+  EXPECT_EQ(voter.safe_last_success(), 6);
+}
+
 }  // namespace
 }  // namespace lc::protocol::recovery

@@ -31,7 +31,10 @@ bool explains_better(const Complaint& a, const Complaint& b) {
 bool merge_facts(Knowledge& into, const Knowledge& from) {
   bool learned = lift(into.committed, from.committed);
   learned |= assign(into.ceiling, std::min(into.ceiling, from.ceiling));
-  learned |= lift(into.voted, from.voted);
+  // Any frozen vote is safe. The lowest also fails what ranks without a quorum may have given up
+  // on.
+  if (from.voted)
+    learned |= assign(into.voted, {std::min(into.voted.value_or(*from.voted), *from.voted)});
   learned |= lift(into.ended, from.ended);
   learned |= lift(into.urgent, from.urgent);
   learned |= lift(into.abandoned, from.abandoned);
