@@ -4,6 +4,8 @@
 
 #include <hwy/targets.h>
 
+#include <algorithm>
+
 #include "base/check.hpp"
 #include "base/wire.hpp"
 #include "sum/packing.hpp"
