@@ -52,3 +52,6 @@ and the limit is that round of all nodes, 30 to 40 ms, in either schedule.
 What is left is the price of the promises. A fixed schedule lets the next step's late rank start when *its* node has the
 result, typically after 28 ms. With a commit it starts when the *slowest* node has it, and among 32 machines one is
 always frozen.
+
+An earlier comparison on 32 two-core machines (commit 2267967, [raw](../docs/results/32-machines.jsonl)) had the same order: 60 and 28 ms for the library,
+41 and 16 for the grid, 125 and 85 for the better peer.
