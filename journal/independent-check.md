@@ -8,7 +8,8 @@ was opened only to explain a failure already in hand. Everything ran on one 32-c
 **In short:** in about 5,000 faults there was no wrong result, no certain error beside a success, and
 no hang. Thirty minutes without a false alarm on starved cores [took a change of design](#starved-cores). A
 [repeat](#the-repeat-by-a-second-reviewer) had one violation, which was the checker's.
-[The last check](#the-last-check-by-a-third-reviewer) had one that is the library's, **and is open.**
+[The last check](#the-last-check-by-a-third-reviewer) had one that was the library's. [After its fixes](#after-the-last-fixes-by-a-fourth-reviewer)
+the checker found none, but **promise 4 keeps a narrow gap.**
 
 ## How, and why
 - **Terms are a rank's weight times an element's factor,** both of 26 bits. The exact sum is then one
@@ -172,12 +173,12 @@ Each run was made once, at 2b30f06, on 14 cores of the shared machine, ten jobs 
 There was no wrong result, late error, false alarm or hang. `odd_values.py` also had 1,000 calls right to the bit, through 43 stalls.
 The 1.96 s came from a one-way cut between two of three nodes, whose only relay was paused 0.34 s later.
 
-**The violation is the library's, and is not fixed** (`resumed_after_the_rest_left`, seed 410984). Node 0 of two, a quorum by itself, was
+**The violation was the library's, and ed9efb7 has since fixed it** (`resumed_after_the_rest_left`, seed 410984). Node 0 of two, a quorum by itself, was
 paused for 6 s. Node 1 had contributed to call 115, got its error after 1.63 s, in doubt, and exited. Resumed, rank 1 only
 then started 115, and node 0 completed it within 0.5 ms with the right sum. Call 116 failed. The invariant of agreement allows this, but
 promise 4 does not: the survivors had been given an error. We infer that the node acknowledges before its control thread has
 read the alarm. Aimed at, it showed in 16 of 100 jobs of two nodes and 24 of 100 of three, and in none of 200 where the running side had a
-quorum. `drive.py --only paused_quorum --faults 50` plays it. A node that finds it has been stopped could hold its acknowledgements until that
+quorum. `drive.py --only paused_quorum --faults 50` plays it. A node that has been stopped now holds its acknowledgements until that
 thread has caught up.
 
 **Before the last fixes** (3ce5834 to 2e1b5b4):
@@ -193,7 +194,7 @@ thread has caught up.
 
 **The list of promises,** read against the documents, had two with no test from outside. The client's vectors span 41 binades, so **no fault test had ever
 packed one**; `--binades 3` does, and `bypassed_link` now uses it. And the checker now takes an error after one path's stall of under 1.3 s
-for a false alarm. These two changes only add to what is tested, and have had no second reader.
+for a false alarm. Both have had a second reader (below).
 
 | Changed test | Was the old one wrong? | Is the new one as strict? |
 |---|---|---|
@@ -205,3 +206,32 @@ for a false alarm. These two changes only add to what is tested, and have had no
 | Seeds of `faults.on_request` (42a8752) | They moved as a scenario joined | Yes. The old ones still pass |
 | The bypass's wait of 200 ms, raised to 210 | Yes: an answer can be 3 ms on its last hop. Of 300 seeds, 69 fail at 200 and none at 203 | It was 7 ms too loose, and is now 203 |
 | Descriptors left by communicators (2b30f06) | Yes, it counted the watchdog's status files | Yes. Those have a bound of their own |
+
+## After the last fixes, by a fourth reviewer
+This reviewer wrote none of the library. Each run was made once, at 80099da, on 10 cores of the shared machine, about 13 jobs at a time.
+
+| `drive.py` | Jobs | Faults | Violations | Errors | p50 | Max | `in_doubt` | beside a success |
+|---|---|---|---|---|---|---|---|---|
+| [`--seed 610001 --faults 550`](../docs/results/faults-600-last.jsonl) | 542 | 625 | none | 4,530 | 0.77 s | 1.74 s | 137 | 23 |
+| `--seed 620001 --faults 100`, `paused_quorum` | 100 | 100 | none | 400 | 1.60 s | 1.68 s | 200 | 0 |
+| `--seed 630001 --faults 100`, the seven `slow_` scenarios | 51 | 100 | none | 239 | 0.58 s | 1.58 s | 0 | 0 |
+| `--seed 640001 --faults 100`, `paused_quorum` altered to pause two nodes of three | 100 | 100 | none | 600 | 1.60 s | 1.72 s | 200 | **6** |
+
+The 23 all followed cuts, and the successes came before the errors: that is the impossible corner.
+
+**The first fix alone (ed9efb7) did not keep promise 4, although the checker passed it.** In 32 of 100 `paused_quorum` jobs (seeds from 520001), both
+resumed ranks succeeded, with the right sum, at a call for which the survivors had already had an error in doubt. That was not the corner: nothing was
+lost, and the resumed had read that the others gave up. The verdict took the highest vote. With the lowest, it was 0 of 42 on the same seeds, and
+[80099da does that](recovery.md#a-paused-quorum). In one more job a rank had succeeded just before it stopped, which is the corner. Two other runs at
+ed9efb7 were stopped when that fix came, after 220 and 39 jobs without a violation.
+
+**What is left.** In 3 of the 100 jobs of three nodes (640008, 640052, 640084), the resumed ranks still succeeded after the survivors' error, which was in
+doubt. The sums were right, but by the letter of promise 4 they were due the error. Each time the last rank had started under 1 ms before the pause. That fits
+a witness stopped between voting and sending its vote, but the histories do not show votes. The checker objects only if a resumed rank succeeds
+at a call that it began after the pause, so **it passes both this and the 32 above.** Only a unit test guards the lowest vote.
+
+| Changed test | Is it as strict? |
+|---|---|
+| The bypass's wait of 203 ms | Stricter than 210, and exact: 200 ms of belief and a last hop of at most 3 |
+| One path's stall of under 1.3 s | Stricter. It only takes away an excuse, and only where the stall is the communicator's one fault |
+| `--binades 3` in `bypassed_link` | The checks are the same, but **it is a swap, not an addition.** CI's real processes now relay packed vectors instead of ones that cannot be packed. Those are left to a third of the `slow_` jobs, which CI does not play |

@@ -181,7 +181,7 @@ class Planner:
         self.plan.stop_after_s = self._add(Pause(self._rank_or_node(), 6.0)).after_s + 0.5
 
     def paused_quorum(self):
-        """The rest give up meanwhile. It fails about one time in five: see docs/guarantees.md."""
+        """The rest give up meanwhile, so what the paused had not yet started must fail."""
         self._set_load("--load", "small", "--order", "blocking", "--late-us", 3000)
         self.plan.sizes, self._nodes = [2, 2], [0, 1]
         self._add(Pause(self._ranks_on([0]), 2.5))
