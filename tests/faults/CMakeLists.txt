@@ -40,6 +40,9 @@ if(NOT LATECOMER_SANITIZE)
   add_test(NAME faults.paused_quorum
            COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/drive.py
                    --build ${PROJECT_BINARY_DIR} --faults 20 --only paused_quorum)
-  set_tests_properties(faults.on_request faults.paused_quorum
+  add_test(NAME faults.bypassed_wide_link
+           COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/drive.py
+                   --build ${PROJECT_BINARY_DIR} --faults 4 --only bypassed_wide_link)
+  set_tests_properties(faults.on_request faults.paused_quorum faults.bypassed_wide_link
                        PROPERTIES LABELS faults TIMEOUT 600 RUN_SERIAL ON)
 endif()

@@ -311,11 +311,11 @@ class Planner:
         else:
             self.plan.stop_after_s = 3.0
 
-    def bypassed_link(self):
+    def bypassed_link(self, binades=3):
         """On slow links vectors are packed, and go round a cut. Then a relay may fail too."""
         self.plan.sizes = [self._random.randint(1, 2) for _ in range(self._random.randint(3, 6))]
         self._nodes = list(range(len(self.plan.sizes)))
-        self._set_load("--vector-bytes", 2 << 20, "--binades", 3, "--shrink",
+        self._set_load("--vector-bytes", 2 << 20, "--binades", binades, "--shrink",
                        "--order", self._random.choice(["overlapped", "blocking"]),
                        "--buffers", self._random.choice(["shared", "private", "in-place"]))
         self.plan.link_mbit_s, self.plan.cross_traffic = 400, False
@@ -324,6 +324,10 @@ class Planner:
         start_s = self._add(cut, 2 + self._instant()).after_s
         if self._random.random() < 0.5:
             self._add(self._any_fault(third), start_s + self._random.uniform(0, 1.5))
+
+    def bypassed_wide_link(self):
+        """The same with vectors that cannot be packed."""
+        self.bypassed_link(binades=41)
 
     def over_libfabric(self):
         self.plan.settings["LATECOMER_TRANSPORT"] = "libfabric:net"
@@ -369,7 +373,8 @@ class Planner:
 SCENARIOS = [name for name in vars(Planner) if not name.startswith("_")]
 ON_SLOW_LINKS = [name for name in SCENARIOS if name.startswith("slow_")]
 # A trial's seed follows from its place in the round, so recorded seeds would move if these joined it.
-ON_REQUEST = ["paused_quorum", "during_create", "bypassed_link", "over_libfabric",
+ON_REQUEST = ["paused_quorum", "during_create", "bypassed_link", "bypassed_wide_link",
+              "over_libfabric",
               *ON_SLOW_LINKS]
 NEED_A_LAB = set(SCENARIOS[SCENARIOS.index("node_cut_off"):])
 WITH_ONE_NODE = {"one_rank", "rank_zero", "half_the_ranks", "brief_pauses", "very_late_rank",
