@@ -201,6 +201,9 @@ std::vector<Selector::Trial> Selector::trials(uint64_t bytes) const {
                       shape == search->second.favourite,
                       plan.piece_elements * search->second.typical.element_bytes()});
   }
+  // A favourite takes some steps to come into use, and until then the job runs on another plan.
+  if (!trials.empty() && std::ranges::none_of(trials, &Trial::favourite))
+    std::ranges::max_element(trials, {}, &Trial::samples)->favourite = true;
   return trials;
 }
 

@@ -118,6 +118,15 @@ TEST_F(Steps, DoNotChaseNoise) {
   EXPECT_LT(changes(run(3000, jittery)), 100);
 }
 
+TEST(Selector, NamesThePlanInUseUntilItsFavouriteHasBeenTimed) {
+  const Layout layout(std::vector<uint32_t>{0, 1, 2});
+  const Operation operation =
+      plan_operation({64 * kKiB, 0, Kind::kAllreduce, LC_FLOAT64, LC_SUM}, 0, layout, {});
+  Selector selector(layout, {});
+  selector.observe(operation, {}, std::chrono::milliseconds(5), std::chrono::milliseconds(1));
+  EXPECT_TRUE(selector.trials(operation.bytes()).at(0).favourite);
+}
+
 TEST_F(Steps, ALongRoundTripStartsTheSearchAtLargePiecesButDoesNotBindIt) {
   const std::vector<Plan> plans =
       run(80, {16.0 * kKiB, 32, 50'000, 0.01, false, std::chrono::milliseconds(1)});
