@@ -30,7 +30,8 @@ the allowance is what the measurement leaves open: 2 ms in a rehearsal with cloc
 many machines. The engine's arena keeps free blocks for each size, and the selector tries other piece sizes and rows whenever the network's speed drifts, so every plan ever tried kept its
 pages. The test of a million steps had one small vector, and so one plan. Now blocks that lie unused for 10 to 20 s are given back. Side by side for seven minutes on 16 namespaces of two ranks, the mean
 machine's shared memory rose steadily from 65 to 124 MiB before, and moved between 45 and 87 after, with no trend; private memory was 9 to 13 in both. The two made 5,081 and 4,951 calls on the same
-three cores. Under libfabric nothing is given back, since a card may go on using a page that it has registered.
+three cores. On the 32 machines again (2b30f06), the mean over each three minutes was 130, 116, 122, 121, 117, 120, 130, 119, 131 and 139 MiB, and the least rose from 105 to 111; we have
+not shown that the last rise would end. Under libfabric nothing is given back, since a card may go on using a page that it has registered.
 
 **Rehearsal.** 8,000 ranks under 1,000 launchers played `latecomer bench` with a 64 KiB vector on three cores of a shared machine: ready after 113 s, which is 0.34 core-seconds
 for each launcher and its ranks, and 0.9 for the whole run with its checking. A history of nine ranks packs into 2.6 KB for each communicator.
