@@ -122,6 +122,14 @@ std::string machine_file(const Party& party, const Host& host, const Network& ne
       host_table(host, network), network.fit ? stack_table(network.fit->stack) : "");
 }
 
+// If the short probes saw nothing, the stream has still shown what a link and a path can do.
+StackFit fit_with_floor(const StackTolls& tolls, const Host& host, const Network& network) {
+  StackFit fit = fit_stack(tolls, host.cores, round_trip_ns(network.small));
+  fit.link.bytes_per_ns = std::max(fit.link.bytes_per_ns, network.stream.bytes_per_ns);
+  if (fit.paths.empty()) fit.paths.push_back(fit.link);
+  return fit;
+}
+
 std::optional<std::string> measure(Party& party, Duration length, bool assume_stack) {
   const runtime::Crowding crowding = runtime::Crowding::of(party.roster());
   ::sched_setaffinity(0, sizeof(cpu_set_t), &crowding.node_cpus);  // As an engine does.
@@ -130,7 +138,7 @@ std::optional<std::string> measure(Party& party, Duration length, bool assume_st
   const std::vector<int> cpus = cpus_in(crowding.node_cpus);
   if (assume_stack || finds_stack(party, cpus, length / 16)) {
     const StackTolls tolls = probe_stack(party, cpus, 2 * length);
-    if (party.node() == 0) network.fit = fit_stack(tolls, host.cores, round_trip_ns(network.small));
+    if (party.node() == 0) network.fit = fit_with_floor(tolls, host, network);
   }
   if (party.node() != 0) return std::nullopt;
   return machine_file(party, host, network);

@@ -12,6 +12,8 @@ constexpr double kBulkPackets = kBulkBytes / kStackPacketBytes + 2;
 constexpr double kSmallPackets = 2;
 // A node that has lost this much of its time has used up its quota in most periods.
 constexpr double kStolenFromTheThrottled = 0.1;
+// Between machines of one cluster, more than this is a probe that went wrong.
+constexpr double kMostSlowdown = 50;
 
 template <typename Figure>
 double median_of(std::span<const Toll> tolls, Figure figure) {
@@ -20,8 +22,10 @@ double median_of(std::span<const Toll> tolls, Figure figure) {
   return samples.median();
 }
 
-double stack_time(const Toll& toll) { return toll.others / toll.exchanges; }
-double core_time(const Toll& toll) { return (toll.thread + toll.others) / toll.exchanges; }
+// On a busy machine a short probe may finish no exchange at all.
+double exchanges(const Toll& toll) { return std::max<double>(1, toll.exchanges); }
+double stack_time(const Toll& toll) { return toll.others / exchanges(toll); }
+double core_time(const Toll& toll) { return (toll.thread + toll.others) / exchanges(toll); }
 
 // The first of a group is as busy as it can be. If it stalls at a steady beat while a hypervisor
 // takes its time, that beat is a quota's period. Whatever part of the quota the cores of a
@@ -63,8 +67,11 @@ StackFit fit_stack(const StackTolls& tolls, int cores, double round_trip_ns) {
       std::min(median_of(tolls.small, stack_time) / kSmallPackets, bulk_ns / kBulkPackets);
   fit.stack.packet_cpu = Duration(static_cast<int64_t>(packet_ns));
   fit.stack.byte_cpu_ns = (bulk_ns - kBulkPackets * fit.stack.packet_cpu.count()) / kBulkBytes;
-  const double typical_ns = median_of(tolls.bulk, core_time);
-  for (const Toll& toll : tolls.bulk) fit.stack.slowdowns.push_back(core_time(toll) / typical_ns);
+  const double typical_ns = std::max(1.0, median_of(tolls.bulk, core_time));
+  for (const Toll& toll : tolls.bulk) {
+    fit.stack.slowdowns.push_back(
+        std::clamp(core_time(toll) / typical_ns, 1 / kMostSlowdown, kMostSlowdown));
+  }
   fit_quota(tolls, cores, fit.stack);
   for (const Toll& toll : tolls.paths) {
     const double rate =
