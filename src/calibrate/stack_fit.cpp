@@ -12,7 +12,9 @@ constexpr double kBulkPackets = kBulkBytes / kStackPacketBytes + 2;
 constexpr double kSmallPackets = 2;
 // A node that has lost this much of its time has used up its quota in most periods.
 constexpr double kStolenFromTheThrottled = 0.1;
-// Between machines of one cluster, more than this is a probe that went wrong.
+// More than these is a probe that other programs disturbed.
+constexpr double kMostHypervisorShare = 10;
+constexpr double kMostByteCpuNs = 100;
 constexpr double kMostSlowdown = 50;
 
 template <typename Figure>
@@ -46,14 +48,16 @@ void fit_quota(const StackTolls& tolls, int cores, sim::StackFigures& stack) {
   }
   if (periods.size() == 0) return;
   stack.quota_period = Duration(static_cast<int64_t>(periods.median()));
-  stack.hypervisor_share = std::max(0.0, shares.median());
+  stack.hypervisor_share = std::clamp(shares.median(), 0.0, kMostHypervisorShare);
 }
 
 sim::Rate best_intake(std::span<const Toll> fan_in) {
   double best = 0;
   for (size_t sink = 0; sink < fan_in.size(); sink += StackTolls::kGroupNodes) {
     const Toll& toll = fan_in[sink];
-    best = std::max(best, toll.exchanges * kBulkBytes / std::max(1.0, toll.wall - toll.stolen));
+    // Stolen time is summed over the cores, so it can exceed the probe's length.
+    const double running = std::max({1.0, toll.wall - toll.stolen, toll.wall / 4});
+    best = std::max(best, toll.exchanges * kBulkBytes / running);
   }
   return {best};
 }
@@ -66,7 +70,8 @@ StackFit fit_stack(const StackTolls& tolls, int cores, double round_trip_ns) {
   const double packet_ns =
       std::min(median_of(tolls.small, stack_time) / kSmallPackets, bulk_ns / kBulkPackets);
   fit.stack.packet_cpu = Duration(static_cast<int64_t>(packet_ns));
-  fit.stack.byte_cpu_ns = (bulk_ns - kBulkPackets * fit.stack.packet_cpu.count()) / kBulkBytes;
+  fit.stack.byte_cpu_ns = std::clamp(
+      (bulk_ns - kBulkPackets * fit.stack.packet_cpu.count()) / kBulkBytes, 0.0, kMostByteCpuNs);
   const double typical_ns = std::max(1.0, median_of(tolls.bulk, core_time));
   for (const Toll& toll : tolls.bulk) {
     fit.stack.slowdowns.push_back(
