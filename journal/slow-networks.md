@@ -34,6 +34,8 @@ All figures below are the median step's exposed ms, in runs of 25 or 30 steps th
 - **Stand-ins** spare a late node the summing of a vector, 1 ms here, and cost every node 62 small messages
   in every step. A node now leaves them out if its link is slow. That needs no agreement, since a
   contribution shows presence as well as an announcement does.
+- **An early handover** came with these changes: a stand-in passes its sum on as soon as it lacks only the owner. In traces the sum then waited for the late
+  node instead of coming 4 to 25 ms after it. We did not time it alone.
 - **Packing** sends 11% fewer bytes in 25% fewer packets, and costs 2.2 ms of the core in a step. We expected
   10% and could not measure any gain on the tunnel. It stays for links where the wire is the limit
   ([pacing](pacing.md) has those figures). The fixed schedules get it too.
