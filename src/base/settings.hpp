@@ -22,6 +22,9 @@ struct Settings {
   Duration deadline{0};
   // LATECOMER_STARTUP_TIMEOUT: how long lc_init waits for the other ranks.
   Duration startup_timeout = std::chrono::seconds(120);
+  // LATECOMER_PATH_SETUP: how long the network may take to open an idle path. Zero leaves that to
+  // `path_setup_for`.
+  Duration path_setup{0};
   // LATECOMER_PIECE_BYTES, LATECOMER_ROW_NODES and LATECOMER_TREE_RADIX: for experiments, these
   // override the library's choices. Zero does not.
   uint64_t piece_bytes = 0;
@@ -39,6 +42,9 @@ struct Settings {
 Settings read_settings();
 // The environment, overridden by `config`. Throws on a malformed value; warns of unknown names.
 Settings load_settings(const lc_config& config);
+
+// The time that idle paths are given in a job of this size.
+Duration path_setup_for(const Settings& settings, uint32_t node_count);
 
 struct SettingValue {
   std::string name;

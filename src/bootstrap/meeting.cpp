@@ -69,6 +69,7 @@ class ExchangeMeeting : public Meeting {
   }
 
   uint32_t local_ip() override { return local_ip_; }
+  uint32_t node_count() const override { return leaders_.size(); }
 
   Roster join(const Card& mine) override {
     const ByteView transport = ByteView(mine.transport.data).first(mine.transport.bytes);

@@ -10,7 +10,9 @@ inline constexpr Duration kStallCheckPeriod = std::chrono::milliseconds(50);
 // How long a path may drop everything before the transport itself calls it dead. A lost rank is
 // noticed far sooner, by heartbeats. This is for a firewall that lets only those through, and is
 // long so that congestion does not set it off.
-inline Duration dead_path_timeout(const Settings& settings) { return 10 * settings.timeout; }
+inline Duration dead_path_timeout(const Settings& settings) {
+  return 10 * settings.timeout + settings.path_setup;
+}
 
 // Decides when Receiver::on_stalled is due.
 class StallClock {

@@ -56,7 +56,8 @@ Engine::Engine(Surroundings surroundings, std::unique_ptr<net::Transport> transp
     : around_(surroundings),
       transport_(std::move(transport)),
       pacer_(pacing_from(around_.settings)),
-      bypass_(around_.roster.self, around_.roster.cards.size()) {
+      bypass_(around_.roster.self, around_.roster.cards.size()),
+      openings_(around_.settings.path_setup) {
   const bootstrap::Roster& roster = around_.roster;
   transport_->start(
       roster.self, [&roster](JobRank rank) { return roster.cards.at(rank).transport; }, roster.key,
@@ -239,11 +240,12 @@ bool Engine::send_parcels() {
   while (std::optional<protocol::Parcel> parcel = pacer_.poll(now, backlog_bytes)) {
     if (parcel->message.payload) backlog_bytes += parcel->message.payload->bytes;
     keep_if_worthwhile(now, *parcel);
-    send(*parcel, parcel->message.payload ? std::make_shared<Shipment>(*this, *parcel) : nullptr);
+    send(now, *parcel,
+         parcel->message.payload ? std::make_shared<Shipment>(*this, *parcel) : nullptr);
     any = true;
   }
   while (const std::optional<protocol::Parcel> parcel = bypass_.poll()) {
-    send(*parcel, parcel->message.payload);
+    send(now, *parcel, parcel->message.payload);
     any = true;
   }
   return any;
@@ -267,7 +269,9 @@ void Engine::keep_if_worthwhile(Time now, protocol::Parcel& parcel) {
   bypass_.keep(now, parcel);
 }
 
-void Engine::send(const protocol::Parcel& parcel, std::shared_ptr<const void> body_owner) {
+void Engine::send(Time now, const protocol::Parcel& parcel,
+                  std::shared_ptr<const void> body_owner) {
+  openings_.note_sent(now, parcel.to);
   head_.clear();
   encode(parcel, head_);
   net::Body body;
@@ -320,7 +324,9 @@ void Engine::on_frame(JobRank from, ByteView head, net::Body body) {
 void Engine::on_silent(JobRank peer) { bypass_.handle_silence(monotonic_now(), peer); }
 
 void Engine::on_stalled(JobRank peer) {
-  if (!bypass_.carries_all(monotonic_now(), peer)) around_.watchdog.report_stalled(peer);
+  const Time now = monotonic_now();
+  if (openings_.is_opening(now, peer) || bypass_.carries_all(now, peer)) return;
+  around_.watchdog.report_stalled(peer);
 }
 
 void Engine::drain() {

@@ -48,6 +48,7 @@ Process::Process(const lc_config& config)
       tuning_(tuning_from(settings_)),
       world_file_(node::create_shared_file("latecomer-comm")) {
   const std::unique_ptr<bootstrap::Meeting> meeting = bootstrap::find_meeting(config, settings_);
+  settings_.path_setup = path_setup_for(settings_, meeting->node_count());
   const uint32_t ip = meeting->local_ip();
   std::unique_ptr<net::Transport> transport = net::open_transport(settings_, ip);
   control_socket_ = std::make_unique<net::DatagramSocket>(settings_, ip);

@@ -38,6 +38,13 @@ constexpr size_t kNewsHeaderBytes = 16;
 static_assert(kNewsHeaderBytes + recovery::max_knowledge_bytes(recovery::kMaxRanks) <=
               net::DatagramSocket::kMaxBytes);
 
+NodeId seam_of(const Watchdog::Subject& subject, const bootstrap::Roster& roster) {
+  std::vector<uint32_t> job_nodes;
+  for (NodeId node = 0; node < subject.layout->node_count(); ++node)
+    job_nodes.push_back(roster.node_of[subject.members[subject.layout->ranks_on(node).front()]]);
+  return recovery::find_seam(job_nodes, roster.hosts.size());
+}
+
 }  // namespace
 
 class Watchdog::Thread : recovery::DatagramSink {
@@ -46,9 +53,11 @@ class Watchdog::Thread : recovery::DatagramSink {
       : socket_(socket),
         roster_(roster),
         longest_unread_(settings.timeout / kUnreadDivisor),
+        paths_open_slowly_(settings.path_setup > Duration(0)),
         wake_fd_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
-        supervisor_(recovery::Timing(settings.timeout, settings.startup_timeout), *this,
-                    monotonic_now(), [this](JobRank rank) { return is_running(rank); }) {
+        supervisor_(
+            recovery::Timing(settings.timeout, settings.startup_timeout, settings.path_setup),
+            *this, monotonic_now(), [this](JobRank rank) { return is_running(rank); }) {
     if (!wake_fd_) throw_errno(LC_ERR_RESOURCE, "create an eventfd");
     thread_ = start_background_thread(kThreadName, [this] { run(); });
   }
@@ -62,10 +71,12 @@ class Watchdog::Thread : recovery::DatagramSink {
   }
 
   void watch(Subject subject) {
+    const NodeId seam = paths_open_slowly_ ? seam_of(subject, roster_) : 0;
     const std::scoped_lock lock(callback_mutex_, mutex_);
     callbacks_.emplace(subject.id, std::move(subject.on_outcome));
     supervisor_.watch({subject.id, subject.self, std::move(subject.layout), subject.members,
-                       subject.ledger, subject.shared, subject.starting});
+                       subject.ledger, subject.shared, subject.starting, recovery::kCommitteeSeats,
+                       seam});
   }
 
   void leave(CommId id) {
@@ -171,6 +182,7 @@ class Watchdog::Thread : recovery::DatagramSink {
   net::DatagramSocket& socket_;
   const bootstrap::Roster& roster_;
   Duration longest_unread_;
+  bool paths_open_slowly_;
   std::atomic<Time> read_at_ = monotonic_now();  // All that had come by then has been acted on.
   Fd wake_fd_;
   Mailbox<JobRank> stalled_;

@@ -57,6 +57,18 @@ TEST_P(AnySize, PartnersHaveARelayThatIsLinkedToBoth) {
   }
 }
 
+TEST(Overlay, TheSeamIsWhereTheMostNodesAreMissing) {
+  using Nodes = std::vector<uint32_t>;
+  EXPECT_EQ(find_seam(Nodes{0, 2, 3, 7, 8}, 10), 2);
+  EXPECT_EQ(find_seam(Nodes{1, 3, 4, 5}, 10), 3);
+  EXPECT_EQ(find_seam(Nodes{4}, 10), 0);
+}
+
+TEST(Overlay, TwoNodesKeepTheirOnlyLinkOnTheLine) {
+  EXPECT_TRUE(Overlay(2, kCommitteeSeats).on_line(0, 1, 0));
+  EXPECT_FALSE(Overlay(3, kCommitteeSeats).on_line(1, 0, 0));
+}
+
 TEST(Overlay, ExactlyOneSideOfASplitIsAMajority) {
   for (uint32_t seats = 1; seats <= 8; ++seats) {
     const Overlay overlay(seats, kCommitteeSeats);

@@ -5,6 +5,8 @@
 #include <gmock/gmock.h>
 #include <malloc.h>
 
+#include <numeric>
+
 #include "recovery/node_memory.hpp"
 
 namespace lc::protocol::recovery {
@@ -17,9 +19,9 @@ using testing::IsEmpty;
 // Processes with a node each, on a network without delay, stepped a millisecond at a time.
 class Job {
  public:
-  explicit Job(uint32_t size, Duration timeout = 2s) {
+  explicit Job(uint32_t size, Duration timeout = 2s, Duration path_setup = 0s) {
     for (JobRank self = 0; self < size; ++self)
-      processes_.emplace_back(*this, self, Timing(timeout, 60s));
+      processes_.emplace_back(*this, self, Timing(timeout, 60s, path_setup));
   }
 
   void watch(CommId id, std::vector<JobRank> members, bool starting = false) {
@@ -201,6 +203,45 @@ TEST(Supervisor, ALastingOneWayCutIsFoundByTheEndWhoseDataIsStalled) {
   job.cut = {{0, 1}};
   job.run_stalled(0, 1, 1600ms);
   for (const JobRank process : {0, 1, 2, 3}) EXPECT_TRUE(job.outcomes(process).at(1).agreed);
+}
+
+constexpr JobRank kRing = 32;
+
+// A ring in which only the paths of the line are open yet. Its seam lies between 0 and 1.
+void watch_with_cold_paths(Job& job) {
+  std::vector<JobRank> all(kRing);
+  std::iota(all.begin(), all.end(), 0);
+  job.watch(1, all);
+  for (const JobRank from : all) {
+    for (const JobRank to : all) {
+      const bool neighbours = (from + 1) % kRing == to || (to + 1) % kRing == from;
+      if (!neighbours || from + to == 1) job.cut.insert({from, to});
+    }
+  }
+}
+
+TEST(Supervisor, PathsOffTheLineGetTimeToOpenButNotForEver) {
+  for (const Duration path_setup : {0s, 5s}) {
+    Job job(kRing, 2s, path_setup);
+    watch_with_cold_paths(job);
+    job.run(path_setup + 700ms);
+    EXPECT_THAT(job.outcomes(7), IsEmpty());
+    job.run(1300ms);
+    EXPECT_TRUE(job.outcomes(7).contains(1));
+  }
+}
+
+TEST(Supervisor, ALossIsReportedOnTimeWhilePathsOpen) {
+  for (const JobRank lost : {0, 1, 2, 17}) {
+    Job job(kRing, 2s, 15s);
+    watch_with_cold_paths(job);
+    job.stopped = {lost};
+    job.run(1s);
+    // The loss has broken the line, so the news needs the other paths in the end.
+    job.cut = {};
+    job.run(500ms);
+    EXPECT_THAT(job.outcomes(7).at(1).complaint.blamed, ElementsAre(lost));
+  }
 }
 
 TEST(Supervisor, OnlyAMemberCanVouch) {

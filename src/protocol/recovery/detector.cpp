@@ -30,6 +30,11 @@ bool Detector::ever_heard(JobRank peer) const {
   return found != peers_.end() && found->second.heard_at;
 }
 
+bool Detector::in_contact(JobRank peer) const {
+  const auto found = peers_.find(peer);
+  return found != peers_.end() && found->second.heard_at >= found->second.expected_since;
+}
+
 Detector::Silence Detector::expect(JobRank peer, CommId comm, Contact contact, Time now) {
   Peer& state = peers_[peer];
   if (state.expected_in_round != round_) {

@@ -34,6 +34,8 @@ class Detector {
   void handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time now);
   void handle_stand_in(const StandIn& stand_in, Time now);
   bool ever_heard(JobRank peer) const;
+  // Whether `peer` has been heard since it was last taken under watch.
+  bool in_contact(JobRank peer) const;
   void send_heartbeat(JobRank to, std::vector<CommId> comms = {}, bool wants_reply = false);
   // Probes the path to `peer` at another process of its node, whose reply then counts as its own.
   void probe_beside(JobRank peer, JobRank neighbour);

@@ -29,6 +29,7 @@ struct Membership {
   // Until the first commit, a process that has never been heard from may not have started yet.
   bool starting = false;
   uint32_t max_seats = kCommitteeSeats;
+  NodeId seam = 0;  // See Overlay. The same on every member.
 
   NodeId node() const { return layout->node_of(self); }
   std::span<const Rank> local_ranks() const { return layout->ranks_on(node()); }

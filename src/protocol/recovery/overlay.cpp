@@ -46,6 +46,11 @@ std::vector<NodeId> Overlay::relays(NodeId node, NodeId peer) const {
   return shared.empty() ? own : shared;
 }
 
+bool Overlay::on_line(NodeId a, NodeId b, NodeId seam) const {
+  const auto precedes = [&](NodeId x, NodeId y) { return x != seam && (x + 1) % node_count_ == y; };
+  return precedes(a, b) || precedes(b, a);
+}
+
 // Of the greatest power of two that reaches at most half way round.
 int Overlay::longest_exponent() const { return std::bit_width(node_count_ / 4); }
 
@@ -53,6 +58,18 @@ void Overlay::add_both_ways(NodeId node, int exponent, std::vector<NodeId>& link
   const uint32_t distance = 1U << exponent;
   links.push_back((node + distance) % node_count_);
   links.push_back((node + node_count_ - distance) % node_count_);
+}
+
+NodeId find_seam(std::span<const uint32_t> job_nodes, uint32_t job_node_count) {
+  const auto gap_after = [&](NodeId node) {
+    const uint32_t next = job_nodes[(node + 1) % job_nodes.size()];
+    return (next + job_node_count - job_nodes[node]) % job_node_count;
+  };
+  NodeId seam = 0;
+  for (NodeId node = 1; node < job_nodes.size(); ++node) {
+    if (gap_after(node) > gap_after(seam)) seam = node;
+  }
+  return seam;
 }
 
 }  // namespace lc::protocol::recovery

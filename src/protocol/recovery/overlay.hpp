@@ -8,6 +8,9 @@
 // every surviving stretch of the ring borders on a silent node and finds a fault by itself. Each
 // lane has a rank of its own where a node has enough: that shares out the work on a crowded core,
 // and a node keeps watch while one of its ranks is paused.
+//
+// The ring can do without any one of its links, the *seam*: what is left is a line, and no part of
+// a line can fall silent unnoticed either. So the links off that line may be given time to open.
 
 #include "protocol/layout.hpp"
 #include "protocol/recovery/knowledge.hpp"
@@ -38,6 +41,8 @@ class Overlay {
   // carry a recovery. The two ends of a lane have some, unless they are alone. Others make do with
   // the links of `node`.
   std::vector<NodeId> relays(NodeId node, NodeId peer) const;
+  // Whether the two are neighbours on the ring other than `seam` and the node after it.
+  bool on_line(NodeId a, NodeId b, NodeId seam) const;
 
  private:
   int longest_exponent() const;
@@ -46,5 +51,9 @@ class Overlay {
   uint32_t node_count_;
   uint32_t seat_count_;
 };
+
+// Where the ring has closed over the most missing nodes, and so where its path is the least likely
+// to be open. `job_nodes` has each node's number in the whole job.
+NodeId find_seam(std::span<const uint32_t> job_nodes, uint32_t job_node_count);
 
 }  // namespace lc::protocol::recovery

@@ -39,6 +39,7 @@ Supervisor::Supervisor(const Timing& timing, DatagramSink& sink, Time real_now,
 void Supervisor::watch(Membership member) {
   LC_CHECK(member.layout->rank_count() <= kMaxRanks);
   const CommId comm = member.id;
+  if (timing_.path_setup > Duration(0)) warming_due_at_ = Time(0);
   LC_CHECK(watched_.emplace(comm, Watched{std::move(member)}).second);
 }
 
@@ -267,8 +268,8 @@ void Supervisor::check_as_deputy(Watched& watched, Time now) {
 Duration Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact contact, Time now) {
   const Membership& member = watched.member;
   const Duration silence = detector_.expect(member.members[peer], member.id, contact, now).total;
-  const Duration limit = may_be_starting(member, peer) ? timing_.startup_silence : timing_.silence;
-  const Duration left = limit - std::min(silence, watched.detours.unvouched(peer, now));
+  const Duration left =
+      silence_limit(member, peer) - std::min(silence, watched.detours.unvouched(peer, now));
   if (left <= Duration(0)) suspect(watched, peer, silence);
   if (left <= Duration(0) || silence < timing_.overdue || left > timing_.silence) return silence;
   round_due_at_ = std::min(round_due_at_, now + std::min(timing_.probe, left));
@@ -300,6 +301,16 @@ void Supervisor::check_stalled(Watched& watched, Rank peer, Time now) {
   const std::span<const Rank> ranks = member.layout->ranks_on(member.layout->node_of(peer));
   const Rank neighbour = ranks[mix(probes_beside_++) % ranks.size()];
   if (neighbour != peer) detector_.probe_beside(process, member.members[neighbour]);
+}
+
+// Every loss shows on the line, so waiting for other paths to open delays no error.
+Duration Supervisor::silence_limit(const Membership& member, Rank peer) const {
+  if (may_be_starting(member, peer)) return timing_.startup_silence;
+  const NodeId node = member.layout->node_of(peer);
+  const bool may_be_opening = node != member.node() &&
+                              !member.overlay().on_line(member.node(), node, member.seam) &&
+                              !detector_.in_contact(member.members[peer]);
+  return timing_.silence + (may_be_opening ? timing_.path_setup : Duration(0));
 }
 
 bool Supervisor::may_be_starting(const Membership& member, Rank peer) const {

@@ -81,6 +81,7 @@ class Supervisor {
   // Returns how long the peer has been silent.
   Duration check_peer(Watched& watched, Rank peer, Detector::Contact contact, Time now);
   void check_stalled(Watched& watched, Rank peer, Time now);
+  Duration silence_limit(const Membership& member, Rank peer) const;
   bool may_be_starting(const Membership& member, Rank peer) const;
   void suspect(Watched& watched, Rank peer, Duration silence);
   void keep_paths_warm();

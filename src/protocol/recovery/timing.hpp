@@ -13,10 +13,13 @@ inline constexpr size_t kMostDatagramsAtOnce = 64;
 // Every timer of detection and recovery, as a share of the promised time to an error. Comments give
 // the values for the default of 2 s. Safety depends on none of them.
 struct Timing {
-  explicit Timing(Duration timeout, Duration startup_timeout)
-      : unit(timeout / 2000), startup_silence(std::max(startup_timeout, silence)) {}
+  explicit Timing(Duration timeout, Duration startup_timeout, Duration setup = Duration(0))
+      : unit(timeout / 2000),
+        path_setup(setup),
+        startup_silence(std::max(startup_timeout, silence)) {}
 
-  Duration unit;  // 1 ms.
+  Duration unit;        // 1 ms.
+  Duration path_setup;  // How long the network may take to open an idle path.
 
   Duration heartbeat = 100 * unit;
   Duration overdue = 150 * unit;   // A peer that is silent for longer is probed...
@@ -34,7 +37,9 @@ struct Timing {
 
   Duration poll = 10 * unit;           // Of the node's shared memory, during recovery.
   Duration speaker_lease = 60 * unit;  // Before another rank speaks for the node.
-  Duration isolation = 100 * unit;     // Without news of a majority, before going to the committee.
+  // Without news of a majority, before going to the committee. Where those paths must be opened
+  // first, they help little, and a thousand openings at once would hold up the ballot.
+  Duration isolation = (path_setup > Duration(0) ? 300 : 100) * unit;
   Duration stalled_ballot = 80 * unit;
   // A recovery is *urgent* once some rank has spent `silence` on detecting the fault, or on waiting
   // since. By then even a node whose links have all died has noticed. These two count from there.

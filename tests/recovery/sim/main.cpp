@@ -29,6 +29,7 @@ struct Options {
   uint32_t most_failures = 10;
   bool stalls = false;
   bool starved = false;
+  bool path_setup = false;
   bool trace = false;
 };
 
@@ -124,7 +125,8 @@ Scenario scenario_of(const Options& options, uint64_t seed) {
 
 bool run_seed(const Options& options, uint64_t seed, Tally& tally) {
   *fmt::format_to(seed_note, "FAILED seed {}: aborted\n", seed) = '\0';
-  const Scenario scenario = scenario_of(options, seed);
+  Scenario scenario = scenario_of(options, seed);
+  if (options.path_setup) scenario.path_setup = 15s;
   if (options.trace) fmt::print("{}\n", describe(scenario));
   const History history = simulate(scenario, options.trace);
   tally.add(scenario, history);
@@ -168,6 +170,7 @@ int main(int argc, char** argv) {
   app.add_option("--most-failures", options.most_failures, "Stop after this many");
   app.add_flag("--stalls", options.stalls, "Stall one path, in place of the seed's faults");
   app.add_flag("--starved", options.starved, "Starve control threads, in place of those faults");
+  app.add_flag("--path-setup", options.path_setup, "Give unheard partners time, as in a large job");
   app.add_flag("--trace", options.trace, "Print every event");
   CLI11_PARSE(app, argc, argv);
   return lc::faultsim::run(options);

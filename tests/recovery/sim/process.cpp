@@ -19,9 +19,10 @@ Process::Process(World& world, Rank self)
       self_(self),
       node_(world.layout->node_of(self)),
       program_(world.history.programs[self]),
-      supervisor_(recovery::Timing(2s, 120s), *this, Time(0), [this](JobRank rank) {
-        return world_.scenario.ranks_spin && !scheduler_.stopped(rank);
-      }) {
+      supervisor_(recovery::Timing(2s, 120s, world.scenario.path_setup), *this, Time(0),
+                  [this](JobRank rank) {
+                    return world_.scenario.ranks_spin && !scheduler_.stopped(rank);
+                  }) {
   wake_at(world.dice.up_to(1ms));
   scheduler_.at(world.scenario.habits[self].joins_at, self, [this] { join(); });
 }

@@ -77,6 +77,8 @@ struct Scenario {
   Duration worst_wake_up = 100us;  // Of a control thread.
   Duration datagram_cost{0};       // On a node's only core, to send or to receive.
 
+  Duration path_setup{0};  // What the library allows for. The paths here open at once.
+
   // So lossy that heartbeats cannot be said to get through: any link may count as cut.
   bool hostile_network() const { return loss_percent > 5; }
 };
