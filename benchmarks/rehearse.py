@@ -30,8 +30,12 @@ def main():
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("machines", type=int)
     parser.add_argument("command", nargs="+")
+    parser.add_argument("--path-setup-ms", type=int,
+                        help="idle paths take this long to open, as in a large virtual network")
     options = parser.parse_args()
     with netlab.Lab(options.machines, mtu=9000) as lab:
+        if options.path_setup_ms:
+            lab.open_paths_slowly(options.path_setup_ms)
         sys.exit(any([process.wait() for process in start(lab, options.command)]))
 
 

@@ -114,6 +114,23 @@ class Lab:
             f"  type filter hook forward priority 0;\n{''.join(rules)} }}\n}}\n"))
         return table
 
+    def open_paths_slowly(self, setup_ms, idle_s=30):
+        """Drops a path's packets for `setup_ms` after its first use, and after each idleness."""
+        path = "ip saddr . ip daddr"
+        kind = "type ipv4_addr . ipv4_addr; flags dynamic"
+        self.switch.run("nft", "-f", "-", script=f"""
+            table bridge cold {{
+              set known {{ {kind}; timeout {idle_s}s; }}
+              set opening {{ {kind}; timeout {setup_ms}ms; }}
+              chain forward {{
+                type filter hook forward priority 0;
+                {path} != @known add @opening {{ {path} }}
+                update @known {{ {path} }}
+                {path} @opening drop
+              }}
+            }}
+            """)
+
     def heal(self, cut):
         self.switch.run("nft", "delete", "table", "bridge", cut)
 

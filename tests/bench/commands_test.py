@@ -137,6 +137,18 @@ class ShapedLinks(ProgramTest):
             staller.join()
         self.assertEqual(status, 0)
 
+    def test_paths_that_open_slowly_are_no_fault_if_allowed_for(self):
+        workload = self.workload("calm", "--ranks", 6, "--steps", 3, "--vector-bytes", 300_008)
+
+        def status(env):
+            with shaped_lab.ShapedLab(6, mbit=400) as lab:
+                lab.open_paths_slowly(setup_ms=2500)
+                return lab.run_job(1, [LATECOMER, "bench", workload, "--check", "all"], LATECOMER,
+                                   {"LATECOMER_PIECE_BYTES": "32768", **env}, timeout_s=120)
+
+        self.assertEqual(status({"LATECOMER_PATH_SETUP": "15"}), 0)
+        self.assertNotEqual(status({}), 0)
+
     def test_a_burst_loads_both_directions_of_one_link_at_its_share(self):
         (self.scratch / "bursts.csv").write_text("start_us,duration_us,node,share\n0,1e5,1,0.5\n")
 
