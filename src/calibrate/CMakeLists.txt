@@ -5,6 +5,7 @@ lc_component(calibrate
     host_probes.cpp
     network_probes.cpp
     party.cpp
+    round_table.cpp
     stack_fit.cpp
     stack_probes.cpp
     traffic.cpp

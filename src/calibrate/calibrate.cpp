@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "calibrate/host_probes.hpp"
 #include "calibrate/network_probes.hpp"
+#include "calibrate/round_table.hpp"
 #include "calibrate/stack_probes.hpp"
 #include "runtime/crowding.hpp"
 
@@ -136,12 +137,15 @@ std::optional<std::string> measure(Party& party, Duration length, bool assume_st
   const Host host = measure_host(party, crowding, length / 4);
   Network network = measure_network(party, length * 3 / 4);
   const std::vector<int> cpus = cpus_in(crowding.node_cpus);
+  std::string rounds;
   if (assume_stack || finds_stack(party, cpus, length / 16)) {
     const StackTolls tolls = probe_stack(party, cpus, 2 * length);
-    if (party.node() == 0) network.fit = fit_with_floor(tolls, host, network);
+    if (party.node() != 0) return std::nullopt;
+    network.fit = fit_with_floor(tolls, host, network);
+    rounds = round_table(tolls);
   }
   if (party.node() != 0) return std::nullopt;
-  return machine_file(party, host, network);
+  return machine_file(party, host, network) + rounds;
 }
 
 }  // namespace

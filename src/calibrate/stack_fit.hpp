@@ -10,7 +10,7 @@ namespace lc::calibrate {
 // The most that Linux passes down at once. What smaller packets cost more is charged by the byte.
 inline constexpr uint32_t kStackPacketBytes = 64 * kKiB;
 
-// By node, except for the last.
+// By node, except for `paths`.
 struct StackTolls {
   static constexpr uint32_t kBulkFrames = 4;
   static constexpr uint32_t kPathFrames = 16;
@@ -20,6 +20,7 @@ struct StackTolls {
   std::vector<Toll> bulk;    // ...and then full frames.
   std::vector<Toll> fan_in;  // The nodes of a group send full frames to its first.
   std::vector<Toll> paths;   // Of nodes that send full frames to one that does nothing else.
+  std::vector<Toll> rested;  // Pairs trade full frames after a pause. Nothing is fitted to these.
 };
 
 inline constexpr std::chrono::milliseconds kLongStall{100};

@@ -10,6 +10,8 @@ namespace {
 constexpr uint32_t kReach = 4;
 // Cores that are mostly idle under full load are not what limits it.
 constexpr double kLeastStackShare = 0.25;
+// Long enough for quotas to refill, and for TCP to start slowly again.
+constexpr Duration kRestedBeat = std::chrono::milliseconds(300);
 
 std::vector<NodeId> neighbours(const Party& party) {
   const uint32_t nodes = party.nodes();
@@ -30,6 +32,14 @@ Traffic across(const Party& party, uint32_t shift) {
   std::vector<NodeId> targets;
   if (party.node() < half) targets.push_back(half + (party.node() + shift) % half);
   return bulk_to(targets, StackTolls::kPathFrames);
+}
+
+// The pairs of across(party, 0), in both directions.
+Traffic rested_pairs(const Party& party) {
+  const uint32_t half = party.nodes() / 2;
+  std::vector<NodeId> targets;
+  if (party.node() < 2 * half) targets.push_back((party.node() + half) % (2 * half));
+  return {targets, Party::kLoadBytes, StackTolls::kPathFrames, kRestedBeat};
 }
 
 }  // namespace
@@ -58,6 +68,7 @@ StackTolls probe_stack(Party& party, std::span<const int> cpus, Duration length)
     std::ranges::copy_if(run(across(party, shift), 1), std::back_inserter(tolls.paths),
                          [](const Toll& toll) { return toll.quick_round > 0; });
   }
+  tolls.rested = run(rested_pairs(party), 3);
   return tolls;
 }
 

@@ -18,6 +18,21 @@ Duration run_round(Party& party, const Traffic& traffic) {
   return monotonic_now() - start;
 }
 
+void serve_until(Party& party, Time end) {
+  for (Time now = monotonic_now(); now < end; now = monotonic_now()) party.poll(end - now);
+}
+
+Samples run_rounds(Party& party, const Traffic& traffic, Time end) {
+  Samples rounds;
+  for (Time next = monotonic_now(); !traffic.targets.empty() && (rounds.size() == 0 || next < end);
+       next = std::max(next + traffic.beat, monotonic_now())) {
+    serve_until(party, next);
+    rounds.add(run_round(party, traffic));
+  }
+  serve_until(party, end);
+  return rounds;
+}
+
 double median_gap(std::span<const Time> times) {
   Samples gaps;
   for (size_t index = 1; index < times.size(); ++index) gaps.add(times[index] - times[index - 1]);
@@ -28,26 +43,28 @@ double median_gap(std::span<const Time> times) {
 
 std::vector<Toll> run_traffic(Party& party, std::span<const int> cpus, const Traffic& traffic,
                               Duration length) {
-  run_round(party, traffic);  // Connects, and lets windows and buffers grow.
+  // Connects, and lets windows and buffers grow. An unused path may take seconds to open.
+  run_round(party, traffic);
   party.barrier();
   party.take_intake();
   const Time start = monotonic_now();
   const CoreUsage before = CoreUsage::of(cpus);
-  Samples rounds;
-  while (!traffic.targets.empty() && (rounds.size() == 0 || monotonic_now() < start + length)) {
-    rounds.add(run_round(party, traffic));
-  }
-  party.barrier();
+  const Samples rounds = run_rounds(party, traffic, start + length);
+  // Not after the barrier, whose length grows with the nodes and would pass for a hypervisor's
+  // work.
   const CoreUsage used = CoreUsage::of(cpus) - before;
+  const Duration wall = monotonic_now() - start;
   const Party::Intake intake = party.take_intake();
+  party.barrier();
   return party.gather(
       Toll{.exchanges =
                1.0 * rounds.size() * traffic.targets.size() + 1.0 * intake.frames / traffic.frames,
-           .wall = 1.0 * (monotonic_now() - start).count(),
+           .wall = 1.0 * wall.count(),
            .thread = 1.0 * used.thread.count(),
            .others = std::max(0.0, 1.0 * (used.busy - used.stolen - used.thread).count()),
            .stolen = 1.0 * used.stolen.count(),
            .quick_round = rounds.size() > 0 ? rounds.quantile(0.1) : 0,
+           .median_round = rounds.size() > 0 ? rounds.median() : 0,
            .slowest_round = rounds.size() > 0 ? rounds.largest() : 0,
            .stall_gap = median_gap(intake.stall_ends)});
 }

@@ -13,6 +13,7 @@ struct Traffic {
   std::vector<NodeId> targets;  // This node's. It may have none.
   size_t frame_bytes;
   uint32_t frames = 1;  // For each target in each round.
+  Duration beat{0};     // A round starts no sooner than this long after the last did.
 };
 
 // What one node saw, in nanoseconds.
@@ -23,6 +24,7 @@ struct Toll {
   double others;       // ...and of all else on the node's cores.
   double stolen;       // From those cores, by a hypervisor.
   double quick_round;  // The tenth percentile, or zero without targets.
+  double median_round;
   double slowest_round;
   double stall_gap;  // The median time from one stall of its intake to the next, or zero.
 };

@@ -36,6 +36,7 @@ class Calibrate(ProgramTest):
         path, out = self.scratch / "machine.toml", self.scratch / "predicted.jsonl"
         printed = self.output_of(run_job(3, 3, *CALIBRATE, "--stack", "-o", path))
         self.assertEqual(len(tomllib.loads(printed)["stack"]["slowdowns"]), 3)
+        self.assertRegex(printed, r"\n# rested: \d")
         predict = ROOT / "benchmarks/validation/predict.py"
         self.output_of(run(predict, "simulate", ROOT / "benchmarks/plans/step.toml", "--cases", "late",
                            "--set", "ranks=4", "--set", "steps=2", "--machines", 3,
