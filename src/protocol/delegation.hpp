@@ -35,6 +35,7 @@ class Delegation {
  private:
   std::vector<uint32_t> candidates_;
   uint32_t delegated_rounds_ = 0;
+  uint32_t first_turn_ = 0;
 };
 
 }  // namespace lc::protocol

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 namespace lc::protocol {
 namespace {
 
@@ -27,6 +29,20 @@ TEST(Delegation, WhenHalfAreLateTheyDelegateTheirFirstHalf) {
 
 TEST(Delegation, AFewEarlyNodesAreNotMadeToWorkForAllTheOthers) {
   EXPECT_EQ(rounds_delegated(2, 0.8), 0);
+}
+
+TEST(Delegation, ARunOfLateNodesSpreadsItsResultsOverTheEarlyOnes) {
+  for (const uint32_t pieces_owned : {1, 3}) {
+    std::vector<double> leads(10, 0);
+    leads.resize(32, 1);
+    std::vector<uint32_t> duties(leads.size());
+    for (uint32_t late = 0; late < 10; ++late) {
+      const Delegation delegation(leads, late, pieces_owned);
+      for (uint32_t round = 0; delegation.delegate(round); ++round)
+        ++duties[*delegation.delegate(round)];
+    }
+    EXPECT_EQ(std::ranges::max(duties), 1) << pieces_owned;
+  }
 }
 
 }  // namespace
