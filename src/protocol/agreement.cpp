@@ -10,6 +10,9 @@ constexpr size_t kMostStragglers = 2;
 // Somebody is last in every group. A straggler is later than the rest by more than their own
 // spread, and by more than busy links make a report wait.
 constexpr int kStragglerRoundTrips = 4;
+// A deeper tree has so many leaders that some always have stragglers. Where messages are dear,
+// those reports cost the witnesses far more than the hops that they save.
+constexpr uint32_t kMostLevelsWithDearStragglers = 2;
 }  // namespace
 
 Agreement::Wave::Wave(Seq number, const Operation& op, const CommitTree& place)
@@ -71,7 +74,9 @@ void Agreement::gather(Wave& wave, NodeId from, Report report, const Bytes& part
   wave.first_gathered = std::min(wave.first_gathered, now_);
   const Duration wait =
       std::max(kStragglerRoundTrips * patience_.get(), now_ - wave.first_gathered);
-  wave.give_up = wave.missing.size() <= kMostStragglers ? now_ + wait : kNever;
+  const bool too_dear =
+      wave.tree.levels > kMostLevelsWithDearStragglers && patience_.get() > kLongRoundTrip;
+  wave.give_up = wave.missing.size() <= kMostStragglers && !too_dear ? now_ + wait : kNever;
 }
 
 void Agreement::handle_timeout(Time now) {

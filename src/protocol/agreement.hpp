@@ -10,7 +10,8 @@
 // A leader that is left waiting for one or two sends up what it has, and tells them to go
 // *straight*: to the witnesses, in one hop. That hop may be lost, so the report also climbs the
 // tree. Nobody combines a straight report, so any two reports that reach a witness are either
-// disjoint or copies of each other, and the witness counts each origin once.
+// disjoint or copies of each other, and the witness counts each origin once. In a deep tree on
+// a slow network nobody goes straight.
 
 #include <map>
 #include <set>

@@ -227,6 +227,28 @@ TEST(SpreadArrivals, MakeNoStragglersOfThoseWhoHappenToBeLast) {
   }
 }
 
+// In a tree of radix 4 whose last node is late.
+size_t nodes_sent_straight(uint32_t nodes, Duration round_trip) {
+  TestCluster cluster(std::vector<uint32_t>(nodes, 1), 7, {.patience = round_trip});
+  const Inputs inputs(nodes, 1, 1);
+  const Operation operation = plan_operation(sum_of(1), 0, cluster.layout(), kTinyPieces);
+  for (NodeId node = 0; node < nodes; ++node) {
+    const Time arrival = node + 1 == nodes ? 100ms : 0ms;
+    cluster.issue(node, 1, operation, inputs.by_rank, arrival, arrival);
+  }
+  cluster.run();
+  EXPECT_EQ(cluster.result(0, 1), inputs.sum);
+  return std::ranges::count_if(cluster.sent(), [](const TestCluster::Sent& sent) {
+    return std::holds_alternative<GoStraight>(sent.message.topic);
+  });
+}
+
+TEST(Stragglers, StayInADeepTreeWhereMessagesAreDear) {
+  EXPECT_EQ(nodes_sent_straight(64, 1ms), 0);
+  EXPECT_GT(nodes_sent_straight(64, 100us), 0);
+  EXPECT_GT(nodes_sent_straight(16, 1ms), 0);
+}
+
 TEST(Mismatch, IsFoundBetweenNodesThatShareNoMessageAndSparesEarlierOperations) {
   TestCluster cluster(std::vector<uint32_t>(20, 1), 3);
   const Inputs inputs(20, 1000, 1);
