@@ -73,3 +73,34 @@ ranks, and did not get to count the bytes. The model credits packing with 14% of
 
 I added no factor for any of these. Next time: calibrate on the cluster that will run, in the same minute; record each machine's bytes, packets and
 the daemon's time over a run; and keep every round of the path probe.
+
+## Looking again
+
+With a rank late on 256 machines, the library took 94 ms, the grid 58 and halving 222, where the model has 52, 45 and 54. **We still cannot predict
+that, and added no mechanism,** since none that fits has been measured apart from the collectives.
+
+The records narrow it down. Halving's median step equals its mean, and its machines were idle two thirds of the time. The library's median is only about
+10 ms below its mean. So whatever it is happens in most steps, and is waiting rather than work. By arithmetic, not by trial, that excludes
+acknowledgements (a few ms), and slow start after idle (with segments of 60,000 bytes, 2 MiB takes two more round trips). The freezes were already out of phase in the model.
+
+We then tried delays in a throwaway copy of the simulator, which has no bypass. Only the first rate is measured, from 32 machines ([bypass](bypass.md)); **the rest are
+guesses, and no prediction.** Exposed ms, with the library as it ran then and pieces of 128 KiB:
+
+| added | late: library (median step) | grid | halving | calm: library | grid |
+|---|--:|--:|--:|--:|--:|
+| nothing | 58 (159) | 45 | 55 | 155 | 109 |
+| a path stalls for 500 ms, once in 670,000 packets | 108 (158) | 60 | 99 | 172 | 125 |
+| for 100 ms, twenty times as often | 96 (217) | 49 | 60 | 144 | 114 |
+| for 200 ms, as often | 172 (325) | 100 | 111 | 210 | 164 |
+| each machine's traffic stops for 30 ms, 1% of the time | 92 (184) | 52 | 63 | 146 | 110 |
+| 10% of the time | 204 (266) | 81 | 98 | 232 | 134 |
+| real | 94 (179 to 193) | 58 | 222 | 157 | 138 |
+
+- **The known stalls give the right means for the wrong reason.** They leave the median step alone and add steps of over 500 ms, which the real library never had in these cases.
+- **Any rare delay opens the gap to the grid,** because a commit waits for the slowest of 256 nodes. Short freezes that do not come from load fit best,
+  though not the calm grid. A third of what they cost the library was [a flaw in delegation](hot-spots.md).
+- **Nothing gives halving's 222,** which is a single run. Not tried: retransmissions after 20 ms to a peer that is merely frozen, and a limit shared by a host's machines.
+
+So that the next cluster can decide, `calibrate` now prints how its rounds spread over the nodes, and has pairs trade 2 MiB every 300 ms, as halving does. It also counted its
+closing barrier as the hypervisor's work, an error that grows with the nodes; the file of the 256 has it. On 24 namespaces whose idle paths dropped everything for their first 2.5 s, it counted
+no path as stalled or slow, since every probe begins with a round that is not timed.
