@@ -11,8 +11,6 @@ using namespace std::chrono_literals;
 
 // A few of the transport's checks: how long a silence, and an answer through a relay, are believed.
 constexpr Duration kBelief = 200ms;
-// A parcel that is still missing after this long means that the relays do not help.
-constexpr Duration kLongestDelivery = 400ms;
 // A peer that has been quiet for longer may have left the job.
 constexpr Duration kLongestQuiet = 5s;
 // Nodes with near numbers are likely to have connections to the same others. Several take turns,
@@ -32,7 +30,7 @@ void Bypass::keep(Time now, Parcel& parcel) {
   Peer& peer = peers_[parcel.to];
   parcel.trail = {.serial = ++peer.serial, .received = peer.received};
   peer.untold_bytes = 0;
-  Kept& kept = peer.kept.emplace_back(Kept{parcel, now});
+  Kept& kept = peer.kept.emplace_back(Kept{parcel});
   if (now >= std::min(peer.relay_until, peer.silent_until)) return;
   kept.relayed = now;
   send(parcel, peer.relay);
@@ -129,12 +127,10 @@ std::optional<JobRank> Bypass::next_relay(Time now, JobRank target) {
   return fit[peers_.at(target).questions++ % std::min(kRelays, fit.size())];
 }
 
+// How long the copies take is beside the point: on a congested link that can be seconds.
 bool Bypass::carries_all(Time now, JobRank peer) const {
   const auto found = peers_.find(peer);
-  if (found == peers_.end() || now < unkept_until_) return false;
-  const std::deque<Kept>& kept = found->second.kept;
-  return now < found->second.relay_until &&
-         (kept.empty() || now < kept.front().sent + kLongestDelivery);
+  return found != peers_.end() && now >= unkept_until_ && now < found->second.relay_until;
 }
 
 void Bypass::tell(JobRank to, Stamp::Kind kind, JobRank through) {

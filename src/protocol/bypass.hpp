@@ -47,7 +47,6 @@ class Bypass {
  private:
   struct Kept {
     Parcel parcel;
-    Time sent;
     std::optional<Time> relayed;
   };
   struct Peer {

@@ -25,6 +25,7 @@ class Mesh {
   Bypass& node(JobRank rank) { return nodes_[rank]; }
   Time now() const { return now_; }
   void stall(JobRank a, JobRank b, Duration length) { stalls_[std::minmax(a, b)] = now_ + length; }
+  void delay_payloads(Duration time) { payload_delay_ = time; }
   // How often each parcel has been acted on.
   const std::vector<int>& deliveries() const { return deliveries_; }
   size_t relayed_payloads() const { return relayed_payloads_; }
@@ -64,13 +65,15 @@ class Mesh {
 
   void transmit(JobRank from, const Parcel& parcel) {
     relayed_payloads_ += parcel.message.payload && parcel.trail.relayed();
-    flights_.push_back({from, parcel, now_, now_ + random_() % 4 * 1ms});
+    const Duration queue = parcel.message.payload ? payload_delay_ : 0ms;
+    flights_.push_back({from, parcel, now_, now_ + queue + random_() % 4 * 1ms});
   }
 
   void advance(Flight flight) {
     const JobRank to = flight.parcel.to;
-    if (now_ >= std::max(flight.due, stalls_[std::minmax(flight.from, to)])) return arrive(flight);
-    const bool checks = now_ % kCheckPeriod == 0ms && now_ > flight.sent + kCheckPeriod;
+    const bool stalled = now_ < stalls_[std::minmax(flight.from, to)];
+    if (!stalled && now_ >= flight.due) return arrive(flight);
+    const bool checks = stalled && now_ % kCheckPeriod == 0ms && now_ > flight.sent + kCheckPeriod;
     if (checks && std::exchange(checked_[{flight.from, to}], now_) != now_)
       nodes_[flight.from].handle_silence(now_, to);
     flights_.push_back(std::move(flight));
@@ -96,6 +99,7 @@ class Mesh {
   std::vector<int> deliveries_;
   std::vector<Pair> ends_;
   size_t relayed_payloads_ = 0;
+  Duration payload_delay_{0};
 };
 
 TEST(Bypass, DeliversEveryParcelOnceWhateverStalls) {
@@ -123,6 +127,19 @@ TEST(Bypass, ALongStallCostsOnlyItsDetection) {
     mesh.send(0, 1);
     mesh.run_for(10ms);
   }
+}
+
+TEST(Bypass, VouchesForAPeerHoweverLongCongestionDelaysTheCopies) {
+  Mesh mesh(7);
+  mesh.delay_payloads(900ms);
+  mesh.stall(0, 1, 4s);
+  mesh.send(0, 1);
+  mesh.run_for(130ms);
+  for (int i = 0; i < 30; ++i) {
+    EXPECT_TRUE(mesh.node(0).carries_all(mesh.now(), 1));
+    mesh.run_for(100ms);
+  }
+  EXPECT_THAT(mesh.deliveries(), Each(1));
 }
 
 TEST(Bypass, TriesAnotherRelayWhenOneFails) {
