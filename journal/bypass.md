@@ -22,7 +22,7 @@ load together. So the sender asks through the relay first, and copies follow onl
 
 - An operation can now end while an original is still on its way. So a payload with copies is never a view of the
   caller's memory, and never lands in the result's place.
-- The detector is told nothing of a stalled path only while answers come and no parcel is older than 400 ms. A peer that nobody
+- The detector is told nothing of a stalled path only while answers come (at first, also only while no parcel was older than 400 ms). A peer that nobody
   reaches gives no answers, so its error is no later than before.
 - Copies cost time, so they are kept only where the link is slow or the round trip is over 250 us.
 
@@ -42,5 +42,10 @@ It costs 3% of the median, which we have not traced, and at this size the mean i
 
 A relay used to open a connection to the target if it had none, and a failure of that connection failed the job ([many-machines](many-machines.md)). It now
 passes on only to nodes that it has lately heard from. Paths outside the grid's rows and columns may therefore have no relay.
+
+**The limit of 400 ms was a mistake.** On 8 machines with an MTU of 1,500, 1% loss, a round trip of 10 ms and one link capped at 50 Mbit/s, a step took 4.5 s, and a
+run without faults failed after 24 s: "heard nothing for 1450 ms". We suspected a long queue at the cap, but datagrams between all pairs never waited there for over 0.12 s. What was
+left was an ordinary stall, during which the copies could not arrive within 400 ms. Cutting one of the capped machine's paths for 3 s gave the same error 7 times of 7. Now answers
+through a relay are enough, and the same cuts gave none. An answer shows that the copies are on reliable connections that work, and the direct one is still given up after 20 s.
 
 Under real congestion the copies may do harm: the half-hour runs on saturated links made about 20% fewer calls with the bypass. We have not traced that.

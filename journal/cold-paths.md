@@ -1,0 +1,31 @@
+# Paths that take seconds to open
+
+## The problem
+
+Above 256 machines, the virtual network that we can borrow opens a path when it is first used, and forgets it after half a minute. If many open at once,
+that takes seconds. We had kept the paths of *recovery* warm, and thought that enough. Reading the code again before the run on 1,000 showed four more ways to a false alarm:
+
+- A vector's first pieces, and every new row that the search for a plan tries, go on new paths. Data that stalls for 1.45 s is a fault.
+- So does the first step after any compute phase of over 30 s.
+- A shrink renumbers the nodes, and so moves the heartbeats at distances 16 and 256 to new paths. Those get 0.75 s.
+- A node with no news of a majority turns to the committee after 100 ms. A thousand of them would open paths to the 27 nodes that hold the ballot.
+
+Network namespaces whose paths drop everything for their first 2.5 s (`rehearse.py --path-setup-ms`) confirmed the first: a job of six nodes failed.
+
+## Options
+
+1. **Raise the timeout.** That gives up promise 3.
+2. **Keep every path warm.** A million tunnels, which is what the network avoids, and in effect a connection from each machine to every other.
+3. **Route over the warm overlay until a path opens.** It would keep every guarantee, but takes up to five hops, for whole vectors. Not built.
+4. **Give every unproven path more time.** But a node lost just after a shrink might then have only patient watchers.
+5. **Give time to all but a line** (kept). Neighbours on the ring notice any loss by themselves, and can do without one link. That *seam* is put where the most
+   nodes are missing, since a path across a gap of one node was already being kept warm. Everything else may wait `LATECOMER_PATH_SETUP` longer: the other lanes until
+   they are first heard, and data on a path that had been idle for 20 s. Nodes wait 300 ms before they turn to the committee.
+
+The price is that a cut of one unused link is reported 15 s late. So the allowance is off up to 256 nodes, where that network opens all paths beforehand. We
+could think of no way to measure it instead: at start-up a slow path and a slow process look the same.
+
+## Checks
+
+The six nodes pass with the allowance. On 40 namespaces with paths that take 3 s, the whole plan of faults had no violation, and the slowest error took 1.63 s.
+`fault_sim --path-setup` plays the ordinary seeds with the allowance, though on paths that open at once: 20,000 seeds and 20 jobs of 1,000 nodes kept every deadline.
