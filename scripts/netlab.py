@@ -114,18 +114,28 @@ class Lab:
             f"  type filter hook forward priority 0;\n{''.join(rules)} }}\n}}\n"))
         return table
 
-    def open_paths_slowly(self, setup_ms, idle_s=30):
-        """Drops a path's packets for `setup_ms` after its first use, and after each idleness."""
+    def open_paths_slowly(self, setup_ms, idle_s=30, among=None):
+        """Drops a path's packets for `setup_ms` after its first use, and after each idleness.
+
+        That is for the paths `among` some nodes, by default all. Of two calls, the slower counts.
+        """
+        addresses = ", ".join(self.nodes[i].address for i in among or range(len(self.nodes)))
+        table = f"cold{next(self._cut_numbers)}"
         path = "ip saddr . ip daddr"
         kind = "type ipv4_addr . ipv4_addr; flags dynamic"
         self.switch.run("nft", "-f", "-", script=f"""
-            table bridge cold {{
+            table bridge {table} {{
               set known {{ {kind}; timeout {idle_s}s; }}
               set opening {{ {kind}; timeout {setup_ms}ms; }}
-              chain forward {{
-                type filter hook forward priority 0;
+              chain note {{
+                type filter hook forward priority -1;
+                ip saddr != {{ {addresses} }} accept
+                ip daddr != {{ {addresses} }} accept
                 {path} != @known add @opening {{ {path} }}
                 update @known {{ {path} }}
+              }}
+              chain forward {{
+                type filter hook forward priority 0;
                 {path} @opening drop
               }}
             }}
