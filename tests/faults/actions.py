@@ -1,6 +1,7 @@
 """The things that can be done to a running job. Each is played by a thread of its own."""
 
 import json
+import math
 import signal
 import time
 from dataclasses import dataclass
@@ -60,6 +61,8 @@ class Pause:
 
 @dataclass
 class Cut:
+    """If `seconds` is infinite it is never healed, so the job must end by itself."""
+
     nodes: list
     others: list
     seconds: float
@@ -68,9 +71,11 @@ class Cut:
 
     def play(self, job):
         start, in_effect, cut = _timed(job.lab.cut, self.nodes, self.others, not self.one_way)
-        time.sleep(self.seconds)
-        job.lab.heal(cut)
-        log_fault(job, "cut", start, in_effect, lasted=True, nodes=self.nodes, others=self.others,
+        heals = math.isfinite(self.seconds)
+        if heals:
+            time.sleep(self.seconds)
+            job.lab.heal(cut)
+        log_fault(job, "cut", start, in_effect, lasted=heals, nodes=self.nodes, others=self.others,
                   one_way=self.one_way)
 
 

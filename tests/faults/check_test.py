@@ -156,6 +156,19 @@ class AfterAKill(Doctoring):
         error.returned += 0.02
         self.assertEqual(self.broken(), {"deadline"})
 
+    def test_only_a_lone_link_may_be_reported_later(self):
+        self.limits = replace(self.limits, lone_link_s=15)
+        error = self.member(4).first_error
+        error.returned = max(error.started, self.faults[0].in_effect) + 16.9
+        cut = {"kind": "cut", "nodes": [0], "others": [1], "start": self.faults[0].start}
+        self.faults.append(parse_fault(cut, self.history.node_of))
+        self.assert_breaks("deadline")
+        del self.faults[0]
+        self.member(3).calls.clear()  # Without the kill, its last call would be overdue.
+        self.assertNotIn("deadline", self.broken())
+        error.returned += 0.2
+        self.assert_breaks("deadline")
+
     def test_a_call_that_never_returns(self):
         self.member(4).calls[-1] = Call(self.member(4).last_number, self.faults[0].start)
         self.assert_breaks("deadline")

@@ -125,6 +125,9 @@ class Job:
     def output(self):
         return Path(self._output.name).read_text(errors="replace")
 
+    def calls_so_far(self):
+        return {path: hash(path.read_bytes()) for path in self.folder.glob("*.calls")}
+
     def has_ended(self):
         return all(child.poll() is not None for child in list(self._children))
 

@@ -7,6 +7,9 @@ from dataclasses import dataclass, field, replace
 from actions import Cut, Kill, KillLaunchers, Pause, Reboot, Restart, Trap
 from situation import COMMITTEE_LIMIT, Limits
 
+PATH_SETUP_S = 15
+# By then even the paths that lc_init did not need have opened.
+WARM_S = 5
 LOADS = [
     *(["--load", "step", "--compute-us", 700, "--late-us", 400, "--order", order,
        "--buffers", buffers]
@@ -37,6 +40,10 @@ class Plan:
     intruder: bool = False
     link_mbit_s: int | None = None
     cross_traffic: bool = True  # On links that are narrowed.
+    crawls: bool = False
+    path_setup_ms: int | None = None  # The network drops an idle path's packets for this long.
+    slower_path: list | None = None  # Its two nodes.
+    slower_by_ms: int = 0
     settings: dict = field(default_factory=dict)
     limits: Limits = Limits(startup_timeout_s=10)
 
@@ -52,6 +59,9 @@ class Planner:
             node_count = self._random.randint(COMMITTEE_LIMIT + 1, 48)
         elif name in ON_SLOW_LINKS:
             node_count = self._random.choice([3, 4, 4, 5, 6, 7, 9])
+        elif name in ON_COLD_PATHS:
+            # Up to the committee's size, the library keeps every path open.
+            node_count = self._random.choice([8, 13, 24, 33, 36, 38, 39, 40, 40, 40])
         in_lab = in_lab and (name in NEED_A_LAB or self._random.random() < 0.8)
         most = max(2, 9 // node_count)
         fewest = 2 if node_count == 1 else 1
@@ -133,6 +143,38 @@ class Planner:
         first, second = self._random.sample(self._nodes, 2)
         return self._add(Cut([first], [second], self._log_uniform(shortest_s, longest_s),
                              self._random.random() < 0.4), after_s)
+
+    def _cold_paths(self, *arguments, loads=("step", "step", "step", "small", "others")):
+        """Returns a time when the world's paths have opened."""
+        choose, plan = self._random.choice, self.plan
+        plan.path_setup_ms = choose([1000, 2000, 3000])
+        plan.settings["LATECOMER_PATH_SETUP"] = str(PATH_SETUP_S)
+        plan.limits = Limits(startup_timeout_s=50, lone_link_s=PATH_SETUP_S,
+                             opening_s=plan.path_setup_ms / 1000)
+        self._set_load("--load", choose(loads),
+                       "--order", choose(["overlapped", "blocking"]), "--vector-bytes", 512 << 10,
+                       "--compute-us", 20_000, "--late-us", choose([0, 20_000]), *arguments)
+        return WARM_S + self._random.uniform(0, 4)
+
+    def _stretch(self, count):
+        """Consecutive nodes of the ring."""
+        first = self._random.choice(self._nodes)
+        return [(first + i) % len(self._nodes) for i in range(count)]
+
+    def _lasting_loss(self, nodes):
+        ranks = self._ranks_on(nodes)
+        sides = self._random.sample([nodes, self._rest(nodes)], 2)
+        return self._random.choice([Kill(ranks), Pause(ranks, 4.0),
+                                    Cut(*sides, 4.0, self._random.random() < 0.3)])
+
+    def _jammed_stall(self, seconds):
+        """One path stalls where every queue is full, and a step takes seconds."""
+        ready_s = self._slow_links() + 3
+        self.plan.link_mbit_s, self.plan.cross_traffic = self._random.choice([20, 50, 100]), True
+        self.plan.crawls = True
+        self.plan.limits = replace(self.plan.limits, lone_link_s=math.inf)
+        first, second = self._random.sample(self._nodes, 2)
+        return self._add(Cut([first], [second], seconds, self._random.random() < 0.4), ready_s)
 
     # ---- Signals ----
 
@@ -369,13 +411,110 @@ class Planner:
         stall = self._stall(0.5, 3, self._slow_links())
         self.plan.stop_after_s = max(0, stall.after_s + self._random.uniform(-0.5, 0.5))
 
+    # ---- The same under congestion, where what goes round may take any time ----
+
+    def jammed_loss_of_an_end(self):
+        stall = self._jammed_stall(9.0)
+        self._add(self._lasting_loss(self._random.choice([stall.nodes, stall.others])),
+                  stall.after_s + self._random.uniform(0.5, 5))
+
+    def jammed_loss_of_a_relay(self):
+        """The relays are the nodes whose numbers are nearest to the ends'."""
+        stall = self._jammed_stall(9.0)
+        end = self._random.choice(stall.nodes + stall.others)
+        relay = min(self._rest(stall.nodes + stall.others), key=lambda node: abs(node - end))
+        self._add(self._lasting_loss([relay]), stall.after_s + self._random.uniform(0.5, 5))
+
+    def jammed_loss_alone(self):
+        """No path stalls, so the ballot has only the queues against it."""
+        self.jammed_loss_of_a_relay()
+        del self.plan.actions[0]
+        self.plan.link_mbit_s = 20
+
+    def jammed_for_good(self):
+        self.plan.stop_after_s = self._jammed_stall(math.inf).after_s + 10
+
+    # ---- Paths that open slowly ----
+
+    def cold_start(self):
+        self._cold_paths("--keep", 512, loads=["step", "others", "threads", "splits"])
+        self.plan.stop_after_s = PATH_SETUP_S + 5
+
+    def cold_uneven_start(self):
+        """One path of the ring opens after all the others, though well within the allowance."""
+        self._cold_paths()
+        self.plan.slower_path = self._stretch(2)
+        self.plan.slower_by_ms = self._random.choice([200, 2000, 6000])
+        self.plan.stop_after_s = 8
+
+    def cold_after_compute(self):
+        """The network forgets the idle paths. Then a node may be lost as they reopen."""
+        self._cold_paths("--rest-us", 35_000_000, "--shrink")
+        self.plan.stop_after_s = 50
+        if self._random.random() < 0.5:
+            self._add(self._lasting_loss(self._some_nodes(1)), self._random.uniform(36, 45))
+
+    def cold_loss(self):
+        """The survivors go on for longer than their new paths are given."""
+        ready_s = self._cold_paths("--shrink")
+        count = self._random.choice([1, 1, 2, 3, len(self._nodes) // 4, len(self._nodes) // 2 - 1])
+        self._add(self._lasting_loss(self._stretch(count)), ready_s)
+        self.plan.stop_after_s = ready_s + PATH_SETUP_S + 4
+
+    def cold_loss_in_reversed_order(self):
+        """One wide gap, also in the parts that a split has turned round."""
+        self.plan.sizes, self._nodes = [2] * 64, list(range(64))
+        ready_s = self._cold_paths("--shrink", loads=["threads"]) + 15
+        self._add(Kill(self._ranks_on(self._stretch(self._random.randint(4, 12)))), ready_s)
+        self.plan.stop_after_s = ready_s + 6
+
+    def cold_split(self):
+        """Its sides have many wide gaps, so nothing is promised of a shrink."""
+        nodes = self._some_nodes(len(self._nodes) // 2)
+        self._add(Cut(nodes, self._rest(nodes), 4.0, self._random.random() < 0.3),
+                  self._cold_paths())
+
+    def cold_loss_at_the_start(self):
+        self._cold_paths("--shrink")
+        self._add(self._lasting_loss(self._some_nodes(1)), self._log_uniform(0.01, 2))
+
+    def cold_loss_in_a_shrink(self):
+        """During it or just after, often beside the gap, where the new ring has its seam."""
+        ready_s = self._cold_paths("--shrink")
+        before, *gap, after = self._stretch(self._random.choice([3, 4, 5]))
+        self._add(Kill(self._ranks_on(gap)), ready_s)
+        second = self._random.choice([before, after, self._random.choice(self._rest(gap))])
+        self.plan.trap = Trap("shrink", self._ranks_on([second]),
+                              int(self._log_uniform(50, 1_000_000)),
+                              self._random.choice([None, 4.0, 4.0]))
+        self.plan.stop_after_s = ready_s + 8
+
+    def cold_loss_at_the_seam(self):
+        """Of a stretch that ends there, up to a split of the survivors in two."""
+        ready_s = self._cold_paths("--shrink")
+        ring = self._stretch(len(self._nodes))[::self._random.choice([1, -1])]
+        self._add(Kill(self._ranks_on(ring[:2])), ready_s)
+        count = self._random.choice([1, 1, 2, len(ring) // 2 - 2])
+        start_s = ready_s + self._random.uniform(0.5, 4)
+        self._add(self._lasting_loss(ring[2:2 + count]), start_s)
+        self.plan.stop_after_s = start_s + 6
+
+    def cold_link_cut_for_good(self):
+        """At a distance that heartbeats or data may use, now or after a shrink."""
+        start_s = self._random.choice([0, self._cold_paths("--shrink")])
+        distance = self._random.choice([1, 2, 3, 4, 5, 6, 16]) % len(self._nodes) or 1
+        ends = self._stretch(distance + 1)
+        self._add(Cut(ends[:1], ends[-1:], math.inf, self._random.random() < 0.4), start_s)
+        self.plan.stop_after_s = start_s + PATH_SETUP_S + 4
+
 
 SCENARIOS = [name for name in vars(Planner) if not name.startswith("_")]
-ON_SLOW_LINKS = [name for name in SCENARIOS if name.startswith("slow_")]
+ON_SLOW_LINKS = [name for name in SCENARIOS if name.startswith(("slow_", "jammed_"))]
+ON_COLD_PATHS = [name for name in SCENARIOS if name.startswith("cold_")]
 # A trial's seed follows from its place in the round, so recorded seeds would move if these joined it.
 ON_REQUEST = ["paused_quorum", "during_create", "bypassed_link", "bypassed_wide_link",
               "over_libfabric",
-              *ON_SLOW_LINKS]
+              *ON_SLOW_LINKS, *ON_COLD_PATHS]
 NEED_A_LAB = set(SCENARIOS[SCENARIOS.index("node_cut_off"):])
 WITH_ONE_NODE = {"one_rank", "rank_zero", "half_the_ranks", "brief_pauses", "very_late_rank",
                  "resumed_after_the_rest_left", "during_start_up", "during_split", "during_create",

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 from functools import cache, cached_property
+from statistics import median
 
 from fault_log import Fault
 from history import NEVER
@@ -16,6 +17,10 @@ class Limits:
     deadline_s: float = NEVER
     # How far two machines' clocks may disagree. It is granted only where they are compared.
     allowance_s: float = 0.0
+    # How much later the cut of one link alone may be reported, among three nodes or more.
+    lone_link_s: float = 0.0
+    # How long the paths of a new communicator stay closed.
+    opening_s: float = 0.0
 
     @property
     def harmless_s(self):
@@ -77,10 +82,20 @@ class Situation:
             return bool(fault.senders & self.nodes and fault.receivers & self.nodes)
         return bool(fault.ranks & self.ranks)
 
+    def _is_lone_link(self, fault):
+        return len((fault.senders | fault.receivers) & self.nodes) == 2 < len(self.nodes)
+
     def _is_harmless_stall(self, fault):
-        ends = (fault.senders | fault.receivers) & self.nodes
-        return (len(ends) == 2 < len(self.nodes)
-                and fault.end - fault.start < self.limits.harmless_stall_s)
+        return self._is_lone_link(fault) and fault.end - fault.start < self.limits.harmless_stall_s
+
+    def _grace_s(self, fault):
+        return self.limits.lone_link_s if self._is_lone_link(fault) else 0.0
+
+    @cached_property
+    def _paths_open_at(self):
+        if not self.limits.opening_s:
+            return -NEVER
+        return median(member.joined for member in self.comm.members) + self.limits.opening_s
 
     def _absence(self, process):
         """A rank that an earlier error kept from joining is lost to this communicator."""
@@ -150,6 +165,8 @@ class Situation:
         Ranks that left with a verdict count as reachable: they must have passed it on.
         """
         faults = self.faults_behind_error(member, self.faults)
+        if any(fault.start < self._paths_open_at for fault in faults):
+            return False
         stopped = tuple(fault for fault in faults if fault.stops_ranks)
         cuts = [fault for fault in faults if fault.kind == "cut"]
         here = member.process.node
@@ -168,10 +185,13 @@ class Situation:
         """The fault from which the time to the member's error counts, if there is one."""
         lasting = self.faults_behind_error(member, self.lasting)
         if lasting:
-            return min(lasting, key=lambda fault: fault.in_effect)
+            return min(lasting, key=lambda fault: fault.in_effect + self._grace_s(fault))
         serious = self.faults_behind_error(member, self.serious)
         return max(serious, key=lambda fault: fault.in_effect, default=None)
 
     def due_after(self, fault, process, call):
         since = max(fault.in_effect + self.limits.allowance_s, call.started)
-        return due_time(process, since, self.limits.timeout_s, self.logged_faults)
+        if self.comm.parent is None:  # Only here were few paths open before.
+            since = max(since, self._paths_open_at)
+        wait_s = self.limits.timeout_s + self._grace_s(fault)
+        return due_time(process, since, wait_s, self.logged_faults)

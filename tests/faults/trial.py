@@ -1,6 +1,7 @@
 """Carries out one plan and checks what came of it."""
 
 import contextlib
+import json
 import os
 import secrets
 import sys
@@ -26,6 +27,12 @@ def run_trial(plan, build, folder):
     """Returns a check.Report. The histories and the fault log are left in `folder`."""
     with contextlib.ExitStack() as stack:
         lab = plan.in_lab and stack.enter_context(netlab.Lab(len(plan.sizes) + plan.intruder))
+        if plan.path_setup_ms:
+            lab.open_paths_slowly(plan.path_setup_ms)
+            if plan.slower_path:
+                lab.open_paths_slowly(plan.path_setup_ms + plan.slower_by_ms,
+                                      among=plan.slower_path)
+            _fix_neighbours(lab)
         stalls = stack.enter_context(StallMeter())
         congestion = plan.link_mbit_s and stack.enter_context(
             Congestion(lab, plan.link_mbit_s, plan.cross_traffic))
@@ -51,6 +58,16 @@ def run_trial(plan, build, folder):
         if intruder.saw_a_secret:
             report.violations.append(("secret", "it was on the wire in the clear"))
     return report
+
+
+def _fix_neighbours(lab):
+    """Otherwise a cut path that was never used fails in ARP, and the kernel reports it."""
+    lines = ""
+    for node in lab.nodes:
+        (link,) = json.loads(node.run("ip", "-json", "link", "show", netlab.INTERFACE))
+        lines += f"neigh add {node.address} lladdr {link['address']} dev {netlab.INTERFACE}\n"
+    for node in lab.nodes:
+        node.run("ip", "-batch", "-", script=lines)
 
 
 def _prepare_intrusion(plan, build, job, intruder):
@@ -81,7 +98,7 @@ def _play(plan, job):
             if any(job.secret.encode() in line for _, line in command_lines()):
                 violations.append(("secret", "it was on a command line"))
             _deal_faults(plan, job, threads, plan.actions if started else [])
-            wait_until(job.has_ended, HANG_S)
+            _await_end(plan, job)
             if not wait_until(lambda: not job.running(), 2):
                 violations.append(("nothing_is_left", f"still running: {job.running()}"))
         finally:
@@ -90,6 +107,13 @@ def _play(plan, job):
                    if "Sanitizer:" in line]
     violations += [("nothing_is_left", path) for path in named_memory if os.path.exists(path)]
     return started * len(plan.actions) + any([trap.result() for trap in traps]), violations
+
+
+def _await_end(plan, job):
+    """Where a cycle can take minutes, a job hangs only if no call starts or returns."""
+    calls = job.calls_so_far()
+    while not wait_until(job.has_ended, HANG_S) and plan.crawls and calls != job.calls_so_far():
+        calls = job.calls_so_far()
 
 
 def _await_start_up(plan, job):

@@ -26,6 +26,7 @@ void add_load_options(CLI::App& app, Options& options) {
   app.add_option("--late-us", options.late_us, "And one rank, a different one each time, this too");
   app.add_option("--stall-us", options.stall_us, "Once, in the second cycle, it is this late");
   app.add_flag("--abort", options.abort, "And then it calls lc_comm_abort");
+  app.add_option("--rest-us", options.rest_us, "Once, in the second cycle, all sleep this long");
   app.add_flag_callback("--one-machine", use_steady_clock,
                         "Record the steady clock, not the wall clock");
   app.add_flag("--spin", options.spin, "Keep a thread busy all the time, to starve shared cores");

@@ -22,6 +22,7 @@ struct Options {
   uint32_t compute_us = 0;
   uint32_t late_us = 0;
   uint32_t stall_us = 0;
+  uint32_t rest_us = 0;
   bool abort = false;
   bool spin = false;
 

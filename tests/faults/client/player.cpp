@@ -216,7 +216,8 @@ void Player::compute() {
   const bool is_late =
       std::cmp_equal(payload_.salt(next_number_) % lc_comm_size(comm_), lc_comm_rank(comm_));
   const uint32_t late_us = stalls ? options.stall_us : options.late_us;
-  std::this_thread::sleep_for(std::chrono::microseconds(options.compute_us + is_late * late_us));
+  const uint32_t all_us = options.compute_us + (stalls ? options.rest_us : 0);
+  std::this_thread::sleep_for(std::chrono::microseconds(all_us + is_late * late_us));
   if (stalls && is_late && options.abort) {
     process_.history().log("aborting", {{"comm", name_}});
     lc_comm_abort(comm_);
