@@ -235,3 +235,36 @@ at a call that it began after the pause, so **it passes both this and the 32 abo
 | The bypass's wait of 203 ms | Stricter than 210, and exact: 200 ms of belief and a last hop of at most 3 |
 | One path's stall of under 1.3 s | Stricter. It only takes away an excuse, and only where the stall is the communicator's one fault |
 | `--binades 3` in `bypassed_link` | The checks are the same, but **it is a swap, not an addition.** CI's real processes now relay packed vectors instead of ones that cannot be packed. Those are left to a third of the `slow_` jobs, which CI does not play |
+
+## Slow paths and full queues, by a fifth reviewer
+This reviewer wrote none of the library. All runs were at 4da78cc, on 24 shared cores with a load average of 50 to 150. **No result was wrong or out of order,**
+and every killed, paused or cut-off node was reported within 1.85 s.
+
+| `drive.py` | Jobs | Faults | Jobs with violations | Slowest error |
+|---|---|---|---|---|
+| `--seed 750001 --faults 600` | 602 | 685 | none | 1.67 s |
+| `--seed 760001 --faults 100`, the older scenarios on request | 65 | 106 | none | 1.72 s |
+| Seeds from 770001, 771001 and 772001, `cold_*`: 8 to 64 nodes, paths that take 1 to 3 s | 107 | 131 | **2** (1 and 2 below) | 1.66 s; 35 s for a lone link |
+| `--seed 777001`, `cold_uneven_start` | 24 | 0 | **6** (1) | |
+| `--seed 780001 --faults 70`, `jammed_*` with a stalled path | 42 | 70 | **5** (four of 3, one of 4) | 1.84 s after a loss |
+| `--seed 782001`, `jammed_loss_alone` | 12 | 12 | **6** (3) | 1.80 s |
+
+1. **A false alarm as `lc_init` returns.** The ring's paths need not be open by then. The first commit cuts a neighbour's allowance to 0.75 s, but the silence before it still counts.
+   With all paths equally slow that failed one job (771069), and with one path of the ring 2 or 6 s slower, 6 of 19.
+2. **An unused link's cut took 35 s to report, not 17** (771018, and 6 of its first 7 replays). A parcel that is not kept stops the bypass from vouching for 2 s, but the stall is first looked at after 15.
+   With `path_setup` added to that time, in a copy of the library, 8 of 8 replays passed.
+3. **Behind full queues the ballot runs out of time.** With 100 ms of queue at both ends of 20 Mbit/s links, survivors that reach a quorum get their error on time, but no verdict, and cannot shrink. It needs no stalled
+   path. Once, at 50 Mbit/s with one link cut, such ranks were also `in_doubt` (780006).
+4. **"Any time" can be minutes.** In 780015 no call returned for a minute, which the test takes for a hang. Replayed with more patience, sums of 1 MiB took up to 150 s, the cut link gave an error after 240 s, and the survivors finished.
+
+The `jammed_` jobs at first had the usual minute to end. That run was stopped after 21 jobs: three were still calling at the limit, and one showed finding 3. They now get a minute from the last call that started or returned, which has had no second reader.
+
+A shrink that leaves two wide gaps, of which nothing is promised, blamed a healthy node in 2 of 10 jobs of 64 nodes. The checker excuses a missing verdict while a new communicator's paths open, and just after
+`lc_init` a late error. None of 93 jobs needed that, nor did 20 more that lost a node in their first 0.3 s.
+
+| Test | Second reading |
+|---|---|
+| `faults.paused_quorum` | **It misses both bugs that it followed.** Without `await_reading`, it passed 120 jobs, although 72 errors in 100 of them stood beside a success. The library as it is gave none in 20 |
+| `faults.bypassed_wide_link` | Its jobs outlast their cuts, so it restores what was lost. Without root it exits with 77, which ctest is not told is a skip. It would accept an error in place of a bypass |
+| The bypass's `Mesh` | As strict. Without a delay, only a stalled flight is ever 50 ms old, so the new condition changes nothing for the older tests |
+| The supervisor's two new tests | They fail with no allowance, an endless one, a patient line or a wrong seam. No unit test fails if partners that were already heard, or ranks of the same node, get the allowance too |
