@@ -251,7 +251,7 @@ and every killed, paused or cut-off node was reported within 1.85 s.
 
 1. **A false alarm as `lc_init` returns.** The ring's paths need not be open by then. The first commit cuts a neighbour's allowance to 0.75 s, but the silence before it still counts.
    With all paths equally slow that failed one job (771069), and with one path of the ring 2 or 6 s slower, 6 of 19.
-2. **An unused link's cut took 35 s to report, not 17** (771018, and 6 of its first 7 replays). A parcel that is not kept stops the bypass from vouching for 2 s, but the stall is first looked at after 15.
+2. **An unused link's cut took 35 s to report, not 17** (771018, and 7 of 8 replays). A parcel that is not kept stops the bypass from vouching for 2 s, but the stall is first looked at after 15.
    With `path_setup` added to that time, in a copy of the library, 8 of 8 replays passed.
 3. **Behind full queues the ballot runs out of time.** With 100 ms of queue at both ends of 20 Mbit/s links, survivors that reach a quorum get their error on time, but no verdict, and cannot shrink. It needs no stalled
    path. Once, at 50 Mbit/s with one link cut, such ranks were also `in_doubt` (780006).
