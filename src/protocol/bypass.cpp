@@ -80,8 +80,10 @@ std::optional<JobRank> Bypass::handle_arrival(Time now, JobRank from, const Parc
 
   const JobRank origin = trail.relayed() ? trail.origin : from;
   Peer& peer = peers_[origin];
-  while (!peer.kept.empty() && peer.kept.front().parcel.trail.serial <= trail.received)
+  while (!peer.kept.empty() && peer.kept.front().parcel.trail.serial <= trail.received) {
     peer.kept.pop_front();
+    peer.advanced = now;
+  }
   const bool first_copy = note_serial(peer, trail.serial);
   if (first_copy)
     peer.untold_bytes += parcel.message.payload ? parcel.message.payload->bytes : kKeptParcelBytes;
@@ -107,14 +109,26 @@ void Bypass::handle_silence(Time now, JobRank peer) {
 void Bypass::handle_answer(Time now, JobRank origin, JobRank relay) {
   Peer& peer = peers_.at(origin);
   if (now >= peer.silent_until) return;
+  if (peer.repeat_gap == 0ms || now >= peer.relay_until + kLongestQuiet) peer.repeat_gap = kBelief;
   peer.relay = relay;
   peer.relay_until = now + kBelief;
-  // Receipts do not tell what has come beyond a gap, so only the gap is ever relayed again.
+  repeat_if_overdue(now, peer);
   for (Kept& kept : peer.kept) {
-    if (kept.relayed && (&kept != &peer.kept.front() || now < *kept.relayed + kBelief)) continue;
+    if (kept.relayed) continue;
     kept.relayed = now;
     send(kept.parcel, relay);
   }
+}
+
+// Receipts do not tell what has come beyond a gap, so only the gap is ever relayed again. Its copy
+// may only be queued, and then each repeat adds to the queue: so they become ever rarer.
+void Bypass::repeat_if_overdue(Time now, Peer& peer) {
+  if (peer.kept.empty()) return;
+  Kept& gap = peer.kept.front();
+  if (!gap.relayed || now < std::max(*gap.relayed, peer.advanced) + peer.repeat_gap) return;
+  peer.repeat_gap = std::min(2 * peer.repeat_gap, kLongestQuiet);
+  gap.relayed = now;
+  send(gap.parcel, peer.relay);
 }
 
 std::optional<JobRank> Bypass::next_relay(Time now, JobRank target) {

@@ -56,6 +56,8 @@ class Bypass {
     uint32_t questions = 0;
     JobRank relay = 0;
     Time relay_until{0};
+    Time advanced{0};  // When a receipt last let go of something.
+    Duration repeat_gap{0};
 
     uint64_t received = 0;      // Every serial up to here has come...
     std::set<uint64_t> beyond;  // ...and these.
@@ -68,6 +70,7 @@ class Bypass {
   bool is_valid(JobRank from, const Trail& trail) const;
   static bool note_serial(Peer& peer, uint64_t serial);
   void handle_answer(Time now, JobRank origin, JobRank relay);
+  void repeat_if_overdue(Time now, Peer& peer);
   std::optional<JobRank> next_relay(Time now, JobRank target);
   void tell(JobRank to, Stamp::Kind kind, JobRank through);
   void send(Parcel parcel, JobRank through);

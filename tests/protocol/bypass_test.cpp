@@ -140,6 +140,7 @@ TEST(Bypass, VouchesForAPeerHoweverLongCongestionDelaysTheCopies) {
     mesh.run_for(100ms);
   }
   EXPECT_THAT(mesh.deliveries(), Each(1));
+  EXPECT_LE(mesh.relayed_payloads(), 2 * 4) << "two hops each for the copy and for three repeats";
 }
 
 TEST(Bypass, TriesAnotherRelayWhenOneFails) {
