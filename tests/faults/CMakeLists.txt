@@ -44,5 +44,5 @@ if(NOT LATECOMER_SANITIZE)
            COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/drive.py
                    --build ${PROJECT_BINARY_DIR} --faults 4 --only bypassed_wide_link)
   set_tests_properties(faults.on_request faults.paused_quorum faults.bypassed_wide_link
-                       PROPERTIES LABELS faults TIMEOUT 600 RUN_SERIAL ON)
+                       PROPERTIES LABELS faults TIMEOUT 600 RUN_SERIAL ON SKIP_RETURN_CODE 77)
 endif()
