@@ -143,6 +143,8 @@ std::unique_ptr<Communicator> join_job(const lc_config& config) {
   std::iota(everyone.begin(), everyone.end(), 0);
   auto world = make(process, kWorldId, std::move(everyone), {process->take_world_file()},
                     Algorithm::kLatecomer);
+  // From the first commit on, a neighbour's silence is a loss.
+  process->watchdog().await_line(kWorldId);
   Request barrier;
   run_barrier(*world, barrier);
   if (barrier.state == Request::State::kFailed) throw Error(LC_ERR_STARTUP, barrier.error);

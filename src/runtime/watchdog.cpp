@@ -30,6 +30,7 @@ constexpr int kMaxDatagramsAtOnce = 4096;
 // Several rounds, and well short of the time after which others give up on this process.
 constexpr int kUnreadDivisor = 4;
 constexpr Duration kReadingPollPeriod = std::chrono::microseconds(200);
+constexpr Duration kLinePollPeriod = std::chrono::milliseconds(10);
 constexpr const char* kThreadName = "lc-watchdog";
 // More than a rank stands in for, but only a few descriptors.
 constexpr size_t kMostNeighboursOpen = 8;
@@ -53,7 +54,7 @@ class Watchdog::Thread : recovery::DatagramSink {
       : socket_(socket),
         roster_(roster),
         longest_unread_(settings.timeout / kUnreadDivisor),
-        paths_open_slowly_(settings.path_setup > Duration(0)),
+        path_setup_(settings.path_setup),
         wake_fd_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
         supervisor_(
             recovery::Timing(settings.timeout, settings.startup_timeout, settings.path_setup),
@@ -71,12 +72,21 @@ class Watchdog::Thread : recovery::DatagramSink {
   }
 
   void watch(Subject subject) {
-    const NodeId seam = paths_open_slowly_ ? seam_of(subject, roster_) : 0;
+    const NodeId seam = path_setup_ > Duration(0) ? seam_of(subject, roster_) : 0;
     const std::scoped_lock lock(callback_mutex_, mutex_);
     callbacks_.emplace(subject.id, std::move(subject.on_outcome));
     supervisor_.watch({subject.id, subject.self, std::move(subject.layout), subject.members,
                        subject.ledger, subject.shared, subject.starting, recovery::kCommitteeSeats,
                        seam});
+  }
+
+  void await_line(CommId id) {
+    const auto is_open = [&] {
+      const std::scoped_lock lock(mutex_);
+      return supervisor_.line_is_open(id);
+    };
+    const Time limit = monotonic_now() + path_setup_;
+    while (monotonic_now() < limit && !is_open()) std::this_thread::sleep_for(kLinePollPeriod);
   }
 
   void leave(CommId id) {
@@ -182,7 +192,7 @@ class Watchdog::Thread : recovery::DatagramSink {
   net::DatagramSocket& socket_;
   const bootstrap::Roster& roster_;
   Duration longest_unread_;
-  bool paths_open_slowly_;
+  Duration path_setup_;
   std::atomic<Time> read_at_ = monotonic_now();  // All that had come by then has been acted on.
   Fd wake_fd_;
   Mailbox<JobRank> stalled_;
@@ -218,6 +228,8 @@ Watchdog::Watchdog(const bootstrap::Roster& roster, net::DatagramSocket& socket,
 Watchdog::~Watchdog() = default;
 
 void Watchdog::watch(Subject subject) { thread_->watch(std::move(subject)); }
+
+void Watchdog::await_line(CommId id) { thread_->await_line(id); }
 
 void Watchdog::raise(CommId id, protocol::Complaint complaint) {
   thread_->notify([&](recovery::Supervisor& supervisor, Time now) {

@@ -43,6 +43,8 @@ class Watchdog {
   ~Watchdog();
 
   void watch(Subject subject);
+  // Waits until the paths on which a loss would show have opened, for as long as paths may take.
+  void await_line(CommId id);
   // Fails the communicator. The ledger is frozen before this returns.
   void raise(CommId id, protocol::Complaint complaint);
   // Ends the watch, once the communicator's last operation has committed or its outcome is known.

@@ -61,6 +61,7 @@ TEST(Overlay, TheSeamIsWhereTheMostNodesAreMissing) {
   using Nodes = std::vector<uint32_t>;
   EXPECT_EQ(find_seam(Nodes{0, 2, 3, 7, 8}, 10), 2);
   EXPECT_EQ(find_seam(Nodes{1, 3, 4, 5}, 10), 3);
+  EXPECT_EQ(find_seam(Nodes{8, 7, 3, 2, 0}, 10), 1);
   EXPECT_EQ(find_seam(Nodes{4}, 10), 0);
 }
 

@@ -244,6 +244,28 @@ TEST(Supervisor, ALossIsReportedOnTimeWhilePathsOpen) {
   }
 }
 
+TEST(Supervisor, APartnerThatHasBeenHeardGetsNoMoreTime) {
+  Job job(kRing, 2s, 15s);
+  watch_with_cold_paths(job);
+  const auto all_but_the_line = std::exchange(job.cut, {});
+  job.run(1s);
+  job.cut = all_but_the_line;
+  job.run(2s);
+  EXPECT_TRUE(job.outcomes(7).contains(1));
+}
+
+TEST(Supervisor, TheLineIsOpenOnceBothNeighboursAreHeard) {
+  Job job(kRing, 2s, 15s);
+  watch_with_cold_paths(job);
+  job.cut.insert({8, 7});
+  job.run(300ms);
+  EXPECT_TRUE(job.at(0).line_is_open(1));
+  EXPECT_FALSE(job.at(7).line_is_open(1));
+  job.cut.erase({8, 7});
+  job.run(200ms);
+  EXPECT_TRUE(job.at(7).line_is_open(1));
+}
+
 TEST(Supervisor, OnlyAMemberCanVouch) {
   Job job(3);
   job.watch(1, {0, 1, 2});

@@ -40,6 +40,9 @@ struct Membership {
   std::vector<Rank> partners_of(Rank local) const;
   std::vector<Rank> partners() const { return partners_of(self); }
   Overlay overlay() const { return {layout->node_count(), max_seats}; }
+  bool on_line_with(Rank peer) const {
+    return overlay().on_line(node(), layout->node_of(peer), seam);
+  }
   Board board() const {
     return {shared, static_cast<uint32_t>(local_ranks().size()), layout->rank_count(),
             layout->local_index(self)};

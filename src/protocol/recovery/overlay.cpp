@@ -63,7 +63,8 @@ void Overlay::add_both_ways(NodeId node, int exponent, std::vector<NodeId>& link
 NodeId find_seam(std::span<const uint32_t> job_nodes, uint32_t job_node_count) {
   const auto gap_after = [&](NodeId node) {
     const uint32_t next = job_nodes[(node + 1) % job_nodes.size()];
-    return (next + job_node_count - job_nodes[node]) % job_node_count;
+    const uint32_t ahead = (next + job_node_count - job_nodes[node]) % job_node_count;
+    return std::min(ahead, job_node_count - ahead);  // A split may have turned the ring round.
   };
   NodeId seam = 0;
   for (NodeId node = 1; node < job_nodes.size(); ++node) {

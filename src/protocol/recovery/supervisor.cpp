@@ -79,6 +79,15 @@ bool Supervisor::leave(CommId comm, Time real_now) {
   return announced;
 }
 
+bool Supervisor::line_is_open(CommId comm) const {
+  const auto found = watched_.find(comm);
+  if (found == watched_.end() || found->second.recovery) return true;
+  const Membership& member = found->second.member;
+  return std::ranges::all_of(member.partners(), [&](Rank partner) {
+    return !member.on_line_with(partner) || detector_.ever_heard(member.members[partner]);
+  });
+}
+
 void Supervisor::handle_datagram(JobRank from, ByteView datagram, Time real_now) {
   const std::optional<Message> message = decode_message(datagram);
   if (!message) return;
@@ -306,9 +315,8 @@ void Supervisor::check_stalled(Watched& watched, Rank peer, Time now) {
 // Every loss shows on the line, so waiting for other paths to open delays no error.
 Duration Supervisor::silence_limit(const Membership& member, Rank peer) const {
   if (may_be_starting(member, peer)) return timing_.startup_silence;
-  const NodeId node = member.layout->node_of(peer);
-  const bool may_be_opening = node != member.node() &&
-                              !member.overlay().on_line(member.node(), node, member.seam) &&
+  const bool may_be_opening = member.layout->node_of(peer) != member.node() &&
+                              !member.on_line_with(peer) &&
                               !detector_.in_contact(member.members[peer]);
   return timing_.silence + (may_be_opening ? timing_.path_setup : Duration(0));
 }

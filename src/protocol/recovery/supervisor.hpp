@@ -40,6 +40,9 @@ class Supervisor {
   // has work to do, which after an orderly end it has not.
   bool leave(CommId comm, Time real_now);
 
+  // Whether this process has heard from those of its partners that get no time for a path to open.
+  bool line_is_open(CommId comm) const;
+
   void handle_datagram(JobRank from, ByteView datagram, Time real_now);
   // See net::Receiver. The first returns whether `advance` has work to do.
   bool handle_stalled(JobRank peer, Time real_now);
