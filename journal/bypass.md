@@ -48,4 +48,7 @@ run without faults failed after 24 s: "heard nothing for 1450 ms". We suspected 
 left was an ordinary stall, during which the copies could not arrive within 400 ms. Cutting one of the capped machine's paths for 3 s gave the same error 7 times of 7. Now answers
 through a relay are enough, and the same cuts gave none. An answer shows that the copies are on reliable connections that work, and the direct one is still given up after 20 s.
 
-Under real congestion the copies may do harm: the half-hour runs on saturated links made about 20% fewer calls with the bypass. We have not traced that.
+That let a second flaw show. The oldest missing parcel was copied again every 200 ms, though its first copy was only queued. On jammed links of 20 Mbit/s with one cut for good, a sum of
+1 MiB then took up to 150 s. The gap between repeats now doubles, and counts from the last progress; that job ends in 78 s instead of 350, without an error.
+
+Under real congestion the copies may do harm: the half-hour runs on saturated links made about 20% fewer calls with the bypass. The repeats are a likely cause, but we have not measured that again.

@@ -25,6 +25,13 @@ Network namespaces whose paths drop everything for their first 2.5 s (`rehearse.
 The price is that a cut of one unused link is reported 15 s late. So the allowance is off up to 256 nodes, where that network opens all paths beforehand. We
 could think of no way to measure it instead: at start-up a slow path and a slow process look the same.
 
+## What an independent reviewer broke
+
+- We had argued that the ring's paths would open before the first commit, which needs several paths in a row. With one of them slower, 6 jobs of 19 failed as `lc_init`
+  returned. It now waits until the neighbours are heard; the same 24 seeds pass.
+- A cut of an unused link took 35 s to report, not 17: by then the bypass had forgotten a parcel that it had not kept, and vouched for the peer.
+- The seam was wrong in a communicator whose nodes run backwards.
+
 ## Checks
 
 The six nodes pass with the allowance. On 40 namespaces with paths that take 3 s, the whole plan of faults had no violation, and the slowest error took 1.63 s.
