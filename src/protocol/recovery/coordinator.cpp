@@ -58,11 +58,17 @@ bool Coordinator::ballot_due(const Knowledge& known, Time now) {
   if (known.ballot != 0 && !stuck) return false;
   if (std::exchange(awaited_ballot_, known.ballot) != known.ballot) awaited_since_ = now;
 
-  const Duration patience = timing_.stalled_ballot;
-  Duration wait = overlay.seat_of(member_.node()) != 0 ? Duration(0) : 2 * patience;
+  Duration wait = overlay.seat_of(member_.node()) != 0 ? Duration(0) : 2 * timing_.stalled_ballot;
   const int jitter_percent = mix(member_.self, known.ballot) % 50;
-  if (stuck) wait += patience + patience * jitter_percent / 100;
+  if (stuck) wait += patience() + patience() * jitter_percent / 100;
   return now - awaited_since_ >= wait;
+}
+
+// The promises may reach the owner a hop after they reach this rank, and its proposal takes
+// another. Half as much again, because the round trip that was measured is the quickest one.
+Duration Coordinator::patience() const {
+  return std::clamp(round_trip_.value_or(Duration(0)) * 3 / 2, timing_.stalled_ballot,
+                    timing_.longest_stalled_ballot);
 }
 
 // Those who missed the roll call are to blame. If nobody did, a link is cut or a rank has come

@@ -18,17 +18,21 @@ class Coordinator {
 
   // Takes the next step that is due, if any, and returns whether that changed `known`.
   bool step(Knowledge& known, bool may_start_ballot, Time now);
+  // How long this node's first news took to come back. Only the first call counts.
+  void note_round_trip(Duration round_trip) { round_trip_ = round_trip_.value_or(round_trip); }
   // What this rank has timed so far means nothing, because it was paused.
   void restart_timers();
 
  private:
   bool ready(const Knowledge& known, Time now) const;
   bool ballot_due(const Knowledge& known, Time now);
+  Duration patience() const;
   Verdict make_verdict(const Knowledge& known) const;
 
   const Membership& member_;
   const Timing& timing_;
   std::optional<Time> last_call_at_;  // Of the roll.
+  std::optional<Duration> round_trip_;
   std::optional<Ballot> awaited_ballot_;
   Time awaited_since_{};
 };

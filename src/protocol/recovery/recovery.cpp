@@ -75,6 +75,7 @@ void Recovery::handle_news(Rank from, const News& news) {
     gossip_.heard(from, news.wants_reply);
   }
   if (news.knowledge.conclusive()) informed_.insert(node);
+  echoed_ |= (news.knowledge.awake & member_.overlay().seat_of(member_.node())) != 0;
   if (news.wants_reply) awaiting_reply_.insert(from);
 }
 
@@ -95,6 +96,7 @@ Time Recovery::advance(Time now) {
     learn(known_.merge(read_commits(*member_.ledger)));
   }
   if (now - started_at_ >= timing_.silence) learn(!std::exchange(known_.urgent, true));
+  if (echoed_) coordinator_.note_round_trip(now - started_at_);
   if (!gave_up_) hold_or_watch_lease(now);
   if (speaking_ && !gave_up_) excuse_the_starved(now);
   do {

@@ -74,6 +74,7 @@ class Recovery {
   Time lease_seen_at_;
   Time local_call_at_;
   Time excuses_due_at_;
+  bool echoed_ = false;  // Another node has shown that it heard of this one's seat.
   bool speaking_ = false;
   bool first_to_know_ = false;
   bool gave_up_ = false;

@@ -40,7 +40,10 @@ struct Timing {
   // Without news of a majority, before going to the committee. Where those paths must be opened
   // first, they help little, and a thousand openings at once would hold up the ballot.
   Duration isolation = (path_setup > Duration(0) ? 300 : 100) * unit;
+  // Before a ballot that has its promises but no proposal is replaced. It follows the round trip,
+  // between these two.
   Duration stalled_ballot = 80 * unit;
+  Duration longest_stalled_ballot = 350 * unit;
   // A recovery is *urgent* once some rank has spent `silence` on detecting the fault, or on waiting
   // since. By then even a node whose links have all died has noticed. These two count from there.
   Duration roll_call = 350 * unit;

@@ -23,8 +23,9 @@ math(EXPR stall_seeds "${seeds} / 4")
 add_test(NAME recovery.stalls COMMAND fault_sim --stalls --seeds ${stall_seeds} --threads 4)
 add_test(NAME recovery.starved COMMAND fault_sim --starved --seeds ${stall_seeds} --threads 4)
 add_test(NAME recovery.path_setup COMMAND fault_sim --path-setup --seeds ${stall_seeds} --threads 4)
+add_test(NAME recovery.queued COMMAND fault_sim --queued 80 --seeds 200 --threads 4)
 add_test(NAME recovery.cut_while_all_lanes_are_paused COMMAND fault_sim --first 5250796)
 add_test(NAME recovery.large_jobs COMMAND fault_sim --nodes ${nodes} --seeds 8 --threads 4)
 set_tests_properties(recovery.seeds recovery.stalls recovery.starved recovery.large_jobs
-                     recovery.cut_while_all_lanes_are_paused recovery.path_setup
+                     recovery.cut_while_all_lanes_are_paused recovery.path_setup recovery.queued
                      PROPERTIES LABELS recovery PROCESSORS 4)

@@ -4,6 +4,7 @@
 //   fault_sim --first 123 --trace        replays one, event by event
 //   fault_sim --stalls --seeds 20000     the same jobs, with one path stalled and no other fault
 //   fault_sim --starved --seeds 20000    the same jobs, with control threads kept waiting
+//   fault_sim --queued 80 --seeds 2000   one loss, where datagrams take up to 80 ms
 //   fault_sim --nodes 1000 --seeds 20    large jobs, eight ranks to a one-core node
 
 #include <fmt/format.h>
@@ -27,6 +28,7 @@ struct Options {
   uint32_t nodes = 0;
   uint32_t ranks_per_node = 8;
   uint32_t most_failures = 10;
+  uint32_t queued_ms = 0;
   bool stalls = false;
   bool starved = false;
   bool path_setup = false;
@@ -119,6 +121,7 @@ void print_seed_note(int /*signal*/) { (void)!write(STDERR_FILENO, seed_note, st
 
 Scenario scenario_of(const Options& options, uint64_t seed) {
   if (options.nodes != 0) return large_scenario(seed, options.nodes, options.ranks_per_node);
+  if (options.queued_ms != 0) return queued_scenario(seed, options.queued_ms * 1ms);
   if (options.starved) return starved_scenario(seed);
   return options.stalls ? stall_scenario(seed) : small_scenario(seed);
 }
@@ -168,6 +171,7 @@ int main(int argc, char** argv) {
   app.add_option("--nodes", options.nodes, "Run large jobs of this many nodes");
   app.add_option("--ranks-per-node", options.ranks_per_node, "In large jobs");
   app.add_option("--most-failures", options.most_failures, "Stop after this many");
+  app.add_option("--queued", options.queued_ms, "Lose one node, behind queues of this many ms");
   app.add_flag("--stalls", options.stalls, "Stall one path, in place of the seed's faults");
   app.add_flag("--starved", options.starved, "Starve control threads, in place of those faults");
   app.add_flag("--path-setup", options.path_setup, "Give unheard partners time, as in a large job");

@@ -35,7 +35,8 @@ void Network::send_datagram(Rank from, Rank to, size_t bytes, const Action& arri
       std::max(history_.most_datagrams_to_a_node, ++received_[sink]);
   for (int copies = dice_.percent(scenario_.duplicate_percent) ? 2 : 1; copies > 0; --copies) {
     // A second copy may be very stale.
-    const Time arrival = sent_at + dice_.up_to(copies == 2 ? 500ms : scenario_.worst_latency);
+    const Time arrival =
+        sent_at + scenario_.queueing + dice_.up_to(copies == 2 ? 500ms : scenario_.worst_latency);
     if (scenario_.datagram_cost == 0s) {
       scheduler_.at(arrival, arrive);
     } else {

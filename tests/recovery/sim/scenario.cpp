@@ -182,6 +182,27 @@ Scenario starved_scenario(uint64_t seed) {
   return scenario;
 }
 
+Scenario queued_scenario(uint64_t seed, Duration delay) {
+  Dice dice(mix(seed, 4));
+  const uint32_t nodes = dice.one_of({3, 4, 5, 7, 9, 16, 32});
+  Scenario scenario{seed, std::vector(nodes, dice.one_of({1U, 2U, 4U})),
+                    protocol::recovery::kCommitteeSeats};
+  const Layout layout = protocol::layout_of(scenario.ranks_by_node);
+  scenario.calls = {{1, false, 1s}, {1, false, dice.up_to(100ms)}, {1, false}, {0, false}};
+  scenario.habits.resize(layout.rank_count(), {.exits_after = 2s});
+  scenario.loss_percent = 1;
+  scenario.worst_latency = delay / 4;
+  scenario.queueing = delay - scenario.worst_latency;
+
+  Fault fault{dice.one_of({Kind::kKill, Kind::kPowerLoss, Kind::kPause})};
+  const auto local = layout.ranks_on(dice.below(nodes));
+  fault.ranks.assign(local.begin(), dice.percent(70) ? local.end() : local.begin() + 1);
+  if (fault.kind == Kind::kPause) fault.lasts = 5s;
+  fault.seq = 2;
+  scenario.faults = {fault};
+  return scenario;
+}
+
 Scenario large_scenario(uint64_t seed, uint32_t nodes, uint32_t ranks_per_node) {
   Dice dice(seed);
   Scenario scenario{seed, std::vector(nodes, ranks_per_node), protocol::recovery::kCommitteeSeats};

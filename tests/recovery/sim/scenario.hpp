@@ -74,6 +74,7 @@ struct Scenario {
   uint32_t loss_percent = 0;  // Of each packet of a datagram.
   uint32_t duplicate_percent = 0;
   Duration worst_latency = 1ms;
+  Duration queueing{0};            // Of every datagram between nodes, on top of its latency.
   Duration worst_wake_up = 100us;  // Of a control thread.
   Duration datagram_cost{0};       // On a node's only core, to send or to receive.
 
@@ -89,6 +90,9 @@ Scenario small_scenario(uint64_t seed);
 Scenario stall_scenario(uint64_t seed);
 // The same job without faults, in which control threads wait for a core for up to 3 s.
 Scenario starved_scenario(uint64_t seed);
+// A job of three nodes or more that loses one, or a rank of it, where every datagram takes between
+// three quarters of `delay` and all of it.
+Scenario queued_scenario(uint64_t seed, Duration delay);
 // A job of the given size on one-core nodes, with one lasting fault.
 Scenario large_scenario(uint64_t seed, uint32_t nodes, uint32_t ranks_per_node);
 
