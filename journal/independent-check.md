@@ -257,7 +257,7 @@ and every killed, paused or cut-off node was reported within 1.85 s.
    path. Once, at 50 Mbit/s with one link cut, such ranks were also `in_doubt` (780006).
 4. **"Any time" can be minutes.** In 780015 no call returned for a minute, which the test takes for a hang. Replayed with more patience, sums of 1 MiB took up to 150 s, the cut link gave an error after 240 s, and the survivors finished.
 
-The `jammed_` jobs at first had the usual minute to end. That run was stopped after 21 jobs: three were still calling at the limit, and one showed finding 3. They now get a minute from the last call that started or returned, which has had no second reader.
+The `jammed_` jobs at first had the usual minute to end. That run was stopped after 21 jobs: three were still calling at the limit, and one showed finding 3. They now get a minute from the last call that started or returned, which is read below.
 
 A shrink that leaves two wide gaps, of which nothing is promised, blamed a healthy node in 2 of 10 jobs of 64 nodes. The checker excuses a missing verdict while a new communicator's paths open, and just after
 `lc_init` a late error. None of 93 jobs needed that, nor did 20 more that lost a node in their first 0.3 s.
@@ -268,3 +268,17 @@ A shrink that leaves two wide gaps, of which nothing is promised, blamed a healt
 | `faults.bypassed_wide_link` | Its jobs outlast their cuts, so it restores what was lost. Without root it exits with 77, which ctest is not told is a skip. It would accept an error in place of a bypass |
 | The bypass's `Mesh` | As strict. Without a delay, only a stalled flight is ever 50 ms old, so the new condition changes nothing for the older tests |
 | The supervisor's two new tests | They fail with no allowance, an endless one, a patient line or a wrong seam. No unit test fails if partners that were already heard, or ranks of the same node, get the allowance too |
+
+**Finding 3** is [partly fixed](recovery.md#behind-full-queues), and the rest is now a stated limit.
+
+**This reviewer's own changes to the tests (4da78cc to 6e5afe7), read by a developer who had no part in them.** Every older scenario is exactly as strict: 2,400 plans of them
+are the same before and after, and with the defaults each new term drops out. The new scenarios excuse somewhat more than the guarantees do, though never a wrong value or order,
+a false alarm, or a late error for a lost node once paths are open.
+
+| Change | Does it excuse only what is documented? |
+|---|---|
+| `lone_link_s` of 15 in `cold_*` | **No.** It is granted to every lone link, but the guarantees grant it to idle ones. A busy link's cut could take 17 s unnoticed |
+| `lone_link_s` without end in `jammed_*` | **No.** That is right while data goes round, which a history does not show. If none does, 2 s are due, and only a hang would be caught |
+| `opening_s`, for the deadline | Yes: only in the world communicator, and for the 1 to 3 s that paths really take, not the 15 allowed |
+| `opening_s`, for the verdict and doubt | Nearly. It also covers the first seconds of a communicator whose paths were all open already |
+| A minute without progress in `jammed_*` | Yes, and stricter than "any time". It looks once a minute, so a gap of up to two can pass; a job that kept calling and never ended would hang the test, not fail it |

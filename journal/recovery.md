@@ -127,3 +127,39 @@ for the resumed. We got that wrong in two ways, in 100 jobs of two nodes:
   and our own notes said the lowest. With that it was 0 of 60.
 
 A witness that is paused between its vote and sending it still makes the corner that no system can avoid.
+
+## Behind full queues
+With up to 200 ms of queue one way, survivors got their error but no verdict in 6 of 12 jobs (`jammed_loss_alone`, seeds from 782001).
+
+**Where the time goes.** Giving up comes 900 ms after the first suspicion. Into that must fit one or two hops to hear of a majority, the roll call
+(350 ms if a node of several ranks is lost), and four hops of ballot, promise, proposal and acceptance. So a hop may take about 90 to 110 ms.
+
+**Part of it was our own doing.** A rank replaced a ballot 80 to 120 ms after seeing its promises. But the proposal may then be two hops away, so from 60 ms
+a hop healthy coordinators spoiled each other's ballots. A speaker now times how long its own seat takes to come back in another node's news, which needs no new
+field, and waits one and a half times that, between 80 and 350 ms. On a fast network nothing changes. It is only a timer, and the Spin model has none.
+
+Runs of 1,000 that broke a guarantee, in `fault_sim --queued MS --seeds 1000` (3 to 32 nodes, one loss; *simulated*):
+
+| Longest delay, ms | 50 | 60 | 70 | 80 | 90 | 100 | 120 | 140 | 160 | 200 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Before | 0 | 5 | 125 | 258 | 268 | 342 | 832 | 987 | 1,000 | 1,000 |
+| Wait one round trip | | 0 | 0 | 1 | 13 | 13 | 195 | 342 | 576 | 764 |
+| **One and a half** | 0 | 0 | 0 | 0 | 0 | 3 | 171 | 320 | 562 | 754 |
+| One, and collect promises during the roll call | | 0 | 0 | 0 | 0 | 0 | 4 | 20 | 248 | 553 |
+| of which blamed a healthy rank | | 0 | 0 | 0 | 0 | 0 | **3** | **18** | **54** | **11** |
+
+With real processes, the same 12 seeds then all passed, as did `jammed_for_good` 780006, but 3 of 36 fresh ones (from 793001) had no verdict. With
+`LATECOMER_TIMEOUT=5`, the 12 passed too, which says little since they also pass without; the advice to raise it rests on every timer scaling with it.
+
+**Not taken.**
+- *Promises during the roll call* save two hops. But their round trip is also what lets slow answers reach the roll, and a wrong verdict is worse than none.
+  A first ballot without promises would lose the same.
+- *Giving up later.* The last heartbeat and the alarm each take a hop, so from 160 ms the last error is late already (2.04 s, and 2.14 s at 200 ms, before
+  and after; *simulated*). The slowest in these real jobs came after 1.79 s.
+- *A higher priority for datagrams* was not tried. These queues are plain FIFOs that would ignore it, and half of the delay is in the switch.
+
+**Wrong guesses.** We expected the trouble to begin at 80 ms a hop, and one round trip of patience to be enough: the one measured is the quickest of all. We also
+suspected the crawl of unanswered links, but it ends with the first answer.
+
+After the change, `fault_sim` passed 600,000 seeds, 50,000 each of `--stalls`, `--starved` and `--path-setup`, and 20 of 1,000 nodes. All 18 planted bugs were
+caught, and `drive.py --faults 200 --seed 794001` found no violation in 194 jobs.
