@@ -26,7 +26,7 @@ the last had started, where 50 were allowed. By when their votes returned, two o
 satisfies every recorded call with no allowance at all. But that evidence comes from the library under test. So the machines now measure their clocks themselves (`clocks.py`), and
 the allowance is what the measurement leaves open: 2 ms in a rehearsal with clocks 280 ms apart.
 
-The run that then passed had its faults 12 s apart rather than 15, to save time, so it was not an exact repeat.
+The run that then passed had its faults 12 s apart rather than 15, to save time, so it was not an exact repeat. A later one at the plan's own timing (b96fa0b) passed too.
 
 **The soak found memory that was never given back.** In 30 minutes on 32 machines (d9129cb) the fullest machine's ranks went from 171 to 237 MB, mostly in jumps that came at the same moment on
 many machines. The engine's arena keeps free blocks for each size, and the selector tries other piece sizes and rows whenever the network's speed drifts, so every plan ever tried kept its
