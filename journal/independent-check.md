@@ -282,3 +282,29 @@ a false alarm, or a late error for a lost node once paths are open.
 | `opening_s`, for the deadline | Yes: only in the world communicator, and for the 1 to 3 s that paths really take, not the 15 allowed |
 | `opening_s`, for the verdict and doubt | Nearly. It also covers the first seconds of a communicator whose paths were all open already |
 | A minute without progress in `jammed_*` | Yes, and stricter than "any time". It looks once a minute, so a gap of up to two can pass; a job that kept calling and never ended would hang the test, not fail it |
+
+## After those fixes, by a sixth reviewer
+This reviewer wrote none of the library and changed no test. Each run was made once, at 397fc28, on 26 shared cores with a load average of 20 to 90.
+**No result was wrong or out of order, no error was late, and nothing hung. Six jobs had false alarms, which the guarantees do not allow.**
+
+| `drive.py` | Jobs | Faults | Jobs with violations | Successes | Errors | Slowest error | `in_doubt` | beside a success |
+|---|---|---|---|---|---|---|---|---|
+| [`--seed 810001 --faults 700`](../docs/results/faults-700-final.jsonl) | 693 | 795 | none | 13.6 M | 5,889 | 1.67 s | 178 | 33 |
+| `--seed 820001 --faults 110`, the older scenarios on request and `slow_*` | 71 | 117 | none | 0.18 M | 282 | 1.66 s | 21 | 3 |
+| [`--seed 830001 --faults 90`, `cold_*`](../docs/results/faults-cold-paths.jsonl) | 107 | 100 | **6** | 4.9 M | 10,112 | 1.65 s; 15.2 s for a lone link | 149 | 22 |
+| `--seed 840001 --faults 72`, `jammed_*` | 48 | 72 | none | 0.07 M | 456 | 1.68 s | 15 | 9 |
+
+`odd_values.py --seed 850001` had 1,000 calls right to the bit, through 33 stalls. The clean `jammed_` jobs do not lift the limit on a verdict's delay.
+
+**Shortcuts use up a path's allowance.** In 5 of 11 `cold_loss_in_reversed_order` jobs (830005, 830045, 830065, 830075, 830105), a shrink with one gap was followed by
+verdicts against healthy nodes, each a witness of an earlier communicator, after a stall of 1.45 to 1.55 s. A copy of the library that logged its sends failed 830005 too, and showed why.
+For over 15 s the accuser had sent that witness only express datagrams. `Engine::send` counts those as use of the path, so the allowance had run out. But nothing answers them,
+and the lab opens each direction apart, so the first connection still had to wait for the way back. With express parcels left out of `note_sent`, in that copy,
+the five seeds passed, as did 830015. That is a diagnosis: each was played once, and the failures depend on timing.
+
+**One false alarm is not explained.** In 1 of 11 `cold_uneven_start` jobs (830012), which have no fault, the first call failed in the same way: a witness was blamed after a stall of 1.45 s.
+The accuser had spent 17 s in `lc_init`, which would fit the same cause. But it did not recur with logging, in two replays and seven jobs with 3 to 16 s of compute before each batch.
+Six of those seven were too slow to end within the driver's minute.
+
+**The list of promises** covers the four promises and all eight details. Besides the gaps that it names, no scenario plays a connection whose data is dropped while heartbeats pass,
+a connection that has ended and is needed again, or the advice to set `LATECOMER_TIMEOUT` to 25 times the delay.
