@@ -303,7 +303,7 @@ and the lab opens each direction apart, so the first connection still had to wai
 the five seeds passed, as did 830015. That is a diagnosis: each was played once, and the failures depend on timing.
 
 **One false alarm is not explained.** In 1 of 11 `cold_uneven_start` jobs (830012), which have no fault, the first call failed in the same way: a witness was blamed after a stall of 1.45 s.
-The accuser had spent 17 s in `lc_init`, which would fit the same cause. But it did not recur with logging, in two replays and seven jobs with 3 to 16 s of compute before each batch.
+The accuser had spent 17 s in `lc_init`, which would fit the same cause. But it did not recur in two replays with logging, nor in seven jobs with 3 to 16 s of compute before each batch.
 Six of those seven were too slow to end within the driver's minute.
 
 **The list of promises** covers the four promises and all eight details. Besides the gaps that it names, no scenario plays a connection whose data is dropped while heartbeats pass,
