@@ -56,8 +56,7 @@ Engine::Engine(Surroundings surroundings, std::unique_ptr<net::Transport> transp
     : around_(surroundings),
       transport_(std::move(transport)),
       pacer_(pacing_from(around_.settings)),
-      bypass_(around_.roster.self, around_.roster.cards.size()),
-      openings_(around_.settings.path_setup) {
+      bypass_(around_.roster.self, around_.roster.cards.size()) {
   const bootstrap::Roster& roster = around_.roster;
   transport_->start(
       roster.self, [&roster](JobRank rank) { return roster.cards.at(rank).transport; }, roster.key,
@@ -240,12 +239,11 @@ bool Engine::send_parcels() {
   while (std::optional<protocol::Parcel> parcel = pacer_.poll(now, backlog_bytes)) {
     if (parcel->message.payload) backlog_bytes += parcel->message.payload->bytes;
     keep_if_worthwhile(now, *parcel);
-    send(now, *parcel,
-         parcel->message.payload ? std::make_shared<Shipment>(*this, *parcel) : nullptr);
+    send(*parcel, parcel->message.payload ? std::make_shared<Shipment>(*this, *parcel) : nullptr);
     any = true;
   }
   while (const std::optional<protocol::Parcel> parcel = bypass_.poll()) {
-    send(now, *parcel, parcel->message.payload);
+    send(*parcel, parcel->message.payload);
     any = true;
   }
   return any;
@@ -269,9 +267,7 @@ void Engine::keep_if_worthwhile(Time now, protocol::Parcel& parcel) {
   bypass_.keep(now, parcel);
 }
 
-void Engine::send(Time now, const protocol::Parcel& parcel,
-                  std::shared_ptr<const void> body_owner) {
-  openings_.note_sent(now, parcel.to);
+void Engine::send(const protocol::Parcel& parcel, std::shared_ptr<const void> body_owner) {
   head_.clear();
   encode(parcel, head_);
   net::Body body;
@@ -325,8 +321,8 @@ void Engine::on_silent(JobRank peer) { bypass_.handle_silence(monotonic_now(), p
 
 void Engine::on_stalled(JobRank peer) {
   const Time now = monotonic_now();
-  if (openings_.is_opening(now, peer) || bypass_.carries_all(now, peer)) return;
-  around_.watchdog.report_stalled(peer);
+  if (stall_ages_.note_report(now, peer) < around_.settings.path_setup) return;
+  if (!bypass_.carries_all(now, peer)) around_.watchdog.report_stalled(peer);
 }
 
 void Engine::drain() {

@@ -11,7 +11,7 @@
 
 #include "net/transport.hpp"
 #include "protocol/bypass.hpp"
-#include "protocol/path_openings.hpp"
+#include "protocol/stall_ages.hpp"
 #include "runtime/liaison.hpp"
 
 namespace lc::runtime {
@@ -75,7 +75,7 @@ class Engine final : net::Receiver {
   void announce_commits();
   bool send_parcels();
   void keep_if_worthwhile(Time now, protocol::Parcel& parcel);
-  void send(Time now, const protocol::Parcel& parcel, std::shared_ptr<const void> body_owner);
+  void send(const protocol::Parcel& parcel, std::shared_ptr<const void> body_owner);
   Duration time_to_sleep(Time now) const;
   void drain();
 
@@ -96,7 +96,7 @@ class Engine final : net::Receiver {
   std::unique_ptr<net::Transport> transport_;
   protocol::Pacer pacer_;
   protocol::Bypass bypass_;
-  protocol::PathOpenings openings_;
+  protocol::StallAges stall_ages_;
   Time slow_link_until_{};
   std::map<CommId, std::unique_ptr<Liaison>> liaisons_;
   std::deque<Stray> strays_;
