@@ -20,9 +20,9 @@ Network namespaces whose paths drop everything for their first 2.5 s (`rehearse.
 4. **Give every unproven path more time.** But a node lost just after a shrink might then have only patient watchers.
 5. **Give time to all but a line** (kept). Neighbours on the ring notice any loss by themselves, and can do without one link. That *seam* is put where the most
    nodes are missing, since a path across a gap of one node was already being kept warm. Everything else may wait `LATECOMER_PATH_SETUP` longer: the other lanes until
-   they are first heard, and data on a path that had been idle for 20 s. Nodes wait 300 ms before they turn to the committee.
+   they are first heard, and data (at first only on a path that had been idle for 20 s; see below). Nodes wait 300 ms before they turn to the committee.
 
-The price is that a cut of one unused link is reported 15 s late. So the allowance is off up to 256 nodes, where that network opens all paths beforehand. We
+The price is that a cut of one link is reported 15 s late. So the allowance is off up to 256 nodes, where that network opens all paths beforehand. We
 could think of no way to measure it instead: at start-up a slow path and a slow process look the same.
 
 ## What an independent reviewer broke
@@ -31,6 +31,16 @@ could think of no way to measure it instead: at start-up a slow path and a slow 
   returned. It now waits until the neighbours are heard; the same 24 seeds pass.
 - A cut of an unused link took 35 s to report, not 17: by then the bypass had forgotten a parcel that it had not kept, and vouched for the peer.
 - The seam was wrong in a communicator whose nodes run backwards.
+
+## Idleness was the wrong test
+
+The first version (to 397fc28) gave time only to paths that had been idle. A second reviewer broke it in 6 of 107 jobs: datagrams that nobody answers counted as use, while the
+way back stayed closed. Leaving those out would have mended that. But in the same hour, 272 real machines gave three false alarms, two in one job, each "heard nothing for 1450 ms"
+on a path that by our rule was open. There, a new path took only 30 ms (at most 105 of 2,176), but **paths in use stopped for seconds**: the machines' own beats showed 2.05 s, and
+one communicator made 4 calls in 13 s. We infer from the grid that the bypass often has no relay at that size: with 32 pieces most nodes of a column never talk to each other.
+
+So now every stall of data gets the allowance, and the record of idleness is gone. That is a real loss: in a job of over 256 nodes, one cut link between two healthy nodes takes
+17 s to report, and not 2. A rank that is dead, stopped or cut off still takes 2. Not built: relays chosen from the grid, which could give the 2 s back.
 
 ## Checks
 

@@ -62,3 +62,12 @@ connection. The run after that had no violation.
 
 **The machines themselves.** Growing from 64 to 256 took 8.5 minutes, six machines missed the first copy of the files, and two had dead links and were replaced at 2
 minutes each. A run on 1,000 needs a way to leave machines out, and a small bundle. We put it off, since 256 had only just passed.
+
+## 1,000 machines could not be had
+
+With the run rehearsed and its predictions committed, a request for 1,000 machines failed after 20 minutes, and one for 520 after 15. Then 272 came, in 10 minutes. That is enough to be
+in the regime where [paths open on demand](cold-paths.md), and it broke our allowance for them at once.
+
+Whole machines also lost their links there for a minute or so, and came back. One did while Open MPI ran with 8,192 ranks, which was killed after 100 s, so that is no result for it. Six more
+did while Gloo connected every machine to every other; we stopped that run, and did not try Gloo again. **The runs after the fix left those seven out,** and one more to match the committed prediction
+for 264. So they are no exact repeat: one of the seven had been blamed in a false alarm.
