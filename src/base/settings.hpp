@@ -22,7 +22,7 @@ struct Settings {
   Duration deadline{0};
   // LATECOMER_STARTUP_TIMEOUT: how long lc_init waits for the other ranks.
   Duration startup_timeout = std::chrono::seconds(120);
-  // LATECOMER_PATH_SETUP: how long the network may take to open an idle path. Zero leaves that to
+  // LATECOMER_PATH_SETUP: how long the network may take to open a path. Zero leaves that to
   // `path_setup_for`.
   Duration path_setup{0};
   // LATECOMER_PIECE_BYTES, LATECOMER_ROW_NODES and LATECOMER_TREE_RADIX: for experiments, these

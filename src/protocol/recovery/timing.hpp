@@ -19,7 +19,7 @@ struct Timing {
         startup_silence(std::max(startup_timeout, silence)) {}
 
   Duration unit;        // 1 ms.
-  Duration path_setup;  // How long the network may take to open an idle path.
+  Duration path_setup;  // How long the network may take to open or restore a path.
 
   Duration heartbeat = 100 * unit;
   Duration overdue = 150 * unit;   // A peer that is silent for longer is probed...
