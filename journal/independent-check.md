@@ -308,3 +308,32 @@ Six of those seven were too slow to end within the driver's minute.
 
 **The list of promises** covers the four promises and all eight details. Besides the gaps that it names, no scenario plays a connection whose data is dropped while heartbeats pass,
 a connection that has ended and is needed again, or the advice to set `LATECOMER_TIMEOUT` to 25 times the delay.
+
+## After any stall got the allowance, by a seventh reviewer
+This reviewer wrote none of the library and changed no test. Each run was made once, at f3eee27, on 28 cores with a load average of up to 95.
+The promises are the four and the eight details, as above. One is weaker now: with `LATECOMER_PATH_SETUP`, any cut that leaves all nodes in touch may be reported that much later.
+**No result was wrong or out of order, no alarm was false, and nothing hung. Every killed, paused or cut-off node and every split was reported within 1.74 s.**
+
+| `drive.py` | Jobs | Faults | Jobs with violations | Successes | Errors | Slowest error | `in_doubt` | beside a success |
+|---|---|---|---|---|---|---|---|---|
+| The six seeds that failed above | 6 | 5 | none | 1.6 M | 1,964 | 1.11 s | 0 | 0 |
+| `--seed 930001 --faults 90`, `cold_*` | 108 | 101 | none | 5.2 M | 8,008 | 1.65 s; 16.69 s for a lone link | 122 | 11 |
+| `--seed 910001 --faults 400` | 393 | 455 | none | 19.2 M | 3,145 | 1.73 s | 130 | 15 |
+| `--seed 920001 --faults 50`, the older scenarios on request and `slow_*` | 33 | 55 | none | 0.16 M | 125 | 1.65 s | 8 | 1 |
+
+There was no time for `jammed_*`. No scenario stalls a busy path for seconds and demands that no error follows, so these were played by a script that is not kept, with the same checker.
+
+| With an allowance of 15 s, unless stated | Jobs | Outcome |
+|---|---|---|
+| Small calls on 3 to 6 nodes; a link of node 0 stalls for 3 to 13 s | 12 | No error |
+| The same, cut for good | 6 | Errors within 16.59 s |
+| The same, cut for 4 to 5 s, with `1ms` | 6 | Errors within 1.66 s |
+| Those three with vectors of 2 MiB and any link | 24 | No error even with `1ms`, so they say nothing of the allowance. The data presumably went round |
+| Each ordinary scenario twice, seeds from 943001 | 72 | Errors within 1.62 s. **The checker objected to one job** |
+
+In that job (`large_job_cut`, 943029), one node of 42 lost its links to 21 others for 2.4 s. No rank got an error: the call succeeded everywhere, with the right result, after 2.6 to 3.4 s.
+The guarantees now allow that, since all nodes stayed in touch, but the checker grants the allowance only to a single link. So above 256 nodes, by default, **a node that loses half its links may be reported after 17 s, not 2.**
+
+**`stall_ages_test.cpp` is as strict as `path_openings_test.cpp`,** whose class is gone. It checks growth, expiry and separate paths, and failed for each of seven faults put into the class.
+But the old test also checked the end of the allowance. That comparison is now in `Engine::on_stalled`, outside the test: only `cold_*` jobs, played on request, would notice if it were wrong.
+From reading the code, not played: stalls of one path whose reports are at most 1 s apart share one allowance, and an engine that is stopped for over 1 s starts a new one.
