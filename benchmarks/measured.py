@@ -104,7 +104,8 @@ def chart(records, options):
                                      squeeze=False, layout="constrained")
     for axes, entry in zip(panels[0], options.cases):
         case, _, title = entry.partition("=")
-        sizes = [machines for machines, name in cases if name == case]
+        sizes = [machines for (machines, name), field in cases.items()
+                 if name == case and field.keys() & PEERS]
         for index, (name, colour) in enumerate(COLOURS.items()):
             shift = (index - len(COLOURS) // 2) / (len(COLOURS) + 1)
             for place, machines in enumerate(sizes):
