@@ -42,6 +42,9 @@ one communicator made 4 calls in 13 s. We infer from the grid that the bypass of
 So now every stall of data gets the allowance, and the record of idleness is gone. That is a real loss: in a job of over 256 nodes, one cut link between two healthy nodes takes
 17 s to report, and not 2. A rank that is dead, stopped or cut off still takes 2. Not built: relays chosen from the grid, which could give the 2 s back.
 
+On 264 of those machines the plan of faults then passed, and 14 of 15 benchmark runs. The other ended after 18 s and 152 collectives with the same error. We infer a path that was dead from the
+start, and bypassed, while the bypass may not vouch for anything in a job's first 17 s: it cannot tell whether a parcel that it did not keep went that way. Noting that for each peer would be better.
+
 ## Checks
 
 The six nodes pass with the allowance. On 40 namespaces with paths that take 3 s, the whole plan of faults had no violation, and the slowest error took 1.63 s.
