@@ -52,3 +52,12 @@ That let a second flaw show. The oldest missing parcel was copied again every 20
 1 MiB then took up to 150 s. The gap between repeats now doubles, and counts from the last progress; that job ends in 78 s instead of 350, without an error.
 
 Under real congestion the copies may do harm: the half-hour runs on saturated links made about 20% fewer calls with the bypass. The repeats are a likely cause, but we have not measured that again.
+
+## Open: a collapse behind long queues
+
+At f3eee27, 2 of 40 `jammed_*` jobs from seed 950001 failed. One lacked a verdict, which is a known limit. In the other (`jammed_loss_alone`, 950027: three communicators at once, 20 Mbit/s, a node cut off)
+**no call returned for over a minute after the shrink.** Four replays, side by side, were all as slow; we stopped them early. In the one that we looked into:
+
+- Nothing was deadlocked on the wire. Each bulk connection had carried 7 to 8 MB in a minute, in which a few sums of 1.2 MB had taken 19 to 36 s each. The round trip was 200 to 250 ms.
+- We infer that the bypass feeds the jam. A path counts as silent after 75 ms without an acknowledgement, whatever its round trip, so healthy paths are relayed too. The first thing to try is a threshold that follows the round trip.
+- Two shrunk communicators had waited 59 s in their opening barrier. **That is not explained.** A survivor that got no verdict, and so never joins, but whose process runs on, would look like this.
