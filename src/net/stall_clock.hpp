@@ -26,8 +26,10 @@ class StallClock {
     next_report_ = now + kFirstReport;
   }
   Duration silence(Time now) const { return now - since_; }
-  // Two checks have found no answer.
-  bool is_silent(Time now) const { return silence(now) > kStallCheckPeriod * 3 / 2; }
+  // Two checks have found no answer, beyond the time that answers take on this path.
+  bool is_silent(Time now, Duration answer_time) const {
+    return silence(now) > answer_time + kStallCheckPeriod * 3 / 2;
+  }
 
   bool take_report(Time now) {
     if (now < next_report_) return false;

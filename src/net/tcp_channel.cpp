@@ -42,6 +42,19 @@ uint64_t queued_in_device(int socket) {
   return memory[SK_MEMINFO_WMEM_ALLOC];
 }
 
+tcp_info tcp_info_of(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
+// TCP's own bound on a round trip (RFC 6298), without the kernel's floor and back-off.
+Duration answer_time(int socket) {
+  const tcp_info info = tcp_info_of(socket);
+  return std::chrono::microseconds(info.tcpi_rtt + int64_t{4} * info.tcpi_rttvar);
+}
+
 }  // namespace
 
 void TcpChannel::attach(Poller& poller, Fd socket) {
@@ -134,11 +147,15 @@ TcpChannel::Health TcpChannel::check(Time now, Duration dead_path_timeout) {
   return clock_.take_report(now) ? Health::kStalled : Health::kWaiting;
 }
 
+// Behind a long queue every answer is slow. To call that silence would have the data sent twice.
+bool TcpChannel::is_silent(Time now, Duration longest_answer_time) const {
+  if (!needs_checks_ || !clock_.is_silent(now, Duration::zero())) return false;
+  return clock_.is_silent(now, std::min(answer_time(socket_->get()), longest_answer_time));
+}
+
 // The machine of a reader that is merely paused answers every probe of its closed window.
 bool TcpChannel::path_is_silent() const {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  ::getsockopt(socket_->get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  const tcp_info info = tcp_info_of(socket_->get());
   return info.tcpi_retransmits >= 2 || info.tcpi_probes >= 2;
 }
 

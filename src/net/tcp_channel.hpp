@@ -43,7 +43,8 @@ class TcpChannel {
   enum class Health { kIdle, kWaiting, kStalled, kDead };
   // To be called every kStallCheckPeriod, from a write until it returns kIdle.
   Health check(Time now, Duration dead_path_timeout);
-  bool is_silent(Time now) const { return needs_checks_ && clock_.is_silent(now); }
+  // Whether an answer is overdue, going by recent ones but allowing `longest_answer_time` at most.
+  bool is_silent(Time now, Duration longest_answer_time) const;
   bool needs_checks() const { return needs_checks_; }
 
  private:

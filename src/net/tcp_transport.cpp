@@ -28,10 +28,15 @@ constexpr size_t kScratchBytes = 16 * kKiB;
 constexpr int kBusyLinkPatience = 15;
 constexpr uint64_t kMostPiledBytes = 1024 * kMiB;
 
+// One stall can inflate TCP's idea of the round trip, and the next must still be noticed in time to
+// go round it.
+constexpr int kAnswerTimeDivisor = 4;
+
 class TcpTransport final : public Transport, TcpConnector::Client {
  public:
   TcpTransport(const Settings& settings, uint32_t ip, const std::string& congestion_control)
       : dead_path_timeout_(dead_path_timeout(settings)),
+        longest_answer_time_(settings.timeout / kAnswerTimeDivisor),
         connector_(settings, ip, congestion_control, *this),
         express_(settings, ip) {}
 
@@ -62,6 +67,7 @@ class TcpTransport final : public Transport, TcpConnector::Client {
   void report_losses(Receiver& receiver);
 
   Duration dead_path_timeout_;
+  Duration longest_answer_time_;
   Poller poller_;
   TcpConnector connector_;
   ExpressLane express_;
@@ -213,7 +219,7 @@ void TcpTransport::tick(Receiver& receiver, Time now) {
   for (TcpChannel* out : checked_) {
     const TcpChannel::Health health = out->check(now, patience(now));
     if (health == TcpChannel::Health::kStalled) stalled.push_back(out->id().peer);
-    if (out->is_silent(now)) silent.insert(out->id().peer);
+    if (out->is_silent(now, longest_answer_time_)) silent.insert(out->id().peer);
     if (health == TcpChannel::Health::kDead) note_end(out->id().peer, "nothing gets through");
   }
   std::erase_if(checked_, [](auto* out) { return !out->needs_checks(); });

@@ -38,7 +38,7 @@ class Receiver {
   // Bytes for `peer` (or an attempt to connect) have had no answer for 200 ms. Repeats every 100 ms
   // while that lasts. Congestion can cause this, so it calls for a probe and not for a verdict.
   virtual void on_stalled(JobRank peer) = 0;
-  // The first hint of that, after half as long, and at every check from then on.
+  // They have had none for 100 ms longer than is usual on that path. Repeats at every check.
   virtual void on_silent(JobRank /*peer*/) {}
   // A connection has ended, and frames may be lost. Everything that did arrive was delivered first.
   // This is final: whatever is sent to `peer` later is dropped, and reported here again.

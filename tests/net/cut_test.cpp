@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sched.h>
 
+#include "net/socket.hpp"
 #include "net/transport_fixture.hpp"
 
 namespace lc::net {
@@ -69,6 +70,39 @@ class Cut : public TransportFixture {
   Fd home_{::open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC)};
   bool entered_ = false;
 };
+
+// Silence has data relayed, which would feed the queue.
+TEST_P(Cut, IsSilenceButALongQueueIsNot) {
+  if (GetParam() != "tcp") GTEST_SKIP() << "only TCP reports silence";
+  ASSERT_TRUE(
+      shell("ip link set lo mtu 1500 &&"
+            "tc qdisc add dev lo root tbf rate 2mbit burst 2k latency 1s"));
+  start();
+  connect(*a, *b, 1);
+  const Fd filler = bind_udp(kLoopback, {});
+  const sockaddr_in sink = to_sockaddr(local_endpoint(filler.get()));
+  const Bytes ballast(45'000);  // 180 ms of the link.
+  const auto send_behind_queue = [&](int times) {
+    for (int i = 0; i < times; ++i) {
+      ::sendto(filler.get(), ballast.data(), ballast.size(), 0,
+               reinterpret_cast<const sockaddr*>(&sink), sizeof sink);
+      a->transport->send(1, Lane::kControl, pattern(8, 1), {});
+      const Time sent = monotonic_now();
+      ASSERT_TRUE(run_until([&] { return a->transport->drained(); }));
+      EXPECT_GE(monotonic_now() - sent, 100ms);
+    }
+  };
+  send_behind_queue(8);
+  a->silences.clear();
+  send_behind_queue(8);
+  EXPECT_THAT(a->silences, IsEmpty());
+
+  drop("input");
+  const Time sent = monotonic_now();
+  a->transport->send(1, Lane::kControl, pattern(8, 1), {});
+  ASSERT_TRUE(run_until([&] { return !a->silences.empty(); }));
+  EXPECT_LE(a->silences[0] - sent, 1s);
+}
 
 TEST_P(Cut, BeforeConnectingIsAStall) {
   start();

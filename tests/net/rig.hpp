@@ -52,6 +52,7 @@ struct Recorder : Receiver {
     frames.push_back({from, {head.begin(), head.end()}, {body.bytes.begin(), body.bytes.end()}});
   }
   void on_stalled(JobRank peer) override { stalls.emplace_back(peer, monotonic_now()); }
+  void on_silent(JobRank /*peer*/) override { silences.push_back(monotonic_now()); }
   void on_lost(JobRank peer, const std::string& reason) override {
     losses.push_back({peer, reason, frame_count});
   }
@@ -69,6 +70,7 @@ struct Recorder : Receiver {
   size_t frame_count = 0;
   std::vector<Frame> frames;
   std::vector<std::pair<JobRank, Time>> stalls;
+  std::vector<Time> silences;
   std::vector<Loss> losses;
 };
 
