@@ -57,6 +57,7 @@ Communicator::~Communicator() {
   if (!closed_) {
     abort("the communicator was dropped");
     outcome();
+    if (!shrunk_) process_->watchdog().withdraw(group_->id());
   }
   if (streamer_.joinable()) {
     std::unique_lock lock(mutex_);

@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "base/hash.hpp"
+#include "protocol/recovery/withdrawals.hpp"
 
 namespace lc::runtime {
 
@@ -13,7 +14,6 @@ using protocol::Algorithm;
 using protocol::Kind;
 
 constexpr CommId kWorldId = 1;
-constexpr uint64_t kShrinkSalt = UINT64_MAX;
 
 status::Directory directory_of(const Process& process, const Group& group) {
   const bootstrap::Roster& roster = process.roster();
@@ -221,8 +221,15 @@ std::unique_ptr<Communicator> shrink(Communicator& parent) {
     if (!blamed(rank)) survivors.push_back(group.members[rank]);
   }
   const node::CommMemory::Place& place = group.memory->place();
-  auto smaller = make(parent.process(), mix(group.id(), kShrinkSalt), std::move(survivors),
-                      {place.file, place.generation + 1}, group.membership.algorithm);
+  std::unique_ptr<Communicator> smaller;
+  try {
+    smaller =
+        make(parent.process(), protocol::recovery::id_after_shrink(group.id()),
+             std::move(survivors), {place.file, place.generation + 1}, group.membership.algorithm);
+  } catch (const std::exception&) {
+    parent.process()->watchdog().withdraw(group.id());
+    throw;
+  }
   // If this fails, so will the caller's first collective.
   Request barrier;
   run_barrier(*smaller, barrier);

@@ -239,6 +239,10 @@ void Watchdog::raise(CommId id, protocol::Complaint complaint) {
 
 void Watchdog::leave(CommId id) { thread_->leave(id); }
 
+void Watchdog::withdraw(CommId id) {
+  thread_->notify([&](recovery::Supervisor& supervisor, Time /*now*/) { supervisor.withdraw(id); });
+}
+
 void Watchdog::await_reading(Time now) { thread_->await_reading(now); }
 
 void Watchdog::report_stalled(JobRank peer) { thread_->report_stalled(peer); }

@@ -50,6 +50,8 @@ class Watchdog {
   // Ends the watch, once the communicator's last operation has committed or its outcome is known.
   // Peers that are still waiting learn how it ended, and do not take this rank for lost.
   void leave(CommId id);
+  // This process will not shrink the failed communicator, so those who do must not wait for it.
+  void withdraw(CommId id);
 
   // From the transport: see net::Receiver.
   void report_stalled(JobRank peer);

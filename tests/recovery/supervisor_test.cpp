@@ -7,6 +7,7 @@
 
 #include <numeric>
 
+#include "base/hash.hpp"
 #include "recovery/node_memory.hpp"
 
 namespace lc::protocol::recovery {
@@ -30,6 +31,7 @@ class Job {
     const auto layout = std::make_shared<Layout>(comm.members);
     for (Rank rank = 0; rank < comm.members.size(); ++rank) {
       NodeMemory& memory = comm.nodes.emplace_back(*layout, rank);
+      if (staying_out.contains(comm.members[rank])) continue;
       at(comm.members[rank])
           .watch({id, rank, layout, comm.members, &memory.ledger(), memory.board(), starting});
     }
@@ -61,6 +63,7 @@ class Job {
 
   Time now{0};
   std::set<JobRank> stopped;
+  std::set<JobRank> staying_out;              // Of the communicators that are made meanwhile.
   std::set<std::pair<JobRank, JobRank>> cut;  // From, to.
   uint64_t datagrams = 0;
 
@@ -112,6 +115,42 @@ TEST(Supervisor, ALossFailsOnlyTheCommunicatorsThatItTouchesAndBlamesByTheirRank
   EXPECT_THAT(job.outcomes(0).at(1).complaint.blamed, ElementsAre(3));
   EXPECT_THAT(job.outcomes(2).at(3).complaint.blamed, ElementsAre(1));
   for (const JobRank process : {0, 1, 2}) EXPECT_FALSE(job.outcomes(process).contains(2));
+}
+
+// An abort has no roll call, so process 3 is not blamed although it hears nothing.
+TEST(Supervisor, ASurvivorWithoutAVerdictDoesNotKeepTheShrinkWaiting) {
+  Job job(5);
+  job.watch(1, {0, 1, 2, 3, 4});
+  job.stopped = {4};
+  job.at(3).raise(1, {LC_CAUSE_ABORTED, {4}, ""}, job.now);
+  job.cut = {{0, 3}, {1, 3}, {2, 3}};
+  job.run(3s);
+  ASSERT_FALSE(job.outcomes(3).at(1).agreed);
+  ASSERT_THAT(job.outcomes(0).at(1).complaint.blamed, ElementsAre(4));
+
+  job.cut = {};
+  job.staying_out = {3};
+  job.watch(id_after_shrink(1), {0, 1, 2, 3});
+  job.run(2s);
+  for (const JobRank process : {0, 1, 2}) {
+    const Outcome& outcome = job.outcomes(process).at(id_after_shrink(1));
+    EXPECT_TRUE(outcome.agreed);
+    EXPECT_THAT(outcome.complaint.blamed, ElementsAre(3));
+  }
+}
+
+TEST(Supervisor, AWithdrawalHoldsForLaterShrinksButForNoOtherCommunicator) {
+  const CommId grandchild = id_after_shrink(id_after_shrink(1));
+  const CommId stranger = mix(1);
+  Job job(3);
+  job.at(2).withdraw(1);
+  job.staying_out = {2};
+  job.watch(grandchild, {0, 1, 2});
+  job.watch(stranger, {0, 1, 2});
+  job.run(2s);
+  EXPECT_THAT(job.outcomes(0).at(grandchild).complaint.blamed, ElementsAre(2));
+  job.run(10s);
+  EXPECT_FALSE(job.outcomes(0).contains(stranger));
 }
 
 TEST(Supervisor, CommunicatorsShareHeartbeats) {

@@ -113,6 +113,26 @@ TEST_F(Errors, SurvivorsOfAnAbortShrinkAndGoOn) {
   EXPECT_TRUE(data == total_of(size - 1, data.size()));
 }
 
+// The one that quits runs on, so no silence gives it away.
+TEST_F(Errors, ASurvivorThatFreesInsteadOfShrinkingIsLostToTheRest) {
+  if (size < 5) GTEST_SKIP() << "the rest must keep a quorum";
+  for (const int quitter : {1, size - 1}) {
+    latecomer::Communicator doomed = comm.dup();
+    if (rank == 0) doomed.abort();
+    failure_of([&] { doomed.barrier(); });
+    if (rank == 0 || rank == quitter) {
+      const latecomer::Communicator freed = std::move(doomed);
+    } else {
+      latecomer::Communicator rest = doomed.shrink();
+      const latecomer::Failed failed = failure_of([&] { rest.barrier(); });
+      EXPECT_EQ(failed.failure().cause, LC_CAUSE_LOST);
+      EXPECT_THAT(failed.failure().ranks, ElementsAre(quitter - 1));
+      EXPECT_EQ(rest.shrink().allreduce(1), size - 2);
+    }
+    comm.barrier();
+  }
+}
+
 TEST_F(Errors, TheDumpSaysWhoIsAwaited) {
   latecomer::Communicator side = comm.dup();
   latecomer::Request request;

@@ -15,4 +15,5 @@ lc_component(recovery
     recovery.cpp
     stand_ins.cpp
     supervisor.cpp
+    withdrawals.cpp
   LINKS lc_protocol)

@@ -4,7 +4,16 @@ namespace lc::protocol::recovery {
 
 namespace {
 
-enum class Kind : uint8_t { kHeartbeat, kNews, kArchivedNews, kShrug, kReply, kDetour, kStandIn };
+enum class Kind : uint8_t {
+  kHeartbeat,
+  kNews,
+  kArchivedNews,
+  kShrug,
+  kReply,
+  kDetour,
+  kStandIn,
+  kWithdrawal
+};
 
 Bytes header(Kind kind, bool flag) {
   return {static_cast<std::byte>(kind), static_cast<std::byte>(flag)};
@@ -36,6 +45,12 @@ Bytes encode(const StandIn& stand_in) {
 Bytes encode(const Shrug& shrug) {
   Bytes datagram = header(Kind::kShrug, shrug.kept);
   WireWriter(datagram).put(shrug.comm);
+  return datagram;
+}
+
+Bytes encode(const Withdrawal& withdrawal) {
+  Bytes datagram = header(Kind::kWithdrawal, false);
+  WireWriter(datagram).put(withdrawal.comm);
   return datagram;
 }
 
@@ -81,6 +96,7 @@ std::optional<Message> decode_message(ByteView datagram) {
   }
   const auto comm = in.get<CommId>();
   if (kind == Kind::kShrug && in.finished()) return Shrug{comm, flag};
+  if (kind == Kind::kWithdrawal && in.finished()) return Withdrawal{comm};
   if (kind == Kind::kDetour) return decode_detour(comm, in);
   const bool archived = kind == Kind::kArchivedNews;
   if ((kind != Kind::kNews && !archived) || !in.ok()) return std::nullopt;

@@ -60,11 +60,19 @@ struct Shrug {
   bool operator==(const Shrug&) const = default;
 };
 
-using Message = std::variant<Heartbeat, News, Shrug, Detour, StandIn>;
+// "This process will never join that communicator." See withdrawals.hpp.
+struct Withdrawal {
+  CommId comm = 0;
+
+  bool operator==(const Withdrawal&) const = default;
+};
+
+using Message = std::variant<Heartbeat, News, Shrug, Withdrawal, Detour, StandIn>;
 
 Bytes encode(const Heartbeat& heartbeat);
 Bytes encode(const StandIn& stand_in);
 Bytes encode(const Shrug& shrug);
+Bytes encode(const Withdrawal& withdrawal);
 Bytes encode(const Detour& detour);
 Bytes encode(const Knowledge& knowledge);
 Bytes encode_news(bool wants_reply, bool archived, CommId comm, ByteView encoded_knowledge);

@@ -85,6 +85,11 @@ void Recovery::handle_shrug(Rank from) {
   excused_.insert(from);
 }
 
+void Recovery::handle_withdrawal(Rank from) {
+  gossip_.declined(from);
+  complain({LC_CAUSE_LOST, {from}, "it takes no part in the shrink"}, false);
+}
+
 void Recovery::handle_own_pause(Time now) {
   started_at_ = now;
   urgent_at_.reset();

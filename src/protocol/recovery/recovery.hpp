@@ -29,6 +29,7 @@ class Recovery {
   void complain(Complaint complaint, bool urgent);
   void handle_news(Rank from, const News& news);
   void handle_shrug(Rank from);
+  void handle_withdrawal(Rank from);
   void handle_own_pause(Time now);
 
   // Returns when to call it again.

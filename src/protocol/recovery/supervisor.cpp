@@ -158,14 +158,14 @@ Recovery& Supervisor::recover(Watched& watched) {
 
 void Supervisor::handle(JobRank from, const Heartbeat& heartbeat) {
   detector_.handle_heartbeat(from, heartbeat, clock_.now());
-  for (const CommId comm : heartbeat.comms) archive_.tell(from, comm);
+  for (const CommId comm : heartbeat.comms) tell_if_over(from, comm);
 }
 
 void Supervisor::handle(JobRank from, const News& news) {
   if (news.knowledge.conclusive()) archive_.confirmed(from, news.comm);
   const auto found = watched_.find(news.comm);
   if (found == watched_.end()) {
-    if (!news.wants_reply || archive_.tell(from, news.comm)) return;
+    if (!news.wants_reply || tell_if_over(from, news.comm)) return;
     sink_.send(from, encode(Shrug{news.comm, news.archived}));
     if (news.archived) keep_early(from, news);
   } else if (const std::optional<Rank> rank = found->second.member.rank_of(from)) {
@@ -182,11 +182,20 @@ void Supervisor::handle(JobRank from, const Shrug& shrug) {
   }
 }
 
+void Supervisor::handle(JobRank from, const Withdrawal& withdrawal) {
+  archive_.declined(from, withdrawal.comm);
+  const auto found = watched_.find(withdrawal.comm);
+  if (found == watched_.end()) return;
+  if (const std::optional<Rank> rank = found->second.member.rank_of(from)) {
+    recover(found->second).handle_withdrawal(*rank);
+  }
+}
+
 // Only a process to which the communicator is sound, or still unknown, takes part in vouching.
 void Supervisor::handle(JobRank from, const Detour& detour) {
   const auto found = watched_.find(detour.comm);
   const bool watching = found != watched_.end();
-  if (watching ? found->second.recovery != nullptr : archive_.tell(from, detour.comm)) return;
+  if (watching ? found->second.recovery != nullptr : tell_if_over(from, detour.comm)) return;
   if (detour.leg != Detour::Leg::kBackHome) return pass_on(detour, from, sink_);
   if (!watching) return;
   if (const std::optional<Rank> peer = found->second.member.rank_of(detour.far_end)) {
@@ -196,6 +205,13 @@ void Supervisor::handle(JobRank from, const Detour& detour) {
 
 void Supervisor::handle(JobRank /*from*/, const StandIn& stand_in) {
   detector_.handle_stand_in(stand_in, clock_.now());
+}
+
+bool Supervisor::tell_if_over(JobRank to, CommId comm) {
+  if (archive_.tell(to, comm)) return true;
+  if (!withdrawals_.covers(comm) || watched_.contains(comm)) return false;
+  sink_.send(to, encode(Withdrawal{comm}));
+  return true;
 }
 
 void Supervisor::keep_early(JobRank from, const News& news) {
@@ -259,7 +275,10 @@ void Supervisor::check_local_ranks(Watched& watched, Time now) {
     if (std::exchange(watched.pulses[i], pulse) != pulse) {
       detector_.heard(member.members[local[index]], now);
     }
-    check_peer(watched, local[index], Detector::Contact::kSharedMemory, now);
+    // One that has not joined may have withdrawn, which it says only if it is asked.
+    const bool joined = pulse != Time(0);
+    check_peer(watched, local[index],
+               joined ? Detector::Contact::kSharedMemory : Detector::Contact::kHeartbeats, now);
   }
 }
 
@@ -282,8 +301,7 @@ Duration Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact c
   if (left <= Duration(0)) suspect(watched, peer, silence);
   if (left <= Duration(0) || silence < timing_.overdue || left > timing_.silence) return silence;
   round_due_at_ = std::min(round_due_at_, now + std::min(timing_.probe, left));
-  if (silence >= timing_.detour && contact != Detector::Contact::kSharedMemory &&
-      !watched.recovery) {
+  if (silence >= timing_.detour && !member.is_local(peer) && !watched.recovery) {
     watched.detours.probe(member, peer, timing_, sink_, now);
   }
   return silence;
@@ -315,8 +333,7 @@ void Supervisor::check_stalled(Watched& watched, Rank peer, Time now) {
 // Every loss shows on the line, so waiting for other paths to open delays no error.
 Duration Supervisor::silence_limit(const Membership& member, Rank peer) const {
   if (may_be_starting(member, peer)) return timing_.startup_silence;
-  const bool may_be_opening = member.layout->node_of(peer) != member.node() &&
-                              !member.on_line_with(peer) &&
+  const bool may_be_opening = !member.is_local(peer) && !member.on_line_with(peer) &&
                               !detector_.in_contact(member.members[peer]);
   return timing_.silence + (may_be_opening ? timing_.path_setup : Duration(0));
 }
@@ -352,7 +369,10 @@ Time Supervisor::advance_recovery(CommId comm, Time now) {
   const Knowledge& known = watched.recovery->known();
   const bool first_report =
       !watched.reported && (known.conclusive() || watched.recovery->gave_up());
-  if (first_report) outcomes_.emplace_back(comm, known.outcome());
+  if (first_report) {
+    const Outcome& outcome = outcomes_.emplace_back(comm, known.outcome()).second;
+    if (!outcome.agreed && !known.ended) withdraw(comm);
+  }
   if (first_report || known.conclusive()) archive_recovery(watched);
   watched.reported |= first_report;
   if (known.conclusive()) watched_.erase(comm);

@@ -20,6 +20,7 @@
 #include "protocol/recovery/detours.hpp"
 #include "protocol/recovery/recovery.hpp"
 #include "protocol/recovery/stand_ins.hpp"
+#include "protocol/recovery/withdrawals.hpp"
 
 namespace lc::protocol::recovery {
 
@@ -39,6 +40,8 @@ class Supervisor {
   // For when the last operation has committed, or the outcome is known. Returns whether `advance`
   // has work to do, which after an orderly end it has not.
   bool leave(CommId comm, Time real_now);
+  // This process will not shrink the failed `comm`. An outcome that is not agreed implies it.
+  void withdraw(CommId comm) { withdrawals_.add(comm); }
 
   // Whether this process has heard from those of its partners that get no time for a path to open.
   bool line_is_open(CommId comm) const;
@@ -71,9 +74,12 @@ class Supervisor {
   void handle(JobRank from, const Heartbeat& heartbeat);
   void handle(JobRank from, const News& news);
   void handle(JobRank from, const Shrug& shrug);
+  void handle(JobRank from, const Withdrawal& withdrawal);
   void handle(JobRank from, const Detour& detour);
   void handle(JobRank from, const StandIn& stand_in);
 
+  // Returns whether `comm` is over for this process, or will never begin. If so, says that to `to`.
+  bool tell_if_over(JobRank to, CommId comm);
   void keep_early(JobRank from, const News& news);
   void replay_early_news();
 
@@ -98,6 +104,7 @@ class Supervisor {
   Detector detector_;
   StandIns stand_ins_;
   Archive archive_;
+  Withdrawals withdrawals_;
   std::map<CommId, Watched> watched_;
   std::map<CommId, Time> recoveries_due_at_;
   // Last words on communicators that this process has not joined yet; their senders may soon be
