@@ -51,13 +51,26 @@ through a relay are enough, and the same cuts gave none. An answer shows that th
 That let a second flaw show. The oldest missing parcel was copied again every 200 ms, though its first copy was only queued. On jammed links of 20 Mbit/s with one cut for good, a sum of
 1 MiB then took up to 150 s. The gap between repeats now doubles, and counts from the last progress; that job ends in 78 s instead of 350, without an error.
 
-Under real congestion the copies may do harm: the half-hour runs on saturated links made about 20% fewer calls with the bypass. The repeats are a likely cause, but we have not measured that again.
+## A collapse behind long queues
 
-## Open: a collapse behind long queues
+At f3eee27, no call of one fault test returned for over a minute (`jammed_loss_alone`, 950027: three communicators, 20 Mbit/s, a round trip of 150 to 250 ms). Nothing was
+deadlocked on the wire, but each connection had carried far more than its sums needed. A path counted as silent after 75 ms without an acknowledgement, whatever its round trip. We
+counted the bytes: **with no fault at all, about 90% of the payload was also relayed**, so the links carried it nearly three times. The half-hour runs on saturated links had hinted at this, with 20% fewer calls, and
+we had blamed the repeats.
 
-At f3eee27, 2 of 40 `jammed_*` jobs from seed 950001 failed. One lacked a verdict, which is a known limit. In the other (`jammed_loss_alone`, 950027: three communicators at once, 20 Mbit/s, a node cut off)
-**no call returned for over a minute after the shrink.** Four replays, side by side, were all as slow; we stopped them early. In the one that we looked into:
+Jammed links of 20 Mbit/s between namespaces, without a fault, two runs each, side by side. Seconds for the same calls, and in brackets the MB that were relayed:
 
-- Nothing was deadlocked on the wire. Each bulk connection had carried 7 to 8 MB in a minute, in which a few sums of 1.2 MB had taken 19 to 36 s each. The round trip was 200 to 250 ms.
-- We infer that the bypass feeds the jam. A path counts as silent after 75 ms without an acknowledgement, whatever its round trip, so healthy paths are relayed too. The first thing to try is a threshold that follows the round trip.
-- Two shrunk communicators had waited 59 s in their opening barrier. **That is not explained.** A survivor that got no verdict, and so never joins, but whose process runs on, would look like this.
+| Silent after 75 ms and | one communicator, 20 MB | three, 92 MB |
+|---|---|---|
+| nothing more | 56, 61 (18, 19) | 136, 137 (81, 89) |
+| **the mean round trip and four deviations** | 24, 29 (0, 1) | 71, 72 (0, 0) |
+| two round trips | 29, 32 (0, 1) | 63, 67 (1, 3) |
+| three round trips | 29, 34 (1, 1) | 51, 71 (0, 0) |
+| never, but for a connection being made | 30, 31 (1, 0) | 54, 78 (1, 2) |
+
+The three that follow the round trip cannot be told from each other, nor from no bypass. We took TCP's own bound, which the kernel already keeps for each connection, and capped it at a quarter of the timeout
+so that one stall cannot hide the next. The variants were one expression in `TcpChannel::is_silent`, and were not committed.
+
+With one path cut for good (five jobs, twice each), the cut path's data still goes round: 1 to 6 MB were relayed, against 3 to 118. Four of ten runs ended in the error that such a cut is due, both before and after.
+
+The same test showed a second fault, a real hang: see [a survivor that never comes](recovery.md#a-survivor-that-never-comes).

@@ -128,6 +128,19 @@ for the resumed. We got that wrong in two ways, in 100 jobs of two nodes:
 
 A witness that is paused between its vote and sending it still makes the corner that no system can avoid.
 
+## A survivor that never comes
+In one fault test two shrunk communicators waited 59 s in their opening barrier. That history was too thin to say why, but reading the code gave a way, and two new tests hung on it. A rank can answer the roll
+call, and so not be blamed, and yet give up before the verdict reaches it. Its `lc_comm_shrink` is refused, while the others' waits for it. We had counted on its process exiting. With a second
+communicator it need not, and two such ranks can wait for each other for ever.
+
+- *A time limit on the shrink* would break the rule that lateness is no error.
+- *A last word for the new communicator,* left in the archive, needs no new message. But its sender does not know its own new rank, so cannot be named; and if that communicator fails first for another
+  reason, the rank is carried into a third one that it has never heard of.
+- **A withdrawal** (kept). A shrink's id is now its parent's plus one, so any descendant can be recognised. Asked about one, the process says that it is not coming, and is blamed like a rank whose connection broke. Freeing a failed
+  communicator without shrinking it does the same.
+
+The first version still hung on a single node. Ranks there watch each other's pulses, and a pulse in *any* communicator counted, so nobody ever asked. A neighbour that has not joined now gets heartbeats.
+
 ## Behind full queues
 With up to 200 ms of queue one way, survivors got their error but no verdict in 6 of 12 jobs (`jammed_loss_alone`, seeds from 782001).
 

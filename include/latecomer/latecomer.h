@@ -117,7 +117,8 @@ LC_API lc_status lc_comm_failure(lc_comm* comm, lc_failure* failure);
 LC_API lc_status lc_comm_abort(lc_comm* comm);
 /* After a failure, collective over the ranks not blamed: makes a communicator of them, in their
  * old order. Needs an agreed verdict, so two sides of a split never both go on. If more ranks are
- * lost meanwhile, the new communicator fails in its turn and can be shrunk again. */
+ * lost meanwhile, the new communicator fails in its turn and can be shrunk again. A survivor that
+ * has no verdict, or frees `comm` instead, counts as lost. */
 LC_API lc_status lc_comm_shrink(lc_comm* comm, lc_comm** survivors);
 /* Writes this rank's latest collectives (entered, completed, waiting for whom) to `fd` as text. */
 LC_API lc_status lc_comm_dump(lc_comm* comm, int fd);
