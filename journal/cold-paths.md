@@ -43,7 +43,7 @@ So now every stall of data gets the allowance, and the record of idleness is gon
 17 s to report, and not 2. A rank that is dead, stopped or cut off still takes 2. Not built: relays chosen from the grid, which could give the 2 s back.
 
 On 264 of those machines the plan of faults then passed, and 14 of 15 benchmark runs. The other ended after 18 s and 152 collectives with the same error. We infer a path that was dead from the
-start, and bypassed, while the bypass may not vouch for anything in a job's first 17 s: it cannot tell whether a parcel that it did not keep went that way. Noting that for each peer would be better.
+start, and bypassed, while the bypass could not vouch for anything in a job's first 17 s: it could not tell whether a parcel that it did not keep went that way. That is now noted for each peer.
 
 ## Checks
 

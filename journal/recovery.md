@@ -129,7 +129,7 @@ for the resumed. We got that wrong in two ways, in 100 jobs of two nodes:
 A witness that is paused between its vote and sending it still makes the corner that no system can avoid.
 
 ## A survivor that never comes
-In one fault test two shrunk communicators waited 59 s in their opening barrier. That history was too thin to say why, but reading the code gave a way, and two new tests hung on it. A rank can answer the roll
+In one fault test two shrunk communicators waited 59 s in their opening barrier. That history was too thin to say why, but reading the code gave a way, and a new test hung on it. A rank can answer the roll
 call, and so not be blamed, and yet give up before the verdict reaches it. Its `lc_comm_shrink` is refused, while the others' waits for it. We had counted on its process exiting. With a second
 communicator it need not, and two such ranks can wait for each other for ever.
 

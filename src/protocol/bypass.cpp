@@ -144,7 +144,8 @@ std::optional<JobRank> Bypass::next_relay(Time now, JobRank target) {
 // How long the copies take is beside the point: on a congested link that can be seconds.
 bool Bypass::carries_all(Time now, JobRank peer) const {
   const auto found = peers_.find(peer);
-  return found != peers_.end() && now >= unkept_until_ && now < found->second.relay_until;
+  return found != peers_.end() && now >= found->second.unkept_until &&
+         now < found->second.relay_until;
 }
 
 void Bypass::tell(JobRank to, Stamp::Kind kind, JobRank through) {

@@ -27,7 +27,7 @@ class Bypass {
   void keep(Time now, Parcel& parcel);
   // A parcel that must arrive is going without that. By `settled_at` it will have, or have caused
   // an error.
-  void note_unkept(Time settled_at) { unkept_until_ = settled_at; }
+  void note_unkept(JobRank to, Time settled_at) { peers_[to].unkept_until = settled_at; }
   // Forgets the payloads of a communicator that has ended.
   void cancel(CommId comm);
 
@@ -52,6 +52,7 @@ class Bypass {
   struct Peer {
     uint64_t serial = 0;    // The last one given.
     std::deque<Kept> kept;  // By serial.
+    Time unkept_until{0};
     Time silent_until{0};
     uint32_t questions = 0;
     JobRank relay = 0;
@@ -79,7 +80,6 @@ class Bypass {
   uint32_t job_ranks_;
   std::map<JobRank, Peer> peers_;
   std::deque<Parcel> outgoing_;
-  Time unkept_until_{0};
 };
 
 }  // namespace lc::protocol

@@ -256,7 +256,8 @@ void Engine::keep_if_worthwhile(Time now, protocol::Parcel& parcel) {
   if (message.payload && pacer_.link_is_slow_for(message.operation))
     slow_link_until_ = now + kSlowLinkMemory;
   if (now >= slow_link_until_ && pacer_.round_trip() < protocol::kLongRoundTrip)
-    return bypass_.note_unkept(now + around_.settings.timeout + around_.settings.path_setup);
+    return bypass_.note_unkept(parcel.to,
+                               now + around_.settings.timeout + around_.settings.path_setup);
   // With a bypass the operation can end, and its memory be reused, before this has been sent.
   if (message.payload && !message.packed) {
     const SharedBlock& original = SharedBlock::of(message.payload);

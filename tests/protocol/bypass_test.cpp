@@ -174,11 +174,20 @@ TEST(Bypass, StopsVouchingSoonAfterTheRelaysFail) {
 
 TEST(Bypass, DoesNotVouchForParcelsThatItNeverKept) {
   Mesh mesh(5);
-  mesh.node(0).note_unkept(mesh.now() + 2s);
+  mesh.node(0).note_unkept(1, mesh.now() + 2s);
   mesh.stall(0, 1, 3s);
   mesh.send(0, 1);
   mesh.run_for(300ms);
   EXPECT_FALSE(mesh.node(0).carries_all(mesh.now(), 1));
+}
+
+TEST(Bypass, StillVouchesForOtherPeersThanTheOneWhoseParcelItDidNotKeep) {
+  Mesh mesh(5);
+  mesh.node(0).note_unkept(2, mesh.now() + 2s);
+  mesh.stall(0, 1, 3s);
+  mesh.send(0, 1);
+  mesh.run_for(300ms);
+  EXPECT_TRUE(mesh.node(0).carries_all(mesh.now(), 1));
 }
 
 TEST(Bypass, LetsGoOfPayloadsWhenTheReceiverNeverSendsAnything) {
