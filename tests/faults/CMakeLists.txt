@@ -43,6 +43,14 @@ if(NOT LATECOMER_SANITIZE)
   add_test(NAME faults.bypassed_wide_link
            COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/drive.py
                    --build ${PROJECT_BINARY_DIR} --faults 4 --only bypassed_wide_link)
+  add_test(NAME faults.paused_quorum_awaiting_a_rank
+           COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/drive.py
+                   --build ${PROJECT_BINARY_DIR} --faults 8 --only paused_quorum_awaiting_a_rank)
+  add_test(NAME faults.quitters
+           COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/drive.py
+                   --build ${PROJECT_BINARY_DIR} --only quitter_without_a_verdict quitter
+                   quitters_of_several_communicators quitter_and_a_loss_in_the_shrink)
   set_tests_properties(faults.on_request faults.paused_quorum faults.bypassed_wide_link
+                       faults.paused_quorum_awaiting_a_rank faults.quitters
                        PROPERTIES LABELS faults TIMEOUT 600 RUN_SERIAL ON SKIP_RETURN_CODE 77)
 endif()

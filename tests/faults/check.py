@@ -44,6 +44,8 @@ class Report:
 
 def _measure(situation, report):
     latest_success = max(situation.succeeded, default=0)
+    report.counts.update("awaited_quitters" if member.agreed else "awaited_without_a_verdict"
+                         for member in situation.withdrawn.values())
     for member in situation.comm.members:
         error = member.first_error
         report.counts.update(

@@ -253,6 +253,85 @@ class AfterAPause(Doctoring):
         self.member(2).first_error.returned += 3
         self.assert_breaks("deadline")
 
+    def test_a_paused_rank_that_escapes_blame(self):
+        for rank in range(6):
+            self.member(rank).failure["blamed"] = [[2, 2]]
+        self.assertEqual(self.broken(), {"blame_is_exact"})
+
+    def test_blame_for_the_near_side_of_a_split(self):
+        cut = {"kind": "cut", "nodes": [1], "start": self.faults[0].start,
+               "end": self.faults[0].end}
+        self.faults = [parse_fault(cut, self.history.node_of)]
+        self.assertNotIn("blame_is_exact", self.broken())
+        for rank in range(6):
+            self.member(rank).failure["blamed"] = [[2, 4]]
+        self.assert_breaks("blame_is_exact")
+
+
+class AfterAQuorumWasPaused(Doctoring):
+    plan = Plan("quorum", 1, [2, 2], False, ["--load", "small", "--order", "blocking"],
+                [Pause([0, 1], 2.5, after_s=0.3)])
+
+    def test_a_success_is_excused_only_if_all_had_started_as_the_pause_struck(self):
+        number, struck = self.member(2).first_error.number, self.faults[0].in_effect
+        calls = [call for rank in range(4) for call in self.member(rank).calls
+                 if call.number == number]
+        self.member(0).calls.append(Call(number, struck - 1, self.faults[0].end, OK))
+        for after_s, is_broken in (0.04, False), (0.06, True):
+            for call in calls:
+                call.started = struck + after_s
+            self.assertEqual("the_resumed_share_the_error" in self.broken(), is_broken)
+
+
+class AfterTwoQuit(Doctoring):
+    """Ranks 2 and 4 free the world and run on, well before the others shrink it."""
+
+    plan = Plan("quit", 1, [2, 2, 2], False,
+                ["--load", "small", "--order", "blocking", "--shrink", "--quit", "2:w,4:w",
+                 "--dawdle-ranks", "0,1,5", "--dawdle-us", 1_500_000,
+                 "--stay-us", 5_000_000, "--stay-with", "own"], [Kill([3], after_s=0.3)])
+
+    def blame(self, *ranges):
+        for member in self.history.communicators["w_s"].members:
+            member.failure["blamed"] = list(ranges)
+
+    def test_a_wait_for_their_exit(self):
+        shrink = self.member(0).shrink
+        shrink.returned = shrink.started + 2.01
+        self.assert_breaks("shrink")
+
+    def test_a_shrink_and_a_call_that_are_each_on_time(self):
+        shrink, error = self.member(0).shrink, self.member(0, "w_s").first_error
+        shrink.returned = error.started = shrink.started + 1
+        error.returned = error.started + 0.99
+        self.assertEqual(self.broken(), set())
+        error.returned += 0.02
+        self.assertEqual(self.broken(), {"nobody_waits"})
+
+    def test_one_escapes_blame(self):
+        self.blame([2, 2])
+        self.assert_breaks("the_withdrawn_are_blamed")
+
+    def test_a_survivor_that_shrank_is_blamed_with_them(self):
+        self.blame([1, 3])
+        self.assert_breaks("identity")
+        over = self.member(0).shrink.started - 2.01
+        pause = {"kind": "pause", "ranks": [1], "start": over - 0.1, "end": over}
+        self.faults.append(parse_fault(pause, self.history.node_of))
+        self.assert_breaks("the_withdrawn_are_blamed")
+
+    def test_blame_while_they_were_only_late(self):
+        for rank in 2, 4:
+            self.member(rank).leaving.started = self.history.processes[rank].exited
+        self.assert_breaks("no_false_alarm")
+
+    def test_one_without_a_verdict_need_not_free_anything(self):
+        for rank in 2, 4:
+            self.member(rank).leaving, self.member(rank).failure["agreed"] = None, False
+        self.assertEqual(self.broken(), {"verdict_arrives"})
+        self.member(0, "w_s").first_error.returned += 2
+        self.assert_breaks("nobody_waits")
+
 
 class BeforeATrapIsDue(Doctoring):
     plan = Plan("trap", 1, [2], False, ["--load", "small", "--cycles", 4],

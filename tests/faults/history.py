@@ -85,6 +85,15 @@ class Member:
         return bool(self.failure and self.failure["in_doubt"])
 
     @property
+    def withdrew(self):
+        """When it was left without a verdict, or began to free instead of shrinking."""
+        if not (self.failure and self.first_error) or self.shrink and self.shrink.succeeded:
+            return NEVER
+        if not self.agreed:
+            return self.first_error.returned
+        return self.leaving.started if self.leaving else NEVER
+
+    @property
     def blamed(self):
         return {rank for first, last in self.failure["blamed"] for rank in range(first, last + 1)}
 
@@ -99,6 +108,12 @@ class Communicator:
     def verdict(self):
         """A member whose failure a quorum decided, if there is one."""
         return next((member for member in self.members if member.agreed), None)
+
+    def last_joined(self, process):
+        """The process's part in the latest communicator that this one was shrunk from."""
+        if not self.name.endswith("_s"):
+            return None
+        return process.members.get(self.parent.name) or self.parent.last_joined(process)
 
     @cached_property
     def world_ranks(self):

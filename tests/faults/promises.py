@@ -2,9 +2,12 @@
 
 import re
 
-from history import ERR_FAILED, ERR_NO_QUORUM, ERR_STARTUP, NEVER, OK
+from history import ERR_FAILED, ERR_NO_QUORUM, ERR_STARTUP, NEVER, OK, Call
 from invariants import overdue
 from situation import due_time
+
+# A process that is sent SIGSTOP runs on until one of its threads has had a core to take it.
+STOPPING_S = 0.05
 
 # ---- For each communicator ----
 
@@ -60,6 +63,71 @@ def shrink(situation):
         yield from overdue(situation, member, call, situation.lasting, "lc_comm_shrink")
 
 
+def nobody_waits(situation):
+    """For a rank that withdrew, the shrink and the call after it get the timeout between them."""
+    for fault in situation.faults:
+        if fault.kind != "kill" or not fault.ranks <= situation.withdrawn.keys():
+            continue
+        for member in situation.comm.members:
+            call = member.process.members[situation.comm.parent.name].shrink
+            if error := member.first_error:
+                computing_s = error.started - call.returned
+                both = Call(0, call.started, error.returned, error.status)
+                if both.returned > situation.due_after(fault, member.process, both) + computing_s:
+                    yield f"{member} waited {error.returned - call.started:.3f} s for a quitter"
+
+
+def the_withdrawn_are_blamed(situation):
+    """All who had withdrawn before the shrink began; and nobody for a fault that was long over."""
+    comm, limits = situation.comm, situation.limits
+    if not (situation.withdrawn and comm.verdict):
+        return
+    began = min(member.process.members[comm.parent.name].shrink.started for member in comm.members)
+    due = {rank for rank, member in situation.withdrawn.items()
+           if (member.left if member.agreed else member.withdrew) + limits.allowance_s < began}
+    allowed = set().union(*(fault.ranks for fault in situation.faults
+                            if fault.end + limits.timeout_s > began))
+    blamed = {comm.world_ranks[rank] for rank in comm.verdict.blamed}
+    if not due <= blamed <= allowed:
+        yield (f"the verdict on {comm.name} blames {sorted(blamed)}; {sorted(due)} had withdrawn,"
+               f" and {sorted(allowed - due)} were hit")
+
+
+def blame_is_exact(situation):
+    """While one pause or clean split lasts, a verdict blames all who are missing, and no others."""
+    fault, comm = situation.sole_fault, situation.comm
+    told = min((member.first_error.returned for member in comm.members
+                if member.agreed and member.first_error), default=NEVER)
+    # A fault is undone a little before its logged end, and then everyone may answer.
+    if not fault or told + situation.limits.harmless_s + situation.limits.allowance_s >= fault.end:
+        return
+    sides = [fault.senders & situation.nodes, fault.receivers & situation.nodes]
+    if fault.kind == "pause":
+        missing = fault.ranks & situation.ranks
+    elif fault.kind == "cut" and sides[0] | sides[1] == situation.nodes:
+        missing = {rank for rank in situation.ranks for side in sides
+                   if situation.history.node_of[rank] in side and not situation.are_a_quorum(side)}
+    else:
+        return
+    blamed = {comm.world_ranks[rank] for rank in comm.verdict.blamed}
+    if blamed != missing:
+        yield f"the verdict on {comm.name} blames {sorted(blamed)}; missing were {sorted(missing)}"
+
+
+def the_resumed_share_the_error(situation):
+    """A call that some rank started well after the pause was not being agreed when that struck."""
+    fault, members = situation.sole_fault, situation.comm.members
+    if not fault or fault.kind != "pause":
+        return
+    allowance_s = situation.limits.allowance_s
+    given_up = {member.first_error.number for member in members
+                if member.first_error and member.first_error.returned + allowance_s < fault.end}
+    begun_later = {call.number for member in members for call in member.calls
+                   if call.started > fault.in_effect + STOPPING_S + allowance_s}
+    for number in given_up & begun_later & situation.succeeded:
+        yield f"{situation.comm.name}: call {number} succeeded after others had given up on it"
+
+
 def buffers(situation):
     for member in situation.comm.members:
         yield from (f"{member}: {event['text']}" for event in member.broken
@@ -74,7 +142,8 @@ def leaving(situation):
             yield f"{member} took {member.left - member.leaving.started:.3f} s to free it"
 
 
-FOR_COMMUNICATORS = [explanation, verdict_arrives, shrink, buffers, leaving]
+FOR_COMMUNICATORS = [explanation, verdict_arrives, shrink, nobody_waits, the_withdrawn_are_blamed,
+                     blame_is_exact, the_resumed_share_the_error, buffers, leaving]
 
 # ---- For the job ----
 

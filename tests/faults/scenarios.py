@@ -10,6 +10,8 @@ from situation import COMMITTEE_LIMIT, Limits
 PATH_SETUP_S = 15
 # By then even the paths that lc_init did not need have opened.
 WARM_S = 5
+# Longer than any dawdling and the timeout together.
+STAY_US = 7_000_000
 LOADS = [
     *(["--load", "step", "--compute-us", 700, "--late-us", 400, "--order", order,
        "--buffers", buffers]
@@ -176,6 +178,38 @@ class Planner:
         first, second = self._random.sample(self._nodes, 2)
         return self._add(Cut([first], [second], seconds, self._random.random() < 0.4), ready_s)
 
+    def _loss_among_stayers(self, spare=(), loads=LOADS[:5] + LOADS[6:11]):
+        """Ranks that do not go on outlive every deadline. Returns the loss and the survivors."""
+        self._set_load(*self._random.choice(loads), "--shrink", "--stay-us", STAY_US, "--stay-with",
+                       self._random.choice(["nothing", "own", "own", "failed", "failed"]))
+        lost = self._rank_or_node(self._random.choice(self._rest(spare)))
+        loss = self._add(self._random.choice([Kill(lost), Kill(lost), Pause(lost, 3.0)]))
+        return loss, [rank for rank in self._ranks_on(self._nodes) if rank not in lost]
+
+    def _set_sizes(self, sizes):
+        self.plan.sizes, self._nodes = sizes, list(range(len(sizes)))
+
+    def _room_for_quitters(self):
+        """Enough ranks that some are usually left to go on."""
+        count = self._random.choice([1, 3, 4, 5, 5, 7, 9])
+        self._set_sizes([6] if count == 1 else [self._random.randint(1, 3) if self.plan.in_lab
+                                                else 2 for _ in range(count)])
+
+    def _quit(self, ranks, comm="w"):
+        self.plan.arguments += ["--quit", ",".join(f"{rank}:{comm}" for rank in ranks)]
+
+    def _dawdle(self, ranks, seconds):
+        self.plan.arguments += ["--dawdle-ranks", ",".join(map(str, ranks)),
+                                "--dawdle-us", int(seconds * 1e6)]
+
+    def _quit_among(self, quitters, survivors):
+        """They quit before the others shrink, at the same time, or after a wait for them."""
+        self._quit(quitters)
+        others = [rank for rank in survivors if rank not in quitters]
+        late = self._random.choice([[], quitters, others])
+        if late:
+            self._dawdle(late, self._log_uniform(0.3, 2.5))
+
     # ---- Signals ----
 
     def one_rank(self):
@@ -227,6 +261,16 @@ class Planner:
         self._set_load("--load", "small", "--order", "blocking", "--late-us", 3000)
         self.plan.sizes, self._nodes = [2, 2], [0, 1]
         self._add(Pause(self._ranks_on([0]), 2.5))
+
+    def paused_quorum_awaiting_a_rank(self):
+        """The paused have done their part, and a running rank then does its own, in vain."""
+        paused_nodes = self._random.choice([1, 1, 2])
+        self._set_sizes([self._random.randint(1, 2)] * paused_nodes + [4] if self.plan.in_lab
+                        else [2] * (paused_nodes + 1))
+        self._set_load("--load", "small", "--order", "blocking", "--late-us", 400_000,
+                       "--cycles", 1, "--stay-us", self._random.choice([0, 2_000_000]),
+                       "--stay-with", "failed")
+        self._add(Pause(self._ranks_on(self._nodes[:-1]), 2.5), 0.3 + self._instant())
 
     def very_late_rank(self):
         self._set_load("--stall-us", 4_000_000, "--shrink")
@@ -289,6 +333,72 @@ class Planner:
     def during_shutdown(self):
         self._set_load("--late-us", 3000, "--cycles", 2)
         self._trap("free", 4000)
+
+    # ---- Survivors that do not shrink, and run on ----
+
+    def quitter(self):
+        self._room_for_quitters()
+        _, survivors = self._loss_among_stayers()
+        self._quit_among(self._random.sample(survivors, 1), survivors)
+
+    def quitter_leads_its_node(self):
+        """The lowest rank of a node, which in the lab may also be its only one."""
+        self._room_for_quitters()
+        _, survivors = self._loss_among_stayers()
+        here = self._ranks_on(self._random.choice(
+            [[node] for node in self._nodes if set(self._ranks_on([node])) & set(survivors)]))
+        self._quit_among([min(set(here) & set(survivors))], survivors)
+
+    def quitters(self):
+        """Any of them, or a whole node. Another may quit the next communicator."""
+        self._room_for_quitters()
+        _, survivors = self._loss_among_stayers()
+        some = self._random.sample(survivors, max(2, len(survivors) // 3))
+        node = self._ranks_on(self._some_nodes(1))
+        self._quit_among(self._random.choice([some, node if len(self._nodes) > 1 else some]),
+                         survivors)
+        if self._random.random() < 0.5:
+            self._quit(self._random.sample(survivors, 1), "w_s")
+
+    def quitter_and_a_loss_in_the_shrink(self):
+        self._room_for_quitters()
+        _, survivors = self._loss_among_stayers()
+        quitter, victim = self._random.sample(survivors, 2)
+        self._quit_among([quitter], survivors)
+        self._trap("shrink", 300_000, [victim])
+
+    def quitters_of_several_communicators(self):
+        """Each goes on in those that the others quit, so they might wait for each other."""
+        self._room_for_quitters()
+        _, survivors = self._loss_among_stayers(loads=[LOADS[11]])
+        for comm in "w", "w_1d", "w_2p0", "w_2p1":
+            self._quit(self._random.sample(survivors, 1), comm)
+        self.plan.stop_after_s = 6.0
+
+    def quitter_in_a_large_job(self):
+        self._set_sizes([self._random.randint(1, 2) if self.plan.in_lab else 2
+                         for _ in range(self._random.randint(COMMITTEE_LIMIT + 1, 40))])
+        _, survivors = self._loss_among_stayers(
+            loads=[["--vector-bytes", 256 << 10, "--compute-us", 20_000]])
+        self._quit_among(self._random.sample(survivors, self._random.randint(1, 4)), survivors)
+
+    def quitter_and_late_survivors(self):
+        """One node, which no quorum needs, shrinks long after the rest."""
+        self._set_sizes([2] * self._random.choice([7, 9]))
+        late = self._some_nodes(1)
+        _, survivors = self._loss_among_stayers(spare=late)
+        self._quit(self._random.sample(sorted(set(survivors) - set(self._ranks_on(late))), 1))
+        self._dawdle(self._ranks_on(late), 3.0)
+
+    def quitter_and_a_late_quorum(self):
+        """One node shrinks at once, and all others long after it."""
+        self._set_sizes([2] * self._random.choice([5, 7]))
+        early = self._some_nodes(1)
+        _, survivors = self._loss_among_stayers(spare=early)
+        quitter, *late = self._random.sample(sorted(set(survivors) - set(self._ranks_on(early))),
+                                             len(survivors) - 2)
+        self._quit([quitter])
+        self._dawdle(late, 4.0)
 
     # ---- The network ----
 
@@ -370,6 +480,20 @@ class Planner:
     def bypassed_wide_link(self):
         """The same with vectors that cannot be packed."""
         self.bypassed_link(binades=41)
+
+    def quitter_without_a_verdict(self):
+        """A node answers the roll call, which a brief pause holds open, and is then cut off.
+
+        The others shrink when the cut has long healed, so that only its own word can free them.
+        """
+        self._set_sizes([self._random.randint(1, 2) for _ in range(self._random.choice([5, 7, 9]))])
+        unlucky, slow = self._random.sample(self._nodes, 2)
+        loss, survivors = self._loss_among_stayers(spare=[unlucky, slow])
+        self.plan.actions = [Kill(loss.ranks, loss.after_s + 0.02)]
+        self._add(Pause(self._one_rank([slow]), 0.33), loss.after_s)
+        self._add(Cut(self._rest([unlucky]), [unlucky], 1.9, self._random.random() < 0.5),
+                  loss.after_s + self._random.uniform(0.08, 0.2))
+        self._dawdle(survivors, 4.2)
 
     def over_libfabric(self):
         self.plan.settings["LATECOMER_TRANSPORT"] = "libfabric:net"
@@ -513,7 +637,8 @@ ON_SLOW_LINKS = [name for name in SCENARIOS if name.startswith(("slow_", "jammed
 ON_COLD_PATHS = [name for name in SCENARIOS if name.startswith("cold_")]
 # A trial's seed follows from its place in the round, so recorded seeds would move if these joined it.
 ON_REQUEST = ["paused_quorum", "during_create", "bypassed_link", "bypassed_wide_link",
-              "over_libfabric",
+              "over_libfabric", "paused_quorum_awaiting_a_rank",
+              *(name for name in SCENARIOS if name.startswith("quitter")),
               *ON_SLOW_LINKS, *ON_COLD_PATHS]
 NEED_A_LAB = set(SCENARIOS[SCENARIOS.index("node_cut_off"):])
 WITH_ONE_NODE = {"one_rank", "rank_zero", "half_the_ranks", "brief_pauses", "very_late_rank",

@@ -62,6 +62,9 @@ class Situation:
         self.nodes = {history.node_of[rank] for rank in self.ranks}
         self.absent = [history.processes[rank] for rank in self.ranks & history.processes.keys()
                        if comm.name not in history.processes[rank].members]
+        self.withdrawn = {member.process.rank: member
+                          for member in map(comm.last_joined, self.absent)
+                          if member and member.withdrew != NEVER}
         self.faults = [fault for fault in faults if self._touches(fault)]
         self.faults += [*map(self._absence, self.absent), *self._aborts(), *self._overstays()]
         self.serious = [fault for fault in self.faults if not limits.is_harmless(fault)
@@ -102,7 +105,11 @@ class Situation:
         before = process.members.get(self.comm.parent.name) if self.comm.parent else None
         error = before.first_error if before else process.init
         start = min(error.returned if error else NEVER, process.exited)
-        return Fault("kill", start, process.exited, NEVER, frozenset([process.rank]))
+        in_effect = process.exited
+        if member := self.withdrawn.get(process.rank):
+            # Until then it is only late, and from then on it is lost, though it may run on.
+            start, in_effect = max(start, member.withdrew), member.withdrew
+        return Fault("kill", start, in_effect, NEVER, frozenset([process.rank]))
 
     def _aborts(self):
         for member in self.comm.members:
@@ -122,6 +129,15 @@ class Situation:
                 if call.started > due:
                     yield Fault("overstay", due, due, call.started,
                                 frozenset([member.process.rank]))
+
+    @property
+    def sole_fault(self):
+        """The only fault, if it struck a communicator that all had joined, with its paths open."""
+        ready = max(self._paths_open_at, *(member.joined for member in self.comm.members))
+        return self.faults[0] if len(self.faults) == 1 and self.faults[0].start > ready else None
+
+    def are_a_quorum(self, nodes):
+        return is_quorum({self._node_numbers[node] for node in nodes}, len(self.nodes))
 
     def _number_nodes(self):
         """World node to lc_comm_node. Nodes with no record take the unused numbers in order."""

@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
+#include <cstring>
+#include <stdexcept>
 
 #include "faults/client/player.hpp"
 
@@ -48,14 +50,43 @@ void add_run_options(CLI::App& app, Options& options) {
   app.add_option("--trap-us", options.trap_us, "How long after entering the phase");
 }
 
+void add_quitting_options(CLI::App& app, Options& options) {
+  app.add_option("--quit", options.quits, "RANK:COMMUNICATOR, which it frees instead of shrinking")
+      ->delimiter(',');
+  app.add_option("--dawdle-ranks", options.dawdling_ranks)->delimiter(',');
+  app.add_option("--dawdle-us", options.dawdle_us, "They act this long after the world's verdict");
+  app.add_option("--stay-us", options.stay_us, "A rank that does not go on runs this much longer");
+  app.add_option("--stay-with", options.stay_with,
+                 "own: a communicator of itself alone, which keeps it in the job; failed: also one "
+                 "on which it has no verdict, neither shrunk nor freed")
+      ->check(CLI::IsMember({"nothing", "own", "failed"}));
+}
+
+lc_comm* make_own_communicator(lc_comm* world) {
+  const auto gather = [](const void* mine, void* all, size_t bytes, void* /*context*/) {
+    std::memcpy(all, mine, bytes);
+    return 0;
+  };
+  const int rank = lc_comm_rank(world);
+  lc_comm* own = nullptr;
+  if (lc_comm_create(world, &rank, 1, gather, nullptr, &own) != LC_OK) {
+    throw std::runtime_error(lc_last_error());
+  }
+  return own;
+}
+
 bool run(const Options& options) {
   Process process(options);
   lc_comm* world = process.join();
+  lc_comm* own =
+      world != nullptr && options.stay_with != "nothing" ? make_own_communicator(world) : nullptr;
   std::jthread spinner([&](const std::stop_token& stop) {
     while (options.spin && !stop.stop_requested()) continue;
   });
   const bool finished = world != nullptr && play(process, world, "w", options.load);
+  if (!finished) process.stay();
   process.threads().clear();
+  if (own != nullptr && lc_comm_free(own) != LC_OK) throw std::runtime_error(lc_last_error());
   process.history().log("exit");
   return finished;
 }
@@ -69,6 +100,7 @@ int main(int argc, char** argv) {
   lc::faults::Options options;
   lc::faults::add_run_options(app, options);
   lc::faults::add_load_options(app, options);
+  lc::faults::add_quitting_options(app, options);
   CLI11_PARSE(app, argc, argv);
   try {
     return lc::faults::run(options) ? 0 : 1;

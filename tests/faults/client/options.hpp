@@ -32,6 +32,12 @@ struct Options {
   bool shrink = false;
   bool restarted = false;
 
+  std::vector<std::string> quits;
+  std::vector<int> dawdling_ranks;
+  uint32_t dawdle_us = 0;
+  uint32_t stay_us = 0;
+  std::string stay_with = "nothing";
+
   std::string trap_phase;
   std::vector<int> trap_ranks;
   int trap_signal = 0;

@@ -239,6 +239,7 @@ void Player::record_failure() {
   const std::string text = lc_last_error();
   lc_failure failure{};
   lc_comm_failure(comm_, &failure);
+  agreed_ = failure.agreed != 0;
   const char* host = failure.rank_count != 0 ? lc_comm_host(comm_, failure.ranks[0]) : "";
   process_.history().log("failure", {{"comm", name_},
                                      {"cause", failure.cause},
@@ -252,6 +253,12 @@ void Player::record_failure() {
 }
 
 lc_comm* Player::shrink() {
+  if (agreed_ && name_ == "w") process_.dawdle();
+  if (process_.quits(name_)) return nullptr;
+  if (!agreed_ && process_.options().stay_with == "failed") {
+    process_.stay();
+    return nullptr;
+  }
   process_.history().log("shrinking", {{"comm", name_}});
   process_.enter_phase("shrink");
   lc_comm* survivors = nullptr;

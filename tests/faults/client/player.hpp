@@ -21,7 +21,7 @@ class Player {
 
   // Plays at most `cycles`, unless that is 0. Returns false if the communicator failed.
   bool run(uint32_t cycles);
-  // After a failure. Returns null if this rank may not go on.
+  // After a failure. Returns null if this rank may not go on, or will not.
   lc_comm* shrink();
   // Frees the communicator.
   void leave();
@@ -65,6 +65,7 @@ class Player {
   uint32_t gathers_ = 0;
   bool stalled_ = false;
   bool failed_ = false;
+  bool agreed_ = false;
 };
 
 }  // namespace lc::faults

@@ -75,4 +75,19 @@ void Process::enter_phase(const std::string& phase) {
   signal_self_at(options_.trap_signal, due_ns);
 }
 
+bool Process::quits(const std::string& communicator) const {
+  return std::ranges::count(options_.quits, std::to_string(rank_) + ":" + communicator) != 0;
+}
+
+void Process::dawdle() const {
+  if (std::ranges::count(options_.dawdling_ranks, rank_) == 0) return;
+  std::this_thread::sleep_for(std::chrono::microseconds(options_.dawdle_us));
+}
+
+void Process::stay() {
+  std::call_once(stayed_, [this] {
+    std::this_thread::sleep_for(std::chrono::microseconds(options_.stay_us));
+  });
+}
+
 }  // namespace lc::faults

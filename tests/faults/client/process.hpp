@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <list>
+#include <mutex>
 #include <thread>
 
 #include "faults/client/history.hpp"
@@ -28,6 +29,12 @@ class Process {
   // phase that the options name, a chosen rank sets a timer that kills or stops it, once.
   void enter_phase(const std::string& phase);
 
+  // Whether this rank frees the failed communicator of that name, although it might shrink it.
+  bool quits(const std::string& communicator) const;
+  void dawdle() const;
+  // Lets the process run on idly, once, so that its exit cannot be what frees the others.
+  void stay();
+
  private:
   Options options_;
   History history_;
@@ -35,6 +42,7 @@ class Process {
   int size_ = 1;
   int64_t joined_ns_ = 0;
   std::atomic_flag trap_set_;
+  std::once_flag stayed_;
   std::list<std::jthread> threads_;
 };
 
