@@ -29,6 +29,9 @@ struct Options {
   uint32_t ranks_per_node = 8;
   uint32_t most_failures = 10;
   uint32_t queued_ms = 0;
+  bool cut = false;
+  bool pair = false;
+  bool uneven = false;
   bool stalls = false;
   bool starved = false;
   bool path_setup = false;
@@ -121,6 +124,8 @@ void print_seed_note(int /*signal*/) { (void)!write(STDERR_FILENO, seed_note, st
 
 Scenario scenario_of(const Options& options, uint64_t seed) {
   if (options.nodes != 0) return large_scenario(seed, options.nodes, options.ranks_per_node);
+  if (options.cut) return queued_cut_scenario(seed, options.queued_ms * 1ms);
+  if (options.pair) return queued_pair_scenario(seed, options.queued_ms * 1ms);
   if (options.queued_ms != 0) return queued_scenario(seed, options.queued_ms * 1ms);
   if (options.starved) return starved_scenario(seed);
   return options.stalls ? stall_scenario(seed) : small_scenario(seed);
@@ -130,6 +135,7 @@ bool run_seed(const Options& options, uint64_t seed, Tally& tally) {
   *fmt::format_to(seed_note, "FAILED seed {}: aborted\n", seed) = '\0';
   Scenario scenario = scenario_of(options, seed);
   if (options.path_setup) scenario.path_setup = 15s;
+  scenario.uneven_queues = options.uneven;
   if (options.trace) fmt::print("{}\n", describe(scenario));
   const History history = simulate(scenario, options.trace);
   tally.add(scenario, history);
@@ -171,7 +177,12 @@ int main(int argc, char** argv) {
   app.add_option("--nodes", options.nodes, "Run large jobs of this many nodes");
   app.add_option("--ranks-per-node", options.ranks_per_node, "In large jobs");
   app.add_option("--most-failures", options.most_failures, "Stop after this many");
-  app.add_option("--queued", options.queued_ms, "Lose one node, behind queues of this many ms");
+  CLI::Option* queued =
+      app.add_option("--queued", options.queued_ms, "Lose one node, behind queues of this many ms");
+  app.add_flag("--cut", options.cut, "Cut that node off instead")->needs(queued);
+  app.add_flag("--pair", options.pair, "Lose the next node too")->needs(queued);
+  app.add_flag("--uneven", options.uneven, "Let only some nodes have so long a queue")
+      ->needs(queued);
   app.add_flag("--stalls", options.stalls, "Stall one path, in place of the seed's faults");
   app.add_flag("--starved", options.starved, "Starve control threads, in place of those faults");
   app.add_flag("--path-setup", options.path_setup, "Give unheard partners time, as in a large job");

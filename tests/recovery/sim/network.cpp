@@ -1,5 +1,7 @@
 #include "recovery/sim/network.hpp"
 
+#include "base/hash.hpp"
+
 namespace lc::faultsim {
 
 namespace {
@@ -35,14 +37,19 @@ void Network::send_datagram(Rank from, Rank to, size_t bytes, const Action& arri
       std::max(history_.most_datagrams_to_a_node, ++received_[sink]);
   for (int copies = dice_.percent(scenario_.duplicate_percent) ? 2 : 1; copies > 0; --copies) {
     // A second copy may be very stale.
-    const Time arrival =
-        sent_at + scenario_.queueing + dice_.up_to(copies == 2 ? 500ms : scenario_.worst_latency);
+    const Time arrival = sent_at + queueing_before(sink) +
+                         dice_.up_to(copies == 2 ? 500ms : scenario_.worst_latency);
     if (scenario_.datagram_cost == 0s) {
       scheduler_.at(arrival, arrive);
     } else {
       scheduler_.at(arrival, [=, this] { scheduler_.at(use_core(sink, arrival), arrive); });
     }
   }
+}
+
+Duration Network::queueing_before(NodeId node) const {
+  if (!scenario_.uneven_queues) return scenario_.queueing;
+  return scenario_.queueing * static_cast<int>(mix(scenario_.seed, node) % 4) / 3;
 }
 
 Time Network::use_core(NodeId node, Time from) {

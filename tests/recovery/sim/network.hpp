@@ -44,6 +44,7 @@ class Network {
   bool unanswered(NodeId from, NodeId to) const;
   void watch_stall(Link link);
   void report_loss(NodeId node, NodeId peer);
+  Duration queueing_before(NodeId node) const;
   Time use_core(NodeId node, Time from);
 
   const Scenario& scenario_;

@@ -203,6 +203,32 @@ Scenario queued_scenario(uint64_t seed, Duration delay) {
   return scenario;
 }
 
+Scenario queued_cut_scenario(uint64_t seed, Duration delay) {
+  Scenario scenario = queued_scenario(seed, delay);
+  const Layout layout = protocol::layout_of(scenario.ranks_by_node);
+  Fault& fault = scenario.faults.front();
+  const NodeId node = layout.node_of(std::exchange(fault.ranks, {}).front());
+  fault.kind = Kind::kCut;
+  fault.lasts = kNever;
+  const uint32_t directions = Dice(mix(seed, 5)).between(1, 3);
+  for (NodeId other = 0; other < layout.node_count(); ++other) {
+    if (other == node) continue;
+    if ((directions & 1) != 0) fault.links.emplace_back(node, other);
+    if ((directions & 2) != 0) fault.links.emplace_back(other, node);
+  }
+  return scenario;
+}
+
+Scenario queued_pair_scenario(uint64_t seed, Duration delay) {
+  Scenario scenario = queued_scenario(seed, delay);
+  const Layout layout = protocol::layout_of(scenario.ranks_by_node);
+  if (layout.node_count() < 5) return scenario;
+  std::vector<Rank>& ranks = scenario.faults.front().ranks;
+  const auto next = layout.ranks_on((layout.node_of(ranks.front()) + 1) % layout.node_count());
+  ranks.insert(ranks.end(), next.begin(), next.end());
+  return scenario;
+}
+
 Scenario large_scenario(uint64_t seed, uint32_t nodes, uint32_t ranks_per_node) {
   Dice dice(seed);
   Scenario scenario{seed, std::vector(nodes, ranks_per_node), protocol::recovery::kCommitteeSeats};

@@ -75,6 +75,7 @@ struct Scenario {
   uint32_t duplicate_percent = 0;
   Duration worst_latency = 1ms;
   Duration queueing{0};            // Of every datagram between nodes, on top of its latency.
+  bool uneven_queues = false;      // Each node's is then a share of that, on the way in.
   Duration worst_wake_up = 100us;  // Of a control thread.
   Duration datagram_cost{0};       // On a node's only core, to send or to receive.
 
@@ -93,6 +94,11 @@ Scenario starved_scenario(uint64_t seed);
 // A job of three nodes or more that loses one, or a rank of it, where every datagram takes between
 // three quarters of `delay` and all of it.
 Scenario queued_scenario(uint64_t seed, Duration delay);
+// The same job, in which the node is cut off instead: both ways, or so that it can only send, or
+// only hear.
+Scenario queued_cut_scenario(uint64_t seed, Duration delay);
+// The same job, in which the next node stops as well, unless that would leave no quorum.
+Scenario queued_pair_scenario(uint64_t seed, Duration delay);
 // A job of the given size on one-core nodes, with one lasting fault.
 Scenario large_scenario(uint64_t seed, uint32_t nodes, uint32_t ranks_per_node);
 
