@@ -27,6 +27,9 @@ Knowledge some_knowledge(Dice& dice) {
   k.abandoned = dice.percent(30);
   k.awake = dice.below(8);
   k.present = RankSet(some_ranks(dice, 200, dice.one_of({0, 2, 50, 100})));
+  for (const NodeId node : some_ranks(dice, 40, dice.one_of({0, 10, 50}))) {
+    k.accusations.insert(node, dice.one_of({Side::kBefore, Side::kAfter}));
+  }
   k.complain({dice.one_of({LC_CAUSE_LOST, LC_CAUSE_ABORTED}), some_ranks(dice, 3, 50), "why"});
   k.ballot = dice.below(4);
   k.promised = dice.below(8);
@@ -77,6 +80,7 @@ TEST(Knowledge, TheLargestKeepsWithinItsBound) {
     Knowledge k{.results_end = kWindow,
                 .results = std::vector(kWindow, Bytes(kWindowResultBytes / kWindow))};
     k.present = RankSet(some_ranks(dice, ranks, 50));
+    for (NodeId node = 0; node < 100; ++node) k.accusations.insert(node, Side::kAfter);
     k.complaint = {LC_CAUSE_DEADLINE, some_ranks(dice, ranks, 50),
                    std::string(Complaint::kMaxDetailBytes, 'x')};
     EXPECT_LE(encode(k).size(), max_knowledge_bytes(ranks));

@@ -39,6 +39,9 @@ BUGS = {
     "any half is a majority": ("recovery/overlay.cpp", "(seats & 1) > seat_count_", "1 > seat_count_"),
     "the roll call closes at once": (
         "recovery/coordinator.cpp", "!needs_roll_call(known) || only", "true || only"),
+    "a node is accused although a rank of it answers": (
+        "recovery/inquiry.cpp", "any_of(ranks, answered)", "all_of(ranks, answered)"),
+    "a rank that was paused returns accusations": ("recovery/recovery.cpp", "!was_paused_ &&", ""),
     "a rank that is late in joining is blamed": (
         "recovery/recovery.cpp", "excused_.insert(from);", ""),
     "a paused rank counts its own absence": (

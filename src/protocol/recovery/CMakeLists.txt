@@ -1,11 +1,13 @@
 lc_component(recovery
   SOURCES
+    accusations.cpp
     archive.cpp
     board.cpp
     coordinator.cpp
     detector.cpp
     detours.cpp
     gossip.cpp
+    inquiry.cpp
     knowledge.cpp
     knowledge_codec.cpp
     membership.cpp

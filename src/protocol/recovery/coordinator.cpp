@@ -19,22 +19,55 @@ bool only_suspects_absent(const Knowledge& known, uint32_t rank_count) {
   return !suspects.empty() && known.present.size() + absent_suspects == rank_count;
 }
 
+// The same for whole nodes. An accuser that is absent may itself be the one that is cut off.
+bool only_singled_out_absent(const Knowledge& known, const Layout& layout) {
+  const auto is_absent = [&](NodeId node) {
+    return std::ranges::none_of(layout.ranks_on(node),
+                                [&](Rank rank) { return known.present.contains(rank); });
+  };
+  uint32_t absent_ranks = 0;
+  for (const NodeId node : known.accusations.singled_out()) {
+    if (node >= layout.node_count() || !is_absent(node)) continue;
+    for (const Side side : kSides) {
+      if (is_absent(beside(node, side, layout.node_count()))) return false;
+    }
+    absent_ranks += layout.ranks_on(node).size();
+  }
+  return absent_ranks > 0 && known.present.size() + absent_ranks == layout.rank_count();
+}
+
+bool in_first_round(const Knowledge& known) {
+  return round_of(known.ballot) == 1 && known.proposed == 0;
+}
+
+bool open_ballot(Knowledge& known, Rank owner) {
+  known.ballot = ballot_after(known.ballot, owner);
+  known.promised = 0;
+  return true;
+}
+
 }  // namespace
 
 bool Coordinator::step(Knowledge& known, bool may_start_ballot, Time now) {
   const Overlay overlay = member_.overlay();
   if (!last_call_at_ && known.urgent && overlay.is_majority(known.awake)) last_call_at_ = now;
+  if (may_start_ballot && may_open_early(known)) return open_ballot(known, member_.self);
   if (!ready(known, now)) return false;
 
   const bool own_ballot = known.ballot != 0 && owner_of(known.ballot) == member_.self;
+  if (own_ballot && in_first_round(known) && !roll_is_complete(known)) {
+    return open_ballot(known, member_.self);
+  }
   if (own_ballot && known.proposed < known.ballot && overlay.is_majority(known.promised)) {
     known.propose(known.ballot, known.proposed != 0 ? known.proposal : make_verdict(known));
     return true;
   }
-  if (!ballot_due(known, now) || !may_start_ballot) return false;
-  known.ballot = ballot_after(known.ballot, member_.self);
-  known.promised = 0;
-  return true;
+  return ballot_due(known, now) && may_start_ballot && open_ballot(known, member_.self);
+}
+
+void Coordinator::note_round_trip(NodeId node, Duration round_trip) {
+  if (round_trips_.empty()) first_round_trip_ = round_trip;
+  round_trips_.try_emplace(node, round_trip);
 }
 
 void Coordinator::restart_timers() {
@@ -42,16 +75,28 @@ void Coordinator::restart_timers() {
   awaited_ballot_.reset();
 }
 
+// Not before it is urgent, or the promises could be stale when they are used. And not before
+// another seat is heard of, since a node that cannot hear could not use them.
+bool Coordinator::may_open_early(const Knowledge& known) const {
+  const Seats seat = member_.overlay().seat_of(member_.node());
+  return known.ballot == 0 && known.urgent && seat != 0 && known.awake != seat;
+}
+
+bool Coordinator::roll_is_complete(const Knowledge& known) const {
+  return !needs_roll_call(known) || only_suspects_absent(known, member_.layout->rank_count()) ||
+         only_singled_out_absent(known, *member_.layout);
+}
+
 bool Coordinator::ready(const Knowledge& known, Time now) const {
   if (known.proposed != 0) return true;
   if (!member_.overlay().is_majority(known.awake) || !known.safe_last_success()) return false;
-  return !needs_roll_call(known) || only_suspects_absent(known, member_.layout->rank_count()) ||
-         now - last_call_at_.value_or(now) >= timing_.roll_call;
+  return roll_is_complete(known) || now - last_call_at_.value_or(now) >= timing_.roll_call;
 }
 
 // Promises and acceptances reach everyone, so a new ballot helps only when the owner of the last
 // one has its promises and fails to propose. Ranks that can send but not hear never see that, and
-// so cannot keep spoiling the ballots of the others.
+// so cannot keep spoiling the ballots of the others. The first round's owner may have missed the
+// roll call, and is then not waited for.
 bool Coordinator::ballot_due(const Knowledge& known, Time now) {
   const Overlay overlay = member_.overlay();
   const bool stuck = known.proposed < known.ballot && overlay.is_majority(known.promised);
@@ -60,15 +105,20 @@ bool Coordinator::ballot_due(const Knowledge& known, Time now) {
 
   Duration wait = overlay.seat_of(member_.node()) != 0 ? Duration(0) : 2 * timing_.stalled_ballot;
   const int jitter_percent = mix(member_.self, known.ballot) % 50;
-  if (stuck) wait += patience() + patience() * jitter_percent / 100;
+  const Rank owner = owner_of(known.ballot);
+  if (stuck && (!in_first_round(known) || known.present.contains(owner))) {
+    wait += patience(owner) + patience(owner) * jitter_percent / 100;
+  }
   return now - awaited_since_ >= wait;
 }
 
 // The promises may reach the owner a hop after they reach this rank, and its proposal takes
-// another. Half as much again, because the round trip that was measured is the quickest one.
-Duration Coordinator::patience() const {
-  return std::clamp(round_trip_.value_or(Duration(0)) * 3 / 2, timing_.stalled_ballot,
-                    timing_.longest_stalled_ballot);
+// another. Queues differ, so it is the round trip to the owner that counts, where it is known, and
+// half as much again, because it was measured only once.
+Duration Coordinator::patience(Rank owner) const {
+  const auto found = round_trips_.find(member_.layout->node_of(owner));
+  const Duration round_trip = found == round_trips_.end() ? first_round_trip_ : found->second;
+  return std::clamp(round_trip * 3 / 2, timing_.stalled_ballot, timing_.longest_stalled_ballot);
 }
 
 // Those who missed the roll call are to blame. If nobody did, a link is cut or a rank has come

@@ -3,9 +3,13 @@
 // Closes the roll call, starts ballots and makes proposals. There is no election: any node's
 // speaker starts a ballot when it is ready and sees none under way, and the highest ballot wins.
 //
-// A ballot starts only after the roll call has closed, and the proposal is made up only once the
-// promises are in. They bring the roll as a majority knows it, so a coordinator that was cut off
-// for a while does not blame all those it failed to hear.
+// The roll is *complete* when there is evidence against all who are absent. The first round of the
+// ballot collects its promises during the roll call, and serves only for a complete roll. If the
+// roll's time runs out instead, its owner starts another round, and makes up the proposal only once
+// those promises are in. They bring the roll as a majority knows it, and slow answers with it, so a
+// coordinator that was cut off for a while does not blame all those it failed to hear.
+
+#include <map>
 
 #include "protocol/recovery/membership.hpp"
 #include "protocol/recovery/timing.hpp"
@@ -18,21 +22,25 @@ class Coordinator {
 
   // Takes the next step that is due, if any, and returns whether that changed `known`.
   bool step(Knowledge& known, bool may_start_ballot, Time now);
-  // How long this node's first news took to come back. Only the first call counts.
-  void note_round_trip(Duration round_trip) { round_trip_ = round_trip_.value_or(round_trip); }
+  // How long this node's first news took to come back from `node`. Only the first call for each
+  // counts.
+  void note_round_trip(NodeId node, Duration round_trip);
   // What this rank has timed so far means nothing, because it was paused.
   void restart_timers();
 
  private:
+  bool may_open_early(const Knowledge& known) const;
+  bool roll_is_complete(const Knowledge& known) const;
   bool ready(const Knowledge& known, Time now) const;
   bool ballot_due(const Knowledge& known, Time now);
-  Duration patience() const;
+  Duration patience(Rank owner) const;
   Verdict make_verdict(const Knowledge& known) const;
 
   const Membership& member_;
   const Timing& timing_;
   std::optional<Time> last_call_at_;  // Of the roll.
-  std::optional<Duration> round_trip_;
+  std::map<NodeId, Duration> round_trips_;
+  Duration first_round_trip_{0};
   std::optional<Ballot> awaited_ballot_;
   Time awaited_since_{};
 };

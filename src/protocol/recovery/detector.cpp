@@ -35,6 +35,18 @@ bool Detector::in_contact(JobRank peer) const {
   return found != peers_.end() && found->second.heard_at >= found->second.expected_since;
 }
 
+bool Detector::heard_since(JobRank peer, Time since) const {
+  const auto found = peers_.find(peer);
+  return found != peers_.end() && found->second.heard_at >= since;
+}
+
+void Detector::probe_now_and_then(JobRank peer, Time now) {
+  Time& probed_at = peers_[peer].probed_at;
+  if (now - probed_at < timing_.heartbeat * 3 / 4) return;
+  probed_at = now;
+  send_heartbeat(peer, {}, true);
+}
+
 Detector::Silence Detector::expect(JobRank peer, CommId comm, Contact contact, Time now) {
   Peer& state = peers_[peer];
   if (state.expected_in_round != round_) {

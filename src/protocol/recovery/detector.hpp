@@ -36,6 +36,9 @@ class Detector {
   bool ever_heard(JobRank peer) const;
   // Whether `peer` has been heard since it was last taken under watch.
   bool in_contact(JobRank peer) const;
+  bool heard_since(JobRank peer, Time since) const;
+  // At the pace of heartbeats, however often it is called.
+  void probe_now_and_then(JobRank peer, Time now);
   void send_heartbeat(JobRank to, std::vector<CommId> comms = {}, bool wants_reply = false);
   // Probes the path to `peer` at another process of its node, whose reply then counts as its own.
   void probe_beside(JobRank peer, JobRank neighbour);
@@ -50,6 +53,7 @@ class Detector {
     uint64_t serial = 0;
     Time seen_at{};  // In the newest StandIn for it.
     Time sent_at = -kNever / 2;
+    Time probed_at = -kNever / 2;        // By `probe_now_and_then`.
     Time watched_back_at = -kNever / 2;  // When it last sent a heartbeat unasked.
     Time expected_since{};
     uint64_t expected_in_round = 0;

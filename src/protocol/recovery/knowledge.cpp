@@ -65,6 +65,7 @@ bool Knowledge::merge(const Knowledge& other) {
   learned |= merge_ballot(*this, other);
   learned |= assign(awake, awake | other.awake);
   learned |= proposed == 0 && present.insert(other.present);
+  learned |= proposed == 0 && accusations.insert(other.accusations);
   learned |= complain(other.complaint);
   return learned;
 }
@@ -80,6 +81,7 @@ void Knowledge::propose(Ballot in_ballot, Verdict verdict) {
   proposal = std::move(verdict);
   accepted = 0;
   present = {};
+  accusations = {};
   complaint = {LC_CAUSE_NONE};
 }
 
@@ -105,7 +107,8 @@ bool Knowledge::fits(uint32_t rank_count) const {
   const auto within = [&](const Complaint& c) {
     return c.blamed.empty() || c.blamed.back() < rank_count;
   };
-  return present.bound() <= rank_count && within(complaint) && within(proposal.complaint);
+  return owner_of(ballot) < rank_count && present.bound() <= rank_count && within(complaint) &&
+         within(proposal.complaint);
 }
 
 }  // namespace lc::protocol::recovery

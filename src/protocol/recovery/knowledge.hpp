@@ -17,6 +17,7 @@
 
 #include "protocol/failure.hpp"
 #include "protocol/ledger.hpp"
+#include "protocol/recovery/accusations.hpp"
 #include "protocol/recovery/rank_set.hpp"
 
 namespace lc::protocol::recovery {
@@ -28,6 +29,7 @@ using Ballot = uint64_t;
 constexpr Ballot ballot_after(Ballot ballot, Rank owner) {
   return ((ballot >> 32) + 1) << 32 | owner;
 }
+constexpr uint32_t round_of(Ballot ballot) { return ballot >> 32; }
 constexpr Rank owner_of(Ballot ballot) { return static_cast<Rank>(ballot); }
 
 struct Verdict {
@@ -54,8 +56,9 @@ struct Knowledge {
   bool abandoned = false;  // A rank has given up waiting for the verdict.
 
   Seats awake = 0;  // Frozen, and so taking part.
-  // These two are dropped once there is a proposal, as no new one will be made up.
+  // These three are dropped once there is a proposal, as no new one will be made up.
   RankSet present;  // Ranks that have heard from a majority of the seats.
+  Accusations accusations;
   Complaint complaint{LC_CAUSE_NONE};
 
   Ballot ballot = 0;
@@ -86,7 +89,8 @@ struct Knowledge {
   bool operator==(const Knowledge&) const = default;
 };
 
-// No encoded Knowledge that `fits` is longer: numbers and lengths, results, a detail and two sets.
+// No encoded Knowledge that `fits` is longer: numbers, lengths and accusations, results, a detail
+// and two sets.
 constexpr size_t max_knowledge_bytes(uint32_t rank_count) {
   return 256 + kWindowResultBytes + Complaint::kMaxDetailBytes + 2 * round_up(rank_count, 64) / 8;
 }

@@ -70,6 +70,7 @@ void Knowledge::encode(WireWriter& out) const {
     put_complaint(out, proposal.complaint);
   } else {
     present.encode(out);
+    accusations.encode(out);
     put_complaint(out, complaint);
   }
 }
@@ -93,8 +94,10 @@ std::optional<Knowledge> Knowledge::decode(ByteView bytes) {
     if (!get_complaint(in, k.proposal.complaint)) return std::nullopt;
   } else {
     std::optional<RankSet> roll = RankSet::decode(in);
-    if (!roll || !get_complaint(in, k.complaint)) return std::nullopt;
+    std::optional<Accusations> accused = Accusations::decode(in);
+    if (!roll || !accused || !get_complaint(in, k.complaint)) return std::nullopt;
     k.present = std::move(*roll);
+    k.accusations = std::move(*accused);
   }
   if (!in.finished() || !consistent(k)) return std::nullopt;
   return k;

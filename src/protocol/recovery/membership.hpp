@@ -34,6 +34,7 @@ struct Membership {
   NodeId node() const { return layout->node_of(self); }
   std::span<const Rank> local_ranks() const { return layout->ranks_on(node()); }
   bool is_local(Rank rank) const { return layout->node_of(rank) == node(); }
+  NodeId neighbour(Side side) const { return beside(node(), side, layout->node_count()); }
   uint32_t watched_index(uint32_t nth) const {
     return (layout->local_index(self) + 1 + nth) % local_ranks().size();
   }

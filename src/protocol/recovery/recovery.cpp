@@ -34,7 +34,7 @@ Knowledge read_commits(const Ledger& ledger) {
 }
 
 Recovery::Recovery(const Membership& member, const Timing& timing, DatagramSink& sink,
-                   const IsRunning& is_running, Time now)
+                   const IsRunning& is_running, bool was_paused, Time now)
     : member_(member),
       timing_(timing),
       sink_(sink),
@@ -46,7 +46,8 @@ Recovery::Recovery(const Membership& member, const Timing& timing, DatagramSink&
       started_at_(now),
       lease_seen_at_(now),
       local_call_at_(now),
-      excuses_due_at_(now + timing.probe) {
+      excuses_due_at_(now + timing.probe),
+      was_paused_(was_paused) {
   member.ledger->freeze();
   const Ledger::Promises promises = member.ledger->promises();
   known_ = read_commits(*member.ledger);
@@ -64,6 +65,11 @@ void Recovery::complain(Complaint complaint, bool urgent) {
   learn(urgent && !std::exchange(known_.urgent, true));
 }
 
+void Recovery::accuse(Side neighbour) {
+  const NodeId node = member_.neighbour(neighbour);
+  learn(known_.proposed == 0 && known_.accusations.insert(node, opposite(neighbour)));
+}
+
 void Recovery::handle_news(Rank from, const News& news) {
   if (!news.knowledge.fits(member_.layout->rank_count())) return;
   learn(known_.merge(news.knowledge));
@@ -75,7 +81,8 @@ void Recovery::handle_news(Rank from, const News& news) {
     gossip_.heard(from, news.wants_reply);
   }
   if (news.knowledge.conclusive()) informed_.insert(node);
-  echoed_ |= (news.knowledge.awake & member_.overlay().seat_of(member_.node())) != 0;
+  if ((news.knowledge.awake & member_.overlay().seat_of(member_.node())) != 0)
+    echoes_.push_back(node);
   if (news.wants_reply) awaiting_reply_.insert(from);
 }
 
@@ -92,6 +99,7 @@ void Recovery::handle_withdrawal(Rank from) {
 
 void Recovery::handle_own_pause(Time now) {
   started_at_ = now;
+  was_paused_ = true;
   urgent_at_.reset();
   coordinator_.restart_timers();
 }
@@ -101,12 +109,15 @@ Time Recovery::advance(Time now) {
     learn(known_.merge(read_commits(*member_.ledger)));
   }
   if (now - started_at_ >= timing_.silence) learn(!std::exchange(known_.urgent, true));
-  if (echoed_) coordinator_.note_round_trip(now - started_at_);
+  for (const NodeId node : std::exchange(echoes_, {})) {
+    coordinator_.note_round_trip(node, now - started_at_);
+  }
   if (!gave_up_) hold_or_watch_lease(now);
   if (speaking_ && !gave_up_) excuse_the_starved(now);
   do {
     pool_with_node();
     if (known_.conclusive()) break;
+    return_accusations();
     learn(sign() || coordinator_.step(known_, speaking_ && !gave_up_, now));
   } while (unposted_);
 
@@ -196,6 +207,14 @@ bool Recovery::sign() {
   }
   known_.decided = known_.proposed != 0 && overlay.is_majority(known_.accepted);
   return changed || known_.decided;
+}
+
+// A rank that ran all along has answered every probe, so the link is dead. That is how a node that
+// can send but not hear gets singled out: its neighbours miss no heartbeat.
+void Recovery::return_accusations() {
+  for (const Side side : kSides) {
+    if (!was_paused_ && known_.accusations.contains(member_.node(), side)) accuse(side);
+  }
 }
 
 void Recovery::hold_or_watch_lease(Time now) {

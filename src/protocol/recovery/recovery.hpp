@@ -21,12 +21,13 @@ Knowledge read_commits(const Ledger& ledger);
 
 class Recovery {
  public:
-  // Freezes the ledger.
+  // Freezes the ledger. `was_paused` says whether others may lately have found this rank silent.
   Recovery(const Membership& member, const Timing& timing, DatagramSink& sink,
-           const IsRunning& is_running, Time now);
+           const IsRunning& is_running, bool was_paused, Time now);
 
   // These only take note, so that a burst of them is answered by one `advance`.
   void complain(Complaint complaint, bool urgent);
+  void accuse(Side neighbour);
   void handle_news(Rank from, const News& news);
   void handle_shrug(Rank from);
   void handle_withdrawal(Rank from);
@@ -49,6 +50,7 @@ class Recovery {
   void pool_with_node();
   bool end_is_on_board() const;
   bool sign();
+  void return_accusations();
   void hold_or_watch_lease(Time now);
   void excuse_the_starved(Time now);
   Time speak(Time now);
@@ -67,7 +69,8 @@ class Recovery {
   std::vector<uint64_t> versions_read_;  // By local index.
   RankSet awaiting_reply_;
   RankSet excused_;  // From answering the roll call: they have not joined yet, or have no core.
-  std::set<NodeId> informed_;  // Nodes that know how it ended.
+  std::vector<NodeId> echoes_;  // Nodes that have just shown that they heard of this one's seat.
+  std::set<NodeId> informed_;   // Nodes that know how it ended.
 
   Time started_at_;
   std::optional<Time> urgent_at_;
@@ -75,7 +78,7 @@ class Recovery {
   Time lease_seen_at_;
   Time local_call_at_;
   Time excuses_due_at_;
-  bool echoed_ = false;  // Another node has shown that it heard of this one's seat.
+  bool was_paused_;
   bool speaking_ = false;
   bool first_to_know_ = false;
   bool gave_up_ = false;

@@ -149,8 +149,9 @@ Time Supervisor::set_time(Time real_now) {
 
 Recovery& Supervisor::recover(Watched& watched) {
   if (!watched.recovery) {
-    watched.recovery =
-        std::make_unique<Recovery>(watched.member, timing_, sink_, is_running_, clock_.now());
+    const bool was_paused = clock_.now() - resumed_at_ < timing_.silence + timing_.give_up;
+    watched.recovery = std::make_unique<Recovery>(watched.member, timing_, sink_, is_running_,
+                                                  was_paused, clock_.now());
   }
   recoveries_due_at_[watched.member.id] = clock_.now();
   return *watched.recovery;
@@ -244,6 +245,7 @@ void Supervisor::run_round(Time now) {
       stand_ins_.cover(member, clock_.to_real(now));
       check_peers(watched, now);
     }
+    if (!watched.reported) inquire(watched, now);
   }
   stand_ins_.finish_round(sink_, clock_.to_real(now));
   detector_.finish_round(now);
@@ -298,6 +300,7 @@ Duration Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact c
   const Duration silence = detector_.expect(member.members[peer], member.id, contact, now).total;
   const Duration left =
       silence_limit(member, peer) - std::min(silence, watched.detours.unvouched(peer, now));
+  if (contact == Detector::Contact::kHeartbeats) note_silence(watched, peer, left, now);
   if (left <= Duration(0)) suspect(watched, peer, silence);
   if (left <= Duration(0) || silence < timing_.overdue || left > timing_.silence) return silence;
   round_due_at_ = std::min(round_due_at_, now + std::min(timing_.probe, left));
@@ -305,6 +308,26 @@ Duration Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact c
     watched.detours.probe(member, peer, timing_, sink_, now);
   }
   return silence;
+}
+
+// The first lane runs round the ring, through each node's first rank.
+void Supervisor::note_silence(Watched& watched, Rank peer, Duration left, Time now) {
+  const Membership& member = watched.member;
+  if (member.self != member.local_ranks().front()) return;
+  for (const Side side : kSides) {
+    if (peer != member.layout->ranks_on(member.neighbour(side)).front()) continue;
+    watched.inquiries[static_cast<size_t>(side)].note_silence(left, timing_, now);
+  }
+}
+
+void Supervisor::inquire(Watched& watched, Time now) {
+  const Membership& member = watched.member;
+  for (const Side side : kSides) {
+    Inquiry& inquiry = watched.inquiries[static_cast<size_t>(side)];
+    round_due_at_ =
+        std::min(round_due_at_, inquiry.advance(member, member.neighbour(side), detector_, now));
+    if (inquiry.found_nobody() && watched.recovery) recover(watched).accuse(side);
+  }
 }
 
 // Only the path is in question, so any rank at its far end may answer.

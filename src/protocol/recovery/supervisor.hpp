@@ -18,6 +18,7 @@
 #include "protocol/recovery/archive.hpp"
 #include "protocol/recovery/detector.hpp"
 #include "protocol/recovery/detours.hpp"
+#include "protocol/recovery/inquiry.hpp"
 #include "protocol/recovery/recovery.hpp"
 #include "protocol/recovery/stand_ins.hpp"
 #include "protocol/recovery/withdrawals.hpp"
@@ -64,6 +65,7 @@ class Supervisor {
     Membership member;
     std::array<Time, kLocalRanksWatched> pulses{};
     Detours detours;
+    std::array<Inquiry, 2> inquiries;    // By Side, if this is the node's first rank.
     std::unique_ptr<Recovery> recovery;  // Once frozen.
     bool reported = false;
     bool deputy = false;
@@ -89,6 +91,8 @@ class Supervisor {
   void check_as_deputy(Watched& watched, Time now);
   // Returns how long the peer has been silent.
   Duration check_peer(Watched& watched, Rank peer, Detector::Contact contact, Time now);
+  void note_silence(Watched& watched, Rank peer, Duration left, Time now);
+  void inquire(Watched& watched, Time now);
   void check_stalled(Watched& watched, Rank peer, Time now);
   Duration silence_limit(const Membership& member, Rank peer) const;
   bool may_be_starting(const Membership& member, Rank peer) const;

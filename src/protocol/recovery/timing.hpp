@@ -28,6 +28,7 @@ struct Timing {
   Duration startup_silence;        // The same, for a process that may not have started yet.
   Duration detour = 250 * unit;    // From here on, it is probed through other nodes as well.
   Duration stand_in = 200 * unit;  // A pulse this old may be given by another rank of the node.
+  Duration shortest_inquiry = 450 * unit;  // Into its node, which begins with the detours.
   // How long data may stay stalled to a node that answers no probe. The transport notices a
   // stall late, so this ends about 1.5 s after the fault, and leaves the rest for the ballot.
   Duration stalled_link = 1450 * unit;

@@ -1,0 +1,206 @@
+// When the roll closes, and whom it then blames.
+
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "protocol/recovery/supervisor.hpp"
+#include "recovery/node_memory.hpp"
+
+namespace lc::protocol::recovery {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::ElementsAreArray;
+
+constexpr uint32_t kNodes = 5;
+constexpr uint32_t kRanksPerNode = 6;  // More than there are lanes.
+
+std::vector<Rank> ranks_on(NodeId node) {
+  std::vector<Rank> ranks(kRanksPerNode);
+  std::iota(ranks.begin(), ranks.end(), node * kRanksPerNode);
+  return ranks;
+}
+
+std::shared_ptr<Layout> make_layout() {
+  std::vector<uint32_t> labels;
+  for (NodeId node = 0; node < kNodes; ++node) labels.insert(labels.end(), kRanksPerNode, node);
+  return std::make_shared<Layout>(labels);
+}
+
+// A job behind queues, stepped a millisecond at a time.
+class QueuedJob {
+ public:
+  explicit QueuedJob(Duration delay, std::optional<Rank> not_joined = {})
+      : members_(size_t{kNodes} * kRanksPerNode) {
+    delays_to.assign(members_.size(), delay);
+    std::iota(members_.begin(), members_.end(), 0);
+    const std::shared_ptr<Layout> layout = make_layout();
+    for (NodeId node = 0; node < kNodes; ++node) memories_.emplace_back(*layout, node);
+    for (const JobRank rank : members_) {
+      NodeMemory& memory = memories_[layout->node_of(rank)];
+      Supervisor& supervisor = processes_.emplace_back(*this, rank).supervisor;
+      if (rank == not_joined) continue;
+      supervisor.watch({1, rank, layout, members_, &memory.ledger(), memory.board(), false});
+    }
+    run(1s);
+  }
+
+  void run(Duration span) {
+    for (const Time end = now_ + span; now_ < end; now_ += 1ms) {
+      for (Process& process : processes_) {
+        if (!stopped.contains(process.self)) process.step();
+      }
+    }
+  }
+
+  void stop(const std::vector<Rank>& ranks) { stopped.insert(ranks.begin(), ranks.end()); }
+
+  // Nothing, unless `rank` has a verdict.
+  std::vector<Rank> blamed_by(Rank rank) const {
+    const std::optional<Outcome>& outcome = processes_[rank].outcome;
+    return outcome && outcome->agreed ? outcome->complaint.blamed : std::vector<Rank>{};
+  }
+
+  std::set<Rank> stopped;
+  std::optional<NodeId> deaf;
+  std::vector<Duration> delays_to;  // By rank, from other nodes.
+  Knowledge gossip;                 // All that was said about the roll.
+
+ private:
+  struct Process : DatagramSink {
+    Process(QueuedJob& owner, JobRank rank)
+        : job(owner), self(rank), supervisor(Timing(2s, 60s), *this) {}
+
+    void send(JobRank to, ByteView datagram) override {
+      const Message message = decode_message(datagram).value();
+      if (const auto* news = std::get_if<News>(&message)) {
+        job.gossip.accusations.insert(news->knowledge.accusations);
+        job.gossip.ballot = std::max(job.gossip.ballot, news->knowledge.ballot);
+      }
+      const bool remote = to / kRanksPerNode != self / kRanksPerNode;
+      if (remote && to / kRanksPerNode == job.deaf) return;
+      job.processes_[to].socket.emplace(job.now_ + (remote ? job.delays_to[to] : 0s),
+                                        std::pair(self, Bytes(datagram.begin(), datagram.end())));
+    }
+
+    void step() {
+      while (!socket.empty() && socket.begin()->first <= job.now_) {
+        const auto [from, datagram] = socket.extract(socket.begin()).mapped();
+        supervisor.handle_datagram(from, datagram, job.now_);
+      }
+      supervisor.advance(job.now_);
+      for (auto& [id, each] : supervisor.take_outcomes()) outcome = std::move(each);
+    }
+
+    QueuedJob& job;
+    JobRank self;
+    Supervisor supervisor;
+    std::multimap<Time, std::pair<JobRank, Bytes>> socket;
+    std::optional<Outcome> outcome;
+  };
+
+  std::vector<JobRank> members_;
+  std::deque<NodeMemory> memories_;
+  std::deque<Process> processes_;
+  Time now_{0};
+};
+
+TEST(RollCall, ALostNodeIsNotWaitedFor) {
+  QueuedJob job(1ms);
+  job.stop(ranks_on(2));
+  job.run(850ms);
+  EXPECT_THAT(job.blamed_by(0), ElementsAreArray(ranks_on(2)));
+}
+
+TEST(RollCall, ALostNodeIsAgreedOnBehindLongQueues) {
+  QueuedJob job(170ms);
+  job.stop(ranks_on(2));
+  job.run(2s);
+  for (const Rank rank : {0, 11, 18, 29}) {
+    EXPECT_THAT(job.blamed_by(rank), ElementsAreArray(ranks_on(2)));
+  }
+}
+
+TEST(RollCall, SoIsANodeThatCanOnlySend) {
+  QueuedJob job(170ms);
+  job.deaf = 2;
+  job.run(2s);
+  for (const Rank rank : {0, 11, 18, 29}) {
+    EXPECT_THAT(job.blamed_by(rank), ElementsAreArray(ranks_on(2)));
+  }
+}
+
+// That rank has not joined yet, and so says nothing unless it is asked.
+TEST(RollCall, ANodeWithOneRankLeftIsNotAccused) {
+  QueuedJob job(1ms, 17);
+  job.stop({12, 13, 14, 15, 16});
+  job.run(2s);
+  EXPECT_EQ(job.gossip.accusations, Accusations());
+  EXPECT_THAT(job.blamed_by(0), ElementsAre(12, 13, 14, 15, 16));
+}
+
+TEST(RollCall, ANodeThatWasPausedDoesNotReturnAccusations) {
+  QueuedJob job(20ms);
+  job.stop(ranks_on(1));
+  job.stop(ranks_on(3));
+  job.run(790ms);
+  job.stopped = {};
+  job.run(1s);
+  EXPECT_THAT(job.gossip.accusations.singled_out(), ElementsAre(1, 3));
+}
+
+// Its answer comes after the roll's time has run out, but before the promises that follow.
+TEST(RollCall, ASlowAnswerIsWaitedFor) {
+  QueuedJob job(70ms);
+  for (const Rank rank : ranks_on(3)) job.delays_to[rank] = 390ms;
+  job.run(1s);
+  job.stop(ranks_on(1));
+  job.run(2500ms);
+  EXPECT_THAT(job.blamed_by(0), ElementsAreArray(ranks_on(1)));
+}
+
+// The highest rank's ballot wins.
+TEST(RollCall, AnOwnerBehindTheLongestQueueKeepsItsBallot) {
+  QueuedJob job(5ms);
+  for (const Rank rank : ranks_on(4)) job.delays_to[rank] = 150ms;
+  job.run(1s);
+  job.stop(ranks_on(2));
+  job.run(2s);
+  EXPECT_THAT(job.blamed_by(0), ElementsAreArray(ranks_on(2)));
+  EXPECT_EQ(round_of(job.gossip.ballot), 1);
+  EXPECT_EQ(owner_of(job.gossip.ballot) / kRanksPerNode, 4);
+}
+
+// Whether rank 0, with the promises in hand, proposes before the roll's time has run out.
+bool closes_early(const std::set<NodeId>& absent, const Accusations& accusations) {
+  const Membership member{1, 0, make_layout()};
+  const Timing timing(2s, 60s);
+  Knowledge known{.ceiling = 0,
+                  .urgent = true,
+                  .awake = 0b11111,
+                  .accusations = accusations,
+                  .ballot = ballot_after(0, 0),
+                  .promised = 0b11111};
+  for (NodeId node = 0; node < kNodes; ++node) {
+    if (!absent.contains(node)) known.present.insert(RankSet(ranks_on(node)));
+  }
+  Coordinator(member, timing).step(known, true, Time(0));
+  return known.proposed != 0;
+}
+
+TEST(RollCall, ItTakesTwoAccusersThatArePresent) {
+  Accusations accusations;
+  accusations.insert(2, Side::kBefore);
+  EXPECT_FALSE(closes_early({2}, accusations));
+  accusations.insert(2, Side::kAfter);
+  EXPECT_TRUE(closes_early({2}, accusations));
+  EXPECT_FALSE(closes_early({2, 4}, accusations));
+  for (const Side side : kSides) accusations.insert(3, side);
+  EXPECT_TRUE(closes_early({2}, accusations));
+  EXPECT_FALSE(closes_early({2, 3}, accusations));
+}
+
+}  // namespace
+}  // namespace lc::protocol::recovery
