@@ -8,14 +8,15 @@ shared with other work, at a load of 70 to 300 unless stated.
 | Until | What |
 |---|---|
 | 0.75 s, or 0.85 s within a node | Silence. Heartbeats every 100 ms, probes every 50 ms once one is overdue |
-| + 0.35 s | The roll call, unless only suspects are missing |
+| + 0.35 s | The roll call, unless only suspects, or nodes that both neighbours accuse, are missing |
 | + two round trips | The ballot |
 | 1.75 s | Without a quorum: give up |
 | 1.5 s, then the ballot | Instead, for stalled data to a node that answers no probe |
 
 From one kill or pause to the last survivor's error, over 79,805 simulated runs: median 0.84 s, worst
 1.80 s. A broken connection starts recovery at once, so a killed rank that held one is reported in
-about the time of the ballot; a killed node of several ranks waits 1.1 s for the roll call.
+about the time of the ballot; a killed node of several ranks waits for the silence. (It then waited for the roll call too, until
+[its neighbours could accuse it](recovery.md#a-lost-node-is-not-waited-for), which made the median 0.78 s.)
 
 ## A dead link is not a dead peer
 On 32 two-core virtual machines under the 4 MiB load, 5 of 21 five-second runs without faults (and

@@ -39,8 +39,8 @@ is a set that spreads over the same links as everything else, and the verdict bl
 
 - A rank marks itself present only after hearing from a majority. Otherwise a node that can send but
   not hear stays unblamed, never learns the verdict, and hangs the shrink.
-- The roll closes early when only suspects are missing, so one killed rank costs no wait. Otherwise it
-  stays open 350 ms beyond the detection of silence.
+- The roll closes early when only suspects are missing, so one killed rank costs no wait, or only
+  [nodes that both neighbours accuse](#a-lost-node-is-not-waited-for). Otherwise it stays open 350 ms beyond the detection of silence.
 - A process that has not joined the communicator yet answers with a shrug, and counts as present.
   Survivors may call shrink minutes apart.
 - If a quorum returns only after some ranks have given up, blaming them would accuse healthy ranks, and
@@ -176,3 +176,54 @@ suspected the crawl of unanswered links, but it ends with the first answer.
 
 After the change, `fault_sim` passed 600,000 seeds, 50,000 each of `--stalls`, `--starved` and `--path-setup`, and 20 of 1,000 nodes. All 18 planted bugs were
 caught, and `drive.py --faults 200 --seed 794001` found no violation in 194 jobs.
+
+## A lost node is not waited for
+Those 3 of 48 jobs remained. A lost node of several ranks always cost the 350 ms, and then four hops. Three changes make it about five hops in all.
+
+**Evidence against a whole node.** While a neighbour on the ring is silent, its node's other ranks are probed too. If none answers, the node is *accused*.
+The roll is complete when each absent node is accused by both its neighbours, and those are present. A node that can send but not hear misses every heartbeat,
+while its neighbours miss none; so a rank that is accused, and was not paused, returns the accusation. Only the lowest 16 are kept, which adds at most 65 bytes
+to a datagram and nothing to the board.
+
+**Promises during the roll call, but only for a complete roll.** If its time runs out instead, the owner starts a second round, whose promises bring in slow
+answers as before. The Spin model already lets any ballot start at any time, so it is unchanged.
+
+**Patience follows the round trip to the ballot's owner.** We traced 16 real jobs with the first two changes. A hop took over 100 ms to some nodes and under
+10 ms between others. The verdict had reached everyone 0.33 to 0.51 s after the alarm, but in two jobs 0.74 and 0.86 s. There, and in a third, a rank with a short
+queue had replaced the ballot of one with a long queue, just as that one proposed. Even queues cannot show this, so `fault_sim` now has `--uneven`.
+
+Runs of 1,000 that broke a guarantee, in `fault_sim --queued MS --seeds 1000` (*simulated*). **None blamed a healthy rank,** nor under `--cut` one outside the node.
+
+| Longest delay, ms | | 90 | 100 | 110 | 120 | 140 | 160 | 180 | 200 |
+|---|---|---|---|---|---|---|---|---|---|
+| A node or a rank stops | before | 0 | 3 | 81 | 171 | 320 | 562 | 689 | 754 |
+| | **after** | 0 | 0 | 1 | 4 | 53 | 78 | 81 | 169 |
+| | of which under 32 nodes | | | | 0 | 0 | 0 | 4 | 82 |
+| `--cut`: a node is cut off, either way or both | before | 0 | 7 | 126 | 226 | 431 | 618 | 758 | 794 |
+| | **after** | 0 | 0 | 0 | 7 | 56 | 91 | 119 | 184 |
+| `--uneven`: only some queues are that long | before | 0 | 1 | 2 | 11 | 32 | 80 | 134 | 186 |
+| | patience by the quickest round trip | | 0 | | 0 | 0 | 0 | 1 | 6 |
+| | **after** | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 1 |
+| `--pair`: two neighbours stop | before | 0 | 9 | 224 | 320 | 542 | 766 | 820 | 863 |
+| | **after** | 0 | 4 | 223 | 322 | 520 | 661 | 683 | 690 |
+
+So **the loss of neighbouring nodes gains nothing**: no survivor has evidence against both sides of either. (Its gain on the right is from jobs of under five nodes,
+which lose only one.) Nor does that of several ranks of a node. And beyond 27 nodes, those without a seat add hops.
+
+**Blame,** on the same ordinary seeds before and after (*simulated*). With 40% loss, where the checker allows it, 42 and 36 of about 9,950 verdicts blamed a healthy rank.
+After a cut of links that all end at one node, 393 and 306 of about 3,965 blamed the other end. But 1.6% more ranks were blamed in all. We put that down to nodes that
+return between 0.75 and 1.1 s: such a node is now blamed whole, where one rank was.
+
+**Not taken.**
+- *A set of suspected ranks, entered by those who are present.* Not built. The lanes see three ranks of a node at most, a deaf node is suspected by nobody, and a node that returns from a cut
+  would at once accuse all its partners.
+- *Keeping the roll open for two round trips,* so that it does not run out just before it is complete: 14 failures for 53 at 140 ms, but 461 for 322 with `--pair` at 120 ms.
+- *Crawling only after 16 unanswered datagrams:* 12 for 53 at 140 ms, but 11 for 4 at 120 ms. With 8, and the longer roll, there were none at either. But that takes room in a
+  paused rank's buffer. So the crawl does cost time, contrary to what we concluded above.
+
+**Wrong guess.** We had put the rest down to the count of hops alone, since the simulation's queues were all alike.
+
+`jammed_loss_alone` then passed the four seeds that had failed (793002, 793026, 793035, 950019) and 60 of 60 from 1010001; the slowest error came after 1.69 s.
+So did 12 jobs of the other `jammed_loss_` scenarios, and 194 of `drive.py --faults 200 --seed 1011001`. All 20 planted bugs were caught.
+`fault_sim` passed 600,000 seeds from 11000000, 50,000 each of `--stalls`, `--starved` and `--path-setup`, and 36 of 1,000 nodes. There the largest datagram grew
+from 1,143 to 1,195 bytes, the most datagrams to one node from 3,468 to 3,496, and the median time to the last error fell from 1.16 to 0.87 s (*simulated*).
