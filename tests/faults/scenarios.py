@@ -495,6 +495,18 @@ class Planner:
                   loss.after_s + self._random.uniform(0.08, 0.2))
         self._dawdle(survivors, 4.2)
 
+    def false_accusers(self):
+        """A minority is deaf or cut off for long, and so suspects its healthy neighbours."""
+        count = self._random.choice([3, 5, 7, 9, 13, 20, 32])
+        self._set_sizes([self._random.randint(1, max(2, 24 // count)) for _ in range(count)])
+        self._set_load(*self._random.choice([["--vector-bytes", 256 << 10], ["--load", "small"]]),
+                       "--compute-us", self._random.choice([2000, 20_000, 200_000]), "--shrink")
+        lost = self._random.choice([1, 1, max(1, count // 4), (count - 1) // 2])
+        nodes = self._random.choice([self._some_nodes, self._stretch])(lost)
+        if count <= 9 and self._random.random() < 0.4:
+            self.plan.link_mbit_s = 200
+        self._add(Cut(self._rest(nodes), nodes, 3.0, self._random.random() < 0.7))
+
     def over_libfabric(self):
         self.plan.settings["LATECOMER_TRANSPORT"] = "libfabric:net"
         self._add(self._any_fault(self._random.choice(self._nodes)))
@@ -637,7 +649,7 @@ ON_SLOW_LINKS = [name for name in SCENARIOS if name.startswith(("slow_", "jammed
 ON_COLD_PATHS = [name for name in SCENARIOS if name.startswith("cold_")]
 # A trial's seed follows from its place in the round, so recorded seeds would move if these joined it.
 ON_REQUEST = ["paused_quorum", "during_create", "bypassed_link", "bypassed_wide_link",
-              "over_libfabric", "paused_quorum_awaiting_a_rank",
+              "over_libfabric", "paused_quorum_awaiting_a_rank", "false_accusers",
               *(name for name in SCENARIOS if name.startswith("quitter")),
               *ON_SLOW_LINKS, *ON_COLD_PATHS]
 NEED_A_LAB = set(SCENARIOS[SCENARIOS.index("node_cut_off"):])
