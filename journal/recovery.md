@@ -227,3 +227,8 @@ return between 0.75 and 1.1 s: such a node is now blamed whole, where one rank w
 So did 12 jobs of the other `jammed_loss_` scenarios, and 194 of `drive.py --faults 200 --seed 1011001`. All 20 planted bugs were caught.
 `fault_sim` passed 600,000 seeds from 11000000, 50,000 each of `--stalls`, `--starved` and `--path-setup`, and 36 of 1,000 nodes. There the largest datagram grew
 from 1,143 to 1,195 bytes, the most datagrams to one node from 3,468 to 3,496, and the median time to the last error fell from 1.16 to 0.87 s (*simulated*).
+
+With the checker that also demands exact blame, 16 more `jammed_loss_alone` jobs passed, and 192 of 193 from seed 1013001. **`frozen_machine` 1013175 failed** on `deadline`.
+Of two nodes, node 0 was paused and cut off for 2.8 s, so no alarm lay in its socket. Once resumed it completed, with the right result, a collective that one of its ranks
+had not started before the pause, and on which node 1 had given up in doubt. No rank of node 0 had a silence to report, so by our reading none of the above took part: it is
+[the paused quorum](#a-paused-quorum) with its alarms lost.
