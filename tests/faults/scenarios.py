@@ -507,6 +507,17 @@ class Planner:
             self.plan.link_mbit_s = 200
         self._add(Cut(self._rest(nodes), nodes, 3.0, self._random.random() < 0.7))
 
+    def false_accusers_on_both_sides(self):
+        """A healthy node's two neighbours are deaf for long, or stop and come back in time."""
+        count = self._random.choice([5, 7, 9, 13, 32])
+        self._set_sizes([self._random.randint(1, max(2, 24 // count)) for _ in range(count)])
+        self._set_load("--vector-bytes", 256 << 10, "--shrink",
+                       "--compute-us", self._random.choice([2000, 200_000]))
+        nodes = self._stretch(3)[::2]
+        self._add(self._random.choice([
+            Cut(self._rest(nodes), nodes, 3.0, one_way=True),
+            Pause(self._ranks_on(nodes), round(self._random.uniform(0.6, 1.2), 4))]))
+
     def over_libfabric(self):
         self.plan.settings["LATECOMER_TRANSPORT"] = "libfabric:net"
         self._add(self._any_fault(self._random.choice(self._nodes)))
@@ -649,8 +660,8 @@ ON_SLOW_LINKS = [name for name in SCENARIOS if name.startswith(("slow_", "jammed
 ON_COLD_PATHS = [name for name in SCENARIOS if name.startswith("cold_")]
 # A trial's seed follows from its place in the round, so recorded seeds would move if these joined it.
 ON_REQUEST = ["paused_quorum", "during_create", "bypassed_link", "bypassed_wide_link",
-              "over_libfabric", "paused_quorum_awaiting_a_rank", "false_accusers",
-              *(name for name in SCENARIOS if name.startswith("quitter")),
+              "over_libfabric", "paused_quorum_awaiting_a_rank",
+              *(name for name in SCENARIOS if name.startswith(("quitter", "false_accusers"))),
               *ON_SLOW_LINKS, *ON_COLD_PATHS]
 NEED_A_LAB = set(SCENARIOS[SCENARIOS.index("node_cut_off"):])
 WITH_ONE_NODE = {"one_rank", "rank_zero", "half_the_ranks", "brief_pauses", "very_late_rank",
