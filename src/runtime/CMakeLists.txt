@@ -10,6 +10,7 @@ add_library(latecomer SHARED
   collector.cpp
   communicator.cpp
   engine.cpp
+  group.cpp
   history.cpp
   job_desk.cpp
   liaison.cpp
@@ -18,6 +19,7 @@ add_library(latecomer SHARED
   poster.cpp
   process.cpp
   trace.cpp
+  vigil.cpp
   wording.cpp)
 target_include_directories(latecomer PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_compile_definitions(latecomer PRIVATE LATECOMER_VERSION="${PROJECT_VERSION}")

@@ -34,22 +34,16 @@ uint64_t window_bytes(const Operation& operation, uint32_t rank_count) {
 
 }  // namespace
 
-Communicator::Communicator(std::shared_ptr<Process> process, std::shared_ptr<const Group> group,
+Communicator::Communicator(std::shared_ptr<Process> process, std::shared_ptr<Vigil> vigil,
                            bool starting)
     : process_(std::move(process)),
-      group_(std::move(group)),
+      vigil_(std::move(vigil)),
+      group_(vigil_->group()),
       memory_(*group_->memory),
       poster_(*process_, *group_),
       collector_(*group_),
       workbench_(memory_, group_->membership, process_->paths()) {
-  const auto on_outcome = [this](protocol::Outcome outcome) {
-    outcome_ = std::move(outcome);
-    outcome_known_ = true;
-    memory_.commons().bell.ring();
-  };
-  process_->watchdog().watch({group_->id(), group_->membership.rank, group_->membership.layout,
-                              group_->members, &memory_.ledger(), memory_.recovery(), starting,
-                              on_outcome});
+  vigil_->begin(starting);
   if (group_->runs_engine()) process_->engine().attach(group_);
 }
 
@@ -57,7 +51,6 @@ Communicator::~Communicator() {
   if (!closed_) {
     abort("the communicator was dropped");
     outcome();
-    if (!shrunk_) process_->watchdog().withdraw(group_->id());
   }
   if (streamer_.joinable()) {
     std::unique_lock lock(mutex_);
@@ -67,7 +60,7 @@ Communicator::~Communicator() {
     streamer_.join();
   }
   if (group_->runs_engine()) process_->engine().detach(group_->id());
-  process_->watchdog().leave(group_->id());
+  vigil_.reset();
   process_->summary().add(memory_.place());
 }
 
@@ -251,11 +244,12 @@ bool Communicator::complete_next(Time now) {
   ByteView small_result;
   if (posted.seq <= memory_.ledger().committed()) {
     small_result = memory_.ledger().result(posted.seq);
-  } else if (!outcome_known_ || posted.seq > outcome_.last_success) {
+  } else if (const protocol::Outcome* outcome = vigil_->outcome();
+             outcome == nullptr || posted.seq > outcome->last_success) {
     return false;
   } else if (posted.operation.small_result_bytes() > 0) {
     small_result =
-        outcome_.results.at(outcome_.results.size() - 1 - (outcome_.last_success - posted.seq));
+        outcome->results.at(outcome->results.size() - 1 - (outcome->last_success - posted.seq));
   }
   collector_.complete(posted, small_result);
 
@@ -309,7 +303,7 @@ bool Communicator::help(Time now) {
 }
 
 bool Communicator::check_health(Time now) {
-  if (outcome_known_) {
+  if (vigil_->outcome() != nullptr) {
     if (!failure_ && complete_next(now)) return true;
     fail_all(now);
     return true;
@@ -334,21 +328,22 @@ void Communicator::end(Request& request, Request::State state, Time now) {
 }
 
 void Communicator::fail_all(Time now) {
+  const protocol::Outcome& outcome = *vigil_->outcome();
   const auto in_doubt = [&](const Request& request) {
-    return request.last_seq != 0 && request.last_seq <= outcome_.last_in_doubt;
+    return request.last_seq != 0 && request.last_seq <= outcome.last_in_doubt;
   };
   if (!failure_) {
     if (process_->settings().dump_on_error) fmt::print(stderr, "{}", dump_locked(now));
-    blamed_.assign(outcome_.complaint.blamed.begin(), outcome_.complaint.blamed.end());
+    blamed_.assign(outcome.complaint.blamed.begin(), outcome.complaint.blamed.end());
     // If the barrier that opens the communicator fails, the first call that fails is the first.
     const uint64_t first = std::max<uint64_t>(1, queue_.front()->number);
-    failure_ = {outcome_.complaint.cause, first,          in_doubt(*queue_.front()),
-                outcome_.agreed,          blamed_.data(), blamed_.size()};
+    failure_ = {outcome.complaint.cause, first,          in_doubt(*queue_.front()),
+                outcome.agreed,          blamed_.data(), blamed_.size()};
   }
   in_flight_.clear();
   unposted_ = 0;
   for (Request* request : std::exchange(queue_, {})) {
-    request->error = describe_failure(*process_, *group_, *request, outcome_, in_doubt(*request));
+    request->error = describe_failure(*process_, *group_, *request, outcome, in_doubt(*request));
     end(*request, Request::State::kFailed, now);
   }
 }
@@ -364,11 +359,10 @@ void Communicator::abort(std::string reason) {
 }
 
 std::optional<protocol::Outcome> Communicator::outcome() {
-  if (!outcome_known_ && !memory_.ledger().frozen()) return std::nullopt;
-  while (!outcome_known_) {
-    memory_.commons().bell.sleep_unless([&] { return outcome_known_.load(); }, kLongestSleep);
-  }
-  return outcome_;
+  const auto known = [&] { return vigil_->outcome() != nullptr; };
+  if (!known() && !memory_.ledger().frozen()) return std::nullopt;
+  while (!known()) memory_.commons().bell.sleep_unless(known, kLongestSleep);
+  return *vigil_->outcome();
 }
 
 lc_failure Communicator::failure() {

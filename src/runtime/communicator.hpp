@@ -11,18 +11,20 @@
 #include "runtime/collector.hpp"
 #include "runtime/history.hpp"
 #include "runtime/poster.hpp"
+#include "runtime/vigil.hpp"
 
 namespace lc::runtime {
 
 class Communicator {
  public:
   // `starting` is for the job's first communicator.
-  Communicator(std::shared_ptr<Process> process, std::shared_ptr<const Group> group, bool starting);
+  Communicator(std::shared_ptr<Process> process, std::shared_ptr<Vigil> vigil, bool starting);
   // Unless the last barrier has been passed, the communicator is aborted.
   ~Communicator();
 
   const std::shared_ptr<Process>& process() const { return process_; }
   const Group& group() const { return *group_; }
+  Vigil& vigil() { return *vigil_; }
 
   // `request` must stay where it is until it has ended. It advances even if nobody waits for it.
   void start(Request& request);
@@ -41,8 +43,6 @@ class Communicator {
   std::optional<protocol::Outcome> outcome();
   lc_failure failure();
   std::string dump();
-  // Returns false the second time.
-  bool claim_shrink() { return !shrunk_.exchange(true); }
 
  private:
   enum class Effort : uint8_t { kOwnRequests, kWholeNode };
@@ -74,14 +74,10 @@ class Communicator {
   Duration patience() const;
 
   std::shared_ptr<Process> process_;
+  std::shared_ptr<Vigil> vigil_;
   std::shared_ptr<const Group> group_;
   node::CommMemory& memory_;
-
-  // Written once, by the watchdog.
-  protocol::Outcome outcome_;
-  std::atomic<bool> outcome_known_ = false;
   std::atomic<bool> raised_ = false;
-  std::atomic<bool> shrunk_ = false;
 
   mutable std::mutex mutex_;
   Poster poster_;

@@ -5,6 +5,8 @@
 
 namespace lc::runtime {
 
+class Process;
+
 // What never changes about a communicator, as one of its processes sees it.
 struct Group {
   node::Membership membership;
@@ -24,5 +26,10 @@ struct Group {
     return ranks;
   }
 };
+
+// Maps the node's memory, at `place`. `members` include this process.
+std::shared_ptr<const Group> make_group(const Process& process, CommId id,
+                                        std::vector<JobRank> members, node::CommMemory::Place place,
+                                        protocol::Algorithm algorithm);
 
 }  // namespace lc::runtime

@@ -4,7 +4,6 @@
 
 #include "base/error.hpp"
 #include "base/hash.hpp"
-#include "protocol/recovery/withdrawals.hpp"
 
 namespace lc::runtime {
 
@@ -29,26 +28,31 @@ status::Directory directory_of(const Process& process, const Group& group) {
   return directory;
 }
 
+std::unique_ptr<Communicator> open(const std::shared_ptr<Process>& process,
+                                   const std::shared_ptr<Vigil>& vigil) {
+  const Group& group = *vigil->group();
+  if (group.membership.rank == group.membership.local_ranks().front())
+    publish(directory_of(*process, group), *group.memory);
+  return std::make_unique<Communicator>(process, vigil, group.id() == kWorldId);
+}
+
 std::unique_ptr<Communicator> make(const std::shared_ptr<Process>& process, CommId id,
                                    std::vector<JobRank> members, node::CommMemory::Place place,
                                    Algorithm algorithm) {
-  const bootstrap::Roster& roster = process->roster();
-  std::vector<uint32_t> nodes;
-  nodes.reserve(members.size());
-  for (const JobRank member : members) nodes.push_back(roster.node_of[member]);
-  const Rank rank = std::ranges::find(members, roster.self) - members.begin();
-  const node::Membership membership{id, std::make_shared<protocol::Layout>(nodes), rank, algorithm};
+  auto group = make_group(*process, id, std::move(members), std::move(place), algorithm);
+  return open(process, std::make_shared<Vigil>(*process, std::move(group)));
+}
 
-  std::vector<std::shared_ptr<node::Neighbour>> neighbours;
-  for (const Rank local : membership.local_ranks())
-    neighbours.push_back(process->neighbour(members[local]));
-  const size_t recovery_bytes = Watchdog::shared_bytes(neighbours.size(), members.size());
-  auto memory =
-      std::make_shared<node::CommMemory>(std::move(place), std::move(neighbours), recovery_bytes);
-  auto group = std::make_shared<Group>(Group{membership, std::move(members), std::move(memory)});
-  if (rank == membership.local_ranks().front())
-    publish(directory_of(*process, *group), *group->memory);
-  return std::make_unique<Communicator>(process, std::move(group), id == kWorldId);
+// Returns null if that has been done before.
+std::unique_ptr<Communicator> open_successor(Communicator& parent) {
+  std::shared_ptr<Vigil> vigil;
+  try {
+    vigil = parent.vigil().take_successor();
+    return vigil ? open(parent.process(), vigil) : nullptr;
+  } catch (const std::exception&) {
+    parent.process()->watchdog().withdraw(parent.group().id());
+    throw;
+  }
 }
 
 void run_barrier(Communicator& comm, Request& request) {
@@ -203,33 +207,14 @@ std::unique_ptr<Communicator> create(Communicator& parent, std::span<const Rank>
 }
 
 std::unique_ptr<Communicator> shrink(Communicator& parent) {
-  const Group& group = parent.group();
   const std::optional<protocol::Outcome> outcome = parent.outcome();
   if (!outcome) throw Error(LC_ERR_ARGUMENT, "the communicator has not failed");
   if (!outcome->agreed)
     throw Error(LC_ERR_NO_QUORUM, "this rank reached no quorum, so it may not go on");
-  const auto blamed = [&](Rank rank) {
-    return std::ranges::binary_search(outcome->complaint.blamed, rank);
-  };
-  if (blamed(group.membership.rank))
+  if (!parent.vigil().has_successor())
     throw Error(LC_ERR_NO_QUORUM, "the others go on without this rank");
-  if (!parent.claim_shrink())
-    throw Error(LC_ERR_ARGUMENT, "the communicator has been shrunk already");
-
-  std::vector<JobRank> survivors;
-  for (Rank rank = 0; rank < group.members.size(); ++rank) {
-    if (!blamed(rank)) survivors.push_back(group.members[rank]);
-  }
-  const node::CommMemory::Place& place = group.memory->place();
-  std::unique_ptr<Communicator> smaller;
-  try {
-    smaller =
-        make(parent.process(), protocol::recovery::id_after_shrink(group.id()),
-             std::move(survivors), {place.file, place.generation + 1}, group.membership.algorithm);
-  } catch (const std::exception&) {
-    parent.process()->watchdog().withdraw(group.id());
-    throw;
-  }
+  std::unique_ptr<Communicator> smaller = open_successor(parent);
+  if (!smaller) throw Error(LC_ERR_ARGUMENT, "the communicator has been shrunk already");
   // If this fails, so will the caller's first collective.
   Request barrier;
   run_barrier(*smaller, barrier);

@@ -72,12 +72,16 @@ class Watchdog::Thread : recovery::DatagramSink {
   }
 
   void watch(Subject subject) {
-    const NodeId seam = path_setup_ > Duration(0) ? seam_of(subject, roster_) : 0;
+    const std::scoped_lock lock(callback_mutex_);
+    begin_watch(std::move(subject));
+  }
+
+  void withdraw(CommId id) {
     const std::scoped_lock lock(callback_mutex_, mutex_);
-    callbacks_.emplace(subject.id, std::move(subject.on_outcome));
-    supervisor_.watch({subject.id, subject.self, std::move(subject.layout), subject.members,
-                       subject.ledger, subject.shared, subject.starting, recovery::kCommitteeSeats,
-                       seam});
+    supervisor_.withdraw(id);
+    do {
+      id = recovery::id_after_shrink(id);
+    } while (subjects_.erase(id) > 0);
   }
 
   void await_line(CommId id) {
@@ -91,7 +95,7 @@ class Watchdog::Thread : recovery::DatagramSink {
 
   void leave(CommId id) {
     const std::scoped_lock lock(callback_mutex_, mutex_);
-    callbacks_.erase(id);
+    subjects_.erase(id);
     if (supervisor_.leave(id, monotonic_now())) wake();
   }
 
@@ -127,6 +131,17 @@ class Watchdog::Thread : recovery::DatagramSink {
     if (to < roster_.cards.size()) socket_.send(to, datagram);
   }
 
+  // With the callbacks' mutex held.
+  void begin_watch(Subject given) {
+    const auto [entry, is_new] = subjects_.try_emplace(given.id, std::move(given));
+    if (!is_new) return;
+    const Subject& subject = entry->second;
+    const NodeId seam = path_setup_ > Duration(0) ? seam_of(subject, roster_) : 0;
+    const std::scoped_lock lock(mutex_);
+    supervisor_.watch({subject.id, subject.self, subject.layout, subject.members, subject.ledger,
+                       subject.shared, subject.starting, recovery::kCommitteeSeats, seam});
+  }
+
   bool is_running(JobRank rank) {
     if (neighbours_.size() > kMostNeighboursOpen) neighbours_.clear();
     const auto at = neighbours_.try_emplace(rank, roster_.cards[rank].pid, kThreadName).first;
@@ -151,8 +166,10 @@ class Watchdog::Thread : recovery::DatagramSink {
       const Time due_at = supervisor_.advance(monotonic_now());
       if (exiting_ && supervisor_.may_exit()) return;
       auto outcomes = supervisor_.take_outcomes();
+      const std::set<CommId> asked_about = supervisor_.take_unknown();
       lock.unlock();
       for (auto& [id, outcome] : outcomes) report(id, std::move(outcome));
+      for (const CommId id : asked_about) summon(id);
       sleep_until(due_at);
     }
   }
@@ -175,8 +192,21 @@ class Watchdog::Thread : recovery::DatagramSink {
 
   void report(CommId id, protocol::Outcome outcome) {
     const std::scoped_lock lock(callback_mutex_);
-    const auto found = callbacks_.find(id);
-    if (found != callbacks_.end()) found->second(std::move(outcome));
+    const auto found = subjects_.find(id);
+    if (found != subjects_.end()) found->second.on_outcome(std::move(outcome));
+  }
+
+  // Whoever holds the mutex may have lost its core, and the peer will ask again. An early round
+  // passes the summons on.
+  void summon(CommId id) {
+    const std::unique_lock lock(callback_mutex_, std::try_to_lock);
+    if (!lock || subjects_.contains(id)) return;
+    const auto parent = subjects_.find(recovery::id_before_shrink(id));
+    if (parent == subjects_.end() || !parent->second.on_summons) return;
+    if (std::optional<Subject> subject = parent->second.on_summons()) {
+      begin_watch(std::move(*subject));
+      notify([](recovery::Supervisor& supervisor, Time /*now*/) { supervisor.hasten_round(); });
+    }
   }
 
   void sleep_until(Time due_at) {
@@ -205,7 +235,7 @@ class Watchdog::Thread : recovery::DatagramSink {
 
   // Held during a callback, so that none runs after `leave`. A callback may still `raise`.
   std::mutex callback_mutex_;
-  std::unordered_map<CommId, std::function<void(protocol::Outcome)>> callbacks_;
+  std::unordered_map<CommId, Subject> subjects_;
 
   std::thread thread_;
 };
@@ -239,9 +269,7 @@ void Watchdog::raise(CommId id, protocol::Complaint complaint) {
 
 void Watchdog::leave(CommId id) { thread_->leave(id); }
 
-void Watchdog::withdraw(CommId id) {
-  thread_->notify([&](recovery::Supervisor& supervisor, Time /*now*/) { supervisor.withdraw(id); });
-}
+void Watchdog::withdraw(CommId id) { thread_->withdraw(id); }
 
 void Watchdog::await_reading(Time now) { thread_->await_reading(now); }
 

@@ -35,6 +35,9 @@ class Watchdog {
     // be an orderly end, learned from a peer that has left: then no operation fails. `watch` and
     // `leave` wait for a callback that is running, so it must not wait for their callers.
     std::function<void(protocol::Outcome)> on_outcome;
+    // Called likewise, but whenever a peer asks about what a shrink would make of the communicator.
+    // What it returns is watched from then on.
+    std::function<std::optional<Subject>()> on_summons;
   };
 
   // Starts `socket` and the thread. The first two arguments must outlive the watchdog.
@@ -42,6 +45,7 @@ class Watchdog {
   // Lingers, for a third of the timeout at most, until the peers no longer need this process.
   ~Watchdog();
 
+  // Does nothing if a summons has done it.
   void watch(Subject subject);
   // Waits until the paths on which a loss would show have opened, for as long as paths may take.
   void await_line(CommId id);
@@ -51,6 +55,7 @@ class Watchdog {
   // Peers that are still waiting learn how it ended, and do not take this rank for lost.
   void leave(CommId id);
   // This process will not shrink the failed communicator, so those who do must not wait for it.
+  // Ends the watches that summonses began.
   void withdraw(CommId id);
 
   // From the transport: see net::Receiver.

@@ -133,6 +133,28 @@ TEST_F(Errors, ASurvivorThatFreesInsteadOfShrinkingIsLostToTheRest) {
   }
 }
 
+// The late ones wait for the early one to have its error, which needs their votes.
+TEST_F(Errors, SurvivorsThatHaveYetToShrinkStillNoticeAndAgreeOnALoss) {
+  if (size < 5) GTEST_SKIP() << "the rest must keep a quorum";
+  const int early = 1;
+  const int quitter = size - 2;
+  latecomer::Communicator doomed = comm.dup();
+  if (rank == 0) doomed.abort();
+  failure_of([&] { doomed.barrier(); });
+  if (rank == quitter) {
+    std::this_thread::sleep_for(500ms);  // It is keeping watch by then.
+    const latecomer::Communicator freed = std::move(doomed);
+  }
+  if (rank != early) comm.barrier();
+  if (rank == 0 || rank == quitter) return;
+
+  latecomer::Communicator rest = doomed.shrink();
+  const latecomer::Failed failed = failure_of([&] { rest.barrier(); });
+  if (rank == early) comm.barrier();
+  EXPECT_THAT(failed.failure().ranks, ElementsAre(quitter - 1));
+  EXPECT_EQ(rest.shrink().allreduce(1), size - 2);
+}
+
 TEST_F(Errors, TheDumpSaysWhoIsAwaited) {
   latecomer::Communicator side = comm.dup();
   latecomer::Request request;

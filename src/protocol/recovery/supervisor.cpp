@@ -79,6 +79,17 @@ bool Supervisor::leave(CommId comm, Time real_now) {
   return announced;
 }
 
+// Without a pulse the rank counts as one that has not joined, and so its neighbours will ask.
+void Supervisor::withdraw(CommId comm) {
+  withdrawals_.add(comm);
+  for (auto at = watched_.upper_bound(comm); at != watched_.end() && withdrawals_.covers(at->first);
+       at = watched_.erase(at)) {
+    const Membership& member = at->second.member;
+    member.board().beat(member.layout->local_index(member.self), Time(0));
+    recoveries_due_at_.erase(at->first);
+  }
+}
+
 bool Supervisor::line_is_open(CommId comm) const {
   const auto found = watched_.find(comm);
   if (found == watched_.end() || found->second.recovery) return true;
@@ -210,9 +221,14 @@ void Supervisor::handle(JobRank /*from*/, const StandIn& stand_in) {
 
 bool Supervisor::tell_if_over(JobRank to, CommId comm) {
   if (archive_.tell(to, comm)) return true;
-  if (!withdrawals_.covers(comm) || watched_.contains(comm)) return false;
-  sink_.send(to, encode(Withdrawal{comm}));
-  return true;
+  if (watched_.contains(comm)) return false;
+  const bool withdrawn = withdrawals_.covers(comm);
+  if (withdrawn) {
+    sink_.send(to, encode(Withdrawal{comm}));
+  } else {
+    unknown_.insert(comm);
+  }
+  return withdrawn;
 }
 
 void Supervisor::keep_early(JobRank from, const News& news) {
@@ -394,7 +410,7 @@ Time Supervisor::advance_recovery(CommId comm, Time now) {
       !watched.reported && (known.conclusive() || watched.recovery->gave_up());
   if (first_report) {
     const Outcome& outcome = outcomes_.emplace_back(comm, known.outcome()).second;
-    if (!outcome.agreed && !known.ended) withdraw(comm);
+    if (!outcome.agreed && !known.ended) withdrawals_.add(comm);
   }
   if (first_report || known.conclusive()) archive_recovery(watched);
   watched.reported |= first_report;

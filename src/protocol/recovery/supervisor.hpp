@@ -42,7 +42,10 @@ class Supervisor {
   // has work to do, which after an orderly end it has not.
   bool leave(CommId comm, Time real_now);
   // This process will not shrink the failed `comm`. An outcome that is not agreed implies it.
-  void withdraw(CommId comm) { withdrawals_.add(comm); }
+  // What has come of it by shrinks is dropped without a last word, as if the process had died.
+  void withdraw(CommId comm);
+  // So that peers hear of a new watch at the next `advance`.
+  void hasten_round() { round_due_at_ = Time(0); }
 
   // Whether this process has heard from those of its partners that get no time for a path to open.
   bool line_is_open(CommId comm) const;
@@ -55,6 +58,9 @@ class Supervisor {
   Time advance(Time real_now);
   // Each communicator's outcome is reported once at most.
   std::vector<std::pair<CommId, Outcome>> take_outcomes() { return std::exchange(outcomes_, {}); }
+
+  // The communicators that peers have asked about, and of which this process knows nothing.
+  std::set<CommId> take_unknown() { return std::exchange(unknown_, {}); }
 
   // Says goodbye. The process should then keep calling `advance` until it `may_exit`.
   void begin_exit(Time real_now);
@@ -116,6 +122,7 @@ class Supervisor {
   std::deque<std::pair<JobRank, News>> early_news_;
   std::map<JobRank, Time> stalled_at_;
   std::vector<std::pair<CommId, Outcome>> outcomes_;
+  std::set<CommId> unknown_;
   Time round_due_at_{0};
   Time resumed_at_ = -kNever / 2;  // From this process's last pause.
   Duration paused_for_{0};         // In that one, and in those shortly before it.

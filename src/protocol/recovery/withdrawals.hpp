@@ -16,6 +16,7 @@ namespace lc::protocol::recovery {
 // The id of what a shrink makes. Being next to its parent's, it shows its descent to a process that
 // knows nothing else of it. All other ids are hashes, and so lie far apart.
 constexpr CommId id_after_shrink(CommId parent) { return parent + 1; }
+constexpr CommId id_before_shrink(CommId child) { return child - 1; }
 
 class Withdrawals {
  public:
