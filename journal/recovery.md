@@ -128,6 +128,12 @@ for the resumed. We got that wrong in two ways, in 100 jobs of two nodes:
 
 A witness that is paused between its vote and sending it still makes the corner that no system can avoid.
 
+**The same with the alarms lost.** A suspended machine buffers nothing, so it has no alarm to read. One job in 193 showed it (`frozen_machine`, 1013175), and a scenario aimed at it, `frozen_quorum`, broke
+promise 4 in **19 of 40 jobs**: the resumed completed, with the right result, a collective that they had not started and that the rest had failed. We had believed the gap to be only the instant of the vote.
+
+- *Wait for each partner's answer* costs one round trip. But a witness whose partners were paused too would go on, while the node beside a peer that has since exited needs 750 ms to notice.
+- **Wait 950 ms, whatever is heard** (kept), after a pause long enough for anybody to have given up. That costs a second after a job has been suspended as a whole, and ends early if all communicators have frozen. The same 40 jobs passed.
+
 ## A survivor that never comes
 In one fault test two shrunk communicators waited 59 s in their opening barrier. That history was too thin to say why, but reading the code gave a way, and a new test hung on it. A rank can answer the roll
 call, and so not be blamed, and yet give up before the verdict reaches it. Its `lc_comm_shrink` is refused, while the others' waits for it. We had counted on its process exiting. With a second
@@ -140,6 +146,13 @@ communicator it need not, and two such ranks can wait for each other for ever.
   communicator without shrinking it does the same.
 
 The first version still hung on a single node. Ranks there watch each other's pulses, and a pulse in *any* communicator counted, so nobody ever asked. A neighbour that has not joined now gets heartbeats.
+
+**Nor did a survivor that was merely late help.** The independent check had one node shrink at once, one rank quit, and the rest shrink 4 s later, and 8 of 8 jobs failed. The late ones shrugged, but had no vote and watched nobody. So
+the early node either noticed nothing until they came, or gave up for want of a quorum, which then denied everyone the verdict.
+
+- *Not giving up while a quorum shrugs* would have saved the verdict, but not the 2 s.
+- *Watching the successor as soon as there is a verdict* would cost every failing job a second recovery as it exits.
+- **Watching it when first asked about it** (kept; `runtime/vigil.hpp`). The control thread maps the new memory and takes part, and the shrink takes that over. The same 8 jobs passed, with errors within 0.76 s.
 
 ## Behind full queues
 With up to 200 ms of queue one way, survivors got their error but no verdict in 6 of 12 jobs (`jammed_loss_alone`, seeds from 782001).
@@ -231,4 +244,4 @@ from 1,143 to 1,195 bytes, the most datagrams to one node from 3,468 to 3,496, a
 With the checker that also demands exact blame, 16 more `jammed_loss_alone` jobs passed, and 192 of 193 from seed 1013001. **`frozen_machine` 1013175 failed** on `deadline`.
 Of two nodes, node 0 was paused and cut off for 2.8 s, so no alarm lay in its socket. Once resumed it completed, with the right result, a collective that one of its ranks
 had not started before the pause, and on which node 1 had given up in doubt. No rank of node 0 had a silence to report, so by our reading none of the above took part: it is
-[the paused quorum](#a-paused-quorum) with its alarms lost.
+[the paused quorum](#a-paused-quorum) with its alarms lost, and has been fixed.

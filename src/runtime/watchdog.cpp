@@ -30,6 +30,7 @@ constexpr int kMaxDatagramsAtOnce = 4096;
 // Several rounds, and well short of the time after which others give up on this process.
 constexpr int kUnreadDivisor = 4;
 constexpr Duration kReadingPollPeriod = std::chrono::microseconds(200);
+constexpr Duration kQuarantinePollPeriod = std::chrono::milliseconds(2);
 constexpr Duration kLinePollPeriod = std::chrono::milliseconds(10);
 constexpr const char* kThreadName = "lc-watchdog";
 // More than a rank stands in for, but only a few descriptors.
@@ -116,6 +117,7 @@ class Watchdog::Thread : recovery::DatagramSink {
       wake();
       std::this_thread::sleep_for(kReadingPollPeriod);
     }
+    while (in_quarantine_) std::this_thread::sleep_for(kQuarantinePollPeriod);
   }
 
   // Passes an event to the supervisor, and has the thread act on it.
@@ -162,8 +164,9 @@ class Watchdog::Thread : recovery::DatagramSink {
       const Time began = monotonic_now();
       receive();
       take_reports();
-      read_at_ = began;
       const Time due_at = supervisor_.advance(monotonic_now());
+      in_quarantine_ = supervisor_.in_quarantine();
+      read_at_ = began;
       if (exiting_ && supervisor_.may_exit()) return;
       auto outcomes = supervisor_.take_outcomes();
       const std::set<CommId> asked_about = supervisor_.take_unknown();
@@ -224,6 +227,7 @@ class Watchdog::Thread : recovery::DatagramSink {
   Duration longest_unread_;
   Duration path_setup_;
   std::atomic<Time> read_at_ = monotonic_now();  // All that had come by then has been acted on.
+  std::atomic<bool> in_quarantine_ = false;
   Fd wake_fd_;
   Mailbox<JobRank> stalled_;
   Mailbox<std::pair<JobRank, std::string>> lost_;

@@ -62,8 +62,9 @@ class Watchdog {
   void report_stalled(JobRank peer);
   void report_lost(JobRank peer, const std::string& reason);
 
-  // Returns at once, unless this process has been stopped and has not read its alarms since. Others
-  // may have given up on an operation meanwhile, and this node must then not complete it.
+  // Returns at once, unless this process has been stopped and has not read its alarms since, or is
+  // in quarantine. Others may have given up on an operation meanwhile, and this node must then not
+  // complete it.
   void await_reading(Time now);
 
  private:

@@ -46,11 +46,14 @@ if(NOT LATECOMER_SANITIZE)
   add_test(NAME faults.paused_quorum_awaiting_a_rank
            COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/drive.py
                    --build ${PROJECT_BINARY_DIR} --faults 8 --only paused_quorum_awaiting_a_rank)
+  add_test(NAME faults.frozen_quorum
+           COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/drive.py
+                   --build ${PROJECT_BINARY_DIR} --faults 20 --only frozen_quorum)
   add_test(NAME faults.quitters
            COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/drive.py
                    --build ${PROJECT_BINARY_DIR} --only quitter_without_a_verdict quitter
                    quitters_of_several_communicators quitter_and_a_loss_in_the_shrink)
   set_tests_properties(faults.on_request faults.paused_quorum faults.bypassed_wide_link
-                       faults.paused_quorum_awaiting_a_rank faults.quitters
+                       faults.paused_quorum_awaiting_a_rank faults.frozen_quorum faults.quitters
                        PROPERTIES LABELS faults TIMEOUT 600 RUN_SERIAL ON SKIP_RETURN_CODE 77)
 endif()

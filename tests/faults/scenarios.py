@@ -438,6 +438,14 @@ class Planner:
         start_s = self._add(Cut(nodes, self._rest(nodes), seconds)).after_s
         self._add(Pause(self._ranks_on(nodes), seconds), start_s)
 
+    def frozen_quorum(self):
+        """As `paused_quorum`, but no alarm waits for the resumed, and the rest may be gone."""
+        self._set_load("--load", "small", "--order", "blocking", "--late-us", 50_000)
+        self._set_sizes([2] * self._random.choice([2, 2, 4, 12]))
+        running = [2 if len(self._nodes) == 12 else self._nodes[-1]]  # It is no witness of many.
+        start_s = self._add(Pause(self._ranks_on(self._rest(running)), 2.8)).after_s
+        self._add(Cut(self._rest(running), running, 2.5), start_s + 0.2)
+
     def power_loss(self):
         """Its connections are not closed."""
         nodes = self._some_nodes(1)
@@ -660,7 +668,7 @@ ON_SLOW_LINKS = [name for name in SCENARIOS if name.startswith(("slow_", "jammed
 ON_COLD_PATHS = [name for name in SCENARIOS if name.startswith("cold_")]
 # A trial's seed follows from its place in the round, so recorded seeds would move if these joined it.
 ON_REQUEST = ["paused_quorum", "during_create", "bypassed_link", "bypassed_wide_link",
-              "over_libfabric", "paused_quorum_awaiting_a_rank",
+              "over_libfabric", "paused_quorum_awaiting_a_rank", "frozen_quorum",
               *(name for name in SCENARIOS if name.startswith(("quitter", "false_accusers"))),
               *ON_SLOW_LINKS, *ON_COLD_PATHS]
 NEED_A_LAB = set(SCENARIOS[SCENARIOS.index("node_cut_off"):])

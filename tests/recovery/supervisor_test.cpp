@@ -56,6 +56,7 @@ class Job {
     for (run(200ms); now < end; run(100ms)) at(from).handle_stalled(to, now);
   }
 
+  bool frozen(CommId id, NodeId node) { return comms_[id].nodes[node].ledger().frozen(); }
   Supervisor& at(JobRank process) { return processes_[process].supervisor; }
   const std::map<CommId, Outcome>& outcomes(JobRank process) {
     return processes_[process].outcomes;
@@ -151,6 +152,33 @@ TEST(Supervisor, AWithdrawalHoldsForLaterShrinksButForNoOtherCommunicator) {
   EXPECT_THAT(job.outcomes(0).at(grandchild).complaint.blamed, ElementsAre(2));
   job.run(10s);
   EXPECT_FALSE(job.outcomes(0).contains(stranger));
+}
+
+TEST(Supervisor, AQuarantineOutlastsTheNewsThatOthersHaveGivenUp) {
+  Job job(12);
+  job.watch(1, {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11});
+  job.run(1s);
+  job.stopped = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11};
+  job.run(3s);
+  job.stopped = {2};  // It has left, and none of its alarms has come.
+  job.run(1ms);
+  while (job.at(8).in_quarantine()) job.run(1ms);
+  EXPECT_TRUE(job.frozen(1, 8));
+}
+
+TEST(Supervisor, AQuarantineFollowsOnlyALongPauseAndEndsByItself) {
+  Job job(2);
+  job.watch(1, {0, 1});
+  for (const Duration pause : {1s, 3s}) {
+    job.stopped = {0, 1};
+    job.run(pause);
+    job.stopped = {};
+    job.run(1ms);
+    EXPECT_EQ(job.at(0).in_quarantine(), pause == 3s);
+    job.run(1100ms);
+    EXPECT_FALSE(job.at(0).in_quarantine());
+  }
+  EXPECT_THAT(job.outcomes(0), IsEmpty());
 }
 
 TEST(Supervisor, CommunicatorsShareHeartbeats) {

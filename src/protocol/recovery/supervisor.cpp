@@ -99,6 +99,14 @@ bool Supervisor::line_is_open(CommId comm) const {
   });
 }
 
+// A frozen ledger completes nothing anyway, and a single node is its own quorum.
+bool Supervisor::in_quarantine() const {
+  const auto at_risk = [](const auto& entry) {
+    return !entry.second.recovery && entry.second.member.layout->node_count() > 1;
+  };
+  return clock_.now() < quarantine_until_ && std::ranges::any_of(watched_, at_risk);
+}
+
 void Supervisor::handle_datagram(JobRank from, ByteView datagram, Time real_now) {
   const std::optional<Message> message = decode_message(datagram);
   if (!message) return;
@@ -151,6 +159,7 @@ Time Supervisor::set_time(Time real_now) {
     if (clock_.now() - resumed_at_ >= timing_.stalled_link) paused_for_ = Duration(0);
     paused_for_ += pause;
     resumed_at_ = clock_.now();
+    if (pause >= timing_.long_pause) quarantine_until_ = clock_.now() + timing_.quarantine;
     for (const auto& [comm, due_at] : recoveries_due_at_) {
       watched_.at(comm).recovery->handle_own_pause(clock_.now());
     }

@@ -50,6 +50,9 @@ class Supervisor {
   // Whether this process has heard from those of its partners that get no time for a path to open.
   bool line_is_open(CommId comm) const;
 
+  // Whether this process is just back from a long pause, and must not yet complete any operation.
+  bool in_quarantine() const;
+
   void handle_datagram(JobRank from, ByteView datagram, Time real_now);
   // See net::Receiver. The first returns whether `advance` has work to do.
   bool handle_stalled(JobRank peer, Time real_now);
@@ -126,6 +129,7 @@ class Supervisor {
   Time round_due_at_{0};
   Time resumed_at_ = -kNever / 2;  // From this process's last pause.
   Duration paused_for_{0};         // In that one, and in those shortly before it.
+  Time quarantine_until_{0};
   uint32_t probes_beside_ = 0;
   Time warming_due_at_{0};
   Time archive_due_at_ = kNever;

@@ -35,6 +35,10 @@ struct Timing {
   Duration keep_warm = 5000 * unit;
   // A longer gap between two calls means that this process was itself paused, or starved.
   Duration longest_gap = 200 * unit;
+  // During a pause this long, others may have given up, and their alarms may have been lost...
+  Duration long_pause = 1450 * unit;
+  // ...so afterwards nothing may be completed until their silence would have been noticed and told.
+  Duration quarantine = 950 * unit;
 
   Duration poll = 10 * unit;           // Of the node's shared memory, during recovery.
   Duration speaker_lease = 60 * unit;  // Before another rank speaks for the node.
