@@ -145,7 +145,8 @@ communicator it need not, and two such ranks can wait for each other for ever.
 - **A withdrawal** (kept). A shrink's id is now its parent's plus one, so any descendant can be recognised. Asked about one, the process says that it is not coming, and is blamed like a rank whose connection broke. Freeing a failed
   communicator without shrinking it does the same.
 
-The first version still hung on a single node. Ranks there watch each other's pulses, and a pulse in *any* communicator counted, so nobody ever asked. A neighbour that has not joined now gets heartbeats.
+The first version still hung on a single node. Ranks there watch each other's pulses, and a pulse in *any* communicator counted, so nobody ever asked. Our next version asked those without a pulse, and hung in
+about half the runs, since a stand-in may lend one. Now a neighbour gets heartbeats whenever its pulse in that communicator is old.
 
 **Nor did a survivor that was merely late help.** The independent check had one node shrink at once, one rank quit, and the rest shrink 4 s later, and 8 of 8 jobs failed. The late ones shrugged, but had no vote and watched nobody. So
 the early node either noticed nothing until they came, or gave up for want of a quorum, which then denied everyone the verdict.

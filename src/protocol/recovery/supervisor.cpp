@@ -79,13 +79,10 @@ bool Supervisor::leave(CommId comm, Time real_now) {
   return announced;
 }
 
-// Without a pulse the rank counts as one that has not joined, and so its neighbours will ask.
 void Supervisor::withdraw(CommId comm) {
   withdrawals_.add(comm);
   for (auto at = watched_.upper_bound(comm); at != watched_.end() && withdrawals_.covers(at->first);
        at = watched_.erase(at)) {
-    const Membership& member = at->second.member;
-    member.board().beat(member.layout->local_index(member.self), Time(0));
     recoveries_due_at_.erase(at->first);
   }
 }
@@ -302,10 +299,11 @@ void Supervisor::check_local_ranks(Watched& watched, Time now) {
     if (std::exchange(watched.pulses[i], pulse) != pulse) {
       detector_.heard(member.members[local[index]], now);
     }
-    // One that has not joined may have withdrawn, which it says only if it is asked.
-    const bool joined = pulse != Time(0);
+    // A process that pulses only in other communicators may have withdrawn from this one, which it
+    // says only if it is asked.
+    const bool pulses = clock_.to_real(now) - pulse < timing_.overdue + timing_.heartbeat;
     check_peer(watched, local[index],
-               joined ? Detector::Contact::kSharedMemory : Detector::Contact::kHeartbeats, now);
+               pulses ? Detector::Contact::kSharedMemory : Detector::Contact::kHeartbeats, now);
   }
 }
 
