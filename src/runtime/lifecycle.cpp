@@ -48,7 +48,8 @@ std::unique_ptr<Communicator> open_successor(Communicator& parent) {
   std::shared_ptr<Vigil> vigil;
   try {
     vigil = parent.vigil().take_successor();
-    return vigil ? open(parent.process(), vigil) : nullptr;
+    if (!vigil) return nullptr;
+    return open(parent.process(), vigil);
   } catch (const std::exception&) {
     parent.process()->watchdog().withdraw(parent.group().id());
     throw;

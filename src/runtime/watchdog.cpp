@@ -134,7 +134,7 @@ class Watchdog::Thread : recovery::DatagramSink {
   }
 
   // With the callbacks' mutex held.
-  void begin_watch(Subject given) {
+  void begin_watch(Subject&& given) {
     const auto [entry, is_new] = subjects_.try_emplace(given.id, std::move(given));
     if (!is_new) return;
     const Subject& subject = entry->second;
