@@ -155,6 +155,8 @@ the early node either noticed nothing until they came, or gave up for want of a 
 - *Watching the successor as soon as there is a verdict* would cost every failing job a second recovery as it exits.
 - **Watching it when first asked about it** (kept; `runtime/vigil.hpp`). The control thread maps the new memory and takes part, and the shrink takes that over. The same 8 jobs passed, with errors within 0.76 s.
 
+In 2 of 176 jobs with several quitters, one was blamed only a shrink later: its answer had made it look starved, and so excused. A rank that has said it withdraws is no longer excused. One that has yet to get a core still can be.
+
 ## Behind full queues
 With up to 200 ms of queue one way, survivors got their error but no verdict in 6 of 12 jobs (`jammed_loss_alone`, seeds from 782001).
 
@@ -246,3 +248,10 @@ With the checker that also demands exact blame, 16 more `jammed_loss_alone` jobs
 Of two nodes, node 0 was paused and cut off for 2.8 s, so no alarm lay in its socket. Once resumed it completed, with the right result, a collective that one of its ranks
 had not started before the pause, and on which node 1 had given up in doubt. No rank of node 0 had a silence to report, so by our reading none of the above took part: it is
 [the paused quorum](#a-paused-quorum) with its alarms lost, and has been fixed.
+
+**A fresh million seeds** (from 12000000, at b5752ac) failed twice.
+
+- 12323621: of two nodes, one was paused until the other had given up and exited. All three tries of that last word were lost, so the resumed blamed ranks that had been healthy. Where
+  only one or two nodes are told, there are now seven tries.
+- 12056526 is **left as it is, and fails on older code too.** A link was cut for 4.5 s, for nearly all of which the whole job was paused. Afterwards every path worked and nobody had an error, but the modelled stream
+  was still backing off, and a call succeeded after 2.07 s. To the library that is congestion. The checker holds it to the deadline of a lasting cut, and we have not changed the checker.

@@ -57,6 +57,8 @@ class QueuedJob {
 
   void stop(const std::vector<Rank>& ranks) { stopped.insert(ranks.begin(), ranks.end()); }
 
+  void withdraw(Rank rank) { processes_[rank].supervisor.withdraw(id_before_shrink(1)); }
+
   // Nothing, unless `rank` has a verdict.
   std::vector<Rank> blamed_by(Rank rank) const {
     const std::optional<Outcome>& outcome = processes_[rank].outcome;
@@ -64,6 +66,7 @@ class QueuedJob {
   }
 
   std::set<Rank> stopped;
+  std::set<Rank> awaiting_a_core;  // As the kernel tells it.
   std::optional<NodeId> deaf;
   std::vector<Duration> delays_to;  // By rank, from other nodes.
   Knowledge gossip;                 // All that was said about the roll.
@@ -71,7 +74,10 @@ class QueuedJob {
  private:
   struct Process : DatagramSink {
     Process(QueuedJob& owner, JobRank rank)
-        : job(owner), self(rank), supervisor(Timing(2s, 60s), *this) {}
+        : job(owner),
+          self(rank),
+          supervisor(Timing(2s, 60s), *this, Time(0),
+                     [this](JobRank other) { return job.awaiting_a_core.contains(other); }) {}
 
     void send(JobRank to, ByteView datagram) override {
       const Message message = decode_message(datagram).value();
@@ -152,6 +158,14 @@ TEST(RollCall, ANodeThatWasPausedDoesNotReturnAccusations) {
 }
 
 // Its answer comes after the roll's time has run out, but before the promises that follow.
+TEST(RollCall, RanksThatHaveWithdrawnAreNotExcusedAsStarved) {
+  QueuedJob job(1ms);
+  for (const Rank rank : {0, 7, 16}) job.withdraw(rank);
+  job.awaiting_a_core = {7, 16};
+  job.run(2s);
+  EXPECT_THAT(job.blamed_by(1), ElementsAre(0, 7, 16));
+}
+
 TEST(RollCall, ASlowAnswerIsWaitedFor) {
   QueuedJob job(70ms);
   for (const Rank rank : ranks_on(3)) job.delays_to[rank] = 390ms;

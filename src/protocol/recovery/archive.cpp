@@ -5,6 +5,7 @@ namespace lc::protocol::recovery {
 namespace {
 
 constexpr size_t kKeptOfEachKind = 4096;
+constexpr size_t kFewNodes = 2;
 
 bool includes(const Archive::Audience& audience, JobRank process) {
   return std::ranges::find(audience, process) != audience.end();
@@ -66,17 +67,24 @@ Time Archive::advance(Time now) {
       const size_t wanted = now >= ends_at ? audience.size() : due_at == started_at ? 1 : retries;
       for (size_t i = 0; i < std::min(wanted, audience.size()); ++i)
         send(audience[turn++ % audience.size()], at->first, true);
-      // The longest harmless cut leaves time for the last few tries only, so they are close.
-      const Duration age = now - started_at;
-      const Duration wait = age >= timing_.longest_linger - timing_.heartbeat
-                                ? timing_.first_retry
-                                : std::min(timing_.first_retry + age, timing_.heartbeat);
-      due_at = now < ends_at ? std::min(now + wait, ends_at) : kNever;
+      due_at =
+          now < ends_at ? std::min(now + retry_gap(at->first, at->second, now), ends_at) : kNever;
     }
     next = std::min(next, due_at);
     at = due_at == kNever ? announcements_.erase(at) : std::next(at);
   }
   return next;
+}
+
+Duration Archive::retry_gap(CommId comm, const Announcement& announcement, Time now) const {
+  // Three tries, all that the shortest linger would hold, can all be lost. Where few nodes are
+  // told, no other makes up for that.
+  const bool brief = announcement.ends_at - announcement.started_at <= timing_.shortest_linger;
+  if (brief && announcements_.count(comm) <= kFewNodes) return timing_.first_retry / 2;
+  // The longest harmless cut leaves time for the last few tries only, so they are close.
+  const Duration age = now - announcement.started_at;
+  if (age >= timing_.longest_linger - timing_.heartbeat) return timing_.first_retry;
+  return std::min(timing_.first_retry + age, timing_.heartbeat);
 }
 
 bool Archive::send(JobRank to, CommId comm, bool wants_reply) {

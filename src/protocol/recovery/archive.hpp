@@ -48,6 +48,7 @@ class Archive {
     size_t turn = 0;  // Counts through the audience.
   };
 
+  Duration retry_gap(CommId comm, const Announcement& announcement, Time now) const;
   bool send(JobRank to, CommId comm, bool wants_reply);
 
   const Timing& timing_;

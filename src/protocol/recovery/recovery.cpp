@@ -94,6 +94,7 @@ void Recovery::handle_shrug(Rank from) {
 
 void Recovery::handle_withdrawal(Rank from) {
   gossip_.declined(from);
+  withdrawn_.insert(from);
   complain({LC_CAUSE_LOST, {from}, "it takes no part in the shrink"}, false);
 }
 
@@ -236,8 +237,8 @@ void Recovery::excuse_the_starved(Time now) {
   if (!member_.overlay().is_majority(known_.awake)) return;
   excuses_due_at_ = now + timing_.probe;
   for (const Rank rank : member_.local_ranks()) {
-    if (known_.present.contains(rank) || !is_running_(member_.members[rank])) continue;
-    excused_.insert(rank);
+    if (known_.present.contains(rank) || withdrawn_.contains(rank)) continue;
+    if (is_running_(member_.members[rank])) excused_.insert(rank);
   }
 }
 

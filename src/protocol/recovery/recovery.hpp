@@ -68,7 +68,8 @@ class Recovery {
   bool unposted_ = true;                 // `known_` holds something that may not be on the board.
   std::vector<uint64_t> versions_read_;  // By local index.
   RankSet awaiting_reply_;
-  RankSet excused_;  // From answering the roll call: they have not joined yet, or have no core.
+  RankSet excused_;    // From answering the roll call: they have not joined yet, or have no core.
+  RankSet withdrawn_;  // Never excused, though answering makes them look starved.
   std::vector<NodeId> echoes_;  // Nodes that have just shown that they heard of this one's seat.
   std::set<NodeId> informed_;   // Nodes that know how it ended.
 
