@@ -281,6 +281,9 @@ class AfterAQuorumWasPaused(Doctoring):
             for call in calls:
                 call.started = struck + after_s
             self.assertEqual("the_resumed_share_the_error" in self.broken(), is_broken)
+        cut = {"kind": "cut", "nodes": [0], "start": struck, "end": self.faults[0].end}
+        self.faults.append(parse_fault(cut, self.history.node_of))
+        self.assert_breaks("the_resumed_share_the_error")
 
 
 class AfterTwoQuit(Doctoring):

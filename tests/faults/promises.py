@@ -116,8 +116,8 @@ def blame_is_exact(situation):
 
 def the_resumed_share_the_error(situation):
     """A call that some rank started well after the pause was not being agreed when that struck."""
-    fault, members = situation.sole_fault, situation.comm.members
-    if not fault or fault.kind != "pause":
+    fault, members = situation.sole_pause, situation.comm.members
+    if not fault:
         return
     allowance_s = situation.limits.allowance_s
     given_up = {member.first_error.number for member in members

@@ -400,6 +400,22 @@ class Planner:
         self._quit([quitter])
         self._dawdle(late, 4.0)
 
+    def late_quorum_and_more_losses(self):
+        """One node shrinks at once, and again after each loss, before the others have begun."""
+        self._set_sizes([2] * self._random.choice([7, 9]))
+        early = self._some_nodes(1)
+        loss, survivors = self._loss_among_stayers(spare=early)
+        late = sorted(set(survivors) - set(self._ranks_on(early)))
+        self._dawdle(late, 7.0)
+        for turn, rank in enumerate(self._random.sample(late, self._random.randint(1, 2))):
+            node = [rank // 2]
+            choices = [Kill([rank]), Pause([rank], 3.0), Kill(self._ranks_on(node))]
+            if self.plan.in_lab:
+                choices.append(Cut(node, self._rest(node), 3.0))
+            self._add(self._random.choice(choices),
+                      loss.after_s + 2 * turn + self._random.uniform(1.2, 1.8))
+        self.plan.stop_after_s = 10.0
+
     # ---- The network ----
 
     def node_cut_off(self):
@@ -445,6 +461,14 @@ class Planner:
         running = [2 if len(self._nodes) == 12 else self._nodes[-1]]  # It is no witness of many.
         start_s = self._add(Pause(self._ranks_on(self._rest(running)), 2.8)).after_s
         self._add(Cut(self._rest(running), running, 2.5), start_s + 0.2)
+
+    def frozen_quorum_awaiting_a_rank(self):
+        """The cut swallows the alarms, and may heal before or after the pause ends."""
+        self.paused_quorum_awaiting_a_rank()
+        (pause,) = self.plan.actions
+        pause.seconds = round(self._random.uniform(1.7, 3), 4)
+        cut_s = round(pause.seconds - self._random.uniform(0.3, 0.8), 4)
+        self._add(Cut(self._nodes[:-1], self._nodes[-1:], cut_s), pause.after_s + 0.5)
 
     def power_loss(self):
         """Its connections are not closed."""
@@ -525,6 +549,18 @@ class Planner:
         self._add(self._random.choice([
             Cut(self._rest(nodes), nodes, 3.0, one_way=True),
             Pause(self._ranks_on(nodes), round(self._random.uniform(0.6, 1.2), 4))]))
+
+    def long_pause_of_all(self):
+        """Nothing completes for a second afterwards. That must raise no alarm, and delay none."""
+        ready_s = self._slow_links() if self._random.random() < 0.6 else self._instant()
+        self.plan.cross_traffic = self._random.random() < 0.3
+        pause = self._add(Pause(self._ranks_on(self._nodes), self._log_uniform(1.5, 3)), ready_s)
+        self.plan.stop_after_s = ready_s + pause.seconds + 3
+        nodes = self._some_nodes(1)
+        loss = self._random.choice([None, None, Kill(self._rank_or_node(nodes[0])),
+                                    Cut(nodes, self._rest(nodes), 6.0)])
+        if loss:
+            self._add(loss, ready_s + 1)
 
     def over_libfabric(self):
         self.plan.settings["LATECOMER_TRANSPORT"] = "libfabric:net"
@@ -668,8 +704,9 @@ ON_SLOW_LINKS = [name for name in SCENARIOS if name.startswith(("slow_", "jammed
 ON_COLD_PATHS = [name for name in SCENARIOS if name.startswith("cold_")]
 # A trial's seed follows from its place in the round, so recorded seeds would move if these joined it.
 ON_REQUEST = ["paused_quorum", "during_create", "bypassed_link", "bypassed_wide_link",
-              "over_libfabric", "paused_quorum_awaiting_a_rank", "frozen_quorum",
-              *(name for name in SCENARIOS if name.startswith(("quitter", "false_accusers"))),
+              "over_libfabric", "paused_quorum_awaiting_a_rank", "long_pause_of_all",
+              *(name for name in SCENARIOS
+                if name.startswith(("quitter", "false_accusers", "frozen_quorum", "late_quorum"))),
               *ON_SLOW_LINKS, *ON_COLD_PATHS]
 NEED_A_LAB = set(SCENARIOS[SCENARIOS.index("node_cut_off"):])
 WITH_ONE_NODE = {"one_rank", "rank_zero", "half_the_ranks", "brief_pauses", "very_late_rank",

@@ -130,11 +130,24 @@ class Situation:
                     yield Fault("overstay", due, due, call.started,
                                 frozenset([member.process.rank]))
 
+    def _only_one_of(self, faults):
+        """If it struck a communicator that all had joined, with its paths open."""
+        ready = max(self._paths_open_at, *(member.joined for member in self.comm.members))
+        return faults[0] if len(faults) == 1 and faults[0].start > ready else None
+
     @property
     def sole_fault(self):
-        """The only fault, if it struck a communicator that all had joined, with its paths open."""
-        ready = max(self._paths_open_at, *(member.joined for member in self.comm.members))
-        return self.faults[0] if len(self.faults) == 1 and self.faults[0].start > ready else None
+        return self._only_one_of(self.faults)
+
+    @property
+    def sole_pause(self):
+        """The only fault, apart from cuts that have none but paused ranks on one side."""
+        pause = self._only_one_of([fault for fault in self.faults if fault.kind != "cut"])
+        if not pause or pause.kind != "pause":
+            return None
+        running = {self.history.node_of[rank] for rank in self.ranks - pause.ranks}
+        return None if any(cut.senders & running and cut.receivers & running
+                           for cut in self.faults) else pause
 
     def are_a_quorum(self, nodes):
         return is_quorum({self._node_numbers[node] for node in nodes}, len(self.nodes))
