@@ -337,3 +337,44 @@ The guarantees now allow that, since all nodes stayed in touch, but the checker 
 **`stall_ages_test.cpp` is as strict as `path_openings_test.cpp`,** whose class is gone. It checks growth, expiry and separate paths, and failed for each of seven faults put into the class.
 But the old test also checked the end of the allowance. That comparison is now in `Engine::on_stalled`, outside the test: only `cold_*` jobs, played on request, would notice if it were wrong.
 From reading the code, not played: stalls of one path whose reports are at most 1 s apart share one allowance, and an engine that is stopped for over 1 s starts a new one.
+
+## After the withdrawal and the quicker roll call, by an eighth reviewer
+This reviewer wrote none of the library. Each run was made once, at b5752ac, on 28 cores with a load average of up to 150.
+**In 1,504 jobs with 1,918 faults no result was wrong or out of order, no healthy rank was blamed, no alarm was false, and nothing hung. Four jobs failed.**
+
+| `drive.py` | First seed | Jobs | Faults | Failed | Slowest error |
+|---|---|---|---|---|---|
+| [The ordinary scenarios](../docs/results/faults-600-roll-call.jsonl) | 1100001 | 591 | 680 | none | 1.73 s |
+| `false_accusers*` | 1110001 | 200 | 200 | none | 1.66 s |
+| `quitter*` | 1120001, 1125001 | 184 | 250 | **2** (1 below) | 1.66 s |
+| `paused_quorum*`, `frozen_quorum*` | 1130001, 1180001 | 180 | 260 | none | 1.65 s |
+| `during_create`, `over_libfabric`, `bypassed_*`, `slow_*` | 1140001 | 74 | 127 | **2** (2 and 3) | 2.27 s (3); otherwise 1.94 s |
+| `jammed_*`, and five seeds that used to fail | 1150001 | 53 | 77 | none | 1.66 s; 6.95 s for a lone link |
+| `cold_*` | 1160001 | 74 | 67 | none | 1.65 s; 16.57 s for a lone link |
+| `late_quorum_and_more_losses` | 1190001 | 40 | 101 | none | 0.76 s |
+| `whole_job_paused`, `longer_timeout`, `frozen_machine`, `long_pause_of_all` | 1200001, 1210001 | 108 | 156 | none | Within the timeout of resuming |
+
+`odd_values.py --seed 1170001` had 1,000 calls right to the bit, through 28 stalls. `soak.py` ran 30 minutes without an alarm, with links at least 95% full.
+
+1. **Of several quitters, one was blamed only by a later communicator** (1120006, 1120163). Its node's speaker saw it waiting for a core, and excused it. Aimed at, that failed 33 of 40 jobs.
+   At c4e5b75, which fixes it, none of 40 failed. Nor did 132 `quitter*` jobs (from 1310001) or 298 ordinary ones (from 1300001).
+2. **Open: when a relay is lost, calls stand still with no error** (`slow_loss_during_a_stall`, 1140042). A link was cut for 3.3 s, and then its relay, which was reported in 0.72 s. On the communicators
+   without it, calls took up to 3.8 s and succeeded. With the link cut for 20 s, they took up to 24 s. What the relay swallowed is sent again a parcel at a time, at gaps that double, while answers through
+   other relays hold off the error. That breaks guarantee 6. It failed 17 of 24 replays, 15 of 24 at 2f5c35c, none of 24 without the second cut, and 2 of 24 in a copy that repeats every parcel.
+3. **A node of three lost one link, and the other 0.7 s later** (`slow_many_stalls`, 1140074). The survivors were on time. Its own error came 1.56 s after the second cut, which guarantee 6 allows, but 2.27 s
+   after the first, from which the checker counts. It failed 9 of 9 replays, and 8 of 9 at 2f5c35c.
+
+**Before that commit.** At 3e9cefa, `quitter_and_a_late_quorum` failed 8 of 8 jobs: ranks that had yet to shrink neither voted nor watched, so nobody got a verdict, or the error took 4.8 s. f7354dd fixed it.
+Three of 11 `jammed_` jobs (1004008, 1004010, 1004011) failed in start-up or in freeing when five at a time shared three cores. The test's own thread stood still for 1.4 to 3.9 s in them.
+
+| New test | What it catches |
+|---|---|
+| `quitter*`, with `nobody_waits` and `the_withdrawn_are_blamed` | At 2f5c35c, 20 of 24 jobs fail and three of those hang. In the other four the quitter had left the job altogether |
+| `paused_quorum_awaiting_a_rank`, with `the_resumed_share_the_error` | Both bugs that `paused_quorum` misses: 12 of 20 jobs fail without `await_reading`, 14 of 20 with the highest vote, and none of 20 with neither bug |
+| `frozen_quorum_awaiting_a_rank`; `late_quorum_and_more_losses` | At 3e9cefa, 4 of 10 and 7 of 7 fail |
+| `blame_is_exact` | Blame for the near side of a split, which `identity` allows. Its first draft was wrong: it objected to three verdicts (1001135, 1001137, 1001169) that came as a cut of under 1 s was healing. It now judges those that come 0.4 s before the end |
+
+One older rule changed, and is stricter: an absent survivor counts as lost from when it withdrew, not from when it exited, and as merely late until then. The older scenarios' plans are the same, seed for seed.
+
+**Second readings.** `frozen_quorum` is sound, and fails 3 of 10 jobs at 3e9cefa. It saw only a call that a *paused* rank began late, so `the_resumed_share_the_error` now covers it too.
+`DoesNotVouchForParcelsThatItNeverKept` is as strict: it names the peer that it asks about, and the test beside it shows that the bypass would otherwise vouch.
