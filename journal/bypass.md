@@ -71,6 +71,13 @@ Jammed links of 20 Mbit/s between namespaces, without a fault, two runs each, si
 The three that follow the round trip cannot be told from each other, nor from no bypass. We took TCP's own bound, which the kernel already keeps for each connection, and capped it at a quarter of the timeout
 so that one stall cannot hide the next. The variants were one expression in `TcpChannel::is_silent`, and were not committed.
 
+On 32 one-core virtual machines, nobody late, alternated; exposed ms ([raw](../docs/results/machines/speed-silence.jsonl)):
+
+| | before (2f5c35c) | after (4529599) |
+|---|---|---|
+| as they are, 300 steps | 103.1, 101.7, 111.2 | 102.9, 98.2, 102.9 |
+| a round trip of 100 ms, 20 steps | 481, 473, 465 | 401, 389, 405 |
+
 With one path cut for good (five jobs, twice each), the cut path's data still goes round: 1 to 6 MB were relayed, against 3 to 118. Four of ten runs ended in the error that such a cut is due, both before and after.
 
 The same test showed a second fault, a real hang: see [a survivor that never comes](recovery.md#a-survivor-that-never-comes).
