@@ -16,6 +16,8 @@ constexpr Duration kLongestQuiet = 5s;
 // Nodes with near numbers are likely to have connections to the same others. Several take turns,
 // since a relay's own paths can stall.
 constexpr size_t kRelays = 4;
+// Three turns of each. Without an answer through it for so long, a relay has swallowed its copies.
+constexpr Duration kRelayPatience = 600ms;
 // A peer that only sends is given a receipt after this much, which bounds what it keeps.
 constexpr uint64_t kMostUntoldBytes = kMiB;
 constexpr uint64_t kKeptParcelBytes = kKiB;
@@ -31,9 +33,7 @@ void Bypass::keep(Time now, Parcel& parcel) {
   parcel.trail = {.serial = ++peer.serial, .received = peer.received};
   peer.untold_bytes = 0;
   Kept& kept = peer.kept.emplace_back(Kept{parcel});
-  if (now >= std::min(peer.relay_until, peer.silent_until)) return;
-  kept.relayed = now;
-  send(parcel, peer.relay);
+  if (now < std::min(peer.relay_until, peer.silent_until)) relay_copy(now, peer, kept);
 }
 
 // The serial stays, or the receipts would stop at it.
@@ -112,23 +112,29 @@ void Bypass::handle_answer(Time now, JobRank origin, JobRank relay) {
   if (peer.repeat_gap == 0ms || now >= peer.relay_until + kLongestQuiet) peer.repeat_gap = kBelief;
   peer.relay = relay;
   peer.relay_until = now + kBelief;
+  peer.answered[relay] = now;
   repeat_if_overdue(now, peer);
   for (Kept& kept : peer.kept) {
-    if (kept.relayed) continue;
-    kept.relayed = now;
-    send(kept.parcel, relay);
+    if (!kept.relayed || now >= peer.answered[kept.relay] + kRelayPatience)
+      relay_copy(now, peer, kept);
   }
 }
 
-// Receipts do not tell what has come beyond a gap, so only the gap is ever relayed again. Its copy
-// may only be queued, and then each repeat adds to the queue: so they become ever rarer.
+void Bypass::relay_copy(Time now, const Peer& peer, Kept& kept) {
+  kept.relayed = now;
+  kept.relay = peer.relay;
+  send(kept.parcel, peer.relay);
+}
+
+// Receipts do not tell what has come beyond a gap, so while its relay works only the gap is relayed
+// again. Its copy may only be queued, and then each repeat adds to the queue: so they become ever
+// rarer.
 void Bypass::repeat_if_overdue(Time now, Peer& peer) {
   if (peer.kept.empty()) return;
   Kept& gap = peer.kept.front();
   if (!gap.relayed || now < std::max(*gap.relayed, peer.advanced) + peer.repeat_gap) return;
   peer.repeat_gap = std::min(2 * peer.repeat_gap, kLongestQuiet);
-  gap.relayed = now;
-  send(gap.parcel, peer.relay);
+  relay_copy(now, peer, gap);
 }
 
 std::optional<JobRank> Bypass::next_relay(Time now, JobRank target) {

@@ -9,8 +9,9 @@
 //
 // When a path falls silent, the sender *asks* the peer through a *relay* what it has. An answer
 // shows that the trouble is the path and not the peer, so the missing parcels follow through the
-// same relay, and so do new ones while the silence lasts. The originals still come in the end. The
-// receiver takes whichever copy is first, so each parcel is delivered once, in any order.
+// same relay, and so do new ones while the silence lasts. A relay that stops bringing answers is
+// replaced. The originals still come in the end. The receiver takes whichever copy is first, so
+// each parcel is delivered once, in any order.
 
 #include <map>
 #include <set>
@@ -48,6 +49,7 @@ class Bypass {
   struct Kept {
     Parcel parcel;
     std::optional<Time> relayed;
+    JobRank relay = 0;  // Of the latest copy.
   };
   struct Peer {
     uint64_t serial = 0;    // The last one given.
@@ -57,7 +59,8 @@ class Bypass {
     uint32_t questions = 0;
     JobRank relay = 0;
     Time relay_until{0};
-    Time advanced{0};  // When a receipt last let go of something.
+    std::map<JobRank, Time> answered;  // When last, by relay.
+    Time advanced{0};                  // When a receipt last let go of something.
     Duration repeat_gap{0};
 
     uint64_t received = 0;      // Every serial up to here has come...
@@ -71,6 +74,7 @@ class Bypass {
   bool is_valid(JobRank from, const Trail& trail) const;
   static bool note_serial(Peer& peer, uint64_t serial);
   void handle_answer(Time now, JobRank origin, JobRank relay);
+  void relay_copy(Time now, const Peer& peer, Kept& kept);
   void repeat_if_overdue(Time now, Peer& peer);
   std::optional<JobRank> next_relay(Time now, JobRank target);
   void tell(JobRank to, Stamp::Kind kind, JobRank through);

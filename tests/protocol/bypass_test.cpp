@@ -152,6 +152,18 @@ TEST(Bypass, TriesAnotherRelayWhenOneFails) {
   EXPECT_THAT(mesh.deliveries(), Each(1));
 }
 
+TEST(Bypass, SendsAgainAllThatALostRelayHasSwallowed) {
+  Mesh mesh(8);
+  mesh.delay_payloads(200ms);
+  mesh.stall(0, 1, 10s);
+  for (int i = 0; i < 20; ++i) mesh.send(0, 1);
+  mesh.run_for(130ms);
+  ASSERT_EQ(mesh.relayed_payloads(), 20);
+  for (JobRank other = 0; other < kNodes; ++other) mesh.stall(other, 2, 10s);  // The nearest to 1.
+  mesh.run_for(1200ms);
+  EXPECT_THAT(mesh.deliveries(), Each(1));
+}
+
 TEST(Bypass, SendsNoCopiesToAPeerThatNobodyReachesAndDoesNotVouchForIt) {
   Mesh mesh(3);
   for (JobRank other = 0; other < kNodes; ++other) mesh.stall(other, 1, 3s);
