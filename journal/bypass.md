@@ -81,3 +81,16 @@ On 32 one-core virtual machines, nobody late, alternated; exposed ms ([raw](../d
 With one path cut for good (five jobs, twice each), the cut path's data still goes round: 1 to 6 MB were relayed, against 3 to 118. Four of ten runs ended in the error that such a cut is due, both before and after.
 
 The same test showed a second fault, a real hang: see [a survivor that never comes](recovery.md#a-survivor-that-never-comes).
+
+## A relay that is lost
+
+The independent check cut a link, and then its relay (`slow_loss_during_a_stall`, 1140042). Communicators without that node stood still until the link healed, with no error. What the relay had swallowed was
+repeated a parcel at a time, at gaps that double, while answers through other relays held the error off. We had thought of a relay's loss only as the loss of *one* parcel.
+
+| Replays that failed, of 24 | |
+|---|--:|
+| As it was | 17 |
+| Repeat every kept parcel, not only the first, at the same gaps | 2 |
+| **Note each copy's relay, and send again all that went through one that has brought no answer for 600 ms** | 0 |
+
+The second would also copy a whole backlog that is merely queued, which is what [the gaps](#since-then) were made to stop.

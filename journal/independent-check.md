@@ -358,7 +358,7 @@ This reviewer wrote none of the library. Each run was made once, at b5752ac, on 
 
 1. **Of several quitters, one was blamed only by a later communicator** (1120006, 1120163). Its node's speaker saw it waiting for a core, and excused it. Aimed at, that failed 33 of 40 jobs.
    At c4e5b75, which fixes it, none of 40 failed. Nor did 132 `quitter*` jobs (from 1310001) or 298 ordinary ones (from 1300001).
-2. **Open: when a relay is lost, calls stand still with no error** (`slow_loss_during_a_stall`, 1140042). A link was cut for 3.3 s, and then its relay, which was reported in 0.72 s. On the communicators
+2. **When a relay was lost, calls stood still with no error** ([since fixed](bypass.md#a-relay-that-is-lost)) (`slow_loss_during_a_stall`, 1140042). A link was cut for 3.3 s, and then its relay, which was reported in 0.72 s. On the communicators
    without it, calls took up to 3.8 s and succeeded. With the link cut for 20 s, they took up to 24 s. What the relay swallowed is sent again a parcel at a time, at gaps that double, while answers through
    other relays hold off the error. That breaks guarantee 6. It failed 17 of 24 replays, 15 of 24 at 2f5c35c, none of 24 without the second cut, and 2 of 24 in a copy that repeats every parcel.
 3. **A node of three lost one link, and the other 0.7 s later** (`slow_many_stalls`, 1140074). The survivors were on time. Its own error came 1.56 s after the second cut, which guarantee 6 allows, but 2.27 s

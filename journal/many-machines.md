@@ -68,6 +68,8 @@ minutes each. A run on 1,000 needs a way to leave machines out, and a small bund
 With the run rehearsed and its predictions committed, a request for 1,000 machines failed after 20 minutes, and one for 520 after 15. Then 272 came, in 10 minutes. That is enough to be
 in the regime where [paths open on demand](cold-paths.md), and it broke our allowance for them at once.
 
+Later the same day, after recovery had changed, a second request for 520 failed, and so did one for 256. So the last code has had 8,192 ranks only in simulation.
+
 Whole machines also lost their links there for a minute or so, and came back. One did while Open MPI ran with 8,192 ranks, which was killed after 100 s, so that is no result for it. Six more
 did while Gloo connected every machine to every other; we stopped that run, and did not try Gloo again. **The runs after the fix left those seven out,** and one more to match the committed prediction
 for 264. So they are no exact repeat: one of the seven had been blamed in a false alarm.
