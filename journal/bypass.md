@@ -71,6 +71,9 @@ Jammed links of 20 Mbit/s between namespaces, without a fault, two runs each, si
 The three that follow the round trip cannot be told from each other, nor from no bypass. We took TCP's own bound, which the kernel already keeps for each connection, and capped it at a quarter of the timeout
 so that one stall cannot hide the next. The variants were one expression in `TcpChannel::is_silent`, and were not committed.
 
+Alternated on a quiet machine, the job with one communicator took 55, 47 and 53 s before (2f5c35c) and 27, 30 and 31 after (2a49962). The step over loopback did not change:
+7.2 to 9.0 ms exposed before and 7.0 to 8.3 after, in five runs each.
+
 On 32 one-core virtual machines, nobody late, alternated; exposed ms ([raw](../docs/results/machines/speed-silence.jsonl)):
 
 | | before (2f5c35c) | after (4529599) |
@@ -94,3 +97,6 @@ repeated a parcel at a time, at gaps that double, while answers through other re
 | **Note each copy's relay, and send again all that went through one that has brought no answer for 600 ms** | 0 |
 
 The second would also copy a whole backlog that is merely queued, which is what [the gaps](#since-then) were made to stop.
+A second reviewer's 24 replays had no standstill, but two failed by 0.03 and 0.11 s: the checker counts the lost node's own error from the earlier cut ([see there](independent-check.md)).
+
+**Left alone:** an original whose copy has arrived is still sent once its path heals, ahead of new data. The transport cannot take a frame back.
