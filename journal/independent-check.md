@@ -378,3 +378,38 @@ One older rule changed, and is stricter: an absent survivor counts as lost from 
 
 **Second readings.** `frozen_quorum` is sound, and fails 3 of 10 jobs at 3e9cefa. It saw only a call that a *paused* rank began late, so `the_resumed_share_the_error` now covers it too.
 `DoesNotVouchForParcelsThatItNeverKept` is as strict: it names the peer that it asks about, and the test beside it shows that the bypass would otherwise vouch.
+
+## After the fix for a lost relay, by a ninth reviewer
+This reviewer wrote none of the library or its tests, and changed none. At 736b0c9, on 26 cores with a load average of up to 125.
+**In 1,007 jobs with fresh seeds and 1,371 faults, no check failed. Two old seeds still fail the checker's deadline, though not that of guarantee 6.**
+
+| `drive.py` | First seed | Jobs | Faults | Slowest error |
+|---|---|---|---|---|
+| [The ordinary scenarios](../docs/results/faults-400-lost-relay.jsonl), and more of their kills, pauses and splits | 1400001, 1500001 | 520 | 575 | 1.75 s |
+| `slow_loss_during_a_stall`, `slow_relays_fail` | 1410001, 1510001 | 200 | 400 | 1.90 s |
+| The other `slow_*`, and `bypassed_*` | 1420001 | 49 | 90 | 1.68 s |
+| `jammed_*` | 1430001 | 24 | 36 | 1.63 s |
+| `false_accusers*`, `quitter*`, `*quorum*` | 1440001, 1450001, 1460001 | 158 | 213 | 1.65 s |
+| `cold_*` | 1470001 | 30 | 28 | 1.61 s; 16.58 s for a lone link |
+| `during_create`, `over_libfabric`, `long_pause_of_all` | 1490001 | 26 | 29 | 1.62 s; 3.63 s with a pause of the whole job in it |
+
+`odd_values.py --seed 1480001` had 1,000 calls right to the bit, through 26 stalls. `soak.py` was not run. The list of promises covers the four and the eight details; it now names one more gap.
+
+1. **The standstill of 1140042 is gone, but the seed failed 2 of 24 replays,** by 0.03 and 0.11 s, and 1 of 12 with the link cut for 20 s, by 0.02 s. Each time it was the rank that had been cut off.
+   Its calls returned 1.6 to 1.7 s after that, but the checker counts from the link's cut, 0.4 s earlier. The survivors had their errors within 1.26 s of the first cut. So it is the case of 1140074, below.
+2. **A link that heals after a long bypass holds up large calls, without an error.** After cuts of 8, 14, 30 and 50 s at 300 Mbit/s, one job each, a call took 2.0, 3.3, 7.8 and 13.5 s; after 20 s, 4.7 to 6.1 s in 16 jobs.
+   Meanwhile ranks grew by up to 6 MiB a second, to 348 MiB. That fits the originals piling up, and being sent before anything new. The code bounds the pile at about 1 GiB; that was not played. Results were right,
+   and no check objects, since the fault is over. But the guarantees do not mention it.
+
+**Second readings.**
+
+- **`slow_many_stalls` 1140074: the test is wrong.** It failed its one replay, by 0.28 s. The first lasting cut left all nodes in touch, so nobody was "cut off" in the sense of promise 3 until the second. The survivors
+  had their error 0.74 s after that, and the lost node 1.58 s. Guarantee 6 counts from the second too. A replacement should restart the clock only there: when the first fault is a kill, a pause or a split,
+  promise 3 knows no restart, and the checker is right to be stricter than guarantee 6.
+- **`fault_sim` 12056526: the test is wrong.** The job ran for 0.15 s of the cut, and was paused for the rest. No rank can tell that from a harmless cut and a pause of all, for which guarantee 8 forbids an error.
+  Three ranks then started the call 2.07 s after the others (a copy that prints the starts shows it), so guarantee 3 forbids an earlier success. No system could pass. But guarantee 6 says only of a pause that it is lasting
+  if some rank ran for 2 s of it. It should say so of a cut too, and the checker's `is_seen` should apply to both.
+- **`blame_is_exact` is sound, but less strict than the documents.** A margin is needed: they demand exact blame only of a roll call that the lost ranks missed, and healing a cut took up to 0.11 s. In 90 jobs with a cut or pause of
+  0.75 to 1.6 s, all 13 inexact verdicts came after the healing had begun. But the margin also skipped 43 that came before it, against 33 that it judged. All 76 were exact. Logging when the healing begins would need no margin.
+  Nor does it judge kills. Of 156 aimed at whole nodes, 9 verdicts were not exact. The three that were kept left out only ranks late in the order of killing, which took 3 to 4 ms, and the next communicator blamed just those.
+  That fits ranks that answered before they died, which the guarantees allow.
