@@ -399,7 +399,7 @@ This reviewer wrote none of the library or its tests, and changed none. At 736b0
    Its calls returned 1.6 to 1.7 s after that, but the checker counts from the link's cut, 0.4 s earlier. The survivors had their errors within 1.26 s of the first cut. So it is the case of 1140074, below.
 2. **A link that heals after a long bypass holds up large calls, without an error.** After cuts of 8, 14, 30 and 50 s at 300 Mbit/s, one job each, a call took 2.0, 3.3, 7.8 and 13.5 s; after 20 s, 4.7 to 6.1 s in 16 jobs.
    Meanwhile ranks grew by up to 6 MiB a second, to 348 MiB. That fits the originals piling up, and being sent before anything new. The code bounds the pile at about 1 GiB; that was not played. Results were right,
-   and no check objects, since the fault is over. But the guarantees do not mention it.
+   and no check objects, since the fault is over. It is now [a stated limit](../docs/guarantees.md#limits).
 
 **Second readings.**
 
