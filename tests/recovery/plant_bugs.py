@@ -54,7 +54,7 @@ BUGS = {
         "recovery/supervisor.cpp", "limit - unanswered", "limit"),
     "a stopped rank is stood in for": ("recovery/stand_ins.cpp", "is_running_(process)", "true"),
     "a stopped rank is excused from the roll call": (
-        "recovery/recovery.cpp", "|| !is_running_(member_.members[rank])", ""),
+        "recovery/recovery.cpp", "is_running_(member_.members[rank])", "true"),
     "no goodbye": ("recovery/archive.cpp", "announce(farewell.first, std::move(farewell.second), now);", ""),
     "a paused speaker is never replaced": (
         "recovery/recovery.cpp", "now - lease_seen_at_ >= timing_.speaker_lease", "false"),
