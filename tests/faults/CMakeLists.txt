@@ -28,32 +28,24 @@ add_test(NAME faults.real_processes
                  --build ${PROJECT_BINARY_DIR} --faults ${faults})
 set_tests_properties(faults.real_processes PROPERTIES LABELS faults TIMEOUT 1800 RUN_SERIAL ON)
 
+function(drive_test name)
+  add_test(NAME faults.${name} COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/drive.py
+                                       --build ${PROJECT_BINARY_DIR} ${ARGN})
+  set_tests_properties(faults.${name} PROPERTIES LABELS faults TIMEOUT 600 RUN_SERIAL ON
+                                                 SKIP_RETURN_CODE 77)
+endfunction()
+
 if(NOT LATECOMER_SANITIZE)
   set(on_request during_create bypassed_link)
   get_target_property(net_definitions lc_net INTERFACE_COMPILE_DEFINITIONS)
   if(LATECOMER_HAS_LIBFABRIC IN_LIST net_definitions)
     list(APPEND on_request over_libfabric)
   endif()
-  add_test(NAME faults.on_request
-           COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/drive.py
-                   --build ${PROJECT_BINARY_DIR} --faults 9 --only ${on_request})
-  add_test(NAME faults.paused_quorum
-           COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/drive.py
-                   --build ${PROJECT_BINARY_DIR} --faults 20 --only paused_quorum)
-  add_test(NAME faults.bypassed_wide_link
-           COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/drive.py
-                   --build ${PROJECT_BINARY_DIR} --faults 4 --only bypassed_wide_link)
-  add_test(NAME faults.paused_quorum_awaiting_a_rank
-           COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/drive.py
-                   --build ${PROJECT_BINARY_DIR} --faults 8 --only paused_quorum_awaiting_a_rank)
-  add_test(NAME faults.frozen_quorum
-           COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/drive.py
-                   --build ${PROJECT_BINARY_DIR} --faults 20 --only frozen_quorum)
-  add_test(NAME faults.quitters
-           COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/drive.py
-                   --build ${PROJECT_BINARY_DIR} --only quitter_without_a_verdict quitter
-                   quitters_of_several_communicators quitter_and_a_loss_in_the_shrink)
-  set_tests_properties(faults.on_request faults.paused_quorum faults.bypassed_wide_link
-                       faults.paused_quorum_awaiting_a_rank faults.frozen_quorum faults.quitters
-                       PROPERTIES LABELS faults TIMEOUT 600 RUN_SERIAL ON SKIP_RETURN_CODE 77)
+  drive_test(on_request --faults 9 --only ${on_request})
+  drive_test(paused_quorum --faults 20 --only paused_quorum)
+  drive_test(bypassed_wide_link --faults 4 --only bypassed_wide_link)
+  drive_test(paused_quorum_awaiting_a_rank --faults 8 --only paused_quorum_awaiting_a_rank)
+  drive_test(frozen_quorum --faults 20 --only frozen_quorum)
+  drive_test(quitters --only quitter_without_a_verdict quitter quitters_of_several_communicators
+             quitter_and_a_loss_in_the_shrink)
 endif()
