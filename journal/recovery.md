@@ -254,4 +254,4 @@ had not started before the pause, and on which node 1 had given up in doubt. No 
 - 12323621: of two nodes, one was paused until the other had given up and exited. All three tries of that last word were lost, so the resumed blamed ranks that had been healthy. Where
   only one or two nodes are told, there are now seven tries.
 - 12056526 is **left as it is, and fails on older code too.** A link was cut for 4.5 s, for nearly all of which the whole job was paused. Afterwards every path worked and nobody had an error, but three ranks
-  had 2.07 s of computing still to do, and the others' call waited for them. That is lateness. The checker holds it to the deadline of a lasting cut, which nobody was running to see; we think it wrong, and have not changed it.
+  had 2.07 s of computing still to do, and the others' call waited for them. That is lateness; our first guess, a stream still backing off, is something that the simulation does not even model. The checker holds it to the deadline of a lasting cut, which nobody was running to see; we think it wrong, and have not changed it.
