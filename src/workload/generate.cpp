@@ -36,6 +36,10 @@ LateShares one_rank(Random& random, const Workload& shape) {
   return {{random.below(shape.ranks), 1}};
 }
 
+LateShares same_rank(Random& /*random*/, const Workload& shape) {
+  return {{Random(shape.seed).below(shape.ranks), 1}};
+}
+
 LateShares one_node(Random& random, const Workload& shape) {
   const Rank first = random.below(shape.nodes()) * shape.ranks_per_node;
   LateShares shares;
@@ -68,9 +72,10 @@ struct Recipe {
 };
 
 constexpr Recipe kRecipes[] = {
-    {"calm", nobody, false},        {"one-late", one_rank, false},  {"node-late", one_node, false},
-    {"few-late", few_ranks, false}, {"diffuse", every_rank, false}, {"bursts", nobody, true},
-    {"karsvik", one_rank, true},
+    {"calm", nobody, false},         {"one-late", one_rank, false},
+    {"same-late", same_rank, false}, {"node-late", one_node, false},
+    {"few-late", few_ranks, false},  {"diffuse", every_rank, false},
+    {"bursts", nobody, true},        {"karsvik", one_rank, true},
 };
 
 Duration scaled(Duration time, double factor) { return from_us(to_us(time) * factor); }

@@ -17,7 +17,7 @@ struct Disturbance {
   double burst_share = 0.6;
 };
 
-// calm, one-late, node-late, few-late, diffuse, bursts and karsvik.
+// calm, one-late, same-late, node-late, few-late, diffuse, bursts and karsvik.
 std::vector<std::string> public_workload_names();
 
 // Gives `shape` the lateness and bursts of the public workload `shape.name`, drawn from its seed.

@@ -23,6 +23,16 @@ TEST(Generate, MakesTheNamedNumberOfRanksLate) {
   EXPECT_THROW(generate({.name = "stormy"}), Error);
 }
 
+TEST(Generate, SameLateKeepsToOneRankThatTheSeedChooses) {
+  const Workload workload = generate({.name = "same-late"});
+  ASSERT_EQ(workload.late.size(), workload.steps);
+  const Rank straggler = workload.late[0].rank;
+  for (uint32_t step = 0; step < workload.steps; ++step) {
+    EXPECT_EQ(workload.lateness(step, straggler), 400us);
+  }
+  EXPECT_NE(generate({.name = "same-late", .seed = 2}).late[0].rank, straggler);
+}
+
 TEST(Generate, StaysWithinATinyOrRaggedJob) {
   for (const std::string& name : public_workload_names()) {
     for (const uint32_t ranks : {1, 11}) {
