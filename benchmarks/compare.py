@@ -216,9 +216,9 @@ def compare_on_shaped_links(comparison, lab):
 
     field = [contenders.latecomer("shared"), contenders.latecomer_with("--warmup", "50"),
              *map(contenders.other_build, options.also), contenders.fixed_schedule(),
-             contenders.open_mpi(networked=True), contenders.mpich(networked=True),
-             contenders.gloo(netlab.INTERFACE)]
-    for name in ("calm", "one-late", "karsvik"):
+             contenders.grid_agreed(), contenders.open_mpi(networked=True),
+             contenders.mpich(networked=True), contenders.gloo(netlab.INTERFACE)]
+    for name in ("calm", "one-late", "same-late", "karsvik"):
         comparison.compare(case(name, name, "exposed_us"), field)
     comparison.compare(case("victim", "karsvik", "p99_victim_us", "--victim-us", 1000),
                        [contenders.latecomer_with("--pacing", pacing)

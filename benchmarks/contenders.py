@@ -56,12 +56,22 @@ def other_build(folder):
 def fixed_schedule():
     schedules = [Setting(name, ("--baseline", name))
                  for name in ("grid", "halving", "doubling", "binomial")]
+    return Contender("fixed schedule", ("latecomer", "bench"), [schedules, *_fixed_axes()])
+
+
+def grid_agreed():
+    """The fixed grid with exact sums and the commit: it shows what following arrivals is worth."""
+    return Contender("fixed grid, agreed", ("latecomer", "bench", "--baseline", "grid-agreed"),
+                     _fixed_axes())
+
+
+def _fixed_axes():
     pacings = [DEFAULT, Setting("unpaced", ("--pacing", "off"))]
     pieces = [DEFAULT, *(Setting(f"{kib}K pieces", env={"LATECOMER_PIECE_BYTES": str(kib << 10)})
                          for kib in (16, 128, 512))]
     rows = [DEFAULT, *(Setting(f"rows of {nodes}", env={"LATECOMER_ROW_NODES": str(nodes)})
                        for nodes in (4, 8, 16, 32))]
-    return Contender("fixed schedule", ("latecomer", "bench"), [schedules, pacings, pieces, rows])
+    return [pacings, pieces, rows]
 
 
 def _han():

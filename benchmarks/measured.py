@@ -13,7 +13,8 @@ from pathlib import Path
 
 from campaign.results import exposed_us
 
-NAMES = {"latecomer": "Latecomer", "fixed": "our fixed schedule", "baseline": "the baseline commit",
+NAMES = {"latecomer": "Latecomer", "fixed": "our fixed schedule", "grid-agreed": "our fixed grid, agreed",
+         "baseline": "the baseline commit",
          "openmpi": "Open MPI", "mpich": "MPICH", "gloo": "Gloo"}
 PEERS = ("openmpi", "mpich", "gloo")
 COLOURS = {"latecomer": "#1f6fb2", "fixed": "#8a8a8a", "openmpi": "#d1701c", "mpich": "#3f9a55",

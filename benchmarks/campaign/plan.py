@@ -12,6 +12,7 @@ import contenders
 KINDS = {"latecomer": contenders.latecomer("shared"),
          "private": contenders.latecomer("private"),
          "fixed": contenders.fixed_schedule(),
+         "grid-agreed": contenders.grid_agreed(),
          "openmpi": contenders.open_mpi(networked=True),
          "mpich": contenders.mpich(networked=True),
          "gloo": contenders.gloo("{interface}")}

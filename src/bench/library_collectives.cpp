@@ -80,12 +80,13 @@ class LibraryCollectives final : public Collectives {
     latecomer::detail::check(
         lc_comm_dup_baseline(world_.get(), options.baseline.c_str(), &baseline), world_.get());
     baseline_.emplace(baseline);
+    exact_ = options.baseline == "grid-agreed";
   }
 
   Rank rank() const override { return world_.rank(); }
   uint32_t size() const override { return world_.size(); }
   NodeId node() const override { return world_.node(world_.rank()); }
-  bool sums_exactly() const override { return !baseline_; }
+  bool sums_exactly() const override { return exact_; }
 
   std::unique_ptr<Exchange> prepare(const ExchangePlan& plan) override {
     return std::make_unique<LibraryExchange>(baseline_ ? *baseline_ : world_, plan, buffers_);
@@ -112,6 +113,7 @@ class LibraryCollectives final : public Collectives {
  private:
   Communicator world_;
   std::optional<Communicator> baseline_;
+  bool exact_ = true;
   std::optional<Victim> victim_;
   const Buffers buffers_;
 };

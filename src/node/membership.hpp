@@ -23,7 +23,7 @@ struct Membership {
   }
   sum::Reduction reduction(const protocol::Call& call) const {
     sum::Reduction plain_or_exact = call.reduction();
-    plain_or_exact.exact = !is_baseline(algorithm) || call.kind != protocol::Kind::kAllreduce;
+    plain_or_exact.exact = is_exact(algorithm) || call.kind != protocol::Kind::kAllreduce;
     return plain_or_exact;
   }
 };

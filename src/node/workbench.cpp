@@ -39,7 +39,7 @@ bool Workbench::fold_final(Seq last) {
 }
 
 bool Workbench::fold_early(Seq last, Time now, Duration patience) {
-  if (is_baseline(membership_.algorithm)) return false;
+  if (!follows_arrivals(membership_.algorithm)) return false;
   for (Seq seq = memory_.ledger().committed() + 1; seq <= last; ++seq) {
     Site* open = site(seq);
     if (const auto fold = open ? open->claim_early(now, patience) : std::nullopt) {

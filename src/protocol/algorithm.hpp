@@ -8,17 +8,25 @@
 namespace lc::protocol {
 
 // The library's own schedule, and the fixed ones that it is measured against.
-enum class Algorithm : uint8_t { kLatecomer, kGrid, kBinomial, kDoubling, kHalving };
+enum class Algorithm : uint8_t { kLatecomer, kGrid, kBinomial, kDoubling, kHalving, kGridAgreed };
 
 std::optional<Algorithm> baseline_named(std::string_view name);
 
-// Whether an algorithm sums exactly, follows arrivals and agrees on the outcome, or does none of
-// it.
-constexpr bool is_baseline(Algorithm algorithm) { return algorithm != Algorithm::kLatecomer; }
+// Whether it sums ahead of a late rank, reroutes around it, and learns its plan from past calls.
+constexpr bool follows_arrivals(Algorithm algorithm) { return algorithm == Algorithm::kLatecomer; }
+// Whether its allreduces round once, rather than at every addition.
+constexpr bool is_exact(Algorithm algorithm) {
+  return algorithm == Algorithm::kLatecomer || algorithm == Algorithm::kGridAgreed;
+}
+// Whether its allreduces and halo exchanges wait for the commit, rather than end node by node.
+constexpr bool is_agreed(Algorithm algorithm) {
+  return algorithm == Algorithm::kLatecomer || algorithm == Algorithm::kGridAgreed;
+}
 
-// What a communicator's algorithm comes to for one call: all but allreduces use the fixed grid.
+// Whose routes the pieces of one call take: all but allreduces use the fixed grid.
 constexpr Algorithm algorithm_for(Algorithm algorithm, const Call& call) {
-  return call.kind == Kind::kAllreduce ? algorithm : Algorithm::kGrid;
+  const bool own_route = call.kind == Kind::kAllreduce && algorithm != Algorithm::kGridAgreed;
+  return own_route ? algorithm : Algorithm::kGrid;
 }
 
 }  // namespace lc::protocol

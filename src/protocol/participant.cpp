@@ -176,7 +176,7 @@ void Participant::handle_job_done(Time now, const Job& job, Payload output) {
 }
 
 void Participant::note_activity(Time now, Active& active) const {
-  if (!active.schedule || is_baseline(options_.algorithm)) return;
+  if (!active.schedule || !follows_arrivals(options_.algorithm)) return;
   const Duration busy = now - std::min(now, active.busy_since);
   active.lull = now + std::max(patience_.get(), busy / kLullDivisor);
 }
@@ -238,7 +238,7 @@ void Participant::advance(Time now) {
 
 bool Participant::needs_agreement(const Active& active) const {
   const Kind kind = active.channel.operation().call.kind;
-  return !is_baseline(options_.algorithm) ||
+  return is_agreed(options_.algorithm) ||
          !(active.halo || (active.schedule && kind == Kind::kAllreduce));
 }
 
@@ -287,16 +287,16 @@ bool Participant::commit_next() {
 }
 
 void Participant::keep_tally(const Operation& operation, const Observation& seen) const {
-  if (!options_.tally || is_baseline(options_.algorithm)) return;
+  if (!options_.tally || !is_agreed(options_.algorithm)) return;
   options_.tally->add(layout_, seen, patience_.get());
   options_.tally->note_choice(operation, selector_);
 }
 
 void Participant::learn(Seq seq, const Observation& seen) {
-  if (is_baseline(options_.algorithm)) return;
-  if (seen.plausible()) {
+  if (!is_agreed(options_.algorithm)) return;
+  if (seen.plausible()) patience_.observe(seen.round_trip);
+  if (seen.plausible() && follows_arrivals(options_.algorithm)) {
     const Operation& operation = active_.at(seq).channel.operation();
-    patience_.observe(seen.round_trip);
     selector_.observe(operation, ledger_.shapes_for(seq)[size_class(operation.bytes())],
                       seen.since_arrival, patience_.get());
   }

@@ -7,7 +7,7 @@ namespace lc::protocol {
 
 bool is_scheduled(Algorithm algorithm, const Operation& operation) {
   // Without an agreement to ride on, small values need a schedule too.
-  const bool plain_sum = is_baseline(algorithm) && operation.call.kind == Kind::kAllreduce;
+  const bool plain_sum = !is_agreed(algorithm) && operation.call.kind == Kind::kAllreduce;
   return operation.is_bulk() || (plain_sum && operation.count > 0);
 }
 
@@ -24,7 +24,7 @@ std::unique_ptr<Schedule> make_schedule(Algorithm algorithm, Channel& channel, b
     return std::make_unique<FixedSchedule>(
         channel, [&](uint32_t piece) { return butterfly->itinerary(self, piece); });
   }
-  return std::make_unique<GridSchedule>(channel, !is_baseline(algorithm), slow_link);
+  return std::make_unique<GridSchedule>(channel, follows_arrivals(algorithm), slow_link);
 }
 
 }  // namespace lc::protocol

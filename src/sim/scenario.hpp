@@ -53,7 +53,7 @@ struct Scenario {
   uint32_t step_played(uint32_t turn) const {
     return workload.steps - 1 - (turns() - 1 - turn) % workload.steps;
   }
-  bool exact() const { return !plain_sums && play.baseline.empty(); }
+  bool exact() const { return !plain_sums && is_exact(algorithm()); }
 };
 
 }  // namespace lc::sim

@@ -63,7 +63,7 @@ class Simulation final : Fabric::Listener {
       failure.at -= origin_;
       // A plain error for an operation that succeeded elsewhere is as wrong as a wrong sum.
       const bool split = !failure.in_doubt && failure.operation <= outcome.last_success;
-      outcome.wrong += split && !is_baseline(world_.algorithm);
+      outcome.wrong += split && is_agreed(world_.algorithm);
     }
     note_choice();
     outcome.load.pauses = world_.fabric.pauses() - pauses_in_warmup_;

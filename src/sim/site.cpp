@@ -50,7 +50,7 @@ void Site::set_ready(uint32_t ticket, uint32_t pieces) {
   if (all_entered() && !passes_through) ready_pieces_ = std::ranges::min(ready_);
   const uint32_t before = ready_inputs_;
   while (ready_inputs_ < local_ranks_ && ready_[ready_inputs_] == piece_count) ++ready_inputs_;
-  if (ready_inputs_ == before || role == Role::kHalo || is_baseline(world_.algorithm)) return;
+  if (ready_inputs_ == before || role == Role::kHalo || !follows_arrivals(world_.algorithm)) return;
   early_scan_ = 0;
   early_due_ = ready_inputs_ < local_ranks_ ? world_.now() + fold_patience_ : kNever;
 }

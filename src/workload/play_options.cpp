@@ -36,8 +36,8 @@ void add_step_options(CLI::App& command, PlayOptions& options) {
 void add_play_options(CLI::App& command, PlayOptions& options) {
   command
       .add_option("--baseline", options.baseline,
-                  "Use a fixed schedule, with plain sums and no agreement")
-      ->check(CLI::IsMember({"binomial", "doubling", "halving", "grid"}));
+                  "Use a fixed schedule; only grid-agreed sums exactly and commits")
+      ->check(CLI::IsMember({"binomial", "doubling", "halving", "grid", "grid-agreed"}));
   add_either(command, "--buffers", options.buffers, Buffers::kShared, Buffers::kPrivate,
              "Whether the library or the program allocates the vector and its result");
   command.add_option("--pacing", options.pacing,

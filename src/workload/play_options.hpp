@@ -26,7 +26,7 @@ enum class Order : uint8_t {
 };
 
 struct PlayOptions {
-  std::string baseline;  // binomial, doubling, halving or grid; empty for the library itself.
+  std::string baseline;  // As for lc_comm_dup_baseline; empty for the library itself.
   Buffers buffers = Buffers::kShared;
   Order order = Order::kOverlapped;
   std::string pacing;                    // As LATECOMER_PACING; empty for the default.

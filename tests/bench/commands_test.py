@@ -43,6 +43,10 @@ class Bench(ProgramTest):
             self.assertEqual(summary["wrong"], 0, baseline)
             self.assertGreater(summary["inexact"], 0, baseline)
 
+    def test_the_agreed_grid_is_exact(self):
+        summary = self.bench(self.workload("same-late", *SMALL), "--baseline", "grid-agreed")
+        self.assertEqual((summary["wrong"], summary["inexact"]), (0, 0))
+
     def test_plays_a_resized_recording_without_halo_or_vector(self):
         summary = self.bench(self.workload(ROOT / "workloads/lammps-ewald", "--ranks", 5,
                                            "--steps", 3, "--vector-bytes", 0))

@@ -93,6 +93,28 @@ TEST(Halving, SwapsOnceItIsDownToOnePiece) {
   EXPECT_THAT(allreduce(Algorithm::kHalving, 64, 1).pieces_sent, Each(6));
 }
 
+TEST(GridAgreed, HasTheLibrarysBitsAndCommitButNoneOfItsAnnouncements) {
+  const auto run = [](Algorithm algorithm) {
+    auto cluster = std::make_unique<TestCluster>(std::vector<uint32_t>(8, 1), 1,
+                                                 Participant::Options{algorithm});
+    const std::vector<Bytes> inputs = fractions(8, 16 * kPieceElements);
+    const Call call{16 * kPieceElements, 0, Kind::kAllreduce, LC_FLOAT64, LC_SUM};
+    const Operation operation = plan_operation(call, 0, cluster->layout(), kTuning, algorithm);
+    for (NodeId node = 0; node < 8; ++node) cluster->issue(node, 1, operation, inputs, 0s, 0s);
+    cluster->run();
+    return cluster;
+  };
+  const auto agreed = run(Algorithm::kGridAgreed);
+  EXPECT_EQ(agreed->result(3, 1), run(Algorithm::kLatecomer)->result(3, 1));
+  EXPECT_NE(agreed->result(3, 1), run(Algorithm::kGrid)->result(3, 1));
+  size_t of_agreement = 0;
+  for (const TestCluster::Sent& sent : agreed->sent()) {
+    EXPECT_FALSE(std::holds_alternative<Present>(sent.message.topic));
+    of_agreement += Agreement::handles(sent.message);
+  }
+  EXPECT_GT(of_agreement, 0);
+}
+
 class FixedBaseline : public testing::TestWithParam<Algorithm> {};
 
 TEST_P(FixedBaseline, GivesTheSameBitsOnEveryNodeWhateverTheDelays) {

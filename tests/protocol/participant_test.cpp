@@ -84,7 +84,7 @@ TEST_P(AnyShape, CountsEveryRankOnceWhateverTheArrivals) {
 INSTANTIATE_TEST_SUITE_P(Algorithms, AnyShape,
                          testing::Values(Algorithm::kLatecomer, Algorithm::kGrid,
                                          Algorithm::kBinomial, Algorithm::kDoubling,
-                                         Algorithm::kHalving));
+                                         Algorithm::kHalving, Algorithm::kGridAgreed));
 
 TEST(SlowLinks, NodesNeedNotAgreeOnThem) {
   for (uint64_t seed = 0; seed < 150 && !HasFailure(); ++seed)

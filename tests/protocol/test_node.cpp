@@ -129,7 +129,7 @@ void TestNode::complain(Complaint complaint) {
 Bytes TestNode::combine(const Operation& operation, uint32_t piece,
                         std::span<const sum::Operand> operands, sum::Form form) const {
   sum::Reduction reduction = operation.call.reduction();
-  reduction.exact = !is_baseline(algorithm_);
+  reduction.exact = is_exact(algorithm_);
   const size_t count = operation.piece(piece).count;
   Bytes out(std::max(count * operation.element_bytes(),
                      sum::partial_capacity_bytes(reduction, count, layout_.rank_count())));

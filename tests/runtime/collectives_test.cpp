@@ -245,7 +245,7 @@ TEST_F(Collectives, BlocksOfRanksInAnyOrder) {
 }
 
 TEST_F(Collectives, BaselinesAddUpToo) {
-  for (const char* schedule : {"binomial", "doubling", "halving", "grid"}) {
+  for (const char* schedule : {"binomial", "doubling", "halving", "grid", "grid-agreed"}) {
     lc_comm* made = nullptr;
     EXPECT_EQ(lc_comm_dup_baseline(comm.get(), schedule, &made), LC_OK);
     latecomer::Communicator baseline(made);
