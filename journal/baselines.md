@@ -40,3 +40,15 @@ piece would make its log2 P hops alone on an idle link.
 ## Not reused: `PieceSums`
 The grid's accumulator adds in order of arrival, which is harmless for exact sums. With plain ones
 it gives different bits from run to run, and it cannot stop between rounds to send, as a swap must.
+
+## Leaving before the sends have drained
+A fixed schedule used to return only when its last payload had left the node. That made it weak exactly where a rank is always late: that rank's
+node owes its row a whole vector of results, and its next step began only after them. MPI libraries buffer such sends, so now ours do too.
+
+Pending sends point into the operation's result, its partials and its staged input. Copying them would have charged the baseline for a pass that it
+does not need. Instead the ledger names the oldest operation that is still being sent, and the pools lend none of its blocks again. One case must
+still wait: a node's only rank, whose input is read in place, when its first step is a swap. The result then proves nothing about that send.
+
+## The agreed grid
+`grid-agreed` is the fixed grid with exact sums and our commit, and with no early sums, stand-ins, delegates or search. Its distance from the fixed grid
+is the price of the promises, and its distance from the library is what following arrivals is worth.

@@ -79,7 +79,8 @@ void add_axes(CLI::App& command, SweepOptions& options) {
            add_size(command, "--vector-bytes", sweep.vector_bytes, "[4M]"),
            command.add_option("--seed", sweep.seeds, "[1]"),
            command.add_option("--algorithm", sweep.algorithms, "[latecomer]")
-               ->check(CLI::IsMember({"latecomer", "binomial", "doubling", "halving", "grid", "grid-agreed"})),
+               ->check(CLI::IsMember(
+                   {"latecomer", "binomial", "doubling", "halving", "grid", "grid-agreed"})),
            add_piece_bytes(command, sweep.piece_bytes),
        }) {
     axis->delimiter(',')->allow_extra_args(false)->group("Lists, with commas");

@@ -61,6 +61,15 @@ class Ledger {
   // A frozen node still honours commits.
   void commit(Seq seq) { committed_.store(seq); }
 
+  // A baseline commits on its own, perhaps while it is still sending. It then names the oldest such
+  // operation here first, or zero for none.
+  void set_oldest_sending(Seq seq) { oldest_sending_.store(seq); }
+  // Of the operations up to `done`, which are committed: up to where their memory may be reused.
+  Seq reusable(Seq done) const {
+    const Seq sending = oldest_sending_.load();
+    return sending == 0 || sending > done ? done : sending - 1;
+  }
+
  private:
   struct alignas(kCacheLineBytes) Result {
     uint64_t bytes;
@@ -70,6 +79,7 @@ class Ledger {
   // In one line: a single node changes both at once, and then every rank reads both.
   alignas(kCacheLineBytes) std::atomic<uint64_t> promises_;
   std::atomic<Seq> committed_;
+  std::atomic<Seq> oldest_sending_;
   // Twice the window, so that a writer who has not yet noticed a freeze overwrites nothing needed.
   std::array<Result, 2 * kWindow> results_;
   std::array<Shapes, kWindow> shapes_;

@@ -161,11 +161,21 @@ void Participant::deliver(Time now, Active& active, NodeId from, Message message
 }
 
 void Participant::handle_sent(Time now, Seq seq) {
-  Active* active = find(seq);
-  if (!active) return;
-  active->channel.note_sent();
-  note_activity(now, *active);
+  if (Active* active = find(seq)) {
+    active->channel.note_sent();
+    note_activity(now, *active);
+  } else {
+    note_sent_after_commit(seq);
+  }
   advance(now);
+}
+
+void Participant::note_sent_after_commit(Seq seq) {
+  const auto entry = unsent_after_commit_.find(seq);
+  if (entry == unsent_after_commit_.end() || --entry->second > 0) return;
+  unsent_after_commit_.erase(entry);
+  ledger_.set_oldest_sending(unsent_after_commit_.empty() ? 0
+                                                          : unsent_after_commit_.begin()->first);
 }
 
 void Participant::handle_job_done(Time now, const Job& job, Payload output) {
@@ -261,13 +271,18 @@ bool Participant::acknowledge_next(Time now) {
   return true;
 }
 
-// A baseline's operation ends when this node has its result and has done its part for the others.
+// A baseline's operation ends when this node has its result. What it still has to send goes out
+// behind the ranks' backs, for a window at most, and the ledger keeps that memory from reuse.
 bool Participant::commit_alone(Active& active) {
   const Seq seq = active.channel.seq();
-  if (seq != ledger_.committed() + 1 || !active.channel.drained()) return false;
+  if (seq != ledger_.committed() + 1 || ledger_.reusable(seq - 1) + kWindow < seq) return false;
   if (!ledger_.acknowledge(seq)) return false;
   ledger_.record_result(seq, {});
   if (layout_.is_witness(self_) && !ledger_.vote(seq)) return false;
+  if (!active.channel.drained()) {
+    unsent_after_commit_[seq] = active.channel.unsent();
+    ledger_.set_oldest_sending(unsent_after_commit_.begin()->first);
+  }
   commit(seq);
   return true;
 }

@@ -89,6 +89,7 @@ class Participant {
   void advance(Time now);
   bool acknowledge_next(Time now);
   bool commit_alone(Active& active);
+  void note_sent_after_commit(Seq seq);
   bool commit_next();
   void learn(Seq seq, const Observation& seen);
   void commit(Seq seq);
@@ -107,6 +108,7 @@ class Participant {
   RollCall roll_call_;
   std::map<Seq, Active> active_;
   std::multimap<Seq, std::pair<NodeId, Message>> early_;  // For operations not entered yet.
+  std::map<Seq, uint32_t> unsent_after_commit_;           // Payloads, of a baseline.
   Duration longest_queue_{0};                             // Since the last report.
   bool complained_ = false;
 };

@@ -30,7 +30,8 @@ lc_status split_into(const char* function, lc_comm* comm, int color, int key,
     check_or_refuse(unwrap(comm), [&] {
       require(part != nullptr, "the pointer for the new communicator is null");
       *part = nullptr;
-      require(algorithm.has_value(), "the schedule must be binomial, doubling, halving, grid or grid-agreed");
+      require(algorithm.has_value(),
+              "the schedule must be binomial, doubling, halving, grid or grid-agreed");
     });
     *part = wrap(split(unwrap(comm), color, key, *algorithm));
   });

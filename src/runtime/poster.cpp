@@ -62,7 +62,7 @@ Posted Poster::post(Request& request, const Operation& operation, Time now) {
   Address input{Address::kHeap, local_index_, in_heap.value_or(0)};
   if (call.kind == Kind::kHalo) input = stage_halo(seq, request);
   if (staged) {
-    const auto loan = made(staging_).lend(source.size(), seq, memory_.ledger().committed());
+    const auto loan = made(staging_).lend(source.size(), seq, over_for_engine());
     input = {Address::kStaging, local_index_, loan.offset};
   }
 
@@ -93,6 +93,12 @@ Posted Poster::post(Request& request, const Operation& operation, Time now) {
   return {seq, operation, &request, ticket, in_heap && request.in == request.out};
 }
 
+Seq Poster::over_for_engine() const {
+  return memory_.ledger().reusable(memory_.ledger().committed());
+}
+
+Seq Poster::over_for_all() const { return memory_.ledger().reusable(memory_.completed_by_all()); }
+
 void Poster::open(Seq seq, const Operation& operation) {
   node::Slot& slot = memory_.slot(seq);
   const uint32_t pieces = operation.piece_count();
@@ -106,7 +112,7 @@ void Poster::open(Seq seq, const Operation& operation) {
   node::Commons& commons = memory_.commons();
   const uint64_t partial_bytes = 2 * pieces * partial_stride_bytes(group_.membership, operation);
   slot.partials = {Address::kPartials, 0,
-                   commons.partials.lend(partial_bytes, seq, commons.ledger.committed()).offset};
+                   commons.partials.lend(partial_bytes, seq, over_for_engine()).offset};
 
   const bool shared = operation.call.shared_result;
   if (shared && operation.first > 0) {
@@ -117,8 +123,7 @@ void Poster::open(Seq seq, const Operation& operation) {
   }
   const uint64_t bytes =
       shared ? operation.call.count * operation.element_bytes() : operation.bytes();
-  const auto loan =
-      commons.results.lend(bytes, seq, memory_.completed_by_all(), shared ? ranks : 0);
+  const auto loan = commons.results.lend(bytes, seq, over_for_all(), shared ? ranks : 0);
   slot.result = {Address::kResults, 0, loan.offset};
   slot.result_block = loan.block;
 }
@@ -136,7 +141,7 @@ void Poster::await_earlier_openers(Seq seq) {
 
 Address Poster::stage_halo(Seq seq, const Request& request) {
   const uint64_t bytes = node::HaloTable::bytes_needed(request.sends, request.receives.size());
-  const auto loan = made(halo_staging_).lend(bytes, seq, memory_.completed_by_all());
+  const auto loan = made(halo_staging_).lend(bytes, seq, over_for_all());
   const Address table{Address::kHalo, local_index_, loan.offset};
   node::HaloTable::write(memory_, table, request.sends, request.receives);
   return table;

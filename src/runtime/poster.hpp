@@ -18,6 +18,9 @@ class Poster {
   Posted post(Request& request, const protocol::Operation& operation, Time now);
 
  private:
+  // Up to which operation the engine, or it and every local rank, needs no memory any more.
+  Seq over_for_engine() const;
+  Seq over_for_all() const;
   void open(Seq seq, const protocol::Operation& operation);
   void await_earlier_openers(Seq seq);
   node::Address stage_halo(Seq seq, const Request& request);

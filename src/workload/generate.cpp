@@ -72,10 +72,9 @@ struct Recipe {
 };
 
 constexpr Recipe kRecipes[] = {
-    {"calm", nobody, false},         {"one-late", one_rank, false},
-    {"same-late", same_rank, false}, {"node-late", one_node, false},
-    {"few-late", few_ranks, false},  {"diffuse", every_rank, false},
-    {"bursts", nobody, true},        {"karsvik", one_rank, true},
+    {"calm", nobody, false},        {"one-late", one_rank, false},  {"same-late", same_rank, false},
+    {"node-late", one_node, false}, {"few-late", few_ranks, false}, {"diffuse", every_rank, false},
+    {"bursts", nobody, true},       {"karsvik", one_rank, true},
 };
 
 Duration scaled(Duration time, double factor) { return from_us(to_us(time) * factor); }

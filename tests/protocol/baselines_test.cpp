@@ -115,6 +115,25 @@ TEST(GridAgreed, HasTheLibrarysBitsAndCommitButNoneOfItsAnnouncements) {
   EXPECT_GT(of_agreement, 0);
 }
 
+TEST(FixedGrid, EndsBeforeItsSendsHaveLeftAndKeepsTheirMemoryUntilThen) {
+  TestCluster cluster(std::vector<uint32_t>(8, 1), 1, {Algorithm::kGrid});
+  const std::vector<Bytes> inputs = fractions(8, kPieceElements);
+  const Call call{kPieceElements, 0, Kind::kAllreduce, LC_FLOAT64, LC_SUM};
+  const Operation operation = plan_operation(call, 0, cluster.layout(), kTuning, Algorithm::kGrid);
+  for (NodeId node = 0; node < 8; ++node) cluster.issue(node, 1, operation, inputs, 0s, 0s);
+
+  // Node 0 owns the only piece, and a send has left when it arrives.
+  bool ended_first = false;
+  for (Time now = 0us; now < 1ms; now += 1us) {
+    cluster.run(now);
+    uint32_t ended = 0;
+    for (NodeId node = 0; node < 8; ++node) ended += cluster.committed(node);
+    ended_first |= ended == 1 && cluster.committed(0) == 1;
+    ASSERT_EQ(cluster.reusable(0), ended == 8 ? 1 : 0);
+  }
+  EXPECT_TRUE(ended_first);
+}
+
 class FixedBaseline : public testing::TestWithParam<Algorithm> {};
 
 TEST_P(FixedBaseline, GivesTheSameBitsOnEveryNodeWhateverTheDelays) {

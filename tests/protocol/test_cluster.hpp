@@ -37,6 +37,7 @@ class TestCluster : public TestNode::Surroundings {
   void run(Time limit = std::chrono::seconds(10));
 
   Seq committed(NodeId node) const { return ledgers_[node].committed(); }
+  Seq reusable(NodeId node) const { return ledgers_[node].reusable(committed(node)); }
   // The whole vector for a scheduled operation, and otherwise the small result.
   const Bytes& result(NodeId node, Seq seq) const { return nodes_[node].results().at(seq); }
   const std::vector<Sent>& sent() const { return sent_; }

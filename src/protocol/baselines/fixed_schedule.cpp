@@ -49,6 +49,7 @@ void FixedSchedule::proceed(uint32_t piece, Addend sum) {
     channel_.contribute(step.partner, under_way ? Urgency::kUpward : Urgency::kContribution, piece,
                         sum);
   }
+  swapped_raw_input_ |= step.move == Move::kSwap && sum.form == sum::Form::kRaw;
   if (step.move == Move::kGive) {
     ++journey.next_step;
     return;

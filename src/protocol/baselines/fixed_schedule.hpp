@@ -22,8 +22,11 @@ class FixedSchedule final : public Schedule {
   void handle_message(NodeId from, Message message) override;
   void handle_job_done(const Job& job, Payload output) override;
   std::optional<Job> poll_job(Priority priority) override;
-  // A result holds this node's own sums, so by then they have all been made and sent.
-  bool finished() const override { return results_missing_ == 0; }
+  // A result holds this node's own sums, so by then those that it gave away have arrived. One that
+  // it swapped may not have, and a raw one lies in its rank's own buffer.
+  bool finished() const override {
+    return results_missing_ == 0 && (!swapped_raw_input_ || channel_.drained());
+  }
 
  private:
   struct Journey {
@@ -46,6 +49,7 @@ class FixedSchedule final : public Schedule {
   Channel& channel_;
   std::vector<Journey> journeys_;  // By piece.
   uint32_t results_missing_;
+  bool swapped_raw_input_ = false;
   std::deque<uint32_t> needed_;  // Both may hold pieces that have since been served.
   std::deque<uint32_t> spare_;
 };
