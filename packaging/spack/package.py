@@ -26,6 +26,7 @@ class Latecomer(CMakePackage):
     depends_on("highway@1.0.3:")
     depends_on("hwloc@2:")
     depends_on("libsodium")
+    depends_on("xxhash", type="build")
     depends_on("mpfr")
     depends_on("mpi", when="+mpi")
     depends_on("pmix", when="+pmix")

@@ -5,31 +5,42 @@
 
 #include "base/check.hpp"
 #include "base/wire.hpp"
+#include "net/auth.hpp"
 
 namespace lc::net {
 namespace {
 
 // Copying a body this small costs less than two more entries in a system call's vector.
 constexpr size_t kCopiedBodyBytes = 512;
-constexpr size_t kMaxBytesBeforeBody = kFramePrefixBytes + kMaxHeadBytes;
 
-// How many bytes a frame has before its body, as far as its first bytes, `start`, tell.
-size_t bytes_before_body(ByteView start) {
-  if (start.size() < kFramePrefixBytes) return kFramePrefixBytes;
-  return kFramePrefixBytes + WireReader(start).get<uint32_t>();
+Checksum checksum_of_body(const Body& body) {
+  if (body.bytes.empty()) return 0;
+  if (body.checksum == nullptr) return checksum_of(body.bytes);
+  if (!*body.checksum) *body.checksum = checksum_of(body.bytes);
+  return **body.checksum;
 }
 
 }  // namespace
 
-void FrameQueue::push(ByteView head, Body body) {
+Checksum FramePrefix::expected_checksum() const {
+  return checksum_of(bytes_of(*this).subspan(sizeof checksum));
+}
+
+void FrameQueue::push(ByteView head, Body body, FrameKind kind) {
   LC_CHECK(head.size() <= kMaxHeadBytes);
-  bytes_ += kFramePrefixBytes + head.size() + body.bytes.size();
+  FramePrefix prefix{.head_checksum = checksum_of(head, pushed_++),
+                     .body_checksum = kind == FrameKind::kData ? checksum_of_body(body) : 0,
+                     .body_bytes = body.bytes.size(),
+                     .head_bytes = static_cast<uint32_t>(head.size()),
+                     .kind = kind};
+  prefix.checksum = prefix.expected_checksum();
+  bytes_ += sizeof prefix + head.size() + body.bytes.size();
   if (runs_.empty() || !runs_.back().body.bytes.empty()) runs_.emplace_back();
   Run& run = runs_.back();
 
   const size_t copied_before = copied_.size();
   WireWriter out(copied_);
-  out.put(static_cast<uint32_t>(head.size()), uint64_t{body.bytes.size()});
+  out.put(prefix);
   out.put_raw(head);
   if (body.bytes.size() <= kCopiedBodyBytes) {
     out.put_raw(body.bytes);
@@ -96,10 +107,17 @@ std::span<std::byte> FrameParser::body_room() const {
 void FrameParser::body_arrived(size_t count, Receiver& receiver) {
   body_missing_ -= count;
   if (body_missing_ > 0) return;
-  if (!body_.bytes.empty()) {
-    deliver(ByteView(held_).subspan(kFramePrefixBytes), receiver);
-  }
-  held_.clear();
+  broken_ = !verify_body();
+  if (!broken_ && !body_.bytes.empty()) deliver(held_, receiver);
+  end_frame();
+}
+
+// In one pass, since a body fits in the cache that it has just been written to.
+bool FrameParser::verify_body() {
+  if (body_.bytes.empty() || prefix_->kind == FrameKind::kDataWithoutBodyChecksum) return true;
+  if (checksum_of(body_.bytes) != prefix_->body_checksum) return false;
+  if (body_.checksum != nullptr) *body_.checksum = prefix_->body_checksum;
+  return true;
 }
 
 bool FrameParser::feed(ByteView bytes, Receiver& receiver) {
@@ -117,35 +135,51 @@ ByteView FrameParser::feed_body(ByteView bytes, Receiver& receiver) {
 }
 
 ByteView FrameParser::feed_head(ByteView bytes, Receiver& receiver) {
-  const size_t wanted = bytes_before_body(held_.empty() ? bytes : ByteView(held_));
-  broken_ = wanted > kMaxBytesBeforeBody;
-  if (broken_) return {};
-  if (held_.empty() && wanted <= bytes.size()) {
-    begin_frame(bytes.first(wanted), receiver);
-    return bytes.subspan(wanted);
-  }
+  const size_t wanted = prefix_ ? prefix_->head_bytes : sizeof(FramePrefix);
   const size_t count = std::min(bytes.size(), wanted - held_.size());
-  WireWriter(held_).put_raw(bytes.first(count));
-  broken_ = bytes_before_body(held_) > kMaxBytesBeforeBody;
-  if (held_.size() == bytes_before_body(held_)) begin_frame(held_, receiver);
+  ByteView part = bytes.first(count);
+  if (count < wanted) {
+    WireWriter(held_).put_raw(part);
+    part = held_;
+  }
+  if (part.size() == wanted && prefix_) {
+    take_head(part, receiver);
+  } else if (part.size() == wanted) {
+    take_prefix(part, receiver);
+  }
   return bytes.subspan(count);
 }
 
-void FrameParser::begin_frame(ByteView prefix_and_head, Receiver& receiver) {
-  const ByteView head = prefix_and_head.subspan(kFramePrefixBytes);
-  body_missing_ = WireReader(prefix_and_head.subspan(sizeof(uint32_t))).get<uint64_t>();
+void FrameParser::take_prefix(ByteView bytes, Receiver& receiver) {
+  prefix_ = WireReader(bytes).get<FramePrefix>();
+  held_.clear();
+  broken_ =
+      prefix_->checksum != prefix_->expected_checksum() || prefix_->head_bytes > kMaxHeadBytes;
+  if (!broken_ && prefix_->head_bytes == 0) take_head({}, receiver);
+}
+
+void FrameParser::take_head(ByteView head, Receiver& receiver) {
+  broken_ = checksum_of(head, received_) != prefix_->head_checksum;
+  if (broken_) return;
+  body_missing_ = prefix_->body_bytes;
   if (body_missing_ == 0) {
     deliver(head, receiver);
-    held_.clear();
-    return;
+    return end_frame();
   }
-  if (held_.empty()) WireWriter(held_).put_raw(prefix_and_head);
+  if (held_.empty()) WireWriter(held_).put_raw(head);
   call_receiver([&] { body_ = receiver.place_body(from_, head, body_missing_); });
   if (body_.bytes.size() >= body_missing_) {
     body_.bytes = body_.bytes.first(body_missing_);
   } else {
     body_ = {};
   }
+}
+
+void FrameParser::end_frame() {
+  ++received_;
+  prefix_.reset();
+  held_.clear();
+  body_ = {};
 }
 
 void FrameParser::deliver(ByteView head, Receiver& receiver) {

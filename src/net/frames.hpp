@@ -1,7 +1,10 @@
 #pragma once
 
-// Frames as a stream of bytes, with no I/O. Each is the size of its head (32 bits), the size of its
-// body (64 bits), the head, and the body.
+// Frames as a stream of bytes, with no I/O. Each is a prefix, the head, and the body.
+//
+// Each part is verified before it is used. The prefix has a checksum of its own, or a damaged size
+// would leave the receiver waiting for bytes that never come. That of the head is seeded with the
+// frame's number in the stream, so a frame that is missing or repeated counts as damage too.
 
 #include <sys/uio.h>
 
@@ -11,12 +14,26 @@
 
 namespace lc::net {
 
-inline constexpr size_t kFramePrefixBytes = sizeof(uint32_t) + sizeof(uint64_t);
+enum class FrameKind : uint32_t {
+  kData,
+  kDataWithoutBodyChecksum,  // For hardware that checks from end to end.
+};
+
+struct FramePrefix {
+  Checksum checksum = 0;  // Of the other fields.
+  Checksum head_checksum = 0;
+  Checksum body_checksum = 0;
+  uint64_t body_bytes = 0;
+  uint32_t head_bytes = 0;
+  FrameKind kind = FrameKind::kData;
+
+  Checksum expected_checksum() const;
+};
 
 // The part of a stream that has not been written yet.
 class FrameQueue {
  public:
-  void push(ByteView head, Body body);
+  void push(ByteView head, Body body, FrameKind kind = FrameKind::kData);
   uint64_t bytes() const { return bytes_; }
 
   struct Gathered {
@@ -40,6 +57,7 @@ class FrameQueue {
   Bytes copied_;
   size_t copied_popped_ = 0;
   uint64_t bytes_ = 0;
+  uint64_t pushed_ = 0;
 };
 
 // Turns one peer's stream back into frames.
@@ -63,14 +81,19 @@ class FrameParser {
  private:
   ByteView feed_body(ByteView bytes, Receiver& receiver);
   ByteView feed_head(ByteView bytes, Receiver& receiver);
-  void begin_frame(ByteView prefix_and_head, Receiver& receiver);
+  void take_prefix(ByteView bytes, Receiver& receiver);
+  void take_head(ByteView head, Receiver& receiver);
+  bool verify_body();
+  void end_frame();
   template <typename Call>
   void call_receiver(Call call);
   void deliver(ByteView head, Receiver& receiver);
 
   JobRank from_;
   bool broken_ = false;
-  Bytes held_;  // The frame's prefix and head, when they must outlast a call to feed.
+  uint64_t received_ = 0;
+  std::optional<FramePrefix> prefix_;
+  Bytes held_;  // The prefix or the head, when it must outlast a call to feed.
   Body body_;   // Empty if the body is being skipped.
   uint64_t body_missing_ = 0;
 };

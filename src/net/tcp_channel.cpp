@@ -109,7 +109,7 @@ TcpChannel::Moved TcpChannel::read_once(Receiver& receiver, std::span<std::byte>
   const size_t of_body = std::min(count, room.size());
   if (of_body > 0) parser_.body_arrived(of_body, receiver);
   if (!parser_.feed(scratch.first(count - of_body), receiver))
-    return {count, "a frame was malformed, or was refused"};
+    return {count, "a frame was damaged, or was refused"};
   more = count == room.size() + scratch.size();
   return {count};
 }

@@ -5,8 +5,10 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "base/settings.hpp"
+#include "net/checksum.hpp"
 #include "net/endpoint.hpp"
 
 namespace lc::net {
@@ -24,6 +26,9 @@ inline constexpr size_t kMaxHeadBytes = 64 * kKiB;
 struct Body {
   std::span<std::byte> bytes;
   std::shared_ptr<const void> owner;
+  // If set, a place that lasts as long as the bytes, where the transport keeps their checksum. What
+  // goes to many peers, or is passed on as it came, is then read only once for it.
+  std::optional<Checksum>* checksum = nullptr;
 };
 
 // Called only from within Transport::poll. May call Transport::send. An exception passes through
@@ -32,7 +37,9 @@ class Receiver {
  public:
   virtual ~Receiver() = default;
   // Where the `body_bytes` (not 0) of the frame that starts with `head` should land. If the
-  // result is too small, or empty, the frame is skipped: on_frame is not called for it.
+  // result is too small, or empty, the frame is skipped: on_frame is not called for it. The head
+  // has been verified. The body has not until on_frame, so the place must hold nothing that is in
+  // use.
   virtual Body place_body(JobRank from, ByteView head, uint64_t body_bytes) = 0;
   virtual void on_frame(JobRank from, ByteView head, Body body) = 0;
   // Bytes for `peer` (or an attempt to connect) have had no answer for 200 ms. Repeats every 100 ms

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "node/comm_memory.hpp"
@@ -10,6 +11,7 @@ namespace lc::runtime {
 struct SharedBlock : protocol::Block {
   node::Address address{};
   std::byte* data = nullptr;
+  mutable std::optional<uint64_t> checksum;  // For net::Body.
 
   static const SharedBlock& of(const protocol::Payload& payload) {
     return static_cast<const SharedBlock&>(*payload);

@@ -274,7 +274,7 @@ void Engine::send(const protocol::Parcel& parcel, std::shared_ptr<const void> bo
   net::Body body;
   if (parcel.message.payload) {
     const SharedBlock& block = SharedBlock::of(parcel.message.payload);
-    body = {{block.data, block.bytes}, std::move(body_owner)};
+    body = {{block.data, block.bytes}, std::move(body_owner), &block.checksum};
   }
   transport_->send(parcel.to, lane_of(parcel.urgency), head_, std::move(body));
 }
@@ -295,7 +295,7 @@ net::Body Engine::place_body(JobRank from, ByteView head, uint64_t body_bytes) {
       pacer_.handle_arrival(now, *sender, parcel->stamp, body_bytes);
     return {};
   }
-  return {{block->data, block->bytes}, block};
+  return {{block->data, block->bytes}, block, &block->checksum};
 }
 
 void Engine::on_frame(JobRank from, ByteView head, net::Body body) {

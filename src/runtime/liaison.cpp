@@ -42,7 +42,9 @@ std::shared_ptr<SharedBlock> Liaison::place_plain(const Message& message, uint64
     const bool fits = site.scheduled() && site.operation() == message.operation &&
                       result->piece < site.operation().piece_count() &&
                       site.piece_bytes(result->piece) == bytes;
-    if (fits) return arena_->view(site.result(result->piece), bytes);
+    // What lands is not verified yet, and must not touch a piece that is.
+    if (fits && !memory_.slot(message.seq).stored[result->piece].load())
+      return arena_->view(site.result(result->piece), bytes);
   }
   return arena_->allocate(bytes);
 }

@@ -250,6 +250,17 @@ TEST_P(Cut, OfSomePacketsCostsOnlyTime) {
   EXPECT_THAT(a->losses, IsEmpty());
 }
 
+// Loopback does not look at TCP's or UDP's checksum, so only ours can notice.
+TEST_P(Cut, ByADamagedByteDeliversNothingWrong) {
+  start();
+  connect(*a, *b, 1);
+  ASSERT_TRUE(shell("nft add rule cut input meta length gt 1000 @th,6400,8 set 0x5a"));
+  a->transport->send(1, Lane::kExpress, Bytes(1200), {});
+  a->transport->send(1, Lane::kBulk, {}, body_of(Bytes(100'000)));
+  ASSERT_TRUE(run_until([&] { return !b->frames.empty() || !b->losses.empty(); }));
+  EXPECT_EQ(b->frames.size(), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(All, Cut, testing::ValuesIn(kTransports), transport_test_name);
 
 }  // namespace

@@ -34,9 +34,45 @@ TEST(FrameStream, SurvivesBeingCutAnywhere) {
   }
 }
 
-TEST(FrameStream, EndsAtAHeadThatIsTooLarge) {
+Bytes stream_of(const std::vector<Frame>& frames) {
+  FrameQueue queue;
+  for (const Frame& frame : frames) queue.push(frame.head, body_of(frame.body));
   Bytes stream;
-  WireWriter(stream).put(uint32_t{kMaxHeadBytes + 1}, uint64_t{0});
+  for (iovec piece{}; queue.gather({&piece, 1}, kMiB).bytes > 0; queue.pop(piece.iov_len))
+    WireWriter(stream).put_raw({static_cast<std::byte*>(piece.iov_base), piece.iov_len});
+  return stream;
+}
+
+TEST(FrameStream, EndsAtTheFrameInWhichAnyBitHasChanged) {
+  const std::vector<Frame> sent{{9, pattern(20, 1), pattern(2000, 2)}, {9, pattern(3, 3)}, {9}};
+  const Bytes stream = stream_of(sent);
+  for (size_t bit = 0; bit < 8 * stream.size(); ++bit) {
+    Bytes damaged = stream;
+    damaged[bit / 8] ^= std::byte(1 << bit % 8);
+    Recorder recorder;
+    recorder.place = [](uint64_t bytes) {
+      EXPECT_EQ(bytes, 2000);
+      return body_of(Bytes(2000));
+    };
+    ASSERT_FALSE(FrameParser(9).feed(damaged, recorder)) << bit;
+    ASSERT_LT(recorder.frames.size(), sent.size());
+    ASSERT_TRUE(std::equal(recorder.frames.begin(), recorder.frames.end(), sent.begin())) << bit;
+  }
+}
+
+TEST(FrameStream, EndsAtAFrameThatIsRepeated) {
+  const Bytes stream = stream_of({{9, pattern(20, 1)}});
+  FrameParser parser(9);
+  Recorder recorder;
+  EXPECT_TRUE(parser.feed(stream, recorder));
+  EXPECT_FALSE(parser.feed(stream, recorder));
+  EXPECT_EQ(recorder.frame_count, 1);
+}
+
+TEST(FrameStream, EndsAtAHeadThatIsTooLarge) {
+  FramePrefix prefix{.head_bytes = kMaxHeadBytes + 1};
+  prefix.checksum = prefix.expected_checksum();
+  const ByteView stream = bytes_of(prefix);
   FrameParser parser(0);
   Recorder recorder;
   EXPECT_FALSE(FrameParser(0).feed(stream, recorder));

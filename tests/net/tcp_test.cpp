@@ -176,9 +176,9 @@ TEST_F(Tcp, AMalformedStreamIsALoss) {
   send_some(caller.get(), bytes_of(*Handshake(5, key).hello(*await<Challenge>(caller), {1})));
   ASSERT_TRUE(await<Welcome>(caller));
   addresses[5] = addresses[0];
-  send_some(caller.get(), Bytes(12, std::byte{0xff}));
+  send_some(caller.get(), Bytes(100, std::byte{0xff}));
   ASSERT_TRUE(run_until([&] { return !b.losses.empty(); }));
-  EXPECT_THAT(b.losses[0].reason, HasSubstr("malformed"));
+  EXPECT_THAT(b.losses[0].reason, HasSubstr("damaged"));
 }
 
 TEST_F(Tcp, RaisesTheLimitOnOpenFiles) {

@@ -74,7 +74,9 @@ class Link {
       : id_(id), credentials_(credentials), carrier_(carrier), parser_(id.peer) {}
 
   ChannelId id() const { return id_; }
-  void queue(ByteView head, Body body) { queue_.push(head, std::move(body)); }
+  void queue(ByteView head, Body body, FrameKind kind = FrameKind::kData) {
+    queue_.push(head, std::move(body), kind);
+  }
 
   void handle_packet(const Packet& packet, Receiver& receiver);
   void handle_pulled(Receiver& receiver);

@@ -30,12 +30,20 @@ constexpr int kMaxProgressBeforeLoss = 128;
 // nudges, which get no answer, let TCP find out whether the peer's machine is still there.
 enum class Side : uint8_t { kPing, kPong, kNudge };
 
+// Their cards put a CRC on each packet that no switch may change. A name may go on with a layer.
+bool checks_end_to_end(std::string_view provider) {
+  const std::string_view core = provider.substr(0, provider.find(';'));
+  return core == "verbs" || core == "efa" || core == "cxi";
+}
+
 class FabricTransport final : public Transport, Port::Client, Receiver {
  public:
   FabricTransport(const Settings& settings, uint32_t ip, const std::string& provider)
       : pongs_until_dead_(dead_path_timeout(settings) / StallClock::kRepeat),
         side_(open_tcp_transport(settings, ip)),
-        port_(provider, ip, *this) {}
+        port_(provider, ip, *this),
+        frame_kind_(checks_end_to_end(port_.provider()) ? FrameKind::kDataWithoutBodyChecksum
+                                                        : FrameKind::kData) {}
 
   // Peers that wait for our last acknowledgements would otherwise have to find out that we are
   // gone.
@@ -85,6 +93,7 @@ class FabricTransport final : public Transport, Port::Client, Receiver {
   int64_t pongs_until_dead_;
   std::unique_ptr<Transport> side_;
   Port port_;
+  FrameKind frame_kind_;
   Credentials credentials_;
   Directory directory_;
   int wake_fd_ = -1;
@@ -139,7 +148,7 @@ void FabricTransport::send(JobRank to, Lane lane, ByteView head, Body body) {
   // The fabric is faster than UDP. Being droppable, express frames need not pile up.
   Channel& out = channel({to, express ? Lane::kControl : lane});
   if (express && (head.size() > DatagramSocket::kMaxBytes || out.counted_backlog > kMiB)) return;
-  out.link.queue(head, std::move(body));
+  out.link.queue(head, std::move(body), frame_kind_);
   note_change(out);
 }
 
@@ -217,7 +226,7 @@ void FabricTransport::note_change(Channel& changed) {
   const uint64_t backlog = changed.link.backlog_bytes();
   backlog_bytes_ += backlog - std::exchange(changed.counted_backlog, backlog);
   if (changed.link.malformed())
-    on_failed(changed.link.id().peer, "a packet was malformed, or was refused");
+    on_failed(changed.link.id().peer, "a packet was damaged, or was refused");
   if (changed.link.has_work() && !std::exchange(changed.scheduled, true)) {
     scheduled_.push_back(&changed);
   }
