@@ -287,6 +287,7 @@ NodeId GridSchedule::delegate_for(uint32_t piece) {
 
 void GridSchedule::note_delegate(NodeId owner, const Contribution& contribution) {
   if (contribution.delegate == Contribution::kNobody || contribution.delegate == owner) return;
+  if (row_nodes_.contains(owner)) return;  // Only a sum that goes up names one.
   if (!grid_.hierarchy().nodes(grid_.row_of(owner)).contains(contribution.delegate)) return;
   named_delegates_[{contribution.piece, owner}] = contribution.delegate;
 }

@@ -22,13 +22,13 @@ constexpr int kLullDivisor = 8;
 constexpr int kGraceRoundTrips = 4;
 constexpr int kGraceDivisor = 4;
 
-bool fits(const Message& message, const Operation& operation) {
+bool fits(const Message& message, const Operation& operation, const Layout& layout) {
   const auto is_raw_piece = [&](uint32_t piece) {
     return message.payload->bytes == operation.piece(piece).count * operation.element_bytes();
   };
   if (const auto* part = std::get_if<Contribution>(&message.topic)) {
     return message.payload && part->piece < operation.piece_count() && part->ranks > 0 &&
-           (!part->raw || is_raw_piece(part->piece));
+           part->ranks <= layout.rank_count() && (!part->raw || is_raw_piece(part->piece));
   }
   const auto* result = std::get_if<Result>(&message.topic);
   return !result || (message.payload && result->piece < operation.piece_count() &&
@@ -90,6 +90,7 @@ void Participant::handle_halo(Time now, Seq seq, Rank rank, const HaloLists& lis
 }
 
 void Participant::handle_local(Time now, Seq seq, uint32_t piece, Addend addend) {
+  if (!find(seq)) return;  // A faulty peer can have an operation committed before our part is done.
   Active& active = active_.at(seq);
   if (active.busy_since == kNever) {
     const Duration usual = selector_.usual_time(active.channel.operation().bytes());
@@ -154,7 +155,7 @@ void Participant::deliver(Time now, Active& active, NodeId from, Message message
       active.dissenter = {from, message.operation.call};
   } else if (active.halo) {
     active.halo->handle_message(std::move(message));
-  } else if (active.schedule && fits(message, operation)) {
+  } else if (active.schedule && fits(message, operation, layout_)) {
     note_activity(now, active);
     active.schedule->handle_message(from, std::move(message));
   }
@@ -179,6 +180,7 @@ void Participant::note_sent_after_commit(Seq seq) {
 }
 
 void Participant::handle_job_done(Time now, const Job& job, Payload output) {
+  if (!find(job.seq)) return;
   Active& active = active_.at(job.seq);
   note_activity(now, active);
   active.schedule->handle_job_done(job, std::move(output));
@@ -291,6 +293,7 @@ bool Participant::commit_next() {
   const Seq seq = ledger_.committed() + 1;
   const Agreement::Decision* decision = agreement_.decision(seq);
   if (!decision || seq > ledger_.promises().acked) return false;
+  if (layout_.is_witness(self_) && seq > ledger_.promises().voted) return false;  // A faulty peer.
   // A witness recorded it when it voted, and recovery may be reading that record.
   if (!layout_.is_witness(self_)) ledger_.record_result(seq, decision->result);
   const Observation seen = decision->seen;

@@ -1,7 +1,9 @@
-// Feeds arbitrary messages to a node that is in the middle of a step.
+// Feeds arbitrary messages to a node that is in the middle of a step, between the things that its
+// own ranks and cores do. The host checks all that a real one takes on trust.
 
-#include <numeric>
+#include <utility>
 
+#include "base/check.hpp"
 #include "base/wire.hpp"
 #include "protocol/participant.hpp"
 #include "protocol/planner.hpp"
@@ -9,49 +11,183 @@
 namespace lc::protocol {
 namespace {
 
-struct IdleHost : Host {
-  void send(NodeId /*to*/, Urgency /*urgency*/, Message /*message*/) override {}
-  void store_result(Seq /*seq*/, uint32_t /*piece*/, const Payload& /*payload*/) override {}
-  void store_halo(Seq /*seq*/, Rank /*rank*/, uint32_t /*index*/, const Payload&) override {}
-  void committed(Seq /*seq*/) override {}
+constexpr uint32_t kNodes = 20;
+constexpr uint32_t kRanksOnANode = 2;
+
+Layout make_layout() {
+  std::vector<uint32_t> labels;
+  for (Rank rank = 0; rank < kNodes * kRanksOnANode; ++rank) labels.push_back(rank / kRanksOnANode);
+  return Layout(labels);
+}
+
+Payload block_of(uint64_t bytes) { return std::make_shared<Block>(Block{bytes}); }
+
+// All of one size, so that a mutation changes one event and leaves the rest as they were.
+struct Event {
+  uint8_t what;
+  uint8_t pause;
+  uint8_t operation;
+  uint8_t from;
+  uint8_t topic;
+  uint8_t wildness;
+  uint16_t size;
+  std::array<std::byte, 120> fields;
+};
+
+class Node : Host {
+ public:
+  Node(NodeId self, Algorithm algorithm)
+      : self_(self),
+        participant_(layout_, self, ledger_, *this, {.algorithm = algorithm, .tally = &tally_}) {
+    for (const Call& call :
+         {Call{64, 0, Kind::kAllreduce, LC_FLOAT64, LC_SUM}, Call{.kind = Kind::kBarrier},
+          Call{.kind = Kind::kHalo}, Call{1, 0, Kind::kAllreduce, LC_FLOAT64, LC_SUM},
+          Call{2560, 0, Kind::kAllreduce, LC_FLOAT64, LC_SUM},
+          Call{64, 0, Kind::kAllgather, LC_FLOAT64},
+          Call{256, 3, Kind::kReduce, LC_INT32, LC_MAX}}) {
+      const Operation operation = plan_operation(call, 0, layout_, {512, 4, 3, 4}, algorithm);
+      operations_.push_back({operation, is_scheduled(algorithm, operation)});
+    }
+  }
+
+  void enter_next() {
+    if (entered_ == operations_.size()) return;
+    const Operation& operation = operations_[entered_++].operation;
+    participant_.handle_entry(now_, entered_, operation);
+    if (operation.call.kind == Kind::kHalo) {
+      for (const Rank rank : layout_.ranks_on(self_))
+        participant_.handle_halo(now_, entered_, rank, {});
+    }
+    participant_.handle_arrival(now_, entered_, {});
+  }
+
+  void handle(const Event& event) {
+    now_ += event.pause * event.pause * std::chrono::microseconds(5);
+    const Seq seq = event.operation % operations_.size() + 1;
+    switch (event.what % 8) {
+      case 0:
+        return receive(seq, event);
+      case 1:
+        return give_piece(seq);
+      case 2:
+        return run_job();
+      case 3:
+        return participant_.handle_timeout(now_);
+      case 4:
+        enter_next();
+        return finish_sending();
+      default:
+        return receive(seq, event);
+    }
+  }
+
+ private:
+  struct Local {
+    Operation operation;
+    bool scheduled;
+    uint32_t next_piece = 0;
+  };
+
+  void give_piece(Seq seq) {
+    Local& local = operations_[seq - 1];
+    if (seq > entered_ || !local.scheduled || local.next_piece == local.operation.piece_count())
+      return;
+    const uint32_t piece = local.next_piece++;
+    if (local.operation.sources(piece, layout_).contains(self_))
+      participant_.handle_local(now_, seq, piece,
+                                {block_of(8), sum::Form::kPartial, kRanksOnANode});
+  }
+
+  // A job stays under way until the next one is run, so anything can come in between.
+  void run_job() {
+    if (const auto done = std::exchange(job_, std::nullopt))
+      participant_.handle_job_done(now_, *done, block_of(raw_bytes(done->seq, done->piece)));
+    job_ = participant_.poll_job(Priority::kNeeded);
+    if (!job_) job_ = participant_.poll_job(Priority::kSpare);
+    if (!job_) return;
+    LC_CHECK(job_->addends.size() <= Job::kMaxAddends);
+    for (const Addend& addend : job_->addends) LC_CHECK(addend.payload != nullptr);
+  }
+
+  void finish_sending() {
+    for (const Seq seq : std::exchange(unsent_, {})) participant_.handle_sent(now_, seq);
+  }
+
+  // The fuzzer would rarely guess an operation, a piece or a node, and nothing else gets far.
+  void receive(Seq seq, const Event& event) {
+    const auto topic = static_cast<uint8_t>(event.topic % std::variant_size_v<Message::Topic>);
+    Bytes bytes;
+    if (event.wildness < 240)
+      WireWriter(bytes).put(seq, operations_[seq - 1].operation, uint8_t{0}, topic);
+    WireWriter(bytes).put_raw(event.fields);
+    std::optional<Message> message = decode(bytes);
+    if (!message) return;
+    if (event.size > 0) message->payload = block_of(event.size);
+    message->value.resize(event.size % 512);
+    if (event.wildness < 200)
+      std::visit([&](auto& some) { make_likely(some, *message); }, message->topic);
+    participant_.handle_message(now_, event.from % (kNodes + 1), std::move(*message));
+  }
+
+  static void make_likely(auto& topic, Message& message) {
+    const Operation& operation = message.operation;
+    if constexpr (requires { topic.piece; }) {
+      topic.piece %= std::max(1U, operation.piece_count());
+      message.payload = block_of(operation.piece(topic.piece).count * operation.element_bytes());
+    }
+    if constexpr (requires { topic.ranks; }) topic.ranks = topic.ranks % kNodes * kRanksOnANode;
+    if constexpr (requires { topic.delegate; }) topic.delegate %= kNodes + 1;
+    if constexpr (requires { topic.delegated; }) topic.delegated %= 2;
+    message.value.resize(operation.small_result_bytes());
+  }
+
+  uint64_t raw_bytes(Seq seq, uint32_t piece) const {
+    const Operation& operation = operations_.at(seq - 1).operation;
+    LC_CHECK(piece < operation.piece_count());
+    return operation.piece(piece).count * operation.element_bytes();
+  }
+
+  void send(NodeId to, Urgency urgency, Message message) override {
+    LC_CHECK(to < kNodes && to != self_);
+    LC_CHECK(!message.payload || urgency > Urgency::kControl);
+    if (message.payload) unsent_.push_back(message.seq);
+  }
+  void store_result(Seq seq, uint32_t piece, const Payload& payload) override {
+    LC_CHECK(seq > ledger_.committed() && seq <= entered_);
+    LC_CHECK(payload->bytes == raw_bytes(seq, piece));
+  }
+  void store_halo(Seq /*seq*/, Rank /*rank*/, uint32_t /*index*/, const Payload&) override {
+    LC_CHECK(!"no block is expected");
+  }
+  void committed(Seq seq) override {
+    LC_CHECK(ledger_.result(seq).size() <= kSmallBytes && seq <= entered_);
+  }
   std::vector<Rank> absent_ranks(Seq /*seq*/) override { return {}; }
-  void complain(Complaint /*complaint*/) override {}
+  void complain(Complaint complaint) override {
+    for (const Rank rank : complaint.blamed) LC_CHECK(rank < layout_.rank_count());
+  }
+
+  const Layout layout_ = make_layout();
+  NodeId self_;
+  Ledger ledger_{};
+  Tally tally_{};
+  Participant participant_;
+  std::vector<Local> operations_;
+  Seq entered_ = 0;
+  Time now_{0};
+  std::optional<Job> job_;
+  std::vector<Seq> unsent_;
 };
 
 void feed(ByteView input) {
-  std::vector<uint32_t> labels(20);
-  std::iota(labels.begin(), labels.end(), 0);
-  const Layout layout(labels);
-  Ledger ledger{};
-  IdleHost host;
-  Participant participant(layout, 0, ledger, host, {});
-  const std::array calls{Call{.kind = Kind::kHalo},
-                         Call{1, 0, Kind::kAllreduce, LC_FLOAT64, LC_SUM},
-                         Call{1024, 0, Kind::kAllreduce, LC_FLOAT64, LC_SUM}};
-  Time now{0};
-  std::vector<Operation> operations;
-  for (const Call& call : calls) {
-    operations.push_back(plan_operation(call, 0, layout, {512, 4, 3, 4}));
-    participant.handle_entry(now, operations.size(), operations.back());
-  }
-  participant.handle_halo(now, 1, 0, {});
-  participant.handle_arrival(now, 1, {});
-
-  for (WireReader reader(input); reader.ok(); now += std::chrono::microseconds(150)) {
-    const auto from = reader.get<uint8_t>();
-    const auto payload_bytes = reader.get<uint16_t>();
-    std::optional<Message> message = decode(reader.get_raw(reader.get<uint8_t>()));
-    if (!message) continue;
-    // The fuzzer would rarely guess the operation, and nothing else gets past the first check.
-    if (from % 2 == 0) message->operation = operations[message->seq % operations.size()];
-    message->seq = message->seq % operations.size() + 1;
-    if (payload_bytes > 0) message->payload = std::make_shared<Block>(Block{payload_bytes});
-    participant.handle_message(now, from / 2, std::move(*message));
-    while (const auto job = participant.poll_job(Priority::kNeeded)) {
-      participant.handle_job_done(now, *job, std::make_shared<Block>());
-    }
-    participant.handle_timeout(now);
-  }
+  constexpr std::array kAlgorithms{Algorithm::kLatecomer, Algorithm::kLatecomer,
+                                   Algorithm::kGrid,      Algorithm::kBinomial,
+                                   Algorithm::kDoubling,  Algorithm::kHalving};
+  WireReader reader(input);
+  const auto [self, algorithm, waiting] = reader.get<std::array<uint8_t, 3>>();
+  Node node(self % kNodes, kAlgorithms[algorithm % kAlgorithms.size()]);
+  for (int i = waiting % 8; i < 8; ++i) node.enter_next();
+  while (reader.ok()) node.handle(reader.get<Event>());
 }
 
 }  // namespace

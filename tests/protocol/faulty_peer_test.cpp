@@ -1,0 +1,70 @@
+// Messages that no healthy peer sends. tests/fuzz looks for more.
+
+#include <gmock/gmock.h>
+
+#include "protocol/participant.hpp"
+#include "protocol/planner.hpp"
+#include "protocol/test_node.hpp"
+
+namespace lc::protocol {
+namespace {
+
+// Node 0, a witness, of four nodes in one row.
+class FaultyPeer : public testing::Test, Host {
+ protected:
+  void enter(Algorithm algorithm, Kind kind, uint64_t count) {
+    if (!participant)
+      participant.emplace(layout, 0, ledger, host(), Participant::Options{.algorithm = algorithm});
+    operation = plan_operation({count, 0, kind, LC_FLOAT64, LC_SUM}, 0, layout, {512}, algorithm);
+    participant->handle_entry({}, ++seq, operation);
+    participant->handle_arrival({}, seq, {});
+  }
+  void receive(NodeId from, Message::Topic topic, Payload payload = nullptr) {
+    participant->handle_message({}, from, {seq, operation, topic, {}, std::move(payload)});
+  }
+  static Payload piece() { return std::make_shared<Block>(Block{512}); }
+  static Addend addend() { return {piece(), sum::Form::kRaw, 1}; }
+
+  Layout layout = layout_of({1, 1, 1, 1});
+  Ledger ledger{};
+  std::optional<Participant> participant;
+  Seq seq = 0;
+  Operation operation;
+  std::vector<NodeId> destinations;
+
+ private:
+  Host& host() { return *this; }
+  void send(NodeId to, Urgency /*urgency*/, Message /*message*/) override {
+    destinations.push_back(to);
+  }
+  void store_result(Seq /*seq*/, uint32_t /*piece*/, const Payload& /*payload*/) override {}
+  void store_halo(Seq /*seq*/, Rank /*rank*/, uint32_t /*index*/, const Payload&) override {}
+  void committed(Seq /*seq*/) override {}
+  std::vector<Rank> absent_ranks(Seq /*seq*/) override { return {}; }
+  void complain(Complaint /*complaint*/) override {}
+};
+
+TEST_F(FaultyPeer, NamesTheReceiverAsItsDelegate) {
+  enter(Algorithm::kLatecomer, Kind::kAllreduce, 64);
+  participant->handle_local({}, seq, 0, addend());
+  for (const NodeId from : {1, 2, 3})
+    receive(from, Contribution{.piece = 0, .ranks = 1, .raw = 1, .delegate = 0}, piece());
+  participant->handle_job_done({}, participant->poll_job(Priority::kNeeded).value(), piece());
+  EXPECT_THAT(destinations, testing::Not(testing::Contains(0)));
+}
+
+TEST_F(FaultyPeer, CommitsWhatThisWitnessHasNotVotedFor) {
+  enter(Algorithm::kGrid, Kind::kBarrier, 0);
+  receive(1, Commit{});
+  EXPECT_EQ(ledger.committed(), 0);
+}
+
+TEST_F(FaultyPeer, EndsAnOperationBeforeThisNodeHasDoneItsPart) {
+  enter(Algorithm::kGrid, Kind::kAllreduce, 64);
+  receive(1, Result{}, piece());
+  EXPECT_NO_THROW(participant->handle_local({}, seq, 0, addend()));
+  EXPECT_NO_THROW(participant->handle_job_done({}, {.seq = seq}, piece()));
+}
+
+}  // namespace
+}  // namespace lc::protocol
