@@ -2,7 +2,8 @@
  *
  * Every rank of a communicator issues the same collectives in the same order. Each has a blocking
  * form and a request form (lc_i...). A result exists only once the call, or the wait, has returned
- * LC_OK; until then both buffers belong to the library. docs/guarantees.md has the contract.
+ * LC_OK; until then both buffers belong to the library, unless lc_wait_local has given them back.
+ * docs/guarantees.md has the contract.
  *
  * Threads may use different communicators at once. Calls on one communicator are serialised, and
  * their order must be the same on every rank. */
@@ -30,6 +31,9 @@ typedef enum lc_status {
   LC_ERR_STARTUP = 3,   /* The job could not be formed. */
   LC_ERR_RESOURCE = 4,  /* Out of memory, ports or file descriptors. */
   LC_ERR_NO_QUORUM = 5, /* lc_comm_shrink: no agreed verdict lets this rank go on. */
+  /* Only from lc_wait_local and lc_test_local. Neither is success, and neither is an error. */
+  LC_READY = 6,
+  LC_PENDING = 7,
 } lc_status;
 
 LC_API const char* lc_status_name(lc_status status);
@@ -167,6 +171,18 @@ LC_API lc_status lc_wait_all(size_t count, lc_request** requests);
 /* As lc_wait if the request has completed or failed; otherwise sets `*done` to 0. */
 LC_API lc_status lc_test(lc_request** request, int* done);
 
+/* Local completion, for programs that can roll back. Returns LC_READY, which is not success, once
+ * this rank holds its whole output of this request and of all earlier ones. The value is exact, and
+ * both buffers are the caller's again. Whether every rank gets it is still open: the request stays
+ * live, and lc_wait gives its outcome. If that is an error, the program must go back to its state
+ * before it used the value. A request that is known to have failed returns its error here too. */
+LC_API lc_status lc_wait_local(lc_request* request);
+/* The same, but returns LC_PENDING instead of waiting. */
+LC_API lc_status lc_test_local(lc_request* request);
+/* Waits for the outcome of all this rank's collectives on `comm` so far, and returns the first
+ * error. Not collective, and sends nothing. Each request must still be freed by lc_wait. */
+LC_API lc_status lc_comm_agree(lc_comm* comm);
+
 /* In place: pass the same pointer twice. Buffers may not overlap in any other way. */
 LC_API lc_status lc_allreduce(lc_comm* comm, const void* in, void* out, uint64_t count,
                               lc_type type, lc_op op);
@@ -229,8 +245,8 @@ LC_API lc_status lc_alloc(lc_comm* comm, uint64_t bytes, void** buffer);
 LC_API lc_status lc_free(lc_comm* comm, void* buffer);
 
 /* An allreduce with one read-only result for the whole node, so that nothing is copied out. Every
- * rank must use this form. `*result` is set on success, and valid until this rank passes it to
- * lc_release or frees the communicator. */
+ * rank must use this form. `*result` is set once the request is ready or has succeeded, and valid
+ * until this rank passes it to lc_release or frees the communicator. */
 LC_API lc_status lc_allreduce_shared(lc_comm* comm, const void* in, const void** result,
                                      uint64_t count, lc_type type, lc_op op);
 LC_API lc_status lc_iallreduce_shared(lc_comm* comm, const void* in, const void** result,

@@ -124,7 +124,17 @@ class [[nodiscard]] Request {
     return done != 0;
   }
 
+  // Local completion: the output is there and exact, but only `wait` says whether the collective
+  // has succeeded. If that throws, the program must roll back. See lc_wait_local.
+  void wait_local() { is_ready(lc_wait_local(request_.get())); }
+  bool test_local() { return is_ready(lc_test_local(request_.get())); }
+
  private:
+  bool is_ready(lc_status status) const {
+    if (status != LC_READY && status != LC_PENDING) detail::check(status, comm_);
+    return status == LC_READY;
+  }
+
   struct Wait {
     void operator()(lc_request* request) const { lc_wait(&request); }
   };
@@ -178,14 +188,24 @@ class [[nodiscard]] SharedRequest {
   }
 
   bool test() { return state_->request.test(); }
+  bool test_local() { return state_->request.test_local(); }
 
+  // The result is handed over once, by whichever of these two returns first.
   SharedResult<T> wait() {
     state_->request.wait();
+    return take_result();
+  }
+  SharedResult<T> wait_local() {
+    state_->request.wait_local();
+    return take_result();
+  }
+
+ private:
+  SharedResult<T> take_result() {
     const void* result = std::exchange(state_->result, nullptr);
     return {state_->comm, static_cast<const T*>(result), state_->count};
   }
 
- private:
   // On the heap, because the library keeps the address of `result`.
   struct State {
     State(lc_comm* of, size_t elements) : comm(of), count(elements) {}
@@ -240,6 +260,7 @@ class Communicator {
     lc_comm* part = make(lc_comm_split, color, key);
     return part != nullptr ? std::optional(Communicator(part)) : std::nullopt;
   }
+  void agree() { check(lc_comm_agree(get())); }
   void abort() { check(lc_comm_abort(get())); }
   void dump(int fd) { check(lc_comm_dump(get(), fd)); }
 

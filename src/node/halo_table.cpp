@@ -24,7 +24,7 @@ void fill(std::span<HaloTable::Item> items, std::span<const Spec> specs) {
   std::map<Rank, uint32_t> seen;
   for (size_t i = 0; i < specs.size(); ++i) {
     const Rank peer = specs[i].rank;
-    items[i] = {peer, seen[peer]++, specs[i].bytes, {}};
+    new (&items[i]) HaloTable::Item{peer, seen[peer]++, specs[i].bytes, Address{}};
   }
 }
 
@@ -47,7 +47,7 @@ void HaloTable::write(CommMemory& memory, Address address, std::span<const lc_ha
   Address next = address + lists_bytes(counts);
   for (size_t i = 0; i < sends.size(); ++i) {
     const uint64_t bytes = sends[i].bytes;
-    table.sends()[i].data = next;
+    table.sends()[i].data.store(next, std::memory_order_relaxed);
     if (bytes > 0) std::memcpy(memory.at(next, bytes).data(), sends[i].data, bytes);
     next = next + round_up(bytes, kCacheLineBytes);
   }
@@ -60,6 +60,25 @@ HaloTable::HaloTable(CommMemory& memory, Address address) {
       reinterpret_cast<Item*>(memory.at(address, lists_bytes(counts)).data() + sizeof counts);
   sends_ = {items, counts.sends};
   receives_ = {items + counts.sends, counts.receives};
+}
+
+std::optional<Address> find_halo_block(CommMemory& memory, const Membership& membership, Seq seq,
+                                       const HaloTable::Item& receive) {
+  if (const Address matched = receive.data; matched != Address{}) return matched;
+  if (!membership.is_local(receive.peer)) return std::nullopt;
+  for (uint32_t ticket = 0; ticket < memory.local_ranks(); ++ticket) {
+    const Entry& entry = memory.entry(seq, ticket);
+    if (entry.seq.load() != seq || membership.local_ranks()[entry.local_index] != receive.peer)
+      continue;
+    if (entry.operation.call.kind != protocol::Kind::kHalo) break;
+    for (const HaloTable::Item& send : HaloTable(memory, entry.input).sends()) {
+      if (send.peer == membership.rank && send.ordinal == receive.ordinal &&
+          send.bytes == receive.bytes) {
+        return send.data.load();
+      }
+    }
+  }
+  return std::nullopt;
 }
 
 std::optional<protocol::Complaint> match_local_halo(CommMemory& memory,
@@ -87,7 +106,7 @@ std::optional<protocol::Complaint> match_local_halo(CommMemory& memory,
     if (size(ends.send) != size(ends.receive)) {
       return protocol::halo_mismatch(block, size(ends.send), size(ends.receive));
     }
-    ends.receive->data = ends.send->data;
+    ends.receive->data.store(ends.send->data, std::memory_order_release);
   }
   return std::nullopt;
 }

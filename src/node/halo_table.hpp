@@ -14,7 +14,7 @@ class HaloTable {
     Rank peer;
     uint32_t ordinal;  // How many items for the same peer precede it.
     uint64_t bytes;
-    Address data;
+    std::atomic<Address> data;  // Zero for a block to receive that has not been matched yet.
   };
 
   static uint64_t bytes_needed(std::span<const lc_halo_send> sends, size_t receive_count);
@@ -30,6 +30,11 @@ class HaloTable {
   std::span<Item> sends_;
   std::span<Item> receives_;
 };
+
+// Where the block for this rank's `receive` lies, if it is there. A local sender's is there as soon
+// as that rank has entered `seq`.
+std::optional<Address> find_halo_block(CommMemory& memory, const Membership& membership, Seq seq,
+                                       const HaloTable::Item& receive);
 
 // Matches the blocks that stay on the node, once all its ranks have entered `seq`.
 std::optional<protocol::Complaint> match_local_halo(CommMemory& memory,

@@ -69,6 +69,7 @@ void HaloExchange::receive(HaloBlock block, const Payload& payload) {
     complaint_ = halo_mismatch(block, size_of(payload), entry.mapped().bytes);
   } else if (payload) {
     channel_.host().store_halo(channel_.seq(), block.to, entry.mapped().index, payload);
+    ++blocks_stored_;
   }
 }
 

@@ -46,6 +46,7 @@ class HaloExchange {
   // The exchange has taken suspiciously long.
   void handle_stall();
 
+  uint32_t blocks_stored() const { return blocks_stored_; }
   // These two are final once all local ranks have come.
   bool finished() const { return expected_.empty() && !complaint_; }
   uint64_t balance() const { return balance_; }
@@ -59,6 +60,7 @@ class HaloExchange {
   std::set<HaloBlock> sent_;
   std::map<HaloBlock, HaloLists::Receive> expected_;
   std::multimap<Rank, Message> waiting_;  // For local ranks that have not arrived.
+  uint32_t blocks_stored_ = 0;
   uint64_t balance_ = 0;
   std::optional<Complaint> complaint_;
 };

@@ -58,10 +58,13 @@ class Host {
   virtual ~Host() = default;
   // Reliable, unless express. Messages with payloads may overtake each other.
   virtual void send(NodeId to, Urgency urgency, Message message) = 0;
-  // Puts a finished piece into the operation's result, if the payload is not there already.
+  // Puts a finished piece into the operation's result, if the payload is not there already. A rank
+  // may then take it, and if this is an allreduce, overwrite its own input for it.
   virtual void store_result(Seq seq, uint32_t piece, const Payload& payload) = 0;
   // Gives a local rank the block for the `index`-th entry of its receive list.
   virtual void store_halo(Seq seq, Rank rank, uint32_t index, const Payload& payload) = 0;
+  // What has just been stored may be all that a rank lacks for local completion, so wake sleepers.
+  virtual void output_arrived() {}
   // The ledger has committed `seq`.
   virtual void committed(Seq seq) = 0;
   // The local ranks that have not entered `seq`.

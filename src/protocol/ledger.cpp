@@ -48,6 +48,16 @@ bool Ledger::vote(Seq seq) {
 
 void Ledger::freeze() { promises_.fetch_or(kFrozenBit); }
 
+void Ledger::await_locally(Seq seq) {
+  if (!awaited_locally(seq)) awaited_locally_[seq % kWindow].store(seq);
+}
+
+Seq Ledger::last_awaited_locally() const {
+  Seq last = 0;
+  for (const std::atomic<Seq>& seq : awaited_locally_) last = std::max(last, seq.load());
+  return last;
+}
+
 void Ledger::record_result(Seq seq, ByteView result) {
   LC_CHECK(result.size() <= kSmallBytes);
   Result& slot = results_[seq % results_.size()];

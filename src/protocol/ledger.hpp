@@ -70,6 +70,12 @@ class Ledger {
     return sending == 0 || sending > done ? done : sending - 1;
   }
 
+  // Some local rank wants its output of `seq` without waiting for the commit. Any rank may say so.
+  void await_locally(Seq seq);
+  bool awaited_locally(Seq seq) const { return awaited_locally_[seq % kWindow].load() == seq; }
+  // Zero if this node's ranks have never used local completion.
+  Seq last_awaited_locally() const;
+
  private:
   struct alignas(kCacheLineBytes) Result {
     uint64_t bytes;
@@ -83,6 +89,7 @@ class Ledger {
   // Twice the window, so that a writer who has not yet noticed a freeze overwrites nothing needed.
   std::array<Result, 2 * kWindow> results_;
   std::array<Shapes, kWindow> shapes_;
+  alignas(kCacheLineBytes) std::array<std::atomic<Seq>, kWindow> awaited_locally_;
 };
 
 }  // namespace lc::protocol

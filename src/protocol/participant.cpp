@@ -62,6 +62,10 @@ bool Participant::Active::holds_result() const {
   return arrived && (!schedule || schedule->finished()) && (!halo || halo->finished());
 }
 
+uint32_t Participant::Active::output_progress() const {
+  return halo ? halo->blocks_stored() : schedule && schedule->finished();
+}
+
 Participant::Active* Participant::find(Seq seq) {
   const auto entry = active_.find(seq);
   return entry == active_.end() ? nullptr : &entry->second;
@@ -91,6 +95,7 @@ void Participant::handle_halo(Time now, Seq seq, Rank rank, const HaloLists& lis
 
 void Participant::handle_local(Time now, Seq seq, uint32_t piece, Addend addend) {
   if (!find(seq)) return;  // A faulty peer can have an operation committed before our part is done.
+  if (ledger_.frozen()) return;
   Active& active = active_.at(seq);
   if (active.busy_since == kNever) {
     const Duration usual = selector_.usual_time(active.channel.operation().bytes());
@@ -110,6 +115,7 @@ bool Participant::wants_ahead(Seq seq) const {
 }
 
 void Participant::handle_ahead(Time now, Seq seq, uint32_t piece, Addend addend) {
+  if (ledger_.frozen()) return;
   Active& active = active_.at(seq);
   note_activity(now, active);
   active.schedule->handle_ahead(piece, std::move(addend));
@@ -180,7 +186,7 @@ void Participant::note_sent_after_commit(Seq seq) {
 }
 
 void Participant::handle_job_done(Time now, const Job& job, Payload output) {
-  if (!find(job.seq)) return;
+  if (!find(job.seq) || ledger_.frozen()) return;
   Active& active = active_.at(job.seq);
   note_activity(now, active);
   active.schedule->handle_job_done(job, std::move(output));
@@ -245,7 +251,17 @@ std::optional<Job> Participant::poll_job(Priority priority) {
 void Participant::advance(Time now) {
   while (acknowledge_next(now) || commit_next()) {
   }
+  announce_output();
   complain_about_oldest();
+}
+
+// A rank that begins to wait later looks for itself.
+void Participant::announce_output() {
+  for (auto& [seq, active] : active_) {
+    const uint32_t progress = active.output_progress();
+    if (std::exchange(active.output_announced, progress) == progress) continue;
+    if (ledger_.awaited_locally(seq)) host_.output_arrived();
+  }
 }
 
 bool Participant::needs_agreement(const Active& active) const {

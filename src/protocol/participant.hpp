@@ -12,6 +12,11 @@
 //
 // After any handle_ method, the driver runs what poll_job offers and wakes at poll_timeout. The
 // participant answers through its Host, and through the ledger, from which ranks learn of success.
+//
+// With local completion a rank takes its output before the commit, so whatever a node sends must be
+// right even if the operation fails. A rank that has been given an error may overwrite an input
+// that is read in place, and the ledger freezes before any error. So a sum counts only if the
+// ledger is still not frozen once it has been made.
 
 #include <map>
 
@@ -78,8 +83,11 @@ class Participant {
     Time inquiry = kNever;
     uint32_t inquiries = 0;
     std::optional<std::pair<NodeId, Call>> dissenter;  // A node that is in a different operation.
+    uint32_t output_announced = 0;
 
     bool holds_result() const;
+    // Grows whenever a local rank may have got the last of its output.
+    uint32_t output_progress() const;
   };
 
   Active* find(Seq seq);
@@ -87,6 +95,7 @@ class Participant {
   void note_activity(Time now, Active& active) const;
 
   void advance(Time now);
+  void announce_output();
   bool acknowledge_next(Time now);
   bool commit_alone(Active& active);
   void note_sent_after_commit(Seq seq);

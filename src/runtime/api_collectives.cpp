@@ -65,6 +65,25 @@ void retire(lc_request** handle) {
   if (request) check(*request);
 }
 
+// `advance` is wait_local or test_local.
+lc_status complete_locally(const char* function, lc_request* handle,
+                           void (Communicator::*advance)(Request&)) {
+  Request* request = reinterpret_cast<Request*>(handle);
+  if (!request) return LC_READY;
+  bool ready = false;
+  const lc_status status = guarded(function, nullptr, [&] {
+    if (request->pending()) {
+      const Trace::Stay stay(request->comm->process()->trace(),
+                             /*polling=*/advance == &Communicator::test_local);
+      (request->comm->*advance)(*request);
+    }
+    const bool ended = !request->pending();
+    if (ended) check(*request);
+    ready = ended || request->ready;
+  });
+  return status != LC_OK ? status : ready ? LC_READY : LC_PENDING;
+}
+
 }  // namespace
 
 size_t lc_type_bytes(lc_type type) { return lc::sum::element_bytes(type); }
@@ -102,6 +121,21 @@ lc_status lc_test(lc_request** request, int* done) {
     }
     *done = !tested || !tested->pending();
     if (*done) retire(request);
+  });
+}
+
+lc_status lc_wait_local(lc_request* request) {
+  return complete_locally(__func__, request, &Communicator::wait_local);
+}
+
+lc_status lc_test_local(lc_request* request) {
+  return complete_locally(__func__, request, &Communicator::test_local);
+}
+
+lc_status lc_comm_agree(lc_comm* comm) {
+  return guarded(__func__, comm, [&] {
+    const Trace::Stay stay(unwrap(comm).process()->trace());
+    unwrap(comm).agree();
   });
 }
 

@@ -51,6 +51,10 @@ const char* lc_status_name(lc_status status) {
       return "LC_ERR_RESOURCE";
     case LC_ERR_NO_QUORUM:
       return "LC_ERR_NO_QUORUM";
+    case LC_READY:
+      return "LC_READY";
+    case LC_PENDING:
+      return "LC_PENDING";
   }
   return "an unknown status";
 }

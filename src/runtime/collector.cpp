@@ -25,9 +25,7 @@ Collector::Collector(const Group& group)
 bool Collector::copy_ahead(Posted& posted) {
   const Operation& operation = posted.operation;
   if (!operation.is_bulk() || operation.call.shared_result || posted.output_is_input) return false;
-  // If the opener's call differs, so do its pieces, and they may not cover ours.
-  if (!memory_.is_open(posted.seq) || memory_.entry(posted.seq, 0).operation != operation)
-    return false;
+  if (!opened_alike(posted)) return false;
   const uint32_t piece = posted.copied_pieces;
   if (piece == operation.piece_count() || !memory_.slot(posted.seq).stored[piece].load())
     return false;
@@ -36,12 +34,63 @@ bool Collector::copy_ahead(Posted& posted) {
   return true;
 }
 
-void Collector::complete(Posted& posted, ByteView small_result) {
+// If the opener's call differs, so do its pieces, and they may not cover ours.
+bool Collector::opened_alike(const Posted& posted) {
+  return memory_.is_open(posted.seq) && memory_.entry(posted.seq, 0).operation == posted.operation;
+}
+
+ElementRange Collector::wanted(const Operation& operation) const {
+  return operation.call.output_of(group_.membership.rank, group_.layout().rank_count());
+}
+
+// Without an agreement, the commit is local already. An empty call is a barrier.
+bool Collector::needs_commit(const Posted& posted) const {
+  const Operation& operation = posted.operation;
+  if (!is_agreed(group_.membership.algorithm)) return true;
+  if (operation.call.kind == protocol::Kind::kHalo || operation.is_bulk()) return false;
+  return operation.count == 0 || (wanted(operation) & operation.elements()).count > 0;
+}
+
+// Once the ledger is frozen, a rank may have had its error and overwritten an input that was still
+// being summed. So the ledger is looked at last.
+bool Collector::has_output(Posted& posted) {
+  if (needs_commit(posted)) return false;
+  const bool halo = posted.operation.call.kind == protocol::Kind::kHalo;
+  return (halo ? has_halo_blocks(posted) : has_pieces(posted)) && !memory_.ledger().frozen();
+}
+
+bool Collector::has_halo_blocks(Posted& posted) {
+  const node::HaloTable table(memory_, memory_.entry(posted.seq, posted.ticket).input);
+  for (; posted.parts_found < table.receives().size(); ++posted.parts_found) {
+    node::HaloTable::Item& item = table.receives()[posted.parts_found];
+    if (item.bytes == 0) continue;
+    const auto block = find_halo_block(memory_, group_.membership, posted.seq, item);
+    if (!block) return false;
+    item.data.store(*block, std::memory_order_relaxed);
+  }
+  return true;
+}
+
+bool Collector::has_pieces(Posted& posted) {
+  const Operation& operation = posted.operation;
+  const ElementRange own = wanted(operation);
+  if ((own & operation.elements()).count == 0) return true;
+  if (!opened_alike(posted)) return false;
+  for (uint32_t& piece = posted.parts_found; piece < operation.piece_count(); ++piece) {
+    const bool stored = memory_.slot(posted.seq).stored[piece].load();
+    if (!stored && (own & operation.piece(piece)).count > 0) return false;
+  }
+  return true;
+}
+
+void Collector::deliver(const Posted& posted, ByteView small_result) {
   const Operation& operation = posted.operation;
   if (operation.call.kind == protocol::Kind::kHalo) {
     copy_halo(posted);
   } else if (operation.call.shared_result) {
     if (posted.seq == posted.request->last_seq) share(posted, small_result);
+  } else if ((wanted(operation) & operation.elements()).count == 0) {
+    return;  // The slot may not even be open yet.
   } else if (group_.membership.is_scheduled(operation)) {
     const uint64_t copied = uint64_t{posted.copied_pieces} * operation.plan.piece_elements;
     const ElementRange rest{operation.first + copied, operation.count};
@@ -49,10 +98,13 @@ void Collector::complete(Posted& posted, ByteView small_result) {
   } else {
     copy_out(posted, operation.elements(), small_result.data());
   }
+}
 
+void Collector::complete(const Posted& posted) {
   if (posted.ticket + 1 == memory_.local_ranks() && group_.membership.single_node())
     seat_.late.add(memory_.arrivals(posted.seq));
   seat_.completed.store(posted.seq);
+  return_released_blocks();
   node::Commons& commons = memory_.commons();
   if (commons.slot_wanted.load() && commons.slot_wanted.exchange(false)) commons.bell.ring();
 }
@@ -64,8 +116,7 @@ const std::byte* Collector::pieces_of(const Posted& posted) {
 // `result` starts at the operation's first element.
 void Collector::copy_out(const Posted& posted, ElementRange range, const std::byte* result) const {
   const Operation& operation = posted.operation;
-  const ElementRange own =
-      operation.call.output_of(group_.membership.rank, group_.layout().rank_count());
+  const ElementRange own = wanted(operation);
   const ElementRange part = own & range;
   if (part.count == 0) return;
   const size_t size = operation.element_bytes();
@@ -87,7 +138,7 @@ void Collector::copy_halo(const Posted& posted) {
 
 void Collector::share(const Posted& posted, ByteView small_result) {
   const Operation& operation = posted.operation;
-  Held held;
+  Held held{.last_seq = posted.seq};
   const void* result = nullptr;
   if (group_.membership.is_scheduled(operation)) {
     const node::Slot& slot = memory_.slot(posted.seq);
@@ -107,9 +158,19 @@ void Collector::share(const Posted& posted, ByteView small_result) {
 }
 
 bool Collector::release(const void* result) {
-  const auto entry = held_.extract(result);
-  if (entry && entry.mapped().block) memory_.commons().results.release(*entry.mapped().block);
-  return !entry.empty();
+  auto entry = held_.extract(result);
+  if (!entry) return false;
+  if (entry.mapped().block) released_.push_back(std::move(entry.mapped()));
+  return_released_blocks();
+  return true;
+}
+
+void Collector::return_released_blocks() {
+  std::erase_if(released_, [&](const Held& held) {
+    if (held.last_seq > seat_.completed.load()) return false;
+    memory_.commons().results.release(*held.block);
+    return true;
+  });
 }
 
 }  // namespace lc::runtime

@@ -14,8 +14,14 @@ class Collector {
 
   // Copies one more piece ahead of the commit, if one is there. Returns whether it did.
   bool copy_ahead(Posted& posted);
-  // Delivers the rest of an operation that has succeeded, and lets go of its slot.
-  void complete(Posted& posted, ByteView small_result);
+  // Whether only its commit can make an operation ready on this rank.
+  bool needs_commit(const Posted& posted) const;
+  // Whether the rank's whole output is on the node, though the operation has not been committed.
+  bool has_output(Posted& posted);
+  // Gives the user the rest of an output, once it is on the node or the operation has succeeded.
+  void deliver(const Posted& posted, ByteView small_result);
+  // Lets go of the slot of an operation that has been delivered and has succeeded.
+  void complete(const Posted& posted);
   // Returns false if this rank does not hold that shared result.
   bool release(const void* result);
 
@@ -24,8 +30,14 @@ class Collector {
   struct Held {
     std::optional<uint32_t> block;
     Bytes copy;
+    Seq last_seq = 0;  // The engine may send from the block until this has been completed.
   };
 
+  protocol::ElementRange wanted(const protocol::Operation& operation) const;
+  bool has_halo_blocks(Posted& posted);
+  bool has_pieces(Posted& posted);
+  bool opened_alike(const Posted& posted);
+  void return_released_blocks();
   void copy_out(const Posted& posted, protocol::ElementRange range, const std::byte* result) const;
   const std::byte* pieces_of(const Posted& posted);
   void copy_halo(const Posted& posted);
@@ -35,6 +47,7 @@ class Collector {
   node::CommMemory& memory_;
   node::Seat& seat_;
   std::unordered_map<const void*, Held> held_;
+  std::vector<Held> released_;  // By the user, but still needed by the node.
 };
 
 }  // namespace lc::runtime

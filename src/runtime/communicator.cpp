@@ -2,8 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "base/cache.hpp"
 #include "base/clock.hpp"
+#include "base/error.hpp"
 #include "base/thread.hpp"
 #include "runtime/wording.hpp"
 
@@ -86,6 +89,48 @@ void Communicator::test(Request& request) {
   const std::lock_guard lock(mutex_);
   while (request.pending() && progress(monotonic_now(), Effort::kWholeNode)) {
   }
+}
+
+void Communicator::wait_local(Request& request) {
+  {
+    const std::lock_guard lock(mutex_);
+    await_locally(request);
+  }
+  work_until([&] { return request.ready || !request.pending(); }, true);
+  leave_unconfirmed();
+}
+
+void Communicator::test_local(Request& request) {
+  {
+    const std::lock_guard lock(mutex_);
+    await_locally(request);
+    while (!request.ready && request.pending() && progress(monotonic_now(), Effort::kWholeNode)) {
+    }
+  }
+  leave_unconfirmed();
+}
+
+// What precedes a commit that the rank needs anyway is not worth waking it for.
+void Communicator::await_locally(const Request& request) {
+  awaited_locally_ = std::max(awaited_locally_, request.number);
+  for (const Posted& posted : std::views::reverse(in_flight_)) {
+    if (posted.request->number > request.number) continue;
+    memory_.ledger().await_locally(posted.seq);
+    if (collector_.needs_commit(posted)) break;
+  }
+}
+
+// The user goes off to compute, and other nodes and ranks still need this one's part.
+void Communicator::leave_unconfirmed() {
+  if (group_->runs_engine()) process_->engine().hand_back();
+  if (group_->membership.single_node()) memory_.commons().bell.ring();
+}
+
+void Communicator::agree() {
+  const uint64_t last = calls();
+  work_until([&] { return queue_.empty() || queue_.front()->number > last; }, true);
+  const std::lock_guard lock(mutex_);
+  if (failure_ && failure_->sequence <= last) throw Error(LC_ERR_FAILED, first_error_);
 }
 
 uint64_t Communicator::refuse() {
@@ -229,7 +274,7 @@ Duration Communicator::patience() const {
 bool Communicator::progress(Time now, Effort effort) {
   if (queue_.empty()) return false;
   try {
-    if (!failure_ && (complete_next(now) || post_next(now))) return true;
+    if (!failure_ && (complete_next(now) || deliver_next() || post_next(now))) return true;
     return (effort == Effort::kWholeNode && !failure_ && help(now)) || check_health(now);
   } catch (const std::exception& error) {
     // This rank cannot do its part, and the others must not wait for it.
@@ -251,7 +296,12 @@ bool Communicator::complete_next(Time now) {
     small_result =
         outcome->results.at(outcome->results.size() - 1 - (outcome->last_success - posted.seq));
   }
-  collector_.complete(posted, small_result);
+  if (delivered_ > 0) {
+    --delivered_;
+  } else {
+    collector_.deliver(posted, small_result);
+  }
+  collector_.complete(posted);
 
   Request& request = *posted.request;
   const bool last = posted.seq == request.last_seq;
@@ -264,6 +314,17 @@ bool Communicator::complete_next(Time now) {
     --unposted_;
     end(request, Request::State::kSucceeded, now);
   }
+  return true;
+}
+
+bool Communicator::deliver_next() {
+  if (delivered_ == in_flight_.size()) return false;
+  Posted& posted = in_flight_[delivered_];
+  Request& request = *posted.request;
+  if (request.number > awaited_locally_ || !collector_.has_output(posted)) return false;
+  collector_.deliver(posted, {});
+  ++delivered_;
+  if (posted.seq == request.last_seq) request.ready = true;
   return true;
 }
 
@@ -282,6 +343,8 @@ bool Communicator::post_next(Time now) {
 
   in_flight_.push_back(poster_.post(request, operation, now));
   bytes_in_flight_ += operation.bytes();
+  if (!request.internal && request.number <= awaited_locally_)
+    memory_.ledger().await_locally(poster_.last_posted());
   request.next_element += operation.count;
   if (request.next_element == request.call.vector_elements(ranks)) {
     request.last_seq = poster_.last_posted();
@@ -296,7 +359,7 @@ bool Communicator::help(Time now) {
   if (group_->membership.single_node() ? workbench_.commit(last) : workbench_.run_job())
     return true;
   if (workbench_.fold_final(last)) return true;
-  for (Posted& posted : in_flight_) {
+  for (Posted& posted : std::views::drop(in_flight_, delivered_)) {
     if (collector_.copy_ahead(posted)) return true;
   }
   return workbench_.fold_early(last, now, patience());
@@ -341,9 +404,10 @@ void Communicator::fail_all(Time now) {
                 outcome.agreed,          blamed_.data(), blamed_.size()};
   }
   in_flight_.clear();
-  unposted_ = 0;
+  unposted_ = delivered_ = 0;
   for (Request* request : std::exchange(queue_, {})) {
     request->error = describe_failure(*process_, *group_, *request, outcome, in_doubt(*request));
+    if (first_error_.empty()) first_error_ = request->error;
     end(*request, Request::State::kFailed, now);
   }
 }

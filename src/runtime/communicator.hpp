@@ -3,6 +3,9 @@
 // One rank's end of a communicator. A request waits in the queue until all its operations have been
 // posted, as slots and memory allow, and ends when the last has been committed and copied out. A
 // thread that waits for a request works for the whole node meanwhile.
+//
+// With local completion, operations are copied out in order as soon as this rank's output is on the
+// node (collector.hpp). The request is then *ready*, and stays in the queue until it ends.
 
 #include <condition_variable>
 #include <deque>
@@ -32,6 +35,11 @@ class Communicator {
   void run(Request& request);
   void wait(Request& request);
   void test(Request& request);
+  // As wait and test, but they also stop once the request is ready.
+  void wait_local(Request& request);
+  void test_local(Request& request);
+  // Waits until all requests so far have ended, and throws the first error among them.
+  void agree();
   // Takes the place of a call whose arguments were wrong, and returns that call's number.
   uint64_t refuse();
   // The number of the latest call.
@@ -58,10 +66,13 @@ class Communicator {
   void leave_to_last_arriver();
   void set_awake(bool awake);
   void leave_work_to_engine();
+  void await_locally(const Request& request);
+  void leave_unconfirmed();
 
   // Each of these needs the mutex, and returns whether it achieved anything.
   bool progress(Time now, Effort effort);
   bool complete_next(Time now);
+  bool deliver_next();
   bool post_next(Time now);
   bool help(Time now);
   bool check_health(Time now);
@@ -88,11 +99,14 @@ class Communicator {
   std::deque<Request*> queue_;  // Pending, in order.
   size_t unposted_ = 0;         // The first in the queue with operations left to post.
   std::deque<Posted> in_flight_;
+  size_t delivered_ = 0;          // So many of those have been copied out before their commits.
+  uint64_t awaited_locally_ = 0;  // The latest call that the user wants as soon as it is ready.
   uint64_t bytes_in_flight_ = 0;
   std::list<Request> refused_;
   Time oldest_since_{};  // When the first operation in flight became the first.
   bool closed_ = false;  // The last barrier has been passed.
   std::optional<lc_failure> failure_;
+  std::string first_error_;
   std::vector<int> blamed_;
 
   // Posts the backlog while the user is elsewhere. Started when there first is one.

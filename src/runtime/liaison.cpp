@@ -156,7 +156,7 @@ void Liaison::store_result(Seq seq, uint32_t piece, const Payload& payload) {
   const SharedBlock& block = SharedBlock::of(payload);
   if (block.address != home)
     std::memcpy(memory_.at(home, block.bytes).data(), block.data, block.bytes);
-  memory_.slot(seq).stored[piece].store(true, std::memory_order_release);
+  memory_.slot(seq).stored[piece].store(true);
 }
 
 void Liaison::store_halo(Seq seq, Rank rank, uint32_t index, const Payload& payload) {

@@ -51,6 +51,7 @@ class Liaison final : protocol::Host {
   void send(NodeId to, protocol::Urgency urgency, protocol::Message message) override;
   void store_result(Seq seq, uint32_t piece, const protocol::Payload& payload) override;
   void store_halo(Seq seq, Rank rank, uint32_t index, const protocol::Payload& payload) override;
+  void output_arrived() override { commit_untold_ = true; }
   void committed(Seq seq) override;
   std::vector<Rank> absent_ranks(Seq seq) override { return group_->absent_ranks(seq); }
   void complain(protocol::Complaint complaint) override;

@@ -6,6 +6,7 @@
 #include "base/cache.hpp"
 #include "base/error.hpp"
 #include "node/halo_table.hpp"
+#include "node/site.hpp"
 
 namespace lc::runtime {
 
@@ -23,6 +24,14 @@ constexpr uint32_t kRanksBeyondOneCache = 8;
 node::BlockPool& made(std::unique_ptr<node::BlockPool>& pool) {
   if (!pool) pool = std::make_unique<node::BlockPool>();
   return *pool;
+}
+
+// Only an allreduce reads a library buffer in place, because only its result shows that the input
+// is no longer needed. And only if the node sums it: the transport could still be sending the
+// buffer when its rank has had an error and overwrites it, and another rank be ready with that.
+bool may_read_in_place(const node::Membership& membership, const Operation& operation) {
+  return operation.is_bulk() && operation.call.kind == Kind::kAllreduce &&
+         (!is_agreed(membership.algorithm) || !passes_through(membership, operation));
 }
 
 }  // namespace
@@ -53,11 +62,8 @@ Posted Poster::post(Request& request, const Operation& operation, Time now) {
                                            : ByteView(request.in + (given.first - own.first) * size,
                                                       given.count * size);
 
-  // Only an allreduce reads a library buffer in place. In the others a node can acknowledge before
-  // its input has left, and a rank that is then given an error may overwrite what others commit.
   std::optional<uint64_t> in_heap;
-  if (operation.is_bulk() && call.kind == Kind::kAllreduce)
-    in_heap = process_.heap().offset_of(source);
+  if (may_read_in_place(group_.membership, operation)) in_heap = process_.heap().offset_of(source);
   const bool staged = operation.is_bulk() && !in_heap && !source.empty();
   Address input{Address::kHeap, local_index_, in_heap.value_or(0)};
   if (call.kind == Kind::kHalo) input = stage_halo(seq, request);
@@ -89,6 +95,8 @@ Posted Poster::post(Request& request, const Operation& operation, Time now) {
   process_.paths().record({group_.id(), seq, "entered"});
 
   announce(operation.is_bulk());
+  if (call.kind == Kind::kHalo && memory_.ledger().awaited_locally(seq))
+    memory_.commons().bell.ring();
   if (staged) stage_pieces(entry, source.data(), given);
   return {seq, operation, &request, ticket, in_heap && request.in == request.out};
 }

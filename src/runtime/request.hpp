@@ -28,6 +28,7 @@ struct Request {
   uint64_t next_element = 0;  // The first that no posted operation covers.
   Seq last_seq = 0;           // Set once the last operation is posted.
   std::atomic<State> state = State::kPending;
+  std::atomic<bool> ready = false;  // The rank has its whole output, which is not yet success.
   std::string error;
 
   bool pending() const { return state.load(std::memory_order_acquire) == State::kPending; }
@@ -39,9 +40,10 @@ struct Posted {
   protocol::Operation operation;
   Request* request;
   uint32_t ticket;
-  // In place in a library buffer: the input must stay as it is until the commit.
+  // In place in a library buffer: the input must stay as it is until the whole result is there.
   bool output_is_input;
   uint32_t copied_pieces = 0;
+  uint32_t parts_found = 0;  // Pieces or halo blocks known to be there, or not needed.
 };
 
 }  // namespace lc::runtime

@@ -1,5 +1,5 @@
 add_executable(runtime_test collectives_test.cpp cpp_api_test.cpp errors_test.cpp job.cpp
-                            paths_test.cpp resources_test.cpp)
+                            local_completion_test.cpp paths_test.cpp resources_test.cpp)
 set_target_properties(runtime_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 target_link_libraries(runtime_test PRIVATE latecomer lc_test_support lc_workload GTest::gmock
                                            GTest::gtest_main)
@@ -15,7 +15,7 @@ function(job_test name ranks nodes filter)
                                                   PROCESSORS ${ranks})
 endfunction()
 
-set(api "Collectives.*:Errors.*")
+set(api "Collectives.*:Errors.*:LocalCompletion.*")
 job_test(alone 1 1 ${api})
 job_test(cpp_api 4 2 "CppApi.*")
 job_test(one_node 9 1 ${api})  # Enough to stage inputs past the cache.
