@@ -28,6 +28,12 @@ class Cores {
   void take() { --free_; }
   void release() { ++free_; }
 
+  // A rank that sleeps through its compute or takes turns is never interrupted. To make its compute
+  // fixed work, it is charged its share of whatever was done while no core was free of compute.
+  void start_compute() { ++computing_; }
+  void end_compute() { --computing_; }
+  Duration background_time() const { return background_; }
+
   // How long it takes to rouse a thread that has had nothing to do since then.
   Duration wake_time(Time idle_since) const {
     return world_.now() - idle_since > spin_ ? world_.host.wake : Duration::zero();
@@ -66,6 +72,8 @@ class Cores {
  private:
   void count(Stage stage, Duration time) {
     world_.outcome.load.core_time[static_cast<size_t>(stage)] += time;
+    if ((shared_ || turns_) && computing_ >= world_.host.cores)
+      background_ += time / world_.host.cores;
   }
 
   Time spend_in_turn(Time start, Stage stage, Duration work) {
@@ -84,6 +92,8 @@ class Cores {
   uint32_t ranks_;
   bool shared_;
   Duration spin_;
+  uint32_t computing_ = 0;
+  Duration background_{0};
   Time memory_free_at_{0};
   std::optional<Turns> turns_;
 };

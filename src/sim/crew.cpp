@@ -78,11 +78,34 @@ bool Crew::copies(const Site& site) const {
   return site.operation.is_bulk() && world_.scenario.play.buffers == workload::Buffers::kPrivate;
 }
 
+// As in runtime::Poster, a node's only rank copies even a library buffer.
+bool Crew::copies_in(const Site& site) const {
+  return copies(site) || (site.passes_through && is_agreed(world_.algorithm));
+}
+
+bool Crew::completes_locally() const {
+  return world_.scenario.play.completion == workload::Completion::kLocal;
+}
+
+// Of its next operation, ahead of the commit.
+bool Crew::has_output(const Member& member) const {
+  if (!completes_locally() || !is_agreed(world_.algorithm)) return false;
+  if (member.delivered == member.posted || node_.ledger.frozen()) return false;
+  return node_.workbench.site(member.delivered + 1).has_output(member.rank);
+}
+
+Effort Crew::delivery(const Member& member) const {
+  const Site& site = node_.workbench.site(member.delivered + 1);
+  if (site.role == Role::kHalo) return halo_copy();
+  return copy_of(site, copies(site) ? site.piece_count - member.copied_out : 0);
+}
+
 bool Crew::may_post(const Member& member) const {
   if (member.posted == member.finished) return true;
   const Program& program = world_.program;
   const Seq next = member.posted + 1;
   const bool blocks = world_.scenario.play.order == workload::Order::kBlocking &&
+                      member.delivered < member.posted &&
                       program[next].role != program[member.posted].role;
   return !program.starts_step(next) && !blocks && program.has_room(member.finished, next);
 }
@@ -92,19 +115,19 @@ void Crew::start_own(Member& member) {
     const Site& site = node_.workbench.site(member.posted);
     start(member, Task::kCopyIn, Stage::kCopy, copy_of(site, 1), 0);
   } else if (member.finished < std::min(member.posted, node_.workbench.committed())) {
-    const Site& site = node_.workbench.site(member.finished + 1);
-    const uint32_t pieces = copies(site) ? site.piece_count - member.copied_out : 0;
-    const Effort effort = site.role == Role::kHalo ? halo_copy() : copy_of(site, pieces);
+    const Effort effort = member.finished < member.delivered ? Effort{} : delivery(member);
     start(member, Task::kReturn, Stage::kCopy, effort, 1);
   } else if (may_post(member)) {
     const bool halo = world_.program[member.posted + 1].role == Role::kHalo;
     start(member, Task::kPost, Stage::kCopy, halo ? halo_copy() : Effort{}, 1);
+  } else if (has_output(member)) {
+    start(member, Task::kDeliver, Stage::kCopy, delivery(member), 1);
   }
 }
 
 void Crew::start_copy_out(Member& member) {
-  if (member.finished == member.posted) return;
-  const Site& site = node_.workbench.site(member.finished + 1);
+  if (member.delivered == member.posted) return;
+  const Site& site = node_.workbench.site(member.delivered + 1);
   if (copies(site) && site.is_stored(member.copied_out)) {
     start(member, Task::kCopyOut, Stage::kCopy, copy_of(site, 1), 0);
   }
@@ -140,12 +163,17 @@ void Crew::start(Member& member, Task task, Stage stage, Effort effort, int hand
 }
 
 void Crew::start_compute(Member& member) {
-  const uint32_t step = world_.program.step_of(member.finished + 1);
-  if (step == world_.scenario.turns()) return stop(member);
+  const uint32_t step = world_.program.step_of(member.delivered + 1);
+  if (step == world_.scenario.turns()) {
+    if (member.finished == member.delivered) stop(member);
+    return;
+  }
   --idle_;
   member.task = Task::kCompute;
   member.holds_core = !node_.cores.shared();
   if (member.holds_core) node_.cores.take();
+  node_.cores.start_compute();
+  member.background_paid = node_.cores.background_time();
   member.until = world_.now() + world_.compute_time(step, member.rank);
   if (node_.cores.take_turns()) member.until = node_.cores.compute_until(member.until);
   world_.last_activity = std::max(world_.last_activity, member.until);
@@ -185,7 +213,8 @@ void Crew::record(const Member& member) {
   if (member.task == Task::kWork) node_.workbench.record(*member.work, member.rank);
   if (member.task == Task::kPost) note(member.posted + 1, "post", 0);
   if (member.task == Task::kCopyIn) note(member.posted, "copy_in", next_to_copy_in(member));
-  if (member.task == Task::kCopyOut) note(member.finished + 1, "copy_out", member.copied_out);
+  if (member.task == Task::kCopyOut) note(member.delivered + 1, "copy_out", member.copied_out);
+  if (member.task == Task::kDeliver) note(member.delivered + 1, "ready", 0);
   if (member.task == Task::kReturn) note(member.finished + 1, "return", 0);
 }
 
@@ -197,6 +226,10 @@ uint32_t Crew::next_to_copy_in(const Member& member) const {
 void Crew::on_done(uint32_t index) {
   Member& member = members_[index];
   if (member.task == Task::kGone) return;
+  if (member.task == Task::kCompute && completes_locally()) {
+    const Duration background = node_.cores.background_time();
+    member.until += background - std::exchange(member.background_paid, background);
+  }
   if (member.until > world_.now()) {
     const Leg interrupted{member.until, Stage::kMessageCpu, node_.id};
     return world_.events.schedule<&Crew::on_done>(node_.id, this, index, interrupted);
@@ -212,6 +245,7 @@ void Crew::on_done(uint32_t index) {
 void Crew::end_task(Member& member, Task task) {
   Workbench& workbench = node_.workbench;
   if (task == Task::kCompute) {
+    node_.cores.end_compute();
     world_.note_arrival(world_.program.step_of(member.posted + 1), member.rank);
   } else if (task == Task::kPost) {
     post(member);
@@ -223,6 +257,9 @@ void Crew::end_task(Member& member, Task task) {
       start_work(member, std::move(*next));
   } else if (task == Task::kCopyOut) {
     ++member.copied_out;
+  } else if (task == Task::kDeliver) {
+    world_.note_value(workbench.site(member.delivered + 1).verdict(member.rank));
+    deliver(member);
   } else if (task == Task::kReturn) {
     finish(member);
   }
@@ -231,19 +268,25 @@ void Crew::end_task(Member& member, Task task) {
 void Crew::post(Member& member) {
   member.ticket = node_.workbench.enter(++member.posted, member.rank);
   const Site& site = node_.workbench.site(member.posted);
-  if (copies(site)) {
+  if (completes_locally()) node_.ledger.await_locally(member.posted);
+  if (copies_in(site)) {
     member.to_copy_in = site.piece_count;
   } else {
     node_.workbench.set_ready(member.posted, member.ticket, 0, site.piece_count);
   }
 }
 
+void Crew::deliver(Member& member) {
+  member.copied_out = 0;
+  if (!world_.program.starts_step(++member.delivered + 1)) return;
+  world_.note_finish(world_.program.step_of(member.delivered), member.rank);
+  start_compute(member);
+}
+
 void Crew::finish(Member& member) {
   node_.workbench.finish(++member.finished, member.rank);
-  member.copied_out = 0;
-  if (!world_.program.starts_step(member.finished + 1)) return;
-  world_.note_finish(world_.program.step_of(member.finished), member.rank);
-  start_compute(member);
+  if (member.finished > member.delivered) return deliver(member);
+  if (world_.program.step_of(member.finished + 1) == world_.scenario.turns()) stop(member);
 }
 
 // ---- Faults ----

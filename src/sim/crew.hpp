@@ -3,6 +3,9 @@
 // The ranks of one node. Each computes, posts the step's operations, and waits for them. As in
 // runtime::Communicator, a waiting rank takes the first there is of: finishing or posting an
 // operation of its own; a job; a final fold; copying a piece of its result out; an early fold.
+//
+// With local completion a rank computes as soon as it has been *delivered* the step's results, and
+// finishes its operations afterwards. Its compute is then a fixed amount of work, on any machine.
 
 #include "sim/workbench.hpp"
 
@@ -38,6 +41,7 @@ class Crew {
     kCopyIn,
     kWork,
     kCopyOut,
+    kDeliver,
     kReturn
   };
 
@@ -48,14 +52,20 @@ class Crew {
     Time since{0};
     Time until{0};  // The end of its task, or of the last one.
     Seq posted = 0;
+    Seq delivered = 0;
     Seq finished = 0;
-    uint32_t ticket = 0;      // In the last operation posted...
-    uint32_t to_copy_in = 0;  // ...of which so many pieces are not in shared memory yet.
-    uint32_t copied_out = 0;  // Pieces of the first operation not finished.
+    Duration background_paid{0};  // Of Cores::background_time, while it computes.
+    uint32_t ticket = 0;          // In the last operation posted...
+    uint32_t to_copy_in = 0;      // ...of which so many pieces are not in shared memory yet.
+    uint32_t copied_out = 0;      // Pieces of the first operation not delivered.
     std::optional<Work> work;
   };
 
   bool copies(const Site& site) const;
+  bool copies_in(const Site& site) const;
+  bool completes_locally() const;
+  bool has_output(const Member& member) const;
+  Effort delivery(const Member& member) const;
   bool may_post(const Member& member) const;
   void start_own(Member& member);
   void start_copy_out(Member& member);
@@ -75,6 +85,7 @@ class Crew {
   void on_done(uint32_t index);
   void end_task(Member& member, Task task);
   void post(Member& member);
+  void deliver(Member& member);
   void finish(Member& member);
   void on_alarm(uint32_t);
 

@@ -69,6 +69,8 @@ void Engine::store_halo(Seq seq, Rank rank, uint32_t index, const Payload& paylo
   node_.workbench.site(seq).store_halo(rank, index, payload);
 }
 
+void Engine::output_arrived() { node_.workbench.note_news(); }
+
 void Engine::committed(Seq seq) { node_.workbench.commit(seq, node_.ledger.result(seq)); }
 
 std::vector<Rank> Engine::absent_ranks(Seq seq) { return node_.crew.absent_from(seq); }

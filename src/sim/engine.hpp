@@ -69,6 +69,7 @@ class Engine final : protocol::Host {
   void send(NodeId to, protocol::Urgency urgency, protocol::Message message) override;
   void store_result(Seq seq, uint32_t piece, const protocol::Payload& payload) override;
   void store_halo(Seq seq, Rank rank, uint32_t index, const protocol::Payload& payload) override;
+  void output_arrived() override;
   void committed(Seq seq) override;
   std::vector<Rank> absent_ranks(Seq seq) override;
   void complain(protocol::Complaint complaint) override;

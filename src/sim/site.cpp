@@ -106,12 +106,20 @@ void Site::store_halo(Rank rank, uint32_t direction, const Payload& payload) {
   halo_blocks_[world_.layout.local_index(rank)] |= 1U << direction;
 }
 
+bool Site::has_output(Rank rank) const {
+  if (role == Role::kHalo) return verdict(rank) == Verdict::kExact;
+  return scheduled && pieces_stored_ == piece_count;
+}
+
 Verdict Site::verdict(Rank rank) const {
   if (role != Role::kHalo) return pieces_stored_ == piece_count ? worst_ : Verdict::kWrong;
   const uint8_t blocks = halo_blocks_[world_.layout.local_index(rank)];
   for (size_t direction = 0; direction < workload::NeighbourGrid::kDirections; ++direction) {
-    const bool local = world_.layout.node_of(world_.neighbours.source(rank, direction)) == node_;
-    if (local ? !all_entered() : (blocks >> direction) % 2 == 0) return Verdict::kWrong;
+    const Rank source = world_.neighbours.source(rank, direction);
+    const bool here = world_.layout.node_of(source) == node_
+                          ? std::ranges::find(entered, source) != entered.end()
+                          : (blocks >> direction) % 2 == 1;
+    if (!here) return Verdict::kWrong;
   }
   return Verdict::kExact;
 }

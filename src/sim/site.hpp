@@ -33,6 +33,8 @@ class Site {
   void store_small(ByteView result);
   void store_halo(Rank rank, uint32_t direction, const protocol::Payload& payload);
   bool is_stored(uint32_t index) const { return index < piece_count && stored_[index]; }
+  // Whether the rank could return without the commit.
+  bool has_output(Rank rank) const;
   // On what a rank would find if it returned now.
   Verdict verdict(Rank rank) const;
 

@@ -53,6 +53,7 @@ class Workbench {
   void commit(Seq seq, ByteView small_result);
   // Whether an operation has committed, or a piece of a result has come, since the last call.
   bool take_news() { return std::exchange(news_, false); }
+  void note_news() { news_ = true; }
   void store_result(Seq seq, uint32_t piece, const protocol::Payload& payload);
 
  private:

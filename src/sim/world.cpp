@@ -61,6 +61,10 @@ void World::note_finish(uint32_t step, Rank rank) {
 
 void World::note_result(Seq seq, Verdict verdict) {
   outcome.last_success = std::max(outcome.last_success, seq);
+  note_value(verdict);
+}
+
+void World::note_value(Verdict verdict) {
   outcome.inexact += verdict == Verdict::kInexact;
   outcome.wrong += verdict == Verdict::kWrong || (verdict == Verdict::kInexact && scenario.exact());
 }

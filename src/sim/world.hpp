@@ -26,6 +26,8 @@ class World {
 
   void note_arrival(uint32_t step, Rank rank);
   void note_finish(uint32_t step, Rank rank);
+  // A value that a rank has been given, and one that it has been given as a success.
+  void note_value(Verdict verdict);
   void note_result(Seq seq, Verdict verdict);
   // Between windows: moves a step that every rank has finished to the outcome, if there is one.
   bool close_step();

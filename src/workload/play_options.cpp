@@ -22,6 +22,9 @@ void add_either(CLI::App& command, const std::string& flag, Choice& choice, Choi
 
 const char* name_of(Buffers buffers) { return buffers == Buffers::kShared ? "shared" : "private"; }
 const char* name_of(Order order) { return order == Order::kOverlapped ? "overlapped" : "blocking"; }
+const char* name_of(Completion completion) {
+  return completion == Completion::kAgreed ? "agreed" : "local";
+}
 
 std::string schedule_name(const PlayOptions& options) {
   return options.baseline.empty() ? "latecomer" : options.baseline;
@@ -30,6 +33,9 @@ std::string schedule_name(const PlayOptions& options) {
 void add_step_options(CLI::App& command, PlayOptions& options) {
   add_either(command, "--order", options.order, Order::kOverlapped, Order::kBlocking,
              "Whether a step's three operations are in flight together");
+  add_either(
+      command, "--completion", options.completion, Completion::kAgreed, Completion::kLocal,
+      "Whether a rank computes only once its step has succeeded, or once it has its results");
   command.add_flag("--json", options.json, "End with the results as one line of JSON");
 }
 

@@ -25,10 +25,16 @@ enum class Order : uint8_t {
   kBlocking,    // Each completes before the next is issued.
 };
 
+enum class Completion : uint8_t {
+  kAgreed,  // A step ends with success.
+  kLocal,   // It ends when its results are ready, and is confirmed before the next one is posted.
+};
+
 struct PlayOptions {
   std::string baseline;  // As for lc_comm_dup_baseline; empty for the library itself.
   Buffers buffers = Buffers::kShared;
   Order order = Order::kOverlapped;
+  Completion completion = Completion::kAgreed;
   std::string pacing;                    // As LATECOMER_PACING; empty for the default.
   std::optional<Duration> victim_pause;  // Between the calls of a second communicator, if any.
   bool json = false;
@@ -36,12 +42,13 @@ struct PlayOptions {
 
 const char* name_of(Buffers buffers);
 const char* name_of(Order order);
+const char* name_of(Completion completion);
 // The baseline, or "latecomer".
 std::string schedule_name(const PlayOptions& options);
 
-// --order and --json, which mean something to any library.
+// --order, --completion and --json, which mean something to any library.
 void add_step_options(CLI::App& command, PlayOptions& options);
-// Those two, --baseline, --buffers, --pacing and --victim-us.
+// Those three, --baseline, --buffers, --pacing and --victim-us.
 void add_play_options(CLI::App& command, PlayOptions& options);
 
 }  // namespace lc::workload

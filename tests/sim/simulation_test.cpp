@@ -49,6 +49,27 @@ Scenario random_scenario(std::mt19937_64& random) {
   return scenario;
 }
 
+TEST(Simulation, LocalCompletionGivesTheSameBitsForAnyJob) {
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    Scenario scenario = random_scenario(random);
+    scenario.play.completion = workload::Completion::kLocal;
+    const Outcome local = simulate(scenario);
+    ASSERT_EQ(local.wrong, 0);
+    ASSERT_EQ(local.steps.size(), 3);
+    scenario.play.completion = workload::Completion::kAgreed;
+    ASSERT_TRUE(!scenario.exact() || local.digest == simulate(scenario).digest);
+  }
+}
+
+TEST(Simulation, LocalCompletionSavesTheCommit) {
+  Scenario scenario = small_job("calm", 512);
+  const double agreed_us = figure(scenario, "mean_step_us");
+  scenario.play.completion = workload::Completion::kLocal;
+  EXPECT_LT(figure(scenario, "mean_step_us"), agreed_us - 5);
+}
+
 TEST(Simulation, AnyJobOnAnyMachineIsRightAndNoFasterThanItsFloor) {
   for (uint64_t seed = 0; seed < 150; ++seed) {
     SCOPED_TRACE(seed);
