@@ -56,6 +56,7 @@ class Comparison:
         """The case's metric; infinite if the run failed, gave a wrong result or took too long."""
         program = [self.options.build / "bin" / contender.program[0], *contender.program[1:],
                    *arguments, "--json", "--check", self.options.check,
+                   *contenders.step_arguments(self.options.completion, self.options.compute),
                    *(word for each in settings for word in each.arguments)]
         env = {name: value for each in settings for name, value in each.env.items()}
         with tempfile.TemporaryFile("w+") as out, tempfile.TemporaryFile("w+") as errors:
@@ -234,6 +235,9 @@ def parse_options():
     common.add_argument("--untuned", action="store_true", help="a quick look, unfair to the peers")
     common.add_argument("--check", choices=("due", "fit", "all"), default="fit",
                         help="how much of its result each rank reads, as for bench [fit]")
+    common.add_argument("--completion", choices=("agreed", "local"), help="as for bench [agreed]")
+    common.add_argument("--compute", choices=("deadline", "work"),
+                        help="for every contender, as for bench [work with local completion]")
     common.add_argument("--timeout-s", type=float, default=60, help="of one run [60]")
     common.add_argument("--json", type=Path, help="a file for every run's figures")
     parser = argparse.ArgumentParser(description=__doc__,

@@ -152,5 +152,11 @@ def over_tcp(interface):
             "OMPI_MCA_btl_tcp_if_include": interface}
 
 
+def step_arguments(completion, compute):
+    """For any contender. Either may be None, which older builds need."""
+    chosen = {"--completion": completion, "--compute": compute}
+    return [word for flag, value in chosen.items() if value for word in (flag, value)]
+
+
 def describe(settings):
     return ", ".join(setting.name for setting in settings if setting.name) or "defaults"

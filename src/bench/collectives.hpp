@@ -24,6 +24,8 @@ struct ExchangePlan {
   bool has_scalar = true;
   size_t vector_count = 0;
   workload::Order order = workload::Order::kOverlapped;
+  // A library that has no agreement completes locally either way.
+  workload::Completion completion = workload::Completion::kAgreed;
 };
 
 struct Sums {
@@ -40,6 +42,8 @@ class Exchange {
   virtual std::span<double> input() = 0;
   // The halo, then the sum of `scalar`, then the sum of the vector.
   virtual Sums run(double scalar) = 0;
+  // Waits until the latest run has succeeded, if it was only ready. The next run does this first.
+  virtual void confirm() {}
   // Says that the latest sums are no longer needed.
   virtual void release() {}
 };

@@ -33,30 +33,42 @@ class LibraryExchange final : public Exchange {
   }
 
   Sums run(double scalar) override {
-    Sums sums;
-    Request halo;
-    Request small;
-    if (!sends_.empty()) halo = in_order(comm_.ihalo(sends_, receives_));
+    confirm();
+    scalar_ = scalar;
+    if (!sends_.empty()) halo_ = in_order(comm_.ihalo(sends_, receives_));
     if (plan_.has_scalar)
-      small = in_order(comm_.iallreduce({&scalar, 1}, std::span(&sums.scalar, 1)));
+      small_ = in_order(comm_.iallreduce({&scalar_, 1}, std::span(&scalar_, 1)));
     // Collectives complete in order, so waiting for the last first loses nothing.
-    if (plan_.vector_count != 0) sums.vector = sum_vector();
-    small.wait();
-    halo.wait();
-    return sums;
+    const std::span<const double> vector = sum_vector();
+    await(small_);
+    await(halo_);
+    return {scalar_, vector};
+  }
+
+  void confirm() override {
+    if (shared_vector_) std::exchange(shared_vector_, std::nullopt)->wait();
+    for (Request* request : {&vector_, &small_, &halo_}) request->wait();
   }
 
   void release() override { shared_result_ = {}; }
 
  private:
+  template <typename AnyRequest>
+  auto await(AnyRequest& request) const -> decltype(request.wait()) {
+    return plan_.completion == workload::Completion::kLocal ? request.wait_local() : request.wait();
+  }
+
   Request in_order(Request request) const {
-    if (plan_.order == workload::Order::kBlocking) request.wait();
+    if (plan_.order == workload::Order::kBlocking) await(request);
     return request;
   }
 
   std::span<const double> sum_vector() {
-    if (shared_) return shared_result_ = comm_.allreduce_shared(library_input_);
-    comm_.allreduce(private_input_, private_result_);
+    if (plan_.vector_count == 0) return {};
+    if (shared_)
+      return shared_result_ =
+                 await(shared_vector_.emplace(comm_.iallreduce_shared(library_input_)));
+    await(vector_ = comm_.iallreduce(private_input_, private_result_));
     return private_result_;
   }
 
@@ -69,6 +81,12 @@ class LibraryExchange final : public Exchange {
   latecomer::SharedResult<double> shared_result_;
   std::vector<double> private_input_;
   std::vector<double> private_result_;
+  double scalar_ = 0;
+  // The latest step's, until it is confirmed.
+  Request halo_;
+  Request small_;
+  Request vector_;
+  std::optional<latecomer::SharedRequest<double>> shared_vector_;
 };
 
 class LibraryCollectives final : public Collectives {

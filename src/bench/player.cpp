@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/clock.hpp"
+#include "bench/fixed_work.hpp"
 #include "bench/usage.hpp"
 #include "workload/neighbour_grid.hpp"
 #include "workload/progress_bar.hpp"
@@ -25,7 +26,8 @@ ExchangePlan plan_exchange(const Workload& workload, const BenchOptions& options
                            std::span<std::byte> halo_memory) {
   ExchangePlan plan{.has_scalar = !options.sweep.enabled,
                     .vector_count = workload.vector_count(),
-                    .order = options.play.order};
+                    .order = options.play.order,
+                    .completion = options.play.completion};
   if (workload.halo_bytes == 0) return plan;
   const NeighbourGrid grid(workload.ranks);
   const auto block = [&](size_t index) {
@@ -70,6 +72,7 @@ class Player {
     }
     seen_.cpu = cpu_time() - cpu_before;
 
+    exchange_->confirm();
     job_.barrier();  // What follows must not take a core from a rank that is still being timed.
     seen_.peak_memory_bytes = peak_memory_bytes();
     check_previous_turn(kNever);
@@ -88,15 +91,32 @@ class Player {
 
   // Returns when the rank arrived.
   Time take_turn() {
-    const Time deadline = turn_start_ + workload_.compute + lateness();
-    write_inputs();
-    if (progress_) progress_->update(turn_, turn_start_);
-    if (turn_ > 0) check_previous_turn(when_to_stop_checking(deadline));
-    const Time arrival = wait_until(deadline);
+    const Time arrival = options_.compute() == Compute::kWork ? do_work() : await_deadline();
     sums_ = exchange_->run(ring_.scalar(turn_));
     turn_start_ = monotonic_now();
     ++turn_;
     return arrival;
+  }
+
+  Time await_deadline() {
+    const Time deadline = turn_start_ + workload_.compute + lateness();
+    write_and_check(deadline);
+    return wait_until(deadline);
+  }
+
+  // Ranks that share a core share its compute time, so that they still finish when one alone would.
+  Time do_work() {
+    const Duration before = thread_cpu_time();
+    const double sharers = std::max(1.0, placement_.ranks_per_core);
+    const Duration work = duration_cast<Duration>(workload_.compute / sharers) + lateness();
+    write_and_check(turn_start_ + work);
+    return work_.run(work - (thread_cpu_time() - before));
+  }
+
+  void write_and_check(Time deadline) {
+    write_inputs();
+    if (progress_) progress_->update(turn_, turn_start_);
+    if (turn_ > 0) check_previous_turn(when_to_stop_checking(deadline));
   }
 
   // The warm-up borrows the lateness of the workload's last steps.
@@ -146,6 +166,7 @@ class Player {
   const ExchangePlan plan_;
   Checker checker_;
   const std::unique_ptr<Exchange> exchange_;
+  const FixedWork work_;
   std::optional<workload::ProgressBar> progress_;
 
   uint64_t turn_ = 0;

@@ -2,9 +2,10 @@
 
 // Plays a workload on one rank.
 //
-// A step starts when the one before has ended. Its compute is a wait until a deadline, within which
-// the rank writes its new inputs and checks its previous results. Then it *arrives* at the
-// exchange, and the step ends when that returns. Nothing else is communicated while the clock runs.
+// A step starts when the one before has ended. Its compute is a wait until a deadline or a fixed
+// amount of work, within which the rank writes its new inputs and checks its previous results. Then
+// it *arrives* at the exchange, and the step ends when that returns. Nothing else is communicated
+// while the clock runs.
 
 #include "bench/checker.hpp"
 #include "bench/options.hpp"

@@ -53,9 +53,11 @@ Summary row_of(const Workload& workload, const Results& results) {
 }
 
 void print_header(std::ostream& out, uint32_t ranks, const BenchOptions& options) {
-  fmt::print(out, "# Allreduce of float64 sums: {}, {} ranks, {} buffers, one rank {} us late\n",
-             schedule_name(options.play), ranks, name_of(options.play.buffers),
-             options.sweep.late_us);
+  fmt::print(
+      out,
+      "# Allreduce of float64 sums: {}, {} ranks, {} buffers, {} completion, one rank {} us late\n",
+      schedule_name(options.play), ranks, name_of(options.play.buffers),
+      name_of(options.play.completion), options.sweep.late_us);
   out << "# Latency is a rank's time in the call. The tail, on which the bandwidths are based,\n"
          "# runs from the last arrival to the last return.\n";
   fmt::print(out, "{:<12}{:>16}{:>14}{:>14}{:>14}{:>14}{:>14}{:>8}\n", "# Size", "Avg Latency(us)",
@@ -90,6 +92,8 @@ int64_t sweep(Collectives& job, const BenchOptions& options, std::ostream& out) 
   }
   if (job.rank() == 0 && options.play.json) {
     const Summary summary = {{"schedule", schedule_name(options.play)},
+                             {"completion", name_of(options.play.completion)},
+                             {"compute", name_of(options.compute())},
                              {"ranks", job.size()},
                              {"late_us", options.sweep.late_us},
                              {"rows", rows},

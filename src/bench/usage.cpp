@@ -16,13 +16,16 @@ int64_t bytes_in(const char* path, std::string_view label) {
   return 0;
 }
 
-}  // namespace
-
-Duration cpu_time() {
+Duration read_clock(clockid_t clock) {
   timespec time{};
-  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
+  clock_gettime(clock, &time);
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
+
+}  // namespace
+
+Duration cpu_time() { return read_clock(CLOCK_PROCESS_CPUTIME_ID); }
+Duration thread_cpu_time() { return read_clock(CLOCK_THREAD_CPUTIME_ID); }
 
 // The kernel keeps no peak of the proportional size, so what has been given back counts in full.
 int64_t peak_memory_bytes() {

@@ -36,6 +36,14 @@ class Bench(ProgramTest):
                         "inexact": 0, "checked_share": 1}
             self.assertEqual({key: summary[key] for key in expected}, expected)
 
+    def test_local_completion_is_exact_and_does_fixed_work(self):
+        workload = self.workload("few-late", *SMALL)
+        for buffers, order in ("shared", "overlapped"), ("private", "blocking"):
+            summary = self.bench(workload, "--completion", "local", "--buffers", buffers,
+                                 "--order", order)
+            expected = {"completion": "local", "compute": "work", "wrong": 0, "checked_share": 1}
+            self.assertEqual({key: summary[key] for key in expected}, expected)
+
     def test_baselines_are_right_within_rounding_but_not_exact(self):
         workload = self.workload("one-late", *SMALL)
         for baseline in ("binomial", "doubling", "halving", "grid"):
