@@ -111,6 +111,15 @@ class Communicator:
         """After an agreed failure, collective over the ranks not blamed: a communicator of them."""
         return cast(Communicator, self._derive(lib.lc_comm_shrink))
 
+    def agree(self) -> None:
+        """Waits for the outcome of all collectives so far, and raises the first error.
+
+        Not collective. It confirms what Request.wait_local has returned.
+        """
+        pointer = self._handle.get()
+        self._handle.settle_requests()
+        check(lib.lc_comm_agree(pointer), pointer)
+
     def abort(self) -> None:
         """Fails the communicator on every rank, blaming this one. Not collective."""
         check(lib.lc_comm_abort(self._handle.get()), None)

@@ -4,7 +4,7 @@ from ctypes import CDLL, POINTER, Structure, c_char_p, c_double, c_int, c_size_t
 from pathlib import Path
 
 # The enumerations, in the header's order.
-STATUSES = ("ok", "argument", "failed", "startup", "resource", "no_quorum")
+STATUSES = ("ok", "argument", "failed", "startup", "resource", "no_quorum", "ready", "pending")
 CAUSES = (None, "lost", "mismatch", "deadline", "aborted")
 TYPES = ("float64", "float32", "int32", "uint32", "int64", "uint64", "byte",
          "float64_index", "float32_index", "int32_index", "int64_index")
@@ -43,6 +43,9 @@ def _load() -> CDLL:
         "comm_dump": [pointer, c_int],
         "wait": [pointer],
         "test": [pointer, pointer],
+        "wait_local": [pointer],
+        "test_local": [pointer],
+        "comm_agree": [pointer],
         "iallreduce": [*reduction, pointer],
         "iallreduce_shared": [*reduction, pointer],
         "ireduce": [*reduction, c_int, pointer],

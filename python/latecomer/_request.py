@@ -5,7 +5,7 @@ from ctypes import byref, c_int, c_void_p
 from typing import Any, Callable, Generic, Iterable, TypeVar
 
 from ._errors import Error, error_of
-from ._native import lib
+from ._native import STATUSES, lib
 
 Result = TypeVar("Result")
 
@@ -21,6 +21,7 @@ class Request(Generic[Result]):
         self._finish: Callable[[], Result] | None = finish  # None once the outcome is known.
         self._lock = threading.Lock()
         self._error: Error | None = None
+        self._has_result = False
         self._result: Result
         self._in_flight = in_flight
         in_flight[self] = None
@@ -38,6 +39,38 @@ class Request(Generic[Result]):
         if self._error:
             raise self._error
         return over
+
+    def wait_local(self) -> Result:
+        """Returns the exact result as soon as this rank has it, and gives the arrays back.
+
+        This is not success: other ranks may never get the result. If wait() or the communicator's
+        agree() then raises, the program must go back to its state before it used the result.
+        """
+        self._poll_locally(block=True)
+        return self._result
+
+    def test_local(self) -> bool:
+        """Whether wait_local() would return at once."""
+        return self._poll_locally(block=False)
+
+    def _poll_locally(self, block: bool) -> bool:
+        if not self._lock.acquire(block):
+            return False
+        try:
+            if self._finish and self._handle:
+                status = (lib.lc_wait_local if block else lib.lc_test_local)(self._handle)
+                if STATUSES[status] == "ready":
+                    self._keep_result(self._finish)
+                if STATUSES[status] in ("ready", "pending"):
+                    return self._has_result
+        finally:
+            self._lock.release()
+        self.wait()
+        return True
+
+    def _keep_result(self, finish: Callable[[], Result]) -> None:
+        if not self._has_result:
+            self._result, self._has_result = finish(), True
 
     def _settle(self, block: bool) -> bool:
         if not self._lock.acquire(block):
@@ -61,7 +94,7 @@ class Request(Generic[Result]):
         if status != 0:
             self._error = error_of(status, self._comm)
         elif not self._handle:
-            self._result = finish()
+            self._keep_result(finish)
         return not self._handle
 
 

@@ -169,6 +169,34 @@ class LibraryMemory(unittest.TestCase):
         self.assertLess(len(os.listdir("/proc/self/fd")), before + 30)
 
 
+class LocalCompletion(unittest.TestCase):
+    def test_a_ready_result_is_the_one_that_is_confirmed(self):
+        own = np.full(100_000, comm.rank + 1.0)
+        for start in comm.iallreduce, comm.iallreduce_shared:
+            request = start(own)
+            total = request.wait_local()
+            self.assertTrue((total == comm.size * (comm.size + 1) / 2).all())
+            self.assertTrue(request.test_local())
+            comm.agree()
+            self.assertIs(request.wait(), total)
+            self.assertIs(request.wait_local(), total)
+
+    @unittest.skipIf(comm.size == 1, "takes two")
+    def test_a_ready_request_can_still_fail(self):
+        with comm.dup() as doomed:
+            if comm.rank == 0:
+                request, barrier = doomed.ibroadcast(7, root=0), doomed.ibarrier()
+                self.assertEqual(request.wait_local(), 7)
+                self.assertFalse(barrier.test_local())
+            comm.barrier()
+            if comm.rank == 0:
+                doomed.abort()
+                for call in barrier.wait_local, doomed.agree, request.wait:
+                    self.assertRaisesRegex(latecomer.Error, "abort", call)
+            comm.barrier()
+            self.assertRaises(latecomer.Error, doomed.barrier)
+
+
 class Arguments(unittest.TestCase):
     def test_a_mistake_is_named_and_the_communicator_goes_on(self):
         good = np.ones((4, 4))
