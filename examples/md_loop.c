@@ -1,4 +1,4 @@
-/* The end of an MD step, three ways. docs/md-loop.md walks through them.
+/* The end of an MD step, four ways. docs/md-loop.md walks through them.
  * latecomer run -n 4 -- build/bin/example-md-loop */
 #include <latecomer/latecomer.h>
 #include <stdio.h>
@@ -67,6 +67,30 @@ static void without_copies(lc_comm* comm) {
   CHECK(lc_free(comm, grid));
 }
 
+/* A real program would save this state, or shrink the communicator and go on, as md/ does. */
+static void roll_back(double confirmed_state) {
+  state = confirmed_state;
+  fprintf(stderr, "%s\nthe last confirmed state is %a\n", lc_last_error(), state);
+  exit(1);
+}
+
+static void completing_locally(lc_comm* comm) {
+  static double grid[kGrid];
+  lc_request* requests[3] = {NULL};
+  double confirmed_state = state;
+  for (int step = 0; step < kSteps; ++step) {
+    double energy = compute(grid);
+    if (lc_wait_all(3, requests) != LC_OK) roll_back(confirmed_state);
+    confirmed_state = state;
+    CHECK(lc_ihalo(comm, &send, 1, &receive, 1, &requests[0]));
+    CHECK(lc_iallreduce(comm, &energy, &energy, 1, LC_FLOAT64, LC_SUM, &requests[1]));
+    CHECK(lc_iallreduce(comm, grid, grid, kGrid, LC_FLOAT64, LC_SUM, &requests[2]));
+    if (lc_wait_local(requests[2]) != LC_READY) roll_back(confirmed_state);
+    integrate(energy, grid);
+  }
+  if (lc_wait_all(3, requests) != LC_OK) roll_back(confirmed_state);
+}
+
 int main(void) {
   lc_comm* comm;
   CHECK(lc_init(NULL, &comm));
@@ -74,8 +98,8 @@ int main(void) {
   send = (lc_halo_send){(rank + 1) % size, border, sizeof border};
   receive = (lc_halo_receive){(rank + size - 1) % size, ghosts, sizeof ghosts};
 
-  void (*const loops[])(lc_comm*) = {blocking, overlapped, without_copies};
-  for (int i = 0; i < 3; ++i) {
+  void (*const loops[])(lc_comm*) = {blocking, overlapped, without_copies, completing_locally};
+  for (int i = 0; i < 4; ++i) {
     state = 1.0 / (rank + 3);
     loops[i](comm);
     if (rank == 0) printf("final state %a\n", state);

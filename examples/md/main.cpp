@@ -19,6 +19,7 @@ struct Options {
   uint64_t report_every = 50;
   std::string checkpoint_file;
   uint64_t checkpoint_every = 50;
+  bool local_completion = false;
   unsigned late_us = 0;
   std::vector<std::string> crashes;  // Each as RANK@STEP, by the rank at the start.
 };
@@ -73,7 +74,9 @@ void run_to_the_end(Communicator& comm, const Options& options, int first_rank) 
     simulation.compute();
     misbehave(options, first_rank, simulation.step());
     simulation.exchange();
-    if (speaks && simulation.step() % options.report_every == 0) report(simulation);
+    const bool reports = speaks && simulation.step() % options.report_every == 0;
+    if (reports || !options.local_completion) simulation.confirm();
+    if (reports) report(simulation);
     if (!options.checkpoint_file.empty() && simulation.step() % options.checkpoint_every == 0) {
       checkpoint(comm, simulation, options);
     }
@@ -84,6 +87,7 @@ void run_to_the_end(Communicator& comm, const Options& options, int first_rank) 
   }
 }
 
+// Starting again from the checkpoint also undoes any step that was ready here but then failed.
 void run_through_failures(const Options& options) {
   Communicator comm = Communicator::init();
   const int first_rank = comm.rank();
@@ -108,6 +112,7 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--report-every", options.report_every)->check(CLI::PositiveNumber);
   app.add_option("--checkpoint", options.checkpoint_file, "A file to save to and to resume from");
   app.add_option("--checkpoint-every", options.checkpoint_every)->check(CLI::PositiveNumber);
+  app.add_flag("--local-completion", options.local_completion, "Compute before confirming a step");
   app.add_option("--late-us", options.late_us, "Ranks dawdle at random for up to this long");
   app.add_option("--crash", options.crashes, "RANK@STEP: that rank kills itself there");
 }

@@ -100,17 +100,23 @@ void Simulation::add_to_map(const Vec3& position) {
 }
 
 void Simulation::exchange() {
+  confirm();
   map_ = {};
   exchange_counts();
-  auto atoms = start_atom_exchange();
-  auto energies = comm_.iallreduce(energies_, energies_);
-  map_ = comm_.allreduce_shared(own_map_);
-  energies.wait();
-  atoms.wait();
+  unconfirmed_.push_back(start_atom_exchange());
+  unconfirmed_.push_back(comm_.iallreduce(energies_, energies_));
+  unconfirmed_map_ = comm_.iallreduce_shared(own_map_);
+  map_ = unconfirmed_map_->wait_local();  // The earlier two are then ready as well.
 
   sort_into_cells();
   if (model_.thermostat_time > 0) apply_thermostat();
   ++step_;
+}
+
+void Simulation::confirm() {
+  comm_.agree();
+  unconfirmed_.clear();
+  unconfirmed_map_.reset();
 }
 
 void Simulation::exchange_counts() {
@@ -155,6 +161,7 @@ void Simulation::apply_thermostat() {
 
 // Each atom has one owner, and is all zero bits on every other rank.
 Snapshot Simulation::snapshot() {
+  confirm();
   Snapshot all{step_, std::vector<Atom>(model_.atoms())};
   for (const int cell : own_cells_) {
     for (const Atom& atom : cells_[cell]) all.atoms[atom.id] = atom;

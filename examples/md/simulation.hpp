@@ -4,7 +4,8 @@
 //
 // A step ends with three collectives in flight together: a halo exchange that both migrates atoms
 // and renews the copies of neighbours' atoms, the sum of the energies, and the sum of a density
-// map.
+// map. With local completion the rank goes on as soon as it has their results, and confirms them
+// only before it next communicates.
 //
 // Latecomer's sums do not depend on who arrives when, so nothing here does. The trajectory does not
 // depend on the number of ranks either, which takes two things from this program: an atom's forces
@@ -26,9 +27,11 @@ class Simulation {
 
   // Moves this rank's atoms on by one step. No communication.
   void compute();
-  // Collective. Ends the step.
+  // Collective. Ends the step, but the step may still fail until it has been confirmed.
   void exchange();
-  // Collective. Gives every rank all atoms.
+  // Throws if the latest step has failed. This simulation is then of no more use.
+  void confirm();
+  // Collective. Gives every rank all atoms, as of a confirmed step.
   Snapshot snapshot();
 
   uint64_t step() const { return step_; }
@@ -78,6 +81,8 @@ class Simulation {
   std::array<double, 2> energies_{};
   latecomer::Buffer<double> own_map_;
   latecomer::SharedResult<double> map_;
+  std::vector<latecomer::Request> unconfirmed_;
+  std::optional<latecomer::SharedRequest<double>> unconfirmed_map_;
 };
 
 }  // namespace md

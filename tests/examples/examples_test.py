@@ -19,9 +19,9 @@ class Allreduce(ProgramTest):
 
 
 class Guides(ProgramTest):
-    def test_the_three_loops_give_the_same_bits(self):
+    def test_the_four_loops_give_the_same_bits(self):
         states = self.output_of(run_job(5, 2, BIN / "example-md-loop")).splitlines()
-        self.assertEqual(states, [states[0]] * 3)
+        self.assertEqual(states, [states[0]] * 4)
         self.assertRegex(states[0], r"0x1\.\w+p")
 
     def test_all_their_code_comes_from_the_examples(self):
@@ -61,6 +61,16 @@ class MolecularDynamics(ProgramTest):
         self.assertIn("on 5 ranks, from step 20", finished.stdout)
         self.assertIn("on 4 ranks, from step 40", finished.stdout)
         self.assertEqual(final_state(finished.stdout), final_state(self.output_of(run(*MD))))
+
+    def test_local_completion_changes_no_bit_even_when_it_rolls_back(self):
+        agreed = self.output_of(run_job(6, 3, *MD))
+        local = (*MD, "--local-completion", "--late-us", 2000)
+        self.assertEqual(self.output_of(run_job(6, 3, *local)), agreed)
+        # Rank 2 runs its node's network side, and dies with its last step ready but unconfirmed.
+        finished = run_job(6, 3, *local, "--checkpoint", self.scratch / "state",
+                           "--checkpoint-every", 20, "--crash", "2@27")
+        self.assertIn("on 5 ranks, from step 20", finished.stdout)
+        self.assertEqual(final_state(finished.stdout), final_state(agreed))
 
     def test_refuses_the_checkpoint_of_another_model_without_hanging(self):
         checkpoint = ("--checkpoint", self.scratch / "state")
