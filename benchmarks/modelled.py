@@ -68,7 +68,7 @@ def variants():
     yield "one-late, 65,536 ranks", "fixed", SEEDS[0], large, f"-w 2 {grid(16, 16)}"
     cases = [("karsvik, blocking calls and private buffers", "karsvik", "--order blocking --buffers private"),
              *((f"one-late, {kind} data", f"one-late --data {kind}", "")
-               for kind in ("wide", "cancelling", "sparse"))]
+               for kind in ("wide", "cancelling", "sparse", "owned"))]
     for case, workload, options in cases:
         yield case, "library", SEEDS[0], f"{workload} --steps 15", f"-w 35 {options}"
         yield case, "fixed", SEEDS[0], f"{workload} --steps 15", f"-w 2 {options} {grid(16, 16)}"

@@ -41,9 +41,9 @@ std::vector<double> completed(Collectives& job, std::span<int64_t> own_share) {
 Reference::Reference(Collectives& job, const workload::Inputs& inputs) {
   std::vector<int64_t> sums(kRingSlots);
   std::vector<int64_t> tolerances(kRingSlots);
-  std::vector<double> terms(job.size());
+  std::vector<double> terms(inputs.rings(job.size()));
   for (uint64_t slot = job.rank(); slot < kRingSlots; slot += job.size()) {
-    for (Rank rank = 0; rank < terms.size(); ++rank) terms[rank] = inputs.draw(rank, slot);
+    for (uint32_t ring = 0; ring < terms.size(); ++ring) terms[ring] = inputs.draw(ring, slot);
     sums[slot] = std::bit_cast<int64_t>(exact_sum(terms));
     tolerances[slot] = std::bit_cast<int64_t>(rounding_bound(terms));
   }

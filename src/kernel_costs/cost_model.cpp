@@ -103,11 +103,12 @@ Calibration measure_costs(workload::DataKind kind) {
 
 CostModel recorded_costs(workload::DataKind kind) {
   // In the order of DataKind.
-  constexpr std::array<CostModel, 4> kRecorded{{
+  constexpr std::array<CostModel, 5> kRecorded{{
       {0.661, 0.000, 0.096, 0.709, 0.237, 0.067, 0.661, 0.334, 22.3, 5.7},
       {0.765, 0.017, 0.100, 0.745, 1.819, 0.000, 0.760, 0.471, 0.0, 35.1},
       {0.669, 0.306, 0.062, 0.669, 0.865, 0.000, 0.709, 0.178, 18.4, 2.9},
       {0.828, 1.147, 0.007, 0.694, 1.451, 0.000, 0.834, 0.115, 17.2, 4.8},
+      {0.661, 0.000, 0.096, 0.709, 0.237, 0.067, 0.661, 0.334, 22.3, 5.7},
   }};
   return kRecorded.at(static_cast<size_t>(kind));
 }

@@ -50,18 +50,30 @@ double log_uniform(uint64_t key) {
 
 }  // namespace
 
-double Inputs::draw(Rank rank, uint64_t slot) const {
+Inputs::Inputs(const Workload& workload) : Inputs(workload.data, workload.seed) {
+  if (kind_ == DataKind::kOwned)
+    ownership_.emplace(workload.ranks, std::max<uint64_t>(workload.vector_count(), 1));
+}
+
+double Inputs::value(Rank rank, uint64_t element, uint32_t slot) const {
+  if (!ownership_) return draw(rank, slot);
+  const std::optional<uint32_t> role = ownership_->role_of(rank, ownership_->owner_of(element));
+  return role ? draw(*role, slot) : 0;
+}
+
+double Inputs::draw(uint32_t ring, uint64_t slot) const {
   constexpr double kCancelledScale = 1e12;
   constexpr uint64_t kSparseOneIn = 50;
-  const uint64_t key = mix(seed_, rank, slot);
+  const uint64_t key = mix(seed_, ring, slot);
   switch (kind_) {
     case DataKind::kForces:
+    case DataKind::kOwned:
       return normal(key);
     case DataKind::kWide:
       return log_uniform(key);
     case DataKind::kCancelling: {
-      const double large = kCancelledScale * normal(mix(~seed_, rank / 2, slot));
-      return (rank % 2 == 0 ? large : -large) + normal(key);
+      const double large = kCancelledScale * normal(mix(~seed_, ring / 2, slot));
+      return (ring % 2 == 0 ? large : -large) + normal(key);
     }
     case DataKind::kSparse:
       return key % kSparseOneIn == 0 ? normal(mix(key)) : 0;
@@ -80,17 +92,39 @@ void Inputs::write_halo(Rank rank, uint64_t step, size_t direction,
   if (at < block.size()) std::memcpy(&block[at], &word, block.size() - at);
 }
 
-InputRing::InputRing(const Inputs& inputs, Rank rank) : slots_(kRingSlots) {
-  for (uint32_t slot = 0; slot < kRingSlots; ++slot) slots_[slot] = inputs.draw(rank, slot);
+InputRing::InputRing(const Inputs& inputs, Rank rank) {
+  const auto add_run = [&](Ownership::Block elements, uint32_t ring) {
+    if (elements.first == elements.end) return;
+    Run& run = runs_.emplace_back(Run{elements, std::vector<double>(kRingSlots)});
+    for (uint32_t slot = 0; slot < kRingSlots; ++slot) run.slots[slot] = inputs.draw(ring, slot);
+  };
+  const std::optional<Ownership>& ownership = inputs.ownership();
+  if (!ownership) add_run({0, UINT64_MAX}, rank);
+  for (uint32_t role = 0; ownership && role < ownership->roles(); ++role)
+    add_run(ownership->block_of(ownership->owner_for(rank, role)), role);
+  std::ranges::sort(runs_, {}, [](const Run& run) { return run.elements.first; });
+}
+
+double InputRing::scalar(uint64_t step) const {
+  return !runs_.empty() && runs_[0].elements.first == 0 ? runs_[0].slots[scalar_slot(step)] : 0;
 }
 
 void InputRing::write_vector(uint64_t step, std::span<double> vector) const {
-  for (size_t done = 0; done < vector.size();) {
-    const uint32_t slot = vector_slot(step, done);
-    const size_t run = std::min<size_t>(kRingSlots - slot, vector.size() - done);
-    std::copy_n(&slots_[slot], run, &vector[done]);
-    done += run;
+  size_t done = 0;
+  const auto clear_until = [&](size_t end) {
+    std::ranges::fill(vector.subspan(done, end - done), 0);
+    done = end;
+  };
+  for (const Run& run : runs_) {
+    clear_until(std::min<uint64_t>(run.elements.first, vector.size()));
+    for (const size_t end = std::min<uint64_t>(run.elements.end, vector.size()); done < end;) {
+      const uint32_t slot = vector_slot(step, done);
+      const size_t count = std::min<size_t>(kRingSlots - slot, end - done);
+      std::copy_n(&run.slots[slot], count, &vector[done]);
+      done += count;
+    }
   }
+  clear_until(vector.size());
 }
 
 }  // namespace lc::workload

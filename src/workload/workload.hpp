@@ -19,10 +19,11 @@ enum class DataKind : uint8_t {
   kWide,        // Either sign, log-uniform over 1e-12 to 1e12.
   kCancelling,  // Pairs of ranks hold nearly opposite large values.
   kSparse,      // Each element is non-zero on 2% of the ranks.
+  kOwned,       // Normal in a rank's own block and its neighbours', else zero (ownership.hpp).
 };
 
-inline constexpr std::array<std::string_view, 4> kDataKindNames = {"forces", "wide", "cancelling",
-                                                                   "sparse"};
+inline constexpr std::array<std::string_view, 5> kDataKindNames = {"forces", "wide", "cancelling",
+                                                                   "sparse", "owned"};
 inline std::string_view name_of(DataKind kind) { return kDataKindNames[static_cast<size_t>(kind)]; }
 std::optional<DataKind> data_kind_named(std::string_view name);
 

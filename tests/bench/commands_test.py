@@ -29,7 +29,8 @@ class Bench(ProgramTest):
         for buffers, order, data in (("shared", "overlapped", "forces"),
                                      ("shared", "blocking", "wide"),
                                      ("private", "overlapped", "cancelling"),
-                                     ("private", "blocking", "sparse")):
+                                     ("private", "blocking", "sparse"),
+                                     ("shared", "overlapped", "owned")):
             summary = self.bench(self.workload("few-late", *SMALL, "--data", data),
                                  "--buffers", buffers, "--order", order)
             expected = {"buffers": buffers, "order": order, "data": data, "nodes": 3, "wrong": 0,

@@ -62,8 +62,8 @@ class PlayerTest : public testing::Test {
 };
 
 TEST_F(PlayerTest, FindsNothingWrongWithExactSumsOfAnyData) {
-  for (const DataKind data :
-       {DataKind::kForces, DataKind::kWide, DataKind::kCancelling, DataKind::kSparse}) {
+  for (const DataKind data : {DataKind::kForces, DataKind::kWide, DataKind::kCancelling,
+                              DataKind::kSparse, DataKind::kOwned}) {
     workload.data = data;
     const Summary summary = play();
     EXPECT_EQ(summary["wrong"], 0);

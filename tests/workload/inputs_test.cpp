@@ -60,6 +60,34 @@ TEST(InputRing, WritesTheElementsOfEachStep) {
   }
 }
 
+TEST(InputRing, OwnedDataFillsTheBlocksOfARankAndItsNeighbours) {
+  for (const auto& [ranks, count] : {std::pair{1U, 9U}, {2, 9}, {12, 5}, {12, 100}, {27, 1000}}) {
+    const Inputs inputs({.ranks = ranks, .vector_bytes = 8 * count, .data = DataKind::kOwned});
+    const NeighbourGrid grid(ranks);
+    std::vector<std::multiset<double>> terms(count);
+    for (Rank rank = 0; rank < ranks; ++rank) {
+      std::set<Rank> owners{rank};
+      for (size_t way = 0; way < NeighbourGrid::kDirections; ++way)
+        owners.insert(grid.destination(rank, way));
+      const InputRing ring(inputs, rank);
+      std::vector<double> vector(count, 1);
+      ring.write_vector(3, vector);
+      EXPECT_EQ(ring.scalar(3), inputs.scalar(rank, 3));
+      for (size_t i = 0; i < count; ++i) {
+        ASSERT_EQ(vector[i], inputs.element(rank, 3, i));
+        ASSERT_EQ(vector[i] != 0, owners.contains(inputs.ownership()->owner_of(i)));
+        if (vector[i] != 0) terms[i].insert(vector[i]);
+      }
+    }
+    for (size_t i = 0; i < count; ++i) {
+      std::multiset<double> of_rings;
+      for (uint32_t ring = 0; ring < inputs.rings(ranks); ++ring)
+        of_rings.insert(inputs.draw(ring, vector_slot(3, i)));
+      ASSERT_EQ(terms[i], of_rings);
+    }
+  }
+}
+
 TEST(InputRing, StartsAnewInEveryStep) {
   std::set<uint32_t> starts;
   for (uint32_t step = 0; step < kRingSlots; ++step) starts.insert(vector_slot(step, 0));
