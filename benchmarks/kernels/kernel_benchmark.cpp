@@ -19,25 +19,42 @@ constexpr sum::Reduction kPlain{.exact = false};
 constexpr sum::Reduction kFloat32{LC_FLOAT32};
 
 const std::vector<Shape> kShapes{
-    {2, 0, 0, Form::kRaw, kPlain},   {8, 0, 0, Form::kRaw, kPlain},
-    {16, 0, 0, Form::kRaw, kPlain},  {2, 0, 0, Form::kRaw},
-    {8, 0, 0, Form::kRaw},           {16, 0, 0, Form::kRaw},
-    {2, 0, 0, Form::kPartial},       {8, 0, 0, Form::kPartial},
-    {1, 1, 7, Form::kPartial},       {1, 1, 255, Form::kRaw},
-    {0, 1, 8, Form::kRaw},           {0, 4, 8, Form::kPartial},
-    {0, 32, 8, Form::kPartial},      {0, 32, 256, Form::kRaw},
-    {4, 4, 8, Form::kPartial},       {8, 0, 0, Form::kPartial, kFloat32},
-    {0, 8, 8, Form::kRaw, kFloat32}, {8, 0, 0, Form::kRaw, {LC_FLOAT64, LC_MAX}},
+    {2, 0, 0, Form::kRaw, kPlain},
+    {8, 0, 0, Form::kRaw, kPlain},
+    {16, 0, 0, Form::kRaw, kPlain},
+    {2, 0, 0, Form::kRaw},
+    {8, 0, 0, Form::kRaw},
+    {16, 0, 0, Form::kRaw},
+    {2, 0, 0, Form::kPartial},
+    {8, 0, 0, Form::kPartial},
+    {1, 1, 7, Form::kPartial},
+    {1, 1, 255, Form::kRaw},
+    {0, 1, 8, Form::kRaw},
+    {0, 4, 8, Form::kPartial},
+    {0, 32, 8, Form::kPartial},
+    {0, 32, 256, Form::kRaw},
+    {4, 4, 8, Form::kPartial},
+    {8, 0, 0, Form::kPartial, kFloat32},
+    {0, 8, 8, Form::kRaw, kFloat32},
+    {8, 0, 0, Form::kRaw, {LC_FLOAT64, LC_MAX}},
+    kPacking,
+    kUnpacking,
+    {1, 1, 255, Form::kRaw, {}, true},
+    {.raws = 8, .out_form = Form::kPartial, .zeros = true},
+    {.partials = 8, .out_form = Form::kPartial, .zeros = true},
 };
 
 std::string describe(const Shape& shape) {
+  if (shape.task != Task::kCombine) return shape.task == Task::kPack ? "pack" : "unpack";
   std::vector<std::string> operands;
-  if (shape.raws > 0) operands.push_back(fmt::format("{} raw", shape.raws));
+  if (shape.raws > 0)
+    operands.push_back(fmt::format("{} {}", shape.raws, shape.packed_raws ? "packed" : "raw"));
   if (shape.partials > 0)
     operands.push_back(fmt::format("{} partial of {}", shape.partials, shape.ranks_per_partial));
-  return fmt::format("{}{} {}: {} -> {}", shape.reduction.exact ? "" : "plain ",
+  return fmt::format("{}{} {}: {} -> {}{}", shape.reduction.exact ? "" : "plain ",
                      sum::name_of(shape.reduction.type), sum::name_of(shape.reduction.op),
-                     fmt::join(operands, " + "), shape.out_form == Form::kRaw ? "raw" : "partial");
+                     fmt::join(operands, " + "), shape.out_form == Form::kRaw ? "raw" : "partial",
+                     shape.zeros ? ", zeros" : "");
 }
 
 void print_widths(const Kinds& kinds) {

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/hash.hpp"
+#include "sum/packing.hpp"
 #include "sum/unaligned.hpp"
 #include "workload/inputs.hpp"
 
@@ -49,6 +50,15 @@ Bytes partial_of(sum::Reduction reduction, uint64_t ranks, size_t count, NextRaw
     total.assign(room.begin(), room.begin() + bytes);
   }
   return total;
+}
+
+// The bytes written.
+size_t call(const Shape& shape, size_t count, std::span<const sum::Operand> operands,
+            std::span<std::byte> out) {
+  if (shape.task == Task::kCombine)
+    return sum::combine(shape.reduction, count, operands, shape.out_form, out).value();
+  if (shape.task == Task::kPack) return sum::pack(operands[0].bytes, out).value_or(0);
+  return sum::unpack(operands[0].bytes, out) ? out.size() : 0;
 }
 
 // Times rounds of call(piece), going on through the pieces from one round to the next.
@@ -100,14 +110,21 @@ KernelTimer::KernelTimer(workload::DataKind kind) {
   }
 }
 
-Bytes KernelTimer::raw_piece(lc_type type, size_t count) {
+Bytes KernelTimer::raw_piece(const Shape& shape, size_t count) {
+  if (shape.zeros) return Bytes(count * sum::element_bytes(shape.reduction.type));
   const uint64_t rank = next_rank_++;
   const size_t first = mix(rank / 2) % (kDrawnValues - count);
-  return as_type(type, std::span(drawn_[rank % 2]).subspan(first, count));
+  return as_type(shape.reduction.type, std::span(drawn_[rank % 2]).subspan(first, count));
 }
 
-Bytes KernelTimer::partial_piece(sum::Reduction reduction, uint64_t ranks, size_t count) {
-  return partial_of(reduction, ranks, count, [&] { return raw_piece(reduction.type, count); });
+Bytes KernelTimer::operand_piece(const Shape& shape, Form form, size_t count) {
+  const auto next_raw = [&] { return raw_piece(shape, count); };
+  if (form == Form::kPartial)
+    return partial_of(shape.reduction, shape.ranks_per_partial, count, next_raw);
+  const Bytes raw = next_raw();
+  Bytes packed(raw.size());
+  const std::optional<size_t> bytes = shape.packed_raws ? sum::pack(raw, packed) : std::nullopt;
+  return bytes ? Bytes(packed.begin(), packed.begin() + *bytes) : raw;
 }
 
 // The output is the last stream.
@@ -117,10 +134,8 @@ std::vector<KernelTimer::Stream> KernelTimer::lay_out(const Shape& shape, Regime
   for (size_t piece = 0; piece < kDistinctPieces; ++piece) {
     next_rank_ = round_up(next_rank_, 2);
     for (Stream& stream : streams) {
-      const Bytes& bytes = stream.distinct.emplace_back(
-          stream.form == Form::kRaw
-              ? raw_piece(shape.reduction.type, regime.piece_count)
-              : partial_piece(shape.reduction, shape.ranks_per_partial, regime.piece_count));
+      const Bytes& bytes =
+          stream.distinct.emplace_back(operand_piece(shape, stream.form, regime.piece_count));
       stream.stride = std::max(stream.stride, round_up(bytes.size(), kCacheLineBytes));
     }
   }
@@ -154,9 +169,7 @@ Timing KernelTimer::time(const Shape& shape, Regime regime) {
   const auto reduce = [&](size_t piece) {
     for (size_t i = 0; i < operands.size(); ++i)
       operands[i] = {streams[i].form, streams[i].pieces[piece]};
-    out_bytes +=
-        sum::combine(shape.reduction, count, operands, shape.out_form, streams.back().pieces[piece])
-            .value();
+    out_bytes += call(shape, count, operands, streams.back().pieces[piece]);
   };
 
   const size_t raw_bytes = count * sum::element_bytes(shape.reduction.type);

@@ -1,6 +1,6 @@
 #pragma once
 
-// Times sum::combine() on a workload's kind of data, side by side with memcpy.
+// Times sum::combine() and packing on a workload's kind of data, side by side with memcpy.
 
 #include <vector>
 
@@ -9,6 +9,8 @@
 
 namespace lc::kernel_costs {
 
+enum class Task : uint8_t { kCombine, kPack, kUnpack };
+
 // The operands and the output of a call.
 struct Shape {
   size_t raws = 0;
@@ -16,7 +18,13 @@ struct Shape {
   uint64_t ranks_per_partial = 8;
   sum::Form out_form = sum::Form::kRaw;
   sum::Reduction reduction;
+  bool packed_raws = false;
+  bool zeros = false;  // In place of the data.
+  Task task = Task::kCombine;
 };
+
+inline constexpr Shape kPacking{.raws = 1, .task = Task::kPack};
+inline constexpr Shape kUnpacking{.raws = 1, .packed_raws = true, .task = Task::kUnpack};
 
 // The calls go round `footprint_bytes` of buffers in pieces of `piece_count` elements.
 struct Regime {
@@ -45,8 +53,8 @@ class KernelTimer {
  private:
   struct Stream;
 
-  Bytes raw_piece(lc_type type, size_t count);
-  Bytes partial_piece(sum::Reduction reduction, uint64_t ranks, size_t count);
+  Bytes raw_piece(const Shape& shape, size_t count);
+  Bytes operand_piece(const Shape& shape, sum::Form form, size_t count);
   std::vector<Stream> lay_out(const Shape& shape, Regime regime);
 
   // Drawing values is slow, so a pair of ranks takes a window on what ranks 0 and 1 drew.

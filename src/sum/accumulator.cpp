@@ -1,5 +1,6 @@
 #include "sum/accumulator.hpp"
 
+#include "sum/element_list.hpp"
 #include "sum/near_overflow.hpp"
 
 namespace lc::sum {
@@ -13,17 +14,12 @@ BitRange united(BitRange a, BitRange b) {
   return a;
 }
 
-// The elements of a mask. Walking the bits mispredicts, so it is done once and not for every limb.
-struct ElementList {
-  explicit ElementList(const ElementMask& mask) {
-    uint16_t* next = at;
-    mask.for_each([&next](size_t element) { *next++ = element; });
-    count = next - at;
-  }
-
-  uint16_t at[kBlockElements];
-  size_t count;
-};
+// The last may come alone. A loop over a list of elements mispredicts its end, so few are better.
+template <typename Visit>
+void for_pairs_of_limbs(int count, Visit visit) {
+  for (int j = 0; j + 1 < count; j += 2) visit(j, j + 1);
+  if (count % 2 != 0) visit(count - 1);
+}
 
 int limbs_for(int magnitude_bits) {
   return 1 + ceil_div(std::max(magnitude_bits - kTopLimbBits, 0), kDigitBits);
@@ -71,6 +67,7 @@ bool Accumulator::sum(std::span<const std::byte* const> raws, std::span<const Se
     blocks.mask_non_finite = true;
     found = split(blocks);
   }
+  raws_were_zeros_ = found.empty();
   if (!found.empty()) guess_ = found;
   if (const BitRange all = united(packed, found); !covers(all)) {
     cover(all);
@@ -131,15 +128,21 @@ void Accumulator::add(const Section& section) {
 }
 
 void Accumulator::add_sparse(const Section& section, const std::byte* planes) {
+  // The kernel's own distance would skip several sections as short as these.
+  const ByteView body = section.body;
+  for (size_t at = 0; limbs_.ahead_bytes > 0 && at <= body.size(); at += kCacheLineBytes)
+    __builtin_prefetch(body.data() + body.size() + kCacheLineBytes + at);
+  const ElementList elements(section.present);
   const Limbs dense{at_least(limbs_.count, sparse_storage_), limbs_.count, limbs_.base,
-                    section.layout().rows(), limbs_.ahead_bytes};
+                    section.layout().rows()};
   for (int j = 0; j < dense.count; ++j) std::fill_n(dense.at[j].of, dense.rows * kRowElements, 0);
   kernels_.unpack(planes, section.header.width, section.header.base - dense.base, dense);
-  const ElementList elements(section.present);
-  for (int j = 0; j < dense.count; ++j) {
-    for (size_t k = 0; k < elements.count; ++k)
-      limbs_.at[j].of[elements.at[k]] += dense.at[j].of[k];
-  }
+  for_pairs_of_limbs(limbs_.count, [&, sums = limbs_.at](auto... j) {
+    for (size_t k = 0, count = elements.size(); k < count; ++k) {
+      const size_t element = elements[k];
+      ((sums[j].of[element] += dense.at[j].of[k]), ...);
+    }
+  });
 }
 
 bool Accumulator::round(std::byte* out) {
@@ -151,12 +154,15 @@ bool Accumulator::round(std::byte* out) {
 
 void Accumulator::keep_only(const ElementMask& mask) {
   const ElementList elements(mask);
-  limbs_.rows = rows_of(elements.count);
-  for (int j = 0; j < limbs_.count; ++j) {
-    uint64_t* const limb = limbs_.at[j].of;
-    for (size_t k = 0; k < elements.count; ++k) limb[k] = limb[elements.at[k]];
-    std::fill(limb + elements.count, limb + limbs_.rows * kRowElements, 0);
-  }
+  const size_t count = elements.size();
+  limbs_.rows = rows_of(count);
+  for_pairs_of_limbs(limbs_.count, [&, sums = limbs_.at](auto... j) {
+    for (size_t k = 0; k < count; ++k) {
+      const size_t element = elements[k];
+      ((sums[j].of[k] = sums[j].of[element]), ...);
+    }
+    (std::fill(sums[j].of + count, sums[j].of + rows_of(count) * kRowElements, 0), ...);
+  });
 }
 
 void Accumulator::pack(PlaneLayout layout, int shift, std::byte* planes) {

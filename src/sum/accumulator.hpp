@@ -23,6 +23,8 @@ class Accumulator {
   // finite.
   bool sum(std::span<const std::byte* const> raws, std::span<const Section> sections, size_t rows);
 
+  bool raws_were_zeros() const { return raws_were_zeros_; }
+
   // Then either: writes whole rows of rounded sums. True if any may be zero.
   bool round(std::byte* out);
 
@@ -49,6 +51,7 @@ class Accumulator {
   Limbs limbs_{};
   int growth_bits_ = 0;  // How far the sums may outgrow the terms.
   BitRange guess_;
+  bool raws_were_zeros_ = false;
   std::pmr::vector<Limb> storage_;
   std::pmr::vector<Limb> sparse_storage_;   // A sparse section's integers, before they are spread.
   std::pmr::vector<std::byte> whole_rows_;  // Planes whose rows are short on the wire.

@@ -3,7 +3,7 @@
 namespace lc::sum {
 namespace {
 
-// Spreading a sparse section's integers is scalar work, so it has to save a good deal.
+// Spreading a sparse section's integers takes another pass, so it has to save a good deal.
 bool is_worth_a_mask(PlaneLayout sparse, PlaneLayout dense) {
   return 4 * (sizeof(ElementMask) + sparse.bytes()) <= 3 * dense.bytes();
 }
@@ -13,22 +13,44 @@ std::byte* append(const ElementMask& mask, std::byte* out) {
   return out + sizeof mask;
 }
 
+// A block of +0 looks the same in packed doubles as in a partial.
+bool take_zero_block(ByteView& in) {
+  if (in.size() < SectionHeader::kBytes || load<uint32_t>(in.data()) != 0) return false;
+  in = in.subspan(SectionHeader::kBytes);
+  return true;
+}
+
+std::optional<size_t> write_zeros(std::span<std::byte> out) {
+  if (out.size() < SectionHeader::kBytes) return std::nullopt;
+  SectionHeader{}.write(out.data());
+  return SectionHeader::kBytes;
+}
+
 }  // namespace
 
 template <typename T>
-BlockSum<T>::BlockSum(std::span<const Operand> operands, std::pmr::memory_resource* memory)
+BlockSum<T>::BlockSum(size_t count, std::span<const Operand> operands,
+                      std::pmr::memory_resource* memory)
     : kernels_(dispatched_kernels()),
       raw_kernels_(kernels_.of<T>()),
       accumulator_(kernels_, raw_kernels_, memory),
-      unread_(operands.begin(), operands.end(), memory),
+      unread_(memory),
       raws_(memory),
       sections_(memory) {
+  unread_.reserve(operands.size());
   raws_.reserve(operands.size());
-  sections_.reserve(std::ranges::count(operands, Form::kPartial, &Operand::form));
+  sections_.reserve(std::ranges::count(operands, Form::kPartial, &Operand::form) + 1);
   // The kernels ask for each block while they work on the one before, and the first has none.
   for (const Operand& operand : operands) {
     const size_t bytes = std::min(operand.bytes.size(), prefetch_bytes(operands.size()));
     for (size_t at = 0; at < bytes; at += kCacheLineBytes) __builtin_prefetch(&operand.bytes[at]);
+    Source& source = unread_.emplace_back(Source{Source::kPlain, operand.bytes});
+    if (operand.form == Form::kPartial) {
+      source.encoding = Source::kSections;
+    } else if (operand.bytes.size() < count * sizeof(T)) {
+      source.encoding = Source::kPacked;
+      source.unpacked = static_cast<std::byte*>(memory->allocate(sizeof(Limb), alignof(Limb)));
+    }
   }
 }
 
@@ -36,39 +58,71 @@ template <typename T>
 bool BlockSum<T>::sum_next(size_t elements_left) {
   count_ = std::min(elements_left, kBlockElements);
   // What lies beyond the operands is likely to be another core's work.
-  accumulator_.prefetch_ahead(std::min(prefetch_bytes(1), (elements_left - count_) * sizeof(T)));
-  if (!gather_terms()) return false;
+  const size_t ahead_bytes = std::min(prefetch_bytes(1), (elements_left - count_) * sizeof(T));
+  accumulator_.prefetch_ahead(ahead_bytes);
+  if (!gather_terms(ahead_bytes)) return false;
+  const auto is_zeros = [](const Section& section) {
+    return section.header.width == 0 && section.header.mask_bytes() == 0;
+  };
+  all_zeros_ = std::ranges::all_of(sections_, is_zeros) && raws_are_zeros(ahead_bytes);
+  if (all_zeros_) return true;
   if (count_ % kRowElements != 0) pad_raws_to_whole_rows();
 
   const bool raws_are_finite = accumulator_.sum(raws_, sections_, rows_of(count_));
+  expect_zeros_ = accumulator_.raws_were_zeros();
   find_infinities(!raws_are_finite);
   return true;
 }
 
 template <typename T>
 bool BlockSum<T>::operands_are_used_up() const {
-  return std::ranges::all_of(unread_, [](const Operand& rest) { return rest.bytes.empty(); });
+  return std::ranges::all_of(unread_, [](const Source& rest) { return rest.bytes.empty(); });
 }
 
 template <typename T>
-bool BlockSum<T>::gather_terms() {
+bool BlockSum<T>::gather_terms(size_t ahead_bytes) {
   raws_.clear();
   sections_.clear();
-  for (Operand& operand : unread_) {
-    if (operand.form == Form::kRaw) {
-      raws_.push_back(operand.bytes.data());
-      operand.bytes = operand.bytes.subspan(count_ * sizeof(T));
-      continue;
+  bool any_zeros = false;
+  for (Source& source : unread_) {
+    if (source.encoding == Source::kPlain) {
+      raws_.push_back(source.bytes.data());
+      source.bytes = source.bytes.subspan(count_ * sizeof(T));
+    } else if (take_zero_block(source.bytes)) {
+      any_zeros = true;
+    } else if (source.encoding == Source::kPacked) {
+      if (!kernels_.unpack_block(source.bytes, count_, ahead_bytes, source.unpacked)) return false;
+      raws_.push_back(source.unpacked);
+    } else if (!gather_sections(source.bytes)) {
+      return false;
     }
-    for (bool more = true; more;) {
-      Section& section = sections_.emplace_back();
-      if (!read_section<T>(operand.bytes, count_, section)) return false;
-      more = section.header.has(SectionHeader::kMore);
-      if (section.header.has(SectionHeader::kVerbatim)) {
-        raws_.push_back(section.body.data());
-        sections_.pop_back();
-      }
+  }
+  if (any_zeros) sections_.emplace_back();
+  return true;
+}
+
+template <typename T>
+bool BlockSum<T>::gather_sections(ByteView& in) {
+  for (bool more = true; more;) {
+    Section& section = sections_.emplace_back();
+    if (!read_section<T>(in, count_, section)) return false;
+    more = section.header.has(SectionHeader::kMore);
+    if (section.header.has(SectionHeader::kVerbatim)) {
+      raws_.push_back(section.body.data());
+      sections_.pop_back();
     }
+  }
+  return true;
+}
+
+template <typename T>
+bool BlockSum<T>::raws_are_zeros(size_t ahead_bytes) const {
+  if (raws_.empty()) return true;
+  if (!expect_zeros_ || count_ < kBlockElements) return false;
+  for (std::span rest(raws_); !rest.empty();) {
+    const std::span group = rest.first(std::min(rest.size(), kStreams));
+    if (!kernels_.all_bits_clear(group, kBlockElements * sizeof(T), ahead_bytes)) return false;
+    rest = rest.subspan(group.size());
   }
   return true;
 }
@@ -117,6 +171,10 @@ ElementMask BlockSum<T>::minus_zeros() const {
 template <typename T>
 size_t BlockSum<T>::write_rounded(std::byte* out) {
   using Limits = std::numeric_limits<T>;
+  if (all_zeros_) {
+    std::memset(out, 0, count_ * sizeof(T));
+    return count_ * sizeof(T);
+  }
   const bool whole_rows = count_ % kRowElements == 0;
   std::byte padded[kBlockElements * sizeof(T)];
   const bool has_zeros = accumulator_.round(whole_rows ? out : padded);
@@ -136,8 +194,10 @@ size_t BlockSum<T>::write_rounded(std::byte* out) {
 
 template <typename T>
 std::optional<size_t> BlockSum<T>::write_sections(std::span<std::byte> out) {
+  if (all_zeros_) return write_zeros(out);
   const Extent extent = accumulator_.normalise();
-  SectionHeader header{0, extent.width, accumulator_.base() + extent.shift};
+  SectionHeader header{0, extent.width};
+  if (extent.width > 0) header.base = accumulator_.base() + extent.shift;
   PlaneLayout layout{extent.width, count_};
   ElementMask negative_zeros;
   ElementMask present;

@@ -8,10 +8,14 @@ namespace lc::sum {
 // Sums operands whose elements are of type T, one block after another. The integers of the
 // Accumulator know nothing of infinities, NaNs or the sign of zero; those are kept here as masks,
 // which are worked out only for blocks that show some trace of them.
+//
+// Zeros come in long runs. Of the terms that are known to be all +0 only one is kept, for the sake
+// of the sign, and after a block of zeros the next one's raw terms are first checked for being
+// such.
 template <typename T>
 class BlockSum {
  public:
-  BlockSum(std::span<const Operand> operands, std::pmr::memory_resource* memory);
+  BlockSum(size_t count, std::span<const Operand> operands, std::pmr::memory_resource* memory);
 
   // Sums the next block. False if an operand is malformed.
   bool sum_next(size_t elements_left);
@@ -22,7 +26,17 @@ class BlockSum {
   std::optional<size_t> write_sections(std::span<std::byte> out);
 
  private:
-  bool gather_terms();
+  // The rest of an operand.
+  struct Source {
+    enum Encoding : uint8_t { kPlain, kPacked, kSections };
+    Encoding encoding;
+    ByteView bytes;
+    std::byte* unpacked = nullptr;  // Room for a block.
+  };
+
+  bool gather_terms(size_t ahead_bytes);
+  bool gather_sections(ByteView& in);
+  bool raws_are_zeros(size_t ahead_bytes) const;
   void pad_raws_to_whole_rows();
   void find_infinities(bool in_raws);
   ElementMask minus_zeros() const;
@@ -32,10 +46,12 @@ class BlockSum {
   const Kernels& kernels_;
   const RawKernels& raw_kernels_;
   Accumulator accumulator_;
-  std::pmr::vector<Operand> unread_;
+  std::pmr::vector<Source> unread_;
 
   // The current block.
   size_t count_ = 0;
+  bool all_zeros_ = false;  // Every term is +0 throughout, and nothing has been summed.
+  bool expect_zeros_ = true;
   std::pmr::vector<const std::byte*> raws_;  // Of raw operands and of verbatim sections.
   std::pmr::vector<Section> sections_;       // The packed ones.
   ElementMask plus_infinities_;              // A NaN is in both.

@@ -33,7 +33,7 @@ template <typename T>
                                                    Form out_form, std::span<std::byte> out) {
   alignas(Limb) std::byte stack[kStackBytes];
   std::pmr::monotonic_buffer_resource memory(stack, sizeof stack);
-  BlockSum<T> blocks(operands, &memory);
+  BlockSum<T> blocks(count, operands, &memory);
   size_t written = 0;
   for (size_t first = 0; first < count; first += kBlockElements) {
     if (!blocks.sum_next(count - first)) return std::nullopt;

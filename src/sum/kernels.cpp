@@ -4,6 +4,7 @@
 #define HWY_TARGET_INCLUDE "sum/kernels.cpp"
 #include <hwy/foreach_target.h>
 // These come after foreach_target.h, which compiles this file once for each instruction set.
+#include "sum/packing_kernels-inl.hpp"
 #include "sum/plane_kernels-inl.hpp"
 #include "sum/raw_kernels-inl.hpp"
 #include "sum/total_kernels-inl.hpp"
@@ -17,7 +18,8 @@ constexpr RawKernels kRawKernels{std::numeric_limits<T>::digits, kHighestBit<T>,
 
 const Kernels* kernel_table() {
   static constexpr Kernels kKernels{kRawKernels<double>, kRawKernels<float>, unpack,
-                                    normalise,           find_non_zeros,     pack};
+                                    normalise,           find_non_zeros,     pack,
+                                    all_bits_clear,      pack_block,         unpack_block};
   return &kKernels;
 }
 

@@ -53,6 +53,15 @@ struct Kernels {
   ElementMask (*find_non_zeros)(const Limbs& limbs);
   void (*pack)(const Limbs& limbs, int width, int shift, std::byte* planes);
 
+  // For whole blocks, of any type.
+  bool (*all_bits_clear)(std::span<const std::byte* const> blocks, size_t bytes,
+                         size_t ahead_bytes);
+
+  // `doubles` is a whole block, with zeros after the first `count`. Returns the bytes written.
+  size_t (*pack_block)(const std::byte* doubles, size_t count, size_t ahead_bytes, std::byte* out);
+  // Takes a block from the front of `in`. False if it is malformed.
+  bool (*unpack_block)(ByteView& in, size_t count, size_t ahead_bytes, std::byte* doubles);
+
   template <typename T>
   const RawKernels& of() const {
     return sizeof(T) == sizeof(double) ? float64 : float32;

@@ -72,12 +72,40 @@ HWY_INLINE Doubles pivot_for(int unit) {
   return doubles_of(hn::Set(kWords, exponent << 52 | uint64_t{1} << 51));
 }
 
-// Notes a comparison's results, the first of which is for `element`.
+// AVX2 compares only 32 bits at a time, and the exponent is all in a double's upper half.
+#if HWY_TARGET == HWY_SCALAR
+inline constexpr auto kHalves = kWords;
+#else
+inline constexpr hn::Repartition<uint32_t, decltype(kWords)> kHalves;
+#endif
+using Halves = hn::Vec<decltype(kHalves)>;
+
+// Of doubles whose signs have been shifted out.
+HWY_INLINE int highest_exponent(Halves doubled) {
+  const Words exponents = hn::ShiftRight<53>(hn::BitCast(kWords, doubled));
+  return hn::GetLane(hn::MaxOfLanes(kHalves, hn::BitCast(kHalves, exponents)));
+}
+
 template <typename Comparison>
-HWY_INLINE void note(Comparison comparison, size_t element, ElementMask& mask) {
+HWY_INLINE uint64_t bits_of_mask(Comparison comparison) {
   uint8_t bits[8];
   hn::StoreMaskBits(kWords, comparison, bits);
-  mask.words[element / kWordBits] |= uint64_t{bits[0]} << element % kWordBits;
+  return bits[0];
+}
+
+// The elements of `rows` rows for which compare(first element of a vector) holds.
+template <typename Compare>
+HWY_INLINE ElementMask mask_where(size_t rows, Compare compare) {
+  ElementMask mask;
+  auto* const row_masks = reinterpret_cast<uint8_t*>(mask.words.data());
+  HWY_UNROLL(4)
+  for (size_t row = 0; row < rows; ++row) {
+    uint64_t bits = 0;
+    for (size_t column = 0; column < kRowElements; column += kLanes)
+      bits |= bits_of_mask(compare(row * kRowElements + column)) << column;
+    row_masks[row] = bits;
+  }
+  return mask;
 }
 
 }  // namespace lc::sum::HWY_NAMESPACE

@@ -1,97 +1,87 @@
 #include "sum/packing.hpp"
 
-#include <algorithm>
-
-#include "sum/unaligned.hpp"
+#include "sum/kernels.hpp"
+#include "sum/packed_block.hpp"
 
 namespace lc::sum {
-
 namespace {
 
-constexpr size_t kBlockElements = 256;
-constexpr size_t kWordBytes = sizeof(uint64_t);
-constexpr size_t kPackedBytes = 7;
-constexpr size_t kExponentBytes = sizeof(uint16_t);
+constexpr size_t kBlockBytes = kBlockElements * sizeof(double);
 // Packing must save one part in this many.
 constexpr size_t kLeastGainDivisor = 32;
+// Data that does not pack is given up on this early.
+constexpr size_t kTrialBytes = 4 * kBlockBytes;
 
-constexpr int kMantissaBits = 52;
-constexpr uint64_t kMantissaMask = (uint64_t{1} << kMantissaBits) - 1;
-constexpr uint64_t kExponentMask = 0x7ff;
-constexpr int kSignShift = 63;
-constexpr int kPackedSignShift = 55;
-constexpr uint64_t kFarBelow = 7;
+// What lies beyond the doubles is likely to be another core's work.
+size_t ahead_bytes_for(size_t bytes_left) { return bytes_left > kBlockBytes ? kBlockBytes : 0; }
 
-uint64_t exponent_of(uint64_t bits) { return bits >> kMantissaBits & kExponentMask; }
-
-// Elements are moved as whole words, so the last one has a spare byte after it.
-size_t fixed_bytes(size_t count) { return kExponentBytes + count * kPackedBytes + 1; }
-
-size_t pack_block(const std::byte* doubles, size_t count, std::byte* out) {
-  uint32_t top = 0;
-  for (size_t i = 0; i < count; ++i)
-    top = std::max<uint32_t>(top, exponent_of(load<uint64_t>(doubles, i)));
-  store<uint16_t>(top, out);
-  size_t end = fixed_bytes(count);
-  for (size_t i = 0; i < count; ++i) {
-    const auto bits = load<uint64_t>(doubles, i);
-    const uint64_t below = std::min(top - exponent_of(bits), kFarBelow);
-    store(bits >> kSignShift << kPackedSignShift | below << kMantissaBits | (bits & kMantissaMask),
-          out + kExponentBytes + i * kPackedBytes);
-    // Always written and seldom kept, which is cheaper than a branch that cannot be predicted.
-    store<uint16_t>(exponent_of(bits), out + end);
-    end += below == kFarBelow ? kExponentBytes : 0;
-  }
-  return end;
+void prefetch_first_block(ByteView bytes) {
+  for (size_t at = 0; at < std::min(bytes.size(), kBlockBytes); at += kCacheLineBytes)
+    __builtin_prefetch(&bytes[at]);
 }
 
-// The bytes read.
-std::optional<size_t> unpack_block(ByteView packed, size_t count, std::byte* doubles) {
-  size_t end = fixed_bytes(count);
-  if (packed.size() < end) return std::nullopt;
-  const uint64_t top = load<uint16_t>(packed.data());
-  for (size_t i = 0; i < count; ++i) {
-    const auto bits = load<uint64_t>(&packed[kExponentBytes + i * kPackedBytes]);
-    const uint64_t below = bits >> kMantissaBits & kFarBelow;
-    uint64_t exponent = top - below;
-    if (below == kFarBelow) {
-      if (packed.size() < end + kExponentBytes) return std::nullopt;
-      exponent = load<uint16_t>(&packed[end]);
-      end += kExponentBytes;
-    }
-    store(bits >> kPackedSignShift << kSignShift | (exponent & kExponentMask) << kMantissaBits |
-              (bits & kMantissaMask),
-          doubles, i);
-  }
-  return end;
+// Packs the first block of `doubles`. The bytes written, if they fit.
+std::optional<size_t> pack_first(const Kernels& kernels, ByteView doubles,
+                                 std::span<std::byte> out) {
+  constexpr size_t kMostBytes = PackedBlock::kHeaderBytes + kBlockBytes;
+  const size_t count = std::min(doubles.size(), kBlockBytes) / sizeof(double);
+  if (count == kBlockElements && out.size() >= kMostBytes)
+    return kernels.pack_block(doubles.data(), count, ahead_bytes_for(doubles.size()), out.data());
+  std::byte whole[kBlockBytes] = {};
+  std::byte packed[kMostBytes];
+  std::memcpy(whole, doubles.data(), count * sizeof(double));
+  const size_t bytes = kernels.pack_block(whole, count, 0, packed);
+  if (bytes > out.size()) return std::nullopt;
+  std::memcpy(out.data(), packed, bytes);
+  return bytes;
 }
 
 }  // namespace
 
 std::optional<size_t> pack(ByteView doubles, std::span<std::byte> out) {
-  if (doubles.size() % kWordBytes != 0) return std::nullopt;
+  if (doubles.empty() || doubles.size() % sizeof(double) != 0) return std::nullopt;
+  prefetch_first_block(doubles);
+  prefetch_first_block(out);
+  const Kernels& kernels = dispatched_kernels();
   size_t written = 0;
   for (size_t read = 0; read < doubles.size();) {
-    const size_t count = std::min(kBlockElements, (doubles.size() - read) / kWordBytes);
-    if (out.size() - written < fixed_bytes(count) + count * kExponentBytes) return std::nullopt;
-    written += pack_block(&doubles[read], count, &out[written]);
-    read += count * kWordBytes;
-    // Data that does not pack is given up on at its first block.
-    if (written > read - read / kLeastGainDivisor) return std::nullopt;
+    const auto bytes = pack_first(kernels, doubles.subspan(read), out.subspan(written));
+    if (!bytes) return std::nullopt;
+    written += *bytes;
+    read = std::min(read + kBlockBytes, doubles.size());
+    const bool on_trial = read < std::min(kTrialBytes, doubles.size());
+    if (!on_trial && written >= read - read / kLeastGainDivisor) return std::nullopt;
   }
   return written;
 }
 
 bool unpack(ByteView packed, std::span<std::byte> doubles) {
-  if (doubles.size() % kWordBytes != 0) return false;
-  for (size_t written = 0; written < doubles.size();) {
-    const size_t count = std::min(kBlockElements, (doubles.size() - written) / kWordBytes);
-    const std::optional<size_t> read = unpack_block(packed, count, &doubles[written]);
-    if (!read) return false;
-    packed = packed.subspan(*read);
-    written += count * kWordBytes;
+  if (doubles.size() % sizeof(double) != 0) return false;
+  prefetch_first_block(packed);
+  prefetch_first_block(doubles);
+  const Kernels& kernels = dispatched_kernels();
+  for (; doubles.size() >= kBlockBytes; doubles = doubles.subspan(kBlockBytes)) {
+    if (!kernels.unpack_block(packed, kBlockElements, ahead_bytes_for(doubles.size()),
+                              doubles.data()))
+      return false;
+  }
+  if (!doubles.empty()) {
+    std::byte whole[kBlockBytes];
+    if (!kernels.unpack_block(packed, doubles.size() / sizeof(double), 0, whole)) return false;
+    std::memcpy(doubles.data(), whole, doubles.size());
   }
   return packed.empty();
+}
+
+bool seem_mostly_zeros(ByteView doubles) {
+  constexpr size_t kSamples = 8;
+  const size_t count = doubles.size() / sizeof(double);
+  // An odd stride, so that it seldom falls in with a structure of the data.
+  const size_t stride = (count / kSamples - 1) | 1;
+  size_t zeros = 0;
+  for (size_t k = 0; k < kSamples && count >= kBlockElements; ++k)
+    zeros += load<uint64_t>(doubles.data(), k * stride + stride / 2) == 0;
+  return 2 * zeros > kSamples;
 }
 
 }  // namespace lc::sum

@@ -1,12 +1,8 @@
 #pragma once
 
-// A lossless form of doubles that is about an eighth shorter, for links much slower than a core.
-//
-// The mantissas of measured values are noise, but their exponents huddle below the largest one. So
-// each block starts with its *top* exponent, and an element takes seven bytes: its mantissa, its
-// sign, and three bits for how far its exponent is below the top. Those that are further down say
-// so, and their exponents follow the block. Only bits are moved, so any pattern comes back as it
-// was.
+// A lossless form of doubles that leaves out zeros, and an eighth of the bytes of the rest. It is a
+// series of blocks (packed_block.hpp), and is used only if it is shorter than the doubles. So
+// whoever knows how many there are can tell it from them by its size.
 
 #include <optional>
 #include <span>
@@ -20,5 +16,8 @@ std::optional<size_t> pack(ByteView doubles, std::span<std::byte> out);
 
 // Whether `packed`, which may be anything, was just what it takes to fill `doubles`.
 bool unpack(ByteView packed, std::span<std::byte> doubles);
+
+// By a few samples.
+bool seem_mostly_zeros(ByteView doubles);
 
 }  // namespace lc::sum

@@ -28,13 +28,6 @@ HWY_INLINE Doubles load_elements(const std::byte* block, size_t element) {
   return kMaskNonFinite ? hn::IfThenElseZero(hn::IsFinite(doubles), doubles) : doubles;
 }
 
-// AVX2 compares only 32 bits at a time, and the exponent is all in a double's upper half.
-#if HWY_TARGET == HWY_SCALAR
-inline constexpr auto kHalves = kWords;
-#else
-inline constexpr hn::Repartition<uint32_t, decltype(kWords)> kHalves;
-#endif
-
 // Finds the BitRange of numbers that were of type T.
 template <typename T>
 class RangeFinder {
@@ -59,13 +52,6 @@ class RangeFinder {
   HWY_INLINE RangeFinder() : greatest_(hn::Zero(kHalves)), least_negated_(greatest_) {}
 
  private:
-  using Halves = hn::Vec<decltype(kHalves)>;
-
-  static HWY_INLINE int highest_exponent(Halves doubled) {
-    const Words exponents = hn::ShiftRight<53>(hn::BitCast(kWords, doubled));
-    return hn::GetLane(hn::MaxOfLanes(kHalves, hn::BitCast(kHalves, exponents)));
-  }
-
   Halves greatest_;
   Halves least_negated_;
 };
@@ -76,15 +62,29 @@ ElementMask find(const std::byte* block, size_t rows, Special special) {
   const double wanted = special == Special::kPlusInfinityOrNan    ? Limits::infinity()
                         : special == Special::kMinusInfinityOrNan ? -Limits::infinity()
                                                                   : -0.0;
-  ElementMask mask;
-  for (size_t i = 0; i < rows * kRowElements; i += kLanes) {
+  return mask_where(rows, [=](size_t i) HWY_ATTR {
     const Doubles elements = load_elements<T>(block, i);
-    auto found = hn::Eq(bits_of(elements), bits_of(hn::Set(kDoubles, wanted)));
-    if (special != Special::kMinusZero)
-      found = hn::Or(found, hn::RebindMask(kWords, hn::IsNaN(elements)));
-    if (!hn::AllFalse(kWords, found)) note(found, i, mask);
+    const auto found = hn::Eq(bits_of(elements), bits_of(hn::Set(kDoubles, wanted)));
+    if (special == Special::kMinusZero) return found;
+    return hn::Or(found, hn::RebindMask(kWords, hn::IsNaN(elements)));
+  });
+}
+
+inline bool all_bits_clear(std::span<const std::byte* const> blocks, size_t bytes,
+                           size_t ahead_bytes) {
+  constexpr size_t kTileBytes = 4 * kCacheLineBytes;
+  ahead_bytes = std::min(ahead_bytes, prefetch_bytes(blocks.size()));
+  for (size_t tile = 0; tile < bytes; tile += kTileBytes) {
+    Words any = hn::Zero(kWords);
+    for (const std::byte* block : blocks) {
+      for (size_t at = 0; at < kTileBytes; at += kLanes * sizeof(uint64_t)) {
+        if (at % kCacheLineBytes == 0) hwy::Prefetch(block + tile + at + ahead_bytes);
+        any = hn::Or(any, load_words(block + tile + at));
+      }
+    }
+    if (!hn::AllTrue(kWords, hn::Eq(any, hn::Zero(kWords)))) return false;
   }
-  return mask;
+  return true;
 }
 
 // Takes the leading digit off `rest`. Returns it plus the pivot's bits.

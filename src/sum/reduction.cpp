@@ -3,10 +3,12 @@
 #include <hwy/targets.h>
 
 #include <array>
+#include <vector>
 
 #include "sum/elementwise.hpp"
 #include "sum/exact_sum.hpp"
 #include "sum/float_environment.hpp"
+#include "sum/kernels.hpp"
 
 namespace lc::sum {
 namespace {
@@ -49,6 +51,31 @@ bool is_exact_sum(Reduction reduction) {
          facts_of(reduction.type).family == Family::kFloat;
 }
 
+// For operands of doubles, some of which are packed. A block at a time, so that they stay in cache.
+bool unpack_and_reduce(Reduction reduction, size_t count, std::span<const Operand> operands,
+                       std::byte* out) {
+  const Kernels& kernels = dispatched_kernels();
+  std::vector<Operand> unread(operands.begin(), operands.end());
+  std::vector<Operand> blocks(operands.size());
+  std::vector<Limb> room(operands.size());
+  for (size_t first = 0; first < count; first += kBlockElements) {
+    const size_t elements = std::min(kBlockElements, count - first);
+    const size_t bytes = elements * sizeof(double);
+    for (size_t i = 0; i < operands.size(); ++i) {
+      if (operands[i].bytes.size() == count * sizeof(double)) {
+        blocks[i].bytes = operands[i].bytes.subspan(first * sizeof(double), bytes);
+        unread[i].bytes = {};
+        continue;
+      }
+      auto* const doubles = reinterpret_cast<std::byte*>(room[i].of);
+      if (!kernels.unpack_block(unread[i].bytes, elements, sizeof(Limb), doubles)) return false;
+      blocks[i].bytes = {doubles, bytes};
+    }
+    reduce_elementwise(reduction, elements, blocks, out + first * sizeof(double));
+  }
+  return std::ranges::all_of(unread, [](const Operand& rest) { return rest.bytes.empty(); });
+}
+
 }  // namespace
 
 size_t element_bytes(lc_type type) { return facts_of(type).bytes; }
@@ -86,14 +113,21 @@ std::optional<size_t> combine(Reduction reduction, size_t count, std::span<const
   const bool encoded = is_exact_sum(reduction);
   const size_t raw_bytes = count * element_bytes(reduction.type);
   const auto is_raw = [encoded](Form form) { return !encoded || form == Form::kRaw; };
+  bool any_packed = false;
   for (const Operand& operand : operands) {
-    if (is_raw(operand.form) && operand.bytes.size() != raw_bytes) return std::nullopt;
+    if (!is_raw(operand.form) || operand.bytes.size() == raw_bytes) continue;
+    if (reduction.type != LC_FLOAT64 || operand.bytes.size() > raw_bytes) return std::nullopt;
+    any_packed = true;
   }
   if (is_raw(out_form) && out.size() < raw_bytes) return std::nullopt;
 
   const DefaultFloatEnvironment environment;
   if (encoded) return sum_exactly(reduction.type, count, operands, out_form, out);
-  reduce_elementwise(reduction, count, operands, out.data());
+  if (!any_packed) {
+    reduce_elementwise(reduction, count, operands, out.data());
+  } else if (!unpack_and_reduce(reduction, count, operands, out.data())) {
+    return std::nullopt;
+  }
   return raw_bytes;
 }
 

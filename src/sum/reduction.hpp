@@ -4,7 +4,8 @@
 //
 // A *raw* vector is an array of the user's elements. A *partial* stands for several raw vectors
 // reduced without any rounding, and is also what travels between nodes. For floating-point sums it
-// is an encoding of variable size; for every other reduction it is itself a raw vector.
+// is an encoding of variable size; for every other reduction it is itself a raw vector. A raw
+// operand of doubles that is shorter than its elements is *packed* (packing.hpp).
 
 #include <optional>
 #include <span>

@@ -14,6 +14,8 @@
 // integers c, c + 8, c + 16 and so on. So a vector unit packs and unpacks with shifts alone. If
 // there are fewer than eight integers, the rows are only that long.
 //
+// A block of +0 is a header of four zero bytes.
+//
 // A block is normally one packed section. If that would be larger than the sections of its
 // operands, as when magnitudes are very far apart, it is those sections instead. So a partial is
 // never larger than its raw inputs and a header for each.

@@ -90,11 +90,9 @@ inline Extent normalise(const Limbs& limbs) {
 }
 
 inline ElementMask find_non_zeros(const Limbs& limbs) {
-  ElementMask mask;
-  for (size_t i = 0; i < limbs.rows * kRowElements; i += kLanes) {
-    note(hn::Ne(or_of_limbs(limbs.at, limbs.top(), i), hn::Zero(kWords)), i, mask);
-  }
-  return mask;
+  return mask_where(limbs.rows, [at = limbs.at, top = limbs.top()](size_t i) HWY_ATTR {
+    return hn::Ne(or_of_limbs(at, top, i), hn::Zero(kWords));
+  });
 }
 
 HWY_INLINE Doubles value_of(Words limb, int unit) {

@@ -18,10 +18,11 @@ class TwoTermSum {
  public:
   TwoTermSum() { std::ranges::fill(high_, -T{0}); }
 
-  // False unless the operands are well formed and verbatim, and two terms hold their sums.
+  // False unless the operands are well formed and plain or verbatim, and two terms hold their sums.
   bool add(std::span<const Operand> operands) {
     for (const Operand& operand : operands) {
       if (operand.form == Form::kRaw) {
+        if (operand.bytes.size() != sizeof(Terms)) return false;
         add(operand.bytes.data());
       } else if (!add_sections(operand.bytes)) {
         return false;

@@ -1,6 +1,7 @@
 // Gives combine() arbitrary bytes as a partial sum. It must stay inside its buffers; and if it
 // accepts them, every kernel set must read the same sum, before and after encoding it again.
-// The same bytes also go to unpack(), and as doubles through pack() and back.
+// The same bytes also go to unpack() and into sums as packed doubles, and as doubles through pack()
+// and back.
 
 #include <hwy/targets.h>
 
@@ -36,7 +37,9 @@ Result checked_sum(Reduction reduction, size_t count, std::span<const Operand> o
 
 void fuzz_packing(ByteView bytes, size_t count) {
   Bytes doubles(count * sizeof(double));
-  unpack(bytes, doubles);
+  const Result greatest =
+      combined({LC_FLOAT64, LC_MAX}, count, {{{Form::kRaw, bytes}}}, Form::kRaw);
+  if (bytes.size() < doubles.size()) LC_CHECK(unpack(bytes, doubles) == greatest.has_value());
 
   Bytes packed(bytes.size());
   Bytes back(bytes.size());
@@ -48,17 +51,18 @@ void fuzz(WireReader in) {
   const auto choices = in.get<uint8_t>();
   const Reduction reduction{(choices & 1) == 0 ? LC_FLOAT64 : LC_FLOAT32, LC_SUM};
   const size_t count = in.get<uint8_t>() + ((choices & 2) == 0 ? 0 : 200);
-  fuzz_packing(in.rest(), count);
+  const ByteView all = in.rest();
   std::vector<Operand> operands;
   if ((choices & 4) != 0)
     operands.push_back({Form::kRaw, in.get_raw(count * element_bytes(reduction.type))});
   if ((choices & 8) != 0) operands.push_back({Form::kPartial, in.get_raw(4 * in.get<uint8_t>())});
-  operands.push_back({Form::kPartial, in.rest()});
+  operands.push_back({(choices & 16) == 0 ? Form::kPartial : Form::kRaw, in.rest()});
 
   static const std::vector<int64_t> targets = hwy::SupportedAndGeneratedTargets();
   std::vector<Result> results;
   for (const int64_t target : targets) {
     hwy::SetSupportedTargetsForTest(target);
+    fuzz_packing(all, count);
     results.push_back(checked_sum(reduction, count, operands));
     LC_CHECK(results.back() == results.front());
   }

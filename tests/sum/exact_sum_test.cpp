@@ -118,6 +118,28 @@ TEST_P(ExactSum, TheWorkloadsDataMatchesTheOracle) {
   }
 }
 
+// Runs of +0 are skipped unread, and must still take the sign off another rank's -0.
+TEST_P(ExactSum, RunsOfZerosAmongAnythingMatchTheOracle) {
+  const auto check_runs = [&]<typename T>(T /*type*/, Hostility hostility) {
+    Inputs<T> inputs = test::hostile_inputs<T>(hostility, 1 + random_() % 10, 3000, random_());
+    for (std::vector<T>& input : inputs) {
+      for (size_t first = 0; first < input.size();) {
+        const size_t count = std::min<size_t>(random_() % 1200, input.size() - first);
+        if (const auto choice = random_() % 8; choice > 0)
+          std::fill_n(&input[first], count, choice == 1 ? -T{0} : T{0});
+        first += count;
+      }
+    }
+    check(inputs, 4);
+  };
+  for (const Hostility hostility : test::kHostilities) {
+    for (int round = 0; round < 4; ++round) {
+      check_runs(0.0, hostility);
+      check_runs(0.0F, hostility);
+    }
+  }
+}
+
 // Each block's range of bits is guessed from the one before. Here it is just inside or just outside
 // every edge that the limbs may have had.
 TEST_P(ExactSum, ABlockMayBeUnlikeTheOneBefore) {

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <random>
 
+#include "sum/packing.hpp"
 #include "sum/reduction.hpp"
 #include "support/oracle.hpp"
 #include "workload/inputs.hpp"
@@ -29,10 +30,13 @@ class OnEveryTarget : public testing::TestWithParam<int64_t> {
 template <typename T>
 test::Inputs<T> workload_inputs(workload::DataKind kind, size_t ranks, size_t count,
                                 uint64_t seed) {
-  const workload::Inputs source(kind, seed);
+  const workload::Inputs source({.ranks = static_cast<uint32_t>(ranks),
+                                 .vector_bytes = count * sizeof(double),
+                                 .data = kind,
+                                 .seed = seed});
   test::Inputs<T> inputs(ranks, std::vector<T>(count));
   for (Rank rank = 0; rank < ranks; ++rank) {
-    for (size_t i = 0; i < count; ++i) inputs[rank][i] = static_cast<T>(source.draw(rank, i));
+    for (size_t i = 0; i < count; ++i) inputs[rank][i] = static_cast<T>(source.element(rank, 0, i));
   }
   return inputs;
 }
@@ -69,6 +73,13 @@ std::vector<T> elements_of(const OwnedOperand& raw) {
   return elements;
 }
 
+// If that makes it shorter.
+inline OwnedOperand packed(const OwnedOperand& raw) {
+  Bytes out(raw.bytes().size());
+  const std::optional<size_t> bytes = pack(raw.bytes(), out);
+  return bytes ? OwnedOperand(Form::kRaw, std::span(out).first(*bytes), 1, raw.offset) : raw;
+}
+
 // Gives combine() exactly the room that is promised to be enough. Throws if it refuses.
 inline OwnedOperand combined(Reduction reduction, size_t count, std::span<const OwnedOperand> group,
                              Form form) {
@@ -87,9 +98,14 @@ inline OwnedOperand combined(Reduction reduction, size_t count, std::span<const 
 }
 
 // Replaces random groups of operands by their partials a random number of times, then finishes.
+// Raw doubles are packed at random.
 inline OwnedOperand reduced_along_random_tree(Reduction reduction, size_t count,
                                               std::vector<OwnedOperand> operands,
                                               std::mt19937_64& random) {
+  for (OwnedOperand& operand : operands) {
+    if (reduction.type == LC_FLOAT64 && operand.form == Form::kRaw && random() % 2 == 0)
+      operand = packed(operand);
+  }
   for (size_t steps = random() % (operands.size() + 2); steps > 0; --steps) {
     std::ranges::shuffle(operands, random);
     const size_t size = 1 + random() % std::min<size_t>(operands.size(), 2 << random() % 5);
