@@ -44,6 +44,7 @@ sends at 0.25 us cost more than the hop that they save.
 
 After a vector the commit adds 23 to 42 us (modelled), because all 1,024 reports then come at once.
 On 32 two-core virtual machines it took about 2.3 ms of 21, and radix 32 could not be told from 16.
+The two directions have since been given [trees of their own](commit-trees.md).
 
 ## Somebody is last in every group
 

@@ -25,6 +25,7 @@ lc_component(protocol
     piece_sums.cpp
     planner.cpp
     queue_gauge.cpp
+    report_tree.cpp
     roll_call.cpp
     schedule.cpp
     selector.cpp

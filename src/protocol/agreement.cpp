@@ -13,9 +13,20 @@ constexpr int kStragglerRoundTrips = 4;
 // A deeper tree has so many leaders that some always have stragglers. Where messages are dear,
 // those reports cost the witnesses far more than the hops that they save.
 constexpr uint32_t kMostLevelsWithDearStragglers = 2;
+
+// A piece this long takes longer to send than a report takes to receive, on any network.
+constexpr uint64_t kSpreadingPieceBytes = 16 * kKiB;
+
+// The nodes get a vector's last piece one after another, so a leader can take twice as many of
+// their reports without falling behind, and the last report has a level less to climb.
+uint32_t report_radix(const Operation& operation) {
+  const uint64_t piece_bytes = operation.piece(0).count * operation.element_bytes();
+  return operation.plan.tree_radix * (piece_bytes >= kSpreadingPieceBytes ? 2 : 1);
+}
+
 }  // namespace
 
-Agreement::Wave::Wave(Seq number, const Operation& op, const CommitTree& place)
+Agreement::Wave::Wave(Seq number, const Operation& op, const ReportTree& place)
     : seq(number), operation(op), tree(place), missing(place.followers), gathered(op), tally(op) {}
 
 bool Agreement::handles(const Message& message) {
@@ -26,8 +37,8 @@ bool Agreement::handles(const Message& message) {
 
 // Returns nothing if nodes disagree on the operation. It then never commits, and a probe finds why.
 Agreement::Wave* Agreement::find_wave(Seq seq, const Operation& operation) {
-  const uint32_t radix = operation.plan.tree_radix;
-  const CommitTree& tree = trees_.try_emplace(radix, layout_, self_, radix).first->second;
+  const uint32_t radix = report_radix(operation);
+  const ReportTree& tree = report_trees_.try_emplace(radix, layout_, self_, radix).first->second;
   const auto [entry, added] = waves_.try_emplace(seq, seq, operation, tree);
   if (added) entry->second.missing.push_back(self_);
   return entry->second.operation == operation ? &entry->second : nullptr;
@@ -145,10 +156,10 @@ void Agreement::vote_in_order() {
     ledger_.record_result(wave.seq, *result);
     if (!ledger_.vote(wave.seq)) return;
     const Vote vote{wave.tally_seen.at(now_)};
-    for (const NodeId leader : wave.tree.top_leaders) {
-      if (leader != self_) tell(leader, wave, vote, *result);
+    for (const NodeId root : commit_tree_.roots) {
+      if (root != self_) tell(root, wave, vote, *result);
     }
-    if (!wave.tree.leader) count_vote(wave, self_, vote, *result);
+    if (commit_tree_.is_root()) count_vote(wave, self_, vote, *result);
   }
 }
 
@@ -162,11 +173,12 @@ void Agreement::count_vote(Wave& wave, NodeId witness, Vote vote, const Bytes& r
 
 void Agreement::decide(Wave& wave, Decision decision) {
   if (wave.decision) return;
-  for (const NodeId follower : wave.tree.followers)
-    tell(follower, wave, Commit{decision.seen}, decision.result);
+  for (const NodeId child : commit_tree_.children)
+    tell(child, wave, Commit{decision.seen}, decision.result);
   wave.decision = std::move(decision);
-  if (wave.reported <= now_)
-    round_trip_ = std::min(round_trip_, (now_ - wave.reported) / wave.tree.levels);
+  if (wave.reported > now_) return;
+  const uint32_t hops = wave.tree.hops + commit_tree_.hops;
+  round_trip_ = std::min(round_trip_, 2 * (now_ - wave.reported) / hops);
 }
 
 const Agreement::Decision* Agreement::decision(Seq seq) const {

@@ -3,9 +3,10 @@
 // The fault-free half of the agreement, which is also the schedule for small values.
 //
 // A node *reports* each operation once it has acknowledged it. Leaders combine their followers'
-// reports, and the top leaders send theirs to every witness. A witness that has reports for all
-// ranks rounds the small result and *votes*. A top leader with every witness's vote *commits*, and
-// the commit goes down the tree with the result. recovery/ takes over if any of this stops.
+// reports, and the top leaders send theirs to every witness (report_tree.hpp). A witness that has
+// reports for all ranks rounds the small result and *votes*. A root with every witness's vote
+// *commits*, and the commit goes down with the result (commit_tree.hpp). recovery/ takes over if
+// any of this stops.
 //
 // A leader that is left waiting for one or two sends up what it has, and tells them to go
 // *straight*: to the witnesses, in one hop. That hop may be lost, so the report also climbs the
@@ -19,6 +20,7 @@
 #include "protocol/commit_tree.hpp"
 #include "protocol/host.hpp"
 #include "protocol/patience.hpp"
+#include "protocol/report_tree.hpp"
 #include "protocol/small_sum.hpp"
 
 namespace lc::protocol {
@@ -31,7 +33,12 @@ class Agreement {
   };
 
   Agreement(const Layout& layout, NodeId self, Ledger& ledger, Host& host, const Patience& patience)
-      : layout_(layout), self_(self), ledger_(ledger), host_(host), patience_(patience) {}
+      : layout_(layout),
+        self_(self),
+        ledger_(ledger),
+        host_(host),
+        patience_(patience),
+        commit_tree_(layout, self) {}
 
   static bool handles(const Message& message);
 
@@ -50,11 +57,11 @@ class Agreement {
  private:
   // What this node knows of one operation, in each of its roles.
   struct Wave {
-    Wave(Seq number, const Operation& op, const CommitTree& place);
+    Wave(Seq number, const Operation& op, const ReportTree& place);
 
     Seq seq;
     Operation operation;
-    const CommitTree& tree;
+    const ReportTree& tree;
 
     // As a leader, if only of itself.
     std::vector<NodeId> missing;
@@ -71,7 +78,7 @@ class Agreement {
     SmallSum tally;
     Observer tally_seen;
 
-    // As a top leader, or a follower.
+    // In the commit tree.
     std::set<NodeId> voters;
     Observation first_witness_saw;
     Time reported = kNever;
@@ -99,9 +106,10 @@ class Agreement {
   Ledger& ledger_;
   Host& host_;
   const Patience& patience_;
+  CommitTree commit_tree_;
   Time now_{};
   Duration round_trip_ = Observation::kUnknown;  // The quickest since the last report.
-  std::map<uint32_t, CommitTree> trees_;         // By radix.
+  std::map<uint32_t, ReportTree> report_trees_;  // By radix.
   std::map<Seq, Wave> waves_;
 };
 

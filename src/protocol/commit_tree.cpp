@@ -1,28 +1,37 @@
 #include "protocol/commit_tree.hpp"
 
-#include "protocol/hierarchy.hpp"
-
 namespace lc::protocol {
 
-CommitTree::CommitTree(const Layout& layout, NodeId self, uint32_t radix) {
-  const uint32_t nodes = layout.node_count();
-  const Hierarchy hierarchy(nodes, Hierarchy::even_radix(nodes, radix), radix);
-  levels = hierarchy.top().level;
-  const auto leader_of = [&](Group group) { return hierarchy.nodes(group).first; };
+namespace {
 
-  Group group = hierarchy.parent({0, self});
-  for (; group != hierarchy.top() && leader_of(group) == self; group = hierarchy.parent(group)) {
-    for (uint32_t i = hierarchy.child_count(group) - 1; i > 0; --i) {
-      followers.push_back(leader_of(hierarchy.child(group, i)));
-    }
-  }
-  std::ranges::reverse(followers);
-  if (group != hierarchy.top()) leader = leader_of(group);
+// The best where a hop lasts as long as eight sends. It matters little: see
+// journal/commit-trees.md.
+constexpr uint32_t kShareDivisor = 5;
 
-  if (!layout.is_witness(self)) return;
-  for (uint32_t i = 0; i < hierarchy.child_count(hierarchy.top()); ++i) {
-    top_leaders.push_back(leader_of(hierarchy.child(hierarchy.top(), i)));
+NodeRange take_share(NodeRange& run) {
+  const NodeId end = run.end;
+  run.end -= std::max(1U, run.size() / kShareDivisor);
+  return {run.end, end};
+}
+
+std::vector<NodeId> receivers_in(NodeRange run) {
+  std::vector<NodeId> receivers;
+  while (run.size() > 0) receivers.push_back(take_share(run).first);
+  return receivers;
+}
+
+}  // namespace
+
+CommitTree::CommitTree(const Layout& layout, NodeId self)
+    : roots(receivers_in(layout.all_nodes())) {
+  NodeRange run = layout.all_nodes();
+  while (run.contains(self)) {
+    const NodeRange share = take_share(run);
+    if (!share.contains(self)) continue;
+    ++hops;
+    run = {share.first + 1, share.end};
   }
+  children = receivers_in(run);
 }
 
 }  // namespace lc::protocol

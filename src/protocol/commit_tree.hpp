@@ -1,21 +1,25 @@
 #pragma once
 
-#include <optional>
+// One node's place in the tree that carries the commit down.
+//
+// A sender posts many messages in the time that one takes to arrive, so the quickest tree is
+// lopsided, as in the LogP model: whoever is told first is given the most to tell. Each sender has
+// a run of nodes, and hands the last fifth of what is left of it to that part's first node, again
+// and again. Runs of neighbours keep the last hops within a switch. The witnesses share the run of
+// all nodes: each sends its vote to the same *roots*.
 
 #include "protocol/layout.hpp"
 
 namespace lc::protocol {
 
-// One node's place in the tree that carries reports up and commits down. Each group of a Hierarchy
-// is led by its first node. The top group has no leader: the witnesses take its place, and the
-// leaders of its children are the *top leaders*.
 struct CommitTree {
-  CommitTree(const Layout& layout, NodeId self, uint32_t radix);
+  CommitTree(const Layout& layout, NodeId self);
 
-  uint32_t levels;
-  std::optional<NodeId> leader;     // None for a top leader.
-  std::vector<NodeId> followers;    // Those with the most followers of their own first.
-  std::vector<NodeId> top_leaders;  // Filled in for a witness only.
+  bool is_root() const { return hops == 1; }
+
+  uint32_t hops = 0;          // From the witnesses to this node.
+  std::vector<NodeId> roots;  // These two are in the order of sending.
+  std::vector<NodeId> children;
 };
 
 }  // namespace lc::protocol

@@ -16,7 +16,7 @@ struct Observation {
   // this is how much of the operation no lateness could hide.
   Duration since_arrival = kUnknown;
   // Between two nodes: the quickest that any has lately seen its report come back as a commit, for
-  // each level of the tree.
+  // each two hops of the way.
   Duration round_trip = kUnknown;
 
   // These two only inform the user.

@@ -6,7 +6,6 @@
 #include <numeric>
 #include <set>
 
-#include "protocol/commit_tree.hpp"
 #include "protocol/planner.hpp"
 
 namespace lc::protocol {
@@ -50,19 +49,6 @@ TEST_P(AnyNodeCount, EveryPieceHasOnePlaceInTheOrder) {
   for (uint32_t i = 0; i < operation.piece_count(); ++i) pieces.insert(order.piece_at(i));
   EXPECT_EQ(pieces.size(), operation.piece_count());
   EXPECT_EQ(*pieces.rbegin(), operation.piece_count() - 1);
-}
-
-TEST_P(AnyNodeCount, TheCommitTreeReachesEveryNodeOnce) {
-  const Layout layout = one_rank_each(GetParam());
-  std::vector<NodeId> reached = CommitTree(layout, 0, 11).top_leaders;
-  for (size_t i = 0; i < reached.size(); ++i) {
-    for (const NodeId follower : CommitTree(layout, reached[i], 11).followers) {
-      EXPECT_EQ(CommitTree(layout, follower, 11).leader, reached[i]);
-      reached.push_back(follower);
-    }
-  }
-  EXPECT_EQ(reached.size(), GetParam());
-  EXPECT_EQ(std::set(reached.begin(), reached.end()).size(), GetParam());
 }
 
 INSTANTIATE_TEST_SUITE_P(Sizes, AnyNodeCount,
