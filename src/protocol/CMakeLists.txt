@@ -30,5 +30,7 @@ lc_component(protocol
     schedule.cpp
     selector.cpp
     small_sum.cpp
+    straggler_forecast.cpp
+    straggler_schedule.cpp
     tally.cpp
   LINKS lc_base lc_sum)

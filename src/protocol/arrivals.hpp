@@ -22,6 +22,8 @@ struct Arrivals {
   Duration after_ranks = kLongest;  // The lead.
   Duration after_nodes = kLongest;  // The same, over the ranks of other nodes only.
   Duration after_first{0};
+  // How long the last rank's node took to hold the result, if its ranks go on as soon as it does.
+  Duration local_wait = kLongest;
   uint64_t rank = 0;
 
   Duration rank_cost() const { return std::min(after_ranks, longest_wait()); }
@@ -36,6 +38,7 @@ struct Arrivals {
             bounded(after_ranks),
             bounded(after_nodes),
             bounded(after_first),
+            bounded(local_wait),
             rank};
   }
 };

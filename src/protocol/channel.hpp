@@ -25,7 +25,8 @@ class Channel {
   }
   void contribute(NodeId to, Urgency urgency, uint32_t piece, Addend addend,
                   NodeId delegate = Contribution::kNobody) {
-    const Contribution topic{piece, addend.ranks, addend.form == sum::Form::kRaw, delegate};
+    const Contribution topic{piece, addend.ranks, addend.direct_ranks,
+                             addend.form == sum::Form::kRaw, delegate};
     send(to, urgency, topic, std::move(addend.payload));
   }
 

@@ -9,6 +9,9 @@ Grid::Grid(uint32_t node_count, const Plan& plan)
   for (uint32_t level = 1; level < hierarchy_.top().level; ++level) {
     place_values_.push_back(place_values_.back() * hierarchy_.radix(level));
   }
+  if (plan.straggler == Plan::kNoStraggler) return;
+  straggler_ = plan.straggler;
+  stragglers_row_ = hierarchy_.nodes(row_of(plan.straggler));
 }
 
 uint32_t Grid::owning_child(Group group, uint32_t piece) const {
@@ -17,13 +20,21 @@ uint32_t Grid::owning_child(Group group, uint32_t piece) const {
   return (piece / place + piece % place) % hierarchy_.child_count(group);
 }
 
+NodeId Grid::substitute(uint32_t piece) const {
+  const uint32_t nodes = stragglers_row_.size();
+  const uint32_t places_on = 1 + piece / nodes % (nodes - 1);
+  return stragglers_row_.first + (*straggler_ - stragglers_row_.first + places_on) % nodes;
+}
+
 NodeId Grid::owner(Group group, uint32_t piece) const {
+  if (group.level == 0) return group.index;
   while (group.level > 0) group = hierarchy_.child(group, owning_child(group, piece));
-  return group.index;
+  return is_straggler(group.index) ? substitute(piece) : group.index;
 }
 
 Group Grid::realm(NodeId node, uint32_t piece) const {
-  Group group{0, node};
+  if (owner(row_of(node), piece) != node) return {0, node};
+  Group group = row_of(node);
   while (group != hierarchy_.top()) {
     const Group parent = hierarchy_.parent(group);
     if (hierarchy_.child(parent, owning_child(parent, piece)) != group) break;

@@ -5,6 +5,8 @@
 // the top group is the piece's *root*. The digits of the piece's number choose the child at each
 // level, so the work is spread evenly and a node talks only to its row and to its own place in
 // other rows.
+//
+// A plan's straggler owns nothing. The others of its row take its pieces in turn, at every level.
 
 #include "protocol/algorithm.hpp"
 #include "protocol/hierarchy.hpp"
@@ -18,14 +20,20 @@ class Grid {
   const Hierarchy& hierarchy() const { return hierarchy_; }
   Group row_of(NodeId node) const { return hierarchy_.parent({0, node}); }
   NodeId owner(Group group, uint32_t piece) const;
+  NodeId root(uint32_t piece) const { return owner(hierarchy_.top(), piece); }
+  bool is_straggler(NodeId node) const { return node == straggler_; }
+  std::optional<NodeId> straggler() const { return straggler_; }
   // The largest group in which `node` owns `piece`: of level 0 if it is not even its row's owner.
   Group realm(NodeId node, uint32_t piece) const;
 
  private:
   uint32_t owning_child(Group group, uint32_t piece) const;
+  NodeId substitute(uint32_t piece) const;
 
   Hierarchy hierarchy_;
   std::vector<uint32_t> place_values_;  // Of each level's digit.
+  std::optional<NodeId> straggler_;
+  NodeRange stragglers_row_;
 };
 
 // The order in which a node prepares and sends its pieces. Each *round* has one piece for every

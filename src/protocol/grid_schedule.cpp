@@ -7,9 +7,11 @@
 namespace lc::protocol {
 
 namespace {
-// A result that goes straight to a delegate may need a new connection. Few rounds mean large
-// pieces, and those are chosen where messages and connections are dear.
-constexpr uint32_t kLeastRoundsToNameDelegates = 8;
+// A shortcut to a delegate or a root may need a new connection. Few rounds mean large pieces, and
+// those are chosen where messages and connections are dear.
+constexpr uint32_t kLeastRoundsForShortcuts = 8;
+// A job of this size can afford a connection from every node to every other.
+constexpr uint32_t kMostNodesInFullMesh = 64;
 }  // namespace
 
 GridSchedule::GridSchedule(Channel& channel, bool adaptive, bool slow_link)
@@ -18,7 +20,8 @@ GridSchedule::GridSchedule(Channel& channel, bool adaptive, bool slow_link)
       grid_(channel.layout().node_count(), channel.operation().plan),
       row_(grid_.row_of(channel.self())),
       row_nodes_(grid_.hierarchy().nodes(row_)),
-      neighbours_(row_nodes_.size()) {
+      neighbours_(row_nodes_.size()),
+      goes_direct_(channel.operation().piece_count()) {
   const Operation& operation = channel.operation();
   for (uint32_t piece = 0; piece < operation.piece_count(); ++piece) {
     result_awaited_.push_back(operation.sinks(piece, channel.layout()).contains(channel.self()));
@@ -26,6 +29,7 @@ GridSchedule::GridSchedule(Channel& channel, bool adaptive, bool slow_link)
   }
   const bool announces = adaptive && operation.plan.stand_ins && !slow_link;
   for (NodeId node = row_nodes_.first; node < row_nodes_.end; ++node) {
+    if (grid_.is_straggler(node)) continue;
     neighbour(node).present = !announces || node == channel.self();
     if (!neighbour(node).present) channel.tell(node, Present{});
   }
@@ -36,22 +40,67 @@ uint32_t GridSchedule::pieces_owned() const {
   return (channel_.operation().piece_count() + later_owners) / row_nodes_.size();
 }
 
+uint32_t GridSchedule::ranks_in(NodeRange nodes) const {
+  const Layout& layout = channel_.layout();
+  const std::optional<NodeId> straggler = grid_.straggler();
+  const bool among_them = straggler && nodes.contains(*straggler);
+  return layout.ranks_in(nodes) - (among_them ? layout.ranks_on(*straggler).size() : 0);
+}
+
 void GridSchedule::handle_local(uint32_t piece, Addend addend) {
   if (!std::exchange(contributing_, true)) note_leads();
-  route(piece, std::move(addend));
+  if (!goes_direct_[piece]) return route(piece, std::move(addend));
+  contribute(grid_.root(piece), Urgency::kContribution, piece, std::move(addend));
 }
 
 bool GridSchedule::wants_ahead() const {
   // Few enough that the late rank's own pieces never queue behind them for long.
   constexpr uint32_t kMostUnsent = 4;
-  const Layout& layout = channel_.layout();
-  const uint64_t others = layout.ranks_in(row_nodes_) - layout.ranks_on(channel_.self()).size();
+  const uint64_t others = ranks_in(row_nodes_) - ranks_on(channel_.self());
   const bool behind =
       ranks_received_ > 0 && ranks_received_ >= Delegation::kLeastLead * others * pieces_owned();
   return adaptive_ && behind && channel_.unsent() < kMostUnsent;
 }
 
-void GridSchedule::handle_ahead(uint32_t piece, Addend addend) { route(piece, std::move(addend)); }
+void GridSchedule::handle_ahead(uint32_t piece, Addend addend) {
+  goes_direct_[piece] = may_join_at_root();
+  if (goes_direct_[piece]) {
+    addend.direct_ranks = 1;
+  } else {
+    ahead_through_row_.push_back(piece);
+  }
+  route(piece, std::move(addend));
+}
+
+// With one node from each row at most, a root gets no more such pieces than it has rows below it.
+bool GridSchedule::may_join_at_root() const {
+  if (grid_.hierarchy().top() == row_) return false;
+  if (pieces_owned() < kLeastRoundsForShortcuts &&
+      channel_.layout().node_count() > kMostNodesInFullMesh)
+    return false;
+  for (NodeId node = row_nodes_.first; node < row_nodes_.end; ++node) {
+    const bool on_time = neighbours_[node - row_nodes_.first].arrived;
+    if (!on_time && node != channel_.self() && !grid_.is_straggler(node)) return false;
+  }
+  return true;
+}
+
+// The rest of the row has turned out to be on time after all.
+void GridSchedule::redirect_to_roots() {
+  if (ahead_through_row_.empty() || contributing_ || !may_join_at_root()) return;
+  for (const uint32_t piece : std::exchange(ahead_through_row_, {})) {
+    goes_direct_[piece] = true;
+    const NodeId owner = row_owner(piece);
+    owner == channel_.self() ? handle_direct(piece) : channel_.tell(owner, Direct{piece});
+  }
+}
+
+// A root waits for the rank in any case, and may have finished the piece by now.
+void GridSchedule::handle_direct(uint32_t piece) {
+  if (row_owner(piece) != channel_.self() || grid_.root(piece) == channel_.self()) return;
+  sums_.add_direct_rank(piece, goal_of(piece));
+  pass_on_if_complete(piece);
+}
 
 void GridSchedule::route(uint32_t piece, Addend addend) {
   const NodeId owner = row_owner(piece);
@@ -76,6 +125,8 @@ void GridSchedule::handle_message(NodeId from, Message message) {
   } else if (const auto* ahead = std::get_if<Ahead>(&message.topic)) {
     neighbour(from).lead = std::max(neighbour(from).lead, ahead->percent / 100.0);
     delegation_.reset();
+  } else if (const auto* direct = std::get_if<Direct>(&message.topic)) {
+    handle_direct(direct->piece);
   } else if (std::holds_alternative<Present>(message.topic)) {
     handle_present(from);
   }
@@ -90,6 +141,7 @@ void GridSchedule::handle_contribution(NodeId from, uint32_t piece, Addend adden
   } else {
     accumulate(piece, std::move(addend));
   }
+  redirect_to_roots();
 }
 
 // These counts stand for how much of its sending a neighbour has done. One that sends sums ahead
@@ -101,6 +153,7 @@ void GridSchedule::note_received(NodeId from, const Addend& addend) {
                                                         : addend.ranks;
   // Whatever it seemed to have done, it had a late rank, and is no delegate.
   if (addend.form == sum::Form::kRaw && all > 1 && contributing_) neighbour(from).lead = 0;
+  neighbour(from).arrived |= ranks > 0;
   neighbour(from).ranks_received += ranks;
   ranks_received_ += ranks;
   ranks_really_received_ += addend.ranks;
@@ -112,12 +165,18 @@ void GridSchedule::contribute(NodeId to, Urgency urgency, uint32_t piece, Addend
   channel_.contribute(to, urgency, piece, std::move(addend));
 }
 
-void GridSchedule::accumulate(uint32_t piece, Addend addend) {
+PieceSums::Goal GridSchedule::goal_of(uint32_t piece) const {
   const Group realm = grid_.realm(channel_.self(), piece);
   const NodeRange sources =
       grid_.hierarchy().nodes(realm) & channel_.operation().sources(piece, channel_.layout());
-  const uint32_t ranks = realm.level == 0 ? 0 : channel_.layout().ranks_in(sources);
-  sums_.add(piece, {ranks, realm == grid_.hierarchy().top()}, std::move(addend));
+  const bool at_root = realm == grid_.hierarchy().top();
+  return {.ranks = realm.level == 0 ? 0 : ranks_in(sources),
+          .final = at_root && !grid_.straggler(),
+          .at_root = at_root};
+}
+
+void GridSchedule::accumulate(uint32_t piece, Addend addend) {
+  sums_.add(piece, goal_of(piece), std::move(addend));
   pass_on_if_complete(piece);
 }
 
@@ -133,12 +192,10 @@ void GridSchedule::handle_job_done(const Job& job, Payload output) {
 
 // Nothing more can be done for the owner, who might as well find the sum waiting.
 bool GridSchedule::lacks_only_owner(uint32_t piece) const {
-  const Layout& layout = channel_.layout();
-  const NodeRange sources = row_nodes_ & channel_.operation().sources(piece, layout);
+  const NodeRange sources = row_nodes_ & channel_.operation().sources(piece, channel_.layout());
   const NodeId owner = row_owner(piece);
-  const uint32_t owners_ranks = sources.contains(owner) ? layout.ranks_on(owner).size() : 0;
-  return sums_.is_one_addend(piece) &&
-         sums_.ranks(piece) + owners_ranks == layout.ranks_in(sources);
+  const uint32_t owners_ranks = sources.contains(owner) ? ranks_on(owner) : 0;
+  return sums_.is_one_addend(piece) && sums_.ranks(piece) + owners_ranks == ranks_in(sources);
 }
 
 void GridSchedule::pass_on_if_complete(uint32_t piece) {
@@ -147,23 +204,29 @@ void GridSchedule::pass_on_if_complete(uint32_t piece) {
   const Hierarchy& hierarchy = grid_.hierarchy();
   const Group realm = grid_.realm(channel_.self(), piece);
   if (realm == hierarchy.top()) {
+    if (const std::optional<NodeId> straggler = grid_.straggler())
+      return channel_.contribute(*straggler, Urgency::kUpward, piece, std::move(*total));
     keep_result(piece, total->payload);
     return pass_down(piece, total->payload);
   }
-  const bool named = pieces_owned() >= kLeastRoundsToNameDelegates;
+  // This node is still waiting for its late rank, so the others' leads are still growing.
+  if (!contributing_ && goes_direct_[piece]) {
+    note_leads();
+    delegation_.reset();
+  }
+  const bool named = pieces_owned() >= kLeastRoundsForShortcuts;
   channel_.contribute(grid_.owner(hierarchy.parent(realm), piece), Urgency::kUpward, piece,
                       std::move(*total), named ? delegate_for(piece) : Contribution::kNobody);
 }
 
 void GridSchedule::handle_present(NodeId owner) {
-  if (std::exchange(neighbour(owner).present, true)) return;
+  if (grid_.is_straggler(owner) || std::exchange(neighbour(owner).present, true)) return;
   tell_ahead(owner);
   for (auto& [piece, addend] : std::exchange(neighbour(owner).held, {})) {
     contribute(owner, Urgency::kContribution, piece, std::move(addend));
   }
-  for (uint32_t piece = owner - row_nodes_.first; piece < channel_.operation().piece_count();
-       piece += row_nodes_.size()) {
-    hand_over(piece);
+  for (const uint32_t piece : sums_.pieces()) {
+    if (row_owner(piece) == owner) hand_over(piece);
   }
 }
 
@@ -179,7 +242,7 @@ void GridSchedule::handle_lull() {
     if (!neighbour(row_owner(piece)).present) yield_to_better_stand_in(piece);
   }
   for (NodeId owner = row_nodes_.first; owner < row_nodes_.end; ++owner) {
-    if (!neighbour(owner).present) tell_ahead(owner);
+    if (!neighbour(owner).present && !grid_.is_straggler(owner)) tell_ahead(owner);
   }
   if (grace_over_) divert_held();
   sums_.handle_lull();
@@ -192,7 +255,7 @@ void GridSchedule::handle_grace_over() {
 
 void GridSchedule::divert_if_far_ahead() {
   if (!grace_over_ || far_ahead_) return;
-  const uint64_t expected = uint64_t{pieces_owned()} * channel_.layout().ranks_in(row_nodes_);
+  const uint64_t expected = uint64_t{pieces_owned()} * ranks_in(row_nodes_);
   far_ahead_ = ranks_received_ >= Delegation::kLeastLead * expected;
   if (far_ahead_) divert_held();
 }
@@ -227,9 +290,7 @@ NodeId GridSchedule::stand_in_for(uint32_t piece) const {
 // come from the others is a good measure.
 void GridSchedule::tell_ahead(NodeId late) {
   if (!contributing_) return;
-  const Layout& layout = channel_.layout();
-  const uint64_t others = layout.ranks_in(row_nodes_) - layout.ranks_on(late).size() -
-                          layout.ranks_on(channel_.self()).size();
+  const uint64_t others = ranks_in(row_nodes_) - ranks_on(late) - ranks_on(channel_.self());
   const double lead =
       has_all_of(others)
           ? 1
@@ -248,8 +309,7 @@ bool GridSchedule::has_all_of(uint64_t ranks) const {
 void GridSchedule::note_leads() {
   if (pieces_owned() == 0) return;
   const auto expected = [&](NodeId node) {
-    return node == channel_.self() ? 0.0
-                                   : 1.0 * pieces_owned() * channel_.layout().ranks_on(node).size();
+    return node == channel_.self() ? 0.0 : 1.0 * pieces_owned() * ranks_on(node);
   };
   const auto unseen = [&](NodeId node) {
     return std::max(0.0, expected(node) - neighbour(node).ranks_received);
@@ -262,8 +322,7 @@ void GridSchedule::note_leads() {
     all_unseen += unseen(node);
     to_come += expected(node);
   }
-  const uint64_t others =
-      channel_.layout().ranks_in(row_nodes_) - channel_.layout().ranks_on(channel_.self()).size();
+  const uint64_t others = ranks_in(row_nodes_) - ranks_on(channel_.self());
   if (has_all_of(others)) to_come = 0;
   const double share = std::max(0.0, to_come) / std::max(1.0, all_unseen);
   for (NodeId node = row_nodes_.first; node < row_nodes_.end; ++node) {
@@ -296,7 +355,8 @@ void GridSchedule::handle_result(NodeId from, Result result, const Payload& payl
   keep_result(result.piece, payload);
   if (result.delegated) return distribute(result.piece, payload, from);
   // An owner that gets its piece from within the row has it from its own delegate.
-  if (row_owner(result.piece) == channel_.self() && !row_nodes_.contains(from))
+  const bool from_delegate = row_nodes_.contains(from) && !grid_.is_straggler(from);
+  if (row_owner(result.piece) == channel_.self() && !from_delegate)
     pass_down(result.piece, payload);
 }
 
@@ -325,7 +385,8 @@ void GridSchedule::distribute(uint32_t piece, const Payload& payload, NodeId has
     for (uint32_t i = 1; i < children; ++i) {
       const Group child = hierarchy.child(group, (hierarchy.position(own) + i) % children);
       const NodeId to = grid_.owner(child, piece);
-      if (to == has_it || (hierarchy.nodes(child) & sinks).size() == 0) continue;
+      if (to == has_it || grid_.is_straggler(to) || (hierarchy.nodes(child) & sinks).size() == 0)
+        continue;
       const auto named = named_delegates_.find({piece, to});
       const bool delegated = named != named_delegates_.end();
       channel_.send(delegated ? named->second : to, urgency, Result{piece, delegated}, payload);

@@ -5,7 +5,7 @@
 // Each node sends each piece to its row's owner. An owner sums what its realm contributes and sends
 // that to the owner of the next larger group, until the root rounds the result, which returns the
 // same way. Every piece moves as soon as it can. That much is a fixed schedule, and the "grid"
-// baseline. Three rules make it follow arrivals:
+// baseline. Four rules make it follow arrivals:
 //
 // Stand-ins. Owners announce themselves, and pieces for an owner who has not are held back. Once
 // the row is well under way, or in a lull, they go to a stand-in, chosen by hash among those
@@ -23,8 +23,14 @@
 // late rank's input then follows raw, which is never wider than a partial and is often much
 // narrower.
 //
+// Joining at the root. If it is the only late node of its row, each sum ahead also says that the
+// missing rank will send *directly* to the piece's root. The levels between then go on without it,
+// and its input meets the sum of everybody else after one hop.
+//
 // Nobody agrees on any of this. An addend is in one place at a time and says how many ranks it
 // stands for, so whatever path it takes, a sum is complete exactly when the ranks add up.
+//
+// The one thing that is agreed beforehand is a straggler: see straggler_schedule.hpp.
 
 #include <map>
 
@@ -53,6 +59,7 @@ class GridSchedule final : public Schedule {
   // Another node of this row, or this one.
   struct Neighbour {
     bool present = false;
+    bool arrived = false;         // All its ranks, as far as its contributions show.
     double told_lead = 0;         // Ours.
     uint64_t ranks_received = 0;  // From it, over all pieces.
     double lead = 0;
@@ -62,11 +69,15 @@ class GridSchedule final : public Schedule {
   Neighbour& neighbour(NodeId node) { return neighbours_[node - row_nodes_.first]; }
   NodeId row_owner(uint32_t piece) const { return grid_.owner(row_, piece); }
   uint32_t pieces_owned() const;
+  // The straggler's are left out, since they pass through nobody else's sums.
+  uint32_t ranks_in(NodeRange nodes) const;
+  uint32_t ranks_on(NodeId node) const { return ranks_in({node, node + 1}); }
 
   // On the way up.
   void handle_contribution(NodeId from, uint32_t piece, Addend addend);
   void route(uint32_t piece, Addend addend);
   void note_received(NodeId from, const Addend& addend);
+  PieceSums::Goal goal_of(uint32_t piece) const;
   void accumulate(uint32_t piece, Addend addend);
   void pass_on_if_complete(uint32_t piece);
   void contribute(NodeId to, Urgency urgency, uint32_t piece, Addend addend);
@@ -80,6 +91,11 @@ class GridSchedule final : public Schedule {
   bool lacks_only_owner(uint32_t piece) const;
   void hand_over(uint32_t piece);
   void tell_ahead(NodeId late);
+
+  // Joining at the root.
+  bool may_join_at_root() const;
+  void redirect_to_roots();
+  void handle_direct(uint32_t piece);
 
   // On the way down.
   bool has_all_of(uint64_t ranks) const;
@@ -99,7 +115,9 @@ class GridSchedule final : public Schedule {
   NodeRange row_nodes_;
   std::vector<Neighbour> neighbours_;
   PieceSums sums_;
-  std::vector<bool> result_awaited_;  // By piece.
+  std::vector<bool> result_awaited_;         // By piece.
+  std::vector<bool> goes_direct_;            // By piece: the rest of it went ahead, and said so.
+  std::vector<uint32_t> ahead_through_row_;  // The other pieces that went ahead.
   uint32_t results_missing_ = 0;
   uint64_t ranks_received_ = 0;         // From the row, for the pieces that this node owns.
   uint64_t ranks_really_received_ = 0;  // The same, without note_received's weights.

@@ -23,10 +23,12 @@ struct Addend {
   Payload payload;
   sum::Form form;
   uint32_t ranks;
+  uint32_t direct_ranks = 0;  // As in a Contribution.
 };
 
 inline Addend addend_of(const Contribution& part, Payload payload) {
-  return {std::move(payload), part.raw ? sum::Form::kRaw : sum::Form::kPartial, part.ranks};
+  return {std::move(payload), part.raw ? sum::Form::kRaw : sum::Form::kPartial, part.ranks,
+          part.direct_ranks};
 }
 
 // What a node's final fold of a piece has left: see fold_board.hpp.
@@ -48,6 +50,11 @@ struct Job {
   uint32_t ranks() const {
     uint32_t total = 0;
     for (const Addend& addend : addends) total += addend.ranks;
+    return total;
+  }
+  uint32_t direct_ranks() const {
+    uint32_t total = 0;
+    for (const Addend& addend : addends) total += addend.direct_ranks;
     return total;
   }
 };

@@ -54,10 +54,13 @@ class Ledger {
   const void* result_place(Seq seq) const { return &results_[seq % results_.size()]; }
   // What is chosen at the commit of one operation applies a window later. No rank can enter that
   // one before the commit, so all plan it alike.
-  void record_shapes(Seq committing, const Shapes& shapes) {
+  void record_shapes(Seq committing, const Shapes& shapes, const Stragglers& stragglers) {
     shapes_[committing % kWindow] = shapes;
+    stragglers_[committing % kWindow] = stragglers;
   }
   const Shapes& shapes_for(Seq seq) const { return shapes_[seq % kWindow]; }
+  const Stragglers& stragglers_for(Seq seq) const { return stragglers_[seq % kWindow]; }
+
   // A frozen node still honours commits.
   void commit(Seq seq) { committed_.store(seq); }
 
@@ -90,6 +93,7 @@ class Ledger {
   std::array<Result, 2 * kWindow> results_;
   std::array<Shapes, kWindow> shapes_;
   alignas(kCacheLineBytes) std::array<std::atomic<Seq>, kWindow> awaited_locally_;
+  std::array<Stragglers, kWindow> stragglers_;
 };
 
 }  // namespace lc::protocol

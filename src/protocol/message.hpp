@@ -29,11 +29,18 @@ struct Ahead {
 struct Contribution {
   uint32_t piece;
   uint32_t ranks;
-  uint32_t raw;  // Whether the payload is one rank's own input, rather than a partial.
+  uint32_t
+      direct_ranks;  // Others, whose inputs go straight to the root: nobody below waits for them.
+  uint32_t raw;      // Whether the payload is one rank's own input, rather than a partial.
   // Who in the sender's row is to be given the result in its stead, if anyone.
   NodeId delegate = kNobody;
 
   static constexpr NodeId kNobody = UINT32_MAX;
+};
+// The sender's late rank goes straight to the root with this piece, though its sum ahead did not
+// say so.
+struct Direct {
+  uint32_t piece;
 };
 // The payload is a finished piece.
 struct Result {
@@ -97,7 +104,7 @@ struct Absent {
 
 struct Message {
   using Topic = std::variant<Present, Ahead, Contribution, Result, HaloBlock, HaloWanted, Report,
-                             GoStraight, Vote, Commit, Probe, Overdue, Absent>;
+                             GoStraight, Vote, Commit, Probe, Overdue, Absent, Direct>;
 
   Seq seq = 0;
   // As the sender knows it. A receiver that was called differently can then never use the message.

@@ -70,11 +70,15 @@ std::string describe_mismatch(Rank a, const Call& a_call, Rank b, const Call& b_
 
 // The choices that every node must make alike for one operation.
 struct Plan {
+  static constexpr uint16_t kNoStraggler = UINT16_MAX;
+
   uint32_t piece_elements = 1;
-  uint16_t row_nodes = 2;    // The first dimension of the grid.
-  uint16_t upper_radix = 2;  // The most that any other dimension may be.
-  uint16_t tree_radix = 2;   // Of the tree that carries small values and the commit.
-  uint16_t stand_ins = 0;    // Whether owners announce themselves, and absent ones are replaced.
+  uint16_t row_nodes = 2;   // The first dimension of the grid.
+  uint8_t upper_radix = 2;  // The most that any other dimension may be.
+  uint8_t stand_ins = 0;    // Whether owners announce themselves, and absent ones are replaced.
+  uint16_t tree_radix = 2;  // Of the tree that carries small values and the commit.
+  // The node that is expected last, and finishes every sum: see straggler_schedule.hpp.
+  uint16_t straggler = kNoStraggler;
 
   bool operator==(const Plan&) const = default;
 };

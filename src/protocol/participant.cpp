@@ -30,6 +30,8 @@ bool fits(const Message& message, const Operation& operation, const Layout& layo
     return message.payload && part->piece < operation.piece_count() && part->ranks > 0 &&
            part->ranks <= layout.rank_count() && (!part->raw || is_raw_piece(part->piece));
   }
+  if (const auto* direct = std::get_if<Direct>(&message.topic))
+    return direct->piece < operation.piece_count();
   const auto* result = std::get_if<Result>(&message.topic);
   return !result || (message.payload && result->piece < operation.piece_count() &&
                      is_raw_piece(result->piece));
@@ -55,6 +57,7 @@ Participant::Participant(const Layout& layout, NodeId self, Ledger& ledger, Host
       options_(options),
       patience_(options.patience),
       selector_(layout, options.tuning),
+      forecast_(layout),
       agreement_(layout, self, ledger, host, patience_),
       roll_call_(layout, self, host, options.tally ? &options.tally->absentees : nullptr) {}
 
@@ -282,6 +285,9 @@ bool Participant::acknowledge_next(Time now) {
 
   if (!needs_agreement(*next)) return commit_alone(*next);
   if (!ledger_.acknowledge(seq)) return false;
+  // A straggler may hold the result before its rank has begun to wait for it.
+  const Seq awaited = next->schedule ? ledger_.last_awaited_locally() : 0;
+  if (awaited > 0 && awaited + kWindow > seq) next->arrivals.local_wait = now - next->arrival;
   const Observation seen{.since_arrival = now - next->arrival,
                          .arrivals = next->arrivals.shifted(-now),
                          .queue = {std::exchange(longest_queue_, {}), self_}};
@@ -333,8 +339,9 @@ void Participant::learn(Seq seq, const Observation& seen) {
     const Operation& operation = active_.at(seq).channel.operation();
     selector_.observe(operation, ledger_.shapes_for(seq)[size_class(operation.bytes())],
                       seen.since_arrival, patience_.get());
+    forecast_.observe(operation, seen);
   }
-  ledger_.record_shapes(seq, selector_.shapes());
+  ledger_.record_shapes(seq, selector_.shapes(), forecast_.stragglers());
 }
 
 void Participant::commit(Seq seq) {

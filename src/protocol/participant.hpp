@@ -24,6 +24,7 @@
 #include "protocol/halo_exchange.hpp"
 #include "protocol/roll_call.hpp"
 #include "protocol/schedule.hpp"
+#include "protocol/straggler_forecast.hpp"
 #include "protocol/tally.hpp"
 
 namespace lc::protocol {
@@ -113,6 +114,7 @@ class Participant {
   Options options_;
   Patience patience_;
   Selector selector_;
+  StragglerForecast forecast_;
   Agreement agreement_;
   RollCall roll_call_;
   std::map<Seq, Active> active_;

@@ -20,7 +20,15 @@ void PieceSums::add(uint32_t piece, Goal goal, Addend addend) {
   Sum& sum = sums_[piece];
   sum.goal = goal;
   sum.ranks += addend.ranks;
+  sum.direct_ranks += addend.direct_ranks;
   sum.addends.push_back(std::move(addend));
+  enqueue(piece, sum);
+}
+
+void PieceSums::add_direct_rank(uint32_t piece, Goal goal) {
+  Sum& sum = sums_[piece];
+  sum.goal = goal;
+  ++sum.direct_ranks;
   enqueue(piece, sum);
 }
 
@@ -28,9 +36,10 @@ void PieceSums::enqueue(uint32_t piece, const Sum& sum) {
   if (!sum.has_work()) return;
   if (sum.complete()) {
     needed_.push_back(piece);
-  } else if (sum.addends.size() >= kSpareJobAddends && (spare_.empty() || spare_.back() != piece)) {
-    spare_.push_back(piece);
+    return;
   }
+  const bool worthwhile = sum.addends.size() >= kSpareJobAddends || sum.lacks_only_direct();
+  if (worthwhile && (spare_.empty() || spare_.back() != piece)) spare_.push_back(piece);
 }
 
 void PieceSums::handle_job_done(const Job& job, Payload output) {
@@ -38,7 +47,7 @@ void PieceSums::handle_job_done(const Job& job, Payload output) {
   --sum.running;
   sum.rounded = job.final;
   const sum::Form form = job.final ? sum::Form::kRaw : sum::Form::kPartial;
-  sum.addends.push_back({std::move(output), form, job.ranks()});
+  sum.addends.push_back({std::move(output), form, job.ranks(), job.direct_ranks()});
   enqueue(job.piece, sum);
 }
 
@@ -77,8 +86,10 @@ std::optional<Job> PieceSums::poll_job(Priority priority) {
 std::optional<Addend> PieceSums::take_complete(uint32_t piece) {
   const auto found = sums_.find(piece);
   Sum& sum = found->second;
-  if (!sum.complete() || sum.running > 0 || sum.has_work()) return std::nullopt;
+  if (!sum.complete() || sum.running > 0 || sum.has_work() || sum.addends.empty())
+    return std::nullopt;
   Addend total = std::move(sum.addends.front());
+  total.direct_ranks = sum.goal.at_root ? 0 : sum.direct_ranks;
   sums_.erase(found);
   return total;
 }
@@ -88,10 +99,21 @@ bool PieceSums::is_one_addend(uint32_t piece) const {
   return found != sums_.end() && found->second.running == 0 && found->second.addends.size() == 1;
 }
 
+std::vector<uint32_t> PieceSums::pieces() const {
+  std::vector<uint32_t> pieces;
+  pieces.reserve(sums_.size());
+  for (const auto& [piece, sum] : sums_) pieces.push_back(piece);
+  std::ranges::sort(pieces);
+  return pieces;
+}
+
 std::vector<Addend> PieceSums::take_idle(uint32_t piece) {
   const auto found = sums_.find(piece);
   if (found == sums_.end()) return {};
-  for (const Addend& addend : found->second.addends) found->second.ranks -= addend.ranks;
+  for (const Addend& addend : found->second.addends) {
+    found->second.ranks -= addend.ranks;
+    found->second.direct_ranks -= addend.direct_ranks;
+  }
   return std::exchange(found->second.addends, {});
 }
 

@@ -17,9 +17,12 @@ class PieceSums {
   struct Goal {
     uint32_t ranks;  // Zero for a stand-in, which never completes a sum.
     bool final;      // Whether the complete sum is the result.
+    bool at_root;    // If so, it also waits for the ranks that come straight here.
   };
 
   void add(uint32_t piece, Goal goal, Addend addend);
+  // One more rank goes straight to the root.
+  void add_direct_rank(uint32_t piece, Goal goal);
   void handle_job_done(const Job& job, Payload output);
   // Makes every piece with several addends worth a spare job.
   void handle_lull();
@@ -28,7 +31,12 @@ class PieceSums {
   // Removes the piece's sum if it is complete, in one addend, and no job is left to do for it.
   std::optional<Addend> take_complete(uint32_t piece);
   bool is_one_addend(uint32_t piece) const;
-  uint32_t ranks(uint32_t piece) const { return sums_.at(piece).ranks; }
+  // Those that the piece's addends account for, whether they hold them or not.
+  uint32_t ranks(uint32_t piece) const {
+    return sums_.at(piece).ranks + sums_.at(piece).direct_ranks;
+  }
+  // Those that have addends or jobs, ascending.
+  std::vector<uint32_t> pieces() const;
   // Removes the addends that no job is reading.
   std::vector<Addend> take_idle(uint32_t piece);
 
@@ -37,10 +45,12 @@ class PieceSums {
     Goal goal{};
     std::vector<Addend> addends;
     uint32_t ranks = 0;  // Including those in running jobs.
+    uint32_t direct_ranks = 0;
     uint32_t running = 0;
     bool rounded = false;
 
-    bool complete() const { return ranks == goal.ranks; }
+    bool complete() const { return ranks + (goal.at_root ? 0 : direct_ranks) == goal.ranks; }
+    bool lacks_only_direct() const { return goal.at_root && ranks + direct_ranks >= goal.ranks; }
     bool has_work() const;
   };
 

@@ -71,6 +71,17 @@ uint64_t pieces_of(const Operation& operation, const Layout& layout, const Tunin
   return baseline_pieces(operation.bytes(), layout.node_count(), tuning, algorithm);
 }
 
+// The rest of its row must be there to take its pieces.
+uint16_t straggler_of(const Operation& operation, const Layout& layout,
+                      const Stragglers& stragglers) {
+  const std::optional<size_t> size = straggler_class(operation);
+  const std::optional<NodeId> node = size ? stragglers.of(*size) : std::nullopt;
+  if (!node) return Plan::kNoStraggler;
+  const Hierarchy hierarchy(layout.node_count(), operation.plan.row_nodes,
+                            operation.plan.upper_radix);
+  return hierarchy.child_count(hierarchy.parent({0, *node})) > 1 ? *node : Plan::kNoStraggler;
+}
+
 Tuning shaped(Tuning tuning, Shape shape, const Layout& layout) {
   tuning.piece_bytes = std::max(1.0, std::ldexp(tuning.piece_bytes, shape.piece_doublings));
   const uint32_t row = std::min<uint32_t>(tuning.row_nodes, layout.node_count());
@@ -81,7 +92,8 @@ Tuning shaped(Tuning tuning, Shape shape, const Layout& layout) {
 }  // namespace
 
 Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
-                         const Tuning& start, Algorithm algorithm, const Shapes& shapes) {
+                         const Tuning& start, Algorithm algorithm, const Shapes& shapes,
+                         const Stragglers& stragglers) {
   Operation operation{call, first};
   const uint64_t total = call.vector_elements(layout.rank_count());
   operation.count = std::min(total - first, operation_elements(total, operation.element_bytes()));
@@ -90,7 +102,7 @@ Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
       operation.is_bulk() ? shaped(start, shapes[size_class(operation.bytes())], layout) : start;
   Plan& plan = operation.plan;
   plan.tree_radix = tuning.tree_radix;
-  plan.upper_radix = tuning.upper_radix;
+  plan.upper_radix = std::min<uint16_t>(tuning.upper_radix, UINT8_MAX);
   plan.row_nodes = row_nodes(layout.node_count(), tuning.row_nodes);
   if (!operation.is_bulk()) return operation;
 
@@ -102,7 +114,15 @@ Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
   // With fewer pieces latency matters most, and waiting for announcements would add a hop.
   plan.stand_ins = operation.piece_count() >= plan.row_nodes && plan.row_nodes > 2 &&
                    operation.bytes() >= uint64_t{2} * tuning.piece_bytes;
+  plan.straggler = straggler_of(operation, layout, stragglers);
   return operation;
+}
+
+// Of a longer vector, the early ranks can post only a part before the late one comes.
+std::optional<size_t> straggler_class(const Operation& operation) {
+  if (operation.call.kind != Kind::kAllreduce || !operation.is_bulk()) return std::nullopt;
+  const uint64_t bytes = operation.call.count * operation.element_bytes();
+  return bytes <= 2 * kOperationBytes ? std::optional(size_class(bytes)) : std::nullopt;
 }
 
 }  // namespace lc::protocol

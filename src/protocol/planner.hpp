@@ -23,6 +23,9 @@ inline constexpr uint64_t kOperationBytes = 4 * kMiB;
 // The operation of `call` that starts at element `first` of its vector.
 Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
                          const Tuning& tuning, Algorithm algorithm = Algorithm::kLatecomer,
-                         const Shapes& shapes = {});
+                         const Shapes& shapes = {}, const Stragglers& stragglers = {});
+
+// The size class of the whole vector, if the operation is of a kind that can have a straggler.
+std::optional<size_t> straggler_class(const Operation& operation);
 
 }  // namespace lc::protocol

@@ -2,6 +2,7 @@
 
 #include "protocol/baselines/fixed_schedule.hpp"
 #include "protocol/grid_schedule.hpp"
+#include "protocol/straggler_schedule.hpp"
 
 namespace lc::protocol {
 
@@ -24,6 +25,7 @@ std::unique_ptr<Schedule> make_schedule(Algorithm algorithm, Channel& channel, b
     return std::make_unique<FixedSchedule>(
         channel, [&](uint32_t piece) { return butterfly->itinerary(self, piece); });
   }
+  if (operation.plan.straggler == self) return std::make_unique<StragglerSchedule>(channel);
   return std::make_unique<GridSchedule>(channel, follows_arrivals(algorithm), slow_link);
 }
 

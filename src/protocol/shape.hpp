@@ -2,6 +2,7 @@
 
 #include <array>
 #include <bit>
+#include <optional>
 
 #include "base/types.hpp"
 
@@ -22,5 +23,18 @@ constexpr size_t size_class(uint64_t bytes) {
 }
 
 using Shapes = std::array<Shape, kSizeClasses>;
+
+// The node that is expected last, if any, for each size class. All-zero bytes say that there is
+// none.
+class Stragglers {
+ public:
+  std::optional<NodeId> of(size_t size) const {
+    return successors_[size] == 0 ? std::nullopt : std::optional<NodeId>(successors_[size] - 1);
+  }
+  void set(size_t size, std::optional<NodeId> node) { successors_[size] = node ? *node + 1 : 0; }
+
+ private:
+  std::array<uint16_t, kSizeClasses> successors_;
+};
 
 }  // namespace lc::protocol

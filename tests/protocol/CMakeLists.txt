@@ -2,5 +2,19 @@ lc_component(test_node SOURCES test_node.cpp LINKS lc_protocol)
 target_include_directories(lc_test_node PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 
 lc_test(protocol
-  SOURCES baselines_test.cpp bypass_test.cpp delegation_test.cpp faulty_peer_test.cpp fold_board_test.cpp grid_test.cpp pacer_test.cpp participant_test.cpp selector_test.cpp stall_ages_test.cpp test_cluster.cpp trees_test.cpp
+  SOURCES
+    baselines_test.cpp
+    bypass_test.cpp
+    delegation_test.cpp
+    faulty_peer_test.cpp
+    fold_board_test.cpp
+    grid_test.cpp
+    late_rank_test.cpp
+    pacer_test.cpp
+    participant_test.cpp
+    selector_test.cpp
+    stall_ages_test.cpp
+    straggler_forecast_test.cpp
+    test_cluster.cpp
+    trees_test.cpp
   LINKS lc_test_node)

@@ -1,9 +1,7 @@
 #include <gmock/gmock.h>
 
-#include <deque>
-
 #include "protocol/grid.hpp"
-#include "protocol/test_cluster.hpp"
+#include "protocol/random_jobs.hpp"
 
 namespace lc::protocol {
 namespace {
@@ -11,74 +9,10 @@ namespace {
 using namespace std::chrono_literals;
 using testing::ElementsAre;
 
-constexpr Tuning kTinyPieces{.piece_bytes = 512, .row_nodes = 8, .upper_radix = 3, .tree_radix = 4};
-
-Call sum_of(uint64_t count, Kind kind = Kind::kAllreduce) {
-  return {count, 0, kind, LC_FLOAT64, LC_SUM};
-}
-
-// Whole numbers, so that plain additions are a reference. tests/sum covers the rounding.
-struct Inputs {
-  Inputs(uint32_t ranks, size_t count, uint64_t seed) {
-    std::mt19937_64 random(seed);
-    std::vector<double> total(count);
-    for (Rank rank = 0; rank < ranks; ++rank) {
-      std::vector<double> values(count);
-      for (size_t i = 0; i < count; ++i) total[i] += values[i] = 1 + random() % 1'000'000;
-      by_rank.push_back(bytes_of(values));
-    }
-    sum = bytes_of(total);
-  }
-
-  static Bytes bytes_of(const std::vector<double>& values) {
-    const ByteView view = std::as_bytes(std::span(values));
-    return {view.begin(), view.end()};
-  }
-
-  std::vector<Bytes> by_rank;
-  Bytes sum;
-};
-
-void run_random_job(uint64_t seed, Algorithm algorithm, uint32_t slow_percent = 0) {
-  std::mt19937_64 random(seed);
-  const auto between = [&](uint32_t low, uint32_t high) -> uint16_t {
-    return low + random() % (high - low + 1);
-  };
-  std::vector<uint32_t> ranks_by_node(between(2, 40));
-  for (uint32_t& ranks : ranks_by_node) ranks = between(1, 3);
-  TestCluster cluster(ranks_by_node, seed, {algorithm, between(1, 100) * 1us});
-  cluster.set_slow_links(slow_percent);
-  const Tuning tuning{512, between(2, 12), between(2, 5), between(2, 6)};
-
-  std::deque<Inputs> inputs;
-  std::vector<Time> clock(ranks_by_node.size());
-  for (Seq seq = 1; seq <= 8; ++seq) {
-    const size_t count = random() % 2 ? between(0, 32) : between(33, 2000);
-    inputs.emplace_back(cluster.layout().rank_count(), count, random());
-    const Operation operation =
-        plan_operation(sum_of(count), 0, cluster.layout(), tuning, algorithm);
-    for (NodeId node = 0; node < clock.size(); ++node) {
-      const auto lateness = [&] { return random() % 6 == 0 ? between(0, 2000) * 1us : 0us; };
-      const Time entry = clock[node] + lateness();
-      clock[node] = entry + lateness();
-      cluster.issue(node, seq, operation, inputs.back().by_rank, entry, clock[node]);
-    }
-  }
-  cluster.run();
-
-  for (NodeId node = 0; node < clock.size(); ++node) {
-    ASSERT_EQ(cluster.committed(node), 8) << "seed " << seed << ", node " << node;
-    for (Seq seq = 1; seq <= 8; ++seq) {
-      ASSERT_EQ(cluster.result(node, seq), inputs[seq - 1].sum) << "seed " << seed;
-    }
-  }
-  EXPECT_TRUE(cluster.complaints().empty());
-}
-
 class AnyShape : public testing::TestWithParam<Algorithm> {};
 
 TEST_P(AnyShape, CountsEveryRankOnceWhateverTheArrivals) {
-  for (uint64_t seed = 0; seed < 150 && !HasFailure(); ++seed) run_random_job(seed, GetParam());
+  for (uint64_t seed = 0; seed < 150 && !HasFailure(); ++seed) run_random_job(seed, {GetParam()});
 }
 
 INSTANTIATE_TEST_SUITE_P(Algorithms, AnyShape,
@@ -88,7 +22,7 @@ INSTANTIATE_TEST_SUITE_P(Algorithms, AnyShape,
 
 TEST(SlowLinks, NodesNeedNotAgreeOnThem) {
   for (uint64_t seed = 0; seed < 150 && !HasFailure(); ++seed)
-    run_random_job(seed, Algorithm::kLatecomer, 5 + seed % 95);
+    run_random_job(seed, {.slow_percent = static_cast<uint32_t>(5 + seed % 95)});
 }
 
 constexpr Time kLate = 10ms;

@@ -14,6 +14,7 @@ void TestCluster::issue(NodeId node, Seq seq, const Operation& operation,
                         const std::vector<Bytes>& inputs, Time entry, Time arrival) {
   TestNode& self = nodes_[node];
   at(entry, node, [seq, operation, &self] { self.enter(seq, operation); });
+  if (one_rank_late_) at(entry, node, [seq, &self, &inputs] { self.await_last_rank(seq, inputs); });
   at(arrival, node, [seq, &self, &inputs] { self.arrive(seq, inputs); });
 }
 

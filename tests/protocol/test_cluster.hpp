@@ -28,6 +28,9 @@ class TestCluster : public TestNode::Surroundings {
   // From now on a node takes its link for slow in this share of its operations.
   void set_slow_links(uint32_t percent) { slow_percent_ = percent; }
 
+  // From now on all ranks of a node but one enter with its first, so that their sum can go ahead.
+  void let_only_one_rank_be_late() { one_rank_late_ = true; }
+
   // The node's first rank enters at `entry`, and the rest at `arrival`. `inputs` has a whole vector
   // for each rank of the communicator, and must outlive the run.
   void issue(NodeId node, Seq seq, const Operation& operation, const std::vector<Bytes>& inputs,
@@ -59,6 +62,7 @@ class TestCluster : public TestNode::Surroundings {
   std::multimap<Time, std::pair<NodeId, TestNode::Action>> events_;
   Time now_{0};
   uint32_t slow_percent_ = 0;
+  bool one_rank_late_ = false;
   std::vector<Sent> sent_;
   std::vector<Complaint> complaints_;
 };

@@ -15,6 +15,12 @@ const Bytes& data_of(const Payload& payload) {
   return static_cast<const DataBlock&>(*payload).data;
 }
 
+ByteView piece_of(const Operation& operation, uint32_t piece, const Bytes& vector) {
+  const ElementRange range = operation.piece(piece);
+  const size_t size = operation.element_bytes();
+  return ByteView(vector).subspan(range.first * size, range.count * size);
+}
+
 }  // namespace
 
 Payload payload_of(Bytes bytes) {
@@ -43,20 +49,42 @@ void TestNode::enter(Seq seq, const Operation& operation) {
   participant_.handle_entry(now(), seq, operation, surroundings_.link_seems_slow());
 }
 
+void TestNode::await_last_rank(Seq seq, const std::vector<Bytes>& inputs) {
+  if (layout_.ranks_on(self_).size() > 1) waiting_[seq] = {&inputs};
+}
+
+void TestNode::send_sums_ahead() {
+  const auto ranks = layout_.ranks_on(self_).first(layout_.ranks_on(self_).size() - 1);
+  for (auto& [seq, waiting] : waiting_) {
+    const Operation& operation = operations_.at(seq);
+    const PieceOrder order(operation, layout_.node_count(), self_, algorithm_);
+    while (participant_.wants_ahead(seq) && waiting.positions_ahead < operation.piece_count()) {
+      const uint32_t piece = order.piece_at(waiting.positions_ahead++);
+      participant_.handle_ahead(now(), seq, piece,
+                                {payload_of(fold(operation, piece, *waiting.inputs, ranks)),
+                                 sum::Form::kPartial, static_cast<uint32_t>(ranks.size())});
+    }
+  }
+}
+
 void TestNode::arrive(Seq seq, const std::vector<Bytes>& inputs) {
+  const auto ranks = layout_.ranks_on(self_);
+  const auto waiting = waiting_.extract(seq);
+  const uint32_t positions_ahead = waiting ? waiting.mapped().positions_ahead : 0;
   const Operation operation = operations_.at(seq);
   if (!is_scheduled(algorithm_, operation)) {
-    return participant_.handle_arrival(now(), seq, fold(operation, 0, inputs));
+    return participant_.handle_arrival(now(), seq, fold(operation, 0, inputs, ranks));
   }
   participant_.handle_arrival(now(), seq, {});
   const PieceOrder order(operation, layout_.node_count(), self_, algorithm_);
   for (uint32_t position = 0; position < operation.piece_count(); ++position) {
     const uint32_t piece = order.piece_at(position);
     if (!operation.sources(piece, layout_).contains(self_)) continue;
-    const uint32_t ranks = layout_.ranks_on(self_).size();
-    participant_.handle_local(
-        now(), seq, piece,
-        {payload_of(fold(operation, piece, inputs)), sum::Form::kPartial, ranks});
+    const bool ahead = position < positions_ahead;
+    const ByteView last = piece_of(operation, piece, inputs[ranks.back()]);
+    Bytes bytes = ahead ? Bytes(last.begin(), last.end()) : fold(operation, piece, inputs, ranks);
+    participant_.handle_local(now(), seq, piece,
+                              final_addend(payload_of(std::move(bytes)), ahead, ranks.size()));
   }
 }
 
@@ -75,6 +103,7 @@ void TestNode::receive(NodeId from, const Message& message) {
 }
 
 void TestNode::settle() {
+  send_sums_ahead();
   for (const Priority priority : {Priority::kNeeded, Priority::kSpare}) {
     while (const std::optional<Job> job = participant_.poll_job(priority)) {
       surroundings_.at(now() + surroundings_.jitter(), self_,
@@ -137,15 +166,11 @@ Bytes TestNode::combine(const Operation& operation, uint32_t piece,
   return out;
 }
 
-Bytes TestNode::fold(const Operation& operation, uint32_t piece,
-                     const std::vector<Bytes>& inputs) const {
-  const ElementRange range = operation.piece(piece);
-  const size_t size = operation.element_bytes();
+Bytes TestNode::fold(const Operation& operation, uint32_t piece, const std::vector<Bytes>& inputs,
+                     std::span<const Rank> ranks) const {
   std::vector<sum::Operand> operands;
-  for (const Rank rank : layout_.ranks_on(self_)) {
-    operands.push_back(
-        {sum::Form::kRaw, ByteView(inputs[rank]).subspan(range.first * size, range.count * size)});
-  }
+  for (const Rank rank : ranks)
+    operands.push_back({sum::Form::kRaw, piece_of(operation, piece, inputs[rank])});
   return combine(operation, piece, operands, sum::Form::kPartial);
 }
 

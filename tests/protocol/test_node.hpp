@@ -35,6 +35,8 @@ class TestNode : Host {
 
   // The node's first rank enters.
   void enter(Seq seq, const Operation& operation);
+  // All its ranks but the last have entered, and their sum may go ahead.
+  void await_last_rank(Seq seq, const std::vector<Bytes>& inputs);
   // All its ranks have entered. `inputs` has a whole vector for each rank of the communicator.
   void arrive(Seq seq, const std::vector<Bytes>& inputs);
   void exchange_halo(Seq seq, HaloLists lists);
@@ -46,6 +48,11 @@ class TestNode : Host {
   const std::map<Seq, Bytes>& results() const { return results_; }
 
  private:
+  struct Waiting {
+    const std::vector<Bytes>* inputs;
+    uint32_t positions_ahead = 0;
+  };
+
   void send(NodeId to, Urgency urgency, Message message) override;
   void store_result(Seq seq, uint32_t piece, const Payload& payload) override;
   void store_halo(Seq seq, Rank rank, uint32_t index, const Payload& payload) override;
@@ -56,7 +63,9 @@ class TestNode : Host {
   Time now() const { return surroundings_.now(); }
   Bytes combine(const Operation& operation, uint32_t piece, std::span<const sum::Operand> operands,
                 sum::Form form) const;
-  Bytes fold(const Operation& operation, uint32_t piece, const std::vector<Bytes>& inputs) const;
+  Bytes fold(const Operation& operation, uint32_t piece, const std::vector<Bytes>& inputs,
+             std::span<const Rank> ranks) const;
+  void send_sums_ahead();
   Payload run(const Job& job) const;
 
   Surroundings& surroundings_;
@@ -66,6 +75,7 @@ class TestNode : Host {
   Algorithm algorithm_;
   Participant participant_;
   std::map<Seq, Operation> operations_;
+  std::map<Seq, Waiting> waiting_;
   std::map<Seq, Bytes> results_;
   Time alarm_ = kNever;
 };

@@ -111,9 +111,10 @@ TEST_P(Paths, ALateVectorIsSentOnceAndTheResultReceivedOnce) {
   if (!record_allreduce(kVectorCount)) return;
   constexpr int kOwned = kPieces / kRowNodes;
   constexpr int kRooted = kPieces / 16;
-  // Sums that went ahead are not the late vector. The ranks of a late node may send some too.
+  // Sums that went ahead are not the late vector, nor are those of a row that go up without the
+  // late rank. The ranks of a late node may send both too.
   const auto late_part = [&](auto& event) {
-    return on_late_node(event) && !early(event) && event.ranks != kRanksPerNode - 1;
+    return on_late_node(event) && !early(event) && event.ranks % kRanksPerNode != kRanksPerNode - 1;
   };
   EXPECT_EQ(count("sent_contribution", late_part), kPieces - kRooted);
   EXPECT_EQ(count_on_late_node("received_result") + count_on_late_node("received_result_delegated"),
@@ -122,7 +123,8 @@ TEST_P(Paths, ALateVectorIsSentOnceAndTheResultReceivedOnce) {
     const auto raw = [&](auto& event) {
       return on_late_node(event) && !early(event) && event.ranks == 1;
     };
-    EXPECT_EQ(count("sent_contribution", raw), kPieces - kOwned) << "the early ranks went ahead";
+    EXPECT_EQ(count("sent_contribution", raw), kPieces - kRooted)
+        << "it goes straight to the roots";
   }
   const auto in_its_stead = [](auto& event) {
     const int owner = event.peer - event.peer % kRowNodes + event.piece % kRowNodes;

@@ -1,0 +1,116 @@
+// A late rank that joins at the root, and a straggler that is the root.
+
+#include "protocol/grid.hpp"
+#include "protocol/random_jobs.hpp"
+
+namespace lc::protocol {
+namespace {
+
+using namespace std::chrono_literals;
+using Sent = TestCluster::Sent;
+
+constexpr Time kLate = 10ms;
+
+TEST(AnyArrivals, CountEveryRankOnceWithSumsAhead) {
+  for (uint32_t seed = 0; seed < 200 && !HasFailure(); ++seed)
+    run_random_job(seed, {.slow_percent = seed % 2 * 30, .sums_ahead = true});
+}
+
+TEST(AnyArrivals, CountEveryRankOnceWhoeverIsTakenForTheStraggler) {
+  for (uint32_t seed = 0; seed < 300 && !HasFailure(); ++seed)
+    run_random_job(seed,
+                   {.slow_percent = seed % 3 * 30, .sums_ahead = seed % 4 > 0, .stragglers = true});
+}
+
+// 64 nodes of three ranks in rows of eight, with eight rounds of pieces.
+class LateRanks : public testing::Test {
+ protected:
+  void run(const std::vector<NodeId>& late, std::optional<NodeId> straggler = {}) {
+    Stragglers stragglers{};
+    stragglers.set(size_class(kCount * sizeof(double)), straggler);
+    operation_ = plan_operation(sum_of(kCount), 0, cluster_.layout(), kTinyPieces,
+                                Algorithm::kLatecomer, {}, stragglers);
+    cluster_.let_only_one_rank_be_late();
+    for (NodeId node = 0; node < kNodes; ++node) {
+      const Time arrival = std::ranges::count(late, node) > 0 ? kLate
+                           : node == second_last_             ? kLate / 2
+                                                              : 0ms;
+      cluster_.issue(node, 1, operation_, inputs_.by_rank, 0ms, arrival);
+    }
+    cluster_.run();
+    for (NodeId node = 0; node < kNodes; ++node) {
+      ASSERT_EQ(cluster_.committed(node), 1);
+      ASSERT_EQ(cluster_.result(node, 1), inputs_.sum);
+    }
+  }
+
+  template <typename Topic>
+  std::vector<Sent> sent(Time since = 0ms) const {
+    std::vector<Sent> all = cluster_.sent();
+    std::erase_if(all, [&](const Sent& some) {
+      return some.at < since || !std::holds_alternative<Topic>(some.message.topic);
+    });
+    return all;
+  }
+
+  static constexpr uint32_t kNodes = 64;
+  static constexpr size_t kCount = size_t{64} * 64;
+  TestCluster cluster_{std::vector<uint32_t>(kNodes, 3), 7};
+  Inputs inputs_{3 * kNodes, kCount, 1};
+  Operation operation_;
+  std::optional<NodeId> second_last_;
+};
+
+TEST_F(LateRanks, AloneInTheirRowsReachTheRootsInOneHop) {
+  run({13, 42});
+  const Grid grid(kNodes, operation_.plan);
+  for (const Sent& some : sent<Contribution>(kLate)) {
+    const auto& part = std::get<Contribution>(some.message.topic);
+    EXPECT_TRUE(part.raw && some.to == grid.root(part.piece));
+  }
+  // Each is the root of one piece itself.
+  EXPECT_EQ(sent<Contribution>(kLate).size(), 2 * (operation_.piece_count() - 1));
+}
+
+TEST_F(LateRanks, AlsoWhenAnotherOfTheRowComesAfterTheSumsHaveGoneAhead) {
+  second_last_ = 12;
+  run({13});
+  EXPECT_FALSE(sent<Direct>().empty());
+  EXPECT_EQ(sent<Contribution>(kLate).size(), operation_.piece_count() - 1);
+}
+
+TEST_F(LateRanks, InOneRowDoNotSwampTheRoots) {
+  run({8, 9, 10});
+  for (const Sent& some : sent<Contribution>())
+    EXPECT_EQ(std::get<Contribution>(some.message.topic).direct_ranks, 0);
+}
+
+TEST_F(LateRanks, AStragglerHasEverythingBeforeItComes) {
+  run({13}, 13);
+  EXPECT_TRUE(sent<Contribution>(kLate).empty());
+  const auto count = [](const std::vector<Sent>& all, NodeId Sent::*end) {
+    return std::ranges::count(all, 13U, end);
+  };
+  EXPECT_EQ(count(sent<Contribution>(), &Sent::to), operation_.piece_count());
+  EXPECT_EQ(count(sent<Contribution>(), &Sent::from), 0);
+  EXPECT_EQ(count(sent<Result>(), &Sent::from), operation_.piece_count());
+  EXPECT_EQ(count(sent<Result>(), &Sent::to), 0);
+}
+
+TEST_F(LateRanks, AStragglerThatIsOnTimeWaitsForTheOneWhoIsNot) { run({14}, 13); }
+
+TEST(StragglersPieces, AreSpreadOverItsRow) {
+  const Grid grid(64, {.row_nodes = 8, .upper_radix = 3, .straggler = 13});
+  std::map<NodeId, uint32_t> owned;
+  for (uint32_t piece = 0; piece < 56; ++piece) {
+    const NodeId owner = grid.owner(grid.row_of(13), piece);
+    ++owned[owner];
+    EXPECT_EQ(grid.owner(grid.realm(owner, piece), piece), owner);
+    EXPECT_EQ(grid.realm(13, piece).level, 0);
+  }
+  EXPECT_EQ(owned.size(), 7);
+  for (const auto& [node, pieces] : owned) EXPECT_EQ(pieces, 8) << node;
+}
+
+}  // namespace
+}  // namespace lc::protocol

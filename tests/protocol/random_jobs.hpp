@@ -1,0 +1,90 @@
+#pragma once
+
+// Allreduces on a TestCluster of random shape, with random arrivals.
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "protocol/test_cluster.hpp"
+
+namespace lc::protocol {
+
+inline constexpr Tuning kTinyPieces{
+    .piece_bytes = 512, .row_nodes = 8, .upper_radix = 3, .tree_radix = 4};
+
+inline Call sum_of(uint64_t count, Kind kind = Kind::kAllreduce) {
+  return {count, 0, kind, LC_FLOAT64, LC_SUM};
+}
+
+// Whole numbers, so that plain additions are a reference. tests/sum covers the rounding.
+struct Inputs {
+  Inputs(uint32_t ranks, size_t count, uint64_t seed) {
+    std::mt19937_64 random(seed);
+    std::vector<double> total(count);
+    for (Rank rank = 0; rank < ranks; ++rank) {
+      std::vector<double> values(count);
+      for (size_t i = 0; i < count; ++i) total[i] += values[i] = 1 + random() % 1'000'000;
+      by_rank.push_back(bytes_of(values));
+    }
+    sum = bytes_of(total);
+  }
+
+  static Bytes bytes_of(const std::vector<double>& values) {
+    const ByteView view = std::as_bytes(std::span(values));
+    return {view.begin(), view.end()};
+  }
+
+  std::vector<Bytes> by_rank;
+  Bytes sum;
+};
+
+struct RandomJob {
+  Algorithm algorithm = Algorithm::kLatecomer;
+  uint32_t slow_percent = 0;
+  bool sums_ahead = false;
+  bool stragglers = false;  // Each operation names one at random, so nearly all guesses are wrong.
+};
+
+inline void run_random_job(uint64_t seed, RandomJob job) {
+  using namespace std::chrono_literals;
+  const Algorithm algorithm = job.algorithm;
+  std::mt19937_64 random(seed);
+  const auto between = [&](uint32_t low, uint32_t high) -> uint16_t {
+    return low + random() % (high - low + 1);
+  };
+  std::vector<uint32_t> ranks_by_node(between(2, 40));
+  for (uint32_t& ranks : ranks_by_node) ranks = between(1, 3);
+  TestCluster cluster(ranks_by_node, seed, {algorithm, between(1, 100) * 1us});
+  cluster.set_slow_links(job.slow_percent);
+  if (job.sums_ahead) cluster.let_only_one_rank_be_late();
+  const Tuning tuning{512, between(2, 12), between(2, 5), between(2, 6)};
+
+  std::deque<Inputs> inputs;
+  std::vector<Time> clock(ranks_by_node.size());
+  for (Seq seq = 1; seq <= 8; ++seq) {
+    const size_t count = random() % 2 ? between(0, 32) : between(33, 2000);
+    inputs.emplace_back(cluster.layout().rank_count(), count, random());
+    Stragglers stragglers{};
+    if (job.stragglers) stragglers.set(size_class(count * sizeof(double)), random() % clock.size());
+    const Operation operation =
+        plan_operation(sum_of(count), 0, cluster.layout(), tuning, algorithm, {}, stragglers);
+    for (NodeId node = 0; node < clock.size(); ++node) {
+      const auto lateness = [&] { return random() % 6 == 0 ? between(0, 2000) * 1us : 0us; };
+      const Time entry = clock[node] + lateness();
+      clock[node] = entry + lateness();
+      cluster.issue(node, seq, operation, inputs.back().by_rank, entry, clock[node]);
+    }
+  }
+  cluster.run();
+
+  for (NodeId node = 0; node < clock.size(); ++node) {
+    ASSERT_EQ(cluster.committed(node), 8) << "seed " << seed << ", node " << node;
+    for (Seq seq = 1; seq <= 8; ++seq) {
+      ASSERT_EQ(cluster.result(node, seq), inputs[seq - 1].sum) << "seed " << seed;
+    }
+  }
+  EXPECT_TRUE(cluster.complaints().empty());
+}
+
+}  // namespace lc::protocol
