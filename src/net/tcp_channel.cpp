@@ -141,6 +141,7 @@ TcpChannel::Health TcpChannel::check(Time now, Duration dead_path_timeout) {
   // The Welcome was not counted as written, and may be outstanding.
   const uint64_t acknowledged = written_bytes_ - std::min(outstanding, written_bytes_);
   if (std::exchange(acknowledged_bytes_, acknowledged) != acknowledged) clock_.restart(now);
+  if (id_.lane == Lane::kBulk && throttle_.regulate(socket_->get(), now)) clock_.restart(now);
   needs_checks_ = outstanding > 0;
   if (!needs_checks_) return Health::kIdle;
   if (clock_.silence(now) >= dead_path_timeout && path_is_silent()) return Health::kDead;

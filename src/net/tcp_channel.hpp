@@ -5,6 +5,7 @@
 #include "net/channel_id.hpp"
 #include "net/frames.hpp"
 #include "net/poller.hpp"
+#include "net/send_throttle.hpp"
 #include "net/stall_clock.hpp"
 
 namespace lc::net {
@@ -61,6 +62,7 @@ class TcpChannel {
   uint64_t written_bytes_ = 0;
   uint64_t acknowledged_bytes_ = 0;  // At the latest check.
   StallClock clock_;
+  SendThrottle throttle_;
 };
 
 }  // namespace lc::net
