@@ -81,6 +81,7 @@ class TcpTransport final : public Transport, TcpConnector::Client {
   std::vector<TcpChannel*> departing_;  // Bulk channels that may have such bytes.
   uint64_t backlog_bytes_ = 0;
   Time next_tick_{};
+  bool received_ = false;  // In this poll.
   Time bulk_read_at_ = -kNever / 2;
 
   std::unordered_map<JobRank, std::string> lost_;  // With the first reason known.
@@ -142,6 +143,7 @@ Transport::Activity TcpTransport::poll(Receiver& receiver, Duration timeout) {
       activity.progressed |= handle(event, receiver);
     }
   }
+  activity.received = std::exchange(received_, false);
   report_losses(receiver);
   return activity;
 }
@@ -206,6 +208,7 @@ bool TcpTransport::handle(const epoll_event& event, Receiver& receiver) {
     const TcpChannel::Moved moved = ready.read(receiver, scratch_);
     if (moved.end != nullptr) note_end(ready.id().peer, moved.end);
     progressed |= moved.bytes > 0;
+    received_ |= moved.bytes > 0;
     if (moved.bytes > 0 && is_bulk(tag)) bulk_read_at_ = next_tick_;
   }
   return progressed;

@@ -75,6 +75,7 @@ class Transport {
 
   struct Activity {
     bool progressed = false;  // Bytes moved.
+    bool received = false;    // Some came in, if only a part of a frame.
     bool woken = false;       // `wake_fd` is readable.
   };
   // Writes and reads what it can, first waiting up to `timeout` if there is nothing to do. It may

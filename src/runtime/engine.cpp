@@ -174,6 +174,7 @@ bool Engine::exchange(Duration timeout) {
     const Time start = monotonic_now();
     const net::Transport::Activity activity = transport_->poll(*this, std::exchange(timeout, 0ns));
     pacer_.handle_caught_up(start);
+    if (activity.received) around_.watchdog.note_data(start);
     if (activity.woken) around_.self.drain_doorbell();
     progressed |= activity.progressed;
     announce_commits();

@@ -100,6 +100,8 @@ class Watchdog::Thread : recovery::DatagramSink {
     if (supervisor_.leave(id, monotonic_now())) wake();
   }
 
+  void note_data(Time now) { data_at_.store(now, std::memory_order_relaxed); }
+
   // The transport reports often on a congested link, so it must not take the mutex: an engine that
   // lost its core while holding it would silence this process.
   void report_stalled(JobRank peer) {
@@ -186,6 +188,7 @@ class Watchdog::Thread : recovery::DatagramSink {
   }
 
   void take_reports() {
+    supervisor_.handle_data(data_at_.load(std::memory_order_relaxed));
     for (const JobRank peer : stalled_.take_all())
       supervisor_.handle_stalled(peer, monotonic_now());
     for (const auto& [peer, reason] : lost_.take_all()) {
@@ -228,6 +231,7 @@ class Watchdog::Thread : recovery::DatagramSink {
   Duration path_setup_;
   std::atomic<Time> read_at_ = monotonic_now();  // All that had come by then has been acted on.
   std::atomic<bool> in_quarantine_ = false;
+  std::atomic<Time> data_at_{};
   Fd wake_fd_;
   Mailbox<JobRank> stalled_;
   Mailbox<std::pair<JobRank, std::string>> lost_;
@@ -276,6 +280,8 @@ void Watchdog::leave(CommId id) { thread_->leave(id); }
 void Watchdog::withdraw(CommId id) { thread_->withdraw(id); }
 
 void Watchdog::await_reading(Time now) { thread_->await_reading(now); }
+
+void Watchdog::note_data(Time now) { thread_->note_data(now); }
 
 void Watchdog::report_stalled(JobRank peer) { thread_->report_stalled(peer); }
 

@@ -58,7 +58,8 @@ class Watchdog {
   // Ends the watches that summonses began.
   void withdraw(CommId id);
 
-  // From the transport: see net::Receiver.
+  // From the transport: see net::Receiver. The first only stores the time.
+  void note_data(Time now);
   void report_stalled(JobRank peer);
   void report_lost(JobRank peer, const std::string& reason);
 

@@ -80,6 +80,24 @@ class Cut:
 
 
 @dataclass
+class Narrow:
+    """A node's incoming link slows down behind a long queue. That is no fault, so none is logged."""
+
+    node: int
+    mbit_s: int
+    seconds: float
+    queue_ms: int = 1000
+    after_s: float = 0.0
+
+    def play(self, job):
+        port = ["dev", job.lab.nodes[self.node].port, "root"]
+        job.lab.switch.run("tc", "qdisc", "add", *port, "tbf", "rate", f"{self.mbit_s}mbit",
+                           "burst", "32k", "latency", f"{self.queue_ms}ms")
+        time.sleep(self.seconds)
+        job.lab.switch.run("tc", "qdisc", "del", *port)
+
+
+@dataclass
 class Restart:
     """Kills a rank, and starts another process with the same environment, secret and all."""
 

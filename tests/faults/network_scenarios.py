@@ -2,7 +2,7 @@
 
 import math
 
-from actions import Cut, Kill, KillLaunchers, Pause, Reboot, Trap
+from actions import Cut, Kill, KillLaunchers, Narrow, Pause, Reboot, Trap
 from choices import PATH_SETUP_S, Choices
 
 
@@ -217,6 +217,27 @@ class NetworkScenarios(Choices):
 
     def jammed_for_good(self):
         self.plan.stop_after_s = self._jammed_stall(math.inf).after_s + 10
+
+    # ---- One node's link narrows, and only the job's own traffic fills its queue ----
+
+    def narrowed_link(self, seconds=4.0):
+        self._set_load("--shrink", "--compute-us", 700, "--late-us", 400,
+                       "--order", self._random.choice(["overlapped", "blocking"]),
+                       "--binades", self._random.choice([3, 41]))
+        return self._add(Narrow(self._random.choice(self._nodes), self._random.choice([5, 10, 20]),
+                                seconds), 0.5 + self._instant())
+
+    def narrowed_link_and_a_loss(self):
+        """By then the queue must be short again, or the node behind it misses the verdict."""
+        narrow = self.narrowed_link(seconds=7.0)
+        self._add(self._lasting_loss(self._some_nodes(1)),
+                  narrow.after_s + self._random.uniform(2.5, 4))
+
+    def narrowed_link_as_the_rest_stop(self):
+        """Their kernels go on sending, which must not be taken for a sign of life for long."""
+        narrow = self.narrowed_link()
+        self._add(Pause(self._ranks_on(self._rest([narrow.node])), 3.5),
+                  narrow.after_s + self._random.uniform(0.02, 0.1))
 
     # ---- Paths that open slowly ----
 

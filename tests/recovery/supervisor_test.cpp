@@ -56,6 +56,13 @@ class Job {
     for (run(200ms); now < end; run(100ms)) at(from).handle_stalled(to, now);
   }
 
+  // The datagrams to `process` wait, while the data that is ahead of them arrives.
+  void run_behind_queue(JobRank process, Duration span) {
+    processes_[process].behind_queue = true;
+    for (const Time end = now + span; now < end; run(1ms)) at(process).handle_data(now);
+    processes_[process].behind_queue = false;
+  }
+
   bool frozen(CommId id, NodeId node) { return comms_[id].nodes[node].ledger().frozen(); }
   Supervisor& at(JobRank process) { return processes_[process].supervisor; }
   const std::map<CommId, Outcome>& outcomes(JobRank process) {
@@ -85,8 +92,9 @@ class Job {
     }
 
     void step() {
-      for (const auto& [from, datagram] : std::exchange(socket, {})) {
-        supervisor.handle_datagram(from, datagram, job.now);
+      if (!behind_queue) {
+        for (const auto& [from, datagram] : std::exchange(socket, {}))
+          supervisor.handle_datagram(from, datagram, job.now);
       }
       supervisor.advance(job.now);
       for (auto& [id, outcome] : supervisor.take_outcomes()) {
@@ -98,12 +106,60 @@ class Job {
     JobRank self;
     Supervisor supervisor;
     std::vector<std::pair<JobRank, Bytes>> socket;
+    bool behind_queue = false;
     std::map<CommId, Outcome> outcomes;
   };
 
   std::map<CommId, Comm> comms_;
   std::deque<Process> processes_;
 };
+
+TEST(Supervisor, HeartbeatsThatWaitBehindDataRaiseNoAlarm) {
+  for (const uint32_t size : {2, 5}) {
+    Job job(size);
+    std::vector<JobRank> members(size);
+    std::iota(members.begin(), members.end(), 0);
+    job.watch(1, members);
+    job.run(1s);
+    job.run_behind_queue(1, 1200ms);
+    job.run(3s);
+    for (const JobRank rank : members) EXPECT_FALSE(job.frozen(1, rank));
+  }
+}
+
+TEST(Supervisor, DataFromAStoppedPeersKernelDelaysNoErrorBeyondTheTimeout) {
+  for (const JobRank survivor : {0, 1}) {
+    Job job(2);
+    job.watch(1, {0, 1});
+    job.run(1s);
+    job.stopped = {1 - survivor};
+    job.run_behind_queue(survivor, 1850ms);
+    ASSERT_TRUE(job.outcomes(survivor).contains(1));
+    EXPECT_EQ(job.outcomes(survivor).at(1).agreed, survivor == 0);
+  }
+}
+
+TEST(Supervisor, ALastHeartbeatThatComesLateDelaysNoErrorBeyondTheTimeout) {
+  Job job(2);
+  job.watch(1, {0, 1});
+  job.run(1s);
+  job.run_behind_queue(1, 120ms);
+  job.stopped = {0};
+  job.run_behind_queue(1, 900ms);
+  job.run(1s);
+  EXPECT_TRUE(job.outcomes(1).contains(1));
+}
+
+TEST(Supervisor, DataDelaysNoAlarmWhileSomePartnerIsHeard) {
+  Job job(3);
+  job.watch(1, {0, 1, 2});
+  job.run(1s);
+  job.stopped = {2};
+  for (const Time end = job.now + 800ms; job.now < end; job.run(1ms)) {
+    for (const JobRank rank : {0, 1}) job.at(rank).handle_data(job.now);
+  }
+  EXPECT_TRUE(job.frozen(1, 0));
+}
 
 TEST(Supervisor, ALossFailsOnlyTheCommunicatorsThatItTouchesAndBlamesByTheirRanks) {
   Job job(4);

@@ -98,6 +98,7 @@ class FabricTransport final : public Transport, Port::Client, Receiver {
   Directory directory_;
   int wake_fd_ = -1;
   Receiver* receiver_ = nullptr;  // That of the current poll.
+  bool received_ = false;         // In it.
 
   std::unordered_map<uint64_t, Channel> channels_;  // By packed id.
   std::vector<Channel*> scheduled_;                 // Those whose link has work.
@@ -164,6 +165,7 @@ Transport::Activity FabricTransport::poll(Receiver& receiver, Duration timeout) 
   if (!scheduled_.empty()) timeout = std::min(timeout, Port::kBlindSleep);
   activity.woken = port_.sleep(std::min(timeout, next_tick_ - now), wake_fd_);
   if (timeout > Duration::zero()) activity.progressed |= port_.progress();
+  activity.received = std::exchange(received_, false);
   report_losses();
   return activity;
 }
@@ -181,6 +183,7 @@ void FabricTransport::on_packet(ByteView bytes) {
   const JobRank from = packet->header.from;
   if (lost_.contains(from) && !channels_.contains(packet->channel().packed())) return;
   Channel& in = channel(packet->channel());
+  received_ = true;
   in.link.handle_packet(*packet, *receiver_);
   note_change(in);
 }
@@ -188,6 +191,7 @@ void FabricTransport::on_packet(ByteView bytes) {
 void FabricTransport::on_pulled(ChannelId from) {
   const auto in = channels_.find(from.packed());
   if (in == channels_.end()) return;  // The peer was lost meanwhile.
+  received_ = true;
   in->second.link.handle_pulled(*receiver_);
   note_change(in->second);
 }

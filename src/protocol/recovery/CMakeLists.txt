@@ -7,6 +7,7 @@ lc_component(recovery
     detector.cpp
     detours.cpp
     gossip.cpp
+    ingress.cpp
     inquiry.cpp
     knowledge.cpp
     knowledge_codec.cpp

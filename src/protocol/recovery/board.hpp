@@ -38,9 +38,18 @@ class Board {
   uint64_t lease() const { return header().lease.load(); }
   bool renew_lease(uint64_t seen) { return header().lease.compare_exchange_strong(seen, seen + 1); }
 
+  // What has lately come over the node's link. See Ingress.
+  struct Link {
+    std::atomic<Time> data_at;
+    std::atomic<Time> heard_at;    // From any partner.
+    std::atomic<Duration> waited;  // From the suspect's last heartbeat, as sent, to the alarm.
+  };
+  Link& link() const { return header().link; }
+
  private:
   struct alignas(kCacheLineBytes) Header {
     std::atomic<uint64_t> lease;
+    Link link;
   };
   struct alignas(kCacheLineBytes) Slot {
     std::atomic<Time> pulse;

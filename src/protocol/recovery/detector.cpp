@@ -2,15 +2,36 @@
 
 namespace lc::protocol::recovery {
 
+namespace {
+
+// The least lag rises by one part in this many of the time that passes, since a peer's clock may
+// stop with its machine.
+constexpr int kLagDriftDivisor = 16;
+// Keeps arithmetic on what came over the wire from overflowing.
+constexpr uint64_t kTimeMask = UINT64_MAX >> 3;
+
+}  // namespace
+
+void Detector::Peer::note_lag(Duration lag, Time now) {
+  const Duration drift = (now - heard_at.value_or(now)) / kLagDriftDivisor;
+  least_lag = std::min(lag, least_lag.value_or(lag) + drift);
+  queued = lag - *least_lag;
+}
+
+uint64_t Detector::next_serial() {
+  return serial_ = std::max<uint64_t>(serial_ + 1, clock_.to_real(clock_.now()).count());
+}
+
 void Detector::handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time now) {
   Peer& peer = peers_[from];
   if (heartbeat.serial <= peer.serial) return;
   peer.serial = heartbeat.serial;
+  peer.note_lag(now - Time(heartbeat.serial & kTimeMask), now);
   peer.heard_at = now;
   if (!heartbeat.comms.empty()) peer.watched_back_at = now;
   if (heartbeat.is_reply) peer.answered_at = now;
   if (heartbeat.is_reply && peer.answers_for) peers_.at(*peer.answers_for).answered_at = now;
-  if (heartbeat.wants_reply) sink_.send(from, encode(Heartbeat{false, ++serial_, {}, true}));
+  if (heartbeat.wants_reply) sink_.send(from, encode(Heartbeat{false, next_serial(), {}, true}));
 }
 
 void Detector::handle_stand_in(const StandIn& stand_in, Time now) {
@@ -18,6 +39,7 @@ void Detector::handle_stand_in(const StandIn& stand_in, Time now) {
   if (found == peers_.end() || stand_in.seen_at <= found->second.seen_at) return;
   found->second.seen_at = stand_in.seen_at;
   found->second.heard_at = now;
+  found->second.queued = Duration(0);
 }
 
 void Detector::probe_beside(JobRank peer, JobRank neighbour) {
@@ -91,7 +113,7 @@ void Detector::send_heartbeat(JobRank to, std::vector<CommId> comms, bool wants_
     std::ranges::rotate(comms, comms.begin() + round_ * Heartbeat::kMaxComms % comms.size());
     comms.resize(Heartbeat::kMaxComms);
   }
-  sink_.send(to, encode(Heartbeat{wants_reply, ++serial_, std::move(comms)}));
+  sink_.send(to, encode(Heartbeat{wants_reply, next_serial(), std::move(comms)}));
 }
 
 }  // namespace lc::protocol::recovery

@@ -26,9 +26,12 @@ class Detector {
     // For kProbes, since its node's last reply. Other heartbeats do not show that it hears this
     // process.
     Duration unanswered;
+    // How much longer than usual the last heartbeat was on its way.
+    Duration queued;
   };
 
-  Detector(const Timing& timing, DatagramSink& sink) : timing_(timing), sink_(sink) {}
+  Detector(const Timing& timing, const RunningClock& clock, DatagramSink& sink)
+      : timing_(timing), clock_(clock), sink_(sink) {}
 
   void heard(JobRank peer, Time now) { peers_[peer].heard_at = now; }
   void handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time now);
@@ -51,6 +54,9 @@ class Detector {
   struct Peer {
     std::optional<Time> heard_at;
     uint64_t serial = 0;
+    // A heartbeat's *lag* is its time on the way, plus an unknown offset between the clocks.
+    std::optional<Duration> least_lag;
+    Duration queued{0};
     Time seen_at{};  // In the newest StandIn for it.
     Time sent_at = -kNever / 2;
     Time probed_at = -kNever / 2;        // By `probe_now_and_then`.
@@ -66,11 +72,15 @@ class Detector {
     Silence silence(Time now, bool probed) const {
       const Duration unheard = now - std::max(expected_since, heard_at.value_or(expected_since));
       const Duration unanswered = probed ? now - answered_at : Duration(0);
-      return {std::max(unheard, unanswered), unanswered};
+      return {std::max(unheard, unanswered), unanswered, queued};
     }
+    void note_lag(Duration lag, Time now);
   };
 
+  uint64_t next_serial();
+
   const Timing& timing_;
+  const RunningClock& clock_;
   DatagramSink& sink_;
   std::unordered_map<JobRank, Peer> peers_;
   uint64_t serial_ = 0;

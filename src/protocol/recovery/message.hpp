@@ -14,7 +14,9 @@ struct Heartbeat {
   static constexpr size_t kMaxComms = 128;
 
   bool wants_reply = false;
-  uint64_t serial = 0;  // One that a later heartbeat has overtaken is no sign of life.
+  // The sender's real time in nanoseconds, made unique. One that a later heartbeat has overtaken is
+  // no sign of life.
+  uint64_t serial = 0;
   std::vector<CommId> comms;
   bool is_reply = false;  // Which shows that the path works both ways.
 

@@ -268,8 +268,11 @@ void Recovery::send(std::span<const Rank> ranks, bool wants_reply) {
   for (const Rank rank : ranks) sink_.send(member_.members[rank], datagram);
 }
 
+// An alarm that a queue has delayed leaves less time.
 Time Recovery::give_up_at() const {
-  return urgent_at_.value_or(started_at_ + timing_.silence) + timing_.give_up;
+  const Duration waited = std::min(board_.link().waited.load(), timing_.silence_behind_queue);
+  const Duration spent = std::max(waited - timing_.silence - timing_.overdue, Duration(0));
+  return urgent_at_.value_or(started_at_ + timing_.silence) + timing_.give_up - spent;
 }
 
 }  // namespace lc::protocol::recovery

@@ -32,8 +32,9 @@ Supervisor::Supervisor(const Timing& timing, DatagramSink& sink, Time real_now,
       sink_(sink),
       is_running_(std::move(is_running)),
       clock_(timing.longest_gap, timing.heartbeat, real_now),
-      detector_(timing_, sink),
+      detector_(timing_, clock_, sink),
       stand_ins_(timing_, is_running_),
+      ingress_(timing_),
       archive_(timing_, sink) {}
 
 void Supervisor::watch(Membership member) {
@@ -258,6 +259,8 @@ void Supervisor::replay_early_news() {
 void Supervisor::run_round(Time now) {
   round_due_at_ = now + timing_.heartbeat;
   std::erase_if(stalled_at_, [&](const auto& stall) { return now - stall.second > kStallMemory; });
+  for (const auto& [comm, watched] : watched_) ingress_.pool(watched.member);
+  ingress_.judge();
   for (auto& [comm, watched] : watched_) {
     const Membership& member = watched.member;
     member.board().beat(member.layout->local_index(member.self), clock_.to_real(now));
@@ -268,6 +271,7 @@ void Supervisor::run_round(Time now) {
       check_peers(watched, now);
     }
     if (!watched.reported) inquire(watched, now);
+    ingress_.pool(member);
   }
   stand_ins_.finish_round(sink_, clock_.to_real(now));
   detector_.finish_round(now);
@@ -320,9 +324,9 @@ void Supervisor::check_as_deputy(Watched& watched, Time now) {
 
 Duration Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact contact, Time now) {
   const Membership& member = watched.member;
-  const Duration silence = detector_.expect(member.members[peer], member.id, contact, now).total;
-  const Duration left =
-      silence_limit(member, peer) - std::min(silence, watched.detours.unvouched(peer, now));
+  const Detector::Silence found = detector_.expect(member.members[peer], member.id, contact, now);
+  const Duration silence = found.total;
+  const Duration left = time_left(watched, peer, found, now);
   if (contact == Detector::Contact::kHeartbeats) note_silence(watched, peer, left, now);
   if (left <= Duration(0)) suspect(watched, peer, silence);
   if (left <= Duration(0) || silence < timing_.overdue || left > timing_.silence) return silence;
@@ -331,6 +335,24 @@ Duration Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact c
     watched.detours.probe(member, peer, timing_, sink_, now);
   }
   return silence;
+}
+
+// Until the peer is suspected.
+Duration Supervisor::time_left(Watched& watched, Rank peer, const Detector::Silence& silence,
+                               Time now) {
+  const Membership& member = watched.member;
+  const Duration limit = silence_limit(member, peer);
+  const Duration unvouched = watched.detours.unvouched(peer, now);
+  const Duration since_heard = std::min(silence.total, unvouched);
+  if (member.is_local(peer)) return limit - since_heard;
+  ingress_.note_partner(clock_.to_real(now - silence.total));
+  const Duration since_sent = std::min(silence.total + silence.queued, unvouched);
+  const Duration left =
+      std::min(limit + ingress_.allowance(clock_.to_real(now - since_heard)) - since_heard,
+               limit + timing_.silence_behind_queue - timing_.silence - since_sent);
+  if (left <= Duration(0) && !watched.recovery)
+    member.board().link().waited = since_sent - (limit - timing_.silence);
+  return left;
 }
 
 // The first lane runs round the ring, through each node's first rank.

@@ -8,16 +8,18 @@
 // nodes by heartbeats (see Overlay), and peers to which data has stalled by probes. Suspicion
 // starts a Recovery, which ends in an Outcome and leaves a last word in the Archive.
 //
-// A silent peer is not lost if it only lacks a core (see StandIns), nor if it answers by a Detour:
-// then only the link is. That is no fault until data stalls on the link, and then it gets all the
-// time that the deadline allows. The ballot is quick in that case: had anyone been lost, that peer
-// included, its neighbours would not have waited.
+// A silent peer is not lost if it only lacks a core (see StandIns), nor if its heartbeats wait in
+// a queue (see Ingress), nor if it answers by a Detour: then only the link is. That is no fault
+// until data stalls on the link, and then it gets all the time that the deadline allows. The ballot
+// is quick in that case: had anyone been lost, that peer included, its neighbours would not have
+// waited.
 
 #include <map>
 
 #include "protocol/recovery/archive.hpp"
 #include "protocol/recovery/detector.hpp"
 #include "protocol/recovery/detours.hpp"
+#include "protocol/recovery/ingress.hpp"
 #include "protocol/recovery/inquiry.hpp"
 #include "protocol/recovery/recovery.hpp"
 #include "protocol/recovery/stand_ins.hpp"
@@ -54,6 +56,8 @@ class Supervisor {
   bool in_quarantine() const;
 
   void handle_datagram(JobRank from, ByteView datagram, Time real_now);
+  // When bytes last came from another node's engine.
+  void handle_data(Time real_time) { ingress_.note_data(real_time); }
   // See net::Receiver. The first returns whether `advance` has work to do.
   bool handle_stalled(JobRank peer, Time real_now);
   void handle_lost(JobRank peer, const std::string& reason, Time real_now);
@@ -100,6 +104,7 @@ class Supervisor {
   void check_as_deputy(Watched& watched, Time now);
   // Returns how long the peer has been silent.
   Duration check_peer(Watched& watched, Rank peer, Detector::Contact contact, Time now);
+  Duration time_left(Watched& watched, Rank peer, const Detector::Silence& silence, Time now);
   void note_silence(Watched& watched, Rank peer, Duration left, Time now);
   void inquire(Watched& watched, Time now);
   void check_stalled(Watched& watched, Rank peer, Time now);
@@ -116,6 +121,7 @@ class Supervisor {
   RunningClock clock_;
   Detector detector_;
   StandIns stand_ins_;
+  Ingress ingress_;
   Archive archive_;
   Withdrawals withdrawals_;
   std::map<CommId, Watched> watched_;
