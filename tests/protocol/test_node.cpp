@@ -135,6 +135,13 @@ void TestNode::store_result(Seq seq, uint32_t piece, const Payload& payload) {
   const size_t offset =
       (operation.piece(piece).first - operation.first) * operation.element_bytes();
   std::ranges::copy(data_of(payload), results_[seq].begin() + offset);
+  stored_pieces_[seq].insert(piece);
+}
+
+bool TestNode::has_all_pieces(Seq seq) const {
+  const auto stored = stored_pieces_.find(seq);
+  return stored != stored_pieces_.end() &&
+         stored->second.size() == operations_.at(seq).piece_count();
 }
 
 void TestNode::store_halo(Seq seq, Rank /*rank*/, uint32_t /*index*/, const Payload& payload) {

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "protocol/participant.hpp"
 
@@ -26,6 +27,7 @@ class TestNode : Host {
     virtual void carry(NodeId from, NodeId to, Urgency urgency, const Message& message,
                        Time arrival) = 0;
     virtual bool link_seems_slow() { return false; }
+    virtual void on_output(NodeId /*node*/) {}
     virtual void on_committed(NodeId /*node*/) {}
     virtual void on_complaint(NodeId node, Complaint complaint) = 0;
   };
@@ -46,6 +48,8 @@ class TestNode : Host {
 
   // The whole vector for a scheduled operation, and otherwise the small result once committed.
   const std::map<Seq, Bytes>& results() const { return results_; }
+  // Whether every piece of a scheduled operation's result has been stored.
+  bool has_all_pieces(Seq seq) const;
 
  private:
   struct Waiting {
@@ -56,6 +60,7 @@ class TestNode : Host {
   void send(NodeId to, Urgency urgency, Message message) override;
   void store_result(Seq seq, uint32_t piece, const Payload& payload) override;
   void store_halo(Seq seq, Rank rank, uint32_t index, const Payload& payload) override;
+  void output_arrived() override { surroundings_.on_output(self_); }
   void committed(Seq seq) override;
   std::vector<Rank> absent_ranks(Seq seq) override;
   void complain(Complaint complaint) override;
@@ -77,6 +82,7 @@ class TestNode : Host {
   std::map<Seq, Operation> operations_;
   std::map<Seq, Waiting> waiting_;
   std::map<Seq, Bytes> results_;
+  std::map<Seq, std::set<uint32_t>> stored_pieces_;
   Time alarm_ = kNever;
 };
 

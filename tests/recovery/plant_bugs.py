@@ -17,7 +17,8 @@ from pathlib import Path
 
 SOURCES = Path(__file__).resolve().parents[2] / "src/protocol"
 
-# What is broken: the file, some of its text (spaced in any way), and what replaces that.
+# What is broken: the file, some of its text (spaced in any way), what replaces that, and any
+# options of the simulation.
 BUGS = {
     "a commit on the first vote": (
         "agreement.cpp", "wave.voters.size() == layout_.witnesses().size()", "true"),
@@ -58,11 +59,14 @@ BUGS = {
     "no goodbye": ("recovery/archive.cpp", "announce(farewell.first, std::move(farewell.second), now);", ""),
     "a paused speaker is never replaced": (
         "recovery/recovery.cpp", "now - lease_seen_at_ >= timing_.speaker_lease", "false"),
+    "a frozen node passes on what it has summed": (
+        "participant.cpp", "if (ledger_.frozen()) return; Active& active = active_.at(seq); if (",
+        "Active& active = active_.at(seq); if (", "--local"),
 }
 
 
 def plant(name, text):
-    _, old, new = BUGS[name]
+    _, old, new, *_ = BUGS[name]
     planted, count = re.subn(r"\s+".join(map(re.escape, old.split())), lambda _: new, text)
     if count != 1:
         sys.exit(f"'{name}' matches the source {count} times: bring it up to date")
@@ -82,7 +86,8 @@ def hunt(name, options):
         subprocess.run([*flags, "-w", "-g0", "-O1", copy, "-Wl,--start-group", *inputs,
                         "-Wl,--end-group", "-s", "-o", program], check=True)
         run = subprocess.run([program, "--seeds", str(options.seeds), "--threads", "2",
-                              "--most-failures", "1"], text=True, capture_output=True)
+                              "--most-failures", "1", *BUGS[name][3:]],
+                             text=True, capture_output=True)
     caught = re.search("FAILED (seed .*)", run.stdout + run.stderr)
     print(f"{name}: {caught[1] if caught else 'NOT CAUGHT'}", flush=True)
     return bool(caught)

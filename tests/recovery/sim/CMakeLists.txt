@@ -22,6 +22,7 @@ add_test(NAME recovery.seeds COMMAND fault_sim --seeds ${seeds} --threads 4)
 math(EXPR stall_seeds "${seeds} / 4")
 add_test(NAME recovery.stalls COMMAND fault_sim --stalls --seeds ${stall_seeds} --threads 4)
 add_test(NAME recovery.starved COMMAND fault_sim --starved --seeds ${stall_seeds} --threads 4)
+add_test(NAME recovery.local COMMAND fault_sim --local --seeds ${stall_seeds} --threads 4)
 add_test(NAME recovery.path_setup COMMAND fault_sim --path-setup --seeds ${stall_seeds} --threads 4)
 add_test(NAME recovery.queued COMMAND fault_sim --queued 80 --seeds 200 --threads 4)
 add_test(NAME recovery.queued_cut COMMAND fault_sim --queued 110 --cut --seeds 200 --threads 4)
@@ -31,5 +32,5 @@ add_test(NAME recovery.cut_while_all_lanes_are_paused COMMAND fault_sim --first 
 add_test(NAME recovery.large_jobs COMMAND fault_sim --nodes ${nodes} --seeds 8 --threads 4)
 set_tests_properties(recovery.seeds recovery.stalls recovery.starved recovery.large_jobs
                      recovery.cut_while_all_lanes_are_paused recovery.path_setup recovery.queued
-                     recovery.queued_cut recovery.queued_pair recovery.queued_unevenly
+                     recovery.queued_cut recovery.queued_pair recovery.queued_unevenly recovery.local
                      PROPERTIES LABELS recovery PROCESSORS 4)

@@ -60,6 +60,7 @@ class Checker {
         const History::Call* call = call_of(rank_, seq_);
         if (call == nullptr) continue;
         check_deadline(*call);
+        if (call->ready_at != kNever) check_ready(*call);
         if (call->result) check_success(*call);
         if (call->error) check_error(*call->error);
       }
@@ -88,6 +89,15 @@ class Checker {
     }
     const ByteView bytes = std::as_bytes(std::span(sum));
     reference_.assign(bytes.begin(), bytes.end());
+  }
+
+  void check_ready(const History::Call& call) const {
+    require(call.ready_value == reference_, "ready: a wrong value");
+    const History::Call* previous = seq_ > 1 ? call_of(rank_, seq_ - 1) : nullptr;
+    require(!previous || previous->ready_at <= call.ready_at ||
+                (previous->result && previous->returned_at <= call.ready_at),
+            "ready: before the previous call");
+    require(call.ready_at >= last_start_, "ready: before every rank had started");
   }
 
   void check_success(const History::Call& call) const {

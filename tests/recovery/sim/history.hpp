@@ -30,6 +30,8 @@ struct History {
   struct Call {
     Time started_at;
     Time returned_at = kNever;
+    Time ready_at = kNever;  // With local completion, if that was before it returned.
+    Bytes ready_value;
     std::optional<Bytes> result;
     std::optional<Error> error;
   };

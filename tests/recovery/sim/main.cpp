@@ -4,6 +4,7 @@
 //   fault_sim --first 123 --trace        replays one, event by event
 //   fault_sim --stalls --seeds 20000     the same jobs, with one path stalled and no other fault
 //   fault_sim --starved --seeds 20000    the same jobs, with control threads kept waiting
+//   fault_sim --local --seeds 20000      the same jobs, with local completion
 //   fault_sim --queued 80 --seeds 2000   one loss, where datagrams take up to 80 ms
 //   fault_sim --nodes 1000 --seeds 20    large jobs, eight ranks to a one-core node
 
@@ -34,6 +35,7 @@ struct Options {
   bool uneven = false;
   bool stalls = false;
   bool starved = false;
+  bool local = false;
   bool path_setup = false;
   bool trace = false;
 };
@@ -55,6 +57,7 @@ class Tally {
         if (calls[seq - 1].result) last_success = std::max(last_success, seq);
         if (!error) continue;
         seen.errors = 1;
+        seen.ready_in_vain |= calls[seq - 1].ready_at != kNever ? 1 : 0;
         seen.verdicts |= error->agreed ? 1 : 0;
         if (error->in_doubt) first_doubt = std::min(first_doubt, seq);
         if (is_timed(scenario, history, rank))
@@ -74,9 +77,9 @@ class Tally {
     fmt::print(
         "{} runs: {} stopped a rank inside a step, {} overflowed a socket, {} had errors, {} a "
         "verdict, "
-        "{} a rank in doubt, {} doubt beside success\n",
+        "{} a rank in doubt, {} doubt beside success, {} an error for a ready value\n",
         total_.runs, total_.stopped_inside, total_.overflows, total_.errors, total_.verdicts,
-        total_.doubts, total_.mixed);
+        total_.doubts, total_.mixed, total_.ready_in_vain);
     fmt::print("largest datagram {} bytes; at most {} datagrams to one node in a run\n",
                largest_datagram_bytes_, most_datagrams_);
     if (times_to_error_.empty()) return;
@@ -92,12 +95,12 @@ class Tally {
 
  private:
   struct Counts {
-    uint64_t runs, stopped_inside, overflows, errors, verdicts, doubts, mixed;
+    uint64_t runs, stopped_inside, overflows, errors, verdicts, doubts, mixed, ready_in_vain;
 
     void operator+=(const Counts& other) {
       for (const auto count :
            {&Counts::runs, &Counts::stopped_inside, &Counts::overflows, &Counts::errors,
-            &Counts::verdicts, &Counts::doubts, &Counts::mixed}) {
+            &Counts::verdicts, &Counts::doubts, &Counts::mixed, &Counts::ready_in_vain}) {
         this->*count += other.*count;
       }
     }
@@ -128,6 +131,7 @@ Scenario scenario_of(const Options& options, uint64_t seed) {
   if (options.pair) return queued_pair_scenario(seed, options.queued_ms * 1ms);
   if (options.queued_ms != 0) return queued_scenario(seed, options.queued_ms * 1ms);
   if (options.starved) return starved_scenario(seed);
+  if (options.local) return local_scenario(seed);
   return options.stalls ? stall_scenario(seed) : small_scenario(seed);
 }
 
@@ -185,6 +189,7 @@ int main(int argc, char** argv) {
       ->needs(queued);
   app.add_flag("--stalls", options.stalls, "Stall one path, in place of the seed's faults");
   app.add_flag("--starved", options.starved, "Starve control threads, in place of those faults");
+  app.add_flag("--local", options.local, "Use results as soon as they are ready");
   app.add_flag("--path-setup", options.path_setup, "Give unheard partners time, as in a large job");
   app.add_flag("--trace", options.trace, "Print every event");
   CLI11_PARSE(app, argc, argv);

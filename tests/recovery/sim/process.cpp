@@ -106,7 +106,7 @@ void Process::join() {
 void Process::schedule_call() {
   const Scenario& scenario = world_.scenario;
   if (call_scheduled_ || finished_ || entered() == scenario.calls.size()) return;
-  if (!scenario.calls[entered()].overlaps && returned_ < entered()) return;
+  if (!scenario.calls[entered()].overlaps && std::max(returned_, ready_) < entered()) return;
   call_scheduled_ = true;
   const bool late =
       !scenario.calls[entered()].overlaps && world_.dice.percent(scenario.late_percent);
@@ -133,8 +133,22 @@ void Process::return_calls() {
     program_.calls[returned_++].returned_at = scheduler_.now();
   }
   const bool failed = returned_ > 0 && program_.calls[returned_ - 1].error;
+  if (world_.scenario.local_completion && !failed) take_ready_values();
+  if (world_.scenario.local_completion && failed) {
+    for (Seq seq = 1; seq <= entered(); ++seq) world_.overwrite_input(self_, seq);
+  }
   if (failed || returned_ == world_.scenario.calls.size()) return finish(failed);
   schedule_call();
+}
+
+void Process::take_ready_values() {
+  for (ready_ = std::max(ready_, returned_); ready_ < entered(); ++ready_) {
+    std::optional<Bytes> value = world_.take_output(self_, ready_ + 1);
+    if (!value) return;
+    program_.calls[ready_].ready_at = scheduler_.now();
+    program_.calls[ready_].ready_value = std::move(*value);
+    world_.overwrite_input(self_, ready_ + 1);
+  }
 }
 
 // The rule by which the runtime turns the ledger and the outcome into what a call returns.

@@ -129,6 +129,24 @@ std::vector<Scenario::Habits> draw_habits(Dice& dice, uint32_t ranks) {
   return habits;
 }
 
+// One node's engine stops before it has summed, until the node's other ranks have had their error.
+// Another node is suspended and loses the alarms, so it knows of no failure when that sum comes.
+std::vector<Fault> pause_before_summing(Dice& dice, const Scenario& scenario) {
+  const Layout layout = protocol::layout_of(scenario.ranks_by_node);
+  const NodeId unaware = dice.below(layout.node_count());
+  const auto its_ranks = layout.ranks_on(unaware);
+  Fault pause{Kind::kPause, {its_ranks.begin(), its_ranks.end()}, {}, 3s};
+  const Rank leader = layout.ranks_on(dice.below(layout.node_count())).front();
+  if (leader != its_ranks.front()) pause.ranks.push_back(leader);
+  pause.seq = dice.between(1, scenario.calls.size());
+  Fault cut{Kind::kCut, {}, {}, 2500ms, Anchor::kPreviousFault};
+  cut.delay = 100ms;
+  for (NodeId node = 0; node < layout.node_count(); ++node) {
+    if (node != unaware) cut.links.emplace_back(node, unaware);
+  }
+  return {pause, cut};
+}
+
 }  // namespace
 
 Scenario small_scenario(uint64_t seed) {
@@ -179,6 +197,25 @@ Scenario starved_scenario(uint64_t seed) {
   scenario.faults.clear();
   scenario.ranks_spin = true;
   scenario.worst_starvation = 3s;
+  return scenario;
+}
+
+Scenario local_scenario(uint64_t seed) {
+  Scenario scenario = small_scenario(seed);
+  scenario.local_completion = true;
+  Dice dice(mix(seed, 6));
+  if (dice.percent(30)) return scenario;
+  for (size_t i = 0; i + 1 < scenario.calls.size(); ++i) {
+    if (dice.percent(70)) scenario.calls[i].elements = dice.between(33, 200);
+  }
+  if (scenario.ranks_by_node.size() > 1 && dice.percent(30)) {
+    scenario.faults = pause_before_summing(dice, scenario);
+  } else if (!scenario.faults.empty() && dice.percent(60)) {
+    Fault& fault = scenario.faults.front();
+    fault.anchor = Anchor::kFirstReady;
+    fault.seq = dice.between(1, scenario.calls.size());
+    fault.delay = dice.up_to(20us);
+  }
   return scenario;
 }
 

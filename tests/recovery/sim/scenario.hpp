@@ -26,7 +26,8 @@ struct Fault {
     kPreviousFault,
     kFirstNews,
     kFirstProposal,
-    kFirstVerdict
+    kFirstVerdict,
+    kFirstReady,  // Some rank has a value before its commit.
   };
 
   Kind kind;
@@ -35,7 +36,7 @@ struct Fault {
   Duration lasts = kNever;
 
   Anchor anchor = Anchor::kLastEntry;
-  Seq seq = 1;  // For kLastEntry.
+  Seq seq = 1;  // For kLastEntry and kFirstReady.
   Duration delay{0};
   // If not zero, the fault waits for the first of `ranks` to reach this many more points inside a
   // step of the protocol, and stops it there.
@@ -66,6 +67,8 @@ struct Scenario {
   Duration worst_lateness{0};
   std::vector<Fault> faults;
 
+  // Whether ranks go on once a call is ready, and overwrite an input as soon as it is theirs again.
+  bool local_completion = false;
   // Whether the kernel shows ranks that are not stopped as running, or as asleep.
   bool ranks_spin = false;
   // All control threads of a node but one may wait this long for a core.
@@ -91,6 +94,8 @@ Scenario small_scenario(uint64_t seed);
 Scenario stall_scenario(uint64_t seed);
 // The same job without faults, in which control threads wait for a core for up to 3 s.
 Scenario starved_scenario(uint64_t seed);
+// The same job with local completion. Most have more vectors, and many a fault aimed at readiness.
+Scenario local_scenario(uint64_t seed);
 // A job of three nodes or more that loses one, or a rank of it, where every datagram takes between
 // three quarters of `delay` and all of it.
 Scenario queued_scenario(uint64_t seed, Duration delay);

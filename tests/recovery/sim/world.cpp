@@ -92,6 +92,21 @@ void World::on_entry(Rank rank, Seq seq) {
   if (last) scheduler.at(now() + 1ns, rank, [=, this] { commit_alone(rank, seq); });
 }
 
+std::optional<Bytes> World::take_output(Rank rank, Seq seq) {
+  const NodeId node = layout->node_of(rank);
+  protocol::Ledger& ledger = memories[node].ledger();
+  ledger.await_locally(seq);
+  if (!nodes_[node].has_all_pieces(seq) || ledger.frozen()) return std::nullopt;
+  trace(rank, "has " + std::to_string(seq) + " ready");
+  reach(Anchor::kFirstReady, seq);
+  return stored_result(node, seq);
+}
+
+// Large inputs are library buffers, which the node reads when it sums them.
+void World::overwrite_input(Rank rank, Seq seq) {
+  if (is_bulk(seq)) std::ranges::fill(inputs_[seq - 1][rank], std::byte{0x55});
+}
+
 void World::feed_engine(NodeId node) {
   Seq first = 0;
   Seq all = scenario.calls.size();
@@ -211,9 +226,8 @@ void World::on_datagram(Rank from, Rank to, ByteView datagram) {
 void World::reach(Anchor anchor, size_t index) {
   for (size_t i = 0; i < aimed_.size(); ++i) {
     const Fault& fault = scenario.faults[i];
-    const size_t wanted = anchor == Anchor::kLastEntry       ? fault.seq
-                          : anchor == Anchor::kPreviousFault ? i
-                                                             : 0;
+    const bool in_a_call = anchor == Anchor::kLastEntry || anchor == Anchor::kFirstReady;
+    const size_t wanted = in_a_call ? fault.seq : anchor == Anchor::kPreviousFault ? i : 0;
     if (aimed_[i] || fault.anchor != anchor || wanted != index) continue;
     aimed_[i] = true;
     scheduler.at(now() + fault.delay, [=, this] { aim(i); });

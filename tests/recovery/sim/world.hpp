@@ -40,6 +40,7 @@ class Process : protocol::recovery::DatagramSink {
   void schedule_call();
   void start_call();
   void return_calls();
+  void take_ready_values();
   bool settle(Seq seq, History::Call& call) const;
   void finish(bool failed);
 
@@ -57,6 +58,7 @@ class Process : protocol::recovery::DatagramSink {
   std::optional<protocol::Outcome> outcome_;
   Time outcome_at_{};
   Seq returned_ = 0;
+  Seq ready_ = 0;
   bool call_scheduled_ = false;
   bool finished_ = false;
 };
@@ -78,6 +80,9 @@ class World : protocol::TestNode::Surroundings, Network::Listener {
   std::deque<Process> processes;
 
   void on_entry(Rank rank, Seq seq);
+  // Ahead of the commit. Returns nothing unless the node has the whole of a large result.
+  std::optional<Bytes> take_output(Rank rank, Seq seq);
+  void overwrite_input(Rank rank, Seq seq);
   void on_datagram(Rank from, Rank to, ByteView datagram);
   void on_exit(Rank rank, bool silently);
   // The node's copy of a large result, or of any committed one.
@@ -96,6 +101,7 @@ class World : protocol::TestNode::Surroundings, Network::Listener {
   void at(Time when, NodeId node, Scheduler::Action action) override;
   void carry(NodeId from, NodeId to, protocol::Urgency urgency, const protocol::Message& message,
              Time arrival) override;
+  void on_output(NodeId node) override { nudge_ranks(node); }
   void on_committed(NodeId node) override;
   void on_complaint(NodeId node, protocol::Complaint complaint) override;
   void on_stalled(NodeId node, NodeId peer) override;
