@@ -50,6 +50,7 @@ def _measure(situation, report):
         error = member.first_error
         report.counts.update(
             successes=max((call.number for call in member.calls if call.succeeded), default=0),
+            ready_and_then_failed=sum(call.failed for call in member.calls if call.ready_digest),
             errors=int(error is not None),
             in_doubt=int(member.in_doubt),
             in_doubt_beside_a_success=int(

@@ -48,6 +48,29 @@ class Doctoring(unittest.TestCase):
         self.assertIn(promise, self.broken())
 
 
+class CompletingLocally(Doctoring):
+    plan = Plan("local", 1, [2, 2], False,
+                ["--load", "others", "--completion", "local", "--cycles", 4, "--keep", 32])
+
+    def ready_call(self):
+        return [call for call in self.member(3).calls if call.ready_digest][5]
+
+    def test_a_wrong_value_in_a_call_that_never_succeeded(self):
+        call = self.ready_call()
+        call.ready_digest ^= 2
+        call.digest_so_far = None
+        self.assertEqual(self.broken(), {"ready_value"})
+
+    def test_a_request_that_was_ready_before_an_earlier_one(self):
+        call = self.ready_call()
+        call.ready_digest, call.status = 0, None
+        self.assert_breaks("ready_order")
+
+    def test_a_barrier_that_was_ready_without_a_rank(self):
+        del self.member(1).calls[-16:]
+        self.assert_breaks("ready_value")
+
+
 class WithoutFaults(Doctoring):
     plan = Plan("calm", 1, [2, 2], False, ["--load", "others", "--cycles", 4, "--keep", 32])
 

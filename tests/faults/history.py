@@ -11,7 +11,7 @@ OK, ERR_FAILED, ERR_STARTUP, ERR_NO_QUORUM = 0, 2, 3, 5
 CAUSE_LOST, CAUSE_DEADLINE, CAUSE_ABORTED = 1, 3, 4
 NEVER = math.inf
 
-_RECORD = struct.Struct("<qqIIBB??4x")
+_RECORD = struct.Struct("<qqIIBB??I")
 _STARTED, _RETURNED, _DIGESTED = 1, 2, 3
 
 
@@ -24,6 +24,7 @@ class Call:
     digest_so_far: int | None = None
     vote: bool = False
     is_free: bool = False
+    ready_digest: int = 0  # As digest_so_far, with the lowest bit set. Zero unless it was ready.
 
     @property
     def succeeded(self):

@@ -5,11 +5,15 @@ from reference import Reference
 from situation import due_time
 
 
-def value(situation):
-    members = situation.comm.members
+def reference_for(members):
     first = members[0]
     yes_votes = {call.number for member in members for call in member.calls if call.vote}
-    reference = Reference(first.process.seed, first.comm, first.size, first.load, yes_votes)
+    return Reference(first.process.seed, first.comm, first.size, first.load, yes_votes)
+
+
+def value(situation):
+    members = situation.comm.members
+    reference = reference_for(members)
     for member in members:
         results = [call for call in member.calls if call.digest_so_far is not None]
         expected = reference.digests(member.rank, results[-1].number if results else 0)

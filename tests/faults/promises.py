@@ -3,7 +3,7 @@
 import re
 
 from history import ERR_FAILED, ERR_NO_QUORUM, ERR_STARTUP, NEVER, OK, Call
-from invariants import overdue
+from invariants import overdue, reference_for
 from situation import due_time
 
 # A process that is sent SIGSTOP runs on until one of its threads has had a core to take it.
@@ -128,6 +128,31 @@ def the_resumed_share_the_error(situation):
         yield f"{situation.comm.name}: call {number} succeeded after others had given up on it"
 
 
+def ready_value(situation):
+    """Whether or not the call went on to succeed."""
+    members = situation.comm.members
+    reference = reference_for(members)
+    started_by_all = NEVER if situation.absent else min(member.last_number for member in members)
+    for member in members:
+        ready = [call for call in member.calls if call.ready_digest]
+        expected = reference.digests(member.rank, ready[-1].number if ready else 0)
+        for call in ready:
+            shape = reference.shape(call.number)
+            if call.ready_digest != expected[call.number] | 1:
+                yield f"{member} had a wrong value ready in call {call.number} {shape} or earlier"
+            if shape[0] == "barrier" and call.number > started_by_all:
+                yield f"{member} had barrier {call.number} ready, which some rank never started"
+
+
+def ready_order(situation):
+    for member in situation.comm.members:
+        for before, call in zip(member.calls, member.calls[1:]):
+            if call.ready_digest and not (before.ready_digest or before.succeeded):
+                yield f"{member} had {call.number} ready, but not {before.number}"
+        yield from (f"{member}: {event['text']}" for event in member.broken
+                    if event["promise"] == "ready_order")
+
+
 def buffers(situation):
     for member in situation.comm.members:
         yield from (f"{member}: {event['text']}" for event in member.broken
@@ -143,7 +168,8 @@ def leaving(situation):
 
 
 FOR_COMMUNICATORS = [explanation, verdict_arrives, shrink, nobody_waits, the_withdrawn_are_blamed,
-                     blame_is_exact, the_resumed_share_the_error, buffers, leaving]
+                     blame_is_exact, the_resumed_share_the_error, ready_value, ready_order, buffers,
+                     leaving]
 
 # ---- For the job ----
 

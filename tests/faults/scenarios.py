@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 from actions import Trap
 from choices import LOADS
+from local_scenarios import LocalScenarios
 from network_scenarios import NetworkScenarios
 from process_scenarios import ProcessScenarios
 from situation import COMMITTEE_LIMIT, Limits
@@ -32,7 +33,7 @@ class Plan:
     limits: Limits = Limits(startup_timeout_s=10)
 
 
-class Planner(ProcessScenarios, NetworkScenarios):
+class Planner(ProcessScenarios, LocalScenarios, NetworkScenarios):
     """Draws the job and its load, which a scenario then amends."""
 
     def __init__(self, name, seed, in_lab):
@@ -59,9 +60,10 @@ class Planner(ProcessScenarios, NetworkScenarios):
         self._witnesses = sorted({third * node_count // 3 for third in range(3)})
 
 
-SCENARIOS = [name for name in [*vars(ProcessScenarios), *vars(NetworkScenarios)]
+SCENARIOS = [name for name in [*vars(ProcessScenarios), *vars(LocalScenarios), *vars(NetworkScenarios)]
              if not name.startswith("_")]
 ON_SLOW_LINKS = [name for name in SCENARIOS if name.startswith(("slow_", "jammed_"))]
+COMPLETING_LOCALLY = [name for name in SCENARIOS if name.startswith("local_")]
 ON_COLD_PATHS = [name for name in SCENARIOS if name.startswith("cold_")]
 # A trial's seed follows from its place in the round, so recorded seeds would move if these joined it.
 ON_REQUEST = ["paused_quorum", "during_create", "bypassed_link", "bypassed_wide_link",
@@ -69,11 +71,11 @@ ON_REQUEST = ["paused_quorum", "during_create", "bypassed_link", "bypassed_wide_
               *(name for name in SCENARIOS
                 if name.startswith(("quitter", "false_accusers", "frozen_quorum", "late_quorum"))),
               *(name for name in SCENARIOS if name.startswith("narrowed_")),
-              *ON_SLOW_LINKS, *ON_COLD_PATHS]
+              *COMPLETING_LOCALLY, *ON_SLOW_LINKS, *ON_COLD_PATHS]
 NEED_A_LAB = set(SCENARIOS[SCENARIOS.index("node_cut_off"):])
 WITH_ONE_NODE = {"one_rank", "rank_zero", "half_the_ranks", "brief_pauses", "very_late_rank",
                  "resumed_after_the_rest_left", "during_start_up", "during_split", "during_create",
-                 "during_shutdown", "longer_timeout", "missed_deadline", "aborted"}
+                 "during_shutdown", "longer_timeout", "missed_deadline", "aborted", "local_loss_when_just_ready"}
 
 
 def make_plan(name, seed, in_lab):

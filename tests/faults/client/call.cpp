@@ -84,6 +84,7 @@ std::span<const double> Call::shared_result() const {
 
 void Call::prepare(uint32_t number, bool vote) {
   release();
+  sealed_ = false;
   number_ = number;
   payload_.write_terms(number, rank_, terms_);
   if (kind() == Kind::kVote) sent_[0] = vote;
@@ -174,6 +175,13 @@ void Call::seal() {
   std::ranges::fill(sums_, kSealValue);
   std::ranges::fill(received_, kSealValue);
   sealed_ = true;
+}
+
+void Call::reclaim() {
+  std::ranges::fill(terms_, kSealValue);
+  std::ranges::fill(sent_, kSealValue);
+  release();
+  seal();
 }
 
 bool Call::untouched() const {

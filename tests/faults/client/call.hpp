@@ -29,6 +29,8 @@ class Call {
 
   // After a failure the output is the caller's again. This fills it with a known value.
   void seal();
+  // The same for a call that is ready or has failed, and its input and shared result go as well.
+  void reclaim();
   // False if a sealed output, or a shared result not yet released, has changed since.
   bool untouched() const;
 

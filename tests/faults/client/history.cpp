@@ -78,9 +78,15 @@ uint32_t CallRing::start(bool vote, bool is_free) {
   entry.number = latest_number_;
   entry.vote = vote;
   entry.is_free = is_free;
+  entry.ready_digest = 0;
   entry.started_ns = history_clock_ns();
   set_stage(entry, Stage::kStarted);
   return latest_number_;
+}
+
+void CallRing::note_ready(uint32_t number, uint32_t digest_so_far) {
+  record(number).ready_digest = digest_so_far | 1;
+  std::atomic_signal_fence(std::memory_order_seq_cst);
 }
 
 void CallRing::finish(uint32_t number, lc_status status) {

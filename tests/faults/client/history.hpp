@@ -46,6 +46,7 @@ class CallRing {
 
   // Returns the call's number, from 1. `vote` is the one input that the checker cannot derive.
   uint32_t start(bool vote = false, bool is_free = false);
+  void note_ready(uint32_t number, uint32_t digest_so_far);
   void finish(uint32_t number, lc_status status);
   void add_digest(uint32_t number, uint32_t digest_so_far);
 
@@ -61,6 +62,7 @@ class CallRing {
     uint8_t status;
     bool vote;
     bool is_free;
+    uint32_t ready_digest;  // With its lowest bit set, so that zero means never ready.
   };
   static_assert(sizeof(Record) == 32);
 

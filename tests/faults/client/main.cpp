@@ -18,6 +18,8 @@ void add_load_options(CLI::App& app, Options& options) {
                  "communicators at once")
       ->check(CLI::IsMember({"step", "small", "others", "splits", "creates", "threads"}));
   app.add_option("--order", options.order)->check(CLI::IsMember({"overlapped", "blocking"}));
+  app.add_option("--completion", options.completion, "local: confirm a batch before the next")
+      ->check(CLI::IsMember({"agreed", "local"}));
   app.add_option("--buffers", options.buffers, "Of the step's vector")
       ->check(CLI::IsMember({"shared", "private", "in-place"}));
   app.add_option("--vector-bytes", options.vector_bytes)->check(CLI::Range(8.0, 1e12));
@@ -26,6 +28,7 @@ void add_load_options(CLI::App& app, Options& options) {
       ->check(CLI::Range(1, 41));
   app.add_option("--compute-us", options.compute_us, "Every rank sleeps this long before a batch");
   app.add_option("--late-us", options.late_us, "And one rank, a different one each time, this too");
+  app.add_option("--late-rank", options.late_rank, "Unless it is always this one");
   app.add_option("--stall-us", options.stall_us, "Once, in the second cycle, it is this late");
   app.add_flag("--abort", options.abort, "And then it calls lc_comm_abort");
   app.add_option("--rest-us", options.rest_us, "Once, in the second cycle, all sleep this long");
@@ -44,10 +47,11 @@ void add_run_options(CLI::App& app, Options& options) {
   app.add_flag("--shrink", options.shrink, "After an error, go on with the survivors");
   app.add_flag("--restarted", options.restarted, "This process poses as a rank that has died");
   app.add_option("--trap", options.trap_phase, "The phase in which ranks signal themselves")
-      ->check(CLI::IsMember({"init", "split", "shrink", "last", "free"}));
+      ->check(CLI::IsMember({"init", "split", "shrink", "last", "free", "ready"}));
   app.add_option("--trap-ranks", options.trap_ranks)->delimiter(',');
   app.add_option("--trap-signal", options.trap_signal, "The signal's number");
   app.add_option("--trap-us", options.trap_us, "How long after entering the phase");
+  app.add_option("--trap-cycle", options.trap_cycle, "The one in which `ready` is a phase");
 }
 
 void add_quitting_options(CLI::App& app, Options& options) {

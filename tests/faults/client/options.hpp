@@ -14,6 +14,7 @@ struct Options {
 
   std::string load = "step";
   std::string order = "overlapped";
+  std::string completion = "agreed";
   std::string buffers = "shared";
   uint64_t vector_bytes = 4 << 20;
   uint64_t halo_bytes = 16 << 10;
@@ -21,6 +22,7 @@ struct Options {
 
   uint32_t compute_us = 0;
   uint32_t late_us = 0;
+  int late_rank = -1;
   uint32_t stall_us = 0;
   uint32_t rest_us = 0;
   bool abort = false;
@@ -42,6 +44,7 @@ struct Options {
   std::vector<int> trap_ranks;
   int trap_signal = 0;
   uint32_t trap_us = 0;
+  uint32_t trap_cycle = 2;
 };
 
 }  // namespace lc::faults

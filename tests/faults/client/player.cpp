@@ -95,12 +95,14 @@ bool Player::run_cycle(bool is_last) {
 }
 
 bool Player::run_batch(Batch& batch, bool vote) {
+  if (!confirm()) return false;
   if (batch.front().kind() == Kind::kSplit) return run_part(/*create=*/batch.size() == 2);
   uint32_t number = next_number_;
   for (Call& call : batch) {
     check_untouched(call);
     call.prepare(number++, vote);
   }
+  if (process_.options().completion == "local" && &batch != &vote_) return run_locally(batch);
   return batch.size() == 1 ? run_blocking(batch.front(), vote) : run_overlapped(batch);
 }
 
@@ -131,6 +133,49 @@ bool Player::run_overlapped(Batch& batch) {
     take_result(call, first + i, succeeded[i] != 0);
     ++i;
   }
+  return !failed_;
+}
+
+// Every other batch is waited for at its end first. The earlier requests must then be ready.
+bool Player::run_locally(Batch& batch) {
+  for (Call& call : batch) {
+    Unconfirmed& issued = unconfirmed_.emplace_back(Unconfirmed{&call, start_call()});
+    if (call.issue(&issued.request) != LC_OK) throw std::runtime_error(lc_last_error());
+  }
+  const Unconfirmed& last = unconfirmed_.back();
+  const bool backwards = payload_.salt(last.number) >> 63 != 0;
+  const bool last_is_ready = backwards && lc_wait_local(last.request) == LC_READY;
+  const bool trapped = name_ == "w" && cycle_ == process_.options().trap_cycle;
+  if (trapped && last_is_ready) process_.enter_phase("ready");
+  for (Unconfirmed& each : unconfirmed_) {
+    if (!take_ready(each, last_is_ready)) return confirm();
+  }
+  if (trapped) process_.enter_phase("ready");
+  return true;
+}
+
+bool Player::take_ready(Unconfirmed& unconfirmed, bool must_be_ready) {
+  if (must_be_ready && lc_test_local(unconfirmed.request) == LC_PENDING)
+    report("ready_order", "a request was not ready after a later one was");
+  if (lc_wait_local(unconfirmed.request) != LC_READY) return false;
+  unconfirmed.digest_so_far = digest_ = unconfirmed.call->digest(digest_);
+  ring_.note_ready(unconfirmed.number, digest_);
+  unconfirmed.call->reclaim();
+  return true;
+}
+
+// Every other batch is confirmed as a whole first. Its requests must then be complete.
+bool Player::confirm() {
+  if (unconfirmed_.empty()) return true;
+  const bool at_once = (payload_.salt(next_number_) >> 62 & 1) != 0;
+  const bool agreed = at_once && lc_comm_agree(comm_) == LC_OK;
+  for (Unconfirmed& each : std::exchange(unconfirmed_, {})) {
+    const bool succeeded = finish_call(each.number, complete(&each.request, at_once));
+    if (succeeded && !each.digest_so_far) report("ready_order", "a success was never ready");
+    if (succeeded && each.digest_so_far) ring_.add_digest(each.number, *each.digest_so_far);
+    if (!each.digest_so_far) each.call->reclaim();
+  }
+  if (at_once && agreed == failed_) report("order", "lc_comm_agree and lc_wait differ");
   return !failed_;
 }
 
@@ -213,8 +258,8 @@ int Player::gather_for_create(const void* mine, void* all, size_t bytes) {
 void Player::compute() {
   const Options& options = process_.options();
   const bool stalls = name_ == "w" && cycle_ == 2 && !std::exchange(stalled_, true);
-  const bool is_late =
-      std::cmp_equal(payload_.salt(next_number_) % lc_comm_size(comm_), lc_comm_rank(comm_));
+  const uint64_t choice = options.late_rank < 0 ? payload_.salt(next_number_) : options.late_rank;
+  const bool is_late = std::cmp_equal(choice % lc_comm_size(comm_), lc_comm_rank(comm_));
   const uint32_t late_us = stalls ? options.stall_us : options.late_us;
   const uint32_t all_us = options.compute_us + (stalls ? options.rest_us : 0);
   std::this_thread::sleep_for(std::chrono::microseconds(all_us + is_late * late_us));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <optional>
 
 #include "faults/client/call.hpp"
 #include "faults/client/process.hpp"
@@ -28,12 +29,22 @@ class Player {
 
  private:
   using Batch = std::list<Call>;
+  // A call that has been waited for only locally.
+  struct Unconfirmed {
+    Call* call;
+    uint32_t number;
+    lc_request* request = nullptr;
+    std::optional<uint32_t> digest_so_far;  // If it was ready.
+  };
 
   bool start_threads();
   bool run_cycle(bool is_last);
   bool run_batch(Batch& batch, bool vote = false);
   bool run_blocking(Call& call, bool vote);
   bool run_overlapped(Batch& batch);
+  bool run_locally(Batch& batch);
+  bool take_ready(Unconfirmed& unconfirmed, bool must_be_ready);
+  bool confirm();
   lc_status complete(lc_request** request, bool must_be_done) const;
   bool take_result(Call& call, uint32_t number, bool succeeded);
   bool run_part(bool create);
@@ -56,6 +67,7 @@ class Player {
   CallRing ring_;
   std::list<Batch> batches_;
   Batch vote_;
+  std::vector<Unconfirmed> unconfirmed_;
 
   uint32_t next_number_ = 1;
   uint32_t cycle_ = 0;
