@@ -21,8 +21,10 @@ lc_component(protocol
     outbox.cpp
     pacer.cpp
     pacing.cpp
+    paired_comparison.cpp
     participant.cpp
     piece_sums.cpp
+    plan_search.cpp
     planner.cpp
     queue_gauge.cpp
     report_tree.cpp
@@ -30,6 +32,7 @@ lc_component(protocol
     schedule.cpp
     selector.cpp
     small_sum.cpp
+    starting_shape.cpp
     straggler_forecast.cpp
     straggler_schedule.cpp
     tally.cpp

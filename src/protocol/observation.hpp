@@ -12,8 +12,8 @@ namespace lc::protocol {
 struct Observation {
   static constexpr Duration kUnknown = Duration::max();
 
-  // Since the last rank arrived, less the time that the reports spent on the wire. In a commit,
-  // this is how much of the operation no lateness could hide.
+  // Since the last rank arrived at the call, less the time that the reports spent on the wire. In a
+  // commit, this is how much of the operation no lateness could hide.
   Duration since_arrival = kUnknown;
   // Between two nodes: the quickest that any has lately seen its report come back as a commit, for
   // each two hops of the way.

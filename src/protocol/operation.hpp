@@ -60,6 +60,9 @@ struct Call {
   // The elements of the vector that one rank's `count` stands for.
   uint64_t block_elements() const;
   uint64_t vector_elements(uint32_t rank_count) const;
+  uint64_t vector_bytes(uint32_t rank_count) const {
+    return vector_elements(rank_count) * sum::element_bytes(reduction().type);
+  }
   // The part of the vector that a rank gives, and the part that it gets.
   ElementRange input_of(Rank rank, uint32_t rank_count) const;
   ElementRange output_of(Rank rank, uint32_t rank_count) const;

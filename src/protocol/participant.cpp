@@ -101,7 +101,7 @@ void Participant::handle_local(Time now, Seq seq, uint32_t piece, Addend addend)
   if (ledger_.frozen()) return;
   Active& active = active_.at(seq);
   if (active.busy_since == kNever) {
-    const Duration usual = selector_.usual_time(active.channel.operation().bytes());
+    const Duration usual = selector_.usual_time(active.channel.operation());
     active.busy_since = now;
     active.grace = now + std::max(kGraceRoundTrips * patience_.get(), usual / kGraceDivisor);
   }
@@ -127,7 +127,8 @@ void Participant::handle_ahead(Time now, Seq seq, uint32_t piece, Addend addend)
 void Participant::handle_arrival(Time now, Seq seq, Bytes partial, const Arrivals& arrivals) {
   Active& active = active_.at(seq);
   active.arrived = true;
-  active.arrival = now;
+  if (active.channel.operation().first == 0) call_arrival_ = now;
+  active.arrival = call_arrival_;
   active.arrivals = arrivals;
   active.stall = now + kStall;
   active.partial = std::move(partial);
@@ -337,8 +338,8 @@ void Participant::learn(Seq seq, const Observation& seen) {
   if (seen.plausible()) patience_.observe(seen.round_trip);
   if (seen.plausible() && follows_arrivals(options_.algorithm)) {
     const Operation& operation = active_.at(seq).channel.operation();
-    selector_.observe(operation, ledger_.shapes_for(seq)[size_class(operation.bytes())],
-                      seen.since_arrival, patience_.get());
+    selector_.observe(operation, ledger_.shapes_for(seq), seen.since_arrival,
+                      patience_.round_trip());
     forecast_.observe(operation, seen);
   }
   ledger_.record_shapes(seq, selector_.shapes(), forecast_.stragglers());

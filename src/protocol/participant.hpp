@@ -73,7 +73,7 @@ class Participant {
     std::unique_ptr<Schedule> schedule;
     std::optional<HaloExchange> halo;
     bool arrived = false;
-    Time arrival{};
+    Time arrival{};  // At the first operation of its call.
     Arrivals arrivals;
     Bytes partial;
     Time busy_since = kNever;  // When this node began to contribute.
@@ -121,6 +121,7 @@ class Participant {
   std::multimap<Seq, std::pair<NodeId, Message>> early_;  // For operations not entered yet.
   std::map<Seq, uint32_t> unsent_after_commit_;           // Payloads, of a baseline.
   Duration longest_queue_{0};                             // Since the last report.
+  Time call_arrival_{};                                   // The latest.
   bool complained_ = false;
 };
 

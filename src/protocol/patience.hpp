@@ -25,6 +25,11 @@ class Patience {
     const Duration least = *std::ranges::min_element(seen_);
     return forced_.value_or(next_ == 0 ? kAtFirst : std::min(least, kLongest));
   }
+  // The round trip itself, once there are enough samples that one of them should be right.
+  std::optional<Duration> round_trip() const {
+    if (next_ < seen_.size() / 2) return std::nullopt;
+    return *std::ranges::min_element(seen_);
+  }
 
  private:
   static constexpr Duration kAtFirst = std::chrono::microseconds(200);

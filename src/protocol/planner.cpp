@@ -98,8 +98,8 @@ Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
   const uint64_t total = call.vector_elements(layout.rank_count());
   operation.count = std::min(total - first, operation_elements(total, operation.element_bytes()));
 
-  const Tuning tuning =
-      operation.is_bulk() ? shaped(start, shapes[size_class(operation.bytes())], layout) : start;
+  const Shape shape = shapes[size_class(total * operation.element_bytes())];
+  const Tuning tuning = operation.is_bulk() ? shaped(start, shape, layout) : start;
   Plan& plan = operation.plan;
   plan.tree_radix = tuning.tree_radix;
   plan.upper_radix = std::min<uint16_t>(tuning.upper_radix, UINT8_MAX);

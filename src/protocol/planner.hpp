@@ -20,7 +20,8 @@ struct Tuning {
 // The most that one operation covers. It bounds the library's memory for a vector of any length.
 inline constexpr uint64_t kOperationBytes = 4 * kMiB;
 
-// The operation of `call` that starts at element `first` of its vector.
+// The operation of `call` that starts at element `first` of its vector. `shapes` are those that
+// were in force for the call's first operation: a call is timed as a whole, so it has one shape.
 Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
                          const Tuning& tuning, Algorithm algorithm = Algorithm::kLatecomer,
                          const Shapes& shapes = {}, const Stragglers& stragglers = {});

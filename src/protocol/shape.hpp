@@ -16,8 +16,8 @@ struct Shape {
   auto operator<=>(const Shape&) const = default;
 };
 
-// Operations whose sizes round up to the same power of two share a Shape.
-inline constexpr size_t kSizeClasses = 24;
+// Calls whose sizes round up to the same power of two share a Shape.
+inline constexpr size_t kSizeClasses = 28;
 constexpr size_t size_class(uint64_t bytes) {
   return std::min<size_t>(std::bit_width(bytes - 1), kSizeClasses - 1);
 }

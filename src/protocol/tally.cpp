@@ -25,11 +25,12 @@ void Tally::add(const Layout& layout, const Observation& seen, Duration round_tr
 
 void Tally::note_choice(const Operation& operation, const Selector& selector) {
   if (operation.call.kind != Kind::kAllreduce || !operation.is_bulk()) return;
-  Choice& choice = choices[size_class(operation.bytes())];
+  const uint64_t bytes = operation.call.count * operation.element_bytes();
+  Choice& choice = choices[size_class(bytes)];
   if (++choice.operations % kOperationsBetweenListings != 0 && choice.settled) return;
-  choice.bytes = operation.bytes();
-  choice.settled = selector.settled(operation.bytes());
-  std::vector<Selector::Trial> trials = selector.trials(operation.bytes());
+  choice.bytes = bytes;
+  choice.settled = selector.settled(bytes);
+  std::vector<Selector::Trial> trials = selector.trials(bytes);
   std::ranges::sort(trials, {},
                     [](auto& trial) { return std::pair(!trial.favourite, trial.exposed); });
   trials.resize(choice.trials.size());

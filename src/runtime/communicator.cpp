@@ -332,10 +332,12 @@ bool Communicator::post_next(Time now) {
   if (!has_backlog() || raised_ || !poster_.slot_free() || memory_.ledger().frozen()) return false;
   Request& request = *queue_[unposted_];
   const uint32_t ranks = group_->layout().rank_count();
-  const Operation operation = plan_operation(
-      request.call, request.next_element, group_->layout(), process_->tuning(),
-      group_->membership.algorithm, memory_.ledger().shapes_for(poster_.last_posted() + 1),
-      memory_.ledger().stragglers_for(poster_.last_posted() + 1));
+  if (request.next_element == 0)
+    call_shapes_ = memory_.ledger().shapes_for(poster_.last_posted() + 1);
+  const Operation operation =
+      plan_operation(request.call, request.next_element, group_->layout(), process_->tuning(),
+                     group_->membership.algorithm, call_shapes_,
+                     memory_.ledger().stragglers_for(poster_.last_posted() + 1));
   // The small values that come with a vector should not push it out of the window.
   const bool over_window = operation.is_bulk() && bytes_in_flight_ + operation.bytes() >
                                                       window_bytes(operation, ranks) +

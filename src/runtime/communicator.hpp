@@ -99,8 +99,9 @@ class Communicator {
   std::deque<Request*> queue_;  // Pending, in order.
   size_t unposted_ = 0;         // The first in the queue with operations left to post.
   std::deque<Posted> in_flight_;
-  size_t delivered_ = 0;          // So many of those have been copied out before their commits.
-  uint64_t awaited_locally_ = 0;  // The latest call that the user wants as soon as it is ready.
+  size_t delivered_ = 0;            // So many of those have been copied out before their commits.
+  uint64_t awaited_locally_ = 0;    // The latest call that the user wants as soon as it is ready.
+  protocol::Shapes call_shapes_{};  // Of the call that is being posted.
   uint64_t bytes_in_flight_ = 0;
   std::list<Request> refused_;
   Time oldest_since_{};  // When the first operation in flight became the first.

@@ -75,9 +75,8 @@ class Simulation final : Fabric::Listener {
  private:
   void note_choice() {
     if (!nodes_[0]->engine) return;
-    const Seq last_of_step = world_.program.operations_in_step();
     for (const auto& trial :
-         nodes_[0]->engine->selector().trials(world_.program[last_of_step].bytes)) {
+         nodes_[0]->engine->selector().trials(world_.scenario.workload.vector_bytes)) {
       ++world_.outcome.plans_tried;
       if (trial.favourite) world_.outcome.plan = trial.plan;
     }

@@ -12,9 +12,10 @@ using sum::Form;
 uint32_t Workbench::enter(Seq seq, Rank rank) {
   if (!is_open(seq)) {
     const Program::Entry& entry = world_.program[seq];
+    if (entry.first == 0) call_shapes_ = ledger_.shapes_for(seq);
     const protocol::Operation operation =
         plan_operation(entry.call, entry.first, world_.layout, world_.scenario.choices.tuning,
-                       world_.algorithm, ledger_.shapes_for(seq), ledger_.stragglers_for(seq));
+                       world_.algorithm, call_shapes_, ledger_.stragglers_for(seq));
     sites_.push_back(std::make_unique<Site>(world_, node_, seq, operation));
     opened_ = seq;
     if (node_ == 0 && operation.is_bulk()) world_.outcome.plan = operation.plan;

@@ -69,6 +69,7 @@ class Workbench {
   protocol::Ledger& ledger_;
   Engine* engine_;
   std::vector<std::unique_ptr<Site>> sites_;  // Until every rank has finished with them.
+  protocol::Shapes call_shapes_{};            // Of the call that was opened last.
   Seq opened_ = 0;
   Seq committed_ = 0;
   bool news_ = false;

@@ -4,134 +4,196 @@
 
 #include <cmath>
 #include <deque>
-#include <functional>
 #include <numeric>
 #include <random>
 
 namespace lc::protocol {
 namespace {
 
-// A program whose choices take effect six steps late, as with three operations a step.
-class Steps : public testing::Test {
- protected:
-  // A network on which every doubling away from the best piece or row costs 12%.
-  struct Network {
-    double best_piece_bytes;
-    double best_row;
-    double best_us;
-    double noise = 0.01;
-    // As on real tunnels: delays that only add, a slow drift, and now and then a stall.
-    bool disturbed = false;
-    Duration round_trip{0};
-  };
+using namespace std::chrono_literals;
+
+constexpr Duration kFastRoundTrip = 6us;
+constexpr Duration kTunnelRoundTrip = 600us;
+
+Call sum_of(uint64_t bytes) { return {bytes / 8, 0, Kind::kAllreduce, LC_FLOAT64, LC_SUM}; }
+
+Layout nodes(uint32_t count) {
+  std::vector<uint32_t> labels(count);
+  std::iota(labels.begin(), labels.end(), 0);
+  return Layout(labels);
+}
+
+// A network on which every doubling away from the best piece or row costs 12%.
+struct Network {
+  double best_piece_bytes;
+  double best_row;
+  double best_us;
+  Duration round_trip = kFastRoundTrip;
+  double noise = 0.01;
+  // As on real tunnels: delays that only add, a slow drift, and now and then a stall.
+  bool disturbed = false;
+
+  double loss(const Plan& plan) const {
+    return 0.12 * (std::abs(std::log2(plan.piece_elements * 8 / best_piece_bytes)) +
+                   std::abs(std::log2(plan.row_nodes / best_row)));
+  }
+  double mean_loss(std::span<const Plan> plans) const {
+    double total = 0;
+    for (const Plan& plan : plans) total += loss(plan);
+    return total / plans.size();
+  }
+};
+
+// Each step is two small operations and a vector, and a choice takes effect a window later.
+class Program {
+ public:
+  explicit Program(uint64_t seed = 1, uint64_t vector_bytes = 4 * kMiB)
+      : call_(sum_of(vector_bytes)), random_(seed) {}
 
   // Returns the plans of the steps.
-  std::vector<Plan> run(size_t steps, Network network) {
+  std::vector<Plan> run(size_t steps, const Network& network) {
     std::vector<Plan> plans;
     for (size_t step = 0; step < steps; ++step) {
-      const Shapes shapes = pipeline_.front();
-      const Operation operation =
-          plan_operation(kCall, 0, layout_, {}, Algorithm::kLatecomer, shapes);
-      const double doublings =
-          std::abs(std::log2(operation.plan.piece_elements * 8 / network.best_piece_bytes)) +
-          std::abs(std::log2(operation.plan.row_nodes / network.best_row));
-      const double noise = std::lognormal_distribution(0.0, network.noise)(random_) *
-                           (network.disturbed ? disturbance() : 1);
-      const std::chrono::duration<double, std::micro> exposed(network.best_us *
-                                                              (1 + 0.12 * doublings) * noise);
-      selector_->observe(operation, shapes[size_class(operation.bytes())],
-                         std::chrono::round<Duration>(exposed), network.round_trip);
-      pipeline_.pop_front();
-      pipeline_.push_back(selector_->shapes());
-      plans.push_back(operation.plan);
+      for (int small = 0; small < 2; ++small) {
+        commit(plan_operation(sum_of(8), 0, layout_, {}), 1us, network);
+      }
+      plans.push_back(run_vector(network));
     }
     return plans;
   }
 
-  static size_t changes(std::span<const Plan> plans) {
-    return std::inner_product(plans.begin() + 1, plans.end(), plans.begin(), 0, std::plus(),
-                              std::not_equal_to());
-  }
-
-  void start_again() {
-    selector_.emplace(layout_, Tuning{});
-    pipeline_.assign(6, {});
-  }
+  const Selector& selector() const { return selector_; }
 
  private:
+  Plan run_vector(const Network& network) {
+    const Shapes shapes = window_.front();
+    const double noise = std::lognormal_distribution(0.0, network.noise)(random_) *
+                         (network.disturbed ? disturbance() : 1);
+    std::chrono::duration<double, std::micro> exposed(0);
+    Operation operation;
+    while (operation.elements().end() < call_.count) {
+      operation = plan_operation(call_, operation.elements().end(), layout_, {},
+                                 Algorithm::kLatecomer, shapes);
+      exposed += 1us * network.best_us * (1 + network.loss(operation.plan)) * noise;
+      commit(operation, std::chrono::round<Duration>(exposed), network);
+    }
+    return operation.plan;
+  }
+
+  void commit(const Operation& operation, Duration exposed, const Network& network) {
+    selector_.observe(operation, window_.front(), exposed, network.round_trip);
+    window_.pop_front();
+    window_.push_back(selector_.shapes());
+  }
+
   double disturbance() {
     const double drift = 1 + 0.075 * std::sin(++disturbed_steps_ / 8.0);
     const double stall = std::bernoulli_distribution(1.0 / 30)(random_) ? 5 : 1;
     return drift * stall * (1 + 0.125 * std::exponential_distribution()(random_));
   }
 
-  static constexpr Call kCall{512 * kKiB, 0, Kind::kAllreduce, LC_FLOAT64, LC_SUM};
-
-  static Layout nodes(uint32_t count) {
-    std::vector<uint32_t> labels(count);
-    std::iota(labels.begin(), labels.end(), 0);
-    return Layout(labels);
-  }
-
+  Call call_;
   Layout layout_ = nodes(256);
-  std::optional<Selector> selector_{std::in_place, layout_, Tuning{}};
+  Selector selector_{layout_, {}};
+  std::deque<Shapes> window_{kWindow};
   uint64_t disturbed_steps_ = 0;
-  std::deque<Shapes> pipeline_{6};
-  std::mt19937_64 random_{1};
+  std::mt19937_64 random_;
 };
 
-TEST_F(Steps, SettleOnTheBestPlanWithinFiftyAndStayThere) {
-  run(50, {128 * kKiB, 32, 30'000});
-  const std::vector<Plan> plans = run(2000, {128 * kKiB, 32, 30'000});
-  EXPECT_EQ(changes(plans), 0);
-  EXPECT_EQ(plans.back().piece_elements * 8, 128 * kKiB);
-  EXPECT_EQ(plans.back().row_nodes, 32);
-}
-
-TEST_F(Steps, FollowAChangeOfRegimeWithinFifty) {
-  run(300, {16 * kKiB, 32, 300});
-  run(50, {32 * kKiB, 16, 900});
-  const std::vector<Plan> plans = run(500, {32 * kKiB, 16, 900});
-  EXPECT_EQ(changes(plans), 0);
-  EXPECT_EQ(plans.back().piece_elements * 8, 32 * kKiB);
-  EXPECT_EQ(plans.back().row_nodes, 16);
-}
-
-TEST_F(Steps, FindTheBestPlanThroughDriftAndStallsInMostJobs) {
-  int found = 0;
-  for (int job = 0; job < 100; ++job) {
-    start_again();
-    const Plan last = run(100, {128 * kKiB, 32, 100'000, 0.01, true}).back();
-    found += last.piece_elements * 8 == 128 * kKiB && last.row_nodes == 32;
+// Over many runs: what the steps from `first` to `end` lose against the best plan, trials included.
+double mean_loss(const Network& network, size_t first, size_t end) {
+  constexpr int kRuns = 100;
+  double total = 0;
+  for (int seed = 0; seed < kRuns; ++seed) {
+    const std::vector<Plan> plans = Program(seed).run(end, network);
+    total += network.mean_loss(std::span(plans).subspan(first));
   }
-  EXPECT_GE(found, 85);
+  return total / kRuns;
 }
 
-TEST_F(Steps, TryAPlainlyWorsePlanOnceInAQuietNetwork) {
-  const std::vector<Plan> plans = run(200, {32 * kKiB, 32, 300});
-  EXPECT_EQ(std::ranges::count(plans, 64 * kKiB / 8, &Plan::piece_elements), 1);
+TEST(Selector, StartsWithLargerPiecesWhereTheRoundTripIsLong) {
+  const Plan fast = Program().run(7, {16 * kKiB, 16, 300}).back();
+  EXPECT_EQ(fast.piece_elements * 8, 16 * kKiB);
+  const Plan tunnelled = Program().run(7, {16 * kKiB, 16, 50'000, kTunnelRoundTrip}).back();
+  EXPECT_EQ(tunnelled.piece_elements * 8, 128 * kKiB);
 }
 
-TEST_F(Steps, DoNotChaseNoise) {
-  const Network jittery{32 * kKiB, 32, 30'000, 0.15};
-  run(100, jittery);
-  EXPECT_LT(changes(run(3000, jittery)), 100);
+TEST(Selector, ASizeThatComesLateStartsWellAtItsFirstCall) {
+  const Layout layout = nodes(32);
+  Selector selector(layout, {});
+  selector.observe(plan_operation(sum_of(8), 0, layout, {}), {}, 1ms, kTunnelRoundTrip);
+  const Plan plan =
+      plan_operation(sum_of(kMiB), 0, layout, {}, Algorithm::kLatecomer, selector.shapes()).plan;
+  EXPECT_EQ(plan.piece_elements * 8, 64 * kKiB);
+  EXPECT_EQ(plan.row_nodes, 8);
+}
+
+TEST(Selector, LeavesAWrongStartWithinFiftySteps) {
+  EXPECT_LT(mean_loss({64 * kKiB, 16, 300}, 50, 100), 0.02);
+  EXPECT_LT(mean_loss({8 * kKiB, 32, 300}, 50, 100), 0.02);
+  EXPECT_LT(mean_loss({32 * kKiB, 16, 50'000, kTunnelRoundTrip}, 50, 100), 0.02);
+}
+
+TEST(Selector, CostsAlmostNothingInALongRun) {
+  EXPECT_LT(mean_loss({16 * kKiB, 16, 300}, 50, 3000), 0.002);
+}
+
+TEST(Selector, TrialsCostLittleInAShortNoisyRun) {
+  const Network tunnel{128 * kKiB, 16, 50'000, kTunnelRoundTrip, 0.05, true};
+  EXPECT_LT(mean_loss(tunnel, 10, 30), 0.04);
+  EXPECT_LT(mean_loss(tunnel, 10, 70), 0.03);
+}
+
+TEST(Selector, FindsABetterPlanThroughDriftAndStalls) {
+  const Network tunnel{256 * kKiB, 16, 50'000, kTunnelRoundTrip, 0.01, true};
+  EXPECT_LT(mean_loss(tunnel, 100, 300), 0.04);
+}
+
+TEST(Selector, DoesNotChaseNoise) {
+  EXPECT_LT(mean_loss({16 * kKiB, 16, 300, kFastRoundTrip, 0.15}, 100, 1000), 0.025);
+}
+
+TEST(Selector, FollowsAChangeOfRegimeWithinFiftySteps) {
+  Program program;
+  program.run(2000, {16 * kKiB, 16, 300});
+  const Network changed{32 * kKiB, 8, 400};
+  program.run(50, changed);
+  EXPECT_LT(changed.mean_loss(program.run(50, changed)), 0.02);
+}
+
+TEST(Selector, NoticesABetterPlanEvenIfItsOwnTakesAsLongAsEver) {
+  Program program;
+  program.run(100, {16 * kKiB, 16, 336});
+  const Network changed{16 * kKiB, 8, 300};
+  program.run(150, changed);
+  EXPECT_LT(changed.mean_loss(program.run(50, changed)), 0.02);
+}
+
+TEST(Selector, TimesAVectorOfSeveralOperationsAsAWhole) {
+  for (const uint64_t mib : {8, 20, 64, 256}) {
+    Program program(1, mib * kMiB);
+    const Network network{32 * kKiB, 8, 300};
+    program.run(50, network);
+    EXPECT_LT(network.mean_loss(program.run(50, network)), 0.02) << mib;
+    const Operation operation = plan_operation(sum_of(mib * kMiB), 0, nodes(256), {});
+    EXPECT_NEAR(program.selector().usual_time(operation) / 1us, 300, 10) << mib;
+  }
+}
+
+TEST(Selector, SettlesOnceEveryRivalHasBeenTried) {
+  Program program;
+  program.run(10, {16 * kKiB, 16, 300});
+  EXPECT_FALSE(program.selector().settled(4 * kMiB));
+  program.run(30, {16 * kKiB, 16, 300});
+  EXPECT_TRUE(program.selector().settled(4 * kMiB));
 }
 
 TEST(Selector, NamesThePlanInUseUntilItsFavouriteHasBeenTimed) {
-  const Layout layout(std::vector<uint32_t>{0, 1, 2});
-  const Operation operation =
-      plan_operation({64 * kKiB, 0, Kind::kAllreduce, LC_FLOAT64, LC_SUM}, 0, layout, {});
+  const Layout layout = nodes(3);
+  const Operation operation = plan_operation(sum_of(512 * kKiB), 0, layout, {});
   Selector selector(layout, {});
-  selector.observe(operation, {}, std::chrono::milliseconds(5), std::chrono::milliseconds(1));
+  selector.observe(operation, {}, 5ms, 1ms);
   EXPECT_TRUE(selector.trials(operation.bytes()).at(0).favourite);
-}
-
-TEST_F(Steps, ALongRoundTripStartsTheSearchAtLargePiecesButDoesNotBindIt) {
-  const std::vector<Plan> plans =
-      run(80, {16.0 * kKiB, 32, 50'000, 0.01, false, std::chrono::milliseconds(1)});
-  EXPECT_GE(plans[6].piece_elements * 8, 64 * kKiB);
-  EXPECT_EQ(plans.back().piece_elements * 8, 16 * kKiB);
 }
 
 }  // namespace
