@@ -59,14 +59,21 @@ class Campaign:
     def build_of(self, run):
         return self.options.builds.resolve() / run.keys["build"]
 
+    def write_workload(self, run, folder):
+        """An older build may not know the workload, but can read its folder."""
+        current = self.options.builds.resolve() / "current"
+        writer = current if current.exists() else self.build_of(run)
+        subprocess.run([writer / "bin/latecomer", "workload", *run.workload_options(), folder],
+                       env=machine.environment(writer, self.options.interface),
+                       stdout=subprocess.DEVNULL, check=True)
+
     def run(self, index):
         options, run = self.options, self.runs[index]
         build, workload = self.build_of(run), self.scratch / "workload"
         env = {**machine.environment(build, options.interface),
                **contenders.over_tcp(options.interface),
                "LATECOMER_STARTUP_TIMEOUT": str(run.keys["limit_s"]), **run.env()}
-        subprocess.run([build / "bin/latecomer", "workload", *run.workload_options(), workload],
-                       env=env, stdout=subprocess.DEVNULL, check=True)
+        self.write_workload(run, workload)
         name, *words = (word.format(workload=workload, interface=options.interface)
                         for word in run.program())
         command = [*machine.launcher(build, options, run.keys["ranks"], options.port + 1 + index),
