@@ -68,7 +68,7 @@ class FabricPlayer final : sim::Fabric::Listener {
   }
 
  private:
-  void on_sent(NodeId /*node*/) override {}
+  void on_sent(NodeId /*node*/, uint32_t /*receipt*/) override {}
   void on_delivered(const sim::Transfer& transfer) override {
     deliveries_[transfer.tag] = {to_us(events_.now()), to_us(transfer.queued)};
   }

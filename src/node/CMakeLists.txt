@@ -10,4 +10,4 @@ lc_component(node
     region.cpp
     site.cpp
     workbench.cpp
-  LINKS lc_protocol)
+  LINKS lc_engine)

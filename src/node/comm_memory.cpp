@@ -4,6 +4,7 @@
 
 #include "base/cache.hpp"
 #include "base/error.hpp"
+#include "engine/op_view.hpp"
 
 namespace lc::node {
 
@@ -98,17 +99,9 @@ std::vector<uint32_t> CommMemory::absent(Seq seq) {
   return indices;
 }
 
-// A rank that is held up between reading the clock and drawing its ticket has the others' times
-// ahead of its own. Its lead is then negative, and nobody is blamed.
 protocol::Arrivals CommMemory::arrivals(Seq seq) {
-  const Entry& last = entry(seq, local_ranks() - 1);
-  protocol::Arrivals arrivals{.last = last.entered,
-                              .stride = last.stride,
-                              .after_first = last.entered - entry(seq, 0).entered,
-                              .rank = last.local_index};
-  if (local_ranks() > 1)
-    arrivals.after_ranks = last.entered - entry(seq, local_ranks() - 2).entered;
-  return arrivals;
+  const std::span<const Entry> entries(&entry(seq, 0), local_ranks());
+  return engine::arrivals_of(entries, entries.back().local_index);
 }
 
 void CommMemory::prefetch_for_folding(Seq seq, uint32_t small_bytes) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "engine/op_view.hpp"
 #include "protocol/schedule.hpp"
 
 namespace lc::node {
@@ -19,7 +20,7 @@ struct Membership {
 
   // Whether the result comes in pieces to the results area, rather than through the ledger.
   bool is_scheduled(const protocol::Operation& operation) const {
-    return single_node() ? operation.is_bulk() : protocol::is_scheduled(algorithm, operation);
+    return engine::is_scheduled(*layout, algorithm, operation);
   }
   sum::Reduction reduction(const protocol::Call& call) const {
     sum::Reduction plain_or_exact = call.reduction();

@@ -39,7 +39,6 @@ bool Workbench::fold_final(Seq last) {
 }
 
 bool Workbench::fold_early(Seq last, Time now, Duration patience) {
-  if (!follows_arrivals(membership_.algorithm)) return false;
   for (Seq seq = memory_.ledger().committed() + 1; seq <= last; ++seq) {
     Site* open = site(seq);
     if (const auto fold = open ? open->claim_early(now, patience) : std::nullopt) {
@@ -57,9 +56,7 @@ void Workbench::run(Site& site, Fold fold) {
                  site.order().piece_at(fold.position), -1, fold.inputs - fold.before.inputs,
                  *bytes});
   if (const std::optional<Fold> next = site.board().publish(fold, *bytes)) return run(site, *next);
-  const bool for_engine =
-      fold.final || (site.scheduled() && fold.inputs + 1 == memory_.local_ranks());
-  if (for_engine && !membership_.single_node()) memory_.engine_host().wake_engine();
+  if (site.concerns_engine(fold) && !membership_.single_node()) memory_.engine_host().wake_engine();
 }
 
 bool Workbench::commit(Seq last) {

@@ -37,12 +37,13 @@ void FoldBoard::reset() {
   counters_->finished.store(0, std::memory_order_relaxed);
 }
 
-std::optional<Fold> FoldBoard::claim_final(uint32_t ready_pieces) {
+std::optional<Fold> FoldBoard::claim_final(uint32_t ready_pieces, bool skip_ahead) {
+  const uint64_t not_ours = kEarlyRunning | (skip_ahead ? kAhead : 0);
   uint32_t position = counters_->claimed.load();
   while (position < ready_pieces) {
     if (!counters_->claimed.compare_exchange_weak(position, position + 1)) continue;
     const uint64_t cell = cells_[position].fetch_or(kFinalDue);
-    if (!(cell & kEarlyRunning)) return Fold{position, unpack(cell), local_ranks_, true};
+    if (!(cell & not_ours)) return Fold{position, unpack(cell), local_ranks_, true};
     ++position;
   }
   return std::nullopt;

@@ -12,7 +12,8 @@
 // claim: a final fold that finds an early one running leaves the piece to that rank to finish.
 //
 // While just one input is missing, the engine may take a piece's partial and send it *ahead*. The
-// final fold is then only a copy of that input, which follows raw: a partial would be wider.
+// final fold is then only a copy of that input, which follows raw: a partial would be wider. An
+// input that is a copy already needs no other, and is sent from where it lies.
 
 #include <atomic>
 #include <optional>
@@ -54,8 +55,9 @@ class FoldBoard {
   // By the first rank to arrive, before anyone else looks.
   void reset();
 
-  // The first `ready_pieces` of every input are there.
-  std::optional<Fold> claim_final(uint32_t ready_pieces);
+  // The first `ready_pieces` of every input are there. With `skip_ahead`, pieces that went ahead
+  // are passed over.
+  std::optional<Fold> claim_final(uint32_t ready_pieces, bool skip_ahead = false);
   // The first `ready_inputs` are there whole. `scan` is the caller's place among the pieces: it
   // starts at zero, and again whenever `ready_inputs` grows.
   std::optional<Fold> claim_early(uint32_t ready_inputs, uint32_t& scan);
@@ -66,7 +68,7 @@ class FoldBoard {
   // it.
   std::optional<FoldedPiece> take_ahead(uint32_t position);
 
-  // Final folds up to here have been started.
+  // Final folds up to here have been started, or passed over.
   uint32_t claimed() const { return counters_->claimed.load(); }
   std::optional<FoldedPiece> finished(uint32_t position) const;
   bool all_finished() const { return counters_->finished.load() == cells_.size(); }

@@ -22,6 +22,9 @@ uint32_t saturated(uint64_t bytes) { return std::min<uint64_t>(bytes, UINT32_MAX
 
 std::optional<Parcel> Pacer::poll(Time now, uint64_t backlog_bytes) {
   if (grantor_.poll_timeout() <= now) grantor_.handle_timeout(now);
+  // A round trip's worth has left already. If that counted, the link would never seem to run dry.
+  if (backlog_ == Backlog::kUntilAcknowledged)
+    backlog_bytes -= std::min(backlog_bytes, gauge_.bytes_in(gauge_.round_trip()));
   while (!outbox_.empty()) {
     std::optional<Parcel> parcel = outbox_.poll(/*link_has_room=*/false);
     if (!parcel) parcel = outbox_.poll(link_has_room(now, backlog_bytes));

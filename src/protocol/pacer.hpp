@@ -18,11 +18,16 @@ namespace lc::protocol {
 
 class Pacer {
  public:
-  explicit Pacer(Pacing pacing) : pacing_(pacing), grantor_(pacing, gauge_, outbox_) {}
+  // Until when a link counts a byte as backlog. A socket can say what has left the node, but a card
+  // that reads payloads by itself knows only what the receiver has acknowledged.
+  enum class Backlog : uint8_t { kUntilLeft, kUntilAcknowledged };
+
+  explicit Pacer(Pacing pacing, Backlog backlog = Backlog::kUntilLeft)
+      : pacing_(pacing), backlog_(backlog), grantor_(pacing, gauge_, outbox_) {}
   Pacer(const Pacer&) = delete;
 
   void push(Parcel parcel) { outbox_.push(std::move(parcel)); }
-  // The next parcel to send, stamped. `backlog_bytes` have been sent but have not left the node.
+  // The next parcel to send, stamped. `backlog_bytes` are as the link counts them.
   std::optional<Parcel> poll(Time now, uint64_t backlog_bytes);
   // When to poll again, even if nothing has arrived and the backlog has not moved.
   Time poll_timeout() const { return std::min(limit_.poll_timeout(), grantor_.poll_timeout()); }
@@ -57,6 +62,7 @@ class Pacer {
   void handle_grant(Time now, JobRank from, const Stamp& grant);
 
   Pacing pacing_;
+  Backlog backlog_;
   Outbox outbox_;
   QueueGauge gauge_;
   BacklogLimit limit_;

@@ -8,14 +8,12 @@ add_library(latecomer SHARED
   arena.cpp
   arguments.cpp
   collector.cpp
+  comm_driver.cpp
   communicator.cpp
   engine.cpp
   group.cpp
   history.cpp
-  job_desk.cpp
-  liaison.cpp
   lifecycle.cpp
-  lookout.cpp
   poster.cpp
   process.cpp
   trace.cpp

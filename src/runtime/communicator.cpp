@@ -8,6 +8,7 @@
 #include "base/clock.hpp"
 #include "base/error.hpp"
 #include "base/thread.hpp"
+#include "engine/rules.hpp"
 #include "runtime/wording.hpp"
 
 namespace lc::runtime {
@@ -18,7 +19,6 @@ using namespace std::chrono_literals;
 using protocol::Kind;
 using protocol::Operation;
 
-constexpr uint32_t kRanksToSpareADriver = 5;
 // Enough to fold, commit and complete a small operation for one lock and one look at the clock.
 constexpr int kTasksPerStep = 3;
 // This often a rank that leaves an operation to the last arriver looks for trouble and early folds.
@@ -26,14 +26,6 @@ constexpr Duration kLongestHandsOff = 20us;
 constexpr int kPollsPerClockRead = 32;
 constexpr Duration kLongestSleep = 100ms;
 constexpr Duration kLongestSleepWithIdleHook = 500us;
-
-// Two operations keep a pipeline full. A longer vector may have more, so that the early ranks can
-// get further ahead, as long as all its copies stay within three times its own size.
-uint64_t window_bytes(const Operation& operation, uint32_t rank_count) {
-  const uint64_t vector_bytes =
-      operation.call.vector_elements(rank_count) * operation.element_bytes();
-  return std::max(2 * protocol::kOperationBytes, vector_bytes / 2);
-}
 
 }  // namespace
 
@@ -214,10 +206,8 @@ void Communicator::work_until(Done done, bool may_spin) {
   if (!group_->membership.single_node()) leave_work_to_engine();
 }
 
-// A sum keeps the driver from the link, which costs more than the loss of one core among several.
 Communicator::Effort Communicator::effort_of_driver() {
-  return memory_.commons().awake >= kRanksToSpareADriver ? Effort::kOwnRequests
-                                                         : Effort::kWholeNode;
+  return engine::spares_driver(memory_.commons().awake) ? Effort::kOwnRequests : Effort::kWholeNode;
 }
 
 // An operation of one piece is work for one rank, and the last to arrive is at it already. Any
@@ -250,8 +240,11 @@ void Communicator::set_awake(bool awake) {
 
 // The engine may have gone to sleep in the belief that this rank would make the sums.
 void Communicator::leave_work_to_engine() {
-  if (!memory_.is_open(memory_.ledger().committed() + 1)) return;
-  if (memory_.commons().awake == 0) memory_.engine_host().wake_engine();
+  if (memory_.is_open(memory_.ledger().committed() + 1)) {
+    if (memory_.commons().awake == 0) memory_.engine_host().wake_engine();
+  } else if (group_->runs_engine() && engine::sends_after_commit(memory_.ledger())) {
+    process_->engine().hand_back();
+  }
 }
 
 Duration Communicator::time_to_sleep(Time now) {
@@ -266,9 +259,8 @@ Duration Communicator::time_to_sleep(Time now) {
   return std::max<Duration>(wake - now, 1us);
 }
 
-// Ranks that share cores come one after another, with nobody late.
 Duration Communicator::patience() const {
-  return std::cmp_less(process_->crowding().node_cores, memory_.local_ranks()) ? 1ms : 10us;
+  return engine::fold_patience(memory_.local_ranks(), process_->crowding().node_cores);
 }
 
 bool Communicator::progress(Time now, Effort effort) {
@@ -338,11 +330,8 @@ bool Communicator::post_next(Time now) {
       plan_operation(request.call, request.next_element, group_->layout(), process_->tuning(),
                      group_->membership.algorithm, call_shapes_,
                      memory_.ledger().stragglers_for(poster_.last_posted() + 1));
-  // The small values that come with a vector should not push it out of the window.
-  const bool over_window = operation.is_bulk() && bytes_in_flight_ + operation.bytes() >
-                                                      window_bytes(operation, ranks) +
-                                                          protocol::kWindow * protocol::kSmallBytes;
-  if (over_window) return false;
+  const uint64_t vector_bytes = request.call.vector_elements(ranks) * operation.element_bytes();
+  if (!engine::fits_window(bytes_in_flight_, operation.bytes(), vector_bytes)) return false;
 
   in_flight_.push_back(poster_.post(request, operation, now));
   bytes_in_flight_ += operation.bytes();
@@ -356,16 +345,22 @@ bool Communicator::post_next(Time now) {
   return true;
 }
 
-// In order of how soon somebody needs the work.
 bool Communicator::help(Time now) {
   const Seq last = poster_.last_posted();
-  if (group_->membership.single_node() ? workbench_.commit(last) : workbench_.run_job())
-    return true;
-  if (workbench_.fold_final(last)) return true;
-  for (Posted& posted : std::views::drop(in_flight_, delivered_)) {
-    if (collector_.copy_ahead(posted)) return true;
-  }
-  return workbench_.fold_early(last, now, patience());
+  const auto copy_ahead = [&](Posted& posted) { return collector_.copy_ahead(posted); };
+  return std::ranges::any_of(engine::kChores, [&](engine::Chore chore) {
+    switch (chore) {
+      case engine::Chore::kJob:
+        return group_->membership.single_node() ? workbench_.commit(last) : workbench_.run_job();
+      case engine::Chore::kFinalFold:
+        return workbench_.fold_final(last);
+      case engine::Chore::kCopyResult:
+        return std::ranges::any_of(std::views::drop(in_flight_, delivered_), copy_ahead);
+      case engine::Chore::kEarlyFold:
+        return workbench_.fold_early(last, now, patience());
+    }
+    return false;
+  });
 }
 
 bool Communicator::check_health(Time now) {

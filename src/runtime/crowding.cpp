@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/cache.hpp"
+#include "engine/rules.hpp"
 
 namespace lc::runtime {
 
@@ -11,10 +12,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Waking a sleeper takes tens of microseconds, which is small beside a wait of this length.
-constexpr Duration kRoomySpin = 3ms;
-// About what sleeping and waking cost, so that spinning never wastes more than sleeping would.
-constexpr Duration kCrowdedSpin = 50us;
 // Other programs may want the core even if this job does not.
 constexpr Duration kSpinBeforeYielding = 20us;
 
@@ -47,7 +44,7 @@ Crowding Crowding::of(const bootstrap::Roster& roster) {
 bool Spinner::spin(Time now) {
   idle_since_ = std::min(idle_since_, now);
   const Duration idle = now - idle_since_;
-  if (idle > (roomy_ ? kRoomySpin : kCrowdedSpin)) return false;
+  if (idle > engine::spin_time(roomy_)) return false;
   if (roomy_ && idle < kSpinBeforeYielding) {
     relax();
   } else {

@@ -8,28 +8,32 @@
 #include "base/clock.hpp"
 #include "base/error.hpp"
 #include "base/thread.hpp"
+#include "engine/rules.hpp"
 
 namespace lc::runtime {
 
 namespace {
 
 using namespace std::chrono_literals;
+using engine::kDriverLease;
+using engine::kLinkCheckPeriod;
 using protocol::Urgency;
 
 // In case a rank was paused just before it rang the doorbell.
 constexpr Duration kLongestSleep = 100ms;
-// A program that goes from call to call should not have to wake the thread between them.
-constexpr Duration kGuestLease = 200us;
 // Far more than the barrier that opens a communicator can bring one node.
 constexpr size_t kMostStrays = 4096;
-// Nothing wakes the engine when its link has room again, so it looks this often.
-constexpr Duration kLinkCheckPeriod = 100us;
 // Only large operations show that a link is slow, and the small ones between them share its paths.
 constexpr Duration kSlowLinkMemory = 60s;
 
 protocol::Pacing pacing_from(const Settings& settings) {
   if (const auto pacing = protocol::Pacing::parse(settings.pacing)) return *pacing;
   throw Error(LC_ERR_ARGUMENT, "LATECOMER_PACING must be auto, off or a size such as 256K");
+}
+
+protocol::Pacer::Backlog backlog_of(const Settings& settings) {
+  using enum protocol::Pacer::Backlog;
+  return settings.transport == "tcp" ? kUntilLeft : kUntilAcknowledged;
 }
 
 net::Lane lane_of(Urgency urgency) {
@@ -55,7 +59,7 @@ struct Engine::Shipment {
 Engine::Engine(Surroundings surroundings, std::unique_ptr<net::Transport> transport)
     : around_(surroundings),
       transport_(std::move(transport)),
-      pacer_(pacing_from(around_.settings)),
+      pacer_(pacing_from(around_.settings), backlog_of(around_.settings)),
       bypass_(around_.roster.self, around_.roster.cards.size()) {
   const bootstrap::Roster& roster = around_.roster;
   transport_->start(
@@ -92,9 +96,9 @@ void Engine::run() {
   ::prctl(PR_SET_TIMERSLACK, 1000);
   Spinner spinner(around_.crowding.spare_cores);
   while (!stopping_) {
-    const auto guest_gone = [&] { return monotonic_now() > guest_seen_.load() + kGuestLease; };
+    const auto guest_gone = [&] { return monotonic_now() > guest_seen_.load() + kDriverLease; };
     if (!guest_gone()) {
-      guest_left_.sleep_unless(guest_gone, kGuestLease);
+      guest_left_.sleep_unless(guest_gone, kDriverLease);
       continue;
     }
     const std::lock_guard lock(turn_mutex_);
@@ -122,7 +126,7 @@ void Engine::turn(Spinner& spinner) {
   }
 
   around_.self.set_engine_asleep(true);
-  const bool news = serve(now) || stopping_ || guest_seen_.load() + kGuestLease > now;
+  const bool news = serve(now) || stopping_ || guest_seen_.load() + kDriverLease > now;
   if (news) spinner.note_progress();
   if (exchange(news ? 0ns : time_to_sleep(now))) spinner.note_progress();
   around_.self.set_engine_asleep(false);
@@ -146,7 +150,7 @@ bool Engine::take_turn(Time now) {
 
 // A message may have been lost with the exception.
 void Engine::abort_all(const std::string& reason) {
-  for (auto& [id, liaison] : liaisons_) liaison->abort(reason);
+  for (auto& [id, driver] : drivers_) driver->abort(reason);
 }
 
 void Engine::hand_back() {
@@ -159,12 +163,12 @@ bool Engine::serve(Time now) {
   obey_commands();
   bool news = !shipped_.empty();
   for (const auto& [id, seq] : std::exchange(shipped_, {})) {
-    if (Liaison* liaison = find(id)) liaison->handle_sent(now, seq);
+    if (CommDriver* driver = find(id)) driver->handle_sent(now, seq);
   }
-  for (auto& [id, liaison] : liaisons_) news |= liaison->poll(now);
+  for (auto& [id, driver] : drivers_) news |= driver->poll(now);
   announce_commits();
   if (send_parcels() || news) return true;
-  return std::ranges::any_of(liaisons_, [](auto& entry) { return entry.second->lend_a_hand(); });
+  return std::ranges::any_of(drivers_, [](auto& entry) { return entry.second->help(); });
 }
 
 // Answers leave before this returns, since the turn may now pass to a rank that is about to go.
@@ -185,7 +189,7 @@ bool Engine::exchange(Duration timeout) {
 Duration Engine::time_to_sleep(Time now) const {
   Time wake = now + (pacer_.has_parcels() ? kLinkCheckPeriod : kLongestSleep);
   wake = std::min(wake, pacer_.poll_timeout());
-  for (const auto& [id, liaison] : liaisons_) wake = std::min(wake, liaison->poll_timeout());
+  for (const auto& [id, driver] : drivers_) wake = std::min(wake, driver->poll_timeout());
   return std::max(wake - now, 0ns);
 }
 
@@ -200,37 +204,35 @@ void Engine::obey_commands() {
     if (!group) {
       pacer_.cancel(id);
       bypass_.cancel(id);
-      liaisons_.erase(id);
+      drivers_.erase(id);
       continue;
     }
     const protocol::Participant::Options options{.algorithm = group->membership.algorithm,
                                                  .deadline = around_.settings.deadline,
                                                  .tuning = around_.tuning,
                                                  .tally = &group->memory->commons().tally};
-    const Liaison::Services services{pacer_, around_.watchdog, around_.paths, around_.crowding,
-                                     around_.settings.transport == "tcp"};
-    Liaison& liaison = *(liaisons_[id] = std::make_unique<Liaison>(group, services, options));
+    const CommDriver::Services services{pacer_, around_.watchdog, around_.paths, around_.crowding,
+                                        around_.settings.transport == "tcp"};
+    CommDriver& driver = *(drivers_[id] = std::make_unique<CommDriver>(group, services, options));
     std::erase_if(strays_, [&, id = id](Stray& stray) {
-      if (stray.id == id) liaison.handle_message(monotonic_now(), stray.from, stray.message);
+      if (stray.id == id) driver.handle_message(monotonic_now(), stray.from, stray.message);
       return stray.id == id;
     });
   }
 }
 
-Liaison* Engine::find(CommId id) {
+CommDriver* Engine::find(CommId id) {
   // A peer can learn that this process has made a communicator before this thread does.
-  if (!liaisons_.contains(id)) obey_commands();
-  const auto entry = liaisons_.find(id);
-  return entry == liaisons_.end() ? nullptr : entry->second.get();
+  if (!drivers_.contains(id)) obey_commands();
+  const auto entry = drivers_.find(id);
+  return entry == drivers_.end() ? nullptr : entry->second.get();
 }
 
-// A rank that wakes may take this core for its next step, so the commit is first passed on to the
-// nodes that wait for it.
 void Engine::announce_commits() {
-  if (std::ranges::none_of(liaisons_, [](auto& entry) { return entry.second->commit_untold(); }))
+  if (std::ranges::none_of(drivers_, [](auto& entry) { return entry.second->commit_untold(); }))
     return;
   if (send_parcels()) transport_->flush();
-  for (auto& [id, liaison] : liaisons_) liaison->tell_ranks_of_commit();
+  for (auto& [id, driver] : drivers_) driver->tell_ranks_of_commit();
 }
 
 bool Engine::send_parcels() {
@@ -287,8 +289,8 @@ net::Body Engine::place_body(JobRank from, ByteView head, uint64_t body_bytes) {
   std::shared_ptr<SharedBlock> block;
   if (bypass_.is_for_another(parcel->trail)) {
     block = allocate_private(body_bytes);
-  } else if (Liaison* liaison = find(parcel->comm)) {
-    block = liaison->place(parcel->message, body_bytes, /*has_copies=*/parcel->trail.serial > 0);
+  } else if (CommDriver* driver = find(parcel->comm)) {
+    block = driver->place(parcel->message, body_bytes, /*has_copies=*/parcel->trail.serial > 0);
   } else {
     // A communicator opens with a barrier, so an unknown one has failed.
     const Time now = monotonic_now();
@@ -311,8 +313,8 @@ void Engine::on_frame(JobRank from, ByteView head, net::Body body) {
   pacer_.handle_arrival(now, *sender, parcel->stamp, body.bytes.size());
   if (!parcel->stamp.has_message()) return;
   const CommId id = parcel->comm;
-  if (Liaison* liaison = find(id)) {
-    liaison->handle_message(now, *sender, std::move(message));
+  if (CommDriver* driver = find(id)) {
+    driver->handle_message(now, *sender, std::move(message));
   } else if (!message.payload) {
     if (strays_.size() == kMostStrays) strays_.pop_front();
     strays_.push_back({id, *sender, std::move(message)});

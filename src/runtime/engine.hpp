@@ -12,7 +12,7 @@
 #include "net/transport.hpp"
 #include "protocol/bypass.hpp"
 #include "protocol/stall_ages.hpp"
-#include "runtime/liaison.hpp"
+#include "runtime/comm_driver.hpp"
 
 namespace lc::runtime {
 
@@ -71,7 +71,7 @@ class Engine final : net::Receiver {
   bool exchange(Duration timeout);
   void abort_all(const std::string& reason);
   void obey_commands();
-  Liaison* find(CommId id);
+  CommDriver* find(CommId id);
   void announce_commits();
   bool send_parcels();
   void keep_if_worthwhile(Time now, protocol::Parcel& parcel);
@@ -98,7 +98,7 @@ class Engine final : net::Receiver {
   protocol::Bypass bypass_;
   protocol::StallAges stall_ages_;
   Time slow_link_until_{};
-  std::map<CommId, std::unique_ptr<Liaison>> liaisons_;
+  std::map<CommId, std::unique_ptr<CommDriver>> drivers_;
   std::deque<Stray> strays_;
   Bytes head_;
 };

@@ -31,7 +31,9 @@ node::BlockPool& made(std::unique_ptr<node::BlockPool>& pool) {
 // buffer when its rank has had an error and overwrites it, and another rank be ready with that.
 bool may_read_in_place(const node::Membership& membership, const Operation& operation) {
   return operation.is_bulk() && operation.call.kind == Kind::kAllreduce &&
-         (!is_agreed(membership.algorithm) || !passes_through(membership, operation));
+         (!is_agreed(membership.algorithm) ||
+          !engine::passes_through(*membership.layout, membership.node(), membership.algorithm,
+                                  operation));
 }
 
 }  // namespace

@@ -26,4 +26,4 @@ lc_component(sim
     watchdogs.cpp
     workbench.cpp
     world.cpp
-  LINKS lc_base lc_kernel_costs lc_protocol lc_record lc_recovery lc_sum lc_workload PkgConfig::MPFR Threads::Threads)
+  LINKS lc_base lc_engine lc_kernel_costs lc_protocol lc_record lc_recovery lc_sum lc_workload PkgConfig::MPFR Threads::Threads)

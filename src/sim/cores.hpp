@@ -4,6 +4,7 @@
 // Waiting ranks hold none: they would give way to anyone. On a node with a stack, only ranks hold
 // cores, and when anybody's work ends is a matter of turns (turns.hpp).
 
+#include "engine/rules.hpp"
 #include "sim/turns.hpp"
 #include "sim/world.hpp"
 
@@ -16,13 +17,15 @@ class Cores {
         free_(world.host.cores),
         ranks_(local_ranks),
         shared_(local_ranks > world.host.cores),
-        spin_(local_ranks <= world.host.cores ? kRoomySpin : kCrowdedSpin) {
+        spin_(engine::spin_time(!shared_)) {
     if (world.host.stack) turns_.emplace(world.host, node, world.scenario.workload.seed);
   }
 
   // Whether there are more ranks than cores. They then sleep through their compute time, as in the
   // benchmark.
   bool shared() const { return shared_; }
+  // Whether there is one for the engine's thread too.
+  bool has_spare() const { return ranks_ < world_.host.cores; }
   bool take_turns() const { return turns_.has_value(); }
   bool any_free() const { return free_ > 0; }
   void take() { --free_; }
@@ -34,10 +37,8 @@ class Cores {
   void end_compute() { --computing_; }
   Duration background_time() const { return background_; }
 
-  // How long it takes to rouse a thread that has had nothing to do since then.
-  Duration wake_time(Time idle_since) const {
-    return world_.now() - idle_since > spin_ ? world_.host.wake : Duration::zero();
-  }
+  // How long an idle rank polls before it sleeps.
+  Duration spin() const { return spin_; }
 
   // The memory serves cores and card in turn. Returns when it is done with these bytes.
   Time use_memory(uint64_t bytes) {
@@ -82,10 +83,6 @@ class Cores {
     turns_->spin_until(end + spin_);
     return end;
   }
-
-  // How long an idle thread polls before it sleeps, as in runtime::Spinner.
-  static constexpr Duration kRoomySpin = std::chrono::milliseconds(3);
-  static constexpr Duration kCrowdedSpin = std::chrono::microseconds(50);
 
   World& world_;
   uint32_t free_;

@@ -1,11 +1,14 @@
 #include "sim/crew.hpp"
 
+#include <ranges>
+
 #include "base/check.hpp"
 #include "sim/node.hpp"
 
 namespace lc::sim {
 
-Crew::Crew(World& world, Node& node) : world_(world), node_(node) {
+Crew::Crew(World& world, Node& node)
+    : world_(world), node_(node), may_drive_(node.engine && !node.cores.shared()) {
   members_.reserve(world.layout.ranks_on(node.id).size());
   for (const Rank rank : world.layout.ranks_on(node.id)) members_.push_back({rank});
   idle_ = members_.size();
@@ -13,14 +16,6 @@ Crew::Crew(World& world, Node& node) : world_(world), node_(node) {
 
 void Crew::start() {
   for (Member& member : members_) start_compute(member);
-}
-
-bool Crew::any_awake() const {
-  return std::ranges::any_of(members_, [&](const Member& member) {
-    const bool idle = member.task == Task::kNone;
-    return idle ? node_.cores.wake_time(member.until) == Duration::zero()
-                : member.task > Task::kCompute;
-  });
 }
 
 std::vector<Rank> Crew::absent_from(Seq seq) const {
@@ -31,33 +26,125 @@ std::vector<Rank> Crew::absent_from(Seq seq) const {
   return absent;
 }
 
+// ---- Waiting and sleeping ----
+
+void Crew::note_idle(Member& member) {
+  next_sleep_ = std::min(next_sleep_, member.until + node_.cores.spin());
+}
+
+void Crew::put_to_sleep() {
+  next_sleep_ = kNever;
+  for (Member& member : members_) {
+    if (member.task != Task::kNone || member.asleep) continue;
+    member.asleep = world_.now() > member.until + node_.cores.spin() && !is_held(member);
+    member.asleep ? void(++asleep_) : note_idle(member);
+  }
+}
+
+void Crew::wake(uint32_t count) {
+  note_sleepers();
+  for (Member& member : members_) {
+    if (asleep_ == 0 || count == 0) return;
+    if (!std::exchange(member.asleep, false)) continue;
+    --asleep_;
+    --count;
+    member.until = member.woken = world_.now() + world_.host.wake;
+    note_idle(member);
+    own_due_ = copies_due_ = true;
+  }
+}
+
+uint32_t Crew::awake() const {
+  return std::ranges::count_if(members_, [&](const Member& member) {
+    return member.waiting && !member.asleep && member.woken <= world_.now();
+  });
+}
+
+// The engine may have gone to sleep in the belief that this rank would make the sums.
+void Crew::set_waiting(Member& member, bool waiting) {
+  if (std::exchange(member.waiting, waiting) && !waiting && awake() == 0) node_.wake_engine();
+}
+
+void Crew::stop_waiting(Member& member) {
+  asleep_ -= std::exchange(member.asleep, false);
+  set_waiting(member, false);
+}
+
+// A call posts what it can before it returns or waits.
+void Crew::wait_unless_calling(Member& member) {
+  if (member.to_copy_in > 0) return;
+  if (!may_post(member)) return set_waiting(member, true);
+  if (world_.program[member.posted + 1].part == 0) set_waiting(member, false);
+}
+
+void Crew::note_driver_progress() {
+  Member& driver = members_.front();
+  if (driver.task == Task::kNone) driver.until = world_.now();
+}
+
+void Crew::release_driver() {
+  note_driver_progress();
+  dispatch();
+}
+
+bool Crew::is_held(const Member& member) const {
+  return is_driver(member) && node_.engine->holds_driver();
+}
+
+bool Crew::is_spared(const Member& member) const {
+  return is_driver(member) && engine::spares_driver(awake());
+}
+
 // ---- Finding something to do ----
 
 void Crew::dispatch() {
+  if (idle_ == asleep_) return set_alarm();
   if (node_.workbench.take_news()) own_due_ = copies_due_ = true;
   if (own_due_) own_due_ = !offer(&Crew::start_own);
-  offer_work(&Workbench::claim_due);
-  if (copies_due_) copies_due_ = !offer(&Crew::start_copy_out);
-  offer_work(&Workbench::claim_early);
+  for (const engine::Chore chore : engine::kChores) offer(chore);
+  looked_ = node_.cores.any_free();
   set_alarm();
 }
 
-// Returns whether there were cores to ask every idle rank.
+// Returns whether every idle rank could be asked.
 bool Crew::offer(void (Crew::*starter)(Member&)) {
   for (Member& member : members_) {
-    if (member.task != Task::kNone) continue;
+    if (member.task != Task::kNone || member.asleep || is_held(member)) continue;
     if (!node_.cores.any_free()) return false;
     (this->*starter)(member);
   }
-  return true;
+  return !is_held(members_.front());
+}
+
+void Crew::offer(engine::Chore chore) {
+  switch (chore) {
+    case engine::Chore::kJob:
+      return offer_work(&Workbench::claim_job);
+    case engine::Chore::kFinalFold:
+      return offer_work(&Workbench::claim_final);
+    case engine::Chore::kEarlyFold:
+      return offer_work(&Workbench::claim_early);
+    case engine::Chore::kCopyResult:
+      if (copies_due_) copies_due_ = !offer(&Crew::start_copy_out);
+  }
 }
 
 void Crew::offer_work(std::optional<Work> (Workbench::*claim)()) {
-  while (idle_ > 0 && node_.cores.any_free()) {
+  while (Member* worker = find_worker()) {
     std::optional<Work> work = (node_.workbench.*claim)();
     if (!work) return;
-    start_work(*std::ranges::find(members_, Task::kNone, &Member::task), std::move(*work));
+    start_work(*worker, std::move(*work));
   }
+}
+
+// The first rank comes last, since any other sees new work while that one is still in its turn.
+Crew::Member* Crew::find_worker() {
+  if (idle_ == asleep_ || !node_.cores.any_free()) return nullptr;
+  for (Member& member : members_ | std::views::reverse) {
+    if (member.task != Task::kNone || member.asleep) continue;
+    return is_held(member) || is_spared(member) ? nullptr : &member;
+  }
+  return nullptr;
 }
 
 void Crew::set_alarm() {
@@ -71,16 +158,8 @@ void Crew::set_alarm() {
 void Crew::on_alarm(uint32_t /*unused*/) {
   if (alarm_ != world_.now()) return;
   alarm_ = kNever;
+  wake(1);
   node_.settle();
-}
-
-bool Crew::copies(const Site& site) const {
-  return site.operation.is_bulk() && world_.scenario.play.buffers == workload::Buffers::kPrivate;
-}
-
-// As in runtime::Poster, a node's only rank copies even a library buffer.
-bool Crew::copies_in(const Site& site) const {
-  return copies(site) || (site.passes_through && is_agreed(world_.algorithm));
 }
 
 bool Crew::completes_locally() const {
@@ -97,10 +176,11 @@ bool Crew::has_output(const Member& member) const {
 Effort Crew::delivery(const Member& member) const {
   const Site& site = node_.workbench.site(member.delivered + 1);
   if (site.role == Role::kHalo) return halo_copy();
-  return copy_of(site, copies(site) ? site.piece_count - member.copied_out : 0);
+  return copy_of(site, site.copies_out ? site.piece_count() - member.copied_out : 0);
 }
 
 bool Crew::may_post(const Member& member) const {
+  if (member.posted == node_.workbench.completed() + protocol::kWindow) return false;
   if (member.posted == member.finished) return true;
   const Program& program = world_.program;
   const Seq next = member.posted + 1;
@@ -128,13 +208,13 @@ void Crew::start_own(Member& member) {
 void Crew::start_copy_out(Member& member) {
   if (member.delivered == member.posted) return;
   const Site& site = node_.workbench.site(member.delivered + 1);
-  if (copies(site) && site.is_stored(member.copied_out)) {
+  if (site.copies_out && site.is_stored(member.copied_out) && !is_spared(member)) {
     start(member, Task::kCopyOut, Stage::kCopy, copy_of(site, 1), 0);
   }
 }
 
 Effort Crew::copy_of(const Site& site, uint32_t pieces) const {
-  return world_.costs.copy(site.operation.bytes() * pieces / site.piece_count);
+  return world_.costs.copy(site.operation().bytes() * pieces / site.piece_count());
 }
 
 Effort Crew::halo_copy() const {
@@ -149,8 +229,9 @@ void Crew::start_work(Member& member, Work work) {
 }
 
 void Crew::start(Member& member, Task task, Stage stage, Effort effort, int handoffs) {
-  const Time begin = world_.now() + node_.cores.wake_time(member.until) +
-                     handoffs * world_.host.shared_memory_latency;
+  const Time begin =
+      std::max(world_.now(), member.until) + handoffs * world_.host.shared_memory_latency;
+  if (is_driver(member) && member.waiting) node_.engine->note_driver_left();
   --idle_;
   node_.cores.take();
   member.holds_core = true;
@@ -169,6 +250,9 @@ void Crew::start_compute(Member& member) {
     return;
   }
   --idle_;
+  set_waiting(member, false);
+  if (is_driver(member) && (completes_locally() || engine::sends_after_commit(node_.ledger)))
+    node_.engine->hand_back();
   member.task = Task::kCompute;
   member.holds_core = !node_.cores.shared();
   if (member.holds_core) node_.cores.take();
@@ -201,6 +285,7 @@ void Crew::leave_core(Member& member) {
 void Crew::stop(Member& member) {
   if (member.task == Task::kGone) return;
   if (member.task == Task::kNone) --idle_;
+  stop_waiting(member);
   member.task = Task::kGone;
   leave_core(member);
   ++world_.ranks_stopped;
@@ -220,7 +305,7 @@ void Crew::record(const Member& member) {
 
 uint32_t Crew::next_to_copy_in(const Member& member) const {
   const Site& site = node_.workbench.site(member.posted);
-  return site.order.piece_at(site.piece_count - member.to_copy_in);
+  return site.order().piece_at(site.piece_count() - member.to_copy_in);
 }
 
 void Crew::on_done(uint32_t index) {
@@ -238,6 +323,10 @@ void Crew::on_done(uint32_t index) {
   leave_core(member);
   ++idle_;
   end_task(member, std::exchange(member.task, Task::kNone));
+  if (member.task == Task::kNone) {
+    wait_unless_calling(member);
+    note_idle(member);
+  }
   own_due_ = copies_due_ = true;
   node_.settle();
 }
@@ -250,8 +339,8 @@ void Crew::end_task(Member& member, Task task) {
   } else if (task == Task::kPost) {
     post(member);
   } else if (task == Task::kCopyIn) {
-    const uint32_t ready = workbench.site(member.posted).piece_count - --member.to_copy_in;
-    workbench.set_ready(member.posted, member.ticket, ready - 1, ready);
+    const uint32_t ready = workbench.site(member.posted).piece_count() - --member.to_copy_in;
+    workbench.set_ready(member.posted, member.ticket, ready);
   } else if (task == Task::kWork) {
     if (auto next = workbench.publish(std::move(*member.work)))
       start_work(member, std::move(*next));
@@ -266,14 +355,12 @@ void Crew::end_task(Member& member, Task task) {
 }
 
 void Crew::post(Member& member) {
-  member.ticket = node_.workbench.enter(++member.posted, member.rank);
+  const Duration stride = world_.now() - std::exchange(member.last_entered, world_.now());
+  member.ticket = node_.workbench.enter(++member.posted, member.rank, stride);
   const Site& site = node_.workbench.site(member.posted);
   if (completes_locally()) node_.ledger.await_locally(member.posted);
-  if (copies_in(site)) {
-    member.to_copy_in = site.piece_count;
-  } else {
-    node_.workbench.set_ready(member.posted, member.ticket, 0, site.piece_count);
-  }
+  member.to_copy_in = site.copies_in ? site.piece_count() : 0;
+  node_.workbench.set_ready(member.posted, member.ticket, site.piece_count() - member.to_copy_in);
 }
 
 void Crew::deliver(Member& member) {
@@ -296,6 +383,7 @@ void Crew::suspend(Rank rank, Time end) {
   Member& member = members_[index];
   if (end == kNever) return stop(member);
   leave_core(member);
+  stop_waiting(member);
   member.until = std::max(member.until, end);
   if (member.task != Task::kNone) return;
   --idle_;
@@ -311,7 +399,7 @@ void Crew::fail(Rank rank, const protocol::Outcome& outcome) {
   while (member.finished < std::max(outcome.last_success, workbench.committed())) {
     const Seq seq = ++member.finished;
     LC_CHECK(seq <= member.posted);
-    if (seq > workbench.committed() && workbench.site(seq).operation.small_result_bytes() > 0) {
+    if (seq > workbench.committed() && workbench.site(seq).operation().small_result_bytes() > 0) {
       workbench.site(seq).store_small(outcome.results.rbegin()[outcome.last_success - seq]);
     }
     workbench.finish(seq, rank);

@@ -1,12 +1,13 @@
 #pragma once
 
-// The ranks of one node. Each computes, posts the step's operations, and waits for them. As in
-// runtime::Communicator, a waiting rank takes the first there is of: finishing or posting an
-// operation of its own; a job; a final fold; copying a piece of its result out; an early fold.
+// The ranks of one node. Each computes, posts the step's operations, and waits for them. A waiting
+// rank finishes or posts an operation of its own if it can, and otherwise does a chore for the node
+// (engine/rules.hpp). If it finds none for long, it sleeps until it is woken.
 //
 // With local completion a rank computes as soon as it has been *delivered* the step's results, and
 // finishes its operations afterwards. Its compute is then a fixed amount of work, on any machine.
 
+#include "engine/rules.hpp"
 #include "sim/workbench.hpp"
 
 namespace lc::sim {
@@ -15,6 +16,8 @@ class Node;
 
 class Crew {
  public:
+  static constexpr uint32_t kAll = UINT32_MAX;
+
   Crew(World& world, Node& node);
 
   void start();
@@ -22,8 +25,25 @@ class Crew {
   void dispatch();
   // The engine takes the core of a rank that is using it.
   void interrupt(Duration time);
-  // Whether a rank is waiting, and has not gone to sleep.
-  bool any_awake() const;
+
+  // Those that have been idle for too long are asleep from now on.
+  void note_sleepers() {
+    if (world_.now() > next_sleep_ && looked_) put_to_sleep();
+  }
+  void wake(uint32_t count);
+  // The ranks that are waiting, and have not gone to sleep.
+  uint32_t awake() const;
+
+  // Whether the first rank is there to take the engine's turns.
+  bool drives() const {
+    const Member& first = members_.front();
+    return may_drive_ && first.task == Task::kNone && first.waiting && !first.asleep &&
+           first.until <= world_.now();
+  }
+  void note_driver_progress();
+  // It has ended a turn, and may take a task before the next.
+  void release_driver();
+
   std::vector<Rank> absent_from(Seq seq) const;
 
   // Until `end`, which may be never. A fold or job that the rank has claimed waits for it.
@@ -49,8 +69,12 @@ class Crew {
     Rank rank;
     Task task = Task::kNone;
     bool holds_core = false;
+    bool waiting = false;  // For a call to end, rather than making one or computing.
+    bool asleep = false;
     Time since{0};
-    Time until{0};  // The end of its task, or of the last one.
+    Time until{0};  // The end of its task, of the last one, or of its waking.
+    Time woken{0};
+    Time last_entered{0};
     Seq posted = 0;
     Seq delivered = 0;
     Seq finished = 0;
@@ -61,11 +85,17 @@ class Crew {
     std::optional<Work> work;
   };
 
-  bool copies(const Site& site) const;
-  bool copies_in(const Site& site) const;
   bool completes_locally() const;
   bool has_output(const Member& member) const;
   Effort delivery(const Member& member) const;
+  void put_to_sleep();
+  void note_idle(Member& member);
+  void set_waiting(Member& member, bool waiting);
+  void stop_waiting(Member& member);
+  void wait_unless_calling(Member& member);
+  bool is_driver(const Member& member) const { return may_drive_ && &member == members_.data(); }
+  bool is_held(const Member& member) const;
+  bool is_spared(const Member& member) const;
   bool may_post(const Member& member) const;
   void start_own(Member& member);
   void start_copy_out(Member& member);
@@ -75,6 +105,8 @@ class Crew {
   void start_compute(Member& member);
   void start(Member& member, Task task, Stage stage, Effort effort, int handoffs);
   bool offer(void (Crew::*starter)(Member&));
+  void offer(engine::Chore chore);
+  Member* find_worker();
   void offer_work(std::optional<Work> (Workbench::*claim)());
   void set_alarm();
 
@@ -93,6 +125,10 @@ class Crew {
   Node& node_;
   std::vector<Member> members_;
   uint32_t idle_ = 0;
+  uint32_t asleep_ = 0;
+  bool may_drive_;
+  bool looked_ = true;        // The idle ranks have had a core on which to look for work.
+  Time next_sleep_ = kNever;  // Or earlier.
   // Whether an idle rank may have something of its own to do.
   bool own_due_ = false;
   bool copies_due_ = false;

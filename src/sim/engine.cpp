@@ -3,7 +3,6 @@
 #include <cmath>
 
 #include "base/error.hpp"
-#include "sim/halo_lists.hpp"
 #include "sim/node.hpp"
 
 namespace lc::sim {
@@ -12,6 +11,10 @@ using protocol::Message;
 using protocol::Payload;
 
 namespace {
+
+struct Packed : protocol::Block {
+  Payload doubles;
+};
 
 protocol::Participant::Options options_of(const Scenario& scenario) {
   return {.algorithm = scenario.algorithm(),
@@ -29,12 +32,11 @@ uint64_t payload_bytes(const protocol::Parcel& parcel) {
   return parcel.message.payload ? parcel.message.payload->bytes : 0;
 }
 
-uint64_t size_of(const protocol::Parcel& parcel, const Costs& costs) {
+uint64_t size_of(const protocol::Parcel& parcel) {
   thread_local Bytes head;
   head.clear();
   encode(parcel, head);
-  const double share = parcel.message.packed ? costs.packed_share().value_or(1) : 1;
-  return head.size() + std::llround(share * payload_bytes(parcel));
+  return head.size() + payload_bytes(parcel);
 }
 
 Stage cpu_stage(const Transfer& transfer) {
@@ -46,34 +48,47 @@ Stage cpu_stage(const Transfer& transfer) {
 Engine::Engine(World& world, Node& node)
     : world_(world),
       node_(node),
-      pacer_(pacing_of(world.scenario)),
-      participant_(world.layout, node.id, node.ledger, *this, options_of(world.scenario)) {
+      copies_payloads_(world.host.byte_cpu_ns > 0 || world.host.stack),
+      pacer_(pacing_of(world.scenario), copies_payloads_
+                                            ? protocol::Pacer::Backlog::kUntilLeft
+                                            : protocol::Pacer::Backlog::kUntilAcknowledged),
+      engine_({kComm, world.layout, node.id, world.host.cores, node.ledger, node.workbench.jobs(),
+               pacer_, node.workbench, *this, *this},
+              options_of(world.scenario)) {
   if (world.scenario.play.victim_pause) victim_ = std::make_unique<Victim>(world, node.id, pacer_);
 }
 
-// ---- The participant's host ----
+// ---- What the NodeEngine asks for ----
 
-void Engine::send(NodeId to, protocol::Urgency urgency, Message message) {
-  // Only the flag is set. It costs time and saves bytes when the message is sent and received.
-  message.packed = message.payload && pacer_.link_is_slow_for(message.operation) &&
-                   world_.costs.packed_share() &&
-                   protocol::bytes_of_doubles(message) == message.payload->bytes;
-  pacer_.push({world_.layout.ranks_on(to)[0], kComm, urgency, std::move(message)});
+void Engine::prepare_job(uint32_t place, const protocol::Job& job) {
+  node_.workbench.prepare_job(place, job);
 }
 
-void Engine::store_result(Seq seq, uint32_t piece, const Payload& payload) {
-  node_.workbench.store_result(seq, piece, payload);
+Payload Engine::take_output(uint32_t place, const protocol::Job& /*job*/) {
+  return node_.workbench.take_output(place);
 }
 
-void Engine::store_halo(Seq seq, Rank rank, uint32_t index, const Payload& payload) {
-  node_.workbench.site(seq).store_halo(rank, index, payload);
+uint32_t Engine::awake_ranks() { return node_.crew.awake(); }
+
+void Engine::wake_ranks(uint32_t count) { node_.crew.wake(count); }
+
+bool Engine::run_job() { return start_work(node_.workbench.claim_job()); }
+
+bool Engine::fold_final(Seq /*last*/) { return start_work(node_.workbench.claim_final()); }
+
+Payload Engine::pack(const Payload& doubles) {
+  const std::optional<double> share = world_.costs.packed_share();
+  if (!share) return nullptr;
+  const Effort effort = world_.costs.packing(doubles->bytes);
+  packing_ = {packing_.core + effort.core, packing_.memory_bytes + effort.memory_bytes};
+  const uint64_t bytes = std::llround(*share * doubles->bytes);
+  return std::make_shared<Packed>(Packed{{bytes}, doubles});
 }
 
-void Engine::output_arrived() { node_.workbench.note_news(); }
-
-void Engine::committed(Seq seq) { node_.workbench.commit(seq, node_.ledger.result(seq)); }
-
-std::vector<Rank> Engine::absent_ranks(Seq seq) { return node_.crew.absent_from(seq); }
+// This was paid for with the message.
+Payload Engine::unpack(const Message& message, uint64_t /*bytes*/) {
+  return static_cast<const Packed&>(*message.payload).doubles;
+}
 
 void Engine::complain(protocol::Complaint complaint) {
   throw Error(LC_ERR_ARGUMENT, "the protocol gave up: " + complaint.detail);
@@ -82,97 +97,117 @@ void Engine::complain(protocol::Complaint complaint) {
 // ---- News ----
 
 void Engine::deliver(const Transfer& transfer) {
-  if (can_act() && !any_arrived()) polled_ = world_.now();
+  // The empty turns of a thread that spins are not played.
+  const bool spins = phase_ == Phase::kIdle && is_free() && !has_reason_for_turn() && !is_asleep();
+  if (spins) pacer_.handle_caught_up(world_.now());
   (transfer.bulk ? arrived_bulk_ : arrived_control_).push(transfer);
 }
 
-void Engine::catch_up() {
-  const auto is_due = [&] { return std::min(timeout_, victim_timeout()) <= world_.now(); };
-  if (!can_act() || (notices_.empty() && !any_arrived() && !is_due())) return;
-  if (const Duration wake = node_.cores.wake_time(idle_since_); wake > Duration::zero()) {
-    busy_ = true;
-    world_.events.schedule<&Engine::on_free>(node_.id, this, 0,
-                                             Leg{world_.now() + wake, Stage::kHandoff, node_.id});
-    return;
-  }
-  idle_since_ = world_.now();
-  while (!notices_.empty()) {
-    std::visit([this](auto news) { handle(std::move(news)); }, notices_.pop());
-  }
-  // A message that is waiting may be the one whose absence the timer is about.
-  if (timeout_ <= world_.now() && !any_arrived()) participant().handle_timeout(world_.now());
-  if (victim_timeout() <= world_.now()) victim_->handle_timeout();
+void Engine::note_gone(uint32_t receipt) {
+  const Outgoing gone = outgoing_.take(receipt);
+  gone_bytes_ += gone.bytes;
+  if (!copies_payloads_) released_.push_back(gone.seq);
+  if (!copies_payloads_ || !is_asleep()) return wake();
+  if (!pacer_.has_parcels()) return;
+  const Duration since_check = (world_.now() - idle_since_) % engine::kLinkCheckPeriod;
+  link_check_ = world_.now() - since_check + engine::kLinkCheckPeriod;
 }
 
-void Engine::handle(notice::Entry entry) {
-  const protocol::Operation& operation = node_.workbench.site(entry.seq).operation;
-  participant().handle_entry(world_.now(), entry.seq, operation,
-                             pacer_.link_is_slow_for(operation));
+// ---- Turns ----
+
+bool Engine::is_asleep() const {
+  return phase_ == Phase::kIdle && !busy_ && !node_.crew.drives() &&
+         world_.now() - idle_since_ > engine::spin_time(node_.cores.has_spare());
 }
 
-void Engine::handle(notice::Halo halo) {
-  participant().handle_halo(world_.now(), halo.seq, halo.rank,
-                            halo_lists(world_, halo.rank, world_.program.step_of(halo.seq)));
+Time Engine::timeout() const {
+  return std::min({engine_.poll_timeout(), pacer_.poll_timeout(), link_check_,
+                   victim_ ? victim_->poll_timeout() : kNever});
 }
 
-void Engine::handle(notice::Local local) {
-  participant().handle_local(world_.now(), local.seq, local.piece, std::move(local.addend));
-}
-
-void Engine::handle(notice::Arrival arrival) {
-  participant().handle_arrival(world_.now(), arrival.seq, std::move(arrival.partial));
-}
-
-void Engine::handle(notice::JobDone done) {
-  participant().handle_job_done(world_.now(), done.job, std::move(done.output));
-}
-
-void Engine::handle(notice::Sent /*sent*/) {
-  const auto [seq, bytes] = in_card_.pop();
-  backlog_bytes_ -= bytes;
-  participant().handle_sent(world_.now(), seq);
-}
-
-// ---- Work ----
-
-std::optional<protocol::Job> Engine::poll_job() {
-  if (!may_have_jobs_ || world_.now() < suspended_until_) return std::nullopt;
-  std::optional<protocol::Job> job = participant_.poll_job(protocol::Priority::kNeeded);
-  if (!job) job = participant_.poll_job(protocol::Priority::kSpare);
-  may_have_jobs_ = job.has_value();
-  return job;
-}
-
-void Engine::send_ahead() {
-  const Seq seq = node_.workbench.opened();
-  while (participant_.wants_ahead(seq)) {
-    auto early = node_.workbench.site(seq).take_ahead();
-    if (!early) return;
-    participant().handle_ahead(world_.now(), seq, early->first, std::move(early->second));
-  }
-}
-
-bool Engine::send_first() {
-  if (can_act()) {
-    send_ahead();
-    sending_control_ = false;
-    start_sending();
-  }
-  return busy_ && sending_control_;
+bool Engine::has_reason_for_turn() const {
+  return has_news_ || !arrived_control_.empty() || !arrived_bulk_.empty() ||
+         timeout() <= world_.now();
 }
 
 void Engine::proceed() {
-  if (can_act()) send_ahead();
-  if (!can_act() || start_sending()) return;
-  if (node_.stack) node_.stack->end_batch();
-  if (start_receiving(arrived_control_) || start_receiving(arrived_bulk_)) return;
-  polled_ = world_.now();
-  // A sum keeps the engine from the link, so it leaves them to any rank that can take them.
-  if (!node_.crew.any_awake()) {
-    if (auto work = node_.workbench.claim_due()) return start_work(std::move(*work));
+  while (is_free()) {
+    if (phase_ == Phase::kIdle && !has_reason_for_turn()) return set_alarm(timeout());
+    driven_ = node_.crew.drives();
+    const Time resumes = victim_ ? std::min(lease_end_, victim_->in_call_from()) : lease_end_;
+    if (phase_ == Phase::kIdle && !driven_ && world_.now() < resumes) return set_alarm(resumes);
+    if (packing_.core > Duration::zero())
+      return occupy<&Engine::on_free>(Stage::kMessageCpu, std::exchange(packing_, {}));
+    take_step();
   }
-  set_alarm();
 }
+
+void Engine::take_step() {
+  switch (phase_) {
+    case Phase::kIdle:
+      return begin_turn();
+    case Phase::kListen:
+      return listen();
+    case Phase::kRead:
+      if (start_receiving()) return;
+      pacer_.handle_caught_up(listened_);
+      return begin_sending(Phase::kAnswer);
+    case Phase::kSend:
+    case Phase::kAnswer:
+      if (!start_sending()) return end_sending();
+      progressed_ = answered_ = true;
+  }
+}
+
+void Engine::begin_turn() {
+  const Time now = world_.now();
+  if (world_.host.wake > Duration::zero() && is_asleep()) {
+    busy_ = true;
+    return world_.events.schedule<&Engine::on_free>(
+        node_.id, this, 0, Leg{now + world_.host.wake, Stage::kHandoff, node_.id});
+  }
+  has_news_ = false;
+  link_check_ = kNever;
+  progressed_ = !released_.empty();
+  for (const Seq seq : released_) engine_.handle_sent(now, seq);
+  released_.clear();
+  progressed_ |= engine_.poll(now);
+  if (victim_ && victim_->poll_timeout() <= now) victim_->handle_timeout();
+  begin_sending(Phase::kSend);
+}
+
+void Engine::begin_sending(Phase phase) {
+  phase_ = phase;
+  answered_ = false;
+  backlog_bytes_ -= std::exchange(gone_bytes_, 0);
+}
+
+void Engine::end_sending() {
+  if (node_.stack) node_.stack->end_batch();
+  engine_.tell_ranks_of_commit();
+  if (phase_ == Phase::kAnswer && !answered_) return end_turn();
+  if (phase_ == Phase::kSend && !progressed_) progressed_ = engine_.help();
+  phase_ = Phase::kListen;
+}
+
+void Engine::listen() {
+  listened_ = world_.now();
+  unread_control_ = arrived_control_.size();
+  unread_bulk_ = arrived_bulk_.size();
+  progressed_ |= unread_control_ + unread_bulk_ > 0;
+  phase_ = Phase::kRead;
+}
+
+// Between two turns, a rank that drives does one task of another kind.
+void Engine::end_turn() {
+  phase_ = Phase::kIdle;
+  if (!progressed_) return;
+  has_news_ = true;
+  idle_since_ = world_.now();
+  if (driven_) node_.crew.release_driver();
+}
+
+// ---- Work ----
 
 // Takes its turn, or a free core, or else a rank's.
 template <auto Then>
@@ -188,6 +223,7 @@ void Engine::occupy(Stage stage, Effort effort) {
 
 void Engine::vacate() {
   if (std::exchange(holds_core_, false)) node_.cores.release();
+  if (driven_) node_.crew.note_driver_progress();
   busy_ = false;
   worked_until_ = idle_since_ = world_.now();
 }
@@ -206,21 +242,16 @@ bool Engine::start_sending() {
   if (!parcel) return false;
   transfer_ = {.from = node_.id,
                .to = world_.layout.node_of(parcel->to),
-               .bytes = size_of(*parcel, world_.costs),
-               .bulk = parcel->message.payload != nullptr};
+               .bytes = size_of(*parcel),
+               .bulk = parcel->message.payload != nullptr,
+               .acknowledged = !copies_payloads_};
   if (transfer_.bulk) {
-    in_card_.push({parcel->message.seq, transfer_.bytes});
     backlog_bytes_ += transfer_.bytes;
+    transfer_.receipt = outgoing_.put({parcel->message.seq, transfer_.bytes});
+    if (copies_payloads_) released_.push_back(parcel->message.seq);
   }
-  Effort effort;
-  if (const Message& message = parcel->message;
-      message.packed && std::exchange(last_packed_, message.payload) != message.payload) {
-    effort = world_.costs.packing(message.payload->bytes);
-  }
-  effort.core += world_.host.message_cpu;
   transfer_.tag = world_.parcels.put(std::move(*parcel));
-  occupy<&Engine::on_posted>(cpu_stage(transfer_), effort);
-  sending_control_ = !transfer_.bulk;
+  occupy<&Engine::on_posted>(cpu_stage(transfer_), {world_.host.message_cpu});
   return true;
 }
 
@@ -230,34 +261,24 @@ void Engine::on_posted(uint32_t /*unused*/) {
   transfer_.written = world_.now() + copying;
   node_.cores.use_memory(transfer_.bytes);
   node_.stack ? node_.stack->send(transfer_) : world_.fabric.send(transfer_);
-  if (node_.stack && transfer_.bulk) notify(notice::Sent{});
+  if (node_.stack && transfer_.bulk) note_gone(transfer_.receipt);
   vacate();
   if (copying > Duration::zero()) occupy<&Engine::on_free>(cpu_stage(transfer_), {copying});
   node_.settle();
 }
 
-// As in the runtime, a poll finds all that has arrived, and the next one follows when that is read.
-void Engine::note_payload_read() {
-  if (unread_of_poll_ == 0) {
-    pacer_.handle_caught_up(std::exchange(polled_, world_.now()));
-    unread_of_poll_ = arrived_bulk_.size();
-  }
-  --unread_of_poll_;
-}
-
-bool Engine::start_receiving(Fifo<Transfer>& arrived) {
-  if (arrived.empty()) return false;
-  if (arrived.front().bulk) note_payload_read();
-  transfer_ = arrived.pop();
+bool Engine::start_receiving() {
+  if (unread_control_ + unread_bulk_ == 0) return false;
+  const bool control = unread_control_ > 0;
+  --(control ? unread_control_ : unread_bulk_);
+  transfer_ = (control ? arrived_control_ : arrived_bulk_).pop();
   node_.cores.use_memory(transfer_.bytes);
   // Likewise: while it had nothing else to do, it has read what had come of the message.
   const Time reading_since = std::max(worked_until_, transfer_.head_arrived);
   const Duration unread = byte_cost(transfer_.bytes) - (world_.now() - reading_since);
   Effort effort;
-  if (Message& message = world_.parcels[transfer_.tag].message;
-      std::exchange(message.packed, false)) {
-    effort = world_.costs.packing(message.payload->bytes);
-  }
+  if (const Message& message = world_.parcels[transfer_.tag].message; message.packed)
+    effort = world_.costs.packing(protocol::bytes_of_doubles(message).value());
   effort.core += world_.host.message_cpu + std::max(Duration::zero(), unread);
   occupy<&Engine::on_received>(cpu_stage(transfer_), effort);
   return true;
@@ -265,41 +286,39 @@ bool Engine::start_receiving(Fifo<Transfer>& arrived) {
 
 void Engine::on_received(uint32_t /*unused*/) {
   protocol::Parcel parcel = world_.parcels.take(transfer_.tag);
-  pacer_.handle_arrival(world_.now(), world_.layout.ranks_on(transfer_.from)[0], parcel.stamp,
+  pacer_.handle_arrival(world_.now(), address_of(transfer_.from), parcel.stamp,
                         payload_bytes(parcel));
   if (parcel.comm == Victim::kId) {
     victim_->handle_message(transfer_.from, std::move(parcel.message));
   } else if (parcel.stamp.has_message()) {
-    participant().handle_message(world_.now(), transfer_.from, std::move(parcel.message));
+    engine_.handle_message(world_.now(), transfer_.from, std::move(parcel.message));
   }
   on_free(0);
 }
 
-void Engine::start_work(Work work) {
+bool Engine::start_work(std::optional<Work> work) {
   work_ = std::move(work);
-  occupy<&Engine::on_worked>(work_->stage(), work_->effort);
+  if (work_) occupy<&Engine::on_worked>(work_->stage(), work_->effort);
+  return work_.has_value();
 }
 
 void Engine::on_worked(uint32_t /*unused*/) {
   vacate();
   node_.workbench.record(*work_, -1);
-  if (auto next = node_.workbench.publish(std::move(*work_))) start_work(std::move(*next));
+  start_work(node_.workbench.publish(std::move(*work_)));
   node_.settle();
 }
 
 // An alarm that has become too early is left to ring, which is cheaper than moving it.
-void Engine::set_alarm() {
-  if (std::exchange(timeout_stale_, false)) timeout_ = participant_.poll_timeout();
-  const Time due = std::min({timeout_, pacer_.poll_timeout(), victim_timeout()});
+void Engine::set_alarm(Time due) {
   if (due >= alarm_) return;
-  alarm_ = std::max(due, world_.now());
+  alarm_ = due;
   world_.events.schedule<&Engine::on_alarm>(node_.id, this, 0,
                                             Leg{alarm_, Stage::kPatience, node_.id});
 }
 
 void Engine::on_alarm(uint32_t /*unused*/) {
-  if (alarm_ != world_.now()) return;
-  alarm_ = kNever;
+  if (alarm_ == world_.now()) alarm_ = kNever;
   node_.settle();
 }
 
@@ -307,10 +326,7 @@ void Engine::on_alarm(uint32_t /*unused*/) {
 void Engine::suspend(Time end) {
   suspended_until_ = std::max(suspended_until_, end);
   if (end == kNever) return;
-  world_.events.schedule<&Engine::on_resumed>(node_.id, this, 0,
-                                              Leg{end, Stage::kCompute, node_.id});
+  world_.events.schedule<&Engine::on_alarm>(node_.id, this, 0, Leg{end, Stage::kCompute, node_.id});
 }
-
-void Engine::on_resumed(uint32_t /*unused*/) { node_.settle(); }
 
 }  // namespace lc::sim

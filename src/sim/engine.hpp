@@ -1,10 +1,15 @@
 #pragma once
 
-// The thread that drives a node's network side: the participant, the pacer and the card. It does
-// one thing at a time, and pays for every message that it sends or receives.
+// The thread that runs a node's NodeEngine, and its card. It takes the same turns as the runtime's,
+// one thing at a time, and pays for every message that it sends or receives. While the node's first
+// rank waits and has a core of its own, that rank *drives*: it is this thread.
+//
+// A card that reads payloads by itself keeps each until the receiver has acknowledged it. Where a
+// core copies them, as into a socket, they are free at once, and count as backlog until they have
+// left the node.
 
-#include "protocol/pacer.hpp"
-#include "protocol/participant.hpp"
+#include "engine/node_engine.hpp"
+#include "engine/rules.hpp"
 #include "sim/victim.hpp"
 #include "sim/workbench.hpp"
 
@@ -12,126 +17,106 @@ namespace lc::sim {
 
 class Node;
 
-// What the engine learns of, other than messages. Each stands for a call of the participant.
-namespace notice {
-struct Entry {
-  Seq seq;
-};
-struct Halo {
-  Seq seq;
-  Rank rank;
-};
-struct Local {
-  Seq seq;
-  uint32_t piece;
-  protocol::Addend addend;
-};
-struct Arrival {
-  Seq seq;
-  Bytes partial;
-};
-struct JobDone {
-  protocol::Job job;
-  protocol::Payload output;
-};
-struct Sent {};
-}  // namespace notice
-
-class Engine final : protocol::Host {
+class Engine final : engine::NodeCores, engine::NodeLink {
  public:
-  using Notice = std::variant<notice::Entry, notice::Halo, notice::Local, notice::Arrival,
-                              notice::JobDone, notice::Sent>;
-
   Engine(World& world, Node& node);
 
-  // These two only queue.
-  void notify(Notice notice) { notices_.push(std::move(notice)); }
+  // These three only leave news: of the node's memory, a message, and a payload that has gone.
+  void wake() { has_news_ = true; }
   void deliver(const Transfer& transfer);
-
-  // Unless the engine is busy: tells the participant the news.
-  void catch_up();
-  // Unless the engine is busy: starts to send, if it can. Returns whether it is sending a message
-  // without a payload, such as a commit, which the runtime does before it wakes any rank.
-  bool send_first();
-  // Unless the engine is busy: starts its next piece of work.
+  void note_gone(uint32_t receipt);
+  // Unless the thread is busy: goes on until it is, or has nothing to do.
   void proceed();
+
+  // Whether the first rank is in the middle of a turn.
+  bool holds_driver() const { return busy_ && driven_; }
+  void note_driver_left() { lease_end_ = world_.now() + engine::kDriverLease; }
+  void hand_back() { lease_end_ = {}; }
 
   // With its process. `end` may be never.
   void suspend(Time end);
-  const protocol::Selector& selector() const { return participant_.selector(); }
-  uint64_t backlog_bytes() const { return backlog_bytes_; }
+  const protocol::Selector& selector() const { return engine_.selector(); }
+  uint64_t backlog_bytes() const { return backlog_bytes_ - gone_bytes_; }
   uint64_t window_bytes() const { return pacer_.window_bytes(world_.now()); }
 
-  // A needed one if there is any, and otherwise a spare one.
-  std::optional<protocol::Job> poll_job();
-
  private:
-  void send(NodeId to, protocol::Urgency urgency, protocol::Message message) override;
-  void store_result(Seq seq, uint32_t piece, const protocol::Payload& payload) override;
-  void store_halo(Seq seq, Rank rank, uint32_t index, const protocol::Payload& payload) override;
-  void output_arrived() override;
-  void committed(Seq seq) override;
-  std::vector<Rank> absent_ranks(Seq seq) override;
+  // Of a turn. It reads and answers for as long as both find something to do.
+  enum class Phase : uint8_t { kIdle, kSend, kListen, kRead, kAnswer };
+  struct Outgoing {
+    Seq seq;
+    uint64_t bytes;
+  };
+
+  void prepare_job(uint32_t place, const protocol::Job& job) override;
+  protocol::Payload take_output(uint32_t place, const protocol::Job& job) override;
+  uint32_t awake_ranks() override;
+  void wake_ranks(uint32_t count) override;
+  bool run_job() override;
+  bool fold_final(Seq last) override;
+  protocol::Payload pack(const protocol::Payload& doubles) override;
+  protocol::Payload unpack(const protocol::Message& message, uint64_t bytes) override;
+
+  JobRank address_of(NodeId node) const override { return world_.layout.ranks_on(node)[0]; }
   void complain(protocol::Complaint complaint) override;
 
-  // For telling it something. It is asked for jobs and timeouts only after that.
-  protocol::Participant& participant() {
-    may_have_jobs_ = timeout_stale_ = true;
-    return participant_;
-  }
-  void handle(notice::Entry entry);
-  void handle(notice::Halo halo);
-  void handle(notice::Local local);
-  void handle(notice::Arrival arrival);
-  void handle(notice::JobDone done);
-  void handle(notice::Sent sent);
+  bool is_free() const { return !busy_ && world_.now() >= suspended_until_; }
+  bool is_asleep() const;
+  Time timeout() const;
+  bool has_reason_for_turn() const;
+  void take_step();
+  void begin_turn();
+  void begin_sending(Phase phase);
+  void end_sending();
+  void listen();
+  void end_turn();
 
-  bool can_act() const { return !busy_ && world_.now() >= suspended_until_; }
-  void send_ahead();
-  bool any_arrived() const { return !arrived_control_.empty() || !arrived_bulk_.empty(); }
-  Time victim_timeout() const { return victim_ ? victim_->poll_timeout() : kNever; }
   bool start_sending();
-  void note_payload_read();
-  bool start_receiving(Fifo<Transfer>& arrived);
-  void start_work(Work work);
+  bool start_receiving();
+  bool start_work(std::optional<Work> work);
   template <auto Then>
   void occupy(Stage stage, Effort effort);
   void vacate();
   Duration byte_cost(uint64_t bytes) const;
-  void set_alarm();
+  void set_alarm(Time due);
 
   void on_posted(uint32_t);
   void on_received(uint32_t);
   void on_worked(uint32_t);
   void on_free(uint32_t);
   void on_alarm(uint32_t);
-  void on_resumed(uint32_t);
 
   World& world_;
   Node& node_;
+  const bool copies_payloads_;
+  Phase phase_ = Phase::kIdle;
   bool busy_ = false;
+  bool driven_ = false;
   bool holds_core_ = false;
-  bool sending_control_ = false;
-  bool may_have_jobs_ = false;
-  bool timeout_stale_ = false;
+  bool has_news_ = false;
+  bool progressed_ = false;  // In this turn.
+  bool answered_ = false;
+  uint32_t unread_control_ = 0;  // Of those that had arrived when it last listened.
+  uint32_t unread_bulk_ = 0;
+  Time listened_{0};
   Time worked_until_{0};
   Time idle_since_{0};  // Also counts news that cost nothing.
+  Time lease_end_{0};
+  Time link_check_ = kNever;
   Time suspended_until_{0};
   Time alarm_ = kNever;
-  Time timeout_ = kNever;
-  Fifo<std::pair<Seq, uint64_t>> in_card_;  // Each payload's operation and bytes.
-  uint64_t backlog_bytes_ = 0;
-  Fifo<Notice> notices_;
+  Effort packing_;  // Done, but not paid for yet.
+
+  uint64_t backlog_bytes_ = 0;  // As far as the thread knows.
+  uint64_t gone_bytes_ = 0;     // Since it last looked.
+  std::vector<Seq> released_;   // The operations of payloads that the card has finished with.
+  Pool<Outgoing> outgoing_;     // By receipt.
   Fifo<Transfer> arrived_control_;
   Fifo<Transfer> arrived_bulk_;
-  Time polled_{0};
-  size_t unread_of_poll_ = 0;
-  Transfer transfer_{};            // The one in hand.
-  protocol::Payload last_packed_;  // A result goes to many nodes in a row, and is packed once.
+  Transfer transfer_{};  // The one in hand.
   std::optional<Work> work_;
-  protocol::Pacer pacer_;
-  protocol::Participant participant_;
   std::unique_ptr<Victim> victim_;
+  protocol::Pacer pacer_;
+  engine::NodeEngine engine_;
 };
 
 }  // namespace lc::sim

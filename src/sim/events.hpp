@@ -49,6 +49,7 @@ class Events {
   bool run_window();
 
   // Of the running event.
+  NodeId running() const { return running_; }
   Cause cause() const { return cause_; }
   // From the leg that was under way at `since`.
   std::vector<Leg> critical_path(Cause cause, Time since) const;

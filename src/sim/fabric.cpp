@@ -115,10 +115,13 @@ bool Fabric::start_bulk(NodeId card) {
   rest.first = false;
   if (train.last) {
     port.queue.pop();
-    train.tail = std::max(train.tail, transfers_[train.transfer].written);
-    events_.schedule<&Listener::on_sent>(card, &listener_, card,
+    const Transfer& transfer = transfers_[train.transfer];
+    train.tail = std::max(train.tail, transfer.written);
+    if (!transfer.acknowledged) {
+      events_.schedule<&Fabric::on_sent>(card, this, transfer.receipt,
                                          Leg{train.tail, Stage::kLink, card},
                                          Leg{train.tail + events_.window(), Stage::kLatency, card});
+    }
   }
   enter(next, train);
   return true;
@@ -207,12 +210,15 @@ void Fabric::enter_drop(const Train& train) {
   transfer.queued = start - train.left;
   const Time end = at_path_rate(transfer, std::max(start + work, train.tail));
   const bool bulk = transfer.bulk;
+  const Leg queued{start, bulk ? Stage::kQueue : Stage::kControlQueue, train.to};
+  const Leg carried{end, bulk ? Stage::kLink : Stage::kControl, transfer.from};
+  const Time arrival = with_jitter(transfer, end + latency);
   events_.schedule<&Fabric::on_delivered>(
-      train.to, this, train.transfer,
-      Leg{start, bulk ? Stage::kQueue : Stage::kControlQueue, train.to},
-      Leg{end, bulk ? Stage::kLink : Stage::kControl, transfer.from},
-      Leg{with_jitter(transfer, end + latency), bulk ? Stage::kLatency : Stage::kControl,
-          train.to});
+      train.to, this, train.transfer, queued, carried,
+      Leg{arrival, bulk ? Stage::kLatency : Stage::kControl, train.to});
+  if (!bulk || !transfer.acknowledged) return;
+  events_.schedule<&Fabric::on_sent>(transfer.from, this, transfer.receipt, queued, carried,
+                                     Leg{arrival + latency, Stage::kLatency, transfer.from});
 }
 
 // It is a window that limits a path, so an idle one passes the first packet at once.

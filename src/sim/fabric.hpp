@@ -28,6 +28,10 @@ struct Transfer {
   NodeId to;
   uint64_t bytes;  // Without the packets' headers.
   bool bulk = false;
+  // Whether its sender hears that it has gone only from the receiver, and not as it leaves the
+  // card.
+  bool acknowledged = false;
+  uint32_t receipt = 0;   // For that news, which only bulk messages bring.
   bool datagram = false;  // This and the tag are only for the caller.
   uint32_t tag = 0;
   // So are these two, for a part of a message (stack.hpp). The last has the size of the whole.
@@ -46,8 +50,7 @@ class Fabric {
   class Listener {
    public:
     virtual ~Listener() = default;
-    // The oldest bulk message in the node's card has left it.
-    virtual void on_sent(NodeId node) = 0;
+    virtual void on_sent(NodeId node, uint32_t receipt) = 0;
     virtual void on_delivered(const Transfer& transfer) = 0;
   };
 
@@ -118,6 +121,7 @@ class Fabric {
   void enter_drop(const Train& train);
   Time at_path_rate(const Transfer& transfer, Time arrival);
   Time with_jitter(const Transfer& transfer, Time arrival);
+  void on_sent(uint32_t receipt) { listener_.on_sent(events_.running(), receipt); }
   void on_delivered(uint32_t number) { listener_.on_delivered(transfers_.take(number)); }
 
   FabricFigures figures_;

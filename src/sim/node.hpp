@@ -14,24 +14,26 @@ class Node {
       : id(self),
         cores(world, self, world.layout.ranks_on(self).size()),
         stack(world.host.stack ? std::make_unique<Stack>(world, self, cores, deliver) : nullptr),
+        workbench(world, *this),
         engine(world.layout.node_count() > 1 ? std::make_unique<Engine>(world, *this) : nullptr),
-        workbench(world, self, ledger, engine.get()),
         crew(world, *this) {}
   Node(const Node&) = delete;
 
   // Starts whatever can start. Every event on the node ends with this.
   void settle() {
-    if (engine) engine->catch_up();
-    if (engine && cores.take_turns() && engine->send_first()) return;
-    crew.dispatch();
+    crew.note_sleepers();
     if (engine) engine->proceed();
+    crew.dispatch();
+  }
+  void wake_engine() const {
+    if (engine) engine->wake();
   }
 
   const NodeId id;
   Cores cores;
   const std::unique_ptr<Stack> stack;
-  const std::unique_ptr<Engine> engine;
   Workbench workbench;
+  const std::unique_ptr<Engine> engine;  // None if the job has a single node.
   Crew crew;
   protocol::Ledger ledger{};
 };

@@ -1,5 +1,7 @@
 #include "sim/program.hpp"
 
+#include "engine/rules.hpp"
+
 namespace lc::sim {
 
 using protocol::Call;
@@ -7,7 +9,7 @@ using protocol::Kind;
 
 Program::Program(const workload::Workload& workload, const protocol::Layout& layout,
                  bool shared_result)
-    : most_bytes_in_flight_(std::max(2 * protocol::kOperationBytes, workload.vector_bytes / 2)) {
+    : vector_bytes_(workload.vector_bytes) {
   if (workload.halo_bytes > 0) entries_.push_back({Role::kHalo, {.kind = Kind::kHalo}});
   Call call{.count = 1, .kind = Kind::kAllreduce, .type = LC_FLOAT64, .op = LC_SUM};
   entries_.push_back({Role::kScalar, call});
@@ -24,10 +26,9 @@ Program::Program(const workload::Workload& workload, const protocol::Layout& lay
 }
 
 bool Program::has_room(Seq finished, Seq seq) const {
-  if (seq > finished + protocol::kWindow) return false;
   uint64_t bytes = 0;
-  for (Seq other = finished + 1; other <= seq; ++other) bytes += (*this)[other].bytes;
-  return bytes <= most_bytes_in_flight_;
+  for (Seq other = finished + 1; other < seq; ++other) bytes += (*this)[other].bytes;
+  return engine::fits_window(bytes, (*this)[seq].bytes, vector_bytes_);
 }
 
 }  // namespace lc::sim

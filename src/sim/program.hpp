@@ -34,7 +34,7 @@ class Program {
 
  private:
   std::vector<Entry> entries_;
-  uint64_t most_bytes_in_flight_;
+  uint64_t vector_bytes_;
 };
 
 }  // namespace lc::sim

@@ -82,9 +82,9 @@ class Simulation final : Fabric::Listener {
     }
   }
 
-  void on_sent(NodeId id) override {
+  void on_sent(NodeId id, uint32_t receipt) override {
     if (nodes_[id]->stack) return;  // Its engine has not waited for this.
-    nodes_[id]->engine->notify(notice::Sent{});
+    nodes_[id]->engine->note_gone(receipt);
     nodes_[id]->settle();
   }
 

@@ -1,73 +1,64 @@
 #pragma once
 
-#include "protocol/fold_board.hpp"
-#include "protocol/grid.hpp"
+#include "engine/op_view.hpp"
 #include "sim/world.hpp"
 
 namespace lc::sim {
 
-// An operation that is open on one node: what its ranks would keep in shared memory. A rank's
-// *ticket* is its place in the order of entry.
-class Site {
+// A base, so that it exists before the view of it does.
+struct FoldCells {
+  protocol::FoldBoard::Counters counters{};
+  std::vector<protocol::FoldBoard::Cell> cells;
+};
+
+// An operation that is open on one node. All the node's threads share this one view of it.
+class Site final : FoldCells, public engine::OpView {
  public:
-  Site(World& world, NodeId node, Seq number, const protocol::Operation& planned);
+  Site(World& world, NodeId node, Seq seq, const protocol::Operation& operation);
   Site(const Site&) = delete;
 
-  PieceId piece(uint32_t index) const { return {step, role, operation, index}; }
+  uint32_t survey() override { return entered.size(); }
+  uint32_t ready_pieces(uint32_t ticket) const override { return entries_[ticket].ready_pieces; }
+  bool is_staged(uint32_t /*ticket*/) const override { return copies_in; }
 
-  uint32_t enter(Rank rank);
-  bool all_entered() const { return entered.size() == local_ranks_; }
-  // The first `pieces` of a rank's input, in the node's order, are in shared memory.
-  void set_ready(uint32_t ticket, uint32_t pieces);
+  PieceId piece(uint32_t index) const { return {step, role, operation(), index}; }
 
-  std::optional<protocol::Fold> claim_final() { return board_.claim_final(ready_pieces_); }
-  std::optional<protocol::Fold> claim_early();
-  // When claim_early may have something, unless more inputs come.
-  Time early_due() const { return early_due_; }
+  uint32_t enter(Rank rank, Duration stride);
+  void set_ready(uint32_t ticket, uint32_t pieces) { entries_[ticket].ready_pieces = pieces; }
+  protocol::Arrivals arrivals() const {
+    return engine::arrivals_of(std::span(entries_), entered.back());
+  }
   std::optional<protocol::Fold> publish(const protocol::Fold& fold, protocol::Payload output);
-  // The next piece whose early sum can be sent ahead.
-  std::optional<std::pair<uint32_t, protocol::Addend>> take_ahead();
-  bool all_folded() const { return board_.all_finished(); }
 
   void store_piece(uint32_t index, const protocol::Payload& payload);
   void store_small(ByteView result);
   void store_halo(Rank rank, uint32_t direction, const protocol::Payload& payload);
-  bool is_stored(uint32_t index) const { return index < piece_count && stored_[index]; }
+  bool is_stored(uint32_t index) const { return index < piece_count() && stored_[index]; }
   // Whether the rank could return without the commit.
   bool has_output(Rank rank) const;
   // On what a rank would find if it returned now.
   Verdict verdict(Rank rank) const;
 
-  const Seq seq;
   const uint32_t step;
   const Role role;
-  const protocol::Operation operation;
-  const uint32_t piece_count;
-  const bool scheduled;
-  // A node's only rank needs no folding: the engine sends its input as it is.
-  const bool passes_through;
-  const protocol::PieceOrder order;
+  const bool copies_out;  // The ranks' results, to private buffers.
+  const bool copies_in;   // As in runtime::Poster, a node's only rank copies even a library buffer.
   std::vector<Rank> entered;                // By ticket.
   std::vector<protocol::Payload> partials;  // By position.
   uint32_t finished_ranks = 0;
 
  private:
+  struct Entry {
+    Time entered;
+    Duration stride;
+    uint32_t ready_pieces = 0;
+  };
+
   void note_result(uint32_t index, ByteView values, Verdict verdict);
 
   World& world_;
   NodeId node_;
-  uint32_t local_ranks_;
-
-  protocol::FoldBoard::Counters counters_{};
-  std::vector<protocol::FoldBoard::Cell> cells_;
-  protocol::FoldBoard board_;
-  std::vector<uint32_t> ready_;  // By ticket.
-  uint32_t ready_pieces_ = 0;    // In every input.
-  uint32_t ready_inputs_ = 0;    // Whole.
-  Duration fold_patience_;
-  uint32_t ahead_position_ = 0;
-  uint32_t early_scan_ = 0;
-  Time early_due_ = kNever;
+  std::vector<Entry> entries_;  // By ticket.
 
   std::vector<bool> stored_;
   uint32_t pieces_stored_ = 0;

@@ -18,6 +18,8 @@ class Victim final : protocol::Host {
 
   void handle_message(NodeId from, protocol::Message message);
   void handle_timeout();
+  // While it is in a call, its thread drives the engine.
+  Time in_call_from() const { return next_call_ == kNever ? called_ : next_call_; }
   Time poll_timeout() const { return std::min(next_call_, participant_.poll_timeout()); }
 
  private:

@@ -1,76 +1,94 @@
 #include "sim/workbench.hpp"
 
-#include "sim/engine.hpp"
+#include "sim/halo_lists.hpp"
+#include "sim/node.hpp"
 
 namespace lc::sim {
 
 using protocol::Addend;
 using protocol::Fold;
-using protocol::Job;
+using protocol::FoldedPiece;
+using protocol::Payload;
 using sum::Form;
 
-uint32_t Workbench::enter(Seq seq, Rank rank) {
+Workbench::Workbench(World& world, Node& node)
+    : world_(world),
+      node_(node),
+      outputs_are_news_(world.scenario.play.buffers == workload::Buffers::kPrivate ||
+                        world.scenario.play.completion == workload::Completion::kLocal),
+      fold_patience_(world.scenario.choices.fold_patience.value_or(
+          engine::fold_patience(world.layout.ranks_on(node.id).size(), world.host.cores))) {}
+
+// ---- A rank's own part ----
+
+uint32_t Workbench::enter(Seq seq, Rank rank, Duration stride) {
   if (!is_open(seq)) {
     const Program::Entry& entry = world_.program[seq];
-    if (entry.first == 0) call_shapes_ = ledger_.shapes_for(seq);
+    if (entry.first == 0) call_shapes_ = node_.ledger.shapes_for(seq);
     const protocol::Operation operation =
         plan_operation(entry.call, entry.first, world_.layout, world_.scenario.choices.tuning,
-                       world_.algorithm, call_shapes_, ledger_.stragglers_for(seq));
-    sites_.push_back(std::make_unique<Site>(world_, node_, seq, operation));
+                       world_.algorithm, call_shapes_, node_.ledger.stragglers_for(seq));
+    sites_.push_back(std::make_unique<Site>(world_, node_.id, seq, operation));
     opened_ = seq;
-    if (node_ == 0 && operation.is_bulk()) world_.outcome.plan = operation.plan;
-    if (engine_) engine_->notify(notice::Entry{seq});
+    if (node_.id == 0 && operation.is_bulk()) world_.outcome.plan = operation.plan;
   }
-  Site& open = site(seq);
-  const uint32_t ticket = open.enter(rank);
-  if (engine_ && open.role == Role::kHalo) engine_->notify(notice::Halo{seq, rank});
-  if (engine_ && open.scheduled && open.all_entered()) engine_->notify(notice::Arrival{seq});
-  return ticket;
+  return site(seq).enter(rank, stride);
 }
 
-void Workbench::set_ready(Seq seq, uint32_t ticket, uint32_t first_position,
-                          uint32_t end_position) {
+void Workbench::set_ready(Seq seq, uint32_t ticket, uint32_t pieces) {
   Site& open = site(seq);
-  open.set_ready(ticket, end_position);
-  if (!open.passes_through) return;
-  for (uint32_t position = first_position; position < end_position; ++position) {
-    const uint32_t piece = open.order.piece_at(position);
-    const protocol::Payload input = world_.values.input(open.piece(piece), open.entered[0]);
-    engine_->notify(notice::Local{seq, piece, {input, Form::kRaw, 1}});
-  }
+  open.set_ready(ticket, pieces);
+  node_.wake_engine();
+  if (open.operation().is_bulk() && open.all_agree()) node_.crew.wake(world_.host.cores - 1);
 }
 
 void Workbench::finish(Seq seq, Rank rank) {
   Site& open = site(seq);
   world_.note_result(seq, open.verdict(rank));
   // After a failure the engine may still be at work on operations that never commit here.
-  if (++open.finished_ranks == open.entered.size() && seq <= committed_)
-    sites_.erase(sites_.begin());
+  if (++open.finished_ranks < open.local_ranks() || seq > committed_) return;
+  sites_.erase(sites_.begin());
+  if (opened_ == completed_++ + protocol::kWindow) node_.crew.wake(Crew::kAll);
 }
 
-std::optional<Work> Workbench::claim_due() {
-  if (auto job = engine_ ? engine_->poll_job() : std::nullopt) return prepare(std::move(*job));
-  for (const auto& open : sites_) {
+// ---- Work for all ----
+
+void Workbench::prepare_job(uint32_t place, const protocol::Job& job) {
+  if (place == job_work_.size()) job_work_.emplace_back();
+  job_work_[place] = {job.seq, job.piece, place};
+  combine(job_work_[place], job.addends, {}, job.final ? Form::kRaw : Form::kPartial);
+}
+
+std::optional<Work> Workbench::claim_job() {
+  const std::optional<uint32_t> place = jobs_.claim();
+  if (!place) return std::nullopt;
+  job_work_[*place].start = world_.now();
+  return std::move(job_work_[*place]);
+}
+
+std::optional<Work> Workbench::claim_final() {
+  for (const auto& open : uncommitted()) {
     if (const auto fold = open->claim_final()) return prepare(*open, *fold);
   }
   return std::nullopt;
 }
 
 std::optional<Work> Workbench::claim_early() {
-  for (const auto& open : sites_) {
-    if (const auto fold = open->claim_early()) return prepare(*open, *fold);
+  for (const auto& open : uncommitted()) {
+    if (const auto fold = open->claim_early(world_.now(), fold_patience_))
+      return prepare(*open, *fold);
   }
   return std::nullopt;
 }
 
 Time Workbench::early_due() const {
   Time due = kNever;
-  for (const auto& open : sites_) due = std::min(due, open->early_due());
+  for (const auto& open : uncommitted()) due = std::min(due, open->early_due(fold_patience_));
   return due;
 }
 
 Work Workbench::prepare(Site& site, const Fold& fold) {
-  Work work{site.seq, site.order.piece_at(fold.position), fold};
+  Work work{site.seq(), site.order().piece_at(fold.position), fold};
   work.start = world_.now();
   if (site.role == Role::kHalo) return work;
   if (fold.before.ahead) {
@@ -81,14 +99,7 @@ Work Workbench::prepare(Site& site, const Fold& fold) {
   const Addend before{site.partials[fold.position], Form::kPartial, fold.before.inputs};
   combine(work, {&before, before.ranks > 0 ? 1U : 0U},
           std::span(site.entered).subspan(before.ranks, fold.inputs - before.ranks),
-          fold.final && !engine_ ? Form::kRaw : Form::kPartial);
-  return work;
-}
-
-Work Workbench::prepare(Job job) {
-  Work work{.seq = job.seq, .piece = job.piece, .start = world_.now()};
-  combine(work, job.addends, {}, job.final ? Form::kRaw : Form::kPartial);
-  work.what = std::move(job);
+          fold.final && !node_.engine ? Form::kRaw : Form::kPartial);
   return work;
 }
 
@@ -107,20 +118,23 @@ void Workbench::combine(Work& work, std::span<const Addend> addends, std::span<c
   Shape output;
   output.add(form, world_.costs.bytes_of(form, count, inputs));
   // The agreement adds small values itself, and only ever exactly.
-  const bool exact = world_.scenario.exact() || !open.scheduled;
+  const bool exact = world_.scenario.exact() || !open.scheduled();
   work.output = world_.values.combine(piece, addends, ranks, exact, form, output.bytes);
   work.effort = world_.costs.combine(count, operands, output);
 }
 
 std::optional<Work> Workbench::publish(Work work) {
-  if (Job* job = std::get_if<Job>(&work.what)) {
-    engine_->notify(notice::JobDone{std::move(*job), std::move(work.output)});
+  if (const auto* place = std::get_if<Work::JobPlace>(&work.what)) {
+    job_work_[*place].output = std::move(work.output);
+    jobs_.finish(*place);
+    node_.wake_engine();
     return std::nullopt;
   }
   const Fold& fold = std::get<Fold>(work.what);
   Site& open = site(work.seq);
   if (const auto next = open.publish(fold, std::move(work.output))) return prepare(open, *next);
-  if (fold.final) pass_on(open, fold);
+  if (open.concerns_engine(fold)) node_.wake_engine();
+  if (fold.final && !node_.engine) finish_alone(open, fold.position);
   return std::nullopt;
 }
 
@@ -128,43 +142,61 @@ void Workbench::record(const Work& work, int64_t rank) {
   if (!world_.recorder) return;
   const Fold* fold = std::get_if<Fold>(&work.what);
   const char* what = !fold ? "sum" : fold->final ? "fold_final" : "fold_early";
-  world_.recorder->note_work(work.seq, what, node_, rank, work.piece, work.start, world_.now());
+  world_.recorder->note_work(work.seq, what, node_.id, rank, work.piece, work.start, world_.now());
 }
 
-void Workbench::pass_on(Site& site, const Fold& fold) {
-  const uint32_t position = fold.position;
-  const uint32_t piece = site.order.piece_at(position);
-  protocol::Payload total = std::move(site.partials[position]);
-  if (!engine_) {
-    if (total) store_result(site.seq, piece, total);
-    ledger_.record_result(site.seq, total && !site.scheduled ? sample_of(total).values : Bytes());
-    commit_alone();
-  } else if (site.scheduled) {
-    engine_->notify(notice::Local{site.seq, piece,
-                                  final_addend(std::move(total), fold.before.ahead, fold.inputs)});
-  } else {
-    engine_->notify(notice::Arrival{site.seq, total ? sample_of(total).values : Bytes()});
-  }
-}
-
-void Workbench::commit_alone() {
-  for (Seq seq = committed_ + 1; is_open(seq) && site(seq).all_folded(); ++seq) {
-    if (!ledger_.acknowledge(seq) || !ledger_.vote(seq)) return;
-    ledger_.commit(committed_ = seq);
+// A job on a single node has no engine.
+void Workbench::finish_alone(Site& open, uint32_t position) {
+  protocol::Ledger& ledger = node_.ledger;
+  const Payload total = std::move(open.partials[position]);
+  if (total) store_result(open.seq(), open.order().piece_at(position), total);
+  ledger.record_result(open.seq(), total && !open.scheduled() ? sample_of(total).values : Bytes());
+  for (Seq seq = committed_ + 1; is_open(seq) && site(seq).board().all_finished(); ++seq) {
+    if (!ledger.acknowledge(seq) || !ledger.vote(seq)) return;
+    ledger.commit(committed_ = seq);
     news_ = true;
+    node_.crew.wake(Crew::kAll);
   }
 }
 
-void Workbench::commit(Seq seq, ByteView small_result) {
+// ---- What the engine asks for ----
+
+Workbench::RankHalo Workbench::halo(Seq seq, uint32_t ticket) {
+  const Rank rank = site(seq).entered[ticket];
+  return {rank, halo_lists(world_, rank, site(seq).step)};
+}
+
+std::vector<Rank> Workbench::absent_ranks(Seq seq) { return node_.crew.absent_from(seq); }
+
+Payload Workbench::input(Seq seq, uint32_t ticket, uint32_t piece) {
+  return world_.values.input(site(seq).piece(piece), site(seq).entered[ticket]);
+}
+
+// Once the engine has a piece's sum, no fold reads it again.
+Payload Workbench::partial(Seq seq, uint32_t position, FoldedPiece /*folded*/) {
+  return std::move(site(seq).partials[position]);
+}
+
+Bytes Workbench::small_partial(Seq seq, FoldedPiece /*folded*/) {
+  const Payload& total = site(seq).partials[0];
+  return total ? sample_of(total).values : Bytes();
+}
+
+void Workbench::committed(Seq seq) {
   Site& open = site(seq);
-  if (!open.scheduled && open.role != Role::kHalo) open.store_small(small_result);
+  if (!open.scheduled() && open.role != Role::kHalo) open.store_small(node_.ledger.result(seq));
   committed_ = seq;
   news_ = true;
 }
 
-void Workbench::store_result(Seq seq, uint32_t piece, const protocol::Payload& payload) {
+void Workbench::store_result(Seq seq, uint32_t piece, const Payload& payload) {
   site(seq).store_piece(piece, payload);
-  news_ |= world_.scenario.play.buffers == workload::Buffers::kPrivate;
+  news_ |= outputs_are_news_;
+}
+
+void Workbench::store_halo(Seq seq, Rank rank, uint32_t index, const Payload& payload) {
+  site(seq).store_halo(rank, index, payload);
+  news_ |= outputs_are_news_;
 }
 
 }  // namespace lc::sim

@@ -1,21 +1,24 @@
 #pragma once
 
-// A node's open operations, and the summing that any of its threads may do for all.
+// What a node's ranks would keep in shared memory: its open operations, and the summing that any of
+// its threads may do for all.
 
 #include <memory>
 
-#include "protocol/schedule.hpp"
+#include "engine/node.hpp"
 #include "sim/site.hpp"
 
 namespace lc::sim {
 
-class Engine;
+class Node;
 
 // A fold or a job. Its output is known from the start, and kept secret until it ends.
 struct Work {
+  using JobPlace = uint32_t;
+
   Seq seq;
   uint32_t piece;
-  std::variant<protocol::Fold, protocol::Job> what;
+  std::variant<protocol::Fold, JobPlace> what;
   protocol::Payload output;
   Effort effort;
   Time start;
@@ -23,24 +26,28 @@ struct Work {
   Stage stage() const { return what.index() == 0 ? Stage::kFold : Stage::kSum; }
 };
 
-class Workbench {
+class Workbench final : public engine::NodeMemory {
  public:
-  // There is no engine if the job has a single node.
-  Workbench(World& world, NodeId node, protocol::Ledger& ledger, Engine* engine)
-      : world_(world), node_(node), ledger_(ledger), engine_(engine) {}
+  Workbench(World& world, Node& node);
 
-  Site& site(Seq seq) { return *sites_[seq - sites_.front()->seq]; }
+  Site& site(Seq seq) { return *sites_[seq - completed_ - 1]; }
   bool is_open(Seq seq) const { return seq <= opened_; }
   Seq opened() const { return opened_; }
   Seq committed() const { return committed_; }
+  // By every rank.
+  Seq completed() const { return completed_; }
 
   // These three are a rank's part in an operation. The first returns its ticket.
-  uint32_t enter(Seq seq, Rank rank);
-  void set_ready(Seq seq, uint32_t ticket, uint32_t first_position, uint32_t end_position);
+  uint32_t enter(Seq seq, Rank rank, Duration stride);
+  void set_ready(Seq seq, uint32_t ticket, uint32_t pieces);
   void finish(Seq seq, Rank rank);
 
-  // A job, or else a final fold.
-  std::optional<Work> claim_due();
+  engine::JobQueue& jobs() { return jobs_; }
+  void prepare_job(uint32_t place, const protocol::Job& job);
+  protocol::Payload take_output(uint32_t place) { return std::move(job_work_[place].output); }
+
+  std::optional<Work> claim_job();
+  std::optional<Work> claim_final();
   std::optional<Work> claim_early();
   // When an early fold may turn up without anything else happening.
   Time early_due() const;
@@ -50,29 +57,41 @@ class Workbench {
   // Work that has just ended. `rank` is -1 for the engine.
   void record(const Work& work, int64_t rank);
 
-  void commit(Seq seq, ByteView small_result);
   // Whether an operation has committed, or a piece of a result has come, since the last call.
   bool take_news() { return std::exchange(news_, false); }
-  void note_news() { news_ = true; }
-  void store_result(Seq seq, uint32_t piece, const protocol::Payload& payload);
 
  private:
+  engine::OpView* find(Seq seq) override { return is_open(seq) ? &site(seq) : nullptr; }
+  RankHalo halo(Seq seq, uint32_t ticket) override;
+  protocol::Arrivals arrivals(Seq seq) override { return site(seq).arrivals(); }
+  std::vector<Rank> absent_ranks(Seq seq) override;
+  protocol::Payload input(Seq seq, uint32_t ticket, uint32_t piece) override;
+  protocol::Payload partial(Seq seq, uint32_t position, protocol::FoldedPiece folded) override;
+  Bytes small_partial(Seq seq, protocol::FoldedPiece folded) override;
+  void store_result(Seq seq, uint32_t piece, const protocol::Payload& payload) override;
+  void store_halo(Seq seq, Rank rank, uint32_t index, const protocol::Payload& payload) override;
+  void committed(Seq seq) override;
+
+  std::span<const std::unique_ptr<Site>> uncommitted() const {
+    return std::span(sites_).subspan(committed_ - completed_);
+  }
   Work prepare(Site& site, const protocol::Fold& fold);
-  Work prepare(protocol::Job job);
   void combine(Work& work, std::span<const protocol::Addend> addends, std::span<const Rank> ranks,
                sum::Form form);
-  void pass_on(Site& site, const protocol::Fold& fold);
-  void commit_alone();
+  void finish_alone(Site& site, uint32_t position);
 
+  engine::JobQueue jobs_{};
   World& world_;
-  NodeId node_;
-  protocol::Ledger& ledger_;
-  Engine* engine_;
+  Node& node_;
   std::vector<std::unique_ptr<Site>> sites_;  // Until every rank has finished with them.
   protocol::Shapes call_shapes_{};            // Of the call that was opened last.
   Seq opened_ = 0;
   Seq committed_ = 0;
+  Seq completed_ = 0;
   bool news_ = false;
+  bool outputs_are_news_;  // Whether a rank has any use for one before the commit.
+  Duration fold_patience_;
+  std::vector<Work> job_work_;  // By place.
 };
 
 }  // namespace lc::sim

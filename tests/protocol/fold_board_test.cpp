@@ -42,6 +42,13 @@ TEST_F(EightRanks, OnlyTheSumOfAllButOneGoesAheadAndOnlyOnce) {
   EXPECT_FALSE(board_.claim_final(2)->before.ahead);
 }
 
+TEST_F(EightRanks, APieceThatWentAheadCanDoWithoutAFinalFold) {
+  board_.publish(board_.claim_early(7, scan_).value(), 110);
+  ASSERT_TRUE(board_.take_ahead(0));
+  EXPECT_EQ(board_.claim_final(2, /*skip_ahead=*/true).value().position, 1);
+  EXPECT_FALSE(board_.claim_final(2, /*skip_ahead=*/true));
+}
+
 TEST_F(EightRanks, AFinalFoldIsLeftToTheRankThatHoldsThePiece) {
   const Fold early = board_.claim_early(7, scan_).value();
   const Fold other = board_.claim_final(2).value();

@@ -153,9 +153,7 @@ TEST_P(Paths, EarlyVectorsAreCombinedBeforeTheLateOneComes) {
                   }),
             kPieces);
   if (GetParam().ranks == 1) {
-    EXPECT_EQ(
-        count("fold_final", [](auto& event) { return on_late_node(event) && event.ranks == 1; }),
-        kPieces);
+    EXPECT_EQ(count_on_late_node("fold_final"), 0) << "its input follows the early sums as it lies";
   }
 }
 

@@ -42,7 +42,7 @@ class FabricTest : public testing::Test, Fabric::Listener {
 
  private:
   void post(uint32_t tag) { fabric_->send(planned_[tag]); }
-  void on_sent(NodeId /*node*/) override {}
+  void on_sent(NodeId /*node*/, uint32_t /*receipt*/) override {}
   void on_delivered(const Transfer& transfer) override {
     delivered[transfer.tag] = to_us(events_.now());
     last_ = std::max(last_, events_.now());

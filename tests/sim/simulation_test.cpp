@@ -65,6 +65,7 @@ TEST(Simulation, LocalCompletionGivesTheSameBitsForAnyJob) {
 
 TEST(Simulation, LocalCompletionSavesTheCommit) {
   Scenario scenario = small_job("calm", 512);
+  scenario.warmup_steps = 2;  // Until a node has measured its link, it sends too timidly.
   const double agreed_us = figure(scenario, "mean_step_us");
   scenario.play.completion = workload::Completion::kLocal;
   EXPECT_LT(figure(scenario, "mean_step_us"), agreed_us - 5);

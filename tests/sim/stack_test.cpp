@@ -35,6 +35,8 @@ TEST(Stack, SendingAndReceivingShareTheCore) {
 TEST(Stack, TheSlowestNodeSetsThePace) {
   Scenario scenario = on_stacks("calm", 8);
   scenario.machine.host.stack->slowdowns = {1, 1, 1, 2, 1, 1, 1, 1};
+  scenario.workload.steps =
+      1;  // In later ones it comes late, and has received some pieces already.
   EXPECT_NEAR(exposed(scenario), 2 * 4 * 7.0 / 8, 0.3);
 }
 

@@ -1,0 +1,79 @@
+#pragma once
+
+// What a NodeEngine needs of the node that it runs on. The runtime answers with shared memory,
+// threads and sockets, and the simulator with samples and costs. Nothing here may call back into
+// the engine.
+
+#include "engine/job_queue.hpp"
+#include "engine/op_view.hpp"
+#include "protocol/halo_exchange.hpp"
+#include "protocol/ledger.hpp"
+
+namespace lc::engine {
+
+// What the node's ranks share. The engine asks only about operations that are not committed.
+class NodeMemory {
+ public:
+  struct RankHalo {
+    Rank rank;
+    protocol::HaloLists lists;
+  };
+
+  virtual ~NodeMemory() = default;
+
+  // Nothing if no rank has entered `seq` yet. A view lasts until the commit.
+  virtual OpView* find(Seq seq) = 0;
+  virtual RankHalo halo(Seq seq, uint32_t ticket) = 0;
+  // Once all have entered.
+  virtual protocol::Arrivals arrivals(Seq seq) = 0;
+  virtual std::vector<Rank> absent_ranks(Seq seq) = 0;
+
+  // These two refer to the data where it lies.
+  virtual protocol::Payload input(Seq seq, uint32_t ticket, uint32_t piece) = 0;
+  virtual protocol::Payload partial(Seq seq, uint32_t position, protocol::FoldedPiece folded) = 0;
+  // Of an operation that is not scheduled.
+  virtual Bytes small_partial(Seq seq, protocol::FoldedPiece folded) = 0;
+
+  // As in protocol::Host.
+  virtual void store_result(Seq seq, uint32_t piece, const protocol::Payload& payload) = 0;
+  virtual void store_halo(Seq seq, Rank rank, uint32_t index, const protocol::Payload& payload) = 0;
+  virtual void committed(Seq seq) = 0;
+};
+
+// The ranks that work while they wait, and the engine's own core.
+class NodeCores {
+ public:
+  virtual ~NodeCores() = default;
+
+  // Writes down a job for whoever claims `place` from the JobQueue. The job outlives that work.
+  virtual void prepare_job(uint32_t place, const protocol::Job& job) = 0;
+  // Of a finished job. Nothing if an addend was malformed.
+  virtual protocol::Payload take_output(uint32_t place, const protocol::Job& job) = 0;
+
+  // Those that wait and have not gone to sleep.
+  virtual uint32_t awake_ranks() = 0;
+  virtual void wake_ranks(uint32_t count) = 0;
+
+  // The rest is done on the engine's core. These two return whether there was any such work.
+  virtual bool run_job() = 0;
+  virtual bool fold_final(Seq last) = 0;
+  // In the form of sum/packing.hpp. Nothing if that would save too little.
+  virtual protocol::Payload pack(const protocol::Payload& doubles) = 0;
+  // The `bytes` of doubles in the message's payload. Nothing if it is malformed.
+  virtual protocol::Payload unpack(const protocol::Message& message, uint64_t bytes) = 0;
+};
+
+// The other nodes. Messages for them go to the pacer, from which the link takes them.
+class NodeLink {
+ public:
+  virtual ~NodeLink() = default;
+
+  // The process that runs a node's engine.
+  virtual JobRank address_of(NodeId node) const = 0;
+  // Only for the record.
+  virtual void note_sent(NodeId /*to*/, const protocol::Message& /*message*/) {}
+  // Fails the communicator, here and everywhere.
+  virtual void complain(protocol::Complaint complaint) = 0;
+};
+
+}  // namespace lc::engine

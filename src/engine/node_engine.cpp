@@ -1,0 +1,224 @@
+#include "engine/node_engine.hpp"
+
+#include <utility>
+
+namespace lc::engine {
+
+using protocol::Job;
+using protocol::Message;
+using protocol::Payload;
+using protocol::Priority;
+
+NodeEngine::NodeEngine(Surroundings surroundings, protocol::Participant::Options options)
+    : node_(surroundings), participant_(node_.layout, node_.self, node_.ledger, *this, options) {}
+
+bool NodeEngine::poll(Time now) {
+  bool news = poll_entries(now);
+  for (Watch& watch : watches_) news |= poll_operation(now, watch);
+  if (busy()) news |= collect_jobs(now);
+  if (poll_timeout() <= now) participant().handle_timeout(now);
+  return post_jobs() || news;
+}
+
+Time NodeEngine::poll_timeout() const {
+  if (!timeout_) timeout_ = participant_.poll_timeout();
+  return *timeout_;
+}
+
+bool NodeEngine::help() {
+  // A sum keeps the engine from the link, so it leaves them to any rank that can take them.
+  if (!busy() || node_.cores.awake_ranks() > 0) return false;
+  return node_.cores.run_job() || node_.cores.fold_final(entered_);
+}
+
+// ---- The local ranks ----
+
+bool NodeEngine::poll_entries(Time now) {
+  std::erase_if(watches_, [&](const Watch& watch) { return over(watch); });
+  const Seq before = entered_;
+  while (OpView* view = node_.memory.find(entered_ + 1)) {
+    watches_.push_back({++entered_, view});
+    participant().handle_entry(now, entered_, view->operation(),
+                               node_.pacer.link_is_slow_for(view->operation()));
+  }
+  return entered_ != before;
+}
+
+// Anything that the participant is told may commit the operation, after which its memory is no
+// longer ours to read.
+bool NodeEngine::poll_operation(Time now, Watch& watch) {
+  bool news = false;
+  if (!watch.arrived) {
+    news |= poll_halo(now, watch);
+    news |= poll_arrival(now, watch);
+    news |= poll_ahead(now, watch);
+  }
+  if (!watch.arrived || over(watch) || !watch.view->scheduled()) return news;
+  news |= poll_unfolded(now, watch);
+  return (!over(watch) && poll_folds(now, watch)) || news;
+}
+
+bool NodeEngine::poll_halo(Time now, Watch& watch) {
+  if (watch.view->operation().call.kind != protocol::Kind::kHalo) return false;
+  if (watch.halo_entries == watch.view->survey()) return false;
+  const auto [rank, lists] = node_.memory.halo(watch.seq, watch.halo_entries++);
+  participant().handle_halo(now, watch.seq, rank, lists);
+  return true;
+}
+
+bool NodeEngine::poll_arrival(Time now, Watch& watch) {
+  OpView& view = *watch.view;
+  if (!view.all_agree()) return false;
+  const bool halo = view.operation().call.kind == protocol::Kind::kHalo;
+  if (halo && watch.halo_entries < view.local_ranks()) return false;
+  Bytes partial;
+  if (!view.scheduled()) {
+    const auto folded = view.board().finished(0);
+    if (!folded) return false;
+    partial = node_.memory.small_partial(watch.seq, *folded);
+  }
+  watch.arrived = true;
+  if (view.last_passes_through()) watch.unfolded_end = watch.next_ahead;
+  if (view.passes_through()) watch.unfolded_end = view.piece_count();
+  watch.next_folded = watch.unfolded_end;
+  participant().handle_arrival(now, watch.seq, std::move(partial),
+                               node_.memory.arrivals(watch.seq));
+  return true;
+}
+
+bool NodeEngine::poll_ahead(Time now, Watch& watch) {
+  const uint32_t before = watch.next_ahead;
+  while (participant_.wants_ahead(watch.seq) && watch.next_ahead < watch.view->piece_count()) {
+    const auto early = watch.view->board().take_ahead(watch.next_ahead);
+    if (!early) break;
+    const uint32_t position = watch.next_ahead++;
+    participant().handle_ahead(
+        now, watch.seq, watch.view->order().piece_at(position),
+        {node_.memory.partial(watch.seq, position, *early), sum::Form::kPartial, early->inputs});
+  }
+  return watch.next_ahead != before;
+}
+
+bool NodeEngine::poll_unfolded(Time now, Watch& watch) {
+  const uint32_t before = watch.next_unfolded;
+  if (before == watch.unfolded_end) return false;
+  const uint32_t last = watch.view->local_ranks() - 1;
+  const uint32_t end = std::min(watch.unfolded_end, watch.view->ready_pieces(last));
+  while (!over(watch) && watch.next_unfolded < end) {
+    const uint32_t piece = watch.view->order().piece_at(watch.next_unfolded++);
+    participant().handle_local(now, watch.seq, piece,
+                               {node_.memory.input(watch.seq, last, piece), sum::Form::kRaw, 1});
+  }
+  return watch.next_unfolded != before;
+}
+
+bool NodeEngine::poll_folds(Time now, Watch& watch) {
+  OpView& view = *watch.view;
+  while (watch.next_folded < view.board().claimed()) watch.folding.push_back(watch.next_folded++);
+  const auto report_if_finished = [&](uint32_t position) {
+    const auto folded = over(watch) ? std::nullopt : view.board().finished(position);
+    if (!folded) return false;
+    if (const uint32_t piece = view.order().piece_at(position); view.is_source(piece)) {
+      Payload sum = node_.memory.partial(watch.seq, position, *folded);
+      participant().handle_local(now, watch.seq, piece,
+                                 final_addend(std::move(sum), folded->ahead, folded->inputs));
+    }
+    return true;
+  };
+  return std::erase_if(watch.folding, report_if_finished) > 0;
+}
+
+void NodeEngine::committed(Seq seq) {
+  commit_untold_ = true;
+  node_.memory.committed(seq);
+}
+
+void NodeEngine::tell_ranks_of_commit() {
+  if (std::exchange(commit_untold_, false))
+    node_.cores.wake_ranks(node_.layout.ranks_on(node_.self).size());
+}
+
+// ---- Jobs ----
+
+bool NodeEngine::collect_jobs(Time now) {
+  const uint64_t finished = occupied_ == 0 ? 0 : node_.jobs.collect();
+  for (uint64_t rest = finished; rest != 0; rest &= rest - 1) {
+    const uint32_t place = std::countr_zero(rest);
+    occupied_ &= ~JobQueue::bit(place);
+    const Job job = std::exchange(posted_[place], {});
+    if (Payload output = node_.cores.take_output(place, job)) {
+      participant().handle_job_done(now, job, std::move(output));
+    } else {
+      abort("a malformed partial sum was received");
+    }
+  }
+  return finished != 0;
+}
+
+bool NodeEngine::post_jobs() {
+  bool any = false;
+  while (may_have_jobs_ && busy() && occupied_ != UINT64_MAX) {
+    std::optional<Job> job = participant_.poll_job(Priority::kNeeded);
+    // A spare job is posted only when it would be taken next, so that it delays no needed one.
+    if (!job && node_.jobs.waiting() > 0) break;
+    if (!job) job = participant_.poll_job(Priority::kSpare);
+    may_have_jobs_ = job.has_value();
+    if (!job) break;
+
+    const uint32_t place = std::countr_one(occupied_);
+    if (place == posted_.size()) posted_.emplace_back();
+    node_.cores.prepare_job(place, posted_[place] = std::move(*job));
+    occupied_ |= JobQueue::bit(place);
+    node_.jobs.post(place);
+    any = true;
+  }
+  // The engine takes one itself, sooner than a sleeper could.
+  const uint32_t workers = any ? std::min(node_.jobs.waiting(), node_.core_count) : 0;
+  if (workers > 1) node_.cores.wake_ranks(workers - 1);
+  return any;
+}
+
+// ---- The other nodes ----
+
+void NodeEngine::handle_message(Time now, NodeId from, Message message) {
+  if (message.packed && !unpack(message)) return abort("a malformed packed piece was received");
+  if (message.payload) participant_.handle_queue_delay(node_.pacer.queue_delay());
+  participant().handle_message(now, from, std::move(message));
+}
+
+void NodeEngine::send(NodeId to, protocol::Urgency urgency, Message message) {
+  if (message.payload && node_.pacer.link_is_slow_for(message.operation)) pack(message);
+  node_.link.note_sent(to, message);
+  node_.pacer.push({node_.link.address_of(to), node_.comm, urgency, std::move(message)});
+}
+
+void NodeEngine::pack(Message& message) {
+  if (protocol::bytes_of_doubles(message) != message.payload->bytes) return;
+  Payload packed = last_plain_.lock() == message.payload ? last_packed_.lock() : nullptr;
+  if (!packed) {
+    packed = node_.cores.pack(message.payload);
+    if (!packed) return;
+    last_plain_ = message.payload;
+    last_packed_ = packed;
+  }
+  message.payload = std::move(packed);
+  message.packed = true;
+}
+
+bool NodeEngine::unpack(Message& message) {
+  const std::optional<uint64_t> bytes = protocol::bytes_of_doubles(message);
+  if (!bytes || !message.payload) return false;
+  message.payload = node_.cores.unpack(message, *bytes);
+  message.packed = false;
+  return message.payload != nullptr;
+}
+
+void NodeEngine::complain(protocol::Complaint complaint) {
+  if (!std::exchange(complained_, true)) node_.link.complain(std::move(complaint));
+}
+
+void NodeEngine::abort(std::string reason) {
+  complain({LC_CAUSE_ABORTED, {node_.layout.ranks_on(node_.self).front()}, std::move(reason)});
+}
+
+}  // namespace lc::engine

@@ -1,0 +1,121 @@
+#pragma once
+
+// A node's engine for one communicator, without I/O. It watches what the local ranks leave in the
+// node's memory and tells the participant, posts the participant's sums for waiting ranks to make,
+// and hands its messages to the pacer.
+//
+// Its thread goes round in *turns*: it polls, sends what the pacer lets go, helps with the sums if
+// that found nothing to do, and then reads what has arrived and sends the answers.
+
+#include "engine/node.hpp"
+#include "protocol/pacer.hpp"
+#include "protocol/participant.hpp"
+
+namespace lc::engine {
+
+class NodeEngine final : protocol::Host {
+ public:
+  // All must outlive the engine.
+  struct Surroundings {
+    CommId comm;
+    const protocol::Layout& layout;
+    NodeId self;
+    uint32_t core_count;  // More threads than this cannot work at once.
+    protocol::Ledger& ledger;
+    JobQueue& jobs;
+    protocol::Pacer& pacer;  // Shared by all the communicators on the link.
+    NodeMemory& memory;
+    NodeCores& cores;
+    NodeLink& link;
+  };
+
+  NodeEngine(Surroundings surroundings, protocol::Participant::Options options);
+
+  // The pacer has been told of it.
+  void handle_message(Time now, NodeId from, protocol::Message message);
+  // The link no longer needs a payload of this operation.
+  void handle_sent(Time now, Seq seq) { participant().handle_sent(now, seq); }
+
+  // Catches up with the local ranks, finished jobs and the time. Returns whether anything happened.
+  bool poll(Time now);
+  // Does one job or fold, in case no rank is waiting to.
+  bool help();
+  Time poll_timeout() const;
+
+  // Sleeping ranks are not woken by a commit, or by their output, until this is called. One that
+  // wakes may take the engine's core for its next step, so the commit is first passed on to the
+  // nodes that wait for it.
+  void tell_ranks_of_commit();
+  bool commit_untold() const { return commit_untold_; }
+
+  // The newest operation that the participant has been told of.
+  Seq entered() const { return entered_; }
+  bool busy() const { return entered_ > node_.ledger.committed(); }
+  const protocol::Selector& selector() const { return participant_.selector(); }
+
+  // Only the first complaint counts.
+  void complain(protocol::Complaint complaint) override;
+  void abort(std::string reason);
+
+ private:
+  // How much of an operation the participant knows.
+  struct Watch {
+    Seq seq;
+    OpView* view;  // Not to be touched once the operation is over.
+    uint32_t next_ahead = 0;
+    // Of the positions below this, only the last rank's input is left, and it is sent as it lies.
+    uint32_t unfolded_end = 0;
+    uint32_t next_unfolded = 0;
+    uint32_t next_folded = 0;
+    uint32_t halo_entries = 0;
+    bool arrived = false;
+    std::vector<uint32_t> folding;  // Positions below the next whose final folds still run.
+  };
+
+  void send(NodeId to, protocol::Urgency urgency, protocol::Message message) override;
+  void store_result(Seq seq, uint32_t piece, const protocol::Payload& payload) override {
+    node_.memory.store_result(seq, piece, payload);
+  }
+  void store_halo(Seq seq, Rank rank, uint32_t index, const protocol::Payload& payload) override {
+    node_.memory.store_halo(seq, rank, index, payload);
+  }
+  void output_arrived() override { commit_untold_ = true; }
+  void committed(Seq seq) override;
+  std::vector<Rank> absent_ranks(Seq seq) override { return node_.memory.absent_ranks(seq); }
+
+  // For telling it something. It is asked for jobs and timeouts only after that.
+  protocol::Participant& participant() {
+    may_have_jobs_ = true;
+    timeout_.reset();
+    return participant_;
+  }
+  bool over(const Watch& watch) const { return watch.seq <= node_.ledger.committed(); }
+
+  bool poll_entries(Time now);
+  bool poll_operation(Time now, Watch& watch);
+  bool poll_halo(Time now, Watch& watch);
+  bool poll_arrival(Time now, Watch& watch);
+  bool poll_ahead(Time now, Watch& watch);
+  bool poll_unfolded(Time now, Watch& watch);
+  bool poll_folds(Time now, Watch& watch);
+  bool collect_jobs(Time now);
+  bool post_jobs();
+  void pack(protocol::Message& message);
+  bool unpack(protocol::Message& message);
+
+  Surroundings node_;
+  Seq entered_ = 0;
+  std::vector<Watch> watches_;
+  std::vector<protocol::Job> posted_;  // By place. Each keeps its addends alive.
+  uint64_t occupied_ = 0;              // A bit for each place.
+  bool may_have_jobs_ = false;
+  bool commit_untold_ = false;
+  bool complained_ = false;
+  mutable std::optional<Time> timeout_;
+  // A result goes to many nodes in a row, and is packed for the first.
+  std::weak_ptr<const protocol::Block> last_plain_;
+  std::weak_ptr<const protocol::Block> last_packed_;
+  protocol::Participant participant_;
+};
+
+}  // namespace lc::engine

@@ -1,0 +1,66 @@
+#include "engine/op_view.hpp"
+
+#include "protocol/schedule.hpp"
+
+namespace lc::engine {
+
+using protocol::Fold;
+
+bool is_scheduled(const protocol::Layout& layout, protocol::Algorithm algorithm,
+                  const protocol::Operation& operation) {
+  return layout.node_count() == 1 ? operation.is_bulk()
+                                  : protocol::is_scheduled(algorithm, operation);
+}
+
+bool passes_through(const protocol::Layout& layout, NodeId node, protocol::Algorithm algorithm,
+                    const protocol::Operation& operation) {
+  return layout.ranks_on(node).size() == 1 && layout.node_count() > 1 &&
+         is_scheduled(layout, algorithm, operation) && !operation.call.gathers();
+}
+
+OpView::OpView(const protocol::Layout& layout, NodeId node, protocol::Algorithm algorithm, Seq seq,
+               const protocol::Operation& operation, protocol::FoldBoard board)
+    : layout_(layout),
+      node_(node),
+      seq_(seq),
+      operation_(operation),
+      piece_count_(operation.piece_count()),
+      local_ranks_(layout.ranks_on(node).size()),
+      scheduled_(is_scheduled(layout, algorithm, operation)),
+      passes_through_(engine::passes_through(layout, node, algorithm, operation)),
+      folds_early_(follows_arrivals(algorithm) && operation.count > 0 && !operation.call.gathers()),
+      order_(operation, layout.node_count(), node, algorithm),
+      board_(board) {}
+
+std::optional<Fold> OpView::claim_final() {
+  if (ready_pieces_ < piece_count_) {
+    if (!all_agree() || passes_through_) return std::nullopt;
+    skips_ahead_ = last_passes_through();
+    ready_pieces_ = piece_count_;
+    for (uint32_t ticket = 0; ticket < local_ranks_; ++ticket)
+      ready_pieces_ = std::min(ready_pieces_, ready_pieces(ticket));
+  }
+  return board_.claim_final(ready_pieces_, skips_ahead_);
+}
+
+std::optional<Fold> OpView::claim_early(Time now, Duration patience) {
+  if (!folds_early_) return std::nullopt;
+  while (ready_inputs_ < local_ranks_ && ready_inputs_ < survey() &&
+         ready_pieces(ready_inputs_) == piece_count_) {
+    ++ready_inputs_;
+    ready_since_ = ready_inputs_ < local_ranks_ ? now : kNever;
+    early_scan_ = 0;
+  }
+  if (now < early_due(patience)) return std::nullopt;
+  const std::optional<Fold> fold = board_.claim_early(ready_inputs_, early_scan_);
+  if (!fold) ready_since_ = kNever;
+  return fold;
+}
+
+void OpView::reconsider(const Fold& fold, Time now) {
+  if (fold.inputs >= ready_inputs_ || ready_inputs_ == local_ranks_) return;
+  early_scan_ = std::min(early_scan_, fold.position);
+  ready_since_ = std::min(ready_since_, now);
+}
+
+}  // namespace lc::engine

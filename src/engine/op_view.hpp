@@ -1,0 +1,100 @@
+#pragma once
+
+#include "protocol/arrivals.hpp"
+#include "protocol/fold_board.hpp"
+#include "protocol/grid.hpp"
+
+namespace lc::engine {
+
+// Whether the result comes in pieces, rather than through the ledger.
+bool is_scheduled(const protocol::Layout& layout, protocol::Algorithm algorithm,
+                  const protocol::Operation& operation);
+// A node's only rank needs no folding: the engine sends its input as it is.
+bool passes_through(const protocol::Layout& layout, NodeId node, protocol::Algorithm algorithm,
+                    const protocol::Operation& operation);
+
+// From every local rank's `entered` time and `stride`, in order of entry. A rank that is held up
+// between reading the clock and drawing its ticket has the others' times ahead of its own. Its lead
+// is then negative, and nobody is blamed.
+template <typename Entry>
+protocol::Arrivals arrivals_of(std::span<const Entry> entries, uint64_t last_rank) {
+  const Entry& last = entries.back();
+  protocol::Arrivals arrivals{.last = last.entered,
+                              .stride = last.stride,
+                              .after_first = last.entered - entries.front().entered,
+                              .rank = last_rank};
+  if (entries.size() > 1) arrivals.after_ranks = last.entered - entries.rbegin()[1].entered;
+  return arrivals;
+}
+
+// One thread's view of an operation that is open on its node: who has entered, and which folds are
+// due. A rank's *ticket* is its place in the order of entry, and a piece's *position* is its place
+// in the node's order of pieces.
+class OpView {
+ public:
+  // `operation` is the first rank's.
+  OpView(const protocol::Layout& layout, NodeId node, protocol::Algorithm algorithm, Seq seq,
+         const protocol::Operation& operation, protocol::FoldBoard board);
+  virtual ~OpView() = default;
+
+  // Looks for new entries, and returns how many there are in a row that agree with the first.
+  virtual uint32_t survey() = 0;
+  // So many positions of that rank's input are in the node's memory.
+  virtual uint32_t ready_pieces(uint32_t ticket) const = 0;
+  // Whether that rank's input is a copy. Otherwise it is the program's own buffer, which a rank
+  // that has had an error may overwrite while a link is still reading it.
+  virtual bool is_staged(uint32_t ticket) const = 0;
+
+  Seq seq() const { return seq_; }
+  const protocol::Operation& operation() const { return operation_; }
+  uint32_t piece_count() const { return piece_count_; }
+  uint32_t local_ranks() const { return local_ranks_; }
+  const protocol::PieceOrder& order() const { return order_; }
+  protocol::FoldBoard& board() { return board_; }
+  bool scheduled() const { return scheduled_; }
+  bool passes_through() const { return passes_through_; }
+  // Once all have entered: whether the last input follows the sums that went ahead just as it lies.
+  bool last_passes_through() const { return is_staged(local_ranks_ - 1); }
+  bool is_source(uint32_t piece) const {
+    return operation_.sources(piece, layout_).contains(node_);
+  }
+  bool all_agree() { return survey() == local_ranks_; }
+
+  std::optional<protocol::Fold> claim_final();
+  // Only once no input has become ready for `patience`.
+  std::optional<protocol::Fold> claim_early(Time now, Duration patience);
+  // When claim_early may next have something, unless more ranks come.
+  Time early_due(Duration patience) const {
+    return ready_since_ == kNever ? kNever : ready_since_ + patience;
+  }
+  // Whether the engine can use what this fold has left, and so must be woken.
+  bool concerns_engine(const protocol::Fold& fold) const {
+    return fold.final || (scheduled_ && fold.inputs + 1 == local_ranks_);
+  }
+
+ protected:
+  // For threads that share a view. If more inputs came while one made this early fold, the others'
+  // scan has passed its piece by.
+  void reconsider(const protocol::Fold& fold, Time now);
+
+ private:
+  const protocol::Layout& layout_;
+  NodeId node_;
+  Seq seq_;
+  protocol::Operation operation_;
+  uint32_t piece_count_;
+  uint32_t local_ranks_;
+  bool scheduled_;
+  bool passes_through_;
+  bool folds_early_;
+  protocol::PieceOrder order_;
+  protocol::FoldBoard board_;
+
+  bool skips_ahead_ = false;
+  uint32_t ready_pieces_ = 0;  // In every input.
+  uint32_t ready_inputs_ = 0;  // Whole.
+  Time ready_since_ = kNever;  // Never, once the early folds for these inputs are all claimed.
+  uint32_t early_scan_ = 0;
+};
+
+}  // namespace lc::engine

@@ -1,0 +1,60 @@
+#pragma once
+
+// How a node's threads share its work and its cores. The runtime obeys these rules, and the
+// simulator plays them.
+
+#include <algorithm>
+#include <array>
+
+#include "protocol/ledger.hpp"
+#include "protocol/planner.hpp"
+
+namespace lc::engine {
+
+// What a waiting rank does for its node, once it has nothing of its own to finish or post.
+enum class Chore : uint8_t { kJob, kFinalFold, kCopyResult, kEarlyFold };
+// In order of how soon somebody needs the work.
+inline constexpr std::array kChores{Chore::kJob, Chore::kFinalFold, Chore::kCopyResult,
+                                    Chore::kEarlyFold};
+
+// Whether the waiting rank that drives the engine leaves the chores to the others. A sum keeps it
+// from the link, which costs more than the loss of one core among several.
+constexpr bool spares_driver(uint32_t awake_ranks) { return awake_ranks >= 5; }
+
+// The engine's thread resumes this long after a rank last drove it. A program that goes from call
+// to call should not have to wake the thread between them.
+inline constexpr Duration kDriverLease = std::chrono::microseconds(200);
+// A baseline's operation can end while its node still has payloads to send. A rank that then goes
+// off to compute hands the engine back at once, or other nodes would wait out the lease.
+inline bool sends_after_commit(const protocol::Ledger& ledger) {
+  const Seq committed = ledger.committed();
+  return ledger.reusable(committed) < committed;
+}
+// Nothing wakes the engine when a socket's link has room again, so it looks this often.
+inline constexpr Duration kLinkCheckPeriod = std::chrono::microseconds(100);
+
+// How long a thread with nothing to do polls before it sleeps. Waking takes tens of microseconds,
+// which is small beside the first figure. The second is about what sleeping and waking cost, so
+// that spinning on a shared core never wastes more than sleeping would.
+constexpr Duration spin_time(bool has_own_core) {
+  return has_own_core ? Duration(std::chrono::milliseconds(3)) : std::chrono::microseconds(50);
+}
+
+// How long no input must have come before an early fold, since ranks that come together need just
+// one pass. Ranks that share cores come one after another, with nobody late.
+constexpr Duration fold_patience(uint32_t local_ranks, uint32_t cores) {
+  return local_ranks > cores ? Duration(std::chrono::milliseconds(1))
+                             : std::chrono::microseconds(10);
+}
+
+// Whether a rank with `bytes_in_flight` may post an operation of `bytes` of a call's vector. Two
+// operations keep a pipeline full. A longer vector may have more, so that the early ranks can get
+// further ahead, as long as all its copies stay within three times its own size. The small values
+// that come with a vector should not push it out of the window.
+constexpr bool fits_window(uint64_t bytes_in_flight, uint64_t bytes, uint64_t vector_bytes) {
+  const uint64_t window_bytes = std::max(2 * protocol::kOperationBytes, vector_bytes / 2);
+  return bytes <= protocol::kSmallBytes ||
+         bytes_in_flight + bytes <= window_bytes + protocol::kWindow * protocol::kSmallBytes;
+}
+
+}  // namespace lc::engine

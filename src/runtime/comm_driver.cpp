@@ -1,0 +1,217 @@
+#include "runtime/comm_driver.hpp"
+
+#include <climits>
+#include <cstring>
+#include <utility>
+
+#include "node/halo_table.hpp"
+#include "sum/packing.hpp"
+
+namespace lc::runtime {
+
+using node::HaloTable;
+using node::JobBoard;
+using protocol::FoldedPiece;
+using protocol::Message;
+using protocol::Payload;
+
+// Long enough that faulting the pages in again is never a noticeable share of the time.
+constexpr Duration kTrimEvery = std::chrono::seconds(10);
+
+CommDriver::CommDriver(std::shared_ptr<const Group> group, Services services,
+                       protocol::Participant::Options options)
+    : group_(std::move(group)),
+      memory_(*group_->memory),
+      services_(services),
+      arena_(std::make_shared<Arena>(group_->memory)),
+      workbench_(memory_, group_->membership, services.paths),
+      engine_({group_->id(), group_->layout(), group_->membership.node(),
+               static_cast<uint32_t>(services.crowding.node_cores), memory_.ledger(),
+               memory_.commons().jobs, services.pacer, *this, *this, *this},
+              options) {
+  for (NodeId node = 0; node < group_->layout().node_count(); ++node) {
+    node_of_engine_.emplace(group_->engine_of(node), node);
+  }
+}
+
+std::shared_ptr<SharedBlock> CommDriver::place(const Message& message, uint64_t bytes,
+                                               bool has_copies) {
+  return message.packed || has_copies ? arena_->allocate(bytes) : place_plain(message, bytes);
+}
+
+std::shared_ptr<SharedBlock> CommDriver::place_plain(const Message& message, uint64_t bytes) {
+  const auto* result = std::get_if<protocol::Result>(&message.topic);
+  if (result && message.seq > memory_.ledger().committed() && message.seq <= engine_.entered()) {
+    const node::Site& site = *workbench_.site(message.seq);
+    const bool fits = site.scheduled() && site.operation() == message.operation &&
+                      result->piece < site.operation().piece_count() &&
+                      site.piece_bytes(result->piece) == bytes;
+    // What lands is not verified yet, and must not touch a piece that is.
+    if (fits && !memory_.slot(message.seq).stored[result->piece].load())
+      return arena_->view(site.result(result->piece), bytes);
+  }
+  return arena_->allocate(bytes);
+}
+
+void CommDriver::handle_message(Time now, JobRank from, Message message) {
+  const auto sender = node_of_engine_.find(from);
+  if (sender == node_of_engine_.end()) return;
+  record("received_", sender->second, message);
+  engine_.handle_message(now, sender->second, std::move(message));
+}
+
+bool CommDriver::poll(Time now) {
+  const bool news = engine_.poll(now);
+  if (const auto* complaint = workbench_.complaint(engine_.entered())) engine_.complain(*complaint);
+  if (services_.may_give_back_pages && next_trim_ <= now) {
+    arena_->trim();
+    next_trim_ = now + kTrimEvery;
+  }
+  return news;
+}
+
+// ---- Memory ----
+
+engine::OpView* CommDriver::find(Seq seq) {
+  node::Site* site = workbench_.site(seq);
+  // The opener saw that this process's rank had finished with the memory that it lent. If that was
+  // another process, only this load shows the order to ThreadSanitizer.
+  if (site) memory_.seat(0).completed.load();
+  return site;
+}
+
+CommDriver::RankHalo CommDriver::halo(Seq seq, uint32_t ticket) {
+  const node::Entry& entry = memory_.entry(seq, ticket);
+  const node::Membership& membership = group_->membership;
+  const Rank rank = membership.local_ranks()[entry.local_index];
+  const HaloTable table(memory_, entry.input);
+
+  protocol::HaloLists lists;
+  for (const HaloTable::Item& item : table.sends()) {
+    if (membership.is_local(item.peer)) continue;
+    lists.sends.push_back({{rank, item.peer, item.ordinal},
+                           item.bytes > 0 ? arena_->view(item.data, item.bytes) : nullptr});
+  }
+  for (uint32_t index = 0; index < table.receives().size(); ++index) {
+    const HaloTable::Item& item = table.receives()[index];
+    if (membership.is_local(item.peer)) continue;
+    lists.receives.push_back({{item.peer, rank, item.ordinal}, item.bytes, index});
+  }
+  return {rank, std::move(lists)};
+}
+
+protocol::Arrivals CommDriver::arrivals(Seq seq) {
+  protocol::Arrivals arrivals = memory_.arrivals(seq);
+  arrivals.rank = group_->membership.local_ranks()[arrivals.rank];
+  return arrivals;
+}
+
+Payload CommDriver::input(Seq seq, uint32_t ticket, uint32_t piece) {
+  const node::Site& site = *workbench_.site(seq);
+  return arena_->view(site.input(ticket, piece), site.piece_bytes(piece));
+}
+
+Payload CommDriver::partial(Seq seq, uint32_t position, FoldedPiece folded) {
+  return arena_->view(workbench_.site(seq)->partial(position, folded.side), folded.bytes);
+}
+
+Bytes CommDriver::small_partial(Seq seq, FoldedPiece folded) {
+  const ByteView bytes = memory_.at(workbench_.site(seq)->partial(0, folded.side), folded.bytes);
+  return {bytes.begin(), bytes.end()};
+}
+
+void CommDriver::store_result(Seq seq, uint32_t piece, const Payload& payload) {
+  const node::Address home = workbench_.site(seq)->result(piece);
+  const SharedBlock& block = SharedBlock::of(payload);
+  if (block.address != home)
+    std::memcpy(memory_.at(home, block.bytes).data(), block.data, block.bytes);
+  memory_.slot(seq).stored[piece].store(true);
+}
+
+void CommDriver::store_halo(Seq seq, Rank rank, uint32_t index, const Payload& payload) {
+  const uint32_t local_index = group_->layout().local_index(rank);
+  uint32_t ticket = 0;
+  while (memory_.entry(seq, ticket).local_index != local_index) ++ticket;
+  const HaloTable table(memory_, memory_.entry(seq, ticket).input);
+  table.receives()[index].data = SharedBlock::of(payload).address;
+  halo_blocks_.emplace_back(seq, payload);
+}
+
+void CommDriver::committed(Seq seq) {
+  services_.paths.record({group_->id(), seq, "committed"});
+  if (halo_blocks_.empty()) return;
+  const Seq copied = memory_.completed_by_all();
+  std::erase_if(halo_blocks_, [&](const auto& block) { return block.first <= copied; });
+}
+
+// ---- Cores ----
+
+void CommDriver::prepare_job(uint32_t place, const protocol::Job& job) {
+  const node::Site& site = *workbench_.site(job.seq);
+  JobBoard::Job& posted = memory_.commons().jobs.at(place);
+  posted.reduction = group_->membership.reduction(site.operation().call);
+  posted.count = site.operation().piece(job.piece).count;
+  std::shared_ptr<SharedBlock>& output = job_outputs_[place];
+  output = job.final ? arena_->view(site.result(job.piece), site.piece_bytes(job.piece))
+                     : arena_->allocate(sum::partial_capacity_bytes(posted.reduction, posted.count,
+                                                                    job.ranks()));
+  posted.output = {output->address, output->bytes,
+                   job.final ? sum::Form::kRaw : sum::Form::kPartial};
+  posted.input_count = 0;
+  for (const protocol::Addend& addend : job.addends) {
+    const SharedBlock& block = SharedBlock::of(addend.payload);
+    posted.inputs[posted.input_count++] = {block.address, block.bytes, addend.form};
+  }
+}
+
+Payload CommDriver::take_output(uint32_t place, const protocol::Job& job) {
+  std::shared_ptr<SharedBlock> output = std::move(job_outputs_[place]);
+  output->bytes = memory_.commons().jobs.at(place).output.bytes;
+  if (output->bytes == JobBoard::kFailed) return nullptr;
+  services_.paths.record(
+      {group_->id(), job.seq, "combined", job.piece, -1, job.ranks(), output->bytes});
+  return output;
+}
+
+void CommDriver::wake_ranks(uint32_t count) {
+  // A rank may have several threads asleep.
+  memory_.commons().bell.ring(count >= memory_.local_ranks() ? INT_MAX : static_cast<int>(count));
+}
+
+Payload CommDriver::pack(const Payload& doubles) {
+  std::shared_ptr<SharedBlock> block = arena_->allocate(doubles->bytes);
+  const auto size =
+      sum::pack({SharedBlock::of(doubles).data, doubles->bytes}, {block->data, block->bytes});
+  if (!size) return nullptr;
+  block->bytes = *size;
+  return block;
+}
+
+Payload CommDriver::unpack(const Message& message, uint64_t bytes) {
+  const SharedBlock& packed = SharedBlock::of(message.payload);
+  std::shared_ptr<SharedBlock> plain = place_plain(message, bytes);
+  return sum::unpack({packed.data, packed.bytes}, {plain->data, bytes}) ? plain : nullptr;
+}
+
+// ---- Link ----
+
+void CommDriver::record(std::string_view direction, NodeId peer, const Message& message) {
+  if (!services_.paths.enabled()) return;
+  std::string what = std::string(direction).append(topic_name(message));
+  node::PathLog::Event event{group_->id(), message.seq, {}, 0, peer};
+  std::visit(
+      [&](const auto& topic) {
+        if constexpr (requires { topic.piece; }) event.piece = topic.piece;
+        if constexpr (requires { topic.ranks; }) event.ranks = topic.ranks;
+        if constexpr (requires { topic.delegated; }) what += topic.delegated ? "_delegated" : "";
+        if constexpr (requires { topic.route; }) {
+          what += topic.route == protocol::Route::kToWitness ? "_to_witness" : "";
+        }
+      },
+      message.topic);
+  event.what = what;
+  event.bytes = message.payload ? message.payload->bytes : message.value.size();
+  services_.paths.record(event);
+}
+
+}  // namespace lc::runtime

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "engine/node_engine.hpp"
+#include "node/workbench.hpp"
+#include "runtime/arena.hpp"
+#include "runtime/crowding.hpp"
+#include "runtime/group.hpp"
+#include "runtime/watchdog.hpp"
+
+namespace lc::runtime {
+
+// The engine's part in one communicator: a NodeEngine, and the real memory, cores and peers that it
+// works with.
+class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink {
+ public:
+  // Owned by the engine or its process.
+  struct Services {
+    protocol::Pacer& pacer;
+    Watchdog& watchdog;
+    node::PathLog& paths;
+    const Crowding& crowding;
+    // A card that has registered a page goes on using it after it has been given back.
+    bool may_give_back_pages;
+  };
+
+  CommDriver(std::shared_ptr<const Group> group, Services services,
+             protocol::Participant::Options options);
+
+  // Where the payload of `message` should land. One that has copies may still be coming in when
+  // another has ended the operation.
+  std::shared_ptr<SharedBlock> place(const protocol::Message& message, uint64_t bytes,
+                                     bool has_copies);
+
+  // These are as in NodeEngine.
+  void handle_message(Time now, JobRank from, protocol::Message message);
+  void handle_sent(Time now, Seq seq) { engine_.handle_sent(now, seq); }
+  bool poll(Time now);
+  bool help() { return engine_.help(); }
+  Time poll_timeout() const { return engine_.poll_timeout(); }
+  bool commit_untold() const { return engine_.commit_untold(); }
+  void tell_ranks_of_commit() { engine_.tell_ranks_of_commit(); }
+  bool busy() const { return engine_.busy(); }
+  void abort(std::string reason) { engine_.abort(std::move(reason)); }
+
+ private:
+  engine::OpView* find(Seq seq) override;
+  RankHalo halo(Seq seq, uint32_t ticket) override;
+  protocol::Arrivals arrivals(Seq seq) override;
+  std::vector<Rank> absent_ranks(Seq seq) override { return group_->absent_ranks(seq); }
+  protocol::Payload input(Seq seq, uint32_t ticket, uint32_t piece) override;
+  protocol::Payload partial(Seq seq, uint32_t position, protocol::FoldedPiece folded) override;
+  Bytes small_partial(Seq seq, protocol::FoldedPiece folded) override;
+  void store_result(Seq seq, uint32_t piece, const protocol::Payload& payload) override;
+  void store_halo(Seq seq, Rank rank, uint32_t index, const protocol::Payload& payload) override;
+  void committed(Seq seq) override;
+
+  void prepare_job(uint32_t place, const protocol::Job& job) override;
+  protocol::Payload take_output(uint32_t place, const protocol::Job& job) override;
+  uint32_t awake_ranks() override { return memory_.commons().awake.load(); }
+  void wake_ranks(uint32_t count) override;
+  bool run_job() override { return workbench_.run_job(); }
+  bool fold_final(Seq last) override { return workbench_.fold_final(last); }
+  protocol::Payload pack(const protocol::Payload& doubles) override;
+  protocol::Payload unpack(const protocol::Message& message, uint64_t bytes) override;
+
+  JobRank address_of(NodeId node) const override { return group_->engine_of(node); }
+  void note_sent(NodeId to, const protocol::Message& message) override {
+    record("sent_", to, message);
+  }
+  void complain(protocol::Complaint complaint) override {
+    services_.watchdog.raise(group_->id(), std::move(complaint));
+  }
+
+  std::shared_ptr<SharedBlock> place_plain(const protocol::Message& message, uint64_t bytes);
+  void record(std::string_view direction, NodeId peer, const protocol::Message& message);
+
+  std::shared_ptr<const Group> group_;
+  node::CommMemory& memory_;
+  Services services_;
+  std::unordered_map<JobRank, NodeId> node_of_engine_;
+  std::shared_ptr<Arena> arena_;
+  node::Workbench workbench_;
+  std::array<std::shared_ptr<SharedBlock>, node::JobBoard::kPlaces> job_outputs_;
+  // Received halo blocks, until their receivers have copied them.
+  std::deque<std::pair<Seq, protocol::Payload>> halo_blocks_;
+  Time next_trim_{0};
+  engine::NodeEngine engine_;
+};
+
+}  // namespace lc::runtime
