@@ -2,22 +2,41 @@
 
 #include <unistd.h>
 
+#include <array>
+#include <atomic>
+#include <cstdint>
 #include <utility>
 
 namespace lc {
+
+// A bit for each descriptor that is ours, among all that Linux allows by default. Only the pages in
+// use take memory.
+inline std::array<std::atomic<uint64_t>, (1 << 20) / 64> owned_descriptors;
+
+inline void note_owned(int fd, bool is_owned) {
+  const size_t word = static_cast<unsigned>(fd) / 64;
+  if (word >= owned_descriptors.size()) return;
+  const uint64_t bit = uint64_t{1} << fd % 64;
+  is_owned ? owned_descriptors[word].fetch_or(bit) : owned_descriptors[word].fetch_and(~bit);
+}
+
+// For a forked child: points them all at /dev/null.
+void disconnect_owned_descriptors();
 
 // Owns a file descriptor.
 class Fd {
  public:
   Fd() = default;
-  explicit Fd(int fd) : fd_(fd) {}
+  explicit Fd(int fd) : fd_(fd) { note_owned(fd, true); }
   Fd(Fd&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
   Fd& operator=(Fd other) noexcept {
     std::swap(fd_, other.fd_);
     return *this;
   }
   ~Fd() {
-    if (fd_ >= 0) ::close(fd_);
+    if (fd_ < 0) return;
+    note_owned(fd_, false);
+    ::close(fd_);
   }
 
   int get() const { return fd_; }

@@ -13,7 +13,9 @@ namespace lc {
 template <typename T>
 class Mailbox {
  public:
-  ~Mailbox() { take_all(); }
+  ~Mailbox() {
+    for (std::unique_ptr<Letter> letter(newest_.load()); letter;) letter.reset(letter->older);
+  }
 
   void post(T value) {
     auto* letter = new Letter{std::move(value), newest_.load(std::memory_order_relaxed)};

@@ -2,26 +2,25 @@
 
 #include <pthread.h>
 
-#include <csignal>
+#include <functional>
+#include <optional>
 #include <thread>
+#include <utility>
 
 namespace lc {
 
-// Starts one of the library's own threads. It blocks every signal, which belong to the program.
-template <typename Body>
-std::thread start_background_thread(const char* name, Body body) {
-  struct SignalsBlocked {
-    SignalsBlocked() {
-      sigset_t all;
-      sigfillset(&all);
-      pthread_sigmask(SIG_SETMASK, &all, &before);
-    }
-    ~SignalsBlocked() { pthread_sigmask(SIG_SETMASK, &before, nullptr); }
-    sigset_t before{};
-  } const blocked;
-  std::thread thread(std::move(body));
-  pthread_setname_np(thread.native_handle(), name);
-  return thread;
-}
+// One of the library's own threads. It blocks every signal, which belong to the program. It is no
+// std::thread because that takes a stack of `ulimit -s`, which Fortran users set to gigabytes.
+class BackgroundThread {
+ public:
+  // Throws lc::Error if the system refuses.
+  void start(const char* name, std::function<void()> body);
+  bool joinable() const { return thread_.has_value(); }
+  void join() { ::pthread_join(*std::exchange(thread_, std::nullopt), nullptr); }
+
+ private:
+  std::function<void()> body_;
+  std::optional<pthread_t> thread_;
+};
 
 }  // namespace lc

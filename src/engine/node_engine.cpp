@@ -214,7 +214,8 @@ bool NodeEngine::unpack(Message& message) {
 }
 
 void NodeEngine::complain(protocol::Complaint complaint) {
-  if (!std::exchange(complained_, true)) node_.link.complain(std::move(complaint));
+  if (!complained_) node_.link.complain(std::move(complaint));
+  complained_ = true;
 }
 
 void NodeEngine::abort(std::string reason) {

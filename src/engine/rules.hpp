@@ -51,8 +51,10 @@ constexpr Duration fold_patience(uint32_t local_ranks, uint32_t cores) {
 // operations keep a pipeline full. A longer vector may have more, so that the early ranks can get
 // further ahead, as long as all its copies stay within three times its own size. The small values
 // that come with a vector should not push it out of the window.
-constexpr bool fits_window(uint64_t bytes_in_flight, uint64_t bytes, uint64_t vector_bytes) {
-  const uint64_t window_bytes = std::max(2 * protocol::kOperationBytes, vector_bytes / 2);
+constexpr bool fits_window(uint64_t bytes_in_flight, uint64_t bytes, uint64_t vector_bytes,
+                           uint64_t most_bytes = UINT64_MAX) {
+  const uint64_t window_bytes =
+      std::min(std::max(2 * protocol::kOperationBytes, vector_bytes / 2), most_bytes);
   return bytes <= protocol::kSmallBytes ||
          bytes_in_flight + bytes <= window_bytes + protocol::kWindow * protocol::kSmallBytes;
 }

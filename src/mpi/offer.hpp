@@ -27,6 +27,7 @@ class Offer {
   template <typename Issue>
   Outcome take(int64_t bytes, Issue issue) {
     if (!accept(bytes)) return std::nullopt;
+    std::shared_ptr<Pending> pending;
     try {
       if (!request_) {
         Staging staging;
@@ -34,7 +35,7 @@ class Offer {
         staging.finish(status == LC_OK);
         return code_for(status);
       }
-      const auto pending = std::make_shared<Pending>();
+      pending = std::make_shared<Pending>();
       pending->comm = *comm_;
       const lc_status status = issue(comm().library(), pending->staging, &pending->request);
       *request_ = status == LC_OK ? session_->requests().add(pending) : MPI_REQUEST_NULL;
@@ -42,6 +43,7 @@ class Offer {
     } catch (const std::exception& error) {
       // The other ranks would wait for this one for ever.
       lc_comm_abort(comm().library());
+      if (pending) lc_wait(&pending->request);  // It has the buffers.
       return comm().raise(error.what());
     }
   }

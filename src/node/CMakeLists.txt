@@ -2,9 +2,12 @@ lc_component(node
   SOURCES
     bell.cpp
     block_pool.cpp
+    comm_file.cpp
     comm_memory.cpp
     halo_table.cpp
     heap.cpp
+    mapping.cpp
+    memory_budget.cpp
     neighbour.cpp
     path_log.cpp
     region.cpp

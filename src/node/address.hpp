@@ -7,18 +7,13 @@ namespace lc::node {
 // A place in a communicator's shared memory, which means the same in every local process.
 struct Address {
   enum Area : uint8_t {
-    kControl,
-    kResults,
-    kPartials,  // The node's own sums.
-    kArena,     // What the engine has received, and sums of that.
-    // Each local rank has its own of these.
-    kStaging,  // Copies of private inputs.
-    kHalo,
-    kHeap,  // Library buffers.
+    kControl,  // The structures of comm_memory.hpp.
+    kBlocks,   // Staged inputs, sums, results and what has been received: an offset in the file.
+    kHeap,     // One rank's library buffers.
   };
 
   Area area : 4;
-  uint64_t owner : 12;  // The local rank.
+  uint64_t owner : 12;  // The local rank, for a heap.
   uint64_t offset : 48;
 
   bool operator==(const Address&) const = default;

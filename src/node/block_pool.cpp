@@ -4,12 +4,19 @@
 #include <bit>
 
 #include "base/error.hpp"
-#include "node/region.hpp"
 
 namespace lc::node {
 
-BlockPool::Loan BlockPool::lend(uint64_t bytes, Seq seq, Seq over, uint32_t holders) {
-  const uint64_t size = std::bit_ceil(std::max(bytes, kPageBytes));
+// A sixteenth over a power of two, because the room for partial sums is always just over one.
+uint64_t BlockPool::block_bytes(uint64_t bytes) {
+  const uint64_t power = std::bit_ceil(std::max(bytes, kPageBytes));
+  const auto roomy = [](uint64_t some) { return some + some / 16 / kPageBytes * kPageBytes; };
+  return bytes <= roomy(power / 2) && power > kPageBytes ? roomy(power / 2) : roomy(power);
+}
+
+BlockPool::Loan BlockPool::lend(CommFile& file, uint64_t bytes, Seq seq, Seq over,
+                                uint32_t holders) {
+  const uint64_t size = block_bytes(bytes);
   const auto is_free = [&](const Block& block) {
     return block.bytes == size && block.borrower <= over && block.holders.load() == 0;
   };
@@ -20,15 +27,13 @@ BlockPool::Loan BlockPool::lend(uint64_t bytes, Seq seq, Seq over, uint32_t hold
   }
   Block& block = blocks_[index];
   if (index == count_) {
-    if (size > kRegionBytes - end_offset_) throw Error(LC_ERR_RESOURCE, "out of shared memory");
-    block.offset = end_offset_;
+    block.address = file.take(size);
     block.bytes = size;
-    end_offset_ += size;
     ++count_;
   }
   block.borrower = seq;
   block.holders.store(holders);
-  return {index, block.offset};
+  return {index, block.address};
 }
 
 }  // namespace lc::node

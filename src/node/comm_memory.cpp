@@ -13,12 +13,6 @@ namespace {
 using protocol::kSmallBytes;
 using protocol::kWindow;
 
-constexpr uint32_t kRegionsPerGeneration = 2048;
-constexpr uint32_t kAreasPerRank = Address::kHeap - Address::kStaging;
-static_assert(Address::kStaging + kAreasPerRank * CommMemory::kMaxLocalRanks <=
-              CommMemory::kDirectory);
-static_assert(CommMemory::kDirectory < kRegionsPerGeneration);
-
 uint64_t largest_small_partial(uint32_t ranks) {
   const uint64_t doubles =
       sum::partial_capacity_bytes({LC_FLOAT64, LC_SUM}, kSmallBytes / 8, ranks);
@@ -48,36 +42,29 @@ CommMemory::CommMemory(Place place, std::vector<std::shared_ptr<Neighbour>> neig
                        size_t recovery_bytes)
     : place_(std::move(place)),
       neighbours_(std::move(neighbours)),
-      read_only_results_(place_.file->get(), file_offset(Address::kResults),
-                         Region::Access::kReadOnly),
+      file_(place_.file->get(), place_.generation),
+      blocks_(place_.file->get()),
+      read_only_blocks_(place_.file->get(), Mapping::Access::kReadOnly),
       small_partial_bytes_(largest_small_partial(local_ranks())) {
   if (local_ranks() > kMaxLocalRanks) {
     throw Error(LC_ERR_RESOURCE,
                 fmt::format("a node may have {} ranks at most; split it with LATECOMER_NODE",
                             kMaxLocalRanks));
   }
-  if (file_offset(kRegionsPerGeneration) > kSharedFileBytes) {
-    throw Error(LC_ERR_RESOURCE, "this communicator has been shrunk too often; duplicate it first");
-  }
-  for (uint32_t i = 0; i < Address::kStaging + kAreasPerRank * local_ranks(); ++i) {
-    regions_.push_back(std::make_unique<Region>(place_.file->get(), file_offset(i)));
-  }
 
   const uint64_t slot_bytes =
       sizeof(Slot) + local_ranks() * sizeof(Entry) + 2 * small_partial_bytes_;
   const uint64_t bytes = sizeof(Commons) + local_ranks() * sizeof(Seat) + recovery_bytes +
                          kWindow * slot_bytes + kPageBytes;
-  Carver carver(regions_[Address::kControl]->at(0, bytes));
+  control_offset_ = file_.control_offset(bytes);
+  control_ = Mapping(place_.file->get(), control_offset_, bytes);
+  Carver carver({control_.data(), bytes});
   commons_ = carver.take<Commons>(1).data();
   seats_ = carver.take<Seat>(local_ranks());
   recovery_ = carver.take<std::byte>(recovery_bytes);
   slots_ = carver.take<Slot>(kWindow);
   entries_ = carver.take<Entry>(kWindow * local_ranks());
   small_partials_ = carver.take<std::byte>(kWindow * 2 * small_partial_bytes_);
-}
-
-uint64_t CommMemory::file_offset(uint32_t generation, uint32_t region) {
-  return (uint64_t{generation} * kRegionsPerGeneration + region) * kRegionBytes;
 }
 
 Seq CommMemory::completed_by_all() const {
@@ -121,13 +108,6 @@ Address CommMemory::control_address(const void* field) const {
   const uint64_t offset =
       static_cast<const std::byte*>(field) - reinterpret_cast<std::byte*>(commons_);
   return {Address::kControl, 0, offset};
-}
-
-std::span<std::byte> CommMemory::at(Address address, uint64_t bytes) {
-  Region& region = address.area == Address::kHeap
-                       ? neighbours_[address.owner]->heap()
-                       : *regions_[address.area + kAreasPerRank * address.owner];
-  return region.at(address.offset, bytes);
 }
 
 }  // namespace lc::node

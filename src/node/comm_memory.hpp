@@ -77,8 +77,6 @@ struct alignas(2 * kCacheLineBytes) Entry {
 class CommMemory {
  public:
   static constexpr uint32_t kMaxLocalRanks = 1000;
-  // The region that describes the others to `latecomer status`.
-  static constexpr uint32_t kDirectory = 2047;
 
   // A communicator made by shrinking takes the next `generation` of its parent's file, because the
   // survivors have no working collective with which to share a new one.
@@ -120,21 +118,30 @@ class CommMemory {
   Address small_partials(Seq seq) const;
   uint64_t small_partial_bytes() const { return small_partial_bytes_; }
 
-  std::span<std::byte> at(Address address, uint64_t bytes);
-  const Region& arena() const { return *regions_[Address::kArena]; }
+  CommFile& file() { return file_; }
+  std::span<std::byte> at(Address address, uint64_t bytes) {
+    if (address.area == Address::kControl) return {control_.data() + address.offset, bytes};
+    Region& region = address.area == Address::kHeap ? neighbours_[address.owner]->heap() : blocks_;
+    return region.at(address.offset, bytes);
+  }
+  // Gives the whole pages of a block back to the system.
+  void discard(Address block, uint64_t bytes) const { blocks_.discard(block.offset, bytes); }
   ByteView read_only_result(Address address, uint64_t bytes) {
-    return read_only_results_.at(address.offset, bytes);
+    return read_only_blocks_.at(address.offset, bytes);
   }
   Address control_address(const void* field) const;
-  static uint64_t file_offset(uint32_t generation, uint32_t region);
+  uint64_t file_offset_of(const void* field) const {
+    return control_offset_ + control_address(field).offset;
+  }
 
  private:
-  uint64_t file_offset(uint32_t region) const { return file_offset(place_.generation, region); }
-
   Place place_;
   std::vector<std::shared_ptr<Neighbour>> neighbours_;
-  std::vector<std::unique_ptr<Region>> regions_;
-  Region read_only_results_;
+  CommFile file_;
+  Region blocks_;
+  Region read_only_blocks_;
+  uint64_t control_offset_;
+  Mapping control_;
   uint64_t small_partial_bytes_;
 
   Commons* commons_;

@@ -4,11 +4,12 @@
 
 namespace lc::node {
 
-Neighbour::Neighbour(Fd heap_file, Fd doorbell)
+Neighbour::Neighbour(Fd heap_file, Fd doorbell, Mapping::Access access)
     : heap_file_(std::move(heap_file)),
       doorbell_(std::move(doorbell)),
-      heap_(heap_file_.get(), 0),
-      engine_asleep_(reinterpret_cast<std::atomic<bool>*>(heap_.at(0, kHeapStartBytes).data())) {}
+      heap_(heap_file_.get(), access),
+      flags_(heap_file_.get(), 0, kPageBytes),
+      engine_asleep_(reinterpret_cast<std::atomic<bool>*>(flags_.data())) {}
 
 void Neighbour::wake_engine() {
   if (!engine_asleep_->load() || !engine_asleep_->exchange(false)) return;

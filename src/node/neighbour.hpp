@@ -9,10 +9,10 @@ namespace lc::node {
 class Neighbour {
  public:
   // Library buffers start here.
-  static constexpr uint64_t kHeapStartBytes = kPageBytes;
+  static constexpr uint64_t kHeapStartBytes = 64 * kKiB;  // The largest size of a page.
 
   // `doorbell` is a pipe opened for both reading and writing, so that writing never raises SIGPIPE.
-  Neighbour(Fd heap_file, Fd doorbell);
+  Neighbour(Fd heap_file, Fd doorbell, Mapping::Access access = Mapping::Access::kReadWrite);
 
   Region& heap() { return heap_; }
   int doorbell_fd() const { return doorbell_.get(); }
@@ -27,6 +27,7 @@ class Neighbour {
   Fd heap_file_;
   Fd doorbell_;
   Region heap_;
+  Mapping flags_;
   std::atomic<bool>* engine_asleep_;
 };
 

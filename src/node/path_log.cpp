@@ -5,7 +5,6 @@
 #include <filesystem>
 
 #include "base/clock.hpp"
-#include "base/error.hpp"
 
 namespace lc::node {
 
@@ -13,9 +12,7 @@ PathLog::PathLog(const std::string& directory, JobRank self) {
   if (directory.empty()) return;
   std::error_code left_to_fopen;
   std::filesystem::create_directories(directory, left_to_fopen);
-  const std::string path = fmt::format("{}/paths-{}.csv", directory, self);
-  file_.reset(std::fopen(path.c_str(), "we"));
-  if (!file_) throw_errno(LC_ERR_RESOURCE, "write " + path);
+  file_ = create_log_file(fmt::format("{}/paths-{}.csv", directory, self));
   std::fputs("time_ns,comm,seq,what,piece,peer,ranks,bytes\n", file_.get());
 }
 

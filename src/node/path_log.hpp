@@ -1,9 +1,8 @@
 #pragma once
 
-#include <cstdio>
-#include <memory>
 #include <string>
 
+#include "base/log_file.hpp"
 #include "base/types.hpp"
 
 namespace lc::node {
@@ -32,7 +31,7 @@ class PathLog {
  private:
   void write(const Event& event);
 
-  std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_{nullptr, &std::fclose};
+  LogFile file_;
 };
 
 }  // namespace lc::node

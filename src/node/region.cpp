@@ -5,22 +5,27 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <bit>
 
 #include "base/error.hpp"
+#include "base/limits.hpp"
 
 namespace lc::node {
 
 namespace {
-// Pages that are used through two mappings are counted twice in a process's resident size, so the
-// first mapping is large enough for most programs. It costs only address space.
-constexpr uint64_t kFirstMappingBytes = 256 * kMiB;
+// Pages that are used through two mappings are faulted in twice, and counted twice in a process's
+// resident size. So where address space is free, one window is enough for most programs.
+constexpr uint64_t kLargestWindowBytes = 1024 * kMiB;
+constexpr uint64_t kSmallestWindowBytes = 4 * kMiB;
+// With this much more, a piece that starts in a window seldom needs another mapping.
+constexpr uint64_t kOverlapBytes = 2 * kMiB;
 }  // namespace
 
 Fd create_shared_file(const char* name) {
   Fd file(::memfd_create(name, MFD_CLOEXEC));
   if (!file || ::fchmod(file.get(), S_IRUSR | S_IWUSR) != 0 ||
-      ::ftruncate(file.get(), kSharedFileBytes) != 0) {
+      ::ftruncate(file.get(), std::min(kLargestFileBytes, file_size_limit_bytes())) != 0) {
     throw_errno(LC_ERR_RESOURCE, "create shared memory");
   }
   return file;
@@ -33,27 +38,33 @@ Fd open_descriptor_of(int pid, int fd) {
   return file;
 }
 
-Region::~Region() {
-  for (const Mapping& mapping : mappings_) ::munmap(mapping.data(), mapping.size());
+uint64_t file_bytes(int fd) {
+  struct stat facts {};
+  if (::fstat(fd, &facts) != 0) throw_errno(LC_ERR_RESOURCE, "measure shared memory");
+  return facts.st_size;
 }
 
-const Region::Mapping* Region::grow(uint64_t bytes) {
-  const std::lock_guard lock(mutex_);
-  if (!mappings_.empty() && mappings_.back().size() >= bytes) return &mappings_.back();
-  if (bytes > kRegionBytes) throw Error(LC_ERR_RESOURCE, "out of shared memory");
+Region::Region(int fd, Mapping::Access access) : fd_(fd), access_(access) {
+  const uint64_t share_bytes = address_space_limit_bytes() / recent_.size();
+  window_shift_ =
+      std::bit_width(std::clamp(share_bytes, kSmallestWindowBytes, kLargestWindowBytes)) - 1;
+}
 
-  const uint64_t length = std::bit_ceil(std::max(bytes, kFirstMappingBytes));
-  const int protection = access_ == Access::kReadOnly ? PROT_READ : PROT_READ | PROT_WRITE;
-  void* base = ::mmap(nullptr, length, protection, MAP_SHARED | MAP_NORESERVE, fd_, file_offset_);
-  if (base == MAP_FAILED) throw_errno(LC_ERR_RESOURCE, "map shared memory");
-  // A core dump would touch, and so allocate, every page.
-  ::madvise(base, length, MADV_DONTDUMP);
-  latest_ = &mappings_.emplace_back(static_cast<std::byte*>(base), length);
-  return &mappings_.back();
+const Region::Window* Region::map(uint64_t offset, uint64_t bytes) {
+  const std::lock_guard lock(mutex_);
+  auto window =
+      std::ranges::find_if(windows_, [&](auto& some) { return some.covers(offset, bytes); });
+  if (window == windows_.end()) {
+    const uint64_t first = offset - offset % window_bytes();
+    const uint64_t length = round_up(offset + bytes + 1 - first, window_bytes()) + kOverlapBytes;
+    window = windows_.insert(windows_.begin(), {first, Mapping(fd_, first, length, access_)});
+  }
+  recent(offset) = &*window;
+  return &*window;
 }
 
 void Region::discard(uint64_t offset, uint64_t bytes) const {
-  ::fallocate(fd_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, file_offset_ + offset, bytes);
+  ::fallocate(fd_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, bytes);
 }
 
 }  // namespace lc::node

@@ -19,7 +19,7 @@ class Site final : public engine::OpView {
     return memory_.entry(seq(), ticket).ready_pieces.load();
   }
   bool is_staged(uint32_t ticket) const override {
-    return memory_.entry(seq(), ticket).input.area == Address::kStaging;
+    return memory_.entry(seq(), ticket).input.area == Address::kBlocks;
   }
   // Why this operation can never complete, if this thread has found out.
   const std::optional<protocol::Complaint>& complaint();

@@ -11,6 +11,7 @@ add_library(latecomer SHARED
   comm_driver.cpp
   communicator.cpp
   engine.cpp
+  fork.cpp
   group.cpp
   history.cpp
   lifecycle.cpp

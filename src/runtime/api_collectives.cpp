@@ -9,8 +9,7 @@ namespace {
 // `prepare` fills in a request from the user's arguments.
 template <typename Prepare>
 lc_status run(const char* function, lc_comm* handle, Prepare prepare) {
-  return guarded(function, handle, [&] {
-    Communicator& comm = unwrap(handle);
+  return guarded_collective(function, handle, [&](Communicator& comm) {
     Request request;
     check_or_refuse(comm, [&] { prepare(request, comm.group()); });
     const Trace::Stay stay(comm.process()->trace());
@@ -22,18 +21,17 @@ lc_status run(const char* function, lc_comm* handle, Prepare prepare) {
 
 template <typename Prepare>
 lc_status start(const char* function, lc_comm* handle, Prepare prepare, lc_request** started) {
-  return guarded(function, handle, [&] {
-    if (started) *started = nullptr;
-    Communicator& comm = unwrap(handle);
+  if (started) *started = nullptr;
+  return guarded_collective(function, handle, [&](Communicator& comm) {
     auto request = std::make_unique<Request>();
     check_or_refuse(comm, [&] {
       require(started != nullptr, "the pointer for the request is null");
       prepare(*request, comm.group());
     });
-    *started = reinterpret_cast<lc_request*>(request.get());
     const Trace::Stay stay(comm.process()->trace());
     stay.note(*request, comm.group().members.size());
-    comm.start(*request.release());
+    comm.start(*request);
+    *started = reinterpret_cast<lc_request*>(request.release());
   });
 }
 
@@ -68,12 +66,12 @@ void retire(lc_request** handle) {
 // `advance` is wait_local or test_local.
 lc_status complete_locally(const char* function, lc_request* handle,
                            void (Communicator::*advance)(Request&)) {
-  Request* request = reinterpret_cast<Request*>(handle);
+  auto* request = reinterpret_cast<Request*>(handle);
   if (!request) return LC_READY;
   bool ready = false;
   const lc_status status = guarded(function, nullptr, [&] {
     if (request->pending()) {
-      const Trace::Stay stay(request->comm->process()->trace(),
+      const Trace::Stay stay(unless_inherited(*request->comm).process()->trace(),
                              /*polling=*/advance == &Communicator::test_local);
       (request->comm->*advance)(*request);
     }
@@ -92,7 +90,7 @@ lc_status lc_wait(lc_request** request) {
   return guarded(__func__, nullptr, [&] {
     Request* awaited = request_at(request);
     if (awaited && awaited->pending()) {
-      const Trace::Stay stay(awaited->comm->process()->trace());
+      const Trace::Stay stay(unless_inherited(*awaited->comm).process()->trace());
       awaited->comm->wait(*awaited);
     }
     retire(request);
@@ -100,15 +98,20 @@ lc_status lc_wait(lc_request** request) {
 }
 
 lc_status lc_wait_all(size_t count, lc_request** requests) {
-  return guarded(__func__, nullptr, [&] {
+  const lc_status listed = guarded(__func__, nullptr, [&] {
     require(requests != nullptr || count == 0, "the list of requests is null");
-    std::optional<lc::Error> first;
-    for (lc_request*& request : std::span(requests, count)) {
-      const lc_status status = lc_wait(&request);
-      if (status != LC_OK && !first) first.emplace(status, lc_last_error());
-    }
-    if (first) throw lc::Error(*first);
   });
+  if (listed != LC_OK) return listed;
+  lc_status first = LC_OK;
+  std::optional<ErrorText> first_text;
+  for (lc_request*& request : std::span(requests, count)) {
+    const lc_status status = lc_wait(&request);
+    if (status == LC_OK || first != LC_OK) continue;
+    first = status;
+    first_text = last_error();
+  }
+  if (first_text) last_error() = *first_text;
+  return first;
 }
 
 lc_status lc_test(lc_request** request, int* done) {
@@ -116,7 +119,7 @@ lc_status lc_test(lc_request** request, int* done) {
     require(done != nullptr, "the pointer for the flag is null");
     Request* tested = request_at(request);
     if (tested && tested->pending()) {
-      const Trace::Stay stay(tested->comm->process()->trace(), /*polling=*/true);
+      const Trace::Stay stay(unless_inherited(*tested->comm).process()->trace(), /*polling=*/true);
       tested->comm->test(*tested);
     }
     *done = !tested || !tested->pending();

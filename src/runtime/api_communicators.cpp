@@ -26,14 +26,14 @@ lc_config full_config(const lc_config* given) {
 
 lc_status split_into(const char* function, lc_comm* comm, int color, int key,
                      std::optional<Algorithm> algorithm, lc_comm** part) {
-  return guarded(function, comm, [&] {
-    check_or_refuse(unwrap(comm), [&] {
+  return guarded_collective(function, comm, [&](Communicator& parent) {
+    check_or_refuse(parent, [&] {
       require(part != nullptr, "the pointer for the new communicator is null");
       *part = nullptr;
       require(algorithm.has_value(),
               "the schedule must be binomial, doubling, halving, grid or grid-agreed");
     });
-    *part = wrap(split(unwrap(comm), color, key, *algorithm));
+    *part = wrap(split(parent, color, key, *algorithm));
   });
 }
 
@@ -50,7 +50,7 @@ lc_status lc_init(const lc_config* config, lc_comm** world) {
 }
 
 lc_status lc_comm_free(lc_comm* comm) {
-  if (!comm) return LC_OK;
+  if (!comm || unwrap_inherited(comm).process()->inherited()) return LC_OK;
   return guarded(__func__, nullptr, [&] { close(std::unique_ptr<Communicator>(&unwrap(comm))); });
 }
 
@@ -140,13 +140,14 @@ lc_status lc_alloc(lc_comm* comm, uint64_t bytes, void** buffer) {
 
 lc_status lc_free(lc_comm* comm, void* buffer) {
   return guarded(__func__, comm, [&] {
-    require(!buffer || unwrap(comm).process()->heap().free(buffer),
+    require(!buffer || unwrap_inherited(comm).process()->heap().free(buffer),
             "this is not a buffer from lc_alloc");
   });
 }
 
 lc_status lc_release(lc_comm* comm, const void* result) {
   return guarded(__func__, comm, [&] {
-    require(!result || unwrap(comm).release(result), "this rank holds no such shared result");
+    if (!result || unwrap_inherited(comm).process()->inherited()) return;
+    require(unwrap(comm).release(result), "this rank holds no such shared result");
   });
 }

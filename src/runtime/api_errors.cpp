@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "base/out_of_memory.hpp"
 #include "runtime/api_support.hpp"
 #include "runtime/wording.hpp"
 
@@ -7,35 +8,50 @@ namespace lc::runtime {
 
 namespace {
 
-thread_local std::string last_error;
+template <typename... Values>
+void write_last_error(fmt::format_string<Values...> format, Values&&... values) {
+  ErrorText& text = last_error();
+  *fmt::format_to_n(text.data(), text.size() - 1, format, std::forward<Values>(values)...).out = 0;
+}
 
-void set_last_error(const char* function, lc_comm* comm, std::string_view text) {
-  const std::string who =
-      comm ? name_self(*unwrap(comm).process(), unwrap(comm).group()) + ": " : "";
-  last_error = fmt::format("{}{}: {}", who, function, text);
+void set_last_error(const char* function, lc_comm* handle, const std::exception& error) {
+  write_last_error("{}: {}", function, error.what());
+  if_memory_allows([&] {
+    std::string who;
+    if (handle) {
+      const Communicator& comm = unwrap_inherited(handle);
+      who = name_self(*comm.process(), comm.group()) + ": ";
+    }
+    write_last_error("{}{}: {}", who, function, lc::describe(error));
+  });
 }
 
 }  // namespace
+
+ErrorText& last_error() {
+  thread_local ErrorText text{};
+  return text;
+}
 
 lc_status report_exception(const char* function, lc_comm* comm) noexcept {
   try {
     throw;
   } catch (const Error& error) {
     if (error.status() == LC_ERR_FAILED) {
-      last_error = error.what();  // It names the rank and the call already.
+      write_last_error("{}", error.what());  // It names the rank and the call already.
     } else {
-      set_last_error(function, comm, error.what());
+      set_last_error(function, comm, error);
     }
     return error.status();
   } catch (const std::exception& error) {
-    set_last_error(function, comm, error.what());
+    set_last_error(function, comm, error);
     return LC_ERR_RESOURCE;
   }
 }
 
 }  // namespace lc::runtime
 
-const char* lc_last_error() { return lc::runtime::last_error.c_str(); }
+const char* lc_last_error() { return lc::runtime::last_error().data(); }
 
 const char* lc_status_name(lc_status status) {
   switch (status) {

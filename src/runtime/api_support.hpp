@@ -8,14 +8,26 @@
 
 namespace lc::runtime {
 
-inline Communicator& unwrap(lc_comm* comm) {
+// Also in a forked child, which may only ask who is who, and let go of what it has inherited.
+inline Communicator& unwrap_inherited(lc_comm* comm) {
   require(comm != nullptr, "the communicator is null");
   return *reinterpret_cast<Communicator*>(comm);
 }
 
+inline Communicator& unless_inherited(Communicator& comm) {
+  require(!comm.process()->inherited(), "a forked child cannot use its parent's communicator");
+  return comm;
+}
+
+inline Communicator& unwrap(lc_comm* comm) { return unless_inherited(unwrap_inherited(comm)); }
+
 inline lc_comm* wrap(std::unique_ptr<Communicator> comm) {
   return reinterpret_cast<lc_comm*>(comm.release());
 }
+
+// This thread's. Of a fixed size, so that a failed allocation can be reported.
+using ErrorText = std::array<char, 4096>;
+ErrorText& last_error();
 
 // Sets this thread's last error from the exception being handled. `comm` may be null.
 lc_status report_exception(const char* function, lc_comm* comm) noexcept;
@@ -29,6 +41,21 @@ lc_status guarded(const char* function, lc_comm* comm, Body body) noexcept {
   } catch (...) {
     return report_exception(function, comm);
   }
+}
+
+// For a collective. One that this rank has skipped for lack of memory would leave the others
+// waiting, and then be matched with its next.
+template <typename Body>
+lc_status guarded_collective(const char* function, lc_comm* handle, Body body) noexcept {
+  return guarded(function, handle, [&] {
+    Communicator& comm = unwrap(handle);
+    try {
+      body(comm);
+    } catch (const std::bad_alloc& error) {
+      comm.abort(error);
+      throw;
+    }
+  });
 }
 
 // Runs a collective's checks of its arguments. If they throw, the call still takes its place.

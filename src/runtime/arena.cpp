@@ -12,7 +12,7 @@ std::shared_ptr<SharedBlock> allocate_private(uint64_t bytes) {
     std::unique_ptr<std::byte[]>
         memory;  // NOLINT(modernize-avoid-c-arrays): a vector would be zeroed.
   };
-  if (bytes > node::kRegionBytes) throw Error(LC_ERR_RESOURCE, "out of memory for a message");
+  if (bytes > node::kLargestFileBytes) throw Error(LC_ERR_RESOURCE, "out of memory for a message");
   auto block = std::make_shared<Private>();
   block->memory =
       std::make_unique_for_overwrite<std::byte[]>(bytes);  // NOLINT(modernize-avoid-c-arrays)
@@ -39,15 +39,17 @@ std::shared_ptr<SharedBlock> Arena::view(node::Address address, uint64_t bytes) 
 }
 
 std::shared_ptr<SharedBlock> Arena::allocate(uint64_t bytes) {
-  if (bytes > node::kRegionBytes) throw Error(LC_ERR_RESOURCE, "out of shared memory");
+  if (bytes > node::kLargestFileBytes) throw Error(LC_ERR_RESOURCE, "out of shared memory");
   const uint64_t size = std::bit_ceil(std::max<uint64_t>(bytes, kCacheLineBytes));
   FreeList& blocks = free_[std::countr_zero(size)];
   std::vector<uint64_t>& free_list = blocks.offsets;
   if (free_list.empty()) {
-    free_list.push_back(end_offset_);
-    end_offset_ += size;
+    // With room for all its blocks, the list never has to allocate when one comes back.
+    free_list.reserve(std::bit_ceil(blocks.count + 1));
+    free_list.push_back(carve(size));
+    ++blocks.count;
   }
-  const node::Address address{node::Address::kArena, 0, free_list.back()};
+  const node::Address address{node::Address::kBlocks, 0, free_list.back()};
   auto lease = std::make_shared<Lease>(shared_from_this(), address, bytes);
   free_list.pop_back();
   blocks.idle = std::min(blocks.idle, free_list.size());
@@ -56,12 +58,22 @@ std::shared_ptr<SharedBlock> Arena::allocate(uint64_t bytes) {
   return lease;
 }
 
+uint64_t Arena::carve(uint64_t size) {
+  if (size >= node::kPageBytes) return memory_->file().take(size).offset;
+  if (size > page_rest_bytes_) {
+    page_end_offset_ = memory_->file().take(node::kPageBytes).offset + node::kPageBytes;
+    page_rest_bytes_ = node::kPageBytes;
+  }
+  page_rest_bytes_ -= size;
+  return page_end_offset_ - page_rest_bytes_ - size;
+}
+
 void Arena::trim() {
-  // Blocks are not aligned, so smaller ones need not hold a whole page.
-  for (size_t power = std::countr_zero(2 * node::kPageBytes); power < free_.size(); ++power) {
+  for (size_t power = std::countr_zero(node::kPageBytes); power < free_.size(); ++power) {
     FreeList& blocks = free_[power];
     for (; blocks.trimmed < blocks.idle; ++blocks.trimmed) {
-      memory_->arena().discard(blocks.offsets[blocks.trimmed], uint64_t{1} << power);
+      memory_->discard({node::Address::kBlocks, 0, blocks.offsets[blocks.trimmed]},
+                       uint64_t{1} << power);
     }
     blocks.idle = blocks.offsets.size();
   }

@@ -40,13 +40,18 @@ class Arena : public std::enable_shared_from_this<Arena> {
   // The free blocks of one size. The last one freed is the warmest, and the first to be used again.
   struct FreeList {
     std::vector<uint64_t> offsets;
+    size_t count = 0;    // Free or not.
     size_t idle = 0;     // The first so many have not been used since the last trim,
     size_t trimmed = 0;  // and the first so many of those have no pages.
   };
 
+  // Returns the offset of a new block.
+  uint64_t carve(uint64_t size);
+
   std::shared_ptr<node::CommMemory> memory_;
   std::array<FreeList, 64> free_;  // By the logarithm of their size.
-  uint64_t end_offset_ = 0;
+  uint64_t page_end_offset_ = 0;   // Of the page that small blocks are being cut from.
+  uint64_t page_rest_bytes_ = 0;
 };
 
 }  // namespace lc::runtime

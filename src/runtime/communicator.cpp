@@ -7,8 +7,9 @@
 #include "base/cache.hpp"
 #include "base/clock.hpp"
 #include "base/error.hpp"
-#include "base/thread.hpp"
+#include "base/out_of_memory.hpp"
 #include "engine/rules.hpp"
+#include "node/memory_budget.hpp"
 #include "runtime/wording.hpp"
 
 namespace lc::runtime {
@@ -35,9 +36,12 @@ Communicator::Communicator(std::shared_ptr<Process> process, std::shared_ptr<Vig
       vigil_(std::move(vigil)),
       group_(vigil_->group()),
       memory_(*group_->memory),
+      most_bytes_in_flight_(
+          node::most_bytes_in_flight(memory_.local_ranks(), memory_.file().capacity_bytes())),
       poster_(*process_, *group_),
       collector_(*group_),
       workbench_(memory_, group_->membership, process_->paths()) {
+  keep_memory_reserve();
   vigil_->begin(starting);
   if (group_->runs_engine()) process_->engine().attach(group_);
 }
@@ -54,9 +58,9 @@ Communicator::~Communicator() {
     backlog_or_stop_.notify_one();
     streamer_.join();
   }
-  if (group_->runs_engine()) process_->engine().detach(group_->id());
+  if (group_->runs_engine()) insist([&] { process_->engine().detach(group_->id()); });
   vigil_.reset();
-  process_->summary().add(memory_.place());
+  if_memory_allows([&] { process_->summary().add(memory_.place()); });
 }
 
 void Communicator::start(Request& request) {
@@ -137,11 +141,11 @@ uint64_t Communicator::refuse() {
 
 void Communicator::enqueue(Request& request) {
   const Time now = monotonic_now();
+  queue_.push_back(&request);
+  if (queue_.size() == 1) oldest_since_ = now;
   request.comm = this;
   request.number = request.internal ? calls_ : ++calls_;
   if (!request.internal) history_.note_entered(request.number, request.call, now);
-  if (queue_.empty()) oldest_since_ = now;
-  queue_.push_back(&request);
   while (has_backlog() && progress(now, Effort::kOwnRequests)) {
   }
 }
@@ -150,8 +154,11 @@ void Communicator::enqueue(Request& request) {
 void Communicator::leave_to_others() {
   if (group_->membership.single_node()) ring_if_all_arrived();
   if (!has_backlog()) return;
-  if (!streamer_.joinable())
-    streamer_ = start_background_thread("lc-stream", [this] { stream_backlog(); });
+  try {
+    if (!streamer_.joinable()) streamer_.start("lc-stream", [this] { stream_backlog(); });
+  } catch (const std::exception& error) {
+    abort(error);
+  }
   backlog_or_stop_.notify_one();
 }
 
@@ -251,11 +258,13 @@ Duration Communicator::time_to_sleep(Time now) {
   const std::lock_guard lock(mutex_);
   Time wake = now + (process_->has_idle_hook() ? kLongestSleepWithIdleHook : kLongestSleep);
   // One timer for the early folds is enough, so the latest rank to arrive keeps it.
-  for (const Posted& posted : in_flight_) {
-    node::Site* site = posted.operation.is_bulk() ? workbench_.site(posted.seq) : nullptr;
-    if (site && site->survey() == posted.ticket + 1)
-      wake = std::min(wake, site->early_due(patience()));
-  }
+  if_memory_allows([&] {
+    for (const Posted& posted : in_flight_) {
+      node::Site* site = posted.operation.is_bulk() ? workbench_.site(posted.seq) : nullptr;
+      if (site && site->survey() == posted.ticket + 1)
+        wake = std::min(wake, site->early_due(patience()));
+    }
+  });
   return std::max<Duration>(wake - now, 1us);
 }
 
@@ -270,8 +279,10 @@ bool Communicator::progress(Time now, Effort effort) {
     return (effort == Effort::kWholeNode && !failure_ && help(now)) || check_health(now);
   } catch (const std::exception& error) {
     // This rank cannot do its part, and the others must not wait for it.
-    abort(error.what());
-    return check_health(now);
+    abort(error);
+    if (vigil_->outcome() == nullptr) return false;
+    fail_all(now);
+    return true;
   }
 }
 
@@ -331,9 +342,18 @@ bool Communicator::post_next(Time now) {
                      group_->membership.algorithm, call_shapes_,
                      memory_.ledger().stragglers_for(poster_.last_posted() + 1));
   const uint64_t vector_bytes = request.call.vector_elements(ranks) * operation.element_bytes();
-  if (!engine::fits_window(bytes_in_flight_, operation.bytes(), vector_bytes)) return false;
+  if (!engine::fits_window(bytes_in_flight_, operation.bytes(), vector_bytes,
+                           most_bytes_in_flight_))
+    return false;
 
-  in_flight_.push_back(poster_.post(request, operation, now));
+  // Once it is posted the others may succeed, so there must be room to remember it.
+  Posted& posted = in_flight_.emplace_back();
+  try {
+    posted = poster_.post(request, operation, now);
+  } catch (const std::exception&) {
+    in_flight_.pop_back();
+    throw;
+  }
   bytes_in_flight_ += operation.bytes();
   if (!request.internal && request.number <= awaited_locally_)
     memory_.ledger().await_locally(poster_.last_posted());
@@ -370,14 +390,14 @@ bool Communicator::check_health(Time now) {
     return true;
   }
   if (const protocol::Complaint* complaint = workbench_.complaint(poster_.last_posted()))
-    raise(*complaint);
+    raise([&] { return *complaint; });
 
   // Between nodes the engine keeps the deadline.
   const Duration deadline = process_->settings().deadline;
   if (deadline > 0s && group_->membership.single_node() && !in_flight_.empty() &&
       now > oldest_since_ + deadline) {
     std::vector<Rank> absent = group_->absent_ranks(in_flight_.front().seq);
-    if (!absent.empty()) raise(protocol::deadline_missed(std::move(absent)));
+    if (!absent.empty()) raise([&] { return protocol::deadline_missed(absent); });
   }
   return false;
 }
@@ -388,14 +408,18 @@ void Communicator::end(Request& request, Request::State state, Time now) {
   request.state.store(state, std::memory_order_release);
 }
 
-void Communicator::fail_all(Time now) {
+void Communicator::fail_all(Time now) noexcept {
   const protocol::Outcome& outcome = *vigil_->outcome();
+  // One that has succeeded is left here only if this rank had no memory to deliver it.
   const auto in_doubt = [&](const Request& request) {
-    return request.last_seq != 0 && request.last_seq <= outcome.last_in_doubt;
+    return request.last_seq != 0 &&
+           request.last_seq <= std::max(outcome.last_in_doubt, outcome.last_success);
   };
   if (!failure_) {
-    if (process_->settings().dump_on_error) fmt::print(stderr, "{}", dump_locked(now));
-    blamed_.assign(outcome.complaint.blamed.begin(), outcome.complaint.blamed.end());
+    if (process_->settings().dump_on_error)
+      if_memory_allows([&] { fmt::print(stderr, "{}", dump_locked(now)); });
+    insist(
+        [&] { blamed_.assign(outcome.complaint.blamed.begin(), outcome.complaint.blamed.end()); });
     // If the barrier that opens the communicator fails, the first call that fails is the first.
     const uint64_t first = std::max<uint64_t>(1, queue_.front()->number);
     failure_ = {outcome.complaint.cause, first,          in_doubt(*queue_.front()),
@@ -403,28 +427,36 @@ void Communicator::fail_all(Time now) {
   }
   in_flight_.clear();
   unposted_ = delivered_ = 0;
-  for (Request* request : std::exchange(queue_, {})) {
-    request->error = describe_failure(*process_, *group_, *request, outcome, in_doubt(*request));
-    if (first_error_.empty()) first_error_ = request->error;
+  for (Request* request : queue_) {
+    if_memory_allows([&] {
+      request->error = describe_failure(*process_, *group_, *request, outcome, in_doubt(*request));
+      if (first_error_.empty()) first_error_ = request->error;
+    });
     end(*request, Request::State::kFailed, now);
   }
+  queue_.clear();
 }
 
-void Communicator::raise(protocol::Complaint complaint) {
-  if (!raised_.exchange(true)) process_->watchdog().raise(group_->id(), std::move(complaint));
+template <typename MakeComplaint>
+void Communicator::raise(MakeComplaint make) noexcept {
+  if (!raised_.exchange(true)) insist([&] { process_->watchdog().raise(group_->id(), make()); });
 }
 
-void Communicator::abort(std::string reason) {
+void Communicator::abort(const char* reason) noexcept {
   // A frozen communicator is failing already, and this rank is not to blame.
-  if (!memory_.ledger().frozen())
-    raise({LC_CAUSE_ABORTED, {group_->membership.rank}, std::move(reason)});
+  if (memory_.ledger().frozen()) return;
+  raise([&] { return protocol::Complaint{LC_CAUSE_ABORTED, {group_->membership.rank}, reason}; });
 }
 
-std::optional<protocol::Outcome> Communicator::outcome() {
+void Communicator::abort(const std::exception& error) noexcept {
+  if (!raised_ && !memory_.ledger().frozen()) insist([&] { abort(lc::describe(error).c_str()); });
+}
+
+const protocol::Outcome* Communicator::outcome() {
   const auto known = [&] { return vigil_->outcome() != nullptr; };
-  if (!known() && !memory_.ledger().frozen()) return std::nullopt;
+  if (!known() && !memory_.ledger().frozen()) return nullptr;
   while (!known()) memory_.commons().bell.sleep_unless(known, kLongestSleep);
-  return *vigil_->outcome();
+  return vigil_->outcome();
 }
 
 lc_failure Communicator::failure() {

@@ -11,6 +11,7 @@
 #include <deque>
 #include <list>
 
+#include "base/thread.hpp"
 #include "runtime/collector.hpp"
 #include "runtime/history.hpp"
 #include "runtime/poster.hpp"
@@ -30,6 +31,8 @@ class Communicator {
   Vigil& vigil() { return *vigil_; }
 
   // `request` must stay where it is until it has ended. It advances even if nobody waits for it.
+  // Only a request that has not been queued is ever left by an exception: from then on, whatever
+  // goes wrong fails the communicator, and so ends the request.
   void start(Request& request);
   // These three return once the request has ended, or as soon as there is nothing to do.
   void run(Request& request);
@@ -46,9 +49,10 @@ class Communicator {
   uint64_t calls() const;
 
   bool release(const void* shared_result);
-  void abort(std::string reason);
-  // If the communicator is failing, waits until it has.
-  std::optional<protocol::Outcome> outcome();
+  void abort(const char* reason) noexcept;
+  void abort(const std::exception& error) noexcept;
+  // If the communicator is failing, waits until it has. Null if it is not.
+  const protocol::Outcome* outcome();
   lc_failure failure();
   std::string dump();
 
@@ -78,8 +82,9 @@ class Communicator {
   bool check_health(Time now);
 
   void end(Request& request, Request::State state, Time now);
-  void fail_all(Time now);
-  void raise(protocol::Complaint complaint);
+  void fail_all(Time now) noexcept;
+  template <typename MakeComplaint>
+  void raise(MakeComplaint make) noexcept;
   std::string dump_locked(Time now);
   Duration time_to_sleep(Time now);
   Duration patience() const;
@@ -88,6 +93,7 @@ class Communicator {
   std::shared_ptr<Vigil> vigil_;
   std::shared_ptr<const Group> group_;
   node::CommMemory& memory_;
+  uint64_t most_bytes_in_flight_;
   std::atomic<bool> raised_ = false;
 
   mutable std::mutex mutex_;
@@ -111,7 +117,7 @@ class Communicator {
   std::vector<int> blamed_;
 
   // Posts the backlog while the user is elsewhere. Started when there first is one.
-  std::thread streamer_;
+  BackgroundThread streamer_;
   std::condition_variable backlog_or_stop_;
   bool stopping_ = false;
 };

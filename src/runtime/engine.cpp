@@ -7,7 +7,7 @@
 
 #include "base/clock.hpp"
 #include "base/error.hpp"
-#include "base/thread.hpp"
+#include "base/out_of_memory.hpp"
 #include "engine/rules.hpp"
 
 namespace lc::runtime {
@@ -48,7 +48,13 @@ struct Engine::Shipment {
   Shipment(Engine& by, const protocol::Parcel& parcel)
       : engine(by), id(parcel.comm), seq(parcel.message.seq), payload(parcel.message.payload) {}
   Shipment(const Shipment&) = delete;
-  ~Shipment() { engine.shipped_.emplace_back(id, seq); }
+  ~Shipment() {
+    try {
+      engine.shipped_.emplace_back(id, seq);
+    } catch (const std::bad_alloc&) {
+      engine.lost_a_shipment_ = true;
+    }
+  }
 
   Engine& engine;
   CommId id;
@@ -84,9 +90,9 @@ void Engine::detach(CommId id) { submit({id, nullptr}); }
 
 void Engine::submit(Command command) {
   const std::lock_guard lock(mutex_);
+  if (!thread_.joinable()) thread_.start("lc-engine", [this] { run(); });
   commands_.push_back(std::move(command));
   commands_waiting_ = true;
-  if (!thread_.joinable()) thread_ = start_background_thread("lc-engine", [this] { run(); });
   around_.self.wake_engine();
 }
 
@@ -105,7 +111,7 @@ void Engine::run() {
     try {
       turn(spinner);
     } catch (const std::exception& error) {
-      abort_all(error.what());
+      abort_all(error);
       std::this_thread::sleep_for(kLongestSleep);
     }
   }
@@ -143,14 +149,16 @@ bool Engine::take_turn(Time now) {
     const bool news = serve(now);
     return exchange(0ns) || news;
   } catch (const std::exception& error) {
-    abort_all(error.what());
+    abort_all(error);
     return false;
   }
 }
 
 // A message may have been lost with the exception.
-void Engine::abort_all(const std::string& reason) {
-  for (auto& [id, driver] : drivers_) driver->abort(reason);
+void Engine::abort_all(const std::exception& error) noexcept {
+  insist([&] {
+    for (auto& [id, driver] : drivers_) driver->abort(describe(error));
+  });
 }
 
 void Engine::hand_back() {
@@ -161,6 +169,7 @@ void Engine::hand_back() {
 bool Engine::serve(Time now) {
   around_.watchdog.await_reading(monotonic_now());
   obey_commands();
+  if (std::exchange(lost_a_shipment_, false)) throw std::bad_alloc();
   bool news = !shipped_.empty();
   for (const auto& [id, seq] : std::exchange(shipped_, {})) {
     if (CommDriver* driver = find(id)) driver->handle_sent(now, seq);
@@ -200,25 +209,38 @@ void Engine::obey_commands() {
   const std::vector<Command> commands = std::exchange(commands_, {});
   lock.unlock();
 
-  for (const auto& [id, group] : commands) {
-    if (!group) {
-      pacer_.cancel(id);
-      bypass_.cancel(id);
-      drivers_.erase(id);
-      continue;
+  for (const Command& command : commands) {
+    try {
+      command.group ? begin_serving(command.group) : stop_serving(command.id);
+    } catch (const std::exception& error) {
+      if (!command.group) continue;
+      insist([&] {
+        around_.watchdog.raise(
+            command.id, {LC_CAUSE_ABORTED, {command.group->membership.rank}, describe(error)});
+      });
     }
-    const protocol::Participant::Options options{.algorithm = group->membership.algorithm,
-                                                 .deadline = around_.settings.deadline,
-                                                 .tuning = around_.tuning,
-                                                 .tally = &group->memory->commons().tally};
-    const CommDriver::Services services{pacer_, around_.watchdog, around_.paths, around_.crowding,
-                                        around_.settings.transport == "tcp"};
-    CommDriver& driver = *(drivers_[id] = std::make_unique<CommDriver>(group, services, options));
-    std::erase_if(strays_, [&, id = id](Stray& stray) {
-      if (stray.id == id) driver.handle_message(monotonic_now(), stray.from, stray.message);
-      return stray.id == id;
-    });
   }
+}
+
+void Engine::begin_serving(const std::shared_ptr<const Group>& group) {
+  const CommId id = group->id();
+  const protocol::Participant::Options options{.algorithm = group->membership.algorithm,
+                                               .deadline = around_.settings.deadline,
+                                               .tuning = around_.tuning,
+                                               .tally = &group->memory->commons().tally};
+  const CommDriver::Services services{pacer_, around_.watchdog, around_.paths, around_.crowding,
+                                      around_.settings.transport == "tcp"};
+  CommDriver& driver = *(drivers_[id] = std::make_unique<CommDriver>(group, services, options));
+  std::erase_if(strays_, [&](Stray& stray) {
+    if (stray.id == id) driver.handle_message(monotonic_now(), stray.from, stray.message);
+    return stray.id == id;
+  });
+}
+
+void Engine::stop_serving(CommId id) {
+  pacer_.cancel(id);
+  bypass_.cancel(id);
+  drivers_.erase(id);
 }
 
 CommDriver* Engine::find(CommId id) {

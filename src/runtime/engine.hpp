@@ -7,8 +7,8 @@
 
 #include <map>
 #include <mutex>
-#include <thread>
 
+#include "base/thread.hpp"
 #include "net/transport.hpp"
 #include "protocol/bypass.hpp"
 #include "protocol/stall_ages.hpp"
@@ -69,8 +69,10 @@ class Engine final : net::Receiver {
   void turn(Spinner& spinner);
   bool serve(Time now);
   bool exchange(Duration timeout);
-  void abort_all(const std::string& reason);
+  void abort_all(const std::exception& error) noexcept;
   void obey_commands();
+  void begin_serving(const std::shared_ptr<const Group>& group);
+  void stop_serving(CommId id);
   CommDriver* find(CommId id);
   void announce_commits();
   bool send_parcels();
@@ -85,7 +87,7 @@ class Engine final : net::Receiver {
   std::vector<Command> commands_;
   std::atomic<bool> commands_waiting_ = false;
   std::atomic<bool> stopping_ = false;
-  std::thread thread_;
+  BackgroundThread thread_;
 
   std::mutex turn_mutex_;
   std::atomic<Time> guest_seen_{};
@@ -93,6 +95,7 @@ class Engine final : net::Receiver {
 
   // The rest belongs to whoever has the turn.
   std::vector<std::pair<CommId, Seq>> shipped_;  // Payloads that the transport has finished with.
+  bool lost_a_shipment_ = false;                 // For lack of memory.
   std::unique_ptr<net::Transport> transport_;
   protocol::Pacer pacer_;
   protocol::Bypass bypass_;

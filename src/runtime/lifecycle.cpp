@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "base/hash.hpp"
+#include "base/out_of_memory.hpp"
 
 namespace lc::runtime {
 
@@ -32,7 +33,7 @@ std::unique_ptr<Communicator> open(const std::shared_ptr<Process>& process,
                                    const std::shared_ptr<Vigil>& vigil) {
   const Group& group = *vigil->group();
   if (group.membership.rank == group.membership.local_ranks().front())
-    publish(directory_of(*process, group), *group.memory);
+    if_memory_allows([&] { publish(directory_of(*process, group), *group.memory); });
   return std::make_unique<Communicator>(process, vigil, group.id() == kWorldId);
 }
 
@@ -51,7 +52,7 @@ std::unique_ptr<Communicator> open_successor(Communicator& parent) {
     if (!vigil) return nullptr;
     return open(parent.process(), vigil);
   } catch (const std::exception&) {
-    parent.process()->watchdog().withdraw(parent.group().id());
+    insist([&] { parent.process()->watchdog().withdraw(parent.group().id()); });
     throw;
   }
 }
@@ -139,7 +140,8 @@ std::vector<Bid> exchange_bids(const Gather& gather, size_t members, const Bid& 
 }  // namespace
 
 void check(const Request& request) {
-  if (request.state == Request::State::kFailed) throw Error(LC_ERR_FAILED, request.error);
+  if (request.state != Request::State::kFailed) return;
+  throw Error(LC_ERR_FAILED, request.error.empty() ? "the collective failed" : request.error);
 }
 
 std::unique_ptr<Communicator> join_job(const lc_config& config) {
@@ -162,7 +164,7 @@ std::unique_ptr<Communicator> split(Communicator& parent, int color, int key, Al
     try {
       step();
     } catch (const std::exception& error) {
-      parent.abort(error.what());
+      parent.abort(error);
     }
   };
   auto file = std::make_shared<Fd>();
@@ -208,7 +210,7 @@ std::unique_ptr<Communicator> create(Communicator& parent, std::span<const Rank>
 }
 
 std::unique_ptr<Communicator> shrink(Communicator& parent) {
-  const std::optional<protocol::Outcome> outcome = parent.outcome();
+  const protocol::Outcome* outcome = parent.outcome();
   if (!outcome) throw Error(LC_ERR_ARGUMENT, "the communicator has not failed");
   if (!outcome->agreed)
     throw Error(LC_ERR_NO_QUORUM, "this rank reached no quorum, so it may not go on");

@@ -69,10 +69,8 @@ Posted Poster::post(Request& request, const Operation& operation, Time now) {
   const bool staged = operation.is_bulk() && !in_heap && !source.empty();
   Address input{Address::kHeap, local_index_, in_heap.value_or(0)};
   if (call.kind == Kind::kHalo) input = stage_halo(seq, request);
-  if (staged) {
-    const auto loan = made(staging_).lend(source.size(), seq, over_for_engine());
-    input = {Address::kStaging, local_index_, loan.offset};
-  }
+  if (staged)
+    input = made(staging_).lend(memory_.file(), source.size(), seq, over_for_engine()).address;
 
   const uint32_t ticket = memory_.slot(seq).tickets.fetch_add(1) % memory_.local_ranks();
   if (ticket == 0) open(seq, operation);
@@ -121,8 +119,8 @@ void Poster::open(Seq seq, const Operation& operation) {
     stored.store(false, std::memory_order_relaxed);
   node::Commons& commons = memory_.commons();
   const uint64_t partial_bytes = 2 * pieces * partial_stride_bytes(group_.membership, operation);
-  slot.partials = {Address::kPartials, 0,
-                   commons.partials.lend(partial_bytes, seq, over_for_engine()).offset};
+  slot.partials =
+      commons.partials.lend(memory_.file(), partial_bytes, seq, over_for_engine()).address;
 
   const bool shared = operation.call.shared_result;
   if (shared && operation.first > 0) {
@@ -133,8 +131,9 @@ void Poster::open(Seq seq, const Operation& operation) {
   }
   const uint64_t bytes =
       shared ? operation.call.count * operation.element_bytes() : operation.bytes();
-  const auto loan = commons.results.lend(bytes, seq, over_for_all(), shared ? ranks : 0);
-  slot.result = {Address::kResults, 0, loan.offset};
+  const auto loan =
+      commons.results.lend(memory_.file(), bytes, seq, over_for_all(), shared ? ranks : 0);
+  slot.result = loan.address;
   slot.result_block = loan.block;
 }
 
@@ -151,8 +150,8 @@ void Poster::await_earlier_openers(Seq seq) {
 
 Address Poster::stage_halo(Seq seq, const Request& request) {
   const uint64_t bytes = node::HaloTable::bytes_needed(request.sends, request.receives.size());
-  const auto loan = made(halo_staging_).lend(bytes, seq, over_for_all());
-  const Address table{Address::kHalo, local_index_, loan.offset};
+  const Address table =
+      made(halo_staging_).lend(memory_.file(), bytes, seq, over_for_all()).address;
   node::HaloTable::write(memory_, table, request.sends, request.receives);
   return table;
 }

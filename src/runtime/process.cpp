@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "bootstrap/meeting.hpp"
+#include "node/memory_budget.hpp"
 
 namespace lc::runtime {
 
@@ -57,12 +58,19 @@ Process::Process(const lc_config& config)
 
   roster_ = meeting->join({transport->address(), control_socket_->endpoint(), ::getpid(),
                            heap_file.get(), world_file_.get(), doorbell.get()});
+  // By the fullest node, so that ranks with the same limits all fail alike.
+  std::vector<uint32_t> ranks_on(roster_.hosts.size());
+  for (const uint32_t node : roster_.node_of) ++ranks_on[node];
+  const uint32_t local_ranks = std::ranges::max(ranks_on);
+  node::require_room_for_an_operation(local_ranks, ranks_on.size() == 1);
   watchdog_ = std::make_unique<Watchdog>(roster_, *control_socket_, settings_);
-  const auto self = std::make_shared<node::Neighbour>(std::move(heap_file), std::move(doorbell));
+  const auto self = std::make_shared<node::Neighbour>(std::move(heap_file), std::move(doorbell),
+                                                      node::Mapping::Access::kUsersBuffers);
   neighbours_.emplace(roster_.self, self);
   open_neighbours();
   crowding_ = Crowding::of(roster_);
-  heap_ = std::make_unique<node::Heap>(*self);
+  heap_ = std::make_unique<node::Heap>(*self, node::most_heap_bytes_shared(local_ranks));
+  heap_at_fork_.emplace(*heap_);
   paths_ = std::make_unique<node::PathLog>(settings_.paths_dir, roster_.self);
   if (!settings_.trace_dir.empty()) trace_ = std::make_unique<Trace>(settings_.trace_dir, roster_);
   summary_ = std::make_unique<status::Summary>(settings_.summary && roster_.self == 0);

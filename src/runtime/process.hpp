@@ -5,6 +5,7 @@
 #include "node/heap.hpp"
 #include "protocol/planner.hpp"
 #include "runtime/engine.hpp"
+#include "runtime/fork.hpp"
 #include "runtime/trace.hpp"
 #include "status/summary.hpp"
 
@@ -16,6 +17,8 @@ class Process {
   // Meets the other ranks.
   explicit Process(const lc_config& config);
 
+  // In a forked child, which may use none of this but the heap.
+  bool inherited() const { return fork_guard_.inherited(); }
   const Settings& settings() const { return settings_; }
   const bootstrap::Roster& roster() const { return roster_; }
   const Crowding& crowding() const { return crowding_; }
@@ -41,6 +44,7 @@ class Process {
   void open_neighbours();
 
   // In order of dependence.
+  ForkGuard fork_guard_;
   lc_config config_;
   Settings settings_;
   protocol::Tuning tuning_;
@@ -49,6 +53,7 @@ class Process {
   Fd world_file_;
   std::map<JobRank, std::shared_ptr<node::Neighbour>> neighbours_;
   std::unique_ptr<node::Heap> heap_;
+  std::optional<HeapAtFork> heap_at_fork_;
   std::unique_ptr<node::PathLog> paths_;
   std::unique_ptr<status::Summary> summary_;
   std::unique_ptr<Trace> trace_;

@@ -8,7 +8,6 @@
 #include <utility>
 
 #include "base/clock.hpp"
-#include "base/error.hpp"
 
 namespace lc::runtime {
 namespace {
@@ -40,18 +39,12 @@ Trace::Trace(const std::string& directory, const bootstrap::Roster& roster)
   std::error_code left_to_fopen;
   std::filesystem::create_directories(directory, left_to_fopen);
   if (roster.self == 0) {
-    fmt::print(create(directory + "/trace.toml").get(),
+    fmt::print(create_log_file(directory + "/trace.toml").get(),
                "name = \"{}\"\nranks = {}\nranks_per_node = {}\n", program_name(), job_ranks_,
                std::ranges::count(roster.node_of, 0));
   }
-  file_ = create(fmt::format("{}/calls-{}.csv", directory, place_in_workload(roster)));
+  file_ = create_log_file(fmt::format("{}/calls-{}.csv", directory, place_in_workload(roster)));
   std::fputs("busy_ns,call,bytes\n", file_.get());
-}
-
-Trace::File Trace::create(const std::string& path) {
-  File file(std::fopen(path.c_str(), "we"), &std::fclose);
-  if (!file) throw_errno(LC_ERR_RESOURCE, "write " + path);
-  return file;
 }
 
 void Trace::enter(bool polling) {

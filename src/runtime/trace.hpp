@@ -7,10 +7,9 @@
 // *busy clock*, which stands still while the rank is inside the library. Its advance from one step
 // to the next is the rank's compute time, and that is all that a workload holds.
 
-#include <cstdio>
-#include <memory>
 #include <mutex>
 
+#include "base/log_file.hpp"
 #include "bootstrap/roster.hpp"
 #include "runtime/request.hpp"
 
@@ -44,15 +43,12 @@ class Trace {
   Trace(const std::string& directory, const bootstrap::Roster& roster);
 
  private:
-  using File = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
-
-  static File create(const std::string& path);
   void enter(bool polling);
   void leave();
   void note(const Request& request, size_t ranks);
 
   const size_t job_ranks_;
-  File file_{nullptr, &std::fclose};
+  LogFile file_;
 
   std::mutex mutex_;
   Duration busy_{0};

@@ -2,13 +2,15 @@
 
 #include <algorithm>
 
+#include "base/out_of_memory.hpp"
 #include "protocol/recovery/withdrawals.hpp"
 
 namespace lc::runtime {
 
 Vigil::~Vigil() {
-  process_.watchdog().leave(group_->id());
-  if (has_successor() && !successor_taken_) process_.watchdog().withdraw(group_->id());
+  insist([&] { process_.watchdog().leave(group_->id()); });
+  if (has_successor() && !successor_taken_)
+    insist([&] { process_.watchdog().withdraw(group_->id()); });
 }
 
 void Vigil::begin(bool starting) { process_.watchdog().watch(subject(starting)); }

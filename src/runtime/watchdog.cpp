@@ -13,6 +13,7 @@
 #include "base/error.hpp"
 #include "base/fd.hpp"
 #include "base/mailbox.hpp"
+#include "base/out_of_memory.hpp"
 #include "base/thread.hpp"
 #include "protocol/recovery/supervisor.hpp"
 #include "runtime/process_state.hpp"
@@ -61,13 +62,15 @@ class Watchdog::Thread : recovery::DatagramSink {
             recovery::Timing(settings.timeout, settings.startup_timeout, settings.path_setup),
             *this, monotonic_now(), [this](JobRank rank) { return is_running(rank); }) {
     if (!wake_fd_) throw_errno(LC_ERR_RESOURCE, "create an eventfd");
-    thread_ = start_background_thread(kThreadName, [this] { run(); });
+    thread_.start(kThreadName, [this] { run(); });
   }
 
   ~Thread() override {
-    notify([&](recovery::Supervisor& supervisor, Time now) {
-      supervisor.begin_exit(now);
-      exiting_ = true;
+    insist([&] {
+      notify([&](recovery::Supervisor& supervisor, Time now) {
+        supervisor.begin_exit(now);
+        exiting_ = true;
+      });
     });
     thread_.join();
   }
@@ -245,7 +248,7 @@ class Watchdog::Thread : recovery::DatagramSink {
   std::mutex callback_mutex_;
   std::unordered_map<CommId, Subject> subjects_;
 
-  std::thread thread_;
+  BackgroundThread thread_;
 };
 
 size_t Watchdog::shared_bytes(uint32_t local_ranks, uint32_t rank_count) {

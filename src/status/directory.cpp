@@ -13,7 +13,6 @@ using node::CommMemory;
 
 constexpr uint64_t kMostBytes = 256 * kMiB;
 
-// Written last.
 struct Seal {
   uint64_t format;
   uint64_t bytes;
@@ -21,15 +20,12 @@ struct Seal {
 
 // Change the number with the meaning of any structure that a NodeView reads.
 uint64_t format() {
-  constexpr uint64_t kVersion = 1;
+  constexpr uint64_t kVersion = 2;
   return mix(mix(kVersion, sizeof(node::Commons), sizeof(node::Entry)), sizeof(node::Seat));
 }
 
 Directory::Places places_in(CommMemory& memory) {
-  const auto offset_of = [&](const auto& field) {
-    return CommMemory::file_offset(memory.place().generation, node::Address::kControl) +
-           memory.control_address(&field).offset;
-  };
+  const auto offset_of = [&](const auto& field) { return memory.file_offset_of(&field); };
   Directory::Places places{offset_of(memory.ledger()), offset_of(memory.commons().tally),
                            offset_of(memory.seat(0))};
   for (Seq slot = 0; slot < protocol::kWindow; ++slot)
@@ -81,15 +77,22 @@ void publish(const Directory& directory, CommMemory& memory) {
   writer.put_sized(std::as_bytes(std::span(directory.locals)));
   for (const std::string& host : directory.hosts) writer.put_sized(std::as_bytes(std::span(host)));
 
-  const int fd = memory.place().file->get();
-  const off_t offset = CommMemory::file_offset(memory.place().generation, CommMemory::kDirectory);
   const Seal seal{format(), bytes.size()};
-  if (::pwrite(fd, bytes.data(), bytes.size(), offset + sizeof seal) == std::ssize(bytes))
-    std::ignore = ::pwrite(fd, &seal, sizeof seal, offset);
+  const node::Address place = memory.file().take(sizeof seal + bytes.size());
+  const node::Mapping mapping(memory.place().file->get(), place.offset, sizeof seal + bytes.size());
+  std::memcpy(mapping.data(), &seal, sizeof seal);
+  std::memcpy(mapping.data() + sizeof seal, bytes.data(), bytes.size());
+  memory.file().set_directory(place);
 }
 
 std::optional<Directory> read_directory(int fd, uint32_t generation) {
-  const off_t offset = CommMemory::file_offset(generation, CommMemory::kDirectory);
+  using Index = node::CommFile::Index;
+  if (generation >= node::CommFile::kGenerations) return std::nullopt;
+  const size_t entry = offsetof(Index, generations) + generation * sizeof(Index::Generation) +
+                       offsetof(Index::Generation, directory);
+  uint64_t offset = 0;
+  if (::pread(fd, &offset, sizeof offset, entry) != sizeof offset || offset == 0)
+    return std::nullopt;
   Seal seal{};
   if (::pread(fd, &seal, sizeof seal, offset) != sizeof seal) return std::nullopt;
   if (seal.format != format() || seal.bytes > kMostBytes) return std::nullopt;

@@ -40,7 +40,7 @@ struct Directory {
   std::vector<std::string> hosts;  // By node.
 };
 
-// Works out the places itself. A failure is ignored: the job matters more than its status.
+// Works out the places itself.
 void publish(const Directory& directory, node::CommMemory& memory);
 // Nothing if there is none, or if it is another version's.
 std::optional<Directory> read_directory(int fd, uint32_t generation);

@@ -3,12 +3,15 @@
 #include <cstdio>
 
 #include "base/clock.hpp"
+#include "base/out_of_memory.hpp"
 #include "status/text.hpp"
 
 namespace lc::status {
 
 Summary::~Summary() {
-  if (!reports_.empty()) std::fputs(to_text(std::move(reports_), Occasion::kExit).c_str(), stderr);
+  if (reports_.empty()) return;
+  if_memory_allows(
+      [&] { std::fputs(to_text(std::move(reports_), Occasion::kExit).c_str(), stderr); });
 }
 
 void Summary::add(const node::CommMemory::Place& place) {

@@ -1,16 +1,17 @@
-add_executable(runtime_test collectives_test.cpp cpp_api_test.cpp errors_test.cpp job.cpp
-                            local_completion_test.cpp paths_test.cpp resources_test.cpp)
+add_executable(runtime_test collectives_test.cpp cpp_api_test.cpp errors_test.cpp fork_test.cpp job.cpp
+                            limits_test.cpp local_completion_test.cpp paths_test.cpp resources_test.cpp)
 set_target_properties(runtime_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 target_link_libraries(runtime_test PRIVATE latecomer lc_test_support lc_workload GTest::gmock
                                            GTest::gtest_main)
 
 lc_test(arena SOURCES arena_test.cpp ${PROJECT_SOURCE_DIR}/src/runtime/arena.cpp LINKS lc_node)
 
-# job_test(NAME RANKS NODES FILTER [SETTING=VALUE ...])
+# job_test(NAME RANKS NODES FILTER [SETTING=VALUE ...]) runs ${program}.
+set(program runtime_test)
 function(job_test name ranks nodes filter)
   add_test(NAME runtime.${name}
            COMMAND latecomer_cli run -n ${ranks} --emulate-nodes ${nodes} --
-                   $<TARGET_FILE:runtime_test> --gtest_brief=1 --gtest_filter=${filter})
+                   $<TARGET_FILE:${program}> --gtest_brief=1 --gtest_filter=${filter})
   set_tests_properties(runtime.${name} PROPERTIES ENVIRONMENT "${ARGN}" LABELS runtime TIMEOUT 600
                                                   PROCESSORS ${ranks})
 endfunction()
@@ -39,4 +40,18 @@ if(NOT LATECOMER_SANITIZE)
   job_test(resources_two_ranks_a_node 6 3 "Resources.*")
   job_test(resources_one_rank_a_node 3 3 "Resources.*")
   job_test(huge 3 2 "Huge.*")
+  job_test(fork 4 2 "Fork.*")
+
+  add_executable(exhaustion_test exhaustion_test.cpp)
+  set_target_properties(exhaustion_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  target_link_libraries(exhaustion_test PRIVATE latecomer lc_test_support GTest::gmock GTest::gtest_main)
+  set(program exhaustion_test)
+  job_test(exhaustion_alone 1 1 "Exhaustion.*")
+  job_test(exhaustion_one_node 2 1 "Exhaustion.*")
+  job_test(exhaustion_two_nodes 3 2 "Exhaustion.*")
+
+  # The tests set the limits themselves.
+  set(program runtime_test)
+  job_test(limits_one_node 32 1 "Limits.*")
+  job_test(limits_two_nodes 16 2 "Limits.*")
 endif()

@@ -23,7 +23,6 @@ TEST(Arena, GivesBackOnlyWhatHasLainUnusedBetweenTwoTrims) {
     return block;
   };
 
-  // The two that are held share a page each with a block that is given back.
   const auto before = filled(64);
   std::vector loans = {filled(4 * kMiB), filled(4 * kMiB), filled(4 * kMiB)};
   const auto after = filled(64);

@@ -1,0 +1,50 @@
+#pragma once
+
+// Hands out the space in a communicator's shared file, from the front and without a lock, so that
+// the file and its mappings need be no larger than what is used. Nothing comes back: the pools that
+// take blocks reuse them, and a paused rank may write into a failed generation's at any time.
+
+#include <array>
+#include <atomic>
+
+#include "node/address.hpp"
+#include "node/mapping.hpp"
+
+namespace lc::node {
+
+class CommFile {
+ public:
+  static constexpr uint32_t kGenerations = 8192;
+
+  // The start of the file. Offsets are zero until they are set.
+  struct Index {
+    struct Generation {
+      std::atomic<uint64_t> control;
+      std::atomic<uint64_t> directory;  // For `latecomer status`.
+    };
+
+    alignas(kPageBytes) std::atomic<uint64_t> taken_bytes;  // After the index.
+    std::array<Generation, kGenerations> generations;
+  };
+
+  // `fd` must outlive this object.
+  CommFile(int fd, uint32_t generation);
+
+  uint64_t capacity_bytes() const { return capacity_bytes_; }
+  // Zeros that nobody else has been given. Starts on a page.
+  Address take(uint64_t bytes);
+  // The same for all who ask in this generation, and for the same size.
+  uint64_t control_offset(uint64_t bytes);
+  void set_directory(Address address) { own().directory = address.offset; }
+
+ private:
+  Index& index() { return *reinterpret_cast<Index*>(index_.data()); }
+  Index::Generation& own() { return index().generations[generation_]; }
+  [[noreturn]] void throw_full() const;
+
+  uint64_t capacity_bytes_;
+  uint32_t generation_;
+  Mapping index_;
+};
+
+}  // namespace lc::node

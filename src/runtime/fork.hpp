@@ -1,0 +1,35 @@
+#pragma once
+
+// A forked child is no part of its parent's job. It has none of the library's threads, and it is
+// cut off from the rest at the fork: its copies of the descriptors lead nowhere, so that sockets
+// close when the parent dies; the communicators' memory is not mapped in it; and library buffers
+// become its own. What it has inherited is never destroyed, since that would say goodbye for the
+// parent. Children made by posix_spawn, system or vfork skip all this, and only exec.
+
+#include "node/heap.hpp"
+
+namespace lc::runtime {
+
+// Made before a process opens anything.
+class ForkGuard {
+ public:
+  ForkGuard();
+  // Whether this is a descendant of the process that made it.
+  bool inherited() const;
+
+ private:
+  uint32_t forks_;
+};
+
+// Has a heap follow every fork, for as long as this lives.
+class HeapAtFork {
+ public:
+  explicit HeapAtFork(node::Heap& heap);
+  HeapAtFork(const HeapAtFork&) = delete;
+  ~HeapAtFork();
+
+ private:
+  node::Heap& heap_;
+};
+
+}  // namespace lc::runtime
