@@ -16,6 +16,8 @@ constexpr int64_t kFullBudgetPermille = 300;
 
 // A smaller gain is not worth a change.
 constexpr int64_t kLeastGainPermille = 10;
+constexpr size_t kPairsOfOneTrial = 2;
+constexpr size_t kPairsOfTwoTrials = 4;
 // Even a trial that loses nothing is a risk: it may need new connections, or fresh memory.
 constexpr int64_t kLeastPricePermille = 30;
 
@@ -58,6 +60,7 @@ Shape PlanSearch::observe(Shape shape, Duration time) {
   } else if (previous_) {
     add_pair(sample, *previous_);
     add_pair(*previous_, sample);
+    adopt_if_it_won(previous_->shape, shape);
   }
   previous_ = sample;
 
@@ -92,6 +95,16 @@ void PlanSearch::settle_trial(const Sample& sample) {
   pending_.erase(trial);
 }
 
+// Trials of an earlier favourite's rivals go on for a window, and a winner among them is not lost.
+void PlanSearch::adopt_if_it_won(Shape shape, Shape other) {
+  if (shape == favourite_ || std::ranges::count(rivals_, shape) > 0) return;
+  const PairedComparison& comparison = contests_[{shape, other}].comparison;
+  if (comparison.pairs() >= kPairsOfOneTrial &&
+      comparison.estimate(noise_permille()).gap_permille < -kLeastGainPermille) {
+    rivals_.push_back(shape);
+  }
+}
+
 void PlanSearch::reopen_if_stale(Contest& contest) const {
   if (contest.usual == Duration::zero()) return;
   const int64_t moved = std::abs(gap_permille(usual_, contest.usual));
@@ -105,13 +118,15 @@ void PlanSearch::reopen_if_stale(Contest& contest) const {
 void PlanSearch::judge(Shape rival) {
   Contest& contest = contest_of(rival);
   reopen_if_stale(contest);
-  if (contest.dismissed_until_call || contest.comparison.pairs() < 2) return;
+  if (contest.dismissed_until_call || contest.comparison.pairs() < kPairsOfOneTrial) return;
   const auto [gap, error] = contest.comparison.estimate(noise_permille());
-  if (gap + error / 2 < -kLeastGainPermille) {
+  // A single trial may have slipped between two bursts.
+  const int64_t margin = contest.comparison.pairs() < kPairsOfTwoTrials ? 3 * error : error / 2;
+  if (gap + margin < -kLeastGainPermille) {
     usual_ = Duration(times_[rival].median());
     set_favourite(rival);
   } else if (gap - 3 * error / 2 > -kLeastGainPermille || contest.comparison.full()) {
-    const uint64_t lost = std::max(gap, kLeastPricePermille) * contest.comparison.pairs() / 2;
+    const uint64_t lost = std::max(gap, kLeastPricePermille) * contest.comparison.pairs() / kPairsOfOneTrial;
     const uint64_t first = std::max(kShortestDismissalCalls, lost / kLossPerCallPermille);
     contest.dismissed_until_call =
         calls_ + (first << std::min(contest.dismissals++, kMostDoublings));

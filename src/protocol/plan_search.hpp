@@ -68,6 +68,7 @@ class PlanSearch {
   int64_t noise_permille() const;
   void add_pair(const Sample& sample, const Sample& other);
   void settle_trial(const Sample& sample);
+  void adopt_if_it_won(Shape shape, Shape other);
   void reopen_if_stale(Contest& contest) const;
   void judge(Shape rival);
   std::optional<Shape> most_promising();
