@@ -1,10 +1,9 @@
-// What every transport must do when packets vanish. Each test has a network namespace of its own.
+// What every transport must do when packets vanish.
 
-#include <fcntl.h>
-#include <sched.h>
+#include <fstream>
 
+#include "net/firewall_fixture.hpp"
 #include "net/socket.hpp"
-#include "net/transport_fixture.hpp"
 
 namespace lc::net {
 namespace {
@@ -13,32 +12,8 @@ using testing::AllOf;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-bool shell(const std::string& command) { return std::system(command.c_str()) == 0; }
-
-class Cut : public TransportFixture {
+class Cut : public FirewallFixture {
  protected:
-  void SetUp() override {
-    if (::unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "making a network namespace needs root";
-    entered_ = true;
-    ASSERT_TRUE(shell("ip link set lo up && ip address add 127.0.0.2/8 dev lo"));
-    if (!shell("nft 'add table cut; add chain cut input { type filter hook input priority 0; };"
-               "add chain cut output { type filter hook output priority 0; }'")) {
-      GTEST_SKIP() << "nftables is not available";
-    }
-  }
-  void TearDown() override {
-    if (entered_) ::setns(home_.get(), CLONE_NEWNET);
-  }
-
-  void start() {
-    a = &add(0, kLoopback);
-    b = &add(1, kLoopback + 1);
-  }
-  static void drop(const std::string& rule) {
-    ASSERT_TRUE(shell("nft add rule cut " + rule + " drop"));
-  }
-  static void heal() { ASSERT_TRUE(shell("nft flush table cut")); }
-
   // The bounds leave room for a busy machine; the journal has the usual figures.
   void expect_stall_then_delivery(const std::string& rule) {
     drop(rule);
@@ -62,18 +37,21 @@ class Cut : public TransportFixture {
     ASSERT_TRUE(run_until([&] { return !a->losses.empty(); }));
     EXPECT_THAT(a->losses[0].reason, AllOf(HasSubstr("127.0.0.1:"), HasSubstr("127.0.0.2:")));
   }
-
-  Process* a = nullptr;
-  Process* b = nullptr;
-
- private:
-  Fd home_{::open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC)};
-  bool entered_ = false;
 };
 
-// Silence has data relayed, which would feed the queue.
+// Counts the connections that have been tried in this namespace.
+int dials() {
+  std::ifstream snmp("/proc/thread-self/net/snmp");
+  std::string line;
+  for (int found = 0; found < 2 && std::getline(snmp, line);) found += line.starts_with("Tcp:");
+  std::istringstream fields(line);
+  for (int i = 0; i < 6; ++i) fields >> line;  // ActiveOpens.
+  return std::stoi(line);
+}
+
+// Silence has a connection replaced and its data sent again, which would feed the queue.
 TEST_P(Cut, IsSilenceButALongQueueIsNot) {
-  if (GetParam() != "tcp") GTEST_SKIP() << "only TCP reports silence";
+  if (GetParam() != "tcp") GTEST_SKIP() << "only TCP replaces connections";
   ASSERT_TRUE(
       shell("ip link set lo mtu 1500 &&"
             "tc qdisc add dev lo root tbf rate 2mbit burst 2k latency 1s"));
@@ -93,15 +71,15 @@ TEST_P(Cut, IsSilenceButALongQueueIsNot) {
     }
   };
   send_behind_queue(8);
-  a->silences.clear();
+  const int dials_before = dials();
   send_behind_queue(8);
-  EXPECT_THAT(a->silences, IsEmpty());
+  EXPECT_EQ(dials(), dials_before);
 
   drop("input");
   const Time sent = monotonic_now();
   a->transport->send(1, Lane::kControl, pattern(8, 1), {});
-  ASSERT_TRUE(run_until([&] { return !a->silences.empty(); }));
-  EXPECT_LE(a->silences[0] - sent, 1s);
+  ASSERT_TRUE(run_until([&] { return dials() > dials_before; }));
+  EXPECT_LE(monotonic_now() - sent, 1s);
 }
 
 TEST_P(Cut, BeforeConnectingIsAStall) {
@@ -252,12 +230,14 @@ TEST_P(Cut, OfSomePacketsCostsOnlyTime) {
 
 // Loopback does not look at TCP's or UDP's checksum, so only ours can notice.
 TEST_P(Cut, ByADamagedByteDeliversNothingWrong) {
+  settings.timeout = 100ms;
   start();
   connect(*a, *b, 1);
   ASSERT_TRUE(shell("nft add rule cut input meta length gt 1000 @th,6400,8 set 0x5a"));
   a->transport->send(1, Lane::kExpress, Bytes(1200), {});
   a->transport->send(1, Lane::kBulk, {}, body_of(Bytes(100'000)));
-  ASSERT_TRUE(run_until([&] { return !b->frames.empty() || !b->losses.empty(); }));
+  ASSERT_TRUE(
+      run_until([&] { return !b->frames.empty() || a->losses.size() + b->losses.size() > 0; }));
   EXPECT_EQ(b->frames.size(), 0);
 }
 

@@ -95,7 +95,7 @@ TEST_F(Tcp, BothEndsUseTheCongestionControlAskedFor) {
 }
 
 TEST_F(Tcp, DropsScansAndGarbage) {
-  for (const size_t size : {0, 1, 43, 44, 45, 100000}) {
+  for (const size_t size : {0, 1, 47, 48, 49, 100000}) {
     const Fd stranger = call_b();
     ASSERT_TRUE(await<Challenge>(stranger));
     send_some(stranger.get(), pattern(size, size));
@@ -154,7 +154,7 @@ TEST_F(Tcp, SendsNoFrameToAnAcceptorWithoutTheKey) {
   send_some(socket.get(), bytes_of(Handshake::challenge()));
   send_some(socket.get(), bytes_of(Handshake(7, random_key()).welcome(*await<Hello>(socket))));
   EXPECT_FALSE(await<std::byte>(socket));
-  ASSERT_EQ(a.losses.size(), 1);
+  ASSERT_TRUE(run_until([&] { return !a.losses.empty(); }));
   EXPECT_THAT(a.losses[0].reason, HasSubstr("this job's key"));
 }
 
@@ -175,7 +175,8 @@ TEST_F(Tcp, AMalformedStreamIsALoss) {
   const Fd caller = call_b();
   send_some(caller.get(), bytes_of(*Handshake(5, key).hello(*await<Challenge>(caller), {1})));
   ASSERT_TRUE(await<Welcome>(caller));
-  addresses[5] = addresses[0];
+  addresses[5] =
+      encode_tcp_address({{kLoopback, 1}, {kLoopback, 1}});  // Nobody answers a new dial.
   send_some(caller.get(), Bytes(100, std::byte{0xff}));
   ASSERT_TRUE(run_until([&] { return !b.losses.empty(); }));
   EXPECT_THAT(b.losses[0].reason, HasSubstr("damaged"));
