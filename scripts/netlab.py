@@ -103,12 +103,14 @@ class Lab:
         for namespace in [*self.nodes, self.switch]:
             namespace.close()
 
-    def cut(self, senders, receivers, both_ways=True):
+    def cut(self, senders, receivers, both_ways=True, only_tcp=False):
         """Silently drops what the senders send to the receivers. Returns a handle for heal()."""
         table = f"cut{next(self._cut_numbers)}"
         rules = [self._drop_rule(senders, receivers)]
         if both_ways:
             rules.append(self._drop_rule(receivers, senders))
+        if only_tcp:
+            rules = [f"  ip protocol tcp{rule}" for rule in rules]
         self.switch.run("nft", "-f", "-", script=(
             f"table bridge {table} {{\n chain forward {{\n"
             f"  type filter hook forward priority 0;\n{''.join(rules)} }}\n}}\n"))
@@ -140,6 +142,22 @@ class Lab:
               }}
             }}
             """)
+
+    def filter(self, node, rule):
+        """Applies nftables rules to what reaches a node. Returns a handle for unfilter().
+
+        The rules may keep pairs of ports in the set `flows`.
+        """
+        table = f"filter{next(self._cut_numbers)}"
+        self.nodes[node].run("nft", "-f", "-", script=(
+            f"table ip {table} {{\n set flows {{ type inet_service . inet_service; flags dynamic; }}\n"
+            " chain input {\n"
+            f"  type filter hook input priority 0;\n  {rule}\n }}\n}}\n"))
+        return node, table
+
+    def unfilter(self, handle):
+        node, table = handle
+        self.nodes[node].run("nft", "delete", "table", "ip", table)
 
     def heal(self, cut):
         self.switch.run("nft", "delete", "table", "bridge", cut)

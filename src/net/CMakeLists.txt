@@ -5,7 +5,7 @@ find_library(LATECOMER_SODIUM NAMES libsodium.a sodium HINTS ${SODIUM_LIBRARY_DI
 lc_component(net
   SOURCES auth.cpp checksum.cpp datagram_seal.cpp datagram_socket.cpp endpoint.cpp express_lane.cpp
           frames.cpp handshake.cpp poller.cpp send_throttle.cpp socket.cpp tcp_channel.cpp
-          tcp_connector.cpp tcp_transport.cpp transport.cpp
+          tcp_connector.cpp tcp_dialer.cpp tcp_relay.cpp tcp_transport.cpp transport.cpp
   LINKS lc_base ${LATECOMER_SODIUM})
 target_include_directories(lc_net PRIVATE ${SODIUM_INCLUDE_DIRS})
 # Keeps our copy of libsodium out of the way of a program's own.

@@ -10,6 +10,9 @@ namespace {
 // Heads share a packet only while it would pass a 1,500-byte link, or a tunnel, in one piece.
 constexpr size_t kSharedPacketBytes = 1300;
 constexpr int kMaxPacketsPerReceive = 64;
+// In place of the first head's size. The time of the ping follows.
+constexpr uint32_t kPing = UINT32_MAX;
+constexpr uint32_t kPong = UINT32_MAX - 1;
 
 }  // namespace
 
@@ -41,17 +44,37 @@ bool ExpressLane::flush() {
   return std::exchange(packets_used_, 0) > 0;
 }
 
-bool ExpressLane::receive(Receiver& receiver) {
+bool ExpressLane::receive(Receiver& receiver, Prober& prober) {
   int packets = 0;
   for (; packets < kMaxPacketsPerReceive; ++packets) {
     const auto datagram = socket_.receive();
     if (!datagram) break;
-    WireReader in(datagram->bytes);
-    for (ByteView head = in.get_sized(); in.ok(); head = in.get_sized()) {
-      receiver.on_frame(datagram->from, head, {});
-    }
+    handle_packet(*datagram, receiver, prober);
   }
   return packets > 0;
+}
+
+void ExpressLane::handle_packet(const DatagramSocket::Datagram& packet, Receiver& receiver,
+                                Prober& prober) {
+  WireReader probe(packet.bytes);
+  const auto kind = probe.get<uint32_t>();
+  const auto pinged_at = probe.get<Time>();
+  if (kind == kPong) return prober.on_pong(packet.from, pinged_at);
+  if (kind == kPing) {
+    send_probe(packet.from, kPong, pinged_at);
+    return prober.on_ping(packet.from);
+  }
+  WireReader in(packet.bytes);
+  for (ByteView head = in.get_sized(); in.ok(); head = in.get_sized())
+    receiver.on_frame(packet.from, head, {});
+}
+
+void ExpressLane::ping(JobRank to, Time now) { send_probe(to, kPing, now); }
+
+void ExpressLane::send_probe(JobRank to, uint32_t kind, Time pinged_at) {
+  Bytes bytes;
+  WireWriter(bytes).put(kind, pinged_at);
+  socket_.send(to, bytes);
 }
 
 }  // namespace lc::net

@@ -6,9 +6,16 @@
 namespace lc::net {
 
 // Lane::kExpress over datagrams. Heads queued for one peer share a packet, each preceded by its
-// size.
+// size. It also carries the transport's own pings, which the peer answers when it polls.
 class ExpressLane {
  public:
+  class Prober {
+   public:
+    virtual ~Prober() = default;
+    virtual void on_ping(JobRank from) = 0;
+    virtual void on_pong(JobRank from, Time pinged_at) = 0;
+  };
+
   ExpressLane(const Settings& settings, uint32_t ip) : socket_(settings, ip) {}
 
   Endpoint endpoint() const { return socket_.endpoint(); }
@@ -19,7 +26,9 @@ class ExpressLane {
   bool empty() const { return packets_used_ == 0; }
   // These two return whether any packet moved.
   bool flush();
-  bool receive(Receiver& receiver);
+  bool receive(Receiver& receiver, Prober& prober);
+  // Goes at once.
+  void ping(JobRank to, Time now);
 
  private:
   struct Packet {
@@ -28,6 +37,8 @@ class ExpressLane {
   };
 
   Packet& packet_for(JobRank to, size_t bytes);
+  void send_probe(JobRank to, uint32_t kind, Time pinged_at);
+  void handle_packet(const DatagramSocket::Datagram& packet, Receiver& receiver, Prober& prober);
 
   DatagramSocket socket_;
   std::vector<Packet> packets_;  // Those not in use keep their memory for the next time.

@@ -20,72 +20,125 @@ Checksum checksum_of_body(const Body& body) {
   return **body.checksum;
 }
 
+FramePrefix sealed(FramePrefix prefix) {
+  prefix.checksum = prefix.expected_checksum();
+  return prefix;
+}
+
+// `copied` starts with the frame's prefix.
+void withdraw_if_changed(std::span<std::byte> copied, Body& body) {
+  auto prefix = WireReader(copied).get<FramePrefix>();
+  if (body.bytes.empty() || checksum_of(body.bytes) == prefix.body_checksum) return;
+  prefix.kind = FrameKind::kWithdrawn;
+  prefix.body_bytes = 0;
+  std::ranges::copy(bytes_of(sealed(prefix)), copied.begin());
+  body = {};
+}
+
+bool is_sound(const FramePrefix& prefix) {
+  const bool may_have_body = prefix.kind < FrameKind::kWithdrawn;
+  return prefix.checksum == prefix.expected_checksum() && prefix.kind <= FrameKind::kResume &&
+         prefix.head_bytes <= (prefix.is_data() ? kMaxHeadBytes : 0) &&
+         (may_have_body || prefix.body_bytes == 0);
+}
+
 }  // namespace
 
 Checksum FramePrefix::expected_checksum() const {
   return checksum_of(bytes_of(*this).subspan(sizeof checksum));
 }
 
-void FrameQueue::push(ByteView head, Body body, FrameKind kind) {
-  LC_CHECK(head.size() <= kMaxHeadBytes);
-  FramePrefix prefix{.head_checksum = checksum_of(head, pushed_++),
-                     .body_checksum = kind == FrameKind::kData ? checksum_of_body(body) : 0,
-                     .body_bytes = body.bytes.size(),
-                     .head_bytes = static_cast<uint32_t>(head.size()),
-                     .kind = kind};
-  prefix.checksum = prefix.expected_checksum();
-  bytes_ += sizeof prefix + head.size() + body.bytes.size();
-  if (runs_.empty() || !runs_.back().body.bytes.empty()) runs_.emplace_back();
-  Run& run = runs_.back();
+FramePrefix resume_frame(uint64_t received) {
+  return sealed({.received = received, .kind = FrameKind::kResume});
+}
 
-  const size_t copied_before = copied_.size();
+void FrameQueue::push(ByteView head, Body body, FrameKind kind, uint64_t received) {
+  LC_CHECK(head.size() <= kMaxHeadBytes);
+  const FramePrefix prefix =
+      sealed({.head_checksum = checksum_of(head, pushed()),
+              .body_checksum = kind == FrameKind::kData ? checksum_of_body(body) : 0,
+              .body_bytes = body.bytes.size(),
+              .received = received,
+              .head_bytes = static_cast<uint32_t>(head.size()),
+              .kind = kind});
+  const Body small = body.bytes.size() <= kCopiedBodyBytes ? std::exchange(body, {}) : Body{};
+  const size_t copied_bytes = sizeof prefix + head.size() + small.bytes.size();
+  // Memory is had first, so that a lack of it leaves no part of a frame in the stream.
+  if (copied_.capacity() < copied_.size() + copied_bytes)
+    copied_.reserve(2 * copied_.size() + copied_bytes);
+  frames_.push_back({copied_bytes, std::move(body)});
   WireWriter out(copied_);
   out.put(prefix);
   out.put_raw(head);
-  if (body.bytes.size() <= kCopiedBodyBytes) {
-    out.put_raw(body.bytes);
-  } else {
-    run.body = std::move(body);
-  }
-  run.copied_bytes += copied_.size() - copied_before;
+  out.put_raw(small.bytes);
+  bytes_ += frames_.back().bytes();
 }
 
 FrameQueue::Gathered FrameQueue::gather(std::span<iovec> pieces, size_t max_bytes) {
   Gathered gathered;
-  std::byte* copied = copied_.data() + copied_popped_;
-  for (const Run& run : runs_) {
-    for (const auto part : {std::span(copied, run.copied_bytes), run.body.bytes}) {
-      if (gathered.pieces == pieces.size() || gathered.bytes == max_bytes) return gathered;
+  std::byte* copied = copied_.data() + copied_of_next_;
+  const std::byte* end_of_piece = nullptr;
+  uint64_t skip = next_written_;
+  for (auto frame = frames_.begin() + static_cast<ptrdiff_t>(next_); frame != frames_.end();
+       copied += frame++->copied_bytes) {
+    for (std::span<std::byte> part : {std::span(copied, frame->copied_bytes), frame->body.bytes}) {
+      const size_t skipped = std::min<uint64_t>(skip, part.size());
+      skip -= skipped;
+      part = part.subspan(skipped, std::min(part.size() - skipped, max_bytes - gathered.bytes));
       if (part.empty()) continue;
-      const size_t count = std::min(part.size(), max_bytes - gathered.bytes);
-      pieces[gathered.pieces++] = {part.data(), count};
-      gathered.bytes += count;
+      if (part.data() != end_of_piece) {
+        if (gathered.pieces == pieces.size()) return gathered;
+        pieces[gathered.pieces++] = {part.data(), 0};
+      }
+      pieces[gathered.pieces - 1].iov_len += part.size();
+      end_of_piece = part.data() + part.size();
+      gathered.bytes += part.size();
+      if (gathered.bytes == max_bytes) return gathered;
     }
-    copied += run.copied_bytes;
   }
   return gathered;
 }
 
-const Body* FrameQueue::front_body() const {
-  return !runs_.empty() && runs_.front().copied_bytes == 0 ? &runs_.front().body : nullptr;
+Body FrameQueue::front_body() const {
+  if (next_ == frames_.size() || next_written_ < frames_[next_].copied_bytes) return {};
+  Body rest = frames_[next_].body;
+  rest.bytes = rest.bytes.subspan(next_written_ - frames_[next_].copied_bytes);
+  return rest;
 }
 
 void FrameQueue::pop(size_t count) {
   LC_CHECK(count <= bytes_);
   bytes_ -= count;
-  while (count > 0) {
-    Run& run = runs_.front();
-    const size_t of_copied = std::min(count, run.copied_bytes);
-    const size_t of_body = std::min(count - of_copied, run.body.bytes.size());
-    run.copied_bytes -= of_copied;
-    copied_popped_ += of_copied;
-    run.body.bytes = run.body.bytes.subspan(of_body);
-    count -= of_copied + of_body;
-    if (run.copied_bytes == 0 && run.body.bytes.empty()) runs_.pop_front();
+  next_written_ += count;
+  for (; next_ < frames_.size() && next_written_ >= frames_[next_].bytes(); ++next_) {
+    next_written_ -= frames_[next_].bytes();
+    copied_of_next_ += frames_[next_].copied_bytes;
+    frames_[next_].body.until_written.reset();
+  }
+}
+
+bool FrameQueue::acknowledge(uint64_t count) {
+  if (count > written()) return false;
+  for (; acknowledged_ < count; ++acknowledged_, --next_) {
+    copied_of_first_ += frames_.front().copied_bytes;
+    frames_.pop_front();
   }
   // Moving the rest only once half is gone makes the cost of a byte constant.
-  if (2 * copied_popped_ >= copied_.size()) {
-    copied_.erase(copied_.begin(), copied_.begin() + std::exchange(copied_popped_, 0));
+  if (2 * copied_of_first_ >= copied_.size()) {
+    copied_of_next_ -= copied_of_first_;
+    copied_.erase(copied_.begin(), copied_.begin() + std::exchange(copied_of_first_, 0));
+  }
+  return true;
+}
+
+void FrameQueue::rewind() {
+  next_ = next_written_ = bytes_ = 0;
+  copied_of_next_ = copied_of_first_;
+  std::span<std::byte> copied = std::span(copied_).subspan(copied_of_first_);
+  for (Frame& frame : frames_) {
+    withdraw_if_changed(copied, frame.body);
+    copied = copied.subspan(frame.copied_bytes);
+    bytes_ += frame.bytes();
   }
 }
 
@@ -95,7 +148,7 @@ void FrameParser::call_receiver(Call call) {
   try {
     call();
   } catch (...) {
-    broken_ = true;
+    refused_ = true;
     throw;
   }
 }
@@ -107,9 +160,8 @@ std::span<std::byte> FrameParser::body_room() const {
 void FrameParser::body_arrived(size_t count, Receiver& receiver) {
   body_missing_ -= count;
   if (body_missing_ > 0) return;
-  broken_ = !verify_body();
-  if (!broken_ && !body_.bytes.empty()) deliver(held_, receiver);
-  end_frame();
+  damaged_ = !verify_body();
+  if (!damaged_) end_frame(held_, receiver);
 }
 
 // In one pass, since a body fits in the cache that it has just been written to.
@@ -121,11 +173,19 @@ bool FrameParser::verify_body() {
 }
 
 bool FrameParser::feed(ByteView bytes, Receiver& receiver) {
-  while (!bytes.empty() && !broken_) {
+  while (!bytes.empty() && !broken()) {
     bytes = body_missing_ > 0 ? feed_body(bytes, receiver) : feed_head(bytes, receiver);
   }
-  return !broken_;
+  return !broken();
 }
+
+void FrameParser::restart() {
+  damage_untold_ |= std::exchange(damaged_, false);
+  feedback_.resumed = false;
+  forget_frame();
+}
+
+FrameParser::Feedback FrameParser::take_feedback() { return std::exchange(feedback_, {}); }
 
 ByteView FrameParser::feed_body(ByteView bytes, Receiver& receiver) {
   const size_t count = std::min<uint64_t>(bytes.size(), body_missing_);
@@ -153,19 +213,23 @@ ByteView FrameParser::feed_head(ByteView bytes, Receiver& receiver) {
 void FrameParser::take_prefix(ByteView bytes, Receiver& receiver) {
   prefix_ = WireReader(bytes).get<FramePrefix>();
   held_.clear();
-  broken_ =
-      prefix_->checksum != prefix_->expected_checksum() || prefix_->head_bytes > kMaxHeadBytes;
-  if (!broken_ && prefix_->head_bytes == 0) take_head({}, receiver);
+  damaged_ = !is_sound(*prefix_);
+  if (damaged_) return;
+  feedback_.received = std::max(feedback_.received, prefix_->received);
+  feedback_.wants_acknowledgement |= prefix_->kind == FrameKind::kAcknowledgementRequest;
+  if (prefix_->kind == FrameKind::kResume) {
+    feedback_.resumed = true;
+    forget_frame();
+  } else if (prefix_->head_bytes == 0) {
+    take_head({}, receiver);
+  }
 }
 
 void FrameParser::take_head(ByteView head, Receiver& receiver) {
-  broken_ = checksum_of(head, received_) != prefix_->head_checksum;
-  if (broken_) return;
+  damaged_ = checksum_of(head, received_) != prefix_->head_checksum;
+  if (damaged_) return;
   body_missing_ = prefix_->body_bytes;
-  if (body_missing_ == 0) {
-    deliver(head, receiver);
-    return end_frame();
-  }
+  if (body_missing_ == 0) return end_frame(head, receiver);
   if (held_.empty()) WireWriter(held_).put_raw(head);
   call_receiver([&] { body_ = receiver.place_body(from_, head, body_missing_); });
   if (body_.bytes.size() >= body_missing_) {
@@ -175,15 +239,28 @@ void FrameParser::take_head(ByteView head, Receiver& receiver) {
   }
 }
 
-void FrameParser::end_frame() {
+// The frame is counted first, so that an answer sent from within on_frame acknowledges it. If it
+// comes back withdrawn, it was the sender's memory that had changed, and the link is not to blame.
+void FrameParser::end_frame(ByteView head, Receiver& receiver) {
   ++received_;
+  if (prefix_->is_data()) received_at_last_data_ = received_;
+  const bool withdrawn = prefix_->kind == FrameKind::kWithdrawn;
+  call_receiver([&] {
+    if (std::exchange(damage_untold_, false) && !withdrawn) receiver.on_damaged(from_);
+    if (withdrawn) {
+      receiver.on_withdrawn(from_, head);
+    } else if (prefix_->is_data() && body_.bytes.size() == prefix_->body_bytes) {
+      receiver.on_frame(from_, head, std::move(body_));
+    }
+  });
+  forget_frame();
+}
+
+void FrameParser::forget_frame() {
   prefix_.reset();
   held_.clear();
   body_ = {};
-}
-
-void FrameParser::deliver(ByteView head, Receiver& receiver) {
-  call_receiver([&] { receiver.on_frame(from_, head, std::exchange(body_, {})); });
+  body_missing_ = 0;
 }
 
 }  // namespace lc::net

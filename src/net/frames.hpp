@@ -5,6 +5,12 @@
 // Each part is verified before it is used. The prefix has a checksum of its own, or a damaged size
 // would leave the receiver waiting for bytes that never come. That of the head is seeded with the
 // frame's number in the stream, so a frame that is missing or repeated counts as damage too.
+//
+// A stream outlives its connections. Every prefix says how many frames of the other direction have
+// been received, and the sender keeps the rest. A new connection opens with a *resume* frame from
+// each end, which says the same, and the stream goes on from there: each frame is delivered once.
+// Bodies are kept by reference. One whose memory has been reused meanwhile, as after a failed
+// collective, no longer has its checksum, and only its head is sent again.
 
 #include <sys/uio.h>
 
@@ -17,6 +23,11 @@ namespace lc::net {
 enum class FrameKind : uint32_t {
   kData,
   kDataWithoutBodyChecksum,  // For hardware that checks from end to end.
+  kWithdrawn,                // Data that has lost its body.
+  // The rest are nothing but a prefix.
+  kAcknowledgement,
+  kAcknowledgementRequest,
+  kResume,  // The only kind that takes no number.
 };
 
 struct FramePrefix {
@@ -24,40 +35,61 @@ struct FramePrefix {
   Checksum head_checksum = 0;
   Checksum body_checksum = 0;
   uint64_t body_bytes = 0;
+  uint64_t received = 0;  // Frames of the other direction.
   uint32_t head_bytes = 0;
   FrameKind kind = FrameKind::kData;
 
   Checksum expected_checksum() const;
+  bool is_data() const { return kind < FrameKind::kAcknowledgement; }
 };
 
-// The part of a stream that has not been written yet.
+FramePrefix resume_frame(uint64_t received);
+
+// The part of a stream that has not been acknowledged yet.
 class FrameQueue {
  public:
-  void push(ByteView head, Body body, FrameKind kind = FrameKind::kData);
+  void push(ByteView head, Body body, FrameKind kind = FrameKind::kData, uint64_t received = 0);
+  // Not written yet.
   uint64_t bytes() const { return bytes_; }
 
   struct Gathered {
     size_t pieces = 0;
     size_t bytes = 0;
   };
-  // Points `pieces` at the front of the stream. They are valid until the queue changes.
+  // Points `pieces` at the next bytes to write. They are valid until the queue changes.
   Gathered gather(std::span<iovec> pieces, size_t max_bytes);
-  // The rest of the body, if the front of the stream is in one that was not copied.
-  const Body* front_body() const;
+  // The rest of the body, if the next bytes are in one that was not copied. Otherwise empty.
+  Body front_body() const;
+  // Says that the next `count` bytes have been written.
   void pop(size_t count);
 
+  // These three count frames from the start of the stream.
+  uint64_t pushed() const { return acknowledged_ + frames_.size(); }
+  uint64_t written() const { return acknowledged_ + next_; }
+  uint64_t acknowledged() const { return acknowledged_; }
+  // Lets go of the first `count` frames of the stream. False if they have not all been written.
+  bool acknowledge(uint64_t count);
+  // Whether the peer may have any of what is kept.
+  bool in_flight() const { return next_ > 0 || next_written_ > 0; }
+  // Goes back to the first frame that has not been acknowledged.
+  void rewind();
+
  private:
-  // Some of `copied_`, then a body. Frames without a body of their own join the next run.
-  struct Run {
-    size_t copied_bytes = 0;
-    Body body;
+  struct Frame {
+    size_t copied_bytes;  // In `copied_`: the prefix, the head, and a small body.
+    Body body;            // A large one.
+
+    uint64_t bytes() const { return copied_bytes + body.bytes.size(); }
   };
 
-  std::deque<Run> runs_;
+  std::deque<Frame> frames_;
+  uint64_t acknowledged_ = 0;
+  size_t next_ = 0;            // The first of `frames_` that has not been written in full,
+  uint64_t next_written_ = 0;  // and how much of it has.
   Bytes copied_;
-  size_t copied_popped_ = 0;
+  size_t copied_of_first_ = 0;  // Offsets in `copied_`.
+  size_t copied_of_next_ = 0;
   uint64_t bytes_ = 0;
-  uint64_t pushed_ = 0;
 };
 
 // Turns one peer's stream back into frames.
@@ -76,7 +108,24 @@ class FrameParser {
 
   // Takes the stream's next bytes. False if it cannot be followed any further.
   [[nodiscard]] bool feed(ByteView bytes, Receiver& receiver);
-  bool broken() const { return broken_; }
+  bool broken() const { return damaged_ || refused_; }
+  // The receiver threw, so it may have acted on a part of a frame. That cannot be mended.
+  bool refused() const { return refused_; }
+  // Forgets the unfinished or damaged frame, for a new connection.
+  void restart();
+
+  uint64_t received() const { return received_; }
+  // What `received` was after the latest frame of data.
+  uint64_t received_at_last_data() const { return received_at_last_data_; }
+
+  // What the prefixes have said.
+  struct Feedback {
+    uint64_t received = 0;
+    bool resumed = false;
+    bool wants_acknowledgement = false;
+  };
+  // Since the last call.
+  Feedback take_feedback();
 
  private:
   ByteView feed_body(ByteView bytes, Receiver& receiver);
@@ -84,14 +133,19 @@ class FrameParser {
   void take_prefix(ByteView bytes, Receiver& receiver);
   void take_head(ByteView head, Receiver& receiver);
   bool verify_body();
-  void end_frame();
   template <typename Call>
   void call_receiver(Call call);
-  void deliver(ByteView head, Receiver& receiver);
+  void end_frame(ByteView head, Receiver& receiver);
+  void forget_frame();
 
   JobRank from_;
-  bool broken_ = false;
+  bool damaged_ = false;
+  bool refused_ = false;
+  bool damage_untold_ = false;
   uint64_t received_ = 0;
+  uint64_t received_at_last_data_ = 0;
+  Feedback feedback_;
+
   std::optional<FramePrefix> prefix_;
   Bytes held_;  // The prefix or the head, when it must outlast a call to feed.
   Body body_;   // Empty if the body is being skipped.

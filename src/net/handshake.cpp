@@ -3,7 +3,7 @@
 namespace lc::net {
 namespace {
 
-constexpr uint64_t kMagic = 0x31'70'63'74'65'74'61'4c;  // "Latetcp1"
+constexpr uint64_t kMagic = 0x32'70'63'74'65'74'61'4c;  // "Latetcp2"
 
 }  // namespace
 
@@ -18,14 +18,21 @@ std::optional<ChannelId> Handshake::check_hello(const Challenge& challenge,
   return ChannelId{hello.from, kReliableLanes[hello.lane]};
 }
 
+bool Handshake::check_relay_request(const Challenge& challenge, const Hello& hello) const {
+  return hello.via == self_ && hello.to != self_ &&
+         same_mac(hello.mac, hello_mac(challenge, hello));
+}
+
 // The Hello's own MAC brings in the acceptor's nonce.
 Welcome Handshake::welcome(const Hello& hello) const {
   return {compute_mac(key_, "tcp welcome", {bytes_of(hello)})};
 }
 
-std::optional<Hello> Handshake::hello(const Challenge& challenge, ChannelId channel) const {
+std::optional<Hello> Handshake::hello(const Challenge& challenge, ChannelId channel,
+                                      std::optional<JobRank> relay) const {
   if (challenge.magic != kMagic) return std::nullopt;
-  Hello hello{self_, channel.peer, static_cast<uint32_t>(channel.lane), random_nonce()};
+  Hello hello{self_, channel.peer, relay.value_or(channel.peer),
+              static_cast<uint32_t>(channel.lane), random_nonce()};
   hello.mac = hello_mac(challenge, hello);
   return hello;
 }

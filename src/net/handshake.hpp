@@ -6,6 +6,9 @@
 // and the lane. The acceptor, if it wants the connection, ends with a Welcome. The last two carry a
 // MAC over a fresh nonce of each side, so a recorded handshake is of no use. No frame is sent
 // before the Welcome: until then, either end may drop the connection and lose nothing.
+//
+// A *relay* is shaken hands with first, by a Hello that names it as the way to the peer. It sends
+// no Welcome: what follows is the peer's own Challenge.
 
 #include <optional>
 
@@ -22,6 +25,7 @@ struct Challenge {
 struct Hello {
   JobRank from;
   JobRank to;
+  JobRank via;  // A relay, or else the same as `to`.
   uint32_t lane;
   Nonce nonce;
   Mac mac;
@@ -38,10 +42,12 @@ class Handshake {
   // The acceptor's part.
   static Challenge challenge();
   std::optional<ChannelId> check_hello(const Challenge& challenge, const Hello& hello) const;
+  bool check_relay_request(const Challenge& challenge, const Hello& hello) const;
   Welcome welcome(const Hello& hello) const;
 
   // The dialer's part.
-  std::optional<Hello> hello(const Challenge& challenge, ChannelId channel) const;
+  std::optional<Hello> hello(const Challenge& challenge, ChannelId channel,
+                             std::optional<JobRank> relay = std::nullopt) const;
   bool check_welcome(const Hello& hello, const Welcome& answer) const;
 
  private:

@@ -69,9 +69,7 @@ PolledSocket::~PolledSocket() {
   if (socket_) poller_.remove(socket_.get());
 }
 
-void PolledSocket::watch_output(bool wanted) {
-  poller_.change(socket_.get(), wanted ? EPOLLIN | EPOLLOUT : EPOLLIN, tag_);
-}
+void PolledSocket::watch(uint32_t events) { poller_.change(socket_.get(), events, tag_); }
 
 Fd PolledSocket::release() {
   poller_.remove(socket_.get());

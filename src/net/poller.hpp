@@ -43,8 +43,8 @@ class PolledSocket {
   ~PolledSocket();
 
   int get() const { return socket_.get(); }
-  // Input is always watched.
-  void watch_output(bool wanted);
+  // At first, input is watched.
+  void watch(uint32_t events);
   Fd release();
 
  private:

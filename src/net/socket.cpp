@@ -8,6 +8,7 @@
 
 #include <cerrno>
 #include <charconv>
+#include <climits>
 #include <optional>
 
 #include "base/error.hpp"
@@ -113,11 +114,16 @@ Fd listen_tcp(uint32_t ip, PortRange ports) { return take_port(SOCK_STREAM, ip, 
 
 Fd bind_udp(uint32_t ip, PortRange ports) { return take_port(SOCK_DGRAM, ip, ports); }
 
-Connecting connect_tcp(Endpoint to, std::string_view congestion_control) {
+Connecting connect_tcp(Endpoint to, std::string_view congestion_control, uint32_t from_ip) {
   Fd socket = open_socket(SOCK_STREAM);
   if (!socket) return {.error = errno};
   try_socket_option(socket.get(), IPPROTO_TCP, TCP_NODELAY, 1);
   if (!congestion_control.empty()) set_congestion_control(socket.get(), congestion_control);
+  // The port is chosen with the destination in view, or a machine would soon run out of them.
+  try_socket_option(socket.get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+  const sockaddr_in source = to_sockaddr({from_ip, 0});
+  if (::bind(socket.get(), reinterpret_cast<const sockaddr*>(&source), sizeof source) != 0)
+    return {.error = errno};
   const sockaddr_in address = to_sockaddr(to);
   if (::connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 &&
       errno != EINPROGRESS) {
@@ -141,6 +147,29 @@ Fd accept_tcp(int listener) {
 
 ssize_t send_some(int socket, ByteView bytes) {
   return ::send(socket, bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+}
+
+void limit_silence(int socket, Duration timeout) {
+  const auto ms = std::min<int64_t>(timeout / std::chrono::milliseconds(1), INT_MAX);
+  try_socket_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(ms));
+  try_socket_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 1);
+  try_socket_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
+  try_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE, ms > 0);
+}
+
+void reset_on_close(int socket) {
+  const linger none{.l_onoff = 1, .l_linger = 0};
+  ::setsockopt(socket, SOL_SOCKET, SO_LINGER, &none, sizeof none);
+}
+
+bool is_established(int socket) { return remote_endpoint(socket).port != 0; }
+
+Fd connect_udp(Endpoint to) {
+  Fd socket = open_socket(SOCK_DGRAM);
+  const sockaddr_in address = to_sockaddr(to);
+  const bool connected =
+      ::connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+  return connected ? std::move(socket) : Fd();
 }
 
 Endpoint local_endpoint(int socket) { return query_endpoint(socket, ::getsockname); }

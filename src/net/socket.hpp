@@ -32,8 +32,9 @@ struct Connecting {
   int error = 0;  // An errno, if the attempt failed at once. Otherwise see `take_socket_error`.
 };
 // Starts to connect, with Nagle's algorithm off. The socket turns writable when the attempt ends.
-// Unless it is empty, `congestion_control` names the algorithm to use.
-Connecting connect_tcp(Endpoint to, std::string_view congestion_control = {});
+// Unless it is empty, `congestion_control` names the algorithm to use. Unless it is 0, `from_ip`
+// is the source address.
+Connecting connect_tcp(Endpoint to, std::string_view congestion_control = {}, uint32_t from_ip = 0);
 // Returns and clears the socket's pending errno: 0 after a successful connect.
 int take_socket_error(int socket);
 
@@ -42,6 +43,18 @@ Fd accept_tcp(int listener);
 
 // Like send(2), but never blocks and never raises SIGPIPE.
 ssize_t send_some(int socket, ByteView bytes);
+
+// Has the kernel end the connection if the peer's *machine* is silent for `timeout`; zero turns
+// that off. It also ends one whose reader has been paused for as long with its window closed.
+void limit_silence(int socket, Duration timeout);
+// Makes closing drop what is unsent, and tell the peer that this was no orderly end.
+void reset_on_close(int socket);
+// Whether a connect has succeeded, and the connection has not ended since.
+bool is_established(int socket);
+
+// A datagram socket that sends to `to`. If nothing is bound there, and ICMP gets through,
+// `take_socket_error` says ECONNREFUSED a round trip after a send.
+Fd connect_udp(Endpoint to);
 
 // Zero if the socket has no such address.
 Endpoint local_endpoint(int socket);

@@ -8,7 +8,9 @@
 
 #include <cerrno>
 #include <cstring>
+#include <utility>
 
+#include "net/auth.hpp"
 #include "net/socket.hpp"
 
 namespace lc::net {
@@ -17,6 +19,10 @@ namespace {
 // A turn takes about 100 us, which is how long a large body can hold up a small frame.
 constexpr size_t kTurnBytes = 512 * kKiB;
 constexpr size_t kMaxPiecesPerWrite = 128;
+
+// A peer that only sends is acknowledged after this much, which bounds what it keeps.
+constexpr uint64_t kMostUntoldBytes = kMiB;
+constexpr uint64_t kMostUntoldFrames = 256;
 
 // TCP_RTO_MIN_US, of Linux 6.15. Otherwise losing the end of a burst costs 200 ms.
 constexpr int kMinRetransmitOption = 45;
@@ -50,33 +56,97 @@ tcp_info tcp_info_of(int socket) {
 }
 
 // TCP's own bound on a round trip (RFC 6298), without the kernel's floor and back-off.
-Duration answer_time(int socket) {
-  const tcp_info info = tcp_info_of(socket);
+Duration answer_time(const tcp_info& info) {
   return std::chrono::microseconds(info.tcpi_rtt + int64_t{4} * info.tcpi_rttvar);
 }
 
+// The machine of a reader that is merely paused answers every probe of its closed window.
+bool awaits_answer(const tcp_info& info) { return info.tcpi_unacked > 0 || info.tcpi_probes > 0; }
+
 }  // namespace
 
-void TcpChannel::attach(Poller& poller, Fd socket) {
+void TcpChannel::attach(Poller& poller, Fd socket, bool relayed, Time now) {
+  disconnect(now);
   try_socket_option(socket.get(), IPPROTO_TCP, kMinRetransmitOption, kMinRetransmitUs);
   try_socket_option(socket.get(), IPPROTO_TCP, kMaxRetransmitOption, kMaxRetransmitMs);
   try_socket_option(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, kKernelPatienceMs);
-  socket_.emplace(poller, std::move(socket), id_.packed());
+  // A new socket has room for this. If it fails, so does the next read.
+  send_some(socket.get(), bytes_of(resume_frame(parser_.received())));
+  connection_.emplace(poller, std::move(socket), id_.packed());
+  connection_->relayed = relayed;
+  connection_->resuming = queue_.in_flight();
+  connection_->written_bytes = sizeof(FramePrefix);
+  needs_checks_ = true;
+  clock_.restart(now);
+}
+
+void TcpChannel::disconnect(Time now) {
+  if (!connected()) return;
+  fruitless_ = data_unacknowledged() || parser_.broken() ? fruitless() : Fruitless{};
+  if (fruitless_.connections++ == 0) fruitless_.since = now;
+  data_moved_then_ = data_moved();
+  reset_on_close(socket());
+  connection_.reset();
+  parser_.restart();
+  await_answer(now);
+}
+
+uint64_t TcpChannel::data_moved() const {
+  return std::min(queue_.acknowledged(), pushed_at_last_data_) + data_received();
+}
+
+void TcpChannel::queue(ByteView head, Body body) {
+  push(head, std::move(body), FrameKind::kData);
+  pushed_at_last_data_ = queue_.pushed();
+}
+
+void TcpChannel::queue_keepalive() {
+  if (connected() && queue_.bytes() == 0) push({}, {}, FrameKind::kAcknowledgement);
+}
+
+void TcpChannel::queue_acknowledgement_request() {
+  if (!data_unacknowledged() || pushed_at_last_request_ > pushed_at_last_data_) return;
+  push({}, {}, FrameKind::kAcknowledgementRequest);
+  pushed_at_last_request_ = queue_.pushed();
+}
+
+void TcpChannel::queue_overdue_acknowledgement() {
+  if (std::exchange(acknowledgement_is_old_, owes_acknowledgement()))
+    push({}, {}, FrameKind::kAcknowledgement);
+}
+
+void TcpChannel::push(ByteView head, Body body, FrameKind kind) {
+  told_ = parser_.received();
+  untold_bytes_ = 0;
+  acknowledgement_is_old_ = false;
+  queue_.push(head, std::move(body), kind, told_);
+}
+
+bool TcpChannel::can_write() const {
+  return connected() && !connection_->blocked && !connection_->resuming && queue_.bytes() > 0;
+}
+
+bool TcpChannel::drained() const { return !data_unacknowledged() && !can_write(); }
+
+void TcpChannel::await_answer(Time now) {
+  if (!std::exchange(needs_checks_, true)) clock_.restart(now);
 }
 
 TcpChannel::Moved TcpChannel::write(Time now) {
   std::array<iovec, kMaxPiecesPerWrite> pieces;
   const FrameQueue::Gathered gathered = queue_.gather(pieces, kTurnBytes);
   const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = gathered.pieces};
-  const ssize_t result = ::sendmsg(socket_->get(), &message, MSG_NOSIGNAL);
+  const ssize_t result = ::sendmsg(socket(), &message, MSG_NOSIGNAL);
   if (result < 0 && errno != EAGAIN) return {.end = std::strerror(errno)};
 
   const size_t count = std::max<ssize_t>(result, 0);
+  connection_->written_bytes += count;
+  if (data_unwritten()) connection_->data_end_bytes = connection_->written_bytes;
   queue_.pop(count);
-  written_bytes_ += count;
-  if (!std::exchange(needs_checks_, true)) clock_.restart(now);
+  await_answer(now);
   const bool blocked = count < gathered.bytes;
-  if (std::exchange(blocked_, blocked) != blocked) socket_->watch_output(blocked);
+  if (std::exchange(connection_->blocked, blocked) != blocked)
+    connection_->socket.watch(blocked ? EPOLLIN | EPOLLOUT : EPOLLIN);
   return {count};
 }
 
@@ -84,9 +154,23 @@ TcpChannel::Moved TcpChannel::read(Receiver& receiver, std::span<std::byte> scra
   Moved total;
   for (bool more = true; more && total.bytes < kTurnBytes;) {
     const Moved moved = read_once(receiver, scratch, more);
-    total = {total.bytes + moved.bytes, moved.end};
+    total = {total.bytes + moved.bytes, moved.end, moved.closed};
   }
+  connection_->read_bytes += total.bytes;
+  untold_bytes_ += total.bytes;
+  take_feedback();
+  if (malformed_) total.end = "the peer acknowledged what was never sent";
   return total;
+}
+
+void TcpChannel::take_feedback() {
+  const FrameParser::Feedback feedback = parser_.take_feedback();
+  malformed_ |= !queue_.acknowledge(feedback.received);
+  if (feedback.resumed && std::exchange(connection_->resuming, false)) queue_.rewind();
+  const bool much =
+      untold_bytes_ >= kMostUntoldBytes || parser_.received() >= told_ + kMostUntoldFrames;
+  if (feedback.wants_acknowledgement || (much && owes_acknowledgement()))
+    push({}, {}, FrameKind::kAcknowledgement);
 }
 
 // One call takes the rest of a body, straight to its place, and the frames that follow it.
@@ -100,64 +184,63 @@ TcpChannel::Moved TcpChannel::read_once(Receiver& receiver, std::span<std::byte>
   }
   std::array pieces{iovec{room.data(), room.size()}, iovec{scratch.data(), scratch.size()}};
   msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
-  const ssize_t result = room.empty() ? ::recv(socket_->get(), scratch.data(), scratch.size(), 0)
-                                      : ::recvmsg(socket_->get(), &message, 0);
-  if (result == 0) return {.end = "the peer closed it"};
+  const ssize_t result = room.empty() ? ::recv(socket(), scratch.data(), scratch.size(), 0)
+                                      : ::recvmsg(socket(), &message, 0);
+  if (result == 0) return {.end = "the peer closed it", .closed = true};
   if (result < 0) return {.end = errno == EAGAIN ? nullptr : std::strerror(errno)};
 
   const auto count = static_cast<size_t>(result);
   const size_t of_body = std::min(count, room.size());
   if (of_body > 0) parser_.body_arrived(of_body, receiver);
   if (!parser_.feed(scratch.first(count - of_body), receiver))
-    return {count, "a frame was damaged, or was refused"};
+    return {count, parser_.refused() ? "a frame was refused" : "a frame was damaged"};
   more = count == room.size() + scratch.size();
   return {count};
 }
 
 void TcpChannel::read_remains(Receiver& receiver, std::span<std::byte> scratch) {
-  for (uint64_t left = queued_in_kernel(socket_->get(), SIOCINQ); left > 0;) {
+  for (uint64_t left = queued_in_kernel(socket(), SIOCINQ); left > 0;) {
     const Moved moved = read(receiver, scratch);
     if (moved.end != nullptr || moved.bytes == 0) return;
     left -= std::min<uint64_t>(left, moved.bytes);
   }
 }
 
-uint64_t TcpChannel::unacknowledged_bytes() const {
-  return needs_checks_ ? queued_in_kernel(socket_->get(), SIOCOUTQ) : 0;
-}
-
 // With nothing in the device, whatever TCP keeps back waits for the peer or the path.
 std::optional<uint64_t> TcpChannel::departing_bytes() const {
   if (!connected()) return 0;
-  const uint64_t unsent = queued_in_kernel(socket_->get(), SIOCOUTQNSD);
-  const uint64_t in_device = queued_in_device(socket_->get());
+  const uint64_t unsent = queued_in_kernel(socket(), SIOCOUTQNSD);
+  const uint64_t in_device = queued_in_device(socket());
   if (queue_.bytes() + unsent + in_device == 0) return std::nullopt;
   return in_device > 0 ? queue_.bytes() + unsent + in_device : 0;
 }
 
-// Progress is read from the kernel, so a pause of this process does not look like a stall.
-TcpChannel::Health TcpChannel::check(Time now, Duration dead_path_timeout) {
-  const uint64_t outstanding = unacknowledged_bytes();
+// Progress is read from the kernel, so a pause of this process does not look like a stall. What a
+// relay's machine acknowledges proves nothing, so there only the peer's own bytes count, and it
+// sends some at every check.
+TcpChannel::Health TcpChannel::check(Time now, Duration longest_answer_time) {
+  if (!connected()) return {.stalled = clock_.take_report(now)};
+  const bool end_to_end = connection_->relayed || connection_->resuming;
+  const uint64_t in_kernel = queued_in_kernel(socket(), end_to_end ? SIOCINQ : SIOCOUTQ);
   // The Welcome was not counted as written, and may be outstanding.
-  const uint64_t acknowledged = written_bytes_ - std::min(outstanding, written_bytes_);
-  if (std::exchange(acknowledged_bytes_, acknowledged) != acknowledged) clock_.restart(now);
-  if (id_.lane == Lane::kBulk && throttle_.regulate(socket_->get(), now)) clock_.restart(now);
-  needs_checks_ = outstanding > 0;
-  if (!needs_checks_) return Health::kIdle;
-  if (clock_.silence(now) >= dead_path_timeout && path_is_silent()) return Health::kDead;
-  return clock_.take_report(now) ? Health::kStalled : Health::kWaiting;
-}
+  const uint64_t written = connection_->written_bytes;
+  const uint64_t progress =
+      end_to_end ? connection_->read_bytes + in_kernel : written - std::min(in_kernel, written);
+  if (std::exchange(connection_->progress_bytes, progress) != progress) clock_.restart(now);
+  if (id_.lane == Lane::kBulk && connection_->throttle.regulate(socket(), now) && !end_to_end)
+    clock_.restart(now);
+  needs_checks_ = end_to_end || in_kernel > 0;
+  if (!needs_checks_ || !clock_.is_silent(now, Duration::zero())) return {};
 
-// Behind a long queue every answer is slow. To call that silence would have the data sent twice.
-bool TcpChannel::is_silent(Time now, Duration longest_answer_time) const {
-  if (!needs_checks_ || !clock_.is_silent(now, Duration::zero())) return false;
-  return clock_.is_silent(now, std::min(answer_time(socket_->get()), longest_answer_time));
-}
-
-// The machine of a reader that is merely paused answers every probe of its closed window.
-bool TcpChannel::path_is_silent() const {
-  const tcp_info info = tcp_info_of(socket_->get());
-  return info.tcpi_retransmits >= 2 || info.tcpi_probes >= 2;
+  // Behind a long queue every answer is slow, and a new connection would only add to it.
+  const tcp_info info = tcp_info_of(socket());
+  const Duration usual = std::min(answer_time(info), longest_answer_time);
+  const bool holds_data = data_unacknowledged() && (end_to_end || data_unwritten() ||
+                                                    progress < connection_->data_end_bytes);
+  return {.stalled = holds_data && clock_.take_report(now),
+          .holds_data = holds_data,
+          .silent = end_to_end ? clock_.is_silent(now, 2 * (usual + kStallCheckPeriod))
+                               : clock_.is_silent(now, usual) && awaits_answer(info)};
 }
 
 }  // namespace lc::net

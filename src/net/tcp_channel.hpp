@@ -10,24 +10,38 @@
 
 namespace lc::net {
 
-// One reliable lane to one peer: the frames that wait for it and, once there is one, its
-// connection.
+// One reliable lane to one peer: its two streams of frames, and the connection that carries them at
+// present. Acknowledgements ride on frames, and go alone only if much or long has gone without one.
 class TcpChannel {
  public:
   explicit TcpChannel(ChannelId id) : id_(id), parser_(id.peer) {}
 
   ChannelId id() const { return id_; }
-  bool connected() const { return socket_.has_value(); }
-  void attach(Poller& poller, Fd socket);
+  bool connected() const { return connection_.has_value(); }
+  bool relayed() const { return connected() && connection_->relayed; }
+  // Takes the place of any earlier connection.
+  void attach(Poller& poller, Fd socket, bool relayed, Time now);
+  void disconnect(Time now);
+  // Starts the checks, unless they are running.
+  void await_answer(Time now);
 
-  void queue(ByteView head, Body body) { queue_.push(head, std::move(body)); }
+  void queue(ByteView head, Body body);
+  // Does nothing if frames are waiting to be written, which show as well that this end is alive.
+  void queue_keepalive();
+  void queue_acknowledgement_request();
+  // To be called about once a second. Acknowledges what was waiting for that at the last call too.
+  void queue_overdue_acknowledgement();
   uint64_t queued_bytes() const { return queue_.bytes(); }
   // Whether to write without waiting for the poller to say that there is room.
-  bool can_write() const { return connected() && !blocked_ && queue_.bytes() > 0; }
+  bool can_write() const;
+  bool blocked() const { return connected() && connection_->blocked; }
+  // Whether the peer has said that it has all the data, and all that it is owed has been written.
+  bool drained() const;
 
   struct Moved {
     size_t bytes = 0;
     const char* end = nullptr;  // Why the connection has ended, if it has.
+    bool closed = false;        // In good order, as when the peer's process ends.
   };
   // Each moves a limited amount, so that other channels get their turn. `scratch` takes whatever is
   // not known to be part of a body.
@@ -35,34 +49,74 @@ class TcpChannel {
   Moved read(Receiver& receiver, std::span<std::byte> scratch);
   // Reads all that the kernel holds at this moment.
   void read_remains(Receiver& receiver, std::span<std::byte> scratch);
+  // Grows with every frame of data that arrives.
+  uint64_t data_received() const { return parser_.received_at_last_data(); }
+  bool within_body() const { return parser_.body_missing() > 0; }
+  // Whether no other connection could go on with the streams.
+  bool beyond_repair() const { return parser_.refused() || malformed_; }
 
-  // Bytes written that the peer's machine has not acknowledged.
-  uint64_t unacknowledged_bytes() const;
+  // Connections in a row that have carried no data although there was some, and since when.
+  struct Fruitless {
+    uint32_t connections = 0;
+    Time since{};
+  };
+  Fruitless fruitless() const {
+    return data_moved() == data_moved_then_ ? fruitless_ : Fruitless{};
+  }
+
   // As Transport::departing_bytes. Nothing once all that was queued has left the machine.
   std::optional<uint64_t> departing_bytes() const;
 
-  enum class Health { kIdle, kWaiting, kStalled, kDead };
-  // To be called every kStallCheckPeriod, from a write until it returns kIdle.
-  Health check(Time now, Duration dead_path_timeout);
-  // Whether an answer is overdue, going by recent ones but allowing `longest_answer_time` at most.
-  bool is_silent(Time now, Duration longest_answer_time) const;
+  struct Health {
+    bool stalled = false;     // Receiver::on_stalled is due.
+    bool holds_data = false;  // If it is silent: more than acknowledgements are held up.
+    // An answer is overdue, going by recent ones but allowing `longest_answer_time` at most.
+    bool silent = false;
+  };
+  // To be called every kStallCheckPeriod while it needs checks.
+  Health check(Time now, Duration longest_answer_time);
   bool needs_checks() const { return needs_checks_; }
 
  private:
+  struct Connection {
+    Connection(Poller& poller, Fd fd, uint64_t tag) : socket(poller, std::move(fd), tag) {}
+
+    PolledSocket socket;
+    bool relayed = false;
+    bool resuming = false;  // The peer has yet to say where the stream goes on.
+    bool blocked = false;
+    uint64_t written_bytes = 0;
+    uint64_t data_end_bytes = 0;  // What had been written with the last data.
+    uint64_t read_bytes = 0;
+    uint64_t progress_bytes = 0;  // At the latest check.
+    SendThrottle throttle;
+  };
+
+  int socket() const { return connection_->socket.get(); }
+  void push(ByteView head, Body body, FrameKind kind);
   Moved read_once(Receiver& receiver, std::span<std::byte> scratch, bool& more);
-  bool path_is_silent() const;
+  void take_feedback();
+  bool owes_acknowledgement() const { return parser_.received_at_last_data() > told_; }
+  bool data_unacknowledged() const { return queue_.acknowledged() < pushed_at_last_data_; }
+  bool data_unwritten() const { return queue_.written() < pushed_at_last_data_; }
+  uint64_t data_moved() const;
 
   ChannelId id_;
-  std::optional<PolledSocket> socket_;
+  std::optional<Connection> connection_;
   FrameQueue queue_;
   FrameParser parser_;
-  bool blocked_ = false;
+  bool malformed_ = false;
 
+  uint64_t pushed_at_last_data_ = 0;
+  uint64_t pushed_at_last_request_ = 0;
+  uint64_t told_ = 0;  // The count of received frames that the peer was last sent.
+  uint64_t untold_bytes_ = 0;
+  bool acknowledgement_is_old_ = false;
+
+  Fruitless fruitless_;
+  uint64_t data_moved_then_ = 0;
   bool needs_checks_ = false;
-  uint64_t written_bytes_ = 0;
-  uint64_t acknowledged_bytes_ = 0;  // At the latest check.
   StallClock clock_;
-  SendThrottle throttle_;
 };
 
 }  // namespace lc::net

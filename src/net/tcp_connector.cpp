@@ -1,27 +1,22 @@
 #include "net/tcp_connector.hpp"
 
-#include <fmt/format.h>
-#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <algorithm>
 #include <cerrno>
-#include <climits>
 #include <system_error>
 #include <utility>
 
 #include "base/error.hpp"
-#include "net/socket.hpp"
+#include "net/stall_clock.hpp"
 
 namespace lc::net {
 namespace {
 
-constexpr uint64_t kListenerTag = uint64_t{1} << 40;  // Dials are below, callers above.
+constexpr uint64_t kListenerTag = 0;
 // A caller is not evicted before it has had this long to answer.
 constexpr Duration kCallerGrace = std::chrono::milliseconds(100);
 constexpr int kMaxAcceptsPerAdvance = 64;
-// A rank hangs up only to evict. Whatever does it this often is not a rank, or has given us up.
-constexpr int kMaxDialAttempts = 20;
 
 enum class Progress { kWaiting, kComplete, kHungUp, kFailed };
 
@@ -39,16 +34,6 @@ Progress read_message(int socket, Bytes& received, size_t message_bytes) {
 template <WireField Message>
 bool write_message(int socket, const Message& message) {
   return send_some(socket, bytes_of(message)) == static_cast<ssize_t>(sizeof message);
-}
-
-// Has the kernel end the connection if the peer's *machine* is silent for `timeout`; zero turns
-// that off. It suits a handshake only: later it would also end a connection to a paused reader.
-void limit_silence(int socket, Duration timeout) {
-  const auto ms = std::min<int64_t>(timeout / std::chrono::milliseconds(1), INT_MAX);
-  try_socket_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(ms));
-  try_socket_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 1);
-  try_socket_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
-  try_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE, ms > 0);
 }
 
 // The system's choice stands, unless it is BBR: that paces a step's short bursts at a rate it has
@@ -84,110 +69,118 @@ void TcpConnector::start(JobRank self, DatagramSocket::Directory directory, cons
   handshake_.emplace(self, key);
 }
 
-void TcpConnector::dial(ChannelId channel, Time now) {
-  if (settled_.contains(channel.packed())) return;
-  const auto [entry, is_new] = dials_.try_emplace(channel.packed());
-  if (!is_new) return;
-  entry->second.clock.restart(now);
-  attempt(channel, entry->second);
+Connecting TcpConnector::connect(JobRank peer) {
+  Connecting connecting = connect_tcp(directory_(peer), congestion_control_, endpoint_.ip);
+  if (!out_of_descriptors(connecting.error) || callers_.empty()) return connecting;
+  callers_.erase(callers_.begin());
+  return connect_tcp(directory_(peer), congestion_control_, endpoint_.ip);
+}
+
+// The peer may have taken the connection already, and must not think that this process has exited.
+TcpConnector::Dial::~Dial() {
+  if (socket && hello) reset_on_close(socket->get());
+}
+
+void TcpConnector::dial(Route route) {
+  std::erase_if(dials_, [&](const auto& entry) { return entry.second.route == route; });
+  Connecting connecting = connect(route.via);
+  if (connecting.error != 0) {
+    return client_.on_dial_failed(route, connecting.error,
+                                  std::generic_category().message(connecting.error));
+  }
+  limit_silence(connecting.socket.get(), dead_path_timeout_);
+  const uint64_t tag = ++last_tag_;
+  Dial& dial = dials_[tag];
+  dial.route = route;
+  dial.awaits_relay = route.relayed();
+  // The acceptor speaks first, so input signals success as well as failure.
+  dial.socket.emplace(poller_, std::move(connecting.socket), tag);
+}
+
+TcpConnector::Stage TcpConnector::stage(Route route) const {
+  for (const auto& [tag, dial] : dials_) {
+    if (dial.route != route) continue;
+    return is_established(dial.socket->get()) ? Stage::kShakingHands : Stage::kConnecting;
+  }
+  return Stage::kIdle;
+}
+
+void TcpConnector::cancel(ChannelId channel) {
+  std::erase_if(dials_, [&](const auto& entry) { return entry.second.route.channel == channel; });
 }
 
 void TcpConnector::give_up(JobRank peer) {
+  given_up_.insert(peer);
   for (const Lane lane : kReliableLanes) {
-    const ChannelId channel{peer, lane};
-    const auto entry = dials_.find(channel.packed());
-    if (entry != dials_.end() && entry->second.hello) advance_dial(channel);
-    dials_.erase(channel.packed());
-    settled_.insert(channel.packed());
+    for (const uint64_t tag : dials_with_hello({peer, lane})) advance_dial(tag);
   }
+  for (const Lane lane : kReliableLanes) cancel({peer, lane});
+}
+
+std::vector<uint64_t> TcpConnector::dials_with_hello(ChannelId channel) const {
+  std::vector<uint64_t> tags;
+  for (const auto& [tag, dial] : dials_) {
+    if (dial.route.channel == channel && dial.hello) tags.push_back(tag);
+  }
+  return tags;
 }
 
 void TcpConnector::advance(Time now) {
   for (const epoll_event& event : poller_.wait(Duration::zero())) {
     const uint64_t tag = event.data.u64;
-    if (tag < kListenerTag) {
-      advance_dial(ChannelId::unpack(tag));
-    } else if (tag > kListenerTag) {
-      advance_caller(tag);
-    } else {
+    if (tag == kListenerTag) {
       accept_callers(now);
+    } else if (dials_.contains(tag)) {
+      advance_dial(tag);
+    } else {
+      advance_caller(tag);
     }
   }
   if (callers_.size() < kMaxCallers / 2) set_accepting(true);
 }
 
-void TcpConnector::tick(Time now, Duration patience, std::vector<JobRank>& stalled) {
-  set_accepting(true);
-  for (auto next = dials_.begin(); next != dials_.end();) {
-    auto& [packed, dial] = *next++;  // An attempt that fails erases its dial.
-    const ChannelId channel = ChannelId::unpack(packed);
-    if (dial.clock.take_report(now)) stalled.push_back(channel.peer);
-    if (dial.socket) continue;
-    if (std::exchange(dial.timed_out, false) && dial.clock.silence(now) >= patience) {
-      fail_dial(channel, std::generic_category().message(ETIMEDOUT));
-    } else {
-      attempt(channel, dial);
-    }
-  }
-}
-
-void TcpConnector::attempt(ChannelId channel, Dial& dial) {
-  ++dial.attempts;
-  Connecting connecting = connect_tcp(directory_(channel.peer), congestion_control_);
-  if (out_of_descriptors(connecting.error) && !callers_.empty()) {
-    callers_.erase(callers_.begin());
-    connecting = connect_tcp(directory_(channel.peer), congestion_control_);
-  }
-  if (connecting.error != 0) {
-    return fail_dial(channel, std::generic_category().message(connecting.error));
-  }
-  limit_silence(connecting.socket.get(), dead_path_timeout_);
-  // The acceptor speaks first, so input signals success as well as failure.
-  dial.socket.emplace(poller_, std::move(connecting.socket), channel.packed());
-}
-
-void TcpConnector::advance_dial(ChannelId channel) {
-  const auto entry = dials_.find(channel.packed());
-  if (entry == dials_.end() || !entry->second.socket) return;
+void TcpConnector::advance_dial(uint64_t tag) {
+  const auto entry = dials_.find(tag);
+  if (entry == dials_.end()) return;
   Dial& dial = entry->second;
   const size_t message_bytes = dial.hello ? sizeof(Welcome) : sizeof(Challenge);
   switch (read_message(dial.socket->get(), dial.received, message_bytes)) {
     case Progress::kWaiting:
       return;
-    case Progress::kFailed:
-      if (errno != ETIMEDOUT) return fail_dial(channel, std::generic_category().message(errno));
-      dial.timed_out = true;
-      [[fallthrough]];
+    case Progress::kFailed: {
+      const int error = errno;
+      return fail_dial(tag, error, std::generic_category().message(error));
+    }
     case Progress::kHungUp:
-      dial.socket.reset();
-      dial.received.clear();
-      dial.hello.reset();
-      if (!dial.timed_out && dial.attempts >= kMaxDialAttempts)
-        fail_dial(channel, "it keeps turning this rank away");
-      return;
+      return fail_dial(tag, 0, "it keeps turning this rank away");
     case Progress::kComplete:
       break;
   }
-  if (!dial.hello) return answer_challenge(channel, dial);
-  if (!handshake_->check_welcome(*dial.hello, WireReader(dial.received).get<Welcome>())) {
-    return fail_dial(channel, "it does not hold this job's key");
-  }
+  if (!dial.hello) return answer_challenge(tag, dial);
+  if (!handshake_->check_welcome(*dial.hello, WireReader(dial.received).get<Welcome>()))
+    return fail_dial(tag, 0, "it does not hold this job's key");
   limit_silence(dial.socket->get(), Duration::zero());
-  settle(channel, dial.socket->release());
+  dial.hello.reset();
+  settle(dial.route, dial.socket->release());
 }
 
-void TcpConnector::answer_challenge(ChannelId channel, Dial& dial) {
-  dial.hello = handshake_->hello(WireReader(dial.received).get<Challenge>(), channel);
+void TcpConnector::answer_challenge(uint64_t tag, Dial& dial) {
+  const auto challenge = WireReader(dial.received).get<Challenge>();
+  const auto hello = handshake_->hello(challenge, dial.route.channel, dial.route.via);
+  if (!hello) return fail_dial(tag, 0, "some other program answers there");
   dial.received.clear();
-  if (!dial.hello) return fail_dial(channel, "some other program answers there");
-  write_message(dial.socket->get(), *dial.hello);  // If this fails, so does the next read.
+  write_message(dial.socket->get(), *hello);  // If this fails, so does the next read.
+  if (std::exchange(dial.awaits_relay, false)) {
+    client_.on_relay_reached(dial.route.channel);
+  } else {
+    dial.hello = hello;
+  }
 }
 
-void TcpConnector::fail_dial(ChannelId channel, const std::string& why) {
-  dials_.erase(channel.packed());
-  client_.on_unreachable(channel.peer,
-                         fmt::format("cannot connect from {} to {}: {}", to_string(endpoint_),
-                                     to_string(directory_(channel.peer)), why));
+void TcpConnector::fail_dial(uint64_t tag, int error, const std::string& why) {
+  const Route route = dials_.at(tag).route;
+  dials_.erase(tag);
+  client_.on_dial_failed(route, error, why);
 }
 
 void TcpConnector::accept_callers(Time now) {
@@ -204,7 +197,7 @@ void TcpConnector::accept_callers(Time now) {
     }
     const Challenge challenge = Handshake::challenge();
     if (!write_message(socket.get(), challenge)) continue;
-    const uint64_t tag = kListenerTag + ++callers_accepted_;
+    const uint64_t tag = ++last_tag_;
     Caller& caller = callers_[tag];
     caller.socket.emplace(poller_, std::move(socket), tag);
     caller.challenge = challenge;
@@ -229,25 +222,30 @@ void TcpConnector::advance_caller(uint64_t tag) {
   const Progress progress = read_message(caller.socket->get(), caller.received, sizeof(Hello));
   if (progress == Progress::kWaiting) return;
 
-  const auto hello = WireReader(caller.received).get<Hello>();
-  const auto channel = progress == Progress::kComplete
-                           ? handshake_->check_hello(caller.challenge, hello)
-                           : std::nullopt;
-  if (channel && !settled_.contains(channel->packed())) {
-    const auto own = dials_.find(channel->packed());
-    // The Hellos have crossed. The peer will take ours, and then hang this connection up.
-    if (own != dials_.end() && own->second.hello && self_ < channel->peer) return;
-    if (write_message(caller.socket->get(), handshake_->welcome(hello))) {
-      settle(*channel, caller.socket->release());
-    }
-  }
-  callers_.erase(entry);
+  if (progress != Progress::kComplete || answer_hello(tag, caller)) callers_.erase(tag);
 }
 
-void TcpConnector::settle(ChannelId channel, Fd socket) {
-  dials_.erase(channel.packed());
-  settled_.insert(channel.packed());
-  client_.on_connected(channel, std::move(socket));
+// False if the caller is to be kept waiting. Otherwise it may have been evicted already.
+bool TcpConnector::answer_hello(uint64_t tag, Caller& caller) {
+  const auto hello = WireReader(caller.received).get<Hello>();
+  if (handshake_->check_relay_request(caller.challenge, hello)) {
+    client_.on_relay_request(hello.to, caller.socket->release());
+    return true;
+  }
+  const auto channel = handshake_->check_hello(caller.challenge, hello);
+  if (!channel || given_up_.contains(channel->peer) || tag <= settled_[channel->packed()])
+    return true;
+  // The Hellos have crossed. The peer will take ours, and then hang this connection up.
+  if (self_ < channel->peer && !dials_with_hello(*channel).empty()) return false;
+  if (write_message(caller.socket->get(), handshake_->welcome(hello)))
+    settle({*channel, hello.via == self_ ? hello.from : hello.via}, caller.socket->release());
+  return true;
+}
+
+void TcpConnector::settle(Route route, Fd socket) {
+  cancel(route.channel);
+  settled_[route.channel.packed()] = last_tag_;
+  client_.on_connected(route, std::move(socket));
 }
 
 void TcpConnector::set_accepting(bool accepting) {

@@ -1,10 +1,14 @@
 #pragma once
 
-// Makes exactly one authenticated connection for each channel, whichever end asks first.
+// Makes authenticated connections for channels, whichever end asks, directly or through a relay.
+// When to try, and when to stop, is for tcp_dialer.hpp to say.
 //
 // One connection serves both directions, so acknowledgements ride on data. When both ends dial at
-// once, a rank that gets a valid Hello takes that connection and drops its own attempt. Only if its
-// own Hello is already on its way might the peer do the same; then the lower rank holds still.
+// once, a rank that gets a valid Hello takes that connection and drops its own attempts. Only if
+// its own Hello is already on its way might the peer do the same; then the lower rank holds still.
+// A new connection replaces the channel's old one, unless it was accepted before the old one was
+// made: then it is the loser of such a crossing. If the ends still choose differently, each finds
+// its connection reset, and they dial again.
 //
 // No handshake has a time limit, since the peer may be paused or not polling yet. Strangers are
 // bounded in number instead: the oldest unproven caller makes room for a new one. If that was a
@@ -17,20 +21,32 @@
 #include "net/datagram_socket.hpp"
 #include "net/handshake.hpp"
 #include "net/poller.hpp"
-#include "net/stall_clock.hpp"
+#include "net/socket.hpp"
 
 namespace lc::net {
+
+// The way for a channel's connection. It is direct if `via` is the peer itself.
+struct Route {
+  ChannelId channel;
+  JobRank via;
+
+  bool operator==(const Route&) const = default;
+  bool relayed() const { return via != channel.peer; }
+};
 
 class TcpConnector {
  public:
   static constexpr size_t kMaxCallers = 256;
 
-  // Its methods must not call the connector.
   class Client {
    public:
     virtual ~Client() = default;
-    virtual void on_connected(ChannelId channel, Fd socket) = 0;
-    virtual void on_unreachable(JobRank peer, std::string reason) = 0;
+    virtual void on_connected(Route route, Fd socket) = 0;
+    // `error` is an errno, or 0.
+    virtual void on_dial_failed(Route route, int error, std::string why) = 0;
+    virtual void on_relay_reached(ChannelId channel) = 0;
+    // A rank of the job wants `caller` joined to a new connection to `target`.
+    virtual void on_relay_request(JobRank target, Fd caller) = 0;
   };
 
   TcpConnector(const Settings& settings, uint32_t ip, const std::string& congestion_control,
@@ -38,9 +54,14 @@ class TcpConnector {
 
   Endpoint endpoint() const { return endpoint_; }
   void start(JobRank self, DatagramSocket::Directory directory, const JobKey& key);
+  // Without a handshake.
+  Connecting connect(JobRank peer);
 
-  // Does nothing if the channel is connected, or is being dialled.
-  void dial(ChannelId channel, Time now);
+  // Takes the place of an unfinished attempt on the same route.
+  void dial(Route route);
+  enum class Stage { kIdle, kConnecting, kShakingHands };
+  Stage stage(Route route) const;
+  void cancel(ChannelId channel);
   // Completes the handshakes whose Welcome has arrived, and refuses the peer from then on.
   void give_up(JobRank peer);
 
@@ -49,19 +70,19 @@ class TcpConnector {
   void advance(Time now);
 
   // While this holds, `tick` must be called every kStallCheckPeriod.
-  bool has_timers() const { return !dials_.empty() || !accepting_; }
-  // A dial that times out is made again until it has had `patience`.
-  void tick(Time now, Duration patience, std::vector<JobRank>& stalled);
+  bool has_timers() const { return !accepting_; }
+  void tick() { set_accepting(true); }
 
  private:
   // A connection that we are making.
   struct Dial {
-    std::optional<PolledSocket> socket;  // None between attempts.
+    Route route;
+    std::optional<PolledSocket> socket;
     Bytes received;
-    std::optional<Hello> hello;  // Once sent.
-    int attempts = 0;
-    bool timed_out = false;
-    StallClock clock;
+    bool awaits_relay = false;   // The next Challenge is the relay's.
+    std::optional<Hello> hello;  // Once sent to the peer.
+
+    ~Dial();
   };
   // A connection that we have accepted, from a rank or a stranger.
   struct Caller {
@@ -71,14 +92,15 @@ class TcpConnector {
     Time accepted;
   };
 
-  void attempt(ChannelId channel, Dial& dial);
-  void advance_dial(ChannelId channel);
-  void answer_challenge(ChannelId channel, Dial& dial);
-  void fail_dial(ChannelId channel, const std::string& why);
+  std::vector<uint64_t> dials_with_hello(ChannelId channel) const;
+  void advance_dial(uint64_t tag);
+  void answer_challenge(uint64_t tag, Dial& dial);
+  void fail_dial(uint64_t tag, int error, const std::string& why);
   void accept_callers(Time now);
   bool evict_caller(Time now);
   void advance_caller(uint64_t tag);
-  void settle(ChannelId channel, Fd socket);
+  bool answer_hello(uint64_t tag, Caller& caller);
+  void settle(Route route, Fd socket);
   void set_accepting(bool accepting);
 
   Client& client_;
@@ -93,10 +115,11 @@ class TcpConnector {
   DatagramSocket::Directory directory_;
   std::optional<Handshake> handshake_;
 
-  std::unordered_map<uint64_t, Dial> dials_;  // By packed channel, which is also the tag.
-  std::map<uint64_t, Caller> callers_;        // By tag, and so oldest first.
-  uint64_t callers_accepted_ = 0;
-  std::unordered_set<uint64_t> settled_;  // Channels that were connected or given up.
+  std::map<uint64_t, Dial> dials_;      // By tag.
+  std::map<uint64_t, Caller> callers_;  // By tag, and so oldest first.
+  uint64_t last_tag_ = 0;
+  std::unordered_map<uint64_t, uint64_t> settled_;  // By packed channel: `last_tag_` at the time.
+  std::unordered_set<JobRank> given_up_;
 };
 
 }  // namespace lc::net

@@ -5,83 +5,104 @@
 #include <algorithm>
 #include <set>
 
-#include "base/check.hpp"
 #include "base/clock.hpp"
-#include "net/express_lane.hpp"
 #include "net/tcp_channel.hpp"
-#include "net/tcp_connector.hpp"
+#include "net/tcp_dialer.hpp"
 
 namespace lc::net {
 namespace {
 
+using namespace std::chrono_literals;
+
 // Lower tags are packed channels.
 constexpr uint64_t kWakeTag = uint64_t{1} << 40;
 constexpr uint64_t kExpressTag = kWakeTag + 1;
-constexpr uint64_t kConnectorTag = kWakeTag + 2;
+constexpr uint64_t kDialerTag = kWakeTag + 2;
 
 bool is_bulk(uint64_t tag) { return tag < kWakeTag && ChannelId::unpack(tag).lane == Lane::kBulk; }
 
 // Hundreds of small frames fit, and at most this much of a body is copied twice.
 constexpr size_t kScratchBytes = 16 * kKiB;
 
-// On a busy link a silent connection gets up to this many times as long, unless this much piles up.
+// On a busy link a silent connection gets up to this many times as long.
 constexpr int kBusyLinkPatience = 15;
-constexpr uint64_t kMostPiledBytes = 1024 * kMiB;
 
 // One stall can inflate TCP's idea of the round trip, and the next must still be noticed in time to
 // go round it.
 constexpr int kAnswerTimeDivisor = 4;
 
-class TcpTransport final : public Transport, TcpConnector::Client {
+// Longer than a step, in which a frame goes the other way and takes the acknowledgement along.
+constexpr Duration kAcknowledgementPeriod = 1s;
+
+// Each new connection starts its first frame afresh, so they must not follow each other too fast.
+Duration delay_after(uint32_t fruitless_connections) {
+  constexpr std::array<Duration, 7> kDelays{0ms, 0ms, 1ms, 4ms, 16ms, 64ms, 256ms};
+  return kDelays[std::min<size_t>(fruitless_connections, kDelays.size() - 1)];
+}
+constexpr uint32_t kLeastFruitlessForLoss = 4;
+
+class TcpTransport final : public Transport, TcpDialer::Client, ExpressLane::Prober {
  public:
   TcpTransport(const Settings& settings, uint32_t ip, const std::string& congestion_control)
       : dead_path_timeout_(dead_path_timeout(settings)),
         longest_answer_time_(settings.timeout / kAnswerTimeDivisor),
-        connector_(settings, ip, congestion_control, *this),
-        express_(settings, ip) {}
+        express_(settings, ip),
+        dialer_(settings, ip, congestion_control, express_, *this) {}
 
   TransportAddress address() const override {
-    return encode_tcp_address({connector_.endpoint(), express_.endpoint()});
+    return encode_tcp_address({dialer_.endpoint(), express_.endpoint()});
   }
   void start(JobRank self, Directory directory, const JobKey& key, int wake_fd) override;
   void send(JobRank to, Lane lane, ByteView head, Body body) override;
   void flush() override { write_all(monotonic_now()); }
-  uint64_t backlog_bytes() const override { return backlog_bytes_; }
+  uint64_t backlog_bytes() const override;
   uint64_t departing_bytes() override;
   Activity poll(Receiver& receiver, Duration timeout) override;
   bool drained() override;
 
  private:
-  void on_connected(ChannelId id, Fd socket) override;
-  void on_unreachable(JobRank peer, std::string reason) override;
+  struct Channel : TcpChannel {
+    using TcpChannel::TcpChannel;
 
-  TcpChannel& channel(ChannelId id) { return channels_.try_emplace(id.packed(), id).first->second; }
-  void schedule(TcpChannel& channel);
+    bool scheduled = false;
+    Moved ended;  // If the connection has, until that is acted on.
+  };
+
+  void on_connected(Route route, Fd socket) override;
+  void on_unreachable(JobRank peer, std::string reason) override;
+  std::vector<ChannelId> direct_channels() const override;
+  void on_ping(JobRank from) override;
+  void on_pong(JobRank from, Time pinged_at) override;
+
+  Channel& channel(ChannelId id) { return channels_.try_emplace(id.packed(), id).first->second; }
+  void schedule(Channel& channel);
   bool write_all(Time now);
-  bool write(TcpChannel& channel, Time now);
+  bool note(Channel& channel, TcpChannel::Moved moved);
   bool handle(const epoll_event& event, Receiver& receiver);
-  bool has_timers() const { return !checked_.empty() || connector_.has_timers(); }
   void tick(Receiver& receiver, Time now);
+  bool check(Channel& channel, Time now);
   Duration patience(Time now) const;
-  void note_end(JobRank peer, const char* why);
+  void replace_ended(Receiver& receiver);
+  void replace(Channel& channel, Time now, TcpDialer::Cause cause);
   void report_losses(Receiver& receiver);
 
   Duration dead_path_timeout_;
   Duration longest_answer_time_;
   Poller poller_;
-  TcpConnector connector_;
   ExpressLane express_;
+  TcpDialer dialer_;
   JobRank self_ = 0;
   Directory directory_;
 
-  std::unordered_map<uint64_t, TcpChannel> channels_;  // By packed id.
-  // By lane: channels that have frames to write or a connection to ask for, in order of asking.
-  std::array<std::vector<TcpChannel*>, kReliableLanes.size()> scheduled_;
-  std::vector<TcpChannel*> checked_;    // Those that need checks.
-  std::vector<TcpChannel*> departing_;  // Bulk channels that may have such bytes.
-  uint64_t backlog_bytes_ = 0;
+  std::unordered_map<uint64_t, Channel> channels_;  // By packed id.
+  // By lane: channels that have frames to write, in order of asking.
+  std::array<std::vector<Channel*>, kReliableLanes.size()> scheduled_;
+  std::vector<Channel*> departing_;  // Bulk channels that may have such bytes.
+  std::vector<Channel*> ended_;
+  bool needs_ticks_ = false;
   Time next_tick_{};
   bool received_ = false;  // In this poll.
+  Time next_acknowledgements_{};
   Time bulk_read_at_ = -kNever / 2;
 
   std::unordered_map<JobRank, std::string> lost_;  // With the first reason known.
@@ -92,35 +113,37 @@ class TcpTransport final : public Transport, TcpConnector::Client {
 void TcpTransport::start(JobRank self, Directory directory, const JobKey& key, int wake_fd) {
   self_ = self;
   directory_ = std::move(directory);
-  connector_.start(
-      self, [this](JobRank peer) { return decode_tcp_address(directory_(peer)).stream; }, key);
+  dialer_.start(self, directory_, key);
   express_.start(
       self, [this](JobRank peer) { return decode_tcp_address(directory_(peer)).express; }, key);
   if (wake_fd >= 0) poller_.add(wake_fd, EPOLLIN, kWakeTag);
   poller_.add(express_.fd(), EPOLLIN, kExpressTag);
-  poller_.add(connector_.fd(), EPOLLIN, kConnectorTag);
+  poller_.add(dialer_.fd(), EPOLLIN, kDialerTag);
 }
 
 void TcpTransport::send(JobRank to, Lane lane, ByteView head, Body body) {
-  LC_CHECK(to != self_);
-  if (lane == Lane::kExpress) LC_CHECK(body.bytes.empty());
+  check_frame(self_, to, lane, head, body);
   if (lane == Lane::kExpress) return express_.queue(to, head);
   if (lost_.contains(to)) {
     losses_to_report_.insert(to);
     return;
   }
-  TcpChannel& out = channel({to, lane});
-  const uint64_t before = out.queued_bytes();
+  Channel& out = channel({to, lane});
   out.queue(head, std::move(body));
-  backlog_bytes_ += out.queued_bytes() - before;
-  if (before == 0) schedule(out);
+  schedule(out);
   if (lane == Lane::kBulk && std::ranges::find(departing_, &out) == departing_.end())
     departing_.push_back(&out);
 }
 
+uint64_t TcpTransport::backlog_bytes() const {
+  uint64_t total = 0;
+  for (const auto& [id, out] : channels_) total += out.queued_bytes();
+  return total;
+}
+
 uint64_t TcpTransport::departing_bytes() {
   uint64_t total = 0;
-  std::erase_if(departing_, [&](const TcpChannel* out) {
+  std::erase_if(departing_, [&](const Channel* out) {
     const std::optional<uint64_t> bytes = out->departing_bytes();
     total += bytes.value_or(0);
     return !bytes;
@@ -132,9 +155,11 @@ Transport::Activity TcpTransport::poll(Receiver& receiver, Duration timeout) {
   const Time now = monotonic_now();
   if (now >= next_tick_) tick(receiver, now);
   Activity activity{.progressed = write_all(now)};
+  if (now >= dialer_.poll_timeout()) dialer_.handle_timeout(now, patience(now));
 
-  if (activity.progressed || !losses_to_report_.empty()) timeout = Duration::zero();
-  if (has_timers()) timeout = std::min(timeout, next_tick_ - now);
+  if (activity.progressed || !ended_.empty() || !losses_to_report_.empty()) timeout = 0s;
+  timeout =
+      std::min({timeout, needs_ticks_ ? next_tick_ - now : timeout, dialer_.poll_timeout() - now});
   const std::span<const epoll_event> events = poller_.wait(timeout);
   for (const bool bulk : {false, true}) {
     for (const epoll_event& event : events) {
@@ -144,19 +169,28 @@ Transport::Activity TcpTransport::poll(Receiver& receiver, Duration timeout) {
     }
   }
   activity.received = std::exchange(received_, false);
+  replace_ended(receiver);
   report_losses(receiver);
   return activity;
 }
 
+// Whoever asks is about to close, and cannot wait for acknowledgements to come by themselves.
 bool TcpTransport::drained() {
-  return backlog_bytes_ == 0 && express_.empty() &&
-         std::ranges::all_of(checked_, [](auto* out) { return out->unacknowledged_bytes() == 0; });
+  bool drained = express_.empty();
+  for (auto& [id, out] : channels_) {
+    out.queue_acknowledgement_request();
+    schedule(out);
+    drained &= out.drained();
+  }
+  return drained;
 }
 
-void TcpTransport::on_connected(ChannelId id, Fd socket) {
-  TcpChannel& connected = channel(id);
-  connected.attach(poller_, std::move(socket));
-  if (connected.can_write()) schedule(connected);
+void TcpTransport::on_connected(Route route, Fd socket) {
+  Channel& connected = channel(route.channel);
+  connected.attach(poller_, std::move(socket), route.relayed(), monotonic_now());
+  connected.ended = {};
+  needs_ticks_ = true;
+  schedule(connected);
 }
 
 void TcpTransport::on_unreachable(JobRank peer, std::string reason) {
@@ -164,98 +198,160 @@ void TcpTransport::on_unreachable(JobRank peer, std::string reason) {
   losses_to_report_.insert(peer);
 }
 
-void TcpTransport::schedule(TcpChannel& channel) {
-  scheduled_[static_cast<size_t>(channel.id().lane)].push_back(&channel);
+std::vector<ChannelId> TcpTransport::direct_channels() const {
+  std::vector<ChannelId> direct;
+  for (const auto& [id, each] : channels_) {
+    if (each.connected() && !each.relayed()) direct.push_back(each.id());
+  }
+  return direct;
+}
+
+// The peer cannot reach us. Trying the way back shows which of the two is cut off from the rest.
+void TcpTransport::on_ping(JobRank from) {
+  for (const Lane lane : kReliableLanes) {
+    const auto entry = channels_.find(ChannelId{from, lane}.packed());
+    if (entry == channels_.end() || entry->second.needs_checks()) continue;
+    entry->second.queue_keepalive();
+    schedule(entry->second);
+  }
+}
+
+void TcpTransport::on_pong(JobRank from, Time pinged_at) {
+  const Time now = monotonic_now();
+  if (pinged_at <= now && pinged_at > now - 1min) dialer_.handle_pong(from, now, now - pinged_at);
+}
+
+void TcpTransport::schedule(Channel& channel) {
+  const bool has_work = channel.can_write() || (!channel.connected() && !channel.needs_checks());
+  if (has_work && !std::exchange(channel.scheduled, true))
+    scheduled_[static_cast<size_t>(channel.id().lane)].push_back(&channel);
 }
 
 // Gives each scheduled channel one turn, the control lanes first.
 bool TcpTransport::write_all(Time now) {
   bool progressed = express_.flush();
-  for (std::vector<TcpChannel*>& channels : scheduled_) {
-    size_t kept = 0;
-    for (TcpChannel* out : channels) {
-      if (!out->connected()) connector_.dial(out->id(), now);
-      if (out->can_write()) progressed |= write(*out, now);
-      if (out->can_write()) channels[kept++] = out;
-    }
-    channels.resize(kept);
+  for (std::vector<Channel*>& channels : scheduled_) {
+    needs_ticks_ |= !channels.empty();
+    std::erase_if(channels, [&](Channel* out) {
+      if (!out->connected()) {
+        out->await_answer(now);
+        dialer_.handle_down(out->id(), now, {});
+      }
+      if (out->can_write()) progressed |= note(*out, out->write(now));
+      out->scheduled = out->can_write();
+      return !out->scheduled;
+    });
   }
   return progressed;
 }
 
-bool TcpTransport::write(TcpChannel& channel, Time now) {
-  const bool was_checked = channel.needs_checks();
-  const TcpChannel::Moved moved = channel.write(now);
-  backlog_bytes_ -= moved.bytes;
-  if (channel.needs_checks() && !was_checked) checked_.push_back(&channel);
-  if (moved.end != nullptr) note_end(channel.id().peer, moved.end);
+// Returns whether bytes moved.
+bool TcpTransport::note(Channel& channel, TcpChannel::Moved moved) {
+  if (moved.end != nullptr && channel.ended.end == nullptr) {
+    channel.ended = moved;
+    ended_.push_back(&channel);
+  }
   return moved.bytes > 0;
 }
 
 bool TcpTransport::handle(const epoll_event& event, Receiver& receiver) {
   const uint64_t tag = event.data.u64;
-  if (tag == kExpressTag) return express_.receive(receiver);
-  if (tag == kConnectorTag) connector_.advance(monotonic_now());
+  if (tag == kExpressTag) return express_.receive(receiver, *this);
+  if (tag == kDialerTag) dialer_.advance(monotonic_now());
   if (tag >= kWakeTag) return false;
 
-  TcpChannel& ready = channels_.at(tag);
+  Channel& ready = channels_.at(tag);
   bool progressed = false;
-  if ((event.events & EPOLLOUT) != 0) {
-    progressed = write(ready, monotonic_now());
-    if (ready.can_write()) schedule(ready);
-  }
+  if ((event.events & EPOLLOUT) != 0 && ready.blocked())
+    progressed = note(ready, ready.write(monotonic_now()));
   if ((event.events & ~EPOLLOUT) != 0) {
-    const TcpChannel::Moved moved = ready.read(receiver, scratch_);
-    if (moved.end != nullptr) note_end(ready.id().peer, moved.end);
-    progressed |= moved.bytes > 0;
-    received_ |= moved.bytes > 0;
-    if (moved.bytes > 0 && is_bulk(tag)) bulk_read_at_ = next_tick_;
+    const uint64_t before = ready.data_received();
+    const bool read = note(ready, ready.read(receiver, scratch_));
+    progressed |= read;
+    const bool data = read && (ready.data_received() != before || ready.within_body());
+    received_ |= data;
+    if (data && is_bulk(tag)) bulk_read_at_ = next_tick_;
   }
+  schedule(ready);
   return progressed;
 }
 
 void TcpTransport::tick(Receiver& receiver, Time now) {
   next_tick_ = now + kStallCheckPeriod;
-  std::vector<JobRank> stalled;
-  connector_.tick(now, patience(now), stalled);
-  std::set silent(stalled.begin(), stalled.end());
-  for (TcpChannel* out : checked_) {
-    const TcpChannel::Health health = out->check(now, patience(now));
-    if (health == TcpChannel::Health::kStalled) stalled.push_back(out->id().peer);
-    if (out->is_silent(now, longest_answer_time_)) silent.insert(out->id().peer);
-    if (health == TcpChannel::Health::kDead) note_end(out->id().peer, "nothing gets through");
+  const bool acknowledging = now >= next_acknowledgements_;
+  if (acknowledging) next_acknowledgements_ = now + kAcknowledgementPeriod;
+  needs_ticks_ = false;
+  std::set<JobRank> stalled;
+  for (auto& [id, each] : channels_) {
+    if (each.needs_checks() && check(each, now)) stalled.insert(each.id().peer);
+    if (each.relayed()) each.queue_keepalive();
+    if (acknowledging) each.queue_overdue_acknowledgement();
+    schedule(each);
+    needs_ticks_ |= each.needs_checks();
   }
-  std::erase_if(checked_, [](auto* out) { return !out->needs_checks(); });
-  for (const JobRank peer : silent) receiver.on_silent(peer);
-  for (const JobRank peer : std::set(stalled.begin(), stalled.end())) receiver.on_stalled(peer);
+  for (const JobRank peer : stalled) receiver.on_stalled(peer);
+}
+
+// Returns whether a stall is to be reported.
+bool TcpTransport::check(Channel& channel, Time now) {
+  const TcpChannel::Health health = channel.check(now, longest_answer_time_);
+  if (health.silent) {
+    replace(channel, now, {.why = "it fell silent", .holds_data = health.holds_data});
+  } else if (channel.connected()) {
+    dialer_.handle_up(channel.id(), now, channel.relayed());
+  }
+  return health.stalled;
 }
 
 // While other connections carry vectors, a silent one may only be losing the fight for a full
 // queue. If the job needs it, they soon stop, and it then has its whole time on an idle link.
 Duration TcpTransport::patience(Time now) const {
-  const bool busy = now - bulk_read_at_ < dead_path_timeout_ && backlog_bytes_ < kMostPiledBytes;
+  const bool busy = now - bulk_read_at_ < dead_path_timeout_;
   return busy ? kBusyLinkPatience * dead_path_timeout_ : dead_path_timeout_;
 }
 
-void TcpTransport::note_end(JobRank peer, const char* why) {
+void TcpTransport::replace_ended(Receiver& receiver) {
+  while (!ended_.empty()) {
+    Channel& channel = *ended_.back();
+    ended_.pop_back();
+    const TcpChannel::Moved ended = std::exchange(channel.ended, {});
+    if (ended.end == nullptr) continue;
+    channel.read_remains(receiver, scratch_);
+    const bool closed = ended.closed && !channel.relayed();
+    const Time now = monotonic_now();
+    channel.disconnect(now);
+    needs_ticks_ = true;
+    replace(channel, now, {.why = ended.end, .closed = closed});
+  }
+}
+
+// Where a path lets handshakes pass and loses or damages all else, no connection will help.
+void TcpTransport::replace(Channel& channel, Time now, TcpDialer::Cause cause) {
+  const TcpChannel::Fruitless fruitless = channel.fruitless();
+  const bool hopeless =
+      fruitless.connections >= kLeastFruitlessForLoss && now - fruitless.since >= patience(now);
+  if (!hopeless && !channel.beyond_repair()) {
+    cause.delay = delay_after(fruitless.connections);
+    return dialer_.handle_down(channel.id(), now, std::move(cause));
+  }
+  const JobRank peer = channel.id().peer;
   on_unreachable(
-      peer, fmt::format("the connection from {} to {} ended: {}", to_string(connector_.endpoint()),
-                        to_string(decode_tcp_address(directory_(peer)).stream), why));
+      peer, fmt::format("the connection from {} to {} ended: {}{}", to_string(dialer_.endpoint()),
+                        to_string(decode_tcp_address(directory_(peer)).stream), cause.why,
+                        hopeless ? ", and nothing gets through on new ones" : ""));
 }
 
 // A peer's last frames may wait on either lane, whichever of them ended first.
 void TcpTransport::report_losses(Receiver& receiver) {
   if (losses_to_report_.empty()) return;
   for (const JobRank peer : std::exchange(losses_to_report_, {})) {
-    connector_.give_up(peer);
+    dialer_.give_up(peer);
     for (const Lane lane : kReliableLanes) {
-      TcpChannel& ended = channel({peer, lane});
-      if (ended.connected()) ended.read_remains(receiver, scratch_);
-      backlog_bytes_ -= ended.queued_bytes();
-      std::erase(scheduled_[static_cast<size_t>(lane)], &ended);
-      std::erase(checked_, &ended);
-      std::erase(departing_, &ended);
-      channels_.erase(ended.id().packed());
+      Channel& lost = channel({peer, lane});
+      if (lost.connected()) lost.read_remains(receiver, scratch_);
+      for (auto* list : {&scheduled_[static_cast<size_t>(lane)], &departing_, &ended_})
+        std::erase(*list, &lost);
+      channels_.erase(lost.id().packed());
     }
     losses_to_report_.erase(peer);
     receiver.on_lost(peer, lost_.at(peer));

@@ -6,6 +6,12 @@
 
 namespace lc::net {
 
+void check_frame(JobRank self, JobRank to, Lane lane, ByteView head, const Body& body) {
+  if (to == self) throw Error(LC_ERR_FAILED, "a message was addressed to its own sender");
+  if (head.size() > kMaxHeadBytes || (lane == Lane::kExpress && !body.bytes.empty()))
+    throw Error(LC_ERR_FAILED, "a message was too large for its lane");
+}
+
 std::unique_ptr<Transport> open_transport(const Settings& settings, uint32_t ip) {
   const std::string& choice = settings.transport;
   const size_t colon = choice.find(':');

@@ -13,7 +13,8 @@
 
 namespace lc::net {
 
-// Each reliable lane keeps its frames to one peer in order, and never waits for another lane.
+// Each reliable lane delivers its frames to one peer once and in order, and never waits for another
+// lane.
 enum class Lane : uint8_t {
   kControl,  // Reliable.
   kBulk,     // Reliable.
@@ -22,13 +23,16 @@ enum class Lane : uint8_t {
 
 inline constexpr size_t kMaxHeadBytes = 64 * kKiB;
 
-// Memory that stays valid until `owner` is dropped.
+// Memory that stays valid until `owner` is dropped. A sender's is kept until the peer has
+// acknowledged it, and may be read again until then.
 struct Body {
   std::span<std::byte> bytes;
   std::shared_ptr<const void> owner;
   // If set, a place that lasts as long as the bytes, where the transport keeps their checksum. What
   // goes to many peers, or is passed on as it came, is then read only once for it.
   std::optional<Checksum>* checksum = nullptr;
+  // Dropped as soon as a sender's bytes have been handed to the network for the first time.
+  std::shared_ptr<const void> until_written;
 };
 
 // Called only from within Transport::poll. May call Transport::send. An exception passes through
@@ -39,15 +43,17 @@ class Receiver {
   // Where the `body_bytes` (not 0) of the frame that starts with `head` should land. If the
   // result is too small, or empty, the frame is skipped: on_frame is not called for it. The head
   // has been verified. The body has not until on_frame, so the place must hold nothing that is in
-  // use.
+  // use. If the connection ends first, this is asked again for the same frame.
   virtual Body place_body(JobRank from, ByteView head, uint64_t body_bytes) = 0;
   virtual void on_frame(JobRank from, ByteView head, Body body) = 0;
   // Bytes for `peer` (or an attempt to connect) have had no answer for 200 ms. Repeats every 100 ms
   // while that lasts. Congestion can cause this, so it calls for a probe and not for a verdict.
   virtual void on_stalled(JobRank peer) = 0;
-  // They have had none for 100 ms longer than is usual on that path. Repeats at every check.
-  virtual void on_silent(JobRank /*peer*/) {}
-  // A connection has ended, and frames may be lost. Everything that did arrive was delivered first.
+  // In place of on_frame, if the sender had changed the body before it had arrived intact.
+  virtual void on_withdrawn(JobRank /*from*/, ByteView /*head*/) {}
+  // A frame was damaged on its way, and has been sent again.
+  virtual void on_damaged(JobRank /*from*/) {}
+  // The peer is out of reach, and frames may be lost. All that did arrive was delivered first.
   // This is final: whatever is sent to `peer` later is dropped, and reported here again.
   virtual void on_lost(JobRank peer, const std::string& reason) = 0;
 };
@@ -62,8 +68,8 @@ class Transport {
   // Must precede every call below. `wake_fd` ends a poll when it is readable; the caller drains it.
   virtual void start(JobRank self, Directory directory, const JobKey& key, int wake_fd) = 0;
 
-  // `to` is not this process. Only queues. The next poll writes, so that frames for one peer share
-  // a system call. The body's owner is dropped as soon as its memory is no longer needed.
+  // Only queues. The next poll writes, so that frames for one peer share a system call. Throws if
+  // the frame cannot be sent: see check_frame.
   virtual void send(JobRank to, Lane lane, ByteView head, Body body) = 0;
   // Writes what it can at once, and reads nothing.
   virtual void flush() = 0;
@@ -81,9 +87,13 @@ class Transport {
   // Writes and reads what it can, first waiting up to `timeout` if there is nothing to do. It may
   // return sooner. Throws if the process has run out of descriptors.
   virtual Activity poll(Receiver& receiver, Duration timeout) = 0;
-  // Whether all that was sent has reached its peer's machine, so that closing would lose nothing.
+  // Whether all that was sent has reached its peer, so that closing would lose nothing.
   virtual bool drained() = 0;
 };
+
+// Throws if the frame is for `self`, has too large a head, or has a body on the express lane. What
+// a rank sends follows from what it has received, so this is an error and not a broken invariant.
+void check_frame(JobRank self, JobRank to, Lane lane, ByteView head, const Body& body);
 
 // Listens on `ip`, at a port that the settings allow.
 std::unique_ptr<Transport> open_transport(const Settings& settings, uint32_t ip);

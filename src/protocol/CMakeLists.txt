@@ -5,7 +5,7 @@ lc_component(protocol
     backlog_limit.cpp
     baselines/fixed_schedule.cpp
     baselines/itinerary.cpp
-    bypass.cpp
+   
     commit_tree.cpp
     delegation.cpp
     fold_board.cpp

@@ -5,15 +5,15 @@
 namespace lc::protocol {
 
 void encode(const Parcel& parcel, Bytes& out) {
-  WireWriter(out).put(parcel.stamp, parcel.trail, parcel.comm);
+  WireWriter(out).put(parcel.stamp, parcel.comm);
   if (parcel.stamp.has_message()) encode(parcel.message, out);
 }
 
 std::optional<Parcel> decode_parcel(ByteView bytes) {
   Parcel parcel{};
   WireReader reader(bytes);
-  reader.get_into(parcel.stamp, parcel.trail, parcel.comm);
-  if (!reader.ok() || parcel.stamp.kind > Stamp::Kind::kReceipt) return std::nullopt;
+  reader.get_into(parcel.stamp, parcel.comm);
+  if (!reader.ok() || parcel.stamp.kind > Stamp::Kind::kGrant) return std::nullopt;
   if (!parcel.stamp.has_message()) return parcel;
   std::optional<Message> message = decode(reader.rest());
   if (!message) return std::nullopt;

@@ -7,16 +7,6 @@
 
 namespace lc::protocol {
 
-// Lets a parcel take more than one way and still count once: see bypass.hpp.
-struct Trail {
-  uint64_t serial = 0;    // Among the sender's parcels for this receiver. Zero if it has no copies.
-  uint64_t received = 0;  // The sender has all the receiver's parcels up to this serial.
-  JobRank origin = 0;     // The two ends, if a relay is between them.
-  JobRank target = 0;
-
-  bool relayed() const { return origin != target; }
-};
-
 // A message on its way out of a node.
 struct Parcel {
   JobRank to;  // The process that runs the receiving node's participant.
@@ -24,7 +14,6 @@ struct Parcel {
   Urgency urgency;
   Message message;  // Like `comm`, unused if the stamp says that there is none.
   Stamp stamp;
-  Trail trail;
 };
 
 // Everything but the payload. `to` and `urgency` stay behind.

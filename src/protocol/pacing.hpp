@@ -28,10 +28,8 @@ struct Stamp {
   enum class Kind : uint8_t {
     kMessage,
     kGrantedMessage,
-    kAsk,       // The sender holds further payloads until they are granted.
-    kGrant,     // May be for no payloads, just to give a lease.
-    kQuestion,  // These two never reach a pacer: see bypass.hpp.
-    kReceipt,
+    kAsk,    // The sender holds further payloads until they are granted.
+    kGrant,  // May be for no payloads, just to give a lease.
   };
   static constexpr Duration kUnknown = Duration::max();
 

@@ -7,20 +7,6 @@
 
 namespace lc::runtime {
 
-std::shared_ptr<SharedBlock> allocate_private(uint64_t bytes) {
-  struct Private : SharedBlock {
-    std::unique_ptr<std::byte[]>
-        memory;  // NOLINT(modernize-avoid-c-arrays): a vector would be zeroed.
-  };
-  if (bytes > node::kLargestFileBytes) throw Error(LC_ERR_RESOURCE, "out of memory for a message");
-  auto block = std::make_shared<Private>();
-  block->memory =
-      std::make_unique_for_overwrite<std::byte[]>(bytes);  // NOLINT(modernize-avoid-c-arrays)
-  block->bytes = bytes;
-  block->data = block->memory.get();
-  return block;
-}
-
 struct Arena::Lease : SharedBlock {
   Lease(std::shared_ptr<Arena> owner, node::Address place, uint64_t size)
       : SharedBlock{{size}, place, owner->memory_->at(place, size).data()},

@@ -18,9 +18,6 @@ struct SharedBlock : protocol::Block {
   }
 };
 
-// A block that belongs to no communicator. It has no address, so it can only be sent.
-std::shared_ptr<SharedBlock> allocate_private(uint64_t bytes);
-
 // Makes payloads for the engine. Each keeps the memory mapped, since the transport may hold one
 // long after its communicator has failed and gone.
 class Arena : public std::enable_shared_from_this<Arena> {

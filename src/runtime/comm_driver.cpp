@@ -34,9 +34,8 @@ CommDriver::CommDriver(std::shared_ptr<const Group> group, Services services,
   }
 }
 
-std::shared_ptr<SharedBlock> CommDriver::place(const Message& message, uint64_t bytes,
-                                               bool has_copies) {
-  return message.packed || has_copies ? arena_->allocate(bytes) : place_plain(message, bytes);
+std::shared_ptr<SharedBlock> CommDriver::place(const Message& message, uint64_t bytes) {
+  return message.packed ? arena_->allocate(bytes) : place_plain(message, bytes);
 }
 
 std::shared_ptr<SharedBlock> CommDriver::place_plain(const Message& message, uint64_t bytes) {
@@ -51,6 +50,16 @@ std::shared_ptr<SharedBlock> CommDriver::place_plain(const Message& message, uin
       return arena_->view(site.result(result->piece), bytes);
   }
   return arena_->allocate(bytes);
+}
+
+// That is in order once the operation has ended or failed. Otherwise it could never end.
+void CommDriver::handle_withdrawn(JobRank from, Seq seq) {
+  const auto sender = node_of_engine_.find(from);
+  if (sender == node_of_engine_.end() || memory_.ledger().frozen()) return;
+  if (seq <= memory_.ledger().committed()) return;
+  engine_.complain({LC_CAUSE_LOST,
+                    {group_->layout().ranks_on(sender->second).front()},
+                    "its node changed a buffer that was still being sent"});
 }
 
 void CommDriver::handle_message(Time now, JobRank from, Message message) {

@@ -28,10 +28,10 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   CommDriver(std::shared_ptr<const Group> group, Services services,
              protocol::Participant::Options options);
 
-  // Where the payload of `message` should land. One that has copies may still be coming in when
-  // another has ended the operation.
-  std::shared_ptr<SharedBlock> place(const protocol::Message& message, uint64_t bytes,
-                                     bool has_copies);
+  // Where the payload of `message` should land.
+  std::shared_ptr<SharedBlock> place(const protocol::Message& message, uint64_t bytes);
+  // The sender had overwritten a payload before it had arrived.
+  void handle_withdrawn(JobRank from, Seq seq);
 
   // These are as in NodeEngine.
   void handle_message(Time now, JobRank from, protocol::Message message);

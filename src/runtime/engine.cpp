@@ -2,7 +2,6 @@
 
 #include <sys/prctl.h>
 
-#include <cstring>
 #include <utility>
 
 #include "base/clock.hpp"
@@ -23,8 +22,6 @@ using protocol::Urgency;
 constexpr Duration kLongestSleep = 100ms;
 // Far more than the barrier that opens a communicator can bring one node.
 constexpr size_t kMostStrays = 4096;
-// Only large operations show that a link is slow, and the small ones between them share its paths.
-constexpr Duration kSlowLinkMemory = 60s;
 
 protocol::Pacing pacing_from(const Settings& settings) {
   if (const auto pacing = protocol::Pacing::parse(settings.pacing)) return *pacing;
@@ -43,10 +40,10 @@ net::Lane lane_of(Urgency urgency) {
 
 }  // namespace
 
-// Owns a payload while the transport needs it.
+// Lasts until a payload has left the node.
 struct Engine::Shipment {
   Shipment(Engine& by, const protocol::Parcel& parcel)
-      : engine(by), id(parcel.comm), seq(parcel.message.seq), payload(parcel.message.payload) {}
+      : engine(by), id(parcel.comm), seq(parcel.message.seq) {}
   Shipment(const Shipment&) = delete;
   ~Shipment() {
     try {
@@ -59,14 +56,12 @@ struct Engine::Shipment {
   Engine& engine;
   CommId id;
   Seq seq;
-  protocol::Payload payload;
 };
 
 Engine::Engine(Surroundings surroundings, std::unique_ptr<net::Transport> transport)
     : around_(surroundings),
       transport_(std::move(transport)),
-      pacer_(pacing_from(around_.settings), backlog_of(around_.settings)),
-      bypass_(around_.roster.self, around_.roster.cards.size()) {
+      pacer_(pacing_from(around_.settings), backlog_of(around_.settings)) {
   const bootstrap::Roster& roster = around_.roster;
   transport_->start(
       roster.self, [&roster](JobRank rank) { return roster.cards.at(rank).transport; }, roster.key,
@@ -239,7 +234,6 @@ void Engine::begin_serving(const std::shared_ptr<const Group>& group) {
 
 void Engine::stop_serving(CommId id) {
   pacer_.cancel(id);
-  bypass_.cancel(id);
   drivers_.erase(id);
 }
 
@@ -263,43 +257,22 @@ bool Engine::send_parcels() {
   bool any = false;
   while (std::optional<protocol::Parcel> parcel = pacer_.poll(now, backlog_bytes)) {
     if (parcel->message.payload) backlog_bytes += parcel->message.payload->bytes;
-    keep_if_worthwhile(now, *parcel);
-    send(*parcel, parcel->message.payload ? std::make_shared<Shipment>(*this, *parcel) : nullptr);
-    any = true;
-  }
-  while (const std::optional<protocol::Parcel> parcel = bypass_.poll()) {
-    send(*parcel, parcel->message.payload);
+    send(*parcel);
     any = true;
   }
   return any;
 }
 
-// Where messages or bytes are dear, the copies that a bypass needs cost little beside them.
-void Engine::keep_if_worthwhile(Time now, protocol::Parcel& parcel) {
-  if (parcel.urgency == Urgency::kExpress) return;
-  protocol::Message& message = parcel.message;
-  if (message.payload && pacer_.link_is_slow_for(message.operation))
-    slow_link_until_ = now + kSlowLinkMemory;
-  if (now >= slow_link_until_ && pacer_.round_trip() < protocol::kLongRoundTrip)
-    return bypass_.note_unkept(parcel.to,
-                               now + around_.settings.timeout + around_.settings.path_setup);
-  // With a bypass the operation can end, and its memory be reused, before this has been sent.
-  if (message.payload && !message.packed) {
-    const SharedBlock& original = SharedBlock::of(message.payload);
-    const std::shared_ptr<SharedBlock> copy = allocate_private(original.bytes);
-    std::memcpy(copy->data, original.data, original.bytes);
-    message.payload = copy;
-  }
-  bypass_.keep(now, parcel);
-}
-
-void Engine::send(const protocol::Parcel& parcel, std::shared_ptr<const void> body_owner) {
+void Engine::send(const protocol::Parcel& parcel) {
   head_.clear();
   encode(parcel, head_);
   net::Body body;
-  if (parcel.message.payload) {
-    const SharedBlock& block = SharedBlock::of(parcel.message.payload);
-    body = {{block.data, block.bytes}, std::move(body_owner), &block.checksum};
+  if (const protocol::Payload& payload = parcel.message.payload) {
+    const SharedBlock& block = SharedBlock::of(payload);
+    body = {{block.data, block.bytes},
+            payload,
+            &block.checksum,
+            std::make_shared<Shipment>(*this, parcel)};
   }
   transport_->send(parcel.to, lane_of(parcel.urgency), head_, std::move(body));
 }
@@ -307,19 +280,13 @@ void Engine::send(const protocol::Parcel& parcel, std::shared_ptr<const void> bo
 net::Body Engine::place_body(JobRank from, ByteView head, uint64_t body_bytes) {
   const std::optional<protocol::Parcel> parcel = protocol::decode_parcel(head);
   if (!parcel || !parcel->stamp.has_message()) return {};
-  if (!bypass_.is_new(from, parcel->trail)) return {};
-  std::shared_ptr<SharedBlock> block;
-  if (bypass_.is_for_another(parcel->trail)) {
-    block = allocate_private(body_bytes);
-  } else if (CommDriver* driver = find(parcel->comm)) {
-    block = driver->place(parcel->message, body_bytes, /*has_copies=*/parcel->trail.serial > 0);
-  } else {
+  CommDriver* driver = find(parcel->comm);
+  if (driver == nullptr) {
     // A communicator opens with a barrier, so an unknown one has failed.
-    const Time now = monotonic_now();
-    if (const std::optional<JobRank> sender = bypass_.handle_arrival(now, from, *parcel))
-      pacer_.handle_arrival(now, *sender, parcel->stamp, body_bytes);
+    pacer_.handle_arrival(monotonic_now(), from, parcel->stamp, body_bytes);
     return {};
   }
+  const std::shared_ptr<SharedBlock> block = driver->place(parcel->message, body_bytes);
   return {{block->data, block->bytes}, block, &block->checksum};
 }
 
@@ -330,25 +297,27 @@ void Engine::on_frame(JobRank from, ByteView head, net::Body body) {
   around_.watchdog.await_reading(now);
   protocol::Message& message = parcel->message;
   message.payload = std::static_pointer_cast<const SharedBlock>(body.owner);
-  const std::optional<JobRank> sender = bypass_.handle_arrival(now, from, *parcel);
-  if (!sender) return;
-  pacer_.handle_arrival(now, *sender, parcel->stamp, body.bytes.size());
+  pacer_.handle_arrival(now, from, parcel->stamp, body.bytes.size());
   if (!parcel->stamp.has_message()) return;
   const CommId id = parcel->comm;
   if (CommDriver* driver = find(id)) {
-    driver->handle_message(now, *sender, std::move(message));
+    driver->handle_message(now, from, std::move(message));
   } else if (!message.payload) {
     if (strays_.size() == kMostStrays) strays_.pop_front();
-    strays_.push_back({id, *sender, std::move(message)});
+    strays_.push_back({id, from, std::move(message)});
   }
 }
 
-void Engine::on_silent(JobRank peer) { bypass_.handle_silence(monotonic_now(), peer); }
+void Engine::on_withdrawn(JobRank from, ByteView head) {
+  const std::optional<protocol::Parcel> parcel = protocol::decode_parcel(head);
+  if (!parcel || !parcel->stamp.has_message()) return;
+  pacer_.handle_arrival(monotonic_now(), from, parcel->stamp, /*payload_bytes=*/1);
+  if (CommDriver* driver = find(parcel->comm)) driver->handle_withdrawn(from, parcel->message.seq);
+}
 
 void Engine::on_stalled(JobRank peer) {
-  const Time now = monotonic_now();
-  if (stall_ages_.note_report(now, peer) < around_.settings.path_setup) return;
-  if (!bypass_.carries_all(now, peer)) around_.watchdog.report_stalled(peer);
+  if (stall_ages_.note_report(monotonic_now(), peer) >= around_.settings.path_setup)
+    around_.watchdog.report_stalled(peer);
 }
 
 void Engine::drain() {

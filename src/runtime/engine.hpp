@@ -10,7 +10,6 @@
 
 #include "base/thread.hpp"
 #include "net/transport.hpp"
-#include "protocol/bypass.hpp"
 #include "protocol/stall_ages.hpp"
 #include "runtime/comm_driver.hpp"
 
@@ -58,7 +57,7 @@ class Engine final : net::Receiver {
 
   net::Body place_body(JobRank from, ByteView head, uint64_t body_bytes) override;
   void on_frame(JobRank from, ByteView head, net::Body body) override;
-  void on_silent(JobRank peer) override;
+  void on_withdrawn(JobRank from, ByteView head) override;
   void on_stalled(JobRank peer) override;
   void on_lost(JobRank peer, const std::string& reason) override {
     around_.watchdog.report_lost(peer, reason);
@@ -76,8 +75,7 @@ class Engine final : net::Receiver {
   CommDriver* find(CommId id);
   void announce_commits();
   bool send_parcels();
-  void keep_if_worthwhile(Time now, protocol::Parcel& parcel);
-  void send(const protocol::Parcel& parcel, std::shared_ptr<const void> body_owner);
+  void send(const protocol::Parcel& parcel);
   Duration time_to_sleep(Time now) const;
   void drain();
 
@@ -94,13 +92,11 @@ class Engine final : net::Receiver {
   node::Bell guest_left_{};
 
   // The rest belongs to whoever has the turn.
-  std::vector<std::pair<CommId, Seq>> shipped_;  // Payloads that the transport has finished with.
+  std::vector<std::pair<CommId, Seq>> shipped_;  // Payloads that have left the node.
   bool lost_a_shipment_ = false;                 // For lack of memory.
   std::unique_ptr<net::Transport> transport_;
   protocol::Pacer pacer_;
-  protocol::Bypass bypass_;
   protocol::StallAges stall_ages_;
-  Time slow_link_until_{};
   std::map<CommId, std::unique_ptr<CommDriver>> drivers_;
   std::deque<Stray> strays_;
   Bytes head_;

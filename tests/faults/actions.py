@@ -4,6 +4,7 @@ import json
 import math
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 
@@ -68,9 +69,11 @@ class Cut:
     seconds: float
     one_way: bool = False
     after_s: float = 0.0
+    only_tcp: bool = False
 
     def play(self, job):
-        start, in_effect, cut = _timed(job.lab.cut, self.nodes, self.others, not self.one_way)
+        start, in_effect, cut = _timed(job.lab.cut, self.nodes, self.others, not self.one_way,
+                                       self.only_tcp)
         heals = math.isfinite(self.seconds)
         if heals:
             time.sleep(self.seconds)
@@ -95,6 +98,25 @@ class Narrow:
                            "burst", "32k", "latency", f"{self.queue_ms}ms")
         time.sleep(self.seconds)
         job.lab.switch.run("tc", "qdisc", "del", *port)
+
+
+@dataclass
+class Filter:
+    """A firewall rule for what reaches some nodes. It is not logged, so it excuses no error."""
+
+    nodes: list
+    rule: str
+    seconds: float
+    after_s: float = 0.0
+
+    def play(self, job):
+        with ThreadPoolExecutor(len(self.nodes)) as threads:
+            list(threads.map(lambda node: self._play_on(job.lab, node), self.nodes))
+
+    def _play_on(self, lab, node):
+        handle = lab.filter(node, self.rule)
+        time.sleep(self.seconds)
+        lab.unfilter(handle)
 
 
 @dataclass

@@ -2,8 +2,12 @@
 
 import math
 
-from actions import Cut, Kill, KillLaunchers, Narrow, Pause, Reboot, Trap
-from choices import PATH_SETUP_S, Choices
+from actions import Cut, Filter, Kill, KillLaunchers, Narrow, Pause, Reboot, Trap
+from choices import LOADS, PATH_SETUP_S, Choices
+
+RESET = "reject with tcp reset"
+FORGET = """tcp flags & syn == syn add @flows { tcp sport . tcp dport }
+            tcp sport . tcp dport != @flows drop"""
 
 
 class NetworkScenarios(Choices):
@@ -158,6 +162,37 @@ class NetworkScenarios(Choices):
     def over_libfabric(self):
         self.plan.settings["LATECOMER_TRANSPORT"] = "libfabric:net"
         self._add(self._any_fault(self._random.choice(self._nodes)))
+
+    # ---- Faults of TCP alone, which datagrams do not share ----
+
+    def tcp_damaged_bytes(self):
+        """The rule mends TCP's checksum. It hits some packets for long, or all for a moment."""
+        self._set_load(*self._random.choice(LOADS[:5] + LOADS[9:12]))
+        one_in, seconds = self._random.choice([(1, 0.3), (20, 2), (200, 2)])
+        offset = self._random.choice([32, 40, 60, 84, 100, 1000])
+        self._add(Filter(self._some_nodes(2), f"ip protocol tcp numgen inc mod {one_in} == 0"
+                         f" ip length > {20 + offset} @th,{8 * offset},8 set 0x5a", seconds))
+
+    def tcp_one_reset(self):
+        for turn in range(3):
+            self._add(Filter(self._some_nodes(1), f"ip protocol tcp limit rate 1/hour burst 1 packets"
+                             f" {RESET}", 0.3), turn / 2 + self._instant())
+
+    def tcp_all_reset(self):
+        for turn in range(3):
+            self._add(Filter(self._nodes, f"ip protocol tcp {RESET}", 0.1), turn + self._instant())
+
+    def tcp_silent_connections(self):
+        """A firewall forgets the connections that are open, and lets new ones through."""
+        self._add(Filter(self._some_nodes(1), FORGET, 4))
+
+    def tcp_node_cut_off(self):
+        nodes = self._some_nodes(1)
+        self._add(Cut(nodes, self._rest(nodes), 4.0, only_tcp=True))
+
+    def tcp_resets_and_a_kill(self):
+        self.tcp_all_reset()
+        self._add(Kill(self._rank_or_node()), self._random.choice(self.plan.actions).after_s + 0.05)
 
     # ---- Slow links, on which a stalled path is bypassed ----
 

@@ -70,7 +70,7 @@ ON_REQUEST = ["paused_quorum", "during_create", "bypassed_link", "bypassed_wide_
               "over_libfabric", "paused_quorum_awaiting_a_rank", "long_pause_of_all",
               *(name for name in SCENARIOS
                 if name.startswith(("quitter", "false_accusers", "frozen_quorum", "late_quorum"))),
-              *(name for name in SCENARIOS if name.startswith("narrowed_")),
+              *(name for name in SCENARIOS if name.startswith(("narrowed_", "tcp_"))),
               *COMPLETING_LOCALLY, *ON_SLOW_LINKS, *ON_COLD_PATHS]
 NEED_A_LAB = set(SCENARIOS[SCENARIOS.index("node_cut_off"):])
 WITH_ONE_NODE = {"one_rank", "rank_zero", "half_the_ranks", "brief_pauses", "very_late_rank",

@@ -1,35 +1,26 @@
-// The heads of frames between engines: the decoder, and a pacer and a bypass that are fed whatever
-// gets past it.
+// The heads of frames between engines: the decoder, and a pacer that is fed whatever gets past it.
 
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "base/check.hpp"
-#include "protocol/bypass.hpp"
 #include "protocol/pacer.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace lc;
   FuzzedDataProvider input(data, size);
   protocol::Pacer pacer({});
-  protocol::Bypass bypass(4, 6);
   for (Time now{0}; input.remaining_bytes() > 0;) {
     now += Duration(input.ConsumeIntegral<uint32_t>());
     const auto peer = input.ConsumeIntegralInRange<JobRank>(0, 3);
     const auto head = input.ConsumeBytes<std::byte>(input.ConsumeIntegral<uint8_t>());
     const protocol::Parcel arrived = protocol::decode_parcel(head).value_or(protocol::Parcel{});
     const protocol::Stamp stamp = arrived.stamp;
-    LC_CHECK(bypass.handle_arrival(now, peer, arrived) != 4U);
-    bypass.handle_silence(now, peer);
     // Often enough for the gauge to become ready.
     for (int i = 0; i < 8; ++i) pacer.handle_arrival(now, peer, stamp, head.size());
     pacer.handle_caught_up(now);
     pacer.push(
         {peer, 1, protocol::Urgency::kHalo, {.payload = std::make_shared<protocol::Block>(1)}});
-    while (auto parcel = pacer.poll(now, 0)) {
-      LC_CHECK(parcel->to <= 3);
-      bypass.keep(now, *parcel);
-    }
-    while (const auto parcel = bypass.poll()) LC_CHECK(parcel->to < 6 && parcel->to != 4);
+    while (auto parcel = pacer.poll(now, 0)) LC_CHECK(parcel->to <= 3);
   }
   return 0;
 }

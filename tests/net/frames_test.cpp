@@ -34,13 +34,17 @@ TEST(FrameStream, SurvivesBeingCutAnywhere) {
   }
 }
 
-Bytes stream_of(const std::vector<Frame>& frames) {
-  FrameQueue queue;
-  for (const Frame& frame : frames) queue.push(frame.head, body_of(frame.body));
+Bytes write_all(FrameQueue& queue) {
   Bytes stream;
   for (iovec piece{}; queue.gather({&piece, 1}, kMiB).bytes > 0; queue.pop(piece.iov_len))
     WireWriter(stream).put_raw({static_cast<std::byte*>(piece.iov_base), piece.iov_len});
   return stream;
+}
+
+Bytes stream_of(const std::vector<Frame>& frames) {
+  FrameQueue queue;
+  for (const Frame& frame : frames) queue.push(frame.head, body_of(frame.body));
+  return write_all(queue);
 }
 
 TEST(FrameStream, EndsAtTheFrameInWhichAnyBitHasChanged) {
@@ -67,6 +71,56 @@ TEST(FrameStream, EndsAtAFrameThatIsRepeated) {
   EXPECT_TRUE(parser.feed(stream, recorder));
   EXPECT_FALSE(parser.feed(stream, recorder));
   EXPECT_EQ(recorder.frame_count, 1);
+}
+
+TEST(FrameStream, GoesOnWhereverItsConnectionEnded) {
+  const std::vector<Frame> sent{{9, pattern(20, 1), pattern(600, 2)}, {9}, {9, {}, pattern(9, 3)}};
+  for (size_t arrived = 0; arrived <= stream_of(sent).size(); ++arrived) {
+    FrameQueue queue;
+    for (const Frame& frame : sent) queue.push(frame.head, body_of(frame.body));
+    FrameParser parser(9);
+    Recorder recorder;
+    ASSERT_TRUE(parser.feed(ByteView(write_all(queue)).first(arrived), recorder));
+    parser.restart();
+    ASSERT_TRUE(queue.acknowledge(parser.received()));
+    queue.rewind();
+    ASSERT_TRUE(parser.feed(write_all(queue), recorder));
+    ASSERT_TRUE(recorder.frames == sent) << arrived;
+    EXPECT_FALSE(queue.acknowledge(sent.size() + 1));
+  }
+}
+
+TEST(FrameStream, KeepsABodyUntilItIsAcknowledged) {
+  Body body = body_of(Bytes(600));
+  body.until_written = std::make_shared<int>();
+  const std::weak_ptr<const void> owner = body.owner;
+  const std::weak_ptr<const void> until_written = body.until_written;
+  FrameQueue queue;
+  queue.push({}, std::move(body));
+  queue.pop(queue.bytes() - 1);
+  EXPECT_FALSE(until_written.expired());
+  queue.pop(1);
+  EXPECT_TRUE(until_written.expired());
+  EXPECT_FALSE(owner.expired());
+  queue.acknowledge(1);
+  EXPECT_TRUE(owner.expired());
+}
+
+TEST(FrameStream, WithdrawsABodyThatHasChangedAndBlamesNoLink) {
+  const Body reused = body_of(pattern(600, 1));
+  FrameQueue queue;
+  queue.push(pattern(5, 2), reused);
+  queue.push(pattern(5, 3), body_of(pattern(600, 4)));
+  reused.bytes[7] ^= std::byte{1};
+  FrameParser parser(9);
+  Recorder recorder;
+  EXPECT_FALSE(parser.feed(write_all(queue), recorder));
+  parser.restart();
+  queue.rewind();
+  EXPECT_TRUE(parser.feed(write_all(queue), recorder));
+  EXPECT_TRUE(recorder.withdrawn == (std::vector<Frame>{{9, pattern(5, 2)}}));
+  EXPECT_TRUE(recorder.frames == (std::vector<Frame>{{9, pattern(5, 3), pattern(600, 4)}}));
+  EXPECT_TRUE(recorder.damages.empty());
 }
 
 TEST(FrameStream, EndsAtAHeadThatIsTooLarge) {

@@ -52,7 +52,10 @@ struct Recorder : Receiver {
     frames.push_back({from, {head.begin(), head.end()}, {body.bytes.begin(), body.bytes.end()}});
   }
   void on_stalled(JobRank peer) override { stalls.emplace_back(peer, monotonic_now()); }
-  void on_silent(JobRank /*peer*/) override { silences.push_back(monotonic_now()); }
+  void on_withdrawn(JobRank from, ByteView head) override {
+    withdrawn.push_back({from, {head.begin(), head.end()}});
+  }
+  void on_damaged(JobRank from) override { damages.push_back(from); }
   void on_lost(JobRank peer, const std::string& reason) override {
     losses.push_back({peer, reason, frame_count});
   }
@@ -70,7 +73,8 @@ struct Recorder : Receiver {
   size_t frame_count = 0;
   std::vector<Frame> frames;
   std::vector<std::pair<JobRank, Time>> stalls;
-  std::vector<Time> silences;
+  std::vector<Frame> withdrawn;
+  std::vector<JobRank> damages;
   std::vector<Loss> losses;
 };
 

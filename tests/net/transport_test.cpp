@@ -281,6 +281,12 @@ TEST_P(Frames, OrTheWakeDescriptorEndALongPoll) {
   EXPECT_LT(polls, 2000) << "an idle poll should sleep";
 }
 
+TEST_P(Frames, ToOneselfAreAnErrorAndNoCrash) {
+  for (const Lane lane : {Lane::kControl, Lane::kBulk, Lane::kExpress})
+    EXPECT_THROW(a.transport->send(kA, lane, {}, {}), Error);
+  EXPECT_THROW(a.transport->send(kB, Lane::kControl, Bytes(kMaxHeadBytes + 1), {}), Error);
+}
+
 TEST(OpenTransport, RefusesWhatItCannotProvide) {
   for (const char* choice :
        {"", "udp", "tcp:none", "libfabrics", "libfabric:none", "libfabric:sockets"}) {

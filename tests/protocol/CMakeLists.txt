@@ -4,7 +4,6 @@ target_include_directories(lc_test_node PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 lc_test(protocol
   SOURCES
     baselines_test.cpp
-    bypass_test.cpp
     delegation_test.cpp
     faulty_peer_test.cpp
     fold_board_test.cpp

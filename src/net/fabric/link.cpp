@@ -53,6 +53,7 @@ bool Link::stage() {
                       .number = sent_,
                       .taken = taken_};
   if (can_send_data()) header.offer = fill_staged();
+  queue_.acknowledge(queue_.written());  // Nothing is sent again over a fabric.
   header.payload_bytes = staged_.size() - sizeof header;
   const bool has_data = header.payload_bytes > 0 || header.offer.bytes > 0;
   if (!has_data && !acknowledge_now_) {  // The carrier could not expose a body.
@@ -70,10 +71,10 @@ bool Link::stage() {
 // Copies from the queue until the packet is full or a large body is next, and offers that.
 Offer Link::fill_staged() {
   while (queue_.bytes() > 0 && staged_.size() < kPacketBytes) {
-    const Body* body = queue_.front_body();
-    if (body != nullptr && body->bytes.size() > kCopiedBodyBytes && carrier_.can_pull()) {
-      const auto stretch = body->bytes.first(std::min(body->bytes.size(), kMaxOfferBytes));
-      const std::optional<Offer> offer = carrier_.expose(id_, sent_, {stretch, body->owner});
+    Body stretch = queue_.front_body();
+    if (stretch.bytes.size() > kCopiedBodyBytes && carrier_.can_pull()) {
+      stretch.bytes = stretch.bytes.first(std::min(stretch.bytes.size(), kMaxOfferBytes));
+      const std::optional<Offer> offer = carrier_.expose(id_, sent_, std::move(stretch));
       if (!offer) break;
       queue_.pop(offer->bytes);
       offers_.emplace_back(sent_, *offer);

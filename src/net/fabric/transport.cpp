@@ -12,7 +12,6 @@
 #include <set>
 #include <utility>
 
-#include "base/check.hpp"
 #include "base/clock.hpp"
 #include "base/error.hpp"
 #include "net/datagram_socket.hpp"
@@ -139,8 +138,7 @@ void FabricTransport::start(JobRank self, Directory directory, const JobKey& key
 }
 
 void FabricTransport::send(JobRank to, Lane lane, ByteView head, Body body) {
-  LC_CHECK(to != credentials_.self);
-  if (lane == Lane::kExpress) LC_CHECK(body.bytes.empty());
+  check_frame(credentials_.self, to, lane, head, body);
   const bool express = lane == Lane::kExpress;
   if (lost_.contains(to)) {
     if (!express) losses_to_report_.insert(to);

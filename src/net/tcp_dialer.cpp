@@ -1,0 +1,248 @@
+#include "net/tcp_dialer.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "base/clock.hpp"
+#include "net/socket.hpp"
+#include "net/stall_clock.hpp"
+#include "net/tcp_transport.hpp"
+
+namespace lc::net {
+namespace {
+
+using namespace std::chrono_literals;
+using Stage = TcpConnector::Stage;
+
+enum Tag : uint64_t { kConnectorTag, kRelayTag };
+
+// The beat of an outage: pings, redials and relays. A pong that takes longer is not prompt.
+constexpr Duration kPingPeriod = 100ms;
+// Nodes with near numbers are likely to have connections to the same others. Several take turns,
+// since a relay's own paths can stall.
+constexpr uint32_t kRelays = 4;
+
+Route direct(ChannelId channel) { return {channel, channel.peer}; }
+
+Duration doubled(Duration first, uint32_t times, Duration most) {
+  return std::min(first * (int64_t{1} << std::min(times, 20U)), most);
+}
+
+}  // namespace
+
+TcpDialer::TcpDialer(const Settings& settings, uint32_t ip, const std::string& congestion_control,
+                     ExpressLane& express, Client& client)
+    : client_(client),
+      express_(express),
+      timeout_(settings.timeout),
+      path_setup_(settings.path_setup),
+      connector_(settings, ip, congestion_control, *this),
+      relay_(dead_path_timeout(settings)) {
+  poller_.add(connector_.fd(), EPOLLIN, kConnectorTag);
+  poller_.add(relay_.fd(), EPOLLIN, kRelayTag);
+}
+
+void TcpDialer::start(JobRank self, Transport::Directory directory, const JobKey& key) {
+  directory_ = std::move(directory);
+  connector_.start(
+      self, [this](JobRank peer) { return decode_tcp_address(directory_(peer)).stream; }, key);
+}
+
+TcpDialer::Outage* TcpDialer::find(ChannelId channel) {
+  const auto entry = outages_.find(channel.packed());
+  return entry == outages_.end() ? nullptr : &entry->second;
+}
+
+void TcpDialer::handle_down(ChannelId channel, Time now, Cause cause) {
+  Outage* outage = find(channel);
+  if (outage != nullptr && !outage->relayed) {
+    outage->cause.closed |= cause.closed;
+    outage->cause.holds_data = cause.holds_data;
+  } else if (Outage& begun = begin_outage(channel, now, std::move(cause)); begun.dial_at <= now) {
+    dial_directly(channel, begun, now);
+  }
+}
+
+// A first dial usually needs no help.
+TcpDialer::Outage& TcpDialer::begin_outage(ChannelId channel, Time now, Cause cause) {
+  const Time help_at = cause.why.empty() ? now + kPingPeriod : now;
+  const Time dial_at = now + cause.delay;
+  due_ = now;
+  return outages_[channel.packed()] = {.cause = std::move(cause),
+                                       .checked_at = now,
+                                       .dial_at = dial_at,
+                                       .dialed_at = now,
+                                       .ping_at = help_at,
+                                       .relay_at = std::max(help_at, dial_at) + 5ms};
+}
+
+void TcpDialer::handle_up(ChannelId channel, Time now, bool relayed) {
+  const Outage* outage = find(channel);
+  if (outage != nullptr ? outage->relayed && relayed : !relayed) return;
+  connector_.cancel(channel);
+  outages_.erase(channel.packed());
+  if (relayed) begin_outage(channel, now, {.delay = 2 * kPingPeriod}).relayed = true;
+}
+
+void TcpDialer::give_up(JobRank peer) {
+  connector_.give_up(peer);
+  for (const Lane lane : kReliableLanes) outages_.erase(ChannelId{peer, lane}.packed());
+}
+
+void TcpDialer::advance(Time now) {
+  for (const epoll_event& event : poller_.wait(0s))
+    event.data.u64 == kRelayTag ? relay_.advance() : connector_.advance(now);
+  if (connector_.has_timers()) due_ = std::min(due_, now + kStallCheckPeriod);
+}
+
+void TcpDialer::handle_timeout(Time now, Duration patience) {
+  connector_.tick();
+  due_ = kNever;
+  for (auto& [packed, outage] : outages_) {
+    const Time next = advance_outage(ChannelId::unpack(packed), outage, now, patience);
+    due_ = std::min(due_, next);
+  }
+}
+
+// Returns when it is due again.
+Time TcpDialer::advance_outage(ChannelId channel, Outage& outage, Time now, Duration patience) {
+  const Duration elapsed = std::min(now - std::exchange(outage.checked_at, now), 2 * kPingPeriod);
+  if (now >= outage.ping_at) {
+    express_.ping(channel.peer, now);
+    outage.ping_at = now + kPingPeriod;
+  }
+  const Stage stage = connector_.stage(direct(channel));
+  if (stage == Stage::kIdle && now >= outage.dial_at) dial_directly(channel, outage, now);
+  const Time next =
+      now < outage.dial_at ? std::min(outage.dial_at, outage.ping_at) : outage.ping_at;
+  if (outage.relayed) return next;
+
+  // The peer's machine has taken the call, and its process is paused or not polling yet.
+  const bool held = stage == Stage::kShakingHands && now > outage.answered_at + 10 * kPingPeriod;
+  if (held && outage.cause.why.empty()) return next;
+  if (!held && outage.cause.holds_data) outage.lasted += elapsed;
+  if (outage.lasted >= patience) report_loss(channel, outage, "nothing gets through");
+  if (now >= outage.relay_at) dial_through_relay(channel, outage, now);
+  return std::min(next, outage.relay_at);
+}
+
+void TcpDialer::dial_directly(ChannelId channel, Outage& outage, Time now) {
+  outage.dialed_at = now;
+  connector_.dial(direct(channel));
+}
+
+// The gaps grow with each round, or a slow handshake would always be replaced before it ended.
+void TcpDialer::dial_through_relay(ChannelId channel, Outage& outage, Time now) {
+  outage.relay_at = now + doubled(kPingPeriod, outage.relay_dials / kRelays, 32 * kPingPeriod);
+  std::vector<JobRank> relays = healthy_peers();
+  std::erase(relays, channel.peer);
+  if (relays.empty()) return;
+  std::ranges::stable_sort(relays, {}, [&](JobRank relay) {
+    return std::max(relay, channel.peer) - std::min(relay, channel.peer);
+  });
+  const Route route{channel,
+                    relays[outage.relay_dials++ % std::min<size_t>(kRelays, relays.size())]};
+  const bool begun = connector_.stage(route) == Stage::kShakingHands;
+  if (!begun || outage.relay_dials > 2 * kRelays) connector_.dial(route);
+}
+
+// In order of rank.
+std::vector<JobRank> TcpDialer::healthy_peers() const {
+  std::vector<JobRank> peers;
+  for (const ChannelId channel : client_.direct_channels()) {
+    const auto has_outage = [&](Lane lane) {
+      return outages_.contains(ChannelId{channel.peer, lane}.packed());
+    };
+    if (std::ranges::none_of(kReliableLanes, has_outage)) peers.push_back(channel.peer);
+  }
+  std::ranges::sort(peers);
+  peers.erase(std::unique(peers.begin(), peers.end()), peers.end());
+  return peers;
+}
+
+void TcpDialer::handle_pong(JobRank peer, Time now, Duration round_trip) {
+  for (const Lane lane : kReliableLanes) {
+    const ChannelId channel{peer, lane};
+    Outage* outage = find(channel);
+    if (outage == nullptr) continue;
+    const bool begun = connector_.stage(direct(channel)) == Stage::kShakingHands;
+    const Duration allowance = (begun ? 5 * kPingPeriod : kPingPeriod / 2) + 4 * round_trip;
+    if (now >= std::max(outage->dial_at, outage->dialed_at + allowance))
+      dial_directly(channel, *outage, now);
+    if (round_trip <= kPingPeriod) note_answer(channel, *outage, now);
+  }
+}
+
+// The limit leaves time for a verdict within the timeout. A rank that cannot reach its relays
+// either is likely the one that is cut off, so it lets its peers complain first.
+void TcpDialer::note_answer(ChannelId channel, Outage& outage, Time now) {
+  if (now > std::exchange(outage.answered_at, now) + kPingPeriod * 5 / 2)
+    outage.answering_since = now;
+  Duration limit = std::max(timeout_ * 23 / 40, 5 * kPingPeriod);
+  if (outage.cause.why.empty()) limit += path_setup_;
+  if (!outage.relay_reached) limit += 3 * kPingPeriod;
+  if (!outage.relayed && now - outage.answering_since >= limit)
+    report_loss(channel, outage, "datagrams pass, but TCP does not");
+}
+
+// A path that stalls takes both lanes with it, so the other one need not find that out for itself.
+void TcpDialer::on_connected(Route route, Fd socket) {
+  const Outage* outage = find(route.channel);
+  const bool was_down = outage != nullptr && !outage->relayed;
+  client_.on_connected(route, std::move(socket));
+  handle_up(route.channel, monotonic_now(), route.relayed());
+  if (!route.relayed() || !was_down) return;
+  for (const ChannelId other : client_.direct_channels()) {
+    if (other.peer == route.channel.peer) connector_.dial({other, route.via});
+  }
+}
+
+void TcpDialer::on_dial_failed(Route route, int error, std::string why) {
+  Outage* outage = find(route.channel);
+  if (outage == nullptr || route.relayed()) return;
+  const Time now = monotonic_now();
+  outage->dial_at = now + doubled(100us, outage->failures++, outage->relayed ? 1s : kPingPeriod);
+  due_ = std::min(due_, outage->dial_at);
+  // An earlier answer says more than that the port has since been closed.
+  if (outage->failure.empty() || error != ECONNREFUSED) outage->failure = std::move(why);
+  if (error == ECONNREFUSED && !outage->relayed && has_exited(route.channel.peer, *outage)) {
+    report_loss(route.channel, *outage, {});
+  } else if (error != ETIMEDOUT && error != EHOSTUNREACH) {
+    note_answer(route.channel, *outage, now);
+  }
+}
+
+// A firewall's reset looks like a closed port. But only an exit also closes a connection in good
+// order, or the datagram port. Either may be missed: a process that exits with bytes unread resets
+// its connections, and ICMP is rationed. Then the heartbeats find the loss.
+bool TcpDialer::has_exited(JobRank peer, Outage& outage) {
+  if (outage.cause.closed) return true;
+  if (!outage.exit_probe)
+    outage.exit_probe = connect_udp(decode_tcp_address(directory_(peer)).express);
+  const int probe = outage.exit_probe.get();
+  return (send_some(probe, bytes_of('?')) < 0 ? errno : take_socket_error(probe)) == ECONNREFUSED;
+}
+
+void TcpDialer::on_relay_reached(ChannelId channel) {
+  if (Outage* outage = find(channel)) outage->relay_reached = true;
+}
+
+// An untried path can be slow to open, and where that is so, opening many more does harm.
+void TcpDialer::on_relay_request(JobRank target, Fd caller) {
+  if (!std::ranges::binary_search(healthy_peers(), target)) return;
+  if (Fd onward = connector_.connect(target).socket)
+    relay_.open(std::move(caller), std::move(onward));
+}
+
+void TcpDialer::report_loss(ChannelId channel, const Outage& outage, std::string_view otherwise) {
+  const std::string& before = outage.cause.why;
+  client_.on_unreachable(
+      channel.peer, fmt::format("cannot connect from {} to {}: {}{}", to_string(endpoint()),
+                                to_string(decode_tcp_address(directory_(channel.peer)).stream),
+                                outage.failure.empty() ? otherwise : outage.failure,
+                                before.empty() ? "" : " (the last connection: " + before + ")"));
+}
+
+}  // namespace lc::net

@@ -1,0 +1,116 @@
+#pragma once
+
+// Gets a channel a working connection, or decides that its peer is lost.
+//
+// A channel has an *outage* from when it first needs a connection, or its connection ends or falls
+// silent, until it has a direct one that works. One cure serves for all: dial again. A silent
+// connection is kept meanwhile, and if it recovers first nothing has been lost.
+//
+// During an outage the peer is pinged by datagram. A pong shows that the path is open and the peer
+// awake, so a dial that hangs is made afresh without waiting for the kernel's retry. Dials also go
+// through a few *relays* in turn, since the path between two healthy machines can stall while their
+// other paths work. A relayed connection serves until a direct one can be made.
+//
+// The peer is lost
+// - at once, if it refuses a dial and has evidently exited;
+// - within the timeout, if pongs keep coming promptly, or dials keep being turned away, and still
+// no
+//   connection results. Congestion cannot cause this, since it delays or drops the pongs too;
+// - otherwise only if data has been held up for long, and never while its machine holds our dial.
+
+#include "net/express_lane.hpp"
+#include "net/tcp_connector.hpp"
+#include "net/tcp_relay.hpp"
+
+namespace lc::net {
+
+class TcpDialer final : TcpConnector::Client {
+ public:
+  // Its methods must not call the dialer.
+  class Client {
+   public:
+    virtual ~Client() = default;
+    virtual void on_connected(Route route, Fd socket) = 0;
+    virtual void on_unreachable(JobRank peer, std::string reason) = 0;
+    // Those that have a connection, and not through a relay.
+    virtual std::vector<ChannelId> direct_channels() const = 0;
+  };
+
+  TcpDialer(const Settings& settings, uint32_t ip, const std::string& congestion_control,
+            ExpressLane& express, Client& client);
+
+  Endpoint endpoint() const { return connector_.endpoint(); }
+  void start(JobRank self, Transport::Directory directory, const JobKey& key);
+
+  struct Cause {
+    std::string why;         // Empty if the channel has had no connection yet.
+    bool closed = false;     // In good order, by the peer itself.
+    bool holds_data = true;  // For all that is known.
+    Duration delay{0};       // Before the first dial.
+  };
+  // The channel has no connection, or a silent one. May be said again and again.
+  void handle_down(ChannelId channel, Time now, Cause cause);
+  // Its connection works.
+  void handle_up(ChannelId channel, Time now, bool relayed);
+  void handle_pong(JobRank peer, Time now, Duration round_trip);
+  // As TcpConnector::give_up.
+  void give_up(JobRank peer);
+
+  // Readable when `advance` has work.
+  int fd() const { return poller_.fd(); }
+  void advance(Time now);
+  // When to call `handle_timeout`.
+  Time poll_timeout() const { return due_; }
+  void handle_timeout(Time now, Duration patience);
+
+ private:
+  struct Outage {
+    Cause cause;
+    bool relayed = false;  // A connection through a relay works.
+    Time checked_at{};
+    Duration lasted{0};  // While this process ran, and the peer's machine held no dial.
+
+    Time dial_at{};  // The earliest time for the next direct dial.
+    Time dialed_at{};
+    uint32_t failures = 0;
+    std::string failure;
+    Fd exit_probe;
+
+    Time ping_at{};
+    Time answered_at = -kNever / 2;
+    Time answering_since{};
+
+    Time relay_at{};
+    uint32_t relay_dials = 0;
+    bool relay_reached = false;
+  };
+
+  void on_connected(Route route, Fd socket) override;
+  void on_dial_failed(Route route, int error, std::string why) override;
+  void on_relay_reached(ChannelId channel) override;
+  void on_relay_request(JobRank target, Fd caller) override;
+
+  Outage* find(ChannelId channel);
+  Outage& begin_outage(ChannelId channel, Time now, Cause cause);
+  Time advance_outage(ChannelId channel, Outage& outage, Time now, Duration patience);
+  void dial_directly(ChannelId channel, Outage& outage, Time now);
+  void dial_through_relay(ChannelId channel, Outage& outage, Time now);
+  std::vector<JobRank> healthy_peers() const;
+  bool has_exited(JobRank peer, Outage& outage);
+  void note_answer(ChannelId channel, Outage& outage, Time now);
+  void report_loss(ChannelId channel, const Outage& outage, std::string_view otherwise);
+
+  Client& client_;
+  ExpressLane& express_;
+  Duration timeout_;
+  Duration path_setup_;
+  Poller poller_;
+  TcpConnector connector_;
+  TcpRelay relay_;
+  Transport::Directory directory_;
+
+  std::unordered_map<uint64_t, Outage> outages_;  // By packed channel.
+  Time due_ = kNever;
+};
+
+}  // namespace lc::net

@@ -1,0 +1,233 @@
+// The TCP transport's new connections: after a reset, damage or silence, and through a relay.
+
+#include "net/firewall_fixture.hpp"
+
+namespace lc::net {
+namespace {
+
+using testing::Each;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class Reconnect : public FirewallFixture {
+ protected:
+  static void rule(const std::string& text) {
+    ASSERT_TRUE(shell("nft 'add rule cut " + text + "'"));
+  }
+
+  static void cut_between(int first, int second) {
+    const std::string ends =
+        "{ 127.0.0." + std::to_string(first + 1) + ", 127.0.0." + std::to_string(second + 1) + " }";
+    rule("input ip saddr " + ends + " ip daddr " + ends + " drop");
+  }
+
+  // `a` and `b` both have a connection to it.
+  Process& add_relay(JobRank rank) {
+    Process& relay = add(rank, kLoopback + rank);
+    connect(*a, relay, rank);
+    connect(*b, relay, rank);
+    return relay;
+  }
+
+  // Frames go both ways on both lanes, and `meanwhile` is called between them.
+  void expect_delivery(
+      int rounds, const std::function<void(int)>& meanwhile = [](int) {}) {
+    std::array<std::vector<Frame>, 2> sent;  // By lane.
+    for (int i = 0; i < rounds; ++i) {
+      meanwhile(i);
+      for (const int lane : {0, 1}) {
+        const Frame& frame =
+            sent[lane].emplace_back(0, pattern(8 + lane, i), pattern(lane * i * 977 % 90'000, -i));
+        a->transport->send(1, Lane(lane), frame.head, body_of(frame.body));
+        b->transport->send(0, Lane(lane), frame.head, body_of(frame.body));
+      }
+      run_for(200us);
+    }
+    ASSERT_TRUE(run_until([&] { return a->transport->drained() && b->transport->drained(); }));
+    for (Process* process : {a, b}) {
+      std::array<std::vector<Frame>, 2> got;
+      for (Frame& frame : std::exchange(process->frames, {}))
+        got.at(frame.head.size() - 8).push_back({0, frame.head, frame.body});
+      EXPECT_TRUE(got == sent);
+      for (const Recorder::Loss& loss : process->losses) EXPECT_GT(loss.peer, 1) << loss.reason;
+    }
+  }
+
+  Duration time_to_loss() {
+    const Time start = monotonic_now();
+    EXPECT_TRUE(run_until([&] { return !a->losses.empty(); }));
+    return monotonic_now() - start;
+  }
+};
+
+TEST_P(Reconnect, AfterResetsAtAnyMomentDeliversEachFrameOnce) {
+  start();
+  rule("input ip protocol tcp numgen inc mod 37 == 36 reject with tcp reset");
+  expect_delivery(500);
+}
+
+TEST_P(Reconnect, OutlastsAFirewallThatRefusesEveryDial) {
+  start();
+  expect_delivery(100, [&](int round) {
+    if (round == 30) rule("input ip protocol tcp tcp flags & rst == 0 reject with tcp reset");
+    if (round == 60) {
+      run_for(300ms);
+      heal();
+    }
+  });
+}
+
+TEST_P(Reconnect, AfterDamageDeliversEachFrameIntactAndNamesTheSender) {
+  start();
+  for (const int offset : {32, 40, 64, 72, 80, 84, 5000}) {
+    rule("input ip protocol tcp ip length > " + std::to_string(20 + offset) +
+         " numgen inc mod 101 == 100 @th," + std::to_string(8 * offset) + ",8 set 0x5a");
+  }
+  expect_delivery(500);
+  EXPECT_FALSE(a->damages.empty() && b->damages.empty());
+  EXPECT_THAT(a->damages, Each(1));
+  EXPECT_THAT(b->damages, Each(0));
+}
+
+TEST_P(Reconnect, ReplacesConnectionsThatAFirewallHasForgotten) {
+  start();
+  expect_delivery(60, [&](int round) {
+    if (round != 30) return;
+    ASSERT_TRUE(
+        shell("nft 'add set cut new { type inet_service . inet_service; flags dynamic; }'"));
+    rule("input tcp flags & syn == syn add @new { tcp sport . tcp dport }");
+    rule("input tcp sport . tcp dport != @new drop");
+  });
+}
+
+TEST_P(Reconnect, GoesRoundACutPathAndComesBack) {
+  start();
+  Process& relay = add_relay(2);
+  expect_delivery(200, [&](int round) {
+    if (round == 50) cut_between(0, 1);
+  });
+  a->stalls.clear();
+  run_for(400ms);
+  EXPECT_THAT(a->stalls, IsEmpty());
+  EXPECT_EQ(relay.frame_count, 0);
+
+  heal();
+  run_for(1500ms);
+  relay.paused = true;
+  a->transport->send(1, Lane::kBulk, {}, {});
+  const size_t before = b->frame_count;
+  a->transport->flush();
+  b->transport->poll(*b, 50ms);
+  EXPECT_EQ(b->frame_count, before + 1);
+}
+
+TEST_P(Reconnect, GoesRoundACutPathThatWasNeverUsed) {
+  start();
+  add_relay(2);
+  cut_between(0, 1);
+  expect_delivery(20);
+}
+
+TEST_P(Reconnect, ReplacesRelaysThatStopOrExit) {
+  start();
+  const std::array relays{&add_relay(2), &add_relay(3), &add_relay(4)};
+  cut_between(0, 1);
+  expect_delivery(50);
+  expect_delivery(100, [&](int round) { relays[0]->paused = round >= 50; });
+  expect_delivery(100, [&](int round) {
+    if (round == 50) relays[1]->transport.reset();
+  });
+}
+
+TEST_P(Reconnect, ThroughARelayOutlastsAReaderThatPauses) {
+  start();
+  add_relay(2);
+  cut_between(0, 1);
+  expect_delivery(2);
+  b->paused = true;
+  a->transport->send(1, Lane::kBulk, {}, body_of(pattern(32 * kMiB, 1)));
+  run_for(700ms);
+  b->paused = false;
+  ASSERT_TRUE(run_until([&] { return !b->frames.empty(); }));
+  EXPECT_TRUE(b->frames[0].body == pattern(32 * kMiB, 1));
+}
+
+TEST_P(Reconnect, GivesUpInTimeIfOnlyDatagramsPass) {
+  start();
+  connect(*a, *b, 1);
+  drop("input ip protocol tcp");
+  a->transport->send(1, Lane::kControl, {}, {});
+  const Duration taken = time_to_loss();
+  EXPECT_GT(taken, 1300ms);
+  EXPECT_LT(taken, 2s);
+  EXPECT_THAT(a->losses[0].reason, HasSubstr("datagrams pass"));
+}
+
+TEST_P(Reconnect, WaitsIfDatagramsAreSlowToo) {
+  start();
+  connect(*a, *b, 1);
+  drop("input ip protocol tcp");
+  a->transport->send(1, Lane::kControl, {}, {});
+  for (int i = 0; i < 20; ++i) {
+    b->paused = true;
+    run_for(400ms);
+    b->paused = false;
+    run_for(1ms);
+    if (i == 6) heal();
+    if (b->frame_count > 0) break;
+  }
+  EXPECT_THAT(a->losses, IsEmpty());
+}
+
+TEST_P(Reconnect, AllowsAFirstConnectionThePathSetupTime) {
+  settings.path_setup = 15s;
+  start();
+  drop("input ip protocol tcp");
+  a->transport->send(1, Lane::kControl, {}, {});
+  run_for(2200ms);
+  heal();
+  EXPECT_TRUE(run_until([&] { return b->frame_count == 1 || !a->losses.empty(); }));
+  EXPECT_THAT(a->losses, IsEmpty());
+}
+
+TEST_P(Reconnect, LetsACutLastThatHoldsUpOnlyAnAcknowledgement) {
+  settings.timeout = 100ms;
+  start();
+  connect(*a, *b, 1);
+  a->transport->send(1, Lane::kControl, {}, {});
+  run_for(200ms);
+  drop("input");
+  run_for(3500ms);
+  EXPECT_TRUE(a->stalls.empty() && b->stalls.empty() && a->losses.empty() && b->losses.empty());
+}
+
+TEST_P(Reconnect, DoesNotDelayTheNewsOfAnExit) {
+  for (const bool unread_bytes : {false, true}) {
+    Rig rig;
+    Process& survivor = rig.add(0);
+    Process& leaver = rig.add(1);
+    survivor.transport->send(1, Lane::kControl, {}, {});
+    ASSERT_TRUE(rig.run_until([&] { return survivor.transport->drained(); }));
+    if (unread_bytes) survivor.transport->send(1, Lane::kControl, {}, {});
+    survivor.transport->flush();
+    leaver.transport.reset();
+    EXPECT_TRUE(rig.run_until([&] { return !survivor.losses.empty(); }, 500ms));
+  }
+}
+
+TEST_P(Reconnect, AcknowledgesAPeerThatOnlySends) {
+  start();
+  b->handle = [](JobRank, ByteView, const Body&) {};
+  const Body body = body_of(Bytes(64 * kKiB));
+  for (size_t sent = 1; sent <= 200; ++sent) {
+    a->transport->send(1, Lane::kBulk, {}, body);
+    ASSERT_TRUE(run_until([&] { return b->frame_count == sent; }));
+    ASSERT_LT(body.owner.use_count(), 32);
+  }
+  EXPECT_TRUE(run_until([&] { return body.owner.use_count() == 1; }));
+}
+
+INSTANTIATE_TEST_SUITE_P(Tcp, Reconnect, testing::Values("tcp"), transport_test_name);
+
+}  // namespace
+}  // namespace lc::net
