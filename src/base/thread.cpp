@@ -1,6 +1,9 @@
 #include "base/thread.hpp"
 
 #include <fmt/format.h>
+#include <sched.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <csignal>
 
@@ -11,7 +14,22 @@
 namespace lc {
 
 namespace {
+
 constexpr size_t kStackBytes = 8 * kMiB;
+constexpr uint64_t kShortestSliceNs = 100'000;
+
+// The kernel's sched_attr, which the C library does not declare.
+struct SchedulingAttributes {
+  uint32_t size;
+  uint32_t policy;
+  uint64_t flags;
+  int32_t nice;
+  uint32_t priority;
+  uint64_t runtime_ns;
+  uint64_t deadline_ns;
+  uint64_t period_ns;
+};
+
 }  // namespace
 
 void BackgroundThread::start(const char* name, std::function<void()> body) {
@@ -42,6 +60,14 @@ void BackgroundThread::start(const char* name, std::function<void()> body) {
   }
   pthread_setname_np(thread, name);
   thread_ = thread;
+}
+
+void prefer_short_time_slices() {
+  SchedulingAttributes attributes{};
+  if (::syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0) return;
+  if (attributes.policy != SCHED_OTHER) return;
+  attributes.runtime_ns = kShortestSliceNs;
+  ::syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 }  // namespace lc

@@ -23,4 +23,8 @@ class BackgroundThread {
   std::optional<pthread_t> thread_;
 };
 
+// Asks Linux, from 6.12 on, to give the calling thread its share of a busy core in short slices and
+// so without much delay. This needs no privilege, and does not enlarge that share.
+void prefer_short_time_slices();
+
 }  // namespace lc

@@ -95,6 +95,9 @@ void Engine::run() {
   // The host rank's own core is the one that is busy when that rank is late.
   ::sched_setaffinity(0, sizeof(cpu_set_t), &around_.crowding.node_cpus);
   ::prctl(PR_SET_TIMERSLACK, 1000);
+  // With local completion every core computes, while other nodes wait for what this one has to
+  // send.
+  prefer_short_time_slices();
   Spinner spinner(around_.crowding.spare_cores);
   while (!stopping_) {
     const auto guest_gone = [&] { return monotonic_now() > guest_seen_.load() + kDriverLease; };
