@@ -18,6 +18,12 @@ bool passes_through(const protocol::Layout& layout, NodeId node, protocol::Algor
          is_scheduled(layout, algorithm, operation) && !operation.call.gathers();
 }
 
+bool sends_in_place(const protocol::Layout& layout, const protocol::Ledger& ledger, Seq seq,
+                    const protocol::Operation& operation) {
+  return layout.has_lone_rank() && layout.node_count() > 1 && operation.is_bulk() &&
+         operation.call.kind == protocol::Kind::kAllreduce && !ledger.expects_local_completion(seq);
+}
+
 OpView::OpView(const protocol::Layout& layout, NodeId node, protocol::Algorithm algorithm, Seq seq,
                const protocol::Operation& operation, protocol::FoldBoard board)
     : layout_(layout),

@@ -12,6 +12,11 @@ bool is_scheduled(const protocol::Layout& layout, protocol::Algorithm algorithm,
 // A node's only rank needs no folding: the engine sends its input as it is.
 bool passes_through(const protocol::Layout& layout, NodeId node, protocol::Algorithm algorithm,
                     const protocol::Operation& operation);
+// Whether such a node, if there is one, sends even a library buffer as it lies. The transport could
+// still be reading that when its rank has had an error and overwrites it, so no rank may then be
+// ready before the commit. Once local completion is in use, the buffer is copied instead.
+bool sends_in_place(const protocol::Layout& layout, const protocol::Ledger& ledger, Seq seq,
+                    const protocol::Operation& operation);
 
 // From every local rank's `entered` time and `stride`, in order of entry. A rank that is held up
 // between reading the clock and drawing its ticket has the others' times ahead of its own. Its lead

@@ -78,6 +78,10 @@ class Ledger {
   bool awaited_locally(Seq seq) const { return awaited_locally_[seq % kWindow].load() == seq; }
   // Zero if this node's ranks have never used local completion.
   Seq last_awaited_locally() const;
+  // A commit has told all nodes that local completion is in use. As with shapes, they act on it a
+  // window later, and from then on.
+  void record_local_completion(Seq committing);
+  bool expects_local_completion(Seq seq) const;
 
  private:
   struct alignas(kCacheLineBytes) Result {
@@ -89,6 +93,7 @@ class Ledger {
   alignas(kCacheLineBytes) std::atomic<uint64_t> promises_;
   std::atomic<Seq> committed_;
   std::atomic<Seq> oldest_sending_;
+  std::atomic<Seq> local_completion_from_;
   // Twice the window, so that a writer who has not yet noticed a freeze overwrites nothing needed.
   std::array<Result, 2 * kWindow> results_;
   std::array<Shapes, kWindow> shapes_;

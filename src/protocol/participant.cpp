@@ -335,6 +335,7 @@ void Participant::keep_tally(const Operation& operation, const Observation& seen
 
 void Participant::learn(Seq seq, const Observation& seen) {
   if (!is_agreed(options_.algorithm)) return;
+  if (seen.arrivals.local_wait < Arrivals::kLongest) ledger_.record_local_completion(seq);
   if (seen.plausible()) patience_.observe(seen.round_trip);
   if (seen.plausible() && follows_arrivals(options_.algorithm)) {
     const Operation& operation = active_.at(seq).channel.operation();

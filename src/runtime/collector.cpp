@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/cache.hpp"
+#include "engine/op_view.hpp"
 #include "node/halo_table.hpp"
 
 namespace lc::runtime {
@@ -47,6 +48,7 @@ ElementRange Collector::wanted(const Operation& operation) const {
 bool Collector::needs_commit(const Posted& posted) const {
   const Operation& operation = posted.operation;
   if (!is_agreed(group_.membership.algorithm)) return true;
+  if (engine::sends_in_place(group_.layout(), memory_.ledger(), posted.seq, operation)) return true;
   if (operation.call.kind == protocol::Kind::kHalo || operation.is_bulk()) return false;
   return operation.count == 0 || (wanted(operation) & operation.elements()).count > 0;
 }

@@ -27,13 +27,13 @@ node::BlockPool& made(std::unique_ptr<node::BlockPool>& pool) {
 }
 
 // Only an allreduce reads a library buffer in place, because only its result shows that the input
-// is no longer needed. And only if the node sums it: the transport could still be sending the
-// buffer when its rank has had an error and overwrites it, and another rank be ready with that.
-bool may_read_in_place(const node::Membership& membership, const Operation& operation) {
-  return operation.is_bulk() && operation.call.kind == Kind::kAllreduce &&
-         (!is_agreed(membership.algorithm) ||
-          !engine::passes_through(*membership.layout, membership.node(), membership.algorithm,
-                                  operation));
+// is no longer needed.
+bool may_read_in_place(const node::Membership& membership, const protocol::Ledger& ledger, Seq seq,
+                       const Operation& operation) {
+  const protocol::Layout& layout = *membership.layout;
+  if (engine::passes_through(layout, membership.node(), membership.algorithm, operation))
+    return engine::sends_in_place(layout, ledger, seq, operation);
+  return operation.is_bulk() && operation.call.kind == Kind::kAllreduce;
 }
 
 }  // namespace
@@ -65,7 +65,8 @@ Posted Poster::post(Request& request, const Operation& operation, Time now) {
                                                       given.count * size);
 
   std::optional<uint64_t> in_heap;
-  if (may_read_in_place(group_.membership, operation)) in_heap = process_.heap().offset_of(source);
+  if (may_read_in_place(group_.membership, memory_.ledger(), seq, operation))
+    in_heap = process_.heap().offset_of(source);
   const bool staged = operation.is_bulk() && !in_heap && !source.empty();
   Address input{Address::kHeap, local_index_, in_heap.value_or(0)};
   if (call.kind == Kind::kHalo) input = stage_halo(seq, request);

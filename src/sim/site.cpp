@@ -9,14 +9,16 @@ namespace lc::sim {
 using protocol::Fold;
 using protocol::Payload;
 
-Site::Site(World& world, NodeId node, Seq seq, const protocol::Operation& operation)
+Site::Site(World& world, NodeId node, const protocol::Ledger& ledger, Seq seq,
+           const protocol::Operation& operation)
     : FoldCells{.cells = std::vector<protocol::FoldBoard::Cell>(operation.piece_count())},
       OpView(world.layout, node, world.algorithm, seq, operation,
              protocol::FoldBoard(counters, cells, world.layout.ranks_on(node).size())),
       step(world.program.step_of(seq)),
       role(world.program[seq].role),
       copies_out(operation.is_bulk() && world.scenario.play.buffers == workload::Buffers::kPrivate),
-      copies_in(copies_out || (passes_through() && is_agreed(world.algorithm))),
+      sent_in_place(engine::sends_in_place(world.layout, ledger, seq, operation)),
+      copies_in(copies_out || (passes_through() && operation.is_bulk() && !sent_in_place)),
       partials(piece_count()),
       world_(world),
       node_(node),
@@ -68,7 +70,7 @@ void Site::store_halo(Rank rank, uint32_t direction, const Payload& payload) {
 
 bool Site::has_output(Rank rank) const {
   if (role == Role::kHalo) return verdict(rank) == Verdict::kExact;
-  return scheduled() && pieces_stored_ == piece_count();
+  return scheduled() && !sent_in_place && pieces_stored_ == piece_count();
 }
 
 Verdict Site::verdict(Rank rank) const {

@@ -14,7 +14,8 @@ struct FoldCells {
 // An operation that is open on one node. All the node's threads share this one view of it.
 class Site final : FoldCells, public engine::OpView {
  public:
-  Site(World& world, NodeId node, Seq seq, const protocol::Operation& operation);
+  Site(World& world, NodeId node, const protocol::Ledger& ledger, Seq seq,
+       const protocol::Operation& operation);
   Site(const Site&) = delete;
 
   uint32_t survey() override { return entered.size(); }
@@ -42,7 +43,8 @@ class Site final : FoldCells, public engine::OpView {
   const uint32_t step;
   const Role role;
   const bool copies_out;  // The ranks' results, to private buffers.
-  const bool copies_in;   // As in runtime::Poster, a node's only rank copies even a library buffer.
+  const bool sent_in_place;
+  const bool copies_in;
   std::vector<Rank> entered;                // By ticket.
   std::vector<protocol::Payload> partials;  // By position.
   uint32_t finished_ranks = 0;

@@ -28,7 +28,7 @@ uint32_t Workbench::enter(Seq seq, Rank rank, Duration stride) {
     const protocol::Operation operation =
         plan_operation(entry.call, entry.first, world_.layout, world_.scenario.choices.tuning,
                        world_.algorithm, call_shapes_, node_.ledger.stragglers_for(seq));
-    sites_.push_back(std::make_unique<Site>(world_, node_.id, seq, operation));
+    sites_.push_back(std::make_unique<Site>(world_, node_.id, node_.ledger, seq, operation));
     opened_ = seq;
     if (node_.id == 0 && operation.is_bulk()) world_.outcome.plan = operation.plan;
   }

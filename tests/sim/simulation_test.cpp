@@ -71,6 +71,15 @@ TEST(Simulation, LocalCompletionSavesTheCommit) {
   EXPECT_LT(figure(scenario, "mean_step_us"), agreed_us - 5);
 }
 
+TEST(Simulation, ANodesOnlyRankCopiesItsLibraryBufferOnlyForLocalCompletion) {
+  Scenario scenario = small_job("calm", 16, 1);
+  scenario.workload.halo_bytes = 0;
+  scenario.warmup_steps = 10;
+  EXPECT_EQ(figure(scenario, "node_copy_us"), 0);
+  scenario.play.completion = workload::Completion::kLocal;
+  EXPECT_GT(figure(scenario, "node_copy_us"), 50);
+}
+
 TEST(Simulation, AnyJobOnAnyMachineIsRightAndNoFasterThanItsFloor) {
   for (uint64_t seed = 0; seed < 150; ++seed) {
     SCOPED_TRACE(seed);
