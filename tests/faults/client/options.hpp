@@ -44,7 +44,7 @@ struct Options {
   std::vector<int> trap_ranks;
   int trap_signal = 0;
   uint32_t trap_us = 0;
-  uint32_t trap_cycle = 2;
+  uint32_t trap_cycle = 3;
 };
 
 }  // namespace lc::faults
