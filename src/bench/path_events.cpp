@@ -72,7 +72,8 @@ void add_work(record::Record& record, const workload::Workload& workload,
   static const std::map<std::string_view, std::string> names = {{"entered", "post"},
                                                                 {"fold_early", "fold_early"},
                                                                 {"fold_final", "fold_final"},
-                                                                {"combined", "sum"}};
+                                                                {"combined", "sum"},
+                                                                {"unpacked", "sum"}};
   for (const PathEvent& event : events) {
     const auto name = names.find(event.what.data());
     if (name == names.end()) continue;

@@ -43,12 +43,16 @@ class NodeMemory {
 // The ranks that work while they wait, and the engine's own core.
 class NodeCores {
  public:
+  struct JobOutput {
+    protocol::Payload output;  // Nothing if an addend was malformed.
+    protocol::Payload packed;  // The same, if that was asked for and saves enough.
+  };
+
   virtual ~NodeCores() = default;
 
   // Writes down a job for whoever claims `place` from the JobQueue. The job outlives that work.
   virtual void prepare_job(uint32_t place, const protocol::Job& job) = 0;
-  // Of a finished job. Nothing if an addend was malformed.
-  virtual protocol::Payload take_output(uint32_t place, const protocol::Job& job) = 0;
+  virtual JobOutput take_output(uint32_t place, const protocol::Job& job) = 0;
 
   // Those that wait and have not gone to sleep.
   virtual uint32_t awake_ranks() = 0;
@@ -59,8 +63,7 @@ class NodeCores {
   virtual bool fold_final(Seq last) = 0;
   // In the form of sum/packing.hpp. Nothing if that would save too little.
   virtual protocol::Payload pack(const protocol::Payload& doubles) = 0;
-  // The `bytes` of doubles in the message's payload. Nothing if it is malformed.
-  virtual protocol::Payload unpack(const protocol::Message& message, uint64_t bytes) = 0;
+  virtual bool seem_mostly_zeros(const protocol::Payload& doubles) = 0;
 };
 
 // The other nodes. Messages for them go to the pacer, from which the link takes them.

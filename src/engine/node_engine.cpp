@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "engine/packing_rules.hpp"
+
 namespace lc::engine {
 
 using protocol::Job;
@@ -10,7 +12,9 @@ using protocol::Payload;
 using protocol::Priority;
 
 NodeEngine::NodeEngine(Surroundings surroundings, protocol::Participant::Options options)
-    : node_(surroundings), participant_(node_.layout, node_.self, node_.ledger, *this, options) {}
+    : node_(surroundings),
+      algorithm_(options.algorithm),
+      participant_(node_.layout, node_.self, node_.ledger, *this, options) {}
 
 bool NodeEngine::poll(Time now) {
   bool news = poll_entries(now);
@@ -146,11 +150,16 @@ bool NodeEngine::collect_jobs(Time now) {
     const uint32_t place = std::countr_zero(rest);
     occupied_ &= ~JobQueue::bit(place);
     const Job job = std::exchange(posted_[place], {});
-    if (Payload output = node_.cores.take_output(place, job)) {
-      participant().handle_job_done(now, job, std::move(output));
-    } else {
-      abort("a malformed partial sum was received");
+    auto [output, packed] = node_.cores.take_output(place, job);
+    if (!output) {
+      abort("a malformed partial sum or packed piece was received");
+      continue;
     }
+    if (job.task == Job::Task::kSumAndPack) {
+      last_plain_ = output;
+      last_packed_ = packed;
+    }
+    participant().handle_job_done(now, job, std::move(output));
   }
   return finished != 0;
 }
@@ -165,6 +174,7 @@ bool NodeEngine::post_jobs() {
     may_have_jobs_ = job.has_value();
     if (!job) break;
 
+    if (should_pack(*job)) job->task = Job::Task::kSumAndPack;
     const uint32_t place = std::countr_one(occupied_);
     if (place == posted_.size()) posted_.emplace_back();
     node_.cores.prepare_job(place, posted_[place] = std::move(*job));
@@ -178,39 +188,42 @@ bool NodeEngine::post_jobs() {
   return any;
 }
 
+bool NodeEngine::should_pack(const Job& job) const {
+  if (!job.final || job.task != Job::Task::kSum || !follows_arrivals(algorithm_)) return false;
+  const OpView& view = *node_.memory.find(job.seq);
+  return view.may_pack() && (node_.pacer.link_is_slow_for(view.operation()) ||
+                             cores_are_spare(job, std::min(view.local_ranks(), node_.core_count)));
+}
+
 // ---- The other nodes ----
 
 void NodeEngine::handle_message(Time now, NodeId from, Message message) {
-  if (message.packed && !unpack(message)) return abort("a malformed packed piece was received");
   if (message.payload) participant_.handle_queue_delay(node_.pacer.queue_delay());
   participant().handle_message(now, from, std::move(message));
 }
 
 void NodeEngine::send(NodeId to, protocol::Urgency urgency, Message message) {
-  if (message.payload && node_.pacer.link_is_slow_for(message.operation)) pack(message);
+  if (message.payload) pack_if_worthwhile(message);
   node_.link.note_sent(to, message);
   node_.pacer.push({node_.link.address_of(to), node_.comm, urgency, std::move(message)});
 }
 
-void NodeEngine::pack(Message& message) {
+void NodeEngine::pack_if_worthwhile(Message& message) {
+  const auto* part = std::get_if<protocol::Contribution>(&message.topic);
   if (protocol::bytes_of_doubles(message) != message.payload->bytes) return;
-  Payload packed = last_plain_.lock() == message.payload ? last_packed_.lock() : nullptr;
-  if (!packed) {
-    packed = node_.cores.pack(message.payload);
-    if (!packed) return;
+  // An exact partial may have that size by chance.
+  if (part && !part->raw && is_exact(algorithm_) && message.operation.call.op == LC_SUM) return;
+
+  Payload packed = last_packed_.lock();
+  if (last_plain_.lock() != message.payload) {
+    const bool worthwhile =
+        node_.pacer.link_is_slow_for(message.operation) ||
+        (follows_arrivals(algorithm_) && node_.cores.seem_mostly_zeros(message.payload));
+    packed = worthwhile ? node_.cores.pack(message.payload) : nullptr;
     last_plain_ = message.payload;
     last_packed_ = packed;
   }
-  message.payload = std::move(packed);
-  message.packed = true;
-}
-
-bool NodeEngine::unpack(Message& message) {
-  const std::optional<uint64_t> bytes = protocol::bytes_of_doubles(message);
-  if (!bytes || !message.payload) return false;
-  message.payload = node_.cores.unpack(message, *bytes);
-  message.packed = false;
-  return message.payload != nullptr;
+  if (packed) message.payload = std::move(packed);
 }
 
 void NodeEngine::complain(protocol::Complaint complaint) {

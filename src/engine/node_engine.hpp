@@ -100,10 +100,11 @@ class NodeEngine final : protocol::Host {
   bool poll_folds(Time now, Watch& watch);
   bool collect_jobs(Time now);
   bool post_jobs();
-  void pack(protocol::Message& message);
-  bool unpack(protocol::Message& message);
+  bool should_pack(const protocol::Job& job) const;
+  void pack_if_worthwhile(protocol::Message& message);
 
   Surroundings node_;
+  protocol::Algorithm algorithm_;
   Seq entered_ = 0;
   std::vector<Watch> watches_;
   std::vector<protocol::Job> posted_;  // By place. Each keeps its addends alive.
@@ -112,7 +113,7 @@ class NodeEngine final : protocol::Host {
   bool commit_untold_ = false;
   bool complained_ = false;
   mutable std::optional<Time> timeout_;
-  // A result goes to many nodes in a row, and is packed for the first.
+  // A result goes to many nodes in a row, and is packed, or not, for the first.
   std::weak_ptr<const protocol::Block> last_plain_;
   std::weak_ptr<const protocol::Block> last_packed_;
   protocol::Participant participant_;

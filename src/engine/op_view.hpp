@@ -60,6 +60,10 @@ class OpView {
   bool passes_through() const { return passes_through_; }
   // Once all have entered: whether the last input follows the sums that went ahead just as it lies.
   bool last_passes_through() const { return is_staged(local_ranks_ - 1); }
+  // See packing_rules.hpp.
+  bool may_pack() const {
+    return operation_.call.type == LC_FLOAT64 && operation_.plan.straggler != node_;
+  }
   bool is_source(uint32_t piece) const {
     return operation_.sources(piece, layout_).contains(node_);
   }

@@ -57,4 +57,13 @@ Calibration measure_costs(workload::DataKind kind);
 // The costs in benchmarks/kernels/results.txt, for simulations that are the same everywhere.
 CostModel recorded_costs(workload::DataKind kind);
 
+// In copies, from the same file. A packed operand of a sum costs no more than a raw one.
+struct PackingCosts {
+  double pack;
+  double pack_zeros;
+  double decline;  // To find that a piece of 16 KiB does not pack.
+  double unpack;
+};
+inline constexpr PackingCosts kRecordedPackingCosts{1.15, 0.6, 0.7, 1.1};
+
 }  // namespace lc::kernel_costs

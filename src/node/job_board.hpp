@@ -21,10 +21,12 @@ class JobBoard : public engine::JobQueue {
   };
 
   struct alignas(kCacheLineBytes) Job {
+    protocol::Job::Task task;
     sum::Reduction reduction;
     uint32_t count;
     uint32_t input_count;
     Buffer output;  // Afterwards, `bytes` is what was written, or kFailed.
+    Buffer packed;  // Likewise, if the task is to pack the output too.
     std::array<Buffer, protocol::Job::kMaxAddends> inputs;
   };
 

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "node/halo_table.hpp"
+#include "sum/packing.hpp"
 
 namespace lc::node {
 
@@ -95,6 +96,9 @@ std::optional<uint32_t> Site::run(const Fold& fold, std::vector<sum::Operand>& o
                 : memory_.at(partial(fold.position, fold.output_side()), stride_bytes_);
   if (fold.before.ahead) {
     const ByteView last = memory_.at(input(fold.inputs - 1, piece), piece_bytes(piece));
+    if (may_pack()) {
+      if (const std::optional<size_t> bytes = sum::pack(last, out)) return bytes;
+    }
     std::memcpy(out.data(), last.data(), last.size());
     return last.size();
   }

@@ -1,8 +1,11 @@
 #include "node/workbench.hpp"
 
+#include "sum/packing.hpp"
+
 namespace lc::node {
 
 using protocol::Fold;
+using Task = protocol::Job::Task;
 
 Site* Workbench::site(Seq seq) {
   std::optional<Site>& cached = sites_[seq % sites_.size()];
@@ -20,8 +23,16 @@ bool Workbench::run_job() {
     operands_.push_back({input.form, memory_.at(input.address, input.bytes)});
   }
   const std::span<std::byte> out = memory_.at(job.output.address, job.output.bytes);
-  job.output.bytes = sum::combine(job.reduction, job.count, operands_, job.output.form, out)
-                         .value_or(JobBoard::kFailed);
+  if (job.task == Task::kUnpack) {
+    if (!sum::unpack(operands_[0].bytes, out)) job.output.bytes = JobBoard::kFailed;
+  } else {
+    job.output.bytes = sum::combine(job.reduction, job.count, operands_, job.output.form, out)
+                           .value_or(JobBoard::kFailed);
+  }
+  if (job.task == Task::kSumAndPack) {
+    job.packed.bytes = sum::pack(out, memory_.at(job.packed.address, job.packed.bytes))
+                           .value_or(JobBoard::kFailed);
+  }
   board.finish(*place);
   memory_.engine_host().wake_engine();
   return true;

@@ -30,6 +30,23 @@ class Channel {
     send(to, urgency, topic, std::move(addend.payload));
   }
 
+  // A piece that is packed first takes a job.
+  void store_result(uint32_t piece, const Payload& payload) {
+    if (payload->bytes == operation_.piece(piece).count * operation_.element_bytes())
+      return host_.store_result(seq_, piece, payload);
+    to_unpack_.push_back({seq_, piece, {{payload, sum::Form::kRaw, 0}}, true, Job::Task::kUnpack});
+    ++unstored_;
+  }
+  std::optional<Job> poll_unpacking() {
+    if (next_to_unpack_ == to_unpack_.size()) return std::nullopt;
+    return std::move(to_unpack_[next_to_unpack_++]);
+  }
+  void handle_unpacked(uint32_t piece, const Payload& payload) {
+    --unstored_;
+    host_.store_result(seq_, piece, payload);
+  }
+  bool all_stored() const { return unstored_ == 0; }
+
   void note_sent() { --unsent_; }
   uint32_t unsent() const { return unsent_; }
   // Whether every payload has left the node.
@@ -42,6 +59,9 @@ class Channel {
   Seq seq_;
   Operation operation_;
   uint32_t unsent_ = 0;
+  std::vector<Job> to_unpack_;
+  uint32_t next_to_unpack_ = 0;
+  uint32_t unstored_ = 0;
 };
 
 }  // namespace lc::protocol

@@ -364,7 +364,7 @@ void GridSchedule::keep_result(uint32_t piece, const Payload& payload) {
   if (!result_awaited_[piece]) return;
   result_awaited_[piece] = false;
   --results_missing_;
-  channel_.host().store_result(channel_.seq(), piece, payload);
+  channel_.store_result(piece, payload);
 }
 
 void GridSchedule::pass_down(uint32_t piece, const Payload& payload) {

@@ -37,8 +37,14 @@ inline Addend final_addend(Payload payload, bool rest_went_ahead, uint32_t local
   return {std::move(payload), sum::Form::kPartial, local_ranks};
 }
 
-// A call of sum::combine for the driver to make, on any of the node's cores.
+// Work on a piece for the driver to do, on any of the node's cores.
 struct Job {
+  enum class Task : uint8_t {
+    kSum,
+    kSumAndPack,  // The driver's own choice, for a result that it will send packed.
+    kUnpack,      // The only addend is a packed result.
+  };
+
   static constexpr size_t kMaxAddends = 32;
 
   Seq seq;
@@ -46,6 +52,7 @@ struct Job {
   std::vector<Addend> addends;
   // If so, the output is raw and belongs in the operation's result. Otherwise it is a partial.
   bool final;
+  Task task = Task::kSum;
 
   uint32_t ranks() const {
     uint32_t total = 0;
@@ -65,8 +72,8 @@ class Host {
   virtual ~Host() = default;
   // Reliable, unless express. Messages with payloads may overtake each other.
   virtual void send(NodeId to, Urgency urgency, Message message) = 0;
-  // Puts a finished piece into the operation's result, if the payload is not there already. A rank
-  // may then take it, and if this is an allreduce, overwrite its own input for it.
+  // Puts a finished piece, not packed, into the operation's result, unless it is there already. A
+  // rank may then take it, and if this is an allreduce, overwrite its own input for it.
   virtual void store_result(Seq seq, uint32_t piece, const Payload& payload) = 0;
   // Gives a local rank the block for the `index`-th entry of its receive list.
   virtual void store_halo(Seq seq, Rank rank, uint32_t index, const Payload& payload) = 0;

@@ -25,8 +25,7 @@ std::optional<Message::Topic> read_topic(size_t index, WireReader& reader) {
 
 void encode(const Message& message, Bytes& out) {
   WireWriter writer(out);
-  writer.put(message.seq, message.operation, static_cast<uint8_t>(message.packed),
-             static_cast<uint8_t>(message.topic.index()));
+  writer.put(message.seq, message.operation, static_cast<uint8_t>(message.topic.index()));
   std::visit(
       [&]<typename Topic>(const Topic& topic) {
         if constexpr (!std::is_empty_v<Topic>) writer.put(topic);
@@ -39,7 +38,6 @@ std::optional<Message> decode(ByteView bytes) {
   WireReader reader(bytes);
   Message message;
   reader.get_into(message.seq, message.operation);
-  message.packed = reader.get<uint8_t>() != 0;
   const auto topic = read_topic(reader.get<uint8_t>(), reader);
   if (!topic || !reader.ok() || !message.operation.well_formed()) return std::nullopt;
   message.topic = *topic;

@@ -11,7 +11,7 @@
 namespace lc::protocol {
 
 // Bulk data. The core only passes it around: where it lives and what it holds is the driver's
-// affair.
+// affair. Raw doubles that are shorter than their piece are packed (sum/packing.hpp).
 struct Block {
   uint64_t bytes = 0;
 };
@@ -112,8 +112,6 @@ struct Message {
   Topic topic;
   Bytes value;
   Payload payload;
-  // Between drivers only: the payload is a piece of doubles in the form of sum/packing.hpp.
-  bool packed = false;
 };
 
 // Appends everything but the payload.

@@ -24,7 +24,9 @@ constexpr int kGraceDivisor = 4;
 
 bool fits(const Message& message, const Operation& operation, const Layout& layout) {
   const auto is_raw_piece = [&](uint32_t piece) {
-    return message.payload->bytes == operation.piece(piece).count * operation.element_bytes();
+    const uint64_t bytes = operation.piece(piece).count * operation.element_bytes();
+    const bool may_be_packed = operation.call.type == LC_FLOAT64;
+    return may_be_packed ? message.payload->bytes <= bytes : message.payload->bytes == bytes;
   };
   if (const auto* part = std::get_if<Contribution>(&message.topic)) {
     return message.payload && part->piece < operation.piece_count() && part->ranks > 0 &&
@@ -62,11 +64,11 @@ Participant::Participant(const Layout& layout, NodeId self, Ledger& ledger, Host
       roll_call_(layout, self, host, options.tally ? &options.tally->absentees : nullptr) {}
 
 bool Participant::Active::holds_result() const {
-  return arrived && (!schedule || schedule->finished()) && (!halo || halo->finished());
+  return arrived && (!schedule || has_all_pieces()) && (!halo || halo->finished());
 }
 
 uint32_t Participant::Active::output_progress() const {
-  return halo ? halo->blocks_stored() : schedule && schedule->finished();
+  return halo ? halo->blocks_stored() : schedule && has_all_pieces();
 }
 
 Participant::Active* Participant::find(Seq seq) {
@@ -193,7 +195,11 @@ void Participant::handle_job_done(Time now, const Job& job, Payload output) {
   if (!find(job.seq) || ledger_.frozen()) return;
   Active& active = active_.at(job.seq);
   note_activity(now, active);
-  active.schedule->handle_job_done(job, std::move(output));
+  if (job.task == Job::Task::kUnpack) {
+    active.channel.handle_unpacked(job.piece, output);
+  } else {
+    active.schedule->handle_job_done(job, std::move(output));
+  }
   advance(now);
 }
 
@@ -248,6 +254,7 @@ std::optional<Job> Participant::poll_job(Priority priority) {
       job->seq = seq;
       return job;
     }
+    if (std::optional<Job> job = active.channel.poll_unpacking()) return job;
   }
   return std::nullopt;
 }

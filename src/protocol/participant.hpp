@@ -86,6 +86,7 @@ class Participant {
     std::optional<std::pair<NodeId, Call>> dissenter;  // A node that is in a different operation.
     uint32_t output_announced = 0;
 
+    bool has_all_pieces() const { return schedule->finished() && channel.all_stored(); }
     bool holds_result() const;
     // Grows whenever a local rank may have got the last of its output.
     uint32_t output_progress() const;

@@ -28,7 +28,7 @@ void StragglerSchedule::handle_job_done(const Job& job, Payload output) {
   const std::optional<Addend> result = sums_.take_complete(job.piece);
   if (!result) return;
   --results_missing_;
-  channel_.host().store_result(channel_.seq(), job.piece, result->payload);
+  channel_.store_result(job.piece, result->payload);
   // Less urgent than the halo, for which the others wait before they report the small values.
   channel_.send(grid_.root(job.piece), Urgency::kContribution, Result{job.piece, false},
                 result->payload);

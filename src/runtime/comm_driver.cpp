@@ -35,10 +35,6 @@ CommDriver::CommDriver(std::shared_ptr<const Group> group, Services services,
 }
 
 std::shared_ptr<SharedBlock> CommDriver::place(const Message& message, uint64_t bytes) {
-  return message.packed ? arena_->allocate(bytes) : place_plain(message, bytes);
-}
-
-std::shared_ptr<SharedBlock> CommDriver::place_plain(const Message& message, uint64_t bytes) {
   const auto* result = std::get_if<protocol::Result>(&message.topic);
   if (result && message.seq > memory_.ledger().committed() && message.seq <= engine_.entered()) {
     const node::Site& site = *workbench_.site(message.seq);
@@ -166,6 +162,11 @@ void CommDriver::prepare_job(uint32_t place, const protocol::Job& job) {
                                                                     job.ranks()));
   posted.output = {output->address, output->bytes,
                    job.final ? sum::Form::kRaw : sum::Form::kPartial};
+  posted.task = job.task;
+  if (job.task == protocol::Job::Task::kSumAndPack) {
+    packed_outputs_[place] = arena_->allocate(output->bytes);
+    posted.packed = {packed_outputs_[place]->address, output->bytes};
+  }
   posted.input_count = 0;
   for (const protocol::Addend& addend : job.addends) {
     const SharedBlock& block = SharedBlock::of(addend.payload);
@@ -173,13 +174,21 @@ void CommDriver::prepare_job(uint32_t place, const protocol::Job& job) {
   }
 }
 
-Payload CommDriver::take_output(uint32_t place, const protocol::Job& job) {
-  std::shared_ptr<SharedBlock> output = std::move(job_outputs_[place]);
-  output->bytes = memory_.commons().jobs.at(place).output.bytes;
-  if (output->bytes == JobBoard::kFailed) return nullptr;
-  services_.paths.record(
-      {group_->id(), job.seq, "combined", job.piece, -1, job.ranks(), output->bytes});
-  return output;
+CommDriver::JobOutput CommDriver::take_output(uint32_t place, const protocol::Job& job) {
+  const auto written = [](std::shared_ptr<SharedBlock> block, const JobBoard::Buffer& buffer) {
+    if (!block || buffer.bytes == JobBoard::kFailed) return Payload();
+    block->bytes = buffer.bytes;
+    return Payload(std::move(block));
+  };
+  const JobBoard::Job& done = memory_.commons().jobs.at(place);
+  JobOutput taken{written(std::move(job_outputs_[place]), done.output),
+                  written(std::move(packed_outputs_[place]), done.packed)};
+  if (taken.output) {
+    const char* what = job.task == protocol::Job::Task::kUnpack ? "unpacked" : "combined";
+    services_.paths.record(
+        {group_->id(), job.seq, what, job.piece, -1, job.ranks(), taken.output->bytes});
+  }
+  return taken;
 }
 
 void CommDriver::wake_ranks(uint32_t count) {
@@ -196,10 +205,8 @@ Payload CommDriver::pack(const Payload& doubles) {
   return block;
 }
 
-Payload CommDriver::unpack(const Message& message, uint64_t bytes) {
-  const SharedBlock& packed = SharedBlock::of(message.payload);
-  std::shared_ptr<SharedBlock> plain = place_plain(message, bytes);
-  return sum::unpack({packed.data, packed.bytes}, {plain->data, bytes}) ? plain : nullptr;
+bool CommDriver::seem_mostly_zeros(const Payload& doubles) {
+  return sum::seem_mostly_zeros({SharedBlock::of(doubles).data, doubles->bytes});
 }
 
 // ---- Link ----

@@ -57,13 +57,13 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   void committed(Seq seq) override;
 
   void prepare_job(uint32_t place, const protocol::Job& job) override;
-  protocol::Payload take_output(uint32_t place, const protocol::Job& job) override;
+  JobOutput take_output(uint32_t place, const protocol::Job& job) override;
   uint32_t awake_ranks() override { return memory_.commons().awake.load(); }
   void wake_ranks(uint32_t count) override;
   bool run_job() override { return workbench_.run_job(); }
   bool fold_final(Seq last) override { return workbench_.fold_final(last); }
   protocol::Payload pack(const protocol::Payload& doubles) override;
-  protocol::Payload unpack(const protocol::Message& message, uint64_t bytes) override;
+  bool seem_mostly_zeros(const protocol::Payload& doubles) override;
 
   JobRank address_of(NodeId node) const override { return group_->engine_of(node); }
   void note_sent(NodeId to, const protocol::Message& message) override {
@@ -73,7 +73,6 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
     services_.watchdog.raise(group_->id(), std::move(complaint));
   }
 
-  std::shared_ptr<SharedBlock> place_plain(const protocol::Message& message, uint64_t bytes);
   void record(std::string_view direction, NodeId peer, const protocol::Message& message);
 
   std::shared_ptr<const Group> group_;
@@ -83,6 +82,7 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   std::shared_ptr<Arena> arena_;
   node::Workbench workbench_;
   std::array<std::shared_ptr<SharedBlock>, node::JobBoard::kPlaces> job_outputs_;
+  std::array<std::shared_ptr<SharedBlock>, node::JobBoard::kPlaces> packed_outputs_;
   // Received halo blocks, until their receivers have copied them.
   std::deque<std::pair<Seq, protocol::Payload>> halo_blocks_;
   Time next_trim_{0};

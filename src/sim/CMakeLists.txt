@@ -12,10 +12,12 @@ lc_component(sim
     footprint.cpp
     halo_lists.cpp
     machine.cpp
+    owned_pieces.cpp
     program.cpp
     recorder.cpp
     simulation.cpp
     site.cpp
+    sizes.cpp
     spare_capacity.cpp
     stack.cpp
     summary.cpp

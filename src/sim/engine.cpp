@@ -1,20 +1,13 @@
 #include "sim/engine.hpp"
 
-#include <cmath>
-
 #include "base/error.hpp"
 #include "sim/node.hpp"
 
 namespace lc::sim {
 
-using protocol::Message;
 using protocol::Payload;
 
 namespace {
-
-struct Packed : protocol::Block {
-  Payload doubles;
-};
 
 protocol::Participant::Options options_of(const Scenario& scenario) {
   return {.algorithm = scenario.algorithm(),
@@ -64,7 +57,7 @@ void Engine::prepare_job(uint32_t place, const protocol::Job& job) {
   node_.workbench.prepare_job(place, job);
 }
 
-Payload Engine::take_output(uint32_t place, const protocol::Job& /*job*/) {
+Engine::JobOutput Engine::take_output(uint32_t place, const protocol::Job& /*job*/) {
   return node_.workbench.take_output(place);
 }
 
@@ -76,18 +69,11 @@ bool Engine::run_job() { return start_work(node_.workbench.claim_job()); }
 
 bool Engine::fold_final(Seq /*last*/) { return start_work(node_.workbench.claim_final()); }
 
-Payload Engine::pack(const Payload& doubles) {
-  const std::optional<double> share = world_.costs.packed_share();
-  if (!share) return nullptr;
-  const Effort effort = world_.costs.packing(doubles->bytes);
-  packing_ = {packing_.core + effort.core, packing_.memory_bytes + effort.memory_bytes};
-  const uint64_t bytes = std::llround(*share * doubles->bytes);
-  return std::make_shared<Packed>(Packed{{bytes}, doubles});
-}
+Payload Engine::pack(const Payload& doubles) { return node_.workbench.pack(doubles, packing_); }
 
-// This was paid for with the message.
-Payload Engine::unpack(const Message& message, uint64_t /*bytes*/) {
-  return static_cast<const Packed&>(*message.payload).doubles;
+bool Engine::seem_mostly_zeros(const Payload& doubles) {
+  const uint64_t packed_bytes = sample_of(doubles).packed_bytes;
+  return packed_bytes > 0 && 2 * packed_bytes < doubles->bytes;
 }
 
 void Engine::complain(protocol::Complaint complaint) {
@@ -276,10 +262,7 @@ bool Engine::start_receiving() {
   // Likewise: while it had nothing else to do, it has read what had come of the message.
   const Time reading_since = std::max(worked_until_, transfer_.head_arrived);
   const Duration unread = byte_cost(transfer_.bytes) - (world_.now() - reading_since);
-  Effort effort;
-  if (const Message& message = world_.parcels[transfer_.tag].message; message.packed)
-    effort = world_.costs.packing(protocol::bytes_of_doubles(message).value());
-  effort.core += world_.host.message_cpu + std::max(Duration::zero(), unread);
+  const Effort effort{world_.host.message_cpu + std::max(Duration::zero(), unread)};
   occupy<&Engine::on_received>(cpu_stage(transfer_), effort);
   return true;
 }

@@ -48,13 +48,13 @@ class Engine final : engine::NodeCores, engine::NodeLink {
   };
 
   void prepare_job(uint32_t place, const protocol::Job& job) override;
-  protocol::Payload take_output(uint32_t place, const protocol::Job& job) override;
+  JobOutput take_output(uint32_t place, const protocol::Job& job) override;
   uint32_t awake_ranks() override;
   void wake_ranks(uint32_t count) override;
   bool run_job() override;
   bool fold_final(Seq last) override;
   protocol::Payload pack(const protocol::Payload& doubles) override;
-  protocol::Payload unpack(const protocol::Message& message, uint64_t bytes) override;
+  bool seem_mostly_zeros(const protocol::Payload& doubles) override;
 
   JobRank address_of(NodeId node) const override { return world_.layout.ranks_on(node)[0]; }
   void complain(protocol::Complaint complaint) override;

@@ -20,7 +20,17 @@ uint64_t weight_of(Rank rank) { return mix(rank); }
 
 ByteView bytes_of(std::span<const double> values) { return std::as_bytes(values); }
 
+Sample sample_for(Size size) {
+  return {{size.bytes}, 0, {}, size.packed_bytes, std::move(size.whole)};
+}
+
 }  // namespace
+
+Payload resized(const Payload& payload, uint64_t bytes) {
+  auto copy = std::make_shared<Sample>(sample_of(payload));
+  copy->bytes = bytes;
+  return copy;
+}
 
 PieceId::PieceId(uint32_t in_step, Role of_role, const protocol::Operation& operation,
                  uint32_t index)
@@ -39,7 +49,10 @@ PieceId::PieceId(uint32_t in_step, Role of_role, const protocol::Operation& oper
 uint64_t PieceId::key() const { return mix(step, static_cast<uint64_t>(role), elements.first) | 1; }
 
 Values::Values(const workload::Workload& workload)
-    : inputs_(workload), ranks_(workload.ranks), halo_bytes_(workload.halo_bytes) {
+    : inputs_(workload),
+      sizes_(workload),
+      ranks_(workload.ranks),
+      halo_bytes_(workload.halo_bytes) {
   for (Rank rank = 0; rank < ranks_; ++rank) weight_of_all_ += weight_of(rank);
 }
 
@@ -56,14 +69,39 @@ Payload Values::input(const PieceId& piece, Rank rank) const {
   std::vector<double> values(piece.sampled);
   draw(piece, rank, values);
   const ByteView raw = bytes_of(values);
-  return std::make_shared<Sample>(Sample{{piece.elements.count * sizeof(double)},
-                                         weight_of(rank) * piece.key(),
-                                         {raw.begin(), raw.end()}});
+  Sample input = sample_for(size_of(piece, {}, {&rank, 1}, false, sum::Form::kRaw));
+  input.tally = weight_of(rank) * piece.key();
+  input.values.assign(raw.begin(), raw.end());
+  return std::make_shared<Sample>(std::move(input));
+}
+
+Size Values::size_of(const PieceId& piece, std::span<const Addend> addends,
+                     std::span<const Rank> ranks, bool exact, sum::Form form) const {
+  const uint64_t count = piece.elements.count;
+  const bool raw = !exact || form == sum::Form::kRaw;
+  uint32_t inputs = ranks.size();
+  for (const Addend& addend : addends) inputs += addend.ranks;
+  if (!inputs_.ownership() || piece.role != Role::kVector)
+    return raw ? sizes_.of_raw(count, inputs) : sizes_.of_partial(count, inputs);
+
+  const OwnedPieces owned(inputs_, piece.step, piece.elements);
+  std::vector<WholeAddend> non_zeros;
+  for (const Addend& addend : addends) {
+    if (const WholePiece& whole = sample_of(addend.payload).whole)
+      non_zeros.push_back({addend.form, whole});
+  }
+  for (const Rank rank : ranks) {
+    if (WholePiece whole = owned.input(rank)) non_zeros.push_back({sum::Form::kRaw, whole});
+  }
+  WholePiece whole = owned.combine(non_zeros, inputs, exact, form);
+  const uint64_t bytes = owned.bytes_of(whole);
+  const uint64_t raw_bytes = count * sizeof(double);
+  return {raw ? raw_bytes : bytes, raw && bytes < raw_bytes ? bytes : 0, std::move(whole)};
 }
 
 Payload Values::combine(const PieceId& piece, std::span<const Addend> addends,
-                        std::span<const Rank> ranks, bool exact, sum::Form form, uint64_t bytes) {
-  Sample total{{bytes}};
+                        std::span<const Rank> ranks, bool exact, sum::Form form) {
+  Sample total = sample_for(size_of(piece, addends, ranks, exact, form));
   for (const Rank rank : ranks) total.tally += weight_of(rank);
   total.tally *= piece.key();
   for (const Addend& addend : addends) total.tally += sample_of(addend.payload).tally;

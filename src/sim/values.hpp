@@ -12,18 +12,23 @@
 
 #include "protocol/host.hpp"
 #include "sim/program.hpp"
-#include "workload/inputs.hpp"
+#include "sim/sizes.hpp"
 
 namespace lc::sim {
 
 struct Sample : protocol::Block {
   uint64_t tally = 0;
   Bytes values;  // Raw or partial, like the payload. Empty for a piece that is not sampled.
+  uint64_t packed_bytes = 0;  // These two as in a Size.
+  WholePiece whole;
 };
 
 inline const Sample& sample_of(const protocol::Payload& payload) {
   return static_cast<const Sample&>(*payload);
 }
+
+// The same doubles, packed or unpacked.
+protocol::Payload resized(const protocol::Payload& payload, uint64_t bytes);
 
 struct PieceId {
   PieceId(uint32_t in_step, Role of_role, const protocol::Operation& operation, uint32_t index);
@@ -50,10 +55,9 @@ class Values {
   explicit Values(const workload::Workload& workload);
 
   protocol::Payload input(const PieceId& piece, Rank rank) const;
-  // The sum of `addends` and the inputs of `ranks`. Its size on the wire is to be `bytes`.
+  // The sum of `addends` and the inputs of `ranks`.
   protocol::Payload combine(const PieceId& piece, std::span<const protocol::Addend> addends,
-                            std::span<const Rank> ranks, bool exact, sum::Form form,
-                            uint64_t bytes);
+                            std::span<const Rank> ranks, bool exact, sum::Form form);
 
   Verdict judge(const PieceId& piece, ByteView values);
   Verdict judge(const PieceId& piece, const Sample& result);
@@ -70,9 +74,12 @@ class Values {
 
   double draw(const PieceId& piece, Rank rank, uint32_t sample) const;
   void draw(const PieceId& piece, Rank rank, std::span<double> out) const;
+  Size size_of(const PieceId& piece, std::span<const protocol::Addend> addends,
+               std::span<const Rank> ranks, bool exact, sum::Form form) const;
   Reference make_reference(const PieceId& piece) const;
 
   workload::Inputs inputs_;
+  Sizes sizes_;
   uint32_t ranks_;
   uint64_t halo_bytes_;
   uint64_t weight_of_all_ = 0;

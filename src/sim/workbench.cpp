@@ -10,6 +10,7 @@ using protocol::Fold;
 using protocol::FoldedPiece;
 using protocol::Payload;
 using sum::Form;
+using Task = protocol::Job::Task;
 
 Workbench::Workbench(World& world, Node& node)
     : world_(world),
@@ -55,8 +56,22 @@ void Workbench::finish(Seq seq, Rank rank) {
 
 void Workbench::prepare_job(uint32_t place, const protocol::Job& job) {
   if (place == job_work_.size()) job_work_.emplace_back();
-  job_work_[place] = {job.seq, job.piece, place};
-  combine(job_work_[place], job.addends, {}, job.final ? Form::kRaw : Form::kPartial);
+  Work& work = job_work_[place] = {job.seq, job.piece, place};
+  if (job.task == Task::kUnpack) {
+    const Payload& packed = job.addends[0].payload;
+    work.output =
+        resized(packed, site(job.seq).operation().piece(job.piece).count * sizeof(double));
+    work.effort = world_.costs.unpack(work.output->bytes, packed->bytes);
+    return;
+  }
+  combine(work, job.addends, {}, job.final ? Form::kRaw : Form::kPartial);
+  if (job.task == Task::kSumAndPack) work.packed = pack(work.output, work.effort);
+}
+
+Payload Workbench::pack(const Payload& doubles, Effort& effort) const {
+  const uint64_t packed_bytes = sample_of(doubles).packed_bytes;
+  effort = effort + world_.costs.pack(doubles->bytes, packed_bytes);
+  return packed_bytes > 0 ? resized(doubles, packed_bytes) : nullptr;
 }
 
 std::optional<Work> Workbench::claim_job() {
@@ -92,8 +107,11 @@ Work Workbench::prepare(Site& site, const Fold& fold) {
   work.start = world_.now();
   if (site.role == Role::kHalo) return work;
   if (fold.before.ahead) {
-    work.output = world_.values.input(site.piece(work.piece), site.entered.back());
-    work.effort = world_.costs.copy(work.output->bytes);
+    const Payload last = world_.values.input(site.piece(work.piece), site.entered.back());
+    if (site.may_pack()) work.output = pack(last, work.effort);
+    if (work.output) return work;
+    work.output = last;
+    work.effort = work.effort + world_.costs.copy(last->bytes);
     return work;
   }
   const Addend before{site.partials[fold.position], Form::kPartial, fold.before.inputs};
@@ -110,22 +128,19 @@ void Workbench::combine(Work& work, std::span<const Addend> addends, std::span<c
   const uint64_t count = piece.elements.count;
   Shape operands{.raws = static_cast<uint32_t>(ranks.size()),
                  .bytes = ranks.size() * count * sizeof(double)};
-  uint32_t inputs = ranks.size();
-  for (const Addend& addend : addends) {
-    operands.add(addend.form, addend.payload->bytes);
-    inputs += addend.ranks;
-  }
-  Shape output;
-  output.add(form, world_.costs.bytes_of(form, count, inputs));
+  for (const Addend& addend : addends) operands.add(addend.form, addend.payload->bytes);
   // The agreement adds small values itself, and only ever exactly.
   const bool exact = world_.scenario.exact() || !open.scheduled();
-  work.output = world_.values.combine(piece, addends, ranks, exact, form, output.bytes);
+  work.output = world_.values.combine(piece, addends, ranks, exact, form);
+  Shape output;
+  output.add(form, work.output->bytes);
   work.effort = world_.costs.combine(count, operands, output);
 }
 
 std::optional<Work> Workbench::publish(Work work) {
   if (const auto* place = std::get_if<Work::JobPlace>(&work.what)) {
     job_work_[*place].output = std::move(work.output);
+    job_work_[*place].packed = std::move(work.packed);
     jobs_.finish(*place);
     node_.wake_engine();
     return std::nullopt;

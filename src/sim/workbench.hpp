@@ -22,6 +22,7 @@ struct Work {
   protocol::Payload output;
   Effort effort;
   Time start;
+  protocol::Payload packed;  // The output, if the job was to pack it.
 
   Stage stage() const { return what.index() == 0 ? Stage::kFold : Stage::kSum; }
 };
@@ -44,7 +45,11 @@ class Workbench final : public engine::NodeMemory {
 
   engine::JobQueue& jobs() { return jobs_; }
   void prepare_job(uint32_t place, const protocol::Job& job);
-  protocol::Payload take_output(uint32_t place) { return std::move(job_work_[place].output); }
+  engine::NodeCores::JobOutput take_output(uint32_t place) {
+    return {std::move(job_work_[place].output), std::move(job_work_[place].packed)};
+  }
+  // Adds the cost of trying to `effort`. Nothing if it does not pay.
+  protocol::Payload pack(const protocol::Payload& doubles, Effort& effort) const;
 
   std::optional<Work> claim_job();
   std::optional<Work> claim_final();

@@ -15,6 +15,16 @@ TEST_P(AnyShape, CountsEveryRankOnceWhateverTheArrivals) {
   for (uint64_t seed = 0; seed < 150 && !HasFailure(); ++seed) run_random_job(seed, {GetParam()});
 }
 
+TEST_P(AnyShape, PassesOnAndUnpacksWhateverComesPacked) {
+  const bool adaptive = follows_arrivals(GetParam());
+  for (uint64_t seed = 0; seed < 40 && !HasFailure(); ++seed) {
+    run_random_job(seed, {.algorithm = GetParam(),
+                          .sums_ahead = adaptive,
+                          .stragglers = adaptive && seed % 2 == 0,
+                          .packs = true});
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Algorithms, AnyShape,
                          testing::Values(Algorithm::kLatecomer, Algorithm::kGrid,
                                          Algorithm::kBinomial, Algorithm::kDoubling,

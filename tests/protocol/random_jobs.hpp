@@ -44,6 +44,7 @@ struct RandomJob {
   uint32_t slow_percent = 0;
   bool sums_ahead = false;
   bool stragglers = false;  // Each operation names one at random, so nearly all guesses are wrong.
+  bool packs = false;
 };
 
 inline void run_random_job(uint64_t seed, RandomJob job) {
@@ -57,6 +58,7 @@ inline void run_random_job(uint64_t seed, RandomJob job) {
   for (uint32_t& ranks : ranks_by_node) ranks = between(1, 3);
   TestCluster cluster(ranks_by_node, seed, {algorithm, between(1, 100) * 1us});
   cluster.set_slow_links(job.slow_percent);
+  if (job.packs) cluster.pack_at_random();
   if (job.sums_ahead) cluster.let_only_one_rank_be_late();
   const Tuning tuning{512, between(2, 12), between(2, 5), between(2, 6)};
 

@@ -27,6 +27,7 @@ class TestCluster : public TestNode::Surroundings {
 
   // From now on a node takes its link for slow in this share of its operations.
   void set_slow_links(uint32_t percent) { slow_percent_ = percent; }
+  void pack_at_random() { packs_ = true; }
 
   // From now on all ranks of a node but one enter with its first, so that their sum can go ahead.
   void let_only_one_rank_be_late() { one_rank_late_ = true; }
@@ -49,6 +50,7 @@ class TestCluster : public TestNode::Surroundings {
  private:
   Time now() const override { return now_; }
   Duration jitter() override;
+  bool packs_payload() override { return packs_ && random_() % 2 == 0; }
   bool link_seems_slow() override { return slow_percent_ > 0 && random_() % 100 < slow_percent_; }
   void at(Time when, NodeId node, TestNode::Action action) override;
   void carry(NodeId from, NodeId to, Urgency urgency, const Message& message,
@@ -62,6 +64,7 @@ class TestCluster : public TestNode::Surroundings {
   std::multimap<Time, std::pair<NodeId, TestNode::Action>> events_;
   Time now_{0};
   uint32_t slow_percent_ = 0;
+  bool packs_ = false;
   bool one_rank_late_ = false;
   std::vector<Sent> sent_;
   std::vector<Complaint> complaints_;

@@ -2,6 +2,7 @@
 
 #include "base/check.hpp"
 #include "protocol/grid.hpp"
+#include "sum/packing.hpp"
 
 namespace lc::protocol {
 
@@ -126,6 +127,13 @@ void TestNode::send(NodeId to, Urgency urgency, Message message) {
     surroundings_.at(arrival, self_,
                      [this, seq = message.seq] { participant_.handle_sent(now(), seq); });
   }
+  const auto* part = std::get_if<Contribution>(&message.topic);
+  if (message.payload && bytes_of_doubles(message) == message.payload->bytes &&
+      (!part || part->raw || !is_exact(algorithm_)) && surroundings_.packs_payload()) {
+    Bytes packed(message.payload->bytes);
+    if (const auto bytes = sum::pack(data_of(message.payload), packed))
+      message.payload = payload_of({packed.begin(), packed.begin() + *bytes});
+  }
   surroundings_.carry(self_, to, urgency, message, arrival);
 }
 
@@ -182,6 +190,11 @@ Bytes TestNode::fold(const Operation& operation, uint32_t piece, const std::vect
 }
 
 Payload TestNode::run(const Job& job) const {
+  if (job.task == Job::Task::kUnpack) {
+    Bytes doubles(operations_.at(job.seq).piece(job.piece).count * sizeof(double));
+    LC_CHECK(sum::unpack(data_of(job.addends.at(0).payload), doubles));
+    return payload_of(doubles);
+  }
   std::vector<sum::Operand> operands;
   operands.reserve(job.addends.size());
   for (const Addend& addend : job.addends) {

@@ -27,6 +27,7 @@ class TestNode : Host {
     virtual void carry(NodeId from, NodeId to, Urgency urgency, const Message& message,
                        Time arrival) = 0;
     virtual bool link_seems_slow() { return false; }
+    virtual bool packs_payload() { return false; }
     virtual void on_output(NodeId /*node*/) {}
     virtual void on_committed(NodeId /*node*/) {}
     virtual void on_complaint(NodeId node, Complaint complaint) = 0;

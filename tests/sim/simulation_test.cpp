@@ -3,9 +3,10 @@
 #include <random>
 
 #include "base/error.hpp"
-#include "sim/costs.hpp"
+#include "kernel_costs/kernel_timer.hpp"
 #include "sim/footprint.hpp"
 #include "sim/scenarios.hpp"
+#include "sim/sizes.hpp"
 
 namespace lc::sim {
 namespace {
@@ -207,17 +208,45 @@ TEST(Simulation, TheRecordHoldsTheChosenStep) {
   EXPECT_EQ(summary_of(scenario), recorded);
 }
 
-TEST(Costs, PartialsHaveTheWidthThatTheCodecGivesOnALargerSample) {
+TEST(Sizes, PartialsHaveTheWidthThatTheCodecGivesOnALargerSample) {
   for (const auto kind : {workload::DataKind::kForces, workload::DataKind::kWide}) {
     Scenario scenario = small_job("calm", 512);
     scenario.workload.data = kind;
-    const Costs costs(scenario);
+    const Sizes sizes(scenario.workload);
     for (const uint32_t ranks : {8, 48, 256}) {
-      EXPECT_NEAR(costs.bytes_of(sum::Form::kPartial, 1000, ranks) / 1000.0 /
+      EXPECT_NEAR(sizes.of_partial(1000, ranks).bytes / 1000.0 /
                       kernel_costs::partial_bytes_per_element(kind, ranks),
                   1, 0.03);
     }
   }
+}
+
+TEST(Sizes, OwnedDataIsRightAndSendsLittleButTheResult) {
+  for (const uint32_t ranks_per_node : {1, 8}) {
+    Scenario scenario = small_job("one-late", 256, ranks_per_node);
+    const double dense_us = figure(scenario, "node_link_us");
+    scenario.workload.data = workload::DataKind::kOwned;
+    const Summary owned = summary_of(scenario);
+    EXPECT_EQ(owned["wrong"], 0);
+    EXPECT_LT(owned["node_link_us"], 0.7 * dense_us);
+    scenario.play.baseline = "grid";
+    EXPECT_EQ(figure(scenario, "wrong"), 0);
+    EXPECT_GT(figure(scenario, "node_link_us"), 0.85 * dense_us) << "it sends its zeros";
+  }
+}
+
+TEST(Sizes, ResultsArePackedForALateRankButNotForALateNode) {
+  const auto link_us = [](const std::string& name) {
+    Scenario scenario = small_job(name, 512);
+    scenario.workload.vector_bytes = 4 * kMiB;
+    scenario.warmup_steps = 2;
+    scenario.choices.tuning.piece_bytes = 16 * kKiB;
+    scenario.choices.tuning.piece_forced = true;
+    return figure(scenario, "node_link_us");
+  };
+  const double calm_us = link_us("calm");
+  EXPECT_LT(link_us("one-late"), 0.97 * calm_us);
+  EXPECT_GT(link_us("node-late"), 0.99 * calm_us);
 }
 
 TEST(Footprint, ARunThatDoesNotFitIsRefusedWithAnEstimate) {

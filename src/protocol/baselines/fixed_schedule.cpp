@@ -112,7 +112,7 @@ void FixedSchedule::handle_result(uint32_t piece, const Payload& payload) {
     channel_.send(journey.steps[index].partner, index > 0 ? Urgency::kDownward : Urgency::kFanOut,
                   Result{piece, false}, payload);
   }
-  channel_.host().store_result(channel_.seq(), piece, payload);
+  channel_.store_result(piece, payload);
   --results_missing_;
 }
 

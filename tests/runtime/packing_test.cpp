@@ -1,0 +1,74 @@
+// Packed pieces in real jobs of several nodes: engine/packing_rules.hpp.
+
+#include <filesystem>
+#include <fstream>
+
+#include "runtime/job.hpp"
+#include "support/oracle.hpp"
+#include "support/scoped_environment.hpp"
+#include "workload/inputs.hpp"
+
+namespace lc::test {
+namespace {
+
+using workload::DataKind;
+
+constexpr size_t kCount = 100'001;
+
+class Packing : public Job {
+ protected:
+  Inputs<double> inputs_of(DataKind kind) const {
+    const workload::Inputs source(
+        {.ranks = static_cast<uint32_t>(size), .vector_bytes = 8 * kCount, .data = kind});
+    Inputs<double> inputs;
+    for (int other = 0; other < size; ++other)
+      inputs.push_back(tabulate(kCount, [&](size_t i) { return source.element(other, 0, i); }));
+    return inputs;
+  }
+
+  // The payloads that this process sent for one sum of `data`, in place.
+  static uint64_t bytes_sent_for(std::vector<double>& data) {
+    const auto folder =
+        std::filesystem::temp_directory_path() / ("lc-packing-" + std::to_string(getpid()));
+    {
+      const testing::ScopedEnvironment environment{{"LATECOMER_PATHS", folder}};
+      latecomer::Communicator::init().allreduce(data, data);
+    }
+    uint64_t total = 0;
+    std::ifstream file(std::filesystem::directory_iterator(folder)->path());
+    for (std::string line; std::getline(file, line);) {
+      if (line.find(",sent_") != std::string::npos)
+        total += std::stoull(line.substr(line.rfind(',') + 1));
+    }
+    std::filesystem::remove_all(folder);
+    return total;
+  }
+};
+
+TEST_F(Packing, ALateInputOfAnyKindIsSummedExactly) {
+  auto input = comm.allocate<double>(kCount);
+  std::vector<double> out(kCount);
+  int late = 0;
+  for (const std::string_view name : workload::kDataKindNames) {
+    const Inputs<double> inputs = inputs_of(*workload::data_kind_named(name));
+    const std::vector<double> expected = exact_sum(inputs);
+    std::ranges::copy(inputs[rank], input.begin());
+    comm.barrier();
+    if (rank == (late += 3) % size) std::this_thread::sleep_for(100ms);
+    comm.allreduce(input, out);
+    EXPECT_EQ(first_difference(out, expected), "") << name;
+  }
+}
+
+TEST_F(Packing, ZerosCostLittleMoreThanHeaders) {
+  std::vector<double> data(kCount);
+  data[rank] = -0.0;
+  data[5000] = 1;
+  EXPECT_LT(bytes_sent_for(data), kCount / 10);
+  std::vector<double> expected(kCount);
+  expected[5000] = size;
+  EXPECT_EQ(first_difference(data, expected), "");
+}
+
+}  // namespace
+}  // namespace lc::test
