@@ -29,6 +29,16 @@ class LocalScenarios(Choices):
         self._trap("ready", 300, straggler)
         self.plan.stop_after_s = 6.0
 
+    def local_straggler_lost_with_the_only_result(self):
+        """The same on slow links, where its node is lost long before the result has spread."""
+        self.plan.link_mbit_s, self.plan.cross_traffic = 200 if self.plan.in_lab else None, False
+        ranks = self._ranks_on(self._some_nodes(1))
+        self._set_load("--buffers", self._random.choice(["shared", "private", "in-place"]),
+                       "--vector-bytes", 512 << 10, "--compute-us", 700, "--late-us", 100_000,
+                       "--late-rank", self._random.choice(ranks), "--trap-cycle", 7, *_LOCAL)
+        self._trap("ready", 300, ranks)
+        self.plan.stop_after_s = 6.0
+
     def local_inputs_overwritten_after_an_error(self):
         """One side gives up with library buffers still to be summed or sent. Then they get through."""
         self._set_load("--buffers", "shared", "--late-us", 20_000, *_LOCAL)
