@@ -49,7 +49,7 @@ Traffic shuffled_exchange_in_a_burst() {
 class FabricPlayer final : sim::Fabric::Listener {
  public:
   FabricPlayer(const Traffic& traffic, const sim::FabricFigures& figures)
-      : events_(traffic.nodes, sim::Fabric::window_for(figures)),
+      : events_(traffic.nodes, sim::Fabric::lookahead_for(figures)),
         fabric_(figures,
                 sim::spare_capacities(
                     {.ranks = traffic.nodes, .ranks_per_node = 1, .bursts = traffic.bursts}),
@@ -57,7 +57,11 @@ class FabricPlayer final : sim::Fabric::Listener {
     for (const auto& [from, to, bytes] : traffic.messages) {
       const uint32_t number = deliveries_.size();
       deliveries_.emplace_back();
-      fabric_.send({.from = from, .to = to, .bytes = bytes, .bulk = true, .tag = number});
+      fabric_.send({.from = from,
+                    .to = to,
+                    .bytes = bytes,
+                    .bulk = true,
+                    .content = std::make_shared<uint32_t>(number)});
     }
   }
 
@@ -70,7 +74,7 @@ class FabricPlayer final : sim::Fabric::Listener {
  private:
   void on_sent(NodeId /*node*/, uint32_t /*receipt*/) override {}
   void on_delivered(const sim::Transfer& transfer) override {
-    deliveries_[transfer.tag] = {to_us(events_.now()), to_us(transfer.queued)};
+    deliveries_[transfer.as<uint32_t>()] = {to_us(events_.now()), to_us(transfer.queued)};
   }
 
   sim::Events events_;

@@ -18,6 +18,7 @@ struct SimOptions {
   std::optional<uint32_t> nodes;
   std::vector<std::string> faults;
   std::string record;
+  std::optional<uint32_t> threads;
   sim::Scenario scenario;
 };
 
@@ -33,6 +34,7 @@ void complete_scenario(SimOptions& options) {
   workload::Workload& workload = scenario.workload = workload::read_workload(options.folder);
   workload.steps = std::min(workload.steps, options.steps);
   if (options.nodes) place_on(*options.nodes, scenario);
+  scenario.threads = options.threads.value_or(sim::useful_threads(scenario, sim::idle_cores()));
   for (const std::string& fault : options.faults) {
     scenario.faults.push_back(sim::parse_fault(fault, workload));
   }
@@ -75,6 +77,10 @@ void add_sim_command(CLI::App& app) {
   command
       .add_option("--nodes", options->nodes, "Fewer than the workload's: the last get a rank more")
       ->check(CLI::PositiveNumber.description(""));
+  command
+      .add_option("--threads", options->threads,
+                  "They change only how long it takes [one for 64 nodes, if cores are idle]")
+      ->check(CLI::Range(1, 256).description(""));
   CLI::Option* record = command.add_option("--record", options->record, "Write a run record here");
   command.add_option("--record-step", scenario.recorded_step, "The step kept in full [the last]")
       ->needs(record);

@@ -214,16 +214,14 @@ void NodeEngine::pack_if_worthwhile(Message& message) {
   // An exact partial may have that size by chance.
   if (part && !part->raw && is_exact(algorithm_) && message.operation.call.op == LC_SUM) return;
 
-  Payload packed = last_packed_.lock();
   if (last_plain_.lock() != message.payload) {
     const bool worthwhile =
         node_.pacer.link_is_slow_for(message.operation) ||
         (follows_arrivals(algorithm_) && node_.cores.seem_mostly_zeros(message.payload));
-    packed = worthwhile ? node_.cores.pack(message.payload) : nullptr;
+    last_packed_ = worthwhile ? node_.cores.pack(message.payload) : nullptr;
     last_plain_ = message.payload;
-    last_packed_ = packed;
   }
-  if (packed) message.payload = std::move(packed);
+  if (last_packed_) message.payload = last_packed_;
 }
 
 void NodeEngine::complain(protocol::Complaint complaint) {

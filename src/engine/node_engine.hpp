@@ -115,7 +115,7 @@ class NodeEngine final : protocol::Host {
   mutable std::optional<Time> timeout_;
   // A result goes to many nodes in a row, and is packed, or not, for the first.
   std::weak_ptr<const protocol::Block> last_plain_;
-  std::weak_ptr<const protocol::Block> last_packed_;
+  protocol::Payload last_packed_;
   protocol::Participant participant_;
 };
 

@@ -22,6 +22,7 @@ lc_component(sim
     stack.cpp
     summary.cpp
     sweep.cpp
+    thread_pool.cpp
     turns.cpp
     values.cpp
     victim.cpp

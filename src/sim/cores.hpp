@@ -72,7 +72,7 @@ class Cores {
 
  private:
   void count(Stage stage, Duration time) {
-    world_.outcome.load.core_time[static_cast<size_t>(stage)] += time;
+    world_.totals().load.core_time[static_cast<size_t>(stage)] += time;
     if ((shared_ || turns_) && computing_ >= world_.host.cores)
       background_ += time / world_.host.cores;
   }

@@ -260,7 +260,7 @@ void Crew::start_compute(Member& member) {
   member.background_paid = node_.cores.background_time();
   member.until = world_.now() + world_.compute_time(step, member.rank);
   if (node_.cores.take_turns()) member.until = node_.cores.compute_until(member.until);
-  world_.last_activity = std::max(world_.last_activity, member.until);
+  world_.note_activity(member.until);
   world_.events.schedule<&Crew::on_done>(node_.id, this, &member - members_.data(),
                                          Leg{member.until, Stage::kCompute, node_.id});
 }
@@ -405,7 +405,7 @@ void Crew::fail(Rank rank, const protocol::Outcome& outcome) {
     workbench.finish(seq, rank);
   }
   const Seq failed = member.finished + 1;
-  world_.outcome.failures.push_back(
+  world_.totals().failures.push_back(
       {rank, world_.now(), failed, failed <= outcome.last_in_doubt, outcome});
   stop(member);
 }

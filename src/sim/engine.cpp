@@ -236,7 +236,7 @@ bool Engine::start_sending() {
     transfer_.receipt = outgoing_.put({parcel->message.seq, transfer_.bytes});
     if (copies_payloads_) released_.push_back(parcel->message.seq);
   }
-  transfer_.tag = world_.parcels.put(std::move(*parcel));
+  transfer_.content = std::make_shared<protocol::Parcel>(std::move(*parcel));
   occupy<&Engine::on_posted>(cpu_stage(transfer_), {world_.host.message_cpu});
   return true;
 }
@@ -247,6 +247,7 @@ void Engine::on_posted(uint32_t /*unused*/) {
   transfer_.written = world_.now() + copying;
   node_.cores.use_memory(transfer_.bytes);
   node_.stack ? node_.stack->send(transfer_) : world_.fabric.send(transfer_);
+  transfer_.content = nullptr;
   if (node_.stack && transfer_.bulk) note_gone(transfer_.receipt);
   vacate();
   if (copying > Duration::zero()) occupy<&Engine::on_free>(cpu_stage(transfer_), {copying});
@@ -268,7 +269,7 @@ bool Engine::start_receiving() {
 }
 
 void Engine::on_received(uint32_t /*unused*/) {
-  protocol::Parcel parcel = world_.parcels.take(transfer_.tag);
+  protocol::Parcel parcel = std::move(transfer_.as<protocol::Parcel>());
   pacer_.handle_arrival(world_.now(), address_of(transfer_.from), parcel.stamp,
                         payload_bytes(parcel));
   if (parcel.comm == Victim::kId) {

@@ -1,17 +1,27 @@
 #pragma once
 
-// The simulated clock. A run depends on nothing but its inputs.
+// The simulated clock. A run depends on nothing but its inputs, whatever the number of threads.
 //
 // An event belongs to one node or to the fabric. Nodes affect only the fabric, and it affects them
-// no sooner than one *window* later. So within a window each node runs all its events in one go,
-// which keeps its state in the cache, and the fabric runs last. `now` is the time of the running
-// event: it never goes back for any one node or for the fabric, but it does between them.
+// no sooner than the *lookahead* later. Time is cut into *windows* of half that. In one *round*,
+// each node runs all its events of a window in one go, while the fabric runs those of the window
+// before. Nothing that either schedules for the other can be due in the same round, so all may run
+// at once, on any threads. `now` is the time of the running event: it never goes back for any one
+// node or for the fabric, but it does between them.
+//
+// Consecutive nodes share a queue, and are then a *partition*. The fabric is one too. Events for
+// another partition are handed over between rounds, in the order of the nodes and then of
+// scheduling, so the order of simultaneous events does not depend on where the partitions end.
 //
 // Each event remembers the one that scheduled it. Whatever waits for several things is set off by
 // the last of them, so the chain of causes behind an event is its critical path.
 
+#include <memory>
+#include <optional>
+
 #include "base/types.hpp"
 #include "sim/stage.hpp"
+#include "sim/thread_pool.hpp"
 #include "sim/wheel.hpp"
 
 namespace lc::sim {
@@ -26,84 +36,146 @@ struct Leg {
 class Events {
  public:
   static constexpr NodeId kFabric = UINT32_MAX;
-  using Cause = uint32_t;  // Counts legs, and may wrap.
+  // A leg's number within its partition, which may wrap, and above that the partition's.
+  using Cause = uint64_t;
 
-  Events(uint32_t nodes, Duration window);
+  Events(uint32_t nodes, Duration lookahead, uint32_t threads = 1);
+  Events(const Events&) = delete;
+  ~Events();
 
-  Time now() const { return now_; }
-  Duration window() const { return window_; }
-  uint64_t count() const { return count_; }
+  Time now() const { return current().now; }
+  Duration lookahead() const { return lookahead_; }
+  uint64_t count() const;
 
   // Calls `(target->*Method)(argument)` at the end of the last of `legs`, which start now.
   template <auto Method, typename Target, typename... Legs>
   void schedule(NodeId home, Target* target, uint32_t argument, Legs... legs) {
-    const Handler handler = [](void* self, uint32_t number) {
-      (static_cast<Target*>(self)->*Method)(number);
+    const Handler handler = [](void* self, Argument given) {
+      if (self) (static_cast<Target*>(self)->*Method)(given.number);
     };
-    Event event{now_, handler, target, argument, cause_, home};
-    (extend(event, legs), ...);
-    file(event);
+    file({.handler = handler, .target = target, .argument = {.number = argument}, .home = home},
+         legs...);
   }
+  // The same, for an object that the event owns meanwhile.
+  template <auto Method, typename Target, typename Item, typename... Legs>
+  void schedule(NodeId home, Target* target, std::unique_ptr<Item> item, Legs... legs) {
+    const Handler handler = [](void* self, Argument given) {
+      std::unique_ptr<Item> owned(static_cast<Item*>(given.item));
+      if (self) (static_cast<Target*>(self)->*Method)(std::move(owned));
+    };
+    file({.handler = handler, .target = target, .argument = {.item = item.release()}, .home = home},
+         legs...);
+  }  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): it loses track of the union.
 
-  // Returns false if no event is left.
+  // Runs a round. Returns false if no event is left.
   bool run_window();
 
-  // Of the running event.
-  NodeId running() const { return running_; }
-  Cause cause() const { return cause_; }
-  // From the leg that was under way at `since`.
+  // These three are of the running event. Events of one partition never run at the same time.
+  NodeId running() const { return current().home; }
+  uint32_t partition() const { return current().number; }
+  Cause cause() const { return current().cause; }
+  uint32_t partition_count() const { return partitions_.size(); }
+
+  // These two are for between rounds. The first is from the leg that was under way at `since`, and
+  // the second frees the legs scheduled so far.
   std::vector<Leg> critical_path(Cause cause, Time since) const;
-  // Frees the legs scheduled so far.
   void forget_causes();
 
  private:
-  using Handler = void (*)(void*, uint32_t);
+  union Argument {
+    uint32_t number;
+    void* item;
+  };
+  // Without a target, it only frees the argument.
+  using Handler = void (*)(void* target, Argument);
   static constexpr uint32_t kNone = UINT32_MAX;
+  static constexpr uint64_t kNoWindow = UINT64_MAX;
 
   struct Event {
     Time at;
     Handler handler;
     void* target;
-    uint32_t argument;
+    Argument argument;
     Cause cause;
     NodeId home;
     uint32_t previous = kNone;  // In the window's batch, of the same home.
   };
   struct Link {
-    Time end;
-    Cause previous;
+    uint64_t end_ns : 56;
+    Stage stage : 8;
+    Cause previous : 40;
     NodeId node : 24;
-    Stage stage;
+  };
+  // Events on their way between the fabric and one partition of nodes.
+  struct alignas(kCacheLineBytes) Mail {
+    std::vector<Event> events;
+    Time earliest = kNever;
+  };
+  struct alignas(kCacheLineBytes) Partition {
+    Partition(uint32_t own_number, Duration unit) : number(own_number), queue(unit.count()) {}
+
+    Time now{0};
+    Cause cause = 0;
+    NodeId home = kFabric;
+    uint32_t number;
+    uint64_t count = 0;
+    uint64_t next_key = kNoWindow;  // The queue's bound.
+    std::vector<Event> batch;
+    std::vector<NodeId> nodes_in_batch;
+    std::vector<Event> agenda;  // The running node's in this window, the next one last.
+    std::vector<Link> links;
+    uint32_t first_link = 1;
+    // Each way, one is written in this round, and the other was in the last.
+    Mail to_fabric;
+    Mail for_fabric;
+    Mail from_fabric;
+    Mail for_nodes;
+    Wheel<Event> queue;
   };
 
-  void extend(Event& event, Leg leg) {
+  // Between rounds, that is the fabric's.
+  Partition& current() const { return running_ ? *running_ : *partitions_.front(); }
+  Partition& partition_of(NodeId node) { return *partitions_[1 + node / partition_nodes_]; }
+
+  template <typename... Legs>
+  void file(Event event, Legs... legs) {
+    Partition& from = current();
+    event.at = from.now;
+    event.cause = from.cause;
+    (extend(from, event, legs), ...);
+    route(from, event);
+  }
+  static void extend(Partition& from, Event& event, Leg leg) {
     if (leg.end == event.at) return;
-    links_.push_back(Link{leg.end, event.cause, leg.node, leg.stage});
-    event.cause = first_link_ + links_.size() - 1;
+    const uint32_t number = from.first_link + from.links.size();
+    from.links.push_back(
+        {static_cast<uint64_t>(leg.end.count()), leg.stage, event.cause, leg.node});
+    event.cause = Cause{from.number} << 32 | number;
     event.at = leg.end;
   }
-  void file(const Event& event);
-  void run_nodes();
-  void run_node(NodeId node);
-  void run(const Event& event);
+  void route(Partition& from, const Event& event);
 
+  uint64_t next_window() const;
+  void run_round(uint64_t window);
+  void run_partition(uint32_t number);
+  void run_fabric(Partition& fabric);
+  void run_nodes(Partition& partition);
+  void run_node(Partition& partition, NodeId node);
+  static void run(Partition& partition, const Event& event);
+
+  // NOLINTNEXTLINE(readability-identifier-naming): it is a member, of which each thread has its
+  // own.
+  [[gnu::tls_model("initial-exec")]] static inline thread_local Partition* running_ = nullptr;
+
+  Duration lookahead_;
   Duration window_;
-  Time now_{0};
+  uint32_t partition_nodes_;
   Time window_end_{0};
-  uint64_t count_ = 0;
-  Wheel<Event> node_events_;
-  Wheel<Event> fabric_events_{1};
-
-  std::vector<Event> batch_;             // The nodes' in this window.
-  std::vector<Event> instant_;           // The fabric's in this nanosecond.
-  std::vector<uint32_t> last_in_batch_;  // By node.
-  std::vector<NodeId> nodes_in_batch_;
-  NodeId running_ = kFabric;
-  std::vector<Event> agenda_;  // The running node's in this window, the next one last.
-
-  std::vector<Link> links_;
-  Cause first_link_ = 1;
-  Cause cause_ = 0;
+  std::vector<std::unique_ptr<Partition>> partitions_;  // The fabric's first.
+  std::vector<uint32_t> last_in_batch_;                 // By node.
+  std::vector<uint32_t> due_;                           // The partitions in this round.
+  uint64_t events_in_round_ = 0;                        // The latest.
+  std::optional<ThreadPool> pool_;
 };
 
 }  // namespace lc::sim

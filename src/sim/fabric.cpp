@@ -7,7 +7,7 @@
 
 namespace lc::sim {
 
-Duration Fabric::window_for(const FabricFigures& figures) {
+Duration Fabric::lookahead_for(const FabricFigures& figures) {
   return std::min<Duration>(figures.same_leaf_latency, std::chrono::microseconds(2));
 }
 
@@ -33,11 +33,13 @@ Fabric::Fabric(const FabricFigures& figures, std::vector<SpareCapacity> spare, O
 
 void Fabric::send(Transfer transfer) {
   transfer.posted = events_.now();
-  events_.schedule<&Fabric::on_posted>(Events::kFabric, this, transfers_.put(transfer));
+  events_.schedule<&Fabric::on_posted>(Events::kFabric, this,
+                                       std::make_unique<Transfer>(std::move(transfer)));
 }
 
-void Fabric::on_posted(uint32_t number) {
-  const Transfer& transfer = transfers_[number];
+void Fabric::on_posted(std::unique_ptr<Transfer> posted) {
+  const Transfer& transfer = *posted;
+  const uint32_t number = transfers_.put(std::move(posted));
   Port& card = ports_[transfer.from];
   const Train whole{number, transfer.to, figures_.wire_bytes(transfer.bytes)};
   (transfer.bulk ? card.queue : card.urgent).push(whole);
@@ -115,12 +117,12 @@ bool Fabric::start_bulk(NodeId card) {
   rest.first = false;
   if (train.last) {
     port.queue.pop();
-    const Transfer& transfer = transfers_[train.transfer];
+    const Transfer& transfer = *transfers_[train.transfer];
     train.tail = std::max(train.tail, transfer.written);
     if (!transfer.acknowledged) {
-      events_.schedule<&Fabric::on_sent>(card, this, transfer.receipt,
-                                         Leg{train.tail, Stage::kLink, card},
-                                         Leg{train.tail + events_.window(), Stage::kLatency, card});
+      events_.schedule<&Fabric::on_sent>(
+          card, this, transfer.receipt, Leg{train.tail, Stage::kLink, card},
+          Leg{train.tail + events_.lookahead(), Stage::kLatency, card});
     }
   }
   enter(next, train);
@@ -201,7 +203,7 @@ void Fabric::enter_drop(const Train& train) {
   empty_at = spare_[train.to].finish(std::max(empty_at, events_.now()), work);
   if (!train.first && !train.last) return;
 
-  Transfer& transfer = transfers_[train.transfer];
+  Transfer& transfer = *transfers_[train.transfer];
   const Duration latency = leaf_of(transfer.from) == leaf_of(transfer.to)
                                ? figures_.same_leaf_latency
                                : figures_.cross_leaf_latency;
@@ -213,12 +215,13 @@ void Fabric::enter_drop(const Train& train) {
   const Leg queued{start, bulk ? Stage::kQueue : Stage::kControlQueue, train.to};
   const Leg carried{end, bulk ? Stage::kLink : Stage::kControl, transfer.from};
   const Time arrival = with_jitter(transfer, end + latency);
+  if (bulk && transfer.acknowledged) {
+    events_.schedule<&Fabric::on_sent>(transfer.from, this, transfer.receipt, queued, carried,
+                                       Leg{arrival + latency, Stage::kLatency, transfer.from});
+  }
   events_.schedule<&Fabric::on_delivered>(
-      train.to, this, train.transfer, queued, carried,
+      train.to, this, transfers_.take(train.transfer), queued, carried,
       Leg{arrival, bulk ? Stage::kLatency : Stage::kControl, train.to});
-  if (!bulk || !transfer.acknowledged) return;
-  events_.schedule<&Fabric::on_sent>(transfer.from, this, transfer.receipt, queued, carried,
-                                     Leg{arrival + latency, Stage::kLatency, transfer.from});
 }
 
 // It is a window that limits a path, so an idle one passes the first packet at once.

@@ -32,8 +32,8 @@ struct Transfer {
   // card.
   bool acknowledged = false;
   uint32_t receipt = 0;   // For that news, which only bulk messages bring.
-  bool datagram = false;  // This and the tag are only for the caller.
-  uint32_t tag = 0;
+  bool datagram = false;  // This and the content are only for the caller.
+  std::shared_ptr<void> content;
   // So are these two, for a part of a message (stack.hpp). The last has the size of the whole.
   bool shares_packet = false;
   uint64_t completes_bytes = 0;
@@ -43,6 +43,11 @@ struct Transfer {
   Time posted{0};
   Time head_arrived = kNever;
   Duration queued{0};  // How long the last train waited in switches.
+
+  template <typename Content>
+  Content& as() const {
+    return *static_cast<Content*>(content.get());
+  }
 };
 
 class Fabric {
@@ -60,7 +65,7 @@ class Fabric {
   };
 
   // For the events. A sender also learns this much later that a message has left.
-  static Duration window_for(const FabricFigures& figures);
+  static Duration lookahead_for(const FabricFigures& figures);
 
   // `spare` has an entry for each node.
   Fabric(const FabricFigures& figures, std::vector<SpareCapacity> spare, Options options,
@@ -104,7 +109,7 @@ class Fabric {
   uint32_t leaf_of(NodeId node) const { return node / figures_.nodes_per_leaf; }
   PortId next_port(PortId id, NodeId to) const;
 
-  void on_posted(uint32_t number);
+  void on_posted(std::unique_ptr<Transfer> posted);
   void serve(PortId id);
   void serve_when_free(PortId id);
   void on_free(PortId id);
@@ -122,7 +127,7 @@ class Fabric {
   Time at_path_rate(const Transfer& transfer, Time arrival);
   Time with_jitter(const Transfer& transfer, Time arrival);
   void on_sent(uint32_t receipt) { listener_.on_sent(events_.running(), receipt); }
-  void on_delivered(uint32_t number) { listener_.on_delivered(transfers_.take(number)); }
+  void on_delivered(std::unique_ptr<Transfer> transfer) { listener_.on_delivered(*transfer); }
 
   FabricFigures figures_;
   std::vector<SpareCapacity> spare_;
@@ -137,7 +142,7 @@ class Fabric {
   uint64_t trunk_buffer_bytes_;
 
   std::vector<Port> ports_;
-  Pool<Transfer> transfers_;
+  Pool<std::unique_ptr<Transfer>> transfers_;
   PortId resumed_ = UINT32_MAX;  // The feeder whose turn it is.
   uint64_t pauses_ = 0;
   uint64_t seed_;

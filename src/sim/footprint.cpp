@@ -78,9 +78,13 @@ uint64_t available_memory_bytes() {
 }
 
 void prefer_huge_pages(uint64_t bytes) {
-  constexpr uint64_t kHugePageBytes = 2 * kMiB;
   mallopt(M_MMAP_MAX, 0);
   mallopt(M_TRIM_THRESHOLD, -1);
+  advise_huge_pages(bytes);
+}
+
+void advise_huge_pages(uint64_t bytes) {
+  constexpr uint64_t kHugePageBytes = 2 * kMiB;
   void* room = std::aligned_alloc(kHugePageBytes, round_up(bytes, kHugePageBytes));
   if (room) madvise(room, bytes, MADV_HUGEPAGE);
   std::free(room);

@@ -14,6 +14,8 @@ uint64_t available_memory_bytes();
 // the main thread's next allocations, up to `bytes`, come from huge pages where the system has
 // them.
 void prefer_huge_pages(uint64_t bytes);
+// After that, the same for the heap of another thread.
+void advise_huge_pages(uint64_t bytes);
 
 // Throws lc::Error with both figures.
 void refuse_if_too_large(const Scenario& scenario, uint64_t available_bytes);

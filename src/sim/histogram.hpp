@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <functional>
 
 #include "base/types.hpp"
 
@@ -16,6 +17,12 @@ class Histogram {
     const int shift = std::max(0, static_cast<int>(std::bit_width(ns)) - kBits - 1);
     ++counts_[(shift << kBits) + (ns >> shift)];
     ++total_;
+  }
+
+  Histogram& operator+=(const Histogram& other) {
+    std::ranges::transform(counts_, other.counts_, counts_.begin(), std::plus());
+    total_ += other.total_;
+    return *this;
   }
 
   // The lower edge of the bucket that holds it. Zero if nothing was counted.

@@ -53,8 +53,8 @@ FabricFigures read_fabric(const KeyFile& keys) {
     }
   }
   fabric.same_leaf_latency = fabric.cross_leaf_latency = keys.time("fabric.same_leaf_latency_us");
-  if (fabric.same_leaf_latency == Duration::zero()) {
-    keys.fail("fabric.same_leaf_latency_us", "at least 0.001");
+  if (fabric.same_leaf_latency < Duration(2)) {
+    keys.fail("fabric.same_leaf_latency_us", "at least 0.002");
   }
   if (keys.has("fabric.nodes_per_leaf") || keys.has("fabric.cross_leaf_latency_us") ||
       keys.has("fabric.oversubscription")) {

@@ -28,6 +28,17 @@ struct Load {
   Histogram control_queue;
   Histogram victim_calls;
   StageTimes core_time{};
+
+  Load& operator+=(const Load& other) {
+    messages += other.messages;
+    wire_bytes += other.wire_bytes;
+    pauses += other.pauses;
+    bulk_queue += other.bulk_queue;
+    control_queue += other.control_queue;
+    victim_calls += other.victim_calls;
+    std::ranges::transform(core_time, other.core_time, core_time.begin(), std::plus());
+    return *this;
+  }
 };
 
 // The error that one rank was given.

@@ -68,12 +68,14 @@ void Recorder::note_message(const Transfer& transfer, const protocol::Message& m
           row.topic += topic.delegated ? "_delegated" : "";
       },
       message.topic);
+  const std::lock_guard lock(rows_mutex_);
   record_.messages.push_back(std::move(row));
 }
 
 void Recorder::note_work(Seq seq, std::string_view what, NodeId node, int64_t rank, uint32_t piece,
                          Time start, Time end) {
   if (!is_chosen(seq)) return;
+  const std::lock_guard lock(rows_mutex_);
   record_.work.push_back({std::string(name_of(program_[seq].role)), program_[seq].part,
                           std::string(what), node, rank, piece, to_us(start), to_us(end)});
 }
@@ -121,8 +123,11 @@ void Recorder::count_from_origin() {
 record::Record Recorder::take() {
   if (!samples_.empty()) keep_telling_links();
   count_from_origin();
-  std::ranges::stable_sort(record_.messages, {}, &record::MessageRow::sent_us);
-  std::ranges::stable_sort(record_.work, {}, &record::WorkRow::start_us);
+  // Only the rows that one node wrote are in a fixed order.
+  std::ranges::stable_sort(record_.messages, {},
+                           [](const auto& row) { return std::pair(row.sent_us, row.to); });
+  std::ranges::stable_sort(record_.work, {},
+                           [](const auto& row) { return std::pair(row.start_us, row.node); });
   return std::move(record_);
 }
 

@@ -3,6 +3,7 @@
 // Writes down a run as it goes: every step's arrivals, and everything about one step.
 
 #include <map>
+#include <mutex>
 
 #include "protocol/message.hpp"
 #include "record/record.hpp"
@@ -20,6 +21,7 @@ class Recorder {
   void note_finish(uint32_t step, Rank rank, Time now) { open_step(step).ends[rank] = now; }
   void close_step(std::span<const Leg> path);
 
+  // These two may be called from several threads at once.
   void note_message(const Transfer& transfer, const protocol::Message& message, Time now);
   // `rank` is -1 for the engine.
   void note_work(Seq seq, std::string_view what, NodeId node, int64_t rank, uint32_t piece,
@@ -46,6 +48,7 @@ class Recorder {
   uint32_t warmup_steps_;
   uint32_t chosen_turn_;
   Time origin_{0};  // The end of the warm-up.
+  std::mutex rows_mutex_;
   record::Record record_;
   std::map<uint32_t, OpenStep> open_steps_;
   std::vector<std::vector<record::LinkRow>> samples_;  // Each has every node.

@@ -33,6 +33,7 @@ struct Scenario {
   std::vector<Fault> faults;
   Duration timeout = std::chrono::seconds(2);  // As LATECOMER_TIMEOUT.
   std::optional<uint32_t> recorded_step;       // No record is kept without one.
+  uint32_t threads = 1;                        // They change nothing but how long the run takes.
 
   // The last nodes have one rank more than the workload says, as a launcher would place them.
   uint32_t fuller_nodes = 0;

@@ -27,7 +27,7 @@ class Simulation final : Fabric::Listener {
     const Scenario& scenario = world_.scenario;
     if (scenario.warmup_steps > 0) origin_ = world_.outcome.steps.back().end;
     world_.fabric.set_spare(spare_capacities(scenario.workload, origin_));
-    world_.outcome.load = {};
+    world_.forget_load();
     pauses_in_warmup_ = world_.fabric.pauses();
     if (scenario.faults.empty()) return;
     watchdogs_.emplace(world_, nodes_);
@@ -52,6 +52,7 @@ class Simulation final : Fabric::Listener {
   }
 
   Outcome finish() {
+    world_.gather_totals();
     Outcome& outcome = world_.outcome;
     outcome.steps.erase(outcome.steps.begin(),
                         outcome.steps.begin() + world_.scenario.warmup_steps);
@@ -73,6 +74,11 @@ class Simulation final : Fabric::Listener {
   }
 
  private:
+  struct Suspension {
+    Rank rank;
+    Time end;
+  };
+
   void note_choice() {
     if (!nodes_[0]->engine) return;
     for (const auto& trial :
@@ -99,11 +105,11 @@ class Simulation final : Fabric::Listener {
     }
     if (transfer.datagram) return watchdogs_->deliver(transfer);
 
-    Load& load = world_.outcome.load;
+    Load& load = world_.totals().load;
     ++load.messages;
     load.wire_bytes += world_.scenario.machine.fabric.wire_bytes(transfer.bytes);
     (transfer.bulk ? load.bulk_queue : load.control_queue).add(transfer.queued);
-    const protocol::Parcel& parcel = world_.parcels[transfer.tag];
+    const protocol::Parcel& parcel = transfer.as<protocol::Parcel>();
     if (world_.recorder && parcel.stamp.has_message() && parcel.comm == kComm) {
       world_.recorder->note_message(transfer, parcel.message, world_.now());
     }
@@ -131,14 +137,14 @@ class Simulation final : Fabric::Listener {
     if (fault.kind == Fault::Kind::kCut) return;
     for (Rank rank = fault.first; rank <= fault.last; ++rank) {
       const NodeId node = world_.layout.node_of(rank);
-      world_.events.schedule<&Simulation::on_suspend>(node, this,
-                                                      suspensions_.put({rank, fault.end}),
-                                                      Leg{fault.start, Stage::kPatience, node});
+      world_.events.schedule<&Simulation::on_suspend>(
+          node, this, std::make_unique<Suspension>(Suspension{rank, fault.end}),
+          Leg{fault.start, Stage::kPatience, node});
     }
   }
 
-  void on_suspend(uint32_t number) {
-    const auto [rank, end] = suspensions_.take(number);
+  void on_suspend(std::unique_ptr<Suspension> suspension) {
+    const auto [rank, end] = *suspension;
     Node& node = *nodes_[world_.layout.node_of(rank)];
     watchdogs_->suspend(rank, end);
     node.crew.suspend(rank, end);
@@ -159,20 +165,19 @@ class Simulation final : Fabric::Listener {
 
   // What a reliable lane loses is sent again, and arrives as the cut heals.
   void hold_or_drop(const Transfer& transfer, Time healed) {
-    if (transfer.datagram) return watchdogs_->drop(transfer);
-    if (healed == kNever || world_.parcels[transfer.tag].urgency == protocol::Urgency::kExpress) {
-      world_.parcels.take(transfer.tag);
-      return;
-    }
-    world_.events.schedule<&Simulation::on_healed>(transfer.to, this, held_.put(transfer),
+    if (transfer.datagram || healed == kNever) return;
+    if (transfer.as<protocol::Parcel>().urgency == protocol::Urgency::kExpress) return;
+    world_.events.schedule<&Simulation::on_healed>(transfer.to, this,
+                                                   std::make_unique<Transfer>(transfer),
                                                    Leg{healed, Stage::kLatency, transfer.to});
   }
 
-  void on_healed(uint32_t number) { deliver(held_.take(number)); }
+  void on_healed(std::unique_ptr<Transfer> transfer) { deliver(*transfer); }
 
   bool is_hung() const {
-    const Time quiet_since = std::max(faults_over_, world_.last_activity);
-    return watchdogs_ && world_.now() > quiet_since + kTimeoutsOfAHang * world_.scenario.timeout;
+    if (!watchdogs_) return false;
+    const Time quiet_since = std::max(faults_over_, world_.last_activity());
+    return world_.now() > quiet_since + kTimeoutsOfAHang * world_.scenario.timeout;
   }
 
   World world_;
@@ -181,12 +186,15 @@ class Simulation final : Fabric::Listener {
   uint64_t pauses_in_warmup_ = 0;
   std::vector<Fault> faults_;
   std::optional<Watchdogs> watchdogs_;
-  Pool<std::pair<Rank, Time>> suspensions_;
-  Pool<Transfer> held_;
   Time faults_over_{0};
 };
 
 }  // namespace
+
+uint32_t useful_threads(const Scenario& scenario, uint32_t available) {
+  constexpr uint32_t kNodesPerThread = 64;
+  return std::clamp(scenario.nodes() / kNodesPerThread, 1U, available);
+}
 
 Outcome simulate(const Scenario& scenario, const std::function<void(uint32_t)>& on_step) {
   refuse_if_too_large(scenario, available_memory_bytes());

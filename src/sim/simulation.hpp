@@ -13,4 +13,7 @@ namespace lc::sim {
 // `on_step` is told how many steps are done, those of the warm-up included, after each.
 Outcome simulate(const Scenario& scenario, const std::function<void(uint32_t)>& on_step = {});
 
+// A thread needs enough nodes to be worth its waiting for the others.
+uint32_t useful_threads(const Scenario& scenario, uint32_t available);
+
 }  // namespace lc::sim

@@ -82,17 +82,20 @@ std::vector<Summary> run_sweep(const Sweep& sweep, uint32_t threads,
     const std::lock_guard lock(mutex);
     on_step(++steps_done);
   };
+  const uint32_t runs_at_once = std::min(threads, affordable_threads(sweep));
   const auto work = [&] {
     try {
       for (size_t index = next++; index < rows.size(); index = next++) {
-        rows[index] = run_point(point_at(sweep, index), count_step);
+        Point point = point_at(sweep, index);
+        point.scenario.threads = useful_threads(point.scenario, threads / runs_at_once);
+        rows[index] = run_point(std::move(point), count_step);
       }
     } catch (...) {
       next = rows.size();
       throw;
     }
   };
-  std::vector<std::future<void>> workers(std::min(threads, affordable_threads(sweep)));
+  std::vector<std::future<void>> workers(runs_at_once);
   for (auto& worker : workers) worker = std::async(std::launch::async, work);
   for (auto& worker : workers) worker.get();
   return rows;

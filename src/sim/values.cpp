@@ -16,6 +16,11 @@ namespace {
 
 constexpr uint32_t kSampledElements = 12;  // Of an operation.
 
+// Working space.
+thread_local std::vector<double> drawn;
+thread_local std::vector<sum::Operand> operands;
+thread_local Bytes output;
+
 uint64_t weight_of(Rank rank) { return mix(rank); }
 
 ByteView bytes_of(std::span<const double> values) { return std::as_bytes(values); }
@@ -107,23 +112,23 @@ Payload Values::combine(const PieceId& piece, std::span<const Addend> addends,
   for (const Addend& addend : addends) total.tally += sample_of(addend.payload).tally;
   if (piece.sampled == 0) return std::make_shared<Sample>(std::move(total));
 
-  operands_.clear();
+  operands.clear();
   uint64_t inputs = ranks.size();
   for (const Addend& addend : addends) {
-    operands_.push_back({addend.form, sample_of(addend.payload).values});
+    operands.push_back({addend.form, sample_of(addend.payload).values});
     inputs += addend.ranks;
   }
-  drawn_.resize(ranks.size() * piece.sampled);
+  drawn.resize(ranks.size() * piece.sampled);
   for (size_t i = 0; i < ranks.size(); ++i) {
-    const std::span<double> values = std::span(drawn_).subspan(i * piece.sampled, piece.sampled);
+    const std::span<double> values = std::span(drawn).subspan(i * piece.sampled, piece.sampled);
     draw(piece, ranks[i], values);
-    operands_.push_back({sum::Form::kRaw, bytes_of(values)});
+    operands.push_back({sum::Form::kRaw, bytes_of(values)});
   }
   const sum::Reduction reduction{.exact = exact};
-  output_.resize(std::max(output_.size(), sum::partial_capacity_bytes({}, piece.sampled, inputs)));
+  output.resize(std::max(output.size(), sum::partial_capacity_bytes({}, piece.sampled, inputs)));
   // Addends of different pieces may not fit together, and the tally will tell.
-  const size_t size = sum::combine(reduction, piece.sampled, operands_, form, output_).value_or(0);
-  total.values.assign(output_.begin(), output_.begin() + size);
+  const size_t size = sum::combine(reduction, piece.sampled, operands, form, output).value_or(0);
+  total.values.assign(output.begin(), output.begin() + size);
   return std::make_shared<Sample>(std::move(total));
 }
 
@@ -146,12 +151,18 @@ Values::Reference Values::make_reference(const PieceId& piece) const {
   return reference;
 }
 
+const Values::Reference& Values::reference_for(const PieceId& piece) {
+  std::unique_lock lock(references_mutex_);
+  auto& entry = references_[piece.key()];
+  lock.unlock();
+  std::call_once(entry.first, [&] { entry.second = make_reference(piece); });
+  return entry.second;
+}
+
 Verdict Values::judge(const PieceId& piece, ByteView values) {
   if (values.size() != piece.sampled * sizeof(double)) return Verdict::kWrong;
   if (values.empty()) return Verdict::kExact;
-  const auto [entry, added] = references_.try_emplace(piece.key());
-  if (added) entry->second = make_reference(piece);
-  const Reference& reference = entry->second;
+  const Reference& reference = reference_for(piece);
   if (std::ranges::equal(values, bytes_of(reference.sums))) return Verdict::kExact;
   for (size_t i = 0; i < piece.sampled; ++i) {
     double value = 0;

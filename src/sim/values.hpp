@@ -9,6 +9,7 @@
 // once.
 
 #include <map>
+#include <mutex>
 
 #include "protocol/host.hpp"
 #include "sim/program.hpp"
@@ -50,6 +51,7 @@ enum class Verdict : uint8_t {
   kWrong,
 };
 
+// Thread-safe, except for forget_references.
 class Values {
  public:
   explicit Values(const workload::Workload& workload);
@@ -77,17 +79,15 @@ class Values {
   Size size_of(const PieceId& piece, std::span<const protocol::Addend> addends,
                std::span<const Rank> ranks, bool exact, sum::Form form) const;
   Reference make_reference(const PieceId& piece) const;
+  const Reference& reference_for(const PieceId& piece);
 
   workload::Inputs inputs_;
   Sizes sizes_;
   uint32_t ranks_;
   uint64_t halo_bytes_;
   uint64_t weight_of_all_ = 0;
-  std::map<uint64_t, Reference> references_;  // By key.
-
-  std::vector<double> drawn_;  // Working space.
-  std::vector<sum::Operand> operands_;
-  Bytes output_;
+  std::mutex references_mutex_;
+  std::map<uint64_t, std::pair<std::once_flag, Reference>> references_;  // By key.
 };
 
 }  // namespace lc::sim

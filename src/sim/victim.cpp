@@ -47,8 +47,8 @@ void Victim::send(NodeId to, protocol::Urgency urgency, protocol::Message messag
 
 void Victim::committed(Seq seq) {
   const double expected = world_.layout.node_count();
-  world_.outcome.wrong += !std::ranges::equal(ledger_.result(seq), bytes_of(expected));
-  world_.outcome.load.victim_calls.add(world_.now() - called_);
+  world_.totals().wrong += !std::ranges::equal(ledger_.result(seq), bytes_of(expected));
+  world_.totals().load.victim_calls.add(world_.now() - called_);
   next_call_ = world_.now() + *world_.scenario.play.victim_pause;
 }
 

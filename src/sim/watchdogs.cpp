@@ -42,19 +42,21 @@ void Watchdogs::suspend(Rank rank, Time end) {
 }
 
 void Watchdogs::send(Rank from, Rank to, ByteView datagram) {
-  const uint32_t number = datagrams_.put({from, to, {datagram.begin(), datagram.end()}});
+  auto copy = std::make_unique<Datagram>(Datagram{from, to, {datagram.begin(), datagram.end()}});
   const NodeId source = world_.layout.node_of(from);
   const NodeId target = world_.layout.node_of(to);
   if (source == target) {
-    world_.events.schedule<&Watchdogs::on_datagram>(source, this, number);
+    world_.events.schedule<&Watchdogs::on_datagram>(source, this, std::move(copy));
   } else {
-    world_.fabric.send(
-        {.from = source, .to = target, .bytes = datagram.size(), .datagram = true, .tag = number});
+    world_.fabric.send({.from = source,
+                        .to = target,
+                        .bytes = datagram.size(),
+                        .datagram = true,
+                        .content = std::move(copy)});
   }
 }
 
-void Watchdogs::on_datagram(uint32_t number) {
-  Datagram datagram = datagrams_.take(number);
+void Watchdogs::receive(Datagram datagram) {
   Watchdog& watchdog = watchdogs_[datagram.to];
   if (watchdog.suspended_until == kNever) return;
   watchdog.socket.push(std::move(datagram));

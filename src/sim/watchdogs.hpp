@@ -18,8 +18,7 @@ class Watchdogs {
   // Until `end`, which may be never.
   void suspend(Rank rank, Time end);
   // A transfer whose `datagram` is set.
-  void deliver(const Transfer& transfer) { on_datagram(transfer.tag); }
-  void drop(const Transfer& transfer) { datagrams_.take(transfer.tag); }
+  void deliver(const Transfer& transfer) { receive(std::move(transfer.as<Datagram>())); }
 
  private:
   struct Datagram {
@@ -43,7 +42,8 @@ class Watchdogs {
   };
 
   void send(Rank from, Rank to, ByteView datagram);
-  void on_datagram(uint32_t number);
+  void on_datagram(std::unique_ptr<Datagram> datagram) { receive(std::move(*datagram)); }
+  void receive(Datagram datagram);
   void wake_at(Watchdog& watchdog, Time time);
   void on_alarm(Rank rank);
 
@@ -53,7 +53,6 @@ class Watchdogs {
   std::vector<JobRank> members_;
   std::vector<std::vector<Line>> boards_;  // By node.
   std::deque<Watchdog> watchdogs_;         // By rank.
-  Pool<Datagram> datagrams_;
 };
 
 }  // namespace lc::sim

@@ -24,9 +24,10 @@ World::World(const Scenario& run, Fabric::Listener& listener)
       program(run.workload, layout, run.play.buffers == workload::Buffers::kShared),
       costs(run),
       values(run.workload),
-      events(layout.node_count(), Fabric::window_for(run.machine.fabric)),
+      events(layout.node_count(), Fabric::lookahead_for(run.machine.fabric), run.threads),
       fabric(run.machine.fabric, spare_capacities(run.workload),
-             {run.train_packets, run.workload.seed}, events, listener) {
+             {run.train_packets, run.workload.seed}, events, listener),
+      totals_(events.partition_count()) {
   if (run.recorded_step) recorder.emplace(run, program, *run.recorded_step);
 }
 
@@ -43,30 +44,58 @@ World::OpenStep& World::open_step(uint32_t step) {
 }
 
 void World::note_arrival(uint32_t step, Rank rank) {
+  const std::lock_guard lock(steps_mutex_);
   if (recorder) recorder->note_arrival(step, rank, now());
   StepOutcome& open = open_step(step).outcome;
-  if (now() < open.last_arrival) return;
+  if (std::pair(now(), rank) < std::pair(open.last_arrival, open.last_rank)) return;
   open.last_arrival = now();
   open.last_rank = rank;
 }
 
 void World::note_finish(uint32_t step, Rank rank) {
+  const std::lock_guard lock(steps_mutex_);
   if (recorder) recorder->note_finish(step, rank, now());
   OpenStep& open = open_step(step);
   ++open.finished_ranks;
-  if (now() < open.outcome.end) return;
+  if (std::pair(now(), rank) < std::pair(open.outcome.end, open.last_to_finish)) return;
+  open.last_to_finish = rank;
   open.outcome.end = now();
   open.cause = events.cause();
 }
 
 void World::note_result(Seq seq, Verdict verdict) {
-  outcome.last_success = std::max(outcome.last_success, seq);
+  totals().last_success = std::max(totals().last_success, seq);
   note_value(verdict);
 }
 
 void World::note_value(Verdict verdict) {
-  outcome.inexact += verdict == Verdict::kInexact;
-  outcome.wrong += verdict == Verdict::kWrong || (verdict == Verdict::kInexact && scenario.exact());
+  totals().inexact += verdict == Verdict::kInexact;
+  totals().wrong +=
+      verdict == Verdict::kWrong || (verdict == Verdict::kInexact && scenario.exact());
+}
+
+void World::note_activity(Time until) {
+  totals().last_activity = std::max(totals().last_activity, until);
+}
+
+Time World::last_activity() const {
+  return std::ranges::max_element(totals_, {}, &Totals::last_activity)->last_activity;
+}
+
+void World::forget_load() {
+  for (Totals& part : totals_) part.load = {};
+}
+
+void World::gather_totals() {
+  for (Totals& part : totals_) {
+    outcome.wrong += part.wrong;
+    outcome.inexact += part.inexact;
+    outcome.last_success = std::max(outcome.last_success, part.last_success);
+    outcome.load += part.load;
+    std::ranges::move(part.failures, std::back_inserter(outcome.failures));
+  }
+  std::ranges::sort(outcome.failures, {},
+                    [](const Failure& failure) { return std::pair(failure.at, failure.rank); });
 }
 
 bool World::close_step() {

@@ -39,7 +39,7 @@ class Cascade {
     const auto delay = [&] { return Duration(random_() >> (20 + random_() % 44)) / 2; };
     add(home, delay());
     if (home != Events::kFabric) return add(Events::kFabric, delay());
-    add(random_() % kNodes, events.window() + delay());
+    add(random_() % kNodes, events.lookahead() + delay());
   }
 
   std::mt19937_64 random_;

@@ -21,7 +21,11 @@ class FabricTest : public testing::Test, Fabric::Listener {
   // Returns a number for `delivered`.
   uint32_t send(NodeId from, NodeId to, uint64_t bytes, Time at = {}) {
     const uint32_t tag = planned_.size();
-    planned_.push_back({.from = from, .to = to, .bytes = bytes, .bulk = bytes > 100, .tag = tag});
+    planned_.push_back({.from = from,
+                        .to = to,
+                        .bytes = bytes,
+                        .bulk = bytes > 100,
+                        .content = std::make_shared<uint32_t>(tag)});
     events_.schedule<&FabricTest::post>(from, this, tag, Leg{at, Stage::kCompute, from});
     return tag;
   }
@@ -44,11 +48,11 @@ class FabricTest : public testing::Test, Fabric::Listener {
   void post(uint32_t tag) { fabric_->send(planned_[tag]); }
   void on_sent(NodeId /*node*/, uint32_t /*receipt*/) override {}
   void on_delivered(const Transfer& transfer) override {
-    delivered[transfer.tag] = to_us(events_.now());
+    delivered[transfer.as<uint32_t>()] = to_us(events_.now());
     last_ = std::max(last_, events_.now());
   }
 
-  Events events_{kNodes, Fabric::window_for(figures)};
+  Events events_{kNodes, Fabric::lookahead_for(figures)};
   std::optional<Fabric> fabric_;
   std::vector<Transfer> planned_;
   Time last_{0};

@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <random>
@@ -61,6 +62,36 @@ TEST(Simulation, LocalCompletionGivesTheSameBitsForAnyJob) {
     ASSERT_EQ(local.steps.size(), 3);
     scenario.play.completion = workload::Completion::kAgreed;
     ASSERT_TRUE(!scenario.exact() || local.digest == simulate(scenario).digest);
+  }
+}
+
+TEST(Simulation, ThreadsChangeNothing) {
+  Scenario busy = small_job("karsvik", 320);
+  busy.play.victim_pause = 100us;
+  busy.recorded_step = 1;
+  Scenario slow = small_job("one-late", 44, 4);
+  slow.machine = read_machine(MACHINES "/tcp-10g.toml");
+  slow.play.buffers = workload::Buffers::kPrivate;
+  slow.play.completion = workload::Completion::kLocal;
+  Scenario failing = small_job("calm", 48, 2);
+  failing.faults = {parse_fault("cut:3@900+300", failing.workload),
+                    parse_fault("kill:17@1700", failing.workload)};
+  for (Scenario scenario : {busy, slow, failing}) {
+    const auto output = [&] {
+      const Outcome outcome = simulate(scenario);
+      std::string text = summarise(scenario, outcome).dump();
+      if (!outcome.record) return text;
+      for (const auto& row : outcome.record->messages)
+        text += fmt::format("{} {} {} {}\n", row.topic, row.from, row.to, row.received_us);
+      for (const auto& row : outcome.record->work)
+        text += fmt::format("{} {} {} {}\n", row.what, row.node, row.rank, row.end_us);
+      return text;
+    };
+    const std::string alone = output();
+    for (const uint32_t threads : {2, 5}) {
+      scenario.threads = threads;
+      EXPECT_TRUE(output() == alone) << scenario.workload.name << " on " << threads << " threads";
+    }
   }
 }
 
