@@ -167,6 +167,7 @@ void TcpDialer::handle_pong(JobRank peer, Time now, Duration round_trip) {
     const ChannelId channel{peer, lane};
     Outage* outage = find(channel);
     if (outage == nullptr) continue;
+    outage->ponged_at = now;
     const bool begun = connector_.stage(direct(channel)) == Stage::kShakingHands;
     const Duration allowance = (begun ? 5 * kPingPeriod : kPingPeriod / 2) + 4 * round_trip;
     if (now >= std::max(outage->dial_at, outage->dialed_at + allowance))
@@ -236,13 +237,16 @@ void TcpDialer::on_relay_request(JobRank target, Fd caller) {
     relay_.open(std::move(caller), std::move(onward));
 }
 
+// `otherwise` says why, if no dial has failed outright. It is empty if the peer has exited.
 void TcpDialer::report_loss(ChannelId channel, const Outage& outage, std::string_view otherwise) {
   const std::string& before = outage.cause.why;
+  const bool running = !otherwise.empty() && outage.checked_at < outage.ponged_at + 2 * kPingPeriod;
   client_.on_unreachable(
-      channel.peer, fmt::format("cannot connect from {} to {}: {}{}", to_string(endpoint()),
-                                to_string(decode_tcp_address(directory_(channel.peer)).stream),
-                                outage.failure.empty() ? otherwise : outage.failure,
-                                before.empty() ? "" : " (the last connection: " + before + ")"));
+      channel.peer, {fmt::format("cannot connect from {} to {}: {}{}", to_string(endpoint()),
+                                 to_string(decode_tcp_address(directory_(channel.peer)).stream),
+                                 outage.failure.empty() ? otherwise : outage.failure,
+                                 before.empty() ? "" : " (the last connection: " + before + ")"),
+                     running});
 }
 
 }  // namespace lc::net

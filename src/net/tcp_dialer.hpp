@@ -26,12 +26,16 @@ namespace lc::net {
 
 class TcpDialer final : TcpConnector::Client {
  public:
+  struct Loss {
+    std::string reason;
+    bool still_running = false;
+  };
   // Its methods must not call the dialer.
   class Client {
    public:
     virtual ~Client() = default;
     virtual void on_connected(Route route, Fd socket) = 0;
-    virtual void on_unreachable(JobRank peer, std::string reason) = 0;
+    virtual void on_unreachable(JobRank peer, Loss loss) = 0;
     // Those that have a connection, and not through a relay.
     virtual std::vector<ChannelId> direct_channels() const = 0;
   };
@@ -77,6 +81,7 @@ class TcpDialer final : TcpConnector::Client {
     Fd exit_probe;
 
     Time ping_at{};
+    Time ponged_at = -kNever / 2;
     Time answered_at = -kNever / 2;
     Time answering_since{};
 

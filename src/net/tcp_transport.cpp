@@ -69,7 +69,7 @@ class TcpTransport final : public Transport, TcpDialer::Client, ExpressLane::Pro
   };
 
   void on_connected(Route route, Fd socket) override;
-  void on_unreachable(JobRank peer, std::string reason) override;
+  void on_unreachable(JobRank peer, TcpDialer::Loss loss) override;
   std::vector<ChannelId> direct_channels() const override;
   void on_ping(JobRank from) override;
   void on_pong(JobRank from, Time pinged_at) override;
@@ -105,7 +105,7 @@ class TcpTransport final : public Transport, TcpDialer::Client, ExpressLane::Pro
   Time next_acknowledgements_{};
   Time bulk_read_at_ = -kNever / 2;
 
-  std::unordered_map<JobRank, std::string> lost_;  // With the first reason known.
+  std::unordered_map<JobRank, TcpDialer::Loss> lost_;  // With the first reason known.
   std::set<JobRank> losses_to_report_;
   std::array<std::byte, kScratchBytes> scratch_;
 };
@@ -193,8 +193,8 @@ void TcpTransport::on_connected(Route route, Fd socket) {
   schedule(connected);
 }
 
-void TcpTransport::on_unreachable(JobRank peer, std::string reason) {
-  lost_.try_emplace(peer, std::move(reason));
+void TcpTransport::on_unreachable(JobRank peer, TcpDialer::Loss loss) {
+  lost_.try_emplace(peer, std::move(loss));
   losses_to_report_.insert(peer);
 }
 
@@ -336,9 +336,10 @@ void TcpTransport::replace(Channel& channel, Time now, TcpDialer::Cause cause) {
   }
   const JobRank peer = channel.id().peer;
   on_unreachable(
-      peer, fmt::format("the connection from {} to {} ended: {}{}", to_string(dialer_.endpoint()),
-                        to_string(decode_tcp_address(directory_(peer)).stream), cause.why,
-                        hopeless ? ", and nothing gets through on new ones" : ""));
+      peer, {fmt::format("the connection from {} to {} ended: {}{}", to_string(dialer_.endpoint()),
+                         to_string(decode_tcp_address(directory_(peer)).stream), cause.why,
+                         hopeless ? ", and nothing gets through on new ones" : ""),
+             hopeless});
 }
 
 // A peer's last frames may wait on either lane, whichever of them ended first.
@@ -354,7 +355,8 @@ void TcpTransport::report_losses(Receiver& receiver) {
       channels_.erase(lost.id().packed());
     }
     losses_to_report_.erase(peer);
-    receiver.on_lost(peer, lost_.at(peer));
+    const auto& [reason, still_running] = lost_.at(peer);
+    still_running ? receiver.on_cut_off(peer, reason) : receiver.on_lost(peer, reason);
   }
 }
 

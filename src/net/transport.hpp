@@ -56,6 +56,8 @@ class Receiver {
   // The peer is out of reach, and frames may be lost. All that did arrive was delivered first.
   // This is final: whatever is sent to `peer` later is dropped, and reported here again.
   virtual void on_lost(JobRank peer, const std::string& reason) = 0;
+  // In place of that, if the peer is known to be running: so it is the way to its node that is cut.
+  virtual void on_cut_off(JobRank peer, const std::string& reason) { on_lost(peer, reason); }
 };
 
 // Used by one thread at a time. Connects to a peer when first asked to send to it.

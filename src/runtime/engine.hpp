@@ -62,6 +62,9 @@ class Engine final : net::Receiver {
   void on_lost(JobRank peer, const std::string& reason) override {
     around_.watchdog.report_lost(peer, reason);
   }
+  void on_cut_off(JobRank peer, const std::string& reason) override {
+    around_.watchdog.report_lost(peer, reason, /*whole_node=*/true);
+  }
 
   void submit(Command command);
   void run();

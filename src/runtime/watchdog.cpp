@@ -112,8 +112,8 @@ class Watchdog::Thread : recovery::DatagramSink {
     wake();
   }
 
-  void report_lost(JobRank peer, const std::string& reason) {
-    lost_.post({peer, reason});
+  void report_lost(JobRank peer, const std::string& reason, bool whole_node) {
+    lost_.post({peer, reason, whole_node});
     wake();
   }
 
@@ -194,8 +194,8 @@ class Watchdog::Thread : recovery::DatagramSink {
     supervisor_.handle_data(data_at_.load(std::memory_order_relaxed));
     for (const JobRank peer : stalled_.take_all())
       supervisor_.handle_stalled(peer, monotonic_now());
-    for (const auto& [peer, reason] : lost_.take_all()) {
-      supervisor_.handle_lost(peer, reason, monotonic_now());
+    for (const auto& [peer, reason, whole_node] : lost_.take_all()) {
+      supervisor_.handle_lost(peer, reason, monotonic_now(), whole_node);
     }
   }
 
@@ -237,7 +237,7 @@ class Watchdog::Thread : recovery::DatagramSink {
   std::atomic<Time> data_at_{};
   Fd wake_fd_;
   Mailbox<JobRank> stalled_;
-  Mailbox<std::pair<JobRank, std::string>> lost_;
+  Mailbox<std::tuple<JobRank, std::string, bool>> lost_;
 
   std::mutex mutex_;
   recovery::Supervisor supervisor_;
@@ -288,8 +288,8 @@ void Watchdog::note_data(Time now) { thread_->note_data(now); }
 
 void Watchdog::report_stalled(JobRank peer) { thread_->report_stalled(peer); }
 
-void Watchdog::report_lost(JobRank peer, const std::string& reason) {
-  thread_->report_lost(peer, reason);
+void Watchdog::report_lost(JobRank peer, const std::string& reason, bool whole_node) {
+  thread_->report_lost(peer, reason, whole_node);
 }
 
 }  // namespace lc::runtime

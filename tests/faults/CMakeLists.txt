@@ -43,7 +43,7 @@ if(NOT LATECOMER_SANITIZE)
   endif()
   drive_test(on_request --faults 9 --only ${on_request})
   drive_test(tcp_alone --only tcp_damaged_bytes tcp_one_reset tcp_all_reset tcp_silent_connections
-             tcp_resets_and_a_kill)
+             tcp_node_cut_off tcp_resets_and_a_kill)
   drive_test(paused_quorum --faults 20 --only paused_quorum)
   drive_test(bypassed_wide_link --faults 4 --only bypassed_wide_link)
   drive_test(paused_quorum_awaiting_a_rank --faults 8 --only paused_quorum_awaiting_a_rank)
