@@ -53,6 +53,7 @@ class NodeEngine final : protocol::Host {
   bool busy() const { return entered_ > node_.ledger.committed(); }
   const protocol::Selector& selector() const { return participant_.selector(); }
 
+  void handle_damage(NodeId from) { participant_.handle_damage(from); }
   // Only the first complaint counts.
   void complain(protocol::Complaint complaint) override;
   void abort(std::string reason);

@@ -19,13 +19,18 @@ struct Observation {
   // each two hops of the way.
   Duration round_trip = kUnknown;
 
-  // These two only inform the user.
+  // These only inform the user.
   Arrivals arrivals;
   // The longest that payloads have waited in front of any node's link since the operation before.
   struct Queue {
     Duration delay{0};
     uint64_t node = 0;
   } queue;
+  // A link on which a frame has been damaged since the operation before, if the two differ.
+  struct Link {
+    NodeId from = 0;
+    NodeId to = 0;
+  } damaged;
 
   bool plausible() const { return since_arrival.count() >= 0 && round_trip.count() >= 0; }
 };
@@ -40,10 +45,11 @@ class Observer {
     const Arrivals more = seen.arrivals.shifted(now);
     arrivals_ = arrivals_ ? merge(*arrivals_, more) : more;
     if (seen.queue.delay > queue_.delay) queue_ = seen.queue;
+    if (seen.damaged.from != seen.damaged.to) damaged_ = seen.damaged;
   }
   Observation at(Time now) const {
     return {last_arrival_ == Time::min() ? Observation::kUnknown : now - last_arrival_, round_trip_,
-            arrivals_.value_or(Arrivals{}).shifted(-now), queue_};
+            arrivals_.value_or(Arrivals{}).shifted(-now), queue_, damaged_};
   }
 
  private:
@@ -53,6 +59,7 @@ class Observer {
   Duration round_trip_ = Observation::kUnknown;
   std::optional<Arrivals> arrivals_;
   Observation::Queue queue_;
+  Observation::Link damaged_;
 };
 
 }  // namespace lc::protocol

@@ -298,7 +298,8 @@ bool Participant::acknowledge_next(Time now) {
   if (awaited > 0 && awaited + kWindow > seq) next->arrivals.local_wait = now - next->arrival;
   const Observation seen{.since_arrival = now - next->arrival,
                          .arrivals = next->arrivals.shifted(-now),
-                         .queue = {std::exchange(longest_queue_, {}), self_}};
+                         .queue = {std::exchange(longest_queue_, {}), self_},
+                         .damaged = std::exchange(damaged_, {})};
   agreement_.report(now, seen, seq, next->channel.operation(), next->partial);
   return true;
 }

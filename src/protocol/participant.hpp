@@ -59,6 +59,8 @@ class Participant {
   void handle_timeout(Time now);
   // Payloads are waiting this long in front of this node's link.
   void handle_queue_delay(Duration delay) { longest_queue_ = std::max(longest_queue_, delay); }
+  // A frame from that node had to be sent again.
+  void handle_damage(NodeId from) { damaged_ = {from, self_}; }
 
   std::optional<Job> poll_job(Priority priority);
   Time poll_timeout() const;
@@ -123,6 +125,7 @@ class Participant {
   std::map<Seq, uint32_t> unsent_after_commit_;           // Payloads, of a baseline.
   Duration longest_queue_{0};                             // Since the last report.
   Time call_arrival_{};                                   // The latest.
+  Observation::Link damaged_;                             // Likewise.
   bool complained_ = false;
 };
 

@@ -21,6 +21,9 @@ void Tally::add(const Layout& layout, const Observation& seen, Duration round_tr
   }
   if (seen.queue.node < layout.node_count() && queued > round_trip)
     queues.add(seen.queue.node, queued);
+  const auto [from, to] = seen.damaged;
+  if (from != to && std::max(from, to) < layout.node_count())
+    damaged_links.add(uint64_t{from} << 32 | to, Duration(1));
 }
 
 void Tally::note_choice(const Operation& operation, const Selector& selector) {

@@ -28,7 +28,8 @@ struct Tally {
   Duration patience;
   HeavyHitters late_ranks;
   HeavyHitters late_nodes;
-  HeavyHitters queues;  // By node: its delay, whenever that was the longest.
+  HeavyHitters queues;         // By node: its delay, whenever that was the longest.
+  HeavyHitters damaged_links;  // By the sender's node times 2^32, plus the receiver's.
   std::array<Choice, kSizeClasses> choices;
   Absentees absentees;
 };

@@ -58,6 +58,11 @@ void CommDriver::handle_withdrawn(JobRank from, Seq seq) {
                     "its node changed a buffer that was still being sent"});
 }
 
+void CommDriver::handle_damage(JobRank from) {
+  const auto sender = node_of_engine_.find(from);
+  if (sender != node_of_engine_.end()) engine_.handle_damage(sender->second);
+}
+
 void CommDriver::handle_message(Time now, JobRank from, Message message) {
   const auto sender = node_of_engine_.find(from);
   if (sender == node_of_engine_.end()) return;

@@ -35,6 +35,7 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
 
   // These are as in NodeEngine.
   void handle_message(Time now, JobRank from, protocol::Message message);
+  void handle_damage(JobRank from);
   void handle_sent(Time now, Seq seq) { engine_.handle_sent(now, seq); }
   bool poll(Time now);
   bool help() { return engine_.help(); }

@@ -318,6 +318,10 @@ void Engine::on_withdrawn(JobRank from, ByteView head) {
   if (CommDriver* driver = find(parcel->comm)) driver->handle_withdrawn(from, parcel->message.seq);
 }
 
+void Engine::on_damaged(JobRank from) {
+  for (auto& [id, driver] : drivers_) driver->handle_damage(from);
+}
+
 void Engine::on_stalled(JobRank peer) {
   if (stall_ages_.note_report(monotonic_now(), peer) >= around_.settings.path_setup)
     around_.watchdog.report_stalled(peer);

@@ -58,6 +58,7 @@ class Engine final : net::Receiver {
   net::Body place_body(JobRank from, ByteView head, uint64_t body_bytes) override;
   void on_frame(JobRank from, ByteView head, net::Body body) override;
   void on_withdrawn(JobRank from, ByteView head) override;
+  void on_damaged(JobRank from) override;
   void on_stalled(JobRank peer) override;
   void on_lost(JobRank peer, const std::string& reason) override {
     around_.watchdog.report_lost(peer, reason);

@@ -35,6 +35,12 @@ Json of_who(const Who& who) {
 
 Json of_rank(const RankScore& row) { return with_score(of_who(row.who), row.score); }
 
+Json of_link(const DamagedLink& link) {
+  return {{"from", {{"node", link.from_node}, {"host", link.from_host}}},
+          {"to", {{"node", link.to_node}, {"host", link.to_host}}},
+          {"operations", link.operations}};
+}
+
 Json of_host(const HostScore& row) {
   return with_score({{"node", row.node}, {"host", row.host}}, row.score);
 }
@@ -75,6 +81,7 @@ Json of_report(const Report& report) {
           {"late_ranks", array_of(report.late_ranks, of_rank)},
           {"late_hosts", array_of(report.late_hosts, of_host)},
           {"queues", array_of(report.queues, of_host)},
+          {"damaged_links", array_of(report.damaged_links, of_link)},
           {"patience_s", seconds(report.patience)},
           {"plans", array_of(report.choices, of_choice)}};
 }

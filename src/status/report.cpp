@@ -34,6 +34,19 @@ std::vector<HostScore> by_host(const HeavyHitters& table, const Directory& direc
   return list;
 }
 
+std::vector<DamagedLink> by_link(const HeavyHitters& table, const Directory& directory) {
+  const std::vector<std::string>& hosts = directory.hosts;
+  std::vector<DamagedLink> list;
+  for (const HeavyHitters::Row& row : table.rows()) {
+    const auto from = static_cast<NodeId>(row.key >> 32);
+    const auto to = static_cast<NodeId>(row.key);
+    if (row.score.times > 0 && std::max(from, to) < hosts.size())
+      list.push_back({from, hosts[from], to, hosts[to], row.score.times});
+  }
+  std::ranges::sort(list, std::greater(), &DamagedLink::operations);
+  return list;
+}
+
 void add_tally(Report& report, std::span<const NodeView> views) {
   const protocol::Tally tally = views.front().tally();
   report.waited = tally.waited;
@@ -43,6 +56,7 @@ void add_tally(Report& report, std::span<const NodeView> views) {
   }
   report.late_hosts = by_host(tally.late_nodes, views.front().directory());
   report.queues = by_host(tally.queues, views.front().directory());
+  report.damaged_links = by_link(tally.damaged_links, views.front().directory());
   std::ranges::copy_if(tally.choices, std::back_inserter(report.choices),
                        [](const auto& choice) { return choice.trials[0].samples > 0; });
 }

@@ -24,6 +24,14 @@ struct HostScore {
   protocol::Score score;
 };
 
+struct DamagedLink {
+  NodeId from_node;
+  std::string from_host;
+  NodeId to_node;
+  std::string to_host;
+  uint64_t operations;
+};
+
 // The oldest operation that some rank has entered, and that has not ended.
 struct Wait {
   std::string call;
@@ -50,6 +58,7 @@ struct Report {
   std::vector<RankScore> late_ranks;
   std::vector<HostScore> late_hosts;
   std::vector<HostScore> queues;
+  std::vector<DamagedLink> damaged_links;
 
   Duration patience;
   std::vector<protocol::Tally::Choice> choices;

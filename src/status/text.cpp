@@ -98,6 +98,11 @@ std::string describe_choice(const protocol::Tally::Choice& choice) {
 std::string describe_network(const Report& report) {
   std::string text = table("Longest queue, on the link into", report.queues, nullptr);
   if (report.queues.empty()) text = "  No link has queued.\n";
+  for (const DamagedLink& link : report.damaged_links) {
+    text += fmt::format("  Damaged frames from {} (node {}) to {} (node {}): sent again in {}\n",
+                        link.from_host, link.from_node, link.to_host, link.to_node,
+                        count_of(link.operations, "operation"));
+  }
   for (const auto& choice : report.choices) text += describe_choice(choice);
   if (report.patience == 0s) return text;
   return text + fmt::format("  Patience: a node counts as late after {}, the measured round trip\n",

@@ -150,6 +150,18 @@ class ShapedLinks(ProgramTest):
             staller.join()
         self.assertEqual(status, 0)
 
+    def test_damaged_frames_are_sent_again_and_their_link_is_named(self):
+        workload = self.workload("calm", "--ranks", 3, "--steps", 50, "--vector-bytes", 1_200_008)
+        errors = self.scratch / "errors"
+        with shaped_lab.ShapedLab(3, mbit=2000) as lab, open(errors, "w") as stream:
+            lab.filter(2, f"ip saddr {lab.nodes[1].address} ip protocol tcp ip length > 2000"
+                          " numgen inc mod 50 == 0 @th,8000,8 set 0x5a")
+            status = lab.run_job(1, [LATECOMER, "bench", workload, "--check", "all"], LATECOMER,
+                                 {"LATECOMER_SUMMARY": "1"}, timeout_s=120, stderr=stream)
+        self.assertEqual(status, 0)
+        links = re.findall(r"Damaged frames from .*node (\d).* to .*node (\d)", errors.read_text())
+        self.assertEqual(set(links), {("1", "2")})
+
     def test_paths_that_open_slowly_are_no_fault_if_allowed_for(self):
         workload = self.workload("calm", "--ranks", 6, "--steps", 3, "--vector-bytes", 300_008)
 
