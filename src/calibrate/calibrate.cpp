@@ -17,6 +17,7 @@ struct Host {
   int cores;
   double core_copy;
   double all_cores_copy;
+  double checksum;
   double handoff;
   double wake;
 };
@@ -46,6 +47,7 @@ Host measure_host(Party& party, const runtime::Crowding& crowding, Duration leng
   return {static_cast<int>(party.median(crowding.node_cores)),
           party.median(time_copying(std::span(cpus).first(1), length / 4)),
           party.median(time_copying(cpus, length / 4)),
+          party.median(time_checksum(length / 16)),
           party.median(time_handoff(cpus, length / 4)),
           party.median(time_waking(cpus, length / 4))};
 }
@@ -102,6 +104,9 @@ std::string host_table(const Host& host, const Network& network) {
   // The stream has shown that the memory can feed the link. The margin outlasts rounding.
   const double link = network.fit ? network.fit->link.bytes_per_ns : network.stream.bytes_per_ns;
   const double memory = 2 * std::max(host.all_cores_copy, 1.01 * link);
+  // The streams were checksummed too.
+  const double copy_ns =
+      std::max(network.stream.byte_cpu_ns - 1 / host.checksum, network.stream.byte_cpu_ns / 2);
   return fmt::format(
       "[host]\n"
       "cores = {}\n"
@@ -109,9 +114,10 @@ std::string host_table(const Host& host, const Network& network) {
       "node_memory_gbyte = {:.3f}\n"
       "message_cpu_us = {:.3f}\n"
       "byte_cpu_ns = {:.4f}\n"
+      "checksum_gbyte = {:.3f}\n"
       "shared_memory_latency_us = {:.3f}\n"
       "wake_us = {:.3f}\n",
-      host.cores, host.core_copy, memory, network.small.cpu / 1e3, network.stream.byte_cpu_ns,
+      host.cores, host.core_copy, memory, network.small.cpu / 1e3, copy_ns, host.checksum,
       host.handoff / 1e3, host.wake / 1e3);
 }
 

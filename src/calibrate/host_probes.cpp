@@ -10,6 +10,7 @@
 
 #include "base/clock.hpp"
 #include "calibrate/samples.hpp"
+#include "net/checksum.hpp"
 #include "node/bell.hpp"
 
 namespace lc::calibrate {
@@ -110,6 +111,18 @@ double time_copying(std::span<const int> cpus, Duration length) {
     rates[index] = 1.0 * copied / (monotonic_now() - start).count();
   });
   return std::reduce(rates.begin(), rates.end());
+}
+
+double time_checksum(Duration length) {
+  const Bytes piece(kPieceBytes, std::byte{1});
+  Samples samples;
+  const Time end = monotonic_now() + length;
+  do {
+    const Time start = monotonic_now();
+    net::checksum_of(piece);
+    samples.add(monotonic_now() - start);
+  } while (monotonic_now() < end && samples.size() < kMostSamples);
+  return kPieceBytes / std::max(samples.median(), 1.0);
 }
 
 double time_handoff(std::span<const int> cpus, Duration length) {

@@ -11,6 +11,9 @@ namespace lc::calibrate {
 // What memcpy moves in a nanosecond out of cache, on all these cores together.
 double time_copying(std::span<const int> cpus, Duration length);
 
+// What the transport's checksum covers in a nanosecond, of a piece that is in cache.
+double time_checksum(Duration length);
+
 // Nanoseconds until a spinning thread sees another's store, between the first core and the last.
 double time_handoff(std::span<const int> cpus, Duration length);
 

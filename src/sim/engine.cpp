@@ -223,6 +223,10 @@ Duration Engine::byte_cost(uint64_t bytes) const {
   return Duration(static_cast<int64_t>(bytes * world_.host.byte_cpu_ns));
 }
 
+Duration Engine::checksum_cost(const protocol::Parcel& parcel) const {
+  return scaled(Duration(payload_bytes(parcel)), world_.host.checksum_ns);
+}
+
 bool Engine::start_sending() {
   auto parcel = pacer_.poll(world_.now(), backlog_bytes_);
   if (!parcel) return false;
@@ -236,8 +240,11 @@ bool Engine::start_sending() {
     transfer_.receipt = outgoing_.put({parcel->message.seq, transfer_.bytes});
     if (copies_payloads_) released_.push_back(parcel->message.seq);
   }
+  // A result is passed on with the checksum that it came with. Its root's one pass is left out.
+  const bool is_result = std::holds_alternative<protocol::Result>(parcel->message.topic);
+  const Duration hashing = is_result ? Duration::zero() : checksum_cost(*parcel);
   transfer_.content = std::make_shared<protocol::Parcel>(std::move(*parcel));
-  occupy<&Engine::on_posted>(cpu_stage(transfer_), {world_.host.message_cpu});
+  occupy<&Engine::on_posted>(cpu_stage(transfer_), {world_.host.message_cpu + hashing});
   return true;
 }
 
@@ -263,7 +270,8 @@ bool Engine::start_receiving() {
   // Likewise: while it had nothing else to do, it has read what had come of the message.
   const Time reading_since = std::max(worked_until_, transfer_.head_arrived);
   const Duration unread = byte_cost(transfer_.bytes) - (world_.now() - reading_since);
-  const Effort effort{world_.host.message_cpu + std::max(Duration::zero(), unread)};
+  const Duration hashing = checksum_cost(transfer_.as<protocol::Parcel>());
+  const Effort effort{world_.host.message_cpu + std::max(Duration::zero(), unread) + hashing};
   occupy<&Engine::on_received>(cpu_stage(transfer_), effort);
   return true;
 }

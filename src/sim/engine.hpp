@@ -77,6 +77,7 @@ class Engine final : engine::NodeCores, engine::NodeLink {
   void occupy(Stage stage, Effort effort);
   void vacate();
   Duration byte_cost(uint64_t bytes) const;
+  Duration checksum_cost(const protocol::Parcel& parcel) const;
   void set_alarm(Time due);
 
   void on_posted(uint32_t);

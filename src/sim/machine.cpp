@@ -8,6 +8,9 @@
 namespace lc::sim {
 namespace {
 
+// XXH3 with AVX2, on bytes that are in a cache.
+constexpr double kUsualChecksumGbyte = 40;
+
 using workload::KeyFile;
 
 constexpr auto kKeys = std::to_array<std::string_view>({"cluster.nodes",
@@ -26,6 +29,7 @@ constexpr auto kKeys = std::to_array<std::string_view>({"cluster.nodes",
                                                         "host.node_memory_gbyte",
                                                         "host.message_cpu_us",
                                                         "host.byte_cpu_ns",
+                                                        "host.checksum_gbyte",
                                                         "host.shared_memory_latency_us",
                                                         "host.wake_us",
                                                         "host.jitter_us",
@@ -102,6 +106,11 @@ HostFigures read_host(const KeyFile& keys, Rate link) {
   host.wake = time_or_zero(keys, "host.wake_us");
   host.jitter = time_or_zero(keys, "host.jitter_us");
   if (keys.has("stack")) host.stack = read_stack(keys);
+  if (keys.has("host.checksum_gbyte")) {
+    host.checksum_ns = 1 / keys.number("host.checksum_gbyte", kSlowest, kFastest);
+  } else if (host.byte_cpu_ns > 0 || host.stack) {
+    host.checksum_ns = 1 / kUsualChecksumGbyte;
+  }
   return host;
 }
 

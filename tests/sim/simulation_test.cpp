@@ -213,6 +213,16 @@ TEST(Simulation, ACoreThatCopiesEveryByteLimitsAFastLink) {
   EXPECT_NEAR(figure(scenario, "exposed_us") / (2 * kMiB / 1e3), 1, 0.05);
 }
 
+TEST(Simulation, AChecksumIsChargedForWhatIsReceivedAndForContributions) {
+  Scenario scenario = small_job("calm", 2, 1);
+  scenario.workload.halo_bytes = 0;
+  scenario.play.baseline = "grid";
+  scenario.machine.host.byte_cpu_ns = 1;
+  const double without_us = figure(scenario, "exposed_us");
+  scenario.machine.host.checksum_ns = 1;
+  EXPECT_NEAR(figure(scenario, "exposed_us") / without_us, 1.75, 0.1);
+}
+
 TEST(Simulation, TheRecordHoldsTheChosenStep) {
   Scenario scenario = small_job("one-late", 64);
   scenario.choices.tuning = {.piece_bytes = 128 * kKiB, .piece_forced = true};
