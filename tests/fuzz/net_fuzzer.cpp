@@ -29,10 +29,32 @@ T take(FuzzedDataProvider& input) {
   return WireReader(take_bytes(input, sizeof(T))).get<T>();
 }
 
+// What a broken rank might send: any fields at all, but mostly with the right checksums.
+Bytes take_stream(FuzzedDataProvider& input) {
+  Bytes stream;
+  for (uint64_t number = 0; input.remaining_bytes() > 0;) {
+    const Bytes head = take_bytes(input, input.ConsumeIntegral<uint8_t>() % 32);
+    const Bytes body = take_bytes(input, input.ConsumeIntegral<uint8_t>());
+    FramePrefix prefix{.head_checksum = checksum_of(head, number),
+                       .body_checksum = checksum_of(body),
+                       .body_bytes = body.size(),
+                       .received = input.ConsumeIntegral<uint8_t>(),
+                       .head_bytes = static_cast<uint32_t>(head.size()),
+                       .kind = FrameKind(input.ConsumeIntegral<uint8_t>() % 7)};
+    if (input.ConsumeBool()) prefix.body_bytes = input.ConsumeIntegral<uint64_t>();
+    if (input.ConsumeBool()) prefix.head_bytes = input.ConsumeIntegral<uint32_t>();
+    prefix.checksum = prefix.expected_checksum();
+    number += prefix.kind == FrameKind::kResume ? 0 : 1;
+    for (const ByteView part : {bytes_of(prefix), ByteView(head), ByteView(body)})
+      WireWriter(stream).put_raw(part);
+  }
+  return stream;
+}
+
 // However a stream is cut, and whichever way its bodies come in, it gives the same frames.
 void fuzz_frames(FuzzedDataProvider& input) {
   const size_t chunk = input.ConsumeIntegralInRange(1, 64);
-  const Bytes stream = take_bytes(input, input.remaining_bytes());
+  const Bytes stream = take_stream(input);
   WaryRecorder whole;
   const bool well_formed = FrameParser(0).feed(stream, whole);
 
@@ -47,10 +69,71 @@ void fuzz_frames(FuzzedDataProvider& input) {
     } else {
       std::ranges::copy(next, room.begin());
       parser.body_arrived(next.size(), cut);
+      still_well_formed = !parser.broken();
     }
     rest = rest.subspan(next.size());
   }
   LC_CHECK(well_formed == still_well_formed && whole.frames == cut.frames);
+}
+
+// A stream whose connections end, or damage it, wherever the input says.
+class FaultyStream {
+ public:
+  void push(size_t head_bytes, size_t body_bytes) {
+    const Frame& frame =
+        sent_.emplace_back(0, pattern(head_bytes, sent_.size()), pattern(body_bytes, 1));
+    queue_.push(frame.head, body_of(frame.body));
+  }
+  void carry(size_t bytes, std::byte damage = {}) {
+    iovec piece{};
+    if (queue_.gather({&piece, 1}, bytes).bytes == 0) return;
+    Bytes carried;
+    WireWriter(carried).put_raw({static_cast<std::byte*>(piece.iov_base), piece.iov_len});
+    queue_.pop(carried.size());
+    carried.back() ^= damage;
+    std::ignore = parser_.feed(carried, recorder_);
+  }
+  void acknowledge() { LC_CHECK(queue_.acknowledge(parser_.received())); }
+  void reconnect() {
+    parser_.restart();
+    acknowledge();
+    queue_.rewind();
+  }
+  void finish() {
+    for (reconnect(); queue_.bytes() > 0;) carry(kMiB);
+    LC_CHECK(recorder_.frames == sent_);
+  }
+
+ private:
+  std::vector<Frame> sent_;
+  FrameQueue queue_;
+  FrameParser parser_{0};
+  Recorder recorder_;
+};
+
+// Each frame is still delivered once, intact and in order.
+void fuzz_resending(FuzzedDataProvider& input) {
+  FaultyStream stream;
+  while (input.remaining_bytes() > 0) {
+    const size_t size = input.ConsumeIntegral<uint8_t>();
+    switch (input.ConsumeIntegral<uint8_t>() % 5) {
+      case 0:
+        stream.push(size % 16, size / 16 * 70);
+        break;
+      case 1:
+        stream.carry(1 + 4 * size);
+        break;
+      case 2:
+        stream.carry(1 + size, take<std::byte>(input));
+        break;
+      case 3:
+        stream.acknowledge();
+        break;
+      default:
+        stream.reconnect();
+    }
+  }
+  stream.finish();
 }
 
 void fuzz_handshake(FuzzedDataProvider& input) {
@@ -58,10 +141,13 @@ void fuzz_handshake(FuzzedDataProvider& input) {
   const auto challenge = take<Challenge>(input);
   const auto forged = take<Hello>(input);
   LC_CHECK(!handshake.check_hello(challenge, forged));
+  LC_CHECK(!handshake.check_relay_request(challenge, forged));
   LC_CHECK(!handshake.check_welcome(forged, take<Welcome>(input)));
 
   const ChannelId wanted{forged.to, static_cast<Lane>(forged.lane)};
-  const auto hello = Handshake(forged.from, kKey).hello(challenge, wanted);
+  const auto hello = Handshake(forged.from, kKey).hello(challenge, wanted, forged.via);
+  LC_CHECK(!hello ||
+           handshake.check_relay_request(challenge, *hello) == (forged.via == 1 && forged.to != 1));
   const auto channel = hello ? handshake.check_hello(challenge, *hello) : std::nullopt;
   LC_CHECK(!channel || (forged.to == 1 && channel->peer != 1 && channel->lane != Lane::kExpress));
 }
@@ -104,7 +190,8 @@ void fuzz_fabric_link(FuzzedDataProvider& input) {
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace lc::net;
   if (size == 0) return 0;
-  constexpr std::array kTargets{fuzz_frames, fuzz_handshake, fuzz_datagrams, fuzz_fabric_link};
+  constexpr std::array kTargets{fuzz_frames, fuzz_resending, fuzz_handshake, fuzz_datagrams,
+                                fuzz_fabric_link};
   FuzzedDataProvider input(data + 1, size - 1);
   kTargets[data[0] % kTargets.size()](input);
   return 0;
