@@ -130,7 +130,7 @@ Verdict Coordinator::make_verdict(const Knowledge& known) const {
   for (Rank rank = 0; rank < member_.layout->rank_count(); ++rank) {
     if (!known.present.contains(rank)) absent.push_back(rank);
   }
-  if (!absent.empty() && absent != known.complaint.blamed) {
+  if (!std::ranges::includes(known.complaint.blamed, absent)) {
     verdict.complaint = {LC_CAUSE_LOST, std::move(absent), "no answer to the roll call"};
   }
   return verdict;
