@@ -163,10 +163,11 @@ class ShapedLinks(ProgramTest):
         self.assertEqual(set(links), {("1", "2")})
 
     def test_paths_that_open_slowly_are_no_fault_if_allowed_for(self):
-        workload = self.workload("calm", "--ranks", 6, "--steps", 3, "--vector-bytes", 300_008)
+        # A few nodes would need no allowance, since relays take their data round the closed paths.
+        workload = self.workload("calm", "--ranks", 20, "--steps", 3, "--vector-bytes", 300_008)
 
         def status(env):
-            with shaped_lab.ShapedLab(6, mbit=400) as lab:
+            with shaped_lab.ShapedLab(20, mbit=400) as lab:
                 lab.open_paths_slowly(setup_ms=2500)
                 return lab.run_job(1, [LATECOMER, "bench", workload, "--check", "all"], LATECOMER,
                                    {"LATECOMER_PIECE_BYTES": "32768", **env}, timeout_s=120)
