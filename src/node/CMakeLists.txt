@@ -8,9 +8,11 @@ lc_component(node
     heap.cpp
     mapping.cpp
     memory_budget.cpp
+    mismatch.cpp
     neighbour.cpp
     path_log.cpp
     region.cpp
     site.cpp
+    small_exchange.cpp
     workbench.cpp
   LINKS lc_engine)

@@ -14,6 +14,8 @@ class alignas(kCacheLineBytes) Bell {
   // Call after the news has been stored.
   void ring(int sleepers_to_wake = INT_MAX);
 
+  bool has_sleepers() const { return sleepers_.load() > 0; }
+
   // Sleeps unless `has_news`, which is asked at a moment after which no ring can be missed.
   template <typename Check>
   void sleep_unless(Check has_news, Duration timeout) {

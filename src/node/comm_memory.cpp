@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <bit>
+
 #include "base/cache.hpp"
 #include "base/error.hpp"
 #include "engine/op_view.hpp"
@@ -18,6 +20,12 @@ uint64_t largest_small_partial(uint32_t ranks) {
       sum::partial_capacity_bytes({LC_FLOAT64, LC_SUM}, kSmallBytes / 8, ranks);
   const uint64_t floats = sum::partial_capacity_bytes({LC_FLOAT32, LC_SUM}, kSmallBytes / 4, ranks);
   return round_up(std::max({doubles, floats, uint64_t{kSmallBytes}}), kCacheLineBytes);
+}
+
+// In an exchange every rank reads and sums every input. Beyond this, sharing the work is faster.
+uint64_t most_exchanged_bytes(uint32_t ranks) {
+  constexpr uint64_t kMostBytesRead = 32 * kKiB;
+  return std::clamp<uint64_t>(std::bit_floor(kMostBytesRead / ranks), kSmallBytes, 2 * kKiB);
 }
 
 // Lays arrays out one after another.
@@ -45,15 +53,18 @@ CommMemory::CommMemory(Place place, std::vector<std::shared_ptr<Neighbour>> neig
       file_(place_.file->get(), place_.generation),
       blocks_(place_.file->get()),
       read_only_blocks_(place_.file->get(), Mapping::Access::kReadOnly),
-      small_partial_bytes_(largest_small_partial(local_ranks())) {
+      small_partial_bytes_(largest_small_partial(local_ranks())),
+      posting_ranks_(local_ranks() <= protocol::kMostRanksDecidingAlone ? local_ranks() : 0),
+      long_input_bytes_(most_exchanged_bytes(local_ranks())) {
   if (local_ranks() > kMaxLocalRanks) {
     throw Error(LC_ERR_RESOURCE,
                 fmt::format("a node may have {} ranks at most; split it with LATECOMER_NODE",
                             kMaxLocalRanks));
   }
 
-  const uint64_t slot_bytes =
-      sizeof(Slot) + local_ranks() * sizeof(Entry) + 2 * small_partial_bytes_;
+  const uint64_t slot_bytes = sizeof(Slot) + local_ranks() * sizeof(Entry) +
+                              2 * small_partial_bytes_ +
+                              posting_ranks_ * (sizeof(Post) + long_input_bytes_);
   const uint64_t bytes = sizeof(Commons) + local_ranks() * sizeof(Seat) + recovery_bytes +
                          kWindow * slot_bytes + kPageBytes;
   control_offset_ = file_.control_offset(bytes);
@@ -65,6 +76,8 @@ CommMemory::CommMemory(Place place, std::vector<std::shared_ptr<Neighbour>> neig
   slots_ = carver.take<Slot>(kWindow);
   entries_ = carver.take<Entry>(kWindow * local_ranks());
   small_partials_ = carver.take<std::byte>(kWindow * 2 * small_partial_bytes_);
+  posts_ = carver.take<Post>(kWindow * posting_ranks_);
+  long_inputs_ = carver.take<std::byte>(kWindow * posting_ranks_ * long_input_bytes_);
 }
 
 Seq CommMemory::completed_by_all() const {
@@ -79,6 +92,8 @@ std::vector<uint32_t> CommMemory::absent(Seq seq) {
     const Entry& some = entry(seq, ticket);
     if (some.seq.load() == seq) here[some.local_index] = true;
   }
+  for (uint32_t i = 0; i < posting_ranks_; ++i)
+    here[i] = here[i] || posts(seq)[i].seq.load() == seq;
   std::vector<uint32_t> indices;
   for (uint32_t i = 0; i < local_ranks(); ++i) {
     if (!here[i]) indices.push_back(i);

@@ -74,6 +74,17 @@ struct alignas(2 * kCacheLineBytes) Entry {
   std::array<std::byte, protocol::kSmallBytes> small_input;
 };
 
+// See small_exchange.hpp.
+struct alignas(2 * kCacheLineBytes) Post {
+  std::atomic<Seq> seq;  // Stored last.
+  protocol::Call call;
+  Time entered;
+  Seq completed;                    // As in the rank's Seat.
+  std::array<std::byte, 80> input;  // Unless it is longer.
+  Duration stride;
+};
+inline constexpr size_t kInputBytesInFirstLine = kCacheLineBytes - offsetof(Post, input);
+
 class CommMemory {
  public:
   static constexpr uint32_t kMaxLocalRanks = 1000;
@@ -111,6 +122,16 @@ class CommMemory {
   // Once all have entered `seq`. The rank in it is a local index.
   protocol::Arrivals arrivals(Seq seq);
 
+  // By local index. There are none on a node of too many ranks.
+  std::span<Post> posts(Seq seq) {
+    return posts_.subspan(seq % protocol::kWindow * posting_ranks_, posting_ranks_);
+  }
+  std::byte* long_input(Seq seq, uint32_t local_index) {
+    return &long_inputs_[(seq % protocol::kWindow * posting_ranks_ + local_index) *
+                         long_input_bytes_];
+  }
+  uint64_t long_input_bytes() const { return long_input_bytes_; }
+
   // Asks at once for all the lines that folding and committing a small operation will miss.
   void prefetch_for_folding(Seq seq, uint32_t small_bytes);
 
@@ -143,6 +164,8 @@ class CommMemory {
   uint64_t control_offset_;
   Mapping control_;
   uint64_t small_partial_bytes_;
+  uint32_t posting_ranks_;
+  uint64_t long_input_bytes_;
 
   Commons* commons_;
   std::span<Seat> seats_;
@@ -150,6 +173,8 @@ class CommMemory {
   std::span<Slot> slots_;
   std::span<Entry> entries_;
   std::span<std::byte> small_partials_;
+  std::span<Post> posts_;
+  std::span<std::byte> long_inputs_;
 };
 
 }  // namespace lc::node

@@ -18,6 +18,11 @@ struct Membership {
   // A communicator on a single node has no engine: its ranks finish and commit by themselves.
   bool single_node() const { return layout->node_count() == 1; }
 
+  // Whether a SmallExchange carries the small operations.
+  bool exchanges_small_values() const {
+    return single_node() && layout->rank_count() <= protocol::kMostRanksDecidingAlone;
+  }
+
   // Whether the result comes in pieces to the results area, rather than through the ledger.
   bool is_scheduled(const protocol::Operation& operation) const {
     return engine::is_scheduled(*layout, algorithm, operation);

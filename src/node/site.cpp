@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <cstring>
+#include <ranges>
 
 #include "node/halo_table.hpp"
+#include "node/mismatch.hpp"
 #include "sum/packing.hpp"
 
 namespace lc::node {
@@ -17,26 +19,13 @@ using protocol::Operation;
 
 namespace {
 
-// Blames those who differ from most, or everyone if no call has a majority.
 Complaint local_mismatch(CommMemory& memory, const Membership& membership, Seq seq) {
   std::vector<Operation> operations(memory.local_ranks());
   for (uint32_t ticket = 0; ticket < memory.local_ranks(); ++ticket) {
     const Entry& entry = memory.entry(seq, ticket);
     operations[entry.local_index] = entry.operation;
   }
-  const auto support = [&](const Operation& some) { return std::ranges::count(operations, some); };
-  const auto usual = std::ranges::max_element(operations, {}, support);
-  const auto odd = std::ranges::find_if(operations, [&](auto& some) { return some != *usual; });
-  const bool majority = 2 * support(*usual) > std::ssize(operations);
-
-  const auto ranks = membership.local_ranks();
-  Complaint complaint{LC_CAUSE_MISMATCH};
-  for (size_t i = 0; i < ranks.size(); ++i) {
-    if (!majority || operations[i] != *usual) complaint.blamed.push_back(ranks[i]);
-  }
-  complaint.detail = protocol::describe_mismatch(ranks[odd - operations.begin()], odd->call,
-                                                 ranks[usual - operations.begin()], usual->call);
-  return complaint;
+  return mismatch_among(membership.local_ranks(), operations);
 }
 
 protocol::FoldBoard fold_board(CommMemory& memory, Seq seq) {
@@ -76,7 +65,11 @@ uint32_t Site::survey() {
 
 const std::optional<Complaint>& Site::complaint() {
   // Waiting for everyone lets the complaint name all the odd ones.
-  if (dissent_ && !complaint_ && memory_.absent(seq()).empty()) {
+  const auto is_there = [&](uint32_t ticket) {
+    return memory_.entry(seq(), ticket).seq.load() == seq();
+  };
+  if (dissent_ && !complaint_ &&
+      std::ranges::all_of(std::views::iota(0U, local_ranks()), is_there)) {
     complaint_ = local_mismatch(memory_, membership_, seq());
   }
   return complaint_;

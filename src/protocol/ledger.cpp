@@ -46,7 +46,28 @@ bool Ledger::vote(Seq seq) {
   return promises_.compare_exchange_strong(word, pack(now.acked, seq));
 }
 
-void Ledger::freeze() { promises_.fetch_or(kFrozenBit); }
+void Ledger::freeze() {
+  closing_.store(true);
+  commit_through(last_decided_alone());
+  promises_.fetch_or(kFrozenBit);
+}
+
+Seq Ledger::last_decided_alone() const {
+  Seq last = 0;
+  for (const Decision& decision : decided_) last = std::max(last, decision.seq.load());
+  return last;
+}
+
+// The next operation is acknowledged only after this, so its one writer never finds the word moved.
+void Ledger::commit_through(Seq decided) {
+  for (uint64_t word = promises_.load(); unpack(word).acked < decided;) {
+    if (unpack(word).frozen) return;
+    if (promises_.compare_exchange_weak(word, pack(decided, decided))) break;
+  }
+  for (Seq seen = committed_.load(); seen < decided;) {
+    if (committed_.compare_exchange_weak(seen, decided)) break;
+  }
+}
 
 void Ledger::await_locally(Seq seq) {
   if (!awaited_locally(seq)) awaited_locally_[seq % kWindow].store(seq);

@@ -11,6 +11,12 @@
 //   frozen     a failure is suspected: neither number will ever move again.
 //
 // `committed` says that all witnesses have voted, and is what lets a rank return success.
+//
+// On a single node, a rank that has seen everyone's small input may decide that operation alone,
+// and the ledger then lags. The rank writes its decision, and then reads `closing`. Whoever freezes
+// first sets `closing`, and then commits all decisions. So one of the two sees the other: either
+// the frozen ledger holds the operation, or the rank leaves it to the ledger to say.
+//
 // All-zero bytes are a valid new ledger.
 
 #include <array>
@@ -28,6 +34,8 @@ inline constexpr uint32_t kWindow = 16;
 inline constexpr uint32_t kWindowResultBytes = 1024;
 // Results up to this size are *small*.
 inline constexpr uint32_t kSmallBytes = 256;
+// On a node with more ranks than this, none decides alone.
+inline constexpr uint32_t kMostRanksDecidingAlone = 128;
 
 class Ledger {
  public:
@@ -45,6 +53,15 @@ class Ledger {
   [[nodiscard]] bool acknowledge(Seq seq);
   [[nodiscard]] bool vote(Seq seq);
   void freeze();
+
+  // By a rank that has completed all before `seq`. Returns whether it may succeed.
+  [[nodiscard]] bool decide_alone(uint32_t local_index, Seq seq) {
+    decided_[local_index].seq.store(seq);
+    return !closing_.load();
+  }
+  Seq last_decided_alone() const;
+  // Catches up with a decision, unless frozen. Anybody may, at any time.
+  void commit_through(Seq decided);
 
   // One writer at a time records every operation's small result (empty for the other operations)
   // before the vote or the commit. Readers may look at any of the last kWindow up to either.
@@ -89,6 +106,10 @@ class Ledger {
     std::array<std::byte, kSmallBytes> data;
   };
 
+  struct alignas(2 * kCacheLineBytes) Decision {
+    std::atomic<Seq> seq;
+  };
+
   // In one line: a single node changes both at once, and then every rank reads both.
   alignas(kCacheLineBytes) std::atomic<uint64_t> promises_;
   std::atomic<Seq> committed_;
@@ -99,6 +120,8 @@ class Ledger {
   std::array<Shapes, kWindow> shapes_;
   alignas(kCacheLineBytes) std::array<std::atomic<Seq>, kWindow> awaited_locally_;
   std::array<Stragglers, kWindow> stragglers_;
+  alignas(2 * kCacheLineBytes) std::atomic<bool> closing_;
+  std::array<Decision, kMostRanksDecidingAlone> decided_;
 };
 
 }  // namespace lc::protocol

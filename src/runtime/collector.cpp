@@ -18,15 +18,16 @@ constexpr uint64_t kUncachedResultBytes = 64 * kMiB;
 
 }  // namespace
 
-Collector::Collector(const Group& group)
+Collector::Collector(const Group& group, const node::SmallExchange& exchange)
     : group_(group),
       memory_(*group.memory),
+      exchange_(exchange),
       seat_(memory_.seat(group.layout().local_index(group.membership.rank))) {}
 
 bool Collector::copy_ahead(Posted& posted) {
   const Operation& operation = posted.operation;
   if (!operation.is_bulk() || operation.call.shared_result || posted.output_is_input) return false;
-  if (!opened_alike(posted)) return false;
+  if (posted.exchanged || !opened_alike(posted)) return false;
   const uint32_t piece = posted.copied_pieces;
   if (piece == operation.piece_count() || !memory_.slot(posted.seq).stored[piece].load())
     return false;
@@ -49,7 +50,7 @@ bool Collector::needs_commit(const Posted& posted) const {
   const Operation& operation = posted.operation;
   if (!is_agreed(group_.membership.algorithm)) return true;
   if (engine::sends_in_place(group_.layout(), memory_.ledger(), posted.seq, operation)) return true;
-  if (operation.call.kind == protocol::Kind::kHalo || operation.is_bulk()) return false;
+  if (operation.call.kind == protocol::Kind::kHalo || comes_in_pieces(posted)) return false;
   return operation.count == 0 || (wanted(operation) & operation.elements()).count > 0;
 }
 
@@ -93,7 +94,7 @@ void Collector::deliver(const Posted& posted, ByteView small_result) {
     if (posted.seq == posted.request->last_seq) share(posted, small_result);
   } else if ((wanted(operation) & operation.elements()).count == 0) {
     return;  // The slot may not even be open yet.
-  } else if (group_.membership.is_scheduled(operation)) {
+  } else if (comes_in_pieces(posted)) {
     const uint64_t copied = uint64_t{posted.copied_pieces} * operation.plan.piece_elements;
     const ElementRange rest{operation.first + copied, operation.count};
     copy_out(posted, rest & operation.elements(), pieces_of(posted));
@@ -103,8 +104,11 @@ void Collector::deliver(const Posted& posted, ByteView small_result) {
 }
 
 void Collector::complete(const Posted& posted) {
-  if (posted.ticket + 1 == memory_.local_ranks() && group_.membership.single_node())
+  if (posted.exchanged) {
+    if (const auto arrivals = exchange_.own_lateness(posted.seq)) seat_.late.add(*arrivals);
+  } else if (posted.ticket + 1 == memory_.local_ranks() && group_.membership.single_node()) {
     seat_.late.add(memory_.arrivals(posted.seq));
+  }
   seat_.completed.store(posted.seq);
   return_released_blocks();
   node::Commons& commons = memory_.commons();
@@ -142,7 +146,7 @@ void Collector::share(const Posted& posted, ByteView small_result) {
   const Operation& operation = posted.operation;
   Held held{.last_seq = posted.seq};
   const void* result = nullptr;
-  if (group_.membership.is_scheduled(operation)) {
+  if (comes_in_pieces(posted)) {
     const node::Slot& slot = memory_.slot(posted.seq);
     node::Address start = slot.result;
     start.offset -= operation.first * operation.element_bytes();

@@ -2,6 +2,7 @@
 
 #include <unordered_map>
 
+#include "node/small_exchange.hpp"
 #include "runtime/group.hpp"
 #include "runtime/request.hpp"
 
@@ -10,7 +11,7 @@ namespace lc::runtime {
 // Brings results from the node's memory to one rank's user.
 class Collector {
  public:
-  explicit Collector(const Group& group);
+  explicit Collector(const Group& group, const node::SmallExchange& exchange);
 
   // Copies one more piece ahead of the commit, if one is there. Returns whether it did.
   bool copy_ahead(Posted& posted);
@@ -38,6 +39,9 @@ class Collector {
   bool has_pieces(Posted& posted);
   bool opened_alike(const Posted& posted);
   void return_released_blocks();
+  bool comes_in_pieces(const Posted& posted) const {
+    return !posted.exchanged && group_.membership.is_scheduled(posted.operation);
+  }
   void copy_out(const Posted& posted, protocol::ElementRange range, const std::byte* result) const;
   const std::byte* pieces_of(const Posted& posted);
   void copy_halo(const Posted& posted);
@@ -45,6 +49,7 @@ class Collector {
 
   const Group& group_;
   node::CommMemory& memory_;
+  const node::SmallExchange& exchange_;
   node::Seat& seat_;
   std::unordered_map<const void*, Held> held_;
   std::vector<Held> released_;  // By the user, but still needed by the node.

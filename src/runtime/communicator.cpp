@@ -38,8 +38,9 @@ Communicator::Communicator(std::shared_ptr<Process> process, std::shared_ptr<Vig
       memory_(*group_->memory),
       most_bytes_in_flight_(
           node::most_bytes_in_flight(memory_.local_ranks(), memory_.file().capacity_bytes())),
-      poster_(*process_, *group_),
-      collector_(*group_),
+      exchange_(memory_, group_->membership),
+      poster_(*process_, *group_, exchange_),
+      collector_(*group_, exchange_),
       workbench_(memory_, group_->membership, process_->paths()) {
   keep_memory_reserve();
   vigil_->begin(starting);
@@ -163,7 +164,7 @@ void Communicator::leave_to_others() {
 }
 
 void Communicator::ring_if_all_arrived() {
-  if (in_flight_.empty()) return;
+  if (in_flight_.empty() || in_flight_.back().exchanged) return;
   const Seq seq = in_flight_.back().seq;
   if (memory_.slot(seq).tickets.load() % memory_.local_ranks() != 0) return;
   memory_.commons().left_to_others.store(seq, std::memory_order_relaxed);
@@ -198,7 +199,7 @@ void Communicator::work_until(Done done, bool may_spin) {
   };
   set_awake(true);
   while (!finished) {  // NOLINT(bugprone-infinite-loop): step sets it.
-    if (may_spin) leave_to_last_arriver();
+    if (may_spin) watch_only_operation();
     const Time now = monotonic_now();
     if (drives && process_->engine().take_turn(now)) spinner.note_progress();
     if (step(now)) continue;
@@ -217,28 +218,37 @@ Communicator::Effort Communicator::effort_of_driver() {
   return engine::spares_driver(memory_.commons().awake) ? Effort::kOwnRequests : Effort::kWholeNode;
 }
 
-// An operation of one piece is work for one rank, and the last to arrive is at it already. Any
-// other that looked at the slot would only take cache lines away from it.
-void Communicator::leave_to_last_arriver() {
+// With one short operation in flight there is no work to look for. An exchange needs only the
+// others' posts. One piece is work for one rank, and the last to arrive is at it already: any other
+// that looked at the slot would only take cache lines away from it.
+void Communicator::watch_only_operation() {
   if (!group_->membership.single_node() || !process_->crowding().roomy) return;
   std::unique_lock lock(mutex_);
   if (in_flight_.size() != 1 || has_backlog()) return;
   const Posted& posted = in_flight_.front();
-  if (posted.operation.piece_count() > 1 || posted.ticket + 1 == memory_.local_ranks()) return;
   const Seq seq = posted.seq;
-  const uint32_t small_bytes = posted.operation.small_result_bytes();
+  if (posted.exchanged) {
+    lock.unlock();
+    return poll_briefly([&] { return exchange_.all_entered(seq); });
+  }
+  if (posted.operation.piece_count() > 1 || posted.ticket + 1 == memory_.local_ranks()) return;
   lock.unlock();
-
   const node::Commons& commons = memory_.commons();
-  const Time limit = monotonic_now() + kLongestHandsOff;
-  for (int poll = 1; commons.ledger.committed() < seq && commons.left_to_others.load() < seq;
-       ++poll) {
+  poll_briefly(
+      [&] { return commons.ledger.committed() >= seq || commons.left_to_others.load() >= seq; });
+}
+
+template <typename Done>
+void Communicator::poll_briefly(Done done) {
+  Time limit = kNever;
+  for (int poll = 1; !done(); ++poll) {
     relax();
     if (poll % kPollsPerClockRead != 0) continue;
-    if (monotonic_now() >= limit) return;
+    const Time now = monotonic_now();
+    if (now >= limit) return;
+    limit = std::min(limit, now + kLongestHandsOff);
     process_->call_idle_hook();
   }
-  prefetch(commons.ledger.result_place(seq), sizeof(uint64_t) + small_bytes);
 }
 
 void Communicator::set_awake(bool awake) {
@@ -260,7 +270,8 @@ Duration Communicator::time_to_sleep(Time now) {
   // One timer for the early folds is enough, so the latest rank to arrive keeps it.
   if_memory_allows([&] {
     for (const Posted& posted : in_flight_) {
-      node::Site* site = posted.operation.is_bulk() ? workbench_.site(posted.seq) : nullptr;
+      node::Site* site =
+          posted.operation.is_bulk() && !posted.exchanged ? workbench_.site(posted.seq) : nullptr;
       if (site && site->survey() == posted.ticket + 1)
         wake = std::min(wake, site->early_due(patience()));
     }
@@ -286,23 +297,40 @@ bool Communicator::progress(Time now, Effort effort) {
   }
 }
 
+// Nothing unless the operation has succeeded. Empty if its result comes in pieces.
+std::optional<ByteView> Communicator::small_result_of(const Posted& posted) {
+  protocol::Ledger& ledger = memory_.ledger();
+  const protocol::Outcome* outcome = vigil_->outcome();
+  const bool by_verdict = outcome != nullptr && posted.seq <= outcome->last_success;
+  if (posted.exchanged) {
+    if (!exchange_.decide(posted.seq) && posted.seq > ledger.committed() && !by_verdict)
+      return std::nullopt;
+    // The ledger may lag, except for an operation with tickets, and for the watchdog's first and
+    // last look at it.
+    const Request& request = *posted.request;
+    if (!only_exchanges() || request.internal || request.call.kind == Kind::kFree)
+      ledger.commit_through(exchange_.last_decided());
+    return exchange_.result(posted.seq, posted.operation);
+  }
+  if (posted.seq <= ledger.committed()) return ledger.result(posted.seq);
+  if (!by_verdict) return std::nullopt;
+  if (posted.operation.small_result_bytes() == 0) return ByteView();
+  return outcome->results.at(outcome->results.size() - 1 - (outcome->last_success - posted.seq));
+}
+
+bool Communicator::only_exchanges() const {
+  return std::ranges::all_of(in_flight_, &Posted::exchanged);
+}
+
 bool Communicator::complete_next(Time now) {
   if (in_flight_.empty()) return false;
   Posted& posted = in_flight_.front();
-  ByteView small_result;
-  if (posted.seq <= memory_.ledger().committed()) {
-    small_result = memory_.ledger().result(posted.seq);
-  } else if (const protocol::Outcome* outcome = vigil_->outcome();
-             outcome == nullptr || posted.seq > outcome->last_success) {
-    return false;
-  } else if (posted.operation.small_result_bytes() > 0) {
-    small_result =
-        outcome->results.at(outcome->results.size() - 1 - (outcome->last_success - posted.seq));
-  }
+  const std::optional<ByteView> small_result = small_result_of(posted);
+  if (!small_result) return false;
   if (delivered_ > 0) {
     --delivered_;
   } else {
-    collector_.deliver(posted, small_result);
+    collector_.deliver(posted, *small_result);
   }
   collector_.complete(posted);
 
@@ -366,6 +394,7 @@ bool Communicator::post_next(Time now) {
 }
 
 bool Communicator::help(Time now) {
+  if (exchange_.in_use() && only_exchanges()) return false;
   const Seq last = poster_.last_posted();
   const auto copy_ahead = [&](Posted& posted) { return collector_.copy_ahead(posted); };
   return std::ranges::any_of(engine::kChores, [&](engine::Chore chore) {
@@ -390,6 +419,10 @@ bool Communicator::check_health(Time now) {
     return true;
   }
   if (const protocol::Complaint* complaint = workbench_.complaint(poster_.last_posted()))
+    raise([&] { return *complaint; });
+  if (const auto complaint = in_flight_.empty() || raised_
+                                 ? std::nullopt
+                                 : exchange_.complaint(in_flight_.front().seq))
     raise([&] { return *complaint; });
 
   // Between nodes the engine keeps the deadline.
@@ -483,6 +516,7 @@ std::string Communicator::dump_locked(Time now) {
   std::string text =
       fmt::format("latecomer: {}, communicator {:016x}:\n{}", name_self(*process_, *group_),
                   group_->id(), history_.to_text(now));
+  memory_.ledger().commit_through(memory_.ledger().last_decided_alone());
   if (poster_.last_posted() > memory_.ledger().committed()) {
     text += fmt::format("  {}\n", describe_wait(*process_, *group_));
   }

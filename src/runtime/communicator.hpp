@@ -67,7 +67,11 @@ class Communicator {
   template <typename Done>
   void work_until(Done done, bool may_spin);
   Effort effort_of_driver();
-  void leave_to_last_arriver();
+  void watch_only_operation();
+  template <typename Done>
+  void poll_briefly(Done done);
+  std::optional<ByteView> small_result_of(const Posted& posted);
+  bool only_exchanges() const;
   void set_awake(bool awake);
   void leave_work_to_engine();
   void await_locally(const Request& request);
@@ -97,6 +101,7 @@ class Communicator {
   std::atomic<bool> raised_ = false;
 
   mutable std::mutex mutex_;
+  node::SmallExchange exchange_;
   Poster poster_;
   Collector collector_;
   node::Workbench workbench_;

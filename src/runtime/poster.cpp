@@ -38,14 +38,16 @@ bool may_read_in_place(const node::Membership& membership, const protocol::Ledge
 
 }  // namespace
 
-Poster::Poster(Process& process, const Group& group)
+Poster::Poster(Process& process, const Group& group, node::SmallExchange& exchange)
     : process_(process),
       group_(group),
       memory_(*group.memory),
+      exchange_(exchange),
       local_index_(group.layout().local_index(group.membership.rank)) {}
 
 bool Poster::slot_free() {
   const auto is_free = [&] { return last_posted_ < completed_by_all_ + protocol::kWindow; };
+  completed_by_all_ = std::max(completed_by_all_, exchange_.completed_by_all());
   if (is_free()) return true;
   completed_by_all_ = memory_.completed_by_all();
   if (is_free()) return true;
@@ -63,6 +65,10 @@ Posted Poster::post(Request& request, const Operation& operation, Time now) {
   const ByteView source = given.count == 0 ? ByteView()
                                            : ByteView(request.in + (given.first - own.first) * size,
                                                       given.count * size);
+
+  exchanged_[seq % protocol::kWindow] = exchange_.carries(operation);
+  if (exchanged_[seq % protocol::kWindow]) return exchange(request, operation, source, now);
+  if (exchange_.in_use()) memory_.ledger().commit_through(exchange_.last_decided());
 
   std::optional<uint64_t> in_heap;
   if (may_read_in_place(group_.membership, memory_.ledger(), seq, operation))
@@ -88,9 +94,9 @@ Posted Poster::post(Request& request, const Operation& operation, Time now) {
   entry.local_index = local_index_;
   entry.input = input;
   entry.entered = now;
-  // Whoever writes the program's output is late for the last barrier, which delays no work.
-  entry.stride = call.kind == Kind::kFree ? Duration(0) : now - std::exchange(last_entered_, now);
+  entry.stride = next_stride(call, now);
   entry.ready_pieces.store(staged ? 0 : operation.piece_count(), std::memory_order_relaxed);
+  if (exchange_.in_use()) exchange_.post(seq, call, {}, now, entry.stride);
   entry.seq.store(seq);
   last_posted_ = seq;
   process_.paths().record({group_.id(), seq, "entered"});
@@ -100,6 +106,21 @@ Posted Poster::post(Request& request, const Operation& operation, Time now) {
     memory_.commons().bell.ring();
   if (staged) stage_pieces(entry, source.data(), given);
   return {seq, operation, &request, ticket, in_heap && request.in == request.out};
+}
+
+Posted Poster::exchange(Request& request, const Operation& operation, ByteView input, Time now) {
+  const Seq seq = last_posted_ + 1;
+  process_.paths().record({group_.id(), seq, "entered"});
+  exchange_.post(seq, operation.call, input, now, next_stride(operation.call, now));
+  last_posted_ = seq;
+  node::Bell& bell = memory_.commons().bell;
+  if (bell.has_sleepers() && exchange_.all_entered(seq)) bell.ring();
+  return {.seq = seq, .operation = operation, .request = &request, .exchanged = true};
+}
+
+// Whoever writes the program's output is late for the last barrier, which delays no work.
+Duration Poster::next_stride(const protocol::Call& call, Time now) {
+  return call.kind == Kind::kFree ? Duration(0) : now - std::exchange(last_entered_, now);
 }
 
 Seq Poster::over_for_engine() const {
@@ -142,7 +163,7 @@ void Poster::open(Seq seq, const Operation& operation) {
 // unless it has been paused.
 void Poster::await_earlier_openers(Seq seq) {
   for (Seq earlier = memory_.ledger().committed() + 1; earlier < seq; ++earlier) {
-    while (!memory_.is_open(earlier)) {
+    while (!exchanged_[earlier % protocol::kWindow] && !memory_.is_open(earlier)) {
       if (memory_.ledger().frozen()) throw Error(LC_ERR_FAILED, "the communicator has failed");
       std::this_thread::yield();
     }

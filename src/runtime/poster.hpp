@@ -1,6 +1,9 @@
 #pragma once
 
+#include <bitset>
+
 #include "base/clock.hpp"
+#include "node/small_exchange.hpp"
 #include "runtime/group.hpp"
 #include "runtime/process.hpp"
 #include "runtime/request.hpp"
@@ -10,7 +13,7 @@ namespace lc::runtime {
 // Enters one rank into operations: puts its input where the node can read it, and tells the node.
 class Poster {
  public:
-  Poster(Process& process, const Group& group);
+  Poster(Process& process, const Group& group, node::SmallExchange& exchange);
 
   Seq last_posted() const { return last_posted_; }
   // Whether the next operation's slot is free. If not, the bell rings when it may be.
@@ -21,6 +24,9 @@ class Poster {
   // Up to which operation the engine, or it and every local rank, needs no memory any more.
   Seq over_for_engine() const;
   Seq over_for_all() const;
+  Posted exchange(Request& request, const protocol::Operation& operation, ByteView input, Time now);
+  // See protocol/arrivals.hpp.
+  Duration next_stride(const protocol::Call& call, Time now);
   void open(Seq seq, const protocol::Operation& operation);
   void await_earlier_openers(Seq seq);
   node::Address stage_halo(Seq seq, const Request& request);
@@ -30,10 +36,12 @@ class Poster {
   Process& process_;
   const Group& group_;
   node::CommMemory& memory_;
+  node::SmallExchange& exchange_;
   uint32_t local_index_;
   Seq last_posted_ = 0;
   Time last_entered_ = monotonic_now();
   Seq completed_by_all_ = 0;                  // As last seen.
+  std::bitset<protocol::kWindow> exchanged_;  // By slot.
   std::unique_ptr<node::BlockPool> staging_;  // Both are made when first needed.
   std::unique_ptr<node::BlockPool> halo_staging_;
 };

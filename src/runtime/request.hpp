@@ -42,6 +42,7 @@ struct Posted {
   uint32_t ticket;
   // In place in a library buffer: the input must stay as it is until the whole result is there.
   bool output_is_input;
+  bool exchanged = false;  // Through the SmallExchange, without a ticket.
   uint32_t copied_pieces = 0;
   uint32_t parts_found = 0;  // Pieces or halo blocks known to be there, or not needed.
 };

@@ -20,7 +20,7 @@ struct Seal {
 
 // Change the number with the meaning of any structure that a NodeView reads.
 uint64_t format() {
-  constexpr uint64_t kVersion = 2;
+  constexpr uint64_t kVersion = 3;
   return mix(mix(kVersion, sizeof(node::Commons), sizeof(node::Entry)), sizeof(node::Seat));
 }
 
@@ -28,8 +28,10 @@ Directory::Places places_in(CommMemory& memory) {
   const auto offset_of = [&](const auto& field) { return memory.file_offset_of(&field); };
   Directory::Places places{offset_of(memory.ledger()), offset_of(memory.commons().tally),
                            offset_of(memory.seat(0))};
-  for (Seq slot = 0; slot < protocol::kWindow; ++slot)
+  for (Seq slot = 0; slot < protocol::kWindow; ++slot) {
     places.entries[slot] = offset_of(memory.entry(slot, 0));
+    if (!memory.posts(slot).empty()) places.posts[slot] = offset_of(memory.posts(slot).front());
+  }
   return places;
 }
 

@@ -23,6 +23,7 @@ struct Directory {
     uint64_t tally;
     uint64_t seats;
     std::array<uint64_t, protocol::kWindow> entries;  // By slot.
+    std::array<uint64_t, protocol::kWindow> posts;    // The same, or zero if there are none.
   };
   struct Member {
     JobRank job_rank;

@@ -18,7 +18,9 @@ std::vector<T> NodeView::copy(uint64_t offset, size_t count) const {
 
 NodeView::Progress NodeView::progress() const {
   const auto ledger = copy<protocol::Ledger>(directory_.places.ledger);
-  return {ledger[0].committed(), ledger[0].frozen()};
+  return {ledger[0].frozen() ? ledger[0].committed()
+                             : std::max(ledger[0].committed(), ledger[0].last_decided_alone()),
+          ledger[0].frozen()};
 }
 
 protocol::Tally NodeView::tally() const {
@@ -36,15 +38,21 @@ NodeView::Attendance NodeView::attendance(Seq seq) const {
   const std::vector<Directory::Local>& locals = directory_.locals;
   Attendance attendance;
   std::vector<bool> here(locals.size());
-  for (const node::Entry& entry :
-       copy<node::Entry>(directory_.places.entries[seq % protocol::kWindow], locals.size())) {
-    if (seq == 0 || entry.seq != seq || entry.local_index >= locals.size()) continue;
-    here[entry.local_index] = true;
-    if (entry.entered < attendance.first && entry.operation.well_formed())
-      attendance.call = entry.operation.call;
-    attendance.first = std::min(attendance.first, entry.entered);
-    attendance.last = std::max(attendance.last, entry.entered);
-  }
+  const auto note = [&](Seq entered_seq, size_t index, const protocol::Operation& operation,
+                        Time entered) {
+    if (seq == 0 || entered_seq != seq || index >= locals.size()) return;
+    here[index] = true;
+    if (entered < attendance.first && operation.well_formed()) attendance.call = operation.call;
+    attendance.first = std::min(attendance.first, entered);
+    attendance.last = std::max(attendance.last, entered);
+  };
+  const size_t slot = seq % protocol::kWindow;
+  for (const node::Entry& entry : copy<node::Entry>(directory_.places.entries[slot], locals.size()))
+    note(entry.seq, entry.local_index, entry.operation, entry.entered);
+  const uint64_t posts_offset = directory_.places.posts[slot];
+  const auto posts = copy<node::Post>(posts_offset, posts_offset == 0 ? 0 : locals.size());
+  for (size_t index = 0; index < posts.size(); ++index)
+    note(posts[index].seq, index, {posts[index].call}, posts[index].entered);
   for (size_t index = 0; index < locals.size(); ++index) {
     if (!here[index]) attendance.absent.push_back(locals[index]);
   }

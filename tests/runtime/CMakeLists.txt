@@ -43,6 +43,7 @@ if(NOT LATECOMER_SANITIZE)
   job_test(resources_two_ranks_a_node 6 3 "Resources.*")
   job_test(resources_one_rank_a_node 3 3 "Resources.*")
   job_test(huge 3 2 "Huge.*")
+  job_test(too_many_ranks_to_exchange 129 1 "CppApi.*")
   job_test(fork 4 2 "Fork.*")
 
   add_executable(exhaustion_test exhaustion_test.cpp)

@@ -113,6 +113,29 @@ TEST_F(Errors, SurvivorsOfAnAbortShrinkAndGoOn) {
   EXPECT_TRUE(data == total_of(size - 1, data.size()));
 }
 
+// On one node each rank decides small operations for itself, and the ledger lags far behind.
+TEST_F(Errors, AnAbortAtAnyMomentEndsTheSameCallOnEveryRank) {
+  for (int round = 0; round < 12; ++round) {
+    latecomer::Communicator doomed = comm.dup();
+    int successes = 0;
+    {
+      const std::jthread saboteur([&] {
+        std::this_thread::sleep_for(round * 700us);
+        if (rank == round % size) doomed.abort();
+      });
+      failure_of([&] {
+        for (;; ++successes) {
+          const size_t count = round % 2 == 1 && successes % 5 == 4 ? 5000 : 1 + successes % 40;
+          std::vector<double> data = input_of(rank, count);
+          doomed.allreduce(data, data);
+          EXPECT_TRUE(data == total_of(size, count));
+        }
+      });
+    }
+    EXPECT_EQ(comm.allreduce(successes, LC_MAX), successes);
+  }
+}
+
 // The one that quits runs on, so no silence gives it away.
 TEST_F(Errors, ASurvivorThatFreesInsteadOfShrinkingIsLostToTheRest) {
   if (size < 5) GTEST_SKIP() << "the rest must keep a quorum";
