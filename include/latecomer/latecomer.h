@@ -109,6 +109,7 @@ typedef enum lc_cause {
   LC_CAUSE_ABORTED = 4,  /* A rank called lc_comm_abort, or ran out of a resource. */
 } lc_cause;
 
+/* Without `agreed`, `cause` is LC_CAUSE_LOST and there are no `ranks`: see lc_comm_suspicion. */
 typedef struct lc_failure {
   lc_cause cause;
   uint64_t sequence; /* The first collective that failed here; a communicator's first is 1. */
@@ -118,8 +119,17 @@ typedef struct lc_failure {
   size_t rank_count;
 } lc_failure;
 
+/* What one rank believes about a failure that was not agreed. Other ranks may believe otherwise,
+ * and the suspects may be healthy: it is for logs, not for decisions. */
+typedef struct lc_suspicion {
+  lc_cause cause;   /* LC_CAUSE_NONE if there is no failure, or it was agreed. */
+  const int* ranks; /* Ascending. Valid as long as the communicator. */
+  size_t rank_count;
+} lc_suspicion;
+
 /* Describes the failure that calls on `comm` have reported. */
 LC_API lc_status lc_comm_failure(lc_comm* comm, lc_failure* failure);
+LC_API lc_status lc_comm_suspicion(lc_comm* comm, lc_suspicion* suspicion);
 /* Fails the communicator on every rank, blaming this one. Not collective. */
 LC_API lc_status lc_comm_abort(lc_comm* comm);
 /* After a failure, collective over the ranks not blamed: makes a communicator of them, in their

@@ -25,7 +25,8 @@ struct Failure {
   uint64_t sequence;
   bool in_doubt;
   bool agreed;
-  std::vector<int> ranks;
+  std::vector<int> ranks;     // Empty unless agreed.
+  std::vector<int> suspects;  // Otherwise: this rank's own guess, as by lc_comm_suspicion.
 };
 
 class Error : public std::runtime_error {
@@ -64,8 +65,11 @@ inline void check(lc_status status, lc_comm* comm) {
   if (status != LC_ERR_FAILED || comm == nullptr || lc_comm_failure(comm, &why) != LC_OK) {
     throw Error(status, text);
   }
+  lc_suspicion guess{};
+  lc_comm_suspicion(comm, &guess);
   throw Failed(text, {why.cause, why.sequence, why.in_doubt != 0, why.agreed != 0,
-                      std::vector<int>(why.ranks, why.ranks + why.rank_count)});
+                      std::vector<int>(why.ranks, why.ranks + why.rank_count),
+                      std::vector<int>(guess.ranks, guess.ranks + guess.rank_count)});
 }
 
 template <typename T>

@@ -2,7 +2,7 @@ from __future__ import annotations
 
 from ctypes import byref
 
-from ._native import CAUSES, STATUSES, Failure, lib
+from ._native import CAUSES, STATUSES, Failure, Suspicion, lib
 
 
 class Error(Exception):
@@ -20,7 +20,8 @@ class Error(Exception):
 
     def __init__(self, text: str) -> None:
         super().__init__(text)
-        self.failed_ranks: list[int] = []  # The ranks to blame, ascending.
+        self.failed_ranks: list[int] = []  # The ranks to blame, ascending; empty unless agreed.
+        self.suspected_ranks: list[int] = []  # Otherwise this rank's own guess, for logs.
 
 
 class ArgumentError(Error, TypeError, ValueError):
@@ -44,6 +45,9 @@ def error_of(status: int, comm: int | None) -> Error:
         error.failed_ranks = failure.ranks[: failure.rank_count]
         error.in_doubt = bool(failure.in_doubt)
         error.agreed = bool(failure.agreed)
+        suspicion = Suspicion()
+        lib.lc_comm_suspicion(comm, byref(suspicion))
+        error.suspected_ranks = suspicion.ranks[: suspicion.rank_count]
     return error
 
 

@@ -21,6 +21,10 @@ class Failure(Structure):
                 ("ranks", POINTER(c_int)), ("rank_count", c_size_t)]
 
 
+class Suspicion(Structure):
+    _fields_ = [("cause", c_int), ("ranks", POINTER(c_int)), ("rank_count", c_size_t)]
+
+
 class HaloBlock(Structure):
     _fields_ = [("rank", c_int), ("data", c_void_p), ("bytes", c_uint64)]
 
@@ -38,6 +42,7 @@ def _load() -> CDLL:
         "comm_host": [pointer, c_int],
         "comm_split": [pointer, c_int, c_int, pointer],
         "comm_failure": [pointer, pointer],
+        "comm_suspicion": [pointer, pointer],
         "comm_abort": [pointer],
         "comm_shrink": [pointer, pointer],
         "comm_dump": [pointer, c_int],

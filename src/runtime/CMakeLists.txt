@@ -10,6 +10,7 @@ add_library(latecomer SHARED
   collector.cpp
   comm_driver.cpp
   communicator.cpp
+  communicator_failure.cpp
   engine.cpp
   fork.cpp
   group.cpp

@@ -111,6 +111,13 @@ lc_status lc_comm_failure(lc_comm* comm, lc_failure* failure) {
   });
 }
 
+lc_status lc_comm_suspicion(lc_comm* comm, lc_suspicion* suspicion) {
+  return guarded(__func__, comm, [&] {
+    require(suspicion != nullptr, "the pointer for the suspicion is null");
+    *suspicion = unwrap(comm).suspicion();
+  });
+}
+
 lc_status lc_comm_abort(lc_comm* comm) {
   return guarded(__func__, comm, [&] { unwrap(comm).abort("it called lc_comm_abort"); });
 }

@@ -25,7 +25,6 @@ constexpr int kTasksPerStep = 3;
 // This often a rank that leaves an operation to the last arriver looks for trouble and early folds.
 constexpr Duration kLongestHandsOff = 20us;
 constexpr int kPollsPerClockRead = 32;
-constexpr Duration kLongestSleep = 100ms;
 constexpr Duration kLongestSleepWithIdleHook = 500us;
 
 }  // namespace
@@ -441,35 +440,6 @@ void Communicator::end(Request& request, Request::State state, Time now) {
   request.state.store(state, std::memory_order_release);
 }
 
-void Communicator::fail_all(Time now) noexcept {
-  const protocol::Outcome& outcome = *vigil_->outcome();
-  // One that has succeeded is left here only if this rank had no memory to deliver it.
-  const auto in_doubt = [&](const Request& request) {
-    return request.last_seq != 0 &&
-           request.last_seq <= std::max(outcome.last_in_doubt, outcome.last_success);
-  };
-  if (!failure_) {
-    if (process_->settings().dump_on_error)
-      if_memory_allows([&] { fmt::print(stderr, "{}", dump_locked(now)); });
-    insist(
-        [&] { blamed_.assign(outcome.complaint.blamed.begin(), outcome.complaint.blamed.end()); });
-    // If the barrier that opens the communicator fails, the first call that fails is the first.
-    const uint64_t first = std::max<uint64_t>(1, queue_.front()->number);
-    failure_ = {outcome.complaint.cause, first,          in_doubt(*queue_.front()),
-                outcome.agreed,          blamed_.data(), blamed_.size()};
-  }
-  in_flight_.clear();
-  unposted_ = delivered_ = 0;
-  for (Request* request : queue_) {
-    if_memory_allows([&] {
-      request->error = describe_failure(*process_, *group_, *request, outcome, in_doubt(*request));
-      if (first_error_.empty()) first_error_ = request->error;
-    });
-    end(*request, Request::State::kFailed, now);
-  }
-  queue_.clear();
-}
-
 template <typename MakeComplaint>
 void Communicator::raise(MakeComplaint make) noexcept {
   if (!raised_.exchange(true)) insist([&] { process_->watchdog().raise(group_->id(), make()); });
@@ -483,18 +453,6 @@ void Communicator::abort(const char* reason) noexcept {
 
 void Communicator::abort(const std::exception& error) noexcept {
   if (!raised_ && !memory_.ledger().frozen()) insist([&] { abort(lc::describe(error).c_str()); });
-}
-
-const protocol::Outcome* Communicator::outcome() {
-  const auto known = [&] { return vigil_->outcome() != nullptr; };
-  if (!known() && !memory_.ledger().frozen()) return nullptr;
-  while (!known()) memory_.commons().bell.sleep_unless(known, kLongestSleep);
-  return vigil_->outcome();
-}
-
-lc_failure Communicator::failure() {
-  const std::lock_guard lock(mutex_);
-  return failure_.value_or(lc_failure{});
 }
 
 uint64_t Communicator::calls() const {

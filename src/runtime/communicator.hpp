@@ -54,10 +54,13 @@ class Communicator {
   // If the communicator is failing, waits until it has. Null if it is not.
   const protocol::Outcome* outcome();
   lc_failure failure();
+  lc_suspicion suspicion();
   std::string dump();
 
  private:
   enum class Effort : uint8_t { kOwnRequests, kWholeNode };
+
+  static constexpr Duration kLongestSleep = std::chrono::milliseconds(100);
 
   void enqueue(Request& request);
   bool has_backlog() const { return unposted_ < queue_.size(); }
@@ -119,7 +122,7 @@ class Communicator {
   bool closed_ = false;  // The last barrier has been passed.
   std::optional<lc_failure> failure_;
   std::string first_error_;
-  std::vector<int> blamed_;
+  std::vector<int> named_;  // Blamed, or only suspected.
 
   // Posts the backlog while the user is elsewhere. Started when there first is one.
   BackgroundThread streamer_;

@@ -1,0 +1,61 @@
+// How a Communicator fails, and what it then tells the user.
+
+#include <fmt/format.h>
+
+#include "base/clock.hpp"
+#include "base/out_of_memory.hpp"
+#include "runtime/communicator.hpp"
+#include "runtime/wording.hpp"
+
+namespace lc::runtime {
+
+void Communicator::fail_all(Time now) noexcept {
+  const protocol::Outcome& outcome = *vigil_->outcome();
+  // One that has succeeded is left here only if this rank had no memory to deliver it.
+  const auto in_doubt = [&](const Request& request) {
+    return request.last_seq != 0 &&
+           request.last_seq <= std::max(outcome.last_in_doubt, outcome.last_success);
+  };
+  if (!failure_) {
+    if (process_->settings().dump_on_error)
+      if_memory_allows([&] { fmt::print(stderr, "{}", dump_locked(now)); });
+    insist(
+        [&] { named_.assign(outcome.complaint.blamed.begin(), outcome.complaint.blamed.end()); });
+    // If the barrier that opens the communicator fails, the first call that fails is the first.
+    const uint64_t first = std::max<uint64_t>(1, queue_.front()->number);
+    const bool doubt = in_doubt(*queue_.front());
+    failure_ = outcome.agreed ? lc_failure{outcome.complaint.cause, first, doubt, true,
+                                           named_.data(), named_.size()}
+                              : lc_failure{LC_CAUSE_LOST, first, doubt};
+  }
+  in_flight_.clear();
+  unposted_ = delivered_ = 0;
+  for (Request* request : queue_) {
+    if_memory_allows([&] {
+      request->error = describe_failure(*process_, *group_, *request, outcome, in_doubt(*request));
+      if (first_error_.empty()) first_error_ = request->error;
+    });
+    end(*request, Request::State::kFailed, now);
+  }
+  queue_.clear();
+}
+
+const protocol::Outcome* Communicator::outcome() {
+  const auto known = [&] { return vigil_->outcome() != nullptr; };
+  if (!known() && !memory_.ledger().frozen()) return nullptr;
+  while (!known()) memory_.commons().bell.sleep_unless(known, kLongestSleep);
+  return vigil_->outcome();
+}
+
+lc_failure Communicator::failure() {
+  const std::lock_guard lock(mutex_);
+  return failure_.value_or(lc_failure{});
+}
+
+lc_suspicion Communicator::suspicion() {
+  const std::lock_guard lock(mutex_);
+  if (!failure_ || failure_->agreed != 0) return {};
+  return {vigil_->outcome()->complaint.cause, named_.data(), named_.size()};
+}
+
+}  // namespace lc::runtime
