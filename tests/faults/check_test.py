@@ -266,6 +266,15 @@ class AfterAPause(Doctoring):
         process.init.returned = self.member(2).first_error.returned + 0.01
         self.assert_breaks("verdict_arrives")
 
+    def test_blame_without_a_verdict(self):
+        for rank in range(6):
+            self.member(rank).failure["agreed"] = False
+        self.assert_breaks("suspicion_is_apart")
+
+    def test_a_resumed_rank_with_another_error(self):
+        self.member(2).failure.update(agreed=False, blamed=[], suspected=[[2, 3]])
+        self.assert_breaks("one_error_after_a_pause")
+
     def test_an_error_although_the_whole_job_was_paused(self):
         self.faults = [replace(self.faults[0], ranks=frozenset(range(6)))]
         self.assert_breaks("no_false_alarm")
@@ -353,7 +362,8 @@ class AfterTwoQuit(Doctoring):
 
     def test_one_without_a_verdict_need_not_free_anything(self):
         for rank in 2, 4:
-            self.member(rank).leaving, self.member(rank).failure["agreed"] = None, False
+            self.member(rank).leaving = None
+            self.member(rank).failure.update(agreed=False, blamed=[])
         self.assertEqual(self.broken(), {"verdict_arrives"})
         self.member(0, "w_s").first_error.returned += 2
         self.assert_breaks("nobody_waits")

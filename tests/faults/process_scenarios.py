@@ -72,6 +72,11 @@ class ProcessScenarios(Choices):
                        "--stay-with", "failed")
         self._add(Pause(self._ranks_on(self._nodes[:-1]), 2.5), 0.3 + self._instant())
 
+    def paused_majority(self):
+        """For so long that the rest give up, each with a suspicion of its own."""
+        nodes = self._some_nodes(len(self._nodes) // 2 + 1)
+        self._add(Pause(self._ranks_on(nodes), self._log_uniform(1.9, 3)))
+
     def very_late_rank(self):
         self._set_load("--stall-us", 4_000_000, "--shrink")
         if self._random.random() < 0.6:

@@ -2,7 +2,7 @@
 
 import re
 
-from history import ERR_FAILED, ERR_NO_QUORUM, ERR_STARTUP, NEVER, OK, Call
+from history import CAUSE_LOST, ERR_FAILED, ERR_NO_QUORUM, ERR_STARTUP, NEVER, OK, Call
 from invariants import overdue, reference_for
 from situation import due_time
 
@@ -30,9 +30,10 @@ def explanation(situation):
             yield (f"{member} first failed at {error.number}, but is told of cause"
                    f" {failure['cause']} at {failure['sequence']}")
         numbers = set(map(int, re.findall(r"\d+", failure["text"])))
+        named = failure["blamed"] or failure["suspected"]
         if (failure["blamed_host"] not in failure["text"]
                 or not any(call.failed and call.number in numbers for call in member.calls)
-                or failure["blamed"] and failure["blamed"][0][0] not in numbers):
+                or named and named[0][0] not in numbers):
             yield f"{member} is not told the collective, rank and host: {failure['text']}"
         if failure["dump_bytes"] == 0:
             yield f"{member} could not dump its latest collectives"
@@ -153,6 +154,29 @@ def ready_order(situation):
                     if event["promise"] == "ready_order")
 
 
+def suspicion_is_apart(situation):
+    """An error without a verdict names nobody, so that it cannot contradict another rank's."""
+    for member in situation.comm.members:
+        failure = member.failure
+        if member.agreed and failure["suspected"]:
+            yield f"{member} has a suspicion beside its verdict"
+        elif failure and not member.agreed and (failure["cause"] != CAUSE_LOST or failure["blamed"]):
+            yield f"{member} gives cause {failure['cause']} and blames {failure['blamed']} unagreed"
+
+
+def one_error_after_a_pause(situation):
+    """Ranks that resume after others have their error get the same cause and the same ranks."""
+    fault, members = situation.sole_fault, situation.comm.members
+    failed = [member for member in members if member.failure and member.first_error]
+    if not (fault and fault.kind == "pause" and any(
+            member.first_error.returned + situation.limits.allowance_s < fault.end
+            for member in failed)):
+        return
+    errors = {str([member.failure[d] for d in ("cause", "agreed", "blamed")]) for member in failed}
+    if len(errors) > 1:
+        yield f"the errors on {situation.comm.name} differ: {sorted(errors)}"
+
+
 def buffers(situation):
     for member in situation.comm.members:
         yield from (f"{member}: {event['text']}" for event in member.broken
@@ -168,8 +192,8 @@ def leaving(situation):
 
 
 FOR_COMMUNICATORS = [explanation, verdict_arrives, shrink, nobody_waits, the_withdrawn_are_blamed,
-                     blame_is_exact, the_resumed_share_the_error, ready_value, ready_order, buffers,
-                     leaving]
+                     blame_is_exact, the_resumed_share_the_error, suspicion_is_apart,
+                     one_error_after_a_pause, ready_value, ready_order, buffers, leaving]
 
 # ---- For the job ----
 

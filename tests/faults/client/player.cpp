@@ -11,9 +11,9 @@ namespace lc::faults {
 namespace {
 
 // As [first, last] pairs: half of 8,192 ranks would not fit in a history one by one.
-nlohmann::json blamed_ranges(const lc_failure& failure) {
+nlohmann::json ranges_of(std::span<const int> ranks) {
   std::vector<std::array<int, 2>> ranges;
-  for (const int rank : std::span(failure.ranks, failure.rank_count)) {
+  for (const int rank : ranks) {
     if (ranges.empty() || ranges.back()[1] + 1 != rank) ranges.push_back({rank, rank});
     ranges.back()[1] = rank;
   }
@@ -285,15 +285,21 @@ void Player::record_failure() {
   lc_failure failure{};
   lc_comm_failure(comm_, &failure);
   agreed_ = failure.agreed != 0;
-  const char* host = failure.rank_count != 0 ? lc_comm_host(comm_, failure.ranks[0]) : "";
+  lc_suspicion suspicion{};
+  lc_comm_suspicion(comm_, &suspicion);
+  const std::span blamed(failure.ranks, failure.rank_count);
+  const std::span suspected(suspicion.ranks, suspicion.rank_count);
+  const std::span named = blamed.empty() ? suspected : blamed;
+  const char* host = named.empty() ? "" : lc_comm_host(comm_, named[0]);
   process_.history().log("failure", {{"comm", name_},
                                      {"cause", failure.cause},
                                      {"sequence", failure.sequence},
                                      {"in_doubt", failure.in_doubt != 0},
                                      {"agreed", failure.agreed != 0},
-                                     {"blamed", blamed_ranges(failure)},
+                                     {"blamed", ranges_of(blamed)},
+{"suspected", ranges_of(suspected)},
                                      {"blamed_host", host},
-                                     {"text", text.substr(0, 300)},
+                                     {"text", text.substr(0, 400)},
                                      {"dump_bytes", dump_bytes(comm_)}});
 }
 
