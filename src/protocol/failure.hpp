@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,9 @@ struct Complaint {
 struct Outcome {
   // Operations up to here succeed, and so do any that the ledger has committed; the rest fail.
   Seq last_success = 0;
+  // Except that a rank without a quorum has given up on those after this one. If they have not been
+  // returned to the user yet, they fail here too, even if committed.
+  Seq given_up_after = std::numeric_limits<Seq>::max();
   // The small results of the operations that end at last_success, as many as the node may lack.
   std::vector<Bytes> results;
   // Failed operations up to here may have succeeded elsewhere. Zero if there is no doubt.

@@ -78,12 +78,16 @@ void Communicator::run(Request& request) {
 }
 
 void Communicator::wait(Request& request) {
-  work_until([&] { return !request.pending(); }, true);
+  if (request.ready) {
+    const std::lock_guard lock(mutex_);
+    if (conclude(request)) return;
+  }
+  work_until([&] { return conclude(request); }, true);
 }
 
 void Communicator::test(Request& request) {
   const std::lock_guard lock(mutex_);
-  while (request.pending() && progress(monotonic_now(), Effort::kWholeNode)) {
+  while (!conclude(request) && progress(monotonic_now(), Effort::kWholeNode)) {
   }
 }
 
@@ -124,7 +128,11 @@ void Communicator::leave_unconfirmed() {
 
 void Communicator::agree() {
   const uint64_t last = calls();
-  work_until([&] { return queue_.empty() || queue_.front()->number > last; }, true);
+  const auto concluded = [&] {
+    if (completed_ < queue_.size() && queue_[completed_]->number <= last) return false;
+    return completed_ == 0 || conclude(*queue_[completed_ - 1]);
+  };
+  work_until(concluded, true);
   const std::lock_guard lock(mutex_);
   if (failure_ && failure_->sequence <= last) throw Error(LC_ERR_FAILED, first_error_);
 }
@@ -142,7 +150,7 @@ uint64_t Communicator::refuse() {
 void Communicator::enqueue(Request& request) {
   const Time now = monotonic_now();
   queue_.push_back(&request);
-  if (queue_.size() == 1) oldest_since_ = now;
+  if (queue_.size() == completed_ + 1) oldest_since_ = now;
   request.comm = this;
   request.number = request.internal ? calls_ : ++calls_;
   if (!request.internal) history_.note_entered(request.number, request.call, now);
@@ -283,7 +291,7 @@ Duration Communicator::patience() const {
 }
 
 bool Communicator::progress(Time now, Effort effort) {
-  if (queue_.empty()) return false;
+  if (queue_.size() == completed_) return false;
   try {
     if (!failure_ && (complete_next(now) || deliver_next() || post_next(now))) return true;
     return (effort == Effort::kWholeNode && !failure_ && help(now)) || check_health(now);
@@ -340,9 +348,11 @@ bool Communicator::complete_next(Time now) {
   oldest_since_ = now;
   if (last) {
     closed_ = request.call.kind == Kind::kFree;
-    queue_.pop_front();
-    --unposted_;
-    end(request, Request::State::kSucceeded, now);
+    if (!request.internal) history_.note_ended(request.number, true, now);
+    ++completed_;
+    request.ready = true;
+    // A single node is its own quorum, so nobody gives up.
+    if (group_->membership.single_node()) succeed_up_to(request.last_seq);
   }
   return true;
 }
@@ -432,12 +442,6 @@ bool Communicator::check_health(Time now) {
     if (!absent.empty()) raise([&] { return protocol::deadline_missed(absent); });
   }
   return false;
-}
-
-void Communicator::end(Request& request, Request::State state, Time now) {
-  if (!request.internal)
-    history_.note_ended(request.number, state == Request::State::kSucceeded, now);
-  request.state.store(state, std::memory_order_release);
 }
 
 template <typename MakeComplaint>

@@ -4,6 +4,9 @@
 // posted, as slots and memory allow, and ends when the last has been committed and copied out. A
 // thread that waits for a request works for the whole node meanwhile.
 //
+// Between nodes a success becomes final only when the user asks for it, or for a later one. A rank
+// that is paused until then can still share the error of those who gave up meanwhile.
+//
 // With local completion, operations are copied out in order as soon as this rank's output is on the
 // node (collector.hpp). The request is then *ready*, and stays in the queue until it ends.
 
@@ -88,7 +91,9 @@ class Communicator {
   bool help(Time now);
   bool check_health(Time now);
 
-  void end(Request& request, Request::State state, Time now);
+  // Ends a completed request and those before it, if it may. Returns whether the request has ended.
+  bool conclude(const Request& request);
+  void succeed_up_to(Seq last);
   void fail_all(Time now) noexcept;
   template <typename MakeComplaint>
   void raise(MakeComplaint make) noexcept;
@@ -111,6 +116,7 @@ class Communicator {
   History history_;
   uint64_t calls_ = 0;
   std::deque<Request*> queue_;  // Pending, in order.
+  size_t completed_ = 0;  // The first in the queue, which wait only to be concluded.
   size_t unposted_ = 0;         // The first in the queue with operations left to post.
   std::deque<Posted> in_flight_;
   size_t delivered_ = 0;            // So many of those have been copied out before their commits.

@@ -1,4 +1,4 @@
-// How a Communicator fails, and what it then tells the user.
+// Whether a Communicator's requests succeed or fail, and what it then tells the user.
 
 #include <fmt/format.h>
 
@@ -9,6 +9,30 @@
 
 namespace lc::runtime {
 
+bool Communicator::conclude(const Request& request) {
+  if (!request.pending()) return true;
+  const Seq seq = request.last_seq;
+  if (seq == 0 || completed_ == 0 || queue_[completed_ - 1]->last_seq < seq) return false;
+  // In this order: see models/resume.pml.
+  const bool undisturbed = process_->watchdog().may_return_success(memory_.ledger());
+  const protocol::Outcome* outcome = vigil_->outcome();
+  if (outcome == nullptr && !undisturbed) return false;
+  if (outcome != nullptr && seq > outcome->given_up_after) {
+    fail_all(monotonic_now());
+  } else {
+    succeed_up_to(seq);
+  }
+  return true;
+}
+
+void Communicator::succeed_up_to(Seq last) {
+  for (; completed_ > 0 && queue_.front()->last_seq <= last; --completed_, --unposted_) {
+    Request* request = queue_.front();
+    queue_.pop_front();
+    request->state.store(Request::State::kSucceeded, std::memory_order_release);
+  }
+}
+
 void Communicator::fail_all(Time now) noexcept {
   const protocol::Outcome& outcome = *vigil_->outcome();
   // One that has succeeded is left here only if this rank had no memory to deliver it.
@@ -16,6 +40,7 @@ void Communicator::fail_all(Time now) noexcept {
     return request.last_seq != 0 &&
            request.last_seq <= std::max(outcome.last_in_doubt, outcome.last_success);
   };
+  succeed_up_to(outcome.given_up_after);
   if (!failure_) {
     if (process_->settings().dump_on_error)
       if_memory_allows([&] { fmt::print(stderr, "{}", dump_locked(now)); });
@@ -24,18 +49,19 @@ void Communicator::fail_all(Time now) noexcept {
     // If the barrier that opens the communicator fails, the first call that fails is the first.
     const uint64_t first = std::max<uint64_t>(1, queue_.front()->number);
     const bool doubt = in_doubt(*queue_.front());
-    failure_ = outcome.agreed ? lc_failure{outcome.complaint.cause, first, doubt, true,
-                                           named_.data(), named_.size()}
+    failure_ = outcome.agreed ? lc_failure{outcome.complaint.cause, first,        doubt, true,
+                                           named_.data(),           named_.size()}
                               : lc_failure{LC_CAUSE_LOST, first, doubt};
   }
   in_flight_.clear();
-  unposted_ = delivered_ = 0;
+  completed_ = unposted_ = delivered_ = 0;
   for (Request* request : queue_) {
     if_memory_allows([&] {
       request->error = describe_failure(*process_, *group_, *request, outcome, in_doubt(*request));
       if (first_error_.empty()) first_error_ = request->error;
     });
-    end(*request, Request::State::kFailed, now);
+    if (!request->internal) history_.note_ended(request->number, false, now);
+    request->state.store(Request::State::kFailed, std::memory_order_release);
   }
   queue_.clear();
 }

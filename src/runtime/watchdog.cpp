@@ -28,8 +28,6 @@ namespace {
 // but a bound, so that a flood cannot keep the timers from running.
 constexpr int kMaxDatagramsAtOnce = 4096;
 
-// Several rounds, and well short of the time after which others give up on this process.
-constexpr int kUnreadDivisor = 4;
 constexpr Duration kReadingPollPeriod = std::chrono::microseconds(200);
 constexpr Duration kQuarantinePollPeriod = std::chrono::milliseconds(2);
 constexpr Duration kLinePollPeriod = std::chrono::milliseconds(10);
@@ -55,12 +53,10 @@ class Watchdog::Thread : recovery::DatagramSink {
   Thread(net::DatagramSocket& socket, const bootstrap::Roster& roster, const Settings& settings)
       : socket_(socket),
         roster_(roster),
-        longest_unread_(settings.timeout / kUnreadDivisor),
-        path_setup_(settings.path_setup),
+        timing_(settings.timeout, settings.startup_timeout, settings.path_setup),
         wake_fd_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
-        supervisor_(
-            recovery::Timing(settings.timeout, settings.startup_timeout, settings.path_setup),
-            *this, monotonic_now(), [this](JobRank rank) { return is_running(rank); }) {
+        supervisor_(timing_, *this, monotonic_now(),
+                    [this](JobRank rank) { return is_running(rank); }) {
     if (!wake_fd_) throw_errno(LC_ERR_RESOURCE, "create an eventfd");
     thread_.start(kThreadName, [this] { run(); });
   }
@@ -93,7 +89,7 @@ class Watchdog::Thread : recovery::DatagramSink {
       const std::scoped_lock lock(mutex_);
       return supervisor_.line_is_open(id);
     };
-    const Time limit = monotonic_now() + path_setup_;
+    const Time limit = monotonic_now() + timing_.path_setup;
     while (monotonic_now() < limit && !is_open()) std::this_thread::sleep_for(kLinePollPeriod);
   }
 
@@ -118,11 +114,17 @@ class Watchdog::Thread : recovery::DatagramSink {
   }
 
   void await_reading(Time now) {
-    while (read_at_.load() < now - longest_unread_) {
+    while (read_at_.load() < now - timing_.longest_unread) {
       wake();
       std::this_thread::sleep_for(kReadingPollPeriod);
     }
     while (in_quarantine_) std::this_thread::sleep_for(kQuarantinePollPeriod);
+  }
+
+  // A freeze ends the quarantine, so the ledger is read last.
+  bool may_return_success(const protocol::Ledger& ledger) {
+    if (read_at_.load() < monotonic_now() - timing_.longest_unread) return false;
+    return !in_quarantine_ && !(was_paused_ && ledger.frozen());
   }
 
   // Passes an event to the supervisor, and has the thread act on it.
@@ -143,7 +145,7 @@ class Watchdog::Thread : recovery::DatagramSink {
     const auto [entry, is_new] = subjects_.try_emplace(given.id, std::move(given));
     if (!is_new) return;
     const Subject& subject = entry->second;
-    const NodeId seam = path_setup_ > Duration(0) ? seam_of(subject, roster_) : 0;
+    const NodeId seam = timing_.path_setup > Duration(0) ? seam_of(subject, roster_) : 0;
     const std::scoped_lock lock(mutex_);
     supervisor_.watch({subject.id, subject.self, subject.layout, subject.members, subject.ledger,
                        subject.shared, subject.starting, recovery::kCommitteeSeats, seam});
@@ -170,6 +172,7 @@ class Watchdog::Thread : recovery::DatagramSink {
       receive();
       take_reports();
       const Time due_at = supervisor_.advance(monotonic_now());
+      was_paused_ = supervisor_.was_paused();
       in_quarantine_ = supervisor_.in_quarantine();
       read_at_ = began;
       if (exiting_ && supervisor_.may_exit()) return;
@@ -230,10 +233,10 @@ class Watchdog::Thread : recovery::DatagramSink {
 
   net::DatagramSocket& socket_;
   const bootstrap::Roster& roster_;
-  Duration longest_unread_;
-  Duration path_setup_;
+  const recovery::Timing timing_;
   std::atomic<Time> read_at_ = monotonic_now();  // All that had come by then has been acted on.
   std::atomic<bool> in_quarantine_ = false;
+  std::atomic<bool> was_paused_ = false;
   std::atomic<Time> data_at_{};
   Fd wake_fd_;
   Mailbox<JobRank> stalled_;
@@ -283,6 +286,10 @@ void Watchdog::leave(CommId id) { thread_->leave(id); }
 void Watchdog::withdraw(CommId id) { thread_->withdraw(id); }
 
 void Watchdog::await_reading(Time now) { thread_->await_reading(now); }
+
+bool Watchdog::may_return_success(const protocol::Ledger& ledger) {
+  return thread_->may_return_success(ledger);
+}
 
 void Watchdog::note_data(Time now) { thread_->note_data(now); }
 

@@ -67,6 +67,8 @@ class Watchdog {
   // in quarantine. Others may have given up on an operation meanwhile, and this node must then not
   // complete it.
   void await_reading(Time now);
+  // The same without waiting, for a rank that is about to return a success and has no outcome.
+  bool may_return_success(const protocol::Ledger& ledger);
 
  private:
   class Thread;

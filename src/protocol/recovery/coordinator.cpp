@@ -8,7 +8,7 @@ namespace {
 
 bool needs_roll_call(const Knowledge& known) {
   const lc_cause cause = known.complaint.cause;
-  return !known.abandoned && (cause == LC_CAUSE_LOST || cause == LC_CAUSE_NONE);
+  return !known.abandoned() && (cause == LC_CAUSE_LOST || cause == LC_CAUSE_NONE);
 }
 
 // Whether waiting longer could clear nobody who is not under suspicion anyway.
@@ -124,7 +124,7 @@ Duration Coordinator::patience(Rank owner) const {
 // Those who missed the roll call are to blame. If nobody did, a link is cut or a rank has come
 // back, and the complaint names one end of the trouble.
 Verdict Coordinator::make_verdict(const Knowledge& known) const {
-  Verdict verdict{*known.safe_last_success(), !known.abandoned, known.complaint};
+  Verdict verdict{*known.safe_last_success(), !known.abandoned(), known.complaint};
   if (!needs_roll_call(known)) return verdict;
   std::vector<Rank> absent;
   for (Rank rank = 0; rank < member_.layout->rank_count(); ++rank) {

@@ -37,7 +37,7 @@ bool merge_facts(Knowledge& into, const Knowledge& from) {
     learned |= assign(into.voted, {std::min(into.voted.value_or(*from.voted), *from.voted)});
   learned |= lift(into.ended, from.ended);
   learned |= lift(into.urgent, from.urgent);
-  learned |= lift(into.abandoned, from.abandoned);
+  learned |= assign(into.abandoned_after, std::min(into.abandoned_after, from.abandoned_after));
   if (!lift(into.results_end, from.results_end)) return learned;
   into.results = from.results;
   return true;
@@ -89,11 +89,16 @@ std::optional<Seq> Knowledge::safe_last_success() const {
   return committed == ceiling ? committed : voted;
 }
 
-Outcome Knowledge::outcome() const {
+Outcome Knowledge::outcome(bool shares_doubt) const {
   Outcome outcome;
   outcome.last_success = decided ? proposal.last_success : committed;
   outcome.last_in_doubt = conclusive() || ceiling == committed ? 0 : ceiling;
   outcome.agreed = decided && proposal.binding;
+  if (shares_doubt && !outcome.agreed) {
+    outcome.given_up_after = abandoned_after;
+    if (abandoned_after < outcome.last_success)
+      outcome.last_in_doubt = std::max(outcome.last_in_doubt, outcome.last_success);
+  }
   outcome.complaint = proposed != 0 ? proposal.complaint : complaint;
   if (outcome.complaint.cause == LC_CAUSE_NONE) {
     outcome.complaint = {LC_CAUSE_LOST, {}, "another rank has left the communicator"};

@@ -53,7 +53,8 @@ struct Knowledge {
   std::vector<Bytes> results;
   bool ended = false;   // A rank has freed the communicator, and `committed` is its last operation.
   bool urgent = false;  // See Timing.
-  bool abandoned = false;  // A rank has given up waiting for the verdict.
+  // A rank has given up waiting for the verdict, and fails the operations after this one.
+  Seq abandoned_after = kUnbounded;
 
   Seats awake = 0;  // Frozen, and so taking part.
   // These three are dropped once there is a proposal, as no new one will be made up.
@@ -74,12 +75,14 @@ struct Knowledge {
 
   void propose(Ballot in_ballot, Verdict verdict);
 
+  bool abandoned() const { return abandoned_after != kUnbounded; }
   // Nothing more needs to be learned.
   bool conclusive() const { return decided || ended; }
   // A last success that contradicts no past or future commit, if the facts give one.
   std::optional<Seq> safe_last_success() const;
-  // What a rank must return if it stops waiting now.
-  Outcome outcome() const;
+  // What a rank must return if it stops waiting now. One that `shares_doubt` fails what others have
+  // given up on, unless a quorum has agreed otherwise.
+  Outcome outcome(bool shares_doubt = false) const;
   // Whether it names only ranks below `rank_count`.
   bool fits(uint32_t rank_count) const;
 

@@ -10,9 +10,8 @@ enum Flag : uint8_t {
   kVoted = 1,
   kEnded = 2,
   kUrgent = 4,
-  kAbandoned = 8,
-  kDecided = 16,
-  kBinding = 32,
+  kDecided = 8,
+  kBinding = 16,
 };
 
 void put_complaint(WireWriter& out, const Complaint& complaint) {
@@ -57,10 +56,9 @@ bool consistent(const Knowledge& k) {
 
 void Knowledge::encode(WireWriter& out) const {
   const uint8_t flags = (voted ? kVoted : 0) | (ended ? kEnded : 0) | (urgent ? kUrgent : 0) |
-                        (abandoned ? kAbandoned : 0) | (decided ? kDecided : 0) |
-                        (proposal.binding ? kBinding : 0);
-  out.put(flags, committed, ceiling, voted.value_or(0), results_end, awake, ballot, promised,
-          proposed, static_cast<uint8_t>(results.size()));
+                        (decided ? kDecided : 0) | (proposal.binding ? kBinding : 0);
+  out.put(flags, committed, ceiling, abandoned_after, voted.value_or(0), results_end, awake, ballot,
+          promised, proposed, static_cast<uint8_t>(results.size()));
   for (const Bytes& result : results) {
     out.put(static_cast<uint16_t>(result.size()));
     out.put_raw(result);
@@ -80,12 +78,11 @@ std::optional<Knowledge> Knowledge::decode(ByteView bytes) {
   Knowledge k;
   uint8_t flags = 0;
   Seq vote = 0;
-  in.get_into(flags, k.committed, k.ceiling, vote, k.results_end, k.awake, k.ballot, k.promised,
-              k.proposed);
+  in.get_into(flags, k.committed, k.ceiling, k.abandoned_after, vote, k.results_end, k.awake,
+              k.ballot, k.promised, k.proposed);
   if ((flags & kVoted) != 0) k.voted = vote;
   k.ended = (flags & kEnded) != 0;
   k.urgent = (flags & kUrgent) != 0;
-  k.abandoned = (flags & kAbandoned) != 0;
   k.decided = (flags & kDecided) != 0;
   if (!get_results(in, k.results)) return std::nullopt;
   if (k.proposed != 0) {

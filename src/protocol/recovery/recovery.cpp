@@ -137,7 +137,8 @@ Time Recovery::advance(Time now) {
 
 void Recovery::give_up() {
   gave_up_ = true;
-  learn(!std::exchange(known_.abandoned, true));
+  learn(known_.committed < known_.abandoned_after);
+  known_.abandoned_after = std::min(known_.abandoned_after, known_.committed);
   pool_with_node();
 }
 

@@ -42,6 +42,8 @@ class Recovery {
   // When this rank stops waiting for the verdict, as the others do at about the same time.
   Time give_up_at() const;
   bool gave_up() const { return gave_up_; }
+  // A rank that was paused is promised the error of those who gave up meanwhile.
+  Outcome outcome() const { return known_.outcome(was_paused_ || gave_up_); }
   // To whom this rank should pass on how it ended: one rank on each of some nodes.
   std::vector<Rank> ranks_to_tell() const;
 

@@ -105,6 +105,11 @@ bool Supervisor::in_quarantine() const {
   return clock_.now() < quarantine_until_ && std::ranges::any_of(watched_, at_risk);
 }
 
+// Long enough for a silence that began with the pause to end in an outcome.
+bool Supervisor::was_paused() const {
+  return clock_.now() - resumed_at_ < timing_.silence + timing_.give_up + timing_.longest_gap;
+}
+
 void Supervisor::handle_datagram(JobRank from, ByteView datagram, Time real_now) {
   const std::optional<Message> message = decode_message(datagram);
   if (!message) return;
@@ -170,9 +175,8 @@ Time Supervisor::set_time(Time real_now) {
 
 Recovery& Supervisor::recover(Watched& watched) {
   if (!watched.recovery) {
-    const bool was_paused = clock_.now() - resumed_at_ < timing_.silence + timing_.give_up;
     watched.recovery = std::make_unique<Recovery>(watched.member, timing_, sink_, is_running_,
-                                                  was_paused, clock_.now());
+                                                  was_paused(), clock_.now());
   }
   recoveries_due_at_[watched.member.id] = clock_.now();
   return *watched.recovery;
@@ -441,7 +445,7 @@ Time Supervisor::advance_recovery(CommId comm, Time now) {
   const bool first_report =
       !watched.reported && (known.conclusive() || watched.recovery->gave_up());
   if (first_report) {
-    const Outcome& outcome = outcomes_.emplace_back(comm, known.outcome()).second;
+    const Outcome& outcome = outcomes_.emplace_back(comm, watched.recovery->outcome()).second;
     if (!outcome.agreed && !known.ended) withdrawals_.add(comm);
   }
   if (first_report || known.conclusive()) archive_recovery(watched);

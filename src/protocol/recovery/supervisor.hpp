@@ -54,6 +54,9 @@ class Supervisor {
 
   // Whether this process is just back from a long pause, and must not yet complete any operation.
   bool in_quarantine() const;
+  // Whether it is lately back from any pause. It must then return no success on a frozen
+  // communicator before the outcome is known, since others may have given up.
+  bool was_paused() const;
 
   void handle_datagram(JobRank from, ByteView datagram, Time real_now);
   // When bytes last came from another node's engine.

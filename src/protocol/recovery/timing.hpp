@@ -38,6 +38,8 @@ struct Timing {
   Duration keep_warm = 5000 * unit;
   // A longer gap between two calls means that this process was itself paused, or starved.
   Duration longest_gap = 200 * unit;
+  // A control thread that has not run for this long may have alarms waiting in its socket.
+  Duration longest_unread = 500 * unit;
   // During a pause this long, others may have given up, and their alarms may have been lost...
   Duration long_pause = 1450 * unit;
   // ...so afterwards nothing may be completed until their silence would have been noticed and told.

@@ -19,7 +19,8 @@ Process::Process(World& world, Rank self)
       self_(self),
       node_(world.layout->node_of(self)),
       program_(world.history.programs[self]),
-      supervisor_(recovery::Timing(2s, 120s, world.scenario.path_setup), *this, Time(0),
+      timing_(2s, 120s, world.scenario.path_setup),
+      supervisor_(timing_, *this, Time(0),
                   [this](JobRank rank) {
                     return world_.scenario.ranks_spin && !scheduler_.stopped(rank);
                   }) {
@@ -76,10 +77,13 @@ void Process::run_control_thread() {
   if (may_starve() && world_.dice.percent(10)) {
     starved_until_ = scheduler_.now() + world_.dice.up_to(world_.scenario.worst_starvation);
   }
+  const Time began = scheduler_.now();
   for (const auto& [from, datagram] : std::exchange(socket_, {})) {
     supervisor_.handle_datagram(from, *datagram, scheduler_.now());
   }
   wake_at(supervisor_.advance(scheduler_.now()));
+  read_at_ = began;
+  if (std::exchange(holds_success_, false)) nudge();
   for (auto& [comm, outcome] : supervisor_.take_outcomes()) {
     world_.trace(self_,
                  fmt::format("outcome: last success {}, doubt to {}, agreed {}, blames {}: {}",
@@ -152,10 +156,10 @@ void Process::take_ready_values() {
 }
 
 // The rule by which the runtime turns the ledger and the outcome into what a call returns.
-bool Process::settle(Seq seq, History::Call& call) const {
+bool Process::settle(Seq seq, History::Call& call) {
   const bool committed = seq <= world_.memories[node_].ledger().committed();
-  if (!committed && !outcome_) return false;
-  if (!committed && seq > outcome_->last_success) {
+  if (!outcome_ && (!committed || (holds_success_ = !may_return_success()))) return false;
+  if (outcome_ && (seq > outcome_->given_up_after || (!committed && seq > outcome_->last_success))) {
     call.error = {seq <= outcome_->last_in_doubt, outcome_->agreed, outcome_->last_success + 1,
                   outcome_->complaint, outcome_at_};
   } else if (committed || world_.is_bulk(seq)) {
@@ -167,6 +171,13 @@ bool Process::settle(Seq seq, History::Call& call) const {
         from_end < outcome_->results.size() ? outcome_->results.rbegin()[from_end] : missing;
   }
   return true;
+}
+
+// As runtime::Watchdog's.
+bool Process::may_return_success() const {
+  if (world_.layout->node_count() == 1) return true;
+  return scheduler_.now() - read_at_ <= timing_.longest_unread && !supervisor_.in_quarantine() &&
+         !(supervisor_.was_paused() && world_.memories[node_].ledger().frozen());
 }
 
 void Process::finish(bool failed) {

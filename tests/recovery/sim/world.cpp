@@ -30,7 +30,7 @@ std::string describe(const recovery::Knowledge& known) {
       known.committed, known.ceiling, known.voted.value_or(0), known.awake,
       known.present.ascending(), known.complaint.blamed, known.ballot, known.promised,
       known.proposed, known.accepted, known.urgent ? " urgent" : "",
-      known.abandoned ? " abandoned" : "", known.decided ? " decided" : "",
+      known.abandoned() ? " abandoned" : "", known.decided ? " decided" : "",
       known.ended ? " ended" : "");
 }
 

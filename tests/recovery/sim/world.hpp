@@ -41,7 +41,8 @@ class Process : protocol::recovery::DatagramSink {
   void start_call();
   void return_calls();
   void take_ready_values();
-  bool settle(Seq seq, History::Call& call) const;
+  bool settle(Seq seq, History::Call& call);
+  bool may_return_success() const;
   void finish(bool failed);
 
   World& world_;
@@ -49,10 +50,13 @@ class Process : protocol::recovery::DatagramSink {
   Rank self_;
   NodeId node_;
   History::Program& program_;
+  protocol::recovery::Timing timing_;
   protocol::recovery::Supervisor supervisor_;
   std::vector<std::pair<JobRank, std::shared_ptr<const Bytes>>> socket_;
   Time wakes_at_ = kNever;
   Time starved_until_{0};
+  Time read_at_{0};
+  bool holds_success_ = false;
   bool exiting_ = false;
 
   std::optional<protocol::Outcome> outcome_;
