@@ -113,9 +113,9 @@ typedef enum lc_cause {
 typedef struct lc_failure {
   lc_cause cause;
   uint64_t sequence; /* The first collective that failed here; a communicator's first is 1. */
-  int in_doubt;     /* For want of a quorum: that collective may have succeeded elsewhere. */
-  int agreed;       /* A quorum decided `cause`, `sequence` and `ranks`, the same for everyone. */
-  const int* ranks; /* The ranks to blame, ascending. Valid as long as the communicator. */
+  int in_doubt;      /* For want of a quorum: that collective may have succeeded elsewhere. */
+  int agreed;        /* A quorum decided `cause`, `sequence` and `ranks`, the same for everyone. */
+  const int* ranks;  /* The ranks to blame, ascending. Valid as long as the communicator. */
   size_t rank_count;
 } lc_failure;
 

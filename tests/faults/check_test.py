@@ -266,6 +266,10 @@ class AfterAPause(Doctoring):
         process.init.returned = self.member(2).first_error.returned + 0.01
         self.assert_breaks("verdict_arrives")
 
+    def test_a_resumed_rank_is_in_doubt_only_with_one_that_gave_up(self):
+        self.member(2).failure["in_doubt"] = True
+        self.assert_breaks("doubt_is_confined")
+
     def test_blame_without_a_verdict(self):
         for rank in range(6):
             self.member(rank).failure["agreed"] = False

@@ -15,6 +15,7 @@ class Fault:
     ranks: frozenset  # In the world. Of a cut: the ranks at both ends.
     senders: frozenset = frozenset()  # Nodes. Unless the cut is one-way, they do not hear either.
     receivers: frozenset = frozenset()
+    one_way: bool = False
 
     @property
     def stops_ranks(self):
@@ -49,4 +50,5 @@ def parse_fault(entry, node_of):
     if entry["kind"] != "cut":
         return Fault(entry["kind"], *times, ranks_on(nodes) | frozenset(entry.get("ranks", ())))
     others = frozenset(entry.get("others", set(node_of.values()) - nodes))
-    return Fault("cut", *times, ranks_on(nodes | others), nodes, others)
+    return Fault("cut", *times, ranks_on(nodes | others), nodes, others,
+                 entry.get("one_way", False))

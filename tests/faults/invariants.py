@@ -57,7 +57,8 @@ def agreement(situation):
         error = member.first_error
         if error and error.number <= latest_success and not member.in_doubt:
             # lc_comm_free leaves nothing to ask, so its error may be in doubt wherever one can be.
-            if not error.is_free or situation.had_quorum(member):
+            if not error.is_free or (situation.had_quorum(member)
+                                     and not situation.shares_the_doubt(member)):
                 yield f"{member} has a certain error for {error.number}, which succeeded elsewhere"
 
 
@@ -119,7 +120,8 @@ def _unnoticed(situation, fault):
 
 def doubt_is_confined(situation):
     for member in situation.comm.members:
-        if member.in_doubt and member.first_error and situation.had_quorum(member):
+        if (member.in_doubt and member.first_error and situation.had_quorum(member)
+                and not situation.shares_the_doubt(member)):
             yield f"{member} is in doubt although it could reach a quorum"
 
 

@@ -67,6 +67,15 @@ class NetworkScenarios(Choices):
         cut_s = round(pause.seconds - self._random.uniform(0.3, 0.8), 4)
         self._add(Cut(self._nodes[:-1], self._nodes[-1:], cut_s), pause.after_s + 0.5)
 
+    def frozen_quorum_with_commits_in_hand(self):
+        """A batch commits on the quorum alone, whose ranks are paused before they wait for it."""
+        self._set_sizes([self._random.randint(1, 2) for _ in range(self._random.choice([4, 5, 7]))])
+        self._set_load("--load", "small", "--order", "overlapped", "--overlap-us", 300_000,
+                       "--keep", 128)
+        quorum, rest = self._nodes[:-1], self._nodes[-1:]  # The last node is no witness.
+        start_s = self._add(Cut(quorum, rest, 2.5, one_way=True)).after_s
+        self._add(Pause(self._ranks_on(quorum), 2.5), start_s + 0.33)
+
     def power_loss(self):
         """Its connections are not closed."""
         nodes = self._some_nodes(1)

@@ -154,6 +154,27 @@ def ready_order(situation):
                     if event["promise"] == "ready_order")
 
 
+def only_the_interrupted_return_succeeds(situation):
+    """Of the calls that others gave up on, a resumed rank may succeed only at one that it was
+    returning from when it stopped, and so before it ran again, and at those that precede it."""
+    fault, members = situation.sole_pause, situation.comm.members
+    if not fault or any(cut.kind == "cut" and not (cut.one_way and cut.senders <= {
+            situation.history.node_of[rank] for rank in fault.ranks}) for cut in situation.faults):
+        return  # Word of their giving up may have been lost.
+    given_up = min((member.first_error.number for member in members if member.first_error
+                    and member.first_error.returned + situation.limits.allowance_s < fault.end
+                    - STOPPING_S), default=NEVER)
+    for member in members:
+        resumed = sorted((call for call in member.calls if call.succeeded
+                          and call.returned > fault.end - situation.limits.harmless_s),
+                         key=lambda call: call.returned)
+        excused = max((call.number for call in member.calls if call.succeeded
+                       and call not in resumed[1:]), default=0)
+        if member.process.rank in fault.ranks and (late := [
+                call.number for call in resumed if call.number >= max(given_up, excused + 1)]):
+            yield f"{member} succeeded at {late} after others had given up on {given_up}"
+
+
 def suspicion_is_apart(situation):
     """An error without a verdict names nobody, so that it cannot contradict another rank's."""
     for member in situation.comm.members:
@@ -193,7 +214,8 @@ def leaving(situation):
 
 FOR_COMMUNICATORS = [explanation, verdict_arrives, shrink, nobody_waits, the_withdrawn_are_blamed,
                      blame_is_exact, the_resumed_share_the_error, suspicion_is_apart,
-                     one_error_after_a_pause, ready_value, ready_order, buffers, leaving]
+                     only_the_interrupted_return_succeeds, one_error_after_a_pause, ready_value,
+                     ready_order, buffers, leaving]
 
 # ---- For the job ----
 

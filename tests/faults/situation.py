@@ -184,6 +184,15 @@ class Situation:
                       if process.init.failed and "reached no quorum" in process.init_text]
         return min(times, default=NEVER)
 
+    def shares_the_doubt(self, member):
+        """Whether it was paused, and another rank had given up on its call or an earlier one."""
+        error = member.first_error
+        return self.was_paused(member) and any(
+            other.in_doubt and other.first_error.number <= error.number
+            and other.first_error.returned < error.returned
+            and not (self.was_paused(other) and self.had_quorum(other))
+            for other in self._quitters)
+
     def was_paused(self, member):
         return any(fault.kind == "pause" and member.process.rank in fault.ranks
                    for fault in self.serious)

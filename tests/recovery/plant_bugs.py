@@ -56,6 +56,8 @@ BUGS = {
     "a stopped rank is stood in for": ("recovery/stand_ins.cpp", "is_running_(process)", "true"),
     "a stopped rank is excused from the roll call": (
         "recovery/recovery.cpp", "is_running_(member_.members[rank])", "true"),
+    "a resumed rank succeeds where others gave up": (
+        "recovery/knowledge.cpp", "outcome.given_up_after = abandoned_after;", ""),
     "no goodbye": ("recovery/archive.cpp", "announce(farewell.first, std::move(farewell.second), now);", ""),
     "a paused speaker is never replaced": (
         "recovery/recovery.cpp", "now - lease_seen_at_ >= timing_.speaker_lease", "false"),

@@ -29,6 +29,7 @@ void add_load_options(CLI::App& app, Options& options) {
   app.add_option("--compute-us", options.compute_us, "Every rank sleeps this long before a batch");
   app.add_option("--late-us", options.late_us, "And one rank, a different one each time, this too");
   app.add_option("--late-rank", options.late_rank, "Unless it is always this one");
+  app.add_option("--overlap-us", options.overlap_us, "Between issuing a batch and waiting for it");
   app.add_option("--stall-us", options.stall_us, "Once, in the second cycle, it is this late");
   app.add_flag("--abort", options.abort, "And then it calls lc_comm_abort");
   app.add_option("--rest-us", options.rest_us, "Once, in the second cycle, all sleep this long");

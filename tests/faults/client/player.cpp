@@ -121,6 +121,7 @@ bool Player::run_overlapped(Batch& batch) {
     const lc_status status = call.issue(&requests[number - first]);
     if (status != LC_OK) finish_call(number, status);
   }
+  std::this_thread::sleep_for(std::chrono::microseconds(process_.options().overlap_us));
   const bool backwards = payload_.salt(first) >> 63 != 0;
   bool later_one_succeeded = false;
   for (size_t turn = 0; turn < batch.size(); ++turn) {
@@ -297,7 +298,7 @@ void Player::record_failure() {
                                      {"in_doubt", failure.in_doubt != 0},
                                      {"agreed", failure.agreed != 0},
                                      {"blamed", ranges_of(blamed)},
-{"suspected", ranges_of(suspected)},
+                                     {"suspected", ranges_of(suspected)},
                                      {"blamed_host", host},
                                      {"text", text.substr(0, 400)},
                                      {"dump_bytes", dump_bytes(comm_)}});

@@ -81,11 +81,14 @@ class Checker {
     std::vector<int64_t> sum(scenario_.calls[seq_ - 1].elements);
     last_start_ = Time(0);
     succeeded_ = false;
+    doubted_at_ = kNever;
     for (Rank rank = 0; rank < layout_.rank_count(); ++rank) {
       std::ranges::transform(sum, input_of(scenario_, rank, seq_), sum.begin(), std::plus{});
       const History::Call* call = call_of(rank, seq_);
       last_start_ = std::max(last_start_, call != nullptr ? call->started_at : kNever);
       succeeded_ |= call != nullptr && call->result;
+      if (call != nullptr && call->error && call->error->in_doubt)
+        doubted_at_ = std::min(doubted_at_, call->error->known_at);
     }
     const ByteView bytes = std::as_bytes(std::span(sum));
     reference_.assign(bytes.begin(), bytes.end());
@@ -106,6 +109,11 @@ class Checker {
     require(!previous || (previous->result && previous->returned_at <= call.returned_at),
             "order: success before the previous call's");
     require(call.returned_at >= last_start_, "entry: success before every rank had started");
+    if (history_.strikes.size() != 1 || scenario_.hostile_network()) return;
+    const Time resumed_at = history_.strikes[0].ends_at();
+    require(!(doubted_at_ < resumed_at && resumed_at <= call.returned_at &&
+              stopped_during(rank_, doubted_at_, doubted_at_)),
+            "pause: success after others had given up");
   }
 
   void check_error(const History::Error& error) {
@@ -119,7 +127,9 @@ class Checker {
     require(!one_stop || first_verdict_at_ > error.known_at - kHarmless,
             "identity: a rank has missed the verdict");
     if (!had_quorum(error.known_at)) return;
-    require(!error.in_doubt, "doubt: in doubt with a quorum in reach");
+    const bool shares_doubt = gave_up_at_ < error.known_at &&
+                              stopped_during(rank_, error.known_at - kTimeout, error.known_at);
+    require(!error.in_doubt || shares_doubt, "doubt: in doubt with a quorum in reach");
     require(gave_up_at_ < error.known_at, "doubt: no verdict with a quorum in reach");
   }
 
@@ -302,6 +312,7 @@ class Checker {
   Bytes reference_;
   Time last_start_{};
   bool succeeded_ = false;
+  Time doubted_at_ = kNever;
 };
 
 }  // namespace

@@ -20,10 +20,9 @@ Process::Process(World& world, Rank self)
       node_(world.layout->node_of(self)),
       program_(world.history.programs[self]),
       timing_(2s, 120s, world.scenario.path_setup),
-      supervisor_(timing_, *this, Time(0),
-                  [this](JobRank rank) {
-                    return world_.scenario.ranks_spin && !scheduler_.stopped(rank);
-                  }) {
+      supervisor_(timing_, *this, Time(0), [this](JobRank rank) {
+        return world_.scenario.ranks_spin && !scheduler_.stopped(rank);
+      }) {
   wake_at(world.dice.up_to(1ms));
   scheduler_.at(world.scenario.habits[self].joins_at, self, [this] { join(); });
 }
@@ -159,7 +158,8 @@ void Process::take_ready_values() {
 bool Process::settle(Seq seq, History::Call& call) {
   const bool committed = seq <= world_.memories[node_].ledger().committed();
   if (!outcome_ && (!committed || (holds_success_ = !may_return_success()))) return false;
-  if (outcome_ && (seq > outcome_->given_up_after || (!committed && seq > outcome_->last_success))) {
+  if (outcome_ &&
+      (seq > outcome_->given_up_after || (!committed && seq > outcome_->last_success))) {
     call.error = {seq <= outcome_->last_in_doubt, outcome_->agreed, outcome_->last_success + 1,
                   outcome_->complaint, outcome_at_};
   } else if (committed || world_.is_bulk(seq)) {
