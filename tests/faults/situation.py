@@ -202,7 +202,9 @@ class Situation:
 
         Ranks that left with a verdict count as reachable: they must have passed it on.
         """
-        faults = self.faults_behind_error(member, self.faults)
+        return self._keeps_quorum(member, self.faults_behind_error(member, self.faults))
+
+    def _keeps_quorum(self, member, faults):
         if any(fault.start < self._paths_open_at for fault in faults):
             return False
         stopped = tuple(fault for fault in faults if fault.stops_ranks)
@@ -223,9 +225,21 @@ class Situation:
         """The fault from which the time to the member's error counts, if there is one."""
         lasting = self.faults_behind_error(member, self.lasting)
         if lasting:
-            return min(lasting, key=lambda fault: fault.in_effect + self._grace_s(fault))
+            first = min(lasting, key=lambda fault: fault.in_effect + self._grace_s(fault))
+            return self._is_lone_link(first) and self._cut_off_after(first, member) or first
         serious = self.faults_behind_error(member, self.serious)
         return max(serious, key=lambda fault: fault.in_effect, default=None)
+
+    def _cut_off_after(self, link, member):
+        """One cut link is no loss, and may cause no error. So for a rank that keeps its quorum
+        through that, and is cut off by the next fault before an error is due, the latter counts."""
+        due = link.in_effect + self.limits.timeout_s
+        later = [fault for fault in self.faults_behind_error(member, self.serious)
+                 if fault.kind == "cut" and link.in_effect < fault.in_effect < due]
+        if not self._keeps_quorum(member, [link]):
+            return None
+        return min((cut for cut in later if not self._keeps_quorum(member, [link, cut])),
+                   key=lambda cut: cut.in_effect, default=None)
 
     def due_after(self, fault, process, call):
         since = max(fault.in_effect + self.limits.allowance_s, call.started)

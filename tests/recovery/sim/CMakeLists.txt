@@ -29,8 +29,10 @@ add_test(NAME recovery.queued_cut COMMAND fault_sim --queued 110 --cut --seeds 2
 add_test(NAME recovery.queued_pair COMMAND fault_sim --queued 80 --pair --seeds 200 --threads 4)
 add_test(NAME recovery.queued_unevenly COMMAND fault_sim --queued 180 --uneven --seeds 200 --threads 4)
 add_test(NAME recovery.cut_while_all_lanes_are_paused COMMAND fault_sim --first 5250796)
+add_test(NAME recovery.cut_that_nobody_ran_to_see COMMAND fault_sim --first 12056526)
 add_test(NAME recovery.large_jobs COMMAND fault_sim --nodes ${nodes} --seeds 8 --threads 4)
 set_tests_properties(recovery.seeds recovery.stalls recovery.starved recovery.large_jobs
+                     recovery.cut_that_nobody_ran_to_see
                      recovery.cut_while_all_lanes_are_paused recovery.path_setup recovery.queued
                      recovery.queued_cut recovery.queued_pair recovery.queued_unevenly recovery.local
                      PROPERTIES LABELS recovery PROCESSORS 4)

@@ -175,16 +175,16 @@ class Checker {
     return strike.fault->kind == Kind::kPause && strike.fault->ranks.size() == layout_.rank_count();
   }
 
-  // Whether some rank ran for the whole timeout while this pause lasted.
-  bool is_seen(const Strike& pause) const {
+  // Whether some rank ran for the whole timeout while this pause or cut lasted.
+  bool is_seen(const Strike& fault) const {
     for (Rank rank = 0; rank < layout_.rank_count(); ++rank) {
-      std::vector<Time> starts{pause.at};
+      std::vector<Time> starts{fault.at};
       for (const Strike& other : history_.strikes) {
-        if (other.ends_at() > pause.at && other.ends_at() < pause.ends_at())
+        if (other.ends_at() > fault.at && other.ends_at() < fault.ends_at())
           starts.push_back(other.ends_at() + 1ns);
       }
       for (const Time from : starts) {
-        if (from + kTimeout <= pause.ends_at() && !stopped_during(rank, from, from + kTimeout))
+        if (from + kTimeout <= fault.ends_at() && !stopped_during(rank, from, from + kTimeout))
           return true;
       }
     }
@@ -280,6 +280,7 @@ class Checker {
     if (scenario_.hostile_network()) return;
     // Whatever caused an error, it must come on time.
     bool timed = call.error.has_value();
+    bool unseen_cut = false;
     Time clock_starts = std::max(call.started_at, all_joined_at_);
     for (const Strike& strike : history_.strikes) {
       const Kind kind = strike.fault->kind;
@@ -291,10 +292,15 @@ class Checker {
         clock_starts = std::max(clock_starts, strike.ends_at());
       }
       const bool lasts = felt_at < returned_at && strike.ends_at() - felt_at >= kTimeout;
-      timed |= lasts && (kind == Kind::kCut ||
-                         (stops_ranks(strike) && (kind != Kind::kPause || is_seen(strike))));
+      if (!lasts || (kind != Kind::kCut && !stops_ranks(strike))) continue;
+      const bool seen = (kind != Kind::kCut && kind != Kind::kPause) || is_seen(strike);
+      timed |= seen;
+      unseen_cut |= !seen && kind == Kind::kCut;
     }
     require(!timed || returned_at <= clock_starts + kTimeout, "deadline: too late");
+    // A cut that nobody ran to see need cause no error. The call may then wait for late ranks.
+    require(!unseen_cut || returned_at - kTimeout <= std::max(clock_starts, last_start_),
+            "deadline: too slow after a cut");
   }
 
   const Scenario& scenario_;
