@@ -1,10 +1,7 @@
 #pragma once
 
-#include <algorithm>
 #include <atomic>
-#include <memory>
 #include <utility>
-#include <vector>
 
 namespace lc {
 
@@ -14,31 +11,37 @@ template <typename T>
 class Mailbox {
  public:
   ~Mailbox() {
-    for (std::unique_ptr<Letter> letter(newest_.load()); letter;) letter.reset(letter->older);
+    while (taken_ != nullptr || newest_.load() != nullptr) drain([](const T&) {});
   }
 
   void post(T value) {
     auto* letter = new Letter{std::move(value), newest_.load(std::memory_order_relaxed)};
-    while (!newest_.compare_exchange_weak(letter->older, letter, std::memory_order_release)) {
+    while (!newest_.compare_exchange_weak(letter->next, letter, std::memory_order_release)) {
     }
   }
 
-  // In the order in which they were posted.
-  std::vector<T> take_all() {
-    std::vector<T> values;
-    std::unique_ptr<Letter> letter(newest_.exchange(nullptr, std::memory_order_acquire));
-    for (; letter; letter.reset(letter->older)) values.push_back(std::move(letter->value));
-    std::ranges::reverse(values);
-    return values;
+  // Passes on the values in the order in which they were posted. If `handle` throws, the next call
+  // begins with the same value.
+  template <typename Handle>
+  void drain(Handle handle) {
+    if (taken_ == nullptr) {
+      Letter* letter = newest_.exchange(nullptr, std::memory_order_acquire);
+      while (letter != nullptr) letter = std::exchange(letter->next, std::exchange(taken_, letter));
+    }
+    while (taken_ != nullptr) {
+      handle(taken_->value);
+      delete std::exchange(taken_, taken_->next);
+    }
   }
 
  private:
   struct Letter {
     T value;
-    Letter* older;
+    Letter* next;  // The older one, or once taken, the newer.
   };
 
   std::atomic<Letter*> newest_ = nullptr;
+  Letter* taken_ = nullptr;
 };
 
 }  // namespace lc

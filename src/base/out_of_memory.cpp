@@ -1,5 +1,6 @@
 #include "base/out_of_memory.hpp"
 
+#include <array>
 #include <atomic>
 #include <cstdlib>
 #include <thread>
@@ -10,9 +11,10 @@
 namespace lc {
 
 namespace {
-// More than malloc asks of the system at once. It is never touched, so it takes no pages.
-constexpr size_t kReserveBytes = 2 * kMiB;
-std::atomic<void*> reserve = nullptr;
+// In parts so small that malloc keeps them when they are freed: the system might not give them
+// again. They are never touched, so they take few pages.
+constexpr size_t kPartBytes = 64 * kKiB;
+std::array<std::atomic<void*>, 32> reserve{};
 }  // namespace
 
 std::string describe(const std::exception& error) {
@@ -21,11 +23,15 @@ std::string describe(const std::exception& error) {
 }
 
 void keep_memory_reserve() {
-  if (reserve.load() == nullptr) std::free(reserve.exchange(std::malloc(kReserveBytes)));
+  for (std::atomic<void*>& part : reserve) {
+    if (part.load() == nullptr) std::free(part.exchange(std::malloc(kPartBytes)));
+  }
 }
 
 void make_room() {
-  if (void* memory = reserve.exchange(nullptr)) return std::free(memory);
+  for (std::atomic<void*>& part : reserve) {
+    if (void* memory = part.exchange(nullptr)) return std::free(memory);
+  }
   std::this_thread::sleep_for(std::chrono::milliseconds(1));
 }
 

@@ -14,7 +14,8 @@ std::string describe(const std::exception& error);
 
 // Sets aside the memory that `insist` falls back on, unless it is there already.
 void keep_memory_reserve();
-// Frees the reserve, or if that is gone, waits a moment for somebody else to free something.
+// Frees a part of the reserve, or if that is gone, waits a moment for somebody else to free
+// something.
 void make_room();
 
 // For the few small steps, once in a communicator's life, without which others would wait for ever

@@ -116,7 +116,7 @@ class Communicator {
   History history_;
   uint64_t calls_ = 0;
   std::deque<Request*> queue_;  // Pending, in order.
-  size_t completed_ = 0;  // The first in the queue, which wait only to be concluded.
+  size_t completed_ = 0;        // The first in the queue, which wait only to be concluded.
   size_t unposted_ = 0;         // The first in the queue with operations left to post.
   std::deque<Posted> in_flight_;
   size_t delivered_ = 0;            // So many of those have been copied out before their commits.

@@ -6,6 +6,7 @@
 #include <sys/resource.h>
 
 #include <atomic>
+#include <cstdlib>
 #include <mutex>
 #include <unordered_map>
 
@@ -31,6 +32,7 @@ constexpr int kMaxDatagramsAtOnce = 4096;
 constexpr Duration kReadingPollPeriod = std::chrono::microseconds(200);
 constexpr Duration kQuarantinePollPeriod = std::chrono::milliseconds(2);
 constexpr Duration kLinePollPeriod = std::chrono::milliseconds(10);
+constexpr Duration kRetryPeriod = std::chrono::milliseconds(5);
 constexpr const char* kThreadName = "lc-watchdog";
 // More than a rank stands in for, but only a few descriptors.
 constexpr size_t kMostNeighboursOpen = 8;
@@ -59,6 +61,7 @@ class Watchdog::Thread : recovery::DatagramSink {
                     [this](JobRank rank) { return is_running(rank); }) {
     if (!wake_fd_) throw_errno(LC_ERR_RESOURCE, "create an eventfd");
     thread_.start(kThreadName, [this] { run(); });
+    started_.wait(false);
   }
 
   ~Thread() override {
@@ -145,10 +148,15 @@ class Watchdog::Thread : recovery::DatagramSink {
     const auto [entry, is_new] = subjects_.try_emplace(given.id, std::move(given));
     if (!is_new) return;
     const Subject& subject = entry->second;
-    const NodeId seam = timing_.path_setup > Duration(0) ? seam_of(subject, roster_) : 0;
-    const std::scoped_lock lock(mutex_);
-    supervisor_.watch({subject.id, subject.self, subject.layout, subject.members, subject.ledger,
-                       subject.shared, subject.starting, recovery::kCommitteeSeats, seam});
+    try {
+      const NodeId seam = timing_.path_setup > Duration(0) ? seam_of(subject, roster_) : 0;
+      const std::scoped_lock lock(mutex_);
+      supervisor_.watch({subject.id, subject.self, subject.layout, subject.members, subject.ledger,
+                         subject.shared, subject.starting, recovery::kCommitteeSeats, seam});
+    } catch (...) {
+      subjects_.erase(entry);  // Or the next attempt would take it for watched.
+      throw;
+    }
   }
 
   bool is_running(JobRank rank) {
@@ -166,23 +174,43 @@ class Watchdog::Thread : recovery::DatagramSink {
     // On a crowded core this thread must still run on time. Few users may ask for that, and
     // nothing relies on it.
     setpriority(PRIO_PROCESS, gettid(), PRIO_MIN);
+    // A thread's first allocation needs new address space. Later ones can do with the reserve.
+    void* volatile first = std::malloc(1);
+    std::free(first);
+    started_ = true;
+    started_.notify_one();
     for (;;) {
-      std::unique_lock lock(mutex_);
-      const Time began = monotonic_now();
-      receive();
-      take_reports();
-      const Time due_at = supervisor_.advance(monotonic_now());
-      was_paused_ = supervisor_.was_paused();
-      in_quarantine_ = supervisor_.in_quarantine();
-      read_at_ = began;
-      if (exiting_ && supervisor_.may_exit()) return;
-      auto outcomes = supervisor_.take_outcomes();
-      const std::set<CommId> asked_about = supervisor_.take_unknown();
-      lock.unlock();
-      for (auto& [id, outcome] : outcomes) report(id, std::move(outcome));
-      for (const CommId id : asked_about) summon(id);
-      sleep_until(due_at);
+      try {
+        const std::optional<Time> due_at = work();
+        if (!due_at) return;
+        sleep_until(*due_at);
+      } catch (const std::exception&) {
+        // Every step can be repeated. Whoever is using up the memory would take the reserve too, so
+        // that is kept a while. If even it does not help, this process looks paused to its peers.
+        std::this_thread::sleep_for(kRetryPeriod);
+        if (monotonic_now() - read_at_.load() > timing_.longest_gap + timing_.heartbeat)
+          make_room();
+      }
     }
+  }
+
+  // Returns when to come again, unless the process may exit.
+  std::optional<Time> work() {
+    std::unique_lock lock(mutex_);
+    const Time began = monotonic_now();
+    receive();
+    take_reports();
+    const Time due_at = supervisor_.advance(monotonic_now());
+    was_paused_ = supervisor_.was_paused();
+    in_quarantine_ = supervisor_.in_quarantine();
+    read_at_ = began;
+    if (exiting_ && supervisor_.may_exit()) return std::nullopt;
+    auto outcomes = supervisor_.take_outcomes();
+    const std::set<CommId> asked_about = supervisor_.take_unknown();
+    lock.unlock();
+    for (auto& [id, outcome] : outcomes) report(id, std::move(outcome));
+    for (const CommId id : asked_about) summon(id);
+    return due_at;
   }
 
   void receive() {
@@ -195,11 +223,11 @@ class Watchdog::Thread : recovery::DatagramSink {
 
   void take_reports() {
     supervisor_.handle_data(data_at_.load(std::memory_order_relaxed));
-    for (const JobRank peer : stalled_.take_all())
-      supervisor_.handle_stalled(peer, monotonic_now());
-    for (const auto& [peer, reason, whole_node] : lost_.take_all()) {
+    stalled_.drain([&](JobRank peer) { supervisor_.handle_stalled(peer, monotonic_now()); });
+    lost_.drain([&](const auto& loss) {
+      const auto& [peer, reason, whole_node] = loss;
       supervisor_.handle_lost(peer, reason, monotonic_now(), whole_node);
-    }
+    });
   }
 
   void report(CommId id, protocol::Outcome outcome) {
@@ -235,6 +263,7 @@ class Watchdog::Thread : recovery::DatagramSink {
   const bootstrap::Roster& roster_;
   const recovery::Timing timing_;
   std::atomic<Time> read_at_ = monotonic_now();  // All that had come by then has been acted on.
+  std::atomic<bool> started_ = false;
   std::atomic<bool> in_quarantine_ = false;
   std::atomic<bool> was_paused_ = false;
   std::atomic<Time> data_at_{};

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <array>
 #include <thread>
 
@@ -20,9 +21,19 @@ TEST(Mailbox, DeliversEverySendersValuesOnceAndInOrder) {
   }
   std::array<int, kSenders> next{};
   while (std::ranges::min(next) < kValues) {
-    for (const auto& [sender, value] : mailbox.take_all()) ASSERT_EQ(value, next[sender]++);
+    mailbox.drain([&](const auto& letter) { ASSERT_EQ(letter.second, next[letter.first]++); });
   }
-  EXPECT_TRUE(mailbox.take_all().empty());
+  mailbox.drain([](const auto&) { ADD_FAILURE(); });
+}
+
+TEST(Mailbox, LosesNothingToAnException) {
+  Mailbox<int> mailbox;
+  mailbox.post(1);
+  mailbox.post(2);
+  EXPECT_THROW(mailbox.drain([](int) { throw std::bad_alloc(); }), std::bad_alloc);
+  std::vector<int> values;
+  mailbox.drain([&](int value) { values.push_back(value); });
+  EXPECT_EQ(values, (std::vector{1, 2}));
 }
 
 }  // namespace

@@ -112,5 +112,10 @@ TEST(Knowledge, TheVerdictFollowsTheLowestVote) {
   EXPECT_EQ(voter.safe_last_success(), 6);
 }
 
+TEST(Knowledge, ABallotWhoseSuccessorWouldWrapRoundIsRefused) {
+  EXPECT_TRUE(Knowledge{.ballot = ballot_after(0, 1)}.fits(2));
+  EXPECT_FALSE(Knowledge{.ballot = Ballot{UINT32_MAX} << 32}.fits(2));
+}
+
 }  // namespace
 }  // namespace lc::protocol::recovery

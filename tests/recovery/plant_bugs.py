@@ -58,7 +58,7 @@ BUGS = {
         "recovery/recovery.cpp", "is_running_(member_.members[rank])", "true"),
     "a resumed rank succeeds where others gave up": (
         "recovery/knowledge.cpp", "outcome.given_up_after = abandoned_after;", ""),
-    "no goodbye": ("recovery/archive.cpp", "announce(farewell.first, std::move(farewell.second), now);", ""),
+    "no goodbye": ("recovery/archive.cpp", "announce(farewell.first, farewell.second, now);", ";"),
     "a paused speaker is never replaced": (
         "recovery/recovery.cpp", "now - lease_seen_at_ >= timing_.speaker_lease", "false"),
     "a frozen node passes on what it has summed": (

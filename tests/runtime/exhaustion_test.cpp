@@ -171,6 +171,29 @@ TEST_F(Exhaustion, InTheStreamer) {
   sweep("lc-stream", 0, kStreamed, 4);
 }
 
+// It allocates most while it agrees on a failure, and when it is asked about a shrink.
+TEST_F(Exhaustion, InTheWatchdog) {
+  const int size = size_and_whether_networked().first;
+  if (size < 2) GTEST_SKIP() << "nobody would survive";
+  failures = 0;
+  for (int64_t after = 0; after < 150; after += 11) {
+    lc_comm* world = join();
+    const int rank = lc_comm_rank(world);
+    starve("lc-watchdog", after);
+    alarm(60);
+    if (rank == size - 1) lc_comm_abort(world);
+    EXPECT_EQ(lc_barrier(world), LC_ERR_FAILED);
+    lc_comm* rest = nullptr;
+    EXPECT_EQ(lc_comm_shrink(world, &rest), rank == size - 1 ? LC_ERR_NO_QUORUM : LC_OK);
+    EXPECT_TRUE(!rest || make_calls(rest, 5000)) << lc_last_error();
+    if (rest) lc_comm_free(rest);
+    lc_comm_free(world);
+    starved_thread = nullptr;
+  }
+  alarm(0);
+  EXPECT_GT(failures, 0);
+}
+
 TEST_F(Exhaustion, WhileJoining) {
   if (size_and_whether_networked().first > 1) GTEST_SKIP() << "the others would wait for minutes";
   lc_comm* world = nullptr;

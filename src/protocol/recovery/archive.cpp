@@ -35,9 +35,8 @@ void Archive::announce_at_exit(CommId comm, Audience audience) {
 }
 
 void Archive::begin_exit(Time now) {
-  for (auto& [first, farewell] : std::exchange(farewells_, {})) {
-    announce(farewell.first, std::move(farewell.second), now);
-  }
+  for (const auto& [first, farewell] : farewells_) announce(farewell.first, farewell.second, now);
+  farewells_.clear();
 }
 
 void Archive::confirmed(JobRank by, CommId comm) {

@@ -74,9 +74,9 @@ Detector::Silence Detector::expect(JobRank peer, CommId comm, Contact contact, T
   if (state.expected_in_round != round_) {
     const Time since = contact == Contact::kDeputy ? now - timing_.overdue : now;
     if (state.expected_in_round != round_ - 1) state.expected_since = since;
+    expected_.push_back(peer);
     state.expected_in_round = round_;
     state.contact = contact;
-    expected_.push_back(peer);
   }
   const bool probed = contact == Contact::kProbes;
   if (probed && std::exchange(state.probed_in_round, round_) < round_ - 1) {

@@ -61,18 +61,21 @@ bool merge_ballot(Knowledge& into, const Knowledge& from) {
 }  // namespace
 
 bool Knowledge::merge(const Knowledge& other) {
-  bool learned = merge_facts(*this, other);
-  learned |= merge_ballot(*this, other);
-  learned |= assign(awake, awake | other.awake);
-  learned |= proposed == 0 && present.insert(other.present);
-  learned |= proposed == 0 && accusations.insert(other.accusations);
-  learned |= complain(other.complaint);
+  // On a copy, since half a merge could pair a commit with the wrong results.
+  Knowledge next = *this;
+  bool learned = merge_facts(next, other);
+  learned |= merge_ballot(next, other);
+  learned |= assign(next.awake, awake | other.awake);
+  learned |= next.proposed == 0 && next.present.insert(other.present);
+  learned |= next.proposed == 0 && next.accusations.insert(other.accusations);
+  learned |= next.complain(other.complaint);
+  *this = std::move(next);
   return learned;
 }
 
 bool Knowledge::complain(const Complaint& other) {
   if (proposed != 0 || !explains_better(other, complaint)) return false;
-  complaint = other;
+  complaint = Complaint(other);
   return true;
 }
 
@@ -112,8 +115,9 @@ bool Knowledge::fits(uint32_t rank_count) const {
   const auto within = [&](const Complaint& c) {
     return c.blamed.empty() || c.blamed.back() < rank_count;
   };
-  return owner_of(ballot) < rank_count && present.bound() <= rank_count && within(complaint) &&
-         within(proposal.complaint);
+  // No run comes near that many rounds, and the next must not wrap round.
+  return round_of(ballot) < INT32_MAX && owner_of(ballot) < rank_count &&
+         present.bound() <= rank_count && within(complaint) && within(proposal.complaint);
 }
 
 }  // namespace lc::protocol::recovery

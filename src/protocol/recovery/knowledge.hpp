@@ -69,7 +69,7 @@ struct Knowledge {
   Seats accepted = 0;    // `proposal`, in the ballot `proposed`.
   bool decided = false;  // A majority has accepted `proposal`.
 
-  // Each returns whether anything was learned.
+  // Each returns whether anything was learned, and changes nothing if it throws.
   bool merge(const Knowledge& other);
   bool complain(const Complaint& other);
 

@@ -1,7 +1,5 @@
 #include "protocol/recovery/recovery.hpp"
 
-#include "base/check.hpp"
-
 namespace lc::protocol::recovery {
 
 namespace {
@@ -106,6 +104,13 @@ void Recovery::handle_own_pause(Time now) {
 }
 
 Time Recovery::advance(Time now) {
+  learn(std::exchange(interrupted_, true));
+  const Time due_at = take_steps(now);
+  interrupted_ = false;
+  return due_at;
+}
+
+Time Recovery::take_steps(Time now) {
   if (member_.ledger->committed() > known_.committed) {
     learn(known_.merge(read_commits(*member_.ledger)));
   }
@@ -163,9 +168,10 @@ void Recovery::learn(bool learned) {
 // Ends with a pass over the board that began after all of `known_` was on it, and found nothing
 // new.
 void Recovery::pool_with_node() {
-  if (std::exchange(unposted_, false)) {
-    first_to_know_ = known_.conclusive() && !end_is_on_board();
+  if (unposted_) {
+    first_to_know_ |= known_.conclusive() && !end_is_on_board();
     board_.post(encode(known_));
+    unposted_ = false;
     const uint32_t self = member_.layout->local_index(member_.self);
     versions_read_[self] = board_.version(self);
   }
@@ -173,10 +179,11 @@ void Recovery::pool_with_node() {
   for (bool quiet = false; !std::exchange(quiet, true);) {
     for (uint32_t index = 0; index < versions_read_.size(); ++index) {
       if (board_.version(index) == versions_read_[index]) continue;
-      versions_read_[index] = board_.read(index, posted);
+      const uint64_t version = board_.read(index, posted);
       const std::optional<Knowledge> theirs = Knowledge::decode(posted);
-      LC_CHECK(theirs);
-      if (!known_.merge(*theirs)) continue;
+      const bool learned = theirs && known_.merge(*theirs);
+      versions_read_[index] = version;
+      if (!learned) continue;
       ++version_;
       quiet = false;
     }

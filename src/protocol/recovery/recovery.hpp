@@ -48,6 +48,7 @@ class Recovery {
   std::vector<Rank> ranks_to_tell() const;
 
  private:
+  Time take_steps(Time now);
   void learn(bool learned);
   void pool_with_node();
   bool end_is_on_board() const;
@@ -82,6 +83,7 @@ class Recovery {
   Time local_call_at_;
   Time excuses_due_at_;
   bool was_paused_;
+  bool interrupted_ = false;  // By an exception, which may have left a change unnoted.
   bool speaking_ = false;
   bool first_to_know_ = false;
   bool gave_up_ = false;

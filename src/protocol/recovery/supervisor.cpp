@@ -143,7 +143,7 @@ void Supervisor::handle_lost(JobRank peer, const std::string& reason, Time real_
 Time Supervisor::advance(Time real_now) {
   const Time now = set_time(real_now);
   replay_early_news();
-  if (now >= round_due_at_) run_round(now);
+  if (now >= round_due_at_ || round_unfinished_) run_round(now);
   Time next = round_due_at_;
   for (auto at = recoveries_due_at_.begin(); at != recoveries_due_at_.end();) {
     auto& [comm, due_at] = *at;
@@ -174,11 +174,13 @@ Time Supervisor::set_time(Time real_now) {
 }
 
 Recovery& Supervisor::recover(Watched& watched) {
+  std::unique_ptr<Recovery> fresh;
   if (!watched.recovery) {
-    watched.recovery = std::make_unique<Recovery>(watched.member, timing_, sink_, is_running_,
-                                                  was_paused(), clock_.now());
+    fresh = std::make_unique<Recovery>(watched.member, timing_, sink_, is_running_, was_paused(),
+                                       clock_.now());
   }
   recoveries_due_at_[watched.member.id] = clock_.now();
+  if (fresh) watched.recovery = std::move(fresh);
   return *watched.recovery;
 }
 
@@ -192,8 +194,8 @@ void Supervisor::handle(JobRank from, const News& news) {
   const auto found = watched_.find(news.comm);
   if (found == watched_.end()) {
     if (!news.wants_reply || tell_if_over(from, news.comm)) return;
-    sink_.send(from, encode(Shrug{news.comm, news.archived}));
     if (news.archived) keep_early(from, news);
+    sink_.send(from, encode(Shrug{news.comm, news.archived}));
   } else if (const std::optional<Rank> rank = found->second.member.rank_of(from)) {
     recover(found->second).handle_news(*rank, news);
   }
@@ -256,14 +258,15 @@ void Supervisor::keep_early(JobRank from, const News& news) {
 }
 
 void Supervisor::replay_early_news() {
-  std::erase_if(early_news_, [&](const auto& early) {
-    if (!watched_.contains(early.second.comm)) return false;
-    handle(early.first, early.second);
-    return true;
-  });
+  for (auto at = early_news_.begin(); at != early_news_.end();) {
+    const bool joined = watched_.contains(at->second.comm);
+    if (joined) handle(at->first, at->second);
+    at = joined ? early_news_.erase(at) : std::next(at);
+  }
 }
 
 void Supervisor::run_round(Time now) {
+  round_unfinished_ = true;
   round_due_at_ = now + timing_.heartbeat;
   std::erase_if(stalled_at_, [&](const auto& stall) { return now - stall.second > kStallMemory; });
   for (const auto& [comm, watched] : watched_) ingress_.pool(watched.member);
@@ -286,6 +289,7 @@ void Supervisor::run_round(Time now) {
     keep_paths_warm();
     warming_due_at_ = now + timing_.keep_warm;
   }
+  round_unfinished_ = false;
 }
 
 void Supervisor::check_peers(Watched& watched, Time now) {
@@ -444,11 +448,12 @@ Time Supervisor::advance_recovery(CommId comm, Time now) {
   const Knowledge& known = watched.recovery->known();
   const bool first_report =
       !watched.reported && (known.conclusive() || watched.recovery->gave_up());
-  if (first_report) {
-    const Outcome& outcome = outcomes_.emplace_back(comm, watched.recovery->outcome()).second;
-    if (!outcome.agreed && !known.ended) withdrawals_.add(comm);
-  }
   if (first_report || known.conclusive()) archive_recovery(watched);
+  if (first_report) {
+    Outcome outcome = watched.recovery->outcome();
+    if (!outcome.agreed && !known.ended) withdrawals_.add(comm);
+    outcomes_.emplace_back(comm, std::move(outcome));
+  }
   watched.reported |= first_report;
   if (known.conclusive()) watched_.erase(comm);
   return due_at;

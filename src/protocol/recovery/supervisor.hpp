@@ -2,7 +2,8 @@
 
 // Failure detection and recovery for all the communicators of one process. It has no sockets,
 // threads or clocks: its driver passes in events and the time, and calls `advance` after each batch
-// of events and whenever the time that `advance` last returned has come.
+// of events and whenever the time that `advance` last returned has come. Any call may be repeated
+// after it has failed for want of memory; a datagram may then also be dropped.
 //
 // A rank watches the next few ranks of its node by their pulses on the Board, its partners on other
 // nodes by heartbeats (see Overlay), and peers to which data has stalled by probes. Suspicion
@@ -137,6 +138,7 @@ class Supervisor {
   std::vector<std::pair<CommId, Outcome>> outcomes_;
   std::set<CommId> unknown_;
   Time round_due_at_{0};
+  bool round_unfinished_ = false;
   Time resumed_at_ = -kNever / 2;  // From this process's last pause.
   Duration paused_for_{0};         // In that one, and in those shortly before it.
   Time quarantine_until_{0};

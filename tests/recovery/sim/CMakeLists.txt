@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 
-add_executable(fault_sim checker.cpp main.cpp network.cpp process.cpp scenario.cpp scheduler.cpp
-                         world.cpp)
+add_executable(fault_sim checker.cpp main.cpp network.cpp process.cpp scarce_memory.cpp scenario.cpp
+                         scheduler.cpp world.cpp)
 set_target_properties(fault_sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 target_link_libraries(fault_sim PRIVATE lc_recovery lc_test_node CLI11::CLI11)
 
@@ -12,6 +12,7 @@ $<TARGET_FILE:lc_protocol>;$<TARGET_FILE:lc_sum>;$<TARGET_FILE:lc_base>;${HIGHWA
 
 # Sanitizers slow it down tenfold and more.
 if(LATECOMER_SANITIZE)
+  target_compile_definitions(fault_sim PRIVATE LATECOMER_SANITIZED)
   set(seeds 1000)
   set(nodes 64)
 else()
@@ -24,6 +25,7 @@ add_test(NAME recovery.stalls COMMAND fault_sim --stalls --seeds ${stall_seeds} 
 add_test(NAME recovery.starved COMMAND fault_sim --starved --seeds ${stall_seeds} --threads 4)
 add_test(NAME recovery.local COMMAND fault_sim --local --seeds ${stall_seeds} --threads 4)
 add_test(NAME recovery.path_setup COMMAND fault_sim --path-setup --seeds ${stall_seeds} --threads 4)
+add_test(NAME recovery.scarce_memory COMMAND fault_sim --scarce-memory --seeds ${stall_seeds} --threads 4)
 add_test(NAME recovery.queued COMMAND fault_sim --queued 80 --seeds 200 --threads 4)
 add_test(NAME recovery.queued_cut COMMAND fault_sim --queued 110 --cut --seeds 200 --threads 4)
 add_test(NAME recovery.queued_pair COMMAND fault_sim --queued 80 --pair --seeds 200 --threads 4)
@@ -32,7 +34,7 @@ add_test(NAME recovery.cut_while_all_lanes_are_paused COMMAND fault_sim --first 
 add_test(NAME recovery.cut_that_nobody_ran_to_see COMMAND fault_sim --first 12056526)
 add_test(NAME recovery.large_jobs COMMAND fault_sim --nodes ${nodes} --seeds 8 --threads 4)
 set_tests_properties(recovery.seeds recovery.stalls recovery.starved recovery.large_jobs
-                     recovery.cut_that_nobody_ran_to_see
+                     recovery.cut_that_nobody_ran_to_see recovery.scarce_memory
                      recovery.cut_while_all_lanes_are_paused recovery.path_setup recovery.queued
                      recovery.queued_cut recovery.queued_pair recovery.queued_unevenly recovery.local
                      PROPERTIES LABELS recovery PROCESSORS 4)

@@ -37,6 +37,7 @@ struct Options {
   bool starved = false;
   bool local = false;
   bool path_setup = false;
+  bool scarce_memory = false;
   bool trace = false;
 };
 
@@ -139,6 +140,7 @@ bool run_seed(const Options& options, uint64_t seed, Tally& tally) {
   *fmt::format_to(seed_note, "FAILED seed {}: aborted\n", seed) = '\0';
   Scenario scenario = scenario_of(options, seed);
   if (options.path_setup) scenario.path_setup = 15s;
+  scenario.scarce_memory = options.scarce_memory;
   scenario.uneven_queues = options.uneven;
   if (options.trace) fmt::print("{}\n", describe(scenario));
   const History history = simulate(scenario, options.trace);
@@ -191,6 +193,7 @@ int main(int argc, char** argv) {
   app.add_flag("--starved", options.starved, "Starve control threads, in place of those faults");
   app.add_flag("--local", options.local, "Use results as soon as they are ready");
   app.add_flag("--path-setup", options.path_setup, "Give unheard partners time, as in a large job");
+  app.add_flag("--scarce-memory", options.scarce_memory, "Fail allocations in control threads");
   app.add_flag("--trace", options.trace, "Print every event");
   CLI11_PARSE(app, argc, argv);
   return lc::faultsim::run(options);

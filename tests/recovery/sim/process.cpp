@@ -1,5 +1,6 @@
 #include <fmt/ranges.h>
 
+#include "recovery/sim/scarce_memory.hpp"
 #include "recovery/sim/world.hpp"
 
 namespace lc::faultsim {
@@ -29,12 +30,13 @@ Process::Process(World& world, Rank self)
 
 void Process::notify(std::function<void(recovery::Supervisor&, Time)> event) {
   scheduler_.at(scheduler_.now(), self_, [this, event = std::move(event)] {
-    event(supervisor_, scheduler_.now());
+    attempt([&] { event(supervisor_, scheduler_.now()); });
     wake_at(scheduler_.now());
   });
 }
 
 void Process::send(JobRank to, ByteView datagram) {
+  const ScarceMemory outside_the_process(ScarceMemory::kPlenty);
   scheduler_.point(self_);
   world_.on_datagram(self_, to, datagram);
   auto copy = std::make_shared<const Bytes>(datagram.begin(), datagram.end());
@@ -78,9 +80,13 @@ void Process::run_control_thread() {
   }
   const Time began = scheduler_.now();
   for (const auto& [from, datagram] : std::exchange(socket_, {})) {
-    supervisor_.handle_datagram(from, *datagram, scheduler_.now());
+    attempt([&, from = from,
+             bytes = datagram] { supervisor_.handle_datagram(from, *bytes, scheduler_.now()); },
+            false);
   }
-  wake_at(supervisor_.advance(scheduler_.now()));
+  Time due_at{};
+  attempt([&] { due_at = supervisor_.advance(scheduler_.now()); });
+  wake_at(due_at);
   read_at_ = began;
   if (std::exchange(holds_success_, false)) nudge();
   for (auto& [comm, outcome] : supervisor_.take_outcomes()) {
@@ -95,6 +101,19 @@ void Process::run_control_thread() {
   if (!exiting_ || !supervisor_.may_exit()) return;
   program_.exited_at = scheduler_.now();
   world_.on_exit(self_, false);
+}
+
+// A datagram whose handling fails is lost, so that happens no more often than on the network.
+void Process::attempt(const std::function<void()>& step, bool insist) {
+  do {
+    const bool fails = world_.scenario.scarce_memory && world_.dice.percent(insist ? 50 : 2);
+    try {
+      const ScarceMemory scarce(fails ? int64_t{world_.dice.below(world_.dice.one_of({8, 40, 200}))}
+                                      : ScarceMemory::kPlenty);
+      return step();
+    } catch (const std::bad_alloc&) {
+    }
+  } while (insist);
 }
 
 void Process::join() {
@@ -187,9 +206,11 @@ void Process::finish(bool failed) {
   scheduler_.at(leaves_at, self_, [this, &habits] {
     world_.trace(self_, "leaves");
     program_.left_at = scheduler_.now();
-    if (supervisor_.leave(kComm, scheduler_.now())) wake_at(scheduler_.now());
+    bool has_work = false;
+    attempt([&] { has_work = supervisor_.leave(kComm, scheduler_.now()); });
+    if (has_work) wake_at(scheduler_.now());
     scheduler_.at(scheduler_.now() + habits.exits_after, self_, [this] {
-      supervisor_.begin_exit(scheduler_.now());
+      attempt([this] { supervisor_.begin_exit(scheduler_.now()); });
       exiting_ = true;
       wake_at(scheduler_.now());
     });

@@ -74,6 +74,9 @@ struct Scenario {
   // All control threads of a node but one may wait this long for a core.
   Duration worst_starvation{0};
 
+  // Whether allocations fail now and then in control threads.
+  bool scarce_memory = false;
+
   uint32_t loss_percent = 0;  // Of each packet of a datagram.
   uint32_t duplicate_percent = 0;
   Duration worst_latency = 1ms;
