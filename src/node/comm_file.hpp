@@ -1,8 +1,12 @@
 #pragma once
 
 // Hands out the space in a communicator's shared file, from the front and without a lock, so that
-// the file and its mappings need be no larger than what is used. Nothing comes back: the pools that
-// take blocks reuse them, and a paused rank may write into a failed generation's at any time.
+// the file and its mappings need be no larger than what is used. No space comes back: the pools
+// that take blocks reuse them, and a paused rank may write into a failed generation's at any time.
+//
+// After a shrink, the pages of the failed generation's blocks go back to the system with their last
+// user. A paused rank may still have results to read there, and a dead one never says that it is
+// done. So each user holds a lock on a byte of the file, which the kernel drops if it dies.
 
 #include <array>
 #include <atomic>
@@ -29,6 +33,8 @@ class CommFile {
 
   // `fd` must outlive this object.
   CommFile(int fd, uint32_t generation);
+  CommFile(const CommFile&) = delete;
+  ~CommFile();
 
   uint64_t capacity_bytes() const { return capacity_bytes_; }
   // Zeros that nobody else has been given. Starts on a page.
@@ -41,9 +47,13 @@ class CommFile {
   Index& index() { return *reinterpret_cast<Index*>(index_.data()); }
   Index::Generation& own() { return index().generations[generation_]; }
   [[noreturn]] void throw_full() const;
+  // Returns the type of lock that stands in the way of a query, or -1 if the call failed.
+  int lock(int command, short type) const;
 
+  int fd_;
   uint64_t capacity_bytes_;
   uint32_t generation_;
+  uint64_t control_end_ = 0;
   Mapping index_;
 };
 

@@ -79,6 +79,25 @@ TEST_F(Resources, NothingGrowsWithTheSteps) {
   EXPECT_LT(bytes_a_rank() - before, 128 * 1024);
 }
 
+TEST_F(Resources, AShrinkGivesBackTheFailedCommunicatorsPages) {
+  if (size < 4) GTEST_SKIP() << "two ranks must be left";
+  std::vector<double> data(2 * kMiB);
+  const int64_t before = bytes_a_rank();
+  std::optional<latecomer::Communicator> part = comm.dup();
+  part->allreduce(data, data);
+  const int64_t one_generation = bytes_a_rank() - before;
+  for (const int leaver : {size - 1, size - 3}) {
+    if (!part) break;
+    part->allreduce(data, data);
+    if (rank == leaver) part->abort();
+    EXPECT_EQ(lc_barrier(part->get()), LC_ERR_FAILED);
+    part = rank == leaver ? std::nullopt : std::optional(part->shrink());
+  }
+  comm.barrier();
+  std::this_thread::sleep_for(200ms);  // Engines let go in their own time.
+  EXPECT_LT(bytes_a_rank() - before, one_generation / 2);
+}
+
 TEST_F(Resources, CommunicatorsLeaveNothingBehind) {
   // The watchdog opens two status files for a neighbour whenever that first lacks a core.
   const auto descriptors = [](bool of_status_files) {
