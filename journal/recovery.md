@@ -126,7 +126,7 @@ for the resumed. We got that wrong in two ways, in 100 jobs of two nodes:
   yet the verdict made a success of it. The checker allows that, since the error was in doubt, and we saw it only in a count. Any frozen vote is safe,
   and our own notes said the lowest. With that it was 0 of 60.
 
-A witness that is paused between its vote and sending it still makes the corner that no system can avoid.
+A witness that is paused between its vote and sending it still left a gap, which is [closed since](the-same-error.md).
 
 **The same with the alarms lost.** A suspended machine buffers nothing, so it has no alarm to read. One job in 193 showed it (`frozen_machine`, 1013175), and a scenario aimed at it, `frozen_quorum`, broke
 promise 4 in **19 of 40 jobs**: the resumed completed, with the right result, a collective that they had not started and that the rest had failed. We had believed the gap to be only the instant of the vote.
@@ -254,4 +254,4 @@ had not started before the pause, and on which node 1 had given up in doubt. No 
 - 12323621: of two nodes, one was paused until the other had given up and exited. All three tries of that last word were lost, so the resumed blamed ranks that had been healthy. Where
   only one or two nodes are told, there are now seven tries.
 - 12056526 is **left as it is, and fails on older code too.** A link was cut for 4.5 s, for nearly all of which the whole job was paused. Afterwards every path worked and nobody had an error, but three ranks
-  had 2.07 s of computing still to do, and the others' call waited for them. That is lateness; our first guess, a stream still backing off, is something that the simulation does not even model. The checker holds it to the deadline of a lasting cut, which nobody was running to see; we think it wrong, and have not changed it.
+  had 2.07 s of computing still to do, and the others' call waited for them. That is lateness; our first guess, a stream still backing off, is something that the simulation does not even model. The checker holds it to the deadline of a lasting cut, which nobody was running to see; we thought it wrong, and [have since replaced it](the-same-error.md#three-seeds-that-failed-a-deadline).

@@ -1,0 +1,49 @@
+# When a link slows down behind a long queue
+
+## The problem
+One node's incoming link falls to 5 to 20 Mbit/s for 4 s, with a queue of 1 s, and the only traffic is the job's own. That evicted healthy ranks in 7 of 8 jobs,
+both in the outside check and in our scenario for it, `narrowed_link`.
+
+TCP's windows had grown to over a megabyte on the fast link, so the queue is full within milliseconds. Every heartbeat to that node then takes a second longer than the one before, and at 750 ms it
+accuses its neighbours. Their answers wait in the same queue, so it misses the roll call, and is blamed itself. The other nodes hear it all along, and were never the problem.
+
+All figures are from real processes in network namespaces, on a busy 32-core virtual machine.
+
+## Detection: data is a sign of life, but whose?
+- *Of the node that sent it.* This was the first idea, and we dropped it on paper. The first second of the queue may hold one sender's burst and nothing of the others,
+  and ring neighbours need not send each other any data.
+- **Of the link** (kept; `recovery/ingress`). Data that keeps arriving while the node hears *none* of its partners looks like no loss: a cut stops the data too, and a dead peer
+  leaves the other partners. The node then suspects nobody. A node that hears any partner behaves as before, so ordinary losses are found as soon as ever: median 0.79 s, worst 1.75 s (*simulated*).
+  Bytes count, not frames, since one frame can take a second there.
+
+**The wait must end.** A paused process's kernel goes on sending, for seconds on such a link. And a node behind a queue of 2 s cannot tell that from being cut off upstream, where promise 3 wants an error. So a peer is
+suspected 1.35 s after its last heartbeat whatever arrives, and the extra wait comes off the time for recovery. That is why a queue of over 1.2 s counts as a cut.
+
+**A wrong guess.** We counted that 1.35 s from the heartbeat's arrival. A scenario in which all other nodes stop just as the queue builds (`narrowed_link_as_the_rest_stop`) then failed 6 of 12 jobs,
+with errors after 2.36 to 2.57 s: the last heartbeat had itself spent most of a second in the queue. It now counts from the sending. The serial number became the sender's clock, so a heartbeat is no larger, and
+the least lag seen stands for the offset between the clocks. The same 12 jobs then had their errors within 1.84 s. (The test's shell hung up on one of them while it was paused; its survivors were on time.)
+
+This is one more mechanism and one more timer, where we wanted fewer. Detours, probing beside and the inquiry could be one indirect probe, but none of them helps here, since all their answers wait in the queue.
+
+## Pace: the queue must not stay
+Without this the job survives, but a real loss meanwhile reaches that node a second late, and it is blamed too.
+
+- *Hold frames back in the pacer.* Too late: we saw 1.4 MB in flight and up to 3 MB unsent in one socket, which is 7 s of that link.
+- *Always keep little in the kernel* (`TCP_NOTSENT_LOWAT`). It leaves what is in flight, and makes a healthy link wait for a busy engine. Not built.
+- *Shrink the receiver's window.* TCP does not take back what it has advertised. Not built.
+- **A rate limit in the sender's kernel** (kept; `net/send_throttle`), which also holds what is there already. It starts only when round trips have stayed over 300 ms, so a healthy connection pays one more
+  system call every 50 ms and nothing else. If the queue does not shrink in 4 s it is somebody else's, and the limit is lifted for 30 s.
+
+The queue in ms, every two thirds of a second from 0.33 s after the link narrows:
+
+| Nodes, Mbit/s | Steered by cumulative acknowledgements | By packets delivered (kept) |
+|---|---|---|
+| 4, 5 | 1046, 994, 967, 1019, 941, 894 | 1043, 847, 444, 219, 385, 51 |
+| 3, 5 | 1045, 1048, 1038, 1037, 1039, 1020 | 1049, 798, 274, 58, 105, 41 |
+| 5, 20 | 1012, 860, 445, 151, 0, 0 | 963, 685, 116, 0, 16, 81 |
+| 4, 10 | 1025, 935, 570, 304, 0, 0 | 729, 84, 13, 0, 322, **934** |
+
+The first version stood still during loss recovery, when the cumulative acknowledgement does not move for seconds, and failed 1 of 4 jobs with a loss. The second passed 24 of 24 such jobs, and 24 of 24 without a loss.
+
+**What is poor.** The last row shows the queue coming back: a connection that was idle had no limit yet, and sent its whole window. It is drained again in the same way. The link is only 50 to 98% busy meanwhile. The kernel sends 64 KiB at a time whatever
+the limit, so eight senders at 5 Mbit/s keep some hundred ms of queue. Over libfabric there is no limit at all.
