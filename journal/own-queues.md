@@ -23,6 +23,9 @@ suspected 1.35 s after its last heartbeat whatever arrives, and the extra wait c
 with errors after 2.36 to 2.57 s: the last heartbeat had itself spent most of a second in the queue. It now counts from the sending. The serial number became the sender's clock, so a heartbeat is no larger, and
 the least lag seen stands for the offset between the clocks. The same 12 jobs then had their errors within 1.84 s. (The test's shell hung up on one of them while it was paused; its survivors were on time.)
 
+**Another.** At first the patience ended 375 ms after the last data. That raised a false alarm in 1 of about 110 jobs, we infer because TCP delivers nothing behind a lost packet. A silence during which a queue
+was seen now gets the whole 1.35 s, which is also less code.
+
 This is one more mechanism and one more timer, where we wanted fewer. Detours, probing beside and the inquiry could be one indirect probe, but none of them helps here, since all their answers wait in the queue.
 
 ## Pace: the queue must not stay

@@ -57,9 +57,10 @@ class Job {
   }
 
   // The datagrams to `process` wait, while the data that is ahead of them arrives.
-  void run_behind_queue(JobRank process, Duration span) {
+  void run_behind_queue(JobRank process, Duration span, Duration without_data = 0s) {
     processes_[process].behind_queue = true;
     for (const Time end = now + span; now < end; run(1ms)) at(process).handle_data(now);
+    run(without_data);
     processes_[process].behind_queue = false;
   }
 
@@ -125,6 +126,16 @@ TEST(Supervisor, HeartbeatsThatWaitBehindDataRaiseNoAlarm) {
     job.run(3s);
     for (const JobRank rank : members) EXPECT_FALSE(job.frozen(1, rank));
   }
+}
+
+// What arrives behind a lost packet cannot be read.
+TEST(Supervisor, NorIfTheDataStopsFirst) {
+  Job job(2);
+  job.watch(1, {0, 1});
+  job.run(1s);
+  job.run_behind_queue(1, 550ms, 600ms);
+  job.run(3s);
+  EXPECT_FALSE(job.frozen(1, 1));
 }
 
 TEST(Supervisor, DataFromAStoppedPeersKernelDelaysNoErrorBeyondTheTimeout) {

@@ -41,7 +41,7 @@ class Board {
   // What has lately come over the node's link. See Ingress.
   struct Link {
     std::atomic<Time> data_at;
-    std::atomic<Time> heard_at;    // From any partner.
+    std::atomic<Time> sent_at;     // Of the newest heartbeat from any partner.
     std::atomic<Duration> waited;  // From the suspect's last heartbeat, as sent, to the alarm.
   };
   Link& link() const { return header().link; }

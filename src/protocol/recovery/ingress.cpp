@@ -16,16 +16,12 @@ void share(Time& own, std::atomic<Time>& shared) {
 void Ingress::pool(const Membership& member) {
   Board::Link& link = member.board().link();
   share(data_at_, link.data_at);
-  share(heard_at_, link.heard_at);
+  share(sent_at_, link.sent_at);
 }
 
+// Early enough to reach the node's other ranks before they suspect anybody.
 void Ingress::judge() {
-  if (data_at_ - heard_at_ >= timing_.silence / 2) queued_at_ = data_at_;
-}
-
-// Once the queue has passed, every partner gets time for a few heartbeats.
-Duration Ingress::allowance(Time at) const {
-  return std::max(queued_at_ - at - timing_.silence / 2, Duration(0));
+  if (data_at_ - sent_at_ >= timing_.silence * 3 / 5) queued_at_ = data_at_;
 }
 
 }  // namespace lc::protocol::recovery

@@ -356,11 +356,11 @@ Duration Supervisor::time_left(Watched& watched, Rank peer, const Detector::Sile
   const Duration unvouched = watched.detours.unvouched(peer, now);
   const Duration since_heard = std::min(silence.total, unvouched);
   if (member.is_local(peer)) return limit - since_heard;
-  ingress_.note_partner(clock_.to_real(now - silence.total));
+  ingress_.note_heartbeat(clock_.to_real(now - silence.total - silence.queued));
   const Duration since_sent = std::min(silence.total + silence.queued, unvouched);
-  const Duration left =
-      std::min(limit + ingress_.allowance(clock_.to_real(now - since_heard)) - since_heard,
-               limit + timing_.silence_behind_queue - timing_.silence - since_sent);
+  Duration left = limit + timing_.silence_behind_queue - timing_.silence - since_sent;
+  if (!ingress_.saw_queue_since(clock_.to_real(now - since_heard)))
+    left = std::min(left, limit - since_heard);
   if (left <= Duration(0) && !watched.recovery)
     member.board().link().waited = since_sent - (limit - timing_.silence);
   return left;
