@@ -48,11 +48,11 @@ BUGS = {
     "a paused rank counts its own absence": (
         "recovery/supervisor.cpp", "clock_(timing.longest_gap,", "clock_(timing.startup_silence,"),
     "stalled links are not probed": (
-        "recovery/supervisor.cpp", "check_stalled(watched, *rank, now);", ";"),
+        "recovery/supervisor_rounds.cpp", "check_stalled(watched, *rank, now);", ";"),
     "any heartbeat clears a stalled link": (
         "recovery/detector.cpp", "if (heartbeat.is_reply) peer.answered_at", "peer.answered_at"),
     "a stalled link is waited for without end": (
-        "recovery/supervisor.cpp", "limit - unanswered", "limit"),
+        "recovery/supervisor_rounds.cpp", "limit - unanswered", "limit"),
     "a stopped rank is stood in for": ("recovery/stand_ins.cpp", "is_running_(process)", "true"),
     "a stopped rank is excused from the roll call": (
         "recovery/recovery.cpp", "is_running_(member_.members[rank])", "true"),

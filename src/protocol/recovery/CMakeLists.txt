@@ -18,5 +18,6 @@ lc_component(recovery
     recovery.cpp
     stand_ins.cpp
     supervisor.cpp
+    supervisor_rounds.cpp
     withdrawals.cpp
   LINKS lc_protocol)
