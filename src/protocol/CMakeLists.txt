@@ -35,5 +35,6 @@ lc_component(protocol
     starting_shape.cpp
     straggler_forecast.cpp
     straggler_schedule.cpp
+    straggler_sum.cpp
     tally.cpp
   LINKS lc_base lc_sum)

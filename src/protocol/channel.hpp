@@ -16,8 +16,8 @@ class Channel {
   Seq seq() const { return seq_; }
   const Operation& operation() const { return operation_; }
 
-  void tell(NodeId to, Message::Topic topic) {
-    host_.send(to, Urgency::kControl, {seq_, operation_, topic});
+  void tell(NodeId to, Message::Topic topic, Bytes value = {}) {
+    host_.send(to, Urgency::kControl, {seq_, operation_, topic, std::move(value)});
   }
   void send(NodeId to, Urgency urgency, Message::Topic topic, Payload payload) {
     if (payload) ++unsent_;

@@ -95,6 +95,20 @@ void Ledger::record_result(Seq seq, ByteView result) {
   std::ranges::copy(result, slot.data.begin());
 }
 
+void Ledger::record_early_result(Seq seq, ByteView result) {
+  LC_CHECK(result.size() <= kSmallBytes);
+  Result& slot = early_results_[seq % kWindow];
+  slot.bytes = result.size();
+  std::ranges::copy(result, slot.data.begin());
+  early_seqs_[seq % kWindow].store(seq);
+}
+
+std::optional<ByteView> Ledger::early_result(Seq seq) const {
+  if (early_seqs_[seq % kWindow].load() != seq) return std::nullopt;
+  const Result& slot = early_results_[seq % kWindow];
+  return std::span(slot.data).first(slot.bytes);
+}
+
 ByteView Ledger::result(Seq seq) const {
   const Result& slot = results_[seq % results_.size()];
   return std::span(slot.data).first(slot.bytes);

@@ -67,6 +67,9 @@ class Ledger {
   // before the vote or the commit. Readers may look at any of the last kWindow up to either.
   void record_result(Seq seq, ByteView result);
   ByteView result(Seq seq) const;
+  // A straggler may know a small result before the commit, for ranks that complete locally.
+  void record_early_result(Seq seq, ByteView result);
+  std::optional<ByteView> early_result(Seq seq) const;
   // For prefetching.
   const void* result_place(Seq seq) const { return &results_[seq % results_.size()]; }
   // What is chosen at the commit of one operation applies a window later. No rank can enter that
@@ -117,6 +120,8 @@ class Ledger {
   std::atomic<Seq> local_completion_from_;
   // Twice the window, so that a writer who has not yet noticed a freeze overwrites nothing needed.
   std::array<Result, 2 * kWindow> results_;
+  std::array<Result, kWindow> early_results_;
+  std::array<std::atomic<Seq>, kWindow> early_seqs_;  // Stored last.
   std::array<Shapes, kWindow> shapes_;
   alignas(kCacheLineBytes) std::array<std::atomic<Seq>, kWindow> awaited_locally_;
   std::array<Stragglers, kWindow> stragglers_;

@@ -89,6 +89,11 @@ struct Commit {
   Observation seen;
 };
 
+// The value is the partial of so many ranks: see straggler_sum.hpp.
+struct ForStraggler {
+  uint32_t ranks;
+};
+
 // ---- Operations that take too long ----
 
 // The sender's ranks have long been in this operation: are the receiver's in the same one?
@@ -104,7 +109,7 @@ struct Absent {
 
 struct Message {
   using Topic = std::variant<Present, Ahead, Contribution, Result, HaloBlock, HaloWanted, Report,
-                             GoStraight, Vote, Commit, Probe, Overdue, Absent, Direct>;
+                             GoStraight, Vote, Commit, Probe, Overdue, Absent, Direct, ForStraggler>;
 
   Seq seq = 0;
   // As the sender knows it. A receiver that was called differently can then never use the message.

@@ -86,6 +86,8 @@ void Participant::handle_entry(Time now, Seq seq, const Operation& operation, bo
     active.schedule = make_schedule(options_.algorithm, active.channel, slow_link);
   } else if (operation.call.kind == Kind::kHalo) {
     active.halo.emplace(active.channel);
+  } else if (operation.plan.straggler != Plan::kNoStraggler) {
+    active.straggler_sum.emplace(active.channel);
   }
   while (!early_.empty() && early_.begin()->first == seq) {
     auto [from, message] = std::move(early_.extract(early_.begin()).mapped());
@@ -134,6 +136,7 @@ void Participant::handle_arrival(Time now, Seq seq, Bytes partial, const Arrival
   active.arrivals = arrivals;
   active.stall = now + kStall;
   active.partial = std::move(partial);
+  if (active.straggler_sum) offer_early(seq, active.straggler_sum->handle_arrival(active.partial));
   if (active.halo) {
     active.partial.clear();
     WireWriter(active.partial).put(active.halo->balance());
@@ -167,10 +170,18 @@ void Participant::deliver(Time now, Active& active, NodeId from, Message message
       active.dissenter = {from, message.operation.call};
   } else if (active.halo) {
     active.halo->handle_message(std::move(message));
+  } else if (active.straggler_sum) {
+    offer_early(message.seq, active.straggler_sum->handle_message(from, message));
   } else if (active.schedule && fits(message, operation, layout_)) {
     note_activity(now, active);
     active.schedule->handle_message(from, std::move(message));
   }
+}
+
+void Participant::offer_early(Seq seq, const std::optional<Bytes>& small_result) {
+  if (!small_result) return;
+  ledger_.record_early_result(seq, *small_result);
+  host_.output_arrived();
 }
 
 void Participant::handle_sent(Time now, Seq seq) {

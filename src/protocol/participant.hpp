@@ -25,6 +25,7 @@
 #include "protocol/roll_call.hpp"
 #include "protocol/schedule.hpp"
 #include "protocol/straggler_forecast.hpp"
+#include "protocol/straggler_sum.hpp"
 #include "protocol/tally.hpp"
 
 namespace lc::protocol {
@@ -74,6 +75,7 @@ class Participant {
     Channel channel;
     std::unique_ptr<Schedule> schedule;
     std::optional<HaloExchange> halo;
+    std::optional<StragglerSum> straggler_sum;
     bool arrived = false;
     Time arrival{};  // At the first operation of its call.
     Arrivals arrivals;
@@ -96,6 +98,7 @@ class Participant {
 
   Active* find(Seq seq);
   void deliver(Time now, Active& active, NodeId from, Message message);
+  void offer_early(Seq seq, const std::optional<Bytes>& small_result);
   void note_activity(Time now, Active& active) const;
 
   void advance(Time now);

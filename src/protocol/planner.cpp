@@ -104,6 +104,8 @@ Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
   plan.tree_radix = tuning.tree_radix;
   plan.upper_radix = std::min<uint16_t>(tuning.upper_radix, UINT8_MAX);
   plan.row_nodes = row_nodes(layout.node_count(), tuning.row_nodes);
+  if (call.kind == Kind::kAllreduce && total > 0 && operation.bytes() <= kSmallBytes)
+    plan.straggler = stragglers.of(Stragglers::kSmallValues).value_or(Plan::kNoStraggler);
   if (!operation.is_bulk()) return operation;
 
   const uint64_t pieces = pieces_of(operation, layout, tuning, algorithm_for(algorithm, call));

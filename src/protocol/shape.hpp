@@ -28,6 +28,9 @@ using Shapes = std::array<Shape, kSizeClasses>;
 // none.
 class Stragglers {
  public:
+  // Small values have no class of their own, and follow the vectors.
+  static constexpr size_t kSmallValues = 0;
+
   std::optional<NodeId> of(size_t size) const {
     return successors_[size] == 0 ? std::nullopt : std::optional<NodeId>(successors_[size] - 1);
   }

@@ -41,6 +41,9 @@ void StragglerForecast::observe(const Operation& operation, const Observation& s
   } else if (++history.uses; !still_pays(history)) {
     withdraw(history);
   }
+  const bool completes_locally = arrivals.local_wait < Arrivals::kLongest;
+  if (history.nominee || stragglers_.of(*size))
+    stragglers_.set(Stragglers::kSmallValues, completes_locally ? history.nominee : std::nullopt);
   stragglers_.set(*size, history.nominee);
 }
 

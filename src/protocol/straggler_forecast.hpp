@@ -9,6 +9,9 @@
 // is no less, or other nodes are last now, the nomination ends. A forecast that has not paid waits
 // twice as long each time before it tries again, so lateness that only looks regular costs little.
 //
+// If the nominee's ranks complete locally, it is also the straggler of the small allreduces, which
+// would otherwise keep it waiting for their commit.
+//
 // Every node is given the same observations in the same order, so all decide alike without a word.
 
 #include <deque>

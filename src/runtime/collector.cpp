@@ -57,7 +57,8 @@ bool Collector::needs_commit(const Posted& posted) const {
 // Once the ledger is frozen, a rank may have had its error and overwritten an input that was still
 // being summed. So the ledger is looked at last.
 bool Collector::has_output(Posted& posted) {
-  if (needs_commit(posted)) return false;
+  if (needs_commit(posted))
+    return memory_.ledger().early_result(posted.seq) && !memory_.ledger().frozen();
   const bool halo = posted.operation.call.kind == protocol::Kind::kHalo;
   return (halo ? has_halo_blocks(posted) : has_pieces(posted)) && !memory_.ledger().frozen();
 }

@@ -362,7 +362,7 @@ bool Communicator::deliver_next() {
   Posted& posted = in_flight_[delivered_];
   Request& request = *posted.request;
   if (request.number > awaited_locally_ || !collector_.has_output(posted)) return false;
-  collector_.deliver(posted, {});
+  collector_.deliver(posted, memory_.ledger().early_result(posted.seq).value_or(ByteView()));
   ++delivered_;
   if (posted.seq == request.last_seq) request.ready = true;
   return true;

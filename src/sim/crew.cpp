@@ -170,7 +170,8 @@ bool Crew::completes_locally() const {
 bool Crew::has_output(const Member& member) const {
   if (!completes_locally() || !is_agreed(world_.algorithm)) return false;
   if (member.delivered == member.posted || node_.ledger.frozen()) return false;
-  return node_.workbench.site(member.delivered + 1).has_output(member.rank);
+  const Seq seq = member.delivered + 1;
+  return node_.workbench.site(seq).has_output(member.rank) || node_.ledger.early_result(seq);
 }
 
 Effort Crew::delivery(const Member& member) const {
@@ -347,7 +348,9 @@ void Crew::end_task(Member& member, Task task) {
   } else if (task == Task::kCopyOut) {
     ++member.copied_out;
   } else if (task == Task::kDeliver) {
-    world_.note_value(workbench.site(member.delivered + 1).verdict(member.rank));
+    Site& site = workbench.site(member.delivered + 1);
+    if (const auto early = node_.ledger.early_result(site.seq())) site.store_small(*early);
+    world_.note_value(site.verdict(member.rank));
     deliver(member);
   } else if (task == Task::kReturn) {
     finish(member);

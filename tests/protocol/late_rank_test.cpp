@@ -99,6 +99,24 @@ TEST_F(LateRanks, AStragglerHasEverythingBeforeItComes) {
 
 TEST_F(LateRanks, AStragglerThatIsOnTimeWaitsForTheOneWhoIsNot) { run({14}, 13); }
 
+TEST(AStraggler, KnowsASmallSumAsItArrives) {
+  // A leader at the top, one below it, and a node that leads nobody.
+  for (const uint16_t straggler : {0, 16, 20, 63}) {
+    TestCluster cluster(std::vector<uint32_t>(64, 2), 7);
+    const Inputs inputs(128, 3, 1);
+    Operation operation = plan_operation(sum_of(3), 0, cluster.layout(), kTinyPieces);
+    operation.plan.straggler = straggler;
+    for (NodeId node = 0; node < 64; ++node)
+      cluster.issue(node, 1, operation, inputs.by_rank, 0ms, node == straggler ? kLate : 0ms);
+    cluster.run(kLate - 1ns);
+    EXPECT_FALSE(cluster.ledger(straggler).early_result(1));
+    cluster.run(kLate);
+    EXPECT_EQ(cluster.committed(straggler), 0);
+    const std::optional<ByteView> early = cluster.ledger(straggler).early_result(1);
+    EXPECT_TRUE(early && std::ranges::equal(*early, inputs.sum)) << straggler;
+  }
+}
+
 TEST(StragglersPieces, AreSpreadOverItsRow) {
   const Grid grid(64, {.row_nodes = 8, .upper_radix = 3, .straggler = 13});
   std::map<NodeId, uint32_t> owned;

@@ -68,7 +68,8 @@ inline void run_random_job(uint64_t seed, RandomJob job) {
     const size_t count = random() % 2 ? between(0, 32) : between(33, 2000);
     inputs.emplace_back(cluster.layout().rank_count(), count, random());
     Stragglers stragglers{};
-    if (job.stragglers) stragglers.set(size_class(count * sizeof(double)), random() % clock.size());
+    const size_t size = count > 32 ? size_class(count * sizeof(double)) : Stragglers::kSmallValues;
+    if (job.stragglers) stragglers.set(size, random() % clock.size());
     const Operation operation =
         plan_operation(sum_of(count), 0, cluster.layout(), tuning, algorithm, {}, stragglers);
     for (NodeId node = 0; node < clock.size(); ++node) {
@@ -84,6 +85,8 @@ inline void run_random_job(uint64_t seed, RandomJob job) {
     ASSERT_EQ(cluster.committed(node), 8) << "seed " << seed << ", node " << node;
     for (Seq seq = 1; seq <= 8; ++seq) {
       ASSERT_EQ(cluster.result(node, seq), inputs[seq - 1].sum) << "seed " << seed;
+      const std::optional<ByteView> early = cluster.ledger(node).early_result(seq);
+      ASSERT_TRUE(!early || std::ranges::equal(*early, inputs[seq - 1].sum)) << "seed " << seed;
     }
   }
   EXPECT_TRUE(cluster.complaints().empty());

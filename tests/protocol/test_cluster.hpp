@@ -40,6 +40,7 @@ class TestCluster : public TestNode::Surroundings {
   // Until nothing is left to do before `limit`.
   void run(Time limit = std::chrono::seconds(10));
 
+  const Ledger& ledger(NodeId node) const { return ledgers_[node]; }
   Seq committed(NodeId node) const { return ledgers_[node].committed(); }
   Seq reusable(NodeId node) const { return ledgers_[node].reusable(committed(node)); }
   // The whole vector for a scheduled operation, and otherwise the small result.
