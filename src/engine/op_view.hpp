@@ -59,7 +59,10 @@ class OpView {
   bool scheduled() const { return scheduled_; }
   bool passes_through() const { return passes_through_; }
   // Once all have entered: whether the last input follows the sums that went ahead just as it lies.
-  bool last_passes_through() const { return is_staged(local_ranks_ - 1); }
+  // A straggler's never leaves the node.
+  bool last_passes_through() const {
+    return is_staged(local_ranks_ - 1) || operation_.plan.straggler == node_;
+  }
   // See packing_rules.hpp.
   bool may_pack() const {
     return operation_.call.type == LC_FLOAT64 && operation_.plan.straggler != node_;
