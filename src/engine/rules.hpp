@@ -40,6 +40,12 @@ constexpr Duration spin_time(bool has_own_core) {
   return has_own_core ? Duration(std::chrono::milliseconds(3)) : std::chrono::microseconds(50);
 }
 
+// A round trip that is spent in software needs the node's cores, and a waiting rank then has none
+// to itself unless some are left over.
+constexpr bool rank_has_own_core(bool core_for_each_rank, bool spare_cores, bool long_round_trip) {
+  return core_for_each_rank && (spare_cores || !long_round_trip);
+}
+
 // How long no input must have come before an early fold, since ranks that come together need just
 // one pass. Ranks that share cores come one after another, with nobody late.
 constexpr Duration fold_patience(uint32_t local_ranks, uint32_t cores) {

@@ -39,7 +39,8 @@ void FoldBoard::reset() {
 }
 
 bool FoldBoard::want_first_input() {
-  return local_ranks_ == 2 && !first_input_wanted() && !counters_->first_input_wanted.exchange(true);
+  return local_ranks_ == 2 && !first_input_wanted() &&
+         !counters_->first_input_wanted.exchange(true);
 }
 
 std::optional<Fold> FoldBoard::claim_final(uint32_t ready_pieces, bool skip_ahead) {

@@ -108,8 +108,9 @@ struct Absent {
 };
 
 struct Message {
-  using Topic = std::variant<Present, Ahead, Contribution, Result, HaloBlock, HaloWanted, Report,
-                             GoStraight, Vote, Commit, Probe, Overdue, Absent, Direct, ForStraggler>;
+  using Topic =
+      std::variant<Present, Ahead, Contribution, Result, HaloBlock, HaloWanted, Report, GoStraight,
+                   Vote, Commit, Probe, Overdue, Absent, Direct, ForStraggler>;
 
   Seq seq = 0;
   // As the sender knows it. A receiver that was called differently can then never use the message.

@@ -19,7 +19,8 @@ std::optional<Bytes> StragglerSum::handle_arrival(ByteView partial) {
 
 std::optional<Bytes> StragglerSum::handle_message(NodeId from, const Message& message) {
   const auto* part = std::get_if<ForStraggler>(&message.topic);
-  if (!part || part->ranks == 0 || part->ranks >= channel_.layout().rank_count()) return std::nullopt;
+  if (!part || part->ranks == 0 || part->ranks >= channel_.layout().rank_count())
+    return std::nullopt;
   return add(from, message.value, part->ranks);
 }
 

@@ -3,10 +3,10 @@
 // Brings a small allreduce's result to the straggler before the commit does.
 //
 // Reports cannot, because a node reports only once it holds every earlier result, and the
-// straggler's neighbours are waiting for its halo. So the other nodes also add up their values along
-// the report tree as soon as they have arrived, and send the sums to the straggler. When that has
-// arrived too, it rounds the result itself. This serves local completion only: success still comes
-// with the commit, which carries the same bits.
+// straggler's neighbours are waiting for its halo. So the other nodes also add up their values
+// along the report tree as soon as they have arrived, and send the sums to the straggler. When that
+// has arrived too, it rounds the result itself. This serves local completion only: success still
+// comes with the commit, which carries the same bits.
 
 #include "protocol/channel.hpp"
 #include "protocol/small_sum.hpp"

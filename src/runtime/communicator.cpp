@@ -190,8 +190,10 @@ void Communicator::stream_backlog() {
 
 template <typename Done>
 void Communicator::work_until(Done done, bool may_spin) {
-  Spinner spinner(process_->crowding().roomy);
-  const bool drives = may_spin && group_->runs_engine() && process_->crowding().roomy;
+  const Crowding& crowding = process_->crowding();
+  Spinner spinner(engine::rank_has_own_core(crowding.roomy, crowding.spare_cores,
+                                            memory_.commons().long_round_trip));
+  const bool drives = may_spin && group_->runs_engine() && crowding.roomy;
   const int most_tasks = group_->membership.single_node() ? kTasksPerStep : 1;
   bool finished = false;
   const auto step = [&](Time now) {

@@ -5,6 +5,7 @@
 // cores, and when anybody's work ends is a matter of turns (turns.hpp).
 
 #include "engine/rules.hpp"
+#include "protocol/patience.hpp"
 #include "sim/turns.hpp"
 #include "sim/world.hpp"
 
@@ -39,6 +40,10 @@ class Cores {
 
   // How long an idle rank polls before it sleeps.
   Duration spin() const { return spin_; }
+  void note_round_trip(Duration round_trip) {
+    spin_ = engine::spin_time(
+        engine::rank_has_own_core(!shared_, has_spare(), round_trip >= protocol::kLongRoundTrip));
+  }
 
   // The memory serves cores and card in turn. Returns when it is done with these bytes.
   Time use_memory(uint64_t bytes) {
