@@ -57,3 +57,20 @@ always frozen.
 
 An earlier comparison on 32 two-core machines (commit 2267967, [raw](../docs/results/32-machines.jsonl)) had the same order: 60 and 28 ms for the library,
 41 and 16 for the grid, 125 and 85 for the better peer.
+
+## Spinning takes the tunnel's core
+
+Real, 32 two-core virtual machines with two ranks each, private buffers, agreed, 128 KiB pieces in rows of 8; exposed ms of four alternated runs.
+
+| | nobody late | one late |
+|---|---|---|
+| waiting ranks spin for 3 ms | 45.0, 46.8, 47.5, 48.4 | 30.7, 30.8, 28.8, 30.9 |
+| **for 50 us** (kept) | 41.8, 37.8, 43.3, 44.1 | 31.9, 27.8, 26.2, 42.9 |
+| receive buffers of 2 MiB from the start (dropped) | 45.1, 45.0, 51.5, 47.8 | 30.3, 28.7, 26.6, 33.2 |
+
+On one-core machines the same change had been within the noise (above). The rule is now that a rank spins briefly if the round trip is long and no core is
+left over. The fixed schedules follow it too.
+
+The buffers were a wrong guess. The machines' counters showed closed windows, and with pieces of 56 KiB about one step in seven took 200 ms longer. A trace
+showed one direction of one path stopping for 146 ms while the other flowed. The counters turned out to include the tunnel's own connections, which use BBR. Its
+pauses to measure last 200 ms and would fit, but we did not verify that, and cannot change it.

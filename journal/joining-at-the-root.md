@@ -1,0 +1,54 @@
+# A late rank joins at the root
+
+Modelled figures are mean steps in us on `karsvik.toml`: 8,192 ranks, library buffers, agreed completion, pieces of 16 KiB in rows of 16,
+2 to 4 steps of one seed. They rank options; `docs/performance.md` has the final ones.
+
+## The problem
+
+With one rank late, a step ended 289 us after that rank arrived, and its vector needs only 173 of them on the wire. A record of one step
+showed where the rest went. Each piece took 32 us (median) from the late node to its root, and 47 from there to the last receiver. The commit took 24.
+
+The way up was three hops and three sums. Every hop also waited behind a link that was full of results on their way down. Yet everything but the late
+rank's input had been summed 60 us before it came, and was lying in the late node's row, waiting.
+
+## Options
+
+| | one-late | karsvik | |
+|---|--:|--:|---|
+| as it was | 1,383 | 1,487 | |
+| upper levels sum their early addends beforehand | no change | | tried [earlier](large-vectors.md): the sums were not the delay, the hops were |
+| **the late input goes straight to the root** | **1,361** | **1,467** | kept. A piece is at its root after 12 us |
+| the late node is the root ([below](straggler-as-root.md)) | 1,365 | | needs to know who will be late |
+
+We thought of timers first: an owner that has waited long enough sends up what it has. But then the late node does not know whether its owner still waits,
+and the two must agree. Instead **the late node decides alone.** It already sends its early ranks' sum ahead. That sum now says "and one more rank goes
+straight to the root", so each level below the root counts that rank as accounted for, and the root waits for it. There is no new timer and no new agreement.
+
+## Who may do it
+
+A root takes one piece from each of its children. If 400 nodes each sent it one directly, it would need 270 us for them. We first meant to count late
+nodes on the commit and switch the rule off for everybody. That needs history, and the first bad step still pays. A local rule is enough: **a node goes
+direct only if everybody else in its row has arrived.** So there is one such node in a row at most, and a root gets no more direct pieces than a row's
+owners would have shared.
+
+The first version asked only as each sum went ahead. Between real processes the whole vector had often gone ahead before the last
+neighbour showed up, and nothing went direct. Now the node tells the owners afterwards (`Direct`), when the row is complete.
+
+Direct pieces need a connection from the late node to every root. As for named delegates, that is allowed only where pieces are small, which means that
+messages are cheap, or with 64 nodes at most.
+
+## Nodes of two ranks
+
+One early input was never folded, so such a node sent nothing ahead and could not join at the root. Folding it always would cost every calm step a pass.
+The engine now asks for that fold when it finds its node behind.
+
+Real, 32 two-core virtual machines, 64 ranks, private buffers, agreed, one rank 64 ms late, exposed ms. Before, the late node wrote 512 KiB to each of seven
+owners, and its pieces arrived after 9 ms (median). Now it writes 128 KiB to each of 31 roots, and they arrive after 5 to 6. On a forced plan that gave 30.1 and 31.6,
+alternated with 34.3 and 38.1 for 2c9c718. The gain is less than those medians promise, because the step now waits for the slowest of 31 paths instead of 7.
+
+## What is left
+
+After the last piece leaves the late node (180 us), it takes 45 to reach everybody. Each node has to pass on as many bytes as it receives, from its first
+result at 32 us, so no tree can end before 205. Halving the pieces would save about 10, but the engine cannot send and receive 1,024 messages in that time.
+
+A node that is late as a whole has nobody to send ahead, and does not gain.
