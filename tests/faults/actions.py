@@ -115,8 +115,9 @@ class Filter:
 
     def _play_on(self, lab, node):
         handle = lab.filter(node, self.rule)
-        time.sleep(self.seconds)
-        lab.unfilter(handle)
+        if math.isfinite(self.seconds):
+            time.sleep(self.seconds)
+            lab.unfilter(handle)
 
 
 @dataclass

@@ -193,7 +193,8 @@ class NetworkScenarios(Choices):
 
     def tcp_silent_connections(self):
         """A firewall forgets the connections that are open, and lets new ones through."""
-        self._add(Filter(self._some_nodes(1), FORGET, 4))
+        self._add(Filter(self._some_nodes(1), FORGET, math.inf))
+        self.plan.stop_after_s = 3.0
 
     def tcp_node_cut_off(self):
         """Between just two nodes nothing could tell which is cut off, and either may be blamed."""
