@@ -71,9 +71,10 @@ void TcpChannel::attach(Poller& poller, Fd socket, bool relayed, Time now) {
   try_socket_option(socket.get(), IPPROTO_TCP, kMaxRetransmitOption, kMaxRetransmitMs);
   try_socket_option(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, kKernelPatienceMs);
   // A new socket has room for this. If it fails, so does the next read.
-  send_some(socket.get(), bytes_of(resume_frame(parser_.received())));
+  const bool was_reset = send_some(socket.get(), bytes_of(resume_frame(parser_.received()))) < 0;
   connection_.emplace(poller, std::move(socket), id_.packed());
   connection_->relayed = relayed;
+  connection_->was_reset = was_reset;
   connection_->resuming = queue_.in_flight();
   connection_->written_bytes = sizeof(FramePrefix);
   needs_checks_ = true;
@@ -186,6 +187,7 @@ TcpChannel::Moved TcpChannel::read_once(Receiver& receiver, std::span<std::byte>
   msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
   const ssize_t result = room.empty() ? ::recv(socket(), scratch.data(), scratch.size(), 0)
                                       : ::recvmsg(socket(), &message, 0);
+  if (result == 0 && connection_->was_reset) return {.end = std::strerror(ECONNRESET)};
   if (result == 0) return {.end = "the peer closed it", .closed = true};
   if (result < 0) return {.end = errno == EAGAIN ? nullptr : std::strerror(errno)};
 

@@ -85,6 +85,7 @@ class TcpChannel {
     bool relayed = false;
     bool resuming = false;  // The peer has yet to say where the stream goes on.
     bool blocked = false;
+    bool was_reset = false;  // The kernel says so only once, and then reads as if it were closed.
     uint64_t written_bytes = 0;
     uint64_t data_end_bytes = 0;  // What had been written with the last data.
     uint64_t read_bytes = 0;

@@ -158,6 +158,25 @@ TEST_F(Tcp, SendsNoFrameToAnAcceptorWithoutTheKey) {
   EXPECT_THAT(a.losses[0].reason, HasSubstr("this job's key"));
 }
 
+TEST_F(Tcp, AResetJustAfterTheWelcomeIsNotTakenForAnExit) {
+  Fd listener = listen_tcp(kLoopback, {});
+  const Fd express = bind_udp(kLoopback, {});
+  addresses[7] =
+      encode_tcp_address({local_endpoint(listener.get()), local_endpoint(express.get())});
+  a.transport->send(7, Lane::kControl, pattern(8, 1), {});
+  for (const bool last : {false, true}) {
+    Fd socket;
+    ASSERT_TRUE(run_until([&] { return bool(socket = accept_tcp(listener.get())); }));
+    send_some(socket.get(), bytes_of(Handshake::challenge()));
+    send_some(socket.get(), bytes_of(Handshake(7, key).welcome(*await<Hello>(socket))));
+    reset_on_close(socket.get());
+    if (!last) run_for(20ms);  // With a frame in flight, the next connection starts by reading.
+  }
+  listener = {};
+  run_for(300ms);
+  EXPECT_THAT(a.losses, IsEmpty());
+}
+
 TEST_F(Tcp, RecognisesAnotherService) {
   const Fd socket = be_called();
   send_some(socket.get(), pattern(100, 1));
