@@ -4,6 +4,7 @@ lc_component(sim
   SOURCES
     costs.cpp
     crew.cpp
+    crew_waiting.cpp
     engine.cpp
     events.cpp
     fabric.cpp

@@ -112,6 +112,23 @@ TEST(Pacer, AFullLinkHoldsBackOnlyPayloadsAndTheUrgentGoFirst) {
   EXPECT_EQ(pacer.poll(1us, 0).value().to, 2);
 }
 
+TEST(Pacer, WhatOnlyAwaitsItsAcknowledgementDoesNotFillTheLink) {
+  const auto sends_behind = [](Pacer::Backlog backlog, uint64_t backlog_pieces) {
+    Pacer pacer({}, backlog);
+    Time now{1s};
+    // The link carries a piece in a microsecond, so twenty in a round trip.
+    for (int piece = 0; piece < 4096; ++piece, now += 1us) {
+      pacer.handle_arrival(now, 1, {.sent = now - 10us, .least_lag = 10us}, kPiece);
+      pacer.handle_caught_up(now);
+    }
+    pacer.push(piece_for(1));
+    return pacer.poll(now, backlog_pieces * kPiece).has_value();
+  };
+  EXPECT_FALSE(sends_behind(Pacer::Backlog::kUntilLeft, 30));
+  EXPECT_TRUE(sends_behind(Pacer::Backlog::kUntilAcknowledged, 30));
+  EXPECT_FALSE(sends_behind(Pacer::Backlog::kUntilAcknowledged, 50));
+}
+
 TEST(Pacer, ABacklogThatStandsStillIsWrittenOff) {
   Pacer pacer({});
   pacer.push(piece_for(1));

@@ -95,6 +95,13 @@ TEST(Simulation, ThreadsChangeNothing) {
   }
 }
 
+TEST(Simulation, ARankThatLeavesEarlyDoesNotTakeTheEngineWithIt) {
+  Scenario scenario = small_job("calm", 512);
+  scenario.play.baseline = "grid";
+  scenario.warmup_steps = 2;
+  EXPECT_LT(figure(scenario, "exposed_patience_us"), 1);
+}
+
 TEST(Simulation, LocalCompletionSavesTheCommit) {
   Scenario scenario = small_job("calm", 512);
   scenario.warmup_steps = 2;  // Until a node has measured its link, it sends too timidly.

@@ -1,0 +1,74 @@
+// Which of a node's waiting ranks are awake, and whether the first is driving the engine.
+
+#include "sim/node.hpp"
+
+namespace lc::sim {
+
+void Crew::note_idle(Member& member) {
+  next_sleep_ = std::min(next_sleep_, member.until + node_.cores.spin());
+}
+
+void Crew::put_to_sleep() {
+  next_sleep_ = kNever;
+  for (Member& member : members_) {
+    if (member.task != Task::kNone || member.asleep) continue;
+    member.asleep = world_.now() > member.until + node_.cores.spin() && !is_held(member);
+    member.asleep ? void(++asleep_) : note_idle(member);
+  }
+}
+
+void Crew::wake(uint32_t count) {
+  note_sleepers();
+  for (Member& member : members_) {
+    if (asleep_ == 0 || count == 0) return;
+    if (!std::exchange(member.asleep, false)) continue;
+    --asleep_;
+    --count;
+    member.until = member.woken = world_.now() + world_.host.wake;
+    note_idle(member);
+    own_due_ = copies_due_ = true;
+  }
+}
+
+uint32_t Crew::awake() const {
+  return std::ranges::count_if(members_, [&](const Member& member) {
+    return member.waiting && !member.asleep && member.woken <= world_.now();
+  });
+}
+
+// The engine may have gone to sleep in the belief that this rank would make the sums.
+void Crew::set_waiting(Member& member, bool waiting) {
+  if (std::exchange(member.waiting, waiting) && !waiting && awake() == 0) node_.wake_engine();
+}
+
+void Crew::stop_waiting(Member& member) {
+  asleep_ -= std::exchange(member.asleep, false);
+  set_waiting(member, false);
+}
+
+// A call posts what it can before it returns or waits.
+void Crew::wait_unless_calling(Member& member) {
+  if (member.to_copy_in > 0) return;
+  if (!may_post(member)) return set_waiting(member, true);
+  if (world_.program[member.posted + 1].part == 0) set_waiting(member, false);
+}
+
+void Crew::note_driver_progress() {
+  Member& driver = members_.front();
+  if (driver.task == Task::kNone) driver.until = world_.now();
+}
+
+void Crew::release_driver() {
+  note_driver_progress();
+  dispatch();
+}
+
+bool Crew::is_held(const Member& member) const {
+  return is_driver(member) && node_.engine->holds_driver();
+}
+
+bool Crew::is_spared(const Member& member) const {
+  return is_driver(member) && engine::spares_driver(awake());
+}
+
+}  // namespace lc::sim
