@@ -218,6 +218,8 @@ void Crew::stop(Member& member) {
   if (member.task == Task::kGone) return;
   if (member.task == Task::kNone) --idle_;
   stop_waiting(member);
+  // A program that has run its last step goes on to some other call.
+  if (is_driver(member)) node_.engine->hand_back();
   member.task = Task::kGone;
   leave_core(member);
   ++world_.ranks_stopped;

@@ -99,7 +99,10 @@ TEST(Simulation, ARankThatLeavesEarlyDoesNotTakeTheEngineWithIt) {
   Scenario scenario = small_job("calm", 512);
   scenario.play.baseline = "grid";
   scenario.warmup_steps = 2;
-  EXPECT_LT(figure(scenario, "exposed_patience_us"), 1);
+  for (const uint32_t piece_bytes : {8 * kKiB, 16 * kKiB, 32 * kKiB}) {
+    scenario.choices.tuning = {.piece_bytes = piece_bytes, .row_nodes = 8};
+    EXPECT_LT(figure(scenario, "exposed_patience_us"), 1) << piece_bytes;
+  }
 }
 
 TEST(Simulation, LocalCompletionSavesTheCommit) {
