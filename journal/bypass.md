@@ -1,5 +1,7 @@
 # Going around a path that stalls
 
+This design was replaced by [relaying whole connections](reconnecting.md), which needs no copies. The rules for when a path is silent, and for choosing relays, come from here.
+
 ## The problem
 
 On tunnelled machines the path between two healthy ones stops now and then, both ways, for TCP and UDP alike, while

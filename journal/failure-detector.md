@@ -103,7 +103,7 @@ ten timeouts, 20 s. We looked for a way to do so in 2 s, and kept the 20.
   TCP, and miss the likelier case: one flow dropped by connection tracking or a bad path among several.
   They would also add load wherever a link is congested.
 - **Reconnecting** needs every frame kept until it is confirmed. The [bypass](bypass.md) pays that on
-  slow networks, and there the data goes round such a connection until it is given up.
+  slow networks, and there the data goes round such a connection until it is given up. (We [have since built](reconnecting.md) both of these.)
 
 **Even 20 s was too short.** One of 32 real machines was held to 50 Mbit/s with 3% loss, and after 35 s one of its
 connections was declared dead. We infer that the bypass kept the job going and the link full, so that this flow's

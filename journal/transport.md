@@ -15,8 +15,7 @@ disposable, which solves two problems at once. Crossed dials need only a rule fo
 strangers can be bounded by evicting the oldest caller, with no time limit that a paused rank could
 trip: a rank that is evicted dials again. The price is three round trips before the first frame.
 
-A loss is final. After a reconnect, a Hello might be new or might be the loser of an old crossing, and
-telling them apart needs incarnation numbers, for a peer whose communicators have failed anyway.
+At first a connection that ended was not made again. [Now it is](reconnecting.md), and frames have [checksums](checksums.md).
 
 ## Stalls and dead paths
 Every 50 ms, for connections with data outstanding only, we ask the kernel how much is unacknowledged

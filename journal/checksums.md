@@ -1,0 +1,37 @@
+# A checksum on every frame
+
+## The problem
+
+An outside check changed one byte in a TCP packet, with a firewall rule that left TCP's checksum valid. In 29 of 32 jobs the sum was wrong and the call returned `LC_OK`.
+We had trusted TCP. Its 16 bits miss one damaged packet in 65,536 at best, and all that are damaged where a card or a tunnel computes them anew. Datagrams were safe
+already, since each has a MAC.
+
+## Choices
+
+**XXH3, 64 bits.** It needs only a header, so the preloadable library gains no dependency. Debian's build of it has no run-time dispatch, so we compile it three times and choose at
+start. GB/s on one core of a busy machine, in pieces of 128 KiB, one run:
+
+| | in the core's cache | in the shared cache | from memory |
+|---|--:|--:|--:|
+| SSE2 | 14 | 14 | 14 |
+| AVX2 | 47 | 44 | 21 |
+| AVX-512 | 61 | 44 | 14 |
+
+We did not try CRC32C, which has half the bits, or the BLAKE2b that we use for datagrams, which is slower than a 10 Gb/s link.
+
+**Three checksums a frame,** for the prefix, the head and the body, which with the acknowledgement take the prefix from 12 bytes to 48. One would be shorter, but a damaged length would
+then leave the receiver waiting for ever, and a damaged head would choose where the body lands.
+
+**In front, not behind.** A trailer could be computed while the bytes are written. But it would also vouch for memory that was overwritten while the frame waited, and it could not be shared.
+A payload now remembers its checksum, also the one that it arrived with. So a result is hashed once where it is made and once on each node that receives it, however many it is passed on to.
+
+**One pass at the receiver,** when the last byte has landed. A piece fits in the cache that the kernel has just copied it into, so a running state would save nothing.
+
+A result still lands in its final place, before it is verified. That is safe because nobody reads a piece until it is marked as stored, and a piece that is stored is never used as a landing place.
+
+Over libfabric, bodies go unchecked only on `verbs`, `efa` and `cxi`. What happens to a damaged frame is in [reconnecting.md](reconnecting.md).
+
+## What it costs
+
+The simulator charges it on machines that copy payloads, at 40 GB/s unless `calibrate` has measured it. On `tcp-10g.toml`, with 64 ranks and nobody late, the step goes from 8,389 to 8,403 us (*modelled*).
+It does not count the prefix's bytes, and never did.
