@@ -5,6 +5,7 @@
 #include <fnmatch.h>
 #include <ifaddrs.h>
 #include <net/if.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <memory>
@@ -92,6 +93,16 @@ std::vector<Interface> list_interfaces() {
     }
   }
   return interfaces;
+}
+
+uint32_t mtu_at(uint32_t ip) {
+  const std::vector<Interface> interfaces = list_interfaces();
+  const auto found = std::ranges::find(interfaces, ip, &Interface::ip);
+  if (found == interfaces.end()) return 0;
+  ifreq request{};
+  found->name.copy(request.ifr_name, sizeof request.ifr_name - 1);
+  const Fd socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  return ::ioctl(socket.get(), SIOCGIFMTU, &request) == 0 ? request.ifr_mtu : 0;
 }
 
 uint32_t default_route_ip() {

@@ -26,6 +26,9 @@ struct Interface {
 // Those that are up. One with several addresses is listed once for each.
 std::vector<Interface> list_interfaces();
 
+// The MTU of the interface that has this address, or 0.
+uint32_t mtu_at(uint32_t ip);
+
 // Our address on the default route, or 0. Sends nothing.
 uint32_t default_route_ip();
 

@@ -15,6 +15,10 @@ constexpr int kSocketBufferBytes = 4 * kMiB;
 // So that a flood of garbage cannot keep the caller from its timers.
 constexpr int kMaxRefusalsPerReceive = 1024;
 
+constexpr size_t kIpAndUdpHeaderBytes = 28;
+// The kernel charges up to twice a datagram's length for it.
+constexpr size_t kBufferBytesPerSafeByte = 256;
+
 }  // namespace
 
 struct DatagramSocket::State {
@@ -36,6 +40,15 @@ DatagramSocket::~DatagramSocket() = default;
 Endpoint DatagramSocket::endpoint() const { return local_endpoint(fd()); }
 
 int DatagramSocket::fd() const { return state_->socket.get(); }
+
+uint32_t DatagramSocket::safe_bytes(uint32_t mtu_bytes) const {
+  int buffer_bytes = 0;
+  socklen_t size = sizeof buffer_bytes;
+  ::getsockopt(fd(), SOL_SOCKET, SO_RCVBUF, &buffer_bytes, &size);
+  const size_t packet_bytes =
+      std::min<size_t>(mtu_bytes, buffer_bytes / kBufferBytesPerSafeByte);
+  return packet_bytes - std::min(packet_bytes, kIpAndUdpHeaderBytes + DatagramSeal::kOverheadBytes);
+}
 
 void DatagramSocket::start(JobRank self, Directory directory, const JobKey& key) {
   state_->directory = std::move(directory);

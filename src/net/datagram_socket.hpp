@@ -16,7 +16,7 @@ class DatagramSocket {
   using Directory = std::function<Endpoint(JobRank)>;
 
   // Anything above about 1,400 bytes may be fragmented, and so is lost more often.
-  static constexpr size_t kMaxBytes = 60 * kKiB;
+  static constexpr size_t kMaxBytes = 62 * kKiB;
 
   struct Datagram {
     JobRank from;
@@ -30,6 +30,10 @@ class DatagramSocket {
   Endpoint endpoint() const;
   // Readable when a packet waits.
   int fd() const;
+
+  // The longest datagram that is no more likely to be lost than a short one: it needs no fragments,
+  // and a reader that is paused has room for hundreds.
+  uint32_t safe_bytes(uint32_t mtu_bytes) const;
 
   // Must precede send and receive.
   void start(JobRank self, Directory directory, const JobKey& key);

@@ -21,7 +21,8 @@ enum class Lane : uint8_t {
   kExpress,  // Heads only. May be lost, and costs no connection; dropped if too large for a packet.
 };
 
-inline constexpr size_t kMaxHeadBytes = 64 * kKiB;
+// Room for the widest exact sum of a result that rides on the commit.
+inline constexpr size_t kMaxHeadBytes = 256 * kKiB;
 
 // Memory that stays valid until `owner` is dropped. A sender's is kept until the peer has
 // acknowledged it, and may be read again until then.

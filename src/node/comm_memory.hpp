@@ -86,6 +86,11 @@ struct alignas(2 * kCacheLineBytes) Post {
 };
 inline constexpr size_t kInputBytesInFirstLine = kCacheLineBytes - offsetof(Post, input);
 
+// Otherwise the inputs and their sum are lent from pools.
+inline bool fits_entry(const protocol::Operation& operation) {
+  return operation.bytes() <= protocol::kSmallBytes;
+}
+
 class CommMemory {
  public:
   static constexpr uint32_t kMaxLocalRanks = 1000;

@@ -49,8 +49,8 @@ Site::Site(CommMemory& memory, const Membership& membership, Seq seq)
       memory_(memory),
       membership_(membership),
       element_bytes_(operation().element_bytes()),
-      partials_(scheduled() ? memory.slot(seq).partials : memory.small_partials(seq)),
-      stride_bytes_(scheduled() ? partial_stride_bytes(membership, operation())
+      partials_(scheduled() || !fits_entry(operation()) ? memory.slot(seq).partials : memory.small_partials(seq)),
+      stride_bytes_(scheduled() || !fits_entry(operation()) ? partial_stride_bytes(membership, operation())
                                 : memory.small_partial_bytes()) {}
 
 uint32_t Site::survey() {

@@ -68,7 +68,7 @@ void Agreement::handle_message(Time now, NodeId from, const Message& message) {
   } else if (std::holds_alternative<GoStraight>(message.topic)) {
     wave.go_straight = true;
   } else if (const auto* vote = std::get_if<Vote>(&message.topic)) {
-    if (fits && layout_.is_witness(from)) count_vote(wave, from, *vote, message.value);
+    if (from == layout_.witnesses().front() ? fits : layout_.is_witness(from)) count_vote(wave, from, *vote, message.value);
   } else if (fits) {
     decide(wave, {message.value, std::get<Commit>(message.topic).seen});
   }
@@ -156,6 +156,7 @@ void Agreement::vote_in_order() {
     ledger_.record_result(wave.seq, *result);
     if (!ledger_.vote(wave.seq)) return;
     const Vote vote{wave.tally_seen.at(now_)};
+    if (self_ != layout_.witnesses().front()) result->clear();
     for (const NodeId root : commit_tree_.roots) {
       if (root != self_) tell(root, wave, vote, *result);
     }
@@ -164,11 +165,10 @@ void Agreement::vote_in_order() {
 }
 
 void Agreement::count_vote(Wave& wave, NodeId witness, Vote vote, const Bytes& result) {
-  // Witnesses time things slightly differently, and all nodes must be told the same.
-  if (witness == layout_.witnesses().front()) wave.first_witness_saw = vote.seen;
-  wave.voters.insert(witness);
-  if (wave.voters.size() == layout_.witnesses().size())
-    decide(wave, {result, wave.first_witness_saw});
+  // Witnesses have the same result but time things differently, and all nodes must be told the same.
+  if (!wave.voters.insert(witness).second) return;
+  if (witness == layout_.witnesses().front()) wave.first_vote = {result, vote.seen};
+  if (wave.voters.size() == layout_.witnesses().size()) decide(wave, std::move(wave.first_vote));
 }
 
 void Agreement::decide(Wave& wave, Decision decision) {

@@ -80,7 +80,7 @@ class Agreement {
 
     // In the commit tree.
     std::set<NodeId> voters;
-    Observation first_witness_saw;
+    Decision first_vote;
     Time reported = kNever;
     std::optional<Decision> decision;
   };

@@ -89,10 +89,11 @@ bool Ledger::expects_local_completion(Seq seq) const {
 }
 
 void Ledger::record_result(Seq seq, ByteView result) {
-  LC_CHECK(result.size() <= kSmallBytes);
-  Result& slot = results_[seq % results_.size()];
+  LC_CHECK(result.size() <= kLongestSmallBytes);
+  const size_t index = seq % results_.size();
+  Result& slot = results_[index];
   slot.bytes = result.size();
-  std::ranges::copy(result, slot.data.begin());
+  std::ranges::copy(result, slot.bytes <= kSmallBytes ? slot.data.data() : long_results_[index].data());
 }
 
 void Ledger::record_early_result(Seq seq, ByteView result) {
@@ -110,8 +111,9 @@ std::optional<ByteView> Ledger::early_result(Seq seq) const {
 }
 
 ByteView Ledger::result(Seq seq) const {
-  const Result& slot = results_[seq % results_.size()];
-  return std::span(slot.data).first(slot.bytes);
+  const size_t index = seq % results_.size();
+  const uint64_t bytes = results_[index].bytes;
+  return {bytes <= kSmallBytes ? results_[index].data.data() : long_results_[index].data(), bytes};
 }
 
 }  // namespace lc::protocol

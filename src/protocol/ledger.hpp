@@ -19,6 +19,7 @@
 //
 // All-zero bytes are a valid new ledger.
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 
@@ -27,13 +28,24 @@
 
 namespace lc::protocol {
 
+// Results up to this size are always *small*: they come with the commit...
+inline constexpr uint32_t kSmallBytes = 256;
+// ...and between nodes a plan may let longer ones do so.
+inline constexpr uint32_t kLongestSmallBytes = 4096;
+
 // No node acknowledges more than this many operations beyond its `committed`...
 inline constexpr uint32_t kWindow = 16;
-// ...nor so many that their small results exceed this. A verdict can then carry all that a node
-// may lack: the longest run of results that ends at the verdict and keeps within both bounds.
-inline constexpr uint32_t kWindowResultBytes = 1024;
-// Results up to this size are *small*.
-inline constexpr uint32_t kSmallBytes = 256;
+// ...nor so many that the shares of their small results exceed this. A verdict can then carry all
+// that a node may lack: the longest run of results that ends at the verdict and keeps within both.
+inline constexpr uint32_t kWindowResultBytes = 1088;
+// So a window holds one long result at most, and a few scalars beside it.
+inline constexpr uint32_t kLargestWindowShare = 1024;
+constexpr uint32_t window_share(size_t result_bytes) {
+  return std::min<size_t>(result_bytes, kLargestWindowShare);
+}
+constexpr uint32_t most_carried_bytes(uint32_t longest_result_bytes) {
+  return kWindowResultBytes + longest_result_bytes - window_share(longest_result_bytes);
+}
 // On a node with more ranks than this, none decides alone.
 inline constexpr uint32_t kMostRanksDecidingAlone = 128;
 
@@ -106,7 +118,7 @@ class Ledger {
  private:
   struct alignas(kCacheLineBytes) Result {
     uint64_t bytes;
-    std::array<std::byte, kSmallBytes> data;
+    std::array<std::byte, kSmallBytes> data;  // Unless it is too long.
   };
 
   struct alignas(2 * kCacheLineBytes) Decision {
@@ -127,6 +139,8 @@ class Ledger {
   std::array<Stragglers, kWindow> stragglers_;
   alignas(2 * kCacheLineBytes) std::atomic<bool> closing_;
   std::array<Decision, kMostRanksDecidingAlone> decided_;
+  // Apart, so that a program without such results never touches their pages.
+  std::array<std::array<std::byte, kLongestSmallBytes>, 2 * kWindow> long_results_;
 };
 
 }  // namespace lc::protocol

@@ -81,7 +81,7 @@ struct Report {
 };
 // The receiver's leader has stopped waiting for it.
 struct GoStraight {};
-// For both of these, the value is the small result.
+// The value of a commit, and of the first witness's vote, is the small result.
 struct Vote {
   Observation seen;
 };

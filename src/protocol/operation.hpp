@@ -75,11 +75,11 @@ std::string describe_mismatch(Rank a, const Call& a_call, Rank b, const Call& b_
 struct Plan {
   static constexpr uint16_t kNoStraggler = UINT16_MAX;
 
-  uint32_t piece_elements = 1;
+  uint32_t piece_elements = 0;  // Zero if the result is small.
   uint16_t row_nodes = 2;   // The first dimension of the grid.
   uint8_t upper_radix = 2;  // The most that any other dimension may be.
   uint8_t stand_ins = 0;    // Whether owners announce themselves, and absent ones are replaced.
-  uint16_t tree_radix = 2;  // Of the tree that carries small values and the commit.
+  uint16_t tree_radix = 2;  // Of the tree that carries reports and small values.
   // The node that is expected last, and finishes every sum: see straggler_schedule.hpp.
   uint16_t straggler = kNoStraggler;
 
@@ -100,7 +100,7 @@ struct Operation {
   uint64_t bytes() const { return uint64_t{count} * element_bytes(); }
   ElementRange elements() const { return {first, count}; }
   // A bulk operation's result travels in pieces. Any other's rides on the commit.
-  bool is_bulk() const { return bytes() > kSmallBytes; }
+  bool is_bulk() const { return plan.piece_elements > 0; }
   uint32_t small_result_bytes() const { return is_bulk() ? 0 : bytes(); }
 
   uint32_t piece_count() const { return is_bulk() ? ceil_div(count, plan.piece_elements) : 1; }

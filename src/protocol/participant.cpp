@@ -298,7 +298,7 @@ bool Participant::acknowledge_next(Time now) {
   if (!next || !next->holds_result()) return false;
   uint32_t unconfirmed_bytes = 0;
   for (auto entry = active_.begin(); entry != active_.upper_bound(seq); ++entry) {
-    unconfirmed_bytes += entry->second.channel.operation().small_result_bytes();
+    unconfirmed_bytes += window_share(entry->second.channel.operation().small_result_bytes());
   }
   if (unconfirmed_bytes > kWindowResultBytes || seq > ledger_.committed() + kWindow) return false;
 

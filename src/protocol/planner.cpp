@@ -89,7 +89,18 @@ Tuning shaped(Tuning tuning, Shape shape, const Layout& layout) {
   return tuning;
 }
 
+uint32_t small_limit_bytes(const Layout& layout, const Tuning& tuning, Algorithm algorithm) {
+  return layout.node_count() > 1 && follows_arrivals(algorithm) ? tuning.small_bytes : kSmallBytes;
+}
+
 }  // namespace
+
+uint32_t small_bytes_for(uint32_t datagram_bytes) {
+  // A verdict's numbers and text, and the scalars that may share the window.
+  constexpr uint32_t kRestOfVerdictBytes = 512;
+  return std::clamp(datagram_bytes - std::min(datagram_bytes, kRestOfVerdictBytes),
+                    kLargestWindowShare, kLongestSmallBytes);
+}
 
 Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
                          const Tuning& start, Algorithm algorithm, const Shapes& shapes,
@@ -98,15 +109,16 @@ Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
   const uint64_t total = call.vector_elements(layout.rank_count());
   operation.count = std::min(total - first, operation_elements(total, operation.element_bytes()));
 
+  const bool bulk = operation.bytes() > small_limit_bytes(layout, start, algorithm);
   const Shape shape = shapes[size_class(total * operation.element_bytes())];
-  const Tuning tuning = operation.is_bulk() ? shaped(start, shape, layout) : start;
+  const Tuning tuning = bulk ? shaped(start, shape, layout) : start;
   Plan& plan = operation.plan;
   plan.tree_radix = tuning.tree_radix;
   plan.upper_radix = std::min<uint16_t>(tuning.upper_radix, UINT8_MAX);
   plan.row_nodes = row_nodes(layout.node_count(), tuning.row_nodes);
   if (call.kind == Kind::kAllreduce && total > 0 && operation.bytes() <= kSmallBytes)
     plan.straggler = stragglers.of(Stragglers::kSmallValues).value_or(Plan::kNoStraggler);
-  if (!operation.is_bulk()) return operation;
+  if (!bulk) return operation;
 
   const uint64_t pieces = pieces_of(operation, layout, tuning, algorithm_for(algorithm, call));
   const uint64_t elements = ceil_div(operation.count, std::min<uint64_t>(pieces, kMaxPieces));

@@ -13,9 +13,13 @@ struct Tuning {
   uint16_t tree_radix = 16;
   bool piece_forced = false;  // The Selector leaves these alone.
   bool row_forced = false;
+  uint32_t small_bytes = kSmallBytes;  // The longest result that rides on the commit between nodes.
 
   bool operator==(const Tuning&) const = default;
 };
+
+// Recovery must be able to deliver such a result in one datagram, of at most this length.
+uint32_t small_bytes_for(uint32_t datagram_bytes);
 
 // The most that one operation covers. It bounds the library's memory for a vector of any length.
 inline constexpr uint64_t kOperationBytes = 4 * kMiB;

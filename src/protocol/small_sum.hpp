@@ -6,6 +6,7 @@ namespace lc::protocol {
 
 // The partials that ride on an operation's reports, summed as they come. For a small operation they
 // are the ranks' inputs, for a halo exchange the balances, and for a bulk operation empty.
+// In a broadcast or an allgather most nodes have only zeros, for which an empty partial stands.
 class SmallSum {
  public:
   explicit SmallSum(const Operation& operation);
@@ -18,8 +19,11 @@ class SmallSum {
   std::optional<Bytes> rounded() const;
 
  private:
+  bool combine_with(ByteView partial, uint32_t ranks);
+
   sum::Reduction reduction_;
   uint32_t count_;
+  bool gathers_;
   uint32_t ranks_ = 0;
   Bytes partial_;
 };

@@ -73,7 +73,7 @@ Posted Poster::post(Request& request, const Operation& operation, Time now) {
   std::optional<uint64_t> in_heap;
   if (may_read_in_place(group_.membership, memory_.ledger(), seq, operation))
     in_heap = process_.heap().offset_of(source);
-  const bool staged = operation.is_bulk() && !in_heap && !source.empty();
+  const bool staged = !node::fits_entry(operation) && !in_heap && !source.empty();
   Address input{Address::kHeap, local_index_, in_heap.value_or(0)};
   if (call.kind == Kind::kHalo) input = stage_halo(seq, request);
   if (staged)
@@ -86,7 +86,7 @@ Posted Poster::post(Request& request, const Operation& operation, Time now) {
     memory_.prefetch_for_folding(seq, operation.small_result_bytes());
   }
   node::Entry& entry = memory_.entry(seq, ticket);
-  if (!operation.is_bulk() && !source.empty()) {
+  if (node::fits_entry(operation) && !source.empty()) {
     std::memcpy(entry.small_input.data(), source.data(), source.size());
     input = memory_.control_address(&entry.small_input);
   }
@@ -134,7 +134,8 @@ void Poster::open(Seq seq, const Operation& operation) {
   const uint32_t pieces = operation.piece_count();
   const uint32_t ranks = memory_.local_ranks();
   protocol::FoldBoard(slot.counters, std::span(slot.cells).first(pieces), ranks).reset();
-  if (!group_.membership.is_scheduled(operation)) return;
+  const bool scheduled = group_.membership.is_scheduled(operation);
+  if (!scheduled && node::fits_entry(operation)) return;
 
   await_earlier_openers(seq);
   for (auto& stored : std::span(slot.stored).first(pieces))
@@ -143,6 +144,7 @@ void Poster::open(Seq seq, const Operation& operation) {
   const uint64_t partial_bytes = 2 * pieces * partial_stride_bytes(group_.membership, operation);
   slot.partials =
       commons.partials.lend(memory_.file(), partial_bytes, seq, over_for_engine()).address;
+  if (!scheduled) return;
 
   const bool shared = operation.call.shared_result;
   if (shared && operation.first > 0) {
@@ -192,7 +194,7 @@ void Poster::stage_pieces(node::Entry& entry, const std::byte* source, ElementRa
     const uint64_t offset = (part.first - given.first) * size;
     if (part.count > 0) copy_lines(staging + offset, {source + offset, part.count * size}, route);
     entry.ready_pieces.store(position + 1);
-    announce(true);
+    announce(operation.is_bulk());
   }
 }
 

@@ -9,10 +9,10 @@ using protocol::Payload;
 
 namespace {
 
-protocol::Participant::Options options_of(const Scenario& scenario) {
-  return {.algorithm = scenario.algorithm(),
-          .patience = scenario.choices.patience,
-          .tuning = scenario.choices.tuning};
+protocol::Participant::Options options_of(const World& world) {
+  return {.algorithm = world.algorithm,
+          .patience = world.scenario.choices.patience,
+          .tuning = world.tuning};
 }
 
 protocol::Pacing pacing_of(const Scenario& scenario) {
@@ -32,6 +32,18 @@ uint64_t size_of(const protocol::Parcel& parcel) {
   return head.size() + payload_bytes(parcel);
 }
 
+// The engine itself adds a small value that comes on a report, and a witness may have to round it.
+Effort effort_of_adding(const Message& message, const Costs& costs) {
+  const auto* report = std::get_if<protocol::Report>(&message.topic);
+  const protocol::Operation& operation = message.operation;
+  if (!report || report->route == protocol::Route::kUntouched || operation.small_result_bytes() == 0) return {};
+  const Shape partial{.partials = 1, .bytes = message.value.size()};
+  Effort effort = costs.combine(operation.count, {.partials = 2, .bytes = 2 * partial.bytes}, partial);
+  if (report->route == protocol::Route::kToWitness)
+    effort.core += costs.combine(operation.count, partial, {.raws = 1, .bytes = operation.bytes()}).core;
+  return effort;
+}
+
 Stage cpu_stage(const Transfer& transfer) {
   return transfer.bulk ? Stage::kMessageCpu : Stage::kControl;
 }
@@ -47,7 +59,7 @@ Engine::Engine(World& world, Node& node)
                                             : protocol::Pacer::Backlog::kUntilAcknowledged),
       engine_({kComm, world.layout, node.id, world.host.cores, node.ledger, node.workbench.jobs(),
                pacer_, node.workbench, *this, *this},
-              options_of(world.scenario)) {
+              options_of(world)) {
   if (world.scenario.play.victim_pause) victim_ = std::make_unique<Victim>(world, node.id, pacer_);
 }
 
@@ -271,7 +283,8 @@ bool Engine::start_receiving() {
   const Time reading_since = std::max(worked_until_, transfer_.head_arrived);
   const Duration unread = byte_cost(transfer_.bytes) - (world_.now() - reading_since);
   const Duration hashing = checksum_cost(transfer_.as<protocol::Parcel>());
-  const Effort effort{world_.host.message_cpu + std::max(Duration::zero(), unread) + hashing};
+  Effort effort = effort_of_adding(transfer_.as<protocol::Parcel>().message, world_.costs);
+  effort.core += world_.host.message_cpu + std::max(Duration::zero(), unread) + hashing;
   occupy<&Engine::on_received>(cpu_stage(transfer_), effort);
   return true;
 }

@@ -12,6 +12,7 @@ class Node {
  public:
   Node(World& world, NodeId self, const Stack::Deliver& deliver)
       : id(self),
+        ledger(world.ledgers.of(self)),
         cores(world, self, world.layout.ranks_on(self).size()),
         stack(world.host.stack ? std::make_unique<Stack>(world, self, cores, deliver) : nullptr),
         workbench(world, *this),
@@ -30,12 +31,12 @@ class Node {
   }
 
   const NodeId id;
+  protocol::Ledger& ledger;
   Cores cores;
   const std::unique_ptr<Stack> stack;
   Workbench workbench;
   const std::unique_ptr<Engine> engine;  // None if the job has a single node.
   Crew crew;
-  protocol::Ledger ledger{};
 };
 
 }  // namespace lc::sim

@@ -37,7 +37,8 @@ class Victim final : protocol::Host {
   Bytes partial_;  // Of a 1, so that every result is the number of nodes.
   Time called_{0};
   Time next_call_{0};
-  protocol::Ledger ledger_{};
+  Ledgers memory_{1};
+  protocol::Ledger& ledger_ = memory_.of(0);
   protocol::Participant participant_;
 };
 

@@ -13,16 +13,24 @@ protocol::Layout layout_of(const Scenario& scenario) {
   return protocol::Layout(nodes);
 }
 
+protocol::Tuning tuning_of(const Scenario& scenario) {
+  protocol::Tuning tuning = scenario.choices.tuning;
+  tuning.small_bytes = protocol::small_bytes_for(scenario.machine.fabric.packet_bytes);
+  return tuning;
+}
+
 }  // namespace
 
 World::World(const Scenario& run, Fabric::Listener& listener)
     : scenario(run),
       host(run.machine.host),
       algorithm(run.algorithm()),
+      tuning(tuning_of(run)),
       layout(layout_of(run)),
       neighbours(run.workload.ranks),
       program(run.workload, layout, run.play.buffers == workload::Buffers::kShared),
       costs(run),
+      ledgers(layout.node_count()),
       values(run.workload),
       events(layout.node_count(), Fabric::lookahead_for(run.machine.fabric), run.threads),
       fabric(run.machine.fabric, spare_capacities(run.workload),

@@ -6,6 +6,7 @@
 #include "protocol/outbox.hpp"
 #include "sim/costs.hpp"
 #include "sim/fabric.hpp"
+#include "sim/ledgers.hpp"
 #include "sim/outcome.hpp"
 #include "sim/recorder.hpp"
 #include "sim/values.hpp"
@@ -57,10 +58,12 @@ class World {
   const Scenario& scenario;
   const HostFigures& host;
   const protocol::Algorithm algorithm;
+  const protocol::Tuning tuning;
   const protocol::Layout layout;
   const workload::NeighbourGrid neighbours;
   const Program program;
   const Costs costs;
+  Ledgers ledgers;
   Values values;
   Events events;
   Fabric fabric;

@@ -39,8 +39,8 @@ bool get_results(WireReader& in, std::vector<Bytes>& results) {
   size_t total_bytes = 0;
   for (uint32_t i = 0; i < count; ++i) {
     const ByteView result = in.get_raw(in.get<uint16_t>());
-    if (result.size() > kSmallBytes) return false;
-    total_bytes += result.size();
+    if (result.size() > kLongestSmallBytes) return false;
+    total_bytes += window_share(result.size());
     results.emplace_back(result.begin(), result.end());
   }
   return count <= kWindow && total_bytes <= kWindowResultBytes;

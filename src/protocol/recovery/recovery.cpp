@@ -7,7 +7,7 @@ namespace {
 void read_results(const Ledger& ledger, Seq last, Knowledge& known) {
   Seq first = last + 1;
   for (size_t bytes = 0; first > 1 && last + 1 - first < kWindow; --first) {
-    bytes += ledger.result(first - 1).size();
+    bytes += window_share(ledger.result(first - 1).size());
     if (bytes > kWindowResultBytes) break;
   }
   known.results_end = last;
