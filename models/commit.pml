@@ -3,6 +3,7 @@
    any proposal that could be made is taken for it.
 
    NODES nodes, of which the first WITNESSES vote, run OPS operations, each of them small or bulk.
+   A small result may be long, and a window holds one such at most.
    There are no messages: a fact that is true may be acted on by anyone, at any later time or never,
    which covers loss, delay, pauses, crashes and every partition. Nodes freeze without cause.
 
@@ -24,10 +25,12 @@
 #endif
 
 #define is_bulk(k) ((bulk >> (k) - 1) & 1)
+#define longs(after, upto) (lengthy >> (after) & (1 << (upto) - (after)) - 1)
+#define one_long_at_most(after, upto) ((longs(after, upto) & longs(after, upto) - 1) == 0)
 #define reach(a, n, k) (a[0] >= k && (n < 2 || a[1] >= k) && (n < 3 || a[2] >= k) && \
                         (n < 4 || a[3] >= k))
 
-byte bulk;         /* A bit for each operation. */
+byte bulk, lengthy;   /* A bit for each operation. */
 byte pieces[4];    /* The node holds the results of the bulk operations up to here. */
 byte acked[4], voted[4], committed[4];
 bool frozen[4], left[4];
@@ -54,7 +57,8 @@ inline succeed_by_outcome(upto) {
   }
   for (i : 0 .. NODES - 1) {
     for (k : committed[i] + 1 .. upto) {
-      assert((is_bulk(k) -> pieces[i] >= k : k + WINDOW > carried))
+      assert((is_bulk(k) -> pieces[i] >= k :
+              k + WINDOW > carried && one_long_at_most(k - 1, carried)))
     }
   }
 }
@@ -67,7 +71,12 @@ inline succeed_by_outcome(upto) {
 #ifdef BUG_NO_WINDOW
 #define window_open true
 #else
-#define window_open (acked[me] < committed[me] + WINDOW)
+#define window_open (acked[me] < committed[me] + WINDOW && result_fits)
+#endif
+#ifdef BUG_TWO_LONG_RESULTS_IN_A_WINDOW
+#define result_fits true
+#else
+#define result_fits one_long_at_most(committed[me], acked[me] + 1)
 #endif
 #ifdef BUG_COMMIT_ON_ONE_VOTE
 #define VOTES 1
@@ -140,6 +149,11 @@ init {
     :: bulk < (1 << OPS) - 1 -> bulk++
     :: break
     od;
+    do
+    :: lengthy < (1 << OPS) - 1 -> lengthy++
+    :: break
+    od;
+    lengthy = lengthy & ~bulk;
     for (node : 0 .. NODES - 1) { run engine(node); run control(node) }
   }
 }

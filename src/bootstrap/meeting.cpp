@@ -35,8 +35,8 @@ struct CardRecord {
   std::string host;  // From each node's lowest rank.
 
   auto fields() {
-    return std::tie(terms, card.control.ip, card.control.port, card.safe_datagram_bytes, card.pid, card.heap_fd,
-                    card.world_fd, card.doorbell_fd, transport, host);
+    return std::tie(terms, card.control.ip, card.control.port, card.safe_datagram_bytes, card.pid,
+                    card.heap_fd, card.world_fd, card.doorbell_fd, transport, host);
   }
 };
 

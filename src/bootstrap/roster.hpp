@@ -10,7 +10,7 @@ namespace lc::bootstrap {
 // What a process tells the others about itself at start.
 struct Card {
   net::TransportAddress transport;
-  net::Endpoint control;  // Its DatagramSocket...
+  net::Endpoint control;             // Its DatagramSocket...
   uint32_t safe_datagram_bytes = 0;  // ...and that socket's safe_bytes.
   // These mean something only on its own node, where /proc/PID/fd opens them.
   int32_t pid = 0;

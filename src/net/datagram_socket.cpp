@@ -45,8 +45,7 @@ uint32_t DatagramSocket::safe_bytes(uint32_t mtu_bytes) const {
   int buffer_bytes = 0;
   socklen_t size = sizeof buffer_bytes;
   ::getsockopt(fd(), SOL_SOCKET, SO_RCVBUF, &buffer_bytes, &size);
-  const size_t packet_bytes =
-      std::min<size_t>(mtu_bytes, buffer_bytes / kBufferBytesPerSafeByte);
+  const size_t packet_bytes = std::min<size_t>(mtu_bytes, buffer_bytes / kBufferBytesPerSafeByte);
   return packet_bytes - std::min(packet_bytes, kIpAndUdpHeaderBytes + DatagramSeal::kOverheadBytes);
 }
 

@@ -49,9 +49,11 @@ Site::Site(CommMemory& memory, const Membership& membership, Seq seq)
       memory_(memory),
       membership_(membership),
       element_bytes_(operation().element_bytes()),
-      partials_(scheduled() || !fits_entry(operation()) ? memory.slot(seq).partials : memory.small_partials(seq)),
-      stride_bytes_(scheduled() || !fits_entry(operation()) ? partial_stride_bytes(membership, operation())
-                                : memory.small_partial_bytes()) {}
+      partials_(scheduled() || !fits_entry(operation()) ? memory.slot(seq).partials
+                                                        : memory.small_partials(seq)),
+      stride_bytes_(scheduled() || !fits_entry(operation())
+                        ? partial_stride_bytes(membership, operation())
+                        : memory.small_partial_bytes()) {}
 
 uint32_t Site::survey() {
   while (agreeing_ < memory_.local_ranks() && !dissent_) {

@@ -68,7 +68,8 @@ void Agreement::handle_message(Time now, NodeId from, const Message& message) {
   } else if (std::holds_alternative<GoStraight>(message.topic)) {
     wave.go_straight = true;
   } else if (const auto* vote = std::get_if<Vote>(&message.topic)) {
-    if (from == layout_.witnesses().front() ? fits : layout_.is_witness(from)) count_vote(wave, from, *vote, message.value);
+    if (from == layout_.witnesses().front() ? fits : layout_.is_witness(from))
+      count_vote(wave, from, *vote, message.value);
   } else if (fits) {
     decide(wave, {message.value, std::get<Commit>(message.topic).seen});
   }
@@ -165,7 +166,8 @@ void Agreement::vote_in_order() {
 }
 
 void Agreement::count_vote(Wave& wave, NodeId witness, Vote vote, const Bytes& result) {
-  // Witnesses have the same result but time things differently, and all nodes must be told the same.
+  // Witnesses have the same result but time things differently, and all nodes must be told the
+  // same.
   if (!wave.voters.insert(witness).second) return;
   if (witness == layout_.witnesses().front()) wave.first_vote = {result, vote.seen};
   if (wave.voters.size() == layout_.witnesses().size()) decide(wave, std::move(wave.first_vote));

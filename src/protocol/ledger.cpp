@@ -93,7 +93,8 @@ void Ledger::record_result(Seq seq, ByteView result) {
   const size_t index = seq % results_.size();
   Result& slot = results_[index];
   slot.bytes = result.size();
-  std::ranges::copy(result, slot.bytes <= kSmallBytes ? slot.data.data() : long_results_[index].data());
+  std::ranges::copy(result,
+                    slot.bytes <= kSmallBytes ? slot.data.data() : long_results_[index].data());
 }
 
 void Ledger::record_early_result(Seq seq, ByteView result) {

@@ -94,8 +94,9 @@ bool Operation::well_formed() const {
   const bool known =
       call.kind <= Kind::kFree && call.type <= LC_INT64_INDEX && call.op <= LC_LOGICAL_XOR;
   return known && sum::is_defined(call.reduction().type, call.reduction().op) &&
-         (is_bulk() ? bytes() > kSmallBytes : bytes() <= kLongestSmallBytes) && piece_count() <= kMaxPieces && plan.row_nodes >= 2 &&
-         plan.upper_radix >= 2 && plan.tree_radix >= 2;
+         (is_bulk() ? bytes() > kSmallBytes : bytes() <= kLongestSmallBytes) &&
+         piece_count() <= kMaxPieces && plan.row_nodes >= 2 && plan.upper_radix >= 2 &&
+         plan.tree_radix >= 2;
 }
 
 }  // namespace lc::protocol

@@ -5,7 +5,9 @@
 namespace lc::protocol {
 
 SmallSum::SmallSum(const Operation& operation)
-    : reduction_(operation.call.reduction()), count_(operation.is_bulk() ? 0 : operation.count), gathers_(operation.call.gathers()) {
+    : reduction_(operation.call.reduction()),
+      count_(operation.is_bulk() ? 0 : operation.count),
+      gathers_(operation.call.gathers()) {
   if (operation.call.kind == Kind::kHalo) {
     reduction_ = {LC_UINT64, LC_SUM};
     count_ = 1;

@@ -57,7 +57,8 @@ Process::Process(const lc_config& config)
   Fd heap_file = node::create_shared_file("latecomer-heap");
   Fd doorbell = create_doorbell();
 
-  roster_ = meeting->join({transport->address(), control_socket_->endpoint(), control_socket_->safe_bytes(bootstrap::mtu_at(ip)), ::getpid(),
+  roster_ = meeting->join({transport->address(), control_socket_->endpoint(),
+                           control_socket_->safe_bytes(bootstrap::mtu_at(ip)), ::getpid(),
                            heap_file.get(), world_file_.get(), doorbell.get()});
   // By the fullest node, so that ranks with the same limits all fail alike.
   std::vector<uint32_t> ranks_on(roster_.hosts.size());
@@ -65,7 +66,8 @@ Process::Process(const lc_config& config)
   const uint32_t local_ranks = std::ranges::max(ranks_on);
   node::require_room_for_an_operation(local_ranks, ranks_on.size() == 1);
   tuning_.small_bytes = protocol::small_bytes_for(
-      std::ranges::min(roster_.cards, {}, &bootstrap::Card::safe_datagram_bytes).safe_datagram_bytes);
+      std::ranges::min(roster_.cards, {}, &bootstrap::Card::safe_datagram_bytes)
+          .safe_datagram_bytes);
   watchdog_ = std::make_unique<Watchdog>(roster_, *control_socket_, settings_);
   const auto self = std::make_shared<node::Neighbour>(std::move(heap_file), std::move(doorbell),
                                                       node::Mapping::Access::kUsersBuffers);

@@ -36,11 +36,15 @@ uint64_t size_of(const protocol::Parcel& parcel) {
 Effort effort_of_adding(const Message& message, const Costs& costs) {
   const auto* report = std::get_if<protocol::Report>(&message.topic);
   const protocol::Operation& operation = message.operation;
-  if (!report || report->route == protocol::Route::kUntouched || operation.small_result_bytes() == 0) return {};
+  if (!report || report->route == protocol::Route::kUntouched ||
+      operation.small_result_bytes() == 0)
+    return {};
   const Shape partial{.partials = 1, .bytes = message.value.size()};
-  Effort effort = costs.combine(operation.count, {.partials = 2, .bytes = 2 * partial.bytes}, partial);
+  Effort effort =
+      costs.combine(operation.count, {.partials = 2, .bytes = 2 * partial.bytes}, partial);
   if (report->route == protocol::Route::kToWitness)
-    effort.core += costs.combine(operation.count, partial, {.raws = 1, .bytes = operation.bytes()}).core;
+    effort.core +=
+        costs.combine(operation.count, partial, {.raws = 1, .bytes = operation.bytes()}).core;
   return effort;
 }
 

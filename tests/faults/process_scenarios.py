@@ -56,6 +56,15 @@ class ProcessScenarios(Choices):
     def resumed_after_the_rest_left(self):
         self.plan.stop_after_s = self._add(Pause(self._rank_or_node(), 6.0)).after_s + 0.5
 
+    def long_results(self):
+        """They ride on the commit, so a rank that misses it needs the verdict to bring them."""
+        choose = self._random.choice
+        self._set_load("--load", "step", "--vector-bytes", choose([264, 1024, 1024, 4096]),
+                       "--halo-bytes", 8, "--order", choose(["overlapped", "blocking"]),
+                       "--buffers", choose(["shared", "private", "in-place"]),
+                       "--late-us", choose([0, 3000]), "--shrink")
+        self._add(self._any_fault(choose(self._nodes)))
+
     def paused_quorum(self):
         """The rest give up meanwhile, so what the paused had not yet started must fail."""
         self._set_load("--load", "small", "--order", "blocking", "--late-us", 3000)

@@ -35,6 +35,35 @@ TEST(SlowLinks, NodesNeedNotAgreeOnThem) {
     run_random_job(seed, {.slow_percent = static_cast<uint32_t>(5 + seed % 95)});
 }
 
+TEST(LongResults, MixWithShortOnesAndVectors) {
+  for (uint64_t seed = 0; seed < 100 && !HasFailure(); ++seed)
+    run_random_job(seed, {.small_bytes = kLongestSmallBytes});
+}
+
+TEST(LongResults, RideOnlyWhereAVerdictStillFitsADatagram) {
+  EXPECT_EQ(small_bytes_for(0), 1024);
+  EXPECT_EQ(small_bytes_for(1428), 1024);
+  EXPECT_EQ(small_bytes_for(8928), 4096);
+  const Tuning tuning{.small_bytes = small_bytes_for(1428)};
+  EXPECT_FALSE(plan_operation(sum_of(128), 0, layout_of({1, 1}), tuning).is_bulk());
+  EXPECT_TRUE(plan_operation(sum_of(129), 0, layout_of({1, 1}), tuning).is_bulk());
+  EXPECT_TRUE(plan_operation(sum_of(33), 0, layout_of({2}), tuning).is_bulk());
+}
+
+TEST(LongResults, OfABroadcastReachEachNodeOnceAndNobodySendsZeros) {
+  constexpr uint32_t kNodes = 20;
+  TestCluster cluster(std::vector<uint32_t>(kNodes, 1), 7, {.patience = 1s});
+  std::vector<Bytes> inputs(kNodes, Bytes(2000));
+  inputs[5] = Inputs(1, 250, 1).sum;
+  const Operation operation = plan_operation({2000, 5, Kind::kBroadcast}, 0, cluster.layout(),
+                                             {.small_bytes = kLongestSmallBytes});
+  for (NodeId node = 0; node < kNodes; ++node) cluster.issue(node, 1, operation, inputs, 0s, 0s);
+  cluster.run();
+  for (NodeId node = 0; node < kNodes; ++node) EXPECT_EQ(cluster.result(node, 1), inputs[5]);
+  const auto has_value = [](const auto& sent) { return !sent.message.value.empty(); };
+  EXPECT_LE(std::ranges::count_if(cluster.sent(), has_value), 1 + 3 + kNodes);
+}
+
 constexpr Time kLate = 10ms;
 
 struct Lateness {

@@ -45,6 +45,7 @@ struct RandomJob {
   bool sums_ahead = false;
   bool stragglers = false;  // Each operation names one at random, so nearly all guesses are wrong.
   bool packs = false;
+  uint32_t small_bytes = kSmallBytes;
 };
 
 inline void run_random_job(uint64_t seed, RandomJob job) {
@@ -60,7 +61,8 @@ inline void run_random_job(uint64_t seed, RandomJob job) {
   cluster.set_slow_links(job.slow_percent);
   if (job.packs) cluster.pack_at_random();
   if (job.sums_ahead) cluster.let_only_one_rank_be_late();
-  const Tuning tuning{512, between(2, 12), between(2, 5), between(2, 6)};
+  Tuning tuning{512, between(2, 12), between(2, 5), between(2, 6)};
+  tuning.small_bytes = job.small_bytes;
 
   std::deque<Inputs> inputs;
   std::vector<Time> clock(ranks_by_node.size());

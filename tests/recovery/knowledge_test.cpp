@@ -88,6 +88,19 @@ TEST(Knowledge, TheLargestKeepsWithinItsBound) {
   }
 }
 
+TEST(Knowledge, CarriesOneLongResultAndNoMore) {
+  Dice dice(3);
+  Knowledge k{.results_end = kWindow, .results = std::vector(kWindow - 1, Bytes(4))};
+  k.results.emplace_back(kLongestSmallBytes);
+  k.present = RankSet(some_ranks(dice, kMaxRanks, 50));
+  k.complaint = {LC_CAUSE_DEADLINE, some_ranks(dice, kMaxRanks, 50),
+                 std::string(Complaint::kMaxDetailBytes, 'x')};
+  EXPECT_LE(encode(k).size(), max_knowledge_bytes(kMaxRanks));
+  EXPECT_EQ(Knowledge::decode(encode(k)), k);
+  k.results.front().resize(kLargestWindowShare);
+  EXPECT_FALSE(Knowledge::decode(encode(k)));
+}
+
 TEST(Knowledge, AVerdictOnThousandsOfAdjacentRanksIsShort) {
   std::vector<Rank> far_side(4000);
   for (size_t i = 0; i < far_side.size(); ++i) far_side[i] = 3000 + i;

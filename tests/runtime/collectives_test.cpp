@@ -11,7 +11,8 @@ namespace lc::test {
 namespace {
 
 // Around the limit of a small value, of one piece, and of one operation.
-constexpr std::array<size_t, 9> kCounts{0, 1, 32, 33, 1000, 16'385, 100'000, 524'288, 1'300'001};
+constexpr std::array<size_t, 11> kCounts{0,    1,      32,      33,      512,      513,
+                                         1000, 16'385, 100'000, 524'288, 1'300'001};
 
 class Collectives : public Job {
  protected:

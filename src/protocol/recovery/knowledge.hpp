@@ -95,7 +95,8 @@ struct Knowledge {
 // No encoded Knowledge that `fits` is longer: numbers, lengths and accusations, results, a detail
 // and two sets.
 constexpr size_t max_knowledge_bytes(uint32_t rank_count) {
-  return 256 + most_carried_bytes(kLongestSmallBytes) + Complaint::kMaxDetailBytes + 2 * round_up(rank_count, 64) / 8;
+  return 256 + most_carried_bytes(kLongestSmallBytes) + Complaint::kMaxDetailBytes +
+         2 * round_up(rank_count, 64) / 8;
 }
 
 }  // namespace lc::protocol::recovery

@@ -219,6 +219,18 @@ Scenario local_scenario(uint64_t seed) {
   return scenario;
 }
 
+Scenario long_results_scenario(uint64_t seed) {
+  Scenario scenario = small_scenario(seed);
+  scenario.tuning.small_bytes = protocol::kLongestSmallBytes;
+  Dice dice(mix(seed, 77));
+  const uint32_t share = dice.one_of({15, 60});
+  for (Scenario::Call& call : std::span(scenario.calls).first(scenario.calls.size() - 1)) {
+    if (dice.percent(share))
+      call.elements = dice.one_of<uint32_t>({128, 129, 512, 33 + dice.below(600)});
+  }
+  return scenario;
+}
+
 Scenario queued_scenario(uint64_t seed, Duration delay) {
   Dice dice(mix(seed, 4));
   const uint32_t nodes = dice.one_of({3, 4, 5, 7, 9, 16, 32});

@@ -99,6 +99,8 @@ Scenario stall_scenario(uint64_t seed);
 Scenario starved_scenario(uint64_t seed);
 // The same job with local completion. Most have more vectors, and many a fault aimed at readiness.
 Scenario local_scenario(uint64_t seed);
+// The same job and faults, with results of up to 4 KiB that ride on the commit.
+Scenario long_results_scenario(uint64_t seed);
 // A job of three nodes or more that loses one, or a rank of it, where every datagram takes between
 // three quarters of `delay` and all of it.
 Scenario queued_scenario(uint64_t seed, Duration delay);
