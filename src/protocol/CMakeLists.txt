@@ -22,6 +22,7 @@ lc_component(protocol
     pacer.cpp
     pacing.cpp
     paired_comparison.cpp
+    pairwise_agreement.cpp
     participant.cpp
     piece_sums.cpp
     plan_search.cpp

@@ -14,6 +14,11 @@ constexpr int kStragglerRoundTrips = 4;
 // those reports cost the witnesses far more than the hops that they save.
 constexpr uint32_t kMostLevelsWithDearStragglers = 2;
 
+// With fewer, all are witnesses, and each report and vote takes one hop. With more, n log n messages
+// are too many for the one machine on which such nodes usually are.
+constexpr uint32_t kFewestPairwiseNodes = 4;
+constexpr uint32_t kMostPairwiseNodes = 16;
+
 // A piece this long takes longer to send than a report takes to receive, on any network.
 constexpr uint64_t kSpreadingPieceBytes = 16 * kKiB;
 
@@ -32,7 +37,8 @@ Agreement::Wave::Wave(Seq number, const Operation& op, const ReportTree& place)
 bool Agreement::handles(const Message& message) {
   const Message::Topic& topic = message.topic;
   return std::holds_alternative<Report>(topic) || std::holds_alternative<GoStraight>(topic) ||
-         std::holds_alternative<Vote>(topic) || std::holds_alternative<Commit>(topic);
+         std::holds_alternative<Vote>(topic) || std::holds_alternative<Commit>(topic) ||
+ std::holds_alternative<PairReport>(topic) || std::holds_alternative<PairVotes>(topic);
 }
 
 // Returns nothing if nodes disagree on the operation. It then never commits, and a probe finds why.
@@ -51,6 +57,10 @@ void Agreement::report(Time now, Observation seen, Seq seq, const Operation& ope
   if (!wave) return;
   wave->reported = now;
   seen.round_trip = std::exchange(round_trip_, Observation::kUnknown);
+  if (goes_pairwise_[seq % kWindow]) {
+    pairwise(*wave).report(now, seen, partial);
+    return advance_pairwise(*wave);
+  }
   const Report own{self_, static_cast<uint32_t>(layout_.ranks_on(self_).size()), Route::kToLeader,
                    seen};
   gather(*wave, self_, own, partial);
@@ -70,8 +80,14 @@ void Agreement::handle_message(Time now, NodeId from, const Message& message) {
   } else if (const auto* vote = std::get_if<Vote>(&message.topic)) {
     if (from == layout_.witnesses().front() ? fits : layout_.is_witness(from))
       count_vote(wave, from, *vote, message.value);
+  } else if (const auto* half = std::get_if<PairReport>(&message.topic)) {
+    pairwise(wave).handle_report(now, from, *half, message.value);
+    advance_pairwise(wave);
+  } else if (const auto* votes = std::get_if<PairVotes>(&message.topic)) {
+    pairwise(wave).handle_votes(from, *votes);
+    advance_pairwise(wave);
   } else if (fits) {
-    decide(wave, {message.value, std::get<Commit>(message.topic).seen});
+    commit_down(wave, {message.value, std::get<Commit>(message.topic).seen});
   }
 }
 
@@ -140,47 +156,85 @@ void Agreement::send_to_witnesses(Wave& wave, Report report, const Bytes& partia
 void Agreement::tally(Wave& wave, Report report, const Bytes& partial) {
   if (!layout_.is_witness(self_) || !wave.origins.insert(report.origin).second) return;
   wave.tally_seen.add(now_, report.seen);
-  if (wave.tally.add(partial, report.ranks)) vote_in_order();
+  if (wave.tally.add(partial, report.ranks)) finish_sum(wave, wave.tally);
+}
+
+void Agreement::finish_sum(Wave& wave, const SmallSum& total) {
+  if (wave.result || total.ranks() != layout_.rank_count()) return;
+  std::optional<Bytes> result = total.rounded();
+  if (result && wave.operation.call.kind == Kind::kHalo) {
+    if (*result != Bytes(result->size())) return;  // The block's receiver will complain.
+    result->clear();
+  }
+  wave.result = std::move(result);
+  if (layout_.is_witness(self_)) vote_in_order();
 }
 
 void Agreement::vote_in_order() {
   for (auto entry = waves_.find(ledger_.promises().voted + 1); entry != waves_.end();
        entry = waves_.find(entry->first + 1)) {
     Wave& wave = entry->second;
-    if (wave.tally.ranks() != layout_.rank_count() || wave.seq > ledger_.promises().acked) return;
-    std::optional<Bytes> result = wave.tally.rounded();
-    if (!result) return;
-    if (wave.operation.call.kind == Kind::kHalo) {
-      if (*result != Bytes(result->size())) return;  // The block's receiver will complain.
-      result->clear();
-    }
-    ledger_.record_result(wave.seq, *result);
+    if (!wave.result || wave.seq > ledger_.promises().acked) return;
+    ledger_.record_result(wave.seq, *wave.result);
     if (!ledger_.vote(wave.seq)) return;
-    const Vote vote{wave.tally_seen.at(now_)};
-    if (self_ != layout_.witnesses().front()) result->clear();
-    for (const NodeId root : commit_tree_.roots) {
-      if (root != self_) tell(root, wave, vote, *result);
-    }
-    if (commit_tree_.is_root()) count_vote(wave, self_, vote, *result);
+    spread_vote(wave);
   }
 }
 
-void Agreement::count_vote(Wave& wave, NodeId witness, Vote vote, const Bytes& result) {
-  // Witnesses have the same result but time things differently, and all nodes must be told the
-  // same.
-  if (!wave.voters.insert(witness).second) return;
-  if (witness == layout_.witnesses().front()) wave.first_vote = {result, vote.seen};
-  if (wave.voters.size() == layout_.witnesses().size()) decide(wave, std::move(wave.first_vote));
+void Agreement::spread_vote(Wave& wave) {
+  if (goes_pairwise_[wave.seq % kWindow]) {
+    pairwise(wave).vote(now_);
+    return advance_pairwise(wave);
+  }
+  const Vote vote{wave.tally_seen.at(now_)};
+  const Bytes result = self_ == layout_.witnesses().front() ? *wave.result : Bytes();
+  for (const NodeId root : commit_tree_.roots) {
+    if (root != self_) tell(root, wave, vote, result);
+  }
+  if (commit_tree_.is_root()) count_vote(wave, self_, vote, result);
 }
 
-void Agreement::decide(Wave& wave, Decision decision) {
+void Agreement::count_vote(Wave& wave, NodeId witness, Vote vote, const Bytes& result) {
+  if (!wave.voters.insert(witness).second) return;
+  // Witnesses have the same result but time things differently, and all nodes must be told the same.
+  if (witness == layout_.witnesses().front()) wave.first_vote = {result, vote.seen};
+  if (wave.voters.size() == layout_.witnesses().size())
+    commit_down(wave, std::move(wave.first_vote));
+}
+
+void Agreement::commit_down(Wave& wave, Decision decision) {
   if (wave.decision) return;
   for (const NodeId child : commit_tree_.children)
     tell(child, wave, Commit{decision.seen}, decision.result);
+  decide(wave, std::move(decision), wave.tree.hops + commit_tree_.hops);
+}
+
+PairwiseAgreement& Agreement::pairwise(Wave& wave) {
+  if (rounds_.empty()) rounds_ = pairwise_rounds(layout_, self_);
+  if (!wave.pairwise)
+    wave.pairwise.emplace(Channel(layout_, self_, host_, wave.seq, wave.operation), rounds_);
+  return *wave.pairwise;
+}
+
+void Agreement::advance_pairwise(Wave& wave) {
+  const PairwiseAgreement& passes = pairwise(wave);
+  finish_sum(wave, passes.sum());
+  if (wave.result && passes.has_all_votes() && !wave.decision)
+    decide(wave, {*wave.result, passes.first_witness_saw()}, 2 * rounds_.size());
+}
+
+// The report had to make `hops` to come back.
+void Agreement::decide(Wave& wave, Decision decision, uint32_t hops) {
   wave.decision = std::move(decision);
-  if (wave.reported > now_) return;
-  const uint32_t hops = wave.tree.hops + commit_tree_.hops;
-  round_trip_ = std::min(round_trip_, 2 * (now_ - wave.reported) / hops);
+  if (wave.reported <= now_) round_trip_ = std::min(round_trip_, 2 * (now_ - wave.reported) / hops);
+}
+
+void Agreement::forget(Seq seq) {
+  const Decision* decided = decision(seq);
+  goes_pairwise_[seq % kWindow] = decided && decided->seen.sends_are_dear != 0 &&
+                                  layout_.node_count() >= kFewestPairwiseNodes &&
+                                  layout_.node_count() <= kMostPairwiseNodes;
+  waves_.erase(seq);
 }
 
 const Agreement::Decision* Agreement::decision(Seq seq) const {

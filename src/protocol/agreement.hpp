@@ -13,12 +13,16 @@
 // tree. Nobody combines a straight report, so any two reports that reach a witness are either
 // disjoint or copies of each other, and the witness counts each origin once. In a deep tree on
 // a slow network nobody goes straight.
+//
+// A few nodes whose sends are dear use pairwise_agreement.hpp in place of both trees. Each commit
+// says which it is to be a window later, so all nodes change over at the same operation.
 
 #include <map>
 #include <set>
 
 #include "protocol/commit_tree.hpp"
 #include "protocol/host.hpp"
+#include "protocol/pairwise_agreement.hpp"
 #include "protocol/patience.hpp"
 #include "protocol/report_tree.hpp"
 #include "protocol/small_sum.hpp"
@@ -51,8 +55,8 @@ class Agreement {
 
   // Nothing until the votes for `seq` are in, or its commit has come.
   const Decision* decision(Seq seq) const;
-  // Drops the state of operations up to `seq`, which are committed.
-  void forget(Seq seq) { waves_.erase(waves_.begin(), waves_.upper_bound(seq)); }
+  // Drops the state of `seq`. For each operation in turn, as it is committed.
+  void forget(Seq seq);
 
  private:
   // What this node knows of one operation, in each of its roles.
@@ -77,6 +81,9 @@ class Agreement {
     std::set<NodeId> origins;
     SmallSum tally;
     Observer tally_seen;
+    std::optional<Bytes> result;  // Once the tally, or the pairwise sum, has all ranks.
+
+    std::optional<PairwiseAgreement> pairwise;
 
     // In the commit tree.
     std::set<NodeId> voters;
@@ -94,9 +101,14 @@ class Agreement {
   void send_to_witnesses(Wave& wave, Report report, const Bytes& partial, Urgency urgency);
 
   void tally(Wave& wave, Report report, const Bytes& partial);
+  void finish_sum(Wave& wave, const SmallSum& total);
   void vote_in_order();
+  void spread_vote(Wave& wave);
   void count_vote(Wave& wave, NodeId witness, Vote vote, const Bytes& result);
-  void decide(Wave& wave, Decision decision);
+  PairwiseAgreement& pairwise(Wave& wave);
+  void advance_pairwise(Wave& wave);
+  void commit_down(Wave& wave, Decision decision);
+  void decide(Wave& wave, Decision decision, uint32_t hops);
 
   void tell(NodeId to, const Wave& wave, Message::Topic topic, const Bytes& value,
             Urgency urgency = Urgency::kControl);
@@ -107,6 +119,8 @@ class Agreement {
   Host& host_;
   const Patience& patience_;
   CommitTree commit_tree_;
+  std::vector<PairwiseRound> rounds_;  // Made when first needed.
+  std::array<bool, kWindow> goes_pairwise_{};  // By operation, modulo the window.
   Time now_{};
   Duration round_trip_ = Observation::kUnknown;  // The quickest since the last report.
   std::map<uint32_t, ReportTree> report_trees_;  // By radix.

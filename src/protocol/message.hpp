@@ -88,6 +88,14 @@ struct Vote {
 struct Commit {
   Observation seen;
 };
+// See pairwise_agreement.hpp. The sender's half has acknowledged, and the value is its partial.
+struct PairReport {
+  Observation seen;
+};
+// The witnesses in the sender's half have voted. If the first is among them, it saw this.
+struct PairVotes {
+  Observation seen;
+};
 
 // The value is the partial of so many ranks: see straggler_sum.hpp.
 struct ForStraggler {
@@ -110,7 +118,7 @@ struct Absent {
 struct Message {
   using Topic =
       std::variant<Present, Ahead, Contribution, Result, HaloBlock, HaloWanted, Report, GoStraight,
-                   Vote, Commit, Probe, Overdue, Absent, Direct, ForStraggler>;
+                   Vote, Commit, Probe, Overdue, Absent, Direct, ForStraggler, PairReport, PairVotes>;
 
   Seq seq = 0;
   // As the sender knows it. A receiver that was called differently can then never use the message.

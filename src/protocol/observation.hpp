@@ -18,6 +18,8 @@ struct Observation {
   // Between two nodes: the quickest that any has lately seen its report come back as a commit, for
   // each two hops of the way.
   Duration round_trip = kUnknown;
+  // Nonzero if on every node a send takes most of a hop's time: see pairwise_agreement.hpp.
+  uint64_t sends_are_dear = 0;
 
   // These only inform the user.
   Arrivals arrivals;
@@ -42,13 +44,14 @@ class Observer {
     if (!seen.plausible()) return;
     last_arrival_ = std::max(last_arrival_, now - std::min(seen.since_arrival, kLongest));
     round_trip_ = std::min(round_trip_, seen.round_trip);
+    sends_are_dear_ = seen.sends_are_dear != 0 && (sends_are_dear_ || !arrivals_);
     const Arrivals more = seen.arrivals.shifted(now);
     arrivals_ = arrivals_ ? merge(*arrivals_, more) : more;
     if (seen.queue.delay > queue_.delay) queue_ = seen.queue;
     if (seen.damaged.from != seen.damaged.to) damaged_ = seen.damaged;
   }
   Observation at(Time now) const {
-    return {last_arrival_ == Time::min() ? Observation::kUnknown : now - last_arrival_, round_trip_,
+    return {last_arrival_ == Time::min() ? Observation::kUnknown : now - last_arrival_, round_trip_, sends_are_dear_,
             arrivals_.value_or(Arrivals{}).shifted(-now), queue_, damaged_};
   }
 
@@ -57,6 +60,7 @@ class Observer {
 
   Time last_arrival_ = Time::min();
   Duration round_trip_ = Observation::kUnknown;
+  bool sends_are_dear_ = false;
   std::optional<Arrivals> arrivals_;
   Observation::Queue queue_;
   Observation::Link damaged_;

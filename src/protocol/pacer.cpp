@@ -16,6 +16,9 @@ constexpr Duration kSlowMiB = std::chrono::microseconds(1750);
 constexpr uint64_t kLeastTellingBytes = kMiB;
 constexpr uint32_t kLeastTellingPieces = 16;
 
+// With fewer, a round of recursive doubling is quicker than the sends that it saves.
+constexpr int kDearSendsInARoundTrip = 5;
+
 uint32_t saturated(uint64_t bytes) { return std::min<uint64_t>(bytes, UINT32_MAX); }
 
 }  // namespace
@@ -109,6 +112,11 @@ void Pacer::handle_grant(Time now, JobRank from, const Stamp& grant) {
 bool Pacer::link_is_slow_for(const Operation& operation) const {
   return operation.bytes() >= kLeastTellingBytes &&
          operation.piece_count() >= kLeastTellingPieces && gauge_.time_for(kMiB) > kSlowMiB;
+}
+
+bool Pacer::sends_are_dear() const {
+  return round_trip() > Duration::zero() &&
+         kDearSendsInARoundTrip * std::ranges::min(send_times_) > round_trip();
 }
 
 void Pacer::cancel(CommId comm) {

@@ -35,6 +35,8 @@ class Pacer {
   void handle_arrival(Time now, JobRank from, const Stamp& stamp, uint64_t payload_bytes);
   // Whatever had reached the node by `time` has been passed to handle_arrival.
   void handle_caught_up(Time time) { gauge_.handle_caught_up(time); }
+  // A core that had nothing else to do took this long to send a message without a payload.
+  void handle_send_time(Duration time) { send_times_[sends_timed_++ % send_times_.size()] = time; }
   // Drops the payloads that a communicator still has waiting.
   void cancel(CommId comm);
 
@@ -45,6 +47,8 @@ class Pacer {
   // Whether a core can pass over the operation's vector many times while the link carries it once.
   bool link_is_slow_for(const Operation& operation) const;
   Duration round_trip() const { return gauge_.round_trip(); }
+  // Whether sending a message takes most of the time in which it arrives.
+  bool sends_are_dear() const;
   uint64_t window_bytes(Time now) const { return grantor_.window_bytes(now); }
 
  private:
@@ -68,6 +72,8 @@ class Pacer {
   BacklogLimit limit_;
   Grantor grantor_;
   std::unordered_map<JobRank, Gate> gates_;
+  std::array<Duration, 4> send_times_{};
+  uint64_t sends_timed_ = 0;
 };
 
 }  // namespace lc::protocol

@@ -308,6 +308,7 @@ bool Participant::acknowledge_next(Time now) {
   const Seq awaited = next->schedule ? ledger_.last_awaited_locally() : 0;
   if (awaited > 0 && awaited + kWindow > seq) next->arrivals.local_wait = now - next->arrival;
   const Observation seen{.since_arrival = now - next->arrival,
+                         .sends_are_dear = sends_are_dear_,
                          .arrivals = next->arrivals.shifted(-now),
                          .queue = {std::exchange(longest_queue_, {}), self_},
                          .damaged = std::exchange(damaged_, {})};

@@ -62,6 +62,8 @@ class Participant {
   void handle_queue_delay(Duration delay) { longest_queue_ = std::max(longest_queue_, delay); }
   // A frame from that node had to be sent again.
   void handle_damage(NodeId from) { damaged_ = {from, self_}; }
+  // See Pacer::sends_are_dear. Nodes need not agree.
+  void set_sends_are_dear(bool dear) { sends_are_dear_ = dear; }
 
   std::optional<Job> poll_job(Priority priority);
   Time poll_timeout() const;
@@ -129,6 +131,7 @@ class Participant {
   Duration longest_queue_{0};                             // Since the last report.
   Time call_arrival_{};                                   // The latest.
   Observation::Link damaged_;                             // Likewise.
+  bool sends_are_dear_ = false;
   bool complained_ = false;
 };
 

@@ -22,6 +22,8 @@ using protocol::Urgency;
 constexpr Duration kLongestSleep = 100ms;
 // Far more than the barrier that opens a communicator can bring one node.
 constexpr size_t kMostStrays = 4096;
+// A message that is timed cannot share a packet.
+constexpr uint64_t kSendsPerTiming = 17;
 
 protocol::Pacing pacing_from(const Settings& settings) {
   if (const auto pacing = protocol::Pacing::parse(settings.pacing)) return *pacing;
@@ -260,10 +262,20 @@ bool Engine::send_parcels() {
   bool any = false;
   while (std::optional<protocol::Parcel> parcel = pacer_.poll(now, backlog_bytes)) {
     if (parcel->message.payload) backlog_bytes += parcel->message.payload->bytes;
-    send(*parcel);
+    const bool timed = parcel->urgency == Urgency::kControl && around_.crowding.roomy &&
+ ++control_sends_ % kSendsPerTiming == 0;
+    timed ? send_and_time(*parcel) : send(*parcel);
     any = true;
   }
   return any;
+}
+
+void Engine::send_and_time(const protocol::Parcel& parcel) {
+  transport_->flush();
+  const Time start = monotonic_now();
+  send(parcel);
+  transport_->flush();
+  pacer_.handle_send_time(monotonic_now() - start);
 }
 
 void Engine::send(const protocol::Parcel& parcel) {

@@ -79,6 +79,7 @@ class Engine final : net::Receiver {
   CommDriver* find(CommId id);
   void announce_commits();
   bool send_parcels();
+  void send_and_time(const protocol::Parcel& parcel);
   void send(const protocol::Parcel& parcel);
   Duration time_to_sleep(Time now) const;
   void drain();
@@ -103,6 +104,7 @@ class Engine final : net::Receiver {
   protocol::StallAges stall_ages_;
   std::map<CommId, std::unique_ptr<CommDriver>> drivers_;
   std::deque<Stray> strays_;
+  uint64_t control_sends_ = 0;
   Bytes head_;
 };
 

@@ -47,6 +47,7 @@ TestNode::TestNode(Surroundings& surroundings, const Layout& layout, NodeId self
 
 void TestNode::enter(Seq seq, const Operation& operation) {
   operations_[seq] = operation;
+  participant_.set_sends_are_dear(surroundings_.sends_seem_dear());
   participant_.handle_entry(now(), seq, operation, surroundings_.link_seems_slow());
 }
 
