@@ -48,7 +48,7 @@ if(NOT LATECOMER_SANITIZE)
   drive_test(bypassed_wide_link --faults 4 --only bypassed_wide_link)
   drive_test(paused_quorum_awaiting_a_rank --faults 8 --only paused_quorum_awaiting_a_rank)
   drive_test(paused_majority --faults 6 --only paused_majority)
-  drive_test(long_results --faults 12 --only long_results)
+  drive_test(small_results --faults 16 --only long_results pairwise_agreement)
   drive_test(frozen_quorum --faults 20 --only frozen_quorum)
   drive_test(narrowed_link --faults 6 --only narrowed_link narrowed_link_as_the_rest_stop)
   drive_test(local_completion --faults 8 --only local_loss local_loss_when_just_ready

@@ -65,6 +65,12 @@ class ProcessScenarios(Choices):
                        "--late-us", choose([0, 3000]), "--shrink")
         self._add(self._any_fault(choose(self._nodes)))
 
+    def pairwise_agreement(self):
+        """So few ranks that each has a core, even on a small machine, and then sends are dear."""
+        self._set_sizes([1] * 4 if self.plan.in_lab else [2] * 4)
+        self._set_load(*self._random.choice(LOADS[:4] + LOADS[6:11]), "--shrink")
+        self._add(self._any_fault(self._random.choice(self._nodes)))
+
     def paused_quorum(self):
         """The rest give up meanwhile, so what the paused had not yet started must fail."""
         self._set_load("--load", "small", "--order", "blocking", "--late-us", 3000)

@@ -68,7 +68,7 @@ ON_COLD_PATHS = [name for name in SCENARIOS if name.startswith("cold_")]
 # A trial's seed follows from its place in the round, so recorded seeds would move if these joined it.
 ON_REQUEST = ["paused_quorum", "during_create", "bypassed_link", "bypassed_wide_link",
               "over_libfabric", "paused_quorum_awaiting_a_rank", "long_pause_of_all",
-              "paused_majority", "long_results",
+              "paused_majority", "long_results", "pairwise_agreement",
               *(name for name in SCENARIOS
                 if name.startswith(("quitter", "false_accusers", "frozen_quorum", "late_quorum"))),
               *(name for name in SCENARIOS if name.startswith(("narrowed_", "tcp_"))),

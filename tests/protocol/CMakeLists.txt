@@ -10,7 +10,7 @@ lc_test(protocol
     grid_test.cpp ledger_test.cpp
     late_rank_test.cpp
     pacer_test.cpp
-    participant_test.cpp
+    pairwise_agreement_test.cpp participant_test.cpp
     selector_test.cpp
     stall_ages_test.cpp
     straggler_forecast_test.cpp

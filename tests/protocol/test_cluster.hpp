@@ -29,6 +29,9 @@ class TestCluster : public TestNode::Surroundings {
   void set_slow_links(uint32_t percent) { slow_percent_ = percent; }
   void pack_at_random() { packs_ = true; }
 
+  // From now on a node takes its sends for dear in this share of its operations.
+  void set_dear_sends(uint32_t percent) { dear_percent_ = percent; }
+
   // From now on all ranks of a node but one enter with its first, so that their sum can go ahead.
   void let_only_one_rank_be_late() { one_rank_late_ = true; }
 
@@ -53,6 +56,7 @@ class TestCluster : public TestNode::Surroundings {
   Duration jitter() override;
   bool packs_payload() override { return packs_ && random_() % 2 == 0; }
   bool link_seems_slow() override { return slow_percent_ > 0 && random_() % 100 < slow_percent_; }
+  bool sends_seem_dear() override { return dear_percent_ > 0 && random_() % 100 < dear_percent_; }
   void at(Time when, NodeId node, TestNode::Action action) override;
   void carry(NodeId from, NodeId to, Urgency urgency, const Message& message,
              Time arrival) override;
@@ -66,6 +70,7 @@ class TestCluster : public TestNode::Surroundings {
   Time now_{0};
   uint32_t slow_percent_ = 0;
   bool packs_ = false;
+  uint32_t dear_percent_ = 0;
   bool one_rank_late_ = false;
   std::vector<Sent> sent_;
   std::vector<Complaint> complaints_;

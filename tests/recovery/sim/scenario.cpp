@@ -231,6 +231,14 @@ Scenario long_results_scenario(uint64_t seed) {
   return scenario;
 }
 
+Scenario pairwise_scenario(uint64_t seed) {
+  Scenario scenario = long_results_scenario(seed);
+  scenario.dear_sends = true;
+  scenario.calls.insert(scenario.calls.begin(), protocol::kWindow, {1, true});
+  for (Fault& fault : scenario.faults) fault.seq += protocol::kWindow;
+  return scenario;
+}
+
 Scenario queued_scenario(uint64_t seed, Duration delay) {
   Dice dice(mix(seed, 4));
   const uint32_t nodes = dice.one_of({3, 4, 5, 7, 9, 16, 32});

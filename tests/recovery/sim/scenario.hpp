@@ -85,6 +85,7 @@ struct Scenario {
   Duration worst_wake_up = 100us;  // Of a control thread.
   Duration datagram_cost{0};       // On a node's only core, to send or to receive.
 
+  bool dear_sends = false;  // A few nodes then agree pairwise, after the first window.
   Duration path_setup{0};  // What the library allows for. The paths here open at once.
 
   // So lossy that heartbeats cannot be said to get through: any link may count as cut.
@@ -101,6 +102,8 @@ Scenario starved_scenario(uint64_t seed);
 Scenario local_scenario(uint64_t seed);
 // The same job and faults, with results of up to 4 KiB that ride on the commit.
 Scenario long_results_scenario(uint64_t seed);
+// The same again, after a window of calls in which the nodes find that their sends are dear.
+Scenario pairwise_scenario(uint64_t seed);
 // A job of three nodes or more that loses one, or a rank of it, where every datagram takes between
 // three quarters of `delay` and all of it.
 Scenario queued_scenario(uint64_t seed, Duration delay);
