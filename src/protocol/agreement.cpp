@@ -14,8 +14,8 @@ constexpr int kStragglerRoundTrips = 4;
 // those reports cost the witnesses far more than the hops that they save.
 constexpr uint32_t kMostLevelsWithDearStragglers = 2;
 
-// With fewer, all are witnesses, and each report and vote takes one hop. With more, n log n messages
-// are too many for the one machine on which such nodes usually are.
+// With fewer, all are witnesses, and each report and vote takes one hop. With more, n log n
+// messages are too many for the one machine on which such nodes usually are.
 constexpr uint32_t kFewestPairwiseNodes = 4;
 constexpr uint32_t kMostPairwiseNodes = 16;
 
@@ -38,7 +38,7 @@ bool Agreement::handles(const Message& message) {
   const Message::Topic& topic = message.topic;
   return std::holds_alternative<Report>(topic) || std::holds_alternative<GoStraight>(topic) ||
          std::holds_alternative<Vote>(topic) || std::holds_alternative<Commit>(topic) ||
- std::holds_alternative<PairReport>(topic) || std::holds_alternative<PairVotes>(topic);
+         std::holds_alternative<PairReport>(topic) || std::holds_alternative<PairVotes>(topic);
 }
 
 // Returns nothing if nodes disagree on the operation. It then never commits, and a probe finds why.
@@ -196,7 +196,8 @@ void Agreement::spread_vote(Wave& wave) {
 
 void Agreement::count_vote(Wave& wave, NodeId witness, Vote vote, const Bytes& result) {
   if (!wave.voters.insert(witness).second) return;
-  // Witnesses have the same result but time things differently, and all nodes must be told the same.
+  // Witnesses have the same result but time things differently, and all nodes must be told the
+  // same.
   if (witness == layout_.witnesses().front()) wave.first_vote = {result, vote.seen};
   if (wave.voters.size() == layout_.witnesses().size())
     commit_down(wave, std::move(wave.first_vote));

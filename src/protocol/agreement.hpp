@@ -119,7 +119,7 @@ class Agreement {
   Host& host_;
   const Patience& patience_;
   CommitTree commit_tree_;
-  std::vector<PairwiseRound> rounds_;  // Made when first needed.
+  std::vector<PairwiseRound> rounds_;          // Made when first needed.
   std::array<bool, kWindow> goes_pairwise_{};  // By operation, modulo the window.
   Time now_{};
   Duration round_trip_ = Observation::kUnknown;  // The quickest since the last report.

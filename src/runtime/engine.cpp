@@ -263,7 +263,7 @@ bool Engine::send_parcels() {
   while (std::optional<protocol::Parcel> parcel = pacer_.poll(now, backlog_bytes)) {
     if (parcel->message.payload) backlog_bytes += parcel->message.payload->bytes;
     const bool timed = parcel->urgency == Urgency::kControl && around_.crowding.roomy &&
- ++control_sends_ % kSendsPerTiming == 0;
+                       ++control_sends_ % kSendsPerTiming == 0;
     timed ? send_and_time(*parcel) : send(*parcel);
     any = true;
   }

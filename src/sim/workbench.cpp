@@ -27,8 +27,8 @@ uint32_t Workbench::enter(Seq seq, Rank rank, Duration stride) {
     const Program::Entry& entry = world_.program[seq];
     if (entry.first == 0) call_shapes_ = node_.ledger.shapes_for(seq);
     const protocol::Operation operation =
-        plan_operation(entry.call, entry.first, world_.layout, world_.tuning,
-                       world_.algorithm, call_shapes_, node_.ledger.stragglers_for(seq));
+        plan_operation(entry.call, entry.first, world_.layout, world_.tuning, world_.algorithm,
+                       call_shapes_, node_.ledger.stragglers_for(seq));
     sites_.push_back(std::make_unique<Site>(world_, node_.id, node_.ledger, seq, operation));
     opened_ = seq;
     if (node_.id == 0 && operation.is_bulk()) world_.outcome.plan = operation.plan;

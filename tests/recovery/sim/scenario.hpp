@@ -86,7 +86,7 @@ struct Scenario {
   Duration datagram_cost{0};       // On a node's only core, to send or to receive.
 
   bool dear_sends = false;  // A few nodes then agree pairwise, after the first window.
-  Duration path_setup{0};  // What the library allows for. The paths here open at once.
+  Duration path_setup{0};   // What the library allows for. The paths here open at once.
 
   // So lossy that heartbeats cannot be said to get through: any link may count as cut.
   bool hostile_network() const { return loss_percent > 5; }
