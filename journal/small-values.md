@@ -26,7 +26,7 @@ The design allowed contributing first and acknowledging later. Results complete 
 nothing could finish sooner that way, and it would need two kinds of report.
 
 **Small is 256 bytes, with 1,024 unconfirmed at most.** A verdict must carry every small result that
-some node may lack, and should fit a packet.
+some node may lack, and should fit a packet. [Longer results](short-vectors.md) have since been let in.
 
 ## Figures (modelled)
 

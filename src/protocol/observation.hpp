@@ -51,8 +51,12 @@ class Observer {
     if (seen.damaged.from != seen.damaged.to) damaged_ = seen.damaged;
   }
   Observation at(Time now) const {
-    return {last_arrival_ == Time::min() ? Observation::kUnknown : now - last_arrival_, round_trip_, sends_are_dear_,
-            arrivals_.value_or(Arrivals{}).shifted(-now), queue_, damaged_};
+    return {last_arrival_ == Time::min() ? Observation::kUnknown : now - last_arrival_,
+            round_trip_,
+            sends_are_dear_,
+            arrivals_.value_or(Arrivals{}).shifted(-now),
+            queue_,
+            damaged_};
   }
 
  private:

@@ -33,13 +33,12 @@ uint64_t size_of(const protocol::Parcel& parcel) {
 }
 
 // The engine itself adds a small value that comes on a report, and a witness may have to round it.
-Effort effort_of_adding(const Message& message, const Costs& costs) {
+Effort effort_of_adding(const protocol::Message& message, const Costs& costs) {
   const auto* report = std::get_if<protocol::Report>(&message.topic);
   const bool pairwise = std::holds_alternative<protocol::PairReport>(message.topic);
   const protocol::Operation& operation = message.operation;
   const bool adds = pairwise || (report && report->route != protocol::Route::kUntouched);
-  if (!adds || operation.small_result_bytes() == 0)
-    return {};
+  if (!adds || operation.small_result_bytes() == 0) return {};
   const Shape partial{.partials = 1, .bytes = message.value.size()};
   Effort effort =
       costs.combine(operation.count, {.partials = 2, .bytes = 2 * partial.bytes}, partial);
@@ -260,7 +259,8 @@ bool Engine::start_sending() {
   // A result is passed on with the checksum that it came with. Its root's one pass is left out.
   const bool is_result = std::holds_alternative<protocol::Result>(parcel->message.topic);
   const Duration hashing = is_result ? Duration::zero() : checksum_cost(*parcel);
-  if (!transfer_.bulk && !node_.cores.take_turns()) pacer_.handle_send_time(world_.host.message_cpu);
+  if (!transfer_.bulk && !node_.cores.take_turns())
+    pacer_.handle_send_time(world_.host.message_cpu);
   transfer_.content = std::make_shared<protocol::Parcel>(std::move(*parcel));
   occupy<&Engine::on_posted>(cpu_stage(transfer_), {world_.host.message_cpu + hashing});
   return true;
