@@ -116,9 +116,9 @@ struct Absent {
 };
 
 struct Message {
-  using Topic =
-      std::variant<Present, Ahead, Contribution, Result, HaloBlock, HaloWanted, Report, GoStraight,
-                   Vote, Commit, Probe, Overdue, Absent, Direct, ForStraggler, PairReport, PairVotes>;
+  using Topic = std::variant<Present, Ahead, Contribution, Result, HaloBlock, HaloWanted, Report,
+                             GoStraight, Vote, Commit, Probe, Overdue, Absent, Direct, ForStraggler,
+                             PairReport, PairVotes>;
 
   Seq seq = 0;
   // As the sender knows it. A receiver that was called differently can then never use the message.
