@@ -15,9 +15,12 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// The first sample after a link has narrowed may already show a round trip of one period.
+constexpr Duration kShortRoundTrip = kStallCheckPeriod + 5ms;
 constexpr Duration kLongRoundTrip = 300ms;
+constexpr uint64_t kSamplesToDrain = 4;
 // A queue delivers steadily. After a stall, the late answers all come at once.
-constexpr uint32_t kSamplesToBegin = 3;
+constexpr uint32_t kSamplesToBegin = 2;
 // A verdict can bear about this much on the way to one node.
 constexpr Duration kLongestAge = 170ms;
 constexpr Duration kTimeToDrain = 4s;
@@ -50,42 +53,49 @@ bool SendThrottle::regulate(int socket, Time now) {
 }
 
 void SendThrottle::observe(Time now, const Sample& sample) {
-  const Duration age = age_of_oldest(now, sample);
-  if (limit_) return steer(now, sample, age);
+  const Mark oldest = mark(now, sample);
+  if (limit_) return steer(now, sample, oldest);
   if (sample.delivered_bytes == 0 || now < resting_until_) return;
-  const bool is_long = std::min(sample.round_trip, 2 * age) >= kLongRoundTrip;
-  long_round_trips_ = is_long ? long_round_trips_ + 1 : 0;
-  if (long_round_trips_ == kSamplesToBegin) begin(now, sample);
-}
-
-// Of the bytes that were in flight at the last sample.
-Duration SendThrottle::age_of_oldest(Time now, const Sample& sample) {
-  const Duration age = marks_.empty() ? 0s : now - marks_.front().at;
-  delivered_bytes_ += sample.delivered_bytes;
-  const uint64_t sent_bytes = delivered_bytes_ + sample.in_flight_bytes;
-  // Bytes that turn out to be lost are taken off the newest.
-  Time sent_at = now;
-  for (; !marks_.empty() && marks_.back().sent_bytes >= sent_bytes; marks_.pop_back())
-    sent_at = marks_.back().at;
-  marks_.push_back({sent_at, sent_bytes});
-  while (!marks_.empty() && marks_.front().sent_bytes <= delivered_bytes_) marks_.pop_front();
-  return age;
-}
-
-// With a small share of the present rate. The round trip may still be growing, and then overstates
-// that.
-void SendThrottle::begin(Time now, const Sample& sample) {
-  const uint64_t rate = std::min(per_second(sample.in_flight_bytes, sample.round_trip),
-                                 per_second(sample.delivered_bytes, kStallCheckPeriod));
-  limit_ = std::max(kLeastBytesPerS, rate / 8);
-  long_round_trips_ = 0;
+  queue_samples_ = shows_queue(sample, oldest, now) ? queue_samples_ + 1 : 0;
+  if (queue_samples_ < kSamplesToBegin) return;
+  limit_ = std::max(kLeastBytesPerS, rate_since(oldest, now) / 8);
+  queue_samples_ = 0;
   short_at_ = now;
   cut_shows_from_ = now + sample.round_trip;
 }
 
-void SendThrottle::steer(Time now, const Sample& sample, Duration age) {
-  if (age > kLongestAge && now - age > cut_shows_from_) {
-    limit_ = std::max(kLeastBytesPerS, *limit_ / 2);
+SendThrottle::Mark SendThrottle::mark(Time now, const Sample& sample) {
+  delivered_bytes_ += sample.delivered_bytes;
+  const uint64_t sent_bytes = delivered_bytes_ + sample.in_flight_bytes;
+  Mark newest{now, sent_bytes, delivered_bytes_, sample.round_trip};
+  const Mark oldest = marks_.empty() ? newest : marks_.front();
+  // Bytes that turn out to be lost are taken off the newest.
+  for (; !marks_.empty() && marks_.back().sent_bytes >= sent_bytes; marks_.pop_back())
+    newest = marks_.back();
+  newest.sent_bytes = sent_bytes;
+  marks_.push_back(newest);
+  while (!marks_.empty() && marks_.front().sent_bytes <= delivered_bytes_) marks_.pop_front();
+  return oldest;
+}
+
+uint64_t SendThrottle::rate_since(const Mark& oldest, Time now) const {
+  return per_second(delivered_bytes_ - oldest.delivered_bytes, std::max<Duration>(now - oldest.at, 1ms));
+}
+
+// A link that has just narrowed must be caught early. While its queue is kept full, small packets
+// find no room in it at all.
+bool SendThrottle::shows_queue(const Sample& sample, const Mark& oldest, Time now) {
+  const Duration age = now - oldest.at;
+  const bool narrowed = age > 0s && sample.round_trip > kShortRoundTrip &&
+                        oldest.round_trip < kShortRoundTrip &&
+                        sample.in_flight_bytes > kSamplesToDrain * sample.delivered_bytes;
+  return narrowed || std::min(sample.round_trip, 2 * age) >= kLongRoundTrip;
+}
+
+void SendThrottle::steer(Time now, const Sample& sample, const Mark& oldest) {
+  const Duration age = now - oldest.at;
+  if (age > kLongestAge && oldest.at > cut_shows_from_) {
+    limit_ = std::max(kLeastBytesPerS, std::min(*limit_, rate_since(oldest, now)) / 2);
     cut_shows_from_ = now;
   }
   if (sample.delivered_bytes == 0) return;

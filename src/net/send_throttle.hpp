@@ -4,7 +4,7 @@
 //
 // CUBIC fills whatever buffer a slow link has, and heartbeats and verdicts then wait behind our own
 // data. Holding frames back would come too late, as the kernel has seconds' worth of them by then.
-// So when round trips have become very long, the kernel is given a rate limit: one that drains the
+// So when round trips have become very long, or jump, the kernel is given a rate limit: one that drains the
 // queue, and that is then steered by how long the oldest byte has been in flight. It is lifted when
 // it has grown large again. A queue that does not shrink is other people's, and yielding to it
 // would only starve the job, so the limit is then lifted for a good while.
@@ -38,16 +38,20 @@ class SendThrottle {
   struct Mark {
     Time at;
     uint64_t sent_bytes;
+    uint64_t delivered_bytes;
+    Duration round_trip;
   };
 
-  Duration age_of_oldest(Time now, const Sample& sample);
-  void begin(Time now, const Sample& sample);
-  void steer(Time now, const Sample& sample, Duration age);
+  // Returns the oldest mark of what was in flight at the last sample.
+  Mark mark(Time now, const Sample& sample);
+  uint64_t rate_since(const Mark& oldest, Time now) const;
+  static bool shows_queue(const Sample& sample, const Mark& oldest, Time now);
+  void steer(Time now, const Sample& sample, const Mark& oldest);
 
   uint32_t delivered_packets_ = 0;
   uint64_t delivered_bytes_ = 0;
   std::deque<Mark> marks_;         // Of what is in flight, oldest first.
-  uint32_t long_round_trips_ = 0;  // In a row.
+  uint32_t queue_samples_ = 0;  // In a row.
   std::optional<uint64_t> limit_;
   Time cut_shows_from_{};  // In what is sent from then on.
   Time short_at_{};        // When the queue was last short, or the limit began.

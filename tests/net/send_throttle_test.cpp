@@ -37,19 +37,22 @@ class Path {
     const double carried = stalled ? 0 : std::min(queued_bytes_, link_bytes_per_s / 1000);
     queued_bytes_ -= carried;
     carried_bytes_ += carried;
+    if (queued_bytes_ == 0) emptied_at_ = now_;
     answers_.emplace_back(now_ + foreign_queue, carried);
     for (; !answers_.empty() && answers_.front().first <= now_; answers_.pop_front()) {
       delivered_bytes_ += answers_.front().second;
       in_flight_bytes_ -= answers_.front().second;
     }
     if (now_ % kStallCheckPeriod != 0s) return;
-    const Duration round_trip = stalled ? 1s : own_queue() + foreign_queue + 1us;
+    const Duration waited = std::min(own_queue(), now_ - emptied_at_);
+    const Duration round_trip = stalled ? 1s : waited + foreign_queue + 1us;
     throttle_.observe(now_, {uint64_t(std::exchange(delivered_bytes_, 0)),
                              uint64_t(in_flight_bytes_ + 0.5), round_trip});
   }
 
   SendThrottle throttle_;
   Time now_{0};
+  Time emptied_at_{0};
   double in_flight_bytes_ = 0;
   double queued_bytes_ = 0;
   double carried_bytes_ = 0;
@@ -73,7 +76,9 @@ TEST(SendThrottle, KeepsTheQueueOfANarrowedLinkShortAndLetsGoWhenItWidens) {
   Path path;
   path.run(1s);
   path.link_bytes_per_s = 1e6;
-  path.run(2s);
+  path.run(200ms);
+  EXPECT_TRUE(path.limited());
+  path.run(1800ms);
   double used = 0;
   for (int i = 0; i < 100; ++i) {
     EXPECT_LT(path.own_queue(), 300ms);
