@@ -34,12 +34,12 @@ Without this the job survives, but a real loss meanwhile reaches that node a sec
 - *Hold frames back in the pacer.* Too late: we saw 1.4 MB in flight and up to 3 MB unsent in one socket, which is 7 s of that link.
 - *Always keep little in the kernel* (`TCP_NOTSENT_LOWAT`). It leaves what is in flight, and makes a healthy link wait for a busy engine. Not built.
 - *Shrink the receiver's window.* TCP does not take back what it has advertised. Not built.
-- **A rate limit in the sender's kernel** (kept; `net/send_throttle`), which also holds what is there already. It starts only when round trips have stayed over 300 ms, so a healthy connection pays one more
+- **A rate limit in the sender's kernel** (kept; `net/send_throttle`), which also holds what is there already. It starts only when round trips jump or stay over 300 ms, so a healthy connection pays one more
   system call every 50 ms and nothing else. If the queue does not shrink in 4 s it is somebody else's, and the limit is lifted for 30 s.
 
 The queue in ms, every two thirds of a second from 0.33 s after the link narrows:
 
-| Nodes, Mbit/s | Steered by cumulative acknowledgements | By packets delivered (kept) |
+| Nodes, Mbit/s | Steered by cumulative acknowledgements | By packets delivered |
 |---|---|---|
 | 4, 5 | 1046, 994, 967, 1019, 941, 894 | 1043, 847, 444, 219, 385, 51 |
 | 3, 5 | 1045, 1048, 1038, 1037, 1039, 1020 | 1049, 798, 274, 58, 105, 41 |
@@ -48,5 +48,17 @@ The queue in ms, every two thirds of a second from 0.33 s after the link narrows
 
 The first version stood still during loss recovery, when the cumulative acknowledgement does not move for seconds, and failed 1 of 4 jobs with a loss. The second passed 24 of 24 such jobs, and 24 of 24 without a loss.
 
-**What is poor.** The last row shows the queue coming back: a connection that was idle had no limit yet, and sent its whole window. It is drained again in the same way. The link is only 50 to 98% busy meanwhile. The kernel sends 64 KiB at a time whatever
-the limit, so eight senders at 5 Mbit/s keep some hundred ms of queue. Over libfabric there is no limit at all.
+**It was still too slow to start.** With reconnection in the transport, 2 of 36 jobs failed, one with a false alarm after 1,350 ms. We infer that a queue that TCP keeps full has no room even for small packets, so the half second that the
+limit took to start was added to the silence. It now starts within 0.2 s when a quick path suddenly holds far more than it delivers. A cut also goes by the rate that the link carries, since halving a limit far above that did nothing.
+
+| Scenario, seeds from 6039 | Jobs | False alarms | Other failures |
+|---|---|---|---|
+| `narrowed_link` | 30 | 0 | none |
+| `narrowed_link_as_the_rest_stop` | 30 | 0 | none |
+| `narrowed_link_and_a_loss` | 30 | 0 | **1** (6047): the node behind the queue was blamed along with the paused rank |
+
+The slowest error came after 1.88 s.
+
+**What is poor.** The queue can come back, as in the first table's last row: a connection that was idle has no limit yet, and sends its whole window. And the kernel sends 64 KiB at a time whatever the limit, so six senders at
+5 Mbit/s can make 0.6 s of queue, which is our reading of seed 6047. A node that hears of a loss over 0.35 s late misses the roll call. Keeping the roll open for it would make its own error late, and the 2 s come first.
+The link is only 40 to 95% busy meanwhile. Over libfabric there is no limit at all.

@@ -32,6 +32,6 @@ We looked for a fix of the system first.
 
 - **`slow_many_stalls` 1140074 and `slow_loss_during_a_stall` 1140042.** One link is cut, and data goes round it. Later a second cut isolates a node, whose own error comes 1.6 s after that. The checker counted from the first cut.
   In 1140042 the isolated node was not even an end of that link, and knew nothing of it. To pass, any isolated rank would have to give up within 0.7 s, since a link may stall for 1.3 s without an error: less than it takes to notice silence.
-  So the check was wrong. A rank that keeps its quorum through a lone link, and loses it to a second cut, now counts from the second. All other ranks still count from the first.
+  So the check was wrong. A rank that keeps its quorum through a lone link, and loses it to a second cut, now counts from the second. All other ranks still count from the first. The two seeds passed 7 of 7 replays.
 - **`fault_sim` 12056526.** A link was cut while the whole job was paused, and no call failed. One waited for ranks that were still computing. Lateness is no fault, so no deadline applies. A cut now counts as lasting if some rank ran for 2 s
   of it, as the guarantees said and as pauses did already. Otherwise a successful call must return within 2 s of the last rank's start.

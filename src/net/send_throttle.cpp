@@ -79,7 +79,8 @@ SendThrottle::Mark SendThrottle::mark(Time now, const Sample& sample) {
 }
 
 uint64_t SendThrottle::rate_since(const Mark& oldest, Time now) const {
-  return per_second(delivered_bytes_ - oldest.delivered_bytes, std::max<Duration>(now - oldest.at, 1ms));
+  return per_second(delivered_bytes_ - oldest.delivered_bytes,
+                    std::max<Duration>(now - oldest.at, 1ms));
 }
 
 // A link that has just narrowed must be caught early. While its queue is kept full, small packets

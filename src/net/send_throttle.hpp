@@ -4,10 +4,10 @@
 //
 // CUBIC fills whatever buffer a slow link has, and heartbeats and verdicts then wait behind our own
 // data. Holding frames back would come too late, as the kernel has seconds' worth of them by then.
-// So when round trips have become very long, or jump, the kernel is given a rate limit: one that drains the
-// queue, and that is then steered by how long the oldest byte has been in flight. It is lifted when
-// it has grown large again. A queue that does not shrink is other people's, and yielding to it
-// would only starve the job, so the limit is then lifted for a good while.
+// So when round trips have become very long, or jump, the kernel is given a rate limit: one that
+// drains the queue, and that is then steered by how long the oldest byte has been in flight. It is
+// lifted when it has grown large again. A queue that does not shrink is other people's, and
+// yielding to it would only starve the job, so the limit is then lifted for a good while.
 //
 // A healthy connection never gets a limit.
 
@@ -50,7 +50,7 @@ class SendThrottle {
 
   uint32_t delivered_packets_ = 0;
   uint64_t delivered_bytes_ = 0;
-  std::deque<Mark> marks_;         // Of what is in flight, oldest first.
+  std::deque<Mark> marks_;      // Of what is in flight, oldest first.
   uint32_t queue_samples_ = 0;  // In a row.
   std::optional<uint64_t> limit_;
   Time cut_shows_from_{};  // In what is sent from then on.
