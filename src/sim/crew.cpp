@@ -31,6 +31,8 @@ std::vector<Rank> Crew::absent_from(Seq seq) const {
 void Crew::dispatch() {
   if (idle_ == asleep_) return set_alarm();
   if (node_.workbench.take_news()) own_due_ = copies_due_ = true;
+  if (idle_ == asleep_ + 1 && is_held(members_.front()) && members_.front().task == Task::kNone)
+    return;
   if (own_due_) own_due_ = !offer(&Crew::start_own);
   for (const engine::Chore chore : engine::kChores) offer(chore);
   looked_ = node_.cores.any_free();
@@ -48,13 +50,17 @@ bool Crew::offer(void (Crew::*starter)(Member&)) {
 }
 
 void Crew::offer(engine::Chore chore) {
+  const Workbench& workbench = node_.workbench;
   switch (chore) {
     case engine::Chore::kJob:
-      return offer_work(&Workbench::claim_job);
+      if (workbench.has_jobs()) offer_work(&Workbench::claim_job);
+      return;
     case engine::Chore::kFinalFold:
-      return offer_work(&Workbench::claim_final);
+      if (workbench.may_have_finals()) offer_work(&Workbench::claim_final);
+      return;
     case engine::Chore::kEarlyFold:
-      return offer_work(&Workbench::claim_early);
+      if (workbench.early_due() <= world_.now()) offer_work(&Workbench::claim_early);
+      return;
     case engine::Chore::kCopyResult:
       if (copies_due_) copies_due_ = !offer(&Crew::start_copy_out);
   }

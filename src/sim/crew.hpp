@@ -125,7 +125,9 @@ class Crew {
   Node& node_;
   std::vector<Member> members_;
   uint32_t idle_ = 0;
-  uint32_t asleep_ = 0;
+  uint32_t waiting_ = 0;
+  uint32_t asleep_ = 0;  // Of those.
+  Time all_woken_{0};
   bool may_drive_;
   bool looked_ = true;        // The idle ranks have had a core on which to look for work.
   Time next_sleep_ = kNever;  // Or earlier.

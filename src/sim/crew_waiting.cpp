@@ -11,7 +11,7 @@ void Crew::note_idle(Member& member) {
 void Crew::put_to_sleep() {
   next_sleep_ = kNever;
   for (Member& member : members_) {
-    if (member.task != Task::kNone || member.asleep) continue;
+    if (member.task != Task::kNone || !member.waiting || member.asleep) continue;
     member.asleep = world_.now() > member.until + node_.cores.spin() && !is_held(member);
     member.asleep ? void(++asleep_) : note_idle(member);
   }
@@ -24,13 +24,14 @@ void Crew::wake(uint32_t count) {
     if (!std::exchange(member.asleep, false)) continue;
     --asleep_;
     --count;
-    member.until = member.woken = world_.now() + world_.host.wake;
+    member.until = member.woken = all_woken_ = world_.now() + world_.host.wake;
     note_idle(member);
     own_due_ = copies_due_ = true;
   }
 }
 
 uint32_t Crew::awake() const {
+  if (all_woken_ <= world_.now()) return waiting_ - asleep_;
   return std::ranges::count_if(members_, [&](const Member& member) {
     return member.waiting && !member.asleep && member.woken <= world_.now();
   });
@@ -38,7 +39,9 @@ uint32_t Crew::awake() const {
 
 // The engine may have gone to sleep in the belief that this rank would make the sums.
 void Crew::set_waiting(Member& member, bool waiting) {
-  if (std::exchange(member.waiting, waiting) && !waiting && awake() == 0) node_.wake_engine();
+  if (std::exchange(member.waiting, waiting) == waiting) return;
+  waiting ? ++waiting_ : --waiting_;
+  if (!waiting && awake() == 0) node_.wake_engine();
 }
 
 void Crew::stop_waiting(Member& member) {

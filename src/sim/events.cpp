@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/cache.hpp"
+
 namespace lc::sim {
 namespace {
 
@@ -10,7 +12,8 @@ constexpr uint32_t kPartitionsPerThread = 4;
 // A Cause has eight bits for it.
 constexpr uint32_t kMostPartitions = 255;
 // Fewer are over before other threads could join in.
-constexpr uint64_t kEventsWorthSharing = 64;
+constexpr uint64_t kEventsWorthSharing = 128;
+constexpr size_t kPartitionsWorthSharing = 8;
 
 uint32_t partitions_for(uint32_t threads) {
   return threads <= 1 ? 1 : std::min(kMostPartitions, (threads - 1) * kPartitionsPerThread);
@@ -20,13 +23,13 @@ uint32_t partitions_for(uint32_t threads) {
 
 Events::Events(uint32_t nodes, Duration lookahead, uint32_t threads)
     : lookahead_(lookahead),
-      window_(lookahead / 2),
+      half_window_(lookahead / 2),
       partition_nodes_(ceil_div(nodes, partitions_for(threads))),
       last_in_batch_(nodes, kNone) {
-  LC_CHECK(window_ > Duration::zero());
+  LC_CHECK(half_window_ > Duration::zero());
   partitions_.push_back(std::make_unique<Partition>(0, Duration(1)));
   for (NodeId first = 0; first < nodes; first += partition_nodes_)
-    partitions_.push_back(std::make_unique<Partition>(partitions_.size(), window_));
+    partitions_.push_back(std::make_unique<Partition>(partitions_.size(), half_window_));
   if (threads <= 1) return;
   pool_.emplace(std::min(threads, partition_count()), partition_count(),
                 [this](uint32_t number) { run_partition(number); });
@@ -51,65 +54,72 @@ uint64_t Events::count() const {
 void Events::route(Partition& from, const Event& event) {
   LC_CHECK(event.at >= from.now);
   const auto post = [&](Mail& mail) {
-    mail.events.push_back(event);
+    mail.events.emplace_back(event).is_mail = true;
     mail.earliest = std::min(mail.earliest, event.at);
   };
   if (event.home != from.home) {
-    if (event.home == kFabric) return post(from.to_fabric);
-    LC_CHECK(from.home == kFabric && event.at >= window_end_);
-    return post(partition_of(event.home).from_fabric);
+    const bool to_fabric = event.home == kFabric;
+    LC_CHECK(to_fabric ? event.at == from.now : from.home == kFabric && event.at >= nodes_end_);
+    return post(to_fabric ? from.to_fabric : partition_of(event.home).from_fabric);
   }
-  if (event.home == kFabric || event.at >= window_end_) return from.queue.push(event);
+  if (event.home == kFabric || event.at >= nodes_end_) return from.queue.push(event);
   const auto later = [&](const Event& other) { return other.at > event.at; };
   from.agenda.insert(std::ranges::partition_point(from.agenda, later), event);
 }
 
-// ---- Rounds ----
+// ---- Windows and rounds ----
 
 // A queue's bound may be too low, by an amount that depends on the partitions. So that nothing else
-// does, the empty rounds that follow from that are not seen outside.
+// does, the empty windows that follow from that are not seen outside.
 bool Events::run_window() {
   const uint64_t before = count();
   do {
-    const uint64_t window = next_window();
-    if (window == kNoWindow) return false;
-    run_round(window);
-    events_in_round_ = count() - before;
-  } while (events_in_round_ == 0);
+    const Time start = next_window();
+    if (start == kNever) return false;
+    const Time middle = start + half_window_;
+    const Time end = middle + half_window_;
+    if (pool_) {
+      run_round(start, middle);
+      run_round(middle, end);
+    } else {
+      run_round(start, start);
+      run_round(start, end);
+      run_round(middle, end);
+    }
+    events_in_window_ = count() - before;
+  } while (events_in_window_ == 0);
   return true;
 }
 
-uint64_t Events::next_window() const {
+Time Events::next_window() const {
   Time for_fabric(std::min<uint64_t>(partitions_.front()->queue.bound(), kNever.count()));
-  Time for_nodes = kNever;
-  uint64_t window = kNoWindow;
+  Time next = kNever;
   for (const auto& partition : std::span(partitions_).subspan(1)) {
     for_fabric = std::min(for_fabric, partition->to_fabric.earliest);
-    for_nodes = std::min(for_nodes, partition->from_fabric.earliest);
-    window = std::min(window, partition->next_key);
+    next = std::min({next, partition->from_fabric.earliest, partition->next_due});
   }
-  if (for_fabric != kNever) window = std::min<uint64_t>(window, for_fabric / window_ + 1);
-  if (for_nodes != kNever) window = std::min<uint64_t>(window, for_nodes / window_);
-  return window;
+  if (for_fabric != kNever) next = std::min(next, for_fabric + half_window_);
+  return next == kNever ? kNever : next - next % (2 * half_window_);
 }
 
-void Events::run_round(uint64_t window) {
-  window_end_ = static_cast<int64_t>(window + 1) * window_;
+void Events::run_round(Time fabric_end, Time nodes_end) {
+  fabric_end_ = fabric_end;
+  nodes_end_ = nodes_end;
   due_.assign(1, 0);
   for (const auto& partition : std::span(partitions_).subspan(1)) {
     if (!partition->to_fabric.events.empty())
       std::swap(partition->to_fabric, partition->for_fabric);
     const bool has_mail = !partition->from_fabric.events.empty();
     if (has_mail) std::swap(partition->from_fabric, partition->for_nodes);
-    if (has_mail || partition->next_key <= window) due_.push_back(partition->number);
+    if (has_mail || partition->next_due < nodes_end) due_.push_back(partition->number);
   }
-  const bool worth_sharing = events_in_round_ >= kEventsWorthSharing || due_.size() > 8;
-  if (pool_ && worth_sharing) {
+  if (pool_ &&
+      (events_in_window_ >= kEventsWorthSharing || due_.size() > kPartitionsWorthSharing)) {
     pool_->run(due_);
   } else {
     for (const uint32_t number : due_) run_partition(number);
   }
-  partitions_.front()->now = window_end_;
+  partitions_.front()->now = nodes_end;
   partitions_.front()->cause = 0;
 }
 
@@ -119,7 +129,10 @@ void Events::run_partition(uint32_t number) {
       running_ = &partition, [](Partition*) { running_ = nullptr; });
   const auto take_in = [&](Mail& mail) {
     if (mail.events.empty()) return;
-    for (const Event& event : mail.events) partition.queue.push(event);
+    for (const Event& event : mail.events) {
+      partition.queue.push(event);
+      if (number == 0) prefetch_argument(event);
+    }
     mail.events.clear();
     mail.earliest = kNever;
   };
@@ -128,13 +141,28 @@ void Events::run_partition(uint32_t number) {
     return run_fabric(partition);
   }
   take_in(partition.for_nodes);
-  if (partition.queue.take(window_end_ / window_, partition.batch)) run_nodes(partition);
-  partition.next_key = partition.queue.bound();
+  partition.batch.clear();
+  while (partition.queue.take(nodes_end_ / half_window_, partition.taken))
+    partition.batch.insert(partition.batch.end(), partition.taken.begin(), partition.taken.end());
+  run_nodes(partition);
+  const uint64_t bound = partition.queue.bound();
+  partition.next_due = bound == UINT64_MAX ? kNever : static_cast<int64_t>(bound) * half_window_;
+}
+
+// An object has seldom stayed in this core's cache.
+void Events::prefetch_argument(const Event& event) {
+  if (event.argument <= UINT32_MAX) return;
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  prefetch_for_writing(reinterpret_cast<const void*>(event.argument), 2 * kCacheLineBytes);
 }
 
 void Events::run_fabric(Partition& fabric) {
-  while (fabric.queue.take((window_end_ - window_).count(), fabric.batch)) {
-    for (const Event& event : fabric.batch) run(fabric, event);
+  while (fabric.queue.take(fabric_end_.count(), fabric.taken)) {
+    for (const bool mail : {true, false}) {
+      for (const Event& event : fabric.taken) {
+        if (event.is_mail == mail) run(fabric, event);
+      }
+    }
   }
 }
 
@@ -155,7 +183,11 @@ void Events::run_node(Partition& partition, NodeId node) {
   partition.home = node;
   for (uint32_t index = std::exchange(last_in_batch_[node], kNone); index != kNone;
        index = batch[index].previous) {
-    const auto not_earlier = [&](const Event& other) { return other.at >= batch[index].at; };
+    const auto order = [](const Event& event) { return std::pair(event.at, !event.is_mail); };
+    const auto not_earlier = [&](const Event& other) {
+      return order(other) >= order(batch[index]);
+    };
+    prefetch_argument(batch[index]);
     agenda.insert(std::ranges::partition_point(agenda, not_earlier), batch[index]);
   }
   while (!agenda.empty()) {

@@ -2,16 +2,19 @@
 
 // The simulated clock. A run depends on nothing but its inputs, whatever the number of threads.
 //
-// An event belongs to one node or to the fabric. Nodes affect only the fabric, and it affects them
-// no sooner than the *lookahead* later. Time is cut into *windows* of half that. In one *round*,
-// each node runs all its events of a window in one go, while the fabric runs those of the window
-// before. Nothing that either schedules for the other can be due in the same round, so all may run
-// at once, on any threads. `now` is the time of the running event: it never goes back for any one
-// node or for the fabric, but it does between them.
+// An event belongs to one node or to the fabric. Nodes affect only the fabric, at once, and it
+// affects them no sooner than the *lookahead* later. So time is cut into *windows* of that length,
+// in which each node runs all its events in one go, which keeps its state in the cache. `now` is
+// the time of the running event: it never goes back for any one node or for the fabric, but it does
+// between them.
+//
+// With threads, a window is two *rounds*, and the fabric stays half a window behind the nodes.
+// Nothing that either schedules for the other can then be due in the same round, so all run at
+// once.
 //
 // Consecutive nodes share a queue, and are then a *partition*. The fabric is one too. Events for
-// another partition are handed over between rounds, in the order of the nodes and then of
-// scheduling, so the order of simultaneous events does not depend on where the partitions end.
+// another partition are *mail*, which is handed over between rounds. Of simultaneous events, mail
+// comes first, in the order of the nodes and then of scheduling, wherever rounds or partitions end.
 //
 // Each event remembers the one that scheduled it. Whatever waits for several things is set off by
 // the last of them, so the chain of causes behind an event is its critical path.
@@ -35,7 +38,7 @@ struct Leg {
 
 class Events {
  public:
-  static constexpr NodeId kFabric = UINT32_MAX;
+  static constexpr NodeId kFabric = INT32_MAX;
   // A leg's number within its partition, which may wrap, and above that the partition's.
   using Cause = uint64_t;
 
@@ -51,23 +54,26 @@ class Events {
   template <auto Method, typename Target, typename... Legs>
   void schedule(NodeId home, Target* target, uint32_t argument, Legs... legs) {
     const Handler handler = [](void* self, Argument given) {
-      if (self) (static_cast<Target*>(self)->*Method)(given.number);
+      if (self) (static_cast<Target*>(self)->*Method)(given);
     };
-    file({.handler = handler, .target = target, .argument = {.number = argument}, .home = home},
-         legs...);
+    file({.handler = handler, .target = target, .argument = argument, .home = home}, legs...);
   }
   // The same, for an object that the event owns meanwhile.
   template <auto Method, typename Target, typename Item, typename... Legs>
   void schedule(NodeId home, Target* target, std::unique_ptr<Item> item, Legs... legs) {
     const Handler handler = [](void* self, Argument given) {
-      std::unique_ptr<Item> owned(static_cast<Item*>(given.item));
+      std::unique_ptr<Item> owned(
+          reinterpret_cast<Item*>(given));  // NOLINT(performance-no-int-to-ptr)
       if (self) (static_cast<Target*>(self)->*Method)(std::move(owned));
     };
-    file({.handler = handler, .target = target, .argument = {.item = item.release()}, .home = home},
+    file({.handler = handler,
+          .target = target,
+          .argument = reinterpret_cast<Argument>(item.release()),
+          .home = home},
          legs...);
-  }  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): it loses track of the union.
+  }
 
-  // Runs a round. Returns false if no event is left.
+  // Returns false if no event is left.
   bool run_window();
 
   // These three are of the running event. Events of one partition never run at the same time.
@@ -76,20 +82,17 @@ class Events {
   Cause cause() const { return current().cause; }
   uint32_t partition_count() const { return partitions_.size(); }
 
-  // These two are for between rounds. The first is from the leg that was under way at `since`, and
+  // These two are for between windows. The first is from the leg that was under way at `since`, and
   // the second frees the legs scheduled so far.
   std::vector<Leg> critical_path(Cause cause, Time since) const;
   void forget_causes();
 
  private:
-  union Argument {
-    uint32_t number;
-    void* item;
-  };
+  // A number, or the address of an object.
+  using Argument = uintptr_t;
   // Without a target, it only frees the argument.
   using Handler = void (*)(void* target, Argument);
   static constexpr uint32_t kNone = UINT32_MAX;
-  static constexpr uint64_t kNoWindow = UINT64_MAX;
 
   struct Event {
     Time at;
@@ -97,7 +100,8 @@ class Events {
     void* target;
     Argument argument;
     Cause cause;
-    NodeId home;
+    NodeId home : 31;
+    bool is_mail : 1;
     uint32_t previous = kNone;  // In the window's batch, of the same home.
   };
   struct Link {
@@ -119,7 +123,8 @@ class Events {
     NodeId home = kFabric;
     uint32_t number;
     uint64_t count = 0;
-    uint64_t next_key = kNoWindow;  // The queue's bound.
+    Time next_due = kNever;    // The queue's bound.
+    std::vector<Event> taken;  // From the queue.
     std::vector<Event> batch;
     std::vector<NodeId> nodes_in_batch;
     std::vector<Event> agenda;  // The running node's in this window, the next one last.
@@ -155,26 +160,28 @@ class Events {
   }
   void route(Partition& from, const Event& event);
 
-  uint64_t next_window() const;
-  void run_round(uint64_t window);
+  Time next_window() const;
+  void run_round(Time fabric_end, Time nodes_end);
   void run_partition(uint32_t number);
   void run_fabric(Partition& fabric);
   void run_nodes(Partition& partition);
   void run_node(Partition& partition, NodeId node);
   static void run(Partition& partition, const Event& event);
+  static void prefetch_argument(const Event& event);
 
   // NOLINTNEXTLINE(readability-identifier-naming): it is a member, of which each thread has its
   // own.
   [[gnu::tls_model("initial-exec")]] static inline thread_local Partition* running_ = nullptr;
 
   Duration lookahead_;
-  Duration window_;
+  Duration half_window_;
   uint32_t partition_nodes_;
-  Time window_end_{0};
+  Time fabric_end_{0};  // Of this round.
+  Time nodes_end_{0};
   std::vector<std::unique_ptr<Partition>> partitions_;  // The fabric's first.
   std::vector<uint32_t> last_in_batch_;                 // By node.
   std::vector<uint32_t> due_;                           // The partitions in this round.
-  uint64_t events_in_round_ = 0;                        // The latest.
+  uint64_t events_in_window_ = 0;                       // The latest.
   std::optional<ThreadPool> pool_;
 };
 

@@ -39,6 +39,8 @@ uint32_t Workbench::enter(Seq seq, Rank rank, Duration stride) {
 void Workbench::set_ready(Seq seq, uint32_t ticket, uint32_t pieces) {
   Site& open = site(seq);
   open.set_ready(ticket, pieces);
+  may_have_finals_ = true;
+  early_due_ = {};
   node_.wake_engine();
   if (open.operation().is_bulk() && open.all_agree()) node_.crew.wake(world_.host.cores - 1);
 }
@@ -82,24 +84,23 @@ std::optional<Work> Workbench::claim_job() {
 }
 
 std::optional<Work> Workbench::claim_final() {
+  if (!may_have_finals_) return std::nullopt;
   for (const auto& open : uncommitted()) {
     if (const auto fold = open->claim_final()) return prepare(*open, *fold);
   }
+  may_have_finals_ = false;
   return std::nullopt;
 }
 
 std::optional<Work> Workbench::claim_early() {
+  Time due = kNever;
   for (const auto& open : uncommitted()) {
     if (const auto fold = open->claim_early(world_.now(), fold_patience_))
       return prepare(*open, *fold);
+    due = std::min(due, open->early_due(fold_patience_));
   }
+  early_due_ = due;
   return std::nullopt;
-}
-
-Time Workbench::early_due() const {
-  Time due = kNever;
-  for (const auto& open : uncommitted()) due = std::min(due, open->early_due(fold_patience_));
-  return due;
 }
 
 Work Workbench::prepare(Site& site, const Fold& fold) {
@@ -147,6 +148,7 @@ std::optional<Work> Workbench::publish(Work work) {
   }
   const Fold& fold = std::get<Fold>(work.what);
   Site& open = site(work.seq);
+  if (!fold.final) early_due_ = {};
   if (const auto next = open.publish(fold, std::move(work.output))) return prepare(open, *next);
   if (open.concerns_engine(fold)) node_.wake_engine();
   if (fold.final && !node_.engine) finish_alone(open, fold.position);

@@ -51,11 +51,13 @@ class Workbench final : public engine::NodeMemory {
   // Adds the cost of trying to `effort`. Nothing if it does not pay.
   protocol::Payload pack(const protocol::Payload& doubles, Effort& effort) const;
 
+  bool has_jobs() const { return jobs_.waiting() > 0; }
+  bool may_have_finals() const { return may_have_finals_; }
   std::optional<Work> claim_job();
   std::optional<Work> claim_final();
   std::optional<Work> claim_early();
   // When an early fold may turn up without anything else happening.
-  Time early_due() const;
+  Time early_due() const { return early_due_; }
   // The caller must also do the work that this may return.
   std::optional<Work> publish(Work work);
 
@@ -94,6 +96,8 @@ class Workbench final : public engine::NodeMemory {
   Seq committed_ = 0;
   Seq completed_ = 0;
   bool news_ = false;
+  bool may_have_finals_ = false;
+  Time early_due_ = kNever;
   bool outputs_are_news_;  // Whether a rank has any use for one before the commit.
   Duration fold_patience_;
   std::vector<Work> job_work_;  // By place.

@@ -18,38 +18,46 @@ class Cascade {
   static constexpr uint32_t kNodes = 5;
   static constexpr uint32_t kEvents = 50'000;
 
-  void add(NodeId home, Duration delay) {
+  void add(NodeId from, NodeId home, Duration delay) {
     if (planned_.size() == kEvents) return;
-    planned_.emplace_back(home, events.now() + delay);
+    planned_.push_back({from, home, events.now() + delay});
     events.schedule<&Cascade::on_event>(home, this, planned_.size() - 1,
-                                        Leg{planned_.back().second, Stage::kLink, 0});
+                                        Leg{planned_.back().at, Stage::kLink, 0});
   }
 
   Events events{kNodes, 1500ns};
   uint32_t ran = 0;
 
  private:
+  struct Planned {
+    NodeId from;
+    NodeId home;
+    Time at;
+  };
+  using Order = std::tuple<Time, bool, NodeId, uint32_t>;
+
   void on_event(uint32_t number) {
-    const auto [home, at] = planned_[number];
+    const auto [from, home, at] = planned_[number];
     ++ran;
     ASSERT_EQ(events.now(), at);
-    ASSERT_LE(last_[home], std::pair(at, number));
-    last_[home] = {at, number};
+    const Order order{at, from == home, from, number};
+    ASSERT_LE(last_[home], order);
+    last_[home] = order;
     // Delays of every magnitude, so that all levels of the wheels are used.
     const auto delay = [&] { return Duration(random_() >> (20 + random_() % 44)) / 2; };
-    add(home, delay());
-    if (home != Events::kFabric) return add(Events::kFabric, delay());
-    add(random_() % kNodes, events.lookahead() + delay());
+    add(home, home, delay());
+    if (home != Events::kFabric) return add(home, Events::kFabric, 0ns);
+    add(home, random_() % kNodes, events.lookahead() + delay());
   }
 
   std::mt19937_64 random_;
-  std::vector<std::pair<NodeId, Time>> planned_;
-  std::map<NodeId, std::pair<Time, uint32_t>> last_;
+  std::vector<Planned> planned_;
+  std::map<NodeId, Order> last_;
 };
 
-TEST(Events, EachHomeRunsInOrderOfTimeAndThenOfScheduling) {
+TEST(Events, EachHomeRunsInOrderOfTimeThenOfSenderAndThenOfScheduling) {
   Cascade cascade;
-  cascade.add(0, 0ns);
+  cascade.add(Events::kFabric, 0, 0ns);
   while (cascade.events.run_window()) {
   }
   EXPECT_EQ(cascade.ran, Cascade::kEvents);
@@ -76,6 +84,23 @@ TEST(Events, TheCriticalPathFollowsCausesAndLeavesOutTheRest) {
   EXPECT_THAT(relay.path, testing::ElementsAre(FieldsAre(10us, Stage::kFold, 0),
                                                FieldsAre(30us, Stage::kQueue, 0),
                                                FieldsAre(35us, Stage::kSum, 0)));
+}
+
+TEST(Events, AnExceptionOnAnyThreadReachesTheCaller) {
+  struct Thrower {
+    void on_event(std::unique_ptr<NodeId> node) {
+      if (*node == thrower) throw std::runtime_error("from a node");
+    }
+    NodeId thrower = 40;
+  } nodes;
+  Events events(64, 1us, 8);
+  for (NodeId node = 0; node < 64; ++node) {
+    for (const Time at : {1us, 9us}) {
+      events.schedule<&Thrower::on_event>(node, &nodes, std::make_unique<NodeId>(node),
+                                          Leg{at, Stage::kCompute, node});
+    }
+  }
+  EXPECT_THROW(while (events.run_window()){}, std::runtime_error);
 }
 
 TEST(Histogram, PercentilesAreWithinABucket) {
