@@ -78,7 +78,8 @@ Needless replacements do no harm that we could see. Six nodes, a 1 MiB vector, n
 
 ## Left alone
 
-- A path that passes handshakes and loses or damages every large packet ends in the error after 20 s. A relay could serve there, but the direct dial always wins.
+- A path that passes handshakes and loses every large packet ends in the error after 20 s, since the direct dial always wins. One that *damages* them is gone round, after four tries
+  and for 10 s at a time. We left the first an error, because it is usually a wrong MTU that the user should hear of.
 - A frame is sent again from its start. One of many megabytes, on a link that damages a packet in a thousand, would never arrive.
 - Over libfabric nothing is sent again. Its socket providers are there for testing, and damage there is an explicit error.
 - None of this has run on the tunnelled machines for which the bypass was made.

@@ -52,6 +52,7 @@ class TcpChannel {
   // Grows with every frame of data that arrives.
   uint64_t data_received() const { return parser_.received_at_last_data(); }
   bool within_body() const { return parser_.body_missing() > 0; }
+  bool damaged() const { return parser_.broken(); }
   // Whether no other connection could go on with the streams.
   bool beyond_repair() const { return parser_.refused() || malformed_; }
 

@@ -24,6 +24,9 @@ constexpr Duration kPingPeriod = 100ms;
 // since a relay's own paths can stall.
 constexpr uint32_t kRelays = 4;
 
+// How long a path on which connection after connection has failed is left alone.
+constexpr Duration kBadPathRest = 10s;
+
 Route direct(ChannelId channel) { return {channel, channel.peer}; }
 
 Duration doubled(Duration first, uint32_t times, Duration most) {
@@ -65,25 +68,30 @@ void TcpDialer::handle_down(ChannelId channel, Time now, Cause cause) {
   }
 }
 
-// A first dial usually needs no help.
+// A first dial usually needs no help. On a path that keeps damaging frames it would succeed to no
+// purpose, so there a relay goes first.
 TcpDialer::Outage& TcpDialer::begin_outage(ChannelId channel, Time now, Cause cause) {
   const Time help_at = cause.why.empty() ? now + kPingPeriod : now;
   const Time dial_at = now + cause.delay;
+  const Time relay_at =
+      cause.damaged && cause.recurring ? now + cause.delay / 4 : std::max(help_at, dial_at) + 5ms;
   due_ = now;
   return outages_[channel.packed()] = {.cause = std::move(cause),
                                        .checked_at = now,
                                        .dial_at = dial_at,
                                        .dialed_at = now,
                                        .ping_at = help_at,
-                                       .relay_at = std::max(help_at, dial_at) + 5ms};
+                                       .relay_at = relay_at};
 }
 
 void TcpDialer::handle_up(ChannelId channel, Time now, bool relayed) {
   const Outage* outage = find(channel);
   if (outage != nullptr ? outage->relayed && relayed : !relayed) return;
+  const bool bad_path = outage != nullptr && outage->cause.recurring;
   connector_.cancel(channel);
   outages_.erase(channel.packed());
-  if (relayed) begin_outage(channel, now, {.delay = 2 * kPingPeriod}).relayed = true;
+  if (relayed)
+    begin_outage(channel, now, {.delay = bad_path ? kBadPathRest : 2 * kPingPeriod}).relayed = true;
 }
 
 void TcpDialer::give_up(JobRank peer) {

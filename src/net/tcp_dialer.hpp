@@ -50,6 +50,8 @@ class TcpDialer final : TcpConnector::Client {
     std::string why;         // Empty if the channel has had no connection yet.
     bool closed = false;     // In good order, by the peer itself.
     bool holds_data = true;  // For all that is known.
+    bool damaged = false;
+    bool recurring = false;  // Several connections in a row have carried nothing.
     Duration delay{0};       // Before the first dial.
   };
   // The channel has no connection, or a silent one. May be said again and again.

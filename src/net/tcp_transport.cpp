@@ -39,7 +39,7 @@ Duration delay_after(uint32_t fruitless_connections) {
   constexpr std::array<Duration, 7> kDelays{0ms, 0ms, 1ms, 4ms, 16ms, 64ms, 256ms};
   return kDelays[std::min<size_t>(fruitless_connections, kDelays.size() - 1)];
 }
-constexpr uint32_t kLeastFruitlessForLoss = 4;
+constexpr uint32_t kRecurringFailures = 4;
 
 class TcpTransport final : public Transport, TcpDialer::Client, ExpressLane::Prober {
  public:
@@ -318,18 +318,19 @@ void TcpTransport::replace_ended(Receiver& receiver) {
     if (ended.end == nullptr) continue;
     channel.read_remains(receiver, scratch_);
     const bool closed = ended.closed && !channel.relayed();
+    const bool damaged = channel.damaged();
     const Time now = monotonic_now();
     channel.disconnect(now);
     needs_ticks_ = true;
-    replace(channel, now, {.why = ended.end, .closed = closed});
+    replace(channel, now, {.why = ended.end, .closed = closed, .damaged = damaged});
   }
 }
 
 // Where a path lets handshakes pass and loses or damages all else, no connection will help.
 void TcpTransport::replace(Channel& channel, Time now, TcpDialer::Cause cause) {
   const TcpChannel::Fruitless fruitless = channel.fruitless();
-  const bool hopeless =
-      fruitless.connections >= kLeastFruitlessForLoss && now - fruitless.since >= patience(now);
+  cause.recurring = fruitless.connections >= kRecurringFailures;
+  const bool hopeless = cause.recurring && now - fruitless.since >= patience(now);
   if (!hopeless && !channel.beyond_repair()) {
     cause.delay = delay_after(fruitless.connections);
     return dialer_.handle_down(channel.id(), now, std::move(cause));

@@ -121,6 +121,15 @@ TEST_P(Reconnect, GoesRoundACutPathAndComesBack) {
   EXPECT_EQ(b->frame_count, before + 1);
 }
 
+TEST_P(Reconnect, GoesRoundAPathThatDamagesEveryLargePacket) {
+  settings.timeout = 200ms;
+  start();
+  add_relay(2);
+  rule("input ip saddr 127.0.0.1 ip daddr 127.0.0.2 ip length > 900 @th,6400,8 set 0x5a");
+  expect_delivery(100);
+  EXPECT_FALSE(b->damages.empty());
+}
+
 TEST_P(Reconnect, GoesRoundACutPathThatWasNeverUsed) {
   start();
   add_relay(2);
