@@ -32,6 +32,15 @@ NodeId Grid::owner(Group group, uint32_t piece) const {
   return is_straggler(group.index) ? substitute(piece) : group.index;
 }
 
+uint32_t Grid::pieces_owned(NodeId node, uint32_t piece_count) const {
+  const NodeRange row = hierarchy_.nodes(row_of(node));
+  uint32_t count = (piece_count + row.end - 1 - node) / row.size();
+  if (!stragglers_row_.contains(node)) return count;
+  for (uint32_t piece = *straggler_ - row.first; piece < piece_count; piece += row.size())
+    count += substitute(piece) == node;
+  return is_straggler(node) ? 0 : count;
+}
+
 Group Grid::realm(NodeId node, uint32_t piece) const {
   if (owner(row_of(node), piece) != node) return {0, node};
   Group group = row_of(node);

@@ -21,6 +21,8 @@ class Grid {
   Group row_of(NodeId node) const { return hierarchy_.parent({0, node}); }
   NodeId owner(Group group, uint32_t piece) const;
   NodeId root(uint32_t piece) const { return owner(hierarchy_.top(), piece); }
+  // In its row.
+  uint32_t pieces_owned(NodeId node, uint32_t piece_count) const;
   bool is_straggler(NodeId node) const { return node == straggler_; }
   std::optional<NodeId> straggler() const { return straggler_; }
   // The largest group in which `node` owns `piece`: of level 0 if it is not even its row's owner.

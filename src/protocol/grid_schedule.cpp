@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/hash.hpp"
+#include "base/wire.hpp"
 
 namespace lc::protocol {
 
@@ -20,6 +21,7 @@ GridSchedule::GridSchedule(Channel& channel, bool adaptive, bool slow_link)
       grid_(channel.layout().node_count(), channel.operation().plan),
       row_(grid_.row_of(channel.self())),
       row_nodes_(grid_.hierarchy().nodes(row_)),
+      pieces_owned_(grid_.pieces_owned(channel.self(), channel.operation().piece_count())),
       neighbours_(row_nodes_.size()),
       goes_direct_(channel.operation().piece_count()) {
   const Operation& operation = channel.operation();
@@ -35,11 +37,6 @@ GridSchedule::GridSchedule(Channel& channel, bool adaptive, bool slow_link)
   }
 }
 
-uint32_t GridSchedule::pieces_owned() const {
-  const uint32_t later_owners = row_nodes_.end - 1 - channel_.self();
-  return (channel_.operation().piece_count() + later_owners) / row_nodes_.size();
-}
-
 uint32_t GridSchedule::ranks_in(NodeRange nodes) const {
   const Layout& layout = channel_.layout();
   const std::optional<NodeId> straggler = grid_.straggler();
@@ -48,7 +45,10 @@ uint32_t GridSchedule::ranks_in(NodeRange nodes) const {
 }
 
 void GridSchedule::handle_local(uint32_t piece, Addend addend) {
-  if (!std::exchange(contributing_, true)) note_leads();
+  if (!std::exchange(contributing_, true)) {
+    note_leads();
+    redirect_whole_node();
+  }
   if (!goes_direct_[piece]) return route(piece, std::move(addend));
   contribute(grid_.root(piece), Urgency::kContribution, piece, std::move(addend));
 }
@@ -58,7 +58,7 @@ bool GridSchedule::wants_ahead() const {
   constexpr uint32_t kMostUnsent = 4;
   const uint64_t others = ranks_in(row_nodes_) - ranks_on(channel_.self());
   const bool behind =
-      ranks_received_ > 0 && ranks_received_ >= Delegation::kLeastLead * others * pieces_owned();
+      ranks_received_ > 0 && ranks_received_ >= Delegation::kLeastLead * others * pieces_owned_;
   return adaptive_ && behind && channel_.unsent() < kMostUnsent;
 }
 
@@ -75,7 +75,7 @@ void GridSchedule::handle_ahead(uint32_t piece, Addend addend) {
 // With one node from each row at most, a root gets no more such pieces than it has rows below it.
 bool GridSchedule::may_join_at_root() const {
   if (grid_.hierarchy().top() == row_) return false;
-  if (pieces_owned() < kLeastRoundsForShortcuts &&
+  if (pieces_owned_ < kLeastRoundsForShortcuts &&
       channel_.layout().node_count() > kMostNodesInFullMesh)
     return false;
   for (NodeId node = row_nodes_.first; node < row_nodes_.end; ++node) {
@@ -86,20 +86,47 @@ bool GridSchedule::may_join_at_root() const {
 }
 
 // The rest of the row has turned out to be on time after all.
-void GridSchedule::redirect_to_roots() {
+void GridSchedule::redirect_late_rank() {
   if (ahead_through_row_.empty() || contributing_ || !may_join_at_root()) return;
-  for (const uint32_t piece : std::exchange(ahead_through_row_, {})) {
+  redirect(std::exchange(ahead_through_row_, {}), 1);
+}
+
+// The row's sums can climb while this node makes its own, which takes it a vector's time.
+void GridSchedule::redirect_whole_node() {
+  if (!adaptive_ || pieces_owned_ < kLeastRoundsForShortcuts || grid_.hierarchy().top() == row_) return;
+  if (!has_all_of(ranks_in(row_nodes_) - ranks_on(channel_.self()))) return;
+  redirect(std::exchange(ahead_through_row_, {}), 1);
+  std::vector<uint32_t> rest;
+  for (uint32_t piece = 0; piece < goes_direct_.size(); ++piece) {
+    if (!goes_direct_[piece]) rest.push_back(piece);
+  }
+  redirect(rest, ranks_on(channel_.self()));
+}
+
+void GridSchedule::redirect(const std::vector<uint32_t>& pieces, uint32_t ranks) {
+  std::map<NodeId, Bytes> lists;  // By owner.
+  for (const uint32_t piece : pieces) {
     goes_direct_[piece] = true;
-    const NodeId owner = row_owner(piece);
-    owner == channel_.self() ? handle_direct(piece) : channel_.tell(owner, Direct{piece});
+    WireWriter(lists[row_owner(piece)]).put(piece);
+  }
+  for (auto& [owner, list] : lists) {
+    if (owner == channel_.self()) {
+      handle_direct(list, ranks);
+    } else {
+      channel_.tell(owner, Direct{ranks}, std::move(list));
+    }
   }
 }
 
-// A root waits for the rank in any case, and may have finished the piece by now.
-void GridSchedule::handle_direct(uint32_t piece) {
-  if (row_owner(piece) != channel_.self() || grid_.root(piece) == channel_.self()) return;
-  sums_.add_direct_rank(piece, goal_of(piece));
-  pass_on_if_complete(piece);
+void GridSchedule::handle_direct(ByteView pieces, uint32_t ranks) {
+  for (WireReader reader(pieces); reader.rest().size() >= sizeof(uint32_t);) {
+    const auto piece = reader.get<uint32_t>();
+    if (piece >= goes_direct_.size() || row_owner(piece) != channel_.self()) continue;
+    // A root waits for these ranks in any case, and may have finished the piece by now.
+    if (grid_.root(piece) == channel_.self()) continue;
+    sums_.add_direct_ranks(piece, goal_of(piece), ranks);
+    pass_on_if_complete(piece);
+  }
 }
 
 void GridSchedule::route(uint32_t piece, Addend addend) {
@@ -126,7 +153,7 @@ void GridSchedule::handle_message(NodeId from, Message message) {
     neighbour(from).lead = std::max(neighbour(from).lead, ahead->percent / 100.0);
     delegation_.reset();
   } else if (const auto* direct = std::get_if<Direct>(&message.topic)) {
-    handle_direct(direct->piece);
+    handle_direct(message.value, direct->ranks);
   } else if (std::holds_alternative<Present>(message.topic)) {
     handle_present(from);
   }
@@ -141,7 +168,7 @@ void GridSchedule::handle_contribution(NodeId from, uint32_t piece, Addend adden
   } else {
     accumulate(piece, std::move(addend));
   }
-  redirect_to_roots();
+  redirect_late_rank();
 }
 
 // These counts stand for how much of its sending a neighbour has done. One that sends sums ahead
@@ -214,7 +241,7 @@ void GridSchedule::pass_on_if_complete(uint32_t piece) {
     note_leads();
     delegation_.reset();
   }
-  const bool named = pieces_owned() >= kLeastRoundsForShortcuts;
+  const bool named = pieces_owned_ >= kLeastRoundsForShortcuts;
   channel_.contribute(grid_.owner(hierarchy.parent(realm), piece), Urgency::kUpward, piece,
                       std::move(*total), named ? delegate_for(piece) : Contribution::kNobody);
 }
@@ -255,7 +282,7 @@ void GridSchedule::handle_grace_over() {
 
 void GridSchedule::divert_if_far_ahead() {
   if (!grace_over_ || far_ahead_) return;
-  const uint64_t expected = uint64_t{pieces_owned()} * ranks_in(row_nodes_);
+  const uint64_t expected = uint64_t{pieces_owned_} * ranks_in(row_nodes_);
   far_ahead_ = ranks_received_ >= Delegation::kLeastLead * expected;
   if (far_ahead_) divert_held();
 }
@@ -294,7 +321,7 @@ void GridSchedule::tell_ahead(NodeId late) {
   const double lead =
       has_all_of(others)
           ? 1
-          : std::min(1.0, ranks_received_ / std::max(1.0, 1.0 * others * pieces_owned()));
+          : std::min(1.0, ranks_received_ / std::max(1.0, 1.0 * others * pieces_owned_));
   const double told = neighbour(late).told_lead;
   if (told == 1 || lead < std::min(1.0, told + Delegation::kLeastLead)) return;
   neighbour(late).told_lead = lead;
@@ -303,13 +330,13 @@ void GridSchedule::tell_ahead(NodeId late) {
 
 // The weighted counts fall short if a stand-in has mixed sums that went ahead with others.
 bool GridSchedule::has_all_of(uint64_t ranks) const {
-  return ranks_really_received_ > 0 && ranks_really_received_ >= ranks * pieces_owned();
+  return ranks_really_received_ > 0 && ranks_really_received_ >= ranks * pieces_owned_;
 }
 
 void GridSchedule::note_leads() {
-  if (pieces_owned() == 0) return;
+  if (pieces_owned_ == 0) return;
   const auto expected = [&](NodeId node) {
-    return node == channel_.self() ? 0.0 : 1.0 * pieces_owned() * ranks_on(node);
+    return node == channel_.self() ? 0.0 : 1.0 * pieces_owned_ * ranks_on(node);
   };
   const auto unseen = [&](NodeId node) {
     return std::max(0.0, expected(node) - neighbour(node).ranks_received);
@@ -338,7 +365,7 @@ NodeId GridSchedule::delegate_for(uint32_t piece) {
     std::vector<double> leads;
     leads.reserve(neighbours_.size());
     for (const Neighbour& other : neighbours_) leads.push_back(other.lead);
-    delegation_.emplace(leads, channel_.self() - row_nodes_.first, pieces_owned());
+    delegation_.emplace(leads, channel_.self() - row_nodes_.first, pieces_owned_);
   }
   const auto position = delegation_->delegate(piece / row_nodes_.size());
   return position ? row_nodes_.first + *position : Contribution::kNobody;

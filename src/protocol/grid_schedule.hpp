@@ -68,7 +68,6 @@ class GridSchedule final : public Schedule {
 
   Neighbour& neighbour(NodeId node) { return neighbours_[node - row_nodes_.first]; }
   NodeId row_owner(uint32_t piece) const { return grid_.owner(row_, piece); }
-  uint32_t pieces_owned() const;
   // The straggler's are left out, since they pass through nobody else's sums.
   uint32_t ranks_in(NodeRange nodes) const;
   uint32_t ranks_on(NodeId node) const { return ranks_in({node, node + 1}); }
@@ -94,8 +93,10 @@ class GridSchedule final : public Schedule {
 
   // Joining at the root.
   bool may_join_at_root() const;
-  void redirect_to_roots();
-  void handle_direct(uint32_t piece);
+  void redirect_late_rank();
+  void redirect_whole_node();
+  void redirect(const std::vector<uint32_t>& pieces, uint32_t ranks);
+  void handle_direct(ByteView pieces, uint32_t ranks);
 
   // On the way down.
   bool has_all_of(uint64_t ranks) const;
@@ -113,6 +114,7 @@ class GridSchedule final : public Schedule {
   Grid grid_;
   Group row_;
   NodeRange row_nodes_;
+  uint32_t pieces_owned_;
   std::vector<Neighbour> neighbours_;
   PieceSums sums_;
   std::vector<bool> result_awaited_;         // By piece.

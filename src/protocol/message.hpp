@@ -37,10 +37,10 @@ struct Contribution {
 
   static constexpr NodeId kNobody = UINT32_MAX;
 };
-// The sender's late rank goes straight to the root with this piece, though its sum ahead did not
-// say so.
+// For the pieces listed in the value, so many of the sender's ranks go straight to the root, though
+// no contribution has said so.
 struct Direct {
-  uint32_t piece;
+  uint32_t ranks;
 };
 // The payload is a finished piece.
 struct Result {

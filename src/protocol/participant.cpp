@@ -32,8 +32,6 @@ bool fits(const Message& message, const Operation& operation, const Layout& layo
     return message.payload && part->piece < operation.piece_count() && part->ranks > 0 &&
            part->ranks <= layout.rank_count() && (!part->raw || is_raw_piece(part->piece));
   }
-  if (const auto* direct = std::get_if<Direct>(&message.topic))
-    return direct->piece < operation.piece_count();
   const auto* result = std::get_if<Result>(&message.topic);
   return !result || (message.payload && result->piece < operation.piece_count() &&
                      is_raw_piece(result->piece));

@@ -25,10 +25,10 @@ void PieceSums::add(uint32_t piece, Goal goal, Addend addend) {
   enqueue(piece, sum);
 }
 
-void PieceSums::add_direct_rank(uint32_t piece, Goal goal) {
+void PieceSums::add_direct_ranks(uint32_t piece, Goal goal, uint32_t ranks) {
   Sum& sum = sums_[piece];
   sum.goal = goal;
-  ++sum.direct_ranks;
+  sum.direct_ranks += ranks;
   enqueue(piece, sum);
 }
 

@@ -21,8 +21,8 @@ class PieceSums {
   };
 
   void add(uint32_t piece, Goal goal, Addend addend);
-  // One more rank goes straight to the root.
-  void add_direct_rank(uint32_t piece, Goal goal);
+  // So many more ranks go straight to the root.
+  void add_direct_ranks(uint32_t piece, Goal goal, uint32_t ranks);
   void handle_job_done(const Job& job, Payload output);
   // Makes every piece with several addends worth a spare job.
   void handle_lull();

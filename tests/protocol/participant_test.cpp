@@ -127,7 +127,11 @@ TEST_P(OneLate, ItsVectorIsSentOnceAndTheResultReceivedOnce) {
   const Grid grid(64, operation_.plan);
   uint32_t roots = 0;
   for (uint32_t i = 0; i < pieces; ++i) roots += grid.owner(grid.hierarchy().top(), i) == late();
-  EXPECT_EQ(count<Contribution>(from_late), pieces - roots);
+  // Besides, it passes up the sums of the rest of its row, for the pieces that it owns.
+  EXPECT_EQ(count<Contribution>([&](const auto& sent, const Contribution& part) {
+    return sent.from == late() && part.ranks == 2 && sent.to == grid.root(part.piece);
+  }), pieces - roots);
+  EXPECT_LE(count<Contribution>(from_late), pieces - roots + pieces / 8);
   EXPECT_EQ(count<Result>(to_late), pieces - roots);
   EXPECT_EQ(count<Result>(from_late), roots) << "the rest go straight to its delegates";
   const auto in_its_stead = [&](const auto& sent, const Result& result) {
@@ -152,8 +156,7 @@ TEST_P(OneLate, TheOthersHaveCombinedBeforeItComes) {
   run(64 * 64);
   // Whatever moves afterwards holds the late node's part, or is the rest of its row in one piece.
   EXPECT_EQ(count<Contribution>([&](const auto& sent, const Contribution& part) {
-              const bool handover = sent.to == late() && part.ranks == 14;
-              return sent.at >= kLate && sent.from != late() && part.ranks < 16 && !handover;
+              return sent.at >= kLate && sent.from != late() && part.ranks < 14;
             }),
             0);
   const size_t handovers = count<Contribution>(
