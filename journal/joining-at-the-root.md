@@ -46,9 +46,14 @@ Real, 32 two-core virtual machines, 64 ranks, private buffers, agreed, one rank 
 owners, and its pieces arrived after 9 ms (median). Now it writes 128 KiB to each of 31 roots, and they arrive after 5 to 6. On a forced plan that gave 30.1 and 31.6,
 alternated with 34.3 and 38.1 for 2c9c718. The gain is less than those medians promise, because the step now waits for the slowest of 31 paths instead of 7.
 
+## A node that is late as a whole
+
+It has nothing to send ahead, so we first left it out. But it needs 260 us to fold its own inputs, and the rest of its row's sum can climb meanwhile. If it finds on
+arriving that its row has sent everything, it tells each owner in one message that all its ranks go direct. `node-late` went from 1,506 to 1,480, and with
+local completion from 1,476 to 1,449. (These are from the simulator with the shared engine, which has 1,506 where the old one had 1,477.) We did not try it on tunnels, where it is off.
+
 ## What is left
 
 After the last piece leaves the late node (180 us), it takes 45 to reach everybody. Each node has to pass on as many bytes as it receives, from its first
 result at 32 us, so no tree can end before 205. Halving the pieces would save about 10, but the engine cannot send and receive 1,024 messages in that time.
 
-A node that is late as a whole has nobody to send ahead, and does not gain.

@@ -33,7 +33,7 @@ and those cores are what everybody waits for.
 they have 400. After it arrives, the last pass takes 150.
 
 With agreed completion there is nothing to gain over joining at the root, as the result has the same way to go. We keep one rule for both all the same,
-because a node that is late as a whole cannot join at the root, and the forecast withdraws a nomination that does not pay.
+because on slow networks many late nodes may not join at the root, and the forecast withdraws a nomination that does not pay.
 
 **A wrong guess** costs 25 to 30 us a step: 1,391 against 1,361 when another rank is late, and 1,196 against 1,171 when nobody is.
 

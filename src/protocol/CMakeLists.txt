@@ -30,6 +30,7 @@ lc_component(protocol
     queue_gauge.cpp
     report_tree.cpp
     roll_call.cpp
+    row_progress.cpp
     schedule.cpp
     selector.cpp
     small_sum.cpp

@@ -22,6 +22,7 @@ GridSchedule::GridSchedule(Channel& channel, bool adaptive, bool slow_link)
       row_(grid_.row_of(channel.self())),
       row_nodes_(grid_.hierarchy().nodes(row_)),
       pieces_owned_(grid_.pieces_owned(channel.self(), channel.operation().piece_count())),
+      progress_(ranks_by_position(), position(channel.self()), pieces_owned_),
       neighbours_(row_nodes_.size()),
       goes_direct_(channel.operation().piece_count()) {
   const Operation& operation = channel.operation();
@@ -44,6 +45,14 @@ uint32_t GridSchedule::ranks_in(NodeRange nodes) const {
   return layout.ranks_in(nodes) - (among_them ? layout.ranks_on(*straggler).size() : 0);
 }
 
+std::vector<uint32_t> GridSchedule::ranks_by_position() const {
+  std::vector<uint32_t> ranks;
+  ranks.reserve(row_nodes_.size());
+  for (NodeId node = row_nodes_.first; node < row_nodes_.end; ++node)
+    ranks.push_back(ranks_on(node));
+  return ranks;
+}
+
 void GridSchedule::handle_local(uint32_t piece, Addend addend) {
   if (!std::exchange(contributing_, true)) {
     note_leads();
@@ -56,9 +65,7 @@ void GridSchedule::handle_local(uint32_t piece, Addend addend) {
 bool GridSchedule::wants_ahead() const {
   // Few enough that the late rank's own pieces never queue behind them for long.
   constexpr uint32_t kMostUnsent = 4;
-  const uint64_t others = ranks_in(row_nodes_) - ranks_on(channel_.self());
-  const bool behind =
-      ranks_received_ > 0 && ranks_received_ >= Delegation::kLeastLead * others * pieces_owned_;
+  const bool behind = progress_.share_of_others() >= Delegation::kLeastLead;
   return adaptive_ && behind && channel_.unsent() < kMostUnsent;
 }
 
@@ -78,11 +85,7 @@ bool GridSchedule::may_join_at_root() const {
   if (pieces_owned_ < kLeastRoundsForShortcuts &&
       channel_.layout().node_count() > kMostNodesInFullMesh)
     return false;
-  for (NodeId node = row_nodes_.first; node < row_nodes_.end; ++node) {
-    const bool on_time = neighbours_[node - row_nodes_.first].arrived;
-    if (!on_time && node != channel_.self() && !grid_.is_straggler(node)) return false;
-  }
-  return true;
+  return progress_.others_have_arrived();
 }
 
 // The rest of the row has turned out to be on time after all.
@@ -93,8 +96,9 @@ void GridSchedule::redirect_late_rank() {
 
 // The row's sums can climb while this node makes its own, which takes it a vector's time.
 void GridSchedule::redirect_whole_node() {
-  if (!adaptive_ || pieces_owned_ < kLeastRoundsForShortcuts || grid_.hierarchy().top() == row_) return;
-  if (!has_all_of(ranks_in(row_nodes_) - ranks_on(channel_.self()))) return;
+  if (!adaptive_ || pieces_owned_ < kLeastRoundsForShortcuts || grid_.hierarchy().top() == row_)
+    return;
+  if (!progress_.has_all_of_others()) return;
   redirect(std::exchange(ahead_through_row_, {}), 1);
   std::vector<uint32_t> rest;
   for (uint32_t piece = 0; piece < goes_direct_.size(); ++piece) {
@@ -150,7 +154,7 @@ void GridSchedule::handle_message(NodeId from, Message message) {
   } else if (!row_nodes_.contains(from)) {
     return;
   } else if (const auto* ahead = std::get_if<Ahead>(&message.topic)) {
-    neighbour(from).lead = std::max(neighbour(from).lead, ahead->percent / 100.0);
+    progress_.note_lead(position(from), ahead->percent / 100.0);
     delegation_.reset();
   } else if (const auto* direct = std::get_if<Direct>(&message.topic)) {
     handle_direct(message.value, direct->ranks);
@@ -162,29 +166,16 @@ void GridSchedule::handle_message(NodeId from, Message message) {
 void GridSchedule::handle_contribution(NodeId from, uint32_t piece, Addend addend) {
   const NodeId owner = row_owner(piece);
   if (row_nodes_.contains(from)) handle_present(from);
-  if (owner == channel_.self() && row_nodes_.contains(from)) note_received(from, addend);
+  if (owner == channel_.self() && row_nodes_.contains(from)) {
+    progress_.note_received(position(from), addend, contributing_);
+    divert_if_far_ahead();
+  }
   if (neighbour(owner).present) {
     contribute(owner, Urgency::kHandover, piece, std::move(addend));
   } else {
     accumulate(piece, std::move(addend));
   }
   redirect_late_rank();
-}
-
-// These counts stand for how much of its sending a neighbour has done. One that sends sums ahead
-// still has a whole vector to go, so the raw piece that follows counts for all its ranks.
-void GridSchedule::note_received(NodeId from, const Addend& addend) {
-  const uint32_t all = channel_.layout().ranks_on(from).size();
-  const uint32_t ranks = addend.form == sum::Form::kRaw ? all
-                         : addend.ranks < all           ? 0
-                                                        : addend.ranks;
-  // Whatever it seemed to have done, it had a late rank, and is no delegate.
-  if (addend.form == sum::Form::kRaw && all > 1 && contributing_) neighbour(from).lead = 0;
-  neighbour(from).arrived |= ranks > 0;
-  neighbour(from).ranks_received += ranks;
-  ranks_received_ += ranks;
-  ranks_really_received_ += addend.ranks;
-  divert_if_far_ahead();
 }
 
 void GridSchedule::contribute(NodeId to, Urgency urgency, uint32_t piece, Addend addend) {
@@ -282,8 +273,7 @@ void GridSchedule::handle_grace_over() {
 
 void GridSchedule::divert_if_far_ahead() {
   if (!grace_over_ || far_ahead_) return;
-  const uint64_t expected = uint64_t{pieces_owned_} * ranks_in(row_nodes_);
-  far_ahead_ = ranks_received_ >= Delegation::kLeastLead * expected;
+  far_ahead_ = pieces_owned_ == 0 || progress_.share_of_row() >= Delegation::kLeastLead;
   if (far_ahead_) divert_held();
 }
 
@@ -313,62 +303,24 @@ NodeId GridSchedule::stand_in_for(uint32_t piece) const {
   return best;
 }
 
-// How much has really left this node is hidden in buffers, but a row sends at one pace, so what has
-// come from the others is a good measure.
 void GridSchedule::tell_ahead(NodeId late) {
   if (!contributing_) return;
-  const uint64_t others = ranks_in(row_nodes_) - ranks_on(late) - ranks_on(channel_.self());
-  const double lead =
-      has_all_of(others)
-          ? 1
-          : std::min(1.0, ranks_received_ / std::max(1.0, 1.0 * others * pieces_owned_));
-  const double told = neighbour(late).told_lead;
-  if (told == 1 || lead < std::min(1.0, told + Delegation::kLeastLead)) return;
-  neighbour(late).told_lead = lead;
-  channel_.tell(late, Ahead{static_cast<uint32_t>(100 * lead)});
-}
-
-// The weighted counts fall short if a stand-in has mixed sums that went ahead with others.
-bool GridSchedule::has_all_of(uint64_t ranks) const {
-  return ranks_really_received_ > 0 && ranks_really_received_ >= ranks * pieces_owned_;
+  if (const std::optional<double> lead = progress_.lead_to_tell(position(late)))
+    channel_.tell(late, Ahead{static_cast<uint32_t>(100 * *lead)});
 }
 
 void GridSchedule::note_leads() {
-  if (pieces_owned_ == 0) return;
-  const auto expected = [&](NodeId node) {
-    return node == channel_.self() ? 0.0 : 1.0 * pieces_owned_ * ranks_on(node);
-  };
-  const auto unseen = [&](NodeId node) {
-    return std::max(0.0, expected(node) - neighbour(node).ranks_received);
-  };
-  // A stand-in has brought other nodes' parts with its own, so not all that is unseen is still to
-  // come.
-  double all_unseen = 0;
-  double to_come = -1.0 * ranks_received_;
   for (NodeId node = row_nodes_.first; node < row_nodes_.end; ++node) {
-    all_unseen += unseen(node);
-    to_come += expected(node);
-  }
-  const uint64_t others = ranks_in(row_nodes_) - ranks_on(channel_.self());
-  if (has_all_of(others)) to_come = 0;
-  const double share = std::max(0.0, to_come) / std::max(1.0, all_unseen);
-  for (NodeId node = row_nodes_.first; node < row_nodes_.end; ++node) {
-    if (node == channel_.self() || !neighbour(node).present) continue;
-    neighbour(node).lead =
-        std::max(neighbour(node).lead, 1 - share * unseen(node) / expected(node));
+    if (neighbour(node).present) progress_.judge_lead(position(node));
   }
 }
 
 NodeId GridSchedule::delegate_for(uint32_t piece) {
   if (!adaptive_) return Contribution::kNobody;
-  if (!delegation_) {
-    std::vector<double> leads;
-    leads.reserve(neighbours_.size());
-    for (const Neighbour& other : neighbours_) leads.push_back(other.lead);
-    delegation_.emplace(leads, channel_.self() - row_nodes_.first, pieces_owned_);
-  }
-  const auto position = delegation_->delegate(piece / row_nodes_.size());
-  return position ? row_nodes_.first + *position : Contribution::kNobody;
+  if (!delegation_)
+    delegation_.emplace(progress_.leads(), position(channel_.self()), pieces_owned_);
+  const auto delegate = delegation_->delegate(piece / row_nodes_.size());
+  return delegate ? row_nodes_.first + *delegate : Contribution::kNobody;
 }
 
 void GridSchedule::note_delegate(NodeId owner, const Contribution& contribution) {

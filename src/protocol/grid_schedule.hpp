@@ -25,7 +25,8 @@
 //
 // Joining at the root. If it is the only late node of its row, each sum ahead also says that the
 // missing rank will send *directly* to the piece's root. The levels between then go on without it,
-// and its input meets the sum of everybody else after one hop.
+// and its input meets the sum of everybody else after one hop. A node that is late as a whole does
+// the same with its own sum, if it finds on arriving that the rest of its row has sent everything.
 //
 // Nobody agrees on any of this. An addend is in one place at a time and says how many ranks it
 // stands for, so whatever path it takes, a sum is complete exactly when the ranks add up.
@@ -37,6 +38,7 @@
 #include "protocol/delegation.hpp"
 #include "protocol/grid.hpp"
 #include "protocol/piece_sums.hpp"
+#include "protocol/row_progress.hpp"
 #include "protocol/schedule.hpp"
 
 namespace lc::protocol {
@@ -59,23 +61,20 @@ class GridSchedule final : public Schedule {
   // Another node of this row, or this one.
   struct Neighbour {
     bool present = false;
-    bool arrived = false;         // All its ranks, as far as its contributions show.
-    double told_lead = 0;         // Ours.
-    uint64_t ranks_received = 0;  // From it, over all pieces.
-    double lead = 0;
     std::vector<std::pair<uint32_t, Addend>> held;  // For it, by piece.
   };
 
-  Neighbour& neighbour(NodeId node) { return neighbours_[node - row_nodes_.first]; }
+  uint32_t position(NodeId node) const { return node - row_nodes_.first; }
+  Neighbour& neighbour(NodeId node) { return neighbours_[position(node)]; }
   NodeId row_owner(uint32_t piece) const { return grid_.owner(row_, piece); }
   // The straggler's are left out, since they pass through nobody else's sums.
   uint32_t ranks_in(NodeRange nodes) const;
   uint32_t ranks_on(NodeId node) const { return ranks_in({node, node + 1}); }
+  std::vector<uint32_t> ranks_by_position() const;
 
   // On the way up.
   void handle_contribution(NodeId from, uint32_t piece, Addend addend);
   void route(uint32_t piece, Addend addend);
-  void note_received(NodeId from, const Addend& addend);
   PieceSums::Goal goal_of(uint32_t piece) const;
   void accumulate(uint32_t piece, Addend addend);
   void pass_on_if_complete(uint32_t piece);
@@ -99,7 +98,6 @@ class GridSchedule final : public Schedule {
   void handle_direct(ByteView pieces, uint32_t ranks);
 
   // On the way down.
-  bool has_all_of(uint64_t ranks) const;
   void note_leads();
   NodeId delegate_for(uint32_t piece);
   void note_delegate(NodeId owner, const Contribution& contribution);
@@ -115,14 +113,13 @@ class GridSchedule final : public Schedule {
   Group row_;
   NodeRange row_nodes_;
   uint32_t pieces_owned_;
+  RowProgress progress_;
   std::vector<Neighbour> neighbours_;
   PieceSums sums_;
-  std::vector<bool> result_awaited_;         // By piece.
-  std::vector<bool> goes_direct_;            // By piece: the rest of it went ahead, and said so.
-  std::vector<uint32_t> ahead_through_row_;  // The other pieces that went ahead.
+  std::vector<bool> result_awaited_;  // By piece.
+  std::vector<bool> goes_direct_;     // By piece: what is left of it goes straight to the root.
+  std::vector<uint32_t> ahead_through_row_;  // Pieces that went ahead, and do not.
   uint32_t results_missing_ = 0;
-  uint64_t ranks_received_ = 0;         // From the row, for the pieces that this node owns.
-  uint64_t ranks_really_received_ = 0;  // The same, without note_received's weights.
   bool grace_over_ = false;
   bool far_ahead_ = false;  // Of any owner that is still absent.
   bool contributing_ = false;

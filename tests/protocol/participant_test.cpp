@@ -129,8 +129,9 @@ TEST_P(OneLate, ItsVectorIsSentOnceAndTheResultReceivedOnce) {
   for (uint32_t i = 0; i < pieces; ++i) roots += grid.owner(grid.hierarchy().top(), i) == late();
   // Besides, it passes up the sums of the rest of its row, for the pieces that it owns.
   EXPECT_EQ(count<Contribution>([&](const auto& sent, const Contribution& part) {
-    return sent.from == late() && part.ranks == 2 && sent.to == grid.root(part.piece);
-  }), pieces - roots);
+              return sent.from == late() && part.ranks == 2 && sent.to == grid.root(part.piece);
+            }),
+            pieces - roots);
   EXPECT_LE(count<Contribution>(from_late), pieces - roots + pieces / 8);
   EXPECT_EQ(count<Result>(to_late), pieces - roots);
   EXPECT_EQ(count<Result>(from_late), roots) << "the rest go straight to its delegates";
