@@ -114,7 +114,8 @@ TEST_P(Paths, ALateVectorIsSentOnceAndTheResultReceivedOnce) {
   // Sums that went ahead are not the late vector, nor are those of a row that go up without the
   // late rank. The ranks of a late node may send both too.
   const auto late_part = [&](auto& event) {
-    return on_late_node(event) && !early(event) && event.ranks % kRanksPerNode != kRanksPerNode - 1;
+    return on_late_node(event) && !early(event) &&
+           (event.ranks == 1 || event.ranks == kRanksPerNode);
   };
   EXPECT_EQ(count("sent_contribution", late_part), kPieces - kRooted);
   EXPECT_EQ(count_on_late_node("received_result") + count_on_late_node("received_result_delegated"),
