@@ -194,6 +194,7 @@ void Communicator::work_until(Done done, bool may_spin) {
   Spinner spinner(engine::rank_has_own_core(crowding.roomy, crowding.spare_cores,
                                             memory_.commons().long_round_trip));
   const bool drives = may_spin && group_->runs_engine() && crowding.roomy;
+  if (drives && confirm_at_once(done)) return;
   const int most_tasks = group_->membership.single_node() ? kTasksPerStep : 1;
   bool finished = false;
   const auto step = [&](Time now) {
@@ -221,6 +222,17 @@ void Communicator::work_until(Done done, bool may_spin) {
   }
   set_awake(false);
   if (!group_->membership.single_node()) leave_work_to_engine();
+}
+
+// A rank that took a turn at the engine just for this would keep the thread out for a lease, while
+// it copies its next input.
+template <typename Done>
+bool Communicator::confirm_at_once(Done done) {
+  const std::lock_guard lock(mutex_);
+  if (delivered_ == 0) return false;
+  while (delivered_ > 0 && !done() && progress(monotonic_now(), Effort::kOwnRequests)) {
+  }
+  return done();
 }
 
 Communicator::Effort Communicator::effort_of_driver() {

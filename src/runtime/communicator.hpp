@@ -72,6 +72,8 @@ class Communicator {
   void stream_backlog();
   template <typename Done>
   void work_until(Done done, bool may_spin);
+  template <typename Done>
+  bool confirm_at_once(Done done);
   Effort effort_of_driver();
   void watch_only_operation();
   template <typename Done>

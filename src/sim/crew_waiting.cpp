@@ -49,9 +49,11 @@ void Crew::stop_waiting(Member& member) {
   set_waiting(member, false);
 }
 
-// A call posts what it can before it returns or waits.
+// A call posts what it can before it returns or waits. To confirm what is committed is no wait.
 void Crew::wait_unless_calling(Member& member) {
   if (member.to_copy_in > 0) return;
+  const bool confirms = member.finished < member.delivered && member.delivered == member.posted;
+  if (confirms && member.posted <= node_.workbench.committed()) return;
   if (!may_post(member)) return set_waiting(member, true);
   if (world_.program[member.posted + 1].part == 0) set_waiting(member, false);
 }
