@@ -17,8 +17,9 @@ enum class Chore : uint8_t { kJob, kFinalFold, kCopyResult, kEarlyFold };
 inline constexpr std::array kChores{Chore::kJob, Chore::kFinalFold, Chore::kCopyResult,
                                     Chore::kEarlyFold};
 
-// Whether the waiting rank that drives the engine leaves the chores to the others. A sum keeps it
-// from the link, which costs more than the loss of one core among several.
+// Whether the waiting rank that drives the engine leaves the sums to the others. A sum keeps it
+// from the link, which costs more than the loss of one core among several. It still copies its own
+// result.
 constexpr bool spares_driver(uint32_t awake_ranks) { return awake_ranks >= 5; }
 
 // The engine's thread resumes this long after a rank last drove it. A program that goes from call
@@ -29,6 +30,10 @@ inline constexpr Duration kDriverLease = std::chrono::microseconds(200);
 inline bool sends_after_commit(const protocol::Ledger& ledger) {
   const Seq committed = ledger.committed();
   return ledger.reusable(committed) < committed;
+}
+// So does a rank that is about to copy this much of its result at once, if the node has more to do.
+inline bool hands_back_to_copy(uint64_t bytes, const protocol::Ledger& ledger, Seq seq) {
+  return bytes >= 256 * kKiB && (seq > ledger.committed() || sends_after_commit(ledger));
 }
 // Nothing wakes the engine when a socket's link has room again, so it looks this often.
 inline constexpr Duration kLinkCheckPeriod = std::chrono::microseconds(100);

@@ -16,6 +16,12 @@ namespace {
 // If a node's copies of a result come to this much, the user would not find them in a cache anyway.
 constexpr uint64_t kUncachedResultBytes = 64 * kMiB;
 
+ElementRange not_copied(const Posted& posted) {
+  const Operation& operation = posted.operation;
+  const uint64_t copied = uint64_t{posted.copied_pieces} * operation.plan.piece_elements;
+  return ElementRange{operation.first + copied, operation.count} & operation.elements();
+}
+
 }  // namespace
 
 Collector::Collector(const Group& group, const node::SmallExchange& exchange)
@@ -87,6 +93,12 @@ bool Collector::has_pieces(Posted& posted) {
   return true;
 }
 
+uint64_t Collector::bytes_to_copy(const Posted& posted) const {
+  const Operation& operation = posted.operation;
+  if (operation.call.shared_result) return 0;
+  return (not_copied(posted) & wanted(operation)).count * operation.element_bytes();
+}
+
 void Collector::deliver(const Posted& posted, ByteView small_result) {
   const Operation& operation = posted.operation;
   if (operation.call.kind == protocol::Kind::kHalo) {
@@ -96,9 +108,7 @@ void Collector::deliver(const Posted& posted, ByteView small_result) {
   } else if ((wanted(operation) & operation.elements()).count == 0) {
     return;  // The slot may not even be open yet.
   } else if (comes_in_pieces(posted)) {
-    const uint64_t copied = uint64_t{posted.copied_pieces} * operation.plan.piece_elements;
-    const ElementRange rest{operation.first + copied, operation.count};
-    copy_out(posted, rest & operation.elements(), pieces_of(posted));
+    copy_out(posted, not_copied(posted), pieces_of(posted));
   } else {
     copy_out(posted, operation.elements(), small_result.data());
   }

@@ -19,6 +19,8 @@ class Collector {
   bool needs_commit(const Posted& posted) const;
   // Whether the rank's whole output is on the node, though the operation has not been committed.
   bool has_output(Posted& posted);
+  // Of a vector, what has not been copied ahead.
+  uint64_t bytes_to_copy(const Posted& posted) const;
   // Gives the user the rest of an output, once it is on the node or the operation has succeeded.
   void deliver(const Posted& posted, ByteView small_result);
   // Lets go of the slot of an operation that has been delivered and has succeeded.

@@ -236,7 +236,7 @@ bool Communicator::confirm_at_once(Done done) {
 }
 
 Communicator::Effort Communicator::effort_of_driver() {
-  return engine::spares_driver(memory_.commons().awake) ? Effort::kOwnRequests : Effort::kWholeNode;
+  return engine::spares_driver(memory_.commons().awake) ? Effort::kOwnResults : Effort::kWholeNode;
 }
 
 // With one short operation in flight there is no work to look for. An exchange needs only the
@@ -308,6 +308,7 @@ bool Communicator::progress(Time now, Effort effort) {
   if (queue_.size() == completed_) return false;
   try {
     if (!failure_ && (complete_next(now) || deliver_next() || post_next(now))) return true;
+    if (effort == Effort::kOwnResults && !failure_ && copy_ahead()) return true;
     return (effort == Effort::kWholeNode && !failure_ && help(now)) || check_health(now);
   } catch (const std::exception& error) {
     // This rank cannot do its part, and the others must not wait for it.
@@ -351,7 +352,7 @@ bool Communicator::complete_next(Time now) {
   if (delivered_ > 0) {
     --delivered_;
   } else {
-    collector_.deliver(posted, *small_result);
+    deliver(posted, *small_result);
   }
   collector_.complete(posted);
 
@@ -371,12 +372,19 @@ bool Communicator::complete_next(Time now) {
   return true;
 }
 
+void Communicator::deliver(const Posted& posted, ByteView small_result) {
+  if (group_->runs_engine() &&
+      engine::hands_back_to_copy(collector_.bytes_to_copy(posted), memory_.ledger(), posted.seq))
+    process_->engine().hand_back();
+  collector_.deliver(posted, small_result);
+}
+
 bool Communicator::deliver_next() {
   if (delivered_ == in_flight_.size()) return false;
   Posted& posted = in_flight_[delivered_];
   Request& request = *posted.request;
   if (request.number > awaited_locally_ || !collector_.has_output(posted)) return false;
-  collector_.deliver(posted, memory_.ledger().early_result(posted.seq).value_or(ByteView()));
+  deliver(posted, memory_.ledger().early_result(posted.seq).value_or(ByteView()));
   ++delivered_;
   if (posted.seq == request.last_seq) request.ready = true;
   return true;
@@ -416,10 +424,14 @@ bool Communicator::post_next(Time now) {
   return true;
 }
 
+bool Communicator::copy_ahead() {
+  return std::ranges::any_of(std::views::drop(in_flight_, delivered_),
+                             [&](Posted& posted) { return collector_.copy_ahead(posted); });
+}
+
 bool Communicator::help(Time now) {
   if (exchange_.in_use() && only_exchanges()) return false;
   const Seq last = poster_.last_posted();
-  const auto copy_ahead = [&](Posted& posted) { return collector_.copy_ahead(posted); };
   return std::ranges::any_of(engine::kChores, [&](engine::Chore chore) {
     switch (chore) {
       case engine::Chore::kJob:
@@ -427,7 +439,7 @@ bool Communicator::help(Time now) {
       case engine::Chore::kFinalFold:
         return workbench_.fold_final(last);
       case engine::Chore::kCopyResult:
-        return std::ranges::any_of(std::views::drop(in_flight_, delivered_), copy_ahead);
+        return copy_ahead();
       case engine::Chore::kEarlyFold:
         return workbench_.fold_early(last, now, patience());
     }

@@ -61,7 +61,7 @@ class Communicator {
   std::string dump();
 
  private:
-  enum class Effort : uint8_t { kOwnRequests, kWholeNode };
+  enum class Effort : uint8_t { kOwnRequests, kOwnResults, kWholeNode };
 
   static constexpr Duration kLongestSleep = std::chrono::milliseconds(100);
 
@@ -90,9 +90,11 @@ class Communicator {
   bool complete_next(Time now);
   bool deliver_next();
   bool post_next(Time now);
+  bool copy_ahead();
   bool help(Time now);
   bool check_health(Time now);
 
+  void deliver(const Posted& posted, ByteView small_result);
   // Ends a completed request and those before it, if it may. Returns whether the request has ended.
   bool conclude(const Request& request);
   void succeed_up_to(Seq last);

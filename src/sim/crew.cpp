@@ -111,10 +111,14 @@ bool Crew::has_output(const Member& member) const {
   return node_.workbench.site(seq).has_output(member.rank) || node_.ledger.early_result(seq);
 }
 
-Effort Crew::delivery(const Member& member) const {
+void Crew::start_delivery(Member& member, Task task) {
   const Site& site = node_.workbench.site(member.delivered + 1);
-  if (site.role == Role::kHalo) return halo_copy();
-  return copy_of(site, site.copies_out ? site.piece_count() - member.copied_out : 0);
+  const uint32_t pieces = site.copies_out ? site.piece_count() - member.copied_out : 0;
+  start(member, task, Stage::kCopy, site.role == Role::kHalo ? halo_copy() : copy_of(site, pieces),
+        1);
+  const uint64_t bytes = site.operation().bytes() * pieces / site.piece_count();
+  if (is_driver(member) && engine::hands_back_to_copy(bytes, node_.ledger, site.seq()))
+    node_.engine->hand_back();
 }
 
 bool Crew::may_post(const Member& member) const {
@@ -133,20 +137,20 @@ void Crew::start_own(Member& member) {
     const Site& site = node_.workbench.site(member.posted);
     start(member, Task::kCopyIn, Stage::kCopy, copy_of(site, 1), 0);
   } else if (member.finished < std::min(member.posted, node_.workbench.committed())) {
-    const Effort effort = member.finished < member.delivered ? Effort{} : delivery(member);
-    start(member, Task::kReturn, Stage::kCopy, effort, 1);
+    if (member.finished == member.delivered) return start_delivery(member, Task::kReturn);
+    start(member, Task::kReturn, Stage::kCopy, {}, 1);
   } else if (may_post(member)) {
     const bool halo = world_.program[member.posted + 1].role == Role::kHalo;
     start(member, Task::kPost, Stage::kCopy, halo ? halo_copy() : Effort{}, 1);
   } else if (has_output(member)) {
-    start(member, Task::kDeliver, Stage::kCopy, delivery(member), 1);
+    start_delivery(member, Task::kDeliver);
   }
 }
 
 void Crew::start_copy_out(Member& member) {
   if (member.delivered == member.posted) return;
   const Site& site = node_.workbench.site(member.delivered + 1);
-  if (site.copies_out && site.is_stored(member.copied_out) && !is_spared(member)) {
+  if (site.copies_out && site.is_stored(member.copied_out)) {
     start(member, Task::kCopyOut, Stage::kCopy, copy_of(site, 1), 0);
   }
 }

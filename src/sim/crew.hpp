@@ -87,7 +87,7 @@ class Crew {
 
   bool completes_locally() const;
   bool has_output(const Member& member) const;
-  Effort delivery(const Member& member) const;
+  void start_delivery(Member& member, Task task);
   void put_to_sleep();
   void note_idle(Member& member);
   void set_waiting(Member& member, bool waiting);
