@@ -229,7 +229,6 @@ void Communicator::work_until(Done done, bool may_spin) {
 template <typename Done>
 bool Communicator::confirm_at_once(Done done) {
   const std::lock_guard lock(mutex_);
-  if (delivered_ == 0) return false;
   while (delivered_ > 0 && !done() && progress(monotonic_now(), Effort::kOwnRequests)) {
   }
   return done();
