@@ -30,6 +30,11 @@ void Tally::note_choice(const Operation& operation, const Selector& selector) {
   if (operation.call.kind != Kind::kAllreduce || !operation.is_bulk()) return;
   const uint64_t bytes = operation.call.count * operation.element_bytes();
   Choice& choice = choices[size_class(bytes)];
+  choice.straggler_in_use = operation.plan.straggler != Plan::kNoStraggler;
+  if (choice.straggler_in_use) {
+    choice.straggler = operation.plan.straggler;
+    ++choice.with_straggler;
+  }
   if (++choice.operations % kOperationsBetweenListings != 0 && choice.settled) return;
   choice.bytes = bytes;
   choice.settled = selector.settled(bytes);

@@ -16,6 +16,9 @@ struct Tally {
     uint64_t operations;
     uint64_t bytes;  // Of the latest.
     bool settled;
+    uint64_t with_straggler;  // So many of the operations named one,
+    NodeId straggler;         // and the latest of those this node.
+    bool straggler_in_use;    // In the latest operation.
     // The favourite, then the quickest of its rivals. Unused ones have no samples.
     std::array<Selector::Trial, 6> trials;
   };

@@ -62,9 +62,13 @@ Json of_choice(const protocol::Tally::Choice& choice) {
                       {"median_s", seconds(trial.exposed)},
                       {"samples", trial.samples}});
   }
+  const Json straggler = {{"node", choice.straggler},
+                          {"in_use", choice.straggler_in_use},
+                          {"operations", choice.with_straggler}};
   return {{"bytes", choice.bytes},
           {"operations", choice.operations},
           {"settled", choice.settled},
+          {"straggler", choice.with_straggler > 0 ? straggler : Json()},
           {"trials", trials}};
 }
 

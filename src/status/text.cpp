@@ -92,6 +92,11 @@ std::string describe_choice(const protocol::Tally::Choice& choice) {
                     trial.favourite ? "chosen:" : "tried: ", show_bytes(trial.piece_bytes),
                     trial.plan.row_nodes, show(trial.exposed), count_of(trial.samples, "sample"));
   }
+  if (choice.with_straggler > 0) {
+    text += fmt::format("    node {} {} the root, for being last so regularly: {} in all\n",
+                        choice.straggler, choice.straggler_in_use ? "is" : "was",
+                        count_of(choice.with_straggler, "operation"));
+  }
   return text;
 }
 
