@@ -64,6 +64,9 @@ BUGS = {
     "a frozen node passes on what it has summed": (
         "participant.cpp", "if (ledger_.frozen()) return; Active& active = active_.at(seq); if (",
         "Active& active = active_.at(seq); if (", "--local"),
+    "a straggler rounds a small sum before it is whole": (
+        "straggler_sum.cpp", "added && sum_.ranks() == all ?", "added && sum_.ranks() + 1 >= all ?",
+        "--straggler"),
 }
 
 

@@ -24,6 +24,7 @@ math(EXPR stall_seeds "${seeds} / 4")
 add_test(NAME recovery.stalls COMMAND fault_sim --stalls --seeds ${stall_seeds} --threads 4)
 add_test(NAME recovery.starved COMMAND fault_sim --starved --seeds ${stall_seeds} --threads 4)
 add_test(NAME recovery.local COMMAND fault_sim --local --seeds ${stall_seeds} --threads 4)
+add_test(NAME recovery.straggler COMMAND fault_sim --straggler --seeds ${stall_seeds} --threads 4)
 add_test(NAME recovery.long_results COMMAND fault_sim --long --seeds ${stall_seeds} --threads 4)
 add_test(NAME recovery.pairwise COMMAND fault_sim --pairwise --seeds ${stall_seeds} --threads 4)
 add_test(NAME recovery.path_setup COMMAND fault_sim --path-setup --seeds ${stall_seeds} --threads 4)
@@ -39,5 +40,6 @@ set_tests_properties(recovery.seeds recovery.stalls recovery.starved recovery.la
                      recovery.cut_that_nobody_ran_to_see recovery.scarce_memory
                      recovery.cut_while_all_lanes_are_paused recovery.path_setup recovery.queued
                      recovery.queued_cut recovery.queued_pair recovery.queued_unevenly recovery.local
+                     recovery.straggler
                      recovery.long_results recovery.pairwise
                      PROPERTIES LABELS recovery PROCESSORS 4)

@@ -5,6 +5,7 @@
 //   fault_sim --stalls --seeds 20000     the same jobs, with one path stalled and no other fault
 //   fault_sim --starved --seeds 20000    the same jobs, with control threads kept waiting
 //   fault_sim --local --seeds 20000      the same jobs, with local completion
+//   fault_sim --straggler --seeds 20000  those, with a node that is sent the others' sums ahead
 //   fault_sim --long --seeds 20000       the same jobs, with long results that ride on the commit
 //   fault_sim --pairwise --seeds 20000   those again, agreed by recursive doubling
 //   fault_sim --queued 80 --seeds 2000   one loss, where datagrams take up to 80 ms
@@ -38,6 +39,7 @@ struct Options {
   bool stalls = false;
   bool starved = false;
   bool local = false;
+  bool straggler = false;
   bool long_results = false;
   bool pairwise = false;
   bool path_setup = false;
@@ -138,6 +140,7 @@ Scenario scenario_of(const Options& options, uint64_t seed) {
   if (options.pairwise) return pairwise_scenario(seed);
   if (options.long_results) return long_results_scenario(seed);
   if (options.starved) return starved_scenario(seed);
+  if (options.straggler) return straggler_scenario(seed);
   if (options.local) return local_scenario(seed);
   return options.stalls ? stall_scenario(seed) : small_scenario(seed);
 }
@@ -198,6 +201,7 @@ int main(int argc, char** argv) {
   app.add_flag("--stalls", options.stalls, "Stall one path, in place of the seed's faults");
   app.add_flag("--starved", options.starved, "Starve control threads, in place of those faults");
   app.add_flag("--local", options.local, "Use results as soon as they are ready");
+  app.add_flag("--straggler", options.straggler, "The same, and plan with a straggler");
   app.add_flag("--long", options.long_results, "Let results of up to 4 KiB ride on the commit");
   app.add_flag("--pairwise", options.pairwise, "The same, agreed by recursive doubling");
   app.add_flag("--path-setup", options.path_setup, "Give unheard partners time, as in a large job");

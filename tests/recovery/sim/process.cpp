@@ -132,7 +132,10 @@ void Process::schedule_call() {
   call_scheduled_ = true;
   const bool late =
       !scenario.calls[entered()].overlaps && world_.dice.percent(scenario.late_percent);
-  const Duration lateness = world_.dice.up_to(late ? scenario.worst_lateness : 5us);
+  Duration lateness = world_.dice.up_to(late ? scenario.worst_lateness : 5us);
+  const bool straggles =
+      scenario.straggler == node_ && self_ == world_.layout->ranks_on(node_).back();
+  if (straggles && !scenario.calls[entered()].overlaps) lateness += scenario.stragglers_lateness;
   scheduler_.at(scheduler_.now() + scenario.calls[entered()].computes_for + lateness, self_,
                 [this] { start_call(); });
 }

@@ -239,6 +239,29 @@ Scenario pairwise_scenario(uint64_t seed) {
   return scenario;
 }
 
+Scenario straggler_scenario(uint64_t seed) {
+  Scenario scenario = local_scenario(seed);
+  const Layout layout = protocol::layout_of(scenario.ranks_by_node);
+  if (layout.node_count() == 1) return scenario;
+  Dice dice(mix(seed, 7));
+  const NodeId node = dice.below(layout.node_count());
+  scenario.straggler = node;
+  scenario.stragglers_lateness = dice.one_of<Duration>({0ms, 200us, 5ms, 5ms});
+  if (dice.percent(50)) return scenario;
+
+  Fault fault{dice.one_of({Kind::kKill, Kind::kPowerLoss, Kind::kPause, Kind::kCut})};
+  if (fault.kind == Kind::kPause) fault.lasts = dice.one_of<Duration>({300ms, 1200ms, 5s});
+  for (NodeId other = 0; fault.kind == Kind::kCut && other < layout.node_count(); ++other) {
+    if (other != node) fault.links.insert(fault.links.end(), {{node, other}, {other, node}});
+  }
+  if (fault.kind != Kind::kCut)
+    fault.ranks.assign(layout.ranks_on(node).begin(), layout.ranks_on(node).end());
+  fault.anchor = Anchor::kFirstReady;
+  fault.seq = dice.between(1, scenario.calls.size());
+  scenario.faults = {fault};
+  return scenario;
+}
+
 Scenario queued_scenario(uint64_t seed, Duration delay) {
   Dice dice(mix(seed, 4));
   const uint32_t nodes = dice.one_of({3, 4, 5, 7, 9, 16, 32});

@@ -2,6 +2,7 @@
 
 // What a seed stands for: a job, its calls, its network and the faults that strike it.
 
+#include <optional>
 #include <string>
 
 #include "protocol/planner.hpp"
@@ -69,6 +70,9 @@ struct Scenario {
 
   // Whether ranks go on once a call is ready, and overwrite an input as soon as it is theirs again.
   bool local_completion = false;
+  // The node that every plan expects last. Nodes then also send their early ranks' sums ahead.
+  std::optional<NodeId> straggler;
+  Duration stragglers_lateness{0};  // Of its last rank, in every call that does not overlap.
   // Whether the kernel shows ranks that are not stopped as running, or as asleep.
   bool ranks_spin = false;
   // All control threads of a node but one may wait this long for a core.
@@ -100,6 +104,8 @@ Scenario stall_scenario(uint64_t seed);
 Scenario starved_scenario(uint64_t seed);
 // The same job with local completion. Most have more vectors, and many a fault aimed at readiness.
 Scenario local_scenario(uint64_t seed);
+// That job with a straggler, who is usually last indeed, and often lost just as it is ready.
+Scenario straggler_scenario(uint64_t seed);
 // The same job and faults, with results of up to 4 KiB that ride on the commit.
 Scenario long_results_scenario(uint64_t seed);
 // The same again, after a window of calls in which the nodes find that their sends are dear.

@@ -57,10 +57,13 @@ World::World(const Scenario& plan, bool tracing)
       aimed_(plan.faults.size()) {
   std::iota(members.begin(), members.end(), 0);
   history.programs.resize(members.size());
+  protocol::Stragglers stragglers{};
+  for (size_t size = 0; size < protocol::kSizeClasses; ++size) stragglers.set(size, plan.straggler);
   for (Seq seq = 1; seq <= plan.calls.size(); ++seq) {
     const protocol::Call call{plan.calls[seq - 1].elements, 0, protocol::Kind::kAllreduce, LC_INT64,
                               LC_SUM};
-    operations_.push_back(plan_operation(call, 0, *layout, plan.tuning));
+    operations_.push_back(plan_operation(call, 0, *layout, plan.tuning,
+                                         protocol::Algorithm::kLatecomer, {}, stragglers));
     std::vector<Bytes>& inputs = inputs_.emplace_back();
     for (const Rank rank : members) inputs.push_back(bytes_of(input_of(plan, rank, seq)));
   }
@@ -96,10 +99,11 @@ std::optional<Bytes> World::take_output(Rank rank, Seq seq) {
   const NodeId node = layout->node_of(rank);
   protocol::Ledger& ledger = memories[node].ledger();
   ledger.await_locally(seq);
-  if (!nodes_[node].has_all_pieces(seq) || ledger.frozen()) return std::nullopt;
+  const std::optional<ByteView> small = ledger.early_result(seq);
+  if (!(small || nodes_[node].has_all_pieces(seq)) || ledger.frozen()) return std::nullopt;
   trace(rank, "has " + std::to_string(seq) + " ready");
   reach(Anchor::kFirstReady, seq);
-  return stored_result(node, seq);
+  return small ? Bytes(small->begin(), small->end()) : stored_result(node, seq);
 }
 
 // Large inputs are library buffers, which the node reads when it sums them.
@@ -124,6 +128,21 @@ void World::feed_engine(NodeId node) {
   }
   for (; engine.arrived < all; ++engine.arrived) {
     nodes_[node].arrive(engine.arrived + 1, inputs_[engine.arrived]);
+  }
+  if (scenario.straggler) offer_sums_ahead(node);
+}
+
+// A TestNode takes its highest rank for the late one.
+void World::offer_sums_ahead(NodeId node) {
+  Engine& engine = engines_[node];
+  Seq others = engine.entered;
+  const std::span<const Rank> ranks = layout->ranks_on(node);
+  for (const Rank rank : ranks.first(ranks.size() - 1))
+    others = std::min(others, processes[rank].entered());
+  for (engine.offered = std::max(engine.offered, engine.arrived); engine.offered < others;
+       ++engine.offered) {
+    if (is_bulk(engine.offered + 1))
+      nodes_[node].await_last_rank(engine.offered + 1, inputs_[engine.offered]);
   }
 }
 

@@ -85,7 +85,7 @@ class World : protocol::TestNode::Surroundings, Network::Listener {
   std::deque<Process> processes;
 
   void on_entry(Rank rank, Seq seq);
-  // Ahead of the commit. Returns nothing unless the node has the whole of a large result.
+  // Ahead of the commit. Returns nothing unless the node has the whole result.
   std::optional<Bytes> take_output(Rank rank, Seq seq);
   void overwrite_input(Rank rank, Seq seq);
   void on_datagram(Rank from, Rank to, ByteView datagram);
@@ -98,6 +98,7 @@ class World : protocol::TestNode::Surroundings, Network::Listener {
  private:
   struct Engine {
     Seq entered = 0;
+    Seq offered = 0;  // The sums of all ranks but the last.
     Seq arrived = 0;
   };
 
@@ -115,6 +116,7 @@ class World : protocol::TestNode::Surroundings, Network::Listener {
 
   Rank leader_of(NodeId node) const { return layout->ranks_on(node).front(); }
   void feed_engine(NodeId node);
+  void offer_sums_ahead(NodeId node);
   void commit_alone(Rank rank, Seq seq);
   void nudge_ranks(NodeId node);
 
