@@ -53,7 +53,7 @@ if(NOT LATECOMER_SANITIZE)
   drive_test(narrowed_link --faults 6 --only narrowed_link narrowed_link_as_the_rest_stop)
   drive_test(local_completion --faults 8 --only local_loss local_loss_when_just_ready
              local_straggler_lost_when_just_ready local_straggler_lost_with_the_only_result
-             local_inputs_overwritten_after_an_error)
+             local_straggler_cut_off_with_the_only_result local_inputs_overwritten_after_an_error)
   drive_test(commits_in_hand --faults 8 --only frozen_quorum_with_commits_in_hand)
   drive_test(quitters --only quitter_without_a_verdict quitter quitters_of_several_communicators
              quitter_and_a_loss_in_the_shrink)

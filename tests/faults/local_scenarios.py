@@ -39,6 +39,16 @@ class LocalScenarios(Choices):
         self._trap("ready", 300, ranks)
         self.plan.stop_after_s = 6.0
 
+    def local_straggler_cut_off_with_the_only_result(self):
+        """For a third of each step it is computing on a result that has yet to spread."""
+        self.plan.link_mbit_s, self.plan.cross_traffic = 100 if self.plan.in_lab else None, False
+        nodes = self._some_nodes(1)
+        self._set_load("--buffers", self._random.choice(["shared", "private", "in-place"]),
+                       "--vector-bytes", 512 << 10, "--compute-us", 700, "--late-us", 120_000,
+                       "--late-rank", self._random.choice(self._ranks_on(nodes)), *_LOCAL)
+        cut = Cut(nodes, self._rest(nodes), 3.0, self._random.random() < 0.3)
+        self._add(cut if self.plan.in_lab else Pause(self._ranks_on(nodes), 3.0), 4 + self._instant())
+
     def local_inputs_overwritten_after_an_error(self):
         """One side gives up with library buffers still to be summed or sent. Then they get through."""
         self._set_load("--buffers", "shared", "--late-us", 20_000, *_LOCAL)
