@@ -11,6 +11,7 @@ add_library(latecomer SHARED
   comm_driver.cpp
   communicator.cpp
   communicator_failure.cpp
+  communicator_waiting.cpp
   engine.cpp
   fork.cpp
   group.cpp

@@ -4,7 +4,6 @@
 
 #include <ranges>
 
-#include "base/cache.hpp"
 #include "base/clock.hpp"
 #include "base/error.hpp"
 #include "base/out_of_memory.hpp"
@@ -19,13 +18,6 @@ namespace {
 using namespace std::chrono_literals;
 using protocol::Kind;
 using protocol::Operation;
-
-// Enough to fold, commit and complete a small operation for one lock and one look at the clock.
-constexpr int kTasksPerStep = 3;
-// This often a rank that leaves an operation to the last arriver looks for trouble and early folds.
-constexpr Duration kLongestHandsOff = 20us;
-constexpr int kPollsPerClockRead = 32;
-constexpr Duration kLongestSleepWithIdleHook = 500us;
 
 }  // namespace
 
@@ -77,66 +69,6 @@ void Communicator::run(Request& request) {
   wait(request);
 }
 
-void Communicator::wait(Request& request) {
-  if (request.ready) {
-    const std::lock_guard lock(mutex_);
-    if (conclude(request)) return;
-  }
-  work_until([&] { return conclude(request); }, true);
-}
-
-void Communicator::test(Request& request) {
-  const std::lock_guard lock(mutex_);
-  while (!conclude(request) && progress(monotonic_now(), Effort::kWholeNode)) {
-  }
-}
-
-void Communicator::wait_local(Request& request) {
-  {
-    const std::lock_guard lock(mutex_);
-    await_locally(request);
-  }
-  work_until([&] { return request.ready || !request.pending(); }, true);
-  leave_unconfirmed();
-}
-
-void Communicator::test_local(Request& request) {
-  {
-    const std::lock_guard lock(mutex_);
-    await_locally(request);
-    while (!request.ready && request.pending() && progress(monotonic_now(), Effort::kWholeNode)) {
-    }
-  }
-  leave_unconfirmed();
-}
-
-// What precedes a commit that the rank needs anyway is not worth waking it for.
-void Communicator::await_locally(const Request& request) {
-  awaited_locally_ = std::max(awaited_locally_, request.number);
-  for (const Posted& posted : std::views::reverse(in_flight_)) {
-    if (posted.request->number > request.number) continue;
-    memory_.ledger().await_locally(posted.seq);
-    if (collector_.needs_commit(posted)) break;
-  }
-}
-
-// The user goes off to compute, and other nodes and ranks still need this one's part.
-void Communicator::leave_unconfirmed() {
-  if (group_->runs_engine()) process_->engine().hand_back();
-  if (group_->membership.single_node()) memory_.commons().bell.ring();
-}
-
-void Communicator::agree() {
-  const uint64_t last = calls();
-  const auto concluded = [&] {
-    if (completed_ < queue_.size() && queue_[completed_]->number <= last) return false;
-    return completed_ == 0 || conclude(*queue_[completed_ - 1]);
-  };
-  work_until(concluded, true);
-  const std::lock_guard lock(mutex_);
-  if (failure_ && failure_->sequence <= last) throw Error(LC_ERR_FAILED, first_error_);
-}
-
 uint64_t Communicator::refuse() {
   const std::lock_guard lock(mutex_);
   refused_.remove_if([](const Request& request) { return !request.pending(); });
@@ -176,127 +108,6 @@ void Communicator::ring_if_all_arrived() {
   if (memory_.slot(seq).tickets.load() % memory_.local_ranks() != 0) return;
   memory_.commons().left_to_others.store(seq, std::memory_order_relaxed);
   memory_.commons().bell.ring(1);
-}
-
-void Communicator::stream_backlog() {
-  std::unique_lock lock(mutex_);
-  while (backlog_or_stop_.wait(lock, [&] { return stopping_ || has_backlog(); }), !stopping_) {
-    lock.unlock();
-    work_until([&] { return stopping_ || !has_backlog(); }, false);
-    memory_.commons().bell.ring();
-    lock.lock();
-  }
-}
-
-template <typename Done>
-void Communicator::work_until(Done done, bool may_spin) {
-  const Crowding& crowding = process_->crowding();
-  Spinner spinner(engine::rank_has_own_core(crowding.roomy, crowding.spare_cores,
-                                            memory_.commons().long_round_trip));
-  const bool drives = may_spin && group_->runs_engine() && crowding.roomy;
-  if (drives && confirm_at_once(done)) return;
-  const int most_tasks = group_->membership.single_node() ? kTasksPerStep : 1;
-  bool finished = false;
-  const auto step = [&](Time now) {
-    const std::lock_guard lock(mutex_);
-    const Effort effort = drives ? effort_of_driver() : Effort::kWholeNode;
-    int tasks = 0;
-    while (tasks < most_tasks && !done() && progress(now, effort)) ++tasks;
-    const bool advanced = tasks > 0;
-    finished = done();
-    if (advanced) spinner.note_progress();
-    return advanced || finished;
-  };
-  set_awake(true);
-  while (!finished) {  // NOLINT(bugprone-infinite-loop): step sets it.
-    if (may_spin) watch_only_operation();
-    const Time now = monotonic_now();
-    if (drives && process_->engine().take_turn(now)) spinner.note_progress();
-    if (step(now)) continue;
-    if (may_spin) process_->call_idle_hook();
-    if (may_spin && spinner.spin(now)) continue;
-    set_awake(false);
-    if (drives) process_->engine().hand_back();
-    memory_.commons().bell.sleep_unless([&] { return step(monotonic_now()); }, time_to_sleep(now));
-    set_awake(true);
-  }
-  set_awake(false);
-  if (!group_->membership.single_node()) leave_work_to_engine();
-}
-
-// A rank that took a turn at the engine just for this would keep the thread out for a lease, while
-// it copies its next input.
-template <typename Done>
-bool Communicator::confirm_at_once(Done done) {
-  const std::lock_guard lock(mutex_);
-  while (delivered_ > 0 && !done() && progress(monotonic_now(), Effort::kOwnRequests)) {
-  }
-  return done();
-}
-
-Communicator::Effort Communicator::effort_of_driver() {
-  return engine::spares_driver(memory_.commons().awake) ? Effort::kOwnResults : Effort::kWholeNode;
-}
-
-// With one short operation in flight there is no work to look for. An exchange needs only the
-// others' posts. One piece is work for one rank, and the last to arrive is at it already: any other
-// that looked at the slot would only take cache lines away from it.
-void Communicator::watch_only_operation() {
-  if (!group_->membership.single_node() || !process_->crowding().roomy) return;
-  std::unique_lock lock(mutex_);
-  if (in_flight_.size() != 1 || has_backlog()) return;
-  const Posted& posted = in_flight_.front();
-  const Seq seq = posted.seq;
-  if (posted.exchanged) {
-    lock.unlock();
-    return poll_briefly([&] { return exchange_.all_entered(seq); });
-  }
-  if (posted.operation.piece_count() > 1 || posted.ticket + 1 == memory_.local_ranks()) return;
-  lock.unlock();
-  const node::Commons& commons = memory_.commons();
-  poll_briefly(
-      [&] { return commons.ledger.committed() >= seq || commons.left_to_others.load() >= seq; });
-}
-
-template <typename Done>
-void Communicator::poll_briefly(Done done) {
-  Time limit = kNever;
-  for (int poll = 1; !done(); ++poll) {
-    relax();
-    if (poll % kPollsPerClockRead != 0) continue;
-    const Time now = monotonic_now();
-    if (now >= limit) return;
-    limit = std::min(limit, now + kLongestHandsOff);
-    process_->call_idle_hook();
-  }
-}
-
-void Communicator::set_awake(bool awake) {
-  if (!group_->membership.single_node()) memory_.commons().awake += awake ? 1 : -1;
-}
-
-// The engine may have gone to sleep in the belief that this rank would make the sums.
-void Communicator::leave_work_to_engine() {
-  if (memory_.is_open(memory_.ledger().committed() + 1)) {
-    if (memory_.commons().awake == 0) memory_.engine_host().wake_engine();
-  } else if (group_->runs_engine() && engine::sends_after_commit(memory_.ledger())) {
-    process_->engine().hand_back();
-  }
-}
-
-Duration Communicator::time_to_sleep(Time now) {
-  const std::lock_guard lock(mutex_);
-  Time wake = now + (process_->has_idle_hook() ? kLongestSleepWithIdleHook : kLongestSleep);
-  // One timer for the early folds is enough, so the latest rank to arrive keeps it.
-  if_memory_allows([&] {
-    for (const Posted& posted : in_flight_) {
-      node::Site* site =
-          posted.operation.is_bulk() && !posted.exchanged ? workbench_.site(posted.seq) : nullptr;
-      if (site && site->survey() == posted.ticket + 1)
-        wake = std::min(wake, site->early_due(patience()));
-    }
-  });
-  return std::max<Duration>(wake - now, 1us);
 }
 
 Duration Communicator::patience() const {
