@@ -33,5 +33,18 @@ Over libfabric, bodies go unchecked only on `verbs`, `efa` and `cxi`. What happe
 
 ## What it costs
 
+The aim was 3% of a step. We meet it on slow links and **miss it where the cores are the limit.** Real: two nodes of two ranks on four cores of a busy machine, a 4 MiB vector in
+private buffers, nobody late, agreed completion. One binary, with the bodies' checksums switched off by a throwaway patch; six runs each, in turn. Mean step in us, median and range:
+
+| Links | Without | With | Cost |
+|---|---|---|--:|
+| Loopback | 5,946 (5,770 to 5,991) | 6,346 (6,120 to 6,550) | 6.7% |
+| 10 Gb/s | 6,965 (6,774 to 7,149) | 7,297 (7,020 to 7,463) | 4.8% |
+| 2 Gb/s, before the prefetch below | 18,666 (18,134 to 18,924) | 18,683 (18,262 to 19,024) | 0.1% |
+
+In a profile XXH3 had 3% of all the cores' time, but all of it is on the engine's core, which the step waits for. A quarter of it comes back, because the kernel's copy then finds the bytes in
+cache. It ran at about 22 GB/s on average, so we infer that the sender's pass, over bytes that another core wrote, is most of it. Prefetching 4 KiB ahead took the rate from memory from 14 to 17 GB/s, and is kept.
+Before that, two series gave 3% and 15% on loopback, and 2% and 9% at 10 Gb/s: the machine's other load matters as much. The next step would be to hash a partial sum on the core that makes it, while it is in that core's cache.
+
 The simulator charges it on machines that copy payloads, at 40 GB/s unless `calibrate` has measured it. On `tcp-10g.toml`, with 64 ranks and nobody late, the step goes from 8,389 to 8,403 us (*modelled*).
 It does not count the prefix's bytes, and never did.
