@@ -4,7 +4,9 @@
 //
 // The least that keeps the link busy depends on how long the driver stays away, so it is found by
 // trial, as Linux does for its network cards: more after the link has run dry while payloads
-// waited, less after a long stretch in which it never came near that.
+// waited, less after a long stretch in which it never came near that. But a driver that shares its
+// core is sometimes away for milliseconds. A backlog to cover that would stand in front of every
+// urgent message all the time, which costs more than the idle link, so there is a ceiling.
 
 #include "base/types.hpp"
 
@@ -12,8 +14,13 @@ namespace lc::protocol {
 
 class BacklogLimit {
  public:
-  // Asked only while a payload waits. `floor_bytes` is a limit that is known not to be too high.
-  bool has_room(Time now, uint64_t backlog_bytes, uint64_t floor_bytes);
+  struct Bounds {
+    uint64_t floor_bytes = 0;  // Known not to be too high.
+    uint64_t ceiling_bytes = 16 * kMiB;
+  };
+
+  // Asked only while a payload waits.
+  bool has_room(Time now, uint64_t backlog_bytes, Bounds bounds);
   // After a refusal: when there will be room even if the backlog has not moved.
   Time poll_timeout() const { return refused_ ? moved_ + kLongestStandstill : kNever; }
   void handle_idle() { refused_ = false; }

@@ -3,11 +3,15 @@
 #include <algorithm>
 #include <ranges>
 
+#include "protocol/patience.hpp"
+
 namespace lc::protocol {
 
 namespace {
 
 constexpr Duration kLongestLease = std::chrono::seconds(1);
+// Twice the time between a sleeping driver's looks at its link, and a little to wake.
+constexpr Duration kLongestBacklog = std::chrono::microseconds(250);
 
 // Packing and unpacking take about as long as a link of three times this rate needs for the bytes
 // that they save.
@@ -48,8 +52,12 @@ std::optional<Parcel> Pacer::poll(Time now, uint64_t backlog_bytes) {
 
 // A driver may learn up to a round trip late that bytes have left.
 bool Pacer::link_has_room(Time now, uint64_t backlog_bytes) {
-  return pacing_.mode == Pacing::Mode::kOff ||
-         limit_.has_room(now, backlog_bytes, gauge_.bytes_in(gauge_.round_trip()));
+  if (pacing_.mode == Pacing::Mode::kOff) return true;
+  BacklogLimit::Bounds bounds{.floor_bytes = gauge_.bytes_in(gauge_.round_trip())};
+  // A tunnel takes every packet at once. It never shows a backlog, so a limit only makes work.
+  if (gauge_.ready() && gauge_.round_trip() < kLongRoundTrip)
+    bounds.ceiling_bytes = std::min(bounds.ceiling_bytes, gauge_.bytes_in(kLongestBacklog));
+  return limit_.has_room(now, backlog_bytes, bounds);
 }
 
 bool Pacer::needs_grant(Time now, const Parcel& parcel) const {

@@ -147,13 +147,30 @@ TEST(BacklogLimit, FollowsWhatTheLinkSendsWhileTheDriverIsAway) {
   const auto settle = [&](uint64_t sent_meanwhile) {
     for (int visit = 0; visit < 2000; ++visit, now += 100us) {
       backlog -= std::min(backlog, sent_meanwhile);
-      while (limit.has_room(now, backlog, 0)) backlog += kPiece;
+      while (limit.has_room(now, backlog, {})) backlog += kPiece;
     }
     return backlog;
   };
   EXPECT_GT(settle(kMiB), kMiB);
   EXPECT_LT(backlog, 2 * kMiB);
   EXPECT_LE(settle(kPiece), 3 * kPiece);
+}
+
+TEST(Pacer, ADriverThatIsOftenAwayDoesNotMakeTheBacklogLong) {
+  // A piece in every 100 us: a link of 2.6 Gb/s.
+  Pacer pacer({});
+  Time now{0};
+  for (int piece = 0; piece < 200; ++piece, now += 100us) {
+    pacer.handle_arrival(now, 1, {.sent = now - 20us, .least_lag = 20us}, kPiece);
+    pacer.handle_caught_up(now);
+  }
+  for (int piece = 0; piece < 5000; ++piece) pacer.push(piece_for(1));
+  uint64_t backlog = 0;
+  for (int visit = 0; visit < 20; ++visit, now += 5ms) {
+    backlog = 0;
+    while (pacer.poll(now, backlog)) backlog += kPiece;
+  }
+  EXPECT_LE(backlog, 3 * kPiece);
 }
 
 TEST(Pacer, CostsNoMessagesWithoutAQueue) {
