@@ -4,6 +4,9 @@
     benchmarks/modelled.py run [SUITE...]     simulates into docs/results/modelled-SUITE.csv (hours of CPU)
     benchmarks/modelled.py table [SUITE...]   prints the tables from those files
     benchmarks/modelled.py chart              draws docs/modelled.svg (needs Matplotlib)
+
+`run rivals steps` gives the headline: the library with agreed and with local completion, the best fixed
+schedule, and the fixed grid with our sums and commit. For a quick look, add `--ranks 1024 --results DIR`.
 """
 
 import argparse
@@ -11,6 +14,7 @@ import csv
 import itertools
 import json
 import os
+import re
 import subprocess
 import tempfile
 from collections import defaultdict
@@ -19,7 +23,9 @@ from pathlib import Path
 from statistics import mean
 
 ROOT = Path(__file__).resolve().parent.parent
-WORKLOADS = ("karsvik", "one-late", "few-late", "node-late", "calm", "bursts", "diffuse")
+WORKLOADS = ("karsvik", "one-late", "same-late", "few-late", "node-late", "calm", "bursts", "diffuse")
+CASES = {**{name: name for name in WORKLOADS},
+         **{f"calm, {kind} data": f"calm --data {kind}" for kind in ("wide", "sparse", "owned")}}
 SEEDS = (31, 32, 33)
 MORE_SEEDS = (34, 35, 36)  # For karsvik, which is close to its goal.
 TUNING_SEED = 30
@@ -38,28 +44,34 @@ def grid(piece_kib, row):
 
 # A suite yields runs: a case, a side, a seed, and the options of `latecomer workload` and `latecomer sim`.
 
-def steps():
-    """The headline. The library's steps include its search; the fixed schedule is the best of `plans`."""
-    cases = [*itertools.product(WORKLOADS, SEEDS), *(("karsvik", seed) for seed in MORE_SEEDS)]
-    for name, seed in cases:
-        yield name, "library", seed, f"{name} --steps {200 if name == 'karsvik' else 100}", ""
-    tuned = best_by_case(read("plans"))
-    for name, seed in cases:
-        yield name, "fixed", seed, f"{name} --steps 30", tuned[name, "fixed"][0]["options"]
+def rivals():
+    """Tunes the fixed schedules, with and without exact sums and the commit, on a seed of their own."""
+    shapes = [plan(16, 8), plan(16, 16), plan(16, 32), plan(32, 16), f"{plan(16, 16)} --pacing off"]
+    sides = [*(("fixed", f"--baseline grid {shape}") for shape in shapes),
+             ("fixed", f"--baseline halving --piece-bytes {16 * KIB}"),
+             *(("grid-agreed", f"--baseline grid-agreed {shape}") for shape in shapes[:4])]
+    for (case, workload), (side, options) in itertools.product(CASES.items(), sides):
+        yield case, side, TUNING_SEED, f"{workload} --steps 6", f"-w 2 {options}"
+
+
+def steps(tuned):
+    """The headline. The library's steps include its search; the others are the best of `rivals`."""
+    runs = [*itertools.product(CASES, SEEDS), *(("karsvik", seed) for seed in MORE_SEEDS)]
+    for case, seed in runs:
+        workload = f"{CASES[case]} --steps {200 if case == 'karsvik' else 60}"
+        yield case, "agreed", seed, workload, ""
+        yield case, "local", seed, workload, "--completion local"
+    for (case, seed), side in itertools.product(runs, ("fixed", "grid-agreed")):
+        yield case, side, seed, f"{CASES[case]} --steps 20", tuned[case, side][0]["options"]
 
 
 def plans():
-    """What the library has settled on after 50 steps, against forced plans and fixed schedules."""
+    """The library after 50 steps, its trials included, against forced plans."""
     shapes = [*itertools.product((16,), (4, 8, 16, 32)), *itertools.product((8, 32), (8, 16))]
-    for name in WORKLOADS:
-        yield name, "library", TUNING_SEED, f"{name} --steps 8", "-w 50"
-    for name in WORKLOADS:
-        sides = [*(("forced", plan(*shape)) for shape in shapes),
-                 *(("fixed", grid(*shape)) for shape in shapes if shape[1] > 4),
-                 ("fixed", f"{grid(16, 16)} --pacing off"), ("fixed", f"{grid(16, 16)} --pacing 512K"),
-                 ("fixed", f"--baseline halving --piece-bytes {16 * KIB}")]
-        for side, options in sides:
-            yield name, side, TUNING_SEED, f"{name} --steps 8", f"-w 2 {options}"
+    for case, workload in CASES.items():
+        yield case, "library", TUNING_SEED, f"{workload} --steps 12", "-w 50"
+    for (case, workload), shape in itertools.product(CASES.items(), shapes):
+        yield case, "forced", TUNING_SEED, f"{workload} --steps 12", f"-w 2 {plan(*shape)}"
 
 
 def variants():
@@ -115,25 +127,27 @@ def pacing():
                f"-w 3 {plan(16, 16)} --victim-us 100 --pacing {window} {link}")
 
 
-SUITES = {suite.__name__: suite for suite in (plans, steps, variants, sizes, traces, pacing)}
+SUITES = {suite.__name__: suite for suite in (rivals, steps, plans, variants, sizes, traces, pacing)}
 
 
-def results_of(suite):
-    return ROOT / f"docs/results/modelled-{suite}.csv"
+def results_of(arguments, suite):
+    return arguments.results / f"modelled-{suite}.csv"
 
 
-def read(suite):
-    with open(results_of(suite)) as file:
+def read(arguments, suite):
+    with open(results_of(arguments, suite)) as file:
         return list(csv.DictReader(file))
 
 
-def simulate(program, case, side, seed, workload, options):
+def simulate(arguments, case, side, seed, workload, options):
     """A word KEY=VALUE among the options changes that figure of the machine."""
     machine = (ROOT / "machines/karsvik.toml").read_text().splitlines()
     for key, value in (word.split("=") for word in options.split() if "=" in word):
         machine = [f"{key} = {value}" if line.startswith(key) else line for line in machine]
-    call = lambda *words: subprocess.run([program, *words], cwd=ROOT, capture_output=True, text=True,
-                                         check=True).stdout
+    if arguments.ranks:
+        workload = re.sub(r" --ranks \d+", "", workload) + f" --ranks {arguments.ranks}"
+    call = lambda *words: subprocess.run([arguments.program, *words], cwd=ROOT, capture_output=True,
+                                         text=True, check=True).stdout
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, "machine.toml").write_text("\n".join(machine))
         call("workload", *workload.split(), folder, "--seed", str(seed))
@@ -141,18 +155,26 @@ def simulate(program, case, side, seed, workload, options):
                       *(word for word in options.split() if "=" not in word))
     figures = {key: round(value, 1) if isinstance(value, float) else value
                for key, value in json.loads(output.splitlines()[-1]).items()}
+    if figures["wrong"]:
+        raise SystemExit(f"wrong results from {workload} with {options}")
     return {**figures, "case": case, "side": side, "seed": seed, "workload": workload.strip(),
             "options": options.strip()}
 
 
+def runs_of(arguments, suite):
+    return steps(best_by_case(read(arguments, "rivals"))) if suite == "steps" else SUITES[suite]()
+
+
 def run(arguments):
+    arguments.results.mkdir(parents=True, exist_ok=True)
     with ThreadPoolExecutor(arguments.jobs) as pool:
         for suite in arguments.suites:
-            rows = list(pool.map(lambda one: simulate(arguments.program, *one), SUITES[suite]()))
-            with open(results_of(suite), "w", newline="") as file:
+            rows = list(pool.map(lambda one: simulate(arguments, *one), runs_of(arguments, suite)))
+            with open(results_of(arguments, suite), "w", newline="") as file:
                 writer = csv.DictWriter(file, COLUMNS, extrasaction="ignore", lineterminator="\n")
                 writer.writeheader()
                 writer.writerows(rows)
+    table(arguments)
 
 
 def best_by_case(rows):
@@ -170,7 +192,7 @@ def average(rows, column):
 
 def table(arguments):
     for suite in arguments.suites:
-        best = best_by_case(read(suite))
+        best = best_by_case(read(arguments, suite))
         cases, sides = (dict.fromkeys(names) for names in zip(*best))
         columns = {"steps": ("mean_step_us", "p99_step_us"), "variants": ("mean_step_us",),
                    "pacing": ("mean_step_us", "p99_victim_us")}.get(suite, ("exposed_us",))
@@ -182,23 +204,23 @@ def table(arguments):
             print(f"| {case} | {' | '.join(cells)} |")
 
 
-def chart(_):
+def chart(arguments):
     from matplotlib import pyplot, rcParams
     rcParams.update({"svg.fonttype": "none", "svg.hashsalt": ""})
-    best = best_by_case(read("steps"))
+    best = best_by_case(read(arguments, "steps"))
     figure, axes = pyplot.subplots(figsize=(7.5, 2.8), layout="constrained")
-    sides = (("library", "Latecomer: exact, agreed", "#1f6fb2"),
-             ("fixed", "best fixed schedule: rounded, no agreement", "#b5b5b5"))
+    sides = (("agreed", "Latecomer, agreed", "#1f6fb2"), ("local", "local completion", "#8fbfe6"),
+             ("fixed", "best fixed: rounded", "#b5b5b5"), ("grid-agreed", "fixed grid, agreed", "#6e6e6e"))
     for index, (side, label, colour) in enumerate(sides):
         values = [average(best[name, side], "exposed_us") for name in WORKLOADS]
-        places = [place + 0.4 * index - 0.2 for place in range(len(WORKLOADS))]
-        axes.bar_label(axes.bar(places, values, 0.4, label=label, color=colour), fmt="%.0f", size=8)
+        places = [place + 0.22 * index - 0.33 for place in range(len(WORKLOADS))]
+        axes.bar_label(axes.bar(places, values, 0.22, label=label, color=colour), fmt="%.0f", size=6)
     axes.set_xticks(range(len(WORKLOADS)), WORKLOADS)
     axes.set(ylabel="us a step beyond compute\nand lateness (less is better)",
              title="Modelled: 8,192 ranks, 200 Gb/s, halo + 8 bytes + 4 MiB")
     axes.margins(y=0.3)
     axes.spines[["top", "right"]].set_visible(False)
-    axes.legend(ncols=2, frameon=False, loc="upper left", fontsize=9)
+    axes.legend(ncols=4, frameon=False, loc="upper left", fontsize=8)
     figure.savefig(ROOT / "docs/modelled.svg", metadata={"Date": None})
 
 
@@ -207,6 +229,8 @@ if __name__ == "__main__":
     parser.add_argument("action", choices=("run", "table", "chart"))
     parser.add_argument("suites", nargs="*", default=list(SUITES), metavar="SUITE", help=", ".join(SUITES))
     parser.add_argument("--program", default=ROOT / "build/bin/latecomer")
+    parser.add_argument("--results", type=Path, default=ROOT / "docs/results", help="the folder of the rows")
+    parser.add_argument("--ranks", type=int, help="in place of each workload's own")
     parser.add_argument("-j", "--jobs", type=int, default=os.cpu_count())
     parsed = parser.parse_args()
     globals()[parsed.action](parsed)
