@@ -26,7 +26,7 @@ A choice takes effect 16 operations later, the first that no rank can have enter
 steps of the main job, and it is most of the settling time. A shorter delay would need a rank to wait for the
 commit of its last vector but one, which would stall programs with many vectors in flight.
 
-## Judging under noise
+## Judging under noise: the first search
 
 The first rule wanted three samples of each shape, and a rival's median below the favourite's lower
 quartile. One `diffuse` seed then averaged 1,854 us where another gave 1,634. Its trace: a flaw in delegation
@@ -48,17 +48,91 @@ to undo; it takes two to be dropped, and that verdict is made afresh with every 
 
 \* One-sided noise of 12%, a drift of 15%, and a stall of 3 to 8 times in every 30 steps.
 
-Once no rival is left the search rests, until the favourite's time changes by 40%, or for 4,096 operations.
-`tests/protocol/selector_test.cpp` checks settling within 50 steps, at first and after a change of regime, and
-calm under noise. In the noisiest column the search is usually still going at step 50. Steps of two doublings
-were not built: on the fabric one try at 128 KiB costs 750 us.
+Once no rival was left that search rested, until the favourite's time changed by 40%, or for 4,096 operations. Steps of two doublings were not
+built: on the fabric one try at 128 KiB costs 750 us.
 
-Bursts make samples vary by more than neighbouring plans differ. One `karsvik` seed of six ended on rows of 8, which cost 10 us, and one `bursts`
-seed of three on the plan that it started with, which cost about 30. The search does not come back for 4,096 operations.
+## Why it could not be trusted
 
-**Known weakness.** A vector of several operations gives samples that are mostly the wait for its earlier
-operations, so they look like noise. Judging it by its first operation alone, or by its last, was better for
-some lengths and worse for others, by up to 2.5% of the step, and neither was kept.
+With nobody late on 32 real two-core machines it left 56 ms exposed, where a forced, unpaced plan left 45. Those two runs differ in the plan, the
+trials and the pacing. We blamed the pacing first, since older real runs had shown 48 to 109 ms paced against 46 unpaced. But those came from a
+version that still asked for grants in its own queues, and the later records (`speed-32-again.jsonl`) cannot tell paced from unpaced.
+
+So we built the thing: 32 namespaces on a quiet 32-core virtual machine, one core each, joined by a throwaway tunnel in user space that burns 35 us a
+packet and 0.8 ns a byte at each end. Real exposed ms, private buffers, agreed, 20 steps after 10 of warm-up, three alternated runs:
+
+| | nobody late | one rank 64 ms late |
+|---|---|---|
+| 2c9c718, its own choice | 70.1, 70.5, 67.3 | 47.1, 47.3, 44.8 |
+| the same, unpaced | 70.0, 69.9, 73.1 | |
+| 2c9c718, forced to 128 KiB and rows of 32 | 61.8, 59.1, 61.0 | |
+| the same, unpaced | 61.9, 58.8, 60.1 | |
+| the new search | 64.2, 60.0, 61.3 | 41.0, 38.7, 40.4 |
+| the same code, forced: 128 KiB, rows of 32 | 63.7, 62.1, 64.0 | |
+| 128 KiB, rows of 16 | 63.6, 60.4, 62.3 | 40.0, 39.7, 40.1 |
+| 128 KiB, rows of 8 | 59.6, 59.4, 63.2 | 41.8, 40.0, 41.9 |
+| 256 KiB (64 with a late rank), rows of 16 | 62.1, 58.8, 59.8 | 40.3, 40.2, 40.5 |
+
+**Pacing was innocent:** not one grant was asked for, and a tunnel shows no backlog to limit. The plan that the old search started from was within
+3% of the best. **The whole 14% was the search itself:** while any rival was open, the favourite got only one call in four or five, and in noise it
+wandered. (The last column also gains from late ranks joining at the root.) This tunnel lacks the real machines' freezes, so it is no proof for them.
+
+Two more faults showed in the model. A long vector was timed operation by operation, and each sample was mostly the wait for the operations before
+it: at 64 MiB the search walked off to pieces of 4 KiB and **a step 3.6 times too long.** And under bursts it compared samples taken many steps apart.
+
+## The second search
+
+1. **Start well.** A formula could not find the optimum, but a rule of thumb gets within one step of it. We ran some 350 forced plans on four modelled
+   machines and five sizes. The best piece for 4 MiB was 16 KiB on the fabric (round trip 5 us), 16 to 32 on 10 Gb/s TCP (85 us), and 64 to 256 on
+   tunnels (500 us). It fell with about the fourth root of the vector. Rows of 16 were seldom best by much or worst by much, and have both 8 and 32 as
+   neighbours. With under 32 pieces, 8 was better. The rule applies to sizes that have not been seen yet, too.
+2. **Time whole calls.** A call keeps the shape of its first operation, and its last one reports the time since the last arrival at the first.
+3. **Compare neighbours in time.** A trial is one call between two of the favourite's, at uneven intervals. Drift and changes of regime drop out.
+4. **Expect a rival to be worse,** by 5 give or take 10%, and let samples overturn that as far as the noise allows. Outliers are pulled in, not dropped:
+   the mean of the lower half, which we used before, cannot see that one plan suffers more from bursts than another.
+5. **Pay for trials from a budget** of 1.5% of each call. A rival that does well costs nothing, so climbing stays fast. In noise part of the budget is
+   held back, since a short run ends before such trials pay: that took a synthetic tunnel's loss in steps 10 to 30 from 4.2 to 3.1%.
+6. **Dismiss, do not rest.** A loser comes back after a time that grows with what it cost and doubles with each loss, or at once if the favourite's
+   time moves by a fifth. In a quiet network that costs 0.1% over 3,000 steps.
+
+Modelled, one seed, percent by which the mean step exceeds that of the best forced plan, trials included; after 10 steps of warm-up / after 50:
+
+| | the first search | the second |
+|---|--:|--:|
+| 32 tunnelled machines, nobody late | 9.4 / 4.7 | 2.9 / 5.1 |
+| the same, 1 MB | 13.4 / -5.5 | 0.5 / -1.2 |
+| 32 two-core machines, nobody late | 7.5 / 0.1 | 1.1 / 0.4 |
+| the same, one late (the best plan is three steps from the start) | 3.3 / -3.0 | 5.2 / -0.8 |
+| fabric, 512 ranks, `one-late` | 1.2 / 0.0 | 0.4 / 0.2 |
+| `bursts`, eight times as frequent | 3.8 / 1.3 | 2.0 / 0.1 |
+| 256 ranks, `karsvik`, 64 MiB | 27.6 / 263 | 7.9 / 3.8 |
+| the three LAMMPS traces, 1,024 ranks (in exposed time) | 23 to 36 / 0.5 at most | 1 to 4 / 0.4 at most |
+
+A negative figure means a better plan than any that we had forced. On the tunnels single runs differ by about 3%, so the last version was run on three
+new seeds each, with the schedule as it was by then. Percent of the mean step, and in brackets of the exposed time:
+
+| | after 10 steps | after 50 |
+|---|--:|--:|
+| tunnelled, nobody late | 3.1 (3.3) | 1.8 (1.9) |
+| one late | 1.6 (5.6) | 2.0 (7.0) |
+| one late, local completion | 1.9 (6.4) | 0.0 (-0.2) |
+| `same-late`, local | 1.5 (5.0) | 2.4 (8.3) |
+| fabric, frequent `bursts` | 2.4 (4.9) | 1.8 (3.6) |
+| `karsvik`, agreed | 0.9 (3.7) | 0.7 (2.8) |
+| `karsvik`, local | 2.3 (11.2) | 1.5 (7.5) |
+| `same-late`, local | 1.4 (9.0) | 1.2 (7.9) |
+| `owned` data | 2.0 (6.1) | 0.7 (2.0) |
+| `one-late` that turns into `bursts` at step 60, over 140 steps | 0.9 (2.5) | 1.0 (2.8) |
+| `karsvik`, 16 MiB | 4.7 (7.9) | 1.2 (2.1) |
+| `karsvik`, 64 MiB | @@64 |
+
+**Wrong guesses on the way.** The first round trips are measured behind late ranks and cold paths, and once sent a fabric to pieces of 128 KiB; the rule
+now waits for four. Three calls that agreed by luck made the network look quiet, so that one trial between two bursts won; few samples now count for more
+noise, and a single trial must win by three deviations. A trial that came in after the favourite had changed was thrown away although it was the best of all;
+it now joins the rivals.
+
+**What is left.** Where calls vary by 15% and plans differ by 4, fifty calls cannot tell them apart, whatever the statistic: the start decides. With local
+completion the selector still minimises the time until the *last* node has the result, while the program gains from the typical node, or from a
+straggler's own. That is probably much of the 7 to 8% of exposed time in the local rows. The first 20 operations of a communicator run on the default plan.
 
 ## What is not searched
 
