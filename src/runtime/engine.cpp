@@ -181,18 +181,17 @@ bool Engine::serve(Time now) {
 }
 
 // Answers leave before this returns, since the turn may now pass to a rank that is about to go.
+// It reads only once: on a busy link there is always more, and meanwhile nobody would look for
+// finished sums or for another communicator's calls.
 bool Engine::exchange(Duration timeout) {
-  bool progressed = false;
-  do {
-    const Time start = monotonic_now();
-    const net::Transport::Activity activity = transport_->poll(*this, std::exchange(timeout, 0ns));
-    pacer_.handle_caught_up(start);
-    if (activity.received) around_.watchdog.note_data(start);
-    if (activity.woken) around_.self.drain_doorbell();
-    progressed |= activity.progressed;
-    announce_commits();
-  } while (progressed && send_parcels());
-  return progressed;
+  const Time start = monotonic_now();
+  const net::Transport::Activity activity = transport_->poll(*this, timeout);
+  pacer_.handle_caught_up(start);
+  if (activity.received) around_.watchdog.note_data(start);
+  if (activity.woken) around_.self.drain_doorbell();
+  announce_commits();
+  if (activity.progressed && send_parcels()) transport_->flush();
+  return activity.progressed;
 }
 
 Duration Engine::time_to_sleep(Time now) const {

@@ -157,7 +157,7 @@ void Engine::take_step() {
     case Phase::kSend:
     case Phase::kAnswer:
       if (!start_sending()) return end_sending();
-      progressed_ = answered_ = true;
+      progressed_ = true;
   }
 }
 
@@ -180,15 +180,14 @@ void Engine::begin_turn() {
 
 void Engine::begin_sending(Phase phase) {
   phase_ = phase;
-  answered_ = false;
   backlog_bytes_ -= std::exchange(gone_bytes_, 0);
 }
 
 void Engine::end_sending() {
   if (node_.stack) node_.stack->end_batch();
   engine_.tell_ranks_of_commit();
-  if (phase_ == Phase::kAnswer && !answered_) return end_turn();
-  if (phase_ == Phase::kSend && !progressed_) progressed_ = engine_.help();
+  if (phase_ == Phase::kAnswer) return end_turn();
+  if (!progressed_) progressed_ = engine_.help();
   phase_ = Phase::kListen;
 }
 

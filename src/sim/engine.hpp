@@ -40,7 +40,7 @@ class Engine final : engine::NodeCores, engine::NodeLink {
   uint64_t window_bytes() const { return pacer_.window_bytes(world_.now()); }
 
  private:
-  // Of a turn. It reads and answers for as long as both find something to do.
+  // Of a turn, in order.
   enum class Phase : uint8_t { kIdle, kSend, kListen, kRead, kAnswer };
   struct Outgoing {
     Seq seq;
@@ -95,7 +95,6 @@ class Engine final : engine::NodeCores, engine::NodeLink {
   bool holds_core_ = false;
   bool has_news_ = false;
   bool progressed_ = false;  // In this turn.
-  bool answered_ = false;
   uint32_t unread_control_ = 0;  // Of those that had arrived when it last listened.
   uint32_t unread_bulk_ = 0;
   Time listened_{0};

@@ -233,6 +233,17 @@ TEST(Simulation, AChecksumIsChargedForWhatIsReceivedAndForContributions) {
   EXPECT_NEAR(figure(scenario, "exposed_us") / without_us, 1.75, 0.1);
 }
 
+TEST(Simulation, AnotherCommunicatorGetsItsTurnWhileTheEngineHasAlwaysMoreToSend) {
+  Scenario scenario = small_job("calm", 16, 2);
+  scenario.machine = read_machine(MACHINES "/tcp-10g.toml");
+  scenario.workload.vector_bytes = 4 * kMiB;
+  scenario.choices.tuning = {.piece_bytes = 8 * kKiB, .piece_forced = true};
+  scenario.play.victim_pause = 100us;
+  scenario.warmup_steps = 3;
+  const workload::Summary summary = summary_of(scenario);
+  EXPECT_LT(summary["p99_victim_us"].get<double>(), summary["exposed_us"].get<double>() / 6);
+}
+
 TEST(Simulation, TheRecordHoldsTheChosenStep) {
   Scenario scenario = small_job("one-late", 64);
   scenario.choices.tuning = {.piece_bytes = 128 * kKiB, .piece_forced = true};
