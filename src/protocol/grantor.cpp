@@ -43,7 +43,7 @@ Duration Grantor::turnaround() const {
 }
 
 bool Grantor::congested() const {
-  if (pacing_.mode != Pacing::Mode::kAuto || !gauge_.ready()) return false;
+  if (pacing_.mode != Pacing::Mode::kAuto || !gauge_.ready() || gauge_.tunnelled()) return false;
   const Duration limit = turnaround();
   return gauge_.queue_delay() > limit && gauge_.foreign_delay() > kForeignQueueLimit * limit;
 }

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "protocol/patience.hpp"
-
 namespace lc::protocol {
 
 namespace {
@@ -52,10 +50,9 @@ std::optional<Parcel> Pacer::poll(Time now, uint64_t backlog_bytes) {
 
 // A driver may learn up to a round trip late that bytes have left.
 bool Pacer::link_has_room(Time now, uint64_t backlog_bytes) {
-  if (pacing_.mode == Pacing::Mode::kOff) return true;
+  if (pacing_.mode == Pacing::Mode::kOff || gauge_.tunnelled()) return true;
   BacklogLimit::Bounds bounds{.floor_bytes = gauge_.bytes_in(gauge_.round_trip())};
-  // A tunnel takes every packet at once. It never shows a backlog, so a limit only makes work.
-  if (gauge_.ready() && gauge_.round_trip() < kLongRoundTrip)
+  if (gauge_.ready())
     bounds.ceiling_bytes = std::min(bounds.ceiling_bytes, gauge_.bytes_in(kLongestBacklog));
   return limit_.has_room(now, backlog_bytes, bounds);
 }

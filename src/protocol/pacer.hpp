@@ -9,6 +9,8 @@
 // to be asked (grantor.hpp). A payload that waits for a grant steps aside, so a receiver that is
 // slow or gone delays nothing but its own payloads. Messages without a payload never wait.
 //
+// Neither applies in a tunnel, unless the user has fixed a window (QueueGauge::tunnelled).
+//
 // Pacing only ever changes when things are sent. Nodes may even have different settings.
 
 #include "protocol/backlog_limit.hpp"

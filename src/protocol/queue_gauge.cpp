@@ -41,6 +41,7 @@ void QueueGauge::observe(Time now, JobRank from, const Stamp& stamp, uint64_t pa
   payload_bytes_ = smoothed(payload_bytes_, payload_bytes);
   backlog_bytes_ = smoothed(backlog_bytes_, stamp.bytes);
   measure_rate(now, payload_bytes);
+  if (ready()) idle_round_trip_ = std::min(idle_round_trip_.value_or(round_trip_), round_trip_);
 }
 
 Duration QueueGauge::least_lag(JobRank peer) const {

@@ -33,12 +33,18 @@ class QueueGauge {
   // The means of the latest payloads, and of what their senders had ahead of them.
   uint64_t payload_bytes() const { return payload_bytes_; }
   uint64_t backlog_bytes() const { return backlog_bytes_; }
+  // Whether packets pass through software that shares the cores, such as a tunnel's daemon. Their
+  // delays then come from scheduling and differ by path, and are no queue that pacing could
+  // shorten.
+  bool tunnelled() const { return idle_round_trip_ >= kLeastTunnelRoundTrip; }
   // These two are for the link at its best.
   Duration time_for(uint64_t bytes) const;
   uint64_t bytes_in(Duration time) const { return bytes_per_ns_ * time.count(); }
 
  private:
   static constexpr size_t kSamples = 3;
+  // The kernel's TCP through a switch takes a quarter of this, and tunnels twice as much.
+  static constexpr Duration kLeastTunnelRoundTrip = std::chrono::microseconds(200);
 
   struct Arrival {
     Time at;
@@ -62,6 +68,7 @@ class QueueGauge {
   std::unordered_map<JobRank, Path> paths_;
   Time caught_up_{0};
   Duration round_trip_{0};
+  std::optional<Duration> idle_round_trip_;  // The least so far: congestion must not count.
   std::array<Duration, kSamples> delays_{};
   std::array<Duration, kSamples> foreign_delays_{};
   std::array<Arrival, 64> arrivals_{};

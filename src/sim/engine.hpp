@@ -94,7 +94,7 @@ class Engine final : engine::NodeCores, engine::NodeLink {
   bool driven_ = false;
   bool holds_core_ = false;
   bool has_news_ = false;
-  bool progressed_ = false;  // In this turn.
+  bool progressed_ = false;      // In this turn.
   uint32_t unread_control_ = 0;  // Of those that had arrived when it last listened.
   uint32_t unread_bulk_ = 0;
   Time listened_{0};

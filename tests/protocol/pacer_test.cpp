@@ -59,10 +59,11 @@ class Star {
   void introduce(JobRank a, JobRank b) {
     nodes_[a].pacer.push({b, 1, Urgency::kControl});
     nodes_[b].pacer.push({a, 1, Urgency::kControl});
-    run(10);
+    run(10 + latency / kTick);
   }
 
   int pacing_messages = 0;
+  Duration latency = 2 * kTick;
 
  private:
   void serve(JobRank rank) {
@@ -79,7 +80,7 @@ class Star {
       pacing_messages += !parcel->stamp.has_message();
       to.port_free = std::max(to.port_free, now_);
       if (bytes_of(*parcel) > 0) to.port_free += to.ticks_for_piece * kTick;
-      to.inbox.emplace(to.port_free + 2 * kTick, std::pair(rank, std::move(*parcel)));
+      to.inbox.emplace(to.port_free + latency, std::pair(rank, std::move(*parcel)));
     }
   }
 
@@ -88,8 +89,9 @@ class Star {
   uint64_t turn_ = 0;
 };
 
-Star warmed_up(Pacing pacing) {
+Star warmed_up(Pacing pacing, Duration latency = 2 * Star::kTick) {
   Star star(9, pacing);
+  star.latency = latency;
   for (JobRank rank = 1; rank < 9; ++rank) star.introduce(0, rank);
   star.feed_node_0(400);
   return star;
@@ -187,6 +189,27 @@ TEST(Pacer, APausedReceiverDoesNotMistakeItsPauseForAQueue) {
   star[0].paused = false;
   star.feed_node_0(200);
   EXPECT_EQ(star.pacing_messages, 0);
+}
+
+TEST(Pacer, HoldsNothingBackInATunnel) {
+  Star star = warmed_up({}, 150us);
+  star[0].ticks_for_piece = 3;
+  star.feed_node_0(2000);
+  EXPECT_EQ(star.pacing_messages, 0);
+  star[0].pacer.push(piece_for(1));
+  EXPECT_TRUE(star[0].pacer.poll(1s, 64 * kMiB));
+}
+
+TEST(Pacer, DoesNotTakeLongCongestionForATunnel) {
+  Pacer pacer({});
+  Time now{0};
+  for (int piece = 0; piece < 400; ++piece, now += 100ms) {
+    const Duration lag = piece < 200 ? 20us : 5ms;
+    pacer.handle_arrival(now, 1, {.sent = now - lag, .least_lag = lag}, kPiece);
+  }
+  ASSERT_GT(pacer.round_trip(), 1ms);
+  pacer.push(piece_for(1));
+  EXPECT_FALSE(pacer.poll(now, 64 * kMiB));
 }
 
 TEST(Pacer, KeepsASlowedLinkBusyWithAShortQueueAndThenLetsGo) {
