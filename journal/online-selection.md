@@ -72,9 +72,10 @@ packet and 0.8 ns a byte at each end. Real exposed ms, private buffers, agreed, 
 | 128 KiB, rows of 8 | 59.6, 59.4, 63.2 | 41.8, 40.0, 41.9 |
 | 256 KiB (64 with a late rank), rows of 16 | 62.1, 58.8, 59.8 | 40.3, 40.2, 40.5 |
 
-**Pacing was innocent:** not one grant was asked for, and a tunnel shows no backlog to limit. The plan that the old search started from was within
+**Here pacing was innocent:** not one grant was asked for, and this tunnel shows no backlog to limit. The plan that the old search started from was within
 3% of the best. **The whole 14% was the search itself:** while any rival was open, the favourite got only one call in four or five, and in noise it
-wandered. (The last column also gains from late ranks joining at the root.) This tunnel lacks the real machines' freezes, so it is no proof for them.
+wandered. (The last column also gains from late ranks joining at the root.) This tunnel lacks the real machines' freezes, and their uneven paths. On them, the new search was then level with the best forced plan,
+but pacing did cost 10%, and now stands aside ([pacing](pacing.md#tunnels)).
 
 Two more faults showed in the model. A long vector was timed operation by operation, and each sample was mostly the wait for the operations before
 it: at 64 MiB the search walked off to pieces of 4 KiB and **a step 3.6 times too long.** And under bursts it compared samples taken many steps apart.
@@ -123,7 +124,7 @@ new seeds each, with the schedule as it was by then. Percent of the mean step, a
 | `owned` data | 2.0 (6.1) | 0.7 (2.0) |
 | `one-late` that turns into `bursts` at step 60, over 140 steps | 0.9 (2.5) | 1.0 (2.8) |
 | `karsvik`, 16 MiB | 4.7 (7.9) | 1.2 (2.1) |
-| `karsvik`, 64 MiB | @@64 |
+| `karsvik`, 64 MiB | 5.0 (7.5) | 0.0 (-0.1) |
 
 **Wrong guesses on the way.** The first round trips are measured behind late ranks and cold paths, and once sent a fabric to pieces of 128 KiB; the rule
 now waits for four. Three calls that agreed by luck made the network look quiet, so that one trial between two bursts won; few samples now count for more

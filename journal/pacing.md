@@ -140,3 +140,52 @@ at 4 Gb/s the victim gains nothing to speak of.
 
 One node was as before, in five runs without the peers: with private and with library buffers, 3,403 and 1,513 us for 4 MiB, 1,908 and 283 with a late rank, and 4.6 for 8 bytes.
 The 1,513 is a tenth above the two [earlier machines'](within-a-node.md).
+
+## Where the victim's time goes
+
+We had tuned the grants for long without asking this. A throwaway trace followed the victim's slowest calls back, hop by hop. Modelled, `karsvik`, us of
+a call near the 99th percentile:
+
+| | in switches | wire and cores | waiting for the last caller | all |
+|---|--:|--:|--:|--:|
+| unpaced, 8,192 ranks, the old model of a node | 124 | 20 | 63 | 206 |
+| `auto` | 20 | 23 | 29 | 72 |
+| `auto`, 2,048 ranks, with the runtime's own engine in the model | 4 | 14 | 72 | 91 |
+
+The last row was the surprise. The queues were short, but some node had begun its call 50 to 110 us after it was due. **The engine read and answered for as
+long as both found something to do,** and with pacing there is always one more payload to release. Meanwhile it looked at no communicator's ranks. So
+pacing itself starved the victim, for up to a vector's time. That is also the size of the real victim's p99 at 4 Gb/s, which no window had cured.
+
+Now a turn reads once. Modelled, as exposed us / the victim's p99:
+
+| | before | after | after, unpaced |
+|---|--:|--:|--:|
+| `karsvik`, 2,048 ranks, bursts four times as frequent, two seeds | 342 / 106, 368 / 84 | 345 / 59, 364 / 57 | 388 / 129, 386 / 152 |
+| 8 nodes on 10 Gb/s TCP, pieces of 8 KiB | 11,175 / 4,063 | 11,773 / 885 | |
+
+The second step is longer because more of the victim's calls get through. Without a victim, seven modelled cases moved by 0 to 3% of the exposed time.
+
+**The backlog limit ran away.** It grows by half whenever the link has run dry, and a driver that shares its core is often away. On a quiet 32-core virtual
+machine (8 nodes of 2 ranks, `karsvik` stretched, shared buffers, agreed, three runs, before the change above) it stood at 130 to 160 KiB at 1 Gb/s, but
+at 2.4 to 3.4 MiB at 4 Gb/s: no pacing at all. Real exposed ms / the victim's p99:
+
+| | off | `auto` | limit held at 64 KiB | at 32 KiB | grants at a quarter of the queue |
+|---|---|---|---|---|---|
+| 1 Gb/s | 51.8 - 52.3 / 20.2 - 23.0 | 52.8 - 54.0 / 9.2 - 9.8 | 52.8 - 54.0 / 9.8 - 11.0 | 52.6 - 54.6 / 9.0 - 9.2 | 53.6 - 54.1 / 10.2 - 10.3 |
+| 4 Gb/s | 13.6 - 14.4 / 11.6 - 12.8 | 12.4 - 14.3 / 10.0 - 13.2 | 11.1 - 11.5 / 7.9 - 8.5 | 11.1 - 11.5 / 7.2 - 8.5 | 13.3 - 14.3 / 11.1 - 11.9 |
+
+A short backlog shortened the step too, by a sixth, since urgent payloads can overtake only in the outbox. So the limit now has a ceiling of 250 us of the link.
+At 1 Gb/s the victim's p99 is 3 ms with no vector at all, from waiting for a core, and 5.5 with the vector but no bursts.
+
+**Earlier grants do not help,** again. In the model a burst fills a port in 35 us, and noticing it and telling a row takes about 30. Halving the trigger moved
+two seeds from 78 and 115 to 78 and 96, which is within their scatter, and cost `bursts` 5 us.
+
+## Tunnels
+
+On 32 real two-core machines, with nobody late and private buffers, the library left 50.8, 48.1 and 54.8 ms exposed with `auto`, and 46.3, 46.7 and 44.7 unpaced.
+Forced to 128 KiB and rows of 8 it left 57.9, 48.6 and 49.6 against 45.6, 47.9 and 46.8. Paths there differ fivefold in rate and single paths stall. We could not
+tell whether that passes for foreign traffic or for a backlog: a tunnel of our own making had neither ([online-selection](online-selection.md)).
+
+Either way there is no link whose queue pacing could shorten. So a node whose idle round trip is over 200 us neither limits its backlog nor gives leases. It
+uses the least round trip that it has seen, since the current one creeps up under lasting congestion, just when pacing is needed. The price is that a real wire
+with so long a round trip gets no pacing, unless the user sets a window.
