@@ -12,6 +12,7 @@ add_library(latecomer SHARED
   communicator.cpp
   communicator_failure.cpp
   communicator_waiting.cpp
+  driver_lease.cpp
   engine.cpp
   fork.cpp
   group.cpp

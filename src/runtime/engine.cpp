@@ -14,7 +14,6 @@ namespace lc::runtime {
 namespace {
 
 using namespace std::chrono_literals;
-using engine::kDriverLease;
 using engine::kLinkCheckPeriod;
 using protocol::Urgency;
 
@@ -102,9 +101,8 @@ void Engine::run() {
   prefer_short_time_slices();
   Spinner spinner(around_.crowding.spare_cores);
   while (!stopping_) {
-    const auto guest_gone = [&] { return monotonic_now() > guest_seen_.load() + kDriverLease; };
-    if (!guest_gone()) {
-      guest_left_.sleep_unless(guest_gone, kDriverLease);
+    if (lease_.is_held(monotonic_now())) {
+      lease_.await_end();
       continue;
     }
     const std::lock_guard lock(turn_mutex_);
@@ -132,14 +130,14 @@ void Engine::turn(Spinner& spinner) {
   }
 
   around_.self.set_engine_asleep(true);
-  const bool news = serve(now) || stopping_ || guest_seen_.load() + kDriverLease > now;
+  const bool news = serve(now) || stopping_ || lease_.is_held(now);
   if (news) spinner.note_progress();
   if (exchange(news ? 0ns : time_to_sleep(now))) spinner.note_progress();
   around_.self.set_engine_asleep(false);
 }
 
 bool Engine::take_turn(Time now) {
-  guest_seen_ = now;
+  lease_.renew(now);
   const std::unique_lock lock(turn_mutex_, std::try_to_lock);
   if (!lock) {
     around_.self.wake_engine();
@@ -161,10 +159,7 @@ void Engine::abort_all(const std::exception& error) noexcept {
   });
 }
 
-void Engine::hand_back() {
-  guest_seen_ = Time{};
-  guest_left_.ring();
-}
+void Engine::hand_back() { lease_.give_back(); }
 
 bool Engine::serve(Time now) {
   around_.watchdog.await_reading(monotonic_now());

@@ -9,9 +9,11 @@
 #include <mutex>
 
 #include "base/thread.hpp"
+#include "engine/rules.hpp"
 #include "net/transport.hpp"
 #include "protocol/stall_ages.hpp"
 #include "runtime/comm_driver.hpp"
+#include "runtime/driver_lease.hpp"
 
 namespace lc::runtime {
 
@@ -93,8 +95,7 @@ class Engine final : net::Receiver {
   BackgroundThread thread_;
 
   std::mutex turn_mutex_;
-  std::atomic<Time> guest_seen_{};
-  node::Bell guest_left_{};
+  DriverLease lease_{engine::kDriverLease};
 
   // The rest belongs to whoever has the turn.
   std::vector<std::pair<CommId, Seq>> shipped_;  // Payloads that have left the node.
