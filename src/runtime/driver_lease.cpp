@@ -1,42 +1,33 @@
 #include "runtime/driver_lease.hpp"
 
-#include <sys/timerfd.h>
-#include <unistd.h>
-
-#include "base/clock.hpp"
-#include "base/error.hpp"
-#include "net/poller.hpp"
+#include <algorithm>
 
 namespace lc::runtime {
 
-DriverLease::DriverLease(Duration length)
-    : length_(length), timer_(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)) {
-  if (!timer_) throw_errno(LC_ERR_RESOURCE, "create a timer");
-}
+namespace {
+// The thread oversleeps by at most this fraction of the time that ranks have been driving...
+constexpr int kOversleepDivisor = 8;
+// ...and at most this many leases.
+constexpr int kLongestSleepLeases = 10;
+}  // namespace
 
 void DriverLease::renew(Time now) {
+  if (!is_held(now)) begin_ = now;
   end_ = now + length_;
-  if (awaited_ && timer_due_.load() < now + length_ / 2) set_timer(now + length_);
 }
 
 void DriverLease::give_back() {
   end_ = Time{};
-  if (awaited_) set_timer(monotonic_now());
+  given_back_.ring();
 }
 
-void DriverLease::await_end() {
-  awaited_ = true;
-  set_timer(std::max(end_.load(), monotonic_now()));
-  // A rank that has just given the lease back may have set the timer first.
-  uint64_t expiries = 0;
-  if (is_held(monotonic_now())) (void)!::read(timer_.get(), &expiries, sizeof expiries);
-  awaited_ = false;
+Duration DriverLease::time_to_next_look(Time now) const {
+  return std::clamp((now - begin_.load()) / kOversleepDivisor, length_,
+                    kLongestSleepLeases * length_);
 }
 
-void DriverLease::set_timer(Time when) {
-  timer_due_ = when;
-  const itimerspec setting{.it_value = net::to_timespec(when)};
-  ::timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
+void DriverLease::sleep_until_next_look(Time now) {
+  given_back_.sleep_unless([&] { return !is_held(now); }, time_to_next_look(now));
 }
 
 }  // namespace lc::runtime

@@ -3,19 +3,19 @@
 // Keeps the engine's thread asleep while a waiting rank drives the engine, and for a short while
 // after, so that a program that goes from call to call never has to wake it.
 //
-// The thread shares the ranks' cores, so it must not wake just to see whether the rank is still
-// there. It sleeps on a timer that the rank keeps putting off.
+// The thread must look now and then whether the rank is still there, and each look takes a core
+// from some rank, for which all nodes then wait. So the longer the lease has been held without a
+// break, the less often it looks.
 
 #include <atomic>
 
-#include "base/fd.hpp"
-#include "base/types.hpp"
+#include "node/bell.hpp"
 
 namespace lc::runtime {
 
 class DriverLease {
  public:
-  explicit DriverLease(Duration length);
+  explicit DriverLease(Duration length) : length_(length) {}
 
   // For ranks: at every turn, and to have the thread resume at once.
   void renew(Time now);
@@ -23,17 +23,14 @@ class DriverLease {
 
   // For the thread.
   bool is_held(Time now) const { return now < end_.load(); }
-  // May return early.
-  void await_end();
+  Duration time_to_next_look(Time now) const;
+  void sleep_until_next_look(Time now);
 
  private:
-  void set_timer(Time when);
-
   Duration length_;
-  Fd timer_;
+  std::atomic<Time> begin_{};
   std::atomic<Time> end_{};
-  std::atomic<Time> timer_due_{};
-  std::atomic<bool> awaited_ = false;
+  node::Bell given_back_{};
 };
 
 }  // namespace lc::runtime

@@ -101,8 +101,8 @@ void Engine::run() {
   prefer_short_time_slices();
   Spinner spinner(around_.crowding.spare_cores);
   while (!stopping_) {
-    if (lease_.is_held(monotonic_now())) {
-      lease_.await_end();
+    if (const Time now = monotonic_now(); lease_.is_held(now)) {
+      lease_.sleep_until_next_look(now);
       continue;
     }
     const std::lock_guard lock(turn_mutex_);

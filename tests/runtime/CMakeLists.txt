@@ -8,7 +8,7 @@ target_link_libraries(runtime_test PRIVATE latecomer lc_test_support lc_workload
 
 lc_test(arena SOURCES arena_test.cpp ${PROJECT_SOURCE_DIR}/src/runtime/arena.cpp LINKS lc_node)
 lc_test(driver_lease SOURCES driver_lease_test.cpp ${PROJECT_SOURCE_DIR}/src/runtime/driver_lease.cpp
-        LINKS lc_net)
+        LINKS lc_node)
 
 # job_test(NAME RANKS NODES FILTER [SETTING=VALUE ...]) runs ${program}.
 set(program runtime_test)

@@ -4,42 +4,35 @@
 
 #include <future>
 
-#include "base/clock.hpp"
-
 namespace lc::runtime {
 namespace {
 
 using namespace std::chrono_literals;
 
-// As the engine's thread does. Returns how often it woke.
-std::future<int> sleep_through(DriverLease& lease) {
-  return std::async(std::launch::async, [&lease] {
-    int wakes = 0;
-    for (; lease.is_held(monotonic_now()); ++wakes) lease.await_end();
-    return wakes;
-  });
-}
-
-TEST(DriverLease, TheThreadDoesNotWakeWhileItIsRenewed) {
-  constexpr Duration kLength = 500ms;
-  DriverLease lease(kLength);
-  lease.renew(monotonic_now());
-  std::future<int> wakes = sleep_through(lease);
-  Time now = monotonic_now();
-  for (const Time end = now + 4 * kLength; now < end; lease.renew(now = monotonic_now()))
-    ASSERT_EQ(wakes.wait_for(1ms), std::future_status::timeout);
-  EXPECT_LE(wakes.get(), 2);
-  EXPECT_GE(monotonic_now(), now + kLength);
+TEST(DriverLease, TheThreadLooksLessOftenUntilThereIsABreak) {
+  DriverLease lease(200us);
+  Time now = 1s;
+  const auto drive_for = [&](Duration time) {
+    for (const Time end = now + time; now < end; now += 100us) lease.renew(now);
+    return lease.time_to_next_look(now);
+  };
+  EXPECT_EQ(drive_for(1ms), 200us);
+  EXPECT_EQ(drive_for(7ms), 1ms);
+  EXPECT_EQ(drive_for(1s), 2ms);
+  EXPECT_TRUE(lease.is_held(now));
+  now += 200us;
+  EXPECT_FALSE(lease.is_held(now));
+  EXPECT_EQ(drive_for(1ms), 200us);
 }
 
 TEST(DriverLease, GivingItBackWakesTheThreadAtAnyInstant) {
   DriverLease lease(1min);
   for (int turn = 0; turn < 300; ++turn) {
-    lease.renew(monotonic_now());
-    std::future<int> wakes = sleep_through(lease);
-    wakes.wait_for(turn * 1us);
+    lease.renew(1s);
+    auto woken = std::async(std::launch::async, [&] { lease.sleep_until_next_look(1s); });
+    woken.wait_for(turn * 1us);
     lease.give_back();
-    ASSERT_EQ(wakes.wait_for(20s), std::future_status::ready);
+    ASSERT_EQ(woken.wait_for(20s), std::future_status::ready);
   }
 }
 
