@@ -54,6 +54,9 @@ uint64_t Events::count() const {
 void Events::route(Partition& from, const Event& event) {
   LC_CHECK(event.at >= from.now);
   const auto post = [&](Mail& mail) {
+    // Another core has read these lines last.
+    if (const size_t ahead = mail.events.size() + 4; ahead < mail.events.capacity())
+      prefetch_for_writing(mail.events.data() + ahead, 1);
     mail.events.emplace_back(event).is_mail = true;
     mail.earliest = std::min(mail.earliest, event.at);
   };
