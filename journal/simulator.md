@@ -9,7 +9,7 @@ are from a 32-core virtual machine (AMD EPYC) that other work kept at a load of 
 Each node runs the real `Participant`, `Pacer`, `FoldBoard` and planner, and with faults each rank runs the real `Supervisor`. What
 `src/runtime` does around them is modelled (`Crew`, `Engine`, `Workbench`), since that code is made of threads, atomics and mapped memory.
 So the order in which a waiting rank looks for work, the spin times and the patience before an early fold exist twice, and must be changed
-in both places.
+in both places. (They drifted, and are now shared: [one-engine.md](one-engine.md).)
 
 The first run showed why cores had to be in it. With pieces of 128 KiB each node owns one piece, so its row's 32 partials meet in one job on
 one core: 626 us of a 1,124 us exposed time with the prototype's kernel costs, and still 282 of 806 with the measured ones. With pieces of
@@ -67,7 +67,8 @@ CPU seconds, three runs of each side by side:
 I expected the windows to give a factor of two or three. They gave a third with large pieces (together with asking the participant for jobs
 only after it has heard something, which is in the same commit), and nothing that shows above the noise with small ones, where each event
 also touches a message that is new. Their price in the model is that a sender learns one latency late that a payload has left, which an
-RDMA card, waiting for its acknowledgement, does too. Prefetching lost. Threads within a run were not tried: sweeps already fill the cores.
+RDMA card, waiting for its acknowledgement, does too. Prefetching lost. Threads within a run were not tried: sweeps already fill the cores. (They came later:
+[parallel-simulator.md](parallel-simulator.md).)
 
 | ranks | pieces | events a step | CPU a step, s | peak memory, MB | estimated, MB |
 |---|---|---|---|---|---|

@@ -41,7 +41,7 @@ class Lab:
     def start(self, folder, *argv):
         """Returns a future of the summary."""
         return self.pool.submit(lambda: json.loads(self.latecomer(
-            "sim", folder, "--machine", self.options.machine, "--json", *argv)))
+            "sim", folder, "--machine", self.options.machine, "--json", "--threads", 1, *argv)))
 
 
 def tuned(baseline, *argv):

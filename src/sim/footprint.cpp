@@ -15,7 +15,8 @@ namespace {
 
 // Fitted to the peaks of the runs in journal/simulator.md.
 constexpr double kProcessBytes = 32 * kMiB;
-constexpr double kNodeBytes = 20 * kKiB;
+constexpr double kThreadBytes = 6 * kMiB;
+constexpr double kNodeBytes = 22 * kKiB;
 constexpr double kRankBytes = 1 * kKiB;
 constexpr double kRankBytesForHalo = 6 * kKiB;
 constexpr double kRankBytesForFaults = 48 * kKiB;
@@ -66,7 +67,8 @@ uint64_t footprint_bytes(const Scenario& scenario) {
   const double rank_bytes = kRankBytes + (workload.halo_bytes > 0 ? kRankBytesForHalo : 0) +
                             (scenario.faults.empty() ? 0 : kRankBytesForFaults) +
                             (scenario.recorded_step ? 8 * kRecordedMessageBytes : 0);
-  const double total = kProcessBytes + workload.nodes() * node_bytes + workload.ranks * rank_bytes;
+  const double total = kProcessBytes + (scenario.threads - 1) * kThreadBytes +
+                       workload.nodes() * node_bytes + workload.ranks * rank_bytes;
   return std::min(total, 0x1p63);
 }
 
