@@ -84,7 +84,7 @@ Real, 16 ranks as 4 nodes over loopback on a quiet 32-core virtual machine, priv
 | calm | 15.2, 16.1, 17.4 | 16.9, 17.4, 16.0 |
 | one-late | 15.4, 15.4, 17.1 | 14.3, 17.0, 16.0 |
 
-The medians are 4 to 5% higher, but within the spread, which would hide a change of that size. Eight bytes on three ranks of one busy
-machine take 2.6 to 2.8 us before and 2.5 to 2.8 after; as three nodes, 61 to 75 and 58 to 76.
+The medians are 4 to 5% higher, but within the spread, which would hide a change of that size. Ten more pairs on a busy machine, 4 ranks
+as 2 nodes, had medians of 15.3 (13.1 to 20.9) and 15.8 (12.4 to 20.4). Eight bytes on three ranks there take 2.6 to 2.8 us before and 2.5 to 2.8 after; as three nodes, 61 to 75 and 58 to 76.
 
 The simulator ran 1.46 times the instructions, with 1.15 times the cache misses. [parallel-simulator.md](parallel-simulator.md) has its times.
