@@ -133,7 +133,8 @@ it now joins the rivals.
 
 **What is left.** Where calls vary by 15% and plans differ by 4, fifty calls cannot tell them apart, whatever the statistic: the start decides. With local
 completion the selector still minimises the time until the *last* node has the result, while the program gains from the typical node, or from a
-straggler's own. That is probably much of the 7 to 8% of exposed time in the local rows. The first 20 operations of a communicator run on the default plan.
+straggler's own. That is probably much of the 7 to 8% of exposed time in the local rows. On a calm fabric the trials of the first 60 steps cost 0.8% of the step (1,168 against 1,159 us at 2,048 ranks), and the
+try at half the piece size is the run's slowest step. The first 20 operations of a communicator run on the default plan.
 
 ## What is not searched
 

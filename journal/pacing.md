@@ -180,6 +180,17 @@ At 1 Gb/s the victim's p99 is 3 ms with no vector at all, from waiting for a cor
 **Earlier grants do not help,** again. In the model a burst fills a port in 35 us, and noticing it and telling a row takes about 30. Halving the trigger moved
 two seeds from 78 and 115 to 78 and 96, which is within their scatter, and cost `bursts` 5 us.
 
+**A third is still missed,** but the step is shorter as well. Modelled, 8,192 ranks, 16 KiB and rows of 16, 12 steps, mean step / the victim's p99 in us:
+
+| `karsvik` | off | `auto` | ratio |
+|---|--:|--:|--:|
+| three new seeds | 1,473 / 164, 1,469 / 147, 1,472 / 131 | 1,456 / 68, 1,444 / 63, 1,455 / 65 | 0.41, 0.43, 0.50 |
+| bursts of 1,000 us | 1,801 / 369 | 1,671 / 88 | 0.24 |
+| bursts of 50 us | 1,368 / 80 | 1,375 / 66 | 0.83 |
+
+A third would be 44 to 55 us. The victim takes 48 with no bursts at all (20 on an idle network, and 3 in the queue of each fully loaded port on its way), and
+its commit must cross the port of every node in a burst. What would do it is a traffic class of its own in the switches, which the modelled machine lacks.
+
 ## Tunnels
 
 On 32 real two-core machines, with nobody late and private buffers, the library left 50.8, 48.1 and 54.8 ms exposed with `auto`, and 46.3, 46.7 and 44.7 unpaced.
