@@ -79,7 +79,7 @@ class Cut:
             time.sleep(self.seconds)
             job.lab.heal(cut)
         log_fault(job, "cut", start, in_effect, lasted=heals, nodes=self.nodes, others=self.others,
-                  one_way=self.one_way)
+                  one_way=self.one_way, only_tcp=self.only_tcp)
 
 
 @dataclass

@@ -7,6 +7,7 @@ import tempfile
 import unittest
 from dataclasses import replace
 from pathlib import Path
+from unittest import mock
 
 from actions import Kill, Pause, Trap
 from check import check
@@ -14,7 +15,7 @@ from fault_log import parse_fault, read_faults
 from history import ERR_FAILED, ERR_NO_QUORUM, ERR_STARTUP, NEVER, OK, Call, History
 from reference import Reference
 from scenarios import SCENARIOS, Plan, make_plan
-from situation import is_quorum
+from situation import Situation, is_quorum
 from trial import run_trial
 
 BUILD = Path(os.environ.get("BUILD_FOLDER", "build")).resolve()
@@ -202,6 +203,29 @@ class AfterAKill(Doctoring):
             self.member(rank).first_error.returned = start + after_s
             self.assertEqual("deadline" in self.broken(), is_late, (rank, after_s))
 
+    def cut_off_in_two_steps(self, second_after_s):
+        """Of rank 4. Returns when the first began."""
+        self.member(3).calls.clear()  # Without the kill, its last call would be overdue.
+        start = max(self.member(rank).first_error.started for rank in (0, 1, 2, 4, 5))
+        self.faults = [parse_fault(cut, self.history.node_of) for cut in (
+            {"kind": "cut", "nodes": [0], "others": [2], "start": start},
+            {"kind": "cut", "nodes": [1], "others": [2], "start": start + second_after_s})]
+        for rank in 0, 1, 2, 5:
+            self.member(rank).first_error.returned = start + 1.9
+        for call in self.member(4).calls[-2:]:  # The first error, and the call after it.
+            call.returned = start + second_after_s + 1.9
+        self.assertNotIn("deadline", self.broken())
+        return start
+
+    def test_a_lone_link_does_not_put_off_the_report_of_a_kill(self):
+        kill = {"kind": "kill", "ranks": [3], "start": self.cut_off_in_two_steps(1.8) + 0.1}
+        self.faults.append(parse_fault(kill, self.history.node_of))
+        self.assert_breaks("deadline")
+
+    def test_a_second_cut_does_not_excuse_missing_an_earlier_verdict(self):
+        self.member(0).first_error.returned = self.cut_off_in_two_steps(1.8) + 1.3
+        self.assert_breaks("deadline")
+
     def test_a_call_that_never_returns(self):
         self.member(4).calls[-1] = Call(self.member(4).last_number, self.faults[0].start)
         self.assert_breaks("deadline")
@@ -279,6 +303,25 @@ class AfterAPause(Doctoring):
     def test_a_resumed_rank_is_in_doubt_only_with_one_that_gave_up(self):
         self.member(2).failure["in_doubt"] = True
         self.assert_breaks("doubt_is_confined")
+
+    def test_a_rank_that_gave_up_does_not_excuse_missing_the_survivors_verdict(self):
+        cut = {"kind": "cut", "nodes": [2], "start": self.faults[0].start}
+        self.faults = [replace(self.faults[0], ranks=frozenset([2])),
+                       parse_fault(cut, self.history.node_of)]
+        for rank in 2, 4, 5:
+            self.member(rank).failure.update(agreed=False, in_doubt=True, blamed=[])
+        self.assert_breaks("doubt_is_confined")
+
+    def test_a_resumed_rank_shares_only_the_doubt_that_arose_in_its_pause(self):
+        pause = self.faults[0] = replace(self.faults[0], ranks=frozenset(range(4)))
+        for rank in range(6):
+            self.member(rank).failure.update(agreed=False, in_doubt=True, blamed=[])
+            self.member(rank).first_error.returned = pause.end + 1.5
+        self.member(4).first_error.returned = pause.end - 1
+        with mock.patch.object(Situation, "had_quorum", lambda _, member: member.process.rank < 4):
+            self.assertNotIn("doubt_is_confined", self.broken())
+            self.member(4).first_error.returned = pause.end + 1
+            self.assert_breaks("doubt_is_confined")
 
     def test_blame_without_a_verdict(self):
         for rank in range(6):

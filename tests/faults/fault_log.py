@@ -16,6 +16,7 @@ class Fault:
     senders: frozenset = frozenset()  # Nodes. Unless the cut is one-way, they do not hear either.
     receivers: frozenset = frozenset()
     one_way: bool = False
+    only_tcp: bool = False
 
     @property
     def stops_ranks(self):
@@ -38,7 +39,7 @@ def read_faults(path, node_of):
 
 def parse_fault(entry, node_of):
     unknown = entry.keys() - {"kind", "start", "in_effect", "end", "ranks", "nodes", "others",
-                              "one_way"}
+                              "one_way", "only_tcp"}
     if unknown or entry["kind"] not in ("kill", "pause", "cut"):
         raise ValueError(f"not a fault: {entry}")
     times = entry["start"], entry.get("in_effect", entry["start"]), entry.get("end", NEVER)
@@ -51,4 +52,4 @@ def parse_fault(entry, node_of):
         return Fault(entry["kind"], *times, ranks_on(nodes) | frozenset(entry.get("ranks", ())))
     others = frozenset(entry.get("others", set(node_of.values()) - nodes))
     return Fault("cut", *times, ranks_on(nodes | others), nodes, others,
-                 entry.get("one_way", False))
+                 entry.get("one_way", False), entry.get("only_tcp", False))

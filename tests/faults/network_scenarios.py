@@ -203,6 +203,11 @@ class NetworkScenarios(Choices):
         nodes = self._some_nodes(1)
         self._add(Cut(nodes, self._rest(nodes), 4.0, only_tcp=True))
 
+    def tcp_node_cut_off_in_any_job(self):
+        """Also one of two nodes, and with communicators of two nodes inside."""
+        nodes = self._some_nodes(1)
+        self._add(Cut(nodes, self._rest(nodes), 4.0, only_tcp=True))
+
     def tcp_resets_and_a_kill(self):
         self.tcp_all_reset()
         self._add(Kill(self._rank_or_node()), self._random.choice(self.plan.actions).after_s + 0.05)

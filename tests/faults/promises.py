@@ -96,9 +96,7 @@ def the_withdrawn_are_blamed(situation):
 
 def blame_is_exact(situation):
     """While one pause or clean split lasts, a verdict blames all who are missing, and no others."""
-    fault, comm = situation.sole_fault, situation.comm
-    told = min((member.first_error.returned for member in comm.members
-                if member.agreed and member.first_error), default=NEVER)
+    fault, comm, told = situation.sole_fault, situation.comm, situation.first_verdict_at
     # A fault is undone a little before its logged end, and then everyone may answer.
     if not fault or told + situation.limits.harmless_s + situation.limits.allowance_s >= fault.end:
         return
@@ -111,7 +109,9 @@ def blame_is_exact(situation):
     else:
         return
     blamed = {comm.world_ranks[rank] for rank in comm.verdict.blamed}
-    if blamed != missing:
+    # Two nodes whose datagrams pass both have a quorum, and nothing tells which is cut off.
+    either_end = fault.only_tcp and len(situation.nodes) == 2
+    if blamed != missing and not (either_end and blamed == situation.ranks - missing):
         yield f"the verdict on {comm.name} blames {sorted(blamed)}; missing were {sorted(missing)}"
 
 

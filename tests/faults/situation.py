@@ -185,17 +185,28 @@ class Situation:
         return min(times, default=NEVER)
 
     def shares_the_doubt(self, member):
-        """Whether it was paused, and another rank had given up on its call or an earlier one."""
+        """Whether another rank gave up on its call, or an earlier one, while it was paused or just
+        back. If the survivors had a verdict by then, that is the error it must get."""
         error = member.first_error
-        return self.was_paused(member) and any(
+        return any(
             other.in_doubt and other.first_error.number <= error.number
-            and other.first_error.returned < error.returned
+            and pause.start < other.first_error.returned + self.limits.allowance_s
+            and other.first_error.returned < min(error.returned, pause.end + self.limits.harmless_s)
             and not (self.was_paused(other) and self.had_quorum(other))
+            for pause in self._pauses_of(member) if pause.end < self.first_verdict_at
             for other in self._quitters)
 
+    @cached_property
+    def first_verdict_at(self):
+        return min((member.first_error.returned for member in self.comm.members
+                    if member.agreed and member.first_error), default=NEVER)
+
+    def _pauses_of(self, member):
+        return [fault for fault in self.serious
+                if fault.kind == "pause" and member.process.rank in fault.ranks]
+
     def was_paused(self, member):
-        return any(fault.kind == "pause" and member.process.rank in fault.ranks
-                   for fault in self.serious)
+        return bool(self._pauses_of(member))
 
     def had_quorum(self, member):
         """Whether the member had two-way contact with a quorum all through its failed wait.
@@ -226,14 +237,19 @@ class Situation:
         lasting = self.faults_behind_error(member, self.lasting)
         if lasting:
             first = min(lasting, key=lambda fault: fault.in_effect + self._grace_s(fault))
-            return self._is_lone_link(first) and self._cut_off_after(first, member) or first
+            if not (cut := self._is_lone_link(first) and self._cut_off_after(first, member)):
+                return first
+            losses = [fault for fault in lasting if not self._is_lone_link(fault)]
+            return min([cut, *losses], key=lambda fault: fault.in_effect)
         serious = self.faults_behind_error(member, self.serious)
         return max(serious, key=lambda fault: fault.in_effect, default=None)
 
     def _cut_off_after(self, link, member):
         """One cut link is no loss, and may cause no error. So for a rank that keeps its quorum
-        through that, and is cut off by the next fault before an error is due, the latter counts."""
-        due = link.in_effect + self.limits.timeout_s
+        through that, and is cut off by the next fault before an error is due, the latter counts.
+        It is due as soon as the verdict of others has had time to arrive."""
+        due = min(link.in_effect + self.limits.timeout_s,
+                  self.first_verdict_at + self.limits.harmless_s + self.limits.allowance_s)
         later = [fault for fault in self.faults_behind_error(member, self.serious)
                  if fault.kind == "cut" and link.in_effect < fault.in_effect < due]
         if not self._keeps_quorum(member, [link]):

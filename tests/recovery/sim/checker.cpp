@@ -127,8 +127,10 @@ class Checker {
     require(!one_stop || first_verdict_at_ > error.known_at - kHarmless,
             "identity: a rank has missed the verdict");
     if (!had_quorum(error.known_at)) return;
+    // If the survivors had a verdict before it resumed, that is the error it must get.
     const bool shares_doubt = gave_up_at_ < error.known_at &&
-                              stopped_during(rank_, error.known_at - kTimeout, error.known_at);
+                              stopped_during(rank_, error.known_at - kTimeout, error.known_at) &&
+                              !stopped_during(rank_, first_verdict_at_, error.known_at);
     require(!error.in_doubt || shares_doubt, "doubt: in doubt with a quorum in reach");
     require(gave_up_at_ < error.known_at, "doubt: no verdict with a quorum in reach");
   }
