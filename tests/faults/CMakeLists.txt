@@ -43,7 +43,7 @@ if(NOT LATECOMER_SANITIZE)
   endif()
   drive_test(on_request --faults 9 --only ${on_request})
   drive_test(tcp_alone --only tcp_damaged_bytes tcp_one_reset tcp_all_reset tcp_silent_connections
-             tcp_node_cut_off tcp_resets_and_a_kill)
+             tcp_node_cut_off tcp_resets_and_a_kill tcp_node_cut_off_in_any_job)
   drive_test(paused_quorum --faults 20 --only paused_quorum)
   drive_test(bypassed_wide_link --faults 4 --only bypassed_wide_link)
   drive_test(paused_quorum_awaiting_a_rank --faults 8 --only paused_quorum_awaiting_a_rank)
@@ -54,6 +54,8 @@ if(NOT LATECOMER_SANITIZE)
   drive_test(local_completion --faults 8 --only local_loss local_loss_when_just_ready
              local_straggler_lost_when_just_ready local_straggler_lost_with_the_only_result
              local_straggler_cut_off_with_the_only_result local_inputs_overwritten_after_an_error)
+  drive_test(mixed --only mixed_loss mixed_passing_faults mixed_straggler_among_passing_faults
+             mixed_straggler_lost_when_just_ready mixed_kills_in_a_row mixed_one_node mixed_ulimits)
   drive_test(commits_in_hand --faults 8 --only frozen_quorum_with_commits_in_hand)
   drive_test(quitters --only quitter_without_a_verdict quitter quitters_of_several_communicators
              quitter_and_a_loss_in_the_shrink)

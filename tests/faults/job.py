@@ -21,7 +21,7 @@ class Job:
     """`sizes` are the ranks on each node. With no `lab`, one launcher emulates the nodes."""
 
     def __init__(self, build, folder, sizes, arguments, limits, lab=None, secret=None,
-                 settings=None):
+                 settings=None, ulimits=()):
         self.folder, self.sizes, self.lab, self._limits = folder, sizes, lab, limits
         self.secret = secret or secrets.token_hex(16)
         self._settings = settings or {}
@@ -29,6 +29,8 @@ class Job:
         self._launcher = build / "bin/latecomer"
         self._client = [build / "tests/fault_client", "--history", folder, "--one-machine",
                         "--stop-file", self.stop_file, *arguments]
+        if ulimits:
+            self._client = ["prlimit", *ulimits, *self._client]
         self._children = []
         self._ranks = {}  # The pid, a pidfd that stays safe after it ends, and its file of events.
         self.launchers = []

@@ -3,6 +3,7 @@
 Sums are exact Python integers, and float() rounds those once, to nearest-even.
 """
 
+import math
 import struct
 from functools import cache
 from zlib import crc32
@@ -40,16 +41,18 @@ class Reference:
         self._prologue = load["prologue"]
         self._cycle = load["calls"] * load["rounds"] + [["vote", 1]]
         self._binades = load.get("binades", FACTOR_BINADES)
+        self._weight_binades = load.get("weight_binades", WEIGHT_BINADES)
+        self._has_hard_sums = bool(load.get("hard_sums"))
         self._yes_votes = yes_votes
         self._salt = cache(self._salt)
         self._sums = cache(self._sums)
         self._gathered = cache(self._gathered)
-        self._total_weight = sum(map(self.weight, range(size)))
+        self._total_weight = 1 if load.get("owned") else sum(map(self.weight, range(size)))
         side = next(side for side in range(1, size + 1) if side**3 >= size)
         self._halo_offsets = [sign * side**axis for axis in range(3) for sign in (1, -1)]
 
     def weight(self, rank):
-        return _draw(_mix(self._salt(0) + rank), WEIGHT_BINADES)
+        return _draw(_mix(self._salt(0) + rank), self._weight_binades)
 
     def shape(self, number):
         """The kind of a call, and its count."""
@@ -91,10 +94,14 @@ class Reference:
 
     def _sums(self, number, first_element, count):
         salt = self._salt(number)
-        sums = [float(self._total_weight
-                      * _draw(_mix(salt + (first_element + i) % PERIOD), self._binades))
-                for i in range(min(count, PERIOD))]
+        sums = [self._sum(salt, (first_element + i) % PERIOD) for i in range(min(count, PERIOD))]
         return crc32(struct.pack(f"<{len(sums)}d", *sums) + _REGULAR)
+
+    def _sum(self, salt, element):
+        factor = _draw(_mix(salt + element), self._binades)
+        if element == 0 and self._has_hard_sums:
+            return math.nextafter(factor, 2 * factor)
+        return float(self._total_weight * factor)
 
     def _blocks(self, number, sources):
         salt = self._salt(number)

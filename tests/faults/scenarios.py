@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from actions import Trap
 from choices import LOADS
 from local_scenarios import LocalScenarios
+from mixed_scenarios import MixedScenarios
 from network_scenarios import NetworkScenarios
 from process_scenarios import ProcessScenarios
 from situation import COMMITTEE_LIMIT, Limits
@@ -30,10 +31,11 @@ class Plan:
     slower_path: list | None = None  # Its two nodes.
     slower_by_ms: int = 0
     settings: dict = field(default_factory=dict)
+    ulimits: list = field(default_factory=list)  # Options of prlimit, for every rank.
     limits: Limits = Limits(startup_timeout_s=10)
 
 
-class Planner(ProcessScenarios, LocalScenarios, NetworkScenarios):
+class Planner(ProcessScenarios, LocalScenarios, NetworkScenarios, MixedScenarios):
     """Draws the job and its load, which a scenario then amends."""
 
     def __init__(self, name, seed, in_lab):
@@ -60,8 +62,7 @@ class Planner(ProcessScenarios, LocalScenarios, NetworkScenarios):
         self._witnesses = sorted({third * node_count // 3 for third in range(3)})
 
 
-SCENARIOS = [name for name in [*vars(ProcessScenarios), *vars(LocalScenarios), *vars(NetworkScenarios)]
-             if not name.startswith("_")]
+SCENARIOS = [name for group in Planner.__bases__ for name in vars(group) if not name.startswith("_")]
 ON_SLOW_LINKS = [name for name in SCENARIOS if name.startswith(("slow_", "jammed_"))]
 COMPLETING_LOCALLY = [name for name in SCENARIOS if name.startswith("local_")]
 ON_COLD_PATHS = [name for name in SCENARIOS if name.startswith("cold_")]
@@ -71,7 +72,7 @@ ON_REQUEST = ["paused_quorum", "during_create", "bypassed_link", "bypassed_wide_
               "paused_majority", "long_results", "pairwise_agreement",
               *(name for name in SCENARIOS
                 if name.startswith(("quitter", "false_accusers", "frozen_quorum", "late_quorum"))),
-              *(name for name in SCENARIOS if name.startswith(("narrowed_", "tcp_"))),
+              *(name for name in SCENARIOS if name.startswith(("narrowed_", "tcp_", "mixed_"))),
               *COMPLETING_LOCALLY, *ON_SLOW_LINKS, *ON_COLD_PATHS]
 NEED_A_LAB = set(SCENARIOS[SCENARIOS.index("node_cut_off"):])
 WITH_ONE_NODE = {"one_rank", "rank_zero", "half_the_ranks", "brief_pauses", "very_late_rank",

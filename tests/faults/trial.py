@@ -39,7 +39,7 @@ def run_trial(plan, build, folder):
         intruder = plan.intruder and stack.enter_context(Intruder(lab, plan.seed))
         arguments = plan.arguments + (plan.trap.arguments() if plan.trap else [])
         with Job(build, folder / "job", plan.sizes, arguments, plan.limits, lab,
-                 settings=plan.settings) as job:
+                 settings=plan.settings, ulimits=plan.ulimits) as job:
             (job.folder / "faults.jsonl").touch()
             if intruder:
                 _prepare_intrusion(plan, build, job, intruder)

@@ -24,6 +24,16 @@ std::vector<Shape> other_collectives() {
           {Kind::kSumInPlace, 700}, {Kind::kSumShared, 3},     {Kind::kHalo, 1}};
 }
 
+// On both sides of each size at which a sum changes its way, and more than are ever in flight.
+std::vector<Shape> sums_of_many_sizes() {
+  std::vector<Shape> shapes;
+  for (const Kind kind : {Kind::kSum, Kind::kSumShared, Kind::kSumInPlace}) {
+    for (const uint64_t words : {32, 33, 128, 129, 256, 257, 512, 513, 20'001})
+      shapes.push_back({kind, words});
+  }
+  return shapes;
+}
+
 Load repeat(const std::vector<Shape>& shapes, uint32_t rounds, const Options& options) {
   if (options.order == "overlapped") return {.batches = {shapes}, .rounds = rounds};
   Load load{.rounds = rounds};
@@ -36,6 +46,7 @@ Load repeat(const std::vector<Shape>& shapes, uint32_t rounds, const Options& op
 Load make_load(const std::string& name, const Options& options) {
   if (name == "small") return repeat(std::vector<Shape>(6, {Kind::kSum, 1}), 8, options);
   if (name == "others") return repeat(other_collectives(), 2, options);
+  if (name == "sizes") return repeat(sums_of_many_sizes(), 1, options);
   if (name == "splits") return {.batches = {{{Kind::kSum, 1}}, {{Kind::kSplit}}}};
   if (name == "creates") return {.batches = {{{Kind::kSum, 1}}, {{Kind::kSplit}, {Kind::kSplit}}}};
   if (name == "part") return repeat({{Kind::kSum, 1}, {Kind::kSum, 20'000}}, 1, options);
@@ -54,7 +65,10 @@ nlohmann::json describe(const Load& load, const Options& options) {
   return {{"prologue", load.starts_threads ? 2 : 0},
           {"calls", calls},
           {"rounds", load.rounds},
-          {"binades", options.binades}};
+          {"binades", options.binades},
+          {"weight_binades", options.weight_binades},
+          {"owned", options.owned},
+          {"hard_sums", options.hard_sums}};
 }
 
 }  // namespace lc::faults

@@ -15,8 +15,8 @@ void add_load_options(CLI::App& app, Options& options) {
   app.add_option("--load", options.load,
                  "step: the MD step; small: 8-byte sums; others: the other collectives; splits: "
                  "short-lived communicators; creates: the same by lc_comm_create; threads: three "
-                 "communicators at once")
-      ->check(CLI::IsMember({"step", "small", "others", "splits", "creates", "threads"}));
+                 "communicators at once; sizes: sums of many sizes")
+      ->check(CLI::IsMember({"step", "small", "others", "splits", "creates", "threads", "sizes"}));
   app.add_option("--order", options.order)->check(CLI::IsMember({"overlapped", "blocking"}));
   app.add_option("--completion", options.completion, "local: confirm a batch before the next")
       ->check(CLI::IsMember({"agreed", "local"}));
@@ -26,6 +26,12 @@ void add_load_options(CLI::App& app, Options& options) {
   app.add_option("--halo-bytes", options.halo_bytes)->check(CLI::Range(8.0, 1e9));
   app.add_option("--binades", options.binades, "That a vector spans; only few can be packed")
       ->check(CLI::Range(1, 41));
+  app.add_option("--weight-binades", options.weight_binades, "That the terms of one sum span")
+      ->check(CLI::Range(1, 800));
+  app.add_flag("--owned", options.owned,
+               "Each rank fills one stretch of a vector; the rest is zero");
+  app.add_option("--hard-sums", options.hard_sums,
+                 "Elements of a vector that cancel or nearly tie");
   app.add_option("--compute-us", options.compute_us, "Every rank sleeps this long before a batch");
   app.add_option("--late-us", options.late_us, "And one rank, a different one each time, this too");
   app.add_option("--late-rank", options.late_rank, "Unless it is always this one");

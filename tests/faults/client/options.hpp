@@ -19,6 +19,9 @@ struct Options {
   uint64_t vector_bytes = 4 << 20;
   uint64_t halo_bytes = 16 << 10;
   uint32_t binades = 41;
+  uint32_t weight_binades = 21;
+  bool owned = false;
+  uint32_t hard_sums = 0;
 
   uint32_t compute_us = 0;
   uint32_t late_us = 0;

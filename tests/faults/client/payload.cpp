@@ -3,6 +3,7 @@
 #include <zlib.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <cstring>
 
@@ -13,7 +14,6 @@ namespace {
 
 constexpr size_t kPeriod = 251;
 constexpr uint64_t kWordStep = 0x9e3779b97f4a7c15;
-constexpr unsigned kWeightBinades = 21;
 
 // Either sign, 26 significant bits, times a power of two below 2^binades.
 double draw(uint64_t random, unsigned binades) {
@@ -28,17 +28,44 @@ uint32_t crc(uint32_t so_far, const void* data, size_t bytes) {
 
 }  // namespace
 
-Payload::Payload(uint32_t seed, const std::string& communicator, unsigned binades)
-    : tag_(crc(seed, communicator.data(), communicator.size())), binades_(binades) {}
+Payload::Payload(const Options& options, const std::string& communicator, uint64_t ranks)
+    : options_(options),
+      tag_(crc(options.seed, communicator.data(), communicator.size())),
+      ranks_(ranks) {}
 
 uint64_t Payload::salt(uint32_t call) const { return mix(tag_ << 32 | call); }
 
 void Payload::write_terms(uint32_t call, int rank, std::span<double> terms) const {
-  const double weight = draw(mix(salt(0) + rank), kWeightBinades);
+  const double weight = options_.owned ? 1 : draw(mix(salt(0) + rank), options_.weight_binades);
   size_t filled = std::min(kPeriod, terms.size());
-  for (size_t i = 0; i < filled; ++i) terms[i] = weight * draw(mix(salt(call) + i), binades_);
+  for (size_t i = 0; i < filled; ++i)
+    terms[i] = weight * draw(mix(salt(call) + i), options_.binades);
   for (; filled < terms.size(); filled *= 2) {
     std::copy_n(terms.begin(), std::min(filled, terms.size() - filled), terms.begin() + filled);
+  }
+  if (options_.owned) {
+    const uint64_t stretch = (rank + call) % ranks_;
+    std::ranges::fill(terms.first(stretch * terms.size() / ranks_), 0);
+    std::ranges::fill(terms.subspan((stretch + 1) * terms.size() / ranks_), 0);
+  }
+  if (options_.hard_sums != 0 && !terms.empty()) write_hard_sums(call, rank, terms);
+}
+
+void Payload::write_hard_sums(uint32_t call, int rank, std::span<double> terms) const {
+  constexpr int kFarBinades = 150;
+  const double factor = draw(mix(salt(call)), options_.binades);
+  const double sum = std::nextafter(factor, 2 * factor);
+  for (size_t i = 0; i < terms.size(); i += kPeriod) terms[i] = rank == 0 ? sum : 0;
+  const double huge = std::ldexp(factor, options_.weight_binades + kFarBinades);
+  const std::array cancelling{huge, sum, -huge};
+  const std::array tied{factor, (sum - factor) / 2, std::ldexp(factor, -kFarBinades)};
+  for (uint32_t turn = 0; ranks_ >= 3 && turn < options_.hard_sums; ++turn) {
+    const uint64_t random = mix(salt(call) + kPeriod + turn);
+    const uint64_t role = (rank + (random >> 40)) % ranks_;
+    const uint64_t gap = 1 + (random >> 32 & 0xff) % (ranks_ / 3);
+    const auto& three = random >> 63 != 0 ? cancelling : tied;
+    terms[random % terms.size() / kPeriod * kPeriod] =
+        role % gap == 0 && role / gap < 3 ? three[role / gap] : 0;
   }
 }
 

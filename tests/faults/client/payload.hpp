@@ -9,6 +9,11 @@
 // round, and still lets no contribution hide below the result's last bit. Factors are drawn afresh
 // for every call, and repeat along the vector with a prime period.
 //
+// Two options change that, and keep the sums periodic. With `owned`, each element has one term, its
+// factor, and the rest are zeros. With `hard_sums`, the first element of each period sums to the
+// double just beyond its factor. In a few periods of each call it takes three ranks' terms to get
+// there: either two are huge and cancel, or two make a tie that a tiny third one decides.
+//
 // A *block*, for collectives that only move data, is an arithmetic progression of 64-bit words.
 //
 // Results are digested at the speed of memory, so that ranks spend their time in the library: the
@@ -18,12 +23,13 @@
 #include <span>
 #include <string>
 
+#include "faults/client/options.hpp"
+
 namespace lc::faults {
 
 class Payload {
  public:
-  // The factors span so many `binades`.
-  Payload(uint32_t seed, const std::string& communicator, unsigned binades);
+  Payload(const Options& options, const std::string& communicator, uint64_t ranks);
 
   // Differs for every call of every communicator.
   uint64_t salt(uint32_t call) const;
@@ -32,8 +38,11 @@ class Payload {
   void write_block(uint32_t call, int rank, int block, std::span<uint64_t> words) const;
 
  private:
+  void write_hard_sums(uint32_t call, int rank, std::span<double> terms) const;
+
+  const Options& options_;
   uint64_t tag_;
-  unsigned binades_;
+  uint64_t ranks_;
 };
 
 uint32_t digest_word(uint32_t so_far, uint64_t word);

@@ -43,7 +43,7 @@ Player::Player(Process& process, lc_comm* comm, std::string name, Load load)
       comm_(comm),
       name_(std::move(name)),
       load_(std::move(load)),
-      payload_(process.options().seed, name_, process.options().binades),
+      payload_(process.options(), name_, lc_comm_size(comm)),
       ring_(process.history(), name_, process.kept_calls()) {
   const int rank = lc_comm_rank(comm);
   process.history().log("join", {{"comm", name_},
