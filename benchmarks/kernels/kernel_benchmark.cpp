@@ -38,6 +38,7 @@ const std::vector<Shape> kShapes{
     {0, 8, 8, Form::kRaw, kFloat32},
     {8, 0, 0, Form::kRaw, {LC_FLOAT64, LC_MAX}},
     kPacking,
+    {.raws = 1, .zeros = true, .task = Task::kPack},
     kUnpacking,
     {1, 1, 255, Form::kRaw, {}, true},
     {.raws = 8, .out_form = Form::kPartial, .zeros = true},
@@ -45,7 +46,8 @@ const std::vector<Shape> kShapes{
 };
 
 std::string describe(const Shape& shape) {
-  if (shape.task != Task::kCombine) return shape.task == Task::kPack ? "pack" : "unpack";
+  if (shape.task != Task::kCombine)
+    return shape.task == Task::kUnpack ? "unpack" : shape.zeros ? "pack, zeros" : "pack";
   std::vector<std::string> operands;
   if (shape.raws > 0)
     operands.push_back(fmt::format("{} {}", shape.raws, shape.packed_raws ? "packed" : "raw"));

@@ -74,6 +74,9 @@ class NodeEngine final : protocol::Host {
   };
 
   void send(NodeId to, protocol::Urgency urgency, protocol::Message message) override;
+  protocol::Payload input(Seq seq, uint32_t index, uint32_t piece) override {
+    return node_.memory.input(seq, index, piece);
+  }
   void store_result(Seq seq, uint32_t piece, const protocol::Payload& payload) override {
     node_.memory.store_result(seq, piece, payload);
   }

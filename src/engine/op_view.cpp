@@ -1,5 +1,6 @@
 #include "engine/op_view.hpp"
 
+#include "protocol/refetch.hpp"
 #include "protocol/schedule.hpp"
 
 namespace lc::engine {
@@ -35,8 +36,14 @@ OpView::OpView(const protocol::Layout& layout, NodeId node, protocol::Algorithm 
       scheduled_(is_scheduled(layout, algorithm, operation)),
       passes_through_(engine::passes_through(layout, node, algorithm, operation)),
       folds_early_(follows_arrivals(algorithm) && operation.count > 0 && !operation.call.gathers()),
+      can_refetch_(scheduled_ && layout.node_count() > 1 && can_refetch(algorithm, operation)),
       order_(operation, layout.node_count(), node, algorithm),
       board_(board) {}
+
+sum::Truncation OpView::truncation(const protocol::Ledger& ledger) const {
+  if (!can_refetch_) return sum::Truncation::kNever;
+  return seq_ < ledger.truncation_resumes() ? sum::Truncation::kAccepted : sum::Truncation::kWanted;
+}
 
 std::optional<Fold> OpView::claim_final() {
   if (ready_pieces_ < piece_count_) {

@@ -3,6 +3,8 @@
 #include "protocol/arrivals.hpp"
 #include "protocol/fold_board.hpp"
 #include "protocol/grid.hpp"
+#include "protocol/host.hpp"
+#include "protocol/ledger.hpp"
 
 namespace lc::engine {
 
@@ -67,6 +69,11 @@ class OpView {
   bool may_pack() const {
     return operation_.call.type == LC_FLOAT64 && operation_.plan.straggler != node_;
   }
+  // For a fold, and for a job.
+  sum::Truncation truncation(const protocol::Ledger& ledger) const;
+  sum::Truncation truncation(const protocol::Ledger& ledger, const protocol::Job& job) const {
+    return job.task == protocol::Job::Task::kRefetch ? sum::Truncation::kNever : truncation(ledger);
+  }
   bool is_source(uint32_t piece) const {
     return operation_.sources(piece, layout_).contains(node_);
   }
@@ -99,6 +106,7 @@ class OpView {
   bool scheduled_;
   bool passes_through_;
   bool folds_early_;
+  bool can_refetch_;
   protocol::PieceOrder order_;
   protocol::FoldBoard board_;
 

@@ -14,13 +14,23 @@ constexpr std::array kCosts{&CostModel::raw_operand,          &CostModel::partia
                             &CostModel::plain_operand,        &CostModel::plain_output};
 
 // The calls that the protocol makes most.
-std::vector<Shape> calibration_shapes() {
+std::vector<Shape> calibration_shapes(workload::DataKind kind) {
   std::vector<Shape> shapes;
   for (const Form form : {Form::kRaw, Form::kPartial}) {
     for (const size_t raws : {2, 8, 16}) shapes.push_back({raws, 0, 0, form});
     for (const uint64_t ranks : {7, 255}) shapes.push_back({1, 1, ranks, form});
     for (const size_t partials : {2, 8, 32}) shapes.push_back({0, partials, 8, form});
     shapes.push_back({0, 8, 256, form});
+  }
+  // These two kinds make partials of a second width.
+  if (kind == workload::DataKind::kWide || kind == workload::DataKind::kOwned) {
+    for (Shape shape : std::vector(shapes)) {
+      shape.reduction.truncation = sum::Truncation::kWanted;
+      shape.zeros = kind == workload::DataKind::kOwned;
+      // So few wide inputs leave most results in doubt, which ends the call early.
+      const uint64_t ranks = shape.raws + shape.partials * shape.ranks_per_partial;
+      if (shape.zeros || shape.out_form == Form::kPartial || ranks >= 64) shapes.push_back(shape);
+    }
   }
   for (const size_t raws : {2, 8, 16, 32}) {
     shapes.push_back({.raws = raws, .reduction = {.exact = false}});
@@ -29,9 +39,8 @@ std::vector<Shape> calibration_shapes() {
 }
 
 // The median of several passes over all shapes, since a shared machine's load changes meanwhile.
-std::vector<Observation> observe(KernelTimer& timer) {
+std::vector<Observation> observe(KernelTimer& timer, const std::vector<Shape>& shapes) {
   constexpr size_t kPasses = 5;
-  const std::vector<Shape> shapes = calibration_shapes();
   std::vector<std::array<Timing, kPasses>> timings(shapes.size());
   for (size_t pass = 0; pass < kPasses; ++pass) {
     for (size_t i = 0; i < shapes.size(); ++i)
@@ -91,7 +100,7 @@ CostModel fit_costs(std::span<const Observation> observations) {
 
 Calibration measure_costs(workload::DataKind kind) {
   KernelTimer timer(kind);
-  const std::vector<Observation> observations = observe(timer);
+  const std::vector<Observation> observations = observe(timer, calibration_shapes(kind));
   Calibration calibration{fit_costs(observations), 0};
   for (const auto& [call, copies] : observations) {
     const double error = std::abs(calibration.costs.copies(call) / copies - 1);

@@ -61,9 +61,9 @@ CostModel recorded_costs(workload::DataKind kind);
 struct PackingCosts {
   double pack;
   double pack_zeros;
-  double decline;  // To find that a piece of 16 KiB does not pack.
   double unpack;
+  size_t declining_bytes;  // Finding that a piece does not pack takes as long as copying these.
 };
-inline constexpr PackingCosts kRecordedPackingCosts{1.15, 0.6, 0.7, 1.1};
+inline constexpr PackingCosts kRecordedPackingCosts{1.15, 0.6, 1.1, 11 * kKiB};
 
 }  // namespace lc::kernel_costs

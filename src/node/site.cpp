@@ -118,8 +118,9 @@ std::optional<uint32_t> Site::reduce(const Fold& fold, std::span<std::byte> out,
   }
   const sum::Form form =
       fold.final && membership_.single_node() ? sum::Form::kRaw : sum::Form::kPartial;
-  const auto bytes = sum::combine(membership_.reduction(operation().call),
-                                  operation().piece(piece).count, operands, form, out);
+  sum::Reduction reduction = membership_.reduction(operation().call);
+  reduction.truncation = truncation(memory_.ledger());
+  const auto bytes = sum::combine(reduction, operation().piece(piece).count, operands, form, out);
   if (!bytes) complaint_ = {LC_CAUSE_ABORTED, {membership_.rank}, "an input changed while in use"};
   return bytes;
 }

@@ -29,9 +29,11 @@ bool Workbench::run_job() {
     job.output.bytes = sum::combine(job.reduction, job.count, operands_, job.output.form, out)
                            .value_or(JobBoard::kFailed);
   }
-  if (job.task == Task::kSumAndPack) {
+  if (job.task == Task::kSumAndPack && job.output.bytes == out.size()) {
     job.packed.bytes = sum::pack(out, memory_.at(job.packed.address, job.packed.bytes))
                            .value_or(JobBoard::kFailed);
+  } else {
+    job.packed.bytes = JobBoard::kFailed;
   }
   board.finish(*place);
   memory_.engine_host().wake_engine();

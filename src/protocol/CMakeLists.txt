@@ -5,7 +5,6 @@ lc_component(protocol
     backlog_limit.cpp
     baselines/fixed_schedule.cpp
     baselines/itinerary.cpp
-   
     commit_tree.cpp
     delegation.cpp
     fold_board.cpp
@@ -28,6 +27,7 @@ lc_component(protocol
     plan_search.cpp
     planner.cpp
     queue_gauge.cpp
+    refetch.cpp
     report_tree.cpp
     roll_call.cpp
     row_progress.cpp

@@ -43,6 +43,7 @@ struct Job {
     kSum,
     kSumAndPack,  // The driver's own choice, for a result that it will send packed.
     kUnpack,      // The only addend is a packed result.
+    kRefetch,     // A sum that must truncate nothing.
   };
 
   static constexpr size_t kMaxAddends = 32;
@@ -51,6 +52,7 @@ struct Job {
   uint32_t piece;
   std::vector<Addend> addends;
   // If so, the output is raw and belongs in the operation's result. Otherwise it is a partial.
+  // A result that is in doubt (sum/reduction.hpp) has no bytes.
   bool final;
   Task task = Task::kSum;
 
@@ -72,6 +74,8 @@ class Host {
   virtual ~Host() = default;
   // Reliable, unless express. Messages with payloads may overtake each other.
   virtual void send(NodeId to, Urgency urgency, Message message) = 0;
+  // One local rank's own input, once all have arrived. `index` is below their number.
+  virtual Payload input(Seq seq, uint32_t index, uint32_t piece) = 0;
   // Puts a finished piece, not packed, into the operation's result, unless it is there already. A
   // rank may then take it, and if this is an allreduce, overwrite its own input for it.
   virtual void store_result(Seq seq, uint32_t piece, const Payload& payload) = 0;

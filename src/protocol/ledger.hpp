@@ -115,6 +115,10 @@ class Ledger {
   void record_local_completion(Seq committing);
   bool expects_local_completion(Seq seq) const;
 
+  // Operations before this one are not to truncate their partials (refetch.hpp). Only advice.
+  void resume_truncation_at(Seq seq) { truncation_resumes_.store(seq, std::memory_order_relaxed); }
+  Seq truncation_resumes() const { return truncation_resumes_.load(std::memory_order_relaxed); }
+
  private:
   struct alignas(kCacheLineBytes) Result {
     uint64_t bytes;
@@ -137,6 +141,7 @@ class Ledger {
   std::array<Shapes, kWindow> shapes_;
   alignas(kCacheLineBytes) std::array<std::atomic<Seq>, kWindow> awaited_locally_;
   std::array<Stragglers, kWindow> stragglers_;
+  std::atomic<Seq> truncation_resumes_;
   alignas(2 * kCacheLineBytes) std::atomic<bool> closing_;
   std::array<Decision, kMostRanksDecidingAlone> decided_;
   // Apart, so that a program without such results never touches their pages.

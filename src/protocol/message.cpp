@@ -45,6 +45,26 @@ std::optional<Message> decode(ByteView bytes) {
   return message;
 }
 
+bool fits_its_piece(const Message& message, uint32_t rank_count) {
+  const Operation& operation = message.operation;
+  const auto is_raw_piece = [&](uint32_t piece) {
+    const uint64_t bytes = operation.piece(piece).count * operation.element_bytes();
+    const bool may_be_packed = operation.call.type == LC_FLOAT64;
+    return may_be_packed ? message.payload->bytes <= bytes : message.payload->bytes == bytes;
+  };
+  const auto is_addend = [&](const auto& part) {
+    return message.payload && part.piece < operation.piece_count() && part.ranks > 0 &&
+           part.ranks <= rank_count && (!part.raw || is_raw_piece(part.piece));
+  };
+  if (const auto* part = std::get_if<Contribution>(&message.topic)) return is_addend(*part);
+  if (const auto* part = std::get_if<Refetched>(&message.topic)) return is_addend(*part);
+  if (const auto* request = std::get_if<Refetch>(&message.topic))
+    return request->piece < operation.piece_count();
+  const auto* result = std::get_if<Result>(&message.topic);
+  return !result || (message.payload && result->piece < operation.piece_count() &&
+                     is_raw_piece(result->piece));
+}
+
 std::optional<uint64_t> bytes_of_doubles(const Message& message) {
   const auto* contribution = std::get_if<Contribution>(&message.topic);
   const auto* result = std::get_if<Result>(&message.topic);
@@ -59,7 +79,7 @@ std::string_view topic_name(const Message& message) {
   static constexpr std::array<std::string_view, std::variant_size_v<Message::Topic>> kNames{
       "present", "ahead",       "contribution",  "result",      "halo",      "halo_wanted",
       "report",  "go_straight", "vote",          "commit",      "probe",     "overdue",
-      "absent",  "direct",      "for_straggler", "pair_report", "pair_votes"};
+      "absent",  "direct",      "for_straggler", "pair_report", "pair_votes", "refetch", "refetched"};
   return kNames[message.topic.index()];
 }
 

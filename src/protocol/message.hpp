@@ -48,6 +48,18 @@ struct Result {
   uint32_t delegated;  // Whether the receiver is to pass it on in its row's owner's stead.
 };
 
+// ---- Pieces whose rounding is in doubt: see refetch.hpp ----
+
+struct Refetch {
+  uint32_t piece;
+};
+// The answer. Its payload is as in a Contribution, but never truncated.
+struct Refetched {
+  uint32_t piece;
+  uint32_t ranks;
+  uint32_t raw;
+};
+
 // ---- Halo exchanges: see halo_exchange.hpp ----
 
 // The payload, if any, is the `ordinal`-th block that rank `from` sends to rank `to`.
@@ -118,7 +130,7 @@ struct Absent {
 struct Message {
   using Topic = std::variant<Present, Ahead, Contribution, Result, HaloBlock, HaloWanted, Report,
                              GoStraight, Vote, Commit, Probe, Overdue, Absent, Direct, ForStraggler,
-                             PairReport, PairVotes>;
+                             PairReport, PairVotes, Refetch, Refetched>;
 
   Seq seq = 0;
   // As the sender knows it. A receiver that was called differently can then never use the message.
@@ -132,6 +144,8 @@ struct Message {
 void encode(const Message& message, Bytes& out);
 std::optional<Message> decode(ByteView bytes);
 
+// If the message is about a piece: whether its operation has that one, and the payload can be it.
+bool fits_its_piece(const Message& message, uint32_t rank_count);
 // If the message is about a piece of a vector of doubles, the size of that piece.
 std::optional<uint64_t> bytes_of_doubles(const Message& message);
 std::string_view topic_name(const Message& message);

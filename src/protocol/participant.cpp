@@ -22,21 +22,6 @@ constexpr int kLullDivisor = 8;
 constexpr int kGraceRoundTrips = 4;
 constexpr int kGraceDivisor = 4;
 
-bool fits(const Message& message, const Operation& operation, const Layout& layout) {
-  const auto is_raw_piece = [&](uint32_t piece) {
-    const uint64_t bytes = operation.piece(piece).count * operation.element_bytes();
-    const bool may_be_packed = operation.call.type == LC_FLOAT64;
-    return may_be_packed ? message.payload->bytes <= bytes : message.payload->bytes == bytes;
-  };
-  if (const auto* part = std::get_if<Contribution>(&message.topic)) {
-    return message.payload && part->piece < operation.piece_count() && part->ranks > 0 &&
-           part->ranks <= layout.rank_count() && (!part->raw || is_raw_piece(part->piece));
-  }
-  const auto* result = std::get_if<Result>(&message.topic);
-  return !result || (message.payload && result->piece < operation.piece_count() &&
-                     is_raw_piece(result->piece));
-}
-
 Complaint call_mismatch(const Layout& layout, NodeId a, const Call& a_call, NodeId b,
                         const Call& b_call) {
   Complaint complaint{LC_CAUSE_MISMATCH};
@@ -170,10 +155,22 @@ void Participant::deliver(Time now, Active& active, NodeId from, Message message
     active.halo->handle_message(std::move(message));
   } else if (active.straggler_sum) {
     offer_early(message.seq, active.straggler_sum->handle_message(from, message));
-  } else if (active.schedule && fits(message, operation, layout_)) {
+  } else if (active.schedule && fits_its_piece(message, layout_.rank_count())) {
     note_activity(now, active);
-    active.schedule->handle_message(from, std::move(message));
+    if (!Refetcher::handles(message))
+      return active.schedule->handle_message(from, std::move(message));
+    if (Refetcher* refetcher = refetcher_of(active))
+      refetcher->handle_message(from, std::move(message));
   }
+}
+
+// Nothing if only a faulty peer can have given cause for one.
+Refetcher* Participant::refetcher_of(Active& active) {
+  if (!active.arrived || !can_refetch(options_.algorithm, active.channel.operation()))
+    return nullptr;
+  if (!active.refetcher)
+    active.refetcher = std::make_unique<Refetcher>(active.channel, *active.schedule);
+  return active.refetcher.get();
 }
 
 void Participant::offer_early(Seq seq, const std::optional<Bytes>& small_result) {
@@ -206,6 +203,10 @@ void Participant::handle_job_done(Time now, const Job& job, Payload output) {
   note_activity(now, active);
   if (job.task == Job::Task::kUnpack) {
     active.channel.handle_unpacked(job.piece, output);
+  } else if (job.task == Job::Task::kRefetch) {
+    active.refetcher->handle_job_done(job, std::move(output));
+  } else if (job.final && output->bytes == 0) {
+    if (Refetcher* refetcher = refetcher_of(active)) refetcher->start(job);
   } else {
     active.schedule->handle_job_done(job, std::move(output));
   }
@@ -258,12 +259,12 @@ Time Participant::poll_timeout() const {
 
 std::optional<Job> Participant::poll_job(Priority priority) {
   for (auto& [seq, active] : active_) {
-    if (std::optional<Job> job =
-            active.schedule ? active.schedule->poll_job(priority) : std::nullopt) {
-      job->seq = seq;
-      return job;
-    }
-    if (std::optional<Job> job = active.channel.poll_unpacking()) return job;
+    std::optional<Job> job = active.refetcher ? active.refetcher->poll_job() : std::nullopt;
+    if (!job && active.schedule) job = active.schedule->poll_job(priority);
+    if (!job) job = active.channel.poll_unpacking();
+    if (!job) continue;
+    job->seq = seq;
+    return job;
   }
   return std::nullopt;
 }
@@ -365,6 +366,7 @@ void Participant::learn(Seq seq, const Observation& seen) {
 }
 
 void Participant::commit(Seq seq) {
+  if (const auto& refetcher = active_.at(seq).refetcher) truncation_pauses_.note(seq, *refetcher, ledger_);
   ledger_.commit(seq);
   agreement_.forget(seq);
   roll_call_.forget(seq);

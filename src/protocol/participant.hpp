@@ -22,6 +22,7 @@
 
 #include "protocol/agreement.hpp"
 #include "protocol/halo_exchange.hpp"
+#include "protocol/refetch.hpp"
 #include "protocol/roll_call.hpp"
 #include "protocol/schedule.hpp"
 #include "protocol/straggler_forecast.hpp"
@@ -91,6 +92,7 @@ class Participant {
     uint32_t inquiries = 0;
     std::optional<std::pair<NodeId, Call>> dissenter;  // A node that is in a different operation.
     uint32_t output_announced = 0;
+    std::unique_ptr<Refetcher> refetcher;  // Only once it is needed.
 
     bool has_all_pieces() const { return schedule->finished() && channel.all_stored(); }
     bool holds_result() const;
@@ -100,6 +102,7 @@ class Participant {
 
   Active* find(Seq seq);
   void deliver(Time now, Active& active, NodeId from, Message message);
+  Refetcher* refetcher_of(Active& active);
   void offer_early(Seq seq, const std::optional<Bytes>& small_result);
   void note_activity(Time now, Active& active) const;
 
@@ -131,6 +134,7 @@ class Participant {
   Duration longest_queue_{0};                             // Since the last report.
   Time call_arrival_{};                                   // The latest.
   Observation::Link damaged_;                             // Likewise.
+  TruncationPauses truncation_pauses_;
   bool sends_are_dear_ = false;
   bool complained_ = false;
 };

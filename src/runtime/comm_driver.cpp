@@ -163,6 +163,7 @@ void CommDriver::prepare_job(uint32_t place, const protocol::Job& job) {
   const node::Site& site = *workbench_.site(job.seq);
   JobBoard::Job& posted = memory_.commons().jobs.at(place);
   posted.reduction = group_->membership.reduction(site.operation().call);
+  posted.reduction.truncation = site.truncation(memory_.ledger(), job);
   posted.count = site.operation().piece(job.piece).count;
   std::shared_ptr<SharedBlock>& output = job_outputs_[place];
   output = job.final ? arena_->view(site.result(job.piece), site.piece_bytes(job.piece))

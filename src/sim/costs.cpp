@@ -10,10 +10,9 @@ Costs::Costs(const Scenario& scenario)
       exact_(scenario.exact()) {}
 
 Effort Costs::pack(uint64_t bytes, uint64_t packed_bytes) const {
+  if (packed_bytes == 0) return copy(kRecordedPackingCosts.declining_bytes);
   const bool only_zeros = packed_bytes < bytes / 256;
-  const double copies = packed_bytes == 0 ? kRecordedPackingCosts.decline
-                        : only_zeros      ? kRecordedPackingCosts.pack_zeros
-                                          : kRecordedPackingCosts.pack;
+  const double copies = only_zeros ? kRecordedPackingCosts.pack_zeros : kRecordedPackingCosts.pack;
   return {copy_rate_.time_for(copies * bytes), bytes + packed_bytes};
 }
 

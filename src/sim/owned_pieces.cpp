@@ -31,15 +31,14 @@ WholePiece OwnedPieces::input(Rank rank) const {
   return doubles.empty() ? nullptr : packed_if_shorter(std::as_bytes(std::span(doubles)));
 }
 
-WholePiece OwnedPieces::combine(std::span<const WholeAddend> addends, uint32_t ranks, bool exact,
+WholePiece OwnedPieces::combine(std::span<const WholeAddend> addends, bool exact,
                                 sum::Form form) const {
   if (addends.empty()) return nullptr;
   std::vector<sum::Operand> operands;
   operands.reserve(addends.size());
   for (const WholeAddend& addend : addends) operands.push_back({addend.form, *addend.piece});
   const sum::Reduction reduction{.exact = exact};
-  Bytes out(sum::partial_capacity_bytes(reduction, elements_.count,
-                                        std::min(ranks, inputs_.ownership()->roles())));
+  Bytes out(sum::partial_capacity_bytes(reduction, elements_.count, inputs_.ownership()->roles()));
   out.resize(sum::combine(reduction, elements_.count, operands, form, out).value());
   return exact && form == sum::Form::kPartial ? whole_piece(out) : packed_if_shorter(out);
 }

@@ -27,8 +27,7 @@ class OwnedPieces {
 
   WholePiece input(Rank rank) const;
   // Leave out the addends that are null.
-  WholePiece combine(std::span<const WholeAddend> addends, uint32_t ranks, bool exact,
-                     sum::Form form) const;
+  WholePiece combine(std::span<const WholeAddend> addends, bool exact, sum::Form form) const;
   uint64_t bytes_of(const WholePiece& piece) const;
 
  private:

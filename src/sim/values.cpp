@@ -26,7 +26,7 @@ uint64_t weight_of(Rank rank) { return mix(rank); }
 ByteView bytes_of(std::span<const double> values) { return std::as_bytes(values); }
 
 Sample sample_for(Size size) {
-  return {{size.bytes}, 0, {}, size.packed_bytes, std::move(size.whole)};
+  return {{size.bytes}, 0, {}, size.packed_bytes, size.slack, std::move(size.whole)};
 }
 
 }  // namespace
@@ -56,6 +56,7 @@ uint64_t PieceId::key() const { return mix(step, static_cast<uint64_t>(role), el
 Values::Values(const workload::Workload& workload)
     : inputs_(workload),
       sizes_(workload),
+      seed_(workload.seed),
       ranks_(workload.ranks),
       halo_bytes_(workload.halo_bytes) {
   for (Rank rank = 0; rank < ranks_; ++rank) weight_of_all_ += weight_of(rank);
@@ -74,21 +75,33 @@ Payload Values::input(const PieceId& piece, Rank rank) const {
   std::vector<double> values(piece.sampled);
   draw(piece, rank, values);
   const ByteView raw = bytes_of(values);
-  Sample input = sample_for(size_of(piece, {}, {&rank, 1}, false, sum::Form::kRaw));
+  Sample input = sample_for(size_of(piece, {}, {&rank, 1}, {}, sum::Form::kRaw));
   input.tally = weight_of(rank) * piece.key();
   input.values.assign(raw.begin(), raw.end());
   return std::make_shared<Sample>(std::move(input));
 }
 
 Size Values::size_of(const PieceId& piece, std::span<const Addend> addends,
-                     std::span<const Rank> ranks, bool exact, sum::Form form) const {
+                     std::span<const Rank> ranks, sum::Reduction reduction, sum::Form form) const {
+  if (inputs_.ownership() && piece.role == Role::kVector)
+    return size_of_owned(piece, addends, ranks, reduction.exact, form);
   const uint64_t count = piece.elements.count;
-  const bool raw = !exact || form == sum::Form::kRaw;
   uint32_t inputs = ranks.size();
-  for (const Addend& addend : addends) inputs += addend.ranks;
-  if (!inputs_.ownership() || piece.role != Role::kVector)
-    return raw ? sizes_.of_raw(count, inputs) : sizes_.of_partial(count, inputs);
+  double slack = 0;
+  for (const Addend& addend : addends) {
+    inputs += addend.ranks;
+    slack += sample_of(addend.payload).slack;
+  }
+  if (reduction.exact && form == sum::Form::kPartial)
+    return sizes_.of_partial(count, inputs, reduction.truncation, slack);
+  const double chance = -std::expm1(-sizes_.chance_of_doubt(inputs, slack) * count);
+  const bool in_doubt = 0x1p-64 * mix(seed_, piece.key()) < chance;
+  return in_doubt ? Size{} : sizes_.of_raw(count, inputs);
+}
 
+Size Values::size_of_owned(const PieceId& piece, std::span<const Addend> addends,
+                           std::span<const Rank> ranks, bool exact, sum::Form form) const {
+  const bool raw = !exact || form == sum::Form::kRaw;
   const OwnedPieces owned(inputs_, piece.step, piece.elements);
   std::vector<WholeAddend> non_zeros;
   for (const Addend& addend : addends) {
@@ -98,15 +111,15 @@ Size Values::size_of(const PieceId& piece, std::span<const Addend> addends,
   for (const Rank rank : ranks) {
     if (WholePiece whole = owned.input(rank)) non_zeros.push_back({sum::Form::kRaw, whole});
   }
-  WholePiece whole = owned.combine(non_zeros, inputs, exact, form);
+  WholePiece whole = owned.combine(non_zeros, exact, form);
   const uint64_t bytes = owned.bytes_of(whole);
-  const uint64_t raw_bytes = count * sizeof(double);
-  return {raw ? raw_bytes : bytes, raw && bytes < raw_bytes ? bytes : 0, std::move(whole)};
+  const uint64_t raw_bytes = piece.elements.count * sizeof(double);
+  return {raw ? raw_bytes : bytes, raw && bytes < raw_bytes ? bytes : 0, 0, std::move(whole)};
 }
 
 Payload Values::combine(const PieceId& piece, std::span<const Addend> addends,
-                        std::span<const Rank> ranks, bool exact, sum::Form form) {
-  Sample total = sample_for(size_of(piece, addends, ranks, exact, form));
+                        std::span<const Rank> ranks, sum::Reduction reduction, sum::Form form) {
+  Sample total = sample_for(size_of(piece, addends, ranks, reduction, form));
   for (const Rank rank : ranks) total.tally += weight_of(rank);
   total.tally *= piece.key();
   for (const Addend& addend : addends) total.tally += sample_of(addend.payload).tally;
@@ -124,11 +137,11 @@ Payload Values::combine(const PieceId& piece, std::span<const Addend> addends,
     draw(piece, ranks[i], values);
     operands.push_back({sum::Form::kRaw, bytes_of(values)});
   }
-  const sum::Reduction reduction{.exact = exact};
   output.resize(std::max(output.size(), sum::partial_capacity_bytes({}, piece.sampled, inputs)));
   // Addends of different pieces may not fit together, and the tally will tell.
-  const size_t size = sum::combine(reduction, piece.sampled, operands, form, output).value_or(0);
-  total.values.assign(output.begin(), output.begin() + size);
+  const auto size = sum::combine(reduction, piece.sampled, operands, form, output);
+  if (size == 0U) total.bytes = 0;
+  total.values.assign(output.begin(), output.begin() + size.value_or(0));
   return std::make_shared<Sample>(std::move(total));
 }
 

@@ -20,7 +20,8 @@ namespace lc::sim {
 struct Sample : protocol::Block {
   uint64_t tally = 0;
   Bytes values;  // Raw or partial, like the payload. Empty for a piece that is not sampled.
-  uint64_t packed_bytes = 0;  // These two as in a Size.
+  uint64_t packed_bytes = 0;  // These three as in a Size.
+  double slack = 0;
   WholePiece whole;
 };
 
@@ -57,9 +58,9 @@ class Values {
   explicit Values(const workload::Workload& workload);
 
   protocol::Payload input(const PieceId& piece, Rank rank) const;
-  // The sum of `addends` and the inputs of `ranks`.
+  // The sum of `addends` and the inputs of `ranks`. It has no bytes if it is in doubt.
   protocol::Payload combine(const PieceId& piece, std::span<const protocol::Addend> addends,
-                            std::span<const Rank> ranks, bool exact, sum::Form form);
+                            std::span<const Rank> ranks, sum::Reduction reduction, sum::Form form);
 
   Verdict judge(const PieceId& piece, ByteView values);
   Verdict judge(const PieceId& piece, const Sample& result);
@@ -77,12 +78,15 @@ class Values {
   double draw(const PieceId& piece, Rank rank, uint32_t sample) const;
   void draw(const PieceId& piece, Rank rank, std::span<double> out) const;
   Size size_of(const PieceId& piece, std::span<const protocol::Addend> addends,
-               std::span<const Rank> ranks, bool exact, sum::Form form) const;
+               std::span<const Rank> ranks, sum::Reduction reduction, sum::Form form) const;
+  Size size_of_owned(const PieceId& piece, std::span<const protocol::Addend> addends,
+                     std::span<const Rank> ranks, bool exact, sum::Form form) const;
   Reference make_reference(const PieceId& piece) const;
   const Reference& reference_for(const PieceId& piece);
 
   workload::Inputs inputs_;
   Sizes sizes_;
+  uint64_t seed_;
   uint32_t ranks_;
   uint64_t halo_bytes_;
   uint64_t weight_of_all_ = 0;

@@ -27,6 +27,7 @@ class Victim final : protocol::Host {
   void committed(Seq seq) override;
   void complain(protocol::Complaint complaint) override;
   // It has no vectors, halos or deadline.
+  protocol::Payload input(Seq, uint32_t, uint32_t) override { return nullptr; }
   void store_result(Seq, uint32_t, const protocol::Payload&) override {}
   void store_halo(Seq, Rank, uint32_t, const protocol::Payload&) override {}
   std::vector<Rank> absent_ranks(Seq) override { return {}; }

@@ -66,8 +66,10 @@ void Workbench::prepare_job(uint32_t place, const protocol::Job& job) {
     work.effort = world_.costs.unpack(work.output->bytes, packed->bytes);
     return;
   }
-  combine(work, job.addends, {}, job.final ? Form::kRaw : Form::kPartial);
-  if (job.task == Task::kSumAndPack) work.packed = pack(work.output, work.effort);
+  combine(work, job.addends, {}, job.final ? Form::kRaw : Form::kPartial,
+          site(job.seq).truncation(node_.ledger, job));
+  if (job.task == Task::kSumAndPack && work.output->bytes > 0)
+    work.packed = pack(work.output, work.effort);
 }
 
 Payload Workbench::pack(const Payload& doubles, Effort& effort) const {
@@ -118,12 +120,12 @@ Work Workbench::prepare(Site& site, const Fold& fold) {
   const Addend before{site.partials[fold.position], Form::kPartial, fold.before.inputs};
   combine(work, {&before, before.ranks > 0 ? 1U : 0U},
           std::span(site.entered).subspan(before.ranks, fold.inputs - before.ranks),
-          fold.final && !node_.engine ? Form::kRaw : Form::kPartial);
+          fold.final && !node_.engine ? Form::kRaw : Form::kPartial, site.truncation(node_.ledger));
   return work;
 }
 
 void Workbench::combine(Work& work, std::span<const Addend> addends, std::span<const Rank> ranks,
-                        Form form) {
+                        Form form, sum::Truncation truncation) {
   const Site& open = site(work.seq);
   const PieceId piece = open.piece(work.piece);
   const uint64_t count = piece.elements.count;
@@ -132,7 +134,8 @@ void Workbench::combine(Work& work, std::span<const Addend> addends, std::span<c
   for (const Addend& addend : addends) operands.add(addend.form, addend.payload->bytes);
   // The agreement adds small values itself, and only ever exactly.
   const bool exact = world_.scenario.exact() || !open.scheduled();
-  work.output = world_.values.combine(piece, addends, ranks, exact, form);
+  work.output = world_.values.combine(piece, addends, ranks,
+                                      {.exact = exact, .truncation = truncation}, form);
   Shape output;
   output.add(form, work.output->bytes);
   work.effort = world_.costs.combine(count, operands, output);

@@ -84,7 +84,7 @@ class Workbench final : public engine::NodeMemory {
   }
   Work prepare(Site& site, const protocol::Fold& fold);
   void combine(Work& work, std::span<const protocol::Addend> addends, std::span<const Rank> ranks,
-               sum::Form form);
+               sum::Form form, sum::Truncation truncation);
   void finish_alone(Site& site, uint32_t position);
 
   engine::JobQueue jobs_{};

@@ -1,5 +1,7 @@
 #include "sum/accumulator.hpp"
 
+#include <cmath>
+
 #include "sum/element_list.hpp"
 #include "sum/near_overflow.hpp"
 
@@ -150,6 +152,20 @@ bool Accumulator::round(std::byte* out) {
   const bool has_zeros = normalise().has_zeros;
   round_near_overflow(limbs_, out);
   return has_zeros;
+}
+
+// The limbs have room for one more term. Rounding leaves them as they are once they are normalised.
+bool Accumulator::round_both_ends(double slack, std::byte* least, std::byte* greatest) {
+  if (!std::isfinite(slack)) return false;
+  const int bit = std::max(std::ilogb(slack) + 1, limbs_.base);
+  if (!covers({bit, bit})) return false;
+  normalise();
+  round(least);
+  const int limb = std::min((bit - limbs_.base) / kDigitBits, limbs_.top());
+  const uint64_t term = uint64_t{1} << (bit - limbs_.unit(limb));
+  for (uint64_t& sum : std::span(limbs_.at[limb].of, limbs_.rows * kRowElements)) sum += term;
+  round(greatest);
+  return true;
 }
 
 void Accumulator::keep_only(const ElementMask& mask) {

@@ -27,6 +27,9 @@ class Accumulator {
 
   // Then either: writes whole rows of rounded sums. True if any may be zero.
   bool round(std::byte* out);
+  // Or: writes what the sums round to as they are, and with at least `slack` added to each. False
+  // if the slack is about as large as the terms.
+  bool round_both_ends(double slack, std::byte* least, std::byte* greatest);
 
   // Or, in this order: measures the sums, perhaps drops the zeros, and packs what is left.
   Extent normalise() { return kernels_.normalise(limbs_); }

@@ -1,7 +1,17 @@
 #include "sum/block_sum.hpp"
 
+#include <cmath>
+
 namespace lc::sum {
 namespace {
+
+// A truncated block keeps this many bits more than an element has. With a thousand nodes, that
+// leaves about one element in ten million in doubt (journal/wide-data.md).
+constexpr int kGuardBits = 35;
+// Sums of ordinary data come close to that width, and must not be put in doubt for a bit or two.
+constexpr int kLeastDroppedBits = 16;
+// Makes up for the roundings in a sum of up to a million slacks.
+constexpr double kSlackMargin = 1 + 0x1p-30;
 
 // Spreading a sparse section's integers takes another pass, so it has to save a good deal.
 bool is_worth_a_mask(PlaneLayout sparse, PlaneLayout dense) {
@@ -29,10 +39,11 @@ std::optional<size_t> write_zeros(std::span<std::byte> out) {
 }  // namespace
 
 template <typename T>
-BlockSum<T>::BlockSum(size_t count, std::span<const Operand> operands,
+BlockSum<T>::BlockSum(size_t count, std::span<const Operand> operands, Truncation truncation,
                       std::pmr::memory_resource* memory)
     : kernels_(dispatched_kernels()),
       raw_kernels_(kernels_.of<T>()),
+      truncation_(truncation),
       accumulator_(kernels_, raw_kernels_, memory),
       unread_(memory),
       raws_(memory),
@@ -62,7 +73,7 @@ bool BlockSum<T>::sum_next(size_t elements_left) {
   accumulator_.prefetch_ahead(ahead_bytes);
   if (!gather_terms(ahead_bytes)) return false;
   const auto is_zeros = [](const Section& section) {
-    return section.header.width == 0 && section.header.mask_bytes() == 0;
+    return section.header.width == 0 && section.header.mask_bytes() == 0 && section.slack == 0;
   };
   all_zeros_ = std::ranges::all_of(sections_, is_zeros) && raws_are_zeros(ahead_bytes);
   if (all_zeros_) return true;
@@ -83,6 +94,7 @@ template <typename T>
 bool BlockSum<T>::gather_terms(size_t ahead_bytes) {
   raws_.clear();
   sections_.clear();
+  slack_ = 0;
   bool any_zeros = false;
   for (Source& source : unread_) {
     if (source.encoding == Source::kPlain) {
@@ -98,7 +110,8 @@ bool BlockSum<T>::gather_terms(size_t ahead_bytes) {
     }
   }
   if (any_zeros) sections_.emplace_back();
-  return true;
+  slack_ *= kSlackMargin;
+  return slack_ == 0 || truncation_ != Truncation::kNever;
 }
 
 template <typename T>
@@ -107,6 +120,7 @@ bool BlockSum<T>::gather_sections(ByteView& in) {
     Section& section = sections_.emplace_back();
     if (!read_section<T>(in, count_, section)) return false;
     more = section.header.has(SectionHeader::kMore);
+    slack_ += section.slack;
     if (section.header.has(SectionHeader::kVerbatim)) {
       raws_.push_back(section.body.data());
       sections_.pop_back();
@@ -177,7 +191,10 @@ size_t BlockSum<T>::write_rounded(std::byte* out) {
   }
   const bool whole_rows = count_ % kRowElements == 0;
   std::byte padded[kBlockElements * sizeof(T)];
-  const bool has_zeros = accumulator_.round(whole_rows ? out : padded);
+  std::byte* const rows = whole_rows ? out : padded;
+  if (slack_ > 0 && !round_if_certain(rows)) return 0;
+  // A sum that may be -0 is never certain.
+  const bool has_zeros = slack_ == 0 && accumulator_.round(rows);
   if (!whole_rows) std::memcpy(out, padded, count_ * sizeof(T));
 
   if (has_zeros) {
@@ -192,11 +209,32 @@ size_t BlockSum<T>::write_rounded(std::byte* out) {
   return count_ * sizeof(T);
 }
 
+// Rounding is monotonic, so whatever lies between two sums that round alike rounds like them.
+template <typename T>
+bool BlockSum<T>::round_if_certain(std::byte* out) {
+  alignas(Limb) std::byte greatest[kBlockElements * sizeof(T)];
+  return accumulator_.round_both_ends(slack_, out, greatest) &&
+         std::memcmp(out, greatest, count_ * sizeof(T)) == 0;
+}
+
+// Returns the slack of what is left. Dropping bits of two's complement can only make it less.
+template <typename T>
+double BlockSum<T>::truncate(Extent& extent) const {
+  const int excess = extent.width - std::numeric_limits<T>::digits - kGuardBits;
+  const bool wanted = truncation_ == Truncation::kWanted && excess >= kLeastDroppedBits;
+  if (excess <= 0 || (!wanted && slack_ == 0)) return slack_;
+  extent.shift += excess;
+  extent.width -= excess;
+  return (slack_ + std::ldexp(1.0, accumulator_.base() + extent.shift)) * kSlackMargin;
+}
+
 template <typename T>
 std::optional<size_t> BlockSum<T>::write_sections(std::span<std::byte> out) {
   if (all_zeros_) return write_zeros(out);
-  const Extent extent = accumulator_.normalise();
+  Extent extent = accumulator_.normalise();
+  const double slack = truncate(extent);
   SectionHeader header{0, extent.width};
+  header.set(SectionHeader::kTruncated, slack > 0);
   if (extent.width > 0) header.base = accumulator_.base() + extent.shift;
   PlaneLayout layout{extent.width, count_};
   ElementMask negative_zeros;
@@ -211,7 +249,8 @@ std::optional<size_t> BlockSum<T>::write_sections(std::span<std::byte> out) {
   }
   header.set(SectionHeader::kInfinities, plus_infinities_.any() || minus_infinities_.any());
 
-  const size_t packed_bytes = SectionHeader::kBytes + header.mask_bytes() + layout.bytes();
+  const size_t packed_bytes =
+      SectionHeader::kBytes + header.mask_bytes() + layout.bytes() + (slack > 0 ? sizeof slack : 0);
   const size_t bytes = std::min(packed_bytes, verbatim_bytes());
   if (bytes > out.size()) return std::nullopt;
   if (bytes < packed_bytes) {
@@ -228,6 +267,7 @@ std::optional<size_t> BlockSum<T>::write_sections(std::span<std::byte> out) {
     accumulator_.keep_only(present);
   }
   accumulator_.pack(layout, extent.shift, body);
+  if (slack > 0) store(slack, body + layout.bytes());
   return bytes;
 }
 

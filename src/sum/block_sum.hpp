@@ -15,13 +15,15 @@ namespace lc::sum {
 template <typename T>
 class BlockSum {
  public:
-  BlockSum(size_t count, std::span<const Operand> operands, std::pmr::memory_resource* memory);
+  BlockSum(size_t count, std::span<const Operand> operands, Truncation truncation,
+           std::pmr::memory_resource* memory);
 
   // Sums the next block. False if an operand is malformed.
   bool sum_next(size_t elements_left);
   bool operands_are_used_up() const;
 
-  // One of these follows each sum_next(), and returns the bytes written, if they fit.
+  // One of these follows each sum_next(), and returns the bytes written, if they fit, or zero if
+  // the rounding is in doubt.
   size_t write_rounded(std::byte* out);
   std::optional<size_t> write_sections(std::span<std::byte> out);
 
@@ -40,16 +42,20 @@ class BlockSum {
   void pad_raws_to_whole_rows();
   void find_infinities(bool in_raws);
   ElementMask minus_zeros() const;
+  bool round_if_certain(std::byte* out);
+  double truncate(Extent& extent) const;
   size_t verbatim_bytes() const;
   void write_verbatim(std::byte* out) const;
 
   const Kernels& kernels_;
   const RawKernels& raw_kernels_;
+  Truncation truncation_;
   Accumulator accumulator_;
   std::pmr::vector<Source> unread_;
 
   // The current block.
   size_t count_ = 0;
+  double slack_ = 0;        // Of all its terms.
   bool all_zeros_ = false;  // Every term is +0 throughout, and nothing has been summed.
   bool expect_zeros_ = true;
   std::pmr::vector<const std::byte*> raws_;  // Of raw operands and of verbatim sections.

@@ -15,8 +15,8 @@ size_t block_capacity_bytes(size_t count, uint64_t ranks) {
   if (count == 0) return 0;
   const int width = kHighestBit<T> - kLowestBit<T> + std::bit_width(ranks) + 1;
   const SectionHeader all_masks{SectionHeader::kInfinities | SectionHeader::kMinusZeros};
-  const size_t packed =
-      SectionHeader::kBytes + all_masks.mask_bytes() + PlaneLayout{width, count}.bytes();
+  const size_t packed = SectionHeader::kBytes + all_masks.mask_bytes() +
+                        PlaneLayout{width, count}.bytes() + sizeof(double);
   const size_t verbatim = SectionHeader::kBytes + count * sizeof(T);
   return ranks <= packed / verbatim ? ranks * verbatim : packed;
 }
@@ -29,18 +29,19 @@ size_t capacity_bytes(size_t count, uint64_t ranks) {
 
 // Not inlined, so that small sums do without its large stack frame.
 template <typename T>
-[[gnu::noinline]] std::optional<size_t> sum_blocks(size_t count, std::span<const Operand> operands,
-                                                   Form out_form, std::span<std::byte> out) {
+[[gnu::noinline]] std::optional<size_t> sum_blocks(Truncation truncation, size_t count,
+                                                   std::span<const Operand> operands, Form out_form,
+                                                   std::span<std::byte> out) {
   alignas(Limb) std::byte stack[kStackBytes];
   std::pmr::monotonic_buffer_resource memory(stack, sizeof stack);
-  BlockSum<T> blocks(count, operands, &memory);
+  BlockSum<T> blocks(count, operands, truncation, &memory);
   size_t written = 0;
   for (size_t first = 0; first < count; first += kBlockElements) {
     if (!blocks.sum_next(count - first)) return std::nullopt;
     const std::optional<size_t> bytes = out_form == Form::kRaw
                                             ? blocks.write_rounded(out.data() + written)
                                             : blocks.write_sections(out.subspan(written));
-    if (!bytes) return std::nullopt;
+    if (bytes.value_or(0) == 0) return bytes;
     written += *bytes;
   }
   if (!blocks.operands_are_used_up()) return std::nullopt;
@@ -48,15 +49,15 @@ template <typename T>
 }
 
 template <typename T, size_t kCount = 1>
-std::optional<size_t> sum(size_t count, std::span<const Operand> operands, Form out_form,
-                          std::span<std::byte> out) {
+std::optional<size_t> sum(Truncation truncation, size_t count, std::span<const Operand> operands,
+                          Form out_form, std::span<std::byte> out) {
   if (count == kCount) {
     TwoTermSum<T, kCount> terms;
     if (terms.add(operands)) return terms.write(out_form, out);
   } else if constexpr (kCount < kMostTwoTermElements) {
-    return sum<T, kCount + 1>(count, operands, out_form, out);
+    return sum<T, kCount + 1>(truncation, count, operands, out_form, out);
   }
-  return sum_blocks<T>(count, operands, out_form, out);
+  return sum_blocks<T>(truncation, count, operands, out_form, out);
 }
 
 }  // namespace
@@ -66,10 +67,12 @@ size_t exact_capacity_bytes(lc_type type, size_t count, uint64_t ranks) {
                             : capacity_bytes<float>(count, ranks);
 }
 
-std::optional<size_t> sum_exactly(lc_type type, size_t count, std::span<const Operand> operands,
-                                  Form out_form, std::span<std::byte> out) {
-  return type == LC_FLOAT64 ? sum<double>(count, operands, out_form, out)
-                            : sum<float>(count, operands, out_form, out);
+std::optional<size_t> sum_exactly(Reduction reduction, size_t count,
+                                  std::span<const Operand> operands, Form out_form,
+                                  std::span<std::byte> out) {
+  return reduction.type == LC_FLOAT64
+             ? sum<double>(reduction.truncation, count, operands, out_form, out)
+             : sum<float>(reduction.truncation, count, operands, out_form, out);
 }
 
 }  // namespace lc::sum

@@ -4,10 +4,11 @@
 
 namespace lc::sum {
 
-// partial_capacity_bytes() and combine() for the exact sums. `type` is LC_FLOAT64 or LC_FLOAT32,
+// partial_capacity_bytes() and combine() for the exact sums. The type is LC_FLOAT64 or LC_FLOAT32,
 // the sizes of raw buffers have been checked, and the floating-point environment is the default.
 size_t exact_capacity_bytes(lc_type type, size_t count, uint64_t ranks);
-std::optional<size_t> sum_exactly(lc_type type, size_t count, std::span<const Operand> operands,
-                                  Form out_form, std::span<std::byte> out);
+std::optional<size_t> sum_exactly(Reduction reduction, size_t count,
+                                  std::span<const Operand> operands, Form out_form,
+                                  std::span<std::byte> out);
 
 }  // namespace lc::sum

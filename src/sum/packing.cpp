@@ -10,7 +10,7 @@ constexpr size_t kBlockBytes = kBlockElements * sizeof(double);
 // Packing must save one part in this many.
 constexpr size_t kLeastGainDivisor = 32;
 // Data that does not pack is given up on this early.
-constexpr size_t kTrialBytes = 4 * kBlockBytes;
+constexpr size_t kTrialBytes = 2 * kBlockBytes;
 
 // What lies beyond the doubles is likely to be another core's work.
 size_t ahead_bytes_for(size_t bytes_left) { return bytes_left > kBlockBytes ? kBlockBytes : 0; }

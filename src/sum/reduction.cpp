@@ -122,7 +122,7 @@ std::optional<size_t> combine(Reduction reduction, size_t count, std::span<const
   if (is_raw(out_form) && out.size() < raw_bytes) return std::nullopt;
 
   const DefaultFloatEnvironment environment;
-  if (encoded) return sum_exactly(reduction.type, count, operands, out_form, out);
+  if (encoded) return sum_exactly(reduction, count, operands, out_form, out);
   if (!any_packed) {
     reduce_elementwise(reduction, count, operands, out.data());
   } else if (!unpack_and_reduce(reduction, count, operands, out.data())) {

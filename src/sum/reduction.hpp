@@ -16,10 +16,20 @@
 
 namespace lc::sum {
 
+// An exact sum of data of a wide range can be had in fewer bytes, if the caller is able to start
+// again without that. Its partials are then *truncated*, and carry a bound on what they lack.
+// Rounding either shows that this makes no difference to any element, or ends *in doubt*.
+enum class Truncation : uint8_t {
+  kNever,     // A truncated operand is malformed.
+  kAccepted,  // The output is truncated only if an operand is.
+  kWanted,
+};
+
 struct Reduction {
   lc_type type = LC_FLOAT64;
   lc_op op = LC_SUM;
   bool exact = true;  // The baselines clear this: plain additions, in the order of the operands.
+  Truncation truncation = Truncation::kNever;
 };
 
 enum class Form : uint8_t { kRaw, kPartial };
@@ -46,7 +56,7 @@ size_t partial_capacity_bytes(Reduction reduction, size_t count, uint64_t ranks)
 
 // Reduces one or more operands of `count` elements, in one pass, into `out`, which overlaps none
 // of them. A raw output is the final result, rounded once. Returns the bytes written, or nothing
-// if an operand is malformed or `out` is too small.
+// if an operand is malformed or `out` is too small. It returns zero if the result is in doubt.
 //
 // Uses up to 40 KiB of stack, and the heap only for very many operands or a vast range of
 // magnitudes. Ignores the caller's floating-point environment and leaves it unchanged. Stays inside

@@ -7,7 +7,10 @@
 //   - the elements that are infinite, as two masks (+ and -; a NaN is in both), if flagged;
 //   - the elements that are -0, as a mask, if flagged;
 //   - the elements that have an integer below, as a mask, if flagged; otherwise all have one;
-//   - integers of `width` bits in two's complement, which count units of 2^base.
+//   - integers of `width` bits in two's complement, which count units of 2^base;
+//   - if flagged as truncated, a double: the *slack*. Each element's true value is at least what
+//   the
+//     section says, and at most that much more.
 // The integers are cut into *fields*, lowest first: as many of 64 bits as leave a top field of 1 to
 // 64, which is widened to a multiple of two. Each field has its own *plane* of rows of eight
 // words. Column c of a plane is a stream of bits, most significant first, with the field of
@@ -35,6 +38,7 @@ struct SectionHeader {
     kInfinities = 4,
     kMinusZeros = 8,
     kSparse = 16,
+    kTruncated = 32,
   };
   static constexpr size_t kBytes = 4;
 
@@ -85,6 +89,7 @@ struct Section {
   SectionHeader header;
   ElementMask present;  // Only if sparse.
   size_t integers = 0;
+  double slack = 0;
   ByteView body;
 
   PlaneLayout layout() const { return {header.width, integers}; }
@@ -116,6 +121,12 @@ inline bool read_section(ByteView& in, size_t count, Section& section) {
       section.integers = section.present.count();
     }
     body_bytes += section.layout().bytes();
+    if (header.has(SectionHeader::kTruncated)) {
+      if (rest.size() < body_bytes + sizeof(double)) return false;
+      section.slack = load<double>(rest.data() + body_bytes);
+      if (!(section.slack > 0)) return false;
+      body_bytes += sizeof(double);
+    }
   }
   if (rest.size() < body_bytes) return false;
   section.body = rest.first(body_bytes);

@@ -28,9 +28,10 @@ Result combined(Reduction reduction, size_t count, std::span<const Operand> oper
 Result checked_sum(Reduction reduction, size_t count, std::span<const Operand> operands) {
   Result direct = combined(reduction, count, operands, Form::kRaw);
   if (const Result partial = combined(reduction, count, operands, Form::kPartial)) {
-    // The sum of made-up sections may be too large to be accepted in its turn.
+    // The sum of made-up sections may be too large to be accepted in its turn. An empty
+    // result is in doubt.
     const Result again = combined(reduction, count, {{{Form::kPartial, *partial}}}, Form::kRaw);
-    LC_CHECK(direct && (!again || again == direct));
+    LC_CHECK(direct && (!again || again == direct || again->empty() || direct->empty()));
   }
   return direct;
 }
@@ -49,7 +50,8 @@ void fuzz_packing(ByteView bytes, size_t count) {
 
 void fuzz(WireReader in) {
   const auto choices = in.get<uint8_t>();
-  const Reduction reduction{(choices & 1) == 0 ? LC_FLOAT64 : LC_FLOAT32, LC_SUM};
+  const Reduction reduction{(choices & 1) == 0 ? LC_FLOAT64 : LC_FLOAT32, LC_SUM, true,
+                            static_cast<Truncation>(choices / 32 % 3)};
   const size_t count = in.get<uint8_t>() + ((choices & 2) == 0 ? 0 : 200);
   const ByteView all = in.rest();
   std::vector<Operand> operands;

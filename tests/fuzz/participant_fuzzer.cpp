@@ -70,7 +70,7 @@ class Node : Host {
       case 1:
         return give_piece(seq);
       case 2:
-        return run_job();
+        return run_job(/*in_doubt=*/event.wildness % 4 == 0);
       case 3:
         return participant_.handle_timeout(now_);
       case 4:
@@ -99,9 +99,12 @@ class Node : Host {
   }
 
   // A job stays under way until the next one is run, so anything can come in between.
-  void run_job() {
-    if (const auto done = std::exchange(job_, std::nullopt))
-      participant_.handle_job_done(now_, *done, block_of(raw_bytes(done->seq, done->piece)));
+  void run_job(bool in_doubt) {
+    if (const auto done = std::exchange(job_, std::nullopt)) {
+      in_doubt &= done->final && done->task == Job::Task::kSum;
+      participant_.handle_job_done(now_, *done,
+                                   block_of(in_doubt ? 0 : raw_bytes(done->seq, done->piece)));
+    }
     job_ = participant_.poll_job(Priority::kNeeded);
     if (!job_) job_ = participant_.poll_job(Priority::kSpare);
     if (!job_) return;
@@ -117,8 +120,7 @@ class Node : Host {
   void receive(Seq seq, const Event& event) {
     const auto topic = static_cast<uint8_t>(event.topic % std::variant_size_v<Message::Topic>);
     Bytes bytes;
-    if (event.wildness < 240)
-      WireWriter(bytes).put(seq, operations_[seq - 1].operation, uint8_t{0}, topic);
+    if (event.wildness < 240) WireWriter(bytes).put(seq, operations_[seq - 1].operation, topic);
     WireWriter(bytes).put_raw(event.fields);
     std::optional<Message> message = decode(bytes);
     if (!message) return;
@@ -151,6 +153,10 @@ class Node : Host {
     LC_CHECK(to < kNodes && to != self_);
     LC_CHECK(!message.payload || urgency > Urgency::kControl);
     if (message.payload) unsent_.push_back(message.seq);
+  }
+  Payload input(Seq seq, uint32_t index, uint32_t piece) override {
+    LC_CHECK(seq > ledger_.committed() && seq <= entered_ && index < kRanksOnANode);
+    return block_of(raw_bytes(seq, piece));
   }
   void store_result(Seq seq, uint32_t piece, const Payload& payload) override {
     LC_CHECK(seq > ledger_.committed() && seq <= entered_);

@@ -11,6 +11,7 @@ lc_test(protocol
     late_rank_test.cpp
     pacer_test.cpp
     pairwise_agreement_test.cpp participant_test.cpp
+    refetch_test.cpp
     selector_test.cpp
     stall_ages_test.cpp
     straggler_forecast_test.cpp

@@ -37,6 +37,7 @@ class FaultyPeer : public testing::Test, Host {
   void send(NodeId to, Urgency /*urgency*/, Message /*message*/) override {
     destinations.push_back(to);
   }
+  Payload input(Seq /*seq*/, uint32_t /*index*/, uint32_t /*piece*/) override { return nullptr; }
   void store_result(Seq /*seq*/, uint32_t /*piece*/, const Payload& /*payload*/) override {}
   void store_halo(Seq /*seq*/, Rank /*rank*/, uint32_t /*index*/, const Payload&) override {}
   void committed(Seq /*seq*/) override {}

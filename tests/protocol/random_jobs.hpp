@@ -7,6 +7,7 @@
 #include <deque>
 
 #include "protocol/test_cluster.hpp"
+#include "sum/unaligned.hpp"
 
 namespace lc::protocol {
 
@@ -30,6 +31,22 @@ struct Inputs {
     sum = bytes_of(total);
   }
 
+  // Gives two ranks huge opposite values, which no truncated partials can be rounded from.
+  void cancel(size_t element, Rank first, Rank second) {
+    auto total = sum::load<double>(sum.data(), element);
+    for (const Rank rank : {first, second}) {
+      total -= sum::load<double>(by_rank[rank].data(), element);
+      sum::store(rank == first ? 0x1p120 : -0x1p120, by_rank[rank].data(), element);
+    }
+    sum::store(total, sum.data(), element);
+  }
+  void cancel_here_and_there(std::mt19937_64& random) {
+    for (size_t i = random() % 100; i < sum.size() / sizeof(double); i += 1 + random() % 300) {
+      const Rank first = random() % by_rank.size();
+      cancel(i, first, (first + 1 + random() % (by_rank.size() - 1)) % by_rank.size());
+    }
+  }
+
   static Bytes bytes_of(const std::vector<double>& values) {
     const ByteView view = std::as_bytes(std::span(values));
     return {view.begin(), view.end()};
@@ -46,6 +63,7 @@ struct RandomJob {
   bool stragglers = false;  // Each operation names one at random, so nearly all guesses are wrong.
   bool packs = false;
   uint32_t small_bytes = kSmallBytes;
+  bool cancels = false;
 };
 
 inline void run_random_job(uint64_t seed, RandomJob job) {
@@ -69,6 +87,7 @@ inline void run_random_job(uint64_t seed, RandomJob job) {
   for (Seq seq = 1; seq <= 8; ++seq) {
     const size_t count = random() % 2 ? between(0, 32) : between(33, 2000);
     inputs.emplace_back(cluster.layout().rank_count(), count, random());
+    if (job.cancels) inputs.back().cancel_here_and_there(random);
     Stragglers stragglers{};
     const size_t size = count > 32 ? size_class(count * sizeof(double)) : Stragglers::kSmallValues;
     if (job.stragglers) stragglers.set(size, random() % clock.size());

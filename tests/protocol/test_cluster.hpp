@@ -45,6 +45,7 @@ class TestCluster : public TestNode::Surroundings {
 
   const Ledger& ledger(NodeId node) const { return ledgers_[node]; }
   Seq committed(NodeId node) const { return ledgers_[node].committed(); }
+  Seq truncation_resumes(NodeId node) const { return ledgers_[node].truncation_resumes(); }
   Seq reusable(NodeId node) const { return ledgers_[node].reusable(committed(node)); }
   // The whole vector for a scheduled operation, and otherwise the small result.
   const Bytes& result(NodeId node, Seq seq) const { return nodes_[node].results().at(seq); }

@@ -77,6 +77,7 @@ void TestNode::arrive(Seq seq, const std::vector<Bytes>& inputs) {
   if (!is_scheduled(algorithm_, operation)) {
     return participant_.handle_arrival(now(), seq, fold(operation, 0, inputs, ranks));
   }
+  for (const Rank rank : ranks) own_inputs_[seq].push_back(inputs[rank]);
   participant_.handle_arrival(now(), seq, {});
   const PieceOrder order(operation, layout_.node_count(), self_, algorithm_);
   for (uint32_t position = 0; position < operation.piece_count(); ++position) {
@@ -138,6 +139,13 @@ void TestNode::send(NodeId to, Urgency urgency, Message message) {
   surroundings_.carry(self_, to, urgency, message, arrival);
 }
 
+Payload TestNode::input(Seq seq, uint32_t index, uint32_t piece) {
+  // A rank that has all of its result may have left.
+  LC_CHECK(!stored_pieces_[seq].contains(piece));
+  const ByteView bytes = piece_of(operations_.at(seq), piece, own_inputs_.at(seq).at(index));
+  return payload_of({bytes.begin(), bytes.end()});
+}
+
 void TestNode::store_result(Seq seq, uint32_t piece, const Payload& payload) {
   const Operation& operation = operations_.at(seq);
   results_[seq].resize(operation.bytes());
@@ -158,6 +166,7 @@ void TestNode::store_halo(Seq seq, Rank /*rank*/, uint32_t /*index*/, const Payl
 }
 
 void TestNode::committed(Seq seq) {
+  own_inputs_.erase(seq);
   results_.try_emplace(seq, ledger_.result(seq).begin(), ledger_.result(seq).end());
   surroundings_.on_committed(self_);
 }
@@ -172,9 +181,12 @@ void TestNode::complain(Complaint complaint) {
 }
 
 Bytes TestNode::combine(const Operation& operation, uint32_t piece,
-                        std::span<const sum::Operand> operands, sum::Form form) const {
+                        std::span<const sum::Operand> operands, sum::Form form,
+                        bool refetching) const {
   sum::Reduction reduction = operation.call.reduction();
   reduction.exact = is_exact(algorithm_);
+  if (is_scheduled(algorithm_, operation) && can_refetch(algorithm_, operation) && !refetching)
+    reduction.truncation = sum::Truncation::kWanted;
   const size_t count = operation.piece(piece).count;
   Bytes out(std::max(count * operation.element_bytes(),
                      sum::partial_capacity_bytes(reduction, count, layout_.rank_count())));
@@ -202,7 +214,8 @@ Payload TestNode::run(const Job& job) const {
     operands.push_back({addend.form, data_of(addend.payload)});
   }
   const sum::Form form = job.final ? sum::Form::kRaw : sum::Form::kPartial;
-  return payload_of(combine(operations_.at(job.seq), job.piece, operands, form));
+  return payload_of(
+      combine(operations_.at(job.seq), job.piece, operands, form, job.task == Job::Task::kRefetch));
 }
 
 }  // namespace lc::protocol

@@ -60,6 +60,7 @@ class TestNode : Host {
   };
 
   void send(NodeId to, Urgency urgency, Message message) override;
+  Payload input(Seq seq, uint32_t index, uint32_t piece) override;
   void store_result(Seq seq, uint32_t piece, const Payload& payload) override;
   void store_halo(Seq seq, Rank rank, uint32_t index, const Payload& payload) override;
   void output_arrived() override { surroundings_.on_output(self_); }
@@ -69,7 +70,7 @@ class TestNode : Host {
 
   Time now() const { return surroundings_.now(); }
   Bytes combine(const Operation& operation, uint32_t piece, std::span<const sum::Operand> operands,
-                sum::Form form) const;
+                sum::Form form, bool refetching = false) const;
   Bytes fold(const Operation& operation, uint32_t piece, const std::vector<Bytes>& inputs,
              std::span<const Rank> ranks) const;
   void send_sums_ahead();
@@ -83,6 +84,7 @@ class TestNode : Host {
   Participant participant_;
   std::map<Seq, Operation> operations_;
   std::map<Seq, Waiting> waiting_;
+  std::map<Seq, std::vector<Bytes>> own_inputs_;
   std::map<Seq, Bytes> results_;
   std::map<Seq, std::set<uint32_t>> stored_pieces_;
   Time alarm_ = kNever;

@@ -1,4 +1,5 @@
-// Packed pieces in real jobs of several nodes: engine/packing_rules.hpp.
+// Packed and truncated pieces in real jobs of several nodes: engine/packing_rules.hpp and
+// protocol/refetch.hpp.
 
 #include <filesystem>
 #include <fstream>
@@ -57,6 +58,20 @@ TEST_F(Packing, ALateInputOfAnyKindIsSummedExactly) {
     if (rank == (late += 3) % size) std::this_thread::sleep_for(100ms);
     comm.allreduce(input, out);
     EXPECT_EQ(first_difference(out, expected), "") << name;
+  }
+}
+
+TEST_F(Packing, WideDataThatCancelsAcrossNodesIsSummedExactly) {
+  for (const size_t stride : {30'000, 1, 1}) {
+    Inputs<double> inputs = inputs_of(DataKind::kWide);
+    for (size_t i = 0; i < kCount; i += stride) {
+      inputs.front()[i] = 0x1p90;
+      inputs.back()[i] = -0x1p90;
+    }
+    std::vector<double> data = inputs[rank];
+    dawdle();
+    comm.allreduce(data, data);
+    EXPECT_EQ(first_difference(data, exact_sum(inputs)), "");
   }
 }
 

@@ -30,11 +30,13 @@ class ValuesTest : public testing::TestWithParam<uint32_t> {
   Addend partial(const PieceId& of, Rank first, uint32_t count, bool exact = true) {
     std::vector<Rank> ranks(count);
     std::iota(ranks.begin(), ranks.end(), first);
-    return {values_.combine(of, {}, ranks, exact, Form::kPartial), Form::kPartial, count};
+    return {values_.combine(of, {}, ranks, {.exact = exact}, Form::kPartial), Form::kPartial,
+            count};
   }
 
   Verdict verdict_on(const std::vector<Addend>& addends, bool exact = true) {
-    return values_.judge(own, sample_of(values_.combine(own, addends, {}, exact, Form::kRaw)));
+    return values_.judge(
+        own, sample_of(values_.combine(own, addends, {}, {.exact = exact}, Form::kRaw)));
   }
 
   const PieceId own = piece(0);

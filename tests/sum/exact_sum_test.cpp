@@ -118,6 +118,53 @@ TEST_P(ExactSum, TheWorkloadsDataMatchesTheOracle) {
   }
 }
 
+// Whatever is truncated on the way, a result is either the exact sum's or in doubt.
+TEST_P(ExactSum, TruncationNeverChangesAResult) {
+  int certain = 0;
+  int in_doubt = 0;
+  const auto check_truncated = [&]<typename T>(T /*type*/, Hostility hostility) {
+    const size_t count = 1 + random_() % (random_() % 4 == 0 ? 600 : 12);
+    const Inputs<T> inputs =
+        test::hostile_inputs<T>(hostility, 2 + random_() % 30, count, random_());
+    Reduction reduction = kSum<T>;
+    reduction.truncation = Truncation::kWanted;
+    const std::vector<T> result =
+        elements_of<T>(reduced_along_random_tree(reduction, count, raw_operands(inputs), random_));
+    ++(result.empty() ? in_doubt : certain);
+    if (!result.empty()) {
+      EXPECT_EQ(test::first_difference(result, test::exact_sum(inputs)), "");
+    }
+  };
+  for (int round = 0; round < 100 && !HasFailure(); ++round) {
+    for (const Hostility hostility : test::kHostilities) {
+      check_truncated(0.0, hostility);
+      check_truncated(0.0F, hostility);
+    }
+  }
+  EXPECT_GT(certain, 1000);
+  EXPECT_GT(in_doubt, 100);
+}
+
+// Each part drops almost a whole unit, and only all of those together reach over the tie.
+TEST_P(ExactSum, TheSlackOfEveryTruncatedPartCounts) {
+  const Reduction truncating{.truncation = Truncation::kWanted};
+  constexpr size_t kParts = 64;
+  for (const int short_by : {1, 31, 63, 200}) {
+    std::vector<OwnedOperand> parts;
+    for (size_t part = 0; part < kParts; ++part) {
+      Inputs<double> inputs(5, std::vector(8, 0.0));
+      inputs[0] = std::vector(8, part % 2 == 0 ? 1.5 : -1.5);
+      inputs[1] = std::vector(8, 0x1.fffffffffffffp-87);
+      parts.push_back(combined(truncating, 8, raw_operands(inputs), Form::kPartial));
+    }
+    const Inputs<double> rest{std::vector(8, 1.0), std::vector(8, 0x1p-53 - short_by * 0x1p-86)};
+    for (OwnedOperand& raw : raw_operands(rest)) parts.push_back(std::move(raw));
+    EXPECT_EQ(elements_of<double>(combined(truncating, 8, parts, Form::kRaw)),
+              std::vector(short_by < 64 ? 0 : 8, 1.0));
+    EXPECT_THROW(combined({}, 8, parts, Form::kRaw), std::bad_optional_access);
+  }
+}
+
 // Runs of +0 are skipped unread, and must still take the sign off another rank's -0.
 TEST_P(ExactSum, RunsOfZerosAmongAnythingMatchTheOracle) {
   const auto check_runs = [&]<typename T>(T /*type*/, Hostility hostility) {

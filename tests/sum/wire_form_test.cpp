@@ -69,6 +69,18 @@ TEST_P(WireForm, IsSmall) {
   EXPECT_EQ(partial_of({3, std::vector(10 * kBlockElements, 0.0)}).bytes().size(), 10 * 4U);
 }
 
+TEST_P(WireForm, OnlyWideDataIsTruncated) {
+  const auto width = [](DataKind kind, size_t ranks) {
+    const auto raws = raw_operands(workload_inputs<double>(kind, ranks, 2048, 3));
+    return combined({.truncation = Truncation::kWanted}, 2048, raws, Form::kPartial)
+               .bytes()
+               .size() /
+           2048.0;
+  };
+  EXPECT_LT(width(DataKind::kWide, 8), 11.1);
+  EXPECT_EQ(width(DataKind::kForces, 1024), bytes_per_element(DataKind::kForces, 1024));
+}
+
 // That partials fit this capacity is checked wherever one is made.
 TEST_P(WireForm, CapacityIsBoundedByTheInputsAndByAFullAccumulator) {
   for (const size_t count : {0, 1, 7, 256, 100'000}) {
