@@ -55,13 +55,11 @@ Accumulator::Accumulator(const Kernels& kernels, const RawKernels& raw_kernels,
       whole_rows_(memory) {}
 
 bool Accumulator::sum(std::span<const std::byte* const> raws, std::span<const Section> sections,
-                      const Entries& entries, size_t rows) {
+                      size_t rows) {
   limbs_.rows = rows;
-  growth_bits_ = std::bit_width(raws.size() + sections.size() + entries.places.size());
-  BitRange packed = entries.range;
-  for (const Section& section : sections) {
-    if (!section.header.has(SectionHeader::kListed)) packed.include(section.header.range());
-  }
+  growth_bits_ = std::bit_width(raws.size() + sections.size());
+  BitRange packed;
+  for (const Section& section : sections) packed.include(section.header.range());
 
   RawBlocks blocks{raws, false};
   cover(raws.empty() ? packed : united(packed, guess_));
@@ -82,7 +80,6 @@ bool Accumulator::sum(std::span<const std::byte* const> raws, std::span<const Se
     add(sections[i]);
     if ((i + 1) % kTermsBetweenCarries == 0) normalise();
   }
-  add(entries);
   return !blocks.mask_non_finite;
 }
 
@@ -120,8 +117,7 @@ BitRange Accumulator::split(RawBlocks raws) {
 
 void Accumulator::add(const Section& section) {
   const PlaneLayout layout = section.layout();
-  if (layout.width == 0 || layout.integers == 0 || section.header.has(SectionHeader::kListed))
-    return;
+  if (layout.width == 0 || layout.integers == 0) return;
   const std::byte* planes = section.planes();
   if (layout.row_bytes() < kRowBytes) {
     std::byte* widened = whole_rows_for(layout);
@@ -134,36 +130,19 @@ void Accumulator::add(const Section& section) {
 }
 
 void Accumulator::add_sparse(const Section& section, const std::byte* planes) {
+  // The kernel's own distance would skip several sections as short as these.
+  const ByteView body = section.body;
+  for (size_t at = 0; limbs_.ahead_bytes > 0 && at <= body.size(); at += kCacheLineBytes)
+    __builtin_prefetch(body.data() + body.size() + kCacheLineBytes + at);
   const ElementList elements(section.present);
   const Limbs dense{at_least(limbs_.count, sparse_storage_), limbs_.count, limbs_.base,
                     section.layout().rows()};
   for (int j = 0; j < dense.count; ++j) std::fill_n(dense.at[j].of, dense.rows * kRowElements, 0);
   kernels_.unpack(planes, section.header.width, section.header.base - dense.base, dense);
-  scatter(dense, elements.data(), elements.size());
-}
-
-// Entries are split like a block of raw elements.
-void Accumulator::add(const Entries& entries) {
-  for (size_t first = 0; first < entries.places.size(); first += kBlockElements) {
-    const size_t count = std::min(kBlockElements, entries.places.size() - first);
-    const Limbs dense{at_least(limbs_.count, sparse_storage_), limbs_.count, limbs_.base,
-                      rows_of(count)};
-    const std::byte* const values = entries.values + first * sizeof(double);
-    if (near_overflow()) {
-      split_near_overflow({&values, 1}, dense);
-    } else {
-      raw_kernels_.split({{&values, 1}, false}, dense, true);
-    }
-    scatter(dense, &entries.places[first], count);
-    if ((first + kBlockElements) % kTermsBetweenCarries == 0) normalise();
-  }
-}
-
-void Accumulator::scatter(const Limbs& dense, const std::byte* places, size_t count) {
-  for_pairs_of_limbs(limbs_.count, [=, sums = limbs_.at, terms = dense.at](auto... j) {
-    for (size_t k = 0; k < count; ++k) {
-      const auto element = std::to_integer<size_t>(places[k]);
-      ((sums[j].of[element] += terms[j].of[k]), ...);
+  for_pairs_of_limbs(limbs_.count, [&, sums = limbs_.at](auto... j) {
+    for (size_t k = 0, count = elements.size(); k < count; ++k) {
+      const size_t element = elements[k];
+      ((sums[j].of[element] += dense.at[j].of[k]), ...);
     }
   });
 }

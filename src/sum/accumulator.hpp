@@ -7,13 +7,6 @@
 
 namespace lc::sum {
 
-// Those of all the listed sections of a block. Zeros fill up the last row of values.
-struct Entries {
-  const std::byte* values = nullptr;
-  std::span<const std::byte> places;
-  BitRange range;
-};
-
 // The exact sums of the finite parts of one block's terms, in as few limbs as their bits need.
 //
 // A packed section's header says which bits it has. Raw elements do not, and a pass to find out
@@ -28,8 +21,7 @@ class Accumulator {
 
   // Makes the sums of `rows` rows of the terms. False if a raw element was left out, not being
   // finite.
-  bool sum(std::span<const std::byte* const> raws, std::span<const Section> sections,
-           const Entries& entries, size_t rows);
+  bool sum(std::span<const std::byte* const> raws, std::span<const Section> sections, size_t rows);
 
   bool raws_were_zeros() const { return raws_were_zeros_; }
 
@@ -54,8 +46,6 @@ class Accumulator {
   BitRange split(RawBlocks raws);
   void add(const Section& section);
   void add_sparse(const Section& section, const std::byte* planes);
-  void add(const Entries& entries);
-  void scatter(const Limbs& dense, const std::byte* places, size_t count);
   Limbs limbs_for_planes(PlaneLayout layout) const;
   std::byte* whole_rows_for(PlaneLayout layout);
 
@@ -66,7 +56,7 @@ class Accumulator {
   BitRange guess_;
   bool raws_were_zeros_ = false;
   std::pmr::vector<Limb> storage_;
-  std::pmr::vector<Limb> sparse_storage_;   // Sparse integers, before they are spread.
+  std::pmr::vector<Limb> sparse_storage_;   // A sparse section's integers, before they are spread.
   std::pmr::vector<std::byte> whole_rows_;  // Planes whose rows are short on the wire.
 };
 

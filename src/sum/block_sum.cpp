@@ -30,21 +30,24 @@ bool take_zero_block(ByteView& in) {
   return true;
 }
 
+std::optional<size_t> write_zeros(std::span<std::byte> out) {
+  if (out.size() < SectionHeader::kBytes) return std::nullopt;
+  SectionHeader{}.write(out.data());
+  return SectionHeader::kBytes;
+}
+
 }  // namespace
 
 template <typename T>
-BlockSum<T>::BlockSum(size_t count, std::span<const Operand> operands, Form out_form, Truncation truncation,
+BlockSum<T>::BlockSum(size_t count, std::span<const Operand> operands, Truncation truncation,
                       std::pmr::memory_resource* memory)
     : kernels_(dispatched_kernels()),
       raw_kernels_(kernels_.of<T>()),
       truncation_(truncation),
       accumulator_(kernels_, raw_kernels_, memory),
       unread_(memory),
-      out_form_(out_form),
-      list_(kernels_),
       raws_(memory),
-      sections_(memory),
-      entries_(memory) {
+      sections_(memory) {
   unread_.reserve(operands.size());
   raws_.reserve(operands.size());
   sections_.reserve(std::ranges::count(operands, Form::kPartial, &Operand::form) + 1);
@@ -69,13 +72,14 @@ bool BlockSum<T>::sum_next(size_t elements_left) {
   const size_t ahead_bytes = std::min(prefetch_bytes(1), (elements_left - count_) * sizeof(T));
   accumulator_.prefetch_ahead(ahead_bytes);
   if (!gather_terms(ahead_bytes)) return false;
-  unsummed_ = needs_no_sum(ahead_bytes);
-  if (unsummed_) return true;
-  const std::optional<Entries> entries = gather_entries();
-  if (!entries) return false;
+  const auto is_zeros = [](const Section& section) {
+    return section.header.width == 0 && section.header.mask_bytes() == 0 && section.slack == 0;
+  };
+  all_zeros_ = std::ranges::all_of(sections_, is_zeros) && raws_are_zeros(ahead_bytes);
+  if (all_zeros_) return true;
   if (count_ % kRowElements != 0) pad_raws_to_whole_rows();
 
-  const bool raws_are_finite = accumulator_.sum(raws_, sections_, *entries, rows_of(count_));
+  const bool raws_are_finite = accumulator_.sum(raws_, sections_, rows_of(count_));
   expect_zeros_ = accumulator_.raws_were_zeros();
   find_infinities(!raws_are_finite);
   return true;
@@ -101,7 +105,7 @@ bool BlockSum<T>::gather_terms(size_t ahead_bytes) {
     } else if (source.encoding == Source::kPacked) {
       if (!kernels_.unpack_block(source.bytes, count_, ahead_bytes, source.unpacked)) return false;
       raws_.push_back(source.unpacked);
-    } else if (!gather_sections(source.bytes, ahead_bytes)) {
+    } else if (!gather_sections(source.bytes)) {
       return false;
     }
   }
@@ -111,7 +115,7 @@ bool BlockSum<T>::gather_terms(size_t ahead_bytes) {
 }
 
 template <typename T>
-bool BlockSum<T>::gather_sections(ByteView& in, size_t ahead_bytes) {
+bool BlockSum<T>::gather_sections(ByteView& in) {
   for (bool more = true; more;) {
     Section& section = sections_.emplace_back();
     if (!read_section<T>(in, count_, section)) return false;
@@ -120,56 +124,21 @@ bool BlockSum<T>::gather_sections(ByteView& in, size_t ahead_bytes) {
     if (section.header.has(SectionHeader::kVerbatim)) {
       raws_.push_back(section.body.data());
       sections_.pop_back();
-    } else if (section.header.has(SectionHeader::kListed) ||
-               section.header.has(SectionHeader::kSparse)) {
-      // The kernels' own distance would skip several sections as short as these.
-      for (size_t at = 0; ahead_bytes > 0 && at <= section.body.size(); at += kCacheLineBytes)
-        __builtin_prefetch(in.data() + kCacheLineBytes + at);
     }
   }
   return true;
 }
 
 template <typename T>
-bool BlockSum<T>::needs_no_sum(size_t ahead_bytes) {
-  const auto is_zeros = [](const Section& section) {
-    return section.header.width == 0 && section.header.mask_bytes() == 0 && section.slack == 0;
-  };
-  if (!std::ranges::all_of(sections_, is_zeros)) return false;
-  if (!raws_.empty()) {
-    if (count_ < kBlockElements) return false;
-    if (!expect_zeros_) expect_zeros_ = load<uint64_t>(raws_[0]) == 0;
-    if (!*expect_zeros_) return false;
+bool BlockSum<T>::raws_are_zeros(size_t ahead_bytes) const {
+  if (raws_.empty()) return true;
+  if (!expect_zeros_ || count_ < kBlockElements) return false;
+  for (std::span rest(raws_); !rest.empty();) {
+    const std::span group = rest.first(std::min(rest.size(), kStreams));
+    if (!kernels_.all_bits_clear(group, kBlockElements * sizeof(T), ahead_bytes)) return false;
+    rest = rest.subspan(group.size());
   }
-  return list_.collect(raws_, sizeof(T), ahead_bytes) &&
-         (list_.empty() || out_form_ == Form::kPartial);
-}
-
-// They are checked in a copy, since their sender may be changing them.
-template <typename T>
-std::optional<Entries> BlockSum<T>::gather_entries() {
-  const auto entries_in = [](const Section& section) -> size_t {
-    return section.header.has(SectionHeader::kListed) ? section.header.width : 0;
-  };
-  size_t count = 0;
-  for (const Section& section : sections_) count += entries_in(section);
-  if (count == 0) return Entries{};
-  const size_t value_bytes = rows_of(count) * kRowBytes;
-  const size_t limbs = ceil_div(value_bytes + count, sizeof(Limb));
-  if (entries_.size() < limbs) entries_.resize(limbs);
-  auto* const values = reinterpret_cast<std::byte*>(entries_.data());
-  std::memset(values + value_bytes - kRowBytes, 0, kRowBytes);
-  size_t done = 0;
-  for (const Section& section : sections_) {
-    const size_t own = entries_in(section);
-    if (own == 0) continue;
-    std::memcpy(values + done * sizeof(double), section.body.data(), own * sizeof(double));
-    std::memcpy(values + value_bytes + done, section.body.data() + own * sizeof(double), own);
-    done += own;
-  }
-  const BitRange range = kernels_.range_of_doubles(values, rows_of(count));
-  if (range.high > kHighestBit<double>) return std::nullopt;
-  return Entries{values, {values + value_bytes, count}, range};
+  return true;
 }
 
 // Only the last block needs this, so the copies are left for the memory resource to release.
@@ -216,7 +185,7 @@ ElementMask BlockSum<T>::minus_zeros() const {
 template <typename T>
 size_t BlockSum<T>::write_rounded(std::byte* out) {
   using Limits = std::numeric_limits<T>;
-  if (unsummed_) {
+  if (all_zeros_) {
     std::memset(out, 0, count_ * sizeof(T));
     return count_ * sizeof(T);
   }
@@ -261,7 +230,7 @@ double BlockSum<T>::truncate(Extent& extent) const {
 
 template <typename T>
 std::optional<size_t> BlockSum<T>::write_sections(std::span<std::byte> out) {
-  if (unsummed_) return list_.write(out);
+  if (all_zeros_) return write_zeros(out);
   Extent extent = accumulator_.normalise();
   const double slack = truncate(extent);
   SectionHeader header{0, extent.width};
@@ -274,7 +243,6 @@ std::optional<size_t> BlockSum<T>::write_sections(std::span<std::byte> out) {
     negative_zeros = minus_zeros();
     present = accumulator_.non_zeros() &= ElementMask::first(count_);
     const PlaneLayout sparse{extent.width, present.count()};
-    expect_zeros_ = sparse.integers <= EntryList::kMostEntries * 3 / 4;
     header.set(SectionHeader::kMinusZeros, negative_zeros.any());
     header.set(SectionHeader::kSparse, is_worth_a_mask(sparse, layout));
     if (header.has(SectionHeader::kSparse)) layout = sparse;

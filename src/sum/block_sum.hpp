@@ -1,7 +1,6 @@
 #pragma once
 
 #include "sum/accumulator.hpp"
-#include "sum/entry_list.hpp"
 #include "sum/reduction.hpp"
 
 namespace lc::sum {
@@ -10,13 +9,14 @@ namespace lc::sum {
 // Accumulator know nothing of infinities, NaNs or the sign of zero; those are kept here as masks,
 // which are worked out only for blocks that show some trace of them.
 //
-// Of the terms that are known to be all +0 only one is kept, for the sake of the sign. Blocks tend
-// to be like the one before, so after one that was mostly zeros, the raw terms are first looked
-// through for whether they need a sum at all.
+// Zeros come in long runs. Of the terms that are known to be all +0 only one is kept, for the sake
+// of the sign, and after a block of zeros the next one's raw terms are first checked for being
+// such.
 template <typename T>
 class BlockSum {
  public:
-  BlockSum(size_t count, std::span<const Operand> operands, Form out_form, Truncation truncation, std::pmr::memory_resource* memory);
+  BlockSum(size_t count, std::span<const Operand> operands, Truncation truncation,
+           std::pmr::memory_resource* memory);
 
   // Sums the next block. False if an operand is malformed.
   bool sum_next(size_t elements_left);
@@ -37,9 +37,8 @@ class BlockSum {
   };
 
   bool gather_terms(size_t ahead_bytes);
-  bool gather_sections(ByteView& in, size_t ahead_bytes);
-  bool needs_no_sum(size_t ahead_bytes);
-  std::optional<Entries> gather_entries();
+  bool gather_sections(ByteView& in);
+  bool raws_are_zeros(size_t ahead_bytes) const;
   void pad_raws_to_whole_rows();
   void find_infinities(bool in_raws);
   ElementMask minus_zeros() const;
@@ -53,18 +52,15 @@ class BlockSum {
   Truncation truncation_;
   Accumulator accumulator_;
   std::pmr::vector<Source> unread_;
-  Form out_form_;
-  std::optional<bool> expect_zeros_;  // At first, one element has to tell.
 
   // The current block.
   size_t count_ = 0;
-  double slack_ = 0;  // Of all its terms.
-  bool unsummed_ = false;  // All that is not +0 is in `list_`.
-  EntryList list_;
+  double slack_ = 0;        // Of all its terms.
+  bool all_zeros_ = false;  // Every term is +0 throughout, and nothing has been summed.
+  bool expect_zeros_ = true;
   std::pmr::vector<const std::byte*> raws_;  // Of raw operands and of verbatim sections.
-  std::pmr::vector<Section> sections_;       // The others.
-  std::pmr::vector<Limb> entries_;  // Room for the values of listed sections, and their places.
-  ElementMask plus_infinities_;     // A NaN is in both.
+  std::pmr::vector<Section> sections_;       // The packed ones.
+  ElementMask plus_infinities_;              // A NaN is in both.
   ElementMask minus_infinities_;
 };
 

@@ -24,7 +24,6 @@ class ElementList {
   }
 
   size_t size() const { return count_; }
-  const std::byte* data() const { return elements_; }
   size_t operator[](size_t k) const { return std::to_integer<size_t>(elements_[k]); }
 
  private:

@@ -34,7 +34,7 @@ template <typename T>
                                                    std::span<std::byte> out) {
   alignas(Limb) std::byte stack[kStackBytes];
   std::pmr::monotonic_buffer_resource memory(stack, sizeof stack);
-  BlockSum<T> blocks(count, operands, out_form, truncation, &memory);
+  BlockSum<T> blocks(count, operands, truncation, &memory);
   size_t written = 0;
   for (size_t first = 0; first < count; first += kBlockElements) {
     if (!blocks.sum_next(count - first)) return std::nullopt;

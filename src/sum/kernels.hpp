@@ -43,9 +43,6 @@ struct Extent {
   bool has_zeros = true;
 };
 
-// For each row of words of up to kStreams blocks, a bit for each word that is not zero.
-using RowMarks = std::array<uint8_t, kStreams * rows_of(kBlockElements)>;
-
 struct Kernels {
   RawKernels float64;
   RawKernels float32;
@@ -56,10 +53,9 @@ struct Kernels {
   ElementMask (*find_non_zeros)(const Limbs& limbs);
   void (*pack)(const Limbs& limbs, int width, int shift, std::byte* planes);
 
-  // For whole blocks of `bytes` each. Leaves the other marks alone.
-  void (*mark_rows)(std::span<const std::byte* const> blocks, size_t bytes, size_t ahead_bytes,
-                    RowMarks& marks);
-  BitRange (*range_of_doubles)(const std::byte* doubles, size_t rows);
+  // For whole blocks, of any type.
+  bool (*all_bits_clear)(std::span<const std::byte* const> blocks, size_t bytes,
+                         size_t ahead_bytes);
 
   // `doubles` is a whole block, with zeros after the first `count`. Returns the bytes written.
   size_t (*pack_block)(const std::byte* doubles, size_t count, size_t ahead_bytes, std::byte* out);

@@ -70,36 +70,21 @@ ElementMask find(const std::byte* block, size_t rows, Special special) {
   });
 }
 
-// No store's address depends on what is loaded: that would make the loads wait for each other.
-inline void mark_rows(std::span<const std::byte* const> blocks, size_t bytes, size_t ahead_bytes,
-                      RowMarks& marks) {
-  constexpr size_t kTileRows = 4;
+inline bool all_bits_clear(std::span<const std::byte* const> blocks, size_t bytes,
+                           size_t ahead_bytes) {
+  constexpr size_t kTileBytes = 4 * kCacheLineBytes;
   ahead_bytes = std::min(ahead_bytes, prefetch_bytes(blocks.size()));
-  for (size_t first = 0; first < bytes / kRowBytes; first += kTileRows) {
-    uint8_t* out = &marks[first];
+  for (size_t tile = 0; tile < bytes; tile += kTileBytes) {
+    Words any = hn::Zero(kWords);
     for (const std::byte* block : blocks) {
-      const std::byte* const tile = block + first * kRowBytes;
-      HWY_UNROLL(4)
-      for (size_t row = 0; row < kTileRows; ++row) {
-        const std::byte* const words = tile + row * kRowBytes;
-        hwy::Prefetch(words + ahead_bytes);
-        uint64_t columns = 0;
-        for (size_t column = 0; column < kRowElements; column += kLanes) {
-          const Words bits = load_words(words + column * sizeof(uint64_t));
-          columns |= bits_of_mask(hn::Ne(bits, hn::Zero(kWords))) << column;
-        }
-        out[row] = columns;
+      for (size_t at = 0; at < kTileBytes; at += kLanes * sizeof(uint64_t)) {
+        if (at % kCacheLineBytes == 0) hwy::Prefetch(block + tile + at + ahead_bytes);
+        any = hn::Or(any, load_words(block + tile + at));
       }
-      out += rows_of(kBlockElements);
     }
+    if (!hn::AllTrue(kWords, hn::Eq(any, hn::Zero(kWords)))) return false;
   }
-}
-
-inline BitRange range_of_doubles(const std::byte* doubles, size_t rows) {
-  RangeFinder<double> finder;
-  for (size_t i = 0; i < rows * kRowElements; i += kLanes)
-    finder.see(load_elements<double>(doubles, i));
-  return finder.range();
+  return true;
 }
 
 // Takes the leading digit off `rest`. Returns it plus the pivot's bits.

@@ -3,9 +3,7 @@
 // The wire form of a partial sum: its blocks one after another, the last perhaps short. A block is
 // the sum of one or more *sections*, each a 4-byte header and a body.
 //
-// A *verbatim* section's body is raw elements. A *listed* section's body is `width` finite doubles,
-// and then a byte for each that says which element of a whole block it is added to. A *packed*
-// section's body is
+// A *verbatim* section's body is raw elements. A *packed* section's body is
 //   - the elements that are infinite, as two masks (+ and -; a NaN is in both), if flagged;
 //   - the elements that are -0, as a mask, if flagged;
 //   - the elements that have an integer below, as a mask, if flagged; otherwise all have one;
@@ -41,7 +39,6 @@ struct SectionHeader {
     kMinusZeros = 8,
     kSparse = 16,
     kTruncated = 32,
-    kListed = 64,
   };
   static constexpr size_t kBytes = 4;
 
@@ -84,8 +81,6 @@ struct PlaneLayout {
   size_t bytes() const { return word_rows() * row_bytes(); }
 };
 
-inline constexpr size_t kEntryBytes = sizeof(double) + 1;  // Of a listed section.
-
 // The bits by which a sum of 2^64 numbers can outgrow them, and one for its sign.
 inline constexpr int kGrowthBits = 65;
 
@@ -115,11 +110,7 @@ inline bool read_section(ByteView& in, size_t count, Section& section) {
   section.header = header;
   section.integers = count;
   size_t body_bytes = count * sizeof(T);
-  if (header.has(SectionHeader::kListed)) {
-    const bool other_flags = (header.flags & ~SectionHeader::kMore) != SectionHeader::kListed;
-    if (other_flags || count < kBlockElements || sizeof(T) != sizeof(double)) return false;
-    body_bytes = header.width * kEntryBytes;
-  } else if (!header.has(SectionHeader::kVerbatim)) {
+  if (!header.has(SectionHeader::kVerbatim)) {
     const BitRange range = header.range();
     if (range.low < kLowestBit<T> || range.high >= kHighestBit<T> + kGrowthBits) return false;
     body_bytes = header.mask_bytes();

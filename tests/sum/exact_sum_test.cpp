@@ -165,20 +165,6 @@ TEST_P(ExactSum, TheSlackOfEveryTruncatedPartCounts) {
   }
 }
 
-// From a few entries in a block to more than a list takes.
-TEST_P(ExactSum, AnythingScatteredAmongZerosMatchesTheOracle) {
-  for (const Hostility hostility : test::kHostilities) {
-    for (const size_t ranks : {1, 3, 8, 20, 300}) {
-      Inputs<double> inputs = test::hostile_inputs<double>(hostility, ranks, 1300, random_());
-      const size_t one_in = 1 + std::min<size_t>(ranks, 16) * (2 + random_() % 20);
-      for (std::vector<double>& input : inputs) {
-        for (double& value : input) value = random_() % one_in == 0 ? value : 0;
-      }
-      check(inputs, 4);
-    }
-  }
-}
-
 // Runs of +0 are skipped unread, and must still take the sign off another rank's -0.
 TEST_P(ExactSum, RunsOfZerosAmongAnythingMatchTheOracle) {
   const auto check_runs = [&]<typename T>(T /*type*/, Hostility hostility) {

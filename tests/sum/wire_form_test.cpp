@@ -1,7 +1,6 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
-#include <cmath>
 #include <thread>
 
 #include "base/wire.hpp"
@@ -59,23 +58,6 @@ TEST_P(WireForm, IsAsDocumented) {
   for (uint64_t i = 0; i < 16; ++i) out.put(i + 1);
   for (size_t column = 0; column < 8; ++column) out.put(column == 1 ? uint64_t{0b01'10} << 60 : 0);
   EXPECT_TRUE(std::ranges::equal(partial_of(inputs).bytes(), expected));
-}
-
-TEST_P(WireForm, ListsAFewEntriesAndRefusesThoseThatAreNotFinite) {
-  test::Inputs<double> inputs(3, std::vector(kBlockElements, 0.0));
-  inputs[0][200] = 1.5;
-  inputs[2][200] = 1e-300;
-  const auto list = [](double second) {
-    Bytes bytes;
-    WireWriter(bytes).put(header(64, 2, -1074), std::bit_cast<uint64_t>(1.5),
-                          std::bit_cast<uint64_t>(second), uint8_t{200}, uint8_t{200});
-    return bytes;
-  };
-  EXPECT_TRUE(std::ranges::equal(partial_of(inputs).bytes(), list(1e-300)));
-  EXPECT_TRUE(is_accepted(list(1e308), kBlockElements));
-  EXPECT_FALSE(is_accepted(list(HUGE_VAL), kBlockElements));
-  EXPECT_FALSE(is_accepted(list(1), kBlockElements - 1));
-  EXPECT_FALSE(is_accepted(list(1), kBlockElements, LC_FLOAT32));
 }
 
 TEST_P(WireForm, IsSmall) {
