@@ -129,7 +129,8 @@ void Accumulator::add(const Section& section) {
                   limbs_for_planes(layout));
 }
 
-void Accumulator::add_sparse(const Section& section, const std::byte* planes) {
+// Apart, so that dense sections do without its stack frame.
+[[gnu::noinline]] void Accumulator::add_sparse(const Section& section, const std::byte* planes) {
   // The kernel's own distance would skip several sections as short as these.
   const ByteView body = section.body;
   for (size_t at = 0; limbs_.ahead_bytes > 0 && at <= body.size(); at += kCacheLineBytes)

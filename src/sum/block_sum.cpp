@@ -90,8 +90,9 @@ bool BlockSum<T>::operands_are_used_up() const {
   return std::ranges::all_of(unread_, [](const Source& rest) { return rest.bytes.empty(); });
 }
 
+// Each header is a cache miss, and the shorter this loop is, the more of those overlap.
 template <typename T>
-bool BlockSum<T>::gather_terms(size_t ahead_bytes) {
+[[gnu::flatten]] bool BlockSum<T>::gather_terms(size_t ahead_bytes) {
   raws_.clear();
   sections_.clear();
   slack_ = 0;
@@ -120,7 +121,7 @@ bool BlockSum<T>::gather_sections(ByteView& in) {
     Section& section = sections_.emplace_back();
     if (!read_section<T>(in, count_, section)) return false;
     more = section.header.has(SectionHeader::kMore);
-    slack_ += section.slack;
+    if (section.header.has(SectionHeader::kTruncated)) slack_ += section.slack;
     if (section.header.has(SectionHeader::kVerbatim)) {
       raws_.push_back(section.body.data());
       sections_.pop_back();

@@ -87,8 +87,8 @@ inline constexpr int kGrowthBits = 65;
 // What has been checked of a section, and so is not read again: its sender may be changing it.
 struct Section {
   SectionHeader header;
+  uint32_t integers = 0;
   ElementMask present;  // Only if sparse.
-  size_t integers = 0;
   double slack = 0;
   ByteView body;
 
