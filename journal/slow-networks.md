@@ -38,7 +38,7 @@ All figures below are the median step's exposed ms, in runs of 25 or 30 steps th
   node instead of coming 4 to 25 ms after it. We did not time it alone.
 - **Packing** sends 11% fewer bytes in 25% fewer packets, and costs 2.2 ms of the core in a step. We expected
   10% and could not measure any gain on the tunnel. It stays for links where the wire is the limit
-  ([pacing](pacing.md) has those figures). The fixed schedules get it too.
+  ([pacing](pacing.md) has those figures). The fixed schedules get it too. It has since become much faster ([packing](packing.md)).
 - **Reading while writing** was our first guess, from a trace in which the late node read nothing for 20 ms.
   It was wrong: everybody waits for what that node sends, and nobody for what it reads.
 - **The search for a plan** ended on 32 KiB and rows of 16 in one calm run of 60 steps, 20% off. We could find no

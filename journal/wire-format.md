@@ -51,7 +51,7 @@ The second is "benchmarks: a rival wire form, the rounded sum with a narrow resi
 The width is measured on the sums and not on the inputs, at both ends. That is why `cancelling`
 shrinks, when both ranks of each pair are in the sum. A block of zeros is four bytes. A mask of non-zero
 elements is used when it saves a quarter, because spreading the values again is scalar work: out of
-cache a sparse partial costs about as much to add as a dense one.
+cache a sparse partial costs about as much to add as a dense one ([zeros](zeros.md) has more).
 
 ## The worst case
 Two doubles 2,000 bits apart would take 260 bytes in fixed point. The plan was to fall back to a short
@@ -64,6 +64,7 @@ double.
 **Known weakness.** A few outliers widen a whole block: with 1e-300 in every hundredth element of one
 rank, eight ranks take 64 bytes an element where the per-element form took 16. The format already
 allows the cure, a second, sparse section for the outliers; no workload has needed an encoder for it.
+Between nodes, an allreduce now truncates such blocks instead ([wide-data](wide-data.md)).
 
 ## Input from the wire
 A header and its presence mask are read once, and every size follows from that copy, so a sender that

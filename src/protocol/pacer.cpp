@@ -11,8 +11,8 @@ constexpr Duration kLongestLease = std::chrono::seconds(1);
 // Twice the time between a sleeping driver's looks at its link, and a little to wake.
 constexpr Duration kLongestBacklog = std::chrono::microseconds(250);
 
-// Packing and unpacking take about as long as a link of three times this rate needs for the bytes
-// that they save.
+// Packing and unpacking take a fraction of the time that such a link needs for the bytes that they
+// save.
 constexpr Duration kSlowMiB = std::chrono::microseconds(1750);
 // Lesser operations leave the link idle between them, which makes any link look slow.
 constexpr uint64_t kLeastTellingBytes = kMiB;

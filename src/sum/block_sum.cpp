@@ -6,7 +6,7 @@ namespace lc::sum {
 namespace {
 
 // A truncated block keeps this many bits more than an element has. With a thousand nodes, that
-// leaves about one element in ten million in doubt (journal/wide-data.md).
+// leaves about one element in three million in doubt (journal/wide-data.md).
 constexpr int kGuardBits = 35;
 // Sums of ordinary data come close to that width, and must not be put in doubt for a bit or two.
 constexpr int kLeastDroppedBits = 16;

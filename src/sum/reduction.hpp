@@ -58,7 +58,7 @@ size_t partial_capacity_bytes(Reduction reduction, size_t count, uint64_t ranks)
 // of them. A raw output is the final result, rounded once. Returns the bytes written, or nothing
 // if an operand is malformed or `out` is too small. It returns zero if the result is in doubt.
 //
-// Uses up to 40 KiB of stack, and the heap only for very many operands or a vast range of
+// Uses up to 48 KiB of stack, and the heap only for very many operands or a vast range of
 // magnitudes. Ignores the caller's floating-point environment and leaves it unchanged. Stays inside
 // its buffers even if an operand changes meanwhile, as a failed rank's may.
 std::optional<size_t> combine(Reduction reduction, size_t count, std::span<const Operand> operands,
