@@ -366,7 +366,8 @@ void Participant::learn(Seq seq, const Observation& seen) {
 }
 
 void Participant::commit(Seq seq) {
-  if (const auto& refetcher = active_.at(seq).refetcher) truncation_pauses_.note(seq, *refetcher, ledger_);
+  if (const auto& refetcher = active_.at(seq).refetcher)
+    truncation_pauses_.note(seq, *refetcher, ledger_);
   ledger_.commit(seq);
   agreement_.forget(seq);
   roll_call_.forget(seq);
