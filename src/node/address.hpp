@@ -10,11 +10,10 @@ struct Address {
     kControl,  // The structures of comm_memory.hpp.
     kBlocks,   // Staged inputs, sums, results and what has been received: an offset in the file.
     kHeap,     // One rank's library buffers.
-    kPrivate,  // An address in one rank's process, which the others can only copy from.
   };
 
   Area area : 4;
-  uint64_t owner : 12;  // The local rank, for the last two.
+  uint64_t owner : 12;  // The local rank, for a heap.
   uint64_t offset : 48;
 
   bool operator==(const Address&) const = default;

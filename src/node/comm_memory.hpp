@@ -111,8 +111,6 @@ class CommMemory {
   // The lowest local rank's process runs the engine.
   Neighbour& engine_host() { return *neighbours_.front(); }
 
-  const Neighbour& neighbour(uint32_t local_index) const { return *neighbours_[local_index]; }
-
   Commons& commons() { return *commons_; }
   protocol::Ledger& ledger() { return commons_->ledger; }
   std::span<std::byte> recovery() { return recovery_; }

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <bit>
 #include <cstring>
 #include <ranges>
 
@@ -78,7 +77,7 @@ const std::optional<Complaint>& Site::complaint() {
   return complaint_;
 }
 
-std::optional<uint32_t> Site::run(const Fold& fold, Workspace& workspace) {
+std::optional<uint32_t> Site::run(const Fold& fold, std::vector<sum::Operand>& operands) {
   if (operation().call.kind == Kind::kHalo) {
     complaint_ = match_local_halo(memory_, membership_, seq());
     return complaint_ ? std::nullopt : std::optional(0U);
@@ -91,33 +90,31 @@ std::optional<uint32_t> Site::run(const Fold& fold, Workspace& workspace) {
       is_result ? memory_.at(result(piece), piece_bytes(piece))
                 : memory_.at(partial(fold.position, fold.output_side()), stride_bytes_);
   if (fold.before.ahead) {
-    const std::optional<ByteView> read = read_input(fold.inputs - 1, piece, workspace);
-    if (!read) return std::nullopt;
-    const ByteView last = *read;
+    const ByteView last = memory_.at(input(fold.inputs - 1, piece), piece_bytes(piece));
     if (may_pack()) {
       if (const std::optional<size_t> bytes = sum::pack(last, out)) return bytes;
     }
     std::memcpy(out.data(), last.data(), last.size());
     return last.size();
   }
-  const auto bytes = operation().call.gathers() ? gather(piece, out) : reduce(fold, out, workspace);
+  const auto bytes = operation().call.gathers() ? gather(piece, out) : reduce(fold, out, operands);
   if (bytes && is_result) memory_.slot(seq()).stored[piece].store(true, std::memory_order_release);
   return bytes;
 }
 
 std::optional<uint32_t> Site::reduce(const Fold& fold, std::span<std::byte> out,
-                                     Workspace& workspace) {
+                                     std::vector<sum::Operand>& operands) {
   const uint32_t piece = order().piece_at(fold.position);
-  std::vector<sum::Operand>& operands = workspace.operands;
   operands.clear();
   if (fold.before.inputs > 0) {
     operands.push_back({sum::Form::kPartial,
                         memory_.at(partial(fold.position, fold.before.side), fold.before.bytes)});
   }
+  const uint64_t offset = offset_of(piece);
+  const uint64_t raw_bytes = piece_bytes(piece);
   for (uint32_t ticket = fold.before.inputs; ticket < fold.inputs; ++ticket) {
-    const std::optional<ByteView> bytes = read_input(ticket, piece, workspace);
-    if (!bytes) return std::nullopt;
-    operands.push_back({sum::Form::kRaw, *bytes});
+    operands.push_back(
+        {sum::Form::kRaw, memory_.at(memory_.entry(seq(), ticket).input + offset, raw_bytes)});
   }
   const sum::Form form =
       fold.final && membership_.single_node() ? sum::Form::kRaw : sum::Form::kPartial;
@@ -126,29 +123,6 @@ std::optional<uint32_t> Site::reduce(const Fold& fold, std::span<std::byte> out,
   const auto bytes = sum::combine(reduction, operation().piece(piece).count, operands, form, out);
   if (!bytes) complaint_ = {LC_CAUSE_ABORTED, {membership_.rank}, "an input changed while in use"};
   return bytes;
-}
-
-std::optional<ByteView> Site::read_input(uint32_t ticket, uint32_t piece, Workspace& workspace) {
-  const Address address = input(ticket, piece);
-  const uint64_t bytes = piece_bytes(piece);
-  if (address.area != Address::kPrivate) return memory_.at(address, bytes);
-  if (address.owner == workspace.own_local_index)
-    return ByteView(std::bit_cast<const std::byte*>(uint64_t{address.offset}), bytes);
-
-  workspace.copies.resize(local_ranks());
-  Bytes& room = workspace.copies[ticket];
-  room.resize(std::max<uint64_t>(room.size(), bytes));
-  const std::span copy = std::span(room).first(bytes);
-  const int error = memory_.neighbour(address.owner).read_private_memory(address.offset, copy);
-  if (error == 0) return copy;
-  // A death is the watchdog's to report, and after an error the buffer is the program's again.
-  if (error != ESRCH && !memory_.ledger().frozen()) {
-    complaint_ = {
-        LC_CAUSE_ABORTED,
-        {membership_.local_ranks()[address.owner]},
-        fmt::format("its input cannot be read: {}", std::generic_category().message(error))};
-  }
-  return std::nullopt;
 }
 
 uint32_t Site::gather(uint32_t piece, std::span<std::byte> out) {

@@ -9,15 +9,6 @@ namespace lc::node {
 // The room that one side of one piece's partial needs, for a scheduled operation.
 uint64_t partial_stride_bytes(const Membership& membership, const protocol::Operation& operation);
 
-// What one thread needs for a fold.
-struct Workspace {
-  // A rank's own thread may read its private input where it lies. Any other could still be doing so
-  // when the rank has had an error and unmaps it.
-  std::optional<uint32_t> own_local_index;
-  std::vector<sum::Operand> operands;
-  std::vector<Bytes> copies;  // Of pieces of private inputs, by ticket. They stay in the cache.
-};
-
 // An open operation in shared memory: where each piece lies, and how to fold it.
 class Site final : public engine::OpView {
  public:
@@ -33,8 +24,8 @@ class Site final : public engine::OpView {
   // Why this operation can never complete, if this thread has found out.
   const std::optional<protocol::Complaint>& complaint();
 
-  // Returns the bytes written, or nothing if the operation cannot complete.
-  std::optional<uint32_t> run(const protocol::Fold& fold, Workspace& workspace);
+  // Returns the bytes written, or nothing if there is now a complaint. `operands` is working space.
+  std::optional<uint32_t> run(const protocol::Fold& fold, std::vector<sum::Operand>& operands);
 
   uint64_t piece_bytes(uint32_t piece) const {
     return operation().piece(piece).count * element_bytes_;
@@ -48,8 +39,7 @@ class Site final : public engine::OpView {
     return (operation().piece(piece).first - operation().first) * element_bytes_;
   }
   std::optional<uint32_t> reduce(const protocol::Fold& fold, std::span<std::byte> out,
-                                 Workspace& workspace);
-  std::optional<ByteView> read_input(uint32_t ticket, uint32_t piece, Workspace& workspace);
+                                 std::vector<sum::Operand>& operands);
   uint32_t gather(uint32_t piece, std::span<std::byte> out);
 
   CommMemory& memory_;

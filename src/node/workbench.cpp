@@ -18,17 +18,16 @@ bool Workbench::run_job() {
   const std::optional<uint32_t> place = board.claim();
   if (!place) return false;
   JobBoard::Job& job = board.at(*place);
-  workspace_.operands.clear();
+  operands_.clear();
   for (const JobBoard::Buffer& input : std::span(job.inputs).first(job.input_count)) {
-    workspace_.operands.push_back({input.form, memory_.at(input.address, input.bytes)});
+    operands_.push_back({input.form, memory_.at(input.address, input.bytes)});
   }
   const std::span<std::byte> out = memory_.at(job.output.address, job.output.bytes);
   if (job.task == Task::kUnpack) {
-    if (!sum::unpack(workspace_.operands[0].bytes, out)) job.output.bytes = JobBoard::kFailed;
+    if (!sum::unpack(operands_[0].bytes, out)) job.output.bytes = JobBoard::kFailed;
   } else {
-    job.output.bytes =
-        sum::combine(job.reduction, job.count, workspace_.operands, job.output.form, out)
-            .value_or(JobBoard::kFailed);
+    job.output.bytes = sum::combine(job.reduction, job.count, operands_, job.output.form, out)
+                           .value_or(JobBoard::kFailed);
   }
   if (job.task == Task::kSumAndPack && job.output.bytes == out.size()) {
     job.packed.bytes = sum::pack(out, memory_.at(job.packed.address, job.packed.bytes))
@@ -64,7 +63,7 @@ bool Workbench::fold_early(Seq last, Time now, Duration patience) {
 }
 
 void Workbench::run(Site& site, Fold fold) {
-  const std::optional<uint32_t> bytes = site.run(fold, workspace_);
+  const std::optional<uint32_t> bytes = site.run(fold, operands_);
   if (!bytes) return;
   paths_.record({membership_.id, site.seq(), fold.final ? "fold_final" : "fold_early",
                  site.order().piece_at(fold.position), -1, fold.inputs - fold.before.inputs,

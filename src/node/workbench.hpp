@@ -12,9 +12,8 @@ namespace lc::node {
 // posted: it has then not completed the ones that it works on, so their slots cannot be reused.
 class Workbench {
  public:
-  Workbench(CommMemory& memory, const Membership& membership, PathLog& paths,
-            std::optional<uint32_t> own_local_index = std::nullopt)
-      : memory_(memory), membership_(membership), paths_(paths), workspace_{own_local_index} {}
+  Workbench(CommMemory& memory, const Membership& membership, PathLog& paths)
+      : memory_(memory), membership_(membership), paths_(paths) {}
 
   // Nothing if the operation is not open yet.
   Site* site(Seq seq);
@@ -36,7 +35,7 @@ class Workbench {
   const Membership& membership_;
   PathLog& paths_;
   std::array<std::optional<Site>, protocol::kWindow> sites_;
-  Workspace workspace_;
+  std::vector<sum::Operand> operands_;
 };
 
 }  // namespace lc::node

@@ -32,8 +32,7 @@ Communicator::Communicator(std::shared_ptr<Process> process, std::shared_ptr<Vig
       exchange_(memory_, group_->membership),
       poster_(*process_, *group_, exchange_),
       collector_(*group_, exchange_),
-      workbench_(memory_, group_->membership, process_->paths(),
-                 group_->layout().local_index(group_->membership.rank)) {
+      workbench_(memory_, group_->membership, process_->paths()) {
   keep_memory_reserve();
   vigil_->begin(starting);
   if (group_->runs_engine()) process_->engine().attach(group_);

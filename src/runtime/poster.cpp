@@ -73,21 +73,13 @@ Posted Poster::post(Request& request, const Operation& operation, Time now) {
   std::optional<uint64_t> in_heap;
   if (may_read_in_place(group_.membership, memory_.ledger(), seq, operation))
     in_heap = process_.heap().offset_of(source);
-  bool staged = !node::fits_entry(operation) && !in_heap && !source.empty();
+  const bool staged = !node::fits_entry(operation) && !in_heap && !source.empty();
   Address input{Address::kHeap, local_index_, in_heap.value_or(0)};
   if (call.kind == Kind::kHalo) input = stage_halo(seq, request);
-
-  const uint32_t ticket = memory_.slot(seq).tickets.fetch_add(1) % memory_.local_ranks();
-  const node::Entry& before = memory_.entry(seq, ticket > 0 ? ticket - 1 : 0);
-  const bool late = ticket > 0 && ticket + 1 == memory_.local_ranks() && before.seq == seq &&
-                    now - before.entered > std::chrono::microseconds(100);
-  if (staged && late && memory_.neighbour(local_index_).private_memory_readable() &&
-      may_read_in_place(group_.membership, memory_.ledger(), seq, operation)) {
-    staged = false;
-    input = {Address::kPrivate, local_index_, reinterpret_cast<uintptr_t>(source.data())};
-  }
   if (staged)
     input = made(staging_).lend(memory_.file(), source.size(), seq, over_for_engine()).address;
+
+  const uint32_t ticket = memory_.slot(seq).tickets.fetch_add(1) % memory_.local_ranks();
   if (ticket == 0) open(seq, operation);
   if (group_.membership.single_node() && ticket + 1 == memory_.local_ranks() &&
       operation.piece_count() == 1) {

@@ -69,11 +69,10 @@ Process::Process(const lc_config& config)
       std::ranges::min(roster_.cards, {}, &bootstrap::Card::safe_datagram_bytes)
           .safe_datagram_bytes);
   watchdog_ = std::make_unique<Watchdog>(roster_, *control_socket_, settings_);
-  const auto self =
-      std::make_shared<node::Neighbour>(::getpid(), std::move(heap_file), std::move(doorbell));
+  const auto self = std::make_shared<node::Neighbour>(std::move(heap_file), std::move(doorbell),
+                                                      node::Mapping::Access::kUsersBuffers);
   neighbours_.emplace(roster_.self, self);
   open_neighbours();
-  for (const auto& [rank, neighbour] : neighbours_) neighbour->probe_private_memory();
   crowding_ = Crowding::of(roster_);
   heap_ = std::make_unique<node::Heap>(*self, node::most_heap_bytes_shared(local_ranks));
   heap_at_fork_.emplace(*heap_);
@@ -92,7 +91,7 @@ void Process::open_neighbours() {
     const bootstrap::Card& card = roster_.cards[rank];
     try {
       neighbours_.emplace(rank, std::make_shared<node::Neighbour>(
-                                    card.pid, node::open_descriptor_of(card.pid, card.heap_fd),
+                                    node::open_descriptor_of(card.pid, card.heap_fd),
                                     node::open_descriptor_of(card.pid, card.doorbell_fd)));
     } catch (const Error& error) {
       throw Error(LC_ERR_STARTUP, fmt::format("rank {} may have died: {}", rank, error.what()));

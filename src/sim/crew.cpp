@@ -167,8 +167,7 @@ Effort Crew::halo_copy() const {
 // One handoff to learn of the work, and one for others to learn that it is done.
 void Crew::start_work(Member& member, Work work) {
   member.work = std::move(work);
-  start(member, Task::kWork, member.work->stage(),
-        node_.workbench.effort_of(*member.work, member.rank), 2);
+  start(member, Task::kWork, member.work->stage(), member.work->effort, 2);
 }
 
 void Crew::start(Member& member, Task task, Stage stage, Effort effort, int handoffs) {
@@ -306,7 +305,7 @@ void Crew::post(Member& member) {
   member.ticket = node_.workbench.enter(++member.posted, member.rank, stride);
   const Site& site = node_.workbench.site(member.posted);
   if (completes_locally()) node_.ledger.await_locally(member.posted);
-  member.to_copy_in = site.is_staged(member.ticket) ? site.piece_count() : 0;
+  member.to_copy_in = site.copies_in ? site.piece_count() : 0;
   node_.workbench.set_ready(member.posted, member.ticket, site.piece_count() - member.to_copy_in);
 }
 

@@ -30,9 +30,6 @@ Site::Site(World& world, NodeId node, const protocol::Ledger& ledger, Seq seq,
 }
 
 uint32_t Site::enter(Rank rank, Duration stride) {
-  if (copies_out && !entered.empty() && entered.size() + 1 == local_ranks())
-    last_is_read_directly_ =
-        world_.now() - entries_.back().entered > std::chrono::microseconds(100);
   entered.push_back(rank);
   entries_.push_back({world_.now(), stride});
   return entered.size() - 1;

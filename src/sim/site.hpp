@@ -20,10 +20,7 @@ class Site final : FoldCells, public engine::OpView {
 
   uint32_t survey() override { return entered.size(); }
   uint32_t ready_pieces(uint32_t ticket) const override { return entries_[ticket].ready_pieces; }
-  bool is_staged(uint32_t ticket) const override { return copies_in && !is_read_directly(ticket); }
-  bool is_read_directly(uint32_t ticket) const {
-    return last_is_read_directly_ && ticket + 1 == local_ranks();
-  }
+  bool is_staged(uint32_t /*ticket*/) const override { return copies_in; }
 
   PieceId piece(uint32_t index) const { return {step, role, operation(), index}; }
 
@@ -64,8 +61,6 @@ class Site final : FoldCells, public engine::OpView {
   World& world_;
   NodeId node_;
   std::vector<Entry> entries_;  // By ticket.
-
-  bool last_is_read_directly_ = false;
 
   std::vector<bool> stored_;
   uint32_t pieces_stored_ = 0;

@@ -141,20 +141,6 @@ void Workbench::combine(Work& work, std::span<const Addend> addends, std::span<c
   work.effort = world_.costs.combine(count, operands, output);
 }
 
-Effort Workbench::effort_of(const Work& work, std::optional<Rank> worker) {
-  const Fold* fold = std::get_if<Fold>(&work.what);
-  if (!fold) return work.effort;
-  const Site& open = site(work.seq);
-  if (!open.is_read_directly(fold->inputs - 1) || worker == open.entered.back()) return work.effort;
-  const uint64_t bytes = open.operation().piece(work.piece).count * sizeof(double);
-  constexpr int kPageNs = 350;  // Measured: seven readers of one process take turns with its pages.
-  page_tables_free_at_ =
-      std::max(page_tables_free_at_, world_.now()) + Duration(kPageNs * bytes / 4096);
-  const Effort copy = world_.costs.copy(bytes);
-  return {work.effort.core + (page_tables_free_at_ - world_.now()) + copy.core,
-          work.effort.memory_bytes};
-}
-
 std::optional<Work> Workbench::publish(Work work) {
   if (const auto* place = std::get_if<Work::JobPlace>(&work.what)) {
     job_work_[*place].output = std::move(work.output);

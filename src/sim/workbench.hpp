@@ -58,8 +58,6 @@ class Workbench final : public engine::NodeMemory {
   std::optional<Work> claim_early();
   // When an early fold may turn up without anything else happening.
   Time early_due() const { return early_due_; }
-  // With what it takes `worker` to read a private input, if it starts now. None is the engine.
-  Effort effort_of(const Work& work, std::optional<Rank> worker);
   // The caller must also do the work that this may return.
   std::optional<Work> publish(Work work);
 
@@ -102,8 +100,7 @@ class Workbench final : public engine::NodeMemory {
   Time early_due_ = kNever;
   bool outputs_are_news_;  // Whether a rank has any use for one before the commit.
   Duration fold_patience_;
-  Time page_tables_free_at_{0};  // Of the rank whose input is read directly.
-  std::vector<Work> job_work_;   // By place.
+  std::vector<Work> job_work_;  // By place.
 };
 
 }  // namespace lc::sim
