@@ -24,7 +24,7 @@ uint64_t largest_small_partial(uint32_t ranks) {
 
 // In an exchange every rank reads and sums every input. Beyond this, sharing the work is faster.
 uint64_t most_exchanged_bytes(uint32_t ranks) {
-  constexpr uint64_t kMostBytesRead = 32 * kKiB;
+  constexpr uint64_t kMostBytesRead = 16 * kKiB;
   return std::clamp<uint64_t>(std::bit_floor(kMostBytesRead / ranks), kSmallBytes, 2 * kKiB);
 }
 
