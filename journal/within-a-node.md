@@ -1,7 +1,7 @@
 # Within a node
 
 The target, for 16 ranks and 4 MiB, is the time after the last arrival against the better of tuned Open MPI and MPICH. **Three of the
-six goals are missed, and a fourth did not hold when repeated.**
+six goals are missed, and a fourth did not hold when repeated.** The one for 8 bytes [was met later](#small-values-again-every-rank-for-itself).
 
 | goal | wanted | measured | |
 |---|--:|--:|---|
@@ -161,3 +161,84 @@ No skew, private buffers, the median of three runs. Both MPIs are blocking, with
 There is no cliff. From 4 KiB we are ahead, or within 10% (2 ranks, 4 MiB). **Up to 1 KiB we are 0.7 to 3 us behind, so the MPI shim
 misses its goal of 10% there** (back to back on 4 ranks of a busy machine, it took 1.2 to 1.7 times Open MPI's time for 8 to 256 bytes).
 It cannot hand those sizes to MPI and keep the sums exact.
+
+## Small values again: every rank for itself
+
+The section above ended with what was left: tickets from one line, and the ledger's transfers after the data's. Both are gone for operations of up to
+1 or 2 KiB (`node/small_exchange.hpp`). Each rank has a fixed line for each operation of the window, with its call and its value in it. Every rank reads all
+the lines, compares the calls and sums for itself. That is one transfer, where we had five.
+
+The hard part was the agreement. If a rank succeeds as soon as it has seen everyone's line, a watchdog that freezes the ledger at that moment must count the
+operation, or the others get an error for it. We considered three ways.
+
+| | why not |
+|---|---|
+| One leader sums and commits, with the result in the commit's line | Two transfers, and the leader may be away computing. It is what Open MPI's `coll/sm` does, so at best a tie. |
+| Whoever sees all the lines commits in the ledger | With no skew everybody does, and 16 ranks queue for one line. |
+| The freezer reads the lines, and commits what is complete | Recovery would have to understand calls and slots that are being reused. |
+
+Instead a rank writes "I have decided *k*" into a line that nobody else reads, and then looks at a flag that nobody writes. Both are cache hits. The freezer sets
+the flag first and then collects the decisions, so one of the two sees the other. The ledger lags by any number of operations until somebody needs it.
+`models/alone.pml` checks this, and fails if either pair of steps is swapped. 66 real jobs on one node, with ranks killed, paused, aborted and shrunk, broke no promise.
+
+Real, blocking calls on private buffers, us after the last arrival, three runs in turn. "Tickets" is the same build with the exchange switched off.
+
+| 16 ranks | 8 B | 8 B, one 400 us late | 128 B | 512 B | 2 KiB | 8 KiB |
+|---|--:|--:|--:|--:|--:|--:|
+| tickets | 4.8, 4.4, 4.9 | | | 7.5, 6.5, 7.4 | **9.7, 9.2, 10.1** | **14, 15, 14** |
+| exchange | **1.9, 2.1, 2.1** | **2.2, 2.3, 3.8** | **2.9, 3.1, 3.2** | **4.7, 4.7, 4.7** | 11.6, 12.2, 11.5 | 31, 30, 25 |
+| Open MPI | 3.1, 2.6, 2.9 | | 4.1, 3.3, 3.7 | 8.3, 6.5, 7.0 | 12.1, 10.5, 10.9 | 45, 36, 41 |
+| with `coll/sm` | 2.7, 2.5, 2.7 | 2.8, 2.9, 2.8 | | | | |
+
+| 4 ranks | 8 B | 8 B, one late | 128 B | 512 B | 2 KiB | 8 KiB |
+|---|--:|--:|--:|--:|--:|--:|
+| tickets | 1.5, 2.7, 3.1 | | | 2.4, 4.0, 4.6 | 3.1, 5.5, 5.8 | 5.1, 8.6, 9.8 |
+| exchange | 1.3, 1.7, 1.4 | 0.9, 1.4, 2.5 | 1.9, 1.5, 1.9 | 2.2, 1.9, 2.4 | 2.9, 3.7, 3.6 | 5.9, 6.3, 8.5 |
+| Open MPI | 0.8, 1.1, 1.2 | | 0.9, 1.4, 0.9 | 1.4, 2.1, 1.7 | 1.9, 3.1, 2.3 | 17, 19, 20 |
+| with `coll/sm` | 0.6, 1.2, 1.7 | 0.6, 1.4, 2.8 | | | | |
+
+On 16 ranks we now take 0.8 of Open MPI's best time, where the goal was 1.2. **On 4 ranks it is still 1.2, and twice at 128 bytes.** What is left there is our
+own code: a call takes 0.3 us on one rank in a loop, and 0.7 when it comes cold after computing, against MPI's 0.1. The profile is flat.
+
+The work grows with the square of the ranks, so the exchange is used while a rank reads 16 KiB at most, for at most 2 KiB each, and on at most 128 ranks.
+That last number was not measured. The simulator still models a single node's small values with tickets.
+
+## Private buffers, read directly: dropped
+
+Private inputs are copied into shared memory first. `process_vm_readv` lets the waiting ranks fetch a late rank's pieces side by side instead, into scratch that
+stays in cache. By arithmetic that should have taken 3,300 us to 2,200. We built it ("node: let waiting ranks read a late rank's private input directly"),
+and it gains nothing.
+
+The arithmetic forgot the pages. The kernel pins each one under a lock that covers 2 MiB, so readers of one process take turns. 4 MiB in pieces of 32 KiB, real, us:
+
+| readers | of one process | the same, huge pages | each reads a share of all | the same, huge pages |
+|--:|--:|--:|--:|--:|
+| 1 | 529 - 727 | 318 - 321 | | |
+| 7 | 350 - 391 | 141 - 170 | 1,168 - 1,493 | 763 - 873 |
+| 16 | 360 - 450 | 136 - 162 | 1,599 - 1,704 | 1,117 - 1,266 |
+
+Sixteen cores together are about as fast as the late rank's own copy, and meanwhile do nothing else. The whole allreduce, 16 ranks, 4 MiB, real: the median of
+18 runs in shuffled order, and their quartiles.
+
+| | no skew | one 3 ms late, staged | one late, read directly |
+|---|--:|--:|--:|
+| as it is | 2,847 (2,632 - 3,390) | 2,063 (1,808 - 2,912) | 2,292 (1,998 - 2,452) |
+| pieces of 128 KiB | 3,120 (2,724 - 3,417) | 1,915 (1,767 - 2,168) | 2,144 (1,967 - 2,232) |
+| copying results out before folding | 2,924 (2,708 - 3,461) | 1,868 (1,757 - 2,231) | 1,924 (1,815 - 2,331) |
+| both | 2,914 (2,637 - 3,102) | 2,054 (1,840 - 2,149) | 2,319 (2,033 - 2,526) |
+| the last rank stages through the cache | | 2,202 (2,044 - 2,542) | |
+
+None of the variants of staging is beyond the noise, so nothing changed. In three runs on another such machine, reading *every* input directly took 3,375, 4,204
+and 3,653 with no skew, where staging took 2,365, 3,043 and 3,353, and Open MPI's nonblocking ring 4,485, 5,821 and 5,008. From 64 KiB to 1 MiB with a rank late, direct reads
+were 20 to 75% slower. So **the goals of 1.8 and 2.5 times MPI's speed stay missed, or are met only on a good day:** 1.5 to 1.9 with no skew. The floor with a rank late is that
+16 ranks write 64 MiB of results, which takes 1,100 us by itself.
+
+Between nodes we had blamed the late rank's two copies for `karsvik` on private buffers. That was wrong too: `calm` takes 1,642 us where `karsvik` takes 1,661
+(modelled, 1,024 ranks). Every core of every node is busy, with 300 us of copying in, 230 of folding, 300 of copying out and 80 of sums and messages.
+A direct read is a copy as well, so it saves no core any time: with the measured cost of the pages `karsvik` took 1,666. In blocking calls the halo lines the ranks up,
+nobody is late for the vector, and both take 2,076. A rank that folded an eighth of the pieces from its own buffer, without staging them, would save
+at most 37 us, and nobody could do that work for it while it computes. **1,600 and 1,850 us are out of reach while each rank makes two copies.** Library buffers make none.
+At 8,192 ranks the two figures are 1,688 and 2,106 (modelled, 20 steps).
+
+Whoever tries again should know what else the trial needed: a number read along with every piece, because a dead rank's pid can be given to another process; no
+complaint about a buffer that vanishes once the ledger is frozen; and that only a rank's own thread may touch its buffer in place.
