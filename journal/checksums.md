@@ -33,8 +33,18 @@ Over libfabric, bodies go unchecked only on `verbs`, `efa` and `cxi`. What happe
 
 ## What it costs
 
-The aim was 3% of a step. We meet it on slow links and **miss it where the cores are the limit.** Real: two nodes of two ranks on four cores of a busy machine, a 4 MiB vector in
-private buffers, nobody late, agreed completion. One binary, with the bodies' checksums switched off by a throwaway patch; six runs each, in turn. Mean step in us, median and range:
+The aim was 3% of a step. We meet it on slow links, and **where the cores are the limit we are at it or above it.** All figures are real, for a 4 MiB vector in private buffers and pieces of 64 KiB, nobody late, agreed
+completion. Each table is from one binary, with the bodies' checksums switched off by a throwaway patch, run in turn.
+
+Eight nodes of two ranks and two cores each, on a quiet 32-core virtual machine; mean step in ms:
+
+| Links | Without | With | Cost, of the medians | of each pair |
+|---|---|---|--:|---|
+| Loopback | 12.5, 13.7, 13.8, 13.0 | 13.0, 13.6, 14.4, 13.7 | 2.0% | -1 to 5%, mean 3.1 |
+| 10 Gb/s | 16.4, 16.7, 16.4, 15.5 | 16.4, 17.0, 17.4, 16.5 | 2.2% | 0 to 6%, mean 3.6 |
+| 2 Gb/s | 34.5, 36.0, 34.5, 34.3 | 35.1, 35.4, 35.6, 34.5 | 2.1% | -2 to 3%, mean 0.9 |
+
+Two such nodes on a busy machine, six runs each; mean step in us, median and range:
 
 | Links | Without | With | Cost |
 |---|---|---|--:|

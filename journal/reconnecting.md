@@ -66,6 +66,17 @@ Needless replacements do no harm that we could see. Six nodes, a 1 MiB vector, n
 | 20 Mbit/s, queue of 500 KiB | 987, 971, 967 (44 to 49) | 908, 965, 961 (64 to 80) |
 | 100 Mbit/s, 5% loss | 367, 408, 335 (43 to 56) | 283, 314, 303 (82 to 119) |
 
+**Losing the bypass's two copies is worth a fifth of a step** where the cores are the limit. Real: eight nodes of two ranks and two cores each on a quiet 32-core virtual machine, a 4 MiB vector in private buffers,
+pieces of 64 KiB, nobody late, agreed completion, checksums on in both. Mean step in ms, alternated:
+
+| Links | With the bypass (26ab95e) | Without (71c38cc, and the checksum's longer prefetch) | Medians |
+|---|---|---|--:|
+| Loopback | 16.0, 17.5, 18.5, 17.4 | 13.0, 13.6, 14.4, 13.7 | -22% |
+| 10 Gb/s | 20.2, 20.5, 20.9, 19.3 | 16.4, 17.0, 17.4, 16.5 | -18% |
+| 2 Gb/s | 34.7, 35.0, 36.8, 35.6 | 35.1, 35.4, 35.6, 34.5 | a tie |
+
+We had put the bypass at 3%. We infer that it was on even over loopback, because two busy cores make a link look slow. Each copy was also hashed anew for every peer.
+
 ## What went wrong
 
 - **The kernel reports a reset once.** If our first write on a new connection took that report, the next read looked like a FIN, and with the next refusal like an exit. One job in 11 under
