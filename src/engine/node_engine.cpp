@@ -21,6 +21,7 @@ bool NodeEngine::poll(Time now) {
   for (Watch& watch : watches_) news |= poll_operation(now, watch);
   if (busy()) news |= collect_jobs(now);
   if (poll_timeout() <= now) participant().handle_timeout(now);
+  send_held();
   return post_jobs() || news;
 }
 
@@ -79,7 +80,7 @@ bool NodeEngine::poll_arrival(Time now, Watch& watch) {
   Bytes partial;
   if (!view.scheduled()) {
     const auto folded = view.board().finished(0);
-    if (!folded) return false;
+    if (!folded || is_about_to_arrive(watch.seq + 1)) return false;
     partial = node_.memory.small_partial(watch.seq, *folded);
   }
   watch.arrived = true;
@@ -89,6 +90,16 @@ bool NodeEngine::poll_arrival(Time now, Watch& watch) {
   participant().handle_arrival(now, watch.seq, std::move(partial),
                                node_.memory.arrivals(watch.seq));
   return true;
+}
+
+// It is one short fold away, and the report before it waits so that they can share a message.
+bool NodeEngine::is_about_to_arrive(Seq seq) {
+  const auto watch = std::ranges::find(watches_, seq, &Watch::seq);
+  if (watch == watches_.end()) return false;
+  OpView& view = *watch->view;
+  // A halo whose lists do not match is never folded.
+  return !view.scheduled() && view.operation().call.kind != protocol::Kind::kHalo &&
+         view.all_agree() && !view.board().finished(0);
 }
 
 bool NodeEngine::poll_ahead(Time now, Watch& watch) {
@@ -201,13 +212,38 @@ bool NodeEngine::should_pack(const Job& job) const {
 
 void NodeEngine::handle_message(Time now, NodeId from, Message message) {
   if (message.payload) participant_.handle_queue_delay(node_.pacer.queue_delay());
+  std::vector<Message> merged = std::move(message.merged);
   participant().handle_message(now, from, std::move(message));
+  for (Message& more : merged) participant().handle_message(now, from, std::move(more));
+  send_held();
+}
+
+void NodeEngine::handle_sent(Time now, Seq seq) {
+  participant().handle_sent(now, seq);
+  send_held();
 }
 
 void NodeEngine::send(NodeId to, protocol::Urgency urgency, Message message) {
   if (message.payload) pack_if_worthwhile(message);
   node_.link.note_sent(to, message);
-  node_.pacer.push({node_.link.address_of(to), node_.comm, urgency, std::move(message)});
+  protocol::Parcel parcel{node_.link.address_of(to), node_.comm, urgency, std::move(message)};
+  protocol::Agreement::handles(parcel.message) ? hold(std::move(parcel))
+                                               : node_.pacer.push(std::move(parcel));
+}
+
+// Operations that are issued together are often agreed together, and then share their messages.
+void NodeEngine::hold(protocol::Parcel parcel) {
+  const auto first = std::ranges::find_if(held_, [&](const protocol::Parcel& held) {
+    return held.to == parcel.to && held.urgency == parcel.urgency &&
+           protocol::may_merge(held.message, parcel.message);
+  });
+  if (first == held_.end()) return held_.push_back(std::move(parcel));
+  first->message.merged.push_back(std::move(parcel.message));
+}
+
+void NodeEngine::send_held() {
+  for (protocol::Parcel& parcel : held_) node_.pacer.push(std::move(parcel));
+  held_.clear();
 }
 
 void NodeEngine::pack_if_worthwhile(Message& message) {

@@ -34,7 +34,7 @@ class NodeEngine final : protocol::Host {
   // The pacer has been told of it.
   void handle_message(Time now, NodeId from, protocol::Message message);
   // The link no longer needs a payload of this operation.
-  void handle_sent(Time now, Seq seq) { participant().handle_sent(now, seq); }
+  void handle_sent(Time now, Seq seq);
 
   // Catches up with the local ranks, finished jobs and the time. Returns whether anything happened.
   bool poll(Time now);
@@ -99,11 +99,14 @@ class NodeEngine final : protocol::Host {
   bool poll_operation(Time now, Watch& watch);
   bool poll_halo(Time now, Watch& watch);
   bool poll_arrival(Time now, Watch& watch);
+  bool is_about_to_arrive(Seq seq);
   bool poll_ahead(Time now, Watch& watch);
   bool poll_unfolded(Time now, Watch& watch);
   bool poll_folds(Time now, Watch& watch);
   bool collect_jobs(Time now);
   bool post_jobs();
+  void hold(protocol::Parcel parcel);
+  void send_held();
   bool should_pack(const protocol::Job& job) const;
   void pack_if_worthwhile(protocol::Message& message);
 
@@ -111,8 +114,9 @@ class NodeEngine final : protocol::Host {
   protocol::Algorithm algorithm_;
   Seq entered_ = 0;
   std::vector<Watch> watches_;
-  std::vector<protocol::Job> posted_;  // By place. Each keeps its addends alive.
-  uint64_t occupied_ = 0;              // A bit for each place.
+  std::vector<protocol::Job> posted_;   // By place. Each keeps its addends alive.
+  uint64_t occupied_ = 0;               // A bit for each place.
+  std::vector<protocol::Parcel> held_;  // Until the call that has caused them returns.
   bool may_have_jobs_ = false;
   bool commit_untold_ = false;
   bool complained_ = false;

@@ -21,28 +21,57 @@ std::optional<Message::Topic> read_topic(size_t index, WireReader& reader) {
   }
 }
 
-}  // namespace
+constexpr size_t kMostMergedValueBytes = 16 * kKiB;
+// Set in the topic's number. The value then has its length before it, and another message after.
+constexpr uint8_t kMoreFollow = 0x80;
 
-void encode(const Message& message, Bytes& out) {
-  WireWriter writer(out);
-  writer.put(message.seq, message.operation, static_cast<uint8_t>(message.topic.index()));
+void write_message(const Message& message, bool more_follow, WireWriter& writer) {
+  writer.put(message.seq, message.operation,
+             static_cast<uint8_t>(message.topic.index() | (more_follow ? kMoreFollow : 0)));
   std::visit(
       [&]<typename Topic>(const Topic& topic) {
         if constexpr (!std::is_empty_v<Topic>) writer.put(topic);
       },
       message.topic);
-  writer.put_raw(message.value);
+  more_follow ? writer.put_sized(message.value) : writer.put_raw(message.value);
+}
+
+// Returns whether it is well formed.
+bool read_message(WireReader& reader, Message& message, bool& more_follow) {
+  reader.get_into(message.seq, message.operation);
+  const auto number = reader.get<uint8_t>();
+  more_follow = (number & kMoreFollow) != 0;
+  const auto topic = read_topic(number & ~kMoreFollow, reader);
+  const ByteView value = more_follow ? reader.get_sized() : reader.rest();
+  if (!topic || !reader.ok() || !message.operation.well_formed()) return false;
+  message.topic = *topic;
+  message.value.assign(value.begin(), value.end());
+  return true;
+}
+
+}  // namespace
+
+// An exact sum can be very long, and a frame's head has room for one such only.
+bool may_merge(const Message& first, const Message& next) {
+  size_t value_bytes = first.value.size() + next.value.size();
+  for (const Message& between : first.merged) value_bytes += between.value.size();
+  return !first.payload && !next.payload && value_bytes <= kMostMergedValueBytes;
+}
+
+void encode(const Message& message, Bytes& out) {
+  WireWriter writer(out);
+  write_message(message, !message.merged.empty(), writer);
+  for (const Message& next : message.merged)
+    write_message(next, &next != &message.merged.back(), writer);
 }
 
 std::optional<Message> decode(ByteView bytes) {
   WireReader reader(bytes);
   Message message;
-  reader.get_into(message.seq, message.operation);
-  const auto topic = read_topic(reader.get<uint8_t>(), reader);
-  if (!topic || !reader.ok() || !message.operation.well_formed()) return std::nullopt;
-  message.topic = *topic;
-  message.value.assign(reader.rest().begin(), reader.rest().end());
-  return message;
+  bool more_follow = false;
+  bool ok = read_message(reader, message, more_follow);
+  while (ok && more_follow) ok = read_message(reader, message.merged.emplace_back(), more_follow);
+  return ok ? std::optional(std::move(message)) : std::nullopt;
 }
 
 bool fits_its_piece(const Message& message, uint32_t rank_count) {

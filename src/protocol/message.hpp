@@ -138,7 +138,12 @@ struct Message {
   Topic topic;
   Bytes value;
   Payload payload;
+  // Further messages for the same node, each without a payload or any of these.
+  std::vector<Message> merged;
 };
+
+// Whether `next` may be added to `first.merged`.
+bool may_merge(const Message& first, const Message& next);
 
 // Appends everything but the payload.
 void encode(const Message& message, Bytes& out);

@@ -67,6 +67,7 @@ void CommDriver::handle_message(Time now, JobRank from, Message message) {
   const auto sender = node_of_engine_.find(from);
   if (sender == node_of_engine_.end()) return;
   record("received_", sender->second, message);
+  for (const Message& more : message.merged) record("received_", sender->second, more);
   engine_.handle_message(now, sender->second, std::move(message));
 }
 

@@ -288,7 +288,10 @@ bool Engine::start_receiving() {
   const Time reading_since = std::max(worked_until_, transfer_.head_arrived);
   const Duration unread = byte_cost(transfer_.bytes) - (world_.now() - reading_since);
   const Duration hashing = checksum_cost(transfer_.as<protocol::Parcel>());
-  Effort effort = effort_of_adding(transfer_.as<protocol::Parcel>().message, world_.costs);
+  const protocol::Message& message = transfer_.as<protocol::Parcel>().message;
+  Effort effort = effort_of_adding(message, world_.costs);
+  for (const protocol::Message& more : message.merged)
+    effort.core += effort_of_adding(more, world_.costs).core;
   effort.core += world_.host.message_cpu + std::max(Duration::zero(), unread) + hashing;
   occupy<&Engine::on_received>(cpu_stage(transfer_), effort);
   return true;

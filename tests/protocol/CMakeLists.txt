@@ -9,8 +9,10 @@ lc_test(protocol
     fold_board_test.cpp
     grid_test.cpp ledger_test.cpp
     late_rank_test.cpp
+    message_test.cpp
     pacer_test.cpp
-    pairwise_agreement_test.cpp participant_test.cpp
+    pairwise_agreement_test.cpp
+    participant_test.cpp
     refetch_test.cpp
     selector_test.cpp
     stall_ages_test.cpp

@@ -318,5 +318,16 @@ TEST(Footprint, ARunThatDoesNotFitIsRefusedWithAnEstimate) {
               testing::ThrowsMessage<Error>(testing::ContainsRegex("about [0-9.]+ GiB.*1.0 GiB")));
 }
 
+TEST(Simulation, TwoSmallValuesThatAreIssuedTogetherShareTheirMessages) {
+  Scenario scenario = small_job("one-late", 1024);
+  scenario.warmup_steps = 10;
+  scenario.workload.halo_bytes = scenario.workload.vector_bytes = 0;
+  const workload::Summary one = summary_of(scenario);
+  scenario.workload.vector_bytes = 1024;
+  const workload::Summary two = summary_of(scenario);
+  EXPECT_LT(two["exposed_us"].get<double>(), 1.2 * one["exposed_us"].get<double>());
+  EXPECT_LT(two["node_messages"].get<double>(), 1.5 * one["node_messages"].get<double>());
+}
+
 }  // namespace
 }  // namespace lc::sim
