@@ -52,6 +52,15 @@ These were trials of a few lines, and were not committed.
 | Up to 16 stragglers of a group go straight | `karsvik` is 16 us slower. A burst on one owner makes its whole row late, and they all write to the witnesses. |
 | Leaders that are not witnesses | No change. |
 
-**Merging the commits of a step's three operations was not built.** The halo and the scalar commit while the vector is still moving, and their
-messages are 1% of a node's. Over TCP those that leave together already share a packet. To merge them with the vector's we would have to hold
-back their success, which a program that computes between its waits would pay for.
+## Merging the messages of operations that are issued together
+
+We first left this out, because the halo and the scalar commit while the vector is still moving. But the lopsided tree has a price that we had not
+measured: a witness needs 8 us for its 31 votes, so a second small value waits that long behind the first. A scalar and 8 more bytes took 22.9 us with a late rank,
+where they had taken 20.6, and one alone 14.3.
+
+The engine now gathers the agreement's messages during each call of the protocol, and sends those for one node as one. That alone changed nothing: the two folds
+end a tenth of a microsecond apart, and the first report had left. So a report also waits if the next operation is small and every local rank has entered it.
+Once the reports are merged, so are the votes and the commits. Two values now take 14.8 us.
+
+The main job gains nothing (`one-late` 1,343.4 against 1,343.3, `karsvik` 1,446.6 both ways, with the later schedule for the vector). **The vector's commit is not merged with
+the other two.** We would have to hold back their success, which a program that computes between its waits would pay for.

@@ -32,3 +32,50 @@ without it. **The price** is that many requests of 1 to 4 KiB in flight are now 
 Only the first witness's vote carries the result. In a broadcast the nodes that have only zeros send nothing.
 
 The simulator had never charged the engine for adding small values. It does now.
+
+## Modelled
+
+Exposed us at 8,192 ranks on `karsvik.toml`, whose packets let 3,584 bytes ride. One rank is late, and each step also has a scalar, which
+[shares the commit](commit-trees.md#merging-the-messages-of-operations-that-are-issued-together). Fixed is the best of doubling, halving and the grid, each with two sizes of piece.
+
+| bytes | 8 | 264 | 1,024 | 3,584 | 4,096 | 16,384 | 65,536 | 262,144 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| before (2c9c718) | 20.6 | 47.7 | 48.9 | | 51.6 | 60.3 | 54.8 | 71.7 |
+| agreed | 14.8 | 14.9 | 15.3 | 16.3 | **47.6** | **49.7** | **53.6** | 68.4 |
+| local completion | 14.8 | 14.9 | 15.3 | 16.3 | **27.4** | 28.0 | 32.8 | 45.6 |
+| fixed | 18.3 | 18.7 | 20.6 | 24.6 | 22.7 | 29.2 | 33.5 | 63.8 |
+
+We wanted to be within 15 us of fixed when agreed, and 3 with local completion, with no step. The bold figures miss that, and the step has only moved. The data is about as quick as
+a fixed schedule's, and the commit that follows takes 20 us, since all reports come at once. A root that is not also a witness changed that by under 1 us (not committed). By arithmetic,
+riding would be quicker up to about 40 KB, so the way to a smooth curve is the third option above.
+
+## On loopback, a send is the hop
+
+We expected to find hand-offs and allocations. But a bare C program that exchanges 200 bytes over loopback needs 7.5 us for each `send`, which runs the receiver's half of TCP too, and 11 for the whole
+hop. UDP needs 5.7, before our seal. Three reports and three votes in a row are then 60 us, and that was most of our time. Trees that spend sends to save hops are the wrong shape there.
+
+| for 4 and 8 nodes, by arithmetic | us | |
+|---|---|---|
+| every node to three witnesses, and their votes to every node | 60, 100 | as it was |
+| all to one witness, a chain of three, and a binomial tree | 59, 78 | |
+| all to two witnesses, of which one tells the third | 48, 67 | |
+| **recursive doubling of the reports, and then of the votes** | 44, 66 | built: `pairwise_agreement` |
+
+The safety argument is the same: a witness votes when it has every node's acknowledgement, and a node commits when it has every vote. On InfiniBand or through a tunnel the extra hops would cost far more than the
+sends, so every 17th control message is timed. If on every node five sends outlast a round trip, the commit says so, and all change over a window later. In practice that means nodes on one machine:
+containers, and our own tests. **An agreed result takes twice the rounds of MPI's recursive doubling,** so where rounds are all that counts, twice MPI's time is the floor.
+
+### The thread that looked in every 200 us
+
+With one rank on each of four nodes and four cores, doubling was at first no quicker than the trees: 80 to 100 us, where four hops should take 45. The recorded paths showed one node or another standing still for 30 to 50 us.
+While a rank drives the engine, its thread woke every 200 us to see whether the rank was still there. That takes the rank's core, and every other node waits for it.
+
+| real, a busy machine, median us | 4 nodes, 4 cores | 2 nodes, 4 cores |
+|---|--:|--:|
+| a look every 200 us | 79 to 81 | 21 to 33 |
+| never (a trial) | 49 to 51 | 21 |
+| a timer that the rank puts off every 100 us | 81 to 84 | 36 to 44 |
+| **a look after an eighth of the time that ranks have been driving, 2 ms at most** | 61 | 33 |
+
+The timer ("experiment: the engine's thread sleeps on a timer that the driving rank puts off") would have kept the lease exact, but setting one takes 6 us in this virtual machine. The price of what we kept
+is that after a long run of calls the thread may resume up to 2 ms late. That delays work ahead of a late rank, or a request that is left in flight. The simulator does not model it.
