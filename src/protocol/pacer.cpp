@@ -20,6 +20,10 @@ constexpr uint32_t kLeastTellingPieces = 16;
 
 // With fewer, a round of recursive doubling is quicker than the sends that it saves.
 constexpr int kDearSendsInARoundTrip = 5;
+// By then connections are made, and the round trip is roughly known.
+constexpr uint64_t kFirstSendsTimed = 12;
+// A message that is timed cannot share a packet.
+constexpr uint64_t kSendsPerTiming = 17;
 
 uint32_t saturated(uint64_t bytes) { return std::min<uint64_t>(bytes, UINT32_MAX); }
 
@@ -119,8 +123,12 @@ bool Pacer::link_is_slow_for(const Operation& operation) const {
          operation.piece_count() >= kLeastTellingPieces && gauge_.time_for(kMiB) > kSlowMiB;
 }
 
+bool Pacer::wants_send_time() {
+  return sends_timed_ < kFirstSendsTimed || ++sends_offered_ % kSendsPerTiming == 0;
+}
+
 bool Pacer::sends_are_dear() const {
-  return round_trip() > Duration::zero() &&
+  return sends_timed_ >= kFirstSendsTimed && round_trip() > Duration::zero() &&
          kDearSendsInARoundTrip * std::ranges::min(send_times_) > round_trip();
 }
 

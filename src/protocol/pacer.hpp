@@ -37,6 +37,8 @@ class Pacer {
   void handle_arrival(Time now, JobRank from, const Stamp& stamp, uint64_t payload_bytes);
   // Whatever had reached the node by `time` has been passed to handle_arrival.
   void handle_caught_up(Time time) { gauge_.handle_caught_up(time); }
+  // Whether the driver should time the next message without a payload. Asked once for each.
+  bool wants_send_time();
   // A core that had nothing else to do took this long to send a message without a payload.
   void handle_send_time(Duration time) { send_times_[sends_timed_++ % send_times_.size()] = time; }
   // Drops the payloads that a communicator still has waiting.
@@ -75,6 +77,7 @@ class Pacer {
   Grantor grantor_;
   std::unordered_map<JobRank, Gate> gates_;
   std::array<Duration, 4> send_times_{};
+  uint64_t sends_offered_ = 0;
   uint64_t sends_timed_ = 0;
 };
 

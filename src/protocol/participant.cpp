@@ -359,7 +359,7 @@ void Participant::learn(Seq seq, const Observation& seen) {
   if (seen.plausible() && follows_arrivals(options_.algorithm)) {
     const Operation& operation = active_.at(seq).channel.operation();
     selector_.observe(operation, ledger_.shapes_for(seq), seen.since_arrival,
-                      patience_.round_trip());
+                      patience_.round_trip(), seen.sends_are_dear != 0);
     forecast_.observe(operation, seen);
   }
   ledger_.record_shapes(seq, selector_.shapes(), forecast_.stragglers());

@@ -17,8 +17,8 @@ constexpr Shape kMost{7, 3};
 }  // namespace
 
 void Selector::observe(const Operation& operation, const Shapes& shapes, Duration exposed,
-                       std::optional<Duration> round_trip) {
-  if (round_trip) note_round_trip(*round_trip);
+                       std::optional<Duration> round_trip, bool sends_are_dear) {
+  if (round_trip) start_from(starting_piece_bytes(*round_trip, sends_are_dear));
   const Call& call = operation.call;
   if (call.kind != Kind::kAllreduce || !operation.is_bulk()) return;
   if (operation.first == 0) call_shape_ = shapes[size_class(bytes_of(call))];
@@ -26,8 +26,7 @@ void Selector::observe(const Operation& operation, const Shapes& shapes, Duratio
     observe_call(call, call_shape_, std::min(exposed, kLongestSample));
 }
 
-void Selector::note_round_trip(Duration round_trip) {
-  const uint32_t piece_bytes = starting_piece_bytes(round_trip);
+void Selector::start_from(uint32_t piece_bytes) {
   if (std::exchange(starting_piece_bytes_, piece_bytes) == piece_bytes) return;
   for (size_t size = 0; size < kSizeClasses; ++size) {
     const auto known = classes_.find(size);

@@ -21,9 +21,9 @@ class Selector {
   Selector(const Selector&) = delete;
 
   // For every operation. `shapes` were in force for it, and it committed `exposed` after the last
-  // arrival at its call. `round_trip` must be the same on every node.
+  // arrival at its call. The last two must be the same on every node.
   void observe(const Operation& operation, const Shapes& shapes, Duration exposed,
-               std::optional<Duration> round_trip);
+               std::optional<Duration> round_trip, bool sends_are_dear = false);
   // What to plan the next call with.
   const Shapes& shapes() const { return shapes_; }
 
@@ -49,7 +49,7 @@ class Selector {
     uint32_t unlike_in_a_row = 0;
   };
 
-  void note_round_trip(Duration round_trip);
+  void start_from(uint32_t piece_bytes);
   void observe_call(const Call& call, Shape shape, Duration exposed);
   SizeClass new_class(const Call& call, Shape start) const;
   std::vector<Shape> rivals(const Call& call, Shape favourite) const;

@@ -21,8 +21,6 @@ using protocol::Urgency;
 constexpr Duration kLongestSleep = 100ms;
 // Far more than the barrier that opens a communicator can bring one node.
 constexpr size_t kMostStrays = 4096;
-// A message that is timed cannot share a packet.
-constexpr uint64_t kSendsPerTiming = 17;
 
 protocol::Pacing pacing_from(const Settings& settings) {
   if (const auto pacing = protocol::Pacing::parse(settings.pacing)) return *pacing;
@@ -256,8 +254,8 @@ bool Engine::send_parcels() {
   bool any = false;
   while (std::optional<protocol::Parcel> parcel = pacer_.poll(now, backlog_bytes)) {
     if (parcel->message.payload) backlog_bytes += parcel->message.payload->bytes;
-    const bool timed = parcel->urgency == Urgency::kControl && around_.crowding.roomy &&
-                       ++control_sends_ % kSendsPerTiming == 0;
+    const bool timed =
+        parcel->urgency == Urgency::kControl && around_.crowding.roomy && pacer_.wants_send_time();
     timed ? send_and_time(*parcel) : send(*parcel);
     any = true;
   }

@@ -105,7 +105,6 @@ class Engine final : net::Receiver {
   protocol::StallAges stall_ages_;
   std::map<CommId, std::unique_ptr<CommDriver>> drivers_;
   std::deque<Stray> strays_;
-  uint64_t control_sends_ = 0;
   Bytes head_;
 };
 

@@ -258,7 +258,7 @@ bool Engine::start_sending() {
   // A result is passed on with the checksum that it came with. Its root's one pass is left out.
   const bool is_result = std::holds_alternative<protocol::Result>(parcel->message.topic);
   const Duration hashing = is_result ? Duration::zero() : checksum_cost(*parcel);
-  if (!transfer_.bulk && !node_.cores.take_turns())
+  if (!transfer_.bulk && !node_.cores.take_turns() && pacer_.wants_send_time())
     pacer_.handle_send_time(world_.host.message_cpu);
   transfer_.content = std::make_shared<protocol::Parcel>(std::move(*parcel));
   occupy<&Engine::on_posted>(cpu_stage(transfer_), {world_.host.message_cpu + hashing});

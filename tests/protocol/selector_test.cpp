@@ -128,6 +128,18 @@ TEST(Selector, ASizeThatComesLateStartsWellAtItsFirstCall) {
   EXPECT_EQ(plan.row_nodes, 8);
 }
 
+TEST(Selector, StartsWithFewLongPiecesWhereSendsAreDear) {
+  const Layout layout = nodes(4);
+  Selector selector(layout, {});
+  selector.observe(plan_operation(sum_of(8), 0, layout, {}), {}, 1ms, 25us, true);
+  const auto pieces = [&](uint64_t bytes) {
+    return plan_operation(sum_of(bytes), 0, layout, {}, Algorithm::kLatecomer, selector.shapes())
+        .piece_count();
+  };
+  EXPECT_EQ(pieces(16 * kKiB), 1);
+  EXPECT_EQ(pieces(kMiB), 8);
+}
+
 TEST(Selector, LeavesAWrongStartWithinFiftySteps) {
   EXPECT_LT(mean_loss({64 * kKiB, 16, 300}, 50, 100), 0.02);
   EXPECT_LT(mean_loss({8 * kKiB, 32, 300}, 50, 100), 0.02);
