@@ -126,7 +126,8 @@ void PlanSearch::judge(Shape rival) {
     usual_ = Duration(times_[rival].median());
     set_favourite(rival);
   } else if (gap - 3 * error / 2 > -kLeastGainPermille || contest.comparison.full()) {
-    const uint64_t lost = std::max(gap, kLeastPricePermille) * contest.comparison.pairs() / kPairsOfOneTrial;
+    const uint64_t lost =
+        std::max(gap, kLeastPricePermille) * contest.comparison.pairs() / kPairsOfOneTrial;
     const uint64_t first = std::max(kShortestDismissalCalls, lost / kLossPerCallPermille);
     contest.dismissed_until_call =
         calls_ + (first << std::min(contest.dismissals++, kMostDoublings));
