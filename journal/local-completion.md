@@ -56,8 +56,10 @@ A node's only rank has no fold. The transport sends its buffer as it lies, at a 
 - `fault_sim --local` does the same with the real participant. In 5,000 seeds, 690 runs gave an error for a value that had been ready. We then planted
   the trap above, and 20,000 seeds did not catch it. Pausing the node that is to be fooled was not enough either: on resuming it reads the alarms before the
   data. It has to be paused *and* lose the alarms, like a suspended virtual machine. With that fault added, seed 3024 shows the wrong value.
+- `fault_sim --straggler` adds a node that is sent the others' sums ahead, small ones too, and loses it as it becomes ready: 1,053 of 5,000 runs fail a ready value.
+  A straggler that rounds one rank too soon is caught by seed 29.
 - The real fault tests record each ready value and overwrite every buffer at once. A rank that skipped the last piece's flag was caught in the first job.
-  Killing a rank just after it is ready hardly ever failed that call on loopback, since its node had reported by then. So one scenario narrows the links
-  and loses a regular straggler, which alone holds the result for many milliseconds.
+  Killing a rank just after it is ready hardly ever failed that call on loopback, since its node had reported by then. So two scenarios narrow the links
+  and lose a regular straggler, which alone holds the result for many milliseconds.
 - One rule has no test that fails without it: that a released shared result is kept until its confirmation. To break it, a vector of several operations must
   still be leaving the node when the next call's results land there, and we found no way to arrange that through the public interface.
