@@ -60,10 +60,11 @@ CostModel recorded_costs(workload::DataKind kind);
 // In copies, from the same file. A packed operand of a sum costs no more than a raw one.
 struct PackingCosts {
   double pack;
+  double pack_sparse;
   double pack_zeros;
   double unpack;
   size_t declining_bytes;  // Finding that a piece does not pack takes as long as copying these.
 };
-inline constexpr PackingCosts kRecordedPackingCosts{1.15, 0.6, 1.1, 11 * kKiB};
+inline constexpr PackingCosts kRecordedPackingCosts{1.15, 0.92, 0.6, 1.1, 11 * kKiB};
 
 }  // namespace lc::kernel_costs

@@ -11,8 +11,9 @@ Costs::Costs(const Scenario& scenario)
 
 Effort Costs::pack(uint64_t bytes, uint64_t packed_bytes) const {
   if (packed_bytes == 0) return copy(kRecordedPackingCosts.declining_bytes);
-  const bool only_zeros = packed_bytes < bytes / 256;
-  const double copies = only_zeros ? kRecordedPackingCosts.pack_zeros : kRecordedPackingCosts.pack;
+  const double copies = packed_bytes < bytes / 256  ? kRecordedPackingCosts.pack_zeros
+                        : packed_bytes < bytes / 16 ? kRecordedPackingCosts.pack_sparse
+                                                    : kRecordedPackingCosts.pack;
   return {copy_rate_.time_for(copies * bytes), bytes + packed_bytes};
 }
 
