@@ -30,6 +30,11 @@ dropped, because it decides the sign of a sum of -0s.
 **So the fold is the bottleneck, and it is one of memory.** Finding that 32 MiB are zeros takes nine tenths of the time of adding them up plainly. Only the program could
 tell us without that, and no interface lets it.
 
+## Raw pieces
+A node's only rank has no fold, so its engine looks at eight elements of each piece, and packs the piece if five are zeros. On 256 such nodes, with one thread doing everything, that took a
+calm `owned` step from 1,521 us to 1,432, and a `sparse` one from 1,607 *up* to 1,624: there packing costs the one core 0.92 copies and spares it nothing. We kept it, because over TCP sending costs a core more than that. The
+model is unkind to both, since it charges a packed operand of a sum as a raw one.
+
 ## Sparse data
 With `sparse` data, 2% of each rank's elements are non-zero, at random places. A node's partial takes 1.45 bytes an element, but it cost more than a dense one both to make and to add.
 
