@@ -175,6 +175,9 @@ at 2.4 to 3.4 MiB at 4 Gb/s: no pacing at all. Real exposed ms / the victim's p9
 | 4 Gb/s | 13.6 - 14.4 / 11.6 - 12.8 | 12.4 - 14.3 / 10.0 - 13.2 | 11.1 - 11.5 / 7.9 - 8.5 | 11.1 - 11.5 / 7.2 - 8.5 | 13.3 - 14.3 / 11.1 - 11.9 |
 
 A short backlog shortened the step too, by a sixth, since urgent payloads can overtake only in the outbox. So the limit now has a ceiling of 250 us of the link.
+At first it applied everywhere, which was wrong. With one core a node, on a busy machine, a late rank's compute keeps the engine away for milliseconds at a time, and
+the link then idles: 3 nodes at 2 Gb/s, `one-late`, local completion, private buffers, left 40.7 and 42.5 ms exposed with the ceiling, 34.1 and 35.7 without, and 33.7 and
+31.2 unpaced. So it now applies only where the engine has a core to itself. On shared cores pacing still costs up to 14% there, mostly in needless grants.
 At 1 Gb/s the victim's p99 is 3 ms with no vector at all, from waiting for a core, and 5.5 with the vector but no bursts.
 
 **Earlier grants do not help,** again. In the model a burst fills a port in 35 us, and noticing it and telling a row takes about 30. Halving the trigger moved

@@ -4,9 +4,9 @@
 //
 // The least that keeps the link busy depends on how long the driver stays away, so it is found by
 // trial, as Linux does for its network cards: more after the link has run dry while payloads
-// waited, less after a long stretch in which it never came near that. But a driver that shares its
-// core is sometimes away for milliseconds. A backlog to cover that would stand in front of every
-// urgent message all the time, which costs more than the idle link, so there is a ceiling.
+// waited, less after a long stretch in which it never came near that. But any driver is held up
+// now and then. If that is rare, a backlog to cover it costs more than the idle link, since it
+// stands in front of every urgent message all the time. So the caller may set a ceiling.
 
 #include "base/types.hpp"
 

@@ -56,7 +56,7 @@ std::optional<Parcel> Pacer::poll(Time now, uint64_t backlog_bytes) {
 bool Pacer::link_has_room(Time now, uint64_t backlog_bytes) {
   if (pacing_.mode == Pacing::Mode::kOff || gauge_.tunnelled()) return true;
   BacklogLimit::Bounds bounds{.floor_bytes = gauge_.bytes_in(gauge_.round_trip())};
-  if (gauge_.ready())
+  if (gauge_.ready() && driver_ == Driver::kHasOwnCore)
     bounds.ceiling_bytes = std::min(bounds.ceiling_bytes, gauge_.bytes_in(kLongestBacklog));
   return limit_.has_room(now, backlog_bytes, bounds);
 }

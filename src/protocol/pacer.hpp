@@ -23,9 +23,13 @@ class Pacer {
   // Until when a link counts a byte as backlog. A socket can say what has left the node, but a card
   // that reads payloads by itself knows only what the receiver has acknowledged.
   enum class Backlog : uint8_t { kUntilLeft, kUntilAcknowledged };
+  // One that shares its core with a computing rank is away for milliseconds, and only a long
+  // backlog keeps its link busy meanwhile.
+  enum class Driver : uint8_t { kHasOwnCore, kSharesCore };
 
-  explicit Pacer(Pacing pacing, Backlog backlog = Backlog::kUntilLeft)
-      : pacing_(pacing), backlog_(backlog), grantor_(pacing, gauge_, outbox_) {}
+  explicit Pacer(Pacing pacing, Backlog backlog = Backlog::kUntilLeft,
+                 Driver driver = Driver::kHasOwnCore)
+      : pacing_(pacing), backlog_(backlog), driver_(driver), grantor_(pacing, gauge_, outbox_) {}
   Pacer(const Pacer&) = delete;
 
   void push(Parcel parcel) { outbox_.push(std::move(parcel)); }
@@ -71,6 +75,7 @@ class Pacer {
 
   Pacing pacing_;
   Backlog backlog_;
+  Driver driver_;
   Outbox outbox_;
   QueueGauge gauge_;
   BacklogLimit limit_;

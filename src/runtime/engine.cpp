@@ -60,7 +60,9 @@ struct Engine::Shipment {
 Engine::Engine(Surroundings surroundings, std::unique_ptr<net::Transport> transport)
     : around_(surroundings),
       transport_(std::move(transport)),
-      pacer_(pacing_from(around_.settings), backlog_of(around_.settings)) {
+      pacer_(pacing_from(around_.settings), backlog_of(around_.settings),
+             around_.crowding.spare_cores ? protocol::Pacer::Driver::kHasOwnCore
+                                          : protocol::Pacer::Driver::kSharesCore) {
   const bootstrap::Roster& roster = around_.roster;
   transport_->start(
       roster.self, [&roster](JobRank rank) { return roster.cards.at(rank).transport; }, roster.key,

@@ -58,9 +58,11 @@ Engine::Engine(World& world, Node& node)
     : world_(world),
       node_(node),
       copies_payloads_(world.host.byte_cpu_ns > 0 || world.host.stack),
-      pacer_(pacing_of(world.scenario), copies_payloads_
-                                            ? protocol::Pacer::Backlog::kUntilLeft
-                                            : protocol::Pacer::Backlog::kUntilAcknowledged),
+      pacer_(pacing_of(world.scenario),
+             copies_payloads_ ? protocol::Pacer::Backlog::kUntilLeft
+                              : protocol::Pacer::Backlog::kUntilAcknowledged,
+             node.cores.has_spare() ? protocol::Pacer::Driver::kHasOwnCore
+                                    : protocol::Pacer::Driver::kSharesCore),
       engine_({kComm, world.layout, node.id, world.host.cores, node.ledger, node.workbench.jobs(),
                pacer_, node.workbench, *this, *this},
               options_of(world)) {

@@ -158,21 +158,26 @@ TEST(BacklogLimit, FollowsWhatTheLinkSendsWhileTheDriverIsAway) {
   EXPECT_LE(settle(kPiece), 3 * kPiece);
 }
 
-TEST(Pacer, ADriverThatIsOftenAwayDoesNotMakeTheBacklogLong) {
-  // A piece in every 100 us: a link of 2.6 Gb/s.
-  Pacer pacer({});
+// On a link of 2.6 Gb/s, which carries a piece in 100 us.
+uint64_t backlog_after_long_absences(Pacer::Driver driver) {
+  Pacer pacer({}, Pacer::Backlog::kUntilLeft, driver);
   Time now{0};
   for (int piece = 0; piece < 200; ++piece, now += 100us) {
     pacer.handle_arrival(now, 1, {.sent = now - 20us, .least_lag = 20us}, kPiece);
     pacer.handle_caught_up(now);
   }
-  for (int piece = 0; piece < 5000; ++piece) pacer.push(piece_for(1));
+  for (int piece = 0; piece < 50000; ++piece) pacer.push(piece_for(1));
   uint64_t backlog = 0;
   for (int visit = 0; visit < 20; ++visit, now += 5ms) {
     backlog = 0;
     while (pacer.poll(now, backlog)) backlog += kPiece;
   }
-  EXPECT_LE(backlog, 3 * kPiece);
+  return backlog;
+}
+
+TEST(Pacer, OnlyADriverThatSharesItsCoreLeavesALongBacklog) {
+  EXPECT_LE(backlog_after_long_absences(Pacer::Driver::kHasOwnCore), 3 * kPiece);
+  EXPECT_GE(backlog_after_long_absences(Pacer::Driver::kSharesCore), kMiB);
 }
 
 TEST(Pacer, CostsNoMessagesWithoutAQueue) {
