@@ -106,7 +106,6 @@ bool NodeEngine::poll_ahead(Time now, Watch& watch) {
   const uint32_t before = watch.next_ahead;
   while (participant_.wants_ahead(watch.seq) && watch.next_ahead < watch.view->piece_count()) {
     const auto early = watch.view->board().take_ahead(watch.next_ahead);
-    if (!early && watch.view->board().want_first_input()) node_.cores.wake_ranks(1);
     if (!early) break;
     const uint32_t position = watch.next_ahead++;
     participant().handle_ahead(

@@ -64,10 +64,6 @@ std::optional<Fold> OpView::claim_early(Time now, Duration patience) {
     ready_since_ = ready_inputs_ < local_ranks_ ? now : kNever;
     early_scan_ = 0;
   }
-  if (ready_inputs_ == 1 && !first_input_wanted_ && board_.first_input_wanted()) {
-    first_input_wanted_ = true;
-    ready_since_ = std::min(ready_since_, now - patience);
-  }
   if (now < early_due(patience)) return std::nullopt;
   const std::optional<Fold> fold = board_.claim_early(ready_inputs_, early_scan_);
   if (!fold) ready_since_ = kNever;

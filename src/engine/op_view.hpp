@@ -111,7 +111,6 @@ class OpView {
   protocol::FoldBoard board_;
 
   bool skips_ahead_ = false;
-  bool first_input_wanted_ = false;
   uint32_t ready_pieces_ = 0;  // In every input.
   uint32_t ready_inputs_ = 0;  // Whole.
   Time ready_since_ = kNever;  // Never, once the early folds for these inputs are all claimed.

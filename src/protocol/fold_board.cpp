@@ -26,7 +26,7 @@ uint64_t pack(FoldedPiece piece) {
 // An early fold must at least halve what is left for the final one, which bounds the passes over a
 // piece by the logarithm of the ranks.
 bool worth_folding(uint32_t folded, uint32_t ready, uint32_t ranks) {
-  return ready > folded && ready < ranks && ready - folded >= ranks - ready;
+  return ready >= 2 && ready > folded && ready < ranks && ready - folded >= ranks - ready;
 }
 
 }  // namespace
@@ -35,12 +35,6 @@ void FoldBoard::reset() {
   for (Cell& cell : cells_) cell.store(0, std::memory_order_relaxed);
   counters_->claimed.store(0, std::memory_order_relaxed);
   counters_->finished.store(0, std::memory_order_relaxed);
-  counters_->first_input_wanted.store(false, std::memory_order_relaxed);
-}
-
-bool FoldBoard::want_first_input() {
-  return local_ranks_ == 2 && !first_input_wanted() &&
-         !counters_->first_input_wanted.exchange(true);
 }
 
 std::optional<Fold> FoldBoard::claim_final(uint32_t ready_pieces, bool skip_ahead) {
@@ -56,7 +50,6 @@ std::optional<Fold> FoldBoard::claim_final(uint32_t ready_pieces, bool skip_ahea
 }
 
 std::optional<Fold> FoldBoard::claim_early(uint32_t ready_inputs, uint32_t& scan) {
-  if (ready_inputs == 1 && !first_input_wanted()) return std::nullopt;
   if (!worth_folding(0, ready_inputs, local_ranks_)) return std::nullopt;
   while (scan < cells_.size()) {
     const uint32_t position = scan++;

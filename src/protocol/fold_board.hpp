@@ -45,7 +45,6 @@ class FoldBoard {
   struct Counters {
     std::atomic<uint32_t> claimed;  // Final folds.
     std::atomic<uint32_t> finished;
-    std::atomic<bool> first_input_wanted;
   };
   using Cell = std::atomic<uint64_t>;
 
@@ -68,11 +67,6 @@ class FoldBoard {
   // The partial of all inputs but the last, if the piece is in that state and nobody has claimed
   // it.
   std::optional<FoldedPiece> take_ahead(uint32_t position);
-
-  // Of two inputs, the first is not worth an early fold unless the engine wants to send it ahead.
-  // Returns whether that is news.
-  bool want_first_input();
-  bool first_input_wanted() const { return counters_->first_input_wanted.load(); }
 
   // Final folds up to here have been started, or passed over.
   uint32_t claimed() const { return counters_->claimed.load(); }

@@ -54,9 +54,10 @@ std::vector<uint32_t> GridSchedule::ranks_by_position() const {
 }
 
 void GridSchedule::handle_local(uint32_t piece, Addend addend) {
-  if (!std::exchange(contributing_, true)) {
+  if (!contributing_) {
+    redirect_to_roots(/*arriving=*/true);
+    contributing_ = true;
     note_leads();
-    redirect_whole_node();
   }
   if (!goes_direct_[piece]) return route(piece, std::move(addend));
   contribute(grid_.root(piece), Urgency::kContribution, piece, std::move(addend));
@@ -66,10 +67,11 @@ bool GridSchedule::wants_ahead() const {
   // Few enough that the late rank's own pieces never queue behind them for long.
   constexpr uint32_t kMostUnsent = 4;
   const bool behind = progress_.share_of_others() >= Delegation::kLeastLead;
-  return adaptive_ && behind && channel_.unsent() < kMostUnsent;
+  return adaptive_ && behind && !all_direct_ && channel_.unsent() < kMostUnsent;
 }
 
 void GridSchedule::handle_ahead(uint32_t piece, Addend addend) {
+  sends_ahead_ = true;
   goes_direct_[piece] = may_join_at_root();
   if (goes_direct_[piece]) {
     addend.direct_ranks = 1;
@@ -79,27 +81,21 @@ void GridSchedule::handle_ahead(uint32_t piece, Addend addend) {
   route(piece, std::move(addend));
 }
 
-// With one node from each row at most, a root gets no more such pieces than it has rows below it.
+// If only the last node of each row does, a root gets no more such pieces than it has rows below it.
 bool GridSchedule::may_join_at_root() const {
-  if (grid_.hierarchy().top() == row_) return false;
-  if (pieces_owned_ < kLeastRoundsForShortcuts &&
-      channel_.layout().node_count() > kMostNodesInFullMesh)
-    return false;
-  return progress_.others_have_arrived();
+  const bool few_connections = pieces_owned_ >= kLeastRoundsForShortcuts ||
+                               channel_.layout().node_count() <= kMostNodesInFullMesh;
+  return adaptive_ && few_connections && grid_.hierarchy().top() != row_ &&
+         (progress_.others_have_arrived() || progress_.has_all_of_others());
 }
 
-// The rest of the row has turned out to be on time after all.
-void GridSchedule::redirect_late_rank() {
-  if (ahead_through_row_.empty() || contributing_ || !may_join_at_root()) return;
+// Before this node has contributed: the rest of the row may have turned out to be on time. Once it
+// has sent everything, its sums should climb while this node waits for its ranks or folds their inputs.
+void GridSchedule::redirect_to_roots(bool arriving) {
+  if (contributing_ || all_direct_ || !may_join_at_root()) return;
   redirect(std::exchange(ahead_through_row_, {}), 1);
-}
-
-// The row's sums can climb while this node makes its own, which takes it a vector's time.
-void GridSchedule::redirect_whole_node() {
-  if (!adaptive_ || pieces_owned_ < kLeastRoundsForShortcuts || grid_.hierarchy().top() == row_)
-    return;
-  if (!progress_.has_all_of_others()) return;
-  redirect(std::exchange(ahead_through_row_, {}), 1);
+  if (!progress_.has_all_of_others() || (sends_ahead_ && !arriving)) return;
+  all_direct_ = true;
   std::vector<uint32_t> rest;
   for (uint32_t piece = 0; piece < goes_direct_.size(); ++piece) {
     if (!goes_direct_[piece]) rest.push_back(piece);
@@ -175,7 +171,7 @@ void GridSchedule::handle_contribution(NodeId from, uint32_t piece, Addend adden
   } else {
     accumulate(piece, std::move(addend));
   }
-  redirect_late_rank();
+  redirect_to_roots(/*arriving=*/false);
 }
 
 void GridSchedule::contribute(NodeId to, Urgency urgency, uint32_t piece, Addend addend) {

@@ -92,8 +92,7 @@ class GridSchedule final : public Schedule {
 
   // Joining at the root.
   bool may_join_at_root() const;
-  void redirect_late_rank();
-  void redirect_whole_node();
+  void redirect_to_roots(bool arriving);
   void redirect(const std::vector<uint32_t>& pieces, uint32_t ranks);
   void handle_direct(ByteView pieces, uint32_t ranks);
 
@@ -120,6 +119,8 @@ class GridSchedule final : public Schedule {
   std::vector<bool> goes_direct_;     // By piece: what is left of it goes straight to the root.
   std::vector<uint32_t> ahead_through_row_;  // Pieces that went ahead, and do not.
   uint32_t results_missing_ = 0;
+  bool sends_ahead_ = false;
+  bool all_direct_ = false;
   bool grace_over_ = false;
   bool far_ahead_ = false;  // Of any owner that is still absent.
   bool contributing_ = false;

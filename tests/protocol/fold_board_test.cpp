@@ -62,17 +62,5 @@ TEST_F(EightRanks, AFinalFoldIsLeftToTheRankThatHoldsThePiece) {
   EXPECT_TRUE(board_.all_finished());
 }
 
-TEST(TwoRanks, FoldTheFirstInputOnlyToSendItAhead) {
-  FoldBoard::Counters counters{};
-  std::array<FoldBoard::Cell, 1> cells{};
-  FoldBoard board(counters, cells, 2);
-  uint32_t scan = 0;
-  EXPECT_FALSE(board.claim_early(1, scan));
-  EXPECT_TRUE(board.want_first_input());
-  EXPECT_FALSE(board.want_first_input());
-  board.publish(board.claim_early(1, scan).value(), 100);
-  EXPECT_EQ(board.take_ahead(0).value().inputs, 1);
-}
-
 }  // namespace
 }  // namespace lc::protocol
