@@ -44,8 +44,9 @@ bool NodeEngine::poll_entries(Time now) {
   while (OpView* view = node_.memory.find(entered_ + 1)) {
     watches_.push_back({++entered_, view});
     participant_.set_sends_are_dear(node_.pacer.sends_are_dear());
-    participant().handle_entry(now, entered_, view->operation(),
-                               node_.pacer.link_is_slow_for(view->operation()));
+    const bool slow_link =
+        node_.pacer.tunnelled() || node_.pacer.link_is_slow_for(view->operation());
+    participant().handle_entry(now, entered_, view->operation(), slow_link);
   }
   return entered_ != before;
 }

@@ -45,10 +45,10 @@ constexpr Duration spin_time(bool has_own_core) {
   return has_own_core ? Duration(std::chrono::milliseconds(3)) : std::chrono::microseconds(50);
 }
 
-// A round trip that is spent in software needs the node's cores, and a waiting rank then has none
+// A tunnel's packets need the node's cores, and a waiting rank then has none
 // to itself unless some are left over.
-constexpr bool rank_has_own_core(bool core_for_each_rank, bool spare_cores, bool long_round_trip) {
-  return core_for_each_rank && (spare_cores || !long_round_trip);
+constexpr bool rank_has_own_core(bool core_for_each_rank, bool spare_cores, bool tunnelled) {
+  return core_for_each_rank && (spare_cores || !tunnelled);
 }
 
 // How long no input must have come before an early fold, since ranks that come together need just

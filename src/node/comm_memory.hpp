@@ -25,7 +25,7 @@ struct Commons {
   alignas(kCacheLineBytes) std::atomic<uint32_t> awake;    // Waiting ranks that look for work.
   // A hint, on a single node: this operation's last arriver has gone off without folding it.
   alignas(kCacheLineBytes) std::atomic<Seq> left_to_others;
-  alignas(kCacheLineBytes) std::atomic<bool> long_round_trip;  // By the engine's measure.
+  alignas(kCacheLineBytes) std::atomic<bool> tunnelled;  // By the engine's measure.
   JobBoard jobs;
   BlockPool results;  // Openers take turns with these two.
   BlockPool partials;

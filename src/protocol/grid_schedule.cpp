@@ -81,7 +81,8 @@ void GridSchedule::handle_ahead(uint32_t piece, Addend addend) {
   route(piece, std::move(addend));
 }
 
-// If only the last node of each row does, a root gets no more such pieces than it has rows below it.
+// If only the last node of each row does, a root gets no more such pieces than it has rows below
+// it.
 bool GridSchedule::may_join_at_root() const {
   const bool few_connections = pieces_owned_ >= kLeastRoundsForShortcuts ||
                                channel_.layout().node_count() <= kMostNodesInFullMesh;
@@ -90,7 +91,8 @@ bool GridSchedule::may_join_at_root() const {
 }
 
 // Before this node has contributed: the rest of the row may have turned out to be on time. Once it
-// has sent everything, its sums should climb while this node waits for its ranks or folds their inputs.
+// has sent everything, its sums should climb while this node waits for its ranks or folds their
+// inputs.
 void GridSchedule::redirect_to_roots(bool arriving) {
   if (contributing_ || all_direct_ || !may_join_at_root()) return;
   redirect(std::exchange(ahead_through_row_, {}), 1);

@@ -54,6 +54,7 @@ class Pacer {
   Duration queue_delay() const { return gauge_.queue_delay(); }
   // Whether a core can pass over the operation's vector many times while the link carries it once.
   bool link_is_slow_for(const Operation& operation) const;
+  bool tunnelled() const { return gauge_.tunnelled(); }
   Duration round_trip() const { return gauge_.round_trip(); }
   // Whether sending a message takes most of the time in which it arrives.
   bool sends_are_dear() const;

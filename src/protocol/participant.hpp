@@ -44,7 +44,7 @@ class Participant {
 
   Participant(const Layout& layout, NodeId self, Ledger& ledger, Host& host, Options options);
 
-  // Nodes need not agree on `slow_link`: see Pacer::link_is_slow_for.
+  // Nodes need not agree on `slow_link`, which means that bytes or messages are dear.
   void handle_entry(Time now, Seq seq, const Operation& operation, bool slow_link = false);
   void handle_halo(Time now, Seq seq, Rank rank, const HaloLists& lists);
   void handle_local(Time now, Seq seq, uint32_t piece, Addend addend);

@@ -150,9 +150,8 @@ void CommDriver::store_halo(Seq seq, Rank rank, uint32_t index, const Payload& p
 
 void CommDriver::committed(Seq seq) {
   services_.paths.record({group_->id(), seq, "committed"});
-  const bool long_round_trip = services_.pacer.round_trip() >= protocol::kLongRoundTrip;
-  if (memory_.commons().long_round_trip != long_round_trip)
-    memory_.commons().long_round_trip = long_round_trip;
+  const bool tunnelled = services_.pacer.tunnelled();
+  if (memory_.commons().tunnelled != tunnelled) memory_.commons().tunnelled = tunnelled;
   if (halo_blocks_.empty()) return;
   const Seq copied = memory_.completed_by_all();
   std::erase_if(halo_blocks_, [&](const auto& block) { return block.first <= copied; });

@@ -97,8 +97,8 @@ void Communicator::stream_backlog() {
 template <typename Done>
 void Communicator::work_until(Done done, bool may_spin) {
   const Crowding& crowding = process_->crowding();
-  Spinner spinner(engine::rank_has_own_core(crowding.roomy, crowding.spare_cores,
-                                            memory_.commons().long_round_trip));
+  Spinner spinner(
+      engine::rank_has_own_core(crowding.roomy, crowding.spare_cores, memory_.commons().tunnelled));
   const bool drives = may_spin && group_->runs_engine() && crowding.roomy;
   if (drives && confirm_at_once(done)) return;
   const int most_tasks = group_->membership.single_node() ? kTasksPerStep : 1;

@@ -5,7 +5,6 @@
 // cores, and when anybody's work ends is a matter of turns (turns.hpp).
 
 #include "engine/rules.hpp"
-#include "protocol/patience.hpp"
 #include "sim/turns.hpp"
 #include "sim/world.hpp"
 
@@ -40,9 +39,8 @@ class Cores {
 
   // How long an idle rank polls before it sleeps.
   Duration spin() const { return spin_; }
-  void note_round_trip(Duration round_trip) {
-    spin_ = engine::spin_time(
-        engine::rank_has_own_core(!shared_, has_spare(), round_trip >= protocol::kLongRoundTrip));
+  void set_tunnelled(bool tunnelled) {
+    spin_ = engine::spin_time(engine::rank_has_own_core(!shared_, has_spare(), tunnelled));
   }
 
   // The memory serves cores and card in turn. Returns when it is done with these bytes.

@@ -303,7 +303,7 @@ void Engine::on_received(uint32_t /*unused*/) {
   protocol::Parcel parcel = std::move(transfer_.as<protocol::Parcel>());
   pacer_.handle_arrival(world_.now(), address_of(transfer_.from), parcel.stamp,
                         payload_bytes(parcel));
-  node_.cores.note_round_trip(pacer_.round_trip());
+  node_.cores.set_tunnelled(pacer_.tunnelled());
   if (parcel.comm == Victim::kId) {
     victim_->handle_message(transfer_.from, std::move(parcel.message));
   } else if (parcel.stamp.has_message()) {
