@@ -37,20 +37,24 @@ neighbour showed up, and nothing went direct. Now the node tells the owners afte
 Direct pieces need a connection from the late node to every root. As for named delegates, that is allowed only where pieces are small, which means that
 messages are cheap, or with 64 nodes at most.
 
-## Nodes of two ranks
+## A node that has sent nothing ahead
 
-One early input was never folded, so such a node sent nothing ahead and could not join at the root. Folding it always would cost every calm step a pass.
-The engine now asks for that fold when it finds its node behind.
+A node that is late as a whole has nothing to send ahead, so we first left it out. But it needs 260 us to fold its own inputs, and the rest of its row's sum can climb
+meanwhile. Once its row has sent everything, it tells each owner in one message that all its ranks go direct. `node-late` went from 1,506 to 1,480, and with
+local completion from 1,476 to 1,449. (These are from the simulator with the shared engine, which has 1,506 where the old one had 1,477.)
 
-Real, 32 two-core virtual machines, 64 ranks, private buffers, agreed, one rank 64 ms late, exposed ms. Before, the late node wrote 512 KiB to each of seven
-owners, and its pieces arrived after 9 ms (median). Now it writes 128 KiB to each of 31 roots, and they arrive after 5 to 6. On a forced plan that gave 30.1 and 31.6,
-alternated with 34.3 and 38.1 for 2c9c718. The gain is less than those medians promise, because the step now waits for the slowest of 31 paths instead of 7.
+A node of two ranks sends nothing ahead either, since one early input is not folded. We built both ways of letting it join at the root. Real, 32 two-core virtual machines,
+64 ranks, private buffers, fixed-work compute, one rank 64 ms late; exposed ms of four alternated runs:
 
-## A node that is late as a whole
+| | agreed | local |
+|---|---|---|
+| the early input goes ahead, and the late one follows packed (c13299d) | 38.9, 36.6, 34.6, 45.0 | 29.5, 29.7, 28.2, 27.2 |
+| **the sum of both goes direct** (kept) | 34.4, 33.2, 31.4, 31.3 | 28.7, 26.1, 24.8, 25.7 |
 
-It has nothing to send ahead, so we first left it out. But it needs 260 us to fold its own inputs, and the rest of its row's sum can climb meanwhile. If it finds on
-arriving that its row has sent everything, it tells each owner in one message that all its ranks go direct. `node-late` went from 1,506 to 1,480, and with
-local completion from 1,476 to 1,449. (These are from the simulator with the shared engine, which has 1,506 where the old one had 1,477.) We did not try it on tunnels, where it is off.
+The first sends a sixth fewer bytes after the arrival, and looked good as long as we timed compute as a wait until a deadline. But it sends a second vector while the late
+rank computes, and on these machines that takes the late rank's core.
+
+On 32 such machines one row of 32 is better still ([slow-networks](slow-networks.md#a-level-costs-more-than-a-long-row)). There every owner is a root, so nothing is left to skip.
 
 ## What is left
 

@@ -74,3 +74,23 @@ left over. The fixed schedules follow it too.
 The buffers were a wrong guess. The machines' counters showed closed windows, and with pieces of 56 KiB about one step in seven took 200 ms longer. A trace
 showed one direction of one path stopping for 146 ms while the other flowed. The counters turned out to include the tunnel's own connections, which use BBR. Its
 pauses to measure last 200 ms and would fit, but we did not verify that, and cannot change it.
+
+## A level costs more than a long row
+
+The same machines, with local completion and fixed-work compute; exposed ms of four alternated runs.
+
+| | nobody late | one late |
+|---|---|---|
+| own choice, starting from rows of 16; owners announce themselves unless the link seems slow | 39.1, 48.1, 47.4, 44.3 | 25.9, 26.5, 27.9, 27.4 |
+| no announcements | 36.5, 38.6, 44.7, 42.4 | 24.8, 26.1, 26.2, 25.3 |
+| and 128 KiB pieces in rows of 16, forced | 38.2, 39.2, 42.7, 37.3 | 27.5, 27.0, 27.2, 27.6 |
+| **in one row of 32** (now the start) | 40.1, 38.0, 39.7, 40.3 | 23.0, 22.9, 22.9, 22.9 |
+| and no delegates | 38.7, 39.1, 38.0, 38.5 | 46.7, 24.1, 22.8, 23.3 |
+| the fixed grid with exact sums and the commit | 38.7, 37.8, 37.9, 37.1 | 22.3, 23.0, 22.4, 25.6 |
+| the fixed grid | 34.9, 34.6, 34.9, 33.9 | 21.9, 21.2, 21.4, 23.0 |
+
+These machines are fast enough that only some nodes took their link for slow, so announcements are now left out in any tunnel. A search that starts in a tunnel takes rows
+of 32 if that saves a level; we measured that on 32 machines only.
+
+**Following arrivals earns nothing here when the late rank changes in every step:** the library equals the fixed grid with exact sums and the commit. The 11% between that and the
+plain grid when nobody is late is about what the bytes say. A sum of two ranks takes 8.7 bytes an element, and a plain one is packed into 7.1.

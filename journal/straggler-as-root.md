@@ -56,3 +56,7 @@ straggler's halo had only just left, with 4 MB of results behind it. The model h
 
 Holding the results back until that commit would have left 4 to 5 ms, and delayed everybody else. Instead the other nodes also add up their small values as
 soon as they arrive, and send those sums to the straggler (`straggler_sum`). That costs each node one message, only while the straggler completes locally.
+
+On those machines a step then loses 14 ms, against 22 for the fixed grid. About half of that is the straggler's compute being slowed: its node receives a vector and sends one meanwhile,
+and the tunnel takes either core. The straggler's engine also writes results for 4 ms before it notices that the last sums are done. Holding all results until then gained nothing
+(18.3, 14.3, 14.9, 16.0 against 13.9, 13.7, 14.4, 15.5), presumably because the writing then falls into the next compute.

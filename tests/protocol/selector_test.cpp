@@ -151,7 +151,7 @@ TEST(Selector, CostsAlmostNothingInALongRun) {
 }
 
 TEST(Selector, TrialsCostLittleInAShortNoisyRun) {
-  const Network tunnel{128 * kKiB, 16, 50'000, kTunnelRoundTrip, 0.05, true};
+  const Network tunnel{128 * kKiB, 32, 50'000, kTunnelRoundTrip, 0.05, true};
   EXPECT_LT(mean_loss(tunnel, 10, 30), 0.04);
   EXPECT_LT(mean_loss(tunnel, 10, 70), 0.03);
 }
