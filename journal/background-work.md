@@ -53,7 +53,7 @@ In a calm modelled step the witnesses' ranks arrive 11 us late, because their en
 brought that down to 2 us, and the step did not move. Making all background work free gained 1.5 us of 1,166. Letting the driver do sums lost 39.
 
 What is left between a calm step and the fixed grid is mostly exactness. At 2,048 ranks the library takes 1,146 us, the same with plain sums 1,123, and the
-fixed grid 1,111. Seven cores are busy summing for three quarters of the exchange, and the exact sums take 12% longer.
+fixed grid 1,111. Seven cores are busy summing for 70% of the exchange, and the exact sums take 12% longer.
 
 ## Where it stands
 
