@@ -94,3 +94,9 @@ We had put the bypass at 3%. We infer that it was on even over loopback, because
 - A frame is sent again from its start. One of many megabytes, on a link that damages a packet in a thousand, would never arrive.
 - Over libfabric nothing is sent again. Its socket providers are there for testing, and damage there is an explicit error.
 - None of this has run on the tunnelled machines for which the bypass was made.
+
+## A damaged SYN-ACK
+
+The independent check changed one byte in the options of SYN-ACKs while connections were being made again. The dialler then lost window scaling and the acceptor kept it, so the
+connection carried 64 bytes every 200 ms for good. That counted as progress, so there was neither a new dial nor an error. The acceptor now says in its challenge whether it scales
+its window, and a dialler that does not dials again. We did not compare the scales themselves, since a proxy may rightly differ. A relay's own connection to the peer is not checked.

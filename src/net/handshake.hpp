@@ -20,6 +20,7 @@ namespace lc::net {
 struct Challenge {
   uint64_t magic;  // Tells the dialer at once if it has reached some other service.
   Nonce nonce;
+  uint64_t scales_windows = 0;  // The acceptor's end of the connection.
 };
 
 struct Hello {

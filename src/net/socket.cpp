@@ -164,6 +164,13 @@ void reset_on_close(int socket) {
 
 bool is_established(int socket) { return remote_endpoint(socket).port != 0; }
 
+bool scales_windows(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  return ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0 ||
+         (info.tcpi_options & TCPI_OPT_WSCALE) != 0;
+}
+
 Fd connect_udp(Endpoint to) {
   Fd socket = open_socket(SOCK_DGRAM);
   const sockaddr_in address = to_sockaddr(to);

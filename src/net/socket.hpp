@@ -51,6 +51,8 @@ void limit_silence(int socket, Duration timeout);
 void reset_on_close(int socket);
 // Whether a connect has succeeded, and the connection has not ended since.
 bool is_established(int socket);
+// Whether this end of a TCP connection believes that both scale their windows.
+bool scales_windows(int socket);
 
 // A datagram socket that sends to `to`. If nothing is bound there, and ICMP gets through,
 // `take_socket_error` says ECONNREFUSED a round trip after a send.

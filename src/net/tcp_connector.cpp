@@ -168,6 +168,11 @@ void TcpConnector::answer_challenge(uint64_t tag, Dial& dial) {
   const auto challenge = WireReader(dial.received).get<Challenge>();
   const auto hello = handshake_->hello(challenge, dial.route.channel, dial.route.via);
   if (!hello) return fail_dial(tag, 0, "some other program answers there");
+  // If the SYN-ACK has lost that option, this end takes a window of 64 KiB for one of 64 bytes, for
+  // good. Through a relay, the second challenge is about another connection.
+  const bool from_other_end = dial.awaits_relay || !dial.route.relayed();
+  if (from_other_end && challenge.scales_windows != 0 && !scales_windows(dial.socket->get()))
+    return fail_dial(tag, 0, "something on the way damages TCP's window scale option");
   dial.received.clear();
   write_message(dial.socket->get(), *hello);  // If this fails, so does the next read.
   if (std::exchange(dial.awaits_relay, false)) {
@@ -195,7 +200,8 @@ void TcpConnector::accept_callers(Time now) {
       evict_caller(now);
       return;
     }
-    const Challenge challenge = Handshake::challenge();
+    Challenge challenge = Handshake::challenge();
+    challenge.scales_windows = scales_windows(socket.get());
     if (!write_message(socket.get(), challenge)) continue;
     const uint64_t tag = ++last_tag_;
     Caller& caller = callers_[tag];

@@ -57,6 +57,13 @@ class MixedScenarios(Choices):
     def mixed_passing_faults(self):
         self._passing_faults(self._any_job(), 4)
 
+    def mixed_damaged_handshake(self):
+        """Connections are made again while the options of every SYN-ACK are being damaged."""
+        after_s, node = self._any_job("step", slow=False), self._some_nodes(1)
+        self._add(Filter(self._nodes, "tcp flags & (syn | ack) == syn | ack @th,288,8 set 0x5a", 0.6),
+                  after_s)
+        self._add(Filter(node, f"ip protocol tcp {RESET}", 0.1), after_s + 0.15)
+
     def mixed_passing_faults_and_a_loss(self):
         after_s = self._any_job()
         self._passing_faults(after_s, 1)
