@@ -79,3 +79,29 @@ While a rank drives the engine, its thread woke every 200 us to see whether the 
 
 The timer ("experiment: the engine's thread sleeps on a timer that the driving rank puts off") would have kept the lease exact, but setting one takes 6 us in this virtual machine. The price of what we kept
 is that after a long run of calls the thread may resume up to 2 ms late. That delays work ahead of a late rank, or a request that is left in flight. The simulator does not model it.
+
+### Long pieces
+
+The search for a plan started from the round trip, which on loopback is short, and so cut 1 MiB into pieces of 16 KiB. But that round trip is all sends. Where they are dear it now starts with pieces of 32 to 256 KiB. On four cores
+that took 10 to 30% off most sizes from 16 KiB to 1 MiB between two nodes, and about 15% from 16 to 64 KiB among four; above that the runs differed more than the builds. Rows of 2 or 4 were no better.
+
+## Real
+
+`benchmarks/loopback.py` on a quiet 32-core virtual machine: 16 ranks, private buffers, agreed, nobody late. Median us from the last arrival to the last return, for three runs alternated with 2c9c718.
+Open MPI uses shared memory within a node, and has the better of two algorithms for each size. MPICH was slower than it throughout.
+
+| nodes | | 256 B | 1 KiB | 4 KiB | 32 KiB | 256 KiB | 1 MiB |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 2 | 2c9c718 | 30, 30, 40 | 64, 78, 90 | 71, 72, 95 | 122, 127, 161 | 397, 418, 515 | 1,279, 1,305, 1,416 |
+| | be024b2 | 30, 33, 46 | 34, 37, 50 | 46, 49, 68 | 113, 121, 159 | 350, 443, 517 | 1,103, 1,256, 1,537 |
+| | Open MPI | 20, 24, 28 | 27, 27, 29 | 56, 69, 73 | 125, 131, 136 | 401, 439, 460 | 1,448, 1,669, 1,794 |
+| 4 | 2c9c718 | 72, 82, 85 | 133, 137, 157 | 140, 147, 157 | 222, 244, 257 | 615, 693, 729 | 1,608, 1,771, 2,035 |
+| | be024b2 | 71, 74, 85 | 60, 73, 91 | 74, 89, 112 | 235, 244, 270 | 583, 764, 778 | 1,785, 2,129, 2,247 |
+| | Open MPI | 36, 37, 45 | 36, 39, 40 | 63, 70, 71 | 150, 155, 164 | 404, 446, 463 | 1,740, 1,847, 1,942 |
+| 8 | 2c9c718 | 113, 125, 132 | 225, 240, 251 | 250, 278, 292 | 286, 312, 483 | 826, 947, 1,032 | 2,091, 2,715, 2,928 |
+| | be024b2 | 145, 153, 155 | 150, 159, 176 | 196, 204, 225 | 336, 361, 407 | 856, 931, 1,023 | 2,599, 2,604, 2,741 |
+| | Open MPI | 55, 58, 61 | 53, 54, 57 | 71, 73, 75 | 160, 170, 175 | 564, 623, 632 | 1,981, 2,083, 2,211 |
+
+The goals were 1.5 times MPI's time up to 4 KiB, 1.1 by 32 KiB, and no slower from 256 KiB. Two nodes meet them. **Four and eight do not:** 1.3 to 2.0 and 2.6 to 2.9 up to 4 KiB, 1.6 and 2.1 at 32 KiB, and 1.15 to 1.7 above.
+Beyond 4 KiB nothing has gained, and 1 MiB on four nodes is a fifth slower than it was, as frames now carry checksums and much else has changed. What remains is the count of sends in a row on one core: an MPI spreads a node's sends over all its ranks,
+and needs no commit. Waiting ranks that send on sockets of their own are the next step, and were not built.
