@@ -413,3 +413,40 @@ This reviewer wrote none of the library or its tests, and changed none. At 736b0
   0.75 to 1.6 s, all 13 inexact verdicts came after the healing had begun. But the margin also skipped 43 that came before it, against 33 that it judged. All 76 were exact. Logging when the healing begins would need no margin.
   Nor does it judge kills. Of 156 aimed at whole nodes, 9 verdicts were not exact. The three that were kept left out only ranks late in the order of killing, which took 3 to 4 ms, and the next communicator blamed just those.
   That fits ranks that answered before they died, which the guarantees allow.
+
+## After checksums, resending and local completion, by a tenth reviewer
+This reviewer wrote none of the library. Runs were made from d21f7c1 to 579d822 as the code changed, four to eleven jobs at a time on 4 cores, with the machine at a load of 30 to 75.
+**In 877 jobs with 1,478 faults there was no wrong value, ready or successful, no late error and no false alarm. Three jobs all but hung, for one cause, which is the library's.**
+
+The promises are [those listed](../tests/faults/README.md): the user's four, the eight details, local completion, passing faults of TCP, the same error after a pause, and `ulimit`.
+Forking, failed allocations and the naming of a damaged link are left to `tests/runtime` and `tests/net`.
+
+**What the tests lacked.** The client's sums never cancelled, tied or held zeros, and local completion met neither resets nor damage. In 57 jobs of the newest scenarios only 3 calls failed after being ready.
+So the client now has such data, and the `mixed_` scenarios draw data, buffers, completion, lateness, links and the fault apart from each other. In a copy that printed its paths, 55 of 101 such jobs refetched a piece, 49 made a
+straggler the root, 11 used one node's exchange, 8 unpacked a result and 1 agreed pairwise. A copy that ignores the bound on truncated partials failed 6 of 12.
+
+| Scenarios | First seeds | Jobs | Faults | Ready, then failed | Slowest error |
+|---|---|--:|--:|--:|--:|
+| `mixed_*`; 335 of them with truncated partials | 7200001, 7300001, 8000001, 8100001, 8200001, 1 | 546 | 1,025 | 507 | 1.73 s |
+| `local_*`, `tcp_*`, `narrowed_*`, short results, paused and frozen quorums | 7100001, 7600001, 8020001, and old seeds | 171 | 256 | 18 | 1.84 s |
+| The ordinary ones, quitters, slow and jammed links, large jobs | 8010001, 8030001, 8040001, 8050001 | 110 | 137 | | 1.96 s (jammed) |
+| Resets for 0.7 s, stalls, silence, damage at every node, a reset behind a queue, a pause of all | 7700001, 7800001 | 50 | 60 | | no errors; **3 hung** |
+
+Under limits from 30 MiB (`-f`) and 200 MiB (`-v`) up, 43 more jobs ran correctly and 30 were refused at start with the limit's name. `odd_values.py` and over 150,000 fresh seeds of `fault_sim` passed. `cold_*` and `soak.py` were not played.
+
+**A damaged handshake leaves a connection that crawls for good.** One packet in 100 had byte 36 of its TCP segment changed, for 3 s. In a SYN-ACK that byte is among the options: the dialer then goes without window scaling,
+while the acceptor keeps it. The dialer sees a window of 64 bytes and sends that much every 0.2 s. This counts as progress, so the connection is not replaced and no error comes, long after the damage has ended.
+It struck 1 job of 8 by chance, and 2 of 2 in which every SYN-ACK was damaged around a reset. `tcp_damaged_bytes` never draws that offset. It was not fixed at 579d822; a dialer could refuse a connection that lacks the option.
+
+**Second readings.** Both looser checks replaced one that was wrong, and both went too far. Each gap now has a doctored history that passed before.
+
+| Changed test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| A resumed rank shares the doubt | Yes: promise 4 demands the others' error, in doubt if theirs was | **It was not.** Any rank that gave up was an excuse, even a cut-off one while the survivors had a verdict, or one that gave up long after the pause. Both are refused now; `fault_sim` refuses the first |
+| The deadline after a lone link | Yes: a lone link cuts nobody off | **It was not.** The second cut restarted the clock even if a rank had been killed in between, so that its loss could be reported after 3.6 s, and even if the verdict was long out. Both are refused now |
+| A cut that nobody ran to see (`fault_sim`) | Yes | Yes. Errors are timed as before, and no success can precede the last start |
+| `tcp_node_cut_off` on three nodes or more | Only in its blame | **No:** it stopped playing two nodes and sub-communicators, where the deadline still holds. `tcp_node_cut_off_in_any_job` plays the old plan, and lets either end of two be blamed. The seeds that had failed pass |
+| An error without a verdict names nobody | Yes | Stricter |
+| The transport's tests of silence, keys, garbage and damage | They named what is gone | Yes: the same bounds and outcomes |
+| The trap in cycle 3; the firewall that forgets for good; the throttle's model; slow paths on 20 nodes | They tested too little | As strict or stricter |
+| `long_results` in CI, 8 jobs for 12 | No | The 12 still pass |
