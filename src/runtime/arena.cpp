@@ -1,11 +1,18 @@
 #include "runtime/arena.hpp"
 
 #include <algorithm>
-#include <bit>
 
 #include "base/error.hpp"
 
 namespace lc::runtime {
+
+namespace {
+
+constexpr uint64_t slab_bytes_for(uint64_t block_bytes) {
+  return block_bytes < node::kPageBytes ? node::kPageBytes : std::max<uint64_t>(block_bytes, kMiB);
+}
+
+}  // namespace
 
 struct Arena::Lease : SharedBlock {
   Lease(std::shared_ptr<Arena> owner, node::Address place, uint64_t size)
@@ -13,11 +20,11 @@ struct Arena::Lease : SharedBlock {
         arena(std::move(owner)) {}
   Lease(const Lease&) = delete;
   ~Lease() {
-    if (free_list) free_list->push_back(address.offset);
+    if (slab) arena->give_back({address.offset, *slab});
   }
 
   std::shared_ptr<Arena> arena;
-  std::vector<uint64_t>* free_list = nullptr;
+  std::optional<size_t> slab;  // None for a view.
 };
 
 std::shared_ptr<SharedBlock> Arena::view(node::Address address, uint64_t bytes) {
@@ -27,41 +34,65 @@ std::shared_ptr<SharedBlock> Arena::view(node::Address address, uint64_t bytes) 
 std::shared_ptr<SharedBlock> Arena::allocate(uint64_t bytes) {
   if (bytes > node::kLargestFileBytes) throw Error(LC_ERR_RESOURCE, "out of shared memory");
   const uint64_t size = std::bit_ceil(std::max<uint64_t>(bytes, kCacheLineBytes));
-  FreeList& blocks = free_[std::countr_zero(size)];
-  std::vector<uint64_t>& free_list = blocks.offsets;
-  if (free_list.empty()) {
-    // With room for all its blocks, the list never has to allocate when one comes back.
-    free_list.reserve(std::bit_ceil(blocks.count + 1));
-    free_list.push_back(carve(size));
-    ++blocks.count;
-  }
-  const node::Address address{node::Address::kBlocks, 0, free_list.back()};
+  FreeList& list = free_list(size);
+  if (list.blocks.empty()) add_slab(size);
+  const Block block = list.blocks.back();
+  const node::Address address{node::Address::kBlocks, 0, block.offset};
   auto lease = std::make_shared<Lease>(shared_from_this(), address, bytes);
-  free_list.pop_back();
-  blocks.idle = std::min(blocks.idle, free_list.size());
-  blocks.trimmed = std::min(blocks.trimmed, blocks.idle);
-  lease->free_list = &free_list;
+  lease->slab = block.slab;
+  ++slabs_[block.slab].blocks_in_use;
+  list.blocks.pop_back();
+  list.idle = std::min(list.idle, list.blocks.size());
+  list.trimmed = std::min(list.trimmed, list.idle);
   return lease;
 }
 
-uint64_t Arena::carve(uint64_t size) {
-  if (size >= node::kPageBytes) return memory_->file().take(size).offset;
-  if (size > page_rest_bytes_) {
-    page_end_offset_ = memory_->file().take(node::kPageBytes).offset + node::kPageBytes;
-    page_rest_bytes_ = node::kPageBytes;
-  }
-  page_rest_bytes_ -= size;
-  return page_end_offset_ - page_rest_bytes_ - size;
+void Arena::give_back(Block block) {
+  Slab& slab = slabs_[block.slab];
+  --slab.blocks_in_use;
+  free_list(slab.block_bytes).blocks.push_back(block);
+}
+
+void Arena::add_slab(uint64_t block_bytes) {
+  const uint64_t slab_bytes = slab_bytes_for(block_bytes);
+  const size_t count = slab_bytes / block_bytes;
+  FreeList& list = free_list(block_bytes);
+  // With room for all its blocks, the list never has to allocate when one comes back.
+  list.blocks.reserve(std::bit_ceil(list.count + count));
+
+  const size_t index = take_spare_slab(slab_bytes).value_or(slabs_.size());
+  if (index == slabs_.size()) slabs_.push_back({memory_->file().take(slab_bytes).offset, 0});
+  Slab& slab = slabs_[index];
+  slab.block_bytes = block_bytes;
+  for (size_t i = count; i-- > 0;) list.blocks.push_back({slab.offset + i * block_bytes, index});
+  list.count += count;
+}
+
+// Each size keeps a slab's worth, so that two which take turns do not pass one back and forth.
+std::optional<size_t> Arena::take_spare_slab(uint64_t slab_bytes) {
+  const auto spare = std::ranges::find_if(slabs_, [&](const Slab& slab) {
+    return slab.blocks_in_use == 0 && slab_bytes_for(slab.block_bytes) == slab_bytes &&
+           free_list(slab.block_bytes).blocks.size() * slab.block_bytes >= 2 * slab_bytes;
+  });
+  if (spare == slabs_.end()) return std::nullopt;
+
+  const size_t index = spare - slabs_.begin();
+  FreeList& list = free_list(spare->block_bytes);
+  const auto leaves = [index](const Block& block) { return block.slab == index; };
+  list.trimmed -= std::ranges::count_if(std::span(list.blocks).first(list.trimmed), leaves);
+  list.idle -= std::ranges::count_if(std::span(list.blocks).first(list.idle), leaves);
+  list.count -= std::erase_if(list.blocks, leaves);
+  return index;
 }
 
 void Arena::trim() {
   for (size_t power = std::countr_zero(node::kPageBytes); power < free_.size(); ++power) {
-    FreeList& blocks = free_[power];
-    for (; blocks.trimmed < blocks.idle; ++blocks.trimmed) {
-      memory_->discard({node::Address::kBlocks, 0, blocks.offsets[blocks.trimmed]},
+    FreeList& list = free_[power];
+    for (; list.trimmed < list.idle; ++list.trimmed) {
+      memory_->discard({node::Address::kBlocks, 0, list.blocks[list.trimmed].offset},
                        uint64_t{1} << power);
     }
-    blocks.idle = blocks.offsets.size();
+    list.idle = list.blocks.size();
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <optional>
 #include <vector>
 
@@ -20,6 +21,10 @@ struct SharedBlock : protocol::Block {
 
 // Makes payloads for the engine. Each keeps the memory mapped, since the transport may hold one
 // long after its communicator has failed and gone.
+//
+// Blocks are powers of two, cut from slabs of one size each. A size that runs out takes an unused
+// slab from another before it takes new memory, so the plans that the selector tries, each with
+// pieces of its own size, share their pages.
 class Arena : public std::enable_shared_from_this<Arena> {
  public:
   explicit Arena(std::shared_ptr<node::CommMemory> memory) : memory_(std::move(memory)) {}
@@ -28,27 +33,37 @@ class Arena : public std::enable_shared_from_this<Arena> {
   std::shared_ptr<SharedBlock> view(node::Address address, uint64_t bytes);
   // Memory that is reused once the payload is dropped. Its `bytes` may be lowered.
   std::shared_ptr<SharedBlock> allocate(uint64_t bytes);
-  // Gives the system the pages of all blocks that have been free since the last call. Each size has
-  // blocks of its own, so otherwise every plan that was ever tried would keep its memory for good.
+  // Gives the system the pages of all blocks that have been free since the last call.
   void trim();
 
  private:
   struct Lease;
+  struct Slab {
+    uint64_t offset;
+    uint64_t block_bytes;
+    uint32_t blocks_in_use = 0;
+  };
+  struct Block {
+    uint64_t offset;
+    size_t slab;
+  };
   // The free blocks of one size. The last one freed is the warmest, and the first to be used again.
   struct FreeList {
-    std::vector<uint64_t> offsets;
+    std::vector<Block> blocks;
     size_t count = 0;    // Free or not.
     size_t idle = 0;     // The first so many have not been used since the last trim,
     size_t trimmed = 0;  // and the first so many of those have no pages.
   };
 
-  // Returns the offset of a new block.
-  uint64_t carve(uint64_t size);
+  FreeList& free_list(uint64_t block_bytes) { return free_[std::countr_zero(block_bytes)]; }
+  void add_slab(uint64_t block_bytes);
+  // Takes an unused slab of that length out of its free list.
+  std::optional<size_t> take_spare_slab(uint64_t slab_bytes);
+  void give_back(Block block);
 
   std::shared_ptr<node::CommMemory> memory_;
+  std::vector<Slab> slabs_;
   std::array<FreeList, 64> free_;  // By the logarithm of their size.
-  uint64_t page_end_offset_ = 0;   // Of the page that small blocks are being cut from.
-  uint64_t page_rest_bytes_ = 0;
 };
 
 }  // namespace lc::runtime

@@ -4,25 +4,57 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <random>
 
 namespace lc::runtime {
 namespace {
 
-TEST(Arena, GivesBackOnlyWhatHasLainUnusedBetweenTwoTrims) {
-  const auto file = std::make_shared<Fd>(node::create_shared_file("test"));
-  const auto arena = std::make_shared<Arena>(std::make_shared<node::CommMemory>(
-      node::CommMemory::Place{file}, std::vector<std::shared_ptr<node::Neighbour>>(1), 0));
-  const auto used_mib = [&] {
+class Arenas : public testing::Test {
+ protected:
+  uint64_t used_mib() const {
     struct stat status {};
     ::fstat(file->get(), &status);
     return status.st_blocks * 512 / kMiB;
-  };
-  const auto filled = [&](uint64_t bytes) {
-    auto block = arena->allocate(bytes);
-    std::fill_n(block->data, bytes, std::byte{7});
-    return block;
-  };
+  }
 
+  std::shared_ptr<SharedBlock> filled(uint64_t bytes, std::byte value = std::byte{7}) {
+    auto block = arena->allocate(bytes);
+    std::fill_n(block->data, bytes, value);
+    return block;
+  }
+
+  const std::shared_ptr<Fd> file = std::make_shared<Fd>(node::create_shared_file("test"));
+  const std::shared_ptr<Arena> arena = std::make_shared<Arena>(std::make_shared<node::CommMemory>(
+      node::CommMemory::Place{file}, std::vector<std::shared_ptr<node::Neighbour>>(1), 0));
+};
+
+TEST_F(Arenas, SizesThatTakeTurnsShareTheirPages) {
+  const uint64_t empty_mib = used_mib();
+  for (uint64_t bytes = 32 * kKiB; bytes <= 256 * kKiB; bytes *= 2) {
+    std::vector<std::shared_ptr<SharedBlock>> loans(16 * kMiB / bytes);
+    for (auto& loan : loans) loan = filled(bytes);
+  }
+  EXPECT_LE(used_mib() - empty_mib, 16 + 4);
+}
+
+TEST_F(Arenas, ABlockInUseIsNeitherLentAgainNorTrimmed) {
+  std::mt19937 random(1);
+  std::vector<std::shared_ptr<SharedBlock>> loans(64);
+  for (int round = 0; round < 200; ++round) {
+    const uint64_t bytes = uint64_t{64} << random() % 13;
+    for (size_t i = 0; i < loans.size(); ++i) {
+      if (random() % 8 == 0) continue;
+      const auto mark = static_cast<std::byte>(i + 1);
+      if (const auto old = std::move(loans[i])) {
+        ASSERT_EQ(std::count(old->data, old->data + old->bytes, mark), old->bytes);
+      }
+      if (random() % 4 != 0) loans[i] = filled(bytes, mark);
+    }
+    if (random() % 4 == 0) arena->trim();
+  }
+}
+
+TEST_F(Arenas, GiveBackOnlyWhatHasLainUnusedBetweenTwoTrims) {
   const auto before = filled(64);
   std::vector loans = {filled(4 * kMiB), filled(4 * kMiB), filled(4 * kMiB)};
   const auto after = filled(64);
