@@ -151,8 +151,9 @@ Address Site::input(uint32_t ticket, uint32_t piece) const {
   return memory_.entry(seq(), ticket).input + offset_of(piece);
 }
 
+// One side after the other, so that a side that is not used has no pages, whatever plans are tried.
 Address Site::partial(uint32_t position, uint32_t side) const {
-  return partials_ + (2 * position + side) * stride_bytes_;
+  return partials_ + (side * operation().piece_count() + position) * stride_bytes_;
 }
 
 Address Site::result(uint32_t piece) const { return memory_.slot(seq()).result + offset_of(piece); }
