@@ -14,9 +14,10 @@ namespace lc {
 inline std::array<std::atomic<uint64_t>, (1 << 20) / 64> owned_descriptors;
 
 inline void note_owned(int fd, bool is_owned) {
-  const size_t word = static_cast<unsigned>(fd) / 64;
+  const auto index = static_cast<unsigned>(fd);
+  const size_t word = index / 64;
   if (word >= owned_descriptors.size()) return;
-  const uint64_t bit = uint64_t{1} << fd % 64;
+  const uint64_t bit = uint64_t{1} << index % 64;
   is_owned ? owned_descriptors[word].fetch_or(bit) : owned_descriptors[word].fetch_and(~bit);
 }
 
