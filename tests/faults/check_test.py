@@ -407,7 +407,7 @@ class AfterTwoQuit(Doctoring):
     def test_a_survivor_that_shrank_is_blamed_with_them(self):
         self.blame([1, 3])
         self.assert_breaks("identity")
-        over = self.member(0).shrink.started - 2.01
+        over = min(self.member(rank).shrink.started for rank in (0, 1, 5)) - 2.01
         pause = {"kind": "pause", "ranks": [1], "start": over - 0.1, "end": over}
         self.faults.append(parse_fault(pause, self.history.node_of))
         self.assert_breaks("the_withdrawn_are_blamed")
