@@ -436,7 +436,8 @@ Under limits from 30 MiB (`-f`) and 200 MiB (`-v`) up, 43 more jobs ran correctl
 
 **A damaged handshake leaves a connection that crawls for good.** One packet in 100 had byte 36 of its TCP segment changed, for 3 s. In a SYN-ACK that byte is among the options: the dialer then goes without window scaling,
 while the acceptor keeps it. The dialer sees a window of 64 bytes and sends that much every 0.2 s. This counts as progress, so the connection is not replaced and no error comes, long after the damage has ended.
-It struck 1 job of 8 by chance, and 2 of 2 in which every SYN-ACK was damaged around a reset. `tcp_damaged_bytes` never draws that offset. It was not fixed at 579d822; a dialer could refuse a connection that lacks the option.
+It struck 1 job of 8 by chance, and 2 of 2 in which every SYN-ACK was damaged around a reset. `tcp_damaged_bytes` never draws that offset. 6d1b5c1 [fixed that form](reconnecting.md#a-damaged-syn-ack): 16 further jobs passed.
+**The same crawl remained at 2572e48 if the option survives with a smaller value** (byte 39 of every SYN and SYN-ACK set to 0 around a reset): 3 of 3 further jobs hung.
 
 **Second readings.** Both looser checks replaced one that was wrong, and both went too far. Each gap now has a doctored history that passed before.
 
