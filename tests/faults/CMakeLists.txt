@@ -26,12 +26,13 @@ endif()
 add_test(NAME faults.real_processes
          COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/drive.py
                  --build ${PROJECT_BINARY_DIR} --faults ${faults})
-set_tests_properties(faults.real_processes PROPERTIES LABELS faults TIMEOUT 1800 RUN_SERIAL ON)
+set_tests_properties(faults.real_processes PROPERTIES LABELS "faults;serial" TIMEOUT 1800
+                                                      RUN_SERIAL ON)
 
 function(drive_test name)
   add_test(NAME faults.${name} COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/drive.py
                                        --build ${PROJECT_BINARY_DIR} ${ARGN})
-  set_tests_properties(faults.${name} PROPERTIES LABELS faults TIMEOUT 600 RUN_SERIAL ON
+  set_tests_properties(faults.${name} PROPERTIES LABELS "faults;serial" TIMEOUT 600 RUN_SERIAL ON
                                                  SKIP_RETURN_CODE 77)
 endfunction()
 
