@@ -15,19 +15,6 @@ constexpr std::array<std::string_view, kCalls> kCallNames{
     "allreduce", "reduce",  "reduce_scatter_block", "bcast",
     "allgather", "barrier", "neighbor_alltoall"};
 
-constexpr std::array<std::string_view, kFates> kFateTexts{
-    "taken",
-    "passed on: left out by LATECOMER_MPI_CALLS",
-    "passed on: a product, or an operation of the program's own",
-    "passed on: a datatype that Latecomer cannot reduce with that operation",
-    "passed on: no data",
-    "passed on: 2 GiB or more to copy",
-    "passed on: invalid arguments",
-    "passed on: a communicator of one rank",
-    "passed on: an intercommunicator, or ranks from outside MPI_COMM_WORLD",
-    "passed on: no blocking collective had set the communicator up yet",
-    "passed on: too many communicators at once"};
-
 [[noreturn]] void reject(std::string_view entry, std::string_view why) {
   throw Error(LC_ERR_ARGUMENT, fmt::format("LATECOMER_MPI_CALLS has \"{}\", but {}", entry, why));
 }
@@ -56,6 +43,8 @@ void apply(std::string_view entry, Choice& choice) {
 
 }  // namespace
 
+std::string_view name_of(Call call) { return kCallNames[static_cast<size_t>(call)]; }
+
 Choice Choice::parse(std::string_view text) {
   Choice choice;
   choice.least_bytes.fill(text.starts_with('^') ? 0 : kNever);
@@ -65,27 +54,6 @@ Choice Choice::parse(std::string_view text) {
     start = end + 1;
   }
   return choice;
-}
-
-Tally::Counts Tally::counts() const {
-  Counts counts{};
-  std::ranges::copy(counts_, counts.begin());
-  return counts;
-}
-
-std::string Tally::describe(const Counts& counts) {
-  std::string text;
-  for (size_t call = 0; call < kCalls; ++call) {
-    for (const bool nonblocking : {false, true}) {
-      const std::string name = fmt::format("{}{}", nonblocking ? "i" : "", kCallNames[call]);
-      for (size_t fate = 0; fate < kFates; ++fate) {
-        if (const uint64_t count = counts[index(call, nonblocking, fate)]) {
-          text += fmt::format("latecomer: {:<21} {:>10} {}\n", name, count, kFateTexts[fate]);
-        }
-      }
-    }
-  }
-  return text;
 }
 
 }  // namespace lc::mpi

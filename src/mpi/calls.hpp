@@ -1,11 +1,9 @@
 #pragma once
 
-// Which calls the user wants taken, and the count of what became of them.
+// Which calls the user wants taken, and what may become of one.
 
 #include <array>
-#include <atomic>
 #include <cstdint>
-#include <string>
 #include <string_view>
 
 namespace lc::mpi {
@@ -20,6 +18,8 @@ enum class Call : uint8_t {
   kNeighborAlltoall,
 };
 inline constexpr size_t kCalls = static_cast<size_t>(Call::kNeighborAlltoall) + 1;
+
+std::string_view name_of(Call call);
 
 // Taken, or the reason why not. In a correct program it is the same on all ranks.
 enum class Fate : uint8_t {
@@ -48,26 +48,6 @@ struct Choice {
   }
 
   std::array<int64_t, kCalls> least_bytes{};
-};
-
-class Tally {
- public:
-  using Counts = std::array<uint64_t, kCalls * 2 * kFates>;
-
-  void count(Call call, bool nonblocking, Fate fate) {
-    counts_[index(static_cast<size_t>(call), nonblocking, static_cast<size_t>(fate))].fetch_add(
-        1, std::memory_order_relaxed);
-  }
-  Counts counts() const;
-  // A line for each count that is not zero.
-  static std::string describe(const Counts& counts);
-
- private:
-  static size_t index(size_t call, bool nonblocking, size_t fate) {
-    return (call * 2 + (nonblocking ? 1 : 0)) * kFates + fate;
-  }
-
-  std::array<std::atomic<uint64_t>, std::tuple_size_v<Counts>> counts_{};
 };
 
 }  // namespace lc::mpi

@@ -54,19 +54,19 @@ Outcome reduce_for_all(Offer offer, Blocking blocking, Nonblocking nonblocking, 
 
 Outcome allreduce(const void* in, void* out, int64_t count, MPI_Datatype type, MPI_Op op,
                   MPI_Comm comm, MPI_Request* request) {
-  return reduce_for_all({Call::kAllreduce, comm, request}, lc_allreduce, lc_iallreduce, in, out,
-                        count, type, op);
+  return reduce_for_all({Call::kAllreduce, comm, request, {type, op}}, lc_allreduce, lc_iallreduce,
+                        in, out, count, type, op);
 }
 
 Outcome reduce_scatter_block(const void* in, void* out, int64_t count, MPI_Datatype type, MPI_Op op,
                              MPI_Comm comm, MPI_Request* request) {
-  return reduce_for_all({Call::kReduceScatterBlock, comm, request}, lc_reduce_scatter,
+  return reduce_for_all({Call::kReduceScatterBlock, comm, request, {type, op}}, lc_reduce_scatter,
                         lc_ireduce_scatter, in, out, count, type, op);
 }
 
 Outcome reduce(const void* in, void* out, int64_t count, MPI_Datatype type, MPI_Op op, int root,
                MPI_Comm comm, MPI_Request* request) {
-  Offer offer(Call::kReduce, comm, request);
+  Offer offer(Call::kReduce, comm, request, {type, op});
   check_root(offer, root);
   const std::optional<Vector> vector = check_reduction(offer, count, type, op);
   if (!vector) return std::nullopt;
@@ -79,7 +79,7 @@ Outcome reduce(const void* in, void* out, int64_t count, MPI_Datatype type, MPI_
 
 Outcome bcast(void* data, int64_t count, MPI_Datatype type, int root, MPI_Comm comm,
               MPI_Request* request) {
-  Offer offer(Call::kBcast, comm, request);
+  Offer offer(Call::kBcast, comm, request, {type});
   const Elements elements{data, count, type};
   if (!check_root(offer, root) || !offer.require(elements.valid(), Fate::kInvalid))
     return std::nullopt;
@@ -94,7 +94,7 @@ Outcome bcast(void* data, int64_t count, MPI_Datatype type, int root, MPI_Comm c
 
 Outcome allgather(const void* in, int64_t in_count, MPI_Datatype in_type, void* out,
                   int64_t out_count, MPI_Datatype out_type, MPI_Comm comm, MPI_Request* request) {
-  Offer offer(Call::kAllgather, comm, request);
+  Offer offer(Call::kAllgather, comm, request, {out_type});
   const Elements first{out, out_count, out_type};
   if (!offer.require(first.valid(), Fate::kInvalid)) return std::nullopt;
   const Elements own = in == MPI_IN_PLACE ? first.after_elements(offer.comm().rank() * out_count)

@@ -2,7 +2,8 @@
 
 namespace lc::mpi {
 
-Offer::Offer(Call call, MPI_Comm comm, MPI_Request* request) : call_(call), request_(request) {
+Offer::Offer(Call call, MPI_Comm comm, MPI_Request* request, Subject subject)
+    : call_(call), request_(request), subject_(subject) {
   if (!session_ || comm == MPI_COMM_NULL) return;
   comm_ = &session_->find(comm);
   const Fate fate = (*comm_)->fate();
@@ -11,7 +12,7 @@ Offer::Offer(Call call, MPI_Comm comm, MPI_Request* request) : call_(call), requ
 
 bool Offer::require(bool condition, Fate otherwise) {
   if (open() && !condition) {
-    session_->tally().count(call_, request_ != nullptr, otherwise);
+    count(otherwise);
     comm_ = nullptr;
   }
   return open();
@@ -22,8 +23,16 @@ bool Offer::accept(int64_t bytes) {
   // Setting up waits for the other ranks, which a nonblocking call must not do.
   if (!request_) comm().set_up();
   if (!require(comm().fate() == Fate::kTaken, comm().fate())) return false;
-  session_->tally().count(call_, request_ != nullptr, Fate::kTaken);
+  count(Fate::kTaken);
   return true;
+}
+
+void Offer::count(Fate fate) const {
+  Tally* tally = session_->tally();
+  if (!tally) return;
+  // In the last two cases, the handles may be anything.
+  const bool named = fate != Fate::kTaken && fate != Fate::kInvalid && fate != Fate::kForeignComm;
+  tally->count(call_, request_ != nullptr, fate, named ? subject_.describe() : "");
 }
 
 }  // namespace lc::mpi

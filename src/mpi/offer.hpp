@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mpi/session.hpp"
+#include "mpi/subject.hpp"
 
 namespace lc::mpi {
 
@@ -12,7 +13,7 @@ using Outcome = std::optional<int>;
 class Offer {
  public:
   // `request` is null for a blocking call.
-  Offer(Call call, MPI_Comm comm, MPI_Request* request);
+  Offer(Call call, MPI_Comm comm, MPI_Request* request, Subject subject = {});
 
   // If not, the arguments must be left alone: on an intercommunicator some mean nothing.
   bool open() const { return comm_ != nullptr; }
@@ -50,6 +51,7 @@ class Offer {
 
  private:
   bool accept(int64_t bytes);
+  void count(Fate fate) const;
   int code_for(lc_status status) const {
     return status == LC_OK ? MPI_SUCCESS : comm().raise(lc_last_error());
   }
@@ -57,6 +59,7 @@ class Offer {
   Session* session_ = Session::current();
   Call call_;
   MPI_Request* request_;
+  Subject subject_;
   const std::shared_ptr<Communicator>* comm_ = nullptr;
 };
 

@@ -5,6 +5,7 @@
 // that it is given, by telling MPI that they are complete, and then lets the real MPI do the rest.
 // The library advances a request by itself, so a rank may block in any other MPI call meanwhile.
 
+#include <atomic>
 #include <mutex>
 #include <unordered_map>
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
+
 #include "base/error.hpp"
 #include "base/settings.hpp"
 
@@ -89,12 +91,20 @@ void Session::stop() {
 }
 
 void Session::print_summary() const {
-  const Tally::Counts own = tally_.counts();
-  Tally::Counts total{};
-  LC_REAL(Reduce)(own.data(), total.data(), own.size(), MPI_UINT64_T, MPI_SUM, 0, MPI_COMM_WORLD);
+  const std::string own = tally_.serialise();
+  const int own_bytes = own.size();
+  std::vector<int> bytes(world_->size());
+  PMPI_Gather(&own_bytes, 1, MPI_INT, bytes.data(), 1, MPI_INT, 0, MPI_COMM_WORLD);
+  std::vector<int> offsets(bytes.size());
+  std::exclusive_scan(bytes.begin(), bytes.end(), offsets.begin(), 0);
+  std::string all(offsets.back() + bytes.back(), '\0');
+  PMPI_Gatherv(own.data(), own_bytes, MPI_CHAR, all.data(), bytes.data(), offsets.data(), MPI_CHAR,
+               0, MPI_COMM_WORLD);
   if (world_->rank() != 0) return;
+  Tally total;
+  total.add(all);
   fmt::print(stderr, "latecomer: MPI collectives, counted over all {} ranks\n{}", world_->size(),
-             Tally::describe(total));
+             total.describe());
 }
 
 const std::shared_ptr<Communicator>& Session::find(MPI_Comm comm) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mpi/requests.hpp"
+#include "mpi/tally.hpp"
 
 namespace lc::mpi {
 
@@ -16,7 +17,8 @@ class Session {
   const std::shared_ptr<Communicator>& find(MPI_Comm comm);
   lc_comm* world() const { return world_->library(); }
   const Choice& choice() const { return choice_; }
-  Tally& tally() { return tally_; }
+  // Null unless a summary is wanted.
+  Tally* tally() { return summary_ ? &tally_ : nullptr; }
   Requests& requests() { return requests_; }
 
  private:

@@ -15,18 +15,6 @@ int64_t extent_bytes(MPI_Datatype datatype) {
   return extent;
 }
 
-bool is_predefined(MPI_Datatype datatype) {
-  int combiner = 0;
-#if MPI_VERSION >= 4
-  MPI_Count unused = 0;
-  PMPI_Type_get_envelope_c(datatype, &unused, &unused, &unused, &unused, &combiner);
-#else
-  int unused = 0;
-  PMPI_Type_get_envelope(datatype, &unused, &unused, &unused, &combiner);
-#endif
-  return combiner == MPI_COMBINER_NAMED;
-}
-
 // A derived datatype without gaps may still list its bytes out of order.
 bool is_plain(const Elements& elements) {
   const int64_t bytes = elements.bytes();
@@ -46,6 +34,18 @@ MPI_Datatype anchored(const Elements& elements, const void* anchor) {
 }
 
 }  // namespace
+
+bool is_predefined(MPI_Datatype datatype) {
+  int combiner = 0;
+#if MPI_VERSION >= 4
+  MPI_Count unused = 0;
+  PMPI_Type_get_envelope_c(datatype, &unused, &unused, &unused, &unused, &combiner);
+#else
+  int unused = 0;
+  PMPI_Type_get_envelope(datatype, &unused, &unused, &unused, &combiner);
+#endif
+  return combiner == MPI_COMBINER_NAMED;
+}
 
 int64_t Elements::bytes() const {
   MPI_Count size = 0;

@@ -11,6 +11,8 @@
 
 namespace lc::mpi {
 
+bool is_predefined(MPI_Datatype datatype);
+
 // One of MPI's buffer arguments.
 struct Elements {
   const void* address;

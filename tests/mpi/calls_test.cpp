@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/error.hpp"
+#include "mpi/tally.hpp"
 
 namespace lc::mpi {
 namespace {
@@ -28,6 +29,22 @@ TEST(Choice, RejectsWhatItCannotHonour) {
                            "all:8", "neighbor_alltoall:8"}) {
     EXPECT_THROW(Choice::parse(text), Error) << text;
   }
+}
+
+TEST(Tally, AddsUpRanksThatSawDifferentCalls) {
+  Tally first;
+  first.count(Call::kBcast, true, Fate::kTaken, "");
+  first.count(Call::kAllreduce, false, Fate::kOperation, "MPI_PROD of MPI_INT");
+  Tally second;
+  second.count(Call::kAllreduce, false, Fate::kOperation, "MPI_PROD of MPI_INT", 2);
+  second.count(Call::kAllreduce, false, Fate::kOperation, "MPI_PROD of MPI_LONG");
+  Tally total;
+  total.add(first.serialise() + Tally().serialise() + second.serialise());
+  EXPECT_THAT(
+      total.describe(),
+      testing::MatchesRegex("latecomer: allreduce +3 passed on: [^(]+.MPI_PROD of MPI_INT.\n"
+                            "latecomer: allreduce +1 passed on: [^(]+.MPI_PROD of MPI_LONG.\n"
+                            "latecomer: ibcast +1 taken\n"));
 }
 
 }  // namespace
