@@ -155,6 +155,9 @@ typedef enum lc_type {
   LC_FLOAT32_INDEX,
   LC_INT32_INDEX,
   LC_INT64_INDEX,
+  /* The same, as Fortran has them: struct { T value; T index; }. Indices compare as in LC_MIN. */
+  LC_FLOAT64_PAIR,
+  LC_FLOAT32_PAIR,
 } lc_type;
 
 typedef enum lc_op {

@@ -90,10 +90,9 @@ Kernel number_kernel(lc_op op) {
   return nullptr;
 }
 
-template <typename T>
+template <typename T, template <typename, typename> typename Op = ExtremeLocation>
 Kernel pair_kernel(lc_op op) {
-  return op == LC_MINLOC ? fold<ExtremeLocation<T, std::less<>>>
-                         : fold<ExtremeLocation<T, std::greater<>>>;
+  return op == LC_MINLOC ? fold<Op<T, std::less<>>> : fold<Op<T, std::greater<>>>;
 }
 
 Kernel kernel_for(lc_type type, lc_op op) {
@@ -120,6 +119,10 @@ Kernel kernel_for(lc_type type, lc_op op) {
       return pair_kernel<int32_t>(op);
     case LC_INT64_INDEX:
       return pair_kernel<int64_t>(op);
+    case LC_FLOAT64_PAIR:
+      return pair_kernel<double, ExtremePair>(op);
+    case LC_FLOAT32_PAIR:
+      return pair_kernel<float, ExtremePair>(op);
   }
   return nullptr;
 }

@@ -79,4 +79,17 @@ struct ExtremeLocation {
   }
 };
 
+// The index is a float too. As keys, indices have a total order, so ties fall the same way always.
+template <std::floating_point T, typename Better>
+struct ExtremePair : ExtremeLocation<T, Better> {
+  using Element = typename ExtremeLocation<T, Better>::Element;
+  using Value = Extreme<T, Better>;
+  using Index = Extreme<T, std::less<>>;
+
+  static Element lift(Element pair) { return {Value::lift(pair.value), Index::lift(pair.index)}; }
+  static Element lower(Element pair) {
+    return {Value::lower(pair.value), Index::lower(pair.index)};
+  }
+};
+
 }  // namespace lc::sum

@@ -22,7 +22,7 @@ struct TypeFacts {
 };
 
 // In the order of lc_type.
-constexpr std::array<TypeFacts, 11> kTypes{{
+constexpr std::array<TypeFacts, 13> kTypes{{
     {"float64", 8, Family::kFloat},
     {"float32", 4, Family::kFloat},
     {"int32", 4, Family::kInteger},
@@ -34,6 +34,8 @@ constexpr std::array<TypeFacts, 11> kTypes{{
     {"float32_index", 8, Family::kPair},
     {"int32_index", 8, Family::kPair},
     {"int64_index", 16, Family::kPair},
+    {"float64_pair", 16, Family::kPair},
+    {"float32_pair", 8, Family::kPair},
 }};
 
 // In the order of lc_op.

@@ -135,6 +135,20 @@ TEST_P(Elementwise, Locations) {
   }
 }
 
+TEST_P(Elementwise, AnIndexThatIsAFloatBreaksTiesAsOne) {
+  // Value and index take turns. The indices are negative, fractional and beyond any integer.
+  const auto check = [this]<typename T>(lc_type type, T huge) {
+    using Two = std::array<T, 2>;
+    const Inputs<Two> inputs{{{1, -1}, {2, 0.75}, {3, huge}, {4, 9}},
+                             {{1, -2}, {2, 0.25}, {3, 2 * huge}, {5, 8}},
+                             {{1, 3}, {2, 0.5}, {-3, 3 * huge}, {6, 7}}};
+    expect_result<Two>({type, LC_MINLOC}, inputs, {{1, -2}, {2, 0.25}, {-3, 3 * huge}, {4, 9}});
+    expect_result<Two>({type, LC_MAXLOC}, inputs, {{1, -2}, {2, 0.25}, {3, huge}, {6, 7}});
+  };
+  check(LC_FLOAT64_PAIR, 1e300);
+  check(LC_FLOAT32_PAIR, 1e30F);
+}
+
 TEST_P(Elementwise, ASingleOperandIsMadeCanonical) {
   using Limits = std::numeric_limits<double>;
   expect_result<double>({LC_FLOAT64, LC_MAX}, {{-Limits::signaling_NaN()}}, {Limits::quiet_NaN()});
@@ -176,7 +190,7 @@ TEST_P(Elementwise, WrongSizesAndUndefinedReductionsAreRefused) {
   EXPECT_FALSE(combine({LC_FLOAT32, LC_BIT_OR}, 4, operand, Form::kRaw, out));
   EXPECT_FALSE(combine({LC_INT32_INDEX, LC_SUM}, 2, operand, Form::kRaw, out));
   EXPECT_FALSE(combine({LC_INT32, static_cast<lc_op>(11)}, 4, operand, Form::kRaw, out));
-  EXPECT_FALSE(combine({static_cast<lc_type>(11), LC_SUM}, 4, operand, Form::kRaw, out));
+  EXPECT_FALSE(combine({static_cast<lc_type>(13), LC_SUM}, 4, operand, Form::kRaw, out));
 }
 
 TEST_P(Elementwise, TheKernelSetIsTheOneAskedFor) {
