@@ -17,51 +17,58 @@ enum class Family : uint8_t {
   kBool,
   kByte,
   kRealPair,
-  kIntegerPair
+  kIntegerPair,
+  kFortranRealPair,
+  kFortranIntegerPair
 };
 
 std::optional<Family> family_of(MPI_Datatype datatype) {
   using enum Family;
   // The commonest first.
-  static const std::pair<MPI_Datatype, Family> families[] = {{MPI_DOUBLE, kReal},
-                                                             {MPI_INT, kSigned},
-                                                             {MPI_FLOAT, kReal},
-                                                             {MPI_DOUBLE_PRECISION, kReal},
-                                                             {MPI_INTEGER, kFortranInteger},
-                                                             {MPI_LONG, kSigned},
-                                                             {MPI_LONG_LONG, kSigned},
-                                                             {MPI_INT32_T, kSigned},
-                                                             {MPI_INT64_T, kSigned},
-                                                             {MPI_UNSIGNED, kUnsigned},
-                                                             {MPI_UNSIGNED_LONG, kUnsigned},
-                                                             {MPI_UNSIGNED_LONG_LONG, kUnsigned},
-                                                             {MPI_UNSIGNED_CHAR, kUnsigned},
-                                                             {MPI_UINT8_T, kUnsigned},
-                                                             {MPI_UINT32_T, kUnsigned},
-                                                             {MPI_UINT64_T, kUnsigned},
-                                                             {MPI_REAL, kReal},
-                                                             {MPI_REAL4, kReal},
-                                                             {MPI_REAL8, kReal},
-                                                             {MPI_INTEGER4, kFortranInteger},
-                                                             {MPI_INTEGER8, kFortranInteger},
-                                                             {MPI_AINT, kFortranInteger},
-                                                             {MPI_OFFSET, kFortranInteger},
-                                                             {MPI_COUNT, kFortranInteger},
-                                                             {MPI_C_FLOAT_COMPLEX, kComplex},
-                                                             {MPI_C_DOUBLE_COMPLEX, kComplex},
-                                                             {MPI_CXX_FLOAT_COMPLEX, kComplex},
-                                                             {MPI_CXX_DOUBLE_COMPLEX, kComplex},
-                                                             {MPI_COMPLEX, kComplex},
-                                                             {MPI_DOUBLE_COMPLEX, kComplex},
-                                                             {MPI_COMPLEX8, kComplex},
-                                                             {MPI_COMPLEX16, kComplex},
-                                                             {MPI_C_BOOL, kBool},
-                                                             {MPI_CXX_BOOL, kBool},
-                                                             {MPI_BYTE, kByte},
-                                                             {MPI_DOUBLE_INT, kRealPair},
-                                                             {MPI_FLOAT_INT, kRealPair},
-                                                             {MPI_2INT, kIntegerPair},
-                                                             {MPI_LONG_INT, kIntegerPair}};
+  static const std::pair<MPI_Datatype, Family> families[] = {
+      {MPI_DOUBLE, kReal},
+      {MPI_INT, kSigned},
+      {MPI_FLOAT, kReal},
+      {MPI_DOUBLE_PRECISION, kReal},
+      {MPI_INTEGER, kFortranInteger},
+      {MPI_LONG, kSigned},
+      {MPI_LONG_LONG, kSigned},
+      {MPI_INT32_T, kSigned},
+      {MPI_INT64_T, kSigned},
+      {MPI_UNSIGNED, kUnsigned},
+      {MPI_UNSIGNED_LONG, kUnsigned},
+      {MPI_UNSIGNED_LONG_LONG, kUnsigned},
+      {MPI_UNSIGNED_CHAR, kUnsigned},
+      {MPI_UINT8_T, kUnsigned},
+      {MPI_UINT32_T, kUnsigned},
+      {MPI_UINT64_T, kUnsigned},
+      {MPI_REAL, kReal},
+      {MPI_REAL4, kReal},
+      {MPI_REAL8, kReal},
+      {MPI_INTEGER4, kFortranInteger},
+      {MPI_INTEGER8, kFortranInteger},
+      {MPI_AINT, kFortranInteger},
+      {MPI_OFFSET, kFortranInteger},
+      {MPI_COUNT, kFortranInteger},
+      {MPI_C_FLOAT_COMPLEX, kComplex},
+      {MPI_C_DOUBLE_COMPLEX, kComplex},
+      {MPI_CXX_FLOAT_COMPLEX, kComplex},
+      {MPI_CXX_DOUBLE_COMPLEX, kComplex},
+      {MPI_COMPLEX, kComplex},
+      {MPI_DOUBLE_COMPLEX, kComplex},
+      {MPI_COMPLEX8, kComplex},
+      {MPI_COMPLEX16, kComplex},
+      {MPI_C_BOOL, kBool},
+      {MPI_CXX_BOOL, kBool},
+      {MPI_LOGICAL, kBool},
+      {MPI_BYTE, kByte},
+      {MPI_DOUBLE_INT, kRealPair},
+      {MPI_FLOAT_INT, kRealPair},
+      {MPI_2INT, kIntegerPair},
+      {MPI_LONG_INT, kIntegerPair},
+      {MPI_2DOUBLE_PRECISION, kFortranRealPair},
+      {MPI_2REAL, kFortranRealPair},
+      {MPI_2INTEGER, kFortranIntegerPair}};
   for (const auto& [candidate, family] : families) {
     if (candidate == datatype && datatype != MPI_DATATYPE_NULL) return family;
   }
@@ -88,6 +95,8 @@ bool allows(Family family, lc_op op) {
       return bitwise;
     case Family::kRealPair:
     case Family::kIntegerPair:
+    case Family::kFortranRealPair:
+    case Family::kFortranIntegerPair:
       return locating;
   }
   return false;
@@ -116,6 +125,10 @@ std::optional<lc_type> type_of(Family family, int bytes) {
       return by_width(bytes - kIndexBytes, LC_FLOAT32_INDEX, LC_FLOAT64_INDEX);
     case Family::kIntegerPair:
       return by_width(bytes - kIndexBytes, LC_INT32_INDEX, LC_INT64_INDEX);
+    case Family::kFortranRealPair:
+      return by_width(bytes / 2, LC_FLOAT32_PAIR, LC_FLOAT64_PAIR);
+    case Family::kFortranIntegerPair:
+      return bytes == 2 * kIndexBytes ? std::optional(LC_INT32_INDEX) : std::nullopt;
   }
   return std::nullopt;
 }

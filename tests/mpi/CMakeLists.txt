@@ -22,7 +22,9 @@ function(fortran_tests mpi)
     add_custom_command(OUTPUT ${program} DEPENDS ${source}
       COMMAND ${mpif90_${mpi}} -D${binding} -w -fallow-argument-mismatch ${source} -o ${program})
     add_custom_target(${name} ALL DEPENDS ${program})
-    mpi_test(${name} ${launch} ${mpi} 3 2 LD_PRELOAD=$<TARGET_FILE:latecomer-${mpi}> ${program})
+    mpi_test(${name} ${launch} ${mpi} 3 2 LD_PRELOAD=$<TARGET_FILE:latecomer-${mpi}>
+             LATECOMER_MPI_SUMMARY=1 ${program})
+    set_tests_properties(mpi.${name} PROPERTIES FAIL_REGULAR_EXPRESSION "passed on")
   endforeach()
 endfunction()
 

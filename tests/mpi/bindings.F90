@@ -19,7 +19,10 @@ program bindings
   double precision, asynchronous :: waited(1), tested(1)
   integer, asynchronous :: word(1)
   integer :: rank, code
-  logical :: done
+  logical :: done, flags(2)
+  double precision :: wide(2)
+  real :: narrow(2)
+  integer :: whole(2)
 
   call MPI_Init(code)
   call MPI_Comm_rank(MPI_COMM_WORLD, rank, code)
@@ -40,6 +43,18 @@ program bindings
     call MPI_Test(requests(1), done, MPI_STATUS_IGNORE, code)
   end do
 
+  flags = [.true., rank /= 1]
+  wide = [dble(min(rank, 1)), 0.5d0 - rank]
+  narrow = real(wide)
+  whole = [min(rank, 1), -rank]
+  call MPI_Allreduce(MPI_IN_PLACE, flags, 2, MPI_LOGICAL, MPI_LAND, MPI_COMM_WORLD, code)
+  call MPI_Allreduce(MPI_IN_PLACE, wide, 1, MPI_2DOUBLE_PRECISION, MPI_MAXLOC, MPI_COMM_WORLD, code)
+  call MPI_Allreduce(MPI_IN_PLACE, narrow, 1, MPI_2REAL, MPI_MINLOC, MPI_COMM_WORLD, code)
+  call MPI_Allreduce(MPI_IN_PLACE, whole, 1, MPI_2INTEGER, MPI_MAXLOC, MPI_COMM_WORLD, code)
+
+  if (.not. flags(1) .or. flags(2)) error stop 'the logicals were wrong'
+  if (any(wide /= [1d0, -1.5d0]) .or. any(narrow /= [0., 0.5]) .or. any(whole /= [1, -2])) &
+    error stop 'a pair was wrong'
   if (any([blocking, waited, tested] /= 1 + 2d0**(-52))) error stop 'a sum was not exact'
   if (word(1) /= 2) error stop 'the broadcast was wrong'
   call MPI_Finalize(code)

@@ -42,10 +42,10 @@ class Collectives : public MpiJob {
                      });
   }
 
-  template <typename T>
+  template <typename T, typename Index = int>
   void expect_pairs_as_mpi(MPI_Datatype type) {
-    expect_as_mpi<std::pair<T, int>>(type, {MPI_MINLOC, MPI_MAXLOC}, [](int value, int owner) {
-      return std::pair<T, int>(value - 5, owner);
+    expect_as_mpi<std::pair<T, Index>>(type, {MPI_MINLOC, MPI_MAXLOC}, [](int value, int owner) {
+      return std::pair<T, Index>(value - 5, owner);
     });
   }
 
@@ -91,6 +91,11 @@ TEST_F(Collectives, EveryReductionGivesWhatMpiDefines) {
   expect_pairs_as_mpi<float>(MPI_FLOAT_INT);
   expect_pairs_as_mpi<int>(MPI_2INT);
   expect_pairs_as_mpi<long>(MPI_LONG_INT);
+  expect_as_mpi<int>(MPI_LOGICAL, {MPI_LAND, MPI_LOR, MPI_LXOR},
+                     [](int value, int) { return value % 2; });
+  expect_pairs_as_mpi<double, double>(MPI_2DOUBLE_PRECISION);
+  expect_pairs_as_mpi<float, float>(MPI_2REAL);
+  expect_pairs_as_mpi<int>(MPI_2INTEGER);
 }
 
 TEST_F(Collectives, TheProgramsOwnOperationOnDoublesIsLeftToMpi) {
