@@ -12,8 +12,8 @@ namespace lc::mpi {
 namespace {
 
 constexpr std::array<std::string_view, kCalls> kCallNames{
-    "allreduce", "reduce",  "reduce_scatter_block", "bcast",
-    "allgather", "barrier", "neighbor_alltoall"};
+    "allreduce", "reduce",    "reduce_scatter", "reduce_scatter_block",
+    "bcast",     "allgather", "barrier",        "neighbor_alltoall"};
 
 [[noreturn]] void reject(std::string_view entry, std::string_view why) {
   throw Error(LC_ERR_ARGUMENT, fmt::format("LATECOMER_MPI_CALLS has \"{}\", but {}", entry, why));

@@ -11,6 +11,7 @@ namespace lc::mpi {
 enum class Call : uint8_t {
   kAllreduce,
   kReduce,
+  kReduceScatter,
   kReduceScatterBlock,
   kBcast,
   kAllgather,

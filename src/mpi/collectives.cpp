@@ -38,6 +38,25 @@ bool check_copy(Offer& offer, int64_t bytes) {
   return offer.require(bytes <= INT_MAX, Fate::kHuge);
 }
 
+// How a reduce-scatter's vector is divided, in elements.
+struct Division {
+  int64_t total = 0;
+  int64_t before_own = 0;
+  bool equal = true;
+};
+
+Division check_division(Offer& offer, const Counts& counts) {
+  Division division;
+  offer.require(counts != nullptr, Fate::kInvalid);
+  for (int rank = 0; offer.open() && rank < offer.comm().size(); ++rank) {
+    if (rank == offer.comm().rank()) division.before_own = division.total;
+    division.total += counts(rank);
+    division.equal &= counts(rank) == counts(0);
+    offer.require(counts(rank) >= 0, Fate::kInvalid);
+  }
+  return division;
+}
+
 // For the two reductions with a result on every rank.
 template <typename Blocking, typename Nonblocking>
 Outcome reduce_for_all(Offer offer, Blocking blocking, Nonblocking nonblocking, const void* in,
@@ -62,6 +81,29 @@ Outcome reduce_scatter_block(const void* in, void* out, int64_t count, MPI_Datat
                              MPI_Comm comm, MPI_Request* request) {
   return reduce_for_all({Call::kReduceScatterBlock, comm, request, {type, op}}, lc_reduce_scatter,
                         lc_ireduce_scatter, in, out, count, type, op);
+}
+
+// The library's blocks are equal. Padding to the longest could multiply the vector by the number of
+// ranks, so with unequal ones every rank gets the whole result and keeps its own block.
+Outcome reduce_scatter(const void* in, void* out, const Counts& counts, MPI_Datatype type,
+                       MPI_Op op, MPI_Comm comm, MPI_Request* request) {
+  Offer offer(Call::kReduceScatter, comm, request, {type, op});
+  const Division division = check_division(offer, counts);
+  if (!offer.open()) return std::nullopt;
+  const int64_t own = counts(offer.comm().rank());
+  if (division.equal)
+    return reduce_for_all(offer, lc_reduce_scatter, lc_ireduce_scatter, in, out, own, type, op);
+
+  const std::optional<Vector> vector = check_reduction(offer, division.total, type, op);
+  if (!vector || !check_copy(offer, vector->bytes())) return std::nullopt;
+  const int64_t element_bytes = vector->bytes() / division.total;
+  const int64_t mean_bytes = vector->bytes() / offer.comm().size();
+  return offer.take(mean_bytes, [&](lc_comm* ours, Staging& staging, lc_request** pending) {
+    void* whole = staging.target_around(out, own * element_bytes,
+                                        division.before_own * element_bytes, vector->bytes());
+    return call_either(lc_allreduce, lc_iallreduce, pending, ours, in == MPI_IN_PLACE ? out : in,
+                       whole, vector->count, vector->type, vector->op);
+  });
 }
 
 Outcome reduce(const void* in, void* out, int64_t count, MPI_Datatype type, MPI_Op op, int root,

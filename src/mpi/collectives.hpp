@@ -21,6 +21,19 @@ Outcome allgather(const void* in, int64_t in_count, MPI_Datatype in_type, void* 
                   int64_t out_count, MPI_Datatype out_type, MPI_Comm comm, MPI_Request* request);
 Outcome barrier(MPI_Comm comm, MPI_Request* request);
 
+// The count for each rank. Empty if the program's array is null.
+using Counts = std::function<int64_t(int rank)>;
+
+Outcome reduce_scatter(const void* in, void* out, const Counts& counts, MPI_Datatype type,
+                       MPI_Op op, MPI_Comm comm, MPI_Request* request);
+
+template <typename Count>
+Outcome reduce_scatter(const void* in, void* out, const Count* counts, MPI_Datatype type, MPI_Op op,
+                       MPI_Comm comm, MPI_Request* request) {
+  const Counts each = [counts](int rank) { return counts[rank]; };
+  return reduce_scatter(in, out, counts ? each : nullptr, type, op, comm, request);
+}
+
 // The elements for, or from, the neighbour with this index in the topology.
 using Blocks = std::function<Elements(int block)>;
 

@@ -23,6 +23,9 @@
   LC_COLLECTIVE(Reduce##suffix, Ireduce##suffix, reduce, (in, out, count, type, op, root, comm),   \
                 const void* in, void* out, Count count, MPI_Datatype type, MPI_Op op, int root,    \
                 MPI_Comm comm)                                                                     \
+  LC_COLLECTIVE(Reduce_scatter##suffix, Ireduce_scatter##suffix, reduce_scatter,                   \
+                (in, out, counts, type, op, comm), const void* in, void* out,                      \
+                const Count counts[], MPI_Datatype type, MPI_Op op, MPI_Comm comm)                 \
   LC_COLLECTIVE(Reduce_scatter_block##suffix, Ireduce_scatter_block##suffix, reduce_scatter_block, \
                 (in, out, count, type, op, comm), const void* in, void* out, Count count,          \
                 MPI_Datatype type, MPI_Op op, MPI_Comm comm)                                       \

@@ -1,5 +1,6 @@
 #include "mpi/staging.hpp"
 
+#include <algorithm>
 #include <climits>
 
 #include "base/error.hpp"
@@ -87,7 +88,17 @@ void* Staging::target(const Elements& elements) {
   return packed.data();
 }
 
+void* Staging::target_around(void* address, int64_t bytes, int64_t offset, int64_t whole_bytes) {
+  const std::span<std::byte> whole = allocate(whole_bytes);
+  excerpts_.emplace_back(whole.subspan(offset, bytes), static_cast<std::byte*>(address));
+  return whole.data();
+}
+
 void Staging::finish(bool succeeded) {
+  for (const auto& [from, to] : excerpts_) {
+    if (succeeded) std::ranges::copy(from, to);
+  }
+  excerpts_.clear();
   for (auto& [packed, datatype] : targets_) {
     int position = 0;
     if (succeeded)

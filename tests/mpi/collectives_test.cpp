@@ -74,6 +74,37 @@ TEST_F(Collectives, SumsAreExact) {
   EXPECT_EQ(value, rank == 1 ? kExactSum : telltale(comm));
 }
 
+TEST_F(Collectives, AReduceScatterIsExactWhateverItsCounts) {
+  for (const std::vector<int>& counts : {std::vector{3, 3, 3, 3}, {2, 0, 9000, 1}, {0, 0, 0, 1}}) {
+    const int first = std::reduce(counts.begin(), counts.begin() + rank);
+    const auto scale = [](int i) { return std::ldexp(1, i % 61); };
+    std::vector<double> in(std::reduce(counts.begin(), counts.end()));
+    for (size_t i = 0; i < in.size(); ++i) in[i] = telltale(comm) * scale(i);
+    std::vector<double> expected(counts[rank] + 1, -1);
+    std::vector<double> out = expected;
+    for (int i = 0; i < counts[rank]; ++i) expected[i] = kExactSum * scale(first + i);
+    MPI_Reduce_scatter(in.data(), out.data(), counts.data(), MPI_DOUBLE, MPI_SUM, comm);
+    EXPECT_EQ(out, expected);
+
+    MPI_Request request = MPI_REQUEST_NULL;
+    MPI_Ireduce_scatter(MPI_IN_PLACE, in.data(), counts.data(), MPI_DOUBLE, MPI_SUM, comm,
+                        &request);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+    EXPECT_TRUE(std::equal(expected.begin(), expected.end() - 1, in.begin()));
+  }
+}
+
+TEST_F(Collectives, AReduceScatterCountsTheGapsInPairs) {
+  const int counts[] = {1, 2, 0, 1};
+  const int firsts[] = {0, 1, 3, 3};
+  std::vector<std::pair<double, int>> in(4);
+  for (int i = 0; i < 4; ++i) in[i] = {i == rank ? 10 + i : 0, rank};
+  std::vector<std::pair<double, int>> out(counts[rank]);
+  MPI_Reduce_scatter(in.data(), out.data(), counts, MPI_DOUBLE_INT, MPI_MAXLOC, comm);
+  for (int i = 0; i < counts[rank]; ++i)
+    EXPECT_EQ(out[i], std::pair(10.0 + firsts[rank] + i, firsts[rank] + i));
+}
+
 TEST_F(Collectives, EveryReductionGivesWhatMpiDefines) {
   expect_integers_as_mpi<int>(MPI_INT);
   expect_integers_as_mpi<long long>(MPI_LONG_LONG);
