@@ -1,0 +1,139 @@
+#!/usr/bin/env python3
+"""Times real MPI programs with the shim and without, in turn, on nodes emulated on this machine.
+
+    apt-get install lammps lammps-examples cp2k cp2k-data quantum-espresso quantum-espresso-data
+    benchmarks/programs.py --ranks 16 --nodes 1 4
+
+The programs are Debian's, on Open MPI, with inputs made from those in their packages. What is not
+installed is skipped. Nodes talk by TCP over loopback. Times are the program's own, in seconds: the
+median run, and the range. Every run must end with the same energy as the first plain one, as far as
+rounding allows. Use a quiet machine with a core for each rank.
+"""
+
+import argparse
+import gzip
+import math
+import os
+import re
+import shutil
+import statistics
+import subprocess
+import sys
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Callable
+
+import contenders
+
+LAMMPS = Path("/usr/share/lammps/examples")
+CP2K_WATER = Path("/usr/share/doc/cp2k/examples/H2O-32_ewald.inp.gz")
+SILICON = Path("/usr/share/espresso/pseudo/Si.pz-vbc.UPF")
+
+
+@dataclass
+class Program:
+    name: str
+    command: tuple  # Reads the file `input`.
+    source: Path  # What the input is made from.
+    make_input: Callable[[Path], str]
+    seconds: str  # A pattern for the output. Its last match counts.
+    energy: str  # The same. An early energy, where rounding sends trajectories apart.
+
+
+def lammps(name, example, steps, edits):
+    """The example up to its first run, with `edits` applied."""
+    def make_input(source):
+        text = source.read_text().split("\nrun")[0].replace("data.", f"{source.parent}/data.")
+        for pattern, replacement in edits.items():
+            text = re.sub(pattern, replacement, text)
+        return f'{text}\nrun 50\nprint "energy $(etotal)"\nrun {steps}\n'
+
+    return Program(name, ("lmp", "-log", "none", "-in", "input"), LAMMPS / example, make_input,
+                   r"Loop time of (\S+)", r"(?m)^energy (\S+)")
+
+
+def water(source):
+    text = gzip.decompress(source.read_bytes()).decode()
+    return text.replace("STEPS 10", "STEPS 200")
+
+
+def silicon(source):
+    """Eight cubic cells of the diamond lattice, in eighths of the box."""
+    sites = [(x, y, z) for x in range(8) for y in range(8) for z in range(8)
+             if x % 2 == y % 2 == z % 2 and (x + y + z) % 4 == 3 * (x % 2)]
+    atoms = "".join(f"Si {x / 8} {y / 8} {z / 8}\n" for x, y, z in sites)
+    return (f"&control pseudo_dir='{source.parent}', disk_io='none' /\n"
+            f"&system ibrav=1, celldm(1)=20.4, nat={len(sites)}, ntyp=1, ecutwfc=12 /\n&electrons /\n"
+            f"ATOMIC_SPECIES\nSi 28.086 {source.name}\nATOMIC_POSITIONS alat\n{atoms}K_POINTS gamma\n")
+
+
+PROGRAMS = [
+    lammps("lammps-rigid", "rigid/in.rigid.tnr", 4000, {}),
+    lammps("lammps-rigid-3x3x3", "rigid/in.rigid.tnr", 250, {"(read_data.*)": r"\1\nreplicate 3 3 3"}),
+    lammps("lammps-ewald", "peptide/in.peptide", 400, {"pppm": "ewald"}),
+    Program("cp2k-water", ("cp2k.psmp", "-i", "input"), CP2K_WATER, water,
+            r"(?m)^ CP2K +1 .* (\S+)$", r"INI\| Potential energy \S+ +(\S+)"),
+    Program("espresso-silicon", ("pw.x", "-in", "input"), SILICON, silicon,
+            r"electrons +:.* (\S+)s WALL", r"! +total energy += +(\S+)"),
+]
+
+
+def run(options, program, folder, nodes, shimmed):
+    """Returns the seconds and the energy."""
+    preload = ["env", f"LD_PRELOAD={options.build}/lib/liblatecomer-openmpi.so"] if shimmed else []
+    command = [options.build / "bin/latecomer", "run", "-n", options.ranks, "--emulate-nodes", nodes,
+               "--", *preload, *program.command]
+    env = {**os.environ, **contenders.over_tcp("lo"), "OMP_NUM_THREADS": "1"}
+    done = subprocess.run(list(map(str, command)), cwd=folder, env=env, text=True,
+                          stdin=subprocess.DEVNULL, stdout=subprocess.PIPE)
+    found = [re.findall(pattern, done.stdout) for pattern in (program.seconds, program.energy)]
+    if done.returncode != 0 or not all(found):
+        sys.exit(f"{done.stdout[-2000:]}\n{program.name} failed")
+    return [float(matches[-1]) for matches in found]
+
+
+def compare(options, program, folder, nodes):
+    """A row of the table."""
+    seconds = {False: [], True: []}
+    energies = []
+    for shimmed in [False, True] * options.repeats:
+        time, energy = run(options, program, folder, nodes, shimmed)
+        seconds[shimmed].append(time)
+        energies.append(energy)
+        if not math.isclose(energy, energies[0], rel_tol=1e-6):
+            sys.exit(f"{program.name} gave different energies: {energies}")
+    cells = [f"{statistics.median(times):.2f} ({min(times):.2f} - {max(times):.2f})"
+             for times in seconds.values()]
+    change = statistics.median(seconds[True]) / statistics.median(seconds[False]) - 1
+    return f"| {program.name} | {nodes} | {' | '.join(cells)} | {change:+.0%} |"
+
+
+def main():
+    names = [program.name for program in PROGRAMS]
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--build", type=lambda text: Path(text).resolve(),
+                        default=Path(__file__).resolve().parents[1] / "build")
+    parser.add_argument("--ranks", type=int, default=16)
+    parser.add_argument("--nodes", type=int, nargs="+", default=[1, 4])
+    parser.add_argument("--repeats", type=int, default=7)
+    parser.add_argument("--only", nargs="+", choices=names, default=names)
+    options = parser.parse_args()
+    if not (options.build / "lib/liblatecomer-openmpi.so").exists():
+        sys.exit(f"{options.build} has no shim for Open MPI")
+
+    print("| program | nodes | plain | with the shim | time |\n|---|--:|--:|--:|--:|")
+    for program in (each for each in PROGRAMS if each.name in options.only):
+        if not (shutil.which(program.command[0]) and program.source.exists()):
+            print(f"skipped {program.name}: it needs {program.command[0]} and {program.source}",
+                  file=sys.stderr)
+            continue
+        with tempfile.TemporaryDirectory() as folder:
+            Path(folder, "input").write_text(program.make_input(program.source))
+            for nodes in options.nodes:
+                print(compare(options, program, folder, nodes), flush=True)
+
+
+if __name__ == "__main__":
+    main()
