@@ -30,12 +30,12 @@ struct Settings {
   uint64_t piece_bytes = 0;
   uint64_t row_nodes = 0;
   uint64_t tree_radix = 0;
-  std::string paths_dir;          // LATECOMER_PATHS: where to record the path of every piece.
-  std::string trace_dir;          // LATECOMER_TRACE: where to record arrivals, as a workload.
-  bool dump_on_error = false;     // LATECOMER_DUMP: print the latest collectives after a failure.
-  bool summary = false;           // LATECOMER_SUMMARY: print the status at exit.
-  std::string mpi_calls = "all";  // LATECOMER_MPI_CALLS: those that the MPI shim takes.
-  bool mpi_summary = false;       // LATECOMER_MPI_SUMMARY
+  std::string paths_dir;           // LATECOMER_PATHS: where to record the path of every piece.
+  std::string trace_dir;           // LATECOMER_TRACE: where to record arrivals, as a workload.
+  bool dump_on_error = false;      // LATECOMER_DUMP: print the latest collectives after a failure.
+  bool summary = false;            // LATECOMER_SUMMARY: print the status at exit.
+  std::string mpi_calls = "auto";  // LATECOMER_MPI_CALLS: those that the MPI shim takes.
+  bool mpi_summary = false;        // LATECOMER_MPI_SUMMARY
 };
 
 // The environment alone, without warnings. Throws on a malformed value.

@@ -25,6 +25,7 @@ std::string_view name_of(Call call);
 // Taken, or the reason why not. In a correct program it is the same on all ranks.
 enum class Fate : uint8_t {
   kTaken,
+  kSlower,
   kNotChosen,
   kOperation,
   kDatatype,
@@ -38,17 +39,27 @@ enum class Fate : uint8_t {
 };
 inline constexpr size_t kFates = static_cast<size_t>(Fate::kNoRoom) + 1;
 
+// What the choice of a call may depend on, besides its size.
+enum class Case : uint8_t {
+  kExactSum,  // Of floating-point numbers, wherever the ranks are.
+  kOneNode,
+  kSeveralNodes,
+};
+inline constexpr size_t kCases = static_cast<size_t>(Case::kSeveralNodes) + 1;
+
 struct Choice {
   static constexpr int64_t kNever = INT64_MAX;
+  using Sizes = std::array<int64_t, kCases>;
 
   // From LATECOMER_MPI_CALLS. Throws if it is malformed.
   static Choice parse(std::string_view text);
 
-  bool takes(Call call, int64_t bytes) const {
-    return bytes >= least_bytes[static_cast<size_t>(call)];
-  }
+  // kTaken, kSlower or kNotChosen.
+  Fate fate(Call call, Case which, int64_t bytes) const;
 
-  std::array<int64_t, kCalls> least_bytes{};
+  // Ranks agree by taking the maximum of every number.
+  std::array<Sizes, kCalls> least_bytes{};
+  int64_t automatic = 0;  // Whether the text had `auto`.
 };
 
 }  // namespace lc::mpi

@@ -25,6 +25,8 @@ std::optional<Vector> check_reduction(Offer& offer, int64_t count, MPI_Datatype 
   if (!offer.require(our_op.has_value(), Fate::kOperation)) return std::nullopt;
   const std::optional<Reduction> reduction = reduction_of(type, *our_op);
   if (!offer.require(reduction.has_value(), Fate::kDatatype)) return std::nullopt;
+  if (reduction->op == LC_SUM && (reduction->type == LC_FLOAT64 || reduction->type == LC_FLOAT32))
+    offer.note_exact_sum();
   return Vector{static_cast<uint64_t>(count) * reduction->lanes, reduction->type, reduction->op};
 }
 

@@ -23,6 +23,8 @@ class CommPool {
  public:
   explicit CommPool(lc_comm* world) : world_(world) {}
 
+  lc_comm* world() const { return world_; }
+
   // Collective over `comm`, whose ranks are `members` of the world. Returns null, on all of them,
   // if a new communicator is needed and any has `limit` in use already, or lacks the resources.
   lc_comm* lease(MPI_Comm comm, const std::vector<int>& members, size_t limit);

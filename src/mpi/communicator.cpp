@@ -97,6 +97,17 @@ Communicator::~Communicator() {
   if (pool_ && library_) pool_->park(library_);
 }
 
+bool Communicator::on_one_node() {
+  if (!on_one_node_) {
+    const lc_comm* world = pool_ ? pool_->world() : library_;
+    const auto members = world_ranks_of(comm_, size_);
+    on_one_node_ = members && std::ranges::all_of(*members, [&](int member) {
+                     return lc_comm_node(world, member) == lc_comm_node(world, members->front());
+                   });
+  }
+  return *on_one_node_;
+}
+
 void Communicator::set_up() {
   if (fate_ == Fate::kNotSetUp && !lease(kMostInUse)) fate_ = Fate::kNoRoom;
 }

@@ -34,6 +34,8 @@ class Communicator {
 
   int rank() const { return rank_; }
   int size() const { return size_; }
+  // Known without setting up, and the same on all ranks.
+  bool on_one_node();
   // kTaken once there is a library communicator, kNotSetUp while there still may be.
   Fate fate() const { return fate_; }
   lc_comm* library() const { return library_; }
@@ -58,6 +60,7 @@ class Communicator {
   int size_ = 0;
   Fate fate_ = Fate::kNotSetUp;
   lc_comm* library_ = nullptr;
+  std::optional<bool> on_one_node_;
   std::optional<Neighbourhood> neighbourhood_;
 };
 

@@ -19,9 +19,13 @@ bool Offer::require(bool condition, Fate otherwise) {
 }
 
 bool Offer::accept(int64_t bytes) {
-  if (!open() || !require(session_->choice().takes(call_, bytes), Fate::kNotChosen)) return false;
-  // Setting up waits for the other ranks, which a nonblocking call must not do.
-  if (!request_) comm().set_up();
+  if (!open()) return false;
+  const Case shape = comm().on_one_node() ? Case::kOneNode : Case::kSeveralNodes;
+  const Fate chosen = session_->choice().fate(call_, exact_sum_ ? Case::kExactSum : shape, bytes);
+  // Setting up waits for the other ranks, which a nonblocking call must not do. A barrier does it
+  // even if it is passed on, for the sake of the nonblocking sums that may follow.
+  if (!request_ && (chosen == Fate::kTaken || call_ == Call::kBarrier)) comm().set_up();
+  if (!require(chosen == Fate::kTaken, chosen)) return false;
   if (!require(comm().fate() == Fate::kTaken, comm().fate())) return false;
   count(Fate::kTaken);
   return true;

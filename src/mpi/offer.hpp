@@ -23,8 +23,10 @@ class Offer {
   // Declines the call unless `condition` holds. Returns whether it is still open.
   bool require(bool condition, Fate otherwise);
 
+  void note_exact_sum() { exact_sum_ = true; }
+
   // Calls `issue(comm, staging, request)`, which passes the call to the library. The request is
-  // null if the call is to block. `bytes` is what the user's choice by size looks at.
+  // null if the call is to block. `bytes` is what the choice by size looks at.
   template <typename Issue>
   Outcome take(int64_t bytes, Issue issue) {
     if (!accept(bytes)) return std::nullopt;
@@ -60,6 +62,7 @@ class Offer {
   Call call_;
   MPI_Request* request_;
   Subject subject_;
+  bool exact_sum_ = false;
   const std::shared_ptr<Communicator>* comm_ = nullptr;
 };
 

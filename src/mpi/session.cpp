@@ -62,7 +62,7 @@ void Session::agree_on_settings() {
   choice_ = Choice::parse(settings.mpi_calls);
   summary_ = settings.mpi_summary;
   LC_REAL(Allreduce)
-  (MPI_IN_PLACE, choice_.least_bytes.data(), kCalls, MPI_INT64_T, MPI_MAX, MPI_COMM_WORLD);
+  (MPI_IN_PLACE, &choice_, sizeof choice_ / sizeof(int64_t), MPI_INT64_T, MPI_MAX, MPI_COMM_WORLD);
   LC_REAL(Allreduce)(MPI_IN_PLACE, &summary_, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
 }
 

@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::array<std::string_view, kFates> kFateTexts{
     "taken",
+    "passed on: MPI may be faster",
     "passed on: left out by LATECOMER_MPI_CALLS",
     "passed on: a product, or an operation of the program's own",
     "passed on: a datatype that Latecomer cannot reduce with that operation",

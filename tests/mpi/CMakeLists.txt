@@ -1,6 +1,7 @@
 lc_test(mpi_calls SOURCES calls_test.cpp LINKS lc_mpi_calls)
 
 set(launch ${CMAKE_CURRENT_SOURCE_DIR}/launch)
+set(take_all LATECOMER_MPI_CALLS=all)
 
 # mpi_test(NAME COMMAND...)
 function(mpi_test name)
@@ -23,7 +24,7 @@ function(fortran_tests mpi)
       COMMAND ${mpif90_${mpi}} -D${binding} -w -fallow-argument-mismatch ${source} -o ${program})
     add_custom_target(${name} ALL DEPENDS ${program})
     mpi_test(${name} ${launch} ${mpi} 3 2 LD_PRELOAD=$<TARGET_FILE:latecomer-${mpi}>
-             LATECOMER_MPI_SUMMARY=1 ${program})
+             ${take_all} LATECOMER_MPI_SUMMARY=1 ${program})
     set_tests_properties(mpi.${name} PROPERTIES FAIL_REGULAR_EXPRESSION "passed on")
   endforeach()
 endfunction()
@@ -39,9 +40,12 @@ foreach(mpi openmpi mpich)
   target_link_libraries(${mpi}_test PRIVATE latecomer-${mpi} PkgConfig::mpi_${mpi} GTest::gmock)
 
   set(program $<TARGET_FILE:${mpi}_test> --gtest_brief=1)
-  mpi_test(${mpi}_one_node ${launch} ${mpi} 4 1 ${program} --gtest_filter=-LostRank.*)
-  mpi_test(${mpi}_three_nodes ${launch} ${mpi} 4 3 ${program} --gtest_filter=-LostRank.*)
-  mpi_test(${mpi}_lost_rank ${launch} ${mpi} 4 3 ${program} --gtest_filter=LostRank.*)
+  set(most --gtest_filter=-LostRank.*)
+  mpi_test(${mpi}_one_node ${launch} ${mpi} 4 1 ${take_all} ${program} ${most})
+  mpi_test(${mpi}_three_nodes ${launch} ${mpi} 4 3 ${take_all} ${program} ${most})
+  mpi_test(${mpi}_lost_rank ${launch} ${mpi} 4 3 ${take_all} ${program} --gtest_filter=LostRank.*)
+  mpi_test(${mpi}_lost_rank_by_default ${launch} ${mpi} 4 3 ${program} --gtest_filter=LostRank.*)
+  mpi_test(${mpi}_default ${CMAKE_CURRENT_SOURCE_DIR}/default_test ${mpi} $<TARGET_FILE:${mpi}_test>)
   mpi_test(${mpi}_choice ${CMAKE_CURRENT_SOURCE_DIR}/choice_test ${mpi} $<TARGET_FILE:${mpi}_test>)
   # A sanitized library cannot be preloaded into a program that is not.
   if(NOT LATECOMER_SANITIZE)
@@ -66,8 +70,8 @@ if(TARGET latecomer-openmpi AND NOT LATECOMER_SANITIZE)
       mpi_test(lammps_on_${nodes} ${CMAKE_CURRENT_SOURCE_DIR}/lammps_test ${shim} ${nodes})
     endif()
     if(NOT no_mpi4py)
-      mpi_test(mpi4py_on_${nodes} ${launch} openmpi 4 ${nodes} LD_PRELOAD=${shim} /usr/bin/python3
-               -m mpi4py ${CMAKE_CURRENT_SOURCE_DIR}/mpi4py_test.py)
+      mpi_test(mpi4py_on_${nodes} ${launch} openmpi 4 ${nodes} LD_PRELOAD=${shim} ${take_all}
+               /usr/bin/python3 -m mpi4py ${CMAKE_CURRENT_SOURCE_DIR}/mpi4py_test.py)
     endif()
   endforeach()
 endif()

@@ -8,25 +8,48 @@
 namespace lc::mpi {
 namespace {
 
+// For a choice by name, which holds in every case.
+bool takes(const Choice& choice, Call call, int64_t bytes) {
+  const Fate fate = choice.fate(call, Case::kExactSum, bytes);
+  EXPECT_EQ(choice.fate(call, Case::kOneNode, bytes), fate);
+  EXPECT_EQ(choice.fate(call, Case::kSeveralNodes, bytes), fate);
+  return fate == Fate::kTaken;
+}
+
+TEST(Choice, AutoTakesEverySumButNoShortBroadcastBetweenNodes) {
+  const Choice choice = Choice::parse("auto");
+  for (const Call call :
+       {Call::kAllreduce, Call::kReduce, Call::kReduceScatter, Call::kReduceScatterBlock})
+    EXPECT_EQ(choice.fate(call, Case::kExactSum, 0), Fate::kTaken);
+  EXPECT_EQ(choice.fate(Call::kBcast, Case::kSeveralNodes, 792), Fate::kSlower);
+}
+
+TEST(Choice, AutoCanBeAmended) {
+  const Choice choice = Choice::parse("auto,bcast,^reduce");
+  EXPECT_EQ(choice.fate(Call::kBcast, Case::kSeveralNodes, 792), Fate::kTaken);
+  EXPECT_EQ(choice.fate(Call::kReduce, Case::kExactSum, 8), Fate::kNotChosen);
+  EXPECT_EQ(choice.fate(Call::kBarrier, Case::kSeveralNodes, 0), Fate::kSlower);
+}
+
 TEST(Choice, TakesOnlyWhatIsListed) {
   const Choice choice = Choice::parse("allreduce,bcast:4096");
-  EXPECT_TRUE(choice.takes(Call::kAllreduce, 1));
-  EXPECT_TRUE(choice.takes(Call::kBcast, 4096));
-  EXPECT_FALSE(choice.takes(Call::kBcast, 4095));
-  EXPECT_FALSE(choice.takes(Call::kReduce, 1LL << 40));
+  EXPECT_TRUE(takes(choice, Call::kAllreduce, 1));
+  EXPECT_TRUE(takes(choice, Call::kBcast, 4096));
+  EXPECT_FALSE(takes(choice, Call::kBcast, 4095));
+  EXPECT_FALSE(takes(choice, Call::kReduce, 1LL << 40));
 }
 
 TEST(Choice, StartsFromEverythingIfItStartsWithAnExclusion) {
   const Choice choice = Choice::parse("^reduce,bcast:64");
-  EXPECT_TRUE(choice.takes(Call::kBarrier, 0));
-  EXPECT_FALSE(choice.takes(Call::kReduce, 8));
-  EXPECT_FALSE(choice.takes(Call::kBcast, 8));
-  EXPECT_FALSE(Choice::parse("^all").takes(Call::kAllreduce, 8));
+  EXPECT_TRUE(takes(choice, Call::kBarrier, 0));
+  EXPECT_FALSE(takes(choice, Call::kReduce, 8));
+  EXPECT_FALSE(takes(choice, Call::kBcast, 8));
+  EXPECT_FALSE(takes(Choice::parse("^all"), Call::kAllreduce, 8));
 }
 
 TEST(Choice, RejectsWhatItCannotHonour) {
   for (const char* text : {"alreduce", "bcast,", "bcast:", "bcast:-1", "bcast:4k", "^bcast:8",
-                           "all:8", "neighbor_alltoall:8"}) {
+                           "all:8", "auto:8", "^auto", "neighbor_alltoall:8"}) {
     EXPECT_THROW(Choice::parse(text), Error) << text;
   }
 }

@@ -70,6 +70,26 @@ TEST_F(Communicators, AFirstNonblockingCallWaitsForNobody) {
   MPI_Comm_free(&copy);
 }
 
+// With three nodes, ranks 0 and 3 share one. default_test looks at what became of these calls.
+TEST_F(Communicators, EachHasAShapeOfItsOwnAndABarrierSetsItUp) {
+  MPI_Comm pair = split(rank % 3 == 0, 0);
+  int most = rank;
+  MPI_Allreduce(MPI_IN_PLACE, &most, 1, MPI_INT, MPI_MAX, pair);
+  EXPECT_EQ(most, rank % 3 == 0 ? 3 : 2);
+  MPI_Comm_free(&pair);
+
+  MPI_Comm copy = MPI_COMM_NULL;
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Comm_idup(comm, &copy, &request);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  MPI_Barrier(copy);
+  double value = telltale(copy);
+  MPI_Iallreduce(MPI_IN_PLACE, &value, 1, MPI_DOUBLE, MPI_SUM, copy, &request);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  EXPECT_EQ(value, kExactSum);
+  MPI_Comm_free(&copy);
+}
+
 TEST_F(Communicators, AnIntercommunicatorIsLeftToMpi) {
   MPI_Comm half = split(rank % 2, 0);
   MPI_Comm bridge = MPI_COMM_NULL;
