@@ -194,6 +194,20 @@ two seeds from 78 and 115 to 78 and 96, which is within their scatter, and cost 
 A third would be 44 to 55 us. The victim takes 48 with no bursts at all (20 on an idle network, and 3 in the queue of each fully loaded port on its way), and
 its commit must cross the port of every node in a burst. What would do it is a traffic class of its own in the switches, which the modelled machine lacks.
 
+Real, with both changes, on the quiet machine as above, three runs. A stream of bare datagrams between the nodes shows the network's own share.
+
+| | exposed ms | the victim's p99 | ratio | the datagrams' p99, one way |
+|---|---|---|--:|---|
+| 4 Gb/s, off | 12.9, 12.4, 12.5 | 11.7, 9.2, 9.8 | | 4.2 to 4.5 |
+| `auto` without the ceiling | 12.1, 11.3, 11.4 | 9.6, 10.0, 8.2 | 0.91 | 3.2 to 3.8 |
+| `auto` | 11.7, 11.2, 11.0 | 5.4, 4.3, 4.7 | 0.47 | 0.5 to 0.7 |
+| 1 Gb/s, off | 47.4, 45.8, 47.3 | 21.1, 20.6, 21.3 | | 12.5 to 14.0 |
+| `auto` | 43.4, 43.9, 42.8 | 10.1, 9.3, 9.3 | 0.46 | 5.3 to 7.0 |
+
+At 4 Gb/s other traffic now waits a seventh as long as unpaced, and the rest of the victim's time is spent inside the nodes. With its threads at a higher
+priority it took 5.2, 3.3 and 3.7. The ceiling shortened a calm step there from 18.4 to 16.5 ms exposed. It lengthened `one-late` with local completion at
+2 Gb/s from 19.3 to 20.1 (unpaced: 21.7). The fixed grid that leaves early must be run unpaced: paced, it left 37.7 there against 26.1.
+
 ## Tunnels
 
 On 32 real two-core machines, with nobody late and private buffers, the library left 50.8, 48.1 and 54.8 ms exposed with `auto`, and 46.3, 46.7 and 44.7 unpaced.
@@ -202,4 +216,5 @@ tell whether that passes for foreign traffic or for a backlog: a tunnel of our o
 
 Either way there is no link whose queue pacing could shorten. So a node whose idle round trip is over 200 us neither limits its backlog nor gives leases. It
 uses the least round trip that it has seen, since the current one creeps up under lasting congestion, just when pacing is needed. The price is that a real wire
-with so long a round trip gets no pacing, unless the user sets a window.
+with so long a round trip gets no pacing, unless the user sets a window. The margin is not wide: on shaped links of 1 Gb/s the current round trip
+averaged 140 to 220 us.
