@@ -65,6 +65,9 @@ The safety argument is the same: a witness votes when it has every node's acknow
 sends, so every 17th control message is timed. If on every node five sends outlast a round trip, the commit says so, and all change over a window later. In practice that means nodes on one machine:
 containers, and our own tests. **An agreed result takes twice the rounds of MPI's recursive doubling,** so where rounds are all that counts, twice MPI's time is the floor.
 
+The arithmetic flattered it. With 16 ranks on a quiet machine a round takes about 19 us, for Open MPI too, since each waits for the slower of two nodes. In one build with a switch, 256 bytes took 68, 72 and 87 us on four nodes against the trees'
+96, 97 and 104, but 134, 152 and 154 on eight against 133, 159 and 180, which is no gain that we can show.
+
 ### The thread that looked in every 200 us
 
 With one rank on each of four nodes and four cores, doubling was at first no quicker than the trees: 80 to 100 us, where four hops should take 45. The recorded paths showed one node or another standing still for 30 to 50 us.
@@ -102,6 +105,6 @@ Open MPI uses shared memory within a node, and has the better of two algorithms 
 | | be024b2 | 145, 153, 155 | 150, 159, 176 | 196, 204, 225 | 336, 361, 407 | 856, 931, 1,023 | 2,599, 2,604, 2,741 |
 | | Open MPI | 55, 58, 61 | 53, 54, 57 | 71, 73, 75 | 160, 170, 175 | 564, 623, 632 | 1,981, 2,083, 2,211 |
 
-The goals were 1.5 times MPI's time up to 4 KiB, 1.1 by 32 KiB, and no slower from 256 KiB. Two nodes meet them. **Four and eight do not:** 1.3 to 2.0 and 2.6 to 2.9 up to 4 KiB, 1.6 and 2.1 at 32 KiB, and 1.15 to 1.7 above.
-Beyond 4 KiB nothing has gained, and 1 MiB on four nodes is a fifth slower than it was, as frames now carry checksums and much else has changed. What remains is the count of sends in a row on one core: an MPI spreads a node's sends over all its ranks,
+The goals were 1.5 times MPI's time up to 4 KiB, 1.1 by 32 KiB, and no slower from 256 KiB. Two nodes meet them, within the noise. **Four and eight do not:** 1.3 to 2.0 and 2.6 to 2.9 up to 4 KiB, 1.6 and 2.1 at 32 KiB, and 1.15 to 1.7 above.
+Beyond 4 KiB nothing has gained, and 256 bytes on eight nodes and 1 MiB on four are a fifth slower than they were. Much else has changed between these commits, checksums included, and we have not found the cause. What remains is the count of sends in a row on one core: an MPI spreads a node's sends over all its ranks,
 and needs no commit. Waiting ranks that send on sockets of their own are the next step, and were not built.
