@@ -54,6 +54,9 @@ A node of two ranks sends nothing ahead either, since one early input is not fol
 The first sends a sixth fewer bytes after the arrival, and looked good as long as we timed compute as a wait until a deadline. But it sends a second vector while the late
 rank computes, and on these machines that takes the late rank's core.
 
+At first any node that had sent nothing ahead by the time its row was done gave up on that. On shared cores the early fold often lost this race, and `runtime.paths` failed three times of three.
+Now only a node of one or two ranks decides before it arrives. Modelled at 2,048 ranks, four workloads took exactly as long as before.
+
 On 32 such machines one row of 32 is better still ([slow-networks](slow-networks.md#a-level-costs-more-than-a-long-row)). There every owner is a root, so nothing is left to skip.
 
 ## What is left

@@ -96,7 +96,9 @@ bool GridSchedule::may_join_at_root() const {
 void GridSchedule::redirect_to_roots(bool arriving) {
   if (contributing_ || all_direct_ || !may_join_at_root()) return;
   redirect(std::exchange(ahead_through_row_, {}), 1);
-  if (!progress_.has_all_of_others() || (sends_ahead_ && !arriving)) return;
+  // A larger node's early sums may be a moment away, and they are worth more.
+  const bool may_send_ahead = sends_ahead_ || ranks_on(channel_.self()) > 2;
+  if (!progress_.has_all_of_others() || (may_send_ahead && !arriving)) return;
   all_direct_ = true;
   std::vector<uint32_t> rest;
   for (uint32_t piece = 0; piece < goes_direct_.size(); ++piece) {
