@@ -98,5 +98,6 @@ We had put the bypass at 3%. We infer that it was on even over loopback, because
 ## A damaged SYN-ACK
 
 The independent check changed one byte in the options of SYN-ACKs while connections were being made again. The dialler then lost window scaling and the acceptor kept it, so the
-connection carried 64 bytes every 200 ms for good. That counted as progress, so there was neither a new dial nor an error. The acceptor now says in its challenge whether it scales
-its window, and a dialler that does not dials again. We did not compare the scales themselves, since a proxy may rightly differ. A relay's own connection to the peer is not checked.
+connection carried 64 bytes every 200 ms for good. That counted as progress, so there was neither a new dial nor an error. The acceptor's challenge now carries its
+window scales, and the dialler dials again if either end would take the other's window for less than an eighth of what it is. Our first fix only asked whether the option was there, and the
+check then hung the job by changing its value. We allow a factor of eight because a proxy may rightly differ. A relay's own connection to the peer is not checked.

@@ -14,13 +14,14 @@
 
 #include "net/auth.hpp"
 #include "net/channel_id.hpp"
+#include "net/socket.hpp"
 
 namespace lc::net {
 
 struct Challenge {
   uint64_t magic;  // Tells the dialer at once if it has reached some other service.
   Nonce nonce;
-  uint64_t scales_windows = 0;  // The acceptor's end of the connection.
+  WindowScales scales{};  // At the acceptor's end.
 };
 
 struct Hello {

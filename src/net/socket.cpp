@@ -164,11 +164,11 @@ void reset_on_close(int socket) {
 
 bool is_established(int socket) { return remote_endpoint(socket).port != 0; }
 
-bool scales_windows(int socket) {
+WindowScales window_scales(int socket) {
   tcp_info info{};
   socklen_t size = sizeof info;
-  return ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0 ||
-         (info.tcpi_options & TCPI_OPT_WSCALE) != 0;
+  if (::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
+  return {info.tcpi_rcv_wscale, info.tcpi_snd_wscale};
 }
 
 Fd connect_udp(Endpoint to) {

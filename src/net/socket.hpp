@@ -51,8 +51,13 @@ void limit_silence(int socket, Duration timeout);
 void reset_on_close(int socket);
 // Whether a connect has succeeded, and the connection has not ended since.
 bool is_established(int socket);
-// Whether this end of a TCP connection believes that both scale their windows.
-bool scales_windows(int socket);
+// The powers of two by which one end of a TCP connection multiplies its own window and its peer's.
+// If they are not known, they are those that no other end could object to.
+struct WindowScales {
+  uint32_t own = 0;
+  uint32_t peers = 14;
+};
+WindowScales window_scales(int socket);
 
 // A datagram socket that sends to `to`. If nothing is bound there, and ICMP gets through,
 // `take_socket_error` says ECONNREFUSED a round trip after a send.

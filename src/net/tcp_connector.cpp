@@ -49,6 +49,13 @@ std::string choose_congestion_control(int listener, const std::string& wanted) {
   return congestion_control_of(listener);
 }
 
+// After a damaged SYN or SYN-ACK, one end may take a window of 64 KiB for one of 64 bytes, for
+// good. With a proxy between them the ends rightly differ a little.
+bool are_compatible(WindowScales here, WindowScales there) {
+  constexpr uint64_t kTolerance = 3;
+  return here.peers + kTolerance >= there.own && there.peers + kTolerance >= here.own;
+}
+
 bool out_of_descriptors(int error) { return error == EMFILE || error == ENFILE; }
 
 }  // namespace
@@ -168,10 +175,9 @@ void TcpConnector::answer_challenge(uint64_t tag, Dial& dial) {
   const auto challenge = WireReader(dial.received).get<Challenge>();
   const auto hello = handshake_->hello(challenge, dial.route.channel, dial.route.via);
   if (!hello) return fail_dial(tag, 0, "some other program answers there");
-  // If the SYN-ACK has lost that option, this end takes a window of 64 KiB for one of 64 bytes, for
-  // good. Through a relay, the second challenge is about another connection.
+  // Through a relay, the second challenge is about another connection.
   const bool from_other_end = dial.awaits_relay || !dial.route.relayed();
-  if (from_other_end && challenge.scales_windows != 0 && !scales_windows(dial.socket->get()))
+  if (from_other_end && !are_compatible(window_scales(dial.socket->get()), challenge.scales))
     return fail_dial(tag, 0, "something on the way damages TCP's window scale option");
   dial.received.clear();
   write_message(dial.socket->get(), *hello);  // If this fails, so does the next read.
@@ -201,7 +207,7 @@ void TcpConnector::accept_callers(Time now) {
       return;
     }
     Challenge challenge = Handshake::challenge();
-    challenge.scales_windows = scales_windows(socket.get());
+    challenge.scales = window_scales(socket.get());
     if (!write_message(socket.get(), challenge)) continue;
     const uint64_t tag = ++last_tag_;
     Caller& caller = callers_[tag];

@@ -64,6 +64,12 @@ class MixedScenarios(Choices):
                   after_s)
         self._add(Filter(node, f"ip protocol tcp {RESET}", 0.1), after_s + 0.15)
 
+    def mixed_damaged_window_scale(self):
+        """The same, but the option survives with another value: byte 39 becomes 0."""
+        after_s, node = self._any_job("step", slow=False), self._some_nodes(1)
+        self._add(Filter(self._nodes, "tcp flags & syn == syn @th,312,8 set 0", 0.6), after_s)
+        self._add(Filter(node, f"ip protocol tcp {RESET}", 0.1), after_s + 0.15)
+
     def mixed_passing_faults_and_a_loss(self):
         after_s = self._any_job()
         self._passing_faults(after_s, 1)
