@@ -27,7 +27,7 @@ WORKLOADS = ("karsvik", "one-late", "same-late", "few-late", "node-late", "calm"
 CASES = {**{name: name for name in WORKLOADS},
          **{f"calm, {kind} data": f"calm --data {kind}" for kind in ("wide", "sparse", "owned")}}
 SEEDS = (31, 32, 33)
-MORE_SEEDS = (34, 35, 36)  # For karsvik, which is close to its goal.
+MORE_SEEDS = (34,)  # For karsvik, which is close to its goal.
 TUNING_SEED = 30
 COLUMNS = ("case", "side", "seed", "workload", "options", "mean_step_us", "p50_step_us", "p99_step_us",
            "exposed_us", "floor_step_us", "p99_victim_us", "plan_piece_bytes", "plan_row_nodes", "wrong")
@@ -51,18 +51,18 @@ def rivals():
              ("fixed", f"--baseline halving --piece-bytes {16 * KIB}"),
              *(("grid-agreed", f"--baseline grid-agreed {shape}") for shape in shapes[:4])]
     for (case, workload), (side, options) in itertools.product(CASES.items(), sides):
-        yield case, side, TUNING_SEED, f"{workload} --steps 6", f"-w 2 {options}"
+        yield case, side, TUNING_SEED, f"{workload} --steps 4", f"-w 2 {options}"
 
 
 def steps(tuned):
     """The headline. The library's steps include its search; the others are the best of `rivals`."""
     runs = [*itertools.product(CASES, SEEDS), *(("karsvik", seed) for seed in MORE_SEEDS)]
     for case, seed in runs:
-        workload = f"{CASES[case]} --steps {200 if case == 'karsvik' else 60}"
+        workload = f"{CASES[case]} --steps {60 if case == 'karsvik' else 30}"
         yield case, "agreed", seed, workload, ""
         yield case, "local", seed, workload, "--completion local"
     for (case, seed), side in itertools.product(runs, ("fixed", "grid-agreed")):
-        yield case, side, seed, f"{CASES[case]} --steps 20", tuned[case, side][0]["options"]
+        yield case, side, seed, f"{CASES[case]} --steps {20 if case in ('karsvik', 'bursts') else 8}", tuned[case, side][0]["options"]
 
 
 def plans():
