@@ -17,6 +17,12 @@ enum class Chore : uint8_t { kJob, kFinalFold, kCopyResult, kEarlyFold };
 inline constexpr std::array kChores{Chore::kJob, Chore::kFinalFold, Chore::kCopyResult,
                                     Chore::kEarlyFold};
 
+// Whether the lowest rank drives the engine while it waits. That saves two switches between threads
+// for each message. But with a long vector in flight, a thread on a spare core does more good.
+constexpr bool rank_drives(bool core_for_each_rank, bool spare_cores, uint64_t bytes_in_flight) {
+  return core_for_each_rank && (!spare_cores || bytes_in_flight < 512 * kKiB);
+}
+
 // Whether the waiting rank that drives the engine leaves the sums to the others. A sum keeps it
 // from the link, which costs more than the loss of one core among several. It still copies its own
 // result.

@@ -74,6 +74,7 @@ class Communicator {
   void work_until(Done done, bool may_spin);
   template <typename Done>
   bool confirm_at_once(Done done);
+  bool takes_over_engine();
   Effort effort_of_driver();
   void watch_only_operation();
   template <typename Done>

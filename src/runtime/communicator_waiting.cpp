@@ -99,7 +99,7 @@ void Communicator::work_until(Done done, bool may_spin) {
   const Crowding& crowding = process_->crowding();
   Spinner spinner(
       engine::rank_has_own_core(crowding.roomy, crowding.spare_cores, memory_.commons().tunnelled));
-  const bool drives = may_spin && group_->runs_engine() && crowding.roomy;
+  const bool drives = may_spin && takes_over_engine();
   if (drives && confirm_at_once(done)) return;
   const int most_tasks = group_->membership.single_node() ? kTasksPerStep : 1;
   bool finished = false;
@@ -138,6 +138,15 @@ bool Communicator::confirm_at_once(Done done) {
   while (delivered_ > 0 && !done() && progress(monotonic_now(), Effort::kOwnRequests)) {
   }
   return done();
+}
+
+bool Communicator::takes_over_engine() {
+  if (!group_->runs_engine()) return false;
+  const Crowding& crowding = process_->crowding();
+  const std::lock_guard lock(mutex_);
+  if (engine::rank_drives(crowding.roomy, crowding.spare_cores, bytes_in_flight_)) return true;
+  process_->engine().hand_back();  // It may have driven for an earlier call.
+  return false;
 }
 
 Communicator::Effort Communicator::effort_of_driver() {

@@ -8,7 +8,10 @@
 namespace lc::sim {
 
 Crew::Crew(World& world, Node& node)
-    : world_(world), node_(node), may_drive_(node.engine && !node.cores.shared()) {
+    : world_(world),
+      node_(node),
+      may_drive_(node.engine && engine::rank_drives(!node.cores.shared(), node.cores.has_spare(),
+                                                    world.scenario.workload.vector_bytes)) {
   members_.reserve(world.layout.ranks_on(node.id).size());
   for (const Rank rank : world.layout.ranks_on(node.id)) members_.push_back({rank});
   idle_ = members_.size();
