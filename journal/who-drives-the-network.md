@@ -46,3 +46,18 @@ reasoned, not measured, and the figures above were taken before it.
 
 The simulator lets the engine borrow a core for each message instead of keeping one. For eight cores that
 flatters a calm step by about 10 us, by our arithmetic, for the baselines as for the library.
+
+## With a spare core
+
+Once the simulator ran the real engine ([one-engine](one-engine.md)), nodes of one rank and eight cores lost 150 to 200 us a step: that rank drove the link and made every sum,
+while the engine's thread slept beside seven idle cores. The runtime had always done so, and the old model had hidden it. A rank now leaves the engine to its thread if there is a core for
+that and 512 KiB are in flight. The threshold is reasoned, not measured. Modelled, 128 such nodes, library buffers, agreed, mean step in us:
+
+| | calm | one-late | fixed grid: calm | one-late |
+|---|--:|--:|--:|--:|
+| the rank drives | 1,578 | 1,652 | 1,271 | 1,602 |
+| the thread does | 1,424 | 1,480 | 1,109 | 1,446 |
+| and owners announce themselves in rotated order | 1,393 | 1,438 | | |
+
+The last row is another matter that these runs showed. A lone rank has all its pieces ready at once, and holds them until their owner announces itself. Every node heard from the same owner
+first, and sent it 16 pieces at once. The calm step still spends 160 us in queues, presumably because pieces are still released owner by owner.

@@ -31,7 +31,10 @@ GridSchedule::GridSchedule(Channel& channel, bool adaptive, bool slow_link)
     results_missing_ += result_awaited_.back();
   }
   const bool announces = adaptive && operation.plan.stand_ins && !slow_link;
-  for (NodeId node = row_nodes_.first; node < row_nodes_.end; ++node) {
+  // Each starts with another neighbour, or all would release their held pieces to one owner at
+  // once.
+  for (uint32_t i = 0; i < row_nodes_.size(); ++i) {
+    const NodeId node = row_nodes_.first + (position(channel.self()) + i) % row_nodes_.size();
     if (grid_.is_straggler(node)) continue;
     neighbour(node).present = !announces || node == channel.self();
     if (!neighbour(node).present) channel.tell(node, Present{});
