@@ -36,8 +36,11 @@ Events::Events(uint32_t nodes, Duration lookahead, uint32_t threads)
 }
 
 Events::~Events() {
-  const auto discard = [](const Event& event) { event.handler(nullptr, event.argument); };
+  const auto discard = [](const Event& event) {
+    if (event.handler) event.handler(nullptr, event.argument);
+  };
   for (const auto& some : partitions_) {
+    std::ranges::for_each(some->batch, discard);  // What an exception has left of it.
     for (Mail* mail : {&some->to_fabric, &some->for_fabric, &some->from_fabric, &some->for_nodes})
       std::ranges::for_each(mail->events, discard);
     std::ranges::for_each(some->agenda, discard);
@@ -181,7 +184,7 @@ void Events::run_nodes(Partition& partition) {
 }
 
 void Events::run_node(Partition& partition, NodeId node) {
-  const std::vector<Event>& batch = partition.batch;
+  std::vector<Event>& batch = partition.batch;
   std::vector<Event>& agenda = partition.agenda;
   partition.home = node;
   for (uint32_t index = std::exchange(last_in_batch_[node], kNone); index != kNone;
@@ -192,6 +195,7 @@ void Events::run_node(Partition& partition, NodeId node) {
     };
     prefetch_argument(batch[index]);
     agenda.insert(std::ranges::partition_point(agenda, not_earlier), batch[index]);
+    batch[index].handler = nullptr;
   }
   while (!agenda.empty()) {
     const Event event = agenda.back();
