@@ -7,7 +7,8 @@ from pathlib import Path
 STATUSES = ("ok", "argument", "failed", "startup", "resource", "no_quorum", "ready", "pending")
 CAUSES = (None, "lost", "mismatch", "deadline", "aborted")
 TYPES = ("float64", "float32", "int32", "uint32", "int64", "uint64", "byte",
-         "float64_index", "float32_index", "int32_index", "int64_index")
+         "float64_index", "float32_index", "int32_index", "int64_index",
+         "float64_pair", "float32_pair")
 
 
 class Config(Structure):
