@@ -194,13 +194,10 @@ class AfterAKill(Doctoring):
         self.assert_breaks("deadline")
 
     def test_after_a_lone_link_only_a_rank_that_is_cut_off_counts_from_that(self):
-        self.member(3).calls.clear()  # Without the kill, its last call would be overdue.
-        start = max(self.member(rank).first_error.started for rank in (0, 4))
-        self.faults = [parse_fault(cut, self.history.node_of) for cut in (
-            {"kind": "cut", "nodes": [0], "others": [2], "start": start},
-            {"kind": "cut", "nodes": [1], "others": [2], "start": start + 0.7})]
+        start = self.cut_off_in_two_steps(0.7)
         for rank, after_s, is_late in (4, 2.69, False), (4, 2.71, True), (4, 1, False), (0, 2.01, True):
-            self.member(rank).first_error.returned = start + after_s
+            for call in self.member(rank).calls[-2:]:
+                call.returned = start + after_s
             self.assertEqual("deadline" in self.broken(), is_late, (rank, after_s))
 
     def cut_off_in_two_steps(self, second_after_s):
