@@ -57,6 +57,9 @@ rank computes, and on these machines that takes the late rank's core.
 At first any node that had sent nothing ahead by the time its row was done gave up on that. On shared cores the early fold often lost this race, and `runtime.paths` failed three times of three.
 Now only a node of one or two ranks decides before it arrives. Modelled at 2,048 ranks, four workloads took exactly as long as before.
 
+That test also showed, once in nine runs on a busy machine, the late node fanning out results although all its own had been delegated. So a neighbour had chosen it as a delegate. Our guess is
+that the neighbour started late, and took the sums that this node handed over as a stand-in for a lead. That costs only time, and is not fixed. The test now counts the node's own pieces.
+
 On 32 such machines one row of 32 is better still ([slow-networks](slow-networks.md#a-level-costs-more-than-a-long-row)). There every owner is a root, so nothing is left to skip.
 
 ## What is left

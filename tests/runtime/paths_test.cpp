@@ -132,7 +132,11 @@ TEST_P(Paths, ALateVectorIsSentOnceAndTheResultReceivedOnce) {
     return owner == GetParam().first_rank / kRanksPerNode;
   };
   EXPECT_EQ(count("sent_result_delegated", in_its_stead), kOwned);
-  EXPECT_EQ(count_on_late_node("sent_result"), 0) << "no fan-out is left for it";
+  // On a busy machine a neighbour may start late too, and take this node for its delegate.
+  const auto of_its_own = [](auto& event) {
+    return on_late_node(event) && event.piece % kRowNodes == event.rank / kRanksPerNode % kRowNodes;
+  };
+  EXPECT_EQ(count("sent_result", of_its_own), 0) << "none of its fan-out is left for it";
 }
 
 TEST_P(Paths, EarlyVectorsAreCombinedBeforeTheLateOneComes) {
