@@ -86,10 +86,10 @@ def run(options, program, folder, nodes, shimmed):
                "--", *preload, *program.command]
     env = {**os.environ, **contenders.over_tcp("lo"), "OMP_NUM_THREADS": "1"}
     done = subprocess.run(list(map(str, command)), cwd=folder, env=env, text=True,
-                          stdin=subprocess.DEVNULL, stdout=subprocess.PIPE)
+                          stdin=subprocess.DEVNULL, capture_output=True)
     found = [re.findall(pattern, done.stdout) for pattern in (program.seconds, program.energy)]
     if done.returncode != 0 or not all(found):
-        sys.exit(f"{done.stdout[-2000:]}\n{program.name} failed")
+        sys.exit(f"{done.stdout[-2000:]}{done.stderr[-2000:]}\n{program.name} failed")
     return [float(matches[-1]) for matches in found]
 
 

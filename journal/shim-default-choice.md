@@ -52,6 +52,17 @@ there is, no rank was late, and on slow links large calls may well gain. These t
 **Sums between nodes still do harm:** up to 2.3 times Open MPI's time on four nodes, and 2.9 on eight (1 KiB: 81/233, on a disturbed host). No table
 can fix that, since exact sums are what the shim is for.
 
+## Real programs
+[The guide](../docs/mpi.md#real-programs) has the table. **"None more than 5% slower" is missed,** and the replicated rigid bodies gain 3%, within noise,
+where 5% was the goal. Two rows ran into the time that we had allowed, and that of Quantum ESPRESSO on four nodes, the case that started all this, ran
+but was lost in a truncated log. Debian's CP2K has no `Fayalite-FIST`, so the script uses its classical water.
+
+**The broadcasts were not the only cause.** On a busy machine, 3 ranks as two nodes, Quantum ESPRESSO took 18.1 s (17.8 - 18.7) with the shim and 7.4
+(6.9 - 8.9) plain, although only 283 sums a rank were taken. We first put that down to noise, then to ranks that spin. But its own timers showed pure
+arithmetic taking 2.5 times as long. `xgetbv` gave the reason: at 575d0a8 a sum returns with the upper halves of the vector registers in use, which slows
+the program's SSE code (here Debian's BLAS) from then on. A `vzeroupper` after each allreduce brought two iterations from 4.35 s to 2.40, where plain
+takes 1.8 to 2.0 (single runs). Every figure in the guide's table may include some of this.
+
 ## New calls and types
 - **Fortran's pairs** have an index of the value's type. A float's bits could pass as our 32-bit index, but a double's cannot, and rounding it would
   break programs that pack two numbers into it. So the library got two types. They reuse the merge of the others, with the index as an ordered key.
