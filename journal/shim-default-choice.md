@@ -61,7 +61,8 @@ but was lost in a truncated log. Debian's CP2K has no `Fayalite-FIST`, so the sc
 (6.9 - 8.9) plain, although only 283 sums a rank were taken. We first put that down to noise, then to ranks that spin. But its own timers showed pure
 arithmetic taking 2.5 times as long. `xgetbv` gave the reason: at 575d0a8 a sum returns with the upper halves of the vector registers in use, which slows
 the program's SSE code (here Debian's BLAS) from then on. A `vzeroupper` after each allreduce brought two iterations from 4.35 s to 2.40, where plain
-takes 1.8 to 2.0 (single runs). Every figure in the guide's table may include some of this.
+takes 1.8 to 2.0 (single runs). Every call of the C API that succeeds now ends with one: 4.53 s before, 1.76 after. We have not found which kernel leaves them so.
+The test caught it with 3 ranks on two nodes and never with 4, so whether the guide's table for 16 ranks includes any of this is open.
 
 ## New calls and types
 - **Fortran's pairs** have an index of the value's type. A float's bits could pass as our 32-bit index, but a double's cannot, and rounding it would

@@ -32,11 +32,20 @@ ErrorText& last_error();
 // Sets this thread's last error from the exception being handled. `comm` may be null.
 lc_status report_exception(const char* function, lc_comm* comm) noexcept;
 
+// The compiler does not always do this after our AVX kernels. While the upper halves of the vector
+// registers are in use, the caller's SSE code can take more than twice as long.
+inline void clear_upper_vector_halves() {
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx")) asm volatile("vzeroupper");
+#endif
+}
+
 // No exception crosses the C API.
 template <typename Body>
 lc_status guarded(const char* function, lc_comm* comm, Body body) noexcept {
   try {
     body();
+    clear_upper_vector_halves();
     return LC_OK;
   } catch (...) {
     return report_exception(function, comm);

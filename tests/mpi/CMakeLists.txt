@@ -45,6 +45,8 @@ foreach(mpi openmpi mpich)
   mpi_test(${mpi}_three_nodes ${launch} ${mpi} 4 3 ${take_all} ${program} ${most})
   mpi_test(${mpi}_lost_rank ${launch} ${mpi} 4 3 ${take_all} ${program} --gtest_filter=LostRank.*)
   mpi_test(${mpi}_lost_rank_by_default ${launch} ${mpi} 4 3 ${program} --gtest_filter=LostRank.*)
+  # Four ranks never left the registers in use, but three do.
+  mpi_test(${mpi}_registers ${launch} ${mpi} 3 2 ${program} --gtest_filter=*SseCode)
   mpi_test(${mpi}_default ${CMAKE_CURRENT_SOURCE_DIR}/default_test ${mpi} $<TARGET_FILE:${mpi}_test>)
   mpi_test(${mpi}_choice ${CMAKE_CURRENT_SOURCE_DIR}/choice_test ${mpi} $<TARGET_FILE:${mpi}_test>)
   # A sanitized library cannot be preloaded into a program that is not.

@@ -1,5 +1,10 @@
+#ifdef __x86_64__
+#include <cpuid.h>
+#endif
+
 #include <complex>
 #include <numeric>
+#include <optional>
 
 #include "mpi/job.hpp"
 
@@ -73,6 +78,32 @@ TEST_F(Collectives, SumsAreExact) {
   MPI_Reduce(rank == 1 ? MPI_IN_PLACE : &value, &value, 1, MPI_DOUBLE, MPI_SUM, 1, comm);
   EXPECT_EQ(value, rank == 1 ? kExactSum : telltale(comm));
 }
+
+#ifdef __x86_64__
+// Nothing if the processor cannot tell.
+std::optional<bool> upper_halves_in_use() {
+  unsigned a = 0, b = 0, c = 0, d = 0;
+  static const bool can_tell = __get_cpuid_count(0xd, 1, &a, &b, &c, &d) && (a & 4) != 0;
+  if (!can_tell) return std::nullopt;
+  asm volatile("xgetbv" : "=a"(a), "=d"(d) : "c"(1));
+  return (a & 0x44) != 0;  // Of YMM0-15 and ZMM0-15.
+}
+
+TEST_F(Collectives, ASumDoesNotSlowTheProgramsSseCode) {
+  if (!upper_halves_in_use().has_value()) GTEST_SKIP();
+  for (const int count : {1, 16, 700, 65536}) {
+    // Zeros, plain data and magnitudes far apart take different kernels.
+    for (const auto& [scale, spread] : {std::pair(0.0, 1), {0.1, 1}, {0.1, 60}, {0.1, 200}}) {
+      std::vector<double> in(count);
+      std::vector<double> out(count);
+      for (int i = 0; i < count; ++i) in[i] = std::ldexp(scale, -(i * 37 + rank * 61) % spread);
+      MPI_Allreduce(in.data(), out.data(), count, MPI_DOUBLE, MPI_SUM, comm);
+      const bool in_use = upper_halves_in_use() == true;
+      EXPECT_FALSE(in_use) << count << " elements of " << scale << ", spread " << spread;
+    }
+  }
+}
+#endif
 
 TEST_F(Collectives, AReduceScatterIsExactWhateverItsCounts) {
   for (const std::vector<int>& counts : {std::vector{3, 3, 3, 3}, {2, 0, 9000, 1}, {0, 0, 0, 1}}) {
