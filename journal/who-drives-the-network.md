@@ -61,3 +61,10 @@ that and 512 KiB are in flight. The threshold is reasoned, not measured. Modelle
 
 The last row is another matter that these runs showed. A lone rank has all its pieces ready at once, and holds them until their owner announces itself. Every node heard from the same owner
 first, and sent it 16 pieces at once. The calm step still spends 160 us in queues, presumably because pieces are still released owner by owner.
+
+Real, a quiet 32-core virtual machine, nodes over loopback, 4 MiB on private buffers, agreed; median us of three alternated runs. The gain shows only with two nodes.
+
+| ranks x nodes | 4 x 2 | 4 x 4 | 16 x 2 | 16 x 4 |
+|---|---|---|---|---|
+| the rank drives (0c9defb) | 3,848, 3,730, 2,998 | 5,497, 4,795, 4,106 | 5,749, 5,481, 4,718 | 8,153, 7,449, 7,774 |
+| the thread does (5395c8d) | 3,154, 3,217, 2,589 | 5,391, 4,544, 4,305 | 5,227, 4,408, 5,111 | 7,308, 7,994, 8,013 |
