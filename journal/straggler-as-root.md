@@ -32,8 +32,8 @@ and those cores are what everybody waits for.
 **The bottleneck is now the straggler's cores.** Before it arrives, its node's other ranks need 435 us to fold their own inputs and add the others' sum, and
 they have 400. After it arrives, the last pass takes 150.
 
-With agreed completion there is nothing to gain over joining at the root, as the result has the same way to go. We keep one rule for both all the same,
-because on slow networks many late nodes may not join at the root, and the forecast withdraws a nomination that does not pay.
+With agreed completion there is nothing to gain over joining at the root, as the result has the same way to go. At first we nominated there too, trusting the forecast to withdraw. But once late
+inputs were [packed](packing.md), its trials made `same-late` slower than `one-late`: 1,369 against 1,348 over 30 steps. On 32 real machines the two were level. So only a node that completes locally is nominated.
 
 **A wrong guess** costs 25 to 30 us a step: 1,391 against 1,361 when another rank is late, and 1,196 against 1,171 when nobody is.
 

@@ -32,8 +32,10 @@ void StragglerForecast::observe(const Operation& operation, const Observation& s
 
   if (history.recent.size() == (history.nominee ? kSamplesToJudge : kSamplesToNominate))
     history.recent.pop_front();
+  const bool completes_locally = arrivals.local_wait < Arrivals::kLongest;
+  const bool far_behind = 4 * arrivals.after_nodes >= 3 * seen.since_arrival;
   history.recent.push_back({.last = layout_.node_of(arrivals.rank),
-                            .far_behind = 4 * arrivals.after_nodes >= 3 * seen.since_arrival,
+                            .could_gain = completes_locally && far_behind,
                             .own_wait = std::min(arrivals.local_wait, seen.since_arrival),
                             .longest_wait = seen.since_arrival});
   if (!history.nominee) {
@@ -41,7 +43,6 @@ void StragglerForecast::observe(const Operation& operation, const Observation& s
   } else if (++history.uses; !still_pays(history)) {
     withdraw(history);
   }
-  const bool completes_locally = arrivals.local_wait < Arrivals::kLongest;
   if (history.nominee || stragglers_.of(*size))
     stragglers_.set(Stragglers::kSmallValues, completes_locally ? history.nominee : std::nullopt);
   stragglers_.set(*size, history.nominee);
@@ -52,7 +53,7 @@ void StragglerForecast::consider_nominating(History& history) {
   const NodeId candidate = history.recent.back().last;
   std::vector<Duration> waits;
   for (const Sample& sample : history.recent) {
-    if (sample.last == candidate && sample.far_behind) waits.push_back(sample.own_wait);
+    if (sample.last == candidate && sample.could_gain) waits.push_back(sample.own_wait);
   }
   if (waits.size() < kTimesLastToNominate || candidate >= Plan::kNoStraggler) return;
   std::ranges::sort(waits);

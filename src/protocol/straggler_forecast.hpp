@@ -9,8 +9,9 @@
 // is no less, or other nodes are last now, the nomination ends. A forecast that has not paid waits
 // twice as long each time before it tries again, so lateness that only looks regular costs little.
 //
-// If the nominee's ranks complete locally, it is also the straggler of the small allreduces, which
-// would otherwise keep it waiting for their commit.
+// Only a node whose ranks complete locally is nominated, since an agreed step waits for everyone.
+// It is also the straggler of the small allreduces, which would otherwise keep it waiting for their
+// commit.
 //
 // Every node is given the same observations in the same order, so all decide alike without a word.
 
@@ -35,7 +36,8 @@ class StragglerForecast {
  private:
   struct Sample {
     NodeId last;
-    bool far_behind;        // The others could have sent it their sum meanwhile.
+    bool
+        could_gain;  // It completes locally, and the others could have sent it their sum meanwhile.
     Duration own_wait;      // From its arrival until it could go on.
     Duration longest_wait;  // Until every node could.
   };

@@ -19,7 +19,9 @@ class Forecast : public testing::Test {
     const Duration own = straggler == last ? own_wait_as_straggler_ : all;
     forecast_.observe(operation,
                       {.since_arrival = all,
-                       .arrivals = {.after_nodes = lead, .local_wait = own, .rank = 2 * last}});
+                       .arrivals = {.after_nodes = lead,
+                                    .local_wait = completes_locally_ ? own : Arrivals::kLongest,
+                                    .rank = 2 * last}});
     pending_.pop_front();
     pending_.push_back(forecast_.stragglers());
     return straggler;
@@ -36,6 +38,7 @@ class Forecast : public testing::Test {
   StragglerForecast forecast_{layout_};
   std::deque<Stragglers> pending_{5, Stragglers{}};
   uint64_t count_ = 512 * kKiB;
+  bool completes_locally_ = true;
   Duration own_wait_as_straggler_ = 110us;
 };
 
@@ -66,6 +69,11 @@ TEST_F(Forecast, SeldomRetriesWhatDoesNotPay) {
   const int tried = steps_with_a_straggler(2000, [](int) { return 7; });
   EXPECT_GT(tried, 0);
   EXPECT_LE(tried, 120);
+}
+
+TEST_F(Forecast, IgnoresAProgramThatWaitsForTheCommit) {
+  completes_locally_ = false;
+  EXPECT_EQ(steps_with_a_straggler(100, [](int) { return 7; }), 0);
 }
 
 TEST_F(Forecast, LeavesLongVectorsAlone) {

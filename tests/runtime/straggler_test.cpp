@@ -82,7 +82,7 @@ class Straggler : public Job, public ::testing::WithParamInterface</*local=*/boo
   latecomer::Buffer<double> library_;
 };
 
-TEST_P(Straggler, MakesTheResultsItselfFromAnyBuffer) {
+TEST_P(Straggler, MakesTheResultsItselfIfItCompletesLocally) {
   int id = getpid();
   comm.broadcast(std::span(&id, 1), 0);
   const auto folder = std::filesystem::temp_directory_path() / ("lc-last-" + std::to_string(id));
@@ -102,7 +102,7 @@ TEST_P(Straggler, MakesTheResultsItselfFromAnyBuffer) {
     EXPECT_TRUE(step > 0 || buffers_as_root.empty()) << "it cannot have been known so soon";
     small_sums_came_ahead |= events[seq - 1].contains("received_for_straggler");
   }
-  EXPECT_EQ(buffers_as_root.size(), kKindsOfBuffers);
+  EXPECT_EQ(buffers_as_root.size(), GetParam() ? kKindsOfBuffers : 0);
   EXPECT_EQ(small_sums_came_ahead, GetParam());
 }
 

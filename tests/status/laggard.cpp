@@ -18,13 +18,15 @@ struct Options {
   std::vector<int> held;
   std::string until;
   bool lose_last = false;
+  bool local = false;
 };
 
-void step(latecomer::Communicator& comm) {
+void step(latecomer::Communicator& comm, bool local) {
   std::vector<double> energy(1, 1.0);
   std::vector<double> forces(20'000, 1.0);
   std::array requests{comm.ibarrier(), comm.iallreduce(energy, energy),
                       comm.iallreduce(forces, forces)};
+  if (local) requests.back().wait_local();
   for (latecomer::Request& request : requests) request.wait();
   if (energy[0] != comm.size() || forces.back() != comm.size()) std::abort();
 }
@@ -36,7 +38,7 @@ void run(latecomer::Communicator& comm, const Options& options) {
   for (int i = 0; i < options.steps; ++i) {
     if (is_among(options.late))
       std::this_thread::sleep_for(std::chrono::milliseconds(options.late_ms));
-    step(comm);
+    step(comm, options.local);
   }
   fmt::print("ready {} {}\n", comm.rank(), ::getpid());
   std::fflush(stdout);
@@ -63,6 +65,7 @@ int main(int argc, char** argv) {
   app.add_option("--held", options.held, "These ranks stay out of the last allreduce...");
   app.add_option("--until", options.until, "...until this file exists");
   app.add_flag("--lose-last", options.lose_last, "Work on a copy that is shrunk by the last rank");
+  app.add_flag("--local", options.local, "Wait for local completion first");
   CLI11_PARSE(app, argc, argv);
 
   latecomer::Communicator world = latecomer::Communicator::init();

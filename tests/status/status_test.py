@@ -77,7 +77,7 @@ class Lateness(StatusTest):
         self.assertIsNone(plan["straggler"])
 
     def test_a_node_that_is_always_last_is_said_to_be_the_root(self):
-        job = self.hold(6, 3, [0], "--steps", 24, "--late-ms", 80, "--late", 3)
+        job = self.hold(6, 3, [0], "--steps", 24, "--local", "--late-ms", 80, "--late", 3)
         (plan,) = self.when_waiting_for(job, [0], 6)["plans"]
         self.assertEqual(plan["straggler"]["node"], 1)
         self.assertRegex(self.output_of(run(LATECOMER, "status", job.pid)), "node 1 (is|was) the root")
