@@ -451,3 +451,35 @@ It struck 1 job of 8 by chance, and 2 of 2 in which every SYN-ACK was damaged ar
 | The transport's tests of silence, keys, garbage and damage | They named what is gone | Yes: the same bounds and outcomes |
 | The trap in cycle 3; the firewall that forgets for good; the throttle's model; slow paths on 20 nodes | They tested too little | As strict or stricter |
 | `long_results` in CI, 8 jobs for 12 | No | The 12 still pass |
+
+## After the window scales, by an eleventh reviewer
+This reviewer wrote none of the library or its tests, and changed none. Each run was made once, up to eleven jobs at a time on 11 cores, with the machine at a load of 40 to 70.
+**In 1,060 jobs with 1,701 faults no check failed: no wrong value, ready or successful, no late error, no false alarm and no hang.** The slowest error took 1.87 s, behind a narrowed link.
+
+| Library | Scenarios | First seeds | Jobs | Faults | Ready, then failed | Slowest error |
+|---|---|---|--:|--:|--:|--:|
+| e51e0ea | `mixed_*` | 9000001 | 325 | 641 | 322 | 1.65 s |
+| | The ordinary ones | 9010001 | 206 | 239 | | 1.68 s |
+| | `local_*`, `tcp_*`, `narrowed_*`, short results | 9020001 | 125 | 193 | 37 | 1.87 s |
+| | Quorums, quitters, false accusers, libfabric | 9030001 | 70 | 93 | | 1.67 s |
+| | Slow and jammed links, large jobs | 9040001, 9050001 | 31 | 56 | | 1.62 s |
+| | Long resets, stalls, silence, damage at every node, a pause of all | 9080001 | 48 | 66 | | no errors |
+| f7b6e3f, one commit before | `cold_*`, `long_pause_of_all` | 9100001 | 34 | 33 | | 1.67 s |
+| db30ec4, after a last change to who is made the straggler | `mixed_*`, `local_*` | 9200001, 9220001 | 221 | 380 | 215 | 1.65 s |
+
+**The crawl after a damaged handshake is gone** in both forms: 59 jobs aimed at it passed at e51e0ea. A relay's own connection is still [not checked](reconnecting.md#a-damaged-syn-ack) by the library, and no scenario aims at it.
+Also at e51e0ea, 26 jobs under tight limits ran correctly and 12 were refused at start, and `odd_values.py` had 500 calls right. `fault_sim` passed 45,600 fresh runs there, and 21,600 at db30ec4.
+
+The list of promises covers the user's four, the eight details and local completion. `jammed_for_good` and `soak.py` were not played. Connections that open but never carry data
+are left to `tests/net`, and no check here counts the 16 operations that a rank may be ahead. `narrowed_link_and_a_loss` did not show its known failure, but its 7 jobs are too few to say that it is gone.
+
+**Second readings.** We put eight faults into the checker, one at a time, and the doctored histories below caught each.
+
+| Changed test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| The gaps of two looser checks (e8c0b28) | Yes, too loose | Stricter, and each of the four new conditions in `situation.py` has a history that fails without it. Its one allowance, either whole end of two nodes after a cut of TCP alone, is a stated limit |
+| A doctored pause before the first shrink (60642ae) | Yes. The checker counts from the first survivor, so the history did not always break the rule | Yes. It notices 20 ms of slack |
+| A doctored late error (7f90992) | Yes. It left a later call returning before the first | Yes: the same four cases. It notices 20 ms of slack, no restart, and a restart for every rank |
+| MPI jobs with `LATECOMER_MPI_CALLS=all` (684ba6f) | No, but under the new default they would have tested the real MPI | Yes. That is their old setting, and the lost rank is now played under both |
+| Two scenarios with damaged handshakes (6d1b5c1, 79f27e3) | No | They damage the same bytes as the jobs that hung. But they were put in the middle of CI's `mixed` group, which moved six scenarios to other seeds. The old seeds still pass at db30ec4 |
+| Lint beside the serial fault tests (4e02740) | No; it saves time | Yes, by reading. The same tests run with the same limits and seeds, and a finding of lint still fails the run. Idle priority does not shield memory, sibling threads or a CPU quota, so lint could make an error late, but it excuses none |
