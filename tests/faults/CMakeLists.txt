@@ -55,9 +55,10 @@ if(NOT LATECOMER_SANITIZE)
   drive_test(local_completion --faults 8 --only local_loss local_loss_when_just_ready
              local_straggler_lost_when_just_ready local_straggler_lost_with_the_only_result
              local_straggler_cut_off_with_the_only_result local_inputs_overwritten_after_an_error)
-  drive_test(mixed --only mixed_loss mixed_damaged_handshake mixed_damaged_window_scale
-             mixed_passing_faults mixed_straggler_among_passing_faults
-             mixed_straggler_lost_when_just_ready mixed_kills_in_a_row mixed_one_node mixed_ulimits)
+  # A scenario's seed follows from its place in the list, so new ones go last.
+  drive_test(mixed --only mixed_loss mixed_passing_faults mixed_straggler_among_passing_faults
+             mixed_straggler_lost_when_just_ready mixed_kills_in_a_row mixed_one_node mixed_ulimits
+             mixed_damaged_handshake mixed_damaged_window_scale)
   drive_test(commits_in_hand --faults 8 --only frozen_quorum_with_commits_in_hand)
   drive_test(quitters --only quitter_without_a_verdict quitter quitters_of_several_communicators
              quitter_and_a_loss_in_the_shrink)
