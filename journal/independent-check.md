@@ -481,5 +481,5 @@ are left to `tests/net`, and no check here counts the 16 operations that a rank 
 | A doctored pause before the first shrink (60642ae) | Yes. The checker counts from the first survivor, so the history did not always break the rule | Yes. It notices 20 ms of slack |
 | A doctored late error (7f90992) | Yes. It left a later call returning before the first | Yes: the same four cases. It notices 20 ms of slack, no restart, and a restart for every rank |
 | MPI jobs with `LATECOMER_MPI_CALLS=all` (684ba6f) | No, but under the new default they would have tested the real MPI | Yes. That is their old setting, and the lost rank is now played under both |
-| Two scenarios with damaged handshakes (6d1b5c1, 79f27e3) | No | They damage the same bytes as the jobs that hung. But they were put in the middle of CI's `mixed` group, which moved six scenarios to other seeds. The old seeds still pass at db30ec4 |
+| Two scenarios with damaged handshakes (6d1b5c1, 79f27e3) | No | They damage the same bytes as the jobs that hung. But they were put in the middle of CI's `mixed` group, which moved six scenarios to other seeds. The old seeds still pass at db30ec4, and 035a98e gave them back |
 | Lint beside the serial fault tests (4e02740) | No; it saves time | Yes, by reading. The same tests run with the same limits and seeds, and a finding of lint still fails the run. Idle priority does not shield memory, sibling threads or a CPU quota, so lint could make an error late, but it excuses none |
