@@ -27,6 +27,10 @@ version, which read the outcome before the clock. The model takes it that the ne
 
 **The price** is that a resumed rank can be in doubt although it has a quorum, which the checkers forbade. They now allow it if another rank gave up first, and only then.
 
+**We overlooked shared results.** `lc_allreduce_shared` sets its result pointer when the call commits, which until then had meant success. A call that was failed afterwards kept the pointer set and the block held, against the header.
+`paused_majority` seed 3 showed it in CI, by chance; two independent checks had not. Such a call now releases the result and clears the pointer, unless its user has waited locally and so may hold it.
+`frozen_quorum_with_shared_results_in_hand` aims at it: 24 violations in 16 jobs before, and none after.
+
 ## Three seeds that failed a deadline
 We looked for a fix of the system first.
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "base/clock.hpp"
 #include "base/out_of_memory.hpp"
 #include "runtime/communicator.hpp"
@@ -60,6 +62,11 @@ void Communicator::fail_all(Time now) noexcept {
       request->error = describe_failure(*process_, *group_, *request, outcome, in_doubt(*request));
       if (first_error_.empty()) first_error_ = request->error;
     });
+    // It had committed here, but its user was never told, and so would never release the result.
+    if (request->shared_result != nullptr && request->ready && request->number > awaited_locally_) {
+      const void* result = std::exchange(*request->shared_result, nullptr);
+      if_memory_allows([&] { collector_.release(result); });
+    }
     if (!request->internal) history_.note_ended(request->number, false, now);
     request->state.store(Request::State::kFailed, std::memory_order_release);
   }

@@ -69,8 +69,15 @@ class NetworkScenarios(Choices):
 
     def frozen_quorum_with_commits_in_hand(self):
         """A batch commits on the quorum alone, whose ranks are paused before they wait for it."""
+        self._pause_with_commits_in_hand("small")
+
+    def frozen_quorum_with_shared_results_in_hand(self):
+        """The same, and the calls that fail must leave no shared result behind."""
+        self._pause_with_commits_in_hand("shared")
+
+    def _pause_with_commits_in_hand(self, load):
         self._set_sizes([self._random.randint(1, 2) for _ in range(self._random.choice([4, 5, 7]))])
-        self._set_load("--load", "small", "--order", "overlapped", "--overlap-us", 300_000,
+        self._set_load("--load", load, "--order", "overlapped", "--overlap-us", 300_000,
                        "--keep", 128)
         quorum, rest = self._nodes[:-1], self._nodes[-1:]  # The last node is no witness.
         start_s = self._add(Cut(quorum, rest, 2.5, one_way=True)).after_s

@@ -45,6 +45,7 @@ Load repeat(const std::vector<Shape>& shapes, uint32_t rounds, const Options& op
 
 Load make_load(const std::string& name, const Options& options) {
   if (name == "small") return repeat(std::vector<Shape>(6, {Kind::kSum, 1}), 8, options);
+  if (name == "shared") return repeat(std::vector<Shape>(6, {Kind::kSumShared, 1}), 8, options);
   if (name == "others") return repeat(other_collectives(), 2, options);
   if (name == "sizes") return repeat(sums_of_many_sizes(), 1, options);
   if (name == "splits") return {.batches = {{{Kind::kSum, 1}}, {{Kind::kSplit}}}};

@@ -16,7 +16,8 @@ void add_load_options(CLI::App& app, Options& options) {
                  "step: the MD step; small: 8-byte sums; others: the other collectives; splits: "
                  "short-lived communicators; creates: the same by lc_comm_create; threads: three "
                  "communicators at once; sizes: sums of many sizes")
-      ->check(CLI::IsMember({"step", "small", "others", "splits", "creates", "threads", "sizes"}));
+      ->check(CLI::IsMember(
+          {"step", "small", "others", "splits", "creates", "threads", "sizes", "shared"}));
   app.add_option("--order", options.order)->check(CLI::IsMember({"overlapped", "blocking"}));
   app.add_option("--completion", options.completion, "local: confirm a batch before the next")
       ->check(CLI::IsMember({"agreed", "local"}));
