@@ -483,3 +483,7 @@ are left to `tests/net`, and no check here counts the 16 operations that a rank 
 | MPI jobs with `LATECOMER_MPI_CALLS=all` (684ba6f) | No, but under the new default they would have tested the real MPI | Yes. That is their old setting, and the lost rank is now played under both |
 | Two scenarios with damaged handshakes (6d1b5c1, 79f27e3) | No | They damage the same bytes as the jobs that hung. But they were put in the middle of CI's `mixed` group, which moved six scenarios to other seeds. The old seeds still pass at db30ec4, and 035a98e gave them back |
 | Lint beside the serial fault tests (4e02740) | No; it saves time | Yes, by reading. The same tests run with the same limits and seeds, and a finding of lint still fails the run. Idle priority does not shield memory, sibling threads or a CPU quota, so lint could make an error late, but it excuses none |
+
+## After the fix for shared results, by a twelfth reviewer
+CI then found [a fault that both checks had missed](the-same-error.md#committed-is-not-yet-returned). On its fix (8eac185), 61 jobs with 83 faults passed, from seeds 9300001 and 9300101: pauses, `local_*`, `mixed_*` and the ordinary ones.
+The slowest error took 1.65 s. Reading the fix showed that a call can still fail with its shared result set after a local wait or test, which the guarantees now say. The existing scenarios keep their plans and seeds.
