@@ -50,6 +50,12 @@ function(lc_component name)
   add_library(lc_${name} STATIC ${ARG_SOURCES})
   target_include_directories(lc_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src
                                                ${PROJECT_SOURCE_DIR}/include)
+  # The tools may include the library's headers, but not the other way round.
+  set(tools ${PROJECT_SOURCE_DIR}/tools)
+  cmake_path(IS_PREFIX tools ${CMAKE_CURRENT_SOURCE_DIR} is_tool)
+  if(is_tool)
+    target_include_directories(lc_${name} PUBLIC ${tools})
+  endif()
   target_link_libraries(lc_${name} PUBLIC ${ARG_LINKS})
 endfunction()
 

@@ -5,7 +5,7 @@ peers must be timed by the same rules. All figures are from a 32-core virtual ma
 average of 10 to 250. They support the choices below; none is a result for the library.
 
 ## One player
-`src/bench` plays steps against a small interface and does not link the library. Ours, the baselines, both MPIs and Gloo implement that
+`tools/bench` plays steps against a small interface and does not link the library. Ours, the baselines, both MPIs and Gloo implement that
 interface. All bookkeeping goes through one integer allreduce, outside the timing, so a new peer costs little.
 
 ## Inputs: a ring, not a long window

@@ -122,7 +122,7 @@ the limbs that it reaches took that row from 14,328 to 9,541. Finding the range 
 gained no more, and made dense wide data 1.6 times slower.
 
 ## The cost model
-`src/kernel_costs` fits non-negative costs to 22 shapes by least relative squares. Over three runs a
+`tools/kernel_costs` fits non-negative costs to 22 shapes by least relative squares. Over three runs a
 raw `forces` operand came to 0.73 to 0.80 copies and an 8.5-byte partial to 0.86 to 0.98. The worst
 shape is usually off by 10 to 20%, and was off by 47% and 61% when the load changed during a fit. Widths
 vary little within one kind of data, so the split between a partial's fixed cost and its cost a byte

@@ -16,8 +16,8 @@ And a rank among 16 could map 9 GiB for its first step.
 | System V segments, which `ulimit -f` does not count | They can only be mapped whole, and a machine has 4,096. |
 | Mapping a prefix of the file that doubles | Old mappings must stay, so it takes up to four times what is used. |
 
-**Now the file is handed out from the front** by one compare-and-swap (`node/comm_file`), and is as long as the limit allows. The pools reuse their blocks
-as before. **Each process maps it in windows** as it touches them (`node/region`): 1 GiB each without a limit, so that most jobs need one, and 8 MiB under
+**Now the file is handed out from the front** by one compare-and-swap (`shm/comm_file`), and is as long as the limit allows. The pools reuse their blocks
+as before. **Each process maps it in windows** as it touches them (`shm/region`): 1 GiB each without a limit, so that most jobs need one, and 8 MiB under
 4 GiB. `Region::at` is still two loads and a comparison. The control structures have a mapping of their exact size, and no lookup at all.
 
 What takes the space is not data. A partial sum needs room for its worst case, in which it is as large as all its inputs, and has two sides: for 32 ranks

@@ -2,7 +2,7 @@
 
 **Decision.** A block of a partial that is more than 103 bits wide keeps its top 88, and says how much it may lack. The root rounds both ends of that
 interval. If they agree, that is the exact sum's rounding. If any element differs, the whole piece is summed again from the inputs, in full
-(`src/protocol/refetch.hpp`). No result changes by a bit.
+(`src/protocol/schedule/refetch.hpp`). No result changes by a bit.
 
 Steps are modelled, on `karsvik.toml` with shared buffers, pieces of 16 KiB and rows of 16, in microseconds.
 

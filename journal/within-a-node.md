@@ -18,7 +18,7 @@ Times are us after the last arrival unless it says otherwise.
 
 ## The design
 
-**Ranks that wait claim folds** (`protocol/fold_board.hpp`). MPI gives each rank a fixed share, so nothing is summed until the last one
+**Ranks that wait claim folds** (`protocol/schedule/fold_board.hpp`). MPI gives each rank a fixed share, so nothing is summed until the last one
 comes. Here no work belongs to anybody: the early ranks reduce their inputs to one partial sum while they wait, and then add the late
 input piece by piece as it is copied in. In the prototype, the late rank folding its own data took 1,985 us and the waiting ranks 796.
 
@@ -165,7 +165,7 @@ It cannot hand those sizes to MPI and keep the sums exact.
 ## Small values again: every rank for itself
 
 The section above ended with what was left: tickets from one line, and the ledger's transfers after the data's. Both are gone for operations of up to
-1 or 2 KiB (`node/small_exchange.hpp`). Each rank has a fixed line for each operation of the window, with its call and its value in it. Every rank reads all
+1 or 2 KiB (`shm/small_exchange.hpp`). Each rank has a fixed line for each operation of the window, with its call and its value in it. Every rank reads all
 the lines, compares the calls and sums for itself. That is one transfer, where we had five.
 
 The hard part was the agreement. If a rank succeeds as soon as it has seen everyone's line, a watchdog that freezes the ledger at that moment must count the

@@ -1,4 +1,4 @@
-/* Small operations on a single node (node/small_exchange.hpp, Ledger::decide_alone). Each rank
+/* Small operations on a single node (shm/small_exchange.hpp, Ledger::decide_alone). Each rank
  * posts, waits for the others' posts and decides for itself. A watchdog freezes the ledger at any
  * moment, and any process may stop for as long as it likes between two steps. No rank may succeed
  * at an operation that the frozen ledger lacks, nor the ledger hold one that a rank never entered. */

@@ -1,4 +1,4 @@
-/* Whatever recovery concludes agrees with the fast path (src/protocol/ledger.hpp, agreement.hpp and
+/* Whatever recovery concludes agrees with the fast path (src/protocol/core/ledger.hpp, agreement.hpp and
    recovery/knowledge.hpp). ballot.pml shows that at most one proposal becomes the verdict, so here
    any proposal that could be made is taken for it.
 

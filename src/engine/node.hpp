@@ -6,8 +6,8 @@
 
 #include "engine/job_queue.hpp"
 #include "engine/op_view.hpp"
-#include "protocol/halo_exchange.hpp"
-#include "protocol/ledger.hpp"
+#include "protocol/core/ledger.hpp"
+#include "protocol/schedule/halo_exchange.hpp"
 
 namespace lc::engine {
 

@@ -8,7 +8,7 @@
 // that found nothing to do, and then reads what has arrived and sends the answers.
 
 #include "engine/node.hpp"
-#include "protocol/pacer.hpp"
+#include "protocol/flow/pacer.hpp"
 #include "protocol/participant.hpp"
 
 namespace lc::engine {

@@ -1,7 +1,7 @@
 #include "engine/op_view.hpp"
 
-#include "protocol/refetch.hpp"
-#include "protocol/schedule.hpp"
+#include "protocol/schedule/refetch.hpp"
+#include "protocol/schedule/schedule.hpp"
 
 namespace lc::engine {
 

@@ -1,10 +1,10 @@
 #pragma once
 
-#include "protocol/arrivals.hpp"
-#include "protocol/fold_board.hpp"
-#include "protocol/grid.hpp"
-#include "protocol/host.hpp"
-#include "protocol/ledger.hpp"
+#include "protocol/core/arrivals.hpp"
+#include "protocol/core/host.hpp"
+#include "protocol/core/ledger.hpp"
+#include "protocol/schedule/fold_board.hpp"
+#include "protocol/schedule/grid.hpp"
 
 namespace lc::engine {
 

@@ -11,7 +11,7 @@
 //
 // The ranks of an expected straggler's node pack nothing: their cores are what everyone waits for.
 
-#include "protocol/host.hpp"
+#include "protocol/core/host.hpp"
 
 namespace lc::engine {
 

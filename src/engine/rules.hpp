@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <array>
 
-#include "protocol/ledger.hpp"
-#include "protocol/planner.hpp"
+#include "protocol/core/ledger.hpp"
+#include "protocol/plan/planner.hpp"
 
 namespace lc::engine {
 

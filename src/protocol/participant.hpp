@@ -20,14 +20,14 @@
 
 #include <map>
 
-#include "protocol/agreement.hpp"
-#include "protocol/halo_exchange.hpp"
-#include "protocol/refetch.hpp"
-#include "protocol/roll_call.hpp"
-#include "protocol/schedule.hpp"
-#include "protocol/straggler_forecast.hpp"
-#include "protocol/straggler_sum.hpp"
-#include "protocol/tally.hpp"
+#include "protocol/commit/agreement.hpp"
+#include "protocol/commit/roll_call.hpp"
+#include "protocol/commit/straggler_sum.hpp"
+#include "protocol/plan/straggler_forecast.hpp"
+#include "protocol/schedule/halo_exchange.hpp"
+#include "protocol/schedule/refetch.hpp"
+#include "protocol/schedule/schedule.hpp"
+#include "protocol/stats/tally.hpp"
 
 namespace lc::protocol {
 

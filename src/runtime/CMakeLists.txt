@@ -25,6 +25,6 @@ add_library(latecomer SHARED
   wording.cpp)
 target_include_directories(latecomer PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_compile_definitions(latecomer PRIVATE LATECOMER_VERSION="${PROJECT_VERSION}")
-target_link_libraries(latecomer PRIVATE lc_bootstrap lc_crowding lc_node lc_status lc_watchdog)
+target_link_libraries(latecomer PRIVATE lc_bootstrap lc_crowding lc_shm lc_status lc_watchdog)
 target_link_options(latecomer PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 set_target_properties(latecomer PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "node/comm_memory.hpp"
+#include "shm/comm_memory.hpp"
 
 namespace lc::runtime {
 

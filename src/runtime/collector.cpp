@@ -4,7 +4,7 @@
 
 #include "base/cache.hpp"
 #include "engine/op_view.hpp"
-#include "node/halo_table.hpp"
+#include "shm/halo_table.hpp"
 
 namespace lc::runtime {
 

@@ -2,9 +2,9 @@
 
 #include <unordered_map>
 
-#include "node/small_exchange.hpp"
 #include "runtime/group.hpp"
 #include "runtime/request.hpp"
+#include "shm/small_exchange.hpp"
 
 namespace lc::runtime {
 

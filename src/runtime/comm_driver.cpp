@@ -4,7 +4,7 @@
 #include <cstring>
 #include <utility>
 
-#include "node/halo_table.hpp"
+#include "shm/halo_table.hpp"
 #include "sum/packing.hpp"
 
 namespace lc::runtime {

@@ -3,11 +3,11 @@
 #include <unordered_map>
 
 #include "engine/node_engine.hpp"
-#include "node/workbench.hpp"
 #include "runtime/arena.hpp"
 #include "runtime/crowding.hpp"
 #include "runtime/group.hpp"
 #include "runtime/watchdog.hpp"
+#include "shm/workbench.hpp"
 
 namespace lc::runtime {
 

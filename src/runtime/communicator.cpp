@@ -8,8 +8,8 @@
 #include "base/error.hpp"
 #include "base/out_of_memory.hpp"
 #include "engine/rules.hpp"
-#include "node/memory_budget.hpp"
 #include "runtime/wording.hpp"
+#include "shm/memory_budget.hpp"
 
 namespace lc::runtime {
 

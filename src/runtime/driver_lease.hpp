@@ -9,7 +9,7 @@
 
 #include <atomic>
 
-#include "node/bell.hpp"
+#include "shm/bell.hpp"
 
 namespace lc::runtime {
 

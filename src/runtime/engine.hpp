@@ -11,7 +11,7 @@
 #include "base/thread.hpp"
 #include "engine/rules.hpp"
 #include "net/transport.hpp"
-#include "protocol/stall_ages.hpp"
+#include "protocol/detection/stall_ages.hpp"
 #include "runtime/comm_driver.hpp"
 #include "runtime/driver_lease.hpp"
 

@@ -6,7 +6,7 @@
 // become its own. What it has inherited is never destroyed, since that would say goodbye for the
 // parent. Children made by posix_spawn, system or vfork skip all this, and only exec.
 
-#include "node/heap.hpp"
+#include "shm/heap.hpp"
 
 namespace lc::runtime {
 

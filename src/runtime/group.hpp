@@ -1,7 +1,7 @@
 #pragma once
 
-#include "node/comm_memory.hpp"
-#include "node/membership.hpp"
+#include "shm/comm_memory.hpp"
+#include "shm/membership.hpp"
 
 namespace lc::runtime {
 

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "protocol/operation.hpp"
+#include "protocol/core/operation.hpp"
 
 namespace lc::runtime {
 

@@ -5,8 +5,8 @@
 
 #include "base/cache.hpp"
 #include "base/error.hpp"
-#include "node/halo_table.hpp"
-#include "node/site.hpp"
+#include "shm/halo_table.hpp"
+#include "shm/site.hpp"
 
 namespace lc::runtime {
 

@@ -3,10 +3,10 @@
 #include <bitset>
 
 #include "base/clock.hpp"
-#include "node/small_exchange.hpp"
 #include "runtime/group.hpp"
 #include "runtime/process.hpp"
 #include "runtime/request.hpp"
+#include "shm/small_exchange.hpp"
 
 namespace lc::runtime {
 
@@ -25,7 +25,7 @@ class Poster {
   Seq over_for_engine() const;
   Seq over_for_all() const;
   Posted exchange(Request& request, const protocol::Operation& operation, ByteView input, Time now);
-  // See protocol/arrivals.hpp.
+  // See protocol/core/arrivals.hpp.
   Duration next_stride(const protocol::Call& call, Time now);
   void open(Seq seq, const protocol::Operation& operation);
   void await_earlier_openers(Seq seq);

@@ -6,7 +6,7 @@
 #include "base/error.hpp"
 #include "bootstrap/interface.hpp"
 #include "bootstrap/meeting.hpp"
-#include "node/memory_budget.hpp"
+#include "shm/memory_budget.hpp"
 
 namespace lc::runtime {
 

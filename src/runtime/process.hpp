@@ -2,11 +2,11 @@
 
 #include <map>
 
-#include "node/heap.hpp"
-#include "protocol/planner.hpp"
+#include "protocol/plan/planner.hpp"
 #include "runtime/engine.hpp"
 #include "runtime/fork.hpp"
 #include "runtime/trace.hpp"
+#include "shm/heap.hpp"
 #include "status/summary.hpp"
 
 namespace lc::runtime {

@@ -3,7 +3,7 @@
 #include <atomic>
 #include <vector>
 
-#include "protocol/operation.hpp"
+#include "protocol/core/operation.hpp"
 
 namespace lc::runtime {
 

@@ -16,7 +16,7 @@
 #include "base/mailbox.hpp"
 #include "base/out_of_memory.hpp"
 #include "base/thread.hpp"
-#include "protocol/recovery/supervisor.hpp"
+#include "protocol/supervisor.hpp"
 #include "runtime/process_state.hpp"
 
 namespace lc::runtime {

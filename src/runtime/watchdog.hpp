@@ -7,9 +7,9 @@
 #include "base/settings.hpp"
 #include "bootstrap/roster.hpp"
 #include "net/datagram_socket.hpp"
-#include "protocol/failure.hpp"
-#include "protocol/layout.hpp"
-#include "protocol/ledger.hpp"
+#include "protocol/core/failure.hpp"
+#include "protocol/core/layout.hpp"
+#include "protocol/core/ledger.hpp"
 
 namespace lc::runtime {
 

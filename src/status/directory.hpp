@@ -6,7 +6,7 @@
 #include <optional>
 #include <string>
 
-#include "node/comm_memory.hpp"
+#include "shm/comm_memory.hpp"
 
 namespace lc::status {
 

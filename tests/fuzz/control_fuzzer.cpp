@@ -3,7 +3,7 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "base/check.hpp"
-#include "protocol/recovery/supervisor.hpp"
+#include "protocol/supervisor.hpp"
 #include "recovery/node_memory.hpp"
 
 namespace lc::protocol::recovery {

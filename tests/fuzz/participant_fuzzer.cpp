@@ -6,7 +6,7 @@
 #include "base/check.hpp"
 #include "base/wire.hpp"
 #include "protocol/participant.hpp"
-#include "protocol/planner.hpp"
+#include "protocol/plan/planner.hpp"
 
 namespace lc::protocol {
 namespace {

@@ -3,7 +3,7 @@
 #include <bit>
 #include <numeric>
 
-#include "protocol/grid.hpp"
+#include "protocol/schedule/grid.hpp"
 #include "protocol/test_cluster.hpp"
 
 namespace lc::protocol {

@@ -1,4 +1,4 @@
-#include "protocol/delegation.hpp"
+#include "protocol/schedule/delegation.hpp"
 
 #include <gtest/gtest.h>
 

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/participant.hpp"
-#include "protocol/planner.hpp"
+#include "protocol/plan/planner.hpp"
 #include "protocol/test_node.hpp"
 
 namespace lc::protocol {

@@ -1,4 +1,4 @@
-#include "protocol/fold_board.hpp"
+#include "protocol/schedule/fold_board.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "protocol/grid.hpp"
+#include "protocol/schedule/grid.hpp"
 
 #include <gtest/gtest.h>
 
@@ -6,7 +6,7 @@
 #include <numeric>
 #include <set>
 
-#include "protocol/planner.hpp"
+#include "protocol/plan/planner.hpp"
 
 namespace lc::protocol {
 namespace {

@@ -1,7 +1,7 @@
 // A late rank that joins at the root, and a straggler that is the root.
 
-#include "protocol/grid.hpp"
 #include "protocol/random_jobs.hpp"
+#include "protocol/schedule/grid.hpp"
 
 namespace lc::protocol {
 namespace {

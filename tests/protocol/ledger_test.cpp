@@ -1,4 +1,4 @@
-#include "protocol/ledger.hpp"
+#include "protocol/core/ledger.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "protocol/message.hpp"
+#include "protocol/core/message.hpp"
 
 #include <gtest/gtest.h>
 

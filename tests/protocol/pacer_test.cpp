@@ -1,4 +1,4 @@
-#include "protocol/pacer.hpp"
+#include "protocol/flow/pacer.hpp"
 
 #include <gtest/gtest.h>
 

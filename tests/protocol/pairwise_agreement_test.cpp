@@ -1,8 +1,8 @@
-#include "protocol/pairwise_agreement.hpp"
+#include "protocol/commit/pairwise_agreement.hpp"
 
 #include <set>
 
-#include "protocol/pacer.hpp"
+#include "protocol/flow/pacer.hpp"
 #include "protocol/random_jobs.hpp"
 
 namespace lc::protocol {

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "protocol/grid.hpp"
 #include "protocol/random_jobs.hpp"
+#include "protocol/schedule/grid.hpp"
 
 namespace lc::protocol {
 namespace {

@@ -1,4 +1,4 @@
-#include "protocol/selector.hpp"
+#include "protocol/plan/selector.hpp"
 
 #include <gtest/gtest.h>
 

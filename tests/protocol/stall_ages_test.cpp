@@ -1,4 +1,4 @@
-#include "protocol/stall_ages.hpp"
+#include "protocol/detection/stall_ages.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "protocol/straggler_forecast.hpp"
+#include "protocol/plan/straggler_forecast.hpp"
 
 #include "protocol/random_jobs.hpp"
 

@@ -1,7 +1,7 @@
 #include "protocol/test_node.hpp"
 
 #include "base/check.hpp"
-#include "protocol/grid.hpp"
+#include "protocol/schedule/grid.hpp"
 #include "sum/packing.hpp"
 
 namespace lc::protocol {

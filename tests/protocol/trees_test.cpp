@@ -3,8 +3,8 @@
 #include <numeric>
 #include <set>
 
-#include "protocol/commit_tree.hpp"
-#include "protocol/report_tree.hpp"
+#include "protocol/commit/commit_tree.hpp"
+#include "protocol/commit/report_tree.hpp"
 
 namespace lc::protocol {
 namespace {

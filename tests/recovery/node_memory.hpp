@@ -1,7 +1,7 @@
 #pragma once
 
-#include "protocol/layout.hpp"
-#include "protocol/ledger.hpp"
+#include "protocol/core/layout.hpp"
+#include "protocol/core/ledger.hpp"
 #include "protocol/recovery/board.hpp"
 
 namespace lc::protocol::recovery {

@@ -21,9 +21,9 @@ SOURCES = Path(__file__).resolve().parents[2] / "src/protocol"
 # options of the simulation.
 BUGS = {
     "a commit on the first vote": (
-        "agreement.cpp", "wave.voters.size() == layout_.witnesses().size()", "true"),
+        "commit/agreement.cpp", "wave.voters.size() == layout_.witnesses().size()", "true"),
     "a frozen witness votes": (
-        "ledger.cpp", "if (now.frozen) return false; LC_CHECK(seq == now.voted + 1",
+        "core/ledger.cpp", "if (now.frozen) return false; LC_CHECK(seq == now.voted + 1",
         "LC_CHECK(seq == now.voted + 1"),
     "the verdict ignores the votes": (
         "recovery/knowledge.cpp", "committed == ceiling ? committed : voted",
@@ -41,19 +41,19 @@ BUGS = {
     "the roll call closes at once": (
         "recovery/coordinator.cpp", "!needs_roll_call(known) || only", "true || only"),
     "a node is accused although a rank of it answers": (
-        "recovery/inquiry.cpp", "any_of(ranks, answered)", "all_of(ranks, answered)"),
+        "detection/inquiry.cpp", "any_of(ranks, answered)", "all_of(ranks, answered)"),
     "a rank that was paused returns accusations": ("recovery/recovery.cpp", "!was_paused_ &&", ""),
     "a rank that is late in joining is blamed": (
         "recovery/recovery.cpp", "excused_.insert(from);", ""),
     "a paused rank counts its own absence": (
-        "recovery/supervisor.cpp", "clock_(timing.longest_gap,", "clock_(timing.startup_silence,"),
+        "supervisor.cpp", "clock_(timing.longest_gap,", "clock_(timing.startup_silence,"),
     "stalled links are not probed": (
-        "recovery/supervisor_rounds.cpp", "check_stalled(watched, *rank, now);", ";"),
+        "supervisor_rounds.cpp", "check_stalled(watched, *rank, now);", ";"),
     "any heartbeat clears a stalled link": (
-        "recovery/detector.cpp", "if (heartbeat.is_reply) peer.answered_at", "peer.answered_at"),
+        "detection/detector.cpp", "if (heartbeat.is_reply) peer.answered_at", "peer.answered_at"),
     "a stalled link is waited for without end": (
-        "recovery/supervisor_rounds.cpp", "limit - unanswered", "limit"),
-    "a stopped rank is stood in for": ("recovery/stand_ins.cpp", "is_running_(process)", "true"),
+        "supervisor_rounds.cpp", "limit - unanswered", "limit"),
+    "a stopped rank is stood in for": ("detection/stand_ins.cpp", "is_running_(process)", "true"),
     "a stopped rank is excused from the roll call": (
         "recovery/recovery.cpp", "is_running_(member_.members[rank])", "true"),
     "a resumed rank succeeds where others gave up": (
@@ -65,7 +65,7 @@ BUGS = {
         "participant.cpp", "if (ledger_.frozen()) return; Active& active = active_.at(seq); if (",
         "Active& active = active_.at(seq); if (", "--local"),
     "a straggler rounds a small sum before it is whole": (
-        "straggler_sum.cpp", "added && sum_.ranks() == all ?", "added && sum_.ranks() + 1 >= all ?",
+        "commit/straggler_sum.cpp", "added && sum_.ranks() == all ?", "added && sum_.ranks() + 1 >= all ?",
         "--straggler"),
 }
 

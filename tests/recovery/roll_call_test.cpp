@@ -4,7 +4,7 @@
 
 #include <numeric>
 
-#include "protocol/recovery/supervisor.hpp"
+#include "protocol/supervisor.hpp"
 #include "recovery/node_memory.hpp"
 
 namespace lc::protocol::recovery {

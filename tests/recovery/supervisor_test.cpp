@@ -1,6 +1,6 @@
 // What concerns several communicators, or other timeouts. sim/ covers the faults of one.
 
-#include "protocol/recovery/supervisor.hpp"
+#include "protocol/supervisor.hpp"
 
 #include <gmock/gmock.h>
 #include <malloc.h>

@@ -1,5 +1,5 @@
 // Packed and truncated pieces in real jobs of several nodes: engine/packing_rules.hpp and
-// protocol/refetch.hpp.
+// protocol/schedule/refetch.hpp.
 
 #include <filesystem>
 #include <fstream>

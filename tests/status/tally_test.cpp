@@ -1,4 +1,4 @@
-#include "protocol/tally.hpp"
+#include "protocol/stats/tally.hpp"
 
 #include <gmock/gmock.h>
 

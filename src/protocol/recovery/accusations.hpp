@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/wire.hpp"
-#include "protocol/layout.hpp"
+#include "protocol/core/layout.hpp"
 
 namespace lc::protocol::recovery {
 

@@ -15,8 +15,8 @@
 #include <optional>
 #include <utility>
 
-#include "protocol/failure.hpp"
-#include "protocol/ledger.hpp"
+#include "protocol/core/failure.hpp"
+#include "protocol/core/ledger.hpp"
 #include "protocol/recovery/accusations.hpp"
 #include "protocol/recovery/rank_set.hpp"
 

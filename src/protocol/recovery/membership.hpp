@@ -4,8 +4,8 @@
 #include <memory>
 #include <optional>
 
-#include "protocol/layout.hpp"
-#include "protocol/ledger.hpp"
+#include "protocol/core/layout.hpp"
+#include "protocol/core/ledger.hpp"
 #include "protocol/recovery/board.hpp"
 #include "protocol/recovery/overlay.hpp"
 

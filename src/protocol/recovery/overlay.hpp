@@ -12,7 +12,7 @@
 // The ring can do without any one of its links, the *seam*: what is left is a line, and no part of
 // a line can fall silent unnoticed either. So the links off that line may be given time to open.
 
-#include "protocol/layout.hpp"
+#include "protocol/core/layout.hpp"
 #include "protocol/recovery/knowledge.hpp"
 
 namespace lc::protocol::recovery {

@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "protocol/failure.hpp"
+#include "protocol/core/failure.hpp"
 #include "recovery/sim/scenario.hpp"
 
 namespace lc::faultsim {

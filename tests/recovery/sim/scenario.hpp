@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "protocol/planner.hpp"
+#include "protocol/plan/planner.hpp"
 
 namespace lc::faultsim {
 

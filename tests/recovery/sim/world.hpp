@@ -5,7 +5,7 @@
 
 #include <deque>
 
-#include "protocol/recovery/supervisor.hpp"
+#include "protocol/supervisor.hpp"
 #include "protocol/test_node.hpp"
 #include "recovery/node_memory.hpp"
 #include "recovery/sim/network.hpp"

@@ -1,0 +1,130 @@
+#pragma once
+
+// The fault-free half of the agreement, which is also the schedule for small values.
+//
+// A node *reports* each operation once it has acknowledged it. Leaders combine their followers'
+// reports, and the top leaders send theirs to every witness (report_tree.hpp). A witness that has
+// reports for all ranks rounds the small result and *votes*. A root with every witness's vote
+// *commits*, and the commit goes down with the result (commit_tree.hpp). recovery/ takes over if
+// any of this stops.
+//
+// A leader that is left waiting for one or two sends up what it has, and tells them to go
+// *straight*: to the witnesses, in one hop. That hop may be lost, so the report also climbs the
+// tree. Nobody combines a straight report, so any two reports that reach a witness are either
+// disjoint or copies of each other, and the witness counts each origin once. In a deep tree on
+// a slow network nobody goes straight.
+//
+// A few nodes whose sends are dear use pairwise_agreement.hpp in place of both trees. Each commit
+// says which it is to be a window later, so all nodes change over at the same operation.
+
+#include <map>
+#include <set>
+
+#include "protocol/commit/commit_tree.hpp"
+#include "protocol/commit/pairwise_agreement.hpp"
+#include "protocol/commit/report_tree.hpp"
+#include "protocol/commit/small_sum.hpp"
+#include "protocol/core/host.hpp"
+#include "protocol/core/patience.hpp"
+
+namespace lc::protocol {
+
+class Agreement {
+ public:
+  struct Decision {
+    Bytes result;  // The small one.
+    Observation seen;
+  };
+
+  Agreement(const Layout& layout, NodeId self, Ledger& ledger, Host& host, const Patience& patience)
+      : layout_(layout),
+        self_(self),
+        ledger_(ledger),
+        host_(host),
+        patience_(patience),
+        commit_tree_(layout, self) {}
+
+  static bool handles(const Message& message);
+
+  // The ledger must have acknowledged `seq`. The round trip in `seen` is filled in here.
+  void report(Time now, Observation seen, Seq seq, const Operation& operation,
+              const Bytes& partial);
+  void handle_message(Time now, NodeId from, const Message& message);
+  void handle_timeout(Time now);
+  Time poll_timeout() const;
+
+  // Nothing until the votes for `seq` are in, or its commit has come.
+  const Decision* decision(Seq seq) const;
+  // Drops the state of `seq`. For each operation in turn, as it is committed.
+  void forget(Seq seq);
+
+ private:
+  // What this node knows of one operation, in each of its roles.
+  struct Wave {
+    Wave(Seq number, const Operation& op, const ReportTree& place);
+
+    Seq seq;
+    Operation operation;
+    const ReportTree& tree;
+
+    // As a leader, if only of itself.
+    std::vector<NodeId> missing;
+    SmallSum gathered;
+    Observer gathered_seen;
+    NodeId origin = 0;  // Any node that is in `gathered`.
+    Time first_gathered = kNever;
+    Time give_up = kNever;
+    bool sent_up = false;
+    bool go_straight = false;
+
+    // As a witness.
+    std::set<NodeId> origins;
+    SmallSum tally;
+    Observer tally_seen;
+    std::optional<Bytes> result;  // Once the tally, or the pairwise sum, has all ranks.
+
+    std::optional<PairwiseAgreement> pairwise;
+
+    // In the commit tree.
+    std::set<NodeId> voters;
+    Decision first_vote;
+    Time reported = kNever;
+    std::optional<Decision> decision;
+  };
+
+  Wave* find_wave(Seq seq, const Operation& operation);
+
+  void gather(Wave& wave, NodeId from, Report report, const Bytes& partial);
+  void send_gathered(Wave& wave);
+  void send_straight(Wave& wave, Report report, const Bytes& partial);
+  void send_up(Wave& wave, Report report, const Bytes& partial);
+  void send_to_witnesses(Wave& wave, Report report, const Bytes& partial, Urgency urgency);
+
+  void tally(Wave& wave, Report report, const Bytes& partial);
+  void finish_sum(Wave& wave, const SmallSum& total);
+  void vote_in_order();
+  void spread_vote(Wave& wave);
+  void count_vote(Wave& wave, NodeId witness, Vote vote, const Bytes& result);
+  PairwiseAgreement& pairwise(Wave& wave);
+  void advance_pairwise(Wave& wave);
+  void commit_down(Wave& wave, Decision decision);
+  void decide(Wave& wave, Decision decision, uint32_t hops);
+
+  void tell(NodeId to, const Wave& wave, Message::Topic topic, const Bytes& value,
+            Urgency urgency = Urgency::kControl);
+
+  const Layout& layout_;
+  NodeId self_;
+  Ledger& ledger_;
+  Host& host_;
+  const Patience& patience_;
+  CommitTree commit_tree_;
+  std::vector<PairwiseRound> rounds_;          // Made when first needed.
+  std::array<bool, kWindow> goes_pairwise_{};  // By operation, modulo the window.
+  Time now_{};
+  Duration round_trip_ = Observation::kUnknown;  // The quickest since the last report.
+  std::map<uint32_t, ReportTree> report_trees_;  // By radix.
+  std::map<Seq, Wave> waves_;
+};
+
+}  // namespace lc::protocol

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "protocol/core/operation.hpp"
+
+namespace lc::protocol {
+
+// The partials that ride on an operation's reports, summed as they come. For a small operation they
+// are the ranks' inputs, for a halo exchange the balances, and for a bulk operation empty.
+// In a broadcast or an allgather most nodes have only zeros, for which an empty partial stands.
+class SmallSum {
+ public:
+  explicit SmallSum(const Operation& operation);
+
+  // Returns false, and adds nothing, if `partial` is malformed.
+  [[nodiscard]] bool add(ByteView partial, uint32_t ranks);
+
+  uint32_t ranks() const { return ranks_; }
+  const Bytes& partial() const { return partial_; }
+  std::optional<Bytes> rounded() const;
+
+ private:
+  bool combine_with(ByteView partial, uint32_t ranks);
+
+  sum::Reduction reduction_;
+  uint32_t count_;
+  bool gathers_;
+  uint32_t ranks_ = 0;
+  Bytes partial_;
+};
+
+}  // namespace lc::protocol

@@ -1,0 +1,34 @@
+#pragma once
+
+// Brings a small allreduce's result to the straggler before the commit does.
+//
+// Reports cannot, because a node reports only once it holds every earlier result, and the
+// straggler's neighbours are waiting for its halo. So the other nodes also add up their values
+// along the report tree as soon as they have arrived, and send the sums to the straggler. When that
+// has arrived too, it rounds the result itself. This serves local completion only: success still
+// comes with the commit, which carries the same bits.
+
+#include "protocol/commit/small_sum.hpp"
+#include "protocol/core/channel.hpp"
+
+namespace lc::protocol {
+
+class StragglerSum {
+ public:
+  explicit StragglerSum(Channel& channel);
+
+  // Each of these returns the result, once and on the straggler only.
+  std::optional<Bytes> handle_arrival(ByteView partial);
+  std::optional<Bytes> handle_message(NodeId from, const Message& message);
+
+ private:
+  std::optional<Bytes> add(NodeId from, ByteView partial, uint32_t ranks);
+
+  Channel& channel_;
+  NodeId straggler_;
+  NodeId next_;                  // Where this node's sum goes.
+  std::vector<NodeId> missing_;  // Of this node and its followers.
+  SmallSum sum_;
+};
+
+}  // namespace lc::protocol

@@ -1,0 +1,120 @@
+#include "protocol/core/ledger.hpp"
+
+#include <algorithm>
+
+#include "base/check.hpp"
+
+namespace lc::protocol {
+
+namespace {
+
+// The word holds `acked`, then how far `voted` lags behind it, then `frozen`. A witness lags by a
+// window at most. Other nodes never vote, so their lag saturates, which reads as no vote.
+constexpr uint64_t kFrozenBit = 1;
+constexpr int kLagShift = 1;
+constexpr uint64_t kMaxLag = 127;
+constexpr int kAckedShift = 8;
+
+Ledger::Promises unpack(uint64_t word) {
+  const Seq acked = word >> kAckedShift;
+  const uint64_t lag = (word >> kLagShift) & kMaxLag;
+  return {acked, lag == kMaxLag ? 0 : acked - lag, (word & kFrozenBit) != 0};
+}
+
+uint64_t pack(Seq acked, Seq voted) {
+  return acked << kAckedShift | std::min(acked - voted, kMaxLag) << kLagShift;
+}
+
+}  // namespace
+
+Ledger::Promises Ledger::promises() const { return unpack(promises_.load()); }
+
+// There is one writer apart from freeze, so a failed exchange here and in vote means frozen.
+bool Ledger::acknowledge(Seq seq) {
+  uint64_t word = promises_.load();
+  const Promises now = unpack(word);
+  if (now.frozen) return false;
+  LC_CHECK(seq == now.acked + 1);
+  return promises_.compare_exchange_strong(word, pack(seq, now.voted));
+}
+
+bool Ledger::vote(Seq seq) {
+  uint64_t word = promises_.load();
+  const Promises now = unpack(word);
+  if (now.frozen) return false;
+  LC_CHECK(seq == now.voted + 1 && seq <= now.acked);
+  return promises_.compare_exchange_strong(word, pack(now.acked, seq));
+}
+
+void Ledger::freeze() {
+  closing_.store(true);
+  commit_through(last_decided_alone());
+  promises_.fetch_or(kFrozenBit);
+}
+
+Seq Ledger::last_decided_alone() const {
+  Seq last = 0;
+  for (const Decision& decision : decided_) last = std::max(last, decision.seq.load());
+  return last;
+}
+
+// The next operation is acknowledged only after this, so its one writer never finds the word moved.
+void Ledger::commit_through(Seq decided) {
+  for (uint64_t word = promises_.load(); unpack(word).acked < decided;) {
+    if (unpack(word).frozen) return;
+    if (promises_.compare_exchange_weak(word, pack(decided, decided))) break;
+  }
+  for (Seq seen = committed_.load(); seen < decided;) {
+    if (committed_.compare_exchange_weak(seen, decided)) break;
+  }
+}
+
+void Ledger::await_locally(Seq seq) {
+  if (!awaited_locally(seq)) awaited_locally_[seq % kWindow].store(seq);
+}
+
+Seq Ledger::last_awaited_locally() const {
+  Seq last = 0;
+  for (const std::atomic<Seq>& seq : awaited_locally_) last = std::max(last, seq.load());
+  return last;
+}
+
+void Ledger::record_local_completion(Seq committing) {
+  if (local_completion_from_.load() == 0) local_completion_from_.store(committing + kWindow);
+}
+
+bool Ledger::expects_local_completion(Seq seq) const {
+  const Seq from = local_completion_from_.load();
+  return from != 0 && from <= seq;
+}
+
+void Ledger::record_result(Seq seq, ByteView result) {
+  LC_CHECK(result.size() <= kLongestSmallBytes);
+  const size_t index = seq % results_.size();
+  Result& slot = results_[index];
+  slot.bytes = result.size();
+  std::ranges::copy(result,
+                    slot.bytes <= kSmallBytes ? slot.data.data() : long_results_[index].data());
+}
+
+void Ledger::record_early_result(Seq seq, ByteView result) {
+  LC_CHECK(result.size() <= kSmallBytes);
+  Result& slot = early_results_[seq % kWindow];
+  slot.bytes = result.size();
+  std::ranges::copy(result, slot.data.begin());
+  early_seqs_[seq % kWindow].store(seq);
+}
+
+std::optional<ByteView> Ledger::early_result(Seq seq) const {
+  if (early_seqs_[seq % kWindow].load() != seq) return std::nullopt;
+  const Result& slot = early_results_[seq % kWindow];
+  return std::span(slot.data).first(slot.bytes);
+}
+
+ByteView Ledger::result(Seq seq) const {
+  const size_t index = seq % results_.size();
+  const uint64_t bytes = results_[index].bytes;
+  return {bytes <= kSmallBytes ? results_[index].data.data() : long_results_[index].data(), bytes};
+}
+
+}  // namespace lc::protocol

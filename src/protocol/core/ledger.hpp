@@ -1,0 +1,151 @@
+#pragma once
+
+// What one node has promised about one communicator. It lives in memory that the node's ranks
+// share, any of them may act on it, and any of them may be paused at any instruction. So there are
+// no locks, and the three fields that the agreement's safety rests on change by one
+// compare-and-swap:
+//
+//   acked      every local rank has entered the operations up to here, and the node holds their
+//              results, except the small ones, which come with the commit or the verdict;
+//   voted      this node is a witness and knows that every node has acknowledged up to here;
+//   frozen     a failure is suspected: neither number will ever move again.
+//
+// `committed` says that all witnesses have voted, and is what lets a rank return success.
+//
+// On a single node, a rank that has seen everyone's small input may decide that operation alone,
+// and the ledger then lags. The rank writes its decision, and then reads `closing`. Whoever freezes
+// first sets `closing`, and then commits all decisions. So one of the two sees the other: either
+// the frozen ledger holds the operation, or the rank leaves it to the ledger to say.
+//
+// All-zero bytes are a valid new ledger.
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+
+#include "base/types.hpp"
+#include "protocol/core/shape.hpp"
+
+namespace lc::protocol {
+
+// Results up to this size are always *small*: they come with the commit...
+inline constexpr uint32_t kSmallBytes = 256;
+// ...and between nodes a plan may let longer ones do so.
+inline constexpr uint32_t kLongestSmallBytes = 4096;
+
+// No node acknowledges more than this many operations beyond its `committed`...
+inline constexpr uint32_t kWindow = 16;
+// ...nor so many that the shares of their small results exceed this. A verdict can then carry all
+// that a node may lack: the longest run of results that ends at the verdict and keeps within both.
+inline constexpr uint32_t kWindowResultBytes = 1088;
+// So a window holds one long result at most, and a few scalars beside it.
+inline constexpr uint32_t kLargestWindowShare = 1024;
+constexpr uint32_t window_share(size_t result_bytes) {
+  return std::min<size_t>(result_bytes, kLargestWindowShare);
+}
+constexpr uint32_t most_carried_bytes(uint32_t longest_result_bytes) {
+  return kWindowResultBytes + longest_result_bytes - window_share(longest_result_bytes);
+}
+// On a node with more ranks than this, none decides alone.
+inline constexpr uint32_t kMostRanksDecidingAlone = 128;
+
+class Ledger {
+ public:
+  struct Promises {
+    Seq acked;
+    Seq voted;
+    bool frozen;
+  };
+
+  Promises promises() const;
+  bool frozen() const { return promises().frozen; }
+  Seq committed() const { return committed_.load(); }
+
+  // Each moves its number up by one, to `seq`, and returns false instead if the node is frozen.
+  [[nodiscard]] bool acknowledge(Seq seq);
+  [[nodiscard]] bool vote(Seq seq);
+  void freeze();
+
+  // By a rank that has completed all before `seq`. Returns whether it may succeed.
+  [[nodiscard]] bool decide_alone(uint32_t local_index, Seq seq) {
+    decided_[local_index].seq.store(seq);
+    return !closing_.load();
+  }
+  Seq last_decided_alone() const;
+  // Catches up with a decision, unless frozen. Anybody may, at any time.
+  void commit_through(Seq decided);
+
+  // One writer at a time records every operation's small result (empty for the other operations)
+  // before the vote or the commit. Readers may look at any of the last kWindow up to either.
+  void record_result(Seq seq, ByteView result);
+  ByteView result(Seq seq) const;
+  // A straggler may know a small result before the commit, for ranks that complete locally.
+  void record_early_result(Seq seq, ByteView result);
+  std::optional<ByteView> early_result(Seq seq) const;
+  // For prefetching.
+  const void* result_place(Seq seq) const { return &results_[seq % results_.size()]; }
+  // What is chosen at the commit of one operation applies a window later. No rank can enter that
+  // one before the commit, so all plan it alike.
+  void record_shapes(Seq committing, const Shapes& shapes, const Stragglers& stragglers) {
+    shapes_[committing % kWindow] = shapes;
+    stragglers_[committing % kWindow] = stragglers;
+  }
+  const Shapes& shapes_for(Seq seq) const { return shapes_[seq % kWindow]; }
+  const Stragglers& stragglers_for(Seq seq) const { return stragglers_[seq % kWindow]; }
+
+  // A frozen node still honours commits.
+  void commit(Seq seq) { committed_.store(seq); }
+
+  // A baseline commits on its own, perhaps while it is still sending. It then names the oldest such
+  // operation here first, or zero for none.
+  void set_oldest_sending(Seq seq) { oldest_sending_.store(seq); }
+  // Of the operations up to `done`, which are committed: up to where their memory may be reused.
+  Seq reusable(Seq done) const {
+    const Seq sending = oldest_sending_.load();
+    return sending == 0 || sending > done ? done : sending - 1;
+  }
+
+  // Some local rank wants its output of `seq` without waiting for the commit. Any rank may say so.
+  void await_locally(Seq seq);
+  bool awaited_locally(Seq seq) const { return awaited_locally_[seq % kWindow].load() == seq; }
+  // Zero if this node's ranks have never used local completion.
+  Seq last_awaited_locally() const;
+  // A commit has told all nodes that local completion is in use. As with shapes, they act on it a
+  // window later, and from then on.
+  void record_local_completion(Seq committing);
+  bool expects_local_completion(Seq seq) const;
+
+  // Operations before this one are not to truncate their partials (refetch.hpp). Only advice.
+  void resume_truncation_at(Seq seq) { truncation_resumes_.store(seq, std::memory_order_relaxed); }
+  Seq truncation_resumes() const { return truncation_resumes_.load(std::memory_order_relaxed); }
+
+ private:
+  struct alignas(kCacheLineBytes) Result {
+    uint64_t bytes;
+    std::array<std::byte, kSmallBytes> data;  // Unless it is too long.
+  };
+
+  struct alignas(2 * kCacheLineBytes) Decision {
+    std::atomic<Seq> seq;
+  };
+
+  // In one line: a single node changes both at once, and then every rank reads both.
+  alignas(kCacheLineBytes) std::atomic<uint64_t> promises_;
+  std::atomic<Seq> committed_;
+  std::atomic<Seq> oldest_sending_;
+  std::atomic<Seq> local_completion_from_;
+  // Twice the window, so that a writer who has not yet noticed a freeze overwrites nothing needed.
+  std::array<Result, 2 * kWindow> results_;
+  std::array<Result, kWindow> early_results_;
+  std::array<std::atomic<Seq>, kWindow> early_seqs_;  // Stored last.
+  std::array<Shapes, kWindow> shapes_;
+  alignas(kCacheLineBytes) std::array<std::atomic<Seq>, kWindow> awaited_locally_;
+  std::array<Stragglers, kWindow> stragglers_;
+  std::atomic<Seq> truncation_resumes_;
+  alignas(2 * kCacheLineBytes) std::atomic<bool> closing_;
+  std::array<Decision, kMostRanksDecidingAlone> decided_;
+  // Apart, so that a program without such results never touches their pages.
+  std::array<std::array<std::byte, kLongestSmallBytes>, 2 * kWindow> long_results_;
+};
+
+}  // namespace lc::protocol

@@ -1,0 +1,116 @@
+#include "protocol/core/message.hpp"
+
+#include "base/wire.hpp"
+
+namespace lc::protocol {
+
+namespace {
+
+template <size_t Index = 0>
+std::optional<Message::Topic> read_topic(size_t index, WireReader& reader) {
+  if constexpr (Index == std::variant_size_v<Message::Topic>) {
+    return std::nullopt;
+  } else {
+    using Topic = std::variant_alternative_t<Index, Message::Topic>;
+    if (index != Index) return read_topic<Index + 1>(index, reader);
+    if constexpr (std::is_empty_v<Topic>) {
+      return Topic{};
+    } else {
+      return reader.get<Topic>();
+    }
+  }
+}
+
+constexpr size_t kMostMergedValueBytes = 16 * kKiB;
+// Set in the topic's number. The value then has its length before it, and another message after.
+constexpr uint8_t kMoreFollow = 0x80;
+
+void write_message(const Message& message, bool more_follow, WireWriter& writer) {
+  writer.put(message.seq, message.operation,
+             static_cast<uint8_t>(message.topic.index() | (more_follow ? kMoreFollow : 0)));
+  std::visit(
+      [&]<typename Topic>(const Topic& topic) {
+        if constexpr (!std::is_empty_v<Topic>) writer.put(topic);
+      },
+      message.topic);
+  more_follow ? writer.put_sized(message.value) : writer.put_raw(message.value);
+}
+
+// Returns whether it is well formed.
+bool read_message(WireReader& reader, Message& message, bool& more_follow) {
+  reader.get_into(message.seq, message.operation);
+  const auto number = reader.get<uint8_t>();
+  more_follow = (number & kMoreFollow) != 0;
+  const auto topic = read_topic(number & ~kMoreFollow, reader);
+  const ByteView value = more_follow ? reader.get_sized() : reader.rest();
+  if (!topic || !reader.ok() || !message.operation.well_formed()) return false;
+  message.topic = *topic;
+  message.value.assign(value.begin(), value.end());
+  return true;
+}
+
+}  // namespace
+
+// An exact sum can be very long, and a frame's head has room for one such only.
+bool may_merge(const Message& first, const Message& next) {
+  size_t value_bytes = first.value.size() + next.value.size();
+  for (const Message& between : first.merged) value_bytes += between.value.size();
+  return !first.payload && !next.payload && value_bytes <= kMostMergedValueBytes;
+}
+
+void encode(const Message& message, Bytes& out) {
+  WireWriter writer(out);
+  write_message(message, !message.merged.empty(), writer);
+  for (const Message& next : message.merged)
+    write_message(next, &next != &message.merged.back(), writer);
+}
+
+std::optional<Message> decode(ByteView bytes) {
+  WireReader reader(bytes);
+  Message message;
+  bool more_follow = false;
+  bool ok = read_message(reader, message, more_follow);
+  while (ok && more_follow) ok = read_message(reader, message.merged.emplace_back(), more_follow);
+  return ok ? std::optional(std::move(message)) : std::nullopt;
+}
+
+bool fits_its_piece(const Message& message, uint32_t rank_count) {
+  const Operation& operation = message.operation;
+  const auto is_raw_piece = [&](uint32_t piece) {
+    const uint64_t bytes = operation.piece(piece).count * operation.element_bytes();
+    const bool may_be_packed = operation.call.type == LC_FLOAT64;
+    return may_be_packed ? message.payload->bytes <= bytes : message.payload->bytes == bytes;
+  };
+  const auto is_addend = [&](const auto& part) {
+    return message.payload && part.piece < operation.piece_count() && part.ranks > 0 &&
+           part.ranks <= rank_count && (!part.raw || is_raw_piece(part.piece));
+  };
+  if (const auto* part = std::get_if<Contribution>(&message.topic)) return is_addend(*part);
+  if (const auto* part = std::get_if<Refetched>(&message.topic)) return is_addend(*part);
+  if (const auto* request = std::get_if<Refetch>(&message.topic))
+    return request->piece < operation.piece_count();
+  const auto* result = std::get_if<Result>(&message.topic);
+  return !result || (message.payload && result->piece < operation.piece_count() &&
+                     is_raw_piece(result->piece));
+}
+
+std::optional<uint64_t> bytes_of_doubles(const Message& message) {
+  const auto* contribution = std::get_if<Contribution>(&message.topic);
+  const auto* result = std::get_if<Result>(&message.topic);
+  if (!contribution && !result) return std::nullopt;
+  const uint32_t piece = result ? result->piece : contribution->piece;
+  const Operation& operation = message.operation;
+  if (operation.call.type != LC_FLOAT64 || piece >= operation.piece_count()) return std::nullopt;
+  return operation.piece(piece).count * operation.element_bytes();
+}
+
+std::string_view topic_name(const Message& message) {
+  static constexpr std::array<std::string_view, std::variant_size_v<Message::Topic>> kNames{
+      "present",     "ahead",      "contribution", "result",   "halo",
+      "halo_wanted", "report",     "go_straight",  "vote",     "commit",
+      "probe",       "overdue",    "absent",       "direct",   "for_straggler",
+      "pair_report", "pair_votes", "refetch",      "refetched"};
+  return kNames[message.topic.index()];
+}
+
+}  // namespace lc::protocol

@@ -1,0 +1,158 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <variant>
+
+#include "protocol/core/observation.hpp"
+#include "protocol/core/operation.hpp"
+
+namespace lc::protocol {
+
+// Bulk data. The core only passes it around: where it lives and what it holds is the driver's
+// affair. Raw doubles that are shorter than their piece are packed (sum/packing.hpp).
+struct Block {
+  uint64_t bytes = 0;
+};
+using Payload = std::shared_ptr<const Block>;
+
+// ---- Bulk operations: see grid_schedule.hpp ----
+
+// The sender has entered the operation, and will sum the pieces that it owns.
+struct Present {};
+// The sender got this far with its contributions before the receiver arrived.
+struct Ahead {
+  uint32_t percent;
+};
+// The payload is one piece of the inputs of `ranks` ranks. They are in no other contribution.
+struct Contribution {
+  uint32_t piece;
+  uint32_t ranks;
+  uint32_t
+      direct_ranks;  // Others, whose inputs go straight to the root: nobody below waits for them.
+  uint32_t raw;      // Whether the payload is one rank's own input, rather than a partial.
+  // Who in the sender's row is to be given the result in its stead, if anyone.
+  NodeId delegate = kNobody;
+
+  static constexpr NodeId kNobody = UINT32_MAX;
+};
+// For the pieces listed in the value, so many of the sender's ranks go straight to the root, though
+// no contribution has said so.
+struct Direct {
+  uint32_t ranks;
+};
+// The payload is a finished piece.
+struct Result {
+  uint32_t piece;
+  uint32_t delegated;  // Whether the receiver is to pass it on in its row's owner's stead.
+};
+
+// ---- Pieces whose rounding is in doubt: see refetch.hpp ----
+
+struct Refetch {
+  uint32_t piece;
+};
+// The answer. Its payload is as in a Contribution, but never truncated.
+struct Refetched {
+  uint32_t piece;
+  uint32_t ranks;
+  uint32_t raw;
+};
+
+// ---- Halo exchanges: see halo_exchange.hpp ----
+
+// The payload, if any, is the `ordinal`-th block that rank `from` sends to rank `to`.
+struct HaloBlock {
+  Rank from;
+  Rank to;
+  uint32_t ordinal;
+
+  auto operator<=>(const HaloBlock&) const = default;
+};
+// The sender has long been waiting for this block.
+struct HaloWanted {
+  uint64_t bytes;
+  HaloBlock block;
+  uint32_t padding;
+};
+
+// ---- Small values and the commit: see agreement.hpp ----
+
+enum class Route : uint64_t {
+  kToLeader,
+  kUntouched,  // Up the tree, but not to be combined: a copy has gone straight.
+  kToWitness,
+};
+// Nodes with `ranks` ranks in all have acknowledged, and the value is their partial.
+struct Report {
+  NodeId origin;  // One of them, which tells a copy from a new report.
+  uint32_t ranks;
+  Route route;
+  Observation seen;
+};
+// The receiver's leader has stopped waiting for it.
+struct GoStraight {};
+// The value of a commit, and of the first witness's vote, is the small result.
+struct Vote {
+  Observation seen;
+};
+struct Commit {
+  Observation seen;
+};
+// See pairwise_agreement.hpp. The sender's half has acknowledged, and the value is its partial.
+struct PairReport {
+  Observation seen;
+};
+// The witnesses in the sender's half have voted. If the first is among them, it saw this.
+struct PairVotes {
+  Observation seen;
+};
+
+// The value is the partial of so many ranks: see straggler_sum.hpp.
+struct ForStraggler {
+  uint32_t ranks;
+};
+
+// ---- Operations that take too long ----
+
+// The sender's ranks have long been in this operation: are the receiver's in the same one?
+struct Probe {};
+
+// See roll_call.hpp. The value of an Absent is a list of ranks.
+struct Overdue {
+  uint32_t round;
+};
+struct Absent {
+  uint32_t round;
+};
+
+struct Message {
+  using Topic = std::variant<Present, Ahead, Contribution, Result, HaloBlock, HaloWanted, Report,
+                             GoStraight, Vote, Commit, Probe, Overdue, Absent, Direct, ForStraggler,
+                             PairReport, PairVotes, Refetch, Refetched>;
+
+  Seq seq = 0;
+  // As the sender knows it. A receiver that was called differently can then never use the message.
+  Operation operation;
+  Topic topic;
+  Bytes value;
+  Payload payload;
+  // Further messages for the same node, each without a payload or any of these.
+  std::vector<Message> merged;
+};
+
+// Whether `next` may be added to `first.merged`.
+bool may_merge(const Message& first, const Message& next);
+
+// Appends everything but the payload.
+void encode(const Message& message, Bytes& out);
+std::optional<Message> decode(ByteView bytes);
+
+// If the message is about a piece: whether its operation has that one, and the payload can be it.
+bool fits_its_piece(const Message& message, uint32_t rank_count);
+// If the message is about a piece of a vector of doubles, the size of that piece.
+std::optional<uint64_t> bytes_of_doubles(const Message& message);
+std::string_view topic_name(const Message& message);
+
+}  // namespace lc::protocol

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "protocol/core/arrivals.hpp"
+
+namespace lc::protocol {
+
+// What the nodes have seen of one operation. It rides up on the reports and down on the commit, so
+// it costs no message and every node ends with the same. It holds durations, since clocks differ.
+struct Observation {
+  static constexpr Duration kUnknown = Duration::max();
+
+  // Since the last rank arrived at the call, less the time that the reports spent on the wire. In a
+  // commit, this is how much of the operation no lateness could hide.
+  Duration since_arrival = kUnknown;
+  // Between two nodes: the quickest that any has lately seen its report come back as a commit, for
+  // each two hops of the way.
+  Duration round_trip = kUnknown;
+  // Nonzero if on every node a send takes most of a hop's time: see pairwise_agreement.hpp.
+  uint64_t sends_are_dear = 0;
+
+  // These only inform the user.
+  Arrivals arrivals;
+  // The longest that payloads have waited in front of any node's link since the operation before.
+  struct Queue {
+    Duration delay{0};
+    uint64_t node = 0;
+  } queue;
+  // A link on which a frame has been damaged since the operation before, if the two differ.
+  struct Link {
+    NodeId from = 0;
+    NodeId to = 0;
+  } damaged;
+
+  bool plausible() const { return since_arrival.count() >= 0 && round_trip.count() >= 0; }
+};
+
+// Merges observations, and ages them while they wait on a node.
+class Observer {
+ public:
+  void add(Time now, const Observation& seen) {
+    if (!seen.plausible()) return;
+    last_arrival_ = std::max(last_arrival_, now - std::min(seen.since_arrival, kLongest));
+    round_trip_ = std::min(round_trip_, seen.round_trip);
+    sends_are_dear_ = seen.sends_are_dear != 0 && (sends_are_dear_ || !arrivals_);
+    const Arrivals more = seen.arrivals.shifted(now);
+    arrivals_ = arrivals_ ? merge(*arrivals_, more) : more;
+    if (seen.queue.delay > queue_.delay) queue_ = seen.queue;
+    if (seen.damaged.from != seen.damaged.to) damaged_ = seen.damaged;
+  }
+  Observation at(Time now) const {
+    return {last_arrival_ == Time::min() ? Observation::kUnknown : now - last_arrival_,
+            round_trip_,
+            sends_are_dear_,
+            arrivals_.value_or(Arrivals{}).shifted(-now),
+            queue_,
+            damaged_};
+  }
+
+ private:
+  static constexpr Duration kLongest = std::chrono::hours(24);
+
+  Time last_arrival_ = Time::min();
+  Duration round_trip_ = Observation::kUnknown;
+  bool sends_are_dear_ = false;
+  std::optional<Arrivals> arrivals_;
+  Observation::Queue queue_;
+  Observation::Link damaged_;
+};
+
+}  // namespace lc::protocol

@@ -1,0 +1,118 @@
+#pragma once
+
+// A *call* is what the user asked for. Every call but a halo exchange is treated as the reduction
+// of one *vector*: a broadcast or an allgather is a bitwise or of bytes that are zero except at
+// their source. A long vector is streamed as several *operations*, each of which is cut into
+// *pieces*.
+
+#include <string>
+
+#include "base/types.hpp"
+#include "protocol/core/layout.hpp"
+#include "protocol/core/ledger.hpp"
+#include "sum/reduction.hpp"
+
+namespace lc::protocol {
+
+enum class Kind : uint8_t {
+  kAllreduce,
+  kReduce,
+  kReduceScatter,
+  kBroadcast,
+  kAllgather,
+  kBarrier,
+  kHalo,
+  kRefused,  // Holds the place of a call whose arguments were wrong.
+  kSplit,    // An allgather of colours and keys.
+  kFree,     // A communicator's last barrier.
+};
+
+struct ElementRange {
+  uint64_t first = 0;
+  uint64_t count = 0;
+
+  uint64_t end() const { return first + count; }
+  ElementRange operator&(ElementRange other) const {
+    const uint64_t low = std::max(first, other.first);
+    return {low, std::max(low, std::min(end(), other.end())) - low};
+  }
+};
+
+struct Call {
+  uint64_t count = 0;  // As the user gave it.
+  Rank root = 0;
+  Kind kind = Kind::kBarrier;
+  uint8_t type = LC_BYTE;
+  uint8_t op = LC_BIT_OR;
+  uint8_t shared_result = 0;
+
+  bool operator==(const Call&) const = default;
+
+  // Whether the vector is put together from the ranks' bytes rather than computed.
+  bool gathers() const {
+    return kind == Kind::kBroadcast || kind == Kind::kAllgather || kind == Kind::kSplit;
+  }
+  // Inline because returning this structure stalls on a store, many times in each small call.
+  sum::Reduction reduction() const {
+    if (gathers()) return {LC_BYTE, LC_BIT_OR};
+    return {static_cast<lc_type>(type), static_cast<lc_op>(op)};
+  }
+  // The elements of the vector that one rank's `count` stands for.
+  uint64_t block_elements() const;
+  uint64_t vector_elements(uint32_t rank_count) const;
+  uint64_t vector_bytes(uint32_t rank_count) const {
+    return vector_elements(rank_count) * sum::element_bytes(reduction().type);
+  }
+  // The part of the vector that a rank gives, and the part that it gets.
+  ElementRange input_of(Rank rank, uint32_t rank_count) const;
+  ElementRange output_of(Rank rank, uint32_t rank_count) const;
+};
+
+std::string describe(const Call& call);
+std::string describe_mismatch(Rank a, const Call& a_call, Rank b, const Call& b_call);
+
+// The choices that every node must make alike for one operation.
+struct Plan {
+  static constexpr uint16_t kNoStraggler = UINT16_MAX;
+
+  uint32_t piece_elements = 0;  // Zero if the result is small.
+  uint16_t row_nodes = 2;       // The first dimension of the grid.
+  uint8_t upper_radix = 2;      // The most that any other dimension may be.
+  uint8_t stand_ins = 0;        // Whether owners announce themselves, and absent ones are replaced.
+  uint16_t tree_radix = 2;      // Of the tree that carries reports and small values.
+  // The node that is expected last, and finishes every sum: see straggler_schedule.hpp.
+  uint16_t straggler = kNoStraggler;
+
+  bool operator==(const Plan&) const = default;
+};
+
+inline constexpr uint32_t kMaxPieces = 1024;
+
+struct Operation {
+  Call call;
+  uint64_t first = 0;  // The part of the call's vector that this operation covers.
+  uint32_t count = 0;
+  Plan plan;
+
+  bool operator==(const Operation&) const = default;
+
+  size_t element_bytes() const { return sum::element_bytes(call.reduction().type); }
+  uint64_t bytes() const { return uint64_t{count} * element_bytes(); }
+  ElementRange elements() const { return {first, count}; }
+  // A bulk operation's result travels in pieces. Any other's rides on the commit.
+  bool is_bulk() const { return plan.piece_elements > 0; }
+  uint32_t small_result_bytes() const { return is_bulk() ? 0 : bytes(); }
+
+  uint32_t piece_count() const { return is_bulk() ? ceil_div(count, plan.piece_elements) : 1; }
+  // Within the call's vector.
+  ElementRange piece(uint32_t index) const;
+  // The nodes that contribute to a piece, and those that need its result. Either may hold more
+  // nodes than it must when ranks are not numbered node by node.
+  NodeRange sources(uint32_t index, const Layout& layout) const;
+  NodeRange sinks(uint32_t index, const Layout& layout) const;
+
+  // For an operation that came off the wire: whether the methods above are safe to call.
+  bool well_formed() const;
+};
+
+}  // namespace lc::protocol

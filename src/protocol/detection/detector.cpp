@@ -1,0 +1,119 @@
+#include "protocol/detection/detector.hpp"
+
+namespace lc::protocol::recovery {
+
+namespace {
+
+// The least lag rises by one part in this many of the time that passes, since a peer's clock may
+// stop with its machine.
+constexpr int kLagDriftDivisor = 16;
+// Keeps arithmetic on what came over the wire from overflowing.
+constexpr uint64_t kTimeMask = UINT64_MAX >> 3;
+
+}  // namespace
+
+void Detector::Peer::note_lag(Duration lag, Time now) {
+  const Duration drift = (now - heard_at.value_or(now)) / kLagDriftDivisor;
+  least_lag = std::min(lag, least_lag.value_or(lag) + drift);
+  queued = lag - *least_lag;
+}
+
+uint64_t Detector::next_serial() {
+  return serial_ = std::max<uint64_t>(serial_ + 1, clock_.to_real(clock_.now()).count());
+}
+
+void Detector::handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time now) {
+  Peer& peer = peers_[from];
+  if (heartbeat.serial <= peer.serial) return;
+  peer.serial = heartbeat.serial;
+  peer.note_lag(now - Time(heartbeat.serial & kTimeMask), now);
+  peer.heard_at = now;
+  if (!heartbeat.comms.empty()) peer.watched_back_at = now;
+  if (heartbeat.is_reply) peer.answered_at = now;
+  if (heartbeat.is_reply && peer.answers_for) peers_.at(*peer.answers_for).answered_at = now;
+  if (heartbeat.wants_reply) sink_.send(from, encode(Heartbeat{false, next_serial(), {}, true}));
+}
+
+void Detector::handle_stand_in(const StandIn& stand_in, Time now) {
+  const auto found = peers_.find(stand_in.starved);
+  if (found == peers_.end() || stand_in.seen_at <= found->second.seen_at) return;
+  found->second.seen_at = stand_in.seen_at;
+  found->second.heard_at = now;
+  found->second.queued = Duration(0);
+}
+
+void Detector::probe_beside(JobRank peer, JobRank neighbour) {
+  peers_[neighbour].answers_for = peer;
+  send_heartbeat(neighbour, {}, true);
+}
+
+bool Detector::ever_heard(JobRank peer) const {
+  const auto found = peers_.find(peer);
+  return found != peers_.end() && found->second.heard_at;
+}
+
+bool Detector::in_contact(JobRank peer) const {
+  const auto found = peers_.find(peer);
+  return found != peers_.end() && found->second.heard_at >= found->second.expected_since;
+}
+
+bool Detector::heard_since(JobRank peer, Time since) const {
+  const auto found = peers_.find(peer);
+  return found != peers_.end() && found->second.heard_at >= since;
+}
+
+void Detector::probe_now_and_then(JobRank peer, Time now) {
+  Time& probed_at = peers_[peer].probed_at;
+  if (now - probed_at < timing_.heartbeat * 3 / 4) return;
+  probed_at = now;
+  send_heartbeat(peer, {}, true);
+}
+
+Detector::Silence Detector::expect(JobRank peer, CommId comm, Contact contact, Time now) {
+  Peer& state = peers_[peer];
+  if (state.expected_in_round != round_) {
+    const Time since = contact == Contact::kDeputy ? now - timing_.overdue : now;
+    if (state.expected_in_round != round_ - 1) state.expected_since = since;
+    expected_.push_back(peer);
+    state.expected_in_round = round_;
+    state.contact = contact;
+  }
+  const bool probed = contact == Contact::kProbes;
+  if (probed && std::exchange(state.probed_in_round, round_) < round_ - 1) {
+    // Probes start only when something has been amiss for a while.
+    state.answered_at = std::max(state.answered_at, now - timing_.overdue);
+  }
+  state.contact = std::max(state.contact, contact);
+  state.comms.push_back(comm);
+  return state.silence(now, probed);
+}
+
+void Detector::finish_round(Time now) {
+  for (const JobRank peer : expected_) {
+    Peer& state = peers_[peer];
+    const bool probed = state.contact == Contact::kProbes;
+    const bool overdue = state.silence(now, probed).total >= timing_.overdue;
+    // Rounds come early when any peer is overdue, which is no reason to bother the others.
+    const bool due =
+        now - state.sent_at >= (overdue ? timing_.probe / 2 : timing_.heartbeat * 3 / 4);
+    std::vector<CommId> comms = std::exchange(state.comms, {});
+    if (due && (overdue || state.contact != Contact::kSharedMemory)) {
+      const bool one_sided = probed || now - state.watched_back_at >= timing_.overdue;
+      send_heartbeat(peer, std::move(comms), overdue || one_sided);
+      state.sent_at = now;
+    }
+  }
+  expected_.clear();
+  ++round_;
+}
+
+// More communicators than fit into a heartbeat take turns.
+void Detector::send_heartbeat(JobRank to, std::vector<CommId> comms, bool wants_reply) {
+  if (comms.size() > Heartbeat::kMaxComms) {
+    std::ranges::rotate(comms, comms.begin() + round_ * Heartbeat::kMaxComms % comms.size());
+    comms.resize(Heartbeat::kMaxComms);
+  }
+  sink_.send(to, encode(Heartbeat{wants_reply, next_serial(), std::move(comms)}));
+}
+
+}  // namespace lc::protocol::recovery

@@ -1,0 +1,142 @@
+#include "protocol/flow/pacer.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+namespace lc::protocol {
+
+namespace {
+
+constexpr Duration kLongestLease = std::chrono::seconds(1);
+// Twice the time between a sleeping driver's looks at its link, and a little to wake.
+constexpr Duration kLongestBacklog = std::chrono::microseconds(250);
+
+// Packing and unpacking take a fraction of the time that such a link needs for the bytes that they
+// save.
+constexpr Duration kSlowMiB = std::chrono::microseconds(1750);
+// Lesser operations leave the link idle between them, which makes any link look slow.
+constexpr uint64_t kLeastTellingBytes = kMiB;
+constexpr uint32_t kLeastTellingPieces = 16;
+
+// With fewer, a round of recursive doubling is quicker than the sends that it saves.
+constexpr int kDearSendsInARoundTrip = 5;
+// By then connections are made, and the round trip is roughly known.
+constexpr uint64_t kFirstSendsTimed = 12;
+// A message that is timed cannot share a packet.
+constexpr uint64_t kSendsPerTiming = 17;
+
+uint32_t saturated(uint64_t bytes) { return std::min<uint64_t>(bytes, UINT32_MAX); }
+
+}  // namespace
+
+std::optional<Parcel> Pacer::poll(Time now, uint64_t backlog_bytes) {
+  if (grantor_.poll_timeout() <= now) grantor_.handle_timeout(now);
+  // A round trip's worth has left already. If that counted, the link would never seem to run dry.
+  if (backlog_ == Backlog::kUntilAcknowledged)
+    backlog_bytes -= std::min(backlog_bytes, gauge_.bytes_in(gauge_.round_trip()));
+  while (!outbox_.empty()) {
+    std::optional<Parcel> parcel = outbox_.poll(/*link_has_room=*/false);
+    if (!parcel) parcel = outbox_.poll(link_has_room(now, backlog_bytes));
+    if (!parcel) return std::nullopt;
+    if (needs_grant(now, *parcel)) {
+      hold(std::move(*parcel));
+      continue;
+    }
+    Stamp& stamp = parcel->stamp;
+    stamp.sent = now;
+    stamp.least_lag = gauge_.least_lag(parcel->to);
+    if (stamp.has_message()) stamp.bytes = saturated(backlog_bytes);
+    return parcel;
+  }
+  limit_.handle_idle();
+  return std::nullopt;
+}
+
+// A driver may learn up to a round trip late that bytes have left.
+bool Pacer::link_has_room(Time now, uint64_t backlog_bytes) {
+  if (pacing_.mode == Pacing::Mode::kOff || gauge_.tunnelled()) return true;
+  BacklogLimit::Bounds bounds{.floor_bytes = gauge_.bytes_in(gauge_.round_trip())};
+  if (gauge_.ready() && driver_ == Driver::kHasOwnCore)
+    bounds.ceiling_bytes = std::min(bounds.ceiling_bytes, gauge_.bytes_in(kLongestBacklog));
+  return limit_.has_room(now, backlog_bytes, bounds);
+}
+
+bool Pacer::needs_grant(Time now, const Parcel& parcel) const {
+  if (!parcel.message.payload || parcel.stamp.kind == Stamp::Kind::kGrantedMessage) return false;
+  if (pacing_.mode != Pacing::Mode::kAuto) return pacing_.mode == Pacing::Mode::kStatic;
+  const auto gate = gates_.find(parcel.to);
+  return gate != gates_.end() && (now < gate->second.lease_end || !gate->second.held.empty());
+}
+
+// While an ask is open, later payloads wait to share one, unless they are more urgent.
+void Pacer::hold(Parcel parcel) {
+  Gate& gate = gates_[parcel.to];
+  const auto place = std::ranges::upper_bound(gate.held, parcel.urgency, {}, &Parcel::urgency);
+  const bool first = place == gate.held.begin();
+  gate.held.insert(place, std::move(parcel));
+  if (first) ask_for_the_rest(gate);
+}
+
+void Pacer::ask_for_the_rest(Gate& gate) {
+  if (gate.held.size() <= gate.asked) return;
+  const Parcel& first = gate.held.front();
+  const uint16_t payloads = std::min<size_t>(gate.held.size() - gate.asked, UINT16_MAX);
+  gate.asked += payloads;
+  outbox_.push({.to = first.to,
+                .urgency = Urgency::kControl,
+                .stamp = {.bytes = saturated(first.message.payload->bytes),
+                          .payloads = payloads,
+                          .kind = Stamp::Kind::kAsk,
+                          .urgency = first.urgency}});
+}
+
+void Pacer::handle_arrival(Time now, JobRank from, const Stamp& stamp, uint64_t payload_bytes) {
+  gauge_.observe(now, from, stamp, payload_bytes);
+  if (stamp.kind == Stamp::Kind::kAsk) {
+    grantor_.handle_ask(now, from, stamp);
+  } else if (stamp.kind == Stamp::Kind::kGrant) {
+    handle_grant(now, from, stamp);
+  } else if (payload_bytes > 0) {
+    grantor_.handle_payload(now, from, payload_bytes, stamp.kind == Stamp::Kind::kGrantedMessage);
+  }
+}
+
+void Pacer::handle_grant(Time now, JobRank from, const Stamp& grant) {
+  Gate& gate = gates_[from];
+  gate.lease_end = now + std::clamp(grant.lease, Duration::zero(), kLongestLease);
+  // The end of a lease also frees those that have not been asked for yet.
+  const bool free = pacing_.mode == Pacing::Mode::kAuto && gate.lease_end == now;
+  const auto end =
+      free ? gate.held.end()
+           : gate.held.begin() + std::min<ptrdiff_t>(grant.payloads, std::ssize(gate.held));
+  for (Parcel& parcel : std::span(gate.held.begin(), end) | std::views::reverse) {
+    parcel.stamp.kind = Stamp::Kind::kGrantedMessage;
+    outbox_.push_front(std::move(parcel));
+  }
+  gate.held.erase(gate.held.begin(), end);
+  gate.asked -= std::min<size_t>(gate.asked, grant.payloads);
+  if (gate.held.size() >= 2 * gate.asked) ask_for_the_rest(gate);
+}
+
+bool Pacer::link_is_slow_for(const Operation& operation) const {
+  return operation.bytes() >= kLeastTellingBytes &&
+         operation.piece_count() >= kLeastTellingPieces && gauge_.time_for(kMiB) > kSlowMiB;
+}
+
+bool Pacer::wants_send_time() {
+  return sends_timed_ < kFirstSendsTimed || ++sends_offered_ % kSendsPerTiming == 0;
+}
+
+bool Pacer::sends_are_dear() const {
+  return sends_timed_ >= kFirstSendsTimed && round_trip() > Duration::zero() &&
+         kDearSendsInARoundTrip * std::ranges::min(send_times_) > round_trip();
+}
+
+void Pacer::cancel(CommId comm) {
+  outbox_.cancel(comm);
+  for (auto& [peer, gate] : gates_) {
+    std::erase_if(gate.held, [&](const Parcel& parcel) { return parcel.comm == comm; });
+  }
+}
+
+}  // namespace lc::protocol

@@ -1,0 +1,142 @@
+#include "protocol/plan/planner.hpp"
+
+#include <bit>
+#include <cmath>
+
+#include "protocol/core/hierarchy.hpp"
+#include "protocol/plan/itinerary.hpp"
+
+namespace lc::protocol {
+
+namespace {
+
+// Within a node, a piece from each of 16 ranks should fit a core's second-level cache...
+constexpr uint64_t kLargestLocalPieceBytes = 32 * kKiB;
+// ...and claiming it, which moves a cache line or two, should cost much less than summing it.
+constexpr uint64_t kSmallestLocalPieceBytes = 2 * kKiB;
+
+// Pieces start on a cache line, whatever the element, and large ones hold whole blocks of the
+// codec.
+constexpr uint64_t kPieceUnitElements = 64;
+constexpr uint64_t kLargePieceUnitElements = 256;
+
+// How much smaller than the tuning's a baseline's pieces may be.
+constexpr uint64_t kBaselinePieceDivisor = 8;
+
+// Operations of equal length, so that a vector just over the limit does not end in a sliver.
+uint64_t operation_elements(uint64_t vector_elements, size_t element_bytes) {
+  const uint64_t operations = ceil_div(vector_elements, kOperationBytes / element_bytes);
+  return operations <= 1 ? vector_elements
+                         : round_up(ceil_div(vector_elements, operations), kPieceUnitElements);
+}
+
+// An owner in a short row has more to receive, so rows of equal length are preferred.
+uint32_t row_nodes(uint32_t nodes, uint32_t limit) {
+  for (uint32_t row = std::min(nodes, limit); row >= 2 && 4 * row >= 3 * std::min(nodes, limit);
+       --row) {
+    if (nodes % row == 0) return row;
+  }
+  return std::max<uint32_t>(2, ceil_div(nodes, ceil_div(nodes, limit)));
+}
+
+uint64_t local_pieces(uint64_t bytes, uint32_t ranks) {
+  return ceil_div(bytes,
+                  std::clamp(bytes / ranks, kSmallestLocalPieceBytes, kLargestLocalPieceBytes));
+}
+
+// Whole rounds, once there is enough for half of one, so that all owners have the same load.
+uint64_t network_pieces(uint64_t bytes, uint32_t row, const Tuning& tuning) {
+  const uint64_t pieces = ceil_div(bytes, tuning.piece_bytes);
+  return 2 * pieces < row ? pieces : round_up(pieces, row);
+}
+
+// A pipeline needs about as many pieces as it has rounds, even if they are smaller than the tuning
+// likes, and a butterfly's load is level only over whole periods.
+uint64_t baseline_pieces(uint64_t bytes, uint32_t nodes, const Tuning& tuning,
+                         Algorithm algorithm) {
+  const uint64_t rounds = std::bit_width(nodes - 1);
+  const uint64_t affordable = bytes * kBaselinePieceDivisor / tuning.piece_bytes;
+  const uint64_t pieces = std::max<uint64_t>(ceil_div(bytes, tuning.piece_bytes),
+                                             std::bit_floor(std::min(rounds, affordable)));
+  const auto butterfly = Butterfly::of(algorithm, nodes, pieces);
+  return butterfly && pieces > 1 ? round_up(pieces, butterfly->period()) : pieces;
+}
+
+uint64_t pieces_of(const Operation& operation, const Layout& layout, const Tuning& tuning,
+                   Algorithm algorithm) {
+  if (layout.node_count() == 1) return local_pieces(operation.bytes(), layout.rank_count());
+  if (algorithm == Algorithm::kLatecomer || algorithm == Algorithm::kGrid) {
+    return network_pieces(operation.bytes(), operation.plan.row_nodes, tuning);
+  }
+  return baseline_pieces(operation.bytes(), layout.node_count(), tuning, algorithm);
+}
+
+// The rest of its row must be there to take its pieces.
+uint16_t straggler_of(const Operation& operation, const Layout& layout,
+                      const Stragglers& stragglers) {
+  const std::optional<size_t> size = straggler_class(operation);
+  const std::optional<NodeId> node = size ? stragglers.of(*size) : std::nullopt;
+  if (!node) return Plan::kNoStraggler;
+  const Hierarchy hierarchy(layout.node_count(), operation.plan.row_nodes,
+                            operation.plan.upper_radix);
+  return hierarchy.child_count(hierarchy.parent({0, *node})) > 1 ? *node : Plan::kNoStraggler;
+}
+
+Tuning shaped(Tuning tuning, Shape shape, const Layout& layout) {
+  tuning.piece_bytes = std::max(1.0, std::ldexp(tuning.piece_bytes, shape.piece_doublings));
+  const uint32_t row = std::min<uint32_t>(tuning.row_nodes, layout.node_count());
+  tuning.row_nodes = std::max(2U, row >> shape.row_halvings);
+  return tuning;
+}
+
+uint32_t small_limit_bytes(const Layout& layout, const Tuning& tuning, Algorithm algorithm) {
+  return layout.node_count() > 1 && follows_arrivals(algorithm) ? tuning.small_bytes : kSmallBytes;
+}
+
+}  // namespace
+
+uint32_t small_bytes_for(uint32_t datagram_bytes) {
+  // A verdict's numbers and text, and the scalars that may share the window.
+  constexpr uint32_t kRestOfVerdictBytes = 512;
+  return std::clamp(datagram_bytes - std::min(datagram_bytes, kRestOfVerdictBytes),
+                    kLargestWindowShare, kLongestSmallBytes);
+}
+
+Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
+                         const Tuning& start, Algorithm algorithm, const Shapes& shapes,
+                         const Stragglers& stragglers) {
+  Operation operation{call, first};
+  const uint64_t total = call.vector_elements(layout.rank_count());
+  operation.count = std::min(total - first, operation_elements(total, operation.element_bytes()));
+
+  const bool bulk = operation.bytes() > small_limit_bytes(layout, start, algorithm);
+  const Shape shape = shapes[size_class(total * operation.element_bytes())];
+  const Tuning tuning = bulk ? shaped(start, shape, layout) : start;
+  Plan& plan = operation.plan;
+  plan.tree_radix = tuning.tree_radix;
+  plan.upper_radix = std::min<uint16_t>(tuning.upper_radix, UINT8_MAX);
+  plan.row_nodes = row_nodes(layout.node_count(), tuning.row_nodes);
+  if (call.kind == Kind::kAllreduce && total > 0 && operation.bytes() <= kSmallBytes)
+    plan.straggler = stragglers.of(Stragglers::kSmallValues).value_or(Plan::kNoStraggler);
+  if (!bulk) return operation;
+
+  const uint64_t pieces = pieces_of(operation, layout, tuning, algorithm_for(algorithm, call));
+  const uint64_t elements = ceil_div(operation.count, std::min<uint64_t>(pieces, kMaxPieces));
+  plan.piece_elements =
+      round_up(elements, elements > 8 * kLargePieceUnitElements ? kLargePieceUnitElements
+                                                                : kPieceUnitElements);
+  // With fewer pieces latency matters most, and waiting for announcements would add a hop.
+  plan.stand_ins = operation.piece_count() >= plan.row_nodes && plan.row_nodes > 2 &&
+                   operation.bytes() >= uint64_t{2} * tuning.piece_bytes;
+  plan.straggler = straggler_of(operation, layout, stragglers);
+  return operation;
+}
+
+// Of a longer vector, the early ranks can post only a part before the late one comes.
+std::optional<size_t> straggler_class(const Operation& operation) {
+  if (operation.call.kind != Kind::kAllreduce || !operation.is_bulk()) return std::nullopt;
+  const uint64_t bytes = operation.call.count * operation.element_bytes();
+  return bytes <= 2 * kOperationBytes ? std::optional(size_class(bytes)) : std::nullopt;
+}
+
+}  // namespace lc::protocol

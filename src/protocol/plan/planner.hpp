@@ -1,0 +1,36 @@
+#pragma once
+
+#include "protocol/core/algorithm.hpp"
+#include "protocol/core/shape.hpp"
+
+namespace lc::protocol {
+
+// What plans are made from, before the Selector has had its say. The same on every rank.
+struct Tuning {
+  uint32_t piece_bytes = 32 * kKiB;  // Between nodes.
+  uint16_t row_nodes = 32;           // Each of these three is a limit.
+  uint16_t upper_radix = 8;
+  uint16_t tree_radix = 16;
+  bool piece_forced = false;  // The Selector leaves these alone.
+  bool row_forced = false;
+  uint32_t small_bytes = kSmallBytes;  // The longest result that rides on the commit between nodes.
+
+  bool operator==(const Tuning&) const = default;
+};
+
+// Recovery must be able to deliver such a result in one datagram, of at most this length.
+uint32_t small_bytes_for(uint32_t datagram_bytes);
+
+// The most that one operation covers. It bounds the library's memory for a vector of any length.
+inline constexpr uint64_t kOperationBytes = 4 * kMiB;
+
+// The operation of `call` that starts at element `first` of its vector. `shapes` are those that
+// were in force for the call's first operation: a call is timed as a whole, so it has one shape.
+Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
+                         const Tuning& tuning, Algorithm algorithm = Algorithm::kLatecomer,
+                         const Shapes& shapes = {}, const Stragglers& stragglers = {});
+
+// The size class of the whole vector, if the operation is of a kind that can have a straggler.
+std::optional<size_t> straggler_class(const Operation& operation);
+
+}  // namespace lc::protocol

@@ -1,0 +1,70 @@
+#include "protocol/schedule/grid.hpp"
+
+#include "protocol/plan/itinerary.hpp"
+
+namespace lc::protocol {
+
+Grid::Grid(uint32_t node_count, const Plan& plan)
+    : hierarchy_(node_count, plan.row_nodes, plan.upper_radix), place_values_{0, 1} {
+  for (uint32_t level = 1; level < hierarchy_.top().level; ++level) {
+    place_values_.push_back(place_values_.back() * hierarchy_.radix(level));
+  }
+  if (plan.straggler == Plan::kNoStraggler) return;
+  straggler_ = plan.straggler;
+  stragglers_row_ = hierarchy_.nodes(row_of(plan.straggler));
+}
+
+uint32_t Grid::owning_child(Group group, uint32_t piece) const {
+  // Adding the lower digits spreads the roots even when there are fewer pieces than nodes.
+  const uint32_t place = place_values_[group.level];
+  return (piece / place + piece % place) % hierarchy_.child_count(group);
+}
+
+NodeId Grid::substitute(uint32_t piece) const {
+  const uint32_t nodes = stragglers_row_.size();
+  const uint32_t places_on = 1 + piece / nodes % (nodes - 1);
+  return stragglers_row_.first + (*straggler_ - stragglers_row_.first + places_on) % nodes;
+}
+
+NodeId Grid::owner(Group group, uint32_t piece) const {
+  if (group.level == 0) return group.index;
+  while (group.level > 0) group = hierarchy_.child(group, owning_child(group, piece));
+  return is_straggler(group.index) ? substitute(piece) : group.index;
+}
+
+uint32_t Grid::pieces_owned(NodeId node, uint32_t piece_count) const {
+  const NodeRange row = hierarchy_.nodes(row_of(node));
+  uint32_t count = (piece_count + row.end - 1 - node) / row.size();
+  if (!stragglers_row_.contains(node)) return count;
+  for (uint32_t piece = *straggler_ - row.first; piece < piece_count; piece += row.size())
+    count += substitute(piece) == node;
+  return is_straggler(node) ? 0 : count;
+}
+
+Group Grid::realm(NodeId node, uint32_t piece) const {
+  if (owner(row_of(node), piece) != node) return {0, node};
+  Group group = row_of(node);
+  while (group != hierarchy_.top()) {
+    const Group parent = hierarchy_.parent(group);
+    if (hierarchy_.child(parent, owning_child(parent, piece)) != group) break;
+    group = parent;
+  }
+  return group;
+}
+
+PieceOrder::PieceOrder(const Operation& operation, uint32_t node_count, NodeId node,
+                       Algorithm algorithm)
+    : piece_count_(operation.piece_count()) {
+  if (piece_count_ == 1 || node_count == 1) return;
+  algorithm = algorithm_for(algorithm, operation.call);
+  if (algorithm == Algorithm::kBinomial) return;
+  if (const auto butterfly = Butterfly::of(algorithm, node_count, piece_count_)) {
+    flip_ = butterfly->home_piece(node) ^ (butterfly->period() - 1);
+    return;
+  }
+  const Hierarchy hierarchy(node_count, operation.plan.row_nodes, operation.plan.upper_radix);
+  row_nodes_ = hierarchy.child_count(hierarchy.parent({0, node}));
+  shift_ = hierarchy.position({0, node}) + 1;
+}
+
+}  // namespace lc::protocol

@@ -1,0 +1,64 @@
+#pragma once
+
+// Who is responsible for which piece. Every group of nodes has one *owner* for each piece, who is
+// also the owner in one of the group's children. A group of level 1 is a *row*, and the owner in
+// the top group is the piece's *root*. The digits of the piece's number choose the child at each
+// level, so the work is spread evenly and a node talks only to its row and to its own place in
+// other rows.
+//
+// A plan's straggler owns nothing. The others of its row take its pieces in turn, at every level.
+
+#include "protocol/core/algorithm.hpp"
+#include "protocol/core/hierarchy.hpp"
+
+namespace lc::protocol {
+
+class Grid {
+ public:
+  Grid(uint32_t node_count, const Plan& plan);
+
+  const Hierarchy& hierarchy() const { return hierarchy_; }
+  Group row_of(NodeId node) const { return hierarchy_.parent({0, node}); }
+  NodeId owner(Group group, uint32_t piece) const;
+  NodeId root(uint32_t piece) const { return owner(hierarchy_.top(), piece); }
+  // In its row.
+  uint32_t pieces_owned(NodeId node, uint32_t piece_count) const;
+  bool is_straggler(NodeId node) const { return node == straggler_; }
+  std::optional<NodeId> straggler() const { return straggler_; }
+  // The largest group in which `node` owns `piece`: of level 0 if it is not even its row's owner.
+  Group realm(NodeId node, uint32_t piece) const;
+
+ private:
+  uint32_t owning_child(Group group, uint32_t piece) const;
+  NodeId substitute(uint32_t piece) const;
+
+  Hierarchy hierarchy_;
+  std::vector<uint32_t> place_values_;  // Of each level's digit.
+  std::optional<NodeId> straggler_;
+  NodeRange stragglers_row_;
+};
+
+// The order in which a node prepares and sends its pieces. Each *round* has one piece for every
+// owner in the row. Nodes start their rounds at different owners, or all would send to one at once.
+// The butterfly baselines instead begin with the pieces that have the most hops to go.
+class PieceOrder {
+ public:
+  PieceOrder() = default;
+  PieceOrder(const Operation& operation, uint32_t node_count, NodeId node,
+             Algorithm algorithm = Algorithm::kLatecomer);
+
+  uint32_t piece_at(uint32_t position) const {
+    if (flip_ != 0) return (position ^ flip_) < piece_count_ ? position ^ flip_ : position;
+    const uint32_t start = position - position % row_nodes_;
+    const uint32_t length = std::min(row_nodes_, piece_count_ - start);
+    return start + (position - start + shift_) % length;
+  }
+
+ private:
+  uint32_t piece_count_ = 1;
+  uint32_t row_nodes_ = 1;
+  uint32_t shift_ = 0;
+  uint32_t flip_ = 0;  // The bits in which a piece differs from its position, if both exist.
+};
+
+}  // namespace lc::protocol

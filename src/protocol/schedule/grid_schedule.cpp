@@ -1,0 +1,380 @@
+#include "protocol/schedule/grid_schedule.hpp"
+
+#include <utility>
+
+#include "base/hash.hpp"
+#include "base/wire.hpp"
+
+namespace lc::protocol {
+
+namespace {
+// A shortcut to a delegate or a root may need a new connection. Few rounds mean large pieces, and
+// those are chosen where messages and connections are dear.
+constexpr uint32_t kLeastRoundsForShortcuts = 8;
+// A job of this size can afford a connection from every node to every other.
+constexpr uint32_t kMostNodesInFullMesh = 64;
+}  // namespace
+
+GridSchedule::GridSchedule(Channel& channel, bool adaptive, bool slow_link)
+    : channel_(channel),
+      adaptive_(adaptive),
+      grid_(channel.layout().node_count(), channel.operation().plan),
+      row_(grid_.row_of(channel.self())),
+      row_nodes_(grid_.hierarchy().nodes(row_)),
+      pieces_owned_(grid_.pieces_owned(channel.self(), channel.operation().piece_count())),
+      progress_(ranks_by_position(), position(channel.self()), pieces_owned_),
+      neighbours_(row_nodes_.size()),
+      goes_direct_(channel.operation().piece_count()) {
+  const Operation& operation = channel.operation();
+  for (uint32_t piece = 0; piece < operation.piece_count(); ++piece) {
+    result_awaited_.push_back(operation.sinks(piece, channel.layout()).contains(channel.self()));
+    results_missing_ += result_awaited_.back();
+  }
+  const bool announces = adaptive && operation.plan.stand_ins && !slow_link;
+  // Each starts with another neighbour, or all would release their held pieces to one owner at
+  // once.
+  for (uint32_t i = 0; i < row_nodes_.size(); ++i) {
+    const NodeId node = row_nodes_.first + (position(channel.self()) + i) % row_nodes_.size();
+    if (grid_.is_straggler(node)) continue;
+    neighbour(node).present = !announces || node == channel.self();
+    if (!neighbour(node).present) channel.tell(node, Present{});
+  }
+}
+
+uint32_t GridSchedule::ranks_in(NodeRange nodes) const {
+  const Layout& layout = channel_.layout();
+  const std::optional<NodeId> straggler = grid_.straggler();
+  const bool among_them = straggler && nodes.contains(*straggler);
+  return layout.ranks_in(nodes) - (among_them ? layout.ranks_on(*straggler).size() : 0);
+}
+
+std::vector<uint32_t> GridSchedule::ranks_by_position() const {
+  std::vector<uint32_t> ranks;
+  ranks.reserve(row_nodes_.size());
+  for (NodeId node = row_nodes_.first; node < row_nodes_.end; ++node)
+    ranks.push_back(ranks_on(node));
+  return ranks;
+}
+
+void GridSchedule::handle_local(uint32_t piece, Addend addend) {
+  if (!contributing_) {
+    redirect_to_roots(/*arriving=*/true);
+    contributing_ = true;
+    note_leads();
+  }
+  if (!goes_direct_[piece]) return route(piece, std::move(addend));
+  contribute(grid_.root(piece), Urgency::kContribution, piece, std::move(addend));
+}
+
+bool GridSchedule::wants_ahead() const {
+  // Few enough that the late rank's own pieces never queue behind them for long.
+  constexpr uint32_t kMostUnsent = 4;
+  const bool behind = progress_.share_of_others() >= Delegation::kLeastLead;
+  return adaptive_ && behind && !all_direct_ && channel_.unsent() < kMostUnsent;
+}
+
+void GridSchedule::handle_ahead(uint32_t piece, Addend addend) {
+  sends_ahead_ = true;
+  goes_direct_[piece] = may_join_at_root();
+  if (goes_direct_[piece]) {
+    addend.direct_ranks = 1;
+  } else {
+    ahead_through_row_.push_back(piece);
+  }
+  route(piece, std::move(addend));
+}
+
+// If only the last node of each row does, a root gets no more such pieces than it has rows below
+// it.
+bool GridSchedule::may_join_at_root() const {
+  const bool few_connections = pieces_owned_ >= kLeastRoundsForShortcuts ||
+                               channel_.layout().node_count() <= kMostNodesInFullMesh;
+  return adaptive_ && few_connections && grid_.hierarchy().top() != row_ &&
+         (progress_.others_have_arrived() || progress_.has_all_of_others());
+}
+
+// Before this node has contributed: the rest of the row may have turned out to be on time. Once it
+// has sent everything, its sums should climb while this node waits for its ranks or folds their
+// inputs.
+void GridSchedule::redirect_to_roots(bool arriving) {
+  if (contributing_ || all_direct_ || !may_join_at_root()) return;
+  redirect(std::exchange(ahead_through_row_, {}), 1);
+  // A larger node's early sums may be a moment away, and they are worth more.
+  const bool may_send_ahead = sends_ahead_ || ranks_on(channel_.self()) > 2;
+  if (!progress_.has_all_of_others() || (may_send_ahead && !arriving)) return;
+  all_direct_ = true;
+  std::vector<uint32_t> rest;
+  for (uint32_t piece = 0; piece < goes_direct_.size(); ++piece) {
+    if (!goes_direct_[piece]) rest.push_back(piece);
+  }
+  redirect(rest, ranks_on(channel_.self()));
+}
+
+void GridSchedule::redirect(const std::vector<uint32_t>& pieces, uint32_t ranks) {
+  std::map<NodeId, Bytes> lists;  // By owner.
+  for (const uint32_t piece : pieces) {
+    goes_direct_[piece] = true;
+    WireWriter(lists[row_owner(piece)]).put(piece);
+  }
+  for (auto& [owner, list] : lists) {
+    if (owner == channel_.self()) {
+      handle_direct(list, ranks);
+    } else {
+      channel_.tell(owner, Direct{ranks}, std::move(list));
+    }
+  }
+}
+
+void GridSchedule::handle_direct(ByteView pieces, uint32_t ranks) {
+  for (WireReader reader(pieces); reader.rest().size() >= sizeof(uint32_t);) {
+    const auto piece = reader.get<uint32_t>();
+    if (piece >= goes_direct_.size() || row_owner(piece) != channel_.self()) continue;
+    // A root waits for these ranks in any case, and may have finished the piece by now.
+    if (grid_.root(piece) == channel_.self()) continue;
+    sums_.add_direct_ranks(piece, goal_of(piece), ranks);
+    pass_on_if_complete(piece);
+  }
+}
+
+void GridSchedule::route(uint32_t piece, Addend addend) {
+  const NodeId owner = row_owner(piece);
+  if (neighbour(owner).present) {
+    contribute(owner, Urgency::kContribution, piece, std::move(addend));
+  } else if (far_ahead_) {
+    contribute(stand_in_for(piece), Urgency::kContribution, piece, std::move(addend));
+  } else {
+    neighbour(owner).held.emplace_back(piece, std::move(addend));
+  }
+}
+
+void GridSchedule::handle_message(NodeId from, Message message) {
+  if (const auto* contribution = std::get_if<Contribution>(&message.topic)) {
+    note_delegate(from, *contribution);
+    handle_contribution(from, contribution->piece,
+                        addend_of(*contribution, std::move(message.payload)));
+  } else if (const auto* result = std::get_if<Result>(&message.topic)) {
+    handle_result(from, *result, message.payload);
+  } else if (!row_nodes_.contains(from)) {
+    return;
+  } else if (const auto* ahead = std::get_if<Ahead>(&message.topic)) {
+    progress_.note_lead(position(from), ahead->percent / 100.0);
+    delegation_.reset();
+  } else if (const auto* direct = std::get_if<Direct>(&message.topic)) {
+    handle_direct(message.value, direct->ranks);
+  } else if (std::holds_alternative<Present>(message.topic)) {
+    handle_present(from);
+  }
+}
+
+void GridSchedule::handle_contribution(NodeId from, uint32_t piece, Addend addend) {
+  const NodeId owner = row_owner(piece);
+  if (row_nodes_.contains(from)) handle_present(from);
+  if (owner == channel_.self() && row_nodes_.contains(from)) {
+    progress_.note_received(position(from), addend, contributing_);
+    divert_if_far_ahead();
+  }
+  if (neighbour(owner).present) {
+    contribute(owner, Urgency::kHandover, piece, std::move(addend));
+  } else {
+    accumulate(piece, std::move(addend));
+  }
+  redirect_to_roots(/*arriving=*/false);
+}
+
+void GridSchedule::contribute(NodeId to, Urgency urgency, uint32_t piece, Addend addend) {
+  if (to == channel_.self()) return accumulate(piece, std::move(addend));
+  channel_.contribute(to, urgency, piece, std::move(addend));
+}
+
+PieceSums::Goal GridSchedule::goal_of(uint32_t piece) const {
+  const Group realm = grid_.realm(channel_.self(), piece);
+  const NodeRange sources =
+      grid_.hierarchy().nodes(realm) & channel_.operation().sources(piece, channel_.layout());
+  const bool at_root = realm == grid_.hierarchy().top();
+  return {.ranks = realm.level == 0 ? 0 : ranks_in(sources),
+          .final = at_root && !grid_.straggler(),
+          .at_root = at_root};
+}
+
+void GridSchedule::accumulate(uint32_t piece, Addend addend) {
+  sums_.add(piece, goal_of(piece), std::move(addend));
+  pass_on_if_complete(piece);
+}
+
+void GridSchedule::handle_job_done(const Job& job, Payload output) {
+  sums_.handle_job_done(job, std::move(output));
+  const NodeId owner = row_owner(job.piece);
+  if (owner == channel_.self()) {
+    pass_on_if_complete(job.piece);
+  } else if (neighbour(owner).present || lacks_only_owner(job.piece)) {
+    hand_over(job.piece);
+  }
+}
+
+// Nothing more can be done for the owner, who might as well find the sum waiting.
+bool GridSchedule::lacks_only_owner(uint32_t piece) const {
+  const NodeRange sources = row_nodes_ & channel_.operation().sources(piece, channel_.layout());
+  const NodeId owner = row_owner(piece);
+  const uint32_t owners_ranks = sources.contains(owner) ? ranks_on(owner) : 0;
+  return sums_.is_one_addend(piece) && sums_.ranks(piece) + owners_ranks == ranks_in(sources);
+}
+
+void GridSchedule::pass_on_if_complete(uint32_t piece) {
+  std::optional<Addend> total = sums_.take_complete(piece);
+  if (!total) return;
+  const Hierarchy& hierarchy = grid_.hierarchy();
+  const Group realm = grid_.realm(channel_.self(), piece);
+  if (realm == hierarchy.top()) {
+    if (const std::optional<NodeId> straggler = grid_.straggler())
+      return channel_.contribute(*straggler, Urgency::kUpward, piece, std::move(*total));
+    keep_result(piece, total->payload);
+    return pass_down(piece, total->payload);
+  }
+  // This node is still waiting for its late rank, so the others' leads are still growing.
+  if (!contributing_ && goes_direct_[piece]) {
+    note_leads();
+    delegation_.reset();
+  }
+  const bool named = pieces_owned_ >= kLeastRoundsForShortcuts;
+  channel_.contribute(grid_.owner(hierarchy.parent(realm), piece), Urgency::kUpward, piece,
+                      std::move(*total), named ? delegate_for(piece) : Contribution::kNobody);
+}
+
+void GridSchedule::handle_present(NodeId owner) {
+  if (grid_.is_straggler(owner) || std::exchange(neighbour(owner).present, true)) return;
+  tell_ahead(owner);
+  for (auto& [piece, addend] : std::exchange(neighbour(owner).held, {})) {
+    contribute(owner, Urgency::kContribution, piece, std::move(addend));
+  }
+  for (const uint32_t piece : sums_.pieces()) {
+    if (row_owner(piece) == owner) hand_over(piece);
+  }
+}
+
+void GridSchedule::hand_over(uint32_t piece) {
+  for (Addend& addend : sums_.take_idle(piece)) {
+    contribute(row_owner(piece), Urgency::kHandover, piece, std::move(addend));
+  }
+}
+
+void GridSchedule::handle_lull() {
+  if (!adaptive_) return;
+  for (uint32_t piece = 0; piece < channel_.operation().piece_count(); ++piece) {
+    if (!neighbour(row_owner(piece)).present) yield_to_better_stand_in(piece);
+  }
+  for (NodeId owner = row_nodes_.first; owner < row_nodes_.end; ++owner) {
+    if (!neighbour(owner).present && !grid_.is_straggler(owner)) tell_ahead(owner);
+  }
+  if (grace_over_) divert_held();
+  sums_.handle_lull();
+}
+
+void GridSchedule::handle_grace_over() {
+  grace_over_ = adaptive_;
+  divert_if_far_ahead();
+}
+
+void GridSchedule::divert_if_far_ahead() {
+  if (!grace_over_ || far_ahead_) return;
+  far_ahead_ = pieces_owned_ == 0 || progress_.share_of_row() >= Delegation::kLeastLead;
+  if (far_ahead_) divert_held();
+}
+
+void GridSchedule::divert_held() {
+  for (Neighbour& owner : neighbours_) {
+    for (auto& [piece, addend] : std::exchange(owner.held, {})) {
+      contribute(stand_in_for(piece), Urgency::kContribution, piece, std::move(addend));
+    }
+  }
+}
+
+// Nodes that came one by one chose different stand-ins. Scores only rise, so this ends.
+void GridSchedule::yield_to_better_stand_in(uint32_t piece) {
+  if (!sums_.is_one_addend(piece)) return;
+  const NodeId best = stand_in_for(piece);
+  if (best == channel_.self()) return;
+  contribute(best, Urgency::kContribution, piece, std::move(sums_.take_idle(piece).front()));
+}
+
+// The highest score wins, so nodes that see nearly the same neighbours mostly choose the same one.
+NodeId GridSchedule::stand_in_for(uint32_t piece) const {
+  const auto score = [&](NodeId node) { return mix(channel_.seq(), piece, node); };
+  NodeId best = channel_.self();
+  for (NodeId node = row_nodes_.first; node < row_nodes_.end; ++node) {
+    if (neighbours_[node - row_nodes_.first].present && score(node) > score(best)) best = node;
+  }
+  return best;
+}
+
+void GridSchedule::tell_ahead(NodeId late) {
+  if (!contributing_) return;
+  if (const std::optional<double> lead = progress_.lead_to_tell(position(late)))
+    channel_.tell(late, Ahead{static_cast<uint32_t>(100 * *lead)});
+}
+
+void GridSchedule::note_leads() {
+  for (NodeId node = row_nodes_.first; node < row_nodes_.end; ++node) {
+    if (neighbour(node).present) progress_.judge_lead(position(node));
+  }
+}
+
+NodeId GridSchedule::delegate_for(uint32_t piece) {
+  if (!adaptive_) return Contribution::kNobody;
+  if (!delegation_)
+    delegation_.emplace(progress_.leads(), position(channel_.self()), pieces_owned_);
+  const auto delegate = delegation_->delegate(piece / row_nodes_.size());
+  return delegate ? row_nodes_.first + *delegate : Contribution::kNobody;
+}
+
+void GridSchedule::note_delegate(NodeId owner, const Contribution& contribution) {
+  if (contribution.delegate == Contribution::kNobody || contribution.delegate == owner) return;
+  if (row_nodes_.contains(owner)) return;  // Only a sum that goes up names one.
+  if (!grid_.hierarchy().nodes(grid_.row_of(owner)).contains(contribution.delegate)) return;
+  named_delegates_[{contribution.piece, owner}] = contribution.delegate;
+}
+
+void GridSchedule::handle_result(NodeId from, Result result, const Payload& payload) {
+  keep_result(result.piece, payload);
+  if (result.delegated) return distribute(result.piece, payload, from);
+  // An owner that gets its piece from within the row has it from its own delegate.
+  const bool from_delegate = row_nodes_.contains(from) && !grid_.is_straggler(from);
+  if (row_owner(result.piece) == channel_.self() && !from_delegate)
+    pass_down(result.piece, payload);
+}
+
+void GridSchedule::keep_result(uint32_t piece, const Payload& payload) {
+  if (!result_awaited_[piece]) return;
+  result_awaited_[piece] = false;
+  --results_missing_;
+  channel_.store_result(piece, payload);
+}
+
+void GridSchedule::pass_down(uint32_t piece, const Payload& payload) {
+  const NodeId delegate = delegate_for(piece);
+  if (delegate == Contribution::kNobody) return distribute(piece, payload, channel_.self());
+  channel_.send(delegate, Urgency::kDownward, Result{piece, true}, payload);
+}
+
+void GridSchedule::distribute(uint32_t piece, const Payload& payload, NodeId has_it) {
+  const Hierarchy& hierarchy = grid_.hierarchy();
+  const NodeRange sinks = channel_.operation().sinks(piece, channel_.layout());
+  // The largest groups first: they have the longest way to go.
+  for (Group group = grid_.realm(row_owner(piece), piece); group.level > 0;) {
+    Group own{0, channel_.self()};
+    while (own.level + 1 < group.level) own = hierarchy.parent(own);
+    const uint32_t children = hierarchy.child_count(group);
+    const Urgency urgency = group.level > 1 ? Urgency::kDownward : Urgency::kFanOut;
+    for (uint32_t i = 1; i < children; ++i) {
+      const Group child = hierarchy.child(group, (hierarchy.position(own) + i) % children);
+      const NodeId to = grid_.owner(child, piece);
+      if (to == has_it || grid_.is_straggler(to) || (hierarchy.nodes(child) & sinks).size() == 0)
+        continue;
+      const auto named = named_delegates_.find({piece, to});
+      const bool delegated = named != named_delegates_.end();
+      channel_.send(delegated ? named->second : to, urgency, Result{piece, delegated}, payload);
+    }
+    group = own;
+  }
+}
+
+}  // namespace lc::protocol

@@ -1,0 +1,131 @@
+#pragma once
+
+// The schedule for large vectors. (grid.hpp defines rows, owners, roots and realms.)
+//
+// Each node sends each piece to its row's owner. An owner sums what its realm contributes and sends
+// that to the owner of the next larger group, until the root rounds the result, which returns the
+// same way. Every piece moves as soon as it can. That much is a fixed schedule, and the "grid"
+// baseline. Four rules make it follow arrivals:
+//
+// Stand-ins. Owners announce themselves, and pieces for an owner who has not are held back. Once
+// the row is well under way, or in a lull, they go to a stand-in, chosen by hash among those
+// present, who sums them and hands the sum over when it is complete or the owner comes. So a late
+// node finds its row's work done. On a slow link that work is nothing beside the sending, and the
+// announcements are not worth their cost: there a node sends to every owner at once, which shows
+// that it is present.
+//
+// Delegates. A node that is late still has its whole vector to send while the results already flow.
+// So each result that it owns goes to one early neighbour, who distributes it in its stead. The
+// node names that neighbour as its sum goes up, or else passes the result on when it comes. So the
+// late node sends one vector's worth and receives one.
+//
+// Sums ahead. A node that waits for one rank sends what the others have while its link is idle. The
+// late rank's input then follows raw, which is never wider than a partial and is often much
+// narrower.
+//
+// Joining at the root. If it is the only late node of its row, each sum ahead also says that the
+// missing rank will send *directly* to the piece's root. The levels between then go on without it,
+// and its input meets the sum of everybody else after one hop. A node that is late as a whole does
+// the same with its own sum, if it finds on arriving that the rest of its row has sent everything.
+//
+// Nobody agrees on any of this. An addend is in one place at a time and says how many ranks it
+// stands for, so whatever path it takes, a sum is complete exactly when the ranks add up.
+//
+// The one thing that is agreed beforehand is a straggler: see straggler_schedule.hpp.
+
+#include <map>
+
+#include "protocol/schedule/delegation.hpp"
+#include "protocol/schedule/grid.hpp"
+#include "protocol/schedule/piece_sums.hpp"
+#include "protocol/schedule/row_progress.hpp"
+#include "protocol/schedule/schedule.hpp"
+
+namespace lc::protocol {
+
+class GridSchedule final : public Schedule {
+ public:
+  GridSchedule(Channel& channel, bool adaptive, bool slow_link);
+
+  void handle_local(uint32_t piece, Addend addend) override;
+  bool wants_ahead() const override;
+  void handle_ahead(uint32_t piece, Addend addend) override;
+  void handle_message(NodeId from, Message message) override;
+  void handle_job_done(const Job& job, Payload output) override;
+  void handle_grace_over() override;
+  void handle_lull() override;
+  std::optional<Job> poll_job(Priority priority) override { return sums_.poll_job(priority); }
+  bool finished() const override { return results_missing_ == 0; }
+
+ private:
+  // Another node of this row, or this one.
+  struct Neighbour {
+    bool present = false;
+    std::vector<std::pair<uint32_t, Addend>> held;  // For it, by piece.
+  };
+
+  uint32_t position(NodeId node) const { return node - row_nodes_.first; }
+  Neighbour& neighbour(NodeId node) { return neighbours_[position(node)]; }
+  NodeId row_owner(uint32_t piece) const { return grid_.owner(row_, piece); }
+  // The straggler's are left out, since they pass through nobody else's sums.
+  uint32_t ranks_in(NodeRange nodes) const;
+  uint32_t ranks_on(NodeId node) const { return ranks_in({node, node + 1}); }
+  std::vector<uint32_t> ranks_by_position() const;
+
+  // On the way up.
+  void handle_contribution(NodeId from, uint32_t piece, Addend addend);
+  void route(uint32_t piece, Addend addend);
+  PieceSums::Goal goal_of(uint32_t piece) const;
+  void accumulate(uint32_t piece, Addend addend);
+  void pass_on_if_complete(uint32_t piece);
+  void contribute(NodeId to, Urgency urgency, uint32_t piece, Addend addend);
+
+  // Stand-ins.
+  void handle_present(NodeId owner);
+  NodeId stand_in_for(uint32_t piece) const;
+  void divert_if_far_ahead();
+  void divert_held();
+  void yield_to_better_stand_in(uint32_t piece);
+  bool lacks_only_owner(uint32_t piece) const;
+  void hand_over(uint32_t piece);
+  void tell_ahead(NodeId late);
+
+  // Joining at the root.
+  bool may_join_at_root() const;
+  void redirect_to_roots(bool arriving);
+  void redirect(const std::vector<uint32_t>& pieces, uint32_t ranks);
+  void handle_direct(ByteView pieces, uint32_t ranks);
+
+  // On the way down.
+  void note_leads();
+  NodeId delegate_for(uint32_t piece);
+  void note_delegate(NodeId owner, const Contribution& contribution);
+  void handle_result(NodeId from, Result result, const Payload& payload);
+  void keep_result(uint32_t piece, const Payload& payload);
+  void pass_down(uint32_t piece, const Payload& payload);
+  // Does the duty of this row's owner.
+  void distribute(uint32_t piece, const Payload& payload, NodeId has_it);
+
+  Channel& channel_;
+  bool adaptive_;
+  Grid grid_;
+  Group row_;
+  NodeRange row_nodes_;
+  uint32_t pieces_owned_;
+  RowProgress progress_;
+  std::vector<Neighbour> neighbours_;
+  PieceSums sums_;
+  std::vector<bool> result_awaited_;  // By piece.
+  std::vector<bool> goes_direct_;     // By piece: what is left of it goes straight to the root.
+  std::vector<uint32_t> ahead_through_row_;  // Pieces that went ahead, and do not.
+  uint32_t results_missing_ = 0;
+  bool sends_ahead_ = false;
+  bool all_direct_ = false;
+  bool grace_over_ = false;
+  bool far_ahead_ = false;  // Of any owner that is still absent.
+  bool contributing_ = false;
+  std::optional<Delegation> delegation_;
+  std::map<std::pair<uint32_t, NodeId>, NodeId> named_delegates_;  // By piece, and owner below.
+};
+
+}  // namespace lc::protocol

@@ -1,0 +1,68 @@
+#pragma once
+
+// The blocks of one halo exchange that cross between nodes. Each is sent as soon as its rank
+// arrives. The rest is about lists that do not match, which must give an error and never a hang:
+//
+//   - a block that nobody expects, or of the wrong size, is noticed by its receiver;
+//   - a block that nobody sends is noticed by its supposed sender, once the receiver asks for it;
+//   - the receiver may have acknowledged before an unexpected block comes, so each node also
+//   reports
+//     a *balance*: the hashes of the blocks that it sent, less those that it expected. Witnesses
+//     vote only if the balances add up to zero.
+
+#include <map>
+#include <set>
+
+#include "protocol/core/channel.hpp"
+
+namespace lc::protocol {
+
+// One rank's blocks to and from other nodes.
+struct HaloLists {
+  struct Send {
+    HaloBlock block;
+    Payload payload;  // None for an empty block.
+  };
+  struct Receive {
+    HaloBlock block;
+    uint64_t bytes;
+    uint32_t index;  // For Host::store_halo.
+  };
+
+  std::vector<Send> sends;
+  std::vector<Receive> receives;
+};
+
+// Why a block that one side lists is not what the other lists. A side that omits it has no size.
+Complaint halo_mismatch(HaloBlock block, std::optional<uint64_t> sent_bytes,
+                        std::optional<uint64_t> expected_bytes);
+
+class HaloExchange {
+ public:
+  explicit HaloExchange(Channel& channel) : channel_(channel) {}
+
+  void handle_rank(Rank rank, const HaloLists& lists);
+  void handle_message(Message message);
+  // The exchange has taken suspiciously long.
+  void handle_stall();
+
+  uint32_t blocks_stored() const { return blocks_stored_; }
+  // These two are final once all local ranks have come.
+  bool finished() const { return expected_.empty() && !complaint_; }
+  uint64_t balance() const { return balance_; }
+  const std::optional<Complaint>& complaint() const { return complaint_; }
+
+ private:
+  void receive(HaloBlock block, const Payload& payload);
+
+  Channel& channel_;
+  std::set<Rank> arrived_;
+  std::set<HaloBlock> sent_;
+  std::map<HaloBlock, HaloLists::Receive> expected_;
+  std::multimap<Rank, Message> waiting_;  // For local ranks that have not arrived.
+  uint32_t blocks_stored_ = 0;
+  uint64_t balance_ = 0;
+  std::optional<Complaint> complaint_;
+};
+
+}  // namespace lc::protocol

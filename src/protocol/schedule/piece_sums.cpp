@@ -1,0 +1,120 @@
+#include "protocol/schedule/piece_sums.hpp"
+
+#include <utility>
+
+namespace lc::protocol {
+
+namespace {
+// A job costs one more decoding and encoding than a fused sum would. At this many addends that is a
+// small price for a short last job.
+constexpr size_t kSpareJobAddends = 8;
+}  // namespace
+
+bool PieceSums::Sum::has_work() const {
+  // What a running job will join is left for then, unless it is a job's worth by itself.
+  if (running > 0) return addends.size() >= kSpareJobAddends;
+  return addends.size() > 1 || (complete() && goal.final && !rounded);
+}
+
+void PieceSums::add(uint32_t piece, Goal goal, Addend addend) {
+  Sum& sum = sums_[piece];
+  sum.goal = goal;
+  sum.ranks += addend.ranks;
+  sum.direct_ranks += addend.direct_ranks;
+  sum.addends.push_back(std::move(addend));
+  enqueue(piece, sum);
+}
+
+void PieceSums::add_direct_ranks(uint32_t piece, Goal goal, uint32_t ranks) {
+  Sum& sum = sums_[piece];
+  sum.goal = goal;
+  sum.direct_ranks += ranks;
+  enqueue(piece, sum);
+}
+
+void PieceSums::enqueue(uint32_t piece, const Sum& sum) {
+  if (!sum.has_work()) return;
+  if (sum.complete()) {
+    needed_.push_back(piece);
+    return;
+  }
+  const bool worthwhile = sum.addends.size() >= kSpareJobAddends || sum.lacks_only_direct();
+  if (worthwhile && (spare_.empty() || spare_.back() != piece)) spare_.push_back(piece);
+}
+
+void PieceSums::handle_job_done(const Job& job, Payload output) {
+  Sum& sum = sums_[job.piece];
+  --sum.running;
+  sum.rounded = job.final;
+  const sum::Form form = job.final ? sum::Form::kRaw : sum::Form::kPartial;
+  sum.addends.push_back({std::move(output), form, job.ranks(), job.direct_ranks()});
+  enqueue(job.piece, sum);
+}
+
+void PieceSums::handle_lull() {
+  spare_.clear();
+  for (const auto& [piece, sum] : sums_) {
+    if (sum.has_work()) spare_.push_back(piece);
+  }
+  std::ranges::sort(spare_);
+}
+
+std::optional<Job> PieceSums::poll_job(Priority priority) {
+  std::deque<uint32_t>& queue = priority == Priority::kNeeded ? needed_ : spare_;
+  while (!queue.empty()) {
+    const uint32_t piece = queue.front();
+    queue.pop_front();
+    const auto found = sums_.find(piece);
+    if (found == sums_.end() || !found->second.has_work()) continue;
+
+    Sum& sum = found->second;
+    Job job{.piece = piece, .addends = std::exchange(sum.addends, {})};
+    // A heap of addends is shared among the cores.
+    const size_t most =
+        job.addends.size() >= 2 * kSpareJobAddends ? kSpareJobAddends : Job::kMaxAddends;
+    for (; job.addends.size() > most; job.addends.pop_back()) {
+      sum.addends.push_back(std::move(job.addends.back()));
+    }
+    job.final = sum.goal.final && sum.complete() && sum.addends.empty() && sum.running == 0;
+    ++sum.running;
+    enqueue(piece, sum);
+    return job;
+  }
+  return std::nullopt;
+}
+
+std::optional<Addend> PieceSums::take_complete(uint32_t piece) {
+  const auto found = sums_.find(piece);
+  Sum& sum = found->second;
+  if (!sum.complete() || sum.running > 0 || sum.has_work() || sum.addends.empty())
+    return std::nullopt;
+  Addend total = std::move(sum.addends.front());
+  total.direct_ranks = sum.goal.at_root ? 0 : sum.direct_ranks;
+  sums_.erase(found);
+  return total;
+}
+
+bool PieceSums::is_one_addend(uint32_t piece) const {
+  const auto found = sums_.find(piece);
+  return found != sums_.end() && found->second.running == 0 && found->second.addends.size() == 1;
+}
+
+std::vector<uint32_t> PieceSums::pieces() const {
+  std::vector<uint32_t> pieces;
+  pieces.reserve(sums_.size());
+  for (const auto& [piece, sum] : sums_) pieces.push_back(piece);
+  std::ranges::sort(pieces);
+  return pieces;
+}
+
+std::vector<Addend> PieceSums::take_idle(uint32_t piece) {
+  const auto found = sums_.find(piece);
+  if (found == sums_.end()) return {};
+  for (const Addend& addend : found->second.addends) {
+    found->second.ranks -= addend.ranks;
+    found->second.direct_ranks -= addend.direct_ranks;
+  }
+  return std::exchange(found->second.addends, {});
+}
+
+}  // namespace lc::protocol

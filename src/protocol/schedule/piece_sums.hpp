@@ -1,0 +1,64 @@
+#pragma once
+
+// The addends that a node holds for each piece, and the jobs that shrink them to one. Jobs are
+// formed when a core asks for one, so they fuse what has come by then. Several may run for one
+// piece.
+
+#include <deque>
+#include <unordered_map>
+
+#include "protocol/schedule/schedule.hpp"
+
+namespace lc::protocol {
+
+class PieceSums {
+ public:
+  // What a piece is waiting for.
+  struct Goal {
+    uint32_t ranks;  // Zero for a stand-in, which never completes a sum.
+    bool final;      // Whether the complete sum is the result.
+    bool at_root;    // If so, it also waits for the ranks that come straight here.
+  };
+
+  void add(uint32_t piece, Goal goal, Addend addend);
+  // So many more ranks go straight to the root.
+  void add_direct_ranks(uint32_t piece, Goal goal, uint32_t ranks);
+  void handle_job_done(const Job& job, Payload output);
+  // Makes every piece with several addends worth a spare job.
+  void handle_lull();
+  std::optional<Job> poll_job(Priority priority);
+
+  // Removes the piece's sum if it is complete, in one addend, and no job is left to do for it.
+  std::optional<Addend> take_complete(uint32_t piece);
+  bool is_one_addend(uint32_t piece) const;
+  // Those that the piece's addends account for, whether they hold them or not.
+  uint32_t ranks(uint32_t piece) const {
+    return sums_.at(piece).ranks + sums_.at(piece).direct_ranks;
+  }
+  // Those that have addends or jobs, ascending.
+  std::vector<uint32_t> pieces() const;
+  // Removes the addends that no job is reading.
+  std::vector<Addend> take_idle(uint32_t piece);
+
+ private:
+  struct Sum {
+    Goal goal{};
+    std::vector<Addend> addends;
+    uint32_t ranks = 0;  // Including those in running jobs.
+    uint32_t direct_ranks = 0;
+    uint32_t running = 0;
+    bool rounded = false;
+
+    bool complete() const { return ranks + (goal.at_root ? 0 : direct_ranks) == goal.ranks; }
+    bool lacks_only_direct() const { return goal.at_root && ranks + direct_ranks >= goal.ranks; }
+    bool has_work() const;
+  };
+
+  void enqueue(uint32_t piece, const Sum& sum);
+
+  std::unordered_map<uint32_t, Sum> sums_;
+  std::deque<uint32_t> needed_;  // Both may hold pieces that have since been served.
+  std::deque<uint32_t> spare_;
+};
+
+}  // namespace lc::protocol

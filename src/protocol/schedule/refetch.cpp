@@ -1,0 +1,104 @@
+#include "protocol/schedule/refetch.hpp"
+
+namespace lc::protocol {
+
+Refetcher::Refetcher(Channel& channel, Schedule& schedule)
+    : channel_(channel),
+      schedule_(schedule),
+      grid_(channel.layout().node_count(), channel.operation().plan) {}
+
+bool Refetcher::handles(const Message& message) {
+  return std::holds_alternative<Refetch>(message.topic) ||
+         std::holds_alternative<Refetched>(message.topic);
+}
+
+std::vector<Refetcher::Branch> Refetcher::branches(uint32_t piece) const {
+  const Hierarchy& hierarchy = grid_.hierarchy();
+  const Layout& layout = channel_.layout();
+  const Group realm = grid_.realm(channel_.self(), piece);
+  std::vector<Branch> branches;
+  if (realm != hierarchy.top()) {
+    branches.push_back({grid_.owner(hierarchy.parent(realm), piece),
+                        layout.rank_count() - layout.ranks_in(hierarchy.nodes(realm))});
+  }
+  for (Group own{0, channel_.self()}; own != realm; own = hierarchy.parent(own)) {
+    const Group group = hierarchy.parent(own);
+    for (uint32_t position = 0; position < hierarchy.child_count(group); ++position) {
+      const Group child = hierarchy.child(group, position);
+      if (child != own)
+        branches.push_back({grid_.owner(child, piece), layout.ranks_in(hierarchy.nodes(child))});
+    }
+  }
+  return branches;
+}
+
+void Refetcher::start(const Job& in_doubt) {
+  handle_request(channel_.self(), in_doubt.piece, in_doubt);
+}
+
+void Refetcher::handle_request(NodeId asker, uint32_t piece, const Job& in_doubt) {
+  const bool at_origin = asker == channel_.self();
+  const uint32_t own_ranks = channel_.layout().ranks_on(channel_.self()).size();
+  const auto [entry, is_new] =
+      requests_.try_emplace(piece, Request{asker, {own_ranks, at_origin, true}, {}, in_doubt});
+  if (!is_new) return;
+  Request& request = entry->second;
+  for (const Branch& branch : branches(piece)) {
+    if (branch.node == asker) continue;
+    request.goal.ranks += branch.ranks;
+    request.awaited.push_back(branch.node);
+    channel_.tell(branch.node, Refetch{piece});
+  }
+  for (uint32_t index = 0; index < own_ranks; ++index) {
+    sums_.add(piece, request.goal,
+              {channel_.host().input(channel_.seq(), index, piece), sum::Form::kRaw, 1});
+  }
+  answer_if_complete(piece);
+}
+
+void Refetcher::handle_message(NodeId from, Message message) {
+  if (const auto* request = std::get_if<Refetch>(&message.topic))
+    return handle_request(from, request->piece, {});
+  const Refetched& answer = std::get<Refetched>(message.topic);
+  const auto request = requests_.find(answer.piece);
+  if (request == requests_.end() || std::erase(request->second.awaited, from) == 0) return;
+  const sum::Form form = answer.raw ? sum::Form::kRaw : sum::Form::kPartial;
+  sums_.add(answer.piece, request->second.goal, {std::move(message.payload), form, answer.ranks});
+}
+
+std::optional<Job> Refetcher::poll_job() {
+  std::optional<Job> job = sums_.poll_job(Priority::kNeeded);
+  if (!job) job = sums_.poll_job(Priority::kSpare);
+  if (job) job->task = Job::Task::kRefetch;
+  return job;
+}
+
+void Refetcher::handle_job_done(const Job& job, Payload output) {
+  sums_.handle_job_done(job, std::move(output));
+  answer_if_complete(job.piece);
+}
+
+void Refetcher::answer_if_complete(uint32_t piece) {
+  const Request& request = requests_.at(piece);
+  if (!request.awaited.empty()) return;
+  std::optional<Addend> total = sums_.take_complete(piece);
+  if (!total) return;
+  if (request.goal.final) return schedule_.handle_job_done(request.in_doubt, total->payload);
+  channel_.send(request.asker, Urgency::kUpward,
+                Refetched{piece, total->ranks, total->form == sum::Form::kRaw}, total->payload);
+}
+
+// Refetching a piece takes three times the bytes that truncating it saved, and its sums once more.
+bool Refetcher::is_frequent() const {
+  constexpr uint32_t kOneIn = 8;
+  return kOneIn * requests_.size() > channel_.operation().piece_count();
+}
+
+void TruncationPauses::note(Seq seq, const Refetcher& refetcher, Ledger& ledger) {
+  constexpr Seq kMostOperations = 16384;
+  if (!refetcher.is_frequent() || seq < ledger.truncation_resumes()) return;
+  ledger.resume_truncation_at(seq + next_operations_);
+  next_operations_ = std::min(2 * next_operations_, kMostOperations);
+}
+
+}  // namespace lc::protocol

@@ -1,0 +1,32 @@
+#include "protocol/schedule/schedule.hpp"
+
+#include "protocol/schedule/fixed_schedule.hpp"
+#include "protocol/schedule/grid_schedule.hpp"
+#include "protocol/schedule/straggler_schedule.hpp"
+
+namespace lc::protocol {
+
+bool is_scheduled(Algorithm algorithm, const Operation& operation) {
+  // Without an agreement to ride on, small values need a schedule too.
+  const bool plain_sum = !is_agreed(algorithm) && operation.call.kind == Kind::kAllreduce;
+  return operation.is_bulk() || (plain_sum && operation.count > 0);
+}
+
+std::unique_ptr<Schedule> make_schedule(Algorithm algorithm, Channel& channel, bool slow_link) {
+  const Operation& operation = channel.operation();
+  const uint32_t nodes = channel.layout().node_count();
+  const NodeId self = channel.self();
+  algorithm = algorithm_for(algorithm, operation.call);
+  if (algorithm == Algorithm::kBinomial) {
+    return std::make_unique<FixedSchedule>(
+        channel, [&](uint32_t /*piece*/) { return binomial_itinerary(nodes, self); });
+  }
+  if (const auto butterfly = Butterfly::of(algorithm, nodes, operation.piece_count())) {
+    return std::make_unique<FixedSchedule>(
+        channel, [&](uint32_t piece) { return butterfly->itinerary(self, piece); });
+  }
+  if (operation.plan.straggler == self) return std::make_unique<StragglerSchedule>(channel);
+  return std::make_unique<GridSchedule>(channel, follows_arrivals(algorithm), slow_link);
+}
+
+}  // namespace lc::protocol

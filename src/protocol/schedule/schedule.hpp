@@ -1,0 +1,45 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/core/algorithm.hpp"
+#include "protocol/core/channel.hpp"
+
+namespace lc::protocol {
+
+// Whether an operation's pieces go through a Schedule. If not, its value rides on the agreement.
+bool is_scheduled(Algorithm algorithm, const Operation& operation);
+
+enum class Priority : uint8_t {
+  kNeeded,  // A piece is waiting for it.
+  kSpare,   // It only shortens a later job, so it is for a core with nothing else to do.
+};
+
+// One node's part in moving and summing the pieces of one operation.
+class Schedule {
+ public:
+  virtual ~Schedule() = default;
+
+  // Inputs of this node's own ranks.
+  virtual void handle_local(uint32_t piece, Addend addend) = 0;
+  // Whether this node is so late that its idle link should carry what its early ranks have.
+  virtual bool wants_ahead() const { return false; }
+  virtual void handle_ahead(uint32_t piece, Addend addend) {
+    handle_local(piece, std::move(addend));
+  }
+  // The piece number and the size of a result's payload have been checked.
+  virtual void handle_message(NodeId from, Message message) = 0;
+  virtual void handle_job_done(const Job& job, Payload output) = 0;
+  // A node that has not been heard from by now is late, and not just a little behind.
+  virtual void handle_grace_over() {}
+  // The link is idle and nothing has happened for a while: somebody must be late.
+  virtual void handle_lull() {}
+
+  virtual std::optional<Job> poll_job(Priority priority) = 0;
+  // Whether the node holds every piece of the result that it needs.
+  virtual bool finished() const = 0;
+};
+
+std::unique_ptr<Schedule> make_schedule(Algorithm algorithm, Channel& channel, bool slow_link);
+
+}  // namespace lc::protocol

@@ -1,0 +1,294 @@
+#include "protocol/supervisor.hpp"
+
+#include <fmt/format.h>
+
+#include "base/check.hpp"
+
+namespace lc::protocol::recovery {
+
+namespace {
+
+constexpr size_t kEarlyNewsKept = 64;
+
+Archive::Audience audience_of(const Membership& member, Rank first) {
+  Archive::Audience audience{member.members[first]};
+  for (const Rank rank : member.layout->ranks_on(member.layout->node_of(first))) {
+    if (rank != first) audience.push_back(member.members[rank]);
+  }
+  return audience;
+}
+
+}  // namespace
+
+Supervisor::Supervisor(const Timing& timing, DatagramSink& sink, Time real_now,
+                       IsRunning is_running)
+    : timing_(timing),
+      sink_(sink),
+      is_running_(std::move(is_running)),
+      clock_(timing.longest_gap, timing.heartbeat, real_now),
+      detector_(timing_, clock_, sink),
+      stand_ins_(timing_, is_running_),
+      ingress_(timing_),
+      archive_(timing_, sink) {}
+
+void Supervisor::watch(Membership member) {
+  LC_CHECK(member.layout->rank_count() <= kMaxRanks);
+  const CommId comm = member.id;
+  if (timing_.path_setup > Duration(0)) warming_due_at_ = Time(0);
+  LC_CHECK(watched_.emplace(comm, Watched{std::move(member)}).second);
+}
+
+void Supervisor::raise(CommId comm, Complaint complaint, Time real_now) {
+  set_time(real_now);
+  const auto found = watched_.find(comm);
+  if (found != watched_.end()) recover(found->second).complain(std::move(complaint), false);
+}
+
+bool Supervisor::leave(CommId comm, Time real_now) {
+  const Time now = set_time(real_now);
+  const auto found = watched_.find(comm);
+  if (found == watched_.end()) return false;
+  Watched& watched = found->second;
+  const Membership& member = watched.member;
+  const bool orderly =
+      !watched.reported && member.ledger->promises().acked == member.ledger->committed();
+  if (orderly) {
+    Knowledge last_word = read_commits(*member.ledger);
+    last_word.ended = true;
+    if (watched.recovery) last_word.merge(watched.recovery->known());
+    archive_.keep(comm, last_word);
+    for (const Rank partner : member.partners()) {
+      if (watched.recovery) {
+        archive_.announce(comm, audience_of(member, partner), now, watched.recovery->give_up_at());
+      } else {
+        archive_.announce_at_exit(comm, audience_of(member, partner));
+      }
+    }
+  } else if (!watched.reported) {
+    recover(watched).give_up();
+    archive_recovery(watched);
+  }
+  const bool announced = watched.recovery != nullptr;
+  recoveries_due_at_.erase(comm);
+  watched_.erase(found);
+  return announced;
+}
+
+void Supervisor::withdraw(CommId comm) {
+  withdrawals_.add(comm);
+  for (auto at = watched_.upper_bound(comm); at != watched_.end() && withdrawals_.covers(at->first);
+       at = watched_.erase(at)) {
+    recoveries_due_at_.erase(at->first);
+  }
+}
+
+bool Supervisor::line_is_open(CommId comm) const {
+  const auto found = watched_.find(comm);
+  if (found == watched_.end() || found->second.recovery) return true;
+  const Membership& member = found->second.member;
+  return std::ranges::all_of(member.partners(), [&](Rank partner) {
+    return !member.on_line_with(partner) || detector_.ever_heard(member.members[partner]);
+  });
+}
+
+// A frozen ledger completes nothing anyway, and a single node is its own quorum.
+bool Supervisor::in_quarantine() const {
+  const auto at_risk = [](const auto& entry) {
+    return !entry.second.recovery && entry.second.member.layout->node_count() > 1;
+  };
+  return clock_.now() < quarantine_until_ && std::ranges::any_of(watched_, at_risk);
+}
+
+// Long enough for a silence that began with the pause to end in an outcome.
+bool Supervisor::was_paused() const {
+  return clock_.now() - resumed_at_ < timing_.silence + timing_.give_up + timing_.longest_gap;
+}
+
+void Supervisor::handle_datagram(JobRank from, ByteView datagram, Time real_now) {
+  const std::optional<Message> message = decode_message(datagram);
+  if (!message) return;
+  set_time(real_now);
+  std::visit([&](const auto& each) { handle(from, each); }, *message);
+}
+
+bool Supervisor::handle_stalled(JobRank peer, Time real_now) {
+  const Time now = set_time(real_now);
+  const bool fresh = stalled_at_.insert_or_assign(peer, now).second;
+  if (fresh) round_due_at_ = now;
+  return fresh;
+}
+
+// The peer may only have exited after an orderly end. Freezing is harmless then: the last operation
+// has committed, and recovery will find that out if the commit itself does not arrive first.
+void Supervisor::handle_lost(JobRank peer, const std::string& reason, Time real_now,
+                             bool whole_node) {
+  set_time(real_now);
+  for (auto& [comm, watched] : watched_) {
+    if (const std::optional<Rank> rank = watched.member.rank_of(peer)) {
+      const std::string detail =
+          fmt::format("rank {} lost its connection: {}", watched.member.self, reason);
+      const Layout& layout = *watched.member.layout;
+      const auto ranks = whole_node ? layout.ranks_on(layout.node_of(*rank)) : std::span(&*rank, 1);
+      recover(watched).complain({LC_CAUSE_LOST, {ranks.begin(), ranks.end()}, detail}, false);
+    }
+  }
+}
+
+Time Supervisor::advance(Time real_now) {
+  const Time now = set_time(real_now);
+  replay_early_news();
+  if (now >= round_due_at_ || round_unfinished_) run_round(now);
+  Time next = round_due_at_;
+  for (auto at = recoveries_due_at_.begin(); at != recoveries_due_at_.end();) {
+    auto& [comm, due_at] = *at;
+    if (due_at <= now) due_at = advance_recovery(comm, now);
+    next = std::min(next, due_at);
+    at = due_at == kNever ? recoveries_due_at_.erase(at) : std::next(at);
+  }
+  archive_due_at_ = archive_.advance(now);
+  return clock_.to_real(std::min(next, archive_due_at_));
+}
+
+void Supervisor::begin_exit(Time real_now) {
+  archive_due_at_ = set_time(real_now);
+  archive_.begin_exit(archive_due_at_);
+}
+
+Time Supervisor::set_time(Time real_now) {
+  if (const Duration pause = clock_.set(real_now); pause > Duration(0)) {
+    if (clock_.now() - resumed_at_ >= timing_.stalled_link) paused_for_ = Duration(0);
+    paused_for_ += pause;
+    resumed_at_ = clock_.now();
+    if (pause >= timing_.long_pause) quarantine_until_ = clock_.now() + timing_.quarantine;
+    for (const auto& [comm, due_at] : recoveries_due_at_) {
+      watched_.at(comm).recovery->handle_own_pause(clock_.now());
+    }
+  }
+  return clock_.now();
+}
+
+Recovery& Supervisor::recover(Watched& watched) {
+  std::unique_ptr<Recovery> fresh;
+  if (!watched.recovery) {
+    fresh = std::make_unique<Recovery>(watched.member, timing_, sink_, is_running_, was_paused(),
+                                       clock_.now());
+  }
+  recoveries_due_at_[watched.member.id] = clock_.now();
+  if (fresh) watched.recovery = std::move(fresh);
+  return *watched.recovery;
+}
+
+void Supervisor::handle(JobRank from, const Heartbeat& heartbeat) {
+  detector_.handle_heartbeat(from, heartbeat, clock_.now());
+  for (const CommId comm : heartbeat.comms) tell_if_over(from, comm);
+}
+
+void Supervisor::handle(JobRank from, const News& news) {
+  if (news.knowledge.conclusive()) archive_.confirmed(from, news.comm);
+  const auto found = watched_.find(news.comm);
+  if (found == watched_.end()) {
+    if (!news.wants_reply || tell_if_over(from, news.comm)) return;
+    if (news.archived) keep_early(from, news);
+    sink_.send(from, encode(Shrug{news.comm, news.archived}));
+  } else if (const std::optional<Rank> rank = found->second.member.rank_of(from)) {
+    recover(found->second).handle_news(*rank, news);
+  }
+}
+
+void Supervisor::handle(JobRank from, const Shrug& shrug) {
+  if (shrug.kept) archive_.declined(from, shrug.comm);
+  const auto found = watched_.find(shrug.comm);
+  if (found == watched_.end() || !found->second.recovery) return;
+  if (const std::optional<Rank> rank = found->second.member.rank_of(from)) {
+    recover(found->second).handle_shrug(*rank);
+  }
+}
+
+void Supervisor::handle(JobRank from, const Withdrawal& withdrawal) {
+  archive_.declined(from, withdrawal.comm);
+  const auto found = watched_.find(withdrawal.comm);
+  if (found == watched_.end()) return;
+  if (const std::optional<Rank> rank = found->second.member.rank_of(from)) {
+    recover(found->second).handle_withdrawal(*rank);
+  }
+}
+
+// Only a process to which the communicator is sound, or still unknown, takes part in vouching.
+void Supervisor::handle(JobRank from, const Detour& detour) {
+  const auto found = watched_.find(detour.comm);
+  const bool watching = found != watched_.end();
+  if (watching ? found->second.recovery != nullptr : tell_if_over(from, detour.comm)) return;
+  if (detour.leg != Detour::Leg::kBackHome) return pass_on(detour, from, sink_);
+  if (!watching) return;
+  if (const std::optional<Rank> peer = found->second.member.rank_of(detour.far_end)) {
+    found->second.detours.handle_answer(*peer, detour.sent_at, clock_.now());
+  }
+}
+
+void Supervisor::handle(JobRank /*from*/, const StandIn& stand_in) {
+  detector_.handle_stand_in(stand_in, clock_.now());
+}
+
+bool Supervisor::tell_if_over(JobRank to, CommId comm) {
+  if (archive_.tell(to, comm)) return true;
+  if (watched_.contains(comm)) return false;
+  const bool withdrawn = withdrawals_.covers(comm);
+  if (withdrawn) {
+    sink_.send(to, encode(Withdrawal{comm}));
+  } else {
+    unknown_.insert(comm);
+  }
+  return withdrawn;
+}
+
+void Supervisor::keep_early(JobRank from, const News& news) {
+  for (auto& [sender, kept] : early_news_) {
+    if (kept.comm != news.comm) continue;
+    kept.knowledge.merge(news.knowledge);
+    return;
+  }
+  if (early_news_.size() == kEarlyNewsKept) early_news_.pop_front();
+  early_news_.emplace_back(from, news);
+}
+
+void Supervisor::replay_early_news() {
+  for (auto at = early_news_.begin(); at != early_news_.end();) {
+    const bool joined = watched_.contains(at->second.comm);
+    if (joined) handle(at->first, at->second);
+    at = joined ? early_news_.erase(at) : std::next(at);
+  }
+}
+
+Time Supervisor::advance_recovery(CommId comm, Time now) {
+  Watched& watched = watched_.at(comm);
+  const Time due_at = watched.recovery->advance(now);
+  const Knowledge& known = watched.recovery->known();
+  const bool first_report =
+      !watched.reported && (known.conclusive() || watched.recovery->gave_up());
+  if (first_report || known.conclusive()) archive_recovery(watched);
+  if (first_report) {
+    Outcome outcome = watched.recovery->outcome();
+    if (!outcome.agreed && !known.ended) withdrawals_.add(comm);
+    outcomes_.emplace_back(comm, std::move(outcome));
+  }
+  watched.reported |= first_report;
+  if (known.conclusive()) watched_.erase(comm);
+  return due_at;
+}
+
+// Lingering ends with the time for recovery, because the call that frees a communicator waits for
+// it.
+void Supervisor::archive_recovery(const Watched& watched) {
+  const Membership& member = watched.member;
+  const Recovery& recovery = *watched.recovery;
+  archive_.keep(member.id, recovery.known());
+  const Time now = clock_.now();
+  const Duration linger =
+      recovery.known().ended ? timing_.longest_linger : timing_.linger_after_failure;
+  const Time until = std::min(recovery.give_up_at(), now + linger);
+  for (const Rank rank : recovery.ranks_to_tell()) {
+    archive_.announce(member.id, audience_of(member, rank), now, until);
+  }
+}
+
+}  // namespace lc::protocol::recovery

@@ -1,0 +1,150 @@
+#pragma once
+
+// Failure detection and recovery for all the communicators of one process. It has no sockets,
+// threads or clocks: its driver passes in events and the time, and calls `advance` after each batch
+// of events and whenever the time that `advance` last returned has come. Any call may be repeated
+// after it has failed for want of memory; a datagram may then also be dropped.
+//
+// A rank watches the next few ranks of its node by their pulses on the Board, its partners on other
+// nodes by heartbeats (see Overlay), and peers to which data has stalled by probes. Suspicion
+// starts a Recovery, which ends in an Outcome and leaves a last word in the Archive.
+//
+// A silent peer is not lost if it only lacks a core (see StandIns), nor if its heartbeats wait in
+// a queue (see Ingress), nor if it answers by a Detour: then only the link is. That is no fault
+// until data stalls on the link, and then it gets all the time that the deadline allows. The ballot
+// is quick in that case: had anyone been lost, that peer included, its neighbours would not have
+// waited.
+
+#include <map>
+
+#include "protocol/detection/detector.hpp"
+#include "protocol/detection/detours.hpp"
+#include "protocol/detection/ingress.hpp"
+#include "protocol/detection/inquiry.hpp"
+#include "protocol/detection/stand_ins.hpp"
+#include "protocol/recovery/archive.hpp"
+#include "protocol/recovery/recovery.hpp"
+#include "protocol/recovery/withdrawals.hpp"
+
+namespace lc::protocol::recovery {
+
+class Supervisor {
+ public:
+  // The time is needed to notice a pause that comes before the first `advance`.
+  Supervisor(
+      const Timing& timing, DatagramSink& sink, Time real_now = Time(0),
+      IsRunning is_running = [](JobRank) { return false; });
+  Supervisor(const Supervisor&) = delete;
+  Supervisor& operator=(const Supervisor&) = delete;
+
+  // What `member` refers to must last until `leave`.
+  void watch(Membership member);
+  // Freezes the ledger, and fails the communicator.
+  void raise(CommId comm, Complaint complaint, Time real_now);
+  // For when the last operation has committed, or the outcome is known. Returns whether `advance`
+  // has work to do, which after an orderly end it has not.
+  bool leave(CommId comm, Time real_now);
+  // This process will not shrink the failed `comm`. An outcome that is not agreed implies it.
+  // What has come of it by shrinks is dropped without a last word, as if the process had died.
+  void withdraw(CommId comm);
+  // So that peers hear of a new watch at the next `advance`.
+  void hasten_round() { round_due_at_ = Time(0); }
+
+  // Whether this process has heard from those of its partners that get no time for a path to open.
+  bool line_is_open(CommId comm) const;
+
+  // Whether this process is just back from a long pause, and must not yet complete any operation.
+  bool in_quarantine() const;
+  // Whether it is lately back from any pause. It must then return no success on a frozen
+  // communicator before the outcome is known, since others may have given up.
+  bool was_paused() const;
+
+  void handle_datagram(JobRank from, ByteView datagram, Time real_now);
+  // When bytes last came from another node's engine.
+  void handle_data(Time real_time) { ingress_.note_data(real_time); }
+  // See net::Receiver. The first returns whether `advance` has work to do.
+  bool handle_stalled(JobRank peer, Time real_now);
+  // With `whole_node`, no other rank of its node could be reached either.
+  void handle_lost(JobRank peer, const std::string& reason, Time real_now, bool whole_node = false);
+
+  Time advance(Time real_now);
+  // Each communicator's outcome is reported once at most.
+  std::vector<std::pair<CommId, Outcome>> take_outcomes() { return std::exchange(outcomes_, {}); }
+
+  // The communicators that peers have asked about, and of which this process knows nothing.
+  std::set<CommId> take_unknown() { return std::exchange(unknown_, {}); }
+
+  // Says goodbye. The process should then keep calling `advance` until it `may_exit`.
+  void begin_exit(Time real_now);
+  bool may_exit() const { return archive_due_at_ == kNever; }
+
+ private:
+  struct Watched {
+    Membership member;
+    std::array<Time, kLocalRanksWatched> pulses{};
+    Detours detours;
+    std::array<Inquiry, 2> inquiries;    // By Side, if this is the node's first rank.
+    std::unique_ptr<Recovery> recovery;  // Once frozen.
+    bool reported = false;
+    bool deputy = false;
+  };
+
+  Time set_time(Time real_now);
+  Recovery& recover(Watched& watched);
+  void handle(JobRank from, const Heartbeat& heartbeat);
+  void handle(JobRank from, const News& news);
+  void handle(JobRank from, const Shrug& shrug);
+  void handle(JobRank from, const Withdrawal& withdrawal);
+  void handle(JobRank from, const Detour& detour);
+  void handle(JobRank from, const StandIn& stand_in);
+
+  // Returns whether `comm` is over for this process, or will never begin. If so, says that to `to`.
+  bool tell_if_over(JobRank to, CommId comm);
+  void keep_early(JobRank from, const News& news);
+  void replay_early_news();
+
+  void run_round(Time now);
+  void check_peers(Watched& watched, Time now);
+  void check_local_ranks(Watched& watched, Time now);
+  void check_as_deputy(Watched& watched, Time now);
+  // Returns how long the peer has been silent.
+  Duration check_peer(Watched& watched, Rank peer, Detector::Contact contact, Time now);
+  Duration time_left(Watched& watched, Rank peer, const Detector::Silence& silence, Time now);
+  void note_silence(Watched& watched, Rank peer, Duration left, Time now);
+  void inquire(Watched& watched, Time now);
+  void check_stalled(Watched& watched, Rank peer, Time now);
+  Duration silence_limit(const Membership& member, Rank peer) const;
+  bool may_be_starting(const Membership& member, Rank peer) const;
+  void suspect(Watched& watched, Rank peer, Duration silence);
+  void keep_paths_warm();
+  Time advance_recovery(CommId comm, Time now);
+  void archive_recovery(const Watched& watched);
+
+  const Timing timing_;
+  DatagramSink& sink_;
+  const IsRunning is_running_;
+  RunningClock clock_;
+  Detector detector_;
+  StandIns stand_ins_;
+  Ingress ingress_;
+  Archive archive_;
+  Withdrawals withdrawals_;
+  std::map<CommId, Watched> watched_;
+  std::map<CommId, Time> recoveries_due_at_;
+  // Last words on communicators that this process has not joined yet; their senders may soon be
+  // gone.
+  std::deque<std::pair<JobRank, News>> early_news_;
+  std::map<JobRank, Time> stalled_at_;
+  std::vector<std::pair<CommId, Outcome>> outcomes_;
+  std::set<CommId> unknown_;
+  Time round_due_at_{0};
+  bool round_unfinished_ = false;
+  Time resumed_at_ = -kNever / 2;  // From this process's last pause.
+  Duration paused_for_{0};         // In that one, and in those shortly before it.
+  Time quarantine_until_{0};
+  uint32_t probes_beside_ = 0;
+  Time warming_due_at_{0};
+  Time archive_due_at_ = kNever;
+};
+
+}  // namespace lc::protocol::recovery

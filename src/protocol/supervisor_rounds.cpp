@@ -1,0 +1,196 @@
+// The Supervisor's rounds: whom it expects to hear from, and when it suspects them.
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "base/hash.hpp"
+#include "protocol/supervisor.hpp"
+
+namespace lc::protocol::recovery {
+
+namespace {
+
+// The transport repeats its report every 100 ms while a stall lasts, whatever the timeout.
+constexpr Duration kStallMemory = std::chrono::milliseconds(300);
+
+}  // namespace
+
+void Supervisor::run_round(Time now) {
+  round_unfinished_ = true;
+  round_due_at_ = now + timing_.heartbeat;
+  std::erase_if(stalled_at_, [&](const auto& stall) { return now - stall.second > kStallMemory; });
+  for (const auto& [comm, watched] : watched_) ingress_.pool(watched.member);
+  ingress_.judge();
+  for (auto& [comm, watched] : watched_) {
+    const Membership& member = watched.member;
+    member.board().beat(member.layout->local_index(member.self), clock_.to_real(now));
+    if (!watched.recovery && member.ledger->frozen()) recover(watched);
+    // Once it is urgent, more suspicion adds nothing, and probes would fill a paused peer's buffer.
+    if (!watched.reported && !(watched.recovery && watched.recovery->known().urgent)) {
+      stand_ins_.cover(member, clock_.to_real(now));
+      check_peers(watched, now);
+    }
+    if (!watched.reported) inquire(watched, now);
+    ingress_.pool(member);
+  }
+  stand_ins_.finish_round(sink_, clock_.to_real(now));
+  detector_.finish_round(now);
+  if (now >= warming_due_at_ && !watched_.empty()) {
+    keep_paths_warm();
+    warming_due_at_ = now + timing_.keep_warm;
+  }
+  round_unfinished_ = false;
+}
+
+void Supervisor::check_peers(Watched& watched, Time now) {
+  const Membership& member = watched.member;
+  check_local_ranks(watched, now);
+  check_as_deputy(watched, now);
+  for (const Rank partner : member.partners()) {
+    check_peer(watched, partner, Detector::Contact::kHeartbeats, now);
+  }
+  for (const auto& [peer, stalled_at] : stalled_at_) {
+    if (const std::optional<Rank> rank = member.rank_of(peer)) check_stalled(watched, *rank, now);
+  }
+}
+
+void Supervisor::check_local_ranks(Watched& watched, Time now) {
+  const Membership& member = watched.member;
+  const Board board = member.board();
+  const std::span<const Rank> local = member.local_ranks();
+  for (uint32_t i = 0; i < kLocalRanksWatched && i + 1 < local.size(); ++i) {
+    const uint32_t index = member.watched_index(i);
+    const Time pulse = board.pulse(index);
+    if (std::exchange(watched.pulses[i], pulse) != pulse) {
+      detector_.heard(member.members[local[index]], now);
+    }
+    // A process that pulses only in other communicators may have withdrawn from this one, which it
+    // says only if it is asked.
+    const bool pulses = clock_.to_real(now) - pulse < timing_.overdue + timing_.heartbeat;
+    check_peer(watched, local[index],
+               pulses ? Detector::Contact::kSharedMemory : Detector::Contact::kHeartbeats, now);
+  }
+}
+
+// A silence that has begun is seen to its end, since the lanes would start counting afresh.
+void Supervisor::check_as_deputy(Watched& watched, Time now) {
+  const Membership& member = watched.member;
+  const bool needed = stand_ins_.needs_deputy(member, clock_.to_real(now));
+  if (!std::exchange(watched.deputy, needed) && !needed) return;
+  for (const Rank partner : member.partners_of(member.local_ranks().front())) {
+    const Duration silence = check_peer(watched, partner, Detector::Contact::kDeputy, now);
+    watched.deputy |= silence >= timing_.overdue;
+  }
+}
+
+Duration Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact contact, Time now) {
+  const Membership& member = watched.member;
+  const Detector::Silence found = detector_.expect(member.members[peer], member.id, contact, now);
+  const Duration silence = found.total;
+  const Duration left = time_left(watched, peer, found, now);
+  if (contact == Detector::Contact::kHeartbeats) note_silence(watched, peer, left, now);
+  if (left <= Duration(0)) suspect(watched, peer, silence);
+  if (left <= Duration(0) || silence < timing_.overdue || left > timing_.silence) return silence;
+  round_due_at_ = std::min(round_due_at_, now + std::min(timing_.probe, left));
+  if (silence >= timing_.detour && !member.is_local(peer) && !watched.recovery) {
+    watched.detours.probe(member, peer, timing_, sink_, now);
+  }
+  return silence;
+}
+
+// Until the peer is suspected.
+Duration Supervisor::time_left(Watched& watched, Rank peer, const Detector::Silence& silence,
+                               Time now) {
+  const Membership& member = watched.member;
+  const Duration limit = silence_limit(member, peer);
+  const Duration unvouched = watched.detours.unvouched(peer, now);
+  const Duration since_heard = std::min(silence.total, unvouched);
+  if (member.is_local(peer)) return limit - since_heard;
+  ingress_.note_heartbeat(clock_.to_real(now - silence.total - silence.queued));
+  const Duration since_sent = std::min(silence.total + silence.queued, unvouched);
+  Duration left = limit + timing_.silence_behind_queue - timing_.silence - since_sent;
+  if (!ingress_.saw_queue_since(clock_.to_real(now - since_heard)))
+    left = std::min(left, limit - since_heard);
+  if (left <= Duration(0) && !watched.recovery)
+    member.board().link().waited = since_sent - (limit - timing_.silence);
+  return left;
+}
+
+// The first lane runs round the ring, through each node's first rank.
+void Supervisor::note_silence(Watched& watched, Rank peer, Duration left, Time now) {
+  const Membership& member = watched.member;
+  if (member.self != member.local_ranks().front()) return;
+  for (const Side side : kSides) {
+    if (peer != member.layout->ranks_on(member.neighbour(side)).front()) continue;
+    watched.inquiries[static_cast<size_t>(side)].note_silence(left, timing_, now);
+  }
+}
+
+void Supervisor::inquire(Watched& watched, Time now) {
+  const Membership& member = watched.member;
+  for (const Side side : kSides) {
+    Inquiry& inquiry = watched.inquiries[static_cast<size_t>(side)];
+    round_due_at_ =
+        std::min(round_due_at_, inquiry.advance(member, member.neighbour(side), detector_, now));
+    if (inquiry.found_nobody() && watched.recovery) recover(watched).accuse(side);
+  }
+}
+
+// Only the path is in question, so any rank at its far end may answer.
+void Supervisor::check_stalled(Watched& watched, Rank peer, Time now) {
+  const Membership& member = watched.member;
+  const JobRank process = member.members[peer];
+  const Duration unanswered =
+      detector_.expect(process, member.id, Detector::Contact::kProbes, now).unanswered;
+  // A stall may be older than it seems, by as long as this process was paused.
+  const Duration unseen = now - resumed_at_ < timing_.stalled_link ? paused_for_ : Duration(0);
+  const Duration limit = may_be_starting(member, peer)
+                             ? timing_.startup_silence
+                             : std::max(timing_.silence, timing_.stalled_link - unseen);
+  const Duration left = limit - unanswered;
+  if (left <= Duration(0)) return suspect(watched, peer, unanswered);
+  if (unanswered < timing_.overdue || left > timing_.stalled_link) return;
+  // A link that comes back at the last moment must be able to lose a few probes.
+  const Duration gap = unanswered > timing_.silence ? timing_.probe / 2 : timing_.probe;
+  round_due_at_ = std::min(round_due_at_, now + std::min(gap, left));
+  if (unanswered < timing_.detour || watched.recovery) return;
+  const std::span<const Rank> ranks = member.layout->ranks_on(member.layout->node_of(peer));
+  const Rank neighbour = ranks[mix(probes_beside_++) % ranks.size()];
+  if (neighbour != peer) detector_.probe_beside(process, member.members[neighbour]);
+}
+
+// Every loss shows on the line, so waiting for other paths to open delays no error.
+Duration Supervisor::silence_limit(const Membership& member, Rank peer) const {
+  if (may_be_starting(member, peer)) return timing_.startup_silence;
+  const bool may_be_opening = !member.is_local(peer) && !member.on_line_with(peer) &&
+                              !detector_.in_contact(member.members[peer]);
+  return timing_.silence + (may_be_opening ? timing_.path_setup : Duration(0));
+}
+
+bool Supervisor::may_be_starting(const Membership& member, Rank peer) const {
+  return member.starting && member.ledger->committed() == 0 &&
+         !detector_.ever_heard(member.members[peer]);
+}
+
+void Supervisor::suspect(Watched& watched, Rank peer, Duration silence) {
+  const std::string detail = fmt::format("rank {} heard nothing for {} ms", watched.member.self,
+                                         silence / std::chrono::milliseconds(1));
+  recover(watched).complain({LC_CAUSE_LOST, {peer}, detail}, true);
+}
+
+// In a large network, the first packet on a path that has been idle can take seconds. A
+// node's highest rank sees to that, having the least else to do.
+void Supervisor::keep_paths_warm() {
+  std::set<JobRank> peers;
+  for (const auto& [comm, watched] : watched_) {
+    const Membership& member = watched.member;
+    if (member.self != member.local_ranks().back() || watched.recovery) continue;
+    for (const NodeId node : member.overlay().links(member.node())) {
+      peers.insert(member.members[member.layout->ranks_on(node).back()]);
+    }
+  }
+  for (const JobRank peer : peers) detector_.send_heartbeat(peer);
+}
+
+}  // namespace lc::protocol::recovery

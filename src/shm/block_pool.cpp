@@ -1,0 +1,39 @@
+#include "shm/block_pool.hpp"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/error.hpp"
+
+namespace lc::node {
+
+// A sixteenth over a power of two, because the room for partial sums is always just over one.
+uint64_t BlockPool::block_bytes(uint64_t bytes) {
+  const uint64_t power = std::bit_ceil(std::max(bytes, kPageBytes));
+  const auto roomy = [](uint64_t some) { return some + some / 16 / kPageBytes * kPageBytes; };
+  return bytes <= roomy(power / 2) && power > kPageBytes ? roomy(power / 2) : roomy(power);
+}
+
+BlockPool::Loan BlockPool::lend(CommFile& file, uint64_t bytes, Seq seq, Seq over,
+                                uint32_t holders) {
+  const uint64_t size = block_bytes(bytes);
+  const auto is_free = [&](const Block& block) {
+    return block.bytes == size && block.borrower <= over && block.holders.load() == 0;
+  };
+  const uint32_t index =
+      std::find_if(blocks_.begin(), blocks_.begin() + count_, is_free) - blocks_.begin();
+  if (index == blocks_.size()) {
+    throw Error(LC_ERR_RESOURCE, "too many shared results are held; pass some to lc_release");
+  }
+  Block& block = blocks_[index];
+  if (index == count_) {
+    block.address = file.take(size);
+    block.bytes = size;
+    ++count_;
+  }
+  block.borrower = seq;
+  block.holders.store(holders);
+  return {index, block.address};
+}
+
+}  // namespace lc::node

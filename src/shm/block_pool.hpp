@@ -1,0 +1,40 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+
+#include "shm/comm_file.hpp"
+
+namespace lc::node {
+
+// Lends blocks of a communicator's file to operations. Nobody gives a block back: it is free again
+// once its operation is over and nobody holds it. Sizes double, and the oldest free block is
+// preferred, so a steady loop reuses the same warm pages and the total stays within a small
+// multiple of what is in use at once. May live in shared memory, and is zero at first.
+class BlockPool {
+ public:
+  struct Loan {
+    uint32_t block;
+    Address address;
+  };
+
+  // The size of the block that is lent for so many bytes.
+  static uint64_t block_bytes(uint64_t bytes);
+  // One caller at a time. Operations up to `over` need their blocks no longer.
+  Loan lend(CommFile& file, uint64_t bytes, Seq seq, Seq over, uint32_t holders = 0);
+  // By each of a loan's holders, at any time.
+  void release(uint32_t block) { blocks_[block].holders.fetch_sub(1); }
+
+ private:
+  struct Block {
+    Address address;
+    uint64_t bytes;
+    Seq borrower;
+    std::atomic<uint32_t> holders;
+  };
+
+  uint32_t count_;
+  std::array<Block, 1024> blocks_;
+};
+
+}  // namespace lc::node

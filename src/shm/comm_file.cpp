@@ -1,0 +1,65 @@
+#include "shm/comm_file.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include "base/error.hpp"
+#include "shm/region.hpp"
+
+namespace lc::node {
+
+CommFile::CommFile(int fd, uint32_t generation)
+    : fd_(fd),
+      capacity_bytes_(file_bytes(fd)),
+      generation_(generation),
+      index_(fd, 0, sizeof(Index)) {
+  if (capacity_bytes_ < sizeof(Index)) throw_full();
+  if (generation >= kGenerations)
+    throw Error(LC_ERR_RESOURCE, "this communicator has been shrunk too often; duplicate it first");
+  if (lock(F_OFD_SETLK, F_RDLCK) < 0) throw_errno(LC_ERR_RESOURCE, "lock shared memory");
+}
+
+// The control area stays, for a rank that comes to this generation late, and finds it frozen.
+CommFile::~CommFile() {
+  lock(F_OFD_SETLK, F_UNLCK);
+  if (control_end_ == 0 || generation_ + 1 == kGenerations) return;
+  const uint64_t end = index().generations[generation_ + 1].control.load();
+  if (end <= control_end_ || lock(F_OFD_GETLK, F_WRLCK) != F_UNLCK) return;
+  ::fallocate(fd_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, control_end_, end - control_end_);
+}
+
+int CommFile::lock(int command, short type) const {
+  struct flock range = {.l_type = type, .l_whence = SEEK_SET, .l_start = generation_, .l_len = 1};
+  return ::fcntl(fd_, command, &range) == 0 ? range.l_type : -1;
+}
+
+Address CommFile::take(uint64_t bytes) {
+  const uint64_t room_bytes = capacity_bytes_ - sizeof(Index);
+  if (bytes > room_bytes) throw_full();
+  const uint64_t length = round_up(bytes, kPageBytes);
+  uint64_t taken = index().taken_bytes.load();
+  do {
+    if (taken + length > room_bytes) throw_full();
+  } while (!index().taken_bytes.compare_exchange_weak(taken, taken + length));
+  return {Address::kBlocks, 0, sizeof(Index) + taken};
+}
+
+uint64_t CommFile::control_offset(uint64_t bytes) {
+  uint64_t offset = own().control.load();
+  if (offset == 0) {
+    const uint64_t taken = take(bytes).offset;
+    if (own().control.compare_exchange_strong(offset, taken)) offset = taken;
+  }
+  control_end_ = offset + round_up(bytes, kPageBytes);
+  return offset;
+}
+
+void CommFile::throw_full() const {
+  if (capacity_bytes_ == kLargestFileBytes) throw Error(LC_ERR_RESOURCE, "out of shared memory");
+  throw Error(LC_ERR_RESOURCE,
+              fmt::format("the communicator's shared memory has reached the limit on file size "
+                          "(ulimit -f) of {} MiB",
+                          capacity_bytes_ / kMiB));
+}
+
+}  // namespace lc::node

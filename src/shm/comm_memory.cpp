@@ -1,0 +1,128 @@
+#include "shm/comm_memory.hpp"
+
+#include <fmt/format.h>
+
+#include <bit>
+
+#include "base/cache.hpp"
+#include "base/error.hpp"
+#include "engine/op_view.hpp"
+
+namespace lc::node {
+
+namespace {
+
+using protocol::kSmallBytes;
+using protocol::kWindow;
+
+uint64_t largest_small_partial(uint32_t ranks) {
+  const uint64_t doubles =
+      sum::partial_capacity_bytes({LC_FLOAT64, LC_SUM}, kSmallBytes / 8, ranks);
+  const uint64_t floats = sum::partial_capacity_bytes({LC_FLOAT32, LC_SUM}, kSmallBytes / 4, ranks);
+  return round_up(std::max({doubles, floats, uint64_t{kSmallBytes}}), kCacheLineBytes);
+}
+
+// In an exchange every rank reads and sums every input. Beyond this, sharing the work is faster.
+uint64_t most_exchanged_bytes(uint32_t ranks) {
+  constexpr uint64_t kMostBytesRead = 16 * kKiB;
+  return std::clamp<uint64_t>(std::bit_floor(kMostBytesRead / ranks), kSmallBytes, 2 * kKiB);
+}
+
+// Lays arrays out one after another.
+class Carver {
+ public:
+  explicit Carver(std::span<std::byte> memory) : rest_(memory) {}
+
+  template <typename T>
+  std::span<T> take(size_t count) {
+    const std::span array(reinterpret_cast<T*>(rest_.data()), count);
+    rest_ = rest_.subspan(round_up(array.size_bytes(), alignof(Entry)));
+    return array;
+  }
+
+ private:
+  std::span<std::byte> rest_;
+};
+
+}  // namespace
+
+CommMemory::CommMemory(Place place, std::vector<std::shared_ptr<Neighbour>> neighbours,
+                       size_t recovery_bytes)
+    : place_(std::move(place)),
+      neighbours_(std::move(neighbours)),
+      file_(place_.file->get(), place_.generation),
+      blocks_(place_.file->get()),
+      read_only_blocks_(place_.file->get(), Mapping::Access::kReadOnly),
+      small_partial_bytes_(largest_small_partial(local_ranks())),
+      posting_ranks_(local_ranks() <= protocol::kMostRanksDecidingAlone ? local_ranks() : 0),
+      long_input_bytes_(most_exchanged_bytes(local_ranks())) {
+  if (local_ranks() > kMaxLocalRanks) {
+    throw Error(LC_ERR_RESOURCE,
+                fmt::format("a node may have {} ranks at most; split it with LATECOMER_NODE",
+                            kMaxLocalRanks));
+  }
+
+  const uint64_t slot_bytes = sizeof(Slot) + local_ranks() * sizeof(Entry) +
+                              2 * small_partial_bytes_ +
+                              posting_ranks_ * (sizeof(Post) + long_input_bytes_);
+  const uint64_t bytes = sizeof(Commons) + local_ranks() * sizeof(Seat) + recovery_bytes +
+                         kWindow * slot_bytes + kPageBytes;
+  control_offset_ = file_.control_offset(bytes);
+  control_ = Mapping(place_.file->get(), control_offset_, bytes);
+  Carver carver({control_.data(), bytes});
+  commons_ = carver.take<Commons>(1).data();
+  seats_ = carver.take<Seat>(local_ranks());
+  recovery_ = carver.take<std::byte>(recovery_bytes);
+  slots_ = carver.take<Slot>(kWindow);
+  entries_ = carver.take<Entry>(kWindow * local_ranks());
+  small_partials_ = carver.take<std::byte>(kWindow * 2 * small_partial_bytes_);
+  posts_ = carver.take<Post>(kWindow * posting_ranks_);
+  long_inputs_ = carver.take<std::byte>(kWindow * posting_ranks_ * long_input_bytes_);
+}
+
+Seq CommMemory::completed_by_all() const {
+  Seq least = UINT64_MAX;
+  for (const Seat& seat : seats_) least = std::min(least, seat.completed.load());
+  return least;
+}
+
+std::vector<uint32_t> CommMemory::absent(Seq seq) {
+  std::vector<bool> here(local_ranks());
+  for (uint32_t ticket = 0; ticket < local_ranks(); ++ticket) {
+    const Entry& some = entry(seq, ticket);
+    if (some.seq.load() == seq) here[some.local_index] = true;
+  }
+  for (uint32_t i = 0; i < posting_ranks_; ++i)
+    here[i] = here[i] || posts(seq)[i].seq.load() == seq;
+  std::vector<uint32_t> indices;
+  for (uint32_t i = 0; i < local_ranks(); ++i) {
+    if (!here[i]) indices.push_back(i);
+  }
+  return indices;
+}
+
+protocol::Arrivals CommMemory::arrivals(Seq seq) {
+  const std::span<const Entry> entries(&entry(seq, 0), local_ranks());
+  return engine::arrivals_of(entries, entries.back().local_index);
+}
+
+void CommMemory::prefetch_for_folding(Seq seq, uint32_t small_bytes) {
+  for (uint32_t ticket = 0; ticket + 1 < local_ranks(); ++ticket)
+    prefetch(&entry(seq, ticket), offsetof(Entry, small_input) + small_bytes);
+  const std::byte* sides = &small_partials_[seq % kWindow * 2 * small_partial_bytes_];
+  prefetch_for_writing(sides, small_bytes);
+  prefetch_for_writing(sides + small_partial_bytes_, small_bytes);
+  prefetch_for_writing(ledger().result_place(seq), sizeof(uint64_t) + small_bytes);
+}
+
+Address CommMemory::small_partials(Seq seq) const {
+  return control_address(&small_partials_[seq % kWindow * 2 * small_partial_bytes_]);
+}
+
+Address CommMemory::control_address(const void* field) const {
+  const uint64_t offset =
+      static_cast<const std::byte*>(field) - reinterpret_cast<std::byte*>(commons_);
+  return {Address::kControl, 0, offset};
+}
+
+}  // namespace lc::node

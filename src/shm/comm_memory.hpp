@@ -1,0 +1,186 @@
+#pragma once
+
+// What the local ranks of one communicator share. Every structure in it is valid when zero, so
+// nobody has to set it up, and each field has one writer or is changed atomically.
+//
+// Operation k uses slot k mod kWindow, which is free once every local rank has completed
+// k - kWindow. Each rank that enters draws a ticket and fills in the entry of that number, so the
+// entries are in order of arrival. The first, the *opener*, also prepares the slot.
+
+#include <memory>
+
+#include "protocol/schedule/fold_board.hpp"
+#include "protocol/stats/tally.hpp"
+#include "shm/bell.hpp"
+#include "shm/block_pool.hpp"
+#include "shm/job_board.hpp"
+#include "shm/neighbour.hpp"
+
+namespace lc::node {
+
+struct Commons {
+  protocol::Ledger ledger;
+  Bell bell;
+  alignas(kCacheLineBytes) std::atomic<bool> slot_wanted;  // Somebody waits for a seat to move.
+  alignas(kCacheLineBytes) std::atomic<uint32_t> awake;    // Waiting ranks that look for work.
+  // A hint, on a single node: this operation's last arriver has gone off without folding it.
+  alignas(kCacheLineBytes) std::atomic<Seq> left_to_others;
+  alignas(kCacheLineBytes) std::atomic<bool> tunnelled;  // By the engine's measure.
+  JobBoard jobs;
+  BlockPool results;  // Openers take turns with these two.
+  BlockPool partials;
+  protocol::Tally tally;  // The engine's.
+};
+
+// A single node has no engine to keep a tally, so each rank counts the times that it was last.
+struct LateCount {
+  protocol::Score cost;
+  Duration waited;
+
+  void add(const protocol::Arrivals& arrivals) {
+    // Ranks that come together are still a few cache misses apart.
+    constexpr Duration kResolution = std::chrono::microseconds(2);
+    if (arrivals.longest_wait() > kResolution) waited += arrivals.longest_wait();
+    if (arrivals.rank_cost() > kResolution) cost.add(arrivals.rank_cost());
+  }
+};
+
+struct alignas(kCacheLineBytes) Seat {
+  std::atomic<Seq> completed;  // This rank is done with everything up to here.
+  LateCount late;
+};
+
+// All that a small operation changes lies in the first cache line.
+struct alignas(kCacheLineBytes) Slot {
+  std::atomic<uint64_t> tickets;
+  std::atomic<Seq> committer;  // On a single node, whoever moves this commits the operation.
+  protocol::FoldBoard::Counters counters;
+  std::array<protocol::FoldBoard::Cell, protocol::kMaxPieces> cells;
+
+  // For a scheduled operation.
+  alignas(kCacheLineBytes) Address result;
+  uint32_t result_block;
+  Address partials;
+  std::array<std::atomic<bool>, protocol::kMaxPieces> stored;  // Pieces of the result.
+};
+
+struct alignas(2 * kCacheLineBytes) Entry {
+  std::atomic<Seq> seq;  // Stored last.
+  protocol::Operation operation;
+  uint32_t local_index;
+  std::atomic<uint32_t> ready_pieces;  // Of `input`, in the node's PieceOrder.
+  Address input;  // The rank's part of the operation's elements, or its HaloTable.
+  Time entered;
+  Duration stride;  // See protocol/core/arrivals.hpp.
+  std::array<std::byte, protocol::kSmallBytes> small_input;
+};
+
+// See small_exchange.hpp.
+struct alignas(2 * kCacheLineBytes) Post {
+  std::atomic<Seq> seq;  // Stored last.
+  protocol::Call call;
+  Time entered;
+  Seq completed;                    // As in the rank's Seat.
+  std::array<std::byte, 80> input;  // Unless it is longer.
+  Duration stride;
+};
+inline constexpr size_t kInputBytesInFirstLine = kCacheLineBytes - offsetof(Post, input);
+
+// Otherwise the inputs and their sum are lent from pools.
+inline bool fits_entry(const protocol::Operation& operation) {
+  return operation.bytes() <= protocol::kSmallBytes;
+}
+
+class CommMemory {
+ public:
+  static constexpr uint32_t kMaxLocalRanks = 1000;
+
+  // A communicator made by shrinking takes the next `generation` of its parent's file, because the
+  // survivors have no working collective with which to share a new one.
+  struct Place {
+    std::shared_ptr<Fd> file;
+    uint32_t generation = 0;
+  };
+
+  // `neighbours` is by local index. `recovery_bytes` are set aside for the watchdog.
+  CommMemory(Place place, std::vector<std::shared_ptr<Neighbour>> neighbours,
+             size_t recovery_bytes);
+
+  const Place& place() const { return place_; }
+  uint32_t local_ranks() const { return neighbours_.size(); }
+  // The lowest local rank's process runs the engine.
+  Neighbour& engine_host() { return *neighbours_.front(); }
+
+  Commons& commons() { return *commons_; }
+  protocol::Ledger& ledger() { return commons_->ledger; }
+  std::span<std::byte> recovery() { return recovery_; }
+  Seat& seat(uint32_t local_index) { return seats_[local_index]; }
+  // Every local rank has completed the operations up to here.
+  Seq completed_by_all() const;
+
+  Slot& slot(Seq seq) { return slots_[seq % protocol::kWindow]; }
+  Entry& entry(Seq seq, uint32_t ticket) {
+    return entries_[seq % protocol::kWindow * local_ranks() + ticket];
+  }
+  bool is_open(Seq seq) { return entry(seq, 0).seq.load() == seq; }
+  // The local indices that have no entry for `seq`, which must not be over.
+  std::vector<uint32_t> absent(Seq seq);
+  // Once all have entered `seq`. The rank in it is a local index.
+  protocol::Arrivals arrivals(Seq seq);
+
+  // By local index. There are none on a node of too many ranks.
+  std::span<Post> posts(Seq seq) {
+    return posts_.subspan(seq % protocol::kWindow * posting_ranks_, posting_ranks_);
+  }
+  std::byte* long_input(Seq seq, uint32_t local_index) {
+    return &long_inputs_[(seq % protocol::kWindow * posting_ranks_ + local_index) *
+                         long_input_bytes_];
+  }
+  uint64_t long_input_bytes() const { return long_input_bytes_; }
+
+  // Asks at once for all the lines that folding and committing a small operation will miss.
+  void prefetch_for_folding(Seq seq, uint32_t small_bytes);
+
+  // Room for both sides of a small operation's partial.
+  Address small_partials(Seq seq) const;
+  uint64_t small_partial_bytes() const { return small_partial_bytes_; }
+
+  CommFile& file() { return file_; }
+  std::span<std::byte> at(Address address, uint64_t bytes) {
+    if (address.area == Address::kControl) return {control_.data() + address.offset, bytes};
+    Region& region = address.area == Address::kHeap ? neighbours_[address.owner]->heap() : blocks_;
+    return region.at(address.offset, bytes);
+  }
+  // Gives the whole pages of a block back to the system.
+  void discard(Address block, uint64_t bytes) const { blocks_.discard(block.offset, bytes); }
+  ByteView read_only_result(Address address, uint64_t bytes) {
+    return read_only_blocks_.at(address.offset, bytes);
+  }
+  Address control_address(const void* field) const;
+  uint64_t file_offset_of(const void* field) const {
+    return control_offset_ + control_address(field).offset;
+  }
+
+ private:
+  Place place_;
+  std::vector<std::shared_ptr<Neighbour>> neighbours_;
+  CommFile file_;
+  Region blocks_;
+  Region read_only_blocks_;
+  uint64_t control_offset_;
+  Mapping control_;
+  uint64_t small_partial_bytes_;
+  uint32_t posting_ranks_;
+  uint64_t long_input_bytes_;
+
+  Commons* commons_;
+  std::span<Seat> seats_;
+  std::span<std::byte> recovery_;
+  std::span<Slot> slots_;
+  std::span<Entry> entries_;
+  std::span<std::byte> small_partials_;
+  std::span<Post> posts_;
+  std::span<std::byte> long_inputs_;
+};
+
+}  // namespace lc::node

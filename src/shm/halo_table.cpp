@@ -1,0 +1,114 @@
+#include "shm/halo_table.hpp"
+
+#include <cstring>
+#include <map>
+
+#include "protocol/schedule/halo_exchange.hpp"
+
+namespace lc::node {
+
+namespace {
+
+struct Counts {
+  uint64_t sends;
+  uint64_t receives;
+};
+
+uint64_t lists_bytes(Counts counts) {
+  return round_up(sizeof counts + (counts.sends + counts.receives) * sizeof(HaloTable::Item),
+                  kCacheLineBytes);
+}
+
+template <typename Spec>
+void fill(std::span<HaloTable::Item> items, std::span<const Spec> specs) {
+  std::map<Rank, uint32_t> seen;
+  for (size_t i = 0; i < specs.size(); ++i) {
+    const Rank peer = specs[i].rank;
+    new (&items[i]) HaloTable::Item{peer, seen[peer]++, specs[i].bytes, Address{}};
+  }
+}
+
+}  // namespace
+
+uint64_t HaloTable::bytes_needed(std::span<const lc_halo_send> sends, size_t receive_count) {
+  uint64_t bytes = lists_bytes({sends.size(), receive_count});
+  for (const lc_halo_send& send : sends) bytes += round_up(send.bytes, kCacheLineBytes);
+  return bytes;
+}
+
+void HaloTable::write(CommMemory& memory, Address address, std::span<const lc_halo_send> sends,
+                      std::span<const lc_halo_receive> receives) {
+  const Counts counts{sends.size(), receives.size()};
+  std::memcpy(memory.at(address, sizeof counts).data(), &counts, sizeof counts);
+  const HaloTable table(memory, address);
+  fill(table.sends(), sends);
+  fill(table.receives(), receives);
+
+  Address next = address + lists_bytes(counts);
+  for (size_t i = 0; i < sends.size(); ++i) {
+    const uint64_t bytes = sends[i].bytes;
+    table.sends()[i].data.store(next, std::memory_order_relaxed);
+    if (bytes > 0) std::memcpy(memory.at(next, bytes).data(), sends[i].data, bytes);
+    next = next + round_up(bytes, kCacheLineBytes);
+  }
+}
+
+HaloTable::HaloTable(CommMemory& memory, Address address) {
+  Counts counts{};
+  std::memcpy(&counts, memory.at(address, sizeof counts).data(), sizeof counts);
+  auto* items =
+      reinterpret_cast<Item*>(memory.at(address, lists_bytes(counts)).data() + sizeof counts);
+  sends_ = {items, counts.sends};
+  receives_ = {items + counts.sends, counts.receives};
+}
+
+std::optional<Address> find_halo_block(CommMemory& memory, const Membership& membership, Seq seq,
+                                       const HaloTable::Item& receive) {
+  if (const Address matched = receive.data; matched != Address{}) return matched;
+  if (!membership.is_local(receive.peer)) return std::nullopt;
+  for (uint32_t ticket = 0; ticket < memory.local_ranks(); ++ticket) {
+    const Entry& entry = memory.entry(seq, ticket);
+    if (entry.seq.load() != seq || membership.local_ranks()[entry.local_index] != receive.peer)
+      continue;
+    if (entry.operation.call.kind != protocol::Kind::kHalo) break;
+    for (const HaloTable::Item& send : HaloTable(memory, entry.input).sends()) {
+      if (send.peer == membership.rank && send.ordinal == receive.ordinal &&
+          send.bytes == receive.bytes) {
+        return send.data.load();
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<protocol::Complaint> match_local_halo(CommMemory& memory,
+                                                    const Membership& membership, Seq seq) {
+  struct Ends {
+    const HaloTable::Item* send = nullptr;
+    HaloTable::Item* receive = nullptr;
+  };
+  std::map<protocol::HaloBlock, Ends> blocks;
+  for (uint32_t ticket = 0; ticket < memory.local_ranks(); ++ticket) {
+    const Entry& entry = memory.entry(seq, ticket);
+    const Rank rank = membership.local_ranks()[entry.local_index];
+    const HaloTable table(memory, entry.input);
+    for (const HaloTable::Item& item : table.sends()) {
+      if (membership.is_local(item.peer)) blocks[{rank, item.peer, item.ordinal}].send = &item;
+    }
+    for (HaloTable::Item& item : table.receives()) {
+      if (membership.is_local(item.peer)) blocks[{item.peer, rank, item.ordinal}].receive = &item;
+    }
+  }
+  const auto size = [](const HaloTable::Item* item) {
+    return item ? std::optional(item->bytes) : std::nullopt;
+  };
+  for (const auto& [block, ends] : blocks) {
+    if (size(ends.send) != size(ends.receive)) {
+      return protocol::halo_mismatch(block, size(ends.send), size(ends.receive));
+    }
+    ends.receive->data.store(ends.send->data, std::memory_order_release);
+  }
+  return std::nullopt;
+}
+
+}  // namespace lc::node

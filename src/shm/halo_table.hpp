@@ -1,0 +1,43 @@
+#pragma once
+
+#include "shm/comm_memory.hpp"
+#include "shm/membership.hpp"
+
+namespace lc::node {
+
+// A view of one rank's lists for a halo exchange, in shared memory with copies of what it sends.
+// Whoever matches a block, on this node or off the network, writes its address into the receiver's
+// table, and the receiver copies it from there.
+class HaloTable {
+ public:
+  struct Item {
+    Rank peer;
+    uint32_t ordinal;  // How many items for the same peer precede it.
+    uint64_t bytes;
+    std::atomic<Address> data;  // Zero for a block to receive that has not been matched yet.
+  };
+
+  static uint64_t bytes_needed(std::span<const lc_halo_send> sends, size_t receive_count);
+  static void write(CommMemory& memory, Address address, std::span<const lc_halo_send> sends,
+                    std::span<const lc_halo_receive> receives);
+
+  HaloTable(CommMemory& memory, Address address);
+
+  std::span<Item> sends() const { return sends_; }
+  std::span<Item> receives() const { return receives_; }
+
+ private:
+  std::span<Item> sends_;
+  std::span<Item> receives_;
+};
+
+// Where the block for this rank's `receive` lies, if it is there. A local sender's is there as soon
+// as that rank has entered `seq`.
+std::optional<Address> find_halo_block(CommMemory& memory, const Membership& membership, Seq seq,
+                                       const HaloTable::Item& receive);
+
+// Matches the blocks that stay on the node, once all its ranks have entered `seq`.
+std::optional<protocol::Complaint> match_local_halo(CommMemory& memory,
+                                                    const Membership& membership, Seq seq);
+
+}  // namespace lc::node

@@ -1,0 +1,112 @@
+#include "shm/heap.hpp"
+
+#include <fmt/format.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/error.hpp"
+
+namespace lc::node {
+
+Heap::Heap(Neighbour& self, uint64_t shared_bytes)
+    : region_(self.heap()),
+      shared_bytes_(shared_bytes),
+      capacity_bytes_(file_bytes(region_.fd())),
+      gaps_{{Neighbour::kHeapStartBytes, capacity_bytes_ - Neighbour::kHeapStartBytes}} {}
+
+void* Heap::allocate(uint64_t bytes) {
+  // Pages are found only when touched, so without this an absurd size would succeed here.
+  const uint64_t machine_bytes = ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE);
+  const uint64_t length = round_up(std::max<uint64_t>(bytes, 1), ::sysconf(_SC_PAGESIZE));
+  const std::lock_guard lock(mutex_);
+  const auto gap = std::ranges::find_if(gaps_, [&](auto& some) { return some.second >= length; });
+  if (bytes > machine_bytes || gap == gaps_.end()) {
+    const bool limited = bytes <= machine_bytes && capacity_bytes_ < kLargestFileBytes;
+    throw Error(LC_ERR_RESOURCE,
+                fmt::format("there is no room for a buffer of {} bytes{}", bytes,
+                            limited ? " within the limit on file size (ulimit -f)" : ""));
+  }
+  const uint64_t offset = gap->first;
+  Buffer buffer{offset, length};
+  if (length > region_.window_bytes())
+    buffer.own_mapping = Mapping(region_.fd(), offset, length, Mapping::Access::kUsersBuffers);
+  std::byte* data =
+      buffer.own_mapping.size() > 0 ? buffer.own_mapping.data() : region_.at(offset, length).data();
+  buffers_.emplace(data, std::move(buffer));
+
+  // Nothing can fail from here on.
+  auto rest = gaps_.extract(gap);
+  rest.key() += length;
+  rest.mapped() -= length;
+  if (rest.mapped() > 0) gaps_.insert(std::move(rest));
+  return data;
+}
+
+bool Heap::free(void* buffer) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = buffers_.extract(static_cast<std::byte*>(buffer));
+  if (!entry) return false;
+  const uint64_t offset = entry.mapped().offset;
+  uint64_t bytes = entry.mapped().bytes;
+  region_.discard(offset, bytes);
+
+  if (const auto next = gaps_.extract(offset + bytes)) bytes += next.mapped();
+  const auto gap = gaps_.emplace(offset, bytes).first;
+  if (gap == gaps_.begin()) return true;
+  const auto previous = std::prev(gap);
+  if (previous->first + previous->second == offset) {
+    previous->second += bytes;
+    gaps_.erase(gap);
+  }
+  return true;
+}
+
+std::optional<uint64_t> Heap::offset_of(ByteView bytes) const {
+  const std::lock_guard lock(mutex_);
+  const auto after = buffers_.upper_bound(bytes.data());
+  if (after == buffers_.begin()) return std::nullopt;
+  const auto& [start, buffer] = *std::prev(after);
+  const uint64_t inside =
+      reinterpret_cast<uintptr_t>(bytes.data()) - reinterpret_cast<uintptr_t>(start);
+  const uint64_t end = inside + bytes.size();
+  if (end > buffer.bytes || buffer.offset + end > shared_bytes_) return std::nullopt;
+  return buffer.offset + inside;
+}
+
+void Heap::before_fork() noexcept {
+  mutex_.lock();
+  for (auto& [data, buffer] : buffers_) buffer.copy_for_child = copy_of(data, buffer);
+}
+
+// Pages that were never touched are skipped: reading them would allocate them.
+Mapping Heap::copy_of(const std::byte* data, const Buffer& buffer) const {
+  Mapping copy = Mapping::anonymous(buffer.bytes);
+  const auto seek = [&](uint64_t from, int what) -> uint64_t {
+    // The search for a hole runs on through the buffers that follow.
+    if (buffer.bytes < kMiB) return what == SEEK_DATA ? from : buffer.bytes;
+    const off_t found = ::lseek(region_.fd(), buffer.offset + from, what);
+    return found < 0 ? buffer.bytes : std::min(found - buffer.offset, buffer.bytes);
+  };
+  for (uint64_t first = seek(0, SEEK_DATA); first < copy.size();) {
+    const uint64_t end = seek(first, SEEK_HOLE);
+    std::memcpy(copy.data() + first, data + first, end - first);
+    first = seek(end, SEEK_DATA);
+  }
+  return copy;
+}
+
+void Heap::after_fork(bool in_child) noexcept {
+  for (auto& [data, buffer] : buffers_) {
+    // Without room for a copy the child sees what its parent writes later, but still writes alone.
+    if (in_child && !buffer.copy_for_child.move_to(data)) {
+      std::ignore = ::mmap(data, buffer.bytes, PROT_READ | PROT_WRITE,
+                           MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE, region_.fd(), buffer.offset);
+    }
+    buffer.copy_for_child = {};
+  }
+  mutex_.unlock();
+}
+
+}  // namespace lc::node

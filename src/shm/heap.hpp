@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "shm/neighbour.hpp"
+
+namespace lc::node {
+
+// This process's library buffers. Thread-safe.
+class Heap {
+ public:
+  // Other ranks are only asked to read the first `shared_bytes`.
+  Heap(Neighbour& self, uint64_t shared_bytes);
+
+  void* allocate(uint64_t bytes);
+  // Returns false if `buffer` did not come from allocate.
+  bool free(void* buffer);
+  // Where `bytes` is in the heap's region, if it lies within one library buffer that is shared.
+  std::optional<uint64_t> offset_of(ByteView bytes) const;
+
+  // A forked child must find the buffers as it would ordinary memory: as they were at the fork, and
+  // its own. The kernel does not do that for shared pages, so they are copied beforehand.
+  void before_fork() noexcept;
+  void after_fork(bool in_child) noexcept;
+
+ private:
+  struct Buffer {
+    uint64_t offset;
+    uint64_t bytes;
+    Mapping own_mapping;  // If it is larger than a window, so that its addresses come back.
+    Mapping copy_for_child;
+  };
+
+  Mapping copy_of(const std::byte* data, const Buffer& buffer) const;
+
+  Region& region_;
+  uint64_t shared_bytes_;
+  uint64_t capacity_bytes_;
+  mutable std::mutex mutex_;
+  std::map<std::byte*, Buffer, std::less<>> buffers_;
+  std::map<uint64_t, uint64_t> gaps_;  // Bytes by offset.
+};
+
+}  // namespace lc::node

@@ -1,0 +1,70 @@
+#include "shm/region.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "base/error.hpp"
+#include "base/limits.hpp"
+
+namespace lc::node {
+
+namespace {
+// Pages that are used through two mappings are faulted in twice, and counted twice in a process's
+// resident size. So where address space is free, one window is enough for most programs.
+constexpr uint64_t kLargestWindowBytes = 1024 * kMiB;
+constexpr uint64_t kSmallestWindowBytes = 4 * kMiB;
+// With this much more, a piece that starts in a window seldom needs another mapping.
+constexpr uint64_t kOverlapBytes = 2 * kMiB;
+}  // namespace
+
+Fd create_shared_file(const char* name) {
+  Fd file(::memfd_create(name, MFD_CLOEXEC));
+  if (!file || ::fchmod(file.get(), S_IRUSR | S_IWUSR) != 0 ||
+      ::ftruncate(file.get(), std::min(kLargestFileBytes, file_size_limit_bytes())) != 0) {
+    throw_errno(LC_ERR_RESOURCE, "create shared memory");
+  }
+  return file;
+}
+
+Fd open_descriptor_of(int pid, int fd) {
+  const std::string path = fmt::format("/proc/{}/fd/{}", pid, fd);
+  Fd file(::open(path.c_str(), O_RDWR | O_CLOEXEC | O_NONBLOCK));
+  if (!file) throw_errno(LC_ERR_RESOURCE, "open " + path + ", which another local rank shares");
+  return file;
+}
+
+uint64_t file_bytes(int fd) {
+  struct stat facts {};
+  if (::fstat(fd, &facts) != 0) throw_errno(LC_ERR_RESOURCE, "measure shared memory");
+  return facts.st_size;
+}
+
+Region::Region(int fd, Mapping::Access access) : fd_(fd), access_(access) {
+  const uint64_t share_bytes = address_space_limit_bytes() / recent_.size();
+  window_shift_ =
+      std::bit_width(std::clamp(share_bytes, kSmallestWindowBytes, kLargestWindowBytes)) - 1;
+}
+
+const Region::Window* Region::map(uint64_t offset, uint64_t bytes) {
+  const std::lock_guard lock(mutex_);
+  auto window =
+      std::ranges::find_if(windows_, [&](auto& some) { return some.covers(offset, bytes); });
+  if (window == windows_.end()) {
+    const uint64_t first = offset - offset % window_bytes();
+    const uint64_t length = round_up(offset + bytes + 1 - first, window_bytes()) + kOverlapBytes;
+    window = windows_.insert(windows_.begin(), {first, Mapping(fd_, first, length, access_)});
+  }
+  recent(offset) = &*window;
+  return &*window;
+}
+
+void Region::discard(uint64_t offset, uint64_t bytes) const {
+  ::fallocate(fd_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, bytes);
+}
+
+}  // namespace lc::node

@@ -1,0 +1,67 @@
+#pragma once
+
+// The memory that a node's processes share lives in anonymous files, which the kernel frees with
+// their last user, however that ends. A file is given its whole size at once, which is vast unless
+// `ulimit -f` forbids that. Only pages that are touched take memory, and growing needs no lock.
+
+#include <array>
+#include <atomic>
+#include <list>
+#include <mutex>
+
+#include "base/fd.hpp"
+#include "shm/mapping.hpp"
+
+namespace lc::node {
+
+inline constexpr uint64_t kLargestFileBytes = uint64_t{1} << 44;
+
+Fd create_shared_file(const char* name);
+// Another local process's descriptor, for reading and writing.
+Fd open_descriptor_of(int pid, int fd);
+uint64_t file_bytes(int fd);
+
+// A shared file, mapped in windows as it is used. They are large, unless `ulimit -v` makes address
+// space scarce. A mapping runs on past its window as far as any range that starts in it needs, and
+// stays as long as the region, because pointers into it are in use. Thread-safe.
+class Region {
+ public:
+  // `fd` must outlive the region.
+  explicit Region(int fd, Mapping::Access access = Mapping::Access::kReadWrite);
+  Region(const Region&) = delete;
+
+  std::span<std::byte> at(uint64_t offset, uint64_t bytes) {
+    const Window* window = recent(offset).load(std::memory_order_acquire);
+    if (!window || !window->covers(offset, bytes)) window = map(offset, bytes);
+    return {window->mapping.data() + (offset - window->offset), bytes};
+  }
+  // Gives the whole pages among these bytes back to the system. All read as zeros afterwards.
+  void discard(uint64_t offset, uint64_t bytes) const;
+
+  int fd() const { return fd_; }
+  uint64_t window_bytes() const { return uint64_t{1} << window_shift_; }
+
+ private:
+  struct Window {
+    uint64_t offset;
+    Mapping mapping;
+
+    bool covers(uint64_t first, uint64_t bytes) const {
+      return first >= offset && first + bytes <= offset + mapping.size();
+    }
+  };
+
+  std::atomic<const Window*>& recent(uint64_t offset) {
+    return recent_[(offset >> window_shift_) % recent_.size()];
+  }
+  const Window* map(uint64_t offset, uint64_t bytes);
+
+  int fd_;
+  Mapping::Access access_;
+  uint8_t window_shift_;
+  std::array<std::atomic<const Window*>, 512> recent_{};  // A cache of `windows_`.
+  std::mutex mutex_;
+  std::list<Window> windows_;  // The newest first.
+};
+
+}  // namespace lc::node

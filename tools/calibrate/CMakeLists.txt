@@ -1,0 +1,12 @@
+lc_component(calibrate
+  SOURCES
+    calibrate.cpp
+    core_usage.cpp
+    host_probes.cpp
+    network_probes.cpp
+    party.cpp
+    round_table.cpp
+    stack_fit.cpp
+    stack_probes.cpp
+    traffic.cpp
+  LINKS lc_bootstrap lc_crowding lc_net lc_shm lc_sim)

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/plan/planner.hpp"
+#include "sim/fault.hpp"
+#include "sim/machine.hpp"
+#include "workload/play_options.hpp"
+#include "workload/workload.hpp"
+
+namespace lc::sim {
+
+// What the runtime decides for itself.
+struct Choices {
+  protocol::Tuning tuning;
+  // The participant's, which it otherwise measures.
+  std::optional<Duration> patience;
+  // How long no input must have come before an early fold.
+  std::optional<Duration> fold_patience;
+};
+
+// Everything that a run depends on.
+struct Scenario {
+  workload::Workload workload;
+  Machine machine;
+  workload::PlayOptions play;
+  Choices choices;
+  // These come first, and only their wrong results count. All times are from their end.
+  uint32_t warmup_steps = 0;
+  uint32_t train_packets = 4;
+  // The library's schedule with plain additions, to show what exactness buys and costs.
+  bool plain_sums = false;
+  std::vector<Fault> faults;
+  Duration timeout = std::chrono::seconds(2);  // As LATECOMER_TIMEOUT.
+  std::optional<uint32_t> recorded_step;       // No record is kept without one.
+  uint32_t threads = 1;                        // They change nothing but how long the run takes.
+
+  // The last nodes have one rank more than the workload says, as a launcher would place them.
+  uint32_t fuller_nodes = 0;
+
+  uint32_t nodes() const {
+    return ceil_div(workload.ranks - fuller_nodes, workload.ranks_per_node);
+  }
+  NodeId node_of(Rank rank) const {
+    const Rank first_on_fuller = (nodes() - fuller_nodes) * workload.ranks_per_node;
+    if (rank < first_on_fuller) return rank / workload.ranks_per_node;
+    return nodes() - fuller_nodes + (rank - first_on_fuller) / (workload.ranks_per_node + 1);
+  }
+  protocol::Algorithm algorithm() const {
+    return protocol::baseline_named(play.baseline).value_or(protocol::Algorithm::kLatecomer);
+  }
+  uint32_t turns() const { return warmup_steps + workload.steps; }
+  // Whose lateness a turn plays. The warm-up borrows that of the last steps, as in the benchmark.
+  uint32_t step_played(uint32_t turn) const {
+    return workload.steps - 1 - (turns() - 1 - turn) % workload.steps;
+  }
+  bool exact() const { return !plain_sums && is_exact(algorithm()); }
+};
+
+}  // namespace lc::sim
