@@ -12,7 +12,7 @@ All figures are from real processes in network namespaces, on a busy 32-core vir
 ## Detection: data is a sign of life, but whose?
 - *Of the node that sent it.* This was the first idea, and we dropped it on paper. The first second of the queue may hold one sender's burst and nothing of the others,
   and ring neighbours need not send each other any data.
-- **Of the link** (kept; `detection/ingress`). Data that keeps arriving while the node hears *none* of its partners looks like no loss: a cut stops the data too, and a dead peer
+- **Of the link** (kept; `detection/ingress_monitor`). Data that keeps arriving while the node hears *none* of its partners looks like no loss: a cut stops the data too, and a dead peer
   leaves the other partners. The node then suspects nobody. A node that hears any partner behaves as before, so ordinary losses are found as soon as ever: median 0.79 s, worst 1.75 s (*simulated*).
   Bytes count, not frames, since one frame can take a second there.
 

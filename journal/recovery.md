@@ -14,7 +14,7 @@ classic Paxos between a coordinator and 31 nodes, each keeping its acceptor stat
 It left open how the blamed set is found, what shutdown does, and how results reach a verdict.
 
 ## One growing value in place of six messages
-Freeze, facts, roll call, promise, accept and verdict are fields of one value, `Knowledge`, whose merge
+Freeze, facts, roll call, promise, accept and verdict are fields of one value, `RecoveryState`, whose merge
 is commutative, associative and idempotent. Nodes only ever send all they know. This removed
 retransmission logic for each phase, and lets any node relay for any other, so a ballot survives cuts
 between committee members. Three things fell out.
@@ -153,7 +153,7 @@ the early node either noticed nothing until they came, or gave up for want of a 
 
 - *Not giving up while a quorum shrugs* would have saved the verdict, but not the 2 s.
 - *Watching the successor as soon as there is a verdict* would cost every failing job a second recovery as it exits.
-- **Watching it when first asked about it** (kept; `runtime/vigil.hpp`). The control thread maps the new memory and takes part, and the shrink takes that over. The same 8 jobs passed, with errors within 0.76 s.
+- **Watching it when first asked about it** (kept; `runtime/failure_monitor.hpp`). The control thread maps the new memory and takes part, and the shrink takes that over. The same 8 jobs passed, with errors within 0.76 s.
 
 In 2 of 176 jobs with several quitters, one was blamed only a shrink later: its answer had made it look starved, and so excused. A rank that has said it withdraws is no longer excused. One that has yet to get a core still can be.
 

@@ -25,7 +25,7 @@ input piece by piece as it is copied in. In the prototype, the late rank folding
 **Memory is a memfd**, opened by the others through `/proc`. A file in `/dev/shm` needs a name, survives `kill -9`, and fails in a
 container that allows 64 MB there. The price is that ranks must see each other's `/proc/PID/fd`. It was not chosen for speed.
 
-**Spin, then sleep** (`runtime/crowding.cpp`). With a core for each rank, a waiter spins for 3 ms, yielding after the first 20 us. With
+**Spin, then sleep** (`runtime/core_budget.cpp`). With a core for each rank, a waiter spins for 3 ms, yielding after the first 20 us. With
 fewer cores it yields at once and sleeps on a futex after 50 us, about what sleeping costs. These limits were reasoned, not searched.
 
 ## Against tuned peers

@@ -1,4 +1,4 @@
-/* A reader of a slot of the board (src/protocol/recovery/board.cpp) gets one whole post, and the
+/* A reader of a slot of the board (src/protocol/recovery/recovery_board.cpp) gets one whole post, and the
    latest, without ever waiting for the writer. The writer may stop for good after any word.
    Each BUG_ switch breaks one rule, and must make a check fail. */
 

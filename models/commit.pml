@@ -1,5 +1,5 @@
 /* Whatever recovery concludes agrees with the fast path (src/protocol/core/ledger.hpp, agreement.hpp and
-   recovery/knowledge.hpp). ballot.pml shows that at most one proposal becomes the verdict, so here
+   recovery/recovery_state.hpp). ballot.pml shows that at most one proposal becomes the verdict, so here
    any proposal that could be made is taken for it.
 
    NODES nodes, of which the first WITNESSES vote, run OPS operations, each of them small or bulk.

@@ -1,4 +1,4 @@
-/* A ready value is always the reference result (src/runtime/collector.hpp, protocol/participant.hpp).
+/* A ready value is always the reference result (src/runtime/result_copier.hpp, protocol/participant.hpp).
 
    Local completion changes nothing that the agreement reads, so commit.pml still covers every
    success. What is new is that a value is used with no agreement behind it, while inputs that are read

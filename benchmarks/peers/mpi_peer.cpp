@@ -90,10 +90,10 @@ class MpiCollectives final : public Collectives {
 
   // MPICH 4.0 over UCX's TCP transport hangs in MPI_Finalize unless all traffic has died down, and
   // on a busy machine sometimes even then.
-  void leave(int exit_code, std::chrono::milliseconds patience) {
+  void leave(int exit_code, std::chrono::milliseconds time_limit) {
     MPI_Barrier(MPI_COMM_WORLD);
-    std::thread([exit_code, patience] {
-      std::this_thread::sleep_for(patience);
+    std::thread([exit_code, time_limit] {
+      std::this_thread::sleep_for(time_limit);
       std::_Exit(exit_code);
     }).detach();
     std::this_thread::sleep_for(100ms);

@@ -1,7 +1,7 @@
 lc_component(bootstrap
-  SOURCES caller_exchange.cpp cipher.cpp dial.cpp find_exchange.cpp hub.cpp identity.cpp
-          interface.cpp link.cpp meeting.cpp messages.cpp pmi_client.cpp pmi_exchange.cpp
-          pmi_wire.cpp poller.cpp rank_list.cpp reception.cpp rendezvous.cpp rendezvous_host.cpp
+  SOURCES caller_exchange.cpp cipher.cpp dial.cpp find_exchange.cpp allgather_tree.cpp identity.cpp
+          interface.cpp link.cpp discovery.cpp messages.cpp pmi_client.cpp pmi_exchange.cpp
+          pmi_wire.cpp change_watcher.cpp rank_list.cpp listener.cpp rendezvous.cpp rendezvous_host.cpp
           tree_exchange.cpp variables.cpp
   LINKS lc_base lc_net ${CMAKE_DL_LIBS})
 target_include_directories(lc_bootstrap PRIVATE ${SODIUM_INCLUDE_DIRS})

@@ -9,7 +9,7 @@
 #include "base/clock.hpp"
 #include "base/environment.hpp"
 #include "base/error.hpp"
-#include "bootstrap/poller.hpp"
+#include "bootstrap/change_watcher.hpp"
 
 namespace lc::bootstrap {
 namespace {
@@ -17,7 +17,7 @@ namespace {
 using namespace std::chrono_literals;
 
 // After this the kernel's own retries come too seldom to notice a machine that has just come up.
-constexpr Duration kConnectPatience = 4s;
+constexpr Duration kConnectTimeout = 4s;
 constexpr Duration kLongestPause = 500ms;
 
 }  // namespace
@@ -44,7 +44,7 @@ net::Connecting connect_once(net::Endpoint to, Time deadline) {
 Link dial(net::Endpoint to, const net::JobKey& key, Time deadline, const std::string& whom) {
   for (Duration pause = 2ms;; pause = std::min(2 * pause, kLongestPause)) {
     std::string obstacle = "what listens there is not a Latecomer job of this version";
-    net::Connecting attempt = connect_once(to, monotonic_now() + kConnectPatience);
+    net::Connecting attempt = connect_once(to, monotonic_now() + kConnectTimeout);
     if (attempt.error != 0) {
       obstacle = std::generic_category().message(attempt.error);
     } else if (Link link(std::move(attempt.socket), Cipher::Role::kCaller, key);

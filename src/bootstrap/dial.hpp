@@ -16,7 +16,7 @@ std::optional<HostPort> parse_host_port(const std::string& text);
 // Gives a connected socket or an errno.
 net::Connecting connect_once(net::Endpoint to, Time deadline);
 
-// Calls `to` again and again until a Reception greets us: it may not be listening yet. At the
+// Calls `to` again and again until a Listener greets us: it may not be listening yet. At the
 // deadline it throws, saying that `whom` cannot be reached and why.
 Link dial(net::Endpoint to, const net::JobKey& key, Time deadline, const std::string& whom);
 

@@ -14,7 +14,7 @@ struct Place {
   uint32_t route_ip = 0;  // An address of ours that the other machines are known to reach, or 0.
 };
 
-// All that a Meeting needs from whatever started the job.
+// All that a Discovery needs from whatever started the job.
 class Exchange {
  public:
   static constexpr size_t kMaxRecordBytes = 190;
@@ -25,7 +25,7 @@ class Exchange {
   virtual std::vector<Bytes> allgather(ByteView mine) = 0;
 };
 
-// Through a Hub: under `latecomer run`, after a rendezvous, or alone.
+// Through an AllgatherTree: under `latecomer run`, after a rendezvous, or alone.
 std::unique_ptr<Exchange> open_tree_exchange(Place place, Tree tree, const Settings& settings);
 // Through the allgather in `config`.
 std::unique_ptr<Exchange> open_caller_exchange(const lc_config& config);

@@ -36,9 +36,9 @@ std::unique_ptr<Exchange> through_rendezvous(Place place, const Settings& settin
     const uint16_t shift = environment_value("TORCHELASTIC_USE_AGENT_STORE") == "True" ? 1 : 0;
     rendezvous.address.port = number_variable("MASTER_PORT", 1, UINT16_MAX - shift) + shift;
   }
-  Membership membership = form_tree(rendezvous, settings);
-  place.route_ip = membership.welcome.route_ip;
-  return open_tree_exchange(place, std::move(membership.tree), settings);
+  JoinResult joined = form_tree(rendezvous, settings);
+  place.route_ip = joined.welcome.route_ip;
+  return open_tree_exchange(place, std::move(joined.tree), settings);
 }
 
 // Otherwise a launcher that we cannot talk to would quietly yield many copies of rank 0 of 1.

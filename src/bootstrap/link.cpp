@@ -9,7 +9,7 @@
 
 #include "base/clock.hpp"
 #include "base/wire.hpp"
-#include "bootstrap/poller.hpp"
+#include "bootstrap/change_watcher.hpp"
 #include "net/socket.hpp"
 
 namespace lc::bootstrap {

@@ -1,6 +1,7 @@
 #pragma once
 
-// What passes between processes while a job starts. rendezvous.hpp and hub.hpp explain when.
+// What passes between processes while a job starts. rendezvous.hpp and allgather_tree.hpp explain
+// when.
 
 #include <optional>
 #include <string>

@@ -5,9 +5,9 @@
 
 #include "base/environment.hpp"
 #include "base/error.hpp"
+#include "bootstrap/change_watcher.hpp"
 #include "bootstrap/dial.hpp"
 #include "bootstrap/messages.hpp"
-#include "bootstrap/poller.hpp"
 #include "bootstrap/variables.hpp"
 #include "net/socket.hpp"
 

@@ -27,7 +27,7 @@ struct Session {
   explicit Session(Time deadline) : client(deadline, mpi_has_begun_session()) {}
   ~Session() {
     try {
-      if (owner == ::getpid()) client.finalize(monotonic_now() + kAnswerPatience);
+      if (owner == ::getpid()) client.finalize(monotonic_now() + kAnswerTimeout);
     } catch (const Error&) {
       // It has ended already, or a round has failed: then the launcher should end the job.
     }

@@ -34,7 +34,7 @@ Welcome await_welcome(Link& host, const Rendezvous& rendezvous, Time deadline) {
   auto answer = host.await_message(deadline);
   if (!answer && host.state() == Link::State::kOpen) {
     host.send(GiveUp{});
-    answer = host.await_message(monotonic_now() + kAnswerPatience);
+    answer = host.await_message(monotonic_now() + kAnswerTimeout);
   }
   if (answer && std::holds_alternative<Welcome>(*answer)) return std::get<Welcome>(*answer);
   if (answer && std::holds_alternative<Failure>(*answer)) {
@@ -49,10 +49,10 @@ Welcome await_welcome(Link& host, const Rendezvous& rendezvous, Time deadline) {
                                           rendezvous.address.host, rendezvous.address.port, what));
 }
 
-void accept_children(Fd listener, const Rendezvous& rendezvous, Time deadline, Membership& mine) {
-  Reception reception(std::move(listener), mine.welcome.tree_key, kFanout);
+void accept_children(Fd listening, const Rendezvous& rendezvous, Time deadline, JoinResult& mine) {
+  Listener listener(std::move(listening), mine.welcome.tree_key, kFanout);
   for (std::set<uint32_t> absent = children_of(rendezvous); !absent.empty();) {
-    const auto event = reception.await_event(deadline);
+    const auto event = listener.await_event(deadline);
     if (!event) {
       const Failure failure{
           fmt::format("{} could not connect to {} {} at {} within the start-up timeout",
@@ -64,24 +64,24 @@ void accept_children(Fd listener, const Rendezvous& rendezvous, Time deadline, M
     }
     const auto* attach = event->message ? std::get_if<Attach>(&*event->message) : nullptr;
     if (attach != nullptr && absent.erase(attach->member) > 0) {
-      mine.tree.children.push_back(reception.release(event->guest));
+      mine.tree.children.push_back(listener.release(event->client));
     }
   }
 }
 
-Membership visit_host(const Rendezvous& rendezvous, const Settings& settings,
+JoinResult visit_host(const Rendezvous& rendezvous, const Settings& settings,
                       const net::JobKey& key, Time deadline) {
   const net::Endpoint address{net::resolve_host(rendezvous.address.host), rendezvous.address.port};
   Link host = dial(address, key, deadline, "the rendezvous");
-  Fd listener;
+  Fd listening;
   if (!children_of(rendezvous).empty()) {
     const uint32_t ip =
         is_loopback(listening_ip(rendezvous.address.host)) ? kLoopbackIp : INADDR_ANY;
-    listener = net::listen_tcp(ip, net::parse_port_range(settings.ports));
+    listening = net::listen_tcp(ip, net::parse_port_range(settings.ports));
   }
   host.send(Join{rendezvous.member, rendezvous.members, rendezvous.ranks, rendezvous.nodes,
-                 net::local_endpoint(listener.get()).port});
-  Membership mine{.welcome = await_welcome(host, rendezvous, deadline)};
+                 net::local_endpoint(listening.get()).port});
+  JoinResult mine{.welcome = await_welcome(host, rendezvous, deadline)};
 
   deadline = monotonic_now() + settings.startup_timeout;
   if (const uint32_t parent = (rendezvous.member - 1) / kFanout; parent == 0) {
@@ -92,13 +92,13 @@ Membership visit_host(const Rendezvous& rendezvous, const Settings& settings,
         fmt::format("{} {} from {}", rendezvous.noun, parent, ip_to_string(mine.welcome.route_ip)));
     mine.tree.parent->send(Attach{rendezvous.member});
   }
-  if (listener) accept_children(std::move(listener), rendezvous, deadline, mine);
+  if (listening) accept_children(std::move(listening), rendezvous, deadline, mine);
   return mine;
 }
 
 }  // namespace
 
-Membership form_tree(const Rendezvous& rendezvous, const Settings& settings) {
+JoinResult form_tree(const Rendezvous& rendezvous, const Settings& settings) {
   if (rendezvous.members == 1) {
     const Join alone{.ranks = rendezvous.ranks, .nodes = rendezvous.nodes};
     return {.welcome = RendezvousHost::number_ranks({&alone, 1}).front()};
@@ -108,14 +108,14 @@ Membership form_tree(const Rendezvous& rendezvous, const Settings& settings) {
   if (rendezvous.member != 0) return visit_host(rendezvous, settings, key, deadline);
 
   const uint32_t ip = listening_ip(rendezvous.address.host);
-  Fd listener = net::listen_tcp(ip, {rendezvous.address.port, rendezvous.address.port});
+  Fd listening = net::listen_tcp(ip, {rendezvous.address.port, rendezvous.address.port});
   if (settings.secret.empty() && !is_loopback(ip)) {
     fmt::print(stderr,
                "latecomer: warning: LATECOMER_SECRET is not set, so until the job has formed, "
                "anyone who can reach port {} can join it\n",
                rendezvous.address.port);
   }
-  return RendezvousHost(rendezvous, std::move(listener), key).run(deadline);
+  return RendezvousHost(rendezvous, std::move(listening), key).run(deadline);
 }
 
 }  // namespace lc::bootstrap

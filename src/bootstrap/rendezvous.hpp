@@ -16,7 +16,7 @@ namespace lc::bootstrap {
 inline constexpr uint32_t kFanout = 16;
 
 // How long one who has sent GiveUp waits to be told who is missing.
-inline constexpr Duration kAnswerPatience = std::chrono::seconds(3);
+inline constexpr Duration kAnswerTimeout = std::chrono::seconds(3);
 
 struct Rendezvous {
   HostPort address;
@@ -33,14 +33,14 @@ struct Tree {
   std::vector<Link> children;
 };
 
-struct Membership {
+struct JoinResult {
   Welcome welcome;
   Tree tree;
 };
 
 // Throws LC_ERR_STARTUP, on every member that can be told, if the members disagree, if one is lost
 // or if some have not come by the start-up timeout. A lone member opens no socket.
-Membership form_tree(const Rendezvous& rendezvous, const Settings& settings);
+JoinResult form_tree(const Rendezvous& rendezvous, const Settings& settings);
 
 // Divides ranks into blocks, of which the first ones may be larger by one.
 constexpr uint32_t ranks_on_node(uint32_t ranks, uint32_t nodes, uint32_t node) {

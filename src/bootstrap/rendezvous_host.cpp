@@ -13,31 +13,31 @@ namespace lc::bootstrap {
 
 RendezvousHost::RendezvousHost(Rendezvous rendezvous, Fd listener, const net::JobKey& key)
     : rendezvous_(std::move(rendezvous)),
-      reception_(std::move(listener), key, rendezvous_.members),
+      listener_(std::move(listener), key, rendezvous_.members),
       joins_(rendezvous_.members),
       ranks_(rendezvous_.ranks) {
   joins_[0] = {.ranks = rendezvous_.ranks, .nodes = rendezvous_.nodes};
 }
 
-Membership RendezvousHost::run(Time deadline) {
+JoinResult RendezvousHost::run(Time deadline) {
   while (member_.size() + 1 < joins_.size()) {
-    const auto event = reception_.await_event(deadline);
+    const auto event = listener_.await_event(deadline);
     if (!event) fail(describe_absent());
     if (!event->message) {
-      const auto lost = member_.extract(event->guest);
+      const auto lost = member_.extract(event->client);
       if (!lost) continue;
       fail(fmt::format("{} {} ended before the job had formed", rendezvous_.noun, lost.mapped()));
     }
-    if (const auto* join = std::get_if<Join>(&*event->message)) admit(event->guest, *join);
+    if (const auto* join = std::get_if<Join>(&*event->message)) admit(event->client, *join);
     if (std::holds_alternative<GiveUp>(*event->message)) fail(describe_absent());
   }
   return welcome_all();
 }
 
-void RendezvousHost::admit(Reception::Guest guest, const Join& join) {
+void RendezvousHost::admit(Listener::ClientId client, const Join& join) {
   const char* noun = rendezvous_.noun;
-  const std::string caller = ip_to_string(net::remote_endpoint(reception_.link(guest).fd()).ip);
-  const bool first_join = member_.emplace(guest, join.member).second;
+  const std::string caller = ip_to_string(net::remote_endpoint(listener_.link(client).fd()).ip);
+  const bool first_join = member_.emplace(client, join.member).second;
   ranks_ += join.ranks;
   if (join.members != joins_.size()) {
     fail(fmt::format("{0} {1} (at {2}) says that the job has {3} {0}s, but {0} 0 says {4}", noun,
@@ -58,19 +58,19 @@ std::string RendezvousHost::describe_absent() const {
   const auto absent = [&](uint32_t member) { return joins_[member].ranks == 0; };
   std::string text = name_those(rendezvous_.noun, joins_.size(), absent) +
                      " did not come to the rendezvous within the start-up timeout";
-  if (reception_.refusals() > 0) {
+  if (listener_.refusals() > 0) {
     text += fmt::format(" (callers refused for having another LATECOMER_SECRET: {})",
-                        reception_.refusals());
+                        listener_.refusals());
   }
   return text;
 }
 
 // Stays a little for those who are still on their way, who would otherwise wait out their timeout.
 void RendezvousHost::fail(const std::string& reason) {
-  for (const auto& [guest, member] : member_) reception_.link(guest).send(Failure{reason});
+  for (const auto& [client, member] : member_) listener_.link(client).send(Failure{reason});
   const Time deadline = monotonic_now() + std::chrono::seconds(1);
-  while (const auto event = reception_.await_event(deadline)) {
-    if (event->message) reception_.link(event->guest).send(Failure{reason});
+  while (const auto event = listener_.await_event(deadline)) {
+    if (event->message) listener_.link(event->client).send(Failure{reason});
   }
   throw Error(LC_ERR_STARTUP, reason);
 }
@@ -98,8 +98,8 @@ std::vector<Welcome> RendezvousHost::number_ranks(std::span<const Join> joins) {
 std::vector<uint32_t> RendezvousHost::route_ips() {
   std::vector<uint32_t> ips(joins_.size(), kLoopbackIp);
   uint32_t host_ip = kLoopbackIp;
-  for (const auto& [guest, member] : member_) {
-    const int fd = reception_.link(guest).fd();
+  for (const auto& [client, member] : member_) {
+    const int fd = listener_.link(client).fd();
     ips[member] = net::remote_endpoint(fd).ip;
     if (!is_loopback(ips[member])) host_ip = net::local_endpoint(fd).ip;
   }
@@ -107,24 +107,24 @@ std::vector<uint32_t> RendezvousHost::route_ips() {
   return ips;
 }
 
-Membership RendezvousHost::welcome_all() {
+JoinResult RendezvousHost::welcome_all() {
   std::vector<Welcome> welcomes = number_ranks(joins_);
   const std::vector<uint32_t> ips = route_ips();
   const net::JobKey tree_key = net::random_key();
-  for (const auto& [guest, member] : member_) {
+  for (const auto& [client, member] : member_) {
     const uint32_t parent = (member - 1) / kFanout;
     Welcome& welcome = welcomes[member];
     welcome.route_ip = ips[member];
     welcome.parent = {ips[parent], joins_[parent].port};
     welcome.tree_key = tree_key;
-    reception_.link(guest).send(welcome);
+    listener_.link(client).send(welcome);
   }
-  Membership mine{.welcome = welcomes[0]};
+  JoinResult mine{.welcome = welcomes[0]};
   mine.welcome.route_ip = ips[0];
-  const Time deadline = monotonic_now() + kAnswerPatience;
-  for (const auto& [guest, member] : member_) {
+  const Time deadline = monotonic_now() + kAnswerTimeout;
+  for (const auto& [client, member] : member_) {
     // The host's own children keep the links that they have.
-    Link link = reception_.release(guest);
+    Link link = listener_.release(client);
     member <= kFanout ? mine.tree.children.push_back(std::move(link)) : link.drain(deadline);
   }
   return mine;

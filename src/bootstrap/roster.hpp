@@ -8,7 +8,7 @@
 namespace lc::bootstrap {
 
 // What a process tells the others about itself at start.
-struct Card {
+struct BusinessCard {
   net::TransportAddress transport;
   net::Endpoint control;             // Its DatagramSocket...
   uint32_t safe_datagram_bytes = 0;  // ...and that socket's safe_bytes.
@@ -22,7 +22,7 @@ struct Card {
 // The job's processes. Apart from `self`, the same on every rank.
 struct Roster {
   JobRank self = 0;
-  std::vector<Card> cards;         // By job rank.
+  std::vector<BusinessCard> cards;  // By job rank.
   std::vector<uint32_t> node_of;   // By job rank. Nodes are numbered in order of their lowest rank.
   std::vector<std::string> hosts;  // By node.
   net::JobKey key{};

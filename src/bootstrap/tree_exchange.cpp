@@ -3,8 +3,8 @@
 
 #include "base/clock.hpp"
 #include "base/error.hpp"
+#include "bootstrap/allgather_tree.hpp"
 #include "bootstrap/exchange.hpp"
-#include "bootstrap/hub.hpp"
 
 namespace lc::bootstrap {
 namespace {
@@ -14,16 +14,16 @@ class TreeExchange : public Exchange {
   TreeExchange(Place place, Tree tree, Duration timeout)
       : place_(place),
         timeout_(timeout),
-        hub_(std::move(tree), place.size, fmt::format("rank {}", place.rank)) {}
+        allgather_(std::move(tree), place.size, fmt::format("rank {}", place.rank)) {}
 
   Place place() const override { return place_; }
 
   std::vector<Bytes> allgather(ByteView mine) override {
-    hub_.contribute({place_.rank, Bytes(mine.begin(), mine.end())});
+    allgather_.contribute({place_.rank, Bytes(mine.begin(), mine.end())});
     auto table = await_table(timeout_);
     if (!table) {
-      hub_.give_up();
-      table = await_table(kAnswerPatience);
+      allgather_.give_up();
+      table = await_table(kAnswerTimeout);
     }
     if (table) return std::move(table->records);
     throw Error(LC_ERR_STARTUP,
@@ -32,19 +32,19 @@ class TreeExchange : public Exchange {
   }
 
  private:
-  std::optional<Table> await_table(Duration patience) {
-    for (const Time deadline = monotonic_now() + patience;; hub_.service()) {
-      if (auto table = hub_.take_table()) return table;
-      if (hub_.failure()) {
-        throw Error(LC_ERR_STARTUP, "the job cannot form: " + hub_.failure()->reason);
+  std::optional<Table> await_table(Duration time_limit) {
+    for (const Time deadline = monotonic_now() + time_limit;; allgather_.service()) {
+      if (auto table = allgather_.take_table()) return table;
+      if (allgather_.failure()) {
+        throw Error(LC_ERR_STARTUP, "the job cannot form: " + allgather_.failure()->reason);
       }
-      if (!await_events({hub_.fd()}, POLLIN, deadline)) return std::nullopt;
+      if (!await_events({allgather_.fd()}, POLLIN, deadline)) return std::nullopt;
     }
   }
 
   Place place_;
   Duration timeout_;
-  Hub hub_;
+  AllgatherTree allgather_;
 };
 
 }  // namespace

@@ -4,8 +4,8 @@
 // threads and sockets, and the simulator with samples and costs. Nothing here may call back into
 // the engine.
 
-#include "engine/job_queue.hpp"
 #include "engine/op_view.hpp"
+#include "engine/task_queue.hpp"
 #include "protocol/core/ledger.hpp"
 #include "protocol/schedule/halo_exchange.hpp"
 
@@ -34,7 +34,7 @@ class NodeMemory {
   // Of an operation that is not scheduled.
   virtual Bytes small_partial(Seq seq, protocol::FoldedPiece folded) = 0;
 
-  // As in protocol::Host.
+  // As in protocol::NodeIo.
   virtual void store_result(Seq seq, uint32_t piece, const protocol::Payload& payload) = 0;
   virtual void store_halo(Seq seq, Rank rank, uint32_t index, const protocol::Payload& payload) = 0;
   virtual void committed(Seq seq) = 0;
@@ -43,23 +43,23 @@ class NodeMemory {
 // The ranks that work while they wait, and the engine's own core.
 class NodeCores {
  public:
-  struct JobOutput {
+  struct TaskOutput {
     protocol::Payload output;  // Nothing if an addend was malformed.
     protocol::Payload packed;  // The same, if that was asked for and saves enough.
   };
 
   virtual ~NodeCores() = default;
 
-  // Writes down a job for whoever claims `place` from the JobQueue. The job outlives that work.
-  virtual void prepare_job(uint32_t place, const protocol::Job& job) = 0;
-  virtual JobOutput take_output(uint32_t place, const protocol::Job& job) = 0;
+  // Writes down a task for whoever claims `place` from the TaskQueue. The task outlives that work.
+  virtual void prepare_task(uint32_t place, const protocol::ReduceTask& task) = 0;
+  virtual TaskOutput take_output(uint32_t place, const protocol::ReduceTask& task) = 0;
 
   // Those that wait and have not gone to sleep.
   virtual uint32_t awake_ranks() = 0;
   virtual void wake_ranks(uint32_t count) = 0;
 
   // The rest is done on the engine's core. These two return whether there was any such work.
-  virtual bool run_job() = 0;
+  virtual bool run_task() = 0;
   virtual bool fold_final(Seq last) = 0;
   // In the form of sum/packing.hpp. Nothing if that would save too little.
   virtual protocol::Payload pack(const protocol::Payload& doubles) = 0;

@@ -6,23 +6,23 @@
 
 namespace lc::engine {
 
-using protocol::Job;
 using protocol::Message;
 using protocol::Payload;
 using protocol::Priority;
+using protocol::ReduceTask;
 
-NodeEngine::NodeEngine(Surroundings surroundings, protocol::Participant::Options options)
-    : node_(surroundings),
+NodeEngine::NodeEngine(Dependencies dependencies, protocol::Participant::Options options)
+    : node_(dependencies),
       algorithm_(options.algorithm),
       participant_(node_.layout, node_.self, node_.ledger, *this, options) {}
 
 bool NodeEngine::poll(Time now) {
   bool news = poll_entries(now);
   for (Watch& watch : watches_) news |= poll_operation(now, watch);
-  if (busy()) news |= collect_jobs(now);
+  if (busy()) news |= collect_tasks(now);
   if (poll_timeout() <= now) participant().handle_timeout(now);
   send_held();
-  return post_jobs() || news;
+  return post_tasks() || news;
 }
 
 Time NodeEngine::poll_timeout() const {
@@ -33,7 +33,7 @@ Time NodeEngine::poll_timeout() const {
 bool NodeEngine::help() {
   // A sum keeps the engine from the link, so it leaves them to any rank that can take them.
   if (!busy() || node_.cores.awake_ranks() > 0) return false;
-  return node_.cores.run_job() || node_.cores.fold_final(entered_);
+  return node_.cores.run_task() || node_.cores.fold_final(entered_);
 }
 
 // ---- The local ranks ----
@@ -155,57 +155,58 @@ void NodeEngine::tell_ranks_of_commit() {
     node_.cores.wake_ranks(node_.layout.ranks_on(node_.self).size());
 }
 
-// ---- Jobs ----
+// ---- Tasks ----
 
-bool NodeEngine::collect_jobs(Time now) {
-  const uint64_t finished = occupied_ == 0 ? 0 : node_.jobs.collect();
+bool NodeEngine::collect_tasks(Time now) {
+  const uint64_t finished = occupied_ == 0 ? 0 : node_.tasks.collect();
   for (uint64_t rest = finished; rest != 0; rest &= rest - 1) {
     const uint32_t place = std::countr_zero(rest);
-    occupied_ &= ~JobQueue::bit(place);
-    const Job job = std::exchange(posted_[place], {});
-    auto [output, packed] = node_.cores.take_output(place, job);
+    occupied_ &= ~TaskQueue::bit(place);
+    const ReduceTask task = std::exchange(posted_[place], {});
+    auto [output, packed] = node_.cores.take_output(place, task);
     if (!output) {
       abort("a malformed partial sum or packed piece was received");
       continue;
     }
-    if (job.task == Job::Task::kSumAndPack) {
+    if (task.kind == ReduceTask::Kind::kSumAndPack) {
       last_plain_ = output;
       last_packed_ = packed;
     }
-    participant().handle_job_done(now, job, std::move(output));
+    participant().handle_task_done(now, task, std::move(output));
   }
   return finished != 0;
 }
 
-bool NodeEngine::post_jobs() {
+bool NodeEngine::post_tasks() {
   bool any = false;
-  while (may_have_jobs_ && busy() && occupied_ != UINT64_MAX) {
-    std::optional<Job> job = participant_.poll_job(Priority::kNeeded);
-    // A spare job is posted only when it would be taken next, so that it delays no needed one.
-    if (!job && node_.jobs.waiting() > 0) break;
-    if (!job) job = participant_.poll_job(Priority::kSpare);
-    may_have_jobs_ = job.has_value();
-    if (!job) break;
+  while (may_have_tasks_ && busy() && occupied_ != UINT64_MAX) {
+    std::optional<ReduceTask> task = participant_.poll_task(Priority::kNeeded);
+    // A spare task is posted only when it would be taken next, so that it delays no needed one.
+    if (!task && node_.tasks.waiting() > 0) break;
+    if (!task) task = participant_.poll_task(Priority::kSpare);
+    may_have_tasks_ = task.has_value();
+    if (!task) break;
 
-    if (should_pack(*job)) job->task = Job::Task::kSumAndPack;
+    if (should_pack(*task)) task->kind = ReduceTask::Kind::kSumAndPack;
     const uint32_t place = std::countr_one(occupied_);
     if (place == posted_.size()) posted_.emplace_back();
-    node_.cores.prepare_job(place, posted_[place] = std::move(*job));
-    occupied_ |= JobQueue::bit(place);
-    node_.jobs.post(place);
+    node_.cores.prepare_task(place, posted_[place] = std::move(*task));
+    occupied_ |= TaskQueue::bit(place);
+    node_.tasks.post(place);
     any = true;
   }
   // The engine takes one itself, sooner than a sleeper could.
-  const uint32_t workers = any ? std::min(node_.jobs.waiting(), node_.core_count) : 0;
+  const uint32_t workers = any ? std::min(node_.tasks.waiting(), node_.core_count) : 0;
   if (workers > 1) node_.cores.wake_ranks(workers - 1);
   return any;
 }
 
-bool NodeEngine::should_pack(const Job& job) const {
-  if (!job.final || job.task != Job::Task::kSum || !follows_arrivals(algorithm_)) return false;
-  const OpView& view = *node_.memory.find(job.seq);
+bool NodeEngine::should_pack(const ReduceTask& task) const {
+  if (!task.final || task.kind != ReduceTask::Kind::kSum || !follows_arrivals(algorithm_))
+    return false;
+  const OpView& view = *node_.memory.find(task.seq);
   return view.may_pack() && (node_.pacer.link_is_slow_for(view.operation()) ||
-                             cores_are_spare(job, std::min(view.local_ranks(), node_.core_count)));
+                             cores_are_spare(task, std::min(view.local_ranks(), node_.core_count)));
 }
 
 // ---- The other nodes ----
@@ -226,23 +227,23 @@ void NodeEngine::handle_sent(Time now, Seq seq) {
 void NodeEngine::send(NodeId to, protocol::Urgency urgency, Message message) {
   if (message.payload) pack_if_worthwhile(message);
   node_.link.note_sent(to, message);
-  protocol::Parcel parcel{node_.link.address_of(to), node_.comm, urgency, std::move(message)};
-  protocol::Agreement::handles(parcel.message) ? hold(std::move(parcel))
-                                               : node_.pacer.push(std::move(parcel));
+  protocol::Envelope envelope{node_.link.address_of(to), node_.comm, urgency, std::move(message)};
+  protocol::Agreement::handles(envelope.message) ? hold(std::move(envelope))
+                                                 : node_.pacer.push(std::move(envelope));
 }
 
 // Operations that are issued together are often agreed together, and then share their messages.
-void NodeEngine::hold(protocol::Parcel parcel) {
-  const auto first = std::ranges::find_if(held_, [&](const protocol::Parcel& held) {
-    return held.to == parcel.to && held.urgency == parcel.urgency &&
-           protocol::may_merge(held.message, parcel.message);
+void NodeEngine::hold(protocol::Envelope envelope) {
+  const auto first = std::ranges::find_if(held_, [&](const protocol::Envelope& held) {
+    return held.to == envelope.to && held.urgency == envelope.urgency &&
+           protocol::may_merge(held.message, envelope.message);
   });
-  if (first == held_.end()) return held_.push_back(std::move(parcel));
-  first->message.merged.push_back(std::move(parcel.message));
+  if (first == held_.end()) return held_.push_back(std::move(envelope));
+  first->message.merged.push_back(std::move(envelope.message));
 }
 
 void NodeEngine::send_held() {
-  for (protocol::Parcel& parcel : held_) node_.pacer.push(std::move(parcel));
+  for (protocol::Envelope& envelope : held_) node_.pacer.push(std::move(envelope));
   held_.clear();
 }
 

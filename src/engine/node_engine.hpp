@@ -13,32 +13,33 @@
 
 namespace lc::engine {
 
-class NodeEngine final : protocol::Host {
+class NodeEngine final : protocol::NodeIo {
  public:
   // All must outlive the engine.
-  struct Surroundings {
+  struct Dependencies {
     CommId comm;
     const protocol::Layout& layout;
     NodeId self;
     uint32_t core_count;  // More threads than this cannot work at once.
     protocol::Ledger& ledger;
-    JobQueue& jobs;
+    TaskQueue& tasks;
     protocol::Pacer& pacer;  // Shared by all the communicators on the link.
     NodeMemory& memory;
     NodeCores& cores;
     NodeLink& link;
   };
 
-  NodeEngine(Surroundings surroundings, protocol::Participant::Options options);
+  NodeEngine(Dependencies dependencies, protocol::Participant::Options options);
 
   // The pacer has been told of it.
   void handle_message(Time now, NodeId from, protocol::Message message);
   // The link no longer needs a payload of this operation.
   void handle_sent(Time now, Seq seq);
 
-  // Catches up with the local ranks, finished jobs and the time. Returns whether anything happened.
+  // Catches up with the local ranks, finished tasks and the time. Returns whether anything
+  // happened.
   bool poll(Time now);
-  // Does one job or fold, in case no rank is waiting to.
+  // Does one task or fold, in case no rank is waiting to.
   bool help();
   Time poll_timeout() const;
 
@@ -87,9 +88,9 @@ class NodeEngine final : protocol::Host {
   void committed(Seq seq) override;
   std::vector<Rank> absent_ranks(Seq seq) override { return node_.memory.absent_ranks(seq); }
 
-  // For telling it something. It is asked for jobs and timeouts only after that.
+  // For telling it something. It is asked for tasks and timeouts only after that.
   protocol::Participant& participant() {
-    may_have_jobs_ = true;
+    may_have_tasks_ = true;
     timeout_.reset();
     return participant_;
   }
@@ -103,21 +104,21 @@ class NodeEngine final : protocol::Host {
   bool poll_ahead(Time now, Watch& watch);
   bool poll_unfolded(Time now, Watch& watch);
   bool poll_folds(Time now, Watch& watch);
-  bool collect_jobs(Time now);
-  bool post_jobs();
-  void hold(protocol::Parcel parcel);
+  bool collect_tasks(Time now);
+  bool post_tasks();
+  void hold(protocol::Envelope envelope);
   void send_held();
-  bool should_pack(const protocol::Job& job) const;
+  bool should_pack(const protocol::ReduceTask& task) const;
   void pack_if_worthwhile(protocol::Message& message);
 
-  Surroundings node_;
+  Dependencies node_;
   protocol::Algorithm algorithm_;
   Seq entered_ = 0;
   std::vector<Watch> watches_;
-  std::vector<protocol::Job> posted_;   // By place. Each keeps its addends alive.
-  uint64_t occupied_ = 0;               // A bit for each place.
-  std::vector<protocol::Parcel> held_;  // Until the call that has caused them returns.
-  bool may_have_jobs_ = false;
+  std::vector<protocol::ReduceTask> posted_;  // By place. Each keeps its addends alive.
+  uint64_t occupied_ = 0;                     // A bit for each place.
+  std::vector<protocol::Envelope> held_;      // Until the call that has caused them returns.
+  bool may_have_tasks_ = false;
   bool commit_untold_ = false;
   bool complained_ = false;
   mutable std::optional<Time> timeout_;

@@ -56,7 +56,7 @@ std::optional<Fold> OpView::claim_final() {
   return board_.claim_final(ready_pieces_, skips_ahead_);
 }
 
-std::optional<Fold> OpView::claim_early(Time now, Duration patience) {
+std::optional<Fold> OpView::claim_early(Time now, Duration fold_delay) {
   if (!folds_early_) return std::nullopt;
   while (ready_inputs_ < local_ranks_ && ready_inputs_ < survey() &&
          ready_pieces(ready_inputs_) == piece_count_) {
@@ -64,7 +64,7 @@ std::optional<Fold> OpView::claim_early(Time now, Duration patience) {
     ready_since_ = ready_inputs_ < local_ranks_ ? now : kNever;
     early_scan_ = 0;
   }
-  if (now < early_due(patience)) return std::nullopt;
+  if (now < early_due(fold_delay)) return std::nullopt;
   const std::optional<Fold> fold = board_.claim_early(ready_inputs_, early_scan_);
   if (!fold) ready_since_ = kNever;
   return fold;

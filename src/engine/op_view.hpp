@@ -1,8 +1,8 @@
 #pragma once
 
 #include "protocol/core/arrivals.hpp"
-#include "protocol/core/host.hpp"
 #include "protocol/core/ledger.hpp"
+#include "protocol/core/node_io.hpp"
 #include "protocol/schedule/fold_board.hpp"
 #include "protocol/schedule/grid.hpp"
 
@@ -69,10 +69,12 @@ class OpView {
   bool may_pack() const {
     return operation_.call.type == LC_FLOAT64 && operation_.plan.straggler != node_;
   }
-  // For a fold, and for a job.
+  // For a fold, and for a task.
   sum::Truncation truncation(const protocol::Ledger& ledger) const;
-  sum::Truncation truncation(const protocol::Ledger& ledger, const protocol::Job& job) const {
-    return job.task == protocol::Job::Task::kRefetch ? sum::Truncation::kNever : truncation(ledger);
+  sum::Truncation truncation(const protocol::Ledger& ledger,
+                             const protocol::ReduceTask& task) const {
+    return task.kind == protocol::ReduceTask::Kind::kRefetch ? sum::Truncation::kNever
+                                                             : truncation(ledger);
   }
   bool is_source(uint32_t piece) const {
     return operation_.sources(piece, layout_).contains(node_);
@@ -80,11 +82,11 @@ class OpView {
   bool all_agree() { return survey() == local_ranks_; }
 
   std::optional<protocol::Fold> claim_final();
-  // Only once no input has become ready for `patience`.
-  std::optional<protocol::Fold> claim_early(Time now, Duration patience);
+  // Only once no input has become ready for `fold_delay`.
+  std::optional<protocol::Fold> claim_early(Time now, Duration fold_delay);
   // When claim_early may next have something, unless more ranks come.
-  Time early_due(Duration patience) const {
-    return ready_since_ == kNever ? kNever : ready_since_ + patience;
+  Time early_due(Duration fold_delay) const {
+    return ready_since_ == kNever ? kNever : ready_since_ + fold_delay;
   }
   // Whether the engine can use what this fold has left, and so must be woken.
   bool concerns_engine(const protocol::Fold& fold) const {

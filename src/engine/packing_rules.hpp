@@ -11,18 +11,18 @@
 //
 // The ranks of an expected straggler's node pack nothing: their cores are what everyone waits for.
 
-#include "protocol/core/host.hpp"
+#include "protocol/core/node_io.hpp"
 
 namespace lc::engine {
 
 // A late rank's own input among the addends shows that all other sums are done, and that its node
 // has none to do. A node that is late as a whole sends partials, and its busy cores would only be
 // held up. `workers` are the ranks of this node that have a core each.
-inline bool cores_are_spare(const protocol::Job& job, uint32_t workers) {
+inline bool cores_are_spare(const protocol::ReduceTask& task, uint32_t workers) {
   // One drives the link, and it takes two or three to unpack as fast as 200 Gbit/s deliver.
   constexpr uint32_t kLeastWorkers = 4;
   return workers >= kLeastWorkers &&
-         std::ranges::count(job.addends, sum::Form::kRaw, &protocol::Addend::form) > 0;
+         std::ranges::count(task.addends, sum::Form::kRaw, &protocol::Addend::form) > 0;
 }
 
 }  // namespace lc::engine

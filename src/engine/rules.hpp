@@ -12,10 +12,10 @@
 namespace lc::engine {
 
 // What a waiting rank does for its node, once it has nothing of its own to finish or post.
-enum class Chore : uint8_t { kJob, kFinalFold, kCopyResult, kEarlyFold };
+enum class WorkKind : uint8_t { kTask, kFinalFold, kCopyResult, kEarlyFold };
 // In order of how soon somebody needs the work.
-inline constexpr std::array kChores{Chore::kJob, Chore::kFinalFold, Chore::kCopyResult,
-                                    Chore::kEarlyFold};
+inline constexpr std::array kWorkOrder{WorkKind::kTask, WorkKind::kFinalFold, WorkKind::kCopyResult,
+                                       WorkKind::kEarlyFold};
 
 // Whether the lowest rank drives the engine while it waits. That saves two switches between threads
 // for each message. But with a long vector in flight, a thread on a spare core does more good.
@@ -59,7 +59,7 @@ constexpr bool rank_has_own_core(bool core_for_each_rank, bool spare_cores, bool
 
 // How long no input must have come before an early fold, since ranks that come together need just
 // one pass. Ranks that share cores come one after another, with nobody late.
-constexpr Duration fold_patience(uint32_t local_ranks, uint32_t cores) {
+constexpr Duration early_fold_delay(uint32_t local_ranks, uint32_t cores) {
   return local_ranks > cores ? Duration(std::chrono::milliseconds(1))
                              : std::chrono::microseconds(10);
 }

@@ -1,6 +1,6 @@
 # The MPI shim, built once for each MPI that is installed, because their handles differ.
 
-lc_component(mpi_calls SOURCES calls.cpp tally.cpp LINKS lc_base)
+lc_component(mpi_calls SOURCES calls.cpp call_counts.cpp LINKS lc_base)
 
 # lc_mpi_shim(NAME PACKAGE): build/lib/liblatecomer-NAME.so, if pkg-config knows PACKAGE.
 function(lc_mpi_shim name package)
@@ -13,15 +13,15 @@ function(lc_mpi_shim name package)
     collectives.cpp
     comm_pool.cpp
     communicator.cpp
+    intercepted_call.cpp
     interpose_collectives.cpp
     interpose_requests.cpp
     interpose_session.cpp
-    offer.cpp
     reductions.cpp
     requests.cpp
     session.cpp
     staging.cpp
-    subject.cpp)
+    type_and_op.cpp)
   target_compile_definitions(latecomer-${name} PUBLIC OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
   target_link_libraries(latecomer-${name} PRIVATE latecomer lc_mpi_calls PkgConfig::mpi_${name}
                                                   ${CMAKE_DL_LIBS})

@@ -80,12 +80,12 @@ Choice Choice::parse(std::string_view text) {
   return choice;
 }
 
-Fate Choice::fate(Call call, Case which, int64_t bytes) const {
+Disposition Choice::disposition(Call call, Case which, int64_t bytes) const {
   const auto reaches = [&](const std::array<Sizes, kCalls>& least) {
     return bytes >= least[static_cast<size_t>(call)][static_cast<size_t>(which)];
   };
-  if (reaches(least_bytes)) return Fate::kTaken;
-  return automatic && !reaches(kAutomaticBytes) ? Fate::kSlower : Fate::kNotChosen;
+  if (reaches(least_bytes)) return Disposition::kTaken;
+  return automatic && !reaches(kAutomaticBytes) ? Disposition::kSlower : Disposition::kNotChosen;
 }
 
 }  // namespace lc::mpi

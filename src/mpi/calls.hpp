@@ -23,7 +23,7 @@ inline constexpr size_t kCalls = static_cast<size_t>(Call::kNeighborAlltoall) + 
 std::string_view name_of(Call call);
 
 // Taken, or the reason why not. In a correct program it is the same on all ranks.
-enum class Fate : uint8_t {
+enum class Disposition : uint8_t {
   kTaken,
   kSlower,
   kNotChosen,
@@ -37,7 +37,7 @@ enum class Fate : uint8_t {
   kNotSetUp,
   kNoRoom,
 };
-inline constexpr size_t kFates = static_cast<size_t>(Fate::kNoRoom) + 1;
+inline constexpr size_t kDispositions = static_cast<size_t>(Disposition::kNoRoom) + 1;
 
 // What the choice of a call may depend on, besides its size.
 enum class Case : uint8_t {
@@ -55,7 +55,7 @@ struct Choice {
   static Choice parse(std::string_view text);
 
   // kTaken, kSlower or kNotChosen.
-  Fate fate(Call call, Case which, int64_t bytes) const;
+  Disposition disposition(Call call, Case which, int64_t bytes) const;
 
   // Ranks agree by taking the maximum of every number.
   std::array<Sizes, kCalls> least_bytes{};

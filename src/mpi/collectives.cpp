@@ -18,26 +18,28 @@ struct Vector {
   int64_t bytes() const { return count * lc_type_bytes(type); }
 };
 
-std::optional<Vector> check_reduction(Offer& offer, int64_t count, MPI_Datatype type, MPI_Op op) {
-  offer.require(count >= 0, Fate::kInvalid);
-  offer.require(count > 0, Fate::kEmpty);
+std::optional<Vector> check_reduction(InterceptedCall& intercepted, int64_t count,
+                                      MPI_Datatype type, MPI_Op op) {
+  intercepted.require(count >= 0, Disposition::kInvalid);
+  intercepted.require(count > 0, Disposition::kEmpty);
   const std::optional<lc_op> our_op = operation_of(op);
-  if (!offer.require(our_op.has_value(), Fate::kOperation)) return std::nullopt;
+  if (!intercepted.require(our_op.has_value(), Disposition::kOperation)) return std::nullopt;
   const std::optional<Reduction> reduction = reduction_of(type, *our_op);
-  if (!offer.require(reduction.has_value(), Fate::kDatatype)) return std::nullopt;
+  if (!intercepted.require(reduction.has_value(), Disposition::kDatatype)) return std::nullopt;
   if (reduction->op == LC_SUM && (reduction->type == LC_FLOAT64 || reduction->type == LC_FLOAT32))
-    offer.note_exact_sum();
+    intercepted.note_exact_sum();
   return Vector{static_cast<uint64_t>(count) * reduction->lanes, reduction->type, reduction->op};
 }
 
-bool check_root(Offer& offer, int root) {
-  return offer.open() && offer.require(0 <= root && root < offer.comm().size(), Fate::kInvalid);
+bool check_root(InterceptedCall& intercepted, int root) {
+  return intercepted.open() &&
+         intercepted.require(0 <= root && root < intercepted.comm().size(), Disposition::kInvalid);
 }
 
 // Some rank may have to pack them, and MPI_Pack counts in an int.
-bool check_copy(Offer& offer, int64_t bytes) {
-  offer.require(bytes > 0, Fate::kEmpty);
-  return offer.require(bytes <= INT_MAX, Fate::kHuge);
+bool check_copy(InterceptedCall& intercepted, int64_t bytes) {
+  intercepted.require(bytes > 0, Disposition::kEmpty);
+  return intercepted.require(bytes <= INT_MAX, Disposition::kHuge);
 }
 
 // How a reduce-scatter's vector is divided, in elements.
@@ -47,25 +49,25 @@ struct Division {
   bool equal = true;
 };
 
-Division check_division(Offer& offer, const Counts& counts) {
+Division check_division(InterceptedCall& intercepted, const Counts& counts) {
   Division division;
-  offer.require(counts != nullptr, Fate::kInvalid);
-  for (int rank = 0; offer.open() && rank < offer.comm().size(); ++rank) {
-    if (rank == offer.comm().rank()) division.before_own = division.total;
+  intercepted.require(counts != nullptr, Disposition::kInvalid);
+  for (int rank = 0; intercepted.open() && rank < intercepted.comm().size(); ++rank) {
+    if (rank == intercepted.comm().rank()) division.before_own = division.total;
     division.total += counts(rank);
     division.equal &= counts(rank) == counts(0);
-    offer.require(counts(rank) >= 0, Fate::kInvalid);
+    intercepted.require(counts(rank) >= 0, Disposition::kInvalid);
   }
   return division;
 }
 
 // For the two reductions with a result on every rank.
 template <typename Blocking, typename Nonblocking>
-Outcome reduce_for_all(Offer offer, Blocking blocking, Nonblocking nonblocking, const void* in,
-                       void* out, int64_t count, MPI_Datatype type, MPI_Op op) {
-  const std::optional<Vector> vector = check_reduction(offer, count, type, op);
+MaybeStatus reduce_for_all(InterceptedCall intercepted, Blocking blocking, Nonblocking nonblocking,
+                           const void* in, void* out, int64_t count, MPI_Datatype type, MPI_Op op) {
+  const std::optional<Vector> vector = check_reduction(intercepted, count, type, op);
   if (!vector) return std::nullopt;
-  return offer.take(vector->bytes(), [&](lc_comm* comm, Staging&, lc_request** request) {
+  return intercepted.take(vector->bytes(), [&](lc_comm* comm, Staging&, lc_request** request) {
     return call_either(blocking, nonblocking, request, comm, in == MPI_IN_PLACE ? out : in, out,
                        vector->count, vector->type, vector->op);
   });
@@ -73,34 +75,35 @@ Outcome reduce_for_all(Offer offer, Blocking blocking, Nonblocking nonblocking, 
 
 }  // namespace
 
-Outcome allreduce(const void* in, void* out, int64_t count, MPI_Datatype type, MPI_Op op,
-                  MPI_Comm comm, MPI_Request* request) {
+MaybeStatus allreduce(const void* in, void* out, int64_t count, MPI_Datatype type, MPI_Op op,
+                      MPI_Comm comm, MPI_Request* request) {
   return reduce_for_all({Call::kAllreduce, comm, request, {type, op}}, lc_allreduce, lc_iallreduce,
                         in, out, count, type, op);
 }
 
-Outcome reduce_scatter_block(const void* in, void* out, int64_t count, MPI_Datatype type, MPI_Op op,
-                             MPI_Comm comm, MPI_Request* request) {
+MaybeStatus reduce_scatter_block(const void* in, void* out, int64_t count, MPI_Datatype type,
+                                 MPI_Op op, MPI_Comm comm, MPI_Request* request) {
   return reduce_for_all({Call::kReduceScatterBlock, comm, request, {type, op}}, lc_reduce_scatter,
                         lc_ireduce_scatter, in, out, count, type, op);
 }
 
 // The library's blocks are equal. Padding to the longest could multiply the vector by the number of
 // ranks, so with unequal ones every rank gets the whole result and keeps its own block.
-Outcome reduce_scatter(const void* in, void* out, const Counts& counts, MPI_Datatype type,
-                       MPI_Op op, MPI_Comm comm, MPI_Request* request) {
-  Offer offer(Call::kReduceScatter, comm, request, {type, op});
-  const Division division = check_division(offer, counts);
-  if (!offer.open()) return std::nullopt;
-  const int64_t own = counts(offer.comm().rank());
+MaybeStatus reduce_scatter(const void* in, void* out, const Counts& counts, MPI_Datatype type,
+                           MPI_Op op, MPI_Comm comm, MPI_Request* request) {
+  InterceptedCall intercepted(Call::kReduceScatter, comm, request, {type, op});
+  const Division division = check_division(intercepted, counts);
+  if (!intercepted.open()) return std::nullopt;
+  const int64_t own = counts(intercepted.comm().rank());
   if (division.equal)
-    return reduce_for_all(offer, lc_reduce_scatter, lc_ireduce_scatter, in, out, own, type, op);
+    return reduce_for_all(intercepted, lc_reduce_scatter, lc_ireduce_scatter, in, out, own, type,
+                          op);
 
-  const std::optional<Vector> vector = check_reduction(offer, division.total, type, op);
-  if (!vector || !check_copy(offer, vector->bytes())) return std::nullopt;
+  const std::optional<Vector> vector = check_reduction(intercepted, division.total, type, op);
+  if (!vector || !check_copy(intercepted, vector->bytes())) return std::nullopt;
   const int64_t element_bytes = vector->bytes() / division.total;
-  const int64_t mean_bytes = vector->bytes() / offer.comm().size();
-  return offer.take(mean_bytes, [&](lc_comm* ours, Staging& staging, lc_request** pending) {
+  const int64_t mean_bytes = vector->bytes() / intercepted.comm().size();
+  return intercepted.take(mean_bytes, [&](lc_comm* ours, Staging& staging, lc_request** pending) {
     void* whole = staging.target_around(out, own * element_bytes,
                                         division.before_own * element_bytes, vector->bytes());
     return call_either(lc_allreduce, lc_iallreduce, pending, ours, in == MPI_IN_PLACE ? out : in,
@@ -108,75 +111,80 @@ Outcome reduce_scatter(const void* in, void* out, const Counts& counts, MPI_Data
   });
 }
 
-Outcome reduce(const void* in, void* out, int64_t count, MPI_Datatype type, MPI_Op op, int root,
-               MPI_Comm comm, MPI_Request* request) {
-  Offer offer(Call::kReduce, comm, request, {type, op});
-  check_root(offer, root);
-  const std::optional<Vector> vector = check_reduction(offer, count, type, op);
+MaybeStatus reduce(const void* in, void* out, int64_t count, MPI_Datatype type, MPI_Op op, int root,
+                   MPI_Comm comm, MPI_Request* request) {
+  InterceptedCall intercepted(Call::kReduce, comm, request, {type, op});
+  check_root(intercepted, root);
+  const std::optional<Vector> vector = check_reduction(intercepted, count, type, op);
   if (!vector) return std::nullopt;
-  void* result = offer.comm().rank() == root ? out : nullptr;
-  return offer.take(vector->bytes(), [&](lc_comm* ours, Staging&, lc_request** pending) {
+  void* result = intercepted.comm().rank() == root ? out : nullptr;
+  return intercepted.take(vector->bytes(), [&](lc_comm* ours, Staging&, lc_request** pending) {
     return call_either(lc_reduce, lc_ireduce, pending, ours, in == MPI_IN_PLACE ? result : in,
                        result, vector->count, vector->type, vector->op, root);
   });
 }
 
-Outcome bcast(void* data, int64_t count, MPI_Datatype type, int root, MPI_Comm comm,
-              MPI_Request* request) {
-  Offer offer(Call::kBcast, comm, request, {type});
+MaybeStatus bcast(void* data, int64_t count, MPI_Datatype type, int root, MPI_Comm comm,
+                  MPI_Request* request) {
+  InterceptedCall intercepted(Call::kBcast, comm, request, {type});
   const Elements elements{data, count, type};
-  if (!check_root(offer, root) || !offer.require(elements.valid(), Fate::kInvalid))
+  if (!check_root(intercepted, root) ||
+      !intercepted.require(elements.valid(), Disposition::kInvalid))
     return std::nullopt;
   const int64_t bytes = elements.bytes();
-  check_copy(offer, bytes);
-  return offer.take(bytes, [&](lc_comm* ours, Staging& staging, lc_request** pending) {
-    void* plain = offer.comm().rank() == root ? const_cast<void*>(staging.source(elements))
-                                              : staging.target(elements);
+  check_copy(intercepted, bytes);
+  return intercepted.take(bytes, [&](lc_comm* ours, Staging& staging, lc_request** pending) {
+    void* plain = intercepted.comm().rank() == root ? const_cast<void*>(staging.source(elements))
+                                                    : staging.target(elements);
     return call_either(lc_broadcast, lc_ibroadcast, pending, ours, plain, bytes, LC_BYTE, root);
   });
 }
 
-Outcome allgather(const void* in, int64_t in_count, MPI_Datatype in_type, void* out,
-                  int64_t out_count, MPI_Datatype out_type, MPI_Comm comm, MPI_Request* request) {
-  Offer offer(Call::kAllgather, comm, request, {out_type});
+MaybeStatus allgather(const void* in, int64_t in_count, MPI_Datatype in_type, void* out,
+                      int64_t out_count, MPI_Datatype out_type, MPI_Comm comm,
+                      MPI_Request* request) {
+  InterceptedCall intercepted(Call::kAllgather, comm, request, {out_type});
   const Elements first{out, out_count, out_type};
-  if (!offer.require(first.valid(), Fate::kInvalid)) return std::nullopt;
-  const Elements own = in == MPI_IN_PLACE ? first.after_elements(offer.comm().rank() * out_count)
-                                          : Elements{in, in_count, in_type};
-  const Elements all{out, out_count * offer.comm().size(), out_type};
+  if (!intercepted.require(first.valid(), Disposition::kInvalid)) return std::nullopt;
+  const Elements own = in == MPI_IN_PLACE
+                           ? first.after_elements(intercepted.comm().rank() * out_count)
+                           : Elements{in, in_count, in_type};
+  const Elements all{out, out_count * intercepted.comm().size(), out_type};
   const int64_t bytes = first.bytes();
-  offer.require(own.valid() && own.bytes() == bytes, Fate::kInvalid);
-  check_copy(offer, all.bytes());
-  return offer.take(bytes, [&](lc_comm* ours, Staging& staging, lc_request** pending) {
+  intercepted.require(own.valid() && own.bytes() == bytes, Disposition::kInvalid);
+  check_copy(intercepted, all.bytes());
+  return intercepted.take(bytes, [&](lc_comm* ours, Staging& staging, lc_request** pending) {
     return call_either(lc_allgather, lc_iallgather, pending, ours, staging.source(own),
                        staging.target(all), bytes, LC_BYTE);
   });
 }
 
-Outcome barrier(MPI_Comm comm, MPI_Request* request) {
-  return Offer(Call::kBarrier, comm, request)
+MaybeStatus barrier(MPI_Comm comm, MPI_Request* request) {
+  return InterceptedCall(Call::kBarrier, comm, request)
       .take(0, [](lc_comm* ours, Staging&, lc_request** pending) {
         return call_either(lc_barrier, lc_ibarrier, pending, ours);
       });
 }
 
 // Sizes differ from rank to rank, so nothing about them can decline the call.
-Outcome exchange(const Blocks& sent, const Blocks& received, MPI_Comm comm, MPI_Request* request) {
-  Offer offer(Call::kNeighborAlltoall, comm, request);
-  if (offer.open()) offer.require(offer.comm().neighbourhood().has_value(), Fate::kInvalid);
+MaybeStatus exchange(const Blocks& sent, const Blocks& received, MPI_Comm comm,
+                     MPI_Request* request) {
+  InterceptedCall intercepted(Call::kNeighborAlltoall, comm, request);
+  if (intercepted.open())
+    intercepted.require(intercepted.comm().neighbourhood().has_value(), Disposition::kInvalid);
   const auto checked = [](const Elements& elements) {
     if (!elements.valid())
       throw Error(LC_ERR_ARGUMENT, "a neighbour's count or datatype is invalid");
     return elements;
   };
-  return offer.take(0, [&](lc_comm* ours, Staging& staging, lc_request** pending) {
+  return intercepted.take(0, [&](lc_comm* ours, Staging& staging, lc_request** pending) {
     std::vector<lc_halo_send> sends;
     std::vector<lc_halo_receive> receives;
-    for (const auto [rank, block] : offer.comm().neighbourhood()->targets) {
+    for (const auto [rank, block] : intercepted.comm().neighbourhood()->targets) {
       const Elements elements = checked(sent(block));
       sends.push_back({rank, staging.source(elements), static_cast<uint64_t>(elements.bytes())});
     }
-    for (const auto [rank, block] : offer.comm().neighbourhood()->sources) {
+    for (const auto [rank, block] : intercepted.comm().neighbourhood()->sources) {
       const Elements elements = checked(received(block));
       receives.push_back({rank, staging.target(elements), static_cast<uint64_t>(elements.bytes())});
     }

@@ -5,31 +5,32 @@
 
 #include <functional>
 
-#include "mpi/offer.hpp"
+#include "mpi/intercepted_call.hpp"
 
 namespace lc::mpi {
 
-Outcome allreduce(const void* in, void* out, int64_t count, MPI_Datatype type, MPI_Op op,
-                  MPI_Comm comm, MPI_Request* request);
-Outcome reduce(const void* in, void* out, int64_t count, MPI_Datatype type, MPI_Op op, int root,
-               MPI_Comm comm, MPI_Request* request);
-Outcome reduce_scatter_block(const void* in, void* out, int64_t count, MPI_Datatype type, MPI_Op op,
-                             MPI_Comm comm, MPI_Request* request);
-Outcome bcast(void* data, int64_t count, MPI_Datatype type, int root, MPI_Comm comm,
-              MPI_Request* request);
-Outcome allgather(const void* in, int64_t in_count, MPI_Datatype in_type, void* out,
-                  int64_t out_count, MPI_Datatype out_type, MPI_Comm comm, MPI_Request* request);
-Outcome barrier(MPI_Comm comm, MPI_Request* request);
+MaybeStatus allreduce(const void* in, void* out, int64_t count, MPI_Datatype type, MPI_Op op,
+                      MPI_Comm comm, MPI_Request* request);
+MaybeStatus reduce(const void* in, void* out, int64_t count, MPI_Datatype type, MPI_Op op, int root,
+                   MPI_Comm comm, MPI_Request* request);
+MaybeStatus reduce_scatter_block(const void* in, void* out, int64_t count, MPI_Datatype type,
+                                 MPI_Op op, MPI_Comm comm, MPI_Request* request);
+MaybeStatus bcast(void* data, int64_t count, MPI_Datatype type, int root, MPI_Comm comm,
+                  MPI_Request* request);
+MaybeStatus allgather(const void* in, int64_t in_count, MPI_Datatype in_type, void* out,
+                      int64_t out_count, MPI_Datatype out_type, MPI_Comm comm,
+                      MPI_Request* request);
+MaybeStatus barrier(MPI_Comm comm, MPI_Request* request);
 
 // The count for each rank. Empty if the program's array is null.
 using Counts = std::function<int64_t(int rank)>;
 
-Outcome reduce_scatter(const void* in, void* out, const Counts& counts, MPI_Datatype type,
-                       MPI_Op op, MPI_Comm comm, MPI_Request* request);
+MaybeStatus reduce_scatter(const void* in, void* out, const Counts& counts, MPI_Datatype type,
+                           MPI_Op op, MPI_Comm comm, MPI_Request* request);
 
 template <typename Count>
-Outcome reduce_scatter(const void* in, void* out, const Count* counts, MPI_Datatype type, MPI_Op op,
-                       MPI_Comm comm, MPI_Request* request) {
+MaybeStatus reduce_scatter(const void* in, void* out, const Count* counts, MPI_Datatype type,
+                           MPI_Op op, MPI_Comm comm, MPI_Request* request) {
   const Counts each = [counts](int rank) { return counts[rank]; };
   return reduce_scatter(in, out, counts ? each : nullptr, type, op, comm, request);
 }
@@ -37,11 +38,12 @@ Outcome reduce_scatter(const void* in, void* out, const Count* counts, MPI_Datat
 // The elements for, or from, the neighbour with this index in the topology.
 using Blocks = std::function<Elements(int block)>;
 
-Outcome exchange(const Blocks& sent, const Blocks& received, MPI_Comm comm, MPI_Request* request);
+MaybeStatus exchange(const Blocks& sent, const Blocks& received, MPI_Comm comm,
+                     MPI_Request* request);
 
-inline Outcome neighbor_alltoall(const void* in, int64_t in_count, MPI_Datatype in_type, void* out,
-                                 int64_t out_count, MPI_Datatype out_type, MPI_Comm comm,
-                                 MPI_Request* request) {
+inline MaybeStatus neighbor_alltoall(const void* in, int64_t in_count, MPI_Datatype in_type,
+                                     void* out, int64_t out_count, MPI_Datatype out_type,
+                                     MPI_Comm comm, MPI_Request* request) {
   const auto evenly = [](Elements first) {
     return [=](int i) { return first.after_elements(i * first.count); };
   };
@@ -50,10 +52,10 @@ inline Outcome neighbor_alltoall(const void* in, int64_t in_count, MPI_Datatype 
 }
 
 template <typename Count, typename Offset>
-Outcome neighbor_alltoallv(const void* in, const Count* in_counts, const Offset* in_offsets,
-                           MPI_Datatype in_type, void* out, const Count* out_counts,
-                           const Offset* out_offsets, MPI_Datatype out_type, MPI_Comm comm,
-                           MPI_Request* request) {
+MaybeStatus neighbor_alltoallv(const void* in, const Count* in_counts, const Offset* in_offsets,
+                               MPI_Datatype in_type, void* out, const Count* out_counts,
+                               const Offset* out_offsets, MPI_Datatype out_type, MPI_Comm comm,
+                               MPI_Request* request) {
   return exchange(
       [&](int i) {
         return Elements{in, in_counts[i], in_type}.after_elements(in_offsets[i]);
@@ -65,10 +67,10 @@ Outcome neighbor_alltoallv(const void* in, const Count* in_counts, const Offset*
 }
 
 template <typename Count>
-Outcome neighbor_alltoallw(const void* in, const Count* in_counts, const MPI_Aint* in_offsets,
-                           const MPI_Datatype* in_types, void* out, const Count* out_counts,
-                           const MPI_Aint* out_offsets, const MPI_Datatype* out_types,
-                           MPI_Comm comm, MPI_Request* request) {
+MaybeStatus neighbor_alltoallw(const void* in, const Count* in_counts, const MPI_Aint* in_offsets,
+                               const MPI_Datatype* in_types, void* out, const Count* out_counts,
+                               const MPI_Aint* out_offsets, const MPI_Datatype* out_types,
+                               MPI_Comm comm, MPI_Request* request) {
   return exchange(
       [&](int i) {
         return Elements{in, in_counts[i], in_types[i]}.after_bytes(in_offsets[i]);

@@ -80,7 +80,7 @@ Communicator::Communicator(lc_comm* world)
     : comm_(MPI_COMM_WORLD),
       rank_(lc_comm_rank(world)),
       size_(lc_comm_size(world)),
-      fate_(size_ == 1 ? Fate::kOneRank : Fate::kTaken),
+      disposition_(size_ == 1 ? Disposition::kOneRank : Disposition::kTaken),
       library_(world) {}
 
 Communicator::Communicator(MPI_Comm comm, std::shared_ptr<CommPool> pool)
@@ -89,8 +89,8 @@ Communicator::Communicator(MPI_Comm comm, std::shared_ptr<CommPool> pool)
   PMPI_Comm_test_inter(comm, &inter);
   PMPI_Comm_rank(comm, &rank_);
   PMPI_Comm_size(comm, &size_);
-  if (size_ == 1) fate_ = Fate::kOneRank;
-  if (inter) fate_ = Fate::kForeignComm;
+  if (size_ == 1) disposition_ = Disposition::kOneRank;
+  if (inter) disposition_ = Disposition::kForeignComm;
 }
 
 Communicator::~Communicator() {
@@ -109,22 +109,23 @@ bool Communicator::on_one_node() {
 }
 
 void Communicator::set_up() {
-  if (fate_ == Fate::kNotSetUp && !lease(kMostInUse)) fate_ = Fate::kNoRoom;
+  if (disposition_ == Disposition::kNotSetUp && !lease(kMostInUse))
+    disposition_ = Disposition::kNoRoom;
 }
 
 void Communicator::set_up_if_cheap() {
-  if (fate_ == Fate::kNotSetUp) lease(kFewInUse);
+  if (disposition_ == Disposition::kNotSetUp) lease(kFewInUse);
 }
 
 // Returns whether the fate is now settled.
 bool Communicator::lease(size_t limit) {
   if (const auto members = world_ranks_of(comm_, size_)) {
     library_ = pool_->lease(comm_, *members, limit);
-    if (library_) fate_ = Fate::kTaken;
+    if (library_) disposition_ = Disposition::kTaken;
   } else {
-    fate_ = Fate::kForeignComm;
+    disposition_ = Disposition::kForeignComm;
   }
-  return fate_ != Fate::kNotSetUp;
+  return disposition_ != Disposition::kNotSetUp;
 }
 
 const std::optional<Neighbourhood>& Communicator::neighbourhood() {

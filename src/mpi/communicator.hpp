@@ -37,7 +37,7 @@ class Communicator {
   // Known without setting up, and the same on all ranks.
   bool on_one_node();
   // kTaken once there is a library communicator, kNotSetUp while there still may be.
-  Fate fate() const { return fate_; }
+  Disposition disposition() const { return disposition_; }
   lc_comm* library() const { return library_; }
   // Nothing without a topology.
   const std::optional<Neighbourhood>& neighbourhood();
@@ -58,7 +58,7 @@ class Communicator {
   std::shared_ptr<CommPool> pool_;
   int rank_ = 0;
   int size_ = 0;
-  Fate fate_ = Fate::kNotSetUp;
+  Disposition disposition_ = Disposition::kNotSetUp;
   lc_comm* library_ = nullptr;
   std::optional<bool> on_one_node_;
   std::optional<Neighbourhood> neighbourhood_;

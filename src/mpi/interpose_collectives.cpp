@@ -7,7 +7,7 @@
 // A collective's blocking and nonblocking forms. A null request is MPI's to refuse.
 #define LC_COLLECTIVE(Name, Iname, function, arguments, ...)                                  \
   LC_INTERPOSE(Name, __VA_ARGS__) {                                                           \
-    const lc::mpi::Outcome code = lc::mpi::function(LC_LIST arguments, nullptr);              \
+    const lc::mpi::MaybeStatus code = lc::mpi::function(LC_LIST arguments, nullptr);          \
     return code ? *code : LC_REAL(Name)(LC_LIST arguments);                                   \
   }                                                                                           \
   LC_INTERPOSE(Iname, __VA_ARGS__, MPI_Request* request) {                                    \

@@ -91,7 +91,7 @@ void Session::stop() {
 }
 
 void Session::print_summary() const {
-  const std::string own = tally_.serialise();
+  const std::string own = call_counts_.serialise();
   const int own_bytes = own.size();
   std::vector<int> bytes(world_->size());
   PMPI_Gather(&own_bytes, 1, MPI_INT, bytes.data(), 1, MPI_INT, 0, MPI_COMM_WORLD);
@@ -101,7 +101,7 @@ void Session::print_summary() const {
   PMPI_Gatherv(own.data(), own_bytes, MPI_CHAR, all.data(), bytes.data(), offsets.data(), MPI_CHAR,
                0, MPI_COMM_WORLD);
   if (world_->rank() != 0) return;
-  Tally total;
+  CallCounts total;
   total.add(all);
   fmt::print(stderr, "latecomer: MPI collectives, counted over all {} ranks\n{}", world_->size(),
              total.describe());

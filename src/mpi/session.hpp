@@ -1,7 +1,7 @@
 #pragma once
 
+#include "mpi/call_counts.hpp"
 #include "mpi/requests.hpp"
-#include "mpi/tally.hpp"
 
 namespace lc::mpi {
 
@@ -18,7 +18,7 @@ class Session {
   lc_comm* world() const { return world_->library(); }
   const Choice& choice() const { return choice_; }
   // Null unless a summary is wanted.
-  Tally* tally() { return summary_ ? &tally_ : nullptr; }
+  CallCounts* call_counts() { return summary_ ? &call_counts_ : nullptr; }
   Requests& requests() { return requests_; }
 
  private:
@@ -36,7 +36,7 @@ class Session {
   int comm_key_ = MPI_KEYVAL_INVALID;
   std::shared_ptr<Communicator> world_;
   std::shared_ptr<CommPool> pool_;
-  Tally tally_;
+  CallCounts call_counts_;
   Requests requests_;
 };
 

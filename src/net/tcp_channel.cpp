@@ -33,7 +33,7 @@ constexpr int kMaxRetransmitOption = 44;
 constexpr int kMaxRetransmitMs = 1000;
 // With retries that close, the kernel would give up after 14 s. This is 17 days, to outlast a
 // paused reader, and still 17 minutes where the kernel counts it in 32 bits of microseconds.
-constexpr int kKernelPatienceMs = 1'500'000'000;
+constexpr int kKernelTimeoutMs = 1'500'000'000;
 
 uint64_t queued_in_kernel(int socket, unsigned long which) {
   int bytes = 0;
@@ -69,7 +69,7 @@ void TcpChannel::attach(Poller& poller, Fd socket, bool relayed, Time now) {
   disconnect(now);
   try_socket_option(socket.get(), IPPROTO_TCP, kMinRetransmitOption, kMinRetransmitUs);
   try_socket_option(socket.get(), IPPROTO_TCP, kMaxRetransmitOption, kMaxRetransmitMs);
-  try_socket_option(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, kKernelPatienceMs);
+  try_socket_option(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, kKernelTimeoutMs);
   // A new socket has room for this. If it fails, so does the next read.
   const bool was_reset = send_some(socket.get(), bytes_of(resume_frame(parser_.received()))) < 0;
   connection_.emplace(poller, std::move(socket), id_.packed());

@@ -105,17 +105,17 @@ void TcpDialer::advance(Time now) {
   if (connector_.has_timers()) due_ = std::min(due_, now + kStallCheckPeriod);
 }
 
-void TcpDialer::handle_timeout(Time now, Duration patience) {
+void TcpDialer::handle_timeout(Time now, Duration time_limit) {
   connector_.tick();
   due_ = kNever;
   for (auto& [packed, outage] : outages_) {
-    const Time next = advance_outage(ChannelId::unpack(packed), outage, now, patience);
+    const Time next = advance_outage(ChannelId::unpack(packed), outage, now, time_limit);
     due_ = std::min(due_, next);
   }
 }
 
 // Returns when it is due again.
-Time TcpDialer::advance_outage(ChannelId channel, Outage& outage, Time now, Duration patience) {
+Time TcpDialer::advance_outage(ChannelId channel, Outage& outage, Time now, Duration time_limit) {
   const Duration elapsed = std::min(now - std::exchange(outage.checked_at, now), 2 * kPingPeriod);
   if (now >= outage.ping_at) {
     express_.ping(channel.peer, now);
@@ -131,7 +131,7 @@ Time TcpDialer::advance_outage(ChannelId channel, Outage& outage, Time now, Dura
   const bool held = stage == Stage::kShakingHands && now > outage.answered_at + 10 * kPingPeriod;
   if (held && outage.cause.why.empty()) return next;
   if (!held && outage.cause.holds_data) outage.lasted += elapsed;
-  if (outage.lasted >= patience) report_loss(channel, outage, "nothing gets through");
+  if (outage.lasted >= time_limit) report_loss(channel, outage, "nothing gets through");
   if (now >= outage.relay_at) dial_through_relay(channel, outage, now);
   return std::min(next, outage.relay_at);
 }

@@ -67,7 +67,7 @@ class TcpDialer final : TcpConnector::Client {
   void advance(Time now);
   // When to call `handle_timeout`.
   Time poll_timeout() const { return due_; }
-  void handle_timeout(Time now, Duration patience);
+  void handle_timeout(Time now, Duration time_limit);
 
  private:
   struct Outage {
@@ -99,7 +99,7 @@ class TcpDialer final : TcpConnector::Client {
 
   Outage* find(ChannelId channel);
   Outage& begin_outage(ChannelId channel, Time now, Cause cause);
-  Time advance_outage(ChannelId channel, Outage& outage, Time now, Duration patience);
+  Time advance_outage(ChannelId channel, Outage& outage, Time now, Duration time_limit);
   void dial_directly(ChannelId channel, Outage& outage, Time now);
   void dial_through_relay(ChannelId channel, Outage& outage, Time now);
   std::vector<JobRank> healthy_peers() const;

@@ -25,7 +25,7 @@ bool is_bulk(uint64_t tag) { return tag < kWakeTag && ChannelId::unpack(tag).lan
 constexpr size_t kScratchBytes = 16 * kKiB;
 
 // On a busy link a silent connection gets up to this many times as long.
-constexpr int kBusyLinkPatience = 15;
+constexpr int kBusyLinkTimeout = 15;
 
 // One stall can inflate TCP's idea of the round trip, and the next must still be noticed in time to
 // go round it.
@@ -81,7 +81,7 @@ class TcpTransport final : public Transport, TcpDialer::Client, ExpressLane::Pro
   bool handle(const epoll_event& event, Receiver& receiver);
   void tick(Receiver& receiver, Time now);
   bool check(Channel& channel, Time now);
-  Duration patience(Time now) const;
+  Duration time_limit(Time now) const;
   void replace_ended(Receiver& receiver);
   void replace(Channel& channel, Time now, TcpDialer::Cause cause);
   void report_losses(Receiver& receiver);
@@ -155,7 +155,7 @@ Transport::Activity TcpTransport::poll(Receiver& receiver, Duration timeout) {
   const Time now = monotonic_now();
   if (now >= next_tick_) tick(receiver, now);
   Activity activity{.progressed = write_all(now)};
-  if (now >= dialer_.poll_timeout()) dialer_.handle_timeout(now, patience(now));
+  if (now >= dialer_.poll_timeout()) dialer_.handle_timeout(now, time_limit(now));
 
   if (activity.progressed || !ended_.empty() || !losses_to_report_.empty()) timeout = 0s;
   timeout =
@@ -305,9 +305,9 @@ bool TcpTransport::check(Channel& channel, Time now) {
 
 // While other connections carry vectors, a silent one may only be losing the fight for a full
 // queue. If the job needs it, they soon stop, and it then has its whole time on an idle link.
-Duration TcpTransport::patience(Time now) const {
+Duration TcpTransport::time_limit(Time now) const {
   const bool busy = now - bulk_read_at_ < dead_path_timeout_;
-  return busy ? kBusyLinkPatience * dead_path_timeout_ : dead_path_timeout_;
+  return busy ? kBusyLinkTimeout * dead_path_timeout_ : dead_path_timeout_;
 }
 
 void TcpTransport::replace_ended(Receiver& receiver) {
@@ -330,7 +330,7 @@ void TcpTransport::replace_ended(Receiver& receiver) {
 void TcpTransport::replace(Channel& channel, Time now, TcpDialer::Cause cause) {
   const TcpChannel::Fruitless fruitless = channel.fruitless();
   cause.recurring = fruitless.connections >= kRecurringFailures;
-  const bool hopeless = cause.recurring && now - fruitless.since >= patience(now);
+  const bool hopeless = cause.recurring && now - fruitless.since >= time_limit(now);
   if (!hopeless && !channel.beyond_repair()) {
     cause.delay = delay_after(fruitless.connections);
     return dialer_.handle_down(channel.id(), now, std::move(cause));

@@ -1,10 +1,10 @@
 lc_component(protocol
   SOURCES
+    commit/absence_query.cpp
     commit/agreement.cpp
     commit/commit_tree.cpp
     commit/pairwise_agreement.cpp
     commit/report_tree.cpp
-    commit/roll_call.cpp
     commit/small_sum.cpp
     commit/straggler_sum.cpp
     core/algorithm.cpp
@@ -14,14 +14,14 @@ lc_component(protocol
     core/message.cpp
     core/operation.cpp
     flow/backlog_limit.cpp
-    flow/grantor.cpp
+    flow/grant_scheduler.cpp
     flow/outbox.cpp
     flow/pacer.cpp
     flow/pacing.cpp
-    flow/queue_gauge.cpp
+    flow/queue_estimator.cpp
     participant.cpp
-    plan/itinerary.cpp
     plan/paired_comparison.cpp
+    plan/piece_path.cpp
     plan/plan_search.cpp
     plan/planner.cpp
     plan/selector.cpp
@@ -38,28 +38,28 @@ lc_component(protocol
     schedule/row_progress.cpp
     schedule/schedule.cpp
     schedule/straggler_schedule.cpp
-    stats/tally.cpp
+    stats/comm_stats.cpp
   LINKS lc_base lc_sum)
 
 lc_component(recovery
   SOURCES
     detection/detector.cpp
-    detection/detours.cpp
-    detection/ingress.cpp
-    detection/inquiry.cpp
-    detection/stand_ins.cpp
+    detection/indirect_probes.cpp
+    detection/ingress_monitor.cpp
+    detection/node_probe.cpp
+    detection/proxy_heartbeats.cpp
     recovery/accusations.cpp
     recovery/archive.cpp
-    recovery/board.cpp
     recovery/coordinator.cpp
     recovery/gossip.cpp
-    recovery/knowledge.cpp
-    recovery/knowledge_codec.cpp
     recovery/membership.cpp
     recovery/message.cpp
     recovery/overlay.cpp
     recovery/rank_set.cpp
     recovery/recovery.cpp
+    recovery/recovery_board.cpp
+    recovery/recovery_state.cpp
+    recovery/recovery_state_codec.cpp
     recovery/withdrawals.cpp
     supervisor.cpp
     supervisor_rounds.cpp

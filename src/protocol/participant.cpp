@@ -33,18 +33,18 @@ Complaint call_mismatch(const Layout& layout, NodeId a, const Call& a_call, Node
 
 }  // namespace
 
-Participant::Participant(const Layout& layout, NodeId self, Ledger& ledger, Host& host,
+Participant::Participant(const Layout& layout, NodeId self, Ledger& ledger, NodeIo& io,
                          Options options)
     : layout_(layout),
       self_(self),
       ledger_(ledger),
-      host_(host),
+      io_(io),
       options_(options),
-      patience_(options.patience),
+      late_threshold_(options.late_threshold),
       selector_(layout, options.tuning),
       forecast_(layout),
-      agreement_(layout, self, ledger, host, patience_),
-      roll_call_(layout, self, host, options.tally ? &options.tally->absentees : nullptr) {}
+      agreement_(layout, self, ledger, io, late_threshold_),
+      absence_query_(layout, self, io, options.stats ? &options.stats->absentees : nullptr) {}
 
 bool Participant::Active::holds_result() const {
   return arrived && (!schedule || has_all_pieces()) && (!halo || halo->finished());
@@ -62,15 +62,15 @@ Participant::Active* Participant::find(Seq seq) {
 void Participant::handle_entry(Time now, Seq seq, const Operation& operation, bool slow_link) {
   LC_CHECK(seq == ledger_.committed() + active_.size() + 1);
   Active& active =
-      active_.emplace(seq, Active{Channel(layout_, self_, host_, seq, operation)}).first->second;
+      active_.emplace(seq, Active{OpContext(layout_, self_, io_, seq, operation)}).first->second;
   if (options_.deadline > Duration::zero()) active.overdue = now + options_.deadline;
-  if (options_.tally) active.inquiry = now + kInquiryPeriod;
+  if (options_.stats) active.inquiry = now + kInquiryPeriod;
   if (is_scheduled(options_.algorithm, operation)) {
-    active.schedule = make_schedule(options_.algorithm, active.channel, slow_link);
+    active.schedule = make_schedule(options_.algorithm, active.context, slow_link);
   } else if (operation.call.kind == Kind::kHalo) {
-    active.halo.emplace(active.channel);
+    active.halo.emplace(active.context);
   } else if (operation.plan.straggler != Plan::kNoStraggler) {
-    active.straggler_sum.emplace(active.channel);
+    active.straggler_sum.emplace(active.context);
   }
   while (!early_.empty() && early_.begin()->first == seq) {
     auto [from, message] = std::move(early_.extract(early_.begin()).mapped());
@@ -88,9 +88,9 @@ void Participant::handle_local(Time now, Seq seq, uint32_t piece, Addend addend)
   if (ledger_.frozen()) return;
   Active& active = active_.at(seq);
   if (active.busy_since == kNever) {
-    const Duration usual = selector_.usual_time(active.channel.operation());
+    const Duration usual = selector_.usual_time(active.context.operation());
     active.busy_since = now;
-    active.grace = now + std::max(kGraceRoundTrips * patience_.get(), usual / kGraceDivisor);
+    active.grace = now + std::max(kGraceRoundTrips * late_threshold_.get(), usual / kGraceDivisor);
   }
   note_activity(now, active);
   active.schedule->handle_local(piece, std::move(addend));
@@ -114,7 +114,7 @@ void Participant::handle_ahead(Time now, Seq seq, uint32_t piece, Addend addend)
 void Participant::handle_arrival(Time now, Seq seq, Bytes partial, const Arrivals& arrivals) {
   Active& active = active_.at(seq);
   active.arrived = true;
-  if (active.channel.operation().first == 0) call_arrival_ = now;
+  if (active.context.operation().first == 0) call_arrival_ = now;
   active.arrival = call_arrival_;
   active.arrivals = arrivals;
   active.stall = now + kStall;
@@ -134,8 +134,8 @@ void Participant::handle_message(Time now, NodeId from, Message message) {
   if (from >= layout_.node_count() || from == self_) return;
   if (Agreement::handles(message)) {
     agreement_.handle_message(now, from, message);
-  } else if (RollCall::handles(message)) {
-    roll_call_.handle_message(from, message);
+  } else if (AbsenceQuery::handles(message)) {
+    absence_query_.handle_message(from, message);
   } else if (Active* active = find(message.seq)) {
     deliver(now, *active, from, std::move(message));
   } else {
@@ -146,7 +146,7 @@ void Participant::handle_message(Time now, NodeId from, Message message) {
 }
 
 void Participant::deliver(Time now, Active& active, NodeId from, Message message) {
-  const Operation& operation = active.channel.operation();
+  const Operation& operation = active.context.operation();
   if (message.operation != operation) {
     // Only a probe is known to speak for all of its node's ranks.
     if (std::holds_alternative<Probe>(message.topic))
@@ -166,22 +166,22 @@ void Participant::deliver(Time now, Active& active, NodeId from, Message message
 
 // Nothing if only a faulty peer can have given cause for one.
 Refetcher* Participant::refetcher_of(Active& active) {
-  if (!active.arrived || !can_refetch(options_.algorithm, active.channel.operation()))
+  if (!active.arrived || !can_refetch(options_.algorithm, active.context.operation()))
     return nullptr;
   if (!active.refetcher)
-    active.refetcher = std::make_unique<Refetcher>(active.channel, *active.schedule);
+    active.refetcher = std::make_unique<Refetcher>(active.context, *active.schedule);
   return active.refetcher.get();
 }
 
 void Participant::offer_early(Seq seq, const std::optional<Bytes>& small_result) {
   if (!small_result) return;
   ledger_.record_early_result(seq, *small_result);
-  host_.output_arrived();
+  io_.output_arrived();
 }
 
 void Participant::handle_sent(Time now, Seq seq) {
   if (Active* active = find(seq)) {
-    active->channel.note_sent();
+    active->context.note_sent();
     note_activity(now, *active);
   } else {
     note_sent_after_commit(seq);
@@ -197,18 +197,18 @@ void Participant::note_sent_after_commit(Seq seq) {
                                                           : unsent_after_commit_.begin()->first);
 }
 
-void Participant::handle_job_done(Time now, const Job& job, Payload output) {
-  if (!find(job.seq) || ledger_.frozen()) return;
-  Active& active = active_.at(job.seq);
+void Participant::handle_task_done(Time now, const ReduceTask& task, Payload output) {
+  if (!find(task.seq) || ledger_.frozen()) return;
+  Active& active = active_.at(task.seq);
   note_activity(now, active);
-  if (job.task == Job::Task::kUnpack) {
-    active.channel.handle_unpacked(job.piece, output);
-  } else if (job.task == Job::Task::kRefetch) {
-    active.refetcher->handle_job_done(job, std::move(output));
-  } else if (job.final && output->bytes == 0) {
-    if (Refetcher* refetcher = refetcher_of(active)) refetcher->start(job);
+  if (task.kind == ReduceTask::Kind::kUnpack) {
+    active.context.handle_unpacked(task.piece, output);
+  } else if (task.kind == ReduceTask::Kind::kRefetch) {
+    active.refetcher->handle_task_done(task, std::move(output));
+  } else if (task.final && output->bytes == 0) {
+    if (Refetcher* refetcher = refetcher_of(active)) refetcher->start(task);
   } else {
-    active.schedule->handle_job_done(job, std::move(output));
+    active.schedule->handle_task_done(task, std::move(output));
   }
   advance(now);
 }
@@ -216,7 +216,7 @@ void Participant::handle_job_done(Time now, const Job& job, Payload output) {
 void Participant::note_activity(Time now, Active& active) const {
   if (!active.schedule || !follows_arrivals(options_.algorithm)) return;
   const Duration busy = now - std::min(now, active.busy_since);
-  active.lull = now + std::max(patience_.get(), busy / kLullDivisor);
+  active.lull = now + std::max(late_threshold_.get(), busy / kLullDivisor);
 }
 
 void Participant::handle_timeout(Time now) {
@@ -229,20 +229,20 @@ void Participant::handle_timeout(Time now) {
     }
     if (active.lull <= now) {
       active.lull = kNever;
-      if (active.channel.drained()) active.schedule->handle_lull();
+      if (active.context.drained()) active.schedule->handle_lull();
     }
     if (active.stall <= now) {
       active.stall = kNever;
-      active.channel.tell((self_ + 1) % layout_.node_count(), Probe{});
+      active.context.tell((self_ + 1) % layout_.node_count(), Probe{});
       if (active.halo) active.halo->handle_stall();
     }
     if (active.overdue <= now) {
       active.overdue = kNever;
-      roll_call_.request(seq, 0);
+      absence_query_.request(seq, 0);
     }
     if (active.inquiry <= now) {
       active.inquiry = ledger_.frozen() ? kNever : now + kInquiryPeriod;
-      if (seq == ledger_.committed() + 1) roll_call_.request(seq, ++active.inquiries);
+      if (seq == ledger_.committed() + 1) absence_query_.request(seq, ++active.inquiries);
     }
   }
   advance(now);
@@ -257,14 +257,15 @@ Time Participant::poll_timeout() const {
   return earliest;
 }
 
-std::optional<Job> Participant::poll_job(Priority priority) {
+std::optional<ReduceTask> Participant::poll_task(Priority priority) {
   for (auto& [seq, active] : active_) {
-    std::optional<Job> job = active.refetcher ? active.refetcher->poll_job() : std::nullopt;
-    if (!job && active.schedule) job = active.schedule->poll_job(priority);
-    if (!job) job = active.channel.poll_unpacking();
-    if (!job) continue;
-    job->seq = seq;
-    return job;
+    std::optional<ReduceTask> task =
+        active.refetcher ? active.refetcher->poll_task() : std::nullopt;
+    if (!task && active.schedule) task = active.schedule->poll_task(priority);
+    if (!task) task = active.context.poll_unpacking();
+    if (!task) continue;
+    task->seq = seq;
+    return task;
   }
   return std::nullopt;
 }
@@ -281,12 +282,12 @@ void Participant::announce_output() {
   for (auto& [seq, active] : active_) {
     const uint32_t progress = active.output_progress();
     if (std::exchange(active.output_announced, progress) == progress) continue;
-    if (ledger_.awaited_locally(seq)) host_.output_arrived();
+    if (ledger_.awaited_locally(seq)) io_.output_arrived();
   }
 }
 
 bool Participant::needs_agreement(const Active& active) const {
-  const Kind kind = active.channel.operation().call.kind;
+  const Kind kind = active.context.operation().call.kind;
   return is_agreed(options_.algorithm) ||
          !(active.halo || (active.schedule && kind == Kind::kAllreduce));
 }
@@ -297,7 +298,7 @@ bool Participant::acknowledge_next(Time now) {
   if (!next || !next->holds_result()) return false;
   uint32_t unconfirmed_bytes = 0;
   for (auto entry = active_.begin(); entry != active_.upper_bound(seq); ++entry) {
-    unconfirmed_bytes += window_share(entry->second.channel.operation().small_result_bytes());
+    unconfirmed_bytes += window_share(entry->second.context.operation().small_result_bytes());
   }
   if (unconfirmed_bytes > kWindowResultBytes || seq > ledger_.committed() + kWindow) return false;
 
@@ -311,20 +312,20 @@ bool Participant::acknowledge_next(Time now) {
                          .arrivals = next->arrivals.shifted(-now),
                          .queue = {std::exchange(longest_queue_, {}), self_},
                          .damaged = std::exchange(damaged_, {})};
-  agreement_.report(now, seen, seq, next->channel.operation(), next->partial);
+  agreement_.report(now, seen, seq, next->context.operation(), next->partial);
   return true;
 }
 
 // A baseline's operation ends when this node has its result. What it still has to send goes out
 // behind the ranks' backs, for a window at most, and the ledger keeps that memory from reuse.
 bool Participant::commit_alone(Active& active) {
-  const Seq seq = active.channel.seq();
+  const Seq seq = active.context.seq();
   if (seq != ledger_.committed() + 1 || ledger_.reusable(seq - 1) + kWindow < seq) return false;
   if (!ledger_.acknowledge(seq)) return false;
   ledger_.record_result(seq, {});
   if (layout_.is_witness(self_) && !ledger_.vote(seq)) return false;
-  if (!active.channel.drained()) {
-    unsent_after_commit_[seq] = active.channel.unsent();
+  if (!active.context.drained()) {
+    unsent_after_commit_[seq] = active.context.unsent();
     ledger_.set_oldest_sending(unsent_after_commit_.begin()->first);
   }
   commit(seq);
@@ -339,27 +340,27 @@ bool Participant::commit_next() {
   // A witness recorded it when it voted, and recovery may be reading that record.
   if (!layout_.is_witness(self_)) ledger_.record_result(seq, decision->result);
   const Observation seen = decision->seen;
-  const Operation operation = active_.at(seq).channel.operation();
+  const Operation operation = active_.at(seq).context.operation();
   learn(seq, seen);
   commit(seq);
-  keep_tally(operation, seen);
+  keep_stats(operation, seen);
   return true;
 }
 
-void Participant::keep_tally(const Operation& operation, const Observation& seen) const {
-  if (!options_.tally || !is_agreed(options_.algorithm)) return;
-  options_.tally->add(layout_, seen, patience_.get());
-  options_.tally->note_choice(operation, selector_);
+void Participant::keep_stats(const Operation& operation, const Observation& seen) const {
+  if (!options_.stats || !is_agreed(options_.algorithm)) return;
+  options_.stats->add(layout_, seen, late_threshold_.get());
+  options_.stats->note_choice(operation, selector_);
 }
 
 void Participant::learn(Seq seq, const Observation& seen) {
   if (!is_agreed(options_.algorithm)) return;
   if (seen.arrivals.local_wait < Arrivals::kLongest) ledger_.record_local_completion(seq);
-  if (seen.plausible()) patience_.observe(seen.round_trip);
+  if (seen.plausible()) late_threshold_.observe(seen.round_trip);
   if (seen.plausible() && follows_arrivals(options_.algorithm)) {
-    const Operation& operation = active_.at(seq).channel.operation();
+    const Operation& operation = active_.at(seq).context.operation();
     selector_.observe(operation, ledger_.shapes_for(seq), seen.since_arrival,
-                      patience_.round_trip(), seen.sends_are_dear != 0);
+                      late_threshold_.round_trip(), seen.sends_are_dear != 0);
     forecast_.observe(operation, seen);
   }
   ledger_.record_shapes(seq, selector_.shapes(), forecast_.stragglers());
@@ -370,9 +371,9 @@ void Participant::commit(Seq seq) {
     truncation_pauses_.note(seq, *refetcher, ledger_);
   ledger_.commit(seq);
   agreement_.forget(seq);
-  roll_call_.forget(seq);
+  absence_query_.forget(seq);
   active_.erase(seq);
-  host_.committed(seq);
+  io_.committed(seq);
 }
 
 // A mismatch waits until the operations before it have committed, so that those succeed.
@@ -380,10 +381,10 @@ void Participant::complain_about_oldest() {
   if (complained_ || active_.empty()) return;
   const Active& oldest = active_.begin()->second;
   if (oldest.halo && oldest.halo->complaint()) {
-    host_.complain(*oldest.halo->complaint());
+    io_.complain(*oldest.halo->complaint());
   } else if (oldest.arrived && oldest.dissenter) {
     const auto& [node, call] = *oldest.dissenter;
-    host_.complain(call_mismatch(layout_, node, call, self_, oldest.channel.operation().call));
+    io_.complain(call_mismatch(layout_, node, call, self_, oldest.context.operation().call));
   } else {
     return;
   }

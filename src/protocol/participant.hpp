@@ -10,8 +10,9 @@
 //                     is a source of;
 //   handle_arrival    all local ranks have entered, with the same call. May precede handle_local.
 //
-// After any handle_ method, the driver runs what poll_job offers and wakes at poll_timeout. The
-// participant answers through its Host, and through the ledger, from which ranks learn of success.
+// After any handle_ method, the driver runs what poll_task offers and wakes at poll_timeout. The
+// participant answers through its NodeIo, and through the ledger, from which ranks learn of
+// success.
 //
 // With local completion a rank takes its output before the commit, so whatever a node sends must be
 // right even if the operation fails. A rank that has been given an error may overwrite an input
@@ -20,14 +21,14 @@
 
 #include <map>
 
+#include "protocol/commit/absence_query.hpp"
 #include "protocol/commit/agreement.hpp"
-#include "protocol/commit/roll_call.hpp"
 #include "protocol/commit/straggler_sum.hpp"
 #include "protocol/plan/straggler_forecast.hpp"
 #include "protocol/schedule/halo_exchange.hpp"
 #include "protocol/schedule/refetch.hpp"
 #include "protocol/schedule/schedule.hpp"
-#include "protocol/stats/tally.hpp"
+#include "protocol/stats/comm_stats.hpp"
 
 namespace lc::protocol {
 
@@ -35,14 +36,14 @@ class Participant {
  public:
   struct Options {
     Algorithm algorithm = Algorithm::kLatecomer;
-    std::optional<Duration> patience;  // To force one.
+    std::optional<Duration> late_threshold;  // To force one.
     // How long an operation may wait for a rank to enter it. Zero is for ever.
     Duration deadline{0};
     Tuning tuning;
-    Tally* tally = nullptr;  // To be kept up to date, if anybody is to read it.
+    CommStats* stats = nullptr;  // To be kept up to date, if anybody is to read it.
   };
 
-  Participant(const Layout& layout, NodeId self, Ledger& ledger, Host& host, Options options);
+  Participant(const Layout& layout, NodeId self, Ledger& ledger, NodeIo& io, Options options);
 
   // Nodes need not agree on `slow_link`, which means that bytes or messages are dear.
   void handle_entry(Time now, Seq seq, const Operation& operation, bool slow_link = false);
@@ -55,9 +56,9 @@ class Participant {
   void handle_arrival(Time now, Seq seq, Bytes partial, const Arrivals& arrivals = {});
 
   void handle_message(Time now, NodeId from, Message message);
-  // A payload of this operation has left the node. Once for each that was given to Host::send.
+  // A payload of this operation has left the node. Once for each that was given to NodeIo::send.
   void handle_sent(Time now, Seq seq);
-  void handle_job_done(Time now, const Job& job, Payload output);
+  void handle_task_done(Time now, const ReduceTask& task, Payload output);
   void handle_timeout(Time now);
   // Payloads are waiting this long in front of this node's link.
   void handle_queue_delay(Duration delay) { longest_queue_ = std::max(longest_queue_, delay); }
@@ -66,16 +67,16 @@ class Participant {
   // See Pacer::sends_are_dear. Nodes need not agree.
   void set_sends_are_dear(bool dear) { sends_are_dear_ = dear; }
 
-  std::optional<Job> poll_job(Priority priority);
+  std::optional<ReduceTask> poll_task(Priority priority);
   Time poll_timeout() const;
 
-  Duration patience() const { return patience_.get(); }
+  Duration late_threshold() const { return late_threshold_.get(); }
   const Selector& selector() const { return selector_; }
 
  private:
   // An operation that a local rank has entered and that is not committed yet.
   struct Active {
-    Channel channel;
+    OpContext context;
     std::unique_ptr<Schedule> schedule;
     std::optional<HaloExchange> halo;
     std::optional<StragglerSum> straggler_sum;
@@ -94,7 +95,7 @@ class Participant {
     uint32_t output_announced = 0;
     std::unique_ptr<Refetcher> refetcher;  // Only once it is needed.
 
-    bool has_all_pieces() const { return schedule->finished() && channel.all_stored(); }
+    bool has_all_pieces() const { return schedule->finished() && context.all_stored(); }
     bool holds_result() const;
     // Grows whenever a local rank may have got the last of its output.
     uint32_t output_progress() const;
@@ -114,20 +115,20 @@ class Participant {
   bool commit_next();
   void learn(Seq seq, const Observation& seen);
   void commit(Seq seq);
-  void keep_tally(const Operation& operation, const Observation& seen) const;
+  void keep_stats(const Operation& operation, const Observation& seen) const;
   bool needs_agreement(const Active& active) const;
   void complain_about_oldest();
 
   const Layout& layout_;
   NodeId self_;
   Ledger& ledger_;
-  Host& host_;
+  NodeIo& io_;
   Options options_;
-  Patience patience_;
+  LateThreshold late_threshold_;
   Selector selector_;
   StragglerForecast forecast_;
   Agreement agreement_;
-  RollCall roll_call_;
+  AbsenceQuery absence_query_;
   std::map<Seq, Active> active_;
   std::multimap<Seq, std::pair<NodeId, Message>> early_;  // For operations not entered yet.
   std::map<Seq, uint32_t> unsent_after_commit_;           // Payloads, of a baseline.

@@ -8,7 +8,7 @@ namespace lc::protocol::recovery {
 
 namespace {
 
-constexpr size_t kEarlyNewsKept = 64;
+constexpr size_t kEarlyGossipKept = 64;
 
 Archive::Audience audience_of(const Membership& member, Rank first) {
   Archive::Audience audience{member.members[first]};
@@ -27,7 +27,7 @@ Supervisor::Supervisor(const Timing& timing, DatagramSink& sink, Time real_now,
       is_running_(std::move(is_running)),
       clock_(timing.longest_gap, timing.heartbeat, real_now),
       detector_(timing_, clock_, sink),
-      stand_ins_(timing_, is_running_),
+      proxies_(timing_, is_running_),
       ingress_(timing_),
       archive_(timing_, sink) {}
 
@@ -53,7 +53,7 @@ bool Supervisor::leave(CommId comm, Time real_now) {
   const bool orderly =
       !watched.reported && member.ledger->promises().acked == member.ledger->committed();
   if (orderly) {
-    Knowledge last_word = read_commits(*member.ledger);
+    RecoveryState last_word = read_commits(*member.ledger);
     last_word.ended = true;
     if (watched.recovery) last_word.merge(watched.recovery->known());
     archive_.keep(comm, last_word);
@@ -136,7 +136,7 @@ void Supervisor::handle_lost(JobRank peer, const std::string& reason, Time real_
 
 Time Supervisor::advance(Time real_now) {
   const Time now = set_time(real_now);
-  replay_early_news();
+  replay_early_gossip();
   if (now >= round_due_at_ || round_unfinished_) run_round(now);
   Time next = round_due_at_;
   for (auto at = recoveries_due_at_.begin(); at != recoveries_due_at_.end();) {
@@ -183,24 +183,24 @@ void Supervisor::handle(JobRank from, const Heartbeat& heartbeat) {
   for (const CommId comm : heartbeat.comms) tell_if_over(from, comm);
 }
 
-void Supervisor::handle(JobRank from, const News& news) {
-  if (news.knowledge.conclusive()) archive_.confirmed(from, news.comm);
-  const auto found = watched_.find(news.comm);
+void Supervisor::handle(JobRank from, const StateGossip& gossip) {
+  if (gossip.state.conclusive()) archive_.confirmed(from, gossip.comm);
+  const auto found = watched_.find(gossip.comm);
   if (found == watched_.end()) {
-    if (!news.wants_reply || tell_if_over(from, news.comm)) return;
-    if (news.archived) keep_early(from, news);
-    sink_.send(from, encode(Shrug{news.comm, news.archived}));
+    if (!gossip.wants_reply || tell_if_over(from, gossip.comm)) return;
+    if (gossip.archived) keep_early(from, gossip);
+    sink_.send(from, encode(UnknownComm{gossip.comm, gossip.archived}));
   } else if (const std::optional<Rank> rank = found->second.member.rank_of(from)) {
-    recover(found->second).handle_news(*rank, news);
+    recover(found->second).handle_gossip(*rank, gossip);
   }
 }
 
-void Supervisor::handle(JobRank from, const Shrug& shrug) {
-  if (shrug.kept) archive_.declined(from, shrug.comm);
-  const auto found = watched_.find(shrug.comm);
+void Supervisor::handle(JobRank from, const UnknownComm& unknown) {
+  if (unknown.kept) archive_.declined(from, unknown.comm);
+  const auto found = watched_.find(unknown.comm);
   if (found == watched_.end() || !found->second.recovery) return;
   if (const std::optional<Rank> rank = found->second.member.rank_of(from)) {
-    recover(found->second).handle_shrug(*rank);
+    recover(found->second).handle_unknown_comm(*rank);
   }
 }
 
@@ -214,19 +214,19 @@ void Supervisor::handle(JobRank from, const Withdrawal& withdrawal) {
 }
 
 // Only a process to which the communicator is sound, or still unknown, takes part in vouching.
-void Supervisor::handle(JobRank from, const Detour& detour) {
-  const auto found = watched_.find(detour.comm);
+void Supervisor::handle(JobRank from, const IndirectProbe& indirect) {
+  const auto found = watched_.find(indirect.comm);
   const bool watching = found != watched_.end();
-  if (watching ? found->second.recovery != nullptr : tell_if_over(from, detour.comm)) return;
-  if (detour.leg != Detour::Leg::kBackHome) return pass_on(detour, from, sink_);
+  if (watching ? found->second.recovery != nullptr : tell_if_over(from, indirect.comm)) return;
+  if (indirect.leg != IndirectProbe::Leg::kBackHome) return pass_on(indirect, from, sink_);
   if (!watching) return;
-  if (const std::optional<Rank> peer = found->second.member.rank_of(detour.far_end)) {
-    found->second.detours.handle_answer(*peer, detour.sent_at, clock_.now());
+  if (const std::optional<Rank> peer = found->second.member.rank_of(indirect.far_end)) {
+    found->second.indirect_probes.handle_answer(*peer, indirect.sent_at, clock_.now());
   }
 }
 
-void Supervisor::handle(JobRank /*from*/, const StandIn& stand_in) {
-  detector_.handle_stand_in(stand_in, clock_.now());
+void Supervisor::handle(JobRank /*from*/, const ProxyHeartbeat& proxy) {
+  detector_.handle_proxy_heartbeat(proxy, clock_.now());
 }
 
 bool Supervisor::tell_if_over(JobRank to, CommId comm) {
@@ -241,28 +241,28 @@ bool Supervisor::tell_if_over(JobRank to, CommId comm) {
   return withdrawn;
 }
 
-void Supervisor::keep_early(JobRank from, const News& news) {
-  for (auto& [sender, kept] : early_news_) {
-    if (kept.comm != news.comm) continue;
-    kept.knowledge.merge(news.knowledge);
+void Supervisor::keep_early(JobRank from, const StateGossip& gossip) {
+  for (auto& [sender, kept] : early_gossip_) {
+    if (kept.comm != gossip.comm) continue;
+    kept.state.merge(gossip.state);
     return;
   }
-  if (early_news_.size() == kEarlyNewsKept) early_news_.pop_front();
-  early_news_.emplace_back(from, news);
+  if (early_gossip_.size() == kEarlyGossipKept) early_gossip_.pop_front();
+  early_gossip_.emplace_back(from, gossip);
 }
 
-void Supervisor::replay_early_news() {
-  for (auto at = early_news_.begin(); at != early_news_.end();) {
+void Supervisor::replay_early_gossip() {
+  for (auto at = early_gossip_.begin(); at != early_gossip_.end();) {
     const bool joined = watched_.contains(at->second.comm);
     if (joined) handle(at->first, at->second);
-    at = joined ? early_news_.erase(at) : std::next(at);
+    at = joined ? early_gossip_.erase(at) : std::next(at);
   }
 }
 
 Time Supervisor::advance_recovery(CommId comm, Time now) {
   Watched& watched = watched_.at(comm);
   const Time due_at = watched.recovery->advance(now);
-  const Knowledge& known = watched.recovery->known();
+  const RecoveryState& known = watched.recovery->known();
   const bool first_report =
       !watched.reported && (known.conclusive() || watched.recovery->gave_up());
   if (first_report || known.conclusive()) archive_recovery(watched);

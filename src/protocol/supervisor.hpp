@@ -5,23 +5,23 @@
 // of events and whenever the time that `advance` last returned has come. Any call may be repeated
 // after it has failed for want of memory; a datagram may then also be dropped.
 //
-// A rank watches the next few ranks of its node by their pulses on the Board, its partners on other
-// nodes by heartbeats (see Overlay), and peers to which data has stalled by probes. Suspicion
-// starts a Recovery, which ends in an Outcome and leaves a last word in the Archive.
+// A rank watches the next few ranks of its node by their pulses on the RecoveryBoard, its partners
+// on other nodes by heartbeats (see Overlay), and peers to which data has stalled by probes.
+// Suspicion starts a Recovery, which ends in an Outcome and leaves a last word in the Archive.
 //
-// A silent peer is not lost if it only lacks a core (see StandIns), nor if its heartbeats wait in
-// a queue (see Ingress), nor if it answers by a Detour: then only the link is. That is no fault
-// until data stalls on the link, and then it gets all the time that the deadline allows. The ballot
-// is quick in that case: had anyone been lost, that peer included, its neighbours would not have
-// waited.
+// A silent peer is not lost if it only lacks a core (see ProxyHeartbeats), nor if its heartbeats
+// wait in a queue (see IngressMonitor), nor if it answers by an IndirectProbe: then only the link
+// is. That is no fault until data stalls on the link, and then it gets all the time that the
+// deadline allows. The ballot is quick in that case: had anyone been lost, that peer included, its
+// neighbours would not have waited.
 
 #include <map>
 
 #include "protocol/detection/detector.hpp"
-#include "protocol/detection/detours.hpp"
-#include "protocol/detection/ingress.hpp"
-#include "protocol/detection/inquiry.hpp"
-#include "protocol/detection/stand_ins.hpp"
+#include "protocol/detection/indirect_probes.hpp"
+#include "protocol/detection/ingress_monitor.hpp"
+#include "protocol/detection/node_probe.hpp"
+#include "protocol/detection/proxy_heartbeats.hpp"
 #include "protocol/recovery/archive.hpp"
 #include "protocol/recovery/recovery.hpp"
 #include "protocol/recovery/withdrawals.hpp"
@@ -82,8 +82,8 @@ class Supervisor {
   struct Watched {
     Membership member;
     std::array<Time, kLocalRanksWatched> pulses{};
-    Detours detours;
-    std::array<Inquiry, 2> inquiries;    // By Side, if this is the node's first rank.
+    IndirectProbes indirect_probes;
+    std::array<NodeProbe, 2> inquiries;  // By Side, if this is the node's first rank.
     std::unique_ptr<Recovery> recovery;  // Once frozen.
     bool reported = false;
     bool deputy = false;
@@ -92,16 +92,16 @@ class Supervisor {
   Time set_time(Time real_now);
   Recovery& recover(Watched& watched);
   void handle(JobRank from, const Heartbeat& heartbeat);
-  void handle(JobRank from, const News& news);
-  void handle(JobRank from, const Shrug& shrug);
+  void handle(JobRank from, const StateGossip& gossip);
+  void handle(JobRank from, const UnknownComm& unknown);
   void handle(JobRank from, const Withdrawal& withdrawal);
-  void handle(JobRank from, const Detour& detour);
-  void handle(JobRank from, const StandIn& stand_in);
+  void handle(JobRank from, const IndirectProbe& indirect);
+  void handle(JobRank from, const ProxyHeartbeat& proxy);
 
   // Returns whether `comm` is over for this process, or will never begin. If so, says that to `to`.
   bool tell_if_over(JobRank to, CommId comm);
-  void keep_early(JobRank from, const News& news);
-  void replay_early_news();
+  void keep_early(JobRank from, const StateGossip& gossip);
+  void replay_early_gossip();
 
   void run_round(Time now);
   void check_peers(Watched& watched, Time now);
@@ -125,15 +125,15 @@ class Supervisor {
   const IsRunning is_running_;
   RunningClock clock_;
   Detector detector_;
-  StandIns stand_ins_;
-  Ingress ingress_;
+  ProxyHeartbeats proxies_;
+  IngressMonitor ingress_;
   Archive archive_;
   Withdrawals withdrawals_;
   std::map<CommId, Watched> watched_;
   std::map<CommId, Time> recoveries_due_at_;
   // Last words on communicators that this process has not joined yet; their senders may soon be
   // gone.
-  std::deque<std::pair<JobRank, News>> early_news_;
+  std::deque<std::pair<JobRank, StateGossip>> early_gossip_;
   std::map<JobRank, Time> stalled_at_;
   std::vector<std::pair<CommId, Outcome>> outcomes_;
   std::set<CommId> unknown_;

@@ -28,13 +28,13 @@ void Supervisor::run_round(Time now) {
     if (!watched.recovery && member.ledger->frozen()) recover(watched);
     // Once it is urgent, more suspicion adds nothing, and probes would fill a paused peer's buffer.
     if (!watched.reported && !(watched.recovery && watched.recovery->known().urgent)) {
-      stand_ins_.cover(member, clock_.to_real(now));
+      proxies_.cover(member, clock_.to_real(now));
       check_peers(watched, now);
     }
     if (!watched.reported) inquire(watched, now);
     ingress_.pool(member);
   }
-  stand_ins_.finish_round(sink_, clock_.to_real(now));
+  proxies_.finish_round(sink_, clock_.to_real(now));
   detector_.finish_round(now);
   if (now >= warming_due_at_ && !watched_.empty()) {
     keep_paths_warm();
@@ -57,7 +57,7 @@ void Supervisor::check_peers(Watched& watched, Time now) {
 
 void Supervisor::check_local_ranks(Watched& watched, Time now) {
   const Membership& member = watched.member;
-  const Board board = member.board();
+  const RecoveryBoard board = member.board();
   const std::span<const Rank> local = member.local_ranks();
   for (uint32_t i = 0; i < kLocalRanksWatched && i + 1 < local.size(); ++i) {
     const uint32_t index = member.watched_index(i);
@@ -76,7 +76,7 @@ void Supervisor::check_local_ranks(Watched& watched, Time now) {
 // A silence that has begun is seen to its end, since the lanes would start counting afresh.
 void Supervisor::check_as_deputy(Watched& watched, Time now) {
   const Membership& member = watched.member;
-  const bool needed = stand_ins_.needs_deputy(member, clock_.to_real(now));
+  const bool needed = proxies_.needs_deputy(member, clock_.to_real(now));
   if (!std::exchange(watched.deputy, needed) && !needed) return;
   for (const Rank partner : member.partners_of(member.local_ranks().front())) {
     const Duration silence = check_peer(watched, partner, Detector::Contact::kDeputy, now);
@@ -93,8 +93,8 @@ Duration Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact c
   if (left <= Duration(0)) suspect(watched, peer, silence);
   if (left <= Duration(0) || silence < timing_.overdue || left > timing_.silence) return silence;
   round_due_at_ = std::min(round_due_at_, now + std::min(timing_.probe, left));
-  if (silence >= timing_.detour && !member.is_local(peer) && !watched.recovery) {
-    watched.detours.probe(member, peer, timing_, sink_, now);
+  if (silence >= timing_.indirect && !member.is_local(peer) && !watched.recovery) {
+    watched.indirect_probes.probe(member, peer, timing_, sink_, now);
   }
   return silence;
 }
@@ -104,7 +104,7 @@ Duration Supervisor::time_left(Watched& watched, Rank peer, const Detector::Sile
                                Time now) {
   const Membership& member = watched.member;
   const Duration limit = silence_limit(member, peer);
-  const Duration unvouched = watched.detours.unvouched(peer, now);
+  const Duration unvouched = watched.indirect_probes.unvouched(peer, now);
   const Duration since_heard = std::min(silence.total, unvouched);
   if (member.is_local(peer)) return limit - since_heard;
   ingress_.note_heartbeat(clock_.to_real(now - silence.total - silence.queued));
@@ -130,10 +130,10 @@ void Supervisor::note_silence(Watched& watched, Rank peer, Duration left, Time n
 void Supervisor::inquire(Watched& watched, Time now) {
   const Membership& member = watched.member;
   for (const Side side : kSides) {
-    Inquiry& inquiry = watched.inquiries[static_cast<size_t>(side)];
+    NodeProbe& node_probe = watched.inquiries[static_cast<size_t>(side)];
     round_due_at_ =
-        std::min(round_due_at_, inquiry.advance(member, member.neighbour(side), detector_, now));
-    if (inquiry.found_nobody() && watched.recovery) recover(watched).accuse(side);
+        std::min(round_due_at_, node_probe.advance(member, member.neighbour(side), detector_, now));
+    if (node_probe.found_nobody() && watched.recovery) recover(watched).accuse(side);
   }
 }
 
@@ -154,7 +154,7 @@ void Supervisor::check_stalled(Watched& watched, Rank peer, Time now) {
   // A link that comes back at the last moment must be able to lose a few probes.
   const Duration gap = unanswered > timing_.silence ? timing_.probe / 2 : timing_.probe;
   round_due_at_ = std::min(round_due_at_, now + std::min(gap, left));
-  if (unanswered < timing_.detour || watched.recovery) return;
+  if (unanswered < timing_.indirect || watched.recovery) return;
   const std::span<const Rank> ranks = member.layout->ranks_on(member.layout->node_of(peer));
   const Rank neighbour = ranks[mix(probes_beside_++) % ranks.size()];
   if (neighbour != peer) detector_.probe_beside(process, member.members[neighbour]);

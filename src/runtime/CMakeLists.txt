@@ -1,4 +1,4 @@
-lc_component(crowding SOURCES crowding.cpp)
+lc_component(core_budget SOURCES core_budget.cpp)
 lc_component(watchdog SOURCES process_state.cpp watchdog.cpp LINKS lc_recovery lc_net)
 
 add_library(latecomer SHARED
@@ -7,24 +7,24 @@ add_library(latecomer SHARED
   api_errors.cpp
   arena.cpp
   arguments.cpp
-  collector.cpp
   comm_driver.cpp
   communicator.cpp
   communicator_failure.cpp
   communicator_waiting.cpp
   driver_lease.cpp
-  engine.cpp
+  failure_monitor.cpp
   fork.cpp
   group.cpp
   history.cpp
+  input_stager.cpp
   lifecycle.cpp
-  poster.cpp
   process.cpp
+  progress_engine.cpp
+  result_copier.cpp
   trace.cpp
-  vigil.cpp
-  wording.cpp)
+  failure_text.cpp)
 target_include_directories(latecomer PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_compile_definitions(latecomer PRIVATE LATECOMER_VERSION="${PROJECT_VERSION}")
-target_link_libraries(latecomer PRIVATE lc_bootstrap lc_crowding lc_shm lc_status lc_watchdog)
+target_link_libraries(latecomer PRIVATE lc_bootstrap lc_core_budget lc_shm lc_status lc_watchdog)
 target_link_options(latecomer PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 set_target_properties(latecomer PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})

@@ -55,7 +55,7 @@ lc_status lc_comm_free(lc_comm* comm) {
 }
 
 int lc_comm_rank(const lc_comm* comm) {
-  return comm ? static_cast<int>(with_rank(comm, 0)->group().membership.rank) : -1;
+  return comm ? static_cast<int>(with_rank(comm, 0)->group().info.rank) : -1;
 }
 
 int lc_comm_size(const lc_comm* comm) {
@@ -94,7 +94,7 @@ lc_status lc_comm_create(lc_comm* comm, const int* ranks, size_t rank_count,
               "a listed rank does not exist, or is there twice");
       listed[rank] = true;
     }
-    require(listed[group.membership.rank], "this rank is not in the list");
+    require(listed[group.info.rank], "this rank is not in the list");
     *part = wrap(create(unwrap(comm), members, {allgather, context}));
   });
 }

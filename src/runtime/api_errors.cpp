@@ -2,7 +2,7 @@
 
 #include "base/out_of_memory.hpp"
 #include "runtime/api_support.hpp"
-#include "runtime/wording.hpp"
+#include "runtime/failure_text.hpp"
 
 namespace lc::runtime {
 

@@ -9,13 +9,13 @@ namespace lc::runtime {
 namespace {
 
 constexpr uint64_t slab_bytes_for(uint64_t block_bytes) {
-  return block_bytes < node::kPageBytes ? node::kPageBytes : std::max<uint64_t>(block_bytes, kMiB);
+  return block_bytes < shm::kPageBytes ? shm::kPageBytes : std::max<uint64_t>(block_bytes, kMiB);
 }
 
 }  // namespace
 
 struct Arena::Lease : SharedBlock {
-  Lease(std::shared_ptr<Arena> owner, node::Address place, uint64_t size)
+  Lease(std::shared_ptr<Arena> owner, shm::Address place, uint64_t size)
       : SharedBlock{{size}, place, owner->memory_->at(place, size).data()},
         arena(std::move(owner)) {}
   Lease(const Lease&) = delete;
@@ -27,17 +27,17 @@ struct Arena::Lease : SharedBlock {
   std::optional<size_t> slab;  // None for a view.
 };
 
-std::shared_ptr<SharedBlock> Arena::view(node::Address address, uint64_t bytes) {
+std::shared_ptr<SharedBlock> Arena::view(shm::Address address, uint64_t bytes) {
   return std::make_shared<Lease>(shared_from_this(), address, bytes);
 }
 
 std::shared_ptr<SharedBlock> Arena::allocate(uint64_t bytes) {
-  if (bytes > node::kLargestFileBytes) throw Error(LC_ERR_RESOURCE, "out of shared memory");
+  if (bytes > shm::kLargestFileBytes) throw Error(LC_ERR_RESOURCE, "out of shared memory");
   const uint64_t size = std::bit_ceil(std::max<uint64_t>(bytes, kCacheLineBytes));
   FreeList& list = free_list(size);
   if (list.blocks.empty()) add_slab(size);
   const Block block = list.blocks.back();
-  const node::Address address{node::Address::kBlocks, 0, block.offset};
+  const shm::Address address{shm::Address::kBlocks, 0, block.offset};
   auto lease = std::make_shared<Lease>(shared_from_this(), address, bytes);
   lease->slab = block.slab;
   ++slabs_[block.slab].blocks_in_use;
@@ -86,10 +86,10 @@ std::optional<size_t> Arena::take_spare_slab(uint64_t slab_bytes) {
 }
 
 void Arena::trim() {
-  for (size_t power = std::countr_zero(node::kPageBytes); power < free_.size(); ++power) {
+  for (size_t power = std::countr_zero(shm::kPageBytes); power < free_.size(); ++power) {
     FreeList& list = free_[power];
     for (; list.trimmed < list.idle; ++list.trimmed) {
-      memory_->discard({node::Address::kBlocks, 0, list.blocks[list.trimmed].offset},
+      memory_->discard({shm::Address::kBlocks, 0, list.blocks[list.trimmed].offset},
                        uint64_t{1} << power);
     }
     list.idle = list.blocks.size();

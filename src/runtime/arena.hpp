@@ -10,7 +10,7 @@ namespace lc::runtime {
 
 // The runtime's protocol::Block: bytes in a communicator's shared memory.
 struct SharedBlock : protocol::Block {
-  node::Address address{};
+  shm::Address address{};
   std::byte* data = nullptr;
   mutable std::optional<uint64_t> checksum;  // For net::Body.
 
@@ -27,10 +27,10 @@ struct SharedBlock : protocol::Block {
 // pieces of its own size, share their pages.
 class Arena : public std::enable_shared_from_this<Arena> {
  public:
-  explicit Arena(std::shared_ptr<node::CommMemory> memory) : memory_(std::move(memory)) {}
+  explicit Arena(std::shared_ptr<shm::CommMemory> memory) : memory_(std::move(memory)) {}
 
   // Memory that somebody else looks after.
-  std::shared_ptr<SharedBlock> view(node::Address address, uint64_t bytes);
+  std::shared_ptr<SharedBlock> view(shm::Address address, uint64_t bytes);
   // Memory that is reused once the payload is dropped. Its `bytes` may be lowered.
   std::shared_ptr<SharedBlock> allocate(uint64_t bytes);
   // Gives the system the pages of all blocks that have been free since the last call.
@@ -61,7 +61,7 @@ class Arena : public std::enable_shared_from_this<Arena> {
   std::optional<size_t> take_spare_slab(uint64_t slab_bytes);
   void give_back(Block block);
 
-  std::shared_ptr<node::CommMemory> memory_;
+  std::shared_ptr<shm::CommMemory> memory_;
   std::vector<Slab> slabs_;
   std::array<FreeList, 64> free_;  // By the logarithm of their size.
 };

@@ -64,8 +64,8 @@ void prepare(Request& request, const Group& group, const VectorArguments& argume
   request.out = static_cast<std::byte*>(arguments.out);
 
   const size_t size = sum::element_bytes(call.reduction().type);
-  const protocol::ElementRange given = call.input_of(group.membership.rank, group.members.size());
-  const protocol::ElementRange wanted = call.output_of(group.membership.rank, group.members.size());
+  const protocol::ElementRange given = call.input_of(group.info.rank, group.members.size());
+  const protocol::ElementRange wanted = call.output_of(group.info.rank, group.members.size());
   const Extent in(request.in, given.count * size);
   const Extent out(request.out, wanted.count * size);
   require(request.in != nullptr || in.bytes == 0, "the input buffer is null");

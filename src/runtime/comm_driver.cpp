@@ -9,11 +9,11 @@
 
 namespace lc::runtime {
 
-using node::HaloTable;
-using node::JobBoard;
 using protocol::FoldedPiece;
 using protocol::Message;
 using protocol::Payload;
+using shm::HaloTable;
+using shm::TaskBoard;
 
 // Long enough that faulting the pages in again is never a noticeable share of the time.
 constexpr Duration kTrimEvery = std::chrono::seconds(10);
@@ -24,10 +24,10 @@ CommDriver::CommDriver(std::shared_ptr<const Group> group, Services services,
       memory_(*group_->memory),
       services_(services),
       arena_(std::make_shared<Arena>(group_->memory)),
-      workbench_(memory_, group_->membership, services.paths),
-      engine_({group_->id(), group_->layout(), group_->membership.node(),
-               static_cast<uint32_t>(services.crowding.node_cores), memory_.ledger(),
-               memory_.commons().jobs, services.pacer, *this, *this, *this},
+      reducer_(memory_, group_->info, services.paths),
+      engine_({group_->id(), group_->layout(), group_->info.node(),
+               static_cast<uint32_t>(services.core_budget.node_cores), memory_.ledger(),
+               memory_.header().tasks, services.pacer, *this, *this, *this},
               options) {
   for (NodeId node = 0; node < group_->layout().node_count(); ++node) {
     node_of_engine_.emplace(group_->engine_of(node), node);
@@ -37,13 +37,13 @@ CommDriver::CommDriver(std::shared_ptr<const Group> group, Services services,
 std::shared_ptr<SharedBlock> CommDriver::place(const Message& message, uint64_t bytes) {
   const auto* result = std::get_if<protocol::Result>(&message.topic);
   if (result && message.seq > memory_.ledger().committed() && message.seq <= engine_.entered()) {
-    const node::Site& site = *workbench_.site(message.seq);
-    const bool fits = site.scheduled() && site.operation() == message.operation &&
-                      result->piece < site.operation().piece_count() &&
-                      site.piece_bytes(result->piece) == bytes;
+    const shm::OpState& op_state = *reducer_.op_state(message.seq);
+    const bool fits = op_state.scheduled() && op_state.operation() == message.operation &&
+                      result->piece < op_state.operation().piece_count() &&
+                      op_state.piece_bytes(result->piece) == bytes;
     // What lands is not verified yet, and must not touch a piece that is.
     if (fits && !memory_.slot(message.seq).stored[result->piece].load())
-      return arena_->view(site.result(result->piece), bytes);
+      return arena_->view(op_state.result(result->piece), bytes);
   }
   return arena_->allocate(bytes);
 }
@@ -73,7 +73,7 @@ void CommDriver::handle_message(Time now, JobRank from, Message message) {
 
 bool CommDriver::poll(Time now) {
   const bool news = engine_.poll(now);
-  if (const auto* complaint = workbench_.complaint(engine_.entered())) engine_.complain(*complaint);
+  if (const auto* complaint = reducer_.complaint(engine_.entered())) engine_.complain(*complaint);
   if (services_.may_give_back_pages && next_trim_ <= now) {
     arena_->trim();
     next_trim_ = now + kTrimEvery;
@@ -84,28 +84,28 @@ bool CommDriver::poll(Time now) {
 // ---- Memory ----
 
 engine::OpView* CommDriver::find(Seq seq) {
-  node::Site* site = workbench_.site(seq);
+  shm::OpState* op_state = reducer_.op_state(seq);
   // The opener saw that this process's rank had finished with the memory that it lent. If that was
   // another process, only this load shows the order to ThreadSanitizer.
-  if (site) memory_.seat(0).completed.load();
-  return site;
+  if (op_state) memory_.rank_state(0).completed.load();
+  return op_state;
 }
 
 CommDriver::RankHalo CommDriver::halo(Seq seq, uint32_t ticket) {
-  const node::Entry& entry = memory_.entry(seq, ticket);
-  const node::Membership& membership = group_->membership;
-  const Rank rank = membership.local_ranks()[entry.local_index];
+  const shm::Entry& entry = memory_.entry(seq, ticket);
+  const shm::CommInfo& info = group_->info;
+  const Rank rank = info.local_ranks()[entry.local_index];
   const HaloTable table(memory_, entry.input);
 
   protocol::HaloLists lists;
   for (const HaloTable::Item& item : table.sends()) {
-    if (membership.is_local(item.peer)) continue;
+    if (info.is_local(item.peer)) continue;
     lists.sends.push_back({{rank, item.peer, item.ordinal},
                            item.bytes > 0 ? arena_->view(item.data, item.bytes) : nullptr});
   }
   for (uint32_t index = 0; index < table.receives().size(); ++index) {
     const HaloTable::Item& item = table.receives()[index];
-    if (membership.is_local(item.peer)) continue;
+    if (info.is_local(item.peer)) continue;
     lists.receives.push_back({{item.peer, rank, item.ordinal}, item.bytes, index});
   }
   return {rank, std::move(lists)};
@@ -113,26 +113,26 @@ CommDriver::RankHalo CommDriver::halo(Seq seq, uint32_t ticket) {
 
 protocol::Arrivals CommDriver::arrivals(Seq seq) {
   protocol::Arrivals arrivals = memory_.arrivals(seq);
-  arrivals.rank = group_->membership.local_ranks()[arrivals.rank];
+  arrivals.rank = group_->info.local_ranks()[arrivals.rank];
   return arrivals;
 }
 
 Payload CommDriver::input(Seq seq, uint32_t ticket, uint32_t piece) {
-  const node::Site& site = *workbench_.site(seq);
-  return arena_->view(site.input(ticket, piece), site.piece_bytes(piece));
+  const shm::OpState& op_state = *reducer_.op_state(seq);
+  return arena_->view(op_state.input(ticket, piece), op_state.piece_bytes(piece));
 }
 
 Payload CommDriver::partial(Seq seq, uint32_t position, FoldedPiece folded) {
-  return arena_->view(workbench_.site(seq)->partial(position, folded.side), folded.bytes);
+  return arena_->view(reducer_.op_state(seq)->partial(position, folded.side), folded.bytes);
 }
 
 Bytes CommDriver::small_partial(Seq seq, FoldedPiece folded) {
-  const ByteView bytes = memory_.at(workbench_.site(seq)->partial(0, folded.side), folded.bytes);
+  const ByteView bytes = memory_.at(reducer_.op_state(seq)->partial(0, folded.side), folded.bytes);
   return {bytes.begin(), bytes.end()};
 }
 
 void CommDriver::store_result(Seq seq, uint32_t piece, const Payload& payload) {
-  const node::Address home = workbench_.site(seq)->result(piece);
+  const shm::Address home = reducer_.op_state(seq)->result(piece);
   const SharedBlock& block = SharedBlock::of(payload);
   if (block.address != home)
     std::memcpy(memory_.at(home, block.bytes).data(), block.data, block.bytes);
@@ -151,7 +151,7 @@ void CommDriver::store_halo(Seq seq, Rank rank, uint32_t index, const Payload& p
 void CommDriver::committed(Seq seq) {
   services_.paths.record({group_->id(), seq, "committed"});
   const bool tunnelled = services_.pacer.tunnelled();
-  if (memory_.commons().tunnelled != tunnelled) memory_.commons().tunnelled = tunnelled;
+  if (memory_.header().tunnelled != tunnelled) memory_.header().tunnelled = tunnelled;
   if (halo_blocks_.empty()) return;
   const Seq copied = memory_.completed_by_all();
   std::erase_if(halo_blocks_, [&](const auto& block) { return block.first <= copied; });
@@ -159,50 +159,51 @@ void CommDriver::committed(Seq seq) {
 
 // ---- Cores ----
 
-void CommDriver::prepare_job(uint32_t place, const protocol::Job& job) {
-  const node::Site& site = *workbench_.site(job.seq);
-  JobBoard::Job& posted = memory_.commons().jobs.at(place);
-  posted.reduction = group_->membership.reduction(site.operation().call);
-  posted.reduction.truncation = site.truncation(memory_.ledger(), job);
-  posted.count = site.operation().piece(job.piece).count;
-  std::shared_ptr<SharedBlock>& output = job_outputs_[place];
-  output = job.final ? arena_->view(site.result(job.piece), site.piece_bytes(job.piece))
-                     : arena_->allocate(sum::partial_capacity_bytes(posted.reduction, posted.count,
-                                                                    job.ranks()));
+void CommDriver::prepare_task(uint32_t place, const protocol::ReduceTask& task) {
+  const shm::OpState& op_state = *reducer_.op_state(task.seq);
+  TaskBoard::ReduceTask& posted = memory_.header().tasks.at(place);
+  posted.reduction = group_->info.reduction(op_state.operation().call);
+  posted.reduction.truncation = op_state.truncation(memory_.ledger(), task);
+  posted.count = op_state.operation().piece(task.piece).count;
+  std::shared_ptr<SharedBlock>& output = task_outputs_[place];
+  output = task.final ? arena_->view(op_state.result(task.piece), op_state.piece_bytes(task.piece))
+                      : arena_->allocate(sum::partial_capacity_bytes(posted.reduction, posted.count,
+                                                                     task.ranks()));
   posted.output = {output->address, output->bytes,
-                   job.final ? sum::Form::kRaw : sum::Form::kPartial};
-  posted.task = job.task;
-  if (job.task == protocol::Job::Task::kSumAndPack) {
+                   task.final ? sum::Form::kRaw : sum::Form::kPartial};
+  posted.kind = task.kind;
+  if (task.kind == protocol::ReduceTask::Kind::kSumAndPack) {
     packed_outputs_[place] = arena_->allocate(output->bytes);
     posted.packed = {packed_outputs_[place]->address, output->bytes};
   }
   posted.input_count = 0;
-  for (const protocol::Addend& addend : job.addends) {
+  for (const protocol::Addend& addend : task.addends) {
     const SharedBlock& block = SharedBlock::of(addend.payload);
     posted.inputs[posted.input_count++] = {block.address, block.bytes, addend.form};
   }
 }
 
-CommDriver::JobOutput CommDriver::take_output(uint32_t place, const protocol::Job& job) {
-  const auto written = [](std::shared_ptr<SharedBlock> block, const JobBoard::Buffer& buffer) {
-    if (!block || buffer.bytes == JobBoard::kFailed) return Payload();
+CommDriver::TaskOutput CommDriver::take_output(uint32_t place, const protocol::ReduceTask& task) {
+  const auto written = [](std::shared_ptr<SharedBlock> block, const TaskBoard::Buffer& buffer) {
+    if (!block || buffer.bytes == TaskBoard::kFailed) return Payload();
     block->bytes = buffer.bytes;
     return Payload(std::move(block));
   };
-  const JobBoard::Job& done = memory_.commons().jobs.at(place);
-  JobOutput taken{written(std::move(job_outputs_[place]), done.output),
-                  written(std::move(packed_outputs_[place]), done.packed)};
+  const TaskBoard::ReduceTask& done = memory_.header().tasks.at(place);
+  TaskOutput taken{written(std::move(task_outputs_[place]), done.output),
+                   written(std::move(packed_outputs_[place]), done.packed)};
   if (taken.output) {
-    const char* what = job.task == protocol::Job::Task::kUnpack ? "unpacked" : "combined";
+    const char* what = task.kind == protocol::ReduceTask::Kind::kUnpack ? "unpacked" : "combined";
     services_.paths.record(
-        {group_->id(), job.seq, what, job.piece, -1, job.ranks(), taken.output->bytes});
+        {group_->id(), task.seq, what, task.piece, -1, task.ranks(), taken.output->bytes});
   }
   return taken;
 }
 
 void CommDriver::wake_ranks(uint32_t count) {
   // A rank may have several threads asleep.
-  memory_.commons().bell.ring(count >= memory_.local_ranks() ? INT_MAX : static_cast<int>(count));
+  memory_.header().wait_queue.wake(count >= memory_.local_ranks() ? INT_MAX
+                                                                  : static_cast<int>(count));
 }
 
 Payload CommDriver::pack(const Payload& doubles) {
@@ -223,7 +224,7 @@ bool CommDriver::seem_mostly_zeros(const Payload& doubles) {
 void CommDriver::record(std::string_view direction, NodeId peer, const Message& message) {
   if (!services_.paths.enabled()) return;
   std::string what = std::string(direction).append(topic_name(message));
-  node::PathLog::Event event{group_->id(), message.seq, {}, 0, peer};
+  shm::PathLog::Event event{group_->id(), message.seq, {}, 0, peer};
   std::visit(
       [&](const auto& topic) {
         if constexpr (requires { topic.piece; }) event.piece = topic.piece;

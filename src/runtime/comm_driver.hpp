@@ -4,10 +4,10 @@
 
 #include "engine/node_engine.hpp"
 #include "runtime/arena.hpp"
-#include "runtime/crowding.hpp"
+#include "runtime/core_budget.hpp"
 #include "runtime/group.hpp"
 #include "runtime/watchdog.hpp"
-#include "shm/workbench.hpp"
+#include "shm/local_reducer.hpp"
 
 namespace lc::runtime {
 
@@ -19,8 +19,8 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   struct Services {
     protocol::Pacer& pacer;
     Watchdog& watchdog;
-    node::PathLog& paths;
-    const Crowding& crowding;
+    shm::PathLog& paths;
+    const CoreBudget& core_budget;
     // A card that has registered a page goes on using it after it has been given back.
     bool may_give_back_pages;
   };
@@ -57,12 +57,12 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   void store_halo(Seq seq, Rank rank, uint32_t index, const protocol::Payload& payload) override;
   void committed(Seq seq) override;
 
-  void prepare_job(uint32_t place, const protocol::Job& job) override;
-  JobOutput take_output(uint32_t place, const protocol::Job& job) override;
-  uint32_t awake_ranks() override { return memory_.commons().awake.load(); }
+  void prepare_task(uint32_t place, const protocol::ReduceTask& task) override;
+  TaskOutput take_output(uint32_t place, const protocol::ReduceTask& task) override;
+  uint32_t awake_ranks() override { return memory_.header().awake.load(); }
   void wake_ranks(uint32_t count) override;
-  bool run_job() override { return workbench_.run_job(); }
-  bool fold_final(Seq last) override { return workbench_.fold_final(last); }
+  bool run_task() override { return reducer_.run_task(); }
+  bool fold_final(Seq last) override { return reducer_.fold_final(last); }
   protocol::Payload pack(const protocol::Payload& doubles) override;
   bool seem_mostly_zeros(const protocol::Payload& doubles) override;
 
@@ -77,13 +77,13 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   void record(std::string_view direction, NodeId peer, const protocol::Message& message);
 
   std::shared_ptr<const Group> group_;
-  node::CommMemory& memory_;
+  shm::CommMemory& memory_;
   Services services_;
   std::unordered_map<JobRank, NodeId> node_of_engine_;
   std::shared_ptr<Arena> arena_;
-  node::Workbench workbench_;
-  std::array<std::shared_ptr<SharedBlock>, node::JobBoard::kPlaces> job_outputs_;
-  std::array<std::shared_ptr<SharedBlock>, node::JobBoard::kPlaces> packed_outputs_;
+  shm::LocalReducer reducer_;
+  std::array<std::shared_ptr<SharedBlock>, shm::TaskBoard::kPlaces> task_outputs_;
+  std::array<std::shared_ptr<SharedBlock>, shm::TaskBoard::kPlaces> packed_outputs_;
   // Received halo blocks, until their receivers have copied them.
   std::deque<std::pair<Seq, protocol::Payload>> halo_blocks_;
   Time next_trim_{0};

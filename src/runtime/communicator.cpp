@@ -8,7 +8,7 @@
 #include "base/error.hpp"
 #include "base/out_of_memory.hpp"
 #include "engine/rules.hpp"
-#include "runtime/wording.hpp"
+#include "runtime/failure_text.hpp"
 #include "shm/memory_budget.hpp"
 
 namespace lc::runtime {
@@ -21,20 +21,20 @@ using protocol::Operation;
 
 }  // namespace
 
-Communicator::Communicator(std::shared_ptr<Process> process, std::shared_ptr<Vigil> vigil,
-                           bool starting)
+Communicator::Communicator(std::shared_ptr<Process> process,
+                           std::shared_ptr<FailureMonitor> monitor, bool starting)
     : process_(std::move(process)),
-      vigil_(std::move(vigil)),
-      group_(vigil_->group()),
+      monitor_(std::move(monitor)),
+      group_(monitor_->group()),
       memory_(*group_->memory),
       most_bytes_in_flight_(
-          node::most_bytes_in_flight(memory_.local_ranks(), memory_.file().capacity_bytes())),
-      exchange_(memory_, group_->membership),
-      poster_(*process_, *group_, exchange_),
-      collector_(*group_, exchange_),
-      workbench_(memory_, group_->membership, process_->paths()) {
+          shm::most_bytes_in_flight(memory_.local_ranks(), memory_.file().capacity_bytes())),
+      exchange_(memory_, group_->info),
+      stager_(*process_, *group_, exchange_),
+      copier_(*group_, exchange_),
+      reducer_(memory_, group_->info, process_->paths()) {
   keep_memory_reserve();
-  vigil_->begin(starting);
+  monitor_->begin(starting);
   if (group_->runs_engine()) process_->engine().attach(group_);
 }
 
@@ -51,7 +51,7 @@ Communicator::~Communicator() {
     streamer_.join();
   }
   if (group_->runs_engine()) insist([&] { process_->engine().detach(group_->id()); });
-  vigil_.reset();
+  monitor_.reset();
   if_memory_allows([&] { process_->summary().add(memory_.place()); });
 }
 
@@ -92,7 +92,7 @@ void Communicator::enqueue(Request& request) {
 
 // The user is about to go and compute, and nobody else may have to wait for that.
 void Communicator::leave_to_others() {
-  if (group_->membership.single_node()) ring_if_all_arrived();
+  if (group_->info.single_node()) wake_if_all_arrived();
   if (!has_backlog()) return;
   try {
     if (!streamer_.joinable()) streamer_.start("lc-stream", [this] { stream_backlog(); });
@@ -102,16 +102,16 @@ void Communicator::leave_to_others() {
   backlog_or_stop_.notify_one();
 }
 
-void Communicator::ring_if_all_arrived() {
+void Communicator::wake_if_all_arrived() {
   if (in_flight_.empty() || in_flight_.back().exchanged) return;
   const Seq seq = in_flight_.back().seq;
   if (memory_.slot(seq).tickets.load() % memory_.local_ranks() != 0) return;
-  memory_.commons().left_to_others.store(seq, std::memory_order_relaxed);
-  memory_.commons().bell.ring(1);
+  memory_.header().left_to_others.store(seq, std::memory_order_relaxed);
+  memory_.header().wait_queue.wake(1);
 }
 
-Duration Communicator::patience() const {
-  return engine::fold_patience(memory_.local_ranks(), process_->crowding().node_cores);
+Duration Communicator::fold_delay() const {
+  return engine::early_fold_delay(memory_.local_ranks(), process_->core_budget().node_cores);
 }
 
 bool Communicator::progress(Time now, Effort effort) {
@@ -123,7 +123,7 @@ bool Communicator::progress(Time now, Effort effort) {
   } catch (const std::exception& error) {
     // This rank cannot do its part, and the others must not wait for it.
     abort(error);
-    if (vigil_->outcome() == nullptr) return false;
+    if (monitor_->outcome() == nullptr) return false;
     fail_all(now);
     return true;
   }
@@ -132,7 +132,7 @@ bool Communicator::progress(Time now, Effort effort) {
 // Nothing unless the operation has succeeded. Empty if its result comes in pieces.
 std::optional<ByteView> Communicator::small_result_of(const Posted& posted) {
   protocol::Ledger& ledger = memory_.ledger();
-  const protocol::Outcome* outcome = vigil_->outcome();
+  const protocol::Outcome* outcome = monitor_->outcome();
   const bool by_verdict = outcome != nullptr && posted.seq <= outcome->last_success;
   if (posted.exchanged) {
     if (!exchange_.decide(posted.seq) && posted.seq > ledger.committed() && !by_verdict)
@@ -164,7 +164,7 @@ bool Communicator::complete_next(Time now) {
   } else {
     deliver(posted, *small_result);
   }
-  collector_.complete(posted);
+  copier_.complete(posted);
 
   Request& request = *posted.request;
   const bool last = posted.seq == request.last_seq;
@@ -177,23 +177,23 @@ bool Communicator::complete_next(Time now) {
     ++completed_;
     request.ready = true;
     // A single node is its own quorum, so nobody gives up.
-    if (group_->membership.single_node()) succeed_up_to(request.last_seq);
+    if (group_->info.single_node()) succeed_up_to(request.last_seq);
   }
   return true;
 }
 
 void Communicator::deliver(const Posted& posted, ByteView small_result) {
   if (group_->runs_engine() &&
-      engine::hands_back_to_copy(collector_.bytes_to_copy(posted), memory_.ledger(), posted.seq))
+      engine::hands_back_to_copy(copier_.bytes_to_copy(posted), memory_.ledger(), posted.seq))
     process_->engine().hand_back();
-  collector_.deliver(posted, small_result);
+  copier_.deliver(posted, small_result);
 }
 
 bool Communicator::deliver_next() {
   if (delivered_ == in_flight_.size()) return false;
   Posted& posted = in_flight_[delivered_];
   Request& request = *posted.request;
-  if (request.number > awaited_locally_ || !collector_.has_output(posted)) return false;
+  if (request.number > awaited_locally_ || !copier_.has_output(posted)) return false;
   deliver(posted, memory_.ledger().early_result(posted.seq).value_or(ByteView()));
   ++delivered_;
   if (posted.seq == request.last_seq) request.ready = true;
@@ -201,15 +201,15 @@ bool Communicator::deliver_next() {
 }
 
 bool Communicator::post_next(Time now) {
-  if (!has_backlog() || raised_ || !poster_.slot_free() || memory_.ledger().frozen()) return false;
+  if (!has_backlog() || raised_ || !stager_.slot_free() || memory_.ledger().frozen()) return false;
   Request& request = *queue_[unposted_];
   const uint32_t ranks = group_->layout().rank_count();
   if (request.next_element == 0)
-    call_shapes_ = memory_.ledger().shapes_for(poster_.last_posted() + 1);
+    call_shapes_ = memory_.ledger().shapes_for(stager_.last_posted() + 1);
   const Operation operation =
       plan_operation(request.call, request.next_element, group_->layout(), process_->tuning(),
-                     group_->membership.algorithm, call_shapes_,
-                     memory_.ledger().stragglers_for(poster_.last_posted() + 1));
+                     group_->info.algorithm, call_shapes_,
+                     memory_.ledger().stragglers_for(stager_.last_posted() + 1));
   const uint64_t vector_bytes = request.call.vector_elements(ranks) * operation.element_bytes();
   if (!engine::fits_window(bytes_in_flight_, operation.bytes(), vector_bytes,
                            most_bytes_in_flight_))
@@ -218,17 +218,17 @@ bool Communicator::post_next(Time now) {
   // Once it is posted the others may succeed, so there must be room to remember it.
   Posted& posted = in_flight_.emplace_back();
   try {
-    posted = poster_.post(request, operation, now);
+    posted = stager_.post(request, operation, now);
   } catch (const std::exception&) {
     in_flight_.pop_back();
     throw;
   }
   bytes_in_flight_ += operation.bytes();
   if (!request.internal && request.number <= awaited_locally_)
-    memory_.ledger().await_locally(poster_.last_posted());
+    memory_.ledger().await_locally(stager_.last_posted());
   request.next_element += operation.count;
   if (request.next_element == request.call.vector_elements(ranks)) {
-    request.last_seq = poster_.last_posted();
+    request.last_seq = stager_.last_posted();
     ++unposted_;
   }
   return true;
@@ -236,34 +236,34 @@ bool Communicator::post_next(Time now) {
 
 bool Communicator::copy_ahead() {
   return std::ranges::any_of(std::views::drop(in_flight_, delivered_),
-                             [&](Posted& posted) { return collector_.copy_ahead(posted); });
+                             [&](Posted& posted) { return copier_.copy_ahead(posted); });
 }
 
 bool Communicator::help(Time now) {
   if (exchange_.in_use() && only_exchanges()) return false;
-  const Seq last = poster_.last_posted();
-  return std::ranges::any_of(engine::kChores, [&](engine::Chore chore) {
-    switch (chore) {
-      case engine::Chore::kJob:
-        return group_->membership.single_node() ? workbench_.commit(last) : workbench_.run_job();
-      case engine::Chore::kFinalFold:
-        return workbench_.fold_final(last);
-      case engine::Chore::kCopyResult:
+  const Seq last = stager_.last_posted();
+  return std::ranges::any_of(engine::kWorkOrder, [&](engine::WorkKind work_kind) {
+    switch (work_kind) {
+      case engine::WorkKind::kTask:
+        return group_->info.single_node() ? reducer_.commit(last) : reducer_.run_task();
+      case engine::WorkKind::kFinalFold:
+        return reducer_.fold_final(last);
+      case engine::WorkKind::kCopyResult:
         return copy_ahead();
-      case engine::Chore::kEarlyFold:
-        return workbench_.fold_early(last, now, patience());
+      case engine::WorkKind::kEarlyFold:
+        return reducer_.fold_early(last, now, fold_delay());
     }
     return false;
   });
 }
 
 bool Communicator::check_health(Time now) {
-  if (vigil_->outcome() != nullptr) {
+  if (monitor_->outcome() != nullptr) {
     if (!failure_ && complete_next(now)) return true;
     fail_all(now);
     return true;
   }
-  if (const protocol::Complaint* complaint = workbench_.complaint(poster_.last_posted()))
+  if (const protocol::Complaint* complaint = reducer_.complaint(stager_.last_posted()))
     raise([&] { return *complaint; });
   if (const auto complaint = in_flight_.empty() || raised_
                                  ? std::nullopt
@@ -272,7 +272,7 @@ bool Communicator::check_health(Time now) {
 
   // Between nodes the engine keeps the deadline.
   const Duration deadline = process_->settings().deadline;
-  if (deadline > 0s && group_->membership.single_node() && !in_flight_.empty() &&
+  if (deadline > 0s && group_->info.single_node() && !in_flight_.empty() &&
       now > oldest_since_ + deadline) {
     std::vector<Rank> absent = group_->absent_ranks(in_flight_.front().seq);
     if (!absent.empty()) raise([&] { return protocol::deadline_missed(absent); });
@@ -288,7 +288,7 @@ void Communicator::raise(MakeComplaint make) noexcept {
 void Communicator::abort(const char* reason) noexcept {
   // A frozen communicator is failing already, and this rank is not to blame.
   if (memory_.ledger().frozen()) return;
-  raise([&] { return protocol::Complaint{LC_CAUSE_ABORTED, {group_->membership.rank}, reason}; });
+  raise([&] { return protocol::Complaint{LC_CAUSE_ABORTED, {group_->info.rank}, reason}; });
 }
 
 void Communicator::abort(const std::exception& error) noexcept {
@@ -302,7 +302,7 @@ uint64_t Communicator::calls() const {
 
 bool Communicator::release(const void* shared_result) {
   const std::lock_guard lock(mutex_);
-  return collector_.release(shared_result);
+  return copier_.release(shared_result);
 }
 
 std::string Communicator::dump() {
@@ -315,7 +315,7 @@ std::string Communicator::dump_locked(Time now) {
       fmt::format("latecomer: {}, communicator {:016x}:\n{}", name_self(*process_, *group_),
                   group_->id(), history_.to_text(now));
   memory_.ledger().commit_through(memory_.ledger().last_decided_alone());
-  if (poster_.last_posted() > memory_.ledger().committed()) {
+  if (stager_.last_posted() > memory_.ledger().committed()) {
     text += fmt::format("  {}\n", describe_wait(*process_, *group_));
   }
   return text;

@@ -8,30 +8,31 @@
 // that is paused until then can still share the error of those who gave up meanwhile.
 //
 // With local completion, operations are copied out in order as soon as this rank's output is on the
-// node (collector.hpp). The request is then *ready*, and stays in the queue until it ends.
+// node (result_copier.hpp). The request is then *ready*, and stays in the queue until it ends.
 
 #include <condition_variable>
 #include <deque>
 #include <list>
 
 #include "base/thread.hpp"
-#include "runtime/collector.hpp"
+#include "runtime/failure_monitor.hpp"
 #include "runtime/history.hpp"
-#include "runtime/poster.hpp"
-#include "runtime/vigil.hpp"
+#include "runtime/input_stager.hpp"
+#include "runtime/result_copier.hpp"
 
 namespace lc::runtime {
 
 class Communicator {
  public:
   // `starting` is for the job's first communicator.
-  Communicator(std::shared_ptr<Process> process, std::shared_ptr<Vigil> vigil, bool starting);
+  Communicator(std::shared_ptr<Process> process, std::shared_ptr<FailureMonitor> monitor,
+               bool starting);
   // Unless the last barrier has been passed, the communicator is aborted.
   ~Communicator();
 
   const std::shared_ptr<Process>& process() const { return process_; }
   const Group& group() const { return *group_; }
-  Vigil& vigil() { return *vigil_; }
+  FailureMonitor& monitor() { return *monitor_; }
 
   // `request` must stay where it is until it has ended. It advances even if nobody waits for it.
   // Only a request that has not been queued is ever left by an exception: from then on, whatever
@@ -68,7 +69,7 @@ class Communicator {
   void enqueue(Request& request);
   bool has_backlog() const { return unposted_ < queue_.size(); }
   void leave_to_others();
-  void ring_if_all_arrived();
+  void wake_if_all_arrived();
   void stream_backlog();
   template <typename Done>
   void work_until(Done done, bool may_spin);
@@ -104,20 +105,20 @@ class Communicator {
   void raise(MakeComplaint make) noexcept;
   std::string dump_locked(Time now);
   Duration time_to_sleep(Time now);
-  Duration patience() const;
+  Duration fold_delay() const;
 
   std::shared_ptr<Process> process_;
-  std::shared_ptr<Vigil> vigil_;
+  std::shared_ptr<FailureMonitor> monitor_;
   std::shared_ptr<const Group> group_;
-  node::CommMemory& memory_;
+  shm::CommMemory& memory_;
   uint64_t most_bytes_in_flight_;
   std::atomic<bool> raised_ = false;
 
   mutable std::mutex mutex_;
-  node::SmallExchange exchange_;
-  Poster poster_;
-  Collector collector_;
-  node::Workbench workbench_;
+  shm::SmallExchange exchange_;
+  InputStager stager_;
+  ResultCopier copier_;
+  shm::LocalReducer reducer_;
   History history_;
   uint64_t calls_ = 0;
   std::deque<Request*> queue_;  // Pending, in order.

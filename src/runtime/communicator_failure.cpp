@@ -7,7 +7,7 @@
 #include "base/clock.hpp"
 #include "base/out_of_memory.hpp"
 #include "runtime/communicator.hpp"
-#include "runtime/wording.hpp"
+#include "runtime/failure_text.hpp"
 
 namespace lc::runtime {
 
@@ -17,7 +17,7 @@ bool Communicator::conclude(const Request& request) {
   if (seq == 0 || completed_ == 0 || queue_[completed_ - 1]->last_seq < seq) return false;
   // In this order: see models/resume.pml.
   const bool undisturbed = process_->watchdog().may_return_success(memory_.ledger());
-  const protocol::Outcome* outcome = vigil_->outcome();
+  const protocol::Outcome* outcome = monitor_->outcome();
   if (outcome == nullptr && !undisturbed) return false;
   if (outcome != nullptr && seq > outcome->given_up_after) {
     fail_all(monotonic_now());
@@ -36,7 +36,7 @@ void Communicator::succeed_up_to(Seq last) {
 }
 
 void Communicator::fail_all(Time now) noexcept {
-  const protocol::Outcome& outcome = *vigil_->outcome();
+  const protocol::Outcome& outcome = *monitor_->outcome();
   // One that has succeeded is left here only if this rank had no memory to deliver it.
   const auto in_doubt = [&](const Request& request) {
     return request.last_seq != 0 &&
@@ -65,7 +65,7 @@ void Communicator::fail_all(Time now) noexcept {
     // It had committed here, but its user was never told, and so would never release the result.
     if (request->shared_result != nullptr && request->ready && request->number > awaited_locally_) {
       const void* result = std::exchange(*request->shared_result, nullptr);
-      if_memory_allows([&] { collector_.release(result); });
+      if_memory_allows([&] { copier_.release(result); });
     }
     if (!request->internal) history_.note_ended(request->number, false, now);
     request->state.store(Request::State::kFailed, std::memory_order_release);
@@ -74,10 +74,10 @@ void Communicator::fail_all(Time now) noexcept {
 }
 
 const protocol::Outcome* Communicator::outcome() {
-  const auto known = [&] { return vigil_->outcome() != nullptr; };
+  const auto known = [&] { return monitor_->outcome() != nullptr; };
   if (!known() && !memory_.ledger().frozen()) return nullptr;
-  while (!known()) memory_.commons().bell.sleep_unless(known, kLongestSleep);
-  return vigil_->outcome();
+  while (!known()) memory_.header().wait_queue.sleep_unless(known, kLongestSleep);
+  return monitor_->outcome();
 }
 
 lc_failure Communicator::failure() {
@@ -88,7 +88,7 @@ lc_failure Communicator::failure() {
 lc_suspicion Communicator::suspicion() {
   const std::lock_guard lock(mutex_);
   if (!failure_ || failure_->agreed != 0) return {};
-  return {vigil_->outcome()->complaint.cause, named_.data(), named_.size()};
+  return {monitor_->outcome()->complaint.cause, named_.data(), named_.size()};
 }
 
 }  // namespace lc::runtime

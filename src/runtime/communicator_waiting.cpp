@@ -63,14 +63,14 @@ void Communicator::await_locally(const Request& request) {
   for (const Posted& posted : std::views::reverse(in_flight_)) {
     if (posted.request->number > request.number) continue;
     memory_.ledger().await_locally(posted.seq);
-    if (collector_.needs_commit(posted)) break;
+    if (copier_.needs_commit(posted)) break;
   }
 }
 
 // The user goes off to compute, and other nodes and ranks still need this one's part.
 void Communicator::leave_unconfirmed() {
   if (group_->runs_engine()) process_->engine().hand_back();
-  if (group_->membership.single_node()) memory_.commons().bell.ring();
+  if (group_->info.single_node()) memory_.header().wait_queue.wake();
 }
 
 void Communicator::agree() {
@@ -89,19 +89,19 @@ void Communicator::stream_backlog() {
   while (backlog_or_stop_.wait(lock, [&] { return stopping_ || has_backlog(); }), !stopping_) {
     lock.unlock();
     work_until([&] { return stopping_ || !has_backlog(); }, false);
-    memory_.commons().bell.ring();
+    memory_.header().wait_queue.wake();
     lock.lock();
   }
 }
 
 template <typename Done>
 void Communicator::work_until(Done done, bool may_spin) {
-  const Crowding& crowding = process_->crowding();
-  Spinner spinner(
-      engine::rank_has_own_core(crowding.roomy, crowding.spare_cores, memory_.commons().tunnelled));
+  const CoreBudget& core_budget = process_->core_budget();
+  Spinner spinner(engine::rank_has_own_core(core_budget.own_core, core_budget.spare_cores,
+                                            memory_.header().tunnelled));
   const bool drives = may_spin && takes_over_engine();
   if (drives && confirm_at_once(done)) return;
-  const int most_tasks = group_->membership.single_node() ? kTasksPerStep : 1;
+  const int most_tasks = group_->info.single_node() ? kTasksPerStep : 1;
   bool finished = false;
   const auto step = [&](Time now) {
     const std::lock_guard lock(mutex_);
@@ -123,11 +123,12 @@ void Communicator::work_until(Done done, bool may_spin) {
     if (may_spin && spinner.spin(now)) continue;
     set_awake(false);
     if (drives) process_->engine().hand_back();
-    memory_.commons().bell.sleep_unless([&] { return step(monotonic_now()); }, time_to_sleep(now));
+    memory_.header().wait_queue.sleep_unless([&] { return step(monotonic_now()); },
+                                             time_to_sleep(now));
     set_awake(true);
   }
   set_awake(false);
-  if (!group_->membership.single_node()) leave_work_to_engine();
+  if (!group_->info.single_node()) leave_work_to_engine();
 }
 
 // A rank that took a turn at the engine just for this would keep the thread out for a lease, while
@@ -142,22 +143,23 @@ bool Communicator::confirm_at_once(Done done) {
 
 bool Communicator::takes_over_engine() {
   if (!group_->runs_engine()) return false;
-  const Crowding& crowding = process_->crowding();
+  const CoreBudget& core_budget = process_->core_budget();
   const std::lock_guard lock(mutex_);
-  if (engine::rank_drives(crowding.roomy, crowding.spare_cores, bytes_in_flight_)) return true;
+  if (engine::rank_drives(core_budget.own_core, core_budget.spare_cores, bytes_in_flight_))
+    return true;
   process_->engine().hand_back();  // It may have driven for an earlier call.
   return false;
 }
 
 Communicator::Effort Communicator::effort_of_driver() {
-  return engine::spares_driver(memory_.commons().awake) ? Effort::kOwnResults : Effort::kWholeNode;
+  return engine::spares_driver(memory_.header().awake) ? Effort::kOwnResults : Effort::kWholeNode;
 }
 
 // With one short operation in flight there is no work to look for. An exchange needs only the
 // others' posts. One piece is work for one rank, and the last to arrive is at it already: any other
 // that looked at the slot would only take cache lines away from it.
 void Communicator::watch_only_operation() {
-  if (!group_->membership.single_node() || !process_->crowding().roomy) return;
+  if (!group_->info.single_node() || !process_->core_budget().own_core) return;
   std::unique_lock lock(mutex_);
   if (in_flight_.size() != 1 || has_backlog()) return;
   const Posted& posted = in_flight_.front();
@@ -168,9 +170,9 @@ void Communicator::watch_only_operation() {
   }
   if (posted.operation.piece_count() > 1 || posted.ticket + 1 == memory_.local_ranks()) return;
   lock.unlock();
-  const node::Commons& commons = memory_.commons();
+  const shm::SharedHeader& header = memory_.header();
   poll_briefly(
-      [&] { return commons.ledger.committed() >= seq || commons.left_to_others.load() >= seq; });
+      [&] { return header.ledger.committed() >= seq || header.left_to_others.load() >= seq; });
 }
 
 template <typename Done>
@@ -187,13 +189,13 @@ void Communicator::poll_briefly(Done done) {
 }
 
 void Communicator::set_awake(bool awake) {
-  if (!group_->membership.single_node()) memory_.commons().awake += awake ? 1 : -1;
+  if (!group_->info.single_node()) memory_.header().awake += awake ? 1 : -1;
 }
 
 // The engine may have gone to sleep in the belief that this rank would make the sums.
 void Communicator::leave_work_to_engine() {
   if (memory_.is_open(memory_.ledger().committed() + 1)) {
-    if (memory_.commons().awake == 0) memory_.engine_host().wake_engine();
+    if (memory_.header().awake == 0) memory_.engine_host().wake_engine();
   } else if (group_->runs_engine() && engine::sends_after_commit(memory_.ledger())) {
     process_->engine().hand_back();
   }
@@ -201,17 +203,17 @@ void Communicator::leave_work_to_engine() {
 
 Duration Communicator::time_to_sleep(Time now) {
   const std::lock_guard lock(mutex_);
-  Time wake = now + (process_->has_idle_hook() ? kLongestSleepWithIdleHook : kLongestSleep);
+  Time wake_at = now + (process_->has_idle_hook() ? kLongestSleepWithIdleHook : kLongestSleep);
   // One timer for the early folds is enough, so the latest rank to arrive keeps it.
   if_memory_allows([&] {
     for (const Posted& posted : in_flight_) {
-      node::Site* site =
-          posted.operation.is_bulk() && !posted.exchanged ? workbench_.site(posted.seq) : nullptr;
-      if (site && site->survey() == posted.ticket + 1)
-        wake = std::min(wake, site->early_due(patience()));
+      shm::OpState* op_state =
+          posted.operation.is_bulk() && !posted.exchanged ? reducer_.op_state(posted.seq) : nullptr;
+      if (op_state && op_state->survey() == posted.ticket + 1)
+        wake_at = std::min(wake_at, op_state->early_due(fold_delay()));
     }
   });
-  return std::max<Duration>(wake - now, 1us);
+  return std::max<Duration>(wake_at - now, 1us);
 }
 
 }  // namespace lc::runtime

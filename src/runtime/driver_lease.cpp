@@ -18,7 +18,7 @@ void DriverLease::renew(Time now) {
 
 void DriverLease::give_back() {
   end_ = Time{};
-  given_back_.ring();
+  given_back_.wake();
 }
 
 Duration DriverLease::time_to_next_look(Time now) const {

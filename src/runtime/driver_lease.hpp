@@ -9,7 +9,7 @@
 
 #include <atomic>
 
-#include "shm/bell.hpp"
+#include "shm/wait_queue.hpp"
 
 namespace lc::runtime {
 
@@ -30,7 +30,7 @@ class DriverLease {
   Duration length_;
   std::atomic<Time> begin_{};
   std::atomic<Time> end_{};
-  node::Bell given_back_{};
+  shm::WaitQueue given_back_{};
 };
 
 }  // namespace lc::runtime

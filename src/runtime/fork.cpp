@@ -10,7 +10,7 @@ namespace {
 
 struct Heaps {
   std::mutex mutex;
-  std::vector<node::Heap*> all;
+  std::vector<shm::Heap*> all;
 };
 
 // Never destroyed, because communicators may be freed by other static objects' destructors.
@@ -25,17 +25,17 @@ uint32_t forks = 0;
 
 void before_fork() {
   heaps().mutex.lock();
-  for (node::Heap* heap : heaps().all) heap->before_fork();
+  for (shm::Heap* heap : heaps().all) heap->before_fork();
 }
 
 void in_parent() {
-  for (node::Heap* heap : heaps().all) heap->after_fork(false);
+  for (shm::Heap* heap : heaps().all) heap->after_fork(false);
   heaps().mutex.unlock();
 }
 
 void in_child() {
   ++forks;
-  for (node::Heap* heap : heaps().all) heap->after_fork(true);
+  for (shm::Heap* heap : heaps().all) heap->after_fork(true);
   heaps().all.clear();
   disconnect_owned_descriptors();
   heaps().mutex.unlock();
@@ -53,7 +53,7 @@ ForkGuard::ForkGuard() : forks_(forks) {
 
 bool ForkGuard::inherited() const { return forks_ != forks; }
 
-HeapAtFork::HeapAtFork(node::Heap& heap) : heap_(heap) {
+HeapAtFork::HeapAtFork(shm::Heap& heap) : heap_(heap) {
   const std::lock_guard lock(heaps().mutex);
   heaps().all.push_back(&heap);
 }

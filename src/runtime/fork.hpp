@@ -24,12 +24,12 @@ class ForkGuard {
 // Has a heap follow every fork, for as long as this lives.
 class HeapAtFork {
  public:
-  explicit HeapAtFork(node::Heap& heap);
+  explicit HeapAtFork(shm::Heap& heap);
   HeapAtFork(const HeapAtFork&) = delete;
   ~HeapAtFork();
 
  private:
-  node::Heap& heap_;
+  shm::Heap& heap_;
 };
 
 }  // namespace lc::runtime

@@ -17,12 +17,12 @@ constexpr CommId kWorldId = 1;
 
 status::Directory directory_of(const Process& process, const Group& group) {
   const bootstrap::Roster& roster = process.roster();
-  const bootstrap::Card& first = roster.cards.front();
+  const bootstrap::BusinessCard& first = roster.cards.front();
   status::Directory directory{{mix(first.pid, first.control.ip, first.control.port), group.id(),
                                monotonic_now(), static_cast<uint64_t>(roster.cards.size())}};
   for (Rank rank = 0; rank < group.members.size(); ++rank)
     directory.members.push_back({group.members[rank], group.layout().node_of(rank)});
-  for (const Rank rank : group.membership.local_ranks())
+  for (const Rank rank : group.info.local_ranks())
     directory.locals.push_back({rank, roster.cards[group.members[rank]].pid});
   for (NodeId node = 0; node < group.layout().node_count(); ++node)
     directory.hosts.push_back(process.host_of(group.engine_of(node)));
@@ -30,27 +30,27 @@ status::Directory directory_of(const Process& process, const Group& group) {
 }
 
 std::unique_ptr<Communicator> open(const std::shared_ptr<Process>& process,
-                                   const std::shared_ptr<Vigil>& vigil) {
-  const Group& group = *vigil->group();
-  if (group.membership.rank == group.membership.local_ranks().front())
+                                   const std::shared_ptr<FailureMonitor>& monitor) {
+  const Group& group = *monitor->group();
+  if (group.info.rank == group.info.local_ranks().front())
     if_memory_allows([&] { publish(directory_of(*process, group), *group.memory); });
-  return std::make_unique<Communicator>(process, vigil, group.id() == kWorldId);
+  return std::make_unique<Communicator>(process, monitor, group.id() == kWorldId);
 }
 
 std::unique_ptr<Communicator> make(const std::shared_ptr<Process>& process, CommId id,
-                                   std::vector<JobRank> members, node::CommMemory::Place place,
+                                   std::vector<JobRank> members, shm::CommMemory::Place place,
                                    Algorithm algorithm) {
   auto group = make_group(*process, id, std::move(members), std::move(place), algorithm);
-  return open(process, std::make_shared<Vigil>(*process, std::move(group)));
+  return open(process, std::make_shared<FailureMonitor>(*process, std::move(group)));
 }
 
 // Returns null if that has been done before.
 std::unique_ptr<Communicator> open_successor(Communicator& parent) {
-  std::shared_ptr<Vigil> vigil;
+  std::shared_ptr<FailureMonitor> monitor;
   try {
-    vigil = parent.vigil().take_successor();
-    if (!vigil) return nullptr;
-    return open(parent.process(), vigil);
+    monitor = parent.monitor().take_successor();
+    if (!monitor) return nullptr;
+    return open(parent.process(), monitor);
   } catch (const std::exception&) {
     insist([&] { parent.process()->watchdog().withdraw(parent.group().id()); });
     throw;
@@ -63,21 +63,21 @@ void run_barrier(Communicator& comm, Request& request) {
 }
 
 // What each rank tells the others in a split.
-struct Wish {
+struct SplitRequest {
   int32_t color;
   int32_t key;
   int32_t file_fd;  // For the new communicator's memory, should this rank be its node's lowest.
   uint32_t algorithm;
 };
 
-std::vector<Wish> exchange_wishes(Communicator& parent, const Wish& own) {
-  std::vector<Wish> wishes(parent.group().members.size());
+std::vector<SplitRequest> exchange_split_requests(Communicator& parent, const SplitRequest& own) {
+  std::vector<SplitRequest> requests(parent.group().members.size());
   Request request{.call = {.count = sizeof own, .kind = Kind::kSplit},
                   .in = reinterpret_cast<const std::byte*>(&own),
-                  .out = reinterpret_cast<std::byte*>(wishes.data())};
+                  .out = reinterpret_cast<std::byte*>(requests.data())};
   parent.run(request);
   check(request);
-  return wishes;
+  return requests;
 }
 
 // `fd_of` gives the file that the member at a position in `ranks` has offered.
@@ -91,50 +91,52 @@ std::unique_ptr<Communicator> make_of(Communicator& parent, std::span<const Rank
   for (const Rank rank : ranks) members.push_back(group.members[rank]);
 
   const size_t lowest =
-      std::ranges::find_if(ranks, [&](Rank rank) { return group.membership.is_local(rank); }) -
+      std::ranges::find_if(ranks, [&](Rank rank) { return group.info.is_local(rank); }) -
       ranks.begin();
   const int pid = parent.process()->roster().cards[members[lowest]].pid;
-  const auto file = ranks[lowest] == group.membership.rank
+  const auto file = ranks[lowest] == group.info.rank
                         ? own_file
-                        : std::make_shared<Fd>(node::open_descriptor_of(pid, fd_of(lowest)));
+                        : std::make_shared<Fd>(shm::open_descriptor_of(pid, fd_of(lowest)));
   return make(parent.process(), id, std::move(members), {file}, algorithm);
 }
 
-std::unique_ptr<Communicator> make_part(Communicator& parent, const std::vector<Wish>& wishes,
+std::unique_ptr<Communicator> make_part(Communicator& parent,
+                                        const std::vector<SplitRequest>& requests,
                                         const std::shared_ptr<Fd>& own_file) {
   const Group& group = parent.group();
-  const Wish& own = wishes[group.membership.rank];
+  const SplitRequest& own = requests[group.info.rank];
   std::vector<Rank> ranks;
-  for (Rank rank = 0; rank < wishes.size(); ++rank) {
-    if (wishes[rank].color == own.color) ranks.push_back(rank);
-    if (wishes[rank].algorithm != own.algorithm)
+  for (Rank rank = 0; rank < requests.size(); ++rank) {
+    if (requests[rank].color == own.color) ranks.push_back(rank);
+    if (requests[rank].algorithm != own.algorithm)
       throw Error(LC_ERR_ARGUMENT, "the baselines differ");
   }
-  std::ranges::stable_sort(ranks, {}, [&](Rank rank) { return wishes[rank].key; });
+  std::ranges::stable_sort(ranks, {}, [&](Rank rank) { return requests[rank].key; });
   return make_of(
       parent, ranks, mix(group.id(), parent.calls(), own.color), own_file,
-      [&](size_t member) { return wishes[ranks[member]].file_fd; },
+      [&](size_t member) { return requests[ranks[member]].file_fd; },
       static_cast<Algorithm>(own.algorithm));
 }
 
 // What each member tells the others in lc_comm_create.
-struct Bid {
+struct CreateRequest {
   uint64_t list_hash;
   uint32_t serial;  // The first member's tells this communicator from others of the same ranks.
-  int32_t file_fd;  // As in a Wish. Negative if the member has failed.
+  int32_t file_fd;  // As in a SplitRequest. Negative if the member has failed.
 };
 
-std::vector<Bid> exchange_bids(const Gather& gather, size_t members, const Bid& own) {
-  std::vector<Bid> bids(members);
-  if (gather.function(&own, bids.data(), sizeof own, gather.context) != 0)
+std::vector<CreateRequest> exchange_create_requests(const Gather& gather, size_t members,
+                                                    const CreateRequest& own) {
+  std::vector<CreateRequest> requests(members);
+  if (gather.function(&own, requests.data(), sizeof own, gather.context) != 0)
     throw Error(LC_ERR_STARTUP, "the caller's allgather failed");
-  for (const Bid& bid : bids) {
-    if (bid.list_hash != own.list_hash)
+  for (const CreateRequest& asked : requests) {
+    if (asked.list_hash != own.list_hash)
       throw Error(LC_ERR_ARGUMENT, "the members' lists of ranks differ");
-    if (bid.file_fd < 0 && own.file_fd >= 0)
+    if (asked.file_fd < 0 && own.file_fd >= 0)
       throw Error(LC_ERR_RESOURCE, "another member ran out of a resource");
   }
-  return bids;
+  return requests;
 }
 
 }  // namespace
@@ -168,12 +170,12 @@ std::unique_ptr<Communicator> split(Communicator& parent, int color, int key, Al
     }
   };
   auto file = std::make_shared<Fd>();
-  if (color >= 0) or_abort([&] { *file = node::create_shared_file("latecomer-comm"); });
-  const auto wishes =
-      exchange_wishes(parent, {color, key, file->get(), static_cast<uint32_t>(algorithm)});
+  if (color >= 0) or_abort([&] { *file = shm::create_shared_file("latecomer-comm"); });
+  const auto requests =
+      exchange_split_requests(parent, {color, key, file->get(), static_cast<uint32_t>(algorithm)});
 
   std::unique_ptr<Communicator> part;
-  if (color >= 0) or_abort([&] { part = make_part(parent, wishes, file); });
+  if (color >= 0) or_abort([&] { part = make_part(parent, requests, file); });
   Request barrier{.call = {.kind = Kind::kSplit}};
   run_barrier(parent, barrier);
   check(barrier);
@@ -183,28 +185,28 @@ std::unique_ptr<Communicator> split(Communicator& parent, int color, int key, Al
 std::unique_ptr<Communicator> create(Communicator& parent, std::span<const Rank> ranks,
                                      const Gather& gather) {
   static std::atomic<uint32_t> serial = 0;
-  Bid own{parent.group().id(), ++serial, 0};
+  CreateRequest own{parent.group().id(), ++serial, 0};
   for (const Rank rank : ranks) own.list_hash = mix(own.list_hash, rank);
   // A member that cannot do its part still tells the others, so that it ends alike for everyone.
   const auto together = [&](auto step) {
     try {
       step();
     } catch (const std::exception&) {
-      exchange_bids(gather, ranks.size(), {own.list_hash, own.serial, -1});
+      exchange_create_requests(gather, ranks.size(), {own.list_hash, own.serial, -1});
       throw;
     }
-    return exchange_bids(gather, ranks.size(), own);
+    return exchange_create_requests(gather, ranks.size(), own);
   };
   const auto file = std::make_shared<Fd>();
-  const std::vector<Bid> bids = together([&] {
-    *file = node::create_shared_file("latecomer-comm");
+  const std::vector<CreateRequest> requests = together([&] {
+    *file = shm::create_shared_file("latecomer-comm");
     own.file_fd = file->get();
   });
   std::unique_ptr<Communicator> part;
   together([&] {
     part = make_of(
-        parent, ranks, mix(own.list_hash, bids[0].serial), file,
-        [&](size_t member) { return bids[member].file_fd; }, Algorithm::kLatecomer);
+        parent, ranks, mix(own.list_hash, requests[0].serial), file,
+        [&](size_t member) { return requests[member].file_fd; }, Algorithm::kLatecomer);
   });
   return part;
 }
@@ -214,7 +216,7 @@ std::unique_ptr<Communicator> shrink(Communicator& parent) {
   if (!outcome) throw Error(LC_ERR_ARGUMENT, "the communicator has not failed");
   if (!outcome->agreed)
     throw Error(LC_ERR_NO_QUORUM, "this rank reached no quorum, so it may not go on");
-  if (!parent.vigil().has_successor())
+  if (!parent.monitor().has_successor())
     throw Error(LC_ERR_NO_QUORUM, "the others go on without this rank");
   std::unique_ptr<Communicator> smaller = open_successor(parent);
   if (!smaller) throw Error(LC_ERR_ARGUMENT, "the communicator has been shrunk already");

@@ -4,8 +4,8 @@
 #include <fmt/format.h>
 
 #include "base/error.hpp"
+#include "bootstrap/discovery.hpp"
 #include "bootstrap/interface.hpp"
-#include "bootstrap/meeting.hpp"
 #include "shm/memory_budget.hpp"
 
 namespace lc::runtime {
@@ -18,7 +18,7 @@ Fd create_doorbell() {
   if (::pipe2(ends, O_CLOEXEC) != 0) throw_errno(LC_ERR_RESOURCE, "create a pipe");
   const Fd reading(ends[0]);
   const Fd writing(ends[1]);
-  return node::open_descriptor_of(::getpid(), reading.get());
+  return shm::open_descriptor_of(::getpid(), reading.get());
 }
 
 template <typename Field>
@@ -48,51 +48,53 @@ Process::Process(const lc_config& config)
     : config_(config),
       settings_(load_settings(config)),
       tuning_(tuning_from(settings_)),
-      world_file_(node::create_shared_file("latecomer-comm")) {
-  const std::unique_ptr<bootstrap::Meeting> meeting = bootstrap::find_meeting(config, settings_);
-  settings_.path_setup = path_setup_for(settings_, meeting->node_count());
-  const uint32_t ip = meeting->local_ip();
+      world_file_(shm::create_shared_file("latecomer-comm")) {
+  const std::unique_ptr<bootstrap::Discovery> discovery =
+      bootstrap::choose_discovery(config, settings_);
+  settings_.path_setup = path_setup_for(settings_, discovery->node_count());
+  const uint32_t ip = discovery->local_ip();
   std::unique_ptr<net::Transport> transport = net::open_transport(settings_, ip);
   control_socket_ = std::make_unique<net::DatagramSocket>(settings_, ip);
-  Fd heap_file = node::create_shared_file("latecomer-heap");
+  Fd heap_file = shm::create_shared_file("latecomer-heap");
   Fd doorbell = create_doorbell();
 
-  roster_ = meeting->join({transport->address(), control_socket_->endpoint(),
-                           control_socket_->safe_bytes(bootstrap::mtu_at(ip)), ::getpid(),
-                           heap_file.get(), world_file_.get(), doorbell.get()});
+  roster_ = discovery->join({transport->address(), control_socket_->endpoint(),
+                             control_socket_->safe_bytes(bootstrap::mtu_at(ip)), ::getpid(),
+                             heap_file.get(), world_file_.get(), doorbell.get()});
   // By the fullest node, so that ranks with the same limits all fail alike.
   std::vector<uint32_t> ranks_on(roster_.hosts.size());
   for (const uint32_t node : roster_.node_of) ++ranks_on[node];
   const uint32_t local_ranks = std::ranges::max(ranks_on);
-  node::require_room_for_an_operation(local_ranks, ranks_on.size() == 1);
+  shm::require_room_for_an_operation(local_ranks, ranks_on.size() == 1);
   tuning_.small_bytes = protocol::small_bytes_for(
-      std::ranges::min(roster_.cards, {}, &bootstrap::Card::safe_datagram_bytes)
+      std::ranges::min(roster_.cards, {}, &bootstrap::BusinessCard::safe_datagram_bytes)
           .safe_datagram_bytes);
   watchdog_ = std::make_unique<Watchdog>(roster_, *control_socket_, settings_);
-  const auto self = std::make_shared<node::Neighbour>(std::move(heap_file), std::move(doorbell),
-                                                      node::Mapping::Access::kUsersBuffers);
-  neighbours_.emplace(roster_.self, self);
-  open_neighbours();
-  crowding_ = Crowding::of(roster_);
-  heap_ = std::make_unique<node::Heap>(*self, node::most_heap_bytes_shared(local_ranks));
+  const auto self = std::make_shared<shm::LocalProcess>(std::move(heap_file), std::move(doorbell),
+                                                        shm::Mapping::Access::kUsersBuffers);
+  local_processes_.emplace(roster_.self, self);
+  open_local_processes();
+  core_budget_ = CoreBudget::of(roster_);
+  heap_ = std::make_unique<shm::Heap>(*self, shm::most_heap_bytes_shared(local_ranks));
   heap_at_fork_.emplace(*heap_);
-  paths_ = std::make_unique<node::PathLog>(settings_.paths_dir, roster_.self);
+  paths_ = std::make_unique<shm::PathLog>(settings_.paths_dir, roster_.self);
   if (!settings_.trace_dir.empty()) trace_ = std::make_unique<Trace>(settings_.trace_dir, roster_);
-  summary_ = std::make_unique<status::Summary>(settings_.summary && roster_.self == 0);
-  engine_ = std::make_unique<Engine>(
-      Engine::Surroundings{settings_, tuning_, roster_, crowding_, *self, *watchdog_, *paths_},
+  summary_ = std::make_unique<status::ExitSummary>(settings_.summary && roster_.self == 0);
+  engine_ = std::make_unique<ProgressEngine>(
+      ProgressEngine::Dependencies{settings_, tuning_, roster_, core_budget_, *self, *watchdog_,
+                                   *paths_},
       std::move(transport));
 }
 
 // All at once, and now: a process's descriptors cannot be opened after it has died.
-void Process::open_neighbours() {
+void Process::open_local_processes() {
   for (JobRank rank = 0; rank < roster_.cards.size(); ++rank) {
     if (roster_.node_of[rank] != roster_.node_of[roster_.self] || rank == roster_.self) continue;
-    const bootstrap::Card& card = roster_.cards[rank];
+    const bootstrap::BusinessCard& card = roster_.cards[rank];
     try {
-      neighbours_.emplace(rank, std::make_shared<node::Neighbour>(
-                                    node::open_descriptor_of(card.pid, card.heap_fd),
-                                    node::open_descriptor_of(card.pid, card.doorbell_fd)));
+      local_processes_.emplace(rank, std::make_shared<shm::LocalProcess>(
+                                         shm::open_descriptor_of(card.pid, card.heap_fd),
+                                         shm::open_descriptor_of(card.pid, card.doorbell_fd)));
     } catch (const Error& error) {
       throw Error(LC_ERR_STARTUP, fmt::format("rank {} may have died: {}", rank, error.what()));
     }
@@ -100,11 +102,11 @@ void Process::open_neighbours() {
 }
 
 std::shared_ptr<Fd> Process::take_world_file() {
-  const JobRank lowest = neighbours_.begin()->first;
+  const JobRank lowest = local_processes_.begin()->first;
   Fd own = std::move(world_file_);
   if (lowest == roster_.self) return std::make_shared<Fd>(std::move(own));
-  const bootstrap::Card& card = roster_.cards[lowest];
-  return std::make_shared<Fd>(node::open_descriptor_of(card.pid, card.world_fd));
+  const bootstrap::BusinessCard& card = roster_.cards[lowest];
+  return std::make_shared<Fd>(shm::open_descriptor_of(card.pid, card.world_fd));
 }
 
 }  // namespace lc::runtime

@@ -3,11 +3,11 @@
 #include <map>
 
 #include "protocol/plan/planner.hpp"
-#include "runtime/engine.hpp"
 #include "runtime/fork.hpp"
+#include "runtime/progress_engine.hpp"
 #include "runtime/trace.hpp"
 #include "shm/heap.hpp"
-#include "status/summary.hpp"
+#include "status/exit_summary.hpp"
 
 namespace lc::runtime {
 
@@ -21,18 +21,20 @@ class Process {
   bool inherited() const { return fork_guard_.inherited(); }
   const Settings& settings() const { return settings_; }
   const bootstrap::Roster& roster() const { return roster_; }
-  const Crowding& crowding() const { return crowding_; }
+  const CoreBudget& core_budget() const { return core_budget_; }
   const protocol::Tuning& tuning() const { return tuning_; }
-  node::Heap& heap() { return *heap_; }
-  node::PathLog& paths() { return *paths_; }
+  shm::Heap& heap() { return *heap_; }
+  shm::PathLog& paths() { return *paths_; }
   Trace* trace() { return trace_.get(); }  // Null unless it was asked for.
   Watchdog& watchdog() { return *watchdog_; }
-  status::Summary& summary() { return *summary_; }
-  Engine& engine() { return *engine_; }
+  status::ExitSummary& summary() { return *summary_; }
+  ProgressEngine& engine() { return *engine_; }
 
   // The file that holds the memory of the job's first communicator.
   std::shared_ptr<Fd> take_world_file();
-  std::shared_ptr<node::Neighbour> neighbour(JobRank rank) const { return neighbours_.at(rank); }
+  std::shared_ptr<shm::LocalProcess> local_process(JobRank rank) const {
+    return local_processes_.at(rank);
+  }
   const std::string& host_of(JobRank rank) const { return roster_.hosts[roster_.node_of[rank]]; }
 
   bool has_idle_hook() const { return config_.idle != nullptr; }
@@ -41,7 +43,7 @@ class Process {
   }
 
  private:
-  void open_neighbours();
+  void open_local_processes();
 
   // In order of dependence.
   ForkGuard fork_guard_;
@@ -49,17 +51,17 @@ class Process {
   Settings settings_;
   protocol::Tuning tuning_;
   bootstrap::Roster roster_;
-  Crowding crowding_;
+  CoreBudget core_budget_;
   Fd world_file_;
-  std::map<JobRank, std::shared_ptr<node::Neighbour>> neighbours_;
-  std::unique_ptr<node::Heap> heap_;
+  std::map<JobRank, std::shared_ptr<shm::LocalProcess>> local_processes_;
+  std::unique_ptr<shm::Heap> heap_;
   std::optional<HeapAtFork> heap_at_fork_;
-  std::unique_ptr<node::PathLog> paths_;
-  std::unique_ptr<status::Summary> summary_;
+  std::unique_ptr<shm::PathLog> paths_;
+  std::unique_ptr<status::ExitSummary> summary_;
   std::unique_ptr<Trace> trace_;
   std::unique_ptr<net::DatagramSocket> control_socket_;
   std::unique_ptr<Watchdog> watchdog_;
-  std::unique_ptr<Engine> engine_;
+  std::unique_ptr<ProgressEngine> engine_;
 };
 
 }  // namespace lc::runtime

@@ -35,16 +35,17 @@ constexpr Duration kLinePollPeriod = std::chrono::milliseconds(10);
 constexpr Duration kRetryPeriod = std::chrono::milliseconds(5);
 constexpr const char* kThreadName = "lc-watchdog";
 // More than a rank stands in for, but only a few descriptors.
-constexpr size_t kMostNeighboursOpen = 8;
+constexpr size_t kMostLocalProcessesOpen = 8;
 
-constexpr size_t kNewsHeaderBytes = 16;
-static_assert(kNewsHeaderBytes + recovery::max_knowledge_bytes(recovery::kMaxRanks) <=
+constexpr size_t kGossipHeaderBytes = 16;
+static_assert(kGossipHeaderBytes + recovery::max_state_bytes(recovery::kMaxRanks) <=
               net::DatagramSocket::kMaxBytes);
 
-NodeId seam_of(const Watchdog::Subject& subject, const bootstrap::Roster& roster) {
+NodeId seam_of(const Watchdog::Registration& registration, const bootstrap::Roster& roster) {
   std::vector<uint32_t> job_nodes;
-  for (NodeId node = 0; node < subject.layout->node_count(); ++node)
-    job_nodes.push_back(roster.node_of[subject.members[subject.layout->ranks_on(node).front()]]);
+  for (NodeId node = 0; node < registration.layout->node_count(); ++node)
+    job_nodes.push_back(
+        roster.node_of[registration.members[registration.layout->ranks_on(node).front()]]);
   return recovery::find_seam(job_nodes, roster.hosts.size());
 }
 
@@ -74,9 +75,9 @@ class Watchdog::Thread : recovery::DatagramSink {
     thread_.join();
   }
 
-  void watch(Subject subject) {
+  void watch(Registration registration) {
     const std::scoped_lock lock(callback_mutex_);
-    begin_watch(std::move(subject));
+    begin_watch(std::move(registration));
   }
 
   void withdraw(CommId id) {
@@ -84,7 +85,7 @@ class Watchdog::Thread : recovery::DatagramSink {
     supervisor_.withdraw(id);
     do {
       id = recovery::id_after_shrink(id);
-    } while (subjects_.erase(id) > 0);
+    } while (registrations_.erase(id) > 0);
   }
 
   void await_line(CommId id) {
@@ -98,7 +99,7 @@ class Watchdog::Thread : recovery::DatagramSink {
 
   void leave(CommId id) {
     const std::scoped_lock lock(callback_mutex_, mutex_);
-    subjects_.erase(id);
+    registrations_.erase(id);
     if (supervisor_.leave(id, monotonic_now())) wake();
   }
 
@@ -144,26 +145,27 @@ class Watchdog::Thread : recovery::DatagramSink {
   }
 
   // With the callbacks' mutex held.
-  void begin_watch(Subject&& given) {
-    const auto [entry, is_new] = subjects_.try_emplace(given.id, std::move(given));
+  void begin_watch(Registration&& given) {
+    const auto [entry, is_new] = registrations_.try_emplace(given.id, std::move(given));
     if (!is_new) return;
-    const Subject& subject = entry->second;
+    const Registration& registration = entry->second;
     try {
-      const NodeId seam = timing_.path_setup > Duration(0) ? seam_of(subject, roster_) : 0;
+      const NodeId seam = timing_.path_setup > Duration(0) ? seam_of(registration, roster_) : 0;
       const std::scoped_lock lock(mutex_);
-      supervisor_.watch({subject.id, subject.self, subject.layout, subject.members, subject.ledger,
-                         subject.shared, subject.starting, recovery::kCommitteeSeats, seam});
+      supervisor_.watch({registration.id, registration.self, registration.layout,
+                         registration.members, registration.ledger, registration.shared,
+                         registration.starting, recovery::kCommitteeSeats, seam});
     } catch (...) {
-      subjects_.erase(entry);  // Or the next attempt would take it for watched.
+      registrations_.erase(entry);  // Or the next attempt would take it for watched.
       throw;
     }
   }
 
   bool is_running(JobRank rank) {
-    if (neighbours_.size() > kMostNeighboursOpen) neighbours_.clear();
-    const auto at = neighbours_.try_emplace(rank, roster_.cards[rank].pid, kThreadName).first;
+    if (local_processes_.size() > kMostLocalProcessesOpen) local_processes_.clear();
+    const auto at = local_processes_.try_emplace(rank, roster_.cards[rank].pid, kThreadName).first;
     if (at->second.is_open()) return at->second.is_running();
-    neighbours_.erase(at);
+    local_processes_.erase(at);
     return false;
   }
 
@@ -209,7 +211,7 @@ class Watchdog::Thread : recovery::DatagramSink {
     const std::set<CommId> asked_about = supervisor_.take_unknown();
     lock.unlock();
     for (auto& [id, outcome] : outcomes) report(id, std::move(outcome));
-    for (const CommId id : asked_about) summon(id);
+    for (const CommId id : asked_about) handle_join_request(id);
     return due_at;
   }
 
@@ -232,19 +234,19 @@ class Watchdog::Thread : recovery::DatagramSink {
 
   void report(CommId id, protocol::Outcome outcome) {
     const std::scoped_lock lock(callback_mutex_);
-    const auto found = subjects_.find(id);
-    if (found != subjects_.end()) found->second.on_outcome(std::move(outcome));
+    const auto found = registrations_.find(id);
+    if (found != registrations_.end()) found->second.on_outcome(std::move(outcome));
   }
 
   // Whoever holds the mutex may have lost its core, and the peer will ask again. An early round
-  // passes the summons on.
-  void summon(CommId id) {
+  // passes the join request on.
+  void handle_join_request(CommId id) {
     const std::unique_lock lock(callback_mutex_, std::try_to_lock);
-    if (!lock || subjects_.contains(id)) return;
-    const auto parent = subjects_.find(recovery::id_before_shrink(id));
-    if (parent == subjects_.end() || !parent->second.on_summons) return;
-    if (std::optional<Subject> subject = parent->second.on_summons()) {
-      begin_watch(std::move(*subject));
+    if (!lock || registrations_.contains(id)) return;
+    const auto parent = registrations_.find(recovery::id_before_shrink(id));
+    if (parent == registrations_.end() || !parent->second.on_join_request) return;
+    if (std::optional<Registration> registration = parent->second.on_join_request()) {
+      begin_watch(std::move(*registration));
       notify([](recovery::Supervisor& supervisor, Time /*now*/) { supervisor.hasten_round(); });
     }
   }
@@ -273,18 +275,18 @@ class Watchdog::Thread : recovery::DatagramSink {
 
   std::mutex mutex_;
   recovery::Supervisor supervisor_;
-  std::unordered_map<JobRank, ProcessState> neighbours_;
+  std::unordered_map<JobRank, ProcessState> local_processes_;
   bool exiting_ = false;
 
   // Held during a callback, so that none runs after `leave`. A callback may still `raise`.
   std::mutex callback_mutex_;
-  std::unordered_map<CommId, Subject> subjects_;
+  std::unordered_map<CommId, Registration> registrations_;
 
   BackgroundThread thread_;
 };
 
 size_t Watchdog::shared_bytes(uint32_t local_ranks, uint32_t rank_count) {
-  return recovery::Board::bytes_for(local_ranks, rank_count);
+  return recovery::RecoveryBoard::bytes_for(local_ranks, rank_count);
 }
 
 Watchdog::Watchdog(const bootstrap::Roster& roster, net::DatagramSocket& socket,
@@ -300,7 +302,7 @@ Watchdog::Watchdog(const bootstrap::Roster& roster, net::DatagramSocket& socket,
 
 Watchdog::~Watchdog() = default;
 
-void Watchdog::watch(Subject subject) { thread_->watch(std::move(subject)); }
+void Watchdog::watch(Registration registration) { thread_->watch(std::move(registration)); }
 
 void Watchdog::await_line(CommId id) { thread_->await_line(id); }
 

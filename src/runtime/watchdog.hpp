@@ -17,11 +17,12 @@ namespace lc::runtime {
 // process is in, whatever the rank itself is doing. All methods are thread-safe.
 class Watchdog {
  public:
-  // The memory that `Subject::shared` needs on a node with this many of the communicator's ranks.
+  // The memory that `Registration::shared` needs on a node with this many of the communicator's
+  // ranks.
   static size_t shared_bytes(uint32_t local_ranks, uint32_t rank_count);
 
   // What it refers to must last until `leave` returns.
-  struct Subject {
+  struct Registration {
     CommId id;
     Rank self;
     std::shared_ptr<const protocol::Layout> layout;
@@ -37,7 +38,7 @@ class Watchdog {
     std::function<void(protocol::Outcome)> on_outcome;
     // Called likewise, but whenever a peer asks about what a shrink would make of the communicator.
     // What it returns is watched from then on.
-    std::function<std::optional<Subject>()> on_summons;
+    std::function<std::optional<Registration>()> on_join_request;
   };
 
   // Starts `socket` and the thread. The first two arguments must outlive the watchdog.
@@ -45,8 +46,8 @@ class Watchdog {
   // Lingers, for a third of the timeout at most, until the peers no longer need this process.
   ~Watchdog();
 
-  // Does nothing if a summons has done it.
-  void watch(Subject subject);
+  // Does nothing if a join request has done it.
+  void watch(Registration registration);
   // Waits until the paths on which a loss would show have opened, for as long as paths may take.
   void await_line(CommId id);
   // Fails the communicator. The ledger is frozen before this returns.
@@ -55,7 +56,7 @@ class Watchdog {
   // Peers that are still waiting learn how it ended, and do not take this rank for lost.
   void leave(CommId id);
   // This process will not shrink the failed communicator, so those who do must not wait for it.
-  // Ends the watches that summonses began.
+  // Ends the watches that join requests began.
   void withdraw(CommId id);
 
   // From the transport: see net::Receiver. The first only stores the time.

@@ -1,18 +1,18 @@
 lc_component(shm
   SOURCES
-    bell.cpp
     block_pool.cpp
     comm_file.cpp
     comm_memory.cpp
     halo_table.cpp
     heap.cpp
+    local_process.cpp
+    local_reducer.cpp
     mapping.cpp
     memory_budget.cpp
     mismatch.cpp
-    neighbour.cpp
+    op_state.cpp
     path_log.cpp
     region.cpp
-    site.cpp
     small_exchange.cpp
-    workbench.cpp
+    wait_queue.cpp
   LINKS lc_engine)

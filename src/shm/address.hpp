@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-namespace lc::node {
+namespace lc::shm {
 
 // A place in a communicator's shared memory, which means the same in every local process.
 struct Address {
@@ -20,4 +20,4 @@ struct Address {
   Address operator+(uint64_t bytes) const { return {area, owner, offset + bytes}; }
 };
 
-}  // namespace lc::node
+}  // namespace lc::shm

@@ -5,13 +5,13 @@
 
 #include "base/error.hpp"
 
-namespace lc::node {
+namespace lc::shm {
 
 // A sixteenth over a power of two, because the room for partial sums is always just over one.
 uint64_t BlockPool::block_bytes(uint64_t bytes) {
   const uint64_t power = std::bit_ceil(std::max(bytes, kPageBytes));
-  const auto roomy = [](uint64_t some) { return some + some / 16 / kPageBytes * kPageBytes; };
-  return bytes <= roomy(power / 2) && power > kPageBytes ? roomy(power / 2) : roomy(power);
+  const auto own_core = [](uint64_t some) { return some + some / 16 / kPageBytes * kPageBytes; };
+  return bytes <= own_core(power / 2) && power > kPageBytes ? own_core(power / 2) : own_core(power);
 }
 
 BlockPool::Loan BlockPool::lend(CommFile& file, uint64_t bytes, Seq seq, Seq over,
@@ -36,4 +36,4 @@ BlockPool::Loan BlockPool::lend(CommFile& file, uint64_t bytes, Seq seq, Seq ove
   return {index, block.address};
 }
 
-}  // namespace lc::node
+}  // namespace lc::shm

@@ -5,7 +5,7 @@
 
 #include "shm/comm_file.hpp"
 
-namespace lc::node {
+namespace lc::shm {
 
 // Lends blocks of a communicator's file to operations. Nobody gives a block back: it is free again
 // once its operation is over and nobody holds it. Sizes double, and the oldest free block is
@@ -37,4 +37,4 @@ class BlockPool {
   std::array<Block, 1024> blocks_;
 };
 
-}  // namespace lc::node
+}  // namespace lc::shm

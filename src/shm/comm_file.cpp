@@ -6,7 +6,7 @@
 #include "base/error.hpp"
 #include "shm/region.hpp"
 
-namespace lc::node {
+namespace lc::shm {
 
 CommFile::CommFile(int fd, uint32_t generation)
     : fd_(fd),
@@ -62,4 +62,4 @@ void CommFile::throw_full() const {
                           capacity_bytes_ / kMiB));
 }
 
-}  // namespace lc::node
+}  // namespace lc::shm

@@ -14,7 +14,7 @@
 #include "shm/address.hpp"
 #include "shm/mapping.hpp"
 
-namespace lc::node {
+namespace lc::shm {
 
 class CommFile {
  public:
@@ -57,4 +57,4 @@ class CommFile {
   Mapping index_;
 };
 
-}  // namespace lc::node
+}  // namespace lc::shm

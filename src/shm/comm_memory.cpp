@@ -8,7 +8,7 @@
 #include "base/error.hpp"
 #include "engine/op_view.hpp"
 
-namespace lc::node {
+namespace lc::shm {
 
 namespace {
 
@@ -46,10 +46,10 @@ class Carver {
 
 }  // namespace
 
-CommMemory::CommMemory(Place place, std::vector<std::shared_ptr<Neighbour>> neighbours,
+CommMemory::CommMemory(Place place, std::vector<std::shared_ptr<LocalProcess>> local_processes,
                        size_t recovery_bytes)
     : place_(std::move(place)),
-      neighbours_(std::move(neighbours)),
+      local_processes_(std::move(local_processes)),
       file_(place_.file->get(), place_.generation),
       blocks_(place_.file->get()),
       read_only_blocks_(place_.file->get(), Mapping::Access::kReadOnly),
@@ -65,13 +65,13 @@ CommMemory::CommMemory(Place place, std::vector<std::shared_ptr<Neighbour>> neig
   const uint64_t slot_bytes = sizeof(Slot) + local_ranks() * sizeof(Entry) +
                               2 * small_partial_bytes_ +
                               posting_ranks_ * (sizeof(Post) + long_input_bytes_);
-  const uint64_t bytes = sizeof(Commons) + local_ranks() * sizeof(Seat) + recovery_bytes +
+  const uint64_t bytes = sizeof(SharedHeader) + local_ranks() * sizeof(RankState) + recovery_bytes +
                          kWindow * slot_bytes + kPageBytes;
   control_offset_ = file_.control_offset(bytes);
   control_ = Mapping(place_.file->get(), control_offset_, bytes);
   Carver carver({control_.data(), bytes});
-  commons_ = carver.take<Commons>(1).data();
-  seats_ = carver.take<Seat>(local_ranks());
+  header_ = carver.take<SharedHeader>(1).data();
+  rank_states_ = carver.take<RankState>(local_ranks());
   recovery_ = carver.take<std::byte>(recovery_bytes);
   slots_ = carver.take<Slot>(kWindow);
   entries_ = carver.take<Entry>(kWindow * local_ranks());
@@ -82,7 +82,8 @@ CommMemory::CommMemory(Place place, std::vector<std::shared_ptr<Neighbour>> neig
 
 Seq CommMemory::completed_by_all() const {
   Seq least = UINT64_MAX;
-  for (const Seat& seat : seats_) least = std::min(least, seat.completed.load());
+  for (const RankState& rank_state : rank_states_)
+    least = std::min(least, rank_state.completed.load());
   return least;
 }
 
@@ -121,8 +122,8 @@ Address CommMemory::small_partials(Seq seq) const {
 
 Address CommMemory::control_address(const void* field) const {
   const uint64_t offset =
-      static_cast<const std::byte*>(field) - reinterpret_cast<std::byte*>(commons_);
+      static_cast<const std::byte*>(field) - reinterpret_cast<std::byte*>(header_);
   return {Address::kControl, 0, offset};
 }
 
-}  // namespace lc::node
+}  // namespace lc::shm

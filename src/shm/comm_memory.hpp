@@ -10,26 +10,26 @@
 #include <memory>
 
 #include "protocol/schedule/fold_board.hpp"
-#include "protocol/stats/tally.hpp"
-#include "shm/bell.hpp"
+#include "protocol/stats/comm_stats.hpp"
 #include "shm/block_pool.hpp"
-#include "shm/job_board.hpp"
-#include "shm/neighbour.hpp"
+#include "shm/local_process.hpp"
+#include "shm/task_board.hpp"
+#include "shm/wait_queue.hpp"
 
-namespace lc::node {
+namespace lc::shm {
 
-struct Commons {
+struct SharedHeader {
   protocol::Ledger ledger;
-  Bell bell;
+  WaitQueue wait_queue;
   alignas(kCacheLineBytes) std::atomic<bool> slot_wanted;  // Somebody waits for a seat to move.
   alignas(kCacheLineBytes) std::atomic<uint32_t> awake;    // Waiting ranks that look for work.
   // A hint, on a single node: this operation's last arriver has gone off without folding it.
   alignas(kCacheLineBytes) std::atomic<Seq> left_to_others;
   alignas(kCacheLineBytes) std::atomic<bool> tunnelled;  // By the engine's measure.
-  JobBoard jobs;
+  TaskBoard tasks;
   BlockPool results;  // Openers take turns with these two.
   BlockPool partials;
-  protocol::Tally tally;  // The engine's.
+  protocol::CommStats stats;  // The engine's.
 };
 
 // A single node has no engine to keep a tally, so each rank counts the times that it was last.
@@ -45,7 +45,7 @@ struct LateCount {
   }
 };
 
-struct alignas(kCacheLineBytes) Seat {
+struct alignas(kCacheLineBytes) RankState {
   std::atomic<Seq> completed;  // This rank is done with everything up to here.
   LateCount late;
 };
@@ -80,7 +80,7 @@ struct alignas(2 * kCacheLineBytes) Post {
   std::atomic<Seq> seq;  // Stored last.
   protocol::Call call;
   Time entered;
-  Seq completed;                    // As in the rank's Seat.
+  Seq completed;                    // As in the rank's RankState.
   std::array<std::byte, 80> input;  // Unless it is longer.
   Duration stride;
 };
@@ -102,19 +102,19 @@ class CommMemory {
     uint32_t generation = 0;
   };
 
-  // `neighbours` is by local index. `recovery_bytes` are set aside for the watchdog.
-  CommMemory(Place place, std::vector<std::shared_ptr<Neighbour>> neighbours,
+  // `local_processes` is by local index. `recovery_bytes` are set aside for the watchdog.
+  CommMemory(Place place, std::vector<std::shared_ptr<LocalProcess>> local_processes,
              size_t recovery_bytes);
 
   const Place& place() const { return place_; }
-  uint32_t local_ranks() const { return neighbours_.size(); }
+  uint32_t local_ranks() const { return local_processes_.size(); }
   // The lowest local rank's process runs the engine.
-  Neighbour& engine_host() { return *neighbours_.front(); }
+  LocalProcess& engine_host() { return *local_processes_.front(); }
 
-  Commons& commons() { return *commons_; }
-  protocol::Ledger& ledger() { return commons_->ledger; }
+  SharedHeader& header() { return *header_; }
+  protocol::Ledger& ledger() { return header_->ledger; }
   std::span<std::byte> recovery() { return recovery_; }
-  Seat& seat(uint32_t local_index) { return seats_[local_index]; }
+  RankState& rank_state(uint32_t local_index) { return rank_states_[local_index]; }
   // Every local rank has completed the operations up to here.
   Seq completed_by_all() const;
 
@@ -148,7 +148,8 @@ class CommMemory {
   CommFile& file() { return file_; }
   std::span<std::byte> at(Address address, uint64_t bytes) {
     if (address.area == Address::kControl) return {control_.data() + address.offset, bytes};
-    Region& region = address.area == Address::kHeap ? neighbours_[address.owner]->heap() : blocks_;
+    Region& region =
+        address.area == Address::kHeap ? local_processes_[address.owner]->heap() : blocks_;
     return region.at(address.offset, bytes);
   }
   // Gives the whole pages of a block back to the system.
@@ -163,7 +164,7 @@ class CommMemory {
 
  private:
   Place place_;
-  std::vector<std::shared_ptr<Neighbour>> neighbours_;
+  std::vector<std::shared_ptr<LocalProcess>> local_processes_;
   CommFile file_;
   Region blocks_;
   Region read_only_blocks_;
@@ -173,8 +174,8 @@ class CommMemory {
   uint32_t posting_ranks_;
   uint64_t long_input_bytes_;
 
-  Commons* commons_;
-  std::span<Seat> seats_;
+  SharedHeader* header_;
+  std::span<RankState> rank_states_;
   std::span<std::byte> recovery_;
   std::span<Slot> slots_;
   std::span<Entry> entries_;
@@ -183,4 +184,4 @@ class CommMemory {
   std::span<std::byte> long_inputs_;
 };
 
-}  // namespace lc::node
+}  // namespace lc::shm

@@ -5,7 +5,7 @@
 
 #include "protocol/schedule/halo_exchange.hpp"
 
-namespace lc::node {
+namespace lc::shm {
 
 namespace {
 
@@ -62,17 +62,16 @@ HaloTable::HaloTable(CommMemory& memory, Address address) {
   receives_ = {items + counts.sends, counts.receives};
 }
 
-std::optional<Address> find_halo_block(CommMemory& memory, const Membership& membership, Seq seq,
+std::optional<Address> find_halo_block(CommMemory& memory, const CommInfo& info, Seq seq,
                                        const HaloTable::Item& receive) {
   if (const Address matched = receive.data; matched != Address{}) return matched;
-  if (!membership.is_local(receive.peer)) return std::nullopt;
+  if (!info.is_local(receive.peer)) return std::nullopt;
   for (uint32_t ticket = 0; ticket < memory.local_ranks(); ++ticket) {
     const Entry& entry = memory.entry(seq, ticket);
-    if (entry.seq.load() != seq || membership.local_ranks()[entry.local_index] != receive.peer)
-      continue;
+    if (entry.seq.load() != seq || info.local_ranks()[entry.local_index] != receive.peer) continue;
     if (entry.operation.call.kind != protocol::Kind::kHalo) break;
     for (const HaloTable::Item& send : HaloTable(memory, entry.input).sends()) {
-      if (send.peer == membership.rank && send.ordinal == receive.ordinal &&
+      if (send.peer == info.rank && send.ordinal == receive.ordinal &&
           send.bytes == receive.bytes) {
         return send.data.load();
       }
@@ -81,8 +80,8 @@ std::optional<Address> find_halo_block(CommMemory& memory, const Membership& mem
   return std::nullopt;
 }
 
-std::optional<protocol::Complaint> match_local_halo(CommMemory& memory,
-                                                    const Membership& membership, Seq seq) {
+std::optional<protocol::Complaint> match_local_halo(CommMemory& memory, const CommInfo& info,
+                                                    Seq seq) {
   struct Ends {
     const HaloTable::Item* send = nullptr;
     HaloTable::Item* receive = nullptr;
@@ -90,13 +89,13 @@ std::optional<protocol::Complaint> match_local_halo(CommMemory& memory,
   std::map<protocol::HaloBlock, Ends> blocks;
   for (uint32_t ticket = 0; ticket < memory.local_ranks(); ++ticket) {
     const Entry& entry = memory.entry(seq, ticket);
-    const Rank rank = membership.local_ranks()[entry.local_index];
+    const Rank rank = info.local_ranks()[entry.local_index];
     const HaloTable table(memory, entry.input);
     for (const HaloTable::Item& item : table.sends()) {
-      if (membership.is_local(item.peer)) blocks[{rank, item.peer, item.ordinal}].send = &item;
+      if (info.is_local(item.peer)) blocks[{rank, item.peer, item.ordinal}].send = &item;
     }
     for (HaloTable::Item& item : table.receives()) {
-      if (membership.is_local(item.peer)) blocks[{item.peer, rank, item.ordinal}].receive = &item;
+      if (info.is_local(item.peer)) blocks[{item.peer, rank, item.ordinal}].receive = &item;
     }
   }
   const auto size = [](const HaloTable::Item* item) {
@@ -111,4 +110,4 @@ std::optional<protocol::Complaint> match_local_halo(CommMemory& memory,
   return std::nullopt;
 }
 
-}  // namespace lc::node
+}  // namespace lc::shm

@@ -1,9 +1,9 @@
 #pragma once
 
+#include "shm/comm_info.hpp"
 #include "shm/comm_memory.hpp"
-#include "shm/membership.hpp"
 
-namespace lc::node {
+namespace lc::shm {
 
 // A view of one rank's lists for a halo exchange, in shared memory with copies of what it sends.
 // Whoever matches a block, on this node or off the network, writes its address into the receiver's
@@ -33,11 +33,11 @@ class HaloTable {
 
 // Where the block for this rank's `receive` lies, if it is there. A local sender's is there as soon
 // as that rank has entered `seq`.
-std::optional<Address> find_halo_block(CommMemory& memory, const Membership& membership, Seq seq,
+std::optional<Address> find_halo_block(CommMemory& memory, const CommInfo& info, Seq seq,
                                        const HaloTable::Item& receive);
 
 // Matches the blocks that stay on the node, once all its ranks have entered `seq`.
-std::optional<protocol::Complaint> match_local_halo(CommMemory& memory,
-                                                    const Membership& membership, Seq seq);
+std::optional<protocol::Complaint> match_local_halo(CommMemory& memory, const CommInfo& info,
+                                                    Seq seq);
 
-}  // namespace lc::node
+}  // namespace lc::shm

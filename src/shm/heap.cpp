@@ -8,13 +8,13 @@
 
 #include "base/error.hpp"
 
-namespace lc::node {
+namespace lc::shm {
 
-Heap::Heap(Neighbour& self, uint64_t shared_bytes)
+Heap::Heap(LocalProcess& self, uint64_t shared_bytes)
     : region_(self.heap()),
       shared_bytes_(shared_bytes),
       capacity_bytes_(file_bytes(region_.fd())),
-      gaps_{{Neighbour::kHeapStartBytes, capacity_bytes_ - Neighbour::kHeapStartBytes}} {}
+      gaps_{{LocalProcess::kHeapStartBytes, capacity_bytes_ - LocalProcess::kHeapStartBytes}} {}
 
 void* Heap::allocate(uint64_t bytes) {
   // Pages are found only when touched, so without this an absurd size would succeed here.
@@ -109,4 +109,4 @@ void Heap::after_fork(bool in_child) noexcept {
   mutex_.unlock();
 }
 
-}  // namespace lc::node
+}  // namespace lc::shm

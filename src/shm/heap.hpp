@@ -3,15 +3,15 @@
 #include <map>
 #include <optional>
 
-#include "shm/neighbour.hpp"
+#include "shm/local_process.hpp"
 
-namespace lc::node {
+namespace lc::shm {
 
 // This process's library buffers. Thread-safe.
 class Heap {
  public:
   // Other ranks are only asked to read the first `shared_bytes`.
-  Heap(Neighbour& self, uint64_t shared_bytes);
+  Heap(LocalProcess& self, uint64_t shared_bytes);
 
   void* allocate(uint64_t bytes);
   // Returns false if `buffer` did not come from allocate.
@@ -42,4 +42,4 @@ class Heap {
   std::map<uint64_t, uint64_t> gaps_;  // Bytes by offset.
 };
 
-}  // namespace lc::node
+}  // namespace lc::shm

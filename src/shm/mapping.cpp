@@ -7,7 +7,7 @@
 #include "base/error.hpp"
 #include "base/limits.hpp"
 
-namespace lc::node {
+namespace lc::shm {
 
 namespace {
 uint64_t within_page(uint64_t place) { return place % ::sysconf(_SC_PAGESIZE); }
@@ -50,4 +50,4 @@ bool Mapping::move_to(void* place) {
   return true;
 }
 
-}  // namespace lc::node
+}  // namespace lc::shm

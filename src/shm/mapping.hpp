@@ -4,7 +4,7 @@
 
 #include "base/types.hpp"
 
-namespace lc::node {
+namespace lc::shm {
 
 inline constexpr uint64_t kPageBytes = 4 * kKiB;
 
@@ -38,4 +38,4 @@ class Mapping {
   std::span<std::byte> bytes_;
 };
 
-}  // namespace lc::node
+}  // namespace lc::shm

@@ -7,7 +7,7 @@
 #include "protocol/plan/planner.hpp"
 #include "shm/block_pool.hpp"
 
-namespace lc::node {
+namespace lc::shm {
 
 namespace {
 
@@ -57,4 +57,4 @@ uint64_t most_heap_bytes_shared(uint32_t local_ranks) {
   return address_space_limit_bytes() / kAddressSpaceShares / local_ranks;
 }
 
-}  // namespace lc::node
+}  // namespace lc::shm

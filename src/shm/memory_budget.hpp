@@ -8,7 +8,7 @@
 
 #include <cstdint>
 
-namespace lc::node {
+namespace lc::shm {
 
 // Throws an error that names the limit, and what it must be raised to.
 void require_room_for_an_operation(uint32_t local_ranks, bool single_node);
@@ -19,4 +19,4 @@ uint64_t most_bytes_in_flight(uint32_t local_ranks, uint64_t file_capacity_bytes
 // How much of its library buffers a rank may ask the others to map. The rest is treated as private.
 uint64_t most_heap_bytes_shared(uint32_t local_ranks);
 
-}  // namespace lc::node
+}  // namespace lc::shm

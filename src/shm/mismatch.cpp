@@ -1,6 +1,6 @@
 #include "shm/mismatch.hpp"
 
-namespace lc::node {
+namespace lc::shm {
 
 using protocol::Operation;
 
@@ -20,4 +20,4 @@ protocol::Complaint mismatch_among(std::span<const Rank> ranks,
   return complaint;
 }
 
-}  // namespace lc::node
+}  // namespace lc::shm

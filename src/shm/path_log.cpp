@@ -6,7 +6,7 @@
 
 #include "base/clock.hpp"
 
-namespace lc::node {
+namespace lc::shm {
 
 PathLog::PathLog(const std::string& directory, JobRank self) {
   if (directory.empty()) return;
@@ -23,4 +23,4 @@ void PathLog::write(const Event& event) {
   std::fputs(line.c_str(), file_.get());
 }
 
-}  // namespace lc::node
+}  // namespace lc::shm

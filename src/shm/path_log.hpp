@@ -5,7 +5,7 @@
 #include "base/log_file.hpp"
 #include "base/types.hpp"
 
-namespace lc::node {
+namespace lc::shm {
 
 // A record of the way that every piece and value took, one CSV file for each process. Thread-safe.
 class PathLog {
@@ -34,4 +34,4 @@ class PathLog {
   LogFile file_;
 };
 
-}  // namespace lc::node
+}  // namespace lc::shm

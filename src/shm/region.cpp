@@ -11,7 +11,7 @@
 #include "base/error.hpp"
 #include "base/limits.hpp"
 
-namespace lc::node {
+namespace lc::shm {
 
 namespace {
 // Pages that are used through two mappings are faulted in twice, and counted twice in a process's
@@ -67,4 +67,4 @@ void Region::discard(uint64_t offset, uint64_t bytes) const {
   ::fallocate(fd_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, bytes);
 }
 
-}  // namespace lc::node
+}  // namespace lc::shm

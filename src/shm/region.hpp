@@ -12,7 +12,7 @@
 #include "base/fd.hpp"
 #include "shm/mapping.hpp"
 
-namespace lc::node {
+namespace lc::shm {
 
 inline constexpr uint64_t kLargestFileBytes = uint64_t{1} << 44;
 
@@ -64,4 +64,4 @@ class Region {
   std::list<Window> windows_;  // The newest first.
 };
 
-}  // namespace lc::node
+}  // namespace lc::shm

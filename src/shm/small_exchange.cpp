@@ -6,16 +6,16 @@
 #include "base/check.hpp"
 #include "shm/mismatch.hpp"
 
-namespace lc::node {
+namespace lc::shm {
 
 using protocol::Call;
 using protocol::Operation;
 
-SmallExchange::SmallExchange(CommMemory& memory, const Membership& membership)
+SmallExchange::SmallExchange(CommMemory& memory, const CommInfo& info)
     : memory_(memory),
-      membership_(membership),
-      self_(membership.layout->local_index(membership.rank)),
-      in_use_(membership.exchanges_small_values()),
+      info_(info),
+      self_(info.layout->local_index(info.rank)),
+      in_use_(info.exchanges_small_values()),
       most_bytes_(memory.long_input_bytes()),
       operands_(in_use_ ? memory.local_ranks() : 0),
       result_(in_use_ ? most_bytes_ : 0) {}
@@ -28,7 +28,7 @@ std::byte* SmallExchange::input_place(Seq seq, uint32_t local_index, uint64_t by
 void SmallExchange::post(Seq seq, const Call& call, ByteView input, Time now, Duration stride) {
   const std::span<Post> posts = memory_.posts(seq);
   Post& own = posts[self_];
-  const Seq completed = memory_.seat(self_).completed.load(std::memory_order_relaxed);
+  const Seq completed = memory_.rank_state(self_).completed.load(std::memory_order_relaxed);
   if (!input.empty())
     std::memcpy(input_place(seq, self_, input.size()), input.data(), input.size());
   // A late rank asks for the others' lines while it waits for its own.
@@ -59,7 +59,7 @@ std::optional<protocol::Complaint> SmallExchange::complaint(Seq seq) const {
   if (!in_use_ || !all_entered(seq) || all_agree(seq)) return std::nullopt;
   std::vector<Operation> operations;
   for (const Post& post : memory_.posts(seq)) operations.push_back({post.call});
-  return mismatch_among(membership_.local_ranks(), operations);
+  return mismatch_among(info_.local_ranks(), operations);
 }
 
 bool SmallExchange::decide(Seq seq) {
@@ -86,7 +86,7 @@ ByteView SmallExchange::result(Seq seq, const Operation& operation) {
     operands_[index] = {sum::Form::kRaw, {input, out.size()}};
     if (out.size() > kInputBytesInFirstLine) prefetch(input, out.size() + kCacheLineBytes - 1);
   }
-  LC_CHECK(sum::combine(membership_.reduction(operation.call), operation.count, operands_,
+  LC_CHECK(sum::combine(info_.reduction(operation.call), operation.count, operands_,
                         sum::Form::kRaw, out));
   return out;
 }
@@ -113,4 +113,4 @@ std::optional<protocol::Arrivals> SmallExchange::own_lateness(Seq seq) const {
   return arrivals;
 }
 
-}  // namespace lc::node
+}  // namespace lc::shm

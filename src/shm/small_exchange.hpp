@@ -10,15 +10,15 @@
 // Ranks post their other operations too, without the input, so that any two calls can be compared.
 
 #include "protocol/core/failure.hpp"
+#include "shm/comm_info.hpp"
 #include "shm/comm_memory.hpp"
-#include "shm/membership.hpp"
 
-namespace lc::node {
+namespace lc::shm {
 
 // One rank's end.
 class SmallExchange {
  public:
-  SmallExchange(CommMemory& memory, const Membership& membership);
+  SmallExchange(CommMemory& memory, const CommInfo& info);
 
   bool in_use() const { return in_use_; }
   bool carries(const protocol::Operation& operation) const {
@@ -51,7 +51,7 @@ class SmallExchange {
   void gather(Seq seq, const protocol::Operation& operation);
 
   CommMemory& memory_;
-  const Membership& membership_;
+  const CommInfo& info_;
   uint32_t self_;
   bool in_use_;
   uint64_t most_bytes_;
@@ -61,4 +61,4 @@ class SmallExchange {
   Bytes result_;
 };
 
-}  // namespace lc::node
+}  // namespace lc::shm

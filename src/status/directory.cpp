@@ -9,7 +9,7 @@ namespace lc::status {
 
 namespace {
 
-using node::CommMemory;
+using shm::CommMemory;
 
 constexpr uint64_t kMostBytes = 256 * kMiB;
 
@@ -21,13 +21,13 @@ struct Seal {
 // Change the number with the meaning of any structure that a NodeView reads.
 uint64_t format() {
   constexpr uint64_t kVersion = 3;
-  return mix(mix(kVersion, sizeof(node::Commons), sizeof(node::Entry)), sizeof(node::Seat));
+  return mix(mix(kVersion, sizeof(shm::SharedHeader), sizeof(shm::Entry)), sizeof(shm::RankState));
 }
 
 Directory::Places places_in(CommMemory& memory) {
   const auto offset_of = [&](const auto& field) { return memory.file_offset_of(&field); };
-  Directory::Places places{offset_of(memory.ledger()), offset_of(memory.commons().tally),
-                           offset_of(memory.seat(0))};
+  Directory::Places places{offset_of(memory.ledger()), offset_of(memory.header().stats),
+                           offset_of(memory.rank_state(0))};
   for (Seq slot = 0; slot < protocol::kWindow; ++slot) {
     places.entries[slot] = offset_of(memory.entry(slot, 0));
     if (!memory.posts(slot).empty()) places.posts[slot] = offset_of(memory.posts(slot).front());
@@ -80,16 +80,16 @@ void publish(const Directory& directory, CommMemory& memory) {
   for (const std::string& host : directory.hosts) writer.put_sized(std::as_bytes(std::span(host)));
 
   const Seal seal{format(), bytes.size()};
-  const node::Address place = memory.file().take(sizeof seal + bytes.size());
-  const node::Mapping mapping(memory.place().file->get(), place.offset, sizeof seal + bytes.size());
+  const shm::Address place = memory.file().take(sizeof seal + bytes.size());
+  const shm::Mapping mapping(memory.place().file->get(), place.offset, sizeof seal + bytes.size());
   std::memcpy(mapping.data(), &seal, sizeof seal);
   std::memcpy(mapping.data() + sizeof seal, bytes.data(), bytes.size());
   memory.file().set_directory(place);
 }
 
 std::optional<Directory> read_directory(int fd, uint32_t generation) {
-  using Index = node::CommFile::Index;
-  if (generation >= node::CommFile::kGenerations) return std::nullopt;
+  using Index = shm::CommFile::Index;
+  if (generation >= shm::CommFile::kGenerations) return std::nullopt;
   const size_t entry = offsetof(Index, generations) + generation * sizeof(Index::Generation) +
                        offsetof(Index::Generation, directory);
   uint64_t offset = 0;

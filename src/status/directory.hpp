@@ -20,8 +20,8 @@ struct Directory {
   // Offsets in the file.
   struct Places {
     uint64_t ledger;
-    uint64_t tally;
-    uint64_t seats;
+    uint64_t stats;
+    uint64_t rank_states;
     std::array<uint64_t, protocol::kWindow> entries;  // By slot.
     std::array<uint64_t, protocol::kWindow> posts;    // The same, or zero if there are none.
   };
@@ -42,7 +42,7 @@ struct Directory {
 };
 
 // Works out the places itself.
-void publish(const Directory& directory, node::CommMemory& memory);
+void publish(const Directory& directory, shm::CommMemory& memory);
 // Nothing if there is none, or if it is another version's.
 std::optional<Directory> read_directory(int fd, uint32_t generation);
 

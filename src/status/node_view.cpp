@@ -23,14 +23,15 @@ NodeView::Progress NodeView::progress() const {
           ledger[0].frozen()};
 }
 
-protocol::Tally NodeView::tally() const {
-  return copy<protocol::Tally>(directory_.places.tally).front();
+protocol::CommStats NodeView::stats() const {
+  return copy<protocol::CommStats>(directory_.places.stats).front();
 }
 
-std::vector<node::LateCount> NodeView::late_counts() const {
-  std::vector<node::LateCount> counts;
-  for (const node::Seat& seat : copy<node::Seat>(directory_.places.seats, directory_.locals.size()))
-    counts.push_back(seat.late);
+std::vector<shm::LateCount> NodeView::late_counts() const {
+  std::vector<shm::LateCount> counts;
+  for (const shm::RankState& rank_state :
+       copy<shm::RankState>(directory_.places.rank_states, directory_.locals.size()))
+    counts.push_back(rank_state.late);
   return counts;
 }
 
@@ -47,10 +48,10 @@ NodeView::Attendance NodeView::attendance(Seq seq) const {
     attendance.last = std::max(attendance.last, entered);
   };
   const size_t slot = seq % protocol::kWindow;
-  for (const node::Entry& entry : copy<node::Entry>(directory_.places.entries[slot], locals.size()))
+  for (const shm::Entry& entry : copy<shm::Entry>(directory_.places.entries[slot], locals.size()))
     note(entry.seq, entry.local_index, entry.operation, entry.entered);
   const uint64_t posts_offset = directory_.places.posts[slot];
-  const auto posts = copy<node::Post>(posts_offset, posts_offset == 0 ? 0 : locals.size());
+  const auto posts = copy<shm::Post>(posts_offset, posts_offset == 0 ? 0 : locals.size());
   for (size_t index = 0; index < posts.size(); ++index)
     note(posts[index].seq, index, {posts[index].call}, posts[index].entered);
   for (size_t index = 0; index < locals.size(); ++index) {

@@ -21,9 +21,9 @@ class NodeView {
     bool frozen;
   };
   Progress progress() const;
-  protocol::Tally tally() const;
+  protocol::CommStats stats() const;
   // By local index.
-  std::vector<node::LateCount> late_counts() const;
+  std::vector<shm::LateCount> late_counts() const;
 
   struct Attendance {
     protocol::Call call;  // The first rank's, if any has entered.

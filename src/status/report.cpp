@@ -47,22 +47,22 @@ std::vector<DamagedLink> by_link(const HeavyHitters& table, const Directory& dir
   return list;
 }
 
-void add_tally(Report& report, std::span<const NodeView> views) {
-  const protocol::Tally tally = views.front().tally();
-  report.waited = tally.waited;
-  report.patience = tally.patience;
-  for (const HeavyHitters::Row& row : tally.late_ranks.rows()) {
+void add_stats(Report& report, std::span<const NodeView> views) {
+  const protocol::CommStats stats = views.front().stats();
+  report.waited = stats.waited;
+  report.late_threshold = stats.late_threshold;
+  for (const HeavyHitters::Row& row : stats.late_ranks.rows()) {
     if (row.key < report.ranks) report.late_ranks.push_back({who_is(row.key, views), row.score});
   }
-  report.late_hosts = by_host(tally.late_nodes, views.front().directory());
-  report.queues = by_host(tally.queues, views.front().directory());
-  report.damaged_links = by_link(tally.damaged_links, views.front().directory());
-  std::ranges::copy_if(tally.choices, std::back_inserter(report.choices),
+  report.late_hosts = by_host(stats.late_nodes, views.front().directory());
+  report.queues = by_host(stats.queues, views.front().directory());
+  report.damaged_links = by_link(stats.damaged_links, views.front().directory());
+  std::ranges::copy_if(stats.choices, std::back_inserter(report.choices),
                        [](const auto& choice) { return choice.trials[0].samples > 0; });
 }
 
 void add_late_counts(Report& report, std::span<const NodeView> views) {
-  const std::vector<node::LateCount> counts = views.front().late_counts();
+  const std::vector<shm::LateCount> counts = views.front().late_counts();
   for (size_t index = 0; index < counts.size(); ++index) {
     const Rank rank = views.front().directory().locals[index].rank;
     report.waited += counts[index].waited;
@@ -94,7 +94,7 @@ std::optional<Wait> find_wait(std::span<const NodeView> views, Seq seq, Time now
       wait.absent.push_back(who_is(local.rank, views));
   }
   wait.so_far = now - std::min(now, first);
-  const protocol::Absentees found = views.front().tally().absentees;
+  const protocol::Absentees found = views.front().stats().absentees;
   if (found.seq == seq) {
     add_absent_elsewhere(wait, found, views);
   } else if (first == kNever) {
@@ -136,7 +136,7 @@ Report make_report(std::span<const NodeView> views, Time now) {
   if (report.nodes == 1) {
     add_late_counts(report, views);
   } else {
-    add_tally(report, views);
+    add_stats(report, views);
   }
   put_largest_first(report.late_ranks);
   return report;

@@ -60,8 +60,8 @@ struct Report {
   std::vector<HostScore> queues;
   std::vector<DamagedLink> damaged_links;
 
-  Duration patience;
-  std::vector<protocol::Tally::Choice> choices;
+  Duration late_threshold;
+  std::vector<protocol::CommStats::Choice> choices;
 };
 
 // `views` are of one communicator. There are several if the machine has been split into nodes.

@@ -81,7 +81,7 @@ std::string table(std::string_view title, const std::vector<Scored>& rows, const
   return text;
 }
 
-std::string describe_choice(const protocol::Tally::Choice& choice) {
+std::string describe_choice(const protocol::CommStats::Choice& choice) {
   std::string text = fmt::format("  Plan for allreduces of {}: {} after {}\n",
                                  show_bytes(choice.bytes), choice.settled ? "settled" : "searching",
                                  count_of(choice.operations, "operation"));
@@ -109,9 +109,9 @@ std::string describe_network(const Report& report) {
                         count_of(link.operations, "operation"));
   }
   for (const auto& choice : report.choices) text += describe_choice(choice);
-  if (report.patience == 0s) return text;
+  if (report.late_threshold == 0s) return text;
   return text + fmt::format("  Patience: a node counts as late after {}, the measured round trip\n",
-                            show(report.patience));
+                            show(report.late_threshold));
 }
 
 std::string describe(const Report& report, Occasion occasion) {

@@ -18,8 +18,8 @@ struct CheckingSink : DatagramSink {
 
 void check_round_trip(ByteView datagram) {
   const std::optional<Message> message = decode_message(datagram);
-  if (const News* news = message ? std::get_if<News>(&*message) : nullptr) {
-    LC_CHECK(Knowledge::decode(encode(news->knowledge)) == news->knowledge);
+  if (const StateGossip* gossip = message ? std::get_if<StateGossip>(&*message) : nullptr) {
+    LC_CHECK(RecoveryState::decode(encode(gossip->state)) == gossip->state);
   }
 }
 

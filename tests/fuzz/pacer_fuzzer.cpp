@@ -13,14 +13,15 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     now += Duration(input.ConsumeIntegral<uint32_t>());
     const auto peer = input.ConsumeIntegralInRange<JobRank>(0, 3);
     const auto head = input.ConsumeBytes<std::byte>(input.ConsumeIntegral<uint8_t>());
-    const protocol::Parcel arrived = protocol::decode_parcel(head).value_or(protocol::Parcel{});
+    const protocol::Envelope arrived =
+        protocol::decode_envelope(head).value_or(protocol::Envelope{});
     const protocol::Stamp stamp = arrived.stamp;
     // Often enough for the gauge to become ready.
     for (int i = 0; i < 8; ++i) pacer.handle_arrival(now, peer, stamp, head.size());
     pacer.handle_caught_up(now);
     pacer.push(
         {peer, 1, protocol::Urgency::kHalo, {.payload = std::make_shared<protocol::Block>(1)}});
-    while (auto parcel = pacer.poll(now, 0)) LC_CHECK(parcel->to <= 3);
+    while (auto envelope = pacer.poll(now, 0)) LC_CHECK(envelope->to <= 3);
   }
   return 0;
 }

@@ -34,11 +34,11 @@ struct Event {
   std::array<std::byte, 120> fields;
 };
 
-class Node : Host {
+class Node : NodeIo {
  public:
   Node(NodeId self, Algorithm algorithm)
       : self_(self),
-        participant_(layout_, self, ledger_, *this, {.algorithm = algorithm, .tally = &tally_}) {
+        participant_(layout_, self, ledger_, *this, {.algorithm = algorithm, .stats = &stats_}) {
     for (const Call& call :
          {Call{64, 0, Kind::kAllreduce, LC_FLOAT64, LC_SUM}, Call{.kind = Kind::kBarrier},
           Call{.kind = Kind::kHalo}, Call{1, 0, Kind::kAllreduce, LC_FLOAT64, LC_SUM},
@@ -70,7 +70,7 @@ class Node : Host {
       case 1:
         return give_piece(seq);
       case 2:
-        return run_job(/*in_doubt=*/event.wildness % 4 == 0);
+        return run_task(/*in_doubt=*/event.wildness % 4 == 0);
       case 3:
         return participant_.handle_timeout(now_);
       case 4:
@@ -98,17 +98,17 @@ class Node : Host {
                                 {block_of(8), sum::Form::kPartial, kRanksOnANode});
   }
 
-  // A job stays under way until the next one is run, so anything can come in between.
-  void run_job(bool in_doubt) {
+  // A task stays under way until the next one is run, so anything can come in between.
+  void run_task(bool in_doubt) {
     if (const auto done = std::exchange(job_, std::nullopt)) {
-      in_doubt &= done->final && done->task == Job::Task::kSum;
-      participant_.handle_job_done(now_, *done,
-                                   block_of(in_doubt ? 0 : raw_bytes(done->seq, done->piece)));
+      in_doubt &= done->final && done->kind == ReduceTask::Kind::kSum;
+      participant_.handle_task_done(now_, *done,
+                                    block_of(in_doubt ? 0 : raw_bytes(done->seq, done->piece)));
     }
-    job_ = participant_.poll_job(Priority::kNeeded);
-    if (!job_) job_ = participant_.poll_job(Priority::kSpare);
+    job_ = participant_.poll_task(Priority::kNeeded);
+    if (!job_) job_ = participant_.poll_task(Priority::kSpare);
     if (!job_) return;
-    LC_CHECK(job_->addends.size() <= Job::kMaxAddends);
+    LC_CHECK(job_->addends.size() <= ReduceTask::kMaxAddends);
     for (const Addend& addend : job_->addends) LC_CHECK(addend.payload != nullptr);
   }
 
@@ -176,12 +176,12 @@ class Node : Host {
   const Layout layout_ = make_layout();
   NodeId self_;
   Ledger ledger_{};
-  Tally tally_{};
+  CommStats stats_{};
   Participant participant_;
   std::vector<Local> operations_;
   Seq entered_ = 0;
   Time now_{0};
-  std::optional<Job> job_;
+  std::optional<ReduceTask> job_;
   std::vector<Seq> unsent_;
 };
 

@@ -7,8 +7,8 @@
 
 #include "base/check.hpp"
 #include "base/error.hpp"
-#include "bootstrap/hub.hpp"
-#include "bootstrap/meeting.hpp"
+#include "bootstrap/allgather_tree.hpp"
+#include "bootstrap/discovery.hpp"
 #include "bootstrap/pmi_wire.hpp"
 #include "net/socket.hpp"
 
@@ -37,10 +37,10 @@ void fuzz_stranger(ByteView input) {
   LC_CHECK(link.state() != Link::State::kOpen);
 }
 
-void fuzz_hub(ByteView input) {
+void fuzz_allgather_tree(ByteView input) {
   Tree above{.parent = Link(socket_with(input))};
-  Hub(std::move(above), 2, "child").service();
-  Hub root({}, 2, "root");
+  AllgatherTree(std::move(above), 2, "child").service();
+  AllgatherTree root({}, 2, "root");
   root.add_leaf(Link(socket_with(input)));
   root.service();
 }
@@ -66,7 +66,7 @@ void fuzz_records(ByteView input) {
     return 0;
   };
   try {
-    const Roster roster = find_meeting(config, {})->join({});
+    const Roster roster = choose_discovery(config, {})->join({});
     LC_CHECK(roster.cards.size() == 2 && roster.node_of[1] < roster.hosts.size());
     LC_CHECK(roster.cards[1].transport.bytes <= roster.cards[1].transport.data.size());
   } catch (const Error&) {
@@ -78,7 +78,8 @@ void fuzz_records(ByteView input) {
 
 // NOLINTNEXTLINE(readability-identifier-naming)
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  constexpr std::array kTargets = {fuzz_message, fuzz_stranger, fuzz_hub, fuzz_pmi, fuzz_records};
+  constexpr std::array kTargets = {fuzz_message, fuzz_stranger, fuzz_allgather_tree, fuzz_pmi,
+                                   fuzz_records};
   if (size > 0) kTargets[data[0] % kTargets.size()](std::as_bytes(std::span(data + 1, size - 1)));
   return 0;
 }

@@ -35,11 +35,11 @@ struct Views {
   }
 };
 
-// The places in a job whose rank r is on node `node_of[r]`, as seen in each of `meetings`.
-inline std::multiset<std::string> places_of(const std::vector<int>& node_of, int meetings = 1) {
+// The places in a job whose rank r is on node `node_of[r]`, as seen in each of `discoveries`.
+inline std::multiset<std::string> places_of(const std::vector<int>& node_of, int discoveries = 1) {
   std::multiset<std::string> places;
   const int nodes = std::ranges::max(node_of) + 1;
-  for (size_t i = 0; i < node_of.size() * meetings; ++i) {
+  for (size_t i = 0; i < node_of.size() * discoveries; ++i) {
     const size_t rank = i % node_of.size();
     places.insert(fmt::format("{}/{} node {}/{}", rank, node_of.size(), node_of[rank], nodes));
   }

@@ -5,27 +5,27 @@
 
 #include "base/check.hpp"
 #include "base/error.hpp"
+#include "bootstrap/discovery.hpp"
 #include "bootstrap/interface.hpp"
-#include "bootstrap/meeting.hpp"
 
 namespace {
 
 using namespace lc;
 
 // About what a real card holds, all of it made from the process id.
-bootstrap::Card card_of(int32_t pid, uint32_t ip) {
-  bootstrap::Card card{.control = {ip, static_cast<uint16_t>(pid)},
-                       .pid = pid,
-                       .heap_fd = pid + 1,
-                       .world_fd = pid + 2,
-                       .doorbell_fd = pid + 3};
+bootstrap::BusinessCard card_of(int32_t pid, uint32_t ip) {
+  bootstrap::BusinessCard card{.control = {ip, static_cast<uint16_t>(pid)},
+                               .pid = pid,
+                               .heap_fd = pid + 1,
+                               .world_fd = pid + 2,
+                               .doorbell_fd = pid + 3};
   card.transport.bytes = 8;
   card.transport.data[7] = static_cast<std::byte>(pid);
   return card;
 }
 
-bool is_intact(const bootstrap::Card& card) {
-  const auto fields = [](const bootstrap::Card& c) {
+bool is_intact(const bootstrap::BusinessCard& card) {
+  const auto fields = [](const bootstrap::BusinessCard& c) {
     return std::tuple(c.control, c.heap_fd, c.world_fd, c.doorbell_fd, c.transport.bytes,
                       c.transport.data);
   };
@@ -34,11 +34,11 @@ bool is_intact(const bootstrap::Card& card) {
 
 void meet() {
   const lc_config config = LC_CONFIG_INIT;
-  const auto meeting = bootstrap::find_meeting(config, load_settings(config));
-  const uint32_t ip = meeting->local_ip();
-  const bootstrap::Roster roster = meeting->join(card_of(::getpid(), ip));
+  const auto discovery = bootstrap::choose_discovery(config, load_settings(config));
+  const uint32_t ip = discovery->local_ip();
+  const bootstrap::Roster roster = discovery->join(card_of(::getpid(), ip));
   LC_CHECK(roster.cards.at(roster.self).pid == ::getpid());
-  for (const bootstrap::Card& card : roster.cards) LC_CHECK(is_intact(card));
+  for (const bootstrap::BusinessCard& card : roster.cards) LC_CHECK(is_intact(card));
   fmt::print("rank {}/{} node {}/{} at {} key {:02x}\n", roster.self, roster.cards.size(),
              roster.node_of.at(roster.self), roster.hosts.size(), bootstrap::ip_to_string(ip),
              fmt::join(std::span(roster.key).first(8), ""));

@@ -3,32 +3,32 @@
 #include <gmock/gmock.h>
 
 #include "base/error.hpp"
-#include "mpi/tally.hpp"
+#include "mpi/call_counts.hpp"
 
 namespace lc::mpi {
 namespace {
 
 // For a choice by name, which holds in every case.
 bool takes(const Choice& choice, Call call, int64_t bytes) {
-  const Fate fate = choice.fate(call, Case::kExactSum, bytes);
-  EXPECT_EQ(choice.fate(call, Case::kOneNode, bytes), fate);
-  EXPECT_EQ(choice.fate(call, Case::kSeveralNodes, bytes), fate);
-  return fate == Fate::kTaken;
+  const Disposition disposition = choice.disposition(call, Case::kExactSum, bytes);
+  EXPECT_EQ(choice.disposition(call, Case::kOneNode, bytes), disposition);
+  EXPECT_EQ(choice.disposition(call, Case::kSeveralNodes, bytes), disposition);
+  return disposition == Disposition::kTaken;
 }
 
 TEST(Choice, AutoTakesEverySumButNoShortBroadcastBetweenNodes) {
   const Choice choice = Choice::parse("auto");
   for (const Call call :
        {Call::kAllreduce, Call::kReduce, Call::kReduceScatter, Call::kReduceScatterBlock})
-    EXPECT_EQ(choice.fate(call, Case::kExactSum, 0), Fate::kTaken);
-  EXPECT_EQ(choice.fate(Call::kBcast, Case::kSeveralNodes, 792), Fate::kSlower);
+    EXPECT_EQ(choice.disposition(call, Case::kExactSum, 0), Disposition::kTaken);
+  EXPECT_EQ(choice.disposition(Call::kBcast, Case::kSeveralNodes, 792), Disposition::kSlower);
 }
 
 TEST(Choice, AutoCanBeAmended) {
   const Choice choice = Choice::parse("auto,bcast,^reduce");
-  EXPECT_EQ(choice.fate(Call::kBcast, Case::kSeveralNodes, 792), Fate::kTaken);
-  EXPECT_EQ(choice.fate(Call::kReduce, Case::kExactSum, 8), Fate::kNotChosen);
-  EXPECT_EQ(choice.fate(Call::kBarrier, Case::kSeveralNodes, 0), Fate::kSlower);
+  EXPECT_EQ(choice.disposition(Call::kBcast, Case::kSeveralNodes, 792), Disposition::kTaken);
+  EXPECT_EQ(choice.disposition(Call::kReduce, Case::kExactSum, 8), Disposition::kNotChosen);
+  EXPECT_EQ(choice.disposition(Call::kBarrier, Case::kSeveralNodes, 0), Disposition::kSlower);
 }
 
 TEST(Choice, TakesOnlyWhatIsListed) {
@@ -54,15 +54,15 @@ TEST(Choice, RejectsWhatItCannotHonour) {
   }
 }
 
-TEST(Tally, AddsUpRanksThatSawDifferentCalls) {
-  Tally first;
-  first.count(Call::kBcast, true, Fate::kTaken, "");
-  first.count(Call::kAllreduce, false, Fate::kOperation, "MPI_PROD of MPI_INT");
-  Tally second;
-  second.count(Call::kAllreduce, false, Fate::kOperation, "MPI_PROD of MPI_INT", 2);
-  second.count(Call::kAllreduce, false, Fate::kOperation, "MPI_PROD of MPI_LONG");
-  Tally total;
-  total.add(first.serialise() + Tally().serialise() + second.serialise());
+TEST(CallCounts, AddsUpRanksThatSawDifferentCalls) {
+  CallCounts first;
+  first.count(Call::kBcast, true, Disposition::kTaken, "");
+  first.count(Call::kAllreduce, false, Disposition::kOperation, "MPI_PROD of MPI_INT");
+  CallCounts second;
+  second.count(Call::kAllreduce, false, Disposition::kOperation, "MPI_PROD of MPI_INT", 2);
+  second.count(Call::kAllreduce, false, Disposition::kOperation, "MPI_PROD of MPI_LONG");
+  CallCounts total;
+  total.add(first.serialise() + CallCounts().serialise() + second.serialise());
   EXPECT_THAT(
       total.describe(),
       testing::MatchesRegex("latecomer: allreduce +3 passed on: [^(]+.MPI_PROD of MPI_INT.\n"

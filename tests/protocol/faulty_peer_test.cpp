@@ -10,7 +10,7 @@ namespace lc::protocol {
 namespace {
 
 // Node 0, a witness, of four nodes in one row.
-class FaultyPeer : public testing::Test, Host {
+class FaultyPeer : public testing::Test, NodeIo {
  protected:
   void enter(Algorithm algorithm, Kind kind, uint64_t count) {
     if (!participant)
@@ -33,7 +33,7 @@ class FaultyPeer : public testing::Test, Host {
   std::vector<NodeId> destinations;
 
  private:
-  Host& host() { return *this; }
+  NodeIo& host() { return *this; }
   void send(NodeId to, Urgency /*urgency*/, Message /*message*/) override {
     destinations.push_back(to);
   }
@@ -50,7 +50,7 @@ TEST_F(FaultyPeer, NamesTheReceiverAsItsDelegate) {
   participant->handle_local({}, seq, 0, addend());
   for (const NodeId from : {1, 2, 3})
     receive(from, Contribution{.piece = 0, .ranks = 1, .raw = 1, .delegate = 0}, piece());
-  participant->handle_job_done({}, participant->poll_job(Priority::kNeeded).value(), piece());
+  participant->handle_task_done({}, participant->poll_task(Priority::kNeeded).value(), piece());
   EXPECT_THAT(destinations, testing::Not(testing::Contains(0)));
 }
 
@@ -64,7 +64,7 @@ TEST_F(FaultyPeer, EndsAnOperationBeforeThisNodeHasDoneItsPart) {
   enter(Algorithm::kGrid, Kind::kAllreduce, 64);
   receive(1, Result{}, piece());
   EXPECT_NO_THROW(participant->handle_local({}, seq, 0, addend()));
-  EXPECT_NO_THROW(participant->handle_job_done({}, {.seq = seq}, piece()));
+  EXPECT_NO_THROW(participant->handle_task_done({}, {.seq = seq}, piece()));
 }
 
 }  // namespace

@@ -31,10 +31,10 @@ TEST_P(AnyNodeCount, ANodeTalksToFewOthers) {
   std::vector<std::set<NodeId>> peers(nodes);
   for (NodeId node = 0; node < nodes; ++node) {
     for (uint32_t piece = 0; piece < operation.piece_count(); ++piece) {
-      const Group realm = grid.realm(node, piece);
-      ASSERT_EQ(grid.owner(realm, piece), node);
-      if (realm == grid.hierarchy().top()) continue;
-      const NodeId above = grid.owner(grid.hierarchy().parent(realm), piece);
+      const Group subtree = grid.subtree(node, piece);
+      ASSERT_EQ(grid.owner(subtree, piece), node);
+      if (subtree == grid.hierarchy().top()) continue;
+      const NodeId above = grid.owner(grid.hierarchy().parent(subtree), piece);
       peers[node].insert(above);
       peers[above].insert(node);
     }

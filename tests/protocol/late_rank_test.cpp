@@ -123,8 +123,8 @@ TEST(StragglersPieces, AreSpreadOverItsRow) {
   for (uint32_t piece = 0; piece < 56; ++piece) {
     const NodeId owner = grid.owner(grid.row_of(13), piece);
     ++owned[owner];
-    EXPECT_EQ(grid.owner(grid.realm(owner, piece), piece), owner);
-    EXPECT_EQ(grid.realm(13, piece).level, 0);
+    EXPECT_EQ(grid.owner(grid.subtree(owner, piece), piece), owner);
+    EXPECT_EQ(grid.subtree(13, piece).level, 0);
   }
   EXPECT_EQ(owned.size(), 7);
   for (const auto& [node, pieces] : owned) EXPECT_EQ(pieces, 8) << node;

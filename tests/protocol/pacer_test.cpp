@@ -13,12 +13,12 @@ using namespace std::chrono_literals;
 constexpr uint64_t kPiece = 32 * kKiB;
 constexpr Pacing kOnePiece{Pacing::Mode::kStatic, kPiece};
 
-Parcel piece_for(JobRank to, CommId comm = 1, Urgency urgency = Urgency::kContribution) {
+Envelope piece_for(JobRank to, CommId comm = 1, Urgency urgency = Urgency::kContribution) {
   return {to, comm, urgency, {.payload = std::make_shared<Block>(kPiece)}};
 }
 
-uint64_t bytes_of(const Parcel& parcel) {
-  return parcel.message.payload ? parcel.message.payload->bytes : 0;
+uint64_t bytes_of(const Envelope& envelope) {
+  return envelope.message.payload ? envelope.message.payload->bytes : 0;
 }
 
 // Nodes with clocks far apart, around a switch with a first-in, first-out port for each. A piece
@@ -33,7 +33,7 @@ class Star {
     bool paused = false;
     int ticks_for_piece = 1;  // In its port.
     Time port_free{0};
-    std::multimap<Time, std::pair<JobRank, Parcel>> inbox;
+    std::multimap<Time, std::pair<JobRank, Envelope>> inbox;
     int pieces_received = 0;
   };
 
@@ -70,17 +70,17 @@ class Star {
     Node& node = nodes_[rank];
     const Time clock = now_ + rank * 1h;
     while (!node.inbox.empty() && node.inbox.begin()->first <= now_) {
-      const auto [from, parcel] = node.inbox.extract(node.inbox.begin()).mapped();
-      node.pacer.handle_arrival(clock, from, parcel.stamp, bytes_of(parcel));
-      node.pieces_received += bytes_of(parcel) > 0;
+      const auto [from, envelope] = node.inbox.extract(node.inbox.begin()).mapped();
+      node.pacer.handle_arrival(clock, from, envelope.stamp, bytes_of(envelope));
+      node.pieces_received += bytes_of(envelope) > 0;
     }
     node.pacer.handle_caught_up(clock);
-    while (std::optional<Parcel> parcel = node.pacer.poll(clock, 0)) {
-      Node& to = nodes_[parcel->to];
-      pacing_messages += !parcel->stamp.has_message();
+    while (std::optional<Envelope> envelope = node.pacer.poll(clock, 0)) {
+      Node& to = nodes_[envelope->to];
+      pacing_messages += !envelope->stamp.has_message();
       to.port_free = std::max(to.port_free, now_);
-      if (bytes_of(*parcel) > 0) to.port_free += to.ticks_for_piece * kTick;
-      to.inbox.emplace(to.port_free + latency, std::pair(rank, std::move(*parcel)));
+      if (bytes_of(*envelope) > 0) to.port_free += to.ticks_for_piece * kTick;
+      to.inbox.emplace(to.port_free + latency, std::pair(rank, std::move(*envelope)));
     }
   }
 
@@ -282,9 +282,9 @@ TEST(Pacer, EverythingArrivesWhateverPausesAndIsCancelled) {
     std::vector<std::weak_ptr<const Block>> payloads;
     for (int i = 0; i < 2000; ++i, star.run(random() % 2)) {
       Star::Node& node = star[2 + random() % 7];
-      Parcel parcel = piece_for(random() % 2, 1 + random() % 2, Urgency(2 + random() % 6));
-      payloads.push_back(parcel.message.payload);
-      node.pacer.push(std::move(parcel));
+      Envelope envelope = piece_for(random() % 2, 1 + random() % 2, Urgency(2 + random() % 6));
+      payloads.push_back(envelope.message.payload);
+      node.pacer.push(std::move(envelope));
       if (random() % 50 == 0) node.pacer.cancel(2);
       if (random() % 20 == 0) star[random() % 9].paused ^= true;
     }

@@ -52,7 +52,7 @@ TEST(LongResults, RideOnlyWhereAVerdictStillFitsADatagram) {
 
 TEST(LongResults, OfABroadcastReachEachNodeOnceAndNobodySendsZeros) {
   constexpr uint32_t kNodes = 20;
-  TestCluster cluster(std::vector<uint32_t>(kNodes, 1), 7, {.patience = 1s});
+  TestCluster cluster(std::vector<uint32_t>(kNodes, 1), 7, {.late_threshold = 1s});
   std::vector<Bytes> inputs(kNodes, Bytes(2000));
   inputs[5] = Inputs(1, 250, 1).sum;
   const Operation operation = plan_operation({2000, 5, Kind::kBroadcast}, 0, cluster.layout(),
@@ -206,7 +206,7 @@ TEST(SpreadArrivals, MakeNoStragglersOfThoseWhoHappenToBeLast) {
 
 // In a tree of radix 4 whose last node is late.
 size_t nodes_sent_straight(uint32_t nodes, Duration round_trip) {
-  TestCluster cluster(std::vector<uint32_t>(nodes, 1), 7, {.patience = round_trip});
+  TestCluster cluster(std::vector<uint32_t>(nodes, 1), 7, {.late_threshold = round_trip});
   const Inputs inputs(nodes, 1, 1);
   const Operation operation = plan_operation(sum_of(1), 0, cluster.layout(), kTinyPieces);
   for (NodeId node = 0; node < nodes; ++node) {

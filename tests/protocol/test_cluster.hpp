@@ -10,7 +10,7 @@ namespace lc::protocol {
 
 // Participants joined by a network that delays every message at random and loses half the express
 // ones. Each node stands for all its ranks, which arrive together. Sums are real.
-class TestCluster : public TestNode::Surroundings {
+class TestCluster : public TestNode::Dependencies {
  public:
   struct Sent {
     Time at;

@@ -36,9 +36,9 @@ Layout layout_of(const std::vector<uint32_t>& ranks_by_node) {
   return Layout(labels);
 }
 
-TestNode::TestNode(Surroundings& surroundings, const Layout& layout, NodeId self, Ledger& ledger,
+TestNode::TestNode(Dependencies& dependencies, const Layout& layout, NodeId self, Ledger& ledger,
                    Participant::Options options)
-    : surroundings_(surroundings),
+    : dependencies_(dependencies),
       layout_(layout),
       self_(self),
       ledger_(ledger),
@@ -47,8 +47,8 @@ TestNode::TestNode(Surroundings& surroundings, const Layout& layout, NodeId self
 
 void TestNode::enter(Seq seq, const Operation& operation) {
   operations_[seq] = operation;
-  participant_.set_sends_are_dear(surroundings_.sends_seem_dear());
-  participant_.handle_entry(now(), seq, operation, surroundings_.link_seems_slow());
+  participant_.set_sends_are_dear(dependencies_.sends_seem_dear());
+  participant_.handle_entry(now(), seq, operation, dependencies_.link_seems_slow());
 }
 
 void TestNode::await_last_rank(Seq seq, const std::vector<Bytes>& inputs) {
@@ -108,15 +108,15 @@ void TestNode::receive(NodeId from, const Message& message) {
 void TestNode::settle() {
   send_sums_ahead();
   for (const Priority priority : {Priority::kNeeded, Priority::kSpare}) {
-    while (const std::optional<Job> job = participant_.poll_job(priority)) {
-      surroundings_.at(now() + surroundings_.jitter(), self_,
-                       [this, job] { participant_.handle_job_done(now(), *job, run(*job)); });
+    while (const std::optional<ReduceTask> task = participant_.poll_task(priority)) {
+      dependencies_.at(now() + dependencies_.jitter(), self_,
+                       [this, task] { participant_.handle_task_done(now(), *task, run(*task)); });
     }
   }
   const Time timeout = participant_.poll_timeout();
   if (timeout >= alarm_) return;
   alarm_ = timeout;
-  surroundings_.at(timeout, self_, [this] {
+  dependencies_.at(timeout, self_, [this] {
     alarm_ = kNever;
     participant_.handle_timeout(now());
   });
@@ -124,19 +124,19 @@ void TestNode::settle() {
 
 void TestNode::send(NodeId to, Urgency urgency, Message message) {
   LC_CHECK(to != self_);
-  const Time arrival = now() + surroundings_.jitter();
+  const Time arrival = now() + dependencies_.jitter();
   if (message.payload) {
-    surroundings_.at(arrival, self_,
+    dependencies_.at(arrival, self_,
                      [this, seq = message.seq] { participant_.handle_sent(now(), seq); });
   }
   const auto* part = std::get_if<Contribution>(&message.topic);
   if (message.payload && bytes_of_doubles(message) == message.payload->bytes &&
-      (!part || part->raw || !is_exact(algorithm_)) && surroundings_.packs_payload()) {
+      (!part || part->raw || !is_exact(algorithm_)) && dependencies_.packs_payload()) {
     Bytes packed(message.payload->bytes);
     if (const auto bytes = sum::pack(data_of(message.payload), packed))
       message.payload = payload_of({packed.begin(), packed.begin() + *bytes});
   }
-  surroundings_.carry(self_, to, urgency, message, arrival);
+  dependencies_.carry(self_, to, urgency, message, arrival);
 }
 
 Payload TestNode::input(Seq seq, uint32_t index, uint32_t piece) {
@@ -168,7 +168,7 @@ void TestNode::store_halo(Seq seq, Rank /*rank*/, uint32_t /*index*/, const Payl
 void TestNode::committed(Seq seq) {
   own_inputs_.erase(seq);
   results_.try_emplace(seq, ledger_.result(seq).begin(), ledger_.result(seq).end());
-  surroundings_.on_committed(self_);
+  dependencies_.on_committed(self_);
 }
 
 std::vector<Rank> TestNode::absent_ranks(Seq seq) {
@@ -177,7 +177,7 @@ std::vector<Rank> TestNode::absent_ranks(Seq seq) {
 }
 
 void TestNode::complain(Complaint complaint) {
-  surroundings_.on_complaint(self_, std::move(complaint));
+  dependencies_.on_complaint(self_, std::move(complaint));
 }
 
 Bytes TestNode::combine(const Operation& operation, uint32_t piece,
@@ -202,20 +202,20 @@ Bytes TestNode::fold(const Operation& operation, uint32_t piece, const std::vect
   return combine(operation, piece, operands, sum::Form::kPartial);
 }
 
-Payload TestNode::run(const Job& job) const {
-  if (job.task == Job::Task::kUnpack) {
-    Bytes doubles(operations_.at(job.seq).piece(job.piece).count * sizeof(double));
-    LC_CHECK(sum::unpack(data_of(job.addends.at(0).payload), doubles));
+Payload TestNode::run(const ReduceTask& task) const {
+  if (task.kind == ReduceTask::Kind::kUnpack) {
+    Bytes doubles(operations_.at(task.seq).piece(task.piece).count * sizeof(double));
+    LC_CHECK(sum::unpack(data_of(task.addends.at(0).payload), doubles));
     return payload_of(doubles);
   }
   std::vector<sum::Operand> operands;
-  operands.reserve(job.addends.size());
-  for (const Addend& addend : job.addends) {
+  operands.reserve(task.addends.size());
+  for (const Addend& addend : task.addends) {
     operands.push_back({addend.form, data_of(addend.payload)});
   }
-  const sum::Form form = job.final ? sum::Form::kRaw : sum::Form::kPartial;
-  return payload_of(
-      combine(operations_.at(job.seq), job.piece, operands, form, job.task == Job::Task::kRefetch));
+  const sum::Form form = task.final ? sum::Form::kRaw : sum::Form::kPartial;
+  return payload_of(combine(operations_.at(task.seq), task.piece, operands, form,
+                            task.kind == ReduceTask::Kind::kRefetch));
 }
 
 }  // namespace lc::protocol

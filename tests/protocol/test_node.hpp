@@ -12,14 +12,14 @@ Payload payload_of(Bytes bytes);
 Layout layout_of(const std::vector<uint32_t>& ranks_by_node);
 
 // A Participant with a host that keeps everything in memory. Sums are real.
-class TestNode : Host {
+class TestNode : NodeIo {
  public:
   using Action = std::function<void()>;
 
   // The time and the network. It calls `settle` after each action that it runs for a node.
-  class Surroundings {
+  class Dependencies {
    public:
-    virtual ~Surroundings() = default;
+    virtual ~Dependencies() = default;
     virtual Time now() const = 0;
     virtual Duration jitter() = 0;
     virtual void at(Time when, NodeId node, Action action) = 0;
@@ -34,7 +34,7 @@ class TestNode : Host {
     virtual void on_complaint(NodeId node, Complaint complaint) = 0;
   };
 
-  TestNode(Surroundings& surroundings, const Layout& layout, NodeId self, Ledger& ledger,
+  TestNode(Dependencies& dependencies, const Layout& layout, NodeId self, Ledger& ledger,
            Participant::Options options);
 
   // The node's first rank enters.
@@ -63,20 +63,20 @@ class TestNode : Host {
   Payload input(Seq seq, uint32_t index, uint32_t piece) override;
   void store_result(Seq seq, uint32_t piece, const Payload& payload) override;
   void store_halo(Seq seq, Rank rank, uint32_t index, const Payload& payload) override;
-  void output_arrived() override { surroundings_.on_output(self_); }
+  void output_arrived() override { dependencies_.on_output(self_); }
   void committed(Seq seq) override;
   std::vector<Rank> absent_ranks(Seq seq) override;
   void complain(Complaint complaint) override;
 
-  Time now() const { return surroundings_.now(); }
+  Time now() const { return dependencies_.now(); }
   Bytes combine(const Operation& operation, uint32_t piece, std::span<const sum::Operand> operands,
                 sum::Form form, bool refetching = false) const;
   Bytes fold(const Operation& operation, uint32_t piece, const std::vector<Bytes>& inputs,
              std::span<const Rank> ranks) const;
   void send_sums_ahead();
-  Payload run(const Job& job) const;
+  Payload run(const ReduceTask& task) const;
 
-  Surroundings& surroundings_;
+  Dependencies& dependencies_;
   const Layout& layout_;
   NodeId self_;
   Ledger& ledger_;

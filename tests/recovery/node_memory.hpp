@@ -2,7 +2,7 @@
 
 #include "protocol/core/layout.hpp"
 #include "protocol/core/ledger.hpp"
-#include "protocol/recovery/board.hpp"
+#include "protocol/recovery/recovery_board.hpp"
 
 namespace lc::protocol::recovery {
 
@@ -10,7 +10,7 @@ namespace lc::protocol::recovery {
 class NodeMemory {
  public:
   NodeMemory(const Layout& layout, NodeId node)
-      : lines_(Board::bytes_for(layout.ranks_on(node).size(), layout.rank_count()) /
+      : lines_(RecoveryBoard::bytes_for(layout.ranks_on(node).size(), layout.rank_count()) /
                kCacheLineBytes) {}
 
   Ledger& ledger() { return ledger_; }

@@ -21,17 +21,17 @@ SOURCES = Path(__file__).resolve().parents[2] / "src/protocol"
 # options of the simulation.
 BUGS = {
     "a commit on the first vote": (
-        "commit/agreement.cpp", "wave.voters.size() == layout_.witnesses().size()", "true"),
+        "commit/agreement.cpp", "instance.voters.size() == layout_.witnesses().size()", "true"),
     "a frozen witness votes": (
         "core/ledger.cpp", "if (now.frozen) return false; LC_CHECK(seq == now.voted + 1",
         "LC_CHECK(seq == now.voted + 1"),
     "the verdict ignores the votes": (
-        "recovery/knowledge.cpp", "committed == ceiling ? committed : voted",
+        "recovery/recovery_state.cpp", "committed == ceiling ? committed : voted",
         "committed"),
     "no doubt without a quorum": (
-        "recovery/knowledge.cpp", "conclusive() || ceiling == committed ? 0 : ceiling", "0"),
+        "recovery/recovery_state.cpp", "conclusive() || ceiling == committed ? 0 : ceiling", "0"),
     "results beyond the last success are kept": (
-        "recovery/knowledge.cpp", "results.end() - surplus", "results.end()"),
+        "recovery/recovery_state.cpp", "results.end() - surplus", "results.end()"),
     "a verdict carries half a window": (
         "recovery/recovery.cpp", "last + 1 - first < kWindow", "last + 1 - first < kWindow / 2"),
     "a new ballot ignores the last proposal": (
@@ -41,7 +41,7 @@ BUGS = {
     "the roll call closes at once": (
         "recovery/coordinator.cpp", "!needs_roll_call(known) || only", "true || only"),
     "a node is accused although a rank of it answers": (
-        "detection/inquiry.cpp", "any_of(ranks, answered)", "all_of(ranks, answered)"),
+        "detection/node_probe.cpp", "any_of(ranks, answered)", "all_of(ranks, answered)"),
     "a rank that was paused returns accusations": ("recovery/recovery.cpp", "!was_paused_ &&", ""),
     "a rank that is late in joining is blamed": (
         "recovery/recovery.cpp", "excused_.insert(from);", ""),
@@ -53,11 +53,11 @@ BUGS = {
         "detection/detector.cpp", "if (heartbeat.is_reply) peer.answered_at", "peer.answered_at"),
     "a stalled link is waited for without end": (
         "supervisor_rounds.cpp", "limit - unanswered", "limit"),
-    "a stopped rank is stood in for": ("detection/stand_ins.cpp", "is_running_(process)", "true"),
+    "a stopped rank is stood in for": ("detection/proxy_heartbeats.cpp", "is_running_(process)", "true"),
     "a stopped rank is excused from the roll call": (
         "recovery/recovery.cpp", "is_running_(member_.members[rank])", "true"),
     "a resumed rank succeeds where others gave up": (
-        "recovery/knowledge.cpp", "outcome.given_up_after = abandoned_after;", ""),
+        "recovery/recovery_state.cpp", "outcome.given_up_after = abandoned_after;", ""),
     "no goodbye": ("recovery/archive.cpp", "announce(farewell.first, farewell.second, now);", ";"),
     "a paused speaker is never replaced": (
         "recovery/recovery.cpp", "now - lease_seen_at_ >= timing_.speaker_lease", "false"),

@@ -69,7 +69,7 @@ class QueuedJob {
   std::set<Rank> awaiting_a_core;  // As the kernel tells it.
   std::optional<NodeId> deaf;
   std::vector<Duration> delays_to;  // By rank, from other nodes.
-  Knowledge gossip;                 // All that was said about the roll.
+  RecoveryState gossip;             // All that was said about the roll.
 
  private:
   struct Process : DatagramSink {
@@ -81,9 +81,9 @@ class QueuedJob {
 
     void send(JobRank to, ByteView datagram) override {
       const Message message = decode_message(datagram).value();
-      if (const auto* news = std::get_if<News>(&message)) {
-        job.gossip.accusations.insert(news->knowledge.accusations);
-        job.gossip.ballot = std::max(job.gossip.ballot, news->knowledge.ballot);
+      if (const auto* heard = std::get_if<StateGossip>(&message)) {
+        job.gossip.accusations.insert(heard->state.accusations);
+        job.gossip.ballot = std::max(job.gossip.ballot, heard->state.ballot);
       }
       const bool remote = to / kRanksPerNode != self / kRanksPerNode;
       if (remote && to / kRanksPerNode == job.deaf) return;
@@ -191,12 +191,12 @@ TEST(RollCall, AnOwnerBehindTheLongestQueueKeepsItsBallot) {
 bool closes_early(const std::set<NodeId>& absent, const Accusations& accusations) {
   const Membership member{1, 0, make_layout()};
   const Timing timing(2s, 60s);
-  Knowledge known{.ceiling = 0,
-                  .urgent = true,
-                  .awake = 0b11111,
-                  .accusations = accusations,
-                  .ballot = ballot_after(0, 0),
-                  .promised = 0b11111};
+  RecoveryState known{.ceiling = 0,
+                      .urgent = true,
+                      .awake = 0b11111,
+                      .accusations = accusations,
+                      .ballot = ballot_after(0, 0),
+                      .promised = 0b11111};
   for (NodeId node = 0; node < kNodes; ++node) {
     if (!absent.contains(node)) known.present.insert(RankSet(ranks_on(node)));
   }

@@ -23,9 +23,9 @@ class Arenas : public testing::Test {
     return block;
   }
 
-  const std::shared_ptr<Fd> file = std::make_shared<Fd>(node::create_shared_file("test"));
-  const std::shared_ptr<Arena> arena = std::make_shared<Arena>(std::make_shared<node::CommMemory>(
-      node::CommMemory::Place{file}, std::vector<std::shared_ptr<node::Neighbour>>(1), 0));
+  const std::shared_ptr<Fd> file = std::make_shared<Fd>(shm::create_shared_file("test"));
+  const std::shared_ptr<Arena> arena = std::make_shared<Arena>(std::make_shared<shm::CommMemory>(
+      shm::CommMemory::Place{file}, std::vector<std::shared_ptr<shm::LocalProcess>>(1), 0));
 };
 
 TEST_F(Arenas, SizesThatTakeTurnsShareTheirPages) {

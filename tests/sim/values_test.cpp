@@ -34,7 +34,7 @@ class ValuesTest : public testing::TestWithParam<uint32_t> {
             count};
   }
 
-  Verdict verdict_on(const std::vector<Addend>& addends, bool exact = true) {
+  Exactness exactness_of(const std::vector<Addend>& addends, bool exact = true) {
     return values_.judge(
         own, sample_of(values_.combine(own, addends, {}, {.exact = exact}, Form::kRaw)));
   }
@@ -46,25 +46,25 @@ class ValuesTest : public testing::TestWithParam<uint32_t> {
 };
 
 TEST_P(ValuesTest, EveryInputOnceIsRight) {
-  EXPECT_EQ(verdict_on({partial(own, 300, 700), partial(own, 0, 300)}), Verdict::kExact);
+  EXPECT_EQ(exactness_of({partial(own, 300, 700), partial(own, 0, 300)}), Exactness::kExact);
 }
 
 TEST_P(ValuesTest, AMissingInputIsWrong) {
-  EXPECT_EQ(verdict_on({partial(own, 0, 999)}), Verdict::kWrong);
+  EXPECT_EQ(exactness_of({partial(own, 0, 999)}), Exactness::kWrong);
 }
 
 TEST_P(ValuesTest, OneInputTwiceInPlaceOfAnotherIsWrong) {
-  EXPECT_EQ(verdict_on({partial(own, 0, 999), partial(own, 5, 1)}), Verdict::kWrong);
+  EXPECT_EQ(exactness_of({partial(own, 0, 999), partial(own, 5, 1)}), Exactness::kWrong);
 }
 
 TEST_P(ValuesTest, AnInputOfAnotherPieceOrStepIsWrong) {
-  EXPECT_EQ(verdict_on({partial(own, 0, 999), partial(piece(1), 999, 1)}), Verdict::kWrong);
-  EXPECT_EQ(verdict_on({partial(own, 0, 999), partial(piece(0, 1), 999, 1)}), Verdict::kWrong);
+  EXPECT_EQ(exactness_of({partial(own, 0, 999), partial(piece(1), 999, 1)}), Exactness::kWrong);
+  EXPECT_EQ(exactness_of({partial(own, 0, 999), partial(piece(0, 1), 999, 1)}), Exactness::kWrong);
 }
 
 TEST_P(ValuesTest, RoundingShowsWhereValuesAreReal) {
-  EXPECT_EQ(verdict_on({partial(own, 0, 1000, false)}, false),
-            GetParam() == 0 ? Verdict::kInexact : Verdict::kExact);
+  EXPECT_EQ(exactness_of({partial(own, 0, 1000, false)}, false),
+            GetParam() == 0 ? Exactness::kInexact : Exactness::kExact);
 }
 
 INSTANTIATE_TEST_SUITE_P(SampledAndNot, ValuesTest, testing::Values(0, 1));

@@ -1,6 +1,6 @@
 find_package(CLI11 REQUIRED)
 
-lc_test(status SOURCES tally_test.cpp LINKS lc_protocol)
+lc_test(status SOURCES comm_stats_test.cpp LINKS lc_protocol)
 
 add_executable(laggard laggard.cpp)
 target_link_libraries(laggard PRIVATE latecomer CLI11::CLI11 fmt::fmt)

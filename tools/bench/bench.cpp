@@ -58,14 +58,14 @@ int64_t fingerprint(const Workload& workload, const BenchOptions& options) {
 
 Summary summary_of(const Workload& workload, const BenchOptions& options, const Results& results,
                    std::span<const Duration> victim_calls) {
-  const Tally& tally = results.tally;
-  Summary summary = summarise(workload, options.play, results.steps, tally.wrong);
+  const CheckCounts& checks = results.checks;
+  Summary summary = summarise(workload, options.play, results.steps, checks.wrong);
   summary["nodes"] = results.nodes;
   summary["compute"] = name_of(options.compute());
-  summary["inexact"] = tally.inexact;
+  summary["inexact"] = checks.inexact;
   summary["unequal_steps"] = results.unequal_steps;
   summary["checked_share"] =
-      tally.blocks_received == 0 ? 1 : double(tally.blocks_checked) / tally.blocks_received;
+      checks.blocks_received == 0 ? 1 : double(checks.blocks_checked) / checks.blocks_received;
   if (!results.after_last_arrival.empty()) {
     const Distribution tail = distribution_of(results.after_last_arrival);
     summary["mean_after_last_arrival_us"] = tail.mean_us;
@@ -158,7 +158,7 @@ int run_workload(Collectives& job, const BenchOptions& options, std::ostream& ou
     print_summary(out, summary, options.play.json);
   }
   // This rank's own count does not depend on the library under test to add it up.
-  const bool right = results.tally.wrong == 0 && own.tally.wrong == 0;
+  const bool right = results.checks.wrong == 0 && own.checks.wrong == 0;
   return write_outputs(job, workload, options, own, summary, errors) && right ? EXIT_SUCCESS
                                                                               : EXIT_FAILURE;
 }

@@ -28,7 +28,7 @@ StepHashes Checker::check(uint64_t step, const Sums& sums, Time stop) {
   count(scalar);
   StepHashes hashes;
   if (sums.vector.size() != plan_.vector_count) {
-    ++tally_.wrong;
+    ++checks_.wrong;
   } else if (!sums.vector.empty()) {
     hashes = check_vector(step, sums.vector, stop);
   }
@@ -44,7 +44,7 @@ void Checker::check_halo(uint64_t step) {
     inputs_.write_halo(block.peer, step, direction, expected_block_);
     differs |= std::memcmp(block.bytes.data(), expected_block_.data(), block.bytes.size()) != 0;
   }
-  tally_.wrong += differs;
+  checks_.wrong += differs;
 }
 
 StepHashes Checker::check_vector(uint64_t step, std::span<const double> vector, Time stop) {
@@ -71,15 +71,15 @@ StepHashes Checker::check_vector(uint64_t step, std::span<const double> vector, 
   }
   if (done == others) hashes.whole = total.hash;
 
-  tally_.blocks_checked += 1 + done;
-  tally_.blocks_received += blocks;
+  checks_.blocks_checked += 1 + done;
+  checks_.blocks_received += blocks;
   count(total);
   return hashes;
 }
 
 void Checker::count(const Comparison& result) {
-  tally_.inexact += result.differs;
-  tally_.wrong += must_be_exact_ ? result.differs : result.beyond_rounding;
+  checks_.inexact += result.differs;
+  checks_.wrong += must_be_exact_ ? result.differs : result.beyond_rounding;
 }
 
 }  // namespace lc::bench

@@ -21,7 +21,7 @@ struct StepHashes {
 };
 
 // A result is what one operation of one step gave to one rank.
-struct Tally {
+struct CheckCounts {
   int64_t wrong = 0;
   int64_t inexact = 0;  // Sums that differ from the reference in any bit.
   int64_t blocks_checked = 0;
@@ -35,7 +35,7 @@ class Checker {
 
   // Does what is due, and goes on until `stop` at the latest.
   StepHashes check(uint64_t step, const Sums& sums, Time stop);
-  const Tally& tally() const { return tally_; }
+  const CheckCounts& checks() const { return checks_; }
 
  private:
   void check_halo(uint64_t step);
@@ -49,7 +49,7 @@ class Checker {
   const uint32_t ranks_;
   const bool must_be_exact_;
   Bytes expected_block_;
-  Tally tally_;
+  CheckCounts checks_;
 };
 
 }  // namespace lc::bench

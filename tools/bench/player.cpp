@@ -76,7 +76,7 @@ class Player {
     job_.barrier();  // What follows must not take a core from a rank that is still being timed.
     seen_.peak_memory_bytes = peak_memory_bytes();
     check_previous_turn(kNever);
-    seen_.tally = checker_.tally();
+    seen_.checks = checker_.checks();
     return std::move(seen_);
   }
 

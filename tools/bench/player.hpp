@@ -21,7 +21,7 @@ struct Performance {
   std::vector<Time> arrivals;
   std::vector<Time> ends;
   std::vector<StepHashes> hashes;
-  Tally tally;  // Includes the warm-up.
+  CheckCounts checks;  // Includes the warm-up.
   Duration cpu{0};
   int64_t peak_memory_bytes = 0;
 };

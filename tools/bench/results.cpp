@@ -85,7 +85,7 @@ void merge_means(Collectives& job, const Workload& workload, const Performance& 
   results.mean_overrun = mean(overruns);
 }
 
-Tally merge_tallies(Collectives& job, const Tally& own) {
+CheckCounts merge_check_counts(Collectives& job, const CheckCounts& own) {
   int64_t counts[] = {own.wrong, own.inexact, own.blocks_checked, own.blocks_received};
   job.combine(counts, Combine::kSum);
   return {counts[0], counts[1], counts[2], counts[3]};
@@ -110,7 +110,7 @@ Results merge(Collectives& job, const Placement& placement, const Workload& work
   Results results;
   merge_times(job, placement, own, results);
   merge_means(job, workload, own, results);
-  results.tally = merge_tallies(job, own.tally);
+  results.checks = merge_check_counts(job, own.checks);
   results.unequal_steps = count_unequal_steps(job, own.hashes);
   merge_usage(job, own, results);
   return results;

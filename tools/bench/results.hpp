@@ -15,7 +15,7 @@ struct Results {
   std::vector<Duration> after_last_arrival;
   Duration mean_call{0};     // In the exchange, over all ranks and steps.
   Duration mean_overrun{0};  // Of an arrival past its deadline, likewise.
-  Tally tally;
+  CheckCounts checks;
   int64_t unequal_steps = 0;  // In which the hashes of two ranks differed.
 
   uint32_t nodes = 0;

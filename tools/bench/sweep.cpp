@@ -49,7 +49,7 @@ Summary row_of(const Workload& workload, const Results& results) {
           {"p99_tail_us", tail.p99_us},
           {"algbw_gbyte_s", gbyte_s},
           {"busbw_gbyte_s", gbyte_s * 2 * (workload.ranks - 1) / workload.ranks},
-          {"wrong", results.tally.wrong}};
+          {"wrong", results.checks.wrong}};
 }
 
 void print_header(std::ostream& out, uint32_t ranks, const BenchOptions& options) {
@@ -86,7 +86,7 @@ int64_t sweep(Collectives& job, const BenchOptions& options, std::ostream& out) 
     const Workload workload = workload_of_size(bytes, job.size(), options.sweep);
     const Results results =
         merge(job, placement, workload, play(job, placement, workload, options));
-    wrong += results.tally.wrong;
+    wrong += results.checks.wrong;
     rows.push_back(row_of(workload, results));
     if (job.rank() == 0) print_row(out, rows.back());
   }

@@ -4,9 +4,9 @@ lc_component(calibrate
     core_usage.cpp
     host_probes.cpp
     network_probes.cpp
-    party.cpp
-    round_table.cpp
+    probe_group.cpp
+    spread_table.cpp
     stack_fit.cpp
     stack_probes.cpp
     traffic.cpp
-  LINKS lc_bootstrap lc_crowding lc_net lc_shm lc_sim)
+  LINKS lc_bootstrap lc_core_budget lc_net lc_shm lc_sim)

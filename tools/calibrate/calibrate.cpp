@@ -5,9 +5,9 @@
 #include "base/error.hpp"
 #include "calibrate/host_probes.hpp"
 #include "calibrate/network_probes.hpp"
-#include "calibrate/round_table.hpp"
+#include "calibrate/spread_table.hpp"
 #include "calibrate/stack_probes.hpp"
-#include "runtime/crowding.hpp"
+#include "runtime/core_budget.hpp"
 
 namespace lc::calibrate {
 namespace {
@@ -42,20 +42,20 @@ std::vector<int> cpus_in(const cpu_set_t& set) {
 }
 
 // All nodes do the same at once, in case they share a machine's memory.
-Host measure_host(Party& party, const runtime::Crowding& crowding, Duration length) {
-  const std::vector<int> cpus = cpus_in(crowding.node_cpus);
-  return {static_cast<int>(party.median(crowding.node_cores)),
-          party.median(time_copying(std::span(cpus).first(1), length / 4)),
-          party.median(time_copying(cpus, length / 4)),
-          party.median(time_checksum(length / 16)),
-          party.median(time_handoff(cpus, length / 4)),
-          party.median(time_waking(cpus, length / 4))};
+Host measure_host(ProbeGroup& group, const runtime::CoreBudget& core_budget, Duration length) {
+  const std::vector<int> cpus = cpus_in(core_budget.node_cpus);
+  return {static_cast<int>(group.median(core_budget.node_cores)),
+          group.median(time_copying(std::span(cpus).first(1), length / 4)),
+          group.median(time_copying(cpus, length / 4)),
+          group.median(time_checksum(length / 16)),
+          group.median(time_handoff(cpus, length / 4)),
+          group.median(time_waking(cpus, length / 4))};
 }
 
-Network measure_network(Party& party, Duration length) {
-  const SmallMessages small = time_small_messages(party, length / 4);
-  time_stream(party, length / 8);  // Connects, and lets windows and buffers grow.
-  return {small, time_stream(party, length * 3 / 8), time_congested_round_trip(party, length / 4)};
+Network measure_network(ProbeGroup& group, Duration length) {
+  const SmallMessages small = time_small_messages(group, length / 4);
+  time_stream(group, length / 8);  // Connects, and lets windows and buffers grow.
+  return {small, time_stream(group, length * 3 / 8), time_congested_round_trip(group, length / 4)};
 }
 
 double round_trip_ns(const SmallMessages& small) { return 2 * (small.latency + 2 * small.cpu); }
@@ -121,51 +121,51 @@ std::string host_table(const Host& host, const Network& network) {
       host.handoff / 1e3, host.wake / 1e3);
 }
 
-std::string machine_file(const Party& party, const Host& host, const Network& network) {
+std::string machine_file(const ProbeGroup& group, const Host& host, const Network& network) {
   return fmt::format(
       "# Measured by `latecomer calibrate`. Each figure is the median over the nodes.\n"
       "[cluster]\nnodes = {}\nranks_per_node = {}\n\n{}\n{}{}",
-      party.nodes(), std::ranges::count(party.roster().node_of, 0), fabric_table(network),
+      group.nodes(), std::ranges::count(group.roster().node_of, 0), fabric_table(network),
       host_table(host, network), network.fit ? stack_table(network.fit->stack) : "");
 }
 
 // If the short probes saw nothing, the stream has still shown what a link and a path can do.
-StackFit fit_with_floor(const StackTolls& tolls, const Host& host, const Network& network) {
-  StackFit fit = fit_stack(tolls, host.cores, round_trip_ns(network.small));
+StackFit fit_with_floor(const StackCosts& cpu_costs, const Host& host, const Network& network) {
+  StackFit fit = fit_stack(cpu_costs, host.cores, round_trip_ns(network.small));
   fit.link.bytes_per_ns = std::max(fit.link.bytes_per_ns, network.stream.bytes_per_ns);
   if (fit.paths.empty()) fit.paths.push_back(fit.link);
   return fit;
 }
 
-std::optional<std::string> measure(Party& party, Duration length, bool assume_stack) {
-  const runtime::Crowding crowding = runtime::Crowding::of(party.roster());
-  ::sched_setaffinity(0, sizeof(cpu_set_t), &crowding.node_cpus);  // As an engine does.
-  const Host host = measure_host(party, crowding, length / 4);
-  Network network = measure_network(party, length * 3 / 4);
-  const std::vector<int> cpus = cpus_in(crowding.node_cpus);
+std::optional<std::string> measure(ProbeGroup& group, Duration length, bool assume_stack) {
+  const runtime::CoreBudget core_budget = runtime::CoreBudget::of(group.roster());
+  ::sched_setaffinity(0, sizeof(cpu_set_t), &core_budget.node_cpus);  // As an engine does.
+  const Host host = measure_host(group, core_budget, length / 4);
+  Network network = measure_network(group, length * 3 / 4);
+  const std::vector<int> cpus = cpus_in(core_budget.node_cpus);
   std::string rounds;
-  if (assume_stack || finds_stack(party, cpus, length / 16)) {
-    const StackTolls tolls = probe_stack(party, cpus, 2 * length);
-    if (party.node() != 0) return std::nullopt;
-    network.fit = fit_with_floor(tolls, host, network);
-    rounds = round_table(tolls);
+  if (assume_stack || finds_stack(group, cpus, length / 16)) {
+    const StackCosts cpu_costs = probe_stack(group, cpus, 2 * length);
+    if (group.node() != 0) return std::nullopt;
+    network.fit = fit_with_floor(cpu_costs, host, network);
+    rounds = spread_table(cpu_costs);
   }
-  if (party.node() != 0) return std::nullopt;
-  return machine_file(party, host, network) + rounds;
+  if (group.node() != 0) return std::nullopt;
+  return machine_file(group, host, network) + rounds;
 }
 
 }  // namespace
 
 std::optional<std::string> calibrate(Duration length, bool assume_stack) {
-  Party party;
-  if (party.nodes() < 2) {
+  ProbeGroup group;
+  if (group.nodes() < 2) {
     throw Error(LC_ERR_ARGUMENT,
                 "a network cannot be measured on one node: run this as a job on "
                 "two or more");
   }
   std::optional<std::string> text;
-  if (party.speaks()) text = measure(party, length, assume_stack);
-  party.leave();
+  if (group.speaks()) text = measure(group, length, assume_stack);
+  group.leave();
   return text;
 }
 

@@ -11,7 +11,7 @@
 #include "base/clock.hpp"
 #include "calibrate/samples.hpp"
 #include "net/checksum.hpp"
-#include "shm/bell.hpp"
+#include "shm/wait_queue.hpp"
 
 namespace lc::calibrate {
 namespace {
@@ -54,7 +54,7 @@ void spin_until(Done done) {
 }
 
 // Two threads that pass a count back and forth: the asker makes it odd, and the other even.
-class Rally {
+class PingPong {
  public:
   void ask() { count_.fetch_add(1); }
   void await_answer() const {
@@ -79,7 +79,8 @@ class Rally {
 
 // The median of what `sample` returns on the first core, while `serve` runs on the last.
 template <typename Sample, typename Serve>
-double play(std::span<const int> cpus, Duration length, Rally& rally, Sample sample, Serve serve) {
+double play(std::span<const int> cpus, Duration length, PingPong& ping_pong, Sample sample,
+            Serve serve) {
   Samples samples;
   run_on(std::array{cpus.front(), cpus.back()}, [&](size_t index) {
     if (index == 1) return serve();
@@ -87,7 +88,7 @@ double play(std::span<const int> cpus, Duration length, Rally& rally, Sample sam
     do {
       samples.add(sample());
     } while (monotonic_now() < end && samples.size() < kMostSamples);
-    rally.finish();
+    ping_pong.finish();
   });
   return samples.median();
 }
@@ -126,38 +127,39 @@ double time_checksum(Duration length) {
 }
 
 double time_handoff(std::span<const int> cpus, Duration length) {
-  Rally rally;
+  PingPong ping_pong;
   const auto sample = [&] {
     const Time start = monotonic_now();
     for (int trip = 0; trip < kTripsPerSample; ++trip) {
-      rally.ask();
-      rally.await_answer();
+      ping_pong.ask();
+      ping_pong.await_answer();
     }
     return (monotonic_now() - start) / (2 * kTripsPerSample);
   };
-  return play(cpus, length, rally, sample, [&] {
+  return play(cpus, length, ping_pong, sample, [&] {
     do {
-      spin_until([&] { return rally.is_asked(); });
-    } while (rally.answer());
+      spin_until([&] { return ping_pong.is_asked(); });
+    } while (ping_pong.answer());
   });
 }
 
 double time_waking(std::span<const int> cpus, Duration length) {
-  Rally rally;
-  node::Bell bell{};
+  PingPong ping_pong;
+  shm::WaitQueue wait_queue{};
   const auto sample = [&] {
     std::this_thread::sleep_for(kSleep);
     const Time start = monotonic_now();
-    rally.ask();
-    bell.ring();
-    rally.await_answer();
+    ping_pong.ask();
+    wait_queue.wake();
+    ping_pong.await_answer();
     return monotonic_now() - start;
   };
-  return play(cpus, length, rally, sample, [&] {
+  return play(cpus, length, ping_pong, sample, [&] {
     do {
       // Nobody rings for the finish.
-      while (!rally.is_asked()) bell.sleep_unless([&] { return rally.is_asked(); }, 50 * kSleep);
-    } while (rally.answer());
+      while (!ping_pong.is_asked())
+        wait_queue.sleep_unless([&] { return ping_pong.is_asked(); }, 50 * kSleep);
+    } while (ping_pong.answer());
   });
 }
 

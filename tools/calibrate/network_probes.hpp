@@ -1,9 +1,9 @@
 #pragma once
 
-// Microbenchmarks between nodes. Each is collective over the party's speakers, runs for about
+// Microbenchmarks between nodes. Each is collective over the group's leaders, runs for about
 // `length` whatever the network's speed, and gives all of them the median of what they saw.
 
-#include "calibrate/party.hpp"
+#include "calibrate/probe_group.hpp"
 
 namespace lc::calibrate {
 
@@ -18,7 +18,7 @@ struct SmallMessages {
 };
 
 // The first half of the nodes play ping-pong with the second, and nobody sleeps.
-SmallMessages time_small_messages(Party& party, Duration length);
+SmallMessages time_small_messages(ProbeGroup& group, Duration length);
 
 struct Stream {
   double bytes_per_ns;  // Of payload.
@@ -27,10 +27,10 @@ struct Stream {
 
 // Every node sends to the next all that it can, so each link is loaded both ways, as by a
 // collective.
-Stream time_stream(Party& party, Duration length);
+Stream time_stream(ProbeGroup& group, Duration length);
 
 // A few nodes send to the first all that they can, while it pings one of them. Returns how long its
 // slower pings took, in nanoseconds.
-double time_congested_round_trip(Party& party, Duration length);
+double time_congested_round_trip(ProbeGroup& group, Duration length);
 
 }  // namespace lc::calibrate

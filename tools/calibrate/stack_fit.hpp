@@ -11,16 +11,17 @@ namespace lc::calibrate {
 inline constexpr uint32_t kStackPacketBytes = 64 * kKiB;
 
 // By node, except for `paths`.
-struct StackTolls {
+struct StackCosts {
   static constexpr uint32_t kBulkFrames = 4;
   static constexpr uint32_t kPathFrames = 16;
   static constexpr uint32_t kGroupNodes = 8;
 
-  std::vector<Toll> small;   // Every node sends a few bytes to each of its neighbours...
-  std::vector<Toll> bulk;    // ...and then full frames.
-  std::vector<Toll> fan_in;  // The nodes of a group send full frames to its first.
-  std::vector<Toll> paths;   // Of nodes that send full frames to one that does nothing else.
-  std::vector<Toll> rested;  // Pairs trade full frames after a pause. Nothing is fitted to these.
+  std::vector<CpuCost> small;   // Every node sends a few bytes to each of its neighbours...
+  std::vector<CpuCost> bulk;    // ...and then full frames.
+  std::vector<CpuCost> fan_in;  // The nodes of a group send full frames to its first.
+  std::vector<CpuCost> paths;   // Of nodes that send full frames to one that does nothing else.
+  std::vector<CpuCost>
+      rested;  // Pairs trade full frames after a pause. Nothing is fitted to these.
 };
 
 inline constexpr std::chrono::milliseconds kLongStall{100};
@@ -35,6 +36,6 @@ struct StackFit {
 };
 
 // `round_trip_ns` is of a ping.
-StackFit fit_stack(const StackTolls& tolls, int cores, double round_trip_ns);
+StackFit fit_stack(const StackCosts& cpu_costs, int cores, double round_trip_ns);
 
 }  // namespace lc::calibrate

@@ -8,9 +8,9 @@
 namespace lc::calibrate {
 
 // Collective, and brief: whether the cores spend more on traffic outside this program than in it.
-bool finds_stack(Party& party, std::span<const int> cpus, Duration length);
+bool finds_stack(ProbeGroup& group, std::span<const int> cpus, Duration length);
 
 // Collective. Only node 0 gets the tolls.
-StackTolls probe_stack(Party& party, std::span<const int> cpus, Duration length);
+StackCosts probe_stack(ProbeGroup& group, std::span<const int> cpus, Duration length);
 
 }  // namespace lc::calibrate

@@ -5,7 +5,7 @@
 
 #include <span>
 
-#include "calibrate/party.hpp"
+#include "calibrate/probe_group.hpp"
 
 namespace lc::calibrate {
 
@@ -17,7 +17,7 @@ struct Traffic {
 };
 
 // What one node saw, in nanoseconds.
-struct Toll {
+struct CpuCost {
   double exchanges;  // Of a round's frames and their receipt with one peer, at either end.
   double wall;
   double thread;       // The core time of the thread that sent and received...
@@ -30,7 +30,7 @@ struct Toll {
 };
 
 // Collective. Runs for about `length`, and gives node 0 what each node saw on its `cpus`.
-std::vector<Toll> run_traffic(Party& party, std::span<const int> cpus, const Traffic& traffic,
-                              Duration length);
+std::vector<CpuCost> run_traffic(ProbeGroup& group, std::span<const int> cpus,
+                                 const Traffic& traffic, Duration length);
 
 }  // namespace lc::calibrate

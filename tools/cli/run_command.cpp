@@ -2,8 +2,8 @@
 
 #include "bootstrap/messages.hpp"
 #include "cli/commands.hpp"
+#include "launch/child_process.hpp"
 #include "launch/launcher.hpp"
-#include "launch/process.hpp"
 #include "net/socket.hpp"
 
 namespace lc::cli {

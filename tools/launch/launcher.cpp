@@ -9,15 +9,15 @@
 #include <algorithm>
 
 #include "base/clock.hpp"
+#include "bootstrap/allgather_tree.hpp"
 #include "bootstrap/exchange.hpp"
-#include "bootstrap/hub.hpp"
 #include "bootstrap/identity.hpp"
-#include "launch/fates.hpp"
-#include "launch/guardian.hpp"
+#include "launch/exit_statuses.hpp"
 #include "launch/mpi_variables.hpp"
 #include "launch/output_relay.hpp"
 #include "launch/pmi_server.hpp"
-#include "launch/seating.hpp"
+#include "launch/rank_environment.hpp"
+#include "launch/reaper.hpp"
 #include "launch/shutdown.hpp"
 #include "net/socket.hpp"
 
@@ -26,7 +26,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-bootstrap::Membership meet_launchers(const Options& options, const Settings& settings) {
+bootstrap::JoinResult meet_launchers(const Options& options, const Settings& settings) {
   bootstrap::Rendezvous rendezvous{.noun = "node",
                                    .member = options.launcher,
                                    .members = options.launchers,
@@ -42,40 +42,41 @@ bootstrap::Membership meet_launchers(const Options& options, const Settings& set
 
 class Launcher {
  public:
-  Launcher(const Options& options, const Settings& settings, bootstrap::Membership membership)
+  Launcher(const Options& options, const Settings& settings, bootstrap::JoinResult joined)
       : options_(options),
         settings_(settings),
-        welcome_(std::move(membership.welcome)),
-        seats_(seat_ranks(options, welcome_)),
-        hub_(std::move(membership.tree), count_ranks(welcome_.nodes),
-             fmt::format("the launcher of node {} ({})", options.launcher, host_)),
-        pmi_(hub_, welcome_.nodes, [this] { make_node_folders(); }),
-        shutdown_(guardian_, running_, options.grace, [this](const auto& text) { say(text); }) {}
+        welcome_(std::move(joined.welcome)),
+        placements_(place_ranks(options, welcome_)),
+        allgather_(std::move(joined.tree), count_ranks(welcome_.nodes),
+                   fmt::format("the launcher of node {} ({})", options.launcher, host_)),
+        pmi_(allgather_, welcome_.nodes, [this] { make_node_folders(); }),
+        shutdown_(reaper_, running_, options.grace, [this](const auto& text) { say(text); }) {}
 
   int run(const rlimit& open_files) {
     try {
       start_ranks(open_files);
     } catch (const Error& error) {
-      hub_.fail(fmt::format("node {} ({}) {}", options_.launcher, host_, error.what()));
+      allgather_.fail(fmt::format("node {} ({}) {}", options_.launcher, host_, error.what()));
       throw;
     }
     while (!running_.empty()) {
-      bootstrap::await_events({signals_.fd(), hub_.fd(), pmi_.fd()}, POLLIN,
+      bootstrap::await_events({signals_.fd(), allgather_.fd(), pmi_.fd()}, POLLIN,
                               shutdown_.next_timer());
       handle_events(monotonic_now());
     }
-    guardian_.sweep();
-    if (fates_.failures() > failures_told_) say(fmt::format("on {}: {}", host_, fates_.summary()));
+    reaper_.sweep();
+    if (exit_statuses_.failures() > failures_told_)
+      say(fmt::format("on {}: {}", host_, exit_statuses_.summary()));
     // One more Ctrl-C should not cut the report short, but must end a wait for a stalled reader.
     if (!relay_.finish_within(2s)) signals_.release();
-    return fates_.exit_code(shutdown_.abort_code());
+    return exit_statuses_.exit_code(shutdown_.abort_code());
   }
 
  private:
   void start_ranks(const rlimit& open_files) {
     const std::vector<Cpus> cpus = plan_binding(options_.ranks, options_.binding);
-    for (size_t i = 0; i < seats_.size(); ++i) {
-      start_rank(seats_[i],
+    for (size_t i = 0; i < placements_.size(); ++i) {
+      start_rank(placements_[i],
                  {.command = options_.command, .cpus = cpus[i], .open_files = open_files});
     }
     // Opened last, so that what a rank wrote comes out before what we say about it.
@@ -83,28 +84,28 @@ class Launcher {
     relay_.start();
   }
 
-  void start_rank(const Seat& seat, ProcessSpec spec) {
-    const Fd streams[] = {Fd(seat.rank == 0 ? -1 : ::open("/dev/null", O_RDONLY | O_CLOEXEC)),
-                          open_output(seat.rank, STDOUT_FILENO),
-                          open_output(seat.rank, STDERR_FILENO)};
+  void start_rank(const RankPlacement& placement, ProcessSpec spec) {
+    const Fd streams[] = {Fd(placement.rank == 0 ? -1 : ::open("/dev/null", O_RDONLY | O_CLOEXEC)),
+                          open_output(placement.rank, STDOUT_FILENO),
+                          open_output(placement.rank, STDERR_FILENO)};
     std::ranges::transform(streams, spec.streams.begin(), &Fd::get);
     Ends link = open_socket_pair();
     Ends pmi = open_socket_pair();
     spec.inherited_fds = {link.theirs.get(), pmi.theirs.get()};
-    spec.variables = seat_variables(seat, welcome_);
-    spec.variables.merge(guardian_.mark());
-    spec.variables.merge(mpi_variables(seat, count_ranks(welcome_.nodes), pmi.theirs.get(),
-                                       guardian_.scratch(), options_.ranks > allowed_cpu_count()));
+    spec.variables = rank_variables(placement, welcome_);
+    spec.variables.merge(reaper_.mark());
+    spec.variables.merge(mpi_variables(placement, count_ranks(welcome_.nodes), pmi.theirs.get(),
+                                       reaper_.scratch(), options_.ranks > allowed_cpu_count()));
     spec.variables[bootstrap::kLauncherFdVariable] = std::to_string(link.theirs.get());
-    running_[spawn(spec)] = seat.rank;
-    hub_.add_leaf(bootstrap::Link(std::move(link.ours)));
-    pmi_.add_rank(seat.rank, std::move(pmi.ours));
+    running_[spawn(spec)] = placement.rank;
+    allgather_.add_leaf(bootstrap::Link(std::move(link.ours)));
+    pmi_.add_rank(placement.rank, std::move(pmi.ours));
   }
 
   void make_node_folders() const {
-    if (::mkdir(guardian_.scratch().c_str(), S_IRWXU) != 0) return;
-    for (const Seat& seat : seats_) {
-      ::mkdir((guardian_.scratch() / std::to_string(seat.node)).c_str(), S_IRWXU);
+    if (::mkdir(reaper_.scratch().c_str(), S_IRWXU) != 0) return;
+    for (const RankPlacement& placement : placements_) {
+      ::mkdir((reaper_.scratch() / std::to_string(placement.node)).c_str(), S_IRWXU);
     }
   }
 
@@ -122,14 +123,14 @@ class Launcher {
   }
 
   void handle_events(Time now) {
-    hub_.service();
+    allgather_.service();
     // One at a time: passing a signal on is slow, and a stream of them must not hold up the rest.
     const auto signal = signals_.take();
     if (signal && signal->number != SIGCHLD) shutdown_.handle_signal(*signal, now);
     if (signal) reap();
     pmi_.service();
-    if (hub_.failure()) shutdown_.handle_rank_ended_somewhere(now);
-    if (hub_.aborted()) shutdown_.handle_abort(*hub_.aborted(), now);
+    if (allgather_.failure()) shutdown_.handle_rank_ended_somewhere(now);
+    if (allgather_.aborted()) shutdown_.handle_abort(*allgather_.aborted(), now);
     shutdown_.handle_timers(now);
   }
 
@@ -145,18 +146,18 @@ class Launcher {
     const std::string news =
         fmt::format("rank {} (pid {} on {}) {}", rank, pid, host_, describe_status(status));
     // Once one rank has failed, the survivors' exit statuses can wait for the summary.
-    const bool is_news = status != 0 && (fates_.failures() == 0 || WIFSIGNALED(status));
+    const bool is_news = status != 0 && (exit_statuses_.failures() == 0 || WIFSIGNALED(status));
     if (is_news && !shutdown_.begun()) {
       say(news);
       ++failures_told_;
     }
-    fates_.record(rank, status, shutdown_.begun());
-    hub_.fail(news);
+    exit_statuses_.record(rank, status, shutdown_.begun());
+    allgather_.fail(news);
     // MPI's survivors would wait for ever. Any that use Latecomer first get time to report it.
     if (pmi_.in_session(rank)) {
       const auto delay = std::min<Duration>(settings_.timeout + 1s, 24h);
-      hub_.abort({std::max(exit_code_of(status), EXIT_FAILURE), static_cast<uint32_t>(delay / 1ms),
-                  news + " before MPI_Finalize"});
+      allgather_.abort({std::max(exit_code_of(status), EXIT_FAILURE),
+                        static_cast<uint32_t>(delay / 1ms), news + " before MPI_Finalize"});
     }
   }
 
@@ -164,15 +165,15 @@ class Launcher {
   const Settings& settings_;
   const std::string host_ = bootstrap::host_name();
   const bootstrap::Welcome welcome_;
-  const std::vector<Seat> seats_;
+  const std::vector<RankPlacement> placements_;
   Signals signals_;
   OutputRelay relay_;
   Fd voice_;
-  Guardian guardian_;
-  bootstrap::Hub hub_;
+  Reaper reaper_;
+  bootstrap::AllgatherTree allgather_;
   PmiServer pmi_;
   Shutdown::Ranks running_;
-  Fates fates_;
+  ExitStatuses exit_statuses_;
   size_t failures_told_ = 0;
   Shutdown shutdown_;
 };

@@ -16,10 +16,10 @@ std::filesystem::path find_pmi_library() {
 
 }  // namespace
 
-Variables mpi_variables(const Seat& seat, uint32_t job_ranks, int pmi_fd,
+Variables mpi_variables(const RankPlacement& placement, uint32_t job_ranks, int pmi_fd,
                         const std::filesystem::path& scratch, bool oversubscribed) {
   // Nodes that share a machine would otherwise give their shared memory the same names.
-  const std::string folder = scratch / std::to_string(seat.node);
+  const std::string folder = scratch / std::to_string(placement.node);
   Variables variables = {{"OMPI_MCA_btl_vader_backing_directory", folder},
                          {"OMPI_MCA_orte_tmpdir_base", folder}};
   if (oversubscribed) variables.emplace("OMPI_MCA_mpi_yield_when_idle", "1");
@@ -30,7 +30,7 @@ Variables mpi_variables(const Seat& seat, uint32_t job_ranks, int pmi_fd,
   static const std::string library = find_pmi_library();
   variables.insert({
       {"PMI_FD", std::to_string(pmi_fd)},
-      {"PMI_RANK", std::to_string(seat.rank)},
+      {"PMI_RANK", std::to_string(placement.rank)},
       {"PMI_SIZE", std::to_string(job_ranks)},
       // Open MPI 4 speaks PMI-1 only to the Flux resource manager, through a library of Flux's
       // choosing: see pmi_library.cpp. Ids from 32768 up leave its peers unreachable.

@@ -2,7 +2,7 @@
 
 #include <poll.h>
 
-#include "bootstrap/poller.hpp"
+#include "bootstrap/change_watcher.hpp"
 
 namespace lc::launch {
 namespace {
@@ -37,9 +37,9 @@ void OutputRelay::start() {
   thread_ = std::async(std::launch::async, [this] { run(); });
 }
 
-bool OutputRelay::finish_within(Duration patience) {
+bool OutputRelay::finish_within(Duration time_limit) {
   stop_.theirs = Fd();
-  return thread_.wait_for(patience) == std::future_status::ready;
+  return thread_.wait_for(time_limit) == std::future_status::ready;
 }
 
 void OutputRelay::run() {

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "launch/process.hpp"
+#include "launch/child_process.hpp"
 
 namespace lc::launch {
 
@@ -21,7 +21,7 @@ class OutputRelay {
   // Nothing can be opened afterwards.
   void start();
   // Passes on what has been written so far, and stops. False if that is not done in time.
-  bool finish_within(Duration patience);
+  bool finish_within(Duration time_limit);
 
  private:
   struct Source {

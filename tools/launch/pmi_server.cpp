@@ -4,7 +4,7 @@
 
 #include "base/environment.hpp"
 #include "bootstrap/codec.hpp"
-#include "launch/seating.hpp"
+#include "launch/rank_environment.hpp"
 
 namespace lc::launch {
 namespace {
@@ -24,8 +24,9 @@ std::string process_mapping(std::span<const NodeRun> nodes) {
 
 }  // namespace
 
-PmiServer::PmiServer(Hub& hub, std::span<const NodeRun> nodes, std::function<void()> on_init)
-    : hub_(hub), ranks_(count_ranks(nodes)), on_init_(std::move(on_init)) {
+PmiServer::PmiServer(AllgatherTree& allgather, std::span<const NodeRun> nodes,
+                     std::function<void()> on_init)
+    : allgather_(allgather), ranks_(count_ranks(nodes)), on_init_(std::move(on_init)) {
   // Without it MPICH goes by host names, which is slower but right for real machines.
   if (std::string mapping = process_mapping(nodes);
       mapping.size() < kPmiValueBytes - kPmiKeyBytes) {
@@ -35,21 +36,22 @@ PmiServer::PmiServer(Hub& hub, std::span<const NodeRun> nodes, std::function<voi
 
 void PmiServer::add_rank(JobRank rank, Fd socket) {
   const int fd = socket.get();
-  poller_.watch(fd);
+  watcher_.watch(fd);
   clients_.emplace(fd, Client{rank, PmiSocket(std::move(socket))});
 }
 
 void PmiServer::service() {
-  for (const int fd : poller_.take_changed()) {
+  for (const int fd : watcher_.take_changed()) {
     Client& client = clients_.at(fd);
     while (const auto request = client.socket.receive()) {
       if (auto reply = answer(client, *request)) client.socket.send(std::move(*reply));
     }
   }
-  if (const auto table = hub_.take_table()) end_barrier(*table);
+  if (const auto table = allgather_.take_table()) end_barrier(*table);
   // PMI-1 cannot say that a barrier has failed.
-  if (barrier_begun_ && hub_.failure()) {
-    hub_.abort({EXIT_FAILURE, 0, "MPI is waiting for all ranks, but " + hub_.failure()->reason});
+  if (barrier_begun_ && allgather_.failure()) {
+    allgather_.abort(
+        {EXIT_FAILURE, 0, "MPI is waiting for all ranks, but " + allgather_.failure()->reason});
   }
 }
 
@@ -79,15 +81,16 @@ std::optional<std::string> PmiServer::answer(Client& client, const PmiLine& requ
   }
   if (command == "barrier_in") {
     client.in_barrier = barrier_begun_ = true;
-    hub_.contribute({client.rank, to_bytes(std::exchange(client.fresh, {}))});
+    allgather_.contribute({client.rank, to_bytes(std::exchange(client.fresh, {}))});
   } else if (command == "abort") {
-    hub_.abort({parse_number<int>(request["exitcode"]).value_or(EXIT_FAILURE), 0,
-                fmt::format("rank {} called MPI_Abort", client.rank)});
+    allgather_.abort({parse_number<int>(request["exitcode"]).value_or(EXIT_FAILURE), 0,
+                      fmt::format("rank {} called MPI_Abort", client.rank)});
   } else {
-    hub_.abort({EXIT_FAILURE, 0,
-                fmt::format("rank {} asked for a part of PMI that `latecomer run` lacks, such as "
-                            "spawning or name publishing",
-                            client.rank)});
+    allgather_.abort(
+        {EXIT_FAILURE, 0,
+         fmt::format("rank {} asked for a part of PMI that `latecomer run` lacks, such as "
+                     "spawning or name publishing",
+                     client.rank)});
   }
   return std::nullopt;
 }
@@ -101,7 +104,7 @@ std::string PmiServer::look_up(const std::string& key) const {
 void PmiServer::end_barrier(const Table& table) {
   for (JobRank rank = 0; rank < table.records.size(); ++rank) {
     auto entries = from_bytes<std::vector<Entry>>(table.records[rank]);
-    if (!entries) return hub_.fail(fmt::format("rank {} has called lc_init instead", rank));
+    if (!entries) return allgather_.fail(fmt::format("rank {} has called lc_init instead", rank));
     for (Entry& entry : *entries) store_[std::move(entry.key)] = std::move(entry.value);
   }
   barrier_begun_ = false;

@@ -8,7 +8,7 @@
 #include <set>
 #include <unordered_map>
 
-#include "bootstrap/hub.hpp"
+#include "bootstrap/allgather_tree.hpp"
 #include "bootstrap/pmi_wire.hpp"
 
 namespace lc::launch {
@@ -16,13 +16,13 @@ namespace lc::launch {
 class PmiServer {
  public:
   // `on_init` is called before a rank's session begins.
-  PmiServer(bootstrap::Hub& hub, std::span<const bootstrap::NodeRun> nodes,
+  PmiServer(bootstrap::AllgatherTree& allgather, std::span<const bootstrap::NodeRun> nodes,
             std::function<void()> on_init);
 
   void add_rank(JobRank rank, Fd socket);
 
   // Call `service` whenever this is readable, and after anything has happened to the hub.
-  int fd() const { return poller_.fd(); }
+  int fd() const { return watcher_.fd(); }
   void service();
 
   // Whether the rank has begun a session and not ended it: its peers will then wait for it.
@@ -47,10 +47,10 @@ class PmiServer {
   std::string look_up(const std::string& key) const;
   void end_barrier(const bootstrap::Table& table);
 
-  bootstrap::Hub& hub_;
+  bootstrap::AllgatherTree& allgather_;
   uint32_t ranks_;
   std::function<void()> on_init_;
-  bootstrap::Poller poller_;
+  bootstrap::ChangeWatcher watcher_;
   std::map<int, Client> clients_;  // By descriptor.
   std::set<JobRank> sessions_;
   bool barrier_begun_ = false;

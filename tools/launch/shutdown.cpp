@@ -8,7 +8,7 @@
 namespace lc::launch {
 
 void Shutdown::handle_signal(Signals::Signal signal, Time now) {
-  if (!signal.from_terminal) guardian_.signal(signal.number);
+  if (!signal.from_terminal) reaper_.signal(signal.number);
   if (signal.number == SIGUSR1 || signal.number == SIGUSR2) return;
   const bool second_ctrl_c = begun_ && signal.from_terminal;
   begin(second_ctrl_c ? now : now + grace_);
@@ -28,7 +28,7 @@ void Shutdown::handle_timers(Time now) {
   if (now >= abort_at_) {
     say_("ending the job: " + abort_->reason);
     abort_code_ = abort_->exit_code;
-    guardian_.signal(SIGTERM);
+    reaper_.signal(SIGTERM);
     begin(now + grace_);
   }
   if (now >= check_at_) {
@@ -37,7 +37,7 @@ void Shutdown::handle_timers(Time now) {
   }
   if (now >= kill_at_) {
     kill_at_ = kNever;
-    guardian_.signal(SIGKILL);
+    reaper_.signal(SIGKILL);
   }
 }
 
@@ -45,7 +45,7 @@ void Shutdown::begin(Time kill_at) {
   begun_ = true;
   abort_at_ = kNever;
   kill_at_ = std::min(kill_at_, kill_at);
-  guardian_.signal(SIGCONT);  // A stopped rank would not see its signal.
+  reaper_.signal(SIGCONT);  // A stopped rank would not see its signal.
 }
 
 // A check reads all of /proc, so there are few, and none if the ranks end at about the same time.
@@ -68,7 +68,7 @@ void Shutdown::check_for_stopped_ranks(Time now) {
   for (const auto& [pid, rank] : running_) ranks.push_back(rank);
   std::ranges::sort(ranks);
   say_("killing what was left stopped: " + bootstrap::name_all("rank", ranks));
-  guardian_.signal(SIGKILL);
+  reaper_.signal(SIGKILL);
   begin(kNever);
 }
 

@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "bootstrap/messages.hpp"
-#include "launch/guardian.hpp"
+#include "launch/reaper.hpp"
 #include "launch/signals.hpp"
 
 namespace lc::launch {
@@ -15,8 +15,8 @@ class Shutdown {
   using Ranks = std::map<pid_t, JobRank>;
   using Voice = std::function<void(const std::string&)>;
 
-  Shutdown(const Guardian& guardian, const Ranks& running, Duration grace, Voice say)
-      : guardian_(guardian), running_(running), grace_(grace), say_(std::move(say)) {}
+  Shutdown(const Reaper& reaper, const Ranks& running, Duration grace, Voice say)
+      : reaper_(reaper), running_(running), grace_(grace), say_(std::move(say)) {}
 
   void handle_signal(Signals::Signal signal, Time now);
   // These two may be repeated.
@@ -35,7 +35,7 @@ class Shutdown {
   Duration check_period() const;
   void check_for_stopped_ranks(Time now);
 
-  const Guardian& guardian_;
+  const Reaper& reaper_;
   const Ranks& running_;
   Duration grace_;
   Voice say_;

@@ -2,10 +2,10 @@
 
 // A node's cores and its memory. A thread holds a core for as long as one piece of work takes.
 // Waiting ranks hold none: they would give way to anyone. On a node with a stack, only ranks hold
-// cores, and when anybody's work ends is a matter of turns (turns.hpp).
+// cores, and when anybody's work ends is a matter of turns (shared_cores.hpp).
 
 #include "engine/rules.hpp"
-#include "sim/turns.hpp"
+#include "sim/shared_cores.hpp"
 #include "sim/world.hpp"
 
 namespace lc::sim {
@@ -18,7 +18,7 @@ class Cores {
         ranks_(local_ranks),
         shared_(local_ranks > world.host.cores),
         spin_(engine::spin_time(!shared_)) {
-    if (world.host.stack) turns_.emplace(world.host, node, world.scenario.workload.seed);
+    if (world.host.stack) shared_cores_.emplace(world.host, node, world.scenario.workload.seed);
   }
 
   // Whether there are more ranks than cores. They then sleep through their compute time, as in the
@@ -26,7 +26,7 @@ class Cores {
   bool shared() const { return shared_; }
   // Whether there is one for the engine's thread too.
   bool has_spare() const { return ranks_ < world_.host.cores; }
-  bool take_turns() const { return turns_.has_value(); }
+  bool take_turns() const { return shared_cores_.has_value(); }
   bool any_free() const { return free_ > 0; }
   void take() { --free_; }
   void release() { ++free_; }
@@ -51,7 +51,7 @@ class Cores {
 
   // When work ends that starts at `start`.
   Time spend(Time start, Stage stage, Effort effort) {
-    if (turns_) return spend_in_turn(start, stage, effort.core);
+    if (shared_cores_) return spend_in_turn(start, stage, effort.core);
     Time end = start + effort.core;
     if (effort.memory_bytes > 0) end = std::max(end, use_memory(effort.memory_bytes));
     count(stage, end - start);
@@ -62,28 +62,28 @@ class Cores {
   // what the benchmark's would: it writes its next input, and checks some of its last result.
   Time spend_on_packet(Time start, Stage stage, Duration work) {
     count(stage, work);
-    return turns_->take_for_stack(start, work);
+    return shared_cores_->take_for_stack(start, work);
   }
   Time compute_until(Time end) {
     const workload::Workload& workload = world_.scenario.workload;
     const Duration pass = world_.costs.copy(workload.vector_bytes).core;
     const Duration checking = shared_ ? workload.compute / 4 * world_.host.cores / ranks_ : pass;
-    end = std::max(end, turns_->take(world_.now(), pass + std::min(pass, checking)));
-    if (!shared_) turns_->spin_until(end);
+    end = std::max(end, shared_cores_->take(world_.now(), pass + std::min(pass, checking)));
+    if (!shared_) shared_cores_->spin_until(end);
     return end;
   }
 
  private:
   void count(Stage stage, Duration time) {
     world_.totals().load.core_time[static_cast<size_t>(stage)] += time;
-    if ((shared_ || turns_) && computing_ >= world_.host.cores)
+    if ((shared_ || shared_cores_) && computing_ >= world_.host.cores)
       background_ += time / world_.host.cores;
   }
 
   Time spend_in_turn(Time start, Stage stage, Duration work) {
     count(stage, work);
-    const Time end = turns_->take(start, work);
-    turns_->spin_until(end + spin_);
+    const Time end = shared_cores_->take(start, work);
+    shared_cores_->spin_until(end + spin_);
     return end;
   }
 
@@ -95,7 +95,7 @@ class Cores {
   uint32_t computing_ = 0;
   Duration background_{0};
   Time memory_free_at_{0};
-  std::optional<Turns> turns_;
+  std::optional<SharedCores> shared_cores_;
 };
 
 }  // namespace lc::sim

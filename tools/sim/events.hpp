@@ -25,7 +25,7 @@
 #include "base/types.hpp"
 #include "sim/stage.hpp"
 #include "sim/thread_pool.hpp"
-#include "sim/wheel.hpp"
+#include "sim/timing_wheel.hpp"
 
 namespace lc::sim {
 
@@ -135,7 +135,7 @@ class Events {
     Mail for_fabric;
     Mail from_fabric;
     Mail for_nodes;
-    Wheel<Event> queue;
+    TimingWheel<Event> queue;
   };
 
   // Between rounds, that is the fabric's.

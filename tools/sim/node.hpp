@@ -1,8 +1,8 @@
 #pragma once
 
 #include "sim/cores.hpp"
-#include "sim/crew.hpp"
-#include "sim/engine.hpp"
+#include "sim/sim_engine.hpp"
+#include "sim/sim_ranks.hpp"
 #include "sim/stack.hpp"
 
 namespace lc::sim {
@@ -15,16 +15,16 @@ class Node {
         ledger(world.ledgers.of(self)),
         cores(world, self, world.layout.ranks_on(self).size()),
         stack(world.host.stack ? std::make_unique<Stack>(world, self, cores, deliver) : nullptr),
-        workbench(world, *this),
-        engine(world.layout.node_count() > 1 ? std::make_unique<Engine>(world, *this) : nullptr),
-        crew(world, *this) {}
+        memory(world, *this),
+        engine(world.layout.node_count() > 1 ? std::make_unique<SimEngine>(world, *this) : nullptr),
+        ranks(world, *this) {}
   Node(const Node&) = delete;
 
   // Starts whatever can start. Every event on the node ends with this.
   void settle() {
-    crew.note_sleepers();
+    ranks.note_sleepers();
     if (engine) engine->proceed();
-    crew.dispatch();
+    ranks.dispatch();
   }
   void wake_engine() const {
     if (engine) engine->wake();
@@ -34,9 +34,9 @@ class Node {
   protocol::Ledger& ledger;
   Cores cores;
   const std::unique_ptr<Stack> stack;
-  Workbench workbench;
-  const std::unique_ptr<Engine> engine;  // None if the job has a single node.
-  Crew crew;
+  SimMemory memory;
+  const std::unique_ptr<SimEngine> engine;  // None if the job has a single node.
+  SimRanks ranks;
 };
 
 }  // namespace lc::sim

@@ -14,9 +14,9 @@ namespace lc::sim {
 struct Choices {
   protocol::Tuning tuning;
   // The participant's, which it otherwise measures.
-  std::optional<Duration> patience;
+  std::optional<Duration> late_threshold;
   // How long no input must have come before an early fold.
-  std::optional<Duration> fold_patience;
+  std::optional<Duration> early_fold_delay;
 };
 
 // Everything that a run depends on.

@@ -18,7 +18,7 @@ class Simulation final : Fabric::Listener {
     const auto on_message = [this](const Transfer& message) { deliver(message); };
     for (NodeId id = 0; id < world_.layout.node_count(); ++id) {
       nodes_.push_back(std::make_unique<Node>(world_, id, on_message));
-      nodes_.back()->crew.start();
+      nodes_.back()->ranks.start();
     }
   }
 
@@ -109,9 +109,9 @@ class Simulation final : Fabric::Listener {
     ++load.messages;
     load.wire_bytes += world_.scenario.machine.fabric.wire_bytes(transfer.bytes);
     (transfer.bulk ? load.bulk_queue : load.control_queue).add(transfer.queued);
-    const protocol::Parcel& parcel = transfer.as<protocol::Parcel>();
-    if (world_.recorder && parcel.stamp.has_message() && parcel.comm == kComm) {
-      world_.recorder->note_message(transfer, parcel.message, world_.now());
+    const protocol::Envelope& envelope = transfer.as<protocol::Envelope>();
+    if (world_.recorder && envelope.stamp.has_message() && envelope.comm == kComm) {
+      world_.recorder->note_message(transfer, envelope.message, world_.now());
     }
     Node& node = *nodes_[transfer.to];
     node.engine->deliver(transfer);
@@ -147,7 +147,7 @@ class Simulation final : Fabric::Listener {
     const auto [rank, end] = *suspension;
     Node& node = *nodes_[world_.layout.node_of(rank)];
     watchdogs_->suspend(rank, end);
-    node.crew.suspend(rank, end);
+    node.ranks.suspend(rank, end);
     if (node.engine && world_.layout.local_index(rank) == 0) node.engine->suspend(end);
     node.settle();
   }
@@ -166,7 +166,7 @@ class Simulation final : Fabric::Listener {
   // What a reliable lane loses is sent again, and arrives as the cut heals.
   void hold_or_drop(const Transfer& transfer, Time healed) {
     if (transfer.datagram || healed == kNever) return;
-    if (transfer.as<protocol::Parcel>().urgency == protocol::Urgency::kExpress) return;
+    if (transfer.as<protocol::Envelope>().urgency == protocol::Urgency::kExpress) return;
     world_.events.schedule<&Simulation::on_healed>(transfer.to, this,
                                                    std::make_unique<Transfer>(transfer),
                                                    Leg{healed, Stage::kLatency, transfer.to});

@@ -76,7 +76,7 @@ Payload Values::input(const PieceId& piece, Rank rank) const {
   draw(piece, rank, values);
   const ByteView raw = bytes_of(values);
   Sample input = sample_for(size_of(piece, {}, {&rank, 1}, {}, sum::Form::kRaw));
-  input.tally = weight_of(rank) * piece.key();
+  input.checksum = weight_of(rank) * piece.key();
   input.values.assign(raw.begin(), raw.end());
   return std::make_shared<Sample>(std::move(input));
 }
@@ -120,9 +120,9 @@ Size Values::size_of_owned(const PieceId& piece, std::span<const Addend> addends
 Payload Values::combine(const PieceId& piece, std::span<const Addend> addends,
                         std::span<const Rank> ranks, sum::Reduction reduction, sum::Form form) {
   Sample total = sample_for(size_of(piece, addends, ranks, reduction, form));
-  for (const Rank rank : ranks) total.tally += weight_of(rank);
-  total.tally *= piece.key();
-  for (const Addend& addend : addends) total.tally += sample_of(addend.payload).tally;
+  for (const Rank rank : ranks) total.checksum += weight_of(rank);
+  total.checksum *= piece.key();
+  for (const Addend& addend : addends) total.checksum += sample_of(addend.payload).checksum;
   if (piece.sampled == 0) return std::make_shared<Sample>(std::move(total));
 
   operands.clear();
@@ -138,7 +138,7 @@ Payload Values::combine(const PieceId& piece, std::span<const Addend> addends,
     operands.push_back({sum::Form::kRaw, bytes_of(values)});
   }
   output.resize(std::max(output.size(), sum::partial_capacity_bytes({}, piece.sampled, inputs)));
-  // Addends of different pieces may not fit together, and the tally will tell.
+  // Addends of different pieces may not fit together, and the checksum will tell.
   const auto size = sum::combine(reduction, piece.sampled, operands, form, output);
   if (size == 0U) total.bytes = 0;
   total.values.assign(output.begin(), output.begin() + size.value_or(0));
@@ -172,29 +172,29 @@ const Values::Reference& Values::reference_for(const PieceId& piece) {
   return entry.second;
 }
 
-Verdict Values::judge(const PieceId& piece, ByteView values) {
-  if (values.size() != piece.sampled * sizeof(double)) return Verdict::kWrong;
-  if (values.empty()) return Verdict::kExact;
+Exactness Values::judge(const PieceId& piece, ByteView values) {
+  if (values.size() != piece.sampled * sizeof(double)) return Exactness::kWrong;
+  if (values.empty()) return Exactness::kExact;
   const Reference& reference = reference_for(piece);
-  if (std::ranges::equal(values, bytes_of(reference.sums))) return Verdict::kExact;
+  if (std::ranges::equal(values, bytes_of(reference.sums))) return Exactness::kExact;
   for (size_t i = 0; i < piece.sampled; ++i) {
     double value = 0;
     std::memcpy(&value, &values[i * sizeof value], sizeof value);
-    if (!(std::abs(value - reference.sums[i]) <= reference.tolerances[i])) return Verdict::kWrong;
+    if (!(std::abs(value - reference.sums[i]) <= reference.tolerances[i])) return Exactness::kWrong;
   }
-  return Verdict::kInexact;
+  return Exactness::kInexact;
 }
 
-Verdict Values::judge(const PieceId& piece, const Sample& result) {
-  if (result.tally != weight_of_all_ * piece.key()) return Verdict::kWrong;
+Exactness Values::judge(const PieceId& piece, const Sample& result) {
+  if (result.checksum != weight_of_all_ * piece.key()) return Exactness::kWrong;
   return judge(piece, result.values);
 }
 
 Payload Values::halo_block(Rank from, uint32_t step, size_t direction) const {
-  return std::make_shared<Sample>(Sample{{halo_bytes_}, halo_tally(from, step, direction)});
+  return std::make_shared<Sample>(Sample{{halo_bytes_}, halo_checksum(from, step, direction)});
 }
 
-uint64_t Values::halo_tally(Rank from, uint32_t step, size_t direction) {
+uint64_t Values::halo_checksum(Rank from, uint32_t step, size_t direction) {
   return mix(from, step, direction);
 }
 

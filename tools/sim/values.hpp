@@ -4,21 +4,21 @@
 //
 // A few evenly spaced elements of each operation are real: the workload's values, summed by the
 // library's kernels. Which they are changes with the step, and not with the plan. Small operations
-// are real throughout. Besides, every payload has a *tally*, the sum of a hash of each input that
-// it holds, which is right at the end only if each rank's input for that very piece was counted
-// once.
+// are real throughout. Besides, every payload has a *checksum*, the sum of a hash of each input
+// that it holds, which is right at the end only if each rank's input for that very piece was
+// counted once.
 
 #include <map>
 #include <mutex>
 
-#include "protocol/core/host.hpp"
+#include "protocol/core/node_io.hpp"
 #include "sim/program.hpp"
 #include "sim/sizes.hpp"
 
 namespace lc::sim {
 
 struct Sample : protocol::Block {
-  uint64_t tally = 0;
+  uint64_t checksum = 0;
   Bytes values;  // Raw or partial, like the payload. Empty for a piece that is not sampled.
   uint64_t packed_bytes = 0;  // These three as in a Size.
   double slack = 0;
@@ -46,7 +46,7 @@ struct PieceId {
   uint64_t element(uint32_t sample) const { return first_sampled + uint64_t{sample} * stride; }
 };
 
-enum class Verdict : uint8_t {
+enum class Exactness : uint8_t {
   kExact,
   kInexact,  // Differs from the reference, but no more than plain additions may.
   kWrong,
@@ -62,12 +62,12 @@ class Values {
   protocol::Payload combine(const PieceId& piece, std::span<const protocol::Addend> addends,
                             std::span<const Rank> ranks, sum::Reduction reduction, sum::Form form);
 
-  Verdict judge(const PieceId& piece, ByteView values);
-  Verdict judge(const PieceId& piece, const Sample& result);
+  Exactness judge(const PieceId& piece, ByteView values);
+  Exactness judge(const PieceId& piece, const Sample& result);
   void forget_references() { references_.clear(); }
 
   protocol::Payload halo_block(Rank from, uint32_t step, size_t direction) const;
-  static uint64_t halo_tally(Rank from, uint32_t step, size_t direction);
+  static uint64_t halo_checksum(Rank from, uint32_t step, size_t direction);
 
  private:
   struct Reference {

@@ -10,7 +10,7 @@
 
 namespace lc::sim {
 
-class Victim final : protocol::Host {
+class Victim final : protocol::NodeIo {
  public:
   static constexpr CommId kId = kComm + 1;
 

@@ -25,7 +25,7 @@ Watchdogs::Watchdogs(World& world, std::span<const std::unique_ptr<Node>> nodes)
   for (const auto& node : nodes) {
     const std::span<const Rank> ranks = layout->ranks_on(node->id);
     const std::span board = boards_.emplace_back(
-        recovery::Board::bytes_for(ranks.size(), layout->rank_count()) / sizeof(Line));
+        recovery::RecoveryBoard::bytes_for(ranks.size(), layout->rank_count()) / sizeof(Line));
     for (const Rank rank : ranks) {
       Watchdog& watchdog = watchdogs_.emplace_back(*this, rank);
       watchdog.supervisor.watch(
@@ -84,7 +84,7 @@ void Watchdogs::on_alarm(Rank rank) {
   }
   wake_at(watchdog, std::max(watchdog.supervisor.advance(now), now + Duration(1)));
   for (const auto& [comm, outcome] : watchdog.supervisor.take_outcomes()) {
-    nodes_[world_.layout.node_of(rank)]->crew.fail(rank, outcome);
+    nodes_[world_.layout.node_of(rank)]->ranks.fail(rank, outcome);
   }
 }
 

@@ -71,15 +71,15 @@ void World::note_finish(uint32_t step, Rank rank) {
   open.cause = events.cause();
 }
 
-void World::note_result(Seq seq, Verdict verdict) {
+void World::note_result(Seq seq, Exactness exactness) {
   totals().last_success = std::max(totals().last_success, seq);
-  note_value(verdict);
+  note_value(exactness);
 }
 
-void World::note_value(Verdict verdict) {
-  totals().inexact += verdict == Verdict::kInexact;
+void World::note_value(Exactness exactness) {
+  totals().inexact += exactness == Exactness::kInexact;
   totals().wrong +=
-      verdict == Verdict::kWrong || (verdict == Verdict::kInexact && scenario.exact());
+      exactness == Exactness::kWrong || (exactness == Exactness::kInexact && scenario.exact());
 }
 
 void World::note_activity(Time until) {

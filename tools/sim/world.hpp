@@ -42,8 +42,8 @@ class World {
   void note_arrival(uint32_t step, Rank rank);
   void note_finish(uint32_t step, Rank rank);
   // A value that a rank has been given, and one that it has been given as a success.
-  void note_value(Verdict verdict);
-  void note_result(Seq seq, Verdict verdict);
+  void note_value(Exactness exactness);
+  void note_result(Seq seq, Exactness exactness);
   // Of a rank, including the compute that it has begun.
   void note_activity(Time until);
   Totals& totals() { return totals_[events.partition()]; }

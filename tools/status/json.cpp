@@ -52,7 +52,7 @@ Json of_wait(const Wait& wait) {
           {"complete", wait.complete}};
 }
 
-Json of_choice(const protocol::Tally::Choice& choice) {
+Json of_choice(const protocol::CommStats::Choice& choice) {
   Json trials = Json::array();
   for (const protocol::Selector::Trial& trial : choice.trials) {
     if (trial.samples == 0) break;
@@ -86,7 +86,7 @@ Json of_report(const Report& report) {
           {"late_hosts", array_of(report.late_hosts, of_host)},
           {"queues", array_of(report.queues, of_host)},
           {"damaged_links", array_of(report.damaged_links, of_link)},
-          {"patience_s", seconds(report.patience)},
+          {"patience_s", seconds(report.late_threshold)},
           {"plans", array_of(report.choices, of_choice)}};
 }
 

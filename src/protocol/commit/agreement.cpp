@@ -31,8 +31,8 @@ uint32_t report_radix(const Operation& operation) {
 
 }  // namespace
 
-Agreement::Wave::Wave(Seq number, const Operation& op, const ReportTree& place)
-    : seq(number), operation(op), tree(place), missing(place.followers), gathered(op), tally(op) {}
+Agreement::Instance::Instance(Seq number, const Operation& op, const ReportTree& place)
+    : seq(number), operation(op), tree(place), missing(place.followers), gathered(op), total(op) {}
 
 bool Agreement::handles(const Message& message) {
   const Message::Topic& topic = message.topic;
@@ -42,10 +42,10 @@ bool Agreement::handles(const Message& message) {
 }
 
 // Returns nothing if nodes disagree on the operation. It then never commits, and a probe finds why.
-Agreement::Wave* Agreement::find_wave(Seq seq, const Operation& operation) {
+Agreement::Instance* Agreement::find_instance(Seq seq, const Operation& operation) {
   const uint32_t radix = report_radix(operation);
   const ReportTree& tree = report_trees_.try_emplace(radix, layout_, self_, radix).first->second;
-  const auto [entry, added] = waves_.try_emplace(seq, seq, operation, tree);
+  const auto [entry, added] = instances_.try_emplace(seq, seq, operation, tree);
   if (added) entry->second.missing.push_back(self_);
   return entry->second.operation == operation ? &entry->second : nullptr;
 }
@@ -53,181 +53,183 @@ Agreement::Wave* Agreement::find_wave(Seq seq, const Operation& operation) {
 void Agreement::report(Time now, Observation seen, Seq seq, const Operation& operation,
                        const Bytes& partial) {
   now_ = now;
-  Wave* wave = find_wave(seq, operation);
-  if (!wave) return;
-  wave->reported = now;
+  Instance* instance = find_instance(seq, operation);
+  if (!instance) return;
+  instance->reported = now;
   seen.round_trip = std::exchange(round_trip_, Observation::kUnknown);
   if (goes_pairwise_[seq % kWindow]) {
-    pairwise(*wave).report(now, seen, partial);
-    return advance_pairwise(*wave);
+    pairwise(*instance).report(now, seen, partial);
+    return advance_pairwise(*instance);
   }
   const Report own{self_, static_cast<uint32_t>(layout_.ranks_on(self_).size()), Route::kToLeader,
                    seen};
-  gather(*wave, self_, own, partial);
+  gather(*instance, self_, own, partial);
 }
 
 void Agreement::handle_message(Time now, NodeId from, const Message& message) {
   now_ = now;
-  Wave* found = find_wave(message.seq, message.operation);
+  Instance* found = find_instance(message.seq, message.operation);
   if (!found) return;
-  Wave& wave = *found;
-  const bool fits = message.value.size() == wave.operation.small_result_bytes();
+  Instance& instance = *found;
+  const bool fits = message.value.size() == instance.operation.small_result_bytes();
   if (const auto* report = std::get_if<Report>(&message.topic)) {
-    if (report->route == Route::kToWitness) return tally(wave, *report, message.value);
-    gather(wave, from, *report, message.value);
+    if (report->route == Route::kToWitness) return sum_as_witness(instance, *report, message.value);
+    gather(instance, from, *report, message.value);
   } else if (std::holds_alternative<GoStraight>(message.topic)) {
-    wave.go_straight = true;
+    instance.go_straight = true;
   } else if (const auto* vote = std::get_if<Vote>(&message.topic)) {
     if (from == layout_.witnesses().front() ? fits : layout_.is_witness(from))
-      count_vote(wave, from, *vote, message.value);
+      count_vote(instance, from, *vote, message.value);
   } else if (const auto* half = std::get_if<PairReport>(&message.topic)) {
-    pairwise(wave).handle_report(now, from, *half, message.value);
-    advance_pairwise(wave);
+    pairwise(instance).handle_report(now, from, *half, message.value);
+    advance_pairwise(instance);
   } else if (const auto* votes = std::get_if<PairVotes>(&message.topic)) {
-    pairwise(wave).handle_votes(from, *votes);
-    advance_pairwise(wave);
+    pairwise(instance).handle_votes(from, *votes);
+    advance_pairwise(instance);
   } else if (fits) {
-    commit_down(wave, {message.value, std::get<Commit>(message.topic).seen});
+    commit_down(instance, {message.value, std::get<Commit>(message.topic).seen});
   }
 }
 
-void Agreement::gather(Wave& wave, NodeId from, Report report, const Bytes& partial) {
-  if (report.route == Route::kUntouched) return send_up(wave, report, partial);
-  if (std::erase(wave.missing, from) == 0) return;
-  if (wave.sent_up) return send_straight(wave, report, partial);
-  if (!wave.gathered.add(partial, report.ranks)) return;
-  wave.origin = report.origin;
-  wave.gathered_seen.add(now_, report.seen);
-  if (wave.missing.empty()) return send_gathered(wave);
-  wave.first_gathered = std::min(wave.first_gathered, now_);
+void Agreement::gather(Instance& instance, NodeId from, Report report, const Bytes& partial) {
+  if (report.route == Route::kUntouched) return send_up(instance, report, partial);
+  if (std::erase(instance.missing, from) == 0) return;
+  if (instance.sent_up) return send_straight(instance, report, partial);
+  if (!instance.gathered.add(partial, report.ranks)) return;
+  instance.origin = report.origin;
+  instance.gathered_seen.add(now_, report.seen);
+  if (instance.missing.empty()) return send_gathered(instance);
+  instance.first_gathered = std::min(instance.first_gathered, now_);
   const Duration wait =
-      std::max(kStragglerRoundTrips * patience_.get(), now_ - wave.first_gathered);
-  const bool too_dear =
-      wave.tree.levels > kMostLevelsWithDearStragglers && patience_.get() > kLongRoundTrip;
-  wave.give_up = wave.missing.size() <= kMostStragglers && !too_dear ? now_ + wait : kNever;
+      std::max(kStragglerRoundTrips * late_threshold_.get(), now_ - instance.first_gathered);
+  const bool too_dear = instance.tree.levels > kMostLevelsWithDearStragglers &&
+                        late_threshold_.get() > kLongRoundTrip;
+  instance.give_up = instance.missing.size() <= kMostStragglers && !too_dear ? now_ + wait : kNever;
 }
 
 void Agreement::handle_timeout(Time now) {
   now_ = now;
-  for (auto& [seq, wave] : waves_) {
-    if (wave.give_up > now) continue;
-    for (const NodeId straggler : wave.missing) {
-      if (straggler != self_) tell(straggler, wave, GoStraight{}, {});
+  for (auto& [seq, instance] : instances_) {
+    if (instance.give_up > now) continue;
+    for (const NodeId straggler : instance.missing) {
+      if (straggler != self_) tell(straggler, instance, GoStraight{}, {});
     }
-    send_gathered(wave);
+    send_gathered(instance);
   }
 }
 
 Time Agreement::poll_timeout() const {
   Time earliest = kNever;
-  for (const auto& [seq, wave] : waves_) earliest = std::min(earliest, wave.give_up);
+  for (const auto& [seq, instance] : instances_) earliest = std::min(earliest, instance.give_up);
   return earliest;
 }
 
-void Agreement::send_gathered(Wave& wave) {
-  wave.sent_up = true;
-  wave.give_up = kNever;
-  const Report report{wave.origin, wave.gathered.ranks(), Route::kToLeader,
-                      wave.gathered_seen.at(now_)};
-  if (wave.go_straight) return send_straight(wave, report, wave.gathered.partial());
-  send_up(wave, report, wave.gathered.partial());
+void Agreement::send_gathered(Instance& instance) {
+  instance.sent_up = true;
+  instance.give_up = kNever;
+  const Report report{instance.origin, instance.gathered.ranks(), Route::kToLeader,
+                      instance.gathered_seen.at(now_)};
+  if (instance.go_straight) return send_straight(instance, report, instance.gathered.partial());
+  send_up(instance, report, instance.gathered.partial());
 }
 
-void Agreement::send_straight(Wave& wave, Report report, const Bytes& partial) {
-  if (wave.tree.leader) send_to_witnesses(wave, report, partial, Urgency::kExpress);
+void Agreement::send_straight(Instance& instance, Report report, const Bytes& partial) {
+  if (instance.tree.leader) send_to_witnesses(instance, report, partial, Urgency::kExpress);
   report.route = Route::kUntouched;
-  send_up(wave, report, partial);
+  send_up(instance, report, partial);
 }
 
-void Agreement::send_up(Wave& wave, Report report, const Bytes& partial) {
-  if (wave.tree.leader) return tell(*wave.tree.leader, wave, report, partial);
-  send_to_witnesses(wave, report, partial, Urgency::kControl);
+void Agreement::send_up(Instance& instance, Report report, const Bytes& partial) {
+  if (instance.tree.leader) return tell(*instance.tree.leader, instance, report, partial);
+  send_to_witnesses(instance, report, partial, Urgency::kControl);
 }
 
-void Agreement::send_to_witnesses(Wave& wave, Report report, const Bytes& partial,
+void Agreement::send_to_witnesses(Instance& instance, Report report, const Bytes& partial,
                                   Urgency urgency) {
   report.route = Route::kToWitness;
   for (const NodeId witness : layout_.witnesses()) {
-    if (witness != self_) tell(witness, wave, report, partial, urgency);
+    if (witness != self_) tell(witness, instance, report, partial, urgency);
   }
-  tally(wave, report, partial);
+  sum_as_witness(instance, report, partial);
 }
 
-void Agreement::tally(Wave& wave, Report report, const Bytes& partial) {
-  if (!layout_.is_witness(self_) || !wave.origins.insert(report.origin).second) return;
-  wave.tally_seen.add(now_, report.seen);
-  if (wave.tally.add(partial, report.ranks)) finish_sum(wave, wave.tally);
+void Agreement::sum_as_witness(Instance& instance, Report report, const Bytes& partial) {
+  if (!layout_.is_witness(self_) || !instance.origins.insert(report.origin).second) return;
+  instance.total_seen.add(now_, report.seen);
+  if (instance.total.add(partial, report.ranks)) finish_sum(instance, instance.total);
 }
 
-void Agreement::finish_sum(Wave& wave, const SmallSum& total) {
-  if (wave.result || total.ranks() != layout_.rank_count()) return;
+void Agreement::finish_sum(Instance& instance, const SmallSum& total) {
+  if (instance.result || total.ranks() != layout_.rank_count()) return;
   std::optional<Bytes> result = total.rounded();
-  if (result && wave.operation.call.kind == Kind::kHalo) {
+  if (result && instance.operation.call.kind == Kind::kHalo) {
     if (*result != Bytes(result->size())) return;  // The block's receiver will complain.
     result->clear();
   }
-  wave.result = std::move(result);
+  instance.result = std::move(result);
   if (layout_.is_witness(self_)) vote_in_order();
 }
 
 void Agreement::vote_in_order() {
-  for (auto entry = waves_.find(ledger_.promises().voted + 1); entry != waves_.end();
-       entry = waves_.find(entry->first + 1)) {
-    Wave& wave = entry->second;
-    if (!wave.result || wave.seq > ledger_.promises().acked) return;
-    ledger_.record_result(wave.seq, *wave.result);
-    if (!ledger_.vote(wave.seq)) return;
-    spread_vote(wave);
+  for (auto entry = instances_.find(ledger_.promises().voted + 1); entry != instances_.end();
+       entry = instances_.find(entry->first + 1)) {
+    Instance& instance = entry->second;
+    if (!instance.result || instance.seq > ledger_.promises().acked) return;
+    ledger_.record_result(instance.seq, *instance.result);
+    if (!ledger_.vote(instance.seq)) return;
+    spread_vote(instance);
   }
 }
 
-void Agreement::spread_vote(Wave& wave) {
-  if (goes_pairwise_[wave.seq % kWindow]) {
-    pairwise(wave).vote(now_);
-    return advance_pairwise(wave);
+void Agreement::spread_vote(Instance& instance) {
+  if (goes_pairwise_[instance.seq % kWindow]) {
+    pairwise(instance).vote(now_);
+    return advance_pairwise(instance);
   }
-  const Vote vote{wave.tally_seen.at(now_)};
-  const Bytes result = self_ == layout_.witnesses().front() ? *wave.result : Bytes();
+  const Vote vote{instance.total_seen.at(now_)};
+  const Bytes result = self_ == layout_.witnesses().front() ? *instance.result : Bytes();
   for (const NodeId root : commit_tree_.roots) {
-    if (root != self_) tell(root, wave, vote, result);
+    if (root != self_) tell(root, instance, vote, result);
   }
-  if (commit_tree_.is_root()) count_vote(wave, self_, vote, result);
+  if (commit_tree_.is_root()) count_vote(instance, self_, vote, result);
 }
 
-void Agreement::count_vote(Wave& wave, NodeId witness, Vote vote, const Bytes& result) {
-  if (!wave.voters.insert(witness).second) return;
+void Agreement::count_vote(Instance& instance, NodeId witness, Vote vote, const Bytes& result) {
+  if (!instance.voters.insert(witness).second) return;
   // Witnesses have the same result but time things differently, and all nodes must be told the
   // same.
-  if (witness == layout_.witnesses().front()) wave.first_vote = {result, vote.seen};
-  if (wave.voters.size() == layout_.witnesses().size())
-    commit_down(wave, std::move(wave.first_vote));
+  if (witness == layout_.witnesses().front()) instance.first_vote = {result, vote.seen};
+  if (instance.voters.size() == layout_.witnesses().size())
+    commit_down(instance, std::move(instance.first_vote));
 }
 
-void Agreement::commit_down(Wave& wave, Decision decision) {
-  if (wave.decision) return;
+void Agreement::commit_down(Instance& instance, Decision decision) {
+  if (instance.decision) return;
   for (const NodeId child : commit_tree_.children)
-    tell(child, wave, Commit{decision.seen}, decision.result);
-  decide(wave, std::move(decision), wave.tree.hops + commit_tree_.hops);
+    tell(child, instance, Commit{decision.seen}, decision.result);
+  decide(instance, std::move(decision), instance.tree.hops + commit_tree_.hops);
 }
 
-PairwiseAgreement& Agreement::pairwise(Wave& wave) {
+PairwiseAgreement& Agreement::pairwise(Instance& instance) {
   if (rounds_.empty()) rounds_ = pairwise_rounds(layout_, self_);
-  if (!wave.pairwise)
-    wave.pairwise.emplace(Channel(layout_, self_, host_, wave.seq, wave.operation), rounds_);
-  return *wave.pairwise;
+  if (!instance.pairwise)
+    instance.pairwise.emplace(OpContext(layout_, self_, io_, instance.seq, instance.operation),
+                              rounds_);
+  return *instance.pairwise;
 }
 
-void Agreement::advance_pairwise(Wave& wave) {
-  const PairwiseAgreement& passes = pairwise(wave);
-  finish_sum(wave, passes.sum());
-  if (wave.result && passes.has_all_votes() && !wave.decision)
-    decide(wave, {*wave.result, passes.first_witness_saw()}, 2 * rounds_.size());
+void Agreement::advance_pairwise(Instance& instance) {
+  const PairwiseAgreement& passes = pairwise(instance);
+  finish_sum(instance, passes.sum());
+  if (instance.result && passes.has_all_votes() && !instance.decision)
+    decide(instance, {*instance.result, passes.first_witness_saw()}, 2 * rounds_.size());
 }
 
 // The report had to make `hops` to come back.
-void Agreement::decide(Wave& wave, Decision decision, uint32_t hops) {
-  wave.decision = std::move(decision);
-  if (wave.reported <= now_) round_trip_ = std::min(round_trip_, 2 * (now_ - wave.reported) / hops);
+void Agreement::decide(Instance& instance, Decision decision, uint32_t hops) {
+  instance.decision = std::move(decision);
+  if (instance.reported <= now_)
+    round_trip_ = std::min(round_trip_, 2 * (now_ - instance.reported) / hops);
 }
 
 void Agreement::forget(Seq seq) {
@@ -235,17 +237,17 @@ void Agreement::forget(Seq seq) {
   goes_pairwise_[seq % kWindow] = decided && decided->seen.sends_are_dear != 0 &&
                                   layout_.node_count() >= kFewestPairwiseNodes &&
                                   layout_.node_count() <= kMostPairwiseNodes;
-  waves_.erase(seq);
+  instances_.erase(seq);
 }
 
 const Agreement::Decision* Agreement::decision(Seq seq) const {
-  const auto entry = waves_.find(seq);
-  return entry != waves_.end() && entry->second.decision ? &*entry->second.decision : nullptr;
+  const auto entry = instances_.find(seq);
+  return entry != instances_.end() && entry->second.decision ? &*entry->second.decision : nullptr;
 }
 
-void Agreement::tell(NodeId to, const Wave& wave, Message::Topic topic, const Bytes& value,
+void Agreement::tell(NodeId to, const Instance& instance, Message::Topic topic, const Bytes& value,
                      Urgency urgency) {
-  host_.send(to, urgency, {wave.seq, wave.operation, topic, value});
+  io_.send(to, urgency, {instance.seq, instance.operation, topic, value});
 }
 
 }  // namespace lc::protocol

@@ -24,8 +24,8 @@
 #include "protocol/commit/pairwise_agreement.hpp"
 #include "protocol/commit/report_tree.hpp"
 #include "protocol/commit/small_sum.hpp"
-#include "protocol/core/host.hpp"
-#include "protocol/core/patience.hpp"
+#include "protocol/core/late_threshold.hpp"
+#include "protocol/core/node_io.hpp"
 
 namespace lc::protocol {
 
@@ -36,12 +36,13 @@ class Agreement {
     Observation seen;
   };
 
-  Agreement(const Layout& layout, NodeId self, Ledger& ledger, Host& host, const Patience& patience)
+  Agreement(const Layout& layout, NodeId self, Ledger& ledger, NodeIo& io,
+            const LateThreshold& late_threshold)
       : layout_(layout),
         self_(self),
         ledger_(ledger),
-        host_(host),
-        patience_(patience),
+        io_(io),
+        late_threshold_(late_threshold),
         commit_tree_(layout, self) {}
 
   static bool handles(const Message& message);
@@ -60,8 +61,8 @@ class Agreement {
 
  private:
   // What this node knows of one operation, in each of its roles.
-  struct Wave {
-    Wave(Seq number, const Operation& op, const ReportTree& place);
+  struct Instance {
+    Instance(Seq number, const Operation& op, const ReportTree& place);
 
     Seq seq;
     Operation operation;
@@ -79,9 +80,9 @@ class Agreement {
 
     // As a witness.
     std::set<NodeId> origins;
-    SmallSum tally;
-    Observer tally_seen;
-    std::optional<Bytes> result;  // Once the tally, or the pairwise sum, has all ranks.
+    SmallSum total;
+    Observer total_seen;
+    std::optional<Bytes> result;  // Once the total, or the pairwise sum, has all ranks.
 
     std::optional<PairwiseAgreement> pairwise;
 
@@ -92,39 +93,39 @@ class Agreement {
     std::optional<Decision> decision;
   };
 
-  Wave* find_wave(Seq seq, const Operation& operation);
+  Instance* find_instance(Seq seq, const Operation& operation);
 
-  void gather(Wave& wave, NodeId from, Report report, const Bytes& partial);
-  void send_gathered(Wave& wave);
-  void send_straight(Wave& wave, Report report, const Bytes& partial);
-  void send_up(Wave& wave, Report report, const Bytes& partial);
-  void send_to_witnesses(Wave& wave, Report report, const Bytes& partial, Urgency urgency);
+  void gather(Instance& instance, NodeId from, Report report, const Bytes& partial);
+  void send_gathered(Instance& instance);
+  void send_straight(Instance& instance, Report report, const Bytes& partial);
+  void send_up(Instance& instance, Report report, const Bytes& partial);
+  void send_to_witnesses(Instance& instance, Report report, const Bytes& partial, Urgency urgency);
 
-  void tally(Wave& wave, Report report, const Bytes& partial);
-  void finish_sum(Wave& wave, const SmallSum& total);
+  void sum_as_witness(Instance& instance, Report report, const Bytes& partial);
+  void finish_sum(Instance& instance, const SmallSum& total);
   void vote_in_order();
-  void spread_vote(Wave& wave);
-  void count_vote(Wave& wave, NodeId witness, Vote vote, const Bytes& result);
-  PairwiseAgreement& pairwise(Wave& wave);
-  void advance_pairwise(Wave& wave);
-  void commit_down(Wave& wave, Decision decision);
-  void decide(Wave& wave, Decision decision, uint32_t hops);
+  void spread_vote(Instance& instance);
+  void count_vote(Instance& instance, NodeId witness, Vote vote, const Bytes& result);
+  PairwiseAgreement& pairwise(Instance& instance);
+  void advance_pairwise(Instance& instance);
+  void commit_down(Instance& instance, Decision decision);
+  void decide(Instance& instance, Decision decision, uint32_t hops);
 
-  void tell(NodeId to, const Wave& wave, Message::Topic topic, const Bytes& value,
+  void tell(NodeId to, const Instance& instance, Message::Topic topic, const Bytes& value,
             Urgency urgency = Urgency::kControl);
 
   const Layout& layout_;
   NodeId self_;
   Ledger& ledger_;
-  Host& host_;
-  const Patience& patience_;
+  NodeIo& io_;
+  const LateThreshold& late_threshold_;
   CommitTree commit_tree_;
   std::vector<PairwiseRound> rounds_;          // Made when first needed.
   std::array<bool, kWindow> goes_pairwise_{};  // By operation, modulo the window.
   Time now_{};
   Duration round_trip_ = Observation::kUnknown;  // The quickest since the last report.
   std::map<uint32_t, ReportTree> report_trees_;  // By radix.
-  std::map<Seq, Wave> waves_;
+  std::map<Seq, Instance> instances_;
 };
 
 }  // namespace lc::protocol

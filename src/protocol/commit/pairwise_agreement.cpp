@@ -35,15 +35,16 @@ std::vector<PairwiseRound> pairwise_rounds(const Layout& layout, NodeId self) {
   return rounds;
 }
 
-PairwiseAgreement::PairwiseAgreement(const Channel& channel, std::span<const PairwiseRound> rounds)
-    : channel_(channel), rounds_(rounds), heard_(rounds.size()), sum_(channel.operation()) {}
+PairwiseAgreement::PairwiseAgreement(const OpContext& context,
+                                     std::span<const PairwiseRound> rounds)
+    : context_(context), rounds_(rounds), heard_(rounds.size()), sum_(context.operation()) {}
 
 size_t PairwiseAgreement::round_of(NodeId source) const {
   return std::ranges::find(rounds_, source, &PairwiseRound::source) - rounds_.begin();
 }
 
 void PairwiseAgreement::report(Time now, const Observation& seen, const Bytes& partial) {
-  if (!sum_.add(partial, channel_.layout().ranks_on(channel_.self()).size())) return;
+  if (!sum_.add(partial, context_.layout().ranks_on(context_.self()).size())) return;
   seen_.add(now, seen);
   run_rounds(now);
 }
@@ -61,7 +62,7 @@ void PairwiseAgreement::run_rounds(Time now) {
     const PairwiseRound& round = rounds_[rounds_added_];
     if (rounds_sent_ == rounds_added_) {
       for (const NodeId target : round.targets)
-        channel_.tell(target, PairReport{seen_.at(now)}, sum_.partial());
+        context_.tell(target, PairReport{seen_.at(now)}, sum_.partial());
       ++rounds_sent_;
     }
     const std::optional<Heard>& heard = heard_[rounds_added_];
@@ -71,8 +72,8 @@ void PairwiseAgreement::run_rounds(Time now) {
 }
 
 void PairwiseAgreement::vote(Time now) {
-  const NodeId self = channel_.self();
-  add_votes(witnesses_in(channel_.layout(), {self, self + 1}), seen_.at(now));
+  const NodeId self = context_.self();
+  add_votes(witnesses_in(context_.layout(), {self, self + 1}), seen_.at(now));
 }
 
 void PairwiseAgreement::handle_votes(NodeId from, const PairVotes& votes) {
@@ -88,12 +89,12 @@ void PairwiseAgreement::add_votes(uint32_t voters, const Observation& seen) {
     const PairwiseRound& round = rounds_[vote_rounds_sent_];
     if ((round.witnesses_here & ~voters_) != 0) return;
     if (round.witnesses_here == 0) continue;
-    for (const NodeId target : round.targets) channel_.tell(target, PairVotes{first_witness_saw_});
+    for (const NodeId target : round.targets) context_.tell(target, PairVotes{first_witness_saw_});
   }
 }
 
 bool PairwiseAgreement::has_all_votes() const {
-  return voters_ == witnesses_in(channel_.layout(), channel_.layout().all_nodes());
+  return voters_ == witnesses_in(context_.layout(), context_.layout().all_nodes());
 }
 
 }  // namespace lc::protocol

@@ -9,7 +9,7 @@
 // that every node, and so every witness, has the total. A second pass gathers the votes.
 
 #include "protocol/commit/small_sum.hpp"
-#include "protocol/core/channel.hpp"
+#include "protocol/core/op_context.hpp"
 
 namespace lc::protocol {
 
@@ -26,7 +26,7 @@ std::vector<PairwiseRound> pairwise_rounds(const Layout& layout, NodeId self);
 // One node's part in both passes, for one operation.
 class PairwiseAgreement {
  public:
-  PairwiseAgreement(const Channel& channel, std::span<const PairwiseRound> rounds);
+  PairwiseAgreement(const OpContext& context, std::span<const PairwiseRound> rounds);
 
   // This node's own, once it has acknowledged.
   void report(Time now, const Observation& seen, const Bytes& partial);
@@ -50,7 +50,7 @@ class PairwiseAgreement {
   void run_rounds(Time now);
   void add_votes(uint32_t voters, const Observation& seen);
 
-  Channel channel_;
+  OpContext context_;
   std::span<const PairwiseRound> rounds_;
 
   std::vector<std::optional<Heard>> heard_;  // By round.

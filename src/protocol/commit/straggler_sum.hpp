@@ -9,13 +9,13 @@
 // comes with the commit, which carries the same bits.
 
 #include "protocol/commit/small_sum.hpp"
-#include "protocol/core/channel.hpp"
+#include "protocol/core/op_context.hpp"
 
 namespace lc::protocol {
 
 class StragglerSum {
  public:
-  explicit StragglerSum(Channel& channel);
+  explicit StragglerSum(OpContext& context);
 
   // Each of these returns the result, once and on the straggler only.
   std::optional<Bytes> handle_arrival(ByteView partial);
@@ -24,7 +24,7 @@ class StragglerSum {
  private:
   std::optional<Bytes> add(NodeId from, ByteView partial, uint32_t ranks);
 
-  Channel& channel_;
+  OpContext& context_;
   NodeId straggler_;
   NodeId next_;                  // Where this node's sum goes.
   std::vector<NodeId> missing_;  // Of this node and its followers.

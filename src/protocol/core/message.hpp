@@ -119,7 +119,7 @@ struct ForStraggler {
 // The sender's ranks have long been in this operation: are the receiver's in the same one?
 struct Probe {};
 
-// See roll_call.hpp. The value of an Absent is a list of ranks.
+// See absence_query.hpp. The value of an Absent is a list of ranks.
 struct Overdue {
   uint32_t round;
 };

@@ -34,10 +34,10 @@ void Detector::handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time n
   if (heartbeat.wants_reply) sink_.send(from, encode(Heartbeat{false, next_serial(), {}, true}));
 }
 
-void Detector::handle_stand_in(const StandIn& stand_in, Time now) {
-  const auto found = peers_.find(stand_in.starved);
-  if (found == peers_.end() || stand_in.seen_at <= found->second.seen_at) return;
-  found->second.seen_at = stand_in.seen_at;
+void Detector::handle_proxy_heartbeat(const ProxyHeartbeat& proxy, Time now) {
+  const auto found = peers_.find(proxy.starved);
+  if (found == peers_.end() || proxy.seen_at <= found->second.seen_at) return;
+  found->second.seen_at = proxy.seen_at;
   found->second.heard_at = now;
   found->second.queued = Duration(0);
 }

@@ -35,7 +35,7 @@ class Detector {
 
   void heard(JobRank peer, Time now) { peers_[peer].heard_at = now; }
   void handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time now);
-  void handle_stand_in(const StandIn& stand_in, Time now);
+  void handle_proxy_heartbeat(const ProxyHeartbeat& proxy, Time now);
   bool ever_heard(JobRank peer) const;
   // Whether `peer` has been heard since it was last taken under watch.
   bool in_contact(JobRank peer) const;
@@ -57,7 +57,7 @@ class Detector {
     // A heartbeat's *lag* is its time on the way, plus an unknown offset between the clocks.
     std::optional<Duration> least_lag;
     Duration queued{0};
-    Time seen_at{};  // In the newest StandIn for it.
+    Time seen_at{};  // In the newest ProxyHeartbeat for it.
     Time sent_at = -kNever / 2;
     Time probed_at = -kNever / 2;        // By `probe_now_and_then`.
     Time watched_back_at = -kNever / 2;  // When it last sent a heartbeat unasked.

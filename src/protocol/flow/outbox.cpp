@@ -4,50 +4,51 @@
 
 namespace lc::protocol {
 
-void encode(const Parcel& parcel, Bytes& out) {
-  WireWriter(out).put(parcel.stamp, parcel.comm);
-  if (parcel.stamp.has_message()) encode(parcel.message, out);
+void encode(const Envelope& envelope, Bytes& out) {
+  WireWriter(out).put(envelope.stamp, envelope.comm);
+  if (envelope.stamp.has_message()) encode(envelope.message, out);
 }
 
-std::optional<Parcel> decode_parcel(ByteView bytes) {
-  Parcel parcel{};
+std::optional<Envelope> decode_envelope(ByteView bytes) {
+  Envelope envelope{};
   WireReader reader(bytes);
-  reader.get_into(parcel.stamp, parcel.comm);
-  if (!reader.ok() || parcel.stamp.kind > Stamp::Kind::kGrant) return std::nullopt;
-  if (!parcel.stamp.has_message()) return parcel;
+  reader.get_into(envelope.stamp, envelope.comm);
+  if (!reader.ok() || envelope.stamp.kind > Stamp::Kind::kGrant) return std::nullopt;
+  if (!envelope.stamp.has_message()) return envelope;
   std::optional<Message> message = decode(reader.rest());
   if (!message) return std::nullopt;
-  parcel.message = std::move(*message);
-  return parcel;
+  envelope.message = std::move(*message);
+  return envelope;
 }
 
-void Outbox::push(Parcel parcel) {
+void Outbox::push(Envelope envelope) {
   ++waiting_;
-  queues_[static_cast<size_t>(parcel.urgency)].push_back(std::move(parcel));
+  queues_[static_cast<size_t>(envelope.urgency)].push_back(std::move(envelope));
 }
 
-void Outbox::push_front(Parcel parcel) {
+void Outbox::push_front(Envelope envelope) {
   ++waiting_;
-  queues_[static_cast<size_t>(parcel.urgency)].push_front(std::move(parcel));
+  queues_[static_cast<size_t>(envelope.urgency)].push_front(std::move(envelope));
 }
 
-std::optional<Parcel> Outbox::poll(bool link_has_room) {
+std::optional<Envelope> Outbox::poll(bool link_has_room) {
   if (empty()) return std::nullopt;
-  for (std::deque<Parcel>& queue : queues_) {
+  for (std::deque<Envelope>& queue : queues_) {
     if (queue.empty()) continue;
     if (queue.front().urgency > Urgency::kControl && !link_has_room) break;
-    Parcel parcel = std::move(queue.front());
+    Envelope envelope = std::move(queue.front());
     queue.pop_front();
     --waiting_;
-    return parcel;
+    return envelope;
   }
   return std::nullopt;
 }
 
 void Outbox::cancel(CommId comm) {
-  for (std::deque<Parcel>& queue : queues_) {
-    waiting_ -= std::erase_if(
-        queue, [&](const Parcel& parcel) { return parcel.comm == comm && parcel.message.payload; });
+  for (std::deque<Envelope>& queue : queues_) {
+    waiting_ -= std::erase_if(queue, [&](const Envelope& envelope) {
+      return envelope.comm == comm && envelope.message.payload;
+    });
   }
 }
 

@@ -8,7 +8,7 @@
 namespace lc::protocol {
 
 // A message on its way out of a node.
-struct Parcel {
+struct Envelope {
   JobRank to;  // The process that runs the receiving node's participant.
   CommId comm;
   Urgency urgency;
@@ -17,24 +17,24 @@ struct Parcel {
 };
 
 // Everything but the payload. `to` and `urgency` stay behind.
-void encode(const Parcel& parcel, Bytes& out);
-std::optional<Parcel> decode_parcel(ByteView bytes);
+void encode(const Envelope& envelope, Bytes& out);
+std::optional<Envelope> decode_envelope(ByteView bytes);
 
 // The messages that wait for a node's link, from all its communicators: the most urgent first, and
 // otherwise in order. They wait here rather than in the network, where nothing could overtake them.
 class Outbox {
  public:
-  void push(Parcel parcel);
+  void push(Envelope envelope);
   // Ahead of those of the same urgency.
-  void push_front(Parcel parcel);
+  void push_front(Envelope envelope);
   // Control messages are offered even if the link has no room.
-  std::optional<Parcel> poll(bool link_has_room);
+  std::optional<Envelope> poll(bool link_has_room);
   // Drops the payloads that a communicator still has waiting.
   void cancel(CommId comm);
   bool empty() const { return waiting_ == 0; }
 
  private:
-  std::array<std::deque<Parcel>, kUrgencies> queues_;
+  std::array<std::deque<Envelope>, kUrgencies> queues_;
   size_t waiting_ = 0;
 };
 

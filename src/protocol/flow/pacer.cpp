@@ -29,24 +29,24 @@ uint32_t saturated(uint64_t bytes) { return std::min<uint64_t>(bytes, UINT32_MAX
 
 }  // namespace
 
-std::optional<Parcel> Pacer::poll(Time now, uint64_t backlog_bytes) {
-  if (grantor_.poll_timeout() <= now) grantor_.handle_timeout(now);
+std::optional<Envelope> Pacer::poll(Time now, uint64_t backlog_bytes) {
+  if (grant_scheduler_.poll_timeout() <= now) grant_scheduler_.handle_timeout(now);
   // A round trip's worth has left already. If that counted, the link would never seem to run dry.
   if (backlog_ == Backlog::kUntilAcknowledged)
-    backlog_bytes -= std::min(backlog_bytes, gauge_.bytes_in(gauge_.round_trip()));
+    backlog_bytes -= std::min(backlog_bytes, estimator_.bytes_in(estimator_.round_trip()));
   while (!outbox_.empty()) {
-    std::optional<Parcel> parcel = outbox_.poll(/*link_has_room=*/false);
-    if (!parcel) parcel = outbox_.poll(link_has_room(now, backlog_bytes));
-    if (!parcel) return std::nullopt;
-    if (needs_grant(now, *parcel)) {
-      hold(std::move(*parcel));
+    std::optional<Envelope> envelope = outbox_.poll(/*link_has_room=*/false);
+    if (!envelope) envelope = outbox_.poll(link_has_room(now, backlog_bytes));
+    if (!envelope) return std::nullopt;
+    if (needs_grant(now, *envelope)) {
+      hold(std::move(*envelope));
       continue;
     }
-    Stamp& stamp = parcel->stamp;
+    Stamp& stamp = envelope->stamp;
     stamp.sent = now;
-    stamp.least_lag = gauge_.least_lag(parcel->to);
+    stamp.least_lag = estimator_.least_lag(envelope->to);
     if (stamp.has_message()) stamp.bytes = saturated(backlog_bytes);
-    return parcel;
+    return envelope;
   }
   limit_.handle_idle();
   return std::nullopt;
@@ -54,32 +54,33 @@ std::optional<Parcel> Pacer::poll(Time now, uint64_t backlog_bytes) {
 
 // A driver may learn up to a round trip late that bytes have left.
 bool Pacer::link_has_room(Time now, uint64_t backlog_bytes) {
-  if (pacing_.mode == Pacing::Mode::kOff || gauge_.tunnelled()) return true;
-  BacklogLimit::Bounds bounds{.floor_bytes = gauge_.bytes_in(gauge_.round_trip())};
-  if (gauge_.ready() && driver_ == Driver::kHasOwnCore)
-    bounds.ceiling_bytes = std::min(bounds.ceiling_bytes, gauge_.bytes_in(kLongestBacklog));
+  if (pacing_.mode == Pacing::Mode::kOff || estimator_.tunnelled()) return true;
+  BacklogLimit::Bounds bounds{.floor_bytes = estimator_.bytes_in(estimator_.round_trip())};
+  if (estimator_.ready() && driver_ == Driver::kHasOwnCore)
+    bounds.ceiling_bytes = std::min(bounds.ceiling_bytes, estimator_.bytes_in(kLongestBacklog));
   return limit_.has_room(now, backlog_bytes, bounds);
 }
 
-bool Pacer::needs_grant(Time now, const Parcel& parcel) const {
-  if (!parcel.message.payload || parcel.stamp.kind == Stamp::Kind::kGrantedMessage) return false;
+bool Pacer::needs_grant(Time now, const Envelope& envelope) const {
+  if (!envelope.message.payload || envelope.stamp.kind == Stamp::Kind::kGrantedMessage)
+    return false;
   if (pacing_.mode != Pacing::Mode::kAuto) return pacing_.mode == Pacing::Mode::kStatic;
-  const auto gate = gates_.find(parcel.to);
+  const auto gate = gates_.find(envelope.to);
   return gate != gates_.end() && (now < gate->second.lease_end || !gate->second.held.empty());
 }
 
 // While an ask is open, later payloads wait to share one, unless they are more urgent.
-void Pacer::hold(Parcel parcel) {
-  Gate& gate = gates_[parcel.to];
-  const auto place = std::ranges::upper_bound(gate.held, parcel.urgency, {}, &Parcel::urgency);
+void Pacer::hold(Envelope envelope) {
+  Gate& gate = gates_[envelope.to];
+  const auto place = std::ranges::upper_bound(gate.held, envelope.urgency, {}, &Envelope::urgency);
   const bool first = place == gate.held.begin();
-  gate.held.insert(place, std::move(parcel));
+  gate.held.insert(place, std::move(envelope));
   if (first) ask_for_the_rest(gate);
 }
 
 void Pacer::ask_for_the_rest(Gate& gate) {
   if (gate.held.size() <= gate.asked) return;
-  const Parcel& first = gate.held.front();
+  const Envelope& first = gate.held.front();
   const uint16_t payloads = std::min<size_t>(gate.held.size() - gate.asked, UINT16_MAX);
   gate.asked += payloads;
   outbox_.push({.to = first.to,
@@ -91,13 +92,14 @@ void Pacer::ask_for_the_rest(Gate& gate) {
 }
 
 void Pacer::handle_arrival(Time now, JobRank from, const Stamp& stamp, uint64_t payload_bytes) {
-  gauge_.observe(now, from, stamp, payload_bytes);
+  estimator_.observe(now, from, stamp, payload_bytes);
   if (stamp.kind == Stamp::Kind::kAsk) {
-    grantor_.handle_ask(now, from, stamp);
+    grant_scheduler_.handle_ask(now, from, stamp);
   } else if (stamp.kind == Stamp::Kind::kGrant) {
     handle_grant(now, from, stamp);
   } else if (payload_bytes > 0) {
-    grantor_.handle_payload(now, from, payload_bytes, stamp.kind == Stamp::Kind::kGrantedMessage);
+    grant_scheduler_.handle_payload(now, from, payload_bytes,
+                                    stamp.kind == Stamp::Kind::kGrantedMessage);
   }
 }
 
@@ -109,9 +111,9 @@ void Pacer::handle_grant(Time now, JobRank from, const Stamp& grant) {
   const auto end =
       free ? gate.held.end()
            : gate.held.begin() + std::min<ptrdiff_t>(grant.payloads, std::ssize(gate.held));
-  for (Parcel& parcel : std::span(gate.held.begin(), end) | std::views::reverse) {
-    parcel.stamp.kind = Stamp::Kind::kGrantedMessage;
-    outbox_.push_front(std::move(parcel));
+  for (Envelope& envelope : std::span(gate.held.begin(), end) | std::views::reverse) {
+    envelope.stamp.kind = Stamp::Kind::kGrantedMessage;
+    outbox_.push_front(std::move(envelope));
   }
   gate.held.erase(gate.held.begin(), end);
   gate.asked -= std::min<size_t>(gate.asked, grant.payloads);
@@ -120,7 +122,7 @@ void Pacer::handle_grant(Time now, JobRank from, const Stamp& grant) {
 
 bool Pacer::link_is_slow_for(const Operation& operation) const {
   return operation.bytes() >= kLeastTellingBytes &&
-         operation.piece_count() >= kLeastTellingPieces && gauge_.time_for(kMiB) > kSlowMiB;
+         operation.piece_count() >= kLeastTellingPieces && estimator_.time_for(kMiB) > kSlowMiB;
 }
 
 bool Pacer::wants_send_time() {
@@ -135,7 +137,7 @@ bool Pacer::sends_are_dear() const {
 void Pacer::cancel(CommId comm) {
   outbox_.cancel(comm);
   for (auto& [peer, gate] : gates_) {
-    std::erase_if(gate.held, [&](const Parcel& parcel) { return parcel.comm == comm; });
+    std::erase_if(gate.held, [&](const Envelope& envelope) { return envelope.comm == comm; });
   }
 }
 

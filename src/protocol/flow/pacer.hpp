@@ -6,15 +6,15 @@
 // A queue in the network is first in, first out, and on a lossless one it stops bystanders too. So
 // payloads wait here instead, where small and urgent messages pass them. Two things hold one back:
 // the node's own link has enough to do (backlog_limit.hpp), or the receiver has a queue and wants
-// to be asked (grantor.hpp). A payload that waits for a grant steps aside, so a receiver that is
-// slow or gone delays nothing but its own payloads. Messages without a payload never wait.
+// to be asked (grant_scheduler.hpp). A payload that waits for a grant steps aside, so a receiver
+// that is slow or gone delays nothing but its own payloads. Messages without a payload never wait.
 //
-// Neither applies in a tunnel, unless the user has fixed a window (QueueGauge::tunnelled).
+// Neither applies in a tunnel, unless the user has fixed a window (QueueEstimator::tunnelled).
 //
 // Pacing only ever changes when things are sent. Nodes may even have different settings.
 
 #include "protocol/flow/backlog_limit.hpp"
-#include "protocol/flow/grantor.hpp"
+#include "protocol/flow/grant_scheduler.hpp"
 
 namespace lc::protocol {
 
@@ -29,18 +29,23 @@ class Pacer {
 
   explicit Pacer(Pacing pacing, Backlog backlog = Backlog::kUntilLeft,
                  Driver driver = Driver::kHasOwnCore)
-      : pacing_(pacing), backlog_(backlog), driver_(driver), grantor_(pacing, gauge_, outbox_) {}
+      : pacing_(pacing),
+        backlog_(backlog),
+        driver_(driver),
+        grant_scheduler_(pacing, estimator_, outbox_) {}
   Pacer(const Pacer&) = delete;
 
-  void push(Parcel parcel) { outbox_.push(std::move(parcel)); }
-  // The next parcel to send, stamped. `backlog_bytes` are as the link counts them.
-  std::optional<Parcel> poll(Time now, uint64_t backlog_bytes);
+  void push(Envelope envelope) { outbox_.push(std::move(envelope)); }
+  // The next envelope to send, stamped. `backlog_bytes` are as the link counts them.
+  std::optional<Envelope> poll(Time now, uint64_t backlog_bytes);
   // When to poll again, even if nothing has arrived and the backlog has not moved.
-  Time poll_timeout() const { return std::min(limit_.poll_timeout(), grantor_.poll_timeout()); }
+  Time poll_timeout() const {
+    return std::min(limit_.poll_timeout(), grant_scheduler_.poll_timeout());
+  }
   // For everything that arrives, even if its communicator is gone.
   void handle_arrival(Time now, JobRank from, const Stamp& stamp, uint64_t payload_bytes);
   // Whatever had reached the node by `time` has been passed to handle_arrival.
-  void handle_caught_up(Time time) { gauge_.handle_caught_up(time); }
+  void handle_caught_up(Time time) { estimator_.handle_caught_up(time); }
   // Whether the driver should time the next message without a payload. Asked once for each.
   bool wants_send_time();
   // A core that had nothing else to do took this long to send a message without a payload.
@@ -49,28 +54,28 @@ class Pacer {
   void cancel(CommId comm);
 
   // Whether anything waits, other than for a grant.
-  bool has_parcels() const { return !outbox_.empty(); }
+  bool has_envelopes() const { return !outbox_.empty(); }
   // In front of this node's link, for the latest payloads.
-  Duration queue_delay() const { return gauge_.queue_delay(); }
+  Duration queue_delay() const { return estimator_.queue_delay(); }
   // Whether a core can pass over the operation's vector many times while the link carries it once.
   bool link_is_slow_for(const Operation& operation) const;
-  bool tunnelled() const { return gauge_.tunnelled(); }
-  Duration round_trip() const { return gauge_.round_trip(); }
+  bool tunnelled() const { return estimator_.tunnelled(); }
+  Duration round_trip() const { return estimator_.round_trip(); }
   // Whether sending a message takes most of the time in which it arrives.
   bool sends_are_dear() const;
-  uint64_t window_bytes(Time now) const { return grantor_.window_bytes(now); }
+  uint64_t window_bytes(Time now) const { return grant_scheduler_.window_bytes(now); }
 
  private:
   // A receiver that has wanted to be asked.
   struct Gate {
     Time lease_end{0};
-    std::vector<Parcel> held;  // The most urgent first.
-    size_t asked = 0;          // And not granted yet. Never 0 while any are held.
+    std::vector<Envelope> held;  // The most urgent first.
+    size_t asked = 0;            // And not granted yet. Never 0 while any are held.
   };
 
   bool link_has_room(Time now, uint64_t backlog_bytes);
-  bool needs_grant(Time now, const Parcel& parcel) const;
-  void hold(Parcel parcel);
+  bool needs_grant(Time now, const Envelope& envelope) const;
+  void hold(Envelope envelope);
   void ask_for_the_rest(Gate& gate);
   void handle_grant(Time now, JobRank from, const Stamp& grant);
 
@@ -78,9 +83,9 @@ class Pacer {
   Backlog backlog_;
   Driver driver_;
   Outbox outbox_;
-  QueueGauge gauge_;
+  QueueEstimator estimator_;
   BacklogLimit limit_;
-  Grantor grantor_;
+  GrantScheduler grant_scheduler_;
   std::unordered_map<JobRank, Gate> gates_;
   std::array<Duration, 4> send_times_{};
   uint64_t sends_offered_ = 0;

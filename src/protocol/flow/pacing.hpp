@@ -5,7 +5,7 @@
 #include <optional>
 #include <string_view>
 
-#include "protocol/core/host.hpp"
+#include "protocol/core/node_io.hpp"
 
 namespace lc::protocol {
 

@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "protocol/core/hierarchy.hpp"
-#include "protocol/plan/itinerary.hpp"
+#include "protocol/plan/piece_path.hpp"
 
 namespace lc::protocol {
 

@@ -1,7 +1,7 @@
 #include "protocol/plan/starting_shape.hpp"
 
 #include "protocol/core/hierarchy.hpp"
-#include "protocol/core/patience.hpp"
+#include "protocol/core/late_threshold.hpp"
 
 namespace lc::protocol {
 

@@ -13,7 +13,7 @@ bool includes(const Archive::Audience& audience, JobRank process) {
 
 }  // namespace
 
-void Archive::keep(CommId comm, const Knowledge& known) {
+void Archive::keep(CommId comm, const RecoveryState& known) {
   if (!last_words_.insert_or_assign(comm, encode(known)).second) return;
   std::deque<CommId>& order = known.ended ? ended_ : failed_;
   order.push_back(comm);
@@ -89,7 +89,7 @@ Duration Archive::retry_gap(CommId comm, const Announcement& announcement, Time 
 bool Archive::send(JobRank to, CommId comm, bool wants_reply) {
   const auto found = last_words_.find(comm);
   if (found == last_words_.end()) return false;
-  sink_.send(to, encode_news(wants_reply, /*archived=*/true, comm, found->second));
+  sink_.send(to, encode_gossip(wants_reply, /*archived=*/true, comm, found->second));
   return true;
 }
 

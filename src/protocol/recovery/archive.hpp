@@ -24,7 +24,7 @@ class Archive {
 
   Archive(const Timing& timing, DatagramSink& sink) : timing_(timing), sink_(sink) {}
 
-  void keep(CommId comm, const Knowledge& known);
+  void keep(CommId comm, const RecoveryState& known);
   // Keeps trying until about `until`, within the bounds that Timing sets.
   void announce(CommId comm, Audience audience, Time now, Time until = kNever);
   void announce_at_exit(CommId comm, Audience audience);

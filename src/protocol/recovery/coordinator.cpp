@@ -6,13 +6,13 @@ namespace lc::protocol::recovery {
 
 namespace {
 
-bool needs_roll_call(const Knowledge& known) {
+bool needs_roll_call(const RecoveryState& known) {
   const lc_cause cause = known.complaint.cause;
   return !known.abandoned() && (cause == LC_CAUSE_LOST || cause == LC_CAUSE_NONE);
 }
 
 // Whether waiting longer could clear nobody who is not under suspicion anyway.
-bool only_suspects_absent(const Knowledge& known, uint32_t rank_count) {
+bool only_suspects_absent(const RecoveryState& known, uint32_t rank_count) {
   const std::vector<Rank>& suspects = known.complaint.blamed;
   const auto absent_suspects =
       std::ranges::count_if(suspects, [&](Rank rank) { return !known.present.contains(rank); });
@@ -20,7 +20,7 @@ bool only_suspects_absent(const Knowledge& known, uint32_t rank_count) {
 }
 
 // The same for whole nodes. An accuser that is absent may itself be the one that is cut off.
-bool only_singled_out_absent(const Knowledge& known, const Layout& layout) {
+bool only_singled_out_absent(const RecoveryState& known, const Layout& layout) {
   const auto is_absent = [&](NodeId node) {
     return std::ranges::none_of(layout.ranks_on(node),
                                 [&](Rank rank) { return known.present.contains(rank); });
@@ -36,11 +36,11 @@ bool only_singled_out_absent(const Knowledge& known, const Layout& layout) {
   return absent_ranks > 0 && known.present.size() + absent_ranks == layout.rank_count();
 }
 
-bool in_first_round(const Knowledge& known) {
+bool in_first_round(const RecoveryState& known) {
   return round_of(known.ballot) == 1 && known.proposed == 0;
 }
 
-bool open_ballot(Knowledge& known, Rank owner) {
+bool open_ballot(RecoveryState& known, Rank owner) {
   known.ballot = ballot_after(known.ballot, owner);
   known.promised = 0;
   return true;
@@ -48,7 +48,7 @@ bool open_ballot(Knowledge& known, Rank owner) {
 
 }  // namespace
 
-bool Coordinator::step(Knowledge& known, bool may_start_ballot, Time now) {
+bool Coordinator::step(RecoveryState& known, bool may_start_ballot, Time now) {
   const Overlay overlay = member_.overlay();
   if (!last_call_at_ && known.urgent && overlay.is_majority(known.awake)) last_call_at_ = now;
   if (may_start_ballot && may_open_early(known)) return open_ballot(known, member_.self);
@@ -77,17 +77,17 @@ void Coordinator::restart_timers() {
 
 // Not before it is urgent, or the promises could be stale when they are used. And not before
 // another seat is heard of, since a node that cannot hear could not use them.
-bool Coordinator::may_open_early(const Knowledge& known) const {
+bool Coordinator::may_open_early(const RecoveryState& known) const {
   const Seats seat = member_.overlay().seat_of(member_.node());
   return known.ballot == 0 && known.urgent && seat != 0 && known.awake != seat;
 }
 
-bool Coordinator::roll_is_complete(const Knowledge& known) const {
+bool Coordinator::roll_is_complete(const RecoveryState& known) const {
   return !needs_roll_call(known) || only_suspects_absent(known, member_.layout->rank_count()) ||
          only_singled_out_absent(known, *member_.layout);
 }
 
-bool Coordinator::ready(const Knowledge& known, Time now) const {
+bool Coordinator::ready(const RecoveryState& known, Time now) const {
   if (known.proposed != 0) return true;
   if (!member_.overlay().is_majority(known.awake) || !known.safe_last_success()) return false;
   return roll_is_complete(known) || now - last_call_at_.value_or(now) >= timing_.roll_call;
@@ -97,7 +97,7 @@ bool Coordinator::ready(const Knowledge& known, Time now) const {
 // one has its promises and fails to propose. Ranks that can send but not hear never see that, and
 // so cannot keep spoiling the ballots of the others. The first round's owner may have missed the
 // roll call, and is then not waited for.
-bool Coordinator::ballot_due(const Knowledge& known, Time now) {
+bool Coordinator::ballot_due(const RecoveryState& known, Time now) {
   const Overlay overlay = member_.overlay();
   const bool stuck = known.proposed < known.ballot && overlay.is_majority(known.promised);
   if (known.ballot != 0 && !stuck) return false;
@@ -107,7 +107,7 @@ bool Coordinator::ballot_due(const Knowledge& known, Time now) {
   const int jitter_percent = mix(member_.self, known.ballot) % 50;
   const Rank owner = owner_of(known.ballot);
   if (stuck && (!in_first_round(known) || known.present.contains(owner))) {
-    wait += patience(owner) + patience(owner) * jitter_percent / 100;
+    wait += late_threshold(owner) + late_threshold(owner) * jitter_percent / 100;
   }
   return now - awaited_since_ >= wait;
 }
@@ -115,7 +115,7 @@ bool Coordinator::ballot_due(const Knowledge& known, Time now) {
 // The promises may reach the owner a hop after they reach this rank, and its proposal takes
 // another. Queues differ, so it is the round trip to the owner that counts, where it is known, and
 // half as much again, because it was measured only once.
-Duration Coordinator::patience(Rank owner) const {
+Duration Coordinator::late_threshold(Rank owner) const {
   const auto found = round_trips_.find(member_.layout->node_of(owner));
   const Duration round_trip = found == round_trips_.end() ? first_round_trip_ : found->second;
   return std::clamp(round_trip * 3 / 2, timing_.stalled_ballot, timing_.longest_stalled_ballot);
@@ -123,7 +123,7 @@ Duration Coordinator::patience(Rank owner) const {
 
 // Those who missed the roll call are to blame. If nobody did, a link is cut or a rank has come
 // back, and the complaint names one end of the trouble.
-Verdict Coordinator::make_verdict(const Knowledge& known) const {
+Verdict Coordinator::make_verdict(const RecoveryState& known) const {
   Verdict verdict{*known.safe_last_success(), !known.abandoned(), known.complaint};
   if (!needs_roll_call(known)) return verdict;
   std::vector<Rank> absent;

@@ -21,7 +21,7 @@ class Coordinator {
   Coordinator(const Membership& member, const Timing& timing) : member_(member), timing_(timing) {}
 
   // Takes the next step that is due, if any, and returns whether that changed `known`.
-  bool step(Knowledge& known, bool may_start_ballot, Time now);
+  bool step(RecoveryState& known, bool may_start_ballot, Time now);
   // How long this node's first news took to come back from `node`. Only the first call for each
   // counts.
   void note_round_trip(NodeId node, Duration round_trip);
@@ -29,12 +29,12 @@ class Coordinator {
   void restart_timers();
 
  private:
-  bool may_open_early(const Knowledge& known) const;
-  bool roll_is_complete(const Knowledge& known) const;
-  bool ready(const Knowledge& known, Time now) const;
-  bool ballot_due(const Knowledge& known, Time now);
-  Duration patience(Rank owner) const;
-  Verdict make_verdict(const Knowledge& known) const;
+  bool may_open_early(const RecoveryState& known) const;
+  bool roll_is_complete(const RecoveryState& known) const;
+  bool ready(const RecoveryState& known, Time now) const;
+  bool ballot_due(const RecoveryState& known, Time now);
+  Duration late_threshold(Rank owner) const;
+  Verdict make_verdict(const RecoveryState& known) const;
 
   const Membership& member_;
   const Timing& timing_;

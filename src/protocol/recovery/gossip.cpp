@@ -24,7 +24,7 @@ Gossip::Gossip(const Membership& member, const Timing& timing)
     if (node != member.node() && !is_linked(node)) far_seats_.push_back(link_to(node));
   }
   const auto count = static_cast<int>(links_.size());
-  news_gap_ = timing.unit * count / 2;
+  gossip_gap_ = timing.unit * count / 2;
   repeat_gap_ = timing.unit * std::clamp(2 * count, 20, 50);
   crawl_gap_ = timing.unit * std::max(8 * count, 20);
 }
@@ -83,7 +83,7 @@ Time Gossip::collect_due(uint64_t version, bool isolated, Time now, std::vector<
 Time Gossip::due_at(const Link& link, uint64_t version) const {
   if (!link.sent_at) return Time::min();
   if (link.unanswered >= kMaxUnanswered) return *link.sent_at + crawl_gap_;
-  return *link.sent_at + (link.sent_version != version ? news_gap_ : repeat_gap_);
+  return *link.sent_at + (link.sent_version != version ? gossip_gap_ : repeat_gap_);
 }
 
 void Gossip::address(Link& link, Time now, std::vector<Rank>& due) const {

@@ -1,7 +1,7 @@
 #pragma once
 
-// When a node's speaker sends its Knowledge, and to which ranks. Each link gets news soon after it
-// is learned, and again now and then in case it was lost. The intervals grow with the number of
+// When a node's speaker sends its RecoveryState, and to which ranks. Each link gets news soon after
+// it is learned, and again now and then in case it was lost. The intervals grow with the number of
 // links, which bounds the datagrams that a node sends, and receives, in a second.
 //
 // A link that stops answering is served at a crawl: a paused process must have room left in its
@@ -17,15 +17,15 @@ class Gossip {
   Gossip(const Membership& member, const Timing& timing);
 
   bool is_linked(NodeId node) const;
-  // News came from `rank`, unasked if it speaks for its node.
+  // StateGossip came from `rank`, unasked if it speaks for its node.
   void heard(Rank rank, bool unasked);
   // `rank` runs but has not joined, or has left, so each of the node's others must be asked.
   void declined(Rank rank);
   // The rank of each linked node that is most likely to answer.
   std::vector<Rank> contacts() const;
 
-  // Adds the ranks that are due to be told. `version` rises with every change of the Knowledge. A
-  // node that is `isolated` goes beyond its links, to the committee. Returns when to ask again.
+  // Adds the ranks that are due to be told. `version` rises with every change of the RecoveryState.
+  // A node that is `isolated` goes beyond its links, to the committee. Returns when to ask again.
   Time collect_due(uint64_t version, bool isolated, Time now, std::vector<Rank>& due);
 
  private:
@@ -47,7 +47,7 @@ class Gossip {
   const Membership& member_;
   std::vector<Link> links_;
   std::vector<Link> far_seats_;  // The committee nodes that are not linked to this one.
-  Duration news_gap_;
+  Duration gossip_gap_;
   Duration repeat_gap_;
   Duration crawl_gap_;
   Duration far_crawl_gap_;

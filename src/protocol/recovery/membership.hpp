@@ -6,8 +6,8 @@
 
 #include "protocol/core/layout.hpp"
 #include "protocol/core/ledger.hpp"
-#include "protocol/recovery/board.hpp"
 #include "protocol/recovery/overlay.hpp"
+#include "protocol/recovery/recovery_board.hpp"
 
 namespace lc::protocol::recovery {
 
@@ -25,7 +25,7 @@ struct Membership {
   std::shared_ptr<const Layout> layout;
   std::span<const JobRank> members;  // By rank.
   Ledger* ledger;
-  std::span<std::byte> shared;  // Board::bytes_for the node's ranks; zero at first.
+  std::span<std::byte> shared;  // RecoveryBoard::bytes_for the node's ranks; zero at first.
   // Until the first commit, a process that has never been heard from may not have started yet.
   bool starting = false;
   uint32_t max_seats = kCommitteeSeats;
@@ -45,7 +45,7 @@ struct Membership {
   bool on_line_with(Rank peer) const {
     return overlay().on_line(node(), layout->node_of(peer), seam);
   }
-  Board board() const {
+  RecoveryBoard board() const {
     return {shared, static_cast<uint32_t>(local_ranks().size()), layout->rank_count(),
             layout->local_index(self)};
   }

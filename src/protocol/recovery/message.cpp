@@ -6,12 +6,12 @@ namespace {
 
 enum class Kind : uint8_t {
   kHeartbeat,
-  kNews,
-  kArchivedNews,
-  kShrug,
+  kStateGossip,
+  kArchivedGossip,
+  kUnknownComm,
   kReply,
-  kDetour,
-  kStandIn,
+  kIndirectProbe,
+  kProxyHeartbeat,
   kWithdrawal
 };
 
@@ -19,10 +19,11 @@ Bytes header(Kind kind, bool flag) {
   return {static_cast<std::byte>(kind), static_cast<std::byte>(flag)};
 }
 
-std::optional<Message> decode_detour(CommId comm, WireReader& in) {
-  const Detour detour{in.get<Detour::Leg>(), comm, in.get<JobRank>(), Time(in.get<Time::rep>())};
-  if (!in.finished() || detour.leg > Detour::Leg::kBackHome) return std::nullopt;
-  return detour;
+std::optional<Message> decode_indirect_probe(CommId comm, WireReader& in) {
+  const IndirectProbe indirect{in.get<IndirectProbe::Leg>(), comm, in.get<JobRank>(),
+                               Time(in.get<Time::rep>())};
+  if (!in.finished() || indirect.leg > IndirectProbe::Leg::kBackHome) return std::nullopt;
+  return indirect;
 }
 
 }  // namespace
@@ -36,15 +37,15 @@ Bytes encode(const Heartbeat& heartbeat) {
   return datagram;
 }
 
-Bytes encode(const StandIn& stand_in) {
-  Bytes datagram = header(Kind::kStandIn, false);
-  WireWriter(datagram).put(stand_in.starved, stand_in.seen_at.count());
+Bytes encode(const ProxyHeartbeat& proxy) {
+  Bytes datagram = header(Kind::kProxyHeartbeat, false);
+  WireWriter(datagram).put(proxy.starved, proxy.seen_at.count());
   return datagram;
 }
 
-Bytes encode(const Shrug& shrug) {
-  Bytes datagram = header(Kind::kShrug, shrug.kept);
-  WireWriter(datagram).put(shrug.comm);
+Bytes encode(const UnknownComm& unknown) {
+  Bytes datagram = header(Kind::kUnknownComm, unknown.kept);
+  WireWriter(datagram).put(unknown.comm);
   return datagram;
 }
 
@@ -54,28 +55,28 @@ Bytes encode(const Withdrawal& withdrawal) {
   return datagram;
 }
 
-Bytes encode(const Detour& detour) {
-  Bytes datagram = header(Kind::kDetour, false);
+Bytes encode(const IndirectProbe& indirect) {
+  Bytes datagram = header(Kind::kIndirectProbe, false);
   WireWriter out(datagram);
-  out.put(detour.comm);
-  out.put(detour.leg);
-  out.put(detour.far_end);
-  out.put(detour.sent_at.count());
+  out.put(indirect.comm);
+  out.put(indirect.leg);
+  out.put(indirect.far_end);
+  out.put(indirect.sent_at.count());
   return datagram;
 }
 
-Bytes encode(const Knowledge& knowledge) {
+Bytes encode(const RecoveryState& state) {
   Bytes bytes;
   WireWriter out(bytes);
-  knowledge.encode(out);
+  state.encode(out);
   return bytes;
 }
 
-Bytes encode_news(bool wants_reply, bool archived, CommId comm, ByteView encoded_knowledge) {
-  Bytes datagram = header(archived ? Kind::kArchivedNews : Kind::kNews, wants_reply);
+Bytes encode_gossip(bool wants_reply, bool archived, CommId comm, ByteView encoded_state) {
+  Bytes datagram = header(archived ? Kind::kArchivedGossip : Kind::kStateGossip, wants_reply);
   WireWriter out(datagram);
   out.put(comm);
-  out.put_raw(encoded_knowledge);
+  out.put_raw(encoded_state);
   return datagram;
 }
 
@@ -90,19 +91,19 @@ std::optional<Message> decode_message(ByteView datagram) {
     }
     return in.finished() ? std::optional<Message>(std::move(heartbeat)) : std::nullopt;
   }
-  if (kind == Kind::kStandIn) {
-    const StandIn stand_in{in.get<JobRank>(), Time(in.get<Time::rep>())};
-    return in.finished() ? std::optional<Message>(stand_in) : std::nullopt;
+  if (kind == Kind::kProxyHeartbeat) {
+    const ProxyHeartbeat proxy{in.get<JobRank>(), Time(in.get<Time::rep>())};
+    return in.finished() ? std::optional<Message>(proxy) : std::nullopt;
   }
   const auto comm = in.get<CommId>();
-  if (kind == Kind::kShrug && in.finished()) return Shrug{comm, flag};
+  if (kind == Kind::kUnknownComm && in.finished()) return UnknownComm{comm, flag};
   if (kind == Kind::kWithdrawal && in.finished()) return Withdrawal{comm};
-  if (kind == Kind::kDetour) return decode_detour(comm, in);
-  const bool archived = kind == Kind::kArchivedNews;
-  if ((kind != Kind::kNews && !archived) || !in.ok()) return std::nullopt;
-  std::optional<Knowledge> knowledge = Knowledge::decode(in.rest());
-  if (!knowledge) return std::nullopt;
-  return News{flag, archived, comm, std::move(*knowledge)};
+  if (kind == Kind::kIndirectProbe) return decode_indirect_probe(comm, in);
+  const bool archived = kind == Kind::kArchivedGossip;
+  if ((kind != Kind::kStateGossip && !archived) || !in.ok()) return std::nullopt;
+  std::optional<RecoveryState> state = RecoveryState::decode(in.rest());
+  if (!state) return std::nullopt;
+  return StateGossip{flag, archived, comm, std::move(*state)};
 }
 
 }  // namespace lc::protocol::recovery

@@ -4,7 +4,7 @@
 
 #include <variant>
 
-#include "protocol/recovery/knowledge.hpp"
+#include "protocol/recovery/recovery_state.hpp"
 
 namespace lc::protocol::recovery {
 
@@ -24,16 +24,16 @@ struct Heartbeat {
 };
 
 // "Another process of my node runs, but has no core just now."
-struct StandIn {
+struct ProxyHeartbeat {
   JobRank starved = 0;
   Time seen_at{};  // By that node's clock. It serves as a serial, whoever stands in.
 
-  bool operator==(const StandIn&) const = default;
+  bool operator==(const ProxyHeartbeat&) const = default;
 };
 
 // A probe that goes to its peer through a third process, the relay, and comes back the same way.
 // Nobody keeps anything for it.
-struct Detour {
+struct IndirectProbe {
   enum class Leg : uint8_t { kToRelay, kToPeer, kBackToRelay, kBackHome };
 
   Leg leg = Leg::kToRelay;
@@ -41,25 +41,26 @@ struct Detour {
   JobRank far_end = 0;  // The one of the three that is not on this leg.
   Time sent_at{};       // By the clock of the process that asks.
 
-  bool operator==(const Detour&) const = default;
+  bool operator==(const IndirectProbe&) const = default;
 };
 
 // "This communicator is frozen, and here is what I know."
-struct News {
+struct StateGossip {
   bool wants_reply = false;
   bool archived = false;  // The sender may no longer act for its node.
   CommId comm = 0;
-  Knowledge knowledge;
+  RecoveryState state;
 
-  bool operator==(const News&) const = default;
+  bool operator==(const StateGossip&) const = default;
 };
 
-// The reply to News of a communicator that this process has not joined yet, or has forgotten.
-struct Shrug {
+// The reply to StateGossip of a communicator that this process has not joined yet, or has
+// forgotten.
+struct UnknownComm {
   CommId comm = 0;
   bool kept = false;  // The news was a last word, and will be read on joining.
 
-  bool operator==(const Shrug&) const = default;
+  bool operator==(const UnknownComm&) const = default;
 };
 
 // "This process will never join that communicator." See withdrawals.hpp.
@@ -69,15 +70,16 @@ struct Withdrawal {
   bool operator==(const Withdrawal&) const = default;
 };
 
-using Message = std::variant<Heartbeat, News, Shrug, Withdrawal, Detour, StandIn>;
+using Message =
+    std::variant<Heartbeat, StateGossip, UnknownComm, Withdrawal, IndirectProbe, ProxyHeartbeat>;
 
 Bytes encode(const Heartbeat& heartbeat);
-Bytes encode(const StandIn& stand_in);
-Bytes encode(const Shrug& shrug);
+Bytes encode(const ProxyHeartbeat& proxy);
+Bytes encode(const UnknownComm& unknown);
 Bytes encode(const Withdrawal& withdrawal);
-Bytes encode(const Detour& detour);
-Bytes encode(const Knowledge& knowledge);
-Bytes encode_news(bool wants_reply, bool archived, CommId comm, ByteView encoded_knowledge);
+Bytes encode(const IndirectProbe& indirect);
+Bytes encode(const RecoveryState& state);
+Bytes encode_gossip(bool wants_reply, bool archived, CommId comm, ByteView encoded_state);
 std::optional<Message> decode_message(ByteView datagram);
 
 // Where datagrams go. Sending never blocks, and may lose them. An address may have come from the

@@ -13,7 +13,7 @@
 // a line can fall silent unnoticed either. So the links off that line may be given time to open.
 
 #include "protocol/core/layout.hpp"
-#include "protocol/recovery/knowledge.hpp"
+#include "protocol/recovery/recovery_state.hpp"
 
 namespace lc::protocol::recovery {
 

@@ -4,7 +4,7 @@ namespace lc::protocol::recovery {
 
 namespace {
 
-void read_results(const Ledger& ledger, Seq last, Knowledge& known) {
+void read_results(const Ledger& ledger, Seq last, RecoveryState& known) {
   Seq first = last + 1;
   for (size_t bytes = 0; first > 1 && last + 1 - first < kWindow; --first) {
     bytes += window_share(ledger.result(first - 1).size());
@@ -24,8 +24,8 @@ bool add_seat(Seats& seats, Seats seat) {
 
 }  // namespace
 
-Knowledge read_commits(const Ledger& ledger) {
-  Knowledge known;
+RecoveryState read_commits(const Ledger& ledger) {
+  RecoveryState known;
   known.committed = ledger.committed();
   read_results(ledger, known.committed, known);
   return known;
@@ -68,24 +68,24 @@ void Recovery::accuse(Side neighbour) {
   learn(known_.proposed == 0 && known_.accusations.insert(node, opposite(neighbour)));
 }
 
-void Recovery::handle_news(Rank from, const News& news) {
-  if (!news.knowledge.fits(member_.layout->rank_count())) return;
-  learn(known_.merge(news.knowledge));
+void Recovery::handle_gossip(Rank from, const StateGossip& gossip) {
+  if (!gossip.state.fits(member_.layout->rank_count())) return;
+  learn(known_.merge(gossip.state));
   const NodeId node = member_.layout->node_of(from);
   if (node == member_.node()) return;
-  if (news.archived) {
+  if (gossip.archived) {
     gossip_.declined(from);
   } else {
-    gossip_.heard(from, news.wants_reply);
+    gossip_.heard(from, gossip.wants_reply);
   }
-  if (news.knowledge.conclusive()) informed_.insert(node);
-  if ((news.knowledge.awake & member_.overlay().seat_of(member_.node())) != 0)
+  if (gossip.state.conclusive()) informed_.insert(node);
+  if ((gossip.state.awake & member_.overlay().seat_of(member_.node())) != 0)
     echoes_.push_back(node);
-  if (news.wants_reply) awaiting_reply_.insert(from);
+  if (gossip.wants_reply) awaiting_reply_.insert(from);
 }
 
 // A rank that is merely late in joining is not lost.
-void Recovery::handle_shrug(Rank from) {
+void Recovery::handle_unknown_comm(Rank from) {
   gossip_.declined(from);
   excused_.insert(from);
 }
@@ -180,7 +180,7 @@ void Recovery::pool_with_node() {
     for (uint32_t index = 0; index < versions_read_.size(); ++index) {
       if (board_.version(index) == versions_read_[index]) continue;
       const uint64_t version = board_.read(index, posted);
-      const std::optional<Knowledge> theirs = Knowledge::decode(posted);
+      const std::optional<RecoveryState> theirs = RecoveryState::decode(posted);
       const bool learned = theirs && known_.merge(*theirs);
       versions_read_[index] = version;
       if (!learned) continue;
@@ -196,7 +196,7 @@ bool Recovery::end_is_on_board() const {
   for (uint32_t index = 0; index < versions_read_.size(); ++index) {
     if (board_.version(index) == 0) continue;
     board_.read(index, posted);
-    const std::optional<Knowledge> theirs = Knowledge::decode(posted);
+    const std::optional<RecoveryState> theirs = RecoveryState::decode(posted);
     if (theirs && theirs->conclusive()) return true;
   }
   return false;
@@ -272,7 +272,7 @@ Time Recovery::speak(Time now) {
 
 void Recovery::send(std::span<const Rank> ranks, bool wants_reply) {
   if (ranks.empty()) return;
-  const Bytes datagram = encode_news(wants_reply, /*archived=*/false, member_.id, encode(known_));
+  const Bytes datagram = encode_gossip(wants_reply, /*archived=*/false, member_.id, encode(known_));
   for (const Rank rank : ranks) sink_.send(member_.members[rank], datagram);
 }
 

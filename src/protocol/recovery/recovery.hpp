@@ -2,11 +2,12 @@
 
 // One rank's part in the recovery of one communicator, from the freeze to the verdict.
 //
-// The rank pools its Knowledge with the node's other ranks through the Board. One of them, the
-// *speaker*, gossips with other nodes, and is replaced if it stops. If the node has a seat, any of
-// its ranks promises and accepts for it, without a lock: it first makes sure that the ballot or the
-// proposal is on the board, then reads every other slot, and signs only if nothing there is newer.
-// Of a rank that accepts and one that promises a later ballot, one therefore sees the other.
+// The rank pools its RecoveryState with the node's other ranks through the RecoveryBoard. One of
+// them, the *speaker*, gossips with other nodes, and is replaced if it stops. If the node has a
+// seat, any of its ranks promises and accepts for it, without a lock: it first makes sure that the
+// ballot or the proposal is on the board, then reads every other slot, and signs only if nothing
+// there is newer. Of a rank that accepts and one that promises a later ballot, one therefore sees
+// the other.
 
 #include <set>
 
@@ -17,7 +18,7 @@
 namespace lc::protocol::recovery {
 
 // The commit number and the results that go with it. The ledger must be frozen, or finished with.
-Knowledge read_commits(const Ledger& ledger);
+RecoveryState read_commits(const Ledger& ledger);
 
 class Recovery {
  public:
@@ -28,8 +29,8 @@ class Recovery {
   // These only take note, so that a burst of them is answered by one `advance`.
   void complain(Complaint complaint, bool urgent);
   void accuse(Side neighbour);
-  void handle_news(Rank from, const News& news);
-  void handle_shrug(Rank from);
+  void handle_gossip(Rank from, const StateGossip& gossip);
+  void handle_unknown_comm(Rank from);
   void handle_withdrawal(Rank from);
   void handle_own_pause(Time now);
 
@@ -38,7 +39,7 @@ class Recovery {
   // Stops waiting for the verdict. The rank still answers for its node when asked.
   void give_up();
 
-  const Knowledge& known() const { return known_; }
+  const RecoveryState& known() const { return known_; }
   // When this rank stops waiting for the verdict, as the others do at about the same time.
   Time give_up_at() const;
   bool gave_up() const { return gave_up_; }
@@ -62,11 +63,11 @@ class Recovery {
   const Timing& timing_;
   DatagramSink& sink_;
   const IsRunning& is_running_;
-  Board board_;
+  RecoveryBoard board_;
   Gossip gossip_;
   Coordinator coordinator_;
 
-  Knowledge known_;
+  RecoveryState known_;
   uint64_t version_ = 1;                 // Rises whenever `known_` changes.
   bool unposted_ = true;                 // `known_` holds something that may not be on the board.
   std::vector<uint64_t> versions_read_;  // By local index.

@@ -26,14 +26,15 @@ struct Timing {
   Duration probe = 50 * unit;      // ...this often...
   Duration silence = 750 * unit;   // ...and suspected after this long.
   Duration startup_silence;        // The same, for a process that may not have started yet.
-  Duration detour = 250 * unit;    // From here on, it is probed through other nodes as well.
-  Duration stand_in = 200 * unit;  // A pulse this old may be given by another rank of the node.
-  Duration shortest_inquiry = 450 * unit;  // Into its node, which begins with the detours.
+  Duration indirect = 250 * unit;  // From here on, it is probed through other nodes as well.
+  Duration proxy = 200 * unit;     // A pulse this old may be given by another rank of the node.
+  Duration shortest_node_probe =
+      450 * unit;  // Into its node, which begins with the indirect probes.
   // How long data may stay stalled to a node that answers no probe. The transport notices a
   // stall late, so this ends about 1.5 s after the fault, and leaves the rest for the ballot.
   Duration stalled_link = 1450 * unit;
-  // However long a queue is (see Ingress), a peer is suspected this long after it sent its last
-  // heartbeat. That leaves time for a roll call.
+  // However long a queue is (see IngressMonitor), a peer is suspected this long after it sent its
+  // last heartbeat. That leaves time for a roll call.
   Duration silence_behind_queue = 1350 * unit;
   Duration keep_warm = 5000 * unit;
   // A longer gap between two calls means that this process was itself paused, or starved.

@@ -1,6 +1,6 @@
 #include "protocol/schedule/grid.hpp"
 
-#include "protocol/plan/itinerary.hpp"
+#include "protocol/plan/piece_path.hpp"
 
 namespace lc::protocol {
 
@@ -41,7 +41,7 @@ uint32_t Grid::pieces_owned(NodeId node, uint32_t piece_count) const {
   return is_straggler(node) ? 0 : count;
 }
 
-Group Grid::realm(NodeId node, uint32_t piece) const {
+Group Grid::subtree(NodeId node, uint32_t piece) const {
   if (owner(row_of(node), piece) != node) return {0, node};
   Group group = row_of(node);
   while (group != hierarchy_.top()) {

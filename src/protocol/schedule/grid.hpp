@@ -26,7 +26,7 @@ class Grid {
   bool is_straggler(NodeId node) const { return node == straggler_; }
   std::optional<NodeId> straggler() const { return straggler_; }
   // The largest group in which `node` owns `piece`: of level 0 if it is not even its row's owner.
-  Group realm(NodeId node, uint32_t piece) const;
+  Group subtree(NodeId node, uint32_t piece) const;
 
  private:
   uint32_t owning_child(Group group, uint32_t piece) const;

@@ -15,34 +15,34 @@ constexpr uint32_t kLeastRoundsForShortcuts = 8;
 constexpr uint32_t kMostNodesInFullMesh = 64;
 }  // namespace
 
-GridSchedule::GridSchedule(Channel& channel, bool adaptive, bool slow_link)
-    : channel_(channel),
+GridSchedule::GridSchedule(OpContext& context, bool adaptive, bool slow_link)
+    : context_(context),
       adaptive_(adaptive),
-      grid_(channel.layout().node_count(), channel.operation().plan),
-      row_(grid_.row_of(channel.self())),
+      grid_(context.layout().node_count(), context.operation().plan),
+      row_(grid_.row_of(context.self())),
       row_nodes_(grid_.hierarchy().nodes(row_)),
-      pieces_owned_(grid_.pieces_owned(channel.self(), channel.operation().piece_count())),
-      progress_(ranks_by_position(), position(channel.self()), pieces_owned_),
-      neighbours_(row_nodes_.size()),
-      goes_direct_(channel.operation().piece_count()) {
-  const Operation& operation = channel.operation();
+      pieces_owned_(grid_.pieces_owned(context.self(), context.operation().piece_count())),
+      progress_(ranks_by_position(), position(context.self()), pieces_owned_),
+      row_peers_(row_nodes_.size()),
+      goes_direct_(context.operation().piece_count()) {
+  const Operation& operation = context.operation();
   for (uint32_t piece = 0; piece < operation.piece_count(); ++piece) {
-    result_awaited_.push_back(operation.sinks(piece, channel.layout()).contains(channel.self()));
+    result_awaited_.push_back(operation.sinks(piece, context.layout()).contains(context.self()));
     results_missing_ += result_awaited_.back();
   }
   const bool announces = adaptive && operation.plan.stand_ins && !slow_link;
   // Each starts with another neighbour, or all would release their held pieces to one owner at
   // once.
   for (uint32_t i = 0; i < row_nodes_.size(); ++i) {
-    const NodeId node = row_nodes_.first + (position(channel.self()) + i) % row_nodes_.size();
+    const NodeId node = row_nodes_.first + (position(context.self()) + i) % row_nodes_.size();
     if (grid_.is_straggler(node)) continue;
-    neighbour(node).present = !announces || node == channel.self();
-    if (!neighbour(node).present) channel.tell(node, Present{});
+    row_peer(node).present = !announces || node == context.self();
+    if (!row_peer(node).present) context.tell(node, Present{});
   }
 }
 
 uint32_t GridSchedule::ranks_in(NodeRange nodes) const {
-  const Layout& layout = channel_.layout();
+  const Layout& layout = context_.layout();
   const std::optional<NodeId> straggler = grid_.straggler();
   const bool among_them = straggler && nodes.contains(*straggler);
   return layout.ranks_in(nodes) - (among_them ? layout.ranks_on(*straggler).size() : 0);
@@ -70,7 +70,7 @@ bool GridSchedule::wants_ahead() const {
   // Few enough that the late rank's own pieces never queue behind them for long.
   constexpr uint32_t kMostUnsent = 4;
   const bool behind = progress_.share_of_others() >= Delegation::kLeastLead;
-  return adaptive_ && behind && !all_direct_ && channel_.unsent() < kMostUnsent;
+  return adaptive_ && behind && !all_direct_ && context_.unsent() < kMostUnsent;
 }
 
 void GridSchedule::handle_ahead(uint32_t piece, Addend addend) {
@@ -88,7 +88,7 @@ void GridSchedule::handle_ahead(uint32_t piece, Addend addend) {
 // it.
 bool GridSchedule::may_join_at_root() const {
   const bool few_connections = pieces_owned_ >= kLeastRoundsForShortcuts ||
-                               channel_.layout().node_count() <= kMostNodesInFullMesh;
+                               context_.layout().node_count() <= kMostNodesInFullMesh;
   return adaptive_ && few_connections && grid_.hierarchy().top() != row_ &&
          (progress_.others_have_arrived() || progress_.has_all_of_others());
 }
@@ -100,14 +100,14 @@ void GridSchedule::redirect_to_roots(bool arriving) {
   if (contributing_ || all_direct_ || !may_join_at_root()) return;
   redirect(std::exchange(ahead_through_row_, {}), 1);
   // A larger node's early sums may be a moment away, and they are worth more.
-  const bool may_send_ahead = sends_ahead_ || ranks_on(channel_.self()) > 2;
+  const bool may_send_ahead = sends_ahead_ || ranks_on(context_.self()) > 2;
   if (!progress_.has_all_of_others() || (may_send_ahead && !arriving)) return;
   all_direct_ = true;
   std::vector<uint32_t> rest;
   for (uint32_t piece = 0; piece < goes_direct_.size(); ++piece) {
     if (!goes_direct_[piece]) rest.push_back(piece);
   }
-  redirect(rest, ranks_on(channel_.self()));
+  redirect(rest, ranks_on(context_.self()));
 }
 
 void GridSchedule::redirect(const std::vector<uint32_t>& pieces, uint32_t ranks) {
@@ -117,10 +117,10 @@ void GridSchedule::redirect(const std::vector<uint32_t>& pieces, uint32_t ranks)
     WireWriter(lists[row_owner(piece)]).put(piece);
   }
   for (auto& [owner, list] : lists) {
-    if (owner == channel_.self()) {
+    if (owner == context_.self()) {
       handle_direct(list, ranks);
     } else {
-      channel_.tell(owner, Direct{ranks}, std::move(list));
+      context_.tell(owner, Direct{ranks}, std::move(list));
     }
   }
 }
@@ -128,9 +128,9 @@ void GridSchedule::redirect(const std::vector<uint32_t>& pieces, uint32_t ranks)
 void GridSchedule::handle_direct(ByteView pieces, uint32_t ranks) {
   for (WireReader reader(pieces); reader.rest().size() >= sizeof(uint32_t);) {
     const auto piece = reader.get<uint32_t>();
-    if (piece >= goes_direct_.size() || row_owner(piece) != channel_.self()) continue;
+    if (piece >= goes_direct_.size() || row_owner(piece) != context_.self()) continue;
     // A root waits for these ranks in any case, and may have finished the piece by now.
-    if (grid_.root(piece) == channel_.self()) continue;
+    if (grid_.root(piece) == context_.self()) continue;
     sums_.add_direct_ranks(piece, goal_of(piece), ranks);
     pass_on_if_complete(piece);
   }
@@ -138,12 +138,12 @@ void GridSchedule::handle_direct(ByteView pieces, uint32_t ranks) {
 
 void GridSchedule::route(uint32_t piece, Addend addend) {
   const NodeId owner = row_owner(piece);
-  if (neighbour(owner).present) {
+  if (row_peer(owner).present) {
     contribute(owner, Urgency::kContribution, piece, std::move(addend));
   } else if (far_ahead_) {
     contribute(stand_in_for(piece), Urgency::kContribution, piece, std::move(addend));
   } else {
-    neighbour(owner).held.emplace_back(piece, std::move(addend));
+    row_peer(owner).held.emplace_back(piece, std::move(addend));
   }
 }
 
@@ -169,11 +169,11 @@ void GridSchedule::handle_message(NodeId from, Message message) {
 void GridSchedule::handle_contribution(NodeId from, uint32_t piece, Addend addend) {
   const NodeId owner = row_owner(piece);
   if (row_nodes_.contains(from)) handle_present(from);
-  if (owner == channel_.self() && row_nodes_.contains(from)) {
+  if (owner == context_.self() && row_nodes_.contains(from)) {
     progress_.note_received(position(from), addend, contributing_);
     divert_if_far_ahead();
   }
-  if (neighbour(owner).present) {
+  if (row_peer(owner).present) {
     contribute(owner, Urgency::kHandover, piece, std::move(addend));
   } else {
     accumulate(piece, std::move(addend));
@@ -182,16 +182,16 @@ void GridSchedule::handle_contribution(NodeId from, uint32_t piece, Addend adden
 }
 
 void GridSchedule::contribute(NodeId to, Urgency urgency, uint32_t piece, Addend addend) {
-  if (to == channel_.self()) return accumulate(piece, std::move(addend));
-  channel_.contribute(to, urgency, piece, std::move(addend));
+  if (to == context_.self()) return accumulate(piece, std::move(addend));
+  context_.contribute(to, urgency, piece, std::move(addend));
 }
 
 PieceSums::Goal GridSchedule::goal_of(uint32_t piece) const {
-  const Group realm = grid_.realm(channel_.self(), piece);
+  const Group subtree = grid_.subtree(context_.self(), piece);
   const NodeRange sources =
-      grid_.hierarchy().nodes(realm) & channel_.operation().sources(piece, channel_.layout());
-  const bool at_root = realm == grid_.hierarchy().top();
-  return {.ranks = realm.level == 0 ? 0 : ranks_in(sources),
+      grid_.hierarchy().nodes(subtree) & context_.operation().sources(piece, context_.layout());
+  const bool at_root = subtree == grid_.hierarchy().top();
+  return {.ranks = subtree.level == 0 ? 0 : ranks_in(sources),
           .final = at_root && !grid_.straggler(),
           .at_root = at_root};
 }
@@ -201,19 +201,19 @@ void GridSchedule::accumulate(uint32_t piece, Addend addend) {
   pass_on_if_complete(piece);
 }
 
-void GridSchedule::handle_job_done(const Job& job, Payload output) {
-  sums_.handle_job_done(job, std::move(output));
-  const NodeId owner = row_owner(job.piece);
-  if (owner == channel_.self()) {
-    pass_on_if_complete(job.piece);
-  } else if (neighbour(owner).present || lacks_only_owner(job.piece)) {
-    hand_over(job.piece);
+void GridSchedule::handle_task_done(const ReduceTask& task, Payload output) {
+  sums_.handle_task_done(task, std::move(output));
+  const NodeId owner = row_owner(task.piece);
+  if (owner == context_.self()) {
+    pass_on_if_complete(task.piece);
+  } else if (row_peer(owner).present || lacks_only_owner(task.piece)) {
+    hand_over(task.piece);
   }
 }
 
 // Nothing more can be done for the owner, who might as well find the sum waiting.
 bool GridSchedule::lacks_only_owner(uint32_t piece) const {
-  const NodeRange sources = row_nodes_ & channel_.operation().sources(piece, channel_.layout());
+  const NodeRange sources = row_nodes_ & context_.operation().sources(piece, context_.layout());
   const NodeId owner = row_owner(piece);
   const uint32_t owners_ranks = sources.contains(owner) ? ranks_on(owner) : 0;
   return sums_.is_one_addend(piece) && sums_.ranks(piece) + owners_ranks == ranks_in(sources);
@@ -223,10 +223,10 @@ void GridSchedule::pass_on_if_complete(uint32_t piece) {
   std::optional<Addend> total = sums_.take_complete(piece);
   if (!total) return;
   const Hierarchy& hierarchy = grid_.hierarchy();
-  const Group realm = grid_.realm(channel_.self(), piece);
-  if (realm == hierarchy.top()) {
+  const Group subtree = grid_.subtree(context_.self(), piece);
+  if (subtree == hierarchy.top()) {
     if (const std::optional<NodeId> straggler = grid_.straggler())
-      return channel_.contribute(*straggler, Urgency::kUpward, piece, std::move(*total));
+      return context_.contribute(*straggler, Urgency::kUpward, piece, std::move(*total));
     keep_result(piece, total->payload);
     return pass_down(piece, total->payload);
   }
@@ -236,14 +236,14 @@ void GridSchedule::pass_on_if_complete(uint32_t piece) {
     delegation_.reset();
   }
   const bool named = pieces_owned_ >= kLeastRoundsForShortcuts;
-  channel_.contribute(grid_.owner(hierarchy.parent(realm), piece), Urgency::kUpward, piece,
+  context_.contribute(grid_.owner(hierarchy.parent(subtree), piece), Urgency::kUpward, piece,
                       std::move(*total), named ? delegate_for(piece) : Contribution::kNobody);
 }
 
 void GridSchedule::handle_present(NodeId owner) {
-  if (grid_.is_straggler(owner) || std::exchange(neighbour(owner).present, true)) return;
+  if (grid_.is_straggler(owner) || std::exchange(row_peer(owner).present, true)) return;
   tell_ahead(owner);
-  for (auto& [piece, addend] : std::exchange(neighbour(owner).held, {})) {
+  for (auto& [piece, addend] : std::exchange(row_peer(owner).held, {})) {
     contribute(owner, Urgency::kContribution, piece, std::move(addend));
   }
   for (const uint32_t piece : sums_.pieces()) {
@@ -259,11 +259,11 @@ void GridSchedule::hand_over(uint32_t piece) {
 
 void GridSchedule::handle_lull() {
   if (!adaptive_) return;
-  for (uint32_t piece = 0; piece < channel_.operation().piece_count(); ++piece) {
-    if (!neighbour(row_owner(piece)).present) yield_to_better_stand_in(piece);
+  for (uint32_t piece = 0; piece < context_.operation().piece_count(); ++piece) {
+    if (!row_peer(row_owner(piece)).present) yield_to_better_substitute(piece);
   }
   for (NodeId owner = row_nodes_.first; owner < row_nodes_.end; ++owner) {
-    if (!neighbour(owner).present && !grid_.is_straggler(owner)) tell_ahead(owner);
+    if (!row_peer(owner).present && !grid_.is_straggler(owner)) tell_ahead(owner);
   }
   if (grace_over_) divert_held();
   sums_.handle_lull();
@@ -281,7 +281,7 @@ void GridSchedule::divert_if_far_ahead() {
 }
 
 void GridSchedule::divert_held() {
-  for (Neighbour& owner : neighbours_) {
+  for (RowPeer& owner : row_peers_) {
     for (auto& [piece, addend] : std::exchange(owner.held, {})) {
       contribute(stand_in_for(piece), Urgency::kContribution, piece, std::move(addend));
     }
@@ -289,19 +289,19 @@ void GridSchedule::divert_held() {
 }
 
 // Nodes that came one by one chose different stand-ins. Scores only rise, so this ends.
-void GridSchedule::yield_to_better_stand_in(uint32_t piece) {
+void GridSchedule::yield_to_better_substitute(uint32_t piece) {
   if (!sums_.is_one_addend(piece)) return;
   const NodeId best = stand_in_for(piece);
-  if (best == channel_.self()) return;
+  if (best == context_.self()) return;
   contribute(best, Urgency::kContribution, piece, std::move(sums_.take_idle(piece).front()));
 }
 
 // The highest score wins, so nodes that see nearly the same neighbours mostly choose the same one.
 NodeId GridSchedule::stand_in_for(uint32_t piece) const {
-  const auto score = [&](NodeId node) { return mix(channel_.seq(), piece, node); };
-  NodeId best = channel_.self();
+  const auto score = [&](NodeId node) { return mix(context_.seq(), piece, node); };
+  NodeId best = context_.self();
   for (NodeId node = row_nodes_.first; node < row_nodes_.end; ++node) {
-    if (neighbours_[node - row_nodes_.first].present && score(node) > score(best)) best = node;
+    if (row_peers_[node - row_nodes_.first].present && score(node) > score(best)) best = node;
   }
   return best;
 }
@@ -309,19 +309,19 @@ NodeId GridSchedule::stand_in_for(uint32_t piece) const {
 void GridSchedule::tell_ahead(NodeId late) {
   if (!contributing_) return;
   if (const std::optional<double> lead = progress_.lead_to_tell(position(late)))
-    channel_.tell(late, Ahead{static_cast<uint32_t>(100 * *lead)});
+    context_.tell(late, Ahead{static_cast<uint32_t>(100 * *lead)});
 }
 
 void GridSchedule::note_leads() {
   for (NodeId node = row_nodes_.first; node < row_nodes_.end; ++node) {
-    if (neighbour(node).present) progress_.judge_lead(position(node));
+    if (row_peer(node).present) progress_.judge_lead(position(node));
   }
 }
 
 NodeId GridSchedule::delegate_for(uint32_t piece) {
   if (!adaptive_) return Contribution::kNobody;
   if (!delegation_)
-    delegation_.emplace(progress_.leads(), position(channel_.self()), pieces_owned_);
+    delegation_.emplace(progress_.leads(), position(context_.self()), pieces_owned_);
   const auto delegate = delegation_->delegate(piece / row_nodes_.size());
   return delegate ? row_nodes_.first + *delegate : Contribution::kNobody;
 }
@@ -338,7 +338,7 @@ void GridSchedule::handle_result(NodeId from, Result result, const Payload& payl
   if (result.delegated) return distribute(result.piece, payload, from);
   // An owner that gets its piece from within the row has it from its own delegate.
   const bool from_delegate = row_nodes_.contains(from) && !grid_.is_straggler(from);
-  if (row_owner(result.piece) == channel_.self() && !from_delegate)
+  if (row_owner(result.piece) == context_.self() && !from_delegate)
     pass_down(result.piece, payload);
 }
 
@@ -346,21 +346,21 @@ void GridSchedule::keep_result(uint32_t piece, const Payload& payload) {
   if (!result_awaited_[piece]) return;
   result_awaited_[piece] = false;
   --results_missing_;
-  channel_.store_result(piece, payload);
+  context_.store_result(piece, payload);
 }
 
 void GridSchedule::pass_down(uint32_t piece, const Payload& payload) {
   const NodeId delegate = delegate_for(piece);
-  if (delegate == Contribution::kNobody) return distribute(piece, payload, channel_.self());
-  channel_.send(delegate, Urgency::kDownward, Result{piece, true}, payload);
+  if (delegate == Contribution::kNobody) return distribute(piece, payload, context_.self());
+  context_.send(delegate, Urgency::kDownward, Result{piece, true}, payload);
 }
 
 void GridSchedule::distribute(uint32_t piece, const Payload& payload, NodeId has_it) {
   const Hierarchy& hierarchy = grid_.hierarchy();
-  const NodeRange sinks = channel_.operation().sinks(piece, channel_.layout());
+  const NodeRange sinks = context_.operation().sinks(piece, context_.layout());
   // The largest groups first: they have the longest way to go.
-  for (Group group = grid_.realm(row_owner(piece), piece); group.level > 0;) {
-    Group own{0, channel_.self()};
+  for (Group group = grid_.subtree(row_owner(piece), piece); group.level > 0;) {
+    Group own{0, context_.self()};
     while (own.level + 1 < group.level) own = hierarchy.parent(own);
     const uint32_t children = hierarchy.child_count(group);
     const Urgency urgency = group.level > 1 ? Urgency::kDownward : Urgency::kFanOut;
@@ -371,7 +371,7 @@ void GridSchedule::distribute(uint32_t piece, const Payload& payload, NodeId has
         continue;
       const auto named = named_delegates_.find({piece, to});
       const bool delegated = named != named_delegates_.end();
-      channel_.send(delegated ? named->second : to, urgency, Result{piece, delegated}, payload);
+      context_.send(delegated ? named->second : to, urgency, Result{piece, delegated}, payload);
     }
     group = own;
   }

@@ -1,10 +1,10 @@
 #pragma once
 
-// The schedule for large vectors. (grid.hpp defines rows, owners, roots and realms.)
+// The schedule for large vectors. (grid.hpp defines rows, owners, roots and subtrees.)
 //
-// Each node sends each piece to its row's owner. An owner sums what its realm contributes and sends
-// that to the owner of the next larger group, until the root rounds the result, which returns the
-// same way. Every piece moves as soon as it can. That much is a fixed schedule, and the "grid"
+// Each node sends each piece to its row's owner. An owner sums what its subtree contributes and
+// sends that to the owner of the next larger group, until the root rounds the result, which returns
+// the same way. Every piece moves as soon as it can. That much is a fixed schedule, and the "grid"
 // baseline. Four rules make it follow arrivals:
 //
 // Stand-ins. Owners announce themselves, and pieces for an owner who has not are held back. Once
@@ -45,27 +45,29 @@ namespace lc::protocol {
 
 class GridSchedule final : public Schedule {
  public:
-  GridSchedule(Channel& channel, bool adaptive, bool slow_link);
+  GridSchedule(OpContext& context, bool adaptive, bool slow_link);
 
   void handle_local(uint32_t piece, Addend addend) override;
   bool wants_ahead() const override;
   void handle_ahead(uint32_t piece, Addend addend) override;
   void handle_message(NodeId from, Message message) override;
-  void handle_job_done(const Job& job, Payload output) override;
+  void handle_task_done(const ReduceTask& task, Payload output) override;
   void handle_grace_over() override;
   void handle_lull() override;
-  std::optional<Job> poll_job(Priority priority) override { return sums_.poll_job(priority); }
+  std::optional<ReduceTask> poll_task(Priority priority) override {
+    return sums_.poll_task(priority);
+  }
   bool finished() const override { return results_missing_ == 0; }
 
  private:
   // Another node of this row, or this one.
-  struct Neighbour {
+  struct RowPeer {
     bool present = false;
     std::vector<std::pair<uint32_t, Addend>> held;  // For it, by piece.
   };
 
   uint32_t position(NodeId node) const { return node - row_nodes_.first; }
-  Neighbour& neighbour(NodeId node) { return neighbours_[position(node)]; }
+  RowPeer& row_peer(NodeId node) { return row_peers_[position(node)]; }
   NodeId row_owner(uint32_t piece) const { return grid_.owner(row_, piece); }
   // The straggler's are left out, since they pass through nobody else's sums.
   uint32_t ranks_in(NodeRange nodes) const;
@@ -85,7 +87,7 @@ class GridSchedule final : public Schedule {
   NodeId stand_in_for(uint32_t piece) const;
   void divert_if_far_ahead();
   void divert_held();
-  void yield_to_better_stand_in(uint32_t piece);
+  void yield_to_better_substitute(uint32_t piece);
   bool lacks_only_owner(uint32_t piece) const;
   void hand_over(uint32_t piece);
   void tell_ahead(NodeId late);
@@ -106,14 +108,14 @@ class GridSchedule final : public Schedule {
   // Does the duty of this row's owner.
   void distribute(uint32_t piece, const Payload& payload, NodeId has_it);
 
-  Channel& channel_;
+  OpContext& context_;
   bool adaptive_;
   Grid grid_;
   Group row_;
   NodeRange row_nodes_;
   uint32_t pieces_owned_;
   RowProgress progress_;
-  std::vector<Neighbour> neighbours_;
+  std::vector<RowPeer> row_peers_;
   PieceSums sums_;
   std::vector<bool> result_awaited_;  // By piece.
   std::vector<bool> goes_direct_;     // By piece: what is left of it goes straight to the root.

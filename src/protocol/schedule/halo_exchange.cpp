@@ -35,7 +35,7 @@ void HaloExchange::handle_rank(Rank rank, const HaloLists& lists) {
   for (const auto& [block, payload] : lists.sends) {
     sent_.insert(block);
     balance_ += hash_of(block, size_of(payload));
-    channel_.send(channel_.layout().node_of(block.to), Urgency::kHalo, block, payload);
+    context_.send(context_.layout().node_of(block.to), Urgency::kHalo, block, payload);
   }
   for (const HaloLists::Receive& entry : lists.receives) {
     expected_.emplace(entry.block, entry);
@@ -49,7 +49,7 @@ void HaloExchange::handle_message(Message message) {
   const auto* wanted = std::get_if<HaloWanted>(&message.topic);
   if (!block && !wanted) return;
   const HaloBlock about = block ? *block : wanted->block;
-  if (std::max(about.from, about.to) >= channel_.layout().rank_count()) return;
+  if (std::max(about.from, about.to) >= context_.layout().rank_count()) return;
 
   const Rank local = block ? about.to : about.from;
   if (!arrived_.contains(local)) {
@@ -68,14 +68,14 @@ void HaloExchange::receive(HaloBlock block, const Payload& payload) {
   } else if (entry.mapped().bytes != size_of(payload)) {
     complaint_ = halo_mismatch(block, size_of(payload), entry.mapped().bytes);
   } else if (payload) {
-    channel_.host().store_halo(channel_.seq(), block.to, entry.mapped().index, payload);
+    context_.io().store_halo(context_.seq(), block.to, entry.mapped().index, payload);
     ++blocks_stored_;
   }
 }
 
 void HaloExchange::handle_stall() {
   for (const auto& [block, entry] : expected_) {
-    channel_.tell(channel_.layout().node_of(block.from), HaloWanted{entry.bytes, block, 0});
+    context_.tell(context_.layout().node_of(block.from), HaloWanted{entry.bytes, block, 0});
   }
 }
 

@@ -13,7 +13,7 @@
 #include <map>
 #include <set>
 
-#include "protocol/core/channel.hpp"
+#include "protocol/core/op_context.hpp"
 
 namespace lc::protocol {
 
@@ -26,7 +26,7 @@ struct HaloLists {
   struct Receive {
     HaloBlock block;
     uint64_t bytes;
-    uint32_t index;  // For Host::store_halo.
+    uint32_t index;  // For NodeIo::store_halo.
   };
 
   std::vector<Send> sends;
@@ -39,7 +39,7 @@ Complaint halo_mismatch(HaloBlock block, std::optional<uint64_t> sent_bytes,
 
 class HaloExchange {
  public:
-  explicit HaloExchange(Channel& channel) : channel_(channel) {}
+  explicit HaloExchange(OpContext& context) : context_(context) {}
 
   void handle_rank(Rank rank, const HaloLists& lists);
   void handle_message(Message message);
@@ -55,7 +55,7 @@ class HaloExchange {
  private:
   void receive(HaloBlock block, const Payload& payload);
 
-  Channel& channel_;
+  OpContext& context_;
   std::set<Rank> arrived_;
   std::set<HaloBlock> sent_;
   std::map<HaloBlock, HaloLists::Receive> expected_;

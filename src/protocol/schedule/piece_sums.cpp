@@ -5,14 +5,14 @@
 namespace lc::protocol {
 
 namespace {
-// A job costs one more decoding and encoding than a fused sum would. At this many addends that is a
-// small price for a short last job.
-constexpr size_t kSpareJobAddends = 8;
+// A task costs one more decoding and encoding than a fused sum would. At this many addends that is
+// a small price for a short last task.
+constexpr size_t kSpareTaskAddends = 8;
 }  // namespace
 
 bool PieceSums::Sum::has_work() const {
-  // What a running job will join is left for then, unless it is a job's worth by itself.
-  if (running > 0) return addends.size() >= kSpareJobAddends;
+  // What a running task will join is left for then, unless it is a task's worth by itself.
+  if (running > 0) return addends.size() >= kSpareTaskAddends;
   return addends.size() > 1 || (complete() && goal.final && !rounded);
 }
 
@@ -38,17 +38,17 @@ void PieceSums::enqueue(uint32_t piece, const Sum& sum) {
     needed_.push_back(piece);
     return;
   }
-  const bool worthwhile = sum.addends.size() >= kSpareJobAddends || sum.lacks_only_direct();
+  const bool worthwhile = sum.addends.size() >= kSpareTaskAddends || sum.lacks_only_direct();
   if (worthwhile && (spare_.empty() || spare_.back() != piece)) spare_.push_back(piece);
 }
 
-void PieceSums::handle_job_done(const Job& job, Payload output) {
-  Sum& sum = sums_[job.piece];
+void PieceSums::handle_task_done(const ReduceTask& task, Payload output) {
+  Sum& sum = sums_[task.piece];
   --sum.running;
-  sum.rounded = job.final;
-  const sum::Form form = job.final ? sum::Form::kRaw : sum::Form::kPartial;
-  sum.addends.push_back({std::move(output), form, job.ranks(), job.direct_ranks()});
-  enqueue(job.piece, sum);
+  sum.rounded = task.final;
+  const sum::Form form = task.final ? sum::Form::kRaw : sum::Form::kPartial;
+  sum.addends.push_back({std::move(output), form, task.ranks(), task.direct_ranks()});
+  enqueue(task.piece, sum);
 }
 
 void PieceSums::handle_lull() {
@@ -59,7 +59,7 @@ void PieceSums::handle_lull() {
   std::ranges::sort(spare_);
 }
 
-std::optional<Job> PieceSums::poll_job(Priority priority) {
+std::optional<ReduceTask> PieceSums::poll_task(Priority priority) {
   std::deque<uint32_t>& queue = priority == Priority::kNeeded ? needed_ : spare_;
   while (!queue.empty()) {
     const uint32_t piece = queue.front();
@@ -68,17 +68,17 @@ std::optional<Job> PieceSums::poll_job(Priority priority) {
     if (found == sums_.end() || !found->second.has_work()) continue;
 
     Sum& sum = found->second;
-    Job job{.piece = piece, .addends = std::exchange(sum.addends, {})};
+    ReduceTask task{.piece = piece, .addends = std::exchange(sum.addends, {})};
     // A heap of addends is shared among the cores.
     const size_t most =
-        job.addends.size() >= 2 * kSpareJobAddends ? kSpareJobAddends : Job::kMaxAddends;
-    for (; job.addends.size() > most; job.addends.pop_back()) {
-      sum.addends.push_back(std::move(job.addends.back()));
+        task.addends.size() >= 2 * kSpareTaskAddends ? kSpareTaskAddends : ReduceTask::kMaxAddends;
+    for (; task.addends.size() > most; task.addends.pop_back()) {
+      sum.addends.push_back(std::move(task.addends.back()));
     }
-    job.final = sum.goal.final && sum.complete() && sum.addends.empty() && sum.running == 0;
+    task.final = sum.goal.final && sum.complete() && sum.addends.empty() && sum.running == 0;
     ++sum.running;
     enqueue(piece, sum);
-    return job;
+    return task;
   }
   return std::nullopt;
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-// The addends that a node holds for each piece, and the jobs that shrink them to one. Jobs are
+// The addends that a node holds for each piece, and the tasks that shrink them to one. Tasks are
 // formed when a core asks for one, so they fuse what has come by then. Several may run for one
 // piece.
 
@@ -23,28 +23,28 @@ class PieceSums {
   void add(uint32_t piece, Goal goal, Addend addend);
   // So many more ranks go straight to the root.
   void add_direct_ranks(uint32_t piece, Goal goal, uint32_t ranks);
-  void handle_job_done(const Job& job, Payload output);
-  // Makes every piece with several addends worth a spare job.
+  void handle_task_done(const ReduceTask& task, Payload output);
+  // Makes every piece with several addends worth a spare task.
   void handle_lull();
-  std::optional<Job> poll_job(Priority priority);
+  std::optional<ReduceTask> poll_task(Priority priority);
 
-  // Removes the piece's sum if it is complete, in one addend, and no job is left to do for it.
+  // Removes the piece's sum if it is complete, in one addend, and no task is left to do for it.
   std::optional<Addend> take_complete(uint32_t piece);
   bool is_one_addend(uint32_t piece) const;
   // Those that the piece's addends account for, whether they hold them or not.
   uint32_t ranks(uint32_t piece) const {
     return sums_.at(piece).ranks + sums_.at(piece).direct_ranks;
   }
-  // Those that have addends or jobs, ascending.
+  // Those that have addends or tasks, ascending.
   std::vector<uint32_t> pieces() const;
-  // Removes the addends that no job is reading.
+  // Removes the addends that no task is reading.
   std::vector<Addend> take_idle(uint32_t piece);
 
  private:
   struct Sum {
     Goal goal{};
     std::vector<Addend> addends;
-    uint32_t ranks = 0;  // Including those in running jobs.
+    uint32_t ranks = 0;  // Including those in running tasks.
     uint32_t direct_ranks = 0;
     uint32_t running = 0;
     bool rounded = false;

@@ -2,10 +2,10 @@
 
 namespace lc::protocol {
 
-Refetcher::Refetcher(Channel& channel, Schedule& schedule)
-    : channel_(channel),
+Refetcher::Refetcher(OpContext& context, Schedule& schedule)
+    : context_(context),
       schedule_(schedule),
-      grid_(channel.layout().node_count(), channel.operation().plan) {}
+      grid_(context.layout().node_count(), context.operation().plan) {}
 
 bool Refetcher::handles(const Message& message) {
   return std::holds_alternative<Refetch>(message.topic) ||
@@ -14,14 +14,14 @@ bool Refetcher::handles(const Message& message) {
 
 std::vector<Refetcher::Branch> Refetcher::branches(uint32_t piece) const {
   const Hierarchy& hierarchy = grid_.hierarchy();
-  const Layout& layout = channel_.layout();
-  const Group realm = grid_.realm(channel_.self(), piece);
+  const Layout& layout = context_.layout();
+  const Group subtree = grid_.subtree(context_.self(), piece);
   std::vector<Branch> branches;
-  if (realm != hierarchy.top()) {
-    branches.push_back({grid_.owner(hierarchy.parent(realm), piece),
-                        layout.rank_count() - layout.ranks_in(hierarchy.nodes(realm))});
+  if (subtree != hierarchy.top()) {
+    branches.push_back({grid_.owner(hierarchy.parent(subtree), piece),
+                        layout.rank_count() - layout.ranks_in(hierarchy.nodes(subtree))});
   }
-  for (Group own{0, channel_.self()}; own != realm; own = hierarchy.parent(own)) {
+  for (Group own{0, context_.self()}; own != subtree; own = hierarchy.parent(own)) {
     const Group group = hierarchy.parent(own);
     for (uint32_t position = 0; position < hierarchy.child_count(group); ++position) {
       const Group child = hierarchy.child(group, position);
@@ -32,13 +32,13 @@ std::vector<Refetcher::Branch> Refetcher::branches(uint32_t piece) const {
   return branches;
 }
 
-void Refetcher::start(const Job& in_doubt) {
-  handle_request(channel_.self(), in_doubt.piece, in_doubt);
+void Refetcher::start(const ReduceTask& in_doubt) {
+  handle_request(context_.self(), in_doubt.piece, in_doubt);
 }
 
-void Refetcher::handle_request(NodeId asker, uint32_t piece, const Job& in_doubt) {
-  const bool at_origin = asker == channel_.self();
-  const uint32_t own_ranks = channel_.layout().ranks_on(channel_.self()).size();
+void Refetcher::handle_request(NodeId asker, uint32_t piece, const ReduceTask& in_doubt) {
+  const bool at_origin = asker == context_.self();
+  const uint32_t own_ranks = context_.layout().ranks_on(context_.self()).size();
   const auto [entry, is_new] =
       requests_.try_emplace(piece, Request{asker, {own_ranks, at_origin, true}, {}, in_doubt});
   if (!is_new) return;
@@ -47,11 +47,11 @@ void Refetcher::handle_request(NodeId asker, uint32_t piece, const Job& in_doubt
     if (branch.node == asker) continue;
     request.goal.ranks += branch.ranks;
     request.awaited.push_back(branch.node);
-    channel_.tell(branch.node, Refetch{piece});
+    context_.tell(branch.node, Refetch{piece});
   }
   for (uint32_t index = 0; index < own_ranks; ++index) {
     sums_.add(piece, request.goal,
-              {channel_.host().input(channel_.seq(), index, piece), sum::Form::kRaw, 1});
+              {context_.io().input(context_.seq(), index, piece), sum::Form::kRaw, 1});
   }
   answer_if_complete(piece);
 }
@@ -66,16 +66,16 @@ void Refetcher::handle_message(NodeId from, Message message) {
   sums_.add(answer.piece, request->second.goal, {std::move(message.payload), form, answer.ranks});
 }
 
-std::optional<Job> Refetcher::poll_job() {
-  std::optional<Job> job = sums_.poll_job(Priority::kNeeded);
-  if (!job) job = sums_.poll_job(Priority::kSpare);
-  if (job) job->task = Job::Task::kRefetch;
-  return job;
+std::optional<ReduceTask> Refetcher::poll_task() {
+  std::optional<ReduceTask> task = sums_.poll_task(Priority::kNeeded);
+  if (!task) task = sums_.poll_task(Priority::kSpare);
+  if (task) task->kind = ReduceTask::Kind::kRefetch;
+  return task;
 }
 
-void Refetcher::handle_job_done(const Job& job, Payload output) {
-  sums_.handle_job_done(job, std::move(output));
-  answer_if_complete(job.piece);
+void Refetcher::handle_task_done(const ReduceTask& task, Payload output) {
+  sums_.handle_task_done(task, std::move(output));
+  answer_if_complete(task.piece);
 }
 
 void Refetcher::answer_if_complete(uint32_t piece) {
@@ -83,15 +83,15 @@ void Refetcher::answer_if_complete(uint32_t piece) {
   if (!request.awaited.empty()) return;
   std::optional<Addend> total = sums_.take_complete(piece);
   if (!total) return;
-  if (request.goal.final) return schedule_.handle_job_done(request.in_doubt, total->payload);
-  channel_.send(request.asker, Urgency::kUpward,
+  if (request.goal.final) return schedule_.handle_task_done(request.in_doubt, total->payload);
+  context_.send(request.asker, Urgency::kUpward,
                 Refetched{piece, total->ranks, total->form == sum::Form::kRaw}, total->payload);
 }
 
 // Refetching a piece takes three times the bytes that truncating it saved, and its sums once more.
 bool Refetcher::is_frequent() const {
   constexpr uint32_t kOneIn = 8;
-  return kOneIn * requests_.size() > channel_.operation().piece_count();
+  return kOneIn * requests_.size() > context_.operation().piece_count();
 }
 
 void TruncationPauses::note(Seq seq, const Refetcher& refetcher, Ledger& ledger) {

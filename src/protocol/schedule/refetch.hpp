@@ -7,8 +7,8 @@
 // no difference. If it cannot, it becomes the *origin* of a request, which spreads along the
 // piece's tree of owners (grid.hpp), so that no new connection is needed. Each node sums its own
 // ranks' inputs anew and what comes back from those it has asked, truncating nothing, and answers
-// whoever asked it. The origin rounds, and the schedule gets that result as if its own job had made
-// it.
+// whoever asked it. The origin rounds, and the schedule gets that result as if its own task had
+// made it.
 //
 // The inputs are still there: a rank cannot leave an allreduce before it has every piece. And all
 // have been entered, or the first attempt could not have ended.
@@ -28,16 +28,16 @@ inline bool can_refetch(Algorithm algorithm, const Operation& operation) {
 
 class Refetcher {
  public:
-  Refetcher(Channel& channel, Schedule& schedule);
+  Refetcher(OpContext& context, Schedule& schedule);
 
   static bool handles(const Message& message);
 
-  // The schedule's final job has ended in doubt.
-  void start(const Job& in_doubt);
+  // The schedule's final task has ended in doubt.
+  void start(const ReduceTask& in_doubt);
   // The piece number and the payload have been checked.
   void handle_message(NodeId from, Message message);
-  void handle_job_done(const Job& job, Payload output);
-  std::optional<Job> poll_job();
+  void handle_task_done(const ReduceTask& task, Payload output);
+  std::optional<ReduceTask> poll_task();
 
   // Whether so many pieces have needed this that truncating them was a loss.
   bool is_frequent() const;
@@ -47,7 +47,7 @@ class Refetcher {
     NodeId asker;  // This node, at the origin.
     PieceSums::Goal goal;
     std::vector<NodeId> awaited;
-    Job in_doubt;  // At the origin.
+    ReduceTask in_doubt;  // At the origin.
   };
   // A neighbour in a piece's tree, and the ranks on its side.
   struct Branch {
@@ -56,10 +56,10 @@ class Refetcher {
   };
 
   std::vector<Branch> branches(uint32_t piece) const;
-  void handle_request(NodeId asker, uint32_t piece, const Job& in_doubt);
+  void handle_request(NodeId asker, uint32_t piece, const ReduceTask& in_doubt);
   void answer_if_complete(uint32_t piece);
 
-  Channel& channel_;
+  OpContext& context_;
   Schedule& schedule_;
   Grid grid_;
   std::map<uint32_t, Request> requests_;  // By piece.

@@ -8,7 +8,7 @@
 
 #include <vector>
 
-#include "protocol/core/host.hpp"
+#include "protocol/core/node_io.hpp"
 
 namespace lc::protocol {
 

@@ -12,21 +12,21 @@ bool is_scheduled(Algorithm algorithm, const Operation& operation) {
   return operation.is_bulk() || (plain_sum && operation.count > 0);
 }
 
-std::unique_ptr<Schedule> make_schedule(Algorithm algorithm, Channel& channel, bool slow_link) {
-  const Operation& operation = channel.operation();
-  const uint32_t nodes = channel.layout().node_count();
-  const NodeId self = channel.self();
+std::unique_ptr<Schedule> make_schedule(Algorithm algorithm, OpContext& context, bool slow_link) {
+  const Operation& operation = context.operation();
+  const uint32_t nodes = context.layout().node_count();
+  const NodeId self = context.self();
   algorithm = algorithm_for(algorithm, operation.call);
   if (algorithm == Algorithm::kBinomial) {
     return std::make_unique<FixedSchedule>(
-        channel, [&](uint32_t /*piece*/) { return binomial_itinerary(nodes, self); });
+        context, [&](uint32_t /*piece*/) { return binomial_path(nodes, self); });
   }
   if (const auto butterfly = Butterfly::of(algorithm, nodes, operation.piece_count())) {
     return std::make_unique<FixedSchedule>(
-        channel, [&](uint32_t piece) { return butterfly->itinerary(self, piece); });
+        context, [&](uint32_t piece) { return butterfly->path(self, piece); });
   }
-  if (operation.plan.straggler == self) return std::make_unique<StragglerSchedule>(channel);
-  return std::make_unique<GridSchedule>(channel, follows_arrivals(algorithm), slow_link);
+  if (operation.plan.straggler == self) return std::make_unique<StragglerSchedule>(context);
+  return std::make_unique<GridSchedule>(context, follows_arrivals(algorithm), slow_link);
 }
 
 }  // namespace lc::protocol

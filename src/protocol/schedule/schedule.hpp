@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "protocol/core/algorithm.hpp"
-#include "protocol/core/channel.hpp"
+#include "protocol/core/op_context.hpp"
 
 namespace lc::protocol {
 
@@ -12,7 +12,7 @@ bool is_scheduled(Algorithm algorithm, const Operation& operation);
 
 enum class Priority : uint8_t {
   kNeeded,  // A piece is waiting for it.
-  kSpare,   // It only shortens a later job, so it is for a core with nothing else to do.
+  kSpare,   // It only shortens a later task, so it is for a core with nothing else to do.
 };
 
 // One node's part in moving and summing the pieces of one operation.
@@ -29,17 +29,17 @@ class Schedule {
   }
   // The piece number and the size of a result's payload have been checked.
   virtual void handle_message(NodeId from, Message message) = 0;
-  virtual void handle_job_done(const Job& job, Payload output) = 0;
+  virtual void handle_task_done(const ReduceTask& task, Payload output) = 0;
   // A node that has not been heard from by now is late, and not just a little behind.
   virtual void handle_grace_over() {}
   // The link is idle and nothing has happened for a while: somebody must be late.
   virtual void handle_lull() {}
 
-  virtual std::optional<Job> poll_job(Priority priority) = 0;
+  virtual std::optional<ReduceTask> poll_task(Priority priority) = 0;
   // Whether the node holds every piece of the result that it needs.
   virtual bool finished() const = 0;
 };
 
-std::unique_ptr<Schedule> make_schedule(Algorithm algorithm, Channel& channel, bool slow_link);
+std::unique_ptr<Schedule> make_schedule(Algorithm algorithm, OpContext& context, bool slow_link);
 
 }  // namespace lc::protocol

@@ -2,10 +2,10 @@
 
 namespace lc::protocol {
 
-StragglerSchedule::StragglerSchedule(Channel& channel)
-    : channel_(channel),
-      grid_(channel.layout().node_count(), channel.operation().plan),
-      results_missing_(channel.operation().piece_count()) {}
+StragglerSchedule::StragglerSchedule(OpContext& context)
+    : context_(context),
+      grid_(context.layout().node_count(), context.operation().plan),
+      results_missing_(context.operation().piece_count()) {}
 
 void StragglerSchedule::handle_ahead(uint32_t piece, Addend addend) {
   addend.direct_ranks = 1;
@@ -19,18 +19,18 @@ void StragglerSchedule::handle_message(NodeId from, Message message) {
 }
 
 void StragglerSchedule::add(uint32_t piece, Addend addend) {
-  const PieceSums::Goal goal{channel_.layout().rank_count(), /*final=*/true, /*at_root=*/true};
+  const PieceSums::Goal goal{context_.layout().rank_count(), /*final=*/true, /*at_root=*/true};
   sums_.add(piece, goal, std::move(addend));
 }
 
-void StragglerSchedule::handle_job_done(const Job& job, Payload output) {
-  sums_.handle_job_done(job, std::move(output));
-  const std::optional<Addend> result = sums_.take_complete(job.piece);
+void StragglerSchedule::handle_task_done(const ReduceTask& task, Payload output) {
+  sums_.handle_task_done(task, std::move(output));
+  const std::optional<Addend> result = sums_.take_complete(task.piece);
   if (!result) return;
   --results_missing_;
-  channel_.store_result(job.piece, result->payload);
+  context_.store_result(task.piece, result->payload);
   // Less urgent than the halo, for which the others wait before they report the small values.
-  channel_.send(grid_.root(job.piece), Urgency::kContribution, Result{job.piece, false},
+  context_.send(grid_.root(task.piece), Urgency::kContribution, Result{task.piece, false},
                 result->payload);
 }
 

@@ -12,7 +12,7 @@
 // If the node is not last after all, its sums simply wait for the others'. That costs two hops, and
 // a link that carries partials, which are wider than results.
 
-#include "protocol/core/channel.hpp"
+#include "protocol/core/op_context.hpp"
 #include "protocol/schedule/grid.hpp"
 #include "protocol/schedule/piece_sums.hpp"
 #include "protocol/schedule/schedule.hpp"
@@ -21,20 +21,22 @@ namespace lc::protocol {
 
 class StragglerSchedule final : public Schedule {
  public:
-  explicit StragglerSchedule(Channel& channel);
+  explicit StragglerSchedule(OpContext& context);
 
   void handle_local(uint32_t piece, Addend addend) override { add(piece, std::move(addend)); }
   bool wants_ahead() const override { return true; }
   void handle_ahead(uint32_t piece, Addend addend) override;
   void handle_message(NodeId from, Message message) override;
-  void handle_job_done(const Job& job, Payload output) override;
-  std::optional<Job> poll_job(Priority priority) override { return sums_.poll_job(priority); }
+  void handle_task_done(const ReduceTask& task, Payload output) override;
+  std::optional<ReduceTask> poll_task(Priority priority) override {
+    return sums_.poll_task(priority);
+  }
   bool finished() const override { return results_missing_ == 0; }
 
  private:
   void add(uint32_t piece, Addend addend);
 
-  Channel& channel_;
+  OpContext& context_;
   Grid grid_;
   PieceSums sums_;
   uint32_t results_missing_;

@@ -48,7 +48,7 @@ struct Options {
 };
 
 // What the runs came to, so that a change that makes them trivial is noticed.
-class Tally {
+class CommStats {
  public:
   void add(const Scenario& scenario, const History& history) {
     Counts seen{.runs = 1,
@@ -145,7 +145,7 @@ Scenario scenario_of(const Options& options, uint64_t seed) {
   return options.stalls ? stall_scenario(seed) : small_scenario(seed);
 }
 
-bool run_seed(const Options& options, uint64_t seed, Tally& tally) {
+bool run_seed(const Options& options, uint64_t seed, CommStats& stats) {
   *fmt::format_to(seed_note, "FAILED seed {}: aborted\n", seed) = '\0';
   Scenario scenario = scenario_of(options, seed);
   if (options.path_setup) scenario.path_setup = 15s;
@@ -153,7 +153,7 @@ bool run_seed(const Options& options, uint64_t seed, Tally& tally) {
   scenario.uneven_queues = options.uneven;
   if (options.trace) fmt::print("{}\n", describe(scenario));
   const History history = simulate(scenario, options.trace);
-  tally.add(scenario, history);
+  stats.add(scenario, history);
   const std::optional<std::string> violation = check(scenario, history);
   if (violation) fmt::print("FAILED seed {}: {}\n", seed, *violation);
   return !violation;
@@ -161,7 +161,7 @@ bool run_seed(const Options& options, uint64_t seed, Tally& tally) {
 
 int run(const Options& options) {
   std::signal(SIGABRT, print_seed_note);
-  Tally tally;
+  CommStats stats;
   std::atomic<uint64_t> next = 0;
   std::atomic<uint32_t> failures = 0;
   {
@@ -170,12 +170,12 @@ int run(const Options& options) {
       thread = std::jthread([&] {
         for (uint64_t i = next++; i < options.seeds && failures < options.most_failures;
              i = next++) {
-          failures += run_seed(options, options.first + i, tally) ? 0 : 1;
+          failures += run_seed(options, options.first + i, stats) ? 0 : 1;
         }
       });
     }
   }
-  tally.print();
+  stats.print();
   fmt::print("{} failures\n", failures.load());
   return failures == 0 ? 0 : 1;
 }

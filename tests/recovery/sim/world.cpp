@@ -22,7 +22,7 @@ Bytes bytes_of(const std::vector<int64_t>& values) {
   return {view.begin(), view.end()};
 }
 
-std::string describe(const recovery::Knowledge& known) {
+std::string describe(const recovery::RecoveryState& known) {
   return fmt::format(
       "committed {} ceiling {} voted {} awake {:b} present {} suspects {} ballot {:x} promised "
       "{:b} "
@@ -67,10 +67,10 @@ World::World(const Scenario& plan, bool tracing)
     std::vector<Bytes>& inputs = inputs_.emplace_back();
     for (const Rank rank : members) inputs.push_back(bytes_of(input_of(plan, rank, seq)));
   }
-  Surroundings& surroundings = *this;
+  Dependencies& dependencies = *this;
   for (NodeId node = 0; node < layout->node_count(); ++node) {
     protocol::Ledger& ledger = memories.emplace_back(*layout, node).ledger();
-    nodes_.emplace_back(surroundings, *layout, node, ledger, protocol::Participant::Options{});
+    nodes_.emplace_back(dependencies, *layout, node, ledger, protocol::Participant::Options{});
   }
   for (const Rank rank : members) processes.emplace_back(*this, rank);
 }
@@ -230,15 +230,15 @@ void World::on_exit(Rank rank, bool silently) {
 void World::on_datagram(Rank from, Rank to, ByteView datagram) {
   if (!tracing_ && std::ranges::find(aimed_, false) == aimed_.end()) return;
   const recovery::Message message = recovery::decode_message(datagram).value();
-  const auto* news = std::get_if<recovery::News>(&message);
-  if (news == nullptr) return;
+  const auto* gossip = std::get_if<recovery::StateGossip>(&message);
+  if (gossip == nullptr) return;
   if (tracing_) {
-    trace(from, fmt::format("{} {}: {}", news->wants_reply ? "asks" : "tells", to,
-                            describe(news->knowledge)));
+    trace(from, fmt::format("{} {}: {}", gossip->wants_reply ? "asks" : "tells", to,
+                            describe(gossip->state)));
   }
   reach(Anchor::kFirstNews, 0);
-  if (news->knowledge.proposed != 0) reach(Anchor::kFirstProposal, 0);
-  if (news->knowledge.decided) reach(Anchor::kFirstVerdict, 0);
+  if (gossip->state.proposed != 0) reach(Anchor::kFirstProposal, 0);
+  if (gossip->state.decided) reach(Anchor::kFirstVerdict, 0);
 }
 
 // `index` is the number of the call, or the position of the fault that follows.

@@ -1,7 +1,7 @@
 #pragma once
 
 // The simulated job. Each rank is a Process with the real Supervisor, and each node has the real
-// Participant, which runs in its lowest rank's process, and a real Ledger and Board.
+// Participant, which runs in its lowest rank's process, and a real Ledger and RecoveryBoard.
 
 #include <deque>
 
@@ -68,7 +68,7 @@ class Process : protocol::recovery::DatagramSink {
   bool finished_ = false;
 };
 
-class World : protocol::TestNode::Surroundings, Network::Listener {
+class World : protocol::TestNode::Dependencies, Network::Listener {
  public:
   World(const Scenario& plan, bool tracing);
   History run();

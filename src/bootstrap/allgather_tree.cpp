@@ -1,0 +1,137 @@
+#include "bootstrap/allgather_tree.hpp"
+
+#include <fmt/format.h>
+
+#include "base/clock.hpp"
+#include "bootstrap/rank_list.hpp"
+
+namespace lc::bootstrap {
+namespace {
+
+// A table must arrive, however slow the network. All else that could be lost is an explanation,
+// and a neighbour that has been cut off should not hold us up for that.
+constexpr Duration kTableTimeout = std::chrono::seconds(20);
+constexpr Duration kFarewellTimeout = std::chrono::seconds(1);
+
+}  // namespace
+
+AllgatherTree::AllgatherTree(Tree tree, uint32_t ranks, std::string self)
+    : ranks_(ranks), self_(std::move(self)), root_(!tree.parent) {
+  if (tree.parent) add(std::move(*tree.parent), Kind::kParent);
+  for (Link& child : tree.children) add(std::move(child), Kind::kChild);
+}
+
+AllgatherTree::~AllgatherTree() {
+  const Time deadline = std::max(table_due_, monotonic_now() + kFarewellTimeout);
+  for (auto& [fd, peer] : peers_) peer.link.drain(deadline);
+}
+
+void AllgatherTree::add_leaf(Link link) { add(std::move(link), Kind::kLeaf); }
+
+void AllgatherTree::add(Link link, Kind kind) {
+  const int fd = link.fd();
+  watcher_.watch(fd);
+  peers_.emplace(fd, Peer{std::move(link), kind});
+}
+
+void AllgatherTree::service() {
+  for (const int fd : watcher_.take_changed()) listen_to(fd);
+}
+
+void AllgatherTree::listen_to(int fd) {
+  const auto found = peers_.find(fd);
+  if (found == peers_.end()) return;
+  Peer& peer = found->second;
+  while (auto message = peer.link.receive()) handle(peer, std::move(*message));
+  if (peer.link.state() == Link::State::kOpen) return;
+
+  const Kind kind = peer.kind;
+  peers_.erase(found);
+  // The launcher reports a leaf's end itself, and knows better how it came about.
+  if (kind == Kind::kLeaf) return;
+  fail(fmt::format("a process that {} was connected to has ended", self_));
+}
+
+void AllgatherTree::handle(Peer& from, Message message) {
+  if (auto* record = std::get_if<Record>(&message); record && from.kind != Kind::kParent) {
+    from.waiting = !failure_;
+    if (failure_ && from.kind == Kind::kLeaf) from.link.send(*failure_);
+    collect(std::move(*record));
+  } else if (auto* table = std::get_if<Table>(&message); table && from.kind == Kind::kParent) {
+    end_round(std::move(*table));
+  } else if (std::holds_alternative<GiveUp>(message) && from.kind != Kind::kParent) {
+    if (from.waiting) give_up();
+  } else if (const auto* failure = std::get_if<Failure>(&message)) {
+    fail(failure->reason);
+  } else if (const auto* order = std::get_if<Abort>(&message)) {
+    abort(*order);
+  } else {
+    fail(self_ + " received a message that has no place in start-up");
+  }
+}
+
+void AllgatherTree::send_up(const Message& message) {
+  for (auto& [fd, peer] : peers_) {
+    if (peer.kind == Kind::kParent) peer.link.send(message);
+  }
+}
+
+void AllgatherTree::contribute(Record record) {
+  waiting_ = true;
+  collect(std::move(record));
+}
+
+void AllgatherTree::collect(Record record) {
+  if (failure_) return;
+  if (!root_) return send_up(std::move(record));
+  if (record.rank >= ranks_) {
+    return fail(fmt::format("there is no rank {} in a job of {}", record.rank, ranks_));
+  }
+  if (!records_.emplace(record.rank, std::move(record.bytes)).second) {
+    return fail(fmt::format("two processes claim to be rank {}", record.rank));
+  }
+  if (records_.size() < ranks_) return;
+  Table table;
+  for (auto& [rank, bytes] : std::exchange(records_, {})) table.records.push_back(std::move(bytes));
+  end_round(std::move(table));
+}
+
+void AllgatherTree::end_round(Table table) {
+  if (table.records.size() != ranks_) {
+    return fail(fmt::format("{} expects {} ranks, but the job has {}", self_, ranks_,
+                            table.records.size()));
+  }
+  table_due_ = monotonic_now() + kTableTimeout;
+  Message message = std::move(table);
+  for (auto& [fd, peer] : peers_) {
+    if (std::exchange(peer.waiting, false)) peer.link.send(message);
+  }
+  if (std::exchange(waiting_, false)) table_ = std::get<Table>(std::move(message));
+}
+
+void AllgatherTree::give_up() {
+  if (!root_) return send_up(GiveUp{});
+  if (records_.empty()) return;  // The round has just ended after all.
+  const auto absent = [&](JobRank rank) { return !records_.contains(rank); };
+  fail(name_those("rank", ranks_, absent) + " did not join the job within the start-up timeout");
+}
+
+// Echoing the news to its bearer is simpler than not, and stops there.
+void AllgatherTree::fail(const std::string& reason) {
+  if (failure_) return;
+  failure_ = Failure{reason};
+  for (auto& [fd, peer] : peers_) {
+    if (peer.kind == Kind::kLeaf && !std::exchange(peer.waiting, false)) continue;
+    peer.link.send(*failure_);
+  }
+}
+
+void AllgatherTree::abort(const Abort& abort) {
+  if (abort_) return;
+  abort_ = abort;
+  for (auto& [fd, peer] : peers_) {
+    if (peer.kind != Kind::kLeaf) peer.link.send(abort);
+  }
+}
+
+}  // namespace lc::bootstrap

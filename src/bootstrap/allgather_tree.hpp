@@ -1,0 +1,76 @@
+#pragma once
+
+// Rounds of allgather over a tree of processes, each of which has one AllgatherTree.
+//
+// In a *round*, every rank of the job contributes a Record. AllgatherTrees pass records up as they
+// come, so the root always knows who is missing. When it has them all it sends the Table down. A
+// Failure spreads both ways and is final. It cannot overtake a table, because tables start at the
+// root and each link keeps its order: so a process may hang up as soon as it has its last table.
+//
+// A launcher's ranks hang below its hub as *leaves*. They read their link only while they wait for
+// a table, so they are sent nothing at other times.
+
+#include <map>
+
+#include "bootstrap/change_watcher.hpp"
+#include "bootstrap/rendezvous.hpp"
+
+namespace lc::bootstrap {
+
+// Never blocks, except to see its last messages off when it is destroyed.
+class AllgatherTree {
+ public:
+  // `self` names this process to the others, should one of its neighbours vanish.
+  AllgatherTree(Tree tree, uint32_t ranks, std::string self);
+  ~AllgatherTree();
+
+  void add_leaf(Link link);
+
+  // Call `service` whenever this is readable.
+  int fd() const { return watcher_.fd(); }
+  void service();
+
+  // For ranks that this process speaks for.
+  void contribute(Record record);
+  // The table of the round that they contributed to, once.
+  std::optional<Table> take_table() { return std::exchange(table_, std::nullopt); }
+  // Asks the root to fail the round, naming the ranks that are missing.
+  void give_up();
+
+  void fail(const std::string& reason);
+  const std::optional<Failure>& failure() const { return failure_; }
+
+  // Only the first has any effect.
+  void abort(const Abort& abort);
+  const std::optional<Abort>& aborted() const { return abort_; }
+
+ private:
+  enum class Kind { kParent, kChild, kLeaf };
+
+  struct Peer {
+    Link link;
+    Kind kind;
+    bool waiting = false;  // Has contributed to the current round.
+  };
+
+  void add(Link link, Kind kind);
+  void listen_to(int fd);
+  void handle(Peer& from, Message message);
+  void send_up(const Message& message);
+  void collect(Record record);
+  void end_round(Table table);
+
+  uint32_t ranks_;
+  std::string self_;
+  bool root_;
+  ChangeWatcher watcher_;
+  std::map<int, Peer> peers_;         // By descriptor.
+  std::map<JobRank, Bytes> records_;  // At the root: the current round so far.
+  bool waiting_ = false;              // As for a neighbour.
+  std::optional<Table> table_;
+  Time table_due_{};  // Until then the latest table may still be on its way down.
+  std::optional<Failure> failure_;
+  std::optional<Abort> abort_;
+};
+
+}  // namespace lc::bootstrap

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <initializer_list>
+
+#include "base/fd.hpp"
+#include "base/types.hpp"
+
+namespace lc::bootstrap {
+
+// Waits until one of `fds` has one of poll(2)'s `events`, or an error. False at the deadline.
+bool await_events(std::initializer_list<int> fds, short events, Time deadline);
+
+// Tells which of many descriptors have changed. Each change is reported once, so whoever handles
+// one must read, and write, until that would block.
+class ChangeWatcher {
+ public:
+  ChangeWatcher();
+
+  // Lasts until the descriptor is closed.
+  void watch(int fd);
+  // Readable while a change is unreported.
+  int fd() const { return epoll_.get(); }
+  // Does not wait. May leave some for the next call.
+  std::vector<int> take_changed();
+
+ private:
+  Fd epoll_;
+};
+
+}  // namespace lc::bootstrap

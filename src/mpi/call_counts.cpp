@@ -1,0 +1,69 @@
+#include "mpi/call_counts.hpp"
+
+#include <fmt/format.h>
+
+#include <sstream>
+
+namespace lc::mpi {
+
+namespace {
+
+constexpr std::array<std::string_view, kDispositions> kDispositionTexts{
+    "taken",
+    "passed on: MPI may be faster",
+    "passed on: left out by LATECOMER_MPI_CALLS",
+    "passed on: a product, or an operation of the program's own",
+    "passed on: a datatype that Latecomer cannot reduce with that operation",
+    "passed on: no data",
+    "passed on: 2 GiB or more to copy",
+    "passed on: invalid arguments",
+    "passed on: a communicator of one rank",
+    "passed on: an intercommunicator, or ranks from outside MPI_COMM_WORLD",
+    "passed on: no blocking collective had set the communicator up yet",
+    "passed on: too many communicators at once"};
+
+}  // namespace
+
+void CallCounts::count(Call call, bool nonblocking, Disposition disposition,
+                       std::string type_and_op, uint64_t times) {
+  const std::lock_guard lock(mutex_);
+  counts_[{call, nonblocking, disposition, std::move(type_and_op)}] += times;
+}
+
+std::string CallCounts::serialise() const {
+  const std::lock_guard lock(mutex_);
+  std::string text;
+  for (const auto& [key, times] : counts_) {
+    const auto& [call, nonblocking, disposition, type_and_op] = key;
+    text += fmt::format("{} {:d} {} {} {}\n", static_cast<int>(call), nonblocking,
+                        static_cast<int>(disposition), times, type_and_op);
+  }
+  return text;
+}
+
+void CallCounts::add(const std::string& serialised) {
+  std::istringstream lines(serialised);
+  int call = 0;
+  bool nonblocking = false;
+  int disposition = 0;
+  uint64_t times = 0;
+  std::string type_and_op;
+  while (std::getline((lines >> call >> nonblocking >> disposition >> times).ignore(), type_and_op))
+    count(static_cast<Call>(call), nonblocking, static_cast<Disposition>(disposition), type_and_op,
+          times);
+}
+
+std::string CallCounts::describe() const {
+  const std::lock_guard lock(mutex_);
+  std::string text;
+  for (const auto& [key, times] : counts_) {
+    const auto& [call, nonblocking, disposition, type_and_op] = key;
+    text += fmt::format("latecomer: {:<21} {:>10} {}{}\n",
+                        fmt::format("{}{}", nonblocking ? "i" : "", name_of(call)), times,
+                        kDispositionTexts[static_cast<size_t>(disposition)],
+                        type_and_op.empty() ? "" : fmt::format(" ({})", type_and_op));
+  }
+  return text;
+}
+
+}  // namespace lc::mpi

@@ -1,0 +1,76 @@
+#pragma once
+
+#include "mpi/session.hpp"
+#include "mpi/type_and_op.hpp"
+
+namespace lc::mpi {
+
+// MPI's code for a call that was taken. Nothing for one that must go to the real MPI.
+using MaybeStatus = std::optional<int>;
+
+// One collective call on its way through the shim: first the checks, any of which may decline it,
+// then `take`. A check may look only at what MPI requires to be equal on all ranks.
+class InterceptedCall {
+ public:
+  // `request` is null for a blocking call.
+  InterceptedCall(Call call, MPI_Comm comm, MPI_Request* request, TypeAndOp type_and_op = {});
+
+  // If not, the arguments must be left alone: on an intercommunicator some mean nothing.
+  bool open() const { return comm_ != nullptr; }
+  // While open.
+  Communicator& comm() const { return **comm_; }
+
+  // Declines the call unless `condition` holds. Returns whether it is still open.
+  bool require(bool condition, Disposition otherwise);
+
+  void note_exact_sum() { exact_sum_ = true; }
+
+  // Calls `issue(comm, staging, request)`, which passes the call to the library. The request is
+  // null if the call is to block. `bytes` is what the choice by size looks at.
+  template <typename Issue>
+  MaybeStatus take(int64_t bytes, Issue issue) {
+    if (!accept(bytes)) return std::nullopt;
+    std::shared_ptr<Pending> pending;
+    try {
+      if (!request_) {
+        Staging staging;
+        const lc_status status = issue(comm().library(), staging, nullptr);
+        staging.finish(status == LC_OK);
+        return code_for(status);
+      }
+      pending = std::make_shared<Pending>();
+      pending->comm = *comm_;
+      const lc_status status = issue(comm().library(), pending->staging, &pending->request);
+      *request_ = status == LC_OK ? session_->requests().add(pending) : MPI_REQUEST_NULL;
+      return code_for(status);
+    } catch (const std::exception& error) {
+      // The other ranks would wait for this one for ever.
+      lc_comm_abort(comm().library());
+      if (pending) lc_wait(&pending->request);  // It has the buffers.
+      return comm().raise(error.what());
+    }
+  }
+
+ private:
+  bool accept(int64_t bytes);
+  void count(Disposition disposition) const;
+  int code_for(lc_status status) const {
+    return status == LC_OK ? MPI_SUCCESS : comm().raise(lc_last_error());
+  }
+
+  Session* session_ = Session::current();
+  Call call_;
+  MPI_Request* request_;
+  TypeAndOp type_and_op_;
+  bool exact_sum_ = false;
+  const std::shared_ptr<Communicator>* comm_ = nullptr;
+};
+
+// Calls the blocking or the request form of one of the library's collectives.
+template <typename Blocking, typename Nonblocking, typename... Arguments>
+lc_status call_either(Blocking blocking, Nonblocking nonblocking, lc_request** request,
+                      Arguments... arguments) {
+  return request ? nonblocking(arguments..., request) : blocking(arguments...);
+}
+
+}  // namespace lc::mpi

@@ -1,0 +1,93 @@
+#pragma once
+
+#include "protocol/core/failure.hpp"
+#include "protocol/core/message.hpp"
+
+namespace lc::protocol {
+
+// Which message a node's link should carry first.
+enum class Urgency : uint8_t {
+  kExpress,   // As kControl, but a shortcut that may be lost and that needs no connection.
+  kControl,   // No payload. Never waits behind one.
+  kUpward,    // Between rows, towards a root.
+  kDownward,  // From a root towards the rows, and to delegates.
+  kHalo,
+  kHandover,
+  kContribution,
+  kFanOut,
+};
+inline constexpr size_t kUrgencies = static_cast<size_t>(Urgency::kFanOut) + 1;
+
+// One piece of the inputs of some ranks.
+struct Addend {
+  Payload payload;
+  sum::Form form;
+  uint32_t ranks;
+  uint32_t direct_ranks = 0;  // As in a Contribution.
+};
+
+inline Addend addend_of(const Contribution& part, Payload payload) {
+  return {std::move(payload), part.raw ? sum::Form::kRaw : sum::Form::kPartial, part.ranks,
+          part.direct_ranks};
+}
+
+// What a node's final fold of a piece has left: see fold_board.hpp.
+inline Addend final_addend(Payload payload, bool rest_went_ahead, uint32_t local_ranks) {
+  if (rest_went_ahead) return {std::move(payload), sum::Form::kRaw, 1};
+  return {std::move(payload), sum::Form::kPartial, local_ranks};
+}
+
+// Work on a piece for the driver to do, on any of the node's cores.
+struct ReduceTask {
+  enum class Kind : uint8_t {
+    kSum,
+    kSumAndPack,  // The driver's own choice, for a result that it will send packed.
+    kUnpack,      // The only addend is a packed result.
+    kRefetch,     // A sum that must truncate nothing.
+  };
+
+  static constexpr size_t kMaxAddends = 32;
+
+  Seq seq;
+  uint32_t piece;
+  std::vector<Addend> addends;
+  // If so, the output is raw and belongs in the operation's result. Otherwise it is a partial.
+  // A result that is in doubt (sum/reduction.hpp) has no bytes.
+  bool final;
+  Kind kind = Kind::kSum;
+
+  uint32_t ranks() const {
+    uint32_t total = 0;
+    for (const Addend& addend : addends) total += addend.ranks;
+    return total;
+  }
+  uint32_t direct_ranks() const {
+    uint32_t total = 0;
+    for (const Addend& addend : addends) total += addend.direct_ranks;
+    return total;
+  }
+};
+
+// What the core asks of its driver. None of these may call back into the core.
+class NodeIo {
+ public:
+  virtual ~NodeIo() = default;
+  // Reliable, unless express. Messages with payloads may overtake each other.
+  virtual void send(NodeId to, Urgency urgency, Message message) = 0;
+  // One local rank's own input, once all have arrived. `index` is below their number.
+  virtual Payload input(Seq seq, uint32_t index, uint32_t piece) = 0;
+  // Puts a finished piece, not packed, into the operation's result, unless it is there already. A
+  // rank may then take it, and if this is an allreduce, overwrite its own input for it.
+  virtual void store_result(Seq seq, uint32_t piece, const Payload& payload) = 0;
+  // Gives a local rank the block for the `index`-th entry of its receive list.
+  virtual void store_halo(Seq seq, Rank rank, uint32_t index, const Payload& payload) = 0;
+  // What has just been stored may be all that a rank lacks for local completion, so wake sleepers.
+  virtual void output_arrived() {}
+  // The ledger has committed `seq`.
+  virtual void committed(Seq seq) = 0;
+  // The local ranks that have not entered `seq`.
+  virtual std::vector<Rank> absent_ranks(Seq seq) = 0;
+  virtual void complain(Complaint complaint) = 0;
+};
+
+}  // namespace lc::protocol

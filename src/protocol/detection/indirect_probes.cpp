@@ -1,0 +1,38 @@
+#include "protocol/detection/indirect_probes.hpp"
+
+namespace lc::protocol::recovery {
+
+void IndirectProbes::probe(const Membership& member, Rank peer, const Timing& timing,
+                           DatagramSink& sink, Time now) {
+  Peer& state = peers_.try_emplace(peer, Peer{now - unvouched(peer, now), now}).first->second;
+  if (now < state.probe_due_at) return;
+  state.probe_due_at = now + timing.probe / 2;
+  const std::vector<NodeId> relays =
+      member.overlay().relays(member.node(), member.layout->node_of(peer));
+  if (relays.empty()) return;
+  const NodeId node = relays[(member.self + state.turn++) % relays.size()];
+  sink.send(
+      member.members[member.layout->ranks_on(node).back()],
+      encode(IndirectProbe{IndirectProbe::Leg::kToRelay, member.id, member.members[peer], now}));
+}
+
+void IndirectProbes::handle_answer(Rank peer, Time sent_at, Time now) {
+  const auto found = peers_.find(peer);
+  if (found == peers_.end() || sent_at > now) return;
+  found->second.vouched_at = std::max(found->second.vouched_at, sent_at);
+}
+
+Duration IndirectProbes::unvouched(Rank peer, Time now) {
+  if (!began_at_) began_at_ = now;
+  const auto found = peers_.find(peer);
+  return now - (found == peers_.end() ? *began_at_ : found->second.vouched_at);
+}
+
+void pass_on(IndirectProbe indirect, JobRank from, DatagramSink& sink) {
+  const bool turns_back = indirect.leg == IndirectProbe::Leg::kToPeer;
+  const JobRank to = turns_back ? from : std::exchange(indirect.far_end, from);
+  indirect.leg = static_cast<IndirectProbe::Leg>(static_cast<uint8_t>(indirect.leg) + 1);
+  sink.send(to, encode(indirect));
+}
+
+}  // namespace lc::protocol::recovery

@@ -1,0 +1,46 @@
+#include "protocol/detection/node_probe.hpp"
+
+namespace lc::protocol::recovery {
+
+namespace {
+
+// Most silences are a busy core's. One answer is enough then, and waking every rank would add to
+// it.
+constexpr size_t kFirstProbed = 4;
+
+}  // namespace
+
+void NodeProbe::note_silence(Duration left, const Timing& timing, Time now) {
+  if (left > timing.silence - timing.indirect) {
+    state_ = State::kIdle;
+    return;
+  }
+  if (state_ == State::kIdle) {
+    state_ = State::kProbing;
+    began_at_ = now;
+    widens_at_ = now + timing.heartbeat;
+    ends_at_ = now + timing.shortest_node_probe;
+  }
+  ends_at_ = std::max(ends_at_, now + left);
+}
+
+Time NodeProbe::advance(const Membership& member, NodeId node, Detector& detector, Time now) {
+  if (state_ != State::kProbing) return kNever;
+  const std::span<const Rank> ranks = member.layout->ranks_on(node);
+  const auto answered = [&](Rank rank) {
+    return detector.heard_since(member.members[rank], began_at_);
+  };
+  if (std::ranges::any_of(ranks, answered)) {
+    state_ = State::kAnswered;
+  } else if (now >= ends_at_) {
+    state_ = State::kFoundNobody;
+  } else {
+    const size_t count = now < widens_at_ ? std::min(ranks.size(), kFirstProbed) : ranks.size();
+    for (const Rank rank : ranks.first(count))
+      detector.probe_now_and_then(member.members[rank], now);
+    return ends_at_;
+  }
+  return kNever;
+}
+
+}  // namespace lc::protocol::recovery

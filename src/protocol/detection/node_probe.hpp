@@ -1,0 +1,32 @@
+#pragma once
+
+// Tells a silent node from a silent rank. Only one rank of a neighbour on the ring sends heartbeats
+// here, so while that one's silence runs its course, all the others are probed too. If none has
+// answered by its end, the node can be accused (see Accusations).
+//
+// A node probe that has begun goes on after the heartbeats have stopped for a recovery. It costs a
+// paused rank's buffer only a few datagrams.
+
+#include "protocol/detection/detector.hpp"
+#include "protocol/recovery/membership.hpp"
+
+namespace lc::protocol::recovery {
+
+class NodeProbe {
+ public:
+  // `left` is how much longer the watched rank may stay silent, with nobody vouching for it.
+  void note_silence(Duration left, const Timing& timing, Time now);
+  // Sends the probes that are due, and returns when to call it again.
+  Time advance(const Membership& member, NodeId node, Detector& detector, Time now);
+  bool found_nobody() const { return state_ == State::kFoundNobody; }
+
+ private:
+  enum class State : uint8_t { kIdle, kProbing, kAnswered, kFoundNobody };
+
+  State state_ = State::kIdle;
+  Time began_at_{};
+  Time widens_at_{};  // To all ranks.
+  Time ends_at_{};
+};
+
+}  // namespace lc::protocol::recovery

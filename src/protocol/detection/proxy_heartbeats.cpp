@@ -1,0 +1,49 @@
+#include "protocol/detection/proxy_heartbeats.hpp"
+
+namespace lc::protocol::recovery {
+
+void ProxyHeartbeats::cover(const Membership& member, Time real_now) {
+  const uint32_t count = member.local_ranks().size();
+  for (uint32_t i = 0; i < std::min(kLocalRanksWatched, count - 1); ++i) {
+    cover(member, member.watched_index(i), real_now);
+  }
+  for (uint32_t lane = 0; lane < std::min(kLanes, count); ++lane) cover(member, lane, real_now);
+}
+
+void ProxyHeartbeats::cover(const Membership& member, uint32_t index, Time real_now) {
+  RecoveryBoard board = member.board();
+  if (!is_overdue(member, board.pulse(index), real_now)) return;
+  const Rank rank = member.local_ranks()[index];
+  const JobRank process = member.members[rank];
+  const auto [answer, fresh] = running_.try_emplace(process);
+  if (fresh) answer->second = is_running_(process);
+  if (!answer->second) return;
+  const std::vector<Rank> partners = member.partners_of(rank);
+  for (const Rank partner : partners) owed_.emplace(process, member.members[partner]);
+  // Heartbeats must fall due again within a round, or a few lost ones would be a silence.
+  const Duration lasts = partners.empty() ? timing_.proxy : timing_.heartbeat * 3 / 4;
+  board.beat(index, real_now + lasts - timing_.proxy);
+}
+
+bool ProxyHeartbeats::needs_deputy(const Membership& member, Time real_now) const {
+  const RecoveryBoard board = member.board();
+  const uint32_t self = member.layout->local_index(member.self);
+  for (uint32_t index = 0; index < self; ++index) {
+    if (!is_overdue(member, board.pulse(index), real_now)) return false;
+  }
+  return self >= kLanes;
+}
+
+// A rank that is still starting needs nobody, and the kernel would be asked again and again.
+bool ProxyHeartbeats::is_overdue(const Membership& member, Time pulse, Time real_now) const {
+  return real_now - pulse >= timing_.proxy && !(pulse == Time(0) && member.starting);
+}
+
+void ProxyHeartbeats::finish_round(DatagramSink& sink, Time real_now) {
+  for (const auto& [starved, to] : std::exchange(owed_, {})) {
+    sink.send(to, encode(ProxyHeartbeat{starved, real_now}));
+  }
+  running_.clear();
+}
+
+}  // namespace lc::protocol::recovery

@@ -1,0 +1,85 @@
+#pragma once
+
+// Measures the queue in front of a node's link from the stamps of what arrives, without a message
+// of its own.
+//
+// A stamp's *lag* is how far it is behind this node's clock: the way here, plus an unknown offset.
+// The excess over the least lag from that peer is time spent waiting, and the least lags of the two
+// directions add up to the round trip. Three kinds of waiting are not this link's queue, and are
+// left out: behind the sender's own backlog, for this node's driver to read, and through a long
+// silence. (A queue delivers steadily. After a machine has stalled, everything comes at once.)
+
+#include <algorithm>
+#include <array>
+#include <unordered_map>
+
+#include "protocol/flow/pacing.hpp"
+
+namespace lc::protocol {
+
+class QueueEstimator {
+ public:
+  void observe(Time now, JobRank from, const Stamp& stamp, uint64_t payload_bytes);
+  void handle_caught_up(Time time) { caught_up_ = time; }
+  Duration least_lag(JobRank peer) const;
+
+  // The least of the latest few payloads, so that one slow sender does not count.
+  Duration queue_delay() const { return std::ranges::min(delays_); }
+  // The part of it that this node's own payloads do not explain: it is other people's traffic.
+  Duration foreign_delay() const { return std::ranges::min(foreign_delays_); }
+  // Whether enough has arrived for the rest to mean anything.
+  bool ready() const { return bytes_per_ns_ > 0; }
+  Duration round_trip() const { return round_trip_; }
+  // The means of the latest payloads, and of what their senders had ahead of them.
+  uint64_t payload_bytes() const { return payload_bytes_; }
+  uint64_t backlog_bytes() const { return backlog_bytes_; }
+  // Whether packets pass through software that shares the cores, such as a tunnel's daemon. Their
+  // delays then come from scheduling and differ by path, and are no queue that pacing could
+  // shorten.
+  bool tunnelled() const { return idle_round_trip_ >= kLeastTunnelRoundTrip; }
+  // These two are for the link at its best.
+  Duration time_for(uint64_t bytes) const;
+  uint64_t bytes_in(Duration time) const { return bytes_per_ns_ * time.count(); }
+
+ private:
+  static constexpr size_t kSamples = 3;
+  // The kernel's TCP through a switch takes a quarter of this, and tunnels twice as much.
+  static constexpr Duration kLeastTunnelRoundTrip = std::chrono::microseconds(200);
+
+  struct Arrival {
+    Time at;
+    uint64_t bytes;
+  };
+  // While a payload was waiting.
+  struct Meanwhile {
+    uint64_t payloads = 0;
+    uint64_t bytes = 0;
+    Duration longest_silence{0};
+  };
+  struct Path {
+    Duration least_lag;
+    Time heard;
+  };
+
+  Duration excess_lag(Time now, JobRank from, const Stamp& stamp);
+  Meanwhile arrivals_since(Time since, Time now) const;
+  void measure_rate(Time now, uint64_t bytes);
+
+  std::unordered_map<JobRank, Path> paths_;
+  Time caught_up_{0};
+  Duration round_trip_{0};
+  std::optional<Duration> idle_round_trip_;  // The least so far: congestion must not count.
+  std::array<Duration, kSamples> delays_{};
+  std::array<Duration, kSamples> foreign_delays_{};
+  std::array<Arrival, 64> arrivals_{};
+  uint64_t payloads_ = 0;
+  uint64_t payload_bytes_ = 0;
+  uint64_t backlog_bytes_ = 0;
+
+  Time batch_start_{0};
+  uint64_t batch_bytes_ = 0;
+  std::array<float, 128> batch_rates_{};
+  double bytes_per_ns_ = 0;
+};
+
+}  // namespace lc::protocol

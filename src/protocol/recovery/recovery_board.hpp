@@ -1,0 +1,73 @@
+#pragma once
+
+// One rank's view of the memory through which a node's ranks take part in recovery together. Any of
+// them may be paused at any instruction, so each posts only to its own slot, and a slot has two
+// pages: the writer fills the one that is not on show, then turns to it by raising its version. A
+// reader copies the page on show, and starts again only if the version moved meanwhile.
+// All-zero bytes are a valid new board.
+
+#include <atomic>
+#include <optional>
+
+#include "protocol/recovery/recovery_state.hpp"
+
+namespace lc::protocol::recovery {
+
+class RecoveryBoard {
+ public:
+  static size_t bytes_for(uint32_t local_ranks, uint32_t rank_count);
+
+  // `self` and every `index` count the node's ranks from zero.
+  RecoveryBoard(std::span<std::byte> memory, uint32_t local_ranks, uint32_t rank_count,
+                uint32_t self);
+
+  // A sign of life that costs no datagram: when the rank last ran, but see ProxyHeartbeats.
+  void beat(uint32_t index, Time real_now) {
+    slot(index).pulse.store(real_now, std::memory_order_relaxed);
+  }
+  Time pulse(uint32_t index) const { return slot(index).pulse.load(std::memory_order_relaxed); }
+
+  // Posts and reads are sequentially consistent: of two ranks that each post and then read the
+  // other's slot, at least one sees the other's post.
+  void post(ByteView bytes);
+  // Zero until the first post.
+  uint64_t version(uint32_t index) const { return slot(index).version.load(); }
+  // Returns the version that it copied.
+  uint64_t read(uint32_t index, Bytes& bytes) const;
+
+  // The rank that speaks for the node keeps raising this number. Two speakers only waste datagrams.
+  uint64_t lease() const { return header().lease.load(); }
+  bool renew_lease(uint64_t seen) { return header().lease.compare_exchange_strong(seen, seen + 1); }
+
+  // What has lately come over the node's link. See IngressMonitor.
+  struct Link {
+    std::atomic<Time> data_at;
+    std::atomic<Time> sent_at;     // Of the newest heartbeat from any partner.
+    std::atomic<Duration> waited;  // From the suspect's last heartbeat, as sent, to the alarm.
+  };
+  Link& link() const { return header().link; }
+
+ private:
+  struct alignas(kCacheLineBytes) Header {
+    std::atomic<uint64_t> lease;
+    Link link;
+  };
+  struct alignas(kCacheLineBytes) Slot {
+    std::atomic<Time> pulse;
+    std::atomic<uint64_t> version;
+  };
+  // Its length in bytes, then its contents. Pages lie behind all the slots, where a run without
+  // faults never touches them.
+  using Page = std::span<std::atomic<uint64_t>>;
+
+  Header& header() const { return *reinterpret_cast<Header*>(memory_); }
+  Slot& slot(uint32_t index) const { return reinterpret_cast<Slot*>(&header() + 1)[index]; }
+  Page page(uint32_t index, uint64_t version) const;
+
+  std::byte* memory_;
+  uint32_t local_ranks_;
+  uint32_t page_words_;
+  uint32_t self_;
+};
+
+}  // namespace lc::protocol::recovery

@@ -1,0 +1,102 @@
+#pragma once
+
+// All that recovery has to say about one communicator is one value, which only ever grows: two
+// copies merge into one that knows what either knew, in any order and any number of times. So there
+// is one message, "here is what I know", and it may be lost, repeated, reordered or relayed by
+// anyone. It has three parts.
+//
+// The *facts* need no quorum. They come from frozen ledgers, and bound the last success.
+// The *roll call* finds out who is still there.
+// The *ballot* is single-decree Paxos among the committee's seats, deciding one Verdict. A promise
+// normally reports what its seat has accepted. Here it travels with the highest proposal known,
+// which is at least as high, and so is just as safe to propose again.
+
+#include <limits>
+#include <optional>
+#include <utility>
+
+#include "protocol/core/failure.hpp"
+#include "protocol/core/ledger.hpp"
+#include "protocol/recovery/accusations.hpp"
+#include "protocol/recovery/rank_set.hpp"
+
+namespace lc::protocol::recovery {
+
+using Seats = uint32_t;  // A bit for each seat of the committee.
+
+// A round number above the rank that owns the ballot. Zero is no ballot.
+using Ballot = uint64_t;
+constexpr Ballot ballot_after(Ballot ballot, Rank owner) {
+  return ((ballot >> 32) + 1) << 32 | owner;
+}
+constexpr uint32_t round_of(Ballot ballot) { return ballot >> 32; }
+constexpr Rank owner_of(Ballot ballot) { return static_cast<Rank>(ballot); }
+
+struct Verdict {
+  Seq last_success = 0;
+  // False if some rank is known to have given up waiting, and so could not join the survivors.
+  bool binding = false;
+  Complaint complaint{LC_CAUSE_NONE};
+
+  bool operator==(const Verdict&) const = default;
+};
+
+struct RecoveryState {
+  static constexpr Seq kUnbounded = std::numeric_limits<Seq>::max();
+
+  Seq committed = 0;         // Operations up to here succeed everywhere.
+  Seq ceiling = kUnbounded;  // Some node will never acknowledge more, so all later ones fail.
+  std::optional<Seq> voted;  // By a frozen witness: no commit is higher, no acknowledgement lower.
+  // The small results that end at `results_end`, which is the highest number known to have been
+  // acknowledged by all. They are all that any node can lack up to there.
+  Seq results_end = 0;
+  std::vector<Bytes> results;
+  bool ended = false;   // A rank has freed the communicator, and `committed` is its last operation.
+  bool urgent = false;  // See Timing.
+  // A rank has given up waiting for the verdict, and fails the operations after this one.
+  Seq abandoned_after = kUnbounded;
+
+  Seats awake = 0;  // Frozen, and so taking part.
+  // These three are dropped once there is a proposal, as no new one will be made up.
+  RankSet present;  // Ranks that have heard from a majority of the seats.
+  Accusations accusations;
+  Complaint complaint{LC_CAUSE_NONE};
+
+  Ballot ballot = 0;
+  Seats promised = 0;   // To `ballot`.
+  Ballot proposed = 0;  // The ballot of `proposal`.
+  Verdict proposal;
+  Seats accepted = 0;    // `proposal`, in the ballot `proposed`.
+  bool decided = false;  // A majority has accepted `proposal`.
+
+  // Each returns whether anything was learned, and changes nothing if it throws.
+  bool merge(const RecoveryState& other);
+  bool complain(const Complaint& other);
+
+  void propose(Ballot in_ballot, Verdict verdict);
+
+  bool abandoned() const { return abandoned_after != kUnbounded; }
+  // Nothing more needs to be learned.
+  bool conclusive() const { return decided || ended; }
+  // A last success that contradicts no past or future commit, if the facts give one.
+  std::optional<Seq> safe_last_success() const;
+  // What a rank must return if it stops waiting now. One that `shares_doubt` fails what others have
+  // given up on, unless a quorum has agreed otherwise.
+  Outcome outcome(bool shares_doubt = false) const;
+  // Whether it names only ranks below `rank_count`.
+  bool fits(uint32_t rank_count) const;
+
+  void encode(WireWriter& out) const;
+  static std::optional<RecoveryState> decode(ByteView bytes);
+
+  bool operator==(const RecoveryState&) const = default;
+};
+
+// No encoded RecoveryState that `fits` is longer: numbers, lengths and accusations, results, a
+// detail and two sets.
+constexpr size_t max_state_bytes(uint32_t rank_count) {
+  return 256 + most_carried_bytes(kLongestSmallBytes) + Complaint::kMaxDetailBytes +
+         2 * round_up(rank_count, 64) / 8;
+}
+
+}  // namespace lc::protocol::recovery

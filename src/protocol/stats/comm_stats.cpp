@@ -1,0 +1,48 @@
+#include "protocol/stats/comm_stats.hpp"
+
+namespace lc::protocol {
+
+namespace {
+// Listing the trials takes microseconds, so a search that has come to rest is seldom asked.
+constexpr uint64_t kOperationsBetweenListings = 32;
+}  // namespace
+
+void CommStats::add(const Layout& layout, const Observation& seen, Duration round_trip) {
+  late_threshold = round_trip;
+  const Duration queued = std::clamp(seen.queue.delay, Duration(0), Arrivals::kLongest);
+  // A report that stood in a queue makes its ranks look that much later.
+  const Duration resolution = round_trip + queued;
+  const Arrivals arrivals = seen.arrivals.shifted(Duration(0));
+  if (arrivals.rank < layout.rank_count() && arrivals.longest_wait() > resolution) {
+    waited = std::min(waited, Duration::max() / 4) + arrivals.longest_wait();
+    if (arrivals.rank_cost() > resolution) late_ranks.add(arrivals.rank, arrivals.rank_cost());
+    if (arrivals.node_cost() > resolution)
+      late_nodes.add(layout.node_of(arrivals.rank), arrivals.node_cost());
+  }
+  if (seen.queue.node < layout.node_count() && queued > round_trip)
+    queues.add(seen.queue.node, queued);
+  const auto [from, to] = seen.damaged;
+  if (from != to && std::max(from, to) < layout.node_count())
+    damaged_links.add(uint64_t{from} << 32 | to, Duration(1));
+}
+
+void CommStats::note_choice(const Operation& operation, const Selector& selector) {
+  if (operation.call.kind != Kind::kAllreduce || !operation.is_bulk()) return;
+  const uint64_t bytes = operation.call.count * operation.element_bytes();
+  Choice& choice = choices[size_class(bytes)];
+  choice.straggler_in_use = operation.plan.straggler != Plan::kNoStraggler;
+  if (choice.straggler_in_use) {
+    choice.straggler = operation.plan.straggler;
+    ++choice.with_straggler;
+  }
+  if (++choice.operations % kOperationsBetweenListings != 0 && choice.settled) return;
+  choice.bytes = bytes;
+  choice.settled = selector.settled(bytes);
+  std::vector<Selector::Trial> trials = selector.trials(bytes);
+  std::ranges::sort(trials, {},
+                    [](auto& trial) { return std::pair(!trial.favourite, trial.exposed); });
+  trials.resize(choice.trials.size());
+  std::ranges::copy(trials, choice.trials.begin());
+}
+
+}  // namespace lc::protocol

@@ -1,0 +1,40 @@
+#pragma once
+
+// What the commits of a communicator have told one node, added up for `latecomer status`. Nothing
+// depends on it. It has one writer, and all-zero bytes are a valid new tally.
+
+#include "protocol/commit/absence_query.hpp"
+#include "protocol/core/observation.hpp"
+#include "protocol/plan/selector.hpp"
+#include "protocol/stats/heavy_hitters.hpp"
+
+namespace lc::protocol {
+
+struct CommStats {
+  // For the allreduces of one size class.
+  struct Choice {
+    uint64_t operations;
+    uint64_t bytes;  // Of the latest.
+    bool settled;
+    uint64_t with_straggler;  // So many of the operations named one,
+    NodeId straggler;         // and the latest of those this node.
+    bool straggler_in_use;    // In the latest operation.
+    // The favourite, then the quickest of its rivals. Unused ones have no samples.
+    std::array<Selector::Trial, 6> trials;
+  };
+
+  // Lateness that cannot be told from the network's own delays does not count.
+  void add(const Layout& layout, const Observation& seen, Duration round_trip);
+  void note_choice(const Operation& operation, const Selector& selector);
+
+  Duration waited;  // From the first arrival to the last, over all operations.
+  Duration late_threshold;
+  HeavyHitters late_ranks;
+  HeavyHitters late_nodes;
+  HeavyHitters queues;         // By node: its delay, whenever that was the longest.
+  HeavyHitters damaged_links;  // By the sender's node times 2^32, plus the receiver's.
+  std::array<Choice, kSizeClasses> choices;
+  Absentees absentees;
+};
+
+}  // namespace lc::protocol

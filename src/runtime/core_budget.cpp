@@ -1,0 +1,56 @@
+#include "runtime/core_budget.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "base/cache.hpp"
+#include "engine/rules.hpp"
+
+namespace lc::runtime {
+
+namespace {
+
+using namespace std::chrono_literals;
+
+// Other programs may want the core even if this job does not.
+constexpr Duration kSpinBeforeYielding = 20us;
+
+}  // namespace
+
+CoreBudget CoreBudget::of(const bootstrap::Roster& roster) {
+  const uint32_t own_node = roster.node_of[roster.self];
+  CoreBudget core_budget;
+  cpu_set_t machine_cpus{};
+  std::set<uint32_t> nodes;
+  int ranks = 0;
+  for (JobRank rank = 0; rank < roster.cards.size(); ++rank) {
+    const uint32_t node = roster.node_of[rank];
+    if (roster.hosts[node] != roster.hosts[own_node]) continue;
+    ++ranks;
+    nodes.insert(node);
+    cpu_set_t cpus{};
+    if (::sched_getaffinity(roster.cards[rank].pid, sizeof cpus, &cpus) != 0) continue;
+    CPU_OR(&machine_cpus, &machine_cpus, &cpus);
+    if (node == own_node) CPU_OR(&core_budget.node_cpus, &core_budget.node_cpus, &cpus);
+  }
+  const int cores = CPU_COUNT(&machine_cpus);
+  const int engines = roster.hosts.size() > 1 ? nodes.size() : 0;
+  core_budget.own_core = ranks <= cores;
+  core_budget.spare_cores = ranks + engines <= cores;
+  core_budget.node_cores = std::max<int>(1, cores / nodes.size());
+  return core_budget;
+}
+
+bool Spinner::spin(Time now) {
+  idle_since_ = std::min(idle_since_, now);
+  const Duration idle = now - idle_since_;
+  if (idle > engine::spin_time(own_core_)) return false;
+  if (own_core_ && idle < kSpinBeforeYielding) {
+    relax();
+  } else {
+    ::sched_yield();
+  }
+  return true;
+}
+
+}  // namespace lc::runtime

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <sched.h>
+
+#include "bootstrap/roster.hpp"
+
+namespace lc::runtime {
+
+// How the job's threads on this machine compare with the cores that they may use.
+struct CoreBudget {
+  static CoreBudget of(const bootstrap::Roster& roster);
+
+  bool own_core = true;     // There is a core for each rank...
+  bool spare_cores = true;  // ...and one more for each engine's thread.
+  // This node's share of the machine's cores: more threads than this cannot work at once.
+  int node_cores = 1;
+  // All that this node's ranks may run on.
+  cpu_set_t node_cpus{};
+};
+
+// Decides, for a thread that has found nothing to do, whether to look again or to sleep.
+class Spinner {
+ public:
+  // `own_core` is whether the thread has a core to itself.
+  explicit Spinner(bool own_core) : own_core_(own_core) {}
+
+  void note_progress() { idle_since_ = kNever; }
+  // Pauses briefly and returns true, or returns false once it is time to sleep.
+  bool spin(Time now);
+
+ private:
+  bool own_core_;
+  Time idle_since_ = kNever;
+};
+
+}  // namespace lc::runtime

@@ -1,0 +1,74 @@
+#include "runtime/failure_monitor.hpp"
+
+#include <algorithm>
+
+#include "base/out_of_memory.hpp"
+#include "protocol/recovery/withdrawals.hpp"
+
+namespace lc::runtime {
+
+FailureMonitor::~FailureMonitor() {
+  insist([&] { process_.watchdog().leave(group_->id()); });
+  if (has_successor() && !successor_taken_)
+    insist([&] { process_.watchdog().withdraw(group_->id()); });
+}
+
+void FailureMonitor::begin(bool starting) { process_.watchdog().watch(registration(starting)); }
+
+bool FailureMonitor::has_successor() const {
+  return outcome_known_ && outcome_.agreed &&
+         !std::ranges::binary_search(outcome_.complaint.blamed, group_->info.rank);
+}
+
+std::shared_ptr<FailureMonitor> FailureMonitor::take_successor() {
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(successor_taken_, true)) return nullptr;
+  make_successor();
+  return std::move(successor_);
+}
+
+Watchdog::Registration FailureMonitor::registration(bool starting) {
+  shm::CommMemory& memory = *group_->memory;
+  const auto on_outcome = [this](protocol::Outcome outcome) {
+    outcome_ = std::move(outcome);
+    outcome_known_ = true;
+    group_->memory->header().wait_queue.wake();
+  };
+  return {.id = group_->id(),
+          .self = group_->info.rank,
+          .layout = group_->info.layout,
+          .members = group_->members,
+          .ledger = &memory.ledger(),
+          .shared = memory.recovery(),
+          .starting = starting,
+          .on_outcome = on_outcome,
+          .on_join_request = [this] { return join_successor(); }};
+}
+
+// The control thread must not wait for a program that is shrinking, and may have lost its core.
+std::optional<Watchdog::Registration> FailureMonitor::join_successor() {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock || successor_taken_ || !has_successor()) return std::nullopt;
+  try {
+    make_successor();
+  } catch (const std::exception&) {
+    return std::nullopt;  // The shrink will meet the same error, and report it.
+  }
+  return successor_->registration(false);
+}
+
+void FailureMonitor::make_successor() {
+  if (successor_) return;
+  std::vector<JobRank> survivors;
+  for (Rank rank = 0; rank < group_->members.size(); ++rank) {
+    if (!std::ranges::binary_search(outcome_.complaint.blamed, rank))
+      survivors.push_back(group_->members[rank]);
+  }
+  const shm::CommMemory::Place& place = group_->memory->place();
+  successor_ = std::make_shared<FailureMonitor>(
+      process_,
+      make_group(process_, protocol::recovery::id_after_shrink(group_->id()), std::move(survivors),
+                 {place.file, place.generation + 1}, group_->info.algorithm));
+}
+
+}  // namespace lc::runtime

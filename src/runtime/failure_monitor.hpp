@@ -1,0 +1,51 @@
+#pragma once
+
+// One process's watch over one communicator, and the outcome that it brings.
+//
+// After a failure, a survivor may call lc_comm_shrink minutes later than another. The early ones
+// need it meanwhile, to watch its neighbours and to make up a quorum, or a second loss would go
+// unnoticed or could not be agreed on. So the monitor over the *successor* begins as soon as
+// anybody asks about it, without the program, and the shrink takes it over.
+
+#include "runtime/group.hpp"
+#include "runtime/process.hpp"
+
+namespace lc::runtime {
+
+class FailureMonitor {
+ public:
+  FailureMonitor(Process& process, std::shared_ptr<const Group> group)
+      : process_(process), group_(std::move(group)) {}
+  FailureMonitor(const FailureMonitor&) = delete;
+  // Withdraws from a successor that was not taken.
+  ~FailureMonitor();
+
+  // Unless it has begun already. `starting` is for the job's first communicator.
+  void begin(bool starting);
+
+  const std::shared_ptr<const Group>& group() const { return group_; }
+  // Null until it is known.
+  const protocol::Outcome* outcome() const { return outcome_known_ ? &outcome_ : nullptr; }
+  // Whether an agreed verdict lets this rank go on.
+  bool has_successor() const;
+  // Returns null the second time.
+  std::shared_ptr<FailureMonitor> take_successor();
+
+ private:
+  Watchdog::Registration registration(bool starting);
+  std::optional<Watchdog::Registration> join_successor();
+  void make_successor();
+
+  Process& process_;
+  std::shared_ptr<const Group> group_;
+
+  // Written once, by the watchdog.
+  protocol::Outcome outcome_;
+  std::atomic<bool> outcome_known_ = false;
+
+  std::mutex mutex_;
+  std::shared_ptr<FailureMonitor> successor_;
+  bool successor_taken_ = false;
+};
+
+}  // namespace lc::runtime

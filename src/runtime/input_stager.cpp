@@ -1,0 +1,212 @@
+#include "runtime/input_stager.hpp"
+
+#include <cstring>
+#include <utility>
+
+#include "base/cache.hpp"
+#include "base/error.hpp"
+#include "shm/halo_table.hpp"
+#include "shm/op_state.hpp"
+
+namespace lc::runtime {
+
+using protocol::ElementRange;
+using protocol::Kind;
+using protocol::Operation;
+using shm::Address;
+
+namespace {
+
+// Among this many ranks, whoever folds a staged piece seldom shares a cache with its writer, and
+// reads it sooner from memory.
+constexpr uint32_t kRanksBeyondOneCache = 8;
+
+shm::BlockPool& made(std::unique_ptr<shm::BlockPool>& pool) {
+  if (!pool) pool = std::make_unique<shm::BlockPool>();
+  return *pool;
+}
+
+// Only an allreduce reads a library buffer in place, because only its result shows that the input
+// is no longer needed.
+bool may_read_in_place(const shm::CommInfo& info, const protocol::Ledger& ledger, Seq seq,
+                       const Operation& operation) {
+  const protocol::Layout& layout = *info.layout;
+  if (engine::passes_through(layout, info.node(), info.algorithm, operation))
+    return engine::sends_in_place(layout, ledger, seq, operation);
+  return operation.is_bulk() && operation.call.kind == Kind::kAllreduce;
+}
+
+}  // namespace
+
+InputStager::InputStager(Process& process, const Group& group, shm::SmallExchange& exchange)
+    : process_(process),
+      group_(group),
+      memory_(*group.memory),
+      exchange_(exchange),
+      local_index_(group.layout().local_index(group.info.rank)) {}
+
+bool InputStager::slot_free() {
+  const auto is_free = [&] { return last_posted_ < completed_by_all_ + protocol::kWindow; };
+  completed_by_all_ = std::max(completed_by_all_, exchange_.completed_by_all());
+  if (is_free()) return true;
+  completed_by_all_ = memory_.completed_by_all();
+  if (is_free()) return true;
+  memory_.header().slot_wanted = true;
+  completed_by_all_ = memory_.completed_by_all();
+  return is_free();
+}
+
+Posted InputStager::post(Request& request, const Operation& operation, Time now) {
+  const Seq seq = last_posted_ + 1;
+  const protocol::Call& call = operation.call;
+  const ElementRange own = call.input_of(group_.info.rank, group_.layout().rank_count());
+  const ElementRange given = own & operation.elements();
+  const size_t size = operation.element_bytes();
+  const ByteView source = given.count == 0 ? ByteView()
+                                           : ByteView(request.in + (given.first - own.first) * size,
+                                                      given.count * size);
+
+  exchanged_[seq % protocol::kWindow] = exchange_.carries(operation);
+  if (exchanged_[seq % protocol::kWindow]) return exchange(request, operation, source, now);
+  if (exchange_.in_use()) memory_.ledger().commit_through(exchange_.last_decided());
+
+  std::optional<uint64_t> in_heap;
+  if (may_read_in_place(group_.info, memory_.ledger(), seq, operation))
+    in_heap = process_.heap().offset_of(source);
+  const bool staged = !shm::fits_entry(operation) && !in_heap && !source.empty();
+  Address input{Address::kHeap, local_index_, in_heap.value_or(0)};
+  if (call.kind == Kind::kHalo) input = stage_halo(seq, request);
+  if (staged)
+    input = made(staging_).lend(memory_.file(), source.size(), seq, over_for_engine()).address;
+
+  const uint32_t ticket = memory_.slot(seq).tickets.fetch_add(1) % memory_.local_ranks();
+  if (ticket == 0) open(seq, operation);
+  if (group_.info.single_node() && ticket + 1 == memory_.local_ranks() &&
+      operation.piece_count() == 1) {
+    memory_.prefetch_for_folding(seq, operation.small_result_bytes());
+  }
+  shm::Entry& entry = memory_.entry(seq, ticket);
+  if (shm::fits_entry(operation) && !source.empty()) {
+    std::memcpy(entry.small_input.data(), source.data(), source.size());
+    input = memory_.control_address(&entry.small_input);
+  }
+  entry.operation = operation;
+  entry.local_index = local_index_;
+  entry.input = input;
+  entry.entered = now;
+  entry.stride = next_stride(call, now);
+  entry.ready_pieces.store(staged ? 0 : operation.piece_count(), std::memory_order_relaxed);
+  if (exchange_.in_use()) exchange_.post(seq, call, {}, now, entry.stride);
+  entry.seq.store(seq);
+  last_posted_ = seq;
+  process_.paths().record({group_.id(), seq, "entered"});
+
+  announce(operation.is_bulk());
+  if (call.kind == Kind::kHalo && memory_.ledger().awaited_locally(seq))
+    memory_.header().wait_queue.wake();
+  if (staged) stage_pieces(entry, source.data(), given);
+  return {seq, operation, &request, ticket, in_heap && request.in == request.out};
+}
+
+Posted InputStager::exchange(Request& request, const Operation& operation, ByteView input,
+                             Time now) {
+  const Seq seq = last_posted_ + 1;
+  process_.paths().record({group_.id(), seq, "entered"});
+  exchange_.post(seq, operation.call, input, now, next_stride(operation.call, now));
+  last_posted_ = seq;
+  shm::WaitQueue& wait_queue = memory_.header().wait_queue;
+  if (wait_queue.has_sleepers() && exchange_.all_entered(seq)) wait_queue.wake();
+  return {.seq = seq, .operation = operation, .request = &request, .exchanged = true};
+}
+
+// Whoever writes the program's output is late for the last barrier, which delays no work.
+Duration InputStager::next_stride(const protocol::Call& call, Time now) {
+  return call.kind == Kind::kFree ? Duration(0) : now - std::exchange(last_entered_, now);
+}
+
+Seq InputStager::over_for_engine() const {
+  return memory_.ledger().reusable(memory_.ledger().committed());
+}
+
+Seq InputStager::over_for_all() const {
+  return memory_.ledger().reusable(memory_.completed_by_all());
+}
+
+void InputStager::open(Seq seq, const Operation& operation) {
+  shm::Slot& slot = memory_.slot(seq);
+  const uint32_t pieces = operation.piece_count();
+  const uint32_t ranks = memory_.local_ranks();
+  protocol::FoldBoard(slot.counters, std::span(slot.cells).first(pieces), ranks).reset();
+  const bool scheduled = group_.info.is_scheduled(operation);
+  if (!scheduled && shm::fits_entry(operation)) return;
+
+  await_earlier_openers(seq);
+  for (auto& stored : std::span(slot.stored).first(pieces))
+    stored.store(false, std::memory_order_relaxed);
+  shm::SharedHeader& header = memory_.header();
+  const uint64_t partial_bytes = 2 * pieces * partial_stride_bytes(group_.info, operation);
+  slot.partials =
+      header.partials.lend(memory_.file(), partial_bytes, seq, over_for_engine()).address;
+  if (!scheduled) return;
+
+  const bool shared = operation.call.shared_result;
+  if (shared && operation.first > 0) {
+    const shm::Slot& previous = memory_.slot(seq - 1);
+    slot.result = previous.result + memory_.entry(seq - 1, 0).operation.bytes();
+    slot.result_block = previous.result_block;
+    return;
+  }
+  const uint64_t bytes =
+      shared ? operation.call.count * operation.element_bytes() : operation.bytes();
+  const auto loan =
+      header.results.lend(memory_.file(), bytes, seq, over_for_all(), shared ? ranks : 0);
+  slot.result = loan.address;
+  slot.result_block = loan.block;
+}
+
+// This is how openers take turns with the pools. An opener is a few instructions from publishing,
+// unless it has been paused.
+void InputStager::await_earlier_openers(Seq seq) {
+  for (Seq earlier = memory_.ledger().committed() + 1; earlier < seq; ++earlier) {
+    while (!exchanged_[earlier % protocol::kWindow] && !memory_.is_open(earlier)) {
+      if (memory_.ledger().frozen()) throw Error(LC_ERR_FAILED, "the communicator has failed");
+      std::this_thread::yield();
+    }
+  }
+}
+
+Address InputStager::stage_halo(Seq seq, const Request& request) {
+  const uint64_t bytes = shm::HaloTable::bytes_needed(request.sends, request.receives.size());
+  const Address table =
+      made(halo_staging_).lend(memory_.file(), bytes, seq, over_for_all()).address;
+  shm::HaloTable::write(memory_, table, request.sends, request.receives);
+  return table;
+}
+
+// Piece by piece, so that the others can fold the first while this rank copies the rest.
+void InputStager::stage_pieces(shm::Entry& entry, const std::byte* source, ElementRange given) {
+  const Operation& operation = entry.operation;
+  const size_t size = operation.element_bytes();
+  std::byte* staging = memory_.at(entry.input, given.count * size).data();
+  const protocol::PieceOrder order(operation, group_.layout().node_count(), group_.info.node(),
+                                   group_.info.algorithm);
+  const bool far = memory_.local_ranks() >= kRanksBeyondOneCache && operation.piece_count() > 1;
+  const Route route = far ? Route::kToMemory : Route::kThroughCache;
+  for (uint32_t position = 0; position < operation.piece_count(); ++position) {
+    const ElementRange part = operation.piece(order.piece_at(position)) & given;
+    const uint64_t offset = (part.first - given.first) * size;
+    if (part.count > 0) copy_lines(staging + offset, {source + offset, part.count * size}, route);
+    entry.ready_pieces.store(position + 1);
+    announce(operation.is_bulk());
+  }
+}
+
+// A bulk operation that everyone has entered has work for every core. This rank's is one.
+void InputStager::announce(bool bulk) {
+  if (!group_.info.single_node()) memory_.engine_host().wake_engine();
+  if (bulk && memory_.slot(last_posted_).tickets.load() % memory_.local_ranks() == 0) {
+    memory_.header().wait_queue.wake(process_.core_budget().node_cores - 1);
+  }
+}
+
+}  // namespace lc::runtime

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <bitset>
+
+#include "base/clock.hpp"
+#include "runtime/group.hpp"
+#include "runtime/process.hpp"
+#include "runtime/request.hpp"
+#include "shm/small_exchange.hpp"
+
+namespace lc::runtime {
+
+// Enters one rank into operations: puts its input where the node can read it, and tells the node.
+class InputStager {
+ public:
+  InputStager(Process& process, const Group& group, shm::SmallExchange& exchange);
+
+  Seq last_posted() const { return last_posted_; }
+  // Whether the next operation's slot is free. If not, the bell rings when it may be.
+  bool slot_free();
+  Posted post(Request& request, const protocol::Operation& operation, Time now);
+
+ private:
+  // Up to which operation the engine, or it and every local rank, needs no memory any more.
+  Seq over_for_engine() const;
+  Seq over_for_all() const;
+  Posted exchange(Request& request, const protocol::Operation& operation, ByteView input, Time now);
+  // See protocol/core/arrivals.hpp.
+  Duration next_stride(const protocol::Call& call, Time now);
+  void open(Seq seq, const protocol::Operation& operation);
+  void await_earlier_openers(Seq seq);
+  shm::Address stage_halo(Seq seq, const Request& request);
+  void stage_pieces(shm::Entry& entry, const std::byte* source, protocol::ElementRange given);
+  void announce(bool bulk);
+
+  Process& process_;
+  const Group& group_;
+  shm::CommMemory& memory_;
+  shm::SmallExchange& exchange_;
+  uint32_t local_index_;
+  Seq last_posted_ = 0;
+  Time last_entered_ = monotonic_now();
+  Seq completed_by_all_ = 0;                  // As last seen.
+  std::bitset<protocol::kWindow> exchanged_;  // By slot.
+  std::unique_ptr<shm::BlockPool> staging_;   // Both are made when first needed.
+  std::unique_ptr<shm::BlockPool> halo_staging_;
+};
+
+}  // namespace lc::runtime

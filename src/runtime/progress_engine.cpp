@@ -1,0 +1,345 @@
+#include "runtime/progress_engine.hpp"
+
+#include <sys/prctl.h>
+
+#include <utility>
+
+#include "base/clock.hpp"
+#include "base/error.hpp"
+#include "base/out_of_memory.hpp"
+#include "engine/rules.hpp"
+
+namespace lc::runtime {
+
+namespace {
+
+using namespace std::chrono_literals;
+using engine::kLinkCheckPeriod;
+using protocol::Urgency;
+
+// In case a rank was paused just before it rang the doorbell.
+constexpr Duration kLongestSleep = 100ms;
+// Far more than the barrier that opens a communicator can bring one node.
+constexpr size_t kMostUnexpected = 4096;
+
+protocol::Pacing pacing_from(const Settings& settings) {
+  if (const auto pacing = protocol::Pacing::parse(settings.pacing)) return *pacing;
+  throw Error(LC_ERR_ARGUMENT, "LATECOMER_PACING must be auto, off or a size such as 256K");
+}
+
+protocol::Pacer::Backlog backlog_of(const Settings& settings) {
+  using enum protocol::Pacer::Backlog;
+  return settings.transport == "tcp" ? kUntilLeft : kUntilAcknowledged;
+}
+
+net::Lane lane_of(Urgency urgency) {
+  if (urgency == Urgency::kExpress) return net::Lane::kExpress;
+  return urgency == Urgency::kControl ? net::Lane::kControl : net::Lane::kBulk;
+}
+
+}  // namespace
+
+// Lasts until a payload has left the node.
+struct ProgressEngine::Shipment {
+  Shipment(ProgressEngine& by, const protocol::Envelope& envelope)
+      : engine(by), id(envelope.comm), seq(envelope.message.seq) {}
+  Shipment(const Shipment&) = delete;
+  ~Shipment() {
+    try {
+      engine.shipped_.emplace_back(id, seq);
+    } catch (const std::bad_alloc&) {
+      engine.lost_a_shipment_ = true;
+    }
+  }
+
+  ProgressEngine& engine;
+  CommId id;
+  Seq seq;
+};
+
+ProgressEngine::ProgressEngine(Dependencies dependencies, std::unique_ptr<net::Transport> transport)
+    : around_(dependencies),
+      transport_(std::move(transport)),
+      pacer_(pacing_from(around_.settings), backlog_of(around_.settings),
+             around_.core_budget.spare_cores ? protocol::Pacer::Driver::kHasOwnCore
+                                             : protocol::Pacer::Driver::kSharesCore) {
+  const bootstrap::Roster& roster = around_.roster;
+  transport_->start(
+      roster.self, [&roster](JobRank rank) { return roster.cards.at(rank).transport; }, roster.key,
+      around_.self.doorbell_fd());
+}
+
+ProgressEngine::~ProgressEngine() {
+  if (!thread_.joinable()) return;
+  stopping_ = true;
+  hand_back();
+  around_.self.wake_engine();
+  thread_.join();
+}
+
+void ProgressEngine::attach(std::shared_ptr<const Group> group) {
+  const CommId id = group->id();
+  submit({id, std::move(group)});
+}
+
+void ProgressEngine::detach(CommId id) { submit({id, nullptr}); }
+
+void ProgressEngine::submit(Command command) {
+  const std::lock_guard lock(mutex_);
+  if (!thread_.joinable()) thread_.start("lc-engine", [this] { run(); });
+  commands_.push_back(std::move(command));
+  commands_waiting_ = true;
+  around_.self.wake_engine();
+}
+
+void ProgressEngine::run() {
+  // The host rank's own core is the one that is busy when that rank is late.
+  ::sched_setaffinity(0, sizeof(cpu_set_t), &around_.core_budget.node_cpus);
+  ::prctl(PR_SET_TIMERSLACK, 1000);
+  // With local completion every core computes, while other nodes wait for what this one has to
+  // send.
+  prefer_short_time_slices();
+  Spinner spinner(around_.core_budget.spare_cores);
+  while (!stopping_) {
+    if (const Time now = monotonic_now(); lease_.is_held(now)) {
+      lease_.sleep_until_next_look(now);
+      continue;
+    }
+    const std::lock_guard lock(turn_mutex_);
+    try {
+      turn(spinner);
+    } catch (const std::exception& error) {
+      abort_all(error);
+      std::this_thread::sleep_for(kLongestSleep);
+    }
+  }
+  try {
+    const std::lock_guard lock(turn_mutex_);
+    drain();
+  } catch (const std::exception&) {
+    // The watchdog's goodbye tells the peers the same.
+  }
+}
+
+void ProgressEngine::turn(Spinner& spinner) {
+  const Time now = monotonic_now();
+  if (serve(now)) spinner.note_progress();
+  if (spinner.spin(now)) {
+    if (exchange(0ns)) spinner.note_progress();
+    return;
+  }
+
+  around_.self.set_engine_asleep(true);
+  const bool news = serve(now) || stopping_ || lease_.is_held(now);
+  if (news) spinner.note_progress();
+  if (exchange(news ? 0ns : time_to_sleep(now))) spinner.note_progress();
+  around_.self.set_engine_asleep(false);
+}
+
+bool ProgressEngine::take_turn(Time now) {
+  lease_.renew(now);
+  const std::unique_lock lock(turn_mutex_, std::try_to_lock);
+  if (!lock) {
+    around_.self.wake_engine();
+    return false;
+  }
+  try {
+    const bool news = serve(now);
+    return exchange(0ns) || news;
+  } catch (const std::exception& error) {
+    abort_all(error);
+    return false;
+  }
+}
+
+// A message may have been lost with the exception.
+void ProgressEngine::abort_all(const std::exception& error) noexcept {
+  insist([&] {
+    for (auto& [id, driver] : drivers_) driver->abort(describe(error));
+  });
+}
+
+void ProgressEngine::hand_back() { lease_.give_back(); }
+
+bool ProgressEngine::serve(Time now) {
+  around_.watchdog.await_reading(monotonic_now());
+  obey_commands();
+  if (std::exchange(lost_a_shipment_, false)) throw std::bad_alloc();
+  bool news = !shipped_.empty();
+  for (const auto& [id, seq] : std::exchange(shipped_, {})) {
+    if (CommDriver* driver = find(id)) driver->handle_sent(now, seq);
+  }
+  for (auto& [id, driver] : drivers_) news |= driver->poll(now);
+  announce_commits();
+  if (send_envelopes() || news) return true;
+  return std::ranges::any_of(drivers_, [](auto& entry) { return entry.second->help(); });
+}
+
+// Answers leave before this returns, since the turn may now pass to a rank that is about to go.
+// It reads only once: on a busy link there is always more, and meanwhile nobody would look for
+// finished sums or for another communicator's calls.
+bool ProgressEngine::exchange(Duration timeout) {
+  const Time start = monotonic_now();
+  const net::Transport::Activity activity = transport_->poll(*this, timeout);
+  pacer_.handle_caught_up(start);
+  if (activity.received) around_.watchdog.note_data(start);
+  if (activity.woken) around_.self.drain_doorbell();
+  announce_commits();
+  if (activity.progressed && send_envelopes()) transport_->flush();
+  return activity.progressed;
+}
+
+Duration ProgressEngine::time_to_sleep(Time now) const {
+  Time wake = now + (pacer_.has_envelopes() ? kLinkCheckPeriod : kLongestSleep);
+  wake = std::min(wake, pacer_.poll_timeout());
+  for (const auto& [id, driver] : drivers_) wake = std::min(wake, driver->poll_timeout());
+  return std::max(wake - now, 0ns);
+}
+
+void ProgressEngine::obey_commands() {
+  if (!commands_waiting_) return;
+  std::unique_lock lock(mutex_);
+  commands_waiting_ = false;
+  const std::vector<Command> commands = std::exchange(commands_, {});
+  lock.unlock();
+
+  for (const Command& command : commands) {
+    try {
+      command.group ? begin_serving(command.group) : stop_serving(command.id);
+    } catch (const std::exception& error) {
+      if (!command.group) continue;
+      insist([&] {
+        around_.watchdog.raise(command.id,
+                               {LC_CAUSE_ABORTED, {command.group->info.rank}, describe(error)});
+      });
+    }
+  }
+}
+
+void ProgressEngine::begin_serving(const std::shared_ptr<const Group>& group) {
+  const CommId id = group->id();
+  const protocol::Participant::Options options{.algorithm = group->info.algorithm,
+                                               .deadline = around_.settings.deadline,
+                                               .tuning = around_.tuning,
+                                               .stats = &group->memory->header().stats};
+  const CommDriver::Services services{pacer_, around_.watchdog, around_.paths, around_.core_budget,
+                                      around_.settings.transport == "tcp"};
+  CommDriver& driver = *(drivers_[id] = std::make_unique<CommDriver>(group, services, options));
+  std::erase_if(unexpected_, [&](Unexpected& unexpected) {
+    if (unexpected.id == id)
+      driver.handle_message(monotonic_now(), unexpected.from, unexpected.message);
+    return unexpected.id == id;
+  });
+}
+
+void ProgressEngine::stop_serving(CommId id) {
+  pacer_.cancel(id);
+  drivers_.erase(id);
+}
+
+CommDriver* ProgressEngine::find(CommId id) {
+  // A peer can learn that this process has made a communicator before this thread does.
+  if (!drivers_.contains(id)) obey_commands();
+  const auto entry = drivers_.find(id);
+  return entry == drivers_.end() ? nullptr : entry->second.get();
+}
+
+void ProgressEngine::announce_commits() {
+  if (std::ranges::none_of(drivers_, [](auto& entry) { return entry.second->commit_untold(); }))
+    return;
+  if (send_envelopes()) transport_->flush();
+  for (auto& [id, driver] : drivers_) driver->tell_ranks_of_commit();
+}
+
+bool ProgressEngine::send_envelopes() {
+  uint64_t backlog_bytes = pacer_.has_envelopes() ? transport_->departing_bytes() : 0;
+  const Time now = monotonic_now();
+  bool any = false;
+  while (std::optional<protocol::Envelope> envelope = pacer_.poll(now, backlog_bytes)) {
+    if (envelope->message.payload) backlog_bytes += envelope->message.payload->bytes;
+    const bool timed = envelope->urgency == Urgency::kControl && around_.core_budget.own_core &&
+                       pacer_.wants_send_time();
+    timed ? send_and_time(*envelope) : send(*envelope);
+    any = true;
+  }
+  return any;
+}
+
+void ProgressEngine::send_and_time(const protocol::Envelope& envelope) {
+  transport_->flush();
+  const Time start = monotonic_now();
+  send(envelope);
+  transport_->flush();
+  pacer_.handle_send_time(monotonic_now() - start);
+}
+
+void ProgressEngine::send(const protocol::Envelope& envelope) {
+  head_.clear();
+  encode(envelope, head_);
+  net::Body body;
+  if (const protocol::Payload& payload = envelope.message.payload) {
+    const SharedBlock& block = SharedBlock::of(payload);
+    body = {{block.data, block.bytes},
+            payload,
+            &block.checksum,
+            std::make_shared<Shipment>(*this, envelope)};
+  }
+  transport_->send(envelope.to, lane_of(envelope.urgency), head_, std::move(body));
+}
+
+net::Body ProgressEngine::place_body(JobRank from, ByteView head, uint64_t body_bytes) {
+  const std::optional<protocol::Envelope> envelope = protocol::decode_envelope(head);
+  if (!envelope || !envelope->stamp.has_message()) return {};
+  CommDriver* driver = find(envelope->comm);
+  if (driver == nullptr) {
+    // A communicator opens with a barrier, so an unknown one has failed.
+    pacer_.handle_arrival(monotonic_now(), from, envelope->stamp, body_bytes);
+    return {};
+  }
+  const std::shared_ptr<SharedBlock> block = driver->place(envelope->message, body_bytes);
+  return {{block->data, block->bytes}, block, &block->checksum};
+}
+
+void ProgressEngine::on_frame(JobRank from, ByteView head, net::Body body) {
+  std::optional<protocol::Envelope> envelope = protocol::decode_envelope(head);
+  if (!envelope) return;
+  const Time now = monotonic_now();
+  around_.watchdog.await_reading(now);
+  protocol::Message& message = envelope->message;
+  message.payload = std::static_pointer_cast<const SharedBlock>(body.owner);
+  pacer_.handle_arrival(now, from, envelope->stamp, body.bytes.size());
+  if (!envelope->stamp.has_message()) return;
+  const CommId id = envelope->comm;
+  if (CommDriver* driver = find(id)) {
+    driver->handle_message(now, from, std::move(message));
+  } else if (!message.payload) {
+    if (unexpected_.size() == kMostUnexpected) unexpected_.pop_front();
+    unexpected_.push_back({id, from, std::move(message)});
+  }
+}
+
+void ProgressEngine::on_withdrawn(JobRank from, ByteView head) {
+  const std::optional<protocol::Envelope> envelope = protocol::decode_envelope(head);
+  if (!envelope || !envelope->stamp.has_message()) return;
+  pacer_.handle_arrival(monotonic_now(), from, envelope->stamp, /*payload_bytes=*/1);
+  if (CommDriver* driver = find(envelope->comm))
+    driver->handle_withdrawn(from, envelope->message.seq);
+}
+
+void ProgressEngine::on_damaged(JobRank from) {
+  for (auto& [id, driver] : drivers_) driver->handle_damage(from);
+}
+
+void ProgressEngine::on_stalled(JobRank peer) {
+  if (stall_ages_.note_report(monotonic_now(), peer) >= around_.settings.path_setup)
+    around_.watchdog.report_stalled(peer);
+}
+
+void ProgressEngine::drain() {
+  const Time limit = monotonic_now() + around_.settings.timeout / 16;
+  around_.self.drain_doorbell();
+  send_envelopes();
+  while (!transport_->drained() && monotonic_now() < limit) transport_->poll(*this, 1ms);
+}
+
+}  // namespace lc::runtime

@@ -1,0 +1,111 @@
+#pragma once
+
+// A node's side of the network, in the process of a communicator's lowest local rank. While that
+// rank waits, it drives the engine itself; otherwise a thread does, so nothing depends on its
+// arrival. One engine serves every communicator for which its process has that role, and starts
+// with the first.
+
+#include <map>
+#include <mutex>
+
+#include "base/thread.hpp"
+#include "engine/rules.hpp"
+#include "net/transport.hpp"
+#include "protocol/detection/stall_ages.hpp"
+#include "runtime/comm_driver.hpp"
+#include "runtime/driver_lease.hpp"
+
+namespace lc::runtime {
+
+class ProgressEngine final : net::Receiver {
+ public:
+  // All must outlive the engine.
+  struct Dependencies {
+    const Settings& settings;
+    const protocol::Tuning& tuning;
+    const bootstrap::Roster& roster;
+    const CoreBudget& core_budget;
+    shm::LocalProcess& self;
+    Watchdog& watchdog;
+    shm::PathLog& paths;
+  };
+
+  ProgressEngine(Dependencies dependencies, std::unique_ptr<net::Transport> transport);
+  // First lets what has been sent reach its peers, for a short while at most.
+  ~ProgressEngine() override;
+
+  // These two may be called from any thread.
+  void attach(std::shared_ptr<const Group> group);
+  void detach(CommId id);
+
+  // A rank of this process that is waiting anyway takes a turn in the thread's stead, which saves
+  // two switches between threads for every message. Returns whether anything happened.
+  bool take_turn(Time now);
+  // The thread resumes by itself soon after the last such turn. This makes it resume at once.
+  void hand_back();
+
+ private:
+  struct Command {
+    CommId id;
+    std::shared_ptr<const Group> group;  // None to detach.
+  };
+  // For a communicator that this process has not made yet, or has freed.
+  struct Unexpected {
+    CommId id;
+    JobRank from;
+    protocol::Message message;
+  };
+  struct Shipment;
+
+  net::Body place_body(JobRank from, ByteView head, uint64_t body_bytes) override;
+  void on_frame(JobRank from, ByteView head, net::Body body) override;
+  void on_withdrawn(JobRank from, ByteView head) override;
+  void on_damaged(JobRank from) override;
+  void on_stalled(JobRank peer) override;
+  void on_lost(JobRank peer, const std::string& reason) override {
+    around_.watchdog.report_lost(peer, reason);
+  }
+  void on_cut_off(JobRank peer, const std::string& reason) override {
+    around_.watchdog.report_lost(peer, reason, /*whole_node=*/true);
+  }
+
+  void submit(Command command);
+  void run();
+  void turn(Spinner& spinner);
+  bool serve(Time now);
+  bool exchange(Duration timeout);
+  void abort_all(const std::exception& error) noexcept;
+  void obey_commands();
+  void begin_serving(const std::shared_ptr<const Group>& group);
+  void stop_serving(CommId id);
+  CommDriver* find(CommId id);
+  void announce_commits();
+  bool send_envelopes();
+  void send_and_time(const protocol::Envelope& envelope);
+  void send(const protocol::Envelope& envelope);
+  Duration time_to_sleep(Time now) const;
+  void drain();
+
+  Dependencies around_;
+
+  std::mutex mutex_;
+  std::vector<Command> commands_;
+  std::atomic<bool> commands_waiting_ = false;
+  std::atomic<bool> stopping_ = false;
+  BackgroundThread thread_;
+
+  std::mutex turn_mutex_;
+  DriverLease lease_{engine::kDriverLease};
+
+  // The rest belongs to whoever has the turn.
+  std::vector<std::pair<CommId, Seq>> shipped_;  // Payloads that have left the node.
+  bool lost_a_shipment_ = false;                 // For lack of memory.
+  std::unique_ptr<net::Transport> transport_;
+  protocol::Pacer pacer_;
+  protocol::StallAges stall_ages_;
+  std::map<CommId, std::unique_ptr<CommDriver>> drivers_;
+  std::deque<Unexpected> unexpected_;
+  Bytes head_;
+};
+
+}  // namespace lc::runtime

@@ -1,0 +1,194 @@
+#include "runtime/result_copier.hpp"
+
+#include <cstring>
+
+#include "base/cache.hpp"
+#include "engine/op_view.hpp"
+#include "shm/halo_table.hpp"
+
+namespace lc::runtime {
+
+using protocol::ElementRange;
+using protocol::Operation;
+
+namespace {
+
+// If a node's copies of a result come to this much, the user would not find them in a cache anyway.
+constexpr uint64_t kUncachedResultBytes = 64 * kMiB;
+
+ElementRange not_copied(const Posted& posted) {
+  const Operation& operation = posted.operation;
+  const uint64_t copied = uint64_t{posted.copied_pieces} * operation.plan.piece_elements;
+  return ElementRange{operation.first + copied, operation.count} & operation.elements();
+}
+
+}  // namespace
+
+ResultCopier::ResultCopier(const Group& group, const shm::SmallExchange& exchange)
+    : group_(group),
+      memory_(*group.memory),
+      exchange_(exchange),
+      rank_state_(memory_.rank_state(group.layout().local_index(group.info.rank))) {}
+
+bool ResultCopier::copy_ahead(Posted& posted) {
+  const Operation& operation = posted.operation;
+  if (!operation.is_bulk() || operation.call.shared_result || posted.output_is_input) return false;
+  if (posted.exchanged || !opened_alike(posted)) return false;
+  const uint32_t piece = posted.copied_pieces;
+  if (piece == operation.piece_count() || !memory_.slot(posted.seq).stored[piece].load())
+    return false;
+  copy_out(posted, operation.piece(piece), pieces_of(posted));
+  ++posted.copied_pieces;
+  return true;
+}
+
+// If the opener's call differs, so do its pieces, and they may not cover ours.
+bool ResultCopier::opened_alike(const Posted& posted) {
+  return memory_.is_open(posted.seq) && memory_.entry(posted.seq, 0).operation == posted.operation;
+}
+
+ElementRange ResultCopier::wanted(const Operation& operation) const {
+  return operation.call.output_of(group_.info.rank, group_.layout().rank_count());
+}
+
+// Without an agreement, the commit is local already. An empty call is a barrier.
+bool ResultCopier::needs_commit(const Posted& posted) const {
+  const Operation& operation = posted.operation;
+  if (!is_agreed(group_.info.algorithm)) return true;
+  if (engine::sends_in_place(group_.layout(), memory_.ledger(), posted.seq, operation)) return true;
+  if (operation.call.kind == protocol::Kind::kHalo || comes_in_pieces(posted)) return false;
+  return operation.count == 0 || (wanted(operation) & operation.elements()).count > 0;
+}
+
+// Once the ledger is frozen, a rank may have had its error and overwritten an input that was still
+// being summed. So the ledger is looked at last.
+bool ResultCopier::has_output(Posted& posted) {
+  if (needs_commit(posted))
+    return memory_.ledger().early_result(posted.seq) && !memory_.ledger().frozen();
+  const bool halo = posted.operation.call.kind == protocol::Kind::kHalo;
+  return (halo ? has_halo_blocks(posted) : has_pieces(posted)) && !memory_.ledger().frozen();
+}
+
+bool ResultCopier::has_halo_blocks(Posted& posted) {
+  const shm::HaloTable table(memory_, memory_.entry(posted.seq, posted.ticket).input);
+  for (; posted.parts_found < table.receives().size(); ++posted.parts_found) {
+    shm::HaloTable::Item& item = table.receives()[posted.parts_found];
+    if (item.bytes == 0) continue;
+    const auto block = find_halo_block(memory_, group_.info, posted.seq, item);
+    if (!block) return false;
+    item.data.store(*block, std::memory_order_relaxed);
+  }
+  return true;
+}
+
+bool ResultCopier::has_pieces(Posted& posted) {
+  const Operation& operation = posted.operation;
+  const ElementRange own = wanted(operation);
+  if ((own & operation.elements()).count == 0) return true;
+  if (!opened_alike(posted)) return false;
+  for (uint32_t& piece = posted.parts_found; piece < operation.piece_count(); ++piece) {
+    const bool stored = memory_.slot(posted.seq).stored[piece].load();
+    if (!stored && (own & operation.piece(piece)).count > 0) return false;
+  }
+  return true;
+}
+
+uint64_t ResultCopier::bytes_to_copy(const Posted& posted) const {
+  const Operation& operation = posted.operation;
+  if (operation.call.shared_result) return 0;
+  return (not_copied(posted) & wanted(operation)).count * operation.element_bytes();
+}
+
+void ResultCopier::deliver(const Posted& posted, ByteView small_result) {
+  const Operation& operation = posted.operation;
+  if (operation.call.kind == protocol::Kind::kHalo) {
+    copy_halo(posted);
+  } else if (operation.call.shared_result) {
+    if (posted.seq == posted.request->last_seq) share(posted, small_result);
+  } else if ((wanted(operation) & operation.elements()).count == 0) {
+    return;  // The slot may not even be open yet.
+  } else if (comes_in_pieces(posted)) {
+    copy_out(posted, not_copied(posted), pieces_of(posted));
+  } else {
+    copy_out(posted, operation.elements(), small_result.data());
+  }
+}
+
+void ResultCopier::complete(const Posted& posted) {
+  if (posted.exchanged) {
+    if (const auto arrivals = exchange_.own_lateness(posted.seq)) rank_state_.late.add(*arrivals);
+  } else if (posted.ticket + 1 == memory_.local_ranks() && group_.info.single_node()) {
+    rank_state_.late.add(memory_.arrivals(posted.seq));
+  }
+  rank_state_.completed.store(posted.seq);
+  return_released_blocks();
+  shm::SharedHeader& header = memory_.header();
+  if (header.slot_wanted.load() && header.slot_wanted.exchange(false)) header.wait_queue.wake();
+}
+
+const std::byte* ResultCopier::pieces_of(const Posted& posted) {
+  return memory_.at(memory_.slot(posted.seq).result, posted.operation.bytes()).data();
+}
+
+// `result` starts at the operation's first element.
+void ResultCopier::copy_out(const Posted& posted, ElementRange range,
+                            const std::byte* result) const {
+  const Operation& operation = posted.operation;
+  const ElementRange own = wanted(operation);
+  const ElementRange part = own & range;
+  if (part.count == 0) return;
+  const size_t size = operation.element_bytes();
+  const bool vast = own.count * size * memory_.local_ranks() >= kUncachedResultBytes;
+  copy_lines(posted.request->out + (part.first - own.first) * size,
+             {result + (part.first - operation.first) * size, part.count * size},
+             vast ? Route::kToMemory : Route::kThroughCache);
+}
+
+void ResultCopier::copy_halo(const Posted& posted) {
+  const shm::HaloTable table(memory_, memory_.entry(posted.seq, posted.ticket).input);
+  for (size_t i = 0; i < table.receives().size(); ++i) {
+    const shm::HaloTable::Item& item = table.receives()[i];
+    if (item.bytes == 0) continue;
+    std::memcpy(posted.request->receives[i].data, memory_.at(item.data, item.bytes).data(),
+                item.bytes);
+  }
+}
+
+void ResultCopier::share(const Posted& posted, ByteView small_result) {
+  const Operation& operation = posted.operation;
+  Held held{.last_seq = posted.seq};
+  const void* result = nullptr;
+  if (comes_in_pieces(posted)) {
+    const shm::Slot& slot = memory_.slot(posted.seq);
+    shm::Address start = slot.result;
+    start.offset -= operation.first * operation.element_bytes();
+    result =
+        memory_.read_only_result(start, operation.call.count * operation.element_bytes()).data();
+    held.block = slot.result_block;
+  } else {
+    // Never empty, so that every result has an address of its own.
+    held.copy.resize(small_result.size() + 1);
+    std::ranges::copy(small_result, held.copy.begin());
+    result = held.copy.data();
+  }
+  held_.emplace(result, std::move(held));
+  *posted.request->shared_result = result;
+}
+
+bool ResultCopier::release(const void* result) {
+  auto entry = held_.extract(result);
+  if (!entry) return false;
+  if (entry.mapped().block) released_.push_back(std::move(entry.mapped()));
+  return_released_blocks();
+  return true;
+}
+
+void ResultCopier::return_released_blocks() {
+  std::erase_if(released_, [&](const Held& held) {
+    if (held.last_seq > rank_state_.completed.load()) return false;
+    memory_.header().results.release(*held.block);
+    return true;
+  });
+}
+
+}  // namespace lc::runtime

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "runtime/group.hpp"
+#include "runtime/request.hpp"
+#include "shm/small_exchange.hpp"
+
+namespace lc::runtime {
+
+// Brings results from the node's memory to one rank's user.
+class ResultCopier {
+ public:
+  explicit ResultCopier(const Group& group, const shm::SmallExchange& exchange);
+
+  // Copies one more piece ahead of the commit, if one is there. Returns whether it did.
+  bool copy_ahead(Posted& posted);
+  // Whether only its commit can make an operation ready on this rank.
+  bool needs_commit(const Posted& posted) const;
+  // Whether the rank's whole output is on the node, though the operation has not been committed.
+  bool has_output(Posted& posted);
+  // Of a vector, what has not been copied ahead.
+  uint64_t bytes_to_copy(const Posted& posted) const;
+  // Gives the user the rest of an output, once it is on the node or the operation has succeeded.
+  void deliver(const Posted& posted, ByteView small_result);
+  // Lets go of the slot of an operation that has been delivered and has succeeded.
+  void complete(const Posted& posted);
+  // Returns false if this rank does not hold that shared result.
+  bool release(const void* result);
+
+ private:
+  // A shared result that the user has: a block of the node's pool, or a small one of our own.
+  struct Held {
+    std::optional<uint32_t> block;
+    Bytes copy;
+    Seq last_seq = 0;  // The engine may send from the block until this has been completed.
+  };
+
+  protocol::ElementRange wanted(const protocol::Operation& operation) const;
+  bool has_halo_blocks(Posted& posted);
+  bool has_pieces(Posted& posted);
+  bool opened_alike(const Posted& posted);
+  void return_released_blocks();
+  bool comes_in_pieces(const Posted& posted) const {
+    return !posted.exchanged && group_.info.is_scheduled(posted.operation);
+  }
+  void copy_out(const Posted& posted, protocol::ElementRange range, const std::byte* result) const;
+  const std::byte* pieces_of(const Posted& posted);
+  void copy_halo(const Posted& posted);
+  void share(const Posted& posted, ByteView small_result);
+
+  const Group& group_;
+  shm::CommMemory& memory_;
+  const shm::SmallExchange& exchange_;
+  shm::RankState& rank_state_;
+  std::unordered_map<const void*, Held> held_;
+  std::vector<Held> released_;  // By the user, but still needed by the node.
+};
+
+}  // namespace lc::runtime

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "engine/op_view.hpp"
+#include "protocol/schedule/schedule.hpp"
+
+namespace lc::shm {
+
+// One rank's place in one communicator.
+struct CommInfo {
+  CommId id = 0;
+  std::shared_ptr<const protocol::Layout> layout;
+  Rank rank = 0;
+  protocol::Algorithm algorithm = protocol::Algorithm::kLatecomer;
+
+  NodeId node() const { return layout->node_of(rank); }
+  std::span<const Rank> local_ranks() const { return layout->ranks_on(node()); }
+  bool is_local(Rank other) const { return layout->node_of(other) == node(); }
+  // A communicator on a single node has no engine: its ranks finish and commit by themselves.
+  bool single_node() const { return layout->node_count() == 1; }
+
+  // Whether a SmallExchange carries the small operations.
+  bool exchanges_small_values() const {
+    return single_node() && layout->rank_count() <= protocol::kMostRanksDecidingAlone;
+  }
+
+  // Whether the result comes in pieces to the results area, rather than through the ledger.
+  bool is_scheduled(const protocol::Operation& operation) const {
+    return engine::is_scheduled(*layout, algorithm, operation);
+  }
+  sum::Reduction reduction(const protocol::Call& call) const {
+    sum::Reduction plain_or_exact = call.reduction();
+    plain_or_exact.exact = is_exact(algorithm) || call.kind != protocol::Kind::kAllreduce;
+    return plain_or_exact;
+  }
+};
+
+}  // namespace lc::shm

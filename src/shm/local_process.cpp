@@ -1,0 +1,26 @@
+#include "shm/local_process.hpp"
+
+#include <array>
+
+namespace lc::shm {
+
+LocalProcess::LocalProcess(Fd heap_file, Fd doorbell, Mapping::Access access)
+    : heap_file_(std::move(heap_file)),
+      doorbell_(std::move(doorbell)),
+      heap_(heap_file_.get(), access),
+      flags_(heap_file_.get(), 0, kPageBytes),
+      engine_asleep_(reinterpret_cast<std::atomic<bool>*>(flags_.data())) {}
+
+void LocalProcess::wake_engine() {
+  if (!engine_asleep_->load() || !engine_asleep_->exchange(false)) return;
+  // A full pipe is already ringing, so the outcome does not matter.
+  [[maybe_unused]] const ssize_t written = ::write(doorbell_.get(), "", 1);
+}
+
+void LocalProcess::drain_doorbell() {
+  std::array<char, 256> bytes;
+  while (::read(doorbell_.get(), bytes.data(), bytes.size()) == std::ssize(bytes)) {
+  }
+}
+
+}  // namespace lc::shm

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "shm/region.hpp"
+
+namespace lc::shm {
+
+// What one process of this node, which may be this one, shares with the others for as long as it
+// runs: its library buffers, and a way to wake its engine.
+class LocalProcess {
+ public:
+  // Library buffers start here.
+  static constexpr uint64_t kHeapStartBytes = 64 * kKiB;  // The largest size of a page.
+
+  // `doorbell` is a pipe opened for both reading and writing, so that writing never raises SIGPIPE.
+  LocalProcess(Fd heap_file, Fd doorbell, Mapping::Access access = Mapping::Access::kReadWrite);
+
+  Region& heap() { return heap_; }
+  int doorbell_fd() const { return doorbell_.get(); }
+
+  // Call after the news has been stored. Costs one load while the engine is awake.
+  void wake_engine();
+  // By the engine, which must look for news once more after saying that it will sleep.
+  void set_engine_asleep(bool asleep) { engine_asleep_->store(asleep); }
+  void drain_doorbell();
+
+ private:
+  Fd heap_file_;
+  Fd doorbell_;
+  Region heap_;
+  Mapping flags_;
+  std::atomic<bool>* engine_asleep_;
+};
+
+}  // namespace lc::shm

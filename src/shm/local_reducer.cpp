@@ -1,0 +1,102 @@
+#include "shm/local_reducer.hpp"
+
+#include "sum/packing.hpp"
+
+namespace lc::shm {
+
+using protocol::Fold;
+using TaskKind = protocol::ReduceTask::Kind;
+
+OpState* LocalReducer::op_state(Seq seq) {
+  std::optional<OpState>& cached = op_states_[seq % op_states_.size()];
+  if (cached && cached->seq() == seq) return &*cached;
+  return memory_.is_open(seq) ? &cached.emplace(memory_, info_, seq) : nullptr;
+}
+
+bool LocalReducer::run_task() {
+  TaskBoard& board = memory_.header().tasks;
+  const std::optional<uint32_t> place = board.claim();
+  if (!place) return false;
+  TaskBoard::ReduceTask& task = board.at(*place);
+  operands_.clear();
+  for (const TaskBoard::Buffer& input : std::span(task.inputs).first(task.input_count)) {
+    operands_.push_back({input.form, memory_.at(input.address, input.bytes)});
+  }
+  const std::span<std::byte> out = memory_.at(task.output.address, task.output.bytes);
+  if (task.kind == TaskKind::kUnpack) {
+    if (!sum::unpack(operands_[0].bytes, out)) task.output.bytes = TaskBoard::kFailed;
+  } else {
+    task.output.bytes = sum::combine(task.reduction, task.count, operands_, task.output.form, out)
+                            .value_or(TaskBoard::kFailed);
+  }
+  if (task.kind == TaskKind::kSumAndPack && task.output.bytes == out.size()) {
+    task.packed.bytes = sum::pack(out, memory_.at(task.packed.address, task.packed.bytes))
+                            .value_or(TaskBoard::kFailed);
+  } else {
+    task.packed.bytes = TaskBoard::kFailed;
+  }
+  board.finish(*place);
+  memory_.engine_host().wake_engine();
+  return true;
+}
+
+bool LocalReducer::fold_final(Seq last) {
+  for (Seq seq = memory_.ledger().committed() + 1; seq <= last; ++seq) {
+    OpState* open = op_state(seq);
+    if (const auto fold = open ? open->claim_final() : std::nullopt) {
+      run(*open, *fold);
+      return true;
+    }
+  }
+  return false;
+}
+
+bool LocalReducer::fold_early(Seq last, Time now, Duration fold_delay) {
+  for (Seq seq = memory_.ledger().committed() + 1; seq <= last; ++seq) {
+    OpState* open = op_state(seq);
+    if (const auto fold = open ? open->claim_early(now, fold_delay) : std::nullopt) {
+      run(*open, *fold);
+      return true;
+    }
+  }
+  return false;
+}
+
+void LocalReducer::run(OpState& op_state, Fold fold) {
+  const std::optional<uint32_t> bytes = op_state.run(fold, operands_);
+  if (!bytes) return;
+  paths_.record({info_.id, op_state.seq(), fold.final ? "fold_final" : "fold_early",
+                 op_state.order().piece_at(fold.position), -1, fold.inputs - fold.before.inputs,
+                 *bytes});
+  if (const std::optional<Fold> next = op_state.board().publish(fold, *bytes))
+    return run(op_state, *next);
+  if (op_state.concerns_engine(fold) && !info_.single_node()) memory_.engine_host().wake_engine();
+}
+
+bool LocalReducer::commit(Seq last) {
+  protocol::Ledger& ledger = memory_.ledger();
+  const Seq seq = ledger.committed() + 1;
+  OpState* open = seq <= last ? op_state(seq) : nullptr;
+  if (!open || !open->board().all_finished()) return false;
+  std::atomic<Seq>& committer = memory_.slot(seq).committer;
+  if (committer.load() == seq || committer.exchange(seq) == seq) return false;
+
+  ByteView result;
+  if (!open->scheduled()) {
+    result =
+        memory_.at(open->partial(0, open->board().finished(0)->side), open->operation().bytes());
+  }
+  ledger.record_result(seq, result);
+  if (!ledger.acknowledge(seq) || !ledger.vote(seq)) return false;
+  ledger.commit(seq);
+  memory_.header().wait_queue.wake();
+  return true;
+}
+
+const protocol::Complaint* LocalReducer::complaint(Seq last) {
+  const Seq seq = memory_.ledger().committed() + 1;
+  OpState* oldest = seq <= last ? op_state(seq) : nullptr;
+  return oldest && oldest->complaint() ? &*oldest->complaint() : nullptr;
+}
+
+}  // namespace lc::shm

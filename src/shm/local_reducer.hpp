@@ -1,0 +1,41 @@
+#pragma once
+
+#include "shm/op_state.hpp"
+#include "shm/path_log.hpp"
+
+namespace lc::shm {
+
+// The work that any thread of the node may do for all: a rank while it waits, or the engine when it
+// is idle. Each method does one short piece of work, and returns whether there was any.
+//
+// `last` is the newest operation that the caller may touch. A rank passes the last that it has
+// posted: it has then not completed the ones that it works on, so their slots cannot be reused.
+class LocalReducer {
+ public:
+  LocalReducer(CommMemory& memory, const CommInfo& info, PathLog& paths)
+      : memory_(memory), info_(info), paths_(paths) {}
+
+  // Nothing if the operation is not open yet.
+  OpState* op_state(Seq seq);
+
+  bool run_task();
+  bool fold_final(Seq last);
+  bool fold_early(Seq last, Time now, Duration fold_delay);
+  // For a communicator on a single node.
+  bool commit(Seq last);
+
+  // A reason to fail the oldest uncommitted operation. Later ones wait, so that earlier ones
+  // succeed.
+  const protocol::Complaint* complaint(Seq last);
+
+ private:
+  void run(OpState& op_state, protocol::Fold fold);
+
+  CommMemory& memory_;
+  const CommInfo& info_;
+  PathLog& paths_;
+  std::array<std::optional<OpState>, protocol::kWindow> op_states_;
+  std::vector<sum::Operand> operands_;
+};
+
+}  // namespace lc::shm

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "engine/op_view.hpp"
+#include "shm/comm_info.hpp"
+#include "shm/comm_memory.hpp"
+
+namespace lc::shm {
+
+// The room that one side of one piece's partial needs, for a scheduled operation.
+uint64_t partial_stride_bytes(const CommInfo& info, const protocol::Operation& operation);
+
+// An open operation in shared memory: where each piece lies, and how to fold it.
+class OpState final : public engine::OpView {
+ public:
+  OpState(CommMemory& memory, const CommInfo& info, Seq seq);
+
+  uint32_t survey() override;
+  uint32_t ready_pieces(uint32_t ticket) const override {
+    return memory_.entry(seq(), ticket).ready_pieces.load();
+  }
+  bool is_staged(uint32_t ticket) const override {
+    return memory_.entry(seq(), ticket).input.area == Address::kBlocks;
+  }
+  // Why this operation can never complete, if this thread has found out.
+  const std::optional<protocol::Complaint>& complaint();
+
+  // Returns the bytes written, or nothing if there is now a complaint. `operands` is working space.
+  std::optional<uint32_t> run(const protocol::Fold& fold, std::vector<sum::Operand>& operands);
+
+  uint64_t piece_bytes(uint32_t piece) const {
+    return operation().piece(piece).count * element_bytes_;
+  }
+  Address input(uint32_t ticket, uint32_t piece) const;
+  Address partial(uint32_t position, uint32_t side) const;
+  Address result(uint32_t piece) const;
+
+ private:
+  uint64_t offset_of(uint32_t piece) const {
+    return (operation().piece(piece).first - operation().first) * element_bytes_;
+  }
+  std::optional<uint32_t> reduce(const protocol::Fold& fold, std::span<std::byte> out,
+                                 std::vector<sum::Operand>& operands);
+  uint32_t gather(uint32_t piece, std::span<std::byte> out);
+
+  CommMemory& memory_;
+  const CommInfo& info_;
+  size_t element_bytes_;
+  Address partials_;
+  uint64_t stride_bytes_;
+
+  uint32_t agreeing_ = 0;
+  bool dissent_ = false;
+  std::optional<protocol::Complaint> complaint_;
+};
+
+}  // namespace lc::shm

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <atomic>
+#include <climits>
+
+#include "base/types.hpp"
+
+namespace lc::shm {
+
+// Lets a node's ranks sleep until there is news. Lives in shared memory, and is zero at first.
+// Ringing costs one load while nobody sleeps.
+class alignas(kCacheLineBytes) WaitQueue {
+ public:
+  // Call after the news has been stored.
+  void wake(int sleepers_to_wake = INT_MAX);
+
+  bool has_sleepers() const { return sleepers_.load() > 0; }
+
+  // Sleeps unless `has_news`, which is asked at a moment after which no ring can be missed.
+  template <typename Check>
+  void sleep_unless(Check has_news, Duration timeout) {
+    sleepers_.fetch_add(1);
+    const uint32_t wakes = wakes_.load();
+    if (!has_news()) sleep(wakes, timeout);
+    sleepers_.fetch_sub(1);
+  }
+
+ private:
+  void sleep(uint32_t wakes_seen, Duration timeout);
+
+  std::atomic<uint32_t> sleepers_;
+  std::atomic<uint32_t> wakes_;
+};
+
+}  // namespace lc::shm

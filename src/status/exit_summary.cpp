@@ -1,0 +1,26 @@
+#include "status/exit_summary.hpp"
+
+#include <cstdio>
+
+#include "base/clock.hpp"
+#include "base/out_of_memory.hpp"
+#include "status/text.hpp"
+
+namespace lc::status {
+
+ExitSummary::~ExitSummary() {
+  if (reports_.empty()) return;
+  if_memory_allows(
+      [&] { std::fputs(to_text(std::move(reports_), Occasion::kExit).c_str(), stderr); });
+}
+
+void ExitSummary::add(const shm::CommMemory::Place& place) {
+  if (!wanted_) return;
+  const std::optional<NodeView> view = NodeView::open(place.file, place.generation);
+  if (!view) return;
+  const std::lock_guard lock(mutex_);
+  reports_.push_back(make_report({&*view, 1}, monotonic_now()));
+  keep_busiest(reports_);
+}
+
+}  // namespace lc::status

@@ -1,0 +1,24 @@
+#pragma once
+
+// Where a launcher's ranks stand in the job, and the variables that tell them so.
+
+#include "bootstrap/messages.hpp"
+#include "launch/child_process.hpp"
+
+namespace lc::launch {
+
+struct RankPlacement {
+  JobRank rank = 0;
+  uint32_t node = 0;
+  uint32_t local_rank = 0;  // Within the node,
+  uint32_t local_size = 0;  // which has this many.
+};
+
+std::vector<RankPlacement> place_ranks(const Options& options, const bootstrap::Welcome& welcome);
+
+uint32_t count_ranks(std::span<const bootstrap::NodeRun> nodes);
+
+// torchrun's names, and our own.
+Variables rank_variables(const RankPlacement& placement, const bootstrap::Welcome& welcome);
+
+}  // namespace lc::launch

@@ -1,0 +1,349 @@
+#include "sim/sim_engine.hpp"
+
+#include "base/error.hpp"
+#include "sim/node.hpp"
+
+namespace lc::sim {
+
+using protocol::Payload;
+
+namespace {
+
+protocol::Participant::Options options_of(const World& world) {
+  return {.algorithm = world.algorithm,
+          .late_threshold = world.scenario.choices.late_threshold,
+          .tuning = world.tuning};
+}
+
+protocol::Pacing pacing_of(const Scenario& scenario) {
+  if (scenario.play.pacing.empty()) return {};
+  if (const auto pacing = protocol::Pacing::parse(scenario.play.pacing)) return *pacing;
+  throw Error(LC_ERR_ARGUMENT, "--pacing must be auto, off or a size such as 256K");
+}
+
+uint64_t payload_bytes(const protocol::Envelope& envelope) {
+  return envelope.message.payload ? envelope.message.payload->bytes : 0;
+}
+
+uint64_t size_of(const protocol::Envelope& envelope) {
+  thread_local Bytes head;
+  head.clear();
+  encode(envelope, head);
+  return head.size() + payload_bytes(envelope);
+}
+
+// The engine itself adds a small value that comes on a report, and a witness may have to round it.
+Effort effort_of_adding(const protocol::Message& message, const Costs& costs) {
+  const auto* report = std::get_if<protocol::Report>(&message.topic);
+  const bool pairwise = std::holds_alternative<protocol::PairReport>(message.topic);
+  const protocol::Operation& operation = message.operation;
+  const bool adds = pairwise || (report && report->route != protocol::Route::kUntouched);
+  if (!adds || operation.small_result_bytes() == 0) return {};
+  const Shape partial{.partials = 1, .bytes = message.value.size()};
+  Effort effort =
+      costs.combine(operation.count, {.partials = 2, .bytes = 2 * partial.bytes}, partial);
+  if (pairwise || report->route == protocol::Route::kToWitness)
+    effort.core +=
+        costs.combine(operation.count, partial, {.raws = 1, .bytes = operation.bytes()}).core;
+  return effort;
+}
+
+Stage cpu_stage(const Transfer& transfer) {
+  return transfer.bulk ? Stage::kMessageCpu : Stage::kControl;
+}
+
+}  // namespace
+
+SimEngine::SimEngine(World& world, Node& node)
+    : world_(world),
+      node_(node),
+      copies_payloads_(world.host.byte_cpu_ns > 0 || world.host.stack),
+      pacer_(pacing_of(world.scenario),
+             copies_payloads_ ? protocol::Pacer::Backlog::kUntilLeft
+                              : protocol::Pacer::Backlog::kUntilAcknowledged,
+             node.cores.has_spare() ? protocol::Pacer::Driver::kHasOwnCore
+                                    : protocol::Pacer::Driver::kSharesCore),
+      engine_({kComm, world.layout, node.id, world.host.cores, node.ledger, node.memory.tasks(),
+               pacer_, node.memory, *this, *this},
+              options_of(world)) {
+  if (world.scenario.play.victim_pause) victim_ = std::make_unique<Victim>(world, node.id, pacer_);
+}
+
+// ---- What the NodeEngine asks for ----
+
+void SimEngine::prepare_task(uint32_t place, const protocol::ReduceTask& task) {
+  node_.memory.prepare_task(place, task);
+}
+
+SimEngine::TaskOutput SimEngine::take_output(uint32_t place, const protocol::ReduceTask& /*task*/) {
+  return node_.memory.take_output(place);
+}
+
+uint32_t SimEngine::awake_ranks() { return node_.ranks.awake(); }
+
+void SimEngine::wake_ranks(uint32_t count) { node_.ranks.wake(count); }
+
+bool SimEngine::run_task() { return start_work(node_.memory.claim_task()); }
+
+bool SimEngine::fold_final(Seq /*last*/) { return start_work(node_.memory.claim_final()); }
+
+Payload SimEngine::pack(const Payload& doubles) { return node_.memory.pack(doubles, packing_); }
+
+bool SimEngine::seem_mostly_zeros(const Payload& doubles) {
+  const uint64_t packed_bytes = sample_of(doubles).packed_bytes;
+  return packed_bytes > 0 && 2 * packed_bytes < doubles->bytes;
+}
+
+void SimEngine::complain(protocol::Complaint complaint) {
+  throw Error(LC_ERR_ARGUMENT, "the protocol gave up: " + complaint.detail);
+}
+
+// ---- News ----
+
+void SimEngine::deliver(const Transfer& transfer) {
+  // The empty turns of a thread that spins are not played.
+  const bool spins = phase_ == Phase::kIdle && is_free() && !has_reason_for_turn() && !is_asleep();
+  if (spins) pacer_.handle_caught_up(world_.now());
+  (transfer.bulk ? arrived_bulk_ : arrived_control_).push(transfer);
+}
+
+void SimEngine::note_gone(uint32_t receipt) {
+  const Outgoing gone = outgoing_.take(receipt);
+  gone_bytes_ += gone.bytes;
+  if (!copies_payloads_) released_.push_back(gone.seq);
+  if (!copies_payloads_ || !is_asleep()) return wake();
+  if (!pacer_.has_envelopes()) return;
+  const Duration since_check = (world_.now() - idle_since_) % engine::kLinkCheckPeriod;
+  link_check_ = world_.now() - since_check + engine::kLinkCheckPeriod;
+}
+
+// ---- Turns ----
+
+bool SimEngine::is_asleep() const {
+  return phase_ == Phase::kIdle && !busy_ && !node_.ranks.drives() &&
+         world_.now() - idle_since_ > engine::spin_time(node_.cores.has_spare());
+}
+
+Time SimEngine::timeout() const {
+  return std::min({engine_.poll_timeout(), pacer_.poll_timeout(), link_check_,
+                   victim_ ? victim_->poll_timeout() : kNever});
+}
+
+bool SimEngine::has_reason_for_turn() const {
+  return has_news_ || !arrived_control_.empty() || !arrived_bulk_.empty() ||
+         timeout() <= world_.now();
+}
+
+void SimEngine::proceed() {
+  while (is_free()) {
+    if (phase_ == Phase::kIdle && !has_reason_for_turn()) return set_alarm(timeout());
+    driven_ = node_.ranks.drives();
+    const Time resumes = victim_ ? std::min(lease_end_, victim_->in_call_from()) : lease_end_;
+    if (phase_ == Phase::kIdle && !driven_ && world_.now() < resumes) return set_alarm(resumes);
+    if (packing_.core > Duration::zero())
+      return occupy<&SimEngine::on_free>(Stage::kMessageCpu, std::exchange(packing_, {}));
+    take_step();
+  }
+}
+
+void SimEngine::take_step() {
+  switch (phase_) {
+    case Phase::kIdle:
+      return begin_turn();
+    case Phase::kListen:
+      return listen();
+    case Phase::kRead:
+      if (start_receiving()) return;
+      pacer_.handle_caught_up(listened_);
+      return begin_sending(Phase::kAnswer);
+    case Phase::kSend:
+    case Phase::kAnswer:
+      if (!start_sending()) return end_sending();
+      progressed_ = true;
+  }
+}
+
+void SimEngine::begin_turn() {
+  const Time now = world_.now();
+  if (world_.host.wake > Duration::zero() && is_asleep()) {
+    busy_ = true;
+    return world_.events.schedule<&SimEngine::on_free>(
+        node_.id, this, 0, Leg{now + world_.host.wake, Stage::kHandoff, node_.id});
+  }
+  has_news_ = false;
+  link_check_ = kNever;
+  progressed_ = !released_.empty();
+  for (const Seq seq : released_) engine_.handle_sent(now, seq);
+  released_.clear();
+  progressed_ |= engine_.poll(now);
+  if (victim_ && victim_->poll_timeout() <= now) victim_->handle_timeout();
+  begin_sending(Phase::kSend);
+}
+
+void SimEngine::begin_sending(Phase phase) {
+  phase_ = phase;
+  backlog_bytes_ -= std::exchange(gone_bytes_, 0);
+}
+
+void SimEngine::end_sending() {
+  if (node_.stack) node_.stack->end_batch();
+  engine_.tell_ranks_of_commit();
+  if (phase_ == Phase::kAnswer) return end_turn();
+  if (!progressed_) progressed_ = engine_.help();
+  phase_ = Phase::kListen;
+}
+
+void SimEngine::listen() {
+  listened_ = world_.now();
+  unread_control_ = arrived_control_.size();
+  unread_bulk_ = arrived_bulk_.size();
+  progressed_ |= unread_control_ + unread_bulk_ > 0;
+  phase_ = Phase::kRead;
+}
+
+// Between two turns, a rank that drives does one activity of another kind.
+void SimEngine::end_turn() {
+  phase_ = Phase::kIdle;
+  if (!progressed_) return;
+  has_news_ = true;
+  idle_since_ = world_.now();
+  if (driven_) node_.ranks.release_driver();
+}
+
+// ---- Work ----
+
+// Takes its turn, or a free core, or else a rank's.
+template <auto Then>
+void SimEngine::occupy(Stage stage, Effort effort) {
+  const Time end = node_.cores.spend(world_.now(), stage, effort);
+  busy_ = true;
+  if (!node_.cores.take_turns()) {
+    holds_core_ = node_.cores.any_free();
+    holds_core_ ? node_.cores.take() : node_.ranks.interrupt(end - world_.now());
+  }
+  world_.events.schedule<Then>(node_.id, this, 0, Leg{end, stage, node_.id});
+}
+
+void SimEngine::vacate() {
+  if (std::exchange(holds_core_, false)) node_.cores.release();
+  if (driven_) node_.ranks.note_driver_progress();
+  busy_ = false;
+  worked_until_ = idle_since_ = world_.now();
+}
+
+void SimEngine::on_free(uint32_t /*unused*/) {
+  vacate();
+  node_.settle();
+}
+
+Duration SimEngine::byte_cost(uint64_t bytes) const {
+  return Duration(static_cast<int64_t>(bytes * world_.host.byte_cpu_ns));
+}
+
+Duration SimEngine::checksum_cost(const protocol::Envelope& envelope) const {
+  return scaled(Duration(payload_bytes(envelope)), world_.host.checksum_ns);
+}
+
+bool SimEngine::start_sending() {
+  auto envelope = pacer_.poll(world_.now(), backlog_bytes_);
+  if (!envelope) return false;
+  transfer_ = {.from = node_.id,
+               .to = world_.layout.node_of(envelope->to),
+               .bytes = size_of(*envelope),
+               .bulk = envelope->message.payload != nullptr,
+               .acknowledged = !copies_payloads_};
+  if (transfer_.bulk) {
+    backlog_bytes_ += transfer_.bytes;
+    transfer_.receipt = outgoing_.put({envelope->message.seq, transfer_.bytes});
+    if (copies_payloads_) released_.push_back(envelope->message.seq);
+  }
+  // A result is passed on with the checksum that it came with. Its root's one pass is left out.
+  const bool is_result = std::holds_alternative<protocol::Result>(envelope->message.topic);
+  const Duration hashing = is_result ? Duration::zero() : checksum_cost(*envelope);
+  if (!transfer_.bulk && !node_.cores.take_turns() && pacer_.wants_send_time())
+    pacer_.handle_send_time(world_.host.message_cpu);
+  transfer_.content = std::make_shared<protocol::Envelope>(std::move(*envelope));
+  occupy<&SimEngine::on_posted>(cpu_stage(transfer_), {world_.host.message_cpu + hashing});
+  return true;
+}
+
+// A core that must copy a payload does so while the link carries it.
+void SimEngine::on_posted(uint32_t /*unused*/) {
+  const Duration copying = byte_cost(transfer_.bytes);
+  transfer_.written = world_.now() + copying;
+  node_.cores.use_memory(transfer_.bytes);
+  node_.stack ? node_.stack->send(transfer_) : world_.fabric.send(transfer_);
+  transfer_.content = nullptr;
+  if (node_.stack && transfer_.bulk) note_gone(transfer_.receipt);
+  vacate();
+  if (copying > Duration::zero()) occupy<&SimEngine::on_free>(cpu_stage(transfer_), {copying});
+  node_.settle();
+}
+
+bool SimEngine::start_receiving() {
+  if (unread_control_ + unread_bulk_ == 0) return false;
+  const bool control = unread_control_ > 0;
+  --(control ? unread_control_ : unread_bulk_);
+  transfer_ = (control ? arrived_control_ : arrived_bulk_).pop();
+  node_.cores.use_memory(transfer_.bytes);
+  // Likewise: while it had nothing else to do, it has read what had come of the message.
+  const Time reading_since = std::max(worked_until_, transfer_.head_arrived);
+  const Duration unread = byte_cost(transfer_.bytes) - (world_.now() - reading_since);
+  const Duration hashing = checksum_cost(transfer_.as<protocol::Envelope>());
+  const protocol::Message& message = transfer_.as<protocol::Envelope>().message;
+  Effort effort = effort_of_adding(message, world_.costs);
+  for (const protocol::Message& more : message.merged)
+    effort.core += effort_of_adding(more, world_.costs).core;
+  effort.core += world_.host.message_cpu + std::max(Duration::zero(), unread) + hashing;
+  occupy<&SimEngine::on_received>(cpu_stage(transfer_), effort);
+  return true;
+}
+
+void SimEngine::on_received(uint32_t /*unused*/) {
+  protocol::Envelope envelope = std::move(transfer_.as<protocol::Envelope>());
+  pacer_.handle_arrival(world_.now(), address_of(transfer_.from), envelope.stamp,
+                        payload_bytes(envelope));
+  node_.cores.set_tunnelled(pacer_.tunnelled());
+  if (envelope.comm == Victim::kId) {
+    victim_->handle_message(transfer_.from, std::move(envelope.message));
+  } else if (envelope.stamp.has_message()) {
+    engine_.handle_message(world_.now(), transfer_.from, std::move(envelope.message));
+  }
+  on_free(0);
+}
+
+bool SimEngine::start_work(std::optional<Work> work) {
+  work_ = std::move(work);
+  if (work_) occupy<&SimEngine::on_worked>(work_->stage(), work_->effort);
+  return work_.has_value();
+}
+
+void SimEngine::on_worked(uint32_t /*unused*/) {
+  vacate();
+  node_.memory.record(*work_, -1);
+  start_work(node_.memory.publish(std::move(*work_)));
+  node_.settle();
+}
+
+// An alarm that has become too early is left to ring, which is cheaper than moving it.
+void SimEngine::set_alarm(Time due) {
+  if (due >= alarm_) return;
+  alarm_ = due;
+  world_.events.schedule<&SimEngine::on_alarm>(node_.id, this, 0,
+                                               Leg{alarm_, Stage::kPatience, node_.id});
+}
+
+void SimEngine::on_alarm(uint32_t /*unused*/) {
+  if (alarm_ == world_.now()) alarm_ = kNever;
+  node_.settle();
+}
+
+// What the engine has in hand is finished first.
+void SimEngine::suspend(Time end) {
+  suspended_until_ = std::max(suspended_until_, end);
+  if (end == kNever) return;
+  world_.events.schedule<&SimEngine::on_alarm>(node_.id, this, 0,
+                                               Leg{end, Stage::kCompute, node_.id});
+}
+
+}  // namespace lc::sim

@@ -1,0 +1,122 @@
+#pragma once
+
+// The thread that runs a node's NodeEngine, and its card. It takes the same turns as the runtime's,
+// one thing at a time, and pays for every message that it sends or receives. While the node's first
+// rank waits and has a core of its own, that rank *drives*: it is this thread.
+//
+// A card that reads payloads by itself keeps each until the receiver has acknowledged it. Where a
+// core copies them, as into a socket, they are free at once, and count as backlog until they have
+// left the node.
+
+#include "engine/node_engine.hpp"
+#include "engine/rules.hpp"
+#include "sim/sim_memory.hpp"
+#include "sim/victim.hpp"
+
+namespace lc::sim {
+
+class Node;
+
+class SimEngine final : engine::NodeCores, engine::NodeLink {
+ public:
+  SimEngine(World& world, Node& node);
+
+  // These three only leave news: of the node's memory, a message, and a payload that has gone.
+  void wake() { has_news_ = true; }
+  void deliver(const Transfer& transfer);
+  void note_gone(uint32_t receipt);
+  // Unless the thread is busy: goes on until it is, or has nothing to do.
+  void proceed();
+
+  // Whether the first rank is in the middle of a turn.
+  bool holds_driver() const { return busy_ && driven_; }
+  void note_driver_left() { lease_end_ = world_.now() + engine::kDriverLease; }
+  void hand_back() { lease_end_ = {}; }
+
+  // With its process. `end` may be never.
+  void suspend(Time end);
+  const protocol::Selector& selector() const { return engine_.selector(); }
+  uint64_t backlog_bytes() const { return backlog_bytes_ - gone_bytes_; }
+  uint64_t window_bytes() const { return pacer_.window_bytes(world_.now()); }
+
+ private:
+  // Of a turn, in order.
+  enum class Phase : uint8_t { kIdle, kSend, kListen, kRead, kAnswer };
+  struct Outgoing {
+    Seq seq;
+    uint64_t bytes;
+  };
+
+  void prepare_task(uint32_t place, const protocol::ReduceTask& task) override;
+  TaskOutput take_output(uint32_t place, const protocol::ReduceTask& task) override;
+  uint32_t awake_ranks() override;
+  void wake_ranks(uint32_t count) override;
+  bool run_task() override;
+  bool fold_final(Seq last) override;
+  protocol::Payload pack(const protocol::Payload& doubles) override;
+  bool seem_mostly_zeros(const protocol::Payload& doubles) override;
+
+  JobRank address_of(NodeId node) const override { return world_.layout.ranks_on(node)[0]; }
+  void complain(protocol::Complaint complaint) override;
+
+  bool is_free() const { return !busy_ && world_.now() >= suspended_until_; }
+  bool is_asleep() const;
+  Time timeout() const;
+  bool has_reason_for_turn() const;
+  void take_step();
+  void begin_turn();
+  void begin_sending(Phase phase);
+  void end_sending();
+  void listen();
+  void end_turn();
+
+  bool start_sending();
+  bool start_receiving();
+  bool start_work(std::optional<Work> work);
+  template <auto Then>
+  void occupy(Stage stage, Effort effort);
+  void vacate();
+  Duration byte_cost(uint64_t bytes) const;
+  Duration checksum_cost(const protocol::Envelope& envelope) const;
+  void set_alarm(Time due);
+
+  void on_posted(uint32_t);
+  void on_received(uint32_t);
+  void on_worked(uint32_t);
+  void on_free(uint32_t);
+  void on_alarm(uint32_t);
+
+  World& world_;
+  Node& node_;
+  const bool copies_payloads_;
+  Phase phase_ = Phase::kIdle;
+  bool busy_ = false;
+  bool driven_ = false;
+  bool holds_core_ = false;
+  bool has_news_ = false;
+  bool progressed_ = false;      // In this turn.
+  uint32_t unread_control_ = 0;  // Of those that had arrived when it last listened.
+  uint32_t unread_bulk_ = 0;
+  Time listened_{0};
+  Time worked_until_{0};
+  Time idle_since_{0};  // Also counts news that cost nothing.
+  Time lease_end_{0};
+  Time link_check_ = kNever;
+  Time suspended_until_{0};
+  Time alarm_ = kNever;
+  Effort packing_;  // Done, but not paid for yet.
+
+  uint64_t backlog_bytes_ = 0;  // As far as the thread knows.
+  uint64_t gone_bytes_ = 0;     // Since it last looked.
+  std::vector<Seq> released_;   // The operations of payloads that the card has finished with.
+  Pool<Outgoing> outgoing_;     // By receipt.
+  Fifo<Transfer> arrived_control_;
+  Fifo<Transfer> arrived_bulk_;
+  Transfer transfer_{};  // The one in hand.
+  std::optional<Work> work_;
+  std::unique_ptr<Victim> victim_;
+  protocol::Pacer pacer_;
+  engine::NodeEngine engine_;
+};
+
+}  // namespace lc::sim

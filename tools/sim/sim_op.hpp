@@ -1,0 +1,71 @@
+#pragma once
+
+#include "engine/op_view.hpp"
+#include "sim/world.hpp"
+
+namespace lc::sim {
+
+// A base, so that it exists before the view of it does.
+struct FoldCells {
+  protocol::FoldBoard::Counters counters{};
+  std::vector<protocol::FoldBoard::Cell> cells;
+};
+
+// An operation that is open on one node. All the node's threads share this one view of it.
+class SimOp final : FoldCells, public engine::OpView {
+ public:
+  SimOp(World& world, NodeId node, const protocol::Ledger& ledger, Seq seq,
+        const protocol::Operation& operation);
+  SimOp(const SimOp&) = delete;
+
+  uint32_t survey() override { return entered.size(); }
+  uint32_t ready_pieces(uint32_t ticket) const override { return entries_[ticket].ready_pieces; }
+  bool is_staged(uint32_t /*ticket*/) const override { return copies_in; }
+
+  PieceId piece(uint32_t index) const { return {step, role, operation(), index}; }
+
+  uint32_t enter(Rank rank, Duration stride);
+  void set_ready(uint32_t ticket, uint32_t pieces) { entries_[ticket].ready_pieces = pieces; }
+  protocol::Arrivals arrivals() const {
+    return engine::arrivals_of(std::span(entries_), entered.back());
+  }
+  std::optional<protocol::Fold> publish(const protocol::Fold& fold, protocol::Payload output);
+
+  void store_piece(uint32_t index, const protocol::Payload& payload);
+  void store_small(ByteView result);
+  void store_halo(Rank rank, uint32_t direction, const protocol::Payload& payload);
+  bool is_stored(uint32_t index) const { return index < piece_count() && stored_[index]; }
+  // Whether the rank could return without the commit.
+  bool has_output(Rank rank) const;
+  // On what a rank would find if it returned now.
+  Exactness exactness(Rank rank) const;
+
+  const uint32_t step;
+  const Role role;
+  const bool copies_out;  // The ranks' results, to private buffers.
+  const bool sent_in_place;
+  const bool copies_in;
+  std::vector<Rank> entered;                // By ticket.
+  std::vector<protocol::Payload> partials;  // By position.
+  uint32_t finished_ranks = 0;
+
+ private:
+  struct Entry {
+    Time entered;
+    Duration stride;
+    uint32_t ready_pieces = 0;
+  };
+
+  void note_result(uint32_t index, ByteView values, Exactness exactness);
+
+  World& world_;
+  NodeId node_;
+  std::vector<Entry> entries_;  // By ticket.
+
+  std::vector<bool> stored_;
+  uint32_t pieces_stored_ = 0;
+  Exactness worst_ = Exactness::kExact;
+  std::vector<uint8_t> halo_blocks_;  // By local rank, a bit for each direction that was right.
+};
+
+}  // namespace lc::sim

@@ -1,0 +1,79 @@
+// Which of a node's waiting ranks are awake, and whether the first is driving the engine.
+
+#include "sim/node.hpp"
+
+namespace lc::sim {
+
+void SimRanks::note_idle(Member& member) {
+  next_sleep_ = std::min(next_sleep_, member.until + node_.cores.spin());
+}
+
+void SimRanks::put_to_sleep() {
+  next_sleep_ = kNever;
+  for (Member& member : members_) {
+    if (member.activity != Activity::kNone || !member.waiting || member.asleep) continue;
+    member.asleep = world_.now() > member.until + node_.cores.spin() && !is_held(member);
+    member.asleep ? void(++asleep_) : note_idle(member);
+  }
+}
+
+void SimRanks::wake(uint32_t count) {
+  note_sleepers();
+  for (Member& member : members_) {
+    if (asleep_ == 0 || count == 0) return;
+    if (!std::exchange(member.asleep, false)) continue;
+    --asleep_;
+    --count;
+    member.until = member.woken = all_woken_ = world_.now() + world_.host.wake;
+    note_idle(member);
+    own_due_ = copies_due_ = true;
+  }
+}
+
+uint32_t SimRanks::awake() const {
+  if (all_woken_ <= world_.now()) return waiting_ - asleep_;
+  return std::ranges::count_if(members_, [&](const Member& member) {
+    return member.waiting && !member.asleep && member.woken <= world_.now();
+  });
+}
+
+// The engine may have gone to sleep in the belief that this rank would make the sums.
+void SimRanks::set_waiting(Member& member, bool waiting) {
+  if (std::exchange(member.waiting, waiting) == waiting) return;
+  waiting ? ++waiting_ : --waiting_;
+  if (!waiting && awake() == 0) node_.wake_engine();
+}
+
+void SimRanks::stop_waiting(Member& member) {
+  asleep_ -= std::exchange(member.asleep, false);
+  set_waiting(member, false);
+}
+
+// A call posts what it can before it returns or waits. To confirm what is committed is no wait.
+void SimRanks::wait_unless_calling(Member& member) {
+  if (member.to_copy_in > 0) return;
+  const bool confirms = member.finished < member.delivered && member.delivered == member.posted;
+  if (confirms && member.posted <= node_.memory.committed()) return;
+  if (!may_post(member)) return set_waiting(member, true);
+  if (world_.program[member.posted + 1].part == 0) set_waiting(member, false);
+}
+
+void SimRanks::note_driver_progress() {
+  Member& driver = members_.front();
+  if (driver.activity == Activity::kNone) driver.until = world_.now();
+}
+
+void SimRanks::release_driver() {
+  note_driver_progress();
+  dispatch();
+}
+
+bool SimRanks::is_held(const Member& member) const {
+  return is_driver(member) && node_.engine->holds_driver();
+}
+
+bool SimRanks::is_spared(const Member& member) const {
+  return is_driver(member) && engine::spares_driver(awake());
+}
+
+}  // namespace lc::sim
