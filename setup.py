@@ -18,7 +18,7 @@ ROOT = Path(__file__).parent.resolve()
 
 def build_library(folder):
     subprocess.run(["cmake", "-S", ROOT, "-B", folder, "-DCMAKE_BUILD_TYPE=Release",
-                    "-DLATECOMER_TESTS=OFF"], check=True)
+                    "-DLATECOMER_BUILD_TOOLS=OFF"], check=True)
     jobs = os.environ.get("CMAKE_BUILD_PARALLEL_LEVEL", str(len(os.sched_getaffinity(0))))
     subprocess.run(["cmake", "--build", folder, "--target", "latecomer", "-j", jobs], check=True)
     return folder / "lib/liblatecomer.so"

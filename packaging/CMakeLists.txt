@@ -8,20 +8,16 @@ foreach(mpi openmpi mpich)
     set_target_properties(latecomer-${mpi} PROPERTIES EXPORT_NAME ${mpi})
   endif()
 endforeach()
-file(RELATIVE_PATH bin_to_lib ${CMAKE_INSTALL_FULL_BINDIR} ${CMAKE_INSTALL_FULL_LIBDIR})
+# The line tables are most of each file, and compress to a quarter.
+set_property(TARGET ${libraries} APPEND PROPERTY LINK_OPTIONS -gz)
 set_property(TARGET ${libraries} APPEND PROPERTY INSTALL_RPATH $ORIGIN)
-set_property(TARGET latecomer_cli APPEND PROPERTY INSTALL_RPATH $ORIGIN/${bin_to_lib})
 # A site's MPI or Highway may be somewhere that the loader does not look.
-set_property(TARGET ${libraries} latecomer_cli PROPERTY INSTALL_RPATH_USE_LINK_PATH ON)
+set_property(TARGET ${libraries} PROPERTY INSTALL_RPATH_USE_LINK_PATH ON)
 
 install(TARGETS ${libraries} EXPORT latecomer INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
-install(TARGETS latecomer_cli latecomer-pmi LIBRARY DESTINATION ${CMAKE_INSTALL_LIBDIR})
 install(DIRECTORY ../include/latecomer TYPE INCLUDE)
-install(DIRECTORY ../machines ../workloads DESTINATION ${CMAKE_INSTALL_DATADIR}/latecomer)
 install(FILES ../LICENSE ../CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/latecomer)
 install(DIRECTORY ../docs DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/latecomer)
-install(FILES completion.bash RENAME latecomer
-        DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
 
 set(package_dir ${CMAKE_INSTALL_LIBDIR}/cmake/latecomer)
 install(EXPORT latecomer NAMESPACE latecomer:: FILE latecomer-targets.cmake DESTINATION ${package_dir})
@@ -32,3 +28,14 @@ install(FILES latecomer-config.cmake ${CMAKE_CURRENT_BINARY_DIR}/latecomer-confi
 file(RELATIVE_PATH pc_to_include ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig ${CMAKE_INSTALL_FULL_INCLUDEDIR})
 configure_file(latecomer.pc.in latecomer.pc @ONLY)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/latecomer.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
+
+if(LATECOMER_BUILD_TOOLS)
+  file(RELATIVE_PATH bin_to_lib ${CMAKE_INSTALL_FULL_BINDIR} ${CMAKE_INSTALL_FULL_LIBDIR})
+  set_property(TARGET latecomer_cli APPEND PROPERTY INSTALL_RPATH $ORIGIN/${bin_to_lib})
+  set_property(TARGET latecomer_cli latecomer-pmi APPEND PROPERTY LINK_OPTIONS -gz)
+  set_property(TARGET latecomer_cli PROPERTY INSTALL_RPATH_USE_LINK_PATH ON)
+  install(TARGETS latecomer_cli latecomer-pmi LIBRARY DESTINATION ${CMAKE_INSTALL_LIBDIR})
+  install(DIRECTORY ../machines ../workloads DESTINATION ${CMAKE_INSTALL_DATADIR}/latecomer)
+  install(FILES completion.bash RENAME latecomer
+          DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
+endif()

@@ -17,7 +17,7 @@ foreach(module applications core internet network point-to-point traffic-control
   target_link_libraries(fabric_against_ns3 PRIVATE ${NS3_${module}})
 endforeach()
 
-if(LATECOMER_TESTS)
+if(BUILD_TESTING)
   add_test(NAME sim.AgainstNs3 COMMAND fabric_against_ns3)
   set_tests_properties(sim.AgainstNs3 PROPERTIES LABELS sim)
 endif()

@@ -10,6 +10,7 @@ class Latecomer(CMakePackage):
     license("Apache-2.0")
     version("0.1.0")
 
+    variant("tools", default=True, description="Build the latecomer command")
     variant("mpi", default=True, description="Build the shim for unmodified MPI programs")
     variant("pmix", default=True, description="Start under mpirun and srun through PMIx")
     variant("libfabric", default=True, description="Build the libfabric transport")
@@ -19,15 +20,15 @@ class Latecomer(CMakePackage):
     depends_on("cxx", type="build")
     depends_on("cmake@3.25:", type="build")
     depends_on("pkgconfig", type="build")
-    depends_on("cli11@2.1:", type="build")
+    depends_on("cli11@2.1:", type="build", when="+tools")
     depends_on("fmt@9", type="build")
-    depends_on("nlohmann-json@3.11:", type="build")
-    depends_on("tomlplusplus@3.3:", type="build")
+    depends_on("nlohmann-json@3.11:", type="build", when="+tools")
+    depends_on("tomlplusplus@3.3:", type="build", when="+tools")
     depends_on("highway@1.0.3:")
-    depends_on("hwloc@2:")
+    depends_on("hwloc@2:", when="+tools")
     depends_on("libsodium")
     depends_on("xxhash", type="build")
-    depends_on("mpfr")
+    depends_on("mpfr", when="+tools")
     depends_on("mpi", when="+mpi")
     depends_on("pmix", when="+pmix")
     depends_on("libfabric@1.11:", when="+libfabric")
@@ -39,7 +40,8 @@ class Latecomer(CMakePackage):
 
     # The build takes up an optional dependency if pkg-config knows it.
     def cmake_args(self):
-        arguments = [self.define("LATECOMER_TESTS", False)]
+        arguments = [self.define("BUILD_TESTING", False),
+                     self.define_from_variant("LATECOMER_BUILD_TOOLS", "tools")]
         if self.spec.satisfies("+python"):
             arguments.append(self.define("LATECOMER_PYTHON_DIR", self.spec["python"].package.platlib))
         return arguments

@@ -1,12 +1,14 @@
 """Latecomer as a user gets it: installed by CMake or by pip, and away from its build folder."""
 
 import importlib.util
+import json
 import re
 import shlex
 import shutil
 import sys
 import tempfile
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from programs import BIN, LATECOMER, ProgramTest, run
@@ -51,7 +53,11 @@ class Installed(PackageTest):
                                    "--cflags", "--libs", "latecomer"))
         self.output_of(run("cc", "-std=c99", "-Wall", "-Werror", "-pedantic", ROOT / "examples/allreduce.c",
                            *shlex.split(flags), "-o", self.scratch / "program"))
-        self.assert_sums("env", f"LD_LIBRARY_PATH={self.lib}", self.scratch / "program")
+        self.assert_sums(self.scratch / "program")
+
+    def test_the_prefix_is_small(self):
+        files = [path for path in self.prefix.rglob("*") if not path.is_symlink()]
+        self.assertLess(sum(path.stat().st_size for path in files), 60e6)
 
     def test_the_library_exports_what_its_headers_declare_and_nothing_else(self):
         headers = "".join(path.read_text() for path in (self.prefix / "include/latecomer").glob("*.h"))
@@ -80,6 +86,39 @@ class Installed(PackageTest):
                                 (["run", "--", "program", "--"], [])]:
             output = self.output_of(run("bash", "-c", complete, script, self.latecomer, *words))
             self.assertEqual(output.split(), expected)
+
+
+class LibraryAlone(PackageTest):
+    def test_configures_without_the_tools_or_their_dependencies(self):
+        source, build, known = (self.scratch / name for name in ("source", "build", "known"))
+        source.mkdir()
+        for name in "CHANGELOG.md CMakeLists.txt LICENSE cmake docs include packaging python src".split():
+            (source / name).symlink_to(ROOT / name)
+        known.mkdir()
+        for name in "libhwy", "libsodium", "libxxhash":
+            shutil.copy(self.output_of(run("pkg-config", "--path", name)).strip(), known)
+        # Installed headers cannot be hidden, but broken ones can stand in front of them.
+        for name in "CLI/CLI.hpp", "hwloc.h", "mpfr.h", "nlohmann/json.hpp", "toml++/toml.h":
+            (known / name).parent.mkdir(exist_ok=True)
+            (known / name).write_text("#error only the tools may need this\n")
+
+        self.output_of(run("env", "-u", "PKG_CONFIG_PATH", f"PKG_CONFIG_LIBDIR={known}",
+                           "cmake", "-S", source, "-B", build, "-G", "Ninja",
+                           "-DLATECOMER_BUILD_TOOLS=OFF", "-DBUILD_TESTING=OFF",
+                           f"-DCMAKE_CXX_FLAGS=-I{known}",
+                           *(f"-DCMAKE_DISABLE_FIND_PACKAGE_{name}=ON" for name in ("CLI11", "GTest", "nlohmann_json"))))
+        self.output_of(run("cmake", "--build", build, "--", "-n", "install"))
+
+        # The main build compiles the same files, so here they need only find their headers.
+        def find_headers(entry):
+            words = shlex.split(entry["command"])
+            return run(*words[:words.index("-o")], "-M", "-MF", "/dev/null", entry["file"])
+
+        entries = json.loads((build / "compile_commands.json").read_text())
+        self.assertIn("api_collectives.cpp", [Path(entry["file"]).name for entry in entries])
+        with ThreadPoolExecutor(4) as pool:
+            for finished in pool.map(find_headers, entries):
+                self.output_of(finished)
 
 
 class Pip(PackageTest):

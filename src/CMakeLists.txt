@@ -1,0 +1,11 @@
+# The library. Each folder uses only those above it.
+add_subdirectory(base)
+add_subdirectory(sum)
+add_subdirectory(net)
+add_subdirectory(bootstrap)
+add_subdirectory(protocol)
+add_subdirectory(engine)
+add_subdirectory(shm)
+add_subdirectory(status)
+add_subdirectory(runtime)
+add_subdirectory(mpi)

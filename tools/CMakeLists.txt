@@ -1,0 +1,11 @@
+# The `latecomer` command. Each folder uses only the library and those above it.
+add_subdirectory(launch)
+add_subdirectory(status)
+add_subdirectory(workload)
+add_subdirectory(kernel_costs)
+add_subdirectory(record)
+add_subdirectory(report)
+add_subdirectory(sim)
+add_subdirectory(bench)
+add_subdirectory(calibrate)
+add_subdirectory(cli)
