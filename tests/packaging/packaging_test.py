@@ -77,6 +77,10 @@ class Installed(PackageTest):
     def test_python_finds_the_installed_library(self):
         self.assert_python_uses(next(self.prefix.rglob("py.typed")).parents[1], self.prefix)
 
+    def test_the_simulator_finds_the_installed_machines(self):
+        workload = self.workload("calm", "--ranks", 16, "--steps", 1)
+        self.output_of(run(self.latecomer, "sim", workload, "--machine", "karsvik", "-w", 0))
+
     def test_the_shell_completes_commands_options_and_values(self):
         script = self.prefix / "share/bash-completion/completions/latecomer"
         complete = ('source "$0"; COMP_WORDS=("$@"); COMP_CWORD=$(($# - 1)); _latecomer;'

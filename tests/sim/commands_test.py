@@ -27,6 +27,10 @@ class Sim(ProgramTest):
             self.assertEqual(summary["wrong"], 0)
             self.assertGreater(summary["run_hours"], summary["floor_hours"])
 
+    def test_a_shipped_machine_goes_by_its_name(self):
+        self.assertEqual(self.summary_of(self.sim(machine="karsvik")), self.summary_of(self.sim()))
+        self.assertRegex(self.sim(machine="carsvik").stderr, "not one of: .*karsvik")
+
     def test_a_mistake_in_the_machine_file_names_its_key(self):
         for old, new, key in [
             ("link_gbit", "link_gbits", "unknown key 'fabric.link_gbits'"),

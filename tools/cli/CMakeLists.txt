@@ -9,12 +9,18 @@ add_executable(latecomer_cli
   run_command.cpp
   sim_command.cpp
   sim_options.cpp
+  spelling.cpp
   status_command.cpp
   sweep_command.cpp
   workload_command.cpp
 )
 set_target_properties(latecomer_cli PROPERTIES OUTPUT_NAME latecomer)
-target_compile_definitions(latecomer_cli PRIVATE LATECOMER_VERSION="${PROJECT_VERSION}")
+# `--machine NAME` looks for its file relative to the program, as installed or as built.
+file(RELATIVE_PATH bin_to_data ${CMAKE_INSTALL_FULL_BINDIR} ${CMAKE_INSTALL_FULL_DATADIR})
+file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/share/latecomer)
+file(CREATE_LINK ${PROJECT_SOURCE_DIR}/machines ${PROJECT_BINARY_DIR}/share/latecomer/machines SYMBOLIC)
+target_compile_definitions(latecomer_cli PRIVATE LATECOMER_VERSION="${PROJECT_VERSION}"
+                                                 LATECOMER_BIN_TO_DATA="${bin_to_data}")
 target_link_libraries(latecomer_cli PRIVATE
   CLI11::CLI11
   lc_base

@@ -1,6 +1,35 @@
 #include <fmt/core.h>
 
 #include "cli/commands.hpp"
+#include "cli/spelling.hpp"
+
+namespace {
+
+void add_help_command(CLI::App& app) {
+  auto topic = std::make_shared<std::string>();
+  CLI::App& command = *app.add_subcommand("help", "Describe a command and its options");
+  command.add_option("COMMAND", *topic);
+  command.callback([&app, topic] {
+    if (!topic->empty()) lc::cli::require_command(app, *topic);
+    const CLI::App* subject = topic->empty() ? &app : app.get_subcommand(*topic);
+    // App::help would describe the command that is running, which is this one.
+    fmt::print("{}", app.get_formatter()->make_help(
+                         subject, topic->empty() ? "latecomer" : "latecomer " + *topic,
+                         CLI::AppFormatMode::Normal));
+  });
+}
+
+// People who know mpirun write -np, which CLI11 would take for "-n p". The program's own arguments
+// are safe from this, since `run` takes them from the original argv.
+std::vector<const char*> with_np_as_n(std::span<char*> argv) {
+  std::vector<const char*> words(argv.begin(), argv.end());
+  if (words.size() > 1 && words[1] == std::string_view("run")) {
+    std::ranges::replace(words, std::string_view("-np"), "-n");
+  }
+  return words;
+}
+
+}  // namespace
 
 int main(int argc, char** argv) {
   CLI::App app("Exact collectives for ranks that arrive at different times.", "latecomer");
@@ -16,9 +45,15 @@ int main(int argc, char** argv) {
   lc::cli::add_sweep_command(app);
   lc::cli::add_workload_command(app);
   lc::cli::add_report_command(app);
+  add_help_command(app);
 
+  if (argc == 1) {
+    fmt::print(stderr, "{}", app.help());
+    return EXIT_FAILURE;
+  }
   try {
-    app.parse(argc, argv);
+    if (argv[1][0] != '-') lc::cli::require_command(app, argv[1]);
+    app.parse(argc, with_np_as_n(std::span(argv, argc)).data());
   } catch (const CLI::ParseError& error) {
     return app.exit(error);
   } catch (const std::exception& error) {

@@ -32,7 +32,7 @@ void add_choice(CLI::App& command, const char* option, Choice& choice,
 
 void add_job_options(CLI::App& command, launch::Options& options) {
   const CLI::Validator count = CLI::Range(1U, bootstrap::kMaxRanks).description("");
-  command.add_option("-n,--ranks", options.ranks, "Ranks to start on this machine")
+  command.add_option("-n,--ranks", options.ranks, "Ranks to start on this machine; also -np")
       ->required()
       ->check(count);
   command

@@ -1,7 +1,37 @@
 #include "cli/sim_options.hpp"
 
+#include <fmt/format.h>
+
+#include <filesystem>
+#include <set>
+
+#include "base/error.hpp"
+
 namespace lc::cli {
 namespace {
+
+namespace fs = std::filesystem;
+
+fs::path shipped_machines_folder() {
+  std::error_code ignored;
+  const fs::path bin = fs::read_symlink("/proc/self/exe", ignored).parent_path();
+  const fs::path installed = bin / LATECOMER_BIN_TO_DATA / "latecomer/machines";
+  return fs::exists(installed, ignored) ? installed : bin / "../share/latecomer/machines";
+}
+
+// A folder of that name is no obstacle: it is likely to be the workload.
+fs::path find_machine(const std::string& name) {
+  std::error_code ignored;
+  if (fs::exists(name, ignored) && !fs::is_directory(name, ignored)) return name;
+  std::set<std::string> shipped;
+  for (const auto& entry : fs::directory_iterator(shipped_machines_folder(), ignored)) {
+    const fs::path& file = entry.path();
+    if (file.stem() == name) return file;
+    shipped.insert(file.stem());
+  }
+  throw Error(LC_ERR_ARGUMENT, fmt::format("--machine {}: no such file, and not one of: {}", name,
+                                           fmt::join(shipped, ", ")));
+}
 
 void add_choice_options(CLI::App& command, sim::Choices& choices) {
   const auto radix = CLI::Range(2, 1024).description("");
@@ -27,10 +57,13 @@ void add_choice_options(CLI::App& command, sim::Choices& choices) {
 }  // namespace
 
 void add_model_options(CLI::App& command, sim::Scenario& scenario) {
-  const auto read = [&scenario](const std::string& path) {
-    scenario.machine = sim::read_machine(path);
+  const auto read = [&scenario](const std::string& name) {
+    scenario.machine = sim::read_machine(find_machine(name));
   };
-  command.add_option_function<std::string>("--machine", read, "A machine file")->required();
+  command
+      .add_option_function<std::string>(
+          "--machine", read, "A machine file, or the name of one that is shipped, such as karsvik")
+      ->required();
   scenario.warmup_steps = 10;
   command.add_option("-w,--warmup", scenario.warmup_steps, "Steps before the clock starts [10]")
       ->check(CLI::Range(0U, workload::kMaxSteps).description(""));

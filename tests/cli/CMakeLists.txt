@@ -1,0 +1,1 @@
+lc_program_tests(cli cli_test.py CommandLine)
