@@ -66,6 +66,11 @@ class Browser(RunsTest):
                                delta=0.1)
         self.assert_drawn("hours", "steps", "late", "tree", "queue", "pace")
 
+    def test_the_floor_has_a_colour_that_no_run_has(self):
+        self.open(*[self.simulated("ours")] * 7)
+        floor = self.chart("hours", "datasets[2].backgroundColor.at(-1)")
+        self.assertNotIn(floor, self.chart("steps", "datasets.map(set => set.borderColor)"))
+
     def test_every_choice_draws_the_messages_of_its_piece(self):
         path = self.simulated("ours")
         self.open(path)

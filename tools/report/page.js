@@ -5,6 +5,7 @@
 const COLOURS = ["#0072b2", "#e69f00", "#009e73", "#cc79a7", "#56b4e9", "#d55e00", "#000000"];
 const [BLUE, ORANGE, GREEN, , , RED] = COLOURS;
 const GREY = "#cbd2d9";
+const FLOOR_GREY = "#616e7c";  // The floor is no run, so it has none of their colours.
 const US_IN_AN_HOUR = 3.6e9;
 const STEP_CLOCK = "µs after the step's median arrival";
 
@@ -88,7 +89,7 @@ function hoursBars(runs) {
   const floorName = (run) => `floor${floors.size > 1 ? ` for ${run.name}` : " (modelled)"}`;
   return [
     ...runs.map((run) => bar(run.name, run, run.summary.mean_step_us, BLUE)),
-    ...[...floors.values()].map((run) => bar(floorName(run), run, run.summary.floor_step_us, GREEN)),
+    ...[...floors.values()].map((run) => bar(floorName(run), run, run.summary.floor_step_us, FLOOR_GREY)),
   ];
 }
 
