@@ -15,7 +15,8 @@ void add_load_options(CLI::App& app, Options& options) {
   app.add_option("--load", options.load,
                  "step: the MD step; small: 8-byte sums; others: the other collectives; splits: "
                  "short-lived communicators; creates: the same by lc_comm_create; threads: three "
-                 "communicators at once; sizes: sums of many sizes")
+                 "communicators at once; sizes: sums of many sizes; shared: sums with one "
+                 "result for each node")
       ->check(CLI::IsMember(
           {"step", "small", "others", "splits", "creates", "threads", "sizes", "shared"}));
   app.add_option("--order", options.order)->check(CLI::IsMember({"overlapped", "blocking"}));
