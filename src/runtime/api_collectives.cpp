@@ -13,7 +13,7 @@ lc_status run(const char* function, lc_comm* handle, Prepare prepare) {
     Request request;
     check_or_refuse(comm, [&] { prepare(request, comm.group()); });
     const Trace::Stay stay(comm.process()->trace());
-    stay.note(request, comm.group().members.size());
+    stay.note(request, comm.group().members.size(), /*blocking=*/true);
     comm.run(request);
     check(request);
   });
@@ -29,7 +29,7 @@ lc_status start(const char* function, lc_comm* handle, Prepare prepare, lc_reque
       prepare(*request, comm.group());
     });
     const Trace::Stay stay(comm.process()->trace());
-    stay.note(*request, comm.group().members.size());
+    stay.note(*request, comm.group().members.size(), /*blocking=*/false);
     comm.start(*request);
     *started = reinterpret_cast<lc_request*>(request.release());
   });

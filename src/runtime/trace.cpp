@@ -32,6 +32,12 @@ std::string program_name() {
   return name;
 }
 
+// As in the C API.
+const char* allreduce_name(const Request& request, bool blocking) {
+  if (request.shared_result) return blocking ? "allreduce_shared" : "iallreduce_shared";
+  return blocking ? "allreduce" : "iallreduce";
+}
+
 }  // namespace
 
 Trace::Trace(const std::string& directory, const bootstrap::Roster& roster)
@@ -60,7 +66,7 @@ void Trace::leave() {
 }
 
 // A full disk costs the trace its end, and the program nothing.
-void Trace::note(const Request& request, size_t ranks) {
+void Trace::note(const Request& request, size_t ranks, bool blocking) {
   const protocol::Call& call = request.call;
   const bool is_halo = call.kind == protocol::Kind::kHalo;
   if (ranks != job_ranks_ || (!is_halo && call.kind != protocol::Kind::kAllreduce)) return;
@@ -68,8 +74,8 @@ void Trace::note(const Request& request, size_t ranks) {
   for (const lc_halo_send& send : request.sends) bytes += send.bytes;
 
   const std::lock_guard lock(mutex_);
-  const std::string row =
-      fmt::format("{},{},{}\n", busy_.count(), is_halo ? "halo" : "allreduce", bytes);
+  const std::string row = fmt::format("{},{},{}\n", busy_.count(),
+                                      is_halo ? "halo" : allreduce_name(request, blocking), bytes);
   std::fputs(row.c_str(), file_.get());
   if (++rows_ % kRowsInAWrite == 0) std::fflush(file_.get());
 }

@@ -32,8 +32,8 @@ class Trace {
     Stay& operator=(const Stay&) = delete;
 
     // `ranks` is the size of the request's communicator.
-    void note(const Request& request, size_t ranks) const {
-      if (trace_) trace_->note(request, ranks);
+    void note(const Request& request, size_t ranks, bool blocking) const {
+      if (trace_) trace_->note(request, ranks, blocking);
     }
 
    private:
@@ -45,7 +45,7 @@ class Trace {
  private:
   void enter(bool polling);
   void leave();
-  void note(const Request& request, size_t ranks);
+  void note(const Request& request, size_t ranks, bool blocking);
 
   const size_t job_ranks_;
   LogFile file_;

@@ -18,7 +18,7 @@ class Trace(ProgramTest):
                     for row in csv.DictReader(file)}
         return tomllib.loads((folder / "workload.toml").read_text()), late
 
-    def check_trace_of(self, *program, halo_bytes):
+    def check_trace_of(self, *program, halo_bytes, played_as):
         """Rank 2 is late once. The others wait for it, which must not count as their compute."""
         played = self.workload("calm", "--ranks", 4, "--steps", 8, "--vector-bytes", "64K",
                                "--halo-bytes", 600, "--compute-us", 2000)
@@ -33,15 +33,28 @@ class Trace(ProgramTest):
         self.assertGreater(keys["compute_us"] + late[3, 2], LATE_US)
         self.assertEqual({place for place, us in late.items() if us > 0.9 * LATE_US},
                          {(3, 2), (3, 6), (3, 10)})
+        self.assertEqual(self.order_and_buffers(LATECOMER, "sim", trace, "--machine", "karsvik"), played_as)
+
+    def order_and_buffers(self, *command):
+        summary = self.summary_of(run(*command, "--json", "-w", 0))
+        return summary["order"], summary["buffers"]
 
     def test_a_program_that_overlaps_its_calls(self):
-        self.check_trace_of(LATECOMER, "bench", halo_bytes=600)
+        self.check_trace_of(LATECOMER, "bench", halo_bytes=600, played_as=("overlapped", "shared"))
 
     @unittest.skipUnless(SHIM.exists() and (BIN / "bench-openmpi").exists(), "needs Open MPI")
     @unittest.skipIf(b"__asan_init" in LATECOMER.read_bytes(), "Open MPI's start-up fails ASan")
     def test_an_mpi_program(self):
-        self.check_trace_of("env", f"LD_PRELOAD={SHIM}",
-                            BIN / "bench-openmpi", halo_bytes=0)  # Its halo is point to point.
+        self.check_trace_of("env", f"LD_PRELOAD={SHIM}", BIN / "bench-openmpi",
+                            halo_bytes=0,  # Its halo is point to point.
+                            played_as=("overlapped", "private"))
+
+    def test_blocking_calls_are_recorded_as_such(self):
+        trace = self.scratch / "trace"
+        self.output_of(run("env", f"LATECOMER_TRACE={trace}", LATECOMER, "run", "-n", 2, "--",
+                           BIN / "example-same-bits"))
+        keys, _ = self.replay(trace)
+        self.assertEqual((keys["order"], keys["buffers"]), ("blocking", "private"))
 
     def write_trace(self, *calls):
         trace = self.scratch / "written"
@@ -64,6 +77,15 @@ class Trace(ProgramTest):
         calls = [(us, 800) for us in (0, 2, 500, 502, 1000, 1003, 1500, 1502)]
         keys, late = self.replay(self.write_trace(calls))
         self.assertEqual((keys["steps"], keys["compute_us"], keys["vector_bytes"], late), (3, 500, 1600, {}))
+
+    def test_a_blocking_program_is_played_as_one_at_any_size_unless_the_user_says_otherwise(self):
+        trace = self.write_trace([(us, 800) for us in (0, 500, 1000)])
+        workload = self.workload(trace, "--ranks", 2)
+        for player in ([LATECOMER, "sim", workload, "--machine", "karsvik"],
+                       [LATECOMER, "run", "-n", 2, "--", LATECOMER, "bench", workload]):
+            self.assertEqual(self.order_and_buffers(*player), ("blocking", "private"))
+            self.assertEqual(self.order_and_buffers(*player, "--order", "overlapped"), ("overlapped", "private"))
+            self.assertEqual(self.order_and_buffers(*player, "--buffers", "shared"), ("blocking", "shared"))
 
     def test_says_so_if_the_program_had_no_steps(self):
         finished = run(LATECOMER, "workload", self.write_trace([(0, 8)]), self.scratch / "out")

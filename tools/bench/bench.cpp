@@ -131,12 +131,12 @@ double latest_wall_clock_s(Collectives& job) {
   return std::chrono::duration<double>(Duration(job.combined(now.count(), Combine::kMax))).count();
 }
 
-int run_workload(Collectives& job, const BenchOptions& options, std::ostream& out,
-                 std::ostream& errors) {
+int run_workload(Collectives& job, BenchOptions options, std::ostream& out, std::ostream& errors) {
   const double ready_unix_s = latest_wall_clock_s(job);
   Workload workload;
   const auto open_files = [&] {
     workload = read_for(job, options.folder);
+    follow_recording(options.play, workload);
     check_outputs(job, workload, options);
   };
   const auto compare_workloads = [&] {
@@ -176,7 +176,8 @@ int run_sweep(Collectives& job, const BenchOptions& options, std::ostream& out,
 
 int run_bench(Collectives& job, const BenchOptions& options, std::ostream& out,
               std::ostream& errors) {
-  return (options.sweep.enabled ? run_sweep : run_workload)(job, options, out, errors);
+  return options.sweep.enabled ? run_sweep(job, options, out, errors)
+                               : run_workload(job, options, out, errors);
 }
 
 }  // namespace lc::bench

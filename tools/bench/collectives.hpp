@@ -24,6 +24,8 @@ struct ExchangePlan {
   bool has_scalar = true;
   size_t vector_count = 0;
   workload::Order order = workload::Order::kOverlapped;
+  workload::Buffers buffers =
+      workload::Buffers::kShared;  // Other libraries have only private ones.
   // A library that has no agreement completes locally either way.
   workload::Completion completion = workload::Completion::kAgreed;
 };

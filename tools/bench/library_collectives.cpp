@@ -13,8 +13,8 @@ using workload::Buffers;
 
 class LibraryExchange final : public Exchange {
  public:
-  LibraryExchange(Communicator& comm, const ExchangePlan& plan, Buffers buffers)
-      : comm_(comm), plan_(plan), shared_(buffers == Buffers::kShared) {
+  LibraryExchange(Communicator& comm, const ExchangePlan& plan)
+      : comm_(comm), plan_(plan), shared_(plan.buffers == Buffers::kShared) {
     for (const auto& [peer, bytes] : plan.sends) sends_.push_back(latecomer::send_to(peer, bytes));
     for (const auto& [peer, bytes] : plan.receives) {
       receives_.push_back(latecomer::receive_from(peer, bytes));
@@ -91,8 +91,7 @@ class LibraryExchange final : public Exchange {
 
 class LibraryCollectives final : public Collectives {
  public:
-  explicit LibraryCollectives(const workload::PlayOptions& options)
-      : world_(Communicator::init()), buffers_(options.buffers) {
+  explicit LibraryCollectives(const workload::PlayOptions& options) : world_(Communicator::init()) {
     if (options.baseline.empty()) return;
     lc_comm* baseline = nullptr;
     latecomer::detail::check(
@@ -107,7 +106,7 @@ class LibraryCollectives final : public Collectives {
   bool sums_exactly() const override { return exact_; }
 
   std::unique_ptr<Exchange> prepare(const ExchangePlan& plan) override {
-    return std::make_unique<LibraryExchange>(baseline_ ? *baseline_ : world_, plan, buffers_);
+    return std::make_unique<LibraryExchange>(baseline_ ? *baseline_ : world_, plan);
   }
 
   void combine(std::span<int64_t> values, Combine how) override {
@@ -133,7 +132,6 @@ class LibraryCollectives final : public Collectives {
   std::optional<Communicator> baseline_;
   bool exact_ = true;
   std::optional<Victim> victim_;
-  const Buffers buffers_;
 };
 
 }  // namespace

@@ -27,6 +27,7 @@ ExchangePlan plan_exchange(const Workload& workload, const BenchOptions& options
   ExchangePlan plan{.has_scalar = !options.sweep.enabled,
                     .vector_count = workload.vector_count(),
                     .order = options.play.order,
+                    .buffers = options.play.buffers,
                     .completion = options.play.completion};
   if (workload.halo_bytes == 0) return plan;
   const NeighbourGrid grid(workload.ranks);

@@ -32,6 +32,7 @@ void place_on(uint32_t nodes, sim::Scenario& scenario) {
 void complete_scenario(SimOptions& options) {
   sim::Scenario& scenario = options.scenario;
   workload::Workload& workload = scenario.workload = workload::read_workload(options.folder);
+  workload::follow_recording(scenario.play, workload);
   workload.steps = std::min(workload.steps, options.steps);
   if (options.nodes) place_on(*options.nodes, scenario);
   scenario.threads = options.threads.value_or(sim::useful_threads(scenario, sim::idle_cores()));

@@ -35,7 +35,9 @@ Workload reshape(const Workload& base, const WorkloadOptions& options) {
           .halo_bytes = options.halo_bytes.value_or(base.halo_bytes),
           .vector_bytes = options.vector_bytes.value_or(base.vector_bytes),
           .data = data_kind_named(options.data).value_or(base.data),
-          .seed = options.seed.value_or(base.seed)};
+          .seed = options.seed.value_or(base.seed),
+          .order = base.order,
+          .buffers = base.buffers};
 }
 
 // A public name wins over a folder of that name, which is likely to be an earlier output.

@@ -19,9 +19,19 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kLateHeader = "step,rank,late_us";
 constexpr std::string_view kBurstsHeader = "start_us,duration_us,node,share";
-constexpr std::array<std::string_view, 9> kKeys = {"name",         "ranks",      "ranks_per_node",
-                                                   "steps",        "compute_us", "halo_bytes",
-                                                   "vector_bytes", "data",       "seed"};
+constexpr std::array<std::string_view, 11> kKeys = {
+    "name",         "ranks", "ranks_per_node", "steps", "compute_us", "halo_bytes",
+    "vector_bytes", "data",  "seed",           "order", "buffers"};
+
+// A key that may be left out, and then means `usual`.
+template <typename Choice>
+Choice either(const KeyFile& keys, std::string_view key, Choice usual, Choice other) {
+  if (!keys.has(key) || keys.text(key) == name_of(usual)) return usual;
+  if (keys.text(key) != name_of(other)) {
+    keys.fail(key, fmt::format("{} or {}", name_of(usual), name_of(other)));
+  }
+  return other;
+}
 
 Workload read_keys(const fs::path& path) {
   const KeyFile keys(path, kKeys);
@@ -38,6 +48,8 @@ Workload read_keys(const fs::path& path) {
   if (!data) keys.fail("data", fmt::format("one of {}", fmt::join(kDataKindNames, ", ")));
   workload.data = *data;
   workload.seed = keys.integer("seed", INT64_MIN, INT64_MAX);
+  workload.order = either(keys, "order", Order::kOverlapped, Order::kBlocking);
+  workload.buffers = either(keys, "buffers", Buffers::kShared, Buffers::kPrivate);
   return workload;
 }
 
@@ -94,6 +106,8 @@ void write_keys(std::ostream& out, const Workload& workload) {
   fmt::print(out, "halo_bytes = {}\nvector_bytes = {}\ndata = \"{}\"\nseed = {}\n",
              workload.halo_bytes, workload.vector_bytes, name_of(workload.data),
              static_cast<int64_t>(workload.seed));
+  if (workload.order == Order::kBlocking) out << "order = \"blocking\"\n";
+  if (workload.buffers == Buffers::kPrivate) out << "buffers = \"private\"\n";
 }
 
 }  // namespace

@@ -8,12 +8,12 @@ namespace lc::workload {
 namespace {
 
 template <typename Choice>
-void add_either(CLI::App& command, const std::string& flag, Choice& choice, Choice first,
-                Choice second, const std::string& help) {
+CLI::Option* add_either(CLI::App& command, const std::string& flag, Choice& choice, Choice first,
+                        Choice second, const std::string& help) {
   const auto choose = [&choice, first, second](const std::string& name) {
     choice = name == name_of(first) ? first : second;
   };
-  command.add_option_function<std::string>(flag, choose, help)
+  return command.add_option_function<std::string>(flag, choose, help)
       ->check(CLI::IsMember({name_of(first), name_of(second)}))
       ->default_str(name_of(choice));
 }
@@ -30,9 +30,17 @@ std::string schedule_name(const PlayOptions& options) {
   return options.baseline.empty() ? "latecomer" : options.baseline;
 }
 
+void follow_recording(PlayOptions& options, const Workload& workload) {
+  if (!options.order_given && workload.order == Order::kBlocking) options.order = workload.order;
+  if (!options.buffers_given && workload.buffers == Buffers::kPrivate) {
+    options.buffers = workload.buffers;
+  }
+}
+
 void add_step_options(CLI::App& command, PlayOptions& options) {
   add_either(command, "--order", options.order, Order::kOverlapped, Order::kBlocking,
-             "Whether a step's three operations are in flight together");
+             "Whether a step's three operations are in flight together")
+      ->each([&options](const std::string&) { options.order_given = true; });
   add_either(
       command, "--completion", options.completion, Completion::kAgreed, Completion::kLocal,
       "Whether a rank computes only once its step has succeeded, or once it has its results");
@@ -45,7 +53,8 @@ void add_play_options(CLI::App& command, PlayOptions& options) {
                   "Use a fixed schedule; only grid-agreed sums exactly and commits")
       ->check(CLI::IsMember({"binomial", "doubling", "halving", "grid", "grid-agreed"}));
   add_either(command, "--buffers", options.buffers, Buffers::kShared, Buffers::kPrivate,
-             "Whether the library or the program allocates the vector and its result");
+             "Whether the library or the program allocates the vector and its result")
+      ->each([&options](const std::string&) { options.buffers_given = true; });
   command.add_option("--pacing", options.pacing,
                      "auto, off, or a fixed window such as 256K [auto]");
   command

@@ -15,6 +15,8 @@ class App;
 
 namespace lc::workload {
 
+struct Workload;
+
 enum class Buffers : uint8_t {
   kShared,   // Allocated by the library, with one result for each node.
   kPrivate,  // The program's own.
@@ -38,6 +40,8 @@ struct PlayOptions {
   std::string pacing;                    // As LATECOMER_PACING; empty for the default.
   std::optional<Duration> victim_pause;  // Between the calls of a second communicator, if any.
   bool json = false;
+  bool order_given = false;  // On the command line.
+  bool buffers_given = false;
 };
 
 const char* name_of(Buffers buffers);
@@ -45,6 +49,9 @@ const char* name_of(Order order);
 const char* name_of(Completion completion);
 // The baseline, or "latecomer".
 std::string schedule_name(const PlayOptions& options);
+
+// Blocks, or uses private buffers, if the recorded program did and the user has not said otherwise.
+void follow_recording(PlayOptions& options, const Workload& workload);
 
 // --order, --completion and --json, which mean something to any library.
 void add_step_options(CLI::App& command, PlayOptions& options);

@@ -25,6 +25,8 @@ constexpr int kShortGapsInALongOne = 10;
 struct TracedCall {
   Duration busy;
   bool is_halo;
+  Order order;
+  Buffers buffers;
   uint64_t bytes;
 };
 
@@ -34,7 +36,11 @@ std::vector<TracedCall> read_calls(const fs::path& folder, Rank rank) {
        csv.next();) {
     const Duration busy(static_cast<int64_t>(csv.number(0, kMaxTimeUs * 1000)));
     if (!calls.empty() && busy < calls.back().busy) csv.fail("busy_ns must not fall");
-    calls.push_back({busy, csv.text(1) == "halo", static_cast<uint64_t>(csv.number(2, kMaxBytes))});
+    const std::string_view name = csv.text(1);
+    calls.push_back({busy, name == "halo",
+                     name.starts_with("iallreduce") ? Order::kOverlapped : Order::kBlocking,
+                     name.ends_with("_shared") ? Buffers::kShared : Buffers::kPrivate,
+                     static_cast<uint64_t>(csv.number(2, kMaxBytes))});
   }
   return calls;
 }
@@ -92,6 +98,15 @@ RankSteps cut_into_steps(std::span<const TracedCall> calls, uint64_t vector_byte
   return steps;
 }
 
+// The call in the middle of the run, since set-up and output may make one of that size differently.
+const TracedCall& typical_vector(std::span<const TracedCall> calls, uint64_t vector_bytes) {
+  std::vector<const TracedCall*> vectors;
+  for (const TracedCall& call : calls) {
+    if (!call.is_halo && call.bytes == vector_bytes) vectors.push_back(&call);
+  }
+  return *vectors[vectors.size() / 2];
+}
+
 void add_lateness(Workload& workload, std::span<const RankSteps> ranks) {
   std::vector<Duration> quickest(workload.steps, Duration::max());
   for (const RankSteps& rank : ranks) {
@@ -138,6 +153,9 @@ Workload read_trace(const fs::path& folder) {
   const uint64_t step_bytes = vector_bytes * std::lround(1.0 * starts.back() / (starts.size() - 1));
   // Every step of a workload sums one number anyway.
   workload.vector_bytes = step_bytes > sizeof(double) ? round_up(step_bytes, sizeof(double)) : 0;
+  const TracedCall& vector = typical_vector(first_calls, vector_bytes);
+  workload.order = vector.order;
+  workload.buffers = vector.buffers;
   add_lateness(workload, ranks);
   return workload;
 }

@@ -5,7 +5,8 @@
 // The program does not say where its steps end, so its *vector* does: of the allreduces that it
 // repeats, the one that carries most bytes in all. Several of them back to back count as one. A
 // rank's compute time in a step is the advance of its busy clock from one vector to the next. A
-// rank is on time if it takes as long as the quickest does in the median step.
+// rank is on time if it takes as long as the quickest does in the median step. The form
+// of the vector's call gives the workload its order and its buffers.
 
 #include <filesystem>
 

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/types.hpp"
+#include "workload/play_options.hpp"
 
 namespace lc::workload {
 
@@ -55,6 +56,9 @@ struct Workload {
   uint64_t vector_bytes = 4 * kMiB;                   // Of doubles; 0 for no vector.
   DataKind data = DataKind::kForces;
   uint64_t seed = 1;
+  // How a recorded program made its calls. See follow_recording.
+  Order order = Order::kOverlapped;
+  Buffers buffers = Buffers::kShared;
   std::vector<Lateness> late;  // Ascending by step, then by rank.
   std::vector<Burst> bursts;   // Ascending by start.
 
