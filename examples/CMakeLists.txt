@@ -1,6 +1,10 @@
 # The examples see only what an installed Latecomer offers.
 add_executable(example-allreduce allreduce.c)
 target_link_libraries(example-allreduce PRIVATE latecomer)
+add_executable(example-same-bits same_bits.c)
+target_link_libraries(example-same-bits PRIVATE latecomer)
+add_executable(example-lost-rank lost_rank.c)
+target_link_libraries(example-lost-rank PRIVATE latecomer)
 add_executable(example-md-loop md_loop.c)
 target_link_libraries(example-md-loop PRIVATE latecomer)
 

@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Plays the MD step with a late rank on this machine, with Latecomer and with fixed schedules."""
+"""Shows in under a minute what Latecomer does about late ranks, rounding and a killed rank.
+
+Every figure is measured here and now, on nodes that are emulated on this machine.
+"""
 
 import argparse
 import json
@@ -7,61 +10,169 @@ import os
 import statistics
 import subprocess
 import sys
-import tempfile
+import textwrap
+import time
+from dataclasses import dataclass, field
 from pathlib import Path
 
+ROOT = Path(__file__).resolve().parent.parent
 NODES = 4
-ROUNDS = 3
 LATE_US = 10_000
-SCHEDULES = {"Latecomer": [], "fixed grid": ["--baseline", "grid"],
-             "fixed binomial tree": ["--baseline", "binomial"]}
+LAYOUTS = {1: "as one node", NODES: f"as {NODES} nodes, over TCP"}
+MOST_ROUNDS = 3
+TIMING_BUDGET_S = 30
+# Open MPI's best algorithm for a late rank (journal/within-a-node.md). It allocates scratch space in
+# every call, which costs page faults unless malloc keeps it.
+OPEN_MPI_TUNING = {"OMPI_MCA_coll_libnbc_iallreduce_algorithm": "rabenseifner",
+                   "MALLOC_MMAP_THRESHOLD_": 1 << 25, "MALLOC_TRIM_THRESHOLD_": 1 << 30}
+OVER_LOOPBACK = {"OMPI_MCA_btl_tcp_if_include": "lo"}
 
 
-def output_of(*argv):
-    finished = subprocess.run(list(map(str, argv)), stdout=subprocess.PIPE, text=True, check=False)
-    if finished.returncode != 0:
-        sys.exit(f"{finished.stdout}{' '.join(map(str, argv))} failed")
-    return finished.stdout
+@dataclass
+class Contender:
+    name: str
+    file_name: str
+    program: list
+    env: dict = field(default_factory=dict)
 
 
-def print_table(runs):
-    columns = {"mean step": "mean_step_us", "99th percentile": "p99_step_us",
-               "after the last arrival": "mean_after_last_arrival_us"}
-    print(f"\n{f'us, median of {ROUNDS} runs':<24}{'   '.join(columns)}   sums")
-    for name, summaries in runs.items():
-        cells = [f"{statistics.median(each[key] for each in summaries):>{len(title)},.0f}"
-                 for title, key in columns.items()]
-        sums = "rounded on the way" if any(each["inexact"] for each in summaries) else "exact"
-        print(f"{name:<24}{'   '.join(cells)}   {sums}")
+def say(text, **wrapping):
+    print(textwrap.fill(text, 100, break_on_hyphens=False, **wrapping), flush=True)
+
+
+def heading(text):
+    print(f"\n{text}\n{'-' * len(text)}", flush=True)
+
+
+class Demo:
+    def __init__(self, options):
+        self.options = options
+        self.latecomer = options.bin / "latecomer"
+        self.workload = options.out / "workload"
+        self.cores = len(os.sched_getaffinity(0))
+        self.ranks = NODES * (4 if self.cores >= 16 else 2 if self.cores >= 8 else 1)
+
+    def call(self, *argv, env=None, check=True):
+        env = {**os.environ, **{name: str(value) for name, value in (env or {}).items()}}
+        done = subprocess.run(list(map(str, argv)), env=env, text=True, stdin=subprocess.DEVNULL,
+                              capture_output=True, check=False)
+        if check and done.returncode != 0:
+            sys.exit(f"{done.stdout}{done.stderr}{' '.join(map(str, argv))} failed")
+        return done
+
+    def job(self, ranks, nodes, *program, **keywords):
+        return self.call(self.latecomer, "run", "-n", ranks, "--emulate-nodes", nodes, "--label", "none",
+                         "--", *program, **keywords)
+
+    def contenders(self):
+        ours = Contender("Latecomer", "latecomer", [self.latecomer, "bench", "--buffers", "private"])
+        peer = self.options.bin / "bench-openmpi"
+        if not peer.exists():
+            say("Open MPI was not found when this was built, so a fixed schedule of our own stands in.")
+            return [ours, Contender("fixed schedule", "fixed", [*ours.program, "--baseline", "halving"])]
+        return [ours,
+                Contender("Open MPI, tuned", "openmpi-tuned", [peer], {**OVER_LOOPBACK, **OPEN_MPI_TUNING}),
+                Contender("Open MPI, blocking calls", "openmpi", [peer, "--order", "blocking"], OVER_LOOPBACK)]
+
+    def write_workload(self):
+        # Ranks that share a core take turns to write their inputs, which takes longer.
+        compute_us = 2000 * -(-self.ranks // self.cores)
+        self.call(self.latecomer, "workload", "one-late", self.workload, "--ranks", self.ranks,
+                  "--steps", self.options.steps, "--compute-us", compute_us, "--late-us", LATE_US)
+
+    def record_of(self, contender):
+        return self.options.out / f"{contender.file_name}.json"
+
+    def play(self, contender, nodes):
+        """Returns the figures of one run. The benchmark fails if any result is wrong."""
+        self.job(self.ranks, nodes, *contender.program, self.workload, "--record", self.record_of(contender),
+                 "--warmup", min(5, self.options.steps), env=contender.env)
+        return json.loads(self.record_of(contender).read_text())["summary"]
+
+    def time_in_turn(self, contenders):
+        """Plays as many rounds as fit the budget, and at least one."""
+        runs = {(each.name, nodes): [] for each in contenders for nodes in LAYOUTS}
+        start_s = time.monotonic()
+        for rounds in range(1, self.options.rounds + 1):
+            for nodes in LAYOUTS:
+                for each in contenders:
+                    runs[each.name, nodes].append(self.play(each, nodes))
+            if (time.monotonic() - start_s) * (rounds + 1) / rounds > TIMING_BUDGET_S:
+                break
+        return runs
+
+    def late_rank(self):
+        heading("1. A rank is late")
+        say(f"{self.ranks} ranks end each step with a halo exchange, an 8-byte sum and a 4 MiB sum, in their "
+            f"own memory. In each step another rank is {LATE_US // 1000} ms late. This is the time that a "
+            "step spends communicating, beyond its compute and that lateness.")
+        if self.ranks > self.cores or os.getloadavg()[0] > os.cpu_count() / 2:
+            say(f"This machine is small or busy ({self.cores} cores), so the times are rough.")
+        contenders = self.contenders()
+        self.write_workload()
+        print_times(contenders, self.time_in_turn(contenders))
+        say("Emulated nodes have no wire between them, and Latecomer sends from fewer cores than MPI "
+            "does. For real networks, see the README.")
+        return contenders
+
+    def same_bits(self):
+        heading("2. The order of arrival changes no bit")
+        say("To make use of early ranks, a library must add them first. With plain additions, the "
+            "sum would then change from run to run. Here eight ranks sum the same numbers five times:")
+        print("\n" + self.job(8, NODES, self.options.bin / "example-same-bits").stdout, end="")
+
+    def lost_rank(self):
+        heading("3. A rank is killed")
+        say("Rank 3 of 4 gets SIGKILL. This is what the others are told:")
+        # The launcher's exit code reports the death.
+        done = self.job(4, NODES, self.options.bin / "example-lost-rank", check=False)
+        if "finished" not in done.stdout:
+            sys.exit(f"{done.stdout}{done.stderr}the survivors did not finish")
+        print()
+        for line in sorted(done.stdout.splitlines(), key=lambda line: "finished" in line):
+            say(line, subsequent_indent="    ")
+
+    def report(self, contenders):
+        heading("4. The report")
+        # Noting every message's path costs time, so the runs above went without.
+        traced = Contender("Latecomer", "with-paths", contenders[0].program,
+                           {"LATECOMER_PATHS": self.options.out / "paths"})
+        self.play(traced, NODES)
+        page = self.options.out / "report.html"
+        done = self.call(self.latecomer, "report", "-o", page, *map(self.record_of, (traced, *contenders)),
+                         check=False)
+        if done.returncode != 0:
+            say(f"There is none: {done.stderr}")
+            return
+        say("Open this for the step times, who was late, and the way that pieces of the vector took:")
+        print(f"\n    {page.resolve().as_uri()}")
+
+
+def print_times(contenders, runs):
+    def cell(summaries):
+        ms = [each["exposed_us"] / 1e3 for each in summaries]
+        return f"{statistics.median(ms):.1f} ms ({min(ms):.1f} to {max(ms):.1f})"
+
+    rounds = len(next(iter(runs.values())))
+    print(f"\n{f'median of {rounds} (range)':<28}", *(f"{title:<25}" for title in LAYOUTS.values()), "sums")
+    for each in contenders:
+        inexact = any(run["inexact"] for nodes in LAYOUTS for run in runs[each.name, nodes])
+        print(f"{each.name:<28}", *(f"{cell(runs[each.name, nodes]):<25}" for nodes in LAYOUTS),
+              "rounded" if inexact else "exact")
+    print()
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--bin", type=Path, default=Path(__file__).parent.parent / "build/bin")
-    parser.add_argument("--steps", type=int, default=60)
-    options = parser.parse_args()
-    latecomer = options.bin / "latecomer"
-    cores = len(os.sched_getaffinity(0))
-    ranks = NODES * (4 if cores >= 32 else 2)
-    # Ranks that share a core take turns to write their inputs, which takes longer.
-    compute_us = 700 * -(-ranks // cores)
-
-    print(f"{ranks} ranks as {NODES} nodes on {cores} cores, over TCP. A step is {compute_us} us of "
-          "compute, a halo exchange,\nan 8-byte sum and a 4 MiB sum. In each, a different rank is "
-          f"{LATE_US:,} us late.", flush=True)
-    runs = {name: [] for name in SCHEDULES}
-    with tempfile.TemporaryDirectory() as workload:
-        output_of(latecomer, "workload", "one-late", workload, "--ranks", ranks,
-                  "--ranks-per-node", ranks // NODES, "--steps", options.steps,
-                  "--compute-us", compute_us, "--late-us", LATE_US)
-        for _ in range(ROUNDS):
-            for name, flags in SCHEDULES.items():
-                runs[name].append(json.loads(output_of(
-                    latecomer, "run", "-n", ranks, "--emulate-nodes", NODES, "--",
-                    latecomer, "bench", workload, "--json", *flags)))
-    print_table(runs)
-    print("\nResults were checked against MPFR. Here the processors are the limit; for links that "
-          "are,\nsee docs/benchmarking.md.")
+    parser.add_argument("--bin", type=Path, default=ROOT / "build/bin")
+    parser.add_argument("--out", type=Path, default=ROOT / "build/demo", help="for the report")
+    parser.add_argument("--steps", type=int, default=30)
+    parser.add_argument("--rounds", type=int, default=MOST_ROUNDS)
+    demo = Demo(parser.parse_args())
+    contenders = demo.late_rank()
+    demo.same_bits()
+    demo.lost_rank()
+    demo.report(contenders)
 
 
 if __name__ == "__main__":

@@ -76,10 +76,26 @@ class Bench(ProgramTest):
 
 
 class Demo(ProgramTest):
-    def test_the_demo_shows_both_schedules(self):
-        output = self.output_of(run(ROOT / "scripts/demo.py", "--bin", BIN, "--steps", 3))
-        self.assertRegex(output, r"\nLatecomer .*exact")
-        self.assertRegex(output, r"\nfixed grid .*rounded")
+    def demo(self, programs):
+        return self.output_of(run(ROOT / "scripts/demo.py", "--bin", programs, "--out", self.scratch / "demo",
+                                  "--steps", 2, "--rounds", 1))
+
+    def test_shows_the_step_the_bits_the_loss_and_the_report(self):
+        output = self.demo(BIN)
+        self.assertRegex(output, r"\nLatecomer .* ms .* ms .*exact")
+        if (BIN / "bench-openmpi").exists():
+            self.assertRegex(output, r"\nOpen MPI, blocking .* ms .* ms .*rounded")
+        plain, exact = zip(*re.findall(r"^(\d\.\d+)  (\d\.\d+) ", output, re.M))
+        self.assertGreater(len(set(plain)), 2)
+        self.assertEqual(exact, exact[:1] * 5)
+        self.assertEqual(sorted(re.findall(r"s: rank (\d) .*? lost rank 3 ", " ".join(output.split()))), ["0", "1", "2"])
+        self.assertIn("3 ranks went on", output)
+        self.assertTrue(Path(re.search(r"file://(.*)", output)[1]).exists())
+
+    def test_does_without_mpi(self):
+        for name in "latecomer", "example-same-bits", "example-lost-rank":
+            (self.scratch / name).symlink_to(BIN / name)
+        self.assertRegex(self.demo(self.scratch), r"(?s)Open MPI was not found.*\nfixed schedule .* ms")
 
 
 class Peers(ProgramTest):
