@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plays a plan of benchmark runs on many machines. See docs/many-machines.md.
+"""Plays a plan of benchmark runs on many machines. See benchmarks/README.md.
 
 Start it on every machine, with the same arguments but for --machine. Each starts only its own
 ranks. Machine 0 prints a line for each run, and appends the whole record to --out.

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Tables and a chart from the records of machines.py and check_machines.py.
 
-    benchmarks/measured.py speed docs/results/machines/*.jsonl
+    benchmarks/measured.py speed benchmarks/results/machines/*.jsonl
+    benchmarks/measured.py chart benchmarks/results/machines/step-*.jsonl      # the README's
 """
 
 import argparse
@@ -17,8 +18,8 @@ NAMES = {"latecomer": "Latecomer", "fixed": "our fixed schedule", "grid-agreed":
          "baseline": "the baseline commit",
          "openmpi": "Open MPI", "mpich": "MPICH", "gloo": "Gloo"}
 PEERS = ("openmpi", "mpich", "gloo")
-COLOURS = {"latecomer": "#1f6fb2", "fixed": "#8a8a8a", "openmpi": "#d1701c", "mpich": "#3f9a55",
-           "gloo": "#9a5fb0"}
+OURS = NAMES["latecomer"]
+BLUE, SLATE, PALE = "#1f6fb2", "#616e7c", "#e1e5ea"
 
 
 def by_case(records):
@@ -97,31 +98,50 @@ def faults(records, _):
                 ([name, *(", ".join(row[size]) for size in sizes)] for name, row in cells.items()))
 
 
+def draw_bars(axes, field):
+    """A bar for each library's median run, and a whisker from its best run to its worst."""
+    for place, (name, runs) in enumerate(field.items()):
+        before = statistics.median(run["mean_step_us"] - run["exposed_us"] for run in runs) / 1e3
+        steps = [before + exposed_us(run) / 1e3 for run in runs]
+        axes.barh(place, before, 0.74, color=PALE)
+        axes.barh(place, median_ms(runs), 0.74, left=before, color=BLUE if name == OURS else SLATE)
+        axes.annotate(f"{median_ms(runs):.0f}", (before, place), (4, -0.5), va="center", color="white",
+                      textcoords="offset points", weight="bold")
+        axes.plot([min(steps), max(steps)], [place] * 2, "k|-", lw=0.8, ms=4)
+        axes.annotate(f"{statistics.median(steps):.0f}", (max(steps), place), (5, -0.5), va="center",
+                      textcoords="offset points")
+    axes.set_yticks(range(len(field)), field)
+    axes.set_ylim(len(field) - 0.4, -0.6)
+    axes.margins(x=0.1)
+    axes.tick_params(left=False)
+    axes.spines[["top", "right", "left"]].set_visible(False)
+
+
+def like_for_like(field, ours):
+    """The runs that gave right results, by the name to show. All must have had private buffers."""
+    names = {ours: OURS, **{peer: NAMES[peer] for peer in PEERS}}
+    shown = {name: [run for run in field[key] if math.isfinite(exposed_us(run))] for key, name in names.items()}
+    if any(run["buffers"] != "private" for runs in shown.values() for run in runs):
+        raise SystemExit(f"{ours} did not have the same kind of buffers as the other libraries")
+    return {name: runs for name, runs in shown.items() if runs}
+
+
 def chart(records, options):
     from matplotlib import pyplot, rcParams
-    rcParams.update({"svg.fonttype": "none", "svg.hashsalt": ""})
+    rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "", "font.size": 10})
     cases = by_case(records)
-    figure, panels = pyplot.subplots(ncols=len(options.cases), figsize=(7.5, 3.1), sharey=True,
-                                     squeeze=False, layout="constrained")
-    for axes, entry in zip(panels[0], options.cases):
-        case, _, title = entry.partition("=")
-        sizes = [machines for (machines, name), field in cases.items()
-                 if name == case and field.keys() & PEERS]
-        for index, (name, colour) in enumerate(COLOURS.items()):
-            shift = (index - len(COLOURS) // 2) / (len(COLOURS) + 1)
-            for place, machines in enumerate(sizes):
-                runs = cases[machines, case].get(name, [])
-                if math.isfinite(median_ms(runs)):
-                    axes.bar(place + shift, median_ms(runs), 1 / (len(COLOURS) + 1), color=colour)
-                    axes.plot([place + shift] * len(runs), [exposed_us(run) / 1e3 for run in runs],
-                              "k_", markersize=4)
-        axes.set_xticks(range(len(sizes)), [f"{machines:,} machines" for machines in sizes])
-        axes.set_title(title or case, size=10)
-        axes.spines[["top", "right"]].set_visible(False)
-    panels[0][0].set_ylabel("ms a step beyond compute\nand lateness (less is better)")
-    panels[0][0].legend([pyplot.Rectangle((0, 0), 1, 1, color=colour) for colour in COLOURS.values()],
-                        map(NAMES.get, COLOURS), frameon=False, fontsize=8, loc="upper left")
-    figure.suptitle("Real: one-core virtual machines; the median, and every run", size=11)
+    sizes = sorted({machines for (machines, _), field in cases.items() if field.keys() & PEERS})
+    figure, panels = pyplot.subplots(len(sizes), len(options.cases), figsize=(8.4, 0.9 + 1.55 * len(sizes)),
+                                     sharex=True, squeeze=False, layout="constrained")
+    for row, machines in zip(panels, sizes):
+        for axes, entry in zip(row, options.cases):
+            case, _, title = entry.partition("=")
+            draw_bars(axes, like_for_like(cases[machines, case], options.ours))
+            axes.set_title(f"{machines:,} machines, {title or case}", size=10, loc="left", weight="bold")
+    for axes in panels[-1]:
+        axes.set_xlabel("ms a step (less is better)")
+    figure.suptitle("Measured: the pale part of a step is compute and lateness, the dark part is communication",
+                    size=10.5)
     figure.savefig(options.out, metadata={"Date": None})
 
 
@@ -132,8 +152,9 @@ def main():
     parser.add_argument("action", choices=actions)
     parser.add_argument("files", nargs="+", type=Path)
     parser.add_argument("--cases", nargs="+", metavar="CASE[=TITLE]", help="the chart's panels",
-                        default=["calm=nobody late", "late=one rank late"])
-    parser.add_argument("--out", type=Path, default="docs/measured.svg", help="needs Matplotlib")
+                        default=["one-late=one rank late", "calm=nobody late"])
+    parser.add_argument("--ours", default="agreed", help="the contender that the chart calls Latecomer")
+    parser.add_argument("--out", type=Path, default="docs/step.svg", help="needs Matplotlib")
     options = parser.parse_args()
     records = [json.loads(line) for file in options.files for line in file.read_text().splitlines()]
     actions[options.action](records, options)

@@ -1,9 +1,8 @@
-#!/usr/bin/python3
+#!/usr/bin/env python3
 """Makes the modelled figures of docs/performance.md.
 
-    benchmarks/modelled.py run [SUITE...]     simulates into docs/results/modelled-SUITE.csv (hours of CPU)
+    benchmarks/modelled.py run [SUITE...]     simulates into benchmarks/results/modelled-SUITE.csv (hours of CPU)
     benchmarks/modelled.py table [SUITE...]   prints the tables from those files
-    benchmarks/modelled.py chart              draws docs/modelled.svg (needs Matplotlib)
 
 `run rivals steps` gives the headline: the library with agreed and with local completion, the best fixed
 schedule, and the fixed grid with our sums and commit. For a quick look, add `--ranks 1024 --results DIR`.
@@ -204,32 +203,12 @@ def table(arguments):
             print(f"| {case} | {' | '.join(cells)} |")
 
 
-def chart(arguments):
-    from matplotlib import pyplot, rcParams
-    rcParams.update({"svg.fonttype": "none", "svg.hashsalt": ""})
-    best = best_by_case(read(arguments, "steps"))
-    figure, axes = pyplot.subplots(figsize=(7.5, 2.8), layout="constrained")
-    sides = (("agreed", "Latecomer, agreed", "#1f6fb2"), ("local", "local completion", "#8fbfe6"),
-             ("fixed", "best fixed: rounded", "#b5b5b5"), ("grid-agreed", "fixed grid, agreed", "#6e6e6e"))
-    for index, (side, label, colour) in enumerate(sides):
-        values = [average(best[name, side], "exposed_us") for name in WORKLOADS]
-        places = [place + 0.22 * index - 0.33 for place in range(len(WORKLOADS))]
-        axes.bar_label(axes.bar(places, values, 0.22, label=label, color=colour), fmt="%.0f", size=6)
-    axes.set_xticks(range(len(WORKLOADS)), WORKLOADS)
-    axes.set(ylabel="us a step beyond compute\nand lateness (less is better)",
-             title="Modelled: 8,192 ranks, 200 Gb/s, halo + 8 bytes + 4 MiB")
-    axes.margins(y=0.3)
-    axes.spines[["top", "right"]].set_visible(False)
-    axes.legend(ncols=4, frameon=False, loc="upper left", fontsize=8)
-    figure.savefig(ROOT / "docs/modelled.svg", metadata={"Date": None})
-
-
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("action", choices=("run", "table", "chart"))
+    parser.add_argument("action", choices=("run", "table"))
     parser.add_argument("suites", nargs="*", default=list(SUITES), metavar="SUITE", help=", ".join(SUITES))
     parser.add_argument("--program", default=ROOT / "build/bin/latecomer")
-    parser.add_argument("--results", type=Path, default=ROOT / "docs/results", help="the folder of the rows")
+    parser.add_argument("--results", type=Path, default=ROOT / "benchmarks/results", help="the folder of the rows")
     parser.add_argument("--ranks", type=int, help="in place of each workload's own")
     parser.add_argument("-j", "--jobs", type=int, default=os.cpu_count())
     parsed = parser.parse_args()

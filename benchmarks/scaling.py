@@ -1,9 +1,9 @@
 #!/usr/bin/python3
-"""Makes the modelled curve of docs/performance.md: one rank late, eight ranks a node, ever more nodes.
+"""Makes the modelled curve of journal/earlier-figures.md: one rank late, eight ranks a node, ever more nodes.
 
-    benchmarks/scaling.py run [MACHINE...]   simulates into docs/results/scaling.csv (hours of CPU, 10 GB a job)
+    benchmarks/scaling.py run [MACHINE...]   simulates into benchmarks/results/scaling.csv (hours of CPU, 10 GB a job)
     benchmarks/scaling.py table              prints the table from that file
-    benchmarks/scaling.py chart              draws docs/scaling.svg from it (needs Matplotlib)
+    benchmarks/scaling.py chart              draws benchmarks/results/scaling.svg from it (needs Matplotlib)
 """
 
 import argparse
@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
-RESULTS = ROOT / "docs/results/scaling.csv"
+RESULTS = ROOT / "benchmarks/results/scaling.csv"
 COLUMNS = ("machine", "ranks", "algorithm", "options", "mean_step_us", "exposed_us", "wrong")
 SIDES = {"latecomer": ("Latecomer: exact, agreed", "#1f6fb2"),
          "grid": ("fixed grid: rounded, no agreement", "#8a8a8a")}
@@ -91,7 +91,7 @@ def chart(_):
         axes.set_title(about["title"], size=10)
         axes.spines[["top", "right"]].set_visible(False)
     panels[0].legend(frameon=False, loc="lower left", fontsize=9)
-    figure.savefig(ROOT / "docs/scaling.svg", metadata={"Date": None})
+    figure.savefig(ROOT / "benchmarks/results/scaling.svg", metadata={"Date": None})
 
 
 if __name__ == "__main__":

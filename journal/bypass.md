@@ -76,7 +76,7 @@ so that one stall cannot hide the next. The variants were one expression in `Tcp
 Alternated on a quiet machine, the job with one communicator took 55, 47 and 53 s before (2f5c35c) and 27, 30 and 31 after (2a49962). The step over loopback did not change:
 7.2 to 9.0 ms exposed before and 7.0 to 8.3 after, in five runs each.
 
-On 32 one-core virtual machines, nobody late, alternated; exposed ms ([raw](../docs/results/machines/speed-silence.jsonl)):
+On 32 one-core virtual machines, nobody late, alternated; exposed ms ([raw](../benchmarks/results/machines/speed-silence.jsonl)):
 
 | | before (2f5c35c) | after (4529599) |
 |---|---|---|

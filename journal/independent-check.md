@@ -43,7 +43,7 @@ healthy neighbours before that node.
 ## A thousand faults
 `tests/faults/drive.py --seed 10001 --faults 1000`: 983 jobs of 1 to 48 nodes and 1,135 faults, run
 three times as the code changed. Times are from the fault, or the call's start if later, to the error
-on each rank that was not itself paused. [The last run, by scenario](../docs/results/faults-1000.jsonl).
+on each rank that was not itself paused. [The last run, by scenario](../benchmarks/results/faults-1000.jsonl).
 
 | Commit | Violations | Successes | Errors | p50 | p90 | p99 | Max | `in_doubt` | beside a success |
 |---|---|---|---|---|---|---|---|---|---|
@@ -57,7 +57,7 @@ UBSan, and 42 under TSan.
 ## Starved cores
 `tests/faults/soak.py`: 32 ranks to a core, each with a thread that spins, and bulk TCP on 100 Mbit/s
 links. We had no cores to ourselves, so the real crowding was worse. The first attempts, on two cores and
-as root unless stated ([raw](../docs/results/soak-attempts.jsonl), without the 42 s run):
+as root unless stated ([raw](../benchmarks/results/soak-attempts.jsonl), without the 42 s run):
 
 | Code | Planned | Outcome |
 |---|---|---|
@@ -121,7 +121,7 @@ shared machine, six jobs at a time. After 92b74cd, one heuristic of the grid sch
 
 | Library | `drive.py` | Jobs | Faults | Violations | Successes | Errors | p50 | p99 | Max | `in_doubt` | beside a success |
 |---|---|---|---|---|---|---|---|---|---|---|---|
-| [92b74cd](../docs/results/faults-400.jsonl) | `--seed 20001 --faults 400` | 403 | 455 | **1** | 7.5 M | 3,100 | 0.85 s | 1.63 s | 1.75 s | 77 | 26 |
+| [92b74cd](../benchmarks/results/faults-400.jsonl) | `--seed 20001 --faults 400` | 403 | 455 | **1** | 7.5 M | 3,100 | 0.85 s | 1.63 s | 1.75 s | 77 | 26 |
 | 4300394 | `--seed 21001 --faults 150` | 149 | 170 | none | 5.3 M | 1,402 | 0.76 s | 1.61 s | 1.63 s | 22 | 3 |
 
 There was no wrong result, late error, false alarm or hang. **The violation** is of `verdict_arrives`,
@@ -167,8 +167,8 @@ Each run was made once, at 2b30f06, on 14 cores of the shared machine, ten jobs 
 
 | `drive.py` | Jobs | Faults | Violations | Successes | Errors | p50 | p90 | p99 | Max | `in_doubt` | beside a success |
 |---|---|---|---|---|---|---|---|---|---|---|---|
-| [`--seed 410001 --faults 1000`](../docs/results/faults-1000-again.jsonl) | 1,000 | 1,140 | **1** | 21.0 M | 7,552 | 0.75 s | 1.12 s | 1.63 s | 1.75 s | 148 | 59 |
-| [`--seed 420001 --faults 350`](../docs/results/faults-slow-links.jsonl), slow links, `during_create`, `over_libfabric` | 216 | 372 | none | 4.7 M | 1,227 | 0.72 s | 1.13 s | 1.68 s | **1.96 s** | 23 | 11 |
+| [`--seed 410001 --faults 1000`](../benchmarks/results/faults-1000-again.jsonl) | 1,000 | 1,140 | **1** | 21.0 M | 7,552 | 0.75 s | 1.12 s | 1.63 s | 1.75 s | 148 | 59 |
+| [`--seed 420001 --faults 350`](../benchmarks/results/faults-slow-links.jsonl), slow links, `during_create`, `over_libfabric` | 216 | 372 | none | 4.7 M | 1,227 | 0.72 s | 1.13 s | 1.68 s | **1.96 s** | 23 | 11 |
 
 There was no wrong result, late error, false alarm or hang. `odd_values.py` also had 1,000 calls right to the bit, through 43 stalls.
 The 1.96 s came from a one-way cut between two of three nodes, whose only relay was paused 0.34 s later.
@@ -212,7 +212,7 @@ This reviewer wrote none of the library. Each run was made once, at 80099da, on 
 
 | `drive.py` | Jobs | Faults | Violations | Errors | p50 | Max | `in_doubt` | beside a success |
 |---|---|---|---|---|---|---|---|---|
-| [`--seed 610001 --faults 550`](../docs/results/faults-600-last.jsonl) | 542 | 625 | none | 4,530 | 0.77 s | 1.74 s | 137 | 23 |
+| [`--seed 610001 --faults 550`](../benchmarks/results/faults-600-last.jsonl) | 542 | 625 | none | 4,530 | 0.77 s | 1.74 s | 137 | 23 |
 | `--seed 620001 --faults 100`, `paused_quorum` | 100 | 100 | none | 400 | 1.60 s | 1.68 s | 200 | 0 |
 | `--seed 630001 --faults 100`, the seven `slow_` scenarios | 51 | 100 | none | 239 | 0.58 s | 1.58 s | 0 | 0 |
 | `--seed 640001 --faults 100`, `paused_quorum` altered to pause two nodes of three | 100 | 100 | none | 600 | 1.60 s | 1.72 s | 200 | **6** |
@@ -289,9 +289,9 @@ This reviewer wrote none of the library and changed no test. Each run was made o
 
 | `drive.py` | Jobs | Faults | Jobs with violations | Successes | Errors | Slowest error | `in_doubt` | beside a success |
 |---|---|---|---|---|---|---|---|---|
-| [`--seed 810001 --faults 700`](../docs/results/faults-700-final.jsonl) | 693 | 795 | none | 13.6 M | 5,889 | 1.67 s | 178 | 33 |
+| [`--seed 810001 --faults 700`](../benchmarks/results/faults-700-final.jsonl) | 693 | 795 | none | 13.6 M | 5,889 | 1.67 s | 178 | 33 |
 | `--seed 820001 --faults 110`, the older scenarios on request and `slow_*` | 71 | 117 | none | 0.18 M | 282 | 1.66 s | 21 | 3 |
-| [`--seed 830001 --faults 90`, `cold_*`](../docs/results/faults-cold-paths.jsonl) | 107 | 100 | **6** | 4.9 M | 10,112 | 1.65 s; 15.2 s for a lone link | 149 | 22 |
+| [`--seed 830001 --faults 90`, `cold_*`](../benchmarks/results/faults-cold-paths.jsonl) | 107 | 100 | **6** | 4.9 M | 10,112 | 1.65 s; 15.2 s for a lone link | 149 | 22 |
 | `--seed 840001 --faults 72`, `jammed_*` | 48 | 72 | none | 0.07 M | 456 | 1.68 s | 15 | 9 |
 
 `odd_values.py --seed 850001` had 1,000 calls right to the bit, through 33 stalls. The clean `jammed_` jobs do not lift the limit on a verdict's delay.
@@ -344,7 +344,7 @@ This reviewer wrote none of the library. Each run was made once, at b5752ac, on 
 
 | `drive.py` | First seed | Jobs | Faults | Failed | Slowest error |
 |---|---|---|---|---|---|
-| [The ordinary scenarios](../docs/results/faults-600-roll-call.jsonl) | 1100001 | 591 | 680 | none | 1.73 s |
+| [The ordinary scenarios](../benchmarks/results/faults-600-roll-call.jsonl) | 1100001 | 591 | 680 | none | 1.73 s |
 | `false_accusers*` | 1110001 | 200 | 200 | none | 1.66 s |
 | `quitter*` | 1120001, 1125001 | 184 | 250 | **2** (1 below) | 1.66 s |
 | `paused_quorum*`, `frozen_quorum*` | 1130001, 1180001 | 180 | 260 | none | 1.65 s |
@@ -385,7 +385,7 @@ This reviewer wrote none of the library or its tests, and changed none. At 736b0
 
 | `drive.py` | First seed | Jobs | Faults | Slowest error |
 |---|---|---|---|---|
-| [The ordinary scenarios](../docs/results/faults-400-lost-relay.jsonl), and more of their kills, pauses and splits | 1400001, 1500001 | 520 | 575 | 1.75 s |
+| [The ordinary scenarios](../benchmarks/results/faults-400-lost-relay.jsonl), and more of their kills, pauses and splits | 1400001, 1500001 | 520 | 575 | 1.75 s |
 | `slow_loss_during_a_stall`, `slow_relays_fail` | 1410001, 1510001 | 200 | 400 | 1.90 s |
 | The other `slow_*`, and `bypassed_*` | 1420001 | 49 | 90 | 1.68 s |
 | `jammed_*` | 1430001 | 24 | 36 | 1.63 s |

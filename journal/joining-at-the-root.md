@@ -1,7 +1,7 @@
 # A late rank joins at the root
 
 Modelled figures are mean steps in us on `karsvik.toml`: 8,192 ranks, library buffers, agreed completion, pieces of 16 KiB in rows of 16,
-2 to 4 steps of one seed. They rank options; `docs/performance.md` has the final ones.
+2 to 4 steps of one seed. They rank options; [the final ones](earlier-figures.md) came later.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # The schedule for large vectors
 
 All figures are modelled unless they say otherwise: `karsvik.toml`, 8,192 ranks, mean step in us over
-3 or 4 steps, before pacing. They rank options; `docs/performance.md` has the final ones.
+3 or 4 steps, before pacing. They rank options; [the final ones](earlier-figures.md) came later.
 
 ## A grid of any depth, and no splitting
 

@@ -21,7 +21,7 @@ sender at once, so the routes lead to a tun device that nobody reads. Removing i
 adds `blame`, which counts only the faults behind that error. It also counts times from the fault, not from the failed call: when a roll call lets the stalled collective
 succeed, the next one fails at once, and a pause of a witness showed as 0.0 s where the program had waited 1.04.
 
-**We trusted the clocks, and the first real run broke `entry`** ([record](../docs/results/machines/faults-with-uncorrected-clocks.jsonl)): ranks seemed to succeed up to 58 ms before
+**We trusted the clocks, and the first real run broke `entry`** ([record](../benchmarks/results/machines/faults-with-uncorrected-clocks.jsonl)): ranks seemed to succeed up to 58 ms before
 the last had started, where 50 were allowed. By when their votes returned, two of the 32 machines were 98 ms apart, and one constant offset for each machine
 satisfies every recorded call with no allowance at all. But that evidence comes from the library under test. So the machines now measure their clocks themselves (`clocks.py`), and
 the allowance is what the measurement leaves open: 2 ms in a rehearsal with clocks 280 ms apart.
@@ -40,7 +40,7 @@ for each launcher and its ranks, and 0.9 for the whole run with its checking. A 
 
 ## What 32 and 256 machines broke
 
-None of these gave a wrong result. Each failed run is kept in [the records](../docs/results/machines/faults.jsonl).
+None of these gave a wrong result. Each failed run is kept in [the records](../benchmarks/results/machines/faults.jsonl).
 
 **A path that stalled for over 1.45 s** ended a benchmark on 32 machines. That led to [the bypass](bypass.md).
 

@@ -77,7 +77,7 @@ all, and a port fills in 35 us, about as soon as a receiver can notice and tell 
 later commits gave 106 to 156 for the first row's victim.
 
 Much of that floor turned out to be the agreement's doing ([small-values](small-values.md)). Mending it took the first row's victim to 76, but
-the unpaced one fell too, to 164, so the ratio stayed. [performance.md](../docs/performance.md) has the later figures. Asking for grants at a half
+the unpaced one fell too, to 164, so the ratio stayed. [earlier figures](earlier-figures.md) has the later figures. Asking for grants at a half
 or a quarter of the queue, or with half the aim and first window, did not help: 125 became 135, 147 and 127.
 
 **Real: ahead of everything with a late rank, but short of 1.5 times the MPIs, and slower with nobody late.** Commit 92b74cd,

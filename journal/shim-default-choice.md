@@ -53,7 +53,21 @@ there is, no rank was late, and on slow links large calls may well gain. These t
 can fix that, since exact sums are what the shim is for.
 
 ## Real programs
-[The guide](../docs/mpi.md#real-programs) has the table. **"None more than 5% slower" is missed,** and the replicated rigid bodies gain 3%, within noise,
+From `benchmarks/programs.py` at 575d0a8:
+real runs of Debian's builds on a quiet 32-core virtual machine, 16 ranks, untuned Open MPI, the shim's default choice. Nodes are emulated, over
+loopback. Seconds: the median and range of four alternated runs for LAMMPS, and three for the others, which is too few to tell 5%.
+
+| Program | Nodes | Plain | With the shim | Time |
+|---|--:|--:|--:|--:|
+| LAMMPS, `in.rigid.tnr` | 1 | 1.68 (1.61 - 1.76) | 1.38 (1.34 - 1.44) | -18% |
+| | 4 | 3.24 (3.09 - 3.35) | 3.80 (3.68 - 4.25) | **+18%** |
+| the same, replicated 3 x 3 x 3 | 4 | 3.36 (2.94 - 3.63) | 3.24 (3.08 - 3.41) | -3% |
+| LAMMPS, `peptide` with Ewald | 1 | 0.81 (0.73 - 0.88) | 0.80 (0.78 - 0.82) | -1% |
+| | 4 | 1.02 (0.91 - 1.07) | 1.13 (1.04 - 1.19) | **+11%** |
+| CP2K, 32 waters with Ewald | 4 | 1.18 (1.15 - 1.28) | 1.39 (1.17 - 1.40) | **+17%** |
+| Quantum ESPRESSO, 64 Si atoms | 1 | 2.28 (2.23 - 2.49) | 2.55 (2.27 - 2.72) | **+12%** |
+
+**"None more than 5% slower" is missed,** and the replicated rigid bodies gain 3%, within noise,
 where 5% was the goal. Two rows ran into the time that we had allowed, and that of Quantum ESPRESSO on four nodes, the case that started all this, ran
 but was lost in a truncated log. Debian's CP2K has no `Fayalite-FIST`, so the script uses its classical water.
 

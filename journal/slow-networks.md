@@ -55,7 +55,7 @@ What is left is the price of the promises. A fixed schedule lets the next step's
 result, typically after 28 ms. With a commit it starts when the *slowest* node has it, and among 32 machines one is
 always frozen.
 
-An earlier comparison on 32 two-core machines (commit 2267967, [raw](../docs/results/32-machines.jsonl)) had the same order: 60 and 28 ms for the library,
+An earlier comparison on 32 two-core machines (commit 2267967, [raw](../benchmarks/results/32-machines.jsonl)) had the same order: 60 and 28 ms for the library,
 41 and 16 for the grid, 125 and 85 for the better peer.
 
 ## Spinning takes the tunnel's core

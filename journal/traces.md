@@ -35,7 +35,7 @@ Not in the library, which would need a gather at exit and would lose everything 
 whatever reads a workload also reads those. Switched off, the trace costs a call a few tests of a null pointer.
 
 ## The LAMMPS recordings at 8,192 ranks (modelled)
-The library is 25 to 70 us behind the best fixed schedule on all three ([performance.md](../docs/performance.md)), which is under 1% of their
+The library is 25 to 70 us behind the best fixed schedule on all three ([earlier figures](earlier-figures.md)), which is under 1% of their
 steps. Their vectors are 17 KB and 1 MB, so a late node has at most 40 us of sending to be spared, and the commit costs 24. We had expected a
 gain on `droplet`, whose lateness is large. But copying 12 ranks 683 times puts a late rank in most nodes when the copies are aligned, and when
 they are staggered every step waits for one of the recording's worst moments: 43 ms, where its median step is 8.

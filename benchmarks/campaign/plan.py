@@ -1,4 +1,4 @@
-"""A plan, and the runs that it stands for. docs/many-machines.md lists its keys.
+"""A plan, and the runs that it stands for. benchmarks/README.md lists its keys.
 
 The list of runs depends on nothing but the plan and the options, so every machine works out the
 same one and none has to be told what to do.

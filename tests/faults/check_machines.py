@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks the archives that play_machines.py left, and times each fault. See docs/many-machines.md."""
+"""Checks the archives that play_machines.py left, and times each fault. See benchmarks/README.md."""
 
 import argparse
 import json

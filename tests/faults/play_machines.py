@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs fault_client on many machines through a plan of faults. See docs/many-machines.md.
+"""Runs fault_client on many machines through a plan of faults. See benchmarks/README.md.
 
 Start it as root on every machine, with the same arguments but for --machine. Each leaves one
 archive, for check_machines.py.

@@ -1,7 +1,11 @@
-# Performance
+# Earlier figures
+
+This was the performance page at ea5763c, with every run, every goal and every failed run up to then. It is kept as it
+stood, because it holds the only measurements on more than 128 machines. [Performance](../docs/performance.md) has the
+current figures.
 
 A step is a halo exchange, an 8-byte allreduce and a 4 MiB allreduce, in flight together. Its *exposed* time is the step less its compute time and its
-worst lateness. *Agreed* is the default, in which a rank goes on once every rank has the result. *Local* is [local completion](guarantees.md#local-completion).
+worst lateness. *Agreed* is the default, in which a rank goes on once every rank has the result. *Local* is [local completion](../docs/guarantees.md#local-completion).
 
 *Fixed* is our own best fixed schedule, tuned. It rounds at every addition, agrees on nothing, and lets each node go on as soon as it has its result.
 *Fixed, agreed* is the fixed grid with our exact sums and commit, so it shows what following arrivals is worth. Every answer in these runs was checked.
@@ -10,7 +14,7 @@ worst lateness. *Agreed* is the default, in which a rank goes on once every rank
 
 [karsvik.toml](../machines/karsvik.toml), library buffers, 700 us of compute, and ranks up to 400 us late. Mean step in us, over three seeds (four for `karsvik`), which
 differ by 16 us at most. The library has no settings, and its 30 steps (60 for `karsvik`) include its trials of other plans.
-`benchmarks/modelled.py run rivals steps` makes the [rows](results/modelled-steps.csv).
+`benchmarks/modelled.py run rivals steps` makes the [rows](../benchmarks/results/modelled-steps.csv).
 
 | workload | agreed | local | fixed | fixed, agreed | the first version, agreed |
 |---|--:|--:|--:|--:|--:|
@@ -29,7 +33,7 @@ differ by 16 us at most. The library has no settings, and its 30 steps (60 for `
 Bold is ahead of fixed. The worst 99th percentile on `karsvik` is 1,540 agreed and 1,475 local.
 
 **The last column is from an older simulator.** That one let all eight cores of a node sum, where one really drives the link. Correcting it added up to 27 us to the
-library's step, and 16 to 22 to the fixed grid's ([journal](../journal/one-engine.md)). Against the fixed grid's older figure of 1,442, the agreed `karsvik` step is still 9 us behind.
+library's step, and 16 to 22 to the fixed grid's ([journal](one-engine.md)). Against the fixed grid's older figure of 1,442, the agreed `karsvik` step is still 9 us behind.
 
 On private buffers `karsvik` takes about 1,690 us, and with blocking calls as well about 2,100. Copying 4 MiB in and out takes each core 600 us.
 
@@ -40,12 +44,12 @@ On private buffers `karsvik` takes about 1,690 us, and with blocking calls as we
 | Latecomer | 13 | 13 | 39 | 42 | 46 | 55 | 92 | 219 | 1,264 | 5,706 |
 | fixed | 15 | 17 | 18 | 26 | 31 | 61 | 121 | 325 | 1,320 | 5,363 |
 
-With [arrivals recorded from LAMMPS](results/modelled-traces.csv) on 2,048 ranks, agreed, the library is between 5 us ahead and 24 behind, in steps of 4 ms and more.
+With [arrivals recorded from LAMMPS](../benchmarks/results/modelled-traces.csv) on 2,048 ranks, agreed, the library is between 5 us ahead and 24 behind, in steps of 4 ms and more.
 
 ## Real: 32 two-core virtual machines
 
 64 ranks, private buffers, 5 ms of compute, and a rank 64 ms late. TCP goes through a tunnel that shares the cores, so speeds vary between runs and between machines.
-Exposed ms of four alternated runs of 40 steps, at 31c9e95, with the median run's mean step in brackets. [Raw](results/machines/two-core.jsonl), and [the plan](../benchmarks/plans/two-core.toml).
+Exposed ms of four alternated runs of 40 steps, at 31c9e95, with the median run's mean step in brackets. [Raw](../benchmarks/results/machines/two-core.jsonl), and [the plan](../benchmarks/plans/two-core.toml).
 
 Compute as a wait until a deadline, which hides whatever runs in the background:
 
@@ -65,9 +69,9 @@ Compute as a fixed amount of work:
 | fixed | 34.1, 35.4, 35.5, 36.5 (40) | 22.5, 22.8, 22.9, 24.6 (92) | 21.4, 21.6, 23.9, 24.9 (92) |
 
 On these machines following arrivals pays only when the same rank is always late. Otherwise the limit is the processor time that every node needs to receive
-a vector and pass one on ([journal](../journal/slow-networks.md#a-level-costs-more-than-a-long-row)).
+a vector and pass one on ([journal](slow-networks.md#a-level-costs-more-than-a-long-row)).
 
-**Faults,** with 256 ranks on the same kind of machines, once for each kind of completion ([raw](results/machines/two-core-faults.jsonl)): no promise was broken. The last survivor had its error
+**Faults,** with 256 ranks on the same kind of machines, once for each kind of completion ([raw](../benchmarks/results/machines/two-core-faults.jsonl)): no promise was broken. The last survivor had its error
 0.09 s after a rank was killed, 0.85 s after a pause, and 1.63 s after a cut.
 
 ## Real: one quiet 32-core virtual machine
@@ -82,35 +86,35 @@ a vector and pass one on ([journal](../journal/slow-networks.md#a-level-costs-mo
 | | one rank 40 ms late | 18.4, 18.6, 18.4 | 19.1, 19.1, 19.3 |
 | one node | one rank 3 ms late | 1.5, 1.5, 1.4 | 1.6, 1.3, 1.6 |
 
-Every frame now has a checksum, which costs 2 to 3% of a step. Short vectors are in [the journal](../journal/short-vectors.md#real), and whole programs under the MPI shim in [its guide](mpi.md#real-programs).
+Every frame now has a checksum, which costs 2 to 3% of a step. Short vectors are in [the journal](short-vectors.md#real), and whole programs under the MPI shim in [its journal](shim-default-choice.md#real-programs).
 
 ## What falls short
 
 | aim | result | the limit |
 |---|---|---|
 | modelled, nobody late: at most 8% behind fixed when agreed, and 3% with local completion | `calm` 6.8 and **4.1%**; `bursts` **8.9** and **3.7%** | exact sums on seven cores |
-| modelled, wide data: 1,240 us agreed, 1,200 local | 1,285 and 1,256 | the cores ([journal](../journal/wide-data.md)) |
-| modelled, mostly zeros: 1,070 and 1,040 | 1,090 and 1,066 in blocks; 1,187 and 1,159 scattered | reading the inputs takes 210 us ([journal](../journal/zeros.md)) |
-| modelled, private buffers: 1,600 us, and 1,850 blocking | 1,690 and 2,100 | the copies ([journal](../journal/within-a-node.md)) |
+| modelled, wide data: 1,240 us agreed, 1,200 local | 1,285 and 1,256 | the cores ([journal](wide-data.md)) |
+| modelled, mostly zeros: 1,070 and 1,040 | 1,090 and 1,066 in blocks; 1,187 and 1,159 scattered | reading the inputs takes 210 us ([journal](zeros.md)) |
+| modelled, private buffers: 1,600 us, and 1,850 blocking | 1,690 and 2,100 | the copies ([journal](within-a-node.md)) |
 | modelled, up to 256 KiB: within 15 us of fixed | 20 to 25 behind from 4 to 64 KiB, on 8,192 ranks | a separate round for the commit |
 | 32 machines, local: within 5% of fixed | 8% behind with nobody late, and 14% with one | wider exact sums, and the plan |
 | 32 machines, local, always the same rank: half the time of fixed | 0.59 of it | the tunnel takes the late rank's core |
 | 32 machines, agreed: within 5% of the best forced plan | 8% behind with nobody late, and 13% with one | probably a search that is misled by noise |
-| shaped links, one late, local: 1.25 times better than fixed | 1.33 times the grid in the median run, but 1.07 times recursive halving | the other nodes' links ([journal](../journal/background-work.md)) |
-| pacing cuts another communicator's p99 to a third | to 0.41 to 0.50 | it needs a traffic class in the switches ([journal](../journal/pacing.md)) |
+| shaped links, one late, local: 1.25 times better than fixed | 1.33 times the grid in the median run, but 1.07 times recursive halving | the other nodes' links ([journal](background-work.md)) |
+| pacing cuts another communicator's p99 to a third | to 0.41 to 0.50 | it needs a traffic class in the switches ([journal](pacing.md)) |
 | short sums on a fast network: at most 1.5 times MPI's time | up to 1.4 on 2 nodes, 2.0 on 4 and 2.9 on 8 | twice MPI's rounds, and one core's sends |
 
 ## The first version, beside MPI and Gloo
 
 Everything below was measured at 2c9c718 or before, with agreed completion and compute as a deadline, and has not been repeated. Latecomer used library buffers unless
-a table says otherwise, and the peers private ones. The rows `modelled-plans`, `-variants` and `-pacing` in `results/` are as old.
+a table says otherwise, and the peers private ones. The rows `modelled-plans`, `-variants` and `-pacing` in `benchmarks/results/` are as old.
 
 ### Modelled: ever more ranks
 
-![Exposed time against ranks, modelled](scaling.svg)
+![Exposed time against ranks, modelled](../benchmarks/results/scaling.svg)
 
 Exposed ms with one rank late, on one seed and a forced plan: 3 steps on the Karsvik machine (commit 9fa768b), and 10 on the one-core virtual
-machines (62bc56e; the grid b9b671d). Made by `benchmarks/scaling.py`: [raw](results/scaling.csv).
+machines (62bc56e; the grid b9b671d). Made by `benchmarks/scaling.py`: [raw](../benchmarks/results/scaling.csv).
 
 | ranks | 2,048 | 4,096 | 8,192 | 16,384 | 32,768 | 65,536 | 131,072 | 262,144 |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|
@@ -120,19 +124,17 @@ machines (62bc56e; the grid b9b671d). Made by `benchmarks/scaling.py`: [raw](res
 | one-core, grid | 43 | 44 | 46 | 47 | 48 | 50 | | |
 
 On the Karsvik machine, taken to keep two levels and its full bisection, 32 times the ranks cost 17% more. On the virtual machines they cost 22% more, since
-a [hot spot](../journal/hot-spots.md) was removed that had doubled the time at 8,192 nodes. **Those two rows are too hopeful:** the real times at 2,048 ranks were 108 and 72
-([validation](validation.md)).
+a [hot spot](hot-spots.md) was removed that had doubled the time at 8,192 nodes. **Those two rows are too hopeful:** the real times at 2,048 ranks were 108 and 72
+([validation](../docs/validation.md)).
 
 ### Real: 32 to 272 one-core virtual machines
 
-![Exposed time on real machines, beside the peers](measured.svg)
-
 TCP through a tunnel that shares the core; speeds vary between runs and between machines. A vector takes about 40 ms on the wire, and the late rank is 96 ms late.
 Exposed ms of every run, 20 to 40 steps each and alternated, the library's after 50 steps of warm-up; commits af43c05 to 2b30f06, and f3eee27 on 264. The ratios are of medians.
-[Raw](results/machines/speed.jsonl), and [how to repeat them](many-machines.md). **A request for 1,000 machines, and two for 520, could not be met.** The most that could be had was 272,
+[Raw](../benchmarks/results/machines/speed.jsonl), and [how to repeat them](../benchmarks/README.md). **A request for 1,000 machines, and two for 520, could not be met.** The most that could be had was 272,
 of which seven lost their links for a while; the runs on 264 leave those out.
 
-| machines | ranks | late | Latecomer | our fixed grid | [baseline](../journal/baseline.md) commit | Open MPI | MPICH | Gloo | best peer / ours |
+| machines | ranks | late | Latecomer | our fixed grid | [baseline](baseline.md) commit | Open MPI | MPICH | Gloo | best peer / ours |
 |--:|--:|---|---|---|---|---|---|---|--:|
 | 32 | 32 | nobody | 85, 95, 99 | 83, 83, 99 | 96, 101, 102 | 181, 184, 197 | 180, 188, 192 | 122, 131, 140 | 1.38 |
 | 32 | 32 | one | 46, 46, 47 | 36, 37, 42 | 53, 60, 61 | 105, 111, 114 | 113, 113, 124 | 95, 96, 103 | 2.07 |
@@ -148,8 +150,8 @@ of which seven lost their links for a while; the runs on 264 leave those out.
 | 264 | 8,192 | one | 88, 101, 151 | 59, 65, 71 | | 847 | | | 8.4, on one run |
 | 272 | 8,192 | one | 166 (397fc28) | 60 | | | | | |
 
-The peers' settings come from a [search](results/machines/tuning.jsonl) on 32 machines, which left out MPICH with several ranks a core. On 256, one other algorithm was
-tried for each, and was worse. The fixed grid was tuned by hand. On [32 other machines](results/machines/speed-32-again.jsonl) with eight ranks each, the library took 33 to 37 and the grid 24 to 37.
+The peers' settings come from a [search](../benchmarks/results/machines/tuning.jsonl) on 32 machines, which left out MPICH with several ranks a core. On 256, one other algorithm was
+tried for each, and was worse. The fixed grid was tuned by hand. On [32 other machines](../benchmarks/results/machines/speed-32-again.jsonl) with eight ranks each, the library took 33 to 37 and the grid 24 to 37.
 The 264 were faster machines than the 256, so the two do not show a gain. **Their ratios lack Gloo,** which had been the best
 peer with nobody late: its connections from each machine to all others overwhelmed that network. The failed run ended in an explicit error, for one path that, by its timing, stayed dead for 17 s.
 Two runs of older code on 271 and 272 failed too: a false alarm, since fixed, and a machine that had lost its links.
@@ -165,7 +167,7 @@ Two runs of older code on 271 and 272 failed too: a false alarm, since fixed, an
 
 **The bottleneck** is the processor time of the tunnel, for which a machine is frozen for part of every 100 ms; among 256 machines a byte cost 1.6 times as much as among 32.
 After the last arrival every node must still receive a vector, in any schedule, and our commit then waits for the slowest of them
-([journal](../journal/slow-networks.md)). With one rank late, the worst run and machine had:
+([journal](slow-networks.md)). With one rank late, the worst run and machine had:
 
 | machines x ranks | 32 x 1 | 32 x 8 | 256 x 1 | 256 x 8 | 256 x 32 | 264 x 1 | 264 x 31 |
 |---|--:|--:|--:|--:|--:|--:|--:|
@@ -175,7 +177,7 @@ After the last arrival every node must still receive a vector, in any schedule, 
 | TCP sockets (two for a peer, at most) | 79 | 106 | 119 | 128 | 164 | 302 | 181 |
 
 **Faults.** One job takes these in turn under the step's load, and shrinks after each. Seconds to the median and the last survivor's error, with no violation
-of any promise in these runs ([raw](results/machines/faults.jsonl)). Pauses of 0.3 s and a cut of 0.2 s gave no error.
+of any promise in these runs ([raw](../benchmarks/results/machines/faults.jsonl)). Pauses of 0.3 s and a cut of 0.2 s gave no error.
 
 | | 256 ranks on 32 | 2,048 on 256 | 8,192 on 256 | 8,192 on 264 |
 |---|--:|--:|--:|--:|
@@ -186,20 +188,20 @@ of any promise in these runs ([raw](results/machines/faults.jsonl)). Pauses of 0
 | a machine cut off | 1.14 / 1.57 | 1.13 / 1.60 | 1.09 / 1.67 | 1.10 / 1.62 |
 | a split, 60 to 40 | 1.08 / 1.59 | 1.06 / 1.62 | 1.12 / **1.89** | 1.06 / 1.68 |
 
-Recovery has [changed since](../journal/recovery.md#a-lost-node-is-not-waited-for). On 32 machines (34b00ff) the three faults of a whole machine then took 0.70 to 0.81 s to the
+Recovery has [changed since](recovery.md#a-lost-node-is-not-waited-for). On 32 machines (34b00ff) the three faults of a whole machine then took 0.70 to 0.81 s to the
 median survivor, and the slowest error of all 1.60 s. **That code has not run on more machines:** 256 could not be had again.
 
-Four earlier runs had false alarms, and one had errors after up to 8.35 s at 8,192 ranks; the [journal](../journal/many-machines.md#what-32-and-256-machines-broke) has the causes
+Four earlier runs had false alarms, and one had errors after up to 8.35 s at 8,192 ranks; the [journal](many-machines.md#what-32-and-256-machines-broke) has the causes
 and the fixes. Since then, added delay, jitter, loss, reordering and a capped link have given no error on 32 or 256 machines.
-The first run on 272 had two more false alarms, from paths that stopped for seconds; since [their fix](../journal/cold-paths.md), **a job of over 256 nodes reports a cut that isolates nobody after 17 s.**
-At [an MTU of 1,500](results/machines/mtu-1500.jsonl), 8 machines under those conditions had one false alarm too. After [its fix](../journal/bypass.md#since-then) they had none, and every error came within 1.6 s.
-In [half an hour](results/machines/soak.jsonl) on 32 machines there was no error. Memory was nearly flat: the machines' mean over each three minutes stayed between
+The first run on 272 had two more false alarms, from paths that stopped for seconds; since [their fix](cold-paths.md), **a job of over 256 nodes reports a cut that isolates nobody after 17 s.**
+At [an MTU of 1,500](../benchmarks/results/machines/mtu-1500.jsonl), 8 machines under those conditions had one false alarm too. After [its fix](bypass.md#since-then) they had none, and every error came within 1.6 s.
+In [half an hour](../benchmarks/results/machines/soak.jsonl) on 32 machines there was no error. Memory was nearly flat: the machines' mean over each three minutes stayed between
 116 and 139 MiB, highest at the end, and one machine reached 206. A second half hour (4529599) had no error either, and the fullest machine went from 146 to 129 MiB; none grew by 10.
 
 ### Real: 8 nodes of 2 ranks on links shaped to 1 Gb/s
 
 `benchmarks/compare.py links`, every rival tuned, commit d3a6cce, a quiet machine. Exposed ms of three alternated runs; one vector takes 33.6 on
-the wire ([journal](../journal/pacing.md)).
+the wire ([journal](pacing.md)).
 
 | | nobody late | one rank late by 2.4 wire times | and bursts (`karsvik`) |
 |---|---|---|---|
@@ -220,7 +222,7 @@ the wire ([journal](../journal/pacing.md)).
 ### Real: one 32-core virtual machine
 
 16 ranks on one node against tuned MPIs, median us after the last arrival. The two figures are two quiet machines, the second at
-commit a285220 ([journal](../journal/within-a-node.md)).
+commit a285220 ([journal](within-a-node.md)).
 
 | | private buffers | library buffers | the better MPI |
 |---|--:|--:|--:|
@@ -228,9 +230,9 @@ commit a285220 ([journal](../journal/within-a-node.md)).
 | 4 MiB, one rank late | 1,771, 2,282 | 285, 292 | 4,775, 4,128 |
 | 8 bytes | 5.1, 4.5 | 4.9, 4.9 | **2.8, 2.5** |
 
-With the [MPI shim](mpi.md) preloaded, the step's exposed time is 1.2 to 1.3 times less than the better tuned MPI's with nobody late, 1.6 with a rank
+With the [MPI shim](../docs/mpi.md) preloaded, the step's exposed time is 1.2 to 1.3 times less than the better tuned MPI's with nobody late, 1.6 with a rank
 400 us late and 2.2 to 2.3 with one 3 ms late; the goals of 1.8 and 2.3 are **missed**. LAMMPS runs 1.3 times faster than on untuned Open MPI if it sums 4 MB in
-every step, and as before if not ([journal](../journal/mpi-shim.md#speed)).
+every step, and as before if not ([journal](mpi-shim.md#speed)).
 
 The whole step as four nodes over loopback, on 16 cores; exposed us:
 

@@ -1,0 +1,88 @@
+# The journal
+
+One page for each decision: the problem, the options with their numbers, and what went wrong. Pages are written when the
+decision is made and keep the names and figures of that day. [The documents](../README.md#read-on) say what is true now.
+
+Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a late rank](joining-at-the-root.md) and
+[recovery](recovery.md).
+
+## Exact sums
+
+| Question | Outcome |
+|---|---|
+| [How to sum exactly, and fast?](exact-sums.md) | Blocks of 256 elements are added as integers on a guessed scale. Out of cache, that costs what a plain sum does. |
+| [How does a partial sum travel?](wire-format.md) | Each block as integers of one width, or as the operands if those are shorter. |
+| [What about data of a wide range?](wide-data.md) | Send the top 88 bits with a bound. If the rounding is then in doubt, sum the piece again in full. |
+| [What about zeros?](zeros.md) | A block of zeros takes four bytes. A list of entries was built and dropped. |
+| [When to shorten doubles?](packing.md) | A late rank's input, and the results that follow it, travel in 7 bytes an element. |
+
+## Schedules
+
+| Question | Outcome |
+|---|---|
+| [One protocol for seven collectives?](protocol-core.md) | Yes: one kind of operation, in a core that never touches a vector, a socket or a clock. |
+| [How are large vectors summed?](large-vectors.md) | In pieces, over a grid of nodes. Neighbours take over a late node's duties. |
+| [Where does a late rank's input go?](joining-at-the-root.md) | Straight to the root of each piece, instead of three hops. |
+| [And if the same rank is always late?](straggler-as-root.md) | With local completion, it is sent the others' sum beforehand and finishes the sum itself. |
+| [How are 8 bytes summed?](small-values.md) | On the agreement's own messages. |
+| [And a few kilobytes?](short-vectors.md) | Up to 1 KiB, or 4 KiB with large packets, rides on the agreement too, which saves a round. |
+| [Can the agreement be shorter?](commit-trees.md) | A little, with a lopsided tree down and a wider one up. |
+| [May a rank go on before the agreement?](local-completion.md) | If it asks to. Each rank judges its own readiness, which is never called success. |
+| [What does that cost the compute?](background-work.md) | The network thread must win a core. The benchmark gained a kind of compute that cannot hide this. |
+| [Who chooses piece size and grid shape?](online-selection.md) | The library: a rule of thumb to start, then trials that may cost 1.5% of the time. |
+| [Must those trials cost memory?](memory-and-plans.md) | No: slabs of 1 MiB pass from one piece size to another. |
+| [What limits thousands of slow nodes?](hot-spots.md) | Two hot spots, at the witnesses and at one delegate. Both were found in the simulator and removed. |
+
+## Nodes and networks
+
+| Question | Outcome |
+|---|---|
+| [How do a node's ranks share the work?](within-a-node.md) | Whoever waits sums what has arrived. Small values take one cache-line transfer. |
+| [Who drives the network?](who-drives-the-network.md) | The node's lowest rank while it waits, and a thread otherwise. |
+| [Does one engine serve runtime and simulator?](one-engine.md) | It does now. The two had drifted, and the model had been up to 27 us too kind. |
+| [How is TCP used?](transport.md) | One connection serves both directions, BBR is replaced, and a lost packet is resent after 20 ms. |
+| [And libfabric?](libfabric.md) | Receivers pull, so no memory is open to remote writes. It has not run on RDMA hardware. |
+| [How fast to send?](pacing.md) | Always keep the backlog short. Use grants only among other people's traffic. The goal for a bystander's latency is missed. |
+| [What if the network is made of processor time?](slow-networks.md) | Send fewer and larger messages. Following arrivals gains little there. |
+| [How do 8,192 ranks meet?](startup.md) | Through a tree of launchers, with 75 bytes a rank. |
+
+## Faults
+
+| Question | Outcome |
+|---|---|
+| [How is a loss noticed?](failure-detector.md) | By heartbeats between processes. Any running rank answers for starved ones on its node. |
+| [How do survivors agree?](recovery.md) | A committee decides one verdict: the last success, and whom to blame. |
+| [Do all get the same error?](the-same-error.md) | Yes. An error without a verdict names nobody, and a resumed rank shares it. |
+| [Is TCP's checksum enough?](checksums.md) | No: one changed byte gave a wrong sum. Every frame now has a 64-bit checksum, which costs 2 to 3%. |
+| [What if a path stalls?](bypass.md) | At first, copies went through a third node. The next page replaced that. |
+| [What if a connection breaks?](reconnecting.md) | It is made again, through a third node if need be. Dropping the copies saved a fifth of a step. |
+| [What if a link slows behind a long queue?](own-queues.md) | Arriving data counts as a sign of life, and senders drain the queue. Evictions fell from 7 jobs in 8 to none. |
+| [What if paths take seconds to open?](cold-paths.md) | All paths get more time, except a line of neighbours that still notices a loss in 2 s. |
+| [What about `ulimit` and `fork`?](limits-and-forks.md) | Shared memory fits itself to the limits, and a child cannot harm its parent's job. |
+| [What if recovery runs out of memory?](recovery-without-memory.md) | Every step of it is safe to repeat. |
+| [Do the promises hold, judged from outside?](independent-check.md) | Every check by a reader who had not seen the code, with what it found and what was fixed. |
+
+## Other languages and libraries
+
+| Question | Outcome |
+|---|---|
+| [How does the MPI shim reach Fortran?](mpi-shim.md) | It defines the `PMPI_` names too, so each MPI's own bindings do the work. |
+| [Which MPI calls should it take?](shim-default-choice.md) | Floating-point sums always, and others only where MPI is no faster. |
+| [How is Python bound?](python.md) | With ctypes, so that one copy serves every Python. |
+
+## Tools and measurements
+
+| Question | Outcome |
+|---|---|
+| [How does the benchmark time and check?](benchmark-method.md) | One player drives every library, and checks results inside the compute time. |
+| [What do we compare with?](baselines.md) | Fixed textbook schedules on our own transport, with their message counts checked. |
+| [Where did we start?](baseline.md) | The first commit that did the whole step, and its times. |
+| [How to measure on many machines?](many-machines.md) | Each works out the same list of runs. 272 could be had, and 1,000 could not. |
+| [What did earlier versions measure?](earlier-figures.md) | Every run and goal up to ea5763c, with the only figures on 256 machines and more. |
+| [What does the simulator model?](simulator.md) | Only cores, memory, cards and switches. The protocol is the real one. |
+| [Can it use many cores?](parallel-simulator.md) | Yes, with the same output on any number of threads. |
+| [Does it predict real runs?](validation.md) | The first prediction was 56% off. It is calibrated without collectives, and checked against ns-3. |
+| [And machines whose cores carry packets?](tunnelled-machines.md) | It models their network stack and their freezes. Its prediction for 256 machines missed. |
+| [How does a program become a workload?](traces.md) | Each rank times its own compute, so no clocks are compared. |
+| [How to say who is late?](status.md) | The figures ride on the agreement, and are read from outside the job. |
+| [How does CI stay under 15 minutes?](ci-time.md) | Lint runs at idle priority beside the fault tests. |
