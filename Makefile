@@ -28,7 +28,8 @@ lint: configure-default
 sanitize: compile-asan compile-tsan compile-fuzz
 	for preset in asan tsan fuzz; do ctest --preset $$preset --parallel $(JOBS) || exit 1; done
 
-demo: all
+demo: configure-default
+	cmake --build --preset default --parallel $(JOBS) --target demo-programs
 	@scripts/demo.py
 
 clean:

@@ -2,7 +2,7 @@
 """Tables and a chart from the records of machines.py and check_machines.py.
 
     benchmarks/measured.py speed benchmarks/results/machines/*.jsonl
-    benchmarks/measured.py chart benchmarks/results/machines/step-*.jsonl      # the README's
+    benchmarks/measured.py chart benchmarks/results/machines/two-core.jsonl     # the README's
 """
 
 import argparse

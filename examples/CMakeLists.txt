@@ -11,3 +11,12 @@ target_link_libraries(example-md-loop PRIVATE latecomer)
 find_package(CLI11 REQUIRED)
 add_executable(example-md md/cell_grid.cpp md/main.cpp md/simulation.cpp md/snapshot.cpp)
 target_link_libraries(example-md PRIVATE latecomer CLI11::CLI11)
+
+# What `make demo` builds: all that the README uses, without the tests.
+add_custom_target(demo-programs)
+foreach(program latecomer_cli example-same-bits example-lost-rank example-md-loop bench-openmpi
+                latecomer-openmpi latecomer-mpich)
+  if(TARGET ${program})
+    add_dependencies(demo-programs ${program})
+  endif()
+endforeach()

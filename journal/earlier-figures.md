@@ -49,7 +49,7 @@ With [arrivals recorded from LAMMPS](../benchmarks/results/modelled-traces.csv) 
 ## Real: 32 two-core virtual machines
 
 64 ranks, private buffers, 5 ms of compute, and a rank 64 ms late. TCP goes through a tunnel that shares the cores, so speeds vary between runs and between machines.
-Exposed ms of four alternated runs of 40 steps, at 31c9e95, with the median run's mean step in brackets. [Raw](../benchmarks/results/machines/two-core.jsonl), and [the plan](../benchmarks/plans/two-core.toml).
+Exposed ms of four alternated runs of 40 steps, at 31c9e95, with the median run's mean step in brackets. [Raw](../benchmarks/results/machines/two-core-earlier.jsonl), and [the plan](../benchmarks/plans/two-core.toml).
 
 Compute as a wait until a deadline, which hides whatever runs in the background:
 

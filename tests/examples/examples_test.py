@@ -29,10 +29,10 @@ class Guides(ProgramTest):
             return " ".join(text.split())
 
         examples = words(" ".join(path.read_text() for path in (ROOT / "examples").rglob("*.*")))
-        for guide in "md-loop.md", "api.md":
-            text = (ROOT / "docs" / guide).read_text()
+        for guide, least_blocks in ("README.md", 1), ("docs/md-loop.md", 3), ("docs/api.md", 3):
+            text = (ROOT / guide).read_text()
             blocks = re.findall(r"```(?:c|cpp|python)\n(.*?)```", text, re.S)
-            self.assertGreater(len(blocks), 2)
+            self.assertGreaterEqual(len(blocks), least_blocks)
             for block in blocks:
                 self.assertTrue(words(block) in examples, f"{guide} has:\n{block}")
 
