@@ -5,8 +5,8 @@
 
 namespace lc {
 
-// Carries values from any threads to one that must never wait for them. A mutex would not do: on a
-// crowded core its holder can be kept from running for a second.
+// Carries values from any threads to one that must never wait for them. A mutex would not do: on an
+// oversubscribed core its holder can be kept from running for a second.
 template <typename T>
 class Mailbox {
  public:

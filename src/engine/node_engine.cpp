@@ -43,7 +43,7 @@ bool NodeEngine::poll_entries(Time now) {
   const Seq before = entered_;
   while (OpView* view = node_.memory.find(entered_ + 1)) {
     watches_.push_back({++entered_, view});
-    participant_.set_sends_are_dear(node_.pacer.sends_are_dear());
+    participant_.set_sends_are_expensive(node_.pacer.sends_are_dear());
     const bool slow_link =
         node_.pacer.tunnelled() || node_.pacer.link_is_slow_for(view->operation());
     participant().handle_entry(now, entered_, view->operation(), slow_link);

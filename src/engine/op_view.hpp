@@ -11,18 +11,18 @@ namespace lc::engine {
 // Whether the result comes in pieces, rather than through the ledger.
 bool is_scheduled(const protocol::Layout& layout, protocol::Algorithm algorithm,
                   const protocol::Operation& operation);
-// A node's only rank needs no folding: the engine sends its input as it is.
+// Whether this node has a single rank, whose input the engine sends without summing it first.
 bool passes_through(const protocol::Layout& layout, NodeId node, protocol::Algorithm algorithm,
                     const protocol::Operation& operation);
-// Whether such a node, if there is one, sends even a library buffer as it lies. The transport could
-// still be reading that when its rank has had an error and overwrites it, so no rank may then be
-// ready before the commit. Once local completion is in use, the buffer is copied instead.
+// Whether a single-rank node sends a library buffer without copying it. The transport could still
+// be reading the buffer when its rank gets an error and overwrites it, so no rank may then complete
+// locally before the commit. Once local completion is in use, the buffer is copied instead.
 bool sends_in_place(const protocol::Layout& layout, const protocol::Ledger& ledger, Seq seq,
                     const protocol::Operation& operation);
 
 // From every local rank's `entered` time and `stride`, in order of entry. A rank that is held up
-// between reading the clock and drawing its ticket has the others' times ahead of its own. Its lead
-// is then negative, and nobody is blamed.
+// between reading the clock and drawing its ticket has the others' times ahead of its own. Its
+// margin is then negative, and nobody is blamed.
 template <typename Entry>
 protocol::Arrivals arrivals_of(std::span<const Entry> entries, uint64_t last_rank) {
   const Entry& last = entries.back();
@@ -60,8 +60,8 @@ class OpView {
   protocol::FoldBoard& board() { return board_; }
   bool scheduled() const { return scheduled_; }
   bool passes_through() const { return passes_through_; }
-  // Once all have entered: whether the last input follows the sums that went ahead just as it lies.
-  // A straggler's never leaves the node.
+  // Once all have entered: whether the last rank's input is sent without a further copy, after the
+  // sums that went ahead. A straggler's input never leaves the node.
   bool last_passes_through() const {
     return is_staged(local_ranks_ - 1) || operation_.plan.straggler == node_;
   }

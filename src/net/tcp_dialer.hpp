@@ -14,8 +14,7 @@
 // The peer is lost
 // - at once, if it refuses a dial and has evidently exited;
 // - within the timeout, if pongs keep coming promptly, or dials keep being turned away, and still
-// no
-//   connection results. Congestion cannot cause this, since it delays or drops the pongs too;
+//   no connection results. Congestion cannot cause this, since it delays or drops the pongs too;
 // - otherwise only if data has been held up for long, and never while its machine holds our dial.
 
 #include "net/express_lane.hpp"

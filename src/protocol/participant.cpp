@@ -9,16 +9,15 @@ namespace lc::protocol {
 
 namespace {
 
-// Nodes in different operations may never send each other anything, so after this long each asks
-// the next. If any two differ, so do two neighbours.
+// Nodes whose ranks made different calls may never send each other anything. So after this long
+// each node probes the next one: if any two nodes differ, so do two neighbours.
 constexpr Duration kStall = std::chrono::milliseconds(250);
 
-// Gaps between messages grow with the time that they take, so a lull must also last this fraction
-// of the time that the node has been sending.
-constexpr int kLullDivisor = 8;
-// An owner is not replaced before its announcement could have come through a queue, nor while its
-// lateness is only a fraction of the operation's usual time: a stand-in would then just add
-// traffic.
+// Gaps between messages grow with the time that they take, so an idle period must also last this
+// fraction of the time that the node has been sending.
+constexpr int kIdleDivisor = 8;
+// An owner gets no stand-in before its announcement could have come through a queue, nor while it
+// is late by only a fraction of the operation's usual time. A stand-in would then only add traffic.
 constexpr int kGraceRoundTrips = 4;
 constexpr int kGraceDivisor = 4;
 
@@ -64,7 +63,7 @@ void Participant::handle_entry(Time now, Seq seq, const Operation& operation, bo
   Active& active =
       active_.emplace(seq, Active{OpContext(layout_, self_, io_, seq, operation)}).first->second;
   if (options_.deadline > Duration::zero()) active.overdue = now + options_.deadline;
-  if (options_.stats) active.inquiry = now + kInquiryPeriod;
+  if (options_.stats) active.next_status_query = now + kStatusQueryPeriod;
   if (is_scheduled(options_.algorithm, operation)) {
     active.schedule = make_schedule(options_.algorithm, active.context, slow_link);
   } else if (operation.call.kind == Kind::kHalo) {
@@ -148,9 +147,9 @@ void Participant::handle_message(Time now, NodeId from, Message message) {
 void Participant::deliver(Time now, Active& active, NodeId from, Message message) {
   const Operation& operation = active.context.operation();
   if (message.operation != operation) {
-    // Only a probe is known to speak for all of its node's ranks.
+    // Only a probe shows that all ranks of the sender's node made that call.
     if (std::holds_alternative<Probe>(message.topic))
-      active.dissenter = {from, message.operation.call};
+      active.mismatch = {from, message.operation.call};
   } else if (active.halo) {
     active.halo->handle_message(std::move(message));
   } else if (active.straggler_sum) {
@@ -164,7 +163,8 @@ void Participant::deliver(Time now, Active& active, NodeId from, Message message
   }
 }
 
-// Nothing if only a faulty peer can have given cause for one.
+// Returns null if the operation cannot need a refetch, in which case the request came from a faulty
+// peer.
 Refetcher* Participant::refetcher_of(Active& active) {
   if (!active.arrived || !can_refetch(options_.algorithm, active.context.operation()))
     return nullptr;
@@ -216,7 +216,7 @@ void Participant::handle_task_done(Time now, const ReduceTask& task, Payload out
 void Participant::note_activity(Time now, Active& active) const {
   if (!active.schedule || !follows_arrivals(options_.algorithm)) return;
   const Duration busy = now - std::min(now, active.busy_since);
-  active.lull = now + std::max(late_threshold_.get(), busy / kLullDivisor);
+  active.idle = now + std::max(late_threshold_.get(), busy / kIdleDivisor);
 }
 
 void Participant::handle_timeout(Time now) {
@@ -227,9 +227,9 @@ void Participant::handle_timeout(Time now) {
       active.schedule->handle_grace_over();
       note_activity(now, active);
     }
-    if (active.lull <= now) {
-      active.lull = kNever;
-      if (active.context.drained()) active.schedule->handle_lull();
+    if (active.idle <= now) {
+      active.idle = kNever;
+      if (active.context.drained()) active.schedule->handle_idle();
     }
     if (active.stall <= now) {
       active.stall = kNever;
@@ -240,9 +240,9 @@ void Participant::handle_timeout(Time now) {
       active.overdue = kNever;
       absence_query_.request(seq, 0);
     }
-    if (active.inquiry <= now) {
-      active.inquiry = ledger_.frozen() ? kNever : now + kInquiryPeriod;
-      if (seq == ledger_.committed() + 1) absence_query_.request(seq, ++active.inquiries);
+    if (active.next_status_query <= now) {
+      active.next_status_query = ledger_.frozen() ? kNever : now + kStatusQueryPeriod;
+      if (seq == ledger_.committed() + 1) absence_query_.request(seq, ++active.status_queries);
     }
   }
   advance(now);
@@ -251,8 +251,8 @@ void Participant::handle_timeout(Time now) {
 Time Participant::poll_timeout() const {
   Time earliest = agreement_.poll_timeout();
   for (const auto& [seq, active] : active_) {
-    earliest = std::min(
-        {earliest, active.grace, active.lull, active.stall, active.overdue, active.inquiry});
+    earliest = std::min({earliest, active.grace, active.idle, active.stall, active.overdue,
+                         active.next_status_query});
   }
   return earliest;
 }
@@ -277,7 +277,7 @@ void Participant::advance(Time now) {
   complain_about_oldest();
 }
 
-// A rank that begins to wait later looks for itself.
+// Wakes ranks that wait for local completion. One that begins to wait later checks for itself.
 void Participant::announce_output() {
   for (auto& [seq, active] : active_) {
     const uint32_t progress = active.output_progress();
@@ -316,8 +316,8 @@ bool Participant::acknowledge_next(Time now) {
   return true;
 }
 
-// A baseline's operation ends when this node has its result. What it still has to send goes out
-// behind the ranks' backs, for a window at most, and the ledger keeps that memory from reuse.
+// A baseline's operation ends when this node has its result. What it still has to send goes out in
+// the background, for a window at most, and the ledger keeps that memory from being reused.
 bool Participant::commit_alone(Active& active) {
   const Seq seq = active.context.seq();
   if (seq != ledger_.committed() + 1 || ledger_.reusable(seq - 1) + kWindow < seq) return false;
@@ -382,8 +382,8 @@ void Participant::complain_about_oldest() {
   const Active& oldest = active_.begin()->second;
   if (oldest.halo && oldest.halo->complaint()) {
     io_.complain(*oldest.halo->complaint());
-  } else if (oldest.arrived && oldest.dissenter) {
-    const auto& [node, call] = *oldest.dissenter;
+  } else if (oldest.arrived && oldest.mismatch) {
+    const auto& [node, call] = *oldest.mismatch;
     io_.complain(call_mismatch(layout_, node, call, self_, oldest.context.operation().call));
   } else {
     return;

@@ -4,8 +4,8 @@
 //
 // The driver tells it what the local ranks have done, for each operation in this order:
 //
-//   handle_entry      the first local rank has entered (in order, and kWindow past the commit at
-//   most); handle_halo       for a halo exchange: each local rank's lists, as it enters;
+//   handle_entry      the first local rank has entered, at most kWindow past the commit;
+//   handle_halo       for a halo exchange: each local rank's lists, as it enters;
 //   handle_local      for a scheduled operation: the local ranks' sum of each piece that this node
 //                     is a source of;
 //   handle_arrival    all local ranks have entered, with the same call. May precede handle_local.
@@ -45,7 +45,7 @@ class Participant {
 
   Participant(const Layout& layout, NodeId self, Ledger& ledger, NodeIo& io, Options options);
 
-  // Nodes need not agree on `slow_link`, which means that bytes or messages are dear.
+  // Nodes need not agree on `slow_link`, which means that bytes or messages are expensive.
   void handle_entry(Time now, Seq seq, const Operation& operation, bool slow_link = false);
   void handle_halo(Time now, Seq seq, Rank rank, const HaloLists& lists);
   void handle_local(Time now, Seq seq, uint32_t piece, Addend addend);
@@ -60,12 +60,12 @@ class Participant {
   void handle_sent(Time now, Seq seq);
   void handle_task_done(Time now, const ReduceTask& task, Payload output);
   void handle_timeout(Time now);
-  // Payloads are waiting this long in front of this node's link.
+  // The queueing delay on this node's incoming link.
   void handle_queue_delay(Duration delay) { longest_queue_ = std::max(longest_queue_, delay); }
   // A frame from that node had to be sent again.
   void handle_damage(NodeId from) { damaged_ = {from, self_}; }
   // See Pacer::sends_are_dear. Nodes need not agree.
-  void set_sends_are_dear(bool dear) { sends_are_dear_ = dear; }
+  void set_sends_are_expensive(bool expensive) { sends_are_dear_ = expensive; }
 
   std::optional<ReduceTask> poll_task(Priority priority);
   Time poll_timeout() const;
@@ -86,12 +86,12 @@ class Participant {
     Bytes partial;
     Time busy_since = kNever;  // When this node began to contribute.
     Time grace = kNever;
-    Time lull = kNever;
+    Time idle = kNever;
     Time stall = kNever;
     Time overdue = kNever;
-    Time inquiry = kNever;
-    uint32_t inquiries = 0;
-    std::optional<std::pair<NodeId, Call>> dissenter;  // A node that is in a different operation.
+    Time next_status_query = kNever;
+    uint32_t status_queries = 0;
+    std::optional<std::pair<NodeId, Call>> mismatch;  // A node that is in a different operation.
     uint32_t output_announced = 0;
     std::unique_ptr<Refetcher> refetcher;  // Only once it is needed.
 

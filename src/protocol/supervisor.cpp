@@ -10,12 +10,12 @@ namespace {
 
 constexpr size_t kEarlyGossipKept = 64;
 
-Archive::Audience audience_of(const Membership& member, Rank first) {
-  Archive::Audience audience{member.members[first]};
+Archive::Recipients recipients_on_node_of(const Membership& member, Rank first) {
+  Archive::Recipients recipients{member.members[first]};
   for (const Rank rank : member.layout->ranks_on(member.layout->node_of(first))) {
-    if (rank != first) audience.push_back(member.members[rank]);
+    if (rank != first) recipients.push_back(member.members[rank]);
   }
-  return audience;
+  return recipients;
 }
 
 }  // namespace
@@ -59,9 +59,10 @@ bool Supervisor::leave(CommId comm, Time real_now) {
     archive_.keep(comm, last_word);
     for (const Rank partner : member.partners()) {
       if (watched.recovery) {
-        archive_.announce(comm, audience_of(member, partner), now, watched.recovery->give_up_at());
+        archive_.announce(comm, recipients_on_node_of(member, partner), now,
+                          watched.recovery->give_up_at());
       } else {
-        archive_.announce_at_exit(comm, audience_of(member, partner));
+        archive_.announce_at_exit(comm, recipients_on_node_of(member, partner));
       }
     }
   } else if (!watched.reported) {
@@ -213,7 +214,8 @@ void Supervisor::handle(JobRank from, const Withdrawal& withdrawal) {
   }
 }
 
-// Only a process to which the communicator is sound, or still unknown, takes part in vouching.
+// A process relays or answers an indirect probe only while the communicator is healthy here, or not
+// yet known.
 void Supervisor::handle(JobRank from, const IndirectProbe& indirect) {
   const auto found = watched_.find(indirect.comm);
   const bool watching = found != watched_.end();
@@ -287,7 +289,7 @@ void Supervisor::archive_recovery(const Watched& watched) {
       recovery.known().ended ? timing_.longest_linger : timing_.linger_after_failure;
   const Time until = std::min(recovery.give_up_at(), now + linger);
   for (const Rank rank : recovery.ranks_to_tell()) {
-    archive_.announce(member.id, audience_of(member, rank), now, until);
+    archive_.announce(member.id, recipients_on_node_of(member, rank), now, until);
   }
 }
 

@@ -5,9 +5,9 @@
 // of events and whenever the time that `advance` last returned has come. Any call may be repeated
 // after it has failed for want of memory; a datagram may then also be dropped.
 //
-// A rank watches the next few ranks of its node by their pulses on the RecoveryBoard, its partners
-// on other nodes by heartbeats (see Overlay), and peers to which data has stalled by probes.
-// Suspicion starts a Recovery, which ends in an Outcome and leaves a last word in the Archive.
+// A rank watches the next few ranks of its node through shared memory (RecoveryBoard), its partners
+// on other nodes by heartbeats (Overlay), and peers to which data has stalled by probes. A
+// suspicion starts a Recovery, which ends in an Outcome and leaves its final state in the Archive.
 //
 // A silent peer is not lost if it only lacks a core (see ProxyHeartbeats), nor if its heartbeats
 // wait in a queue (see IngressMonitor), nor if it answers by an IndirectProbe: then only the link
@@ -44,13 +44,14 @@ class Supervisor {
   // For when the last operation has committed, or the outcome is known. Returns whether `advance`
   // has work to do, which after an orderly end it has not.
   bool leave(CommId comm, Time real_now);
-  // This process will not shrink the failed `comm`. An outcome that is not agreed implies it.
-  // What has come of it by shrinks is dropped without a last word, as if the process had died.
+  // This process will not shrink the failed `comm`. An outcome that is not agreed implies it. What
+  // has come of it by shrinks is dropped without a final state, as if the process had died.
   void withdraw(CommId comm);
   // So that peers hear of a new watch at the next `advance`.
-  void hasten_round() { round_due_at_ = Time(0); }
+  void start_round_early() { round_due_at_ = Time(0); }
 
-  // Whether this process has heard from those of its partners that get no time for a path to open.
+  // Whether this process has heard from its ring neighbours, whose paths get no extra time to open
+  // (see Overlay).
   bool line_is_open(CommId comm) const;
 
   // Whether this process is just back from a long pause, and must not yet complete any operation.
@@ -74,7 +75,7 @@ class Supervisor {
   // The communicators that peers have asked about, and of which this process knows nothing.
   std::set<CommId> take_unknown() { return std::exchange(unknown_, {}); }
 
-  // Says goodbye. The process should then keep calling `advance` until it `may_exit`.
+  // Starts to tell the peers that this process is leaving. Keep calling `advance` until `may_exit`.
   void begin_exit(Time real_now);
   bool may_exit() const { return archive_due_at_ == kNever; }
 
@@ -83,8 +84,8 @@ class Supervisor {
     Membership member;
     std::array<Time, kLocalRanksWatched> pulses{};
     IndirectProbes indirect_probes;
-    std::array<NodeProbe, 2> inquiries;  // By Side, if this is the node's first rank.
-    std::unique_ptr<Recovery> recovery;  // Once frozen.
+    std::array<NodeProbe, 2> node_probes;  // By Side, if this is the node's first rank.
+    std::unique_ptr<Recovery> recovery;    // Once frozen.
     bool reported = false;
     bool deputy = false;
   };
@@ -111,7 +112,7 @@ class Supervisor {
   Duration check_peer(Watched& watched, Rank peer, Detector::Contact contact, Time now);
   Duration time_left(Watched& watched, Rank peer, const Detector::Silence& silence, Time now);
   void note_silence(Watched& watched, Rank peer, Duration left, Time now);
-  void inquire(Watched& watched, Time now);
+  void advance_node_probes(Watched& watched, Time now);
   void check_stalled(Watched& watched, Rank peer, Time now);
   Duration silence_limit(const Membership& member, Rank peer) const;
   bool may_be_starting(const Membership& member, Rank peer) const;
@@ -131,7 +132,7 @@ class Supervisor {
   Withdrawals withdrawals_;
   std::map<CommId, Watched> watched_;
   std::map<CommId, Time> recoveries_due_at_;
-  // Last words on communicators that this process has not joined yet; their senders may soon be
+  // Final states on communicators that this process has not joined yet; their senders may soon be
   // gone.
   std::deque<std::pair<JobRank, StateGossip>> early_gossip_;
   std::map<JobRank, Time> stalled_at_;

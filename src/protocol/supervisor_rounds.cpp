@@ -31,7 +31,7 @@ void Supervisor::run_round(Time now) {
       proxies_.cover(member, clock_.to_real(now));
       check_peers(watched, now);
     }
-    if (!watched.reported) inquire(watched, now);
+    if (!watched.reported) advance_node_probes(watched, now);
     ingress_.pool(member);
   }
   proxies_.finish_round(sink_, clock_.to_real(now));
@@ -65,15 +65,16 @@ void Supervisor::check_local_ranks(Watched& watched, Time now) {
     if (std::exchange(watched.pulses[i], pulse) != pulse) {
       detector_.heard(member.members[local[index]], now);
     }
-    // A process that pulses only in other communicators may have withdrawn from this one, which it
-    // says only if it is asked.
+    // A process that is alive only in other communicators may have withdrawn from this one, and
+    // says so only when asked.
     const bool pulses = clock_.to_real(now) - pulse < timing_.overdue + timing_.heartbeat;
     check_peer(watched, local[index],
                pulses ? Detector::Contact::kSharedMemory : Detector::Contact::kHeartbeats, now);
   }
 }
 
-// A silence that has begun is seen to its end, since the lanes would start counting afresh.
+// A deputy keeps watching a peer that is already silent, since the resumed ranks would start their
+// timeout afresh.
 void Supervisor::check_as_deputy(Watched& watched, Time now) {
   const Membership& member = watched.member;
   const bool needed = proxies_.needs_deputy(member, clock_.to_real(now));
@@ -117,20 +118,20 @@ Duration Supervisor::time_left(Watched& watched, Rank peer, const Detector::Sile
   return left;
 }
 
-// The first lane runs round the ring, through each node's first rank.
+// The first heartbeat ring links neighbouring nodes, through each node's first rank.
 void Supervisor::note_silence(Watched& watched, Rank peer, Duration left, Time now) {
   const Membership& member = watched.member;
   if (member.self != member.local_ranks().front()) return;
   for (const Side side : kSides) {
     if (peer != member.layout->ranks_on(member.neighbour(side)).front()) continue;
-    watched.inquiries[static_cast<size_t>(side)].note_silence(left, timing_, now);
+    watched.node_probes[static_cast<size_t>(side)].note_silence(left, timing_, now);
   }
 }
 
-void Supervisor::inquire(Watched& watched, Time now) {
+void Supervisor::advance_node_probes(Watched& watched, Time now) {
   const Membership& member = watched.member;
   for (const Side side : kSides) {
-    NodeProbe& node_probe = watched.inquiries[static_cast<size_t>(side)];
+    NodeProbe& node_probe = watched.node_probes[static_cast<size_t>(side)];
     round_due_at_ =
         std::min(round_due_at_, node_probe.advance(member, member.neighbour(side), detector_, now));
     if (node_probe.found_nobody() && watched.recovery) recover(watched).accuse(side);
@@ -160,7 +161,7 @@ void Supervisor::check_stalled(Watched& watched, Rank peer, Time now) {
   if (neighbour != peer) detector_.probe_beside(process, member.members[neighbour]);
 }
 
-// Every loss shows on the line, so waiting for other paths to open delays no error.
+// Any loss is detected by a ring neighbour, so giving the other paths time to open delays no error.
 Duration Supervisor::silence_limit(const Membership& member, Rank peer) const {
   if (may_be_starting(member, peer)) return timing_.startup_silence;
   const bool may_be_opening = !member.is_local(peer) && !member.on_line_with(peer) &&

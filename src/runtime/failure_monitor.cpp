@@ -45,7 +45,7 @@ Watchdog::Registration FailureMonitor::registration(bool starting) {
           .on_join_request = [this] { return join_successor(); }};
 }
 
-// The control thread must not wait for a program that is shrinking, and may have lost its core.
+// The watchdog thread must not wait for a program that is shrinking, and may have lost its core.
 std::optional<Watchdog::Registration> FailureMonitor::join_successor() {
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock || successor_taken_ || !has_successor()) return std::nullopt;

@@ -173,7 +173,7 @@ class Watchdog::Thread : recovery::DatagramSink {
   void wake() { eventfd_write(wake_fd_.get(), 1); }
 
   void run() {
-    // On a crowded core this thread must still run on time. Few users may ask for that, and
+    // On an oversubscribed core this thread must still run on time. Few users may ask for that, and
     // nothing relies on it.
     setpriority(PRIO_PROCESS, gettid(), PRIO_MIN);
     // A thread's first allocation needs new address space. Later ones can do with the reserve.
@@ -247,7 +247,8 @@ class Watchdog::Thread : recovery::DatagramSink {
     if (parent == registrations_.end() || !parent->second.on_join_request) return;
     if (std::optional<Registration> registration = parent->second.on_join_request()) {
       begin_watch(std::move(*registration));
-      notify([](recovery::Supervisor& supervisor, Time /*now*/) { supervisor.hasten_round(); });
+      notify(
+          [](recovery::Supervisor& supervisor, Time /*now*/) { supervisor.start_round_early(); });
     }
   }
 

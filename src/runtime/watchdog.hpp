@@ -13,7 +13,7 @@
 
 namespace lc::runtime {
 
-// A process's control thread: it detects lost ranks and drives recovery for every communicator the
+// A process's watchdog thread: it detects lost ranks and drives recovery for every communicator the
 // process is in, whatever the rank itself is doing. All methods are thread-safe.
 class Watchdog {
  public:
@@ -32,7 +32,7 @@ class Watchdog {
     // Ranks leave the rendezvous seconds apart, so until the job's first operation has committed,
     // silence is given the start-up timeout.
     bool starting = false;
-    // Called once at most, on the control thread, when this rank's outcome is known. That may also
+    // Called once at most, on the watchdog thread, when this rank's outcome is known. That may also
     // be an orderly end, learned from a peer that has left: then no operation fails. `watch` and
     // `leave` wait for a callback that is running, so it must not wait for their callers.
     std::function<void(protocol::Outcome)> on_outcome;

@@ -70,11 +70,11 @@ void add_late_counts(Report& report, std::span<const NodeView> views) {
   }
 }
 
-// This machine's own ranks are seen as they are now, and the others as of the latest inquiry.
-void add_absent_elsewhere(Wait& wait, const protocol::Absentees& found,
+// This machine's own ranks are seen as they are now, and the others as of the latest status query.
+void add_absent_elsewhere(Wait& wait, const protocol::AbsentRanks& found,
                           std::span<const NodeView> views) {
   wait.complete |= found.count < found.ranks.size();
-  wait.so_far = std::max(wait.so_far, found.round * protocol::kInquiryPeriod);
+  wait.so_far = std::max(wait.so_far, found.round * protocol::kStatusQueryPeriod);
   for (const Rank rank :
        std::span(found.ranks).first(std::min<size_t>(found.count, found.ranks.size()))) {
     if (rank >= views.front().directory().members.size()) continue;
@@ -94,7 +94,7 @@ std::optional<Wait> find_wait(std::span<const NodeView> views, Seq seq, Time now
       wait.absent.push_back(who_is(local.rank, views));
   }
   wait.so_far = now - std::min(now, first);
-  const protocol::Absentees found = views.front().stats().absentees;
+  const protocol::AbsentRanks found = views.front().stats().absentees;
   if (found.seq == seq) {
     add_absent_elsewhere(wait, found, views);
   } else if (first == kNever) {

@@ -29,7 +29,7 @@ class TestCluster : public TestNode::Dependencies {
   void set_slow_links(uint32_t percent) { slow_percent_ = percent; }
   void pack_at_random() { packs_ = true; }
 
-  // From now on a node takes its sends for dear in this share of its operations.
+  // From now on a node takes its sends for expensive in this share of its operations.
   void set_dear_sends(uint32_t percent) { dear_percent_ = percent; }
 
   // From now on all ranks of a node but one enter with its first, so that their sum can go ahead.

@@ -1,4 +1,4 @@
-// Recovery where datagrams are dear: many nodes, each with dozens of ranks on one core.
+// Recovery where datagrams are expensive: many nodes, each with dozens of ranks on one core.
 
 #include <gtest/gtest.h>
 

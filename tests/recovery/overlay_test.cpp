@@ -46,8 +46,8 @@ TEST_P(AnySize, LinksAndPartnersAreMutualAndFew) {
 TEST_P(AnySize, PartnersHaveARelayThatIsLinkedToBoth) {
   const Overlay overlay(GetParam(), kCommitteeSeats);
   for (NodeId node = 0; node < GetParam(); ++node) {
-    for (uint32_t lane = 0; lane < kLanes; ++lane) {
-      for (const NodeId partner : overlay.lane_links(node, lane)) {
+    for (uint32_t ring = 0; ring < kLanes; ++ring) {
+      for (const NodeId partner : overlay.heartbeat_links(node, ring)) {
         const std::vector<NodeId> relays = overlay.relays(node, partner);
         ASSERT_EQ(relays.empty(), GetParam() == 2);
         ASSERT_TRUE(std::ranges::includes(overlay.links(node), relays));

@@ -58,9 +58,9 @@ BUGS = {
         "recovery/recovery.cpp", "is_running_(member_.members[rank])", "true"),
     "a resumed rank succeeds where others gave up": (
         "recovery/recovery_state.cpp", "outcome.given_up_after = abandoned_after;", ""),
-    "no goodbye": ("recovery/archive.cpp", "announce(farewell.first, farewell.second, now);", ";"),
-    "a paused speaker is never replaced": (
-        "recovery/recovery.cpp", "now - lease_seen_at_ >= timing_.speaker_lease", "false"),
+    "no goodbye": ("recovery/archive.cpp", "announce(at_exit.first, at_exit.second, now);", ";"),
+    "a paused representative is never replaced": (
+        "recovery/recovery.cpp", "now - lease_seen_at_ >= timing_.representative_lease", "false"),
     "a frozen node passes on what it has summed": (
         "participant.cpp", "if (ledger_.frozen()) return; Active& active = active_.at(seq); if (",
         "Active& active = active_.at(seq); if (", "--local"),

@@ -15,7 +15,7 @@ using testing::ElementsAre;
 using testing::ElementsAreArray;
 
 constexpr uint32_t kNodes = 5;
-constexpr uint32_t kRanksPerNode = 6;  // More than there are lanes.
+constexpr uint32_t kRanksPerNode = 6;  // More than there are heartbeat rings.
 
 std::vector<Rank> ranks_on(NodeId node) {
   std::vector<Rank> ranks(kRanksPerNode);

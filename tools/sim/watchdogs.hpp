@@ -1,6 +1,6 @@
 #pragma once
 
-// The control thread of every rank, each with the protocol's own Supervisor. They run only if the
+// The watchdog thread of every rank, each with the protocol's own Supervisor. They run only if the
 // scenario has faults. Their datagrams cross the fabric, and cost the cores nothing.
 //
 // Nobody is told of a broken connection or a stalled one, so every fault is found the slow way, by

@@ -8,7 +8,7 @@ namespace lc::protocol {
 
 namespace {
 constexpr uint32_t kRadix = 16;
-constexpr size_t kMostNamed = 8192;  // What fits a message.
+constexpr size_t kMostNamed = 8192;  // As many ranks as fit in one message.
 }  // namespace
 
 Complaint deadline_missed(std::vector<Rank> absent) {
@@ -27,12 +27,12 @@ NodeRange AbsenceQuery::children() const {
   return NodeRange{self_ * kRadix + 1, (self_ + 1) * kRadix + 1} & layout_.all_nodes();
 }
 
-// Nothing for an inquiry that a newer one has replaced.
+// Returns null for a status query that a newer one has replaced.
 AbsenceQuery::Query* AbsenceQuery::find(Seq seq, uint32_t round) {
   if (round == 0) return &deadlines_.try_emplace(seq, Query{seq}).first->second;
-  const auto order = std::tie(seq, round) <=> std::tie(inquiry_.seq, inquiry_.round);
-  if (std::is_gt(order)) inquiry_ = {seq, round};
-  return std::is_lt(order) ? nullptr : &inquiry_;
+  const auto order = std::tie(seq, round) <=> std::tie(status_query_.seq, status_query_.round);
+  if (std::is_gt(order)) status_query_ = {seq, round};
+  return std::is_lt(order) ? nullptr : &status_query_;
 }
 
 void AbsenceQuery::request(Seq seq, uint32_t round) {
@@ -72,7 +72,7 @@ void AbsenceQuery::call(Query& query) {
 }
 
 void AbsenceQuery::add(Query& query, ByteView list) const {
-  const size_t most = query.round == 0 ? kMostNamed : Absentees{}.ranks.size();
+  const size_t most = query.round == 0 ? kMostNamed : AbsentRanks{}.ranks.size();
   for (WireReader reader(list); reader.rest().size() >= sizeof(Rank);) {
     const auto rank = reader.get<Rank>();
     if (rank < layout_.rank_count() && query.absent.size() < most) query.absent.push_back(rank);
@@ -91,7 +91,7 @@ void AbsenceQuery::announce(const Query& query) {
     tell(child, query, Absent{query.round});
   }
   if (!absentees_) return;
-  Absentees found{query.seq, query.round, static_cast<uint32_t>(query.absent.size())};
+  AbsentRanks found{query.seq, query.round, static_cast<uint32_t>(query.absent.size())};
   std::ranges::copy(query.absent, found.ranks.begin());
   *absentees_ = found;
 }

@@ -1,12 +1,13 @@
 #pragma once
 
-// Finds the ranks that have not entered an overdue operation. Any node may ask for it. The request
-// climbs a tree to node 0 and spreads down from there, the lists of absent ranks climb back, and
-// node 0 complains if anyone is on them. If nobody is, the operation is merely slow.
+// Finds the ranks that have not entered an overdue operation. Any node may start the query. The
+// request goes up a tree to node 0 and is broadcast down from there. The lists of absent ranks are
+// gathered back up, and node 0 fails the communicator if they name anyone. If they are empty, the
+// operation is only slow.
 //
-// That is round zero, for the deadline. Later rounds are *inquiries*, which only inform: node 0
-// sends the list down to every node, for `latecomer status`. They travel express, so they need no
-// connection and can fail nothing. One that is lost is made good by the next.
+// Round zero enforces LATECOMER_DEADLINE in this way. Later rounds are *status queries*, which fail
+// nothing: node 0 broadcasts the list, and `latecomer status` shows it. They are sent as datagrams,
+// so they need no connection, and the next one makes up for any that is lost.
 
 #include <map>
 
@@ -14,11 +15,11 @@
 
 namespace lc::protocol {
 
-// A node makes an inquiry this often while it waits for one operation.
-inline constexpr Duration kInquiryPeriod = std::chrono::seconds(1);
+// A node that is waiting for an operation starts a status query this often.
+inline constexpr Duration kStatusQueryPeriod = std::chrono::seconds(1);
 
-// What the latest inquiry found.
-struct Absentees {
+// What the latest status query found.
+struct AbsentRanks {
   Seq seq;
   uint32_t round;
   uint32_t count;  // If `ranks` is full, there may be more.
@@ -28,7 +29,7 @@ struct Absentees {
 class AbsenceQuery {
  public:
   // `absentees` may be null.
-  AbsenceQuery(const Layout& layout, NodeId self, NodeIo& io, Absentees* absentees)
+  AbsenceQuery(const Layout& layout, NodeId self, NodeIo& io, AbsentRanks* absentees)
       : layout_(layout), self_(self), io_(io), absentees_(absentees) {}
 
   static bool handles(const Message& message);
@@ -59,9 +60,9 @@ class AbsenceQuery {
   const Layout& layout_;
   NodeId self_;
   NodeIo& io_;
-  Absentees* absentees_;
+  AbsentRanks* absentees_;
   std::map<Seq, Query> deadlines_;
-  Query inquiry_;  // The newest.
+  Query status_query_;  // The newest.
 };
 
 Complaint deadline_missed(std::vector<Rank> absent);

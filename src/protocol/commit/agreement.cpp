@@ -5,14 +5,15 @@
 namespace lc::protocol {
 
 namespace {
-// With more missing, the lateness is general, and their reports would swamp the witnesses.
-constexpr size_t kMostStragglers = 2;
-// Somebody is last in every group. A straggler is later than the rest by more than their own
-// spread, and by more than busy links make a report wait.
-constexpr int kStragglerRoundTrips = 4;
-// A deeper tree has so many leaders that some always have stragglers. Where messages are dear,
-// those reports cost the witnesses far more than the hops that they save.
-constexpr uint32_t kMostLevelsWithDearStragglers = 2;
+// If more reports than this are missing, many nodes are late, and straight reports would swamp the
+// witnesses.
+constexpr size_t kMostLateFollowers = 2;
+// Some node is last in every group. One counts as late only if it trails by more than the others'
+// own spread, and by more than a busy link can delay a report.
+constexpr int kLateFollowerRoundTrips = 4;
+// In a deeper tree some leader nearly always has a late follower. Where messages are expensive,
+// those straight reports cost the witnesses far more than the hops that they save.
+constexpr uint32_t kMostLevelsOnSlowNetwork = 2;
 
 // With fewer, all are witnesses, and each report and vote takes one hop. With more, n log n
 // messages are too many for the one machine on which such nodes usually are.
@@ -101,10 +102,11 @@ void Agreement::gather(Instance& instance, NodeId from, Report report, const Byt
   if (instance.missing.empty()) return send_gathered(instance);
   instance.first_gathered = std::min(instance.first_gathered, now_);
   const Duration wait =
-      std::max(kStragglerRoundTrips * late_threshold_.get(), now_ - instance.first_gathered);
-  const bool too_dear = instance.tree.levels > kMostLevelsWithDearStragglers &&
-                        late_threshold_.get() > kLongRoundTrip;
-  instance.give_up = instance.missing.size() <= kMostStragglers && !too_dear ? now_ + wait : kNever;
+      std::max(kLateFollowerRoundTrips * late_threshold_.get(), now_ - instance.first_gathered);
+  const bool too_dear =
+      instance.tree.levels > kMostLevelsOnSlowNetwork && late_threshold_.get() > kLongRoundTrip;
+  instance.give_up =
+      instance.missing.size() <= kMostLateFollowers && !too_dear ? now_ + wait : kNever;
 }
 
 void Agreement::handle_timeout(Time now) {
@@ -163,7 +165,8 @@ void Agreement::finish_sum(Instance& instance, const SmallSum& total) {
   if (instance.result || total.ranks() != layout_.rank_count()) return;
   std::optional<Bytes> result = total.rounded();
   if (result && instance.operation.call.kind == Kind::kHalo) {
-    if (*result != Bytes(result->size())) return;  // The block's receiver will complain.
+    // The receiver of the mismatched halo block will report the error.
+    if (*result != Bytes(result->size())) return;
     result->clear();
   }
   instance.result = std::move(result);
@@ -225,7 +228,8 @@ void Agreement::advance_pairwise(Instance& instance) {
     decide(instance, {*instance.result, passes.first_witness_saw()}, 2 * rounds_.size());
 }
 
-// The report had to make `hops` to come back.
+// `hops` is how many the report and the commit took together, which gives a sample of the round
+// trip.
 void Agreement::decide(Instance& instance, Decision decision, uint32_t hops) {
   instance.decision = std::move(decision);
   if (instance.reported <= now_)

@@ -1,21 +1,23 @@
 #pragma once
 
-// The fault-free half of the agreement, which is also the schedule for small values.
+// Agrees that an operation has succeeded everywhere, as long as nothing fails. It is a two-phase
+// commit over trees, and small allreduces travel in its messages.
 //
-// A node *reports* each operation once it has acknowledged it. Leaders combine their followers'
-// reports, and the top leaders send theirs to every witness (report_tree.hpp). A witness that has
-// reports for all ranks rounds the small result and *votes*. A root with every witness's vote
-// *commits*, and the commit goes down with the result (commit_tree.hpp). recovery/ takes over if
-// any of this stops.
+// A node sends a *report* once its ranks have entered the operation and it holds all pieces of the
+// result. Reports are combined up a tree (report_tree.hpp) and sent to the *witnesses*: up to three
+// nodes that together act as the coordinator. A witness that has reports for all ranks rounds the
+// small result, if there is one, and *votes*. A node with every witness's vote *commits*, and
+// passes the commit and the result down another tree (commit_tree.hpp). If any of this stops,
+// recovery/ takes over.
 //
-// A leader that is left waiting for one or two sends up what it has, and tells them to go
-// *straight*: to the witnesses, in one hop. That hop may be lost, so the report also climbs the
-// tree. Nobody combines a straight report, so any two reports that reach a witness are either
-// disjoint or copies of each other, and the witness counts each origin once. In a deep tree on
-// a slow network nobody goes straight.
+// A late node need not climb the whole tree. A leader (a parent in the tree) that lacks only one or
+// two reports sends up what it has, and tells those nodes to go *straight* to the witnesses. That
+// datagram may be lost, so a copy also climbs the tree. Nobody combines a straight report with
+// others, so any two reports that reach a witness are either disjoint or copies, and the witness
+// counts each origin once. In a deep tree on a slow network nobody goes straight.
 //
-// A few nodes whose sends are dear use pairwise_agreement.hpp in place of both trees. Each commit
-// says which it is to be a window later, so all nodes change over at the same operation.
+// A few nodes whose sends are expensive use pairwise_agreement.hpp in place of both trees. Each
+// commit says which it is to be a window later, so all nodes change over at the same operation.
 
 #include <map>
 #include <set>
@@ -68,7 +70,7 @@ class Agreement {
     Operation operation;
     const ReportTree& tree;
 
-    // As a leader, if only of itself.
+    // As a leader. A leaf is the leader of itself alone.
     std::vector<NodeId> missing;
     SmallSum gathered;
     Observer gathered_seen;

@@ -4,7 +4,7 @@ namespace lc::protocol {
 
 namespace {
 
-// The best where a hop lasts as long as eight sends. It matters little: see
+// The best share when a hop takes as long as eight sends. The choice matters little: see
 // journal/commit-trees.md.
 constexpr uint32_t kShareDivisor = 5;
 

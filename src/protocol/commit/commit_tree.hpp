@@ -2,11 +2,11 @@
 
 // One node's place in the tree that carries the commit down.
 //
-// A sender posts many messages in the time that one takes to arrive, so the quickest tree is
-// lopsided, as in the LogP model: whoever is told first is given the most to tell. Each sender has
-// a run of nodes, and hands the last fifth of what is left of it to that part's first node, again
-// and again. Runs of neighbours keep the last hops within a switch. The witnesses share the run of
-// all nodes: each sends its vote to the same *roots*.
+// A node can post many messages in the time that one takes to arrive, so the fastest broadcast tree
+// is lopsided, as in the LogP model: the child that hears first gets the largest subtree. Each
+// sender is responsible for a range of nodes, and repeatedly hands the last fifth of what is left
+// to the first node of that fifth. Contiguous ranges keep the last hops within a switch. At the
+// top, every witness sends its vote to the same *roots*.
 
 #include "protocol/core/layout.hpp"
 

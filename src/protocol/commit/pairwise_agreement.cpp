@@ -81,7 +81,7 @@ void PairwiseAgreement::handle_votes(NodeId from, const PairVotes& votes) {
   if (round < rounds_.size()) add_votes(rounds_[round].witnesses_there, votes.seen);
 }
 
-// A half without a witness has nothing to say.
+// A half that holds no witness sends no votes.
 void PairwiseAgreement::add_votes(uint32_t voters, const Observation& seen) {
   if ((voters & ~voters_ & kFirstWitness) != 0) first_witness_saw_ = seen;
   voters_ |= voters;

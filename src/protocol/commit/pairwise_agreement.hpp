@@ -1,12 +1,13 @@
 #pragma once
 
-// The agreement's messages by recursive doubling, for a few nodes whose sends are dear.
+// The agreement's messages by recursive doubling, for a few nodes whose sends are expensive.
 //
-// Trees spend sends to save hops. Where a send takes most of a hop's time, as when the kernel
-// delivers within the sender's call, it is quicker for every node to send once in each of log n
-// rounds. The nodes are halved again and again. In each round, from the smallest halves up, every
-// node hears what the other half knows from one node of it. A first pass gathers the reports, so
-// that every node, and so every witness, has the total. A second pass gathers the votes.
+// A tree saves hops by having some nodes send many messages. Where a send takes most of a hop's
+// time, as when the kernel delivers inside the sender's system call, it is faster for every node to
+// send once in each of log n rounds. The nodes are split in halves recursively. In each round, from
+// the smallest halves up, every node learns what the other half knows from one partner in it. The
+// first pass is an allreduce of the reports, which gives every witness the total. The second pass
+// gathers the votes.
 
 #include "protocol/commit/small_sum.hpp"
 #include "protocol/core/op_context.hpp"

@@ -29,7 +29,7 @@ bool SmallSum::combine_with(ByteView partial, uint32_t ranks) {
   }
   const std::array operands{sum::Operand{sum::Form::kPartial, partial_},
                             sum::Operand{sum::Form::kPartial, partial}};
-  // The worst case is over thirty times the usual one, so it is not worth clearing.
+  // The buffer is sized for the worst case, over thirty times the usual one, so it is not zeroed.
   const size_t capacity = sum::partial_capacity_bytes(reduction_, count_, uint64_t{ranks_} + ranks);
   const auto both = std::make_unique_for_overwrite<std::byte[]>(capacity);
   const auto bytes =

@@ -4,9 +4,9 @@
 
 namespace lc::protocol {
 
-// The partials that ride on an operation's reports, summed as they come. For a small operation they
-// are the ranks' inputs, for a halo exchange the balances, and for a bulk operation empty.
-// In a broadcast or an allgather most nodes have only zeros, for which an empty partial stands.
+// The running sum of the values carried by an operation's reports. For a small operation they are
+// the ranks' inputs, for a halo exchange the balances, and for a bulk operation empty. In a
+// broadcast or an allgather most nodes have only zeros, for which an empty partial stands.
 class SmallSum {
  public:
   explicit SmallSum(const Operation& operation);

@@ -2,11 +2,11 @@
 
 // Brings a small allreduce's result to the straggler before the commit does.
 //
-// Reports cannot, because a node reports only once it holds every earlier result, and the
-// straggler's neighbours are waiting for its halo. So the other nodes also add up their values
-// along the report tree as soon as they have arrived, and send the sums to the straggler. When that
-// has arrived too, it rounds the result itself. This serves local completion only: success still
-// comes with the commit, which carries the same bits.
+// The reports are too slow for that: a node reports only once it holds every earlier result, and
+// the straggler's neighbours are still waiting for its halo. So the other nodes also reduce their
+// values along the report tree as soon as they arrive, and send the sums to the straggler, which
+// adds its own value and rounds. This serves local completion only. Success still comes with the
+// commit, which carries the same bits.
 
 #include "protocol/commit/small_sum.hpp"
 #include "protocol/core/op_context.hpp"

@@ -1,12 +1,13 @@
 #pragma once
 
-// How some ranks came to one operation, in a form that merges: a node makes one of these for its
-// own ranks, and the commit tree merges them into the communicator's.
+// When a set of ranks arrived at one operation. Each node summarises its own ranks, and the
+// summaries are merged on their way up the report tree.
 //
-// The last rank's *lead* is how long after all the others it came. The operation would have begun
-// that much sooner but for this one rank, so that is what it cost. A rank that issues several
-// operations in a row is late for them all by the same delay, which must count once. So no cost
-// exceeds the rank's *stride*, the time since it entered the operation before.
+// The last rank's *margin* is how long after all the others it arrived. Without that rank the
+// operation would have begun that much sooner, so the margin is what it cost. A rank that issues
+// several operations in a row is late for all of them by the same delay, which must count only
+// once. So the cost is capped by the rank's *stride*: the time since it entered the previous
+// operation.
 
 #include <algorithm>
 
@@ -19,7 +20,7 @@ struct Arrivals {
 
   Time last{0};  // On the wire, this is relative to the time of sending.
   Duration stride{0};
-  Duration after_ranks = kLongest;  // The lead.
+  Duration after_ranks = kLongest;  // The margin.
   Duration after_nodes = kLongest;  // The same, over the ranks of other nodes only.
   Duration after_first{0};
   // How long the last rank's node took to hold the result, if its ranks go on as soon as it does.

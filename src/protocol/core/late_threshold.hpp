@@ -7,17 +7,19 @@
 
 namespace lc::protocol {
 
-// A round trip this long is spent in software rather than in switches, so every message is dear.
+// A round trip this long is spent in software rather than in switches, so every message is
+// expensive.
 inline constexpr Duration kLongRoundTrip = std::chrono::microseconds(250);
 
-// The shortest silence that a node takes for somebody's lateness: about one round trip.
+// How long a node waits for a peer before it treats that peer as late: about one round trip.
 class LateThreshold {
  public:
   explicit LateThreshold(std::optional<Duration> forced) : forced_(forced) {
     seen_.fill(Observation::kUnknown);
   }
 
-  // A sample that includes a wait for a late rank is too long, and none is too short.
+  // The minimum is used: waiting for a late rank can lengthen a sample, but nothing can shorten
+  // one.
   void observe(Duration round_trip) {
     if (round_trip != Observation::kUnknown) seen_[next_++ % seen_.size()] = round_trip;
   }

@@ -1,9 +1,9 @@
 #pragma once
 
-// What one node has promised about one communicator. It lives in memory that the node's ranks
-// share, any of them may act on it, and any of them may be paused at any instruction. So there are
-// no locks, and the three fields that the agreement's safety rests on change by one
-// compare-and-swap:
+// One node's record of what it has acknowledged, voted for and committed on one communicator. It
+// lives in memory that the node's ranks share. Any of them may act on it, and any of them may be
+// paused at any instruction, so it has no locks. The three fields that the agreement's safety rests
+// on share one word, and change by compare-and-swap:
 //
 //   acked      every local rank has entered the operations up to here, and the node holds their
 //              results, except the small ones, which come with the commit or the verdict;
@@ -13,9 +13,10 @@
 // `committed` says that all witnesses have voted, and is what lets a rank return success.
 //
 // On a single node, a rank that has seen everyone's small input may decide that operation alone,
-// and the ledger then lags. The rank writes its decision, and then reads `closing`. Whoever freezes
-// first sets `closing`, and then commits all decisions. So one of the two sees the other: either
-// the frozen ledger holds the operation, or the rank leaves it to the ledger to say.
+// without updating the ledger. This is Dekker's pattern. The rank writes its decision and then
+// reads `closing`. Whoever freezes the ledger sets `closing` and then commits all decisions. So at
+// least one of the two sees the other: either the frozen ledger includes the operation, or the rank
+// defers to the ledger.
 //
 // All-zero bytes are a valid new ledger.
 
@@ -28,15 +29,16 @@
 
 namespace lc::protocol {
 
-// Results up to this size are always *small*: they come with the commit...
+// Results up to this size are always *small*: the commit message carries them.
 inline constexpr uint32_t kSmallBytes = 256;
-// ...and between nodes a plan may let longer ones do so.
+// Between nodes, a plan may treat results up to this size as small.
 inline constexpr uint32_t kLongestSmallBytes = 4096;
 
-// No node acknowledges more than this many operations beyond its `committed`...
+// The window of operations in flight: no node acknowledges more than this many beyond its
+// `committed`.
 inline constexpr uint32_t kWindow = 16;
-// ...nor so many that the shares of their small results exceed this. A verdict can then carry all
-// that a node may lack: the longest run of results that ends at the verdict and keeps within both.
+// The small results in that window are limited too, each counted by window_share. So one verdict
+// datagram can carry every result that a node may lack.
 inline constexpr uint32_t kWindowResultBytes = 1088;
 // So a window holds one long result at most, and a few scalars beside it.
 inline constexpr uint32_t kLargestWindowShare = 1024;
@@ -96,8 +98,8 @@ class Ledger {
   // A frozen node still honours commits.
   void commit(Seq seq) { committed_.store(seq); }
 
-  // A baseline commits on its own, perhaps while it is still sending. It then names the oldest such
-  // operation here first, or zero for none.
+  // A baseline commits without agreement, perhaps while it is still sending. It first records the
+  // oldest such operation here, or zero for none.
   void set_oldest_sending(Seq seq) { oldest_sending_.store(seq); }
   // Of the operations up to `done`, which are committed: up to where their memory may be reused.
   Seq reusable(Seq done) const {
@@ -115,7 +117,8 @@ class Ledger {
   void record_local_completion(Seq committing);
   bool expects_local_completion(Seq seq) const;
 
-  // Operations before this one are not to truncate their partials (refetch.hpp). Only advice.
+  // Operations before this one should not truncate their partial sums (refetch.hpp). Only speed
+  // depends on it.
   void resume_truncation_at(Seq seq) { truncation_resumes_.store(seq, std::memory_order_relaxed); }
   Seq truncation_resumes() const { return truncation_resumes_.load(std::memory_order_relaxed); }
 

@@ -10,8 +10,9 @@
 
 namespace lc::protocol {
 
-// Bulk data. The core only passes it around: where it lives and what it holds is the driver's
-// affair. Raw doubles that are shorter than their piece are packed (sum/packing.hpp).
+// A buffer of vector data. The protocol passes it by reference and never reads it: only the runtime
+// or the simulator knows where the bytes are. Raw doubles that are shorter than their piece are
+// packed (sum/packing.hpp).
 struct Block {
   uint64_t bytes = 0;
 };
@@ -29,10 +30,10 @@ struct Ahead {
 struct Contribution {
   uint32_t piece;
   uint32_t ranks;
-  uint32_t
-      direct_ranks;  // Others, whose inputs go straight to the root: nobody below waits for them.
-  uint32_t raw;      // Whether the payload is one rank's own input, rather than a partial.
-  // Who in the sender's row is to be given the result in its stead, if anyone.
+  // So many more ranks send straight to the root, and the levels in between do not wait for them.
+  uint32_t direct_ranks;
+  uint32_t raw;  // Whether the payload is one rank's own input, rather than a partial.
+  // The node in the sender's row that should get the result instead of the sender, if any.
   NodeId delegate = kNobody;
 
   static constexpr NodeId kNobody = UINT32_MAX;
@@ -45,7 +46,7 @@ struct Direct {
 // The payload is a finished piece.
 struct Result {
   uint32_t piece;
-  uint32_t delegated;  // Whether the receiver is to pass it on in its row's owner's stead.
+  uint32_t delegated;  // Whether the receiver distributes it for its row's owner.
 };
 
 // ---- Pieces whose rounding is in doubt: see refetch.hpp ----
@@ -70,7 +71,7 @@ struct HaloBlock {
 
   auto operator<=>(const HaloBlock&) const = default;
 };
-// The sender has long been waiting for this block.
+// Sent when a halo exchange stalls: the sender still lacks this block.
 struct HaloWanted {
   uint64_t bytes;
   HaloBlock block;
@@ -116,7 +117,7 @@ struct ForStraggler {
 
 // ---- Operations that take too long ----
 
-// The sender's ranks have long been in this operation: are the receiver's in the same one?
+// Sent when an operation stalls, so that the receiver can check that both made the same call.
 struct Probe {};
 
 // See absence_query.hpp. The value of an Absent is a list of ranks.
@@ -133,7 +134,8 @@ struct Message {
                              PairReport, PairVotes, Refetch, Refetched>;
 
   Seq seq = 0;
-  // As the sender knows it. A receiver that was called differently can then never use the message.
+  // The sender's version. A receiver whose ranks made a different call sees the mismatch here, and
+  // never uses the message.
   Operation operation;
   Topic topic;
   Bytes value;

@@ -5,7 +5,7 @@
 
 namespace lc::protocol {
 
-// Which message a node's link should carry first.
+// A message's priority on the node's link, highest first.
 enum class Urgency : uint8_t {
   kExpress,   // As kControl, but a shortcut that may be lost and that needs no connection.
   kControl,   // No payload. Never waits behind one.
@@ -18,7 +18,7 @@ enum class Urgency : uint8_t {
 };
 inline constexpr size_t kUrgencies = static_cast<size_t>(Urgency::kFanOut) + 1;
 
-// One piece of the inputs of some ranks.
+// One term of a piece's sum: a single rank's raw input, or the exact partial sum of several ranks.
 struct Addend {
   Payload payload;
   sum::Form form;
@@ -37,7 +37,7 @@ inline Addend final_addend(Payload payload, bool rest_went_ahead, uint32_t local
   return {std::move(payload), sum::Form::kPartial, local_ranks};
 }
 
-// Work on a piece for the driver to do, on any of the node's cores.
+// A sum, or an unpacking, that the protocol wants done on any of the node's cores.
 struct ReduceTask {
   enum class Kind : uint8_t {
     kSum,
@@ -68,7 +68,8 @@ struct ReduceTask {
   }
 };
 
-// What the core asks of its driver. None of these may call back into the core.
+// What the protocol needs from the node that it runs on. NodeEngine implements it. None of these
+// may call back into the protocol.
 class NodeIo {
  public:
   virtual ~NodeIo() = default;

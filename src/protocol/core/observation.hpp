@@ -7,8 +7,9 @@
 
 namespace lc::protocol {
 
-// What the nodes have seen of one operation. It rides up on the reports and down on the commit, so
-// it costs no message and every node ends with the same. It holds durations, since clocks differ.
+// Timings of one operation. They are piggybacked on the reports and on the commit, so they cost no
+// extra message and every node ends up with the same figures. All are durations, since the nodes'
+// clocks differ.
 struct Observation {
   static constexpr Duration kUnknown = Duration::max();
 

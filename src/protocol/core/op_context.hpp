@@ -4,7 +4,8 @@
 
 namespace lc::protocol {
 
-// One operation's view of its node and of the driver.
+// What a schedule needs to run one operation on one node: who it is, a way to send, and a place for
+// results.
 class OpContext {
  public:
   OpContext(const Layout& layout, NodeId self, NodeIo& io, Seq seq, const Operation& operation)
@@ -30,7 +31,7 @@ class OpContext {
     send(to, urgency, topic, std::move(addend.payload));
   }
 
-  // A piece that is packed first takes a task.
+  // A packed piece is stored once a task has unpacked it.
   void store_result(uint32_t piece, const Payload& payload) {
     if (payload->bytes == operation_.piece(piece).count * operation_.element_bytes())
       return io_.store_result(seq_, piece, payload);

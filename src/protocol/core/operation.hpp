@@ -99,7 +99,7 @@ struct Operation {
   size_t element_bytes() const { return sum::element_bytes(call.reduction().type); }
   uint64_t bytes() const { return uint64_t{count} * element_bytes(); }
   ElementRange elements() const { return {first, count}; }
-  // A bulk operation's result travels in pieces. Any other's rides on the commit.
+  // A bulk operation's result travels in pieces. Any other result is carried by the commit.
   bool is_bulk() const { return plan.piece_elements > 0; }
   uint32_t small_result_bytes() const { return is_bulk() ? 0 : bytes(); }
 

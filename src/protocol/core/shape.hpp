@@ -8,7 +8,7 @@
 
 namespace lc::protocol {
 
-// How far a plan departs from the Tuning that a job starts with.
+// A plan's piece size and row length, as doublings and halvings of the job's starting Tuning.
 struct Shape {
   int8_t piece_doublings = 0;
   int8_t row_halvings = 0;
@@ -32,12 +32,15 @@ class Stragglers {
   static constexpr size_t kSmallValues = 0;
 
   std::optional<NodeId> of(size_t size) const {
-    return successors_[size] == 0 ? std::nullopt : std::optional<NodeId>(successors_[size] - 1);
+    return nodes_plus_one_[size] == 0 ? std::nullopt
+                                      : std::optional<NodeId>(nodes_plus_one_[size] - 1);
   }
-  void set(size_t size, std::optional<NodeId> node) { successors_[size] = node ? *node + 1 : 0; }
+  void set(size_t size, std::optional<NodeId> node) {
+    nodes_plus_one_[size] = node ? *node + 1 : 0;
+  }
 
  private:
-  std::array<uint16_t, kSizeClasses> successors_;
+  std::array<uint16_t, kSizeClasses> nodes_plus_one_;
 };
 
 }  // namespace lc::protocol

@@ -62,7 +62,7 @@ bool Detector::heard_since(JobRank peer, Time since) const {
   return found != peers_.end() && found->second.heard_at >= since;
 }
 
-void Detector::probe_now_and_then(JobRank peer, Time now) {
+void Detector::probe_if_due(JobRank peer, Time now) {
   Time& probed_at = peers_[peer].probed_at;
   if (now - probed_at < timing_.heartbeat * 3 / 4) return;
   probed_at = now;
@@ -93,7 +93,7 @@ void Detector::finish_round(Time now) {
     Peer& state = peers_[peer];
     const bool probed = state.contact == Contact::kProbes;
     const bool overdue = state.silence(now, probed).total >= timing_.overdue;
-    // Rounds come early when any peer is overdue, which is no reason to bother the others.
+    // A round comes early when any peer is overdue, but the other peers keep their usual pace.
     const bool due =
         now - state.sent_at >= (overdue ? timing_.probe / 2 : timing_.heartbeat * 3 / 4);
     std::vector<CommId> comms = std::exchange(state.comms, {});

@@ -1,8 +1,9 @@
 #pragma once
 
-// Measures the silence of other processes, once for all communicators. It works in rounds: each
-// communicator says whom it expects to hear from, and then every such peer gets one heartbeat at
-// most. Nothing is kept for a communicator, so one that lives for less than a round costs nothing.
+// The heartbeat failure detector: measures how long each peer has been silent, once for all
+// communicators. It works in rounds. Each communicator says which peers it expects to hear from,
+// and each such peer then gets at most one heartbeat. No state is kept for a communicator, so one
+// that lives for less than a round costs nothing.
 
 #include <unordered_map>
 
@@ -14,9 +15,9 @@ namespace lc::protocol::recovery {
 class Detector {
  public:
   enum class Contact : uint8_t {
-    kSharedMemory,  // Shows its pulse there; gets datagrams only when overdue.
+    kSharedMemory,  // A local rank: watched in shared memory, and probed only when overdue.
     kHeartbeats,    // Sends heartbeats, and expects them.
-    kDeputy,        // The same, in place of a neighbour that has stopped, and so with a head start.
+    kDeputy,        // The same, taken over from a local rank that has stopped.
     kProbes,        // Does not watch this process, and so must be asked.
   };
 
@@ -41,7 +42,7 @@ class Detector {
   bool in_contact(JobRank peer) const;
   bool heard_since(JobRank peer, Time since) const;
   // At the pace of heartbeats, however often it is called.
-  void probe_now_and_then(JobRank peer, Time now);
+  void probe_if_due(JobRank peer, Time now);
   void send_heartbeat(JobRank to, std::vector<CommId> comms = {}, bool wants_reply = false);
   // Probes the path to `peer` at another process of its node, whose reply then counts as its own.
   void probe_beside(JobRank peer, JobRank neighbour);
@@ -59,7 +60,7 @@ class Detector {
     Duration queued{0};
     Time seen_at{};  // In the newest ProxyHeartbeat for it.
     Time sent_at = -kNever / 2;
-    Time probed_at = -kNever / 2;        // By `probe_now_and_then`.
+    Time probed_at = -kNever / 2;        // By `probe_if_due`.
     Time watched_back_at = -kNever / 2;  // When it last sent a heartbeat unasked.
     Time expected_since{};
     uint64_t expected_in_round = 0;

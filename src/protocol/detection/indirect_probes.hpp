@@ -1,9 +1,9 @@
 #pragma once
 
-// Tells a dead link from a dead peer, by probing a silent peer through other nodes. An answer
-// *vouches* for the peer: it shows that the peer ran after the probe was sent, and that news of a
-// recovery could pass between the two. The latter holds only within one communicator, so each has
-// its own IndirectProbes.
+// Tells a dead link from a dead peer by probing the peer through other nodes, like SWIM's indirect
+// ping. An answer *vouches* for the peer: it shows that the peer ran after the probe was sent, and
+// that recovery messages could pass between the two. The relay must be in the same communicator for
+// that, so each communicator has its own IndirectProbes.
 
 #include <map>
 
@@ -34,7 +34,7 @@ class IndirectProbes {
   std::map<Rank, Peer> peers_;  // Those that have been probed.
 };
 
-// Sends on a probe that has not come home yet.
+// Forwards a probe along the next leg of its way.
 void pass_on(IndirectProbe indirect, JobRank from, DatagramSink& sink);
 
 }  // namespace lc::protocol::recovery

@@ -1,16 +1,16 @@
 #pragma once
 
-// Tells silence from a queue in front of this node's link. When the link slows down, the job's own
-// data fills that queue at once, and every heartbeat waits behind it. The node then sees something
-// that no loss looks like: data keeps arriving, while none of its ranks gets a fresh heartbeat. The
-// silences that were running then get all the time that the deadline allows.
+// Tells a lost peer from congestion on this node's incoming link. When the link slows down, the
+// job's own data fills its queue at once, and every heartbeat waits behind that data. No loss looks
+// like this: data keeps arriving, yet none of the node's ranks gets a fresh heartbeat. Peers that
+// were silent during such a time are given the longest timeout that the 2 s deadline allows.
 //
 // The data may also be the last that a stopped peer's kernel still had to send, so the Supervisor
 // bounds the wait, and deducts it from the time for recovery. Other nodes are not delayed: a
 // node that hears any partner does not wait, and they hear this one.
 //
-// The ranks of a node pool what they have seen on the Boards of their communicators. All times here
-// are real ones.
+// The ranks of a node pool what they have seen on their communicators' RecoveryBoards. All times
+// here are wall-clock times, not RunningClock's.
 
 #include "protocol/recovery/membership.hpp"
 #include "protocol/recovery/timing.hpp"

@@ -4,8 +4,8 @@ namespace lc::protocol::recovery {
 
 namespace {
 
-// Most silences are a busy core's. One answer is enough then, and waking every rank would add to
-// it.
+// Most silences come from a busy core. One rank's answer is enough then, and waking them all would
+// add to the load.
 constexpr size_t kFirstProbed = 4;
 
 }  // namespace
@@ -36,8 +36,7 @@ Time NodeProbe::advance(const Membership& member, NodeId node, Detector& detecto
     state_ = State::kFoundNobody;
   } else {
     const size_t count = now < widens_at_ ? std::min(ranks.size(), kFirstProbed) : ranks.size();
-    for (const Rank rank : ranks.first(count))
-      detector.probe_now_and_then(member.members[rank], now);
+    for (const Rank rank : ranks.first(count)) detector.probe_if_due(member.members[rank], now);
     return ends_at_;
   }
   return kNever;

@@ -1,8 +1,8 @@
 #pragma once
 
-// Tells a silent node from a silent rank. Only one rank of a neighbour on the ring sends heartbeats
-// here, so while that one's silence runs its course, all the others are probed too. If none has
-// answered by its end, the node can be accused (see Accusations).
+// Tells a lost node from a lost rank. Only one rank of a ring neighbour sends heartbeats here, so
+// when it falls silent, the node's other ranks are probed too. If none has answered when the
+// timeout ends, the whole node can be accused (see Accusations).
 //
 // A node probe that has begun goes on after the heartbeats have stopped for a recovery. It costs a
 // paused rank's buffer only a few datagrams.

@@ -7,7 +7,7 @@ void ProxyHeartbeats::cover(const Membership& member, Time real_now) {
   for (uint32_t i = 0; i < std::min(kLocalRanksWatched, count - 1); ++i) {
     cover(member, member.watched_index(i), real_now);
   }
-  for (uint32_t lane = 0; lane < std::min(kLanes, count); ++lane) cover(member, lane, real_now);
+  for (uint32_t ring = 0; ring < std::min(kLanes, count); ++ring) cover(member, ring, real_now);
 }
 
 void ProxyHeartbeats::cover(const Membership& member, uint32_t index, Time real_now) {

@@ -1,11 +1,11 @@
 #pragma once
 
-// Tells a starved rank from a stopped one. On a crowded core a control thread can wait a second for
-// its turn, but seldom all of a node's at once. So whichever rank runs looks for overdue pulses on
-// the RecoveryBoard, and asks the kernel about their owners. If one is only waiting for a core,
-// that rank *stands in* for it: it gives its pulse, and sends its heartbeats to other nodes. Nobody
-// stands in for a rank that is stopped or dead, which is therefore found as soon as without all
-// this.
+// Tells a rank that is starved of CPU from one that is stopped. On an oversubscribed core a
+// watchdog thread can wait a second to run, but seldom all of a node's at once. So whichever rank
+// does run looks for overdue pulses on the RecoveryBoard, and asks the kernel about those
+// processes. If one is runnable, this rank acts as its proxy: it updates its pulse and sends its
+// heartbeats to other nodes. A stopped or dead rank gets no proxy, so it is detected no later than
+// otherwise.
 
 #include <map>
 #include <set>
@@ -21,10 +21,11 @@ class ProxyHeartbeats {
   ProxyHeartbeats(const Timing& timing, const IsRunning& is_running)
       : timing_(timing), is_running_(is_running) {}
 
-  // Covers the ranks that this one watches, and those that have a lane.
+  // Acts for the ranks that this one watches, and for those that send heartbeats to other nodes.
   void cover(const Membership& member, Time real_now);
-  // Whether all the lanes have stopped, and this is the node's lowest rank that has not. It must
-  // then watch other nodes, or a cut would go unnoticed until the lanes resume. Call after `cover`.
+  // Whether all the node's heartbeat senders have stopped, and this is its lowest rank that has
+  // not. It must then watch other nodes itself, or a cut would go unnoticed until they resume. Call
+  // after `cover`.
   bool needs_deputy(const Membership& member, Time real_now) const;
   // Sends each heartbeat once, however many communicators called for it.
   void finish_round(DatagramSink& sink, Time real_now);

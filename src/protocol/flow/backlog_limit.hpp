@@ -1,12 +1,13 @@
 #pragma once
 
-// How much a node may leave with its own link, where nothing can overtake it.
+// How many bytes a node may have queued in its transport, where nothing more urgent can overtake
+// them.
 //
-// The least that keeps the link busy depends on how long the driver stays away, so it is found by
-// trial, as Linux does for its network cards: more after the link has run dry while payloads
-// waited, less after a long stretch in which it never came near that. But any driver is held up
-// now and then. If that is rare, a backlog to cover it costs more than the idle link, since it
-// stands in front of every urgent message all the time. So the caller may set a ceiling.
+// The smallest backlog that keeps the link busy depends on how long the engine stays away, so it
+// adapts, like Linux's Byte Queue Limits. It grows when the link has run dry while payloads waited,
+// and shrinks after a long stretch without coming near that. Every engine is held up now and then.
+// If that is rare, covering it costs more than the idle link, because the backlog delays every
+// urgent message. So the caller may set a ceiling.
 
 #include "base/types.hpp"
 

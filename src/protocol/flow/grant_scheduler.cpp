@@ -17,8 +17,8 @@ constexpr Duration kFirstTurnaround = std::chrono::milliseconds(1);
 constexpr double kForeignQueueLimit = 0.4;
 // Even a queue that is kept short shows this much, for as long as the other traffic lasts.
 constexpr double kForeignQueueTrace = 0.15;
-// Time enough to work off what senders have held back meanwhile.
-constexpr int kAftermath = 12;
+// Leases go on this long after the other traffic has gone, to drain what senders have held back.
+constexpr int kCooldown = 12;
 constexpr double kQueueAim = 0.5;
 constexpr double kLargestWindow = 2;
 // A lease outlasts a sender's round of its row.
@@ -50,9 +50,10 @@ bool GrantScheduler::congested() const {
          estimator_.foreign_delay() > kForeignQueueLimit * limit;
 }
 
-// A link that its own traffic keeps full always has somebody waiting, so that cannot be the test.
+// Leases end when the other traffic has gone, not when nobody waits: on a link that our own traffic
+// fills, somebody always waits.
 bool GrantScheduler::released(Time now) const {
-  return pacing_.mode != Pacing::Mode::kStatic && now > foreign_seen_ + kAftermath * turnaround();
+  return pacing_.mode != Pacing::Mode::kStatic && now > foreign_seen_ + kCooldown * turnaround();
 }
 
 uint64_t GrantScheduler::window_bytes(Time now) const {
@@ -91,7 +92,7 @@ void GrantScheduler::steer(uint64_t bytes) {
   window_bytes_ = std::max(least, std::min(window_bytes_ + change, most));
 }
 
-// The one heard from longest ago is likely to be the next to send.
+// Oldest first: the sender heard from longest ago is likely to be the next.
 void GrantScheduler::lease_to_recent_senders(Time now) {
   if (now >= last_lease_end_) window_bytes_ = kWindowShare * estimator_.bytes_in(turnaround());
   for (const JobRank sender : recent_senders_) {

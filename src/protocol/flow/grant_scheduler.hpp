@@ -1,13 +1,13 @@
 #pragma once
 
-// The receiving half of pacing: decides who may send to this node.
+// The receiving half of pacing: receiver-driven flow control, in the manner of Homa's grants.
 //
-// Normally nobody needs leave. A queue that holds only this node's own payloads delays none of
-// them, as the link is working for them. But when other people's traffic makes payloads wait, the
-// recent senders are given a *lease*, during which they ask before they send. Asks are granted, the
-// most urgent first, as far as they fit the *window*, which grows and shrinks to keep the link busy
-// and its queue short. When nobody waits any more, or the other traffic has long been gone, the
-// leases end.
+// Normally senders need no permission. A queue that holds only this node's own payloads does no
+// harm, since the link is busy with useful work. But when other traffic makes payloads wait, the
+// recent senders are given a *lease*: a time during which they must ask before they send. Requests
+// are granted, the most urgent first, as far as they fit a congestion *window*, which adapts to
+// keep the link busy and its queue short. The leases end when nobody waits any more, or the other
+// traffic has long been gone.
 //
 // All times are multiples of the *turnaround*: about what it takes from a grant to its payload.
 //
@@ -37,7 +37,7 @@ class GrantScheduler {
   void handle_timeout(Time now);
   Time poll_timeout() const { return asks_.empty() ? kNever : grants_.front().expiry; }
 
-  // Zero while senders need no leave.
+  // Zero while senders need no grant.
   uint64_t window_bytes(Time now) const;
 
  private:

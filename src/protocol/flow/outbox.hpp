@@ -7,7 +7,7 @@
 
 namespace lc::protocol {
 
-// A message on its way out of a node.
+// A message with its destination, communicator, priority and pacing header.
 struct Envelope {
   JobRank to;  // The process that runs the receiving node's participant.
   CommId comm;
@@ -16,7 +16,8 @@ struct Envelope {
   Stamp stamp;
 };
 
-// Everything but the payload. `to` and `urgency` stay behind.
+// Encodes the header and the message. The payload is sent separately, and `to` and `urgency` are
+// not sent.
 void encode(const Envelope& envelope, Bytes& out);
 std::optional<Envelope> decode_envelope(ByteView bytes);
 

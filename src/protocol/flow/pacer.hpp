@@ -3,11 +3,12 @@
 // Decides when each of a node's messages goes to the network. There is one for an engine, shared by
 // all its communicators.
 //
-// A queue in the network is first in, first out, and on a lossless one it stops bystanders too. So
-// payloads wait here instead, where small and urgent messages pass them. Two things hold one back:
-// the node's own link has enough to do (backlog_limit.hpp), or the receiver has a queue and wants
-// to be asked (grant_scheduler.hpp). A payload that waits for a grant steps aside, so a receiver
-// that is slow or gone delays nothing but its own payloads. Messages without a payload never wait.
+// A queue in the network is first in, first out, and on a lossless fabric it also blocks unrelated
+// traffic. So payloads wait here instead, where small and urgent messages can overtake them. A
+// payload is held back for two reasons: this node's link has enough queued (backlog_limit.hpp), or
+// the receiver is congested and wants to be asked first (grant_scheduler.hpp). A payload that waits
+// for a grant lets others pass, so a slow or dead receiver delays only its own. Messages without a
+// payload never wait.
 //
 // Neither applies in a tunnel, unless the user has fixed a window (QueueEstimator::tunnelled).
 //
@@ -66,7 +67,7 @@ class Pacer {
   uint64_t window_bytes(Time now) const { return grant_scheduler_.window_bytes(now); }
 
  private:
-  // A receiver that has wanted to be asked.
+  // The payloads for one receiver that requires grants.
   struct Gate {
     Time lease_end{0};
     std::vector<Envelope> held;  // The most urgent first.

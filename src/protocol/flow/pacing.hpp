@@ -23,7 +23,8 @@ struct Pacing {
   static std::optional<Pacing> parse(std::string_view text);
 };
 
-// Goes before every message between engines. An ask or a grant is nothing but this.
+// The pacing header of every message between engines. A request for a grant, or a grant, is only
+// this header.
 struct Stamp {
   enum class Kind : uint8_t {
     kMessage,

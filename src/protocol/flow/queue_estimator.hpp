@@ -1,13 +1,14 @@
 #pragma once
 
-// Measures the queue in front of a node's link from the stamps of what arrives, without a message
-// of its own.
+// Estimates the queueing delay on a node's incoming link from one-way delays, as LEDBAT does. It
+// uses the stamps of ordinary messages, and sends none of its own.
 //
-// A stamp's *lag* is how far it is behind this node's clock: the way here, plus an unknown offset.
-// The excess over the least lag from that peer is time spent waiting, and the least lags of the two
-// directions add up to the round trip. Three kinds of waiting are not this link's queue, and are
-// left out: behind the sender's own backlog, for this node's driver to read, and through a long
-// silence. (A queue delivers steadily. After a machine has stalled, everything comes at once.)
+// A stamp's *lag* is how far it is behind this node's clock: the one-way delay plus an unknown
+// clock offset. The excess over that peer's least lag is time spent waiting, and the least lags of
+// the two directions add up to the round trip. Three kinds of waiting are not this link's queue,
+// and are subtracted: behind the sender's own backlog, for this node's engine to read, and through
+// a long silence. (A queue delivers steadily. After a machine has stalled, everything comes at
+// once.)
 
 #include <algorithm>
 #include <array>
@@ -50,7 +51,7 @@ class QueueEstimator {
     Time at;
     uint64_t bytes;
   };
-  // While a payload was waiting.
+  // What arrived while one payload was queued.
   struct Meanwhile {
     uint64_t payloads = 0;
     uint64_t bytes = 0;

@@ -1,6 +1,6 @@
 #pragma once
 
-// Looks for the best shape for calls of one size, while they run.
+// Searches for the best shape for calls of one size, by hill climbing while the program runs.
 //
 // Most calls use the *favourite*. Its *rivals* are one step away in piece size or in row length.
 // A *trial* is one call with a rival between two with the favourite (paired_comparison.hpp). A
@@ -9,8 +9,8 @@
 // often they have said the same, and never beyond a change in the favourite's own time.
 //
 // Trials are paid for from a *budget*, to which every call adds a small share of its time. So
-// however noisy the network, searching costs no more than that share, while a rival that does well
-// is tried for nothing.
+// however noisy the network, searching costs no more than that share, and trying a rival that does
+// well costs nothing.
 
 #include <deque>
 #include <functional>

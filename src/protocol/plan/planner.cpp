@@ -71,7 +71,7 @@ uint64_t pieces_of(const Operation& operation, const Layout& layout, const Tunin
   return baseline_pieces(operation.bytes(), layout.node_count(), tuning, algorithm);
 }
 
-// The rest of its row must be there to take its pieces.
+// A straggler needs other nodes in its row to take over its pieces.
 uint16_t straggler_of(const Operation& operation, const Layout& layout,
                       const Stragglers& stragglers) {
   const std::optional<size_t> size = straggler_class(operation);

@@ -5,7 +5,7 @@
 
 namespace lc::protocol {
 
-// What plans are made from, before the Selector has had its say. The same on every rank.
+// The defaults from which plans are made, before the Selector adjusts them. The same on every rank.
 struct Tuning {
   uint32_t piece_bytes = 32 * kKiB;  // Between nodes.
   uint16_t row_nodes = 32;           // Each of these three is a limit.

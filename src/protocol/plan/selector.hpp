@@ -1,6 +1,7 @@
 #pragma once
 
-// Chooses the piece size and the grid's shape from how long the program's own allreduces take.
+// The online autotuner: chooses the piece size and the grid's shape from how long the program's own
+// allreduces take.
 //
 // What a message, a byte and a hop cost decides the best plan, but much of that is spent where a
 // node cannot see it: in a card, a tunnel, a neighbour's queue. So a rule of thumb only says where
@@ -8,7 +9,8 @@
 // It measures the one thing that matters, the time from the last arrival at a call to the commit of
 // its last operation, which lateness does not disturb.
 //
-// Every node is given the same samples in the same order, so all choose alike without a word.
+// Every node is given the same samples in the same order, so all make the same choice without extra
+// messages.
 
 #include "protocol/plan/plan_search.hpp"
 #include "protocol/plan/planner.hpp"

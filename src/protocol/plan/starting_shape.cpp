@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 constexpr uint64_t kSmallestPieceBytes = 4 * kKiB;
 // Where a send takes most of a hop, there is no latency for a pipeline to hide, and one send takes
 // as long as copying the smaller of these.
-constexpr uint64_t kDearPieceBytes = 256 * kKiB;
+constexpr uint64_t kPieceBytesForExpensiveSends = 256 * kKiB;
 constexpr uint64_t kSmallestDearPieceBytes = 32 * kKiB;
 constexpr uint64_t kLeastPieces = 4;
 constexpr uint32_t kShortRowNodes = 8;
@@ -26,8 +26,8 @@ int log2_of(uint64_t value) { return static_cast<int>(std::bit_width(value)) - 1
 // The piece goes with the fourth root of the vector.
 uint64_t piece_for(uint64_t bytes, uint64_t whole_piece_bytes) {
   const uint64_t piece = whole_piece_bytes >> (log2_of(kOperationBytes / bytes) + 2) / 4;
-  const bool dear = whole_piece_bytes == kDearPieceBytes;
-  return std::max(dear ? kSmallestDearPieceBytes : kSmallestPieceBytes,
+  const bool expensive = whole_piece_bytes == kPieceBytesForExpensiveSends;
+  return std::max(expensive ? kSmallestDearPieceBytes : kSmallestPieceBytes,
                   std::min(piece, bytes / kLeastPieces));
 }
 
@@ -43,7 +43,7 @@ uint32_t row_for(uint64_t pieces, uint32_t nodes, uint32_t upper_radix, bool tun
 }  // namespace
 
 uint32_t starting_piece_bytes(Duration round_trip, bool sends_are_dear) {
-  if (sends_are_dear) return kDearPieceBytes;
+  if (sends_are_dear) return kPieceBytesForExpensiveSends;
   // A network card's own protocol, the kernel's TCP, and a tunnel in user space.
   return round_trip < 20us             ? 16 * kKiB
          : round_trip < kLongRoundTrip ? 32 * kKiB

@@ -2,10 +2,10 @@
 
 // Where the search for a plan starts. In a short or a noisy run it is also where the search ends.
 //
-// A piece should be large enough to pay for its message and small enough to keep a pipeline full.
-// A round trip is mostly the cost of two messages, so the piece grows with it, and it grows slowly
+// A piece should be large enough to pay for its message and small enough to keep a pipeline full. A
+// round trip is mostly the cost of two messages, so the piece grows with it, and it grows slowly
 // with the vector. Long rows save hops, but with few pieces they crowd the links of a few owners.
-// The figures are from journal/online-selection.md, and short-vectors.md for dear sends.
+// The figures are from journal/online-selection.md, and short-vectors.md for expensive sends.
 
 #include "protocol/plan/planner.hpp"
 

@@ -15,7 +15,7 @@ constexpr size_t kSamplesToJudge = 8;
 constexpr size_t kMostMissesInARow = 3;
 // One stall of the network must not outweigh the other samples.
 constexpr int kWorstWaitFactor = 2;
-// A nomination that lasts this long has earned more than its last few steps can cost.
+// A nomination that has lasted this long has saved more than its last few steps can cost.
 constexpr uint32_t kUsesOfASuccess = 32;
 constexpr uint32_t kFirstRest = 8;
 constexpr uint32_t kMostRestDoublings = 8;

@@ -13,7 +13,8 @@
 // It is also the straggler of the small allreduces, which would otherwise keep it waiting for their
 // commit.
 //
-// Every node is given the same observations in the same order, so all decide alike without a word.
+// Every node is given the same observations in the same order, so all make the same decision
+// without extra messages.
 
 #include <deque>
 #include <map>
@@ -36,15 +37,15 @@ class StragglerForecast {
  private:
   struct Sample {
     NodeId last;
-    bool
-        could_gain;  // It completes locally, and the others could have sent it their sum meanwhile.
+    // It completes locally, and the others could have sent it their sum meanwhile.
+    bool could_gain;
     Duration own_wait;      // From its arrival until it could go on.
     Duration longest_wait;  // Until every node could.
   };
   // Of one size of vector.
   struct History {
-    std::deque<Sample>
-        recent;  // With the nominee as straggler, or with none if there is no nominee.
+    // With the nominee as straggler, or with none if there is no nominee.
+    std::deque<Sample> recent;
     std::optional<NodeId> nominee;
     Duration wait_before{0};
     uint32_t uses = 0;      // Of this nomination.

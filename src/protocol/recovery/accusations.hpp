@@ -1,8 +1,8 @@
 #pragma once
 
-// What nodes say of their two neighbours on the ring: "no rank of it and I could reach each other
-// for as long as makes a suspect". One accusation shows only that a link is dead, and the trouble
-// may be the accuser's. Two, by nodes that have answered the roll call, single out the node
+// A node *accuses* a ring neighbour when none of that neighbour's ranks has been reachable for a
+// whole timeout. One accusation shows only that a link is dead, and the fault may be the accuser's.
+// Accusations from both sides, by nodes that have answered the roll call, single out the node in
 // between.
 
 #include <optional>

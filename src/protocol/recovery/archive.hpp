@@ -4,9 +4,10 @@
 // slow, paused or cut off how they ended. It needs neither their shared memory nor their layout,
 // and it keeps only the latest few thousand.
 //
-// A *last word* is pushed to some nodes until each confirms it: at once after a failure, but after
-// an orderly end only when the process is about to exit, and then only for the latest communicator
-// shared with each node. Until then, whoever needs it gets it in reply to a heartbeat.
+// A communicator's *final state* is pushed to some nodes until each confirms it. After a failure
+// that happens at once. After an orderly end it happens only when the process is about to exit, and
+// only for the latest communicator shared with each node. Until then, a peer that needs the state
+// gets it in reply to a heartbeat.
 
 #include <deque>
 #include <map>
@@ -20,20 +21,20 @@ namespace lc::protocol::recovery {
 class Archive {
  public:
   // The processes of one node, the likeliest to answer first. Any one confirms for all.
-  using Audience = std::vector<JobRank>;
+  using Recipients = std::vector<JobRank>;
 
   Archive(const Timing& timing, DatagramSink& sink) : timing_(timing), sink_(sink) {}
 
   void keep(CommId comm, const RecoveryState& known);
   // Keeps trying until about `until`, within the bounds that Timing sets.
-  void announce(CommId comm, Audience audience, Time now, Time until = kNever);
-  void announce_at_exit(CommId comm, Audience audience);
+  void announce(CommId comm, Recipients recipients, Time now, Time until = kNever);
+  void announce_at_exit(CommId comm, Recipients recipients);
   void begin_exit(Time now);
 
-  // Sends the last word on `comm`, or returns false if there is none.
+  // Sends the final state on `comm`, or returns false if there is none.
   bool tell(JobRank to, CommId comm) { return send(to, comm, false); }
   void confirmed(JobRank by, CommId comm);
-  // The process does not know the communicator, and so cannot pass the word on within its node.
+  // The process does not know the communicator, and so cannot pass the state on within its node.
   void declined(JobRank by, CommId comm);
 
   // Sends what is due, and returns when more will be: kNever once all is confirmed or given up.
@@ -41,11 +42,11 @@ class Archive {
 
  private:
   struct Announcement {
-    Audience audience;
+    Recipients recipients;
     Time started_at;
     Time due_at;
     Time ends_at;
-    size_t turn = 0;  // Counts through the audience.
+    size_t turn = 0;  // Counts through the recipients.
   };
 
   Duration retry_gap(CommId comm, const Announcement& announcement, Time now) const;
@@ -53,12 +54,13 @@ class Archive {
 
   const Timing& timing_;
   DatagramSink& sink_;
-  std::unordered_map<CommId, Bytes> last_words_;
+  std::unordered_map<CommId, Bytes> final_states_;
   // Oldest first. Apart, so that a flurry of short-lived communicators evicts no verdict.
   std::deque<CommId> ended_;
   std::deque<CommId> failed_;
   std::multimap<CommId, Announcement> announcements_;
-  std::map<JobRank, std::pair<CommId, Audience>> farewells_;  // By the first of the audience.
+  // By the first of the recipients.
+  std::map<JobRank, std::pair<CommId, Recipients>> exit_announcements_;
 };
 
 }  // namespace lc::protocol::recovery

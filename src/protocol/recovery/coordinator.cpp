@@ -11,7 +11,8 @@ bool needs_roll_call(const RecoveryState& known) {
   return !known.abandoned() && (cause == LC_CAUSE_LOST || cause == LC_CAUSE_NONE);
 }
 
-// Whether waiting longer could clear nobody who is not under suspicion anyway.
+// Whether all ranks that have not answered are suspects already, so that waiting longer would
+// change nothing.
 bool only_suspects_absent(const RecoveryState& known, uint32_t rank_count) {
   const std::vector<Rank>& suspects = known.complaint.blamed;
   const auto absent_suspects =
@@ -50,7 +51,8 @@ bool open_ballot(RecoveryState& known, Rank owner) {
 
 bool Coordinator::step(RecoveryState& known, bool may_start_ballot, Time now) {
   const Overlay overlay = member_.overlay();
-  if (!last_call_at_ && known.urgent && overlay.is_majority(known.awake)) last_call_at_ = now;
+  if (!roll_call_timed_from_ && known.urgent && overlay.is_majority(known.awake))
+    roll_call_timed_from_ = now;
   if (may_start_ballot && may_open_early(known)) return open_ballot(known, member_.self);
   if (!ready(known, now)) return false;
 
@@ -71,12 +73,13 @@ void Coordinator::note_round_trip(NodeId node, Duration round_trip) {
 }
 
 void Coordinator::restart_timers() {
-  last_call_at_.reset();
+  roll_call_timed_from_.reset();
   awaited_ballot_.reset();
 }
 
-// Not before it is urgent, or the promises could be stale when they are used. And not before
-// another seat is heard of, since a node that cannot hear could not use them.
+// A ballot opens early only once the recovery is urgent, or its promises could be stale when used.
+// Another acceptor must have been heard from too, since a node that cannot receive could not use
+// them.
 bool Coordinator::may_open_early(const RecoveryState& known) const {
   const Seats seat = member_.overlay().seat_of(member_.node());
   return known.ballot == 0 && known.urgent && seat != 0 && known.awake != seat;
@@ -90,7 +93,7 @@ bool Coordinator::roll_is_complete(const RecoveryState& known) const {
 bool Coordinator::ready(const RecoveryState& known, Time now) const {
   if (known.proposed != 0) return true;
   if (!member_.overlay().is_majority(known.awake) || !known.safe_last_success()) return false;
-  return roll_is_complete(known) || now - last_call_at_.value_or(now) >= timing_.roll_call;
+  return roll_is_complete(known) || now - roll_call_timed_from_.value_or(now) >= timing_.roll_call;
 }
 
 // Promises and acceptances reach everyone, so a new ballot helps only when the owner of the last
@@ -107,7 +110,7 @@ bool Coordinator::ballot_due(const RecoveryState& known, Time now) {
   const int jitter_percent = mix(member_.self, known.ballot) % 50;
   const Rank owner = owner_of(known.ballot);
   if (stuck && (!in_first_round(known) || known.present.contains(owner))) {
-    wait += late_threshold(owner) + late_threshold(owner) * jitter_percent / 100;
+    wait += ballot_timeout(owner) + ballot_timeout(owner) * jitter_percent / 100;
   }
   return now - awaited_since_ >= wait;
 }
@@ -115,7 +118,7 @@ bool Coordinator::ballot_due(const RecoveryState& known, Time now) {
 // The promises may reach the owner a hop after they reach this rank, and its proposal takes
 // another. Queues differ, so it is the round trip to the owner that counts, where it is known, and
 // half as much again, because it was measured only once.
-Duration Coordinator::late_threshold(Rank owner) const {
+Duration Coordinator::ballot_timeout(Rank owner) const {
   const auto found = round_trips_.find(member_.layout->node_of(owner));
   const Duration round_trip = found == round_trips_.end() ? first_round_trip_ : found->second;
   return std::clamp(round_trip * 3 / 2, timing_.stalled_ballot, timing_.longest_stalled_ballot);

@@ -13,7 +13,7 @@ constexpr uint32_t kCommitteeBudget = 1024;
 }  // namespace
 
 Gossip::Gossip(const Membership& member, const Timing& timing)
-    : member_(member), far_crawl_gap_(300 * timing.unit), committee_turn_(member.node()) {
+    : member_(member), far_slow_gap_(300 * timing.unit), committee_turn_(member.node()) {
   const Overlay overlay = member.overlay();
   const auto link_to = [&](NodeId node) {
     return Link{node, static_cast<uint16_t>(mix(member.self, node))};
@@ -26,7 +26,7 @@ Gossip::Gossip(const Membership& member, const Timing& timing)
   const auto count = static_cast<int>(links_.size());
   gossip_gap_ = timing.unit * count / 2;
   repeat_gap_ = timing.unit * std::clamp(2 * count, 20, 50);
-  crawl_gap_ = timing.unit * std::max(8 * count, 20);
+  slow_gap_ = timing.unit * std::max(8 * count, 20);
 }
 
 bool Gossip::is_linked(NodeId node) const {
@@ -82,7 +82,7 @@ Time Gossip::collect_due(uint64_t version, bool isolated, Time now, std::vector<
 
 Time Gossip::due_at(const Link& link, uint64_t version) const {
   if (!link.sent_at) return Time::min();
-  if (link.unanswered >= kMaxUnanswered) return *link.sent_at + crawl_gap_;
+  if (link.unanswered >= kMaxUnanswered) return *link.sent_at + slow_gap_;
   return *link.sent_at + (link.sent_version != version ? gossip_gap_ : repeat_gap_);
 }
 
@@ -108,7 +108,7 @@ void Gossip::address_committee(bool isolated, Time now, std::vector<Rank>& due) 
   for (size_t i = 0; i < far_seats_.size() && allowance > 0; ++i) {
     Link& seat = far_seats_[committee_turn_++ % far_seats_.size()];
     if (!isolated && !seat.contact) continue;
-    if (seat.unanswered >= kMaxUnanswered && now - *seat.sent_at < far_crawl_gap_) continue;
+    if (seat.unanswered >= kMaxUnanswered && now - *seat.sent_at < far_slow_gap_) continue;
     address(seat, now, due);
     --allowance;
   }

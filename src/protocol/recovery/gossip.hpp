@@ -1,11 +1,12 @@
 #pragma once
 
-// When a node's speaker sends its RecoveryState, and to which ranks. Each link gets news soon after
-// it is learned, and again now and then in case it was lost. The intervals grow with the number of
-// links, which bounds the datagrams that a node sends, and receives, in a second.
+// Decides when a node's representative sends its RecoveryState, and to which ranks. Each link gets
+// a change soon after it is learned, and again periodically in case it was lost. The intervals grow
+// with the number of links, which bounds the datagrams that a node sends and receives in a second.
 //
-// A link that stops answering is served at a crawl: a paused process must have room left in its
-// socket's buffer for the verdict. Its ranks are then tried in turn, because any one can answer.
+// A link that stops answering is sent to only rarely, because a paused process must have room left
+// in its socket's buffer for the verdict. Its ranks are then tried in turn, since any one of them
+// can answer.
 
 #include "protocol/recovery/membership.hpp"
 #include "protocol/recovery/timing.hpp"
@@ -17,7 +18,7 @@ class Gossip {
   Gossip(const Membership& member, const Timing& timing);
 
   bool is_linked(NodeId node) const;
-  // StateGossip came from `rank`, unasked if it speaks for its node.
+  // Gossip came from `rank`. If it was unasked, that rank is its node's representative.
   void heard(Rank rank, bool unasked);
   // `rank` runs but has not joined, or has left, so each of the node's others must be asked.
   void declined(Rank rank);
@@ -49,8 +50,8 @@ class Gossip {
   std::vector<Link> far_seats_;  // The committee nodes that are not linked to this one.
   Duration gossip_gap_;
   Duration repeat_gap_;
-  Duration crawl_gap_;
-  Duration far_crawl_gap_;
+  Duration slow_gap_;
+  Duration far_slow_gap_;
   Time committee_due_at_{0};
   uint32_t committee_turn_;
 };

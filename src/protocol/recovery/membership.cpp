@@ -4,12 +4,12 @@ namespace lc::protocol::recovery {
 
 std::vector<Rank> Membership::partners_of(Rank local) const {
   std::vector<Rank> ranks;
-  for (uint32_t lane = 0; lane < kLanes; ++lane) {
+  for (uint32_t ring = 0; ring < kLanes; ++ring) {
     const auto rank_in_lane = [&](NodeId of) {
-      return layout->ranks_on(of)[lane % layout->ranks_on(of).size()];
+      return layout->ranks_on(of)[ring % layout->ranks_on(of).size()];
     };
     if (rank_in_lane(node()) != local) continue;
-    for (const NodeId other : overlay().lane_links(node(), lane)) {
+    for (const NodeId other : overlay().heartbeat_links(node(), ring)) {
       const Rank partner = rank_in_lane(other);
       if (std::ranges::find(ranks, partner) == ranks.end()) ranks.push_back(partner);
     }

@@ -26,7 +26,7 @@ struct Heartbeat {
 // "Another process of my node runs, but has no core just now."
 struct ProxyHeartbeat {
   JobRank starved = 0;
-  Time seen_at{};  // By that node's clock. It serves as a serial, whoever stands in.
+  Time seen_at{};  // By that node's clock. It serves as a serial, whichever proxy sends it.
 
   bool operator==(const ProxyHeartbeat&) const = default;
 };
@@ -58,7 +58,7 @@ struct StateGossip {
 // forgotten.
 struct UnknownComm {
   CommId comm = 0;
-  bool kept = false;  // The news was a last word, and will be read on joining.
+  bool kept = false;  // The gossip was a final state, and will be read on joining.
 
   bool operator==(const UnknownComm&) const = default;
 };

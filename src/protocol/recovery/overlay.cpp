@@ -22,9 +22,9 @@ bool Overlay::is_majority(Seats seats) const {
   return 2 * static_cast<uint32_t>(std::popcount(seats)) + (seats & 1) > seat_count_;
 }
 
-std::vector<NodeId> Overlay::lane_links(NodeId node, uint32_t lane) const {
+std::vector<NodeId> Overlay::heartbeat_links(NodeId node, uint32_t ring) const {
   std::vector<NodeId> links;
-  add_both_ways(node, longest_exponent() * lane / (kLanes - 1), links);
+  add_both_ways(node, longest_exponent() * ring / (kLanes - 1), links);
   return tidy(std::move(links), node);
 }
 

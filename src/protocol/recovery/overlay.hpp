@@ -1,16 +1,18 @@
 #pragma once
 
-// Who talks to whom. Nodes form a ring, and each is linked to those at distances 1, 2, 4, ... in
-// both directions: 18 links at 1,000 nodes. The *committee* is a few nodes spread evenly over the
+// The overlay network for heartbeats and gossip. Nodes form a ring, and as in Chord each is linked
+// to those at distances 1, 2, 4, ... in both directions: 18 links at 1,000 nodes. The *committee*
+// is the set of Paxos acceptors, each of which has a *seat*: a few nodes spread evenly over the
 // ring, all linked to each other.
 //
-// Heartbeats run in three *lanes*, each at one of those distances. The first is at distance 1, so
-// every surviving stretch of the ring borders on a silent node and finds a fault by itself. Each
-// lane has a rank of its own where a node has enough: that shares out the work on a crowded core,
-// and a node keeps watch while one of its ranks is paused.
+// Heartbeats run on three *heartbeat rings*, each at one of those distances. The first is at
+// distance 1, so every surviving stretch of nodes borders on a silent one and detects the fault by
+// itself. Where a node has enough ranks, each ring is served by a different one. That spreads the
+// work, and the node keeps watch while one of its ranks is paused.
 //
-// The ring can do without any one of its links, the *seam*: what is left is a line, and no part of
-// a line can fall silent unnoticed either. So the links off that line may be given time to open.
+// The ring can do without any one of its links, the *seam*. What remains is a line of nodes, and no
+// part of a line can fall silent unnoticed either. So only the links on that line must be open, and
+// the others may take their time on networks that set paths up slowly.
 
 #include "protocol/core/layout.hpp"
 #include "protocol/recovery/recovery_state.hpp"
@@ -35,11 +37,11 @@ class Overlay {
   bool is_majority(Seats seats) const;
 
   // Both are symmetric and ascending, and leave out `node` itself.
-  std::vector<NodeId> lane_links(NodeId node, uint32_t lane) const;
+  std::vector<NodeId> heartbeat_links(NodeId node, uint32_t ring) const;
   std::vector<NodeId> links(NodeId node) const;
   // Through whom `node` can probe `peer`: those linked to both, whose paths are kept warm and would
-  // carry a recovery. The two ends of a lane have some, unless they are alone. Others make do with
-  // the links of `node`.
+  // carry a recovery. Heartbeat partners have some, unless they are the only two nodes. Others make
+  // do with the links of `node`.
   std::vector<NodeId> relays(NodeId node, NodeId peer) const;
   // Whether the two are neighbours on the ring other than `seam` and the node after it.
   bool on_line(NodeId a, NodeId b, NodeId seam) const;

@@ -119,12 +119,12 @@ Time Recovery::take_steps(Time now) {
     coordinator_.note_round_trip(node, now - started_at_);
   }
   if (!gave_up_) hold_or_watch_lease(now);
-  if (speaking_ && !gave_up_) excuse_the_starved(now);
+  if (is_representative_ && !gave_up_) excuse_starved_ranks(now);
   do {
     pool_with_node();
     if (known_.conclusive()) break;
     return_accusations();
-    learn(sign() || coordinator_.step(known_, speaking_ && !gave_up_, now));
+    learn(sign() || coordinator_.step(known_, is_representative_ && !gave_up_, now));
   } while (unposted_);
 
   if (known_.urgent && !urgent_at_) urgent_at_ = now;
@@ -133,11 +133,12 @@ Time Recovery::take_steps(Time now) {
   const bool active = !known_.conclusive() && !gave_up_;
   std::vector<Rank> askers = std::exchange(awaiting_reply_, {}).ascending();
   std::erase_if(askers, [&](Rank rank) {
-    return active && speaking_ && gossip_.is_linked(member_.layout->node_of(rank));
+    return active && is_representative_ && gossip_.is_linked(member_.layout->node_of(rank));
   });
   send(askers, false);
   if (!active) return kNever;
-  return std::min({now + timing_.poll, give_up_at(), speaking_ ? speak(now) : kNever});
+  return std::min(
+      {now + timing_.poll, give_up_at(), is_representative_ ? gossip_for_node(now) : kNever});
 }
 
 void Recovery::give_up() {
@@ -152,7 +153,7 @@ std::vector<Rank> Recovery::ranks_to_tell() const {
   std::vector<Rank> ranks;
   if (known_.ended) {
     ranks = member_.partners();
-  } else if (speaking_ || first_to_know_) {
+  } else if (is_representative_ || first_to_know_) {
     ranks = gossip_.contacts();
   }
   std::erase_if(ranks,
@@ -190,7 +191,8 @@ void Recovery::pool_with_node() {
   }
 }
 
-// If every rank that is told were to tell all links, two crowded nodes would bury each other.
+// Whether another local rank knows the outcome already. If every rank told all links, two
+// oversubscribed nodes would flood each other.
 bool Recovery::end_is_on_board() const {
   Bytes posted;
   for (uint32_t index = 0; index < versions_read_.size(); ++index) {
@@ -202,7 +204,8 @@ bool Recovery::end_is_on_board() const {
   return false;
 }
 
-// Presence needs news of a majority, so that a rank that can send but not hear counts as absent.
+// A rank answers the roll call only after hearing from a majority, so one that can send but not
+// receive counts as absent.
 bool Recovery::sign() {
   const Overlay overlay = member_.overlay();
   const Seats seat = overlay.seat_of(member_.node());
@@ -218,8 +221,9 @@ bool Recovery::sign() {
   return changed || known_.decided;
 }
 
-// A rank that ran all along has answered every probe, so the link is dead. That is how a node that
-// can send but not hear gets singled out: its neighbours miss no heartbeat.
+// Accuses this node's accusers in return. A rank that was never paused has answered every probe, so
+// the link must be dead. This is how a node that can send but not receive gets singled out,
+// although its neighbours miss no heartbeat.
 void Recovery::return_accusations() {
   for (const Side side : kSides) {
     if (!was_paused_ && known_.accusations.contains(member_.node(), side)) accuse(side);
@@ -229,18 +233,19 @@ void Recovery::return_accusations() {
 void Recovery::hold_or_watch_lease(Time now) {
   const uint64_t lease = board_.lease();
   if (std::exchange(lease_seen_, lease) != lease) {
-    speaking_ = false;
+    is_representative_ = false;
     lease_seen_at_ = now;
   }
-  if (speaking_ || lease == 0 || now - lease_seen_at_ >= timing_.speaker_lease) {
-    speaking_ = board_.renew_lease(lease);
-    lease_seen_ += speaking_ ? 1 : 0;
+  if (is_representative_ || lease == 0 || now - lease_seen_at_ >= timing_.representative_lease) {
+    is_representative_ = board_.renew_lease(lease);
+    lease_seen_ += is_representative_ ? 1 : 0;
   }
 }
 
-// They will find the verdict on the board. Not asked before presence can be signed, so that the
-// answer is fresh.
-void Recovery::excuse_the_starved(Time now) {
+// Answers the roll call for local ranks that are runnable but have no core. They will find the
+// verdict on the board. The kernel is asked only once the answer can be signed, so that it is
+// fresh.
+void Recovery::excuse_starved_ranks(Time now) {
   if (now < excuses_due_at_ || known_.proposed != 0) return;
   if (!member_.overlay().is_majority(known_.awake)) return;
   excuses_due_at_ = now + timing_.probe;
@@ -250,7 +255,7 @@ void Recovery::excuse_the_starved(Time now) {
   }
 }
 
-Time Recovery::speak(Time now) {
+Time Recovery::gossip_for_node(Time now) {
   std::vector<Rank> due;
   if (now >= local_call_at_) {
     // Wakes the node's other ranks, which would otherwise notice the freeze only at their next

@@ -2,12 +2,12 @@
 
 // One rank's part in the recovery of one communicator, from the freeze to the verdict.
 //
-// The rank pools its RecoveryState with the node's other ranks through the RecoveryBoard. One of
-// them, the *speaker*, gossips with other nodes, and is replaced if it stops. If the node has a
-// seat, any of its ranks promises and accepts for it, without a lock: it first makes sure that the
-// ballot or the proposal is on the board, then reads every other slot, and signs only if nothing
-// there is newer. Of a rank that accepts and one that promises a later ballot, one therefore sees
-// the other.
+// The rank merges its RecoveryState with those of the node's other ranks through the RecoveryBoard.
+// One of them, the *representative*, gossips with other nodes, and is replaced if it stops. If the
+// node is an acceptor, any of its ranks may promise and accept for it, without a lock. The rank
+// first makes sure that the ballot or proposal is on the board, then reads every other slot, and
+// signs only if nothing there is newer. So if one rank accepts while another promises a later
+// ballot, at least one of them sees the other.
 
 #include <set>
 
@@ -56,8 +56,8 @@ class Recovery {
   bool sign();
   void return_accusations();
   void hold_or_watch_lease(Time now);
-  void excuse_the_starved(Time now);
-  Time speak(Time now);
+  void excuse_starved_ranks(Time now);
+  Time gossip_for_node(Time now);
   void send(std::span<const Rank> ranks, bool wants_reply);
   const Membership& member_;
   const Timing& timing_;
@@ -85,7 +85,7 @@ class Recovery {
   Time excuses_due_at_;
   bool was_paused_;
   bool interrupted_ = false;  // By an exception, which may have left a change unnoted.
-  bool speaking_ = false;
+  bool is_representative_ = false;
   bool first_to_know_ = false;
   bool gave_up_ = false;
 };

@@ -1,10 +1,10 @@
 #pragma once
 
-// One rank's view of the memory through which a node's ranks take part in recovery together. Any of
-// them may be paused at any instruction, so each posts only to its own slot, and a slot has two
-// pages: the writer fills the one that is not on show, then turns to it by raising its version. A
-// reader copies the page on show, and starts again only if the version moved meanwhile.
-// All-zero bytes are a valid new board.
+// The shared memory through which a node's ranks take part in recovery together. Any of them may be
+// paused at any instruction, so each writes only to its own slot. A slot is a double-buffered
+// seqlock: the writer fills the hidden page, then publishes it by raising the version. A reader
+// copies the published page, and starts again only if the version changed meanwhile. All-zero bytes
+// are a valid new board.
 
 #include <atomic>
 #include <optional>
@@ -21,7 +21,8 @@ class RecoveryBoard {
   RecoveryBoard(std::span<std::byte> memory, uint32_t local_ranks, uint32_t rank_count,
                 uint32_t self);
 
-  // A sign of life that costs no datagram: when the rank last ran, but see ProxyHeartbeats.
+  // A *pulse* is a heartbeat in shared memory: the time at which the rank last ran, or a proxy saw
+  // it runnable.
   void beat(uint32_t index, Time real_now) {
     slot(index).pulse.store(real_now, std::memory_order_relaxed);
   }
@@ -35,7 +36,8 @@ class RecoveryBoard {
   // Returns the version that it copied.
   uint64_t read(uint32_t index, Bytes& bytes) const;
 
-  // The rank that speaks for the node keeps raising this number. Two speakers only waste datagrams.
+  // The node's representative keeps raising this number. If two ranks both think that they hold the
+  // lease, they only waste datagrams.
   uint64_t lease() const { return header().lease.load(); }
   bool renew_lease(uint64_t seen) { return header().lease.compare_exchange_strong(seen, seen + 1); }
 

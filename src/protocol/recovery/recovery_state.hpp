@@ -1,9 +1,9 @@
 #pragma once
 
-// All that recovery has to say about one communicator is one value, which only ever grows: two
-// copies merge into one that knows what either knew, in any order and any number of times. So there
-// is one message, "here is what I know", and it may be lost, repeated, reordered or relayed by
-// anyone. It has three parts.
+// All that recovery knows about one communicator is one value that only grows: a state-based CRDT.
+// Two copies merge into one that knows what either knew, in any order and any number of times. So
+// there is only one message, "here is what I know", and it may be lost, repeated, reordered or
+// relayed by anyone. The state has three parts.
 //
 // The *facts* need no quorum. They come from frozen ledgers, and bound the last success.
 // The *roll call* finds out who is still there.

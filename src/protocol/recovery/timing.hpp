@@ -28,8 +28,8 @@ struct Timing {
   Duration startup_silence;        // The same, for a process that may not have started yet.
   Duration indirect = 250 * unit;  // From here on, it is probed through other nodes as well.
   Duration proxy = 200 * unit;     // A pulse this old may be given by another rank of the node.
-  Duration shortest_node_probe =
-      450 * unit;  // Into its node, which begins with the indirect probes.
+  // The least time for a NodeProbe, which starts with the indirect probes.
+  Duration shortest_node_probe = 450 * unit;
   // How long data may stay stalled to a node that answers no probe. The transport notices a
   // stall late, so this ends about 1.5 s after the fault, and leaves the rest for the ballot.
   Duration stalled_link = 1450 * unit;
@@ -39,17 +39,18 @@ struct Timing {
   Duration keep_warm = 5000 * unit;
   // A longer gap between two calls means that this process was itself paused, or starved.
   Duration longest_gap = 200 * unit;
-  // A control thread that has not run for this long may have alarms waiting in its socket.
+  // A watchdog thread that has not run for this long may have alarms waiting in its socket.
   Duration longest_unread = 500 * unit;
   // During a pause this long, others may have given up, and their alarms may have been lost...
   Duration long_pause = 1450 * unit;
   // ...so afterwards nothing may be completed until their silence would have been noticed and told.
   Duration quarantine = 950 * unit;
 
-  Duration poll = 10 * unit;           // Of the node's shared memory, during recovery.
-  Duration speaker_lease = 60 * unit;  // Before another rank speaks for the node.
-  // Without news of a majority, before going to the committee. Where those paths must be opened
-  // first, they help little, and a thousand openings at once would hold up the ballot.
+  Duration poll = 10 * unit;                  // Of the node's shared memory, during recovery.
+  Duration representative_lease = 60 * unit;  // Before another rank becomes the representative.
+  // How long a node may hear from no majority before it gossips straight to the committee. Where
+  // those paths must be opened first they help little, and a thousand openings at once would delay
+  // the ballot.
   Duration isolation = (path_setup > Duration(0) ? 300 : 100) * unit;
   // Before a ballot that has its promises but no proposal is replaced. It follows the round trip,
   // between these two.
@@ -60,16 +61,16 @@ struct Timing {
   Duration roll_call = 350 * unit;
   Duration give_up = 900 * unit;
 
-  Duration first_retry = 20 * unit;  // Of a last word; doubles each time, up to `heartbeat`.
-  // How long a last word is repeated, which may keep the process from exiting.
+  Duration first_retry = 20 * unit;  // Of a final state; doubles each time, up to `heartbeat`.
+  // How long a final state is repeated, which may keep the process from exiting.
   Duration shortest_linger = 60 * unit;
   Duration linger_after_failure = 200 * unit;
   // Outlasts a cut that must cause no error, and still fits in after `stalled_link`.
   Duration longest_linger = 480 * unit;
 };
 
-// Time as this process has lived it. A rank that was paused must not mistake its own absence for
-// the silence of others, so a gap longer than `longest_gap` counts as one round.
+// A clock that stops while this process is paused. A paused rank must not mistake its own absence
+// for the silence of others, so a gap longer than `longest_gap` counts as one round.
 class RunningClock {
  public:
   RunningClock(Duration longest_gap, Duration round, Time real)

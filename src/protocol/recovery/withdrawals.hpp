@@ -2,9 +2,10 @@
 
 // The failed communicators that this process will never shrink.
 //
-// Those who do shrink one wait for every rank that was not blamed, and a process that runs would
-// look merely late for ever. So it tells whoever asks that it is not coming. That holds for all
-// later shrinks too, since it may be carried through some before anybody has asked.
+// Ranks that shrink a communicator wait for every rank that was not blamed, so a process that runs
+// on without shrinking would look late for ever. It therefore tells whoever asks that it is not
+// coming. That holds for all later shrinks too, since the others may go through several before
+// anybody asks.
 
 #include <deque>
 #include <set>
@@ -13,8 +14,8 @@
 
 namespace lc::protocol::recovery {
 
-// The id of what a shrink makes. Being next to its parent's, it shows its descent to a process that
-// knows nothing else of it. All other ids are hashes, and so lie far apart.
+// The id of a shrunk communicator follows its parent's, so a process can recognise a descendant
+// that it has never seen. All other ids are hashes, and so lie far apart.
 constexpr CommId id_after_shrink(CommId parent) { return parent + 1; }
 constexpr CommId id_before_shrink(CommId child) { return child - 1; }
 

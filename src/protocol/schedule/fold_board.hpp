@@ -1,6 +1,7 @@
 #pragma once
 
-// How the ranks of one node share the summing of their own inputs, with nobody in charge.
+// Lock-free work sharing for the sum within a node: how the node's ranks divide the summing of
+// their own inputs.
 //
 // Inputs are numbered in order of arrival, and pieces by their position in the node's PieceOrder.
 // To *fold* a piece is to sum a run of inputs into the piece's partial. While some ranks are
@@ -8,8 +9,9 @@
 // fold goes to whoever claims it. So a late rank's input meets a finished sum, and the others add
 // it.
 //
-// Each piece has two *sides* for its partial, one to read and one to write. Nobody ever waits for a
-// claim: a final fold that finds an early one running leaves the piece to that rank to finish.
+// Each piece's partial is double-buffered: one *side* is read while the other is written. Nobody
+// ever waits for a claim: a final fold that finds an early one running leaves the piece to that
+// rank to finish.
 //
 // While just one input is missing, the engine may take a piece's partial and send it *ahead*. The
 // final fold is then only a copy of that input, packed if that pays, which follows raw: a partial

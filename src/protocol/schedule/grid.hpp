@@ -1,10 +1,10 @@
 #pragma once
 
-// Who is responsible for which piece. Every group of nodes has one *owner* for each piece, who is
-// also the owner in one of the group's children. A group of level 1 is a *row*, and the owner in
-// the top group is the piece's *root*. The digits of the piece's number choose the child at each
-// level, so the work is spread evenly and a node talks only to its row and to its own place in
-// other rows.
+// Which node is responsible for which piece. Every group of nodes has one *owner* for each piece,
+// who is also the owner in one of the group's children. A group of level 1 is a *row*, and the
+// owner in the top group is the piece's *root*. The digits of the piece's number choose the child
+// at each level, so the work is spread evenly and a node talks only to its row and to its own place
+// in other rows.
 //
 // A plan's straggler owns nothing. The others of its row take its pieces in turn, at every level.
 

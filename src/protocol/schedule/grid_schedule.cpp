@@ -9,7 +9,7 @@ namespace lc::protocol {
 
 namespace {
 // A shortcut to a delegate or a root may need a new connection. Few rounds mean large pieces, and
-// those are chosen where messages and connections are dear.
+// those are chosen where messages and connections are expensive.
 constexpr uint32_t kLeastRoundsForShortcuts = 8;
 // A job of this size can afford a connection from every node to every other.
 constexpr uint32_t kMostNodesInFullMesh = 64;
@@ -31,8 +31,8 @@ GridSchedule::GridSchedule(OpContext& context, bool adaptive, bool slow_link)
     results_missing_ += result_awaited_.back();
   }
   const bool announces = adaptive && operation.plan.stand_ins && !slow_link;
-  // Each starts with another neighbour, or all would release their held pieces to one owner at
-  // once.
+  // Each node announces itself in a different order, or all would release their held pieces to the
+  // same owner at once.
   for (uint32_t i = 0; i < row_nodes_.size(); ++i) {
     const NodeId node = row_nodes_.first + (position(context.self()) + i) % row_nodes_.size();
     if (grid_.is_straggler(node)) continue;
@@ -84,7 +84,7 @@ void GridSchedule::handle_ahead(uint32_t piece, Addend addend) {
   route(piece, std::move(addend));
 }
 
-// If only the last node of each row does, a root gets no more such pieces than it has rows below
+// Only the last node of a row may, so that a root gets no more direct pieces than it has rows below
 // it.
 bool GridSchedule::may_join_at_root() const {
   const bool few_connections = pieces_owned_ >= kLeastRoundsForShortcuts ||
@@ -93,13 +93,13 @@ bool GridSchedule::may_join_at_root() const {
          (progress_.others_have_arrived() || progress_.has_all_of_others());
 }
 
-// Before this node has contributed: the rest of the row may have turned out to be on time. Once it
-// has sent everything, its sums should climb while this node waits for its ranks or folds their
-// inputs.
+// Called until this node begins to contribute, since the rest of the row may turn out to be on
+// time. Once the row has sent everything, its sums should climb without waiting for this node.
 void GridSchedule::redirect_to_roots(bool arriving) {
   if (contributing_ || all_direct_ || !may_join_at_root()) return;
   redirect(std::exchange(ahead_through_row_, {}), 1);
-  // A larger node's early sums may be a moment away, and they are worth more.
+  // A node of more ranks may be about to send sums ahead, which gains more than going direct as a
+  // whole.
   const bool may_send_ahead = sends_ahead_ || ranks_on(context_.self()) > 2;
   if (!progress_.has_all_of_others() || (may_send_ahead && !arriving)) return;
   all_direct_ = true;
@@ -211,7 +211,8 @@ void GridSchedule::handle_task_done(const ReduceTask& task, Payload output) {
   }
 }
 
-// Nothing more can be done for the owner, who might as well find the sum waiting.
+// Whether the stand-in's sum lacks only the owner's own ranks, and so may as well wait at the
+// owner.
 bool GridSchedule::lacks_only_owner(uint32_t piece) const {
   const NodeRange sources = row_nodes_ & context_.operation().sources(piece, context_.layout());
   const NodeId owner = row_owner(piece);
@@ -257,16 +258,16 @@ void GridSchedule::hand_over(uint32_t piece) {
   }
 }
 
-void GridSchedule::handle_lull() {
+void GridSchedule::handle_idle() {
   if (!adaptive_) return;
   for (uint32_t piece = 0; piece < context_.operation().piece_count(); ++piece) {
-    if (!row_peer(row_owner(piece)).present) yield_to_better_substitute(piece);
+    if (!row_peer(row_owner(piece)).present) yield_to_better_stand_in(piece);
   }
   for (NodeId owner = row_nodes_.first; owner < row_nodes_.end; ++owner) {
     if (!row_peer(owner).present && !grid_.is_straggler(owner)) tell_ahead(owner);
   }
   if (grace_over_) divert_held();
-  sums_.handle_lull();
+  sums_.handle_idle();
 }
 
 void GridSchedule::handle_grace_over() {
@@ -288,15 +289,16 @@ void GridSchedule::divert_held() {
   }
 }
 
-// Nodes that came one by one chose different stand-ins. Scores only rise, so this ends.
-void GridSchedule::yield_to_better_substitute(uint32_t piece) {
+// Nodes that arrived at different times chose different stand-ins, so a sum moves on to the best
+// one known. Its score only rises, so this ends.
+void GridSchedule::yield_to_better_stand_in(uint32_t piece) {
   if (!sums_.is_one_addend(piece)) return;
   const NodeId best = stand_in_for(piece);
   if (best == context_.self()) return;
   contribute(best, Urgency::kContribution, piece, std::move(sums_.take_idle(piece).front()));
 }
 
-// The highest score wins, so nodes that see nearly the same neighbours mostly choose the same one.
+// Rendezvous hashing: nodes that see nearly the same set of neighbours mostly choose the same one.
 NodeId GridSchedule::stand_in_for(uint32_t piece) const {
   const auto score = [&](NodeId node) { return mix(context_.seq(), piece, node); };
   NodeId best = context_.self();

@@ -1,35 +1,37 @@
 #pragma once
 
-// The schedule for large vectors. (grid.hpp defines rows, owners, roots and subtrees.)
+// The schedule for large vectors: a pipelined, multi-level reduce-scatter and allgather that routes
+// around late nodes. (grid.hpp defines rows, owners, roots and subtrees.)
 //
-// Each node sends each piece to its row's owner. An owner sums what its subtree contributes and
-// sends that to the owner of the next larger group, until the root rounds the result, which returns
-// the same way. Every piece moves as soon as it can. That much is a fixed schedule, and the "grid"
-// baseline. Four rules make it follow arrivals:
+// Each node sends each piece to that piece's owner in its row. An owner sums what its subtree
+// contributes and sends the sum to the owner one level up. The root rounds the total, and the
+// result returns the same way. Every piece moves as soon as it can. That much is a fixed schedule,
+// and is the "grid" baseline. Four rules adapt it to late arrivals:
 //
-// Stand-ins. Owners announce themselves, and pieces for an owner who has not are held back. Once
-// the row is well under way, or in a lull, they go to a stand-in, chosen by hash among those
-// present, who sums them and hands the sum over when it is complete or the owner comes. So a late
-// node finds its row's work done. On a slow link that work is nothing beside the sending, and the
-// announcements are not worth their cost: there a node sends to every owner at once, which shows
-// that it is present.
+// 1. Stand-ins (`route`). Owners announce that they have arrived, and pieces for an owner that has
+// not are held back. Once the row is well under way, or the link is idle, those pieces go to a
+// stand-in, chosen by hash among the nodes present. It sums them, and hands the sum over when it is
+// complete or the owner arrives. So a late node finds its share of the summing done. On a slow link
+// the summing is cheap beside the sending, so there nodes make no announcements and send to every
+// owner at once.
 //
-// Delegates. A node that is late still has its whole vector to send while the results already flow.
-// So each result that it owns goes to one early neighbour, who distributes it in its stead. The
-// node names that neighbour as its sum goes up, or else passes the result on when it comes. So the
-// late node sends one vector's worth and receives one.
+// 2. Delegates (`delegate_for`). A late node still has its whole vector to send when the results
+// begin to flow. So each result that it owns goes to one early neighbour, which distributes it
+// instead. The late node names that neighbour when its sum goes up, or else forwards the result
+// when it comes. So it sends only one vector's worth, and receives one.
 //
-// Sums ahead. A node that waits for one rank sends what the others have while its link is idle. The
-// late rank's input then follows raw, which is never wider than a partial and is often much
-// narrower.
+// 3. Sums ahead (`handle_ahead`). A node that is waiting for one rank uses its idle link to send
+// the sum of the others. The late rank's input then follows raw, which is never larger than a
+// partial sum and often much smaller.
 //
-// Joining at the root. If it is the only late node of its row, each sum ahead also says that the
-// missing rank will send *directly* to the piece's root. The levels between then go on without it,
-// and its input meets the sum of everybody else after one hop. A node that is late as a whole does
-// the same with its own sum, if it finds on arriving that the rest of its row has sent everything.
+// 4. Joining at the root (`handle_local`). If that is the only late node of its row, each sum ahead
+// also says that the missing rank will send *directly* to the piece's root. The levels in between
+// go on without it, and its input meets the sum of everybody else after one hop. A node that is
+// late as a whole does the same with its own sum, if the rest of its row has already sent
+// everything.
 //
-// Nobody agrees on any of this. An addend is in one place at a time and says how many ranks it
-// stands for, so whatever path it takes, a sum is complete exactly when the ranks add up.
+// None of this needs agreement. An addend is in one place at a time and carries the number of ranks
+// that it stands for. So whatever path it takes, a sum is complete exactly when the ranks add up.
 //
 // The one thing that is agreed beforehand is a straggler: see straggler_schedule.hpp.
 
@@ -53,7 +55,7 @@ class GridSchedule final : public Schedule {
   void handle_message(NodeId from, Message message) override;
   void handle_task_done(const ReduceTask& task, Payload output) override;
   void handle_grace_over() override;
-  void handle_lull() override;
+  void handle_idle() override;
   std::optional<ReduceTask> poll_task(Priority priority) override {
     return sums_.poll_task(priority);
   }
@@ -87,7 +89,7 @@ class GridSchedule final : public Schedule {
   NodeId stand_in_for(uint32_t piece) const;
   void divert_if_far_ahead();
   void divert_held();
-  void yield_to_better_substitute(uint32_t piece);
+  void yield_to_better_stand_in(uint32_t piece);
   bool lacks_only_owner(uint32_t piece) const;
   void hand_over(uint32_t piece);
   void tell_ahead(NodeId late);
@@ -105,7 +107,7 @@ class GridSchedule final : public Schedule {
   void handle_result(NodeId from, Result result, const Payload& payload);
   void keep_result(uint32_t piece, const Payload& payload);
   void pass_down(uint32_t piece, const Payload& payload);
-  // Does the duty of this row's owner.
+  // Sends a result down the tree, as this row's owner or as its delegate.
   void distribute(uint32_t piece, const Payload& payload, NodeId has_it);
 
   OpContext& context_;

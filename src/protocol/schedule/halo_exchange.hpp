@@ -6,9 +6,8 @@
 //   - a block that nobody expects, or of the wrong size, is noticed by its receiver;
 //   - a block that nobody sends is noticed by its supposed sender, once the receiver asks for it;
 //   - the receiver may have acknowledged before an unexpected block comes, so each node also
-//   reports
-//     a *balance*: the hashes of the blocks that it sent, less those that it expected. Witnesses
-//     vote only if the balances add up to zero.
+//     reports a *balance*: the hashes of the blocks that it sent, less those that it expected.
+//     Witnesses vote only if the balances add up to zero.
 
 #include <map>
 #include <set>

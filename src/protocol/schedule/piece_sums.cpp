@@ -11,7 +11,8 @@ constexpr size_t kSpareTaskAddends = 8;
 }  // namespace
 
 bool PieceSums::Sum::has_work() const {
-  // What a running task will join is left for then, unless it is a task's worth by itself.
+  // Addends that a running task's output will join wait for it, unless there are enough for a task
+  // of their own.
   if (running > 0) return addends.size() >= kSpareTaskAddends;
   return addends.size() > 1 || (complete() && goal.final && !rounded);
 }
@@ -51,7 +52,7 @@ void PieceSums::handle_task_done(const ReduceTask& task, Payload output) {
   enqueue(task.piece, sum);
 }
 
-void PieceSums::handle_lull() {
+void PieceSums::handle_idle() {
   spare_.clear();
   for (const auto& [piece, sum] : sums_) {
     if (sum.has_work()) spare_.push_back(piece);
@@ -69,7 +70,7 @@ std::optional<ReduceTask> PieceSums::poll_task(Priority priority) {
 
     Sum& sum = found->second;
     ReduceTask task{.piece = piece, .addends = std::exchange(sum.addends, {})};
-    // A heap of addends is shared among the cores.
+    // A large number of addends is split into several tasks, for several cores.
     const size_t most =
         task.addends.size() >= 2 * kSpareTaskAddends ? kSpareTaskAddends : ReduceTask::kMaxAddends;
     for (; task.addends.size() > most; task.addends.pop_back()) {

@@ -25,7 +25,7 @@ class PieceSums {
   void add_direct_ranks(uint32_t piece, Goal goal, uint32_t ranks);
   void handle_task_done(const ReduceTask& task, Payload output);
   // Makes every piece with several addends worth a spare task.
-  void handle_lull();
+  void handle_idle();
   std::optional<ReduceTask> poll_task(Priority priority);
 
   // Removes the piece's sum if it is complete, in one addend, and no task is left to do for it.

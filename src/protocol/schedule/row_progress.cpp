@@ -21,7 +21,7 @@ void RowProgress::note_received(uint32_t from, const Addend& addend, bool contri
   Node& node = nodes_[from];
   const bool raw = addend.form == sum::Form::kRaw;
   const uint32_t ranks = raw ? node.ranks : addend.ranks < node.ranks ? 0 : addend.ranks;
-  // Whatever it seemed to have done, it had a late rank, and is no delegate.
+  // A node that sends a raw input had a late rank, so it has no lead and cannot be a delegate.
   if (raw && node.ranks > 1 && contributing) node.lead = 0;
   node.received += ranks;
   received_ += ranks;

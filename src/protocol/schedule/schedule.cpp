@@ -7,7 +7,7 @@
 namespace lc::protocol {
 
 bool is_scheduled(Algorithm algorithm, const Operation& operation) {
-  // Without an agreement to ride on, small values need a schedule too.
+  // Without an agreement to carry them, small values need a schedule too.
   const bool plain_sum = !is_agreed(algorithm) && operation.call.kind == Kind::kAllreduce;
   return operation.is_bulk() || (plain_sum && operation.count > 0);
 }

@@ -7,7 +7,8 @@
 
 namespace lc::protocol {
 
-// Whether an operation's pieces go through a Schedule. If not, its value rides on the agreement.
+// Whether an operation's pieces go through a Schedule. If not, the agreement's messages carry its
+// value.
 bool is_scheduled(Algorithm algorithm, const Operation& operation);
 
 enum class Priority : uint8_t {
@@ -33,7 +34,7 @@ class Schedule {
   // A node that has not been heard from by now is late, and not just a little behind.
   virtual void handle_grace_over() {}
   // The link is idle and nothing has happened for a while: somebody must be late.
-  virtual void handle_lull() {}
+  virtual void handle_idle() {}
 
   virtual std::optional<ReduceTask> poll_task(Priority priority) = 0;
   // Whether the node holds every piece of the result that it needs.

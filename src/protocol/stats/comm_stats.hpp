@@ -1,7 +1,7 @@
 #pragma once
 
 // What the commits of a communicator have told one node, added up for `latecomer status`. Nothing
-// depends on it. It has one writer, and all-zero bytes are a valid new tally.
+// depends on it. It has one writer, and all-zero bytes are a valid new CommStats.
 
 #include "protocol/commit/absence_query.hpp"
 #include "protocol/core/observation.hpp"
@@ -34,7 +34,7 @@ struct CommStats {
   HeavyHitters queues;         // By node: its delay, whenever that was the longest.
   HeavyHitters damaged_links;  // By the sender's node times 2^32, plus the receiver's.
   std::array<Choice, kSizeClasses> choices;
-  Absentees absentees;
+  AbsentRanks absentees;
 };
 
 }  // namespace lc::protocol

@@ -1,9 +1,9 @@
 #pragma once
 
-// The keys with the most time to their name, in fixed memory: the Space-Saving algorithm of
-// Metwally, Agrawal and El Abbadi. When the table is full, a new key replaces the lightest and
-// *inherits* its weight, which protects it from being replaced in turn. A key that has more than
-// one part in kRows of all the time is always in the table, and its score is never overstated.
+// The keys with the largest total time, in fixed memory: the Space-Saving algorithm of Metwally,
+// Agrawal and El Abbadi. When the table is full, a new key replaces the lightest and *inherits* its
+// weight, which protects it from being replaced in turn. A key that has more than one part in kRows
+// of all the time is always in the table, and its score is never overstated.
 
 #include <algorithm>
 #include <array>

@@ -24,7 +24,7 @@ struct History {
     bool agreed;
     Seq first_failed;
     protocol::Complaint complaint;
-    Time known_at;  // To the rank's control thread.
+    Time known_at;  // To the rank's watchdog thread.
   };
 
   struct Call {

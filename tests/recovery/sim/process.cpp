@@ -54,7 +54,7 @@ void Process::deliver(JobRank from, std::shared_ptr<const Bytes> datagram) {
   wake_at(scheduler_.now());
 }
 
-// Even on a crowded core, most wake-ups are prompt.
+// Even on an oversubscribed core, most wake-ups are prompt.
 void Process::wake_at(Time when) {
   when = std::max(when, starved_until_);
   if (when >= wakes_at_) return;

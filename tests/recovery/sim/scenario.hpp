@@ -75,10 +75,10 @@ struct Scenario {
   Duration stragglers_lateness{0};  // Of its last rank, in every call that does not overlap.
   // Whether the kernel shows ranks that are not stopped as running, or as asleep.
   bool ranks_spin = false;
-  // All control threads of a node but one may wait this long for a core.
+  // All watchdog threads of a node but one may wait this long for a core.
   Duration worst_starvation{0};
 
-  // Whether allocations fail now and then in control threads.
+  // Whether allocations fail now and then in watchdog threads.
   bool scarce_memory = false;
 
   uint32_t loss_percent = 0;  // Of each packet of a datagram.
@@ -86,7 +86,7 @@ struct Scenario {
   Duration worst_latency = 1ms;
   Duration queueing{0};            // Of every datagram between nodes, on top of its latency.
   bool uneven_queues = false;      // Each node's is then a share of that, on the way in.
-  Duration worst_wake_up = 100us;  // Of a control thread.
+  Duration worst_wake_up = 100us;  // Of a watchdog thread.
   Duration datagram_cost{0};       // On a node's only core, to send or to receive.
 
   bool dear_sends = false;  // A few nodes then agree pairwise, after the first window.
@@ -100,7 +100,7 @@ struct Scenario {
 Scenario small_scenario(uint64_t seed);
 // The same job, in which the only fault is a stall of the path between two nodes.
 Scenario stall_scenario(uint64_t seed);
-// The same job without faults, in which control threads wait for a core for up to 3 s.
+// The same job without faults, in which watchdog threads wait for a core for up to 3 s.
 Scenario starved_scenario(uint64_t seed);
 // The same job with local completion. Most have more vectors, and many a fault aimed at readiness.
 Scenario local_scenario(uint64_t seed);
@@ -108,7 +108,7 @@ Scenario local_scenario(uint64_t seed);
 Scenario straggler_scenario(uint64_t seed);
 // The same job and faults, with results of up to 4 KiB that ride on the commit.
 Scenario long_results_scenario(uint64_t seed);
-// The same again, after a window of calls in which the nodes find that their sends are dear.
+// The same again, after a window of calls in which the nodes find that their sends are expensive.
 Scenario pairwise_scenario(uint64_t seed);
 // A job of three nodes or more that loses one, or a rank of it, where every datagram takes between
 // three quarters of `delay` and all of it.

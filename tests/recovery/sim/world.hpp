@@ -16,7 +16,7 @@ inline constexpr CommId kComm = 7;
 
 class World;
 
-// A rank's program, and its control thread.
+// A rank's program, and its watchdog thread.
 class Process : protocol::recovery::DatagramSink {
  public:
   Process(World& world, Rank self);
