@@ -12,7 +12,7 @@ namespace lc {
 // The text of an exception, as a user would want it.
 std::string describe(const std::exception& error);
 
-// Sets aside the memory that `insist` falls back on, unless it is there already.
+// Sets aside the memory that `retry_on_bad_alloc` falls back on, unless it is there already.
 void keep_memory_reserve();
 // Frees a part of the reserve, or if that is gone, waits a moment for somebody else to free
 // something.
@@ -21,7 +21,7 @@ void make_room();
 // For the few small steps, once in a communicator's life, without which others would wait for ever
 // or use what has been freed. `step` must be safe to repeat after it has thrown.
 template <typename Step>
-void insist(Step step) noexcept {
+void retry_on_bad_alloc(Step step) noexcept {
   for (;; make_room()) {
     try {
       return step();

@@ -116,7 +116,7 @@ void AllgatherTree::give_up() {
   fail(name_those("rank", ranks_, absent) + " did not join the job within the start-up timeout");
 }
 
-// Echoing the news to its bearer is simpler than not, and stops there.
+// Echoing a failure to its sender is simpler than not, and it goes no further.
 void AllgatherTree::fail(const std::string& reason) {
   if (failure_) return;
   failure_ = Failure{reason};

@@ -2,13 +2,13 @@
 
 // Rounds of allgather over a tree of processes, each of which has one AllgatherTree.
 //
-// In a *round*, every rank of the job contributes a Record. AllgatherTrees pass records up as they
-// come, so the root always knows who is missing. When it has them all it sends the Table down. A
-// Failure spreads both ways and is final. It cannot overtake a table, because tables start at the
-// root and each link keeps its order: so a process may hang up as soon as it has its last table.
+// In a *round*, every rank of the job contributes a Record. Processes pass records up as they come,
+// so the root always knows who is missing. When it has them all it sends the Table down. A Failure
+// spreads both ways and is final. It cannot overtake a table, because tables start at the root and
+// each link keeps its order: so a process may hang up as soon as it has its last table.
 //
-// A launcher's ranks hang below its hub as *leaves*. They read their link only while they wait for
-// a table, so they are sent nothing at other times.
+// A launcher's ranks hang below it in the tree as *leaves*. They read their link only while they
+// wait for a table, so they are sent nothing at other times.
 
 #include <map>
 
@@ -17,7 +17,7 @@
 
 namespace lc::bootstrap {
 
-// Never blocks, except to see its last messages off when it is destroyed.
+// Never blocks, except to flush its last messages when it is destroyed.
 class AllgatherTree {
  public:
   // `self` names this process to the others, should one of its neighbours vanish.

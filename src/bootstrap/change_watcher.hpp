@@ -10,8 +10,8 @@ namespace lc::bootstrap {
 // Waits until one of `fds` has one of poll(2)'s `events`, or an error. False at the deadline.
 bool await_events(std::initializer_list<int> fds, short events, Time deadline);
 
-// Tells which of many descriptors have changed. Each change is reported once, so whoever handles
-// one must read, and write, until that would block.
+// An edge-triggered epoll set: tells which of many descriptors have changed. Each change is
+// reported once, so whoever handles one must read, and write, until that would block.
 class ChangeWatcher {
  public:
   ChangeWatcher();

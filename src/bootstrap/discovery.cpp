@@ -1,6 +1,7 @@
-// A meeting is two rounds of allgather. In the first, ranks say where they run, which settles the
-// nodes and whether loopback will do. In the second they give their cards. Whatever is the same for
-// a node, or for the job, is said by one rank only, because every process receives every record.
+// Discovery takes two rounds of allgather. In the first, ranks say where they run, which settles
+// the nodes and whether loopback will do. In the second they exchange their business cards.
+// Whatever is the same for a node, or for the job, is said by one rank only, because every process
+// receives every record.
 
 #include "bootstrap/discovery.hpp"
 

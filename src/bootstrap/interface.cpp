@@ -22,20 +22,20 @@ namespace {
 constexpr std::string_view kBridgePrefixes[] = {"docker", "br-", "veth",   "virbr", "lxc",
                                                 "lxd",    "cni", "podman", "cali",  "flannel"};
 
-struct Wishes {
+struct InterfaceFilter {
   std::vector<std::string> included;
   std::vector<std::string> excluded;
 };
 
-Wishes parse_wishes(std::string_view wanted) {
-  Wishes wishes;
+InterfaceFilter parse_wishes(std::string_view wanted) {
+  InterfaceFilter filter;
   std::istringstream entries{std::string(wanted)};
   bool excluding = false;
   for (std::string entry; std::getline(entries >> std::ws, entry, ',');) {
     excluding = std::erase(entry, '^') > 0 || excluding;
-    (excluding ? wishes.excluded : wishes.included).push_back(entry);
+    (excluding ? filter.excluded : filter.included).push_back(entry);
   }
-  return wishes;
+  return filter;
 }
 
 bool matches(const std::string& entry, const Interface& interface) {

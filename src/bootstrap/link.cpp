@@ -47,7 +47,8 @@ void Link::write_some() {
   while (written_bytes_ < outgoing_.size()) {
     const ssize_t count = net::send_some(fd(), ByteView(outgoing_).subspan(written_bytes_));
     if (count < 0 && errno == EAGAIN) return;
-    if (count < 0) break;  // Reading finds out too, and first gets the other end's last words.
+    // The next read sees the error too, and first gets the other end's last messages.
+    if (count < 0) break;
     written_bytes_ += count;
   }
   outgoing_ = Bytes();

@@ -70,7 +70,7 @@ struct Table {
   auto fields() { return std::tie(records); }
 };
 
-// Towards the root: someone's patience has run out. The root alone knows who is missing.
+// Towards the root: someone has timed out. The root alone knows who is missing.
 struct GiveUp {
   auto fields() { return std::tie(); }
 };

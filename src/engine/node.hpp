@@ -73,7 +73,7 @@ class NodeLink {
 
   // The process that runs a node's engine.
   virtual JobRank address_of(NodeId node) const = 0;
-  // Only for the record.
+  // For LATECOMER_PATHS.
   virtual void note_sent(NodeId /*to*/, const protocol::Message& /*message*/) {}
   // Fails the communicator, here and everywhere.
   virtual void complain(protocol::Complaint complaint) = 0;

@@ -93,7 +93,8 @@ bool NodeEngine::poll_arrival(Time now, Watch& watch) {
   return true;
 }
 
-// It is one short fold away, and the report before it waits so that they can share a message.
+// Whether that operation lacks only one short fold. The report for the one before then waits, so
+// that the two can share a message.
 bool NodeEngine::is_about_to_arrive(Seq seq) {
   const auto watch = std::ranges::find(watches_, seq, &Watch::seq);
   if (watch == watches_.end()) return false;
@@ -146,12 +147,12 @@ bool NodeEngine::poll_folds(Time now, Watch& watch) {
 }
 
 void NodeEngine::committed(Seq seq) {
-  commit_untold_ = true;
+  wakeup_pending_ = true;
   node_.memory.committed(seq);
 }
 
 void NodeEngine::tell_ranks_of_commit() {
-  if (std::exchange(commit_untold_, false))
+  if (std::exchange(wakeup_pending_, false))
     node_.cores.wake_ranks(node_.layout.ranks_on(node_.self).size());
 }
 

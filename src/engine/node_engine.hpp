@@ -1,11 +1,13 @@
 #pragma once
 
-// A node's engine for one communicator, without I/O. It watches what the local ranks leave in the
-// node's memory and tells the participant, posts the participant's sums for waiting ranks to make,
-// and hands its messages to the pacer.
+// Connects one communicator's protocol to its node, without I/O. It watches what the local ranks
+// leave in the node's memory and tells the Participant. It posts the Participant's sums as tasks
+// for waiting ranks, and hands its messages to the Pacer. The runtime's ProgressEngine and the
+// simulator's SimEngine both run this class.
 //
-// Its thread goes round in *turns*: it polls, sends what the pacer lets go, helps with the sums if
-// that found nothing to do, and then reads what has arrived and sends the answers.
+// The thread that runs it takes *turns*. In each it polls this class, sends what the Pacer
+// releases, helps with the sums if there was nothing else to do, and then reads what has arrived
+// and sends the replies.
 
 #include "engine/node.hpp"
 #include "protocol/flow/pacer.hpp"
@@ -31,7 +33,7 @@ class NodeEngine final : protocol::NodeIo {
 
   NodeEngine(Dependencies dependencies, protocol::Participant::Options options);
 
-  // The pacer has been told of it.
+  // The caller has already passed the message's stamp to the pacer.
   void handle_message(Time now, NodeId from, protocol::Message message);
   // The link no longer needs a payload of this operation.
   void handle_sent(Time now, Seq seq);
@@ -47,7 +49,7 @@ class NodeEngine final : protocol::NodeIo {
   // wakes may take the engine's core for its next step, so the commit is first passed on to the
   // nodes that wait for it.
   void tell_ranks_of_commit();
-  bool commit_untold() const { return commit_untold_; }
+  bool wakeup_pending() const { return wakeup_pending_; }
 
   // The newest operation that the participant has been told of.
   Seq entered() const { return entered_; }
@@ -60,12 +62,13 @@ class NodeEngine final : protocol::NodeIo {
   void abort(std::string reason);
 
  private:
-  // How much of an operation the participant knows.
+  // How far the participant has been told about one operation.
   struct Watch {
     Seq seq;
     OpView* view;  // Not to be touched once the operation is over.
     uint32_t next_ahead = 0;
-    // Of the positions below this, only the last rank's input is left, and it is sent as it lies.
+    // Of the positions below this, only the last rank's input is left, and it is sent without a
+    // copy.
     uint32_t unfolded_end = 0;
     uint32_t next_unfolded = 0;
     uint32_t next_folded = 0;
@@ -84,11 +87,12 @@ class NodeEngine final : protocol::NodeIo {
   void store_halo(Seq seq, Rank rank, uint32_t index, const protocol::Payload& payload) override {
     node_.memory.store_halo(seq, rank, index, payload);
   }
-  void output_arrived() override { commit_untold_ = true; }
+  void output_arrived() override { wakeup_pending_ = true; }
   void committed(Seq seq) override;
   std::vector<Rank> absent_ranks(Seq seq) override { return node_.memory.absent_ranks(seq); }
 
-  // For telling it something. It is asked for tasks and timeouts only after that.
+  // Use this for any call that changes the participant, so that its tasks and timeout are looked at
+  // again.
   protocol::Participant& participant() {
     may_have_tasks_ = true;
     timeout_.reset();
@@ -119,7 +123,7 @@ class NodeEngine final : protocol::NodeIo {
   uint64_t occupied_ = 0;                     // A bit for each place.
   std::vector<protocol::Envelope> held_;      // Until the call that has caused them returns.
   bool may_have_tasks_ = false;
-  bool commit_untold_ = false;
+  bool wakeup_pending_ = false;
   bool complained_ = false;
   mutable std::optional<Time> timeout_;
   // A result goes to many nodes in a row, and is packed, or not, for the first.

@@ -23,9 +23,9 @@ constexpr bool rank_drives(bool core_for_each_rank, bool spare_cores, uint64_t b
   return core_for_each_rank && (!spare_cores || bytes_in_flight < 512 * kKiB);
 }
 
-// Whether the waiting rank that drives the engine leaves the sums to the others. A sum keeps it
-// from the link, which costs more than the loss of one core among several. It still copies its own
-// result.
+// Whether the waiting rank that drives the engine leaves the sums to the other ranks. A sum would
+// keep it from the link, which costs more than losing one core among several. It still copies its
+// own result.
 constexpr bool spares_driver(uint32_t awake_ranks) { return awake_ranks >= 5; }
 
 // The engine's thread resumes this long after a rank last drove it. A program that goes from call
@@ -51,8 +51,8 @@ constexpr Duration spin_time(bool has_own_core) {
   return has_own_core ? Duration(std::chrono::milliseconds(3)) : std::chrono::microseconds(50);
 }
 
-// A tunnel's packets need the node's cores, and a waiting rank then has none
-// to itself unless some are left over.
+// A user-space tunnel, such as a VPN's daemon, needs cores for its packets. A waiting rank then has
+// a core to itself only if some are spare.
 constexpr bool rank_has_own_core(bool core_for_each_rank, bool spare_cores, bool tunnelled) {
   return core_for_each_rank && (spare_cores || !tunnelled);
 }

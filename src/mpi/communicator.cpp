@@ -117,7 +117,7 @@ void Communicator::set_up_if_cheap() {
   if (disposition_ == Disposition::kNotSetUp) lease(kFewInUse);
 }
 
-// Returns whether the fate is now settled.
+// Returns whether the communicator's disposition is now settled.
 bool Communicator::lease(size_t limit) {
   if (const auto members = world_ranks_of(comm_, size_)) {
     library_ = pool_->lease(comm_, *members, limit);

@@ -17,10 +17,10 @@ int ignore_cancel(void* /*pending*/, int /*complete*/) { return MPI_SUCCESS; }
 
 }  // namespace
 
-void Pending::settle(Effort effort) {
+void Pending::settle(WaitMode mode) {
   if (!request) return;
   int done = 0;
-  const lc_status status = effort == Effort::kWait ? lc_wait(&request) : lc_test(&request, &done);
+  const lc_status status = mode == WaitMode::kWait ? lc_wait(&request) : lc_test(&request, &done);
   if (request) return;
   if (status != LC_OK) error = lc_last_error();
   staging.finish(!error);
@@ -59,8 +59,8 @@ Batch::Batch(Requests* requests, int count, const MPI_Request* handles) : handle
   }
 }
 
-void Batch::settle(Pending::Effort effort) {
-  for (const auto& [index, pending] : members_) pending->settle(effort);
+void Batch::settle(Pending::WaitMode mode) {
+  for (const auto& [index, pending] : members_) pending->settle(mode);
 }
 
 int Batch::conclude_one(int code) const {

@@ -18,9 +18,9 @@ class Requests;
 
 // MPI lets only one thread at a time wait for a request, so this needs no lock.
 struct Pending {
-  enum class Effort : uint8_t { kTest, kWait };
+  enum class WaitMode : uint8_t { kTest, kWait };
 
-  void settle(Effort effort);
+  void settle(WaitMode mode);
 
   std::shared_ptr<Communicator> comm;
   Staging staging;
@@ -52,7 +52,7 @@ class Batch {
   Batch(Requests* requests, int count, const MPI_Request* handles);
 
   bool empty() const { return members_.empty(); }
-  void settle(Pending::Effort effort);
+  void settle(Pending::WaitMode mode);
 
   // Each takes the real call's code and returns the program's, after raising the failures among the
   // requests that the call has freed...

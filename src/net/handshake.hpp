@@ -7,8 +7,8 @@
 // MAC over a fresh nonce of each side, so a recorded handshake is of no use. No frame is sent
 // before the Welcome: until then, either end may drop the connection and lose nothing.
 //
-// A *relay* is shaken hands with first, by a Hello that names it as the way to the peer. It sends
-// no Welcome: what follows is the peer's own Challenge.
+// With a *relay*, the first handshake is with the relay, in a Hello that names it as the way to the
+// peer. It sends no Welcome: what follows is the peer's own Challenge.
 
 #include <optional>
 

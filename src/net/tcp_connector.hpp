@@ -5,10 +5,10 @@
 //
 // One connection serves both directions, so acknowledgements ride on data. When both ends dial at
 // once, a rank that gets a valid Hello takes that connection and drops its own attempts. Only if
-// its own Hello is already on its way might the peer do the same; then the lower rank holds still.
-// A new connection replaces the channel's old one, unless it was accepted before the old one was
-// made: then it is the loser of such a crossing. If the ends still choose differently, each finds
-// its connection reset, and they dial again.
+// its own Hello is already on its way might the peer do the same; then the lower rank waits. A new
+// connection replaces the channel's old one, unless it was accepted before the old one was made:
+// then it is the loser of such a crossing. If the ends still choose differently, each finds its
+// connection reset, and they dial again.
 //
 // No handshake has a time limit, since the peer may be paused or not polling yet. Strangers are
 // bounded in number instead: the oldest unproven caller makes room for a new one. If that was a

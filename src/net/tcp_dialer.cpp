@@ -18,7 +18,7 @@ using Stage = TcpConnector::Stage;
 
 enum Tag : uint64_t { kConnectorTag, kRelayTag };
 
-// The beat of an outage: pings, redials and relays. A pong that takes longer is not prompt.
+// The period of pings, redials and relays during an outage. A pong that takes longer is not prompt.
 constexpr Duration kPingPeriod = 100ms;
 // Nodes with near numbers are likely to have connections to the same others. Several take turns,
 // since a relay's own paths can stall.

@@ -3,7 +3,7 @@
 // Gets a channel a working connection, or decides that its peer is lost.
 //
 // A channel has an *outage* from when it first needs a connection, or its connection ends or falls
-// silent, until it has a direct one that works. One cure serves for all: dial again. A silent
+// silent, until it has a direct one that works. The remedy is always the same: dial again. A silent
 // connection is kept meanwhile, and if it recovers first nothing has been lost.
 //
 // During an outage the peer is pinged by datagram. A pong shows that the path is open and the peer

@@ -41,14 +41,15 @@ std::shared_ptr<SharedBlock> CommDriver::place(const Message& message, uint64_t 
     const bool fits = op_state.scheduled() && op_state.operation() == message.operation &&
                       result->piece < op_state.operation().piece_count() &&
                       op_state.piece_bytes(result->piece) == bytes;
-    // What lands is not verified yet, and must not touch a piece that is.
+    // Incoming bytes are not verified yet, so they must not overwrite a piece that is.
     if (fits && !memory_.slot(message.seq).stored[result->piece].load())
       return arena_->view(op_state.result(result->piece), bytes);
   }
   return arena_->allocate(bytes);
 }
 
-// That is in order once the operation has ended or failed. Otherwise it could never end.
+// That is harmless once the operation has ended or failed. Otherwise the operation could never end,
+// so it is failed.
 void CommDriver::handle_withdrawn(JobRank from, Seq seq) {
   const auto sender = node_of_engine_.find(from);
   if (sender == node_of_engine_.end() || memory_.ledger().frozen()) return;

@@ -11,8 +11,8 @@
 
 namespace lc::runtime {
 
-// The engine's part in one communicator: a NodeEngine, and the real memory, cores and peers that it
-// works with.
+// Gives one communicator's NodeEngine the real node: shared memory, waiting ranks and peers'
+// addresses. The simulator has its own versions of these three interfaces.
 class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink {
  public:
   // Owned by the engine or its process.
@@ -40,7 +40,7 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   bool poll(Time now);
   bool help() { return engine_.help(); }
   Time poll_timeout() const { return engine_.poll_timeout(); }
-  bool commit_untold() const { return engine_.commit_untold(); }
+  bool wakeup_pending() const { return engine_.wakeup_pending(); }
   void tell_ranks_of_commit() { engine_.tell_ranks_of_commit(); }
   bool busy() const { return engine_.busy(); }
   void abort(std::string reason) { engine_.abort(std::move(reason)); }

@@ -50,7 +50,7 @@ Communicator::~Communicator() {
     backlog_or_stop_.notify_one();
     streamer_.join();
   }
-  if (group_->runs_engine()) insist([&] { process_->engine().detach(group_->id()); });
+  if (group_->runs_engine()) retry_on_bad_alloc([&] { process_->engine().detach(group_->id()); });
   monitor_.reset();
   if_memory_allows([&] { process_->summary().add(memory_.place()); });
 }
@@ -90,7 +90,7 @@ void Communicator::enqueue(Request& request) {
   }
 }
 
-// The user is about to go and compute, and nobody else may have to wait for that.
+// Called before returning to the user's computation, which must not hold up other ranks.
 void Communicator::leave_to_others() {
   if (group_->info.single_node()) wake_if_all_arrived();
   if (!has_backlog()) return;
@@ -270,7 +270,7 @@ bool Communicator::check_health(Time now) {
                                  : exchange_.complaint(in_flight_.front().seq))
     raise([&] { return *complaint; });
 
-  // Between nodes the engine keeps the deadline.
+  // Between nodes the engine enforces the deadline.
   const Duration deadline = process_->settings().deadline;
   if (deadline > 0s && group_->info.single_node() && !in_flight_.empty() &&
       now > oldest_since_ + deadline) {
@@ -282,7 +282,8 @@ bool Communicator::check_health(Time now) {
 
 template <typename MakeComplaint>
 void Communicator::raise(MakeComplaint make) noexcept {
-  if (!raised_.exchange(true)) insist([&] { process_->watchdog().raise(group_->id(), make()); });
+  if (!raised_.exchange(true))
+    retry_on_bad_alloc([&] { process_->watchdog().raise(group_->id(), make()); });
 }
 
 void Communicator::abort(const char* reason) noexcept {
@@ -292,7 +293,8 @@ void Communicator::abort(const char* reason) noexcept {
 }
 
 void Communicator::abort(const std::exception& error) noexcept {
-  if (!raised_ && !memory_.ledger().frozen()) insist([&] { abort(lc::describe(error).c_str()); });
+  if (!raised_ && !memory_.ledger().frozen())
+    retry_on_bad_alloc([&] { abort(lc::describe(error).c_str()); });
 }
 
 uint64_t Communicator::calls() const {

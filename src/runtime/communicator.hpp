@@ -136,7 +136,7 @@ class Communicator {
   std::string first_error_;
   std::vector<int> named_;  // Blamed, or only suspected.
 
-  // Posts the backlog while the user is elsewhere. Started when there first is one.
+  // Posts the backlog while the user computes. Started the first time that there is a backlog.
   BackgroundThread streamer_;
   std::condition_variable backlog_or_stop_;
   bool stopping_ = false;

@@ -46,7 +46,7 @@ void Communicator::fail_all(Time now) noexcept {
   if (!failure_) {
     if (process_->settings().dump_on_error)
       if_memory_allows([&] { fmt::print(stderr, "{}", dump_locked(now)); });
-    insist(
+    retry_on_bad_alloc(
         [&] { named_.assign(outcome.complaint.blamed.begin(), outcome.complaint.blamed.end()); });
     // If the barrier that opens the communicator fails, the first call that fails is the first.
     const uint64_t first = std::max<uint64_t>(1, queue_.front()->number);

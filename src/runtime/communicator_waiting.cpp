@@ -17,8 +17,9 @@ using namespace std::chrono_literals;
 
 // Enough to fold, commit and complete a small operation for one lock and one look at the clock.
 constexpr int kTasksPerStep = 3;
-// This often a rank that leaves an operation to the last arriver looks for trouble and early folds.
-constexpr Duration kLongestHandsOff = 20us;
+// A rank that leaves an operation to the last arriver still checks this often for failures and
+// early folds.
+constexpr Duration kLongestPassiveWait = 20us;
 constexpr int kPollsPerClockRead = 32;
 constexpr Duration kLongestSleepWithIdleHook = 500us;
 
@@ -57,7 +58,8 @@ void Communicator::test_local(Request& request) {
   leave_unconfirmed();
 }
 
-// What precedes a commit that the rank needs anyway is not worth waking it for.
+// Asks to be woken when the output is there. That is pointless for operations before one whose
+// commit the rank must wait for anyway.
 void Communicator::await_locally(const Request& request) {
   awaited_locally_ = std::max(awaited_locally_, request.number);
   for (const Posted& posted : std::views::reverse(in_flight_)) {
@@ -67,7 +69,8 @@ void Communicator::await_locally(const Request& request) {
   }
 }
 
-// The user goes off to compute, and other nodes and ranks still need this one's part.
+// The user is returning to its computation, and other nodes and ranks still need this rank's part
+// done.
 void Communicator::leave_unconfirmed() {
   if (group_->runs_engine()) process_->engine().hand_back();
   if (group_->info.single_node()) memory_.header().wait_queue.wake();
@@ -131,8 +134,8 @@ void Communicator::work_until(Done done, bool may_spin) {
   if (!group_->info.single_node()) leave_work_to_engine();
 }
 
-// A rank that took a turn at the engine just for this would keep the thread out for a lease, while
-// it copies its next input.
+// Driving the engine just for this would keep the engine's thread away for a whole lease, while
+// this rank copies its next input.
 template <typename Done>
 bool Communicator::confirm_at_once(Done done) {
   const std::lock_guard lock(mutex_);
@@ -183,7 +186,7 @@ void Communicator::poll_briefly(Done done) {
     if (poll % kPollsPerClockRead != 0) continue;
     const Time now = monotonic_now();
     if (now >= limit) return;
-    limit = std::min(limit, now + kLongestHandsOff);
+    limit = std::min(limit, now + kLongestPassiveWait);
     process_->call_idle_hook();
   }
 }
@@ -192,7 +195,7 @@ void Communicator::set_awake(bool awake) {
   if (!group_->info.single_node()) memory_.header().awake += awake ? 1 : -1;
 }
 
-// The engine may have gone to sleep in the belief that this rank would make the sums.
+// Wakes the engine, which may have gone to sleep expecting this rank to make the sums.
 void Communicator::leave_work_to_engine() {
   if (memory_.is_open(memory_.ledger().committed() + 1)) {
     if (memory_.header().awake == 0) memory_.engine_host().wake_engine();

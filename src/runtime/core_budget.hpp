@@ -6,7 +6,8 @@
 
 namespace lc::runtime {
 
-// How the job's threads on this machine compare with the cores that they may use.
+// Whether this machine is oversubscribed: how the job's threads compare with the cores that they
+// may use.
 struct CoreBudget {
   static CoreBudget of(const bootstrap::Roster& roster);
 

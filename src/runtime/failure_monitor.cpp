@@ -8,9 +8,9 @@
 namespace lc::runtime {
 
 FailureMonitor::~FailureMonitor() {
-  insist([&] { process_.watchdog().leave(group_->id()); });
+  retry_on_bad_alloc([&] { process_.watchdog().leave(group_->id()); });
   if (has_successor() && !successor_taken_)
-    insist([&] { process_.watchdog().withdraw(group_->id()); });
+    retry_on_bad_alloc([&] { process_.watchdog().withdraw(group_->id()); });
 }
 
 void FailureMonitor::begin(bool starting) { process_.watchdog().watch(registration(starting)); }

@@ -1,11 +1,12 @@
 #pragma once
 
-// One process's watch over one communicator, and the outcome that it brings.
+// Registers one communicator with the Watchdog, and holds the outcome if it fails.
 //
 // After a failure, a survivor may call lc_comm_shrink minutes later than another. The early ones
 // need it meanwhile, to watch its neighbours and to make up a quorum, or a second loss would go
-// unnoticed or could not be agreed on. So the monitor over the *successor* begins as soon as
-// anybody asks about it, without the program, and the shrink takes it over.
+// unnoticed or could not be agreed on. So the monitor of the *successor*, the communicator that the
+// shrink will make, starts as soon as anybody asks about it, without the program, and the shrink
+// takes it over.
 
 #include "runtime/group.hpp"
 #include "runtime/process.hpp"

@@ -1,6 +1,6 @@
 #pragma once
 
-// The texts in which a communicator's troubles reach the user.
+// The messages that tell the user why a communicator has failed, or what it is waiting for.
 
 #include "runtime/group.hpp"
 #include "runtime/process.hpp"

@@ -26,8 +26,8 @@ shm::BlockPool& made(std::unique_ptr<shm::BlockPool>& pool) {
   return *pool;
 }
 
-// Only an allreduce reads a library buffer in place, because only its result shows that the input
-// is no longer needed.
+// Only an allreduce may read a library buffer in place: having a piece of its result proves that
+// this piece of the input is no longer needed.
 bool may_read_in_place(const shm::CommInfo& info, const protocol::Ledger& ledger, Seq seq,
                        const Operation& operation) {
   const protocol::Layout& layout = *info.layout;
@@ -119,7 +119,8 @@ Posted InputStager::exchange(Request& request, const Operation& operation, ByteV
   return {.seq = seq, .operation = operation, .request = &request, .exchanged = true};
 }
 
-// Whoever writes the program's output is late for the last barrier, which delays no work.
+// The rank that writes the program's output is late for the final barrier, but that delays no work
+// and is not counted.
 Duration InputStager::next_stride(const protocol::Call& call, Time now) {
   return call.kind == Kind::kFree ? Duration(0) : now - std::exchange(last_entered_, now);
 }
@@ -164,8 +165,8 @@ void InputStager::open(Seq seq, const Operation& operation) {
   slot.result_block = loan.block;
 }
 
-// This is how openers take turns with the pools. An opener is a few instructions from publishing,
-// unless it has been paused.
+// Serialises the openers' use of the block pools. An earlier opener is only a few instructions from
+// publishing, unless it has been paused.
 void InputStager::await_earlier_openers(Seq seq) {
   for (Seq earlier = memory_.ledger().committed() + 1; earlier < seq; ++earlier) {
     while (!exchanged_[earlier % protocol::kWindow] && !memory_.is_open(earlier)) {
@@ -201,7 +202,8 @@ void InputStager::stage_pieces(shm::Entry& entry, const std::byte* source, Eleme
   }
 }
 
-// A bulk operation that everyone has entered has work for every core. This rank's is one.
+// Once every rank has entered a large operation there is work for every core, so this wakes one
+// rank for each core but its own.
 void InputStager::announce(bool bulk) {
   if (!group_.info.single_node()) memory_.engine_host().wake_engine();
   if (bulk && memory_.slot(last_posted_).tickets.load() % memory_.local_ranks() == 0) {

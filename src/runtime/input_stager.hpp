@@ -10,13 +10,14 @@
 
 namespace lc::runtime {
 
-// Enters one rank into operations: puts its input where the node can read it, and tells the node.
+// Posts one rank's operations: copies its input to shared memory, unless it is there already, and
+// tells the node.
 class InputStager {
  public:
   InputStager(Process& process, const Group& group, shm::SmallExchange& exchange);
 
   Seq last_posted() const { return last_posted_; }
-  // Whether the next operation's slot is free. If not, the bell rings when it may be.
+  // Whether the next operation's slot is free. If not, the WaitQueue is woken when it may be.
   bool slot_free();
   Posted post(Request& request, const protocol::Operation& operation, Time now);
 

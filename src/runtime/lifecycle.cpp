@@ -52,7 +52,7 @@ std::unique_ptr<Communicator> open_successor(Communicator& parent) {
     if (!monitor) return nullptr;
     return open(parent.process(), monitor);
   } catch (const std::exception&) {
-    insist([&] { parent.process()->watchdog().withdraw(parent.group().id()); });
+    retry_on_bad_alloc([&] { parent.process()->watchdog().withdraw(parent.group().id()); });
     throw;
   }
 }

@@ -93,7 +93,8 @@ void ProgressEngine::submit(Command command) {
 }
 
 void ProgressEngine::run() {
-  // The host rank's own core is the one that is busy when that rank is late.
+  // The thread may use any of the node's cores: its own rank's core is the busy one when that rank
+  // is late.
   ::sched_setaffinity(0, sizeof(cpu_set_t), &around_.core_budget.node_cpus);
   ::prctl(PR_SET_TIMERSLACK, 1000);
   // With local completion every core computes, while other nodes wait for what this one has to
@@ -117,7 +118,7 @@ void ProgressEngine::run() {
     const std::lock_guard lock(turn_mutex_);
     drain();
   } catch (const std::exception&) {
-    // The watchdog's goodbye tells the peers the same.
+    // The watchdog also tells the peers that this process has ended.
   }
 }
 
@@ -154,7 +155,7 @@ bool ProgressEngine::take_turn(Time now) {
 
 // A message may have been lost with the exception.
 void ProgressEngine::abort_all(const std::exception& error) noexcept {
-  insist([&] {
+  retry_on_bad_alloc([&] {
     for (auto& [id, driver] : drivers_) driver->abort(describe(error));
   });
 }
@@ -163,7 +164,7 @@ void ProgressEngine::hand_back() { lease_.give_back(); }
 
 bool ProgressEngine::serve(Time now) {
   around_.watchdog.await_reading(monotonic_now());
-  obey_commands();
+  run_commands();
   if (std::exchange(lost_a_shipment_, false)) throw std::bad_alloc();
   bool news = !shipped_.empty();
   for (const auto& [id, seq] : std::exchange(shipped_, {})) {
@@ -196,7 +197,7 @@ Duration ProgressEngine::time_to_sleep(Time now) const {
   return std::max(wake - now, 0ns);
 }
 
-void ProgressEngine::obey_commands() {
+void ProgressEngine::run_commands() {
   if (!commands_waiting_) return;
   std::unique_lock lock(mutex_);
   commands_waiting_ = false;
@@ -208,7 +209,7 @@ void ProgressEngine::obey_commands() {
       command.group ? begin_serving(command.group) : stop_serving(command.id);
     } catch (const std::exception& error) {
       if (!command.group) continue;
-      insist([&] {
+      retry_on_bad_alloc([&] {
         around_.watchdog.raise(command.id,
                                {LC_CAUSE_ABORTED, {command.group->info.rank}, describe(error)});
       });
@@ -239,13 +240,13 @@ void ProgressEngine::stop_serving(CommId id) {
 
 CommDriver* ProgressEngine::find(CommId id) {
   // A peer can learn that this process has made a communicator before this thread does.
-  if (!drivers_.contains(id)) obey_commands();
+  if (!drivers_.contains(id)) run_commands();
   const auto entry = drivers_.find(id);
   return entry == drivers_.end() ? nullptr : entry->second.get();
 }
 
 void ProgressEngine::announce_commits() {
-  if (std::ranges::none_of(drivers_, [](auto& entry) { return entry.second->commit_untold(); }))
+  if (std::ranges::none_of(drivers_, [](auto& entry) { return entry.second->wakeup_pending(); }))
     return;
   if (send_envelopes()) transport_->flush();
   for (auto& [id, driver] : drivers_) driver->tell_ranks_of_commit();

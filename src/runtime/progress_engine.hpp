@@ -1,9 +1,9 @@
 #pragma once
 
-// A node's side of the network, in the process of a communicator's lowest local rank. While that
-// rank waits, it drives the engine itself; otherwise a thread does, so nothing depends on its
-// arrival. One engine serves every communicator for which its process has that role, and starts
-// with the first.
+// The progress engine: does all of a node's communication with other nodes, in the process of a
+// communicator's lowest local rank. While that rank waits, it drives the engine itself. Otherwise a
+// progress thread does, so nothing waits for that rank to arrive. One engine serves every
+// communicator for which its process has this role, and starts with the first.
 
 #include <map>
 #include <mutex>
@@ -75,7 +75,7 @@ class ProgressEngine final : net::Receiver {
   bool serve(Time now);
   bool exchange(Duration timeout);
   void abort_all(const std::exception& error) noexcept;
-  void obey_commands();
+  void run_commands();
   void begin_serving(const std::shared_ptr<const Group>& group);
   void stop_serving(CommId id);
   CommDriver* find(CommId id);

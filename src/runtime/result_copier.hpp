@@ -8,7 +8,7 @@
 
 namespace lc::runtime {
 
-// Brings results from the node's memory to one rank's user.
+// Copies results from the node's shared memory to one rank's output buffers.
 class ResultCopier {
  public:
   explicit ResultCopier(const Group& group, const shm::SmallExchange& exchange);

@@ -34,7 +34,7 @@ constexpr Duration kQuarantinePollPeriod = std::chrono::milliseconds(2);
 constexpr Duration kLinePollPeriod = std::chrono::milliseconds(10);
 constexpr Duration kRetryPeriod = std::chrono::milliseconds(5);
 constexpr const char* kThreadName = "lc-watchdog";
-// More than a rank stands in for, but only a few descriptors.
+// More than the ranks that one is a proxy for, but only a few descriptors.
 constexpr size_t kMostLocalProcessesOpen = 8;
 
 constexpr size_t kGossipHeaderBytes = 16;
@@ -66,7 +66,7 @@ class Watchdog::Thread : recovery::DatagramSink {
   }
 
   ~Thread() override {
-    insist([&] {
+    retry_on_bad_alloc([&] {
       notify([&](recovery::Supervisor& supervisor, Time now) {
         supervisor.begin_exit(now);
         exiting_ = true;

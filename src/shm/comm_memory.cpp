@@ -29,9 +29,9 @@ uint64_t most_exchanged_bytes(uint32_t ranks) {
 }
 
 // Lays arrays out one after another.
-class Carver {
+class BumpAllocator {
  public:
-  explicit Carver(std::span<std::byte> memory) : rest_(memory) {}
+  explicit BumpAllocator(std::span<std::byte> memory) : rest_(memory) {}
 
   template <typename T>
   std::span<T> take(size_t count) {
@@ -69,15 +69,15 @@ CommMemory::CommMemory(Place place, std::vector<std::shared_ptr<LocalProcess>> l
                          kWindow * slot_bytes + kPageBytes;
   control_offset_ = file_.control_offset(bytes);
   control_ = Mapping(place_.file->get(), control_offset_, bytes);
-  Carver carver({control_.data(), bytes});
-  header_ = carver.take<SharedHeader>(1).data();
-  rank_states_ = carver.take<RankState>(local_ranks());
-  recovery_ = carver.take<std::byte>(recovery_bytes);
-  slots_ = carver.take<Slot>(kWindow);
-  entries_ = carver.take<Entry>(kWindow * local_ranks());
-  small_partials_ = carver.take<std::byte>(kWindow * 2 * small_partial_bytes_);
-  posts_ = carver.take<Post>(kWindow * posting_ranks_);
-  long_inputs_ = carver.take<std::byte>(kWindow * posting_ranks_ * long_input_bytes_);
+  BumpAllocator allocator({control_.data(), bytes});
+  header_ = allocator.take<SharedHeader>(1).data();
+  rank_states_ = allocator.take<RankState>(local_ranks());
+  recovery_ = allocator.take<std::byte>(recovery_bytes);
+  slots_ = allocator.take<Slot>(kWindow);
+  entries_ = allocator.take<Entry>(kWindow * local_ranks());
+  small_partials_ = allocator.take<std::byte>(kWindow * 2 * small_partial_bytes_);
+  posts_ = allocator.take<Post>(kWindow * posting_ranks_);
+  long_inputs_ = allocator.take<std::byte>(kWindow * posting_ranks_ * long_input_bytes_);
 }
 
 Seq CommMemory::completed_by_all() const {

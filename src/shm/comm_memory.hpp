@@ -21,7 +21,7 @@ namespace lc::shm {
 struct SharedHeader {
   protocol::Ledger ledger;
   WaitQueue wait_queue;
-  alignas(kCacheLineBytes) std::atomic<bool> slot_wanted;  // Somebody waits for a seat to move.
+  alignas(kCacheLineBytes) std::atomic<bool> slot_wanted;  // A rank waits for a free slot.
   alignas(kCacheLineBytes) std::atomic<uint32_t> awake;    // Waiting ranks that look for work.
   // A hint, on a single node: this operation's last arriver has gone off without folding it.
   alignas(kCacheLineBytes) std::atomic<Seq> left_to_others;
@@ -32,7 +32,7 @@ struct SharedHeader {
   protocol::CommStats stats;  // The engine's.
 };
 
-// A single node has no engine to keep a tally, so each rank counts the times that it was last.
+// A single node has no engine to keep statistics, so each rank counts the times that it was last.
 struct LateCount {
   protocol::Score cost;
   Duration waited;

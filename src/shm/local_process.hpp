@@ -17,7 +17,7 @@ class LocalProcess {
   Region& heap() { return heap_; }
   int doorbell_fd() const { return doorbell_.get(); }
 
-  // Call after the news has been stored. Costs one load while the engine is awake.
+  // Call after storing the change. Costs one load while the engine is awake.
   void wake_engine();
   // By the engine, which must look for news once more after saying that it will sleep.
   void set_engine_asleep(bool asleep) { engine_asleep_->store(asleep); }

@@ -5,8 +5,9 @@
 
 namespace lc::shm {
 
-// The work that any thread of the node may do for all: a rank while it waits, or the engine when it
-// is idle. Each method does one short piece of work, and returns whether there was any.
+// Runs the node's shared work: folds of the local inputs, and the engine's tasks. Any thread may do
+// it: a rank while it waits, or the engine when it is idle. Each method does one short piece of
+// work, and returns whether there was any.
 //
 // `last` is the newest operation that the caller may touch. A rank passes the last that it has
 // posted: it has then not completed the ones that it works on, so their slots cannot be reused.

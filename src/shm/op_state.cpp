@@ -55,21 +55,21 @@ OpState::OpState(CommMemory& memory, const CommInfo& info, Seq seq)
                         : memory.small_partial_bytes()) {}
 
 uint32_t OpState::survey() {
-  while (agreeing_ < memory_.local_ranks() && !dissent_) {
+  while (agreeing_ < memory_.local_ranks() && !mismatch_) {
     const Entry& entry = memory_.entry(seq(), agreeing_);
     if (entry.seq.load() != seq()) break;
-    dissent_ = entry.operation != operation();
-    agreeing_ += !dissent_;
+    mismatch_ = entry.operation != operation();
+    agreeing_ += !mismatch_;
   }
   return agreeing_;
 }
 
 const std::optional<Complaint>& OpState::complaint() {
-  // Waiting for everyone lets the complaint name all the odd ones.
+  // Waiting for all ranks lets the error name every one whose call differs.
   const auto is_there = [&](uint32_t ticket) {
     return memory_.entry(seq(), ticket).seq.load() == seq();
   };
-  if (dissent_ && !complaint_ &&
+  if (mismatch_ && !complaint_ &&
       std::ranges::all_of(std::views::iota(0U, local_ranks()), is_there)) {
     complaint_ = local_mismatch(memory_, info_, seq());
   }

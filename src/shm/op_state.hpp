@@ -49,7 +49,7 @@ class OpState final : public engine::OpView {
   uint64_t stride_bytes_;
 
   uint32_t agreeing_ = 0;
-  bool dissent_ = false;
+  bool mismatch_ = false;
   std::optional<protocol::Complaint> complaint_;
 };
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// Small operations on a single node, at the cost of one cache line's journey.
+// Small operations on a single node, at the cost of one cache-line transfer.
 //
 // Each rank has a fixed place for each operation of the window, which it alone writes: a *post*
 // with its call and its input. Every rank reads all the posts, compares the calls, and makes the

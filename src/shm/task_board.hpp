@@ -8,7 +8,7 @@
 
 namespace lc::shm {
 
-// Where the engine leaves sums of received pieces for waiting ranks to make. Lives in shared
+// The descriptors of the engine's ReduceTasks, which waiting ranks claim and run. Lives in shared
 // memory, and is zero at first.
 class TaskBoard : public engine::TaskQueue {
  public:
@@ -26,7 +26,7 @@ class TaskBoard : public engine::TaskQueue {
     uint32_t count;
     uint32_t input_count;
     Buffer output;  // Afterwards, `bytes` is what was written, or kFailed.
-    Buffer packed;  // Likewise, if the kind is to pack the output too.
+    Buffer packed;  // Likewise, for kSumAndPack.
     std::array<Buffer, protocol::ReduceTask::kMaxAddends> inputs;
   };
 

@@ -7,16 +7,16 @@
 
 namespace lc::shm {
 
-// Lets a node's ranks sleep until there is news. Lives in shared memory, and is zero at first.
-// Ringing costs one load while nobody sleeps.
+// Lets a node's ranks sleep until something changes: an eventcount on a futex. Lives in shared
+// memory, and is zero at first. Waking costs one load while nobody sleeps.
 class alignas(kCacheLineBytes) WaitQueue {
  public:
-  // Call after the news has been stored.
+  // Call after storing the change.
   void wake(int sleepers_to_wake = INT_MAX);
 
   bool has_sleepers() const { return sleepers_.load() > 0; }
 
-  // Sleeps unless `has_news`, which is asked at a moment after which no ring can be missed.
+  // Sleeps unless `has_news`, which is asked at a moment after which no wake-up can be missed.
   template <typename Check>
   void sleep_unless(Check has_news, Duration timeout) {
     sleepers_.fetch_add(1);

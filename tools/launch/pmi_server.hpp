@@ -1,8 +1,8 @@
 #pragma once
 
 // Lets MPI programs start under our launcher, by serving them PMI-1. A barrier is a round of the
-// launchers' hubs, in which each rank's record holds the keys that it has put since the last one.
-// So every launcher has every key, and answers each of the many gets by itself.
+// launchers' AllgatherTree, in which each rank's record holds the keys that it has put since the
+// last one. So every launcher has every key, and answers each of the many gets by itself.
 
 #include <functional>
 #include <set>
@@ -21,7 +21,7 @@ class PmiServer {
 
   void add_rank(JobRank rank, Fd socket);
 
-  // Call `service` whenever this is readable, and after anything has happened to the hub.
+  // Call `service` whenever this is readable, and after anything has happened to the AllgatherTree.
   int fd() const { return watcher_.fd(); }
   void service();
 

@@ -104,16 +104,17 @@ void Process::run_control_thread() {
 }
 
 // A datagram whose handling fails is lost, so that happens no more often than on the network.
-void Process::attempt(const std::function<void()>& step, bool insist) {
+void Process::attempt(const std::function<void()>& step, bool retry_on_bad_alloc) {
   do {
-    const bool fails = world_.scenario.scarce_memory && world_.dice.percent(insist ? 50 : 2);
+    const bool fails =
+        world_.scenario.scarce_memory && world_.dice.percent(retry_on_bad_alloc ? 50 : 2);
     try {
       const ScarceMemory scarce(fails ? int64_t{world_.dice.below(world_.dice.one_of({8, 40, 200}))}
                                       : ScarceMemory::kPlenty);
       return step();
     } catch (const std::bad_alloc&) {
     }
-  } while (insist);
+  } while (retry_on_bad_alloc);
 }
 
 void Process::join() {

@@ -35,7 +35,7 @@ class Process : protocol::recovery::DatagramSink {
   void wake_at(Time when);
   bool may_starve() const;
   void run_control_thread();
-  void attempt(const std::function<void()>& step, bool insist = true);
+  void attempt(const std::function<void()>& step, bool retry_on_bad_alloc = true);
 
   void join();
   void schedule_call();
