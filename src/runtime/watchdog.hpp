@@ -13,8 +13,9 @@
 
 namespace lc::runtime {
 
-// A process's watchdog thread: it detects lost ranks and drives recovery for every communicator the
-// process is in, whatever the rank itself is doing. All methods are thread-safe.
+// A process's watchdog thread: it runs the protocol's Supervisor, which detects lost ranks and
+// drives recovery for every communicator that the process is in, whatever the rank itself is doing.
+// All methods are thread-safe.
 class Watchdog {
  public:
   // The memory that `Registration::shared` needs on a node with this many of the communicator's

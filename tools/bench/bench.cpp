@@ -84,7 +84,7 @@ Summary summary_of(const Workload& workload, const BenchOptions& options, const 
   return summary;
 }
 
-// What the ranks cannot arrange for themselves.
+// Settings that the ranks cannot apply by themselves.
 void print_notes(std::ostream& errors, const Workload& workload, const Results& results) {
   if (results.nodes != workload.nodes()) {
     fmt::print(errors, "note: the workload is for {} nodes, and this job had {}\n",

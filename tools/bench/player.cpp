@@ -41,7 +41,7 @@ ExchangePlan plan_exchange(const Workload& workload, const BenchOptions& options
   return plan;
 }
 
-// The player counts *turns*: the warm-up steps, and then the workload's own.
+// A *turn* is a step counted from the start of the warm-up.
 class Player {
  public:
   Player(Collectives& job, const Placement& placement, const Workload& workload,

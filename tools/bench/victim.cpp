@@ -14,7 +14,7 @@ std::vector<Duration> Victim::finish() {
   return times_.get();
 }
 
-// What is summed is the wish to stop, so all make the same number of calls.
+// Each contributes whether it wants to stop, so all make the same number of calls.
 std::vector<Duration> Victim::run(Duration pause) {
   std::vector<Duration> times;
   for (double wishes = 0; wishes == 0;) {

@@ -1,7 +1,8 @@
 #pragma once
 
-// The job that calibrates. Each node's lowest rank speaks for it, over the library's transport but
-// without its collectives: nothing that the simulator is to predict goes into a machine file.
+// The job that calibrates. Each node's lowest rank is its *leader*, and measures over the library's
+// transport but without its collectives: nothing that the simulator is to predict goes into a
+// machine file.
 
 #include <bit>
 #include <map>
@@ -35,7 +36,7 @@ class ProbeGroup final : net::Receiver {
   NodeId node() const { return roster_.node_of[roster_.self]; }
   uint32_t nodes() const { return leaders_.size(); }
   bool speaks() const { return leaders_[node()] == roster_.self; }
-  // Every rank calls this last. Those that do not speak sleep in it until their leader is done.
+  // Every rank calls this last. The other ranks sleep in it until their leader is done.
   void leave();
 
   // Only queues. A ping is answered by whatever poll receives it. An end follows the load.

@@ -18,10 +18,11 @@ struct StackCosts {
 
   std::vector<CpuCost> small;   // Every node sends a few bytes to each of its neighbours...
   std::vector<CpuCost> bulk;    // ...and then full frames.
-  std::vector<CpuCost> fan_in;  // The nodes of a group send full frames to its first.
+  // The nodes of a group send full frames to its first.
+  std::vector<CpuCost> fan_in;
   std::vector<CpuCost> paths;   // Of nodes that send full frames to one that does nothing else.
-  std::vector<CpuCost>
-      rested;  // Pairs trade full frames after a pause. Nothing is fitted to these.
+  // Pairs trade full frames after a pause. Nothing is fitted to these.
+  std::vector<CpuCost> rested;
 };
 
 inline constexpr std::chrono::milliseconds kLongStall{100};

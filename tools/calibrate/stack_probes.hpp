@@ -10,7 +10,7 @@ namespace lc::calibrate {
 // Collective, and brief: whether the cores spend more on traffic outside this program than in it.
 bool finds_stack(ProbeGroup& group, std::span<const int> cpus, Duration length);
 
-// Collective. Only node 0 gets the tolls.
+// Collective. Only node 0 gets the costs.
 StackCosts probe_stack(ProbeGroup& group, std::span<const int> cpus, Duration length);
 
 }  // namespace lc::calibrate

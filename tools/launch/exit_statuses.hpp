@@ -7,7 +7,8 @@
 
 namespace lc::launch {
 
-// How a launcher's ranks have failed, and what it should make of that.
+// The exit statuses of a launcher's failed ranks, and the summary and exit code that follow from
+// them.
 class ExitStatuses {
  public:
   // `status` is waitpid's. A rank is `forced` if the launcher had told it to end.

@@ -1,6 +1,6 @@
 #pragma once
 
-// Where a launcher's ranks stand in the job, and the variables that tell them so.
+// Each local rank's place in the job, and the environment variables that pass it on.
 
 #include "bootstrap/messages.hpp"
 #include "launch/child_process.hpp"

@@ -1,6 +1,6 @@
 #pragma once
 
-// Sees to it that nothing of a job outlasts its launcher.
+// Makes sure that no process of a job outlives its launcher.
 //
 // The launcher adopts its orphaned descendants, and kills what is left when it ends. If it is
 // killed itself, the kernel kills the ranks (see `spawn`), but not their children. For those, a

@@ -31,7 +31,7 @@ struct Transfer {
   // Whether its sender hears that it has gone only from the receiver, and not as it leaves the
   // card.
   bool acknowledged = false;
-  uint32_t receipt = 0;   // For that news, which only bulk messages bring.
+  uint32_t receipt = 0;   // Identifies the message in that notice, which only bulk messages cause.
   bool datagram = false;  // This and the content are only for the caller.
   std::shared_ptr<void> content;
   // So are these two, for a part of a message (stack.hpp). The last has the size of the whole.

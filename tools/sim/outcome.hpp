@@ -50,7 +50,7 @@ struct Failure {
   protocol::Outcome outcome;
 };
 
-// What a run came to.
+// The results of a run.
 struct Outcome {
   std::vector<StepOutcome> steps;  // Those that every rank finished.
   // Both count a result once for each rank that got it.

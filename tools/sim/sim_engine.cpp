@@ -201,7 +201,7 @@ void SimEngine::listen() {
   phase_ = Phase::kRead;
 }
 
-// Between two turns, a rank that drives does one activity of another kind.
+// Between two turns, a rank that drives does one other piece of work.
 void SimEngine::end_turn() {
   phase_ = Phase::kIdle;
   if (!progressed_) return;
@@ -325,7 +325,7 @@ void SimEngine::on_worked(uint32_t /*unused*/) {
   node_.settle();
 }
 
-// An alarm that has become too early is left to ring, which is cheaper than moving it.
+// A timer that has become too early is left to fire, which is cheaper than moving it.
 void SimEngine::set_alarm(Time due) {
   if (due >= alarm_) return;
   alarm_ = due;

@@ -21,7 +21,8 @@ class SimEngine final : engine::NodeCores, engine::NodeLink {
  public:
   SimEngine(World& world, Node& node);
 
-  // These three only leave news: of the node's memory, a message, and a payload that has gone.
+  // These three only note an event: a change in the node's memory, a message, and a payload that
+  // has gone.
   void wake() { has_news_ = true; }
   void deliver(const Transfer& transfer);
   void note_gone(uint32_t receipt);

@@ -12,7 +12,7 @@ namespace lc::sim {
 
 class Node;
 
-// A fold or a task. Its output is known from the start, and kept secret until it ends.
+// A fold or a task. Its output is computed at the start, and published when its time is up.
 struct Work {
   using TaskPlace = uint32_t;
 

@@ -41,7 +41,7 @@ class SimRanks {
            first.until <= world_.now();
   }
   void note_driver_progress();
-  // It has ended a turn, and may take an activity before the next.
+  // It has ended a turn, and may do other work before the next.
   void release_driver();
 
   std::vector<Rank> absent_from(Seq seq) const;

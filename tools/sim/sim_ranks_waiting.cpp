@@ -37,7 +37,7 @@ uint32_t SimRanks::awake() const {
   });
 }
 
-// The engine may have gone to sleep in the belief that this rank would make the sums.
+// The engine may have gone to sleep expecting this rank to make the sums.
 void SimRanks::set_waiting(Member& member, bool waiting) {
   if (std::exchange(member.waiting, waiting) == waiting) return;
   waiting ? ++waiting_ : --waiting_;

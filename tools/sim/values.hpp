@@ -1,6 +1,7 @@
 #pragma once
 
-// What travels in place of the data, so that a wrong result shows.
+// A small sample that travels in place of each payload's data, so that the simulator can detect a
+// wrong result.
 //
 // A few evenly spaced elements of each operation are real: the workload's values, summed by the
 // library's kernels. Which they are changes with the step, and not with the plan. Small operations

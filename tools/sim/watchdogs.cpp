@@ -30,7 +30,7 @@ Watchdogs::Watchdogs(World& world, std::span<const std::unique_ptr<Node>> nodes)
       Watchdog& watchdog = watchdogs_.emplace_back(*this, rank);
       watchdog.supervisor.watch(
           {kComm, rank, layout, members_, &node->ledger, std::as_writable_bytes(board)});
-      // Real processes do not beat in step.
+      // Real processes do not send their heartbeats at the same moment.
       const Duration phase(mix(world.scenario.workload.seed, rank) >> 1);
       wake_at(watchdog, world.now() + phase % timing_.heartbeat);
     }

@@ -7,7 +7,7 @@
 
 namespace lc::workload {
 
-// Reads a table of numbers row by row. Every complaint is an lc::Error naming the file and line.
+// Reads a table of numbers row by row. Every error is an lc::Error naming the file and line.
 class CsvReader {
  public:
   // The first line must be `header`.

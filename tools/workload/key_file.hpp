@@ -10,8 +10,8 @@
 
 namespace lc::workload {
 
-// A TOML file of settings. Every complaint is an lc::Error naming the file, the line and the key.
-// A key in a table is called "table.key".
+// A TOML file of settings. Every error is an lc::Error naming the file, the line and the key. A key
+// in a table is called "table.key".
 class KeyFile {
  public:
   // Refuses any key that is not `known`.

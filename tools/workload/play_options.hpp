@@ -1,7 +1,7 @@
 #pragma once
 
-// The choices that the benchmark and the simulator share, so that a real run and its prediction are
-// one word apart.
+// The choices that the benchmark and the simulator share, so that the command for a real run and
+// for its prediction differ in one word.
 
 #include <cstdint>
 #include <optional>

@@ -1,6 +1,6 @@
 #pragma once
 
-// What a run of a workload came to, in the form that the benchmark and the simulator both print.
+// The results of a run of a workload, in the form that the benchmark and the simulator both print.
 
 #include <iosfwd>
 #include <nlohmann/json.hpp>
