@@ -33,17 +33,12 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   // The sender had overwritten a payload before it had arrived.
   void handle_withdrawn(JobRank from, Seq seq);
 
-  // These are as in NodeEngine.
+  // These three add what only the runtime knows to NodeEngine's methods of the same names.
   void handle_message(Time now, JobRank from, protocol::Message message);
   void handle_damage(JobRank from);
-  void handle_sent(Time now, Seq seq) { engine_.handle_sent(now, seq); }
   bool poll(Time now);
-  bool help() { return engine_.help(); }
-  Time poll_timeout() const { return engine_.poll_timeout(); }
-  bool wakeup_pending() const { return engine_.wakeup_pending(); }
-  void tell_ranks_of_commit() { engine_.tell_ranks_of_commit(); }
-  bool busy() const { return engine_.busy(); }
-  void abort(std::string reason) { engine_.abort(std::move(reason)); }
+
+  engine::NodeEngine& engine() { return engine_; }
 
  private:
   engine::OpView* find(Seq seq) override;

@@ -39,16 +39,16 @@ net::Lane lane_of(Urgency urgency) {
 
 }  // namespace
 
-// Lasts until a payload has left the node.
-struct ProgressEngine::Shipment {
-  Shipment(ProgressEngine& by, const protocol::Envelope& envelope)
+// The transport drops this once a payload has left the node, which the next turn then reports.
+struct ProgressEngine::SendCompletion {
+  SendCompletion(ProgressEngine& by, const protocol::Envelope& envelope)
       : engine(by), id(envelope.comm), seq(envelope.message.seq) {}
-  Shipment(const Shipment&) = delete;
-  ~Shipment() {
+  SendCompletion(const SendCompletion&) = delete;
+  ~SendCompletion() {
     try {
-      engine.shipped_.emplace_back(id, seq);
+      engine.completed_sends_.emplace_back(id, seq);
     } catch (const std::bad_alloc&) {
-      engine.lost_a_shipment_ = true;
+      engine.lost_a_completion_ = true;
     }
   }
 
@@ -156,7 +156,7 @@ bool ProgressEngine::take_turn(Time now) {
 // A message may have been lost with the exception.
 void ProgressEngine::abort_all(const std::exception& error) noexcept {
   retry_on_bad_alloc([&] {
-    for (auto& [id, driver] : drivers_) driver->abort(describe(error));
+    for (auto& [id, driver] : drivers_) driver->engine().abort(describe(error));
   });
 }
 
@@ -165,15 +165,15 @@ void ProgressEngine::hand_back() { lease_.give_back(); }
 bool ProgressEngine::serve(Time now) {
   around_.watchdog.await_reading(monotonic_now());
   run_commands();
-  if (std::exchange(lost_a_shipment_, false)) throw std::bad_alloc();
-  bool news = !shipped_.empty();
-  for (const auto& [id, seq] : std::exchange(shipped_, {})) {
-    if (CommDriver* driver = find(id)) driver->handle_sent(now, seq);
+  if (std::exchange(lost_a_completion_, false)) throw std::bad_alloc();
+  bool news = !completed_sends_.empty();
+  for (const auto& [id, seq] : std::exchange(completed_sends_, {})) {
+    if (CommDriver* driver = find(id)) driver->engine().handle_sent(now, seq);
   }
   for (auto& [id, driver] : drivers_) news |= driver->poll(now);
   announce_commits();
   if (send_envelopes() || news) return true;
-  return std::ranges::any_of(drivers_, [](auto& entry) { return entry.second->help(); });
+  return std::ranges::any_of(drivers_, [](auto& entry) { return entry.second->engine().help(); });
 }
 
 // Answers leave before this returns, since the turn may now pass to a rank that is about to go.
@@ -193,7 +193,7 @@ bool ProgressEngine::exchange(Duration timeout) {
 Duration ProgressEngine::time_to_sleep(Time now) const {
   Time wake = now + (pacer_.has_envelopes() ? kLinkCheckPeriod : kLongestSleep);
   wake = std::min(wake, pacer_.poll_timeout());
-  for (const auto& [id, driver] : drivers_) wake = std::min(wake, driver->poll_timeout());
+  for (const auto& [id, driver] : drivers_) wake = std::min(wake, driver->engine().poll_timeout());
   return std::max(wake - now, 0ns);
 }
 
@@ -246,10 +246,11 @@ CommDriver* ProgressEngine::find(CommId id) {
 }
 
 void ProgressEngine::announce_commits() {
-  if (std::ranges::none_of(drivers_, [](auto& entry) { return entry.second->wakeup_pending(); }))
+  if (std::ranges::none_of(drivers_,
+                           [](auto& entry) { return entry.second->engine().wakeup_pending(); }))
     return;
   if (send_envelopes()) transport_->flush();
-  for (auto& [id, driver] : drivers_) driver->tell_ranks_of_commit();
+  for (auto& [id, driver] : drivers_) driver->engine().tell_ranks_of_commit();
 }
 
 bool ProgressEngine::send_envelopes() {
@@ -283,7 +284,7 @@ void ProgressEngine::send(const protocol::Envelope& envelope) {
     body = {{block.data, block.bytes},
             payload,
             &block.checksum,
-            std::make_shared<Shipment>(*this, envelope)};
+            std::make_shared<SendCompletion>(*this, envelope)};
   }
   transport_->send(envelope.to, lane_of(envelope.urgency), head_, std::move(body));
 }

@@ -55,7 +55,7 @@ class ProgressEngine final : net::Receiver {
     JobRank from;
     protocol::Message message;
   };
-  struct Shipment;
+  struct SendCompletion;
 
   net::Body place_body(JobRank from, ByteView head, uint64_t body_bytes) override;
   void on_frame(JobRank from, ByteView head, net::Body body) override;
@@ -98,8 +98,8 @@ class ProgressEngine final : net::Receiver {
   DriverLease lease_{engine::kDriverLease};
 
   // The rest belongs to whoever has the turn.
-  std::vector<std::pair<CommId, Seq>> shipped_;  // Payloads that have left the node.
-  bool lost_a_shipment_ = false;                 // For lack of memory.
+  std::vector<std::pair<CommId, Seq>> completed_sends_;  // Payloads that have left the node.
+  bool lost_a_completion_ = false;                       // For lack of memory.
   std::unique_ptr<net::Transport> transport_;
   protocol::Pacer pacer_;
   protocol::StallAges stall_ages_;
