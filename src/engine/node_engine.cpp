@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "engine/link_rules.hpp"
 #include "engine/packing_rules.hpp"
 
 namespace lc::engine {
@@ -43,10 +44,9 @@ bool NodeEngine::poll_entries(Time now) {
   const Seq before = entered_;
   while (OpView* view = node_.memory.find(entered_ + 1)) {
     watches_.push_back({++entered_, view});
-    participant_.set_sends_are_expensive(node_.pacer.sends_are_dear());
-    const bool slow_link =
-        node_.pacer.tunnelled() || node_.pacer.link_is_slow_for(view->operation());
-    participant().handle_entry(now, entered_, view->operation(), slow_link);
+    const LinkPolicy policy = link_policy(node_.pacer, view->operation());
+    participant_.set_sends_are_expensive(policy.asks_for_fewer_sends);
+    participant().handle_entry(now, entered_, view->operation(), policy.skips_stand_ins);
   }
   return entered_ != before;
 }
@@ -206,7 +206,7 @@ bool NodeEngine::should_pack(const ReduceTask& task) const {
   if (!task.final || task.kind != ReduceTask::Kind::kSum || !follows_arrivals(algorithm_))
     return false;
   const OpView& view = *node_.memory.find(task.seq);
-  return view.may_pack() && (node_.pacer.link_is_slow_for(view.operation()) ||
+  return view.may_pack() && (link_policy(node_.pacer, view.operation()).packs_everything ||
                              cores_are_spare(task, std::min(view.local_ranks(), node_.core_count)));
 }
 
@@ -256,7 +256,7 @@ void NodeEngine::pack_if_worthwhile(Message& message) {
 
   if (last_plain_.lock() != message.payload) {
     const bool worthwhile =
-        node_.pacer.link_is_slow_for(message.operation) ||
+        link_policy(node_.pacer, message.operation).packs_everything ||
         (follows_arrivals(algorithm_) && node_.cores.seem_mostly_zeros(message.payload));
     last_packed_ = worthwhile ? node_.cores.pack(message.payload) : nullptr;
     last_plain_ = message.payload;

@@ -58,14 +58,15 @@ Participant::Active* Participant::find(Seq seq) {
   return entry == active_.end() ? nullptr : &entry->second;
 }
 
-void Participant::handle_entry(Time now, Seq seq, const Operation& operation, bool slow_link) {
+void Participant::handle_entry(Time now, Seq seq, const Operation& operation,
+                               bool skips_stand_ins) {
   LC_CHECK(seq == ledger_.committed() + active_.size() + 1);
   Active& active =
       active_.emplace(seq, Active{OpContext(layout_, self_, io_, seq, operation)}).first->second;
   if (options_.deadline > Duration::zero()) active.overdue = now + options_.deadline;
   if (options_.stats) active.next_status_query = now + kStatusQueryPeriod;
   if (is_scheduled(options_.algorithm, operation)) {
-    active.schedule = make_schedule(options_.algorithm, active.context, slow_link);
+    active.schedule = make_schedule(options_.algorithm, active.context, skips_stand_ins);
   } else if (operation.call.kind == Kind::kHalo) {
     active.halo.emplace(active.context);
   } else if (operation.plan.straggler != Plan::kNoStraggler) {

@@ -45,8 +45,8 @@ class Participant {
 
   Participant(const Layout& layout, NodeId self, Ledger& ledger, NodeIo& io, Options options);
 
-  // Nodes need not agree on `slow_link`, which means that bytes or messages are expensive.
-  void handle_entry(Time now, Seq seq, const Operation& operation, bool slow_link = false);
+  // Nodes need not agree on `skips_stand_ins`: see engine/link_rules.hpp.
+  void handle_entry(Time now, Seq seq, const Operation& operation, bool skips_stand_ins = false);
   void handle_halo(Time now, Seq seq, Rank rank, const HaloLists& lists);
   void handle_local(Time now, Seq seq, uint32_t piece, Addend addend);
   // While this holds, the driver may pass on what FoldBoard::take_ahead gives it.

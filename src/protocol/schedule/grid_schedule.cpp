@@ -15,7 +15,7 @@ constexpr uint32_t kLeastRoundsForShortcuts = 8;
 constexpr uint32_t kMostNodesInFullMesh = 64;
 }  // namespace
 
-GridSchedule::GridSchedule(OpContext& context, bool adaptive, bool slow_link)
+GridSchedule::GridSchedule(OpContext& context, bool adaptive, bool skips_stand_ins)
     : context_(context),
       adaptive_(adaptive),
       grid_(context.layout().node_count(), context.operation().plan),
@@ -30,7 +30,7 @@ GridSchedule::GridSchedule(OpContext& context, bool adaptive, bool slow_link)
     result_awaited_.push_back(operation.sinks(piece, context.layout()).contains(context.self()));
     results_missing_ += result_awaited_.back();
   }
-  const bool announces = adaptive && operation.plan.stand_ins && !slow_link;
+  const bool announces = adaptive && operation.plan.stand_ins && !skips_stand_ins;
   // Each node announces itself in a different order, or all would release their held pieces to the
   // same owner at once.
   for (uint32_t i = 0; i < row_nodes_.size(); ++i) {

@@ -47,7 +47,7 @@ namespace lc::protocol {
 
 class GridSchedule final : public Schedule {
  public:
-  GridSchedule(OpContext& context, bool adaptive, bool slow_link);
+  GridSchedule(OpContext& context, bool adaptive, bool skips_stand_ins);
 
   void handle_local(uint32_t piece, Addend addend) override;
   bool wants_ahead() const override;

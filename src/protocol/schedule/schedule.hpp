@@ -41,6 +41,7 @@ class Schedule {
   virtual bool finished() const = 0;
 };
 
-std::unique_ptr<Schedule> make_schedule(Algorithm algorithm, OpContext& context, bool slow_link);
+std::unique_ptr<Schedule> make_schedule(Algorithm algorithm, OpContext& context,
+                                        bool skips_stand_ins);
 
 }  // namespace lc::protocol
