@@ -85,4 +85,5 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [And machines whose cores carry packets?](tunnelled-machines.md) | It models their network stack and their freezes. Its prediction for 256 machines missed. |
 | [How does a program become a workload?](traces.md) | Each rank times its own compute, so no clocks are compared. |
 | [How to say who is late?](status.md) | The figures ride on the agreement, and are read from outside the job. |
+| [How should the code be laid out and named?](layout-and-names.md) | The library apart from its tools, and the field's own words. The page lists the old names. |
 | [How does CI stay under 15 minutes?](ci-time.md) | Lint runs at idle priority beside the fault tests. |
