@@ -4,9 +4,9 @@
    commit.pml shows that a certain error never stands beside a success. That leaves the errors in
    doubt, of ranks that gave up while a quorum was paused. Here one rank of that quorum has OPS calls
    in flight, which commit at any time, and asks for them in any order. It is paused once, between
-   any two steps of its own or of its control thread. The others may then give up on any call that
+   any two steps of its own or of its watchdog thread. The others may then give up on any call that
    they have not seen commit. Time enters in one place: a pause that is long enough for that makes
-   the control thread's last reading stale.
+   the watchdog thread's last reading stale.
 
    Checked: the rank succeeds at such a call only if the pause struck between its look at the clock
    and its return from that call, or from a later one. BUG_NO_EXCEPTION shows that this one case

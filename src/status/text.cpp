@@ -110,8 +110,9 @@ std::string describe_network(const Report& report) {
   }
   for (const auto& choice : report.choices) text += describe_choice(choice);
   if (report.late_threshold == 0s) return text;
-  return text + fmt::format("  Patience: a node counts as late after {}, the measured round trip\n",
-                            show(report.late_threshold));
+  return text +
+         fmt::format("  Late threshold: a node counts as late after {}, the measured round trip\n",
+                     show(report.late_threshold));
 }
 
 std::string describe(const Report& report, Occasion occasion) {

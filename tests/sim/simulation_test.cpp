@@ -101,7 +101,7 @@ TEST(Simulation, ARankThatLeavesEarlyDoesNotTakeTheEngineWithIt) {
   scenario.warmup_steps = 2;
   for (const uint32_t piece_bytes : {8 * kKiB, 16 * kKiB, 32 * kKiB}) {
     scenario.choices.tuning = {.piece_bytes = piece_bytes, .row_nodes = 8};
-    EXPECT_LT(figure(scenario, "exposed_patience_us"), 1) << piece_bytes;
+    EXPECT_LT(figure(scenario, "exposed_timer_us"), 1) << piece_bytes;
   }
 }
 

@@ -47,10 +47,11 @@ void add_choice_options(CLI::App& command, sim::Choices& choices) {
   command.add_option("--tree-radix", choices.tuning.tree_radix, "Of the tree of reports [16]")
       ->check(radix)
       ->group(kChoicesGroup);
-  add_time(command, "--patience-us", choices.late_threshold,
+  add_time(command, "--late-threshold-us", choices.late_threshold,
            "Silence taken for lateness [a round trip]")
       ->group(kChoicesGroup);
-  add_time(command, "--fold-patience-us", choices.early_fold_delay, "The same, within a node [10]")
+  add_time(command, "--early-fold-delay-us", choices.early_fold_delay,
+           "The same, within a node [10]")
       ->group(kChoicesGroup);
 }
 

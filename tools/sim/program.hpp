@@ -24,7 +24,6 @@ class Program {
 
   Program(const workload::Workload& workload, const protocol::Layout& layout, bool shared_result);
 
-  size_t operations_in_step() const { return entries_.size(); }
   uint32_t step_of(Seq seq) const { return (seq - 1) / entries_.size(); }
   const Entry& operator[](Seq seq) const { return entries_[(seq - 1) % entries_.size()]; }
   bool starts_step(Seq seq) const { return (seq - 1) % entries_.size() == 0; }

@@ -330,7 +330,7 @@ void SimEngine::set_alarm(Time due) {
   if (due >= alarm_) return;
   alarm_ = due;
   world_.events.schedule<&SimEngine::on_alarm>(node_.id, this, 0,
-                                               Leg{alarm_, Stage::kPatience, node_.id});
+                                               Leg{alarm_, Stage::kTimer, node_.id});
 }
 
 void SimEngine::on_alarm(uint32_t /*unused*/) {

@@ -93,8 +93,7 @@ void SimRanks::set_alarm() {
   const Time due = node_.memory.early_due();
   if (due <= world_.now() || due >= alarm_) return;
   alarm_ = due;
-  world_.events.schedule<&SimRanks::on_alarm>(node_.id, this, 0,
-                                              Leg{due, Stage::kPatience, node_.id});
+  world_.events.schedule<&SimRanks::on_alarm>(node_.id, this, 0, Leg{due, Stage::kTimer, node_.id});
 }
 
 void SimRanks::on_alarm(uint32_t /*unused*/) {

@@ -139,7 +139,7 @@ class Simulation final : Fabric::Listener {
       const NodeId node = world_.layout.node_of(rank);
       world_.events.schedule<&Simulation::on_suspend>(
           node, this, std::make_unique<Suspension>(Suspension{rank, fault.end}),
-          Leg{fault.start, Stage::kPatience, node});
+          Leg{fault.start, Stage::kTimer, node});
     }
   }
 

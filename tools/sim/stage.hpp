@@ -19,12 +19,12 @@ enum class Stage : uint8_t {
   kLatency,       // Payloads on their way.
   kControl,       // Messages without a payload, on cores and on their way.
   kControlQueue,  // The same, in switch ports.
-  kPatience,      // Waiting for a timer.
+  kTimer,         // Waiting for a timer.
 };
 
 inline constexpr auto kStageNames = std::to_array<std::string_view>(
     {"compute", "copy", "fold", "sum", "handoff", "message_cpu", "link", "queue", "latency",
-     "control", "control_queue", "patience"});
+     "control", "control_queue", "timer"});
 
 inline std::string_view name_of(Stage stage) { return kStageNames[static_cast<size_t>(stage)]; }
 

@@ -68,7 +68,7 @@ void Watchdogs::wake_at(Watchdog& watchdog, Time time) {
   watchdog.alarm = time;
   const NodeId node = world_.layout.node_of(watchdog.rank);
   world_.events.schedule<&Watchdogs::on_alarm>(node, this, watchdog.rank,
-                                               Leg{time, Stage::kPatience, node});
+                                               Leg{time, Stage::kTimer, node});
 }
 
 void Watchdogs::on_alarm(Rank rank) {

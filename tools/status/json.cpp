@@ -86,7 +86,7 @@ Json of_report(const Report& report) {
           {"late_hosts", array_of(report.late_hosts, of_host)},
           {"queues", array_of(report.queues, of_host)},
           {"damaged_links", array_of(report.damaged_links, of_link)},
-          {"patience_s", seconds(report.late_threshold)},
+          {"late_threshold_s", seconds(report.late_threshold)},
           {"plans", array_of(report.choices, of_choice)}};
 }
 
