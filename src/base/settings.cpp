@@ -4,9 +4,9 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <numeric>
 #include <variant>
 
+#include "base/edit_distance.hpp"
 #include "base/environment.hpp"
 #include "base/error.hpp"
 
@@ -98,21 +98,6 @@ std::string show(bool flag) { return flag ? "1" : "0"; }
 std::string show(uint64_t number) { return fmt::to_string(number); }
 std::string show(Duration time) {
   return fmt::format("{}s", std::chrono::duration<double>(time).count());
-}
-
-// Levenshtein's distance, one row of the table at a time.
-size_t edit_distance(std::string_view a, std::string_view b) {
-  std::vector<size_t> row(b.size() + 1);
-  std::iota(row.begin(), row.end(), 0);
-  for (const char letter : a) {
-    size_t diagonal = row[0]++;
-    for (size_t j = 1; j < row.size(); ++j) {
-      const size_t replace = diagonal + (letter != b[j - 1] ? 1 : 0);
-      diagonal = row[j];
-      row[j] = std::min({replace, row[j] + 1, row[j - 1] + 1});
-    }
-  }
-  return row.back();
 }
 
 void warn_if_unknown(std::string_view name) {

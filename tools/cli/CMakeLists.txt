@@ -9,7 +9,6 @@ add_executable(latecomer_cli
   run_command.cpp
   sim_command.cpp
   sim_options.cpp
-  spelling.cpp
   status_command.cpp
   sweep_command.cpp
   workload_command.cpp

@@ -1,16 +1,31 @@
 #include <fmt/core.h>
 
+#include "base/edit_distance.hpp"
+#include "base/error.hpp"
 #include "cli/commands.hpp"
-#include "cli/spelling.hpp"
 
 namespace {
+
+// Throws unless `word` is a subcommand, and suggests the one that is spelt most like it.
+void require_command(const CLI::App& app, const std::string& word) {
+  constexpr size_t kMostTypos = 2;  // Two letters that have changed places count as two.
+  const auto typos = [&](const CLI::App* command) {
+    return lc::edit_distance(word, command->get_name());
+  };
+  const CLI::App* nearest = std::ranges::min(app.get_subcommands({}), {}, typos);
+  if (typos(nearest) == 0) return;
+  const std::string advice = typos(nearest) <= kMostTypos
+                                 ? fmt::format("Did you mean '{}'?", nearest->get_name())
+                                 : "`latecomer help` lists them.";
+  throw lc::Error(LC_ERR_ARGUMENT, fmt::format("'{}' is not a command. {}", word, advice));
+}
 
 void add_help_command(CLI::App& app) {
   auto topic = std::make_shared<std::string>();
   CLI::App& command = *app.add_subcommand("help", "Describe a command and its options");
   command.add_option("COMMAND", *topic);
   command.callback([&app, topic] {
-    if (!topic->empty()) lc::cli::require_command(app, *topic);
+    if (!topic->empty()) require_command(app, *topic);
     const CLI::App* subject = topic->empty() ? &app : app.get_subcommand(*topic);
     // App::help would describe the command that is running, which is this one.
     fmt::print("{}", app.get_formatter()->make_help(
@@ -52,7 +67,7 @@ int main(int argc, char** argv) {
     return EXIT_FAILURE;
   }
   try {
-    if (argv[1][0] != '-') lc::cli::require_command(app, argv[1]);
+    if (argv[1][0] != '-') require_command(app, argv[1]);
     app.parse(argc, with_np_as_n(std::span(argv, argc)).data());
   } catch (const CLI::ParseError& error) {
     return app.exit(error);
