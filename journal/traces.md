@@ -30,6 +30,11 @@ Two guesses failed, each on the first program that it met.
    empty, with a `compute_us` of 1.9. Now a call that follows within a tenth of a long gap (the 90th percentile, on rank 0) joins the step
    before. The same trace gives 400 steps, 128,000 bytes and 267 us. A program that makes ten or more such calls a step will still be cut too finely.
 
+## Order and buffers
+At first every recording was played overlapped and on library buffers, the defaults. That predicted a gain which a blocking program would never see. Each
+row now names the call as the C API does (`allreduce`, `iallreduce_shared`), and the main allreduce in the middle of the run decides. A program that starts
+a request and waits for it at once still counts as overlapped, and one that uses `lc_alloc` without a shared result as private.
+
 ## Where the workload is made
 Not in the library, which would need a gather at exit and would lose everything in a crash. Ranks write their own files in whole rows, and
 whatever reads a workload also reads those. Switched off, the trace costs a call a few tests of a null pointer.
