@@ -18,7 +18,7 @@ using Kinds = std::vector<DataKind>;
 constexpr sum::Reduction kPlain{.exact = false};
 constexpr sum::Reduction kFloat32{LC_FLOAT32};
 
-const std::vector<Shape> kShapes{
+const std::vector<CallShape> kShapes{
     {2, 0, 0, Form::kRaw, kPlain},
     {8, 0, 0, Form::kRaw, kPlain},
     {16, 0, 0, Form::kRaw, kPlain},
@@ -45,7 +45,7 @@ const std::vector<Shape> kShapes{
     {.partials = 8, .out_form = Form::kPartial, .zeros = true},
 };
 
-std::string describe(const Shape& shape) {
+std::string describe(const CallShape& shape) {
   if (shape.task != Task::kCombine)
     return shape.task == Task::kUnpack ? "unpack" : shape.zeros ? "pack, zeros" : "pack";
   std::vector<std::string> operands;
@@ -78,7 +78,7 @@ void print_shapes(const Kinds& kinds) {
     fmt::print("{:50}{:>8}{:>8}{:>8}{:>8}{:>8}{:>8}\n", "(us for 4 MiB an operand)", "us", "memcpy",
                "copies", "us", "memcpy", "copies");
     KernelTimer timer(kind);
-    for (const Shape& shape : kShapes) {
+    for (const CallShape& shape : kShapes) {
       fmt::print("{:50}", describe(shape));
       for (const Regime regime : {kOutOfCache, kInCache}) {
         const Timing timing = timer.time(shape, regime);
@@ -98,8 +98,8 @@ void print_latencies(const Kinds& kinds) {
     fmt::print("\n{:50}{:>7}\n", fmt::format("{}: ns a call in cache, by elements", name_of(kind)),
                fmt::join(kCounts, ""));
     KernelTimer timer(kind);
-    for (const Shape& shape : {Shape{16}, Shape{16, 0, 0, Form::kPartial},
-                               Shape{0, 2, 8, Form::kPartial}, Shape{0, 16, 8}}) {
+    for (const CallShape& shape : {CallShape{16}, CallShape{16, 0, 0, Form::kPartial},
+                                   CallShape{0, 2, 8, Form::kPartial}, CallShape{0, 16, 8}}) {
       fmt::print("{:50}", describe(shape));
       for (const size_t count : kCounts)
         fmt::print("{:7.0f}", timer.time(shape, {count, 32 * kKiB}).call_ns);

@@ -107,7 +107,7 @@ struct BoundSums {
 };
 
 // Gloo's allreduces always block, so overlapped order can only keep the halo in flight.
-class GlooExchange final : public Exchange {
+class GlooExchange final : public StepExchange {
  public:
   GlooExchange(const Context& context, const ExchangePlan& plan, BoundSums& sums)
       : plan_(plan), rank_(context->rank), sums_(sums) {
@@ -185,7 +185,7 @@ class GlooCollectives final : public Collectives {
   NodeId node() const override { return node_; }
   bool sums_exactly() const override { return false; }
 
-  std::unique_ptr<Exchange> prepare(const ExchangePlan& plan) override {
+  std::unique_ptr<StepExchange> prepare(const ExchangePlan& plan) override {
     return std::make_unique<GlooExchange>(
         context_, plan, sums_.emplace_back(context_, algorithm_, plan.vector_count));
   }

@@ -24,7 +24,7 @@ int mpi_count(size_t count) {
   return static_cast<int>(count);
 }
 
-class MpiExchange final : public Exchange {
+class MpiExchange final : public StepExchange {
  public:
   MpiExchange(const ExchangePlan& plan, bool in_place)
       : plan_(plan), in_place_(in_place), vector_(plan.vector_count, in_place) {}
@@ -105,7 +105,7 @@ class MpiCollectives final : public Collectives {
   NodeId node() const override { return first_rank_of_node_; }
   bool sums_exactly() const override { return false; }
 
-  std::unique_ptr<Exchange> prepare(const ExchangePlan& plan) override {
+  std::unique_ptr<StepExchange> prepare(const ExchangePlan& plan) override {
     return std::make_unique<MpiExchange>(plan, in_place_);
   }
 

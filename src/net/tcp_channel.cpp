@@ -83,8 +83,9 @@ void TcpChannel::attach(Poller& poller, Fd socket, bool relayed, Time now) {
 
 void TcpChannel::disconnect(Time now) {
   if (!connected()) return;
-  fruitless_ = data_unacknowledged() || parser_.broken() ? fruitless() : Fruitless{};
-  if (fruitless_.connections++ == 0) fruitless_.since = now;
+  failed_attempts_ =
+      data_unacknowledged() || parser_.broken() ? failed_attempts() : FailedAttempts{};
+  if (failed_attempts_.connections++ == 0) failed_attempts_.since = now;
   data_moved_then_ = data_moved();
   reset_on_close(socket());
   connection_.reset();

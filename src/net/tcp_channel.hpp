@@ -57,12 +57,12 @@ class TcpChannel {
   bool beyond_repair() const { return parser_.refused() || malformed_; }
 
   // Connections in a row that have carried no data although there was some, and since when.
-  struct Fruitless {
+  struct FailedAttempts {
     uint32_t connections = 0;
     Time since{};
   };
-  Fruitless fruitless() const {
-    return data_moved() == data_moved_then_ ? fruitless_ : Fruitless{};
+  FailedAttempts failed_attempts() const {
+    return data_moved() == data_moved_then_ ? failed_attempts_ : FailedAttempts{};
   }
 
   // As Transport::departing_bytes. Nothing once all that was queued has left the machine.
@@ -115,7 +115,7 @@ class TcpChannel {
   uint64_t untold_bytes_ = 0;
   bool acknowledgement_is_old_ = false;
 
-  Fruitless fruitless_;
+  FailedAttempts failed_attempts_;
   uint64_t data_moved_then_ = 0;
   bool needs_checks_ = false;
   StallClock clock_;

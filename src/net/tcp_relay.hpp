@@ -12,7 +12,7 @@ namespace lc::net {
 
 class TcpRelay {
  public:
-  // `dead_path_timeout` ends a tunnel that its users could not close.
+  // `dead_path_timeout` ends a relayed connection that its users could not close.
   explicit TcpRelay(Duration dead_path_timeout) : dead_path_timeout_(dead_path_timeout) {}
 
   // `target` may still be connecting.
@@ -22,7 +22,7 @@ class TcpRelay {
   void advance();
 
  private:
-  // The two ends of a tunnel have tags that differ in the lowest bit.
+  // The two ends of a relayed connection have tags that differ in the lowest bit.
   struct End {
     End(Poller& poller, Fd fd, uint64_t tag) : socket(poller, std::move(fd), tag) {}
 

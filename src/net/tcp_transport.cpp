@@ -328,11 +328,11 @@ void TcpTransport::replace_ended(Receiver& receiver) {
 
 // Where a path lets handshakes pass and loses or damages all else, no connection will help.
 void TcpTransport::replace(Channel& channel, Time now, TcpDialer::Cause cause) {
-  const TcpChannel::Fruitless fruitless = channel.fruitless();
-  cause.recurring = fruitless.connections >= kRecurringFailures;
-  const bool hopeless = cause.recurring && now - fruitless.since >= time_limit(now);
+  const TcpChannel::FailedAttempts failed_attempts = channel.failed_attempts();
+  cause.recurring = failed_attempts.connections >= kRecurringFailures;
+  const bool hopeless = cause.recurring && now - failed_attempts.since >= time_limit(now);
   if (!hopeless && !channel.beyond_repair()) {
-    cause.delay = delay_after(fruitless.connections);
+    cause.delay = delay_after(failed_attempts.connections);
     return dialer_.handle_down(channel.id(), now, std::move(cause));
   }
   const JobRank peer = channel.id().peer;

@@ -232,7 +232,7 @@ void CommDriver::record(std::string_view direction, NodeId peer, const Message& 
         if constexpr (requires { topic.ranks; }) event.ranks = topic.ranks;
         if constexpr (requires { topic.delegated; }) what += topic.delegated ? "_delegated" : "";
         if constexpr (requires { topic.route; }) {
-          what += topic.route == protocol::Route::kToWitness ? "_to_witness" : "";
+          what += topic.route == protocol::ReportRoute::kToWitness ? "_to_witness" : "";
         }
       },
       message.topic);

@@ -76,7 +76,7 @@ class Communicator {
   template <typename Done>
   bool confirm_at_once(Done done);
   bool takes_over_engine();
-  Effort effort_of_driver();
+  Effort scope_of_driver();
   void watch_only_operation();
   template <typename Done>
   void poll_briefly(Done done);

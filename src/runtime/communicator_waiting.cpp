@@ -108,7 +108,7 @@ void Communicator::work_until(Done done, bool may_spin) {
   bool finished = false;
   const auto step = [&](Time now) {
     const std::lock_guard lock(mutex_);
-    const Effort effort = drives ? effort_of_driver() : Effort::kWholeNode;
+    const Effort effort = drives ? scope_of_driver() : Effort::kWholeNode;
     int tasks = 0;
     while (tasks < most_tasks && !done() && progress(now, effort)) ++tasks;
     const bool advanced = tasks > 0;
@@ -154,7 +154,7 @@ bool Communicator::takes_over_engine() {
   return false;
 }
 
-Communicator::Effort Communicator::effort_of_driver() {
+Communicator::Effort Communicator::scope_of_driver() {
   return engine::spares_driver(memory_.header().awake) ? Effort::kOwnResults : Effort::kWholeNode;
 }
 

@@ -38,7 +38,7 @@ class ProgressEngine final : net::Receiver {
   void attach(std::shared_ptr<const Group> group);
   void detach(CommId id);
 
-  // A rank of this process that is waiting anyway takes a turn in the thread's stead, which saves
+  // A rank of this process that is waiting anyway takes a turn instead of the thread, which saves
   // two switches between threads for every message. Returns whether anything happened.
   bool take_turn(Time now);
   // The thread resumes by itself soon after the last such turn. This makes it resume at once.

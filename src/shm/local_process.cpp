@@ -13,7 +13,7 @@ LocalProcess::LocalProcess(Fd heap_file, Fd doorbell, Mapping::Access access)
 
 void LocalProcess::wake_engine() {
   if (!engine_asleep_->load() || !engine_asleep_->exchange(false)) return;
-  // A full pipe is already ringing, so the outcome does not matter.
+  // A full pipe wakes the engine anyway, so the outcome does not matter.
   [[maybe_unused]] const ssize_t written = ::write(doorbell_.get(), "", 1);
 }
 

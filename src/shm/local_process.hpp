@@ -19,7 +19,7 @@ class LocalProcess {
 
   // Call after storing the change. Costs one load while the engine is awake.
   void wake_engine();
-  // By the engine, which must look for news once more after saying that it will sleep.
+  // By the engine, which must look for work once more after saying that it will sleep.
   void set_engine_asleep(bool asleep) { engine_asleep_->store(asleep); }
   void drain_doorbell();
 

@@ -19,7 +19,7 @@ class ExitSummary {
  private:
   bool wanted_;
   std::mutex mutex_;
-  std::vector<Report> reports_;
+  std::vector<CommReport> reports_;
 };
 
 }  // namespace lc::status

@@ -47,7 +47,7 @@ std::vector<DamagedLink> by_link(const HeavyHitters& table, const Directory& dir
   return list;
 }
 
-void add_stats(Report& report, std::span<const NodeView> views) {
+void add_stats(CommReport& report, std::span<const NodeView> views) {
   const protocol::CommStats stats = views.front().stats();
   report.waited = stats.waited;
   report.late_threshold = stats.late_threshold;
@@ -61,7 +61,7 @@ void add_stats(Report& report, std::span<const NodeView> views) {
                        [](const auto& choice) { return choice.trials[0].samples > 0; });
 }
 
-void add_late_counts(Report& report, std::span<const NodeView> views) {
+void add_late_counts(CommReport& report, std::span<const NodeView> views) {
   const std::vector<shm::LateCount> counts = views.front().late_counts();
   for (size_t index = 0; index < counts.size(); ++index) {
     const Rank rank = views.front().directory().locals[index].rank;
@@ -104,7 +104,7 @@ std::optional<Wait> find_wait(std::span<const NodeView> views, Seq seq, Time now
   return wait;
 }
 
-void add_present(Report& report, std::span<const NodeView> views, Time now) {
+void add_present(CommReport& report, std::span<const NodeView> views, Time now) {
   for (const NodeView& view : views) {
     const NodeView::Progress progress = view.progress();
     report.operations = std::max(report.operations, progress.committed);
@@ -124,14 +124,14 @@ void add_present(Report& report, std::span<const NodeView> views, Time now) {
 
 }  // namespace
 
-Report make_report(std::span<const NodeView> views, Time now) {
+CommReport make_report(std::span<const NodeView> views, Time now) {
   const Directory& directory = views.front().directory();
-  Report report{.job_ranks = directory.head.job_ranks,
-                .comm = directory.head.comm,
-                .ranks = static_cast<uint32_t>(directory.members.size()),
-                .nodes = static_cast<uint32_t>(directory.hosts.size()),
-                .pid = directory.locals.front().pid,
-                .age = now - directory.head.created};
+  CommReport report{.job_ranks = directory.head.job_ranks,
+                    .comm = directory.head.comm,
+                    .ranks = static_cast<uint32_t>(directory.members.size()),
+                    .nodes = static_cast<uint32_t>(directory.hosts.size()),
+                    .pid = directory.locals.front().pid,
+                    .age = now - directory.head.created};
   add_present(report, views, now);
   if (report.nodes == 1) {
     add_late_counts(report, views);

@@ -40,7 +40,7 @@ struct Wait {
   bool complete;  // No other rank is absent.
 };
 
-struct Report {
+struct CommReport {
   uint64_t job_ranks;
   CommId comm;
   uint32_t ranks;
@@ -65,6 +65,6 @@ struct Report {
 };
 
 // `views` are of one communicator. There are several if the machine has been split into nodes.
-Report make_report(std::span<const NodeView> views, Time now);
+CommReport make_report(std::span<const NodeView> views, Time now);
 
 }  // namespace lc::status

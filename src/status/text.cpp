@@ -51,19 +51,20 @@ std::string describe_wait(const Wait& wait) {
   return text;
 }
 
-std::string describe_present(const Report& report) {
+std::string describe_present(const CommReport& report) {
   if (report.wait) return describe_wait(*report.wait);
   return fmt::format("  Now: no rank here is in a collective; the last was entered {} ago\n",
                      show(report.since_last_entry));
 }
 
-std::string share_of(Duration time, const Report& report) {
+std::string share_of(Duration time, const CommReport& report) {
   return fmt::format("{:.1f}%", 100.0 * time.count() / std::max(report.age, 1ns).count());
 }
 
 // `costs_in` is null unless the totals are time that the job has lost.
 template <typename Scored>
-std::string table(std::string_view title, const std::vector<Scored>& rows, const Report* costs_in) {
+std::string table(std::string_view title, const std::vector<Scored>& rows,
+                  const CommReport* costs_in) {
   constexpr std::string_view kLine = "  {:<40} {:>9} {:>9} {:>9} {:>9} {:>6}";
   const auto line = [&](const auto&... cells) {
     const std::string text = fmt::format(fmt::runtime(kLine), cells...);
@@ -100,7 +101,7 @@ std::string describe_choice(const protocol::CommStats::Choice& choice) {
   return text;
 }
 
-std::string describe_network(const Report& report) {
+std::string describe_network(const CommReport& report) {
   std::string text = table("Longest queue, on the link into", report.queues, nullptr);
   if (report.queues.empty()) text = "  No link has queued.\n";
   for (const DamagedLink& link : report.damaged_links) {
@@ -115,7 +116,7 @@ std::string describe_network(const Report& report) {
                      show(report.late_threshold));
 }
 
-std::string describe(const Report& report, Occasion occasion) {
+std::string describe(const CommReport& report, Occasion occasion) {
   std::string text = fmt::format(
       "{}: {} on {}, {} in {}{}\n",
       report.comm == kWorld ? "World" : fmt::format("Communicator {:016x}", report.comm),
@@ -131,12 +132,12 @@ std::string describe(const Report& report, Occasion occasion) {
 
 }  // namespace
 
-void keep_busiest(std::vector<Report>& reports) {
-  std::ranges::stable_sort(reports, std::greater(), &Report::operations);
+void keep_busiest(std::vector<CommReport>& reports) {
+  std::ranges::stable_sort(reports, std::greater(), &CommReport::operations);
   if (reports.size() > kMostCommunicators) reports.resize(kMostCommunicators);
 }
 
-std::string to_text(std::vector<Report> reports, Occasion occasion) {
+std::string to_text(std::vector<CommReport> reports, Occasion occasion) {
   const std::string ranks = count_of(reports.front().job_ranks, "rank");
   std::string text = occasion == Occasion::kExit
                          ? fmt::format("latecomer: summary of a job of {}\n", ranks)
@@ -146,11 +147,11 @@ std::string to_text(std::vector<Report> reports, Occasion occasion) {
   const auto stuck = std::ranges::stable_partition(reports, [&](auto& some) {
     return occasion == Occasion::kExit || !some.wait || some.wait->so_far < 1s;
   });
-  std::vector<Report> shown(stuck.begin(), stuck.end());
+  std::vector<CommReport> shown(stuck.begin(), stuck.end());
   reports.erase(stuck.begin(), stuck.end());
   keep_busiest(reports);
   shown.insert(shown.end(), reports.begin(), reports.end());
-  for (const Report& report : shown) text += describe(report, occasion);
+  for (const CommReport& report : shown) text += describe(report, occasion);
   if (shown.size() < all)
     text += fmt::format("And {} more, with fewer operations.\n", all - shown.size());
   return text;

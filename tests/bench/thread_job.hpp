@@ -51,7 +51,7 @@ class ThreadRank final : public Collectives {
   NodeId node() const override { return rank_ / 2; }
   bool sums_exactly() const override { return board_.job.claims_exact; }
 
-  std::unique_ptr<Exchange> prepare(const ExchangePlan& plan) override {
+  std::unique_ptr<StepExchange> prepare(const ExchangePlan& plan) override {
     return std::make_unique<ThreadExchange>(*this, plan);
   }
 
@@ -77,7 +77,7 @@ class ThreadRank final : public Collectives {
   }
 
   // The 8-byte value travels as one more element of the vector.
-  class ThreadExchange final : public Exchange {
+  class ThreadExchange final : public StepExchange {
    public:
     ThreadExchange(ThreadRank& self, const ExchangePlan& plan)
         : self_(self), plan_(plan), in_(plan.vector_count + 1), out_(in_.size()) {}

@@ -31,7 +31,7 @@ TEST_P(AnyNodeCount, ANodeTalksToFewOthers) {
   std::vector<std::set<NodeId>> peers(nodes);
   for (NodeId node = 0; node < nodes; ++node) {
     for (uint32_t piece = 0; piece < operation.piece_count(); ++piece) {
-      const Group subtree = grid.subtree(node, piece);
+      const NodeGroup subtree = grid.subtree(node, piece);
       ASSERT_EQ(grid.owner(subtree, piece), node);
       if (subtree == grid.hierarchy().top()) continue;
       const NodeId above = grid.owner(grid.hierarchy().parent(subtree), piece);

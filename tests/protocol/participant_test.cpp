@@ -106,14 +106,15 @@ TEST_P(OneLate, ItsSmallValueGoesStraightToTheWitnesses) {
   const NodeId witness = cluster_.layout().witnesses().back();
   uint32_t ranks_there_early = 0;
   count<Report>([&](const auto& sent, const Report& report) {
-    const bool reliable = sent.urgency == Urgency::kControl && report.route == Route::kToWitness;
+    const bool reliable =
+        sent.urgency == Urgency::kControl && report.route == ReportRoute::kToWitness;
     if (sent.at < kLate && sent.to == witness && reliable) ranks_there_early += report.ranks;
     return true;
   });
   EXPECT_EQ(ranks_there_early, 126);
   EXPECT_EQ(count<Report>([&](const auto& sent, const Report& report) {
               return sent.at == kLate && sent.from == late() && sent.to == witness &&
-                     report.route == Route::kToWitness && report.ranks == 2;
+                     report.route == ReportRoute::kToWitness && report.ranks == 2;
             }),
             1);
 }

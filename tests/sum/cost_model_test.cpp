@@ -9,7 +9,7 @@ using sum::Form;
 
 TEST(CostModel, FittingRecoversTheCostsBehindObservations) {
   const CostModel truth{0.7, 0.2, 0.05, 0.9, 0.4, 0.1, 0.6, 0.8};
-  std::vector<Observation> observations;
+  std::vector<TimedCall> observations;
   for (const size_t raws : {0, 1, 8}) {
     for (const size_t partials : {1, 16}) {
       for (const double width : {4.0, 17.0}) {
@@ -28,7 +28,7 @@ TEST(CostModel, FittingRecoversTheCostsBehindObservations) {
 }
 
 TEST(CostModel, NoCostIsNegative) {
-  const std::array observations{Observation{{.raws = 1}, 1}, Observation{{.raws = 2}, 5}};
+  const std::array observations{TimedCall{{.raws = 1}, 1}, TimedCall{{.raws = 2}, 5}};
   EXPECT_EQ(fit_costs(observations).raw_output, 0);
 }
 

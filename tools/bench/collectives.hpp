@@ -36,9 +36,9 @@ struct Sums {
 };
 
 // The exchange that ends a step, with the buffers of its vector.
-class Exchange {
+class StepExchange {
  public:
-  virtual ~Exchange() = default;
+  virtual ~StepExchange() = default;
 
   // Where to write the next vector. The sums of the step before stay intact meanwhile.
   virtual std::span<double> input() = 0;
@@ -64,7 +64,7 @@ class Collectives {
   virtual bool sums_exactly() const = 0;
 
   // Collective.
-  virtual std::unique_ptr<Exchange> prepare(const ExchangePlan& plan) = 0;
+  virtual std::unique_ptr<StepExchange> prepare(const ExchangePlan& plan) = 0;
   // An allreduce in place. All of the player's bookkeeping goes through it, outside the timing.
   virtual void combine(std::span<int64_t> values, Combine how) = 0;
 

@@ -11,7 +11,7 @@ using latecomer::Communicator;
 using latecomer::Request;
 using workload::Buffers;
 
-class LibraryExchange final : public Exchange {
+class LibraryExchange final : public StepExchange {
  public:
   LibraryExchange(Communicator& comm, const ExchangePlan& plan)
       : comm_(comm), plan_(plan), shared_(plan.buffers == Buffers::kShared) {
@@ -105,7 +105,7 @@ class LibraryCollectives final : public Collectives {
   NodeId node() const override { return world_.node(world_.rank()); }
   bool sums_exactly() const override { return exact_; }
 
-  std::unique_ptr<Exchange> prepare(const ExchangePlan& plan) override {
+  std::unique_ptr<StepExchange> prepare(const ExchangePlan& plan) override {
     return std::make_unique<LibraryExchange>(baseline_ ? *baseline_ : world_, plan);
   }
 

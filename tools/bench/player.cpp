@@ -166,7 +166,7 @@ class Player {
   Bytes halo_memory_;
   const ExchangePlan plan_;
   Checker checker_;
-  const std::unique_ptr<Exchange> exchange_;
+  const std::unique_ptr<StepExchange> exchange_;
   const FixedWork work_;
   std::optional<workload::ProgressBar> progress_;
 

@@ -14,8 +14,8 @@ constexpr std::array kCosts{&CostModel::raw_operand,          &CostModel::partia
                             &CostModel::plain_operand,        &CostModel::plain_output};
 
 // The calls that the protocol makes most.
-std::vector<Shape> calibration_shapes(workload::DataKind kind) {
-  std::vector<Shape> shapes;
+std::vector<CallShape> calibration_shapes(workload::DataKind kind) {
+  std::vector<CallShape> shapes;
   for (const Form form : {Form::kRaw, Form::kPartial}) {
     for (const size_t raws : {2, 8, 16}) shapes.push_back({raws, 0, 0, form});
     for (const uint64_t ranks : {7, 255}) shapes.push_back({1, 1, ranks, form});
@@ -24,7 +24,7 @@ std::vector<Shape> calibration_shapes(workload::DataKind kind) {
   }
   // These two kinds make partials of a second width.
   if (kind == workload::DataKind::kWide || kind == workload::DataKind::kOwned) {
-    for (Shape shape : std::vector(shapes)) {
+    for (CallShape shape : std::vector(shapes)) {
       shape.reduction.truncation = sum::Truncation::kWanted;
       shape.zeros = kind == workload::DataKind::kOwned;
       // So few wide inputs leave most results in doubt, which ends the call early.
@@ -39,17 +39,17 @@ std::vector<Shape> calibration_shapes(workload::DataKind kind) {
 }
 
 // The median of several passes over all shapes, since a shared machine's load changes meanwhile.
-std::vector<Observation> observe(KernelTimer& timer, const std::vector<Shape>& shapes) {
+std::vector<TimedCall> observe(KernelTimer& timer, const std::vector<CallShape>& shapes) {
   constexpr size_t kPasses = 5;
   std::vector<std::array<Timing, kPasses>> timings(shapes.size());
   for (size_t pass = 0; pass < kPasses; ++pass) {
     for (size_t i = 0; i < shapes.size(); ++i)
       timings[i][pass] = timer.time(shapes[i], kOutOfCache);
   }
-  std::vector<Observation> observations;
+  std::vector<TimedCall> observations;
   for (size_t i = 0; i < shapes.size(); ++i) {
     std::ranges::sort(timings[i], {}, &Timing::copies);
-    const Shape& shape = shapes[i];
+    const CallShape& shape = shapes[i];
     const Timing& timing = timings[i][kPasses / 2];
     const Call call{shape.raws,     shape.partials,   timing.partial_operand_bytes,
                     shape.out_form, timing.out_bytes, shape.reduction.exact};
@@ -78,7 +78,7 @@ double CostModel::copies(const Call& call) const {
 }
 
 // Coordinate descent: sets each cost in turn to what is best given the others, until none moves.
-CostModel fit_costs(std::span<const Observation> observations) {
+CostModel fit_costs(std::span<const TimedCall> observations) {
   constexpr int kSweeps = 20'000;
   CostModel model{};
   for (int sweep = 0; sweep < kSweeps; ++sweep) {
@@ -100,7 +100,7 @@ CostModel fit_costs(std::span<const Observation> observations) {
 
 Calibration measure_costs(workload::DataKind kind) {
   KernelTimer timer(kind);
-  const std::vector<Observation> observations = observe(timer, calibration_shapes(kind));
+  const std::vector<TimedCall> observations = observe(timer, calibration_shapes(kind));
   Calibration calibration{fit_costs(observations), 0};
   for (const auto& [call, copies] : observations) {
     const double error = std::abs(calibration.costs.copies(call) / copies - 1);

@@ -38,13 +38,13 @@ struct CostModel {
   }
 };
 
-struct Observation {
+struct TimedCall {
   Call call;
   double copies;
 };
 
 // The costs, none negative, with the least squared relative error. Leaves the fixed costs at zero.
-CostModel fit_costs(std::span<const Observation> observations);
+CostModel fit_costs(std::span<const TimedCall> observations);
 
 struct Calibration {
   CostModel costs;

@@ -53,7 +53,7 @@ Bytes partial_of(sum::Reduction reduction, uint64_t ranks, size_t count, NextRaw
 }
 
 // The bytes written.
-size_t call(const Shape& shape, size_t count, std::span<const sum::Operand> operands,
+size_t call(const CallShape& shape, size_t count, std::span<const sum::Operand> operands,
             std::span<std::byte> out) {
   if (shape.task == Task::kCombine)
     return sum::combine(shape.reduction, count, operands, shape.out_form, out).value();
@@ -110,14 +110,14 @@ KernelTimer::KernelTimer(workload::DataKind kind) {
   }
 }
 
-Bytes KernelTimer::raw_piece(const Shape& shape, size_t count) {
+Bytes KernelTimer::raw_piece(const CallShape& shape, size_t count) {
   if (shape.zeros) return Bytes(count * sum::element_bytes(shape.reduction.type));
   const uint64_t rank = next_rank_++;
   const size_t first = mix(rank / 2) % (kDrawnValues - count);
   return as_type(shape.reduction.type, std::span(drawn_[rank % 2]).subspan(first, count));
 }
 
-Bytes KernelTimer::operand_piece(const Shape& shape, Form form, size_t count) {
+Bytes KernelTimer::operand_piece(const CallShape& shape, Form form, size_t count) {
   const auto next_raw = [&] { return raw_piece(shape, count); };
   if (form == Form::kPartial)
     return partial_of(shape.reduction, shape.ranks_per_partial, count, next_raw);
@@ -128,7 +128,7 @@ Bytes KernelTimer::operand_piece(const Shape& shape, Form form, size_t count) {
 }
 
 // The output is the last stream.
-std::vector<KernelTimer::Stream> KernelTimer::lay_out(const Shape& shape, Regime regime) {
+std::vector<KernelTimer::Stream> KernelTimer::lay_out(const CallShape& shape, Regime regime) {
   std::vector<Stream> streams(shape.partials, {Form::kPartial});
   streams.resize(shape.partials + shape.raws, {Form::kRaw});
   for (size_t piece = 0; piece < kDistinctPieces; ++piece) {
@@ -160,7 +160,7 @@ std::vector<KernelTimer::Stream> KernelTimer::lay_out(const Shape& shape, Regime
   return streams;
 }
 
-Timing KernelTimer::time(const Shape& shape, Regime regime) {
+Timing KernelTimer::time(const CallShape& shape, Regime regime) {
   const std::vector<Stream> streams = lay_out(shape, regime);
   const size_t count = regime.piece_count;
   const size_t pieces = streams.back().pieces.size();

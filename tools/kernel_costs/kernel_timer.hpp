@@ -12,7 +12,7 @@ namespace lc::kernel_costs {
 enum class Task : uint8_t { kCombine, kPack, kUnpack };
 
 // The operands and the output of a call.
-struct Shape {
+struct CallShape {
   size_t raws = 0;
   size_t partials = 0;
   uint64_t ranks_per_partial = 8;
@@ -23,8 +23,8 @@ struct Shape {
   Task task = Task::kCombine;
 };
 
-inline constexpr Shape kPacking{.raws = 1, .task = Task::kPack};
-inline constexpr Shape kUnpacking{.raws = 1, .packed_raws = true, .task = Task::kUnpack};
+inline constexpr CallShape kPacking{.raws = 1, .task = Task::kPack};
+inline constexpr CallShape kUnpacking{.raws = 1, .packed_raws = true, .task = Task::kUnpack};
 
 // The calls go round `footprint_bytes` of buffers in pieces of `piece_count` elements.
 struct Regime {
@@ -48,14 +48,14 @@ class KernelTimer {
  public:
   explicit KernelTimer(workload::DataKind kind);
 
-  Timing time(const Shape& shape, Regime regime);
+  Timing time(const CallShape& shape, Regime regime);
 
  private:
   struct Stream;
 
-  Bytes raw_piece(const Shape& shape, size_t count);
-  Bytes operand_piece(const Shape& shape, sum::Form form, size_t count);
-  std::vector<Stream> lay_out(const Shape& shape, Regime regime);
+  Bytes raw_piece(const CallShape& shape, size_t count);
+  Bytes operand_piece(const CallShape& shape, sum::Form form, size_t count);
+  std::vector<Stream> lay_out(const CallShape& shape, Regime regime);
 
   // Drawing values is slow, so a pair of ranks takes a window on what ranks 0 and 1 drew.
   std::array<std::vector<double>, 2> drawn_;

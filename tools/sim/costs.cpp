@@ -21,7 +21,7 @@ Effort Costs::unpack(uint64_t bytes, uint64_t packed_bytes) const {
   return {copy_rate_.time_for(kRecordedPackingCosts.unpack * bytes), bytes + packed_bytes};
 }
 
-Effort Costs::combine(uint64_t count, Shape operands, Shape output) const {
+Effort Costs::combine(uint64_t count, OperandSizes operands, OperandSizes output) const {
   const uint64_t raw_bytes = count * sizeof(double);
   const double partial_bytes = operands.partial_bytes;
   const kernel_costs::Call call{

@@ -17,7 +17,7 @@ struct Effort {
 };
 
 // The operands of a sum, or its output.
-struct Shape {
+struct OperandSizes {
   uint32_t raws = 0;
   uint32_t partials = 0;
   uint64_t bytes = 0;
@@ -38,7 +38,7 @@ class Costs {
   // `packed_bytes` is zero if packing is tried and does not pay.
   Effort pack(uint64_t bytes, uint64_t packed_bytes) const;
   Effort unpack(uint64_t bytes, uint64_t packed_bytes) const;
-  Effort combine(uint64_t count, Shape operands, Shape output) const;
+  Effort combine(uint64_t count, OperandSizes operands, OperandSizes output) const;
 
  private:
   Rate copy_rate_;

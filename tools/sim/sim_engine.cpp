@@ -37,12 +37,12 @@ Effort effort_of_adding(const protocol::Message& message, const Costs& costs) {
   const auto* report = std::get_if<protocol::Report>(&message.topic);
   const bool pairwise = std::holds_alternative<protocol::PairReport>(message.topic);
   const protocol::Operation& operation = message.operation;
-  const bool adds = pairwise || (report && report->route != protocol::Route::kUntouched);
+  const bool adds = pairwise || (report && report->route != protocol::ReportRoute::kUntouched);
   if (!adds || operation.small_result_bytes() == 0) return {};
-  const Shape partial{.partials = 1, .bytes = message.value.size()};
+  const OperandSizes partial{.partials = 1, .bytes = message.value.size()};
   Effort effort =
       costs.combine(operation.count, {.partials = 2, .bytes = 2 * partial.bytes}, partial);
-  if (pairwise || report->route == protocol::Route::kToWitness)
+  if (pairwise || report->route == protocol::ReportRoute::kToWitness)
     effort.core +=
         costs.combine(operation.count, partial, {.raws = 1, .bytes = operation.bytes()}).core;
   return effort;

@@ -130,14 +130,14 @@ void SimMemory::combine(Work& work, std::span<const Addend> addends, std::span<c
   const SimOp& open = op_state(work.seq);
   const PieceId piece = open.piece(work.piece);
   const uint64_t count = piece.elements.count;
-  Shape operands{.raws = static_cast<uint32_t>(ranks.size()),
-                 .bytes = ranks.size() * count * sizeof(double)};
+  OperandSizes operands{.raws = static_cast<uint32_t>(ranks.size()),
+                        .bytes = ranks.size() * count * sizeof(double)};
   for (const Addend& addend : addends) operands.add(addend.form, addend.payload->bytes);
   // The agreement adds small values itself, and only ever exactly.
   const bool exact = world_.scenario.exact() || !open.scheduled();
   work.output = world_.values.combine(piece, addends, ranks,
                                       {.exact = exact, .truncation = truncation}, form);
-  Shape output;
+  OperandSizes output;
   output.add(form, work.output->bytes);
   work.effort = world_.costs.combine(count, operands, output);
 }

@@ -8,7 +8,7 @@
 namespace lc::status {
 
 // A report for each communicator that has a rank on this machine, the world first.
-using Job = std::vector<Report>;
+using Job = std::vector<CommReport>;
 
 // The jobs of this user, or those that have `pid` or a descendant of it as a rank.
 std::vector<Job> find_jobs(std::optional<pid_t> pid);

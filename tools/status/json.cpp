@@ -72,7 +72,7 @@ Json of_choice(const protocol::CommStats::Choice& choice) {
           {"trials", trials}};
 }
 
-Json of_report(const Report& report) {
+Json of_report(const CommReport& report) {
   return {{"id", fmt::format("{:016x}", report.comm)},
           {"ranks", report.ranks},
           {"nodes", report.nodes},

@@ -62,8 +62,8 @@ void Agreement::report(Time now, Observation seen, Seq seq, const Operation& ope
     pairwise(*instance).report(now, seen, partial);
     return advance_pairwise(*instance);
   }
-  const Report own{self_, static_cast<uint32_t>(layout_.ranks_on(self_).size()), Route::kToLeader,
-                   seen};
+  const Report own{self_, static_cast<uint32_t>(layout_.ranks_on(self_).size()),
+                   ReportRoute::kToLeader, seen};
   gather(*instance, self_, own, partial);
 }
 
@@ -74,7 +74,8 @@ void Agreement::handle_message(Time now, NodeId from, const Message& message) {
   Instance& instance = *found;
   const bool fits = message.value.size() == instance.operation.small_result_bytes();
   if (const auto* report = std::get_if<Report>(&message.topic)) {
-    if (report->route == Route::kToWitness) return sum_as_witness(instance, *report, message.value);
+    if (report->route == ReportRoute::kToWitness)
+      return sum_as_witness(instance, *report, message.value);
     gather(instance, from, *report, message.value);
   } else if (std::holds_alternative<GoStraight>(message.topic)) {
     instance.go_straight = true;
@@ -93,7 +94,7 @@ void Agreement::handle_message(Time now, NodeId from, const Message& message) {
 }
 
 void Agreement::gather(Instance& instance, NodeId from, Report report, const Bytes& partial) {
-  if (report.route == Route::kUntouched) return send_up(instance, report, partial);
+  if (report.route == ReportRoute::kUntouched) return send_up(instance, report, partial);
   if (std::erase(instance.missing, from) == 0) return;
   if (instance.sent_up) return send_straight(instance, report, partial);
   if (!instance.gathered.add(partial, report.ranks)) return;
@@ -129,7 +130,7 @@ Time Agreement::poll_timeout() const {
 void Agreement::send_gathered(Instance& instance) {
   instance.sent_up = true;
   instance.give_up = kNever;
-  const Report report{instance.origin, instance.gathered.ranks(), Route::kToLeader,
+  const Report report{instance.origin, instance.gathered.ranks(), ReportRoute::kToLeader,
                       instance.gathered_seen.at(now_)};
   if (instance.go_straight) return send_straight(instance, report, instance.gathered.partial());
   send_up(instance, report, instance.gathered.partial());
@@ -137,7 +138,7 @@ void Agreement::send_gathered(Instance& instance) {
 
 void Agreement::send_straight(Instance& instance, Report report, const Bytes& partial) {
   if (instance.tree.leader) send_to_witnesses(instance, report, partial, Urgency::kExpress);
-  report.route = Route::kUntouched;
+  report.route = ReportRoute::kUntouched;
   send_up(instance, report, partial);
 }
 
@@ -148,7 +149,7 @@ void Agreement::send_up(Instance& instance, Report report, const Bytes& partial)
 
 void Agreement::send_to_witnesses(Instance& instance, Report report, const Bytes& partial,
                                   Urgency urgency) {
-  report.route = Route::kToWitness;
+  report.route = ReportRoute::kToWitness;
   for (const NodeId witness : layout_.witnesses()) {
     if (witness != self_) tell(witness, instance, report, partial, urgency);
   }

@@ -30,19 +30,19 @@ Hierarchy::Hierarchy(uint32_t node_count, uint32_t first_radix, uint32_t upper_r
   }
 }
 
-Group Hierarchy::parent(Group group) const {
+NodeGroup Hierarchy::parent(NodeGroup group) const {
   const uint64_t above = group_counts_[group.level + 1];
   const uint32_t index = ((group.index + uint64_t{1}) * above - 1) / group_counts_[group.level];
   return {group.level + 1, index};
 }
 
-Group Hierarchy::child(Group group, uint32_t position) const {
+NodeGroup Hierarchy::child(NodeGroup group, uint32_t position) const {
   const uint64_t below = group_counts_[group.level - 1];
   const uint32_t first = group.index * below / group_counts_[group.level];
   return {group.level - 1, first + position};
 }
 
-uint32_t Hierarchy::child_count(Group group) const {
+uint32_t Hierarchy::child_count(NodeGroup group) const {
   return child({group.level, group.index + 1}, 0).index - child(group, 0).index;
 }
 
@@ -50,8 +50,8 @@ uint32_t Hierarchy::radix(uint32_t level) const {
   return ceil_div(group_counts_[level - 1], group_counts_[level]);
 }
 
-NodeRange Hierarchy::nodes(Group group) const {
-  Group next{group.level, group.index + 1};
+NodeRange Hierarchy::nodes(NodeGroup group) const {
+  NodeGroup next{group.level, group.index + 1};
   while (group.level > 0) {
     group = child(group, 0);
     next = child(next, 0);

@@ -10,11 +10,11 @@
 
 namespace lc::protocol {
 
-struct Group {
+struct NodeGroup {
   uint32_t level;
   uint32_t index;
 
-  bool operator==(const Group&) const = default;
+  bool operator==(const NodeGroup&) const = default;
 };
 
 class Hierarchy {
@@ -25,15 +25,15 @@ class Hierarchy {
   // The smallest radix that reaches `count` in as few levels as `limit` does.
   static uint32_t even_radix(uint32_t count, uint32_t limit);
 
-  Group top() const { return {static_cast<uint32_t>(group_counts_.size() - 1), 0}; }
-  Group parent(Group group) const;
-  uint32_t child_count(Group group) const;
-  Group child(Group group, uint32_t position) const;
+  NodeGroup top() const { return {static_cast<uint32_t>(group_counts_.size() - 1), 0}; }
+  NodeGroup parent(NodeGroup group) const;
+  uint32_t child_count(NodeGroup group) const;
+  NodeGroup child(NodeGroup group, uint32_t position) const;
   // Which child of its parent `group` is.
-  uint32_t position(Group group) const { return group.index - child(parent(group), 0).index; }
+  uint32_t position(NodeGroup group) const { return group.index - child(parent(group), 0).index; }
   // The most children that a group of this level has.
   uint32_t radix(uint32_t level) const;
-  NodeRange nodes(Group group) const;
+  NodeRange nodes(NodeGroup group) const;
 
  private:
   std::vector<uint32_t> group_counts_;  // By level.

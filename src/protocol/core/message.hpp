@@ -80,7 +80,7 @@ struct HaloWanted {
 
 // ---- Small values and the commit: see agreement.hpp ----
 
-enum class Route : uint64_t {
+enum class ReportRoute : uint64_t {
   kToLeader,
   kUntouched,  // Up the tree, but not to be combined: a copy has gone straight.
   kToWitness,
@@ -89,7 +89,7 @@ enum class Route : uint64_t {
 struct Report {
   NodeId origin;  // One of them, which tells a copy from a new report.
   uint32_t ranks;
-  Route route;
+  ReportRoute route;
   Observation seen;
 };
 // The receiver's leader has stopped waiting for it.

@@ -15,8 +15,8 @@ constexpr Duration kLongestBacklog = std::chrono::microseconds(250);
 // save.
 constexpr Duration kSlowMiB = std::chrono::microseconds(1750);
 // Lesser operations leave the link idle between them, which makes any link look slow.
-constexpr uint64_t kLeastTellingBytes = kMiB;
-constexpr uint32_t kLeastTellingPieces = 16;
+constexpr uint64_t kLeastBytesToJudge = kMiB;
+constexpr uint32_t kLeastPiecesToJudge = 16;
 
 // With fewer, a round of recursive doubling is quicker than the sends that it saves.
 constexpr int kDearSendsInARoundTrip = 5;
@@ -121,8 +121,8 @@ void Pacer::handle_grant(Time now, JobRank from, const Stamp& grant) {
 }
 
 bool Pacer::link_is_slow_for(const Operation& operation) const {
-  return operation.bytes() >= kLeastTellingBytes &&
-         operation.piece_count() >= kLeastTellingPieces && estimator_.time_for(kMiB) > kSlowMiB;
+  return operation.bytes() >= kLeastBytesToJudge &&
+         operation.piece_count() >= kLeastPiecesToJudge && estimator_.time_for(kMiB) > kSlowMiB;
 }
 
 bool Pacer::wants_send_time() {

@@ -14,7 +14,7 @@ Grid::Grid(uint32_t node_count, const Plan& plan)
   stragglers_row_ = hierarchy_.nodes(row_of(plan.straggler));
 }
 
-uint32_t Grid::owning_child(Group group, uint32_t piece) const {
+uint32_t Grid::owning_child(NodeGroup group, uint32_t piece) const {
   // Adding the lower digits spreads the roots even when there are fewer pieces than nodes.
   const uint32_t place = place_values_[group.level];
   return (piece / place + piece % place) % hierarchy_.child_count(group);
@@ -26,7 +26,7 @@ NodeId Grid::substitute(uint32_t piece) const {
   return stragglers_row_.first + (*straggler_ - stragglers_row_.first + places_on) % nodes;
 }
 
-NodeId Grid::owner(Group group, uint32_t piece) const {
+NodeId Grid::owner(NodeGroup group, uint32_t piece) const {
   if (group.level == 0) return group.index;
   while (group.level > 0) group = hierarchy_.child(group, owning_child(group, piece));
   return is_straggler(group.index) ? substitute(piece) : group.index;
@@ -41,11 +41,11 @@ uint32_t Grid::pieces_owned(NodeId node, uint32_t piece_count) const {
   return is_straggler(node) ? 0 : count;
 }
 
-Group Grid::subtree(NodeId node, uint32_t piece) const {
+NodeGroup Grid::subtree(NodeId node, uint32_t piece) const {
   if (owner(row_of(node), piece) != node) return {0, node};
-  Group group = row_of(node);
+  NodeGroup group = row_of(node);
   while (group != hierarchy_.top()) {
-    const Group parent = hierarchy_.parent(group);
+    const NodeGroup parent = hierarchy_.parent(group);
     if (hierarchy_.child(parent, owning_child(parent, piece)) != group) break;
     group = parent;
   }

@@ -18,18 +18,18 @@ class Grid {
   Grid(uint32_t node_count, const Plan& plan);
 
   const Hierarchy& hierarchy() const { return hierarchy_; }
-  Group row_of(NodeId node) const { return hierarchy_.parent({0, node}); }
-  NodeId owner(Group group, uint32_t piece) const;
+  NodeGroup row_of(NodeId node) const { return hierarchy_.parent({0, node}); }
+  NodeId owner(NodeGroup group, uint32_t piece) const;
   NodeId root(uint32_t piece) const { return owner(hierarchy_.top(), piece); }
   // In its row.
   uint32_t pieces_owned(NodeId node, uint32_t piece_count) const;
   bool is_straggler(NodeId node) const { return node == straggler_; }
   std::optional<NodeId> straggler() const { return straggler_; }
   // The largest group in which `node` owns `piece`: of level 0 if it is not even its row's owner.
-  Group subtree(NodeId node, uint32_t piece) const;
+  NodeGroup subtree(NodeId node, uint32_t piece) const;
 
  private:
-  uint32_t owning_child(Group group, uint32_t piece) const;
+  uint32_t owning_child(NodeGroup group, uint32_t piece) const;
   NodeId substitute(uint32_t piece) const;
 
   Hierarchy hierarchy_;

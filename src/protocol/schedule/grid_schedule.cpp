@@ -187,7 +187,7 @@ void GridSchedule::contribute(NodeId to, Urgency urgency, uint32_t piece, Addend
 }
 
 PieceSums::Goal GridSchedule::goal_of(uint32_t piece) const {
-  const Group subtree = grid_.subtree(context_.self(), piece);
+  const NodeGroup subtree = grid_.subtree(context_.self(), piece);
   const NodeRange sources =
       grid_.hierarchy().nodes(subtree) & context_.operation().sources(piece, context_.layout());
   const bool at_root = subtree == grid_.hierarchy().top();
@@ -224,7 +224,7 @@ void GridSchedule::pass_on_if_complete(uint32_t piece) {
   std::optional<Addend> total = sums_.take_complete(piece);
   if (!total) return;
   const Hierarchy& hierarchy = grid_.hierarchy();
-  const Group subtree = grid_.subtree(context_.self(), piece);
+  const NodeGroup subtree = grid_.subtree(context_.self(), piece);
   if (subtree == hierarchy.top()) {
     if (const std::optional<NodeId> straggler = grid_.straggler())
       return context_.contribute(*straggler, Urgency::kUpward, piece, std::move(*total));
@@ -361,13 +361,13 @@ void GridSchedule::distribute(uint32_t piece, const Payload& payload, NodeId has
   const Hierarchy& hierarchy = grid_.hierarchy();
   const NodeRange sinks = context_.operation().sinks(piece, context_.layout());
   // The largest groups first: they have the longest way to go.
-  for (Group group = grid_.subtree(row_owner(piece), piece); group.level > 0;) {
-    Group own{0, context_.self()};
+  for (NodeGroup group = grid_.subtree(row_owner(piece), piece); group.level > 0;) {
+    NodeGroup own{0, context_.self()};
     while (own.level + 1 < group.level) own = hierarchy.parent(own);
     const uint32_t children = hierarchy.child_count(group);
     const Urgency urgency = group.level > 1 ? Urgency::kDownward : Urgency::kFanOut;
     for (uint32_t i = 1; i < children; ++i) {
-      const Group child = hierarchy.child(group, (hierarchy.position(own) + i) % children);
+      const NodeGroup child = hierarchy.child(group, (hierarchy.position(own) + i) % children);
       const NodeId to = grid_.owner(child, piece);
       if (to == has_it || grid_.is_straggler(to) || (hierarchy.nodes(child) & sinks).size() == 0)
         continue;

@@ -113,7 +113,7 @@ class GridSchedule final : public Schedule {
   OpContext& context_;
   bool adaptive_;
   Grid grid_;
-  Group row_;
+  NodeGroup row_;
   NodeRange row_nodes_;
   uint32_t pieces_owned_;
   RowProgress progress_;

@@ -15,16 +15,16 @@ bool Refetcher::handles(const Message& message) {
 std::vector<Refetcher::Branch> Refetcher::branches(uint32_t piece) const {
   const Hierarchy& hierarchy = grid_.hierarchy();
   const Layout& layout = context_.layout();
-  const Group subtree = grid_.subtree(context_.self(), piece);
+  const NodeGroup subtree = grid_.subtree(context_.self(), piece);
   std::vector<Branch> branches;
   if (subtree != hierarchy.top()) {
     branches.push_back({grid_.owner(hierarchy.parent(subtree), piece),
                         layout.rank_count() - layout.ranks_in(hierarchy.nodes(subtree))});
   }
-  for (Group own{0, context_.self()}; own != subtree; own = hierarchy.parent(own)) {
-    const Group group = hierarchy.parent(own);
+  for (NodeGroup own{0, context_.self()}; own != subtree; own = hierarchy.parent(own)) {
+    const NodeGroup group = hierarchy.parent(own);
     for (uint32_t position = 0; position < hierarchy.child_count(group); ++position) {
-      const Group child = hierarchy.child(group, position);
+      const NodeGroup child = hierarchy.child(group, position);
       if (child != own)
         branches.push_back({grid_.owner(child, piece), layout.ranks_in(hierarchy.nodes(child))});
     }
