@@ -16,11 +16,11 @@ struct StackCosts {
   static constexpr uint32_t kPathFrames = 16;
   static constexpr uint32_t kGroupNodes = 8;
 
-  std::vector<CpuCost> small;   // Every node sends a few bytes to each of its neighbours...
-  std::vector<CpuCost> bulk;    // ...and then full frames.
+  std::vector<CpuCost> small;  // Every node sends a few bytes to each of its neighbours...
+  std::vector<CpuCost> bulk;   // ...and then full frames.
   // The nodes of a group send full frames to its first.
   std::vector<CpuCost> fan_in;
-  std::vector<CpuCost> paths;   // Of nodes that send full frames to one that does nothing else.
+  std::vector<CpuCost> paths;  // Of nodes that send full frames to one that does nothing else.
   // Pairs trade full frames after a pause. Nothing is fitted to these.
   std::vector<CpuCost> rested;
 };

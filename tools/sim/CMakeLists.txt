@@ -30,4 +30,5 @@ lc_component(sim
     victim.cpp
     watchdogs.cpp
     world.cpp
-  LINKS lc_base lc_engine lc_kernel_costs lc_protocol lc_record lc_recovery lc_sum lc_workload PkgConfig::MPFR Threads::Threads)
+  LINKS lc_base lc_engine lc_kernel_costs lc_protocol lc_record lc_recovery lc_sum lc_workload
+        PkgConfig::MPFR Threads::Threads)

@@ -3,7 +3,7 @@ find_package(nlohmann_json REQUIRED)
 find_path(TOMLPLUSPLUS_INCLUDE_DIR toml++/toml.h REQUIRED)
 
 lc_component(workload
-  SOURCES csv_reader.cpp folder.cpp generate.cpp inputs.cpp key_file.cpp neighbour_grid.cpp ownership.cpp play_options.cpp
-          progress_bar.cpp summary.cpp trace.cpp workload.cpp
+  SOURCES csv_reader.cpp folder.cpp generate.cpp inputs.cpp key_file.cpp neighbour_grid.cpp
+          ownership.cpp play_options.cpp progress_bar.cpp summary.cpp trace.cpp workload.cpp
   LINKS lc_base CLI11::CLI11 nlohmann_json::nlohmann_json)
 target_include_directories(lc_workload SYSTEM PUBLIC ${TOMLPLUSPLUS_INCLUDE_DIR})
