@@ -19,9 +19,10 @@ struct Options {
   uint64_t report_every = 50;
   std::string checkpoint_file;
   uint64_t checkpoint_every = 50;
+  double rejoin_s = 0;
   bool local_completion = false;
   unsigned late_us = 0;
-  std::vector<std::string> crashes;  // Each as RANK@STEP, by the rank at the start.
+  std::vector<std::string> crashes;  // Each as RANK@STEP, by the rank at the start. Once only.
 };
 
 // FNV-1a, so that two runs can be compared by eye.
@@ -31,21 +32,41 @@ uint64_t fingerprint(std::span<const std::byte> bytes) {
   return hash;
 }
 
-Snapshot starting_point(Communicator& comm, const Options& options) {
-  Snapshot start = crystal(options.model);
-  if (comm.rank() == 0) start = load(options.model, options.checkpoint_file).value_or(start);
-  comm.broadcast(std::span(&start.step, 1), 0);
-  comm.broadcast(start.atoms, 0);
-  return start;
+// What a rank keeps from one communicator to the next. A restarted one begins with the crystal.
+struct Progress {
+  Snapshot latest;
+  bool finished = false;
+};
+
+bool leads_node(const Communicator& comm) {
+  return comm.rank() == 0 || comm.node(comm.rank() - 1) != comm.node(comm.rank());
+}
+
+// Ranks need not agree on whether the last snapshot succeeded. If it did anywhere, it is right, so
+// all go on from the newest that any of them has, in memory or on its node's disk.
+void share_newest_snapshot(Communicator& comm, const Options& options, Snapshot& own) {
+  if (leads_node(comm)) {
+    std::optional<Snapshot> saved = load(options.model, options.checkpoint_file);
+    if (saved && saved->step > own.step) own = std::move(*saved);
+  }
+  const auto [step, holder] = comm.allreduce(
+      latecomer::Indexed<int64_t>{static_cast<int64_t>(own.step), comm.rank()}, LC_MAXLOC);
+  std::vector<Atom> atoms = own.atoms;  // After an error it would be undefined.
+  comm.broadcast(atoms, holder);
+  own = {static_cast<uint64_t>(step), std::move(atoms)};
 }
 
 // Every node keeps a copy, since any of them may be lost with its disk.
-void checkpoint(Communicator& comm, Simulation& simulation, const Options& options) {
-  const Snapshot snapshot = simulation.snapshot();
-  const int rank = comm.rank();
-  if (rank == 0 || comm.node(rank - 1) != comm.node(rank)) {
-    save(snapshot, options.model, options.checkpoint_file);
+void checkpoint(Communicator& comm, Simulation& simulation, const Options& options, Snapshot& own) {
+  own = simulation.snapshot();
+  if (!options.checkpoint_file.empty() && leads_node(comm)) {
+    save(own, options.model, options.checkpoint_file);
   }
+}
+
+bool was_restarted() {
+  const char* count = std::getenv("LATECOMER_RESTART_COUNT");
+  return count != nullptr && std::string_view(count) != "0";
 }
 
 void misbehave(const Options& options, int first_rank, uint64_t step) {
@@ -54,7 +75,7 @@ void misbehave(const Options& options, int first_rank, uint64_t step) {
     std::this_thread::sleep_for(std::chrono::microseconds(random() % options.late_us));
   }
   const std::string here = std::to_string(first_rank) + "@" + std::to_string(step);
-  if (std::ranges::count(options.crashes, here) != 0) std::raise(SIGKILL);
+  if (std::ranges::count(options.crashes, here) != 0 && !was_restarted()) std::raise(SIGKILL);
 }
 
 void report(const Simulation& simulation) {
@@ -63,9 +84,12 @@ void report(const Simulation& simulation) {
               fingerprint(std::as_bytes(simulation.density_map())));
 }
 
-void run_to_the_end(Communicator& comm, const Options& options, int first_rank) {
+void run_to_the_end(Communicator& comm, const Options& options, int first_rank,
+                    Progress& progress) {
   const bool speaks = comm.rank() == 0;
-  Simulation simulation(comm, options.model, starting_point(comm, options));
+  const bool checkpoints = !options.checkpoint_file.empty() || options.rejoin_s > 0;
+  share_newest_snapshot(comm, options, progress.latest);
+  Simulation simulation(comm, options.model, progress.latest);
   if (speaks) {
     std::printf("%" PRIu64 " atoms on %d ranks, from step %" PRIu64 "\n", options.model.atoms(),
                 comm.size(), simulation.step());
@@ -77,13 +101,27 @@ void run_to_the_end(Communicator& comm, const Options& options, int first_rank) 
     const bool reports = speaks && simulation.step() % options.report_every == 0;
     if (reports || !options.local_completion) simulation.confirm();
     if (reports) report(simulation);
-    if (!options.checkpoint_file.empty() && simulation.step() % options.checkpoint_every == 0) {
-      checkpoint(comm, simulation, options);
+    if (checkpoints && simulation.step() % options.checkpoint_every == 0) {
+      checkpoint(comm, simulation, options, progress.latest);
     }
   }
-  const Snapshot end = simulation.snapshot();
+  progress.latest = simulation.snapshot();
   if (speaks) {
-    std::printf("final state %016" PRIx64 "\n", fingerprint(std::as_bytes(std::span(end.atoms))));
+    std::printf("final state %016" PRIx64 "\n",
+                fingerprint(std::as_bytes(std::span(progress.latest.atoms))));
+  }
+  progress.finished = true;
+  comm.barrier();  // Nobody leaves while another may still need it.
+}
+
+// Returns nothing if some rank does not come back.
+std::optional<Communicator> try_to_rejoin(Communicator& failed, const Options& options) {
+  if (options.rejoin_s == 0) return std::nullopt;
+  try {
+    return failed.rejoin(options.rejoin_s);
+  } catch (const latecomer::RanksMissing& missing) {
+    if (leads_node(failed)) std::fprintf(stderr, "%s\n", missing.what());
+    return std::nullopt;
   }
 }
 
@@ -91,12 +129,16 @@ void run_to_the_end(Communicator& comm, const Options& options, int first_rank) 
 void run_through_failures(const Options& options) {
   Communicator comm = Communicator::init();
   const int first_rank = comm.rank();
+  Progress progress{crystal(options.model)};
   for (;;) {
     try {
-      return run_to_the_end(comm, options, first_rank);
+      return run_to_the_end(comm, options, first_rank, progress);
     } catch (const latecomer::Failed& failed) {
       if (failed.failure().cause != LC_CAUSE_LOST) throw;
-      comm = comm.shrink();  // Throws on a rank that the others have given up.
+      std::optional<Communicator> world = try_to_rejoin(comm, options);
+      if (!world && progress.finished && !failed.failure().agreed) return;  // The rest have left.
+      // A shrink throws on a rank that the others have given up.
+      comm = world ? std::move(*world) : comm.shrink();
       if (comm.rank() == 0) std::printf("%s\n", failed.what());
     }
   }
@@ -112,6 +154,9 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--report-every", options.report_every)->check(CLI::PositiveNumber);
   app.add_option("--checkpoint", options.checkpoint_file, "A file to save to and to resume from");
   app.add_option("--checkpoint-every", options.checkpoint_every)->check(CLI::PositiveNumber);
+  app.add_option("--rejoin", options.rejoin_s,
+                 "After a loss, seconds to wait for all ranks before going on with fewer")
+      ->check(CLI::NonNegativeNumber);
   app.add_flag("--local-completion", options.local_completion, "Compute before confirming a step");
   app.add_option("--late-us", options.late_us, "Ranks dawdle at random for up to this long");
   app.add_option("--crash", options.crashes, "RANK@STEP: that rank kills itself there");

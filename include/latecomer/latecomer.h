@@ -84,6 +84,8 @@ LC_API lc_status lc_comm_free(lc_comm* comm);
 
 LC_API int lc_comm_rank(const lc_comm* comm);
 LC_API int lc_comm_size(const lc_comm* comm);
+/* The same on all its ranks, and different for every other communicator, even after a rejoin. */
+LC_API uint64_t lc_comm_id(const lc_comm* comm);
 /* The node that `rank` is on, numbered from 0 within `comm`; -1 if there is no such rank. */
 LC_API int lc_comm_node(const lc_comm* comm, int rank);
 /* The host name of `rank`, or NULL. Valid as long as `comm`. */
@@ -137,6 +139,16 @@ LC_API lc_status lc_comm_abort(lc_comm* comm);
  * lost meanwhile, the new communicator fails in its turn and can be shrunk again. A survivor that
  * has no verdict, or frees `comm` instead, counts as lost. */
 LC_API lc_status lc_comm_shrink(lc_comm* comm, lc_comm** survivors);
+/* After a failure, under `latecomer run`: collective over all ranks of the job, blamed or not, and
+ * needs no verdict. Makes a new communicator of them all, as lc_init does; a process that has been
+ * restarted in a dead rank's place takes part by calling lc_init. Nothing is carried over: free
+ * `comm` and the job's other old communicators, and agree on the state to go on from.
+ * If some rank has not come after `timeout_s` (0: LATECOMER_STARTUP_TIMEOUT), it returns
+ * LC_ERR_STARTUP, and this rank may call it again or shrink `comm`. */
+LC_API lc_status lc_comm_rejoin(lc_comm* comm, double timeout_s, lc_comm** world);
+/* The ranks of the job, ascending, for which the latest lc_comm_rejoin on `comm` waited in vain.
+ * Valid until the next, or until `comm` is freed. */
+LC_API lc_status lc_comm_missing(lc_comm* comm, const int** ranks, size_t* rank_count);
 /* Writes this rank's latest collectives (entered, completed, waiting for whom) to `fd` as text. */
 LC_API lc_status lc_comm_dump(lc_comm* comm, int fd);
 

@@ -38,7 +38,7 @@ class Error : public std::runtime_error {
   lc_status status_;
 };
 
-// The communicator has failed for good. The survivors may shrink it and go on.
+// The communicator has failed for good. The ranks may rejoin, or the survivors shrink it.
 class Failed : public Error {
  public:
   Failed(const std::string& text, Failure failure)
@@ -47,6 +47,17 @@ class Failed : public Error {
 
  private:
   Failure failure_;
+};
+
+// A rejoin has waited in vain. The caller may try again, or shrink.
+class RanksMissing : public Error {
+ public:
+  RanksMissing(const std::string& text, std::vector<int> ranks)
+      : Error(LC_ERR_STARTUP, text), ranks_(std::move(ranks)) {}
+  const std::vector<int>& ranks() const { return ranks_; }
+
+ private:
+  std::vector<int> ranks_;
 };
 
 // An element for LC_MINLOC and LC_MAXLOC.
@@ -102,7 +113,7 @@ using InputLike = std::span<const Element<Range>>;
 // A temporary container is refused: it would be gone before a request completes.
 template <typename Range>
 concept Array = std::ranges::contiguous_range<Range> && std::ranges::borrowed_range<Range> &&
-                std::is_trivially_copyable_v<Element<Range>>;
+    std::is_trivially_copyable_v<Element<Range>>;
 
 }  // namespace detail
 
@@ -255,11 +266,23 @@ class Communicator {
   lc_comm* get() const { return comm_.get(); }
   int rank() const { return lc_comm_rank(get()); }
   int size() const { return lc_comm_size(get()); }
+  uint64_t id() const { return lc_comm_id(get()); }
   int node(int rank) const { return lc_comm_node(get(), rank); }
   const char* host(int rank) const { return lc_comm_host(get(), rank); }
 
   Communicator dup() { return Communicator(make(lc_comm_dup)); }
   Communicator shrink() { return Communicator(make(lc_comm_shrink)); }
+  Communicator rejoin(double timeout_s = 0) {
+    lc_comm* world = nullptr;
+    const lc_status status = lc_comm_rejoin(get(), timeout_s, &world);
+    const int* ranks = nullptr;
+    size_t count = 0;
+    if (status == LC_ERR_STARTUP && lc_comm_missing(get(), &ranks, &count) == LC_OK) {
+      throw RanksMissing(lc_last_error(), {ranks, ranks + count});
+    }
+    check(status);
+    return Communicator(world);
+  }
   std::optional<Communicator> split(int color, int key) {
     lc_comm* part = make(lc_comm_split, color, key);
     return part != nullptr ? std::optional(Communicator(part)) : std::nullopt;
@@ -326,8 +349,7 @@ class Communicator {
     iallreduce(in, out, op).wait();
   }
   template <typename T>
-    requires(!std::ranges::range<T>)
-  [[nodiscard]] T allreduce(T value, lc_op op = LC_SUM) {
+  requires(!std::ranges::range<T>) [[nodiscard]] T allreduce(T value, lc_op op = LC_SUM) {
     check(lc_allreduce(get(), &value, &value, 1, detail::type_of<T>(), op));
     return value;
   }

@@ -71,6 +71,7 @@ class Communicator:
         self._handle = handle
         self.rank: int = lib.lc_comm_rank(handle.pointer)
         self.size: int = lib.lc_comm_size(handle.pointer)
+        self.id: int = lib.lc_comm_id(handle.pointer)  # The same on all its ranks.
 
     def __repr__(self) -> str:
         return f"<latecomer.Communicator: rank {self.rank} of {self.size}>"
@@ -110,6 +111,15 @@ class Communicator:
     def shrink(self) -> Communicator:
         """After an agreed failure, collective over the ranks not blamed: a communicator of them."""
         return cast(Communicator, self._derive(lib.lc_comm_shrink))
+
+    def rejoin(self, timeout_s: float = 0) -> Communicator:
+        """After a failure, collective over all ranks of the job: a new communicator of them all.
+
+        A restarted process takes part by calling init(). If some have not come in time, the Error
+        has their `missing_ranks`, and this communicator can still be shrunk.
+        """
+        old = self._handle.get()
+        return Communicator(cast(Handle, adopt(Job(), lib.lc_comm_rejoin, old, old, timeout_s)))
 
     def agree(self) -> None:
         """Waits for the outcome of all collectives so far, and raises the first error.

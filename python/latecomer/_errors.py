@@ -1,6 +1,6 @@
 from __future__ import annotations
 
-from ctypes import byref
+from ctypes import POINTER, byref, c_int, c_size_t
 
 from ._native import CAUSES, STATUSES, Failure, Suspicion, lib
 
@@ -22,6 +22,7 @@ class Error(Exception):
         super().__init__(text)
         self.failed_ranks: list[int] = []  # The ranks to blame, ascending; empty unless agreed.
         self.suspected_ranks: list[int] = []  # Otherwise this rank's own guess, for logs.
+        self.missing_ranks: list[int] = []  # Those for which a rejoin has waited in vain.
 
 
 class ArgumentError(Error, TypeError, ValueError):
@@ -48,6 +49,9 @@ def error_of(status: int, comm: int | None) -> Error:
         suspicion = Suspicion()
         lib.lc_comm_suspicion(comm, byref(suspicion))
         error.suspected_ranks = suspicion.ranks[: suspicion.rank_count]
+    missing, count = POINTER(c_int)(), c_size_t()
+    if error.status == "startup" and comm and lib.lc_comm_missing(comm, byref(missing), byref(count)) == 0:
+        error.missing_ranks = missing[: count.value]
     return error
 
 

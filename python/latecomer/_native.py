@@ -39,6 +39,7 @@ def _load() -> CDLL:
         "comm_free": [pointer],
         "comm_rank": [pointer],
         "comm_size": [pointer],
+        "comm_id": [pointer],
         "comm_node": [pointer, c_int],
         "comm_host": [pointer, c_int],
         "comm_split": [pointer, c_int, c_int, pointer],
@@ -46,6 +47,8 @@ def _load() -> CDLL:
         "comm_suspicion": [pointer, pointer],
         "comm_abort": [pointer],
         "comm_shrink": [pointer, pointer],
+        "comm_rejoin": [pointer, c_double, pointer],
+        "comm_missing": [pointer, pointer, pointer],
         "comm_dump": [pointer, c_int],
         "wait": [pointer],
         "test": [pointer, pointer],
@@ -68,6 +71,7 @@ def _load() -> CDLL:
         getattr(library, "lc_" + name).argtypes = arguments
     for function in library.lc_comm_host, library.lc_last_error, library.lc_version:
         function.restype = c_char_p
+    library.lc_comm_id.restype = c_uint64
     return library
 
 

@@ -59,12 +59,6 @@ constexpr Row kRows[] = {
   throw Error(LC_ERR_ARGUMENT, fmt::format("{} is \"{}\", but must be {}", name, text, expected));
 }
 
-Duration from_seconds(std::string_view name, double seconds) {
-  if (!(seconds >= 0)) reject(name, fmt::to_string(seconds), "a time that is not negative");
-  const std::chrono::duration<double> time(seconds);
-  return time < kLongestDuration ? std::chrono::round<Duration>(time) : kLongestDuration;
-}
-
 void parse(std::string_view /*name*/, std::string_view text, std::string& field) { field = text; }
 
 void parse(std::string_view name, std::string_view text, Duration& field) {
@@ -127,6 +121,12 @@ void apply(const lc_config& config, Settings& settings) {
 }
 
 }  // namespace
+
+Duration from_seconds(std::string_view name, double seconds) {
+  if (!(seconds >= 0)) reject(name, fmt::to_string(seconds), "a time that is not negative");
+  const std::chrono::duration<double> time(seconds);
+  return time < kLongestDuration ? std::chrono::round<Duration>(time) : kLongestDuration;
+}
 
 Settings read_settings() {
   Settings settings;

@@ -38,6 +38,9 @@ struct Settings {
   bool mpi_summary = false;        // LATECOMER_MPI_SUMMARY
 };
 
+// Throws, naming `name`, if `seconds` is negative or no number.
+Duration from_seconds(std::string_view name, double seconds);
+
 // The environment alone, without warnings. Throws on a malformed value.
 Settings read_settings();
 // The environment, overridden by `config`. Throws on a malformed value; warns of unknown names.

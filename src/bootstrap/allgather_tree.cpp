@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/clock.hpp"
 #include "bootstrap/rank_list.hpp"
 
@@ -15,18 +17,24 @@ constexpr Duration kFarewellTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
-AllgatherTree::AllgatherTree(Tree tree, uint32_t ranks, std::string self)
-    : ranks_(ranks), self_(std::move(self)), root_(!tree.parent) {
+AllgatherTree::AllgatherTree(Tree tree, uint32_t ranks, std::string self, Time deadline)
+    : ranks_(ranks), self_(std::move(self)), root_(!tree.parent), deadline_(deadline) {
   if (tree.parent) add(std::move(*tree.parent), Kind::kParent);
   for (Link& child : tree.children) add(std::move(child), Kind::kChild);
 }
 
 AllgatherTree::~AllgatherTree() {
-  const Time deadline = std::max(table_due_, monotonic_now() + kFarewellTimeout);
+  const Time deadline =
+      std::min(deadline_, std::max(table_due_, monotonic_now() + kFarewellTimeout));
   for (auto& [fd, peer] : peers_) peer.link.drain(deadline);
 }
 
 void AllgatherTree::add_leaf(Link link) { add(std::move(link), Kind::kLeaf); }
+
+size_t AllgatherTree::leaves() const {
+  return std::ranges::count_if(peers_,
+                               [](const auto& peer) { return peer.second.kind == Kind::kLeaf; });
+}
 
 void AllgatherTree::add(Link link, Kind kind) {
   const int fd = link.fd();
@@ -65,7 +73,7 @@ void AllgatherTree::handle(Peer& from, Message message) {
     fail(failure->reason);
   } else if (const auto* order = std::get_if<Abort>(&message)) {
     abort(*order);
-  } else {
+  } else if (!std::holds_alternative<Presence>(message)) {  // That may have crossed the Welcome.
     fail(self_ + " received a message that has no place in start-up");
   }
 }
@@ -101,6 +109,7 @@ void AllgatherTree::end_round(Table table) {
     return fail(fmt::format("{} expects {} ranks, but the job has {}", self_, ranks_,
                             table.records.size()));
   }
+  ++rounds_;
   table_due_ = monotonic_now() + kTableTimeout;
   Message message = std::move(table);
   for (auto& [fd, peer] : peers_) {

@@ -21,10 +21,15 @@ namespace lc::bootstrap {
 class AllgatherTree {
  public:
   // `self` names this process to the others, should one of its neighbours vanish.
-  AllgatherTree(Tree tree, uint32_t ranks, std::string self);
+  // Its destructor waits for nobody beyond `deadline`.
+  AllgatherTree(Tree tree, uint32_t ranks, std::string self, Time deadline = kNever);
   ~AllgatherTree();
 
   void add_leaf(Link link);
+  // Those that have not hung up.
+  size_t leaves() const;
+  // Those that have ended.
+  uint32_t rounds() const { return rounds_; }
 
   // Call `service` whenever this is readable.
   int fd() const { return watcher_.fd(); }
@@ -63,6 +68,8 @@ class AllgatherTree {
   uint32_t ranks_;
   std::string self_;
   bool root_;
+  Time deadline_;
+  uint32_t rounds_ = 0;
   ChangeWatcher watcher_;
   std::map<int, Peer> peers_;         // By descriptor.
   std::map<JobRank, Bytes> records_;  // At the root: the current round so far.

@@ -142,7 +142,12 @@ class ExchangeDiscovery : public Discovery {
 }  // namespace
 
 std::unique_ptr<Discovery> choose_discovery(const lc_config& config, const Settings& settings) {
-  return std::make_unique<ExchangeDiscovery>(find_exchange(config, settings), settings);
+  return discover_through(find_exchange(config, settings), settings);
+}
+
+std::unique_ptr<Discovery> discover_through(std::unique_ptr<Exchange> exchange,
+                                            const Settings& settings) {
+  return std::make_unique<ExchangeDiscovery>(std::move(exchange), settings);
 }
 
 }  // namespace lc::bootstrap

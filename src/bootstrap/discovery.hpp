@@ -7,6 +7,8 @@
 
 namespace lc::bootstrap {
 
+class Exchange;
+
 // One process's way of finding the rest of its job. Used once, at start.
 class Discovery {
  public:
@@ -21,5 +23,7 @@ class Discovery {
 // Chooses by the configuration and the environment: the caller's allgather, a launcher, or a job of
 // one rank. Waits for the other ranks, and throws, as `join` does.
 std::unique_ptr<Discovery> choose_discovery(const lc_config& config, const Settings& settings);
+std::unique_ptr<Discovery> discover_through(std::unique_ptr<Exchange> exchange,
+                                            const Settings& settings);
 
 }  // namespace lc::bootstrap

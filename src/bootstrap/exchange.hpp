@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/error.hpp"
 #include "base/settings.hpp"
 #include "bootstrap/rendezvous.hpp"
 
@@ -12,6 +13,12 @@ struct Place {
   JobRank rank = 0;
   uint32_t size = 1;
   uint32_t route_ip = 0;  // An address of ours that the other machines are known to reach, or 0.
+};
+
+// Start-up has failed for the loss of a process or of a connection, so another try may succeed.
+class Interrupted : public Error {
+ public:
+  explicit Interrupted(const std::string& text) : Error(LC_ERR_STARTUP, text) {}
 };
 
 // All that a Discovery needs from whatever started the job.

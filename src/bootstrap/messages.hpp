@@ -1,13 +1,14 @@
 #pragma once
 
-// What passes between processes while a job starts. rendezvous.hpp and allgather_tree.hpp explain
-// when.
+// What passes between processes while a job starts. rendezvous.hpp, rejoin_rendezvous.hpp and
+// allgather_tree.hpp explain when.
 
 #include <optional>
 #include <string>
 #include <tuple>
 #include <variant>
 
+#include "bootstrap/rank_bits.hpp"
 #include "net/endpoint.hpp"
 
 namespace lc::bootstrap {
@@ -33,6 +34,12 @@ struct NodeRun {
 
   bool operator==(const NodeRun&) const = default;
 };
+
+inline uint32_t count_ranks(std::span<const NodeRun> nodes) {
+  uint32_t ranks = 0;
+  for (const NodeRun& run : nodes) ranks += run.nodes * run.ranks_each;
+  return ranks;
+}
 
 // The rendezvous's answer, once every member has joined.
 struct Welcome {
@@ -91,7 +98,64 @@ struct Abort {
   auto fields() { return std::tie(exit_code, delay_ms, reason); }
 };
 
-using Message = std::variant<Join, Welcome, Attach, Record, Table, GiveUp, Failure, Abort>;
+// A launcher that stands for a member in place of the one that started the job.
+struct Replacement {
+  uint64_t launcher = 0;
+  uint32_t member = 0;
+
+  auto operator<=>(const Replacement&) const = default;
+  auto fields() { return std::tie(launcher, member); }
+};
+
+// By member. See lineup.hpp.
+using Lineup = std::vector<Replacement>;
+
+// What a member tells the host of a rejoin, again and again.
+struct Presence {
+  Join join;
+  uint64_t launcher = 0;         // Zero for one that started the job.
+  uint8_t replaceable = 0;       // Whether the job takes replacements.
+  uint64_t job = 0;              // Zero until it has been given...
+  JobRank first_rank = 0;        // ...these...
+  uint32_t job_ranks = 0;        // ...numbers.
+  uint64_t generation = 0;       // Of its latest successful try.
+  std::vector<Lineup> lineups;   // That try's, and those of the tries since.
+  std::vector<JobRank> waiting;  // Its ranks that have asked to rejoin.
+
+  auto fields() {
+    return std::tie(join, launcher, replaceable, job, first_rank, job_ranks, generation, lineups,
+                    waiting);
+  }
+};
+
+// Who is keeping a rejoin waiting. Launchers pass it on to their ranks.
+struct Attendance {
+  RankBits missing;
+  std::string obstacle;   // What else is known, for an error's text.
+  uint8_t from_host = 0;  // Otherwise it is a launcher's guess, and more may be missing.
+
+  auto fields() { return std::tie(missing, obstacle, from_host); }
+};
+
+// From the host of a rejoin, just before the Welcome.
+struct Admission {
+  uint64_t job = 0;
+  uint64_t generation = 0;  // Zero for a replacement that is only being given its numbers.
+  Lineup lineup;
+
+  auto fields() { return std::tie(job, generation, lineup); }
+};
+
+// From a launcher to a rank that has asked to rejoin: all have, so start-up begins.
+struct Proceed {
+  uint32_t route_ip = 0;
+  uint32_t time_limit_ms = 0;
+
+  auto fields() { return std::tie(route_ip, time_limit_ms); }
+};
+
+using Message = std::variant<Join, Welcome, Attach, Record, Table, GiveUp, Failure, Abort, Presence,
+                             Attendance, Admission, Proceed>;
 
 Bytes encode(Message message);
 std::optional<Message> decode_message(ByteView bytes);

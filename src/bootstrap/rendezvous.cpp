@@ -73,17 +73,44 @@ JoinResult visit_host(const Rendezvous& rendezvous, const Settings& settings,
                       const net::JobKey& key, Time deadline) {
   const net::Endpoint address{net::resolve_host(rendezvous.address.host), rendezvous.address.port};
   Link host = dial(address, key, deadline, "the rendezvous");
-  Fd listening;
-  if (!children_of(rendezvous).empty()) {
-    const uint32_t ip =
-        is_loopback(listening_ip(rendezvous.address.host)) ? kLoopbackIp : INADDR_ANY;
-    listening = net::listen_tcp(ip, net::parse_port_range(settings.ports));
-  }
-  host.send(Join{rendezvous.member, rendezvous.members, rendezvous.ranks, rendezvous.nodes,
-                 net::local_endpoint(listening.get()).port});
-  JoinResult mine{.welcome = await_welcome(host, rendezvous, deadline)};
+  Fd listening = listen_for_children(rendezvous, settings);
+  Join join = join_of(rendezvous);
+  join.port = net::local_endpoint(listening.get()).port;
+  host.send(join);
+  Welcome welcome = await_welcome(host, rendezvous, deadline);
+  return attach_to_tree(rendezvous, std::move(welcome), std::move(host), std::move(listening),
+                        settings.startup_timeout);
+}
 
-  deadline = monotonic_now() + settings.startup_timeout;
+}  // namespace
+
+Join join_of(const Rendezvous& rendezvous) {
+  return {rendezvous.member, rendezvous.members, rendezvous.ranks, rendezvous.nodes};
+}
+
+Fd listen_as_host(const Rendezvous& rendezvous) {
+  return net::listen_tcp(listening_ip(rendezvous.address.host),
+                         {rendezvous.address.port, rendezvous.address.port});
+}
+
+void warn_if_open_to_all(const Rendezvous& rendezvous, const Settings& settings, const char* when) {
+  if (!settings.secret.empty() || is_loopback(listening_ip(rendezvous.address.host))) return;
+  fmt::print(stderr,
+             "latecomer: warning: LATECOMER_SECRET is not set, so {}, anyone who can reach port {} "
+             "can join it\n",
+             when, rendezvous.address.port);
+}
+
+Fd listen_for_children(const Rendezvous& rendezvous, const Settings& settings) {
+  if (children_of(rendezvous).empty()) return {};
+  const uint32_t ip = is_loopback(listening_ip(rendezvous.address.host)) ? kLoopbackIp : INADDR_ANY;
+  return net::listen_tcp(ip, net::parse_port_range(settings.ports));
+}
+
+JoinResult attach_to_tree(const Rendezvous& rendezvous, Welcome welcome, Link host, Fd listening,
+                          Duration time_limit) {
+  JoinResult mine{.welcome = std::move(welcome)};
+  const Time deadline = monotonic_now() + time_limit;
   if (const uint32_t parent = (rendezvous.member - 1) / kFanout; parent == 0) {
     mine.tree.parent = std::move(host);
   } else {
@@ -96,8 +123,6 @@ JoinResult visit_host(const Rendezvous& rendezvous, const Settings& settings,
   return mine;
 }
 
-}  // namespace
-
 JoinResult form_tree(const Rendezvous& rendezvous, const Settings& settings) {
   if (rendezvous.members == 1) {
     const Join alone{.ranks = rendezvous.ranks, .nodes = rendezvous.nodes};
@@ -107,14 +132,8 @@ JoinResult form_tree(const Rendezvous& rendezvous, const Settings& settings) {
   const net::JobKey key = net::key_from_secret(settings.secret);
   if (rendezvous.member != 0) return visit_host(rendezvous, settings, key, deadline);
 
-  const uint32_t ip = listening_ip(rendezvous.address.host);
-  Fd listening = net::listen_tcp(ip, {rendezvous.address.port, rendezvous.address.port});
-  if (settings.secret.empty() && !is_loopback(ip)) {
-    fmt::print(stderr,
-               "latecomer: warning: LATECOMER_SECRET is not set, so until the job has formed, "
-               "anyone who can reach port {} can join it\n",
-               rendezvous.address.port);
-  }
+  Fd listening = listen_as_host(rendezvous);
+  warn_if_open_to_all(rendezvous, settings, "until the job has formed");
   return RendezvousHost(rendezvous, std::move(listening), key).run(deadline);
 }
 

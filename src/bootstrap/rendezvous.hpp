@@ -42,6 +42,17 @@ struct JoinResult {
 // or if some have not come by the start-up timeout. A lone member opens no socket.
 JoinResult form_tree(const Rendezvous& rendezvous, const Settings& settings);
 
+// The steps of that which a RejoinRendezvous shares.
+Join join_of(const Rendezvous& rendezvous);
+Fd listen_as_host(const Rendezvous& rendezvous);
+// `when` says for how long anyone can join.
+void warn_if_open_to_all(const Rendezvous& rendezvous, const Settings& settings, const char* when);
+// Nothing if the member has no children.
+Fd listen_for_children(const Rendezvous& rendezvous, const Settings& settings);
+// Connects a member other than the host to its parent and its children.
+JoinResult attach_to_tree(const Rendezvous& rendezvous, Welcome welcome, Link host, Fd listening,
+                          Duration time_limit);
+
 // Divides ranks into blocks, of which the first ones may be larger by one.
 constexpr uint32_t ranks_on_node(uint32_t ranks, uint32_t nodes, uint32_t node) {
   return ranks / nodes + (node < ranks % nodes ? 1 : 0);

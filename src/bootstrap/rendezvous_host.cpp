@@ -10,6 +10,24 @@
 #include "net/socket.hpp"
 
 namespace lc::bootstrap {
+namespace {
+
+// Those on the host's machine may have called over loopback, because many systems map their own
+// name to it. They, and the host, get the address at which the other machines have reached it.
+std::vector<uint32_t> route_ips(Listener& listener,
+                                const std::map<Listener::ClientId, uint32_t>& members) {
+  std::vector<uint32_t> ips(members.size() + 1, kLoopbackIp);
+  uint32_t host_ip = kLoopbackIp;
+  for (const auto& [client, member] : members) {
+    const int fd = listener.link(client).fd();
+    ips[member] = net::remote_endpoint(fd).ip;
+    if (!is_loopback(ips[member])) host_ip = net::local_endpoint(fd).ip;
+  }
+  std::ranges::replace_if(ips, is_loopback, host_ip);
+  return ips;
+}
+
+}  // namespace
 
 RendezvousHost::RendezvousHost(Rendezvous rendezvous, Fd listener, const net::JobKey& key)
     : rendezvous_(std::move(rendezvous)),
@@ -31,7 +49,7 @@ JoinResult RendezvousHost::run(Time deadline) {
     if (const auto* join = std::get_if<Join>(&*event->message)) admit(event->client, *join);
     if (std::holds_alternative<GiveUp>(*event->message)) fail(describe_absent());
   }
-  return welcome_all();
+  return welcome_all(listener_, joins_, member_);
 }
 
 void RendezvousHost::admit(Listener::ClientId client, const Join& join) {
@@ -93,38 +111,25 @@ std::vector<Welcome> RendezvousHost::number_ranks(std::span<const Join> joins) {
   return welcomes;
 }
 
-// Those on the host's machine may have called over loopback, because many systems map their own
-// name to it. They, and the host, get the address at which the other machines have reached it.
-std::vector<uint32_t> RendezvousHost::route_ips() {
-  std::vector<uint32_t> ips(joins_.size(), kLoopbackIp);
-  uint32_t host_ip = kLoopbackIp;
-  for (const auto& [client, member] : member_) {
-    const int fd = listener_.link(client).fd();
-    ips[member] = net::remote_endpoint(fd).ip;
-    if (!is_loopback(ips[member])) host_ip = net::local_endpoint(fd).ip;
-  }
-  std::ranges::replace_if(ips, is_loopback, host_ip);
-  return ips;
-}
-
-JoinResult RendezvousHost::welcome_all() {
-  std::vector<Welcome> welcomes = number_ranks(joins_);
-  const std::vector<uint32_t> ips = route_ips();
+JoinResult RendezvousHost::welcome_all(Listener& listener, std::span<const Join> joins,
+                                       const std::map<Listener::ClientId, uint32_t>& members) {
+  std::vector<Welcome> welcomes = number_ranks(joins);
+  const std::vector<uint32_t> ips = route_ips(listener, members);
   const net::JobKey tree_key = net::random_key();
-  for (const auto& [client, member] : member_) {
+  for (const auto& [client, member] : members) {
     const uint32_t parent = (member - 1) / kFanout;
     Welcome& welcome = welcomes[member];
     welcome.route_ip = ips[member];
-    welcome.parent = {ips[parent], joins_[parent].port};
+    welcome.parent = {ips[parent], joins[parent].port};
     welcome.tree_key = tree_key;
-    listener_.link(client).send(welcome);
+    listener.link(client).send(welcome);
   }
   JoinResult mine{.welcome = welcomes[0]};
   mine.welcome.route_ip = ips[0];
   const Time deadline = monotonic_now() + kAnswerTimeout;
-  for (const auto& [client, member] : member_) {
+  for (const auto& [client, member] : members) {
     // The host's own children keep the links that they have.
-    Link link = listener_.release(client);
+    Link link = listener.release(client);
     member <= kFanout ? mine.tree.children.push_back(std::move(link)) : link.drain(deadline);
   }
   return mine;

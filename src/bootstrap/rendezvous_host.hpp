@@ -14,13 +14,15 @@ class RendezvousHost {
 
   // What each member is told, but for the addresses and the key, which are left empty.
   static std::vector<Welcome> number_ranks(std::span<const Join> joins);
+  // Tells each of `members` its place in the tree, takes its link out of `listener`, and returns
+  // the host's own place.
+  static JoinResult welcome_all(Listener& listener, std::span<const Join> joins,
+                                const std::map<Listener::ClientId, uint32_t>& members);
 
  private:
   void admit(Listener::ClientId client, const Join& join);
   std::string describe_absent() const;
   [[noreturn]] void fail(const std::string& reason);
-  std::vector<uint32_t> route_ips();
-  JoinResult welcome_all();
 
   Rendezvous rendezvous_;
   Listener listener_;

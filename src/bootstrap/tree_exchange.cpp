@@ -26,9 +26,9 @@ class TreeExchange : public Exchange {
       table = await_table(kAnswerTimeout);
     }
     if (table) return std::move(table->records);
-    throw Error(LC_ERR_STARTUP,
-                "the job did not form within the start-up timeout: rank 0's machine, or one on "
-                "the way there, has stopped answering");
+    throw Interrupted(
+        "the job did not form within the start-up timeout: rank 0's machine, or one on "
+        "the way there, has stopped answering");
   }
 
  private:
@@ -36,7 +36,7 @@ class TreeExchange : public Exchange {
     for (const Time deadline = monotonic_now() + time_limit;; allgather_.service()) {
       if (auto table = allgather_.take_table()) return table;
       if (allgather_.failure()) {
-        throw Error(LC_ERR_STARTUP, "the job cannot form: " + allgather_.failure()->reason);
+        throw Interrupted("the job cannot form: " + allgather_.failure()->reason);
       }
       if (!await_events({allgather_.fd()}, POLLIN, deadline)) return std::nullopt;
     }

@@ -20,6 +20,7 @@ add_library(latecomer SHARED
   lifecycle.cpp
   process.cpp
   progress_engine.cpp
+  rejoin.cpp
   result_copier.cpp
   trace.cpp
   failure_text.cpp)

@@ -1,8 +1,10 @@
 #include <cstring>
 
 #include "latecomer/baseline.h"
+#include "net/auth.hpp"
 #include "runtime/api_support.hpp"
 #include "runtime/lifecycle.hpp"
+#include "runtime/rejoin.hpp"
 
 using lc::protocol::Algorithm;
 using namespace lc::runtime;
@@ -60,6 +62,14 @@ int lc_comm_rank(const lc_comm* comm) {
 
 int lc_comm_size(const lc_comm* comm) {
   return comm ? reinterpret_cast<const Communicator*>(comm)->group().members.size() : 0;
+}
+
+uint64_t lc_comm_id(const lc_comm* comm) {
+  const Communicator* found = with_rank(comm, 0);
+  if (!found) return 0;
+  const lc::CommId id = found->group().id();
+  const lc::net::JobKey& key = found->process()->roster().key;
+  return lc::WireReader(lc::net::compute_mac(key, "id", {lc::net::bytes_of(id)})).get<uint64_t>();
 }
 
 int lc_comm_node(const lc_comm* comm, int rank) {
@@ -127,6 +137,22 @@ lc_status lc_comm_shrink(lc_comm* comm, lc_comm** survivors) {
     require(survivors != nullptr, "the pointer for the new communicator is null");
     *survivors = nullptr;
     *survivors = wrap(shrink(unwrap(comm)));
+  });
+}
+
+lc_status lc_comm_rejoin(lc_comm* comm, double timeout_s, lc_comm** world) {
+  return guarded(__func__, comm, [&] {
+    require(world != nullptr, "the pointer for the new communicator is null");
+    *world = nullptr;
+    *world = wrap(rejoin(unwrap(comm), lc::from_seconds("timeout_s", timeout_s)));
+  });
+}
+
+lc_status lc_comm_missing(lc_comm* comm, const int** ranks, size_t* rank_count) {
+  return guarded(__func__, comm, [&] {
+    require(ranks != nullptr && rank_count != nullptr, "a pointer for the answer is null");
+    *ranks = unwrap(comm).missing_ranks().data();
+    *rank_count = unwrap(comm).missing_ranks().size();
   });
 }
 

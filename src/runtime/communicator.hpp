@@ -59,6 +59,8 @@ class Communicator {
   const protocol::Outcome* outcome();
   lc_failure failure();
   lc_suspicion suspicion();
+  // The job ranks that the latest rejoin has waited for in vain.
+  std::vector<int>& missing_ranks() { return missing_ranks_; }
   std::string dump();
 
  private:
@@ -134,6 +136,7 @@ class Communicator {
   bool closed_ = false;  // The last barrier has been passed.
   std::optional<lc_failure> failure_;
   std::string first_error_;
+  std::vector<int> missing_ranks_;
   std::vector<int> named_;  // Blamed, or only suspected.
 
   // Posts the backlog while the user computes. Started the first time that there is a backlog.

@@ -27,6 +27,20 @@ std::shared_ptr<FailureMonitor> FailureMonitor::take_successor() {
   return std::move(successor_);
 }
 
+bool FailureMonitor::successor_taken() {
+  const std::lock_guard lock(mutex_);
+  return successor_taken_;
+}
+
+std::vector<JobRank> FailureMonitor::survivors() const {
+  std::vector<JobRank> survivors;
+  for (Rank rank = 0; rank < group_->members.size(); ++rank) {
+    if (!std::ranges::binary_search(outcome_.complaint.blamed, rank))
+      survivors.push_back(group_->members[rank]);
+  }
+  return survivors;
+}
+
 Watchdog::Registration FailureMonitor::registration(bool starting) {
   shm::CommMemory& memory = *group_->memory;
   const auto on_outcome = [this](protocol::Outcome outcome) {
@@ -59,16 +73,10 @@ std::optional<Watchdog::Registration> FailureMonitor::join_successor() {
 
 void FailureMonitor::make_successor() {
   if (successor_) return;
-  std::vector<JobRank> survivors;
-  for (Rank rank = 0; rank < group_->members.size(); ++rank) {
-    if (!std::ranges::binary_search(outcome_.complaint.blamed, rank))
-      survivors.push_back(group_->members[rank]);
-  }
   const shm::CommMemory::Place& place = group_->memory->place();
   successor_ = std::make_shared<FailureMonitor>(
-      process_,
-      make_group(process_, protocol::recovery::id_after_shrink(group_->id()), std::move(survivors),
-                 {place.file, place.generation + 1}, group_->info.algorithm));
+      process_, make_group(process_, protocol::recovery::id_after_shrink(group_->id()), survivors(),
+                           {place.file, place.generation + 1}, group_->info.algorithm));
 }
 
 }  // namespace lc::runtime

@@ -31,6 +31,9 @@ class FailureMonitor {
   bool has_successor() const;
   // Returns null the second time.
   std::shared_ptr<FailureMonitor> take_successor();
+  bool successor_taken();
+  // The job ranks that the verdict does not blame.
+  std::vector<JobRank> survivors() const;
 
  private:
   Watchdog::Registration registration(bool starting);

@@ -5,6 +5,8 @@
 #include "base/error.hpp"
 #include "base/hash.hpp"
 #include "base/out_of_memory.hpp"
+#include "bootstrap/rejoin_request.hpp"
+#include "runtime/rejoin.hpp"
 
 namespace lc::runtime {
 
@@ -147,17 +149,30 @@ void check(const Request& request) {
 }
 
 std::unique_ptr<Communicator> join_job(const lc_config& config) {
-  const auto process = std::make_shared<Process>(config);
+  if (bootstrap::is_restartable() && config.allgather == nullptr)
+    return join_restartable_job(config);
+  const Settings settings = load_settings(config);
+  const auto discover = [&] { return bootstrap::choose_discovery(config, settings); };
+  auto world =
+      open_world(std::make_shared<Process>(config, settings, settings.startup_timeout, discover));
+  pass_first_barrier(*world);
+  return world;
+}
+
+std::unique_ptr<Communicator> open_world(const std::shared_ptr<Process>& process) {
   std::vector<JobRank> everyone(process->roster().cards.size());
   std::iota(everyone.begin(), everyone.end(), 0);
   auto world = make(process, kWorldId, std::move(everyone), {process->take_world_file()},
                     Algorithm::kLatecomer);
   // From the first commit on, a neighbour's silence is a loss.
   process->watchdog().await_line(kWorldId);
-  Request barrier;
-  run_barrier(*world, barrier);
-  if (barrier.state == Request::State::kFailed) throw Error(LC_ERR_STARTUP, barrier.error);
   return world;
+}
+
+void pass_first_barrier(Communicator& world) {
+  Request barrier;
+  run_barrier(world, barrier);
+  if (barrier.state == Request::State::kFailed) throw bootstrap::Interrupted(barrier.error);
 }
 
 std::unique_ptr<Communicator> split(Communicator& parent, int color, int key, Algorithm algorithm) {
@@ -218,6 +233,7 @@ std::unique_ptr<Communicator> shrink(Communicator& parent) {
     throw Error(LC_ERR_NO_QUORUM, "this rank reached no quorum, so it may not go on");
   if (!parent.monitor().has_successor())
     throw Error(LC_ERR_NO_QUORUM, "the others go on without this rank");
+  require_no_rival(*parent.process(), parent.monitor().survivors());
   std::unique_ptr<Communicator> smaller = open_successor(parent);
   if (!smaller) throw Error(LC_ERR_ARGUMENT, "the communicator has been shrunk already");
   // If this fails, so will the caller's first collective.

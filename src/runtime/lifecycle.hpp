@@ -8,6 +8,10 @@
 namespace lc::runtime {
 
 std::unique_ptr<Communicator> join_job(const lc_config& config);
+// The last two steps of that. No rank holds the world before all have entered the barrier.
+std::unique_ptr<Communicator> open_world(const std::shared_ptr<Process>& process);
+void pass_first_barrier(Communicator& world);
+
 // Nothing for a negative colour.
 std::unique_ptr<Communicator> split(Communicator& parent, int color, int key,
                                     protocol::Algorithm algorithm);

@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/error.hpp"
-#include "bootstrap/discovery.hpp"
+#include "bootstrap/exchange.hpp"
 #include "bootstrap/interface.hpp"
 #include "shm/memory_budget.hpp"
 
@@ -44,13 +44,15 @@ protocol::Tuning tuning_from(const Settings& settings) {
 
 }  // namespace
 
-Process::Process(const lc_config& config)
+Process::Process(const lc_config& config, Settings settings, Duration startup_timeout,
+                 const std::function<std::unique_ptr<bootstrap::Discovery>()>& discover)
     : config_(config),
-      settings_(load_settings(config)),
+      given_settings_(settings),
+      settings_(std::move(settings)),
       tuning_(tuning_from(settings_)),
       world_file_(shm::create_shared_file("latecomer-comm")) {
-  const std::unique_ptr<bootstrap::Discovery> discovery =
-      bootstrap::choose_discovery(config, settings_);
+  const std::unique_ptr<bootstrap::Discovery> discovery = discover();
+  settings_.startup_timeout = startup_timeout;
   settings_.path_setup = path_setup_for(settings_, discovery->node_count());
   const uint32_t ip = discovery->local_ip();
   std::unique_ptr<net::Transport> transport = net::open_transport(settings_, ip);
@@ -96,7 +98,7 @@ void Process::open_local_processes() {
                                          shm::open_descriptor_of(card.pid, card.heap_fd),
                                          shm::open_descriptor_of(card.pid, card.doorbell_fd)));
     } catch (const Error& error) {
-      throw Error(LC_ERR_STARTUP, fmt::format("rank {} may have died: {}", rank, error.what()));
+      throw bootstrap::Interrupted(fmt::format("rank {} may have died: {}", rank, error.what()));
     }
   }
 }
@@ -106,7 +108,11 @@ std::shared_ptr<Fd> Process::take_world_file() {
   Fd own = std::move(world_file_);
   if (lowest == roster_.self) return std::make_shared<Fd>(std::move(own));
   const bootstrap::BusinessCard& card = roster_.cards[lowest];
-  return std::make_shared<Fd>(shm::open_descriptor_of(card.pid, card.world_fd));
+  try {
+    return std::make_shared<Fd>(shm::open_descriptor_of(card.pid, card.world_fd));
+  } catch (const Error& error) {
+    throw bootstrap::Interrupted(fmt::format("rank {} may have died: {}", lowest, error.what()));
+  }
 }
 
 }  // namespace lc::runtime

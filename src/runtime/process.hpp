@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "bootstrap/discovery.hpp"
 #include "protocol/plan/planner.hpp"
 #include "runtime/fork.hpp"
 #include "runtime/progress_engine.hpp"
@@ -14,12 +15,16 @@ namespace lc::runtime {
 // This process's place in a job: all that its communicators share. Lives as long as any of them.
 class Process {
  public:
-  // Meets the other ranks.
-  explicit Process(const lc_config& config);
+  // Meets the other ranks through what `discover` returns. Until the first collective, they have
+  // `startup_timeout` to be heard from.
+  Process(const lc_config& config, Settings settings, Duration startup_timeout,
+          const std::function<std::unique_ptr<bootstrap::Discovery>()>& discover);
 
   // In a forked child, which may use none of this but the heap.
   bool inherited() const { return fork_guard_.inherited(); }
-  const Settings& settings() const { return settings_; }
+  const lc_config& config() const { return config_; }  // Its strings may be gone.
+  const Settings& given_settings() const { return given_settings_; }
+  const Settings& settings() const { return settings_; }  // As adapted to this job.
   const bootstrap::Roster& roster() const { return roster_; }
   const CoreBudget& core_budget() const { return core_budget_; }
   const protocol::Tuning& tuning() const { return tuning_; }
@@ -37,6 +42,9 @@ class Process {
   }
   const std::string& host_of(JobRank rank) const { return roster_.hosts[roster_.node_of[rank]]; }
 
+  // A rejoin has made a later world, or may have. Nothing of this one may be shrunk any more.
+  std::atomic<bool>& superseded() { return superseded_; }
+
   bool has_idle_hook() const { return config_.idle != nullptr; }
   void call_idle_hook() const {
     if (has_idle_hook()) config_.idle(config_.idle_context);
@@ -48,7 +56,9 @@ class Process {
   // In order of dependence.
   ForkGuard fork_guard_;
   lc_config config_;
+  Settings given_settings_;
   Settings settings_;
+  std::atomic<bool> superseded_ = false;
   protocol::Tuning tuning_;
   bootstrap::Roster roster_;
   CoreBudget core_budget_;

@@ -56,6 +56,9 @@ void add_process_options(CLI::App& command, launch::Options& options) {
   add_choice(command, "--label", options.labels,
              {{"others", Labels::kOthers}, {"all", Labels::kAll}, {"none", Labels::kNone}},
              "Whose lines begin with [RANK]; by default, all but rank 0's");
+  command.add_option("--max-restarts", options.max_restarts,
+                     "Start each rank that fails again, this many times at most; also lets another "
+                     "machine take a lost one's --node");
   const auto set_grace = [&options](double seconds) {
     options.grace = std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
   };

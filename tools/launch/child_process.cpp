@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/prctl.h>
-#include <sys/socket.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -13,25 +12,39 @@
 namespace lc::launch {
 namespace {
 
-// Runs in the child. Returns only if the program cannot be run.
-void become(const ProcessSpec& spec, pid_t parent) {
+std::vector<std::string> environment_with(const Variables& variables) {
+  std::vector<std::string> entries;
+  for (char* const* entry = environ; *entry != nullptr; ++entry) {
+    const std::string name(*entry, std::strcspn(*entry, "="));
+    if (!variables.contains(name)) entries.emplace_back(*entry);
+  }
+  for (const auto& [name, value] : variables) entries.push_back(fmt::format("{}={}", name, value));
+  return entries;
+}
+
+std::vector<char*> as_c_list(std::span<const std::string> words) {
+  std::vector<char*> list;
+  for (const std::string& word : words) list.push_back(const_cast<char*>(word.c_str()));
+  list.push_back(nullptr);
+  return list;
+}
+
+// Runs in the child, and must not allocate: another thread may have held a lock at the fork.
+// Returns only if the program cannot be run.
+void become(const ProcessSpec& spec, pid_t parent, char* const* arguments,
+            char* const* environment) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (::getppid() != parent) return;
   for (int stream = 0; stream < 3; ++stream) {
     if (spec.streams[stream] >= 0) ::dup2(spec.streams[stream], stream);
   }
   for (const int fd : spec.inherited_fds) ::fcntl(fd, F_SETFD, 0);
-  for (const auto& [name, value] : spec.variables) ::setenv(name.c_str(), value.c_str(), 1);
   bind_to(spec.cpus);
   ::setrlimit(RLIMIT_NOFILE, &spec.open_files);
   sigset_t none;
   sigemptyset(&none);
   ::sigprocmask(SIG_SETMASK, &none, nullptr);
-
-  std::vector<char*> arguments;
-  for (const std::string& word : spec.command) arguments.push_back(const_cast<char*>(word.c_str()));
-  arguments.push_back(nullptr);
-  ::execvp(arguments.front(), arguments.data());
+  ::execvpe(arguments[0], arguments, environment);
 }
 
 }  // namespace
@@ -42,9 +55,9 @@ Ends open_pipe() {
   return {Fd(fds[0]), Fd(fds[1])};
 }
 
-Ends open_socket_pair() {
+Ends open_socket_pair(int type) {
   int fds[2];
-  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, fds) != 0) {
+  if (::socketpair(AF_UNIX, type | SOCK_CLOEXEC, 0, fds) != 0) {
     throw_errno(LC_ERR_RESOURCE, "open a socket pair");
   }
   return {Fd(fds[0]), Fd(fds[1])};
@@ -57,11 +70,14 @@ ExecError::ExecError(const std::string& program, int error)
 
 pid_t spawn(const ProcessSpec& spec) {
   Ends report = open_pipe();  // A successful exec closes it unused.
+  const std::vector<std::string> entries = environment_with(spec.variables);
+  const std::vector<char*> environment = as_c_list(entries);
+  const std::vector<char*> arguments = as_c_list(spec.command);
   const pid_t parent = ::getpid();
   const pid_t child = ::fork();
   if (child < 0) throw_errno(LC_ERR_RESOURCE, "start a process");
   if (child == 0) {
-    become(spec, parent);
+    become(spec, parent, arguments.data(), environment.data());
     const int error = errno;
     std::ignore = ::write(report.theirs.get(), &error, sizeof error);
     ::_exit(EXIT_FAILURE);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <sys/resource.h>
+#include <sys/socket.h>
 #include <sys/types.h>
 
 #include <map>
@@ -18,7 +19,7 @@ struct Ends {
 };
 // We read, they write.
 Ends open_pipe();
-Ends open_socket_pair();
+Ends open_socket_pair(int type = SOCK_STREAM);
 
 using Variables = std::map<std::string, std::string>;
 
@@ -41,7 +42,7 @@ class ExecError : public Error {
   int exit_code_;
 };
 
-// Starts a child that dies with the calling thread, which must be the process's only one. It stays
+// Starts a child that dies with the calling thread, which must be the main one. It stays
 // in our process group, so that a terminal treats the job as it would a pipeline.
 pid_t spawn(const ProcessSpec& spec);
 

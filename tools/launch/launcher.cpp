@@ -18,6 +18,7 @@
 #include "launch/pmi_server.hpp"
 #include "launch/rank_environment.hpp"
 #include "launch/reaper.hpp"
+#include "launch/rejoin_server.hpp"
 #include "launch/shutdown.hpp"
 #include "net/socket.hpp"
 
@@ -26,7 +27,20 @@ namespace {
 
 using namespace std::chrono_literals;
 
-bootstrap::JoinResult meet_launchers(const Options& options, const Settings& settings) {
+struct MetLaunchers {
+  bootstrap::RejoinRendezvous rejoin;
+  bootstrap::Tree tree;  // For lc_init and for MPI. A job that restarts ranks has none.
+};
+
+// One rank, through all the processes that have been it.
+struct RankSlot {
+  RankPlacement placement;
+  Cpus cpus;
+  std::array<Fd, 3> streams;  // Kept only if it may be restarted.
+  uint32_t restarts = 0;
+};
+
+MetLaunchers meet_launchers(const Options& options, const Settings& settings) {
   bootstrap::Rendezvous rendezvous{.noun = "node",
                                    .member = options.launcher,
                                    .members = options.launchers,
@@ -37,24 +51,27 @@ bootstrap::JoinResult meet_launchers(const Options& options, const Settings& set
     if (!address) throw Error(LC_ERR_ARGUMENT, "several --nodes need --rendezvous HOST:PORT");
     rendezvous.address = *address;
   }
-  return bootstrap::form_tree(rendezvous, settings);
+  if (options.max_restarts > 0) return {{rendezvous, settings}};
+  bootstrap::JoinResult joined = bootstrap::form_tree(rendezvous, settings);
+  return {{rendezvous, settings, std::move(joined.welcome)}, std::move(joined.tree)};
 }
 
 class Launcher {
  public:
-  Launcher(const Options& options, const Settings& settings, bootstrap::JoinResult joined)
+  Launcher(const Options& options, const Settings& settings, MetLaunchers met, rlimit open_files)
       : options_(options),
         settings_(settings),
-        welcome_(std::move(joined.welcome)),
-        placements_(place_ranks(options, welcome_)),
-        allgather_(std::move(joined.tree), count_ranks(welcome_.nodes),
-                   fmt::format("the launcher of node {} ({})", options.launcher, host_)),
+        open_files_(open_files),
+        welcome_(met.rejoin.first_welcome()),
+        allgather_(std::move(met.tree), bootstrap::count_ranks(welcome_.nodes), name_),
+        rejoin_(std::move(met.rejoin), settings, name_),
         pmi_(allgather_, welcome_.nodes, [this] { make_node_folders(); }),
         shutdown_(reaper_, running_, options.grace, [this](const auto& text) { say(text); }) {}
 
-  int run(const rlimit& open_files) {
+  int run() {
+    if (options_.max_restarts > 0) allgather_.fail("MPI programs cannot run with --max-restarts");
     try {
-      start_ranks(open_files);
+      start_ranks();
     } catch (const Error& error) {
       allgather_.fail(fmt::format("node {} ({}) {}", options_.launcher, host_, error.what()));
       throw;
@@ -73,30 +90,41 @@ class Launcher {
   }
 
  private:
-  void start_ranks(const rlimit& open_files) {
+  void start_ranks() {
     const std::vector<Cpus> cpus = plan_binding(options_.ranks, options_.binding);
-    for (size_t i = 0; i < placements_.size(); ++i) {
-      start_rank(placements_[i],
-                 {.command = options_.command, .cpus = cpus[i], .open_files = open_files});
+    for (const RankPlacement& placement : place_ranks(options_, welcome_)) {
+      const JobRank rank = placement.rank;
+      slots_.push_back({placement,
+                        cpus[slots_.size()],
+                        {Fd(rank == 0 ? -1 : ::open("/dev/null", O_RDONLY | O_CLOEXEC)),
+                         open_output(rank, STDOUT_FILENO), open_output(rank, STDERR_FILENO)}});
+      start_rank(slots_.back());
+      if (options_.max_restarts == 0) slots_.back().streams = {};
     }
     // Opened last, so that what a rank wrote comes out before what we say about it.
     voice_ = relay_.open(STDERR_FILENO, "latecomer: ");
     relay_.start();
+    rejoin_.start();
   }
 
-  void start_rank(const RankPlacement& placement, ProcessSpec spec) {
-    const Fd streams[] = {Fd(placement.rank == 0 ? -1 : ::open("/dev/null", O_RDONLY | O_CLOEXEC)),
-                          open_output(placement.rank, STDOUT_FILENO),
-                          open_output(placement.rank, STDERR_FILENO)};
-    std::ranges::transform(streams, spec.streams.begin(), &Fd::get);
+  void start_rank(const RankSlot& slot) {
+    const RankPlacement& placement = slot.placement;
+    ProcessSpec spec{.command = options_.command, .cpus = slot.cpus, .open_files = open_files_};
+    std::ranges::transform(slot.streams, spec.streams.begin(), &Fd::get);
     Ends link = open_socket_pair();
     Ends pmi = open_socket_pair();
-    spec.inherited_fds = {link.theirs.get(), pmi.theirs.get()};
+    spec.inherited_fds = {link.theirs.get(), pmi.theirs.get(), rejoin_.ranks_fd()};
     spec.variables = rank_variables(placement, welcome_);
-    spec.variables.merge(reaper_.mark());
-    spec.variables.merge(mpi_variables(placement, count_ranks(welcome_.nodes), pmi.theirs.get(),
-                                       reaper_.scratch(), options_.ranks > allowed_cpu_count()));
+    spec.variables.merge(reaper_.mark(placement.rank));
+    spec.variables.merge(mpi_variables(placement, bootstrap::count_ranks(welcome_.nodes),
+                                       pmi.theirs.get(), reaper_.scratch(),
+                                       options_.ranks > allowed_cpu_count()));
     spec.variables[bootstrap::kLauncherFdVariable] = std::to_string(link.theirs.get());
+    spec.variables[bootstrap::kRejoinFdVariable] = std::to_string(rejoin_.ranks_fd());
+    spec.variables["LATECOMER_RESTART_COUNT"] = std::to_string(slot.restarts);
+    if (options_.max_restarts > 0) {
+      spec.variables[bootstrap::kRestartableVariable] = std::to_string(options_.launchers);
+    }
     running_[spawn(spec)] = placement.rank;
     allgather_.add_leaf(bootstrap::Link(std::move(link.ours)));
     pmi_.add_rank(placement.rank, std::move(pmi.ours));
@@ -104,8 +132,8 @@ class Launcher {
 
   void make_node_folders() const {
     if (::mkdir(reaper_.scratch().c_str(), S_IRWXU) != 0) return;
-    for (const RankPlacement& placement : placements_) {
-      ::mkdir((reaper_.scratch() / std::to_string(placement.node)).c_str(), S_IRWXU);
+    for (const RankSlot& slot : slots_) {
+      ::mkdir((reaper_.scratch() / std::to_string(slot.placement.node)).c_str(), S_IRWXU);
     }
   }
 
@@ -129,7 +157,8 @@ class Launcher {
     if (signal && signal->number != SIGCHLD) shutdown_.handle_signal(*signal, now);
     if (signal) reap();
     pmi_.service();
-    if (allgather_.failure()) shutdown_.handle_rank_ended_somewhere(now);
+    if (allgather_.failure() && options_.max_restarts == 0)
+      shutdown_.handle_rank_ended_somewhere(now);
     if (allgather_.aborted()) shutdown_.handle_abort(*allgather_.aborted(), now);
     shutdown_.handle_timers(now);
   }
@@ -145,6 +174,10 @@ class Launcher {
   void handle_end(JobRank rank, pid_t pid, int status) {
     const std::string news =
         fmt::format("rank {} (pid {} on {}) {}", rank, pid, host_, describe_status(status));
+    if (restart(slots_[rank - welcome_.first_rank], status, news)) return;
+    shutdown_.handle_rank_ended_somewhere(monotonic_now());
+    // Where there are other machines, their ranks would take those that leave here for missing.
+    if (status == 0 || options_.launchers == 1) rejoin_.close(rank, news);
     // Once one rank has failed, the survivors' exit statuses can wait for the summary.
     const bool is_news = status != 0 && (exit_statuses_.failures() == 0 || WIFSIGNALED(status));
     if (is_news && !shutdown_.begun()) {
@@ -161,16 +194,39 @@ class Launcher {
     }
   }
 
+  // A rank that has given up waiting for the others is not restarted, to wait for them again.
+  bool restart(RankSlot& slot, int status, const std::string& news) {
+    const JobRank rank = slot.placement.rank;
+    const bool was_killed = exit_code_of(status) > 128;  // Also if a script says so.
+    if (status == 0 || slot.restarts == options_.max_restarts || shutdown_.begun() ||
+        pmi_.in_session(rank) || rejoin_.closed() ||
+        (!was_killed && rejoin_.waited_in_vain(rank))) {
+      return false;
+    }
+    say(fmt::format("{}; restart {} of {}", news, ++slot.restarts, options_.max_restarts));
+    reaper_.kill_remains(rank);
+    try {
+      start_rank(slot);
+    } catch (const Error& error) {
+      say(error.what());
+      return false;
+    }
+    return true;
+  }
+
   const Options& options_;
   const Settings& settings_;
   const std::string host_ = bootstrap::host_name();
+  const std::string name_ = fmt::format("the launcher of node {} ({})", options_.launcher, host_);
+  const rlimit open_files_;
   const bootstrap::Welcome welcome_;
-  const std::vector<RankPlacement> placements_;
   Signals signals_;
   OutputRelay relay_;
+  std::vector<RankSlot> slots_;
   Fd voice_;
   Reaper reaper_;
   bootstrap::AllgatherTree allgather_;
+  RejoinServer rejoin_;
   PmiServer pmi_;
   Shutdown::Ranks running_;
   ExitStatuses exit_statuses_;
@@ -191,10 +247,11 @@ int run_job(const Options& options, const Settings& settings) {
   open_standard_streams();
   ::unsetenv("PMIX_RANK");  // If srun started us, its offer was to us and not to our ranks.
   ::unsetenv("PMIX_NAMESPACE");
-  rlimit open_files{};  // The ranks get the limit that we were given.
+  ::unsetenv(bootstrap::kRestartableVariable);  // Nor was that of a launcher above us.
+  rlimit open_files{};                          // The ranks get the limit that we were given.
   ::getrlimit(RLIMIT_NOFILE, &open_files);
   net::raise_open_file_limit();
-  return Launcher(options, settings, meet_launchers(options, settings)).run(open_files);
+  return Launcher(options, settings, meet_launchers(options, settings), open_files).run();
 }
 
 }  // namespace lc::launch

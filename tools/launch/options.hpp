@@ -24,9 +24,10 @@ struct Options {
   std::vector<std::string> command;
   uint32_t ranks = 1;
   uint32_t emulated_nodes = 1;
-  uint32_t launcher = 0;   // --node
-  uint32_t launchers = 1;  // --nodes
-  std::string rendezvous;  // HOST:PORT
+  uint32_t launcher = 0;      // --node
+  uint32_t launchers = 1;     // --nodes
+  std::string rendezvous;     // HOST:PORT
+  uint32_t max_restarts = 0;  // Of each rank.
   Binding binding = Binding::kShare;
   Labels labels = Labels::kOthers;
   // How long ranks get to end after a signal, or to be resumed when only stopped ones are left.

@@ -4,7 +4,6 @@
 
 #include "base/environment.hpp"
 #include "bootstrap/codec.hpp"
-#include "launch/rank_environment.hpp"
 
 namespace lc::launch {
 namespace {

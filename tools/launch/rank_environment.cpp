@@ -17,17 +17,11 @@ std::vector<RankPlacement> place_ranks(const Options& options, const bootstrap::
   return placements;
 }
 
-uint32_t count_ranks(std::span<const bootstrap::NodeRun> nodes) {
-  uint32_t ranks = 0;
-  for (const auto& run : nodes) ranks += run.nodes * run.ranks_each;
-  return ranks;
-}
-
 Variables rank_variables(const RankPlacement& placement, const bootstrap::Welcome& welcome) {
   using std::to_string;
   return {
       {"RANK", to_string(placement.rank)},
-      {"WORLD_SIZE", to_string(count_ranks(welcome.nodes))},
+      {"WORLD_SIZE", to_string(bootstrap::count_ranks(welcome.nodes))},
       {"LOCAL_RANK", to_string(placement.local_rank)},
       {"LOCAL_WORLD_SIZE", to_string(placement.local_size)},
       {"NODE_RANK", to_string(placement.node)},

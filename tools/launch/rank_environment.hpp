@@ -16,8 +16,6 @@ struct RankPlacement {
 
 std::vector<RankPlacement> place_ranks(const Options& options, const bootstrap::Welcome& welcome);
 
-uint32_t count_ranks(std::span<const bootstrap::NodeRun> nodes);
-
 // torchrun's names, and our own.
 Variables rank_variables(const RankPlacement& placement, const bootstrap::Welcome& welcome);
 

@@ -14,9 +14,19 @@ namespace lc::launch {
 namespace {
 
 constexpr const char* kMarkVariable = "LATECOMER_INTERNAL_JOB";
+constexpr const char* kRankMarkVariable = "LATECOMER_INTERNAL_JOB_RANK";
 // A process may fork while we look, so sweeps repeat; one that cannot die must not keep us.
 constexpr int kMaxSweeps = 500;
 constexpr Duration kSweepPause = std::chrono::milliseconds(10);
+
+void kill_marked(const char* variable, const std::string& value) {
+  for (int i = 0; i < kMaxSweeps; ++i) {
+    const auto marked = ProcessTable().started_with(fmt::format("{}={}", variable, value));
+    if (marked.empty()) break;
+    for (const pid_t pid : marked) ::kill(pid, SIGKILL);
+    std::this_thread::sleep_for(kSweepPause);
+  }
+}
 
 // Reaps those that have ended.
 bool have_children() {
@@ -41,7 +51,13 @@ Reaper::Reaper()
   lifeline_ = std::move(lifeline.ours);
 }
 
-Variables Reaper::mark() const { return {{kMarkVariable, job_}}; }
+Variables Reaper::mark(JobRank rank) const {
+  return {{kMarkVariable, job_}, {kRankMarkVariable, fmt::format("{}-{}", job_, rank)}};
+}
+
+void Reaper::kill_remains(JobRank rank) const {
+  kill_marked(kRankMarkVariable, mark(rank).at(kRankMarkVariable));
+}
 
 void Reaper::watch_launcher(int lifeline) const {
   // Holding nothing else, and out of reach of what is sent to the launcher's process group.
@@ -55,12 +71,7 @@ void Reaper::watch_launcher(int lifeline) const {
 
   char nothing = 0;
   std::ignore = ::read(STDIN_FILENO, &nothing, 1);
-  for (int i = 0; i < kMaxSweeps; ++i) {
-    const auto marked = ProcessTable().started_with(fmt::format("{}={}", kMarkVariable, job_));
-    if (marked.empty()) break;
-    for (const pid_t pid : marked) ::kill(pid, SIGKILL);
-    std::this_thread::sleep_for(kSweepPause);
-  }
+  kill_marked(kMarkVariable, job_);
   remove_scratch();
   ::_exit(EXIT_SUCCESS);
 }

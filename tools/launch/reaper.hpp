@@ -19,12 +19,14 @@ class Reaper {
   ~Reaper() { sweep(); }
 
   // Every rank must start with these.
-  Variables mark() const;
+  Variables mark(JobRank rank) const;
   // A private folder, in memory if possible, that does not exist yet. It goes with the job.
   const std::filesystem::path& scratch() const { return scratch_; }
 
   // To all of the job's processes.
   void signal(int number) const;
+  // Kills what a rank that has ended may have left running, as when it was a script.
+  void kill_remains(JobRank rank) const;
   // Kills and reaps them all.
   void sweep();
 

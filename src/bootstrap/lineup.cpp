@@ -1,0 +1,132 @@
+#include "bootstrap/lineup.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+namespace lc::bootstrap {
+namespace {
+
+using Launchers = std::span<const Presence* const>;
+
+uint64_t launcher_in(const Lineup& lineup, uint32_t member) {
+  const auto found = std::ranges::lower_bound(lineup, member, {}, &Replacement::member);
+  return found != lineup.end() && found->member == member ? found->launcher : 0;
+}
+
+// A launcher that took part in a world, but not in a later one, is out for good.
+bool was_replaced(const Presence& launcher, const Presence& newest) {
+  return launcher.generation > 0 && launcher.generation < newest.generation &&
+         !newest.lineups.empty() &&
+         launcher_in(newest.lineups.front(), launcher.join.member) != launcher.launcher;
+}
+
+// Ranks that have been running are preferred, because they hold the program's state.
+auto precedence(const Presence& launcher) {
+  return std::tuple(is_ready(launcher), launcher.generation, is_numbered(launcher));
+}
+
+bool keeps_majority(Launchers chosen, const Lineup& earlier) {
+  const auto is_kept = [&](const Presence* now) {
+    return now->launcher == launcher_in(earlier, now->join.member);
+  };
+  uint64_t ranks = 0;
+  uint64_t kept_ranks = 0;
+  for (const Presence* launcher : chosen) {
+    ranks += launcher->join.ranks;
+    if (is_kept(launcher)) kept_ranks += launcher->join.ranks;
+  }
+  return is_majority(kept_ranks, ranks, is_kept(chosen.front()));
+}
+
+bool keeps_every_majority(Launchers chosen) {
+  std::set<Lineup> lineups;
+  for (const Presence* launcher : chosen) {
+    lineups.insert(launcher->lineups.begin(), launcher->lineups.end());
+  }
+  return std::ranges::all_of(lineups,
+                             [&](const Lineup& each) { return keeps_majority(chosen, each); });
+}
+
+bool keeps_rank_numbers(Launchers chosen) {
+  uint64_t job_ranks = 0;
+  for (const Presence* launcher : chosen) {
+    if (is_numbered(*launcher) && launcher->first_rank != job_ranks) return false;
+    job_ranks += launcher->join.ranks;
+  }
+  return job_ranks <= kMaxRanks && std::ranges::all_of(chosen, [&](const Presence* launcher) {
+           return !is_numbered(*launcher) || launcher->job_ranks == job_ranks;
+         });
+}
+
+Selection choose(Launchers launchers, uint64_t job) {
+  Selection selection{.chosen = std::vector<const Presence*>(launchers.front()->join.members),
+                      .job = job};
+  const Presence* newest = launchers.front();
+  for (const Presence* launcher : launchers) {
+    if (launcher->job == job && launcher->generation > newest->generation) newest = launcher;
+  }
+  for (const Presence* launcher : launchers) {
+    if (is_numbered(*launcher) ? launcher->job != job : !newest->replaceable) continue;
+    const Presence*& place = selection.chosen[launcher->join.member];
+    if (was_replaced(*launcher, *newest)) {
+      selection.refused.emplace_back(
+          launcher, fmt::format("another machine has become node {}", launcher->join.member));
+    } else if (place == nullptr || precedence(*launcher) > precedence(*place)) {
+      place = launcher;
+    }
+  }
+  return selection;
+}
+
+Selection select_for(Launchers launchers, uint64_t job) {
+  Selection selection = choose(launchers, job);
+  const Launchers chosen = selection.chosen;
+  if (std::ranges::count(chosen, nullptr) > 0) return selection;
+  const auto newcomers = std::ranges::count(chosen, 0U, &Presence::job);
+  if (!keeps_rank_numbers(chosen)) {
+    for (const Presence* launcher : chosen) {
+      if (is_numbered(*launcher)) continue;
+      selection.refused.emplace_back(
+          launcher, "a replacement must start as many ranks as the machine that it replaces");
+    }
+  } else if (!keeps_every_majority(chosen)) {
+    selection.lacks_majority = true;
+  } else if (newcomers > 0) {
+    selection.step = Selection::Step::kNumber;
+  } else if (std::ranges::all_of(chosen, [](const Presence* each) { return is_ready(*each); })) {
+    selection.step = Selection::Step::kTry;
+  }
+  return selection;
+}
+
+}  // namespace
+
+Selection select_launchers(Launchers launchers) {
+  if (is_numbered(*launchers.front())) return select_for(launchers, launchers.front()->job);
+  // A new host cannot know whether it starts a job or replaces its first machine. What is left of
+  // an earlier job at this address must not keep a new one from starting.
+  std::set<uint64_t, std::greater<>> jobs{0};
+  for (const Presence* launcher : launchers) jobs.insert(launcher->job);
+  const auto absent = [](const Selection& each) {
+    return std::ranges::count(each.chosen, nullptr);
+  };
+  std::optional<Selection> best;
+  for (const uint64_t job : jobs) {
+    Selection selection = select_for(launchers, job);
+    if (selection.step != Selection::Step::kWait) return selection;
+    if (!best || absent(selection) < absent(*best)) best = std::move(selection);
+  }
+  return *best;
+}
+
+Lineup lineup_of(Launchers chosen) {
+  Lineup lineup;
+  for (const Presence* each : chosen) {
+    if (each->launcher != 0) lineup.push_back({each->launcher, each->join.member});
+  }
+  return lineup;
+}
+
+}  // namespace lc::bootstrap

@@ -1,0 +1,49 @@
+#pragma once
+
+// Which of the launchers that have come to a rejoin may go on together.
+//
+// A job's *lineup* says which launcher stands for each member. A replacement changes it, and the
+// machine that was replaced may be alive after all, behind a cut. So a new lineup must keep more
+// than half of the ranks under the launchers that they had; of exactly half, those with rank 0.
+// Any two successors of one lineup then share a launcher, whose ranks are in one world at a time.
+// A try can succeed for some launchers and fail for others, so each remembers the lineup of its
+// latest success and those of all its tries since, and the rule must hold for every one of them.
+// This is dynamic voting, as by Yeger Lotem, Keidar and Dolev (1997). Shrinking follows the same
+// rule, so that a shrunk communicator and a rejoined one always share a launcher too.
+
+#include "bootstrap/messages.hpp"
+
+namespace lc::bootstrap {
+
+constexpr bool is_majority(uint64_t ranks, uint64_t job_ranks, bool with_rank_zero) {
+  return 2 * ranks > job_ranks || (2 * ranks == job_ranks && with_rank_zero);
+}
+
+// Whether the launcher has been told its ranks' numbers, and so belongs to a job.
+inline bool is_numbered(const Presence& launcher) { return launcher.job != 0; }
+inline bool is_ready(const Presence& launcher) {
+  return launcher.waiting.size() == launcher.join.ranks;
+}
+
+struct Selection {
+  enum class Step {
+    kWait,
+    kNumber,  // Those that are chosen but not numbered may start their ranks.
+    kTry,     // Every rank is waiting.
+  };
+
+  Step step = Step::kWait;
+  std::vector<const Presence*> chosen;  // By member. Null if nobody has come for it.
+  std::vector<std::pair<const Presence*, std::string>> refused;  // For good, and why.
+  uint64_t job = 0;                                              // Zero if it is a new one.
+  bool lacks_majority = false;
+};
+
+// The first of `launchers` is the host. Others that claim a member's place are passed over: a
+// second machine may be needed yet, and one of another job is none of our business.
+Selection select_launchers(std::span<const Presence* const> launchers);
+
+// Of launchers that are all numbered.
+Lineup lineup_of(std::span<const Presence* const> chosen);
+
+}  // namespace lc::bootstrap

@@ -1,0 +1,185 @@
+#include "bootstrap/rejoin_host.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/clock.hpp"
+#include "base/wire.hpp"
+#include "bootstrap/rank_list.hpp"
+#include "bootstrap/rendezvous_host.hpp"
+#include "net/auth.hpp"
+
+namespace lc::bootstrap {
+namespace {
+
+std::vector<Join> joins_of(const Selection& selection) {
+  std::vector<Join> joins;
+  for (const Presence* launcher : selection.chosen) joins.push_back(launcher->join);
+  return joins;
+}
+
+// Empty if there is none.
+std::string objection_to(const Presence& visitor, const Presence& host) {
+  const Join& join = visitor.join;
+  if (join.members != host.join.members) {
+    return fmt::format("node {} says that the job has {} nodes, but node 0 says {}", join.member,
+                       join.members, host.join.members);
+  }
+  if (join.member == 0 || join.member >= join.members || join.nodes == 0 ||
+      join.nodes > join.ranks || visitor.job_ranks > kMaxRanks) {
+    return fmt::format("node {} asks for an impossible place", join.member);
+  }
+  if (!is_numbered(visitor) && host.replaceable == 0) {
+    return "the job was started without --max-restarts, so it takes no replacements";
+  }
+  return "";
+}
+
+}  // namespace
+
+uint64_t random_id() { return WireReader(net::random_nonce()).get<uint64_t>() | 1; }
+
+RejoinHost::RejoinHost(const Rendezvous& rendezvous, const Settings& settings, Presence own)
+    : longest_silence_(longest_silence(rendezvous.members, settings)), own_(std::move(own)) {
+  if (rendezvous.members == 1) return;
+  listener_.emplace(listen_as_host(rendezvous), net::key_from_secret(settings.secret),
+                    rendezvous.members);
+}
+
+std::optional<JoinResult> RejoinHost::run(WaitingRanks& ranks) {
+  for (Time due_at{};; listen_until(monotonic_now() + kRejoinPollPeriod)) {
+    std::optional<std::vector<JobRank>> waiting = ranks.poll();
+    if (!waiting) return std::nullopt;
+    own_.waiting = std::move(*waiting);
+    const Selection selection = select();
+    if (selection.step == Selection::Step::kTry) return admit_all(selection);
+    if (selection.step == Selection::Step::kNumber) {
+      if (auto joined = number_newcomers(selection)) return joined;
+      continue;
+    }
+    const Attendance attendance = attendance_at(selection);
+    for (auto& [client, visitor] : visitors_) {
+      if (!std::exchange(visitor.answered, true)) listener_->link(client).send(attendance);
+    }
+    if (monotonic_now() < due_at) continue;
+    ranks.inform(attendance);
+    due_at = monotonic_now() + presence_period(1);
+  }
+}
+
+void RejoinHost::listen_until(Time deadline) {
+  if (!listener_) return std::this_thread::sleep_for(deadline - monotonic_now());
+  while (auto event = listener_->await_event(deadline)) {
+    if (!event->message) {
+      visitors_.erase(event->client);
+    } else if (auto* presence = std::get_if<Presence>(&*event->message)) {
+      note(event->client, std::move(*presence));
+    } else if (std::holds_alternative<Join>(*event->message)) {
+      dismiss(event->client, {Failure{"a job is started with --max-restarts on every machine or "
+                                      "on none, and only the former takes replacements"}});
+    }
+  }
+  std::vector<Listener::ClientId> silent;
+  for (const auto& [client, visitor] : visitors_) {
+    if (deadline - visitor.heard_at > longest_silence_) silent.push_back(client);
+  }
+  for (const Listener::ClientId client : silent) dismiss(client, {});
+}
+
+void RejoinHost::note(Listener::ClientId client, Presence presence) {
+  if (std::string objection = objection_to(presence, own_); !objection.empty()) {
+    return dismiss(client, {Failure{std::move(objection)}});
+  }
+  const auto name = [](const Presence& of) {
+    return std::tie(of.job, of.join.member, of.launcher);
+  };
+  if (!visitors_.contains(client)) {
+    // It may have given up an earlier call, and the network may have kept that from us.
+    const auto earlier = std::ranges::find_if(visitors_, [&](const auto& other) {
+      return name(other.second.presence) == name(presence);
+    });
+    if (earlier != visitors_.end()) dismiss(earlier->first, {});
+  }
+  visitors_[client] = {std::move(presence), monotonic_now()};
+}
+
+// If the last words are lost, the visitor calls again.
+void RejoinHost::dismiss(Listener::ClientId client, std::initializer_list<Message> last_words) {
+  Link link = listener_->release(client);
+  for (const Message& message : last_words) link.send(message);
+  while (link.receive()) continue;  // Closing with unread input would discard what we sent.
+  visitors_.erase(client);
+}
+
+Selection RejoinHost::select() {
+  std::vector<const Presence*> launchers{&own_};
+  for (const auto& [client, visitor] : visitors_) launchers.push_back(&visitor.presence);
+  Selection selection = select_launchers(launchers);
+  if (selection.refused.empty()) return selection;
+  const auto& [launcher, reason] = selection.refused.front();
+  if (launcher == &own_) throw Refused(reason);
+  dismiss(clients_of({&launcher, 1}).begin()->first, {Failure{reason}});
+  return select();
+}
+
+Attendance RejoinHost::attendance_at(const Selection& selection) const {
+  Attendance attendance{.from_host = 1};
+  uint32_t job_ranks = 0;
+  std::vector<uint32_t> absent;
+  for (uint32_t member = 0; const Presence* launcher : selection.chosen) {
+    if (launcher == nullptr) absent.push_back(member);
+    if (launcher != nullptr) job_ranks = std::max(job_ranks, launcher->job_ranks);
+    ++member;
+  }
+  attendance.missing = RankBits(job_ranks, true);
+  for (const Presence* launcher : selection.chosen) {
+    if (launcher == nullptr) continue;
+    for (const JobRank rank : launcher->waiting) attendance.missing.set(rank, false);
+  }
+  if (!absent.empty()) {
+    attendance.obstacle = name_all("node", absent) + " did not come to the rendezvous";
+  } else if (selection.lacks_majority) {
+    attendance.obstacle =
+        "too many machines are replacements: the ones that they replace could "
+        "be going on elsewhere";
+  }
+  return attendance;
+}
+
+std::optional<JoinResult> RejoinHost::number_newcomers(const Selection& selection) {
+  const bool is_new_job = selection.job == 0;
+  admission_ = {.job = is_new_job ? random_id() : selection.job, .generation = is_new_job ? 1U : 0};
+  std::vector<Welcome> welcomes = RendezvousHost::number_ranks(joins_of(selection));
+  for (const auto& [client, member] : clients_of(selection.chosen)) {
+    if (is_numbered(visitors_.at(client).presence)) continue;
+    dismiss(client, {admission_, welcomes[member]});
+  }
+  if (is_numbered(own_)) return std::nullopt;
+  return JoinResult{.welcome = std::move(welcomes.front())};
+}
+
+JoinResult RejoinHost::admit_all(const Selection& selection) {
+  const Presence* newest = std::ranges::max(selection.chosen, {}, &Presence::generation);
+  admission_ = {selection.job, newest->generation + 1, lineup_of(selection.chosen)};
+  if (!listener_) return {};
+  const std::map<Listener::ClientId, uint32_t> members = clients_of(selection.chosen);
+  for (const auto& [client, member] : members) listener_->link(client).send(admission_);
+  return RendezvousHost::welcome_all(*listener_, joins_of(selection), members);
+}
+
+std::map<Listener::ClientId, uint32_t> RejoinHost::clients_of(
+    std::span<const Presence* const> launchers) const {
+  std::vector<const Presence*> sorted(launchers.begin(), launchers.end());
+  std::ranges::sort(sorted);
+  std::map<Listener::ClientId, uint32_t> members;
+  for (const auto& [client, visitor] : visitors_) {
+    if (std::ranges::binary_search(sorted, &visitor.presence)) {
+      members[client] = visitor.presence.join.member;
+    }
+  }
+  return members;
+}
+
+}  // namespace lc::bootstrap

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "bootstrap/lineup.hpp"
+#include "bootstrap/listener.hpp"
+#include "bootstrap/rejoin_rendezvous.hpp"
+
+namespace lc::bootstrap {
+
+// Names a job or a launcher. Never zero.
+uint64_t random_id();
+
+// Member 0's side of one visit to a RejoinRendezvous. A lone member opens no socket.
+class RejoinHost {
+ public:
+  RejoinHost(const Rendezvous& rendezvous, const Settings& settings, Presence own);
+
+  // Returns once the host itself is admitted, or with nothing if `ranks` leave first.
+  std::optional<JoinResult> run(WaitingRanks& ranks);
+  // The host's own, once `run` has returned a result.
+  const Admission& admission() const { return admission_; }
+
+ private:
+  struct Visitor {
+    Presence presence;
+    Time heard_at;
+    bool answered = false;
+  };
+
+  void listen_until(Time deadline);
+  void note(Listener::ClientId client, Presence presence);
+  void dismiss(Listener::ClientId client, std::initializer_list<Message> last_words);
+  Selection select();
+  Attendance attendance_at(const Selection& selection) const;
+  std::optional<JoinResult> number_newcomers(const Selection& selection);
+  JoinResult admit_all(const Selection& selection);
+  // Those of `launchers` that are visitors, each with its member.
+  std::map<Listener::ClientId, uint32_t> clients_of(
+      std::span<const Presence* const> launchers) const;
+
+  Duration longest_silence_;
+  Presence own_;
+  std::optional<Listener> listener_;
+  std::map<Listener::ClientId, Visitor> visitors_;
+  Admission admission_;
+};
+
+}  // namespace lc::bootstrap

@@ -1,0 +1,184 @@
+#include "bootstrap/rejoin_rendezvous.hpp"
+
+#include <fmt/format.h>
+
+#include <system_error>
+#include <thread>
+
+#include "base/clock.hpp"
+#include "base/wire.hpp"
+#include "bootstrap/lineup.hpp"
+#include "bootstrap/rejoin_host.hpp"
+#include "net/auth.hpp"
+
+namespace lc::bootstrap {
+namespace {
+
+// A launcher that has started no ranks yet waits for itself.
+class NoRanksYet : public WaitingRanks {
+ public:
+  explicit NoRanksYet(Time deadline) : deadline_(deadline) {}
+
+  std::optional<std::vector<JobRank>> poll() override {
+    return monotonic_now() < deadline_ ? std::optional(std::vector<JobRank>()) : std::nullopt;
+  }
+  void inform(const Attendance& attendance) override { obstacle = attendance.obstacle; }
+
+  std::string obstacle;
+
+ private:
+  Time deadline_;
+};
+
+// Calling again soon matters, but a thousand callers must not keep the host's machine busy.
+Duration redial_pause(uint32_t members) { return presence_period(members) / 5; }
+
+net::Endpoint address_of(const Rendezvous& rendezvous) {
+  if (rendezvous.member == 0) return {};
+  return {net::resolve_host(rendezvous.address.host), rendezvous.address.port};
+}
+
+// A new connection each time, because the kernel's own retries back off during an outage.
+Link call(net::Endpoint address, const Settings& settings, Duration time_limit) {
+  net::Connecting attempt = connect_once(address, monotonic_now() + time_limit);
+  if (attempt.error != 0) {
+    throw Error(LC_ERR_STARTUP, std::generic_category().message(attempt.error));
+  }
+  Link link(std::move(attempt.socket), Cipher::Role::kCaller,
+            net::key_from_secret(settings.secret));
+  if (!link.await_greeting(monotonic_now() + time_limit)) throw Error(LC_ERR_STARTUP, "no answer");
+  return link;
+}
+
+}  // namespace
+
+RejoinRendezvous::RejoinRendezvous(Rendezvous rendezvous, Settings settings)
+    : rendezvous_(std::move(rendezvous)),
+      settings_(std::move(settings)),
+      address_(address_of(rendezvous_)),
+      own_{.join = join_of(rendezvous_), .launcher = random_id(), .replaceable = 1} {
+  if (rendezvous_.member == 0 && rendezvous_.members > 1) {
+    warn_if_open_to_all(rendezvous_, settings_, "whenever the job is forming or rejoining");
+  }
+  NoRanksYet nobody(monotonic_now() + settings_.startup_timeout);
+  std::optional<Answer> answer = attend(nobody, settings_.startup_timeout);
+  if (!answer) {
+    throw Error(LC_ERR_STARTUP, "the job did not take this machine within the start-up timeout: " +
+                                    nobody.obstacle);
+  }
+  if (answer->admission.generation > 0) {  // The job is new, and we are one of its founders.
+    own_.launcher = 0;
+    own_.generation = answer->admission.generation;
+    own_.lineups = {Lineup()};
+  }
+  set_numbers(answer->admission.job, std::move(answer->joined.welcome));
+}
+
+RejoinRendezvous::RejoinRendezvous(Rendezvous rendezvous, Settings settings, Welcome first)
+    : rendezvous_(std::move(rendezvous)),
+      settings_(std::move(settings)),
+      address_(address_of(rendezvous_)),
+      own_{.join = join_of(rendezvous_)} {
+  const uint64_t job =
+      WireReader(net::compute_mac(first.tree_key, "job id", {})).get<uint64_t>() | 1;
+  set_numbers(job, std::move(first));
+}
+
+void RejoinRendezvous::set_numbers(uint64_t job, Welcome welcome) {
+  first_ = std::move(welcome);
+  own_.job = job;
+  own_.first_rank = first_.first_rank;
+  own_.job_ranks = count_ranks(first_.nodes);
+}
+
+std::optional<JoinResult> RejoinRendezvous::meet(WaitingRanks& ranks, Duration time_limit) {
+  std::optional<Answer> answer = attend(ranks, time_limit);
+  if (!answer) return std::nullopt;
+  const Lineup& lineup = answer->admission.lineup;
+  if (own_.lineups.empty() || own_.lineups.back() != lineup) own_.lineups.push_back(lineup);
+  generation_tried_ = answer->admission.generation;
+  return std::move(answer->joined);
+}
+
+void RejoinRendezvous::note_success() {
+  own_.generation = generation_tried_;
+  own_.lineups.erase(own_.lineups.begin(), own_.lineups.end() - 1);
+}
+
+std::optional<RejoinRendezvous::Answer> RejoinRendezvous::attend(WaitingRanks& ranks,
+                                                                 Duration time_limit) {
+  if (rendezvous_.member != 0) return visit_host(ranks, time_limit);
+  RejoinHost host(rendezvous_, settings_, own_);
+  std::optional<JoinResult> joined = host.run(ranks);
+  if (!joined) return std::nullopt;
+  return Answer{host.admission(), std::move(*joined)};
+}
+
+std::optional<RejoinRendezvous::Answer> RejoinRendezvous::visit_host(WaitingRanks& ranks,
+                                                                     Duration time_limit) {
+  Fd listener = listen_for_children(rendezvous_, settings_);
+  own_.join.port = net::local_endpoint(listener.get()).port;
+  for (; ranks.poll(); std::this_thread::sleep_for(redial_pause(rendezvous_.members))) {
+    std::optional<Link> host;
+    try {
+      host = call(address_, settings_, longest_silence(rendezvous_.members, settings_));
+    } catch (const Error& error) {
+      ranks.inform(attendance_without_host(error.what()));
+      continue;
+    }
+    std::optional<Answer> answer = await_answer(*host, ranks);
+    if (!answer) continue;
+    if (is_numbered(own_)) {
+      answer->joined = attach_to_tree(rendezvous_, std::move(answer->joined.welcome),
+                                      std::move(*host), std::move(listener), time_limit);
+    }
+    return answer;
+  }
+  return std::nullopt;
+}
+
+std::optional<RejoinRendezvous::Answer> RejoinRendezvous::await_answer(Link& host,
+                                                                       WaitingRanks& ranks) {
+  host.send(Attach{rendezvous_.member});  // A stranger's first message must be short.
+  std::optional<Admission> admission;
+  Time heard_at = monotonic_now();
+  Time due_at = heard_at;
+  while (host.state() == Link::State::kOpen &&
+         monotonic_now() - heard_at < longest_silence(rendezvous_.members, settings_)) {
+    const bool was_ready = is_ready(own_);
+    std::optional<std::vector<JobRank>> waiting = ranks.poll();
+    if (!waiting) return std::nullopt;
+    own_.waiting = std::move(*waiting);
+    if (monotonic_now() >= due_at || is_ready(own_) != was_ready) {
+      host.send(own_);
+      due_at = monotonic_now() + presence_period(rendezvous_.members);
+    }
+    std::optional<Message> message = host.await_message(monotonic_now() + kRejoinPollPeriod);
+    if (!message) continue;
+    heard_at = monotonic_now();
+    if (const auto* attendance = std::get_if<Attendance>(&*message)) ranks.inform(*attendance);
+    if (const auto* refusal = std::get_if<Failure>(&*message)) throw Refused(refusal->reason);
+    if (auto* admitted = std::get_if<Admission>(&*message)) admission = std::move(*admitted);
+    if (auto* welcome = std::get_if<Welcome>(&*message); welcome != nullptr && admission) {
+      return Answer{std::move(*admission), {.welcome = std::move(*welcome)}};
+    }
+  }
+  const bool refused = host.state() == Link::State::kRefused;
+  const char* obstacle = refused ? "its LATECOMER_SECRET differs" : "it has stopped answering";
+  if (refused && !is_numbered(own_)) throw Refused(attendance_without_host(obstacle).obstacle);
+  ranks.inform(attendance_without_host(obstacle));
+  return std::nullopt;
+}
+
+Attendance RejoinRendezvous::attendance_without_host(const std::string& obstacle) const {
+  Attendance attendance{
+      .obstacle = fmt::format("cannot reach node 0 at {}: {}", net::to_string(address_), obstacle)};
+  if (!is_numbered(own_)) return attendance;
+  attendance.missing = RankBits(own_.job_ranks, false);
+  for (JobRank rank = 0; rank < first_.nodes.front().ranks_each; ++rank) {
+    attendance.missing.set(rank, true);
+  }
+  return attendance;
+}
+
+}  // namespace lc::bootstrap

@@ -1,0 +1,85 @@
+#pragma once
+
+// The rendezvous at which the launchers of a running job meet again.
+//
+// It has the address of the first one, and ends in the same tree. But it must wait for ranks that
+// are paused or being restarted, over a network that may be down, so nobody's loss fails it.
+// Instead, each member calls until it is answered and then repeats its Presence, which says which
+// of its ranks are waiting. The host answers with the Attendance. Either end takes a long silence
+// for a hang-up. Only when every rank is waiting does the host send an Admission and a Welcome, and
+// what follows is a *try*: it has a time limit, and if it fails everyone comes back here.
+//
+// A launcher that has just been started knows neither its ranks' numbers nor whether it is a
+// replacement. It comes once for those numbers, starts its ranks, and comes again like the others.
+
+#include "base/error.hpp"
+#include "bootstrap/rendezvous.hpp"
+
+namespace lc::bootstrap {
+
+// The ranks on whose behalf a launcher comes.
+class WaitingRanks {
+ public:
+  virtual ~WaitingRanks() = default;
+  // Those that are waiting now, ascending; or nothing, if the launcher should leave. Called often.
+  virtual std::optional<std::vector<JobRank>> poll() = 0;
+  virtual void inform(const Attendance& attendance) = 0;
+};
+
+// The job will never admit this launcher.
+class Refused : public Error {
+ public:
+  explicit Refused(const std::string& reason) : Error(LC_ERR_STARTUP, reason) {}
+};
+
+// How often a launcher that waits at the rendezvous looks at its own ranks.
+inline constexpr Duration kRejoinPollPeriod = std::chrono::milliseconds(10);
+
+// Between two Presences of a member. The host's work for all of them stays the same at any size.
+constexpr Duration presence_period(uint32_t members) {
+  return std::chrono::milliseconds(100 + 2 * members);
+}
+
+constexpr Duration longest_silence(uint32_t members, const Settings& settings) {
+  return settings.timeout + 2 * presence_period(members);
+}
+
+// One launcher's standing in its job, and its visits to the rendezvous.
+class RejoinRendezvous {
+ public:
+  // For a job whose machines can be replaced. Waits for this launcher's numbers, and throws
+  // LC_ERR_STARTUP if they do not come within the start-up timeout.
+  RejoinRendezvous(Rendezvous rendezvous, Settings settings);
+  // For one that `form_tree` has started, and that goes on with the same launchers or not at all.
+  RejoinRendezvous(Rendezvous rendezvous, Settings settings, Welcome first);
+
+  const Welcome& first_welcome() const { return first_; }
+  uint32_t own_ranks() const { return rendezvous_.ranks; }
+
+  // Waits until all ranks of the job are waiting, and returns the tree for a try. Returns nothing
+  // if `ranks` leave first. Throws Refused, or another Error if the try has failed already.
+  std::optional<JoinResult> meet(WaitingRanks& ranks, Duration time_limit);
+  // The latest try has given the ranks all that they need, so they may form a world.
+  void note_success();
+
+ private:
+  struct Answer {
+    Admission admission;
+    JoinResult joined;
+  };
+
+  void set_numbers(uint64_t job, Welcome welcome);
+  std::optional<Answer> attend(WaitingRanks& ranks, Duration time_limit);
+  std::optional<Answer> visit_host(WaitingRanks& ranks, Duration time_limit);
+  std::optional<Answer> await_answer(Link& host, WaitingRanks& ranks);
+  Attendance attendance_without_host(const std::string& obstacle) const;
+
+  Rendezvous rendezvous_;
+  Settings settings_;
+  net::Endpoint address_;
+  Welcome first_;
+  Presence own_;
+  uint64_t generation_tried_ = 0;
+};
+
+}  // namespace lc::bootstrap

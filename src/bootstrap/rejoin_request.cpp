@@ -1,0 +1,121 @@
+#include "bootstrap/rejoin_request.hpp"
+
+#include <fmt/format.h>
+#include <sys/socket.h>
+
+#include <cstring>
+
+#include "base/clock.hpp"
+#include "base/environment.hpp"
+#include "bootstrap/rank_list.hpp"
+#include "bootstrap/variables.hpp"
+
+namespace lc::bootstrap {
+namespace {
+
+// A request and a descriptor, as sendmsg and recvmsg want them.
+struct Envelope {
+  Envelope() = default;
+  Envelope(const Envelope&) = delete;
+
+  RejoinRequest request;
+  iovec payload{&request, sizeof request};
+  alignas(cmsghdr) char control[CMSG_SPACE(sizeof(int))]{};
+  msghdr header{.msg_iov = &payload,
+                .msg_iovlen = 1,
+                .msg_control = control,
+                .msg_controllen = sizeof control};
+};
+
+Link send_request(const RejoinRequest& request) {
+  int ends[2];
+  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) {
+    throw_errno(LC_ERR_RESOURCE, "open a socket pair");
+  }
+  Fd ours(ends[0]);
+  const Fd theirs(ends[1]);
+  Envelope envelope;
+  envelope.request = request;
+  cmsghdr* rights = CMSG_FIRSTHDR(&envelope.header);
+  *rights = {.cmsg_len = CMSG_LEN(sizeof(int)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
+  std::memcpy(CMSG_DATA(rights), &ends[1], sizeof(int));
+  const Fd launcher = socket_variable(kRejoinFdVariable);
+  if (TEMP_FAILURE_RETRY(::sendmsg(launcher.get(), &envelope.header, MSG_NOSIGNAL)) < 0) {
+    throw_errno(LC_ERR_STARTUP, "reach the launcher");
+  }
+  return Link(std::move(ours));
+}
+
+// Who is to blame for a wait. Ranks give up one after another, and those that left a moment ago
+// look like those that never came. So the missing are those that no Attendance has shown waiting.
+class MissingRanks {
+ public:
+  void note(Attendance attendance) {
+    latest_ = std::move(attendance);
+    if (latest_.from_host == 0) return;
+    if (!host_heard_at_) never_seen_ = latest_.missing.list();
+    std::erase_if(never_seen_, [&](JobRank rank) { return !latest_.missing.contains(rank); });
+    if (never_seen_ == latest_.missing.list()) obstacle_ = latest_.obstacle;
+    host_heard_at_ = monotonic_now();
+  }
+
+  // The host leaves with its own last rank, perhaps just before us.
+  RanksMissing error(Duration recently) const {
+    const bool known = !never_seen_.empty() && monotonic_now() - *host_heard_at_ < recently;
+    std::vector<JobRank> ranks = known ? never_seen_ : latest_.missing.list();
+    const std::string& obstacle = known ? obstacle_ : latest_.obstacle;
+    const std::string who = ranks.empty() ? "the other ranks" : name_all("rank", ranks);
+    return {who + " did not join in time" + (obstacle.empty() ? "" : ": " + obstacle),
+            std::move(ranks)};
+  }
+
+  std::vector<JobRank> latest() const { return latest_.missing.list(); }
+
+ private:
+  Attendance latest_;
+  std::optional<Time> host_heard_at_;
+  std::vector<JobRank> never_seen_;
+  std::string obstacle_;  // When they alone were missing.
+};
+
+}  // namespace
+
+bool can_rejoin() { return environment_value(kRejoinFdVariable).has_value(); }
+
+bool is_restartable() { return environment_value(kRestartableVariable).has_value(); }
+
+bool takes_replacements() { return environment_value(kRestartableVariable).value_or("1") != "1"; }
+
+RejoinTry await_all_ranks(uint32_t slow_tries, Time deadline, const Settings& settings) {
+  Place place{.size = number_variable("WORLD_SIZE", 1, kMaxRanks)};
+  place.rank = number_variable("RANK", 0, place.size - 1);
+  Link launcher = send_request({place.rank, slow_tries});
+  MissingRanks missing;
+  while (std::optional<Message> message = launcher.await_message(deadline)) {
+    if (auto* attendance = std::get_if<Attendance>(&*message)) missing.note(std::move(*attendance));
+    if (const auto* failure = std::get_if<Failure>(&*message)) {
+      throw RanksMissing("the job cannot be whole again: " + failure->reason, missing.latest());
+    }
+    if (const auto* proceed = std::get_if<Proceed>(&*message)) {
+      Settings limited = settings;
+      limited.startup_timeout = std::chrono::milliseconds(proceed->time_limit_ms);
+      place.route_ip = proceed->route_ip;
+      return {open_tree_exchange(place, {.parent = std::move(launcher)}, limited),
+              limited.startup_timeout};
+    }
+  }
+  if (launcher.state() != Link::State::kOpen) throw Error(LC_ERR_STARTUP, "the launcher has ended");
+  throw missing.error(2 * settings.timeout + std::chrono::milliseconds(place.size));
+}
+
+std::optional<std::pair<RejoinRequest, Link>> receive_rejoin_request(int socket) {
+  Envelope envelope;
+  const ssize_t bytes = ::recvmsg(socket, &envelope.header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+  const cmsghdr* rights = CMSG_FIRSTHDR(&envelope.header);
+  if (bytes < 0 || rights == nullptr || rights->cmsg_type != SCM_RIGHTS) return std::nullopt;
+  int fd = -1;
+  std::memcpy(&fd, CMSG_DATA(rights), sizeof fd);
+  return std::pair(envelope.request, Link(Fd(fd)));
+}
+
+}  // namespace lc::bootstrap

@@ -1,0 +1,92 @@
+#include "runtime/rejoin.hpp"
+
+#include <algorithm>
+
+#include "base/clock.hpp"
+#include "bootstrap/lineup.hpp"
+#include "bootstrap/rejoin_request.hpp"
+#include "runtime/lifecycle.hpp"
+
+namespace lc::runtime {
+namespace {
+
+// `superseded` is set if some rank may hold the new world, even though this one does not.
+std::unique_ptr<Communicator> try_once(const lc_config& config, const Settings& settings,
+                                       bootstrap::RejoinTry attempt,
+                                       std::atomic<bool>& superseded) {
+  const auto discover = [&] {
+    return bootstrap::discover_through(std::move(attempt.exchange), settings);
+  };
+  auto world =
+      open_world(std::make_shared<Process>(config, settings, attempt.time_limit, discover));
+  const bool was_superseded = superseded.exchange(true);
+  try {
+    pass_first_barrier(*world);
+  } catch (const bootstrap::Interrupted&) {
+    superseded = was_superseded || world->failure().in_doubt != 0;
+    throw;
+  }
+  return world;
+}
+
+std::unique_ptr<Communicator> try_until(const lc_config& config, const Settings& settings,
+                                        const Time deadline, std::atomic<bool>& superseded) {
+  uint32_t slow_tries = 0;
+  for (Time wait_until = deadline;;) {
+    const bool is_last = monotonic_now() >= deadline;
+    bootstrap::RejoinTry attempt = bootstrap::await_all_ranks(slow_tries, wait_until, settings);
+    const Time slow_from = monotonic_now() + attempt.time_limit / 2;
+    try {
+      return try_once(config, settings, std::move(attempt), superseded);
+    } catch (const bootstrap::Interrupted&) {
+      if (is_last) throw;
+    }
+    if (monotonic_now() > slow_from) ++slow_tries;
+    // Even after the deadline, it takes one more wait to learn who is missing.
+    wait_until = std::max(deadline, monotonic_now() + settings.timeout);
+  }
+}
+
+}  // namespace
+
+std::unique_ptr<Communicator> join_restartable_job(const lc_config& config) {
+  const Settings settings = load_settings(config);
+  std::atomic<bool> nothing_to_supersede = false;
+  return try_until(config, settings, monotonic_now() + settings.startup_timeout,
+                   nothing_to_supersede);
+}
+
+std::unique_ptr<Communicator> rejoin(Communicator& failed, Duration time_limit) {
+  Process& old = *failed.process();
+  failed.missing_ranks().clear();
+  if (!bootstrap::can_rejoin() || old.config().allgather != nullptr) {
+    throw Error(LC_ERR_ARGUMENT, "only the ranks of a job under `latecomer run` can rejoin");
+  }
+  if (!failed.outcome()) throw Error(LC_ERR_ARGUMENT, "the communicator has not failed");
+  if (failed.monitor().successor_taken()) {
+    throw Error(LC_ERR_ARGUMENT, "the communicator has been shrunk already");
+  }
+  const Settings& settings = old.given_settings();
+  if (time_limit == Duration(0)) time_limit = settings.startup_timeout;
+  try {
+    return try_until(old.config(), settings, monotonic_now() + time_limit, old.superseded());
+  } catch (const bootstrap::RanksMissing& missing) {
+    failed.missing_ranks().assign(missing.ranks().begin(), missing.ranks().end());
+    throw;
+  }
+}
+
+void require_no_rival(Process& process, std::span<const JobRank> survivors) {
+  if (process.superseded()) {
+    throw Error(LC_ERR_NO_QUORUM, "the ranks have rejoined, or some may believe so");
+  }
+  const bool with_rank_zero = std::ranges::count(survivors, 0U) > 0;
+  if (bootstrap::takes_replacements() && process.config().allgather == nullptr &&
+      !bootstrap::is_majority(survivors.size(), process.roster().cards.size(), with_rank_zero)) {
+    throw Error(LC_ERR_NO_QUORUM,
+                "under --max-restarts most of the job's ranks must survive a shrink, or the rest "
+                "could go on as well, with replacements");
+  }
+}
+
+}  // namespace lc::runtime

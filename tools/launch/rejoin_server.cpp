@@ -1,0 +1,136 @@
+#include "launch/rejoin_server.hpp"
+
+#include <poll.h>
+
+#include "base/clock.hpp"
+#include "bootstrap/allgather_tree.hpp"
+
+namespace lc::launch {
+namespace {
+
+using namespace bootstrap;
+using namespace std::chrono_literals;
+
+constexpr uint32_t kStartUpRounds = 2;
+constexpr uint32_t kMostDoublings = 5;
+constexpr Duration kPauseAfterError = 50ms;
+
+}  // namespace
+
+RejoinServer::RejoinServer(RejoinRendezvous rendezvous, const Settings& settings, std::string self)
+    : rendezvous_(std::move(rendezvous)),
+      settings_(settings),
+      self_(std::move(self)),
+      job_ranks_(count_ranks(rendezvous_.first_welcome().nodes)) {}
+
+RejoinServer::~RejoinServer() {
+  stopping_ = true;
+  stop_.theirs = Fd();
+}
+
+void RejoinServer::start() {
+  thread_ = std::jthread([this] { run(); });
+}
+
+bool RejoinServer::waited_in_vain(JobRank rank) const {
+  const std::lock_guard lock(mutex_);
+  return unanswered_.contains(rank);
+}
+
+void RejoinServer::close(JobRank rank, const std::string& reason) {
+  const std::lock_guard lock(mutex_);
+  if (!closure_) closure_ = {rank, reason};
+}
+
+bool RejoinServer::closed() const {
+  const std::lock_guard lock(mutex_);
+  return closure_.has_value();
+}
+
+void RejoinServer::run() {
+  while (!stopping_) {
+    if (!poll()) {
+      await_events({requests_.ours.get(), stop_.ours.get()}, POLLIN, kNever);
+      continue;
+    }
+    try {
+      std::optional<JoinResult> joined = rendezvous_.meet(*this, time_limit());
+      if (joined && serve_try(std::move(*joined), time_limit())) rendezvous_.note_success();
+    } catch (const Refused& refusal) {
+      const std::lock_guard lock(mutex_);
+      closure_ = {std::nullopt, refusal.what()};
+    } catch (const std::exception& error) {
+      inform({.obstacle = error.what()});
+      std::this_thread::sleep_for(kPauseAfterError);
+    }
+  }
+}
+
+std::optional<std::vector<JobRank>> RejoinServer::poll() {
+  const std::lock_guard lock(mutex_);
+  take_requests();
+  if (closure_) refuse_requests(*closure_);
+  if (waiting_.empty() || stopping_) return std::nullopt;
+  std::vector<JobRank> ranks;
+  for (const auto& [rank, link] : waiting_) ranks.push_back(rank);
+  return ranks;
+}
+
+void RejoinServer::inform(const Attendance& attendance) {
+  for (auto& [rank, link] : waiting_) link.send(attendance);
+}
+
+void RejoinServer::take_requests() {
+  for (auto& [rank, link] : waiting_) link.receive();  // A rank says nothing, but may hang up.
+  std::erase_if(waiting_,
+                [](const auto& entry) { return entry.second.state() != Link::State::kOpen; });
+  if (waiting_.empty()) slow_tries_ = 0;
+  while (auto received = receive_rejoin_request(requests_.ours.get())) {
+    auto& [request, link] = *received;
+    waiting_.insert_or_assign(request.rank, std::move(link));
+    unanswered_.insert(request.rank);
+    slow_tries_ = std::max(slow_tries_, request.slow_tries);
+  }
+}
+
+void RejoinServer::refuse_requests(const Closure& closure) {
+  Attendance attendance{.missing = RankBits(job_ranks_, false)};
+  if (closure.rank) attendance.missing.set(*closure.rank, true);
+  inform(attendance);
+  for (auto& [rank, link] : std::exchange(waiting_, {})) link.send(Failure{closure.reason});
+}
+
+// A fault that strikes in silence costs this much, so it is short at first. On machines that are
+// too slow for that, it grows.
+Duration RejoinServer::time_limit() const {
+  uint32_t nodes = 0;
+  for (const NodeRun& run : rendezvous_.first_welcome().nodes) nodes += run.nodes;
+  const Duration first =
+      2 * settings_.timeout + path_setup_for(settings_, nodes) + job_ranks_ * 1ms;
+  return std::min<Duration>(first * (1 << std::min(slow_tries_, kMostDoublings)), 24h);
+}
+
+// A rank that has left since the host counted it sends no record, and we fail the round at once.
+bool RejoinServer::serve_try(JoinResult joined, Duration limit) {
+  const Time deadline = monotonic_now() + limit;
+  AllgatherTree allgather(std::move(joined.tree), job_ranks_, self_, deadline);
+  for (auto& [rank, link] : std::exchange(waiting_, {})) {
+    {
+      const std::lock_guard lock(mutex_);
+      unanswered_.erase(rank);
+    }
+    link.send(Proceed{joined.welcome.route_ip, static_cast<uint32_t>(limit / 1ms)});
+    allgather.add_leaf(std::move(link));
+  }
+  for (allgather.service(); allgather.rounds() < kStartUpRounds; allgather.service()) {
+    if (allgather.leaves() < rendezvous_.own_ranks()) {
+      allgather.fail("a rank under " + self_ + " has left");
+    } else if (!await_events({allgather.fd()}, POLLIN, deadline)) {
+      allgather.fail(self_ + " has waited too long for the others");
+    }
+    if (allgather.failure()) return false;
+  }
+  return true;
+}
+
+}  // namespace lc::launch

@@ -1,0 +1,66 @@
+#pragma once
+
+// Takes a launcher's ranks into the job's next world. While any of them waits for that, a thread
+// attends the rendezvous; once all ranks of the job do, it serves the two rounds of start-up over a
+// tree that is made for that try alone. The launcher's own thread stays free to restart ranks.
+
+#include <mutex>
+#include <set>
+#include <thread>
+
+#include "bootstrap/rejoin_rendezvous.hpp"
+#include "bootstrap/rejoin_request.hpp"
+#include "launch/child_process.hpp"
+
+namespace lc::launch {
+
+class RejoinServer : bootstrap::WaitingRanks {
+ public:
+  // `self` names this launcher to the others.
+  RejoinServer(bootstrap::RejoinRendezvous rendezvous, const Settings& settings, std::string self);
+  ~RejoinServer() override;
+
+  // Every rank inherits this.
+  int ranks_fd() const { return requests_.theirs.get(); }
+  void start();
+
+  // Whether the rank's latest request came to nothing: then so would that of a new process.
+  bool waited_in_vain(JobRank rank) const;
+  // The rank has ended for good, so all requests fail from now on.
+  void close(JobRank rank, const std::string& reason);
+  bool closed() const;
+
+ private:
+  struct Closure {
+    std::optional<JobRank> rank;
+    std::string reason;
+  };
+
+  std::optional<std::vector<JobRank>> poll() override;
+  void inform(const bootstrap::Attendance& attendance) override;
+
+  void run();
+  void take_requests();
+  void refuse_requests(const Closure& closure);
+  Duration time_limit() const;
+  bool serve_try(bootstrap::JoinResult joined, Duration limit);
+
+  bootstrap::RejoinRendezvous rendezvous_;
+  const Settings& settings_;
+  const std::string self_;
+  const uint32_t job_ranks_;
+  Ends requests_ = open_socket_pair(SOCK_SEQPACKET);
+  Ends stop_ = open_pipe();
+  std::atomic<bool> stopping_ = false;
+
+  std::map<JobRank, bootstrap::Link> waiting_;
+  uint32_t slow_tries_ = 0;  // The most that any of them has had.
+
+  mutable std::mutex mutex_;
+  std::set<JobRank> unanswered_;
+  std::optional<Closure> closure_;
+
+  std::jthread thread_;  // Last, because its destructor waits for the thread.
+};
+
+}  // namespace lc::launch
