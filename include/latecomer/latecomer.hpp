@@ -113,7 +113,7 @@ using InputLike = std::span<const Element<Range>>;
 // A temporary container is refused: it would be gone before a request completes.
 template <typename Range>
 concept Array = std::ranges::contiguous_range<Range> && std::ranges::borrowed_range<Range> &&
-    std::is_trivially_copyable_v<Element<Range>>;
+                std::is_trivially_copyable_v<Element<Range>>;
 
 }  // namespace detail
 
@@ -349,7 +349,8 @@ class Communicator {
     iallreduce(in, out, op).wait();
   }
   template <typename T>
-  requires(!std::ranges::range<T>) [[nodiscard]] T allreduce(T value, lc_op op = LC_SUM) {
+    requires(!std::ranges::range<T>)
+  [[nodiscard]] T allreduce(T value, lc_op op = LC_SUM) {
     check(lc_allreduce(get(), &value, &value, 1, detail::type_of<T>(), op));
     return value;
   }

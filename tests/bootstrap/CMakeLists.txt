@@ -1,2 +1,2 @@
-lc_test(bootstrap SOURCES cipher_test.cpp allgather_tree_test.cpp interface_test.cpp discovery_test.cpp
+lc_test(bootstrap SOURCES cipher_test.cpp allgather_tree_test.cpp interface_test.cpp discovery_test.cpp lineup_test.cpp
         LINKS lc_bootstrap)

@@ -62,6 +62,14 @@ class MolecularDynamics(ProgramTest):
         self.assertIn("on 4 ranks, from step 40", finished.stdout)
         self.assertEqual(final_state(finished.stdout), final_state(self.output_of(run(*MD))))
 
+    def test_finishes_on_all_its_ranks_if_they_are_restarted(self):
+        finished = run_job(6, 3, *MD, "--rejoin", 60, "--checkpoint-every", 20, "--local-completion",
+                           "--crash", "0@25", "--crash", "3@47", "--crash", "4@47", restarts=1)
+        self.assertIn("on 6 ranks, from step 40", finished.stdout)
+        # The density map's last bits would show another number of ranks.
+        self.assertEqual(self.output_of(finished).splitlines()[-2:],
+                         self.output_of(run_job(6, 3, *MD)).splitlines()[-2:])
+
     def test_local_completion_changes_no_bit_even_when_it_rolls_back(self):
         agreed = self.output_of(run_job(6, 3, *MD))
         local = (*MD, "--local-completion", "--late-us", 2000)

@@ -3,6 +3,7 @@ target_link_libraries(meet PRIVATE lc_bootstrap)
 set_target_properties(meet PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
 lc_test(launch SOURCES launcher_test.cpp mpi_test.cpp namespace_test.cpp rendezvous_test.cpp
+                restart_test.cpp
         LINKS lc_bootstrap lc_test_command)
 add_dependencies(launch_test latecomer latecomer_cli meet)
 target_compile_definitions(launch_test PRIVATE

@@ -17,9 +17,9 @@ def setUpModule():
         raise unittest.SkipTest("needs NumPy")
 
 
-def run_ranks(script):
+def run_ranks(script, restarts=0):
     prelude = "import os, sys, latecomer\ncomm = latecomer.init()\n"
-    return run_job(3, 2, *PYTHON, "-c", prelude + textwrap.dedent(script))
+    return run_job(3, 2, *PYTHON, "-c", prelude + textwrap.dedent(script), restarts=restarts)
 
 
 class Jobs(ProgramTest):
@@ -58,6 +58,40 @@ class Failures(ProgramTest):
                 print(error.status, error.cause, error.sequence, error.failed_ranks, error.in_doubt,
                       comm.shrink().allreduce(1.0))""")
         self.assertEqual(finished.stdout.count("failed lost 2 [1] False 2.0"), 2, finished)
+
+    def test_all_ranks_go_on_with_a_restarted_one(self):
+        output = self.output_of(run_ranks("""
+            if os.environ["LATECOMER_RESTART_COUNT"] == "0":
+                comm.barrier()
+                if comm.rank == 1:
+                    os.kill(os.getpid(), 9)
+                try:
+                    comm.barrier()
+                except latecomer.Error:
+                    old, comm = comm, comm.rejoin()
+                assert comm.id != old.id
+                try:
+                    old.shrink()
+                except latecomer.Error as error:
+                    print(error.status)
+                old.free()
+            print("sum", comm.allreduce(comm.rank), "id", comm.id)""", restarts=1))
+        self.assertEqual(output.count("no_quorum"), 2, output)
+        self.assertEqual(output.count("sum 3 id " + output.split(" id ")[1].split()[0]), 3, output)
+
+    def test_a_rank_that_does_not_rejoin_is_named_and_the_rest_can_shrink(self):
+        finished = run_ranks("""
+            comm.barrier()
+            if comm.rank == 1:
+                os.kill(os.getpid(), 9)
+            try:
+                comm.barrier()
+            except latecomer.Error:
+                try:
+                    comm.rejoin(60)
+                except latecomer.Error as error:
+                    print(error.status, error.missing_ranks, comm.shrink().allreduce(1.0))""")
+        self.assertEqual(finished.stdout.count("startup [1] 2.0"), 2, finished)
 
     def test_nobody_waits_for_a_rank_that_has_left(self):
         for leave, verdict in ("1 / 0", "aborted"), ("sys.exit(0)", "mismatch"):

@@ -16,8 +16,9 @@ def run(*argv, timeout_s=240):
                           stdin=subprocess.DEVNULL, check=False)
 
 
-def run_job(ranks, nodes, *program):
-    return run(LATECOMER, "run", "-n", ranks, "--emulate-nodes", nodes, "--", *program)
+def run_job(ranks, nodes, *program, restarts=0):
+    return run(LATECOMER, "run", "-n", ranks, "--emulate-nodes", nodes, "--max-restarts", restarts,
+               "--", *program)
 
 
 class ProgramTest(unittest.TestCase):

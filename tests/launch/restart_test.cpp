@@ -1,0 +1,54 @@
+#include "launch/jobs.hpp"
+
+namespace lc::testing {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+TEST(Restarts, EachRankHasItsOwnAndKeepsItsLabel) {
+  Command job(kRun + "-n 2 --max-restarts 2 -- sh -c 'echo $LATECOMER_RESTART_COUNT; "
+                     "[ $LATECOMER_RESTART_COUNT = 2 ] || kill -9 $$'");
+  EXPECT_EQ(job.wait(), 0) << job.err();
+  EXPECT_THAT(job.lines(), ::testing::IsSupersetOf({"0", "1", "2", "[1] 0", "[1] 1", "[1] 2"}));
+}
+
+TEST(Restarts, TheLastFailureIsTheExitCode) {
+  Command job(kRun + "-n 1 --max-restarts 2 -- sh -c 'exit $((LATECOMER_RESTART_COUNT + 3))'");
+  EXPECT_EQ(job.wait(), 5);
+  EXPECT_THAT(job.err(), HasSubstr("exited with status 4; restart 2 of 2"));
+}
+
+TEST(Restarts, NoneAfterASignalToTheLauncher) {
+  Command job(kRun + "-n 1 --max-restarts 2 -- sh -c 'kill $PPID; exec sleep 1000'");
+  EXPECT_EQ(job.wait(), 143);
+  EXPECT_THAT(job.err(), Not(HasSubstr("restart")));
+}
+
+TEST(Restarts, WhatAScriptHasLeftRunningIsKilledFirst) {
+  Command job("f=$(mktemp); " + kRun + R"(-n 1 --max-restarts 1 -- sh -c '
+      if [ $LATECOMER_RESTART_COUNT = 0 ]; then sleep 1000 & echo $! > $0; sleep 0.1; exit 1; fi
+      ! grep -qs sleep /proc/$(cat $0)/cmdline' $f; code=$?; rm $f; exit $code)");
+  EXPECT_EQ(job.wait(), 0) << job.err();
+}
+
+TEST(Restarts, AMachineThatDoesNotComeIsNamed) {
+  Job job;
+  for (const int node : {0, 2}) {
+    job.launcher(node, 3, "-n 1 --max-restarts 1 -- true", "LATECOMER_STARTUP_TIMEOUT=1");
+  }
+  job.expect_all_to_fail_with("node 1 did not come|cannot reach node 0");
+}
+
+TEST(Restarts, AMachineThatLacksTheOptionIsToldSo) {
+  Job job;
+  Command& host = job.launcher(0, 2, "-n 1 --max-restarts 1 -- true", kPatient);
+  Command& odd = job.launcher(1, 2, "-n 1 -- true", kPatient);
+  EXPECT_GT(odd.wait(), 0);
+  EXPECT_THAT(odd.err(), HasSubstr("--max-restarts on every machine"));
+  EXPECT_EQ(job.launcher(1, 2, "-n 1 --max-restarts 1 -- true", kPatient).wait(), 0);
+  EXPECT_EQ(host.wait(), 0);
+}
+
+}  // namespace
+}  // namespace lc::testing
