@@ -108,7 +108,8 @@ class RandomTries {
   bool play() {
     const std::vector<Presence*> met = draw();
     const std::vector<const Presence*> view(met.begin(), met.end());
-    const bool is_new_job = std::ranges::all_of(met, [](const Presence* each) { return each->lineups.empty(); });
+    const bool is_new_job =
+        std::ranges::all_of(met, [](const Presence* each) { return each->lineups.empty(); });
     if (is_new_job || select_launchers(view).step != Step::kTry) return false;
     const bool all_admitted = random_() % 3 != 0;
     const uint64_t generation = std::ranges::max(met, {}, &Presence::generation)->generation + 1;
@@ -121,8 +122,8 @@ class RandomTries {
       launcher->generation = generation;
       launcher->lineups = {launcher->lineups.back()};
     }
-    const int kept = std::inner_product(met.begin(), met.end(), world_.begin(), 0, std::plus(),
-                                        std::equal_to());
+    const int kept =
+        std::inner_product(met.begin(), met.end(), world_.begin(), 0, std::plus(), std::equal_to());
     EXPECT_GT(2 * kept, kMembers) << "the last world could be going on";
     world_ = met;
     return true;

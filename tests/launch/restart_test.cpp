@@ -7,8 +7,9 @@ using ::testing::HasSubstr;
 using ::testing::Not;
 
 TEST(Restarts, EachRankHasItsOwnAndKeepsItsLabel) {
-  Command job(kRun + "-n 2 --max-restarts 2 -- sh -c 'echo $LATECOMER_RESTART_COUNT; "
-                     "[ $LATECOMER_RESTART_COUNT = 2 ] || kill -9 $$'");
+  Command job(kRun +
+              "-n 2 --max-restarts 2 -- sh -c 'echo $LATECOMER_RESTART_COUNT; "
+              "[ $LATECOMER_RESTART_COUNT = 2 ] || kill -9 $$'");
   EXPECT_EQ(job.wait(), 0) << job.err();
   EXPECT_THAT(job.lines(), ::testing::IsSupersetOf({"0", "1", "2", "[1] 0", "[1] 1", "[1] 2"}));
 }
