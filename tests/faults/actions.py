@@ -150,6 +150,58 @@ class Reboot:
 
 
 @dataclass
+class Replace:
+    """A machine falls silent, and another takes its --node. That has the same address, unless the
+    old one is alive: then it is a spare, and the old one's cut heals after `alive_after_s`."""
+
+    node: int
+    delay_s: float
+    alive_after_s: float | None = None
+    after_s: float = 0.0
+
+    def play(self, job):
+        others = [machine for machine in range(len(job.lab.nodes)) if machine != self.node]
+        start, in_effect, cut = _timed(job.lab.cut, [self.node], others)
+        alive = self.alive_after_s is not None
+        if not alive:
+            job.launchers[self.node].kill()
+            in_effect = time.monotonic()
+        time.sleep(self.delay_s)
+        if not alive:
+            job.lab.heal(cut)
+        replaced = time.monotonic()
+        job.launch_node(self.node, machine=len(job.sizes) if alive else None)
+        if alive:
+            time.sleep(self.alive_after_s - self.delay_s)
+            job.lab.heal(cut)
+        log_fault(job, "cut" if alive else "kill", start, in_effect, lasted=alive,
+                  nodes=[self.node], replaced=replaced)
+
+
+@dataclass
+class ReplaceBothSides:
+    """Splits `nodes` from the rest for good. Each side gets spares for the other's machines."""
+
+    nodes: list
+    only_for_these: bool = False
+    after_s: float = 0.0
+
+    def play(self, job):
+        count, lab = len(job.sizes), job.lab
+        rest = [node for node in range(count) if node not in self.nodes]
+        sides = [near + [count + node for node in far]
+                 for near, far in ((self.nodes, rest), (rest, self.nodes))]
+        start, in_effect, _ = _timed(lab.cut, *sides)
+        lab.nodes[count].run("ip", "address", "add", lab.nodes[0].address, "dev", "eth0")
+        for machine in next(side for side in sides if count in side):
+            lab.nodes[machine].run("ip", "neigh", "flush", "all")
+        replaced = time.monotonic()
+        for node in rest if self.only_for_these else range(count):
+            job.launch_node(node, machine=count + node)
+        log_fault(job, "cut", start, in_effect, nodes=self.nodes, replaced=replaced)
+
+
+@dataclass
 class Trap:
     """Ranks signal themselves shortly after entering a phase. With no `pause_s`, they die."""
 

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 
 import invariants
 import promises
+import worlds
 from fault_log import read_faults
 from history import History
 from situation import Limits, Situation
@@ -23,6 +24,7 @@ class Report:
     counts: Counter = field(default_factory=Counter)
     # From a fault's start, or the call's if later, to the first error of each rank that ran on.
     error_times_s: list = field(default_factory=list)
+    times_lost_s: list = field(default_factory=list)  # See Worlds.times_lost.
     conditions: dict = field(default_factory=dict)  # Of the machine, if a driver measured them.
 
     def run(self, promise, *arguments):
@@ -33,13 +35,19 @@ class Report:
         self.violations += other.violations
         self.counts.update(other.counts)
         self.error_times_s += other.error_times_s
+        self.times_lost_s += other.times_lost_s
 
     def summary(self):
-        times = sorted(self.error_times_s)
-        points = {"min": 0, "p10": 0.1, "p50": 0.5, "p90": 0.9, "p99": 0.99, "max": 1}
+        lost = {"time_lost_s": quantiles(self.times_lost_s)} if self.times_lost_s else {}
         return {"violations": len(self.violations), **self.counts,
-                "time_to_error_s": {name: round(times[round(share * (len(times) - 1))], 4)
-                                    for name, share in points.items() if times}}
+                "time_to_error_s": quantiles(self.error_times_s), **lost}
+
+
+def quantiles(times):
+    times = sorted(times)
+    points = {"min": 0, "p10": 0.1, "p50": 0.5, "p90": 0.9, "p99": 0.99, "max": 1}
+    return {name: round(times[round(share * (len(times) - 1))], 4)
+            for name, share in points.items() if times}
 
 
 def _measure(situation, report):
@@ -65,6 +73,21 @@ def check(history, faults, limits):
     report = Report()
     for promise in promises.FOR_THE_JOB:
         report.run(promise, history, faults, limits)
+    _check_communicators(history, faults, limits, report)
+    return report
+
+
+def check_worlds(job, faults, limits):
+    report = Report(times_lost_s=list(job.times_lost(faults)))
+    report.counts.update(worlds=len(job.worlds), finishers=job.finishers())
+    for promise in worlds.ALL:
+        report.run(promise, job, faults, limits)
+    for world in job.worlds:
+        _check_communicators(world, world.own_faults(faults, limits), limits, report)
+    return report
+
+
+def _check_communicators(history, faults, limits, report):
     for comm in history.communicators.values():
         # The other checks make sense only among the right ranks.
         before = len(report.violations)
@@ -74,12 +97,12 @@ def check(history, faults, limits):
             for promise in invariants.ALL + promises.FOR_COMMUNICATORS:
                 report.run(promise, situation)
             _measure(situation, report)
-    return report
 
 
 def check_folder(folder, fault_log, limits):
-    history = History(folder)
-    return check(history, read_faults(fault_log, history.node_of) if fault_log else [], limits)
+    history = worlds.Worlds(folder) if limits.rejoins else History(folder)
+    faults = read_faults(fault_log, history.node_of) if fault_log else []
+    return (check_worlds if limits.rejoins else check)(history, faults, limits)
 
 
 def main():
@@ -94,8 +117,12 @@ def main():
                         metavar="SECONDS", help="likewise LATECOMER_STARTUP_TIMEOUT")
     parser.add_argument("--deadline", type=float, default=Limits.deadline_s, metavar="SECONDS",
                         help="likewise LATECOMER_DEADLINE")
+    parser.add_argument("--rejoins", action="store_true", help="the client had --rejoin")
+    parser.add_argument("--replaceable", action="store_true",
+                        help="and the launchers, of several, had --max-restarts")
     options = parser.parse_args()
-    limits = Limits(options.timeout, options.startup_timeout, options.deadline, options.allowance)
+    limits = Limits(options.timeout, options.startup_timeout, options.deadline, options.allowance,
+                    rejoins=options.rejoins, replaceable=options.replaceable)
     report = check_folder(options.folder, options.faults, limits)
     for promise, text in report.violations:
         print(f"VIOLATED {promise}: {text}")

@@ -49,6 +49,7 @@ def make_plans(names, options, in_lab):
 def print_outcome(plan, report, folder, options, in_lab):
     if not report.violations:
         worst = f", errors within {max(report.error_times_s):.2f} s" if report.error_times_s else ""
+        worst += f", whole again within {max(report.times_lost_s):.2f} s" if report.times_lost_s else ""
         print(f"ok     {plan.name} {plan.seed}{worst}", flush=True)
         return
     print(f"FAILED {plan}")

@@ -17,6 +17,7 @@ class Fault:
     receivers: frozenset = frozenset()
     one_way: bool = False
     only_tcp: bool = False
+    replaced: float = NEVER  # When other machines were started in the places of those hit.
 
     @property
     def stops_ranks(self):
@@ -39,7 +40,7 @@ def read_faults(path, node_of):
 
 def parse_fault(entry, node_of):
     unknown = entry.keys() - {"kind", "start", "in_effect", "end", "ranks", "nodes", "others",
-                              "one_way", "only_tcp"}
+                              "one_way", "only_tcp", "replaced"}
     if unknown or entry["kind"] not in ("kill", "pause", "cut"):
         raise ValueError(f"not a fault: {entry}")
     times = entry["start"], entry.get("in_effect", entry["start"]), entry.get("end", NEVER)
@@ -49,7 +50,9 @@ def parse_fault(entry, node_of):
         return frozenset(rank for rank, node in node_of.items() if node in some_nodes)
 
     if entry["kind"] != "cut":
-        return Fault(entry["kind"], *times, ranks_on(nodes) | frozenset(entry.get("ranks", ())))
+        return Fault(entry["kind"], *times, ranks_on(nodes) | frozenset(entry.get("ranks", ())),
+                     replaced=entry.get("replaced", NEVER))
     others = frozenset(entry.get("others", set(node_of.values()) - nodes))
     return Fault("cut", *times, ranks_on(nodes | others), nodes, others,
-                 entry.get("one_way", False), entry.get("only_tcp", False))
+                 entry.get("one_way", False), entry.get("only_tcp", False),
+                 entry.get("replaced", NEVER))

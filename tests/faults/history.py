@@ -45,6 +45,11 @@ class Process:
     init_text: str = ""
     exited: float = NEVER
     members: dict = field(default_factory=dict)
+    # These are for worlds.py.
+    born: float = -NEVER
+    world: int | None = None
+    limit_s: float | None = None
+    missing: list | None = None
 
 
 @dataclass(eq=False)
@@ -131,11 +136,11 @@ class Communicator:
 
 
 class History:
-    def __init__(self, folder):
+    def __init__(self, folder, everyone=None):
         """Finds the files at any depth, so each machine's may be in a folder of its own."""
-        everyone = filter(None, map(_read_process, sorted(Path(folder).rglob("*.events"))))
+        self.everyone = everyone or read_processes(folder)
         self.processes, self.restarted = {}, []
-        for process in everyone:
+        for process in self.everyone:
             if process.restarted or process.rank in self.processes:
                 self.restarted.append(process)
             else:
@@ -160,6 +165,10 @@ class History:
         return nodes | {rank: silent[i * len(silent) // len(lost)] for i, rank in enumerate(lost)}
 
 
+def read_processes(folder):
+    return list(filter(None, map(_read_process, sorted(Path(folder).rglob("*.events")))))
+
+
 def read_events(path):
     """Leaves out a last line that is still being written."""
     return [json.loads(line) for line in path.read_text().split("\n")[:-1]]
@@ -182,13 +191,15 @@ def _read_process(path):
         return None
     start = events[0]
     process = Process(start["rank"], start["node"], start["seed"], start["restarted"],
-                      Call(0, start["ns"] / 1e9))
+                      Call(0, start["ns"] / 1e9), born=start.get("born_ns", start["ns"]) / 1e9)
     for event in events[1:]:
         time = event["ns"] / 1e9
         match event["event"]:
             case "init":
                 process.init.returned, process.init.status = time, event["status"]
                 process.init_text = event["text"]
+                vars(process).update((key, event[key]) for key in
+                                     event.keys() & {"world", "seed", "limit_s", "missing"})
             case "join":
                 name = event["comm"]
                 process.members[name] = Member(

@@ -21,10 +21,10 @@ class Job:
     """`sizes` are the ranks on each node. With no `lab`, one launcher emulates the nodes."""
 
     def __init__(self, build, folder, sizes, arguments, limits, lab=None, secret=None,
-                 settings=None, ulimits=()):
+                 settings=None, ulimits=(), restarts=0):
         self.folder, self.sizes, self.lab, self._limits = folder, sizes, lab, limits
         self.secret = secret or secrets.token_hex(16)
-        self._settings = settings or {}
+        self._settings, self._restarts = settings or {}, restarts
         self.stop_file = folder / "stop"
         self._launcher = build / "bin/latecomer"
         self._client = [build / "tests/fault_client", "--history", folder, "--one-machine",
@@ -56,16 +56,17 @@ class Job:
             self.launchers = [self._launch(0, ["-n", sum(self.sizes),
                                                "--emulate-nodes", len(self.sizes)])]
 
-    def launch_node(self, node, *client_arguments, secret=None):
+    def launch_node(self, node, *client_arguments, secret=None, machine=None):
+        """`machine` is that of the lab, by default the one with the node's number."""
         options = ["-n", self.sizes[node], "--node", node, "--nodes", len(self.sizes),
                    "--rendezvous", f"{self.lab.nodes[0].address}:{RENDEZVOUS_PORT}",
                    "--ports", f"{PORTS[0]}-{PORTS[-1]}"]
-        return self._launch(node, options, client_arguments, secret)
+        return self._launch(node if machine is None else machine, options, client_arguments, secret)
 
     def _launch(self, node, options, client_arguments=(), secret=None):
         # Jobs share the machine, so they are not bound; and a pause must not outlast the grace.
         argv = [self._launcher, "run", *options, "--bind", "none", "--label", "all", "--grace", 60,
-                "--", *self._client, *client_arguments]
+                "--max-restarts", self._restarts, "--", *self._client, *client_arguments]
         limits = self._limits
         return self._spawn(node, argv, os.environ | self._settings | {
             "LATECOMER_SECRET": secret or self.secret,
@@ -153,6 +154,32 @@ class Job:
             with contextlib.suppress(OSError):
                 names.update(map(_name_if_exposed, Path(f"/proc/{pid}/fd").iterdir()))
         return names - {None, "/memfd:dump (deleted)"}  # That one is the client's.
+
+
+class RejoiningJob(Job):
+    """Its ranks are restarted, and each has many histories."""
+
+    def _histories(self, rank):
+        """Oldest first."""
+        histories = filter(None, map(read_events, self.folder.glob("*.events")))
+        return sorted((events for events in histories if events[0]["rank"] == rank),
+                      key=lambda events: events[0]["ns"])
+
+    def await_event(self, rank, name):
+        def find():
+            return next((event for events in self._histories(rank) for event in events
+                         if event["event"] == name), None)
+
+        wait_until(lambda: find() or self.has_ended(), HANG_S)
+        return find()
+
+    def signal(self, ranks, number):
+        """To each rank's newest process. A kill that comes between two of them is lost."""
+        pids = {max(self._histories(rank), key=lambda events: events[0]["born_ns"])[0]["pid"]
+                for rank in ranks}
+        for pid in pids & set(self.running()):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
 
 
 def _name_if_exposed(link):

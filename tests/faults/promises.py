@@ -51,10 +51,13 @@ def verdict_arrives(situation):
 def shrink(situation):
     comm = situation.comm
     blamed = comm.verdict.blamed if comm.verdict else set()
+    survivors = {rank for index, rank in enumerate(comm.world_ranks) if index not in blamed}
+    outnumbered = situation.limits.replaceable and (
+        2 * len(survivors) + (0 in survivors) <= len(situation.history.node_of))
     for member in comm.members:
         if not member.shrink or member.shrink.status is None:
             continue
-        may_go_on = comm.verdict and member.rank not in blamed
+        may_go_on = comm.verdict and member.rank not in blamed and not outnumbered
         # A verdict may arrive between the error and the call.
         allowed = ({OK} if member.agreed else {OK, ERR_NO_QUORUM}) if may_go_on else {ERR_NO_QUORUM}
         if member.shrink.status not in allowed:

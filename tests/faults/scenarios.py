@@ -9,6 +9,7 @@ from local_scenarios import LocalScenarios
 from mixed_scenarios import MixedScenarios
 from network_scenarios import NetworkScenarios
 from process_scenarios import ProcessScenarios
+from rejoin_scenarios import RejoinScenarios
 from situation import COMMITTEE_LIMIT, Limits
 
 
@@ -32,10 +33,14 @@ class Plan:
     slower_by_ms: int = 0
     settings: dict = field(default_factory=dict)
     ulimits: list = field(default_factory=list)  # Options of prlimit, for every rank.
+    restarts: int = 0  # As --max-restarts.
+    spares: int = 0  # Machines that may replace others.
+    ends_with: int | None = None  # The ranks that must finish, in a job that rejoins.
+    settle_s: float = 0.0  # Before the job is told to stop, on top of the usual.
     limits: Limits = Limits(startup_timeout_s=10)
 
 
-class Planner(ProcessScenarios, LocalScenarios, NetworkScenarios, MixedScenarios):
+class Planner(ProcessScenarios, LocalScenarios, NetworkScenarios, MixedScenarios, RejoinScenarios):
     """Draws the job and its load, which a scenario then amends."""
 
     def __init__(self, name, seed, in_lab):
@@ -72,7 +77,7 @@ ON_REQUEST = ["paused_quorum", "during_create", "bypassed_link", "bypassed_wide_
               "paused_majority", "long_results", "pairwise_agreement",
               *(name for name in SCENARIOS
                 if name.startswith(("quitter", "false_accusers", "frozen_quorum", "late_quorum"))),
-              *(name for name in SCENARIOS if name.startswith(("narrowed_", "tcp_", "mixed_"))),
+              *(name for name in SCENARIOS if name.startswith(("narrowed_", "tcp_", "mixed_", "rejoin_"))),
               *COMPLETING_LOCALLY, *ON_SLOW_LINKS, *ON_COLD_PATHS]
 NEED_A_LAB = set(SCENARIOS[SCENARIOS.index("node_cut_off"):])
 WITH_ONE_NODE = {"one_rank", "rank_zero", "half_the_ranks", "brief_pauses", "very_late_rank",

@@ -21,6 +21,9 @@ class Limits:
     lone_link_s: float = 0.0
     # How long the paths of a new communicator stay closed.
     opening_s: float = 0.0
+    # Whether the client has --rejoin; and whether its launchers, of several, have --max-restarts.
+    rejoins: bool = False
+    replaceable: bool = False
 
     @property
     def harmless_s(self):

@@ -15,7 +15,7 @@ import netlab  # noqa: E402
 from actions import Kill  # noqa: E402
 from background import StallMeter  # noqa: E402
 from check import check_folder  # noqa: E402
-from job import HANG_S, Job, command_lines, wait_until  # noqa: E402
+from job import HANG_S, Job, RejoiningJob, command_lines, wait_until  # noqa: E402
 from situation import Limits  # noqa: E402
 from traffic import Congestion, Intruder  # noqa: E402
 
@@ -26,7 +26,8 @@ AFTERMATH_S = 1.0
 def run_trial(plan, build, folder):
     """Returns a check.Report. The histories and the fault log are left in `folder`."""
     with contextlib.ExitStack() as stack:
-        lab = plan.in_lab and stack.enter_context(netlab.Lab(len(plan.sizes) + plan.intruder))
+        lab = plan.in_lab and stack.enter_context(
+            netlab.Lab(len(plan.sizes) + plan.intruder + plan.spares))
         if plan.path_setup_ms:
             lab.open_paths_slowly(plan.path_setup_ms)
             if plan.slower_path:
@@ -38,8 +39,9 @@ def run_trial(plan, build, folder):
             Congestion(lab, plan.link_mbit_s, plan.cross_traffic))
         intruder = plan.intruder and stack.enter_context(Intruder(lab, plan.seed))
         arguments = plan.arguments + (plan.trap.arguments() if plan.trap else [])
-        with Job(build, folder / "job", plan.sizes, arguments, plan.limits, lab,
-                 settings=plan.settings, ulimits=plan.ulimits) as job:
+        with (RejoiningJob if plan.limits.rejoins else Job)(
+                build, folder / "job", plan.sizes, arguments, plan.limits, lab,
+                settings=plan.settings, ulimits=plan.ulimits, restarts=plan.restarts) as job:
             (job.folder / "faults.jsonl").touch()
             if intruder:
                 _prepare_intrusion(plan, build, job, intruder)
@@ -47,6 +49,8 @@ def run_trial(plan, build, folder):
         conditions = congestion.usage() if congestion else {}
     report = check_folder(job.folder, job.folder / "faults.jsonl", plan.limits)
     report.violations += violations
+    if plan.ends_with not in (None, report.counts["finishers"]):
+        report.violations.append(("finishes", f"{report.counts['finishers']} ranks did"))
     report.counts.update(trials=1, faults=faults)
     report.conditions = conditions | {"longest_stall_s": round(stalls.longest_s, 3),
                                       "load_average": round(os.getloadavg()[0])}
@@ -134,5 +138,5 @@ def _deal_faults(plan, job, threads, actions):
         job.stop_file.touch()
     for action in playing:
         action.result()
-    wait_until(job.has_ended, AFTERMATH_S)
+    wait_until(job.has_ended, AFTERMATH_S + plan.settle_s)
     job.stop_file.touch()

@@ -41,8 +41,9 @@ int64_t history_clock_ns() {
   return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
 }
 
-History::History(const std::string& folder)
+History::History(const std::string& folder, uint32_t rejoins)
     : path_stem_(fmt::format("{}/{}-{}", folder, host_name(), getpid())) {
+  if (rejoins > 0) path_stem_ += fmt::format("-{}", rejoins);
   std::filesystem::create_directories(folder);
   events_ = create_file(path_stem_ + ".events", O_WRONLY | O_APPEND);
 }

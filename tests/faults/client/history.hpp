@@ -25,7 +25,8 @@ void use_steady_clock();
 
 class History {
  public:
-  explicit History(const std::string& folder);
+  // A process has another for each of its `rejoins`, with that number after the PID.
+  History(const std::string& folder, uint32_t rejoins);
 
   // Safe from any thread. Adds the event's name and the time to `fields`.
   void log(const char* event, nlohmann::json fields = nlohmann::json::object()) const;

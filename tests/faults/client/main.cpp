@@ -54,9 +54,10 @@ void add_run_options(CLI::App& app, Options& options) {
   app.add_option("--cycles", options.cycles, "Stop after this many cycles on a communicator");
   app.add_option("--stop-file", options.stop_file, "Stop when any rank sees this file");
   app.add_flag("--shrink", options.shrink, "After an error, go on with the survivors");
+  app.add_option("--rejoin", options.rejoin_s, "But first wait this many seconds for all ranks");
   app.add_flag("--restarted", options.restarted, "This process poses as a rank that has died");
   app.add_option("--trap", options.trap_phase, "The phase in which ranks signal themselves")
-      ->check(CLI::IsMember({"init", "split", "shrink", "last", "free", "ready"}));
+      ->check(CLI::IsMember({"init", "split", "shrink", "rejoin", "last", "free", "ready"}));
   app.add_option("--trap-ranks", options.trap_ranks)->delimiter(',');
   app.add_option("--trap-signal", options.trap_signal, "The signal's number");
   app.add_option("--trap-us", options.trap_us, "How long after entering the phase");
@@ -88,9 +89,9 @@ lc_comm* make_own_communicator(lc_comm* world) {
   return own;
 }
 
-bool run(const Options& options) {
-  Process process(options);
-  lc_comm* world = process.join();
+bool run_world(Process& process) {
+  const Options& options = process.options();
+  lc_comm* world = process.world();
   lc_comm* own =
       world != nullptr && options.stay_with != "nothing" ? make_own_communicator(world) : nullptr;
   std::jthread spinner([&](const std::stop_token& stop) {
@@ -102,6 +103,14 @@ bool run(const Options& options) {
   if (own != nullptr && lc_comm_free(own) != LC_OK) throw std::runtime_error(lc_last_error());
   process.history().log("exit");
   return finished;
+}
+
+bool run(const Options& options) {
+  auto process = std::make_unique<Process>(options);
+  for (process->join(); process != nullptr; process = process->take_next()) {
+    if (run_world(*process)) return true;
+  }
+  return false;
 }
 
 }  // namespace

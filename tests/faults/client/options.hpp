@@ -36,6 +36,7 @@ struct Options {
   uint32_t cycles = 0;
   std::string stop_file;
   bool shrink = false;
+  double rejoin_s = 0;
   bool restarted = false;
 
   std::vector<std::string> quits;

@@ -31,7 +31,8 @@ bool play(Process& process, lc_comm* comm, std::string name, std::string load) {
   for (;; name += "_s") {
     Player player(process, comm, name, make_load(load, process.options()));
     const bool finished = player.run(process.options().cycles);
-    comm = !finished && process.options().shrink ? player.shrink() : nullptr;
+    const bool rejoined = !finished && process.rejoin(comm);
+    comm = !finished && !rejoined && process.options().shrink ? player.shrink() : nullptr;
     player.leave();
     if (comm == nullptr) return finished;
     if (load == "threads") load = "step";  // The threads that it started are still at work.

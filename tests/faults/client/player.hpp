@@ -9,7 +9,7 @@
 namespace lc::faults {
 
 // Plays `load` on `comm` until the ranks vote to stop, shrinking after failures if the options say
-// so, and frees it. Returns whether this rank got to the end.
+// so, and frees it. Returns whether this rank got to the end, and not, say, into another world.
 //
 // Communicators are named by descent: "w" is the world, "w_s" its survivors, "w_7d" the duplicate
 // that its call 7 made, and "w_7p1" the part of colour 1.

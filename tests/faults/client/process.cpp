@@ -32,26 +32,58 @@ void signal_self_at(int signal, int64_t due_ns) {
 
 }  // namespace
 
-Process::Process(Options options)
+Process::Process(Options options, uint32_t rejoins)
     : options_(std::move(options)),
-      history_(options_.history_folder),
+      history_(options_.history_folder, rejoins),
+      rejoins_(rejoins),
       rank_(from_launcher("RANK")) {}
 
-lc_comm* Process::join() {
+void Process::log_start() {
+  static const int64_t born_ns = history_clock_ns();
   history_.log("start", {{"rank", rank_},
                          {"node", from_launcher("NODE_RANK")},
                          {"pid", getpid()},
+                         {"born_ns", born_ns},
                          {"seed", options_.seed},
                          {"restarted", options_.restarted}});
-  enter_phase("init");
-  lc_comm* world = nullptr;
-  const lc_status status = lc_init(nullptr, &world);
-  history_.log("init", {{"status", status}, {"text", status == LC_OK ? "" : lc_last_error()}});
-  if (status != LC_OK) return nullptr;
-  rank_ = lc_comm_rank(world);
-  size_ = lc_comm_size(world);
+}
+
+void Process::log_init(lc_status status, nlohmann::json fields) {
+  fields.update({{"status", status}, {"text", status == LC_OK ? "" : lc_last_error()}});
+  if (status == LC_OK && options_.rejoin_s > 0) {
+    // Other inputs in each world, so that a result from an earlier one would be wrong.
+    options_.seed = static_cast<uint32_t>(lc_comm_id(world_));
+    fields.update({{"world", lc_comm_id(world_)}, {"seed", options_.seed}});
+  }
+  history_.log("init", std::move(fields));
+  if (status != LC_OK) return;
+  rank_ = lc_comm_rank(world_);
+  size_ = lc_comm_size(world_);
   joined_ns_ = history_clock_ns();
-  return world;
+}
+
+lc_comm* Process::join() {
+  log_start();
+  enter_phase("init");
+  log_init(lc_init(nullptr, &world_), nlohmann::json::object());
+  return world_;
+}
+
+bool Process::rejoin(lc_comm* failed) {
+  if (options_.rejoin_s == 0) return false;
+  static uint32_t rejoins = 0;
+  auto next = std::make_unique<Process>(options_, ++rejoins);
+  next->log_start();
+  next->enter_phase("rejoin");
+  const lc_status status = lc_comm_rejoin(failed, options_.rejoin_s, &next->world_);
+  const int* missing = nullptr;
+  size_t count = 0;
+  lc_comm_missing(failed, &missing, &count);
+  next->log_init(status, {{"limit_s", options_.rejoin_s},
+                          {"missing", std::vector(missing, missing + count)}});
+  if (status == LC_OK) next_ = std::move(next);
+  if (status != LC_OK) next->history().log("exit");
+  return status == LC_OK;
 }
 
 bool Process::wants_to_stop() const {
@@ -69,6 +101,7 @@ size_t Process::kept_calls() const {
 
 void Process::enter_phase(const std::string& phase) {
   if (phase != options_.trap_phase || std::ranges::count(options_.trap_ranks, rank_) == 0) return;
+  if (rejoins_ > 1 || from_launcher("LATECOMER_RESTART_COUNT") > 0) return;
   if (trap_set_.test_and_set()) return;
   const int64_t due_ns = history_clock_ns() + int64_t{options_.trap_us} * 1000;
   history_.log("trap", {{"due_ns", due_ns}});

@@ -10,10 +10,10 @@
 
 namespace lc::faults {
 
-// What all the communicators of one rank share.
+// What all the communicators of one rank share, until it rejoins.
 class Process {
  public:
-  explicit Process(Options options);
+  explicit Process(Options options, uint32_t rejoins = 0);
 
   const Options& options() const { return options_; }
   const History& history() const { return history_; }
@@ -22,6 +22,10 @@ class Process {
 
   // Calls lc_init. Returns null if that fails.
   lc_comm* join();
+  // Calls lc_comm_rejoin, and returns whether that has made a world for `next` to play on.
+  bool rejoin(lc_comm* failed);
+  std::unique_ptr<Process> take_next() { return std::move(next_); }
+  lc_comm* world() const { return world_; }
   bool wants_to_stop() const;
   size_t kept_calls() const;
 
@@ -36,8 +40,14 @@ class Process {
   void stay();
 
  private:
+  void log_start();
+  void log_init(lc_status status, nlohmann::json fields);
+
   Options options_;
   History history_;
+  uint32_t rejoins_;
+  lc_comm* world_ = nullptr;
+  std::unique_ptr<Process> next_;
   int rank_;
   int size_ = 1;
   int64_t joined_ns_ = 0;
