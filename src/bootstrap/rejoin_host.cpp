@@ -16,6 +16,7 @@ namespace {
 
 std::vector<Join> joins_of(const Selection& selection) {
   std::vector<Join> joins;
+  joins.reserve(selection.chosen.size());
   for (const Presence* launcher : selection.chosen) joins.push_back(launcher->join);
   return joins;
 }

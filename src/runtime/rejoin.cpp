@@ -36,12 +36,14 @@ std::unique_ptr<Communicator> try_until(const lc_config& config, const Settings&
     const bool is_last = monotonic_now() >= deadline;
     bootstrap::RejoinTry attempt = bootstrap::await_all_ranks(slow_tries, wait_until, settings);
     const Time slow_from = monotonic_now() + attempt.time_limit / 2;
+    std::unique_ptr<Communicator> world;
     try {
-      return try_once(config, settings, std::move(attempt), superseded);
+      world = try_once(config, settings, std::move(attempt), superseded);
     } catch (const bootstrap::Interrupted&) {
       if (is_last) throw;
     }
     if (monotonic_now() > slow_from) ++slow_tries;
+    if (world) return world;
     // Even after the deadline, it takes one more wait to learn who is missing.
     wait_until = std::max(deadline, monotonic_now() + settings.timeout);
   }

@@ -63,4 +63,13 @@ if(NOT LATECOMER_SANITIZE)
   drive_test(shared_results_in_hand --faults 8 --only frozen_quorum_with_shared_results_in_hand)
   drive_test(quitters --only quitter_without_a_verdict quitter quitters_of_several_communicators
              quitter_and_a_loss_in_the_shrink)
+  drive_test(full_size --parallel 6 --only rejoin_and_the_replaced_machine_returns rejoin_on_both_sides
+             rejoin_beside_a_shrink rejoin_struck_again rejoin_in_vain rejoin_after_kills)
+
+  # It judges no deadline, so it need not have the machine to itself.
+  add_test(NAME faults.md_at_full_size
+           COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/md_through_faults.py
+                   --build ${PROJECT_BINARY_DIR})
+  set_tests_properties(faults.md_at_full_size PROPERTIES LABELS faults TIMEOUT 600 PROCESSORS 4
+                                                         SKIP_RETURN_CODE 77)
 endif()

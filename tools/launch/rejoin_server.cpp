@@ -72,6 +72,7 @@ std::optional<std::vector<JobRank>> RejoinServer::poll() {
   if (closure_) refuse_requests(*closure_);
   if (waiting_.empty() || stopping_) return std::nullopt;
   std::vector<JobRank> ranks;
+  ranks.reserve(waiting_.size());
   for (const auto& [rank, link] : waiting_) ranks.push_back(rank);
   return ranks;
 }

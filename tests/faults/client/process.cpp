@@ -79,8 +79,8 @@ bool Process::rejoin(lc_comm* failed) {
   const int* missing = nullptr;
   size_t count = 0;
   lc_comm_missing(failed, &missing, &count);
-  next->log_init(status, {{"limit_s", options_.rejoin_s},
-                          {"missing", std::vector(missing, missing + count)}});
+  next->log_init(
+      status, {{"limit_s", options_.rejoin_s}, {"missing", std::vector(missing, missing + count)}});
   if (status == LC_OK) next_ = std::move(next);
   if (status != LC_OK) next->history().log("exit");
   return status == LC_OK;
