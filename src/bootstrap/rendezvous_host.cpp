@@ -126,6 +126,7 @@ JoinResult RendezvousHost::welcome_all(Listener& listener, std::span<const Join>
   }
   JoinResult mine{.welcome = welcomes[0]};
   mine.welcome.route_ip = ips[0];
+  mine.welcome.tree_key = tree_key;
   const Time deadline = monotonic_now() + kAnswerTimeout;
   for (const auto& [client, member] : members) {
     // The host's own children keep the links that they have.

@@ -40,7 +40,6 @@ class RejoinScenarios(Choices):
             self._add(Kill(self._rank_or_node()), after_s)
 
     def rejoin_after_a_paused_majority(self):
-        """With nobody to restart, it needs no --max-restarts."""
         self._rejoining(restarts=self._random.choice([0, 8]))
         self._add(Pause(self._ranks_on(self._some_nodes(len(self._nodes) // 2 + 1)), 3.0))
 
@@ -101,3 +100,8 @@ class RejoinScenarios(Choices):
         self._set_sizes([4, 1, 1])
         self.plan.ends_with, self.plan.spares = 6, 3
         self._add(ReplaceBothSides([0], only_for_these=True))
+
+    def rejoin_without_restarts(self):
+        """With nobody to restart, it needs no --max-restarts."""
+        self._rejoining(restarts=0)
+        self._add(Pause(self._rank_or_node(), 2.5))
