@@ -24,7 +24,7 @@ class Report:
     counts: Counter = field(default_factory=Counter)
     # From a fault's start, or the call's if later, to the first error of each rank that ran on.
     error_times_s: list = field(default_factory=list)
-    times_lost_s: list = field(default_factory=list)  # See Worlds.times_lost.
+    times_lost_s: list = field(default_factory=list)  # See Worlds.time_lost.
     conditions: dict = field(default_factory=dict)  # Of the machine, if a driver measured them.
 
     def run(self, promise, *arguments):
@@ -78,7 +78,8 @@ def check(history, faults, limits):
 
 
 def check_worlds(job, faults, limits):
-    report = Report(times_lost_s=list(job.times_lost(faults)))
+    times_lost_s = (job.time_lost(fault, faults) for fault in faults)
+    report = Report(times_lost_s=[time for time in times_lost_s if time is not None])
     report.counts.update(worlds=len(job.worlds), finishers=job.finishers())
     for promise in worlds.ALL:
         report.run(promise, job, faults, limits)

@@ -15,11 +15,12 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "benchmarks"))
 
 import beats  # noqa: E402
 from campaign.machine import share_of  # noqa: E402
-from check import Report, check  # noqa: E402
+from check import Report, check, check_worlds  # noqa: E402
 from clocks import Clock  # noqa: E402
 from fault_log import parse_fault  # noqa: E402
 from history import NEVER, History  # noqa: E402
 from situation import Limits, Situation  # noqa: E402
+from worlds import Worlds  # noqa: E402
 
 # A fault from outside is sought this far from the time given for it, and as a silence this long.
 SEARCH_S = 45
@@ -47,8 +48,8 @@ def correct_times(history, logs):
             if machine in clocks and fields.get(name, NEVER) != NEVER:
                 fields[name] = clocks[machine].corrected(fields[name])
 
-    for process in history.processes.values():
-        correct(process.node, vars(process), "exited")
+    for process in history.everyone:
+        correct(process.node, vars(process), "born", "exited")
         calls = [process.init]
         for member in process.members.values():
             correct(process.node, vars(member), "joined", "left", "aborted")
@@ -59,7 +60,7 @@ def correct_times(history, logs):
             call.started, call.returned = times.values()
     for log in logs:
         for entry in log["faults"].values():
-            correct(log["machine"], entry, "start", "in_effect", "end")
+            correct(log["machine"], entry, "start", "in_effect", "end", "replaced")
         for silence in log["silences"]:
             correct(silence["from"], silence, "last_sent")
             correct(log["machine"], silence, "end")
@@ -71,7 +72,10 @@ def joined(parts):
     """One fault from what each machine did. A cut is in effect once either side has made it."""
     key = "nodes" if parts[0]["kind"] == "cut" else "ranks"
     sides = [[part["in_effect"] for part in parts if bool(part[key]) == hit] for hit in (True, False)]
-    return {"kind": parts[0]["kind"], key: sorted(each for part in parts for each in part[key]),
+    return {"kind": parts[0]["kind"],
+            **{name: sorted(each for part in parts for each in part[name])
+               for name in (key, "others") if name in parts[0]},
+            "replaced": max(part.get("replaced", NEVER) for part in parts),
             "start": min(part["start"] for part in parts),
             "in_effect": min(max(side) for side in sides if side),
             "end": max(part.get("end", NEVER) for part in parts)}
@@ -117,7 +121,9 @@ def all_faults(logs, outside):
                 for each in log["silences"] if each["last_sent"] < last_s]
     faults = own_faults(logs)
     for entry in faults.values():
-        take_silences(silences, set(entry.get("nodes", ())), entry["start"] - 1, entry["end"])
+        sides = [{node} for node in entry.get("others", ())] or [set(entry.get("nodes", ()))]
+        for side in sides:
+            take_silences(silences, side, entry["start"] - 1, entry["end"])
     for number, entry in enumerate(outside, 1):
         faults[f"outside-{number}-{entry['kind']}"] = timed_by_silences(entry, silences)
     return dict(sorted(faults.items(), key=lambda item: item[1]["start"])), silences
@@ -163,8 +169,8 @@ def effect_of(fault, situations):
             "went_on": len(shrinks_s), "slowest_shrink_s": round(max(shrinks_s, default=0), 3)}
 
 
-def communicators(history, origin):
-    for comm in history.communicators.values():
+def communicators(situations, origin):
+    for comm in (situation.comm for situation in situations):
         failed = comm.verdict or next((member for member in comm.members if member.failure), None)
         yield {"ranks": comm.members[0].size,
                "from_s": round(max(member.joined for member in comm.members) - origin, 1),
@@ -188,16 +194,26 @@ def memory(logs):
     return {key: change(key) for key in ("ranks_kib", "descriptors")} if enough else None
 
 
+def situations_in(history, faults, limits):
+    parts = ([(world, world.own_faults(faults, limits)) for world in history.worlds]
+             if isinstance(history, Worlds) else [(history, faults)])
+    return [Situation(part, comm, own, limits) for part, own in parts
+            for comm in part.communicators.values()]
+
+
 def judge(folder, logs, outside, limits):
-    history, job = History(folder), logs[0]
-    history.node_of = {rank: node for node in range(job["machines"])
-                       for rank in share_of(job["ranks"], job["machines"], node)}
+    job = logs[0]
+    rejoins = job.get("rejoins", False)
+    node_of = {rank: node for node in range(job["machines"])
+               for rank in share_of(job["ranks"], job["machines"], node)}
+    history = Worlds(folder, node_of) if rejoins else History(folder)
+    history.node_of = node_of
     apart_s, uncertain_s = correct_times(history, logs)
-    limits = replace(limits, allowance_s=min(limits.allowance_s, uncertain_s))
+    limits = replace(limits, allowance_s=min(limits.allowance_s, uncertain_s), replaceable=rejoins)
     entries, silences = all_faults(logs, outside)
     faults = [parse_fault(entry, history.node_of) for entry in entries.values()]
-    report = check(history, faults, limits)
-    situations = [Situation(history, comm, faults, limits) for comm in history.communicators.values()]
+    report = (check_worlds if rejoins else check)(history, faults, limits)
+    situations = situations_in(history, faults, limits)
     report.run(blame, situations)
     stalls = sorted(([round(min(each["end"], job["stopped"]) - each["last_sent"], 2),
                       round(each["last_sent"] - job["origin"], 1), each["from"], each["to"]]
@@ -209,9 +225,10 @@ def judge(folder, logs, outside, limits):
             "faults": [{"name": name, "at_s": round(fault.start - job["origin"], 2),
                         "spread_s": round(fault.in_effect - fault.start, 3),
                         "for_s": None if fault.end == NEVER else round(fault.end - fault.start, 2),
-                        **effect_of(fault, situations)}
+                        **effect_of(fault, situations),
+                        **({"time_lost_s": history.time_lost(fault, faults)} if rejoins else {})}
                        for name, fault in zip(entries, faults) if situations],
-            "communicators": list(communicators(history, job["origin"])), "memory": memory(logs),
+            "communicators": list(communicators(situations, job["origin"])), "memory": memory(logs),
             "other_silences": {"count": len(stalls), "longest_for_at_from_to": stalls[:8]}}
 
 

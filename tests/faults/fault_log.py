@@ -24,6 +24,13 @@ class Fault:
         return self.kind in ("kill", "pause")
 
     @property
+    def over(self):
+        """When all ranks could have come together again."""
+        if self.replaced != NEVER:
+            return self.replaced
+        return self.in_effect if self.kind == "kill" else self.end
+
+    @property
     def cause(self):
         return {"abort": CAUSE_ABORTED, "overstay": CAUSE_DEADLINE}.get(self.kind, CAUSE_LOST)
 

@@ -31,25 +31,48 @@ def _black_hole():
         yield name
 
 
-class OwnFaults:
-    """`wait_until(unix_s)` returns false if the job is to stop instead."""
+def newest_starts(history_folder):
+    """The first event of each rank's newest process, by rank."""
+    starts = [events[0] for events in map(read_events, history_folder.glob("*.events")) if events]
+    starts.sort(key=lambda start: (start["rank"], start["ns"]))
+    return list({start["rank"]: start for start in starts}.values())
 
-    def __init__(self, machine, addresses, history_folder, wait_until):
+
+class OwnFaults:
+    """`wait_until(unix_s)` returns false if the job is to stop instead. `launch()` starts this
+    machine's launcher."""
+
+    def __init__(self, machine, addresses, history_folder, wait_until, launch):
+        self._launch, self.launcher = launch, launch()
         self._machine, self._addresses = machine, addresses
         self._folder, self._wait_until = history_folder, wait_until
 
     def deal(self, fault, due):
         """This machine's part in the fault, as an entry of the fault log, if it has one."""
+        if fault["kind"] == "outage":
+            entry = self._cut([self._machine], due, fault["for_s"])
+            return entry and {**entry, "others": entry["nodes"]}
         hit = machines_of(fault, len(self._addresses))
         if fault["kind"] == "cut":
             return self._cut(hit, due, fault["for_s"])
         if self._machine in hit and self._wait_until(due):
-            return self._signal(fault, due)
+            return (self._replace if fault["kind"] == "replace" else self._signal)(fault, due)
         return None
 
+    def _replace(self, fault, due):
+        """The launcher dies with its ranks, and the same command is run again."""
+        entry = {"kind": "kill", "ranks": [start["rank"] for start in newest_starts(self._folder)],
+                 "start": time.time()}
+        self.launcher.kill()
+        self.launcher.wait()
+        entry["in_effect"] = time.time()
+        self._wait_until(due + fault["after_s"])
+        entry["replaced"] = time.time()
+        self.launcher = self._launch()
+        return entry
+
     def _signal(self, fault, due):
-        starts = [read_events(path)[0] for path in self._folder.glob("*.events")]
-        chosen = sorted(starts, key=lambda start: start["rank"])[_WHICH_RANKS[fault["ranks"]]]
+        chosen = newest_starts(self._folder)[_WHICH_RANKS[fault["ranks"]]]
 
         def send(number):
             for start in chosen:

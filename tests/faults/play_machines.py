@@ -25,12 +25,12 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "benchmarks"))
 from beats import Beats  # noqa: E402
 from campaign import machine, plan as plans, roll_call  # noqa: E402
 from clocks import ClockWatch  # noqa: E402
-from history import read_events  # noqa: E402
-from own_faults import OwnFaults  # noqa: E402
+from own_faults import OwnFaults, newest_starts  # noqa: E402
 
 PATIENCE_S = 90
 # Ranks that are still there this long after they were asked to stop have hung.
 HANG_S = 60
+MOST_RESTARTS = 100
 MOST_OUTPUT_BYTES = 2000
 
 
@@ -45,6 +45,7 @@ class Part:
         self.build = options.builds.resolve() / plan["build"]
         self.stopping = threading.Event()
         self.memory = []
+        self._nice = os.nice(0)  # The job keeps this, however late it is launched.
         self.clock_watch = ClockWatch(options.machine, self.addresses, options.port + 1)
 
     def meet(self):
@@ -60,13 +61,15 @@ class Part:
     def launch(self):
         client = next(path for path in (self.build / "bin/fault_client",
                                         self.build / "tests/fault_client") if path.exists())
+        rejoin_s = self.plan.get("rejoin_s", 0)
         # The launcher must not take a long pause for the end of its ranks.
         launcher = machine.launcher(self.build, self.options, self.ranks, self.options.port + 1,
-                                    "--grace", HANG_S)
-        with open(self.folder / "output.txt", "w") as output:
+                                    "--grace", HANG_S, *["--max-restarts", MOST_RESTARTS] * bool(rejoin_s))
+        with open(self.folder / "output.txt", "a") as output:
             return subprocess.Popen(
-                [*launcher, client, "--history", self.folder, "--stop-file", self.folder / "stop",
-                 "--shrink", *map(str, self.plan["client"])],
+                ["nice", "-n", str(self._nice - os.nice(0)), *launcher, client, "--history", self.folder,
+                 "--stop-file", self.folder / "stop", "--shrink", "--rejoin", str(rejoin_s),
+                 *map(str, self.plan["client"])],
                 env={**machine.environment(self.build, self.options.interface),
                      **self.plan.get("env", {})},
                 stdin=subprocess.DEVNULL, stdout=output, stderr=output)
@@ -80,9 +83,9 @@ class Part:
     def sample_memory(self):
         while not self.stopping.wait(self.plan["sample_every_s"]):
             kib = descriptors = 0
-            for path in self.folder.glob("*.events"):
+            for start in newest_starts(self.folder):
                 with contextlib.suppress(OSError, ValueError, IndexError):
-                    process = Path(f"/proc/{read_events(path)[0]['pid']}")
+                    process = Path(f"/proc/{start['pid']}")
                     kib += machine.number_after("Pss:", process / "smaps_rollup")
                     descriptors += len(os.listdir(process / "fd"))
             self.memory.append({"unix_s": round(time.time()), "ranks_kib": kib,
@@ -95,13 +98,13 @@ class Part:
         if self.options.machine == 0:
             print(f"began at {origin:.0f}; own faults until {dues[-1]:.0f}; ends at {end:.0f}",
                   flush=True)
-        launcher = self.launch()
+        own = OwnFaults(self.options.machine, self.addresses, self.folder, self.wait_until,
+                        self.launch)
         os.nice(-15)  # Faults and beats must be on time, however busy the core.
         beats = Beats(self.options.machine, self.addresses, self.options.port)
         beats.start()
         self.clock_watch.start()
         threading.Thread(target=self.sample_memory, daemon=True).start()
-        own = OwnFaults(self.options.machine, self.addresses, self.folder, self.wait_until)
         try:
             self.wait_until(dues[0] - 1)  # By then the clock has been measured.
             dealt = {name: own.deal(fault, due)
@@ -112,12 +115,13 @@ class Part:
             silences = beats.finish()
             (self.folder / "stop").touch()
             with contextlib.suppress(subprocess.TimeoutExpired):
-                launcher.wait(HANG_S)
+                own.launcher.wait(HANG_S)
         finally:
-            launcher.kill()
+            own.launcher.kill()
         commit = self.build / "commit"
         return {"machine": self.options.machine, "machines": self.options.machines,
                 "ranks": self.ranks, "commit": commit.read_text().strip() if commit.exists() else None,
+                "rejoins": "rejoin_s" in self.plan,
                 "origin": origin, "stopped": stopped, "silences": silences, "memory": self.memory,
                 "clock": self.clock_watch.clock.readings,
                 "faults": {name: entry for name, entry in dealt.items() if entry}}

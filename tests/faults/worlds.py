@@ -67,14 +67,15 @@ class Worlds:
                    if set(name.split("_")) <= {"w", "s"}
                    for member in comm.members for call in member.calls)
 
-    def times_lost(self, faults):
-        """From the end of the latest fault, or a lost machine's replacement, until all hold a world."""
-        ends = [fault.replaced if fault.replaced != NEVER
-                else fault.in_effect if fault.kind == "kill" else fault.end for fault in faults]
-        for world in self.worlds[1:]:
-            held = max(process.init.returned for process in world.processes.values())
-            if earlier := [end for end in ends if end < held]:
-                yield held - max(earlier)
+    def time_lost(self, fault, faults):
+        """From the fault's end, or a lost machine's replacement, until every rank holds a new world.
+        None if it took none, or not before another fault."""
+        held = min((max(process.init.returned for process in world.processes.values())
+                    for world in self.worlds if world.formed > fault.start
+                    and len(world.processes) == len(self.node_of)), default=NEVER)
+        if fault.over > held or held == NEVER or any(fault.over < other.over < held for other in faults):
+            return None
+        return round(held - fault.over, 3)
 
 
 def full_size(job, faults, limits):
