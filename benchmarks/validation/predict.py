@@ -28,8 +28,14 @@ from verdict import Case, print_errors, print_verdict  # noqa: E402
 # The simulator takes as options what the library reads from its environment.
 OPTIONS = {"LATECOMER_PIECE_BYTES": "--piece-bytes", "LATECOMER_ROW_NODES": "--row-nodes",
            "LATECOMER_PACING": "--pacing"}
+SIMULATED_KINDS = ("latecomer", "private", "fixed", "grid-agreed")
 FIGURES = ("mean_step_us", "p50_step_us", "p99_step_us", "exposed_us", "wrong", "plan_piece_bytes",
            "plan_row_nodes", "node_messages")
+
+
+def figures_of(command):
+    output = subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+    return json.loads(output.splitlines()[-1])
 
 
 def simulate_run(run, options):
@@ -39,19 +45,21 @@ def simulate_run(run, options):
     with tempfile.TemporaryDirectory() as folder:
         subprocess.run([options.latecomer, "workload", *run.workload_options(), folder],
                        check=True, stdout=subprocess.DEVNULL)
-        output = subprocess.run([options.latecomer, "sim", folder, *words, "--nodes",
-                                 str(options.machines), "--machine", options.machine_file],
-                                check=True, stdout=subprocess.PIPE, text=True).stdout
-    figures = json.loads(output.splitlines()[-1])
+        command = [options.latecomer, "sim", folder, *words, "--nodes", str(options.machines),
+                   "--machine", options.machine_file, "--threads", "1"]
+        draws = sorted((figures_of([*command, "--noise-seed", str(seed)])
+                        for seed in range(options.draws)), key=lambda draw: draw["exposed_us"])
+    figures = draws[len(draws) // 2]
     return {"case": run.case, "contender": run.contender, "machines": options.machines,
             "modelled": True, **{key: figures[key] for key in FIGURES},
+            "draws_exposed_us": [round(draw["exposed_us"]) for draw in draws],
             "workload_options": " ".join(run.workload_options()), "env": run.env(),
             "command": " ".join(run.program()), "machine_file": options.machine_file.name}
 
 
 def simulate(options):
     runs = [run for run in plan.runs(plan.read(options.plans, [*options.set, "repeats=1"]), options)
-            if run.keys["kind"] in ("latecomer", "private", "fixed") and run.keys["build"] == "current"]
+            if run.keys["kind"] in SIMULATED_KINDS and run.keys["build"] == "current"]
     with ThreadPoolExecutor(options.jobs) as pool, open(options.out, "a") as out:
         for record in pool.map(lambda run: simulate_run(run, options), runs):
             print(json.dumps(record), file=out, flush=True)
@@ -98,6 +106,8 @@ def main():
     model.add_argument("--cases", nargs="+", help="only these")
     model.add_argument("--only", nargs="+", help="these contenders instead of each case's field")
     model.add_argument("--latecomer", type=Path, default=ROOT / "build/bin/latecomer")
+    model.add_argument("--draws", type=int, default=3,
+                       help="of the stalls, for each run; the median is the prediction [3]")
     model.add_argument("-j", "--jobs", type=int, default=1)
     judge = verbs.add_parser("compare")
     judge.set_defaults(verb=compare)

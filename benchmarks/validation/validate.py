@@ -78,7 +78,8 @@ def measure(options, scratch):
     cases = Cases(options.latecomer, setup, scratch)
     with shaped_lab.build_lab(options) as lab:
         if not machine.exists():
-            machine.write_text(run_in_lab(lab, cases, [cases.latecomer, "calibrate"]))
+            machine.write_text(run_in_lab(lab, cases, [cases.latecomer, "calibrate",
+                                                       "--stall-seconds", options.stall_seconds]))
         for _, workload, schedule in itertools.product(range(options.rounds), options.workloads,
                                                        options.schedules):
             with lab.bursts(cases.folder(workload)):
@@ -116,6 +117,7 @@ def parse_options():
     shaped_lab.add_link_options(real)
     real.add_argument("--steps", type=int, default=16, help="[16]")
     real.add_argument("--warmup", type=int, default=8, help="[8]")
+    real.add_argument("--stall-seconds", default="5", help="of the calibration [5]")
     real.add_argument("--rounds", type=int, default=3, help="in which all cases take turns [3]")
     real.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=WORKLOADS)
     real.add_argument("--schedules", nargs="+", choices=SCHEDULES, default=SCHEDULES)

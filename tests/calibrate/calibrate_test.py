@@ -15,7 +15,7 @@ sys.path.insert(0, str(ROOT / "scripts"))
 
 import netlab  # noqa: E402
 
-CALIBRATE = (LATECOMER, "calibrate", "--seconds", 0.5)
+CALIBRATE = (LATECOMER, "calibrate", "--seconds", 0.5, "--stall-seconds", 0.3)
 
 
 class Calibrate(ProgramTest):
@@ -36,7 +36,7 @@ class Calibrate(ProgramTest):
         path, out = self.scratch / "machine.toml", self.scratch / "predicted.jsonl"
         printed = self.output_of(run_job(3, 3, *CALIBRATE, "--stack", "-o", path))
         self.assertEqual(len(tomllib.loads(printed)["stack"]["slowdowns"]), 3)
-        self.assertRegex(printed, r"\n# rested: \d")
+        self.assertRegex(printed, r"\n\[stalls\] .* usually took \d")
         predict = ROOT / "benchmarks/validation/predict.py"
         self.output_of(run(predict, "simulate", ROOT / "benchmarks/plans/step.toml", "--cases", "late",
                            "--set", "ranks=4", "--set", "steps=2", "--machines", 3,
@@ -76,7 +76,8 @@ class ShapedLinks(ProgramTest):
                                       "--latecomer", LATECOMER, *options))
 
         validate("measure", "--nodes", 2, "-n", 1, "--mbit", 200, "--steps", 2, "--warmup", 1,
-                 "--rounds", 1, "--workloads", "calm", "--schedules", "grid")
+                 "--stall-seconds", 0.3, "--rounds", 1,
+                 "--workloads", "calm", "--schedules", "grid")
         # A busy machine can slow the links, but not speed them up.
         gbit = tomllib.loads((self.scratch / "machine.toml").read_text())["fabric"]["link_gbit"]
         self.assertTrue(0.02 < gbit < 0.22, gbit)

@@ -8,46 +8,61 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr double kSecond = 1e9;
+constexpr double kRoundTripNs = 1e6;
+constexpr double kBulkNs = 10 * 50e3 + 512 * kKiB;
 
-// Nodes that pay 50 us a packet and a nanosecond a byte. The last takes half as long again.
-StackCosts costs_of_three_nodes() {
-  constexpr double kBulkNs = 10 * 50e3 + 512 * kKiB;
-  StackCosts cpu_costs;
-  for (const double slowdown : {1.0, 1.0, 1.5}) {
-    cpu_costs.small.push_back(
-        {.exchanges = 100, .wall = kSecond, .others = 100 * 100e3 * slowdown});
-    cpu_costs.bulk.push_back(
-        {.exchanges = 100, .wall = kSecond, .others = 100 * kBulkNs * slowdown});
-    cpu_costs.fan_in.push_back({.exchanges = 100, .wall = kSecond});
+// Three nodes that pay 50 us a packet and a nanosecond a byte. The last takes half as long again.
+struct ThreeNodes {
+  ThreeNodes() {
+    for (const double slowdown : {1.0, 1.0, 1.5}) {
+      costs.small.push_back({.exchanges = 100, .wall = kSecond, .others = 100 * 100e3 * slowdown});
+      costs.bulk.push_back({.exchanges = 100, .wall = kSecond, .others = 100 * kBulkNs * slowdown});
+    }
+    costs.fan_out.resize(3);
+    costs.paths = {{.quick_round = 2 * kMiB + kRoundTripNs}};
+    steps.costs = costs.bulk;
   }
-  cpu_costs.paths = {{.quick_round = 2 * kMiB + 1e6}};
-  return cpu_costs;
-}
+  StackFit fit(int cores = 1) const { return fit_stack(costs, steps, cores, kRoundTripNs); }
+
+  StackCosts costs;
+  StallRecord steps{.targets = 2, .frames = 4, .usual_round_ns = kSecond};
+};
 
 TEST(StackFit, TellsPacketsFromBytes) {
-  const StackFit fit = fit_stack(costs_of_three_nodes(), 1, 1e6);
+  const StackFit fit = ThreeNodes().fit();
   EXPECT_EQ(fit.stack.packet_cpu, 50us);
   EXPECT_DOUBLE_EQ(fit.stack.byte_cpu_ns, 1);
   EXPECT_THAT(fit.stack.slowdowns, testing::ElementsAre(1, 1, 1.5));
   EXPECT_DOUBLE_EQ(fit.paths.at(0).bytes_per_ns, 1);
 }
 
-TEST(StackFit, CountsThePathsThatStalled) {
-  StackCosts cpu_costs = costs_of_three_nodes();
-  cpu_costs.paths = {{.quick_round = 90e6, .slowest_round = 130e6},
-                     {.quick_round = 10e6, .slowest_round = 130e6}};
-  EXPECT_EQ(fit_stack(cpu_costs, 1, 1e6).stalled_paths, 1);
+TEST(StackFit, TheLinkIsWhatOneNodeSendsToMany) {
+  ThreeNodes nodes;
+  nodes.costs.fan_out[0].median_round = 4 * kMiB + kRoundTripNs;
+  EXPECT_DOUBLE_EQ(nodes.fit().link.bytes_per_ns, 0.25);
 }
 
-TEST(StackFit, FindsAQuotaOnlyWhereStallsComeWithStolenTime) {
-  StackCosts cpu_costs = costs_of_three_nodes();
-  cpu_costs.fan_in[0] = {
-      .exchanges = 100, .wall = kSecond, .thread = 1e8, .others = 5e8, .stall_gap = 1e8};
-  EXPECT_EQ(fit_stack(cpu_costs, 1, 1e6).stack.quota_period, 0ms);
-  cpu_costs.fan_in[0].stolen = 3e8;
-  const StackFit fit = fit_stack(cpu_costs, 1, 1e6);
-  EXPECT_EQ(fit.stack.quota_period, 100ms);
-  EXPECT_DOUBLE_EQ(fit.stack.hypervisor_share, 0.8);
+TEST(StackFit, AStackThatIsQuickerThanItsCoreTimeUsesSeveralCores) {
+  ThreeNodes nodes;
+  EXPECT_EQ(nodes.fit(2).stack.cores, 1);
+  nodes.steps.usual_round_ns = 4 * kBulkNs + kRoundTripNs;
+  EXPECT_DOUBLE_EQ(nodes.fit(2).stack.cores, 1.5);
+  EXPECT_EQ(nodes.fit(1).stack.cores, 1);
+}
+
+TEST(StackFit, FindsAQuotaOnlyWhereSteadyFreezesComeWithStolenTime) {
+  ThreeNodes nodes;
+  nodes.costs.bulk[0] = {.exchanges = 100, .wall = kSecond, .thread = 1e8, .others = 5e8};
+  nodes.costs.bulk[1] = {
+      .exchanges = 100, .wall = kSecond, .thread = 1e8, .others = 4e8, .stolen = 4e8};
+  for (int beat = 0; beat < 10; ++beat)
+    nodes.costs.bulk_freezes.push_back({0, 0, beat * 1e8 - beat * 1e6, 2e7 + beat * 1e6});
+  EXPECT_EQ(nodes.fit().stack.quota_period, 0ms);
+  nodes.costs.bulk[0].stolen = 3e8;
+  EXPECT_EQ(nodes.fit().stack.quota_period, 100ms);
+  EXPECT_THAT(nodes.fit().stack.hypervisor_shares, testing::ElementsAre(0.8, 1.25, 0.8));
+  for (Delay& freeze : nodes.costs.bulk_freezes) freeze.start_ns *= freeze.start_ns / kSecond;
+  EXPECT_EQ(nodes.fit().stack.quota_period, 0ms);
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "sim/quota.hpp"
 #include "sim/scenarios.hpp"
 
 namespace lc::sim {
@@ -32,6 +31,22 @@ TEST(Stack, SendingAndReceivingShareTheCore) {
   EXPECT_NEAR(exposed(on_stacks("calm", 8)), 4 * 7.0 / 8, 0.15);
 }
 
+TEST(Stack, CanUseMoreThanOneCore) {
+  Scenario scenario = on_stacks("calm", 8);
+  scenario.machine.host.cores = 2;
+  const double on_one = exposed(scenario);
+  scenario.machine.host.stack->cores = 1.5;
+  EXPECT_NEAR(on_one / exposed(scenario), 1.5, 0.05);
+}
+
+TEST(Stack, RunsBesideTheEngineOnASecondCore) {
+  Scenario scenario = on_stacks("calm", 8);
+  scenario.machine.host.byte_cpu_ns = 0.5;
+  EXPECT_GT(exposed(scenario), 1.5 * 4 * 7 / 8);
+  scenario.machine.host.cores = 2;
+  EXPECT_NEAR(exposed(scenario), 4 * 7.0 / 8, 0.3);
+}
+
 TEST(Stack, TheSlowestNodeSetsThePace) {
   Scenario scenario = on_stacks("calm", 8);
   scenario.machine.host.stack->slowdowns = {1, 1, 1, 2, 1, 1, 1, 1};
@@ -58,7 +73,7 @@ TEST(Stack, AQuotaAlsoPaysForTheHypervisor) {
   const double unlimited = exposed(scenario);
   scenario.machine.host.stack->quota_period = 1ms;
   EXPECT_NEAR(exposed(scenario), unlimited, 0.01);
-  scenario.machine.host.stack->hypervisor_share = 1;
+  scenario.machine.host.stack->hypervisor_shares = {1};
   EXPECT_NEAR(exposed(scenario) / unlimited, 2, 0.2);
 }
 
@@ -82,20 +97,6 @@ TEST(Stack, PiecesArePackedOnceTheLinkIsKnownToBeSlow) {
   };
   EXPECT_NEAR(link_us(workload::DataKind::kForces) / link_us(workload::DataKind::kWide), 0.88,
               0.01);
-}
-
-TEST(Quota, FreezesUntilTheNextPeriod) {
-  Quota quota(100ms, 100ms, 0ms);
-  EXPECT_EQ(quota.run(0ms, 40ms, 2), 40ms);
-  EXPECT_EQ(quota.run(40ms, 15ms, 2), 105ms);
-  // What an idle period leaves is not saved up.
-  EXPECT_EQ(quota.run(400ms, 60ms, 2), 510ms);
-}
-
-TEST(Quota, IsUsedUpBySpinning) {
-  Quota quota(100ms, 100ms, 0ms);
-  quota.spin(0ms, 170ms);
-  EXPECT_EQ(quota.run(170ms, 20ms, 2), 205ms);
 }
 
 TEST(Placement, TheLastNodesTakeTheRanksThatAreLeftOver) {

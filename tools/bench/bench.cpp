@@ -48,12 +48,13 @@ Workload read_for(const Collectives& job, const std::string& folder) {
 }
 
 int64_t fingerprint(const Workload& workload, const BenchOptions& options) {
-  return static_cast<int64_t>(mix(
-      workload.steps, workload.compute.count(), workload.halo_bytes, workload.vector_bytes,
-      static_cast<uint64_t>(workload.data), workload.seed, workload.late.size(),
-      options.warmup_steps, options.times_file.empty(), options.record_file.empty(),
-      options.recorded_step.value_or(0), options.play.victim_pause.has_value(),
-      static_cast<uint64_t>(options.play.completion), static_cast<uint64_t>(options.compute())));
+  return static_cast<int64_t>(
+      mix(workload.steps, workload.compute.count(), workload.halo_bytes, workload.vector_bytes,
+          static_cast<uint64_t>(workload.data), workload.seed, workload.late.size(),
+          options.warmup_steps, options.times_file.empty(), options.record_file.empty(),
+          options.recorded_step.value_or(0), options.play.victim_pause.has_value(),
+          static_cast<uint64_t>(options.play.completion),
+          static_cast<uint64_t>(options.play.compute())));
 }
 
 Summary summary_of(const Workload& workload, const BenchOptions& options, const Results& results,
@@ -61,7 +62,7 @@ Summary summary_of(const Workload& workload, const BenchOptions& options, const 
   const CheckCounts& checks = results.checks;
   Summary summary = summarise(workload, options.play, results.steps, checks.wrong);
   summary["nodes"] = results.nodes;
-  summary["compute"] = name_of(options.compute());
+  summary["compute"] = name_of(options.play.compute());
   summary["inexact"] = checks.inexact;
   summary["unequal_steps"] = results.unequal_steps;
   summary["checked_share"] =

@@ -23,20 +23,7 @@ void add_sweep_options(CLI::App& command, CLI::Option* sweep_flag, SweepOptions&
       ->check(CLI::IsMember(std::vector<std::string>(kinds.begin(), kinds.end())));
 }
 
-void add_compute_option(CLI::App& command, BenchOptions& options) {
-  const auto choose = [&options](const std::string& name) {
-    options.chosen_compute = name == name_of(Compute::kWork) ? Compute::kWork : Compute::kDeadline;
-  };
-  command
-      .add_option_function<std::string>(
-          "--compute", choose,
-          "A wait until a deadline, or a fixed amount of work [work with local completion]")
-      ->check(CLI::IsMember({name_of(Compute::kDeadline), name_of(Compute::kWork)}));
-}
-
 }  // namespace
-
-const char* name_of(Compute compute) { return compute == Compute::kWork ? "work" : "deadline"; }
 
 void add_bench_options(CLI::App& command, BenchOptions& options) {
   auto* what = command.add_option_group("What to play");
@@ -56,7 +43,6 @@ void add_bench_options(CLI::App& command, BenchOptions& options) {
           "--check", choose_checking,
           "Of each vector a rank checks its share, what fits into the compute time, or all [fit]")
       ->check(CLI::IsMember({"due", "fit", "all"}));
-  add_compute_option(command, options);
   command.add_option("--times", options.times_file, "A CSV file for every rank's times")
       ->excludes(sweep);
   auto* record = command.add_option("--record", options.record_file, "Write a run record here")

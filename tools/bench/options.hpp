@@ -14,11 +14,6 @@ enum class Checking : uint8_t {
   kAll,  // Everything, even if that makes the step longer.
 };
 
-enum class Compute : uint8_t {
-  kDeadline,  // Ends on time, whatever else the core did meanwhile.
-  kWork,      // Takes longer by that much. See fixed_work.hpp.
-};
-
 struct SweepOptions {
   bool enabled = false;
   uint64_t begin_bytes = 8;
@@ -34,19 +29,11 @@ struct BenchOptions {
   workload::PlayOptions play;
   uint32_t warmup_steps = 10;
   Checking checking = Checking::kFit;
-  std::optional<Compute> chosen_compute;
   std::string times_file;
   std::string record_file;
   std::optional<uint32_t> recorded_step;  // By default the last.
   SweepOptions sweep;
-
-  Compute compute() const {
-    const bool local = play.completion == workload::Completion::kLocal;
-    return chosen_compute.value_or(local ? Compute::kWork : Compute::kDeadline);
-  }
 };
-
-const char* name_of(Compute compute);
 
 // Everything but `play`, of which each library takes the part that it understands.
 void add_bench_options(CLI::App& command, BenchOptions& options);

@@ -92,7 +92,8 @@ class Player {
 
   // Returns when the rank arrived.
   Time take_turn() {
-    const Time arrival = options_.compute() == Compute::kWork ? do_work() : await_deadline();
+    const Time arrival =
+        options_.play.compute() == workload::Compute::kWork ? do_work() : await_deadline();
     sums_ = exchange_->run(ring_.scalar(turn_));
     turn_start_ = monotonic_now();
     ++turn_;

@@ -93,7 +93,7 @@ int64_t sweep(Collectives& job, const BenchOptions& options, std::ostream& out) 
   if (job.rank() == 0 && options.play.json) {
     const Summary summary = {{"schedule", schedule_name(options.play)},
                              {"completion", name_of(options.play.completion)},
-                             {"compute", name_of(options.compute())},
+                             {"compute", name_of(options.play.compute())},
                              {"ranks", job.size()},
                              {"late_us", options.sweep.late_us},
                              {"rows", rows},

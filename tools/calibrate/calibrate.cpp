@@ -5,8 +5,8 @@
 #include "base/error.hpp"
 #include "calibrate/host_probes.hpp"
 #include "calibrate/network_probes.hpp"
-#include "calibrate/spread_table.hpp"
 #include "calibrate/stack_probes.hpp"
+#include "calibrate/stall_fit.hpp"
 #include "runtime/core_budget.hpp"
 
 namespace lc::calibrate {
@@ -19,7 +19,7 @@ struct Host {
   double all_cores_copy;
   double checksum;
   double handoff;
-  double wake;
+  Waking waking;
 };
 
 struct Network {
@@ -44,12 +44,13 @@ std::vector<int> cpus_in(const cpu_set_t& set) {
 // All nodes do the same at once, in case they share a machine's memory.
 Host measure_host(ProbeGroup& group, const runtime::CoreBudget& core_budget, Duration length) {
   const std::vector<int> cpus = cpus_in(core_budget.node_cpus);
+  const Waking waking = time_waking(cpus, length / 4);
   return {static_cast<int>(group.median(core_budget.node_cores)),
           group.median(time_copying(std::span(cpus).first(1), length / 4)),
           group.median(time_copying(cpus, length / 4)),
           group.median(time_checksum(length / 16)),
           group.median(time_handoff(cpus, length / 4)),
-          group.median(time_waking(cpus, length / 4))};
+          {group.median(waking.delay), group.median(waking.cpu)}};
 }
 
 Network measure_network(ProbeGroup& group, Duration length) {
@@ -68,13 +69,11 @@ std::string link_keys(const Network& network) {
   std::vector<double> path_gbit;
   for (const sim::Rate rate : network.fit->paths) path_gbit.push_back(8 * rate.bytes_per_ns);
   return fmt::format(
-      "link_gbit = {:.4g}  # at least; {:.4g} of payload with every link loaded both ways\n"
-      "# {} of these paths stalled for over {} ms, which the simulator will not show.\n"
+      "link_gbit = {:.4g}  # one way; {:.4g} of payload with every link loaded both ways\n"
       "path_gbit = [{:.3g}]\n"
       "packet_bytes = {}\n",
       8 * network.fit->link.bytes_per_ns, 8 * network.stream.bytes_per_ns,
-      network.fit->stalled_paths, kLongStall.count(), fmt::join(path_gbit, ", "),
-      kStackPacketBytes);
+      fmt::join(path_gbit, ", "), kStackPacketBytes);
 }
 
 std::string fabric_table(const Network& network) {
@@ -93,11 +92,33 @@ std::string fabric_table(const Network& network) {
 
 std::string stack_table(const sim::StackFigures& stack) {
   std::string text = fmt::format(
-      "\n[stack]\npacket_cpu_us = {:.3f}\nbyte_cpu_ns = {:.4f}\nslowdowns = [{:.2f}]\n",
-      stack.packet_cpu.count() / 1e3, stack.byte_cpu_ns, fmt::join(stack.slowdowns, ", "));
+      "\n[stack]\npacket_cpu_us = {:.3f}\nbyte_cpu_ns = {:.4f}\ncores = {:.2f}\n"
+      "slowdowns = [{:.2f}]\n",
+      stack.packet_cpu.count() / 1e3, stack.byte_cpu_ns, stack.cores,
+      fmt::join(stack.slowdowns, ", "));
   if (stack.quota_period == Duration::zero()) return text;
-  return text + fmt::format("quota_period_us = {:.0f}\nhypervisor_share = {:.3f}\n",
-                            stack.quota_period.count() / 1e3, stack.hypervisor_share);
+  return text + fmt::format("quota_period_us = {:.0f}\nhypervisor_shares = [{:.2f}]\n",
+                            stack.quota_period.count() / 1e3,
+                            fmt::join(stack.hypervisor_shares, ", "));
+}
+
+std::string stall_keys(std::string_view what, std::span<const sim::StallRate> stalls) {
+  if (stalls.empty()) return fmt::format("# No {} stalled.\n", what);
+  std::vector<int64_t> lengths_us;
+  std::vector<double> rates;
+  for (const sim::StallRate& stall : stalls) {
+    lengths_us.push_back(stall.length.count() / 1000);
+    rates.push_back(stall.per_second);
+  }
+  return fmt::format("{0}_us = [{1}]\n{0}_per_s = [{2:.3g}]\n", what, fmt::join(lengths_us, ", "),
+                     fmt::join(rates, ", "));
+}
+
+std::string stall_table(const StallRecord& record) {
+  const StallFit fit = fit_stalls(record);
+  return fmt::format("\n[stalls]  # in {:.0f} s of rounds that usually took {:.1f} ms\n{}{}",
+                     record.length_ns / 1e9, record.usual_round_ns / 1e6,
+                     stall_keys("machine", fit.machine), stall_keys("path", fit.path));
 }
 
 std::string host_table(const Host& host, const Network& network) {
@@ -116,9 +137,10 @@ std::string host_table(const Host& host, const Network& network) {
       "byte_cpu_ns = {:.4f}\n"
       "checksum_gbyte = {:.3f}\n"
       "shared_memory_latency_us = {:.3f}\n"
-      "wake_us = {:.3f}\n",
+      "wake_us = {:.3f}\n"
+      "wake_cpu_us = {:.3f}\n",
       host.cores, host.core_copy, memory, network.small.cpu / 1e3, copy_ns, host.checksum,
-      host.handoff / 1e3, host.wake / 1e3);
+      host.handoff / 1e3, host.waking.delay / 1e3, host.waking.cpu / 1e3);
 }
 
 std::string machine_file(const ProbeGroup& group, const Host& host, const Network& network) {
@@ -130,33 +152,33 @@ std::string machine_file(const ProbeGroup& group, const Host& host, const Networ
 }
 
 // If the short probes saw nothing, the stream has still shown what a link and a path can do.
-StackFit fit_with_floor(const StackCosts& cpu_costs, const Host& host, const Network& network) {
-  StackFit fit = fit_stack(cpu_costs, host.cores, round_trip_ns(network.small));
+StackFit fit_with_floor(const StackCosts& cpu_costs, const StallRecord& steps, const Host& host,
+                        const Network& network) {
+  StackFit fit = fit_stack(cpu_costs, steps, host.cores, round_trip_ns(network.small));
   fit.link.bytes_per_ns = std::max(fit.link.bytes_per_ns, network.stream.bytes_per_ns);
   if (fit.paths.empty()) fit.paths.push_back(fit.link);
   return fit;
 }
 
-std::optional<std::string> measure(ProbeGroup& group, Duration length, bool assume_stack) {
+std::optional<std::string> measure(ProbeGroup& group, const Options& options) {
+  const Duration length = options.length;
   const runtime::CoreBudget core_budget = runtime::CoreBudget::of(group.roster());
   ::sched_setaffinity(0, sizeof(cpu_set_t), &core_budget.node_cpus);  // As an engine does.
   const Host host = measure_host(group, core_budget, length / 4);
   Network network = measure_network(group, length * 3 / 4);
   const std::vector<int> cpus = cpus_in(core_budget.node_cpus);
-  std::string rounds;
-  if (assume_stack || finds_stack(group, cpus, length / 16)) {
-    const StackCosts cpu_costs = probe_stack(group, cpus, 2 * length);
-    if (group.node() != 0) return std::nullopt;
-    network.fit = fit_with_floor(cpu_costs, host, network);
-    rounds = spread_table(cpu_costs);
-  }
+  std::optional<StackCosts> stack_costs;
+  if (options.assume_stack || finds_stack(group, cpus, length / 16))
+    stack_costs = probe_stack(group, cpus, 2 * length);
+  const StallRecord steps = probe_stalls(group, cpus, host.cores, options.stall_length);
   if (group.node() != 0) return std::nullopt;
-  return machine_file(group, host, network) + rounds;
+  if (stack_costs) network.fit = fit_with_floor(*stack_costs, steps, host, network);
+  return machine_file(group, host, network) + stall_table(steps);
 }
 
 }  // namespace
 
-std::optional<std::string> calibrate(Duration length, bool assume_stack) {
+std::optional<std::string> calibrate(const Options& options) {
   ProbeGroup group;
   if (group.nodes() < 2) {
     throw Error(LC_ERR_ARGUMENT,
@@ -164,7 +186,7 @@ std::optional<std::string> calibrate(Duration length, bool assume_stack) {
                 "two or more");
   }
   std::optional<std::string> text;
-  if (group.speaks()) text = measure(group, length, assume_stack);
+  if (group.speaks()) text = measure(group, options);
   group.leave();
   return text;
 }

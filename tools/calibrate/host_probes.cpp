@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/clock.hpp"
+#include "calibrate/core_usage.hpp"
 #include "calibrate/samples.hpp"
 #include "net/checksum.hpp"
 #include "shm/wait_queue.hpp"
@@ -143,24 +144,32 @@ double time_handoff(std::span<const int> cpus, Duration length) {
   });
 }
 
-double time_waking(std::span<const int> cpus, Duration length) {
+Waking time_waking(std::span<const int> cpus, Duration length) {
   PingPong ping_pong;
   shm::WaitQueue wait_queue{};
+  Samples waker_cpu;
+  Samples sleeper_cpu;
   const auto sample = [&] {
     std::this_thread::sleep_for(kSleep);
+    const Duration cpu_before = thread_cpu_time();
     const Time start = monotonic_now();
     ping_pong.ask();
     wait_queue.wake();
+    waker_cpu.add(thread_cpu_time() - cpu_before);
     ping_pong.await_answer();
     return monotonic_now() - start;
   };
-  return play(cpus, length, ping_pong, sample, [&] {
-    do {
+  const double delay = play(cpus, length, ping_pong, sample, [&] {
+    for (bool more = true; more;) {
+      const Duration cpu_before = thread_cpu_time();
       // Nobody rings for the finish.
       while (!ping_pong.is_asked())
         wait_queue.sleep_unless([&] { return ping_pong.is_asked(); }, 50 * kSleep);
-    } while (ping_pong.answer());
+      more = ping_pong.answer();
+      sleeper_cpu.add(thread_cpu_time() - cpu_before);
+    }
   });
+  return {delay, waker_cpu.median() + sleeper_cpu.median()};
 }
 
 }  // namespace lc::calibrate

@@ -17,7 +17,13 @@ double time_checksum(Duration length);
 // Nanoseconds until a spinning thread sees another's store, between the first core and the last.
 double time_handoff(std::span<const int> cpus, Duration length);
 
+// In nanoseconds.
+struct Waking {
+  double delay;
+  double cpu;  // Of both threads.
+};
+
 // The same, if the thread has gone to sleep as a waiting rank does.
-double time_waking(std::span<const int> cpus, Duration length);
+Waking time_waking(std::span<const int> cpus, Duration length);
 
 }  // namespace lc::calibrate

@@ -16,11 +16,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Several times the whole calibration.
+// Several times the longest that a leader keeps another waiting.
 constexpr std::chrono::seconds kLongestWait = 120s;
+// The other ranks wait through the whole calibration.
+constexpr std::chrono::seconds kLongestCalibration = 900s;
 constexpr Duration kLongestSleep = 100ms;
-// Longer than any time slice.
-constexpr Duration kShortestStall = 10ms;
 constexpr Duration kLongestGoodbye = 5s;
 
 }  // namespace
@@ -41,7 +41,8 @@ ProbeGroup::ProbeGroup() {
 
 void ProbeGroup::leave() {
   if (!speaks()) {
-    await(node(), Kind::kEnd);
+    const Time overdue_from = monotonic_now() + kLongestCalibration;
+    while (!take(node(), Kind::kEnd, overdue_from)) poll(kLongestSleep);
     return;
   }
   for (JobRank rank = roster_.self + 1; rank < roster_.cards.size(); ++rank) {
@@ -68,8 +69,8 @@ void ProbeGroup::send_load(NodeId to, size_t bytes, bool wants_receipt) {
 }
 
 void ProbeGroup::Intake::note(Time now) {
-  if (frames++ == 0) first = last = now;
-  if (now - std::exchange(last, now) > kShortestStall) stall_ends.push_back(now);
+  if (frames++ == 0) first = now;
+  last = now;
 }
 
 net::Body ProbeGroup::Room::next(size_t bytes) {
@@ -91,7 +92,7 @@ void ProbeGroup::on_frame(JobRank from, ByteView head, net::Body /*body*/) {
     intake_.note(monotonic_now());
     if (value != 0) send_to_rank(from, Kind::kPong, 0);
   } else {
-    inbox_.emplace(std::pair(from, kind), value);
+    inbox_.emplace(std::pair(from, kind), kind == Kind::kPong ? monotonic_now().count() : value);
   }
 }
 

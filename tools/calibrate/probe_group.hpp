@@ -26,7 +26,6 @@ class ProbeGroup final : net::Receiver {
     uint64_t frames = 0;
     Time first{0};
     Time last{0};
-    std::vector<Time> stall_ends;
   };
 
   // Meets the other ranks.
@@ -41,7 +40,7 @@ class ProbeGroup final : net::Receiver {
 
   // Only queues. A ping is answered by whatever poll receives it. An end follows the load.
   void send(NodeId to, Kind kind, int64_t value = 0);
-  // A receipt is a pong.
+  // A receipt is a pong. A pong's value is the time at which it came.
   void send_load(NodeId to, size_t bytes, bool wants_receipt = false);
   uint64_t backlog_bytes() const { return transport_->backlog_bytes(); }
   void poll(Duration timeout) { transport_->poll(*this, timeout); }
@@ -55,20 +54,23 @@ class ProbeGroup final : net::Receiver {
   // Collective over the leaders: the median of their figures. Some, but not all, may have none.
   double median(std::optional<double> figure);
   void barrier() { median(0); }
-  // Collective over the leaders: gives node 0 everyone's row of doubles, and the others nothing.
+  // Collective over the leaders: gives node 0 all their rows of doubles, in the order of the nodes,
+  // and the others nothing.
   template <typename Row>
-  std::vector<Row> gather(const Row& row) {
+  std::vector<Row> gather(std::vector<Row> rows) {
     using Figures = std::array<int64_t, sizeof(Row) / sizeof(int64_t)>;
     if (node() != 0) {
-      for (const int64_t figure : std::bit_cast<Figures>(row)) send(0, Kind::kRow, figure);
-      barrier();
-      return {};
+      send(0, Kind::kRow, rows.size());
+      for (const Row& row : std::exchange(rows, {})) {
+        for (const int64_t figure : std::bit_cast<Figures>(row)) send(0, Kind::kRow, figure);
+      }
     }
-    std::vector<Row> rows{row};
-    for (NodeId other = 1; other < nodes(); ++other) {
-      Figures figures;
-      for (int64_t& figure : figures) figure = await(other, Kind::kRow);
-      rows.push_back(std::bit_cast<Row>(figures));
+    for (NodeId other = 1; node() == 0 && other < nodes(); ++other) {
+      for (int64_t left = await(other, Kind::kRow); left > 0; --left) {
+        Figures figures;
+        for (int64_t& figure : figures) figure = await(other, Kind::kRow);
+        rows.push_back(std::bit_cast<Row>(figures));
+      }
     }
     barrier();
     return rows;

@@ -15,7 +15,6 @@ class Samples {
   void add(Duration time) { add(static_cast<double>(time.count())); }
 
   size_t size() const { return values_.size(); }
-  double largest() const { return quantile(1 - 0.5 / values_.size()); }
   double median() const { return quantile(0.5); }
   // `share` is below 1.
   double quantile(double share) const {

@@ -11,12 +11,17 @@ namespace {
 struct CalibrateOptions {
   std::string out;
   double seconds = 6;
+  double stall_seconds = 30;
   bool stack = false;
 };
 
+Duration from_seconds(double seconds) {
+  return duration_cast<Duration>(std::chrono::duration<double>(seconds));
+}
+
 void run(const CalibrateOptions& options) {
   const std::optional<std::string> text = calibrate::calibrate(
-      duration_cast<Duration>(std::chrono::duration<double>(options.seconds)), options.stack);
+      {from_seconds(options.seconds), from_seconds(options.stall_seconds), options.stack});
   if (!text) return;
   std::cout << *text << std::flush;
   if (!options.out.empty() && !(std::ofstream(options.out) << *text << std::flush)) {
@@ -31,8 +36,12 @@ void add_calibrate_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand(
       "calibrate", "Measure a job's machines for the simulator, as the program of every rank");
   command.add_option("-o,--out", options->out, "Where rank 0 writes the machine file it prints");
-  command.add_option("--seconds", options->seconds, "For all the measurements but a stack's [6]")
+  command
+      .add_option("--seconds", options->seconds,
+                  "For cores and links; a stack takes twice as long [6]")
       ->check(CLI::Range(0.1, 60.0).description(""));
+  command.add_option("--stall-seconds", options->stall_seconds, "For counting rare stalls [30]")
+      ->check(CLI::Range(0.1, 600.0).description(""));
   command.add_flag("--stack", options->stack,
                    "Take it that the cores carry the packets [if they are seen to]");
   command.callback([options] { run(*options); });

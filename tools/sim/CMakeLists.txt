@@ -2,6 +2,7 @@ pkg_check_modules(MPFR REQUIRED IMPORTED_TARGET mpfr)
 
 lc_component(sim
   SOURCES
+    cores.cpp
     costs.cpp
     events.cpp
     fabric.cpp
@@ -23,6 +24,7 @@ lc_component(sim
     sizes.cpp
     spare_capacity.cpp
     stack.cpp
+    stalls.cpp
     summary.cpp
     sweep.cpp
     thread_pool.cpp

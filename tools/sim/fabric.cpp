@@ -4,6 +4,7 @@
 
 #include "base/hash.hpp"
 #include "sim/noise.hpp"
+#include "sim/stalls.hpp"
 
 namespace lc::sim {
 
@@ -214,7 +215,7 @@ void Fabric::enter_drop(const Train& train) {
   const bool bulk = transfer.bulk;
   const Leg queued{start, bulk ? Stage::kQueue : Stage::kControlQueue, train.to};
   const Leg carried{end, bulk ? Stage::kLink : Stage::kControl, transfer.from};
-  const Time arrival = with_jitter(transfer, end + latency);
+  const Time arrival = after_stall(transfer, with_jitter(transfer, end + latency));
   if (bulk && transfer.acknowledged) {
     events_.schedule<&Fabric::on_sent>(transfer.from, this, transfer.receipt, queued, carried,
                                        Leg{arrival + latency, Stage::kLatency, transfer.from});
@@ -233,6 +234,13 @@ Time Fabric::at_path_rate(const Transfer& transfer, Time arrival) {
   free_at = std::max(free_at, transfer.posted) + rate.time_for(transfer.bytes);
   return std::max(
       arrival, free_at - rate.time_for(std::min<uint64_t>(transfer.bytes, figures_.packet_bytes)));
+}
+
+// A stall stops both directions.
+Time Fabric::after_stall(const Transfer& transfer, Time arrival) const {
+  if (figures_.path_stalls.empty()) return arrival;
+  const auto [low, high] = std::minmax(transfer.from, transfer.to);
+  return Stalls(figures_.path_stalls, mix(seed_, low, high)).resume(arrival);
 }
 
 Time Fabric::with_jitter(const Transfer& transfer, Time arrival) {

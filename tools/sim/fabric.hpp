@@ -61,7 +61,7 @@ class Fabric {
 
   struct Options {
     uint32_t train_packets = 4;  // Fewer are slower to simulate, and interleave more finely.
-    uint64_t seed = 0;           // Of the jitter and the paths' rates.
+    uint64_t seed = 0;           // Of the jitter, and the paths' rates and stalls.
   };
 
   // For the events. A sender also learns this much later that a message has left.
@@ -125,6 +125,7 @@ class Fabric {
   void enter(PortId id, const Train& train);
   void enter_drop(const Train& train);
   Time at_path_rate(const Transfer& transfer, Time arrival);
+  Time after_stall(const Transfer& transfer, Time arrival) const;
   Time with_jitter(const Transfer& transfer, Time arrival);
   void on_sent(uint32_t receipt) { listener_.on_sent(events_.running(), receipt); }
   void on_delivered(std::unique_ptr<Transfer> transfer) { listener_.on_delivered(*transfer); }

@@ -38,7 +38,13 @@ constexpr auto kKeys = std::to_array<std::string_view>({"cluster.nodes",
                                                         "stack.byte_cpu_ns",
                                                         "stack.slowdowns",
                                                         "stack.quota_period_us",
-                                                        "stack.hypervisor_share"});
+                                                        "stack.hypervisor_shares",
+                                                        "stack.cores",
+                                                        "host.wake_cpu_us",
+                                                        "stalls.machine_us",
+                                                        "stalls.machine_per_s",
+                                                        "stalls.path_us",
+                                                        "stalls.path_per_s"});
 
 constexpr double kSlowest = 1e-3;  // In gigabits or gigabytes a second.
 constexpr double kFastest = 1e6;
@@ -46,6 +52,23 @@ constexpr int64_t kMostPacketBytes = kMiB;
 
 Duration time_or_zero(const KeyFile& keys, std::string_view key) {
   return keys.has(key) ? keys.time(key) : Duration::zero();
+}
+
+// `what` stalls: "machine" or "path".
+std::vector<StallRate> read_stalls(const KeyFile& keys, const std::string& what) {
+  const std::string lengths_key = "stalls." + what + "_us";
+  const std::string rates_key = "stalls." + what + "_per_s";
+  if (!keys.has(lengths_key) && !keys.has(rates_key)) return {};
+  const std::vector<double> lengths_us = keys.numbers(lengths_key, 100, 1e8);
+  const std::vector<double> rates = keys.numbers(rates_key, 0, 1e4);
+  if (rates.size() != lengths_us.size()) keys.fail(rates_key, "as long as " + lengths_key);
+  std::vector<StallRate> stalls;
+  for (size_t index = 0; index < rates.size(); ++index) {
+    stalls.push_back({workload::from_us(lengths_us[index]), rates[index]});
+    if (stalls.back().share_of_time() > StallRate::kMostShareOfTime)
+      keys.fail(rates_key, "such that stalls of one length take at most half the time");
+  }
+  return stalls;
 }
 
 FabricFigures read_fabric(const KeyFile& keys) {
@@ -71,6 +94,7 @@ FabricFigures read_fabric(const KeyFile& keys) {
   if (keys.has("fabric.oversubscription")) {
     fabric.oversubscription = keys.number("fabric.oversubscription", 1, fabric.nodes_per_leaf);
   }
+  fabric.path_stalls = read_stalls(keys, "path");
   fabric.jitter = time_or_zero(keys, "fabric.jitter_us");
   if (keys.has("fabric.packet_bytes")) {
     fabric.packet_bytes = keys.integer("fabric.packet_bytes", 64, kMostPacketBytes);
@@ -83,10 +107,11 @@ FabricFigures read_fabric(const KeyFile& keys) {
 
 StackFigures read_stack(const KeyFile& keys) {
   StackFigures stack{keys.time("stack.packet_cpu_us"), keys.number("stack.byte_cpu_ns", 0, 1e3)};
+  if (keys.has("stack.cores")) stack.cores = keys.number("stack.cores", 1, workload::kMaxRanks);
   if (keys.has("stack.slowdowns")) stack.slowdowns = keys.numbers("stack.slowdowns", 0.01, 100);
-  if (keys.has("stack.quota_period_us") || keys.has("stack.hypervisor_share")) {
+  if (keys.has("stack.quota_period_us") || keys.has("stack.hypervisor_shares")) {
     stack.quota_period = workload::from_us(keys.number("stack.quota_period_us", 1e3, 1e7));
-    stack.hypervisor_share = keys.number("stack.hypervisor_share", 0, 100);
+    stack.hypervisor_shares = keys.numbers("stack.hypervisor_shares", 0, 100);
   }
   return stack;
 }
@@ -104,6 +129,8 @@ HostFigures read_host(const KeyFile& keys, Rate link) {
   if (keys.has("host.byte_cpu_ns")) host.byte_cpu_ns = keys.number("host.byte_cpu_ns", 0, 1e3);
   host.shared_memory_latency = keys.time("host.shared_memory_latency_us");
   host.wake = time_or_zero(keys, "host.wake_us");
+  host.wake_cpu = time_or_zero(keys, "host.wake_cpu_us");
+  host.stalls = read_stalls(keys, "machine");
   host.jitter = time_or_zero(keys, "host.jitter_us");
   if (keys.has("stack")) host.stack = read_stack(keys);
   if (keys.has("host.checksum_gbyte")) {

@@ -24,11 +24,22 @@ struct Rate {
   }
 };
 
+// How often stalls of one length happen to one machine, or to one path (stalls.hpp).
+struct StallRate {
+  static constexpr double kMostShareOfTime = 0.5;
+
+  Duration length;
+  double per_second;
+
+  double share_of_time() const { return per_second * length.count() / 1e9; }
+};
+
 struct FabricFigures {
   uint32_t nodes_per_leaf = UINT32_MAX;  // By default, one switch.
   double oversubscription = 1;           // A leaf's links to nodes, over its links to spines.
   Rate link;
   std::vector<Rate> paths;  // If there are any, each pair of nodes is limited to one of them.
+  std::vector<StallRate> path_stalls;
   Duration same_leaf_latency{0};
   Duration cross_leaf_latency{0};
   Duration jitter{0};  // The mean of an exponential delay added to each message.
@@ -45,9 +56,11 @@ struct FabricFigures {
 struct StackFigures {
   Duration packet_cpu{0};  // Both at each end, beyond what the engine pays.
   double byte_cpu_ns = 0;
-  std::vector<double> slowdowns;  // Of all work on the cores. The nodes have them in turn.
-  Duration quota_period{0};       // Zero without a quota (quota.hpp).
-  double hypervisor_share = 0;    // What else the quota is charged, for the stack's time.
+  double cores = 1;  // How many the stack can keep busy.
+  // The nodes have the figures of a list in turn.
+  std::vector<double> slowdowns;          // Of all work on the cores.
+  Duration quota_period{0};               // Zero without a quota (quota.hpp).
+  std::vector<double> hypervisor_shares;  // What else the quota is charged, for the stack's time.
 };
 
 struct HostFigures {
@@ -58,8 +71,10 @@ struct HostFigures {
   double byte_cpu_ns = 0;  // Like message_cpu, for each byte of a message.
   double checksum_ns = 0;  // For each byte of a payload. Only TCP needs one.
   Duration shared_memory_latency{0};
-  Duration wake{0};    // Of a thread that has gone to sleep.
-  Duration jitter{0};  // The mean of an exponential delay added to each rank's compute.
+  Duration wake{0};      // Of a thread that has gone to sleep.
+  Duration jitter{0};    // The mean of an exponential delay added to each rank's compute.
+  Duration wake_cpu{0};  // The core time that it takes to sleep and be woken.
+  std::vector<StallRate> stalls;
   std::optional<StackFigures> stack;
 };
 

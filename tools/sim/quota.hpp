@@ -16,32 +16,26 @@ class Quota {
   Quota(Duration period, Duration allowance, Duration phase)
       : period_(period), allowance_(allowance), period_end_(phase), left_(allowance) {}
 
-  // When `work` ends that starts at `start` and is charged `weight` times over.
-  Time run(Time start, Duration work, double weight) {
-    for (;; start = period_end_) {
-      advance_to(start);
-      const Duration part = std::min({work, period_end_ - start, scaled(left_, 1 / weight)});
-      left_ -= std::min(left_, scaled(part, weight));
-      work -= part;
-      if (work == Duration::zero()) return start + part;
-    }
+  // The first moment from `time` on at which the machine may run.
+  Time resume(Time time) const {
+    return left_ > Duration::zero() ? time : std::max(time, period_end_);
   }
 
-  // A core polls from `start` to `end`, as far as it is let.
-  void spin(Time start, Time end) {
-    for (; start < end; start = period_end_) {
-      advance_to(start);
-      left_ -= std::min(left_, std::min(end, period_end_) - start);
+  // Charges so many `cores` from `start`, at which the machine may run, until `end`. Stops early
+  // where the period or the allowance ends, and returns how far it got.
+  Time charge(Time start, Time end, double cores) {
+    if (start >= period_end_) {
+      period_end_ += ((start - period_end_) / period_ + 1) * period_;
+      left_ = allowance_;
     }
+    end = std::min(end, period_end_);
+    const Duration cost = scaled(end - start, cores);
+    if (cost >= left_) end = start + scaled(left_, 1 / cores);
+    left_ -= std::min(cost, left_);
+    return end;
   }
 
  private:
-  void advance_to(Time time) {
-    if (time < period_end_) return;
-    period_end_ += ((time - period_end_) / period_ + 1) * period_;
-    left_ = allowance_;
-  }
-
   Duration period_;
   Duration allowance_;
   Time period_end_;

@@ -27,6 +27,8 @@ struct Scenario {
   Choices choices;
   // These come first, and only their wrong results count. All times are from their end.
   uint32_t warmup_steps = 0;
+  // Another value draws the machine's stalls, jitter and paths anew, for the same workload.
+  uint64_t noise_seed = 0;
   uint32_t train_packets = 4;
   // The library's schedule with plain additions, to show what exactness buys and costs.
   bool plain_sums = false;
@@ -49,6 +51,7 @@ struct Scenario {
   protocol::Algorithm algorithm() const {
     return protocol::baseline_named(play.baseline).value_or(protocol::Algorithm::kLatecomer);
   }
+  uint64_t machine_seed() const { return workload.seed + (noise_seed << 32); }
   uint32_t turns() const { return warmup_steps + workload.steps; }
   // Whose lateness a turn plays. The warm-up borrows that of the last steps, as in the benchmark.
   uint32_t step_played(uint32_t turn) const {

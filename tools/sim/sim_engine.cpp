@@ -167,6 +167,7 @@ void SimEngine::begin_turn() {
   const Time now = world_.now();
   if (world_.host.wake > Duration::zero() && is_asleep()) {
     busy_ = true;
+    node_.cores.note_wake_up();
     return world_.events.schedule<&SimEngine::on_free>(
         node_.id, this, 0, Leg{now + world_.host.wake, Stage::kHandoff, node_.id});
   }
@@ -212,15 +213,17 @@ void SimEngine::end_turn() {
 
 // ---- Work ----
 
-// Takes its turn, or a free core, or else a rank's.
+// Takes its share, or a free core, or else a rank's.
 template <auto Then>
 void SimEngine::occupy(Stage stage, Effort effort) {
-  const Time end = node_.cores.spend(world_.now(), stage, effort);
   busy_ = true;
-  if (!node_.cores.take_turns()) {
-    holds_core_ = node_.cores.any_free();
-    holds_core_ ? node_.cores.take() : node_.ranks.interrupt(end - world_.now());
+  if (node_.cores.time_shared()) {
+    return node_.cores.run(world_.now(), Cores::Thread::kOrdinary, stage, effort,
+                           [this] { (this->*Then)(0); });
   }
+  const Time end = node_.cores.spend(world_.now(), stage, effort);
+  holds_core_ = node_.cores.any_free();
+  holds_core_ ? node_.cores.take() : node_.ranks.interrupt(end - world_.now());
   world_.events.schedule<Then>(node_.id, this, 0, Leg{end, stage, node_.id});
 }
 
@@ -260,7 +263,7 @@ bool SimEngine::start_sending() {
   // A result is passed on with the checksum that it came with. Its root's one pass is left out.
   const bool is_result = std::holds_alternative<protocol::Result>(envelope->message.topic);
   const Duration hashing = is_result ? Duration::zero() : checksum_cost(*envelope);
-  if (!transfer_.bulk && !node_.cores.take_turns() && pacer_.wants_send_time())
+  if (!transfer_.bulk && !node_.stack && pacer_.wants_send_time())
     pacer_.handle_send_time(world_.host.message_cpu);
   transfer_.content = std::make_shared<protocol::Envelope>(std::move(*envelope));
   occupy<&SimEngine::on_posted>(cpu_stage(transfer_), {world_.host.message_cpu + hashing});

@@ -183,8 +183,13 @@ void SimRanks::start(Member& member, Activity activity, Stage stage, Effort effo
   member.holds_core = true;
   member.activity = activity;
   member.since = world_.now();
+  const uint32_t index = &member - members_.data();
+  if (node_.cores.time_shared()) {
+    return node_.cores.run(begin, Cores::Thread::kOrdinary, stage, effort,
+                           [this, index] { on_done(index); });
+  }
   member.until = node_.cores.spend(begin, stage, effort);
-  world_.events.schedule<&SimRanks::on_done>(node_.id, this, &member - members_.data(),
+  world_.events.schedule<&SimRanks::on_done>(node_.id, this, index,
                                              Leg{begin, Stage::kHandoff, node_.id},
                                              Leg{member.until, stage, node_.id});
 }
@@ -202,12 +207,13 @@ void SimRanks::start_compute(Member& member) {
   member.activity = Activity::kCompute;
   member.holds_core = !node_.cores.shared();
   if (member.holds_core) node_.cores.take();
-  node_.cores.start_compute();
-  member.background_paid = node_.cores.background_time();
-  member.until = world_.now() + world_.compute_time(step, member.rank);
-  if (node_.cores.take_turns()) member.until = node_.cores.compute_until(member.until);
-  world_.note_activity(member.until);
-  world_.events.schedule<&SimRanks::on_done>(node_.id, this, &member - members_.data(),
+  const uint32_t index = &member - members_.data();
+  const Duration time = world_.compute_time(step, member.rank);
+  world_.note_activity(world_.now() + time);
+  if (node_.cores.time_shared())
+    return node_.cores.run_compute(time, [this, index] { on_done(index); });
+  member.until = node_.cores.spend_on_compute(time);
+  world_.events.schedule<&SimRanks::on_done>(node_.id, this, index,
                                              Leg{member.until, Stage::kCompute, node_.id});
 }
 
@@ -260,14 +266,11 @@ uint32_t SimRanks::next_to_copy_in(const Member& member) const {
 void SimRanks::on_done(uint32_t index) {
   Member& member = members_[index];
   if (member.activity == Activity::kGone) return;
-  if (member.activity == Activity::kCompute && completes_locally()) {
-    const Duration background = node_.cores.background_time();
-    member.until += background - std::exchange(member.background_paid, background);
-  }
   if (member.until > world_.now()) {
     const Leg interrupted{member.until, Stage::kMessageCpu, node_.id};
     return world_.events.schedule<&SimRanks::on_done>(node_.id, this, index, interrupted);
   }
+  member.until = world_.now();
   if (world_.recorder) record(member);
   leave_core(member);
   ++idle_;
@@ -283,7 +286,6 @@ void SimRanks::on_done(uint32_t index) {
 void SimRanks::end_activity(Member& member, Activity activity) {
   SimMemory& memory = node_.memory;
   if (activity == Activity::kCompute) {
-    node_.cores.end_compute();
     world_.note_arrival(world_.program.step_of(member.posted + 1), member.rank);
   } else if (activity == Activity::kPost) {
     post(member);

@@ -5,7 +5,7 @@
 // node (engine/rules.hpp). If it finds none for long, it sleeps until it is woken.
 //
 // With local completion a rank computes as soon as it has been *delivered* the step's results, and
-// finishes its operations afterwards. Its compute is then a fixed amount of work, on any machine.
+// finishes its operations afterwards.
 
 #include "engine/rules.hpp"
 #include "sim/sim_memory.hpp"
@@ -78,10 +78,9 @@ class SimRanks {
     Seq posted = 0;
     Seq delivered = 0;
     Seq finished = 0;
-    Duration background_paid{0};  // Of Cores::background_time, while it computes.
-    uint32_t ticket = 0;          // In the last operation posted...
-    uint32_t to_copy_in = 0;      // ...of which so many pieces are not in shared memory yet.
-    uint32_t copied_out = 0;      // Pieces of the first operation not delivered.
+    uint32_t ticket = 0;      // In the last operation posted...
+    uint32_t to_copy_in = 0;  // ...of which so many pieces are not in shared memory yet.
+    uint32_t copied_out = 0;  // Pieces of the first operation not delivered.
     std::optional<Work> work;
   };
 

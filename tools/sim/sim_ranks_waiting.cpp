@@ -24,6 +24,7 @@ void SimRanks::wake(uint32_t count) {
     if (!std::exchange(member.asleep, false)) continue;
     --asleep_;
     --count;
+    node_.cores.note_wake_up();
     member.until = member.woken = all_woken_ = world_.now() + world_.host.wake;
     note_idle(member);
     own_due_ = copies_due_ = true;

@@ -12,30 +12,32 @@ void Stack::send(const Transfer& message) {
     fill = (fill + packet.bytes) % packet_bytes;
     left -= packet.bytes;
     if (left == 0) packet.completes_bytes = message.bytes;
-    handle<&Stack::on_packed>(packet);
+    enqueue(std::move(packet));
   }
 }
 
-void Stack::receive(const Transfer& packet) { handle<&Stack::on_unpacked>(packet); }
+void Stack::enqueue(Transfer packet) {
+  packets_.push(std::move(packet));
+  if (packets_.size() == 1) start_packet();
+}
 
-template <auto Then>
-void Stack::handle(const Transfer& packet) {
+void Stack::start_packet() {
+  const Transfer& packet = packets_.front();
   const StackFigures& figures = *world_.host.stack;
   Duration work = scaled(Duration(packet.bytes), figures.byte_cpu_ns);
   if (!packet.shares_packet) work += figures.packet_cpu;
   const Stage stage = packet.bulk ? Stage::kMessageCpu : Stage::kControl;
-  busy_until_ = cores_.spend_on_packet(std::max(busy_until_, world_.now()), stage, work);
-  world_.events.schedule<Then>(node_, this, packets_.put(packet), Leg{busy_until_, stage, node_});
+  cores_.run(world_.now(), Cores::Thread::kStack, stage, {work}, [this] { finish_packet(); });
 }
 
-void Stack::on_packed(uint32_t number) { world_.fabric.send(packets_.take(number)); }
-
-void Stack::on_unpacked(uint32_t number) {
-  Transfer message = packets_.take(number);
-  if (message.completes_bytes == 0) return;
-  message.bytes = message.completes_bytes;
-  message.head_arrived = world_.now();
-  deliver_(message);
+void Stack::finish_packet() {
+  Transfer packet = packets_.pop();
+  if (!packets_.empty()) start_packet();
+  if (packet.from == node_) return world_.fabric.send(std::move(packet));
+  if (packet.completes_bytes == 0) return;
+  packet.bytes = packet.completes_bytes;
+  packet.head_arrived = world_.now();
+  deliver_(packet);
 }
 
 }  // namespace lc::sim

@@ -4,9 +4,9 @@
 // It is one more thread on the node's cores, so the "link" is as fast as what the sums and the
 // other direction leave of them, and a node that only sends is faster than one that also receives.
 //
-// It cuts messages into packets, which those of one *batch* for one connection share. It outranks
-// the node's other threads, so all its packets go before their next piece of work. The engine
-// therefore never sees a backlog.
+// It cuts messages into packets, which those of one *batch* for one connection share. It takes them
+// in order, whichever way they go, and outranks the node's other threads. Socket buffers are taken
+// to be large, so the engine never sees a backlog.
 
 #include <functional>
 #include <unordered_map>
@@ -27,21 +27,19 @@ class Stack {
   void end_batch() {
     if (!packet_fill_.empty()) packet_fill_.clear();
   }
-  void receive(const Transfer& packet);
+  void receive(const Transfer& packet) { enqueue(packet); }
 
  private:
-  template <auto Then>
-  void handle(const Transfer& packet);
-  void on_packed(uint32_t number);
-  void on_unpacked(uint32_t number);
+  void enqueue(Transfer packet);
+  void start_packet();
+  void finish_packet();
 
   World& world_;
   NodeId node_;
   Cores& cores_;
   Deliver deliver_;
   std::unordered_map<uint64_t, uint64_t> packet_fill_;  // Bytes, by the batch's connections.
-  Time busy_until_{0};
-  Pool<Transfer> packets_;  // Those that wait for a core.
+  Fifo<Transfer> packets_;  // Of both directions. The first is being worked on.
 };
 
 }  // namespace lc::sim

@@ -34,7 +34,7 @@ World::World(const Scenario& run, Fabric::Listener& listener)
       values(run.workload),
       events(layout.node_count(), Fabric::lookahead_for(run.machine.fabric), run.threads),
       fabric(run.machine.fabric, spare_capacities(run.workload),
-             {run.train_packets, run.workload.seed}, events, listener),
+             {run.train_packets, run.machine_seed()}, events, listener),
       totals_(events.partition_count()) {
   if (run.recorded_step) recorder.emplace(run, program, *run.recorded_step);
 }
@@ -42,7 +42,7 @@ World::World(const Scenario& run, Fabric::Listener& listener)
 Duration World::compute_time(uint32_t step, Rank rank) const {
   const workload::Workload& workload = scenario.workload;
   return workload.compute + workload.lateness(scenario.step_played(step), rank) +
-         exponential_delay(host.jitter, mix(~workload.seed, step, rank));
+         exponential_delay(host.jitter, mix(~scenario.machine_seed(), step, rank));
 }
 
 World::OpenStep& World::open_step(uint32_t step) {

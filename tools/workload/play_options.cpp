@@ -18,6 +18,17 @@ CLI::Option* add_either(CLI::App& command, const std::string& flag, Choice& choi
       ->default_str(name_of(choice));
 }
 
+void add_compute_option(CLI::App& command, PlayOptions& options) {
+  const auto choose = [&options](const std::string& name) {
+    options.chosen_compute = name == name_of(Compute::kWork) ? Compute::kWork : Compute::kDeadline;
+  };
+  command
+      .add_option_function<std::string>(
+          "--compute", choose,
+          "A wait until a deadline, or a fixed amount of work [work with local completion]")
+      ->check(CLI::IsMember({name_of(Compute::kDeadline), name_of(Compute::kWork)}));
+}
+
 }  // namespace
 
 const char* name_of(Buffers buffers) { return buffers == Buffers::kShared ? "shared" : "private"; }
@@ -25,6 +36,7 @@ const char* name_of(Order order) { return order == Order::kOverlapped ? "overlap
 const char* name_of(Completion completion) {
   return completion == Completion::kAgreed ? "agreed" : "local";
 }
+const char* name_of(Compute compute) { return compute == Compute::kWork ? "work" : "deadline"; }
 
 std::string schedule_name(const PlayOptions& options) {
   return options.baseline.empty() ? "latecomer" : options.baseline;
@@ -44,6 +56,7 @@ void add_step_options(CLI::App& command, PlayOptions& options) {
   add_either(
       command, "--completion", options.completion, Completion::kAgreed, Completion::kLocal,
       "Whether a rank computes only once its step has succeeded, or once it has its results");
+  add_compute_option(command, options);
   command.add_flag("--json", options.json, "End with the results as one line of JSON");
 }
 

@@ -32,6 +32,11 @@ enum class Completion : uint8_t {
   kLocal,   // It ends when its results are ready, and is confirmed before the next one is posted.
 };
 
+enum class Compute : uint8_t {
+  kDeadline,  // Ends on time, whatever else the core did meanwhile.
+  kWork,      // Takes longer by that much. See bench/fixed_work.hpp.
+};
+
 struct PlayOptions {
   std::string baseline;  // As for lc_comm_dup_baseline; empty for the library itself.
   Buffers buffers = Buffers::kShared;
@@ -42,20 +47,27 @@ struct PlayOptions {
   bool json = false;
   bool order_given = false;  // On the command line.
   bool buffers_given = false;
+  std::optional<Compute> chosen_compute;
+
+  Compute compute() const {
+    const bool local = completion == Completion::kLocal;
+    return chosen_compute.value_or(local ? Compute::kWork : Compute::kDeadline);
+  }
 };
 
 const char* name_of(Buffers buffers);
 const char* name_of(Order order);
 const char* name_of(Completion completion);
+const char* name_of(Compute compute);
 // The baseline, or "latecomer".
 std::string schedule_name(const PlayOptions& options);
 
 // Blocks, or uses private buffers, if the recorded program did and the user has not said otherwise.
 void follow_recording(PlayOptions& options, const Workload& workload);
 
-// --order, --completion and --json, which mean something to any library.
+// --order, --completion, --compute and --json, which mean something to any library.
 void add_step_options(CLI::App& command, PlayOptions& options);
-// Those three, --baseline, --buffers, --pacing and --victim-us.
+// Those four, --baseline, --buffers, --pacing and --victim-us.
 void add_play_options(CLI::App& command, PlayOptions& options);
 
 }  // namespace lc::workload
