@@ -31,6 +31,9 @@ So the demo shows both layouts, and Open MPI both tuned and blocking. Over loopb
 MPI rank sends where one core of ours did. On two cores we lost that column outright, by 18 ms to 8. Shaped links would
 show the gain between nodes, but they need root.
 
+A busy machine flattered us instead: Open MPI's ranks spin, and it took 306 ms to our 32. The demo now counts the cores
+that are really idle, starts fewer ranks, lets MPI yield if they still share cores, and says so.
+
 MPI's own sums do not depend on arrival, since its order is fixed. So the second part does not pretend that they do. It
 adds the same numbers plainly in the order of arrival, which is what a library that follows arrivals would otherwise give.
 

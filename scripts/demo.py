@@ -12,7 +12,7 @@ import subprocess
 import sys
 import textwrap
 import time
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
@@ -25,7 +25,6 @@ TIMING_BUDGET_S = 30
 # every call, which costs page faults unless malloc keeps it.
 OPEN_MPI_TUNING = {"OMPI_MCA_coll_libnbc_iallreduce_algorithm": "rabenseifner",
                    "MALLOC_MMAP_THRESHOLD_": 1 << 25, "MALLOC_TRIM_THRESHOLD_": 1 << 30}
-OVER_LOOPBACK = {"OMPI_MCA_btl_tcp_if_include": "lo"}
 
 
 @dataclass
@@ -44,13 +43,27 @@ def heading(text):
     print(f"\n{text}\n{'-' * len(text)}", flush=True)
 
 
+def idle_cores():
+    """How many cores' worth of time nobody used in the next half second, of those that we may use."""
+    ours = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+
+    def idle_s():
+        rows = map(str.split, Path("/proc/stat").read_text().splitlines())
+        return sum(int(row[4]) + int(row[5]) for row in rows if row[0] in ours) / os.sysconf("SC_CLK_TCK")
+
+    before_s = idle_s()
+    time.sleep(0.5)
+    return round((idle_s() - before_s) / 0.5)
+
+
 class Demo:
     def __init__(self, options):
         self.options = options
         self.latecomer = options.bin / "latecomer"
         self.workload = options.out / "workload"
-        self.cores = len(os.sched_getaffinity(0))
+        self.cores = max(1, idle_cores())
         self.ranks = NODES * (4 if self.cores >= 16 else 2 if self.cores >= 8 else 1)
+        self.crowded = self.ranks > self.cores
 
     def call(self, *argv, env=None, check=True):
         env = {**os.environ, **{name: str(value) for name, value in (env or {}).items()}}
@@ -70,9 +83,11 @@ class Demo:
         if not peer.exists():
             say("Open MPI was not found when this was built, so a fixed schedule of our own stands in.")
             return [ours, Contender("fixed schedule", "fixed", [*ours.program, "--baseline", "halving"])]
+        # Ranks that spin on a shared core would lose whole time slices to each other.
+        env = {"OMPI_MCA_btl_tcp_if_include": "lo", "OMPI_MCA_mpi_yield_when_idle": int(self.crowded)}
         return [ours,
-                Contender("Open MPI, tuned", "openmpi-tuned", [peer], {**OVER_LOOPBACK, **OPEN_MPI_TUNING}),
-                Contender("Open MPI, blocking calls", "openmpi", [peer, "--order", "blocking"], OVER_LOOPBACK)]
+                Contender("Open MPI, tuned", "openmpi-tuned", [peer], {**env, **OPEN_MPI_TUNING}),
+                Contender("Open MPI, blocking calls", "openmpi", [peer, "--order", "blocking"], env)]
 
     def write_workload(self):
         # Ranks that share a core take turns to write their inputs, which takes longer.
@@ -106,13 +121,12 @@ class Demo:
         say(f"{self.ranks} ranks end each step with a halo exchange, an 8-byte sum and a 4 MiB sum, in their "
             f"own memory. In each step another rank is {LATE_US // 1000} ms late. This is the time that a "
             "step spends communicating, beyond its compute and that lateness.")
-        if self.ranks > self.cores or os.getloadavg()[0] > os.cpu_count() / 2:
-            say(f"This machine is small or busy ({self.cores} cores), so the times are rough.")
+        if self.crowded:
+            say("This machine has fewer idle cores than that, so the times say little about either library.")
         contenders = self.contenders()
         self.write_workload()
         print_times(contenders, self.time_in_turn(contenders))
-        say("Emulated nodes have no wire between them, and Latecomer sends from fewer cores than MPI "
-            "does. For real networks, see the README.")
+        say("Emulated nodes have no wire between them. For real networks, see the README.")
         return contenders
 
     def same_bits(self):
@@ -135,12 +149,9 @@ class Demo:
     def report(self, contenders):
         heading("4. The report")
         # Noting every message's path costs time, so the runs above went without.
-        traced = Contender("Latecomer", "with-paths", contenders[0].program,
-                           {"LATECOMER_PATHS": self.options.out / "paths"})
-        self.play(traced, NODES)
+        self.play(replace(contenders[0], env={"LATECOMER_PATHS": self.options.out / "paths"}), NODES)
         page = self.options.out / "report.html"
-        done = self.call(self.latecomer, "report", "-o", page, *map(self.record_of, (traced, *contenders)),
-                         check=False)
+        done = self.call(self.latecomer, "report", "-o", page, *map(self.record_of, contenders), check=False)
         if done.returncode != 0:
             say(f"There is none: {done.stderr}")
             return
@@ -151,10 +162,11 @@ class Demo:
 def print_times(contenders, runs):
     def cell(summaries):
         ms = [each["exposed_us"] / 1e3 for each in summaries]
-        return f"{statistics.median(ms):.1f} ms ({min(ms):.1f} to {max(ms):.1f})"
+        return f"{statistics.median(ms):.1f} ms" + (f" ({min(ms):.1f} to {max(ms):.1f})" if len(ms) > 1 else "")
 
     rounds = len(next(iter(runs.values())))
-    print(f"\n{f'median of {rounds} (range)':<28}", *(f"{title:<25}" for title in LAYOUTS.values()), "sums")
+    corner = f"median of {rounds} runs" if rounds > 1 else "one run"
+    print(f"\n{corner:<28}", *(f"{title:<25}" for title in LAYOUTS.values()), "sums")
     for each in contenders:
         inexact = any(run["inexact"] for nodes in LAYOUTS for run in runs[each.name, nodes])
         print(f"{each.name:<28}", *(f"{cell(runs[each.name, nodes]):<25}" for nodes in LAYOUTS),
