@@ -170,6 +170,8 @@ typedef enum lc_type {
   /* The same, as Fortran has them: struct { T value; T index; }. Indices compare as in LC_MIN. */
   LC_FLOAT64_PAIR,
   LC_FLOAT32_PAIR,
+  LC_FLOAT16,  /* IEEE 754 binary16. */
+  LC_BFLOAT16, /* The upper half of a float. */
 } lc_type;
 
 typedef enum lc_op {
@@ -178,12 +180,13 @@ typedef enum lc_op {
   LC_MAX,
   LC_MINLOC, /* Among equal values, the lowest index. A NaN beats every number. */
   LC_MAXLOC,
-  LC_BIT_AND, /* This and the rest: integers only. */
+  LC_BIT_AND, /* This and the next five: integers only. */
   LC_BIT_OR,
   LC_BIT_XOR,
   LC_LOGICAL_AND, /* The logical operations yield 0 or 1. */
   LC_LOGICAL_OR,
   LC_LOGICAL_XOR,
+  LC_AVG, /* Floating point only: the exact sum over the number of ranks, rounded once. */
 } lc_op;
 
 /* The size of one element, or 0 for an unknown type. */

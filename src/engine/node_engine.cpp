@@ -252,7 +252,9 @@ void NodeEngine::pack_if_worthwhile(Message& message) {
   const auto* part = std::get_if<protocol::Contribution>(&message.topic);
   if (protocol::bytes_of_doubles(message) != message.payload->bytes) return;
   // An exact partial may have that size by chance.
-  if (part && !part->raw && is_exact(algorithm_) && message.operation.call.op == LC_SUM) return;
+  const sum::Reduction reduction = message.operation.call.reduction();
+  if (part && !part->raw && is_exact(algorithm_) && sum::adds_floats(reduction.type, reduction.op))
+    return;
 
   if (last_plain_.lock() != message.payload) {
     const bool worthwhile =

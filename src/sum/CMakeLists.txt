@@ -2,7 +2,7 @@ pkg_check_modules(HIGHWAY REQUIRED IMPORTED_TARGET GLOBAL libhwy)
 
 lc_component(sum
   SOURCES accumulator.cpp block_sum.cpp elementwise.cpp exact_sum.cpp kernels.cpp near_overflow.cpp
-          packing.cpp reduction.cpp
+          packing.cpp quotient.cpp reduction.cpp
   LINKS lc_base PkgConfig::HIGHWAY)
 # Processors older than AVX2 get the portable kernels.
 target_compile_definitions(lc_sum PUBLIC "HWY_DISABLED_TARGETS=(HWY_SSSE3|HWY_SSE4)")

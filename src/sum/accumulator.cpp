@@ -4,6 +4,7 @@
 
 #include "sum/element_list.hpp"
 #include "sum/near_overflow.hpp"
+#include "sum/quotient.hpp"
 
 namespace lc::sum {
 namespace {
@@ -44,10 +45,11 @@ void copy_rows(PlaneLayout layout, const std::byte* from, size_t from_stride, st
 
 }  // namespace
 
-Accumulator::Accumulator(const Kernels& kernels, const RawKernels& raw_kernels,
+Accumulator::Accumulator(const Kernels& kernels, const RawKernels& raw_kernels, uint32_t divisor,
                          std::pmr::memory_resource* memory)
     : kernels_(kernels),
       raw_kernels_(raw_kernels),
+      divisor_(divisor),
       // Numbers near 1.
       guess_{-raw_kernels.digits - 16, 4},
       storage_(memory),
@@ -149,9 +151,14 @@ void Accumulator::add(const Section& section) {
 }
 
 bool Accumulator::round(std::byte* out) {
-  if (!near_overflow()) return raw_kernels_.round(limbs_, out);
+  const bool divides_doubles = divisor_ > 1 && &raw_kernels_ == &kernels_.float64;
+  if (!divides_doubles && !near_overflow()) return raw_kernels_.round(limbs_, divisor_, out);
   const bool has_zeros = normalise().has_zeros;
-  round_near_overflow(limbs_, out);
+  if (divides_doubles) {
+    round_quotients(limbs_, divisor_, out);
+  } else {
+    round_near_overflow(limbs_, out);
+  }
   return has_zeros;
 }
 

@@ -14,7 +14,8 @@ namespace lc::sum {
 // like the previous block's, and adds them again, from cache, if they were not.
 class Accumulator {
  public:
-  Accumulator(const Kernels& kernels, const RawKernels& raw_kernels,
+  // Sums are divided by `divisor` as they are rounded.
+  Accumulator(const Kernels& kernels, const RawKernels& raw_kernels, uint32_t divisor,
               std::pmr::memory_resource* memory);
 
   void prefetch_ahead(size_t bytes) { limbs_.ahead_bytes = bytes; }
@@ -51,6 +52,7 @@ class Accumulator {
 
   const Kernels& kernels_;
   const RawKernels& raw_kernels_;
+  uint32_t divisor_;
   Limbs limbs_{};
   int growth_bits_ = 0;  // How far the sums may outgrow the terms.
   BitRange guess_;

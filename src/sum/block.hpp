@@ -12,6 +12,8 @@
 #include <cstdint>
 #include <limits>
 
+#include "sum/float16.hpp"
+
 namespace lc::sum {
 
 // Part of the wire format. journal/wire-format.md compares other sizes.

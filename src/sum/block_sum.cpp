@@ -39,12 +39,12 @@ std::optional<size_t> write_zeros(std::span<std::byte> out) {
 }  // namespace
 
 template <typename T>
-BlockSum<T>::BlockSum(size_t count, std::span<const Operand> operands, Truncation truncation,
+BlockSum<T>::BlockSum(size_t count, std::span<const Operand> operands, Rounding rounding,
                       std::pmr::memory_resource* memory)
     : kernels_(dispatched_kernels()),
       raw_kernels_(kernels_.of<T>()),
-      truncation_(truncation),
-      accumulator_(kernels_, raw_kernels_, memory),
+      truncation_(rounding.truncation),
+      accumulator_(kernels_, raw_kernels_, rounding.divisor, memory),
       unread_(memory),
       raws_(memory),
       sections_(memory) {
@@ -194,13 +194,12 @@ size_t BlockSum<T>::write_rounded(std::byte* out) {
   std::byte padded[kBlockElements * sizeof(T)];
   std::byte* const rows = whole_rows ? out : padded;
   if (slack_ > 0 && !round_if_certain(rows)) return 0;
-  // A sum that may be -0 is never certain.
-  const bool has_zeros = slack_ == 0 && accumulator_.round(rows);
+  const bool has_zeros = slack_ > 0 || accumulator_.round(rows);
   if (!whole_rows) std::memcpy(out, padded, count_ * sizeof(T));
 
   if (has_zeros) {
     minus_zeros().for_each([out](size_t i) {
-      if (load<T>(out, i) == 0) store(-T{0}, out, i);
+      if (load<T>(out, i) == T{0}) store(-T{0}, out, i);
     });
   }
   plus_infinities_.for_each([out](size_t i) { store(Limits::infinity(), out, i); });
@@ -293,5 +292,7 @@ void BlockSum<T>::write_verbatim(std::byte* out) const {
 
 template class BlockSum<double>;
 template class BlockSum<float>;
+template class BlockSum<Float16>;
+template class BlockSum<BFloat16>;
 
 }  // namespace lc::sum

@@ -5,6 +5,12 @@
 
 namespace lc::sum {
 
+// What may be dropped from a partial, and what a sum is divided by before it is rounded.
+struct Rounding {
+  Truncation truncation;
+  uint32_t divisor;
+};
+
 // Sums operands whose elements are of type T, one block after another. The integers of the
 // Accumulator know nothing of infinities, NaNs or the sign of zero; those are kept here as masks,
 // which are worked out only for blocks that show some trace of them.
@@ -15,7 +21,7 @@ namespace lc::sum {
 template <typename T>
 class BlockSum {
  public:
-  BlockSum(size_t count, std::span<const Operand> operands, Truncation truncation,
+  BlockSum(size_t count, std::span<const Operand> operands, Rounding rounding,
            std::pmr::memory_resource* memory);
 
   // Sums the next block. False if an operand is malformed.

@@ -90,6 +90,12 @@ Kernel number_kernel(lc_op op) {
   return nullptr;
 }
 
+// For a type that has no plain sum.
+template <typename T>
+Kernel extreme_kernel(lc_op op) {
+  return op == LC_MIN ? fold<Extreme<T, std::less<>>> : fold<Extreme<T, std::greater<>>>;
+}
+
 template <typename T, template <typename, typename> typename Op = ExtremeLocation>
 Kernel pair_kernel(lc_op op) {
   return op == LC_MINLOC ? fold<Op<T, std::less<>>> : fold<Op<T, std::greater<>>>;
@@ -101,6 +107,10 @@ Kernel kernel_for(lc_type type, lc_op op) {
       return number_kernel<double>(op);
     case LC_FLOAT32:
       return number_kernel<float>(op);
+    case LC_FLOAT16:
+      return extreme_kernel<Float16>(op);
+    case LC_BFLOAT16:
+      return extreme_kernel<BFloat16>(op);
     case LC_INT32:
       return number_kernel<int32_t, uint32_t>(op);
     case LC_UINT32:

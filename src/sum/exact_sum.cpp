@@ -1,6 +1,8 @@
 #include "sum/exact_sum.hpp"
 
+#include "base/check.hpp"
 #include "sum/block_sum.hpp"
+#include "sum/quotient.hpp"
 #include "sum/two_term_sum.hpp"
 
 namespace lc::sum {
@@ -29,12 +31,12 @@ size_t capacity_bytes(size_t count, uint64_t ranks) {
 
 // Not inlined, so that small sums do without its large stack frame.
 template <typename T>
-[[gnu::noinline]] std::optional<size_t> sum_blocks(Truncation truncation, size_t count,
+[[gnu::noinline]] std::optional<size_t> sum_blocks(Rounding rounding, size_t count,
                                                    std::span<const Operand> operands, Form out_form,
                                                    std::span<std::byte> out) {
   alignas(Limb) std::byte stack[kStackBytes];
   std::pmr::monotonic_buffer_resource memory(stack, sizeof stack);
-  BlockSum<T> blocks(count, operands, truncation, &memory);
+  BlockSum<T> blocks(count, operands, rounding, &memory);
   size_t written = 0;
   for (size_t first = 0; first < count; first += kBlockElements) {
     if (!blocks.sum_next(count - first)) return std::nullopt;
@@ -49,30 +51,43 @@ template <typename T>
 }
 
 template <typename T, size_t kCount = 1>
-std::optional<size_t> sum(Truncation truncation, size_t count, std::span<const Operand> operands,
+std::optional<size_t> sum(Rounding rounding, size_t count, std::span<const Operand> operands,
                           Form out_form, std::span<std::byte> out) {
   if (count == kCount) {
     TwoTermSum<T, kCount> terms;
     if (terms.add(operands)) return terms.write(out_form, out);
   } else if constexpr (kCount < kMostTwoTermElements) {
-    return sum<T, kCount + 1>(truncation, count, operands, out_form, out);
+    return sum<T, kCount + 1>(rounding, count, operands, out_form, out);
   }
-  return sum_blocks<T>(truncation, count, operands, out_form, out);
+  return sum_blocks<T>(rounding, count, operands, out_form, out);
+}
+
+// Calls `use` with an element of the floating-point type.
+template <typename Use>
+auto with_element(lc_type type, Use use) {
+  if (type == LC_FLOAT64) return use(double{});
+  if (type == LC_FLOAT32) return use(float{});
+  return type == LC_FLOAT16 ? use(Float16{}) : use(BFloat16{});
 }
 
 }  // namespace
 
 size_t exact_capacity_bytes(lc_type type, size_t count, uint64_t ranks) {
-  return type == LC_FLOAT64 ? capacity_bytes<double>(count, ranks)
-                            : capacity_bytes<float>(count, ranks);
+  return with_element(type, [&]<typename T>(T) { return capacity_bytes<T>(count, ranks); });
 }
 
 std::optional<size_t> sum_exactly(Reduction reduction, size_t count,
                                   std::span<const Operand> operands, Form out_form,
                                   std::span<std::byte> out) {
-  return reduction.type == LC_FLOAT64
-             ? sum<double>(reduction.truncation, count, operands, out_form, out)
-             : sum<float>(reduction.truncation, count, operands, out_form, out);
+  const bool divides = reduction.op == LC_AVG && out_form == Form::kRaw;
+  const Rounding rounding{reduction.truncation, divides ? reduction.ranks : 1};
+  LC_CHECK(rounding.divisor > 0 && rounding.divisor <= kMostAveragedRanks);
+  return with_element(reduction.type, [&]<typename T>(T) {
+    if constexpr (std::floating_point<T>) {
+      if (!divides) return sum<T>(rounding, count, operands, out_form, out);
+    }
+    return sum_blocks<T>(rounding, count, operands, out_form, out);
+  });
 }
 
 }  // namespace lc::sum

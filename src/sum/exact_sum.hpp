@@ -4,8 +4,8 @@
 
 namespace lc::sum {
 
-// partial_capacity_bytes() and combine() for the exact sums. The type is LC_FLOAT64 or LC_FLOAT32,
-// the sizes of raw buffers have been checked, and the floating-point environment is the default.
+// partial_capacity_bytes() and combine() for the exact sums and averages. The type is a float, the
+// sizes of raw buffers have been checked, and the floating-point environment is the default.
 size_t exact_capacity_bytes(lc_type type, size_t count, uint64_t ranks);
 std::optional<size_t> sum_exactly(Reduction reduction, size_t count,
                                   std::span<const Operand> operands, Form out_form,

@@ -17,9 +17,17 @@ constexpr RawKernels kRawKernels{std::numeric_limits<T>::digits, kHighestBit<T>,
                                  round<T>};
 
 const Kernels* kernel_table() {
-  static constexpr Kernels kKernels{kRawKernels<double>, kRawKernels<float>, unpack,
-                                    normalise,           find_non_zeros,     pack,
-                                    all_bits_clear,      pack_block,         unpack_block};
+  static constexpr Kernels kKernels{kRawKernels<double>,
+                                    kRawKernels<float>,
+                                    kRawKernels<Float16>,
+                                    kRawKernels<BFloat16>,
+                                    unpack,
+                                    normalise,
+                                    find_non_zeros,
+                                    pack,
+                                    all_bits_clear,
+                                    pack_block,
+                                    unpack_block};
   return &kKernels;
 }
 

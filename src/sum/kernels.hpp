@@ -32,8 +32,9 @@ struct RawKernels {
   // above kHighestBit of the type if one is not finite. Unless the limbs cover it, they now hold
   // nonsense.
   BitRange (*split)(RawBlocks blocks, const Limbs& limbs, bool overwrite);
-  // Writes the elements nearest to the integers, and may ruin the limbs. True if any is zero.
-  bool (*round)(const Limbs& limbs, std::byte* out);
+  // Writes the elements nearest to the integers over `divisor`, which is 1 for doubles, and may
+  // ruin the limbs. True if any integer is zero.
+  bool (*round)(const Limbs& limbs, uint32_t divisor, std::byte* out);
 };
 
 // The bits that a block's integers really need, counted from the lowest bit of limb 0.
@@ -46,6 +47,8 @@ struct Extent {
 struct Kernels {
   RawKernels float64;
   RawKernels float32;
+  RawKernels float16;
+  RawKernels bfloat16;
   // Adds the integers of planes whose rows are kRowBytes long, shifted left by `shift` bits.
   void (*unpack)(const std::byte* planes, int width, int shift, const Limbs& limbs);
   // Carries, so that every limb but the top one is a digit. The two kernels below need that.
@@ -64,6 +67,8 @@ struct Kernels {
 
   template <typename T>
   const RawKernels& of() const {
+    if constexpr (sizeof(T) == sizeof(Float16))
+      return std::is_same_v<T, Float16> ? float16 : bfloat16;
     return sizeof(T) == sizeof(double) ? float64 : float32;
   }
 };

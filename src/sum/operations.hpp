@@ -11,6 +11,8 @@
 #include <functional>
 #include <limits>
 
+#include "sum/float16.hpp"
+
 namespace lc::sum {
 
 template <typename T, typename Merge>
@@ -37,9 +39,10 @@ struct Extreme {
 
 // Floats are compared as integer keys, in which -0 is less than +0 and every NaN is the one key
 // that beats all others.
-template <std::floating_point T, typename Better>
+template <FloatElement T, typename Better>
 struct Extreme<T, Better> {
-  using Element = std::conditional_t<sizeof(T) == 8, int64_t, int32_t>;
+  using Element = std::conditional_t<sizeof(T) == 8, int64_t,
+                                     std::conditional_t<sizeof(T) == 4, int32_t, int16_t>>;
   using Key = Element;
 
   static Key lift(Element bits) { return (bits & kMagnitude) > kInfinity ? kNanKey : flip(bits); }

@@ -10,6 +10,7 @@
 #define LC_SUM_RAW_KERNELS
 #endif
 
+#include "sum/float16_kernels-inl.hpp"
 #include "sum/lanes-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
@@ -17,13 +18,15 @@ namespace lc::sum::HWY_NAMESPACE {
 
 template <typename T, bool kMaskNonFinite = false>
 HWY_INLINE Doubles load_elements(const std::byte* block, size_t element) {
-  const hn::Rebind<T, decltype(kDoubles)> tag;
-  const auto elements = hn::LoadU(tag, reinterpret_cast<const T*>(block + element * sizeof(T)));
+  const std::byte* in = block + element * sizeof(T);
   Doubles doubles;
-  if constexpr (std::is_same_v<T, float>) {
-    doubles = hn::PromoteTo(kDoubles, elements);
+  if constexpr (std::is_same_v<T, double>) {
+    doubles = hn::LoadU(kDoubles, reinterpret_cast<const double*>(in));
+  } else if constexpr (std::is_same_v<T, float>) {
+    const hn::Rebind<float, decltype(kDoubles)> floats;
+    doubles = hn::PromoteTo(kDoubles, hn::LoadU(floats, reinterpret_cast<const float*>(in)));
   } else {
-    doubles = elements;
+    doubles = load_widened<T>(in);
   }
   return kMaskNonFinite ? hn::IfThenElseZero(hn::IsFinite(doubles), doubles) : doubles;
 }

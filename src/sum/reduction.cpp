@@ -22,7 +22,7 @@ struct TypeFacts {
 };
 
 // In the order of lc_type.
-constexpr std::array<TypeFacts, 13> kTypes{{
+constexpr std::array<TypeFacts, 15> kTypes{{
     {"float64", 8, Family::kFloat},
     {"float32", 4, Family::kFloat},
     {"int32", 4, Family::kInteger},
@@ -36,12 +36,14 @@ constexpr std::array<TypeFacts, 13> kTypes{{
     {"int64_index", 16, Family::kPair},
     {"float64_pair", 16, Family::kPair},
     {"float32_pair", 8, Family::kPair},
+    {"float16", 2, Family::kFloat},
+    {"bfloat16", 2, Family::kFloat},
 }};
 
 // In the order of lc_op.
-constexpr std::array<std::string_view, 11> kOpNames{
-    "sum",    "min",     "max",         "minloc",     "maxloc",     "bit_and",
-    "bit_or", "bit_xor", "logical_and", "logical_or", "logical_xor"};
+constexpr std::array<std::string_view, 12> kOpNames{
+    "sum",    "min",     "max",         "minloc",     "maxloc",      "bit_and",
+    "bit_or", "bit_xor", "logical_and", "logical_or", "logical_xor", "avg"};
 
 TypeFacts facts_of(lc_type type) {
   const auto index = static_cast<size_t>(type);
@@ -49,8 +51,8 @@ TypeFacts facts_of(lc_type type) {
 }
 
 bool is_exact_sum(Reduction reduction) {
-  return reduction.exact && reduction.op == LC_SUM &&
-         facts_of(reduction.type).family == Family::kFloat;
+  return adds_floats(reduction.type, reduction.op) &&
+         (reduction.exact || !has_plain_form(reduction.type, reduction.op));
 }
 
 // For operands of doubles, some of which are packed. A block at a time, so that they stay in cache.
@@ -86,8 +88,17 @@ bool is_defined(lc_type type, lc_op op) {
   if (static_cast<size_t>(op) >= kOpNames.size()) return false;
   const Family family = facts_of(type).family;
   if (op == LC_MINLOC || op == LC_MAXLOC) return family == Family::kPair;
+  if (op == LC_AVG) return family == Family::kFloat;
   const bool arithmetic = op == LC_SUM || op == LC_MIN || op == LC_MAX;
   return family == Family::kInteger || (family == Family::kFloat && arithmetic);
+}
+
+bool adds_floats(lc_type type, lc_op op) {
+  return (op == LC_SUM || op == LC_AVG) && facts_of(type).family == Family::kFloat;
+}
+
+bool has_plain_form(lc_type type, lc_op op) {
+  return !adds_floats(type, op) || (op == LC_SUM && element_bytes(type) > sizeof(Float16));
 }
 
 std::string_view name_of(lc_type type) { return facts_of(type).name; }

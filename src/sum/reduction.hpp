@@ -30,6 +30,7 @@ struct Reduction {
   lc_op op = LC_SUM;
   bool exact = true;  // The baselines clear this: plain additions, in the order of the operands.
   Truncation truncation = Truncation::kNever;
+  uint32_t ranks = 0;  // Of the whole reduction. Only the raw output of an average needs it.
 };
 
 enum class Form : uint8_t { kRaw, kPartial };
@@ -44,6 +45,10 @@ struct Operand {
 size_t element_bytes(lc_type type);
 // Whether both are known, and `op` is defined on `type`.
 bool is_defined(lc_type type, lc_op op);
+// Whether it is a floating-point sum or average, whose partials are encoded if it is exact.
+bool adds_floats(lc_type type, lc_op op);
+// Whether it can do without `exact`. Averages and sums of 16-bit floats cannot.
+bool has_plain_form(lc_type type, lc_op op);
 std::string_view name_of(lc_type type);
 std::string_view name_of(lc_op op);
 // The kernels chosen for this processor: "AVX-512", "AVX2", "portable", and so on.

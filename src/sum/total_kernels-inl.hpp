@@ -7,6 +7,7 @@
 #define LC_SUM_TOTAL_KERNELS
 #endif
 
+#include "sum/float16_kernels-inl.hpp"
 #include "sum/lanes-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
@@ -105,7 +106,7 @@ HWY_INLINE Doubles error_of(Doubles a, Doubles b, Doubles sum) {
   return hn::Sub(b, hn::Sub(sum, a));
 }
 
-// a + b with its last bit set if it is inexact, so that a second rounding, to float, is right.
+// a + b with its last bit set if it is inexact, so that rounding it to a narrower type is right.
 HWY_INLINE Doubles add_to_odd(Doubles a, Doubles b) {
   const Doubles sum = hn::Add(a, b);
   const Doubles error = error_of(a, b, sum);
@@ -138,13 +139,15 @@ HWY_INLINE Doubles nearest(Limbs limbs, size_t element) {
     tail = doubles_of(
         hn::Add(bits_of(tail), hn::IfThenZeroElse(hn::Eq(sticky, hn::Zero(kWords)), step)));
   }
-  return std::is_same_v<T, float> ? add_to_odd(head, tail) : hn::Add(head, tail);
+  return std::is_same_v<T, double> ? hn::Add(head, tail) : add_to_odd(head, tail);
 }
 
 template <typename T>
 HWY_INLINE void store_elements(Doubles doubles, std::byte* out) {
   if constexpr (std::is_same_v<T, double>) {
     store_words(bits_of(doubles), out);
+  } else if constexpr (!std::is_same_v<T, float>) {
+    store_narrowed<T>(doubles, out);
   } else {
 #if HWY_TARGET == HWY_SCALAR || HWY_TARGET == HWY_EMU128
     // Here Highway's conversion stops at the largest float instead of overflowing.
@@ -157,12 +160,17 @@ HWY_INLINE void store_elements(Doubles doubles, std::byte* out) {
   }
 }
 
+// Dividing does a narrower T no harm. One of its rounding boundaries times the divisor is a double
+// whose last bit is clear, so a total is on the same side of that as the exact sum. If it differs
+// at all, it differs by more than a rounded division can hide.
 template <typename T, int kLimbs>
-bool round_limbs(Limbs limbs, std::byte* out) {
+bool round_limbs(Limbs limbs, uint32_t divisor, std::byte* out) {
   auto zeros = hn::FirstN(kDoubles, 0);
   for (size_t i = 0; i < limbs.rows * kRowElements; i += kLanes) {
-    const Doubles totals = nearest<T, kLimbs>(limbs, i);
+    Doubles totals = nearest<T, kLimbs>(limbs, i);
     zeros = hn::Or(zeros, hn::Eq(totals, hn::Zero(kDoubles)));
+    if (sizeof(T) < sizeof(double) && divisor > 1)
+      totals = hn::Div(totals, hn::Set(kDoubles, divisor));
     hwy::Prefetch(out + i * sizeof(T) + limbs.ahead_bytes);
     store_elements<T>(totals, out + i * sizeof(T));
   }
@@ -170,16 +178,16 @@ bool round_limbs(Limbs limbs, std::byte* out) {
 }
 
 template <typename T>
-bool round(const Limbs& limbs, std::byte* out) {
+bool round(const Limbs& limbs, uint32_t divisor, std::byte* out) {
   switch (limbs.count) {
     case 1:
-      return round_limbs<T, 1>(limbs, out);
+      return round_limbs<T, 1>(limbs, divisor, out);
     case 2:
-      return round_limbs<T, 2>(limbs, out);
+      return round_limbs<T, 2>(limbs, divisor, out);
     case 3:
-      return round_limbs<T, 3>(limbs, out);
+      return round_limbs<T, 3>(limbs, divisor, out);
     default:
-      return round_limbs<T, kAnyLimbs>(limbs, out);
+      return round_limbs<T, kAnyLimbs>(limbs, divisor, out);
   }
 }
 

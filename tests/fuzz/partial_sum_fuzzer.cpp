@@ -50,8 +50,10 @@ void fuzz_packing(ByteView bytes, size_t count) {
 
 void fuzz(WireReader in) {
   const auto choices = in.get<uint8_t>();
-  const Reduction reduction{(choices & 1) == 0 ? LC_FLOAT64 : LC_FLOAT32, LC_SUM, true,
-                            static_cast<Truncation>(choices / 32 % 3)};
+  const auto kind = in.get<uint8_t>();
+  constexpr std::array kTypes{LC_FLOAT64, LC_FLOAT32, LC_FLOAT16, LC_BFLOAT16};
+  const Reduction reduction{kTypes[kind % kTypes.size()], (choices & 1) == 0 ? LC_SUM : LC_AVG,
+                            true, static_cast<Truncation>(choices / 32 % 3), 1U + kind / 4};
   const size_t count = in.get<uint8_t>() + ((choices & 2) == 0 ? 0 : 200);
   const ByteView all = in.rest();
   std::vector<Operand> operands;

@@ -189,8 +189,8 @@ TEST_P(Elementwise, WrongSizesAndUndefinedReductionsAreRefused) {
   EXPECT_FALSE(combine({LC_INT32, LC_MINLOC}, 4, operand, Form::kRaw, out));
   EXPECT_FALSE(combine({LC_FLOAT32, LC_BIT_OR}, 4, operand, Form::kRaw, out));
   EXPECT_FALSE(combine({LC_INT32_INDEX, LC_SUM}, 2, operand, Form::kRaw, out));
-  EXPECT_FALSE(combine({LC_INT32, static_cast<lc_op>(11)}, 4, operand, Form::kRaw, out));
-  EXPECT_FALSE(combine({static_cast<lc_type>(13), LC_SUM}, 4, operand, Form::kRaw, out));
+  EXPECT_FALSE(combine({LC_INT32, static_cast<lc_op>(12)}, 4, operand, Form::kRaw, out));
+  EXPECT_FALSE(combine({static_cast<lc_type>(15), LC_SUM}, 4, operand, Form::kRaw, out));
 }
 
 TEST_P(Elementwise, TheKernelSetIsTheOneAskedFor) {

@@ -42,7 +42,9 @@ std::optional<Bytes> SmallSum::rounded() const {
   Bytes result(count_ * sum::element_bytes(reduction_.type));
   if (partial_.empty()) return result;
   const sum::Operand total{sum::Form::kPartial, partial_};
-  if (!sum::combine(reduction_, count_, {&total, 1}, sum::Form::kRaw, result)) return std::nullopt;
+  sum::Reduction whole = reduction_;
+  whole.ranks = ranks_;
+  if (!sum::combine(whole, count_, {&total, 1}, sum::Form::kRaw, result)) return std::nullopt;
   return result;
 }
 

@@ -91,8 +91,7 @@ NodeRange Operation::sinks(uint32_t index, const Layout& layout) const {
 }
 
 bool Operation::well_formed() const {
-  const bool known =
-      call.kind <= Kind::kFree && call.type <= LC_FLOAT32_PAIR && call.op <= LC_LOGICAL_XOR;
+  const bool known = call.kind <= Kind::kFree && call.type <= LC_BFLOAT16 && call.op <= LC_AVG;
   return known && sum::is_defined(call.reduction().type, call.reduction().op) &&
          (is_bulk() ? bytes() > kSmallBytes : bytes() <= kLongestSmallBytes) &&
          piece_count() <= kMaxPieces && plan.row_nodes >= 2 && plan.upper_radix >= 2 &&
