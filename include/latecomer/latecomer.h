@@ -201,6 +201,8 @@ LC_API lc_status lc_wait(lc_request** request);
 LC_API lc_status lc_wait_all(size_t count, lc_request** requests);
 /* As lc_wait if the request has completed or failed; otherwise sets `*done` to 0. */
 LC_API lc_status lc_test(lc_request** request, int* done);
+/* As lc_test, but first waits for up to `timeout_s`. */
+LC_API lc_status lc_wait_for(lc_request** request, double timeout_s, int* done);
 
 /* Local completion, for programs that can roll back. Returns LC_READY, which is not success, once
  * this rank holds its whole output of this request and of all earlier ones. The value is exact, and
@@ -210,6 +212,8 @@ LC_API lc_status lc_test(lc_request** request, int* done);
 LC_API lc_status lc_wait_local(lc_request* request);
 /* The same, but returns LC_PENDING instead of waiting. */
 LC_API lc_status lc_test_local(lc_request* request);
+/* The same, but returns LC_PENDING once it has waited for `timeout_s`. */
+LC_API lc_status lc_wait_local_for(lc_request* request, double timeout_s);
 /* Waits for the outcome of all this rank's collectives on `comm` so far, and returns the first
  * error. Not collective, and sends nothing. Each request must still be freed by lc_wait. */
 LC_API lc_status lc_comm_agree(lc_comm* comm);

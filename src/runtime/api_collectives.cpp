@@ -1,3 +1,4 @@
+#include "base/clock.hpp"
 #include "runtime/api_support.hpp"
 #include "runtime/lifecycle.hpp"
 
@@ -63,17 +64,39 @@ void retire(lc_request** handle) {
   if (request) check(*request);
 }
 
-// `advance` is wait_local or test_local.
-lc_status complete_locally(const char* function, lc_request* handle,
-                           void (Communicator::*advance)(Request&)) {
+lc::Time limit_after(double timeout_s) {
+  constexpr double kLongestTimeoutS = 1e9;  // Much more would overflow the clock.
+  require(timeout_s >= 0, "the timeout is negative");
+  const std::chrono::duration<double> timeout(std::min(timeout_s, kLongestTimeoutS));
+  return lc::monotonic_now() + std::chrono::duration_cast<lc::Duration>(timeout);
+}
+
+// In these two, `advance` waits for a pending request, or only tests it if `polling`.
+template <typename Advance>
+lc_status complete(const char* function, lc_request** handle, int* done, bool polling,
+                   Advance advance) {
+  return guarded(function, nullptr, [&] {
+    require(done != nullptr, "the pointer for the flag is null");
+    Request* request = request_at(handle);
+    if (request && request->pending()) {
+      const Trace::Stay stay(unless_inherited(*request->comm).process()->trace(), polling);
+      advance(*request);
+    }
+    *done = !request || !request->pending();
+    if (*done) retire(handle);
+  });
+}
+
+template <typename Advance>
+lc_status complete_locally(const char* function, lc_request* handle, bool polling,
+                           Advance advance) {
   auto* request = reinterpret_cast<Request*>(handle);
   if (!request) return LC_READY;
   bool ready = false;
   const lc_status status = guarded(function, nullptr, [&] {
     if (request->pending()) {
-      const Trace::Stay stay(unless_inherited(*request->comm).process()->trace(),
-                             /*polling=*/advance == &Communicator::test_local);
-      (request->comm->*advance)(*request);
+      const Trace::Stay stay(unless_inherited(*request->comm).process()->trace(), polling);
+      advance(*request);
     }
     const bool ended = !request->pending();
     if (ended) check(*request);
@@ -115,24 +138,28 @@ lc_status lc_wait_all(size_t count, lc_request** requests) {
 }
 
 lc_status lc_test(lc_request** request, int* done) {
-  return guarded(__func__, nullptr, [&] {
-    require(done != nullptr, "the pointer for the flag is null");
-    Request* tested = request_at(request);
-    if (tested && tested->pending()) {
-      const Trace::Stay stay(unless_inherited(*tested->comm).process()->trace(), /*polling=*/true);
-      tested->comm->test(*tested);
-    }
-    *done = !tested || !tested->pending();
-    if (*done) retire(request);
-  });
+  return complete(__func__, request, done, /*polling=*/true,
+                  [](Request& own) { own.comm->test(own); });
+}
+
+lc_status lc_wait_for(lc_request** request, double timeout_s, int* done) {
+  return complete(__func__, request, done, /*polling=*/false,
+                  [&](Request& own) { own.comm->wait(own, limit_after(timeout_s)); });
 }
 
 lc_status lc_wait_local(lc_request* request) {
-  return complete_locally(__func__, request, &Communicator::wait_local);
+  return complete_locally(__func__, request, /*polling=*/false,
+                          [](Request& own) { own.comm->wait_local(own); });
 }
 
 lc_status lc_test_local(lc_request* request) {
-  return complete_locally(__func__, request, &Communicator::test_local);
+  return complete_locally(__func__, request, /*polling=*/true,
+                          [](Request& own) { own.comm->test_local(own); });
+}
+
+lc_status lc_wait_local_for(lc_request* request, double timeout_s) {
+  return complete_locally(__func__, request, /*polling=*/false,
+                          [&](Request& own) { own.comm->wait_local(own, limit_after(timeout_s)); });
 }
 
 lc_status lc_comm_agree(lc_comm* comm) {

@@ -38,12 +38,13 @@ class Communicator {
   // Only a request that has not been queued is ever left by an exception: from then on, whatever
   // goes wrong fails the communicator, and so ends the request.
   void start(Request& request);
-  // These three return once the request has ended, or as soon as there is nothing to do.
+  // These three return once the request has ended, at `limit`, or as soon as there is nothing to
+  // do.
   void run(Request& request);
-  void wait(Request& request);
+  void wait(Request& request, Time limit = kNever);
   void test(Request& request);
   // As wait and test, but they also stop once the request is ready.
-  void wait_local(Request& request);
+  void wait_local(Request& request, Time limit = kNever);
   void test_local(Request& request);
   // Waits until all requests so far have ended, and throws the first error among them.
   void agree();
@@ -74,7 +75,7 @@ class Communicator {
   void wake_if_all_arrived();
   void stream_backlog();
   template <typename Done>
-  void work_until(Done done, bool may_spin);
+  void work_until(Done done, bool may_spin, Time limit = kNever);
   template <typename Done>
   bool confirm_at_once(Done done);
   bool takes_over_engine();

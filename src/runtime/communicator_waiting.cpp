@@ -25,12 +25,12 @@ constexpr Duration kLongestSleepWithIdleHook = 500us;
 
 }  // namespace
 
-void Communicator::wait(Request& request) {
+void Communicator::wait(Request& request, Time limit) {
   if (request.ready) {
     const std::lock_guard lock(mutex_);
     if (conclude(request)) return;
   }
-  work_until([&] { return conclude(request); }, true);
+  work_until([&] { return conclude(request); }, true, limit);
 }
 
 void Communicator::test(Request& request) {
@@ -39,12 +39,12 @@ void Communicator::test(Request& request) {
   }
 }
 
-void Communicator::wait_local(Request& request) {
+void Communicator::wait_local(Request& request, Time limit) {
   {
     const std::lock_guard lock(mutex_);
     await_locally(request);
   }
-  work_until([&] { return request.ready || !request.pending(); }, true);
+  work_until([&] { return request.ready || !request.pending(); }, true, limit);
   leave_unconfirmed();
 }
 
@@ -98,7 +98,7 @@ void Communicator::stream_backlog() {
 }
 
 template <typename Done>
-void Communicator::work_until(Done done, bool may_spin) {
+void Communicator::work_until(Done done, bool may_spin, Time limit) {
   const CoreBudget& core_budget = process_->core_budget();
   Spinner spinner(engine::rank_has_own_core(core_budget.own_core, core_budget.spare_cores,
                                             memory_.header().tunnelled));
@@ -122,12 +122,13 @@ void Communicator::work_until(Done done, bool may_spin) {
     const Time now = monotonic_now();
     if (drives && process_->engine().take_turn(now)) spinner.note_progress();
     if (step(now)) continue;
+    if (now >= limit) break;
     if (may_spin) process_->call_idle_hook();
     if (may_spin && spinner.spin(now)) continue;
     set_awake(false);
     if (drives) process_->engine().hand_back();
     memory_.header().wait_queue.sleep_unless([&] { return step(monotonic_now()); },
-                                             time_to_sleep(now));
+                                             std::min(time_to_sleep(now), limit - now));
     set_awake(true);
   }
   set_awake(false);

@@ -1,8 +1,10 @@
 #include <cfenv>
+#include <cmath>
 #include <numeric>
 
 #include "latecomer/baseline.h"
 #include "runtime/job.hpp"
+#include "support/float_formats.hpp"
 #include "support/hostile_values.hpp"
 #include "support/oracle.hpp"
 #include "workload/inputs.hpp"
@@ -34,6 +36,46 @@ TEST_F(Collectives, HostileSumsEqualTheOracle) {
       expect_exact(hostile_inputs<float>(hostility, size, count, count));
     }
   }
+}
+
+// Each length takes another way, and each way must know what to divide by.
+TEST_F(Collectives, AveragesAndSixteenBitSumsEqualTheOracle) {
+  size_t turn = 0;
+  for (const FloatFormat format : kFloatFormats) {
+    for (const size_t bytes : {8, 256, 1000, 40'000}) {
+      for (const lc_op op : {LC_AVG, LC_SUM}) {
+        if (op == LC_SUM && format.bytes() > 2) continue;
+        const size_t count = bytes / format.bytes();
+        const FloatData data = kFloatData[++turn % kFloatData.size()];
+        const Inputs<uint64_t> inputs = draw_floats(format, data, op, size, count, turn);
+        std::vector<std::byte> own = format.to_bytes(inputs[rank]);
+        dawdle();
+        ASSERT_EQ(lc_allreduce(comm.get(), own.data(), own.data(), count, format.type, op), LC_OK);
+        EXPECT_EQ(format.from_bytes(own), exact_reduction(format, op, inputs)) << turn;
+      }
+    }
+  }
+}
+
+TEST_F(Collectives, AWaitThatTimesOutCanBeTakenUpAgain) {
+  latecomer::Communicator side = comm.dup();
+  if (rank == 0) side.barrier();
+  int one = 1;
+  lc_request* request = nullptr;
+  ASSERT_EQ(lc_iallreduce(comm.get(), &one, &one, 1, LC_INT32, LC_SUM, &request), LC_OK);
+  int done = 1;
+  if (rank != 0) {
+    const auto start = std::chrono::steady_clock::now();
+    EXPECT_EQ(lc_wait_for(&request, 0.02, &done), LC_OK);
+    EXPECT_EQ(done, 0);
+    EXPECT_EQ(lc_wait_local_for(request, 0.01), LC_PENDING);
+    EXPECT_GE(std::chrono::steady_clock::now() - start, std::chrono::milliseconds(30));
+    EXPECT_EQ(lc_wait_for(&request, -1, &done), LC_ERR_ARGUMENT);
+    side.barrier();
+  }
+  EXPECT_EQ(lc_wait_local_for(request, INFINITY), LC_READY);
+  EXPECT_EQ(lc_wait_for(&request, INFINITY, &done), LC_OK);
+  EXPECT_TRUE(done == 1 && request == nullptr && one == size);
 }
 
 TEST_F(Collectives, EveryKindOfDataEqualsTheOracle) {
