@@ -13,7 +13,7 @@ from ._native import TYPES
 
 # In the order of lc_op.
 Op = Literal["sum", "min", "max", "minloc", "maxloc", "bit_and", "bit_or", "bit_xor",
-             "logical_and", "logical_or", "logical_xor"]
+             "logical_and", "logical_or", "logical_xor", "avg"]
 _OP_CODES = {name: code for code, name in enumerate(get_args(Op))}
 
 
@@ -27,14 +27,23 @@ def _dtype_named(name: str) -> np.dtype:
     return indexed(value) if has_index else np.dtype("uint8" if value == "byte" else value)
 
 
-_TYPE_CODES = {_dtype_named(name): code for code, name in enumerate(TYPES)}
+_TYPE_CODES = {_dtype_named(name): code for code, name in enumerate(TYPES) if name != "bfloat16"}
+_PARTS = {np.dtype(np.complex128): np.dtype(np.float64), np.dtype(np.complex64): np.dtype(np.float32)}
 
 
-def type_code(array: np.ndarray) -> int:
-    if array.dtype not in _TYPE_CODES:
-        raise ArgumentError(f"cannot reduce dtype {array.dtype}: use float64, float32, int32, uint32, "
-                            "int64, uint64, uint8 or latecomer.indexed(), in native byte order")
-    return _TYPE_CODES[array.dtype]
+def reduction(dtype: np.dtype, count: int, op: Op) -> tuple[int, int, int]:
+    """The count, type and op that the library takes for `count` elements of `dtype`."""
+    if dtype in _TYPE_CODES:
+        return count, _TYPE_CODES[dtype], op_code(op)
+    if dtype == np.bool_:  # As in NumPy, their sum is an or.
+        return count, TYPES.index("byte"), op_code("logical_or" if op == "sum" else op)
+    if dtype not in _PARTS:
+        raise ArgumentError(f"cannot reduce dtype {dtype}: use float64, float32, float16, complex128, "
+                            "complex64, int32, uint32, int64, uint64, uint8, bool or "
+                            "latecomer.indexed(), in native byte order")
+    if op not in ("sum", "avg"):
+        raise ArgumentError(f"op is {op!r}, but complex numbers have only a sum and an avg")
+    return 2 * count, _TYPE_CODES[_PARTS[dtype]], op_code(op)
 
 
 def op_code(op: Op) -> int:

@@ -8,13 +8,14 @@ from typing import Any, Callable, Iterable, Sequence, Tuple, TypeVar, cast
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
-from ._arrays import Op, c_integer, op_code, output, readable, type_code, writable
+from ._arrays import Op, c_integer, output, readable, reduction, writable
 from ._errors import ArgumentError, Error, check
-from ._lifetime import Handle, Job, Loan, adopt
+from ._lifetime import Handle, Loan, adopt
 from ._native import TYPES, Config, HaloBlock, lib
 from ._request import Request
 
 _BYTE = TYPES.index("byte")
+_NUMBERS = (int, float, complex, np.generic)
 
 Blocks = Iterable[Tuple[int, np.ndarray]]
 Method = TypeVar("Method", bound=Callable[..., Any])
@@ -29,7 +30,7 @@ def init(*, interface: str | None = None, ports: str | None = None, timeout_s: f
     config = Config(struct_bytes=sizeof(Config), timeout_s=timeout_s, deadline_s=deadline_s,
                     interface=interface.encode() if interface else None,
                     ports=ports.encode() if ports else None)
-    return Communicator(cast(Handle, adopt(Job(), lib.lc_init, None, byref(config))))
+    return Communicator(cast(Handle, adopt(lib.lc_init, None, byref(config))))
 
 
 def _collective(method: Method) -> Method:
@@ -40,8 +41,7 @@ def _collective(method: Method) -> Method:
         try:
             return method(self, *arguments, **keywords)
         except Exception as error:
-            if not getattr(error, "_from_library", False):
-                self._handle.refuse()
+            self._handle.refuse(error)
             raise
 
     return cast(Method, checked)
@@ -49,7 +49,7 @@ def _collective(method: Method) -> Method:
 
 def _like(given: Any, result: np.ndarray, out: np.ndarray | None = None) -> Callable[[], Any]:
     """A number for a number, and otherwise the array."""
-    if out is None and isinstance(given, (int, float, np.generic)):
+    if out is None and isinstance(given, _NUMBERS):
         return lambda: result[()]
     return lambda: result
 
@@ -118,8 +118,8 @@ class Communicator:
         A restarted process takes part by calling init(). If some have not come in time, the Error
         has their `missing_ranks`, and this communicator can still be shrunk.
         """
-        old = self._handle.get()
-        return Communicator(cast(Handle, adopt(Job(), lib.lc_comm_rejoin, old, old, timeout_s)))
+        handle = adopt(lib.lc_comm_rejoin, self._handle, self._handle.get(), timeout_s, new_job=True)
+        return Communicator(cast(Handle, handle))
 
     def agree(self) -> None:
         """Waits for the outcome of all collectives so far, and raises the first error.
@@ -150,7 +150,7 @@ class Communicator:
         return loan.view(model.shape, model.dtype)
 
     def allreduce(self, array: ArrayLike, op: Op = "sum", *, out: np.ndarray | None = None) -> Any:
-        """Floating-point sums are exact, and rounded once. A number gives a number."""
+        """Floating-point sums and averages are exact, and rounded once. A number gives a number."""
         return self.iallreduce(array, op, out=out).wait()
 
     def allreduce_shared(self, array: ArrayLike, op: Op = "sum") -> np.ndarray:
@@ -187,7 +187,7 @@ class Communicator:
                    out: np.ndarray | None = None) -> Request[Any]:
         given = readable(array)
         result = output(out, given.shape, given.dtype)
-        arguments = (given.ctypes.data, result.ctypes.data, given.size, type_code(given), op_code(op))
+        arguments = (given.ctypes.data, result.ctypes.data, *reduction(given.dtype, given.size, op))
         return self._handle.start(lib.lc_iallreduce, arguments, given, _like(array, result, out))
 
     @_collective
@@ -201,14 +201,14 @@ class Communicator:
             handle.results.add(loan)
             return loan.view(given.shape, given.dtype)
 
-        arguments = (given.ctypes.data, byref(address), given.size, type_code(given), op_code(op))
+        arguments = (given.ctypes.data, byref(address), *reduction(given.dtype, given.size, op))
         return handle.start(lib.lc_iallreduce_shared, arguments, given, finish)
 
     @_collective
     def ireduce(self, array: ArrayLike, op: Op = "sum", *, root: int = 0,
                 out: np.ndarray | None = None) -> Request[Any]:
         given = readable(array)
-        how = (given.size, type_code(given), op_code(op), c_integer(root, "root"))
+        how = (*reduction(given.dtype, given.size, op), c_integer(root, "root"))
         if root != self.rank:
             return self._handle.start(lib.lc_ireduce, (given.ctypes.data, None, *how), given,
                                       lambda: None)
@@ -223,12 +223,12 @@ class Communicator:
         if given.ndim == 0 or len(given) % self.size != 0:
             raise ArgumentError(f"cannot cut shape {given.shape} into {self.size} equal blocks")
         result = output(out, (len(given) // self.size, *given.shape[1:]), given.dtype)
-        arguments = (given.ctypes.data, result.ctypes.data, result.size, type_code(given), op_code(op))
+        arguments = (given.ctypes.data, result.ctypes.data, *reduction(given.dtype, result.size, op))
         return self._handle.start(lib.lc_ireduce_scatter, arguments, given, lambda: result)
 
     @_collective
     def ibroadcast(self, array: np.ndarray | float, root: int = 0) -> Request[Any]:
-        is_number = isinstance(array, (int, float, np.generic))
+        is_number = isinstance(array, _NUMBERS)
         data: Any = np.array(array) if is_number else array
         data = readable(data) if root == self.rank else writable(data, "the array")
         arguments = (data.ctypes.data, data.nbytes, _BYTE, c_integer(root, "root"))
@@ -257,6 +257,5 @@ class Communicator:
         return operator.index(rank)
 
     def _derive(self, function: Any, *arguments: int) -> Communicator | None:
-        parent = self._handle.get()
-        handle = adopt(self._handle.job, function, parent, parent, *arguments)
+        handle = adopt(function, self._handle, self._handle.get(), *arguments)
         return Communicator(handle) if handle else None

@@ -1,11 +1,16 @@
 from __future__ import annotations
 
+import re
 from ctypes import POINTER, byref, c_int, c_size_t
 
 from ._native import CAUSES, STATUSES, Failure, Suspicion, lib
 
+# How the library describes a rank's farewell (_lifetime.py), a call that users cannot make.
+_FAREWELL_CALL = "allgather(1 x int32)"
+_FAREWELL = re.compile(rf"rank (\d+) called {re.escape(_FAREWELL_CALL)}")
 
-class Error(Exception):
+
+class Error(RuntimeError):
     """Anything that the library reports. The text names the rank, its host and the call.
 
     If `status` is "failed", the communicator has failed for good, and the rest is lc_failure.
@@ -16,6 +21,7 @@ class Error(Exception):
     sequence: int | None = None  # The first collective that failed; a communicator's first is 1.
     in_doubt: bool = False  # That collective may have succeeded on other ranks.
     agreed: bool = False  # A quorum decided this verdict, so those not blamed may shrink.
+    exited_rank: int | None = None  # In a mismatch: a rank that exited, or freed the communicator.
     _from_library = False  # Rather than from this package's own checks.
 
     def __init__(self, text: str) -> None:
@@ -49,10 +55,21 @@ def error_of(status: int, comm: int | None) -> Error:
         suspicion = Suspicion()
         lib.lc_comm_suspicion(comm, byref(suspicion))
         error.suspected_ranks = suspicion.ranks[: suspicion.rank_count]
+        _explain_early_exit(error, comm)
     missing, count = POINTER(c_int)(), c_size_t()
     if error.status == "startup" and comm and lib.lc_comm_missing(comm, byref(missing), byref(count)) == 0:
         error.missing_ranks = missing[: count.value]
     return error
+
+
+def _explain_early_exit(error: Error, comm: int) -> None:
+    before, mismatch, calls = str(error).partition("the calls differ on")
+    if not (mismatch and (found := _FAREWELL.search(calls))):
+        return
+    error.exited_rank = int(found[1])
+    host = lib.lc_comm_host(comm, error.exited_rank).decode()
+    error.args = (f"{before.replace(_FAREWELL_CALL, 'comm_free')}rank {error.exited_rank} on {host} "
+                  "exited early, or freed the communicator, while others had collectives to make",)
 
 
 def check(status: int, comm: int | None) -> None:

@@ -13,11 +13,13 @@ import contextlib
 import os
 import sys
 import weakref
+from concurrent.futures import Future
 from ctypes import byref, c_void_p
 from typing import Any, Callable
 
 import numpy as np
 
+from . import _interruptible
 from ._errors import ArgumentError, Error, check, error_of
 from ._native import TYPES, Failure, lib
 from ._request import Request, Result
@@ -26,6 +28,7 @@ from ._request import Request, Result
 _MANY_REQUESTS = 64
 
 _handles: list[Handle] = []  # Those not yet freed, oldest first.
+_abandoned: list[Handle] = []  # Never to be freed, because an interrupted call may still use them.
 
 
 class Loan:
@@ -84,9 +87,9 @@ class Handle:
                 oldest._settle(block=False)
         return request
 
-    def refuse(self) -> None:
-        """Takes the place of a collective that will not be made: a null request is an error."""
-        if self.is_open:
+    def refuse(self, error: Exception) -> None:
+        """Takes the place of a collective that `error` has stopped: a null request is an error."""
+        if self.is_open and not getattr(error, "_from_library", False):
             lib.lc_ibarrier(self.pointer, None)
 
     def release_result(self, address: int) -> None:
@@ -108,6 +111,9 @@ class Handle:
         except Error:
             if not known.cause:
                 raise
+        except BaseException:
+            lib.lc_comm_abort(self.pointer)
+            raise
         finally:
             if not needed:
                 self.free()
@@ -129,23 +135,51 @@ class Handle:
         _handles.remove(self)
         lib.lc_comm_free(self.pointer)
 
+    def abandon(self) -> None:
+        lib.lc_comm_abort(self.pointer)
+        self.is_open = False
+        _handles.remove(self)
+        _abandoned.append(self)
 
-def adopt(job: Job, function: Any, parent: int | None, *arguments: Any) -> Handle | None:
-    """Calls a C function whose last argument receives a communicator."""
-    made = c_void_p()
-    check(function(*arguments, byref(made)), parent)
-    return Handle(made.value, job) if made.value else None
+
+def adopt(function: Any, parent: Handle | None, *arguments: Any,
+          new_job: bool = False) -> Handle | None:
+    """Calls a C function whose last argument receives a communicator.
+
+    If that is interrupted, the other ranks cannot know. So the parent is aborted, and the new
+    communicator too if it is made after all.
+    """
+
+    def make() -> int | None:
+        made = c_void_p()
+        check(function(*arguments, byref(made)), parent.pointer if parent else None)
+        return made.value
+
+    def abort_if_made(future: Future[int | None]) -> None:
+        if not future.exception() and future.result():
+            lib.lc_comm_abort(future.result())
+            lib.lc_comm_free(future.result())
+
+    def abandon(future: Future[int | None]) -> None:
+        if parent:
+            parent.abandon()
+        future.add_done_callback(abort_if_made)
+
+    pointer = _interruptible.call(make, abandon)
+    return Handle(pointer, parent.job if parent and not new_job else Job()) if pointer else None
 
 
 @atexit.register
 def _leave() -> None:
     # All farewells are in flight at once, so that a rank that is still at work gets an error
-    # whichever communicator it waits on.
+    # whichever communicator it waits on. A free that was put off needs one again, since Ctrl-C
+    # could not interrupt the wait for the others in lc_comm_free.
     crashed = hasattr(sys, "last_value") and not hasattr(sys, "ps1")
     for handle in _handles:
         if crashed:
             lib.lc_comm_abort(handle.pointer)
-        elif handle.is_open:
+        else:
+            handle.is_open = True
             with contextlib.suppress(Error):
                 handle.say_farewell(needed=False)
     for handle in _handles[::-1]:

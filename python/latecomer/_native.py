@@ -1,6 +1,7 @@
 """latecomer.h, for ctypes, which releases the GIL during every call."""
 
-from ctypes import CDLL, POINTER, Structure, c_char_p, c_double, c_int, c_size_t, c_uint64, c_void_p
+from ctypes import (CDLL, CFUNCTYPE, POINTER, Structure, c_char_p, c_double, c_int, c_size_t, c_uint64,
+                    c_void_p)
 from pathlib import Path
 
 # The enumerations, in the header's order.
@@ -8,11 +9,13 @@ STATUSES = ("ok", "argument", "failed", "startup", "resource", "no_quorum", "rea
 CAUSES = (None, "lost", "mismatch", "deadline", "aborted")
 TYPES = ("float64", "float32", "int32", "uint32", "int64", "uint64", "byte",
          "float64_index", "float32_index", "int32_index", "int64_index",
-         "float64_pair", "float32_pair")
+         "float64_pair", "float32_pair", "float16", "bfloat16")
+
+Allgather = CFUNCTYPE(c_int, c_void_p, c_void_p, c_size_t, c_void_p)  # mine, all, bytes, context
 
 
 class Config(Structure):
-    _fields_ = [("struct_bytes", c_size_t), ("allgather", c_void_p), ("allgather_context", c_void_p),
+    _fields_ = [("struct_bytes", c_size_t), ("allgather", Allgather), ("allgather_context", c_void_p),
                 ("rank", c_int), ("size", c_int), ("interface", c_char_p), ("ports", c_char_p),
                 ("timeout_s", c_double), ("deadline_s", c_double)]
 
@@ -43,6 +46,7 @@ def _load() -> CDLL:
         "comm_node": [pointer, c_int],
         "comm_host": [pointer, c_int],
         "comm_split": [pointer, c_int, c_int, pointer],
+        "comm_create": [pointer, pointer, c_size_t, Allgather, pointer, pointer],
         "comm_failure": [pointer, pointer],
         "comm_suspicion": [pointer, pointer],
         "comm_abort": [pointer],
@@ -50,9 +54,9 @@ def _load() -> CDLL:
         "comm_rejoin": [pointer, c_double, pointer],
         "comm_missing": [pointer, pointer, pointer],
         "comm_dump": [pointer, c_int],
-        "wait": [pointer],
+        "wait_for": [pointer, c_double, pointer],
         "test": [pointer, pointer],
-        "wait_local": [pointer],
+        "wait_local_for": [pointer, c_double],
         "test_local": [pointer],
         "comm_agree": [pointer],
         "iallreduce": [*reduction, pointer],

@@ -1,10 +1,13 @@
 from __future__ import annotations
 
+import math
 import threading
+import time
 from ctypes import byref, c_int, c_void_p
 from typing import Any, Callable, Generic, Iterable, TypeVar
 
 from ._errors import Error, error_of
+from ._interruptible import TURN_S
 from ._native import STATUSES, lib
 
 Result = TypeVar("Result")
@@ -27,15 +30,18 @@ class Request(Generic[Result]):
         in_flight[self] = None
 
     def wait(self) -> Result:
-        """Returns what the blocking call would, or raises what it would, as often as it is asked."""
+        """Returns what the blocking call would, or raises what it would, as often as it is asked.
+
+        If Ctrl-C interrupts the wait, the collective goes on, and can be waited for again.
+        """
         self._settle(block=True)
         if self._error:
             raise self._error
         return self._result
 
-    def test(self) -> bool:
-        """Whether it has completed. Does not block, but raises if it has failed."""
-        over = self._settle(block=False)
+    def test(self, timeout_s: float = 0) -> bool:
+        """Whether it has completed, or does within the timeout. Raises if it has failed."""
+        over = self._settle(block=timeout_s > 0, limit_s=time.monotonic() + timeout_s)
         if self._error:
             raise self._error
         return over
@@ -58,7 +64,9 @@ class Request(Generic[Result]):
             return False
         try:
             if self._finish and self._handle:
-                status = (lib.lc_wait_local if block else lib.lc_test_local)(self._handle)
+                status = STATUSES.index("pending") if block else lib.lc_test_local(self._handle)
+                while block and STATUSES[status] == "pending":
+                    status = lib.lc_wait_local_for(self._handle, TURN_S)
                 if STATUSES[status] == "ready":
                     self._keep_result(self._finish)
                 if STATUSES[status] in ("ready", "pending"):
@@ -72,25 +80,32 @@ class Request(Generic[Result]):
         if not self._has_result:
             self._result, self._has_result = finish(), True
 
-    def _settle(self, block: bool) -> bool:
-        if not self._lock.acquire(block):
+    def _settle(self, block: bool, limit_s: float = math.inf) -> bool:
+        """Returns whether the outcome is known, at `limit_s` on the monotonic clock at the latest."""
+        while block and (left_s := limit_s - time.monotonic()) > 0:
+            if self._take_turn(min(left_s, TURN_S)):
+                return True
+        return self._take_turn(0)
+
+    def _take_turn(self, timeout_s: float) -> bool:
+        if not self._lock.acquire(timeout=timeout_s):
             return False
         try:
-            if self._finish and self._advance(block, self._finish):
+            if self._finish and self._advance(timeout_s, self._finish):
                 self._finish = self._arrays = None
                 del self._in_flight[self]
             return not self._finish
         finally:
             self._lock.release()
 
-    def _advance(self, block: bool, finish: Callable[[], Result]) -> bool:
+    def _advance(self, timeout_s: float, finish: Callable[[], Result]) -> bool:
         if not self._handle:
             # A signal's handler raised just as the library gave its answer, which is lost.
             self._error = Error("the wait was interrupted, so the request's outcome is unknown")
             self._error.in_doubt = True
             return True
-        handle = byref(self._handle)
-        status = lib.lc_wait(handle) if block else lib.lc_test(handle, byref(c_int()))
+        handle, done = byref(self._handle), byref(c_int())
+        status = lib.lc_wait_for(handle, timeout_s, done) if timeout_s else lib.lc_test(handle, done)
         if status != 0:
             self._error = error_of(status, self._comm)
         elif not self._handle:

@@ -44,11 +44,19 @@ class Collectives(unittest.TestCase):
                    for kind, numpy_kind in (("bit", "bitwise"), ("logical", "logical"))
                    for name in ("and", "or", "xor")}
         numbers = np.random.default_rng(1).integers(-3, 4, size=(comm.size, 50))
-        for dtype in map(np.dtype, ("f8", "f4", "i4", "u4", "i8", "u8", "u1")):
+        for dtype in map(np.dtype, ("f8", "f4", "f2", "?", "i4", "u4", "i8", "u8", "u1")):
             inputs = numbers.astype(dtype)
             for op, function in {**arithmetic, **({} if dtype.kind == "f" else bitwise)}.items():
                 assert_array_equal(comm.allreduce(inputs[comm.rank], op),
                                    function.reduce(inputs).astype(dtype), f"{op} {dtype}", strict=True)
+
+    def test_complex_numbers_and_averages(self):
+        own = wide(comm.rank).view(complex)
+        assert_array_equal(comm.allreduce(own), EXACT.view(complex), strict=True)
+        assert_array_equal(comm.reduce_scatter(own), np.split(EXACT.view(complex), comm.size)[comm.rank])
+        self.assertEqual(comm.allreduce(complex(1, comm.rank), "avg"), complex(1, RANK_SUM / comm.size))
+        self.assertEqual(comm.allreduce(np.float16(60_000), "avg"), 60_000)  # The sum overflows.
+        self.assertIs(comm.allreduce(comm.rank == 0, "logical_and"), np.bool_(comm.size == 1))
 
     def test_minloc_and_maxloc(self):
         for dtype in "f8", "f4", "i4", "i8":
@@ -201,7 +209,8 @@ class Arguments(unittest.TestCase):
     def test_a_mistake_is_named_and_the_communicator_goes_on(self):
         good = np.ones((4, 4))
         for text, call in [
-            ("dtype float16", lambda: comm.allreduce(good.astype("f2"))),
+            ("dtype int16", lambda: comm.allreduce(good.astype("i2"))),
+            ("complex numbers", lambda: comm.allreduce(good.astype(complex), "max")),
             ("native byte order", lambda: comm.allreduce(good.astype(">f8"))),
             ("C-contiguous", lambda: comm.allreduce(good[:, ::2])),
             ("C-contiguous", lambda: comm.allreduce(good, out=good.copy().T)),
@@ -224,7 +233,7 @@ class Arguments(unittest.TestCase):
     def test_a_rank_cannot_skip_a_collective_by_getting_it_wrong(self):
         with comm.dup() as doomed:
             if comm.rank == 0:
-                self.assertRaises(TypeError, doomed.allreduce, np.float16(1))
+                self.assertRaises(TypeError, doomed.allreduce, np.int16(1))
             with self.assertRaises(latecomer.Error) as caught:
                 doomed.allreduce(1.0)
         self.assertEqual((caught.exception.cause, caught.exception.agreed), ("mismatch", True))
