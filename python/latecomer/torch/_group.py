@@ -1,0 +1,210 @@
+"""The methods that torch.distributed calls, under the names of versions 1.13 and 2."""
+
+from __future__ import annotations
+
+import functools
+from typing import Any, Callable, List, NoReturn
+
+import torch
+import torch.distributed as dist
+from torch import Tensor
+
+from .._communicator import Communicator
+from ._collective import Collective, check, require, size_bytes
+from ._work import Completer, Work
+
+Tensors = List[Tensor]
+
+# A list of blocks that are smaller than this is copied into one tensor, to save a call for each rank.
+_SMALL_BLOCK_BYTES = 64 * 1024
+
+
+def _collective(method: Callable[..., Tensors]) -> Callable[..., Work]:
+    """The method is given a Collective to issue, and returns the tensors that its future will hold."""
+
+    @functools.wraps(method)
+    def issue(self: ProcessGroup, *arguments: Any, **keywords: Any) -> Work:
+        call = Collective(self.communicator)
+        try:
+            outputs = method(self, call, *arguments, **keywords)
+        except Exception as error:
+            self.communicator._handle.refuse(error)
+            raise
+        work = Work(call.requests, call.steps, outputs)
+        self._completer.add(work)
+        return work
+
+    return issue
+
+
+def _only(items: Any) -> Any:
+    """PyTorch passes a list with an entry for each of this rank's devices, or sometimes a tensor."""
+    if isinstance(items, Tensor):
+        return items
+    require(len(items) == 1, "the latecomer back end takes one tensor for each rank")
+    return items[0]
+
+
+def _op(opts: Any) -> dist.ReduceOp:
+    return dist.ReduceOp.SUM if opts is None else getattr(opts, "reduceOp", opts)
+
+
+def _root(opts: Any) -> int:
+    return 0 if opts is None else getattr(opts, "rootRank", opts)
+
+
+def _are_small_and_alike(blocks: Tensors) -> bool:
+    kinds = {(check(block).dtype, block.numel()) for block in blocks}
+    return len(kinds) == 1 and size_bytes(blocks[0]) < _SMALL_BLOCK_BYTES
+
+
+class ProcessGroup(dist.ProcessGroup):
+    """`communicator` is the group's latecomer.Communicator. It is freed at exit."""
+
+    def __init__(self, communicator: Communicator, name: str) -> None:
+        super().__init__(communicator.rank, communicator.size)
+        self.communicator = communicator
+        self._name = name
+        self._completer = Completer()
+
+    def getBackendName(self) -> str:
+        return "latecomer"
+
+    @property
+    def group_name(self) -> str:
+        return self._name
+
+    def abort(self) -> None:
+        self.communicator.abort()
+
+    @_collective
+    def allreduce(self, call: Collective, tensors: Tensors, opts: Any = None) -> Tensors:
+        call.allreduce(_only(tensors), _op(opts))
+        return [_only(tensors)]
+
+    @_collective
+    def allreduce_coalesced(self, call: Collective, tensors: Tensors, opts: Any = None) -> Tensors:
+        for tensor in tensors:
+            call.allreduce(tensor, _op(opts))
+        return tensors
+
+    @_collective
+    def reduce(self, call: Collective, tensors: Tensors, opts: Any = None) -> Tensors:
+        call.reduce(_only(tensors), _only(tensors), _op(opts), _root(opts))
+        return [_only(tensors)]
+
+    @_collective
+    def broadcast(self, call: Collective, tensors: Tensors, opts: Any = None) -> Tensors:
+        call.broadcast(_only(tensors), _root(opts))
+        return [_only(tensors)]
+
+    @_collective
+    def barrier(self, call: Collective, opts: Any = None) -> Tensors:
+        call.barrier()
+        return []
+
+    @_collective
+    def allgather(self, call: Collective, outputs: list[Tensors], inputs: Tensors,
+                  opts: Any = None) -> Tensors:
+        blocks, own = self._block_each(_only(outputs)), check(_only(inputs))
+        require(size_bytes(own) == size_bytes(blocks[self.rank()]),
+                "the input differs in size from this rank's output")
+        if _are_small_and_alike(blocks):
+            stacked = blocks[0].new_empty(len(blocks), blocks[0].numel())
+            call.allgather(own, stacked)
+            for row, block in zip(stacked, blocks):
+                call.copy_afterwards(row, block)
+        else:
+            for rank, block in enumerate(blocks):
+                call.broadcast(own if rank == self.rank() else block, rank)
+            call.copy_afterwards(own, blocks[self.rank()])
+        return blocks
+
+    @_collective
+    def _allgather_base(self, call: Collective, output: Tensor, own: Tensor,
+                        opts: Any = None) -> Tensors:
+        call.allgather(own, output)
+        return [output]
+
+    @_collective
+    def allgather_into_tensor_coalesced(self, call: Collective, outputs: Tensors, inputs: Tensors,
+                                        opts: Any = None) -> Tensors:
+        for output, own in zip(outputs, inputs):
+            call.allgather(own, output)
+        return outputs
+
+    @_collective
+    def reduce_scatter(self, call: Collective, outputs: Tensors, inputs: list[Tensors],
+                       opts: Any = None) -> Tensors:
+        blocks, output = self._block_each(_only(inputs)), _only(outputs)
+        if _are_small_and_alike(blocks):
+            call.reduce_scatter(torch.cat([block.reshape(-1) for block in blocks]), output, _op(opts))
+        else:
+            for rank, block in enumerate(blocks):
+                call.reduce(block, output, _op(opts), rank)
+        return [output]
+
+    @_collective
+    def _reduce_scatter_base(self, call: Collective, output: Tensor, blocks: Tensor,
+                             opts: Any = None) -> Tensors:
+        call.reduce_scatter(blocks, output, _op(opts))
+        return [output]
+
+    @_collective
+    def reduce_scatter_tensor_coalesced(self, call: Collective, outputs: Tensors, inputs: Tensors,
+                                        opts: Any = None) -> Tensors:
+        for output, blocks in zip(outputs, inputs):
+            call.reduce_scatter(blocks, output, _op(opts))
+        return outputs
+
+    @_collective
+    def gather(self, call: Collective, outputs: list[Tensors], inputs: Tensors,
+               opts: Any = None) -> Tensors:
+        blocks = self._block_each(_only(outputs)) if _root(opts) == self.rank() else []
+        call.exchange([(_root(opts), _only(inputs))], enumerate(blocks))
+        return blocks
+
+    @_collective
+    def scatter(self, call: Collective, outputs: Tensors, inputs: list[Tensors],
+                opts: Any = None) -> Tensors:
+        blocks = self._block_each(_only(inputs)) if _root(opts) == self.rank() else []
+        call.exchange(enumerate(blocks), [(_root(opts), _only(outputs))])
+        return [_only(outputs)]
+
+    @_collective
+    def alltoall(self, call: Collective, outputs: Tensors, inputs: Tensors,
+                 opts: Any = None) -> Tensors:
+        call.exchange(enumerate(self._block_each(inputs)), enumerate(self._block_each(outputs)))
+        return outputs
+
+    @_collective
+    def alltoall_base(self, call: Collective, output: Tensor, blocks: Tensor,
+                      output_rows: list[int], input_rows: list[int], opts: Any = None) -> Tensors:
+        call.exchange(enumerate(self._split(blocks, input_rows)),
+                      enumerate(self._split(output, output_rows)))
+        return [output]
+
+    # The latest releases' names.
+    all_gather_single = _allgather_base
+    all_gather_single_coalesced = allgather_into_tensor_coalesced
+    reduce_scatter_single = _reduce_scatter_base
+    reduce_scatter_single_coalesced = reduce_scatter_tensor_coalesced
+    all_to_all_single = alltoall_base
+
+    def send(self, *_arguments: Any) -> NoReturn:
+        raise NotImplementedError(
+            "the latecomer back end has only collectives. For send and recv, pass a group from "
+            'new_group(backend="gloo"), or use all_to_all with empty tensors for the other ranks')
+
+    recv = recv_anysource = send
+
+    def _block_each(self, blocks: Tensors) -> Tensors:
+        require(len(blocks) == self.size(), f"{len(blocks)} tensors for {self.size()} ranks")
+        return blocks
+
+    def _split(self, tensor: Tensor, rows: list[int]) -> Tensors:
+        if not rows:
+            require(len(tensor) % self.size() == 0,
+                    f"cannot cut {len(tensor)} rows into {self.size()} equal blocks")
+            rows = [len(tensor) // self.size()] * self.size()
+        return self._block_each(list(check(tensor).detach().split(list(rows))))
