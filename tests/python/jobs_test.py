@@ -1,7 +1,9 @@
 """Jobs whose ranks are Python programs."""
 
 import importlib.util
+import re
 import sys
+import tempfile
 import textwrap
 import unittest
 from pathlib import Path
@@ -106,9 +108,65 @@ class Failures(ProgramTest):
                     print(error.cause)""")
             self.assertEqual(finished.stdout.count(verdict), 2, finished)
 
+    def test_a_rank_that_exits_early_is_named(self):
+        for leaver in 0, 2:  # One shares its node, and one is alone on it.
+            finished = run_ranks(f"""
+                if comm.rank == {leaver}:
+                    sys.exit()
+                try:
+                    comm.reduce_scatter([0.5] * 3_000_000, "avg")
+                except latecomer.Error as error:
+                    print(error.exited_rank, error)""")
+            reports = re.findall(rf"{leaver} rank \d on .* failed: rank {leaver} on \S+ exited early",
+                                 finished.stdout)
+            self.assertEqual(len(reports), 2, finished)
+
     def test_a_job_that_cannot_start_says_why(self):
         finished = run_job(1, 1, *PYTHON, "-c", "import latecomer; latecomer.init(interface='none0')")
         self.assertRegex(finished.stderr, r"Error: .*none0")
+
+
+class CtrlC(ProgramTest):
+    """Rank 0 waits for a rank that comes only after the interruption, so a deaf wait never ends."""
+
+    def run_interrupted(self, before, wait, after, others):
+        script = f"""
+            import os, pathlib, signal, sys, threading, time, latecomer
+            signal.signal(signal.SIGINT, signal.default_int_handler)
+            mark = pathlib.Path("{tempfile.mkdtemp(dir=self.scratch)}/interrupted")
+            {before}
+            if os.environ["RANK"] == "0":
+                try:
+                    threading.Timer(0.3, os.kill, (os.getpid(), signal.SIGINT)).start()
+                    {wait}
+                except KeyboardInterrupt:
+                    mark.touch()
+                    {after}
+                sys.exit()
+            while not mark.exists():
+                time.sleep(0.01)
+            try:
+                {others}
+            except latecomer.Error as error:
+                print("error:", error)"""
+        return self.output_of(run_job(2, 2, *PYTHON, "-c", textwrap.dedent(script)))
+
+    def test_a_request_goes_on(self):
+        for wait in "request.wait()", "request.wait_local()", "comm.agree()":
+            output = self.run_interrupted(
+                "comm = latecomer.init(); request = comm.rank or comm.iallreduce(1)", wait,
+                "print('sum', request.wait())", "print('sum', comm.allreduce(2))")
+            self.assertEqual(output.count("sum 3"), 2, wait)
+
+    def test_making_or_freeing_a_communicator_aborts(self):
+        for wait in "comm.dup()", "comm.free()":
+            output = self.run_interrupted("comm = latecomer.init()", wait, "pass",
+                                          "time.sleep(0.2); comm.barrier()")
+            self.assertRegex(output, "error: .* rank 0", wait)
+
+    def test_init(self):
+        output = self.run_interrupted("", "latecomer.init()", "pass", "latecomer.init().barrier()")
+        self.assertRegex(output, "error: .*rank 0")
 
 
 if __name__ == "__main__":
