@@ -1,0 +1,122 @@
+"""Jobs of PyTorch programs, under `latecomer run` and under PyTorch's own launcher."""
+
+import importlib.util
+import json
+import re
+import sys
+import textwrap
+import unittest
+from pathlib import Path
+
+from programs import BIN, LATECOMER, ProgramTest, run, run_job
+
+HERE = Path(__file__).parent
+EXAMPLE = HERE.parents[1] / "examples/train_ddp.py"
+PYTHON = ("env", f"PYTHONPATH={BIN.parent / 'python'}", "OMP_NUM_THREADS=1", sys.executable, "-B")
+
+PRELUDE = """
+import datetime, os, signal, sys, threading, time
+import torch, torch.distributed as dist, latecomer.torch
+dist.init_process_group("latecomer")
+rank = dist.get_rank()
+model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(500, 500))
+def step():
+    model(torch.ones(500)).sum().backward()
+step(), step()
+"""
+
+
+def setUpModule():
+    if not importlib.util.find_spec("torch"):
+        raise unittest.SkipTest("needs PyTorch")
+
+
+def program(script):
+    return *PYTHON, "-c", PRELUDE + textwrap.dedent(script)
+
+
+class Collectives(ProgramTest):
+    def test_on_one_node_and_on_several(self):
+        for ranks, nodes in (3, 1), (4, 3):
+            finished = run_job(ranks, nodes, *PYTHON, HERE / "on_every_rank.py")
+            self.output_of(finished)
+            self.assertEqual(finished.stderr.count("OK"), ranks)
+
+
+class Training(ProgramTest):
+    def test_the_weights_depend_on_no_launcher_placement_delay_or_bucket(self):
+        # Without --redirects and --tee, version 1.13's launcher crashes on Python 3.11.
+        torchrun = (*PYTHON, "-m", "torch.distributed.run", "--redirects=1", "--tee=1",
+                    f"--log_dir={self.scratch}", "--rdzv_backend=c10d",
+                    "--rdzv_endpoint=localhost:0", "--monitor_interval=0.1", "--nproc_per_node=4")
+        weights = []
+        for finished in (run(*torchrun, EXAMPLE),
+                         run_job(4, 3, *PYTHON, EXAMPLE, "--late-ms", 20),
+                         run_job(4, 4, *PYTHON, EXAMPLE, "--late-ms", 5, "--bucket-mb", 0.01)):
+            weights += re.findall(r"weights (\w+)", self.output_of(finished))
+        self.assertEqual(weights, weights[:1] * 12)
+
+    def test_status_names_the_straggler(self):
+        output = self.output_of(run_job(3, 2, *program(f"""
+            import subprocess
+            for _ in range(10):
+                time.sleep(0.2 if rank == 1 else 0)
+                step()
+            if rank == 0:
+                subprocess.run(["{LATECOMER}", "status", str(os.getpid()), "--json"])
+            dist.barrier()""")))
+        world = json.loads(output)["jobs"][0]["communicators"][0]
+        straggler = next(late for late in world["late_ranks"] if late["rank"] == 1)
+        self.assertGreater(straggler["total_s"], 1)
+        self.assertEqual(world["late_ranks"][0], straggler)
+
+    def test_a_group_can_be_made_again_and_under_another_back_end(self):
+        output = self.output_of(run_job(2, 2, "env", "GLOO_SOCKET_IFNAME=lo", *program("""
+            for default in "latecomer", "gloo":
+                dist.destroy_process_group()
+                dist.init_process_group(default)
+                total = torch.tensor(1 + rank)
+                dist.all_reduce(total, group=dist.new_group(backend="latecomer"))
+                print("total", total.item())""")))
+        self.assertEqual(output.count("total 3"), 4)
+
+
+class Failures(ProgramTest):
+    def test_a_killed_worker_is_named_by_the_backward_pass_within_two_seconds(self):
+        for victim in 0, 2:  # One has the store and shares its node, and one is alone on its node.
+            finished = run_job(3, 2, *program(f"""
+                dist.barrier()
+                if rank == {victim}:
+                    time.sleep(0.2)
+                    print("killed at", time.monotonic(), flush=True)
+                    os.kill(os.getpid(), signal.SIGKILL)
+                try:
+                    step()
+                except RuntimeError as error:
+                    print("failed at", time.monotonic(), repr(error))"""))
+            killed_s = float(re.search(r"killed at (\S+)", finished.stdout)[1])
+            failed_s = re.findall(rf"failed at (\S+) .*lost rank {victim} on", finished.stdout)
+            self.assertEqual(len(failed_s), 2, finished)
+            self.assertLess(max(map(float, failed_s)) - killed_s, 2)
+            self.assertNotIn("SIGABRT", finished.stderr)
+
+    def test_ctrl_c_a_timeout_and_an_early_exit_each_end_a_wait(self):
+        output = self.output_of(run_job(2, 2, *program("""
+            idle, hasty = dist.new_group(), dist.new_group(timeout=datetime.timedelta(seconds=3))
+            if rank == 1:
+                dist.barrier()
+                sys.exit()
+            signal.signal(signal.SIGINT, signal.default_int_handler)
+            for group in idle, hasty, None:
+                try:
+                    if group is idle:
+                        threading.Timer(0.2, os.kill, (os.getpid(), signal.SIGINT)).start()
+                    dist.barrier(group)
+                    step()
+                except (KeyboardInterrupt, RuntimeError) as error:
+                    print(repr(error))""")))
+        self.assertRegex(output, r"KeyboardInterrupt.*\n.*in vain for rank 1.*\n.*rank 1 on \S+ exited early")
+
+
+if __name__ == "__main__":
+    unittest.main()

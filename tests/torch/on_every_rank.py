@@ -1,0 +1,222 @@
+"""Tests that all ranks of a PyTorch job run together. jobs_test.py starts them."""
+
+import copy
+import functools
+import itertools
+import threading
+import unittest
+from datetime import timedelta
+from unittest import mock
+
+import torch
+import torch.distributed as dist
+from torch import nn
+from torch.distributed import ReduceOp
+from torch.distributed.algorithms.ddp_comm_hooks import default_hooks, powerSGD_hook
+from torch.nn.parallel import DistributedDataParallel
+
+import latecomer.torch
+
+torch.set_num_threads(1)
+dist.init_process_group("latecomer")
+RANK, SIZE = dist.get_rank(), dist.get_world_size()
+RANKS, LAST = range(SIZE), SIZE - 1
+FLOATS = (torch.float64, torch.float32, torch.float16, torch.bfloat16)
+INTEGERS = (torch.int64, torch.int32, torch.int16, torch.int8, torch.uint8)
+LENGTHS = (0, 3, 100_000)  # The last is long enough for a call for each block of a list.
+
+
+def block(*key, length=50):
+    """Small whole numbers, which add up exactly in any type."""
+    random = torch.Generator().manual_seed(hash(key) % 2**32)
+    return torch.randint(-3, 4, (length,), generator=random).float()
+
+
+class Test(unittest.TestCase):
+    def assert_same(self, actual, expected):
+        torch.testing.assert_close(actual, expected, rtol=0, atol=0)
+
+
+class Reductions(Test):
+    def test_every_type_and_operation(self):
+        arithmetic = {ReduceOp.SUM: torch.add, ReduceOp.PRODUCT: torch.mul,
+                      ReduceOp.MIN: torch.minimum, ReduceOp.MAX: torch.maximum}
+        bitwise = {ReduceOp.BAND: torch.bitwise_and, ReduceOp.BOR: torch.bitwise_or,
+                   ReduceOp.BXOR: torch.bitwise_xor}
+        for dtype in *FLOATS, *INTEGERS, torch.bool:
+            inputs = [block(rank).to(dtype) if dtype in FLOATS else (block(rank).long() * 50).to(dtype)
+                      for rank in RANKS]
+            for op, function in {**arithmetic, **({} if dtype in FLOATS else bitwise)}.items():
+                own = inputs[RANK].clone()
+                dist.all_reduce(own, op)
+                self.assert_same(own, functools.reduce(function, inputs))
+
+    def test_sums_and_averages_are_rounded_once(self):
+        for dtype in FLOATS:
+            huge = torch.finfo(dtype).max
+            own = torch.tensor([(huge, 0.25, -huge)[RANK] if RANK < 3 else 0, huge], dtype=dtype)
+            total, average = own.clone(), own.clone()
+            dist.all_reduce(total)
+            dist.all_reduce(average, ReduceOp.AVG)
+            self.assert_same(total, torch.tensor([0.25, torch.inf], dtype=dtype))
+            self.assert_same(average, torch.tensor([0.25 / SIZE, huge], dtype=dtype))
+
+    def test_reduce_of_complex_numbers(self):
+        inputs = [torch.complex(block(rank, 0), block(rank, 1)) for rank in RANKS]
+        own = inputs[RANK].clone()
+        dist.reduce(own, LAST)
+        self.assert_same(own, sum(inputs) if RANK == LAST else inputs[RANK])
+
+    def test_reduce_scatter(self):
+        for length, (op, function) in itertools.product(LENGTHS, [(ReduceOp.SUM, torch.add),
+                                                                  (ReduceOp.PRODUCT, torch.mul)]):
+            blocks = [block(RANK, to, length=length) for to in RANKS]
+            expected = functools.reduce(function, [block(rank, RANK, length=length) for rank in RANKS])
+            outputs = torch.empty(2, length)
+            dist.reduce_scatter(outputs[0], blocks, op)
+            dist.reduce_scatter_tensor(outputs[1], torch.cat(blocks), op)
+            self.assert_same(outputs, expected.expand(2, -1))
+
+    def test_views_and_parameters(self):
+        matrix = nn.Parameter(torch.ones(4, 6))
+        dist.all_reduce(matrix[:, ::2])
+        dist.broadcast(matrix.t(), LAST)
+        self.assert_same(matrix.data, torch.tensor([SIZE, 1.0]).repeat(4, 3))
+
+    def test_the_library_is_given_the_tensor_itself(self):
+        own, native = torch.ones(1000, dtype=torch.bfloat16), latecomer._native.lib
+        with mock.patch.object(native, "lc_iallreduce", wraps=native.lc_iallreduce) as call:
+            dist.all_reduce(own)
+        self.assertEqual(call.call_args.args[1:3], (own.data_ptr(), own.data_ptr()))
+
+
+class Movement(Test):
+    def test_all_gather(self):
+        for lengths in *([length] * SIZE for length in LENGTHS), RANKS:
+            expected = [block(rank, length=length) for rank, length in enumerate(lengths)]
+            outputs = [torch.empty(length) for length in lengths]
+            dist.all_gather(outputs, expected[RANK].clone())
+            self.assert_same(outputs, expected)
+        whole = torch.empty(SIZE, 50)
+        dist.all_gather_into_tensor(whole, block(RANK))
+        self.assert_same(whole, torch.stack([block(rank) for rank in RANKS]))
+
+    def test_gather_and_scatter(self):
+        for length in LENGTHS:
+            own, expected = torch.empty(length), [block(rank, length=length) for rank in RANKS]
+            dist.scatter(own, expected if RANK == 1 else None, src=1)
+            self.assert_same(own, expected[RANK])
+            outputs = [torch.empty(length) for _ in RANKS] if RANK == LAST else None
+            dist.gather(own, outputs, dst=LAST)
+            self.assert_same(outputs, expected if RANK == LAST else None)
+
+    def test_all_to_all(self):
+        for length_of in lambda *_: 1_200_000, lambda source, to: (2 * source + to) % 4:
+            sent = [block(RANK, to, length=length_of(RANK, to)) for to in RANKS]
+            expected = [block(source, RANK, length=length_of(source, RANK)) for source in RANKS]
+            outputs = [torch.empty_like(each) for each in expected]
+            dist.all_to_all(outputs, sent)
+            self.assert_same(outputs, expected)
+            whole = torch.empty_like(torch.cat(expected))
+            rows = [[len(each) for each in side] for side in (expected, sent)]
+            dist.all_to_all_single(whole, torch.cat(sent), *(rows if len(set(rows[0])) > 1 else ()))
+            self.assert_same(whole, torch.cat(expected))
+
+    def test_objects(self):
+        expected, objects = [{"rank": "x" * 100 * rank} for rank in RANKS], [None] * SIZE
+        dist.all_gather_object(objects, expected[RANK])
+        self.assertEqual(objects, expected)
+        objects = [None] * SIZE if RANK == 0 else None
+        dist.gather_object(expected[RANK], objects)
+        self.assertEqual(objects, expected if RANK == 0 else None)
+        objects = [expected[RANK]]
+        dist.broadcast_object_list(objects, src=LAST)
+        self.assertEqual(objects, [expected[LAST]])
+        dist.scatter_object_list(objects, expected)
+        self.assertEqual(objects, [expected[RANK]])
+
+
+class Groups(Test):
+    def test_subgroups_work_side_by_side(self):
+        memberships = [0, LAST], list(RANKS[1:]), [1]
+        groups = [dist.new_group(ranks) for ranks in memberships]
+        groups.append(dist.new_group([0, 1], timeout=timedelta(minutes=5)))
+        for ranks, group in zip([*memberships, [0, 1]], groups):
+            if RANK in ranks:
+                total, first = torch.tensor(2.0**RANK), torch.tensor(RANK)
+                dist.all_reduce(total, group=group)
+                dist.broadcast(first, ranks[-1], group=group)
+                self.assertEqual((total, first), (sum(2**rank for rank in ranks), ranks[-1]))
+
+    def test_a_call_returns_at_once_and_completes_with_nobody_waiting(self):
+        side, own, ended = dist.new_group(), torch.ones(3_000_000), threading.Event()
+        if RANK == 0:
+            dist.barrier(side)
+        work = dist.all_reduce(own, async_op=True)
+        work.get_future().add_done_callback(lambda _: ended.set())
+        if RANK != 0:
+            self.assertFalse(work.is_completed())
+            self.assertRaises(TimeoutError, work.wait, timedelta(milliseconds=10))
+            dist.barrier(side)
+        self.assertTrue(ended.wait(60) and work.is_completed())
+        self.assertIs(work.get_future().value()[0], own)
+        self.assert_same(own, torch.full_like(own, SIZE))
+
+    def test_a_mistake_is_named_and_the_group_goes_on(self):
+        good = torch.ones(4)
+        for text, call in [
+            ("only CPU tensors, and this one is on meta", lambda: dist.all_reduce(good.to("meta"))),
+            ("only CPU tensors", lambda: dist.all_gather([good.to("meta")] * SIZE, good)),
+            ("sparse", lambda: dist.all_reduce(good.to_sparse())),
+            ("avg is not defined on int32", lambda: dist.all_reduce(good.int(), ReduceOp.AVG)),
+            ("blocks of 4", lambda: dist.all_gather_into_tensor(torch.ones(5), good)),
+            ("1 tensors for", lambda: dist.all_to_all([good], [good])),
+            ("send and recv", lambda: dist.send(good, 0)),
+        ]:
+            self.assertRaisesRegex(RuntimeError, text, call)
+            dist.barrier()
+
+    def test_a_rank_cannot_skip_a_collective_by_getting_it_wrong(self):
+        doomed = dist.new_group()
+        with self.assertRaisesRegex(latecomer.Error, "CPU" if RANK == 0 else "bad arguments"):
+            dist.all_reduce(torch.ones(1, device="meta" if RANK == 0 else "cpu"), group=doomed)
+
+
+class DataParallel(Test):
+    def network(self):
+        torch.manual_seed(RANK)  # DDP starts by sending rank 0's weights and buffers.
+        return nn.Sequential(nn.Linear(50, 300), nn.BatchNorm1d(300), nn.Linear(300, 300)).double()
+
+    def gradients(self, model, rank):
+        model.zero_grad()
+        model(block(rank, length=200).view(4, 50).double()).square().sum().backward()
+        return nn.utils.parameters_to_vector(each.grad for each in model.parameters())
+
+    def test_gradients_are_the_average(self):
+        for options in {}, {"find_unused_parameters": True}, {"gradient_as_bucket_view": True}:
+            model = DistributedDataParallel(self.network(), bucket_cap_mb=0.1, **options)
+            alone = copy.deepcopy(model.module)
+            expected = sum(self.gradients(alone, rank) for rank in RANKS) / SIZE
+            for _ in range(3):
+                torch.testing.assert_close(self.gradients(model, RANK), expected)
+
+    def test_hooks_that_wait_within_callbacks(self):
+        power = powerSGD_hook.PowerSGDState(None, start_powerSGD_iter=2)
+        for state, hook in (None, default_hooks.fp16_compress_hook), (power, powerSGD_hook.powerSGD_hook):
+            model = DistributedDataParallel(self.network())
+            model.register_comm_hook(state, hook)
+            for _ in range(3):
+                own = self.gradients(model, RANK)
+            first = own.clone()
+            dist.broadcast(first, 0)
+            self.assert_same(own, first)
+
+    def test_ranks_with_less_data_can_join(self):
+        model = DistributedDataParallel(self.network())
+        with model.join():
+            for _ in range(1 + RANK):
+                self.gradients(model, RANK)
+
+
+if __name__ == "__main__":
+    unittest.main(failfast=True)
