@@ -78,7 +78,7 @@ RejoinRendezvous::RejoinRendezvous(Rendezvous rendezvous, Settings settings, Wel
     : rendezvous_(std::move(rendezvous)),
       settings_(std::move(settings)),
       address_(address_of(rendezvous_)),
-      own_{.join = join_of(rendezvous_)} {
+      own_{.join = join_of(rendezvous_), .generation = 1, .lineups = {Lineup()}} {
   const uint64_t job =
       WireReader(net::compute_mac(first.tree_key, "job id", {})).get<uint64_t>() | 1;
   set_numbers(job, std::move(first));

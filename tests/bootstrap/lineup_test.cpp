@@ -85,6 +85,13 @@ TEST_F(Launchers, AReplacementOfAnotherSizeIsRefused) {
   EXPECT_EQ(select({founder(0, 3), founder(1, 3), larger}).refused.size(), 1);
 }
 
+TEST_F(Launchers, AJobWithoutRestartsTakesNoNewHost) {
+  Presence first = founder(1, 3);
+  Presence second = founder(2, 3);
+  first.replaceable = second.replaceable = 0;
+  EXPECT_EQ(select({newcomer(0, 3, 5), first, second}).step, Step::kWait);
+}
+
 TEST_F(Launchers, WhatIsLeftOfAnEarlierJobDoesNotKeepANewOneFromStarting) {
   const Selection selection =
       select({newcomer(0, 3, 1), newcomer(1, 3, 2), founder(2, 3), newcomer(2, 3, 3)});

@@ -81,6 +81,14 @@ class Failures(ProgramTest):
         self.assertEqual(output.count("no_quorum"), 2, output)
         self.assertEqual(output.count("sum 3 id " + output.split(" id ")[1].split()[0]), 3, output)
 
+    def test_a_program_that_exits_on_an_error_is_restarted_as_a_whole(self):
+        output = self.output_of(run_ranks("""
+            comm.barrier()
+            if comm.rank == 1 and os.environ["LATECOMER_RESTART_COUNT"] == "0":
+                os.kill(os.getpid(), 9)
+            print("sum", comm.allreduce(comm.rank))""", restarts=1))
+        self.assertEqual(output.count("sum 3"), 3)
+
     def test_a_rank_that_does_not_rejoin_is_named_and_the_rest_can_shrink(self):
         finished = run_ranks("""
             comm.barrier()
