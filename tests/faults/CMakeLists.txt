@@ -63,9 +63,9 @@ if(NOT LATECOMER_SANITIZE)
   drive_test(shared_results_in_hand --faults 8 --only frozen_quorum_with_shared_results_in_hand)
   drive_test(quitters --only quitter_without_a_verdict quitter quitters_of_several_communicators
              quitter_and_a_loss_in_the_shrink)
-  drive_test(full_size --parallel 7 --only rejoin_and_the_replaced_machine_returns rejoin_on_both_sides
+  drive_test(full_size --parallel 8 --only rejoin_and_the_replaced_machine_returns rejoin_on_both_sides
              rejoin_beside_a_shrink rejoin_struck_again rejoin_in_vain rejoin_after_kills
-             rejoin_without_restarts)
+             rejoin_without_restarts rejoin_refuses_a_stranger)
 
   # It judges no deadline, so it need not have the machine to itself.
   add_test(NAME faults.md_at_full_size

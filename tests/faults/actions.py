@@ -157,6 +157,7 @@ class Replace:
     node: int
     delay_s: float
     alive_after_s: float | None = None
+    restarts: int | None = None  # For the new launcher, if not as for the job.
     after_s: float = 0.0
 
     def play(self, job):
@@ -170,7 +171,8 @@ class Replace:
         if not alive:
             job.lab.heal(cut)
         replaced = time.monotonic()
-        job.launch_node(self.node, machine=len(job.sizes) if alive else None)
+        job.launch_node(self.node, machine=len(job.sizes) if alive else None,
+                        restarts=self.restarts)
         if alive:
             time.sleep(self.alive_after_s - self.delay_s)
             job.lab.heal(cut)

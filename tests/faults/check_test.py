@@ -4,21 +4,36 @@
 import json
 import os
 import tempfile
+import time
 import unittest
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from pathlib import Path
 from unittest import mock
 
 from actions import Kill, Pause, Trap
-from check import check
+from check import check, check_worlds
 from fault_log import parse_fault, read_faults
 from history import ERR_FAILED, ERR_NO_QUORUM, ERR_STARTUP, NEVER, OK, Call, History
+from job import HANG_S, wait_until
 from reference import Reference
 from scenarios import SCENARIOS, Plan, make_plan
-from situation import Situation, is_quorum
+from situation import Limits, Situation, is_quorum
 from trial import run_trial
+from worlds import World, Worlds
 
 BUILD = Path(os.environ.get("BUILD_FOLDER", "build")).resolve()
+
+
+@dataclass
+class KillAndKillAgain:
+    rank: int
+    after_s: float = 0.2
+
+    def play(self, job):
+        Kill([self.rank]).play(job)
+        wait_until(lambda: len(list(job.folder.glob("*.w.calls"))) == 2 * sum(job.sizes), HANG_S)
+        time.sleep(self.after_s)
+        Kill([self.rank]).play(job)
 
 
 class Doctoring(unittest.TestCase):
@@ -70,6 +85,54 @@ class CompletingLocally(Doctoring):
     def test_a_barrier_that_was_ready_without_a_rank(self):
         del self.member(1).calls[-16:]
         self.assert_breaks("ready_value")
+
+
+class AfterARejoin(Doctoring):
+    """Rank 3 is restarted once. After its second death, the others wait in vain and shrink."""
+
+    plan = Plan("rejoin", 1, [2, 2], False, ["--load", "small", "--compute-us", 2000, "--shrink",
+                                             "--rejoin", 30],
+                [KillAndKillAgain(3)], restarts=1, ends_with=3,
+                limits=Limits(startup_timeout_s=30, rejoins=True))
+
+    def setUp(self):
+        self.assertEqual(self.report.violations, [])
+        self.job = Worlds(self.folder)
+        self.first, self.second = self.job.worlds
+        self.faults = read_faults(self.folder / "faults.jsonl", self.job.node_of)
+        self.in_vain = next(process for process in self.job.everyone if process.init.failed)
+
+    def broken(self):
+        return {name for name, _ in check_worlds(self.job, self.faults, self.plan.limits).violations}
+
+    def test_a_result_from_the_inputs_of_the_earlier_world(self):
+        for process in self.second.processes.values():
+            process.seed = self.first.processes[0].seed
+        self.assert_breaks("value")
+
+    def test_an_earlier_world_that_goes_on(self):
+        self.first.successes()[-1].started = self.second.formed + 0.001
+        self.assert_breaks("one_world_at_a_time")
+
+    def test_two_processes_as_one_rank(self):
+        self.job.worlds[1] = World([*self.second.everyone, self.first.processes[3]], self.job.node_of)
+        self.assert_breaks("full_size")
+
+    def test_a_world_without_a_rank_that_was_waiting(self):
+        self.second.processes.pop(1).init.returned = self.second.ended
+        self.assert_breaks("full_size")
+
+    def test_the_first_kill_does_not_excuse_the_second_error(self):
+        del self.faults[1]
+        self.assertLessEqual({"no_false_alarm", "identity", "every_process_ends"}, self.broken())
+
+    def test_a_rank_that_came_is_called_missing(self):
+        self.in_vain.missing.append(self.in_vain.rank)
+        self.assertEqual(self.broken(), {"the_missing_are_named"})
+
+    def test_a_wait_that_ends_early_without_a_reason(self):
+        self.in_vain.init_text = ""
+        self.assert_breaks("waits_last_as_asked")
 
 
 class WithoutFaults(Doctoring):

@@ -54,19 +54,21 @@ class Job:
             self.launchers = [self.launch_node(node) for node in range(len(self.sizes))]
         else:
             self.launchers = [self._launch(0, ["-n", sum(self.sizes),
-                                               "--emulate-nodes", len(self.sizes)])]
+                                               "--emulate-nodes", len(self.sizes),
+                                               "--max-restarts", self._restarts])]
 
-    def launch_node(self, node, *client_arguments, secret=None, machine=None):
+    def launch_node(self, node, *client_arguments, secret=None, machine=None, restarts=None):
         """`machine` is that of the lab, by default the one with the node's number."""
         options = ["-n", self.sizes[node], "--node", node, "--nodes", len(self.sizes),
                    "--rendezvous", f"{self.lab.nodes[0].address}:{RENDEZVOUS_PORT}",
-                   "--ports", f"{PORTS[0]}-{PORTS[-1]}"]
+                   "--ports", f"{PORTS[0]}-{PORTS[-1]}",
+                   "--max-restarts", self._restarts if restarts is None else restarts]
         return self._launch(node if machine is None else machine, options, client_arguments, secret)
 
     def _launch(self, node, options, client_arguments=(), secret=None):
         # Jobs share the machine, so they are not bound; and a pause must not outlast the grace.
         argv = [self._launcher, "run", *options, "--bind", "none", "--label", "all", "--grace", 60,
-                "--max-restarts", self._restarts, "--", *self._client, *client_arguments]
+                "--", *self._client, *client_arguments]
         limits = self._limits
         return self._spawn(node, argv, os.environ | self._settings | {
             "LATECOMER_SECRET": secret or self.secret,

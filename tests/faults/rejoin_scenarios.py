@@ -105,3 +105,20 @@ class RejoinScenarios(Choices):
         """With nobody to restart, it needs no --max-restarts."""
         self._rejoining(restarts=0)
         self._add(Pause(self._rank_or_node(), 2.5))
+
+    def rejoin_in_a_large_job(self):
+        """Its launchers' tree has a second level, in which a parent is replaced."""
+        self._rejoining()
+        self._set_sizes([1] * self._random.randint(19, 36))
+        self._set_load("--load", "small", "--compute-us", 20_000, "--rejoin", PATIENT_S)
+        self.plan.ends_with = len(self._nodes)
+        self._add(Kill(self._one_rank()))
+        self._add(Replace(1, 0.5), self._random.uniform(0.6, 2.5))
+
+    def rejoin_refuses_a_stranger(self):
+        """A job without --max-restarts shrinks by other rules, so it must take no replacement."""
+        self._rejoining(wait_s=IMPATIENT_S, restarts=0)
+        self._even_sizes(self._random.choice([3, 4, 5]))
+        node = self._random.choice([0, 0, 1])
+        self._add(Replace(node, 0.2, restarts=1))
+        self.plan.ends_with -= self.plan.sizes[node]

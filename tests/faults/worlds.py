@@ -102,6 +102,11 @@ def one_world_at_a_time(job, faults, limits):
             yield f"world {number} went on beside world {number + 1}"
 
 
+def _was_refused(process):
+    """A launcher that knows that the wait is in vain ends it at once, before the others can come."""
+    return "cannot be whole again" in process.init_text
+
+
 def the_missing_are_named(job, faults, limits):
     """Exactly those that never came; but behind a cut or a pause, or without node 0, any may be."""
     for process in job.everyone:
@@ -114,6 +119,10 @@ def the_missing_are_named(job, faults, limits):
             continue  # It called lc_init.
         came = {other.rank for other in job.everyone
                 if other.init.started < wait.returned and other.init.returned > wait.started}
+        if _was_refused(process):
+            if set(process.missing) & came:
+                yield f"rank {process.rank} is refused for want of {process.missing}, who had come"
+            continue
         hindered = all(job.node_of[rank] != 0 for rank in came) or any(
             fault.kind != "kill" and fault.start < wait.returned and fault.end > wait.started
             for fault in faults)
@@ -126,7 +135,7 @@ def waits_last_as_asked(job, faults, limits):
     for process in job.everyone:
         waited_s = process.init.returned - process.init.started
         limit_s = process.limit_s or limits.startup_timeout_s
-        if process.init.failed and waited_s < limit_s and "whole again" not in process.init_text:
+        if process.init.failed and waited_s < limit_s and not _was_refused(process):
             yield f"rank {process.rank} gave up after {waited_s:.2f} s: {process.init_text}"
         undisturbed = not any(process.init.started < fault.start < process.init.returned
                               for fault in faults)
