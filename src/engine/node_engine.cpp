@@ -146,6 +146,14 @@ bool NodeEngine::poll_folds(Time now, Watch& watch) {
   return std::erase_if(watch.folding, report_if_finished) > 0;
 }
 
+Payload NodeEngine::sum_of_inputs(Seq seq, uint32_t piece) {
+  OpView& view = *node_.memory.find(seq);
+  uint32_t position = 0;
+  while (view.order().piece_at(position) != piece) ++position;
+  const auto folded = view.board().finished(position);
+  return folded && folded->direct ? node_.memory.partial(seq, position, *folded) : nullptr;
+}
+
 void NodeEngine::committed(Seq seq) {
   wakeup_pending_ = true;
   node_.memory.committed(seq);

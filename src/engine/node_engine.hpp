@@ -81,6 +81,7 @@ class NodeEngine final : protocol::NodeIo {
   protocol::Payload input(Seq seq, uint32_t index, uint32_t piece) override {
     return node_.memory.input(seq, index, piece);
   }
+  protocol::Payload sum_of_inputs(Seq seq, uint32_t piece) override;
   void store_result(Seq seq, uint32_t piece, const protocol::Payload& payload) override {
     node_.memory.store_result(seq, piece, payload);
   }

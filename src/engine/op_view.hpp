@@ -46,8 +46,10 @@ class OpView {
 
   // Looks for new entries, and returns how many there are in a row that agree with the first.
   virtual uint32_t survey() = 0;
-  // So many positions of that rank's input are in the node's memory.
+  // So many positions of that rank's input are in the node's memory, or in a direct fold.
   virtual uint32_t ready_pieces(uint32_t ticket) const = 0;
+  // The same, but for those that it keeps (staging_order.hpp).
+  virtual uint32_t passed_pieces(uint32_t ticket) const = 0;
   // Whether that rank's input is a copy. Otherwise it is the program's own buffer, which a rank
   // that has had an error may overwrite while a link is still reading it.
   virtual bool is_staged(uint32_t ticket) const = 0;
@@ -70,7 +72,9 @@ class OpView {
     return operation_.call.type == LC_FLOAT64 && operation_.plan.straggler != node_;
   }
   // For a fold, and for a task.
-  sum::Truncation truncation(const protocol::Ledger& ledger) const;
+  sum::Truncation truncation(const protocol::Ledger& ledger, const protocol::Fold& fold) const {
+    return fold.direct ? sum::Truncation::kNever : truncation(ledger);
+  }
   sum::Truncation truncation(const protocol::Ledger& ledger,
                              const protocol::ReduceTask& task) const {
     return task.kind == protocol::ReduceTask::Kind::kRefetch ? sum::Truncation::kNever
@@ -99,6 +103,8 @@ class OpView {
   void reconsider(const protocol::Fold& fold, Time now);
 
  private:
+  sum::Truncation truncation(const protocol::Ledger& ledger) const;
+
   const protocol::Layout& layout_;
   NodeId node_;
   Seq seq_;

@@ -30,9 +30,9 @@ Communicator::Communicator(std::shared_ptr<Process> process,
       most_bytes_in_flight_(
           shm::most_bytes_in_flight(memory_.local_ranks(), memory_.file().capacity_bytes())),
       exchange_(memory_, group_->info),
-      stager_(*process_, *group_, exchange_),
-      copier_(*group_, exchange_),
-      reducer_(memory_, group_->info, process_->paths()) {
+      reducer_(memory_, group_->info, process_->paths()),
+      stager_(*process_, *group_, exchange_, reducer_),
+      copier_(*group_, exchange_) {
   keep_memory_reserve();
   monitor_->begin(starting);
   if (group_->runs_engine()) process_->engine().attach(group_);

@@ -119,9 +119,9 @@ class Communicator {
 
   mutable std::mutex mutex_;
   shm::SmallExchange exchange_;
+  shm::LocalReducer reducer_;
   InputStager stager_;
   ResultCopier copier_;
-  shm::LocalReducer reducer_;
   History history_;
   uint64_t calls_ = 0;
   std::deque<Request*> queue_;  // Pending, in order.

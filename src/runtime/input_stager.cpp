@@ -5,6 +5,7 @@
 
 #include "base/cache.hpp"
 #include "base/error.hpp"
+#include "engine/staging_order.hpp"
 #include "shm/halo_table.hpp"
 #include "shm/op_state.hpp"
 
@@ -38,11 +39,12 @@ bool may_read_in_place(const shm::CommInfo& info, const protocol::Ledger& ledger
 
 }  // namespace
 
-InputStager::InputStager(Process& process, const Group& group, shm::SmallExchange& exchange)
+InputStager::InputStager(Process& process, const Group& group, shm::SmallExchange& exchange, shm::LocalReducer& reducer)
     : process_(process),
       group_(group),
       memory_(*group.memory),
       exchange_(exchange),
+      reducer_(reducer),
       local_index_(group.layout().local_index(group.info.rank)) {}
 
 bool InputStager::slot_free() {
@@ -96,6 +98,7 @@ Posted InputStager::post(Request& request, const Operation& operation, Time now)
   entry.entered = now;
   entry.stride = next_stride(call, now);
   entry.ready_pieces.store(staged ? 0 : operation.piece_count(), std::memory_order_relaxed);
+  entry.passed_pieces.store(staged ? 0 : operation.piece_count(), std::memory_order_relaxed);
   if (exchange_.in_use()) exchange_.post(seq, call, {}, now, entry.stride);
   entry.seq.store(seq);
   last_posted_ = seq;
@@ -104,7 +107,7 @@ Posted InputStager::post(Request& request, const Operation& operation, Time now)
   announce(operation.is_bulk());
   if (call.kind == Kind::kHalo && memory_.ledger().awaited_locally(seq))
     memory_.header().wait_queue.wake();
-  if (staged) stage_pieces(entry, source.data(), given);
+  if (staged) stage_pieces(ticket, source.data(), given);
   return {seq, operation, &request, ticket, in_heap && request.in == request.out};
 }
 
@@ -185,7 +188,9 @@ Address InputStager::stage_halo(Seq seq, const Request& request) {
 }
 
 // Piece by piece, so that the others can fold the first while this rank copies the rest.
-void InputStager::stage_pieces(shm::Entry& entry, const std::byte* source, ElementRange given) {
+void InputStager::stage_pieces(uint32_t ticket, const std::byte* source, ElementRange given) {
+  const Seq seq = last_posted_;
+  shm::Entry& entry = memory_.entry(seq, ticket);
   const Operation& operation = entry.operation;
   const size_t size = operation.element_bytes();
   std::byte* staging = memory_.at(entry.input, given.count * size).data();
@@ -193,11 +198,20 @@ void InputStager::stage_pieces(shm::Entry& entry, const std::byte* source, Eleme
                                    group_.info.algorithm);
   const bool far = memory_.local_ranks() >= kRanksBeyondOneCache && operation.piece_count() > 1;
   const Route route = far ? Route::kToMemory : Route::kThroughCache;
-  for (uint32_t position = 0; position < operation.piece_count(); ++position) {
+  engine::StagingOrder steps(group_.layout(), group_.info.rank, ticket, operation, seq >= direct_folds_resume_);
+  while (!steps.done()) {
+    shm::OpState* open = reducer_.op_state(seq);
+    const auto [position, fold] = steps.next(open);
     const ElementRange part = operation.piece(order.piece_at(position)) & given;
     const uint64_t offset = (part.first - given.first) * size;
-    if (part.count > 0) copy_lines(staging + offset, {source + offset, part.count * size}, route);
-    entry.ready_pieces.store(position + 1);
+    if (fold) {
+      const uint32_t bytes = reducer_.run(*open, *fold, {ticket, source});
+      direct_folds_resume_ = seq + engine::pause_after_direct_fold(part.count, bytes);
+    } else if (part.count > 0) {
+      copy_lines(staging + offset, {source + offset, part.count * size}, route);
+    }
+    entry.passed_pieces.store(steps.passed(), std::memory_order_release);
+    entry.ready_pieces.store(steps.ready());
     announce(operation.is_bulk());
   }
 }

@@ -6,6 +6,7 @@
 #include "runtime/group.hpp"
 #include "runtime/process.hpp"
 #include "runtime/request.hpp"
+#include "shm/local_reducer.hpp"
 #include "shm/small_exchange.hpp"
 
 namespace lc::runtime {
@@ -14,7 +15,7 @@ namespace lc::runtime {
 // tells the node.
 class InputStager {
  public:
-  InputStager(Process& process, const Group& group, shm::SmallExchange& exchange);
+  InputStager(Process& process, const Group& group, shm::SmallExchange& exchange, shm::LocalReducer& reducer);
 
   Seq last_posted() const { return last_posted_; }
   // Whether the next operation's slot is free. If not, the WaitQueue is woken when it may be.
@@ -31,15 +32,17 @@ class InputStager {
   void open(Seq seq, const protocol::Operation& operation);
   void await_earlier_openers(Seq seq);
   shm::Address stage_halo(Seq seq, const Request& request);
-  void stage_pieces(shm::Entry& entry, const std::byte* source, protocol::ElementRange given);
+  void stage_pieces(uint32_t ticket, const std::byte* source, protocol::ElementRange given);
   void announce(bool bulk);
 
   Process& process_;
   const Group& group_;
   shm::CommMemory& memory_;
   shm::SmallExchange& exchange_;
+  shm::LocalReducer& reducer_;
   uint32_t local_index_;
   Seq last_posted_ = 0;
+  Seq direct_folds_resume_ = 0;
   Time last_entered_ = monotonic_now();
   Seq completed_by_all_ = 0;                  // As last seen.
   std::bitset<protocol::kWindow> exchanged_;  // By slot.

@@ -69,6 +69,7 @@ struct alignas(2 * kCacheLineBytes) Entry {
   protocol::Operation operation;
   uint32_t local_index;
   std::atomic<uint32_t> ready_pieces;  // Of `input`, in the node's PieceOrder.
+  std::atomic<uint32_t> passed_pieces;  // See engine/op_view.hpp.
   Address input;  // The rank's part of the operation's elements, or its HaloTable.
   Time entered;
   Duration stride;  // See protocol/core/arrivals.hpp.

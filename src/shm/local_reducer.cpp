@@ -62,15 +62,16 @@ bool LocalReducer::fold_early(Seq last, Time now, Duration fold_delay) {
   return false;
 }
 
-void LocalReducer::run(OpState& op_state, Fold fold) {
-  const std::optional<uint32_t> bytes = op_state.run(fold, operands_);
-  if (!bytes) return;
+uint32_t LocalReducer::run(OpState& op_state, Fold fold, OpState::OwnInput own) {
+  const std::optional<uint32_t> bytes = op_state.run(fold, own, operands_);
+  if (!bytes) return 0;
   paths_.record({info_.id, op_state.seq(), fold.final ? "fold_final" : "fold_early",
                  op_state.order().piece_at(fold.position), -1, fold.inputs - fold.before.inputs,
                  *bytes});
   if (const std::optional<Fold> next = op_state.board().publish(fold, *bytes))
     return run(op_state, *next);
   if (op_state.concerns_engine(fold) && !info_.single_node()) memory_.engine_host().wake_engine();
+  return *bytes;
 }
 
 bool LocalReducer::commit(Seq last) {

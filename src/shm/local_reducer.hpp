@@ -22,6 +22,8 @@ class LocalReducer {
   bool run_task();
   bool fold_final(Seq last);
   bool fold_early(Seq last, Time now, Duration fold_delay);
+  // A fold that the caller has claimed. Returns the bytes written.
+  uint32_t run(OpState& op_state, protocol::Fold fold, OpState::OwnInput own = {});
   // For a communicator on a single node.
   bool commit(Seq last);
 
@@ -30,8 +32,6 @@ class LocalReducer {
   const protocol::Complaint* complaint(Seq last);
 
  private:
-  void run(OpState& op_state, protocol::Fold fold);
-
   CommMemory& memory_;
   const CommInfo& info_;
   PathLog& paths_;

@@ -76,7 +76,7 @@ const std::optional<Complaint>& OpState::complaint() {
   return complaint_;
 }
 
-std::optional<uint32_t> OpState::run(const Fold& fold, std::vector<sum::Operand>& operands) {
+std::optional<uint32_t> OpState::run(const Fold& fold, OwnInput own, std::vector<sum::Operand>& operands) {
   if (operation().call.kind == Kind::kHalo) {
     complaint_ = match_local_halo(memory_, info_, seq());
     return complaint_ ? std::nullopt : std::optional(0U);
@@ -96,12 +96,12 @@ std::optional<uint32_t> OpState::run(const Fold& fold, std::vector<sum::Operand>
     std::memcpy(out.data(), last.data(), last.size());
     return last.size();
   }
-  const auto bytes = operation().call.gathers() ? gather(piece, out) : reduce(fold, out, operands);
+  const auto bytes = operation().call.gathers() ? gather(piece, out) : reduce(fold, own, out, operands);
   if (bytes && is_result) memory_.slot(seq()).stored[piece].store(true, std::memory_order_release);
   return bytes;
 }
 
-std::optional<uint32_t> OpState::reduce(const Fold& fold, std::span<std::byte> out,
+std::optional<uint32_t> OpState::reduce(const Fold& fold, OwnInput own, std::span<std::byte> out,
                                         std::vector<sum::Operand>& operands) {
   const uint32_t piece = order().piece_at(fold.position);
   operands.clear();
@@ -112,12 +112,13 @@ std::optional<uint32_t> OpState::reduce(const Fold& fold, std::span<std::byte> o
   const uint64_t offset = offset_of(piece);
   const uint64_t raw_bytes = piece_bytes(piece);
   for (uint32_t ticket = fold.before.inputs; ticket < fold.inputs; ++ticket) {
-    operands.push_back(
-        {sum::Form::kRaw, memory_.at(memory_.entry(seq(), ticket).input + offset, raw_bytes)});
+    const bool in_place = fold.direct && ticket == own.ticket;
+    operands.push_back({sum::Form::kRaw, in_place ? ByteView(own.elements + offset, raw_bytes)
+        : memory_.at(memory_.entry(seq(), ticket).input + offset, raw_bytes)});
   }
   const sum::Form form = fold.final && info_.single_node() ? sum::Form::kRaw : sum::Form::kPartial;
   sum::Reduction reduction = info_.reduction(operation().call);
-  reduction.truncation = truncation(memory_.ledger());
+  reduction.truncation = truncation(memory_.ledger(), fold);
   const auto bytes = sum::combine(reduction, operation().piece(piece).count, operands, form, out);
   if (!bytes) complaint_ = {LC_CAUSE_ABORTED, {info_.rank}, "an input changed while in use"};
   return bytes;

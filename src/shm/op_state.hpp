@@ -18,14 +18,22 @@ class OpState final : public engine::OpView {
   uint32_t ready_pieces(uint32_t ticket) const override {
     return memory_.entry(seq(), ticket).ready_pieces.load();
   }
+  uint32_t passed_pieces(uint32_t ticket) const override {
+    return memory_.entry(seq(), ticket).passed_pieces.load();
+  }
   bool is_staged(uint32_t ticket) const override {
     return memory_.entry(seq(), ticket).input.area == Address::kBlocks;
   }
   // Why this operation can never complete, if this thread has found out.
   const std::optional<protocol::Complaint>& complaint();
 
+  // What a direct fold reads in place of one ticket's input.
+  struct OwnInput {
+    uint32_t ticket;
+    const std::byte* elements;  // From the operation's first.
+  };
   // Returns the bytes written, or nothing if there is now a complaint. `operands` is working space.
-  std::optional<uint32_t> run(const protocol::Fold& fold, std::vector<sum::Operand>& operands);
+  std::optional<uint32_t> run(const protocol::Fold& fold, OwnInput own, std::vector<sum::Operand>& operands);
 
   uint64_t piece_bytes(uint32_t piece) const {
     return operation().piece(piece).count * element_bytes_;
@@ -38,7 +46,7 @@ class OpState final : public engine::OpView {
   uint64_t offset_of(uint32_t piece) const {
     return (operation().piece(piece).first - operation().first) * element_bytes_;
   }
-  std::optional<uint32_t> reduce(const protocol::Fold& fold, std::span<std::byte> out,
+  std::optional<uint32_t> reduce(const protocol::Fold& fold, OwnInput own, std::span<std::byte> out,
                                  std::vector<sum::Operand>& operands);
   uint32_t gather(uint32_t piece, std::span<std::byte> out);
 

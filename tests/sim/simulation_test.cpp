@@ -184,7 +184,8 @@ TEST(Simulation, PrivateBuffersCostACopyInAndOneOut) {
   scenario.workload.halo_bytes = 0;
   EXPECT_EQ(figure(scenario, "node_copy_us"), 0);
   scenario.play.buffers = workload::Buffers::kPrivate;
-  EXPECT_NEAR(figure(scenario, "node_copy_us") / (8 * 2 * kMiB / 14e3), 1, 0.01);
+  // Direct folds save one of the node's sixteen at most.
+  EXPECT_NEAR(figure(scenario, "node_copy_us") / (kMiB / 14e3), 15.35, 0.35);
 }
 
 TEST(Simulation, ABlockingScalarHidesTheSkewFromTheVector) {

@@ -36,9 +36,9 @@ uint32_t SimMemory::enter(Seq seq, Rank rank, Duration stride) {
   return op_state(seq).enter(rank, stride);
 }
 
-void SimMemory::set_ready(Seq seq, uint32_t ticket, uint32_t pieces) {
+void SimMemory::set_ready(Seq seq, uint32_t ticket, uint32_t ready, uint32_t passed) {
   SimOp& open = op_state(seq);
-  open.set_ready(ticket, pieces);
+  open.set_ready(ticket, ready, passed);
   may_have_finals_ = true;
   early_due_ = {};
   node_.wake_engine();
@@ -121,7 +121,7 @@ Work SimMemory::prepare(SimOp& op_state, const Fold& fold) {
   combine(work, {&before, before.ranks > 0 ? 1U : 0U},
           std::span(op_state.entered).subspan(before.ranks, fold.inputs - before.ranks),
           fold.final && !node_.engine ? Form::kRaw : Form::kPartial,
-          op_state.truncation(node_.ledger));
+          op_state.truncation(node_.ledger, fold));
   return work;
 }
 
@@ -193,9 +193,10 @@ Payload SimMemory::input(Seq seq, uint32_t ticket, uint32_t piece) {
   return world_.values.input(op_state(seq).piece(piece), op_state(seq).entered[ticket]);
 }
 
-// Once the engine has a piece's sum, no fold reads it again.
-Payload SimMemory::partial(Seq seq, uint32_t position, FoldedPiece /*folded*/) {
-  return std::move(op_state(seq).partials[position]);
+// Once the engine has a piece's sum, no fold reads it again, but a direct one's may be refetched.
+Payload SimMemory::partial(Seq seq, uint32_t position, FoldedPiece folded) {
+  Payload& sum = op_state(seq).partials[position];
+  return folded.direct ? sum : std::move(sum);
 }
 
 Bytes SimMemory::small_partial(Seq seq, FoldedPiece /*folded*/) {

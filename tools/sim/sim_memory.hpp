@@ -40,7 +40,7 @@ class SimMemory final : public engine::NodeMemory {
 
   // These three are a rank's part in an operation. The first returns its ticket.
   uint32_t enter(Seq seq, Rank rank, Duration stride);
-  void set_ready(Seq seq, uint32_t ticket, uint32_t pieces);
+  void set_ready(Seq seq, uint32_t ticket, uint32_t ready, uint32_t passed);
   void finish(Seq seq, Rank rank);
 
   engine::TaskQueue& tasks() { return tasks_; }
@@ -56,6 +56,7 @@ class SimMemory final : public engine::NodeMemory {
   std::optional<Work> claim_task();
   std::optional<Work> claim_final();
   std::optional<Work> claim_early();
+  Work prepare(SimOp& op_state, const protocol::Fold& fold);
   // When an early fold may turn up without anything else happening.
   Time early_due() const { return early_due_; }
   // The caller must also do the work that this may return.
@@ -82,7 +83,6 @@ class SimMemory final : public engine::NodeMemory {
   std::span<const std::unique_ptr<SimOp>> uncommitted() const {
     return std::span(op_states_).subspan(committed_ - completed_);
   }
-  Work prepare(SimOp& op_state, const protocol::Fold& fold);
   void combine(Work& work, std::span<const protocol::Addend> addends, std::span<const Rank> ranks,
                sum::Form form, sum::Truncation truncation);
   void finish_alone(SimOp& op_state, uint32_t position);

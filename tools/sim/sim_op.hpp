@@ -20,12 +20,16 @@ class SimOp final : FoldCells, public engine::OpView {
 
   uint32_t survey() override { return entered.size(); }
   uint32_t ready_pieces(uint32_t ticket) const override { return entries_[ticket].ready_pieces; }
+  uint32_t passed_pieces(uint32_t ticket) const override { return entries_[ticket].passed_pieces; }
   bool is_staged(uint32_t /*ticket*/) const override { return copies_in; }
 
   PieceId piece(uint32_t index) const { return {step, role, operation(), index}; }
 
   uint32_t enter(Rank rank, Duration stride);
-  void set_ready(uint32_t ticket, uint32_t pieces) { entries_[ticket].ready_pieces = pieces; }
+  void set_ready(uint32_t ticket, uint32_t ready, uint32_t passed) {
+ entries_[ticket].ready_pieces = ready;
+ entries_[ticket].passed_pieces = passed;
+ }
   protocol::Arrivals arrivals() const {
     return engine::arrivals_of(std::span(entries_), entered.back());
   }
@@ -54,6 +58,7 @@ class SimOp final : FoldCells, public engine::OpView {
     Time entered;
     Duration stride;
     uint32_t ready_pieces = 0;
+    uint32_t passed_pieces = 0;
   };
 
   void note_result(uint32_t index, ByteView values, Exactness exactness);

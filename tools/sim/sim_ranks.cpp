@@ -137,9 +137,8 @@ bool SimRanks::may_post(const Member& member) const {
 }
 
 void SimRanks::start_own(Member& member) {
-  if (member.to_copy_in > 0) {
-    const SimOp& op_state = node_.memory.op_state(member.posted);
-    start(member, Activity::kCopyIn, Stage::kCopy, copy_of(op_state, 1), 0);
+  if (!member.staging.done()) {
+    start_staging(member);
   } else if (member.finished < std::min(member.posted, node_.memory.committed())) {
     if (member.finished == member.delivered) return start_delivery(member, Activity::kReturn);
     start(member, Activity::kReturn, Stage::kCopy, {}, 1);
@@ -251,16 +250,24 @@ void SimRanks::record(const Member& member) {
   };
   if (member.activity == Activity::kWork) node_.memory.record(*member.work, member.rank);
   if (member.activity == Activity::kPost) note(member.posted + 1, "post", 0);
-  if (member.activity == Activity::kCopyIn) note(member.posted, "copy_in", next_to_copy_in(member));
+  if (member.activity == Activity::kCopyIn) note(member.posted, "copy_in", member.copying_in);
   if (member.activity == Activity::kCopyOut)
     note(member.delivered + 1, "copy_out", member.copied_out);
   if (member.activity == Activity::kDeliver) note(member.delivered + 1, "ready", 0);
   if (member.activity == Activity::kReturn) note(member.finished + 1, "return", 0);
 }
 
-uint32_t SimRanks::next_to_copy_in(const Member& member) const {
-  const SimOp& op_state = node_.memory.op_state(member.posted);
-  return op_state.order().piece_at(op_state.piece_count() - member.to_copy_in);
+void SimRanks::start_staging(Member& member) {
+  SimOp& op_state = node_.memory.op_state(member.posted);
+  const auto [position, fold] = member.staging.next(&op_state);
+  member.copying_in = op_state.order().piece_at(position);
+  if (!fold) return start(member, Activity::kCopyIn, Stage::kCopy, copy_of(op_state, 1), 0);
+  start_work(member, node_.memory.prepare(op_state, *fold));
+  member.direct_folds_resume = member.posted + engine::pause_after_direct_fold(op_state.operation().piece(member.copying_in).count, member.work->output->bytes);
+}
+
+void SimRanks::publish_staging(const Member& member) {
+  node_.memory.set_ready(member.posted, member.ticket, member.staging.ready(), member.staging.passed());
 }
 
 void SimRanks::on_done(uint32_t index) {
@@ -290,9 +297,10 @@ void SimRanks::end_activity(Member& member, Activity activity) {
   } else if (activity == Activity::kPost) {
     post(member);
   } else if (activity == Activity::kCopyIn) {
-    const uint32_t ready = memory.op_state(member.posted).piece_count() - --member.to_copy_in;
-    memory.set_ready(member.posted, member.ticket, ready);
+    publish_staging(member);
   } else if (activity == Activity::kWork) {
+    if (const auto* fold = std::get_if<protocol::Fold>(&member.work->what); fold && fold->direct)
+      publish_staging(member);
     if (auto next = memory.publish(std::move(*member.work))) start_work(member, std::move(*next));
   } else if (activity == Activity::kCopyOut) {
     ++member.copied_out;
@@ -311,8 +319,10 @@ void SimRanks::post(Member& member) {
   member.ticket = node_.memory.enter(++member.posted, member.rank, stride);
   const SimOp& op_state = node_.memory.op_state(member.posted);
   if (completes_locally()) node_.ledger.await_locally(member.posted);
-  member.to_copy_in = op_state.copies_in ? op_state.piece_count() : 0;
-  node_.memory.set_ready(member.posted, member.ticket, op_state.piece_count() - member.to_copy_in);
+  const uint32_t ready = op_state.copies_in ? 0 : op_state.piece_count();
+  node_.memory.set_ready(member.posted, member.ticket, ready, ready);
+  if (!op_state.copies_in) return;
+  member.staging = {world_.layout, member.rank, member.ticket, op_state.operation(), member.posted >= member.direct_folds_resume};
 }
 
 void SimRanks::deliver(Member& member) {

@@ -8,6 +8,7 @@
 // finishes its operations afterwards.
 
 #include "engine/rules.hpp"
+#include "engine/staging_order.hpp"
 #include "sim/sim_memory.hpp"
 
 namespace lc::sim {
@@ -78,8 +79,10 @@ class SimRanks {
     Seq posted = 0;
     Seq delivered = 0;
     Seq finished = 0;
-    uint32_t ticket = 0;      // In the last operation posted...
-    uint32_t to_copy_in = 0;  // ...of which so many pieces are not in shared memory yet.
+    uint32_t ticket = 0;           // In the last operation posted...
+    engine::StagingOrder staging;  // ...whose input may not be in shared memory yet.
+    uint32_t copying_in = 0;       // A piece.
+    Seq direct_folds_resume = 0;
     uint32_t copied_out = 0;  // Pieces of the first operation not delivered.
     std::optional<Work> work;
   };
@@ -112,7 +115,8 @@ class SimRanks {
   void leave_core(Member& member);
   void stop(Member& member);
   void record(const Member& member);
-  uint32_t next_to_copy_in(const Member& member) const;
+  void start_staging(Member& member);
+  void publish_staging(const Member& member);
   void on_done(uint32_t index);
   void end_activity(Member& member, Activity activity);
   void post(Member& member);

@@ -52,7 +52,7 @@ void SimRanks::stop_waiting(Member& member) {
 
 // A call posts what it can before it returns or waits. To confirm what is committed is no wait.
 void SimRanks::wait_unless_calling(Member& member) {
-  if (member.to_copy_in > 0) return;
+  if (!member.staging.done()) return;
   const bool confirms = member.finished < member.delivered && member.delivered == member.posted;
   if (confirms && member.posted <= node_.memory.committed()) return;
   if (!may_post(member)) return set_waiting(member, true);

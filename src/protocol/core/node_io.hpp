@@ -77,6 +77,8 @@ class NodeIo {
   virtual void send(NodeId to, Urgency urgency, Message message) = 0;
   // One local rank's own input, once all have arrived. `index` is below their number.
   virtual Payload input(Seq seq, uint32_t index, uint32_t piece) = 0;
+  // If one of those is not to be had for this piece: the partial of them all, not truncated.
+  virtual Payload sum_of_inputs(Seq /*seq*/, uint32_t /*piece*/) { return nullptr; }
   // Puts a finished piece, not packed, into the operation's result, unless it is there already. A
   // rank may then take it, and if this is an allreduce, overwrite its own input for it.
   virtual void store_result(Seq seq, uint32_t piece, const Payload& payload) = 0;

@@ -10,17 +10,18 @@ constexpr uint64_t kEarlyRunning = 2;
 constexpr uint64_t kFinalDue = 4;
 constexpr uint64_t kFinished = 8;
 constexpr uint64_t kAhead = 16;
-constexpr int kInputsShift = 5;
+constexpr uint64_t kDirect = 32;
+constexpr int kInputsShift = 6;
 constexpr int kBytesShift = 32;
 
 FoldedPiece unpack(uint64_t cell) {
   return {static_cast<uint32_t>(cell) >> kInputsShift, static_cast<uint32_t>(cell & kSide),
-          static_cast<uint32_t>(cell >> kBytesShift), (cell & kAhead) != 0};
+          static_cast<uint32_t>(cell >> kBytesShift), (cell & kAhead) != 0, (cell & kDirect) != 0};
 }
 
 uint64_t pack(FoldedPiece piece) {
   return uint64_t{piece.bytes} << kBytesShift | piece.inputs << kInputsShift | piece.side |
-         (piece.ahead ? kAhead : 0);
+         (piece.ahead ? kAhead : 0) | (piece.direct ? kDirect : 0);
 }
 
 // An early fold must at least halve what is left for the final one, which bounds the passes over a
@@ -35,10 +36,11 @@ void FoldBoard::reset() {
   for (Cell& cell : cells_) cell.store(0, std::memory_order_relaxed);
   counters_->claimed.store(0, std::memory_order_relaxed);
   counters_->finished.store(0, std::memory_order_relaxed);
+  counters_->direct_end.store(0, std::memory_order_relaxed);
 }
 
 std::optional<Fold> FoldBoard::claim_final(uint32_t ready_pieces, bool skip_ahead) {
-  const uint64_t not_ours = kEarlyRunning | (skip_ahead ? kAhead : 0);
+  const uint64_t not_ours = kEarlyRunning | kDirect | (skip_ahead ? kAhead : 0);
   uint32_t position = counters_->claimed.load();
   while (position < ready_pieces) {
     if (!counters_->claimed.compare_exchange_weak(position, position + 1)) continue;
@@ -63,8 +65,17 @@ std::optional<Fold> FoldBoard::claim_early(uint32_t ready_inputs, uint32_t& scan
   return std::nullopt;
 }
 
+std::optional<Fold> FoldBoard::claim_direct(uint32_t position) {
+  uint64_t untouched = 0;
+  if (!cells_[position].compare_exchange_strong(untouched, kFinalDue | kDirect)) return std::nullopt;
+  uint32_t end = counters_->direct_end.load();
+  while (end <= position && !counters_->direct_end.compare_exchange_weak(end, position + 1)) {
+  }
+  return Fold{position, {}, local_ranks_, true, true};
+}
+
 std::optional<Fold> FoldBoard::publish(const Fold& fold, uint32_t bytes) {
-  const FoldedPiece after{fold.inputs, fold.output_side(), bytes, fold.before.ahead};
+  const FoldedPiece after{fold.inputs, fold.output_side(), bytes, fold.before.ahead, fold.direct};
   Cell& cell = cells_[fold.position];
   if (fold.final) {
     cell.store(pack(after) | kFinalDue | kFinished);

@@ -17,6 +17,7 @@
 // final fold is then only a copy of that input, packed if that pays, which follows raw: a partial
 // would be wider. An input that is a copy already needs no other, and is sent from where it lies.
 
+#include <algorithm>
 #include <atomic>
 #include <optional>
 #include <span>
@@ -30,6 +31,7 @@ struct FoldedPiece {
   uint32_t side = 0;
   uint32_t bytes = 0;
   bool ahead = false;  // All inputs but the last have been sent ahead.
+  bool direct = false;  // As in the fold that made it.
 };
 
 struct Fold {
@@ -37,6 +39,7 @@ struct Fold {
   FoldedPiece before;
   uint32_t inputs;  // To be held afterwards.
   bool final;
+  bool direct = false;  // By a rank whose input is not in the node's memory for this piece.
 
   uint32_t output_side() const { return 1 - before.side; }
 };
@@ -47,6 +50,7 @@ class FoldBoard {
   struct Counters {
     std::atomic<uint32_t> claimed;  // Final folds.
     std::atomic<uint32_t> finished;
+    std::atomic<uint32_t> direct_end;  // Just past the furthest direct fold.
   };
   using Cell = std::atomic<uint64_t>;
 
@@ -63,6 +67,9 @@ class FoldBoard {
   // The first `ready_inputs` are there whole. `scan` is the caller's place among the pieces: it
   // starts at zero, and again whenever `ready_inputs` grows.
   std::optional<Fold> claim_early(uint32_t ready_inputs, uint32_t& scan);
+  // The final fold, for a rank that has not called this piece of its input ready, when all others
+  // have it there. Nothing if an early fold has come first.
+  std::optional<Fold> claim_direct(uint32_t position);
   // Ends a fold that wrote `bytes`. The caller must also make the fold that this may return.
   std::optional<Fold> publish(const Fold& fold, uint32_t bytes);
 
@@ -70,8 +77,10 @@ class FoldBoard {
   // it.
   std::optional<FoldedPiece> take_ahead(uint32_t position);
 
-  // Final folds up to here have been started, or passed over.
-  uint32_t claimed() const { return counters_->claimed.load(); }
+  // No final fold from here on has been started.
+  uint32_t claimed() const {
+    return std::max(counters_->claimed.load(), counters_->direct_end.load());
+  }
   std::optional<FoldedPiece> finished(uint32_t position) const;
   bool all_finished() const { return counters_->finished.load() == cells_.size(); }
 

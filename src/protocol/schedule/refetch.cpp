@@ -49,7 +49,9 @@ void Refetcher::handle_request(NodeId asker, uint32_t piece, const ReduceTask& i
     request.awaited.push_back(branch.node);
     context_.tell(branch.node, Refetch{piece});
   }
-  for (uint32_t index = 0; index < own_ranks; ++index) {
+  const Payload own_sum = context_.io().sum_of_inputs(context_.seq(), piece);
+  if (own_sum) sums_.add(piece, request.goal, {own_sum, sum::Form::kPartial, own_ranks});
+  for (uint32_t index = 0; !own_sum && index < own_ranks; ++index) {
     sums_.add(piece, request.goal,
               {context_.io().input(context_.seq(), index, piece), sum::Form::kRaw, 1});
   }

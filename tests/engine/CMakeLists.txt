@@ -1,0 +1,1 @@
+lc_test(engine SOURCES staging_order_test.cpp LINKS lc_engine)
