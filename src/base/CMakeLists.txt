@@ -2,3 +2,19 @@
 lc_component(base SOURCES check.cpp environment.cpp error.cpp fd.cpp limits.cpp
              out_of_memory.cpp settings.cpp thread.cpp
              LINKS fmt::fmt-header-only Threads::Threads)
+
+lc_component(checksum SOURCES checksum.cpp LINKS lc_base)
+# Only xxHash's header is used.
+pkg_check_modules(XXHASH REQUIRED libxxhash>=0.8)
+function(add_xxh3 instruction_set)
+  add_library(lc_xxh3_${instruction_set} OBJECT xxh3.cpp)
+  target_include_directories(lc_xxh3_${instruction_set} SYSTEM PRIVATE ${XXHASH_INCLUDE_DIRS})
+  target_compile_definitions(lc_xxh3_${instruction_set} PRIVATE LC_XXH3_NAME=xxh3_${instruction_set})
+  target_compile_options(lc_xxh3_${instruction_set} PRIVATE ${ARGN})
+  target_sources(lc_checksum PRIVATE $<TARGET_OBJECTS:lc_xxh3_${instruction_set}>)
+endfunction()
+add_xxh3(baseline)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  add_xxh3(avx2 -mavx2)
+  add_xxh3(avx512f -mavx512f)
+endif()

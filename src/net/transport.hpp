@@ -8,7 +8,7 @@
 #include <optional>
 
 #include "base/settings.hpp"
-#include "net/checksum.hpp"
+#include "base/checksum.hpp"
 #include "net/endpoint.hpp"
 
 namespace lc::net {

@@ -15,8 +15,17 @@ using protocol::Payload;
 using shm::HaloTable;
 using shm::TaskBoard;
 
+namespace {
+
 // Long enough that faulting the pages in again is never a noticeable share of the time.
 constexpr Duration kTrimEvery = std::chrono::seconds(10);
+
+Payload with_checksum(std::shared_ptr<SharedBlock> block, Checksum checksum) {
+  if (checksum != kNoChecksum) block->checksum = checksum;
+  return block;
+}
+
+}  // namespace
 
 CommDriver::CommDriver(std::shared_ptr<const Group> group, Services services,
                        protocol::Participant::Options options)
@@ -29,6 +38,7 @@ CommDriver::CommDriver(std::shared_ptr<const Group> group, Services services,
                static_cast<uint32_t>(services.core_budget.node_cores), memory_.ledger(),
                memory_.header().tasks, services.pacer, *this, *this, *this},
               options) {
+  memory_.header().wants_checksums = services.over_tcp;
   for (NodeId node = 0; node < group_->layout().node_count(); ++node) {
     node_of_engine_.emplace(group_->engine_of(node), node);
   }
@@ -75,7 +85,8 @@ void CommDriver::handle_message(Time now, JobRank from, Message message) {
 bool CommDriver::poll(Time now) {
   const bool news = engine_.poll(now);
   if (const auto* complaint = reducer_.complaint(engine_.entered())) engine_.complain(*complaint);
-  if (services_.may_give_back_pages && next_trim_ <= now) {
+  // A card that has registered a page would go on using it after it had been given back.
+  if (services_.over_tcp && next_trim_ <= now) {
     arena_->trim();
     next_trim_ = now + kTrimEvery;
   }
@@ -120,11 +131,15 @@ protocol::Arrivals CommDriver::arrivals(Seq seq) {
 
 Payload CommDriver::input(Seq seq, uint32_t ticket, uint32_t piece) {
   const shm::OpState& op_state = *reducer_.op_state(seq);
-  return arena_->view(op_state.input(ticket, piece), op_state.piece_bytes(piece));
+  const bool staged_last = ticket + 1 == memory_.local_ranks() && op_state.is_staged(ticket);
+  return with_checksum(arena_->view(op_state.input(ticket, piece), op_state.piece_bytes(piece)),
+     staged_last ? memory_.slot(seq).input_checksums[piece] : kNoChecksum);
 }
 
 Payload CommDriver::partial(Seq seq, uint32_t position, FoldedPiece folded) {
-  return arena_->view(reducer_.op_state(seq)->partial(position, folded.side), folded.bytes);
+  const bool final = folded.inputs == memory_.local_ranks();
+  return with_checksum(arena_->view(reducer_.op_state(seq)->partial(position, folded.side), folded.bytes),
+     final ? memory_.slot(seq).fold_checksums[position] : kNoChecksum);
 }
 
 Bytes CommDriver::small_partial(Seq seq, FoldedPiece folded) {
@@ -188,7 +203,7 @@ CommDriver::TaskOutput CommDriver::take_output(uint32_t place, const protocol::R
   const auto written = [](std::shared_ptr<SharedBlock> block, const TaskBoard::Buffer& buffer) {
     if (!block || buffer.bytes == TaskBoard::kFailed) return Payload();
     block->bytes = buffer.bytes;
-    return Payload(std::move(block));
+    return with_checksum(std::move(block), buffer.checksum);
   };
   const TaskBoard::ReduceTask& done = memory_.header().tasks.at(place);
   TaskOutput taken{written(std::move(task_outputs_[place]), done.output),

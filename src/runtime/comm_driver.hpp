@@ -21,8 +21,7 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
     Watchdog& watchdog;
     shm::PathLog& paths;
     const CoreBudget& core_budget;
-    // A card that has registered a page goes on using it after it has been given back.
-    bool may_give_back_pages;
+    bool over_tcp;
   };
 
   CommDriver(std::shared_ptr<const Group> group, Services services,

@@ -18,9 +18,15 @@ using shm::Address;
 
 namespace {
 
-// Among this many ranks, whoever folds a staged piece seldom shares a cache with its writer, and
-// reads it sooner from memory.
-constexpr uint32_t kRanksBeyondOneCache = 8;
+// Whoever folds a staged piece reads it sooner from memory than from a distant core's cache. Among
+// many ranks most are distant. On a large machine even two may be, which a long vector makes up for
+// if they are not.
+Route staging_route(const Operation& operation, uint32_t local_ranks) {
+  constexpr uint32_t kCoresOfOneCache = 8;
+  static const bool large_machine = std::thread::hardware_concurrency() > 2 * kCoresOfOneCache;
+  const bool distant = local_ranks >= kCoresOfOneCache || (large_machine && local_ranks > 1 && operation.bytes() >= kMiB);
+  return distant && operation.piece_count() > 1 ? Route::kToMemory : Route::kThroughCache;
+}
 
 shm::BlockPool& made(std::unique_ptr<shm::BlockPool>& pool) {
   if (!pool) pool = std::make_unique<shm::BlockPool>();
@@ -196,8 +202,8 @@ void InputStager::stage_pieces(uint32_t ticket, const std::byte* source, Element
   std::byte* staging = memory_.at(entry.input, given.count * size).data();
   const protocol::PieceOrder order(operation, group_.layout().node_count(), group_.info.node(),
                                    group_.info.algorithm);
-  const bool far = memory_.local_ranks() >= kRanksBeyondOneCache && operation.piece_count() > 1;
-  const Route route = far ? Route::kToMemory : Route::kThroughCache;
+  const Route route = staging_route(operation, memory_.local_ranks());
+  const bool is_last = ticket + 1 == memory_.local_ranks() && !group_.info.single_node();
   engine::StagingOrder steps(group_.layout(), group_.info.rank, ticket, operation, seq >= direct_folds_resume_);
   while (!steps.done()) {
     shm::OpState* open = reducer_.op_state(seq);
@@ -208,12 +214,20 @@ void InputStager::stage_pieces(uint32_t ticket, const std::byte* source, Element
       const uint32_t bytes = reducer_.run(*open, *fold, {ticket, source});
       direct_folds_resume_ = seq + engine::pause_after_direct_fold(part.count, bytes);
     } else if (part.count > 0) {
-      copy_lines(staging + offset, {source + offset, part.count * size}, route);
+      const ByteView bytes(source + offset, part.count * size);
+      copy_lines(staging + offset, bytes, route);
+      if (is_last) note_checksum(open, position, order.piece_at(position), bytes);
     }
     entry.passed_pieces.store(steps.passed(), std::memory_order_release);
     entry.ready_pieces.store(steps.ready());
     announce(operation.is_bulk());
   }
+}
+
+// The last input is sent as it lies if it is the only one, or if the others' sum has gone ahead.
+void InputStager::note_checksum(shm::OpState* open, uint32_t position, uint32_t piece, ByteView bytes) {
+  const bool sent = open != nullptr && (open->passes_through() || open->board().went_ahead(position));
+  memory_.slot(last_posted_).input_checksums[piece] = sent ? memory_.checksum_if_wanted(bytes) : kNoChecksum;
 }
 
 // Once every rank has entered a large operation there is work for every core, so this wakes one

@@ -15,4 +15,4 @@ lc_component(shm
     region.cpp
     small_exchange.cpp
     wait_queue.cpp
-  LINKS lc_engine)
+  LINKS lc_checksum lc_engine)

@@ -26,6 +26,9 @@ struct SharedHeader {
   // A hint, on a single node: this operation's last arriver has gone off without folding it.
   alignas(kCacheLineBytes) std::atomic<Seq> left_to_others;
   alignas(kCacheLineBytes) std::atomic<bool> tunnelled;  // By the engine's measure.
+  // Whoever writes something for the link then hashes it at once. That takes a fifth of the time that
+  // the engine would need, out of another core's cache, and nothing else waits for it.
+  std::atomic<bool> wants_checksums;
   TaskBoard tasks;
   BlockPool results;  // Openers take turns with these two.
   BlockPool partials;
@@ -62,6 +65,8 @@ struct alignas(kCacheLineBytes) Slot {
   uint32_t result_block;
   Address partials;
   std::array<std::atomic<bool>, protocol::kMaxPieces> stored;  // Pieces of the result.
+  std::array<Checksum, protocol::kMaxPieces> fold_checksums;   // Of final folds, by position.
+  std::array<Checksum, protocol::kMaxPieces> input_checksums;  // Of the last input, by piece.
 };
 
 struct alignas(2 * kCacheLineBytes) Entry {
@@ -141,6 +146,11 @@ class CommMemory {
 
   // Asks at once for all the lines that folding and committing a small operation will miss.
   void prefetch_for_folding(Seq seq, uint32_t small_bytes);
+
+  // For bytes that the caller has just written or read, and that may be sent.
+  Checksum checksum_if_wanted(ByteView bytes) const {
+    return header_->wants_checksums.load() ? checksum_of(bytes) : kNoChecksum;
+  }
 
   // Room for both sides of a small operation's partial.
   Address small_partials(Seq seq) const;

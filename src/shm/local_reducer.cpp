@@ -35,6 +35,10 @@ bool LocalReducer::run_task() {
   } else {
     task.packed.bytes = TaskBoard::kFailed;
   }
+  for (TaskBoard::Buffer* written : {&task.output, &task.packed}) {
+    if (written->bytes != TaskBoard::kFailed && task.kind != TaskKind::kUnpack)
+      written->checksum = memory_.checksum_if_wanted(memory_.at(written->address, written->bytes));
+  }
   board.finish(*place);
   memory_.engine_host().wake_engine();
   return true;
@@ -65,6 +69,10 @@ bool LocalReducer::fold_early(Seq last, Time now, Duration fold_delay) {
 uint32_t LocalReducer::run(OpState& op_state, Fold fold, OpState::OwnInput own) {
   const std::optional<uint32_t> bytes = op_state.run(fold, own, operands_);
   if (!bytes) return 0;
+  if (fold.final && op_state.scheduled() && !info_.single_node()) {
+    memory_.slot(op_state.seq()).fold_checksums[fold.position] = memory_.checksum_if_wanted(
+        memory_.at(op_state.partial(fold.position, fold.output_side()), *bytes));
+  }
   paths_.record({info_.id, op_state.seq(), fold.final ? "fold_final" : "fold_early",
                  op_state.order().piece_at(fold.position), -1, fold.inputs - fold.before.inputs,
                  *bytes});

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/checksum.hpp"
 #include "engine/task_queue.hpp"
 #include "protocol/core/node_io.hpp"
 #include "shm/address.hpp"
@@ -18,6 +19,7 @@ class TaskBoard : public engine::TaskQueue {
     Address address;
     uint64_t bytes;
     sum::Form form;
+    Checksum checksum = kNoChecksum;  // Of an output: see SharedHeader::wants_checksums.
   };
 
   struct alignas(kCacheLineBytes) ReduceTask {

@@ -11,7 +11,7 @@
 #include "base/clock.hpp"
 #include "calibrate/core_usage.hpp"
 #include "calibrate/samples.hpp"
-#include "net/checksum.hpp"
+#include "base/checksum.hpp"
 #include "shm/wait_queue.hpp"
 
 namespace lc::calibrate {
@@ -121,7 +121,7 @@ double time_checksum(Duration length) {
   const Time end = monotonic_now() + length;
   do {
     const Time start = monotonic_now();
-    net::checksum_of(piece);
+    checksum_of(piece);
     samples.add(monotonic_now() - start);
   } while (monotonic_now() < end && samples.size() < kMostSamples);
   return kPieceBytes / std::max(samples.median(), 1.0);

@@ -96,6 +96,8 @@ std::optional<FoldedPiece> FoldBoard::take_ahead(uint32_t position) {
   return piece;
 }
 
+bool FoldBoard::went_ahead(uint32_t position) const { return cells_[position].load() & kAhead; }
+
 std::optional<FoldedPiece> FoldBoard::finished(uint32_t position) const {
   const uint64_t cell = cells_[position].load();
   return cell & kFinished ? std::optional(unpack(cell)) : std::nullopt;

@@ -82,6 +82,7 @@ class FoldBoard {
     return std::max(counters_->claimed.load(), counters_->direct_end.load());
   }
   std::optional<FoldedPiece> finished(uint32_t position) const;
+  bool went_ahead(uint32_t position) const;
   bool all_finished() const { return counters_->finished.load() == cells_.size(); }
 
  private:

@@ -12,10 +12,10 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
-namespace lc::net {
+namespace lc {
 
 uint64_t LC_XXH3_NAME(const void* data, size_t bytes, uint64_t seed) {
   return XXH3_64bits_withSeed(data, bytes, seed);
 }
 
-}  // namespace lc::net
+}  // namespace lc

@@ -1,6 +1,6 @@
-#include "net/checksum.hpp"
+#include "base/checksum.hpp"
 
-namespace lc::net {
+namespace lc {
 
 // The builds of xxh3.cpp. They all give the same values.
 using Xxh3 = uint64_t(const void* data, size_t bytes, uint64_t seed);
@@ -23,4 +23,4 @@ Checksum checksum_of(ByteView bytes, uint64_t seed) {
   return xxh3(bytes.data(), bytes.size(), seed);
 }
 
-}  // namespace lc::net
+}  // namespace lc

@@ -5,10 +5,12 @@
 
 #include "base/types.hpp"
 
-namespace lc::net {
+namespace lc {
 
 using Checksum = uint64_t;
+// For memory that is zero at first. A real checksum that has this value is only computed twice.
+inline constexpr Checksum kNoChecksum = 0;
 
 Checksum checksum_of(ByteView bytes, uint64_t seed = 0);
 
-}  // namespace lc::net
+}  // namespace lc
