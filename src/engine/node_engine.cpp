@@ -214,8 +214,9 @@ bool NodeEngine::should_pack(const ReduceTask& task) const {
   if (!task.final || task.kind != ReduceTask::Kind::kSum || !follows_arrivals(algorithm_))
     return false;
   const OpView& view = *node_.memory.find(task.seq);
+  const uint32_t workers = view.is_staged(0) ? 0 : std::min(view.local_ranks(), node_.core_count);
   return view.may_pack() && (link_policy(node_.pacer, view.operation()).packs_everything ||
-                             cores_are_spare(task, std::min(view.local_ranks(), node_.core_count)));
+                             cores_are_spare(task, workers));
 }
 
 // ---- The other nodes ----

@@ -8,6 +8,7 @@
 // - On a slow link, so is everything (link_rules.hpp). That is the only rule for a fixed schedule.
 // - So is a piece that seems to be mostly zeros.
 // - A result is packed by its root if every node is likely to have cores to spare for unpacking it.
+//   With private buffers none has: they are all copying the result out.
 //
 // The ranks of an expected straggler's node pack nothing: their cores are what everyone waits for.
 
