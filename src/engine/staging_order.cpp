@@ -22,7 +22,8 @@ StagingOrder::StagingOrder(const protocol::Layout& layout, Rank rank, uint32_t t
   // Where the driver is spared from sums, its core has the messages to handle instead.
   const uint32_t spared = layout.node_count() > 1 && spares_driver(ranks) ? 1 : 0;
   keepers_ = ranks - spared;
-  const bool worthwhile = ranks > 1 && keepers_ <= kMostKeepers && piece_count_ >= kLeastRounds * keepers_ &&
+  const bool worthwhile = ranks > 1 && keepers_ <= kMostKeepers &&
+                          piece_count_ >= kLeastRounds * keepers_ &&
                           operation.bytes() >= kLeastBytes;
   keeping_ = may_keep && worthwhile && index >= spared && !operation.call.gathers() &&
              operation.plan.straggler != node;
@@ -37,7 +38,7 @@ StagingOrder::Step StagingOrder::next(OpView* view) {
   if (keeping_ && (keeps_next || at_end) && view != nullptr && view->all_agree())
     look_at_others(*view);
 
-  const bool can_fold = keeping_ && oldest_kept_ < passed_by_all_;
+  const bool can_fold = keeping_ && view != nullptr && oldest_kept_ < passed_by_all_;
   if (oldest_kept_ >= passed_ || (keeping_ && !can_fold && !at_end)) return {passed_++};
   const uint32_t position = std::exchange(oldest_kept_, oldest_kept_ + keepers_);
   return {position, can_fold ? view->board().claim_direct(position) : std::nullopt};

@@ -3,8 +3,8 @@
 // How a rank gets a private input into the node's memory without copying all of it.
 //
 // Somebody has to fold each piece, and a rank that does so can read its own input where it lies. So
-// each rank *keeps* every n-th piece, and copies the others. Once all other ranks have passed a kept
-// piece, it makes that piece's final fold itself: a *direct* fold. That saves an n-th of the
+// each rank *keeps* every n-th piece, and copies the others. Once all other ranks have passed a
+// kept piece, it makes that piece's final fold itself: a *direct* fold. That saves an n-th of the
 // copying, and gives the link something to send from the start.
 //
 // Nobody ever waits for this. What a rank still keeps when it reaches the end, it copies after all.
@@ -26,8 +26,8 @@ class StagingOrder {
   // Nothing to do.
   StagingOrder() = default;
   // `operation` is this rank's own. Unless it `may_keep`, it copies everything in order.
-  StagingOrder(const protocol::Layout& layout, Rank rank, uint32_t ticket, const protocol::Operation& operation,
-               bool may_keep);
+  StagingOrder(const protocol::Layout& layout, Rank rank, uint32_t ticket,
+               const protocol::Operation& operation, bool may_keep);
 
   bool done() const { return ready() == piece_count_; }
   // Unless done. `view` is null while the operation is not open.

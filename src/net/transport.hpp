@@ -7,8 +7,8 @@
 #include <memory>
 #include <optional>
 
-#include "base/settings.hpp"
 #include "base/checksum.hpp"
+#include "base/settings.hpp"
 #include "net/endpoint.hpp"
 
 namespace lc::net {

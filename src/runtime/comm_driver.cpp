@@ -133,13 +133,14 @@ Payload CommDriver::input(Seq seq, uint32_t ticket, uint32_t piece) {
   const shm::OpState& op_state = *reducer_.op_state(seq);
   const bool staged_last = ticket + 1 == memory_.local_ranks() && op_state.is_staged(ticket);
   return with_checksum(arena_->view(op_state.input(ticket, piece), op_state.piece_bytes(piece)),
-     staged_last ? memory_.slot(seq).input_checksums[piece] : kNoChecksum);
+                       staged_last ? memory_.slot(seq).input_checksums[piece] : kNoChecksum);
 }
 
 Payload CommDriver::partial(Seq seq, uint32_t position, FoldedPiece folded) {
   const bool final = folded.inputs == memory_.local_ranks();
-  return with_checksum(arena_->view(reducer_.op_state(seq)->partial(position, folded.side), folded.bytes),
-     final ? memory_.slot(seq).fold_checksums[position] : kNoChecksum);
+  return with_checksum(
+      arena_->view(reducer_.op_state(seq)->partial(position, folded.side), folded.bytes),
+      final ? memory_.slot(seq).fold_checksums[position] : kNoChecksum);
 }
 
 Bytes CommDriver::small_partial(Seq seq, FoldedPiece folded) {

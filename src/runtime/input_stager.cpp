@@ -24,7 +24,8 @@ namespace {
 Route staging_route(const Operation& operation, uint32_t local_ranks) {
   constexpr uint32_t kCoresOfOneCache = 8;
   static const bool large_machine = std::thread::hardware_concurrency() > 2 * kCoresOfOneCache;
-  const bool distant = local_ranks >= kCoresOfOneCache || (large_machine && local_ranks > 1 && operation.bytes() >= kMiB);
+  const bool distant = local_ranks >= kCoresOfOneCache ||
+                       (large_machine && local_ranks > 1 && operation.bytes() >= kMiB);
   return distant && operation.piece_count() > 1 ? Route::kToMemory : Route::kThroughCache;
 }
 
@@ -45,7 +46,8 @@ bool may_read_in_place(const shm::CommInfo& info, const protocol::Ledger& ledger
 
 }  // namespace
 
-InputStager::InputStager(Process& process, const Group& group, shm::SmallExchange& exchange, shm::LocalReducer& reducer)
+InputStager::InputStager(Process& process, const Group& group, shm::SmallExchange& exchange,
+                         shm::LocalReducer& reducer)
     : process_(process),
       group_(group),
       memory_(*group.memory),
@@ -204,7 +206,8 @@ void InputStager::stage_pieces(uint32_t ticket, const std::byte* source, Element
                                    group_.info.algorithm);
   const Route route = staging_route(operation, memory_.local_ranks());
   const bool is_last = ticket + 1 == memory_.local_ranks() && !group_.info.single_node();
-  engine::StagingOrder steps(group_.layout(), group_.info.rank, ticket, operation, seq >= direct_folds_resume_);
+  engine::StagingOrder steps(group_.layout(), group_.info.rank, ticket, operation,
+                             seq >= direct_folds_resume_);
   while (!steps.done()) {
     shm::OpState* open = reducer_.op_state(seq);
     const auto [position, fold] = steps.next(open);
@@ -225,9 +228,12 @@ void InputStager::stage_pieces(uint32_t ticket, const std::byte* source, Element
 }
 
 // The last input is sent as it lies if it is the only one, or if the others' sum has gone ahead.
-void InputStager::note_checksum(shm::OpState* open, uint32_t position, uint32_t piece, ByteView bytes) {
-  const bool sent = open != nullptr && (open->passes_through() || open->board().went_ahead(position));
-  memory_.slot(last_posted_).input_checksums[piece] = sent ? memory_.checksum_if_wanted(bytes) : kNoChecksum;
+void InputStager::note_checksum(shm::OpState* open, uint32_t position, uint32_t piece,
+                                ByteView bytes) {
+  const bool sent =
+      open != nullptr && (open->passes_through() || open->board().went_ahead(position));
+  memory_.slot(last_posted_).input_checksums[piece] =
+      sent ? memory_.checksum_if_wanted(bytes) : kNoChecksum;
 }
 
 // Once every rank has entered a large operation there is work for every core, so this wakes one

@@ -15,7 +15,8 @@ namespace lc::runtime {
 // tells the node.
 class InputStager {
  public:
-  InputStager(Process& process, const Group& group, shm::SmallExchange& exchange, shm::LocalReducer& reducer);
+  InputStager(Process& process, const Group& group, shm::SmallExchange& exchange,
+              shm::LocalReducer& reducer);
 
   Seq last_posted() const { return last_posted_; }
   // Whether the next operation's slot is free. If not, the WaitQueue is woken when it may be.

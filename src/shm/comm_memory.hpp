@@ -26,8 +26,8 @@ struct SharedHeader {
   // A hint, on a single node: this operation's last arriver has gone off without folding it.
   alignas(kCacheLineBytes) std::atomic<Seq> left_to_others;
   alignas(kCacheLineBytes) std::atomic<bool> tunnelled;  // By the engine's measure.
-  // Whoever writes something for the link then hashes it at once. That takes a fifth of the time that
-  // the engine would need, out of another core's cache, and nothing else waits for it.
+  // Whoever writes something for the link then hashes it at once. That takes a fifth of the time
+  // that the engine would need, out of another core's cache, and nothing else waits for it.
   std::atomic<bool> wants_checksums;
   TaskBoard tasks;
   BlockPool results;  // Openers take turns with these two.
@@ -73,7 +73,7 @@ struct alignas(2 * kCacheLineBytes) Entry {
   std::atomic<Seq> seq;  // Stored last.
   protocol::Operation operation;
   uint32_t local_index;
-  std::atomic<uint32_t> ready_pieces;  // Of `input`, in the node's PieceOrder.
+  std::atomic<uint32_t> ready_pieces;   // Of `input`, in the node's PieceOrder.
   std::atomic<uint32_t> passed_pieces;  // See engine/op_view.hpp.
   Address input;  // The rank's part of the operation's elements, or its HaloTable.
   Time entered;

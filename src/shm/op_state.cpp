@@ -76,7 +76,8 @@ const std::optional<Complaint>& OpState::complaint() {
   return complaint_;
 }
 
-std::optional<uint32_t> OpState::run(const Fold& fold, OwnInput own, std::vector<sum::Operand>& operands) {
+std::optional<uint32_t> OpState::run(const Fold& fold, OwnInput own,
+                                     std::vector<sum::Operand>& operands) {
   if (operation().call.kind == Kind::kHalo) {
     complaint_ = match_local_halo(memory_, info_, seq());
     return complaint_ ? std::nullopt : std::optional(0U);
@@ -96,7 +97,8 @@ std::optional<uint32_t> OpState::run(const Fold& fold, OwnInput own, std::vector
     std::memcpy(out.data(), last.data(), last.size());
     return last.size();
   }
-  const auto bytes = operation().call.gathers() ? gather(piece, out) : reduce(fold, own, out, operands);
+  const auto bytes =
+      operation().call.gathers() ? gather(piece, out) : reduce(fold, own, out, operands);
   if (bytes && is_result) memory_.slot(seq()).stored[piece].store(true, std::memory_order_release);
   return bytes;
 }
@@ -113,8 +115,10 @@ std::optional<uint32_t> OpState::reduce(const Fold& fold, OwnInput own, std::spa
   const uint64_t raw_bytes = piece_bytes(piece);
   for (uint32_t ticket = fold.before.inputs; ticket < fold.inputs; ++ticket) {
     const bool in_place = fold.direct && ticket == own.ticket;
-    operands.push_back({sum::Form::kRaw, in_place ? ByteView(own.elements + offset, raw_bytes)
-        : memory_.at(memory_.entry(seq(), ticket).input + offset, raw_bytes)});
+    operands.push_back({sum::Form::kRaw,
+                        in_place
+                            ? ByteView(own.elements + offset, raw_bytes)
+                            : memory_.at(memory_.entry(seq(), ticket).input + offset, raw_bytes)});
   }
   const sum::Form form = fold.final && info_.single_node() ? sum::Form::kRaw : sum::Form::kPartial;
   sum::Reduction reduction = info_.reduction(operation().call);

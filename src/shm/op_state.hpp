@@ -33,7 +33,8 @@ class OpState final : public engine::OpView {
     const std::byte* elements;  // From the operation's first.
   };
   // Returns the bytes written, or nothing if there is now a complaint. `operands` is working space.
-  std::optional<uint32_t> run(const protocol::Fold& fold, OwnInput own, std::vector<sum::Operand>& operands);
+  std::optional<uint32_t> run(const protocol::Fold& fold, OwnInput own,
+                              std::vector<sum::Operand>& operands);
 
   uint64_t piece_bytes(uint32_t piece) const {
     return operation().piece(piece).count * element_bytes_;

@@ -75,19 +75,23 @@ TEST_F(Packing, WideDataThatCancelsAcrossNodesIsSummedExactly) {
   }
 }
 
-// The nodes in between have ordinary data, so their ranks go on folding inputs that they never copy.
-TEST_F(Packing, APieceThatWasFoldedDirectlyCanBeRefetched) {
+// The nodes in between have ordinary data, so their ranks go on folding inputs that they never
+// copy.
+using DirectFolds = Packing;
+
+TEST_F(DirectFolds, TheirPiecesCanBeRefetched) {
   Inputs<double> inputs = inputs_of(DataKind::kForces);
   const Inputs<double> wide = inputs_of(DataKind::kWide);
   inputs.front() = wide.front();
   inputs.back() = wide.back();
-  for (size_t i = 0; i < kCount; i += kCount / 2) {
+  for (size_t i = 0; i < kCount; i += kCount / 4) {
     inputs.front()[i] = 0x1p90;
     inputs.back()[i] = -0x1p90;
   }
   std::vector<double> expected = exact_sum(inputs);
   std::vector<double> out(kCount);
   for (int call = 0; call < 40; ++call) {
+    comm.barrier();
     comm.allreduce(inputs[rank], out);
     EXPECT_EQ(first_difference(out, expected), "");
     for (double& value : inputs[rank]) value *= 2;

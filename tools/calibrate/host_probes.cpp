@@ -8,10 +8,10 @@
 #include <numeric>
 #include <thread>
 
+#include "base/checksum.hpp"
 #include "base/clock.hpp"
 #include "calibrate/core_usage.hpp"
 #include "calibrate/samples.hpp"
-#include "base/checksum.hpp"
 #include "shm/wait_queue.hpp"
 
 namespace lc::calibrate {

@@ -27,9 +27,9 @@ class SimOp final : FoldCells, public engine::OpView {
 
   uint32_t enter(Rank rank, Duration stride);
   void set_ready(uint32_t ticket, uint32_t ready, uint32_t passed) {
- entries_[ticket].ready_pieces = ready;
- entries_[ticket].passed_pieces = passed;
- }
+    entries_[ticket].ready_pieces = ready;
+    entries_[ticket].passed_pieces = passed;
+  }
   protocol::Arrivals arrivals() const {
     return engine::arrivals_of(std::span(entries_), entered.back());
   }

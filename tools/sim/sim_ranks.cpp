@@ -263,11 +263,15 @@ void SimRanks::start_staging(Member& member) {
   member.copying_in = op_state.order().piece_at(position);
   if (!fold) return start(member, Activity::kCopyIn, Stage::kCopy, copy_of(op_state, 1), 0);
   start_work(member, node_.memory.prepare(op_state, *fold));
-  member.direct_folds_resume = member.posted + engine::pause_after_direct_fold(op_state.operation().piece(member.copying_in).count, member.work->output->bytes);
+  member.direct_folds_resume =
+      member.posted +
+      engine::pause_after_direct_fold(op_state.operation().piece(member.copying_in).count,
+                                      member.work->output->bytes);
 }
 
 void SimRanks::publish_staging(const Member& member) {
-  node_.memory.set_ready(member.posted, member.ticket, member.staging.ready(), member.staging.passed());
+  node_.memory.set_ready(member.posted, member.ticket, member.staging.ready(),
+                         member.staging.passed());
 }
 
 void SimRanks::on_done(uint32_t index) {
@@ -322,7 +326,8 @@ void SimRanks::post(Member& member) {
   const uint32_t ready = op_state.copies_in ? 0 : op_state.piece_count();
   node_.memory.set_ready(member.posted, member.ticket, ready, ready);
   if (!op_state.copies_in) return;
-  member.staging = {world_.layout, member.rank, member.ticket, op_state.operation(), member.posted >= member.direct_folds_resume};
+  member.staging = {world_.layout, member.rank, member.ticket, op_state.operation(),
+                    member.posted >= member.direct_folds_resume};
 }
 
 void SimRanks::deliver(Member& member) {

@@ -67,7 +67,8 @@ std::optional<Fold> FoldBoard::claim_early(uint32_t ready_inputs, uint32_t& scan
 
 std::optional<Fold> FoldBoard::claim_direct(uint32_t position) {
   uint64_t untouched = 0;
-  if (!cells_[position].compare_exchange_strong(untouched, kFinalDue | kDirect)) return std::nullopt;
+  if (!cells_[position].compare_exchange_strong(untouched, kFinalDue | kDirect))
+    return std::nullopt;
   uint32_t end = counters_->direct_end.load();
   while (end <= position && !counters_->direct_end.compare_exchange_weak(end, position + 1)) {
   }

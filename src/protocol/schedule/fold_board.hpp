@@ -30,7 +30,7 @@ struct FoldedPiece {
   uint32_t inputs = 0;  // The partial holds the first this many. If none, there is no partial.
   uint32_t side = 0;
   uint32_t bytes = 0;
-  bool ahead = false;  // All inputs but the last have been sent ahead.
+  bool ahead = false;   // All inputs but the last have been sent ahead.
   bool direct = false;  // As in the fold that made it.
 };
 
