@@ -3,6 +3,7 @@
 #
 # Node 0 sits in a network namespace of its own, behind a link of RATE (as for tc). The others share
 # a second one, and start first. Prints the time from node 0's start to the end of the last launcher.
+# With RESTARTS=1 the ranks meet as they do to rejoin, and `meet 3` as the PROGRAM does that thrice.
 set -eu
 if [ -z "${INSIDE:-}" ]; then
   INSIDE=1 PATH=$PATH:/usr/sbin exec unshare --map-root-user --net --mount --pid --mount-proc \
@@ -27,7 +28,8 @@ ip netns exec head tc qdisc add dev wire root tbf rate "$rate" burst 256kb laten
 export LATECOMER_SECRET=$RANDOM$RANDOM
 launch() {
   exec "${@:2}" "$build/bin/latecomer" run -n "$ranks" --bind none --node "$1" \
-    --nodes "$launchers" --rendezvous 10.1.0.1:29500 -- "${program[@]}" >>/run/output
+    --nodes "$launchers" --rendezvous 10.1.0.1:29500 --max-restarts "${RESTARTS:-0}" \
+    -- "${program[@]}" >>/run/output
 }
 pids=()
 for ((node = 1; node < launchers; node++)); do

@@ -1,12 +1,15 @@
 // A rank that only meets the others: `meet [TIMES]`. It checks every card, and prints its view.
+// Under --max-restarts, each meeting is one try of a rejoin.
 
 #include <fmt/format.h>
 #include <unistd.h>
 
 #include "base/check.hpp"
+#include "base/clock.hpp"
 #include "base/error.hpp"
 #include "bootstrap/discovery.hpp"
 #include "bootstrap/interface.hpp"
+#include "bootstrap/rejoin_request.hpp"
 
 namespace {
 
@@ -32,9 +35,16 @@ bool is_intact(const bootstrap::BusinessCard& card) {
   return fields(card) == fields(card_of(card.pid, card.control.ip));
 }
 
-void meet() {
+std::unique_ptr<bootstrap::Discovery> discover() {
   const lc_config config = LC_CONFIG_INIT;
-  const auto discovery = bootstrap::choose_discovery(config, load_settings(config));
+  const Settings settings = load_settings(config);
+  if (!bootstrap::is_restartable()) return bootstrap::choose_discovery(config, settings);
+  const Time deadline = monotonic_now() + settings.startup_timeout;
+  return bootstrap::discover_through(bootstrap::await_all_ranks(0, deadline, settings).exchange, settings);
+}
+
+void meet() {
+  const auto discovery = discover();
   const uint32_t ip = discovery->local_ip();
   const bootstrap::Roster roster = discovery->join(card_of(::getpid(), ip));
   LC_CHECK(roster.cards.at(roster.self).pid == ::getpid());

@@ -33,6 +33,19 @@ TEST(Restarts, WhatAScriptHasLeftRunningIsKilledFirst) {
   EXPECT_EQ(job.wait(), 0) << job.err();
 }
 
+TEST(Restarts, LaunchersMeetAgainAndAgainInATreeOfTwoLevels) {
+  constexpr int kNodes = 20;
+  Job job;
+  std::vector<int> node_of;
+  for (int node = 0; node < kNodes; ++node) {
+    job.launcher(node, kNodes, "-n 1 --max-restarts 1 -- " + kMeet + " 3", "LATECOMER_TIMEOUT=60");
+    node_of.push_back(node);
+  }
+  const Views views = job.expect_success();
+  EXPECT_EQ(views.places, places_of(node_of, 3));
+  EXPECT_EQ(views.keys.size(), 3);
+}
+
 TEST(Restarts, AMachineThatDoesNotComeIsNamed) {
   Job job;
   for (const int node : {0, 2}) {
