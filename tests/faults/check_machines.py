@@ -215,6 +215,10 @@ def judge(folder, logs, outside, limits):
     report = (check_worlds if rejoins else check)(history, faults, limits)
     situations = situations_in(history, faults, limits)
     report.run(blame, situations)
+    if resets := [log["resets"] for log in logs if log.get("resets") is not None]:
+        report.counts["connections_reset"] = sum(resets)
+        if not any(resets):
+            report.violations.append(("resets", "no connection could be reset"))
     stalls = sorted(([round(min(each["end"], job["stopped"]) - each["last_sent"], 2),
                       round(each["last_sent"] - job["origin"], 1), each["from"], each["to"]]
                      for each in silences), reverse=True)

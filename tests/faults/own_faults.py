@@ -10,6 +10,7 @@ import time
 from fractions import Fraction
 
 from history import read_events
+from resets import reset_connections
 
 _TUNSETIFF, _IFF_TUN = 0x400454CA, 1
 _WHICH_RANKS = {"first": slice(1), "last": slice(-1, None), "all": slice(None)}
@@ -44,6 +45,7 @@ class OwnFaults:
 
     def __init__(self, machine, addresses, history_folder, wait_until, launch):
         self._launch, self.launcher = launch, launch()
+        self.resets = None  # How many connections, if the plan has asked for any.
         self._machine, self._addresses = machine, addresses
         self._folder, self._wait_until = history_folder, wait_until
 
@@ -55,9 +57,18 @@ class OwnFaults:
         hit = machines_of(fault, len(self._addresses))
         if fault["kind"] == "cut":
             return self._cut(hit, due, fault["for_s"])
+        if fault["kind"] == "reset":
+            return self._reset(fault, due) if self._machine in hit else None
         if self._machine in hit and self._wait_until(due):
             return (self._replace if fault["kind"] == "replace" else self._signal)(fault, due)
         return None
+
+    def _reset(self, fault, due):
+        """That is no fault to the checker, so it excuses no error."""
+        for turn in range(fault.get("times", 1)):
+            if self._wait_until(due + turn * fault.get("every_s", 0)):
+                self.resets = (self.resets or 0) + sum(
+                    reset_connections(start["pid"]) for start in newest_starts(self._folder))
 
     def _replace(self, fault, due):
         """The launcher dies with its ranks, and the same command is run again."""

@@ -121,7 +121,7 @@ class Part:
         commit = self.build / "commit"
         return {"machine": self.options.machine, "machines": self.options.machines,
                 "ranks": self.ranks, "commit": commit.read_text().strip() if commit.exists() else None,
-                "rejoins": "rejoin_s" in self.plan,
+                "rejoins": "rejoin_s" in self.plan, "resets": own.resets,
                 "origin": origin, "stopped": stopped, "silences": silences, "memory": self.memory,
                 "clock": self.clock_watch.clock.readings,
                 "faults": {name: entry for name, entry in dealt.items() if entry}}
