@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "base/exported_fd.hpp"
 #include "net/endpoint.hpp"
 
 namespace lc::bootstrap {
@@ -14,9 +15,9 @@ struct BusinessCard {
   uint32_t safe_datagram_bytes = 0;  // ...and that socket's safe_bytes.
   // These mean something only on its own node, where /proc/PID/fd opens them.
   int32_t pid = 0;
-  int32_t heap_fd = -1;      // Its library buffers.
-  int32_t world_fd = -1;     // The first communicator's memory, if it is its node's lowest rank.
-  int32_t doorbell_fd = -1;  // A pipe that wakes its engine.
+  ExportedFd heap_fd;      // Its library buffers.
+  ExportedFd world_fd;     // The first communicator's memory, if it is its node's lowest rank.
+  ExportedFd doorbell_fd;  // A pipe that wakes its engine.
 };
 
 // The job's processes. Apart from `self`, the same on every rank.

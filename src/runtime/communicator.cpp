@@ -297,6 +297,11 @@ void Communicator::abort(const std::exception& error) noexcept {
     retry_on_bad_alloc([&] { abort(lc::describe(error).c_str()); });
 }
 
+void Communicator::report_lost(Rank rank, const char* reason) noexcept {
+  if (memory_.ledger().frozen()) return;
+  raise([&] { return protocol::Complaint{LC_CAUSE_LOST, {rank}, reason}; });
+}
+
 uint64_t Communicator::calls() const {
   const std::lock_guard lock(mutex_);
   return calls_;

@@ -56,6 +56,8 @@ class Communicator {
   bool release(const void* shared_result);
   void abort(const char* reason) noexcept;
   void abort(const std::exception& error) noexcept;
+  // Fails the communicator as `abort` does, but blames another rank, which is known to be gone.
+  void report_lost(Rank rank, const char* reason) noexcept;
   // If the communicator is failing, waits until it has. Null if it is not.
   const protocol::Outcome* outcome();
   lc_failure failure();

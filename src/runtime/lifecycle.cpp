@@ -64,11 +64,16 @@ void run_barrier(Communicator& comm, Request& request) {
   comm.run(request);
 }
 
+ExportedFd offer_new_file(Fd& file) {
+  file = shm::create_shared_file("latecomer-comm");
+  return export_fd(file);
+}
+
 // What each rank tells the others in a split.
 struct SplitRequest {
   int32_t color;
   int32_t key;
-  int32_t file_fd;  // For the new communicator's memory, should this rank be its node's lowest.
+  ExportedFd file;  // For the new communicator's memory, should this rank be its node's lowest.
   uint32_t algorithm;
 };
 
@@ -80,6 +85,20 @@ std::vector<SplitRequest> exchange_split_requests(Communicator& parent, const Sp
   parent.run(request);
   check(request);
   return requests;
+}
+
+// An owner that has died must get the blame, and not this rank for failing to open its file. It
+// may have entered the next collective first, so that could succeed without this report.
+Fd open_file_of(Communicator& parent, Rank owner, ExportedFd file) {
+  const bootstrap::BusinessCard& card =
+      parent.process()->roster().cards[parent.group().members[owner]];
+  try {
+    return import_fd(card.pid, file);
+  } catch (const Error& error) {
+    if (still_exports(card.pid, card.heap_fd)) throw;
+    parent.report_lost(owner, error.what());
+    throw Error(LC_ERR_FAILED, "lost rank " + std::to_string(owner) + ": " + error.what());
+  }
 }
 
 // `fd_of` gives the file that the member at a position in `ranks` has offered.
@@ -95,10 +114,9 @@ std::unique_ptr<Communicator> make_of(Communicator& parent, std::span<const Rank
   const size_t lowest =
       std::ranges::find_if(ranks, [&](Rank rank) { return group.info.is_local(rank); }) -
       ranks.begin();
-  const int pid = parent.process()->roster().cards[members[lowest]].pid;
   const auto file = ranks[lowest] == group.info.rank
                         ? own_file
-                        : std::make_shared<Fd>(shm::open_descriptor_of(pid, fd_of(lowest)));
+                        : std::make_shared<Fd>(open_file_of(parent, ranks[lowest], fd_of(lowest)));
   return make(parent.process(), id, std::move(members), {file}, algorithm);
 }
 
@@ -116,15 +134,15 @@ std::unique_ptr<Communicator> make_part(Communicator& parent,
   std::ranges::stable_sort(ranks, {}, [&](Rank rank) { return requests[rank].key; });
   return make_of(
       parent, ranks, mix(group.id(), parent.calls(), own.color), own_file,
-      [&](size_t member) { return requests[ranks[member]].file_fd; },
+      [&](size_t member) { return requests[ranks[member]].file; },
       static_cast<Algorithm>(own.algorithm));
 }
 
 // What each member tells the others in lc_comm_create.
 struct CreateRequest {
   uint64_t list_hash;
-  uint32_t serial;  // The first member's tells this communicator from others of the same ranks.
-  int32_t file_fd;  // As in a SplitRequest. Negative if the member has failed.
+  uint64_t serial;  // The first member's tells this communicator from others of the same ranks.
+  ExportedFd file;  // As in a SplitRequest. Its number is negative if the member has failed.
 };
 
 std::vector<CreateRequest> exchange_create_requests(const Gather& gather, size_t members,
@@ -135,8 +153,8 @@ std::vector<CreateRequest> exchange_create_requests(const Gather& gather, size_t
   for (const CreateRequest& asked : requests) {
     if (asked.list_hash != own.list_hash)
       throw Error(LC_ERR_ARGUMENT, "the members' lists of ranks differ");
-    if (asked.file_fd < 0 && own.file_fd >= 0)
-      throw Error(LC_ERR_RESOURCE, "another member ran out of a resource");
+    if (asked.file.number < 0 && own.file.number >= 0)
+      throw Error(LC_ERR_RESOURCE, "another member ran out of a resource, or was lost");
   }
   return requests;
 }
@@ -185,9 +203,9 @@ std::unique_ptr<Communicator> split(Communicator& parent, int color, int key, Al
     }
   };
   auto file = std::make_shared<Fd>();
-  if (color >= 0) or_abort([&] { *file = shm::create_shared_file("latecomer-comm"); });
-  const auto requests =
-      exchange_split_requests(parent, {color, key, file->get(), static_cast<uint32_t>(algorithm)});
+  SplitRequest own{color, key, {}, static_cast<uint32_t>(algorithm)};
+  if (color >= 0) or_abort([&] { own.file = offer_new_file(*file); });
+  const auto requests = exchange_split_requests(parent, own);
 
   std::unique_ptr<Communicator> part;
   if (color >= 0) or_abort([&] { part = make_part(parent, requests, file); });
@@ -200,28 +218,25 @@ std::unique_ptr<Communicator> split(Communicator& parent, int color, int key, Al
 std::unique_ptr<Communicator> create(Communicator& parent, std::span<const Rank> ranks,
                                      const Gather& gather) {
   static std::atomic<uint32_t> serial = 0;
-  CreateRequest own{parent.group().id(), ++serial, 0};
+  CreateRequest own{parent.group().id(), ++serial, {}};
   for (const Rank rank : ranks) own.list_hash = mix(own.list_hash, rank);
   // A member that cannot do its part still tells the others, so that it ends alike for everyone.
   const auto together = [&](auto step) {
     try {
       step();
     } catch (const std::exception&) {
-      exchange_create_requests(gather, ranks.size(), {own.list_hash, own.serial, -1});
+      exchange_create_requests(gather, ranks.size(), {own.list_hash, own.serial, {}});
       throw;
     }
     return exchange_create_requests(gather, ranks.size(), own);
   };
   const auto file = std::make_shared<Fd>();
-  const std::vector<CreateRequest> requests = together([&] {
-    *file = shm::create_shared_file("latecomer-comm");
-    own.file_fd = file->get();
-  });
+  const std::vector<CreateRequest> requests = together([&] { own.file = offer_new_file(*file); });
   std::unique_ptr<Communicator> part;
   together([&] {
     part = make_of(
         parent, ranks, mix(own.list_hash, requests[0].serial), file,
-        [&](size_t member) { return requests[member].file_fd; }, Algorithm::kLatecomer);
+        [&](size_t member) { return requests[member].file; }, Algorithm::kLatecomer);
   });
   return part;
 }

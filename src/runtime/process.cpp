@@ -18,7 +18,15 @@ Fd create_doorbell() {
   if (::pipe2(ends, O_CLOEXEC) != 0) throw_errno(LC_ERR_RESOURCE, "create a pipe");
   const Fd reading(ends[0]);
   const Fd writing(ends[1]);
-  return shm::open_descriptor_of(::getpid(), reading.get());
+  return import_fd(::getpid(), export_fd(reading));
+}
+
+Fd import_at_start(JobRank owner, pid_t pid, ExportedFd exported) {
+  try {
+    return import_fd(pid, exported);
+  } catch (const Error& error) {
+    throw bootstrap::Interrupted(fmt::format("rank {} may have died: {}", owner, error.what()));
+  }
 }
 
 template <typename Field>
@@ -62,7 +70,7 @@ Process::Process(const lc_config& config, Settings settings, Duration startup_ti
 
   roster_ = discovery->join({transport->address(), control_socket_->endpoint(),
                              control_socket_->safe_bytes(bootstrap::mtu_at(ip)), ::getpid(),
-                             heap_file.get(), world_file_.get(), doorbell.get()});
+                             export_fd(heap_file), export_fd(world_file_), export_fd(doorbell)});
   // By the fullest node, so that ranks with the same limits all fail alike.
   std::vector<uint32_t> ranks_on(roster_.hosts.size());
   for (const uint32_t node : roster_.node_of) ++ranks_on[node];
@@ -93,13 +101,9 @@ void Process::open_local_processes() {
   for (JobRank rank = 0; rank < roster_.cards.size(); ++rank) {
     if (roster_.node_of[rank] != roster_.node_of[roster_.self] || rank == roster_.self) continue;
     const bootstrap::BusinessCard& card = roster_.cards[rank];
-    try {
-      local_processes_.emplace(rank, std::make_shared<shm::LocalProcess>(
-                                         shm::open_descriptor_of(card.pid, card.heap_fd),
-                                         shm::open_descriptor_of(card.pid, card.doorbell_fd)));
-    } catch (const Error& error) {
-      throw bootstrap::Interrupted(fmt::format("rank {} may have died: {}", rank, error.what()));
-    }
+    local_processes_.emplace(rank, std::make_shared<shm::LocalProcess>(
+                                       import_at_start(rank, card.pid, card.heap_fd),
+                                       import_at_start(rank, card.pid, card.doorbell_fd)));
   }
 }
 
@@ -108,11 +112,7 @@ std::shared_ptr<Fd> Process::take_world_file() {
   Fd own = std::move(world_file_);
   if (lowest == roster_.self) return std::make_shared<Fd>(std::move(own));
   const bootstrap::BusinessCard& card = roster_.cards[lowest];
-  try {
-    return std::make_shared<Fd>(shm::open_descriptor_of(card.pid, card.world_fd));
-  } catch (const Error& error) {
-    throw bootstrap::Interrupted(fmt::format("rank {} may have died: {}", lowest, error.what()));
-  }
+  return std::make_shared<Fd>(import_at_start(lowest, card.pid, card.world_fd));
 }
 
 }  // namespace lc::runtime

@@ -1,7 +1,6 @@
 #include "shm/region.hpp"
 
 #include <fcntl.h>
-#include <fmt/format.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
@@ -28,13 +27,6 @@ Fd create_shared_file(const char* name) {
       ::ftruncate(file.get(), std::min(kLargestFileBytes, file_size_limit_bytes())) != 0) {
     throw_errno(LC_ERR_RESOURCE, "create shared memory");
   }
-  return file;
-}
-
-Fd open_descriptor_of(int pid, int fd) {
-  const std::string path = fmt::format("/proc/{}/fd/{}", pid, fd);
-  Fd file(::open(path.c_str(), O_RDWR | O_CLOEXEC | O_NONBLOCK));
-  if (!file) throw_errno(LC_ERR_RESOURCE, "open " + path + ", which another local rank shares");
   return file;
 }
 

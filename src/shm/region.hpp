@@ -17,8 +17,6 @@ namespace lc::shm {
 inline constexpr uint64_t kLargestFileBytes = uint64_t{1} << 44;
 
 Fd create_shared_file(const char* name);
-// Another local process's descriptor, for reading and writing.
-Fd open_descriptor_of(int pid, int fd);
 uint64_t file_bytes(int fd);
 
 // A shared file, mapped in windows as it is used. They are large, unless `ulimit -v` makes address

@@ -19,9 +19,9 @@ using namespace lc;
 bootstrap::BusinessCard card_of(int32_t pid, uint32_t ip) {
   bootstrap::BusinessCard card{.control = {ip, static_cast<uint16_t>(pid)},
                                .pid = pid,
-                               .heap_fd = pid + 1,
-                               .world_fd = pid + 2,
-                               .doorbell_fd = pid + 3};
+                               .heap_fd = {pid + 1, 1},
+                               .world_fd = {pid + 2, 2},
+                               .doorbell_fd = {pid + 3, 3}};
   card.transport.bytes = 8;
   card.transport.data[7] = static_cast<std::byte>(pid);
   return card;

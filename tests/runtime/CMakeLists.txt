@@ -1,6 +1,6 @@
 add_executable(runtime_test collectives_test.cpp cpp_api_test.cpp errors_test.cpp fork_test.cpp job.cpp
-                            limits_test.cpp local_completion_test.cpp packing_test.cpp paths_test.cpp
-                            resources_test.cpp
+                            limits_test.cpp local_completion_test.cpp lost_owner_test.cpp
+                            packing_test.cpp paths_test.cpp resources_test.cpp
                             straggler_test.cpp)
 set_target_properties(runtime_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 target_link_libraries(runtime_test PRIVATE latecomer lc_test_support lc_workload GTest::gmock
@@ -31,6 +31,9 @@ get_target_property(net_definitions lc_net INTERFACE_COMPILE_DEFINITIONS)
 if(LATECOMER_HAS_LIBFABRIC IN_LIST net_definitions)
   job_test(libfabric 7 3 ${api} LATECOMER_TRANSPORT=libfabric:net ASAN_OPTIONS=detect_leaks=0)
 endif()
+job_test(owner_lost_in_a_split 3 1 "LostOwner.ASplit*")
+job_test(owner_lost_in_a_create 2 1 "LostOwner.ACreate*")
+job_test(owners_descriptor_reused 2 1 "LostOwner.AFile*")
 job_test(packing_by_ranks 12 3 "Packing.*")
 job_test(packing_by_engines 3 3 "Packing.*")
 job_test(direct_folds 6 3 "DirectFolds.*" LATECOMER_PIECE_BYTES=8192)
