@@ -66,11 +66,12 @@ typedef struct lc_config {
   /* Called at least every millisecond by a thread that waits, to keep another library moving. */
   void (*idle)(void* context);
   void* idle_context;
+  int wait_for_stopped; /* As LATECOMER_WAIT_FOR_STOPPED. */
 } lc_config;
 
 #ifdef __cplusplus
 #define LC_CONFIG_INIT \
-  { sizeof(lc_config), nullptr, nullptr, 0, 0, nullptr, nullptr, 0, 0, nullptr, nullptr }
+  { sizeof(lc_config), nullptr, nullptr, 0, 0, nullptr, nullptr, 0, 0, nullptr, nullptr, 0 }
 #else
 #define LC_CONFIG_INIT \
   { .struct_bytes = sizeof(lc_config) }

@@ -41,6 +41,7 @@ constexpr Row kRows[] = {
     {"LATECOMER_TRANSPORT", &Settings::transport},
     {"LATECOMER_PACING", &Settings::pacing},
     {"LATECOMER_TIMEOUT", &Settings::timeout},
+    {"LATECOMER_WAIT_FOR_STOPPED", &Settings::wait_for_stopped},
     {"LATECOMER_DEADLINE", &Settings::deadline},
     {"LATECOMER_STARTUP_TIMEOUT", &Settings::startup_timeout},
     {"LATECOMER_PATH_SETUP", &Settings::path_setup},
@@ -118,6 +119,7 @@ void apply(const lc_config& config, Settings& settings) {
   if (config.ports != nullptr) settings.ports = config.ports;
   if (config.timeout_s != 0) settings.timeout = from_seconds("timeout_s", config.timeout_s);
   if (config.deadline_s != 0) settings.deadline = from_seconds("deadline_s", config.deadline_s);
+  if (config.wait_for_stopped != 0) settings.wait_for_stopped = true;
 }
 
 }  // namespace

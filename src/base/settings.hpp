@@ -18,6 +18,8 @@ struct Settings {
   std::string pacing = "auto";    // LATECOMER_PACING
   // LATECOMER_TIMEOUT: a lost rank is reported within this long.
   Duration timeout = std::chrono::seconds(2);
+  // LATECOMER_WAIT_FOR_STOPPED: a rank that its node can see is stopped counts as late, not lost.
+  bool wait_for_stopped = false;
   // LATECOMER_DEADLINE: how long a collective waits for a live rank to arrive; zero is for ever.
   Duration deadline{0};
   // LATECOMER_STARTUP_TIMEOUT: how long lc_init waits for the other ranks.

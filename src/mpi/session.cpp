@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "base/environment.hpp"
 #include "base/error.hpp"
 #include "base/settings.hpp"
 
@@ -61,6 +62,9 @@ void Session::agree_on_settings() {
   const Settings settings = read_settings();
   choice_ = Choice::parse(settings.mpi_calls);
   summary_ = settings.mpi_summary;
+  // Plain MPI waits for a stopped rank, so the shim does unless some rank is told not to.
+  wait_for_stopped_ = settings.wait_for_stopped || !environment_value("LATECOMER_WAIT_FOR_STOPPED");
+  LC_REAL(Allreduce)(MPI_IN_PLACE, &wait_for_stopped_, 1, MPI_INT, MPI_MIN, MPI_COMM_WORLD);
   LC_REAL(Allreduce)
   (MPI_IN_PLACE, &choice_, sizeof choice_ / sizeof(int64_t), MPI_INT64_T, MPI_MAX, MPI_COMM_WORLD);
   LC_REAL(Allreduce)(MPI_IN_PLACE, &summary_, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
@@ -73,6 +77,7 @@ lc_comm* Session::join() {
   config.allgather_context = &everyone;
   config.idle = keep_mpi_moving;
   config.idle_context = &silent_comm_;
+  config.wait_for_stopped = wait_for_stopped_;
   PMPI_Comm_rank(everyone, &config.rank);
   PMPI_Comm_size(everyone, &config.size);
   lc_comm* world = nullptr;

@@ -32,6 +32,7 @@ class Session {
 
   Choice choice_;
   int summary_ = 0;
+  int wait_for_stopped_ = 0;
   MPI_Comm silent_comm_ = MPI_COMM_NULL;  // Carries no message, so a probe of it always polls.
   int comm_key_ = MPI_KEYVAL_INVALID;
   std::shared_ptr<Communicator> world_;

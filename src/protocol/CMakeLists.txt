@@ -60,6 +60,7 @@ lc_component(recovery
     recovery/recovery_board.cpp
     recovery/recovery_state.cpp
     recovery/recovery_state_codec.cpp
+    recovery/stopped_peers.cpp
     recovery/withdrawals.cpp
     supervisor.cpp
     supervisor_rounds.cpp

@@ -21,13 +21,14 @@ Archive::Recipients recipients_on_node_of(const Membership& member, Rank first) 
 }  // namespace
 
 Supervisor::Supervisor(const Timing& timing, DatagramSink& sink, Time real_now,
-                       IsRunning is_running)
+                       IsRunning is_running, StoppedPeers::Dependencies for_stopped)
     : timing_(timing),
       sink_(sink),
       is_running_(std::move(is_running)),
       clock_(timing.longest_gap, timing.heartbeat, real_now),
       detector_(timing_, clock_, sink),
       proxies_(timing_, is_running_),
+      stopped_(timing_, sink, std::move(for_stopped)),
       ingress_(timing_),
       archive_(timing_, sink) {}
 
@@ -229,6 +230,10 @@ void Supervisor::handle(JobRank from, const IndirectProbe& indirect) {
 
 void Supervisor::handle(JobRank /*from*/, const ProxyHeartbeat& proxy) {
   detector_.handle_proxy_heartbeat(proxy, clock_.now());
+}
+
+void Supervisor::handle(JobRank from, const StopQuery& query) {
+  stopped_.handle_query(from, query, clock_.now());
 }
 
 bool Supervisor::tell_if_over(JobRank to, CommId comm) {

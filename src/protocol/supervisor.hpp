@@ -13,7 +13,7 @@
 // wait in a queue (see IngressMonitor), nor if it answers by an IndirectProbe: then only the link
 // is. That is no fault until data stalls on the link, and then it gets all the time that the
 // deadline allows. The ballot is quick in that case: had anyone been lost, that peer included, its
-// neighbours would not have waited.
+// neighbours would not have waited. A job may also choose to wait for StoppedPeers.
 
 #include <map>
 
@@ -24,6 +24,7 @@
 #include "protocol/detection/proxy_heartbeats.hpp"
 #include "protocol/recovery/archive.hpp"
 #include "protocol/recovery/recovery.hpp"
+#include "protocol/recovery/stopped_peers.hpp"
 #include "protocol/recovery/withdrawals.hpp"
 
 namespace lc::protocol::recovery {
@@ -33,7 +34,8 @@ class Supervisor {
   // The time is needed to notice a pause that comes before the first `advance`.
   Supervisor(
       const Timing& timing, DatagramSink& sink, Time real_now = Time(0),
-      IsRunning is_running = [](JobRank) { return false; });
+      IsRunning is_running = [](JobRank) { return false; },
+      StoppedPeers::Dependencies for_stopped = {});
   Supervisor(const Supervisor&) = delete;
   Supervisor& operator=(const Supervisor&) = delete;
 
@@ -82,7 +84,7 @@ class Supervisor {
  private:
   struct Watched {
     Membership member;
-    std::array<Time, kLocalRanksWatched> pulses{};
+    std::vector<Time> pulses;  // Of the ranks that follow this one on its node.
     IndirectProbes indirect_probes;
     std::array<NodeProbe, 2> node_probes;  // By Side, if this is the node's first rank.
     std::unique_ptr<Recovery> recovery;    // Once frozen.
@@ -98,6 +100,7 @@ class Supervisor {
   void handle(JobRank from, const Withdrawal& withdrawal);
   void handle(JobRank from, const IndirectProbe& indirect);
   void handle(JobRank from, const ProxyHeartbeat& proxy);
+  void handle(JobRank from, const StopQuery& query);
 
   // Returns whether `comm` is over for this process, or will never begin. If so, says that to `to`.
   bool tell_if_over(JobRank to, CommId comm);
@@ -110,6 +113,8 @@ class Supervisor {
   void check_as_deputy(Watched& watched, Time now);
   // Returns how long the peer has been silent.
   Duration check_peer(Watched& watched, Rank peer, Detector::Contact contact, Time now);
+  Detector::Silence measure_silence(const Membership& member, Rank peer, Detector::Contact contact,
+                                    Time now);
   Duration time_left(Watched& watched, Rank peer, const Detector::Silence& silence, Time now);
   void note_silence(Watched& watched, Rank peer, Duration left, Time now);
   void advance_node_probes(Watched& watched, Time now);
@@ -127,6 +132,7 @@ class Supervisor {
   RunningClock clock_;
   Detector detector_;
   ProxyHeartbeats proxies_;
+  StoppedPeers stopped_;
   IngressMonitor ingress_;
   Archive archive_;
   Withdrawals withdrawals_;

@@ -55,11 +55,14 @@ void Supervisor::check_peers(Watched& watched, Time now) {
   }
 }
 
+// A stopped rank that is waited for watches nobody, so the one after it is watched from here.
 void Supervisor::check_local_ranks(Watched& watched, Time now) {
   const Membership& member = watched.member;
   const RecoveryBoard board = member.board();
   const std::span<const Rank> local = member.local_ranks();
-  for (uint32_t i = 0; i < kLocalRanksWatched && i + 1 < local.size(); ++i) {
+  bool after_stopped = false;
+  for (uint32_t i = 0; (i < kLocalRanksWatched || after_stopped) && i + 1 < local.size(); ++i) {
+    if (i == watched.pulses.size()) watched.pulses.emplace_back();
     const uint32_t index = member.watched_index(i);
     const Time pulse = board.pulse(index);
     if (std::exchange(watched.pulses[i], pulse) != pulse) {
@@ -70,6 +73,7 @@ void Supervisor::check_local_ranks(Watched& watched, Time now) {
     const bool pulses = clock_.to_real(now) - pulse < timing_.overdue + timing_.heartbeat;
     check_peer(watched, local[index],
                pulses ? Detector::Contact::kSharedMemory : Detector::Contact::kHeartbeats, now);
+    after_stopped = stopped_.contains(member.members[local[index]], now);
   }
 }
 
@@ -87,7 +91,7 @@ void Supervisor::check_as_deputy(Watched& watched, Time now) {
 
 Duration Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact contact, Time now) {
   const Membership& member = watched.member;
-  const Detector::Silence found = detector_.expect(member.members[peer], member.id, contact, now);
+  const Detector::Silence found = measure_silence(member, peer, contact, now);
   const Duration silence = found.total;
   const Duration left = time_left(watched, peer, found, now);
   if (contact == Detector::Contact::kHeartbeats) note_silence(watched, peer, left, now);
@@ -98,6 +102,14 @@ Duration Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact c
     watched.indirect_probes.probe(member, peer, timing_, sink_, now);
   }
   return silence;
+}
+
+Detector::Silence Supervisor::measure_silence(const Membership& member, Rank peer,
+                                              Detector::Contact contact, Time now) {
+  const JobRank process = member.members[peer];
+  const Detector::Silence silence = detector_.expect(process, member.id, contact, now);
+  const std::optional<Time> stopped_at = stopped_.check(process, silence.total, now);
+  return stopped_at ? detector_.excuse(process, *stopped_at, contact, now) : silence;
 }
 
 // Until the peer is suspected.
@@ -143,7 +155,7 @@ void Supervisor::check_stalled(Watched& watched, Rank peer, Time now) {
   const Membership& member = watched.member;
   const JobRank process = member.members[peer];
   const Duration unanswered =
-      detector_.expect(process, member.id, Detector::Contact::kProbes, now).unanswered;
+      measure_silence(member, peer, Detector::Contact::kProbes, now).unanswered;
   // A stall may be older than it seems, by as long as this process was paused.
   const Duration unseen = now - resumed_at_ < timing_.stalled_link ? paused_for_ : Duration(0);
   const Duration limit = may_be_starting(member, peer)
@@ -175,8 +187,9 @@ bool Supervisor::may_be_starting(const Membership& member, Rank peer) const {
 }
 
 void Supervisor::suspect(Watched& watched, Rank peer, Duration silence) {
-  const std::string detail = fmt::format("rank {} heard nothing for {} ms", watched.member.self,
-                                         silence / std::chrono::milliseconds(1));
+  const std::string detail =
+      fmt::format("rank {} heard nothing for {} ms; see LATECOMER_TIMEOUT", watched.member.self,
+                  silence / std::chrono::milliseconds(1));
   recover(watched).complain({LC_CAUSE_LOST, {peer}, detail}, true);
 }
 

@@ -53,7 +53,8 @@ std::string describe_failure(const Process& process, const Group& group, const R
   if (!complaint.detail.empty()) why += fmt::format(" ({})", complaint.detail);
   std::string text = fmt::format(
       "{}: collective #{}, {}, failed: {}", name_self(process, group), request.number,
-      describe(request.call), outcome.agreed ? why : "ranks were lost, with no verdict on which");
+      describe(request.call),
+      outcome.agreed ? why : "ranks were lost, with no verdict on which (see LATECOMER_TIMEOUT)");
   if (in_doubt) text += "; in doubt: ranks reached no quorum, and others may have succeeded";
   if (!outcome.agreed) text += ". This rank's own suspicion: " + why;
   return text;

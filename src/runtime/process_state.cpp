@@ -17,7 +17,8 @@ namespace fs = std::filesystem;
 using Page = std::array<char, 4096>;
 
 // A signal takes effect only when a thread of the process gets a core.
-constexpr uint64_t kStopOrKill = uint64_t{1} << (SIGSTOP - 1) | uint64_t{1} << (SIGKILL - 1);
+constexpr uint64_t kStop = uint64_t{1} << (SIGSTOP - 1);
+constexpr uint64_t kKill = uint64_t{1} << (SIGKILL - 1);
 
 Fd open_file(const fs::path& path) { return Fd(::open(path.c_str(), O_RDONLY | O_CLOEXEC)); }
 
@@ -34,27 +35,27 @@ std::string_view field(std::string_view status, std::string_view label) {
   return status.substr(0, status.find('\n'));
 }
 
-bool may_hold_stop_or_kill(std::string_view hex_set) {
-  uint64_t signals = kStopOrKill;
+// What cannot be read is taken for a kill.
+uint64_t parse_signals(std::string_view hex_set) {
+  uint64_t signals = kKill;
   std::from_chars(hex_set.data(), hex_set.data() + hex_set.size(), signals, 16);
-  return (signals & kStopOrKill) != 0;
+  return signals;
 }
 
-enum class Activity { kHalted, kAsleep, kRunnable };
+enum class Activity { kDead, kStopped, kAsleep, kRunnable };
 
 // A large process can run for seconds while it dies: then it dumps core, or has let go of its
 // memory.
 Activity read_activity(const Fd& file) {
   Page page;
   const std::string_view status = read_file(file, page);
-  if (may_hold_stop_or_kill(field(status, "\nSigPnd:\t")) ||
-      may_hold_stop_or_kill(field(status, "\nShdPnd:\t")) ||
-      field(status, "\nCoreDumping:\t") != "0") {
-    return Activity::kHalted;
-  }
+  const uint64_t pending =
+      parse_signals(field(status, "\nSigPnd:\t")) | parse_signals(field(status, "\nShdPnd:\t"));
+  if ((pending & kKill) != 0 || field(status, "\nCoreDumping:\t") != "0") return Activity::kDead;
   const std::string_view state = field(status, "\nState:\t");
+  if ((pending & kStop) != 0 || state.starts_with('T') || state.starts_with('t')) return Activity::kStopped;
   if (state.starts_with('R')) return Activity::kRunnable;
-  return state.starts_with('S') || state.starts_with('D') ? Activity::kAsleep : Activity::kHalted;
+  return state.starts_with('S') || state.starts_with('D') ? Activity::kAsleep : Activity::kDead;
 }
 
 }  // namespace
@@ -76,9 +77,13 @@ ProcessState::ProcessState(pid_t pid, std::string_view thread_name) {
 // after a resumption a third thread can take it, and it then shows when one of these two runs.
 bool ProcessState::is_running() const {
   const Activity main = read_activity(process_);
-  if (main == Activity::kHalted) return false;
+  if (main <= Activity::kStopped) return false;
   const Activity named = read_activity(thread_);
-  return named != Activity::kHalted && std::max(main, named) == Activity::kRunnable;
+  return named > Activity::kStopped && std::max(main, named) == Activity::kRunnable;
+}
+
+bool ProcessState::is_stopped() const {
+  return std::min(read_activity(process_), read_activity(thread_)) == Activity::kStopped;
 }
 
 }  // namespace lc::runtime

@@ -19,6 +19,8 @@ class ProcessState {
   // Whether that thread, or the main one, is on a core or waits for one, and the process is not
   // stopped, traced or dying, nor about to be. In any doubt, it is not.
   bool is_running() const;
+  // Whether a signal or a debugger has stopped it, or is about to, and it is not dying.
+  bool is_stopped() const;
 
  private:
   Fd process_;

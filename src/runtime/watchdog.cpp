@@ -59,7 +59,10 @@ class Watchdog::Thread : recovery::DatagramSink {
         timing_(settings.timeout, settings.startup_timeout, settings.path_setup),
         wake_fd_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
         supervisor_(timing_, *this, monotonic_now(),
-                    [this](JobRank rank) { return is_running(rank); }) {
+                    [this](JobRank rank) { return ask_kernel(rank, &ProcessState::is_running); },
+                    {settings.wait_for_stopped, roster.self, roster.node_of, [this](JobRank rank) {
+                       return ask_kernel(rank, &ProcessState::is_stopped);
+                     }}) {
     if (!wake_fd_) throw_errno(LC_ERR_RESOURCE, "create an eventfd");
     thread_.start(kThreadName, [this] { run(); });
     started_.wait(false);
@@ -161,10 +164,10 @@ class Watchdog::Thread : recovery::DatagramSink {
     }
   }
 
-  bool is_running(JobRank rank) {
+  bool ask_kernel(JobRank rank, bool (ProcessState::*question)() const) {
     if (local_processes_.size() > kMostLocalProcessesOpen) local_processes_.clear();
     const auto at = local_processes_.try_emplace(rank, roster_.cards[rank].pid, kThreadName).first;
-    if (at->second.is_open()) return at->second.is_running();
+    if (at->second.is_open()) return (at->second.*question)();
     local_processes_.erase(at);
     return false;
   }

@@ -1,6 +1,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <thread>
 
 #include "mpi/job.hpp"
 
@@ -93,7 +94,32 @@ TEST_F(LostRank, AStoppedRankIsNamedAndGetsTheErrorTooOnceItResumes) {
   EXPECT_LT(MPI_Wtime() - start_s, 2);
   if (rank == 0) kill(pid, SIGCONT);
   EXPECT_THAT(text_of(code), HasSubstr("rank 1"));
+  EXPECT_THAT(text_of(code), HasSubstr("LATECOMER_TIMEOUT"));
   EXPECT_THAT(handled, ElementsAre(comm));
+}
+
+// For four ranks dealt out to one node or two. Rank 0 drives its node's network, and on two nodes it
+// is its node's only member of `pair`.
+TEST(StoppedRank, IsWaitedForByDefault) {
+  const int rank = rank_in(MPI_COMM_WORLD);
+  int pid = getpid();
+  MPI_Bcast(&pid, 1, MPI_INT, 0, MPI_COMM_WORLD);
+  MPI_Comm pair = MPI_COMM_NULL;
+  MPI_Comm_split(MPI_COMM_WORLD, rank / 2, rank, &pair);
+  EXPECT_EQ(telltale_sum(MPI_COMM_WORLD), kExactSum);
+  std::vector<double> values(2 << 20, 1);
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Iallreduce(MPI_IN_PLACE, values.data(), values.size(), MPI_DOUBLE, MPI_SUM, pair, &request);
+  if (rank == 3) {
+    kill(pid, SIGSTOP);
+    std::this_thread::sleep_for(std::chrono::milliseconds(2500));
+    kill(pid, SIGCONT);
+  }
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  MPI_Allreduce(MPI_IN_PLACE, values.data(), values.size(), MPI_DOUBLE, MPI_SUM, pair);
+  EXPECT_EQ(std::ranges::count(values, 4), std::ssize(values));
+  EXPECT_EQ(telltale_sum(MPI_COMM_WORLD), kExactSum);
+  MPI_Comm_free(&pair);
 }
 
 }  // namespace

@@ -54,6 +54,20 @@ TEST(ProcessState, AStopOrAKillCountsFromTheInstantThatItIsSent) {
   EXPECT_FALSE(state.is_running());
 }
 
+TEST(ProcessState, IsStoppedOnlyUntilItIsResumedOrKilled) {
+  const Child child(/*spins=*/true);
+  child.await(true);
+  const ProcessState state(child.pid(), kName);
+  for (const int ending : {SIGCONT, SIGKILL}) {
+    EXPECT_FALSE(state.is_stopped());
+    ::kill(child.pid(), SIGSTOP);
+    std::this_thread::sleep_for(20ms);
+    while (!state.is_stopped()) std::this_thread::sleep_for(1ms);
+    ::kill(child.pid(), ending);
+    EXPECT_FALSE(state.is_stopped());
+  }
+}
+
 TEST(ProcessState, AnotherProgramDoesNotCount) {
   const Child child(/*spins=*/true);
   child.await(true);

@@ -42,6 +42,16 @@ void Detector::handle_proxy_heartbeat(const ProxyHeartbeat& proxy, Time now) {
   found->second.queued = Duration(0);
 }
 
+Detector::Silence Detector::excuse(JobRank peer, Time until, Contact contact, Time now) {
+  Peer& state = peers_[peer];
+  if (until > state.heard_at) {
+    state.heard_at = until;
+    state.queued = Duration(0);
+  }
+  state.answered_at = std::max(state.answered_at, until);
+  return state.silence(now, contact == Contact::kProbes);
+}
+
 void Detector::probe_beside(JobRank peer, JobRank neighbour) {
   peers_[neighbour].answers_for = peer;
   send_heartbeat(neighbour, {}, true);

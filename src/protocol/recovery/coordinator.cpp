@@ -134,7 +134,8 @@ Verdict Coordinator::make_verdict(const RecoveryState& known) const {
     if (!known.present.contains(rank)) absent.push_back(rank);
   }
   if (!std::ranges::includes(known.complaint.blamed, absent)) {
-    verdict.complaint = {LC_CAUSE_LOST, std::move(absent), "no answer to the roll call"};
+    verdict.complaint = {LC_CAUSE_LOST, std::move(absent),
+                         "no answer to the roll call; see LATECOMER_TIMEOUT"};
   }
   return verdict;
 }

@@ -12,7 +12,8 @@ enum class Kind : uint8_t {
   kReply,
   kIndirectProbe,
   kProxyHeartbeat,
-  kWithdrawal
+  kWithdrawal,
+  kStopQuery
 };
 
 Bytes header(Kind kind, bool flag) {
@@ -40,6 +41,12 @@ Bytes encode(const Heartbeat& heartbeat) {
 Bytes encode(const ProxyHeartbeat& proxy) {
   Bytes datagram = header(Kind::kProxyHeartbeat, false);
   WireWriter(datagram).put(proxy.starved, proxy.seen_at.count());
+  return datagram;
+}
+
+Bytes encode(const StopQuery& query) {
+  Bytes datagram = header(Kind::kStopQuery, query.is_answer);
+  WireWriter(datagram).put(query.subject, query.asked_at.count());
   return datagram;
 }
 
@@ -94,6 +101,10 @@ std::optional<Message> decode_message(ByteView datagram) {
   if (kind == Kind::kProxyHeartbeat) {
     const ProxyHeartbeat proxy{in.get<JobRank>(), Time(in.get<Time::rep>())};
     return in.finished() ? std::optional<Message>(proxy) : std::nullopt;
+  }
+  if (kind == Kind::kStopQuery) {
+    const StopQuery query{in.get<JobRank>(), Time(in.get<Time::rep>()), flag};
+    return in.finished() ? std::optional<Message>(query) : std::nullopt;
   }
   const auto comm = in.get<CommId>();
   if (kind == Kind::kUnknownComm && in.finished()) return UnknownComm{comm, flag};

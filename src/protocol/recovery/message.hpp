@@ -31,6 +31,15 @@ struct ProxyHeartbeat {
   bool operator==(const ProxyHeartbeat&) const = default;
 };
 
+// "Is that process of your node stopped?" Only a yes is answered. See stopped_peers.hpp.
+struct StopQuery {
+  JobRank subject = 0;
+  Time asked_at{};  // By the clock of the process that asks.
+  bool is_answer = false;
+
+  bool operator==(const StopQuery&) const = default;
+};
+
 // A probe that goes to its peer through a third process, the relay, and comes back the same way.
 // Nobody keeps anything for it.
 struct IndirectProbe {
@@ -70,11 +79,12 @@ struct Withdrawal {
   bool operator==(const Withdrawal&) const = default;
 };
 
-using Message =
-    std::variant<Heartbeat, StateGossip, UnknownComm, Withdrawal, IndirectProbe, ProxyHeartbeat>;
+using Message = std::variant<Heartbeat, StateGossip, UnknownComm, Withdrawal, IndirectProbe,
+                             ProxyHeartbeat, StopQuery>;
 
 Bytes encode(const Heartbeat& heartbeat);
 Bytes encode(const ProxyHeartbeat& proxy);
+Bytes encode(const StopQuery& query);
 Bytes encode(const UnknownComm& unknown);
 Bytes encode(const Withdrawal& withdrawal);
 Bytes encode(const IndirectProbe& indirect);

@@ -1,0 +1,59 @@
+#pragma once
+
+// Tells a peer that is merely stopped, by a signal or a debugger, from one that is lost, for jobs
+// that wait for such a peer (LATECOMER_WAIT_FOR_STOPPED).
+//
+// Only the kernel of the peer's machine knows. So whoever misses a peer asks its own kernel, or
+// else sends a StopQuery to the other processes of the peer's node. Any process of the job may
+// answer, since a communicator may have no other member there. A yes counts as a sign of life at
+// the time of the question. A peer that is then killed or cut off is therefore found as soon as
+// any.
+
+#include <functional>
+#include <unordered_map>
+
+#include "protocol/recovery/message.hpp"
+#include "protocol/recovery/timing.hpp"
+
+namespace lc::protocol::recovery {
+
+class StoppedPeers {
+ public:
+  // Left empty, nobody is waited for and no query is answered.
+  struct Dependencies {
+    bool wait = false;
+    JobRank self = 0;
+    std::span<const uint32_t> node_of;        // By job rank.
+    std::function<bool(JobRank)> is_stopped;  // Asks the kernel about a process of this node.
+  };
+
+  StoppedPeers(const Timing& timing, DatagramSink& sink, Dependencies around)
+      : timing_(timing), sink_(sink), around_(std::move(around)) {}
+
+  // For each round in which `peer` is watched. Returns when it was last stopped, if lately.
+  std::optional<Time> check(JobRank peer, Duration silence, Time now);
+  // Whether it was lately found stopped.
+  bool contains(JobRank peer, Time now) const;
+  void handle_query(JobRank from, const StopQuery& query, Time now);
+
+ private:
+  static constexpr Time kLongAgo = -kNever / 2;
+
+  struct Peer {
+    Time stopped_at = kLongAgo;
+    Time asked_at = kLongAgo;
+    std::vector<JobRank> neighbours;  // The other processes of its node.
+    size_t turn = 0;                  // Among those.
+    std::optional<JobRank> informant;
+  };
+
+  bool is_local(JobRank process) const;
+  void ask_neighbours(JobRank peer, Peer& state, Duration silence, Time now);
+
+  const Timing& timing_;
+  DatagramSink& sink_;
+  Dependencies around_;
+  std::unordered_map<JobRank, Peer> peers_;  // Those that have ever been missed.
+};
+
+}  // namespace lc::protocol::recovery
