@@ -15,6 +15,7 @@
 #include <algorithm>
 #include <array>
 #include <functional>
+#include <map>
 #include <string>
 #include <thread>
 #include <vector>
@@ -77,11 +78,25 @@ std::string measure(const Row& row, int ranks) {
   return line;
 }
 
+// The last rank gives nearly three times as much as the first.
+struct UnequalBlocks {
+  UnequalBlocks(int bytes, int ranks) {
+    for (int64_t rank = 0; rank <= ranks; ++rank)
+      offsets.push_back(bytes * rank * (ranks + rank) / (2 * ranks * ranks));
+    for (int rank = 0; rank < ranks; ++rank) counts.push_back(offsets[rank + 1] - offsets[rank]);
+  }
+
+  std::vector<int> counts;
+  std::vector<int> offsets;
+};
+
 void print_table(MPI_Comm world, MPI_Comm ring, int rank, int ranks) {
   std::vector<double> input(kSizes.back() / sizeof(double), rank);
   std::vector<double> output(input.size());
   const double* in = input.data();
   double* out = output.data();
+  std::map<int, UnequalBlocks> unequal;
+  for (const int bytes : kSizes) unequal.try_emplace(bytes, bytes, ranks);
   const std::array rows{
       ROW("sum", Allreduce, in, out, bytes / 8, MPI_DOUBLE, MPI_SUM, world),
       ROW("max", Allreduce, in, out, bytes / 4, MPI_INT, MPI_MAX, world),
@@ -89,6 +104,8 @@ void print_table(MPI_Comm world, MPI_Comm ring, int rank, int ranks) {
       ROW("scatter", Reduce_scatter_block, in, out, bytes / 4 / ranks, MPI_INT, MPI_MAX, world),
       ROW("bcast", Bcast, out, bytes, MPI_BYTE, root, world),
       ROW("gather", Allgather, in, bytes / ranks, MPI_BYTE, out, bytes / ranks, MPI_BYTE, world),
+      ROW("gatherv", Allgatherv, in, unequal.at(bytes).counts[rank], MPI_BYTE, out,
+          unequal.at(bytes).counts.data(), unequal.at(bytes).offsets.data(), MPI_BYTE, world),
       ROW("halo", Neighbor_alltoall, in, bytes / 2, MPI_BYTE, out, bytes / 2, MPI_BYTE, ring),
       ROW("barrier", Barrier, world)};
   if (rank == 0) fmt::print("{:<9} {:>9}\n", "bytes", fmt::join(kSizes, " "));

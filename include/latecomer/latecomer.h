@@ -248,6 +248,13 @@ LC_API lc_status lc_allgather(lc_comm* comm, const void* in, void* out, uint64_t
 LC_API lc_status lc_iallgather(lc_comm* comm, const void* in, void* out, uint64_t count,
                                lc_type type, lc_request** request);
 
+/* The same with `counts[r]` elements from rank r, in rank order and without gaps. Every rank passes
+ * the same list, which is read only during this call. */
+LC_API lc_status lc_allgatherv(lc_comm* comm, const void* in, void* out, const uint64_t* counts,
+                               lc_type type);
+LC_API lc_status lc_iallgatherv(lc_comm* comm, const void* in, void* out, const uint64_t* counts,
+                                lc_type type, lc_request** request);
+
 LC_API lc_status lc_barrier(lc_comm* comm);
 LC_API lc_status lc_ibarrier(lc_comm* comm, lc_request** request);
 

@@ -12,6 +12,7 @@ constexpr std::array<std::string_view, kDispositions> kDispositionTexts{
     "taken",
     "passed on: MPI may be faster",
     "passed on: left out by LATECOMER_MPI_CALLS",
+    "passed on: Latecomer has no such collective",
     "passed on: a product, or an operation of the program's own",
     "passed on: a datatype that Latecomer cannot reduce with that operation",
     "passed on: no data",

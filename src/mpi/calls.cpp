@@ -12,8 +12,11 @@ namespace lc::mpi {
 namespace {
 
 constexpr std::array<std::string_view, kCalls> kCallNames{
-    "allreduce", "reduce",    "reduce_scatter", "reduce_scatter_block",
-    "bcast",     "allgather", "barrier",        "neighbor_alltoall"};
+    "allreduce", "reduce",     "reduce_scatter", "reduce_scatter_block", "bcast",
+    "allgather", "allgatherv", "barrier",        "neighbor_alltoall"};
+
+constexpr std::array<std::string_view, 5> kOtherNames{"gather", "scatter", "alltoall",
+                                                      "neighbor_allgather", "scan"};
 
 constexpr int64_t kKiB = 1024;
 constexpr int64_t kNever = Choice::kNever;
@@ -29,6 +32,7 @@ constexpr std::array<Choice::Sizes, kCalls> kAutomaticBytes{{
     {0, 16 * kKiB, kNever},       // reduce_scatter_block
     {kNever, 16 * kKiB, kNever},  // bcast
     {kNever, 4 * kKiB, kNever},   // allgather
+    {kNever, 4 * kKiB, kNever},   // allgatherv
     {kNever, 0, kNever},          // barrier
     {kNever, kNever, kNever},     // neighbor_alltoall
 }};
@@ -67,7 +71,10 @@ void apply(std::string_view entry, Choice& choice) {
 
 }  // namespace
 
-std::string_view name_of(Call call) { return kCallNames[static_cast<size_t>(call)]; }
+std::string_view name_of(Call call) {
+  const auto index = static_cast<size_t>(call);
+  return index < kCalls ? kCallNames[index] : kOtherNames[index - kCalls];
+}
 
 Choice Choice::parse(std::string_view text) {
   Choice choice;

@@ -15,9 +15,17 @@ enum class Call : uint8_t {
   kReduceScatterBlock,
   kBcast,
   kAllgather,
+  kAllgatherv,
   kBarrier,
   kNeighborAlltoall,
+  // These are only counted.
+  kGather,
+  kScatter,
+  kAlltoall,
+  kNeighborAllgather,
+  kScan,
 };
+// Those that can be taken.
 inline constexpr size_t kCalls = static_cast<size_t>(Call::kNeighborAlltoall) + 1;
 
 std::string_view name_of(Call call);
@@ -27,6 +35,7 @@ enum class Disposition : uint8_t {
   kTaken,
   kSlower,
   kNotChosen,
+  kOtherCollective,
   kOperation,
   kDatatype,
   kEmpty,

@@ -1,6 +1,7 @@
 #include "mpi/collectives.hpp"
 
 #include <climits>
+#include <numeric>
 
 #include "base/error.hpp"
 #include "mpi/reductions.hpp"
@@ -159,6 +160,29 @@ MaybeStatus allgather(const void* in, int64_t in_count, MPI_Datatype in_type, vo
   });
 }
 
+MaybeStatus allgatherv(const Elements& sent, const Blocks& received, MPI_Datatype out_type,
+                       MPI_Comm comm, MPI_Request* request) {
+  InterceptedCall intercepted(Call::kAllgatherv, comm, request, {out_type});
+  if (!intercepted.require(received != nullptr, Disposition::kInvalid)) return std::nullopt;
+  std::vector<Elements> blocks;
+  std::vector<uint64_t> bytes;
+  for (int rank = 0; rank < intercepted.comm().size(); ++rank) {
+    const Elements& block = blocks.emplace_back(received(rank));
+    if (!intercepted.require(block.valid(), Disposition::kInvalid)) return std::nullopt;
+    bytes.push_back(block.bytes());
+  }
+  const Elements& own_place = blocks[intercepted.comm().rank()];
+  const Elements& own = sent.address == MPI_IN_PLACE ? own_place : sent;
+  intercepted.require(own.valid() && own.bytes() == own_place.bytes(), Disposition::kInvalid);
+  const int64_t total_bytes = std::reduce(bytes.begin(), bytes.end());
+  check_copy(intercepted, total_bytes);
+  const int64_t mean_bytes = total_bytes / std::ssize(blocks);
+  return intercepted.take(mean_bytes, [&](lc_comm* ours, Staging& staging, lc_request** pending) {
+    return call_either(lc_allgatherv, lc_iallgatherv, pending, ours, staging.source(own),
+                       staging.target_of_all(blocks), bytes.data(), LC_BYTE);
+  });
+}
+
 MaybeStatus barrier(MPI_Comm comm, MPI_Request* request) {
   return InterceptedCall(Call::kBarrier, comm, request)
       .take(0, [](lc_comm* ours, Staging&, lc_request** pending) {
@@ -167,9 +191,9 @@ MaybeStatus barrier(MPI_Comm comm, MPI_Request* request) {
 }
 
 // Sizes differ from rank to rank, so nothing about them can decline the call.
-MaybeStatus exchange(const Blocks& sent, const Blocks& received, MPI_Comm comm,
-                     MPI_Request* request) {
-  InterceptedCall intercepted(Call::kNeighborAlltoall, comm, request);
+MaybeStatus exchange(const Blocks& sent, const Blocks& received, TypeAndOp type_and_op,
+                     MPI_Comm comm, MPI_Request* request) {
+  InterceptedCall intercepted(Call::kNeighborAlltoall, comm, request, type_and_op);
   if (intercepted.open())
     intercepted.require(intercepted.comm().neighbourhood().has_value(), Disposition::kInvalid);
   const auto checked = [](const Elements& elements) {

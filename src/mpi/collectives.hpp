@@ -35,11 +35,27 @@ MaybeStatus reduce_scatter(const void* in, void* out, const Count* counts, MPI_D
   return reduce_scatter(in, out, counts ? each : nullptr, type, op, comm, request);
 }
 
-// The elements for, or from, the neighbour with this index in the topology.
+// The elements for, or from, this rank or the neighbour with this index in the topology.
 using Blocks = std::function<Elements(int block)>;
 
-MaybeStatus exchange(const Blocks& sent, const Blocks& received, MPI_Comm comm,
-                     MPI_Request* request);
+// `received` is empty if one of the program's arrays is null.
+MaybeStatus allgatherv(const Elements& sent, const Blocks& received, MPI_Datatype out_type,
+                       MPI_Comm comm, MPI_Request* request);
+
+template <typename Count, typename Offset>
+MaybeStatus allgatherv(const void* in, int64_t in_count, MPI_Datatype in_type, void* out,
+                       const Count* out_counts, const Offset* out_offsets, MPI_Datatype out_type,
+                       MPI_Comm comm, MPI_Request* request) {
+  const Blocks received = [&](int rank) {
+    const Elements block{out, out_counts[rank], out_type};
+    return block.valid() ? block.after_elements(out_offsets[rank]) : block;
+  };
+  return allgatherv({in, in_count, in_type}, out_counts && out_offsets ? received : nullptr,
+                    out_type, comm, request);
+}
+
+MaybeStatus exchange(const Blocks& sent, const Blocks& received, TypeAndOp type_and_op,
+                     MPI_Comm comm, MPI_Request* request);
 
 inline MaybeStatus neighbor_alltoall(const void* in, int64_t in_count, MPI_Datatype in_type,
                                      void* out, int64_t out_count, MPI_Datatype out_type,
@@ -47,8 +63,8 @@ inline MaybeStatus neighbor_alltoall(const void* in, int64_t in_count, MPI_Datat
   const auto evenly = [](Elements first) {
     return [=](int i) { return first.after_elements(i * first.count); };
   };
-  return exchange(evenly({in, in_count, in_type}), evenly({out, out_count, out_type}), comm,
-                  request);
+  return exchange(evenly({in, in_count, in_type}), evenly({out, out_count, out_type}), {out_type},
+                  comm, request);
 }
 
 template <typename Count, typename Offset>
@@ -63,7 +79,7 @@ MaybeStatus neighbor_alltoallv(const void* in, const Count* in_counts, const Off
       [&](int i) {
         return Elements{out, out_counts[i], out_type}.after_elements(out_offsets[i]);
       },
-      comm, request);
+      {out_type}, comm, request);
 }
 
 template <typename Count>
@@ -78,7 +94,7 @@ MaybeStatus neighbor_alltoallw(const void* in, const Count* in_counts, const MPI
       [&](int i) {
         return Elements{out, out_counts[i], out_types[i]}.after_bytes(out_offsets[i]);
       },
-      comm, request);
+      {}, comm, request);
 }
 
 }  // namespace lc::mpi

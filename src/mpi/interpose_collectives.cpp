@@ -35,6 +35,11 @@
                 (in, in_count, in_type, out, out_count, out_type, comm), const void* in,           \
                 Count in_count, MPI_Datatype in_type, void* out, Count out_count,                  \
                 MPI_Datatype out_type, MPI_Comm comm)                                              \
+  LC_COLLECTIVE(Allgatherv##suffix, Iallgatherv##suffix, allgatherv,                               \
+                (in, in_count, in_type, out, out_counts, out_offsets, out_type, comm),             \
+                const void* in, Count in_count, MPI_Datatype in_type, void* out,                   \
+                const Count out_counts[], const Offset out_offsets[], MPI_Datatype out_type,       \
+                MPI_Comm comm)                                                                     \
   LC_COLLECTIVE(Neighbor_alltoall##suffix, Ineighbor_alltoall##suffix, neighbor_alltoall,          \
                 (in, in_count, in_type, out, out_count, out_type, comm), const void* in,           \
                 Count in_count, MPI_Datatype in_type, void* out, Count out_count,                  \

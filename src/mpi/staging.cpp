@@ -88,6 +88,31 @@ void* Staging::target(const Elements& elements) {
   return packed.data();
 }
 
+void* Staging::target_of_all(std::span<const Elements> blocks) {
+  std::vector<Elements> filled;
+  std::ranges::copy_if(blocks, std::back_inserter(filled), &Elements::bytes);
+  int64_t total_bytes = 0;
+  bool is_one_array = true;
+  for (const Elements& block : filled) {
+    is_one_array &= is_plain(block) && block.address == filled[0].after_bytes(total_bytes).address;
+    total_bytes += block.bytes();
+  }
+  if (is_one_array) return filled.empty() ? nullptr : const_cast<void*>(filled[0].address);
+
+  const std::span<std::byte> whole = allocate(total_bytes);
+  ByteView rest = whole;
+  for (const Elements& block : filled) {
+    const ByteView packed = rest.first(block.bytes());
+    rest = rest.subspan(packed.size());
+    if (is_plain(block)) {
+      excerpts_.emplace_back(packed, static_cast<std::byte*>(const_cast<void*>(block.address)));
+    } else {
+      targets_.push_back({packed, anchored(block, this)});
+    }
+  }
+  return whole.data();
+}
+
 void* Staging::target_around(void* address, int64_t bytes, int64_t offset, int64_t whole_bytes) {
   const std::span<std::byte> whole = allocate(whole_bytes);
   excerpts_.emplace_back(whole.subspan(offset, bytes), static_cast<std::byte*>(address));

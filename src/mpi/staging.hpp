@@ -36,6 +36,8 @@ class Staging {
   // Where the library is to read or write these elements.
   const void* source(const Elements& elements);
   void* target(const Elements& elements);
+  // For the bytes of these blocks, one after another.
+  void* target_of_all(std::span<const Elements> blocks);
   // Room for `whole_bytes`, of which the `bytes` at `offset` are meant for `address`.
   void* target_around(void* address, int64_t bytes, int64_t offset, int64_t whole_bytes);
   // Unpacks the targets if the call has succeeded. Nothing calls MPI after this.

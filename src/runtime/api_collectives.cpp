@@ -46,6 +46,12 @@ auto shared(const void* in, const void** result, uint64_t count, lc_type type, l
   };
 }
 
+auto uneven(const void* in, void* out, const uint64_t* counts, lc_type type) {
+  return [=](Request& request, const Group& group) {
+    prepare_allgatherv(request, group, {Kind::kAllgatherv, in, out, 0, type}, counts);
+  };
+}
+
 auto halo(const lc_halo_send* sends, size_t send_count, const lc_halo_receive* receives,
           size_t receive_count) {
   return [=](Request& request, const Group& group) {
@@ -226,6 +232,16 @@ lc_status lc_allgather(lc_comm* comm, const void* in, void* out, uint64_t count,
 lc_status lc_iallgather(lc_comm* comm, const void* in, void* out, uint64_t count, lc_type type,
                         lc_request** request) {
   return start(__func__, comm, vector({Kind::kAllgather, in, out, count, type}), request);
+}
+
+lc_status lc_allgatherv(lc_comm* comm, const void* in, void* out, const uint64_t* counts,
+                        lc_type type) {
+  return run(__func__, comm, uneven(in, out, counts, type));
+}
+
+lc_status lc_iallgatherv(lc_comm* comm, const void* in, void* out, const uint64_t* counts,
+                         lc_type type, lc_request** request) {
+  return start(__func__, comm, uneven(in, out, counts, type), request);
 }
 
 lc_status lc_barrier(lc_comm* comm) { return run(__func__, comm, vector({Kind::kBarrier})); }

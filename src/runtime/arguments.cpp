@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/error.hpp"
+#include "base/hash.hpp"
 
 namespace lc::runtime {
 
@@ -58,15 +59,14 @@ std::vector<Spec> checked_list(const Spec* specs, size_t count, const Group& gro
   return {specs, specs + count};
 }
 
-}  // namespace
-
-void prepare(Request& request, const Group& group, const VectorArguments& arguments) {
-  const Call& call = request.call = checked_call(group, arguments);
+// The request's call and `given` must be set.
+void set_buffers(Request& request, const Group& group, const VectorArguments& arguments) {
+  const Call& call = request.call;
   request.in = static_cast<const std::byte*>(arguments.in);
   request.out = static_cast<std::byte*>(arguments.out);
 
   const size_t size = sum::element_bytes(call.reduction().type);
-  const protocol::ElementRange given = call.input_of(group.info.rank, group.members.size());
+  const protocol::ElementRange given = request.given;
   const protocol::ElementRange wanted = call.output_of(group.info.rank, group.members.size());
   const Extent in(request.in, given.count * size);
   const Extent out(request.out, wanted.count * size);
@@ -78,9 +78,37 @@ void prepare(Request& request, const Group& group, const VectorArguments& argume
           "the buffers overlap, but the call is not in place");
 }
 
+void set_call(Request& request, const Group& group, const VectorArguments& arguments) {
+  request.call = checked_call(group, arguments);
+  request.given = request.call.input_of(group.info.rank, group.members.size());
+}
+
+}  // namespace
+
+void prepare(Request& request, const Group& group, const VectorArguments& arguments) {
+  set_call(request, group, arguments);
+  set_buffers(request, group, arguments);
+}
+
+void prepare_allgatherv(Request& request, const Group& group, VectorArguments arguments,
+                        const uint64_t* counts) {
+  require(counts != nullptr, "the list of counts is null");
+  const size_t size = sum::element_bytes(arguments.type);
+  uint64_t hash = 0;
+  for (Rank rank = 0; rank < group.members.size(); ++rank) {
+    require(counts[rank] < kMostBytes / group.members.size(), "a count is too large");
+    if (rank == group.info.rank) request.given = {arguments.count * size, counts[rank] * size};
+    arguments.count += counts[rank];
+    hash = mix(hash, counts[rank]);
+  }
+  request.call = checked_call(group, arguments);
+  request.call.root = hash;
+  set_buffers(request, group, arguments);
+}
+
 void prepare_shared(Request& request, const Group& group, const VectorArguments& arguments,
                     const void** result) {
-  request.call = checked_call(group, arguments);
+  set_call(request, group, arguments);
   require(arguments.in != nullptr || arguments.count == 0, "the input buffer is null");
   require(result != nullptr, "the pointer for the result is null");
   request.call.shared_result = true;

@@ -19,6 +19,9 @@ struct VectorArguments {
 };
 
 void prepare(Request& request, const Group& group, const VectorArguments& arguments);
+// `counts` has one for each rank, and takes the place of the count in `arguments`, which must be 0.
+void prepare_allgatherv(Request& request, const Group& group, VectorArguments arguments,
+                        const uint64_t* counts);
 void prepare_shared(Request& request, const Group& group, const VectorArguments& arguments,
                     const void** result);
 void prepare_halo(Request& request, const Group& group, const lc_halo_send* sends,

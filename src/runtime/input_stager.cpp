@@ -69,7 +69,7 @@ bool InputStager::slot_free() {
 Posted InputStager::post(Request& request, const Operation& operation, Time now) {
   const Seq seq = last_posted_ + 1;
   const protocol::Call& call = operation.call;
-  const ElementRange own = call.input_of(group_.info.rank, group_.layout().rank_count());
+  const ElementRange own = request.given;
   const ElementRange given = own & operation.elements();
   const size_t size = operation.element_bytes();
   const ByteView source = given.count == 0 ? ByteView()
@@ -103,6 +103,7 @@ Posted InputStager::post(Request& request, const Operation& operation, Time now)
   entry.operation = operation;
   entry.local_index = local_index_;
   entry.input = input;
+  entry.given = given;
   entry.entered = now;
   entry.stride = next_stride(call, now);
   entry.ready_pieces.store(staged ? 0 : operation.piece_count(), std::memory_order_relaxed);

@@ -81,6 +81,7 @@ std::vector<SplitRequest> exchange_split_requests(Communicator& parent, const Sp
   std::vector<SplitRequest> requests(parent.group().members.size());
   Request request{.call = {.count = sizeof own, .kind = Kind::kSplit},
                   .in = reinterpret_cast<const std::byte*>(&own),
+                  .given = {parent.group().info.rank * sizeof own, sizeof own},
                   .out = reinterpret_cast<std::byte*>(requests.data())};
   parent.run(request);
   check(request);

@@ -14,7 +14,8 @@ struct Request {
   enum class State : uint8_t { kPending, kSucceeded, kFailed };
 
   protocol::Call call;
-  const std::byte* in = nullptr;  // This rank's part of the vector.
+  const std::byte* in = nullptr;  // This rank's part of the vector...
+  protocol::ElementRange given;   // ...and where in the vector that lies.
   std::byte* out = nullptr;
   const void** shared_result = nullptr;
   std::vector<lc_halo_send> sends;

@@ -75,7 +75,8 @@ struct alignas(2 * kCacheLineBytes) Entry {
   uint32_t local_index;
   std::atomic<uint32_t> ready_pieces;   // Of `input`, in the node's PieceOrder.
   std::atomic<uint32_t> passed_pieces;  // See engine/op_view.hpp.
-  Address input;  // The rank's part of the operation's elements, or its HaloTable.
+  Address input;                 // The rank's part of the operation's elements, or its HaloTable.
+  protocol::ElementRange given;  // Which part that is.
   Time entered;
   Duration stride;  // See protocol/core/arrivals.hpp.
   std::array<std::byte, protocol::kSmallBytes> small_input;

@@ -130,10 +130,7 @@ std::optional<uint32_t> OpState::reduce(const Fold& fold, OwnInput own, std::spa
 
 uint32_t OpState::gather(uint32_t piece, std::span<std::byte> out) {
   const ElementRange range = operation().piece(piece);
-  const auto given_by = [&](uint32_t ticket) {
-    const Rank rank = info_.local_ranks()[memory_.entry(seq(), ticket).local_index];
-    return operation().call.input_of(rank, info_.layout->rank_count()) & operation().elements();
-  };
+  const auto given_by = [&](uint32_t ticket) { return memory_.entry(seq(), ticket).given; };
   uint64_t covered = 0;
   for (uint32_t ticket = 0; ticket < local_ranks(); ++ticket)
     covered += (given_by(ticket) & range).count;

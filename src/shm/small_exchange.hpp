@@ -22,8 +22,9 @@ class SmallExchange {
 
   bool in_use() const { return in_use_; }
   bool carries(const protocol::Operation& operation) const {
-    return in_use_ && operation.call.kind != protocol::Kind::kHalo && operation.first == 0 &&
-           operation.bytes() <= most_bytes_;
+    const protocol::Kind kind = operation.call.kind;
+    return in_use_ && kind != protocol::Kind::kHalo && kind != protocol::Kind::kAllgatherv &&
+           operation.first == 0 && operation.bytes() <= most_bytes_;
   }
 
   // Every rank must have completed the operation a window earlier.

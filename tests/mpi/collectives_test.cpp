@@ -202,6 +202,47 @@ TEST_F(Collectives, RanksMayDescribeAnAllgatherInPlaceWithDifferentDatatypes) {
   MPI_Type_free(&type);
 }
 
+// Rank r gives 2,000 r ints. Ranks receive them in order, backwards with gaps, or strided.
+TEST_F(Collectives, RanksMayLayOutAnAllgathervDifferently) {
+  constexpr int kUnit = 2000;
+  MPI_Datatype type = strided(kUnit);
+  for (int round = 0; round < 6; ++round) {
+    const int layout = (rank + round) % 3;
+    const int stride = layout == 2 ? 2 : 1;
+    const int unit = layout == 2 ? 1 : kUnit;
+    std::vector<int> counts;
+    std::vector<int> offsets;
+    std::vector<int> data(size * size * kUnit * stride, -1);
+    std::vector<int> expected = data;
+    for (int other = 0; other < size; ++other) {
+      const int first = layout == 1 ? (size - 1 - other) * size : other * (other - 1) / 2;
+      counts.push_back(other * unit);
+      offsets.push_back(first * unit);
+      for (int i = 0; i < other * kUnit; ++i) {
+        expected[(first * kUnit + i) * stride] = other + i;
+        if (other == rank && round >= 3) data[(first * kUnit + i) * stride] = other + i;
+      }
+    }
+    std::vector<int> own(rank * kUnit);
+    std::iota(own.begin(), own.end(), rank);
+    MPI_Request request = MPI_REQUEST_NULL;
+    MPI_Iallgatherv(round >= 3 ? MPI_IN_PLACE : own.data(), own.size(), MPI_INT, data.data(),
+                    counts.data(), offsets.data(), layout == 2 ? type : MPI_INT, comm, &request);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+    EXPECT_TRUE(data == expected) << "round " << round;
+  }
+  MPI_Type_free(&type);
+}
+
+TEST_F(Collectives, ThoseThatLatecomerLacksGoToMpi) {
+  int sum = 0;
+  MPI_Scan(&rank, &sum, 1, MPI_INT, MPI_SUM, comm);
+  EXPECT_EQ(sum, rank * (rank + 1) / 2);
+  std::vector<int> sums(size);
+  MPI_Gather(&sum, 1, MPI_INT, sums.data(), 1, MPI_INT, 0, comm);
+  EXPECT_EQ(sums.back(), rank == 0 ? size * (size - 1) / 2 : 0);
+}
+
 TEST_F(Collectives, ADatatypeWithoutGapsMayStillReorder) {
   const int places[] = {1, 0};
   MPI_Datatype swapped = MPI_DATATYPE_NULL;

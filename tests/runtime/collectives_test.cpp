@@ -151,6 +151,29 @@ TEST_F(Collectives, ReduceScatterThenAllgatherInPlace) {
   }
 }
 
+TEST_F(Collectives, AllgatherOfUnequalAndEmptyBlocks) {
+  for (const size_t total : kCounts) {
+    std::vector<uint64_t> counts(size);
+    std::vector<double> expected;
+    size_t own_first = 0;
+    for (int other = 0; other < size; ++other) {
+      counts[other] = (other + total) % 3 * (total / size + other);
+      if (other == rank) own_first = expected.size();
+      std::ranges::copy(input_of(other, counts[other]), std::back_inserter(expected));
+    }
+    const std::vector<double> own = input_of(rank, counts[rank]);
+    std::vector<double> out(expected.size(), -1);
+    const bool in_place = rank % 2 == 0;
+    if (in_place) std::ranges::copy(own, out.data() + own_first);
+    dawdle();
+    EXPECT_EQ(lc_allgatherv(comm.get(), in_place ? out.data() + own_first : own.data(), out.data(),
+                            counts.data(), LC_FLOAT64),
+              LC_OK)
+        << lc_last_error();
+    EXPECT_EQ(first_difference(out, expected), "") << total;
+  }
+}
+
 TEST_F(Collectives, ReduceScatterToTheFrontOfItsInput) {
   const size_t count = 70'001;
   std::vector<double> data = input_of(rank, count * size);

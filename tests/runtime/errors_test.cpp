@@ -54,6 +54,19 @@ TEST_F(Errors, RanksDisagreeOnTheOperationOrType) {
   expect_mismatch(allreduce(0), [](auto& doomed) { doomed.barrier(); });
 }
 
+TEST_F(Errors, RanksDivideTheSameTotalDifferently) {
+  const auto all_from = [&](int source) {
+    return [=, this](latecomer::Communicator& doomed) {
+      std::vector<uint64_t> counts(size);
+      counts[source] = 1;
+      double value = 0;
+      lc_allgatherv(doomed.get(), &value, &value, counts.data(), LC_FLOAT64);
+      doomed.barrier();
+    };
+  };
+  expect_mismatch(all_from(0), all_from(1));
+}
+
 TEST_F(Errors, HaloListsDoNotMatch) {
   std::array<double, 4> block{};
   const auto nothing = [](auto& doomed) { doomed.halo({}, {}); };

@@ -52,6 +52,8 @@ std::string describe(const Call& call) {
       return fmt::format("broadcast({}, root {})", data, call.root);
     case Kind::kAllgather:
       return fmt::format("allgather({})", data);
+    case Kind::kAllgatherv:
+      return fmt::format("allgatherv({} in all, counts with hash {:08x})", data, call.root);
     case Kind::kBarrier:
       return "barrier";
     case Kind::kHalo:
@@ -79,7 +81,7 @@ ElementRange Operation::piece(uint32_t index) const {
 }
 
 NodeRange Operation::sources(uint32_t index, const Layout& layout) const {
-  if (!is_bulk() || !call.gathers()) return layout.all_nodes();
+  if (!is_bulk() || !call.gathers() || call.kind == Kind::kAllgatherv) return layout.all_nodes();
   if (call.kind == Kind::kBroadcast) return layout.nodes_of(call.root, call.root);
   return block_nodes(call, piece(index), layout);
 }
@@ -91,7 +93,8 @@ NodeRange Operation::sinks(uint32_t index, const Layout& layout) const {
 }
 
 bool Operation::well_formed() const {
-  const bool known = call.kind <= Kind::kFree && call.type <= LC_BFLOAT16 && call.op <= LC_AVG;
+  const bool known =
+      call.kind <= Kind::kAllgatherv && call.type <= LC_BFLOAT16 && call.op <= LC_AVG;
   return known && sum::is_defined(call.reduction().type, call.reduction().op) &&
          (is_bulk() ? bytes() > kSmallBytes : bytes() <= kLongestSmallBytes) &&
          piece_count() <= kMaxPieces && plan.row_nodes >= 2 && plan.upper_radix >= 2 &&

@@ -25,6 +25,9 @@ enum class Kind : uint8_t {
   kRefused,  // Holds the place of a call whose arguments were wrong.
   kSplit,    // An allgather of colours and keys.
   kFree,     // A communicator's last barrier.
+  // `count` is that of all blocks together. Their lengths differ, so `root` holds a hash of them,
+  // and each rank tells its node where its own lies.
+  kAllgatherv,
 };
 
 struct ElementRange {
@@ -50,7 +53,8 @@ struct Call {
 
   // Whether the vector is put together from the ranks' bytes rather than computed.
   bool gathers() const {
-    return kind == Kind::kBroadcast || kind == Kind::kAllgather || kind == Kind::kSplit;
+    return kind == Kind::kBroadcast || kind == Kind::kAllgather || kind == Kind::kSplit ||
+           kind == Kind::kAllgatherv;
   }
   // Inline because returning this structure stalls on a store, many times in each small call.
   sum::Reduction reduction() const {
@@ -63,7 +67,8 @@ struct Call {
   uint64_t vector_bytes(uint32_t rank_count) const {
     return vector_elements(rank_count) * sum::element_bytes(reduction().type);
   }
-  // The part of the vector that a rank gives, and the part that it gets.
+  // The part of the vector that a rank gives, and the part that it gets. The first is not known
+  // for an allgatherv.
   ElementRange input_of(Rank rank, uint32_t rank_count) const;
   ElementRange output_of(Rank rank, uint32_t rank_count) const;
 };
