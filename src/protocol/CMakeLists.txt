@@ -48,6 +48,7 @@ lc_component(recovery
     detection/ingress_monitor.cpp
     detection/node_probe.cpp
     detection/proxy_heartbeats.cpp
+    detection/stopped_peers.cpp
     recovery/accusations.cpp
     recovery/archive.cpp
     recovery/coordinator.cpp
@@ -60,7 +61,6 @@ lc_component(recovery
     recovery/recovery_board.cpp
     recovery/recovery_state.cpp
     recovery/recovery_state_codec.cpp
-    recovery/stopped_peers.cpp
     recovery/withdrawals.cpp
     supervisor.cpp
     supervisor_rounds.cpp

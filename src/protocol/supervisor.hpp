@@ -24,7 +24,7 @@
 #include "protocol/detection/proxy_heartbeats.hpp"
 #include "protocol/recovery/archive.hpp"
 #include "protocol/recovery/recovery.hpp"
-#include "protocol/recovery/stopped_peers.hpp"
+#include "protocol/detection/stopped_peers.hpp"
 #include "protocol/recovery/withdrawals.hpp"
 
 namespace lc::protocol::recovery {

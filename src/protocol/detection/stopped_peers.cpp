@@ -1,4 +1,4 @@
-#include "protocol/recovery/stopped_peers.hpp"
+#include "protocol/detection/stopped_peers.hpp"
 
 namespace lc::protocol::recovery {
 
