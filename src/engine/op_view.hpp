@@ -69,7 +69,7 @@ class OpView {
   }
   // See packing_rules.hpp.
   bool may_pack() const {
-    return operation_.call.type == LC_FLOAT64 && operation_.plan.straggler != node_;
+    return operation_.call.reduction().type == LC_FLOAT64 && operation_.plan.straggler != node_;
   }
   // For a fold, and for a task.
   sum::Truncation truncation(const protocol::Ledger& ledger, const protocol::Fold& fold) const {

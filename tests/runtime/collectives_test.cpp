@@ -151,6 +151,18 @@ TEST_F(Collectives, ReduceScatterThenAllgatherInPlace) {
   }
 }
 
+// Sums of doubles that are mostly zero travel packed, but these travel as bytes.
+TEST_F(Collectives, ZerosAreMovedAsDoubles) {
+  constexpr size_t kCount = 20'001;
+  std::vector<double> data(kCount * size);
+  data[rank * kCount] = 1;
+  EXPECT_EQ(lc_allgather(comm.get(), &data[rank * kCount], data.data(), kCount, LC_FLOAT64), LC_OK);
+  EXPECT_EQ(std::ranges::count(data, 1), size);
+  std::ranges::fill(data, rank);
+  EXPECT_EQ(lc_broadcast(comm.get(), data.data(), data.size(), LC_FLOAT64, 0), LC_OK);
+  EXPECT_EQ(std::ranges::count(data, 0), std::ssize(data));
+}
+
 TEST_F(Collectives, AllgatherOfUnequalAndEmptyBlocks) {
   for (const size_t total : kCounts) {
     std::vector<uint64_t> counts(size);

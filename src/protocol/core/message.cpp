@@ -78,7 +78,7 @@ bool fits_its_piece(const Message& message, uint32_t rank_count) {
   const Operation& operation = message.operation;
   const auto is_raw_piece = [&](uint32_t piece) {
     const uint64_t bytes = operation.piece(piece).count * operation.element_bytes();
-    const bool may_be_packed = operation.call.type == LC_FLOAT64;
+    const bool may_be_packed = operation.call.reduction().type == LC_FLOAT64;
     return may_be_packed ? message.payload->bytes <= bytes : message.payload->bytes == bytes;
   };
   const auto is_addend = [&](const auto& part) {
@@ -100,7 +100,7 @@ std::optional<uint64_t> bytes_of_doubles(const Message& message) {
   if (!contribution && !result) return std::nullopt;
   const uint32_t piece = result ? result->piece : contribution->piece;
   const Operation& operation = message.operation;
-  if (operation.call.type != LC_FLOAT64 || piece >= operation.piece_count()) return std::nullopt;
+  if (operation.call.reduction().type != LC_FLOAT64 || piece >= operation.piece_count()) return std::nullopt;
   return operation.piece(piece).count * operation.element_bytes();
 }
 
