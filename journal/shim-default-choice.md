@@ -83,5 +83,26 @@ The test caught it with 3 ranks on two nodes and never with 4, so whether the gu
   break programs that pack two numbers into it. So the library got two types. They reuse the merge of the others, with the index as an ordered key.
 - **`MPI_Reduce_scatter`** with equal counts is the library's. Padding unequal ones to the longest could multiply the vector by the number of ranks, so
   they are an allreduce of which each rank keeps its block. That is exact, but not meant to be fast, and was not timed: by default it takes only sums.
-- **Allgatherv is left to MPI.** It could be an allgather of padded blocks, a broadcast from each rank, or a bitwise or of vectors that are mostly zero.
-  Each moves more than MPI does, and between nodes our plain allgather already loses. It needs unequal blocks in the library.
+- **The collectives that we lack** (gather, scatter, all-to-all, scan) are intercepted only to be counted, so that the summary shows all that a program calls.
+
+## Allgatherv
+In the shim alone it could be an allgather of padded blocks, a broadcast from each rank, or a bitwise or of vectors that are mostly zero. Each moves more than MPI does, so the
+library got `lc_allgatherv`. Its call carries only the total and a hash of the counts, which keeps its size fixed and still finds ranks that disagree. Each rank tells its
+own node where its block lies. Other nodes do not know that, so every node contributes to every piece, with zeros where it has nothing.
+
+Real, on 16 cores set aside on a shared 32-core virtual machine, private buffers, one run of `shim_calls`. MPI's us, then the shim's. The last rank's block is nearly three times the first's.
+
+| Whole vector | 1 KiB | 4 KiB | 16 KiB | 64 KiB | 256 KiB | 4 MiB |
+|---|--:|--:|--:|--:|--:|--:|
+| 16 ranks, Open MPI | 7.1/12 | 13/11 | 30/18 | 67/36 | 147/57 | 2382/881 |
+| 16 ranks, MPICH | 7.6/8.7 | 7.9/11 | 21/17 | 56/32 | 150/59 | 2520/898 |
+| 8 ranks, MPICH | 4.9/5.8 | 5.7/7.1 | 14/12 | 40/17 | 103/42 | 2053/930 |
+| 4 ranks, Open MPI | 3.8/6.0 | 5.6/7.4 | 24/11 | 42/18 | 105/51 | 1654/955 |
+| 4 ranks, MPICH | 3.1/4.4 | 3.9/6.3 | 11/9.2 | 30/18 | 82/50 | 1643/824 |
+| 16 ranks on four nodes, Open MPI | 90/103 | 77/99 | 80/225 | 109/273 | 316/569 | 3177/6619 |
+
+So it is taken within a node from 4 KiB a rank on average, where 4 ranks on MPICH set the limit, and never between nodes. A rank whose blocks have gaps or are out of order pays one more
+copy, which we did not time. That cannot decide the choice, since the layout may differ from rank to rank.
+
+**Its test found an old bug.** A piece of doubles that is mostly zeros is packed, and the rule looked at the call's type. But an allgather is summed as bytes, so `lc_allgather` of such
+`LC_FLOAT64` data failed between nodes with "a malformed partial sum". The C++ header and the shim pass bytes, which is why no test had seen it.

@@ -1,0 +1,38 @@
+# Waiting for a rank that is merely stopped
+
+Under the shim, stopping one rank of LAMMPS for 4 s ended a run that plain MPI finishes. An MPI program cannot shrink, so the error gains it nothing. A crash
+or a cut should still be an error within 2 s. Only the kernel of the stopped rank's machine can tell these apart.
+
+## Options
+- *A long timeout under the shim.* It would delay the report of a crash as much.
+- *Treat a stopped rank like a starved one,* for which [its neighbours already send heartbeats](failure-detector.md#starved-cores). That is one line, and we dropped it on paper.
+  Those heartbeats go only to the partners that the neighbour knows of, through a communicator that both are in. A rank that is its node's only member of a smaller
+  communicator would still be lost to that one. And its borrowed pulse would hide that it keeps no watch.
+- **Whoever misses a peer asks** (kept; `detection/stopped_peers`). It asks its own kernel, or sends a query to the other processes of the peer's node, whatever communicators they are in. A
+  yes counts as a sign of life at the time of the question, so a late answer cannot delay the report of a kill. A healthy job sends no query.
+
+## The hard cases
+- **The rank drives its node's network.** Its kernel keeps the connections open, and the transport has always waited for a reader that is paused. The probes of the stalled path are
+  answered by the same query.
+- **It is on a witness node.** Nothing commits meanwhile, which is no harm, since the collective needs the rank anyway. If another rank is lost, any running rank speaks for the node.
+- **It watched others.** Each rank watches the next three of its node, and now goes on past those that are stopped. Other nodes are watched in three lanes, and by a deputy if all three
+  are stopped. The tests stop every set of a node's ranks but the whole, and then kill a rank or cut a node off: all errors come within 2 s (*simulated*).
+  A lost node goes unreported only while all of its watchers, on up to six nodes, are stopped at once.
+- **Another rank is lost meanwhile.** The stopped one misses the roll call, and is blamed too.
+- **It is alone on its node, or its whole node is stopped.** Nobody can see the difference from a crash, so it is lost as before. The error names `LATECOMER_TIMEOUT`, as every error for silence now does.
+  A process in a frozen control group looks asleep and not stopped, and is lost too.
+
+## With LAMMPS
+Real runs of `tests/mpi/melt.lammps` on Open MPI, 4 ranks on emulated nodes of a busy machine, one run each. Every run that finished printed the same thermodynamics as one without a stop.
+
+| Nodes | Rank that is stopped | For | Result |
+|--:|---|--:|---|
+| 1 | 0, or 3 | 4 s | finished |
+| 2 | 0 or 1, which drive the network | 4 s, and 70 s | finished |
+| 2 | 3 | 4 s | finished |
+| 2 | 0, over libfabric | 4 s, and 40 s | finished |
+| 3 | 0 | 4 s | finished |
+| 3 | 1, which is alone on its node | 4 s | "lost rank 1 (rank 0 heard nothing for 750 ms; see LATECOMER_TIMEOUT)" |
+| 2 | 0, with `LATECOMER_WAIT_FOR_STOPPED=0` | 4 s | the same error, for rank 0 |
+
+Between nodes a stop of over 1.45 s costs about a second more than its length, in which the resumed rank makes sure that nobody has given up.
