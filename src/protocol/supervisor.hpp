@@ -22,9 +22,9 @@
 #include "protocol/detection/ingress_monitor.hpp"
 #include "protocol/detection/node_probe.hpp"
 #include "protocol/detection/proxy_heartbeats.hpp"
+#include "protocol/detection/stopped_peers.hpp"
 #include "protocol/recovery/archive.hpp"
 #include "protocol/recovery/recovery.hpp"
-#include "protocol/detection/stopped_peers.hpp"
 #include "protocol/recovery/withdrawals.hpp"
 
 namespace lc::protocol::recovery {

@@ -53,7 +53,8 @@ Activity read_activity(const Fd& file) {
       parse_signals(field(status, "\nSigPnd:\t")) | parse_signals(field(status, "\nShdPnd:\t"));
   if ((pending & kKill) != 0 || field(status, "\nCoreDumping:\t") != "0") return Activity::kDead;
   const std::string_view state = field(status, "\nState:\t");
-  if ((pending & kStop) != 0 || state.starts_with('T') || state.starts_with('t')) return Activity::kStopped;
+  if ((pending & kStop) != 0 || state.starts_with('T') || state.starts_with('t'))
+    return Activity::kStopped;
   if (state.starts_with('R')) return Activity::kRunnable;
   return state.starts_with('S') || state.starts_with('D') ? Activity::kAsleep : Activity::kDead;
 }

@@ -98,8 +98,8 @@ TEST_F(LostRank, AStoppedRankIsNamedAndGetsTheErrorTooOnceItResumes) {
   EXPECT_THAT(handled, ElementsAre(comm));
 }
 
-// For four ranks dealt out to one node or two. Rank 0 drives its node's network, and on two nodes it
-// is its node's only member of `pair`.
+// For four ranks dealt out to one node or two. Rank 0 drives its node's network, and on two nodes
+// it is its node's only member of `pair`.
 TEST(StoppedRank, IsWaitedForByDefault) {
   const int rank = rank_in(MPI_COMM_WORLD);
   int pid = getpid();

@@ -100,7 +100,8 @@ std::optional<uint64_t> bytes_of_doubles(const Message& message) {
   if (!contribution && !result) return std::nullopt;
   const uint32_t piece = result ? result->piece : contribution->piece;
   const Operation& operation = message.operation;
-  if (operation.call.reduction().type != LC_FLOAT64 || piece >= operation.piece_count()) return std::nullopt;
+  if (operation.call.reduction().type != LC_FLOAT64 || piece >= operation.piece_count())
+    return std::nullopt;
   return operation.piece(piece).count * operation.element_bytes();
 }
 
