@@ -157,17 +157,17 @@ std::span<std::byte> FrameParser::body_room() const {
   return body_.bytes.empty() ? body_.bytes : body_.bytes.last(body_missing_);
 }
 
-void FrameParser::body_arrived(size_t count, Receiver& receiver) {
+void FrameParser::body_arrived(size_t count, Receiver& receiver, std::optional<Checksum> checksum) {
   body_missing_ -= count;
   if (body_missing_ > 0) return;
-  damaged_ = !verify_body();
+  damaged_ = !verify_body(checksum);
   if (!damaged_) end_frame(held_, receiver);
 }
 
 // In one pass, since a body fits in the cache that it has just been written to.
-bool FrameParser::verify_body() {
+bool FrameParser::verify_body(std::optional<Checksum> checksum) {
   if (body_.bytes.empty() || prefix_->kind == FrameKind::kDataWithoutBodyChecksum) return true;
-  if (checksum_of(body_.bytes) != prefix_->body_checksum) return false;
+  if ((checksum ? *checksum : checksum_of(body_.bytes)) != prefix_->body_checksum) return false;
   if (body_.checksum != nullptr) *body_.checksum = prefix_->body_checksum;
   return true;
 }

@@ -58,6 +58,8 @@ class FrameQueue {
   };
   // Points `pieces` at the next bytes to write. They are valid until the queue changes.
   Gathered gather(std::span<iovec> pieces, size_t max_bytes);
+  // Those of them that the queue has copied lie in here.
+  ByteView copied() const { return copied_; }
   // The rest of the body, if the next bytes are in one that was not copied. Otherwise empty.
   Body front_body() const;
   // Says that the next `count` bytes have been written.
@@ -100,11 +102,13 @@ class FrameParser {
   // Where the stream's next bytes belong, if they are part of a body. Reading straight into it
   // saves a copy.
   std::span<std::byte> body_room() const;
+  ByteView body() const { return body_.bytes; }
   const std::shared_ptr<const void>& body_owner() const { return body_.owner; }
   // More than the room, if the body is being skipped.
   uint64_t body_missing() const { return body_missing_; }
-  // Says that the next `count` bytes were put in body_room(), or were skipped.
-  void body_arrived(size_t count, Receiver& receiver);
+  // Says that the next `count` bytes were put in body_room(), or were skipped. If they complete
+  // the body, the caller may have computed its `checksum`.
+  void body_arrived(size_t count, Receiver& receiver, std::optional<Checksum> checksum = {});
 
   // Takes the stream's next bytes. False if it cannot be followed any further.
   [[nodiscard]] bool feed(ByteView bytes, Receiver& receiver);
@@ -132,7 +136,7 @@ class FrameParser {
   ByteView feed_head(ByteView bytes, Receiver& receiver);
   void take_prefix(ByteView bytes, Receiver& receiver);
   void take_head(ByteView head, Receiver& receiver);
-  bool verify_body();
+  bool verify_body(std::optional<Checksum> checksum);
   template <typename Call>
   void call_receiver(Call call);
   void end_frame(ByteView head, Receiver& receiver);

@@ -10,6 +10,7 @@
 #include <cstring>
 #include <utility>
 
+#include "base/clock.hpp"
 #include "net/auth.hpp"
 #include "net/socket.hpp"
 
@@ -19,6 +20,8 @@ namespace {
 // A turn takes about 100 us, which is how long a large body can hold up a small frame.
 constexpr size_t kTurnBytes = 512 * kKiB;
 constexpr size_t kMaxPiecesPerWrite = 128;
+// Less is not worth passing to another core.
+constexpr size_t kLeastDeferredBytes = 16 * kKiB;
 
 // A peer that only sends is acknowledged after this much, which bounds what it keeps.
 constexpr uint64_t kMostUntoldBytes = kMiB;
@@ -83,6 +86,10 @@ void TcpChannel::attach(Poller& poller, Fd socket, bool relayed, Time now) {
 
 void TcpChannel::disconnect(Time now) {
   if (!connected()) return;
+  // The peer may have what was being written. What was being read will be sent again.
+  if (std::exchange(busy_, false)) {
+    if (const DeferredIo::Outcome outcome = io_.await(); outcome.wrote) note_written(outcome, now);
+  }
   failed_attempts_ =
       data_unacknowledged() || parser_.broken() ? failed_attempts() : FailedAttempts{};
   if (failed_attempts_.connections++ == 0) failed_attempts_.since = now;
@@ -139,30 +146,70 @@ TcpChannel::Moved TcpChannel::write(Time now) {
   const FrameQueue::Gathered gathered = queue_.gather(pieces, kTurnBytes);
   const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = gathered.pieces};
   const ssize_t result = ::sendmsg(socket(), &message, MSG_NOSIGNAL);
-  if (result < 0 && errno != EAGAIN) return {.end = std::strerror(errno)};
+  return note_written({.offered_bytes = gathered.bytes, .result = result, .error = errno}, now);
+}
 
-  const size_t count = std::max<ssize_t>(result, 0);
+TcpChannel::Moved TcpChannel::note_written(DeferredIo::Outcome outcome, Time now) {
+  if (outcome.result < 0 && outcome.error != EAGAIN) return {.end = std::strerror(outcome.error)};
+  const size_t count = std::max<ssize_t>(outcome.result, 0);
   connection_->written_bytes += count;
   if (data_unwritten()) connection_->data_end_bytes = connection_->written_bytes;
   queue_.pop(count);
   await_answer(now);
-  const bool blocked = count < gathered.bytes;
+  const bool blocked = count < outcome.offered_bytes;
   if (std::exchange(connection_->blocked, blocked) != blocked)
     connection_->socket.watch(blocked ? EPOLLIN | EPOLLOUT : EPOLLIN);
   return {count};
 }
 
-TcpChannel::Moved TcpChannel::read(Receiver& receiver, std::span<std::byte> scratch) {
+TcpChannel::Moved TcpChannel::read(Receiver& receiver, std::span<std::byte> scratch,
+                                   bool leave_long_body) {
   Moved total;
   for (bool more = true; more && total.bytes < kTurnBytes;) {
+    if (leave_long_body && has_long_read()) break;
     const Moved moved = read_once(receiver, scratch, more);
     total = {total.bytes + moved.bytes, moved.end, moved.closed};
   }
-  connection_->read_bytes += total.bytes;
-  untold_bytes_ += total.bytes;
+  return note_read(total);
+}
+
+TcpChannel::Moved TcpChannel::note_read(Moved moved) {
+  connection_->read_bytes += moved.bytes;
+  untold_bytes_ += moved.bytes;
   take_feedback();
-  if (malformed_) total.end = "the peer acknowledged what was never sent";
-  return total;
+  if (malformed_) moved.end = "the peer acknowledged what was never sent";
+  return moved;
+}
+
+bool TcpChannel::has_long_write() const {
+  return can_write() && queue_.bytes() >= kLeastDeferredBytes;
+}
+
+bool TcpChannel::has_long_read() const {
+  return connected() && parser_.body_room().size() >= kLeastDeferredBytes;
+}
+
+DeferredIo& TcpChannel::defer_write() {
+  std::array<iovec, kMaxPiecesPerWrite> pieces;
+  const size_t count = queue_.gather(pieces, kTurnBytes).pieces;
+  io_.prepare_write(socket(), std::span(pieces).first(count), queue_.copied());
+  busy_ = true;
+  return io_;
+}
+
+DeferredIo& TcpChannel::defer_read() {
+  const std::span<std::byte> room = parser_.body_room();
+  io_.prepare_read(socket(), room.first(std::min(room.size(), kTurnBytes)), parser_.body());
+  busy_ = true;
+  return io_;
+}
+
+TcpChannel::Moved TcpChannel::take_outcome(Receiver& receiver, Time now) {
+  const DeferredIo::Outcome outcome = io_.await();
+  busy_ = false;
+  if (outcome.wrote) return note_written(outcome, now);
+  const ByteView scratch = io_.scratch();
+  return note_read(parse(outcome, outcome.offered_bytes - scratch.size(), scratch, receiver));
 }
 
 void TcpChannel::take_feedback() {
@@ -178,7 +225,6 @@ void TcpChannel::take_feedback() {
 // One call takes the rest of a body, straight to its place, and the frames that follow it.
 TcpChannel::Moved TcpChannel::read_once(Receiver& receiver, std::span<std::byte> scratch,
                                         bool& more) {
-  more = false;
   std::span<std::byte> room = parser_.body_room();
   if (room.size() > kTurnBytes) {
     room = room.first(kTurnBytes);
@@ -188,20 +234,28 @@ TcpChannel::Moved TcpChannel::read_once(Receiver& receiver, std::span<std::byte>
   msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
   const ssize_t result = room.empty() ? ::recv(socket(), scratch.data(), scratch.size(), 0)
                                       : ::recvmsg(socket(), &message, 0);
+  const Moved moved = parse({.result = result, .error = errno}, room.size(), scratch, receiver);
+  more = moved.end == nullptr && moved.bytes == room.size() + scratch.size();
+  return moved;
+}
+
+TcpChannel::Moved TcpChannel::parse(DeferredIo::Outcome outcome, size_t room_bytes,
+                                    ByteView scratch, Receiver& receiver) {
+  const ssize_t result = outcome.result;
   if (result == 0 && connection_->was_reset) return {.end = std::strerror(ECONNRESET)};
   if (result == 0) return {.end = "the peer closed it", .closed = true};
-  if (result < 0) return {.end = errno == EAGAIN ? nullptr : std::strerror(errno)};
+  if (result < 0) return {.end = outcome.error == EAGAIN ? nullptr : std::strerror(outcome.error)};
 
   const auto count = static_cast<size_t>(result);
-  const size_t of_body = std::min(count, room.size());
-  if (of_body > 0) parser_.body_arrived(of_body, receiver);
+  const size_t of_body = std::min(count, room_bytes);
+  if (of_body > 0) parser_.body_arrived(of_body, receiver, outcome.body_checksum);
   if (!parser_.feed(scratch.first(count - of_body), receiver))
     return {count, parser_.refused() ? "a frame was refused" : "a frame was damaged"};
-  more = count == room.size() + scratch.size();
   return {count};
 }
 
 void TcpChannel::read_remains(Receiver& receiver, std::span<std::byte> scratch) {
+  if (busy_) take_outcome(receiver, monotonic_now());
   for (uint64_t left = queued_in_kernel(socket(), SIOCINQ); left > 0;) {
     const Moved moved = read(receiver, scratch);
     if (moved.end != nullptr || moved.bytes == 0) return;
@@ -223,6 +277,7 @@ std::optional<uint64_t> TcpChannel::departing_bytes() const {
 // sends some at every check.
 TcpChannel::Health TcpChannel::check(Time now, Duration longest_answer_time) {
   if (!connected()) return {.stalled = clock_.take_report(now)};
+  if (busy_) return {};
   const bool end_to_end = connection_->relayed || connection_->resuming;
   const uint64_t in_kernel = queued_in_kernel(socket(), end_to_end ? SIOCINQ : SIOCOUTQ);
   // The Welcome was not counted as written, and may be outstanding.
@@ -230,7 +285,7 @@ TcpChannel::Health TcpChannel::check(Time now, Duration longest_answer_time) {
   const uint64_t progress =
       end_to_end ? connection_->read_bytes + in_kernel : written - std::min(in_kernel, written);
   if (std::exchange(connection_->progress_bytes, progress) != progress) clock_.restart(now);
-  if (id_.lane == Lane::kBulk && connection_->throttle.regulate(socket(), now) && !end_to_end)
+  if (id_.is_bulk() && connection_->throttle.regulate(socket(), now) && !end_to_end)
     clock_.restart(now);
   needs_checks_ = end_to_end || in_kernel > 0;
   if (!needs_checks_ || !clock_.is_silent(now, Duration::zero())) return {};

@@ -46,12 +46,24 @@ class TcpChannel {
   // Each moves a limited amount, so that other channels get their turn. `scratch` takes whatever is
   // not known to be part of a body.
   Moved write(Time now);
-  Moved read(Receiver& receiver, std::span<std::byte> scratch);
+  Moved read(Receiver& receiver, std::span<std::byte> scratch, bool leave_long_body = false);
+
+  // The same two, for another thread. Until the outcome is taken the channel is *busy*, and must
+  // not be read or written: the kernel would make the second caller wait in any case.
+  bool has_long_write() const;
+  bool has_long_read() const;
+  DeferredIo& defer_write();
+  DeferredIo& defer_read();
+  bool busy() const { return busy_; }
+  bool io_done() const { return io_.done(); }
+  // Waits for it, if need be.
+  Moved take_outcome(Receiver& receiver, Time now);
+
   // Reads all that the kernel holds at this moment.
   void read_remains(Receiver& receiver, std::span<std::byte> scratch);
   // Grows with every frame of data that arrives.
   uint64_t data_received() const { return parser_.received_at_last_data(); }
-  bool within_body() const { return parser_.body_missing() > 0; }
+  uint64_t body_missing() const { return parser_.body_missing(); }
   bool damaged() const { return parser_.broken(); }
   // Whether no other connection could go on with the streams.
   bool beyond_repair() const { return parser_.refused() || malformed_; }
@@ -97,6 +109,9 @@ class TcpChannel {
   int socket() const { return connection_->socket.get(); }
   void push(ByteView head, Body body, FrameKind kind);
   Moved read_once(Receiver& receiver, std::span<std::byte> scratch, bool& more);
+  Moved note_written(DeferredIo::Outcome outcome, Time now);
+  Moved parse(DeferredIo::Outcome outcome, size_t room_bytes, ByteView scratch, Receiver& receiver);
+  Moved note_read(Moved moved);
   void take_feedback();
   bool owes_acknowledgement() const { return parser_.received_at_last_data() > told_; }
   bool data_unacknowledged() const { return queue_.acknowledged() < pushed_at_last_data_; }
@@ -108,6 +123,8 @@ class TcpChannel {
   FrameQueue queue_;
   FrameParser parser_;
   bool malformed_ = false;
+  DeferredIo io_;
+  bool busy_ = false;
 
   uint64_t pushed_at_last_data_ = 0;
   uint64_t pushed_at_last_request_ = 0;

@@ -19,7 +19,7 @@ constexpr uint64_t kWakeTag = uint64_t{1} << 40;
 constexpr uint64_t kExpressTag = kWakeTag + 1;
 constexpr uint64_t kDialerTag = kWakeTag + 2;
 
-bool is_bulk(uint64_t tag) { return tag < kWakeTag && ChannelId::unpack(tag).lane == Lane::kBulk; }
+bool is_bulk(uint64_t tag) { return tag < kWakeTag && ChannelId::unpack(tag).is_bulk(); }
 
 // Hundreds of small frames fit, and at most this much of a body is copied twice.
 constexpr size_t kScratchBytes = 16 * kKiB;
@@ -59,6 +59,8 @@ class TcpTransport final : public Transport, TcpDialer::Client, ExpressLane::Pro
   uint64_t departing_bytes() override;
   Activity poll(Receiver& receiver, Duration timeout) override;
   bool drained() override;
+  void defer_io(bool on) override { deferring_ = on; }
+  DeferredIo* claim_io() override;
 
  private:
   struct Channel : TcpChannel {
@@ -79,6 +81,9 @@ class TcpTransport final : public Transport, TcpDialer::Client, ExpressLane::Pro
   bool write_all(Time now);
   bool note(Channel& channel, TcpChannel::Moved moved);
   bool handle(const epoll_event& event, Receiver& receiver);
+  bool take_outcomes(Receiver& receiver, Time now);
+  template <typename Read>
+  bool note_reading(Channel& channel, Read read);
   void tick(Receiver& receiver, Time now);
   bool check(Channel& channel, Time now);
   Duration time_limit(Time now) const;
@@ -99,6 +104,9 @@ class TcpTransport final : public Transport, TcpDialer::Client, ExpressLane::Pro
   std::array<std::vector<Channel*>, kReliableLanes.size()> scheduled_;
   std::vector<Channel*> departing_;  // Bulk channels that may have such bytes.
   std::vector<Channel*> ended_;
+  bool deferring_ = false;
+  std::vector<Channel*> unread_;  // With a long body to read, as of the latest poll.
+  std::vector<Channel*> busy_;
   bool needs_ticks_ = false;
   Time next_tick_{};
   bool received_ = false;  // In this poll.
@@ -131,7 +139,7 @@ void TcpTransport::send(JobRank to, Lane lane, ByteView head, Body body) {
   Channel& out = channel({to, lane});
   out.queue(head, std::move(body));
   schedule(out);
-  if (lane == Lane::kBulk && std::ranges::find(departing_, &out) == departing_.end())
+  if (out.id().is_bulk() && std::ranges::find(departing_, &out) == departing_.end())
     departing_.push_back(&out);
 }
 
@@ -154,10 +162,13 @@ uint64_t TcpTransport::departing_bytes() {
 Transport::Activity TcpTransport::poll(Receiver& receiver, Duration timeout) {
   const Time now = monotonic_now();
   if (now >= next_tick_) tick(receiver, now);
-  Activity activity{.progressed = write_all(now)};
+  Activity activity{.progressed = take_outcomes(receiver, now)};
+  activity.progressed |= write_all(now);
   if (now >= dialer_.poll_timeout()) dialer_.handle_timeout(now, time_limit(now));
 
   if (activity.progressed || !ended_.empty() || !losses_to_report_.empty()) timeout = 0s;
+  if (deferring_ || !busy_.empty()) timeout = 0s;
+  unread_.clear();
   timeout =
       std::min({timeout, needs_ticks_ ? next_tick_ - now : timeout, dialer_.poll_timeout() - now});
   const std::span<const epoll_event> events = poller_.wait(timeout);
@@ -169,6 +180,7 @@ Transport::Activity TcpTransport::poll(Receiver& receiver, Duration timeout) {
     }
   }
   activity.received = std::exchange(received_, false);
+  activity.unread = !unread_.empty() || std::ranges::any_of(busy_, &Channel::has_long_read);
   replace_ended(receiver);
   report_losses(receiver);
   return activity;
@@ -237,7 +249,9 @@ bool TcpTransport::write_all(Time now) {
         out->await_answer(now);
         dialer_.handle_down(out->id(), now, {});
       }
-      if (out->can_write()) progressed |= note(*out, out->write(now));
+      const bool left_to_others =
+          out->busy() || (deferring_ && out->id().is_bulk() && out->has_long_write());
+      if (out->can_write() && !left_to_others) progressed |= note(*out, out->write(now));
       out->scheduled = out->can_write();
       return !out->scheduled;
     });
@@ -261,18 +275,68 @@ bool TcpTransport::handle(const epoll_event& event, Receiver& receiver) {
   if (tag >= kWakeTag) return false;
 
   Channel& ready = channels_.at(tag);
+  if (ready.busy()) return false;
   bool progressed = false;
   if ((event.events & EPOLLOUT) != 0 && ready.blocked())
     progressed = note(ready, ready.write(monotonic_now()));
   if ((event.events & ~EPOLLOUT) != 0) {
-    const uint64_t before = ready.data_received();
-    const bool read = note(ready, ready.read(receiver, scratch_));
-    progressed |= read;
-    const bool data = read && (ready.data_received() != before || ready.within_body());
-    received_ |= data;
-    if (data && is_bulk(tag)) bulk_read_at_ = next_tick_;
+    const bool defers = deferring_ && is_bulk(tag);
+    const auto scratch =
+        std::span(scratch_).first(defers ? DeferredIo::kScratchBytes : kScratchBytes);
+    progressed |= note_reading(ready, [&] { return ready.read(receiver, scratch, defers); });
+    if (defers && ready.has_long_read()) unread_.push_back(&ready);
   }
   schedule(ready);
+  return progressed;
+}
+
+template <typename Read>
+bool TcpTransport::note_reading(Channel& channel, Read read) {
+  const auto position = [&] { return std::pair(channel.data_received(), channel.body_missing()); };
+  const auto before = position();
+  const bool moved = note(channel, read());
+  if (position() == before) return moved;
+  received_ = true;
+  if (channel.id().is_bulk()) bulk_read_at_ = next_tick_;
+  return moved;
+}
+
+// Writes go first, since other nodes wait for them.
+DeferredIo* TcpTransport::claim_io() {
+  if (!deferring_) return nullptr;
+  const auto is_free = [](const Channel* each) {
+    return !each->busy() && each->ended.end == nullptr;
+  };
+  busy_.reserve(busy_.size() + 1);
+  const auto claimed = [&](Channel* channel, DeferredIo& io) {
+    busy_.push_back(channel);
+    return &io;
+  };
+  for (const Lane lane : kBulkLanes) {
+    for (Channel* out : scheduled_[static_cast<size_t>(lane)]) {
+      if (is_free(out) && out->has_long_write()) return claimed(out, out->defer_write());
+    }
+  }
+  for (Channel* in : unread_) {
+    if (is_free(in) && in->has_long_read()) return claimed(in, in->defer_read());
+  }
+  return nullptr;
+}
+
+bool TcpTransport::take_outcomes(Receiver& receiver, Time now) {
+  bool progressed = false;
+  for (auto next = busy_.begin(); next != busy_.end();) {
+    Channel& channel = **next;
+    if (!channel.io_done()) {
+      ++next;
+      continue;
+    }
+    next = busy_.erase(next);
+    // A new connection has taken the outcome otherwise.
+    if (channel.busy())
+      progressed |= note_reading(channel, [&] { return channel.take_outcome(receiver, now); });
+    schedule(channel);
+  }
   return progressed;
 }
 
@@ -351,7 +415,8 @@ void TcpTransport::report_losses(Receiver& receiver) {
     for (const Lane lane : kReliableLanes) {
       Channel& lost = channel({peer, lane});
       if (lost.connected()) lost.read_remains(receiver, scratch_);
-      for (auto* list : {&scheduled_[static_cast<size_t>(lane)], &departing_, &ended_})
+      for (auto* list :
+           {&scheduled_[static_cast<size_t>(lane)], &departing_, &ended_, &unread_, &busy_})
         std::erase(*list, &lost);
       channels_.erase(lost.id().packed());
     }

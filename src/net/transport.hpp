@@ -9,6 +9,7 @@
 
 #include "base/checksum.hpp"
 #include "base/settings.hpp"
+#include "net/deferred_io.hpp"
 #include "net/endpoint.hpp"
 
 namespace lc::net {
@@ -18,8 +19,14 @@ namespace lc::net {
 enum class Lane : uint8_t {
   kControl,  // Reliable.
   kBulk,     // Reliable.
+  // As kBulk. A socket serves one core at a time, so several cores need more to share one peer.
+  kBulk2,
+  kBulk3,
+  kBulk4,
   kExpress,  // Heads only. May be lost, and costs no connection; dropped if too large for a packet.
 };
+
+inline constexpr std::array kBulkLanes{Lane::kBulk, Lane::kBulk2, Lane::kBulk3, Lane::kBulk4};
 
 // Room for the widest exact sum of a result that rides on the commit.
 inline constexpr size_t kMaxHeadBytes = 256 * kKiB;
@@ -86,12 +93,19 @@ class Transport {
     bool progressed = false;  // Bytes moved.
     bool received = false;    // Some came in, if only a part of a frame.
     bool woken = false;       // `wake_fd` is readable.
+    bool unread = false;      // Something has arrived that a deferred read has yet to deliver.
   };
   // Writes and reads what it can, first waiting up to `timeout` if there is nothing to do. It may
   // return sooner. Throws if the process has run out of descriptors.
   virtual Activity poll(Receiver& receiver, Duration timeout) = 0;
   // Whether all that was sent has reached its peer, so that closing would lose nothing.
   virtual bool drained() = 0;
+
+  // While this is on, poll and flush leave long reads and writes on the bulk lanes to `claim_io`.
+  virtual void defer_io(bool /*on*/) {}
+  // The next of those, if any. The caller must run it, and other threads may use the transport
+  // meanwhile. A later poll acts on the outcome, and none waits until it has.
+  virtual DeferredIo* claim_io() { return nullptr; }
 };
 
 // Throws if the frame is for `self`, has too large a head, or has a body on the express lane. What

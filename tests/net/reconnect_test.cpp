@@ -1,5 +1,7 @@
 // The TCP transport's new connections: after a reset, damage or silence, and through a relay.
 
+#include <future>
+
 #include "net/firewall_fixture.hpp"
 
 namespace lc::net {
@@ -237,6 +239,64 @@ TEST_P(Reconnect, AcknowledgesAPeerThatOnlySends) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Tcp, Reconnect, testing::Values("tcp"), transport_test_name);
+
+// Long reads and writes are run by other threads, some of them only after many more polls.
+class Deferring : public Reconnect {
+ protected:
+  Deferring() {
+    after_each_poll = [this](Transport& transport) {
+      while (DeferredIo* io = transport.claim_io()) {
+        const Duration delay = runs_.size() % 3 * 400us;
+        runs_.push_back(std::async(std::launch::async, [io, delay] {
+          std::this_thread::sleep_for(delay);
+          io->run();
+        }));
+      }
+      transport.defer_io(++polls_ % 64 != 0);
+    };
+  }
+  void TearDown() override {
+    if (!IsSkipped()) {
+      EXPECT_GT(runs_.size(), 10);
+    }
+    runs_.clear();
+    Reconnect::TearDown();
+  }
+
+ private:
+  std::vector<std::future<void>> runs_;
+  uint64_t polls_ = 0;
+};
+
+TEST_P(Deferring, DeliversEachFrameOnceAmongResets) {
+  start();
+  rule("input ip protocol tcp numgen inc mod 37 == 36 reject with tcp reset");
+  expect_delivery(300);
+}
+
+TEST_P(Deferring, DeliversEachFrameIntactAmongDamage) {
+  start();
+  rule("input ip protocol tcp ip length > 5020 numgen inc mod 23 == 22 @th,40000,8 set 0x5a");
+  expect_delivery(300);
+  EXPECT_FALSE(a->damages.empty() && b->damages.empty());
+}
+
+TEST_P(Deferring, KeepsTheOrderOfEachBulkLane) {
+  start();
+  std::map<size_t, std::vector<Frame>> sent;  // By the size of the head, which tells the lane.
+  for (size_t i = 0; i < 60; ++i) {
+    const size_t lane = i % kBulkLanes.size();
+    const Frame& frame =
+        sent[8 + lane].emplace_back(0, pattern(8 + lane, i), pattern(i * 20'011, -i));
+    a->transport->send(1, kBulkLanes[lane], frame.head, body_of(frame.body));
+  }
+  ASSERT_TRUE(run_until([&] { return a->transport->drained(); }));
+  std::map<size_t, std::vector<Frame>> got;
+  for (const Frame& frame : b->frames) got[frame.head.size()].push_back(frame);
+  EXPECT_TRUE(got == sent);
+}
+
+INSTANTIATE_TEST_SUITE_P(Tcp, Deferring, testing::Values("tcp"), transport_test_name);
 
 }  // namespace
 }  // namespace lc::net

@@ -111,6 +111,7 @@ class Rig {
   Settings settings;
   JobKey key = random_key();
   std::map<JobRank, TransportAddress> addresses;
+  std::function<void(Transport&)> after_each_poll;
 
  private:
   bool poll_all(Duration timeout) {
@@ -118,6 +119,7 @@ class Rig {
     for (Process& process : processes_) {
       if (!process.transport || process.paused) continue;
       busy |= process.transport->poll(process, std::exchange(timeout, {})).progressed;
+      if (after_each_poll) after_each_poll(*process.transport);
     }
     return busy;
   }

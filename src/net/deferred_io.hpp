@@ -1,0 +1,56 @@
+#pragma once
+
+// One read or write of a socket, which a transport has prepared for any thread to carry out while
+// another goes on using the transport. The kernel's copies are most of what TCP costs a core, so
+// this is what lets several cores share a node's traffic.
+//
+// It has its own copy of whatever the transport may move meanwhile. The socket and the bodies stay
+// valid because their channel awaits the outcome before it lets go of either.
+
+#include <sys/uio.h>
+
+#include <atomic>
+#include <optional>
+#include <vector>
+
+#include "base/checksum.hpp"
+
+namespace lc::net {
+
+class DeferredIo {
+ public:
+  // Room for the start of the frame that follows a body.
+  static constexpr size_t kScratchBytes = kKiB;
+
+  // Never blocks. The caller must not touch this object afterwards.
+  void run() noexcept;
+
+  // The rest is for the transport. Pieces that lie within `movable` are copied.
+  void prepare_write(int socket, std::span<const iovec> pieces, ByteView movable);
+  // `room` is where the next bytes of `body` belong.
+  void prepare_read(int socket, std::span<std::byte> room, ByteView body);
+
+  struct Outcome {
+    bool wrote = false;
+    size_t offered_bytes = 0;
+    ssize_t result = 0;
+    int error = 0;
+    // If a read has completed its body, which was then still in that core's cache.
+    std::optional<Checksum> body_checksum;
+  };
+  bool done() const { return done_.load(std::memory_order_acquire); }
+  Outcome await() const;
+  ByteView scratch() const { return own_bytes_; }
+
+ private:
+  void prepare(int socket, bool writes);
+
+  int socket_ = -1;
+  std::vector<iovec> pieces_;
+  Bytes own_bytes_;
+  ByteView completed_body_;  // If the first piece is filled.
+  Outcome outcome_;
+  std::atomic<bool> done_ = true;
+};
+
+}  // namespace lc::net
