@@ -38,6 +38,8 @@ struct Settings {
   bool summary = false;            // LATECOMER_SUMMARY: print the status at exit.
   std::string mpi_calls = "auto";  // LATECOMER_MPI_CALLS: those that the MPI shim takes.
   bool mpi_summary = false;        // LATECOMER_MPI_SUMMARY
+
+  bool over_tcp() const { return transport.starts_with("tcp"); }
 };
 
 // Throws, naming `name`, if `seconds` is negative or no number.

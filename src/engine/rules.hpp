@@ -28,6 +28,20 @@ constexpr bool rank_drives(bool core_for_each_rank, bool spare_cores, uint64_t b
 // own result.
 constexpr bool spares_driver(uint32_t awake_ranks) { return awake_ranks >= 5; }
 
+// Over TCP, whether waiting ranks lend their cores to the engine (runtime/io_thread.hpp). A tunnel
+// needs those cores itself. Two nodes have only one peer each, and so less to do side by side.
+constexpr bool lends_cores(bool core_for_each_rank, bool tunnelled, uint32_t nodes,
+                           uint64_t bytes_in_flight) {
+  return core_for_each_rank && !tunnelled && nodes > 1 &&
+         bytes_in_flight >= (nodes == 2 ? 512 : 256) * kKiB;
+}
+// The driver's among them. More would only queue for the engine's lock.
+inline constexpr uint32_t kMostCoresAtLink = 8;
+// Enough for each of those cores to find a connection that no other is using.
+constexpr uint32_t connections_to_each_peer(uint32_t local_ranks, uint32_t nodes) {
+  return ceil_div(std::min(local_ranks, kMostCoresAtLink), nodes - 1);
+}
+
 // The engine's thread resumes this long after a rank last drove it. A program that goes from call
 // to call should not have to wake the thread between them.
 inline constexpr Duration kDriverLease = std::chrono::microseconds(200);

@@ -17,6 +17,7 @@ add_library(latecomer SHARED
   group.cpp
   history.cpp
   input_stager.cpp
+  io_thread.cpp
   lifecycle.cpp
   process.cpp
   progress_engine.cpp

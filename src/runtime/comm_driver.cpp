@@ -4,6 +4,7 @@
 #include <cstring>
 #include <utility>
 
+#include "engine/rules.hpp"
 #include "shm/halo_table.hpp"
 #include "sum/packing.hpp"
 
@@ -237,6 +238,17 @@ bool CommDriver::seem_mostly_zeros(const Payload& doubles) {
 }
 
 // ---- Link ----
+
+uint32_t CommDriver::connections_for(const protocol::Operation& operation) const {
+  const uint32_t nodes = group_->layout().node_count();
+  const protocol::Pacer& pacer = services_.pacer;
+  const bool shared =
+      services_.over_tcp && engine::lends_cores(services_.core_budget.own_core, pacer.tunnelled(),
+                                                nodes, operation.bytes());
+  return shared && !pacer.link_is_slow_for(operation)
+             ? engine::connections_to_each_peer(memory_.local_ranks(), nodes)
+             : 1;
+}
 
 void CommDriver::record(std::string_view direction, NodeId peer, const Message& message) {
   if (!services_.paths.enabled()) return;

@@ -37,6 +37,9 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   void handle_damage(JobRank from);
   bool poll(Time now);
 
+  // Over how many connections to spread an operation's payloads for one peer.
+  uint32_t connections_for(const protocol::Operation& operation) const;
+
   engine::NodeEngine& engine() { return engine_; }
 
  private:

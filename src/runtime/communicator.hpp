@@ -81,6 +81,9 @@ class Communicator {
   template <typename Done>
   bool confirm_at_once(Done done);
   bool takes_over_engine();
+  bool ranks_lend_cores();  // Needs the mutex.
+  // Null unless this rank lends its core while it waits.
+  shm::CoreLoan* loan_of_core();
   Effort scope_of_driver();
   void watch_only_operation();
   template <typename Done>

@@ -104,6 +104,7 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
                                             memory_.header().tunnelled));
   const bool drives = may_spin && takes_over_engine();
   if (drives && confirm_at_once(done)) return;
+  shm::CoreLoan* loan = may_spin ? loan_of_core() : nullptr;
   const int most_tasks = group_->info.single_node() ? kTasksPerStep : 1;
   bool finished = false;
   const auto step = [&](Time now) {
@@ -121,17 +122,21 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
     if (may_spin) watch_only_operation();
     const Time now = monotonic_now();
     if (drives && process_->engine().take_turn(now)) spinner.note_progress();
-    if (step(now)) continue;
+    const bool advanced = step(now);
+    if (loan && !finished) loan->lend_for_a_turn(group_->engine_of(group_->info.node()));
+    if (advanced) continue;
     if (now >= limit) break;
     if (may_spin) process_->call_idle_hook();
     if (may_spin && spinner.spin(now)) continue;
     set_awake(false);
+    if (loan) loan->end();
     if (drives) process_->engine().hand_back();
     memory_.header().wait_queue.sleep_unless([&] { return step(monotonic_now()); },
                                              std::min(time_to_sleep(now), limit - now));
     set_awake(true);
   }
   set_awake(false);
+  if (loan) loan->end();
   if (!group_->info.single_node()) leave_work_to_engine();
 }
 
@@ -149,10 +154,25 @@ bool Communicator::takes_over_engine() {
   if (!group_->runs_engine()) return false;
   const CoreBudget& core_budget = process_->core_budget();
   const std::lock_guard lock(mutex_);
+  if (ranks_lend_cores() && process_->engine().start_io_threads(*group_)) return true;
   if (engine::rank_drives(core_budget.own_core, core_budget.spare_cores, bytes_in_flight_))
     return true;
   process_->engine().hand_back();  // It may have driven for an earlier call.
   return false;
+}
+
+bool Communicator::ranks_lend_cores() {
+  return engine::lends_cores(process_->core_budget().own_core, memory_.header().tunnelled,
+                             group_->layout().node_count(), bytes_in_flight_) &&
+         process_->settings().over_tcp();
+}
+
+shm::CoreLoan* Communicator::loan_of_core() {
+  if (group_->info.single_node() || group_->runs_engine()) return nullptr;
+  const std::lock_guard lock(mutex_);
+  if (!ranks_lend_cores()) return nullptr;
+  const uint32_t index = group_->layout().local_index(group_->info.rank);
+  return index < engine::kMostCoresAtLink ? &memory_.local_process(index)->core_loan() : nullptr;
 }
 
 Communicator::Effort Communicator::scope_of_driver() {

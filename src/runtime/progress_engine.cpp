@@ -29,7 +29,7 @@ protocol::Pacing pacing_from(const Settings& settings) {
 
 protocol::Pacer::Backlog backlog_of(const Settings& settings) {
   using enum protocol::Pacer::Backlog;
-  return settings.transport == "tcp" ? kUntilLeft : kUntilAcknowledged;
+  return settings.over_tcp() ? kUntilLeft : kUntilAcknowledged;
 }
 
 net::Lane lane_of(Urgency urgency) {
@@ -71,6 +71,7 @@ ProgressEngine::ProgressEngine(Dependencies dependencies, std::unique_ptr<net::T
 
 ProgressEngine::~ProgressEngine() {
   if (!thread_.joinable()) return;
+  io_threads_.clear();
   stopping_ = true;
   hand_back();
   around_.self.wake_engine();
@@ -123,6 +124,7 @@ void ProgressEngine::run() {
 }
 
 void ProgressEngine::turn(Spinner& spinner) {
+  transport_->defer_io(false);
   const Time now = monotonic_now();
   if (serve(now)) spinner.note_progress();
   if (spinner.spin(now)) {
@@ -139,18 +141,51 @@ void ProgressEngine::turn(Spinner& spinner) {
 
 bool ProgressEngine::take_turn(Time now) {
   lease_.renew(now);
-  const std::unique_lock lock(turn_mutex_, std::try_to_lock);
+  std::unique_lock lock(turn_mutex_, std::try_to_lock);
   if (!lock) {
     around_.self.wake_engine();
     return false;
   }
   try {
-    const bool news = serve(now);
-    return exchange(0ns) || news;
+    transport_->defer_io(io_threads_at_work_ > 0);
+    bool news = serve(now);
+    news |= exchange(0ns);
+    net::DeferredIo* io = transport_->claim_io();
+    lock.unlock();
+    if (io != nullptr) io->run();
+    return news || io != nullptr;
   } catch (const std::exception& error) {
     abort_all(error);
     return false;
   }
+}
+
+bool ProgressEngine::start_io_threads(const Group& group) {
+  const std::span<const Rank> ranks = group.info.local_ranks();
+  const CoreBudget& budget = around_.core_budget;
+  std::optional<cpu_set_t> free_cpus;
+  if (budget.node_cores >= 2 * std::ssize(ranks)) free_cpus = budget.node_cpus;
+  const std::lock_guard lock(mutex_);
+  try {
+    for (uint32_t i = 1; !io_threads_refused_ && i < ranks.size() && i < engine::kMostCoresAtLink;
+         ++i) {
+      io_threads_.try_emplace(group.members[ranks[i]], static_cast<IoThread::Engine&>(*this),
+                              around_.roster.self, group.memory->local_process(i), free_cpus);
+    }
+  } catch (const std::exception&) {
+    io_threads_refused_ = true;
+  }
+  return !io_threads_refused_ && ranks.size() > 1;
+}
+
+// Their turns have kept the engine's thread away.
+void ProgressEngine::end_io() {
+  if (--io_threads_at_work_ > 0) return;
+  const std::unique_lock lock(turn_mutex_, std::try_to_lock);
+  const auto is_busy = [](auto& entry) { return entry.second->engine().busy(); };
+  if (!lock || pacer_.has_envelopes() || transport_->backlog_bytes() > 0 ||
+      std::ranges::any_of(drivers_, is_busy))
+    hand_back();
 }
 
 // A message may have been lost with the exception.
@@ -182,7 +217,7 @@ bool ProgressEngine::serve(Time now) {
 bool ProgressEngine::exchange(Duration timeout) {
   const Time start = monotonic_now();
   const net::Transport::Activity activity = transport_->poll(*this, timeout);
-  pacer_.handle_caught_up(start);
+  if (!activity.unread) pacer_.handle_caught_up(start);
   if (activity.received) around_.watchdog.note_data(start);
   if (activity.woken) around_.self.drain_doorbell();
   announce_commits();
@@ -224,7 +259,7 @@ void ProgressEngine::begin_serving(const std::shared_ptr<const Group>& group) {
                                                .tuning = around_.tuning,
                                                .stats = &group->memory->header().stats};
   const CommDriver::Services services{pacer_, around_.watchdog, around_.paths, around_.core_budget,
-                                      around_.settings.transport == "tcp"};
+                                      around_.settings.over_tcp()};
   CommDriver& driver = *(drivers_[id] = std::make_unique<CommDriver>(group, services, options));
   std::erase_if(unexpected_, [&](Unexpected& unexpected) {
     if (unexpected.id == id)
@@ -286,7 +321,17 @@ void ProgressEngine::send(const protocol::Envelope& envelope) {
             &block.checksum,
             std::make_shared<SendCompletion>(*this, envelope)};
   }
-  transport_->send(envelope.to, lane_of(envelope.urgency), head_, std::move(body));
+  const net::Lane lane = lane_of(envelope.urgency);
+  transport_->send(envelope.to, lane == net::Lane::kBulk ? bulk_lane_for(envelope) : lane, head_,
+                   std::move(body));
+}
+
+net::Lane ProgressEngine::bulk_lane_for(const protocol::Envelope& envelope) {
+  const auto driver = drivers_.find(envelope.comm);
+  if (driver == drivers_.end() || !envelope.message.payload) return net::Lane::kBulk;
+  const size_t lanes = std::min<size_t>(
+      net::kBulkLanes.size(), driver->second->connections_for(envelope.message.operation));
+  return lanes == 1 ? net::Lane::kBulk : net::kBulkLanes[payloads_spread_[envelope.to]++ % lanes];
 }
 
 net::Body ProgressEngine::place_body(JobRank from, ByteView head, uint64_t body_bytes) {
@@ -338,6 +383,7 @@ void ProgressEngine::on_stalled(JobRank peer) {
 }
 
 void ProgressEngine::drain() {
+  transport_->defer_io(false);
   const Time limit = monotonic_now() + around_.settings.timeout / 16;
   around_.self.drain_doorbell();
   send_envelopes();

@@ -4,20 +4,25 @@
 // communicator's lowest local rank. While that rank waits, it drives the engine itself. Otherwise a
 // progress thread does, so nothing waits for that rank to arrive. One engine serves every
 // communicator for which its process has this role, and starts with the first.
+//
+// Other waiting ranks lend their cores to I/O threads, which take turns as that rank does. A turn
+// holds a lock, but may end with a long read or write that does not.
 
 #include <map>
 #include <mutex>
 
+#include "base/limits.hpp"
 #include "base/thread.hpp"
 #include "engine/rules.hpp"
 #include "net/transport.hpp"
 #include "protocol/detection/stall_ages.hpp"
 #include "runtime/comm_driver.hpp"
 #include "runtime/driver_lease.hpp"
+#include "runtime/io_thread.hpp"
 
 namespace lc::runtime {
 
-class ProgressEngine final : net::Receiver {
+class ProgressEngine final : net::Receiver, IoThread::Engine {
  public:
   // All must outlive the engine.
   struct Dependencies {
@@ -40,9 +45,12 @@ class ProgressEngine final : net::Receiver {
 
   // A rank of this process that is waiting anyway takes a turn instead of the thread, which saves
   // two switches between threads for every message. Returns whether anything happened.
-  bool take_turn(Time now);
+  bool take_turn(Time now) override;
   // The thread resumes by itself soon after the last such turn. This makes it resume at once.
   void hand_back();
+  // Makes sure of an I/O thread for each of the group's ranks that may lend its core. Returns false
+  // if there are none, or if the process's limits do not allow them.
+  bool start_io_threads(const Group& group);
 
  private:
   struct Command {
@@ -69,6 +77,9 @@ class ProgressEngine final : net::Receiver {
     around_.watchdog.report_lost(peer, reason, /*whole_node=*/true);
   }
 
+  void begin_io() override { ++io_threads_at_work_; }
+  void end_io() override;
+
   void submit(Command command);
   void run();
   void turn(Spinner& spinner);
@@ -83,6 +94,7 @@ class ProgressEngine final : net::Receiver {
   bool send_envelopes();
   void send_and_time(const protocol::Envelope& envelope);
   void send(const protocol::Envelope& envelope);
+  net::Lane bulk_lane_for(const protocol::Envelope& envelope);
   Duration time_to_sleep(Time now) const;
   void drain();
 
@@ -93,6 +105,9 @@ class ProgressEngine final : net::Receiver {
   std::atomic<bool> commands_waiting_ = false;
   std::atomic<bool> stopping_ = false;
   BackgroundThread thread_;
+  std::map<JobRank, IoThread> io_threads_;  // By the rank that lends its core.
+  bool io_threads_refused_ = address_space_limit_bytes() != kUnlimited;
+  std::atomic<uint32_t> io_threads_at_work_ = 0;
 
   std::mutex turn_mutex_;
   DriverLease lease_{engine::kDriverLease};
@@ -106,6 +121,7 @@ class ProgressEngine final : net::Receiver {
   std::map<CommId, std::unique_ptr<CommDriver>> drivers_;
   std::deque<Unexpected> unexpected_;
   Bytes head_;
+  std::unordered_map<JobRank, uint32_t> payloads_spread_;  // By peer.
 };
 
 }  // namespace lc::runtime

@@ -3,6 +3,7 @@ lc_component(shm
     block_pool.cpp
     comm_file.cpp
     comm_memory.cpp
+    core_loan.cpp
     halo_table.cpp
     heap.cpp
     local_process.cpp

@@ -117,6 +117,9 @@ class CommMemory {
   uint32_t local_ranks() const { return local_processes_.size(); }
   // The lowest local rank's process runs the engine.
   LocalProcess& engine_host() { return *local_processes_.front(); }
+  const std::shared_ptr<LocalProcess>& local_process(uint32_t local_index) {
+    return local_processes_[local_index];
+  }
 
   SharedHeader& header() { return *header_; }
   protocol::Ledger& ledger() { return header_->ledger; }

@@ -8,11 +8,11 @@ LocalProcess::LocalProcess(Fd heap_file, Fd doorbell, Mapping::Access access)
     : heap_file_(std::move(heap_file)),
       doorbell_(std::move(doorbell)),
       heap_(heap_file_.get(), access),
-      flags_(heap_file_.get(), 0, kPageBytes),
-      engine_asleep_(reinterpret_cast<std::atomic<bool>*>(flags_.data())) {}
+      first_page_(heap_file_.get(), 0, kPageBytes),
+      flags_(reinterpret_cast<Flags*>(first_page_.data())) {}
 
 void LocalProcess::wake_engine() {
-  if (!engine_asleep_->load() || !engine_asleep_->exchange(false)) return;
+  if (!flags_->engine_asleep.load() || !flags_->engine_asleep.exchange(false)) return;
   // A full pipe wakes the engine anyway, so the outcome does not matter.
   [[maybe_unused]] const ssize_t written = ::write(doorbell_.get(), "", 1);
 }

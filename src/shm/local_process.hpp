@@ -1,11 +1,12 @@
 #pragma once
 
+#include "shm/core_loan.hpp"
 #include "shm/region.hpp"
 
 namespace lc::shm {
 
 // What one process of this node, which may be this one, shares with the others for as long as it
-// runs: its library buffers, and a way to wake its engine.
+// runs: its library buffers, a way to wake its engine, and the loan of its core.
 class LocalProcess {
  public:
   // Library buffers start here.
@@ -20,15 +21,22 @@ class LocalProcess {
   // Call after storing the change. Costs one load while the engine is awake.
   void wake_engine();
   // By the engine, which must look for work once more after saying that it will sleep.
-  void set_engine_asleep(bool asleep) { engine_asleep_->store(asleep); }
+  void set_engine_asleep(bool asleep) { flags_->engine_asleep.store(asleep); }
   void drain_doorbell();
 
+  CoreLoan& core_loan() { return flags_->core_loan; }
+
  private:
+  struct Flags {
+    std::atomic<bool> engine_asleep;
+    CoreLoan core_loan;
+  };
+
   Fd heap_file_;
   Fd doorbell_;
   Region heap_;
-  Mapping flags_;
-  std::atomic<bool>* engine_asleep_;
+  Mapping first_page_;
+  Flags* flags_;
 };
 
 }  // namespace lc::shm

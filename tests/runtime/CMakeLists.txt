@@ -1,6 +1,6 @@
 add_executable(runtime_test collectives_test.cpp cpp_api_test.cpp errors_test.cpp fork_test.cpp job.cpp
-                            limits_test.cpp local_completion_test.cpp lost_owner_test.cpp
-                            packing_test.cpp paths_test.cpp resources_test.cpp
+                            io_threads_test.cpp limits_test.cpp local_completion_test.cpp
+                            lost_owner_test.cpp packing_test.cpp paths_test.cpp resources_test.cpp
                             straggler_test.cpp)
 set_target_properties(runtime_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 target_link_libraries(runtime_test PRIVATE latecomer lc_test_support lc_workload GTest::gmock
@@ -37,6 +37,7 @@ job_test(owners_descriptor_reused 2 1 "LostOwner.AFile*")
 job_test(packing_by_ranks 12 3 "Packing.*")
 job_test(packing_by_engines 3 3 "Packing.*")
 job_test(direct_folds 6 3 "DirectFolds.*" LATECOMER_PIECE_BYTES=8192)
+job_test(io_threads 6 2 "IoThreads.*")
 job_test(straggler 6 3 "*/Straggler.*" LATECOMER_PIECE_BYTES=16384)
 job_test(straggler_alone_on_its_node 3 3 "*/Straggler.*" LATECOMER_PIECE_BYTES=16384)
 job_test(paths 48 16 "Late/Paths.*" LATECOMER_ROW_NODES=4 LATECOMER_TREE_RADIX=4 LATECOMER_PIECE_BYTES=32768)

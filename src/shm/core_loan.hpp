@@ -1,0 +1,30 @@
+#pragma once
+
+#include <optional>
+
+#include "shm/wait_queue.hpp"
+
+namespace lc::shm {
+
+// How a waiting rank offers the core that it runs on to the I/O thread of an engine, which is in
+// another process. It is only a hint: either side may end it, and nothing waits for it. Lives in
+// shared memory, and is zero at first.
+class alignas(kCacheLineBytes) CoreLoan {
+ public:
+  // For the rank. Both yield the core, the second so that the thread goes to sleep now and not in
+  // the program's time. An engine is known by its process.
+  void lend_for_a_turn(JobRank engine);
+  void end();
+
+  // For the I/O thread, which sleeps among the `borrowers` between offers.
+  std::optional<int> cpu_for(JobRank engine) const;
+  void cancel() { offer_ = 0; }
+  WaitQueue& borrowers() { return borrowers_; }
+
+ private:
+  std::atomic<uint64_t> offer_;  // The engine, and below it the CPU plus one.
+  std::atomic<Time> paused_until_;
+  WaitQueue borrowers_;
+};
+
+}  // namespace lc::shm
