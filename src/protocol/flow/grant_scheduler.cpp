@@ -96,7 +96,7 @@ void GrantScheduler::steer(uint64_t bytes) {
 void GrantScheduler::lease_to_recent_senders(Time now) {
   if (now >= last_lease_end_) window_bytes_ = kWindowShare * estimator_.bytes_in(turnaround());
   for (const JobRank sender : recent_senders_) {
-    if (lease_ends_[sender] <= now) send_grant(now, sender, 0);
+    if (lease_ends_.find_or_add(sender) <= now) send_grant(now, sender, 0);
   }
 }
 
@@ -135,7 +135,7 @@ void GrantScheduler::handle_timeout(Time now) {
 void GrantScheduler::send_grant(Time now, JobRank to, uint16_t payloads) {
   const Duration lease =
       !released(now) && (congested() || !asks_.empty()) ? kLease * turnaround() : Duration(0);
-  lease_ends_[to] = now + lease;
+  lease_ends_.find_or_add(to) = now + lease;
   last_lease_end_ = std::max(last_lease_end_, now + lease);
   outbox_.push({.to = to,
                 .urgency = Urgency::kControl,

@@ -69,7 +69,7 @@ class GrantScheduler {
   std::deque<Grant> grants_;  // Not used yet, the oldest first.
   uint64_t granted_bytes_ = 0;
   std::deque<JobRank> recent_senders_;  // Of each of the latest payloads.
-  std::unordered_map<JobRank, Time> lease_ends_;
+  FlatMap<Time> lease_ends_;            // By sender.
   Time last_lease_end_{0};
   Time foreign_seen_{0};
 };

@@ -1,5 +1,6 @@
 #include "protocol/flow/outbox.hpp"
 
+#include "base/cache.hpp"
 #include "base/wire.hpp"
 
 namespace lc::protocol {
@@ -39,6 +40,7 @@ std::optional<Envelope> Outbox::poll(bool link_has_room) {
     Envelope envelope = std::move(queue.front());
     queue.pop_front();
     --waiting_;
+    if (!queue.empty()) prefetch(&queue.front(), sizeof(Envelope));  // It may have waited long.
     return envelope;
   }
   return std::nullopt;

@@ -65,13 +65,13 @@ bool Pacer::needs_grant(Time now, const Envelope& envelope) const {
   if (!envelope.message.payload || envelope.stamp.kind == Stamp::Kind::kGrantedMessage)
     return false;
   if (pacing_.mode != Pacing::Mode::kAuto) return pacing_.mode == Pacing::Mode::kStatic;
-  const auto gate = gates_.find(envelope.to);
-  return gate != gates_.end() && (now < gate->second.lease_end || !gate->second.held.empty());
+  const Gate* gate = gates_.find(envelope.to);
+  return gate && (now < gate->lease_end || !gate->held.empty());
 }
 
 // While an ask is open, later payloads wait to share one, unless they are more urgent.
 void Pacer::hold(Envelope envelope) {
-  Gate& gate = gates_[envelope.to];
+  Gate& gate = gates_.find_or_add(envelope.to);
   const auto place = std::ranges::upper_bound(gate.held, envelope.urgency, {}, &Envelope::urgency);
   const bool first = place == gate.held.begin();
   gate.held.insert(place, std::move(envelope));
@@ -104,7 +104,7 @@ void Pacer::handle_arrival(Time now, JobRank from, const Stamp& stamp, uint64_t 
 }
 
 void Pacer::handle_grant(Time now, JobRank from, const Stamp& grant) {
-  Gate& gate = gates_[from];
+  Gate& gate = gates_.find_or_add(from);
   gate.lease_end = now + std::clamp(grant.lease, Duration::zero(), kLongestLease);
   // The end of a lease also frees those that have not been asked for yet.
   const bool free = pacing_.mode == Pacing::Mode::kAuto && gate.lease_end == now;
@@ -136,9 +136,9 @@ bool Pacer::sends_are_dear() const {
 
 void Pacer::cancel(CommId comm) {
   outbox_.cancel(comm);
-  for (auto& [peer, gate] : gates_) {
+  gates_.for_each([&](Gate& gate) {
     std::erase_if(gate.held, [&](const Envelope& envelope) { return envelope.comm == comm; });
-  }
+  });
 }
 
 }  // namespace lc::protocol

@@ -87,7 +87,7 @@ class Pacer {
   QueueEstimator estimator_;
   BacklogLimit limit_;
   GrantScheduler grant_scheduler_;
-  std::unordered_map<JobRank, Gate> gates_;
+  FlatMap<Gate> gates_;  // By receiver.
   std::array<Duration, 4> send_times_{};
   uint64_t sends_offered_ = 0;
   uint64_t sends_timed_ = 0;

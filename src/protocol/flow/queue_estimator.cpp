@@ -45,8 +45,8 @@ void QueueEstimator::observe(Time now, JobRank from, const Stamp& stamp, uint64_
 }
 
 Duration QueueEstimator::least_lag(JobRank peer) const {
-  const auto path = paths_.find(peer);
-  return path == paths_.end() ? Stamp::kUnknown : path->second.least_lag;
+  const Path* path = paths_.find(peer);
+  return path ? path->least_lag : Stamp::kUnknown;
 }
 
 Duration QueueEstimator::time_for(uint64_t bytes) const {
@@ -56,7 +56,7 @@ Duration QueueEstimator::time_for(uint64_t bytes) const {
 
 Duration QueueEstimator::excess_lag(Time now, JobRank from, const Stamp& stamp) {
   const Duration lag = now - bounded(stamp.sent);
-  Path& path = paths_.try_emplace(from, lag, now).first->second;
+  Path& path = paths_.find_or_add(from, {lag, now});
   path = {std::min(lag, path.least_lag + (now - path.heard) / kDriftDivisor), now};
   if (stamp.least_lag != Stamp::kUnknown) {
     const Duration both_ways =

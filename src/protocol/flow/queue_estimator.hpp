@@ -12,8 +12,8 @@
 
 #include <algorithm>
 #include <array>
-#include <unordered_map>
 
+#include "base/flat_map.hpp"
 #include "protocol/flow/pacing.hpp"
 
 namespace lc::protocol {
@@ -66,7 +66,7 @@ class QueueEstimator {
   Meanwhile arrivals_since(Time since, Time now) const;
   void measure_rate(Time now, uint64_t bytes);
 
-  std::unordered_map<JobRank, Path> paths_;
+  FlatMap<Path> paths_;  // By peer.
   Time caught_up_{0};
   Duration round_trip_{0};
   std::optional<Duration> idle_round_trip_;  // The least so far: congestion must not count.

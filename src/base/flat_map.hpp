@@ -1,0 +1,68 @@
+#pragma once
+
+// A hash table for 32-bit keys that are never removed, such as a node's peers. It is one array with
+// linear probing, so a lookup costs one cache miss where std::unordered_map's costs three.
+
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <utility>
+#include <vector>
+
+namespace lc {
+
+template <typename Value>
+class FlatMap {
+ public:
+  // Pointers and references last until the next key is added.
+  const Value* find(uint32_t key) const {
+    if (size_ == 0) return nullptr;
+    const Slot& slot = slots_[index_of(key)];
+    return slot.used ? &slot.value : nullptr;
+  }
+
+  // Adds `initial` first, if the key is new.
+  Value& find_or_add(uint32_t key, Value initial = {}) {
+    if (4 * size_ >= 3 * slots_.size()) grow();
+    Slot& slot = slots_[index_of(key)];
+    if (slot.used) return slot.value;
+    ++size_;
+    slot = {key, true, std::move(initial)};
+    return slot.value;
+  }
+
+  template <typename Visit>
+  void for_each(Visit visit) {
+    for (Slot& slot : slots_) {
+      if (slot.used) visit(slot.value);
+    }
+  }
+
+ private:
+  struct Slot {
+    uint32_t key = 0;
+    bool used = false;
+    Value value{};
+  };
+
+  // The key's slot, or the empty one where it belongs. Fibonacci hashing spreads ranks that are a
+  // power of two apart.
+  std::size_t index_of(uint32_t key) const {
+    std::size_t index = key * 0x9e3779b97f4a7c15 >> (64 - std::countr_zero(slots_.size()));
+    while (slots_[index].used && slots_[index].key != key)
+      index = (index + 1) & (slots_.size() - 1);
+    return index;
+  }
+
+  void grow() {
+    std::vector<Slot> larger(slots_.empty() ? 8 : 2 * slots_.size());
+    for (Slot& slot : std::exchange(slots_, std::move(larger))) {
+      if (slot.used) slots_[index_of(slot.key)] = std::move(slot);
+    }
+  }
+
+  std::vector<Slot> slots_;  // A power of two of them, at most three quarters used.
+  std::size_t size_ = 0;
+};
+
+}  // namespace lc
