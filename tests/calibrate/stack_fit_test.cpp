@@ -18,7 +18,8 @@ struct ThreeNodes {
       costs.small.push_back({.exchanges = 100, .wall = kSecond, .others = 100 * 100e3 * slowdown});
       costs.bulk.push_back({.exchanges = 100, .wall = kSecond, .others = 100 * kBulkNs * slowdown});
     }
-    costs.fan_out.resize(3);
+    costs.fan_out_bytes = kMiB;
+    costs.fan_out_ns.assign(9, 4 * kMiB + kRoundTripNs);
     costs.paths = {{.quick_round = 2 * kMiB + kRoundTripNs}};
     steps.costs = costs.bulk;
   }
@@ -38,8 +39,11 @@ TEST(StackFit, TellsPacketsFromBytes) {
 
 TEST(StackFit, TheLinkIsWhatOneNodeSendsToMany) {
   ThreeNodes nodes;
-  nodes.costs.fan_out[0].median_round = 4 * kMiB + kRoundTripNs;
-  EXPECT_DOUBLE_EQ(nodes.fit().link.bytes_per_ns, 0.25);
+  nodes.costs.fan_out_ns.push_back(12 * kMiB + kRoundTripNs);
+  const StackFit fit = nodes.fit();
+  EXPECT_DOUBLE_EQ(fit.link.bytes_per_ns, 0.25);
+  EXPECT_EQ(std::ranges::count(fit.link_slowdowns, 1), 22);
+  EXPECT_DOUBLE_EQ(fit.link_slowdowns.back(), 3);
 }
 
 TEST(StackFit, AStackThatIsQuickerThanItsCoreTimeUsesSeveralCores) {
@@ -52,15 +56,17 @@ TEST(StackFit, AStackThatIsQuickerThanItsCoreTimeUsesSeveralCores) {
 
 TEST(StackFit, FindsAQuotaOnlyWhereSteadyFreezesComeWithStolenTime) {
   ThreeNodes nodes;
-  nodes.costs.bulk[0] = {.exchanges = 100, .wall = kSecond, .thread = 1e8, .others = 5e8};
-  nodes.costs.bulk[1] = {
-      .exchanges = 100, .wall = kSecond, .thread = 1e8, .others = 4e8, .stolen = 4e8};
+  for (CpuCost& cost : nodes.costs.bulk)
+    cost = {.exchanges = 100, .wall = kSecond, .thread = 1e8, .others = 5e8};
+  // This one has a noisy neighbour.
+  nodes.costs.bulk[1] = {.exchanges = 40, .wall = kSecond, .others = 2e8, .stolen = 6e8};
   for (int beat = 0; beat < 10; ++beat)
     nodes.costs.bulk_freezes.push_back({0, 0, beat * 1e8 - beat * 1e6, 2e7 + beat * 1e6});
   EXPECT_EQ(nodes.fit().stack.quota_period, 0ms);
   nodes.costs.bulk[0].stolen = 3e8;
   EXPECT_EQ(nodes.fit().stack.quota_period, 100ms);
-  EXPECT_THAT(nodes.fit().stack.hypervisor_shares, testing::ElementsAre(0.8, 1.25, 0.8));
+  EXPECT_THAT(nodes.fit().stack.hypervisor_shares,
+              testing::Pointwise(testing::DoubleEq(), {0.8, 0.8, 0.8 / 1.5}));
   for (Delay& freeze : nodes.costs.bulk_freezes) freeze.start_ns *= freeze.start_ns / kSecond;
   EXPECT_EQ(nodes.fit().stack.quota_period, 0ms);
 }

@@ -1,5 +1,7 @@
 // Nodes whose cores carry their packets, against sums that can be done by hand.
 
+#include "sim/stack.hpp"
+
 #include <gtest/gtest.h>
 
 #include "sim/scenarios.hpp"
@@ -45,6 +47,29 @@ TEST(Stack, RunsBesideTheEngineOnASecondCore) {
   EXPECT_GT(exposed(scenario), 1.5 * 4 * 7 / 8);
   scenario.machine.host.cores = 2;
   EXPECT_NEAR(exposed(scenario), 4 * 7.0 / 8, 0.3);
+}
+
+// Node 0 sends two packets to each of three peers at once.
+struct Burst : Fabric::Listener {
+  void on_sent(NodeId /*node*/, uint32_t /*receipt*/) override {}
+  void on_delivered(const Transfer& packet) override { receivers.push_back(packet.to); }
+  void send(uint32_t /*unused*/) {
+    for (const NodeId to : {1, 2, 3}) stack.send({.to = to, .bytes = 128 * kKiB, .bulk = true});
+  }
+
+  Scenario scenario = on_stacks("calm", 4);
+  World world{scenario, *this};
+  Cores cores{world, 0, 1};
+  Stack stack{world, 0, cores, nullptr};
+  std::vector<NodeId> receivers;
+};
+
+TEST(Stack, ConnectionsTakeTurnsPacketByPacket) {
+  Burst burst;
+  burst.world.events.schedule<&Burst::send>(0, &burst, 0, Leg{1ms, Stage::kCompute, 0});
+  while (burst.world.events.run_window()) continue;
+  // The first packet was under way before the others came.
+  EXPECT_EQ(burst.receivers, (std::vector<NodeId>{1, 1, 2, 3, 2, 3}));
 }
 
 TEST(Stack, TheSlowestNodeSetsThePace) {

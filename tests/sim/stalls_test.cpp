@@ -53,5 +53,14 @@ TEST(Stalls, OfAPathDelayOnlyTheStepsThatMeetThem) {
   EXPECT_NE(summary_of(scenario)["mean_step_us"], stalled["mean_step_us"]);
 }
 
+TEST(LinkSlowdowns, HoldUpEveryStepOnceThereAreEnoughNodes) {
+  Scenario scenario = small_job("calm", 32, 1);
+  scenario.play.baseline = "grid";
+  scenario.machine.fabric.link = {0.1};
+  const double steady_us = figure(scenario, "exposed_us");
+  scenario.machine.fabric.link_slowdowns = {1, 1, 1, 1, 1, 1, 1, 2};
+  EXPECT_GT(figure(scenario, "exposed_us") / steady_us, 1.9);
+}
+
 }  // namespace
 }  // namespace lc::sim

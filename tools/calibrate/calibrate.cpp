@@ -70,10 +70,11 @@ std::string link_keys(const Network& network) {
   for (const sim::Rate rate : network.fit->paths) path_gbit.push_back(8 * rate.bytes_per_ns);
   return fmt::format(
       "link_gbit = {:.4g}  # one way; {:.4g} of payload with every link loaded both ways\n"
+      "link_slowdowns = [{:.2f}]\n"
       "path_gbit = [{:.3g}]\n"
       "packet_bytes = {}\n",
       8 * network.fit->link.bytes_per_ns, 8 * network.stream.bytes_per_ns,
-      fmt::join(path_gbit, ", "), kStackPacketBytes);
+      fmt::join(network.fit->link_slowdowns, ", "), fmt::join(path_gbit, ", "), kStackPacketBytes);
 }
 
 std::string fabric_table(const Network& network) {

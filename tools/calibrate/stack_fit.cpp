@@ -13,6 +13,8 @@ constexpr double kStolenFromTheThrottled = 0.05;
 // So many freezes within this much of the same interval are no accident.
 constexpr size_t kLeastBeats = 6;
 constexpr double kBeatTolerance = 0.05;
+// What is rarer than one turn in so many is left to the stalls.
+constexpr int kLinkQuantiles = 25;
 // More than these is a probe that other programs disturbed.
 constexpr double kMostHypervisorShare = 10;
 constexpr double kMostByteCpuNs = 100;
@@ -36,6 +38,8 @@ double core_time(const CpuCost& cpu_cost) {
   return (cpu_cost.thread + cpu_cost.others) / exchanges(cpu_cost);
 }
 
+bool loses_time(const CpuCost& cost) { return cost.stolen >= kStolenFromTheThrottled * cost.wall; }
+
 // The interval at which most of the node's freezes end, if there is one.
 std::optional<double> beat_of(std::span<const Delay> freezes, NodeId node) {
   Samples gaps;
@@ -48,26 +52,53 @@ std::optional<double> beat_of(std::span<const Delay> freezes, NodeId node) {
   return steady ? std::optional(gaps.median()) : std::nullopt;
 }
 
-// If busy nodes freeze at a steady beat while a hypervisor takes their time, that beat is a quota's
-// period. Whatever part of the quota the cores of a throttled node did not use, the hypervisor did.
-// Of the other nodes we know only that their hypervisors do less, and they get the least share
-// seen.
-void fit_quota(const StackCosts& cpu_costs, int cores, sim::StackFigures& stack) {
+// The median over the nodes that lose much of their time, and do so at a steady beat.
+std::optional<double> quota_period_ns(const StackCosts& cpu_costs) {
   Samples periods;
-  Samples known_shares;
-  std::vector<std::optional<double>> shares(cpu_costs.bulk.size());
-  for (NodeId node = 0; node < shares.size(); ++node) {
-    const CpuCost& cost = cpu_costs.bulk[node];
-    if (cost.stolen < kStolenFromTheThrottled * cost.wall || cost.others <= 0) continue;
-    if (const auto beat = beat_of(cpu_costs.bulk_freezes, node)) periods.add(*beat);
-    const double unused = cores * cost.wall - cost.thread - cost.others;
-    known_shares.add(
-        shares[node].emplace(std::clamp(unused / cost.others, 0.0, kMostHypervisorShare)));
+  for (NodeId node = 0; node < cpu_costs.bulk.size(); ++node) {
+    const std::optional<double> beat = beat_of(cpu_costs.bulk_freezes, node);
+    if (beat && loses_time(cpu_costs.bulk[node])) periods.add(*beat);
   }
-  if (periods.size() == 0) return;
-  stack.quota_period = Duration(static_cast<int64_t>(periods.median()));
-  for (const auto& share : shares)
-    stack.hypervisor_shares.push_back(share.value_or(known_shares.quantile(0)));
+  return periods.size() > 0 ? std::optional(periods.median()) : std::nullopt;
+}
+
+// Whether many of the node's freezes end a period apart, whatever others come between.
+bool is_throttled(std::span<const Delay> freezes, NodeId node, double period_ns) {
+  std::vector<double> ends_ns;
+  for (const Delay& freeze : freezes) {
+    if (freeze.node == node) ends_ns.push_back(freeze.end_ns());
+  }
+  const auto recurs = [&](double end_ns) {
+    const auto next = std::ranges::lower_bound(ends_ns, end_ns + (1 - kBeatTolerance) * period_ns);
+    return next != ends_ns.end() && *next < end_ns + (1 + kBeatTolerance) * period_ns;
+  };
+  const size_t beats = std::ranges::count_if(ends_ns, recurs);
+  return beats >= kLeastBeats && 2 * beats >= ends_ns.size();
+}
+
+// If a busy node freezes at a steady beat while a hypervisor takes its time, that beat is a quota's
+// period. Whatever part of the quota its cores did not use, the hypervisor did. Of the other nodes
+// we know only that their hypervisors do less, and they get the least that was seen. That work is
+// taken for each exchange, as the node may have been faster or slower than its slowdown says.
+void fit_quota(const StackCosts& cpu_costs, int cores, sim::StackFigures& stack) {
+  const std::optional<double> period_ns = quota_period_ns(cpu_costs);
+  if (!period_ns) return;
+  Samples known_ns;
+  std::vector<std::optional<double>> hypervisor_ns(cpu_costs.bulk.size());
+  for (NodeId node = 0; node < hypervisor_ns.size(); ++node) {
+    const CpuCost& cost = cpu_costs.bulk[node];
+    if (!loses_time(cost) || !is_throttled(cpu_costs.bulk_freezes, node, *period_ns)) continue;
+    const double unused = cores * cost.wall - cost.thread - cost.others;
+    known_ns.add(hypervisor_ns[node].emplace(unused / exchanges(cost)));
+  }
+  if (known_ns.size() == 0) return;
+  stack.quota_period = Duration(static_cast<int64_t>(*period_ns));
+  const double usual_ns = std::max(1.0, median_of(cpu_costs.bulk, stack_time));
+  for (NodeId node = 0; node < hypervisor_ns.size(); ++node) {
+    const double share =
+        hypervisor_ns[node].value_or(known_ns.quantile(0)) / (usual_ns * stack.slowdowns[node]);
+    stack.hypervisor_shares.push_back(std::clamp(share, 0.0, kMostHypervisorShare));
+  }
 }
 
 // A round lasts as long as the stacks of the slower nodes need for it. If that is less than their
@@ -87,20 +118,23 @@ sim::Rate rate_of(double bytes, double round_ns, double round_trip_ns) {
   return {bytes / std::max({1.0, round_ns - round_trip_ns, round_ns / 2})};
 }
 
-// Of the whole groups, unless there is none.
-sim::Rate usual_link(std::span<const CpuCost> fan_out, double round_trip_ns) {
-  const size_t group_nodes = std::min<size_t>(StackCosts::kGroupNodes, fan_out.size());
-  Samples rounds;
-  for (size_t first = 0; first + group_nodes <= fan_out.size(); first += group_nodes)
-    rounds.add(fan_out[first].median_round);
-  return rate_of((group_nodes - 1) * kBulkBytes, rounds.median(), round_trip_ns);
+void fit_link(const StackCosts& cpu_costs, double round_trip_ns, StackFit& fit) {
+  Samples byte_ns;
+  for (const double turn_ns : cpu_costs.fan_out_ns)
+    byte_ns.add(1 / rate_of(cpu_costs.fan_out_bytes, turn_ns, round_trip_ns).bytes_per_ns);
+  fit.link = {1 / byte_ns.median()};
+  for (int index = 0; index < kLinkQuantiles; ++index) {
+    const double slowdown = byte_ns.quantile((index + 0.5) / kLinkQuantiles) / byte_ns.median();
+    fit.link_slowdowns.push_back(std::clamp(slowdown, 1 / kMostSlowdown, kMostSlowdown));
+  }
 }
 
 }  // namespace
 
 StackFit fit_stack(const StackCosts& cpu_costs, const StallRecord& steps, int cores,
                    double round_trip_ns) {
-  StackFit fit{.link = usual_link(cpu_costs.fan_out, round_trip_ns)};
+  StackFit fit;
+  fit_link(cpu_costs, round_trip_ns, fit);
   const double bulk_ns = median_of(cpu_costs.bulk, stack_time);
   const double packet_ns =
       std::min(median_of(cpu_costs.small, stack_time) / kSmallPackets, bulk_ns / kBulkPackets);

@@ -10,21 +10,16 @@ namespace {
 constexpr uint32_t kReach = 4;
 // Cores that are mostly idle under full load are not what limits it.
 constexpr double kLeastStackShare = 0.25;
-// Long enough that no quota runs out.
-constexpr Duration kFanOutBeat = std::chrono::milliseconds(50);
+// A collective talks to about this many on either side, and after a rest, which makes packets
+// dearer.
+constexpr uint32_t kWideReach = 16;
+constexpr Duration kRest = std::chrono::milliseconds(25);
+// One node in so many fans out at a time.
+constexpr uint32_t kFanOutTurns = 8;
+constexpr uint64_t kFanOutBytes = 4 * kMiB;
 
 Traffic bulk_to(std::vector<NodeId> targets, uint32_t frames = StackCosts::kBulkFrames) {
   return {std::move(targets), ProbeGroup::kLoadBytes, frames};
-}
-
-// As a late node sends its vector, after a rest.
-Traffic fan_out(const ProbeGroup& group) {
-  Traffic traffic = bulk_to({});
-  traffic.beat = kFanOutBeat;
-  if (group.node() % StackCosts::kGroupNodes != 0) return traffic;
-  const NodeId end = std::min(group.node() + StackCosts::kGroupNodes, group.nodes());
-  for (NodeId other = group.node() + 1; other < end; ++other) traffic.targets.push_back(other);
-  return traffic;
 }
 
 // The first half of the nodes send to the second, `shift` places further on.
@@ -33,6 +28,22 @@ Traffic across(const ProbeGroup& group, uint32_t shift) {
   std::vector<NodeId> targets;
   if (group.node() < half) targets.push_back(half + (group.node() + shift) % half);
   return bulk_to(targets, StackCosts::kPathFrames);
+}
+
+// As a late node sends its input, and the owner of a piece its result.
+void probe_fan_out(ProbeGroup& group, std::span<const int> cpus, Duration length,
+                   StackCosts& cpu_costs) {
+  Traffic traffic = bulk_to(neighbours(group, kWideReach));
+  traffic.frames = kFanOutBytes / traffic.frame_bytes / traffic.targets.size();
+  traffic.beat = kFanOutTurns * kRest;
+  traffic.offset = group.node() % kFanOutTurns * kRest;
+  std::vector<double> turns_ns;
+  traffic.on_round = [&](Time start, std::span<const Time> receipts) {
+    turns_ns.push_back((std::ranges::max(receipts) - start).count());
+  };
+  run_traffic(group, cpus, traffic, length);
+  cpu_costs.fan_out_bytes = 1.0 * traffic.frame_bytes * traffic.frames * traffic.targets.size();
+  cpu_costs.fan_out_ns = group.gather(std::move(turns_ns));
 }
 
 }  // namespace
@@ -53,11 +64,11 @@ StackCosts probe_stack(ProbeGroup& group, std::span<const int> cpus, Duration le
   const auto run = [&](const Traffic& traffic, int tenths) {
     return run_traffic(group, cpus, traffic, length * tenths / 10);
   };
-  StackCosts cpu_costs{.small = run({neighbours(group, kReach), sizeof(double)}, 2)};
+  StackCosts cpu_costs{.small = run({neighbours(group, kWideReach), sizeof(double), 1, kRest}, 2)};
   FreezeWatch watch(group.node(), cpus.front());
   cpu_costs.bulk = run(bulk_to(neighbours(group, kReach)), 4);
   cpu_costs.bulk_freezes = group.gather(watch.stop(Time(0)));
-  cpu_costs.fan_out = run(fan_out(group), 2);
+  probe_fan_out(group, cpus, length * 4 / 10, cpu_costs);
   for (const uint32_t shift : {0, 1}) {
     std::ranges::copy_if(run(across(group, shift), 1), std::back_inserter(cpu_costs.paths),
                          [](const CpuCost& cpu_cost) { return cpu_cost.quick_round > 0; });

@@ -61,7 +61,7 @@ std::vector<CpuCost> run_traffic(ProbeGroup& group, std::span<const int> cpus,
   group.take_intake();
   const Time start = monotonic_now();
   const CoreUsage before = CoreUsage::of(cpus);
-  const Samples rounds = run_rounds(group, traffic, start, start + length);
+  const Samples rounds = run_rounds(group, traffic, start + traffic.offset, start + length);
   // Not after the barrier, whose length grows with the nodes and would pass for a hypervisor's
   // work.
   const CoreUsage used = CoreUsage::of(cpus) - before;

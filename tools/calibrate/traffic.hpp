@@ -15,6 +15,7 @@ struct Traffic {
   size_t frame_bytes;
   uint32_t frames = 1;  // For each target in each round.
   Duration beat{0};     // If not zero, rounds start only at multiples of this.
+  Duration offset{0};   // Before the first.
   // Told of each round that is timed: its start, and when each target's receipt came.
   std::function<void(Time start, std::span<const Time> receipts)> on_round;
 };

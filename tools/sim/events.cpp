@@ -8,12 +8,14 @@ namespace lc::sim {
 namespace {
 
 // So many that a thread which has drawn the busiest nodes can be relieved of the rest of its share.
-constexpr uint32_t kPartitionsPerThread = 4;
+constexpr uint32_t kPartitionsPerThread = 8;
 // A Cause has eight bits for it.
 constexpr uint32_t kMostPartitions = 255;
 // Fewer are over before other threads could join in.
 constexpr uint64_t kEventsWorthSharing = 128;
 constexpr size_t kPartitionsWorthSharing = 8;
+// So much of a partition's mail is fetched before it is written.
+constexpr size_t kEventsAhead = 4;
 
 uint32_t partitions_for(uint32_t threads) {
   return threads <= 1 ? 1 : std::min(kMostPartitions, (threads - 1) * kPartitionsPerThread);
@@ -54,13 +56,14 @@ uint64_t Events::count() const {
   return total;
 }
 
-void Events::route(Partition& from, const Event& event) {
+void Events::route(Partition& from, Event event) {
   LC_CHECK(event.at >= from.now);
   const auto post = [&](Mail& mail) {
     // Another core has read these lines last.
-    if (const size_t ahead = mail.events.size() + 4; ahead < mail.events.capacity())
+    if (const size_t ahead = mail.events.size() + kEventsAhead; ahead < mail.events.capacity())
       prefetch_for_writing(mail.events.data() + ahead, 1);
-    mail.events.emplace_back(event).is_mail = true;
+    event.is_mail = true;
+    mail.events.push_back(event);
     mail.earliest = std::min(mail.earliest, event.at);
   };
   if (event.home != from.home) {
@@ -122,6 +125,7 @@ void Events::run_round(Time fabric_end, Time nodes_end) {
   if (pool_ &&
       (events_in_window_ >= kEventsWorthSharing || due_.size() > kPartitionsWorthSharing)) {
     pool_->run(due_);
+    for (const uint32_t number : due_) partitions_[number]->prefetch_results();
   } else {
     for (const uint32_t number : due_) run_partition(number);
   }
@@ -143,6 +147,7 @@ void Events::run_partition(uint32_t number) {
     mail.earliest = kNever;
   };
   if (number == 0) {
+    for (const auto& nodes : std::span(partitions_).subspan(1)) nodes->prefetch_mail();
     for (const auto& nodes : std::span(partitions_).subspan(1)) take_in(nodes->for_fabric);
     return run_fabric(partition);
   }
@@ -153,6 +158,20 @@ void Events::run_partition(uint32_t number) {
   run_nodes(partition);
   const uint64_t bound = partition.queue.bound();
   partition.next_due = bound == UINT64_MAX ? kNever : static_cast<int64_t>(bound) * half_window_;
+}
+
+// All that the fabric's thread reads of a partition between rounds.
+void Events::Partition::prefetch_results() const {
+  prefetch(this, kCacheLineBytes);
+  for (const Mail* mail : {&to_fabric, &for_fabric, &from_fabric, &for_nodes})
+    prefetch_for_writing(mail, sizeof(Mail));
+}
+
+// What the fabric is about to read, and the first lines that it will write.
+void Events::Partition::prefetch_mail() const {
+  prefetch(for_fabric.events.data(), for_fabric.events.size() * sizeof(Event));
+  prefetch_for_writing(from_fabric.events.data(),
+                       std::min(kEventsAhead, from_fabric.events.capacity()) * sizeof(Event));
 }
 
 // An object has seldom stayed in this core's cache.
@@ -180,7 +199,21 @@ void Events::run_nodes(Partition& partition) {
     if (event.previous == kNone) partition.nodes_in_batch.push_back(event.home);
   }
   std::ranges::sort(partition.nodes_in_batch);
-  for (const NodeId node : partition.nodes_in_batch) run_node(partition, node);
+  const std::vector<NodeId>& nodes = partition.nodes_in_batch;
+  for (size_t turn = 0; turn < nodes.size() + kPrefetchStages - 1; ++turn) {
+    for (uint32_t stage = 0; stage < kPrefetchStages; ++stage) {
+      if (turn - stage < nodes.size()) prefetch_node(partition, nodes[turn - stage], stage);
+    }
+    if (turn >= kPrefetchStages - 1) run_node(partition, nodes[turn - (kPrefetchStages - 1)]);
+  }
+}
+
+void Events::prefetch_node(const Partition& partition, NodeId node, uint32_t stage) const {
+  if (prefetcher_) prefetcher_(node, stage);
+  if (stage != 1) return;
+  for (uint32_t index = last_in_batch_[node]; index != kNone;
+       index = partition.batch[index].previous)
+    prefetch_argument(partition.batch[index]);
 }
 
 void Events::run_node(Partition& partition, NodeId node) {
@@ -193,7 +226,6 @@ void Events::run_node(Partition& partition, NodeId node) {
     const auto not_earlier = [&](const Event& other) {
       return order(other) >= order(batch[index]);
     };
-    prefetch_argument(batch[index]);
     agenda.insert(std::ranges::partition_point(agenda, not_earlier), batch[index]);
     batch[index].handler = nullptr;
   }

@@ -23,6 +23,7 @@
 #include <optional>
 
 #include "base/types.hpp"
+#include "sim/chunked_list.hpp"
 #include "sim/stage.hpp"
 #include "sim/thread_pool.hpp"
 #include "sim/timing_wheel.hpp"
@@ -73,6 +74,13 @@ class Events {
          legs...);
   }
 
+  // A node has left the cache by its next turn. So the prefetcher is called for it with each stage
+  // in order, the last just before its turn and the others one turn earlier each. A stage can thus
+  // follow the pointers that the one before has fetched.
+  static constexpr uint32_t kPrefetchStages = 3;
+  using Prefetcher = std::function<void(NodeId node, uint32_t stage)>;
+  void set_prefetcher(Prefetcher prefetcher) { prefetcher_ = std::move(prefetcher); }
+
   // Returns false if no event is left.
   bool run_window();
 
@@ -117,6 +125,8 @@ class Events {
   };
   struct alignas(kCacheLineBytes) Partition {
     Partition(uint32_t own_number, Duration unit) : number(own_number), queue(unit.count()) {}
+    void prefetch_results() const;
+    void prefetch_mail() const;
 
     Time now{0};
     Cause cause = 0;
@@ -128,7 +138,7 @@ class Events {
     std::vector<Event> batch;
     std::vector<NodeId> nodes_in_batch;
     std::vector<Event> agenda;  // The running node's in this window, the next one last.
-    std::vector<Link> links;
+    ChunkedList<Link> links;
     uint32_t first_link = 1;
     // Each way, one is written in this round, and the other was in the last.
     Mail to_fabric;
@@ -158,13 +168,14 @@ class Events {
     event.cause = Cause{from.number} << 32 | number;
     event.at = leg.end;
   }
-  void route(Partition& from, const Event& event);
+  void route(Partition& from, Event event);
 
   Time next_window() const;
   void run_round(Time fabric_end, Time nodes_end);
   void run_partition(uint32_t number);
   void run_fabric(Partition& fabric);
   void run_nodes(Partition& partition);
+  void prefetch_node(const Partition& partition, NodeId node, uint32_t stage) const;
   void run_node(Partition& partition, NodeId node);
   static void run(Partition& partition, const Event& event);
   static void prefetch_argument(const Event& event);
@@ -182,6 +193,7 @@ class Events {
   std::vector<uint32_t> last_in_batch_;                 // By node.
   std::vector<uint32_t> due_;                           // The partitions in this round.
   uint64_t events_in_window_ = 0;                       // The latest.
+  Prefetcher prefetcher_;
   std::optional<ThreadPool> pool_;
 };
 

@@ -2,11 +2,19 @@
 
 #include <algorithm>
 
+#include "base/cache.hpp"
 #include "base/hash.hpp"
 #include "sim/noise.hpp"
 #include "sim/stalls.hpp"
 
 namespace lc::sim {
+namespace {
+
+// For how long a link keeps a slowdown. They are measured over the time that a vector takes, and a
+// shorter spell would average them out.
+constexpr Duration kSpell = std::chrono::milliseconds(100);
+
+}  // namespace
 
 Duration Fabric::lookahead_for(const FabricFigures& figures) {
   return std::min<Duration>(figures.same_leaf_latency, std::chrono::microseconds(2));
@@ -32,6 +40,16 @@ Fabric::Fabric(const FabricFigures& figures, std::vector<SpareCapacity> spare, O
   trunk_buffer_bytes_ = leaves_ > 1 ? figures.port_buffer_bytes * spine_links : 0;
 }
 
+Fabric::~Fabric() {
+  for (Port& port : ports_) {
+    for (Fifo<Train>* trains : {&port.queue, &port.urgent}) {
+      while (!trains->empty()) {
+        if (const Train train = trains->pop(); train.last) delete train.transfer;
+      }
+    }
+  }
+}
+
 void Fabric::send(Transfer transfer) {
   transfer.posted = events_.now();
   events_.schedule<&Fabric::on_posted>(Events::kFabric, this,
@@ -40,9 +58,10 @@ void Fabric::send(Transfer transfer) {
 
 void Fabric::on_posted(std::unique_ptr<Transfer> posted) {
   const Transfer& transfer = *posted;
-  const uint32_t number = transfers_.put(std::move(posted));
   Port& card = ports_[transfer.from];
-  const Train whole{number, transfer.to, figures_.wire_bytes(transfer.bytes)};
+  const Train whole{.transfer = posted.release(),
+                    .bytes = figures_.wire_bytes(transfer.bytes),
+                    .to = transfer.to};
   (transfer.bulk ? card.queue : card.urgent).push(whole);
   serve(transfer.from);
 }
@@ -113,12 +132,15 @@ bool Fabric::start_bulk(NodeId card) {
   if (2 * rest.bytes > 3 * train_bytes_) train.bytes = train_bytes_;
   train.last = train.bytes == rest.bytes;
   train.left = events_.now();
-  train.tail = port.free_at = spare_[card].finish(train.left, figures_.link.time_for(train.bytes));
+  train.tail = port.free_at = spare_[card].finish(train.left, time_to_send(card, train.bytes));
   rest.bytes -= train.bytes;
   rest.first = false;
   if (train.last) {
     port.queue.pop();
-    const Transfer& transfer = *transfers_[train.transfer];
+    // The next message has waited too long to be in any cache.
+    if (!port.queue.empty()) prefetch_for_writing(port.queue.front().transfer, sizeof(Transfer));
+    port.queue.prefetch_ahead();
+    const Transfer& transfer = *train.transfer;
     train.tail = std::max(train.tail, transfer.written);
     if (!transfer.acknowledged) {
       events_.schedule<&Fabric::on_sent>(
@@ -128,6 +150,13 @@ bool Fabric::start_bulk(NodeId card) {
   }
   enter(next, train);
   return true;
+}
+
+Duration Fabric::time_to_send(NodeId card, uint64_t bytes) const {
+  const std::vector<double>& slowdowns = figures_.link_slowdowns;
+  if (slowdowns.empty()) return figures_.link.time_for(bytes);
+  const uint64_t spell = (events_.now() + Duration(mix(seed_, card) % kSpell.count())) / kSpell;
+  return figures_.link.time_for(bytes * slowdowns[mix(seed_, card, spell) % slowdowns.size()]);
 }
 
 bool Fabric::start_on_trunk(PortId id) {
@@ -204,7 +233,7 @@ void Fabric::enter_drop(const Train& train) {
   empty_at = spare_[train.to].finish(std::max(empty_at, events_.now()), work);
   if (!train.first && !train.last) return;
 
-  Transfer& transfer = *transfers_[train.transfer];
+  Transfer& transfer = *train.transfer;
   const Duration latency = leaf_of(transfer.from) == leaf_of(transfer.to)
                                ? figures_.same_leaf_latency
                                : figures_.cross_leaf_latency;
@@ -221,7 +250,7 @@ void Fabric::enter_drop(const Train& train) {
                                        Leg{arrival + latency, Stage::kLatency, transfer.from});
   }
   events_.schedule<&Fabric::on_delivered>(
-      train.to, this, transfers_.take(train.transfer), queued, carried,
+      train.to, this, std::unique_ptr<Transfer>(train.transfer), queued, carried,
       Leg{arrival, bulk ? Stage::kLatency : Stage::kControl, train.to});
 }
 

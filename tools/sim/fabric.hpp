@@ -18,7 +18,7 @@
 #include "sim/events.hpp"
 #include "sim/fifo.hpp"
 #include "sim/machine.hpp"
-#include "sim/pool.hpp"
+#include "sim/recycler.hpp"
 #include "sim/spare_capacity.hpp"
 
 namespace lc::sim {
@@ -31,18 +31,25 @@ struct Transfer {
   // Whether its sender hears that it has gone only from the receiver, and not as it leaves the
   // card.
   bool acknowledged = false;
-  uint32_t receipt = 0;   // Identifies the message in that notice, which only bulk messages cause.
-  bool datagram = false;  // This and the content are only for the caller.
-  std::shared_ptr<void> content;
-  // So are these two, for a part of a message (stack.hpp). The last has the size of the whole.
-  bool shares_packet = false;
-  uint64_t completes_bytes = 0;
-  Time written{0};  // When a core will have given the card its last byte.
+  uint32_t receipt = 0;  // Identifies the message in that notice, which only bulk messages cause.
+  Time written{0};       // When a core will have given the card its last byte.
 
   // Filled in on the way.
   Time posted{0};
   Time head_arrived = kNever;
   Duration queued{0};  // How long the last train waited in switches.
+
+  // The rest is only for the caller, and so lies apart from what the fabric touches.
+  bool datagram = false;
+  std::shared_ptr<void> content;
+  // These two are for a part of a message (stack.hpp). The last has the size of the whole.
+  bool shares_packet = false;
+  uint64_t completes_bytes = 0;
+
+  static void* operator new(size_t /*bytes*/) { return Recycler<Transfer>().allocate(1); }
+  static void operator delete(void* memory) {
+    Recycler<Transfer>().deallocate(static_cast<Transfer*>(memory), 1);
+  }
 
   template <typename Content>
   Content& as() const {
@@ -70,6 +77,8 @@ class Fabric {
   // `spare` has an entry for each node.
   Fabric(const FabricFigures& figures, std::vector<SpareCapacity> spare, Options options,
          Events& events, Listener& listener);
+  Fabric(const Fabric&) = delete;
+  ~Fabric();
 
   void send(Transfer transfer);
 
@@ -84,11 +93,11 @@ class Fabric {
   using PortId = uint32_t;  // Cards, then drops, then trunks up, then trunks down.
 
   struct Train {
-    uint32_t transfer;
+    Transfer* transfer;  // Its last train owns it.
+    uint64_t bytes;      // With headers. In a card, all that is left of the message.
+    Time tail{0};        // When the last byte has passed the ports so far.
+    Time left{0};        // When the first byte left the card.
     NodeId to;
-    uint64_t bytes;  // With headers. In a card, all that is left of the message.
-    Time tail{0};    // When the last byte has passed the ports so far.
-    Time left{0};    // When the first byte left the card.
     bool first = true;
     bool last = true;
   };
@@ -115,6 +124,7 @@ class Fabric {
   void on_free(PortId id);
   bool start_urgent(NodeId card);
   bool start_bulk(NodeId card);
+  Duration time_to_send(NodeId card, uint64_t bytes) const;
   bool start_on_trunk(PortId id);
 
   bool is_full(PortId id) const;
@@ -143,7 +153,6 @@ class Fabric {
   uint64_t trunk_buffer_bytes_;
 
   std::vector<Port> ports_;
-  Pool<std::unique_ptr<Transfer>> transfers_;
   PortId resumed_ = UINT32_MAX;  // The feeder whose turn it is.
   uint64_t pauses_ = 0;
   uint64_t seed_;

@@ -12,6 +12,9 @@ class Fifo {
   bool empty() const { return head_ == items_.size(); }
   std::size_t size() const { return items_.size() - head_; }
   Item& front() { return items_[head_]; }
+  void prefetch_ahead() const {
+    if (head_ + 2 < items_.size()) __builtin_prefetch(&items_[head_ + 2]);
+  }
   void push(Item item) { items_.push_back(std::move(item)); }
 
   Item pop() {

@@ -34,6 +34,7 @@ constexpr auto kKeys = std::to_array<std::string_view>({"cluster.nodes",
                                                         "host.wake_us",
                                                         "host.jitter_us",
                                                         "fabric.path_gbit",
+                                                        "fabric.link_slowdowns",
                                                         "stack.packet_cpu_us",
                                                         "stack.byte_cpu_ns",
                                                         "stack.slowdowns",
@@ -74,6 +75,8 @@ std::vector<StallRate> read_stalls(const KeyFile& keys, const std::string& what)
 FabricFigures read_fabric(const KeyFile& keys) {
   FabricFigures fabric;
   fabric.link = {keys.number("fabric.link_gbit", kSlowest, kFastest) / 8};
+  if (keys.has("fabric.link_slowdowns"))
+    fabric.link_slowdowns = keys.numbers("fabric.link_slowdowns", 0.01, 100);
   if (keys.has("fabric.path_gbit")) {
     for (const double gbit : keys.numbers("fabric.path_gbit", kSlowest, kFastest)) {
       fabric.paths.push_back({gbit / 8});

@@ -38,6 +38,8 @@ struct FabricFigures {
   uint32_t nodes_per_leaf = UINT32_MAX;  // By default, one switch.
   double oversubscription = 1;           // A leaf's links to nodes, over its links to spines.
   Rate link;
+  // If there are any, a node draws from these, now and then, how much longer its sending takes.
+  std::vector<double> link_slowdowns;
   std::vector<Rate> paths;  // If there are any, each pair of nodes is limited to one of them.
   std::vector<StallRate> path_stalls;
   Duration same_leaf_latency{0};

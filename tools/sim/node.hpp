@@ -30,6 +30,14 @@ class Node {
     if (engine) engine->wake();
   }
 
+  // See Events::set_prefetcher.
+  void prefetch(uint32_t stage) const {
+    if (stage == 0) return lc::prefetch(this, sizeof *this);
+    stage == 1 ? ranks.prefetch() : memory.prefetch();
+    if (engine)
+      stage == 1 ? lc::prefetch(engine.get(), sizeof *engine) : engine->prefetch_messages();
+  }
+
   const NodeId id;
   protocol::Ledger& ledger;
   Cores cores;

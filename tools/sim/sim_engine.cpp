@@ -117,6 +117,11 @@ void SimEngine::note_gone(uint32_t receipt) {
   link_check_ = world_.now() - since_check + engine::kLinkCheckPeriod;
 }
 
+void SimEngine::prefetch_messages() {
+  if (transfer_.content) prefetch(transfer_.content.get(), sizeof(protocol::Envelope));
+  if (!arrived_bulk_.empty()) prefetch(&arrived_bulk_.front(), sizeof(Transfer));
+}
+
 // ---- Turns ----
 
 bool SimEngine::is_asleep() const {
@@ -265,7 +270,7 @@ bool SimEngine::start_sending() {
   const Duration hashing = is_result ? Duration::zero() : checksum_cost(*envelope);
   if (!transfer_.bulk && !node_.stack && pacer_.wants_send_time())
     pacer_.handle_send_time(world_.host.message_cpu);
-  transfer_.content = std::make_shared<protocol::Envelope>(std::move(*envelope));
+  transfer_.content = make_recycled(std::move(*envelope));
   occupy<&SimEngine::on_posted>(cpu_stage(transfer_), {world_.host.message_cpu + hashing});
   return true;
 }

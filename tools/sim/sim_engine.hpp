@@ -10,6 +10,7 @@
 
 #include "engine/node_engine.hpp"
 #include "engine/rules.hpp"
+#include "sim/pool.hpp"
 #include "sim/sim_memory.hpp"
 #include "sim/victim.hpp"
 
@@ -28,6 +29,7 @@ class SimEngine final : engine::NodeCores, engine::NodeLink {
   void note_gone(uint32_t receipt);
   // Unless the thread is busy: goes on until it is, or has nothing to do.
   void proceed();
+  void prefetch_messages();
 
   // Whether the first rank is in the middle of a turn.
   bool holds_driver() const { return busy_ && driven_; }

@@ -5,6 +5,7 @@
 
 #include <memory>
 
+#include "base/cache.hpp"
 #include "engine/node.hpp"
 #include "sim/sim_op.hpp"
 
@@ -32,6 +33,9 @@ class SimMemory final : public engine::NodeMemory {
   SimMemory(World& world, Node& node);
 
   SimOp& op_state(Seq seq) { return *op_states_[seq - completed_ - 1]; }
+  void prefetch() const {
+    if (!op_states_.empty()) lc::prefetch(op_states_.back().get(), sizeof(SimOp));
+  }
   bool is_open(Seq seq) const { return seq <= opened_; }
   Seq opened() const { return opened_; }
   Seq committed() const { return committed_; }

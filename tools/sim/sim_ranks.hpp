@@ -22,6 +22,9 @@ class SimRanks {
   SimRanks(World& world, Node& node);
 
   void start();
+  void prefetch() const {
+    for (const Member& member : members_) lc::prefetch(&member, kCacheLineBytes);
+  }
   // Puts waiting ranks to work, as far as there are cores.
   void dispatch();
   // The engine takes the core of a rank that is using it.

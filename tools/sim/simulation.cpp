@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/cache.hpp"
 #include "base/error.hpp"
 #include "sim/footprint.hpp"
 #include "sim/watchdogs.hpp"
@@ -20,6 +21,8 @@ class Simulation final : Fabric::Listener {
       nodes_.push_back(std::make_unique<Node>(world_, id, on_message));
       nodes_.back()->ranks.start();
     }
+    world_.events.set_prefetcher(
+        [this](NodeId id, uint32_t stage) { nodes_[id]->prefetch(stage); });
   }
 
   // Ends the warm-up. The bursts start again, so that its length does not decide which are met.
@@ -105,6 +108,7 @@ class Simulation final : Fabric::Listener {
     }
     if (transfer.datagram) return watchdogs_->deliver(transfer);
 
+    prefetch_for_writing(transfer.content.get(), sizeof(protocol::Envelope) + kCacheLineBytes);
     Load& load = world_.totals().load;
     ++load.messages;
     load.wire_bytes += world_.scenario.machine.fabric.wire_bytes(transfer.bytes);

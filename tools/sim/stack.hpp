@@ -4,9 +4,10 @@
 // It is one more thread on the node's cores, so the "link" is as fast as what the sums and the
 // other direction leave of them, and a node that only sends is faster than one that also receives.
 //
-// It cuts messages into packets, which those of one *batch* for one connection share. It takes them
-// in order, whichever way they go, and outranks the node's other threads. Socket buffers are taken
-// to be large, so the engine never sees a backlog.
+// It cuts messages into packets, which those of one *batch* for one connection share. The two
+// directions take turns, and so do the connections that send, a packet each. So of a burst to many
+// peers, most messages are complete only near the end. Socket buffers are taken to be large, so the
+// engine never sees a backlog.
 
 #include <functional>
 #include <unordered_map>
@@ -27,10 +28,10 @@ class Stack {
   void end_batch() {
     if (!packet_fill_.empty()) packet_fill_.clear();
   }
-  void receive(const Transfer& packet) { enqueue(packet); }
+  void receive(const Transfer& packet);
 
  private:
-  void enqueue(Transfer packet);
+  Transfer take_outgoing();
   void start_packet();
   void finish_packet();
 
@@ -38,8 +39,12 @@ class Stack {
   NodeId node_;
   Cores& cores_;
   Deliver deliver_;
-  std::unordered_map<uint64_t, uint64_t> packet_fill_;  // Bytes, by the batch's connections.
-  Fifo<Transfer> packets_;  // Of both directions. The first is being worked on.
+  std::unordered_map<uint32_t, uint64_t> packet_fill_;     // Bytes, by the batch's connections.
+  std::unordered_map<uint32_t, Fifo<Transfer>> outgoing_;  // By connection.
+  Fifo<uint32_t> turns_;  // The connections that have packets waiting.
+  Fifo<Transfer> incoming_;
+  std::optional<Transfer> in_hand_;
+  bool sending_ = false;  // Whether that packet, or else the last, is outgoing.
 };
 
 }  // namespace lc::sim
