@@ -94,3 +94,18 @@ of 32 if that saves a level; we measured that on 32 machines only.
 
 **Following arrivals earns nothing here when the late rank changes in every step:** the library equals the fixed grid with exact sums and the commit. The 11% between that and the
 plain grid when nobody is late is about what the bytes say. A sum of two ranks takes 8.7 bytes an element, and a plain one is packed into 7.1.
+
+## Shorter vectors in a tunnel
+
+A size sweep on 32 two-core virtual machines took 4 ms at 4 KiB and 12 at 32 KiB. The search started those sizes on four small pieces in rows of 8, which is four hops where two would do.
+Real, 64 ranks, private buffers, blocking, agreed; median ms of 50 calls, two alternated runs:
+
+| | 16 KiB | 64 KiB | 256 KiB | 1 MiB |
+|---|---|---|---|---|
+| own choice, as it was | 10.3, 10.5 | 10.4, 12.4 | 10.6, 12.0 | 16.5, 18.6 |
+| 4 KiB pieces, rows of 32 | 9.1, 11.5 | 13.4, 14.6 | 13.8, 14.9 | 19.3, 20.6 |
+| 32 KiB, rows of 8 | 8.8, 9.4 | 8.3, 8.4 | 10.4, 10.9 | 16.0, 16.8 |
+| **32 KiB, rows of 32** (now the start) | 5.7, 6.4 | 7.5, 8.1 | 8.8, 12.7 | 13.1, 16.5 |
+| 56 KiB, rows of 32 | 7.2, 7.4 | 7.5, 8.3 | 10.5, 12.1 | 14.6, 14.7 |
+
+In a tunnel no piece now starts below 32 KiB, and rows of 32 are taken at any size if they save a level.

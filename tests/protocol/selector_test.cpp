@@ -124,8 +124,18 @@ TEST(Selector, ASizeThatComesLateStartsWellAtItsFirstCall) {
   selector.observe(plan_operation(sum_of(8), 0, layout, {}), {}, 1ms, kTunnelRoundTrip);
   const Plan plan =
       plan_operation(sum_of(kMiB), 0, layout, {}, Algorithm::kLatecomer, selector.shapes()).plan;
-  EXPECT_EQ(plan.piece_elements * 8, 64 * kKiB);
-  EXPECT_EQ(plan.row_nodes, 8);
+  EXPECT_EQ(plan.piece_elements * 8, 32 * kKiB);
+  EXPECT_EQ(plan.row_nodes, 32);
+}
+
+TEST(Selector, AShortVectorStartsWholeAndOnOneLevelInATunnel) {
+  const Layout layout = nodes(32);
+  Selector selector(layout, {});
+  selector.observe(plan_operation(sum_of(8), 0, layout, {}), {}, 1ms, kTunnelRoundTrip);
+  const Operation operation =
+      plan_operation(sum_of(16 * kKiB), 0, layout, {}, Algorithm::kLatecomer, selector.shapes());
+  EXPECT_EQ(operation.piece_count(), 1);
+  EXPECT_EQ(operation.plan.row_nodes, 32);
 }
 
 TEST(Selector, StartsWithFewLongPiecesWhereSendsAreDear) {

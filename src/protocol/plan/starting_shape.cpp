@@ -26,7 +26,7 @@ int log2_of(uint64_t value) { return static_cast<int>(std::bit_width(value)) - 1
 // The piece goes with the fourth root of the vector.
 uint64_t piece_for(uint64_t bytes, uint64_t whole_piece_bytes) {
   const uint64_t piece = whole_piece_bytes >> (log2_of(kOperationBytes / bytes) + 2) / 4;
-  const bool expensive = whole_piece_bytes == kPieceBytesForExpensiveSends;
+  const bool expensive = whole_piece_bytes >= kTunnelPieceBytes;
   return std::max(expensive ? kSmallestDearPieceBytes : kSmallestPieceBytes,
                   std::min(piece, bytes / kLeastPieces));
 }
@@ -34,8 +34,7 @@ uint64_t piece_for(uint64_t bytes, uint64_t whole_piece_bytes) {
 // In a tunnel a level costs more than the longer fan-out that saves it.
 uint32_t row_for(uint64_t pieces, uint32_t nodes, uint32_t upper_radix, bool tunnelled) {
   const auto levels = [&](uint32_t row) { return Hierarchy(nodes, row, upper_radix).top().level; };
-  if (tunnelled && pieces >= kLongestRowNodes && levels(kLongestRowNodes) < levels(kLongRowNodes))
-    return kLongestRowNodes;
+  if (tunnelled && levels(kLongestRowNodes) < levels(kLongRowNodes)) return kLongestRowNodes;
   const bool saves_a_level = levels(kLongRowNodes) < levels(kShortRowNodes);
   return pieces >= kPiecesForLongRows || saves_a_level ? kLongRowNodes : kShortRowNodes;
 }
