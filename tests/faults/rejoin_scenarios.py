@@ -122,3 +122,12 @@ class RejoinScenarios(Choices):
         node = self._random.choice([0, 0, 1])
         self._add(Replace(node, 0.2, restarts=1))
         self.plan.ends_with -= self.plan.sizes[node]
+
+    def rejoin_under_many_kills(self):
+        """They come so fast that some strike every stage of a rejoin."""
+        self._rejoining(restarts=100)
+        after_s = 0
+        for _ in range(25):
+            after_s += self._log_uniform(0.02, 0.9)
+            self._add(Kill(self._one_rank()), after_s)
+        self.plan.settle_s = 1
