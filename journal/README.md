@@ -52,6 +52,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 |---|---|
 | [How is a loss noticed?](failure-detector.md) | By heartbeats between processes. Any running rank answers for starved ones on its node. |
 | [How do survivors agree?](recovery.md) | A committee decides one verdict: the last success, and whom to blame. |
+| [How does a job get all its ranks back?](full-size-again.md) | It starts up again, through the launchers. A majority rule keeps a replaced machine from going on too. |
 | [Do all get the same error?](the-same-error.md) | Yes. An error without a verdict names nobody, and a resumed rank shares it. |
 | [Is TCP's checksum enough?](checksums.md) | No: one changed byte gave a wrong sum. Every frame now has a 64-bit checksum, which costs 2 to 3%. |
 | [What if a path stalls?](bypass.md) | At first, copies went through a third node. The next page replaced that. |
