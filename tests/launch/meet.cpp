@@ -40,7 +40,8 @@ std::unique_ptr<bootstrap::Discovery> discover() {
   const Settings settings = load_settings(config);
   if (!bootstrap::is_restartable()) return bootstrap::choose_discovery(config, settings);
   const Time deadline = monotonic_now() + settings.startup_timeout;
-  return bootstrap::discover_through(bootstrap::await_all_ranks(0, deadline, settings).exchange, settings);
+  return bootstrap::discover_through(bootstrap::await_all_ranks(0, deadline, settings).exchange,
+                                     settings);
 }
 
 void meet() {
