@@ -1,8 +1,5 @@
 #include "sum/quotient.hpp"
 
-#include <cerrno>
-#include <cmath>
-
 #include "sum/unaligned.hpp"
 
 namespace lc::sum {
@@ -10,6 +7,8 @@ namespace {
 
 // More than a rounding boundary (54 bits) times a divisor has, and with room for one more digit.
 constexpr int kHeadBits = 78;
+constexpr int kFractionBits = std::numeric_limits<double>::digits - 1;
+constexpr auto kInfinity = std::bit_cast<uint64_t>(std::numeric_limits<double>::infinity());
 
 // A number of units of 2^unit. If it stands for a longer one, its last bit is set. That keeps it on
 // the same side of every shorter number, and so of every rounding boundary.
@@ -24,7 +23,11 @@ int width_of(__uint128_t magnitude) {
                    : std::bit_width(static_cast<uint64_t>(magnitude));
 }
 
-__uint128_t magnitude_of(__int128_t units) { return units < 0 ? -units : units; }
+// Without a branch, which signs would defeat.
+__uint128_t magnitude_of(__int128_t units) {
+  const __int128_t sign = units >> (2 * kWordBits - 1);
+  return (units ^ sign) - sign;
+}
 
 // Of more than kHeadBits, unless it is zero.
 Head head_of(const Limbs& limbs, size_t element) {
@@ -48,18 +51,18 @@ double nearest_quotient(Head head, uint32_t divisor) {
                                kLowestBit<double> - head.unit);
   const __uint128_t below_half = (__uint128_t{1} << (dropped - 1)) - 1;
   const auto kept =
-      static_cast<int64_t>((quotient + below_half + (quotient >> dropped & 1)) >> dropped);
-  const double magnitude = std::ldexp(static_cast<double>(kept), head.unit + dropped);
-  return head.units < 0 ? -magnitude : magnitude;
+      static_cast<uint64_t>((quotient + below_half + (quotient >> dropped & 1)) >> dropped);
+  // A significand's leading one adds one to the exponent. Only made-up sums can overflow.
+  const uint64_t exponent = head.unit + dropped - kLowestBit<double>;
+  const uint64_t magnitude = std::min((exponent << kFractionBits) + kept, kInfinity);
+  return std::bit_cast<double>(magnitude | uint64_t{head.units < 0} << (kWordBits - 1));
 }
 
 }  // namespace
 
 void round_quotients(const Limbs& limbs, uint32_t divisor, std::byte* out) {
-  const int callers_errno = errno;  // ldexp may report a range error there.
   for (size_t i = 0; i < limbs.rows * kRowElements; ++i)
     store(nearest_quotient(head_of(limbs, i), divisor), out, i);
-  errno = callers_errno;
 }
 
 }  // namespace lc::sum
