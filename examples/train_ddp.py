@@ -16,7 +16,7 @@ import latecomer.torch  # noqa: F401 (it adds the back end)
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--backend", default="latecomer")
-parser.add_argument("--steps", type=int, default=30)
+parser.add_argument("--steps", type=int, default=15)
 parser.add_argument("--bucket-mb", type=float, default=25)
 parser.add_argument("--late-ms", type=float, default=0, help="the most that a rank is late in a step")
 options = parser.parse_args()
@@ -24,7 +24,8 @@ options = parser.parse_args()
 dist.init_process_group(options.backend)
 torch.set_num_threads(1)  # A rank's own gradients depend on its number of threads.
 torch.manual_seed(0)
-network = nn.Sequential(nn.Linear(30, 256), nn.Tanh(), nn.Linear(256, 256), nn.Tanh(), nn.Linear(256, 1))
+network = nn.Sequential(nn.Linear(30, 512), nn.Tanh(), nn.Linear(512, 512), nn.Tanh(),
+                        nn.Linear(512, 512), nn.Tanh(), nn.Linear(512, 1))
 model = nn.parallel.DistributedDataParallel(network, bucket_cap_mb=options.bucket_mb)
 optimizer = torch.optim.Adam(model.parameters())
 
