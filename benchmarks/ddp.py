@@ -9,7 +9,8 @@
 The model has eight layers of 1,024 x 1,024 floats: 8.4 M parameters, and 34 MB of gradients. Each
 rank computes on one thread, with new data in every step. A contender is BACKEND[:BUCKET_MB[:STREAMS]],
 where STREAMS is the number of Gloo's connections between two ranks, each with its own threads. The
-back end `none` does all that DDP does except communicate, and so shows the floor.
+back end `none` does all that DDP does except communicate, and so shows the floor. It does not
+wait for a late rank either.
 
 After every run all ranks must have the same weights, and the same as after the first run as far as
 rounding allows. Rank 0 prints a line of JSON for each run, and then a table.
@@ -89,7 +90,7 @@ def parse_options():
     parser.add_argument("contenders", nargs="*", default=["gloo", "gloo:4:2", "latecomer", "latecomer:4", "none"])
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--steps", type=int, default=20)
-    parser.add_argument("--batch", type=int, default=8, help="samples for each rank")
+    parser.add_argument("--batch", type=int, default=4, help="samples for each rank")
     parser.add_argument("--late-ms", type=float, default=0, help="of one rank, drawn anew in each step")
     parser.add_argument("--interface", default="lo")
     return parser.parse_args()

@@ -11,6 +11,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | Question | Outcome |
 |---|---|
 | [How to sum exactly, and fast?](exact-sums.md) | Blocks of 256 elements are added as integers on a guessed scale. Out of cache, that costs what a plain sum does. |
+| [Averages, and 16-bit floats?](averages.md) | The same integers, divided before the only rounding. |
 | [How does a partial sum travel?](wire-format.md) | Each block as integers of one width, or as the operands if those are shorter. |
 | [What about data of a wide range?](wide-data.md) | Send the top 88 bits with a bound. If the rounding is then in doubt, sum the piece again in full. |
 | [What about zeros?](zeros.md) | A block of zeros takes four bytes. A list of entries was built and dropped. |
@@ -71,7 +72,8 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 |---|---|
 | [How does the MPI shim reach Fortran?](mpi-shim.md) | It defines the `PMPI_` names too, so each MPI's own bindings do the work. |
 | [Which MPI calls should it take?](shim-default-choice.md) | Floating-point sums always, and others only where MPI is no faster. |
-| [How is Python bound?](python.md) | With ctypes, so that one copy serves every Python. |
+| [How is Python bound?](python.md) | With ctypes, so that one copy serves every Python. Waits are made in short turns, so that Ctrl-C gets through. |
+| [How does PyTorch use it?](pytorch.md) | Through a process group written in Python, with one thread that waits while the program computes. |
 
 ## Tools and measurements
 

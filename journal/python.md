@@ -29,3 +29,20 @@ matched with the others' next allreduce, and have given them a wrong sum instead
 ## Mistakes take their place in the order
 If a wrong dtype only raised, a rank that caught the exception would pair its next call with the others' current one. So any exception from
 a collective's checks also makes a refused call, as in C.
+
+## Ctrl-C
+Python runs a signal's handler only between calls into C, so a rank that waited for a stuck peer could not be interrupted.
+
+- The idle hook in `lc_config` could call into Python, but it would take the GIL every millisecond, and it could end a wait only by aborting the communicator.
+- Polling with `lc_test` and sleeping would add the sleep to every call's latency.
+- So the C API gained `lc_wait_for`, and Python waits in turns of 0.1 s. A call that ends within its first turn pays one more look at the clock. The request
+  survives the interruption.
+
+Making a communicator has no request, and start-up blocks in other projects' code (PMIx, PyTorch's store). Those calls run on a thread of their own while
+the caller waits. If it is interrupted, the other ranks may already count on this one. So the parent is aborted, and so is the new communicator if it
+appears after all.
+
+## A rank that exits early
+At exit a rank says its farewell, so the others used to read "rank 1 called allgather(1 x int32)" of a program with no allgather in it. Users cannot make that
+call, so the package recognises it in the library's text and says that the rank exited. A new kind of operation would have needed no pattern, but it would
+have gone through the protocol and the C API for the sake of one message. The cause stays "mismatch", as it is in C for an early `lc_comm_free`.
