@@ -200,6 +200,18 @@ class DataParallel(Test):
             for _ in range(3):
                 torch.testing.assert_close(self.gradients(model, RANK), expected)
 
+    def test_parameters_that_some_ranks_leave_unused(self):
+        for option in "find_unused_parameters", "static_graph":
+            network = nn.Linear(3, 1)
+            network.spare = nn.Parameter(torch.ones(1))
+            if RANK == 0:
+                network.register_forward_hook(lambda module, _, output: output + module.spare)
+            model = DistributedDataParallel(network, **{option: True})
+            for _ in range(3):
+                model.zero_grad()
+                model(torch.ones(3)).sum().backward()
+                self.assert_same(network.spare.grad, torch.tensor([1 / SIZE]))
+
     def test_hooks_that_wait_within_callbacks(self):
         power = powerSGD_hook.PowerSGDState(None, start_powerSGD_iter=2)
         for state, hook in (None, default_hooks.fp16_compress_hook), (power, powerSGD_hook.powerSGD_hook):

@@ -58,14 +58,15 @@ def communicator_for(options: Any) -> Communicator:
     """
     global _world
     allgather = _StoreAllgather(options.store, options.group_rank, options.group_size)
-    ranks = list(options.global_ranks_in_group)
+    is_subgroup = dist.is_initialized()
     try:
-        if ranks and _world and _world[1] == options.timeout and dist.get_backend() == "latecomer":
+        if is_subgroup and dist.get_backend() == "latecomer" and _world and _world[1] == options.timeout:
+            ranks = list(options.global_ranks_in_group)
             return Communicator(_create(_world[0]._handle, ranks, allgather))
         comm = Communicator(_join(options, allgather))
     except Error as error:
         raise error from allgather.error
-    if not ranks:
+    if not is_subgroup:
         _world = comm, options.timeout
     return comm
 
