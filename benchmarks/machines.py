@@ -84,8 +84,8 @@ class Campaign:
             output.seek(0)
             lines = output.read().splitlines()
         figures = next((json.loads(line) for line in lines if line.startswith('{"')), {})
-        said = [line for line in lines if any(map(str.isalpha, line)) and not line.startswith('{"')
-                and not any(chatter in line for chatter in CHATTER)]
+        said = [line for line in lines if any(map(str.isalpha, line))
+                and not line.startswith(('{"', "# ")) and not any(chatter in line for chatter in CHATTER)]
         if said and options.logs:
             with open(options.logs / "runs.log", "a") as log:
                 print(f"== {run.case} {run.contender}", *said[:12], sep="\n", file=log)

@@ -20,7 +20,7 @@ WORKLOAD_KEYS = ("steps", "compute_us", "late_us", "halo_bytes", "vector_bytes",
 DEFAULTS = {"workload": "calm", "ranks_per_machine": 1, "ranks": None, "most_ranks": None,
             "kind": None, "build": "current", "settings": [], "arguments": [], "env": {},
             "warmup": 10, "check": "fit", "repeats": 3, "limit_s": 60, "tuning": {}, "field": [],
-            "completion": None, "compute": None, **dict.fromkeys(WORKLOAD_KEYS)}
+            "completion": None, "compute": None, "sweep": None, **dict.fromkeys(WORKLOAD_KEYS)}
 
 
 class PlanError(Exception):
@@ -45,7 +45,8 @@ class Run:
 
     def program(self):
         """With {workload} and {interface} left to be filled in."""
-        words = [*KINDS[self.keys["kind"]].program, "{workload}", "--json",
+        played = ["--sweep", *self.keys["sweep"]] if self.keys["sweep"] else ["{workload}"]
+        words = [*KINDS[self.keys["kind"]].program, *played, "--json",
                  "--warmup", self.keys["warmup"], "--check", self.keys["check"],
                  *contenders.step_arguments(self.keys["completion"], self.keys["compute"]),
                  *(word for setting in self.settings for word in setting.arguments),

@@ -45,7 +45,10 @@ def exposed_us(record):
 
 def line_for(record):
     words = [record["case"], record["contender"], f"({', '.join(record['settings'])})"]
-    if "wrong" in record:
+    if "rows" in record:
+        words += [f"{row['bytes']}:{row['p50_tail_us']:.0f}" for row in record["rows"]]
+        words.append(f"us, wrong {record['wrong']},")
+    elif "wrong" in record:
         words.append(f"exposed {record['exposed_us'] / 1e3:.1f} ms, step p50 "
                      f"{record['p50_step_us'] / 1e3:.0f} p99 {record['p99_step_us'] / 1e3:.0f}, "
                      f"overrun {record['mean_overrun_us'] / 1e3:.1f}, wrong {record['wrong']},")
