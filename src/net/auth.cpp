@@ -57,6 +57,16 @@ Mac compute_mac(const JobKey& key, std::string_view purpose, Parts parts) {
   return keyed_hash<Mac>(key, purpose, parts);
 }
 
+Mac compute_quick_mac(const JobKey& derived_key, ByteView bytes) {
+  static_assert(sizeof(Mac) == crypto_shorthash_siphashx24_BYTES &&
+                sizeof(JobKey) >= crypto_shorthash_siphashx24_KEYBYTES);
+  Mac mac;
+  crypto_shorthash_siphashx24(reinterpret_cast<unsigned char*>(mac.data()),
+                              reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(),
+                              derived_key.data());
+  return mac;
+}
+
 bool same_mac(const Mac& a, const Mac& b) {
   return sodium_memcmp(a.data(), b.data(), a.size()) == 0;
 }

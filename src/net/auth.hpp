@@ -31,6 +31,9 @@ JobKey key_from_secret(std::string_view secret);
 JobKey derive_key(const JobKey& key, std::string_view purpose, Parts parts = {});
 
 Mac compute_mac(const JobKey& key, std::string_view purpose, Parts parts);
+// For what is sealed in every hop: SipHash-2-4, which takes a fifth of the time for short packets.
+// Its key is derived for one purpose.
+Mac compute_quick_mac(const JobKey& derived_key, ByteView bytes);
 // Takes the same time wherever the two differ.
 bool same_mac(const Mac& a, const Mac& b);
 

@@ -3,6 +3,13 @@
 #include <algorithm>
 
 namespace lc::net {
+namespace {
+
+Mac mac_of(const JobKey& key, ByteView packet) {
+  return compute_quick_mac(key, packet.subspan(sizeof(Mac)));
+}
+
+}  // namespace
 
 bool ReplayWindow::admit(uint64_t counter) {
   if (counter > highest_) {
@@ -16,11 +23,13 @@ bool ReplayWindow::admit(uint64_t counter) {
 }
 
 ByteView DatagramSeal::seal(JobRank to, ByteView payload) {
+  Peer& peer = peers_[to];
+  if (peer.sent == 0) peer.key = key_of(to);
   packet_.clear();
   WireWriter out(packet_);
-  out.put(Mac{}, self_, peers_[to].sent++);
+  out.put(Mac{}, self_, peer.sent++);
   out.put_raw(payload);
-  std::ranges::copy(mac_for(to, packet_), packet_.begin());
+  std::ranges::copy(mac_of(peer.key, packet_), packet_.begin());
   return packet_;
 }
 
@@ -29,13 +38,13 @@ std::optional<DatagramSocket::Datagram> DatagramSeal::open(ByteView packet) {
   const auto mac = in.get<Mac>();
   const auto from = in.get<JobRank>();
   const auto counter = in.get<uint64_t>();
-  if (!in.ok() || !same_mac(mac, mac_for(self_, packet))) return std::nullopt;
+  if (!in.ok() || !same_mac(mac, mac_of(own_key_, packet))) return std::nullopt;
   if (!peers_[from].received.admit(counter)) return std::nullopt;
   return DatagramSocket::Datagram{from, in.rest()};
 }
 
-Mac DatagramSeal::mac_for(JobRank to, ByteView packet) const {
-  return compute_mac(key_, "datagram", {bytes_of(to), packet.subspan(sizeof(Mac))});
+JobKey DatagramSeal::key_of(JobRank receiver) const {
+  return derive_key(key_, "datagram", {bytes_of(receiver)});
 }
 
 }  // namespace lc::net

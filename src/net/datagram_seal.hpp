@@ -1,7 +1,7 @@
 #pragma once
 
 // Authentication of datagrams, with no I/O. A packet is a MAC, the sender's rank, a counter and the
-// payload. The MAC also covers the receiver's rank, which is not sent. Each pair of ranks counts
+// payload. Each receiver has a key of its own, derived from the job's. Each pair of ranks counts
 // its packets in each direction, and a receiver takes each count once.
 
 #include <bitset>
@@ -30,7 +30,7 @@ class DatagramSeal {
  public:
   static constexpr size_t kOverheadBytes = sizeof(Mac) + sizeof(JobRank) + sizeof(uint64_t);
 
-  DatagramSeal(JobRank self, const JobKey& key) : self_(self), key_(key) {}
+  DatagramSeal(JobRank self, const JobKey& key) : self_(self), key_(key), own_key_(key_of(self)) {}
 
   // The packet is valid until the next seal.
   ByteView seal(JobRank to, ByteView payload);
@@ -40,13 +40,15 @@ class DatagramSeal {
  private:
   struct Peer {
     uint64_t sent = 0;
+    JobKey key{};  // Once any has been sent.
     ReplayWindow received;
   };
 
-  Mac mac_for(JobRank to, ByteView packet) const;
+  JobKey key_of(JobRank receiver) const;
 
   JobRank self_;
   JobKey key_;
+  JobKey own_key_;
   std::unordered_map<JobRank, Peer> peers_;
   Bytes packet_;
 };

@@ -1,12 +1,14 @@
 #pragma once
 
+#include "net/datagram_copies.hpp"
 #include "net/datagram_socket.hpp"
 #include "net/transport.hpp"
 
 namespace lc::net {
 
 // Lane::kExpress over datagrams. Heads queued for one peer share a packet, each preceded by its
-// size. It also carries the transport's own pings, which the peer answers when it polls.
+// size. It also carries the transport's own pings, which the peer answers when it polls, and the
+// datagrams of Lane::kQuick.
 class ExpressLane {
  public:
   class Prober {
@@ -27,8 +29,10 @@ class ExpressLane {
   // These two return whether any packet moved.
   bool flush();
   bool receive(Receiver& receiver, Prober& prober);
-  // Goes at once.
+  // These two go at once. The second may refuse, as it does a long head.
   void ping(JobRank to, Time now);
+  bool send_and_keep_copy(Time now, JobRank to, ByteView head);
+  DatagramCopies& copies() { return copies_; }
 
  private:
   struct Packet {
@@ -43,6 +47,8 @@ class ExpressLane {
   DatagramSocket socket_;
   std::vector<Packet> packets_;  // Those not in use keep their memory for the next time.
   size_t packets_used_ = 0;
+  DatagramCopies copies_;
+  Bytes numbered_packet_;
 };
 
 }  // namespace lc::net

@@ -24,6 +24,9 @@ enum class Lane : uint8_t {
   kBulk3,
   kBulk4,
   kExpress,  // Heads only. May be lost, and costs no connection; dropped if too large for a packet.
+  // Heads only. Each arrives at least once, in any order. Over TCP a short one goes as a datagram,
+  // which costs less and draws no acknowledgement: see datagram_copies.hpp.
+  kQuick,
 };
 
 inline constexpr std::array kBulkLanes{Lane::kBulk, Lane::kBulk2, Lane::kBulk3, Lane::kBulk4};
@@ -108,7 +111,7 @@ class Transport {
   virtual DeferredIo* claim_io() { return nullptr; }
 };
 
-// Throws if the frame is for `self`, has too large a head, or has a body on the express lane. What
+// Throws if the frame is for `self`, has too large a head, or has a body on a lane for heads. What
 // a rank sends follows from what it has received, so this is an error and not a broken invariant.
 void check_frame(JobRank self, JobRank to, Lane lane, ByteView head, const Body& body);
 
