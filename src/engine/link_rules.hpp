@@ -27,7 +27,7 @@ inline LinkPolicy link_policy(const protocol::Pacer& pacer, const protocol::Oper
   const bool slow = pacer.link_is_slow_for(operation);
   return {.packs_everything = slow,
           .skips_stand_ins = slow || pacer.tunnelled(),
-          .asks_for_fewer_sends = pacer.sends_are_dear()};
+          .asks_for_fewer_sends = pacer.sends_are_expensive()};
 }
 
 }  // namespace lc::engine

@@ -4,6 +4,7 @@
 
 #include "engine/link_rules.hpp"
 #include "engine/packing_rules.hpp"
+#include "engine/rules.hpp"
 
 namespace lc::engine {
 
@@ -32,6 +33,10 @@ Time NodeEngine::poll_timeout() const {
 }
 
 bool NodeEngine::help() {
+  if (own_task_) {
+    node_.cores.run_own_task(*std::exchange(own_task_, std::nullopt));
+    return true;
+  }
   // A sum keeps the engine from the link, so it leaves them to any rank that can take them.
   if (!busy() || node_.cores.awake_ranks() > 0) return false;
   return node_.cores.run_task() || node_.cores.fold_final(entered_);
@@ -201,7 +206,11 @@ bool NodeEngine::post_tasks() {
     if (place == posted_.size()) posted_.emplace_back();
     node_.cores.prepare_task(place, posted_[place] = std::move(*task));
     occupied_ |= TaskQueue::bit(place);
-    node_.tasks.post(place);
+    if (keeps_task(posted_[place])) {
+      own_task_ = place;
+    } else {
+      node_.tasks.post(place);
+    }
     any = true;
   }
   // The engine takes one itself, sooner than a sleeper could.
@@ -210,10 +219,15 @@ bool NodeEngine::post_tasks() {
   return any;
 }
 
+bool NodeEngine::keeps_task(const ReduceTask& task) const {
+  return !own_task_ && engine_sums_itself(node_.memory.find(task.seq)->operation());
+}
+
 bool NodeEngine::should_pack(const ReduceTask& task) const {
   if (!task.final || task.kind != ReduceTask::Kind::kSum || !follows_arrivals(algorithm_))
     return false;
   const OpView& view = *node_.memory.find(task.seq);
+  if (view.operation().plan.butterfly > 0) return false;  // The result may go nowhere.
   const uint32_t workers = view.is_staged(0) ? 0 : std::min(view.local_ranks(), node_.core_count);
   return view.may_pack() && (link_policy(node_.pacer, view.operation()).packs_everything ||
                              cores_are_spare(task, workers));

@@ -42,6 +42,12 @@ constexpr uint32_t connections_to_each_peer(uint32_t local_ranks, uint32_t nodes
   return ceil_div(std::min(local_ranks, kMostCoresAtLink), nodes - 1);
 }
 
+// Whether the engine makes an operation's sums without offering them to the ranks. With so few
+// pieces it has nothing to send meanwhile, and what it has just received is in its own cache.
+inline bool engine_sums_itself(const protocol::Operation& operation) {
+  return operation.piece_count() <= 2 && operation.bytes() <= 128 * kKiB;
+}
+
 // The engine's thread resumes this long after a rank last drove it. A program that goes from call
 // to call should not have to wake the thread between them.
 inline constexpr Duration kDriverLease = std::chrono::microseconds(200);

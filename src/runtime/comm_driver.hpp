@@ -58,6 +58,7 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   TaskOutput take_output(uint32_t place, const protocol::ReduceTask& task) override;
   uint32_t awake_ranks() override { return memory_.header().awake.load(); }
   void wake_ranks(uint32_t count) override;
+  void run_own_task(uint32_t place) override { reducer_.run_claimed_task(place); }
   bool run_task() override { return reducer_.run_task(); }
   bool fold_final(Seq last) override { return reducer_.fold_final(last); }
   protocol::Payload pack(const protocol::Payload& doubles) override;

@@ -32,9 +32,11 @@ protocol::Pacer::Backlog backlog_of(const Settings& settings) {
   return settings.over_tcp() ? kUntilLeft : kUntilAcknowledged;
 }
 
-net::Lane lane_of(Urgency urgency) {
-  if (urgency == Urgency::kExpress) return net::Lane::kExpress;
-  return urgency == Urgency::kControl ? net::Lane::kControl : net::Lane::kBulk;
+net::Lane lane_of(const protocol::Envelope& envelope, bool sends_are_expensive) {
+  if (envelope.urgency == Urgency::kExpress) return net::Lane::kExpress;
+  if (envelope.urgency != Urgency::kControl) return net::Lane::kBulk;
+  const bool quick = sends_are_expensive && protocol::Agreement::handles(envelope.message);
+  return quick ? net::Lane::kQuick : net::Lane::kControl;
 }
 
 }  // namespace
@@ -206,9 +208,19 @@ bool ProgressEngine::serve(Time now) {
     if (CommDriver* driver = find(id)) driver->engine().handle_sent(now, seq);
   }
   for (auto& [id, driver] : drivers_) news |= driver->poll(now);
+  for (auto& [id, driver] : drivers_) run_own_tasks(*driver, now);
   announce_commits();
   if (send_envelopes() || news) return true;
   return std::ranges::any_of(drivers_, [](auto& entry) { return entry.second->engine().help(); });
+}
+
+// A peer may be waiting for what has just been summed, so that leaves before the next sum.
+void ProgressEngine::run_own_tasks(CommDriver& driver, Time now) {
+  while (driver.engine().has_own_task()) {
+    if (send_envelopes()) transport_->flush();
+    driver.engine().help();
+    driver.poll(now);
+  }
 }
 
 // Answers leave before this returns, since the turn may now pass to a rank that is about to go.
@@ -290,7 +302,7 @@ void ProgressEngine::announce_commits() {
 
 bool ProgressEngine::send_envelopes() {
   uint64_t backlog_bytes = pacer_.has_envelopes() ? transport_->departing_bytes() : 0;
-  const Time now = monotonic_now();
+  Time now = monotonic_now();
   bool any = false;
   while (std::optional<protocol::Envelope> envelope = pacer_.poll(now, backlog_bytes)) {
     if (envelope->message.payload) backlog_bytes += envelope->message.payload->bytes;
@@ -298,6 +310,11 @@ bool ProgressEngine::send_envelopes() {
                        pacer_.wants_send_time();
     timed ? send_and_time(*envelope) : send(*envelope);
     any = true;
+    // Each peer has one of these at most. If they were stamped together and then written one after
+    // another, the last would seem to have had a long way.
+    if (backlog_bytes > 0 || !protocol::Agreement::handles(envelope->message)) continue;
+    transport_->flush();
+    now = monotonic_now();
   }
   return any;
 }
@@ -321,7 +338,7 @@ void ProgressEngine::send(const protocol::Envelope& envelope) {
             &block.checksum,
             std::make_shared<SendCompletion>(*this, envelope)};
   }
-  const net::Lane lane = lane_of(envelope.urgency);
+  const net::Lane lane = lane_of(envelope, pacer_.sends_are_expensive());
   transport_->send(envelope.to, lane == net::Lane::kBulk ? bulk_lane_for(envelope) : lane, head_,
                    std::move(body));
 }

@@ -84,6 +84,7 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   void run();
   void turn(Spinner& spinner);
   bool serve(Time now);
+  void run_own_tasks(CommDriver& driver, Time now);
   bool exchange(Duration timeout);
   void abort_all(const std::exception& error) noexcept;
   void run_commands();

@@ -14,10 +14,16 @@ OpState* LocalReducer::op_state(Seq seq) {
 }
 
 bool LocalReducer::run_task() {
-  TaskBoard& board = memory_.header().tasks;
-  const std::optional<uint32_t> place = board.claim();
+  const std::optional<uint32_t> place = memory_.header().tasks.claim();
   if (!place) return false;
-  TaskBoard::ReduceTask& task = board.at(*place);
+  run_claimed_task(*place);
+  memory_.engine_host().wake_engine();
+  return true;
+}
+
+void LocalReducer::run_claimed_task(uint32_t place) {
+  TaskBoard& board = memory_.header().tasks;
+  TaskBoard::ReduceTask& task = board.at(place);
   operands_.clear();
   for (const TaskBoard::Buffer& input : std::span(task.inputs).first(task.input_count)) {
     operands_.push_back({input.form, memory_.at(input.address, input.bytes)});
@@ -39,9 +45,7 @@ bool LocalReducer::run_task() {
     if (written->bytes != TaskBoard::kFailed && task.kind != TaskKind::kUnpack)
       written->checksum = memory_.checksum_if_wanted(memory_.at(written->address, written->bytes));
   }
-  board.finish(*place);
-  memory_.engine_host().wake_engine();
-  return true;
+  board.finish(place);
 }
 
 bool LocalReducer::fold_final(Seq last) {

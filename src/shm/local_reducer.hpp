@@ -20,6 +20,7 @@ class LocalReducer {
   OpState* op_state(Seq seq);
 
   bool run_task();
+  void run_claimed_task(uint32_t place);
   bool fold_final(Seq last);
   bool fold_early(Seq last, Time now, Duration fold_delay);
   // A fold that the caller has claimed. Returns the bytes written.

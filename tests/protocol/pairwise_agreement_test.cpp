@@ -38,6 +38,7 @@ std::set<Seq> run_task(uint64_t seed, uint32_t nodes, uint32_t dear_percent) {
   for (uint32_t& ranks : ranks_by_node) ranks = 1 + random() % 3;
   TestCluster cluster(ranks_by_node, seed);
   cluster.set_dear_sends(dear_percent);
+  if (seed % 2 == 1) cluster.repeat_agreement_messages();
   const Tuning tuning{.piece_bytes = 2048, .small_bytes = kLongestSmallBytes};
 
   std::deque<Inputs> inputs;
@@ -83,21 +84,32 @@ TEST(PairwiseAgreement, TakesTurnsWithTheTreesWhileNodesWaver) {
   }
 }
 
-bool sends_are_dear(Duration send, Duration round_trip) {
+// After a while with each of the round trips in turn.
+bool sends_are_expensive(Duration send, std::initializer_list<Duration> round_trips) {
   Pacer pacer({});
-  for (int i = 0; i < 100; ++i) {
-    pacer.handle_send_time(i % 4 == 0 ? send : 1ms);
-    const Time sent = i * 10ms;
-    pacer.handle_arrival(sent + round_trip / 2, 1, {.sent = sent, .least_lag = round_trip / 2}, 0);
+  Time sent{};
+  int timed = 0;
+  for (const Duration round_trip : round_trips) {
+    for (int i = 0; i < 200; ++i, sent += 1s) {
+      pacer.handle_arrival(sent + round_trip / 2, 1, {.sent = sent, .least_lag = round_trip / 2},
+                           0);
+      if (pacer.wants_send_time()) pacer.handle_send_time(timed++ % 4 == 0 ? send : 1ms);
+    }
   }
-  return pacer.sends_are_dear();
+  return pacer.sends_are_expensive();
+}
+
+TEST(PairwiseAgreement, IsNotGivenUpForABusyReceiver) {
+  EXPECT_FALSE(sends_are_expensive(7us, {45us}));
+  EXPECT_TRUE(sends_are_expensive(7us, {22us, 45us}));
+  EXPECT_FALSE(sends_are_expensive(7us, {22us, 200us}));
 }
 
 TEST(PairwiseAgreement, IsForWhereASendIsMostOfAHop) {
-  EXPECT_TRUE(sends_are_dear(7us, 22us));
-  EXPECT_FALSE(sends_are_dear(250ns, 4us));
-  EXPECT_FALSE(sends_are_dear(100us, 1000us));
-  EXPECT_FALSE(Pacer({}).sends_are_dear());
+  EXPECT_TRUE(sends_are_expensive(7us, {22us}));
+  EXPECT_FALSE(sends_are_expensive(250ns, {4us}));
+  EXPECT_FALSE(sends_are_expensive(100us, {1000us}));
+  EXPECT_FALSE(Pacer({}).sends_are_expensive());
 }
 
 }  // namespace

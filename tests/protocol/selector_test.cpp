@@ -210,6 +210,32 @@ TEST(Selector, SettlesOnceEveryRivalHasBeenTried) {
   EXPECT_TRUE(program.selector().settled(4 * kMiB));
 }
 
+// The plan that 200 sums of 32 KiB on 8 nodes end with. If sends are expensive, the 30th shows it.
+Plan plan_of_short_sums(bool expensive, Duration on_grid, Duration on_butterfly) {
+  const Layout layout = nodes(8);
+  Selector selector(layout, {});
+  std::deque<Shapes> window(kWindow);
+  for (int call = 0; call < 200; ++call) {
+    const Operation operation =
+        plan_operation(sum_of(32 * kKiB), 0, layout, {}, Algorithm::kLatecomer, window.front());
+    selector.observe(operation, window.front(), operation.plan.butterfly ? on_butterfly : on_grid,
+                     30us, expensive && call >= 30);
+    window.pop_front();
+    window.push_back(selector.shapes());
+  }
+  const std::vector<Selector::Trial> trials = selector.trials(32 * kKiB);
+  return std::ranges::find_if(trials, &Selector::Trial::favourite)->plan;
+}
+
+TEST(Selector, StartsAgainOnAButterflyWhenSendsTurnOutExpensive) {
+  EXPECT_EQ(plan_of_short_sums(true, 200us, 200us).butterfly, 2);
+  EXPECT_EQ(plan_of_short_sums(false, 200us, 200us).butterfly, 0);
+}
+
+TEST(Selector, LeavesTheButterflyForAQuickerGrid) {
+  EXPECT_EQ(plan_of_short_sums(true, 150us, 200us).butterfly, 0);
+}
+
 TEST(Selector, NamesThePlanInUseUntilItsFavouriteHasBeenTimed) {
   const Layout layout = nodes(3);
   const Operation operation = plan_operation(sum_of(512 * kKiB), 0, layout, {});

@@ -40,7 +40,9 @@ void TestCluster::carry(NodeId from, NodeId to, Urgency urgency, const Message& 
                         Time arrival) {
   sent_.push_back({now_, from, to, urgency, message});
   if (urgency == Urgency::kExpress && random_() % 2 == 0) return;
-  at(arrival, to, [this, from, to, message] { nodes_[to].receive(from, message); });
+  const auto receive = [this, from, to, message] { nodes_[to].receive(from, message); };
+  at(arrival, to, receive);
+  if (repeats_ && Agreement::handles(message)) at(now_ + 4 * jitter(), to, receive);
 }
 
 void TestCluster::on_complaint(NodeId /*node*/, Complaint complaint) {

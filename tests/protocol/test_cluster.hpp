@@ -31,6 +31,7 @@ class TestCluster : public TestNode::Dependencies {
 
   // From now on a node takes its sends for expensive in this share of its operations.
   void set_dear_sends(uint32_t percent) { dear_percent_ = percent; }
+  void repeat_agreement_messages() { repeats_ = true; }
 
   // From now on all ranks of a node but one enter with its first, so that their sum can go ahead.
   void let_only_one_rank_be_late() { one_rank_late_ = true; }
@@ -72,6 +73,7 @@ class TestCluster : public TestNode::Dependencies {
   uint32_t slow_percent_ = 0;
   bool packs_ = false;
   uint32_t dear_percent_ = 0;
+  bool repeats_ = false;
   bool one_rank_late_ = false;
   std::vector<Sent> sent_;
   std::vector<Complaint> complaints_;

@@ -55,6 +55,7 @@ class SimEngine final : engine::NodeCores, engine::NodeLink {
   uint32_t awake_ranks() override;
   void wake_ranks(uint32_t count) override;
   bool run_task() override;
+  void run_own_task(uint32_t place) override;
   bool fold_final(Seq last) override;
   protocol::Payload pack(const protocol::Payload& doubles) override;
   bool seem_mostly_zeros(const protocol::Payload& doubles) override;

@@ -104,10 +104,10 @@ void Agreement::gather(Instance& instance, NodeId from, Report report, const Byt
   instance.first_gathered = std::min(instance.first_gathered, now_);
   const Duration wait =
       std::max(kLateFollowerRoundTrips * late_threshold_.get(), now_ - instance.first_gathered);
-  const bool too_dear =
+  const bool too_expensive =
       instance.tree.levels > kMostLevelsOnSlowNetwork && late_threshold_.get() > kLongRoundTrip;
   instance.give_up =
-      instance.missing.size() <= kMostLateFollowers && !too_dear ? now_ + wait : kNever;
+      instance.missing.size() <= kMostLateFollowers && !too_expensive ? now_ + wait : kNever;
 }
 
 void Agreement::handle_timeout(Time now) {
@@ -239,7 +239,7 @@ void Agreement::decide(Instance& instance, Decision decision, uint32_t hops) {
 
 void Agreement::forget(Seq seq) {
   const Decision* decided = decision(seq);
-  goes_pairwise_[seq % kWindow] = decided && decided->seen.sends_are_dear != 0 &&
+  goes_pairwise_[seq % kWindow] = decided && decided->seen.sends_are_expensive != 0 &&
                                   layout_.node_count() >= kFewestPairwiseNodes &&
                                   layout_.node_count() <= kMostPairwiseNodes;
   instances_.erase(seq);

@@ -18,6 +18,8 @@
 //
 // A few nodes whose sends are expensive use pairwise_agreement.hpp in place of both trees. Each
 // commit says which it is to be a window later, so all nodes change over at the same operation.
+//
+// Any of these messages may come twice, and in any order.
 
 #include <map>
 #include <set>

@@ -19,9 +19,13 @@ constexpr uint64_t kLeastBytesToJudge = kMiB;
 constexpr uint32_t kLeastPiecesToJudge = 16;
 
 // With fewer, a round of recursive doubling is quicker than the sends that it saves.
-constexpr int kDearSendsInARoundTrip = 5;
+constexpr int kExpensiveSendsInARoundTrip = 5;
+// One node that changes its mind changes all, and a busy receiver makes a round trip seem long.
+constexpr int kCheapSendsInARoundTrip = 15;
 // By then connections are made, and the round trip is roughly known.
 constexpr uint64_t kFirstSendsTimed = 12;
+// Until then the estimate of the round trip may still be rising from zero.
+constexpr uint64_t kSendsTimedUntilSure = 16;
 // A message that is timed cannot share a packet.
 constexpr uint64_t kSendsPerTiming = 17;
 
@@ -129,9 +133,13 @@ bool Pacer::wants_send_time() {
   return sends_timed_ < kFirstSendsTimed || ++sends_offered_ % kSendsPerTiming == 0;
 }
 
-bool Pacer::sends_are_dear() const {
-  return sends_timed_ >= kFirstSendsTimed && round_trip() > Duration::zero() &&
-         kDearSendsInARoundTrip * std::ranges::min(send_times_) > round_trip();
+void Pacer::handle_send_time(Duration time) {
+  send_times_[sends_timed_++ % send_times_.size()] = time;
+  if (sends_timed_ < kFirstSendsTimed || round_trip() == Duration::zero()) return;
+  const int sends = sends_are_expensive_ && sends_timed_ > kSendsTimedUntilSure
+                        ? kCheapSendsInARoundTrip
+                        : kExpensiveSendsInARoundTrip;
+  sends_are_expensive_ = sends * std::ranges::min(send_times_) > round_trip();
 }
 
 void Pacer::cancel(CommId comm) {

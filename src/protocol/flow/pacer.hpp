@@ -50,7 +50,7 @@ class Pacer {
   // Whether the driver should time the next message without a payload. Asked once for each.
   bool wants_send_time();
   // A core that had nothing else to do took this long to send a message without a payload.
-  void handle_send_time(Duration time) { send_times_[sends_timed_++ % send_times_.size()] = time; }
+  void handle_send_time(Duration time);
   // Drops the payloads that a communicator still has waiting.
   void cancel(CommId comm);
 
@@ -63,7 +63,7 @@ class Pacer {
   bool tunnelled() const { return estimator_.tunnelled(); }
   Duration round_trip() const { return estimator_.round_trip(); }
   // Whether sending a message takes most of the time in which it arrives.
-  bool sends_are_dear() const;
+  bool sends_are_expensive() const { return sends_are_expensive_; }
   uint64_t window_bytes(Time now) const { return grant_scheduler_.window_bytes(now); }
 
  private:
@@ -91,6 +91,7 @@ class Pacer {
   std::array<Duration, 4> send_times_{};
   uint64_t sends_offered_ = 0;
   uint64_t sends_timed_ = 0;
+  bool sends_are_expensive_ = false;
 };
 
 }  // namespace lc::protocol

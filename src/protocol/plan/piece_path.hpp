@@ -1,6 +1,7 @@
 #pragma once
 
-// The classic fixed allreduces, each described by what one node does with one piece.
+// The classic fixed allreduces, each described by what one node does with one piece. They are the
+// baselines, and the library itself takes a butterfly for short vectors where that is quicker.
 //
 // The node has a *running sum* of the piece, at first that of its own ranks, and goes through a
 // *path* of steps, each with a different partner. If the last step gives the sum away, the
@@ -43,8 +44,14 @@ PiecePath binomial_path(uint32_t node_count, NodeId node);
 // the corner's work, which then sends three vectors. Here they take turns by piece, and send two.
 class Butterfly {
  public:
-  // Nothing for an algorithm that is neither of the two.
+  // Nothing if the operation takes another route.
   static std::optional<Butterfly> of(Algorithm algorithm, uint32_t node_count,
+                                     const Operation& operation) {
+    return of(algorithm_for(algorithm, operation.call), node_count, operation.plan,
+              operation.piece_count());
+  }
+  // The same, before the plan has its pieces.
+  static std::optional<Butterfly> of(Algorithm algorithm, uint32_t node_count, const Plan& plan,
                                      uint32_t piece_count);
 
   PiecePath path(NodeId node, uint32_t piece) const;

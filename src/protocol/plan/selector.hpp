@@ -1,7 +1,7 @@
 #pragma once
 
-// The online autotuner: chooses the piece size and the grid's shape from how long the program's own
-// allreduces take.
+// The online autotuner: chooses the piece size, and the grid's shape or a butterfly, from how long
+// the program's own allreduces take.
 //
 // What a message, a byte and a hop cost decides the best plan, but much of that is spent where a
 // node cannot see it: in a card, a tunnel, a neighbour's queue. So a rule of thumb only says where
@@ -25,7 +25,7 @@ class Selector {
   // For every operation. `shapes` were in force for it, and it committed `exposed` after the last
   // arrival at its call. The last two must be the same on every node.
   void observe(const Operation& operation, const Shapes& shapes, Duration exposed,
-               std::optional<Duration> round_trip, bool sends_are_dear = false);
+               std::optional<Duration> round_trip, bool sends_are_expensive = false);
   // What to plan the next call with.
   const Shapes& shapes() const { return shapes_; }
 
@@ -62,6 +62,7 @@ class Selector {
   Tuning tuning_;
   std::map<size_t, SizeClass> classes_;
   uint32_t starting_piece_bytes_ = 0;
+  bool sends_are_expensive_ = false;
   Shape call_shape_;  // Of the call whose operations are being committed.
   Shapes shapes_{};
 };

@@ -58,7 +58,7 @@ PieceOrder::PieceOrder(const Operation& operation, uint32_t node_count, NodeId n
   if (piece_count_ == 1 || node_count == 1) return;
   algorithm = algorithm_for(algorithm, operation.call);
   if (algorithm == Algorithm::kBinomial) return;
-  if (const auto butterfly = Butterfly::of(algorithm, node_count, piece_count_)) {
+  if (const auto butterfly = Butterfly::of(algorithm, node_count, operation)) {
     flip_ = butterfly->home_piece(node) ^ (butterfly->period() - 1);
     return;
   }

@@ -22,7 +22,7 @@ std::unique_ptr<Schedule> make_schedule(Algorithm algorithm, OpContext& context,
     return std::make_unique<FixedSchedule>(
         context, [&](uint32_t /*piece*/) { return binomial_path(nodes, self); });
   }
-  if (const auto butterfly = Butterfly::of(algorithm, nodes, operation.piece_count())) {
+  if (const auto butterfly = Butterfly::of(algorithm, nodes, operation)) {
     return std::make_unique<FixedSchedule>(
         context, [&](uint32_t piece) { return butterfly->path(self, piece); });
   }

@@ -239,6 +239,13 @@ Scenario pairwise_scenario(uint64_t seed) {
   return scenario;
 }
 
+Scenario butterfly_scenario(uint64_t seed) {
+  Scenario scenario = seed % 2 == 0 ? pairwise_scenario(seed) : local_scenario(seed);
+  if (scenario.ranks_by_node.size() > 1) scenario.butterfly = static_cast<int8_t>(1 + seed % 3);
+  scenario.agrees_by_datagram = true;
+  return scenario;
+}
+
 Scenario straggler_scenario(uint64_t seed) {
   Scenario scenario = local_scenario(seed);
   const Layout layout = protocol::layout_of(scenario.ranks_by_node);
