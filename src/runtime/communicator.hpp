@@ -80,6 +80,7 @@ class Communicator {
   void work_until(Done done, bool may_spin, Time limit = kNever);
   template <typename Done>
   bool confirm_at_once(Done done);
+  void call_idle_hook_if_due(Time now, const Spinner& spinner, Time& due);
   bool takes_over_engine();
   bool ranks_lend_cores();  // Needs the mutex.
   // Null unless this rank lends its core while it waits.

@@ -21,6 +21,9 @@ constexpr int kTasksPerStep = 3;
 // early folds.
 constexpr Duration kLongestPassiveWait = 20us;
 constexpr int kPollsPerClockRead = 32;
+// From here it pays to sum and send the early ranks' inputs while the lowest rank computes.
+constexpr uint64_t kLeastBytesForBackgroundWork = 256 * kKiB;
+constexpr Duration kLongestIdleHookDelay = 300us;
 constexpr Duration kLongestSleepWithIdleHook = 500us;
 
 }  // namespace
@@ -107,6 +110,7 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
   shm::CoreLoan* loan = may_spin ? loan_of_core() : nullptr;
   const int most_tasks = group_->info.single_node() ? kTasksPerStep : 1;
   bool finished = false;
+  Time hook_due = kNever;
   const auto step = [&](Time now) {
     const std::lock_guard lock(mutex_);
     const Effort effort = drives ? scope_of_driver() : Effort::kWholeNode;
@@ -126,7 +130,7 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
     if (loan && !finished) loan->lend_for_a_turn(group_->engine_of(group_->info.node()));
     if (advanced) continue;
     if (now >= limit) break;
-    if (may_spin) process_->call_idle_hook();
+    if (may_spin) call_idle_hook_if_due(now, spinner, hook_due);
     if (may_spin && spinner.spin(now)) continue;
     set_awake(false);
     if (loan) loan->end();
@@ -138,6 +142,14 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
   set_awake(false);
   if (loan) loan->end();
   if (!group_->info.single_node()) leave_work_to_engine();
+}
+
+// The hook may take as long as a hop, so it is put off while things move, but not for long.
+void Communicator::call_idle_hook_if_due(Time now, const Spinner& spinner, Time& due) {
+  due = std::min(due, now + kLongestIdleHookDelay);
+  if (now < due && !spinner.has_waited_long(now)) return;
+  due = kNever;
+  process_->call_idle_hook();
 }
 
 // Driving the engine just for this would keep the engine's thread away for a whole lease, while
@@ -154,6 +166,7 @@ bool Communicator::takes_over_engine() {
   if (!group_->runs_engine()) return false;
   const CoreBudget& core_budget = process_->core_budget();
   const std::lock_guard lock(mutex_);
+  if (bytes_in_flight_ >= kLeastBytesForBackgroundWork) process_->engine().expect_background_work();
   if (ranks_lend_cores() && process_->engine().start_io_threads(*group_)) return true;
   if (engine::rank_drives(core_budget.own_core, core_budget.spare_cores, bytes_in_flight_))
     return true;

@@ -41,14 +41,18 @@ CoreBudget CoreBudget::of(const bootstrap::Roster& roster) {
   return core_budget;
 }
 
+bool Spinner::has_waited_long(Time now) const {
+  return !own_core_ || now - std::min(idle_since_, now) >= kSpinBeforeYielding;
+}
+
 bool Spinner::spin(Time now) {
   idle_since_ = std::min(idle_since_, now);
   const Duration idle = now - idle_since_;
   if (idle > engine::spin_time(own_core_)) return false;
-  if (own_core_ && idle < kSpinBeforeYielding) {
-    relax();
-  } else {
+  if (has_waited_long(now)) {
     ::sched_yield();
+  } else {
+    relax();
   }
   return true;
 }

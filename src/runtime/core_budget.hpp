@@ -28,6 +28,8 @@ class Spinner {
   void note_progress() { idle_since_ = kNever; }
   // Pauses briefly and returns true, or returns false once it is time to sleep.
   bool spin(Time now);
+  // Whether it is time to let other work have the core.
+  bool has_waited_long(Time now) const;
 
  private:
   bool own_core_;

@@ -9,11 +9,19 @@ namespace {
 constexpr int kOversleepDivisor = 8;
 // ...and at most this many leases.
 constexpr int kLongestSleepLeases = 10;
+// The thread also answers dials, relays for others and sends again what was lost.
+constexpr Duration kLongLease = std::chrono::milliseconds(10);
+constexpr Duration kBackgroundWorkRemembered = std::chrono::seconds(10);
 }  // namespace
 
-void DriverLease::renew(Time now) {
+void DriverLease::renew(Time now, bool may_be_long) {
   if (!is_held(now)) begin_ = now;
-  end_ = now + length_;
+  end_ = now + (may_be_long && now > short_until_.load() ? kLongLease : length_);
+}
+
+void DriverLease::expect_background_work(Time now) {
+  // The thread may be in a long sleep.
+  if (now > short_until_.exchange(now + kBackgroundWorkRemembered)) give_back();
 }
 
 void DriverLease::give_back() {
@@ -22,8 +30,9 @@ void DriverLease::give_back() {
 }
 
 Duration DriverLease::time_to_next_look(Time now) const {
-  return std::clamp((now - begin_.load()) / kOversleepDivisor, length_,
-                    kLongestSleepLeases * length_);
+  const Duration oversleep =
+      std::clamp((now - begin_.load()) / kOversleepDivisor, length_, kLongestSleepLeases * length_);
+  return std::max(oversleep, end_.load() - now);
 }
 
 void DriverLease::sleep_until_next_look(Time now) {

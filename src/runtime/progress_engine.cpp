@@ -142,13 +142,14 @@ void ProgressEngine::turn(Spinner& spinner) {
 }
 
 bool ProgressEngine::take_turn(Time now) {
-  lease_.renew(now);
+  lease_.renew(now, relays_no_reports_.load(std::memory_order_relaxed));
   std::unique_lock lock(turn_mutex_, std::try_to_lock);
   if (!lock) {
     around_.self.wake_engine();
     return false;
   }
   try {
+    relays_no_reports_.store(pacer_.sends_are_expensive(), std::memory_order_relaxed);
     transport_->defer_io(io_threads_at_work_ > 0);
     bool news = serve(now);
     news |= exchange(0ns);

@@ -11,6 +11,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/clock.hpp"
 #include "base/limits.hpp"
 #include "base/thread.hpp"
 #include "engine/rules.hpp"
@@ -51,6 +52,8 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   // Makes sure of an I/O thread for each of the group's ranks that may lend its core. Returns false
   // if there are none, or if the process's limits do not allow them.
   bool start_io_threads(const Group& group);
+  // See DriverLease.
+  void expect_background_work() { lease_.expect_background_work(monotonic_now()); }
 
  private:
   struct Command {
@@ -112,6 +115,8 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
 
   std::mutex turn_mutex_;
   DriverLease lease_{engine::kDriverLease};
+  // Where sends are expensive nodes agree pairwise, and none sends before its ranks have all come.
+  std::atomic<bool> relays_no_reports_ = false;
 
   // The rest belongs to whoever has the turn.
   std::vector<std::pair<CommId, Seq>> completed_sends_;  // Payloads that have left the node.
