@@ -1,5 +1,7 @@
 # Short vectors between nodes
 
+[Later work](expensive-sends.md) has newer figures for loopback.
+
 ## The problem
 
 Real programs sum a few hundred bytes to a few hundred kilobytes. At 264 bytes our time doubled: the value no longer rode on the commit, so it went to a
