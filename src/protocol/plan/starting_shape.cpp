@@ -58,7 +58,7 @@ int8_t likely_butterfly(size_t size, uint32_t nodes, const Tuning& tuning) {
   const uint64_t bytes = uint64_t{1} << size;
   const bool forced = tuning.piece_forced || tuning.row_forced;
   if (forced || bytes > kLongestButterflyBytes || nodes > kMostButterflyNodes) return 0;
-  if (nodes < 4 || bytes <= 16 * kKiB) return 1;
+  if (nodes < 4 || bytes <= (nodes < 8 ? 32 : 16) * kKiB) return 1;
   return nodes < 8 || bytes <= 64 * kKiB ? 2 : 3;
 }
 
