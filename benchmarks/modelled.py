@@ -104,6 +104,18 @@ def sizes():
             yield case, "fixed", SEEDS[0], workload, f"-w 1 {options}"
 
 
+def short():
+    """The same up to 256 KiB, with both kinds of completion."""
+    for size in (8, 264, KIB, 3584, *(KIB << shift for shift in (2, 4, 6, 8))):
+        workload = f"one-late --halo-bytes 0 --vector-bytes {size} --steps 8"
+        case = f"{size:,} bytes"
+        yield case, "agreed", SEEDS[0], workload, "-w 30"
+        yield case, "local", SEEDS[0], workload, "-w 30 --completion local"
+        for options in (grid(4, 16), grid(16, 16), *(f"--baseline {name} --piece-bytes {piece * KIB}"
+                                                     for name in ("doubling", "halving") for piece in (4, 16))):
+            yield case, "fixed", SEEDS[0], workload, f"-w 1 {options}"
+
+
 def traces():
     """The recordings from LAMMPS, copied to 8,192 ranks."""
     for name, phase in itertools.product(("droplet", "ewald", "rigid"), ("", " --aligned")):
@@ -126,7 +138,7 @@ def pacing():
                f"-w 3 {plan(16, 16)} --victim-us 100 --pacing {window} {link}")
 
 
-SUITES = {suite.__name__: suite for suite in (rivals, steps, plans, variants, sizes, traces, pacing)}
+SUITES = {suite.__name__: suite for suite in (rivals, steps, plans, variants, sizes, short, traces, pacing)}
 
 
 def results_of(arguments, suite):

@@ -6,12 +6,14 @@
 
 The programs are Debian's, on Open MPI, with inputs made from those in their packages. What is not
 installed is skipped. Nodes talk by TCP over loopback. Times are the program's own, in seconds: the
-median run, and the range. Every run must end with the same energy as the first plain one, as far as
-rounding allows. Use a quiet machine with a core for each rank.
+median run, and the range. The change is the median over the pairs of runs. Every run must end
+with the same energy as the first plain one, as far as rounding allows. Use a quiet machine with a
+core for each rank.
 """
 
 import argparse
 import gzip
+import json
 import math
 import os
 import re
@@ -105,7 +107,10 @@ def compare(options, program, folder, nodes):
             sys.exit(f"{program.name} gave different energies: {energies}")
     cells = [f"{statistics.median(times):.2f} ({min(times):.2f} - {max(times):.2f})"
              for times in seconds.values()]
-    change = statistics.median(seconds[True]) / statistics.median(seconds[False]) - 1
+    change = statistics.median(shimmed / plain for plain, shimmed in zip(*seconds.values())) - 1
+    with open(options.out, "a") as out:
+        print(json.dumps({"program": program.name, "ranks": options.ranks, "nodes": nodes,
+                          "plain_s": seconds[False], "shim_s": seconds[True]}), file=out)
     return f"| {program.name} | {nodes} | {' | '.join(cells)} | {change:+.0%} |"
 
 
@@ -119,6 +124,7 @@ def main():
     parser.add_argument("--nodes", type=int, nargs="+", default=[1, 4])
     parser.add_argument("--repeats", type=int, default=7)
     parser.add_argument("--only", nargs="+", choices=names, default=names)
+    parser.add_argument("--out", type=Path, default=os.devnull, help="appends every time, as JSON")
     options = parser.parse_args()
     if not (options.build / "lib/liblatecomer-openmpi.so").exists():
         sys.exit(f"{options.build} has no shim for Open MPI")
