@@ -205,6 +205,35 @@ TEST(Pacer, HoldsNothingBackInATunnel) {
   EXPECT_TRUE(star[0].pacer.poll(1s, 64 * kMiB));
 }
 
+TEST(Pacer, DoesNotTakeComputingBetweenVectorsOfLargePiecesForASlowLink) {
+  const Operation vector{.call = {.count = 4 * kMiB, .kind = Kind::kBroadcast, .type = LC_BYTE},
+                         .count = 4 * kMiB,
+                         .plan = {.piece_elements = 256 * kKiB}};
+  for (const Duration each_piece : {100us, 1000us}) {
+    Pacer pacer({});
+    Time now{0};
+    for (uint32_t piece = 0; piece < 200 * vector.piece_count(); ++piece) {
+      pacer.handle_caught_up(now);
+      now += piece % vector.piece_count() == 0 ? 50ms : each_piece;
+      pacer.handle_arrival(now, 1, {.sent = now - 20us, .least_lag = 20us}, 256 * kKiB);
+    }
+    EXPECT_EQ(pacer.link_is_slow_for(vector), each_piece == 1000us);
+  }
+}
+
+TEST(Pacer, JudgesItsSendsByThePeersThatReadAtOnce) {
+  for (const Duration one_way : {10us, 60us}) {
+    Pacer pacer({});
+    Time now{0};
+    for (JobRank message = 0; message < 200; ++message, now += 100us) {
+      const Duration lag = message % 8 == 0 ? one_way : 500us;
+      pacer.handle_arrival(now, message % 8, {.sent = now - lag, .least_lag = lag}, 0);
+      pacer.handle_send_time(25us);
+    }
+    EXPECT_EQ(pacer.sends_are_expensive(), one_way == 10us) << "a tunnel is judged by its mean";
+  }
+}
+
 TEST(Pacer, DoesNotTakeLongCongestionForATunnel) {
   Pacer pacer({});
   Time now{0};

@@ -136,10 +136,12 @@ bool Pacer::wants_send_time() {
 void Pacer::handle_send_time(Duration time) {
   send_times_[sends_timed_++ % send_times_.size()] = time;
   if (sends_timed_ < kFirstSendsTimed || round_trip() == Duration::zero()) return;
-  const int sends = sends_are_expensive_ && sends_timed_ > kSendsTimedUntilSure
+  const Duration trip = estimator_.short_round_trip();
+  const bool sure = trip < QueueEstimator::kNearRoundTrip || sends_timed_ > kSendsTimedUntilSure;
+  const int sends = sends_are_expensive_ && sure
                         ? kCheapSendsInARoundTrip
                         : kExpensiveSendsInARoundTrip;
-  sends_are_expensive_ = sends * std::ranges::min(send_times_) > round_trip();
+  sends_are_expensive_ = sends * std::ranges::min(send_times_) > trip;
 }
 
 void Pacer::cancel(CommId comm) {

@@ -11,6 +11,8 @@ namespace {
 constexpr int kDriftDivisor = 4096;
 constexpr int kSmoothing = 16;
 constexpr uint64_t kBatchPayloads = 16;
+// Or every batch of large pieces would span the program's computing between two vectors.
+constexpr uint64_t kBatchBytes = 2 * kMiB;
 constexpr size_t kOutliers = 6;
 // Of any measured time. Anything more is a link that has been idle, or nonsense from a peer.
 constexpr Duration kLongest = std::chrono::milliseconds(100);
@@ -49,6 +51,17 @@ Duration QueueEstimator::least_lag(JobRank peer) const {
   return path ? path->least_lag : Stamp::kUnknown;
 }
 
+// Not the very least, which may be from a clock that has drifted through a long silence.
+Duration QueueEstimator::short_round_trip() const {
+  constexpr size_t kSkipped = 3;
+  auto latest = round_trips_ns_;
+  const std::span known = std::span(latest).first(std::min<uint64_t>(round_trips_, latest.size()));
+  if (known.size() <= kSkipped) return kLongest;
+  std::ranges::nth_element(known, known.begin() + kSkipped);
+  const Duration found(known[kSkipped]);
+  return found < kNearRoundTrip ? found : std::max(found, round_trip_);
+}
+
 Duration QueueEstimator::time_for(uint64_t bytes) const {
   if (!ready()) return Duration::zero();
   return Duration(static_cast<int64_t>(std::min<double>(bytes / bytes_per_ns_, kLongest.count())));
@@ -62,6 +75,7 @@ Duration QueueEstimator::excess_lag(Time now, JobRank from, const Stamp& stamp) 
     const Duration both_ways =
         std::clamp(path.least_lag + bounded(stamp.least_lag), Duration::zero(), kLongest);
     round_trip_ += (both_ways - round_trip_) / kSmoothing;
+    round_trips_ns_[round_trips_++ % round_trips_ns_.size()] = both_ways.count();
   }
   return lag - path.least_lag;
 }
@@ -86,9 +100,11 @@ QueueEstimator::Meanwhile QueueEstimator::arrivals_since(Time since, Time now) c
 // when its first bytes may have come, or reading in a rush would look like a fast link.
 void QueueEstimator::measure_rate(Time now, uint64_t bytes) {
   batch_bytes_ += bytes;
-  if (++payloads_ % kBatchPayloads != 0) return;
+  ++payloads_;
+  if (++batch_payloads_ < kBatchPayloads && batch_bytes_ < kBatchBytes) return;
+  batch_payloads_ = 0;
   const Duration took = std::max(Duration(1), now - std::exchange(batch_start_, caught_up_));
-  batch_rates_[payloads_ / kBatchPayloads % batch_rates_.size()] =
+  batch_rates_[++batches_ % batch_rates_.size()] =
       1.0 * std::exchange(batch_bytes_, 0) / took.count();
   auto rates = batch_rates_;
   std::ranges::nth_element(rates, rates.begin() + kOutliers, std::greater());
