@@ -28,11 +28,11 @@ constexpr bool rank_drives(bool core_for_each_rank, bool spare_cores, uint64_t b
 // own result.
 constexpr bool spares_driver(uint32_t awake_ranks) { return awake_ranks >= 5; }
 
-// Over TCP, whether waiting ranks lend their cores to the engine (runtime/io_thread.hpp). A tunnel
-// needs those cores itself. Two nodes have only one peer each, and so less to do side by side.
-constexpr bool lends_cores(bool core_for_each_rank, bool tunnelled, uint32_t nodes,
+// Over TCP, whether waiting ranks lend their cores to the engine (runtime/io_thread.hpp). It gains
+// nothing on a very slow link, and a tunnel needs those cores itself. Two nodes have only one peer each, and so less to do side by side.
+constexpr bool lends_cores(bool core_for_each_rank, bool fast_link, uint32_t nodes,
                            uint64_t bytes_in_flight) {
-  return core_for_each_rank && !tunnelled && nodes > 1 &&
+  return core_for_each_rank && fast_link && nodes > 1 &&
          bytes_in_flight >= (nodes == 2 ? 512 : 256) * kKiB;
 }
 // The driver's among them. More would only queue for the engine's lock.

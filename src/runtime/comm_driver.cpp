@@ -125,6 +125,10 @@ CommDriver::RankHalo CommDriver::halo(Seq seq, uint32_t ticket) {
 }
 
 protocol::Arrivals CommDriver::arrivals(Seq seq) {
+  if (const protocol::Operation& operation = reducer_.op_state(seq)->operation(); operation.is_bulk()) {
+    const bool very_slow = services_.pacer.link_is_very_slow_for(operation);
+    if (memory_.header().link_is_very_slow != very_slow) memory_.header().link_is_very_slow = very_slow;
+  }
   protocol::Arrivals arrivals = memory_.arrivals(seq);
   arrivals.rank = group_->info.local_ranks()[arrivals.rank];
   return arrivals;
@@ -243,9 +247,9 @@ uint32_t CommDriver::connections_for(const protocol::Operation& operation) const
   const uint32_t nodes = group_->layout().node_count();
   const protocol::Pacer& pacer = services_.pacer;
   const bool shared =
-      services_.over_tcp && engine::lends_cores(services_.core_budget.own_core, pacer.tunnelled(),
+      services_.over_tcp && engine::lends_cores(services_.core_budget.own_core, !pacer.tunnelled() && !pacer.link_is_slow_for(operation),
                                                 nodes, operation.bytes());
-  return shared && !pacer.link_is_slow_for(operation)
+  return shared
              ? engine::connections_to_each_peer(memory_.local_ranks(), nodes)
              : 1;
 }

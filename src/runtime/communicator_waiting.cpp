@@ -175,7 +175,8 @@ bool Communicator::takes_over_engine() {
 }
 
 bool Communicator::ranks_lend_cores() {
-  return engine::lends_cores(process_->core_budget().own_core, memory_.header().tunnelled,
+  const bool fast_link = !memory_.header().tunnelled && !memory_.header().link_is_very_slow;
+  return engine::lends_cores(process_->core_budget().own_core, fast_link,
                              group_->layout().node_count(), bytes_in_flight_) &&
          process_->settings().over_tcp();
 }

@@ -129,6 +129,11 @@ bool Pacer::link_is_slow_for(const Operation& operation) const {
          operation.piece_count() >= kLeastPiecesToJudge && estimator_.time_for(kMiB) > kSlowMiB;
 }
 
+// Small pieces, or an engine that lacks cores, can make a fast link seem slow, but not twice as slow.
+bool Pacer::link_is_very_slow_for(const Operation& operation) const {
+  return link_is_slow_for(operation) && estimator_.time_for(kMiB) > 2 * kSlowMiB;
+}
+
 bool Pacer::wants_send_time() {
   return sends_timed_ < kFirstSendsTimed || ++sends_offered_ % kSendsPerTiming == 0;
 }

@@ -60,6 +60,8 @@ class Pacer {
   Duration queue_delay() const { return estimator_.queue_delay(); }
   // Whether a core can pass over the operation's vector many times while the link carries it once.
   bool link_is_slow_for(const Operation& operation) const;
+  // Whether it is even far slower than one core's TCP.
+  bool link_is_very_slow_for(const Operation& operation) const;
   bool tunnelled() const { return estimator_.tunnelled(); }
   Duration round_trip() const { return estimator_.round_trip(); }
   // Whether sending a message takes most of the time in which it arrives.
