@@ -29,7 +29,8 @@ constexpr bool rank_drives(bool core_for_each_rank, bool spare_cores, uint64_t b
 constexpr bool spares_driver(uint32_t awake_ranks) { return awake_ranks >= 5; }
 
 // Over TCP, whether waiting ranks lend their cores to the engine (runtime/io_thread.hpp). It gains
-// nothing on a very slow link, and a tunnel needs those cores itself. Two nodes have only one peer each, and so less to do side by side.
+// nothing on a very slow link, and a tunnel needs those cores itself. Two nodes have only one peer
+// each, and so less to do side by side.
 constexpr bool lends_cores(bool core_for_each_rank, bool fast_link, uint32_t nodes,
                            uint64_t bytes_in_flight) {
   return core_for_each_rank && fast_link && nodes > 1 &&

@@ -6,7 +6,8 @@ lc_component(net
   SOURCES auth.cpp datagram_copies.cpp datagram_seal.cpp datagram_socket.cpp deferred_io.cpp
           endpoint.cpp express_lane.cpp frames.cpp handshake.cpp poller.cpp send_throttle.cpp
           socket.cpp tcp_address.cpp tcp_channel.cpp tcp_connector.cpp tcp_dialer.cpp tcp_relay.cpp
-          tcp_transport.cpp transport.cpp
+          tcp_transport.cpp
+          tcp_transport_health.cpp transport.cpp
   LINKS lc_checksum ${LATECOMER_SODIUM})
 target_include_directories(lc_net PRIVATE ${SODIUM_INCLUDE_DIRS})
 # Keeps our copy of libsodium out of the way of a program's own.

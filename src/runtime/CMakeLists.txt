@@ -21,6 +21,7 @@ add_library(latecomer SHARED
   lifecycle.cpp
   process.cpp
   progress_engine.cpp
+  progress_engine_receiving.cpp
   rejoin.cpp
   result_copier.cpp
   trace.cpp

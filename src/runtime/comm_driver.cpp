@@ -125,9 +125,11 @@ CommDriver::RankHalo CommDriver::halo(Seq seq, uint32_t ticket) {
 }
 
 protocol::Arrivals CommDriver::arrivals(Seq seq) {
-  if (const protocol::Operation& operation = reducer_.op_state(seq)->operation(); operation.is_bulk()) {
+  if (const protocol::Operation& operation = reducer_.op_state(seq)->operation();
+      operation.is_bulk()) {
     const bool very_slow = services_.pacer.link_is_very_slow_for(operation);
-    if (memory_.header().link_is_very_slow != very_slow) memory_.header().link_is_very_slow = very_slow;
+    if (memory_.header().link_is_very_slow != very_slow)
+      memory_.header().link_is_very_slow = very_slow;
   }
   protocol::Arrivals arrivals = memory_.arrivals(seq);
   arrivals.rank = group_->info.local_ranks()[arrivals.rank];
@@ -246,12 +248,11 @@ bool CommDriver::seem_mostly_zeros(const Payload& doubles) {
 uint32_t CommDriver::connections_for(const protocol::Operation& operation) const {
   const uint32_t nodes = group_->layout().node_count();
   const protocol::Pacer& pacer = services_.pacer;
-  const bool shared =
-      services_.over_tcp && engine::lends_cores(services_.core_budget.own_core, !pacer.tunnelled() && !pacer.link_is_slow_for(operation),
-                                                nodes, operation.bytes());
-  return shared
-             ? engine::connections_to_each_peer(memory_.local_ranks(), nodes)
-             : 1;
+  const bool shared = services_.over_tcp &&
+                      engine::lends_cores(services_.core_budget.own_core,
+                                          !pacer.tunnelled() && !pacer.link_is_slow_for(operation),
+                                          nodes, operation.bytes());
+  return shared ? engine::connections_to_each_peer(memory_.local_ranks(), nodes) : 1;
 }
 
 void CommDriver::record(std::string_view direction, NodeId peer, const Message& message) {

@@ -78,6 +78,8 @@ class Communicator {
   void stream_backlog();
   template <typename Done>
   void work_until(Done done, bool may_spin, Time limit = kNever);
+  template <typename Step>
+  void sleep_unless(Step step, bool drives, Duration timeout);
   template <typename Done>
   bool confirm_at_once(Done done);
   void call_idle_hook_if_due(Time now, const Spinner& spinner, Time& due);

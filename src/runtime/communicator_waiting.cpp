@@ -132,12 +132,8 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
     if (now >= limit) break;
     if (may_spin) call_idle_hook_if_due(now, spinner, hook_due);
     if (may_spin && spinner.spin(now)) continue;
-    set_awake(false);
     if (loan) loan->end();
-    if (drives) process_->engine().hand_back();
-    memory_.header().wait_queue.sleep_unless([&] { return step(monotonic_now()); },
-                                             std::min(time_to_sleep(now), limit - now));
-    set_awake(true);
+    sleep_unless(step, drives, std::min(time_to_sleep(now), limit - now));
   }
   set_awake(false);
   if (loan) loan->end();
@@ -150,6 +146,14 @@ void Communicator::call_idle_hook_if_due(Time now, const Spinner& spinner, Time&
   if (now < due && !spinner.has_waited_long(now)) return;
   due = kNever;
   process_->call_idle_hook();
+}
+
+template <typename Step>
+void Communicator::sleep_unless(Step step, bool drives, Duration timeout) {
+  set_awake(false);
+  if (drives) process_->engine().hand_back();
+  memory_.header().wait_queue.sleep_unless([&] { return step(monotonic_now()); }, timeout);
+  set_awake(true);
 }
 
 // Driving the engine just for this would keep the engine's thread away for a whole lease, while

@@ -26,7 +26,7 @@ struct SharedHeader {
   // A hint, on a single node: this operation's last arriver has gone off without folding it.
   alignas(kCacheLineBytes) std::atomic<Seq> left_to_others;
   alignas(kCacheLineBytes) std::atomic<bool> tunnelled;  // By the engine's measure.
-  std::atomic<bool> link_is_very_slow;  // Likewise, for the latest vector.
+  std::atomic<bool> link_is_very_slow;                   // Likewise, for the latest vector.
   // Whoever writes something for the link then hashes it at once. That takes a fifth of the time
   // that the engine would need, out of another core's cache, and nothing else waits for it.
   std::atomic<bool> wants_checksums;

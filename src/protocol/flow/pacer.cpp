@@ -129,7 +129,8 @@ bool Pacer::link_is_slow_for(const Operation& operation) const {
          operation.piece_count() >= kLeastPiecesToJudge && estimator_.time_for(kMiB) > kSlowMiB;
 }
 
-// Small pieces, or an engine that lacks cores, can make a fast link seem slow, but not twice as slow.
+// Small pieces, or an engine that lacks cores, can make a fast link seem slow, but not twice as
+// slow.
 bool Pacer::link_is_very_slow_for(const Operation& operation) const {
   return link_is_slow_for(operation) && estimator_.time_for(kMiB) > 2 * kSlowMiB;
 }
@@ -143,9 +144,8 @@ void Pacer::handle_send_time(Duration time) {
   if (sends_timed_ < kFirstSendsTimed || round_trip() == Duration::zero()) return;
   const Duration trip = estimator_.short_round_trip();
   const bool sure = trip < QueueEstimator::kNearRoundTrip || sends_timed_ > kSendsTimedUntilSure;
-  const int sends = sends_are_expensive_ && sure
-                        ? kCheapSendsInARoundTrip
-                        : kExpensiveSendsInARoundTrip;
+  const int sends =
+      sends_are_expensive_ && sure ? kCheapSendsInARoundTrip : kExpensiveSendsInARoundTrip;
   sends_are_expensive_ = sends * std::ranges::min(send_times_) > trip;
 }
 

@@ -34,8 +34,9 @@ class QueueEstimator {
   // Whether enough has arrived for the rest to mean anything.
   bool ready() const { return bytes_per_ns_ > 0; }
   Duration round_trip() const { return round_trip_; }
-  // To the nearest peers, if any are near, and otherwise the mean. While a long vector keeps every core busy, only the
-  // commit's few messages are read at once, and the mean says more of the cores than of the network.
+  // To the nearest peers, if any are near, and otherwise the mean. While a long vector keeps every
+  // core busy, only the commit's few messages are read at once, and the mean says more of the cores
+  // than of the network.
   Duration short_round_trip() const;
   // The means of the latest payloads, and of what their senders had ahead of them.
   uint64_t payload_bytes() const { return payload_bytes_; }

@@ -1,0 +1,95 @@
+#pragma once
+
+// The TCP transport. tcp_transport.cpp moves frames over its channels, and tcp_transport_health.cpp
+// keeps those connected. Everybody else needs only tcp_transport.hpp.
+
+#include <set>
+
+#include "base/clock.hpp"
+#include "net/tcp_channel.hpp"
+#include "net/tcp_dialer.hpp"
+#include "net/tcp_transport.hpp"
+
+namespace lc::net {
+
+class TcpTransport final : public Transport, TcpDialer::Client, ExpressLane::Prober {
+ public:
+  TcpTransport(const Settings& settings, uint32_t ip, const std::string& congestion_control);
+
+  TransportAddress address() const override {
+    return encode_tcp_address({dialer_.endpoint(), express_.endpoint()});
+  }
+  void start(JobRank self, Directory directory, const JobKey& key, int wake_fd) override;
+  void send(JobRank to, Lane lane, ByteView head, Body body) override;
+  void flush() override { write_all(monotonic_now()); }
+  uint64_t backlog_bytes() const override;
+  uint64_t departing_bytes() override;
+  Activity poll(Receiver& receiver, Duration timeout) override;
+  bool drained() override;
+  void defer_io(bool on) override { deferring_ = on; }
+  DeferredIo* claim_io() override;
+
+ private:
+  // Hundreds of small frames fit, and at most this much of a body is copied twice.
+  static constexpr size_t kScratchBytes = 16 * kKiB;
+
+  struct Channel : TcpChannel {
+    using TcpChannel::TcpChannel;
+
+    bool scheduled = false;
+    Moved ended;  // If the connection has, until that is acted on.
+  };
+
+  void on_connected(Route route, Fd socket) override;
+  void on_unreachable(JobRank peer, TcpDialer::Loss loss) override;
+  std::vector<ChannelId> direct_channels() const override;
+  void on_ping(JobRank from) override;
+  void on_pong(JobRank from, Time pinged_at) override;
+
+  Channel& channel(ChannelId id) { return channels_.try_emplace(id.packed(), id).first->second; }
+  bool may_send_datagram(JobRank to);
+  void send_copies();
+  bool receive_awaited_datagrams(Receiver& receiver);
+  void schedule(Channel& channel);
+  bool write_all(Time now);
+  bool note(Channel& channel, TcpChannel::Moved moved);
+  bool handle(const epoll_event& event, Receiver& receiver);
+  bool take_outcomes(Receiver& receiver, Time now);
+  template <typename Read>
+  bool note_reading(Channel& channel, Read read);
+  void tick(Receiver& receiver, Time now);
+  bool check(Channel& channel, Time now);
+  Duration time_limit(Time now) const;
+  void replace_ended(Receiver& receiver);
+  void replace(Channel& channel, Time now, TcpDialer::Cause cause);
+  void report_losses(Receiver& receiver);
+
+  Duration dead_path_timeout_;
+  Duration longest_answer_time_;
+  Poller poller_;
+  ExpressLane express_;
+  TcpDialer dialer_;
+  JobRank self_ = 0;
+  Directory directory_;
+
+  std::unordered_map<uint64_t, Channel> channels_;  // By packed id.
+  // By lane: channels that have frames to write, in order of asking.
+  std::array<std::vector<Channel*>, kReliableLanes.size()> scheduled_;
+  std::vector<Channel*> departing_;  // Bulk channels that may have such bytes.
+  std::vector<Channel*> ended_;
+  bool deferring_ = false;
+  std::vector<Channel*> unread_;  // With a long body to read, as of the latest poll.
+  std::vector<Channel*> busy_;
+  bool needs_ticks_ = false;
+  bool skipped_poller_ = false;
+  Time next_tick_{};
+  bool received_ = false;  // In this poll.
+  Time next_acknowledgements_{};
+  Time bulk_read_at_ = -kNever / 2;
+
+  std::unordered_map<JobRank, TcpDialer::Loss> lost_;  // With the first reason known.
+  std::set<JobRank> losses_to_report_;
+  std::array<std::byte, kScratchBytes> scratch_;
+};
+
+}  // namespace lc::net

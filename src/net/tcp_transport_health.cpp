@@ -1,0 +1,152 @@
+// How the TCP transport notices that a connection has ended or stalled, and replaces it or gives
+// up.
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "net/tcp_transport_class.hpp"
+
+namespace lc::net {
+namespace {
+
+using namespace std::chrono_literals;
+
+// On a busy link a silent connection gets up to this many times as long.
+constexpr int kBusyLinkTimeout = 15;
+
+// Longer than a step, in which a frame goes the other way and takes the acknowledgement along.
+constexpr Duration kAcknowledgementPeriod = 1s;
+
+// Each new connection starts its first frame afresh, so they must not follow each other too fast.
+Duration delay_after(uint32_t fruitless_connections) {
+  constexpr std::array<Duration, 7> kDelays{0ms, 0ms, 1ms, 4ms, 16ms, 64ms, 256ms};
+  return kDelays[std::min<size_t>(fruitless_connections, kDelays.size() - 1)];
+}
+constexpr uint32_t kRecurringFailures = 4;
+
+}  // namespace
+
+void TcpTransport::on_connected(Route route, Fd socket) {
+  Channel& connected = channel(route.channel);
+  connected.attach(poller_, std::move(socket), route.relayed(), monotonic_now());
+  connected.ended = {};
+  needs_ticks_ = true;
+  schedule(connected);
+}
+
+void TcpTransport::on_unreachable(JobRank peer, TcpDialer::Loss loss) {
+  lost_.try_emplace(peer, std::move(loss));
+  losses_to_report_.insert(peer);
+}
+
+std::vector<ChannelId> TcpTransport::direct_channels() const {
+  std::vector<ChannelId> direct;
+  for (const auto& [id, each] : channels_) {
+    if (each.connected() && !each.relayed()) direct.push_back(each.id());
+  }
+  return direct;
+}
+
+// The peer cannot reach us. Trying the way back shows which of the two is cut off from the rest.
+void TcpTransport::on_ping(JobRank from) {
+  for (const Lane lane : kReliableLanes) {
+    const auto entry = channels_.find(ChannelId{from, lane}.packed());
+    if (entry == channels_.end() || entry->second.needs_checks()) continue;
+    entry->second.queue_keepalive();
+    schedule(entry->second);
+  }
+}
+
+void TcpTransport::on_pong(JobRank from, Time pinged_at) {
+  const Time now = monotonic_now();
+  if (pinged_at <= now && pinged_at > now - 1min) dialer_.handle_pong(from, now, now - pinged_at);
+}
+
+void TcpTransport::tick(Receiver& receiver, Time now) {
+  next_tick_ = now + kStallCheckPeriod;
+  const bool acknowledging = now >= next_acknowledgements_;
+  if (acknowledging) next_acknowledgements_ = now + kAcknowledgementPeriod;
+  needs_ticks_ = false;
+  std::set<JobRank> stalled;
+  for (auto& [id, each] : channels_) {
+    if (each.needs_checks() && check(each, now)) stalled.insert(each.id().peer);
+    if (each.relayed()) each.queue_keepalive();
+    if (acknowledging) each.queue_overdue_acknowledgement();
+    schedule(each);
+    needs_ticks_ |= each.needs_checks();
+  }
+  for (const JobRank peer : stalled) receiver.on_stalled(peer);
+}
+
+// Returns whether a stall is to be reported.
+bool TcpTransport::check(Channel& channel, Time now) {
+  const TcpChannel::Health health = channel.check(now, longest_answer_time_);
+  if (health.silent) {
+    replace(channel, now, {.why = "it fell silent", .holds_data = health.holds_data});
+  } else if (channel.connected()) {
+    dialer_.handle_up(channel.id(), now, channel.relayed());
+  }
+  return health.stalled;
+}
+
+// While other connections carry vectors, a silent one may only be losing the fight for a full
+// queue. If the job needs it, they soon stop, and it then has its whole time on an idle link.
+Duration TcpTransport::time_limit(Time now) const {
+  const bool busy = now - bulk_read_at_ < dead_path_timeout_;
+  return busy ? kBusyLinkTimeout * dead_path_timeout_ : dead_path_timeout_;
+}
+
+void TcpTransport::replace_ended(Receiver& receiver) {
+  while (!ended_.empty()) {
+    Channel& channel = *ended_.back();
+    ended_.pop_back();
+    const TcpChannel::Moved ended = std::exchange(channel.ended, {});
+    if (ended.end == nullptr) continue;
+    channel.read_remains(receiver, scratch_);
+    const bool closed = ended.closed && !channel.relayed();
+    const bool damaged = channel.damaged();
+    const Time now = monotonic_now();
+    channel.disconnect(now);
+    needs_ticks_ = true;
+    replace(channel, now, {.why = ended.end, .closed = closed, .damaged = damaged});
+  }
+}
+
+// Where a path lets handshakes pass and loses or damages all else, no connection will help.
+void TcpTransport::replace(Channel& channel, Time now, TcpDialer::Cause cause) {
+  const TcpChannel::FailedAttempts failed_attempts = channel.failed_attempts();
+  cause.recurring = failed_attempts.connections >= kRecurringFailures;
+  const bool hopeless = cause.recurring && now - failed_attempts.since >= time_limit(now);
+  if (!hopeless && !channel.beyond_repair()) {
+    cause.delay = delay_after(failed_attempts.connections);
+    return dialer_.handle_down(channel.id(), now, std::move(cause));
+  }
+  const JobRank peer = channel.id().peer;
+  on_unreachable(
+      peer, {fmt::format("the connection from {} to {} ended: {}{}", to_string(dialer_.endpoint()),
+                         to_string(decode_tcp_address(directory_(peer)).stream), cause.why,
+                         hopeless ? ", and nothing gets through on new ones" : ""),
+             hopeless});
+}
+
+// A peer's last frames may wait on any lane, whichever of them ended first.
+void TcpTransport::report_losses(Receiver& receiver) {
+  if (losses_to_report_.empty()) return;
+  for (const JobRank peer : std::exchange(losses_to_report_, {})) {
+    dialer_.give_up(peer);
+    for (const Lane lane : kReliableLanes) {
+      Channel& lost = channel({peer, lane});
+      if (lost.connected()) lost.read_remains(receiver, scratch_);
+      for (auto* list :
+           {&scheduled_[static_cast<size_t>(lane)], &departing_, &ended_, &unread_, &busy_})
+        std::erase(*list, &lost);
+      channels_.erase(lost.id().packed());
+    }
+    losses_to_report_.erase(peer);
+    const auto& [reason, still_running] = lost_.at(peer);
+    still_running ? receiver.on_cut_off(peer, reason) : receiver.on_lost(peer, reason);
+  }
+}
+
+}  // namespace lc::net
