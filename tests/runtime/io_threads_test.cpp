@@ -14,6 +14,7 @@ class IoThreads : public Job {
  protected:
   struct Usage {
     int threads = 0;
+    int awake = 0;
     int64_t switches = 0;  // Away from a core, for any reason.
   };
 
@@ -26,10 +27,23 @@ class IoThreads : public Job {
       if (!(status >> key >> value) || value != "lc-io") continue;
       ++total.threads;
       while (status >> key) {
+        if (key == "State:" && status >> value) total.awake += value != "S";
         int64_t count = 0;
         if (key.ends_with("_ctxt_switches:") && status >> count) total.switches += count;
       }
     }
+    return total;
+  }
+
+  // Once the threads have gone to sleep.
+  Usage settled_usage() {
+    comm.barrier();
+    Usage total = usage();
+    for (int64_t before = -1; total.awake > 0 || total.switches != before; total = usage()) {
+      before = total.switches;
+      std::this_thread::sleep_for(150ms);
+    }
+    comm.barrier();
     return total;
   }
 
@@ -49,20 +63,24 @@ class IoThreads : public Job {
   }
 };
 
+// So few payloads pass that the link is not judged, which on a busy machine could go either way.
 TEST_F(IoThreads, WorkOnlyWhileRanksWaitForALongVector) {
+  constexpr size_t kLong = 70'000;
   const int expected = each_rank_has_a_core() && rank % 3 == 0 ? 2 : 0;
-  sum(1000, 20);
+  sum(100, 20);
   EXPECT_EQ(usage().threads, 0);
 
-  sum(500'000, 20);
-  std::this_thread::sleep_for(500ms);
-  const Usage after_long_vectors = usage();
-  EXPECT_EQ(after_long_vectors.threads, expected);
-  EXPECT_GE(after_long_vectors.switches, 2 * expected) << "each was woken, and sleeps again";
+  sum(kLong, 1);
+  const Usage started = settled_usage();
+  EXPECT_EQ(started.threads, expected);
 
-  sum(1000, 200);
-  std::this_thread::sleep_for(100ms);
-  EXPECT_LE(usage().switches, after_long_vectors.switches + expected);
+  if (rank % 3 == 0) std::this_thread::sleep_for(300ms);
+  sum(kLong, 1);
+  const Usage after_waiting = settled_usage();
+  EXPECT_EQ(after_waiting.switches > started.switches, expected > 0);
+
+  sum(100, 200);
+  EXPECT_EQ(settled_usage().switches, after_waiting.switches);
 }
 
 }  // namespace
