@@ -28,9 +28,9 @@ Modelled `karsvik`, private buffers, agreed, mean step in us. With 1,024 ranks t
 
 | | 1,024 ranks, 16 KiB pieces | 32 KiB | 8,192 ranks | goal |
 |---|--:|--:|--:|--:|
-| overlapped, before | 1,661 | | OLD_OVER | |
+| overlapped, before | 1,661 | | 1,673 | |
 | **overlapped** | 1,641 | 1,631 | 1,656 | 1,600 |
-| blocking, before | 2,065 | 2,055 | OLD_BLOCK | |
+| blocking, before | 2,065 | 2,055 | 2,089 | |
 | **blocking** | 2,044 | 2,038 | 2,107 | 1,850 |
 
 It saves 180 us of a node's copies and not 300, because ranks come a little apart, and those ahead copy their last kept pieces after all. Variants, overlapped, from 1,631: giving up only in the first quarter of the vector, 1,642; the

@@ -81,4 +81,4 @@ We could try only Linux 7.3. Older schedulers may give the thread no more than h
 
 ## Where it stands
 
-RESULTS
+See [the sweep](../docs/performance.md).
