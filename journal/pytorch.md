@@ -50,10 +50,22 @@ Our six runs ended with one set of weights. Gloo's changed with the bucket size.
 | one node, two cores a rank | 135, 137, 157 (8:4) | 115, 118, 120 | 1.17 | 74, 100, 85 |
 | four nodes, two cores a rank | 138, 149, 148 (8:4) | 119, 148, 134 (4 MB) | 1.10 | |
 
-Both goals are missed there. On reserved cores of a busy machine, one node with a core a rank gave 1.59 (180, 182, 183, 179 against 113, 114, 114, 114) and 1.53 (198, 202, 198
+A second series, on another such machine and after the engine had gained its I/O threads. Its speed drifted by a third, for all contenders together:
+
+| | the best Gloo | Latecomer | ratio of medians | no communication |
+|---|---|---|--:|---|
+| one node, a core a rank | 146, 148, 213, 209, 188, 152 (8:2) | 99, 107, 143, 148, 107, 99 | 1.59 | 73, 78, 113, 112, 82, 76 |
+| four nodes, a core a rank | 181, 204, 206, 172, 160, 198 | 189, 198, 187, 165, 194, 173 (4 MB) | 1.01 | |
+| one node, two cores a rank | 156, 155, 153, 137, 150, 150 (8:4) | 133, 140, 95, 127, 126, 128 | 1.19 | 102, 108, 72, 105, 94, 82 |
+| four nodes, two cores a rank | 167, 159, 154, 161, 174, 163 (8:4) | 150, 158, 148, 136, 150, 157 (4 MB) | 1.08 | |
+
+Against the better Gloo of its own round, the first row's runs give 1.39 to 1.76, with a median of 1.46. So with a core for each rank, one node is at its goal, but not in every series.
+With spare cores it is not, and four emulated nodes miss theirs clearly.
+
+On reserved cores of a busy machine, one node with a core a rank gave 1.59 (180, 182, 183, 179 against 113, 114, 114, 114) and 1.53 (198, 202, 198
 against 125, 130, 141), and the other three rows 1.08, 1.13 and 1.06.
 
-The trial that set the goals had compared a hook with untuned Gloo on a busy machine, and we had hoped to be within 5 ms of the floor. We are 20 to 35 ms above it.
+The trial that set the goals had compared a hook with untuned Gloo on a busy machine, and we had hoped to be within 5 ms of the floor. We are 20 to 40 ms above it on one node.
 
 - **On one node** each rank copies its 34 MB into shared memory, sums its share, and copies 34 MB out: 17 ms of its core, where Gloo takes 42 to 60. With a core for each rank none of that
   can be hidden. With two, Gloo hides most of its own, and even a free allreduce would hardly reach the goal. Buckets in library memory would save the first copy, but version 1.13
