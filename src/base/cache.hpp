@@ -41,14 +41,14 @@ inline void prefetch_for_writing(const void* first, size_t bytes) {
   }
 }
 
-enum class Route : uint8_t {
+enum class CachePath : uint8_t {
   kThroughCache,
   kToMemory,  // Neither reads the destination first nor evicts anything.
 };
 
 // For copies of many lines. Even through the cache it is not memcpy, whose string instruction can
 // take twice as long on AMD's processors, depending on where in their pages the two buffers start.
-inline void copy_lines(std::byte* to, ByteView from, [[maybe_unused]] Route route) {
+inline void copy_lines(std::byte* to, ByteView from, [[maybe_unused]] CachePath cache_path) {
   size_t done = 0;
 #ifdef __x86_64__
   done = std::min(from.size(), -reinterpret_cast<uintptr_t>(to) % kCacheLineBytes);
@@ -59,11 +59,11 @@ inline void copy_lines(std::byte* to, ByteView from, [[maybe_unused]] Route rout
 #pragma GCC unroll 4
     for (size_t i = 0; i < kCacheLineBytes / sizeof(__m128i); ++i) {
       const __m128i part = _mm_loadu_si128(source + i);
-      route == Route::kToMemory ? _mm_stream_si128(line + i, part)
-                                : _mm_store_si128(line + i, part);
+      cache_path == CachePath::kToMemory ? _mm_stream_si128(line + i, part)
+                                         : _mm_store_si128(line + i, part);
     }
   }
-  if (route == Route::kToMemory) _mm_sfence();
+  if (cache_path == CachePath::kToMemory) _mm_sfence();
 #endif
   std::memcpy(to + done, from.data() + done, from.size() - done);
 }

@@ -19,12 +19,12 @@ NodeEngine::NodeEngine(Dependencies dependencies, protocol::Participant::Options
       participant_(node_.layout, node_.self, node_.ledger, *this, options) {}
 
 bool NodeEngine::poll(Time now) {
-  bool news = poll_entries(now);
-  for (Watch& watch : watches_) news |= poll_operation(now, watch);
-  if (busy()) news |= collect_tasks(now);
+  bool progressed = poll_entries(now);
+  for (Watch& watch : watches_) progressed |= poll_operation(now, watch);
+  if (busy()) progressed |= collect_tasks(now);
   if (poll_timeout() <= now) participant().handle_timeout(now);
   send_held();
-  return post_tasks() || news;
+  return post_tasks() || progressed;
 }
 
 Time NodeEngine::poll_timeout() const {
@@ -59,20 +59,20 @@ bool NodeEngine::poll_entries(Time now) {
 // Anything that the participant is told may commit the operation, after which its memory is no
 // longer ours to read.
 bool NodeEngine::poll_operation(Time now, Watch& watch) {
-  bool news = false;
+  bool progressed = false;
   if (!watch.arrived) {
-    news |= poll_halo(now, watch);
-    news |= poll_arrival(now, watch);
-    news |= poll_ahead(now, watch);
+    progressed |= poll_halo(now, watch);
+    progressed |= poll_arrival(now, watch);
+    progressed |= poll_ahead(now, watch);
   }
-  if (!watch.arrived || over(watch) || !watch.view->scheduled()) return news;
-  news |= poll_unfolded(now, watch);
-  return (!over(watch) && poll_folds(now, watch)) || news;
+  if (!watch.arrived || over(watch) || !watch.view->scheduled()) return progressed;
+  progressed |= poll_unfolded(now, watch);
+  return (!over(watch) && poll_folds(now, watch)) || progressed;
 }
 
 bool NodeEngine::poll_halo(Time now, Watch& watch) {
   if (watch.view->operation().call.kind != protocol::Kind::kHalo) return false;
-  if (watch.halo_entries == watch.view->survey()) return false;
+  if (watch.halo_entries == watch.view->count_entries()) return false;
   const auto [rank, lists] = node_.memory.halo(watch.seq, watch.halo_entries++);
   participant().handle_halo(now, watch.seq, rank, lists);
   return true;

@@ -58,7 +58,7 @@ std::optional<Fold> OpView::claim_final() {
 
 std::optional<Fold> OpView::claim_early(Time now, Duration fold_delay) {
   if (!folds_early_) return std::nullopt;
-  while (ready_inputs_ < local_ranks_ && ready_inputs_ < survey() &&
+  while (ready_inputs_ < local_ranks_ && ready_inputs_ < count_entries() &&
          ready_pieces(ready_inputs_) == piece_count_) {
     ++ready_inputs_;
     ready_since_ = ready_inputs_ < local_ranks_ ? now : kNever;

@@ -45,7 +45,7 @@ class OpView {
   virtual ~OpView() = default;
 
   // Looks for new entries, and returns how many there are in a row that agree with the first.
-  virtual uint32_t survey() = 0;
+  virtual uint32_t count_entries() = 0;
   // So many positions of that rank's input are in the node's memory, or in a direct fold.
   virtual uint32_t ready_pieces(uint32_t ticket) const = 0;
   // The same, but for those that it keeps (staging_order.hpp).
@@ -83,7 +83,7 @@ class OpView {
   bool is_source(uint32_t piece) const {
     return operation_.sources(piece, layout_).contains(node_);
   }
-  bool all_agree() { return survey() == local_ranks_; }
+  bool all_agree() { return count_entries() == local_ranks_; }
 
   std::optional<protocol::Fold> claim_final();
   // Only once no input has become ready for `fold_delay`.

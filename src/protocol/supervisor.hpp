@@ -9,11 +9,11 @@
 // on other nodes by heartbeats (Overlay), and peers to which data has stalled by probes. A
 // suspicion starts a Recovery, which ends in an Outcome and leaves its final state in the Archive.
 //
-// A silent peer is not lost if it only lacks a core (see ProxyHeartbeats), nor if its heartbeats
-// wait in a queue (see IngressMonitor), nor if it answers by an IndirectProbe: then only the link
-// is. That is no fault until data stalls on the link, and then it gets all the time that the
-// deadline allows. The ballot is quick in that case: had anyone been lost, that peer included, its
-// neighbours would not have waited. A job may also choose to wait for StoppedPeers.
+// A silent peer is not lost if it only lacks a core (ProxyHeartbeats), if its heartbeats are
+// waiting in a queue (IngressMonitor), or if it answers through a relay (IndirectProbes). In the
+// last case only the link is dead. That is no fault until data stalls on the link, which then gets
+// all the time that the deadline allows. The ballot can be quick in that case, because the
+// neighbours of any lost rank would have raised the alarm long before.
 
 #include <map>
 

@@ -13,8 +13,8 @@ lc_status run(const char* function, lc_comm* handle, Prepare prepare) {
   return guarded_collective(function, handle, [&](Communicator& comm) {
     Request request;
     check_or_refuse(comm, [&] { prepare(request, comm.group()); });
-    const Trace::Stay stay(comm.process()->trace());
-    stay.note(request, comm.group().members.size(), /*blocking=*/true);
+    const Trace::InLibrary in_library(comm.process()->trace());
+    in_library.note(request, comm.group().members.size(), /*blocking=*/true);
     comm.run(request);
     check(request);
   });
@@ -29,8 +29,8 @@ lc_status start(const char* function, lc_comm* handle, Prepare prepare, lc_reque
       require(started != nullptr, "the pointer for the request is null");
       prepare(*request, comm.group());
     });
-    const Trace::Stay stay(comm.process()->trace());
-    stay.note(*request, comm.group().members.size(), /*blocking=*/false);
+    const Trace::InLibrary in_library(comm.process()->trace());
+    in_library.note(*request, comm.group().members.size(), /*blocking=*/false);
     comm.start(*request);
     *started = reinterpret_cast<lc_request*>(request.release());
   });
@@ -85,7 +85,8 @@ lc_status complete(const char* function, lc_request** handle, int* done, bool po
     require(done != nullptr, "the pointer for the flag is null");
     Request* request = request_at(handle);
     if (request && request->pending()) {
-      const Trace::Stay stay(unless_inherited(*request->comm).process()->trace(), polling);
+      const Trace::InLibrary in_library(unless_inherited(*request->comm).process()->trace(),
+                                        polling);
       advance(*request);
     }
     *done = !request || !request->pending();
@@ -101,7 +102,8 @@ lc_status complete_locally(const char* function, lc_request* handle, bool pollin
   bool ready = false;
   const lc_status status = guarded(function, nullptr, [&] {
     if (request->pending()) {
-      const Trace::Stay stay(unless_inherited(*request->comm).process()->trace(), polling);
+      const Trace::InLibrary in_library(unless_inherited(*request->comm).process()->trace(),
+                                        polling);
       advance(*request);
     }
     const bool ended = !request->pending();
@@ -119,7 +121,7 @@ lc_status lc_wait(lc_request** request) {
   return guarded(__func__, nullptr, [&] {
     Request* awaited = request_at(request);
     if (awaited && awaited->pending()) {
-      const Trace::Stay stay(unless_inherited(*awaited->comm).process()->trace());
+      const Trace::InLibrary in_library(unless_inherited(*awaited->comm).process()->trace());
       awaited->comm->wait(*awaited);
     }
     retire(request);
@@ -170,7 +172,7 @@ lc_status lc_wait_local_for(lc_request* request, double timeout_s) {
 
 lc_status lc_comm_agree(lc_comm* comm) {
   return guarded(__func__, comm, [&] {
-    const Trace::Stay stay(unwrap(comm).process()->trace());
+    const Trace::InLibrary in_library(unwrap(comm).process()->trace());
     unwrap(comm).agree();
   });
 }

@@ -84,14 +84,14 @@ void CommDriver::handle_message(Time now, JobRank from, Message message) {
 }
 
 bool CommDriver::poll(Time now) {
-  const bool news = engine_.poll(now);
+  const bool progressed = engine_.poll(now);
   if (const auto* complaint = reducer_.complaint(engine_.entered())) engine_.complain(*complaint);
   // A card that has registered a page would go on using it after it had been given back.
   if (services_.over_tcp && next_trim_ <= now) {
     arena_->trim();
     next_trim_ = now + kTrimEvery;
   }
-  return news;
+  return progressed;
 }
 
 // ---- Memory ----

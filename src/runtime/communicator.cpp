@@ -86,7 +86,7 @@ void Communicator::enqueue(Request& request) {
   request.comm = this;
   request.number = request.internal ? calls_ : ++calls_;
   if (!request.internal) history_.note_entered(request.number, request.call, now);
-  while (has_backlog() && progress(now, Effort::kOwnRequests)) {
+  while (has_backlog() && progress(now, WorkScope::kOwnRequests)) {
   }
 }
 
@@ -115,12 +115,12 @@ Duration Communicator::fold_delay() const {
   return engine::early_fold_delay(memory_.local_ranks(), process_->core_budget().node_cores);
 }
 
-bool Communicator::progress(Time now, Effort effort) {
+bool Communicator::progress(Time now, WorkScope scope) {
   if (queue_.size() == completed_) return false;
   try {
     if (!failure_ && (complete_next(now) || deliver_next() || post_next(now))) return true;
-    if (effort == Effort::kOwnResults && !failure_ && copy_ahead()) return true;
-    return (effort == Effort::kWholeNode && !failure_ && help(now)) || check_health(now);
+    if (scope == WorkScope::kOwnResults && !failure_ && copy_ahead()) return true;
+    return (scope == WorkScope::kWholeNode && !failure_ && help(now)) || check_health(now);
   } catch (const std::exception& error) {
     // This rank cannot do its part, and the others must not wait for it.
     abort(error);

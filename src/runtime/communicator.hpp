@@ -67,7 +67,7 @@ class Communicator {
   std::string dump();
 
  private:
-  enum class Effort : uint8_t { kOwnRequests, kOwnResults, kWholeNode };
+  enum class WorkScope : uint8_t { kOwnRequests, kOwnResults, kWholeNode };
 
   static constexpr Duration kLongestSleep = std::chrono::milliseconds(100);
 
@@ -87,7 +87,7 @@ class Communicator {
   bool ranks_lend_cores();  // Needs the mutex.
   // Null unless this rank lends its core while it waits.
   shm::CoreLoan* loan_of_core();
-  Effort scope_of_driver();
+  WorkScope scope_of_driver();
   void watch_only_operation();
   template <typename Done>
   void poll_briefly(Done done);
@@ -99,7 +99,7 @@ class Communicator {
   void leave_unconfirmed();
 
   // Each of these needs the mutex, and returns whether it achieved anything.
-  bool progress(Time now, Effort effort);
+  bool progress(Time now, WorkScope scope);
   bool complete_next(Time now);
   bool deliver_next();
   bool post_next(Time now);

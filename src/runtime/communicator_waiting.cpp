@@ -38,7 +38,7 @@ void Communicator::wait(Request& request, Time limit) {
 
 void Communicator::test(Request& request) {
   const std::lock_guard lock(mutex_);
-  while (!conclude(request) && progress(monotonic_now(), Effort::kWholeNode)) {
+  while (!conclude(request) && progress(monotonic_now(), WorkScope::kWholeNode)) {
   }
 }
 
@@ -55,7 +55,8 @@ void Communicator::test_local(Request& request) {
   {
     const std::lock_guard lock(mutex_);
     await_locally(request);
-    while (!request.ready && request.pending() && progress(monotonic_now(), Effort::kWholeNode)) {
+    while (!request.ready && request.pending() &&
+           progress(monotonic_now(), WorkScope::kWholeNode)) {
     }
   }
   leave_unconfirmed();
@@ -113,9 +114,9 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
   Time hook_due = kNever;
   const auto step = [&](Time now) {
     const std::lock_guard lock(mutex_);
-    const Effort effort = drives ? scope_of_driver() : Effort::kWholeNode;
+    const WorkScope scope = drives ? scope_of_driver() : WorkScope::kWholeNode;
     int tasks = 0;
-    while (tasks < most_tasks && !done() && progress(now, effort)) ++tasks;
+    while (tasks < most_tasks && !done() && progress(now, scope)) ++tasks;
     const bool advanced = tasks > 0;
     finished = done();
     if (advanced) spinner.note_progress();
@@ -161,7 +162,7 @@ void Communicator::sleep_unless(Step step, bool drives, Duration timeout) {
 template <typename Done>
 bool Communicator::confirm_at_once(Done done) {
   const std::lock_guard lock(mutex_);
-  while (delivered_ > 0 && !done() && progress(monotonic_now(), Effort::kOwnRequests)) {
+  while (delivered_ > 0 && !done() && progress(monotonic_now(), WorkScope::kOwnRequests)) {
   }
   return done();
 }
@@ -193,8 +194,9 @@ shm::CoreLoan* Communicator::loan_of_core() {
   return index < engine::kMostCoresAtLink ? &memory_.local_process(index)->core_loan() : nullptr;
 }
 
-Communicator::Effort Communicator::scope_of_driver() {
-  return engine::spares_driver(memory_.header().awake) ? Effort::kOwnResults : Effort::kWholeNode;
+Communicator::WorkScope Communicator::scope_of_driver() {
+  return engine::spares_driver(memory_.header().awake) ? WorkScope::kOwnResults
+                                                       : WorkScope::kWholeNode;
 }
 
 // With one short operation in flight there is no work to look for. An exchange needs only the
@@ -251,7 +253,7 @@ Duration Communicator::time_to_sleep(Time now) {
     for (const Posted& posted : in_flight_) {
       shm::OpState* op_state =
           posted.operation.is_bulk() && !posted.exchanged ? reducer_.op_state(posted.seq) : nullptr;
-      if (op_state && op_state->survey() == posted.ticket + 1)
+      if (op_state && op_state->count_entries() == posted.ticket + 1)
         wake_at = std::min(wake_at, op_state->early_due(fold_delay()));
     }
   });

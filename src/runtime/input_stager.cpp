@@ -21,12 +21,12 @@ namespace {
 // Whoever folds a staged piece reads it sooner from memory than from a distant core's cache. Among
 // many ranks most are distant. On a large machine even two may be, which a long vector makes up for
 // if they are not.
-Route staging_route(const Operation& operation, uint32_t local_ranks) {
+CachePath staging_route(const Operation& operation, uint32_t local_ranks) {
   constexpr uint32_t kCoresOfOneCache = 8;
   static const bool large_machine = std::thread::hardware_concurrency() > 2 * kCoresOfOneCache;
   const bool distant = local_ranks >= kCoresOfOneCache ||
                        (large_machine && local_ranks > 1 && operation.bytes() >= kMiB);
-  return distant && operation.piece_count() > 1 ? Route::kToMemory : Route::kThroughCache;
+  return distant && operation.piece_count() > 1 ? CachePath::kToMemory : CachePath::kThroughCache;
 }
 
 shm::BlockPool& made(std::unique_ptr<shm::BlockPool>& pool) {
@@ -205,7 +205,7 @@ void InputStager::stage_pieces(uint32_t ticket, const std::byte* source, Element
   std::byte* staging = memory_.at(entry.input, given.count * size).data();
   const protocol::PieceOrder order(operation, group_.layout().node_count(), group_.info.node(),
                                    group_.info.algorithm);
-  const Route route = staging_route(operation, memory_.local_ranks());
+  const CachePath cache_path = staging_route(operation, memory_.local_ranks());
   const bool is_last = ticket + 1 == memory_.local_ranks() && !group_.info.single_node();
   engine::StagingOrder steps(group_.layout(), group_.info.rank, ticket, operation,
                              seq >= direct_folds_resume_);
@@ -219,7 +219,7 @@ void InputStager::stage_pieces(uint32_t ticket, const std::byte* source, Element
       direct_folds_resume_ = seq + engine::pause_after_direct_fold(part.count, bytes);
     } else if (part.count > 0) {
       const ByteView bytes(source + offset, part.count * size);
-      copy_lines(staging + offset, bytes, route);
+      copy_lines(staging + offset, bytes, cache_path);
       if (is_last) note_checksum(open, position, order.piece_at(position), bytes);
     }
     entry.passed_pieces.store(steps.passed(), std::memory_order_release);

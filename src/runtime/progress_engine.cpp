@@ -133,9 +133,9 @@ void ProgressEngine::turn(Spinner& spinner) {
   }
 
   around_.self.set_engine_asleep(true);
-  const bool news = serve(now) || stopping_ || lease_.is_held(now);
-  if (news) spinner.note_progress();
-  if (exchange(news ? 0ns : time_to_sleep(now))) spinner.note_progress();
+  const bool progressed = serve(now) || stopping_ || lease_.is_held(now);
+  if (progressed) spinner.note_progress();
+  if (exchange(progressed ? 0ns : time_to_sleep(now))) spinner.note_progress();
   around_.self.set_engine_asleep(false);
 }
 
@@ -149,12 +149,12 @@ bool ProgressEngine::take_turn(Time now) {
   try {
     relays_no_reports_.store(pacer_.sends_are_expensive(), std::memory_order_relaxed);
     transport_->defer_io(io_threads_at_work_ > 0);
-    bool news = serve(now);
-    news |= exchange(0ns);
+    bool progressed = serve(now);
+    progressed |= exchange(0ns);
     net::DeferredIo* io = transport_->claim_io();
     lock.unlock();
     if (io != nullptr) io->run();
-    return news || io != nullptr;
+    return progressed || io != nullptr;
   } catch (const std::exception& error) {
     abort_all(error);
     return false;
@@ -202,14 +202,14 @@ bool ProgressEngine::serve(Time now) {
   around_.watchdog.await_reading(monotonic_now());
   run_commands();
   if (std::exchange(lost_a_completion_, false)) throw std::bad_alloc();
-  bool news = !completed_sends_.empty();
+  bool progressed = !completed_sends_.empty();
   for (const auto& [id, seq] : std::exchange(completed_sends_, {})) {
     if (CommDriver* driver = find(id)) driver->engine().handle_sent(now, seq);
   }
-  for (auto& [id, driver] : drivers_) news |= driver->poll(now);
+  for (auto& [id, driver] : drivers_) progressed |= driver->poll(now);
   for (auto& [id, driver] : drivers_) run_own_tasks(*driver, now);
   announce_commits();
-  if (send_envelopes() || news) return true;
+  if (send_envelopes() || progressed) return true;
   return std::ranges::any_of(drivers_, [](auto& entry) { return entry.second->engine().help(); });
 }
 

@@ -141,7 +141,7 @@ void ResultCopier::copy_out(const Posted& posted, ElementRange range,
   const bool vast = own.count * size * memory_.local_ranks() >= kUncachedResultBytes;
   copy_lines(posted.request->out + (part.first - own.first) * size,
              {result + (part.first - operation.first) * size, part.count * size},
-             vast ? Route::kToMemory : Route::kThroughCache);
+             vast ? CachePath::kToMemory : CachePath::kThroughCache);
 }
 
 void ResultCopier::copy_halo(const Posted& posted) {

@@ -19,17 +19,17 @@ namespace lc::runtime {
 class Trace {
  public:
   // Stops the busy clock of a trace, if there is one, for as long as it lives.
-  class Stay {
+  class InLibrary {
    public:
     // The short gaps between the stays of a rank that polls are waiting too.
-    explicit Stay(Trace* trace, bool polling = false) : trace_(trace) {
+    explicit InLibrary(Trace* trace, bool polling = false) : trace_(trace) {
       if (trace_) trace_->enter(polling);
     }
-    ~Stay() {
+    ~InLibrary() {
       if (trace_) trace_->leave();
     }
-    Stay(const Stay&) = delete;
-    Stay& operator=(const Stay&) = delete;
+    InLibrary(const InLibrary&) = delete;
+    InLibrary& operator=(const InLibrary&) = delete;
 
     // `ranks` is the size of the request's communicator.
     void note(const Request& request, size_t ranks, bool blocking) const {

@@ -54,7 +54,7 @@ OpState::OpState(CommMemory& memory, const CommInfo& info, Seq seq)
                         ? partial_stride_bytes(info, operation())
                         : memory.small_partial_bytes()) {}
 
-uint32_t OpState::survey() {
+uint32_t OpState::count_entries() {
   while (agreeing_ < memory_.local_ranks() && !mismatch_) {
     const Entry& entry = memory_.entry(seq(), agreeing_);
     if (entry.seq.load() != seq()) break;

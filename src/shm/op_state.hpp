@@ -14,7 +14,7 @@ class OpState final : public engine::OpView {
  public:
   OpState(CommMemory& memory, const CommInfo& info, Seq seq);
 
-  uint32_t survey() override;
+  uint32_t count_entries() override;
   uint32_t ready_pieces(uint32_t ticket) const override {
     return memory_.entry(seq(), ticket).ready_pieces.load();
   }

@@ -47,7 +47,7 @@ class Node final : Storage, public OpView {
       orders_.emplace_back(layout, rank, rank, operation(), /*may_keep=*/true);
   }
 
-  uint32_t survey() override { return local_ranks(); }
+  uint32_t count_entries() override { return local_ranks(); }
   uint32_t ready_pieces(uint32_t ticket) const override { return orders_[ticket].ready(); }
   uint32_t passed_pieces(uint32_t ticket) const override { return orders_[ticket].passed(); }
   bool is_staged(uint32_t /*ticket*/) const override { return true; }

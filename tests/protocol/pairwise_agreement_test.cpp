@@ -32,12 +32,12 @@ TEST(PairwiseRounds, GiveEachNodeOneSourceThatSendsToIt) {
 constexpr Seq kOperations = 3 * kWindow;
 
 // In bursts of eight that overlap. Returns the operations that were agreed pairwise.
-std::set<Seq> run_task(uint64_t seed, uint32_t nodes, uint32_t dear_percent) {
+std::set<Seq> run_job(uint64_t seed, uint32_t nodes, uint32_t expensive_percent) {
   std::mt19937_64 random(seed);
   std::vector<uint32_t> ranks_by_node(nodes);
   for (uint32_t& ranks : ranks_by_node) ranks = 1 + random() % 3;
   TestCluster cluster(ranks_by_node, seed);
-  cluster.set_dear_sends(dear_percent);
+  cluster.set_expensive_sends(expensive_percent);
   if (seed % 2 == 1) cluster.repeat_agreement_messages();
   const Tuning tuning{.piece_bytes = 2048, .small_bytes = kLongestSmallBytes};
 
@@ -65,20 +65,20 @@ std::set<Seq> run_task(uint64_t seed, uint32_t nodes, uint32_t dear_percent) {
   return pairwise;
 }
 
-TEST(PairwiseAgreement, BeginsAWindowAfterAllNodesFindTheirSendsDear) {
+TEST(PairwiseAgreement, BeginsAWindowAfterAllNodesFindTheirSendsExpensive) {
   for (uint32_t nodes = 4; nodes <= 16; ++nodes) {
-    const std::set<Seq> pairwise = run_task(nodes, nodes, 100);
+    const std::set<Seq> pairwise = run_job(nodes, nodes, 100);
     ASSERT_EQ(pairwise.size(), kOperations - kWindow);
     EXPECT_EQ(*pairwise.begin(), kWindow + 1);
   }
-  EXPECT_TRUE(run_task(1, 8, 0).empty());
-  EXPECT_TRUE(run_task(1, 3, 100).empty());
-  EXPECT_TRUE(run_task(1, 17, 100).empty());
+  EXPECT_TRUE(run_job(1, 8, 0).empty());
+  EXPECT_TRUE(run_job(1, 3, 100).empty());
+  EXPECT_TRUE(run_job(1, 17, 100).empty());
 }
 
 TEST(PairwiseAgreement, TakesTurnsWithTheTreesWhileNodesWaver) {
   for (uint64_t seed = 0; seed < 26 && !HasFailure(); ++seed) {
-    const size_t pairwise = run_task(seed, 4 + seed % 13, 92).size();
+    const size_t pairwise = run_job(seed, 4 + seed % 13, 92).size();
     EXPECT_GT(pairwise, 0);
     EXPECT_LT(pairwise, kOperations - kWindow);
   }

@@ -236,7 +236,7 @@ size_t nodes_sent_straight(uint32_t nodes, Duration round_trip) {
   });
 }
 
-TEST(Stragglers, StayInADeepTreeWhereMessagesAreDear) {
+TEST(Stragglers, StayInADeepTreeWhereMessagesAreExpensive) {
   EXPECT_EQ(nodes_sent_straight(64, 1ms), 0);
   EXPECT_GT(nodes_sent_straight(64, 100us), 0);
   EXPECT_GT(nodes_sent_straight(16, 1ms), 0);

@@ -138,7 +138,7 @@ TEST(Selector, AShortVectorStartsWholeAndOnOneLevelInATunnel) {
   EXPECT_EQ(operation.plan.row_nodes, 32);
 }
 
-TEST(Selector, StartsWithFewLongPiecesWhereSendsAreDear) {
+TEST(Selector, StartsWithFewLongPiecesWhereSendsAreExpensive) {
   const Layout layout = nodes(4);
   Selector selector(layout, {});
   selector.observe(plan_operation(sum_of(8), 0, layout, {}), {}, 1ms, 25us, true);

@@ -30,7 +30,7 @@ class TestCluster : public TestNode::Dependencies {
   void pack_at_random() { packs_ = true; }
 
   // From now on a node takes its sends for expensive in this share of its operations.
-  void set_dear_sends(uint32_t percent) { dear_percent_ = percent; }
+  void set_expensive_sends(uint32_t percent) { expensive_percent_ = percent; }
   void repeat_agreement_messages() { repeats_ = true; }
 
   // From now on all ranks of a node but one enter with its first, so that their sum can go ahead.
@@ -58,7 +58,9 @@ class TestCluster : public TestNode::Dependencies {
   Duration jitter() override;
   bool packs_payload() override { return packs_ && random_() % 2 == 0; }
   bool link_seems_slow() override { return slow_percent_ > 0 && random_() % 100 < slow_percent_; }
-  bool sends_seem_dear() override { return dear_percent_ > 0 && random_() % 100 < dear_percent_; }
+  bool sends_seem_expensive() override {
+    return expensive_percent_ > 0 && random_() % 100 < expensive_percent_;
+  }
   void at(Time when, NodeId node, TestNode::Action action) override;
   void carry(NodeId from, NodeId to, Urgency urgency, const Message& message,
              Time arrival) override;
@@ -72,7 +74,7 @@ class TestCluster : public TestNode::Dependencies {
   Time now_{0};
   uint32_t slow_percent_ = 0;
   bool packs_ = false;
-  uint32_t dear_percent_ = 0;
+  uint32_t expensive_percent_ = 0;
   bool repeats_ = false;
   bool one_rank_late_ = false;
   std::vector<Sent> sent_;

@@ -38,7 +38,7 @@ TEST_P(AnySize, LinksAndPartnersAreMutualAndFew) {
   const auto layout = ragged(GetParam());
   const auto partners = [&](Rank rank) { return Membership{1, rank, layout}.partners(); };
   for (Rank rank = 0; rank < layout->rank_count(); ++rank) {
-    EXPECT_LE(partners(rank).size(), 2 * kLanes);
+    EXPECT_LE(partners(rank).size(), 2 * kHeartbeatRings);
     for (const Rank other : partners(rank)) ASSERT_THAT(partners(other), Contains(rank));
   }
 }
@@ -46,7 +46,7 @@ TEST_P(AnySize, LinksAndPartnersAreMutualAndFew) {
 TEST_P(AnySize, PartnersHaveARelayThatIsLinkedToBoth) {
   const Overlay overlay(GetParam(), kCommitteeSeats);
   for (NodeId node = 0; node < GetParam(); ++node) {
-    for (uint32_t ring = 0; ring < kLanes; ++ring) {
+    for (uint32_t ring = 0; ring < kHeartbeatRings; ++ring) {
       for (const NodeId partner : overlay.heartbeat_links(node, ring)) {
         const std::vector<NodeId> relays = overlay.relays(node, partner);
         ASSERT_EQ(relays.empty(), GetParam() == 2);

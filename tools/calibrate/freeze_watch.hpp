@@ -1,8 +1,8 @@
 #pragma once
 
 // Notices when the machine does not run: a thread asks to be woken every two milliseconds, and
-// notes each time that it is woken late. Where it may, it outranks all other threads. Elsewhere a
-// crowded core looks like a frozen one.
+// notes each time that it is woken late. Where it may, it outranks all other threads. Elsewhere an
+// oversubscribed core looks like a frozen one.
 
 #include <thread>
 #include <vector>

@@ -162,7 +162,7 @@ Waking time_waking(std::span<const int> cpus, Duration length) {
   const double delay = play(cpus, length, ping_pong, sample, [&] {
     for (bool more = true; more;) {
       const Duration cpu_before = thread_cpu_time();
-      // Nobody rings for the finish.
+      // Nobody wakes the others at the end.
       while (!ping_pong.is_asked())
         wait_queue.sleep_unless([&] { return ping_pong.is_asked(); }, 50 * kSleep);
       more = ping_pong.answer();

@@ -10,8 +10,8 @@ namespace {
 constexpr uint32_t kReach = 4;
 // Cores that are mostly idle under full load are not what limits it.
 constexpr double kLeastStackShare = 0.25;
-// A collective talks to about this many on either side, and after a rest, which makes packets
-// dearer.
+// A collective talks to about this many on either side, and after a rest, which makes packets more
+// expensive.
 constexpr uint32_t kWideReach = 16;
 constexpr Duration kRest = std::chrono::milliseconds(25);
 // One node in so many fans out at a time.

@@ -172,30 +172,30 @@ class Launcher {
   }
 
   void handle_end(JobRank rank, pid_t pid, int status) {
-    const std::string news =
+    const std::string report =
         fmt::format("rank {} (pid {} on {}) {}", rank, pid, host_, describe_status(status));
-    if (restart(slots_[rank - welcome_.first_rank], status, news)) return;
+    if (restart(slots_[rank - welcome_.first_rank], status, report)) return;
     shutdown_.handle_rank_ended_somewhere(monotonic_now());
     // Where there are other machines, their ranks would take those that leave here for missing.
-    if (status == 0 || options_.launchers == 1) rejoin_.close(rank, news);
+    if (status == 0 || options_.launchers == 1) rejoin_.close(rank, report);
     // Once one rank has failed, the survivors' exit statuses can wait for the summary.
     const bool is_news = status != 0 && (exit_statuses_.failures() == 0 || WIFSIGNALED(status));
     if (is_news && !shutdown_.begun()) {
-      say(news);
+      say(report);
       ++failures_told_;
     }
     exit_statuses_.record(rank, status, shutdown_.begun());
-    allgather_.fail(news);
+    allgather_.fail(report);
     // MPI's survivors would wait for ever. Any that use Latecomer first get time to report it.
     if (pmi_.in_session(rank)) {
       const auto delay = std::min<Duration>(settings_.timeout + 1s, 24h);
       allgather_.abort({std::max(exit_code_of(status), EXIT_FAILURE),
-                        static_cast<uint32_t>(delay / 1ms), news + " before MPI_Finalize"});
+                        static_cast<uint32_t>(delay / 1ms), report + " before MPI_Finalize"});
     }
   }
 
   // A rank that has given up waiting for the others is not restarted, to wait for them again.
-  bool restart(RankSlot& slot, int status, const std::string& news) {
+  bool restart(RankSlot& slot, int status, const std::string& report) {
     const JobRank rank = slot.placement.rank;
     const bool was_killed = exit_code_of(status) > 128;  // Also if a script says so.
     if (status == 0 || slot.restarts == options_.max_restarts || shutdown_.begun() ||
@@ -203,7 +203,7 @@ class Launcher {
         (!was_killed && rejoin_.waited_in_vain(rank))) {
       return false;
     }
-    say(fmt::format("{}; restart {} of {}", news, ++slot.restarts, options_.max_restarts));
+    say(fmt::format("{}; restart {} of {}", report, ++slot.restarts, options_.max_restarts));
     reaper_.kill_remains(rank);
     try {
       start_rank(slot);

@@ -18,7 +18,7 @@ class SimOp final : FoldCells, public engine::OpView {
         const protocol::Operation& operation);
   SimOp(const SimOp&) = delete;
 
-  uint32_t survey() override { return entered.size(); }
+  uint32_t count_entries() override { return entered.size(); }
   uint32_t ready_pieces(uint32_t ticket) const override { return entries_[ticket].ready_pieces; }
   uint32_t passed_pieces(uint32_t ticket) const override { return entries_[ticket].passed_pieces; }
   bool is_staged(uint32_t /*ticket*/) const override { return copies_in; }

@@ -37,7 +37,7 @@ class Detector {
   void heard(JobRank peer, Time now) { peers_[peer].heard_at = now; }
   void handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time now);
   void handle_proxy_heartbeat(const ProxyHeartbeat& proxy, Time now);
-  // Counts as both a heartbeat and a reply, if it is news. Returns the silence that is left.
+  // Counts as both a heartbeat and a reply, unless it is stale. Returns the silence that is left.
   Silence excuse(JobRank peer, Time until, Contact contact, Time now);
   bool ever_heard(JobRank peer) const;
   // Whether `peer` has been heard since it was last taken under watch.

@@ -7,7 +7,8 @@ void ProxyHeartbeats::cover(const Membership& member, Time real_now) {
   for (uint32_t i = 0; i < std::min(kLocalRanksWatched, count - 1); ++i) {
     cover(member, member.watched_index(i), real_now);
   }
-  for (uint32_t ring = 0; ring < std::min(kLanes, count); ++ring) cover(member, ring, real_now);
+  for (uint32_t ring = 0; ring < std::min(kHeartbeatRings, count); ++ring)
+    cover(member, ring, real_now);
 }
 
 void ProxyHeartbeats::cover(const Membership& member, uint32_t index, Time real_now) {
@@ -31,7 +32,7 @@ bool ProxyHeartbeats::needs_deputy(const Membership& member, Time real_now) cons
   for (uint32_t index = 0; index < self; ++index) {
     if (!is_overdue(member, board.pulse(index), real_now)) return false;
   }
-  return self >= kLanes;
+  return self >= kHeartbeatRings;
 }
 
 // A rank that is still starting needs nobody, and the kernel would be asked again and again.

@@ -4,7 +4,7 @@ namespace lc::protocol::recovery {
 
 std::vector<Rank> Membership::partners_of(Rank local) const {
   std::vector<Rank> ranks;
-  for (uint32_t ring = 0; ring < kLanes; ++ring) {
+  for (uint32_t ring = 0; ring < kHeartbeatRings; ++ring) {
     const auto rank_in_lane = [&](NodeId of) {
       return layout->ranks_on(of)[ring % layout->ranks_on(of).size()];
     };

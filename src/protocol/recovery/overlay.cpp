@@ -24,7 +24,7 @@ bool Overlay::is_majority(Seats seats) const {
 
 std::vector<NodeId> Overlay::heartbeat_links(NodeId node, uint32_t ring) const {
   std::vector<NodeId> links;
-  add_both_ways(node, longest_exponent() * ring / (kLanes - 1), links);
+  add_both_ways(node, longest_exponent() * ring / (kHeartbeatRings - 1), links);
   return tidy(std::move(links), node);
 }
 

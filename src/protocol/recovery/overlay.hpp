@@ -22,7 +22,7 @@ namespace lc::protocol::recovery {
 // Odd, and a multiple of three, so that even spacing gives each witness a seat.
 inline constexpr uint32_t kCommitteeSeats = 27;
 
-inline constexpr uint32_t kLanes = 3;
+inline constexpr uint32_t kHeartbeatRings = 3;
 
 class Overlay {
  public:

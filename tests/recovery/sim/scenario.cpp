@@ -233,7 +233,7 @@ Scenario long_results_scenario(uint64_t seed) {
 
 Scenario pairwise_scenario(uint64_t seed) {
   Scenario scenario = long_results_scenario(seed);
-  scenario.dear_sends = true;
+  scenario.expensive_sends = true;
   scenario.calls.insert(scenario.calls.begin(), protocol::kWindow, {1, true});
   for (Fault& fault : scenario.faults) fault.seq += protocol::kWindow;
   return scenario;

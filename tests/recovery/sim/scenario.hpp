@@ -89,8 +89,8 @@ struct Scenario {
   Duration worst_wake_up = 100us;  // Of a watchdog thread.
   Duration datagram_cost{0};       // On a node's only core, to send or to receive.
 
-  bool dear_sends = false;  // A few nodes then agree pairwise, after the first window.
-  int8_t butterfly = 0;     // As in a Shape, for every vector.
+  bool expensive_sends = false;  // A few nodes then agree pairwise, after the first window.
+  int8_t butterfly = 0;          // As in a Shape, for every vector.
   // The agreement's messages go as datagrams, and each again over its connection a while later.
   bool agrees_by_datagram = false;
   Duration path_setup{0};  // What the library allows for. The paths here open at once.
