@@ -58,15 +58,15 @@ struct ProgressEngine::SendCompletion {
 };
 
 ProgressEngine::ProgressEngine(Dependencies dependencies, std::unique_ptr<net::Transport> transport)
-    : around_(dependencies),
+    : deps_(dependencies),
       transport_(std::move(transport)),
-      pacer_(pacing_from(around_.settings), backlog_of(around_.settings),
-             around_.core_budget.spare_cores ? protocol::Pacer::Driver::kHasOwnCore
-                                             : protocol::Pacer::Driver::kSharesCore) {
-  const bootstrap::Roster& roster = around_.roster;
+      pacer_(pacing_from(deps_.settings), backlog_of(deps_.settings),
+             deps_.core_budget.spare_cores ? protocol::Pacer::Driver::kHasOwnCore
+                                           : protocol::Pacer::Driver::kSharesCore) {
+  const bootstrap::Roster& roster = deps_.roster;
   transport_->start(
       roster.self, [&roster](JobRank rank) { return roster.cards.at(rank).transport; }, roster.key,
-      around_.self.doorbell_fd());
+      deps_.self.doorbell_fd());
 }
 
 ProgressEngine::~ProgressEngine() {
@@ -74,7 +74,7 @@ ProgressEngine::~ProgressEngine() {
   io_threads_.clear();
   stopping_ = true;
   hand_back();
-  around_.self.wake_engine();
+  deps_.self.wake_engine();
   thread_.join();
 }
 
@@ -90,18 +90,18 @@ void ProgressEngine::submit(Command command) {
   if (!thread_.joinable()) thread_.start("lc-engine", [this] { run(); });
   commands_.push_back(std::move(command));
   commands_waiting_ = true;
-  around_.self.wake_engine();
+  deps_.self.wake_engine();
 }
 
 void ProgressEngine::run() {
   // The thread may use any of the node's cores: its own rank's core is the busy one when that rank
   // is late.
-  ::sched_setaffinity(0, sizeof(cpu_set_t), &around_.core_budget.node_cpus);
+  ::sched_setaffinity(0, sizeof(cpu_set_t), &deps_.core_budget.node_cpus);
   ::prctl(PR_SET_TIMERSLACK, 1000);
   // With local completion every core computes, while other nodes wait for what this one has to
   // send.
   prefer_short_time_slices();
-  Spinner spinner(around_.core_budget.spare_cores);
+  Spinner spinner(deps_.core_budget.spare_cores);
   while (!stopping_) {
     if (const Time now = monotonic_now(); lease_.is_held(now)) {
       lease_.sleep_until_next_look(now);
@@ -132,18 +132,18 @@ void ProgressEngine::turn(Spinner& spinner) {
     return;
   }
 
-  around_.self.set_engine_asleep(true);
+  deps_.self.set_engine_asleep(true);
   const bool progressed = serve(now) || stopping_ || lease_.is_held(now);
   if (progressed) spinner.note_progress();
   if (exchange(progressed ? 0ns : time_to_sleep(now))) spinner.note_progress();
-  around_.self.set_engine_asleep(false);
+  deps_.self.set_engine_asleep(false);
 }
 
 bool ProgressEngine::take_turn(Time now) {
   lease_.renew(now, relays_no_reports_.load(std::memory_order_relaxed));
   std::unique_lock lock(turn_mutex_, std::try_to_lock);
   if (!lock) {
-    around_.self.wake_engine();
+    deps_.self.wake_engine();
     return false;
   }
   try {
@@ -163,7 +163,7 @@ bool ProgressEngine::take_turn(Time now) {
 
 bool ProgressEngine::start_io_threads(const Group& group) {
   const std::span<const Rank> ranks = group.info.local_ranks();
-  const CoreBudget& budget = around_.core_budget;
+  const CoreBudget& budget = deps_.core_budget;
   std::optional<cpu_set_t> free_cpus;
   if (budget.node_cores >= 2 * std::ssize(ranks)) free_cpus = budget.node_cpus;
   const std::lock_guard lock(mutex_);
@@ -171,7 +171,7 @@ bool ProgressEngine::start_io_threads(const Group& group) {
     for (uint32_t i = 1; !io_threads_refused_ && i < ranks.size() && i < engine::kMostCoresAtLink;
          ++i) {
       io_threads_.try_emplace(group.members[ranks[i]], static_cast<IoThread::Engine&>(*this),
-                              around_.roster.self, group.memory->local_process(i), free_cpus);
+                              deps_.roster.self, group.memory->local_process(i), free_cpus);
     }
   } catch (const std::exception&) {
     io_threads_refused_ = true;
@@ -199,7 +199,7 @@ void ProgressEngine::abort_all(const std::exception& error) noexcept {
 void ProgressEngine::hand_back() { lease_.give_back(); }
 
 bool ProgressEngine::serve(Time now) {
-  around_.watchdog.await_reading(monotonic_now());
+  deps_.watchdog.await_reading(monotonic_now());
   run_commands();
   if (std::exchange(lost_a_completion_, false)) throw std::bad_alloc();
   bool progressed = !completed_sends_.empty();
@@ -229,8 +229,8 @@ bool ProgressEngine::exchange(Duration timeout) {
   const Time start = monotonic_now();
   const net::Transport::Activity activity = transport_->poll(*this, timeout);
   if (!activity.unread) pacer_.handle_caught_up(start);
-  if (activity.received) around_.watchdog.note_data(start);
-  if (activity.woken) around_.self.drain_doorbell();
+  if (activity.received) deps_.watchdog.note_data(start);
+  if (activity.woken) deps_.self.drain_doorbell();
   announce_commits();
   if (activity.progressed && send_envelopes()) transport_->flush();
   return activity.progressed;
@@ -256,8 +256,8 @@ void ProgressEngine::run_commands() {
     } catch (const std::exception& error) {
       if (!command.group) continue;
       retry_on_bad_alloc([&] {
-        around_.watchdog.raise(command.id,
-                               {LC_CAUSE_ABORTED, {command.group->info.rank}, describe(error)});
+        deps_.watchdog.raise(command.id,
+                             {LC_CAUSE_ABORTED, {command.group->info.rank}, describe(error)});
       });
     }
   }
@@ -266,11 +266,11 @@ void ProgressEngine::run_commands() {
 void ProgressEngine::begin_serving(const std::shared_ptr<const Group>& group) {
   const CommId id = group->id();
   const protocol::Participant::Options options{.algorithm = group->info.algorithm,
-                                               .deadline = around_.settings.deadline,
-                                               .tuning = around_.tuning,
+                                               .deadline = deps_.settings.deadline,
+                                               .tuning = deps_.tuning,
                                                .stats = &group->memory->header().stats};
-  const CommDriver::Services services{pacer_, around_.watchdog, around_.paths, around_.core_budget,
-                                      around_.settings.over_tcp()};
+  const CommDriver::Services services{pacer_, deps_.watchdog, deps_.paths, deps_.core_budget,
+                                      deps_.settings.over_tcp()};
   CommDriver& driver = *(drivers_[id] = std::make_unique<CommDriver>(group, services, options));
   std::erase_if(unexpected_, [&](Unexpected& unexpected) {
     if (unexpected.id == id)
@@ -305,7 +305,7 @@ bool ProgressEngine::send_envelopes() {
   bool any = false;
   while (std::optional<protocol::Envelope> envelope = pacer_.poll(now, backlog_bytes)) {
     if (envelope->message.payload) backlog_bytes += envelope->message.payload->bytes;
-    const bool timed = envelope->urgency == Urgency::kControl && around_.core_budget.own_core &&
+    const bool timed = envelope->urgency == Urgency::kControl && deps_.core_budget.own_core &&
                        pacer_.wants_send_time();
     timed ? send_and_time(*envelope) : send(*envelope);
     any = true;
@@ -352,8 +352,8 @@ net::Lane ProgressEngine::bulk_lane_for(const protocol::Envelope& envelope) {
 
 void ProgressEngine::drain() {
   transport_->defer_io(false);
-  const Time limit = monotonic_now() + around_.settings.timeout / 16;
-  around_.self.drain_doorbell();
+  const Time limit = monotonic_now() + deps_.settings.timeout / 16;
+  deps_.self.drain_doorbell();
   send_envelopes();
   while (!transport_->drained() && monotonic_now() < limit) transport_->poll(*this, 1ms);
 }

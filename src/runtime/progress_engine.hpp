@@ -74,10 +74,10 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   void on_damaged(JobRank from) override;
   void on_stalled(JobRank peer) override;
   void on_lost(JobRank peer, const std::string& reason) override {
-    around_.watchdog.report_lost(peer, reason);
+    deps_.watchdog.report_lost(peer, reason);
   }
   void on_cut_off(JobRank peer, const std::string& reason) override {
-    around_.watchdog.report_lost(peer, reason, /*whole_node=*/true);
+    deps_.watchdog.report_lost(peer, reason, /*whole_node=*/true);
   }
 
   void begin_io() override { ++io_threads_at_work_; }
@@ -102,7 +102,7 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   Duration time_to_sleep(Time now) const;
   void drain();
 
-  Dependencies around_;
+  Dependencies deps_;
 
   std::mutex mutex_;
   std::vector<Command> commands_;

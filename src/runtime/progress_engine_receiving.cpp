@@ -27,7 +27,7 @@ void ProgressEngine::on_frame(JobRank from, ByteView head, net::Body body) {
   std::optional<protocol::Envelope> envelope = protocol::decode_envelope(head);
   if (!envelope) return;
   const Time now = monotonic_now();
-  around_.watchdog.await_reading(now);
+  deps_.watchdog.await_reading(now);
   protocol::Message& message = envelope->message;
   message.payload = std::static_pointer_cast<const SharedBlock>(body.owner);
   pacer_.handle_arrival(now, from, envelope->stamp, body.bytes.size());
@@ -54,8 +54,8 @@ void ProgressEngine::on_damaged(JobRank from) {
 }
 
 void ProgressEngine::on_stalled(JobRank peer) {
-  if (stall_ages_.note_report(monotonic_now(), peer) >= around_.settings.path_setup)
-    around_.watchdog.report_stalled(peer);
+  if (stall_ages_.note_report(monotonic_now(), peer) >= deps_.settings.path_setup)
+    deps_.watchdog.report_stalled(peer);
 }
 
 }  // namespace lc::runtime
