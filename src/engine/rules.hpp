@@ -62,6 +62,8 @@ inline bool sends_after_commit(const protocol::Ledger& ledger) {
 inline bool hands_back_to_copy(uint64_t bytes, const protocol::Ledger& ledger, Seq seq) {
   return bytes >= 256 * kKiB && (seq > ledger.committed() || sends_after_commit(ledger));
 }
+// And one that is about to stage this much, since the first pieces are folded long before it ends.
+constexpr bool hands_back_to_stage(uint64_t bytes) { return bytes > kMiB; }
 // Nothing wakes the engine when a socket's link has room again, so it looks this often.
 inline constexpr Duration kLinkCheckPeriod = std::chrono::microseconds(100);
 

@@ -5,6 +5,7 @@
 
 #include "base/cache.hpp"
 #include "base/error.hpp"
+#include "engine/rules.hpp"
 #include "engine/staging_order.hpp"
 #include "shm/halo_table.hpp"
 #include "shm/op_state.hpp"
@@ -207,6 +208,8 @@ void InputStager::stage_pieces(uint32_t ticket, const std::byte* source, Element
                                    group_.info.algorithm);
   const CachePath cache_path = staging_route(operation, memory_.local_ranks());
   const bool is_last = ticket + 1 == memory_.local_ranks() && !group_.info.single_node();
+  if (group_.runs_engine() && engine::hands_back_to_stage(operation.bytes()))
+    process_.engine().hand_back();
   engine::StagingOrder steps(group_.layout(), group_.info.rank, ticket, operation,
                              seq >= direct_folds_resume_);
   while (!steps.done()) {

@@ -326,6 +326,8 @@ void SimRanks::post(Member& member) {
   const uint32_t ready = op_state.copies_in ? 0 : op_state.piece_count();
   node_.memory.set_ready(member.posted, member.ticket, ready, ready);
   if (!op_state.copies_in) return;
+  if (is_driver(member) && engine::hands_back_to_stage(op_state.operation().bytes()))
+    node_.engine->hand_back();
   member.staging = {world_.layout, member.rank, member.ticket, op_state.operation(),
                     member.posted >= member.direct_folds_resume};
 }
