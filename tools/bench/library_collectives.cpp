@@ -26,10 +26,6 @@ class LibraryExchange final : public StepExchange {
       private_input_.resize(plan.vector_count);
       private_result_.resize(plan.vector_count);
     }
-    if (!std::getenv("XSLICES")) return;
-    node_ = comm.split(comm.node(comm.rank()), 0);
-    across_ = comm.split(node_->rank(), 0);
-    slice_ = across_->allocate<double>(plan.vector_count / node_->size());
   }
 
   std::span<double> input() override {
@@ -72,13 +68,6 @@ class LibraryExchange final : public StepExchange {
     if (shared_)
       return shared_result_ =
                  await(shared_vector_.emplace(comm_.iallreduce_shared(library_input_)));
-    if (node_) {
-      // Every rank sums one slice with its like on the other nodes, over connections of its own.
-      node_->reduce_scatter(private_input_, slice_);
-      const auto total = across_->allreduce_shared(slice_);
-      node_->allgather(std::span<const double>(total), private_result_);
-      return private_result_;
-    }
     await(vector_ = comm_.iallreduce(private_input_, private_result_));
     return private_result_;
   }
@@ -88,9 +77,6 @@ class LibraryExchange final : public StepExchange {
   const bool shared_;
   std::vector<lc_halo_send> sends_;
   std::vector<lc_halo_receive> receives_;
-  std::optional<Communicator> node_;
-  std::optional<Communicator> across_;
-  latecomer::Buffer<double> slice_;
   latecomer::Buffer<double> library_input_;
   latecomer::SharedResult<double> shared_result_;
   std::vector<double> private_input_;
@@ -144,7 +130,7 @@ class LibraryCollectives final : public Collectives {
  private:
   Communicator world_;
   std::optional<Communicator> baseline_;
-  bool exact_ = !std::getenv("XSLICES");
+  bool exact_ = true;
   std::optional<Victim> victim_;
 };
 
