@@ -1,0 +1,40 @@
+# Three failures of ordinary collectives
+
+`scripts/three_failures.py` makes these tables: 8,192 ranks on the Karsvik machine, ten steps, modelled, in microseconds. Each baseline has
+the best of three piece sizes. The library chooses for itself, and is still trying plans so early in a run.
+
+**A fixed schedule waits for a late rank.** In a step that all ranks start together, a rank 400 us late adds 400 us to blocking allreduces
+on a binomial tree. Step after step, with a halo exchange and a different rank each time:
+
+| | calm step | one rank late | added |
+|---|---|---|---|
+| binomial tree, blocking calls | 3,883 | 4,186 | 303 |
+| binomial tree, overlapped | 3,799 | 3,812 | 13 |
+| fixed grid, overlapped | 1,119 | 1,431 | 313 |
+| Latecomer, blocking calls | 1,265 | 1,636 | 370 |
+| Latecomer, overlapped | 1,194 | 1,414 | 220 |
+
+The blocking tree loses less than 400 here, because the others exchange their halos meanwhile, and because a rank that left the last step
+early has time in hand. The overlapped tree hides the late rank only behind its root's link, which is busy for 3 ms in any case. With
+blocking calls the 8-byte allreduce is a barrier, and the library cannot help either. With nobody late, it is slower than the fixed grid.
+
+**A tree that follows arrivals, with plain additions, gives different bits for the same inputs.** Four runs differ only in when ranks arrive:
+
+| | different results | runs that were exact |
+|---|---|---|
+| Latecomer's schedule with plain additions (`--plain-sums`) | 4 | 0 |
+| Latecomer | 1 | 4 |
+
+**A static window over-injects or over-throttles.** The `karsvik` workload with 32 KiB pieces, beside a second communicator
+that does 8-byte allreduces (`--victim-us 100`):
+
+| `--pacing` | step | the victim's p99 |
+|---|---|---|
+| `off` | 1,577 | 156 |
+| `2M` | 1,644 | 117 |
+| `256K` | 1,636 | 68 |
+| `32K` | 2,638 | 40 |
+| `auto` | 1,539 | 92 |
+
+A window that is larger than a switch port's buffer lets a burst stall other nodes, and a small one leaves the link idle. Any static window
+also pays for a grant for every payload.
