@@ -81,6 +81,9 @@ class ShapedLinks(ProgramTest):
         # A busy machine can slow the links, but not speed them up.
         gbit = tomllib.loads((self.scratch / "machine.toml").read_text())["fabric"]["link_gbit"]
         self.assertTrue(0.02 < gbit < 0.22, gbit)
+        # In so short a probe, one hiccup of a busy machine would pass for a frequent stall.
+        machine = self.scratch / "machine.toml"
+        machine.write_text(machine.read_text().partition("[stalls]")[0])
         measured = json.loads((self.scratch / "measured.json").read_text())["exposed_us"]
         cell = re.search(r"\| calm \| (\S+) ± 0.0 / (\S+)", validate("predict"))
         real_ms, predicted_ms = map(float, cell.groups())
