@@ -2,7 +2,7 @@
 
 On 32 two-core virtual machines the simulator had the fixed grid with a late rank 152% too slow, and so ranked it behind the library
 ([validation](validation.md)). The next machines had one core each, a tunnel daemon on that core, and there were to be 1,000 of them.
-The results are in [docs/validation.md](../docs/validation.md). All real figures here are from those machines, whose speeds vary between runs.
+The results of that time are in [earlier-validation.md](earlier-validation.md). All real figures here are from those machines, whose speeds vary between runs.
 
 ## What a survey showed
 

@@ -1,6 +1,6 @@
 # Checking the simulator
 
-The results are in [docs/validation.md](../docs/validation.md). Real timings are from a quiet 32-core virtual machine (AMD EPYC, AVX-512)
+The results of that time are in [earlier-validation.md](earlier-validation.md). Real timings are from a quiet 32-core virtual machine (AMD EPYC, AVX-512)
 unless said otherwise. No change was made to the simulator to fit them.
 
 ## What calibration may see
@@ -16,7 +16,7 @@ a trip is then the cores' time, and the latency comes out at its floor of 0.1 us
 ## The first prediction was 56% off
 
 8 nodes of 2 ranks at 2 Gb/s, before pacing ("validation: the fabric against ns-3", e3d0f91); the runs are in
-`benchmarks/validation/results/8x2-2gbit-small-bucket`. Exposed ms, the median run ± half the range / predicted:
+`benchmarks/validation/results/earlier/8x2-2gbit-small-bucket`. Exposed ms, the median run ± half the range / predicted:
 
 | | latecomer | grid | halving | doubling | binomial |
 |---|---|---|---|---|---|
@@ -76,3 +76,12 @@ incast's mean delivery 4.6% early, as messages end in eight rounds instead of 32
 
 Two traps in Debian's ns-3 3.37: its umbrella headers are not C++20, and with hidden visibility a program gets its own copy of the unit of
 time, which crashed the second run.
+
+## Measured again, with the shared engine
+
+At 0120ad7, on 16 cores of a 32-core virtual machine whose other cores were busy, with 8 steps after 4 of warm-up. The median errors of the exposed time were 5.1% at 1 Gb/s,
+5.3% at 2 and 3.7% at 4, and all 88 clear pairs were ranked rightly. Before, it had been 14.3% at 4 Gb/s.
+
+I changed nothing for these links, so the gain is not mine to explain. The engine is now the one that really runs. But the setups are also smaller than before (4 nodes of 3 ranks at 4 Gb/s, where it was 5 of 4),
+and have four workloads of the seven. A single earlier round of all seven gave 2.9% on 5 nodes of 2 ranks at 4 Gb/s. On 7 nodes at 2 Gb/s it gave 7.1%, with its last two workloads up to 44% off, while builds were running.
+The ring still finds 3.5 Gb/s where the shaper has 4. A calm binomial tree is predicted 12 to 17% too fast at two of the rates, which I have not traced.
