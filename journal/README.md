@@ -91,6 +91,9 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [Can it use many cores?](parallel-simulator.md) | Yes, with the same output on any number of threads. |
 | [Does it predict real runs?](validation.md) | The first prediction was 56% off. It is calibrated without collectives, and checked against ns-3. |
 | [And machines whose cores carry packets?](tunnelled-machines.md) | It models their network stack and their freezes. Its prediction for 256 machines missed. |
+| [What did that prediction lack?](stalls-and-shared-cores.md) | Cores that are really shared, stalls, links that vary, and connections that take turns. `calibrate` now measures them. |
+| [What did the validation page say before?](earlier-validation.md) | The full tables of the earlier predictions, on shaped links and on up to 264 machines. |
+| [How do ordinary collectives fail?](three-failures.md) | Modelled: they wait for a late rank, give different bits, or flood their neighbours. |
 | [How does a program become a workload?](traces.md) | Each rank times its own compute, so no clocks are compared. |
 | [How to say who is late?](status.md) | The figures ride on the agreement, and are read from outside the job. |
 | [How should the code be laid out and named?](layout-and-names.md) | The library apart from its tools, and the field's own words. The page lists the old names. |

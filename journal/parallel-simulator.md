@@ -63,3 +63,20 @@ were free. But times on a busy machine varied twofold. Cachegrind, on 1,024 rank
 
 Prefetching the next node's objects lost again (12.4, 17.0 and 17.4 s against 15.7, 16.9 and 18.1 on one thread, and 2.0 against 2.0 on
 sixteen), and so did prefetching a card's next message. Both were trials of a few lines.
+
+## Fewer misses for each message
+
+The aim was six times 2c9c718's speed. I timed each round. There are only 4,100 in four steps, of about 500 us each, so meeting at their ends costs nothing. Of 2.4 s, the fabric's thread was busy for 1.5 and the
+mean node thread for 1.55, at different times. So both had to shrink, and the partitions had to be finer. What was kept:
+
+- The pacer's tables of peers are flat arrays, where each lookup had been three misses. They were 8% of the profile.
+- A train points at its message, and the next message on a card is fetched a train ahead.
+- Each node's state is fetched over the two turns before its own. Unlike the earlier trials, this follows the pointers. It gave about 7%.
+- Messages, envelopes and payloads are recycled by the thread that drops them, instead of going back to the malloc arena of the thread that made them.
+- Eight partitions for each thread in place of four, and the chain of causes in chunks, so that it is never copied.
+
+What gained nothing that showed above the noise, in trials of a few lines that were not committed: touching the heaps beforehand (worse, as a virtual machine must fetch each page from its host), another malloc,
+fetching every card's next train at the start of a round, and fetching a message's envelope and payload before its node's turn.
+
+Real seconds for the same four steps, on 16 cores of a machine whose other cores were busy: 22.7, 17.6 and 18.2 for 2c9c718, and 2.3, 2.4 and 2.7 with 16 threads now. That is 7.6 times, but a busy cache slows one thread more than sixteen.
+The output for `karsvik.toml` did not change.
