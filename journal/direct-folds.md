@@ -31,10 +31,14 @@ Modelled `karsvik`, private buffers, agreed, mean step in us. With 1,024 ranks t
 | overlapped, before | 1,661 | | 1,673 | |
 | **overlapped** | 1,641 | 1,631 | 1,656 | 1,600 |
 | blocking, before | 2,065 | 2,055 | 2,089 | |
-| **blocking** | 2,044 | 2,038 | 2,107 | 1,850 |
+| blocking, at first | 2,044 | 2,038 | 2,107 | |
+| **blocking,** with the engine handed back | 2,047 | | 2,063 | 1,850 |
 
 It saves 180 us of a node's copies and not 300, because ranks come a little apart, and those ahead copy their last kept pieces after all. Variants, overlapped, from 1,631: giving up only in the first quarter of the vector, 1,642; the
-driver keeping pieces too, 1,650. From 1,641: ranks that also run sums between pieces, 1,635, but that costs 12 us with blocking calls; handing the engine to its thread before staging, no change.
+driver keeping pieces too, 1,650. From 1,641: ranks that also run sums between pieces, 1,635, but that costs 12 us with blocking calls.
+
+**A small model misled us.** With blocking calls the first rank has just driven the engine, whose thread then stays out for 200 us while that rank stages. Handing the engine back first changed nothing at 1,024 ranks, so we left it. At 8,192,
+direct folds then made the step 18 us *worse*, and handing back gained 44. We infer that a deeper grid needs the early start. Real, over loopback, it gains about 4% at 4 MiB, which is within the noise.
 
 **The bottleneck is the cores' work.** With every copy saved that this design can save, and perfect balance, a node needs 870 us. Overlapped, that is a step of 1,570 with no latency and no bursts. With blocking calls the halo first lines all
 ranks up with the late one, at 1,100 us, so nothing can end before 1,970. The goal of 1,850 needs library buffers.

@@ -60,7 +60,7 @@ Bold is what a node now chooses: as many connections in all as it has cores at t
 ## When it is off
 
 A node decides for each wait, from what it has measured (`engine/rules.hpp`). There is no lending in a tunnel, with fewer cores than ranks, or below 256 KiB (512 on two nodes, where 256 KiB took 420 us against 370).
-On a slow link there is one connection to each peer.
+On a slow link there is one connection to each peer, and below 2.4 Gb/s no lending either.
 
 A yield gives a whole time slice to any other program on that core. So a rank whose yield has taken 1.5 ms lends nothing for 100 ms. With a busy loop on every core, 8 ranks, 4 MiB, two runs each: 17.8 and 17.4 ms became 14.0
 and 14.4 on two nodes, and 21.8 and 21.7 became 20.4 and 21.8 on four. With two cores for each rank the threads take the free ones, and 4 MiB gained 15% on 4 and 8 nodes, and nothing clear on 2.
@@ -81,4 +81,24 @@ We could try only Linux 7.3. Older schedulers may give the thread no more than h
 
 ## Where it stands
 
-See [the sweep](../docs/performance.md).
+The median of three alternated runs after 25 to 30 calls of warm-up, on a machine whose other 16 cores were busy ([every run](../benchmarks/results/long-vectors-loopback.txt)). Each cell is before (ea5763c), now, and MPI. Bold meets its goal.
+Only Open MPI is here, since MPICH was slower at every size in our first look. [The published sweep](../docs/performance.md) has both, from a quiet machine.
+
+| nodes | 256 KiB | 1 MiB | 4 MiB | 4 MiB, a rank 5 ms late |
+|--:|---|---|---|---|
+| goal | no slower | no slower | 1.3 times faster; one node 1.8 | 1.8; one node 2.5 |
+| 1 | 118, **112**, 374 | 397, **397**, 1,348 | 2,114, **2,088**, 6,782 | 1,899, 2,057, 5,030 |
+| 2 | 486, 488, 376 | 1,765, **1,321**, 1,621 | 6,694, **3,908**, 6,642 | 3,981, **2,674**, 6,902 |
+| 4 | 802, 751, 405 | 2,621, 1,683, 1,561 | 9,473, 5,597, 7,183 | 5,321, **3,214**, 6,560 |
+| 8 | 1,211, 997, 366 | 3,514, 2,536, 1,428 | 10,608, 8,933, 6,771 | 7,503, 5,664, 7,075 |
+
+- **Eight nodes of two ranks miss every goal, and four nodes just miss at 1 and 4 MiB.** On eight the cores are busy four fifths of the time, and no change of schedule moved the figure. Of a core's 12.8 ms for a step, the benchmark's own work took 2.0,
+  the kernel's two copies 1.7, exact sums 1.5, the copy out 1.1, staging 1.0 and checksums 0.3. MPI sends as many bytes, but adds in place and receives into the user's buffer. We must land a result in shared
+  memory, verify it and copy it out. The other design tried is option 2 above, which was slower still.
+- **256 KiB misses on any number of nodes.** It is bound by hops and system calls, and then has the commit to make: see [expensive sends](expensive-sends.md).
+- **One node with a late rank** leads by 2.4, where it should by 2.5. Nothing here was aimed at it. Its floor is [writing 64 MiB of results](within-a-node.md#private-buffers-read-directly-dropped).
+- **The first 20 calls or so** still use pieces of 32 KiB, often packed, until every node has timed its sends.
+- LAMMPS with 1 MB of mostly zeros, on 4 nodes: 7% faster in the median of four pairs of runs, which ranged too widely to tell. The zeros shorten only the way up.
+
+Elsewhere, the median step before and now. On links shaped to 2 Gb/s it is a tie or slightly worse: 36.4 to 37.9 ms against 36.7 to 37.8 on 8 nodes, with one run of 40.9, and 21.4 to 22.0 against 21.8 to 22.0 on 2. At 10 Gb/s, 4 nodes of four
+went from 16.0 and 15.7 to 14.7 and 13.7. With 32 ranks on a core, where none of this is on but the checksums, 18 pairs of runs differed by up to 15% either way, and by +4% in the median. We could not tell that from noise.

@@ -15,6 +15,8 @@ core for a thread of ours.
 3. **One engine thread for each node** (`d105ae4`), in the lowest rank's process.
 4. **That rank itself while it waits, and the thread otherwise** (kept).
 
+On a fast TCP link the other ranks now help too: see [several cores at the link](several-cores-at-the-link.md).
+
 ## Figures
 
 Eight ranks as two nodes over loopback, on each of three eight-core virtual machines; three runs each,

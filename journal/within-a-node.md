@@ -240,5 +240,7 @@ nobody is late for the vector, and both take 2,076. A rank that folded an eighth
 at most 37 us, and nobody could do that work for it while it computes. **1,600 and 1,850 us are out of reach while each rank makes two copies.** Library buffers make none.
 At 8,192 ranks the two figures are 1,688 and 2,106 (modelled, 20 steps).
 
+A rank does now fold its share from its own buffer: see [direct folds](direct-folds.md).
+
 Whoever tries again should know what else the trial needed: a number read along with every piece, because a dead rank's pid can be given to another process; no
 complaint about a buffer that vanishes once the ledger is frozen; and that only a rank's own thread may touch its buffer in place.
