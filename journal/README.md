@@ -11,7 +11,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | Question | Outcome |
 |---|---|
 | [How to sum exactly, and fast?](exact-sums.md) | Blocks of 256 elements are added as integers on a guessed scale. Out of cache, that costs what a plain sum does. |
-| [Averages, and 16-bit floats?](averages.md) | The same integers, divided before the only rounding. |
+| [Averages, and 16-bit floats?](averages.md) | They use the same exact sum. An average is divided before the only rounding. |
 | [How does a partial sum travel?](wire-format.md) | Each block as integers of one width, or as the operands if those are shorter. |
 | [What about data of a wide range?](wide-data.md) | Send the top 88 bits with a bound. If the rounding is then in doubt, sum the piece again in full. |
 | [What about zeros?](zeros.md) | A block of zeros takes four bytes. A list of entries was built and dropped. |
@@ -27,7 +27,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [And if the same rank is always late?](straggler-as-root.md) | With local completion, it is sent the others' sum beforehand and finishes the sum itself. |
 | [How are 8 bytes summed?](small-values.md) | On the agreement's own messages. |
 | [And a few kilobytes?](short-vectors.md) | Up to 1 KiB, or 4 KiB with large packets, rides on the agreement too, which saves a round. |
-| [And where a send is most of a hop?](expensive-sends.md) | The agreement goes in datagrams, short vectors take a butterfly, and the engine's thread stays asleep. |
+| [And over loopback, where sending is the cost?](expensive-sends.md) | The agreement goes in datagrams, short vectors use recursive halving, and the network thread stays asleep. |
 | [Can the agreement be shorter?](commit-trees.md) | A little, with a lopsided tree down and a wider one up. |
 | [May a rank go on before the agreement?](local-completion.md) | If it asks to. Each rank judges its own readiness, which is never called success. |
 | [What does that cost the compute?](background-work.md) | The network thread must win a core. The benchmark gained a kind of compute that cannot hide this. |
