@@ -212,10 +212,16 @@ TEST_F(Exhaustion, TheStreamerCannotStart) {
   lc_comm* world = join();
   const int rank = lc_comm_rank(world);
   if (lc_comm_size(world) > 1) {
+    // Rank 0 needs the streamer only if it comes first, so the others wait until it has failed.
+    lc_comm* side = nullptr;
+    EXPECT_EQ(lc_comm_dup(world, &side), LC_OK);
+    alarm(60);
     if (rank == 0) thread_starts_left = 0;
-    if (rank != 0) std::this_thread::sleep_for(200ms);
+    if (rank != 0) lc_comm_free(side);
     EXPECT_FALSE(make_calls(world, kStreamed));
     EXPECT_THAT(lc_last_error(), HasSubstr("cannot start the thread lc-stream"));
+    if (rank == 0) lc_comm_free(side);
+    alarm(0);
   }
   lc_comm_free(world);
 }
