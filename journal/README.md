@@ -48,6 +48,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [And libfabric?](libfabric.md) | Receivers pull, so no memory is open to remote writes. It has not run on RDMA hardware. |
 | [How fast to send?](pacing.md) | Always keep the backlog short. Use grants only among other people's traffic. The goal for a bystander's latency is missed. |
 | [What if the network is made of processor time?](slow-networks.md) | Send fewer and larger messages. Following arrivals gains little there. |
+| [What limits the step on real machines?](what-limits-the-real-step.md) | The tunnel, and one slow machine. Five changes were weighed, and none was worth making. |
 | [How do 8,192 ranks meet?](startup.md) | Through a tree of launchers, with 75 bytes a rank. |
 
 ## Faults
