@@ -138,6 +138,9 @@ protocol::Arrivals CommDriver::arrivals(Seq seq) {
 
 Payload CommDriver::input(Seq seq, uint32_t ticket, uint32_t piece) {
   const shm::OpState& op_state = *reducer_.op_state(seq);
+  // A refetch knows that the piece is there from a fold of it. If another process made that, only
+  // this load shows the order to ThreadSanitizer.
+  op_state.ready_pieces(ticket);
   const bool staged_last = ticket + 1 == memory_.local_ranks() && op_state.is_staged(ticket);
   return with_checksum(arena_->view(op_state.input(ticket, piece), op_state.piece_bytes(piece)),
                        staged_last ? memory_.slot(seq).input_checksums[piece] : kNoChecksum);
