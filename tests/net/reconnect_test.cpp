@@ -246,18 +246,19 @@ class Deferring : public Reconnect {
   Deferring() {
     after_each_poll = [this](Transport& transport) {
       while (DeferredIo* io = transport.claim_io()) {
-        const Duration delay = runs_.size() % 3 * 400us;
+        const Duration delay = claims_++ % 3 * 400us;
         runs_.push_back(std::async(std::launch::async, [io, delay] {
           std::this_thread::sleep_for(delay);
           io->run();
         }));
       }
+      std::erase_if(runs_, [](auto& run) { return run.wait_for(0s) == std::future_status::ready; });
       transport.defer_io(++polls_ % 64 != 0);
     };
   }
   void TearDown() override {
     if (!IsSkipped()) {
-      EXPECT_GT(runs_.size(), 10);
+      EXPECT_GT(claims_, 10);
     }
     runs_.clear();
     Reconnect::TearDown();
@@ -265,6 +266,7 @@ class Deferring : public Reconnect {
 
  private:
   std::vector<std::future<void>> runs_;
+  uint64_t claims_ = 0;
   uint64_t polls_ = 0;
 };
 
