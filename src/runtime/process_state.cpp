@@ -1,18 +1,17 @@
 #include "runtime/process_state.hpp"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 
 #include <array>
 #include <charconv>
 #include <csignal>
-#include <filesystem>
+#include <memory>
 
 namespace lc::runtime {
 
 namespace {
-
-namespace fs = std::filesystem;
 
 using Page = std::array<char, 4096>;
 
@@ -20,7 +19,7 @@ using Page = std::array<char, 4096>;
 constexpr uint64_t kStop = uint64_t{1} << (SIGSTOP - 1);
 constexpr uint64_t kKill = uint64_t{1} << (SIGKILL - 1);
 
-Fd open_file(const fs::path& path) { return Fd(::open(path.c_str(), O_RDONLY | O_CLOEXEC)); }
+Fd open_file(const std::string& path) { return Fd(::open(path.c_str(), O_RDONLY | O_CLOEXEC)); }
 
 std::string_view read_file(const Fd& file, Page& page) {
   const ssize_t count = ::pread(file.get(), page.data(), page.size(), 0);
@@ -61,12 +60,15 @@ Activity read_activity(const Fd& file) {
 
 }  // namespace
 
-ProcessState::ProcessState(pid_t pid, std::string_view thread_name) {
-  const fs::path folder = fmt::format("/proc/{}", pid);
-  process_ = open_file(folder / "status");
-  std::error_code error;
-  for (fs::directory_iterator at(folder / "task", error), end; at != end; at.increment(error)) {
-    Fd thread = open_file(at->path() / "status");
+// Not std::filesystem::directory_iterator, which in GCC 12 ends the process if an allocation fails.
+ProcessState::ProcessState(pid_t pid, std::string_view thread_name)
+    : process_(open_file(fmt::format("/proc/{}/status", pid))) {
+  const std::string folder = fmt::format("/proc/{}/task", pid);
+  const std::unique_ptr<DIR, int (*)(DIR*)> threads(::opendir(folder.c_str()), ::closedir);
+  if (!threads) return;
+  while (const dirent* entry = ::readdir(threads.get())) {
+    if (entry->d_name[0] == '.') continue;
+    Fd thread = open_file(fmt::format("{}/{}/status", folder, entry->d_name));
     Page page;
     if (field(read_file(thread, page), "Name:\t") != thread_name) continue;
     thread_ = std::move(thread);

@@ -58,7 +58,8 @@ if(NOT LATECOMER_SANITIZE)
 
   add_executable(exhaustion_test exhaustion_test.cpp)
   set_target_properties(exhaustion_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
-  target_link_libraries(exhaustion_test PRIVATE latecomer lc_test_support GTest::gmock GTest::gtest_main)
+  target_link_libraries(exhaustion_test PRIVATE latecomer lc_test_support lc_watchdog GTest::gmock
+                                                GTest::gtest_main)
   set(program exhaustion_test)
   job_test(exhaustion_alone 1 1 "Exhaustion.*")
   job_test(exhaustion_one_node 2 1 "Exhaustion.*")

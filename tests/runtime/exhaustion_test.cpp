@@ -10,6 +10,7 @@
 #include <cstring>
 
 #include "runtime/job.hpp"
+#include "runtime/process_state.hpp"
 
 namespace {
 
@@ -192,6 +193,23 @@ TEST_F(Exhaustion, InTheWatchdog) {
   }
   alarm(0);
   EXPECT_GT(failures, 0);
+}
+
+// The watchdog does this only when a rank of its node is slow, which the test above leaves to
+// chance.
+TEST_F(Exhaustion, WhileLookingAtAProcess) {
+  bool is_open = false;
+  for (int64_t after = 0; !is_open; ++after) {
+    starve(kCaller, after);
+    famine = 0ms;
+    try {
+      is_open = runtime::ProcessState(getpid(), "exhaustion_test").is_open();
+    } catch (const std::bad_alloc&) {
+      continue;
+    }
+    starved_thread = nullptr;
+    ASSERT_TRUE(is_open);
+  }
 }
 
 TEST_F(Exhaustion, WhileJoining) {
