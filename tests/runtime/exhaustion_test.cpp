@@ -137,17 +137,24 @@ class Exhaustion : public ::testing::Test {
     const int64_t stride = asked ? std::stoi(asked) : allocations / 12 | 1;
     failures = 0;
     bool is_victim = false;
-    for (int64_t after = 0; after < allocations; after += stride) {
-      lc_comm* world = join();
-      is_victim = lc_comm_rank(world) == victim;
-      if (is_victim) starve(thread, after);
-      alarm(60);
-      make_calls(world, count);
-      lc_comm_free(world);
-      starved_thread = nullptr;
+    // On a busy machine the caller may do the streamer's work, and then nothing has been tested.
+    for (int pass = 0; pass < 50 && !has_failed_anywhere(); ++pass) {
+      for (int64_t after = 0; after < allocations; after += stride) {
+        lc_comm* world = join();
+        is_victim = lc_comm_rank(world) == victim;
+        if (is_victim) starve(thread, after);
+        alarm(60);
+        make_calls(world, count);
+        lc_comm_free(world);
+        starved_thread = nullptr;
+      }
     }
     alarm(0);
     EXPECT_EQ(failures > 0, is_victim);
+  }
+
+  static bool has_failed_anywhere() {
+    return latecomer::Communicator::init().allreduce(failures.load()) > 0;
   }
 
   static std::pair<int, bool> size_and_whether_networked() {
