@@ -36,7 +36,7 @@ constexpr bool lends_cores(bool core_for_each_rank, bool fast_link, uint32_t nod
   return core_for_each_rank && fast_link && nodes > 1 &&
          bytes_in_flight >= (nodes == 2 ? 512 : 256) * kKiB;
 }
-// The driver's among them. More would only queue for the engine's lock.
+// Cores that may work at the link, the driver's included. More would queue for the engine's lock.
 inline constexpr uint32_t kMostCoresAtLink = 8;
 // Enough for each of those cores to find a connection that no other is using.
 constexpr uint32_t connections_to_each_peer(uint32_t local_ranks, uint32_t nodes) {
@@ -58,18 +58,18 @@ inline bool sends_after_commit(const protocol::Ledger& ledger) {
   const Seq committed = ledger.committed();
   return ledger.reusable(committed) < committed;
 }
-// So does a rank that is about to copy this much of its result at once, if the node has more to do.
+// A rank hands the engine back before a long copy of its result, if the node has more to do.
 inline bool hands_back_to_copy(uint64_t bytes, const protocol::Ledger& ledger, Seq seq) {
   return bytes >= 256 * kKiB && (seq > ledger.committed() || sends_after_commit(ledger));
 }
-// And one that is about to stage this much, since the first pieces are folded long before it ends.
+// It also does before staging a long input, whose first pieces are folded long before that ends.
 constexpr bool hands_back_to_stage(uint64_t bytes) { return bytes > kMiB; }
 // Nothing wakes the engine when a socket's link has room again, so it looks this often.
 inline constexpr Duration kLinkCheckPeriod = std::chrono::microseconds(100);
 
-// How long a thread with nothing to do polls before it sleeps. Waking takes tens of microseconds,
-// which is small beside the first figure. The second is about what sleeping and waking cost, so
-// that spinning on a shared core never wastes more than sleeping would.
+// How long a thread with nothing to do polls before it sleeps. On a core of its own it polls for
+// so long that waking, at tens of microseconds, adds little. On a shared core it polls for about as
+// long as sleeping and waking cost, so that spinning never wastes more than sleeping would.
 constexpr Duration spin_time(bool has_own_core) {
   return has_own_core ? Duration(std::chrono::milliseconds(3)) : std::chrono::microseconds(50);
 }

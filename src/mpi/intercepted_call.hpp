@@ -10,14 +10,16 @@ using MaybeStatus = std::optional<int>;
 
 // One collective call on its way through the shim: first the checks, any of which may decline it,
 // then `take`. A check may look only at what MPI requires to be equal on all ranks.
+// interpose_collectives.cpp defines MPI_Allreduce and the rest, and collectives.cpp their checks.
 class InterceptedCall {
  public:
   // `request` is null for a blocking call.
   InterceptedCall(Call call, MPI_Comm comm, MPI_Request* request, TypeAndOp type_and_op = {});
 
-  // If not, the arguments must be left alone: on an intercommunicator some mean nothing.
+  // Whether no check has declined the call yet. Once one has, the arguments must be left alone: on
+  // an intercommunicator some mean nothing.
   bool open() const { return comm_ != nullptr; }
-  // While open.
+  // Valid only while the call is open.
   Communicator& comm() const { return **comm_; }
 
   // Declines the call unless `condition` holds. Returns whether it is still open.

@@ -6,9 +6,9 @@
 
 namespace lc::net {
 
-// Lane::kExpress over datagrams. Heads queued for one peer share a packet, each preceded by its
-// size. It also carries the transport's own pings, which the peer answers when it polls, and the
-// datagrams of Lane::kQuick.
+// Carries Lane::kExpress, whose frames may be lost, as datagrams. Frames queued for one peer share
+// a packet, each preceded by its size. It also carries the transport's own pings, which the peer
+// answers when it polls, and the datagrams of Lane::kQuick, whose frames arrive at least once.
 class ExpressLane {
  public:
   class Prober {

@@ -3,9 +3,9 @@
 // Keeps the engine's thread asleep while a waiting rank drives the engine, and for a short while
 // after, so that a program that goes from call to call never has to wake it.
 //
-// The thread must look now and then whether the rank is still there, and each look takes a core
-// from some rank, for which all nodes then wait. So the longer the lease has been held without a
-// break, the less often it looks.
+// The thread must look now and then whether the rank is still there, but each look interrupts some
+// rank, and so delays the whole job. So the longer the lease has been held without a break, the
+// less often it looks.
 //
 // In a program that makes only blocking calls on short vectors, the thread has nothing useful to do
 // between them: no operation can end before this rank has entered it. Where it need not pass on

@@ -11,8 +11,8 @@ namespace lc::shm {
 // shared memory, and is zero at first.
 class alignas(kCacheLineBytes) CoreLoan {
  public:
-  // For the rank. Both yield the core, the second so that the thread goes to sleep now and not in
-  // the program's time. An engine is known by its process.
+  // For the rank. Each call yields the core: `end` does so that the thread goes to sleep now, and
+  // not while the program computes. An engine is known by its process.
   void lend_for_a_turn(JobRank engine);
   void end();
 

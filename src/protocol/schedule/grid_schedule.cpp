@@ -84,8 +84,8 @@ void GridSchedule::handle_ahead(uint32_t piece, Addend addend) {
   route(piece, std::move(addend));
 }
 
-// Only the last node of a row may, so that a root gets no more direct pieces than it has rows below
-// it.
+// Only the node that arrives last in its row may send straight to the roots, so that a root gets no
+// more direct pieces than it has rows below it.
 bool GridSchedule::may_join_at_root() const {
   const bool few_connections = pieces_owned_ >= kLeastRoundsForShortcuts ||
                                context_.layout().node_count() <= kMostNodesInFullMesh;

@@ -121,7 +121,7 @@ class GridSchedule final : public Schedule {
   PieceSums sums_;
   std::vector<bool> result_awaited_;  // By piece.
   std::vector<bool> goes_direct_;     // By piece: what is left of it goes straight to the root.
-  std::vector<uint32_t> ahead_through_row_;  // Pieces that went ahead, and do not.
+  std::vector<uint32_t> ahead_through_row_;  // Pieces sent ahead whose rest goes to the owner.
   uint32_t results_missing_ = 0;
   bool sends_ahead_ = false;
   bool all_direct_ = false;
