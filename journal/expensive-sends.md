@@ -1,7 +1,7 @@
 # Where a send is most of a hop
 
 This continues [short vectors](short-vectors.md), for nodes whose sends are *expensive*: the kernel delivers a message within the sender's call, so a send takes 5 to 9 us
-and the way between two processes hardly more. In practice these are nodes on one machine. Nothing here changes a job on a tunnel or on the modelled fabric, except who makes a short sum.
+and the way between two processes hardly more. In practice these are nodes on one machine. Other jobs get only four of the changes: the stamps, the seal, the later `MPI_Iprobe`, and who makes a short sum.
 
 ## The problem
 
