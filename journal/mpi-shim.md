@@ -62,6 +62,19 @@ shim. OSU's default type is `MPI_CHAR`, which the shim passes on and which fails
 GROMACS (a 4 nm box of water, PME on two of six ranks, 200 steps, `-reprod`) wrote the same final
 coordinates plain, on one node and on three. Both shims also ran a small program under `srun`.
 
+**Again at d509a5e,** with allgatherv and the new paths for short and long vectors. Every case that passed plain ran four more times: with the default choice and with
+`LATECOMER_MPI_CALLS=all`, each on one node and on three emulated ones. **All 1,444 runs passed.**
+
+| suite | MPI | cases | pass plain | pass with the shim, all four ways |
+|---|---|--:|--:|--:|
+| MPICH 4.0.2 `test/mpi/coll` | MPICH | 192 | 192 | 192 |
+| the same, as far as it builds | Open MPI | 173 | 161 | 161 |
+| mpi4py 3.1.4, the eight files `test_cco_*` | Open MPI | 8 | 8 | 8 |
+
+We left out the three cases that need over a gigabyte, and ran the generated `bcast` cases for two types and three counts. Eight of the plain failures are Open MPI's crashes in `nonblocking2` and
+`nonblocking3`. The machine was overloaded, so MPICH was made to yield its core when idle, with the shim and without. In an earlier trial one file of mpi4py outran a limit of 90 s
+on that machine; it took under 17 s on free cores, and the limit became 400 s.
+
 ## Speed
 `benchmarks/compare.py shim --repeats 5` on a 32-core virtual machine (AMD EPYC) that ran nothing else, commit a285220: the MD step in plain
 MPI on 16 ranks, against tuned MPIs. Exposed us, the median run and the range.

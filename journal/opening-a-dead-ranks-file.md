@@ -31,3 +31,20 @@ at the first try. We had first suspected the order in which a rank frees a faile
 ## Evidence
 The three tests in `tests/runtime/lost_owner_test.cpp` order the events themselves, and each failed before. With the sleep still in place, seed 86 then passed 6 times of 6, as did
 80 jobs of `during_split` and `during_create`.
+
+## Looking for more
+We then played CI's lists of fault scenarios about 3,700 times on main as it changed, up to d509a5e, with CI's seeds and with fresh ones. They shared 16 cores with other work, at load averages of 45 to 230. No job had a wrong value, order or
+verdict. Five failed:
+
+| Scenario and seed | Load average | What | Our reading |
+|---|--:|---|---|
+| `single_link` 300227 | 117 | An 80 MiB sum went round the cut and succeeded, 1.4 s past the deadline | Starved: such sums took 1 to 2 s without a fault |
+| `resumed_after_the_rest_left` 300247 | 132 | Freeing the failed communicator took 3.2 s | Starved, with 80 MiB vectors: [a known limit](failure-detector.md#starved-cores) |
+| `rank_zero` 74 | 230 | The same, 4.5 s | The same |
+| `all_witnesses` 600240 | 63 | One rank's error came after 2.11 s, and the other running ranks' after 1.58 s | See below |
+| `local_loss_when_just_ready` 8 | 95 | Two paused ranks never finished | They got SIGHUP as the shell that had started the test ended. A stopped `sleep` dies in the same way |
+
+**The late error is open.** The machine stalled for at least 0.19 s in that job. A gap of over 0.2 s in a watchdog thread counts as a pause, and starts its 0.9 s of waiting for a verdict afresh, which fits the time. The
+guarantees excuse only gaps of over 0.4 s. Not restarting the wait after a shorter gap would close that; we have neither tried it nor confirmed the cause.
+
+One ordinary test failed as well, because it relied on a sleep of 0.2 s to order two ranks (`Exhaustion.TheStreamerCannotStart`). They now wait for each other.

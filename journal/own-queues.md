@@ -62,3 +62,7 @@ The slowest error came after 1.88 s.
 **What is poor.** The queue can come back, as in the first table's last row: a connection that was idle has no limit yet, and sends its whole window. And the kernel sends 64 KiB at a time whatever the limit, so six senders at
 5 Mbit/s can make 0.6 s of queue, which is our reading of seed 6047. A node that hears of a loss over 0.35 s late misses the roll call. Keeping the roll open for it would make its own error late, and the 2 s come first.
 The link is only 40 to 95% busy meanwhile. Over libfabric there is no limit at all.
+
+**A second look left it as it is.** `narrowed_link_and_a_loss` failed 1 of 60 jobs from seed 6039 (6073, and not 6047), on an overloaded machine. The roll could stay open 0.2 s longer for an absent node that a present
+neighbour does not accuse, which needs no new message. By our arithmetic that clears a node behind 0.35 to 0.55 s of queue, but makes the error of one behind 0.7 to 0.9 s late, and takes 0.2 s from the verdict
+after any second fault. It was not built.
