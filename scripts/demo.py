@@ -122,7 +122,7 @@ class Demo:
             f"own memory. In each step another rank is {LATE_US // 1000} ms late. This is the time that a "
             "step spends communicating, beyond its compute and that lateness.")
         if self.crowded:
-            say("This machine has fewer idle cores than that, so the times say little about either library.")
+            say("This machine has fewer idle cores than ranks, so the times say little about either library.")
         contenders = self.contenders()
         self.write_workload()
         print_times(contenders, self.time_in_turn(contenders))
