@@ -244,3 +244,15 @@ A rank does now fold its share from its own buffer: see [direct folds](direct-fo
 
 Whoever tries again should know what else the trial needed: a number read along with every piece, because a dead rank's pid can be given to another process; no
 complaint about a buffer that vanishes once the ledger is frozen; and that only a rank's own thread may touch its buffer in place.
+
+## Cores shared with other programs
+
+A newcomer ran LAMMPS on 4 ranks at a load of over 200, and the shim took 1.55 s where plain Open MPI took 0.18. We suspected the yield, which gives another program a whole time slice, and tried not yielding for 100 ms after
+one had taken a millisecond. Real loop times in s, alternated, with a busy loop on each rank's core and the rest of the machine busy too:
+
+| | plain | the shim | the trial |
+|---|---|---|---|
+| the trial sleeps after 50 us | 0.65, 0.77, 0.50, 0.56 | 0.84, 0.70, 0.99, 0.46 | 0.18, 0.20, 0.70, 0.46 |
+| it spins for 3 ms | 0.32, 5.33, 0.41, 1.15 | 0.27, 0.37, 0.27, 1.82 | 0.28, 0.43, 0.50, 1.12 |
+
+That neither reproduces the loss nor shows a sure gain, so nothing changed. Sleeping early looks worth a proper trial on a quiet machine.
