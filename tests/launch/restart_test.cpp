@@ -46,12 +46,22 @@ TEST(Restarts, LaunchersMeetAgainAndAgainInATreeOfTwoLevels) {
   EXPECT_EQ(views.keys.size(), 3);
 }
 
-TEST(Restarts, AMachineThatDoesNotComeIsNamed) {
+TEST(Restarts, MachinesThatDoNotComeAreNamedByTheFirst) {
   Job job;
-  for (const int node : {0, 2}) {
-    job.launcher(node, 3, "-n 1 --max-restarts 1 -- true", "LATECOMER_STARTUP_TIMEOUT=1");
-  }
-  job.expect_all_to_fail_with("node 1 did not come|cannot reach node 0");
+  job.launcher(0, 3, "-n 1 --max-restarts 1 -- true", "LATECOMER_STARTUP_TIMEOUT=2");
+  job.expect_all_to_fail_with("nodes 1-2 did not come");
+}
+
+TEST(Restarts, AMachineThatDoesNotComeIsNamedToTheOthers) {
+  Job job;
+  job.launcher(0, 3, "-n 1 --max-restarts 1 -- true", kPatient);
+  // On a busy machine, node 2 may give up before node 0 listens.
+  EXPECT_TRUE(eventually([&] {
+    Command& hasty =
+        job.launcher(2, 3, "-n 1 --max-restarts 1 -- true", "LATECOMER_STARTUP_TIMEOUT=1");
+    EXPECT_GT(hasty.wait(), 0);
+    return hasty.err().find("node 1 did not come") != std::string::npos;
+  }));
 }
 
 TEST(Restarts, AMachineThatLacksTheOptionIsToldSo) {
