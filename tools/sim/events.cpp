@@ -8,7 +8,8 @@ namespace lc::sim {
 namespace {
 
 // So many that a thread which has drawn the busiest nodes can be relieved of the rest of its share.
-constexpr uint32_t kPartitionsPerThread = 8;
+// With more, the fabric, which exchanges mail with each, becomes the limit.
+constexpr uint32_t kPartitionsPerThread = 4;
 // A Cause has eight bits for it.
 constexpr uint32_t kMostPartitions = 255;
 // Fewer are over before other threads could join in.
