@@ -39,3 +39,8 @@ We looked for a fix of the system first.
   So the check was wrong. A rank that keeps its quorum through a lone link, and loses it to a second cut, now counts from the second. All other ranks still count from the first. The two seeds passed 7 of 7 replays.
 - **`fault_sim` 12056526.** A link was cut while the whole job was paused, and no call failed. One waited for ranks that were still computing. Lateness is no fault, so no deadline applies. A cut now counts as lasting if some rank ran for 2 s
   of it, as the guarantees said and as pauses did already. Otherwise a successful call must return within 2 s of the last rank's start.
+
+## A slow last free
+
+Fresh seeds found 2 runs in 33,600 in which a *successful* last `lc_comm_free` took 2.33 s after the whole job had been paused (`fault_sim --local --first 91000592`). The other ranks had resumed a moment sooner and exited. This rank
+asked them for 1.85 s whether they had given up, and then announced its commit to them for another 0.48 s. But each of its questions had carried that commit. That time now counts towards the announcement. Half a million seeded runs passed afterwards.

@@ -61,7 +61,7 @@ bool Supervisor::leave(CommId comm, Time real_now) {
     for (const Rank partner : member.partners()) {
       if (watched.recovery) {
         archive_.announce(comm, recipients_on_node_of(member, partner), now,
-                          watched.recovery->give_up_at());
+                          watched.recovery->announce_commit_until());
       } else {
         archive_.announce_at_exit(comm, recipients_on_node_of(member, partner));
       }

@@ -42,6 +42,7 @@ Recovery::Recovery(const Membership& member, const Timing& timing, DatagramSink&
       coordinator_(member, timing),
       versions_read_(member.local_ranks().size()),
       started_at_(now),
+      commit_gossiped_since_(now),
       lease_seen_at_(now),
       local_call_at_(now),
       excuses_due_at_(now + timing.probe),
@@ -98,6 +99,7 @@ void Recovery::handle_withdrawal(Rank from) {
 
 void Recovery::handle_own_pause(Time now) {
   started_at_ = now;
+  commit_gossiped_since_ = now;
   was_paused_ = true;
   urgent_at_.reset();
   coordinator_.restart_timers();
@@ -114,6 +116,8 @@ Time Recovery::take_steps(Time now) {
   if (member_.ledger->committed() > known_.committed) {
     learn(known_.merge(read_commits(*member_.ledger)));
   }
+  if (std::exchange(gossiped_commit_, known_.committed) != known_.committed)
+    commit_gossiped_since_ = now;
   if (now - started_at_ >= timing_.silence) learn(!std::exchange(known_.urgent, true));
   for (const NodeId node : std::exchange(echoes_, {})) {
     coordinator_.note_round_trip(node, now - started_at_);
@@ -286,6 +290,11 @@ Time Recovery::give_up_at() const {
   const Duration waited = std::min(board_.link().waited.load(), timing_.silence_behind_queue);
   const Duration spent = std::max(waited - timing_.silence - timing_.overdue, Duration(0));
   return urgent_at_.value_or(started_at_ + timing_.silence) + timing_.give_up - spent;
+}
+
+Time Recovery::announce_commit_until() const {
+  if (gossiped_commit_ < member_.ledger->committed()) return give_up_at();
+  return std::min(give_up_at(), commit_gossiped_since_ + timing_.longest_linger);
 }
 
 }  // namespace lc::protocol::recovery

@@ -42,6 +42,9 @@ class Recovery {
   const RecoveryState& known() const { return known_; }
   // When this rank stops waiting for the verdict, as the others do at about the same time.
   Time give_up_at() const;
+  // Until when a rank that leaves after its last commit should go on announcing that commit. The
+  // time for which recovery has already been gossiping it counts.
+  Time announce_commit_until() const;
   bool gave_up() const { return gave_up_; }
   // A rank that was paused is promised the error of those who gave up meanwhile.
   Outcome outcome() const { return known_.outcome(was_paused_ || gave_up_); }
@@ -78,6 +81,8 @@ class Recovery {
   std::set<NodeId> informed_;   // Nodes that know how it ended.
 
   Time started_at_;
+  Seq gossiped_commit_ = 0;
+  Time commit_gossiped_since_;
   std::optional<Time> urgent_at_;
   uint64_t lease_seen_ = 0;
   Time lease_seen_at_;

@@ -36,11 +36,12 @@ add_test(NAME recovery.queued_pair COMMAND fault_sim --queued 80 --pair --seeds 
 add_test(NAME recovery.queued_unevenly COMMAND fault_sim --queued 180 --uneven --seeds 200 --threads 4)
 add_test(NAME recovery.cut_while_all_lanes_are_paused COMMAND fault_sim --first 5250796)
 add_test(NAME recovery.cut_that_nobody_ran_to_see COMMAND fault_sim --first 12056526)
+add_test(NAME recovery.last_free_after_a_pause COMMAND fault_sim --local --first 91000592)
 add_test(NAME recovery.large_jobs COMMAND fault_sim --nodes ${nodes} --seeds 8 --threads 4)
 set_tests_properties(recovery.seeds recovery.stalls recovery.starved recovery.large_jobs
                      recovery.cut_that_nobody_ran_to_see recovery.scarce_memory
                      recovery.cut_while_all_lanes_are_paused recovery.path_setup recovery.queued
                      recovery.queued_cut recovery.queued_pair recovery.queued_unevenly recovery.local
-                     recovery.straggler
+                     recovery.straggler recovery.last_free_after_a_pause
                      recovery.long_results recovery.pairwise recovery.butterfly
                      PROPERTIES LABELS recovery PROCESSORS 4)
