@@ -7,6 +7,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
+# For nftables: the mark of a numbered packet, after UDP's header and the seal (net/express_lane.cpp).
+AGREEMENT_DATAGRAM = "ip protocol udp @th,288,32 0xfdffffff"
+
 
 def log_fault(job, kind, start, in_effect, lasted=False, **who):
     entry = {"kind": kind, "start": start, "in_effect": in_effect, **who}
@@ -118,6 +121,45 @@ class Filter:
         if math.isfinite(self.seconds):
             time.sleep(self.seconds)
             lab.unfilter(handle)
+
+
+@dataclass
+class Observe:
+    """Notes whether the job is taking the fast paths, which the library chooses by measurement."""
+
+    seconds: float
+    after_s: float = 0.0
+
+    def play(self, job):
+        node, table = handle = job.lab.filter(0, f"{AGREEMENT_DATAGRAM} counter")
+        time.sleep(self.seconds)
+        counted = "packets 0 " not in job.lab.nodes[node].run("nft", "list", "table", "ip", table)
+        job.lab.unfilter(handle)
+        job.paths_seen.update(jobs_agreeing_in_datagrams=int(counted),
+                              jobs_with_io_threads=int(job.io_threads_ns() > 1_000_000))
+
+
+@dataclass
+class Stop:
+    """A pause that the job is to wait out. It is logged, and so excuses an error, only from the
+    start of the `loss`, if there is one. That is dealt `seconds` into it."""
+
+    ranks: list
+    seconds: float
+    loss: object = None
+    after_s: float = 0.0
+
+    def play(self, job):
+        job.signal(self.ranks, signal.SIGSTOP)
+        time.sleep(self.seconds)
+        if not self.loss:
+            return job.signal(self.ranks, signal.SIGCONT)
+        start = time.monotonic()
+        self.loss.play(job)
+        in_effect = json.loads((job.folder / "faults.jsonl").read_text().splitlines()[-1])["in_effect"]
+        time.sleep(max(0, in_effect + 3 - time.monotonic()))
+        job.signal(self.ranks, signal.SIGCONT)
+        log_fault(job, "pause", start, in_effect, lasted=True, ranks=self.ranks)
 
 
 @dataclass

@@ -6,6 +6,7 @@ import secrets
 import signal
 import subprocess
 import time
+from collections import Counter
 from pathlib import Path
 
 from history import NEVER, read_events
@@ -34,6 +35,7 @@ class Job:
         self._children = []
         self._ranks = {}  # The pid, a pidfd that stays safe after it ends, and its file of events.
         self.launchers = []
+        self.paths_seen = Counter()  # See actions.Observe.
         folder.mkdir(parents=True)
         self._output = (folder / "output.txt").open("a")
 
@@ -139,6 +141,16 @@ class Job:
     def running(self):
         """The pids of all launchers and ranks, known by the stop file on their command lines."""
         return [pid for pid, line in command_lines() if str(self.stop_file).encode() in line]
+
+    def io_threads_ns(self):
+        """How long the threads called lc-io have run."""
+        total_ns = 0
+        for pid in self.running():
+            with contextlib.suppress(OSError):
+                total_ns += sum(int((task / "schedstat").read_text().split()[0])
+                                for task in Path(f"/proc/{pid}/task").iterdir()
+                                if (task / "comm").read_text() == "lc-io\n")
+        return total_ns
 
     def named_memory(self):
         """Files in /dev/shm that the job has mapped. They would outlive a kill."""

@@ -5,7 +5,7 @@ from actions import Cut, Filter, Kill, Narrow, Pause
 from choices import Choices
 from network_scenarios import RESET
 
-_DATA = [[], ["--binades", 3], ["--owned"], ["--owned", "--binades", 3], ["--weight-binades", 300],
+DATA = [[], ["--binades", 3], ["--owned"], ["--owned", "--binades", 3], ["--weight-binades", 300],
          ["--hard-sums", 1], ["--hard-sums", 1, "--weight-binades", 120],
          ["--hard-sums", 2, "--binades", 3], ["--hard-sums", 1, "--owned"], ["--hard-sums", 1000]]
 
@@ -21,7 +21,7 @@ class MixedScenarios(Choices):
                        "--completion", completion or choose(["agreed", "local", "local"]),
                        "--order", choose(["overlapped", "overlapped", "blocking"]),
                        "--buffers", choose(["shared", "private", "in-place"]),
-                       "--vector-bytes", choose([300_008, 512 << 10, 1 << 20]), *choose(_DATA))
+                       "--vector-bytes", choose([300_008, 512 << 10, 1 << 20]), *choose(DATA))
         if straggler is None:
             self.plan.arguments += choose([[], ["--late-us", 400], ["--late-us", 20_000],
                                            ["--late-us", 30_000, "--late-rank", *self._one_rank()]])

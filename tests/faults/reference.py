@@ -5,10 +5,12 @@ Sums are exact Python integers, and float() rounds those once, to nearest-even.
 
 import math
 import struct
+from fractions import Fraction
 from functools import cache
 from zlib import crc32
 
 PERIOD = 251
+HALVES_PERIOD_WORDS = 3
 WEIGHT_BINADES = 21
 FACTOR_BINADES = 41
 _MASK = 2**64 - 1
@@ -26,6 +28,18 @@ def _mix(x):
 def _draw(random, binades):
     size = (_LEADING_BIT + random % _LEADING_BIT) << (random >> 32) % binades
     return -size if random & _LEADING_BIT else size
+
+
+def _half_value(bits, fraction_bits):
+    """In units of the least subnormal number."""
+    exponent, fraction = divmod(bits & 0x7FFF, 1 << fraction_bits)
+    size = (1 << fraction_bits | fraction) << exponent - 1 if exponent else fraction
+    return -size if bits >> 15 else size
+
+
+def _nearest_half(value, fraction_bits):
+    shift = max(0, int(abs(value)).bit_length() - fraction_bits - 1)
+    return (value < 0) << 15 | (shift << fraction_bits) + round(abs(value) / 2**shift)
 
 
 def _word(value):
@@ -46,6 +60,8 @@ class Reference:
         self._yes_votes = yes_votes
         self._salt = cache(self._salt)
         self._sums = cache(self._sums)
+        self._averages = cache(self._averages)
+        self._halves = cache(self._halves)
         self._gathered = cache(self._gathered)
         self._total_weight = 1 if load.get("owned") else sum(map(self.weight, range(size)))
         side = next(side for side in range(1, size + 1) if side**3 >= size)
@@ -85,6 +101,15 @@ class Reference:
                 return self._blocks(number, [(root, 0)])
             case "allgather":
                 return self._gathered(number)
+            case "allgatherv":
+                return self._blocks(number, [(giver, 0) for giver in range(self._size)
+                                             if (giver + number) % 3])
+            case "average":
+                return self._averages(number, words)
+            case "sum_float16":
+                return self._halves(number, words, fraction_bits=10, divisor=1)
+            case "average_bfloat16":
+                return self._halves(number, words, fraction_bits=7, divisor=self._size)
             case "vote":
                 return int(number in self._yes_votes)
         return None
@@ -102,6 +127,21 @@ class Reference:
         if element == 0 and self._has_hard_sums:
             return math.nextafter(factor, 2 * factor)
         return float(self._total_weight * factor)
+
+    def _averages(self, number, count):
+        """Not with hard sums, whose exact values are not derived here. Division rounds once."""
+        factors = (_draw(_mix(self._salt(number) + i), self._binades) for i in range(min(count, PERIOD)))
+        averages = [self._total_weight * factor / self._size for factor in factors]
+        return crc32(struct.pack(f"<{len(averages)}d", *averages) + _REGULAR)
+
+    def _halves(self, number, words, fraction_bits, divisor):
+        results = []
+        for word in range(min(words, HALVES_PERIOD_WORDS)):
+            drawn = [_mix(self._salt(number) + 8 * rank + word) for rank in range(self._size)]
+            for place in range(0, 64, 16):
+                total = sum(_half_value(bits >> place & 0xBFFF | 8, fraction_bits) for bits in drawn)
+                results.append(_nearest_half(Fraction(total, divisor), fraction_bits))
+        return crc32(struct.pack(f"<{len(results)}H", *results) + _REGULAR)
 
     def _blocks(self, number, sources):
         salt = self._salt(number)

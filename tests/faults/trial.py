@@ -12,7 +12,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "scripts"))
 
 import netlab  # noqa: E402
-from actions import Kill  # noqa: E402
+from actions import Kill, Observe  # noqa: E402
 from background import StallMeter  # noqa: E402
 from check import check_folder  # noqa: E402
 from job import HANG_S, Job, RejoiningJob, command_lines, wait_until  # noqa: E402
@@ -51,7 +51,7 @@ def run_trial(plan, build, folder):
     report.violations += violations
     if plan.ends_with not in (None, report.counts["finishers"]):
         report.violations.append(("finishes", f"{report.counts['finishers']} ranks did"))
-    report.counts.update(trials=1, faults=faults)
+    report.counts.update(job.paths_seen, trials=1, faults=faults)
     report.conditions = conditions | {"longest_stall_s": round(stalls.longest_s, 3),
                                       "load_average": round(os.getloadavg()[0])}
     if plan.limits.timeout_s != Limits.timeout_s:
@@ -110,7 +110,8 @@ def _play(plan, job):
     violations += [("sanitizer", line) for line in job.output().splitlines()
                    if "Sanitizer:" in line]
     violations += [("nothing_is_left", path) for path in named_memory if os.path.exists(path)]
-    return started * len(plan.actions) + any([trap.result() for trap in traps]), violations
+    dealt = sum(not isinstance(action, Observe) for action in plan.actions)
+    return started * dealt + any([trap.result() for trap in traps]), violations
 
 
 def _await_end(plan, job):

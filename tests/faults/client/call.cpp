@@ -29,6 +29,7 @@ Call::Call(lc_comm* comm, const Payload& payload, Shape shape)
   const uint64_t words = shape.words;
   switch (shape.kind) {
     case Kind::kSum:
+    case Kind::kAverage:
     case Kind::kReduce:
     case Kind::kReduceScatter:
       own_terms_.resize(shape.kind == Kind::kReduceScatter ? words * size_ : words);
@@ -48,6 +49,10 @@ Call::Call(lc_comm* comm, const Payload& payload, Shape shape)
     case Kind::kHalo:
       sent_.resize(kNeighbours * (words + kNeighbours));
       received_.resize(sent_.size());
+      break;
+    case Kind::kAllgatherv:
+      sent_.resize(2 * words);
+      received_.resize(2 * words * size_);
       break;
     default:
       sent_.resize(words);
@@ -88,7 +93,9 @@ void Call::prepare(uint32_t number, bool vote) {
   number_ = number;
   payload_.write_terms(number, rank_, terms_);
   if (kind() == Kind::kVote) sent_[0] = vote;
-  if (kind() == Kind::kAllgather) payload_.write_block(number, rank_, 0, sent_);
+  if (is_of_halves()) payload_.write_halves(number, rank_, sent_);
+  if (kind() == Kind::kAllgather || kind() == Kind::kAllgatherv)
+    payload_.write_block(number, rank_, 0, sent_);
   if (kind() == Kind::kBroadcast) payload_.write_block(number, rank_, 0, received_);
   for (int direction = 0; kind() == Kind::kHalo && direction < kNeighbours; ++direction) {
     payload_.write_block(number, rank_, direction, halo_block(sent_, direction));
@@ -108,13 +115,35 @@ lc_status Call::issue_halo(lc_request** request) {
                 receives.size());
 }
 
+lc_status Call::issue_allreduce(lc_request** request) {
+  const auto allreduce = [&](auto... args) {
+    return either(lc_allreduce, lc_iallreduce, request, comm_, args...);
+  };
+  const uint64_t words = shape_.words;
+  const lc_op op = kind() == Kind::kAverage || kind() == Kind::kAverageBfloat16 ? LC_AVG : LC_SUM;
+  if (!is_of_halves()) return allreduce(terms_.data(), sums_.data(), words, LC_FLOAT64, op);
+  const lc_type type = kind() == Kind::kSumFloat16 ? LC_FLOAT16 : LC_BFLOAT16;
+  return allreduce(sent_.data(), received_.data(), 4 * words, type, op);
+}
+
+lc_status Call::issue_allgatherv(lc_request** request) {
+  std::vector<uint64_t> counts(size_);
+  for (int rank = 0; rank < size_; ++rank) counts[rank] = words_given_by(rank);
+  return either(lc_allgatherv, lc_iallgatherv, request, comm_, sent_.data(), received_.data(),
+                counts.data(), LC_UINT64);
+}
+
 lc_status Call::issue(lc_request** request) {
   const uint64_t words = shape_.words;
   switch (kind()) {
     case Kind::kSum:
     case Kind::kSumInPlace:
-      return either(lc_allreduce, lc_iallreduce, request, comm_, terms_.data(), sums_.data(), words,
-                    LC_FLOAT64, LC_SUM);
+    case Kind::kAverage:
+    case Kind::kSumFloat16:
+    case Kind::kAverageBfloat16:
+      return issue_allreduce(request);
+    case Kind::kAllgatherv:
+      return issue_allgatherv(request);
     case Kind::kSumShared:
       return either(lc_allreduce_shared, lc_iallreduce_shared, request, comm_, terms_.data(),
                     &shared_result_, words, LC_FLOAT64, LC_SUM);
@@ -151,6 +180,11 @@ uint32_t Call::digest(uint32_t so_far) {
       return digest_word(so_far, received_[0]);
     case Kind::kBarrier:
       return so_far;
+    case Kind::kSumFloat16:
+    case Kind::kAverageBfloat16:
+      return digest_word(so_far, digest_halves(0, received_));
+    case Kind::kAllgatherv:
+      return digest_word(so_far, digest_unequal_blocks());
     case Kind::kHalo:
     case Kind::kBroadcast:
     case Kind::kAllgather:
@@ -158,6 +192,17 @@ uint32_t Call::digest(uint32_t so_far) {
     default:
       return digest_word(so_far, digest_sums(0, sums_));
   }
+}
+
+uint32_t Call::digest_unequal_blocks() const {
+  uint32_t digest = 0;
+  std::span<const uint64_t> rest = received_;
+  for (int rank = 0; rank < size_; ++rank) {
+    const uint64_t words = words_given_by(rank);
+    if (words != 0) digest = digest_block(digest, rest.first(words));
+    rest = rest.subspan(words);
+  }
+  return digest;
 }
 
 uint32_t Call::digest_blocks() {

@@ -42,6 +42,13 @@ class Call {
   // Blocks differ in size, so that one in the wrong place shows.
   std::span<uint64_t> halo_block(std::vector<uint64_t>& words, int direction) const;
   lc_status issue_halo(lc_request** request);
+  bool is_of_halves() const {
+    return kind() == Kind::kSumFloat16 || kind() == Kind::kAverageBfloat16;
+  }
+  lc_status issue_allreduce(lc_request** request);
+  uint64_t words_given_by(int rank) const { return shape_.words * ((rank + number_) % 3); }
+  lc_status issue_allgatherv(lc_request** request);
+  uint32_t digest_unequal_blocks() const;
   uint32_t digest_blocks();
   std::span<const double> shared_result() const;
   void release();

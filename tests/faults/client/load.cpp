@@ -4,9 +4,10 @@ namespace lc::faults {
 namespace {
 
 // In the order of Kind.
-constexpr const char* kKindNames[] = {"sum",  "sum",       "sum",       "reduce",  "reduce_scatter",
-                                      "halo", "broadcast", "allgather", "barrier", "vote",
-                                      "split"};
+constexpr const char* kKindNames[] = {
+    "sum",   "sum",       "sum",         "reduce",           "reduce_scatter",
+    "halo",  "broadcast", "allgather",   "barrier",          "vote",
+    "split", "average",   "sum_float16", "average_bfloat16", "allgatherv"};
 
 std::vector<Shape> md_step(const Options& options) {
   const Kind vector = options.buffers == "shared"     ? Kind::kSumShared
@@ -22,6 +23,17 @@ std::vector<Shape> other_collectives() {
           {Kind::kAllgather, 1},    {Kind::kAllgather, 3'000}, {Kind::kReduce, 2},
           {Kind::kReduce, 50'000},  {Kind::kReduceScatter, 1}, {Kind::kReduceScatter, 5'000},
           {Kind::kSumInPlace, 700}, {Kind::kSumShared, 3},     {Kind::kHalo, 1}};
+}
+
+// Those that training uses, each on the commit, on a butterfly and in many pieces.
+std::vector<Shape> training_collectives() {
+  std::vector<Shape> shapes;
+  for (const uint64_t words : {1, 3'001, 70'001}) {
+    for (const Kind kind :
+         {Kind::kAverage, Kind::kSumFloat16, Kind::kAverageBfloat16, Kind::kAllgatherv})
+      shapes.push_back({kind, words});
+  }
+  return shapes;
 }
 
 // On both sides of each size at which a sum changes its way, and more than are ever in flight.
@@ -47,6 +59,7 @@ Load make_load(const std::string& name, const Options& options) {
   if (name == "small") return repeat(std::vector<Shape>(6, {Kind::kSum, 1}), 8, options);
   if (name == "shared") return repeat(std::vector<Shape>(6, {Kind::kSumShared, 1}), 8, options);
   if (name == "others") return repeat(other_collectives(), 2, options);
+  if (name == "training") return repeat(training_collectives(), 1, options);
   if (name == "sizes") return repeat(sums_of_many_sizes(), 1, options);
   if (name == "splits") return {.batches = {{{Kind::kSum, 1}}, {{Kind::kSplit}}}};
   if (name == "creates") return {.batches = {{{Kind::kSum, 1}}, {{Kind::kSplit}, {Kind::kSplit}}}};

@@ -24,6 +24,10 @@ enum class Kind {
   kBarrier,
   kVote,
   kSplit,  // The part is used for one cycle and freed.
+  kAverage,
+  kSumFloat16,  // These two have four elements in a word.
+  kAverageBfloat16,
+  kAllgatherv,  // Each rank gives no words, or `words`, or twice as many.
 };
 
 struct Shape {

@@ -16,9 +16,9 @@ void add_load_options(CLI::App& app, Options& options) {
                  "step: the MD step; small: 8-byte sums; others: the other collectives; splits: "
                  "short-lived communicators; creates: the same by lc_comm_create; threads: three "
                  "communicators at once; sizes: sums of many sizes; shared: sums with one "
-                 "result for each node")
-      ->check(CLI::IsMember(
-          {"step", "small", "others", "splits", "creates", "threads", "sizes", "shared"}));
+                 "result for each node; training: averages, 16-bit floats and allgatherv")
+      ->check(CLI::IsMember({"step", "small", "others", "splits", "creates", "threads", "sizes",
+                             "shared", "training"}));
   app.add_option("--order", options.order)->check(CLI::IsMember({"overlapped", "blocking"}));
   app.add_option("--completion", options.completion, "local: confirm a batch before the next")
       ->check(CLI::IsMember({"agreed", "local"}));
@@ -38,6 +38,7 @@ void add_load_options(CLI::App& app, Options& options) {
   app.add_option("--late-us", options.late_us, "And one rank, a different one each time, this too");
   app.add_option("--late-rank", options.late_rank, "Unless it is always this one");
   app.add_option("--overlap-us", options.overlap_us, "Between issuing a batch and waiting for it");
+  app.add_option("--wait-us", options.wait_us, "Wait for requests in slices of this length");
   app.add_option("--stall-us", options.stall_us, "Once, in the second cycle, it is this late");
   app.add_flag("--abort", options.abort, "And then it calls lc_comm_abort");
   app.add_option("--rest-us", options.rest_us, "Once, in the second cycle, all sleep this long");

@@ -27,6 +27,7 @@ struct Options {
   uint32_t late_us = 0;
   int late_rank = -1;
   uint32_t overlap_us = 0;
+  uint32_t wait_us = 0;
   uint32_t stall_us = 0;
   uint32_t rest_us = 0;
   bool abort = false;

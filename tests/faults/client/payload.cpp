@@ -13,6 +13,7 @@ namespace lc::faults {
 namespace {
 
 constexpr size_t kPeriod = 251;
+constexpr size_t kHalvesPeriodWords = 3;
 constexpr uint64_t kWordStep = 0x9e3779b97f4a7c15;
 
 // Either sign, 26 significant bits, times a power of two below 2^binades.
@@ -24,6 +25,14 @@ double draw(uint64_t random, unsigned binades) {
 
 uint32_t crc(uint32_t so_far, const void* data, size_t bytes) {
   return crc32_z(so_far, static_cast<const Bytef*>(data), bytes);
+}
+
+template <typename T>
+uint32_t digest_periodic(uint32_t so_far, std::span<const T> values, size_t period_length) {
+  const auto period = values.first(std::min(period_length, values.size()));
+  const auto rest = values.subspan(period.size());
+  const bool irregular = std::memcmp(rest.data(), values.data(), rest.size_bytes()) != 0;
+  return digest_word(crc(so_far, period.data(), period.size_bytes()), irregular);
 }
 
 }  // namespace
@@ -69,6 +78,15 @@ void Payload::write_hard_sums(uint32_t call, int rank, std::span<double> terms) 
   }
 }
 
+void Payload::write_halves(uint32_t call, int rank, std::span<uint64_t> words) const {
+  constexpr uint64_t kEachHalf = 0x0001'0001'0001'0001;
+  for (size_t i = 0; i < words.size(); ++i) {
+    words[i] = i < kHalvesPeriodWords
+                   ? (mix(salt(call) + 8 * uint64_t(rank) + i) & 0xbfff * kEachHalf) | 8 * kEachHalf
+                   : words[i - kHalvesPeriodWords];
+  }
+}
+
 void Payload::write_block(uint32_t call, int rank, int block, std::span<uint64_t> words) const {
   const uint64_t first = mix(salt(call) + 8 * uint64_t(rank) + block);
   for (size_t i = 0; i < words.size(); ++i) words[i] = first + i * kWordStep;
@@ -77,10 +95,11 @@ void Payload::write_block(uint32_t call, int rank, int block, std::span<uint64_t
 uint32_t digest_word(uint32_t so_far, uint64_t word) { return crc(so_far, &word, sizeof word); }
 
 uint32_t digest_sums(uint32_t so_far, std::span<const double> sums) {
-  const auto period = sums.first(std::min(kPeriod, sums.size()));
-  const auto rest = sums.subspan(period.size());
-  const bool irregular = std::memcmp(rest.data(), sums.data(), rest.size_bytes()) != 0;
-  return digest_word(crc(so_far, period.data(), period.size_bytes()), irregular);
+  return digest_periodic(so_far, sums, kPeriod);
+}
+
+uint32_t digest_halves(uint32_t so_far, std::span<const uint64_t> words) {
+  return digest_periodic(so_far, words, kHalvesPeriodWords);
 }
 
 uint32_t digest_block(uint32_t so_far, std::span<const uint64_t> words) {

@@ -14,6 +14,9 @@
 // double just beyond its factor. In a few periods of each call it takes three ranks' terms to get
 // there: either two are huge and cancel, or two make a tie that a tiny third one decides.
 //
+// *Halves*, the 16-bit floats, are drawn for each rank and element, and repeat after a few words.
+// None is zero, and the top bit of the exponent is clear, so that no sum overflows.
+//
 // A *block*, for collectives that only move data, is an arithmetic progression of 64-bit words.
 //
 // Results are digested at the speed of memory, so that ranks spend their time in the library: the
@@ -35,6 +38,7 @@ class Payload {
   uint64_t salt(uint32_t call) const;
 
   void write_terms(uint32_t call, int rank, std::span<double> terms) const;
+  void write_halves(uint32_t call, int rank, std::span<uint64_t> words) const;
   void write_block(uint32_t call, int rank, int block, std::span<uint64_t> words) const;
 
  private:
@@ -47,6 +51,7 @@ class Payload {
 
 uint32_t digest_word(uint32_t so_far, uint64_t word);
 uint32_t digest_sums(uint32_t so_far, std::span<const double> sums);
+uint32_t digest_halves(uint32_t so_far, std::span<const uint64_t> words);
 uint32_t digest_block(uint32_t so_far, std::span<const uint64_t> words);
 
 }  // namespace lc::faults

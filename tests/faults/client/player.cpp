@@ -146,7 +146,7 @@ bool Player::run_locally(Batch& batch) {
   }
   const Unconfirmed& last = unconfirmed_.back();
   const bool backwards = payload_.salt(last.number) >> 63 != 0;
-  const bool last_is_ready = backwards && lc_wait_local(last.request) == LC_READY;
+  const bool last_is_ready = backwards && wait_local(last.request) == LC_READY;
   const bool trapped = name_ == "w" && cycle_ == process_.options().trap_cycle;
   if (trapped && last_is_ready) process_.enter_phase("ready");
   for (Unconfirmed& each : unconfirmed_) {
@@ -159,7 +159,7 @@ bool Player::run_locally(Batch& batch) {
 bool Player::take_ready(Unconfirmed& unconfirmed, bool must_be_ready) {
   if (must_be_ready && lc_test_local(unconfirmed.request) == LC_PENDING)
     report("ready_order", "a request was not ready after a later one was");
-  if (lc_wait_local(unconfirmed.request) != LC_READY) return false;
+  if (wait_local(unconfirmed.request) != LC_READY) return false;
   unconfirmed.digest_so_far = digest_ = unconfirmed.call->digest(digest_);
   ring_.note_ready(unconfirmed.number, digest_);
   unconfirmed.call->reclaim();
@@ -181,8 +181,24 @@ bool Player::confirm() {
   return !failed_;
 }
 
+lc_status Player::wait(lc_request** request) const {
+  const double slice_s = process_.options().wait_us * 1e-6;
+  if (slice_s == 0) return lc_wait(request);
+  lc_status status = LC_OK;
+  for (int done = 0; done == 0 && status == LC_OK;) status = lc_wait_for(request, slice_s, &done);
+  return status;
+}
+
+lc_status Player::wait_local(lc_request* request) const {
+  const double slice_s = process_.options().wait_us * 1e-6;
+  if (slice_s == 0) return lc_wait_local(request);
+  lc_status status = LC_PENDING;
+  while (status == LC_PENDING) status = lc_wait_local_for(request, slice_s);
+  return status;
+}
+
 lc_status Player::complete(lc_request** request, bool must_be_done) const {
-  if (!must_be_done) return lc_wait(request);
+  if (!must_be_done) return wait(request);
   int done = 0;
   const lc_status status = lc_test(request, &done);
   if (*request == nullptr) return status;

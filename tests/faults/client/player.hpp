@@ -45,6 +45,8 @@ class Player {
   bool run_locally(Batch& batch);
   bool take_ready(Unconfirmed& unconfirmed, bool must_be_ready);
   bool confirm();
+  lc_status wait(lc_request** request) const;
+  lc_status wait_local(lc_request* request) const;
   lc_status complete(lc_request** request, bool must_be_done) const;
   bool take_result(Call& call, uint32_t number, bool succeeded);
   bool run_part(bool create);
