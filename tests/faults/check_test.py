@@ -130,6 +130,20 @@ class AfterARejoin(Doctoring):
         self.in_vain.missing.append(self.in_vain.rank)
         self.assertEqual(self.broken(), {"the_missing_are_named"})
 
+    def test_a_refusal_that_names_nobody(self):
+        self.in_vain.missing.clear()
+        self.assertEqual(self.broken(), {"the_missing_are_named"})
+
+    def test_only_a_rank_that_is_being_killed_may_lose_its_launcher(self):
+        self.in_vain.init_text, self.in_vain.missing = "the launcher has ended", []
+        self.assertEqual(self.broken(), {"the_missing_are_named", "waits_last_as_asked"})
+        for after_s, is_excused in (-0.001, True), (0.001, False):
+            start = self.in_vain.init.returned + after_s
+            self.faults[2:] = [parse_fault({"kind": "kill", "ranks": [self.in_vain.rank], "start": start},
+                                           self.job.node_of)]
+            self.assertEqual(self.broken().isdisjoint({"the_missing_are_named", "waits_last_as_asked"}),
+                             is_excused)
+
     def test_a_wait_that_ends_early_without_a_reason(self):
         self.in_vain.init_text = ""
         self.assert_breaks("waits_last_as_asked")

@@ -107,6 +107,13 @@ def _was_refused(process):
     return "cannot be whole again" in process.init_text
 
 
+def _is_dying(process, faults):
+    """A killed launcher's sockets close a moment before the kernel kills its ranks."""
+    return "the launcher has ended" in process.init_text and any(
+        fault.kind == "kill" and process.rank in fault.ranks
+        and process.born < fault.start < process.init.returned for fault in faults)
+
+
 def the_missing_are_named(job, faults, limits):
     """Exactly those that never came; but behind a cut or a pause, or without node 0, any may be."""
     for process in job.everyone:
@@ -115,13 +122,16 @@ def the_missing_are_named(job, faults, limits):
             continue
         if wait.status != ERR_STARTUP:
             yield f"rank {process.rank} got status {wait.status}: {process.init_text}"
-        if process.missing is None:
-            continue  # It called lc_init.
+        if process.missing is None or _is_dying(process, faults):
+            continue  # The former called lc_init.
         came = {other.rank for other in job.everyone
                 if other.init.started < wait.returned and other.init.returned > wait.started}
         if _was_refused(process):
             if set(process.missing) & came:
                 yield f"rank {process.rank} is refused for want of {process.missing}, who had come"
+            if not process.missing and not any(process.rank in fault.ranks and fault.replaced < wait.returned
+                                               for fault in faults):
+                yield f"rank {process.rank} is refused for want of nobody, and was not replaced"
             continue
         hindered = all(job.node_of[rank] != 0 for rank in came) or any(
             fault.kind != "kill" and fault.start < wait.returned and fault.end > wait.started
@@ -135,7 +145,8 @@ def waits_last_as_asked(job, faults, limits):
     for process in job.everyone:
         waited_s = process.init.returned - process.init.started
         limit_s = process.limit_s or limits.startup_timeout_s
-        if process.init.failed and waited_s < limit_s and not _was_refused(process):
+        excused = _was_refused(process) or _is_dying(process, faults)
+        if process.init.failed and waited_s < limit_s and not excused:
             yield f"rank {process.rank} gave up after {waited_s:.2f} s: {process.init_text}"
         undisturbed = not any(process.init.started < fault.start < process.init.returned
                               for fault in faults)
