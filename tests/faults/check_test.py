@@ -225,6 +225,18 @@ class WithoutFaults(Doctoring):
         self.assertEqual(self.broken(), set())
 
 
+class WhileTraining(Doctoring):
+    plan = Plan("training", 1, [3, 3], False, ["--load", "training", "--cycles", 2, "--wait-us", 100])
+
+    def test_results_that_other_inputs_would_give(self):
+        load = self.member(0).load
+        right, other = (Reference(seed, "w", self.member(0).size, load, set()) for seed in (1, 2))
+        for number in range(1, len(load["calls"]) + 1):
+            self.assertNotEqual(right._result(0, number), other._result(0, number))
+        self.member(1).calls[-2].digest_so_far ^= 1
+        self.assert_breaks("value")
+
+
 class AfterAKill(Doctoring):
     plan = Plan("kill", 1, [2, 2, 2], False, ["--load", "small", "--order", "blocking", "--shrink"],
                 [Kill([3], after_s=0.5)])
