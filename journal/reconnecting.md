@@ -101,3 +101,8 @@ The independent check changed one byte in the options of SYN-ACKs while connecti
 connection carried 64 bytes every 200 ms for good. That counted as progress, so there was neither a new dial nor an error. The acceptor's challenge now carries its
 window scales, and the dialler dials again if either end would take the other's window for less than an eighth of what it is. Our first fix only asked whether the option was there, and the
 check then hung the job by changing its value. We allow a factor of eight because a proxy may rightly differ. A relay's own connection to the peer is not checked.
+
+## A moment without a core
+
+The independent check cut TCP alone on a machine with a load of over 230, and 2 of about 90 errors took 2.7 and 2.9 s. An engine that lacks a core for 0.2 s leaves a gap in the prompt pongs, and the count of 1.2 s began again.
+Allowing longer gaps would also make heavy loss look like a cut. So one gap of up to 0.5 s is now left out of the count, and only if a pong came late or this process itself stood still. A second gap still starts it again.

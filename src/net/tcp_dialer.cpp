@@ -117,6 +117,7 @@ void TcpDialer::handle_timeout(Time now, Duration time_limit) {
 // Returns when it is due again.
 Time TcpDialer::advance_outage(ChannelId channel, Outage& outage, Time now, Duration time_limit) {
   const Duration elapsed = std::min(now - std::exchange(outage.checked_at, now), 2 * kPingPeriod);
+  outage.held_up |= elapsed == 2 * kPingPeriod;
   if (now >= outage.ping_at) {
     express_.ping(channel.peer, now);
     outage.ping_at = now + kPingPeriod;
@@ -180,15 +181,26 @@ void TcpDialer::handle_pong(JobRank peer, Time now, Duration round_trip) {
     const Duration allowance = (begun ? 5 * kPingPeriod : kPingPeriod / 2) + 4 * round_trip;
     if (now >= std::max(outage->dial_at, outage->dialed_at + allowance))
       dial_directly(channel, *outage, now);
+    outage->held_up |= round_trip > kPingPeriod;
     if (round_trip <= kPingPeriod) note_answer(channel, *outage, now);
   }
+}
+
+// A gap in the prompt answers may be loss or congestion, so their count starts again. But if one
+// end merely lacked a core for a moment, that would make the error late. So one brief gap with a
+// sign of that is only left out of the count.
+void TcpDialer::note_gap(Outage& outage, Time now) {
+  const Duration gap = now - std::exchange(outage.answered_at, now);
+  const bool held_up = std::exchange(outage.held_up, false);
+  if (gap <= kPingPeriod * 5 / 2) return;
+  outage.gap_excused = held_up && gap <= 5 * kPingPeriod && !outage.gap_excused;
+  outage.answering_since = outage.gap_excused ? outage.answering_since + gap - kPingPeriod : now;
 }
 
 // The limit leaves time for a verdict within the timeout. A rank that cannot reach its relays
 // either is likely the one that is cut off, so it lets its peers complain first.
 void TcpDialer::note_answer(ChannelId channel, Outage& outage, Time now) {
-  if (now > std::exchange(outage.answered_at, now) + kPingPeriod * 5 / 2)
-    outage.answering_since = now;
+  note_gap(outage, now);
   Duration limit = std::max(timeout_ * 23 / 40, 5 * kPingPeriod);
   if (outage.cause.why.empty()) limit += path_setup_;
   if (!outage.relay_reached) limit += 3 * kPingPeriod;

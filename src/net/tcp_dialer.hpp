@@ -85,6 +85,8 @@ class TcpDialer final : TcpConnector::Client {
     Time ponged_at = -kNever / 2;
     Time answered_at = -kNever / 2;
     Time answering_since{};
+    bool held_up = false;  // Since the last answer: a pong came late, or this process stood still.
+    bool gap_excused = false;
 
     Time relay_at{};
     uint32_t relay_dials = 0;
@@ -104,6 +106,7 @@ class TcpDialer final : TcpConnector::Client {
   std::vector<JobRank> healthy_peers() const;
   bool has_exited(JobRank peer, Outage& outage);
   void note_answer(ChannelId channel, Outage& outage, Time now);
+  static void note_gap(Outage& outage, Time now);
   void report_loss(ChannelId channel, const Outage& outage, std::string_view otherwise);
 
   Client& client_;

@@ -174,6 +174,19 @@ TEST_P(Reconnect, GivesUpInTimeIfOnlyDatagramsPass) {
   EXPECT_THAT(a->losses[0].reason, HasSubstr("datagrams pass"));
 }
 
+// A count that started afresh would take 1.45 s from the end of the pause.
+TEST_P(Reconnect, ABriefPauseOfThePeerOnlyPutsOffGivingUp) {
+  start();
+  connect(*a, *b, 1);
+  drop("input ip protocol tcp");
+  a->transport->send(1, Lane::kControl, {}, {});
+  run_for(1s);
+  b->paused = true;
+  run_for(260ms);
+  b->paused = false;
+  EXPECT_LT(time_to_loss(), 1300ms);
+}
+
 TEST_P(Reconnect, WaitsIfDatagramsAreSlowToo) {
   start();
   connect(*a, *b, 1);
