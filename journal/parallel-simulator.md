@@ -67,16 +67,28 @@ sixteen), and so did prefetching a card's next message. Both were trials of a fe
 ## Fewer misses for each message
 
 The aim was six times 2c9c718's speed. I timed each round. There are only 4,100 in four steps, of about 500 us each, so meeting at their ends costs nothing. Of 2.4 s, the fabric's thread was busy for 1.5 and the
-mean node thread for 1.55, at different times. So both had to shrink, and the partitions had to be finer. What was kept:
+mean node thread for 1.55, at different times. So both had to shrink. What was kept:
 
 - The pacer's tables of peers are flat arrays, where each lookup had been three misses. They were 8% of the profile.
 - A train points at its message, and the next message on a card is fetched a train ahead.
 - Each node's state is fetched over the two turns before its own. Unlike the earlier trials, this follows the pointers. It gave about 7%.
 - Messages, envelopes and payloads are recycled by the thread that drops them, instead of going back to the malloc arena of the thread that made them.
-- Eight partitions for each thread in place of four, and the chain of causes in chunks, so that it is never copied.
+- The chain of causes is kept in chunks, so that it is never copied.
 
 What gained nothing that showed above the noise, in trials of a few lines that were not committed: touching the heaps beforehand (worse, as a virtual machine must fetch each page from its host), another malloc,
 fetching every card's next train at the start of a round, and fetching a message's envelope and payload before its node's turn.
 
-Real seconds for the same four steps, on 16 cores of a machine whose other cores were busy: 22.7, 17.6 and 18.2 for 2c9c718, and 2.3, 2.4 and 2.7 with 16 threads now. That is 7.6 times, but a busy cache slows one thread more than sixteen.
-The output for `karsvik.toml` did not change.
+I also went from four partitions for each thread to eight, which looked like a gain of 12% on a busy machine. On a quiet one it was a loss of 12% (1.92, 1.82 and 1.96 s against 1.73, 1.65 and 1.68), because the fabric
+exchanges mail with every partition. Pausing instead of yielding between rounds, and keeping the fabric's thread from helping the others, each gained 3 to 5% alone, but nothing that held in combination. They were not kept.
+
+Real seconds for the same four steps on 16 cores of a quiet 32-core virtual machine, alternated. Each pair of rows had a machine of its own, and those differ by a fifth:
+
+| | 1 thread | 8 | 16 | times faster |
+|---|---|---|---|--:|
+| 2c9c718 | 12.3, 11.5, 11.1 | | | |
+| eight partitions a thread (679fb79) | 14.9, 15.3, 15.4 | 2.4, 2.7, 2.5 | 2.05, 1.99, 1.93, 2.08, 2.03, 2.04 | 5.6 |
+| 2c9c718 | 14.1, 13.2, 13.8 | | | |
+| **four (7505c27)** | 16.6, 16.6, 15.5 | 3.1, 3.2, 3.1 | 2.25, 2.03, 2.26, 2.27, 2.22, 1.93 | **6.2** |
+
+So the aim is met in the median, and narrowly: the worst pair of runs gives 5.8. One thread is 1.2 times slower than 2c9c718, where it had been 1.6. All runs of a commit printed the same, and the figures for `karsvik.toml` did not move.
+The limit is still the fabric's one thread, which is busy for three quarters of the time, at about 450 ns a message.
