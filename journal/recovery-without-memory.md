@@ -16,6 +16,9 @@ With no memory left at all, the thread needs the library's reserve. That took th
 2. A thread that frees it at once may feed it to whoever is using up the memory. The control thread now waits 0.3 s first. We thought this was the cause, but 3 of 16 runs still hung.
 3. A thread that has never allocated has no arena, and glibc then does not try another's. It now allocates once as it starts. None of 36 runs hung.
 
+One abort survived all that, and showed only on starved cores: 3 of 32 runs of `Exhaustion.InTheWatchdog`. When a rank of its node is slow, the thread looks through that rank's threads in `/proc`. GCC 12's
+`directory_iterator` allocates inside a `noexcept` function, so no handler of ours could help. It now uses `readdir`, and `Exhaustion.WhileLookingAtAProcess` fails each allocation of that look in turn.
+
 From the wire, a ballot with the highest round number would have wrapped round, and aborted the node's other ranks as they read the board. It is refused.
 
 ## A shrink kept the old pages
