@@ -126,6 +126,14 @@ class AfterARejoin(Doctoring):
         del self.faults[1]
         self.assertLessEqual({"no_false_alarm", "identity", "every_process_ends"}, self.broken())
 
+    def test_a_kill_that_was_slow_to_deal_excuses_only_a_process_that_died(self):
+        process = self.second.processes[3]
+        slow = replace(self.faults[1], start=process.born - 0.001)
+        self.assertIn(slow, self.second.own_faults([slow], self.plan.limits))
+        self.assertEqual(self.second.own_faults([replace(slow, in_effect=slow.start)], self.plan.limits), [])
+        process.exited = self.second.ended
+        self.assertEqual(self.second.own_faults([slow], self.plan.limits), [])
+
     def test_a_rank_that_came_is_called_missing(self):
         self.in_vain.missing.append(self.in_vain.rank)
         self.assertEqual(self.broken(), {"the_missing_are_named"})

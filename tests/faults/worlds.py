@@ -13,6 +13,11 @@ from fault_log import Fault
 from history import ERR_STARTUP, NEVER, History, read_processes
 
 
+def _was_struck(process, kill):
+    """One that was born while the kill was being dealt is its victim only if it never finished."""
+    return process.born < (kill.in_effect if process.exited == NEVER else kill.start)
+
+
 class World(History):
     def __init__(self, processes, node_of):
         super().__init__(None, processes)
@@ -40,7 +45,7 @@ class World(History):
             if fault.start < formed and fault.kind == "kill":
                 fault = replace(fault, ranks=frozenset(
                     rank for rank in fault.ranks & self.processes.keys()
-                    if self.processes[rank].born < fault.start))
+                    if _was_struck(self.processes[rank], fault)))
             if fault.ranks and not (fault.start < formed and fault.replaced != NEVER):
                 own.append(fault)
         # A fault during the first barrier lets some ranks through, and sends the rest to another try.
