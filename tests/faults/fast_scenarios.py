@@ -5,7 +5,7 @@ The jobs have at most 12 ranks, so run them on 12 cores or more. The summary say
 seen on those paths.
 """
 
-from actions import AGREEMENT_DATAGRAM, Cut, Filter, Kill, Observe, Pause
+from actions import AGREEMENT_DATAGRAM, Cut, Filter, Kill, Observe, Pause, Stop
 from choices import Choices
 from mixed_scenarios import DATA
 from network_scenarios import FORGET, RESET
@@ -89,6 +89,12 @@ class FastScenarios(Choices):
     def quick_tcp_cut(self):
         after_s, nodes = self._short_vectors(), self._some_nodes(1)
         self._add(Cut(nodes, self._rest(nodes), 4.0, only_tcp=True), after_s)
+
+    def quick_tcp_cut_and_a_hiccup(self):
+        """The node stands still for a moment, as on a busy machine, while its peers time the cut."""
+        self.quick_tcp_cut()
+        cut = self.plan.actions[-1]
+        self._add(Stop(self._ranks_on(cut.nodes), 0.2), cut.after_s + 1.0)
 
     def quick_silent_connections(self):
         after_s = self._short_vectors()
