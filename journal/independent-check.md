@@ -487,3 +487,46 @@ are left to `tests/net`, and no check here counts the 16 operations that a rank 
 ## After the fix for shared results, by a twelfth reviewer
 CI then found [a fault that both checks had missed](the-same-error.md#committed-is-not-yet-returned). On its fix (8eac185), 61 jobs with 83 faults passed, from seeds 9300001 and 9300101: pauses, `local_*`, `mixed_*` and the ordinary ones.
 The slowest error took 1.65 s. Reading the fix showed that a call can still fail with its shared result set after a local wait or test, which the guarantees now say. The existing scenarios keep their plans and seeds.
+
+## After the fast paths and the rejoin, by a thirteenth reviewer
+This reviewer wrote none of the library. The machine had a load of 100 to 280. **There was no wrong value, ready or successful, no false alarm and no hang. Two things were too slow, and both were fixed.** Both were in ea5763c's code too.
+
+| Library | Scenarios | First seeds | Jobs | Faults | Failed |
+|---|---|---|--:|--:|---|
+| 4800564 | The earlier ones, but `cold_*` | 9100001 to 9180001 | 592 | 939 | |
+| | `quick_*`, `lent_*`, `training_*`, `stopped_*` | 9210001, 11100001, 11200001 | 278 | 418 | **2 late errors**; 1 wrong scenario |
+| | `rejoin_*` | 9300001 | 120 | 360 | 1 wrong check |
+| a104a17 | The new ones | 11500001 | 421 | 764 | 4 of a wrong scenario |
+| | Random splits, with replacements on both sides | 11600001 | 150 | 3 to 7 each | |
+| ae3c8a3 | `rejoin_*`, `cold_*` | 12000001, 11900001 | 100 | 280 | |
+| 360bdd8, after the first fix | All but `cold_*` and the heaviest | 12100001 to 12200001 | 425 | 790 | 1 wrong check |
+| **9210de8, after the second** | The ordinary and new ones, `rejoin_*`, `tcp_*`, narrowed links, resets and damage | 11800001, 12300001 to 12600001 | 433 | 810 | none; slowest error 1.85 s |
+
+`jammed_for_good` and `soak.py` were not played, nor heavy loss of all packets. MPI and PyTorch programs were left to their own tests: these jobs use the same calls and settings directly.
+
+**The fast paths are really taken.** The library chooses them by measurement, so a busy machine might have hidden them. We count the agreement's datagrams on the wire and the I/O threads' time: of the 421 jobs, 209 were seen with
+the former and 169 with the latter. A build with print statements also reached butterflies, the long lease, several bulk connections and direct folds.
+
+**A cut of TCP alone was reported after 2.73 and 2.86 s,** in 2 of about 90 jobs at the worst load. With logging, 490 more jobs would not show it. Reading suggested that a brief stall restarts the count, and stopping the node for 0.2 s
+did make 5 jobs of 20 late. After [the fix](reconnecting.md#a-moment-without-a-core), those 20 seeds and 80 more passed, within 1.68 s. A second stall, or loss, still restarts it.
+
+**A successful last `lc_comm_free` took 2.33 s** after a pause of the whole job, in 4 of 153,600 fresh runs of `fault_sim`. After [the fix](the-same-error.md#a-slow-last-free) those seeds and 140,000 fresh ones passed.
+
+**Replacing every machine starts a second job.** Our first random splits had two worlds going on in 15 jobs of 44. In each, one side had nothing but new machines, which cannot know of the old job. No process was in both,
+and the documents now say so. Among worlds that share a process, none ever went on beside another. Only that and the values were judged in these jobs.
+
+**What the tests had wrong.** Each check now has a doctored history, and passes the record that had failed.
+- A rank whose launcher is killed can see that a millisecond before it dies, and the checker held the error against it (9300043).
+- A kill that took 90 ms to deal struck a process that was born meanwhile, and the checker thought that process healthy (12200170).
+- One new scenario overlapped two pauses of a rank, so that the shorter ended the longer. `mixed_passing_faults_and_a_loss` can do the same, though it has not yet.
+- Another called it a cut while the intruder carried fresh heartbeats across. That is a cut of TCP with lossy datagrams, and it went unreported for up to its whole 4 s. That is the limit above.
+
+**Second readings.** The plans of all earlier scenarios, for 49 seeds each, are those of ea5763c, and so is their order.
+
+| Changed test | Is it as strict? |
+|---|---|
+| The majority rule in `shrink` | Yes. It applies only with `--max-restarts` on several machines, is the documented rule, ties included, and demands the refusal rather than allowing it |
+| `the_missing_are_named` after a refusal | The old check was wrong, but **the new one passed a refusal that named nobody.** It no longer does, unless the machine was replaced |
+| The shim's lost rank | Yes. The old jobs and the 2 s are untouched. It gains an expectation, and a job with `LATECOMER_WAIT_FOR_STOPPED=0` |
+| Renames in `tests/recovery` and the planted bugs; `--butterfly` | Yes. Only names change, and the new loss of datagrams draws from the seed only in the new scenario |
+| The streamer's failure to start; the I/O threads' test | Yes. The same outcomes, with waits in place of sleeps. The latter now allows no wake-up at all during short vectors |
