@@ -43,7 +43,8 @@ class Calibrate(ProgramTest):
                            "--machine-file", path, "--latecomer", LATECOMER, "--out", out))
         real = json.loads(out.read_text().splitlines()[0])
         real["exposed_us"] *= 2
-        (self.scratch / "runs.jsonl").write_text(json.dumps(real))
+        older = {**real, "contender": "previous", "exposed_us": 1e9}  # The same command.
+        (self.scratch / "runs.jsonl").write_text(f"{json.dumps(real)}\n{json.dumps(older)}")
         self.assertIn("(-50%)", self.output_of(run(predict, "compare", out, self.scratch / "runs.jsonl")))
 
     def test_counts_only_the_cores_that_the_job_may_use(self):

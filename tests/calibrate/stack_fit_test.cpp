@@ -60,8 +60,10 @@ TEST(StackFit, FindsAQuotaOnlyWhereSteadyFreezesComeWithStolenTime) {
     cost = {.exchanges = 100, .wall = kSecond, .thread = 1e8, .others = 5e8};
   // This one has a noisy neighbour.
   nodes.costs.bulk[1] = {.exchanges = 40, .wall = kSecond, .others = 2e8, .stolen = 6e8};
-  for (int beat = 0; beat < 10; ++beat)
+  for (int beat = 0; beat < 10; ++beat) {
     nodes.costs.bulk_freezes.push_back({0, 0, beat * 1e8 - beat * 1e6, 2e7 + beat * 1e6});
+    nodes.costs.bulk_freezes.push_back({0, 0, beat * 1e8 + 3e7 + beat * 5e6, 1e6});  // Noise.
+  }
   EXPECT_EQ(nodes.fit().stack.quota_period, 0ms);
   nodes.costs.bulk[0].stolen = 3e8;
   EXPECT_EQ(nodes.fit().stack.quota_period, 100ms);

@@ -10,6 +10,8 @@ constexpr double kPathBytes = StackCosts::kPathFrames * ProbeGroup::kLoadBytes;
 constexpr double kSmallPackets = 2;
 // A node that has lost this much of its time has used up its quota in most periods.
 constexpr double kStolenFromTheThrottled = 0.05;
+// Shorter ones come several times a second on a crowded host, and would hide the beat.
+constexpr double kShortestQuotaFreezeNs = 3e6;
 // So many freezes within this much of the same interval are no accident.
 constexpr size_t kLeastBeats = 6;
 constexpr double kBeatTolerance = 0.05;
@@ -53,11 +55,12 @@ std::optional<double> beat_of(std::span<const Delay> freezes, NodeId node) {
 }
 
 // The median over the nodes that lose much of their time, and do so at a steady beat.
-std::optional<double> quota_period_ns(const StackCosts& cpu_costs) {
+std::optional<double> quota_period_ns(std::span<const CpuCost> bulk,
+                                      std::span<const Delay> freezes) {
   Samples periods;
-  for (NodeId node = 0; node < cpu_costs.bulk.size(); ++node) {
-    const std::optional<double> beat = beat_of(cpu_costs.bulk_freezes, node);
-    if (beat && loses_time(cpu_costs.bulk[node])) periods.add(*beat);
+  for (NodeId node = 0; node < bulk.size(); ++node) {
+    const std::optional<double> beat = beat_of(freezes, node);
+    if (beat && loses_time(bulk[node])) periods.add(*beat);
   }
   return periods.size() > 0 ? std::optional(periods.median()) : std::nullopt;
 }
@@ -81,13 +84,16 @@ bool is_throttled(std::span<const Delay> freezes, NodeId node, double period_ns)
 // we know only that their hypervisors do less, and they get the least that was seen. That work is
 // taken for each exchange, as the node may have been faster or slower than its slowdown says.
 void fit_quota(const StackCosts& cpu_costs, int cores, sim::StackFigures& stack) {
-  const std::optional<double> period_ns = quota_period_ns(cpu_costs);
+  std::vector<Delay> freezes = cpu_costs.bulk_freezes;
+  std::erase_if(freezes,
+                [](const Delay& freeze) { return freeze.length_ns < kShortestQuotaFreezeNs; });
+  const std::optional<double> period_ns = quota_period_ns(cpu_costs.bulk, freezes);
   if (!period_ns) return;
   Samples known_ns;
   std::vector<std::optional<double>> hypervisor_ns(cpu_costs.bulk.size());
   for (NodeId node = 0; node < hypervisor_ns.size(); ++node) {
     const CpuCost& cost = cpu_costs.bulk[node];
-    if (!loses_time(cost) || !is_throttled(cpu_costs.bulk_freezes, node, *period_ns)) continue;
+    if (!loses_time(cost) || !is_throttled(freezes, node, *period_ns)) continue;
     const double unused = cores * cost.wall - cost.thread - cost.others;
     known_ns.add(hypervisor_ns[node].emplace(unused / exchanges(cost)));
   }
