@@ -75,3 +75,16 @@ With 32 ranks and one late, the model is still a third too fast. The real ranks 
 
 That set's calibration caught a bad minute: its probe's round took 40 ms, where other sets took 24 and 31. With two ranks a machine it predicted calm steps 26 to 29% too slow, and late ones 10 to 20% too fast.
 [Its file and runs](../benchmarks/validation/results/two-core) are kept as `practice-32`.
+
+## The blind test: met on 32 machines, missed on 128
+
+On a new cluster of 160 we calibrated 32 machines and committed the predictions (50cd7bb, 50bab54) before any run had started. The median errors were 7.4% of the exposed time and 4.6% of the mean step on 32 machines,
+and 28.2% and 14.7% on 128. The aims were 25% and 15%. The earlier model had missed by 55% and 30% on 256 machines, though those had one core.
+
+My first comparison gave 13% and 30%. It had taken the runs of an older build for the library's, because their command is the same. Runs are now matched by contender too. The prediction was not touched.
+
+**It is still too hopeful about size.** On 128 machines the median machine was busy 11 to 15% longer for each step than on 32, and the busiest was 27% above the median where it had been 14%. The model only repeats the 32
+speeds that it was given. A calibration of all 128 would have told a tail of slow machines from a missing mechanism, and we did not get one.
+
+That calibration found no quota, where the earlier ones had. It also saw 5.7 freezes of a millisecond each second, enough to hide a beat, so I suspected the fit. Afterwards, as a trial, I gave the file the usual quota.
+The calm steps on 128 came within 8%, but those on 32 became 12 to 44% too slow, and the late ones did not move. So that is not the explanation. The fit now ignores freezes under 3 ms all the same.
