@@ -83,7 +83,7 @@ and 28.2% and 14.7% on 128. The aims were 25% and 15%. The earlier model had mis
 
 My first comparison gave 13% and 30%. It had taken the runs of an older build for the library's, because their command is the same. Runs are now matched by contender too. The prediction was not touched.
 
-**It is still too hopeful about size.** On 128 machines the median machine was busy 11 to 15% longer for each step than on 32, and the busiest was 27% above the median where it had been 14%. The model only repeats the 32
+**It is still too hopeful about size.** On 128 machines the median machine was busy 9 to 15% longer for each step than on 32, and the busiest was 27% above the median where it had been 14%. The model only repeats the 32
 speeds that it was given. A calibration of all 128 would have told a tail of slow machines from a missing mechanism, and we did not get one.
 
 That calibration found no quota, where the earlier ones had. It also saw 5.7 freezes of a millisecond each second, enough to hide a beat, so I suspected the fit. Afterwards, as a trial, I gave the file the usual quota.

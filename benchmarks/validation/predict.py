@@ -82,7 +82,7 @@ def compare(options):
     for predicted in read_records(options.predicted):
         runs = [run for run in real if identity(run) == identity(predicted)]
         if runs:
-            cases.append(Case(predicted["case"], predicted["contender"],
+            cases.append(Case(f"{predicted['case']} on {predicted['machines']}", predicted["contender"],
                               [run["exposed_us"] for run in runs], predicted))
             p99_us = statistics.median(run["p99_step_us"] for run in runs)
             p99_errors.append(predicted["p99_step_us"] / p99_us - 1)
