@@ -92,7 +92,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [Can it use many cores?](parallel-simulator.md) | Yes, with the same output on any number of threads. On 16 it is 6.2 times faster than the first version. |
 | [Does it predict real runs?](validation.md) | The first prediction was 56% off. It is calibrated without collectives, and checked against ns-3. |
 | [And machines whose cores carry packets?](tunnelled-machines.md) | It models their network stack and their freezes. Its prediction for 256 machines missed. |
-| [What did that prediction lack?](stalls-and-shared-cores.md) | Cores that are really shared, stalls, links that vary, and connections that take turns. `calibrate` now measures them. A blind prediction was 7% off on 32 machines, and 28% on 128. |
+| [What did that prediction lack?](stalls-and-shared-cores.md) | Cores that are really shared, stalls, links that vary, and connections that take turns. `calibrate` now measures them. A blind prediction was 7% off on 32 machines, 28% on 128, and 43% with 8,192 ranks. |
 | [What did the validation page say before?](earlier-validation.md) | The full tables of the earlier predictions, on shaped links and on up to 264 machines. |
 | [How do ordinary collectives fail?](three-failures.md) | Modelled: they wait for a late rank, give different bits, or flood their neighbours. |
 | [How does a program become a workload?](traces.md) | Each rank times its own compute, so no clocks are compared. |

@@ -88,3 +88,11 @@ speeds that it was given. A calibration of all 128 would have told a tail of slo
 
 That calibration found no quota, where the earlier ones had. It also saw 5.7 freezes of a millisecond each second, enough to hide a beat, so I suspected the fit. Afterwards, as a trial, I gave the file the usual quota.
 The calm steps on 128 came within 8%, but those on 32 became 12 to 44% too slow, and the late ones did not move. So that is not the explanation. The fit now ignores freezes under 3 ms all the same.
+
+## One-core machines, and 8,192 ranks
+
+The last cluster had 270 one-core machines. We calibrated 32, with the changed fit, which found the quota. The runs had begun when the predictions were committed, but I had seen none. On 32 other machines the median
+errors were 13% of the exposed time and 8% of the mean step. With 8,192 ranks on all 270 the model was far too fast: 103, 182 and 147 ms for agreed, local completion and the fixed grid, where the real medians were 242, 296 and 256.
+That is 43% of the exposed time and 26% of the step. The earlier model had been 62 to 76% too fast in a like case. The order is right, including that local completion is the slowest there, but the grid finished only one run of three.
+
+That prediction is of a single draw. Its workload says 30 ranks a node where the real one says 32, since the simulator places ranks by that figure and the launcher spreads them evenly. So `predict.py compare` does not pair the two.
