@@ -92,7 +92,9 @@ The calm steps on 128 came within 8%, but those on 32 became 12 to 44% too slow,
 ## One-core machines, and 8,192 ranks
 
 The last cluster had 270 one-core machines. We calibrated 32, with the changed fit, which found the quota. The runs had begun when the predictions were committed, but I had seen none. On 32 other machines the median
-errors were 13% of the exposed time and 8% of the mean step. With 8,192 ranks on all 270 the model was far too fast: 103, 182 and 147 ms for agreed, local completion and the fixed grid, where the real medians were 242, 296 and 256.
+errors were 13% of the exposed time and 8% of the mean step. On all 270, with one rank each, they were 21.8% and 15.8%, and every case was too fast. The earlier model had 55% and 30% on 256.
+
+With 8,192 ranks on all 270 the model was far too fast: 103, 182 and 147 ms for agreed, local completion and the fixed grid, where the real medians were 242, 296 and 256.
 That is 43% of the exposed time and 26% of the step. The earlier model had been 62 to 76% too fast in a like case. The order is right, including that local completion is the slowest there, but the grid finished only one run of three.
 
 That prediction is of a single draw. Its workload says 30 ranks a node where the real one says 32, since the simulator places ranks by that figure and the launcher spreads them evenly. So `predict.py compare` does not pair the two.
