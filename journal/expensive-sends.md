@@ -42,7 +42,7 @@ now goes as a datagram. The sender keeps a copy, which a receipt on the peer's n
 | 8 bytes, us | 4 nodes | 8 nodes |
 |---|--:|--:|
 | TCP | 61 | 82 |
-| datagrams sealed by BLAKE2b (an earlier session, in which TCP took 58 and 93) | 54 | 82 |
+| datagrams sealed by BLAKE2b (an earlier series, in which TCP took 58 and 93) | 54 | 82 |
 | sealed by SipHash-2-4 | 50 | 67 |
 | **and the socket asked before `epoll`** | 46 | 64 |
 | Open MPI | 40 | 52 |
