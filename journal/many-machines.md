@@ -73,3 +73,35 @@ Later the same day, after recovery had changed, a second request for 520 failed,
 Whole machines also lost their links there for a minute or so, and came back. One did while Open MPI ran with 8,192 ranks, which was killed after 100 s, so that is no result for it. Six more
 did while Gloo connected every machine to every other; we stopped that run, and did not try Gloo again. **The runs after the fix left those seven out,** and one more to match the committed prediction
 for 264. So they are no exact repeat: one of the seven had been blamed in a false alarm.
+
+## The second round
+
+We asked once more for 1,000 machines, and were refused after 20 minutes. So the final code ran on 32 and 128 two-core machines (a104a17), and on 270 one-core ones (e8c7c95, two small fixes later).
+[The performance page](../docs/performance.md) has the medians. All runs are real, on private buffers. Exposed ms on the one-core machines, in the order run:
+
+| machines | ranks | late | agreed | local | fixed | Open MPI |
+|--:|--:|---|---|---|---|---|
+| 32 | 32 | nobody | 96, 96, 107 | | 99, 97, 98 | |
+| 270 | 270 | nobody | 154, 156, 149 | 146, 143, 143 | 156, 144, 147 | |
+| 32 | 32 | one | 55, 59, 68 | | 74, 76, 84 | |
+| 270 | 270 | one | 92, 103, 95 | 93, 96, 96 | 96, 106, 102 | |
+| 270 | 8,192 | one | 247, 231, 242 | 285, 296, 335 | failed, 256, failed | 930, 1,031, 901 |
+
+- Agreed and Open MPI compute until a deadline. Local and fixed do a fixed amount of work, which costs most where ranks share a core. So compare within those pairs.
+- From 32 to 270 machines the exposed time grew 1.6 times. All 18 runs of the library on 270 ended without an error.
+- With 8,192 ranks the worst 99th percentile was 697 ms for a step, and a machine used 590 to 710 MiB. The library was ready in 3 s, and Open MPI in 27 to 30.
+- The first version took 88 to 217 ms with 8,192 ranks, on library buffers and other machines. We did not run it here, so **we cannot say whether this version is quicker at that size.**
+- The fixed grid's failures are [its own](what-limits-the-real-step.md#seen-and-left-alone).
+
+**Faults.** At each size and with each kind of completion, one job went through a brief pause, a kill, resets of all connections, a pause, a cut, a replaced machine and a split. It returned to full size after each loss, and no promise was broken.
+
+| ranks | slowest error, s | time lost beyond a fault, s |
+|--:|--:|--:|
+| 256 | 1.62 | 0.1 to 0.5 |
+| 1,024 | 1.62 | 0.3 to 1.4 |
+| 8,192 | 1.83 | 2.5 to 5.5 |
+
+A delay of 5 to 15 ms, 1% loss and links of 300 Mbit/s caused no error, though in only 25 to 40 s a run. With 8,192 ranks that run was agreed only.
+
+**Two mistakes of ours.** We ran the 32 and the 128 machines at the same time in one cluster, to save time. They seem to share hosts, and every library was 1.5 times slower than on earlier clusters.
+And the checker of rejoins takes quadratic time: it had not finished 8,192 ranks after ten minutes. We checked those two runs with a copy that caches `World.formed` and `World.ended`, which took a minute. The repository's checker still lacks that.
