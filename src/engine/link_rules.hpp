@@ -1,10 +1,9 @@
 #pragma once
 
-// What a node does differently on a slow link. The Pacer measures three properties of the link:
+// What a node does differently on a slow link. The Pacer measures two properties of the link:
 //
 //   slow for an operation   a core can pass over its vector many times while the link carries it;
-//   tunnelled               packets pass through software that shares the node's cores;
-//   expensive sends         sending a message takes most of the time in which it arrives.
+//   tunnelled               packets pass through software that shares the node's cores.
 //
 // This file turns them into the node's choices. Nodes need not choose alike. What they must agree
 // on, the plan and the commit's shape, follows from the figures that each commit carries to all of
@@ -19,15 +18,11 @@ struct LinkPolicy {
   bool packs_everything;
   // The summing that a stand-in saves is nothing beside the sending, and announcements cost more.
   bool skips_stand_ins;
-  // If all nodes do, they choose larger pieces and recursive doubling.
-  bool asks_for_fewer_sends;
 };
 
 inline LinkPolicy link_policy(const protocol::Pacer& pacer, const protocol::Operation& operation) {
   const bool slow = pacer.link_is_slow_for(operation);
-  return {.packs_everything = slow,
-          .skips_stand_ins = slow || pacer.tunnelled(),
-          .asks_for_fewer_sends = pacer.sends_are_expensive()};
+  return {.packs_everything = slow, .skips_stand_ins = slow || pacer.tunnelled()};
 }
 
 }  // namespace lc::engine

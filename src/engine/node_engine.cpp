@@ -50,7 +50,6 @@ bool NodeEngine::poll_entries(Time now) {
   while (OpView* view = node_.memory.find(entered_ + 1)) {
     watches_.push_back({++entered_, view});
     const LinkPolicy policy = link_policy(node_.pacer, view->operation());
-    participant_.set_sends_are_expensive(policy.asks_for_fewer_sends);
     participant().handle_entry(now, entered_, view->operation(), policy.skips_stand_ins);
   }
   return entered_ != before;
@@ -227,7 +226,6 @@ bool NodeEngine::should_pack(const ReduceTask& task) const {
   if (!task.final || task.kind != ReduceTask::Kind::kSum || !follows_arrivals(algorithm_))
     return false;
   const OpView& view = *node_.memory.find(task.seq);
-  if (view.operation().plan.butterfly > 0) return false;  // The result may go nowhere.
   const uint32_t workers = view.is_staged(0) ? 0 : std::min(view.local_ranks(), node_.core_count);
   return view.may_pack() && (link_policy(node_.pacer, view.operation()).packs_everything ||
                              cores_are_spare(task, workers));

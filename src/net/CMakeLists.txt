@@ -3,7 +3,7 @@ pkg_check_modules(SODIUM REQUIRED libsodium)
 find_library(LATECOMER_SODIUM NAMES libsodium.a sodium HINTS ${SODIUM_LIBRARY_DIRS} REQUIRED)
 
 lc_component(net
-  SOURCES auth.cpp datagram_copies.cpp datagram_seal.cpp datagram_socket.cpp deferred_io.cpp
+  SOURCES auth.cpp datagram_seal.cpp datagram_socket.cpp deferred_io.cpp
           endpoint.cpp express_lane.cpp frames.cpp handshake.cpp poller.cpp send_throttle.cpp
           socket.cpp tcp_address.cpp tcp_channel.cpp tcp_connector.cpp tcp_dialer.cpp tcp_relay.cpp
           tcp_transport.cpp

@@ -13,8 +13,6 @@ constexpr int kMaxPacketsPerReceive = 64;
 // In place of the first head's size. The time of the ping follows.
 constexpr uint32_t kPing = UINT32_MAX;
 constexpr uint32_t kPong = UINT32_MAX - 1;
-// Likewise. A DatagramCopies::Header follows, and then one head.
-constexpr uint32_t kNumbered = UINT32_MAX - 2;
 
 }  // namespace
 
@@ -60,13 +58,6 @@ void ExpressLane::handle_packet(const DatagramSocket::Datagram& packet, Receiver
                                 Prober& prober) {
   WireReader probe(packet.bytes);
   const auto kind = probe.get<uint32_t>();
-  if (kind == kNumbered) {
-    const auto header = probe.get<DatagramCopies::Header>();
-    if (!probe.ok()) return;
-    receiver.on_frame(packet.from, probe.rest(), {});
-    // Only now, since the receiver may have thrown.
-    return copies_.handle_header(packet.from, header);
-  }
   const auto pinged_at = probe.get<Time>();
   if (kind == kPong) return prober.on_pong(packet.from, pinged_at);
   if (kind == kPing) {
@@ -79,18 +70,6 @@ void ExpressLane::handle_packet(const DatagramSocket::Datagram& packet, Receiver
 }
 
 void ExpressLane::ping(JobRank to, Time now) { send_probe(to, kPing, now); }
-
-bool ExpressLane::send_and_keep_copy(Time now, JobRank to, ByteView head) {
-  if (head.size() > kSharedPacketBytes) return false;
-  const std::optional<DatagramCopies::Header> header = copies_.keep(now, to, head);
-  if (!header) return false;
-  numbered_packet_.clear();
-  WireWriter out(numbered_packet_);
-  out.put(kNumbered, *header);
-  out.put_raw(head);
-  socket_.send(to, numbered_packet_);
-  return true;
-}
 
 void ExpressLane::send_probe(JobRank to, uint32_t kind, Time pinged_at) {
   Bytes bytes;

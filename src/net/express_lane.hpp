@@ -1,6 +1,5 @@
 #pragma once
 
-#include "net/datagram_copies.hpp"
 #include "net/datagram_socket.hpp"
 #include "net/transport.hpp"
 
@@ -8,7 +7,7 @@ namespace lc::net {
 
 // Carries Lane::kExpress, whose frames may be lost, as datagrams. Frames queued for one peer share
 // a packet, each preceded by its size. It also carries the transport's own pings, which the peer
-// answers when it polls, and the datagrams of Lane::kQuick, whose frames arrive at least once.
+// answers when it polls.
 class ExpressLane {
  public:
   class Prober {
@@ -29,10 +28,8 @@ class ExpressLane {
   // These two return whether any packet moved.
   bool flush();
   bool receive(Receiver& receiver, Prober& prober);
-  // These two go at once. The second may refuse, as it does a long head.
+  // Goes at once.
   void ping(JobRank to, Time now);
-  bool send_and_keep_copy(Time now, JobRank to, ByteView head);
-  DatagramCopies& copies() { return copies_; }
 
  private:
   struct Packet {
@@ -47,8 +44,6 @@ class ExpressLane {
   DatagramSocket socket_;
   std::vector<Packet> packets_;  // Those not in use keep their memory for the next time.
   size_t packets_used_ = 0;
-  DatagramCopies copies_;
-  Bytes numbered_packet_;
 };
 
 }  // namespace lc::net

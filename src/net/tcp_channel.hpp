@@ -19,8 +19,6 @@ class TcpChannel {
   ChannelId id() const { return id_; }
   bool connected() const { return connection_.has_value(); }
   bool relayed() const { return connected() && connection_->relayed; }
-  // Received, and kept by the peer until a frame goes back.
-  uint64_t untold_bytes() const { return untold_bytes_; }
   // Takes the place of any earlier connection.
   void attach(Poller& poller, Fd socket, bool relayed, Time now);
   void disconnect(Time now);

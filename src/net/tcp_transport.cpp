@@ -48,28 +48,11 @@ void TcpTransport::send(JobRank to, Lane lane, ByteView head, Body body) {
     losses_to_report_.insert(to);
     return;
   }
-  if (lane == Lane::kQuick) {
-    if (may_send_datagram(to) && express_.send_and_keep_copy(monotonic_now(), to, head)) return;
-    lane = Lane::kControl;
-  }
   Channel& out = channel({to, lane});
   out.queue(head, std::move(body));
   schedule(out);
   if (out.id().is_bulk() && std::ranges::find(departing_, &out) == departing_.end())
     departing_.push_back(&out);
-}
-
-// A datagram cannot go round a stalled path, nor show whether a new one is open, nor acknowledge
-// what has come over the connection.
-bool TcpTransport::may_send_datagram(JobRank to) {
-  constexpr uint64_t kMostUntoldBytes = 8 * kKiB;
-  const Channel& control = channel({to, Lane::kControl});
-  return control.connected() && !control.relayed() && control.untold_bytes() < kMostUntoldBytes;
-}
-
-void TcpTransport::send_copies() {
-  for (const DatagramCopies::Copy& copy : express_.copies().take())
-    if (!lost_.contains(copy.to)) send(copy.to, Lane::kControl, copy.head, {});
 }
 
 uint64_t TcpTransport::backlog_bytes() const {
@@ -91,7 +74,6 @@ uint64_t TcpTransport::departing_bytes() {
 Transport::Activity TcpTransport::poll(Receiver& receiver, Duration timeout) {
   const Time now = monotonic_now();
   if (now >= next_tick_) tick(receiver, now);
-  if (now >= express_.copies().poll_timeout()) send_copies();
   Activity activity{.progressed = take_outcomes(receiver, now)};
   activity.progressed |= write_all(now);
   if (now >= dialer_.poll_timeout()) dialer_.handle_timeout(now, time_limit(now));
@@ -99,9 +81,8 @@ Transport::Activity TcpTransport::poll(Receiver& receiver, Duration timeout) {
   if (activity.progressed || !ended_.empty() || !losses_to_report_.empty()) timeout = 0s;
   if (deferring_ || !busy_.empty()) timeout = 0s;
   unread_.clear();
-  timeout = std::min({timeout, needs_ticks_ ? next_tick_ - now : timeout,
-                      dialer_.poll_timeout() - now, express_.copies().poll_timeout() - now});
-  if (timeout <= 0s && receive_awaited_datagrams(receiver)) return {.progressed = true};
+  timeout =
+      std::min({timeout, needs_ticks_ ? next_tick_ - now : timeout, dialer_.poll_timeout() - now});
   const std::span<const epoll_event> events = poller_.wait(timeout);
   for (const bool bulk : {false, true}) {
     for (const epoll_event& event : events) {
@@ -117,17 +98,8 @@ Transport::Activity TcpTransport::poll(Receiver& receiver, Duration timeout) {
   return activity;
 }
 
-// Who has sent one usually awaits one, and asking its socket saves a system call in every hop. The
-// other sockets wait for one poll at most.
-bool TcpTransport::receive_awaited_datagrams(Receiver& receiver) {
-  const bool awaited = express_.copies().poll_timeout() != kNever;
-  skipped_poller_ = awaited && !skipped_poller_ && express_.receive(receiver, *this);
-  return skipped_poller_;
-}
-
 // Whoever asks is about to close, and cannot wait for acknowledgements to come by themselves.
 bool TcpTransport::drained() {
-  send_copies();
   bool drained = express_.empty();
   for (auto& [id, out] : channels_) {
     out.queue_acknowledgement_request();

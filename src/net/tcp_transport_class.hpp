@@ -47,9 +47,6 @@ class TcpTransport final : public Transport, TcpDialer::Client, ExpressLane::Pro
   void on_pong(JobRank from, Time pinged_at) override;
 
   Channel& channel(ChannelId id) { return channels_.try_emplace(id.packed(), id).first->second; }
-  bool may_send_datagram(JobRank to);
-  void send_copies();
-  bool receive_awaited_datagrams(Receiver& receiver);
   void schedule(Channel& channel);
   bool write_all(Time now);
   bool note(Channel& channel, TcpChannel::Moved moved);
@@ -81,7 +78,6 @@ class TcpTransport final : public Transport, TcpDialer::Client, ExpressLane::Pro
   std::vector<Channel*> unread_;  // With a long body to read, as of the latest poll.
   std::vector<Channel*> busy_;
   bool needs_ticks_ = false;
-  bool skipped_poller_ = false;
   Time next_tick_{};
   bool received_ = false;  // In this poll.
   Time next_acknowledgements_{};

@@ -24,9 +24,6 @@ enum class Lane : uint8_t {
   kBulk3,
   kBulk4,
   kExpress,  // Heads only. May be lost, and costs no connection; dropped if too large for a packet.
-  // Heads only. Each arrives at least once, in any order. Over TCP a short one goes as a datagram,
-  // which costs less and draws no acknowledgement: see datagram_copies.hpp.
-  kQuick,
 };
 
 inline constexpr std::array kBulkLanes{Lane::kBulk, Lane::kBulk2, Lane::kBulk3, Lane::kBulk4};

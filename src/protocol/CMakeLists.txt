@@ -3,7 +3,6 @@ lc_component(protocol
     commit/absence_query.cpp
     commit/agreement.cpp
     commit/commit_tree.cpp
-    commit/pairwise_agreement.cpp
     commit/report_tree.cpp
     commit/small_sum.cpp
     commit/straggler_sum.cpp

@@ -309,7 +309,6 @@ bool Participant::acknowledge_next(Time now) {
   const Seq awaited = next->schedule ? ledger_.last_awaited_locally() : 0;
   if (awaited > 0 && awaited + kWindow > seq) next->arrivals.local_wait = now - next->arrival;
   const Observation seen{.since_arrival = now - next->arrival,
-                         .sends_are_expensive = sends_are_expensive_,
                          .arrivals = next->arrivals.shifted(-now),
                          .queue = {std::exchange(longest_queue_, {}), self_},
                          .damaged = std::exchange(damaged_, {})};
@@ -361,7 +360,7 @@ void Participant::learn(Seq seq, const Observation& seen) {
   if (seen.plausible() && follows_arrivals(options_.algorithm)) {
     const Operation& operation = active_.at(seq).context.operation();
     selector_.observe(operation, ledger_.shapes_for(seq), seen.since_arrival,
-                      late_threshold_.round_trip(), seen.sends_are_expensive != 0);
+                      late_threshold_.round_trip());
     forecast_.observe(operation, seen);
   }
   ledger_.record_shapes(seq, selector_.shapes(), forecast_.stragglers());

@@ -64,8 +64,6 @@ class Participant {
   void handle_queue_delay(Duration delay) { longest_queue_ = std::max(longest_queue_, delay); }
   // A frame from that node had to be sent again.
   void handle_damage(NodeId from) { damaged_ = {from, self_}; }
-  // See Pacer::sends_are_expensive. Nodes need not agree.
-  void set_sends_are_expensive(bool expensive) { sends_are_expensive_ = expensive; }
 
   std::optional<ReduceTask> poll_task(Priority priority);
   Time poll_timeout() const;
@@ -136,7 +134,6 @@ class Participant {
   Time call_arrival_{};                                   // The latest.
   Observation::Link damaged_;                             // Likewise.
   TruncationPauses truncation_pauses_;
-  bool sends_are_expensive_ = false;
   bool complained_ = false;
 };
 

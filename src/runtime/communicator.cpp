@@ -92,7 +92,6 @@ void Communicator::enqueue(Request& request) {
 
 // Called before returning to the user's computation, which must not hold up other ranks.
 void Communicator::leave_to_others() {
-  if (group_->runs_engine()) process_->engine().expect_background_work();
   if (group_->info.single_node()) wake_if_all_arrived();
   if (!has_backlog()) return;
   try {

@@ -21,8 +21,6 @@ constexpr int kTasksPerStep = 3;
 // early folds.
 constexpr Duration kLongestPassiveWait = 20us;
 constexpr int kPollsPerClockRead = 32;
-// From here it pays to sum and send the early ranks' inputs while the lowest rank computes.
-constexpr uint64_t kLeastBytesForBackgroundWork = 256 * kKiB;
 constexpr Duration kLongestIdleHookDelay = 300us;
 constexpr Duration kLongestSleepWithIdleHook = 500us;
 
@@ -171,7 +169,6 @@ bool Communicator::takes_over_engine() {
   if (!group_->runs_engine()) return false;
   const CoreBudget& core_budget = process_->core_budget();
   const std::lock_guard lock(mutex_);
-  if (bytes_in_flight_ >= kLeastBytesForBackgroundWork) process_->engine().expect_background_work();
   if (ranks_lend_cores() && process_->engine().start_io_threads(*group_)) return true;
   if (engine::rank_drives(core_budget.own_core, core_budget.spare_cores, bytes_in_flight_))
     return true;

@@ -9,19 +9,11 @@ namespace {
 constexpr int kOversleepDivisor = 8;
 // ...and at most this many leases.
 constexpr int kLongestSleepLeases = 10;
-// The thread also answers dials, relays for others and sends again what was lost.
-constexpr Duration kLongLease = std::chrono::milliseconds(10);
-constexpr Duration kBackgroundWorkRemembered = std::chrono::seconds(10);
 }  // namespace
 
-void DriverLease::renew(Time now, bool may_be_long) {
+void DriverLease::renew(Time now) {
   if (!is_held(now)) begin_ = now;
-  end_ = now + (may_be_long && now > short_until_.load() ? kLongLease : length_);
-}
-
-void DriverLease::expect_background_work(Time now) {
-  // The thread may be in a long sleep.
-  if (now > short_until_.exchange(now + kBackgroundWorkRemembered)) give_back();
+  end_ = now + length_;
 }
 
 void DriverLease::give_back() {

@@ -6,10 +6,6 @@
 // The thread must look now and then whether the rank is still there, but each look interrupts some
 // rank, and so delays the whole job. So the longer the lease has been held without a break, the
 // less often it looks.
-//
-// In a program that makes only blocking calls on short vectors, the thread has nothing useful to do
-// between them: no operation can end before this rank has entered it. Where it need not pass on
-// other nodes' reports either, the lease is *long*, and outlasts the program's compute phases.
 
 #include <atomic>
 
@@ -22,10 +18,8 @@ class DriverLease {
   explicit DriverLease(Duration length) : length_(length) {}
 
   // For ranks: at every turn, and to have the thread resume at once.
-  void renew(Time now, bool may_be_long = false);
+  void renew(Time now);
   void give_back();
-  // The program has made a call that the thread can help with, so leases are short for a while.
-  void expect_background_work(Time now);
 
   // For the thread.
   bool is_held(Time now) const { return now < end_.load(); }
@@ -36,7 +30,6 @@ class DriverLease {
   Duration length_;
   std::atomic<Time> begin_{};
   std::atomic<Time> end_{};
-  std::atomic<Time> short_until_{};
   shm::WaitQueue given_back_{};
 };
 

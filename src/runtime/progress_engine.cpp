@@ -30,11 +30,9 @@ protocol::Pacer::Backlog backlog_of(const Settings& settings) {
   return settings.over_tcp() ? kUntilLeft : kUntilAcknowledged;
 }
 
-net::Lane lane_of(const protocol::Envelope& envelope, bool sends_are_expensive) {
-  if (envelope.urgency == Urgency::kExpress) return net::Lane::kExpress;
-  if (envelope.urgency != Urgency::kControl) return net::Lane::kBulk;
-  const bool quick = sends_are_expensive && protocol::Agreement::handles(envelope.message);
-  return quick ? net::Lane::kQuick : net::Lane::kControl;
+net::Lane lane_of(Urgency urgency) {
+  if (urgency == Urgency::kExpress) return net::Lane::kExpress;
+  return urgency == Urgency::kControl ? net::Lane::kControl : net::Lane::kBulk;
 }
 
 }  // namespace
@@ -140,14 +138,13 @@ void ProgressEngine::turn(Spinner& spinner) {
 }
 
 bool ProgressEngine::take_turn(Time now) {
-  lease_.renew(now, relays_no_reports_.load(std::memory_order_relaxed));
+  lease_.renew(now);
   std::unique_lock lock(turn_mutex_, std::try_to_lock);
   if (!lock) {
     deps_.self.wake_engine();
     return false;
   }
   try {
-    relays_no_reports_.store(pacer_.sends_are_expensive(), std::memory_order_relaxed);
     transport_->defer_io(io_threads_at_work_ > 0);
     bool progressed = serve(now);
     progressed |= exchange(0ns);
@@ -305,9 +302,7 @@ bool ProgressEngine::send_envelopes() {
   bool any = false;
   while (std::optional<protocol::Envelope> envelope = pacer_.poll(now, backlog_bytes)) {
     if (envelope->message.payload) backlog_bytes += envelope->message.payload->bytes;
-    const bool timed = envelope->urgency == Urgency::kControl && deps_.core_budget.own_core &&
-                       pacer_.wants_send_time();
-    timed ? send_and_time(*envelope) : send(*envelope);
+    send(*envelope);
     any = true;
     // Each peer has one of these at most. If they were stamped together and then written one after
     // another, the last would seem to have had a long way.
@@ -316,14 +311,6 @@ bool ProgressEngine::send_envelopes() {
     now = monotonic_now();
   }
   return any;
-}
-
-void ProgressEngine::send_and_time(const protocol::Envelope& envelope) {
-  transport_->flush();
-  const Time start = monotonic_now();
-  send(envelope);
-  transport_->flush();
-  pacer_.handle_send_time(monotonic_now() - start);
 }
 
 void ProgressEngine::send(const protocol::Envelope& envelope) {
@@ -337,7 +324,7 @@ void ProgressEngine::send(const protocol::Envelope& envelope) {
             &block.checksum,
             std::make_shared<SendCompletion>(*this, envelope)};
   }
-  const net::Lane lane = lane_of(envelope, pacer_.sends_are_expensive());
+  const net::Lane lane = lane_of(envelope.urgency);
   transport_->send(envelope.to, lane == net::Lane::kBulk ? bulk_lane_for(envelope) : lane, head_,
                    std::move(body));
 }

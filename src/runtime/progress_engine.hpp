@@ -52,8 +52,6 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   // Makes sure of an I/O thread for each of the group's ranks that may lend its core. Returns false
   // if there are none, or if the process's limits do not allow them.
   bool start_io_threads(const Group& group);
-  // See DriverLease.
-  void expect_background_work() { lease_.expect_background_work(monotonic_now()); }
 
  private:
   struct Command {
@@ -96,7 +94,6 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   CommDriver* find(CommId id);
   void announce_commits();
   bool send_envelopes();
-  void send_and_time(const protocol::Envelope& envelope);
   void send(const protocol::Envelope& envelope);
   net::Lane bulk_lane_for(const protocol::Envelope& envelope);
   Duration time_to_sleep(Time now) const;
@@ -115,8 +112,6 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
 
   std::mutex turn_mutex_;
   DriverLease lease_{engine::kDriverLease};
-  // Where sends are expensive nodes agree pairwise, and none sends before its ranks have all come.
-  std::atomic<bool> relays_no_reports_ = false;
 
   // The rest belongs to whoever has the turn.
   std::vector<std::pair<CommId, Seq>> completed_sends_;  // Payloads that have left the node.

@@ -82,22 +82,16 @@ std::string table(std::string_view title, const std::vector<Scored>& rows,
   return text;
 }
 
-std::string describe_route(const protocol::Plan& plan) {
-  if (plan.butterfly == 0) return fmt::format("rows of {} nodes", plan.row_nodes);
-  if (plan.butterfly == 1) return "recursive doubling";
-  return fmt::format("recursive halving in {}", count_of(plan.butterfly - 1, "round"));
-}
-
 std::string describe_choice(const protocol::CommStats::Choice& choice) {
   std::string text = fmt::format("  Plan for allreduces of {}: {} after {}\n",
                                  show_bytes(choice.bytes), choice.settled ? "settled" : "searching",
                                  count_of(choice.operations, "operation"));
   for (const protocol::Selector::Trial& trial : choice.trials) {
     if (trial.samples == 0) break;
-    text += fmt::format("    {} pieces of {}, {}: {} from the last arrival ({})\n",
-                        trial.favourite ? "chosen:" : "tried: ", show_bytes(trial.piece_bytes),
-                        describe_route(trial.plan), show(trial.exposed),
-                        count_of(trial.samples, "sample"));
+    text +=
+        fmt::format("    {} pieces of {}, rows of {} nodes: {} from the last arrival ({})\n",
+                    trial.favourite ? "chosen:" : "tried: ", show_bytes(trial.piece_bytes),
+                    trial.plan.row_nodes, show(trial.exposed), count_of(trial.samples, "sample"));
   }
   if (choice.with_straggler > 0) {
     text += fmt::format("    node {} {} the root, for being last so regularly: {} in all\n",

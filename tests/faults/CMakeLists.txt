@@ -66,7 +66,7 @@ if(NOT LATECOMER_SANITIZE)
   drive_test(full_size --parallel 8 --only rejoin_and_the_replaced_machine_returns rejoin_on_both_sides
              rejoin_beside_a_shrink rejoin_struck_again rejoin_in_vain rejoin_after_kills
              rejoin_without_restarts rejoin_refuses_a_stranger)
-  drive_test(fast_paths --only quick_bad_datagrams lent_kills_in_a_row)
+  drive_test(fast_paths --only quick_passing_faults lent_kills_in_a_row)
 
   # It judges no deadline, so it need not have the machine to itself.
   add_test(NAME faults.md_at_full_size

@@ -7,9 +7,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
-# For nftables: the mark of a numbered packet, after UDP's header and the seal (net/express_lane.cpp).
-AGREEMENT_DATAGRAM = "ip protocol udp @th,288,32 0xfdffffff"
-
 
 def log_fault(job, kind, start, in_effect, lasted=False, **who):
     entry = {"kind": kind, "start": start, "in_effect": in_effect, **who}
@@ -125,18 +122,14 @@ class Filter:
 
 @dataclass
 class Observe:
-    """Notes whether the job is taking the fast paths, which the library chooses by measurement."""
+    """Notes whether the job has I/O threads at work, which the library decides by measurement."""
 
     seconds: float
     after_s: float = 0.0
 
     def play(self, job):
-        node, table = handle = job.lab.filter(0, f"{AGREEMENT_DATAGRAM} counter")
         time.sleep(self.seconds)
-        counted = "packets 0 " not in job.lab.nodes[node].run("nft", "list", "table", "ip", table)
-        job.lab.unfilter(handle)
-        job.paths_seen.update(jobs_agreeing_in_datagrams=int(counted),
-                              jobs_with_io_threads=int(job.io_threads_ns() > 1_000_000))
+        job.paths_seen.update(jobs_with_io_threads=int(job.io_threads_ns() > 1_000_000))
 
 
 @dataclass

@@ -1,11 +1,11 @@
-"""Scenarios for the paths that a job takes only on a fast link, with a core for each rank: the
-agreement in datagrams and butterflies (`quick_`), and I/O threads and direct folds (`lent_`).
+"""Scenarios for the paths that a job takes only on a fast link, with a core for each rank: short
+vectors in quick succession (`quick_`), and I/O threads and direct folds (`lent_`).
 
 The jobs have at most 12 ranks, so run them on 12 cores or more. The summary says how many jobs were
 seen on those paths.
 """
 
-from actions import AGREEMENT_DATAGRAM, Cut, Filter, Kill, Observe, Pause, Stop
+from actions import Cut, Filter, Kill, Observe, Pause, Stop
 from choices import Choices
 from mixed_scenarios import DATA
 from network_scenarios import FORGET, RESET
@@ -44,46 +44,18 @@ class FastScenarios(Choices):
                        "--late-us", choose([0, 0, 400]), *choose(DATA))
         return self._observed()
 
-    def _datagram_fault(self, seconds):
-        """It spares the heartbeats, so however long it lasts, it excuses no error."""
-        choose = self._random.choice
-        offset = choose([8, 24, 28, 40, 48, 56, 64, 80, 100])
-        harm = choose(["drop", "drop", f"ip length > {20 + offset} @th,{8 * offset},8 set 0x5a"])
-        return Filter(choose([self._nodes, self._some_nodes(1)]),
-                      f"{AGREEMENT_DATAGRAM} numgen random mod {choose([100, 10, 2, 1])} == 0 {harm}",
-                      seconds)
-
     def _bad_packets(self, after_s):
         """No pause, since its end would also end a longer one of the same rank."""
         while not isinstance(fault := self._passing_fault(), Filter):
             continue
         self._add(fault, after_s)
 
-    def quick_bad_datagrams(self):
-        after_s = self._short_vectors()
-        for turn in range(2):
-            self._add(self._datagram_fault(1.0), after_s + turn)
-
-    def quick_replayed_datagrams(self):
-        """The intruder also delivers those that were dropped, long after their copies. It would
-        carry fresh heartbeats across a cut, so the loss is not one."""
-        self.plan.intruder = True
-        after_s = self._short_vectors()
-        self._add(Filter(self._nodes, f"{AGREEMENT_DATAGRAM} udp checksum != 0"
-                         " numgen random mod 10 == 0 drop", 2.5), after_s)
-        if self._random.random() < 0.5:
-            self._add(self._kill_or_pause(self._rank_or_node()), after_s + 1)
-
     def quick_passing_faults(self):
-        """The copies of lost datagrams meet resets and damage."""
         after_s = self._short_vectors()
-        self._add(self._datagram_fault(3.0), after_s)
         self._passing_faults(after_s + 0.1, 3)
 
     def quick_loss(self):
         after_s = self._short_vectors()
-        if self._random.random() < 0.5:
-            self._add(self._datagram_fault(1.0), after_s - 0.3)
         self._add(self._any_fault(self._random.choice(self._nodes)), after_s)
 
     def quick_tcp_cut(self):
@@ -105,16 +77,10 @@ class FastScenarios(Choices):
         self._stall(0.1, 4, after_s)
 
     def quick_some_give_up(self):
-        """The paused find datagrams and their copies waiting, for calls that the rest gave up."""
+        """The paused find messages waiting, for calls that the rest gave up."""
         after_s = self._short_vectors()
         paused = self._some_nodes(self._random.randint(len(self._nodes) // 2, len(self._nodes) - 1))
-        self._add(self._datagram_fault(0.5), after_s - 0.3)
         self._add(Pause(self._ranks_on(paused), self._random.uniform(1.3, 2.6)), after_s)
-
-    def quick_leaving(self):
-        """The last datagrams of a process are lost, and their copies are not yet due."""
-        self.plan.stop_after_s = self._short_vectors() + 0.3
-        self._add(self._datagram_fault(2.5), 1.0)
 
     def lent_passing_faults(self):
         self._passing_faults(self._long_vectors(), 4)

@@ -45,11 +45,7 @@ class Node : NodeIo {
           Call{2560, 0, Kind::kAllreduce, LC_FLOAT64, LC_SUM},
           Call{64, 0, Kind::kAllgather, LC_FLOAT64},
           Call{256, 3, Kind::kReduce, LC_INT32, LC_MAX}}) {
-      Shapes shapes{};
-      shapes[size_class(512)].butterfly = self % 3;
-      shapes[size_class(20 * kKiB)].butterfly = self % 2 * 2;
-      const Operation operation =
-          plan_operation(call, 0, layout_, {512, 4, 3, 4}, algorithm, shapes);
+      const Operation operation = plan_operation(call, 0, layout_, {512, 4, 3, 4}, algorithm);
       operations_.push_back({operation, is_scheduled(algorithm, operation)});
     }
   }

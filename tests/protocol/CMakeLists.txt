@@ -11,7 +11,6 @@ lc_test(protocol
     late_rank_test.cpp
     message_test.cpp
     pacer_test.cpp
-    pairwise_agreement_test.cpp
     participant_test.cpp
     refetch_test.cpp
     selector_test.cpp

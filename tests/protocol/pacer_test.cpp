@@ -221,19 +221,6 @@ TEST(Pacer, DoesNotTakeComputingBetweenVectorsOfLargePiecesForASlowLink) {
   }
 }
 
-TEST(Pacer, JudgesItsSendsByThePeersThatReadAtOnce) {
-  for (const Duration one_way : {10us, 60us}) {
-    Pacer pacer({});
-    Time now{0};
-    for (JobRank message = 0; message < 200; ++message, now += 100us) {
-      const Duration lag = message % 8 == 0 ? one_way : 500us;
-      pacer.handle_arrival(now, message % 8, {.sent = now - lag, .least_lag = lag}, 0);
-      pacer.handle_send_time(25us);
-    }
-    EXPECT_EQ(pacer.sends_are_expensive(), one_way == 10us) << "a tunnel is judged by its mean";
-  }
-}
-
 TEST(Pacer, DoesNotTakeLongCongestionForATunnel) {
   Pacer pacer({});
   Time now{0};

@@ -35,16 +35,6 @@ TEST(SlowLinks, NodesNeedNotAgreeOnThem) {
     run_random_job(seed, {.slow_percent = static_cast<uint32_t>(5 + seed % 95)});
 }
 
-TEST(Butterflies, GiveTheExactSumOnAnyNumberOfNodes) {
-  for (uint64_t seed = 0; seed < 200 && !HasFailure(); ++seed) {
-    run_random_job(seed, {.sums_ahead = seed % 2 == 0,
-                          .stragglers = seed % 11 == 0,
-                          .packs = seed % 5 == 0,
-                          .cancels = seed % 3 == 0,
-                          .butterfly = static_cast<int8_t>(1 + seed % kMostButterfly)});
-  }
-}
-
 TEST(Agreement, CountsAMessageThatComesTwiceOnce) {
   for (uint64_t seed = 0; seed < 100 && !HasFailure(); ++seed)
     run_random_job(seed, {.repeats = true});

@@ -64,7 +64,6 @@ struct RandomJob {
   bool packs = false;
   uint32_t small_bytes = kSmallBytes;
   bool cancels = false;
-  int8_t butterfly = 0;
   bool repeats = false;  // The agreement's messages come twice.
 };
 
@@ -82,8 +81,6 @@ inline void run_random_job(uint64_t seed, RandomJob job) {
   if (job.packs) cluster.pack_at_random();
   if (job.sums_ahead) cluster.let_only_one_rank_be_late();
   if (job.repeats) cluster.repeat_agreement_messages();
-  Shapes shapes;
-  shapes.fill({.butterfly = job.butterfly});
   Tuning tuning{512, between(2, 12), between(2, 5), between(2, 6)};
   tuning.small_bytes = job.small_bytes;
 
@@ -97,7 +94,7 @@ inline void run_random_job(uint64_t seed, RandomJob job) {
     const size_t size = count > 32 ? size_class(count * sizeof(double)) : Stragglers::kSmallValues;
     if (job.stragglers) stragglers.set(size, random() % clock.size());
     const Operation operation =
-        plan_operation(sum_of(count), 0, cluster.layout(), tuning, algorithm, shapes, stragglers);
+        plan_operation(sum_of(count), 0, cluster.layout(), tuning, algorithm, {}, stragglers);
     for (NodeId node = 0; node < clock.size(); ++node) {
       const auto lateness = [&] { return random() % 6 == 0 ? between(0, 2000) * 1us : 0us; };
       const Time entry = clock[node] + lateness();

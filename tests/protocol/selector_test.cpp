@@ -138,18 +138,6 @@ TEST(Selector, AShortVectorStartsWholeAndOnOneLevelInATunnel) {
   EXPECT_EQ(operation.plan.row_nodes, 32);
 }
 
-TEST(Selector, StartsWithFewLongPiecesWhereSendsAreExpensive) {
-  const Layout layout = nodes(4);
-  Selector selector(layout, {});
-  selector.observe(plan_operation(sum_of(8), 0, layout, {}), {}, 1ms, 25us, true);
-  const auto pieces = [&](uint64_t bytes) {
-    return plan_operation(sum_of(bytes), 0, layout, {}, Algorithm::kLatecomer, selector.shapes())
-        .piece_count();
-  };
-  EXPECT_EQ(pieces(16 * kKiB), 1);
-  EXPECT_EQ(pieces(kMiB), 8);
-}
-
 TEST(Selector, LeavesAWrongStartWithinFiftySteps) {
   EXPECT_LT(mean_loss({64 * kKiB, 16, 300}, 50, 100), 0.02);
   EXPECT_LT(mean_loss({8 * kKiB, 32, 300}, 50, 100), 0.02);
@@ -208,32 +196,6 @@ TEST(Selector, SettlesOnceEveryRivalHasBeenTried) {
   EXPECT_FALSE(program.selector().settled(4 * kMiB));
   program.run(30, {16 * kKiB, 16, 300});
   EXPECT_TRUE(program.selector().settled(4 * kMiB));
-}
-
-// The plan that 200 sums of 32 KiB on 8 nodes end with. If sends are expensive, the 30th shows it.
-Plan plan_of_short_sums(bool expensive, Duration on_grid, Duration on_butterfly) {
-  const Layout layout = nodes(8);
-  Selector selector(layout, {});
-  std::deque<Shapes> window(kWindow);
-  for (int call = 0; call < 200; ++call) {
-    const Operation operation =
-        plan_operation(sum_of(32 * kKiB), 0, layout, {}, Algorithm::kLatecomer, window.front());
-    selector.observe(operation, window.front(), operation.plan.butterfly ? on_butterfly : on_grid,
-                     30us, expensive && call >= 30);
-    window.pop_front();
-    window.push_back(selector.shapes());
-  }
-  const std::vector<Selector::Trial> trials = selector.trials(32 * kKiB);
-  return std::ranges::find_if(trials, &Selector::Trial::favourite)->plan;
-}
-
-TEST(Selector, StartsAgainOnAButterflyWhenSendsTurnOutExpensive) {
-  EXPECT_EQ(plan_of_short_sums(true, 200us, 200us).butterfly, 2);
-  EXPECT_EQ(plan_of_short_sums(false, 200us, 200us).butterfly, 0);
-}
-
-TEST(Selector, LeavesTheButterflyForAQuickerGrid) {
-  EXPECT_EQ(plan_of_short_sums(true, 150us, 200us).butterfly, 0);
 }
 
 TEST(Selector, NamesThePlanInUseUntilItsFavouriteHasBeenTimed) {

@@ -29,8 +29,6 @@ class TestCluster : public TestNode::Dependencies {
   void set_slow_links(uint32_t percent) { slow_percent_ = percent; }
   void pack_at_random() { packs_ = true; }
 
-  // From now on a node takes its sends for expensive in this share of its operations.
-  void set_expensive_sends(uint32_t percent) { expensive_percent_ = percent; }
   void repeat_agreement_messages() { repeats_ = true; }
 
   // From now on all ranks of a node but one enter with its first, so that their sum can go ahead.
@@ -58,9 +56,6 @@ class TestCluster : public TestNode::Dependencies {
   Duration jitter() override;
   bool packs_payload() override { return packs_ && random_() % 2 == 0; }
   bool link_seems_slow() override { return slow_percent_ > 0 && random_() % 100 < slow_percent_; }
-  bool sends_seem_expensive() override {
-    return expensive_percent_ > 0 && random_() % 100 < expensive_percent_;
-  }
   void at(Time when, NodeId node, TestNode::Action action) override;
   void carry(NodeId from, NodeId to, Urgency urgency, const Message& message,
              Time arrival) override;
@@ -74,7 +69,6 @@ class TestCluster : public TestNode::Dependencies {
   Time now_{0};
   uint32_t slow_percent_ = 0;
   bool packs_ = false;
-  uint32_t expensive_percent_ = 0;
   bool repeats_ = false;
   bool one_rank_late_ = false;
   std::vector<Sent> sent_;

@@ -47,7 +47,6 @@ TestNode::TestNode(Dependencies& dependencies, const Layout& layout, NodeId self
 
 void TestNode::enter(Seq seq, const Operation& operation) {
   operations_[seq] = operation;
-  participant_.set_sends_are_expensive(dependencies_.sends_seem_expensive());
   participant_.handle_entry(now(), seq, operation, dependencies_.link_seems_slow());
 }
 

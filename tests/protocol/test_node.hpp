@@ -28,7 +28,6 @@ class TestNode : NodeIo {
                        Time arrival) = 0;
     virtual bool link_seems_slow() { return false; }
     virtual bool packs_payload() { return false; }
-    virtual bool sends_seem_expensive() { return false; }
     virtual void on_output(NodeId /*node*/) {}
     virtual void on_committed(NodeId /*node*/) {}
     virtual void on_complaint(NodeId node, Complaint complaint) = 0;

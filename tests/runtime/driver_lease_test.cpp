@@ -25,21 +25,6 @@ TEST(DriverLease, TheThreadLooksLessOftenUntilThereIsABreak) {
   EXPECT_EQ(drive_for(1ms), 200us);
 }
 
-TEST(DriverLease, OutlastsAComputePhaseUnlessTheThreadHasWork) {
-  DriverLease lease(200us);
-  lease.renew(1s, true);
-  EXPECT_TRUE(lease.is_held(1s + 9ms));
-  EXPECT_EQ(lease.time_to_next_look(1s), 10ms);
-  lease.expect_background_work(1s);
-  EXPECT_FALSE(lease.is_held(1s));
-  lease.renew(2s, true);
-  lease.expect_background_work(2s);
-  EXPECT_TRUE(lease.is_held(2s));
-  EXPECT_FALSE(lease.is_held(2s + 200us));
-  lease.renew(13s, true);
-  EXPECT_TRUE(lease.is_held(13s + 9ms));
-}
-
 TEST(DriverLease, GivingItBackWakesTheThreadAtAnyInstant) {
   DriverLease lease(1min);
   for (int turn = 0; turn < 300; ++turn) {

@@ -35,14 +35,13 @@ uint64_t size_of(const protocol::Envelope& envelope) {
 // The engine itself adds a small value that comes on a report, and a witness may have to round it.
 Effort effort_of_adding(const protocol::Message& message, const Costs& costs) {
   const auto* report = std::get_if<protocol::Report>(&message.topic);
-  const bool pairwise = std::holds_alternative<protocol::PairReport>(message.topic);
   const protocol::Operation& operation = message.operation;
-  const bool adds = pairwise || (report && report->route != protocol::ReportRoute::kUntouched);
+  const bool adds = report && report->route != protocol::ReportRoute::kUntouched;
   if (!adds || operation.small_result_bytes() == 0) return {};
   const OperandSizes partial{.partials = 1, .bytes = message.value.size()};
   Effort effort =
       costs.combine(operation.count, {.partials = 2, .bytes = 2 * partial.bytes}, partial);
-  if (pairwise || report->route == protocol::ReportRoute::kToWitness)
+  if (report->route == protocol::ReportRoute::kToWitness)
     effort.core +=
         costs.combine(operation.count, partial, {.raws = 1, .bytes = operation.bytes()}).core;
   return effort;
@@ -270,8 +269,6 @@ bool SimEngine::start_sending() {
   // A result is passed on with the checksum that it came with. Its root's one pass is left out.
   const bool is_result = std::holds_alternative<protocol::Result>(envelope->message.topic);
   const Duration hashing = is_result ? Duration::zero() : checksum_cost(*envelope);
-  if (!transfer_.bulk && !node_.stack && pacer_.wants_send_time())
-    pacer_.handle_send_time(world_.host.message_cpu);
   transfer_.content = make_recycled(std::move(*envelope));
   occupy<&SimEngine::on_posted>(cpu_stage(transfer_), {world_.host.message_cpu + hashing});
   return true;

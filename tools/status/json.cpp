@@ -56,13 +56,11 @@ Json of_choice(const protocol::CommStats::Choice& choice) {
   Json trials = Json::array();
   for (const protocol::Selector::Trial& trial : choice.trials) {
     if (trial.samples == 0) break;
-    trials.push_back(
-        {{"chosen", trial.favourite},
-         {"piece_bytes", trial.piece_bytes},
-         {"row_nodes", trial.plan.row_nodes},
-         {"halving_rounds", trial.plan.butterfly > 0 ? Json(trial.plan.butterfly - 1) : Json()},
-         {"median_s", seconds(trial.exposed)},
-         {"samples", trial.samples}});
+    trials.push_back({{"chosen", trial.favourite},
+                      {"piece_bytes", trial.piece_bytes},
+                      {"row_nodes", trial.plan.row_nodes},
+                      {"median_s", seconds(trial.exposed)},
+                      {"samples", trial.samples}});
   }
   const Json straggler = {{"node", choice.straggler},
                           {"in_use", choice.straggler_in_use},

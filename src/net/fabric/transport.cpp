@@ -145,7 +145,7 @@ void FabricTransport::send(JobRank to, Lane lane, ByteView head, Body body) {
     return;
   }
   // The fabric is faster than UDP. Being droppable, express frames need not pile up.
-  Channel& out = channel({to, express || lane == Lane::kQuick ? Lane::kControl : lane});
+  Channel& out = channel({to, express ? Lane::kControl : lane});
   if (express && (head.size() > DatagramSocket::kMaxBytes || out.counted_backlog > kMiB)) return;
   out.link.queue(head, std::move(body), frame_kind_);
   note_change(out);

@@ -15,11 +15,6 @@ constexpr int kLateFollowerRoundTrips = 4;
 // those straight reports cost the witnesses far more than the hops that they save.
 constexpr uint32_t kMostLevelsOnSlowNetwork = 2;
 
-// With fewer, all are witnesses, and each report and vote takes one hop. With more, n log n
-// messages are too many for the one machine on which such nodes usually are.
-constexpr uint32_t kFewestPairwiseNodes = 4;
-constexpr uint32_t kMostPairwiseNodes = 16;
-
 // A piece this long takes longer to send than a report takes to receive, on any network.
 constexpr uint64_t kSpreadingPieceBytes = 16 * kKiB;
 
@@ -38,8 +33,7 @@ Agreement::Instance::Instance(Seq number, const Operation& op, const ReportTree&
 bool Agreement::handles(const Message& message) {
   const Message::Topic& topic = message.topic;
   return std::holds_alternative<Report>(topic) || std::holds_alternative<GoStraight>(topic) ||
-         std::holds_alternative<Vote>(topic) || std::holds_alternative<Commit>(topic) ||
-         std::holds_alternative<PairReport>(topic) || std::holds_alternative<PairVotes>(topic);
+         std::holds_alternative<Vote>(topic) || std::holds_alternative<Commit>(topic);
 }
 
 // Returns nothing if nodes disagree on the operation. It then never commits, and a probe finds why.
@@ -58,10 +52,6 @@ void Agreement::report(Time now, Observation seen, Seq seq, const Operation& ope
   if (!instance) return;
   instance->reported = now;
   seen.round_trip = std::exchange(round_trip_, Observation::kUnknown);
-  if (goes_pairwise_[seq % kWindow]) {
-    pairwise(*instance).report(now, seen, partial);
-    return advance_pairwise(*instance);
-  }
   const Report own{self_, static_cast<uint32_t>(layout_.ranks_on(self_).size()),
                    ReportRoute::kToLeader, seen};
   gather(*instance, self_, own, partial);
@@ -82,12 +72,6 @@ void Agreement::handle_message(Time now, NodeId from, const Message& message) {
   } else if (const auto* vote = std::get_if<Vote>(&message.topic)) {
     if (from == layout_.witnesses().front() ? fits : layout_.is_witness(from))
       count_vote(instance, from, *vote, message.value);
-  } else if (const auto* half = std::get_if<PairReport>(&message.topic)) {
-    pairwise(instance).handle_report(now, from, *half, message.value);
-    advance_pairwise(instance);
-  } else if (const auto* votes = std::get_if<PairVotes>(&message.topic)) {
-    pairwise(instance).handle_votes(from, *votes);
-    advance_pairwise(instance);
   } else if (fits) {
     commit_down(instance, {message.value, std::get<Commit>(message.topic).seen});
   }
@@ -159,19 +143,19 @@ void Agreement::send_to_witnesses(Instance& instance, Report report, const Bytes
 void Agreement::sum_as_witness(Instance& instance, Report report, const Bytes& partial) {
   if (!layout_.is_witness(self_) || !instance.origins.insert(report.origin).second) return;
   instance.total_seen.add(now_, report.seen);
-  if (instance.total.add(partial, report.ranks)) finish_sum(instance, instance.total);
+  if (instance.total.add(partial, report.ranks)) finish_sum(instance);
 }
 
-void Agreement::finish_sum(Instance& instance, const SmallSum& total) {
-  if (instance.result || total.ranks() != layout_.rank_count()) return;
-  std::optional<Bytes> result = total.rounded();
+void Agreement::finish_sum(Instance& instance) {
+  if (instance.result || instance.total.ranks() != layout_.rank_count()) return;
+  std::optional<Bytes> result = instance.total.rounded();
   if (result && instance.operation.call.kind == Kind::kHalo) {
     // The receiver of the mismatched halo block will report the error.
     if (*result != Bytes(result->size())) return;
     result->clear();
   }
   instance.result = std::move(result);
-  if (layout_.is_witness(self_)) vote_in_order();
+  vote_in_order();
 }
 
 void Agreement::vote_in_order() {
@@ -186,10 +170,6 @@ void Agreement::vote_in_order() {
 }
 
 void Agreement::spread_vote(Instance& instance) {
-  if (goes_pairwise_[instance.seq % kWindow]) {
-    pairwise(instance).vote(now_);
-    return advance_pairwise(instance);
-  }
   const Vote vote{instance.total_seen.at(now_)};
   const Bytes result = self_ == layout_.witnesses().front() ? *instance.result : Bytes();
   for (const NodeId root : commit_tree_.roots) {
@@ -211,38 +191,11 @@ void Agreement::commit_down(Instance& instance, Decision decision) {
   if (instance.decision) return;
   for (const NodeId child : commit_tree_.children)
     tell(child, instance, Commit{decision.seen}, decision.result);
-  decide(instance, std::move(decision), instance.tree.hops + commit_tree_.hops);
-}
-
-PairwiseAgreement& Agreement::pairwise(Instance& instance) {
-  if (rounds_.empty()) rounds_ = pairwise_rounds(layout_, self_);
-  if (!instance.pairwise)
-    instance.pairwise.emplace(OpContext(layout_, self_, io_, instance.seq, instance.operation),
-                              rounds_);
-  return *instance.pairwise;
-}
-
-void Agreement::advance_pairwise(Instance& instance) {
-  const PairwiseAgreement& passes = pairwise(instance);
-  finish_sum(instance, passes.sum());
-  if (instance.result && passes.has_all_votes() && !instance.decision)
-    decide(instance, {*instance.result, passes.first_witness_saw()}, 2 * rounds_.size());
-}
-
-// `hops` is how many the report and the commit took together, which gives a sample of the round
-// trip.
-void Agreement::decide(Instance& instance, Decision decision, uint32_t hops) {
   instance.decision = std::move(decision);
+  // The way of the report and the commit together gives a sample of the round trip.
+  const uint32_t hops = instance.tree.hops + commit_tree_.hops;
   if (instance.reported <= now_)
     round_trip_ = std::min(round_trip_, 2 * (now_ - instance.reported) / hops);
-}
-
-void Agreement::forget(Seq seq) {
-  const Decision* decided = decision(seq);
-  goes_pairwise_[seq % kWindow] = decided && decided->seen.sends_are_expensive != 0 &&
-                                  layout_.node_count() >= kFewestPairwiseNodes &&
-                                  layout_.node_count() <= kMostPairwiseNodes;
-  instances_.erase(seq);
 }
 
 const Agreement::Decision* Agreement::decision(Seq seq) const {

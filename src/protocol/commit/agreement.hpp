@@ -16,16 +16,12 @@
 // others, so any two reports that reach a witness are either disjoint or copies, and the witness
 // counts each origin once. In a deep tree on a slow network nobody goes straight.
 //
-// A few nodes whose sends are expensive use pairwise_agreement.hpp in place of both trees. Each
-// commit says which it is to be a window later, so all nodes change over at the same operation.
-//
 // Any of these messages may come twice, and in any order.
 
 #include <map>
 #include <set>
 
 #include "protocol/commit/commit_tree.hpp"
-#include "protocol/commit/pairwise_agreement.hpp"
 #include "protocol/commit/report_tree.hpp"
 #include "protocol/commit/small_sum.hpp"
 #include "protocol/core/late_threshold.hpp"
@@ -60,8 +56,7 @@ class Agreement {
 
   // Nothing until the votes for `seq` are in, or its commit has come.
   const Decision* decision(Seq seq) const;
-  // Drops the state of `seq`. For each operation in turn, as it is committed.
-  void forget(Seq seq);
+  void forget(Seq seq) { instances_.erase(seq); }
 
  private:
   // What this node knows of one operation, in each of its roles.
@@ -86,9 +81,7 @@ class Agreement {
     std::set<NodeId> origins;
     SmallSum total;
     Observer total_seen;
-    std::optional<Bytes> result;  // Once the total, or the pairwise sum, has all ranks.
-
-    std::optional<PairwiseAgreement> pairwise;
+    std::optional<Bytes> result;  // Once the total has all ranks.
 
     // In the commit tree.
     std::set<NodeId> voters;
@@ -106,14 +99,11 @@ class Agreement {
   void send_to_witnesses(Instance& instance, Report report, const Bytes& partial, Urgency urgency);
 
   void sum_as_witness(Instance& instance, Report report, const Bytes& partial);
-  void finish_sum(Instance& instance, const SmallSum& total);
+  void finish_sum(Instance& instance);
   void vote_in_order();
   void spread_vote(Instance& instance);
   void count_vote(Instance& instance, NodeId witness, Vote vote, const Bytes& result);
-  PairwiseAgreement& pairwise(Instance& instance);
-  void advance_pairwise(Instance& instance);
   void commit_down(Instance& instance, Decision decision);
-  void decide(Instance& instance, Decision decision, uint32_t hops);
 
   void tell(NodeId to, const Instance& instance, Message::Topic topic, const Bytes& value,
             Urgency urgency = Urgency::kControl);
@@ -124,8 +114,6 @@ class Agreement {
   NodeIo& io_;
   const LateThreshold& late_threshold_;
   CommitTree commit_tree_;
-  std::vector<PairwiseRound> rounds_;          // Made when first needed.
-  std::array<bool, kWindow> goes_pairwise_{};  // By operation, modulo the window.
   Time now_{};
   Duration round_trip_ = Observation::kUnknown;  // The quickest since the last report.
   std::map<uint32_t, ReportTree> report_trees_;  // By radix.

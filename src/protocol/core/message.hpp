@@ -101,14 +101,6 @@ struct Vote {
 struct Commit {
   Observation seen;
 };
-// See pairwise_agreement.hpp. The sender's half has acknowledged, and the value is its partial.
-struct PairReport {
-  Observation seen;
-};
-// The witnesses in the sender's half have voted. If the first is among them, it saw this.
-struct PairVotes {
-  Observation seen;
-};
 
 // The value is the partial of so many ranks: see straggler_sum.hpp.
 struct ForStraggler {
@@ -129,9 +121,9 @@ struct Absent {
 };
 
 struct Message {
-  using Topic = std::variant<Present, Ahead, Contribution, Result, HaloBlock, HaloWanted, Report,
-                             GoStraight, Vote, Commit, Probe, Overdue, Absent, Direct, ForStraggler,
-                             PairReport, PairVotes, Refetch, Refetched>;
+  using Topic =
+      std::variant<Present, Ahead, Contribution, Result, HaloBlock, HaloWanted, Report, GoStraight,
+                   Vote, Commit, Probe, Overdue, Absent, Direct, ForStraggler, Refetch, Refetched>;
 
   Seq seq = 0;
   // The sender's version. A receiver whose ranks made a different call sees the mismatch here, and

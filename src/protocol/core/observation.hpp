@@ -19,8 +19,6 @@ struct Observation {
   // Between two nodes: the quickest that any has lately seen its report come back as a commit, for
   // each two hops of the way.
   Duration round_trip = kUnknown;
-  // Nonzero if on every node a send takes most of a hop's time: see pairwise_agreement.hpp.
-  uint64_t sends_are_expensive = 0;
 
   // These only inform the user.
   Arrivals arrivals;
@@ -45,19 +43,14 @@ class Observer {
     if (!seen.plausible()) return;
     last_arrival_ = std::max(last_arrival_, now - std::min(seen.since_arrival, kLongest));
     round_trip_ = std::min(round_trip_, seen.round_trip);
-    sends_are_expensive_ = seen.sends_are_expensive != 0 && (sends_are_expensive_ || !arrivals_);
     const Arrivals more = seen.arrivals.shifted(now);
     arrivals_ = arrivals_ ? merge(*arrivals_, more) : more;
     if (seen.queue.delay > queue_.delay) queue_ = seen.queue;
     if (seen.damaged.from != seen.damaged.to) damaged_ = seen.damaged;
   }
   Observation at(Time now) const {
-    return {last_arrival_ == Time::min() ? Observation::kUnknown : now - last_arrival_,
-            round_trip_,
-            sends_are_expensive_,
-            arrivals_.value_or(Arrivals{}).shifted(-now),
-            queue_,
-            damaged_};
+    return {last_arrival_ == Time::min() ? Observation::kUnknown : now - last_arrival_, round_trip_,
+            arrivals_.value_or(Arrivals{}).shifted(-now), queue_, damaged_};
   }
 
  private:
@@ -65,7 +58,6 @@ class Observer {
 
   Time last_arrival_ = Time::min();
   Duration round_trip_ = Observation::kUnknown;
-  bool sends_are_expensive_ = false;
   std::optional<Arrivals> arrivals_;
   Observation::Queue queue_;
   Observation::Link damaged_;

@@ -98,7 +98,7 @@ bool Operation::well_formed() const {
   return known && sum::is_defined(call.reduction().type, call.reduction().op) &&
          (is_bulk() ? bytes() > kSmallBytes : bytes() <= kLongestSmallBytes) &&
          piece_count() <= kMaxPieces && plan.row_nodes >= 2 && plan.upper_radix >= 2 &&
-         plan.tree_radix >= 2 && plan.butterfly <= kMostButterfly;
+         plan.tree_radix >= 2;
 }
 
 }  // namespace lc::protocol

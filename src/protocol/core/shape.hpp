@@ -12,15 +12,9 @@ namespace lc::protocol {
 struct Shape {
   int8_t piece_doublings = 0;
   int8_t row_halvings = 0;
-  // Zero for the grid. Otherwise an allreduce takes a Butterfly, which halves in one round fewer
-  // than this: so 1 is recursive doubling.
-  int8_t butterfly = 0;
 
   auto operator<=>(const Shape&) const = default;
 };
-
-// More would be for more nodes than take a butterfly.
-inline constexpr int8_t kMostButterfly = 7;
 
 // Calls whose sizes round up to the same power of two share a Shape.
 inline constexpr size_t kSizeClasses = 28;

@@ -18,17 +18,6 @@ constexpr Duration kSlowMiB = std::chrono::microseconds(1750);
 constexpr uint64_t kLeastBytesToJudge = kMiB;
 constexpr uint32_t kLeastPiecesToJudge = 16;
 
-// With fewer, a round of recursive doubling is quicker than the sends that it saves.
-constexpr int kExpensiveSendsInARoundTrip = 5;
-// One node that changes its mind changes all, and a busy receiver makes a round trip seem long.
-constexpr int kCheapSendsInARoundTrip = 15;
-// By then connections are made, and the round trip is roughly known.
-constexpr uint64_t kFirstSendsTimed = 12;
-// Until then the estimate of the round trip may still be rising from zero.
-constexpr uint64_t kSendsTimedUntilSure = 16;
-// A message that is timed cannot share a packet.
-constexpr uint64_t kSendsPerTiming = 17;
-
 uint32_t saturated(uint64_t bytes) { return std::min<uint64_t>(bytes, UINT32_MAX); }
 
 }  // namespace
@@ -133,20 +122,6 @@ bool Pacer::link_is_slow_for(const Operation& operation) const {
 // slow.
 bool Pacer::link_is_very_slow_for(const Operation& operation) const {
   return link_is_slow_for(operation) && estimator_.time_for(kMiB) > 2 * kSlowMiB;
-}
-
-bool Pacer::wants_send_time() {
-  return sends_timed_ < kFirstSendsTimed || ++sends_offered_ % kSendsPerTiming == 0;
-}
-
-void Pacer::handle_send_time(Duration time) {
-  send_times_[sends_timed_++ % send_times_.size()] = time;
-  if (sends_timed_ < kFirstSendsTimed || round_trip() == Duration::zero()) return;
-  const Duration trip = estimator_.short_round_trip();
-  const bool sure = trip < QueueEstimator::kNearRoundTrip || sends_timed_ > kSendsTimedUntilSure;
-  const int sends =
-      sends_are_expensive_ && sure ? kCheapSendsInARoundTrip : kExpensiveSendsInARoundTrip;
-  sends_are_expensive_ = sends * std::ranges::min(send_times_) > trip;
 }
 
 void Pacer::cancel(CommId comm) {

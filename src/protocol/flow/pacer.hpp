@@ -47,10 +47,6 @@ class Pacer {
   void handle_arrival(Time now, JobRank from, const Stamp& stamp, uint64_t payload_bytes);
   // Whatever had reached the node by `time` has been passed to handle_arrival.
   void handle_caught_up(Time time) { estimator_.handle_caught_up(time); }
-  // Whether the driver should time the next message without a payload. Asked once for each.
-  bool wants_send_time();
-  // A core that had nothing else to do took this long to send a message without a payload.
-  void handle_send_time(Duration time);
   // Drops the payloads that a communicator still has waiting.
   void cancel(CommId comm);
 
@@ -64,8 +60,6 @@ class Pacer {
   bool link_is_very_slow_for(const Operation& operation) const;
   bool tunnelled() const { return estimator_.tunnelled(); }
   Duration round_trip() const { return estimator_.round_trip(); }
-  // Whether sending a message takes most of the time in which it arrives.
-  bool sends_are_expensive() const { return sends_are_expensive_; }
   uint64_t window_bytes(Time now) const { return grant_scheduler_.window_bytes(now); }
 
  private:
@@ -90,10 +84,6 @@ class Pacer {
   BacklogLimit limit_;
   GrantScheduler grant_scheduler_;
   FlatMap<Gate> gates_;  // By receiver.
-  std::array<Duration, 4> send_times_{};
-  uint64_t sends_offered_ = 0;
-  uint64_t sends_timed_ = 0;
-  bool sends_are_expensive_ = false;
 };
 
 }  // namespace lc::protocol

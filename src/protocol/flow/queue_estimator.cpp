@@ -51,17 +51,6 @@ Duration QueueEstimator::least_lag(JobRank peer) const {
   return path ? path->least_lag : Stamp::kUnknown;
 }
 
-// Not the very least, which may be from a clock that has drifted through a long silence.
-Duration QueueEstimator::short_round_trip() const {
-  constexpr size_t kSkipped = 3;
-  auto latest = round_trips_ns_;
-  const std::span known = std::span(latest).first(std::min<uint64_t>(round_trips_, latest.size()));
-  if (known.size() <= kSkipped) return kLongest;
-  std::ranges::nth_element(known, known.begin() + kSkipped);
-  const Duration found(known[kSkipped]);
-  return found < kNearRoundTrip ? found : std::max(found, round_trip_);
-}
-
 Duration QueueEstimator::time_for(uint64_t bytes) const {
   if (!ready()) return Duration::zero();
   return Duration(static_cast<int64_t>(std::min<double>(bytes / bytes_per_ns_, kLongest.count())));
@@ -75,7 +64,6 @@ Duration QueueEstimator::excess_lag(Time now, JobRank from, const Stamp& stamp) 
     const Duration both_ways =
         std::clamp(path.least_lag + bounded(stamp.least_lag), Duration::zero(), kLongest);
     round_trip_ += (both_ways - round_trip_) / kSmoothing;
-    round_trips_ns_[round_trips_++ % round_trips_ns_.size()] = both_ways.count();
   }
   return lag - path.least_lag;
 }

@@ -20,9 +20,6 @@ namespace lc::protocol {
 
 class QueueEstimator {
  public:
-  // No tunnel is this quick.
-  static constexpr Duration kNearRoundTrip = std::chrono::microseconds(100);
-
   void observe(Time now, JobRank from, const Stamp& stamp, uint64_t payload_bytes);
   void handle_caught_up(Time time) { caught_up_ = time; }
   Duration least_lag(JobRank peer) const;
@@ -34,10 +31,6 @@ class QueueEstimator {
   // Whether enough has arrived for the rest to mean anything.
   bool ready() const { return bytes_per_ns_ > 0; }
   Duration round_trip() const { return round_trip_; }
-  // To the nearest peers, if any are near, and otherwise the mean. While a long vector keeps every
-  // core busy, only the commit's few messages are read at once, and the mean says more of the cores
-  // than of the network.
-  Duration short_round_trip() const;
   // The means of the latest payloads, and of what their senders had ahead of them.
   uint64_t payload_bytes() const { return payload_bytes_; }
   uint64_t backlog_bytes() const { return backlog_bytes_; }
@@ -76,8 +69,6 @@ class QueueEstimator {
   FlatMap<Path> paths_;  // By peer.
   Time caught_up_{0};
   Duration round_trip_{0};
-  std::array<uint32_t, 128> round_trips_ns_{};  // The latest.
-  uint64_t round_trips_ = 0;
   std::optional<Duration> idle_round_trip_;  // The least so far: congestion must not count.
   std::array<Duration, kSamples> delays_{};
   std::array<Duration, kSamples> foreign_delays_{};

@@ -19,13 +19,11 @@ PiecePath binomial_path(uint32_t node_count, NodeId node) {
   return steps;
 }
 
-std::optional<Butterfly> Butterfly::of(Algorithm algorithm, uint32_t node_count, const Plan& plan,
+std::optional<Butterfly> Butterfly::of(Algorithm algorithm, uint32_t node_count,
                                        uint32_t piece_count) {
   if (algorithm == Algorithm::kDoubling) return Butterfly(node_count, 1);
   if (algorithm == Algorithm::kHalving) return Butterfly(node_count, piece_count);
-  if (!follows_arrivals(algorithm) || plan.butterfly == 0) return std::nullopt;
-  const uint32_t mates = std::has_single_bit(node_count) ? 1 : 2;
-  return Butterfly(node_count, std::min(piece_count, mates << (plan.butterfly - 1)));
+  return std::nullopt;
 }
 
 Butterfly::Butterfly(uint32_t node_count, uint32_t pieces_to_halve)

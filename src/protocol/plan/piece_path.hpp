@@ -1,7 +1,7 @@
 #pragma once
 
 // The classic fixed allreduces, each described by what one node does with one piece. They are the
-// baselines, and the library itself takes a butterfly for short vectors where that is quicker.
+// baselines.
 //
 // The node has a *running sum* of the piece, at first that of its own ranks, and goes through a
 // *path* of steps, each with a different partner. If the last step gives the sum away, the
@@ -47,11 +47,10 @@ class Butterfly {
   // Nothing if the operation takes another route.
   static std::optional<Butterfly> of(Algorithm algorithm, uint32_t node_count,
                                      const Operation& operation) {
-    return of(algorithm_for(algorithm, operation.call), node_count, operation.plan,
-              operation.piece_count());
+    return of(algorithm_for(algorithm, operation.call), node_count, operation.piece_count());
   }
   // The same, before the plan has its pieces.
-  static std::optional<Butterfly> of(Algorithm algorithm, uint32_t node_count, const Plan& plan,
+  static std::optional<Butterfly> of(Algorithm algorithm, uint32_t node_count,
                                      uint32_t piece_count);
 
   PiecePath path(NodeId node, uint32_t piece) const;

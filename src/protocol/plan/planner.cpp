@@ -58,22 +58,13 @@ uint64_t baseline_pieces(uint64_t bytes, uint32_t nodes, const Tuning& tuning,
   const uint64_t affordable = bytes * kBaselinePieceDivisor / tuning.piece_bytes;
   const uint64_t pieces = std::max<uint64_t>(ceil_div(bytes, tuning.piece_bytes),
                                              std::bit_floor(std::min(rounds, affordable)));
-  const auto butterfly = Butterfly::of(algorithm, nodes, Plan{}, pieces);
+  const auto butterfly = Butterfly::of(algorithm, nodes, pieces);
   return butterfly && pieces > 1 ? round_up(pieces, butterfly->period()) : pieces;
-}
-
-// A swap of one piece has no load to level.
-uint64_t butterfly_pieces(const Operation& operation, uint32_t nodes, const Tuning& tuning) {
-  const uint64_t pieces = ceil_div(operation.bytes(), tuning.piece_bytes);
-  if (pieces == 1 && operation.plan.butterfly == 1) return 1;
-  return round_up(
-      pieces, Butterfly::of(Algorithm::kLatecomer, nodes, operation.plan, kMaxPieces)->period());
 }
 
 uint64_t pieces_of(const Operation& operation, const Layout& layout, const Tuning& tuning,
                    Algorithm algorithm) {
   if (layout.node_count() == 1) return local_pieces(operation.bytes(), layout.rank_count());
-  if (operation.plan.butterfly > 0) return butterfly_pieces(operation, layout.node_count(), tuning);
   if (algorithm == Algorithm::kLatecomer || algorithm == Algorithm::kGrid) {
     return network_pieces(operation.bytes(), operation.plan.row_nodes, tuning);
   }
@@ -130,15 +121,11 @@ Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
     plan.straggler = stragglers.of(Stragglers::kSmallValues).value_or(Plan::kNoStraggler);
   if (!bulk) return operation;
 
-  // A straggler's sums go through the grid.
-  if (follows_arrivals(algorithm_for(algorithm, call)) && !stragglers.of(size))
-    plan.butterfly = std::min<int>(shape.butterfly, std::bit_width(layout.node_count()));
   const uint64_t pieces = pieces_of(operation, layout, tuning, algorithm_for(algorithm, call));
   const uint64_t elements = ceil_div(operation.count, std::min<uint64_t>(pieces, kMaxPieces));
   plan.piece_elements =
       round_up(elements, elements > 8 * kLargePieceUnitElements ? kLargePieceUnitElements
                                                                 : kPieceUnitElements);
-  if (plan.butterfly > 0) return operation;
   // With fewer pieces latency matters most, and waiting for announcements would add a hop.
   plan.stand_ins = operation.piece_count() >= plan.row_nodes && plan.row_nodes > 2 &&
                    operation.bytes() >= uint64_t{2} * tuning.piece_bytes;

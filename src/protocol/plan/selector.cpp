@@ -11,17 +11,14 @@ namespace {
 // Keeps the arithmetic on times from the wire in range.
 constexpr Duration kLongestSample = std::chrono::hours(24);
 
-constexpr Shape kLeast{-4, 0, 1};
-constexpr Shape kMost{7, 3, kMostButterfly};
+constexpr Shape kLeast{-4, 0};
+constexpr Shape kMost{7, 3};
 
 }  // namespace
 
 void Selector::observe(const Operation& operation, const Shapes& shapes, Duration exposed,
-                       std::optional<Duration> round_trip, bool sends_are_expensive) {
-  // That is found out only after some tens of operations, and then changes every plan.
-  if (round_trip && std::exchange(sends_are_expensive_, sends_are_expensive) != sends_are_expensive)
-    classes_.clear();
-  if (round_trip) start_from(starting_piece_bytes(*round_trip, sends_are_expensive));
+                       std::optional<Duration> round_trip) {
+  if (round_trip) start_from(starting_piece_bytes(*round_trip));
   const Call& call = operation.call;
   if (call.kind != Kind::kAllreduce || !operation.is_bulk()) return;
   if (operation.first == 0) call_shape_ = shapes[size_class(bytes_of(call))];
@@ -72,17 +69,8 @@ std::vector<Shape> Selector::rivals(const Call& call, Shape favourite) const {
   };
   for (const int direction : {1, -1}) {
     if (!tuning_.piece_forced) step(&Shape::piece_doublings, direction);
-    if (favourite.butterfly > 0) {
-      step(&Shape::butterfly, direction);
-    } else if (!tuning_.row_forced) {
-      step(&Shape::row_halvings, direction);
-    }
+    if (!tuning_.row_forced) step(&Shape::row_halvings, direction);
   }
-  Shape other_route = favourite;
-  other_route.butterfly = favourite.butterfly > 0 ? 0
-                                                  : likely_butterfly(size_class(bytes_of(call)),
-                                                                     layout_.node_count(), tuning_);
-  if (sends_are_expensive_ && other_route != favourite) rivals.push_back(other_route);
   return rivals;
 }
 

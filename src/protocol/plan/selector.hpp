@@ -1,6 +1,6 @@
 #pragma once
 
-// The online autotuner: chooses the piece size, and the grid's shape or a butterfly, from how long
+// The online autotuner: chooses the piece size and the grid's shape from how long
 // the program's own allreduces take.
 //
 // What a message, a byte and a hop cost decides the best plan, but much of that is spent where a
@@ -23,9 +23,9 @@ class Selector {
   Selector(const Selector&) = delete;
 
   // For every operation. `shapes` were in force for it, and it committed `exposed` after the last
-  // arrival at its call. The last two must be the same on every node.
+  // arrival at its call. The round trip must be the same on every node.
   void observe(const Operation& operation, const Shapes& shapes, Duration exposed,
-               std::optional<Duration> round_trip, bool sends_are_expensive = false);
+               std::optional<Duration> round_trip);
   // What to plan the next call with.
   const Shapes& shapes() const { return shapes_; }
 
@@ -62,7 +62,6 @@ class Selector {
   Tuning tuning_;
   std::map<size_t, SizeClass> classes_;
   uint32_t starting_piece_bytes_ = 0;
-  bool sends_are_expensive_ = false;
   Shape call_shape_;  // Of the call whose operations are being committed.
   Shapes shapes_{};
 };

@@ -10,9 +10,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr uint64_t kSmallestPieceBytes = 4 * kKiB;
-// Where a send takes most of a hop, there is no latency for a pipeline to hide, and one send takes
-// as long as copying the smaller of these.
-constexpr uint64_t kPieceBytesForExpensiveSends = 256 * kKiB;
 constexpr uint64_t kSmallestExpensivePieceBytes = 32 * kKiB;
 constexpr uint64_t kLeastPieces = 4;
 constexpr uint32_t kShortRowNodes = 8;
@@ -20,9 +17,6 @@ constexpr uint32_t kLongRowNodes = 16;
 constexpr uint32_t kLongestRowNodes = 32;
 constexpr uint64_t kPiecesForLongRows = 32;
 constexpr uint32_t kTunnelPieceBytes = 128 * kKiB;
-// Beyond these, following arrivals and spreading the load count for more than a few sends.
-constexpr uint64_t kLongestButterflyBytes = 256 * kKiB;
-constexpr uint32_t kMostButterflyNodes = 64;
 
 int log2_of(uint64_t value) { return static_cast<int>(std::bit_width(value)) - 1; }
 
@@ -44,22 +38,11 @@ uint32_t row_for(uint64_t pieces, uint32_t nodes, uint32_t upper_radix, bool tun
 
 }  // namespace
 
-uint32_t starting_piece_bytes(Duration round_trip, bool sends_are_expensive) {
-  if (sends_are_expensive) return kPieceBytesForExpensiveSends;
+uint32_t starting_piece_bytes(Duration round_trip) {
   // A network card's own protocol, the kernel's TCP, and a tunnel in user space.
   return round_trip < 20us             ? 16 * kKiB
          : round_trip < kLongRoundTrip ? 32 * kKiB
                                        : kTunnelPieceBytes;
-}
-
-// A round of halving adds a hop, and saves less the more of them there are already. Two nodes send
-// as much with it as without.
-int8_t likely_butterfly(size_t size, uint32_t nodes, const Tuning& tuning) {
-  const uint64_t bytes = uint64_t{1} << size;
-  const bool forced = tuning.piece_forced || tuning.row_forced;
-  if (forced || bytes > kLongestButterflyBytes || nodes > kMostButterflyNodes) return 0;
-  if (nodes < 4 || bytes <= (nodes < 8 ? 32 : 16) * kKiB) return 1;
-  return nodes < 8 || bytes <= 64 * kKiB ? 2 : 3;
 }
 
 Shape starting_shape(size_t size, uint32_t piece_bytes, uint32_t nodes, const Tuning& tuning) {
@@ -70,8 +53,6 @@ Shape starting_shape(size_t size, uint32_t piece_bytes, uint32_t nodes, const Tu
       row_for(bytes / piece, nodes, tuning.upper_radix, piece_bytes == kTunnelPieceBytes);
   const uint32_t longest = std::min<uint32_t>(tuning.row_nodes, nodes);
   while (!tuning.row_forced && longest >> shape.row_halvings > row) ++shape.row_halvings;
-  if (piece_bytes == kPieceBytesForExpensiveSends)
-    shape.butterfly = likely_butterfly(size, nodes, tuning);
   return shape;
 }
 

@@ -5,18 +5,15 @@
 // A piece should be large enough to pay for its message and small enough to keep a pipeline full. A
 // round trip is mostly the cost of two messages, so the piece grows with it, and it grows slowly
 // with the vector. Long rows save hops, but with few pieces they crowd the links of a few owners.
-// Where sends are expensive, a short vector starts on a butterfly, which has few of them in a row.
-// The figures are from journal/online-selection.md, and short-vectors.md for expensive sends.
+// The figures are from journal/online-selection.md.
 
 #include "protocol/plan/planner.hpp"
 
 namespace lc::protocol {
 
 // For a whole operation.
-uint32_t starting_piece_bytes(Duration round_trip, bool sends_are_expensive);
+uint32_t starting_piece_bytes(Duration round_trip);
 // For calls of a size class, given that figure.
 Shape starting_shape(size_t size, uint32_t piece_bytes, uint32_t nodes, const Tuning& tuning);
-// The Shape::butterfly that is worth trying for them, or zero if none is.
-int8_t likely_butterfly(size_t size, uint32_t nodes, const Tuning& tuning);
 
 }  // namespace lc::protocol

@@ -23,8 +23,7 @@ namespace lc::protocol {
 
 // Whether the partials of this operation may be truncated. It has been scheduled, on several nodes.
 inline bool can_refetch(Algorithm algorithm, const Operation& operation) {
-  return follows_arrivals(algorithm) && operation.call.kind == Kind::kAllreduce &&
-         operation.plan.butterfly == 0;
+  return follows_arrivals(algorithm) && operation.call.kind == Kind::kAllreduce;
 }
 
 class Refetcher {

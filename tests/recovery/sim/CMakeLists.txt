@@ -26,8 +26,6 @@ add_test(NAME recovery.starved COMMAND fault_sim --starved --seeds ${stall_seeds
 add_test(NAME recovery.local COMMAND fault_sim --local --seeds ${stall_seeds} --threads 4)
 add_test(NAME recovery.straggler COMMAND fault_sim --straggler --seeds ${stall_seeds} --threads 4)
 add_test(NAME recovery.long_results COMMAND fault_sim --long --seeds ${stall_seeds} --threads 4)
-add_test(NAME recovery.pairwise COMMAND fault_sim --pairwise --seeds ${stall_seeds} --threads 4)
-add_test(NAME recovery.butterfly COMMAND fault_sim --butterfly --seeds ${stall_seeds} --threads 4)
 add_test(NAME recovery.path_setup COMMAND fault_sim --path-setup --seeds ${stall_seeds} --threads 4)
 add_test(NAME recovery.scarce_memory COMMAND fault_sim --scarce-memory --seeds ${stall_seeds} --threads 4)
 add_test(NAME recovery.queued COMMAND fault_sim --queued 80 --seeds 200 --threads 4)
@@ -43,5 +41,5 @@ set_tests_properties(recovery.seeds recovery.stalls recovery.starved recovery.la
                      recovery.cut_while_all_lanes_are_paused recovery.path_setup recovery.queued
                      recovery.queued_cut recovery.queued_pair recovery.queued_unevenly recovery.local
                      recovery.straggler recovery.last_free_after_a_pause
-                     recovery.long_results recovery.pairwise recovery.butterfly
+                     recovery.long_results
                      PROPERTIES LABELS recovery PROCESSORS 4)

@@ -7,8 +7,6 @@
 //   fault_sim --local --seeds 20000      the same jobs, with local completion
 //   fault_sim --straggler --seeds 20000  those, with a node that is sent the others' sums ahead
 //   fault_sim --long --seeds 20000       the same jobs, with long results that ride on the commit
-//   fault_sim --pairwise --seeds 20000   those again, agreed by recursive doubling
-//   fault_sim --butterfly --seeds 20000  vectors by recursive halving, and agreement in datagrams
 //   fault_sim --queued 80 --seeds 2000   one loss, where datagrams take up to 80 ms
 //   fault_sim --nodes 1000 --seeds 20    large jobs, eight ranks to a one-core node
 
@@ -42,8 +40,6 @@ struct Options {
   bool local = false;
   bool straggler = false;
   bool long_results = false;
-  bool pairwise = false;
-  bool butterfly = false;
   bool path_setup = false;
   bool scarce_memory = false;
   bool trace = false;
@@ -139,8 +135,6 @@ Scenario scenario_of(const Options& options, uint64_t seed) {
   if (options.cut) return queued_cut_scenario(seed, options.queued_ms * 1ms);
   if (options.pair) return queued_pair_scenario(seed, options.queued_ms * 1ms);
   if (options.queued_ms != 0) return queued_scenario(seed, options.queued_ms * 1ms);
-  if (options.butterfly) return butterfly_scenario(seed);
-  if (options.pairwise) return pairwise_scenario(seed);
   if (options.long_results) return long_results_scenario(seed);
   if (options.starved) return starved_scenario(seed);
   if (options.straggler) return straggler_scenario(seed);
@@ -206,8 +200,6 @@ int main(int argc, char** argv) {
   app.add_flag("--local", options.local, "Use results as soon as they are ready");
   app.add_flag("--straggler", options.straggler, "The same, and plan with a straggler");
   app.add_flag("--long", options.long_results, "Let results of up to 4 KiB ride on the commit");
-  app.add_flag("--pairwise", options.pairwise, "The same, agreed by recursive doubling");
-  app.add_flag("--butterfly", options.butterfly, "Vectors on a butterfly, agreed in datagrams");
   app.add_flag("--path-setup", options.path_setup, "Give unheard partners time, as in a large job");
   app.add_flag("--scarce-memory", options.scarce_memory, "Fail allocations in control threads");
   app.add_flag("--trace", options.trace, "Print every event");

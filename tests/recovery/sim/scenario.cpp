@@ -231,21 +231,6 @@ Scenario long_results_scenario(uint64_t seed) {
   return scenario;
 }
 
-Scenario pairwise_scenario(uint64_t seed) {
-  Scenario scenario = long_results_scenario(seed);
-  scenario.expensive_sends = true;
-  scenario.calls.insert(scenario.calls.begin(), protocol::kWindow, {1, true});
-  for (Fault& fault : scenario.faults) fault.seq += protocol::kWindow;
-  return scenario;
-}
-
-Scenario butterfly_scenario(uint64_t seed) {
-  Scenario scenario = seed % 2 == 0 ? pairwise_scenario(seed) : local_scenario(seed);
-  if (scenario.ranks_by_node.size() > 1) scenario.butterfly = static_cast<int8_t>(1 + seed % 3);
-  scenario.agrees_by_datagram = true;
-  return scenario;
-}
-
 Scenario straggler_scenario(uint64_t seed) {
   Scenario scenario = local_scenario(seed);
   const Layout layout = protocol::layout_of(scenario.ranks_by_node);

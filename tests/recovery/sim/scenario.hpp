@@ -89,10 +89,6 @@ struct Scenario {
   Duration worst_wake_up = 100us;  // Of a watchdog thread.
   Duration datagram_cost{0};       // On a node's only core, to send or to receive.
 
-  bool expensive_sends = false;  // A few nodes then agree pairwise, after the first window.
-  int8_t butterfly = 0;          // As in a Shape, for every vector.
-  // The agreement's messages go as datagrams, and each again over its connection a while later.
-  bool agrees_by_datagram = false;
   Duration path_setup{0};  // What the library allows for. The paths here open at once.
 
   // So lossy that heartbeats cannot be said to get through: any link may count as cut.
@@ -111,10 +107,6 @@ Scenario local_scenario(uint64_t seed);
 Scenario straggler_scenario(uint64_t seed);
 // The same job and faults, with results of up to 4 KiB that ride on the commit.
 Scenario long_results_scenario(uint64_t seed);
-// The same again, after a window of calls in which the nodes find that their sends are expensive.
-Scenario pairwise_scenario(uint64_t seed);
-// Those or the local ones, with vectors on a butterfly and the agreement in datagrams.
-Scenario butterfly_scenario(uint64_t seed);
 // A job of three nodes or more that loses one, or a rank of it, where every datagram takes between
 // three quarters of `delay` and all of it.
 Scenario queued_scenario(uint64_t seed, Duration delay);

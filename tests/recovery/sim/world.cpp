@@ -59,13 +59,11 @@ World::World(const Scenario& plan, bool tracing)
   history.programs.resize(members.size());
   protocol::Stragglers stragglers{};
   for (size_t size = 0; size < protocol::kSizeClasses; ++size) stragglers.set(size, plan.straggler);
-  protocol::Shapes shapes;
-  shapes.fill({.butterfly = plan.butterfly});
   for (Seq seq = 1; seq <= plan.calls.size(); ++seq) {
     const protocol::Call call{plan.calls[seq - 1].elements, 0, protocol::Kind::kAllreduce, LC_INT64,
                               LC_SUM};
     operations_.push_back(plan_operation(call, 0, *layout, plan.tuning,
-                                         protocol::Algorithm::kLatecomer, shapes, stragglers));
+                                         protocol::Algorithm::kLatecomer, {}, stragglers));
     std::vector<Bytes>& inputs = inputs_.emplace_back();
     for (const Rank rank : members) inputs.push_back(bytes_of(input_of(plan, rank, seq)));
   }
@@ -193,11 +191,6 @@ void World::carry(NodeId from, NodeId to, protocol::Urgency urgency,
   const auto arrive = [=, this] {
     at(now(), to, [=, this] { nodes_[to].receive(from, message); });
   };
-  if (scenario.agrees_by_datagram && urgency == protocol::Urgency::kControl &&
-      protocol::Agreement::handles(message)) {
-    if (!network.is_cut(from, to) && dice.percent(97)) scheduler.at(arrival, arrive);
-    return at(arrival + 20ms, from, [=, this] { network.send_frame(from, to, now(), arrive); });
-  }
   if (urgency != protocol::Urgency::kExpress) return network.send_frame(from, to, arrival, arrive);
   if (!network.is_cut(from, to) && dice.percent(50)) scheduler.at(arrival, arrive);
 }

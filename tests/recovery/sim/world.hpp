@@ -103,7 +103,6 @@ class World : protocol::TestNode::Dependencies, Network::Listener {
   };
 
   Time now() const override { return scheduler.now(); }
-  bool sends_seem_expensive() override { return scenario.expensive_sends; }
   Duration jitter() override { return dice.between(1us, 40us); }
   void at(Time when, NodeId node, Scheduler::Action action) override;
   void carry(NodeId from, NodeId to, protocol::Urgency urgency, const protocol::Message& message,
