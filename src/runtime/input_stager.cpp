@@ -164,18 +164,18 @@ void InputStager::open(Seq seq, const Operation& operation) {
   if (!scheduled) return;
 
   const bool shared = operation.call.shared_result;
+  const size_t size = operation.element_bytes();
   if (shared && operation.first > 0) {
-    const shm::Slot& previous = memory_.slot(seq - 1);
-    slot.result = previous.result + memory_.entry(seq - 1, 0).operation.bytes();
-    slot.result_block = previous.result_block;
-    return;
+    // The previous slot may have been taken again. Its entries are then another operation's, but
+    // whoever would change its loan is still waiting for this opener.
+    slot.result_loan = memory_.slot(seq - 1).result_loan;
+    header.results.extend(slot.result_loan.block, seq);
+  } else {
+    const uint64_t bytes = shared ? operation.call.count * size : operation.bytes();
+    slot.result_loan =
+        header.results.lend(memory_.file(), bytes, seq, over_for_all(), shared ? ranks : 0);
   }
-  const uint64_t bytes =
-      shared ? operation.call.count * operation.element_bytes() : operation.bytes();
-  const auto loan =
-      header.results.lend(memory_.file(), bytes, seq, over_for_all(), shared ? ranks : 0);
-  slot.result = loan.address;
-  slot.result_block = loan.block;
+  slot.result = slot.result_loan.address + (shared ? operation.first * size : 0);
 }
 
 // Serialises the openers' use of the block pools. An earlier opener is only a few instructions from

@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/cache.hpp"
+#include "base/check.hpp"
 #include "engine/op_view.hpp"
 #include "shm/halo_table.hpp"
 
@@ -159,13 +160,12 @@ void ResultCopier::share(const Posted& posted, ByteView small_result) {
   Held held{.last_seq = posted.seq};
   const void* result = nullptr;
   if (comes_in_pieces(posted)) {
-    const shm::Slot& slot = memory_.slot(posted.seq);
-    shm::Address start = slot.result;
-    start.offset -= operation.first * operation.element_bytes();
-    result =
-        memory_.read_only_result(start, operation.call.count * operation.element_bytes()).data();
-    held.block = slot.result_block;
+    const shm::BlockPool::Loan loan = memory_.slot(posted.seq).result_loan;
+    const uint64_t bytes = operation.call.count * operation.element_bytes();
+    result = memory_.read_only_result(loan.address, bytes).data();
+    held.block = loan.block;
   } else {
+    LC_CHECK(operation.first == 0);
     // Never empty, so that every result has an address of its own.
     held.copy.resize(small_result.size() + 1);
     std::ranges::copy(small_result, held.copy.begin());

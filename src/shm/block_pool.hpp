@@ -22,6 +22,8 @@ class BlockPool {
   static uint64_t block_bytes(uint64_t bytes);
   // One caller at a time. Operations up to `over` need their blocks no longer.
   Loan lend(CommFile& file, uint64_t bytes, Seq seq, Seq over, uint32_t holders = 0);
+  // A later operation uses the same block. One caller at a time, as for lend.
+  void extend(uint32_t block, Seq seq) { blocks_[block].borrower = seq; }
   // By each of a loan's holders, at any time.
   void release(uint32_t block) { blocks_[block].holders.fetch_sub(1); }
 

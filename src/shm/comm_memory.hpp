@@ -63,7 +63,7 @@ struct alignas(kCacheLineBytes) Slot {
 
   // For a scheduled operation.
   alignas(kCacheLineBytes) Address result;
-  uint32_t result_block;
+  BlockPool::Loan result_loan;  // The operations of a shared result have one between them.
   Address partials;
   std::array<std::atomic<bool>, protocol::kMaxPieces> stored;  // Pieces of the result.
   std::array<Checksum, protocol::kMaxPieces> fold_checksums;   // Of final folds, by position.
