@@ -12,6 +12,7 @@ lc_test(protocol
     message_test.cpp
     pacer_test.cpp
     participant_test.cpp
+    planner_test.cpp
     refetch_test.cpp
     selector_test.cpp
     stall_ages_test.cpp

@@ -23,11 +23,13 @@ constexpr uint64_t kLargePieceUnitElements = 256;
 // How much smaller than the tuning's a baseline's pieces may be.
 constexpr uint64_t kBaselinePieceDivisor = 8;
 
-// Operations of equal length, so that a vector just over the limit does not end in a sliver.
-uint64_t operation_elements(uint64_t vector_elements, size_t element_bytes) {
-  const uint64_t operations = ceil_div(vector_elements, kOperationBytes / element_bytes);
-  return operations <= 1 ? vector_elements
-                         : round_up(ceil_div(vector_elements, operations), kPieceUnitElements);
+// An equal share of what is left of the vector, so that rounding never adds up to a sliver at the
+// end. Every operation of a long call must be bulk: a shared result is put together from pieces.
+uint64_t operation_elements(uint64_t elements_left, size_t element_bytes) {
+  static_assert(kOperationBytes >= 4 * kLongestSmallBytes);
+  const uint64_t operations = ceil_div(elements_left, kOperationBytes / element_bytes);
+  return operations <= 1 ? elements_left
+                         : round_up(ceil_div(elements_left, operations), kPieceUnitElements);
 }
 
 // An owner in a short row has more to receive, so rows of equal length are preferred.
@@ -107,7 +109,7 @@ Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
                          const Stragglers& stragglers) {
   Operation operation{call, first};
   const uint64_t total = call.vector_elements(layout.rank_count());
-  operation.count = std::min(total - first, operation_elements(total, operation.element_bytes()));
+  operation.count = operation_elements(total - first, operation.element_bytes());
 
   const bool bulk = operation.bytes() > small_limit_bytes(layout, start, algorithm);
   const size_t size = size_class(total * operation.element_bytes());

@@ -1,0 +1,29 @@
+#include "protocol/plan/planner.hpp"
+
+#include <gtest/gtest.h>
+
+namespace lc::protocol {
+namespace {
+
+// Equal operations, each rounded up, once left a single element for the last of 8,193.
+TEST(Planner, EveryOperationOfALongVectorIsBulk) {
+  const std::vector<uint32_t> nodes{0, 0, 1};
+  const Layout layout(nodes);
+  for (const lc_type type : {LC_FLOAT64, LC_FLOAT32, LC_BYTE}) {
+    const uint64_t most = kOperationBytes / sum::element_bytes(type);
+    for (const uint64_t count : {most + 1, 2 * most - 1, 2 * most + 1, most * most / 64 + 1}) {
+      const Call call{count, 0, Kind::kAllreduce, static_cast<uint8_t>(type), LC_SUM, true};
+      uint64_t operations = 0;
+      for (uint64_t first = 0; first < count; ++operations) {
+        const Operation operation = plan_operation(call, first, layout, {});
+        ASSERT_TRUE(operation.is_bulk()) << "at element " << first << " of " << count;
+        ASSERT_LE(operation.count, std::min(most, count - first));
+        first += operation.count;
+      }
+      EXPECT_EQ(operations, ceil_div(count, most));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace lc::protocol
