@@ -6,6 +6,10 @@ foreach(mpi openmpi mpich)
   if(TARGET latecomer-${mpi})
     list(APPEND libraries latecomer-${mpi})
     set_target_properties(latecomer-${mpi} PROPERTIES EXPORT_NAME ${mpi})
+    # Before MPI, whatever the order of a program's libraries, and even if the program itself calls
+    # nothing that the shim defines.
+    target_link_options(latecomer-${mpi} INTERFACE
+      "$<INSTALL_INTERFACE:LINKER:--push-state,--no-as-needed,$<TARGET_FILE:latecomer::${mpi}>,--pop-state>")
   endif()
 endforeach()
 # The line tables are most of each file, and compress to a quarter.

@@ -15,6 +15,7 @@ function(lc_mpi_shim name package)
     communicator.cpp
     intercepted_call.cpp
     interpose_collectives.cpp
+    interpose_fortran.cpp
     interpose_other_collectives.cpp
     interpose_requests.cpp
     interpose_session.cpp

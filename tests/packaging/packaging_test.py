@@ -55,6 +55,33 @@ class Installed(PackageTest):
                            *shlex.split(flags), "-o", self.scratch / "program"))
         self.assert_sums(self.scratch / "program")
 
+    def mpis(self):
+        found = [mpi for mpi in ("openmpi", "mpich")
+                 if (self.lib / f"liblatecomer-{mpi}.so").exists() and shutil.which(f"mpif90.{mpi}")]
+        return found or self.skipTest("needs an MPI with Fortran")
+
+    def assert_exact(self, mpi, program):
+        with self.subTest(mpi=mpi, program=program.name):
+            self.output_of(run(ROOT / "tests/mpi/launch", mpi, 3, 1, program))
+
+    def test_a_shim_stays_linked_from_every_language(self):
+        for mpi in self.mpis():
+            for compiler, source, *flags in [("mpicc", "sum.c"), ("mpicxx", "sum.c"), ("mpif90", "sum.F90"),
+                                             ("mpif90", "sum.F90", "-DUSE_MODULE"), ("mpif90", "sum.F90", "-DUSE_F08")]:
+                program = self.scratch / "".join([compiler, *flags])
+                self.output_of(run(f"{compiler}.{mpi}", *flags, "-Wl,--as-needed", HERE / "with_shim" / source,
+                                   f"-L{self.lib}", f"-Wl,-rpath,{self.lib}", f"-llatecomer-{mpi}", "-o", program))
+                self.assert_exact(mpi, program)
+
+    def test_a_shim_stays_linked_by_cmake(self):
+        for mpi in self.mpis():
+            build = self.scratch / mpi
+            self.output_of(run("cmake", "-S", HERE / "with_shim", "-B", build, f"-DCMAKE_PREFIX_PATH={self.prefix}",
+                               f"-DMPI_EXECUTABLE_SUFFIX=.{mpi}", f"-DSHIM={mpi}"))
+            self.output_of(run("cmake", "--build", build))
+            for program in "in_c", "in_fortran", "in_a_library":
+                self.assert_exact(mpi, build / program)
+
     def test_the_prefix_is_small(self):
         files = [path for path in self.prefix.rglob("*") if not path.is_symlink()]
         self.assertLess(sum(path.stat().st_size for path in files), 60e6)
