@@ -121,7 +121,7 @@ void* Staging::target_around(void* address, int64_t bytes, int64_t offset, int64
 
 void Staging::finish(bool succeeded) {
   for (const auto& [from, to] : excerpts_) {
-    if (succeeded) std::ranges::copy(from, to);
+    if (succeeded) copy_bytes(from, to);
   }
   excerpts_.clear();
   for (auto& [packed, datatype] : targets_) {

@@ -31,7 +31,7 @@ void withdraw_if_changed(std::span<std::byte> copied, Body& body) {
   if (body.bytes.empty() || checksum_of(body.bytes) == prefix.body_checksum) return;
   prefix.kind = FrameKind::kWithdrawn;
   prefix.body_bytes = 0;
-  std::ranges::copy(bytes_of(sealed(prefix)), copied.begin());
+  copy_bytes(bytes_of(sealed(prefix)), copied.data());
   body = {};
 }
 

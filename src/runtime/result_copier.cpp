@@ -168,7 +168,7 @@ void ResultCopier::share(const Posted& posted, ByteView small_result) {
     LC_CHECK(operation.first == 0);
     // Never empty, so that every result has an address of its own.
     held.copy.resize(small_result.size() + 1);
-    std::ranges::copy(small_result, held.copy.begin());
+    copy_bytes(small_result, held.copy.data());
     result = held.copy.data();
   }
   held_.emplace(result, std::move(held));

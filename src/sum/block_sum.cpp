@@ -284,7 +284,7 @@ void BlockSum<T>::write_verbatim(std::byte* out) const {
   const auto write = [&](SectionHeader header, ByteView body) {
     header.set(SectionHeader::kMore, --left > 0);
     header.write(out);
-    out = std::ranges::copy(body, out + SectionHeader::kBytes).out;
+    out = copy_bytes(body, out + SectionHeader::kBytes);
   };
   for (const std::byte* raw : raws_) write({SectionHeader::kVerbatim}, {raw, count_ * sizeof(T)});
   for (const Section& section : sections_) write(section.header, section.body);

@@ -7,14 +7,17 @@ namespace lc::net::fabric {
 namespace {
 
 // Up to here, copying a body is taken to be cheaper than a pull's extra round trip.
-constexpr size_t kCopiedBodyBytes = 16 * kKiB;
+constexpr size_t kCopiedBodyBytes = 4 * kKiB;
 // Long enough to hide the round trip between two pulls; with the window, it bounds pinned memory.
 constexpr size_t kMaxOfferBytes = kMiB;
 
 }  // namespace
 
 Mac Credentials::mac_for(JobRank to, const PacketHeader& header) const {
-  return compute_mac(key, "fabric packet", {bytes_of(to), bytes_of(header).subspan(sizeof(Mac))});
+  PacketHeader addressed = header;
+  addressed.mac = {};
+  copy_bytes(bytes_of(to), addressed.mac.data());
+  return compute_quick_mac(key, bytes_of(addressed));
 }
 
 std::optional<Packet> Credentials::open(ByteView bytes) const {
@@ -61,7 +64,7 @@ bool Link::stage() {
     return false;
   }
   header.mac = credentials_.mac_for(id_.peer, header);
-  std::ranges::copy(bytes_of(header), staged_.begin());
+  copy_bytes(bytes_of(header), staged_.data());
   sent_ += has_data ? 1 : 0;
   taken_told_ = taken_;
   acknowledge_now_ = false;

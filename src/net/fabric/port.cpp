@@ -93,7 +93,7 @@ Bytes Port::address() const {
 int Port::register_region(Region& region, uint64_t access) {
   // Where the choice is ours, a key is one that a stranger would have to guess.
   const size_t key_bits = 8 * std::clamp<size_t>(info_->domain_attr->mr_key_size, 1, 8);
-  const Mac secret = compute_mac(key_seed_, "memory key", {bytes_of(++keys_made_)});
+  const Mac secret = compute_quick_mac(key_seed_, bytes_of(++keys_made_));
   const uint64_t key = WireReader(secret).get<uint64_t>() >> (64 - key_bits);
   const std::span<std::byte> bytes = region.memory.bytes;
   int status = open_into(region.registration, [&](auto** out) {
@@ -149,7 +149,7 @@ bool Port::post(JobRank to, ByteView packet) {
   Operation& send = take_idle();
   send.kind = Operation::Kind::kSend;
   send.channel = {to};
-  std::ranges::copy(packet, send.buffer.begin());
+  copy_bytes(packet, send.buffer.data());
   const ssize_t status =
       fi_send(endpoint_.get(), send.buffer.data(), packet.size(), send.descriptor, *route, &send);
   return started(send, status, "send");

@@ -130,7 +130,7 @@ Bytes FabricTransport::address_of(JobRank peer) {
 }
 
 void FabricTransport::start(JobRank self, Directory directory, const JobKey& key, int wake_fd) {
-  credentials_ = {self, key};
+  credentials_ = {self, derive_key(key, "fabric packet")};
   directory_ = std::move(directory);
   wake_fd_ = wake_fd;
   // With a key of its own, it turns away a rank that was wrongly set to use TCP for its frames.

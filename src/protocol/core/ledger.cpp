@@ -93,15 +93,14 @@ void Ledger::record_result(Seq seq, ByteView result) {
   const size_t index = seq % results_.size();
   Result& slot = results_[index];
   slot.bytes = result.size();
-  std::ranges::copy(result,
-                    slot.bytes <= kSmallBytes ? slot.data.data() : long_results_[index].data());
+  copy_bytes(result, slot.bytes <= kSmallBytes ? slot.data.data() : long_results_[index].data());
 }
 
 void Ledger::record_early_result(Seq seq, ByteView result) {
   LC_CHECK(result.size() <= kSmallBytes);
   Result& slot = early_results_[seq % kWindow];
   slot.bytes = result.size();
-  std::ranges::copy(result, slot.data.begin());
+  copy_bytes(result, slot.data.data());
   early_seqs_[seq % kWindow].store(seq);
 }
 
