@@ -34,12 +34,20 @@ Time NodeEngine::poll_timeout() const {
 
 bool NodeEngine::help() {
   if (own_task_) {
+    node_.tally.add(Event::kOwnWork);
     node_.cores.run_own_task(*std::exchange(own_task_, std::nullopt));
     return true;
   }
   // A sum keeps the engine from the link, so it leaves them to any rank that can take them.
   if (!busy() || node_.cores.awake_ranks() > 0) return false;
-  return node_.cores.run_task() || node_.cores.fold_final(entered_);
+  const bool helped = node_.cores.run_task() || node_.cores.fold_final(entered_);
+  node_.tally.add(Event::kOwnWork, helped);
+  return helped;
+}
+
+void NodeEngine::count(Event event, Event for_vector, const OpView& view) {
+  node_.tally.add(event);
+  node_.tally.add(for_vector, view.scheduled());
 }
 
 // ---- The local ranks ----
@@ -48,7 +56,8 @@ bool NodeEngine::poll_entries(Time now) {
   std::erase_if(watches_, [&](const Watch& watch) { return over(watch); });
   const Seq before = entered_;
   while (OpView* view = node_.memory.find(entered_ + 1)) {
-    watches_.push_back({++entered_, view});
+    watches_.push_back({++entered_, view, view->scheduled()});
+    count(Event::kEntry, Event::kVectorEntry, *view);
     const LinkPolicy policy = link_policy(node_.pacer, view->operation());
     participant().handle_entry(now, entered_, view->operation(), policy.skips_stand_ins);
   }
@@ -73,6 +82,7 @@ bool NodeEngine::poll_halo(Time now, Watch& watch) {
   if (watch.view->operation().call.kind != protocol::Kind::kHalo) return false;
   if (watch.halo_entries == watch.view->count_entries()) return false;
   const auto [rank, lists] = node_.memory.halo(watch.seq, watch.halo_entries++);
+  node_.tally.add(Event::kHaloRank);
   participant().handle_halo(now, watch.seq, rank, lists);
   return true;
 }
@@ -89,6 +99,7 @@ bool NodeEngine::poll_arrival(Time now, Watch& watch) {
     partial = node_.memory.small_partial(watch.seq, *folded);
   }
   watch.arrived = true;
+  count(Event::kArrival, Event::kVectorArrival, view);
   if (view.last_passes_through()) watch.unfolded_end = watch.next_ahead;
   if (view.passes_through()) watch.unfolded_end = view.piece_count();
   watch.next_folded = watch.unfolded_end;
@@ -118,6 +129,7 @@ bool NodeEngine::poll_ahead(Time now, Watch& watch) {
         now, watch.seq, watch.view->order().piece_at(position),
         {node_.memory.partial(watch.seq, position, *early), sum::Form::kPartial, early->inputs});
   }
+  node_.tally.add(Event::kLocalPiece, watch.next_ahead - before);
   return watch.next_ahead != before;
 }
 
@@ -131,6 +143,7 @@ bool NodeEngine::poll_unfolded(Time now, Watch& watch) {
     participant().handle_local(now, watch.seq, piece,
                                {node_.memory.input(watch.seq, last, piece), sum::Form::kRaw, 1});
   }
+  node_.tally.add(Event::kLocalPiece, watch.next_unfolded - before);
   return watch.next_unfolded != before;
 }
 
@@ -141,6 +154,7 @@ bool NodeEngine::poll_folds(Time now, Watch& watch) {
     const auto folded = over(watch) ? std::nullopt : view.board().finished(position);
     if (!folded) return false;
     if (const uint32_t piece = view.order().piece_at(position); view.is_source(piece)) {
+      node_.tally.add(Event::kLocalPiece);
       Payload sum = node_.memory.partial(watch.seq, position, *folded);
       participant().handle_local(now, watch.seq, piece,
                                  final_addend(std::move(sum), folded->ahead, folded->inputs));
@@ -160,6 +174,9 @@ Payload NodeEngine::sum_of_inputs(Seq seq, uint32_t piece) {
 
 void NodeEngine::committed(Seq seq) {
   wakeup_pending_ = true;
+  const auto watch = std::ranges::find(watches_, seq, &Watch::seq);
+  node_.tally.add(Event::kCommit);
+  node_.tally.add(Event::kVectorCommit, watch != watches_.end() && watch->scheduled);
   node_.memory.committed(seq);
 }
 
@@ -175,6 +192,7 @@ bool NodeEngine::collect_tasks(Time now) {
   for (uint64_t rest = finished; rest != 0; rest &= rest - 1) {
     const uint32_t place = std::countr_zero(rest);
     occupied_ &= ~TaskQueue::bit(place);
+    node_.tally.add(Event::kCollectTask);
     const ReduceTask task = std::exchange(posted_[place], {});
     auto [output, packed] = node_.cores.take_output(place, task);
     if (!output) {
@@ -205,6 +223,7 @@ bool NodeEngine::post_tasks() {
     if (place == posted_.size()) posted_.emplace_back();
     node_.cores.prepare_task(place, posted_[place] = std::move(*task));
     occupied_ |= TaskQueue::bit(place);
+    node_.tally.add(Event::kPostTask);
     if (keeps_task(posted_[place])) {
       own_task_ = place;
     } else {
@@ -242,6 +261,7 @@ void NodeEngine::handle_message(Time now, NodeId from, Message message) {
 }
 
 void NodeEngine::handle_sent(Time now, Seq seq) {
+  node_.tally.add(Event::kRelease);
   participant().handle_sent(now, seq);
   send_held();
 }
@@ -281,6 +301,7 @@ void NodeEngine::pack_if_worthwhile(Message& message) {
     const bool worthwhile =
         link_policy(node_.pacer, message.operation).packs_everything ||
         (follows_arrivals(algorithm_) && node_.cores.seem_mostly_zeros(message.payload));
+    node_.tally.add(Event::kOwnWork, worthwhile);
     last_packed_ = worthwhile ? node_.cores.pack(message.payload) : nullptr;
     last_plain_ = message.payload;
   }

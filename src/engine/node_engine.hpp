@@ -10,6 +10,7 @@
 // and sends the replies.
 
 #include "engine/node.hpp"
+#include "engine/tally.hpp"
 #include "protocol/flow/pacer.hpp"
 #include "protocol/participant.hpp"
 
@@ -26,6 +27,7 @@ class NodeEngine final : protocol::NodeIo {
     protocol::Ledger& ledger;
     TaskQueue& tasks;
     protocol::Pacer& pacer;  // Shared by all the communicators on the link.
+    Tally& tally;            // Likewise.
     NodeMemory& memory;
     NodeCores& cores;
     NodeLink& link;
@@ -68,6 +70,7 @@ class NodeEngine final : protocol::NodeIo {
   struct Watch {
     Seq seq;
     OpView* view;  // Not to be touched once the operation is over.
+    bool scheduled;
     uint32_t next_ahead = 0;
     // Of the positions below this, only the last rank's input is left, and it is sent without a
     // copy.
@@ -103,6 +106,7 @@ class NodeEngine final : protocol::NodeIo {
   }
   bool over(const Watch& watch) const { return watch.seq <= node_.ledger.committed(); }
 
+  void count(Event event, Event for_vector, const OpView& view);
   bool poll_entries(Time now);
   bool poll_operation(Time now, Watch& watch);
   bool poll_halo(Time now, Watch& watch);

@@ -37,7 +37,7 @@ CommDriver::CommDriver(std::shared_ptr<const Group> group, Services services,
       reducer_(memory_, group_->info, services.paths),
       engine_({group_->id(), group_->layout(), group_->info.node(),
                static_cast<uint32_t>(services.core_budget.node_cores), memory_.ledger(),
-               memory_.header().tasks, services.pacer, *this, *this, *this},
+               memory_.header().tasks, services.pacer, services.tally, *this, *this, *this},
               options) {
   memory_.header().wants_checksums = services.over_tcp;
   for (NodeId node = 0; node < group_->layout().node_count(); ++node) {

@@ -18,6 +18,7 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   // Owned by the engine or its process.
   struct Services {
     protocol::Pacer& pacer;
+    engine::Tally& tally;
     Watchdog& watchdog;
     shm::PathLog& paths;
     const CoreBudget& core_budget;

@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "base/out_of_memory.hpp"
 #include "engine/rules.hpp"
+#include "runtime/turn_timer.hpp"
 
 namespace lc::runtime {
 
@@ -146,8 +147,12 @@ bool ProgressEngine::take_turn(Time now) {
   }
   try {
     transport_->defer_io(io_threads_at_work_ > 0);
-    bool progressed = serve(now);
-    progressed |= exchange(0ns);
+    bool progressed = false;
+    {
+      const TurnTimer timer(tally_);
+      progressed = serve(now);
+      progressed |= exchange(0ns);
+    }
     net::DeferredIo* io = transport_->claim_io();
     lock.unlock();
     if (io != nullptr) io->run();
@@ -266,8 +271,8 @@ void ProgressEngine::begin_serving(const std::shared_ptr<const Group>& group) {
                                                .deadline = deps_.settings.deadline,
                                                .tuning = deps_.tuning,
                                                .stats = &group->memory->header().stats};
-  const CommDriver::Services services{pacer_, deps_.watchdog, deps_.paths, deps_.core_budget,
-                                      deps_.settings.over_tcp()};
+  const CommDriver::Services services{
+      pacer_, tally_, deps_.watchdog, deps_.paths, deps_.core_budget, deps_.settings.over_tcp()};
   CommDriver& driver = *(drivers_[id] = std::make_unique<CommDriver>(group, services, options));
   std::erase_if(unexpected_, [&](Unexpected& unexpected) {
     if (unexpected.id == id)
@@ -302,6 +307,7 @@ bool ProgressEngine::send_envelopes() {
   bool any = false;
   while (std::optional<protocol::Envelope> envelope = pacer_.poll(now, backlog_bytes)) {
     if (envelope->message.payload) backlog_bytes += envelope->message.payload->bytes;
+    tally_.add(engine::sending_of(envelope->message));
     send(*envelope);
     any = true;
     // Each peer has one of these at most. If they were stamped together and then written one after

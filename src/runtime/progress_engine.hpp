@@ -118,6 +118,7 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   bool lost_a_completion_ = false;                       // For lack of memory.
   std::unique_ptr<net::Transport> transport_;
   protocol::Pacer pacer_;
+  engine::Tally tally_;
   protocol::StallAges stall_ages_;
   std::map<CommId, std::unique_ptr<CommDriver>> drivers_;
   std::deque<Unexpected> unexpected_;

@@ -30,6 +30,7 @@ void ProgressEngine::on_frame(JobRank from, ByteView head, net::Body body) {
   deps_.watchdog.await_reading(now);
   protocol::Message& message = envelope->message;
   message.payload = std::static_pointer_cast<const SharedBlock>(body.owner);
+  tally_.add(engine::receiving_of(message));
   pacer_.handle_arrival(now, from, envelope->stamp, body.bytes.size());
   if (!envelope->stamp.has_message()) return;
   const CommId id = envelope->comm;

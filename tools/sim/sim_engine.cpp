@@ -63,7 +63,7 @@ SimEngine::SimEngine(World& world, Node& node)
              node.cores.has_spare() ? protocol::Pacer::Driver::kHasOwnCore
                                     : protocol::Pacer::Driver::kSharesCore),
       engine_({kComm, world.layout, node.id, world.host.cores, node.ledger, node.memory.tasks(),
-               pacer_, node.memory, *this, *this},
+               pacer_, tally_, node.memory, *this, *this},
               options_of(world)) {
   if (world.scenario.play.victim_pause) victim_ = std::make_unique<Victim>(world, node.id, pacer_);
 }

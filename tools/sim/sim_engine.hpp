@@ -120,6 +120,7 @@ class SimEngine final : engine::NodeCores, engine::NodeLink {
   std::optional<Work> work_;
   std::unique_ptr<Victim> victim_;
   protocol::Pacer pacer_;
+  engine::Tally tally_;
   engine::NodeEngine engine_;
 };
 
