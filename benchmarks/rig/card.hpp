@@ -1,0 +1,30 @@
+#pragma once
+
+// Carries the bytes of remote writes and reads into this process, in the order in which they were
+// started. It copies at once, and the endpoint shows a completion only when that is due. A card
+// that cannot keep up with the link makes them late, which calibration shows.
+
+#include <thread>
+#include <vector>
+
+#include "rig/wire.hpp"
+
+namespace lc::rig {
+
+class Card {
+ public:
+  explicit Card(Inbox& inbox) : inbox_(inbox) {}
+
+  // For whoever polls the endpoint. The threads start at the first call, since most of a node's
+  // processes open an endpoint that they never use.
+  void poll();
+
+ private:
+  bool carry_next();
+  void run(int core, const std::stop_token& stop);
+
+  Inbox& inbox_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace lc::rig

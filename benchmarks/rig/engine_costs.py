@@ -1,0 +1,110 @@
+#!/usr/bin/python3
+"""Measures what the engine and the libfabric transport cost, for the simulator to charge.
+
+    benchmarks/rig/engine_costs.py --runs 5 --algorithms all > machines/engine-costs.toml
+
+It runs `latecomer bench`, which checks every result, on one node with a core for each rank and on
+many small peers. The turns of that node's engine are timed, without the provider's time. README.md
+has the method. The table goes to standard output, and each run's figures to standard error.
+"""
+
+import argparse
+import os
+import shlex
+import statistics
+import sys
+import tempfile
+from pathlib import Path
+
+import fit
+import job
+
+ALGORITHMS = ("latecomer", "grid", "grid-agreed", "binomial", "doubling", "halving")
+WARMUP_STEPS = 6
+# Karsvik's fabric, as the slow clock tells it.
+FABRIC = {"RIG_GBIT": 200, "RIG_LATENCY_US": 2.5}
+# Turns must have different numbers of messages, or their own cost could not be told from theirs.
+GATHER_US = 4
+
+
+def ranks_of(options, turns):
+    own = {"RIG_HOST": "measured", "RIG_CARD_CORES": options.peer_cores[-1], "RIG_GATHER_US": GATHER_US}
+    ranks = [job.Rank(0, [core], dict(own)) for core in options.node_cores]
+    ranks[0].variables["RIG_TURNS"] = turns
+    ranks[0].prefix = shlex.split(options.prefix)
+    # The last peer has a rank more. A round number of ranks gives the halo its three dimensions.
+    return ranks + [job.Rank(node, options.peer_cores, {"RIG_HOST": "peers"})
+                    for node in (*range(1, options.nodes), options.nodes - 1)]
+
+
+def measure(options, algorithm, seed, folder):
+    turns = options.turns or folder / "turns.csv"
+    ranks = ranks_of(options, turns)
+    workload = folder / f"{algorithm}-{seed}"
+    job.latecomer(options.build, "workload", options.workload, workload, "--ranks", len(ranks),
+                  "--ranks-per-node", 1, "--steps", options.steps, "--seed", seed,
+                  "--compute-us", 100, "--late-us", 100)
+    command = [options.build / "bin/latecomer", "bench", workload, "--json", "--check", "due",
+               "--warmup", WARMUP_STEPS, *(("--baseline", algorithm) if algorithm != "latecomer" else ())]
+    variables = {**FABRIC, "RIG_SLOWDOWN": options.slowdown, "LATECOMER_ROW_NODES": options.row_nodes,
+                 "LATECOMER_PIECE_BYTES": options.piece_bytes}
+    summary = job.last_json(job.run(options.build, ranks, command, variables))
+    costs, per_step, facts = fit.costs_of(fit.read_turns(turns, WARMUP_STEPS))
+    facts["us for a step, by the slow clock"] = summary["mean_step_us"]
+    if options.verbose:
+        print(f"{'':22}{'us':>8}{'a step':>9}{'us a step':>11}", file=sys.stderr)
+        for name, count in per_step.items():
+            print(f"{name:22}{costs[name]:8.3f}{count:9.1f}{costs[name] * count:11.1f}", file=sys.stderr)
+    print(f"{algorithm}:", "; ".join(f"{value:.3g} {name}" for name, value in facts.items()), file=sys.stderr)
+    return costs, next(iter(facts.values()))
+
+
+def print_section(algorithm, runs):
+    totals = sorted(total for _, total in runs)
+    print(f"\n[{algorithm}]  # For each end of a message, all told: {statistics.median(totals):.2f}"
+          f" ({totals[0]:.2f} to {totals[-1]:.2f})")
+    for name in runs[0][0]:
+        print(f"{name}_us = {statistics.median(costs[name] for costs, _ in runs):.3f}")
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    cores = sorted(os.sched_getaffinity(0))
+    parser.add_argument("--build", type=lambda text: Path(text).resolve(), default=job.DEFAULT_BUILD)
+    parser.add_argument("--node-cores", type=job.core_list, default=cores[:8],
+                        help="one for each rank of the measured node, which should have them to itself")
+    parser.add_argument("--peer-cores", type=job.core_list, default=cores[8:], help="for all the others")
+    parser.add_argument("--algorithms", nargs="+", choices=(*ALGORITHMS, "all"), default=["latecomer"])
+    parser.add_argument("--runs", type=int, default=1, help="the table has their medians")
+    parser.add_argument("--steps", type=int, default=30)
+    parser.add_argument("--nodes", type=int, default=64)
+    parser.add_argument("--row-nodes", type=int, default=32)
+    parser.add_argument("--piece-bytes", type=int, default=32768)
+    parser.add_argument("--workload", default="karsvik")
+    parser.add_argument("--slowdown", type=float, default=100, help="of the clock that the library reads")
+    parser.add_argument("--prefix", default="", help="for the rank that drives, such as 'perf record -g'")
+    parser.add_argument("--turns", type=Path, help="keep the last run's turns in this CSV file")
+    parser.add_argument("--verbose", "-v", action="store_true", help="show where each run's time goes")
+    options = parser.parse_args()
+    if not options.peer_cores:
+        parser.error("there are no cores left for the peers")
+    return options
+
+
+def main():
+    options = parse_options()
+    algorithms = ALGORITHMS if "all" in options.algorithms else options.algorithms
+    runs = {algorithm: [] for algorithm in algorithms}
+    with tempfile.TemporaryDirectory() as folder:
+        for seed in range(1, options.runs + 1):
+            for algorithm in algorithms:
+                runs[algorithm].append(measure(options, algorithm, seed, Path(folder)))
+    print("# What our engine and libfabric transport cost, from benchmarks/rig/engine_costs.py.")
+    print(f"# Medians of {options.runs} runs, on {options.nodes} nodes, in pieces of {options.piece_bytes} bytes.")
+    print(f'processor = "{job.processor_name()}"')
+    for algorithm in algorithms:
+        print_section(algorithm, runs[algorithm])
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,121 @@
+#include "rig/turn_log.hpp"
+
+#include <x86intrin.h>
+
+#include <algorithm>
+#include <ctime>
+#include <fstream>
+#include <utility>
+
+#include "rig/setup.hpp"
+#include "runtime/turn_timer.hpp"
+
+namespace lc::rig {
+namespace {
+
+// Nearly all turns are empty, and a sample of those will do.
+constexpr uint64_t kEmptyTurnsPerRow = 512;
+constexpr size_t kMostRows = 1 << 20;
+
+struct Turn {
+  uint64_t start_ticks = 0;
+  uint64_t end_ticks = 0;
+  uint64_t provider_ticks = 0;
+  uint64_t gap_ticks = 0;
+  uint32_t posts = 0;
+  uint32_t completions = 0;
+  engine::Tally tally;
+
+  bool empty() const { return posts + completions == 0 && std::ranges::max(tally.counts) == 0; }
+};
+
+double real_ns() {
+  timespec now{};
+  ::clock_gettime(CLOCK_MONOTONIC_RAW, &now);
+  return 1e9 * now.tv_sec + now.tv_nsec;
+}
+
+class TurnLog {
+ public:
+  TurnLog() {
+    if (enabled) rows_.reserve(kMostRows);
+  }
+  ~TurnLog() {
+    if (!rows_.empty()) write();
+  }
+
+  void begin() {
+    const uint64_t now = __rdtsc();
+    turn.gap_ticks = now - turn.end_ticks;
+    const bool wanted = !turn.empty() || ++empty_turns_ % kEmptyTurnsPerRow == 0;
+    if (wanted && turn.end_ticks != 0 && rows_.size() < kMostRows) {
+      rows_.push_back(turn);
+      _mm_mfence();
+    }
+    turn = {};
+    turn.start_ticks = __rdtsc();
+  }
+
+  void end(const engine::Tally& tally) {
+    turn.end_ticks = __rdtsc();
+    turn.tally = tally;
+  }
+
+  const bool enabled = !setup().turns_path.empty();
+  Turn turn;
+
+ private:
+  void write() const {
+    const double tick_ns = (real_ns() - first_ns_) / (__rdtsc() - first_ticks_);
+    std::ofstream file(setup().turns_path);
+    file << "own_ns,provider_ns,gap_ns,posts,completions";
+    for (const std::string_view name : engine::kEventNames) file << ',' << name;
+    for (const Turn& row : rows_) {
+      const uint64_t own_ticks = row.end_ticks - row.start_ticks - row.provider_ticks;
+      file << '\n';
+      for (const uint64_t ticks : {own_ticks, row.provider_ticks, row.gap_ticks})
+        file << static_cast<uint64_t>(ticks * tick_ns) << ',';
+      file << row.posts << ',' << row.completions;
+      for (const uint32_t count : row.tally.counts) file << ',' << count;
+    }
+    file << '\n';
+  }
+
+  double first_ns_ = real_ns();
+  uint64_t first_ticks_ = __rdtsc();
+  uint64_t empty_turns_ = 0;
+  std::vector<Turn> rows_;
+};
+
+TurnLog turn_log;
+[[gnu::tls_model("initial-exec")]] thread_local bool in_turn = false;
+
+}  // namespace
+
+ProviderTime::ProviderTime(Kind kind) : kind_(kind) {
+  if (!in_turn) return;
+  if (kind_ == kRingsDoorbell) _mm_sfence();
+  _mm_lfence();
+  start_ticks_ = __rdtsc();
+}
+
+// The provider's own writes must not be left for the library to wait for.
+ProviderTime::~ProviderTime() {
+  if (!in_turn) return;
+  turn_log.turn.posts += kind_ == kRingsDoorbell;
+  turn_log.turn.completions += completions_;
+  if (kind_ == kRingsDoorbell || completions_ > 0) _mm_mfence();
+  _mm_lfence();
+  turn_log.turn.provider_ticks += __rdtsc() - start_ticks_;
+}
+
+}  // namespace lc::rig
+
+void lc_turn_begins() {
+  lc::rig::in_turn = lc::rig::turn_log.enabled;
+  if (lc::rig::in_turn) lc::rig::turn_log.begin();
+}
+
+void lc_turn_ends(const lc::engine::Tally* tally) {
+  if (std::exchange(lc::rig::in_turn, false)) lc::rig::turn_log.end(*tally);
+}

@@ -1,0 +1,31 @@
+#pragma once
+
+// With RIG_TURNS set, times the turns that this process's rank takes at the engine
+// (runtime/turn_timer.hpp), and writes them to that file as the process ends. A row has the turn's
+// time without the provider's, the gap until the next turn, and the counts of what was done.
+
+#include <cstddef>
+#include <cstdint>
+
+namespace lc::rig {
+
+// Lives for one call of the provider, whose time is left out of the turn's.
+class ProviderTime {
+ public:
+  // Before a real card is told of a transfer, the caller's writes to memory must have finished.
+  // That wait is the caller's own cost.
+  enum Kind : uint8_t { kPlain, kRingsDoorbell };
+
+  explicit ProviderTime(Kind kind = kPlain);
+  ProviderTime(const ProviderTime&) = delete;
+  ~ProviderTime();
+
+  void note_completions(size_t count) { completions_ = count; }
+
+ private:
+  Kind kind_;
+  size_t completions_ = 0;
+  uint64_t start_ticks_ = 0;
+};
+
+}  // namespace lc::rig
