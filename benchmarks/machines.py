@@ -79,8 +79,8 @@ class Campaign:
         command = [*machine.launcher(build, options, run.keys["ranks"], options.port + 1 + index),
                    build / "bin" / name, *words]
         with tempfile.TemporaryFile("w+", errors="replace") as output:
-            report = machine.run_metered(command, run.keys["limit_s"], env=env, stdout=output,
-                                         stderr=output)
+            report = machine.run_metered(command, run.keys["limit_s"], options.interface, env=env,
+                                         stdout=output, stderr=output)
             output.seek(0)
             lines = output.read().splitlines()
         figures = next((json.loads(line) for line in lines if line.startswith('{"')), {})

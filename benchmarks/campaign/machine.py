@@ -10,6 +10,8 @@ from pathlib import Path
 # A peer's buffers can outgrow a small machine. Better to lose the run than the machine.
 _LEAST_FREE_MIB = 200
 _SAMPLE_EVERY_S = 0.5
+_TCP_COUNTS = {"resent_segments": "RetransSegs", "resent_needlessly": "TCPDSACKRecvSegs",
+               "timeouts": "TCPTimeouts", "loss_probes": "TCPLossProbes"}
 
 
 def add_options(parser):
@@ -69,9 +71,24 @@ def _busy_s():
     return sum(map(int, (user, nice, system, irq, softirq))) / os.sysconf("SC_CLK_TCK")
 
 
-def run_metered(command, limit_s, **popen_options):
+def _traffic(interface):
+    """The kernel's counts so far. Those of TCP include the connections of a tunnel, if there is one."""
+    tables = "".join(Path("/proc/net", name).read_text() for name in ("snmp", "netstat"))
+    lines = [line.split() for line in tables.splitlines() if line.startswith("Tcp")]
+    tcp = {name: value for names, values in zip(lines[::2], lines[1::2])
+           for name, value in zip(names, values)}
+    counts = {figure: int(tcp[name]) for figure, name in _TCP_COUNTS.items()}
+    for line in Path("/proc/net/dev").read_text().splitlines():
+        name, _, figures = line.partition(":")
+        if name.strip() == interface:
+            counts.update(received_bytes=int(figures.split()[0]), sent_bytes=int(figures.split()[8]))
+    return counts
+
+
+def run_metered(command, limit_s, interface, **popen_options):
     """Runs a launcher, and reports how it ended and what the whole machine used meanwhile."""
     idle_mib, idle_sockets, busy_before_s = free_mib(), _tcp_sockets(), _busy_s()
+    traffic_before = _traffic(interface)
     report = {"start_unix_s": time.time(), "peak_mib": 0, "sockets": []}
     process = subprocess.Popen(command, stdin=subprocess.DEVNULL, **popen_options)
     ended = os.pidfd_open(process.pid)
@@ -83,5 +100,7 @@ def run_metered(command, limit_s, **popen_options):
             report["killed"] = "out of memory" if mib < _LEAST_FREE_MIB else "out of time"
             process.kill()
     os.close(ended)
+    report["traffic"] = {name: count - traffic_before[name]
+                         for name, count in _traffic(interface).items()}
     return {**report, "exit_code": process.wait(), "cpu_s": round(_busy_s() - busy_before_s, 2),
             "wall_s": round(time.time() - report["start_unix_s"], 2)}

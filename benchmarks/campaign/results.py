@@ -25,7 +25,9 @@ def record_of(run, figures, reports, commit):
         "command": " ".join(run.program()), "start_unix_s": round(last_start_s, 3),
         "wall_s": reports[0]["wall_s"], "failed_machines": len(failures),
         "machine_cpu_s": _spread([report["cpu_s"] for report in reports]),
-        "machine_peak_mib": _spread([report["peak_mib"] for report in reports]), **figures}
+        "machine_peak_mib": _spread([report["peak_mib"] for report in reports]),
+        "machine_traffic": {name: _spread([report["traffic"][name] for report in reports])
+                            for name in reports[0]["traffic"]}, **figures}
     if failures:
         causes = [report.get("killed") or report["complaint"] for report in failures]
         record["complaint"] = next(filter(None, causes), "none")
@@ -56,6 +58,8 @@ def line_for(record):
         words.append(f"up {record['startup_s']:.1f} s,")
     if "machine_tcp_sockets" in record:
         words.append(f"tcp {record['machine_tcp_sockets']['max']},")
+    resent = [record["machine_traffic"][name]["max"] for name in ("resent_segments", "resent_needlessly")]
+    words.append("resent {} ({} needlessly),".format(*resent))
     words.append(f"{record['machine_peak_mib']['max']} MiB, {record['wall_s']:.0f} s")
     if record["failed_machines"]:
         words.append(f"FAILED on {record['failed_machines']}: {record['complaint']}")
