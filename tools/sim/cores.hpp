@@ -8,8 +8,8 @@
 
 #include <functional>
 
+#include "base/pool.hpp"
 #include "engine/rules.hpp"
-#include "sim/pool.hpp"
 #include "sim/shared_cores.hpp"
 #include "sim/world.hpp"
 

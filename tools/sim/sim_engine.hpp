@@ -8,9 +8,9 @@
 // core copies them, as into a socket, they are free at once, and count as backlog until they have
 // left the node.
 
+#include "base/pool.hpp"
 #include "engine/node_engine.hpp"
 #include "engine/rules.hpp"
-#include "sim/pool.hpp"
 #include "sim/sim_memory.hpp"
 #include "sim/victim.hpp"
 

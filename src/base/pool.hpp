@@ -4,9 +4,9 @@
 #include <utility>
 #include <vector>
 
-namespace lc::sim {
+namespace lc {
 
-// Keeps things under a number that is small enough for an event to carry.
+// Keeps things under numbers that stay small, for an event or a packet to carry.
 template <typename Item>
 class Pool {
  public:
@@ -23,6 +23,9 @@ class Pool {
 
   // Valid until the next put.
   Item& operator[](uint32_t number) { return items_[number]; }
+  // Above every number that was ever given out, and the next one if none is free.
+  uint32_t bound() const { return items_.size(); }
+  uint32_t size() const { return items_.size() - free_.size(); }
 
   Item take(uint32_t number) {
     free_.push_back(number);
@@ -34,4 +37,4 @@ class Pool {
   std::vector<uint32_t> free_;
 };
 
-}  // namespace lc::sim
+}  // namespace lc
