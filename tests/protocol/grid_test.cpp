@@ -24,6 +24,23 @@ Operation four_mebibytes(const Layout& layout) {
 
 class AnyNodeCount : public testing::TestWithParam<uint32_t> {};
 
+// The fixed-point ratios must give just what division would, up to the largest job.
+TEST(Hierarchy, DividesEachLevelIntoEvenRuns) {
+  for (const uint32_t nodes : {2U, 3U, 97U, 1000U, 1024U, 65'521U, 224U * 1024}) {
+    for (const uint32_t radix : {2U, 7U, 16U, 1000U}) {
+      const Hierarchy hierarchy(nodes, radix, 8);
+      const uint64_t rows = ceil_div(nodes, radix);
+      for (uint32_t row = 0; row < rows; ++row) {
+        const NodeRange run = hierarchy.nodes({1, row});
+        ASSERT_EQ(run.first, row * uint64_t{nodes} / rows);
+        ASSERT_EQ(hierarchy.parent({0, run.first}).index, row);
+        ASSERT_EQ(hierarchy.parent({0, run.end - 1}).index, row);
+      }
+      ASSERT_EQ(hierarchy.nodes(hierarchy.top()).size(), nodes);
+    }
+  }
+}
+
 TEST_P(AnyNodeCount, ANodeTalksToFewOthers) {
   const uint32_t nodes = GetParam();
   const Operation operation = four_mebibytes(one_rank_each(nodes));

@@ -22,41 +22,23 @@ uint32_t Hierarchy::even_radix(uint32_t count, uint32_t limit) {
   return radix;
 }
 
-Hierarchy::Hierarchy(uint32_t node_count, uint32_t first_radix, uint32_t upper_radix)
-    : group_counts_{node_count, static_cast<uint32_t>(ceil_div(node_count, first_radix))} {
-  for (uint32_t count = group_counts_.back(); count > 1;) {
-    count = ceil_div(count, even_radix(count, upper_radix));
-    group_counts_.push_back(count);
-  }
+Hierarchy::Hierarchy(uint32_t node_count, uint32_t first_radix, uint32_t upper_radix) {
+  LC_CHECK(node_count <= uint32_t{1} << kFractionBits / 2);
+  levels_.reserve(2 + levels_needed(node_count, upper_radix));
+  levels_.push_back({node_count});
+  add_level(ceil_div(node_count, first_radix));
+  while (levels_.back().groups > 1)
+    add_level(ceil_div(levels_.back().groups, even_radix(levels_.back().groups, upper_radix)));
 }
 
-NodeGroup Hierarchy::parent(NodeGroup group) const {
-  const uint64_t above = group_counts_[group.level + 1];
-  const uint32_t index = ((group.index + uint64_t{1}) * above - 1) / group_counts_[group.level];
-  return {group.level + 1, index};
-}
-
-NodeGroup Hierarchy::child(NodeGroup group, uint32_t position) const {
-  const uint64_t below = group_counts_[group.level - 1];
-  const uint32_t first = group.index * below / group_counts_[group.level];
-  return {group.level - 1, first + position};
-}
-
-uint32_t Hierarchy::child_count(NodeGroup group) const {
-  return child({group.level, group.index + 1}, 0).index - child(group, 0).index;
+void Hierarchy::add_level(uint32_t groups) {
+  Level& below = levels_.back();
+  below.parents_each = (uint64_t{groups} << kFractionBits) / below.groups;
+  levels_.push_back({groups, ceil_div(uint64_t{below.groups} << kFractionBits, groups)});
 }
 
 uint32_t Hierarchy::radix(uint32_t level) const {
-  return ceil_div(group_counts_[level - 1], group_counts_[level]);
-}
-
-NodeRange Hierarchy::nodes(NodeGroup group) const {
-  NodeGroup next{group.level, group.index + 1};
-  while (group.level > 0) {
-    group = child(group, 0);
-    next = child(next, 0);
-  }
-  return {group.index, next.index};
+  return ceil_div(levels_[level - 1].groups, levels_[level].groups);
 }
 
 }  // namespace lc::protocol
