@@ -1,6 +1,7 @@
 #include "runtime/arena.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/error.hpp"
 
@@ -15,20 +16,43 @@ constexpr uint64_t slab_bytes_for(uint64_t block_bytes) {
 }  // namespace
 
 struct Arena::Lease : SharedBlock {
-  Lease(std::shared_ptr<Arena> owner, shm::Address place, uint64_t size)
-      : SharedBlock{{size}, place, owner->memory_->at(place, size).data()},
-        arena(std::move(owner)) {}
+  Lease(Arena& owner, shm::Address place, uint64_t size)
+      : SharedBlock{{size}, place, owner.memory_->at(place, size).data()}, arena(owner) {}
   Lease(const Lease&) = delete;
   ~Lease() {
-    if (slab) arena->give_back({address.offset, *slab});
+    if (slab) arena.give_back({address.offset, *slab});
   }
 
-  std::shared_ptr<Arena> arena;
-  std::optional<size_t> slab;  // None for a view.
+  Arena& arena;
+  std::optional<uint32_t> slab;  // None for a view.
+};
+
+// Every message needs a lease, so those that have been dropped are used again, the warmest first.
+// The arena keeps itself alive while any is out.
+template <typename Item>
+struct Arena::LeaseAllocator {
+  using value_type = Item;  // NOLINT(readability-identifier-naming): as the standard requires.
+
+  explicit LeaseAllocator(Arena* owner) : arena(owner) {}
+  template <typename Other>
+  explicit LeaseAllocator(const LeaseAllocator<Other>& other) : arena(other.arena) {}
+  bool operator==(const LeaseAllocator&) const = default;
+
+  Item* allocate(size_t /*one*/) {
+    void* room = arena->leases_.take<Item>();
+    if (arena->leases_out_++ == 0) arena->self_ = arena->shared_from_this();
+    return static_cast<Item*>(room);
+  }
+  void deallocate(Item* item, size_t /*one*/) {
+    arena->leases_.give_back(item);
+    if (--arena->leases_out_ == 0) std::exchange(arena->self_, nullptr).reset();
+  }
+
+  Arena* arena;
 };
 
 std::shared_ptr<SharedBlock> Arena::view(shm::Address address, uint64_t bytes) {
-  return std::make_shared<Lease>(shared_from_this(), address, bytes);
+  return std::allocate_shared<Lease>(LeaseAllocator<Lease>(this), *this, address, bytes);
 }
 
 std::shared_ptr<SharedBlock> Arena::allocate(uint64_t bytes) {
@@ -38,7 +62,7 @@ std::shared_ptr<SharedBlock> Arena::allocate(uint64_t bytes) {
   if (list.blocks.empty()) add_slab(size);
   const Block block = list.blocks.back();
   const shm::Address address{shm::Address::kBlocks, 0, block.offset};
-  auto lease = std::make_shared<Lease>(shared_from_this(), address, bytes);
+  auto lease = std::allocate_shared<Lease>(LeaseAllocator<Lease>(this), *this, address, bytes);
   lease->slab = block.slab;
   ++slabs_[block.slab].blocks_in_use;
   list.blocks.pop_back();

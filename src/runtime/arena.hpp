@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/spare_list.hpp"
 #include "shm/comm_memory.hpp"
 
 namespace lc::runtime {
@@ -20,7 +21,7 @@ struct SharedBlock : protocol::Block {
 };
 
 // Makes payloads for the engine. Each keeps the memory mapped, since the transport may hold one
-// long after its communicator has failed and gone.
+// long after its communicator has failed and gone. One thread at a time may make or drop them.
 //
 // Blocks are powers of two, cut from slabs of one size each. A size that runs out takes an unused
 // slab from another before it takes new memory, so the plans that the selector tries, each with
@@ -38,6 +39,8 @@ class Arena : public std::enable_shared_from_this<Arena> {
 
  private:
   struct Lease;
+  template <typename Item>
+  struct LeaseAllocator;
   struct Slab {
     uint64_t offset;
     uint64_t block_bytes;
@@ -62,6 +65,9 @@ class Arena : public std::enable_shared_from_this<Arena> {
   void give_back(Block block);
 
   std::shared_ptr<shm::CommMemory> memory_;
+  SpareList leases_;
+  size_t leases_out_ = 0;
+  std::shared_ptr<Arena> self_;
   std::vector<Slab> slabs_;
   std::array<FreeList, 64> free_;  // By the logarithm of their size.
 };
