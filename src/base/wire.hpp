@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <bit>
 #include <cstring>
 #include <type_traits>
@@ -20,12 +21,16 @@ class WireWriter {
 
   template <WireField... T>
   void put(const T&... fields) {
-    (put_raw(std::as_bytes(std::span(&fields, 1))), ...);
+    std::array<std::byte, (sizeof(T) + ...)> joined;
+    std::byte* at = joined.data();
+    ((std::memcpy(at, &fields, sizeof(T)), at += sizeof(T)), ...);
+    put_raw(joined);
   }
   void put_raw(ByteView bytes) {
+    if (bytes.empty()) return;
     const size_t at = out_.size();
     out_.resize(at + bytes.size());
-    if (!bytes.empty()) std::memcpy(out_.data() + at, bytes.data(), bytes.size());
+    std::memcpy(out_.data() + at, bytes.data(), bytes.size());
   }
   void put_sized(ByteView bytes) {
     put(static_cast<uint32_t>(bytes.size()));
@@ -50,7 +55,13 @@ class WireReader {
   }
   template <WireField... T>
   void get_into(T&... fields) {
-    ((fields = get<T>()), ...);
+    const ByteView bytes = get_raw((sizeof(T) + ...));
+    const std::byte* at = bytes.data();
+    if (ok_) {
+      ((std::memcpy(static_cast<void*>(&fields), at, sizeof(T)), at += sizeof(T)), ...);
+    } else {
+      ((fields = T{}), ...);
+    }
   }
   ByteView get_raw(size_t count) {
     ok_ = ok_ && count <= rest_.size();

@@ -81,9 +81,9 @@ bool NodeEngine::poll_operation(Time now, Watch& watch) {
 bool NodeEngine::poll_halo(Time now, Watch& watch) {
   if (watch.view->operation().call.kind != protocol::Kind::kHalo) return false;
   if (watch.halo_entries == watch.view->count_entries()) return false;
-  const auto [rank, lists] = node_.memory.halo(watch.seq, watch.halo_entries++);
+  auto [rank, lists] = node_.memory.halo(watch.seq, watch.halo_entries++);
   node_.tally.add(Event::kHaloRank);
-  participant().handle_halo(now, watch.seq, rank, lists);
+  participant().handle_halo(now, watch.seq, rank, std::move(lists));
   return true;
 }
 
@@ -200,8 +200,7 @@ bool NodeEngine::collect_tasks(Time now) {
       continue;
     }
     if (task.kind == ReduceTask::Kind::kSumAndPack) {
-      last_plain_ = output;
-      last_packed_ = packed;
+      note_packing(output, std::move(packed));
     }
     participant().handle_task_done(now, task, std::move(output));
   }
@@ -252,8 +251,9 @@ bool NodeEngine::should_pack(const ReduceTask& task) const {
 
 // ---- The other nodes ----
 
-void NodeEngine::handle_message(Time now, NodeId from, Message message) {
+void NodeEngine::handle_message(Time now, NodeId from, Message&& message) {
   if (message.payload) participant_.handle_queue_delay(node_.pacer.queue_delay());
+  received_ = message.payload.get();
   std::vector<Message> merged = std::move(message.merged);
   participant().handle_message(now, from, std::move(message));
   for (Message& more : merged) participant().handle_message(now, from, std::move(more));
@@ -266,7 +266,7 @@ void NodeEngine::handle_sent(Time now, Seq seq) {
   send_held();
 }
 
-void NodeEngine::send(NodeId to, protocol::Urgency urgency, Message message) {
+void NodeEngine::send(NodeId to, protocol::Urgency urgency, Message&& message) {
   if (message.payload) pack_if_worthwhile(message);
   node_.link.note_sent(to, message);
   protocol::Envelope envelope{node_.link.address_of(to), node_.comm, urgency, std::move(message)};
@@ -275,7 +275,7 @@ void NodeEngine::send(NodeId to, protocol::Urgency urgency, Message message) {
 }
 
 // Operations that are issued together are often agreed together, and then share their messages.
-void NodeEngine::hold(protocol::Envelope envelope) {
+void NodeEngine::hold(protocol::Envelope&& envelope) {
   const auto first = std::ranges::find_if(held_, [&](const protocol::Envelope& held) {
     return held.to == envelope.to && held.urgency == envelope.urgency &&
            protocol::may_merge(held.message, envelope.message);
@@ -287,25 +287,34 @@ void NodeEngine::hold(protocol::Envelope envelope) {
 void NodeEngine::send_held() {
   for (protocol::Envelope& envelope : held_) node_.pacer.push(std::move(envelope));
   held_.clear();
+  received_ = nullptr;
+  packing_ = {};
 }
 
 void NodeEngine::pack_if_worthwhile(Message& message) {
+  if (packing_.of != message.payload.get()) {
+    const bool worthwhile = worth_packing(message);
+    node_.tally.add(Event::kOwnWork, worthwhile);
+    note_packing(message.payload, worthwhile ? node_.cores.pack(message.payload) : nullptr);
+  }
+  if (packing_.packed) message.payload = packing_.packed;
+}
+
+bool NodeEngine::worth_packing(const Message& message) {
   const auto* part = std::get_if<protocol::Contribution>(&message.topic);
-  if (protocol::bytes_of_doubles(message) != message.payload->bytes) return;
+  if (protocol::bytes_of_doubles(message) != message.payload->bytes) return false;
   // An exact partial may have that size by chance.
   const sum::Reduction reduction = message.operation.call.reduction();
   if (part && !part->raw && is_exact(algorithm_) && sum::adds_floats(reduction.type, reduction.op))
-    return;
+    return false;
+  if (link_policy(node_.pacer, message.operation).packs_everything) return true;
+  // What is only passed on has been looked at by its sender, and is in no cache of this node.
+  return follows_arrivals(algorithm_) && message.payload.get() != received_ &&
+         node_.cores.seem_mostly_zeros(message.payload);
+}
 
-  if (last_plain_.lock() != message.payload) {
-    const bool worthwhile =
-        link_policy(node_.pacer, message.operation).packs_everything ||
-        (follows_arrivals(algorithm_) && node_.cores.seem_mostly_zeros(message.payload));
-    node_.tally.add(Event::kOwnWork, worthwhile);
-    last_packed_ = worthwhile ? node_.cores.pack(message.payload) : nullptr;
-    last_plain_ = message.payload;
-  }
-  if (last_packed_) message.payload = last_packed_;
+void NodeEngine::note_packing(const Payload& plain, Payload packed) {
+  packing_ = {plain.get(), packed ? plain : nullptr, std::move(packed)};
 }
 
 void NodeEngine::complain(protocol::Complaint complaint) {

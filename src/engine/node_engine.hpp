@@ -36,7 +36,7 @@ class NodeEngine final : protocol::NodeIo {
   NodeEngine(Dependencies dependencies, protocol::Participant::Options options);
 
   // The caller has already passed the message's stamp to the pacer.
-  void handle_message(Time now, NodeId from, protocol::Message message);
+  void handle_message(Time now, NodeId from, protocol::Message&& message);
   // The link no longer needs a payload of this operation.
   void handle_sent(Time now, Seq seq);
 
@@ -82,7 +82,7 @@ class NodeEngine final : protocol::NodeIo {
     std::vector<uint32_t> folding;  // Positions below the next whose final folds still run.
   };
 
-  void send(NodeId to, protocol::Urgency urgency, protocol::Message message) override;
+  void send(NodeId to, protocol::Urgency urgency, protocol::Message&& message) override;
   protocol::Payload input(Seq seq, uint32_t index, uint32_t piece) override {
     return node_.memory.input(seq, index, piece);
   }
@@ -117,11 +117,13 @@ class NodeEngine final : protocol::NodeIo {
   bool poll_folds(Time now, Watch& watch);
   bool collect_tasks(Time now);
   bool post_tasks();
-  void hold(protocol::Envelope envelope);
+  void hold(protocol::Envelope&& envelope);
   void send_held();
   bool keeps_task(const protocol::ReduceTask& task) const;
   bool should_pack(const protocol::ReduceTask& task) const;
   void pack_if_worthwhile(protocol::Message& message);
+  bool worth_packing(const protocol::Message& message);
+  void note_packing(const protocol::Payload& plain, protocol::Payload packed);
 
   Dependencies node_;
   protocol::Algorithm algorithm_;
@@ -136,8 +138,12 @@ class NodeEngine final : protocol::NodeIo {
   bool complained_ = false;
   mutable std::optional<Time> timeout_;
   // A result goes to many nodes in a row, and is packed, or not, for the first.
-  std::weak_ptr<const protocol::Block> last_plain_;
-  protocol::Payload last_packed_;
+  struct Packing {
+    const protocol::Block* of = nullptr;
+    protocol::Payload kept;  // If it was packed, no other block may take its address meanwhile.
+    protocol::Payload packed;
+  } packing_;
+  const protocol::Block* received_ = nullptr;  // The payload of the message in hand.
   protocol::Participant participant_;
 };
 

@@ -53,16 +53,12 @@ uint32_t Participant::Active::output_progress() const {
   return halo ? halo->blocks_stored() : schedule && has_all_pieces();
 }
 
-Participant::Active* Participant::find(Seq seq) {
-  const auto entry = active_.find(seq);
-  return entry == active_.end() ? nullptr : &entry->second;
-}
-
 void Participant::handle_entry(Time now, Seq seq, const Operation& operation,
                                bool skips_stand_ins) {
   LC_CHECK(seq == ledger_.committed() + active_.size() + 1);
-  Active& active =
-      active_.emplace(seq, Active{OpContext(layout_, self_, io_, seq, operation)}).first->second;
+  if (active_.empty()) first_active_ = seq;
+  Active& active = *active_.emplace_back(
+      std::make_unique<Active>(OpContext(layout_, self_, io_, seq, operation)));
   if (options_.deadline > Duration::zero()) active.overdue = now + options_.deadline;
   if (options_.stats) active.next_status_query = now + kStatusQueryPeriod;
   if (is_scheduled(options_.algorithm, operation)) {
@@ -72,21 +68,21 @@ void Participant::handle_entry(Time now, Seq seq, const Operation& operation,
   } else if (operation.plan.straggler != Plan::kNoStraggler) {
     active.straggler_sum.emplace(active.context);
   }
-  while (!early_.empty() && early_.begin()->first == seq) {
-    auto [from, message] = std::move(early_.extract(early_.begin()).mapped());
-    deliver(now, active, from, std::move(message));
+  for (auto& [from, message] : early_) {
+    if (message.seq == seq) deliver(now, active, from, std::move(message));
   }
+  std::erase_if(early_, [&](const auto& early) { return early.second.seq == seq; });
 }
 
-void Participant::handle_halo(Time now, Seq seq, Rank rank, const HaloLists& lists) {
-  active_.at(seq).halo->handle_rank(rank, lists);
+void Participant::handle_halo(Time now, Seq seq, Rank rank, HaloLists lists) {
+  at(seq).halo->handle_rank(rank, std::move(lists));
   advance(now);
 }
 
 void Participant::handle_local(Time now, Seq seq, uint32_t piece, Addend addend) {
   if (!find(seq)) return;  // A faulty peer can have an operation committed before our part is done.
   if (ledger_.frozen()) return;
-  Active& active = active_.at(seq);
+  Active& active = at(seq);
   if (active.busy_since == kNever) {
     const Duration usual = selector_.usual_time(active.context.operation());
     active.busy_since = now;
@@ -94,25 +90,23 @@ void Participant::handle_local(Time now, Seq seq, uint32_t piece, Addend addend)
   }
   note_activity(now, active);
   active.schedule->handle_local(piece, std::move(addend));
-  advance(now);
+  advance_after_piece(now, active);
 }
 
 bool Participant::wants_ahead(Seq seq) const {
-  const auto entry = active_.find(seq);
-  if (entry == active_.end()) return false;
-  const Active& active = entry->second;
-  return !active.arrived && active.schedule && active.schedule->wants_ahead();
+  const Active* active = find(seq);
+  return active && !active->arrived && active->schedule && active->schedule->wants_ahead();
 }
 
 void Participant::handle_ahead(Time now, Seq seq, uint32_t piece, Addend addend) {
   if (ledger_.frozen()) return;
-  Active& active = active_.at(seq);
+  Active& active = at(seq);
   note_activity(now, active);
   active.schedule->handle_ahead(piece, std::move(addend));
 }
 
 void Participant::handle_arrival(Time now, Seq seq, Bytes partial, const Arrivals& arrivals) {
-  Active& active = active_.at(seq);
+  Active& active = at(seq);
   active.arrived = true;
   if (active.context.operation().first == 0) call_arrival_ = now;
   active.arrival = call_arrival_;
@@ -127,7 +121,7 @@ void Participant::handle_arrival(Time now, Seq seq, Bytes partial, const Arrival
   advance(now);
 }
 
-void Participant::handle_message(Time now, NodeId from, Message message) {
+void Participant::handle_message(Time now, NodeId from, Message&& message) {
   // A peer is at most a window ahead of its commits, and those at most a window ahead of ours.
   const Seq committed = ledger_.committed();
   if (message.seq <= committed || message.seq > committed + 2 * kWindow) return;
@@ -138,14 +132,14 @@ void Participant::handle_message(Time now, NodeId from, Message message) {
     absence_query_.handle_message(from, message);
   } else if (Active* active = find(message.seq)) {
     deliver(now, *active, from, std::move(message));
+    if (active->schedule && !active->mismatch) return advance_after_piece(now, *active);
   } else {
-    const Seq seq = message.seq;
-    early_.emplace(seq, std::pair(from, std::move(message)));
+    early_.emplace_back(from, std::move(message));
   }
   advance(now);
 }
 
-void Participant::deliver(Time now, Active& active, NodeId from, Message message) {
+void Participant::deliver(Time now, Active& active, NodeId from, Message&& message) {
   const Operation& operation = active.context.operation();
   if (message.operation != operation) {
     // Only a probe shows that all ranks of the sender's node made that call.
@@ -184,9 +178,10 @@ void Participant::handle_sent(Time now, Seq seq) {
   if (Active* active = find(seq)) {
     active->context.note_sent();
     note_activity(now, *active);
-  } else {
-    note_sent_after_commit(seq);
+    if (active->schedule) advance_after_piece(now, *active);
+    return;
   }
+  note_sent_after_commit(seq);
   advance(now);
 }
 
@@ -200,7 +195,7 @@ void Participant::note_sent_after_commit(Seq seq) {
 
 void Participant::handle_task_done(Time now, const ReduceTask& task, Payload output) {
   if (!find(task.seq) || ledger_.frozen()) return;
-  Active& active = active_.at(task.seq);
+  Active& active = at(task.seq);
   note_activity(now, active);
   if (task.kind == ReduceTask::Kind::kUnpack) {
     active.context.handle_unpacked(task.piece, output);
@@ -211,7 +206,7 @@ void Participant::handle_task_done(Time now, const ReduceTask& task, Payload out
   } else {
     active.schedule->handle_task_done(task, std::move(output));
   }
-  advance(now);
+  advance_after_piece(now, active);
 }
 
 void Participant::note_activity(Time now, Active& active) const {
@@ -222,7 +217,9 @@ void Participant::note_activity(Time now, Active& active) const {
 
 void Participant::handle_timeout(Time now) {
   agreement_.handle_timeout(now);
-  for (auto& [seq, active] : active_) {
+  for (const auto& entry : active_) {
+    Active& active = *entry;
+    const Seq seq = active.context.seq();
     if (active.grace <= now) {
       active.grace = kNever;
       active.schedule->handle_grace_over();
@@ -251,24 +248,30 @@ void Participant::handle_timeout(Time now) {
 
 Time Participant::poll_timeout() const {
   Time earliest = agreement_.poll_timeout();
-  for (const auto& [seq, active] : active_) {
-    earliest = std::min({earliest, active.grace, active.idle, active.stall, active.overdue,
-                         active.next_status_query});
+  for (const auto& active : active_) {
+    earliest = std::min({earliest, active->grace, active->idle, active->stall, active->overdue,
+                         active->next_status_query});
   }
   return earliest;
 }
 
 std::optional<ReduceTask> Participant::poll_task(Priority priority) {
-  for (auto& [seq, active] : active_) {
+  for (const auto& active : active_) {
+    if (!active->schedule) continue;
     std::optional<ReduceTask> task =
-        active.refetcher ? active.refetcher->poll_task() : std::nullopt;
-    if (!task && active.schedule) task = active.schedule->poll_task(priority);
-    if (!task) task = active.context.poll_unpacking();
+        active->refetcher ? active->refetcher->poll_task() : std::nullopt;
+    if (!task) task = active->schedule->poll_task(priority);
+    if (!task) task = active->context.poll_unpacking();
     if (!task) continue;
-    task->seq = seq;
+    task->seq = active->context.seq();
     return task;
   }
   return std::nullopt;
+}
+
+// Only the last of an operation's pieces brings it any nearer to its commit.
+void Participant::advance_after_piece(Time now, const Active& active) {
+  if (active.has_all_pieces()) advance(now);
 }
 
 void Participant::advance(Time now) {
@@ -280,10 +283,10 @@ void Participant::advance(Time now) {
 
 // Wakes ranks that wait for local completion. One that begins to wait later checks for itself.
 void Participant::announce_output() {
-  for (auto& [seq, active] : active_) {
-    const uint32_t progress = active.output_progress();
-    if (std::exchange(active.output_announced, progress) == progress) continue;
-    if (ledger_.awaited_locally(seq)) io_.output_arrived();
+  for (const auto& active : active_) {
+    const uint32_t progress = active->output_progress();
+    if (std::exchange(active->output_announced, progress) == progress) continue;
+    if (ledger_.awaited_locally(active->context.seq())) io_.output_arrived();
   }
 }
 
@@ -298,9 +301,8 @@ bool Participant::acknowledge_next(Time now) {
   Active* next = find(seq);
   if (!next || !next->holds_result()) return false;
   uint32_t unconfirmed_bytes = 0;
-  for (auto entry = active_.begin(); entry != active_.upper_bound(seq); ++entry) {
-    unconfirmed_bytes += window_share(entry->second.context.operation().small_result_bytes());
-  }
+  for (Seq earlier = first_active_; earlier <= seq; ++earlier)
+    unconfirmed_bytes += window_share(at(earlier).context.operation().small_result_bytes());
   if (unconfirmed_bytes > kWindowResultBytes || seq > ledger_.committed() + kWindow) return false;
 
   if (!needs_agreement(*next)) return commit_alone(*next);
@@ -340,7 +342,7 @@ bool Participant::commit_next() {
   // A witness recorded it when it voted, and recovery may be reading that record.
   if (!layout_.is_witness(self_)) ledger_.record_result(seq, decision->result);
   const Observation seen = decision->seen;
-  const Operation operation = active_.at(seq).context.operation();
+  const Operation operation = at(seq).context.operation();
   learn(seq, seen);
   commit(seq);
   keep_stats(operation, seen);
@@ -358,7 +360,7 @@ void Participant::learn(Seq seq, const Observation& seen) {
   if (seen.arrivals.local_wait < Arrivals::kLongest) ledger_.record_local_completion(seq);
   if (seen.plausible()) late_threshold_.observe(seen.round_trip);
   if (seen.plausible() && follows_arrivals(options_.algorithm)) {
-    const Operation& operation = active_.at(seq).context.operation();
+    const Operation& operation = at(seq).context.operation();
     selector_.observe(operation, ledger_.shapes_for(seq), seen.since_arrival,
                       late_threshold_.round_trip());
     forecast_.observe(operation, seen);
@@ -367,19 +369,20 @@ void Participant::learn(Seq seq, const Observation& seen) {
 }
 
 void Participant::commit(Seq seq) {
-  if (const auto& refetcher = active_.at(seq).refetcher)
-    truncation_pauses_.note(seq, *refetcher, ledger_);
+  if (const auto& refetcher = at(seq).refetcher) truncation_pauses_.note(seq, *refetcher, ledger_);
   ledger_.commit(seq);
   agreement_.forget(seq);
   absence_query_.forget(seq);
-  active_.erase(seq);
+  LC_CHECK(seq == first_active_);
+  ++first_active_;
+  active_.erase(active_.begin());
   io_.committed(seq);
 }
 
 // A mismatch waits until the operations before it have committed, so that those succeed.
 void Participant::complain_about_oldest() {
   if (complained_ || active_.empty()) return;
-  const Active& oldest = active_.begin()->second;
+  const Active& oldest = *active_.front();
   if (oldest.halo && oldest.halo->complaint()) {
     io_.complain(*oldest.halo->complaint());
   } else if (oldest.arrived && oldest.mismatch) {

@@ -47,7 +47,7 @@ class Participant {
 
   // Nodes need not agree on `skips_stand_ins`: see engine/link_rules.hpp.
   void handle_entry(Time now, Seq seq, const Operation& operation, bool skips_stand_ins = false);
-  void handle_halo(Time now, Seq seq, Rank rank, const HaloLists& lists);
+  void handle_halo(Time now, Seq seq, Rank rank, HaloLists lists);
   void handle_local(Time now, Seq seq, uint32_t piece, Addend addend);
   // While this holds, the driver may pass on what FoldBoard::take_ahead gives it.
   bool wants_ahead(Seq seq) const;
@@ -55,7 +55,7 @@ class Participant {
   // `partial` is the local ranks' sum, for a small operation that is not scheduled.
   void handle_arrival(Time now, Seq seq, Bytes partial, const Arrivals& arrivals = {});
 
-  void handle_message(Time now, NodeId from, Message message);
+  void handle_message(Time now, NodeId from, Message&& message);
   // A payload of this operation has left the node. Once for each that was given to NodeIo::send.
   void handle_sent(Time now, Seq seq);
   void handle_task_done(Time now, const ReduceTask& task, Payload output);
@@ -99,12 +99,16 @@ class Participant {
     uint32_t output_progress() const;
   };
 
-  Active* find(Seq seq);
-  void deliver(Time now, Active& active, NodeId from, Message message);
+  Active* find(Seq seq) const {
+    return seq - first_active_ < active_.size() ? active_[seq - first_active_].get() : nullptr;
+  }
+  Active& at(Seq seq) const { return *active_.at(seq - first_active_); }
+  void deliver(Time now, Active& active, NodeId from, Message&& message);
   Refetcher* refetcher_of(Active& active);
   void offer_early(Seq seq, const std::optional<Bytes>& small_result);
   void note_activity(Time now, Active& active) const;
 
+  void advance_after_piece(Time now, const Active& active);
   void advance(Time now);
   void announce_output();
   bool acknowledge_next(Time now);
@@ -127,12 +131,13 @@ class Participant {
   StragglerForecast forecast_;
   Agreement agreement_;
   AbsenceQuery absence_query_;
-  std::map<Seq, Active> active_;
-  std::multimap<Seq, std::pair<NodeId, Message>> early_;  // For operations not entered yet.
-  std::map<Seq, uint32_t> unsent_after_commit_;           // Payloads, of a baseline.
-  Duration longest_queue_{0};                             // Since the last report.
-  Time call_arrival_{};                                   // The latest.
-  Observation::Link damaged_;                             // Likewise.
+  std::vector<std::unique_ptr<Active>> active_;  // In order, without gaps.
+  Seq first_active_ = 0;
+  std::vector<std::pair<NodeId, Message>> early_;  // For operations not entered yet.
+  std::map<Seq, uint32_t> unsent_after_commit_;    // Payloads, of a baseline.
+  Duration longest_queue_{0};                      // Since the last report.
+  Time call_arrival_{};                            // The latest.
+  Observation::Link damaged_;                      // Likewise.
   TruncationPauses truncation_pauses_;
   bool complained_ = false;
 };

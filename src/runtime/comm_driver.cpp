@@ -41,7 +41,8 @@ CommDriver::CommDriver(std::shared_ptr<const Group> group, Services services,
               options) {
   memory_.header().wants_checksums = services.over_tcp;
   for (NodeId node = 0; node < group_->layout().node_count(); ++node) {
-    node_of_engine_.emplace(group_->engine_of(node), node);
+    node_of_engine_.find_or_add(group_->engine_of(node), node);
+    engine_of_node_.push_back(group_->engine_of(node));
   }
 }
 
@@ -50,7 +51,7 @@ std::shared_ptr<SharedBlock> CommDriver::place(const Message& message, uint64_t 
   if (result && message.seq > memory_.ledger().committed() && message.seq <= engine_.entered()) {
     const shm::OpState& op_state = *reducer_.op_state(message.seq);
     const bool fits = op_state.scheduled() && op_state.operation() == message.operation &&
-                      result->piece < op_state.operation().piece_count() &&
+                      result->piece < op_state.piece_count() &&
                       op_state.piece_bytes(result->piece) == bytes;
     // Incoming bytes are not verified yet, so they must not overwrite a piece that is.
     if (fits && !memory_.slot(message.seq).stored[result->piece].load())
@@ -62,25 +63,27 @@ std::shared_ptr<SharedBlock> CommDriver::place(const Message& message, uint64_t 
 // That is harmless once the operation has ended or failed. Otherwise the operation could never end,
 // so it is failed.
 void CommDriver::handle_withdrawn(JobRank from, Seq seq) {
-  const auto sender = node_of_engine_.find(from);
-  if (sender == node_of_engine_.end() || memory_.ledger().frozen()) return;
+  const NodeId* sender = node_of_engine_.find(from);
+  if (!sender || memory_.ledger().frozen()) return;
   if (seq <= memory_.ledger().committed()) return;
   engine_.complain({LC_CAUSE_LOST,
-                    {group_->layout().ranks_on(sender->second).front()},
+                    {group_->layout().ranks_on(*sender).front()},
                     "its node changed a buffer that was still being sent"});
 }
 
 void CommDriver::handle_damage(JobRank from) {
-  const auto sender = node_of_engine_.find(from);
-  if (sender != node_of_engine_.end()) engine_.handle_damage(sender->second);
+  const NodeId* sender = node_of_engine_.find(from);
+  if (sender) engine_.handle_damage(*sender);
 }
 
-void CommDriver::handle_message(Time now, JobRank from, Message message) {
-  const auto sender = node_of_engine_.find(from);
-  if (sender == node_of_engine_.end()) return;
-  record("received_", sender->second, message);
-  for (const Message& more : message.merged) record("received_", sender->second, more);
-  engine_.handle_message(now, sender->second, std::move(message));
+void CommDriver::handle_message(Time now, JobRank from, Message&& message) {
+  const NodeId* sender = node_of_engine_.find(from);
+  if (!sender) return;
+  if (services_.paths.enabled()) {
+    record("received_", *sender, message);
+    for (const Message& more : message.merged) record("received_", *sender, more);
+  }
+  engine_.handle_message(now, *sender, std::move(message));
 }
 
 bool CommDriver::poll(Time now) {
@@ -111,6 +114,8 @@ CommDriver::RankHalo CommDriver::halo(Seq seq, uint32_t ticket) {
   const HaloTable table(memory_, entry.input);
 
   protocol::HaloLists lists;
+  lists.sends.reserve(table.sends().size());
+  lists.receives.reserve(table.receives().size());
   for (const HaloTable::Item& item : table.sends()) {
     if (info.is_local(item.peer)) continue;
     lists.sends.push_back({{rank, item.peer, item.ordinal},
@@ -167,9 +172,9 @@ void CommDriver::store_result(Seq seq, uint32_t piece, const Payload& payload) {
 }
 
 void CommDriver::store_halo(Seq seq, Rank rank, uint32_t index, const Payload& payload) {
-  const uint32_t local_index = group_->layout().local_index(rank);
+  const std::span<const Rank> ranks = group_->info.local_ranks();
   uint32_t ticket = 0;
-  while (memory_.entry(seq, ticket).local_index != local_index) ++ticket;
+  while (ranks[memory_.entry(seq, ticket).local_index] != rank) ++ticket;
   const HaloTable table(memory_, memory_.entry(seq, ticket).input);
   table.receives()[index].data = SharedBlock::of(payload).address;
   halo_blocks_.emplace_back(seq, payload);
@@ -259,7 +264,6 @@ uint32_t CommDriver::connections_for(const protocol::Operation& operation) const
 }
 
 void CommDriver::record(std::string_view direction, NodeId peer, const Message& message) {
-  if (!services_.paths.enabled()) return;
   std::string what = std::string(direction).append(topic_name(message));
   shm::PathLog::Event event{group_->id(), message.seq, {}, 0, peer};
   std::visit(

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <unordered_map>
-
+#include "base/flat_map.hpp"
 #include "engine/node_engine.hpp"
 #include "runtime/arena.hpp"
 #include "runtime/core_budget.hpp"
@@ -34,7 +33,7 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   void handle_withdrawn(JobRank from, Seq seq);
 
   // These three add what only the runtime knows to NodeEngine's methods of the same names.
-  void handle_message(Time now, JobRank from, protocol::Message message);
+  void handle_message(Time now, JobRank from, protocol::Message&& message);
   void handle_damage(JobRank from);
   bool poll(Time now);
 
@@ -65,9 +64,9 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   protocol::Payload pack(const protocol::Payload& doubles) override;
   bool seem_mostly_zeros(const protocol::Payload& doubles) override;
 
-  JobRank address_of(NodeId node) const override { return group_->engine_of(node); }
+  JobRank address_of(NodeId node) const override { return engine_of_node_[node]; }
   void note_sent(NodeId to, const protocol::Message& message) override {
-    record("sent_", to, message);
+    if (services_.paths.enabled()) record("sent_", to, message);
   }
   void complain(protocol::Complaint complaint) override {
     services_.watchdog.raise(group_->id(), std::move(complaint));
@@ -78,13 +77,14 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   std::shared_ptr<const Group> group_;
   shm::CommMemory& memory_;
   Services services_;
-  std::unordered_map<JobRank, NodeId> node_of_engine_;
+  FlatMap<NodeId> node_of_engine_;
+  std::vector<JobRank> engine_of_node_;
   std::shared_ptr<Arena> arena_;
   shm::LocalReducer reducer_;
   std::array<std::shared_ptr<SharedBlock>, shm::TaskBoard::kPlaces> task_outputs_;
   std::array<std::shared_ptr<SharedBlock>, shm::TaskBoard::kPlaces> packed_outputs_;
   // Received halo blocks, until their receivers have copied them.
-  std::deque<std::pair<Seq, protocol::Payload>> halo_blocks_;
+  std::vector<std::pair<Seq, protocol::Payload>> halo_blocks_;
   Time next_trim_{0};
   engine::NodeEngine engine_;
 };

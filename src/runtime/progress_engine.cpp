@@ -276,7 +276,7 @@ void ProgressEngine::begin_serving(const std::shared_ptr<const Group>& group) {
   CommDriver& driver = *(drivers_[id] = std::make_unique<CommDriver>(group, services, options));
   std::erase_if(unexpected_, [&](Unexpected& unexpected) {
     if (unexpected.id == id)
-      driver.handle_message(monotonic_now(), unexpected.from, unexpected.message);
+      driver.handle_message(monotonic_now(), unexpected.from, std::move(unexpected.message));
     return unexpected.id == id;
   });
 }
@@ -288,7 +288,8 @@ void ProgressEngine::stop_serving(CommId id) {
 
 CommDriver* ProgressEngine::find(CommId id) {
   // A peer can learn that this process has made a communicator before this thread does.
-  if (!drivers_.contains(id)) run_commands();
+  if (const auto entry = drivers_.find(id); entry != drivers_.end()) return entry->second.get();
+  run_commands();
   const auto entry = drivers_.find(id);
   return entry == drivers_.end() ? nullptr : entry->second.get();
 }

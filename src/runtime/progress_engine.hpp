@@ -8,8 +8,10 @@
 // Other waiting ranks lend their cores to I/O threads, which take turns as that rank does. A turn
 // holds a lock, but may end with a long read or write that does not.
 
+#include <deque>
 #include <map>
 #include <mutex>
+#include <unordered_map>
 
 #include "base/clock.hpp"
 #include "base/limits.hpp"
@@ -123,6 +125,7 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   std::map<CommId, std::unique_ptr<CommDriver>> drivers_;
   std::deque<Unexpected> unexpected_;
   Bytes head_;
+  protocol::Envelope incoming_{};
   std::unordered_map<JobRank, uint32_t> payloads_spread_;  // By peer.
 };
 

@@ -11,43 +11,42 @@ constexpr size_t kMostUnexpected = 4096;
 }  // namespace
 
 net::Body ProgressEngine::place_body(JobRank from, ByteView head, uint64_t body_bytes) {
-  const std::optional<protocol::Envelope> envelope = protocol::decode_envelope(head);
-  if (!envelope || !envelope->stamp.has_message()) return {};
-  CommDriver* driver = find(envelope->comm);
+  if (!decode(head, incoming_) || !incoming_.stamp.has_message()) return {};
+  CommDriver* driver = find(incoming_.comm);
   if (driver == nullptr) {
     // A communicator opens with a barrier, so an unknown one has failed.
-    pacer_.handle_arrival(monotonic_now(), from, envelope->stamp, body_bytes);
+    pacer_.handle_arrival(monotonic_now(), from, incoming_.stamp, body_bytes);
     return {};
   }
-  const std::shared_ptr<SharedBlock> block = driver->place(envelope->message, body_bytes);
-  return {{block->data, block->bytes}, block, &block->checksum};
+  std::shared_ptr<SharedBlock> block = driver->place(incoming_.message, body_bytes);
+  const SharedBlock& place = *block;
+  return {{place.data, place.bytes}, std::move(block), &place.checksum};
 }
 
 void ProgressEngine::on_frame(JobRank from, ByteView head, net::Body body) {
-  std::optional<protocol::Envelope> envelope = protocol::decode_envelope(head);
-  if (!envelope) return;
+  if (!decode(head, incoming_)) return;
   const Time now = monotonic_now();
   deps_.watchdog.await_reading(now);
-  protocol::Message& message = envelope->message;
-  message.payload = std::static_pointer_cast<const SharedBlock>(body.owner);
+  protocol::Message& message = incoming_.message;
+  message.payload = std::static_pointer_cast<const SharedBlock>(std::move(body.owner));
   tally_.add(engine::receiving_of(message));
-  pacer_.handle_arrival(now, from, envelope->stamp, body.bytes.size());
-  if (!envelope->stamp.has_message()) return;
-  const CommId id = envelope->comm;
+  pacer_.handle_arrival(now, from, incoming_.stamp, body.bytes.size());
+  if (!incoming_.stamp.has_message()) return;
+  const CommId id = incoming_.comm;
   if (CommDriver* driver = find(id)) {
     driver->handle_message(now, from, std::move(message));
   } else if (!message.payload) {
     if (unexpected_.size() == kMostUnexpected) unexpected_.pop_front();
     unexpected_.push_back({id, from, std::move(message)});
   }
+  incoming_.message.payload = nullptr;
 }
 
 void ProgressEngine::on_withdrawn(JobRank from, ByteView head) {
-  const std::optional<protocol::Envelope> envelope = protocol::decode_envelope(head);
-  if (!envelope || !envelope->stamp.has_message()) return;
-  pacer_.handle_arrival(monotonic_now(), from, envelope->stamp, /*payload_bytes=*/1);
-  if (CommDriver* driver = find(envelope->comm))
-    driver->handle_withdrawn(from, envelope->message.seq);
+  if (!decode(head, incoming_) || !incoming_.stamp.has_message()) return;
+  pacer_.handle_arrival(monotonic_now(), from, incoming_.stamp, /*payload_bytes=*/1);
+  if (CommDriver* driver = find(incoming_.comm))
+    driver->handle_withdrawn(from, incoming_.message.seq);
 }
 
 void ProgressEngine::on_damaged(JobRank from) {

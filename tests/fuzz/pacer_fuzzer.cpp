@@ -13,8 +13,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     now += Duration(input.ConsumeIntegral<uint32_t>());
     const auto peer = input.ConsumeIntegralInRange<JobRank>(0, 3);
     const auto head = input.ConsumeBytes<std::byte>(input.ConsumeIntegral<uint8_t>());
-    const protocol::Envelope arrived =
-        protocol::decode_envelope(head).value_or(protocol::Envelope{});
+    protocol::Envelope arrived{};
+    if (!decode(head, arrived)) arrived = {};
     const protocol::Stamp stamp = arrived.stamp;
     // Often enough for the gauge to become ready.
     for (int i = 0; i < 8; ++i) pacer.handle_arrival(now, peer, stamp, head.size());

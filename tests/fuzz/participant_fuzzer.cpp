@@ -122,13 +122,13 @@ class Node : NodeIo {
     Bytes bytes;
     if (event.wildness < 240) WireWriter(bytes).put(seq, operations_[seq - 1].operation, topic);
     WireWriter(bytes).put_raw(event.fields);
-    std::optional<Message> message = decode(bytes);
-    if (!message) return;
-    if (event.size > 0) message->payload = block_of(event.size);
-    message->value.resize(event.size % 512);
+    Message message;
+    if (!decode(bytes, message)) return;
+    if (event.size > 0) message.payload = block_of(event.size);
+    message.value.resize(event.size % 512);
     if (event.wildness < 200)
-      std::visit([&](auto& some) { make_likely(some, *message); }, message->topic);
-    participant_.handle_message(now_, event.from % (kNodes + 1), std::move(*message));
+      std::visit([&](auto& some) { make_likely(some, message); }, message.topic);
+    participant_.handle_message(now_, event.from % (kNodes + 1), std::move(message));
   }
 
   static void make_likely(auto& topic, Message& message) {
@@ -149,7 +149,7 @@ class Node : NodeIo {
     return operation.piece(piece).count * operation.element_bytes();
   }
 
-  void send(NodeId to, Urgency urgency, Message message) override {
+  void send(NodeId to, Urgency urgency, Message&& message) override {
     LC_CHECK(to < kNodes && to != self_);
     LC_CHECK(!message.payload || urgency > Urgency::kControl);
     if (message.payload) unsent_.push_back(message.seq);

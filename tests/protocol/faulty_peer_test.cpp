@@ -34,7 +34,7 @@ class FaultyPeer : public testing::Test, NodeIo {
 
  private:
   NodeIo& host() { return *this; }
-  void send(NodeId to, Urgency /*urgency*/, Message /*message*/) override {
+  void send(NodeId to, Urgency /*urgency*/, Message&& /*message*/) override {
     destinations.push_back(to);
   }
   Payload input(Seq /*seq*/, uint32_t /*index*/, uint32_t /*piece*/) override { return nullptr; }

@@ -14,7 +14,8 @@ TEST(MergedMessages, KeepTheirOrderAndTheirValuesOnTheWire) {
   sent.merged = {commit_of(2, 0), commit_of(3, 300)};
   Bytes wire;
   encode(sent, wire);
-  const Message received = decode(wire).value();
+  Message received;
+  ASSERT_TRUE(decode(wire, received));
   EXPECT_EQ(received.value, sent.value);
   ASSERT_EQ(received.merged.size(), 2);
   for (size_t i = 0; i < 2; ++i) {
@@ -22,7 +23,7 @@ TEST(MergedMessages, KeepTheirOrderAndTheirValuesOnTheWire) {
     EXPECT_EQ(received.merged[i].value, sent.merged[i].value);
   }
   for (size_t bytes = 0; bytes < wire.size() - 300; ++bytes)
-    EXPECT_FALSE(decode(ByteView(wire).first(bytes))) << bytes << " bytes";
+    EXPECT_FALSE(decode(ByteView(wire).first(bytes), received)) << bytes << " bytes";
 }
 
 TEST(MergedMessages, StayShort) {

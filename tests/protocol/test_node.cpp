@@ -99,7 +99,8 @@ void TestNode::exchange_halo(Seq seq, HaloLists lists) {
 void TestNode::receive(NodeId from, const Message& message) {
   Bytes wire;
   encode(message, wire);
-  Message received = decode(wire).value();
+  Message received;
+  LC_CHECK(decode(wire, received));
   received.payload = message.payload;
   participant_.handle_message(now(), from, std::move(received));
 }
@@ -121,7 +122,7 @@ void TestNode::settle() {
   });
 }
 
-void TestNode::send(NodeId to, Urgency urgency, Message message) {
+void TestNode::send(NodeId to, Urgency urgency, Message&& message) {
   LC_CHECK(to != self_);
   const Time arrival = now() + dependencies_.jitter();
   if (message.payload) {

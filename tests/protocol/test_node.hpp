@@ -58,7 +58,7 @@ class TestNode : NodeIo {
     uint32_t positions_ahead = 0;
   };
 
-  void send(NodeId to, Urgency urgency, Message message) override;
+  void send(NodeId to, Urgency urgency, Message&& message) override;
   Payload input(Seq seq, uint32_t index, uint32_t piece) override;
   void store_result(Seq seq, uint32_t piece, const Payload& payload) override;
   void store_halo(Seq seq, Rank rank, uint32_t index, const Payload& payload) override;

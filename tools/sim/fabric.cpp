@@ -139,7 +139,7 @@ bool Fabric::start_bulk(NodeId card) {
     port.queue.pop();
     // The next message has waited too long to be in any cache.
     if (!port.queue.empty()) prefetch_for_writing(port.queue.front().transfer, sizeof(Transfer));
-    port.queue.prefetch_ahead();
+    if (port.queue.size() > 2) __builtin_prefetch(&port.queue[2]);
     const Transfer& transfer = *train.transfer;
     train.tail = std::max(train.tail, transfer.written);
     if (!transfer.acknowledged) {

@@ -15,8 +15,8 @@
 
 #include <unordered_map>
 
+#include "base/fifo.hpp"
 #include "sim/events.hpp"
-#include "sim/fifo.hpp"
 #include "sim/machine.hpp"
 #include "sim/recycler.hpp"
 #include "sim/spare_capacity.hpp"

@@ -27,7 +27,7 @@ Victim::Victim(World& world, NodeId self, protocol::Pacer& pacer)
       partial_(partial_of(1)),
       participant_(world.layout, self, ledger_, *this, {}) {}
 
-void Victim::handle_message(NodeId from, protocol::Message message) {
+void Victim::handle_message(NodeId from, protocol::Message&& message) {
   participant_.handle_message(world_.now(), from, std::move(message));
 }
 
@@ -41,7 +41,7 @@ void Victim::handle_timeout() {
   participant_.handle_arrival(now, seq, partial_);
 }
 
-void Victim::send(NodeId to, protocol::Urgency urgency, protocol::Message message) {
+void Victim::send(NodeId to, protocol::Urgency urgency, protocol::Message&& message) {
   pacer_.push({world_.layout.ranks_on(to)[0], kId, urgency, std::move(message)});
 }
 

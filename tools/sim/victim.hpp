@@ -16,14 +16,14 @@ class Victim final : protocol::NodeIo {
 
   Victim(World& world, NodeId self, protocol::Pacer& pacer);
 
-  void handle_message(NodeId from, protocol::Message message);
+  void handle_message(NodeId from, protocol::Message&& message);
   void handle_timeout();
   // While it is in a call, its thread drives the engine.
   Time in_call_from() const { return next_call_ == kNever ? called_ : next_call_; }
   Time poll_timeout() const { return std::min(next_call_, participant_.poll_timeout()); }
 
  private:
-  void send(NodeId to, protocol::Urgency urgency, protocol::Message message) override;
+  void send(NodeId to, protocol::Urgency urgency, protocol::Message&& message) override;
   void committed(Seq seq) override;
   void complain(protocol::Complaint complaint) override;
   // It has no vectors, halos or deadline.

@@ -6,18 +6,17 @@ namespace lc::protocol {
 
 namespace {
 
+// Returns whether there is a topic of that number.
 template <size_t Index = 0>
-std::optional<Message::Topic> read_topic(size_t index, WireReader& reader) {
+bool read_topic(size_t index, WireReader& reader, Message::Topic& topic) {
   if constexpr (Index == std::variant_size_v<Message::Topic>) {
-    return std::nullopt;
+    return false;
   } else {
-    using Topic = std::variant_alternative_t<Index, Message::Topic>;
-    if (index != Index) return read_topic<Index + 1>(index, reader);
-    if constexpr (std::is_empty_v<Topic>) {
-      return Topic{};
-    } else {
-      return reader.get<Topic>();
-    }
+    if (index != Index) return read_topic<Index + 1>(index, reader, topic);
+    auto& fields = topic.emplace<Index>();
+    if constexpr (!std::is_empty_v<std::remove_reference_t<decltype(fields)>>)
+      reader.get_into(fields);
+    return true;
   }
 }
 
@@ -26,11 +25,14 @@ constexpr size_t kMostMergedValueBytes = 16 * kKiB;
 constexpr uint8_t kMoreFollow = 0x80;
 
 void write_message(const Message& message, bool more_follow, WireWriter& writer) {
-  writer.put(message.seq, message.operation,
-             static_cast<uint8_t>(message.topic.index() | (more_follow ? kMoreFollow : 0)));
+  const uint8_t number = message.topic.index() | (more_follow ? kMoreFollow : 0);
   std::visit(
       [&]<typename Topic>(const Topic& topic) {
-        if constexpr (!std::is_empty_v<Topic>) writer.put(topic);
+        if constexpr (std::is_empty_v<Topic>) {
+          writer.put(message.seq, message.operation, number);
+        } else {
+          writer.put(message.seq, message.operation, number, topic);
+        }
       },
       message.topic);
   more_follow ? writer.put_sized(message.value) : writer.put_raw(message.value);
@@ -41,10 +43,9 @@ bool read_message(WireReader& reader, Message& message, bool& more_follow) {
   reader.get_into(message.seq, message.operation);
   const auto number = reader.get<uint8_t>();
   more_follow = (number & kMoreFollow) != 0;
-  const auto topic = read_topic(number & ~kMoreFollow, reader);
+  const bool known = read_topic(number & ~kMoreFollow, reader, message.topic);
   const ByteView value = more_follow ? reader.get_sized() : reader.rest();
-  if (!topic || !reader.ok() || !message.operation.well_formed()) return false;
-  message.topic = *topic;
+  if (!known || !reader.ok() || !message.operation.well_formed()) return false;
   message.value.assign(value.begin(), value.end());
   return true;
 }
@@ -65,13 +66,13 @@ void encode(const Message& message, Bytes& out) {
     write_message(next, &next != &message.merged.back(), writer);
 }
 
-std::optional<Message> decode(ByteView bytes) {
+bool decode(ByteView bytes, Message& message) {
   WireReader reader(bytes);
-  Message message;
+  message.merged.clear();
   bool more_follow = false;
   bool ok = read_message(reader, message, more_follow);
   while (ok && more_follow) ok = read_message(reader, message.merged.emplace_back(), more_follow);
-  return ok ? std::optional(std::move(message)) : std::nullopt;
+  return ok;
 }
 
 bool fits_its_piece(const Message& message, uint32_t rank_count) {
@@ -82,16 +83,16 @@ bool fits_its_piece(const Message& message, uint32_t rank_count) {
     return may_be_packed ? message.payload->bytes <= bytes : message.payload->bytes == bytes;
   };
   const auto is_addend = [&](const auto& part) {
-    return message.payload && part.piece < operation.piece_count() && part.ranks > 0 &&
+    return message.payload && operation.has_piece(part.piece) && part.ranks > 0 &&
            part.ranks <= rank_count && (!part.raw || is_raw_piece(part.piece));
   };
   if (const auto* part = std::get_if<Contribution>(&message.topic)) return is_addend(*part);
   if (const auto* part = std::get_if<Refetched>(&message.topic)) return is_addend(*part);
   if (const auto* request = std::get_if<Refetch>(&message.topic))
-    return request->piece < operation.piece_count();
+    return operation.has_piece(request->piece);
   const auto* result = std::get_if<Result>(&message.topic);
-  return !result || (message.payload && result->piece < operation.piece_count() &&
-                     is_raw_piece(result->piece));
+  return !result ||
+         (message.payload && operation.has_piece(result->piece) && is_raw_piece(result->piece));
 }
 
 std::optional<uint64_t> bytes_of_doubles(const Message& message) {
@@ -100,7 +101,7 @@ std::optional<uint64_t> bytes_of_doubles(const Message& message) {
   if (!contribution && !result) return std::nullopt;
   const uint32_t piece = result ? result->piece : contribution->piece;
   const Operation& operation = message.operation;
-  if (operation.call.reduction().type != LC_FLOAT64 || piece >= operation.piece_count())
+  if (operation.call.reduction().type != LC_FLOAT64 || !operation.has_piece(piece))
     return std::nullopt;
   return operation.piece(piece).count * operation.element_bytes();
 }

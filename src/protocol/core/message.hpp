@@ -141,7 +141,8 @@ bool may_merge(const Message& first, const Message& next);
 
 // Appends everything but the payload.
 void encode(const Message& message, Bytes& out);
-std::optional<Message> decode(ByteView bytes);
+// Overwrites everything but the payload. Returns whether the bytes are well formed.
+[[nodiscard]] bool decode(ByteView bytes, Message& message);
 
 // If the message is about a piece: whether its operation has that one, and the payload can be it.
 bool fits_its_piece(const Message& message, uint32_t rank_count);

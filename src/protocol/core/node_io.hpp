@@ -74,7 +74,7 @@ class NodeIo {
  public:
   virtual ~NodeIo() = default;
   // Reliable, unless express. Messages with payloads may overtake each other.
-  virtual void send(NodeId to, Urgency urgency, Message message) = 0;
+  virtual void send(NodeId to, Urgency urgency, Message&& message) = 0;
   // One local rank's own input, once all have arrived. `index` is below their number.
   virtual Payload input(Seq seq, uint32_t index, uint32_t piece) = 0;
   // If one of those is not to be had for this piece: the partial of them all, not truncated.

@@ -74,12 +74,6 @@ std::string describe_mismatch(Rank a, const Call& a_call, Rank b, const Call& b_
                      describe(b_call));
 }
 
-ElementRange Operation::piece(uint32_t index) const {
-  if (!is_bulk()) return elements();
-  return ElementRange{first + uint64_t{index} * plan.piece_elements, plan.piece_elements} &
-         elements();
-}
-
 NodeRange Operation::sources(uint32_t index, const Layout& layout) const {
   if (!is_bulk() || !call.gathers() || call.kind == Kind::kAllgatherv) return layout.all_nodes();
   if (call.kind == Kind::kBroadcast) return layout.nodes_of(call.root, call.root);
@@ -97,7 +91,7 @@ bool Operation::well_formed() const {
       call.kind <= Kind::kAllgatherv && call.type <= LC_BFLOAT16 && call.op <= LC_AVG;
   return known && sum::is_defined(call.reduction().type, call.reduction().op) &&
          (is_bulk() ? bytes() > kSmallBytes : bytes() <= kLongestSmallBytes) &&
-         piece_count() <= kMaxPieces && plan.row_nodes >= 2 && plan.upper_radix >= 2 &&
+         !has_piece(kMaxPieces) && plan.row_nodes >= 2 && plan.upper_radix >= 2 &&
          plan.tree_radix >= 2;
 }
 

@@ -110,7 +110,15 @@ struct Operation {
 
   uint32_t piece_count() const { return is_bulk() ? ceil_div(count, plan.piece_elements) : 1; }
   // Within the call's vector.
-  ElementRange piece(uint32_t index) const;
+  ElementRange piece(uint32_t index) const {
+    if (!is_bulk()) return elements();
+    return ElementRange{first + uint64_t{index} * plan.piece_elements, plan.piece_elements} &
+           elements();
+  }
+  // As `index < piece_count()`, without the division.
+  bool has_piece(uint32_t index) const {
+    return is_bulk() ? uint64_t{index} * plan.piece_elements < count : index == 0;
+  }
   // The nodes that contribute to a piece, and those that need its result. Either may hold more
   // nodes than it must when ranks are not numbered node by node.
   NodeRange sources(uint32_t index, const Layout& layout) const;

@@ -10,45 +10,35 @@ void encode(const Envelope& envelope, Bytes& out) {
   if (envelope.stamp.has_message()) encode(envelope.message, out);
 }
 
-std::optional<Envelope> decode_envelope(ByteView bytes) {
-  Envelope envelope{};
+bool decode(ByteView bytes, Envelope& envelope) {
   WireReader reader(bytes);
   reader.get_into(envelope.stamp, envelope.comm);
-  if (!reader.ok() || envelope.stamp.kind > Stamp::Kind::kGrant) return std::nullopt;
-  if (!envelope.stamp.has_message()) return envelope;
-  std::optional<Message> message = decode(reader.rest());
-  if (!message) return std::nullopt;
-  envelope.message = std::move(*message);
-  return envelope;
+  if (!reader.ok() || envelope.stamp.kind > Stamp::Kind::kGrant) return false;
+  return !envelope.stamp.has_message() || decode(reader.rest(), envelope.message);
 }
 
-void Outbox::push(Envelope envelope) {
-  ++waiting_;
-  queues_[static_cast<size_t>(envelope.urgency)].push_back(std::move(envelope));
-}
-
-void Outbox::push_front(Envelope envelope) {
-  ++waiting_;
+void Outbox::push_front(Envelope&& envelope) {
   queues_[static_cast<size_t>(envelope.urgency)].push_front(std::move(envelope));
+  ++waiting_;
 }
 
 std::optional<Envelope> Outbox::poll(bool link_has_room) {
-  if (empty()) return std::nullopt;
-  for (std::deque<Envelope>& queue : queues_) {
+  std::optional<Envelope> envelope;
+  const size_t urgencies = link_has_room ? kUrgencies : static_cast<size_t>(Urgency::kControl) + 1;
+  for (Fifo<Envelope>& queue : std::span(queues_).first(urgencies)) {
     if (queue.empty()) continue;
-    if (queue.front().urgency > Urgency::kControl && !link_has_room) break;
-    Envelope envelope = std::move(queue.front());
-    queue.pop_front();
+    envelope.emplace(std::move(queue.front()));
+    queue.drop_front();
     --waiting_;
     if (!queue.empty()) prefetch(&queue.front(), sizeof(Envelope));  // It may have waited long.
-    return envelope;
+    break;
   }
-  return std::nullopt;
+  return envelope;
 }
 
 void Outbox::cancel(CommId comm) {
-  for (std::deque<Envelope>& queue : queues_) {
-    waiting_ -= std::erase_if(queue, [&](const Envelope& envelope) {
+  for (Fifo<Envelope>& queue : queues_) {
+    waiting_ -= queue.erase_if([&](const Envelope& envelope) {
       return envelope.comm == comm && envelope.message.payload;
     });
   }

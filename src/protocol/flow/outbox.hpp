@@ -1,8 +1,8 @@
 #pragma once
 
 #include <array>
-#include <deque>
 
+#include "base/fifo.hpp"
 #include "protocol/flow/pacing.hpp"
 
 namespace lc::protocol {
@@ -19,15 +19,18 @@ struct Envelope {
 // Encodes the header and the message. The payload is sent separately, and `to` and `urgency` are
 // not sent.
 void encode(const Envelope& envelope, Bytes& out);
-std::optional<Envelope> decode_envelope(ByteView bytes);
+[[nodiscard]] bool decode(ByteView bytes, Envelope& envelope);
 
 // The messages that wait for a node's link, from all its communicators: the most urgent first, and
 // otherwise in order. They wait here rather than in the network, where nothing could overtake them.
 class Outbox {
  public:
-  void push(Envelope envelope);
+  void push(Envelope&& envelope) {
+    queues_[static_cast<size_t>(envelope.urgency)].push(std::move(envelope));
+    ++waiting_;
+  }
   // Ahead of those of the same urgency.
-  void push_front(Envelope envelope);
+  void push_front(Envelope&& envelope);
   // Control messages are offered even if the link has no room.
   std::optional<Envelope> poll(bool link_has_room);
   // Drops the payloads that a communicator still has waiting.
@@ -35,7 +38,7 @@ class Outbox {
   bool empty() const { return waiting_ == 0; }
 
  private:
-  std::array<std::deque<Envelope>, kUrgencies> queues_;
+  std::array<Fifo<Envelope>, kUrgencies> queues_;
   size_t waiting_ = 0;
 };
 

@@ -36,7 +36,7 @@ class Pacer {
         grant_scheduler_(pacing, estimator_, outbox_) {}
   Pacer(const Pacer&) = delete;
 
-  void push(Envelope envelope) { outbox_.push(std::move(envelope)); }
+  void push(Envelope&& envelope) { outbox_.push(std::move(envelope)); }
   // The next envelope to send, stamped. `backlog_bytes` are as the link counts them.
   std::optional<Envelope> poll(Time now, uint64_t backlog_bytes);
   // When to poll again, even if nothing has arrived and the backlog has not moved.

@@ -58,7 +58,7 @@ void FixedSchedule::proceed(uint32_t piece, Addend sum) {
   offer_task(piece);
 }
 
-void FixedSchedule::handle_message(NodeId from, Message message) {
+void FixedSchedule::handle_message(NodeId from, Message&& message) {
   if (const auto* part = std::get_if<Contribution>(&message.topic)) {
     Progress& progress = progress_[part->piece];
     const auto step = std::ranges::find(progress.steps, from, &Step::partner);

@@ -19,7 +19,7 @@ class FixedSchedule final : public Schedule {
   FixedSchedule(OpContext& context, const std::function<PiecePath(uint32_t piece)>& path_of);
 
   void handle_local(uint32_t piece, Addend addend) override;
-  void handle_message(NodeId from, Message message) override;
+  void handle_message(NodeId from, Message&& message) override;
   void handle_task_done(const ReduceTask& task, Payload output) override;
   std::optional<ReduceTask> poll_task(Priority priority) override;
   // A result holds this node's own sums, so by then those that it gave away have arrived. One that

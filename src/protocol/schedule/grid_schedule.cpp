@@ -147,7 +147,7 @@ void GridSchedule::route(uint32_t piece, Addend addend) {
   }
 }
 
-void GridSchedule::handle_message(NodeId from, Message message) {
+void GridSchedule::handle_message(NodeId from, Message&& message) {
   if (const auto* contribution = std::get_if<Contribution>(&message.topic)) {
     note_delegate(from, *contribution);
     handle_contribution(from, contribution->piece,

@@ -52,7 +52,7 @@ class GridSchedule final : public Schedule {
   void handle_local(uint32_t piece, Addend addend) override;
   bool wants_ahead() const override;
   void handle_ahead(uint32_t piece, Addend addend) override;
-  void handle_message(NodeId from, Message message) override;
+  void handle_message(NodeId from, Message&& message) override;
   void handle_task_done(const ReduceTask& task, Payload output) override;
   void handle_grace_over() override;
   void handle_idle() override;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "base/hash.hpp"
 
 namespace lc::protocol {
@@ -30,52 +32,65 @@ Complaint halo_mismatch(HaloBlock block, std::optional<uint64_t> sent_bytes,
                   block.ordinal + 1, block.from, block.to, size(sent_bytes), size(expected_bytes))};
 }
 
-void HaloExchange::handle_rank(Rank rank, const HaloLists& lists) {
-  arrived_.insert(rank);
-  for (const auto& [block, payload] : lists.sends) {
-    sent_.insert(block);
+void HaloExchange::handle_rank(Rank rank, HaloLists lists) {
+  for (auto& [block, payload] : lists.sends) {
     balance_ += hash_of(block, size_of(payload));
-    context_.send(context_.layout().node_of(block.to), Urgency::kHalo, block, payload);
+    context_.send(context_.layout().node_of(block.to), Urgency::kHalo, block, std::move(payload));
   }
-  for (const HaloLists::Receive& entry : lists.receives) {
-    expected_.emplace(entry.block, entry);
+  for (const HaloLists::Receive& entry : lists.receives)
     balance_ -= hash_of(entry.block, entry.bytes);
-  }
-  while (auto early = waiting_.extract(rank)) handle_message(std::move(early.mapped()));
+  blocks_missing_ += lists.receives.size();
+  std::ranges::sort(lists.receives, {}, &HaloLists::Receive::block);
+  arrived_.reserve(context_.layout().ranks_on(context_.self()).size());
+  Arrived& local = arrived_.emplace_back(rank, std::move(lists));
+  std::erase_if(waiting_, [&](const auto& early) {
+    if (early.first == rank) deliver(local, early.second);
+    return early.first == rank;
+  });
 }
 
-void HaloExchange::handle_message(Message message) {
+void HaloExchange::handle_message(Message&& message) {
   const auto* block = std::get_if<HaloBlock>(&message.topic);
   const auto* wanted = std::get_if<HaloWanted>(&message.topic);
   if (!block && !wanted) return;
   const HaloBlock about = block ? *block : wanted->block;
   if (std::max(about.from, about.to) >= context_.layout().rank_count()) return;
 
-  const Rank local = block ? about.to : about.from;
-  if (!arrived_.contains(local)) {
-    waiting_.emplace(local, std::move(message));
-  } else if (block) {
-    receive(about, message.payload);
-  } else if (!sent_.contains(about)) {
-    complaint_ = halo_mismatch(about, std::nullopt, wanted->bytes);
-  }
+  const Rank rank = block ? about.to : about.from;
+  const auto local = std::ranges::find(arrived_, rank, &Arrived::rank);
+  if (local != arrived_.end()) return deliver(*local, message);
+  waiting_.emplace_back(rank, std::move(message));
 }
 
-void HaloExchange::receive(HaloBlock block, const Payload& payload) {
-  const auto entry = expected_.extract(block);
-  if (!entry) {
+void HaloExchange::deliver(Arrived& local, const Message& message) {
+  const auto* wanted = std::get_if<HaloWanted>(&message.topic);
+  if (!wanted) return receive(local, std::get<HaloBlock>(message.topic), message.payload);
+  if (std::ranges::count(local.lists.sends, wanted->block, &HaloLists::Send::block) == 0)
+    complaint_ = halo_mismatch(wanted->block, std::nullopt, wanted->bytes);
+}
+
+void HaloExchange::receive(Arrived& local, HaloBlock block, const Payload& payload) {
+  std::vector<HaloLists::Receive>& receives = local.lists.receives;
+  const auto entry = std::ranges::lower_bound(receives, block, {}, &HaloLists::Receive::block);
+  if (entry == receives.end() || entry->block != block || std::exchange(entry->received, true)) {
     complaint_ = halo_mismatch(block, size_of(payload), std::nullopt);
-  } else if (entry.mapped().bytes != size_of(payload)) {
-    complaint_ = halo_mismatch(block, size_of(payload), entry.mapped().bytes);
+    return;
+  }
+  --blocks_missing_;
+  if (entry->bytes != size_of(payload)) {
+    complaint_ = halo_mismatch(block, size_of(payload), entry->bytes);
   } else if (payload) {
-    context_.io().store_halo(context_.seq(), block.to, entry.mapped().index, payload);
+    context_.io().store_halo(context_.seq(), block.to, entry->index, payload);
     ++blocks_stored_;
   }
 }
 
 void HaloExchange::handle_stall() {
-  for (const auto& [block, entry] : expected_) {
-    context_.tell(context_.layout().node_of(block.from), HaloWanted{entry.bytes, block, 0});
+  for (const Arrived& local : arrived_) {
+    for (const auto& [block, bytes, index, received] : local.lists.receives) {
+      if (!received)
+        context_.tell(context_.layout().node_of(block.from), HaloWanted{bytes, block, 0});
+    }
   }
 }
 

@@ -9,9 +9,6 @@
 //     reports a *balance*: the hashes of the blocks that it sent, less those that it expected.
 //     Witnesses vote only if the balances add up to zero.
 
-#include <map>
-#include <set>
-
 #include "protocol/core/op_context.hpp"
 
 namespace lc::protocol {
@@ -26,6 +23,7 @@ struct HaloLists {
     HaloBlock block;
     uint64_t bytes;
     uint32_t index;  // For NodeIo::store_halo.
+    bool received = false;
   };
 
   std::vector<Send> sends;
@@ -40,25 +38,31 @@ class HaloExchange {
  public:
   explicit HaloExchange(OpContext& context) : context_(context) {}
 
-  void handle_rank(Rank rank, const HaloLists& lists);
-  void handle_message(Message message);
+  void handle_rank(Rank rank, HaloLists lists);
+  void handle_message(Message&& message);
   // The exchange has taken suspiciously long.
   void handle_stall();
 
   uint32_t blocks_stored() const { return blocks_stored_; }
   // These two are final once all local ranks have come.
-  bool finished() const { return expected_.empty() && !complaint_; }
+  bool finished() const { return blocks_missing_ == 0 && !complaint_; }
   uint64_t balance() const { return balance_; }
   const std::optional<Complaint>& complaint() const { return complaint_; }
 
  private:
-  void receive(HaloBlock block, const Payload& payload);
+  // A local rank that has come. Its receives are sorted by block.
+  struct Arrived {
+    Rank rank;
+    HaloLists lists;
+  };
+
+  void deliver(Arrived& local, const Message& message);
+  void receive(Arrived& local, HaloBlock block, const Payload& payload);
 
   OpContext& context_;
-  std::set<Rank> arrived_;
-  std::set<HaloBlock> sent_;
-  std::map<HaloBlock, HaloLists::Receive> expected_;
-  std::multimap<Rank, Message> waiting_;  // For local ranks that have not arrived.
+  std::vector<Arrived> arrived_;
+  std::vector<std::pair<Rank, Message>> waiting_;  // For local ranks that have not arrived.
+  uint32_t blocks_missing_ = 0;
   uint32_t blocks_stored_ = 0;
   uint64_t balance_ = 0;
   std::optional<Complaint> complaint_;

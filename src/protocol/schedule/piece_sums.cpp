@@ -17,17 +17,30 @@ bool PieceSums::Sum::has_work() const {
   return addends.size() > 1 || (complete() && goal.final && !rounded);
 }
 
+PieceSums::Sum& PieceSums::find_or_add(uint32_t piece) {
+  if (piece >= places_.size()) places_.resize(round_up(piece + 1, 128), kNoPlace);
+  if (sums_.empty()) sums_.reserve(16);
+  if (places_[piece] == kNoPlace) {
+    places_[piece] = sums_.size();
+    sums_.emplace_back();
+  }
+  Sum& sum = sums_[places_[piece]];
+  sum.open = true;
+  return sum;
+}
+
 void PieceSums::add(uint32_t piece, Goal goal, Addend addend) {
-  Sum& sum = sums_[piece];
+  Sum& sum = find_or_add(piece);
   sum.goal = goal;
   sum.ranks += addend.ranks;
   sum.direct_ranks += addend.direct_ranks;
+  if (sum.addends.capacity() == 0) sum.addends.reserve(kSpareTaskAddends + 1);
   sum.addends.push_back(std::move(addend));
   enqueue(piece, sum);
 }
 
 void PieceSums::add_direct_ranks(uint32_t piece, Goal goal, uint32_t ranks) {
-  Sum& sum = sums_[piece];
+  Sum& sum = find_or_add(piece);
   sum.goal = goal;
   sum.direct_ranks += ranks;
   enqueue(piece, sum);
@@ -36,15 +49,15 @@ void PieceSums::add_direct_ranks(uint32_t piece, Goal goal, uint32_t ranks) {
 void PieceSums::enqueue(uint32_t piece, const Sum& sum) {
   if (!sum.has_work()) return;
   if (sum.complete()) {
-    needed_.push_back(piece);
+    needed_.push(piece);
     return;
   }
   const bool worthwhile = sum.addends.size() >= kSpareTaskAddends || sum.lacks_only_direct();
-  if (worthwhile && (spare_.empty() || spare_.back() != piece)) spare_.push_back(piece);
+  if (worthwhile && (spare_.empty() || spare_.back() != piece)) spare_.push(piece);
 }
 
 void PieceSums::handle_task_done(const ReduceTask& task, Payload output) {
-  Sum& sum = sums_[task.piece];
+  Sum& sum = find_or_add(task.piece);
   --sum.running;
   sum.rounded = task.final;
   const sum::Form form = task.final ? sum::Form::kRaw : sum::Form::kPartial;
@@ -54,21 +67,19 @@ void PieceSums::handle_task_done(const ReduceTask& task, Payload output) {
 
 void PieceSums::handle_idle() {
   spare_.clear();
-  for (const auto& [piece, sum] : sums_) {
-    if (sum.has_work()) spare_.push_back(piece);
+  for (const uint32_t piece : pieces()) {
+    if (find(piece)->has_work()) spare_.push(piece);
   }
-  std::ranges::sort(spare_);
 }
 
 std::optional<ReduceTask> PieceSums::poll_task(Priority priority) {
-  std::deque<uint32_t>& queue = priority == Priority::kNeeded ? needed_ : spare_;
+  Fifo<uint32_t>& queue = priority == Priority::kNeeded ? needed_ : spare_;
   while (!queue.empty()) {
-    const uint32_t piece = queue.front();
-    queue.pop_front();
-    const auto found = sums_.find(piece);
-    if (found == sums_.end() || !found->second.has_work()) continue;
+    const uint32_t piece = queue.pop();
+    Sum* found = find(piece);
+    if (!found || !found->has_work()) continue;
 
-    Sum& sum = found->second;
+    Sum& sum = *found;
     ReduceTask task{.piece = piece, .addends = std::exchange(sum.addends, {})};
     // A large number of addends is split into several tasks, for several cores.
     const size_t most =
@@ -85,37 +96,36 @@ std::optional<ReduceTask> PieceSums::poll_task(Priority priority) {
 }
 
 std::optional<Addend> PieceSums::take_complete(uint32_t piece) {
-  const auto found = sums_.find(piece);
-  Sum& sum = found->second;
+  Sum& sum = *find(piece);
   if (!sum.complete() || sum.running > 0 || sum.has_work() || sum.addends.empty())
     return std::nullopt;
   Addend total = std::move(sum.addends.front());
   total.direct_ranks = sum.goal.at_root ? 0 : sum.direct_ranks;
-  sums_.erase(found);
+  sum = {};
   return total;
 }
 
 bool PieceSums::is_one_addend(uint32_t piece) const {
-  const auto found = sums_.find(piece);
-  return found != sums_.end() && found->second.running == 0 && found->second.addends.size() == 1;
+  const Sum* sum = find(piece);
+  return sum && sum->running == 0 && sum->addends.size() == 1;
 }
 
 std::vector<uint32_t> PieceSums::pieces() const {
   std::vector<uint32_t> pieces;
-  pieces.reserve(sums_.size());
-  for (const auto& [piece, sum] : sums_) pieces.push_back(piece);
-  std::ranges::sort(pieces);
+  for (uint32_t piece = 0; piece < places_.size(); ++piece) {
+    if (find(piece)) pieces.push_back(piece);
+  }
   return pieces;
 }
 
 std::vector<Addend> PieceSums::take_idle(uint32_t piece) {
-  const auto found = sums_.find(piece);
-  if (found == sums_.end()) return {};
-  for (const Addend& addend : found->second.addends) {
-    found->second.ranks -= addend.ranks;
-    found->second.direct_ranks -= addend.direct_ranks;
+  Sum* sum = find(piece);
+  if (!sum) return {};
+  for (const Addend& addend : sum->addends) {
+    sum->ranks -= addend.ranks;
+    sum->direct_ranks -= addend.direct_ranks;
   }
-  return std::exchange(found->second.addends, {});
+  return std::exchange(sum->addends, {});
 }
 
 }  // namespace lc::protocol

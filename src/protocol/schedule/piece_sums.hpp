@@ -4,9 +4,9 @@
 // formed when a core asks for one, so they fuse what has come by then. Several may run for one
 // piece.
 
-#include <deque>
-#include <unordered_map>
+#include <utility>
 
+#include "base/fifo.hpp"
 #include "protocol/schedule/schedule.hpp"
 
 namespace lc::protocol {
@@ -32,9 +32,7 @@ class PieceSums {
   std::optional<Addend> take_complete(uint32_t piece);
   bool is_one_addend(uint32_t piece) const;
   // Those that the piece's addends account for, whether they hold them or not.
-  uint32_t ranks(uint32_t piece) const {
-    return sums_.at(piece).ranks + sums_.at(piece).direct_ranks;
-  }
+  uint32_t ranks(uint32_t piece) const { return find(piece)->ranks + find(piece)->direct_ranks; }
   // Those that have addends or tasks, ascending.
   std::vector<uint32_t> pieces() const;
   // Removes the addends that no task is reading.
@@ -48,17 +46,28 @@ class PieceSums {
     uint32_t direct_ranks = 0;
     uint32_t running = 0;
     bool rounded = false;
+    bool open = false;  // Until the complete sum has been taken.
 
     bool complete() const { return ranks + (goal.at_root ? 0 : direct_ranks) == goal.ranks; }
     bool lacks_only_direct() const { return goal.at_root && ranks + direct_ranks >= goal.ranks; }
     bool has_work() const;
   };
 
+  static constexpr uint16_t kNoPlace = UINT16_MAX;
+
+  const Sum* find(uint32_t piece) const {
+    if (piece >= places_.size() || places_[piece] == kNoPlace) return nullptr;
+    return sums_[places_[piece]].open ? &sums_[places_[piece]] : nullptr;
+  }
+  Sum* find(uint32_t piece) { return const_cast<Sum*>(std::as_const(*this).find(piece)); }
+  Sum& find_or_add(uint32_t piece);
   void enqueue(uint32_t piece, const Sum& sum);
 
-  std::unordered_map<uint32_t, Sum> sums_;
-  std::deque<uint32_t> needed_;  // Both may hold pieces that have since been served.
-  std::deque<uint32_t> spare_;
+  // A node sums few of the pieces, so the sums lie close together.
+  std::vector<Sum> sums_;
+  std::vector<uint16_t> places_;  // Into those, by piece.
+  Fifo<uint32_t> needed_;         // Both may hold pieces that have since been served.
+  Fifo<uint32_t> spare_;
 };
 
 }  // namespace lc::protocol

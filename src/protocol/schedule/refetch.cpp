@@ -58,7 +58,7 @@ void Refetcher::handle_request(NodeId asker, uint32_t piece, const ReduceTask& i
   answer_if_complete(piece);
 }
 
-void Refetcher::handle_message(NodeId from, Message message) {
+void Refetcher::handle_message(NodeId from, Message&& message) {
   if (const auto* request = std::get_if<Refetch>(&message.topic))
     return handle_request(from, request->piece, {});
   const Refetched& answer = std::get<Refetched>(message.topic);

@@ -35,7 +35,7 @@ class Refetcher {
   // The schedule's final task has ended in doubt.
   void start(const ReduceTask& in_doubt);
   // The piece number and the payload have been checked.
-  void handle_message(NodeId from, Message message);
+  void handle_message(NodeId from, Message&& message);
   void handle_task_done(const ReduceTask& task, Payload output);
   std::optional<ReduceTask> poll_task();
 

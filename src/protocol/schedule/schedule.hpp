@@ -29,7 +29,7 @@ class Schedule {
     handle_local(piece, std::move(addend));
   }
   // The piece number and the size of a result's payload have been checked.
-  virtual void handle_message(NodeId from, Message message) = 0;
+  virtual void handle_message(NodeId from, Message&& message) = 0;
   virtual void handle_task_done(const ReduceTask& task, Payload output) = 0;
   // A node that has not been heard from by now is late, and not just a little behind.
   virtual void handle_grace_over() {}

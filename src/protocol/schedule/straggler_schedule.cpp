@@ -12,7 +12,7 @@ void StragglerSchedule::handle_ahead(uint32_t piece, Addend addend) {
   add(piece, std::move(addend));
 }
 
-void StragglerSchedule::handle_message(NodeId from, Message message) {
+void StragglerSchedule::handle_message(NodeId from, Message&& message) {
   const auto* others = std::get_if<Contribution>(&message.topic);
   if (others && from == grid_.root(others->piece))
     add(others->piece, addend_of(*others, std::move(message.payload)));

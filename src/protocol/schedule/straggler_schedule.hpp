@@ -26,7 +26,7 @@ class StragglerSchedule final : public Schedule {
   void handle_local(uint32_t piece, Addend addend) override { add(piece, std::move(addend)); }
   bool wants_ahead() const override { return true; }
   void handle_ahead(uint32_t piece, Addend addend) override;
-  void handle_message(NodeId from, Message message) override;
+  void handle_message(NodeId from, Message&& message) override;
   void handle_task_done(const ReduceTask& task, Payload output) override;
   std::optional<ReduceTask> poll_task(Priority priority) override {
     return sums_.poll_task(priority);
