@@ -27,11 +27,12 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [And if the same rank is always late?](straggler-as-root.md) | With local completion, it is sent the others' sum beforehand and finishes the sum itself. |
 | [How are 8 bytes summed?](small-values.md) | On the agreement's own messages. |
 | [And a few kilobytes?](short-vectors.md) | Up to 1 KiB, or 4 KiB with large packets, rides on the agreement too, which saves a round. |
-| [And over loopback, where sending is the cost?](expensive-sends.md) | The agreement goes in datagrams, short vectors use recursive halving, and the network thread stays asleep. |
+| [And over loopback, where sending is the cost?](expensive-sends.md) | It had a mode of its own, which paid nowhere else and was deleted. |
 | [Can the agreement be shorter?](commit-trees.md) | A little, with a lopsided tree down and a wider one up. |
 | [May a rank go on before the agreement?](local-completion.md) | If it asks to. Each rank judges its own readiness, which is never called success. |
 | [What does that cost the compute?](background-work.md) | The network thread must win a core. The benchmark gained a kind of compute that cannot hide this. |
-| [Who chooses piece size and grid shape?](online-selection.md) | The library: a rule of thumb to start, then trials that may cost 1.5% of the time. |
+| [Who chooses piece size and grid shape?](online-selection.md) | At first a search, with trials. The next page replaced that. |
+| [Is a rule enough?](plan-rule.md) | Yes: rows of 8, and pieces that follow the throughput and the lateness that the job sees. |
 | [Must those trials cost memory?](memory-and-plans.md) | No: slabs of 1 MiB pass from one piece size to another. |
 | [What limits thousands of slow nodes?](hot-spots.md) | Two hot spots, at the witnesses and at one delegate. Both were found in the simulator and removed. |
 

@@ -1,5 +1,8 @@
 # Where a send is most of a hop
 
+**Decision, since overturned.** Nodes on one machine got an agreement by recursive doubling in datagrams, butterfly plans and a long lease. That took up to a third off short sums, but only between
+emulated nodes over loopback, and they stayed behind MPI. It was deleted, with about 550 lines; 4f2490f is the last commit that has it.
+
 This continues [short vectors](short-vectors.md), for nodes whose sends are *expensive*: the kernel delivers a message within the sender's call, so a send takes 5 to 9 us
 and the way between two processes hardly more. In practice these are nodes on one machine. Other jobs get only four of the changes: the stamps, the seal, the later `MPI_Iprobe`, and who makes a short sum.
 

@@ -1,5 +1,7 @@
 # Choosing the plan online
 
+**Decision, since overturned by [a rule](plan-rule.md).** The library timed its own calls from the last arrival, and searched for the best piece size and row length by hill climbing.
+
 ## The problem
 
 The best piece is 16 KiB on the modelled fabric, where 128 KiB costs 750 us a step. On a tunnel, where a

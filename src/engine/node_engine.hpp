@@ -58,7 +58,6 @@ class NodeEngine final : protocol::NodeIo {
   // The newest operation that the participant has been told of.
   Seq entered() const { return entered_; }
   bool busy() const { return entered_ > node_.ledger.committed(); }
-  const protocol::Selector& selector() const { return participant_.selector(); }
 
   void handle_damage(NodeId from) { participant_.handle_damage(from); }
   // Only the first complaint counts.

@@ -19,12 +19,10 @@ lc_component(protocol
     flow/pacing.cpp
     flow/queue_estimator.cpp
     participant.cpp
-    plan/paired_comparison.cpp
     plan/piece_path.cpp
-    plan/plan_search.cpp
     plan/planner.cpp
     plan/selector.cpp
-    plan/starting_shape.cpp
+    plan/shape_rule.cpp
     plan/straggler_forecast.cpp
     schedule/delegation.cpp
     schedule/fixed_schedule.cpp

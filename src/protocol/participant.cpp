@@ -361,8 +361,7 @@ void Participant::learn(Seq seq, const Observation& seen) {
   if (seen.plausible()) late_threshold_.observe(seen.round_trip);
   if (seen.plausible() && follows_arrivals(options_.algorithm)) {
     const Operation& operation = at(seq).context.operation();
-    selector_.observe(operation, ledger_.shapes_for(seq), seen.since_arrival,
-                      late_threshold_.round_trip());
+    selector_.observe(operation, seen, late_threshold_.round_trip());
     forecast_.observe(operation, seen);
   }
   ledger_.record_shapes(seq, selector_.shapes(), forecast_.stragglers());

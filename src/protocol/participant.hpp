@@ -69,7 +69,6 @@ class Participant {
   Time poll_timeout() const;
 
   Duration late_threshold() const { return late_threshold_.get(); }
-  const Selector& selector() const { return selector_; }
 
  private:
   // An operation that a local rank has entered and that is not committed yet.

@@ -24,7 +24,7 @@ struct SharedBlock : protocol::Block {
 // long after its communicator has failed and gone. One thread at a time may make or drop them.
 //
 // Blocks are powers of two, cut from slabs of one size each. A size that runs out takes an unused
-// slab from another before it takes new memory, so the plans that the selector tries, each with
+// slab from another before it takes new memory, so the plans that the selector chooses, each with
 // pieces of its own size, share their pages.
 class Arena : public std::enable_shared_from_this<Arena> {
  public:

@@ -58,7 +58,7 @@ void add_stats(CommReport& report, std::span<const NodeView> views) {
   report.queues = by_host(stats.queues, views.front().directory());
   report.damaged_links = by_link(stats.damaged_links, views.front().directory());
   std::ranges::copy_if(stats.choices, std::back_inserter(report.choices),
-                       [](const auto& choice) { return choice.trials[0].samples > 0; });
+                       [](const auto& choice) { return choice.operations > 0; });
 }
 
 void add_late_counts(CommReport& report, std::span<const NodeView> views) {

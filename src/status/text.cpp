@@ -83,15 +83,14 @@ std::string table(std::string_view title, const std::vector<Scored>& rows,
 }
 
 std::string describe_choice(const protocol::CommStats::Choice& choice) {
-  std::string text = fmt::format("  Plan for allreduces of {}: {} after {}\n",
-                                 show_bytes(choice.bytes), choice.settled ? "settled" : "searching",
-                                 count_of(choice.operations, "operation"));
-  for (const protocol::Selector::Trial& trial : choice.trials) {
-    if (trial.samples == 0) break;
-    text +=
-        fmt::format("    {} pieces of {}, rows of {} nodes: {} from the last arrival ({})\n",
-                    trial.favourite ? "chosen:" : "tried: ", show_bytes(trial.piece_bytes),
-                    trial.plan.row_nodes, show(trial.exposed), count_of(trial.samples, "sample"));
+  std::string text =
+      fmt::format("  Plan for allreduces of {}: pieces of {}, rows of {} nodes, after {}\n",
+                  show_bytes(choice.bytes), show_bytes(choice.piece_bytes), choice.row_nodes,
+                  count_of(choice.operations, "operation"));
+  if (choice.conditions.exposed > Duration::zero()) {
+    text += fmt::format("    chosen for calls that end {} after the last arrival{}\n",
+                        show(choice.conditions.exposed),
+                        choice.conditions.one_node_late ? ", with one node late" : "");
   }
   if (choice.with_straggler > 0) {
     text += fmt::format("    node {} {} the root, for being last so regularly: {} in all\n",

@@ -73,7 +73,8 @@ class Lateness(StatusTest):
         self.assertEqual(report["late_hosts"][0]["node"], 1)
         (plan,) = report["plans"]
         self.assertEqual(plan["bytes"], 160_000)
-        self.assertTrue(plan["trials"][0]["chosen"])
+        self.assertTrue(plan["one_node_late"])
+        self.assertGreater(plan["piece_bytes"], 0)
         self.assertIsNone(plan["straggler"])
 
     def test_a_node_that_is_always_last_is_said_to_be_the_root(self):

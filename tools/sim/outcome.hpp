@@ -59,9 +59,7 @@ struct Outcome {
   uint64_t digest = 0;  // Of the bits of the sampled results on node 0.
 
   Load load;
-  protocol::Plan plan{0,
-                      0};  // For the vector: the selector's favourite, or else the last one used.
-  uint32_t plans_tried = 0;
+  protocol::Plan plan{0, 0};  // The last one used for the vector.
   uint64_t events = 0;
 
   std::vector<Failure> failures;

@@ -38,7 +38,6 @@ class SimEngine final : engine::NodeCores, engine::NodeLink {
 
   // With its process. `end` may be never.
   void suspend(Time end);
-  const protocol::Selector& selector() const { return engine_.selector(); }
   uint64_t backlog_bytes() const { return backlog_bytes_ - gone_bytes_; }
   uint64_t window_bytes() const { return pacer_.window_bytes(world_.now()); }
 

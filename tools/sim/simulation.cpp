@@ -69,7 +69,6 @@ class Simulation final : Fabric::Listener {
       const bool split = !failure.in_doubt && failure.operation <= outcome.last_success;
       outcome.wrong += split && is_agreed(world_.algorithm);
     }
-    note_choice();
     outcome.load.pauses = world_.fabric.pauses() - pauses_in_warmup_;
     outcome.events = world_.events.count();
     if (world_.recorder) outcome.record = world_.recorder->take();
@@ -81,15 +80,6 @@ class Simulation final : Fabric::Listener {
     Rank rank;
     Time end;
   };
-
-  void note_choice() {
-    if (!nodes_[0]->engine) return;
-    for (const auto& trial :
-         nodes_[0]->engine->selector().trials(world_.scenario.workload.vector_bytes)) {
-      ++world_.outcome.plans_tried;
-      if (trial.favourite) world_.outcome.plan = trial.plan;
-    }
-  }
 
   void on_sent(NodeId id, uint32_t receipt) override {
     if (nodes_[id]->stack) return;  // Its engine has not waited for this.

@@ -102,7 +102,6 @@ Summary summarise(const Scenario& scenario, const Outcome& outcome) {
   if (ends.empty()) return summary;
   summary["plan_piece_bytes"] = outcome.plan.piece_elements * sizeof(double);
   summary["plan_row_nodes"] = outcome.plan.row_nodes;
-  summary["plans_tried"] = outcome.plans_tried;
   add_floors(summary, outcome);
   add_breakdown(summary, outcome);
   add_load(summary, scenario, outcome);

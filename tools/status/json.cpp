@@ -53,23 +53,16 @@ Json of_wait(const Wait& wait) {
 }
 
 Json of_choice(const protocol::CommStats::Choice& choice) {
-  Json trials = Json::array();
-  for (const protocol::Selector::Trial& trial : choice.trials) {
-    if (trial.samples == 0) break;
-    trials.push_back({{"chosen", trial.favourite},
-                      {"piece_bytes", trial.piece_bytes},
-                      {"row_nodes", trial.plan.row_nodes},
-                      {"median_s", seconds(trial.exposed)},
-                      {"samples", trial.samples}});
-  }
   const Json straggler = {{"node", choice.straggler},
                           {"in_use", choice.straggler_in_use},
                           {"operations", choice.with_straggler}};
   return {{"bytes", choice.bytes},
           {"operations", choice.operations},
-          {"settled", choice.settled},
-          {"straggler", choice.with_straggler > 0 ? straggler : Json()},
-          {"trials", trials}};
+          {"piece_bytes", choice.piece_bytes},
+          {"row_nodes", choice.row_nodes},
+          {"exposed_s", seconds(choice.conditions.exposed)},
+          {"one_node_late", choice.conditions.one_node_late},
+          {"straggler", choice.with_straggler > 0 ? straggler : Json()}};
 }
 
 Json of_report(const CommReport& report) {

@@ -25,7 +25,7 @@ uint32_t small_bytes_for(uint32_t datagram_bytes);
 inline constexpr uint64_t kOperationBytes = 4 * kMiB;
 
 // The operation of `call` that starts at element `first` of its vector. `shapes` are those that
-// were in force for the call's first operation: a call is timed as a whole, so it has one shape.
+// were in force for the call's first operation, so that a call has one shape.
 Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
                          const Tuning& tuning, Algorithm algorithm = Algorithm::kLatecomer,
                          const Shapes& shapes = {}, const Stragglers& stragglers = {});

@@ -1,68 +1,53 @@
 #pragma once
 
-// The online autotuner: chooses the piece size and the grid's shape from how long
-// the program's own allreduces take.
+// Chooses the shape of later calls from how the program's own allreduces have gone.
 //
-// What a message, a byte and a hop cost decides the best plan, but much of that is spent where a
-// node cannot see it: in a card, a tunnel, a neighbour's queue. So a rule of thumb only says where
-// to start (starting_shape.hpp), and from there each size of call has a search (plan_search.hpp).
-// It measures the one thing that matters, the time from the last arrival at a call to the commit of
-// its last operation, which lateness does not disturb.
+// For each size of call it keeps the time from the last arrival to the commit, which lateness does
+// not lengthen, and whether one node was far later than the rest. A rule makes a shape of those
+// (shape_rule.hpp). No call is spent on a trial.
 //
-// Every node is given the same samples in the same order, so all make the same choice without extra
-// messages.
+// Every node is given the same observations in the same order, so all make the same choice without
+// extra messages.
 
-#include "protocol/plan/plan_search.hpp"
-#include "protocol/plan/planner.hpp"
+#include "protocol/core/observation.hpp"
+#include "protocol/plan/recent_samples.hpp"
+#include "protocol/plan/shape_rule.hpp"
 
 namespace lc::protocol {
 
 class Selector {
  public:
   Selector(const Layout& layout, const Tuning& tuning) : layout_(layout), tuning_(tuning) {}
-  Selector(const Selector&) = delete;
 
-  // For every operation. `shapes` were in force for it, and it committed `exposed` after the last
-  // arrival at its call. The round trip must be the same on every node.
-  void observe(const Operation& operation, const Shapes& shapes, Duration exposed,
+  // For every committed operation. The round trip must be the same on every node.
+  void observe(const Operation& operation, const Observation& seen,
                std::optional<Duration> round_trip);
   // What to plan the next call with.
   const Shapes& shapes() const { return shapes_; }
 
+  // What the shape for this operation's call was last chosen from.
+  Conditions conditions(const Operation& operation) const;
   // How long operations like this one have lately taken. Zero if none has been seen.
   Duration usual_time(const Operation& operation) const;
 
-  struct Trial {
-    Plan plan;
-    Duration exposed;  // The median.
-    size_t samples;
-    bool favourite;
-    uint64_t piece_bytes;
-  };
-  // What has been tried for calls of this size, and how it went.
-  std::vector<Trial> trials(uint64_t call_bytes) const;
-  // Whether no other plan is thought to be better for calls of this size.
-  bool settled(uint64_t call_bytes) const;
-
  private:
-  struct SizeClass {
-    Call typical;
-    PlanSearch search;
-    uint32_t unlike_in_a_row = 0;
+  // Of the calls of one size class.
+  struct History {
+    uint64_t call_bytes = 0;  // Of the latest.
+    RecentSamples<8> exposed_ns;
+    RecentSamples<8> margin_ns;  // Of the last node over all others.
+    Duration usual{0};
+    Conditions conditions{};
   };
 
-  void start_from(uint32_t piece_bytes);
-  void observe_call(const Call& call, Shape shape, Duration exposed);
-  SizeClass new_class(const Call& call, Shape start) const;
-  std::vector<Shape> rivals(const Call& call, Shape favourite) const;
-  Plan plan_of(const Call& call, Shape shape) const;
-  uint64_t bytes_of(const Call& call) const { return call.vector_bytes(layout_.rank_count()); }
+  void observe_call(uint64_t call_bytes, const Observation& seen);
+  void choose(size_t size);
+  const History& history_of(const Operation& operation) const;
 
   const Layout& layout_;
   Tuning tuning_;
-  std::map<size_t, SizeClass> classes_;
-  uint32_t starting_piece_bytes_ = 0;
-  Shape call_shape_;  // Of the call whose operations are being committed.
+  std::optional<Duration> round_trip_;
+  std::array<History, kSizeClasses> histories_;
   Shapes shapes_{};
 };
 

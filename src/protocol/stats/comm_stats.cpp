@@ -2,11 +2,6 @@
 
 namespace lc::protocol {
 
-namespace {
-// Listing the trials takes microseconds, so a search that has come to rest is seldom asked.
-constexpr uint64_t kOperationsBetweenListings = 32;
-}  // namespace
-
 void CommStats::add(const Layout& layout, const Observation& seen, Duration round_trip) {
   late_threshold = round_trip;
   const Duration queued = std::clamp(seen.queue.delay, Duration(0), Arrivals::kLongest);
@@ -35,14 +30,11 @@ void CommStats::note_choice(const Operation& operation, const Selector& selector
     choice.straggler = operation.plan.straggler;
     ++choice.with_straggler;
   }
-  if (++choice.operations % kOperationsBetweenListings != 0 && choice.settled) return;
+  ++choice.operations;
   choice.bytes = bytes;
-  choice.settled = selector.settled(bytes);
-  std::vector<Selector::Trial> trials = selector.trials(bytes);
-  std::ranges::sort(trials, {},
-                    [](auto& trial) { return std::pair(!trial.favourite, trial.exposed); });
-  trials.resize(choice.trials.size());
-  std::ranges::copy(trials, choice.trials.begin());
+  choice.piece_bytes = operation.plan.piece_elements * operation.element_bytes();
+  choice.row_nodes = operation.plan.row_nodes;
+  choice.conditions = selector.conditions(operation);
 }
 
 }  // namespace lc::protocol

@@ -14,13 +14,13 @@ struct CommStats {
   // For the allreduces of one size class.
   struct Choice {
     uint64_t operations;
-    uint64_t bytes;  // Of the latest.
-    bool settled;
+    uint64_t bytes;  // This and its plan are those of the latest.
+    uint64_t piece_bytes;
+    uint32_t row_nodes;
+    Conditions conditions;
     uint64_t with_straggler;  // So many of the operations named one,
     NodeId straggler;         // and the latest of those this node.
     bool straggler_in_use;    // In the latest operation.
-    // The favourite, then the quickest of its rivals. Unused ones have no samples.
-    std::array<Selector::Trial, 6> trials;
   };
 
   // Lateness that cannot be told from the network's own delays does not count.

@@ -1,0 +1,58 @@
+# A rule in place of the search for a plan
+
+**Decision.** The library no longer tries plans. It takes rows of 8, and pieces of about what a node gets through in a few times the cost of a message,
+judged from the round trip and from how long its own calls take. One late node halves that. This overturns [the search](online-selection.md), whose last commit is 0708d55.
+
+## The problem
+
+The search was 500 lines, and a cold read found that switching it off cost nothing. On real machines it was level with its own starting plan, and its trials cost
+1 to 5% of a short run. But its start knew only the round trip, and was a poor plan on some networks, so we could not simply keep that.
+
+## What forced plans show
+
+All figures are modelled exposed times, with one seed and 5 to 20 steps. "Fabric" is `karsvik.toml` with 0.5 us for a message at each end, which is what this round's engine aimed at.
+"100 Gb/s" is `tcp-10g.toml` with faster links, large packets and eight ranks a node. "Tunnel" is the calibration of 32 two-core virtual machines, with private buffers.
+
+**Short rows are best or level for every long vector.** The old rule took 16, or 32 in a tunnel.
+
+| 4 MiB, at the best piece size | rows of 8 | 16 | 32 |
+|---|--:|--:|--:|
+| fabric, 1,024 nodes, `calm`, us | 552 | 563 | 585 |
+| `one-late` | 283 | 291 | 351 |
+| `karsvik` | 378 | 400 | 445 |
+| fabric, 256 nodes, `bursts` | 633 | 689 | 716 |
+| 10 Gb/s, 64 nodes, one late | 4,879 | 4,952 | 5,419 |
+| tunnel, 128 nodes, nobody late, ms | 60.7 | 63.4 | 65.2 |
+| tunnel, one late | 38.0 | 39.0 | 41.9 |
+
+Rows of 4 tie with 8. We had expected the row to be what follows the queue delay, long when calm and short under bursts, but there was no case left for long rows except a vector of a few pieces.
+
+**The piece depends on the network, and on lateness.** Rows of 8, 4 MiB:
+
+| | 16 KiB | 32 | 64 | 128 | 256 | the rule's choice, and its time |
+|---|--:|--:|--:|--:|--:|--:|
+| fabric, 256 nodes, `calm`, us | 634 | **517** | 611 | | | 32 |
+| `one-late` | 338 | **255** | 297 | | | 32 |
+| 10 Gb/s, nobody late | 8,648 | **8,431** | 8,663 | 9,851 | | 32: 8,893 |
+| one late | **4,879** | 5,034 | 5,457 | 6,458 | | 32: 5,019 |
+| 100 Gb/s, nobody late | | 4,856 | 3,843 | **3,497** | 3,492 | 64: 3,838 |
+| one late | | 2,310 | 1,814 | **1,674** | 1,810 | 64: 1,802 |
+| tunnel, 128 nodes, nobody late, ms | | 71.2 | 61.1 | **60.7** | 69.3 | 128: 61.1 |
+| one late | | 45.7 | **38.0** | 44.0 | 53.9 | 64: 38.0 |
+
+The last column includes the steps in which the rule was still moving.
+
+## Options
+
+- **The round trip alone,** as the search's start had it. It gives 10 and 100 Gb/s the same pieces, and the second then loses 39%. It also cannot see lateness, which is worth 14% on 128 tunnelled nodes.
+- **As many pieces as the square root of the time over the round trip,** which is the textbook optimum of a pipeline. On paper it fits the fabric and 10 Gb/s, and gives a tunnel 32 KiB. With a late rank the time halves, so it moves
+  the wrong way. Not built.
+- **A search over the piece alone,** started again when the skew changes. It would find 128 KiB at 100 Gb/s. But where calls vary by 15% and plans by 4, a few trials only draw lots, as the old page shows. Not built.
+- **Throughput times a time that goes with a message's cost** (kept). The time is 2 us on a card, and half a round trip but at least 40 us on a socket. Queues lower the throughput, and so shorten the pieces. The loop settles, because pieces that
+  are too short still give a throughput that asks for longer ones.
+
+A size stays until the ideal is 1.6 times off, and the throughput is that of the lower quartile of eight calls, so noise and stalls change nothing. All nodes must come to the same answer, so the rule uses no function of `libm` that rounds.
+
+## What is left
+
+At 100 Gb/s over TCP the rule stops one doubling short, and leaves 8 to 10% more exposed than the best plan. A longer time for sockets would mend that and cost 10 Gb/s as much: the two differ in what limits them, the cores or the link, and a call's time does not say which.
