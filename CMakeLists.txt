@@ -12,6 +12,7 @@ option(LATECOMER_BUILD_TOOLS "Build the latecomer command, the benchmarks and th
 cmake_dependent_option(BUILD_TESTING "Build the tests" ON LATECOMER_BUILD_TOOLS OFF)
 option(LATECOMER_WERROR "Treat warnings as errors" OFF)
 option(LATECOMER_FUZZ "Build the fuzzers in tests/fuzz; needs Clang" OFF)
+option(LATECOMER_PAUSES "Build the library for tests/pauses, and for no other use" OFF)
 set(LATECOMER_SANITIZE "" CACHE STRING "Sanitizers to build with, as for -fsanitize=")
 
 include(GNUInstallDirs)

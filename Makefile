@@ -2,7 +2,7 @@
 
 JOBS ?= $(shell nproc)
 
-PRESETS = default asan tsan fuzz
+PRESETS = default asan tsan pauses fuzz
 
 .PHONY: all packages test demo lint sanitize clean $(PRESETS:%=configure-%) $(PRESETS:%=compile-%)
 
@@ -24,9 +24,9 @@ lint: configure-default
 	@scripts/install-packages scripts/packages-ci.txt
 	JOBS=$(JOBS) scripts/lint
 
-# The tests under AddressSanitizer with UBSan and under ThreadSanitizer, and every fuzzer briefly.
-sanitize: compile-asan compile-tsan compile-fuzz
-	for preset in asan tsan fuzz; do ctest --preset $$preset --parallel $(JOBS) || exit 1; done
+# The tests under AddressSanitizer with UBSan and under ThreadSanitizer, the pause test, and every fuzzer briefly.
+sanitize: compile-asan compile-tsan compile-pauses compile-fuzz
+	for preset in asan tsan pauses fuzz; do ctest --preset $$preset --parallel $(JOBS) || exit 1; done
 
 demo: configure-default
 	cmake --build --preset default --parallel $(JOBS) --target demo-programs

@@ -20,7 +20,7 @@ inline constexpr std::array kWorkOrder{WorkKind::kTask, WorkKind::kFinalFold, Wo
 // Whether the lowest rank drives the engine while it waits. That saves two switches between threads
 // for each message. But with a long vector in flight, a thread on a spare core does more good.
 constexpr bool rank_drives(bool core_for_each_rank, bool spare_cores, uint64_t bytes_in_flight) {
-  return core_for_each_rank && (!spare_cores || bytes_in_flight < 512 * kKiB);
+  return core_for_each_rank && (!spare_cores || bytes_in_flight < scaled(512 * kKiB));
 }
 
 // Whether the waiting rank that drives the engine leaves the sums to the other ranks. A sum would
@@ -34,7 +34,7 @@ constexpr bool spares_driver(uint32_t awake_ranks) { return awake_ranks >= 5; }
 constexpr bool lends_cores(bool core_for_each_rank, bool fast_link, uint32_t nodes,
                            uint64_t bytes_in_flight) {
   return core_for_each_rank && fast_link && nodes > 1 &&
-         bytes_in_flight >= (nodes == 2 ? 512 : 256) * kKiB;
+         bytes_in_flight >= scaled((nodes == 2 ? 512 : 256) * kKiB);
 }
 // Cores that may work at the link, the driver's included. More would queue for the engine's lock.
 inline constexpr uint32_t kMostCoresAtLink = 8;
@@ -60,10 +60,10 @@ inline bool sends_after_commit(const protocol::Ledger& ledger) {
 }
 // A rank hands the engine back before a long copy of its result, if the node has more to do.
 inline bool hands_back_to_copy(uint64_t bytes, const protocol::Ledger& ledger, Seq seq) {
-  return bytes >= 256 * kKiB && (seq > ledger.committed() || sends_after_commit(ledger));
+  return bytes >= scaled(256 * kKiB) && (seq > ledger.committed() || sends_after_commit(ledger));
 }
 // It also does before staging a long input, whose first pieces are folded long before that ends.
-constexpr bool hands_back_to_stage(uint64_t bytes) { return bytes > kMiB; }
+constexpr bool hands_back_to_stage(uint64_t bytes) { return bytes > scaled(kMiB); }
 // Nothing wakes the engine when a socket's link has room again, so it looks this often.
 inline constexpr Duration kLinkCheckPeriod = std::chrono::microseconds(100);
 

@@ -8,7 +8,7 @@ namespace lc::engine {
 
 namespace {
 // Beyond these limits, looking at the other ranks costs as much as the copies that it saves.
-constexpr uint64_t kLeastBytes = 128 * kKiB;
+constexpr uint64_t kLeastBytes = scaled(128 * kKiB);
 constexpr uint32_t kLeastRounds = 2;
 constexpr uint32_t kMostKeepers = 12;
 }  // namespace

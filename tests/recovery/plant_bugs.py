@@ -6,16 +6,16 @@ original, and linked ahead of the build's libraries.
 """
 
 import argparse
-import json
 import re
-import shlex
 import subprocess
 import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-SOURCES = Path(__file__).resolve().parents[2] / "src/protocol"
+sys.dont_write_bytecode = True
+sys.path.append(str(Path(__file__).resolve().parents[1] / "support"))
+from planting import compile_planted
 
 # What is broken: the file, some of its text (spaced in any way), what replaces that, and any
 # options of the simulation.
@@ -70,26 +70,14 @@ BUGS = {
 }
 
 
-def plant(name, text):
-    _, old, new, *_ = BUGS[name]
-    planted, count = re.subn(r"\s+".join(map(re.escape, old.split())), lambda _: new, text)
-    if count != 1:
-        sys.exit(f"'{name}' matches the source {count} times: bring it up to date")
-    return planted
-
-
 def hunt(name, options):
-    source = SOURCES / BUGS[name][0]
-    commands = json.loads((options.build / "compile_commands.json").read_text())
-    compile_words = next(shlex.split(each["command"]) for each in commands
-                         if Path(each["file"]).resolve() == source)
-    flags = compile_words[:compile_words.index("-o")]
+    file, old, new, *_ = BUGS[name]
     inputs = (options.build / "tests/fault_sim.inputs").read_text().split(";")
     with tempfile.TemporaryDirectory() as folder:
-        copy, program = Path(folder, "planted.cpp"), Path(folder, "fault_sim")
-        copy.write_text(plant(name, source.read_text()))
-        subprocess.run([*flags, "-w", "-g0", "-O1", copy, "-Wl,--start-group", *inputs,
-                        "-Wl,--end-group", "-s", "-o", program], check=True)
+        compiler, planted = compile_planted(options.build, f"protocol/{file}", old, new, folder)
+        program = Path(folder, "fault_sim")
+        subprocess.run([*compiler, planted, "-Wl,--start-group", *inputs, "-Wl,--end-group", "-s", "-o", program],
+                       check=True)
         run = subprocess.run([program, "--seeds", str(options.seeds), "--threads", "2",
                               "--most-failures", "1", *BUGS[name][3:]],
                              text=True, capture_output=True)

@@ -24,6 +24,7 @@
 #include <array>
 #include <atomic>
 
+#include "base/small_limits.hpp"
 #include "base/types.hpp"
 #include "protocol/core/shape.hpp"
 
@@ -36,7 +37,7 @@ inline constexpr uint32_t kLongestSmallBytes = 4096;
 
 // The window of operations in flight: no node acknowledges more than this many beyond its
 // `committed`.
-inline constexpr uint32_t kWindow = 16;
+inline constexpr uint32_t kWindow = kSmallLimits ? 4 : 16;
 // The small results in that window are limited too, each counted by window_share. So one verdict
 // datagram can carry every result that a node may lack.
 inline constexpr uint32_t kWindowResultBytes = 1088;

@@ -22,7 +22,7 @@ struct Tuning {
 uint32_t small_bytes_for(uint32_t datagram_bytes);
 
 // The most that one operation covers. It bounds the library's memory for a vector of any length.
-inline constexpr uint64_t kOperationBytes = 4 * kMiB;
+inline constexpr uint64_t kOperationBytes = scaled(4 * kMiB);
 
 // The operation of `call` that starts at element `first` of its vector. `shapes` are those that
 // were in force for the call's first operation, so that a call has one shape.

@@ -1,0 +1,18 @@
+# The compiler puts a call before each of these targets' accesses to memory, as for ThreadSanitizer.
+# But it is hooks.cpp that answers, and not the sanitizer's library.
+foreach(target latecomer lc_engine lc_protocol lc_recovery lc_shm lc_watchdog)
+  target_compile_options(${target} PRIVATE -fsanitize=thread -U__SANITIZE_THREAD__ -Wno-tsan
+                                           --param=tsan-instrument-func-entry-exit=0)
+endforeach()
+target_link_options(latecomer PRIVATE LINKER:--wrap=getrlimit,--wrap=memcpy,--wrap=memmove,--wrap=mmap)
+
+find_package(CLI11 REQUIRED)
+add_executable(pause_test call.cpp hooks.cpp job.cpp main.cpp pauses.cpp program.cpp)
+set_target_properties(pause_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+target_include_directories(pause_test PRIVATE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(pause_test PRIVATE latecomer CLI11::CLI11 fmt::fmt-header-only)
+
+add_test(NAME pauses.seeds COMMAND pause_test --seeds 96 --jobs 24)
+add_test(NAME pauses.planted_bugs
+         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/plant_bugs.py --build ${PROJECT_BINARY_DIR})
+set_tests_properties(pauses.seeds pauses.planted_bugs PROPERTIES LABELS pauses PROCESSORS 8)
