@@ -1,5 +1,7 @@
 # Work in the background: what local completion costs
 
+**Decision.** With local completion the engine's thread must win a core from a computing rank, so it asks for short time slices. The benchmark gained a kind of compute, a fixed amount of work, that cannot hide that cost.
+
 With [local completion](local-completion.md) a node still sends, and takes part in the agreement, while its ranks compute. All of that needs a core, and
 usually every core has a rank. We expected this to be the bottleneck. It was one, but not where we looked first.
 

@@ -1,5 +1,7 @@
 # The baseline
 
+**Decision.** Later versions are measured against 926eb2f, the first commit that does the whole step. This page has its times.
+
 `926eb2f` (tag `baseline`) is the first commit that does the main job from start to finish: halo,
 8 bytes and 4 MiB in flight together, on real processes, exact and agreed. It has pieces of 128 KiB
 everywhere, no online choices and no pacing. Later versions are measured against it.

@@ -1,5 +1,7 @@
 # How the benchmark times and checks
 
+**Decision.** One player drives every library through one small interface. It rewrites inputs and checks results inside the compute time, and peers are tuned before they are compared.
+
 A 4 MiB result must be checked on every rank, in every step, inside 700 us of compute that also has to write the next input. And the
 peers must be timed by the same rules. All figures are from a 32-core virtual machine (AMD EPYC, AVX-512) that other work kept at a load
 average of 10 to 250. They support the choices below; none is a result for the library.

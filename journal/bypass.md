@@ -1,5 +1,7 @@
 # Going around a path that stalls
 
+**Decision, since overturned.** When a path fell silent, copies of its messages went through a third node.
+
 This design was replaced by [relaying whole connections](reconnecting.md), which needs no copies. The rules for when a path is silent, and for choosing relays, come from here.
 
 ## The problem

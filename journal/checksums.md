@@ -1,5 +1,7 @@
 # A checksum on every frame
 
+**Decision.** Every frame over TCP has a 64-bit XXH3 checksum, and a damaged one is sent again. TCP's own let one changed byte give a wrong sum. It costs 2 to 3%.
+
 ## The problem
 
 An outside check changed one byte in a TCP packet, with a firewall rule that left TCP's checksum valid. In 29 of 32 jobs the sum was wrong and the call returned `LC_OK`.

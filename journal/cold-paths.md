@@ -1,5 +1,7 @@
 # Paths that take seconds to open
 
+**Decision.** On a network that opens paths slowly, every path gets more time, except a line of neighbours that still notices a loss in 2 s.
+
 ## The problem
 
 Above 256 machines, the virtual network that we can borrow opens a path when it is first used, and forgets it after half a minute. If many open at once,

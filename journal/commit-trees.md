@@ -1,5 +1,7 @@
 # A shorter commit
 
+**Decision.** The commit goes down a lopsided tree, reports of a long vector climb a wider one, and operations that are issued together share their messages. Little more can be saved.
+
 All figures are modelled: `karsvik.toml`, 8,192 ranks, pieces of 16 KiB and rows of 16, unless they say otherwise.
 
 ## The problem

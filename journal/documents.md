@@ -1,5 +1,7 @@
 # What the README and the demo show
 
+**Decision.** The README and the demo show only like beside like, with the other libraries tuned, even where we then lose. History stays out of the user's pages.
+
 A cold read found that the user's pages were a lab notebook: 18,000 words and 17 commit hashes. The README's only chart
 had no MPI in it. Its headline set our library buffers beside the others' private ones, and its code was not the code
 that got the figure.

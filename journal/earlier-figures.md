@@ -1,5 +1,7 @@
 # Earlier figures
 
+**No decision.** This is a record of measurements, of versions that have since been replaced.
+
 This was the performance page at ea5763c, with every run, every goal and every failed run up to then. It is kept as it
 stood, because it holds the only measurements on more than 128 machines. [Performance](../docs/performance.md) has the
 current figures.

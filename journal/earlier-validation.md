@@ -1,5 +1,7 @@
 # The validation page as it was
 
+**No decision.** This is a record of predictions, by a model that has since been replaced.
+
 This is what [docs/validation.md](../docs/validation.md) held before the simulator had [stalls and time-shared cores](stalls-and-shared-cores.md).
 The closed forms and the comparison with ns-3 are still tests. The predictions of real runs are of the older model, at the commits named.
 

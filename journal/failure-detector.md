@@ -1,5 +1,7 @@
 # The failure detector
 
+**Decision.** Processes, not communicators, watch each other with heartbeats on a socket of their own. Any running rank answers for starved ones on its node, and a dead link is told from a dead peer.
+
 It must report a loss within 2 s, stay quiet through a pause of 0.4 s and lateness of any length, and
 cost nothing. Measurements are from a 32-core virtual machine (AMD EPYC, AVX-512, Linux 7.3) that was
 shared with other work, at a load of 70 to 300 unless stated.

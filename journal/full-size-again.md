@@ -1,5 +1,7 @@
 # Back to full size
 
+**Decision.** A job gets its ranks back by starting up again through the launchers, not by a repair. A majority rule keeps a replaced machine from going on too.
+
 A pause of 0.8 s evicted a rank for good, and an outage of 2 s ended the job, because a shrink needs a verdict and can
 only lose ranks. An MD decomposition is made for its rank count. We wanted every fault to cost only time: at most 3 s
 beyond the fault itself. The contract is in [failures](../docs/failures.md#going-on-with-all-ranks).

@@ -1,5 +1,7 @@
 # The independent check
 
+**Decision.** The promises are checked from outside, through the public API, by a reviewer who has not written the code. The check is repeated after each round's last fixes.
+
 A reviewer who had not seen the implementation listed the promises from the user's words and our
 documents, and tested them through the public API ([the list](../tests/faults/README.md)). The code
 was opened only to explain a failure already in hand. Everything ran on one 32-core virtual machine

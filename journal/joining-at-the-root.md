@@ -1,5 +1,7 @@
 # A late rank joins at the root
 
+**Decision.** A late rank's input goes straight to the root of each piece, where everybody else's sum is waiting. That is one hop in place of three.
+
 Modelled figures are mean steps in us on `karsvik.toml`: 8,192 ranks, library buffers, agreed completion, pieces of 16 KiB in rows of 16,
 2 to 4 steps of one seed. They rank options; [the final ones](earlier-figures.md) came later.
 

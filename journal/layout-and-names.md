@@ -1,5 +1,7 @@
 # Folders and names that a newcomer can guess
 
+**Decision.** The library is in `src/` and its tools are in `tools/`, so that it builds alone. Names are the field's own words, and this page lists the old ones.
+
 ## The problem
 
 Somebody read the code cold. They found the design sound and the names riddles. Nobody from MPI or NCCL could guess what a `vigil`, a `poster`

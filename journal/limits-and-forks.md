@@ -1,5 +1,7 @@
 # Limits, forks and failed allocations
 
+**Decision.** Shared memory fits itself to `ulimit -f` and `-v`. A forked child cannot harm its parent's job, and a failed allocation or a faulty message is an error, not a crash.
+
 A cold read of the code listed ways in which a healthy program could lose its job through no fault of the network. The tests in
 `tests/runtime` and `tests/protocol` that cover them crash or fail on the code before.
 

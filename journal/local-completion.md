@@ -1,5 +1,7 @@
 # Local completion: who decides that a rank is ready
 
+**Decision.** A program may take its result before the agreement and confirm it later. Each rank judges its own readiness, which is never called success.
+
 ## The problem
 
 Success needs every node to hold the result, so an agreed step ends at the slowest node and then waits for the commit. A fixed schedule lets each

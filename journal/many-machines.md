@@ -1,5 +1,7 @@
 # Measuring on many machines
 
+**Decision.** Every machine works out the same list of runs, with a roll call before each, so no machine commands another. 272 machines could be had, and 1,000 could not.
+
 The machines that we can borrow run one command at a time, all at once but up to 30 s apart, and may not have a remote shell or any agent
 that takes commands. A minute on 1,000 of them is dear, so nothing may wait for a person, and a peer that hangs must cost little.
 

@@ -1,5 +1,7 @@
 # Trying plans must not cost memory
 
+**Decision.** Payloads come from slabs of 1 MiB, which pass from one piece size to another when unused. So a change of plan costs no memory.
+
 `Resources.ThreeVectorsAndEightMebibytesARank` failed now and then on three nodes of two ranks: 215 MB against 210 for a vector of 64 MiB. It did so in 5 runs of 12 on three cores before the
 selector was rewritten, and in 7 of 8 after. Its other case, 4 MiB against a limit of 20, was over in a quarter of the runs on a busy machine.
 

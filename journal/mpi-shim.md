@@ -1,5 +1,7 @@
 # The MPI shim
 
+**Decision.** The shim defines the `PMPI_` names too, so each MPI's own Fortran bindings do the converting. Whether a call is taken is decided alike on all ranks.
+
 Open MPI 4.1.4 and MPICH 4.0.2 from Debian 12, on a 32-core virtual machine (AMD EPYC, AVX-512).
 
 ## Reaching Fortran

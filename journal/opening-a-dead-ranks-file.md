@@ -1,5 +1,7 @@
 # A healthy rank was blamed for a dead one's file
 
+**Decision.** A rank that cannot open another's shared file blames that rank, not itself. It also checks that the file it has opened is the one that was meant.
+
 ## What we saw
 One fault job in CI, `restarted_rank` with seed 86, ended in a verdict that blamed rank 0, with the cause "aborted". Only rank 2 had been killed. The load
 made and freed communicators all the time, the machine's load average was 46, and the histories were gone.

@@ -1,5 +1,7 @@
 # When a link slows down behind a long queue
 
+**Decision.** Data that keeps arriving counts as a sign of life for a link, and senders limit their rate so that the queue drains. Evictions in our scenario fell from 7 jobs in 8 to none.
+
 ## The problem
 One node's incoming link falls to 5 to 20 Mbit/s for 4 s, with a queue of 1 s, and the only traffic is the job's own. That evicted healthy ranks in 7 of 8 jobs,
 both in the outside check and in our scenario for it, `narrowed_link`.

@@ -1,5 +1,7 @@
 # The simulator on several cores
 
+**Decision.** Nodes are shared out among threads, and the fabric runs beside them, half a window behind. The output is the same on any number of threads, and 16 are 6.2 times faster than the first version.
+
 A step at 8,192 ranks is four million events and took 2 s or more, so one answer took minutes. The aim was six times faster on 16 cores, with the
 same output for any number of threads.
 

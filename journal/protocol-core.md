@@ -1,5 +1,7 @@
 # One core, and one kind of operation
 
+**Decision.** All seven collectives are one kind of operation, with one commit. The core never touches a vector, a socket or a clock, so the simulator runs the same code.
+
 ## The problem
 
 The simulator has to run the code that real ranks run, at a million ranks, with a few sampled values

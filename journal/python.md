@@ -1,5 +1,7 @@
 # The Python package
 
+**Decision.** The package uses ctypes, so one copy serves every Python, for about 4 us a call. Waits are made in short turns, so that Ctrl-C gets through.
+
 ## ctypes, not an extension module
 A cluster has several Pythons, and the one that CMake finds is often not the user's: on the development machine the first on the path had
 no NumPy at all. With ctypes one copy serves them all, the build needs no Python headers, and the GIL is released in every call. The price, as

@@ -1,5 +1,7 @@
 # Making connections again
 
+**Decision.** A stream of frames outlives its connections. A broken or stalled one is made again, through a third node if need be, and what was not acknowledged is sent again.
+
 ## The problem
 
 An outside check of 2c9c718 found three faults that should cost only time, and did not. One reset connection evicted a healthy rank in 36 of 36 jobs. Resetting

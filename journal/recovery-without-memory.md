@@ -1,5 +1,7 @@
 # Recovery when memory is short
 
+**Decision.** Every step of recovery is safe to repeat, so a failed allocation only delays it. File locks tell when the pages of an old communicator can be given back.
+
 ## The control thread must not abort
 A failed allocation in it ended the program.
 

@@ -1,5 +1,7 @@
 # Recovery: one verdict after a fault
 
+**Decision.** After a fault a committee decides one verdict: the last success, and whom to blame. Nodes gossip one growing value instead of exchanging six kinds of message.
+
 The contract is in [guarantees](../docs/guarantees.md), detection in [failure-detector](failure-detector.md).
 Times marked *simulated* come from `fault_sim`, which runs the real protocol on a modelled network.
 

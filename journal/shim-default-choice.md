@@ -1,5 +1,7 @@
 # Which calls the shim takes by default
 
+**Decision.** The shim takes floating-point sums always, and other calls only where MPI is no faster. A table by call, size and span decides, so all ranks decide alike.
+
 The shim used to take everything it could. On four emulated nodes that made Quantum ESPRESSO 53% slower, mostly through broadcasts of 792 bytes:
 87 us where Open MPI took 23. A call that is taken ends in an agreement of all ranks, and MPI's broadcast waits for nobody.
 

@@ -1,5 +1,7 @@
 # Short vectors between nodes
 
+**Decision.** A result of up to 1 KiB, or 4 KiB with large packets, rides on the agreement, which saves a round.
+
 [Later work](expensive-sends.md) has newer figures for loopback.
 
 ## The problem

@@ -1,5 +1,7 @@
 # The simulator
 
+**Decision.** Only cores, memory, cards and switches are modelled. The protocol is the real one, and a sample of real numbers is checked against MPFR.
+
 The question is how long 2.4 million steps take on 8,192 ranks, and why. The links-only sketch behind the first design could not answer it:
 it had its own copy of the schedule, no cores and no backpressure. Every step time below is modelled, on `machines/karsvik.toml`. CPU times
 are from a 32-core virtual machine (AMD EPYC) that other work kept at a load of 40 to 200, so they are noisy and on the high side.

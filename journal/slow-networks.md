@@ -1,5 +1,7 @@
 # A network that is made of processor time
 
+**Decision.** Where the cores carry the packets, we send fewer and larger messages, and waiting ranks spin only briefly. Following arrivals gains little there.
+
 ## The problem
 
 On 32 one-core virtual machines, joined by a user-space tunnel, the library lost to our own fixed grid:

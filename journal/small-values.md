@@ -1,5 +1,7 @@
 # Small values, and the commit
 
+**Decision.** A small value is summed on the agreement's own messages, so agreeing adds no round.
+
 ## The problem
 
 An 8-byte allreduce should cost no more than recursive doubling, with an agreement on top, and a late

@@ -1,5 +1,7 @@
 # Stalls, and cores that are shared
 
+**Decision.** The model has cores that are really shared, stalls and links that vary, and `calibrate` measures them. A blind prediction was then 7% off on 32 machines, 28% on 128, and 43% with 8,192 ranks.
+
 On 256 virtual machines the model had been 55% too fast in exposed time, and with 32 ranks on a core it gave a third of the truth
 ([the earlier attempt](tunnelled-machines.md)). We suspected rare long stalls, but had never measured them. This time we had sets of two-core
 virtual machines whose traffic goes through a tunnel on their own cores. All real figures here are from those, with two ranks a machine, private buffers and 4 MiB.

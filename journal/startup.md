@@ -1,5 +1,7 @@
 # Starting 8,192 ranks
 
+**Decision.** Ranks meet through a tree of launchers, with 75 bytes for each rank. The first node only numbers the launchers.
+
 Every rank must learn every other's address, on 1,000 one-core machines whose links carry 200 MB/s
 at best and a few hundred Mbit/s at worst, within 30 s. MPI programs need the same service for
 records that are several times larger.

@@ -1,5 +1,7 @@
 # Saying who is late
 
+**Decision.** The figures on who is late ride on the agreement, so every node has them. `latecomer status` reads them from outside the job, and cannot disturb it.
+
 ## The problem
 
 Users of other libraries cannot find out which rank a job is waiting for, and those libraries' heartbeats

@@ -1,5 +1,7 @@
 # The straggler as root
 
+**Decision.** With local completion, a node that is nearly always last is sent the others' sum beforehand, and finishes the sum itself. The plan names it, from a forecast that all nodes share.
+
 Modelled figures are as in [joining-at-the-root](joining-at-the-root.md). `same-late` has one rank 400 us late in every step.
 
 ## The problem

@@ -1,5 +1,7 @@
 # The same error on every rank
 
+**Decision.** An error without a verdict names nobody, so that all ranks can give the same one. A resumed rank shares the error that the survivors were given.
+
 Promise 4 says that a resumed rank gets "that same explicit error". Both ways in which we broke it need a whole quorum to be paused, so that the others give up without a verdict.
 
 ## A suspicion is not an error

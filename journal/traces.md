@@ -1,5 +1,7 @@
 # From a running program to a workload
 
+**Decision.** Each rank times its own compute, on a clock that stops inside the library. No clocks are compared, and tracing adds no collective.
+
 **The problem.** `LATECOMER_TRACE` must say who is late, over machines whose clocks differ by more than the lateness, for a program that
 never says where its steps end. Figures are from a 32-core virtual machine (AMD EPYC) at a load of about 170.
 

@@ -1,5 +1,7 @@
 # The TCP transport
 
+**Decision.** One TCP connection serves both directions. BBR is replaced, and a lost packet is sent again after 20 ms.
+
 All figures are from a 32-core virtual machine (AMD EPYC, AVX-512), shared with other work at a load
 of 35 to 250. Its kernel has no netem, so **nothing here was measured with a long round trip**.
 

@@ -1,5 +1,7 @@
 # Modelling machines whose cores carry their packets
 
+**Decision.** The model charges the network stack's time to the node's cores, and plays a hypervisor's freezes. Its prediction for 256 machines still missed: [a later page](stalls-and-shared-cores.md) says why.
+
 On 32 two-core virtual machines the simulator had the fixed grid with a late rank 152% too slow, and so ranked it behind the library
 ([validation](validation.md)). The next machines had one core each, a tunnel daemon on that core, and there were to be 1,000 of them.
 The results of that time are in [earlier-validation.md](earlier-validation.md). All real figures here are from those machines, whose speeds vary between runs.

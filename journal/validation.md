@@ -1,5 +1,7 @@
 # Checking the simulator
 
+**Decision.** The simulator is calibrated without any collective, and its predictions are recorded before the runs. The first was 56% off. Its fabric is checked against ns-3.
+
 The results of that time are in [earlier-validation.md](earlier-validation.md). Real timings are from a quiet 32-core virtual machine (AMD EPYC, AVX-512)
 unless said otherwise. No change was made to the simulator to fit them.
 

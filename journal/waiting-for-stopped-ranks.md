@@ -1,5 +1,7 @@
 # Waiting for a rank that is merely stopped
 
+**Decision.** A job may wait for a rank that is stopped rather than lost, and does under the shim. Whoever misses a rank asks the other processes of its node.
+
 Under the shim, stopping one rank of LAMMPS for 4 s ended a run that plain MPI finishes. An MPI program cannot shrink, so the error gains it nothing. A crash
 or a cut should still be an error within 2 s. Only the kernel of the stopped rank's machine can tell these apart.
 

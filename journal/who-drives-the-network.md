@@ -1,5 +1,7 @@
 # Who drives the network
 
+**Decision.** A node's lowest rank drives the network while it waits, and a thread of its process does otherwise.
+
 ## The problem
 
 No connection may depend on a rank that has not arrived, and a node should not have more connections

@@ -1,5 +1,7 @@
 # Within a node
 
+**Decision.** Whoever waits sums what has arrived, in pieces that it claims. For small values each rank reads the others' and sums them itself.
+
 The target, for 16 ranks and 4 MiB, is the time after the last arrival against the better of tuned Open MPI and MPICH. **Three of the
 six goals are missed, and a fourth did not hold when repeated.** The one for 8 bytes [was met later](#small-values-again-every-rank-for-itself).
 
