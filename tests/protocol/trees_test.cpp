@@ -65,7 +65,7 @@ uint32_t least_time(uint32_t nodes, uint32_t hop) {
 }
 
 TEST_P(Trees, TheCommitReachesEveryNodeOnceAndNearlyAsSoonAsItCan) {
-  for (const uint32_t hop : {6, 8, 12}) {
+  for (const uint32_t hop : {4, 5, 6}) {
     const std::vector<uint32_t> times = commit_times(layout_, hop);
     EXPECT_GT(std::ranges::min(times), 0);
     EXPECT_LE(std::ranges::max(times), 1.2 * least_time(GetParam(), hop)) << "hops of " << hop;

@@ -4,13 +4,12 @@ namespace lc::protocol {
 
 namespace {
 
-// The best share when a hop takes as long as eight sends. The choice matters little: see
-// journal/commit-trees.md.
-constexpr uint32_t kShareDivisor = 5;
+// The best share when a hop takes as long as five sends: see journal/commit-trees.md.
+constexpr uint32_t kShareDivisor = 4;
 
 NodeRange take_share(NodeRange& run) {
   const NodeId end = run.end;
-  run.end -= std::max(1U, run.size() / kShareDivisor);
+  run.end -= ceil_div(run.size(), kShareDivisor);
   return {run.end, end};
 }
 

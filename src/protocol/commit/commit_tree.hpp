@@ -4,8 +4,8 @@
 //
 // A node can post many messages in the time that one takes to arrive, so the fastest broadcast tree
 // is lopsided, as in the LogP model: the child that hears first gets the largest subtree. Each
-// sender is responsible for a range of nodes, and repeatedly hands the last fifth of what is left
-// to the first node of that fifth. Contiguous ranges keep the last hops within a switch. At the
+// sender is responsible for a range of nodes, and repeatedly hands the last quarter of what is left
+// to the first node of that quarter. Contiguous ranges keep the last hops within a switch. At the
 // top, every witness sends its vote to the same *roots*.
 
 #include "protocol/core/layout.hpp"
