@@ -56,6 +56,7 @@ class NodeCores {
 
   // Those that wait and have not gone to sleep.
   virtual uint32_t awake_ranks() = 0;
+  virtual bool any_rank_sleeps() { return true; }  // May say so in doubt.
   virtual void wake_ranks(uint32_t count) = 0;
 
   // The rest is done on the engine's core. These two return whether there was any such work.

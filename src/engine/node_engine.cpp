@@ -1,5 +1,6 @@
 #include "engine/node_engine.hpp"
 
+#include <bit>
 #include <utility>
 
 #include "engine/link_rules.hpp"
@@ -208,11 +209,11 @@ bool NodeEngine::collect_tasks(Time now) {
 }
 
 bool NodeEngine::post_tasks() {
-  bool any = false;
-  while (may_have_tasks_ && busy() && occupied_ != UINT64_MAX) {
+  uint32_t posted = 0;
+  while (may_have_tasks_ && busy() && occupied_ != TaskQueue::bit(TaskQueue::kPlaces) - 1) {
     std::optional<ReduceTask> task = participant_.poll_task(Priority::kNeeded);
     // A spare task is posted only when it would be taken next, so that it delays no needed one.
-    if (!task && node_.tasks.waiting() > 0) break;
+    if (!task && (posted > 0 || node_.tasks.waiting() > 0)) break;
     if (!task) task = participant_.poll_task(Priority::kSpare);
     may_have_tasks_ = task.has_value();
     if (!task) break;
@@ -228,12 +229,13 @@ bool NodeEngine::post_tasks() {
     } else {
       node_.tasks.post(place);
     }
-    any = true;
+    ++posted;
   }
+  if (posted == 0 || !node_.cores.any_rank_sleeps()) return posted > 0;
   // The engine takes one itself, sooner than a sleeper could.
-  const uint32_t workers = any ? std::min(node_.tasks.waiting(), node_.core_count) : 0;
+  const uint32_t workers = std::min(node_.tasks.waiting(), node_.core_count);
   if (workers > 1) node_.cores.wake_ranks(workers - 1);
-  return any;
+  return true;
 }
 
 bool NodeEngine::keeps_task(const ReduceTask& task) const {

@@ -4,6 +4,7 @@
 #include <cstring>
 #include <utility>
 
+#include "base/cache.hpp"
 #include "engine/rules.hpp"
 #include "shm/halo_table.hpp"
 #include "sum/packing.hpp"
@@ -146,16 +147,17 @@ Payload CommDriver::input(Seq seq, uint32_t ticket, uint32_t piece) {
   // A refetch knows that the piece is there from a fold of it. If another process made that, only
   // this load shows the order to ThreadSanitizer.
   op_state.ready_pieces(ticket);
-  const bool staged_last = ticket + 1 == memory_.local_ranks() && op_state.is_staged(ticket);
+  const bool hashed =
+      services_.over_tcp && ticket + 1 == memory_.local_ranks() && op_state.is_staged(ticket);
   return with_checksum(arena_->view(op_state.input(ticket, piece), op_state.piece_bytes(piece)),
-                       staged_last ? memory_.slot(seq).input_checksums[piece] : kNoChecksum);
+                       hashed ? memory_.slot(seq).input_checksums[piece] : kNoChecksum);
 }
 
 Payload CommDriver::partial(Seq seq, uint32_t position, FoldedPiece folded) {
-  const bool final = folded.inputs == memory_.local_ranks();
+  const bool hashed = services_.over_tcp && folded.inputs == memory_.local_ranks();
   return with_checksum(
       arena_->view(reducer_.op_state(seq)->partial(position, folded.side), folded.bytes),
-      final ? memory_.slot(seq).fold_checksums[position] : kNoChecksum);
+      hashed ? memory_.slot(seq).fold_checksums[position] : kNoChecksum);
 }
 
 Bytes CommDriver::small_partial(Seq seq, FoldedPiece folded) {
@@ -222,9 +224,10 @@ CommDriver::TaskOutput CommDriver::take_output(uint32_t place, const protocol::R
     return with_checksum(std::move(block), buffer.checksum);
   };
   const TaskBoard::ReduceTask& done = memory_.header().tasks.at(place);
+  prefetch_for_writing(&done, 2 * kCacheLineBytes);  // The next task will take this place.
   TaskOutput taken{written(std::move(task_outputs_[place]), done.output),
                    written(std::move(packed_outputs_[place]), done.packed)};
-  if (taken.output) {
+  if (taken.output && services_.paths.enabled()) {
     const char* what = task.kind == protocol::ReduceTask::Kind::kUnpack ? "unpacked" : "combined";
     services_.paths.record(
         {group_->id(), task.seq, what, task.piece, -1, task.ranks(), taken.output->bytes});

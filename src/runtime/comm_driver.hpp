@@ -57,6 +57,7 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   void prepare_task(uint32_t place, const protocol::ReduceTask& task) override;
   TaskOutput take_output(uint32_t place, const protocol::ReduceTask& task) override;
   uint32_t awake_ranks() override { return memory_.header().awake.load(); }
+  bool any_rank_sleeps() override { return memory_.header().wait_queue.has_sleepers(); }
   void wake_ranks(uint32_t count) override;
   void run_own_task(uint32_t place) override { reducer_.run_claimed_task(place); }
   bool run_task() override { return reducer_.run_task(); }

@@ -17,6 +17,7 @@ lc_test(protocol
     selector_test.cpp
     stall_ages_test.cpp
     straggler_forecast_test.cpp
+    task_queue_test.cpp
     test_cluster.cpp
     trees_test.cpp
   LINKS lc_test_node)
