@@ -98,8 +98,9 @@ bool Participant::wants_ahead(Seq seq) const {
   return active && !active->arrived && active->schedule && active->schedule->wants_ahead();
 }
 
+// On a frozen node this sum may be of overwritten inputs. It does no harm, because the piece's last
+// input must follow it through handle_local.
 void Participant::handle_ahead(Time now, Seq seq, uint32_t piece, Addend addend) {
-  if (ledger_.frozen()) return;
   Active& active = at(seq);
   note_activity(now, active);
   active.schedule->handle_ahead(piece, std::move(addend));

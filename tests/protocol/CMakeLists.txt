@@ -7,6 +7,7 @@ lc_test(protocol
     delegation_test.cpp
     faulty_peer_test.cpp
     fold_board_test.cpp
+    frozen_node_test.cpp
     grid_test.cpp ledger_test.cpp
     late_rank_test.cpp
     message_test.cpp

@@ -42,6 +42,9 @@ class TestCluster : public TestNode::Dependencies {
   // Until nothing is left to do before `limit`.
   void run(Time limit = std::chrono::seconds(10));
 
+  void freeze(NodeId node) { ledgers_[node].freeze(); }
+
+  bool has_all_pieces(NodeId node, Seq seq) const { return nodes_[node].has_all_pieces(seq); }
   const Ledger& ledger(NodeId node) const { return ledgers_[node]; }
   Seq committed(NodeId node) const { return ledgers_[node].committed(); }
   Seq truncation_resumes(NodeId node) const { return ledgers_[node].truncation_resumes(); }

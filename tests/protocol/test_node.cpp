@@ -76,7 +76,7 @@ void TestNode::arrive(Seq seq, const std::vector<Bytes>& inputs) {
   if (!is_scheduled(algorithm_, operation)) {
     return participant_.handle_arrival(now(), seq, fold(operation, 0, inputs, ranks));
   }
-  for (const Rank rank : ranks) own_inputs_[seq].push_back(inputs[rank]);
+  inputs_[seq] = &inputs;
   participant_.handle_arrival(now(), seq, {});
   const PieceOrder order(operation, layout_.node_count(), self_, algorithm_);
   for (uint32_t position = 0; position < operation.piece_count(); ++position) {
@@ -142,7 +142,8 @@ void TestNode::send(NodeId to, Urgency urgency, Message&& message) {
 Payload TestNode::input(Seq seq, uint32_t index, uint32_t piece) {
   // A rank that has all of its result may have left.
   LC_CHECK(!stored_pieces_[seq].contains(piece));
-  const ByteView bytes = piece_of(operations_.at(seq), piece, own_inputs_.at(seq).at(index));
+  const Bytes& vector = inputs_.at(seq)->at(layout_.ranks_on(self_)[index]);
+  const ByteView bytes = piece_of(operations_.at(seq), piece, vector);
   return payload_of({bytes.begin(), bytes.end()});
 }
 
@@ -166,7 +167,7 @@ void TestNode::store_halo(Seq seq, Rank /*rank*/, uint32_t /*index*/, const Payl
 }
 
 void TestNode::committed(Seq seq) {
-  own_inputs_.erase(seq);
+  inputs_.erase(seq);
   results_.try_emplace(seq, ledger_.result(seq).begin(), ledger_.result(seq).end());
   dependencies_.on_committed(self_);
 }

@@ -83,7 +83,7 @@ class TestNode : NodeIo {
   Participant participant_;
   std::map<Seq, Operation> operations_;
   std::map<Seq, Waiting> waiting_;
-  std::map<Seq, std::vector<Bytes>> own_inputs_;
+  std::map<Seq, const std::vector<Bytes>*> inputs_;  // Read in place, as library buffers are.
   std::map<Seq, Bytes> results_;
   std::map<Seq, std::set<uint32_t>> stored_pieces_;
   Time alarm_ = kNever;
