@@ -48,6 +48,7 @@ constexpr Row kRows[] = {
     {"LATECOMER_PIECE_BYTES", &Settings::piece_bytes},
     {"LATECOMER_ROW_NODES", &Settings::row_nodes},
     {"LATECOMER_TREE_RADIX", &Settings::tree_radix},
+    {"LATECOMER_DISABLE", &Settings::disable},
     {"LATECOMER_PATHS", &Settings::paths_dir},
     {"LATECOMER_TRACE", &Settings::trace_dir},
     {"LATECOMER_DUMP", &Settings::dump_on_error},

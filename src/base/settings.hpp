@@ -32,6 +32,7 @@ struct Settings {
   uint64_t piece_bytes = 0;
   uint64_t row_nodes = 0;
   uint64_t tree_radix = 0;
+  std::string disable;             // LATECOMER_DISABLE: likewise, the mechanisms to do without.
   std::string paths_dir;           // LATECOMER_PATHS: where to record the path of every piece.
   std::string trace_dir;           // LATECOMER_TRACE: where to record arrivals, as a workload.
   bool dump_on_error = false;      // LATECOMER_DUMP: print the latest collectives after a failure.

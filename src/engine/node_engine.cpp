@@ -9,6 +9,7 @@
 
 namespace lc::engine {
 
+using protocol::Mechanism;
 using protocol::Message;
 using protocol::Payload;
 using protocol::Priority;
@@ -121,10 +122,12 @@ bool NodeEngine::is_about_to_arrive(Seq seq) {
 }
 
 bool NodeEngine::poll_ahead(Time now, Watch& watch) {
+  if (!mechanisms().allows(Mechanism::kSumsAhead)) return false;
   const uint32_t before = watch.next_ahead;
   while (participant_.wants_ahead(watch.seq) && watch.next_ahead < watch.view->piece_count()) {
     const auto early = watch.view->board().take_ahead(watch.next_ahead);
     if (!early) break;
+    mechanisms().count(Mechanism::kSumsAhead);
     const uint32_t position = watch.next_ahead++;
     participant().handle_ahead(
         now, watch.seq, watch.view->order().piece_at(position),
@@ -239,7 +242,8 @@ bool NodeEngine::post_tasks() {
 }
 
 bool NodeEngine::keeps_task(const ReduceTask& task) const {
-  return !own_task_ && engine_sums_itself(node_.memory.find(task.seq)->operation());
+  return !own_task_ && engine_sums_itself(node_.memory.find(task.seq)->operation()) &&
+         mechanisms().try_use(Mechanism::kEngineSums);
 }
 
 bool NodeEngine::should_pack(const ReduceTask& task) const {
@@ -247,8 +251,14 @@ bool NodeEngine::should_pack(const ReduceTask& task) const {
     return false;
   const OpView& view = *node_.memory.find(task.seq);
   const uint32_t workers = view.is_staged(0) ? 0 : std::min(view.local_ranks(), node_.core_count);
-  return view.may_pack() && (link_policy(node_.pacer, view.operation()).packs_everything ||
-                             cores_are_spare(task, workers));
+  return view.may_pack() &&
+         (packs_for_slow_link(view.operation()) ||
+          (cores_are_spare(task, workers) && mechanisms().try_use(Mechanism::kLatePacking)));
+}
+
+bool NodeEngine::packs_for_slow_link(const protocol::Operation& operation) const {
+  return link_policy(node_.pacer, operation).packs_everything &&
+         mechanisms().try_use(Mechanism::kSlowLinkPacking);
 }
 
 // ---- The other nodes ----
@@ -282,7 +292,8 @@ void NodeEngine::hold(protocol::Envelope&& envelope) {
     return held.to == envelope.to && held.urgency == envelope.urgency &&
            protocol::may_merge(held.message, envelope.message);
   });
-  if (first == held_.end()) return held_.push_back(std::move(envelope));
+  if (first == held_.end() || !mechanisms().try_use(Mechanism::kMergedMessages))
+    return held_.push_back(std::move(envelope));
   first->message.merged.push_back(std::move(envelope.message));
 }
 
@@ -309,10 +320,11 @@ bool NodeEngine::worth_packing(const Message& message) {
   const sum::Reduction reduction = message.operation.call.reduction();
   if (part && !part->raw && is_exact(algorithm_) && sum::adds_floats(reduction.type, reduction.op))
     return false;
-  if (link_policy(node_.pacer, message.operation).packs_everything) return true;
+  if (packs_for_slow_link(message.operation)) return true;
   // What is only passed on has been looked at by its sender, and is in no cache of this node.
   return follows_arrivals(algorithm_) && message.payload.get() != received_ &&
-         node_.cores.seem_mostly_zeros(message.payload);
+         node_.cores.seem_mostly_zeros(message.payload) &&
+         mechanisms().try_use(Mechanism::kZeroPacking);
 }
 
 void NodeEngine::note_packing(const Payload& plain, Payload packed) {

@@ -103,6 +103,7 @@ class NodeEngine final : protocol::NodeIo {
     timeout_.reset();
     return participant_;
   }
+  protocol::Mechanisms& mechanisms() const { return node_.ledger.mechanisms(); }
   bool over(const Watch& watch) const { return watch.seq <= node_.ledger.committed(); }
 
   void count(Event event, Event for_vector, const OpView& view);
@@ -120,6 +121,7 @@ class NodeEngine final : protocol::NodeIo {
   void send_held();
   bool keeps_task(const protocol::ReduceTask& task) const;
   bool should_pack(const protocol::ReduceTask& task) const;
+  bool packs_for_slow_link(const protocol::Operation& operation) const;
   void pack_if_worthwhile(protocol::Message& message);
   bool worth_packing(const protocol::Message& message);
   void note_packing(const protocol::Payload& plain, protocol::Payload packed);

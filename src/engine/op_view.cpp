@@ -6,6 +6,7 @@
 namespace lc::engine {
 
 using protocol::Fold;
+using protocol::Mechanism;
 
 bool is_scheduled(const protocol::Layout& layout, protocol::Algorithm algorithm,
                   const protocol::Operation& operation) {
@@ -25,18 +26,22 @@ bool sends_in_place(const protocol::Layout& layout, const protocol::Ledger& ledg
          operation.call.kind == protocol::Kind::kAllreduce && !ledger.expects_local_completion(seq);
 }
 
-OpView::OpView(const protocol::Layout& layout, NodeId node, protocol::Algorithm algorithm, Seq seq,
-               const protocol::Operation& operation, protocol::FoldBoard board)
+OpView::OpView(const protocol::Layout& layout, NodeId node, protocol::Algorithm algorithm,
+               protocol::Mechanisms& mechanisms, Seq seq, const protocol::Operation& operation,
+               protocol::FoldBoard board)
     : layout_(layout),
       node_(node),
+      mechanisms_(mechanisms),
       seq_(seq),
       operation_(operation),
       piece_count_(operation.piece_count()),
       local_ranks_(layout.ranks_on(node).size()),
       scheduled_(is_scheduled(layout, algorithm, operation)),
       passes_through_(engine::passes_through(layout, node, algorithm, operation)),
-      folds_early_(follows_arrivals(algorithm) && operation.count > 0 && !operation.call.gathers()),
-      can_refetch_(scheduled_ && layout.node_count() > 1 && can_refetch(algorithm, operation)),
+      folds_early_(follows_arrivals(algorithm) && operation.count > 0 &&
+                   !operation.call.gathers() && mechanisms.allows(Mechanism::kEarlyFolds)),
+      can_refetch_(scheduled_ && layout.node_count() > 1 && can_refetch(algorithm, operation) &&
+                   mechanisms.try_use(Mechanism::kTruncation)),
       order_(operation, layout.node_count(), node, algorithm),
       board_(board) {}
 
@@ -66,7 +71,11 @@ std::optional<Fold> OpView::claim_early(Time now, Duration fold_delay) {
   }
   if (now < early_due(fold_delay)) return std::nullopt;
   const std::optional<Fold> fold = board_.claim_early(ready_inputs_, early_scan_);
-  if (!fold) ready_since_ = kNever;
+  if (fold) {
+    mechanisms_.count(Mechanism::kEarlyFolds);
+  } else {
+    ready_since_ = kNever;
+  }
   return fold;
 }
 

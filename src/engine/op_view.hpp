@@ -40,8 +40,9 @@ protocol::Arrivals arrivals_of(std::span<const Entry> entries, uint64_t last_ran
 class OpView {
  public:
   // `operation` is the first rank's.
-  OpView(const protocol::Layout& layout, NodeId node, protocol::Algorithm algorithm, Seq seq,
-         const protocol::Operation& operation, protocol::FoldBoard board);
+  OpView(const protocol::Layout& layout, NodeId node, protocol::Algorithm algorithm,
+         protocol::Mechanisms& mechanisms, Seq seq, const protocol::Operation& operation,
+         protocol::FoldBoard board);
   virtual ~OpView() = default;
 
   // Looks for new entries, and returns how many there are in a row that agree with the first.
@@ -59,6 +60,7 @@ class OpView {
   uint32_t piece_count() const { return piece_count_; }
   uint32_t local_ranks() const { return local_ranks_; }
   const protocol::PieceOrder& order() const { return order_; }
+  protocol::Mechanisms& mechanisms() const { return mechanisms_; }
   protocol::FoldBoard& board() { return board_; }
   bool scheduled() const { return scheduled_; }
   bool passes_through() const { return passes_through_; }
@@ -70,6 +72,9 @@ class OpView {
   // See packing_rules.hpp.
   bool may_pack() const {
     return operation_.call.reduction().type == LC_FLOAT64 && operation_.plan.straggler != node_;
+  }
+  bool packs_late_input() const {
+    return may_pack() && mechanisms_.try_use(protocol::Mechanism::kLatePacking);
   }
   // For a fold, and for a task.
   sum::Truncation truncation(const protocol::Ledger& ledger, const protocol::Fold& fold) const {
@@ -107,6 +112,7 @@ class OpView {
 
   const protocol::Layout& layout_;
   NodeId node_;
+  protocol::Mechanisms& mechanisms_;
   Seq seq_;
   protocol::Operation operation_;
   uint32_t piece_count_;

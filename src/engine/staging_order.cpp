@@ -41,7 +41,9 @@ StagingOrder::Step StagingOrder::next(OpView* view) {
   const bool can_fold = keeping_ && view != nullptr && oldest_kept_ < passed_by_all_;
   if (oldest_kept_ >= passed_ || (keeping_ && !can_fold && !at_end)) return {passed_++};
   const uint32_t position = std::exchange(oldest_kept_, oldest_kept_ + keepers_);
-  return {position, can_fold ? view->board().claim_direct(position) : std::nullopt};
+  if (!can_fold) return {position};
+  view->mechanisms().count(protocol::Mechanism::kDirectFolds);
+  return {position, view->board().claim_direct(position)};
 }
 
 void StagingOrder::look_at_others(OpView& view) {

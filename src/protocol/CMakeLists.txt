@@ -10,6 +10,7 @@ lc_component(protocol
     core/hierarchy.cpp
     core/layout.cpp
     core/ledger.cpp
+    core/mechanisms.cpp
     core/message.cpp
     core/operation.cpp
     flow/backlog_limit.cpp

@@ -57,8 +57,8 @@ void Participant::handle_entry(Time now, Seq seq, const Operation& operation,
                                bool skips_stand_ins) {
   LC_CHECK(seq == ledger_.committed() + active_.size() + 1);
   if (active_.empty()) first_active_ = seq;
-  Active& active = *active_.emplace_back(
-      std::make_unique<Active>(OpContext(layout_, self_, io_, seq, operation)));
+  Active& active = *active_.emplace_back(std::make_unique<Active>(
+      OpContext(layout_, self_, io_, ledger_.mechanisms(), seq, operation)));
   if (options_.deadline > Duration::zero()) active.overdue = now + options_.deadline;
   if (options_.stats) active.next_status_query = now + kStatusQueryPeriod;
   if (is_scheduled(options_.algorithm, operation)) {
@@ -363,7 +363,10 @@ void Participant::learn(Seq seq, const Observation& seen) {
   if (seen.plausible() && follows_arrivals(options_.algorithm)) {
     const Operation& operation = at(seq).context.operation();
     selector_.observe(operation, seen, late_threshold_.round_trip());
-    forecast_.observe(operation, seen);
+    if (operation.plan.straggler != Plan::kNoStraggler)
+      ledger_.mechanisms().count(Mechanism::kStragglerAsRoot);
+    if (ledger_.mechanisms().allows(Mechanism::kStragglerAsRoot))
+      forecast_.observe(operation, seen);
   }
   ledger_.record_shapes(seq, selector_.shapes(), forecast_.stragglers());
 }

@@ -180,7 +180,8 @@ bool Communicator::ranks_lend_cores() {
   const bool fast_link = !memory_.header().tunnelled && !memory_.header().link_is_very_slow;
   return engine::lends_cores(process_->core_budget().own_core, fast_link,
                              group_->layout().node_count(), bytes_in_flight_) &&
-         process_->settings().over_tcp();
+         process_->settings().over_tcp() &&
+         memory_.ledger().mechanisms().try_use(protocol::Mechanism::kIoThreads);
 }
 
 shm::CoreLoan* Communicator::loan_of_core() {

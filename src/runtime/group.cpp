@@ -20,6 +20,7 @@ std::shared_ptr<const Group> make_group(const Process& process, CommId id,
   const size_t recovery_bytes = Watchdog::shared_bytes(local_processes.size(), members.size());
   auto memory = std::make_shared<shm::CommMemory>(std::move(place), std::move(local_processes),
                                                   recovery_bytes);
+  memory->ledger().mechanisms().disable(process.tuning().disabled);
   return std::make_shared<Group>(Group{info, std::move(members), std::move(memory)});
 }
 

@@ -211,7 +211,8 @@ void InputStager::stage_pieces(uint32_t ticket, const std::byte* source, Element
   if (group_.runs_engine() && engine::hands_back_to_stage(operation.bytes()))
     process_.engine().hand_back();
   engine::StagingOrder steps(group_.layout(), group_.info.rank, ticket, operation,
-                             seq >= direct_folds_resume_);
+                             seq >= direct_folds_resume_ && memory_.ledger().mechanisms().allows(
+                                                                protocol::Mechanism::kDirectFolds));
   while (!steps.done()) {
     shm::OpState* open = reducer_.op_state(seq);
     const auto [position, fold] = steps.next(open);

@@ -43,8 +43,8 @@ uint64_t partial_stride_bytes(const CommInfo& info, const Operation& operation) 
 }
 
 OpState::OpState(CommMemory& memory, const CommInfo& info, Seq seq)
-    : OpView(*info.layout, info.node(), info.algorithm, seq, memory.entry(seq, 0).operation,
-             fold_board(memory, seq)),
+    : OpView(*info.layout, info.node(), info.algorithm, memory.ledger().mechanisms(), seq,
+             memory.entry(seq, 0).operation, fold_board(memory, seq)),
       memory_(memory),
       info_(info),
       element_bytes_(operation().element_bytes()),
@@ -91,7 +91,7 @@ std::optional<uint32_t> OpState::run(const Fold& fold, OwnInput own,
                 : memory_.at(partial(fold.position, fold.output_side()), stride_bytes_);
   if (fold.before.ahead) {
     const ByteView last = memory_.at(input(fold.inputs - 1, piece), piece_bytes(piece));
-    if (may_pack()) {
+    if (packs_late_input()) {
       if (const std::optional<size_t> bytes = sum::pack(last, out)) return bytes;
     }
     std::memcpy(out.data(), last.data(), last.size());

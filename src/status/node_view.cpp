@@ -27,6 +27,10 @@ protocol::CommStats NodeView::stats() const {
   return copy<protocol::CommStats>(directory_.places.stats).front();
 }
 
+protocol::MechanismUses NodeView::mechanism_uses() const {
+  return copy<protocol::Ledger>(directory_.places.ledger).front().mechanisms().uses();
+}
+
 std::vector<shm::LateCount> NodeView::late_counts() const {
   std::vector<shm::LateCount> counts;
   for (const shm::RankState& rank_state :

@@ -22,6 +22,7 @@ class NodeView {
   };
   Progress progress() const;
   protocol::CommStats stats() const;
+  protocol::MechanismUses mechanism_uses() const;
   // By local index.
   std::vector<shm::LateCount> late_counts() const;
 

@@ -109,6 +109,8 @@ void add_present(CommReport& report, std::span<const NodeView> views, Time now) 
     const NodeView::Progress progress = view.progress();
     report.operations = std::max(report.operations, progress.committed);
     report.failed |= progress.frozen;
+    std::ranges::transform(report.mechanism_uses, view.mechanism_uses(),
+                           report.mechanism_uses.begin(), std::plus());
   }
   report.wait = find_wait(views, report.operations + 1, now);
   Time last_entry = views.front().directory().head.created;

@@ -62,6 +62,7 @@ struct CommReport {
 
   Duration late_threshold;
   std::vector<protocol::CommStats::Choice> choices;
+  protocol::MechanismUses mechanism_uses{};  // On this machine.
 };
 
 // `views` are of one communicator. There are several if the machine has been split into nodes.

@@ -33,6 +33,7 @@ struct Storage {
   Layout layout;
   FoldBoard::Counters counters{};
   std::array<FoldBoard::Cell, kPieces> cells{};
+  protocol::Mechanisms switches{};
 };
 
 // The first node, whose ranks have all entered, in order. Each step checks what it reads.
@@ -40,7 +41,7 @@ class Node final : Storage, public OpView {
  public:
   explicit Node(uint32_t ranks)
       : Storage{two_nodes_of(ranks)},
-        OpView(layout, 0, protocol::Algorithm::kLatecomer, 1, allreduce_on(layout),
+        OpView(layout, 0, protocol::Algorithm::kLatecomer, switches, 1, allreduce_on(layout),
                FoldBoard(counters, cells, ranks)),
         copied_(ranks) {
     for (Rank rank = 0; rank < ranks; ++rank)

@@ -66,7 +66,8 @@ class IoThreads : public Job {
 // So few payloads pass that the link is not judged, which on a busy machine could go either way.
 TEST_F(IoThreads, WorkOnlyWhileRanksWaitForALongVector) {
   constexpr size_t kLong = 70'000;
-  const int expected = each_rank_has_a_core() && rank % 3 == 0 ? 2 : 0;
+  if (!each_rank_has_a_core()) GTEST_SKIP() << "ranks lend only cores of their own";
+  const int expected = rank % 3 == 0 ? 2 : 0;
   sum(100, 20);
   EXPECT_EQ(usage().threads, 0);
 

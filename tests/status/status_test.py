@@ -66,7 +66,9 @@ class Lateness(StatusTest):
         return report
 
     def test_on_one_node(self):
-        self.assertEqual(self.late_rank_is_named(1)["late_hosts"], [])
+        report = self.late_rank_is_named(1)
+        self.assertEqual(report["late_hosts"], [])
+        self.assertGreater(report["mechanisms"]["early-folds"], 0)
 
     def test_on_several_nodes(self):
         report = self.late_rank_is_named(3)
@@ -76,6 +78,10 @@ class Lateness(StatusTest):
         self.assertTrue(plan["one_node_late"])
         self.assertGreater(plan["piece_bytes"], 0)
         self.assertIsNone(plan["straggler"])
+
+    def test_a_disabled_mechanism_is_not_used(self):
+        with mock.patch.dict(os.environ, LATECOMER_DISABLE="early-folds"):
+            self.assertEqual(self.late_rank_is_named(1)["mechanisms"]["early-folds"], 0)
 
     def test_a_node_that_is_always_last_is_said_to_be_the_root(self):
         job = self.hold(6, 3, [0], "--steps", 24, "--local", "--late-ms", 80, "--late", 3)

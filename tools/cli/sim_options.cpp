@@ -47,6 +47,14 @@ void add_choice_options(CLI::App& command, sim::Choices& choices) {
   command.add_option("--tree-radix", choices.tuning.tree_radix, "Of the tree of reports [16]")
       ->check(radix)
       ->group(kChoicesGroup);
+  command
+      .add_option_function<std::string>(
+          "--disable",
+          [&](const std::string& names) {
+            choices.tuning.disabled = protocol::parse_mechanisms(names);
+          },
+          "Mechanisms to do without, between commas")
+      ->group(kChoicesGroup);
   add_time(command, "--late-threshold-us", choices.late_threshold,
            "Silence taken for lateness [a round trip]")
       ->group(kChoicesGroup);

@@ -59,7 +59,8 @@ struct Outcome {
   uint64_t digest = 0;  // Of the bits of the sampled results on node 0.
 
   Load load;
-  protocol::Plan plan{0, 0};  // The last one used for the vector.
+  protocol::Plan plan{0, 0};       // The last one used for the vector.
+  protocol::MechanismUses uses{};  // On all nodes, the warm-up included.
   uint64_t events = 0;
 
   std::vector<Failure> failures;

@@ -12,7 +12,7 @@ using protocol::Payload;
 SimOp::SimOp(World& world, NodeId node, const protocol::Ledger& ledger, Seq seq,
              const protocol::Operation& operation)
     : FoldCells{.cells = std::vector<protocol::FoldBoard::Cell>(operation.piece_count())},
-      OpView(world.layout, node, world.algorithm, seq, operation,
+      OpView(world.layout, node, world.algorithm, ledger.mechanisms(), seq, operation,
              protocol::FoldBoard(counters, cells, world.layout.ranks_on(node).size())),
       step(world.program.step_of(seq)),
       role(world.program[seq].role),

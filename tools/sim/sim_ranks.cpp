@@ -329,7 +329,8 @@ void SimRanks::post(Member& member) {
   if (is_driver(member) && engine::hands_back_to_stage(op_state.operation().bytes()))
     node_.engine->hand_back();
   member.staging = {world_.layout, member.rank, member.ticket, op_state.operation(),
-                    member.posted >= member.direct_folds_resume};
+                    member.posted >= member.direct_folds_resume &&
+                        op_state.mechanisms().allows(protocol::Mechanism::kDirectFolds)};
 }
 
 void SimRanks::deliver(Member& member) {

@@ -70,6 +70,10 @@ class Simulation final : Fabric::Listener {
       outcome.wrong += split && is_agreed(world_.algorithm);
     }
     outcome.load.pauses = world_.fabric.pauses() - pauses_in_warmup_;
+    for (const auto& node : nodes_) {
+      std::ranges::transform(outcome.uses, node->ledger.mechanisms().uses(), outcome.uses.begin(),
+                             std::plus());
+    }
     outcome.events = world_.events.count();
     if (world_.recorder) outcome.record = world_.recorder->take();
     return std::move(outcome);

@@ -105,6 +105,8 @@ Summary summarise(const Scenario& scenario, const Outcome& outcome) {
   add_floors(summary, outcome);
   add_breakdown(summary, outcome);
   add_load(summary, scenario, outcome);
+  for (size_t i = 0; i < outcome.uses.size(); ++i)
+    summary[fmt::format("uses_{}", protocol::kMechanismNames[i])] = outcome.uses[i];
   summary["events"] = outcome.events;
   return summary;
 }

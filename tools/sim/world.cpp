@@ -36,6 +36,8 @@ World::World(const Scenario& run, Fabric::Listener& listener)
       fabric(run.machine.fabric, spare_capacities(run.workload),
              {run.train_packets, run.machine_seed()}, events, listener),
       totals_(events.partition_count()) {
+  for (NodeId node = 0; node < layout.node_count(); ++node)
+    ledgers.of(node).mechanisms().disable(tuning.disabled);
   if (run.recorded_step) recorder.emplace(run, program, *run.recorded_step);
 }
 

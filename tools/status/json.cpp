@@ -65,6 +65,12 @@ Json of_choice(const protocol::CommStats::Choice& choice) {
           {"straggler", choice.with_straggler > 0 ? straggler : Json()}};
 }
 
+Json of_uses(const protocol::MechanismUses& uses) {
+  Json by_name = Json::object();
+  for (size_t i = 0; i < uses.size(); ++i) by_name[protocol::kMechanismNames[i]] = uses[i];
+  return by_name;
+}
+
 Json of_report(const CommReport& report) {
   return {{"id", fmt::format("{:016x}", report.comm)},
           {"ranks", report.ranks},
@@ -80,7 +86,8 @@ Json of_report(const CommReport& report) {
           {"queues", array_of(report.queues, of_host)},
           {"damaged_links", array_of(report.damaged_links, of_link)},
           {"late_threshold_s", seconds(report.late_threshold)},
-          {"plans", array_of(report.choices, of_choice)}};
+          {"plans", array_of(report.choices, of_choice)},
+          {"mechanisms", of_uses(report.mechanism_uses)}};
 }
 
 Json of_job(const Job& job) {

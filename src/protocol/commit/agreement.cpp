@@ -20,9 +20,12 @@ constexpr uint64_t kSpreadingPieceBytes = 16 * kKiB;
 
 // The nodes get a vector's last piece one after another, so a leader can take twice as many of
 // their reports without falling behind, and the last report has a level less to climb.
-uint32_t report_radix(const Operation& operation) {
+uint32_t report_radix(const Operation& operation, Mechanisms& mechanisms) {
   const uint64_t piece_bytes = operation.piece(0).count * operation.element_bytes();
-  return operation.plan.tree_radix * (piece_bytes >= kSpreadingPieceBytes ? 2 : 1);
+  return operation.plan.tree_radix *
+         (piece_bytes >= kSpreadingPieceBytes && mechanisms.try_use(Mechanism::kWideReportTree)
+              ? 2
+              : 1);
 }
 
 }  // namespace
@@ -38,7 +41,7 @@ bool Agreement::handles(const Message& message) {
 
 // Returns nothing if nodes disagree on the operation. It then never commits, and a probe finds why.
 Agreement::Instance* Agreement::find_instance(Seq seq, const Operation& operation) {
-  const uint32_t radix = report_radix(operation);
+  const uint32_t radix = report_radix(operation, ledger_.mechanisms());
   const ReportTree& tree = report_trees_.try_emplace(radix, layout_, self_, radix).first->second;
   const auto [entry, added] = instances_.try_emplace(seq, seq, operation, tree);
   if (added) entry->second.missing.push_back(self_);
@@ -90,14 +93,17 @@ void Agreement::gather(Instance& instance, NodeId from, Report report, const Byt
       std::max(kLateFollowerRoundTrips * late_threshold_.get(), now_ - instance.first_gathered);
   const bool too_expensive =
       instance.tree.levels > kMostLevelsOnSlowNetwork && late_threshold_.get() > kLongRoundTrip;
-  instance.give_up =
-      instance.missing.size() <= kMostLateFollowers && !too_expensive ? now_ + wait : kNever;
+  instance.give_up = instance.missing.size() <= kMostLateFollowers && !too_expensive &&
+                             ledger_.mechanisms().allows(Mechanism::kStraightReports)
+                         ? now_ + wait
+                         : kNever;
 }
 
 void Agreement::handle_timeout(Time now) {
   now_ = now;
   for (auto& [seq, instance] : instances_) {
     if (instance.give_up > now) continue;
+    ledger_.mechanisms().count(Mechanism::kStraightReports);
     for (const NodeId straggler : instance.missing) {
       if (straggler != self_) tell(straggler, instance, GoStraight{}, {});
     }

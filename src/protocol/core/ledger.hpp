@@ -26,6 +26,7 @@
 
 #include "base/small_limits.hpp"
 #include "base/types.hpp"
+#include "protocol/core/mechanisms.hpp"
 #include "protocol/core/shape.hpp"
 
 namespace lc::protocol {
@@ -123,6 +124,9 @@ class Ledger {
   void resume_truncation_at(Seq seq) { truncation_resumes_.store(seq, std::memory_order_relaxed); }
   Seq truncation_resumes() const { return truncation_resumes_.load(std::memory_order_relaxed); }
 
+  // Only speed depends on these too, so even a reader of the ledger may count.
+  Mechanisms& mechanisms() const { return mechanisms_; }
+
  private:
   struct alignas(kCacheLineBytes) Result {
     uint64_t bytes;
@@ -146,6 +150,7 @@ class Ledger {
   alignas(kCacheLineBytes) std::array<std::atomic<Seq>, kWindow> awaited_locally_;
   std::array<Stragglers, kWindow> stragglers_;
   std::atomic<Seq> truncation_resumes_;
+  mutable Mechanisms mechanisms_;
   alignas(2 * kCacheLineBytes) std::atomic<bool> closing_;
   std::array<Decision, kMostRanksDecidingAlone> decided_;
   // Apart, so that a program without such results never touches their pages.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/core/mechanisms.hpp"
 #include "protocol/core/node_io.hpp"
 
 namespace lc::protocol {
@@ -8,12 +9,19 @@ namespace lc::protocol {
 // results.
 class OpContext {
  public:
-  OpContext(const Layout& layout, NodeId self, NodeIo& io, Seq seq, const Operation& operation)
-      : layout_(layout), self_(self), io_(io), seq_(seq), operation_(operation) {}
+  OpContext(const Layout& layout, NodeId self, NodeIo& io, Mechanisms& mechanisms, Seq seq,
+            const Operation& operation)
+      : layout_(layout),
+        self_(self),
+        io_(io),
+        mechanisms_(mechanisms),
+        seq_(seq),
+        operation_(operation) {}
 
   const Layout& layout() const { return layout_; }
   NodeId self() const { return self_; }
   NodeIo& io() const { return io_; }
+  Mechanisms& mechanisms() const { return mechanisms_; }
   Seq seq() const { return seq_; }
   const Operation& operation() const { return operation_; }
 
@@ -58,6 +66,7 @@ class OpContext {
   const Layout& layout_;
   NodeId self_;
   NodeIo& io_;
+  Mechanisms& mechanisms_;
   Seq seq_;
   Operation operation_;
   uint32_t unsent_ = 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/core/algorithm.hpp"
+#include "protocol/core/mechanisms.hpp"
 #include "protocol/core/shape.hpp"
 
 namespace lc::protocol {
@@ -14,6 +15,7 @@ struct Tuning {
   bool piece_forced = false;  // The Selector leaves these alone.
   bool row_forced = false;
   uint32_t small_bytes = kSmallBytes;  // The longest result that rides on the commit between nodes.
+  MechanismSet disabled = 0;
 
   bool operator==(const Tuning&) const = default;
 };

@@ -63,6 +63,7 @@ void GridSchedule::handle_local(uint32_t piece, Addend addend) {
     note_leads();
   }
   if (!goes_direct_[piece]) return route(piece, std::move(addend));
+  context_.mechanisms().count(Mechanism::kJoiningAtRoot);
   contribute(grid_.root(piece), Urgency::kContribution, piece, std::move(addend));
 }
 
@@ -90,7 +91,8 @@ bool GridSchedule::may_join_at_root() const {
   const bool few_connections = pieces_owned_ >= kLeastRoundsForShortcuts ||
                                context_.layout().node_count() <= kMostNodesInFullMesh;
   return adaptive_ && few_connections && grid_.hierarchy().top() != row_ &&
-         (progress_.others_have_arrived() || progress_.has_all_of_others());
+         (progress_.others_have_arrived() || progress_.has_all_of_others()) &&
+         context_.mechanisms().allows(Mechanism::kJoiningAtRoot);
 }
 
 // Called until this node begins to contribute, since the rest of the row may turn out to be on

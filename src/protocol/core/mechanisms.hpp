@@ -1,0 +1,91 @@
+#pragma once
+
+// Everything that the library does only for speed has a name here. An experiment can disable any of
+// them, and each counts its uses, so that a test can prove that it has reached one.
+// docs/algorithms.md says what they do and what they are worth.
+
+#include <array>
+#include <atomic>
+#include <string_view>
+
+#include "base/types.hpp"
+
+namespace lc::protocol {
+
+enum class Mechanism : uint8_t {
+  kEarlyFolds,
+  kDirectFolds,
+  kSumsAhead,
+  kJoiningAtRoot,
+  kStragglerAsRoot,
+  kTruncation,
+  kLatePacking,
+  kSlowLinkPacking,
+  kZeroPacking,
+  kStraightReports,
+  kWideReportTree,
+  kMergedMessages,
+  kEngineSums,
+  kIoThreads,
+};
+
+// In the same order.
+inline constexpr auto kMechanismNames = std::to_array<std::string_view>({
+    "early-folds",
+    "direct-folds",
+    "sums-ahead",
+    "joining-at-root",
+    "straggler-as-root",
+    "truncation",
+    "late-packing",
+    "slow-link-packing",
+    "zero-packing",
+    "straight-reports",
+    "wide-report-tree",
+    "merged-messages",
+    "engine-sums",
+    "io-threads",
+});
+
+// A bit for each Mechanism.
+using MechanismSet = uint32_t;
+// From names between commas. Throws if one is unknown.
+MechanismSet parse_mechanisms(std::string_view names);
+
+using MechanismUses = std::array<uint64_t, kMechanismNames.size()>;
+
+// One node's switches and counts, which its ranks share. All-zero bytes allow everything.
+class Mechanisms {
+ public:
+  // Before the first operation, and alike on all ranks.
+  void disable(MechanismSet set) { disabled_.store(set, std::memory_order_relaxed); }
+
+  bool allows(Mechanism mechanism) const {
+    return (disabled_.load(std::memory_order_relaxed) >> index(mechanism) & 1) == 0;
+  }
+  // Ranks that count at the same instant may lose a use, which is cheaper than a locked addition.
+  void count(Mechanism mechanism) {
+    std::atomic<uint64_t>& uses = counters_[index(mechanism)].uses;
+    uses.store(uses.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+  }
+  // For a caller that will use it if it may.
+  bool try_use(Mechanism mechanism) {
+    if (!allows(mechanism)) return false;
+    count(mechanism);
+    return true;
+  }
+
+  MechanismUses uses() const;
+
+ private:
+  struct alignas(kCacheLineBytes) Counter {
+    std::atomic<uint64_t> uses;
+  };
+
+  static size_t index(Mechanism mechanism) { return static_cast<size_t>(mechanism); }
+
+  std::atomic<MechanismSet> disabled_;
+  std::array<Counter, kMechanismNames.size()> counters_;
+};
+
+}  // namespace lc::protocol
