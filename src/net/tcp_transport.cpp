@@ -98,15 +98,18 @@ Transport::Activity TcpTransport::poll(Receiver& receiver, Duration timeout) {
   return activity;
 }
 
-// Whoever asks is about to close, and cannot wait for acknowledgements to come by themselves.
-bool TcpTransport::drained() {
-  bool drained = express_.empty();
+void TcpTransport::request_acknowledgements() {
   for (auto& [id, out] : channels_) {
     out.queue_acknowledgement_request();
     schedule(out);
-    drained &= out.drained();
   }
-  return drained;
+}
+
+// Whoever asks is about to close, and cannot wait for acknowledgements to come by themselves.
+bool TcpTransport::drained() {
+  request_acknowledgements();
+  return express_.empty() &&
+         std::ranges::all_of(channels_, [](auto& entry) { return entry.second.drained(); });
 }
 
 void TcpTransport::schedule(Channel& channel) {

@@ -25,6 +25,7 @@ class TcpTransport final : public Transport, TcpDialer::Client, ExpressLane::Pro
   uint64_t backlog_bytes() const override;
   uint64_t departing_bytes() override;
   Activity poll(Receiver& receiver, Duration timeout) override;
+  void request_acknowledgements() override;
   bool drained() override;
   void defer_io(bool on) override { deferring_ = on; }
   DeferredIo* claim_io() override;

@@ -98,6 +98,8 @@ class Transport {
   // Writes and reads what it can, first waiting up to `timeout` if there is nothing to do. It may
   // return sooner. Throws if the process has run out of descriptors.
   virtual Activity poll(Receiver& receiver, Duration timeout) = 0;
+  // Has the peers acknowledge at once what was sent so far, so that its bodies are soon dropped.
+  virtual void request_acknowledgements() {}
   // Whether all that was sent has reached its peer, so that closing would lose nothing.
   virtual bool drained() = 0;
 

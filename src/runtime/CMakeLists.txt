@@ -25,6 +25,7 @@ add_library(latecomer SHARED
   rejoin.cpp
   result_copier.cpp
   trace.cpp
+  unacknowledged_sends.cpp
   failure_text.cpp)
 target_include_directories(latecomer PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_compile_definitions(latecomer PRIVATE LATECOMER_VERSION="${PROJECT_VERSION}")

@@ -40,6 +40,8 @@ CommDriver::CommDriver(std::shared_ptr<const Group> group, Services services,
                static_cast<uint32_t>(services.core_budget.node_cores), memory_.ledger(),
                memory_.header().tasks, services.pacer, services.tally, *this, *this, *this},
               options) {
+  if (!is_agreed(group_->info.algorithm))
+    unacknowledged_sends_ = std::make_shared<UnacknowledgedSends>(group_);
   memory_.header().wants_checksums = services.over_tcp;
   for (NodeId node = 0; node < group_->layout().node_count(); ++node) {
     node_of_engine_.find_or_add(group_->engine_of(node), node);

@@ -5,6 +5,7 @@
 #include "runtime/arena.hpp"
 #include "runtime/core_budget.hpp"
 #include "runtime/group.hpp"
+#include "runtime/unacknowledged_sends.hpp"
 #include "runtime/watchdog.hpp"
 #include "shm/local_reducer.hpp"
 
@@ -29,6 +30,8 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
 
   // Where the payload of `message` should land.
   std::shared_ptr<SharedBlock> place(const protocol::Message& message, uint64_t bytes);
+  // Null unless this is a baseline without the agreement.
+  UnacknowledgedSends* unacknowledged_sends() { return unacknowledged_sends_.get(); }
   // The sender had overwritten a payload before it had arrived.
   void handle_withdrawn(JobRank from, Seq seq);
 
@@ -81,6 +84,7 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   FlatMap<NodeId> node_of_engine_;
   std::vector<JobRank> engine_of_node_;
   std::shared_ptr<Arena> arena_;
+  std::shared_ptr<UnacknowledgedSends> unacknowledged_sends_;
   shm::LocalReducer reducer_;
   std::array<std::shared_ptr<SharedBlock>, shm::TaskBoard::kPlaces> task_outputs_;
   std::array<std::shared_ptr<SharedBlock>, shm::TaskBoard::kPlaces> packed_outputs_;

@@ -138,13 +138,9 @@ Duration InputStager::next_stride(const protocol::Call& call, Time now) {
   return call.kind == Kind::kFree ? Duration(0) : now - std::exchange(last_entered_, now);
 }
 
-Seq InputStager::over_for_engine() const {
-  return memory_.ledger().reusable(memory_.ledger().committed());
-}
+Seq InputStager::over_for_engine() const { return memory_.reusable(memory_.ledger().committed()); }
 
-Seq InputStager::over_for_all() const {
-  return memory_.ledger().reusable(memory_.completed_by_all());
-}
+Seq InputStager::over_for_all() const { return memory_.reusable(memory_.completed_by_all()); }
 
 void InputStager::open(Seq seq, const Operation& operation) {
   shm::Slot& slot = memory_.slot(seq);

@@ -317,6 +317,7 @@ bool ProgressEngine::send_envelopes() {
     transport_->flush();
     now = monotonic_now();
   }
+  if (std::exchange(wants_acknowledgements_, false)) transport_->request_acknowledgements();
   return any;
 }
 
@@ -330,6 +331,9 @@ void ProgressEngine::send(const protocol::Envelope& envelope) {
             payload,
             &block.checksum,
             std::make_shared<SendCompletion>(*this, envelope)};
+    const auto driver = drivers_.find(envelope.comm);
+    if (auto* sends = driver == drivers_.end() ? nullptr : driver->second->unacknowledged_sends())
+      wants_acknowledgements_ |= sends->add(envelope.message, body);
   }
   const net::Lane lane = lane_of(envelope.urgency);
   transport_->send(envelope.to, lane == net::Lane::kBulk ? bulk_lane_for(envelope) : lane, head_,

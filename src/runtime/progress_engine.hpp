@@ -124,6 +124,7 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   protocol::StallAges stall_ages_;
   std::map<CommId, std::unique_ptr<CommDriver>> drivers_;
   std::deque<Unexpected> unexpected_;
+  bool wants_acknowledgements_ = false;
   Bytes head_;
   protocol::Envelope incoming_{};
   std::unordered_map<JobRank, uint32_t> payloads_spread_;  // By peer.

@@ -87,6 +87,13 @@ Seq CommMemory::completed_by_all() const {
   return least;
 }
 
+// In this order: a payload counts as unacknowledged before it counts as sent.
+Seq CommMemory::reusable(Seq done) const {
+  const Seq sent = header_->ledger.reusable(done);
+  const Seq unacknowledged = header_->oldest_unacknowledged.load();
+  return unacknowledged == 0 ? sent : std::min(sent, unacknowledged - 1);
+}
+
 std::vector<uint32_t> CommMemory::absent(Seq seq) {
   std::vector<bool> here(local_ranks());
   for (uint32_t ticket = 0; ticket < local_ranks(); ++ticket) {

@@ -30,6 +30,8 @@ struct SharedHeader {
   // Whoever writes something for the link then hashes it at once. That takes a fifth of the time
   // that the engine would need, out of another core's cache, and nothing else waits for it.
   std::atomic<bool> wants_checksums;
+  // Zero, or a baseline's oldest operation whose payloads the transport may still have to read.
+  alignas(kCacheLineBytes) std::atomic<Seq> oldest_unacknowledged;
   TaskBoard tasks;
   BlockPool results;  // Openers take turns with these two.
   BlockPool partials;
@@ -128,6 +130,10 @@ class CommMemory {
   RankState& rank_state(uint32_t local_index) { return rank_states_[local_index]; }
   // Every local rank has completed the operations up to here.
   Seq completed_by_all() const;
+
+  // Of the operations up to `done`, which are committed: up to where their blocks may be lent
+  // again.
+  Seq reusable(Seq done) const;
 
   Slot& slot(Seq seq) { return slots_[seq % protocol::kWindow]; }
   Entry& entry(Seq seq, uint32_t ticket) {

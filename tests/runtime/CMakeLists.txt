@@ -57,6 +57,13 @@ if(NOT LATECOMER_SANITIZE)
   job_test(too_many_ranks_to_exchange 129 1 "CppApi.*")
   job_test(fork 4 2 "Fork.*")
 
+  add_executable(reconnect_test job.cpp reconnect_test.cpp)
+  set_target_properties(reconnect_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  target_link_libraries(reconnect_test PRIVATE latecomer lc_test_support GTest::gmock GTest::gtest_main)
+  set(program reconnect_test)
+  job_test(baselines_reconnect 4 2 "*")
+  job_test(baselines_reconnect_lone_ranks 2 2 "*")
+
   add_executable(exhaustion_test exhaustion_test.cpp)
   set_target_properties(exhaustion_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   target_link_libraries(exhaustion_test PRIVATE latecomer lc_test_support lc_watchdog GTest::gmock

@@ -1,0 +1,75 @@
+// A connection that swallows what is written to it, and is then reset.
+
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <atomic>
+
+#include "latecomer/baseline.h"
+#include "runtime/job.hpp"
+
+namespace lc::test {
+namespace {
+
+constexpr int kNone = -1;
+constexpr int kNextWithAPayload = -2;
+constexpr size_t kCount = 1000;  // Short enough for the engine itself to write.
+
+std::atomic<int> swallowing = kNone;  // A socket, or one of the above.
+
+}  // namespace
+}  // namespace lc::test
+
+// In place of the C library's.
+extern "C" [[gnu::visibility("default")]] ssize_t sendmsg(int socket, const msghdr* message,
+                                                          int flags) {
+  using namespace lc::test;
+  size_t bytes = 0;
+  for (const iovec& part : std::span(message->msg_iov, message->msg_iovlen)) bytes += part.iov_len;
+  int armed = kNextWithAPayload;
+  if (bytes >= kCount) swallowing.compare_exchange_strong(armed, socket);
+  return swallowing == socket ? bytes : ::syscall(SYS_sendmsg, socket, message, flags);
+}
+
+namespace lc::test {
+namespace {
+
+// Returns once the connection has been reset.
+void swallow_and_reset() {
+  while (swallowing == kNextWithAPayload) std::this_thread::sleep_for(1ms);
+  std::this_thread::sleep_for(30ms);
+  ::shutdown(swallowing, SHUT_WR);
+  swallowing = kNone;
+}
+
+class Reconnect : public Job, public ::testing::WithParamInterface<const char*> {};
+
+TEST_P(Reconnect, ABaselineSendsAgainWhatItHasFinishedWith) {
+  lc_comm* baseline = nullptr;
+  EXPECT_EQ(lc_comm_dup_baseline(comm.get(), GetParam(), &baseline), LC_OK);
+  auto library_buffer = comm.allocate<double>(kCount);
+  std::vector<double> private_buffer(kCount);
+  for (int round = 0; round < 8; ++round) {
+    const std::span<double> data = round % 2 == 0 ? std::span(private_buffer) : library_buffer;
+    const int victim = round / 2 % 2 == 0 ? 0 : size / 2;  // Each node's lowest rank in turn.
+    if (rank == victim) swallowing = kNextWithAPayload;
+    const std::jthread fault(rank == victim ? swallow_and_reset : [] {});
+    for (int step = 0; comm.allreduce(int{swallowing != kNone}) > 0; ++step) {
+      for (int call = 0; call < 3; ++call) {
+        const double factor = 100 * round + 3 * step + call + 1;
+        for (size_t i = 0; i < kCount; ++i) data[i] = factor * value_of(rank, i);
+        ASSERT_EQ(lc_allreduce(baseline, data.data(), data.data(), kCount, LC_FLOAT64, LC_SUM), LC_OK)
+            << lc_last_error();  // On every rank.
+        EXPECT_EQ(data.back(), factor * sum_of(size, kCount - 1));
+      }
+    }
+  }
+  EXPECT_EQ(lc_comm_free(baseline), LC_OK);
+}
+
+INSTANTIATE_TEST_SUITE_P(Each, Reconnect,
+                         ::testing::Values("doubling", "halving", "binomial", "grid", "grid-agreed"));
+
+}  // namespace
+}  // namespace lc::test
