@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Reproduces the failures of ordinary collectives in the simulator, beside the library's answer.
 
-Every figure is modelled.
+Every figure is modelled. The subject is the schedules, so none pays for the code that runs it.
 """
 
 import argparse
@@ -41,7 +41,8 @@ class Lab:
     def start(self, folder, *argv):
         """Returns a future of the summary."""
         return self.pool.submit(lambda: json.loads(self.latecomer(
-            "sim", folder, "--machine", self.options.machine, "--json", "--threads", 1, *argv)))
+            "sim", folder, "--machine", self.options.machine, "--json", "--threads", 1,
+            "--engine-costs", "none", *argv)))
 
 
 def tuned(baseline, *argv):

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Measures what the engine and the libfabric transport cost, for the simulator to charge.
 
-    benchmarks/rig/engine_costs.py --runs 5 --algorithms all > machines/engine-costs.toml
+    benchmarks/rig/engine_costs.py --runs 5 --algorithms all > machines/costs/engine.toml
 
 It runs `latecomer bench`, which checks every result, on one node with a core for each rank and on
 many small peers. The turns of that node's engine are timed, without the provider's time. README.md
@@ -47,7 +47,7 @@ def measure(options, algorithm, seed, folder):
     command = [options.build / "bin/latecomer", "bench", workload, "--json", "--check", "due",
                "--warmup", WARMUP_STEPS, *(("--baseline", algorithm) if algorithm != "latecomer" else ())]
     variables = {**FABRIC, "RIG_SLOWDOWN": options.slowdown, "LATECOMER_ROW_NODES": options.row_nodes,
-                 "LATECOMER_PIECE_BYTES": options.piece_bytes}
+                 "LATECOMER_PIECE_BYTES": options.piece_bytes, "LATECOMER_TIMEOUT": 20 / options.slowdown}
     summary = job.last_json(job.run(options.build, ranks, command, variables))
     costs, per_step, facts = fit.costs_of(fit.read_turns(turns, WARMUP_STEPS))
     facts["us for a step, by the slow clock"] = summary["mean_step_us"]

@@ -48,9 +48,10 @@ def run(build, ranks, command, variables, timeout_s=300):
     stand_in = (build / "rig/libfabric.so.1").resolve(strict=True)
     with socket.create_server(("127.0.0.1", 0)) as free:
         port = free.getsockname()[1]
-    with (tempfile.NamedTemporaryFile(dir="/dev/shm") as wire,
+    with (open(os.memfd_create("rig-wire")) as wire,
           tempfile.TemporaryFile("w+") as output, tempfile.TemporaryFile("a+") as errors):
-        shared = {**os.environ, **variables, "RIG_WIRE": wire.name, "WORLD_SIZE": len(ranks),
+        shared = {**os.environ, **variables, "WORLD_SIZE": len(ranks),
+                  "RIG_WIRE": f"/proc/{os.getpid()}/fd/{wire.fileno()}",
                   "MASTER_ADDR": "127.0.0.1", "MASTER_PORT": port, "LATECOMER_INTERFACE": "lo",
                   "LATECOMER_SECRET": secrets.token_hex(), "LATECOMER_TRANSPORT": "libfabric"}
         processes = []
@@ -74,7 +75,8 @@ def run(build, ranks, command, variables, timeout_s=300):
 
 
 def await_success(processes, deadline):
-    while None in (statuses := [process.poll() for process in processes]) and not any(statuses):
+    """Rank 0 speaks for the job. In slow motion, others may take a long time to go."""
+    while (statuses := [process.poll() for process in processes])[0] is None and not any(statuses):
         if time.monotonic() > deadline:
             raise TimeoutError("the job has not ended")
         time.sleep(0.1)

@@ -127,7 +127,8 @@ Attributes* copy_of(const fi_info* original, Attributes* fi_info::*member) {
 void describe_provider(fi_info& info) {
   info.mode = 0;
   info.tx_attr->inject_size = kInlineBytes;
-  info.tx_attr->iov_limit = info.tx_attr->rma_iov_limit = kMostParts;
+  info.tx_attr->iov_limit = kMostParts;
+  info.tx_attr->rma_iov_limit = 1;
   info.tx_attr->size = info.rx_attr->size = Inbox::kTransfers;
   info.rx_attr->iov_limit = 1;
   info.ep_attr->max_msg_size = uint64_t{1} << 30;

@@ -20,7 +20,7 @@ namespace lc::rig {
 using EndpointId = uint32_t;
 
 inline constexpr size_t kMostParts = 4;
-inline constexpr size_t kInlineBytes = 256;
+inline constexpr size_t kInlineBytes = 192;
 
 // Addresses in one process.
 struct Parts {

@@ -3,11 +3,7 @@
 // Connects one communicator's protocol to its node, without I/O. It watches what the local ranks
 // leave in the node's memory and tells the Participant. It posts the Participant's sums as tasks
 // for waiting ranks, and hands its messages to the Pacer. The runtime's ProgressEngine and the
-// simulator's SimEngine both run this class.
-//
-// The thread that runs it takes *turns*. In each it polls this class, sends what the Pacer
-// releases, helps with the sums if there was nothing else to do, and then reads what has arrived
-// and sends the replies.
+// simulator's SimEngine both run this class, in turns (turn.hpp).
 
 #include "engine/node.hpp"
 #include "engine/tally.hpp"
@@ -53,7 +49,6 @@ class NodeEngine final : protocol::NodeIo {
   // wakes may take the engine's core for its next step, so the commit is first passed on to the
   // nodes that wait for it.
   void tell_ranks_of_commit();
-  bool wakeup_pending() const { return wakeup_pending_; }
 
   // The newest operation that the participant has been told of.
   Seq entered() const { return entered_; }

@@ -49,9 +49,6 @@ inline bool engine_sums_itself(const protocol::Operation& operation) {
   return operation.piece_count() <= 2 && operation.bytes() <= 128 * kKiB;
 }
 
-// The engine's thread resumes this long after a rank last drove it. A program that goes from call
-// to call should not have to wake the thread between them.
-inline constexpr Duration kDriverLease = std::chrono::microseconds(200);
 // A baseline's operation can end while its node still has payloads to send. A rank that then goes
 // off to compute hands the engine back at once, or other nodes would wait out the lease.
 inline bool sends_after_commit(const protocol::Ledger& ledger) {

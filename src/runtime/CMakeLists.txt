@@ -11,7 +11,6 @@ add_library(latecomer SHARED
   communicator.cpp
   communicator_failure.cpp
   communicator_waiting.cpp
-  driver_lease.cpp
   failure_monitor.cpp
   fork.cpp
   group.cpp

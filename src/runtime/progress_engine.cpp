@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "base/out_of_memory.hpp"
 #include "engine/rules.hpp"
+#include "engine/turn.hpp"
 #include "runtime/turn_timer.hpp"
 
 namespace lc::runtime {
@@ -103,12 +104,13 @@ void ProgressEngine::run() {
   Spinner spinner(deps_.core_budget.spare_cores);
   while (!stopping_) {
     if (const Time now = monotonic_now(); lease_.is_held(now)) {
-      lease_.sleep_until_next_look(now);
+      lease_given_back_.sleep_unless([&] { return !lease_.is_held(now); },
+                                     lease_.time_to_next_look(now));
       continue;
     }
     const std::lock_guard lock(turn_mutex_);
     try {
-      turn(spinner);
+      take_threads_turn(spinner);
     } catch (const std::exception& error) {
       abort_all(error);
       std::this_thread::sleep_for(kLongestSleep);
@@ -122,20 +124,13 @@ void ProgressEngine::run() {
   }
 }
 
-void ProgressEngine::turn(Spinner& spinner) {
+void ProgressEngine::take_threads_turn(Spinner& spinner) {
   transport_->defer_io(false);
   const Time now = monotonic_now();
-  if (serve(now)) spinner.note_progress();
-  if (spinner.spin(now)) {
-    if (exchange(0ns)) spinner.note_progress();
-    return;
-  }
-
-  deps_.self.set_engine_asleep(true);
-  const bool progressed = serve(now) || stopping_ || lease_.is_held(now);
-  if (progressed) spinner.note_progress();
-  if (exchange(progressed ? 0ns : time_to_sleep(now))) spinner.note_progress();
-  deps_.self.set_engine_asleep(false);
+  const bool may_sleep = !spinner.spin(now);
+  if (may_sleep) deps_.self.set_engine_asleep(true);
+  if (run_turn(now, may_sleep)) spinner.note_progress();
+  if (may_sleep) deps_.self.set_engine_asleep(false);
 }
 
 bool ProgressEngine::take_turn(Time now) {
@@ -147,12 +142,7 @@ bool ProgressEngine::take_turn(Time now) {
   }
   try {
     transport_->defer_io(io_threads_at_work_ > 0);
-    bool progressed = false;
-    {
-      const TurnTimer timer(tally_);
-      progressed = serve(now);
-      progressed |= exchange(0ns);
-    }
+    const bool progressed = run_turn(now, /*may_sleep=*/false);
     net::DeferredIo* io = transport_->claim_io();
     lock.unlock();
     if (io != nullptr) io->run();
@@ -198,9 +188,45 @@ void ProgressEngine::abort_all(const std::exception& error) noexcept {
   });
 }
 
-void ProgressEngine::hand_back() { lease_.give_back(); }
+void ProgressEngine::hand_back() {
+  lease_.give_back();
+  lease_given_back_.wake();
+}
 
-bool ProgressEngine::serve(Time now) {
+// The steps of one engine::Turn.
+struct ProgressEngine::TurnHost {
+  bool poll_engines() const { return self.poll_engines(now); }
+  bool send_envelopes() const { return self.send_envelopes(); }
+  void tell_ranks_of_commits() const {
+    for (auto& [id, driver] : self.drivers_) driver->engine().tell_ranks_of_commit();
+  }
+  bool has_own_task() const {
+    return std::ranges::any_of(self.drivers_,
+                               [](auto& entry) { return entry.second->engine().has_own_task(); });
+  }
+  bool help() const {
+    return std::ranges::any_of(self.drivers_,
+                               [](auto& entry) { return entry.second->engine().help(); });
+  }
+  bool receive(bool idle) const {
+    const bool sleeps = may_sleep && idle && !self.stopping_ && !self.lease_.is_held(now);
+    return self.receive(sleeps ? self.time_to_sleep(now) : 0ns);
+  }
+
+  ProgressEngine& self;
+  Time now;
+  bool may_sleep;
+};
+
+bool ProgressEngine::run_turn(Time now, bool may_sleep) {
+  const TurnTimer timer(tally_);
+  TurnHost host{*this, now, may_sleep};
+  engine::Turn turn;
+  while (!turn.over()) turn.take_step(host);
+  return turn.progressed();
+}
+
+bool ProgressEngine::poll_engines(Time now) {
   deps_.watchdog.await_reading(monotonic_now());
   run_commands();
   if (std::exchange(lost_a_completion_, false)) throw std::bad_alloc();
@@ -209,32 +235,15 @@ bool ProgressEngine::serve(Time now) {
     if (CommDriver* driver = find(id)) driver->engine().handle_sent(now, seq);
   }
   for (auto& [id, driver] : drivers_) progressed |= driver->poll(now);
-  for (auto& [id, driver] : drivers_) run_own_tasks(*driver, now);
-  announce_commits();
-  if (send_envelopes() || progressed) return true;
-  return std::ranges::any_of(drivers_, [](auto& entry) { return entry.second->engine().help(); });
+  return progressed;
 }
 
-// A peer may be waiting for what has just been summed, so that leaves before the next sum.
-void ProgressEngine::run_own_tasks(CommDriver& driver, Time now) {
-  while (driver.engine().has_own_task()) {
-    if (send_envelopes()) transport_->flush();
-    driver.engine().help();
-    driver.poll(now);
-  }
-}
-
-// Answers leave before this returns, since the turn may now pass to a rank that is about to go.
-// It reads only once: on a busy link there is always more, and meanwhile nobody would look for
-// finished sums or for another communicator's calls.
-bool ProgressEngine::exchange(Duration timeout) {
+bool ProgressEngine::receive(Duration timeout) {
   const Time start = monotonic_now();
   const net::Transport::Activity activity = transport_->poll(*this, timeout);
   if (!activity.unread) pacer_.handle_caught_up(start);
   if (activity.received) deps_.watchdog.note_data(start);
   if (activity.woken) deps_.self.drain_doorbell();
-  announce_commits();
-  if (activity.progressed && send_envelopes()) transport_->flush();
   return activity.progressed;
 }
 
@@ -294,14 +303,6 @@ CommDriver* ProgressEngine::find(CommId id) {
   return entry == drivers_.end() ? nullptr : entry->second.get();
 }
 
-void ProgressEngine::announce_commits() {
-  if (std::ranges::none_of(drivers_,
-                           [](auto& entry) { return entry.second->engine().wakeup_pending(); }))
-    return;
-  if (send_envelopes()) transport_->flush();
-  for (auto& [id, driver] : drivers_) driver->engine().tell_ranks_of_commit();
-}
-
 bool ProgressEngine::send_envelopes() {
   uint64_t backlog_bytes = pacer_.has_envelopes() ? transport_->departing_bytes() : 0;
   Time now = monotonic_now();
@@ -318,6 +319,7 @@ bool ProgressEngine::send_envelopes() {
     now = monotonic_now();
   }
   if (std::exchange(wants_acknowledgements_, false)) transport_->request_acknowledgements();
+  if (any) transport_->flush();
   return any;
 }
 

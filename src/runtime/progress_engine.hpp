@@ -16,12 +16,13 @@
 #include "base/clock.hpp"
 #include "base/limits.hpp"
 #include "base/thread.hpp"
+#include "engine/driver_lease.hpp"
 #include "engine/rules.hpp"
 #include "net/transport.hpp"
 #include "protocol/detection/stall_ages.hpp"
 #include "runtime/comm_driver.hpp"
-#include "runtime/driver_lease.hpp"
 #include "runtime/io_thread.hpp"
+#include "shm/wait_queue.hpp"
 
 namespace lc::runtime {
 
@@ -67,6 +68,7 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
     protocol::Message message;
   };
   struct SendCompletion;
+  struct TurnHost;
 
   net::Body place_body(JobRank from, ByteView head, uint64_t body_bytes) override;
   void on_frame(JobRank from, ByteView head, net::Body body) override;
@@ -85,16 +87,15 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
 
   void submit(Command command);
   void run();
-  void turn(Spinner& spinner);
-  bool serve(Time now);
-  void run_own_tasks(CommDriver& driver, Time now);
-  bool exchange(Duration timeout);
+  void take_threads_turn(Spinner& spinner);
+  bool run_turn(Time now, bool may_sleep);
+  bool poll_engines(Time now);
+  bool receive(Duration timeout);
   void abort_all(const std::exception& error) noexcept;
   void run_commands();
   void begin_serving(const std::shared_ptr<const Group>& group);
   void stop_serving(CommId id);
   CommDriver* find(CommId id);
-  void announce_commits();
   bool send_envelopes();
   void send(const protocol::Envelope& envelope);
   net::Lane bulk_lane_for(const protocol::Envelope& envelope);
@@ -113,7 +114,8 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   std::atomic<uint32_t> io_threads_at_work_ = 0;
 
   std::mutex turn_mutex_;
-  DriverLease lease_{engine::kDriverLease};
+  engine::DriverLease lease_;
+  shm::WaitQueue lease_given_back_{};
 
   // The rest belongs to whoever has the turn.
   std::vector<std::pair<CommId, Seq>> completed_sends_;  // Payloads that have left the node.

@@ -74,14 +74,13 @@ bool unpack(ByteView packed, std::span<std::byte> doubles) {
 }
 
 bool seem_mostly_zeros(ByteView doubles) {
-  constexpr size_t kSamples = 8;
   const size_t count = doubles.size() / sizeof(double);
   // An odd stride, so that it seldom falls in with a structure of the data.
-  const size_t stride = (count / kSamples - 1) | 1;
+  const size_t stride = (count / kZeroSamples - 1) | 1;
   size_t zeros = 0;
-  for (size_t k = 0; k < kSamples && count >= kBlockElements; ++k)
+  for (size_t k = 0; k < kZeroSamples && count >= kBlockElements; ++k)
     zeros += load<uint64_t>(doubles.data(), k * stride + stride / 2) == 0;
-  return 2 * zeros > kSamples;
+  return are_mostly_zeros(zeros);
 }
 
 }  // namespace lc::sum

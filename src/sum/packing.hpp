@@ -19,5 +19,7 @@ bool unpack(ByteView packed, std::span<std::byte> doubles);
 
 // By a few samples.
 bool seem_mostly_zeros(ByteView doubles);
+inline constexpr size_t kZeroSamples = 8;
+constexpr bool are_mostly_zeros(size_t zero_samples) { return 2 * zero_samples > kZeroSamples; }
 
 }  // namespace lc::sum

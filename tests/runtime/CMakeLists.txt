@@ -7,7 +7,7 @@ target_link_libraries(runtime_test PRIVATE latecomer lc_test_support lc_workload
                                            GTest::gtest_main)
 
 lc_test(arena SOURCES arena_test.cpp ${PROJECT_SOURCE_DIR}/src/runtime/arena.cpp LINKS lc_shm)
-lc_test(driver_lease SOURCES driver_lease_test.cpp ${PROJECT_SOURCE_DIR}/src/runtime/driver_lease.cpp
+lc_test(driver_lease SOURCES driver_lease_test.cpp
         LINKS lc_shm)
 
 # job_test(NAME RANKS NODES FILTER [SETTING=VALUE ...]) runs ${program}.

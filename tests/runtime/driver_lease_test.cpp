@@ -1,16 +1,18 @@
-#include "runtime/driver_lease.hpp"
+#include "engine/driver_lease.hpp"
 
 #include <gtest/gtest.h>
 
 #include <future>
 
-namespace lc::runtime {
+#include "shm/wait_queue.hpp"
+
+namespace lc::engine {
 namespace {
 
 using namespace std::chrono_literals;
 
 TEST(DriverLease, TheThreadLooksLessOftenUntilThereIsABreak) {
-  DriverLease lease(200us);
+  DriverLease lease;
   Time now = 1s;
   const auto drive_for = [&](Duration time) {
     for (const Time end = now + time; now < end; now += 100us) lease.renew(now);
@@ -26,15 +28,19 @@ TEST(DriverLease, TheThreadLooksLessOftenUntilThereIsABreak) {
 }
 
 TEST(DriverLease, GivingItBackWakesTheThreadAtAnyInstant) {
-  DriverLease lease(1min);
+  DriverLease lease;
+  shm::WaitQueue given_back{};
   for (int turn = 0; turn < 300; ++turn) {
     lease.renew(1s);
-    auto woken = std::async(std::launch::async, [&] { lease.sleep_until_next_look(1s); });
+    auto woken = std::async(std::launch::async, [&] {
+      given_back.sleep_unless([&] { return !lease.is_held(1s); }, 1min);
+    });
     woken.wait_for(turn * 1us);
     lease.give_back();
+    given_back.wake();
     ASSERT_EQ(woken.wait_for(20s), std::future_status::ready);
   }
 }
 
 }  // namespace
-}  // namespace lc::runtime
+}  // namespace lc::engine

@@ -26,11 +26,33 @@ fs::path find_machine(const std::string& name) {
   std::set<std::string> shipped;
   for (const auto& entry : fs::directory_iterator(shipped_machines_folder(), ignored)) {
     const fs::path& file = entry.path();
+    if (file.extension() != ".toml") continue;
     if (file.stem() == name) return file;
     shipped.insert(file.stem());
   }
   throw Error(LC_ERR_ARGUMENT, fmt::format("--machine {}: no such file, and not one of: {}", name,
                                            fmt::join(shipped, ", ")));
+}
+
+// The shipped table is of the libfabric transport. Where cores copy into sockets, the machine's own
+// figures include our transport.
+void add_cost_options(CLI::App& command, sim::Scenario& scenario) {
+  const CLI::Option* file =
+      command
+          .add_option(
+              "--engine-costs",
+              "A table of our own code's costs, or none [as measured, if cards move the bytes]")
+          ->type_name("FILE");
+  const CLI::Option* scale = command.add_option("--engine-cost-scale", "Multiplies them all [1]")
+                                 ->type_name("FLOAT")
+                                 ->default_str("1")
+                                 ->check(CLI::Range(0.0, 1e3).description(""));
+  command.parse_complete_callback([&scenario, file, scale] {
+    std::string path = *file ? file->as<std::string>() : "none";
+    if (!*file && !scenario.machine.host.copies_payloads())
+      path = shipped_machines_folder() / "costs/engine.toml";
+    if (path != "none") scenario.engine_costs = sim::read_engine_costs(path, scale->as<double>());
+  });
 }
 
 void add_choice_options(CLI::App& command, sim::Choices& choices) {
@@ -73,6 +95,7 @@ void add_model_options(CLI::App& command, sim::Scenario& scenario) {
       .add_option_function<std::string>(
           "--machine", read, "A machine file, or the name of one that is shipped, such as karsvik")
       ->required();
+  add_cost_options(command, scenario);
   scenario.warmup_steps = 10;
   command.add_option("-w,--warmup", scenario.warmup_steps, "Steps before the clock starts [10]")
       ->check(CLI::Range(0U, workload::kMaxSteps).description(""));

@@ -4,6 +4,7 @@ lc_component(sim
   SOURCES
     cores.cpp
     costs.cpp
+    engine_costs.cpp
     events.cpp
     fabric.cpp
     fault.cpp

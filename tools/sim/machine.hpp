@@ -78,6 +78,9 @@ struct HostFigures {
   Duration wake_cpu{0};  // The core time that it takes to sleep and be woken.
   std::vector<StallRate> stalls;
   std::optional<StackFigures> stack;
+
+  // As into a socket. Otherwise the card reads them by itself.
+  bool copies_payloads() const { return byte_cpu_ns > 0 || stack; }
 };
 
 struct Machine {

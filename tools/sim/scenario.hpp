@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "protocol/plan/planner.hpp"
+#include "sim/engine_costs.hpp"
 #include "sim/fault.hpp"
 #include "sim/machine.hpp"
 #include "workload/play_options.hpp"
@@ -23,6 +24,7 @@ struct Choices {
 struct Scenario {
   workload::Workload workload;
   Machine machine;
+  EngineCostTable engine_costs;
   workload::PlayOptions play;
   Choices choices;
   // These come first, and only their wrong results count. All times are from their end.

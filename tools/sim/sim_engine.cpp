@@ -1,13 +1,20 @@
 #include "sim/sim_engine.hpp"
 
+#include <cmath>
+
 #include "base/error.hpp"
+#include "base/hash.hpp"
 #include "sim/node.hpp"
+#include "sum/packing.hpp"
 
 namespace lc::sim {
 
 using protocol::Payload;
 
 namespace {
+
+// Packing saves up to this much on doubles of which none is zero.
+constexpr double kPackedShareWithoutZeros = 0.8;
 
 protocol::Participant::Options options_of(const World& world) {
   return {.algorithm = world.algorithm,
@@ -56,7 +63,8 @@ Stage cpu_stage(const Transfer& transfer) {
 SimEngine::SimEngine(World& world, Node& node)
     : world_(world),
       node_(node),
-      copies_payloads_(world.host.byte_cpu_ns > 0 || world.host.stack),
+      copies_payloads_(world.host.copies_payloads()),
+      costs_(world.engine_costs),
       pacer_(pacing_of(world.scenario),
              copies_payloads_ ? protocol::Pacer::Backlog::kUntilLeft
                               : protocol::Pacer::Backlog::kUntilAcknowledged,
@@ -90,9 +98,15 @@ bool SimEngine::fold_final(Seq /*last*/) { return start_work(node_.memory.claim_
 
 Payload SimEngine::pack(const Payload& doubles) { return node_.memory.pack(doubles, packing_); }
 
+// Draws the samples that the runtime would read. The packed size tells the share of zeros.
 bool SimEngine::seem_mostly_zeros(const Payload& doubles) {
   const uint64_t packed_bytes = sample_of(doubles).packed_bytes;
-  return packed_bytes > 0 && 2 * packed_bytes < doubles->bytes;
+  const double zero_share = 1 - packed_bytes / (kPackedShareWithoutZeros * doubles->bytes);
+  if (packed_bytes == 0 || zero_share <= 0) return false;
+  size_t zeros = 0;
+  for (size_t sample = 0; sample < sum::kZeroSamples; ++sample)
+    zeros += std::ldexp(mix(node_.id, ++zero_samples_), -64) < zero_share;
+  return sum::are_mostly_zeros(zeros);
 }
 
 void SimEngine::complain(protocol::Complaint complaint) {
@@ -103,7 +117,7 @@ void SimEngine::complain(protocol::Complaint complaint) {
 
 void SimEngine::deliver(const Transfer& transfer) {
   // The empty turns of a thread that spins are not played.
-  const bool spins = phase_ == Phase::kIdle && is_free() && !has_reason_for_turn() && !is_asleep();
+  const bool spins = !turn_ && is_free() && !has_reason_for_turn() && !is_asleep();
   if (spins) pacer_.handle_caught_up(world_.now());
   (transfer.bulk ? arrived_bulk_ : arrived_control_).push(transfer);
 }
@@ -126,7 +140,7 @@ void SimEngine::prefetch_messages() {
 // ---- Turns ----
 
 bool SimEngine::is_asleep() const {
-  return phase_ == Phase::kIdle && !busy_ && !node_.ranks.drives() &&
+  return !turn_ && !busy_ && !node_.ranks.drives() &&
          world_.now() - idle_since_ > engine::spin_time(node_.cores.has_spare());
 }
 
@@ -142,30 +156,14 @@ bool SimEngine::has_reason_for_turn() const {
 
 void SimEngine::proceed() {
   while (is_free()) {
-    if (phase_ == Phase::kIdle && !has_reason_for_turn()) return set_alarm(timeout());
+    if (!turn_ && !has_reason_for_turn()) return set_alarm(timeout());
     driven_ = node_.ranks.drives();
-    const Time resumes = victim_ ? std::min(lease_end_, victim_->in_call_from()) : lease_end_;
-    if (phase_ == Phase::kIdle && !driven_ && world_.now() < resumes) return set_alarm(resumes);
-    if (packing_.core > Duration::zero())
-      return occupy<&SimEngine::on_free>(Stage::kMessageCpu, std::exchange(packing_, {}));
-    take_step();
-  }
-}
-
-void SimEngine::take_step() {
-  switch (phase_) {
-    case Phase::kIdle:
-      return begin_turn();
-    case Phase::kListen:
-      return listen();
-    case Phase::kRead:
-      if (start_receiving()) return;
-      pacer_.handle_caught_up(listened_);
-      return begin_sending(Phase::kAnswer);
-    case Phase::kSend:
-    case Phase::kAnswer:
-      if (!start_sending()) return end_sending();
-      progressed_ = true;
+    if (!turn_ && !driven_) {
+      Time resumes = thread_.resumes_at(world_.now());
+      if (victim_) resumes = std::min(resumes, victim_->in_call_from());
+      if (world_.now() < resumes) return set_alarm(resumes);
+    }
+    turn_ ? go_on_with_turn() : begin_turn();
   }
 }
 
@@ -179,42 +177,60 @@ void SimEngine::begin_turn() {
   }
   has_news_ = false;
   link_check_ = kNever;
-  progressed_ = !released_.empty();
-  for (const Seq seq : released_) engine_.handle_sent(now, seq);
-  released_.clear();
-  progressed_ |= engine_.poll(now);
-  if (victim_ && victim_->poll_timeout() <= now) victim_->handle_timeout();
-  begin_sending(Phase::kSend);
+  turn_.emplace();
+  // News finds a thread that spins halfway through an empty turn.
+  turn_cost_ = costs_.turn + (now > idle_since_ ? costs_.empty_turn / 2 : Duration::zero());
 }
 
-void SimEngine::begin_sending(Phase phase) {
-  phase_ = phase;
-  backlog_bytes_ -= std::exchange(gone_bytes_, 0);
+// A step that sends or receives goes on for one message after another. What else the engine has
+// done is paid for with the next of those, or before the next step.
+void SimEngine::go_on_with_turn() {
+  if (packing_.core > Duration::zero())
+    return occupy<&SimEngine::on_free>(Stage::kMessageCpu, std::exchange(packing_, {}));
+  if (sending_ && start_sending()) return;
+  if (receiving_ && start_receiving()) return;
+  if (const Duration owed = take_bill(); owed > Duration::zero())
+    return occupy<&SimEngine::on_free>(Stage::kMessageCpu, {owed});
+  turn_->over() ? end_turn() : turn_->take_step(*this);
 }
 
-void SimEngine::end_sending() {
-  if (node_.stack) node_.stack->end_batch();
-  engine_.tell_ranks_of_commit();
-  if (phase_ == Phase::kAnswer) return end_turn();
-  if (!progressed_) progressed_ = engine_.help();
-  phase_ = Phase::kListen;
-}
-
-void SimEngine::listen() {
-  listened_ = world_.now();
-  unread_control_ = arrived_control_.size();
-  unread_bulk_ = arrived_bulk_.size();
-  progressed_ |= unread_control_ + unread_bulk_ > 0;
-  phase_ = Phase::kRead;
+Duration SimEngine::take_bill() {
+  const Duration counted = costs_.of(std::exchange(tally_, {}));
+  return counted > Duration::zero() ? counted + std::exchange(turn_cost_, {}) : counted;
 }
 
 // Between two turns, a rank that drives does one other piece of work.
 void SimEngine::end_turn() {
-  phase_ = Phase::kIdle;
-  if (!progressed_) return;
+  const bool progressed = turn_->progressed();
+  turn_.reset();
+  if (!progressed) return;
   has_news_ = true;
   idle_since_ = world_.now();
   if (driven_) node_.ranks.release_driver();
+}
+
+bool SimEngine::poll_engines() {
+  const Time now = world_.now();
+  const bool released = !released_.empty();
+  for (const Seq seq : released_) engine_.handle_sent(now, seq);
+  released_.clear();
+  const bool progressed = engine_.poll(now);
+  if (victim_ && victim_->poll_timeout() <= now) victim_->handle_timeout();
+  return released || progressed;
+}
+
+bool SimEngine::send_envelopes() {
+  backlog_bytes_ -= std::exchange(gone_bytes_, 0);
+  sending_ = true;
+  return start_sending();
+}
+
+bool SimEngine::receive(bool /*idle*/) {
+  listened_ = world_.now();
+  unread_control_ = arrived_control_.size();
+  unread_bulk_ = arrived_bulk_.size();
+  receiving_ = true;
+  return start_receiving() || gone_bytes_ > 0;
 }
 
 // ---- Work ----
@@ -245,6 +261,15 @@ void SimEngine::on_free(uint32_t /*unused*/) {
   node_.settle();
 }
 
+// The libfabric transport offers a long payload, and its receiver reads it and acknowledges.
+bool SimEngine::is_pulled(const Transfer& transfer) const {
+  return costs_.turn > Duration::zero() && transfer.bulk && transfer.bytes > 17 * kKiB;
+}
+
+Duration SimEngine::provider_cost(const Transfer& transfer, int more_if_pulled) const {
+  return (1 + (is_pulled(transfer) ? more_if_pulled : 0)) * world_.host.message_cpu;
+}
+
 Duration SimEngine::byte_cost(uint64_t bytes) const {
   return Duration(static_cast<int64_t>(bytes * world_.host.byte_cpu_ns));
 }
@@ -255,7 +280,12 @@ Duration SimEngine::checksum_cost(const protocol::Envelope& envelope) const {
 
 bool SimEngine::start_sending() {
   auto envelope = pacer_.poll(world_.now(), backlog_bytes_);
-  if (!envelope) return false;
+  if (!envelope) {
+    sending_ = false;
+    if (node_.stack) node_.stack->end_batch();
+    return false;
+  }
+  tally_.add(engine::sending_of(envelope->message));
   transfer_ = {.from = node_.id,
                .to = world_.layout.node_of(envelope->to),
                .bytes = size_of(*envelope),
@@ -270,7 +300,8 @@ bool SimEngine::start_sending() {
   const bool is_result = std::holds_alternative<protocol::Result>(envelope->message.topic);
   const Duration hashing = is_result ? Duration::zero() : checksum_cost(*envelope);
   transfer_.content = make_recycled(std::move(*envelope));
-  occupy<&SimEngine::on_posted>(cpu_stage(transfer_), {world_.host.message_cpu + hashing});
+  occupy<&SimEngine::on_posted>(cpu_stage(transfer_),
+                                {provider_cost(transfer_, 1) + take_bill() + hashing});
   return true;
 }
 
@@ -278,6 +309,8 @@ bool SimEngine::start_sending() {
 void SimEngine::on_posted(uint32_t /*unused*/) {
   const Duration copying = byte_cost(transfer_.bytes);
   transfer_.written = world_.now() + copying;
+  if (is_pulled(transfer_))
+    transfer_.written += 2 * world_.scenario.machine.fabric.same_leaf_latency;
   node_.cores.use_memory(transfer_.bytes);
   node_.stack ? node_.stack->send(transfer_) : world_.fabric.send(transfer_);
   transfer_.content = nullptr;
@@ -288,7 +321,11 @@ void SimEngine::on_posted(uint32_t /*unused*/) {
 }
 
 bool SimEngine::start_receiving() {
-  if (unread_control_ + unread_bulk_ == 0) return false;
+  if (unread_control_ + unread_bulk_ == 0) {
+    receiving_ = false;
+    pacer_.handle_caught_up(listened_);
+    return false;
+  }
   const bool control = unread_control_ > 0;
   --(control ? unread_control_ : unread_bulk_);
   transfer_ = (control ? arrived_control_ : arrived_bulk_).pop();
@@ -301,7 +338,9 @@ bool SimEngine::start_receiving() {
   Effort effort = effort_of_adding(message, world_.costs);
   for (const protocol::Message& more : message.merged)
     effort.core += effort_of_adding(more, world_.costs).core;
-  effort.core += world_.host.message_cpu + std::max(Duration::zero(), unread) + hashing;
+  tally_.add(engine::receiving_of(message));
+  effort.core +=
+      provider_cost(transfer_, 2) + take_bill() + std::max(Duration::zero(), unread) + hashing;
   occupy<&SimEngine::on_received>(cpu_stage(transfer_), effort);
   return true;
 }

@@ -1,8 +1,8 @@
 #pragma once
 
 // The thread that runs a node's NodeEngine, and its card. It takes the same turns as the runtime's,
-// one thing at a time, and pays for every message that it sends or receives. While the node's first
-// rank waits and has a core of its own, that rank *drives*: it is this thread.
+// one thing at a time, and pays for all that the engine counts (engine_costs.hpp). While the node's
+// first rank waits and has a core of its own, that rank *drives*: it is this thread.
 //
 // A card that reads payloads by itself keeps each until the receiver has acknowledged it. Where a
 // core copies them, as into a socket, they are free at once, and count as backlog until they have
@@ -11,6 +11,8 @@
 #include "base/pool.hpp"
 #include "engine/node_engine.hpp"
 #include "engine/rules.hpp"
+#include "engine/turn.hpp"
+#include "sim/engine_thread.hpp"
 #include "sim/sim_memory.hpp"
 #include "sim/victim.hpp"
 
@@ -33,8 +35,17 @@ class SimEngine final : engine::NodeCores, engine::NodeLink {
 
   // Whether the first rank is in the middle of a turn.
   bool holds_driver() const { return busy_ && driven_; }
-  void note_driver_left() { lease_end_ = world_.now() + engine::kDriverLease; }
-  void hand_back() { lease_end_ = {}; }
+  void note_driver_came() { thread_.note_driver_came(world_.now()); }
+  void note_driver_left() { thread_.note_driver_left(world_.now()); }
+  void hand_back() { thread_.hand_back(world_.now()); }
+
+  // The steps of an engine::Turn. Those that take time only start here.
+  bool poll_engines();
+  bool send_envelopes();
+  void tell_ranks_of_commits() { engine_.tell_ranks_of_commit(); }
+  bool has_own_task() const { return engine_.has_own_task(); }
+  bool help() { return engine_.help(); }
+  bool receive(bool idle);
 
   // With its process. `end` may be never.
   void suspend(Time end);
@@ -42,8 +53,6 @@ class SimEngine final : engine::NodeCores, engine::NodeLink {
   uint64_t window_bytes() const { return pacer_.window_bytes(world_.now()); }
 
  private:
-  // Of a turn, in order.
-  enum class Phase : uint8_t { kIdle, kSend, kListen, kRead, kAnswer };
   struct Outgoing {
     Seq seq;
     uint64_t bytes;
@@ -66,11 +75,9 @@ class SimEngine final : engine::NodeCores, engine::NodeLink {
   bool is_asleep() const;
   Time timeout() const;
   bool has_reason_for_turn() const;
-  void take_step();
   void begin_turn();
-  void begin_sending(Phase phase);
-  void end_sending();
-  void listen();
+  void go_on_with_turn();
+  Duration take_bill();
   void end_turn();
 
   bool start_sending();
@@ -79,6 +86,8 @@ class SimEngine final : engine::NodeCores, engine::NodeLink {
   template <auto Then>
   void occupy(Stage stage, Effort effort);
   void vacate();
+  bool is_pulled(const Transfer& transfer) const;
+  Duration provider_cost(const Transfer& transfer, int more_if_pulled) const;
   Duration byte_cost(uint64_t bytes) const;
   Duration checksum_cost(const protocol::Envelope& envelope) const;
   void set_alarm(Time due);
@@ -92,21 +101,25 @@ class SimEngine final : engine::NodeCores, engine::NodeLink {
   World& world_;
   Node& node_;
   const bool copies_payloads_;
-  Phase phase_ = Phase::kIdle;
+  const EngineCosts& costs_;
+  std::optional<engine::Turn> turn_;
+  Duration turn_cost_{0};  // Paid with the first thing that is counted in it.
+  bool sending_ = false;
+  bool receiving_ = false;
   bool busy_ = false;
   bool driven_ = false;
   bool holds_core_ = false;
   bool has_news_ = false;
-  bool progressed_ = false;      // In this turn.
   uint32_t unread_control_ = 0;  // Of those that had arrived when it last listened.
   uint32_t unread_bulk_ = 0;
   Time listened_{0};
   Time worked_until_{0};
   Time idle_since_{0};  // Also counts news that cost nothing.
-  Time lease_end_{0};
+  EngineThread thread_;
   Time link_check_ = kNever;
   Time suspended_until_{0};
   Time alarm_ = kNever;
+  uint64_t zero_samples_ = 0;
   Effort packing_;  // Done, but not paid for yet.
 
   uint64_t backlog_bytes_ = 0;  // As far as the thread knows.
@@ -119,7 +132,7 @@ class SimEngine final : engine::NodeCores, engine::NodeLink {
   std::optional<Work> work_;
   std::unique_ptr<Victim> victim_;
   protocol::Pacer pacer_;
-  engine::Tally tally_;
+  engine::Tally tally_;  // Not paid for yet.
   engine::NodeEngine engine_;
 };
 

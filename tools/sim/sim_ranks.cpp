@@ -7,11 +7,7 @@
 
 namespace lc::sim {
 
-SimRanks::SimRanks(World& world, Node& node)
-    : world_(world),
-      node_(node),
-      may_drive_(node.engine && engine::rank_drives(!node.cores.shared(), node.cores.has_spare(),
-                                                    world.scenario.workload.vector_bytes)) {
+SimRanks::SimRanks(World& world, Node& node) : world_(world), node_(node) {
   members_.reserve(world.layout.ranks_on(node.id).size());
   for (const Rank rank : world.layout.ranks_on(node.id)) members_.push_back({rank});
   idle_ = members_.size();
@@ -176,7 +172,7 @@ void SimRanks::start_work(Member& member, Work work) {
 void SimRanks::start(Member& member, Activity activity, Stage stage, Effort effort, int handoffs) {
   const Time begin =
       std::max(world_.now(), member.until) + handoffs * world_.host.shared_memory_latency;
-  if (is_driver(member) && member.waiting) node_.engine->note_driver_left();
+  if (is_driver(member)) set_driving(false);
   --idle_;
   node_.cores.take();
   member.holds_core = true;
@@ -288,6 +284,7 @@ void SimRanks::on_done(uint32_t index) {
   end_activity(member, std::exchange(member.activity, Activity::kNone));
   if (member.activity == Activity::kNone) {
     wait_unless_calling(member);
+    if (is_driver(member)) set_driving(member.waiting);
     note_idle(member);
   }
   own_due_ = copies_due_ = true;

@@ -96,6 +96,8 @@ class SimRanks {
   void put_to_sleep();
   void note_idle(Member& member);
   void set_waiting(Member& member, bool waiting);
+  void decide_who_drives();
+  void set_driving(bool driving);
   void stop_waiting(Member& member);
   void wait_unless_calling(Member& member);
   bool is_driver(const Member& member) const { return may_drive_ && &member == members_.data(); }
@@ -134,7 +136,8 @@ class SimRanks {
   uint32_t waiting_ = 0;
   uint32_t asleep_ = 0;  // Of those.
   Time all_woken_{0};
-  bool may_drive_;
+  bool may_drive_ = false;    // The first rank, in its latest wait.
+  bool driving_ = false;      // It is renewing the lease.
   bool looked_ = true;        // The idle ranks have had a core on which to look for work.
   Time next_sleep_ = kNever;  // Or earlier.
   // Whether an idle rank may have something of its own to do.

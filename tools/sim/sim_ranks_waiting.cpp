@@ -14,6 +14,9 @@ void SimRanks::put_to_sleep() {
     if (member.activity != Activity::kNone || !member.waiting || member.asleep) continue;
     member.asleep = world_.now() > member.until + node_.cores.spin() && !is_held(member);
     member.asleep ? void(++asleep_) : note_idle(member);
+    if (!member.asleep || !is_driver(member)) continue;
+    set_driving(false);
+    node_.engine->hand_back();
   }
 }
 
@@ -27,6 +30,7 @@ void SimRanks::wake(uint32_t count) {
     node_.cores.note_wake_up();
     member.until = member.woken = all_woken_ = world_.now() + world_.host.wake;
     note_idle(member);
+    if (is_driver(member)) set_driving(true);
     own_due_ = copies_due_ = true;
   }
 }
@@ -42,7 +46,23 @@ uint32_t SimRanks::awake() const {
 void SimRanks::set_waiting(Member& member, bool waiting) {
   if (std::exchange(member.waiting, waiting) == waiting) return;
   waiting ? ++waiting_ : --waiting_;
+  if (&member == members_.data() && node_.engine)
+    waiting ? decide_who_drives() : set_driving(false);
   if (!waiting && awake() == 0) node_.wake_engine();
+}
+
+void SimRanks::decide_who_drives() {
+  const Member& first = members_.front();
+  uint64_t bytes_in_flight = 0;
+  for (Seq seq = first.finished + 1; seq <= first.posted; ++seq)
+    bytes_in_flight += world_.program[seq].bytes;
+  may_drive_ = engine::rank_drives(!node_.cores.shared(), node_.cores.has_spare(), bytes_in_flight);
+  if (!may_drive_) node_.engine->hand_back();
+}
+
+void SimRanks::set_driving(bool driving) {
+  if (std::exchange(driving_, driving) == driving) return;
+  driving ? node_.engine->note_driver_came() : node_.engine->note_driver_left();
 }
 
 void SimRanks::stop_waiting(Member& member) {

@@ -63,6 +63,7 @@ class World {
   const workload::NeighbourGrid neighbours;
   const Program program;
   const Costs costs;
+  const EngineCosts engine_costs;
   Ledgers ledgers;
   Values values;
   Events events;
