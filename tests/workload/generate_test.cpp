@@ -49,6 +49,23 @@ TEST(Generate, BurstsComeAtTheStatedRate) {
   EXPECT_NEAR(workload.bursts.size(), expected, expected / 50);
 }
 
+TEST(Generate, OneSlowLinkStaysSlowThroughout) {
+  const Workload workload = generate({.name = "slow-link"});
+  ASSERT_EQ(workload.bursts.size(), 1);
+  EXPECT_EQ(workload.bursts[0].start, 0us);
+  EXPECT_GT(workload.bursts[0].duration, 5 * workload.steps * workload.compute);
+}
+
+TEST(Generate, OneLinkInAHundredIsSlow) {
+  const Workload workload = generate({.name = "slow-links", .steps = 2000});
+  Duration slow{0};
+  for (const Burst& burst : workload.bursts) {
+    slow += burst.duration;
+    EXPECT_TRUE(burst.share >= 0.3 && burst.share <= 0.6) << burst.share;
+  }
+  EXPECT_NEAR(slow / (10.0 * workload.steps * workload.compute * workload.nodes()), 0.01, 0.001);
+}
+
 TEST(Generate, TheSeedDecides) {
   EXPECT_EQ(generate({.name = "one-late"}), generate({.name = "one-late"}));
   EXPECT_NE(generate({.name = "one-late"}).late, generate({.name = "one-late", .seed = 2}).late);

@@ -65,33 +65,67 @@ LateShares every_rank(Random& random, const Workload& shape) {
   return shares;
 }
 
-struct Recipe {
-  std::string_view name;
-  LateShares (*draw_step)(Random&, const Workload&);
-  bool has_bursts;
-};
-
-constexpr Recipe kRecipes[] = {
-    {"calm", nobody, false},        {"one-late", one_rank, false},  {"same-late", same_rank, false},
-    {"node-late", one_node, false}, {"few-late", few_ranks, false}, {"diffuse", every_rank, false},
-    {"bursts", nobody, true},       {"karsvik", one_rank, true},
-};
-
 Duration scaled(Duration time, double factor) { return from_us(to_us(time) * factor); }
 
-// Bursts go on for ten times the compute time, so that a slow schedule does not outlast them.
-std::vector<Burst> draw_bursts(Random& random, const Workload& shape, const Disturbance& how) {
-  const Time end = 10 * shape.compute * shape.steps;
-  const auto gap = [&] { return scaled(how.burst_gap, random.exponential()); };
+// Other traffic goes on for ten times the compute time, so that a slow schedule does not outlast
+// it.
+Time end_of_traffic(const Workload& shape) { return 10 * shape.compute * shape.steps; }
+
+// On each link, episodes of `draw` come at random, with gaps of this mean between them.
+std::vector<Burst> episodes(Random& random, const Workload& shape, Duration mean_gap, auto draw) {
+  const auto gap = [&] { return scaled(mean_gap, random.exponential()); };
   std::vector<Burst> bursts;
   for (NodeId node = 0; node < shape.nodes(); ++node) {
-    for (Time start = gap(); start < end; start += how.burst + gap()) {
-      bursts.push_back({start, how.burst, node, how.burst_share});
+    for (Time start = gap(); start < end_of_traffic(shape);) {
+      const auto [duration, share] = draw();
+      bursts.push_back({start, duration, node, share});
+      start += duration + gap();
     }
   }
   std::sort(bursts.begin(), bursts.end());
   return bursts;
 }
+
+std::vector<Burst> clear(Random& /*random*/, const Workload& /*shape*/,
+                         const Disturbance& /*how*/) {
+  return {};
+}
+
+std::vector<Burst> short_bursts(Random& random, const Workload& shape, const Disturbance& how) {
+  return episodes(random, shape, how.burst_gap,
+                  [&] { return std::pair(how.burst, how.burst_share); });
+}
+
+std::vector<Burst> one_slow_link(Random& random, const Workload& shape, const Disturbance& how) {
+  return {{Time(0), end_of_traffic(shape), random.below(shape.nodes()), how.burst_share}};
+}
+
+// About one link in a hundred is slow at any time, for 20 to 100 ms.
+std::vector<Burst> slow_links(Random& random, const Workload& shape, const Disturbance& how) {
+  return episodes(random, shape, std::chrono::seconds(6), [&] {
+    const Duration duration = from_us(std::round(random.between(20'000, 100'000)));
+    return std::pair(duration, std::round(100 * how.burst_share * random.between(0.5, 1)) / 100);
+  });
+}
+
+struct Recipe {
+  std::string_view name;
+  LateShares (*draw_step)(Random&, const Workload&);
+  std::vector<Burst> (*draw_traffic)(Random&, const Workload&, const Disturbance&);
+};
+
+constexpr Recipe kRecipes[] = {
+    {"calm", nobody, clear},
+    {"one-late", one_rank, clear},
+    {"same-late", same_rank, clear},
+    {"node-late", one_node, clear},
+    {"few-late", few_ranks, clear},
+    {"diffuse", every_rank, clear},
+    {"bursts", nobody, short_bursts},
+    {"karsvik", one_rank, short_bursts},
+    {"slow-link", nobody, one_slow_link},
+    {"slow-links", nobody, slow_links},
+};
 
 std::vector<Lateness> replay_lateness(const Workload& recording, const Workload& shape,
                                       Phase phase) {
@@ -138,8 +172,7 @@ Workload generate(Workload shape, const Disturbance& disturbance) {
       shape.late.push_back({step, rank, scaled(disturbance.late, share)});
     }
   }
-  shape.bursts.clear();
-  if (recipe->has_bursts) shape.bursts = draw_bursts(random, shape, disturbance);
+  shape.bursts = recipe->draw_traffic(random, shape, disturbance);
   return shape;
 }
 

@@ -14,10 +14,11 @@ struct Disturbance {
   Duration late = std::chrono::microseconds(400);  // The most that a rank is late by.
   Duration burst = std::chrono::microseconds(200);
   Duration burst_gap = std::chrono::milliseconds(20);  // The mean, on each node's link.
-  double burst_share = 0.6;
+  double burst_share = 0.6;                            // Also of a slow link, at most.
 };
 
-// calm, one-late, same-late, node-late, few-late, diffuse, bursts and karsvik.
+// calm, one-late, same-late, node-late, few-late, diffuse, bursts, karsvik, slow-link and
+// slow-links.
 std::vector<std::string> public_workload_names();
 
 // Gives `shape` the lateness and bursts of the public workload `shape.name`, drawn from its seed.
