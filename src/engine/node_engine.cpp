@@ -3,7 +3,6 @@
 #include <bit>
 #include <utility>
 
-#include "engine/link_rules.hpp"
 #include "engine/packing_rules.hpp"
 #include "engine/rules.hpp"
 
@@ -60,8 +59,7 @@ bool NodeEngine::poll_entries(Time now) {
   while (OpView* view = node_.memory.find(entered_ + 1)) {
     watches_.push_back({++entered_, view, view->scheduled()});
     count(Event::kEntry, Event::kVectorEntry, *view);
-    const LinkPolicy policy = link_policy(node_.pacer, view->operation());
-    participant().handle_entry(now, entered_, view->operation(), policy.skips_stand_ins);
+    participant().handle_entry(now, entered_, view->operation());
   }
   return entered_ != before;
 }
@@ -257,7 +255,7 @@ bool NodeEngine::should_pack(const ReduceTask& task) const {
 }
 
 bool NodeEngine::packs_for_slow_link(const protocol::Operation& operation) const {
-  return link_policy(node_.pacer, operation).packs_everything &&
+  return node_.pacer.link_is_slow_for(operation) &&
          mechanisms().try_use(Mechanism::kSlowLinkPacking);
 }
 

@@ -5,7 +5,8 @@
 // except that a sum reads a packed addend at no extra cost.
 //
 // - A late rank's input is packed by the fold that would otherwise copy it.
-// - On a slow link, so is everything (link_rules.hpp). That is the only rule for a fixed schedule.
+// - On a slow link, so is everything (Pacer::link_is_slow_for). That is the only rule for a fixed
+// schedule.
 // - So is a piece that seems to be mostly zeros.
 // - A result is packed by its root if every node is likely to have cores to spare for unpacking it.
 //   With private buffers none has: they are all copying the result out.

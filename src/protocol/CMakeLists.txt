@@ -25,16 +25,19 @@ lc_component(protocol
     plan/selector.cpp
     plan/shape_rule.cpp
     plan/straggler_forecast.cpp
-    schedule/delegation.cpp
     schedule/fixed_schedule.cpp
     schedule/fold_board.cpp
     schedule/grid.cpp
     schedule/grid_schedule.cpp
     schedule/halo_exchange.cpp
+    schedule/pace.cpp
     schedule/piece_sums.cpp
     schedule/refetch.cpp
+    schedule/relief.cpp
     schedule/row_progress.cpp
     schedule/schedule.cpp
+    schedule/shares.cpp
+    schedule/slowness.cpp
     schedule/straggler_schedule.cpp
     stats/comm_stats.cpp
   LINKS lc_base lc_sum)

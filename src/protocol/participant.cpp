@@ -16,10 +16,6 @@ constexpr Duration kStall = std::chrono::milliseconds(250);
 // Gaps between messages grow with the time that they take, so an idle period must also last this
 // fraction of the time that the node has been sending.
 constexpr int kIdleDivisor = 8;
-// An owner gets no stand-in before its announcement could have come through a queue, nor while it
-// is late by only a fraction of the operation's usual time. A stand-in would then only add traffic.
-constexpr int kGraceRoundTrips = 4;
-constexpr int kGraceDivisor = 4;
 
 Complaint call_mismatch(const Layout& layout, NodeId a, const Call& a_call, NodeId b,
                         const Call& b_call) {
@@ -42,6 +38,7 @@ Participant::Participant(const Layout& layout, NodeId self, Ledger& ledger, Node
       late_threshold_(options.late_threshold),
       selector_(layout, options.tuning),
       forecast_(layout),
+      relief_(self),
       agreement_(layout, self, ledger, io, late_threshold_),
       absence_query_(layout, self, io, options.stats ? &options.stats->absentees : nullptr) {}
 
@@ -53,8 +50,7 @@ uint32_t Participant::Active::output_progress() const {
   return halo ? halo->blocks_stored() : schedule && has_all_pieces();
 }
 
-void Participant::handle_entry(Time now, Seq seq, const Operation& operation,
-                               bool skips_stand_ins) {
+void Participant::handle_entry(Time now, Seq seq, const Operation& operation) {
   LC_CHECK(seq == ledger_.committed() + active_.size() + 1);
   if (active_.empty()) first_active_ = seq;
   Active& active = *active_.emplace_back(std::make_unique<Active>(
@@ -62,7 +58,9 @@ void Participant::handle_entry(Time now, Seq seq, const Operation& operation,
   if (options_.deadline > Duration::zero()) active.overdue = now + options_.deadline;
   if (options_.stats) active.next_status_query = now + kStatusQueryPeriod;
   if (is_scheduled(options_.algorithm, operation)) {
-    active.schedule = make_schedule(options_.algorithm, active.context, skips_stand_ins);
+    active.schedule = make_schedule(options_.algorithm, active.context);
+    if (Relief::is_eligible(options_.algorithm, operation))
+      active.eligible_number = relief_.handle_entry(*active.schedule);
   } else if (operation.call.kind == Kind::kHalo) {
     active.halo.emplace(active.context);
   } else if (operation.plan.straggler != Plan::kNoStraggler) {
@@ -83,11 +81,7 @@ void Participant::handle_local(Time now, Seq seq, uint32_t piece, Addend addend)
   if (!find(seq)) return;  // A faulty peer can have an operation committed before our part is done.
   if (ledger_.frozen()) return;
   Active& active = at(seq);
-  if (active.busy_since == kNever) {
-    const Duration usual = selector_.usual_time(active.context.operation());
-    active.busy_since = now;
-    active.grace = now + std::max(kGraceRoundTrips * late_threshold_.get(), usual / kGraceDivisor);
-  }
+  active.busy_since = std::min(active.busy_since, now);
   note_activity(now, active);
   active.schedule->handle_local(piece, std::move(addend));
   advance_after_piece(now, active);
@@ -123,10 +117,12 @@ void Participant::handle_arrival(Time now, Seq seq, Bytes partial, const Arrival
 }
 
 void Participant::handle_message(Time now, NodeId from, Message&& message) {
+  if (from >= layout_.node_count() || from == self_) return;
+  // A lease outlives the operation in which it was sent.
+  if (const auto* lease = std::get_if<Lease>(&message.topic)) return handle_lease(from, *lease);
   // A peer is at most a window ahead of its commits, and those at most a window ahead of ours.
   const Seq committed = ledger_.committed();
   if (message.seq <= committed || message.seq > committed + 2 * kWindow) return;
-  if (from >= layout_.node_count() || from == self_) return;
   if (Agreement::handles(message)) {
     agreement_.handle_message(now, from, message);
   } else if (AbsenceQuery::handles(message)) {
@@ -157,6 +153,19 @@ void Participant::deliver(Time now, Active& active, NodeId from, Message&& messa
     if (Refetcher* refetcher = refetcher_of(active))
       refetcher->handle_message(from, std::move(message));
   }
+}
+
+void Participant::handle_lease(NodeId from, Lease lease) {
+  relief_.handle_lease(from, lease);
+  for (const auto& active : active_) {
+    if (active->eligible_number > 0 && lease.covers(active->eligible_number))
+      active->schedule->handle_declined(from);
+  }
+}
+
+void Participant::decline_share(Seq seq, uint32_t operations) {
+  Active* active = find(seq);
+  if (active && active->eligible_number > 0) relief_.decline(active->context, operations);
 }
 
 // Returns null if the operation cannot need a refetch, in which case the request came from a faulty
@@ -211,6 +220,7 @@ void Participant::handle_task_done(Time now, const ReduceTask& task, Payload out
 }
 
 void Participant::note_activity(Time now, Active& active) const {
+  active.context.set_time(now);
   if (!active.schedule || !follows_arrivals(options_.algorithm)) return;
   const Duration busy = now - std::min(now, active.busy_since);
   active.idle = now + std::max(late_threshold_.get(), busy / kIdleDivisor);
@@ -221,11 +231,6 @@ void Participant::handle_timeout(Time now) {
   for (const auto& entry : active_) {
     Active& active = *entry;
     const Seq seq = active.context.seq();
-    if (active.grace <= now) {
-      active.grace = kNever;
-      active.schedule->handle_grace_over();
-      note_activity(now, active);
-    }
     if (active.idle <= now) {
       active.idle = kNever;
       if (active.context.drained()) active.schedule->handle_idle();
@@ -250,8 +255,8 @@ void Participant::handle_timeout(Time now) {
 Time Participant::poll_timeout() const {
   Time earliest = agreement_.poll_timeout();
   for (const auto& active : active_) {
-    earliest = std::min({earliest, active->grace, active->idle, active->stall, active->overdue,
-                         active->next_status_query});
+    earliest = std::min(
+        {earliest, active->idle, active->stall, active->overdue, active->next_status_query});
   }
   return earliest;
 }
@@ -311,7 +316,10 @@ bool Participant::acknowledge_next(Time now) {
   // A straggler may hold the result before its rank has begun to wait for it.
   const Seq awaited = next->schedule ? ledger_.last_awaited_locally() : 0;
   if (awaited > 0 && awaited + kWindow > seq) next->arrivals.local_wait = now - next->arrival;
+  const Pace pace = next->eligible_number > 0 ? next->schedule->pace() : Pace{};
   const Observation seen{.since_arrival = now - next->arrival,
+                         .turnarounds = Observation::Mean::of(pace.turnaround),
+                         .relieved = relief_.describe(pace, seq),
                          .arrivals = next->arrivals.shifted(-now),
                          .queue = {std::exchange(longest_queue_, {}), self_},
                          .damaged = std::exchange(damaged_, {})};
@@ -367,6 +375,10 @@ void Participant::learn(Seq seq, const Observation& seen) {
       ledger_.mechanisms().count(Mechanism::kStragglerAsRoot);
     if (ledger_.mechanisms().allows(Mechanism::kStragglerAsRoot))
       forecast_.observe(operation, seen);
+  }
+  if (Active& active = at(seq); active.eligible_number > 0) {
+    relief_.handle_commit(active.context, active.eligible_number, active.schedule->pace(),
+                          seen.turnarounds, late_threshold_.get());
   }
   ledger_.record_shapes(seq, selector_.shapes(), forecast_.stragglers());
 }

@@ -27,6 +27,7 @@
 #include "protocol/plan/straggler_forecast.hpp"
 #include "protocol/schedule/halo_exchange.hpp"
 #include "protocol/schedule/refetch.hpp"
+#include "protocol/schedule/relief.hpp"
 #include "protocol/schedule/schedule.hpp"
 #include "protocol/stats/comm_stats.hpp"
 
@@ -45,8 +46,7 @@ class Participant {
 
   Participant(const Layout& layout, NodeId self, Ledger& ledger, NodeIo& io, Options options);
 
-  // Nodes need not agree on `skips_stand_ins`: see engine/link_rules.hpp.
-  void handle_entry(Time now, Seq seq, const Operation& operation, bool skips_stand_ins = false);
+  void handle_entry(Time now, Seq seq, const Operation& operation);
   void handle_halo(Time now, Seq seq, Rank rank, HaloLists lists);
   void handle_local(Time now, Seq seq, uint32_t piece, Addend addend);
   // While this holds, the driver may pass on what FoldBoard::take_ahead gives it.
@@ -64,6 +64,9 @@ class Participant {
   void handle_queue_delay(Duration delay) { longest_queue_ = std::max(longest_queue_, delay); }
   // A frame from that node had to be sent again.
   void handle_damage(NodeId from) { damaged_ = {from, self_}; }
+  // Declines this node's share in so many further allreduces, as it would by itself if it were
+  // slow. Does nothing unless `seq` is under way and one such.
+  void decline_share(Seq seq, uint32_t operations);
 
   std::optional<ReduceTask> poll_task(Priority priority);
   Time poll_timeout() const;
@@ -77,12 +80,12 @@ class Participant {
     std::unique_ptr<Schedule> schedule;
     std::optional<HaloExchange> halo;
     std::optional<StragglerSum> straggler_sum;
+    uint64_t eligible_number = 0;  // See Relief. Zero if it is not eligible.
     bool arrived = false;
     Time arrival{};  // At the first operation of its call.
     Arrivals arrivals;
     Bytes partial;
     Time busy_since = kNever;  // When this node began to contribute.
-    Time grace = kNever;
     Time idle = kNever;
     Time stall = kNever;
     Time overdue = kNever;
@@ -103,6 +106,7 @@ class Participant {
   }
   Active& at(Seq seq) const { return *active_.at(seq - first_active_); }
   void deliver(Time now, Active& active, NodeId from, Message&& message);
+  void handle_lease(NodeId from, Lease lease);
   Refetcher* refetcher_of(Active& active);
   void offer_early(Seq seq, const std::optional<Bytes>& small_result);
   void note_activity(Time now, Active& active) const;
@@ -128,6 +132,7 @@ class Participant {
   LateThreshold late_threshold_;
   Selector selector_;
   StragglerForecast forecast_;
+  Relief relief_;
   Agreement agreement_;
   AbsenceQuery absence_query_;
   std::vector<std::unique_ptr<Active>> active_;  // In order, without gaps.

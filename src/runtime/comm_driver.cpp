@@ -275,7 +275,8 @@ void CommDriver::record(std::string_view direction, NodeId peer, const Message& 
       [&](const auto& topic) {
         if constexpr (requires { topic.piece; }) event.piece = topic.piece;
         if constexpr (requires { topic.ranks; }) event.ranks = topic.ranks;
-        if constexpr (requires { topic.delegated; }) what += topic.delegated ? "_delegated" : "";
+        if constexpr (requires { topic.duty; })
+          what += topic.duty == protocol::Result::Duty::kSubstitute ? "_for_substitute" : "";
         if constexpr (requires { topic.route; }) {
           what += topic.route == protocol::ReportRoute::kToWitness ? "_to_witness" : "";
         }

@@ -72,6 +72,7 @@ class Node : NodeIo {
       case 2:
         return run_task(/*in_doubt=*/event.wildness % 4 == 0);
       case 3:
+        if (event.wildness % 8 == 0) participant_.decline_share(seq, 1 + event.from % 2);
         return participant_.handle_timeout(now_);
       case 4:
         enter_next();
@@ -138,8 +139,8 @@ class Node : NodeIo {
       message.payload = block_of(operation.piece(topic.piece).count * operation.element_bytes());
     }
     if constexpr (requires { topic.ranks; }) topic.ranks = topic.ranks % kNodes * kRanksOnANode;
-    if constexpr (requires { topic.delegate; }) topic.delegate %= kNodes + 1;
-    if constexpr (requires { topic.delegated; }) topic.delegated %= 2;
+    if constexpr (requires { topic.duty; }) topic.duty = Result::Duty(uint32_t(topic.duty) % 3);
+    if constexpr (requires { topic.end; }) topic = {topic.first % 4, topic.end % 8};
     message.value.resize(operation.small_result_bytes());
   }
 

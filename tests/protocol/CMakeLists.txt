@@ -4,7 +4,6 @@ target_include_directories(lc_test_node PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 lc_test(protocol
   SOURCES
     baselines_test.cpp
-    delegation_test.cpp
     faulty_peer_test.cpp
     fold_board_test.cpp
     frozen_node_test.cpp
@@ -16,6 +15,7 @@ lc_test(protocol
     planner_test.cpp
     refetch_test.cpp
     selector_test.cpp
+    shares_test.cpp
     stall_ages_test.cpp
     straggler_forecast_test.cpp
     task_queue_test.cpp

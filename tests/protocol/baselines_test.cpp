@@ -109,7 +109,6 @@ TEST(GridAgreed, HasTheLibrarysBitsAndCommitButNoneOfItsAnnouncements) {
   EXPECT_NE(agreed->result(3, 1), run(Algorithm::kGrid)->result(3, 1));
   size_t of_agreement = 0;
   for (const TestCluster::Sent& sent : agreed->sent()) {
-    EXPECT_FALSE(std::holds_alternative<Present>(sent.message.topic));
     of_agreement += Agreement::handles(sent.message);
   }
   EXPECT_GT(of_agreement, 0);

@@ -45,13 +45,11 @@ class FaultyPeer : public testing::Test, NodeIo {
   void complain(Complaint /*complaint*/) override {}
 };
 
-TEST_F(FaultyPeer, NamesTheReceiverAsItsDelegate) {
-  enter(Algorithm::kLatecomer, Kind::kAllreduce, 64);
-  participant->handle_local({}, seq, 0, addend());
-  for (const NodeId from : {1, 2, 3})
-    receive(from, Contribution{.piece = 0, .ranks = 1, .raw = 1, .delegate = 0}, piece());
-  participant->handle_task_done({}, participant->poll_task(Priority::kNeeded).value(), piece());
-  EXPECT_THAT(destinations, testing::Not(testing::Contains(0)));
+TEST_F(FaultyPeer, DeclinesForEver) {
+  enter(Algorithm::kLatecomer, Kind::kAllreduce, 256);
+  for (const NodeId from : {0, 1, 2, 3}) receive(from, Lease{0, UINT64_MAX});
+  for (uint32_t piece = 0; piece < 4; ++piece) participant->handle_local({}, seq, piece, addend());
+  EXPECT_THAT(destinations, testing::IsEmpty()) << "and nobody can decline for this node";
 }
 
 TEST_F(FaultyPeer, CommitsWhatThisWitnessHasNotVotedFor) {

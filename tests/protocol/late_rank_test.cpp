@@ -13,13 +13,13 @@ constexpr Time kLate = 10ms;
 
 TEST(AnyArrivals, CountEveryRankOnceWithSumsAhead) {
   for (uint32_t seed = 0; seed < 200 && !HasFailure(); ++seed)
-    run_random_job(seed, {.slow_percent = seed % 2 * 30, .sums_ahead = true});
+    run_random_job(seed, {.decline_permille = seed % 2 * 30, .sums_ahead = true});
 }
 
 TEST(AnyArrivals, CountEveryRankOnceWhoeverIsTakenForTheStraggler) {
   for (uint32_t seed = 0; seed < 300 && !HasFailure(); ++seed)
-    run_random_job(seed,
-                   {.slow_percent = seed % 3 * 30, .sums_ahead = seed % 4 > 0, .stragglers = true});
+    run_random_job(
+        seed, {.decline_permille = seed % 3 * 30, .sums_ahead = seed % 4 > 0, .stragglers = true});
 }
 
 // 64 nodes of three ranks in rows of eight, with eight rounds of pieces.
@@ -115,19 +115,6 @@ TEST(AStraggler, KnowsASmallSumAsItArrives) {
     const std::optional<ByteView> early = cluster.ledger(straggler).early_result(1);
     EXPECT_TRUE(early && std::ranges::equal(*early, inputs.sum)) << straggler;
   }
-}
-
-TEST(StragglersPieces, AreSpreadOverItsRow) {
-  const Grid grid(64, {.row_nodes = 8, .upper_radix = 3, .straggler = 13});
-  std::map<NodeId, uint32_t> owned;
-  for (uint32_t piece = 0; piece < 56; ++piece) {
-    const NodeId owner = grid.owner(grid.row_of(13), piece);
-    ++owned[owner];
-    EXPECT_EQ(grid.owner(grid.subtree(owner, piece), piece), owner);
-    EXPECT_EQ(grid.subtree(13, piece).level, 0);
-  }
-  EXPECT_EQ(owned.size(), 7);
-  for (const auto& [node, pieces] : owned) EXPECT_EQ(pieces, 8) << node;
 }
 
 }  // namespace

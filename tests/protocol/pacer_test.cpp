@@ -298,7 +298,8 @@ TEST(Pacer, EverythingArrivesWhateverPausesAndIsCancelled) {
     std::vector<std::weak_ptr<const Block>> payloads;
     for (int i = 0; i < 2000; ++i, star.run(random() % 2)) {
       Star::Node& node = star[2 + random() % 7];
-      Envelope envelope = piece_for(random() % 2, 1 + random() % 2, Urgency(2 + random() % 6));
+      Envelope envelope =
+          piece_for(random() % 2, 1 + random() % 2, Urgency(2 + random() % (kUrgencies - 2)));
       payloads.push_back(envelope.message.payload);
       node.pacer.push(std::move(envelope));
       if (random() % 50 == 0) node.pacer.cancel(2);

@@ -30,11 +30,6 @@ INSTANTIATE_TEST_SUITE_P(Algorithms, AnyShape,
                                          Algorithm::kBinomial, Algorithm::kDoubling,
                                          Algorithm::kHalving, Algorithm::kGridAgreed));
 
-TEST(SlowLinks, NodesNeedNotAgreeOnThem) {
-  for (uint64_t seed = 0; seed < 150 && !HasFailure(); ++seed)
-    run_random_job(seed, {.slow_percent = static_cast<uint32_t>(5 + seed % 95)});
-}
-
 TEST(Agreement, CountsAMessageThatComesTwiceOnce) {
   for (uint64_t seed = 0; seed < 100 && !HasFailure(); ++seed)
     run_random_job(seed, {.repeats = true});
@@ -140,23 +135,12 @@ TEST_P(OneLate, ItsVectorIsSentOnceAndTheResultReceivedOnce) {
             pieces - roots);
   EXPECT_LE(count<Contribution>(from_late), pieces - roots + pieces / 8);
   EXPECT_EQ(count<Result>(to_late), pieces - roots);
-  EXPECT_EQ(count<Result>(from_late), roots) << "the rest go straight to its delegates";
-  const auto in_its_stead = [&](const auto& sent, const Result& result) {
-    return result.delegated && grid.owner(grid.row_of(sent.to), result.piece) == late();
-  };
-  EXPECT_EQ(count<Result>(in_its_stead), pieces / 8);
+  // It passes each result that it owns to one substitute, and distributes none.
+  EXPECT_EQ(count<Result>(from_late), pieces / 8);
   EXPECT_EQ(count<Result>([&](const auto& sent, const Result& result) {
-              return sent.from == late() && !result.delegated;
+              return sent.from == late() && result.duty == Result::Duty::kSubstitute;
             }),
-            0);
-}
-
-TEST_P(OneLate, WithFewRoundsItPassesResultsToItsDelegatesItself) {
-  run(16 * 64);
-  const auto delegated = [&](const auto& sent, const Result& result) {
-    return sent.from == late() && result.delegated;
-  };
-  EXPECT_EQ(count<Result>(delegated), operation_.piece_count() / 8);
+            pieces / 8);
 }
 
 TEST_P(OneLate, TheOthersHaveCombinedBeforeItComes) {
@@ -166,25 +150,12 @@ TEST_P(OneLate, TheOthersHaveCombinedBeforeItComes) {
               return sent.at >= kLate && sent.from != late() && part.ranks < 14;
             }),
             0);
-  const size_t handovers = count<Contribution>(
-      [](const auto& sent, const auto&) { return sent.urgency == Urgency::kHandover; });
-  EXPECT_EQ(handovers, GetParam().whole_node ? operation_.piece_count() / 8 : 0);
 }
 
 TEST_P(OneLate, ItFindsTheOthersSumWaiting) {
   run(64 * 64);
   EXPECT_EQ(count<Contribution>([&](const auto& sent, const Contribution& part) {
               return sent.at >= kLate && sent.to == late() && part.ranks < 16;
-            }),
-            0);
-}
-
-TEST_P(OneLate, OnSlowLinksNobodyIsAnnouncedAndItStillDelegates) {
-  cluster_.set_slow_links(100);
-  run(64 * 64);
-  EXPECT_EQ(count<Present>([](const auto&, const auto&) { return true; }), 0);
-  EXPECT_EQ(count<Result>([&](const auto& sent, const Result& result) {
-              return sent.from == late() && !result.delegated;
             }),
             0);
 }

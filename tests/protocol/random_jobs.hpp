@@ -58,7 +58,7 @@ struct Inputs {
 
 struct RandomJob {
   Algorithm algorithm = Algorithm::kLatecomer;
-  uint32_t slow_percent = 0;
+  uint32_t decline_permille = 0;
   bool sums_ahead = false;
   bool stragglers = false;  // Each operation names one at random, so nearly all guesses are wrong.
   bool packs = false;
@@ -77,7 +77,7 @@ inline void run_random_job(uint64_t seed, RandomJob job) {
   std::vector<uint32_t> ranks_by_node(between(2, 40));
   for (uint32_t& ranks : ranks_by_node) ranks = between(1, 3);
   TestCluster cluster(ranks_by_node, seed, {algorithm, between(1, 100) * 1us});
-  cluster.set_slow_links(job.slow_percent);
+  cluster.decline_at_random(job.decline_permille);
   if (job.packs) cluster.pack_at_random();
   if (job.sums_ahead) cluster.let_only_one_rank_be_late();
   if (job.repeats) cluster.repeat_agreement_messages();

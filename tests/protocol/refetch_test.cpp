@@ -7,7 +7,7 @@ using namespace std::chrono_literals;
 
 TEST(Refetching, GivesTheExactSumWhateverTheArrivalsAndWhoeverRounds) {
   for (uint32_t seed = 0; seed < 200 && !HasFailure(); ++seed) {
-    run_random_job(seed, {.slow_percent = seed % 3 * 30,
+    run_random_job(seed, {.decline_permille = seed % 3 * 30,
                           .sums_ahead = seed % 4 > 0,
                           .stragglers = seed % 2 > 0,
                           .packs = seed % 5 == 0,

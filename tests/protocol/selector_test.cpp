@@ -122,7 +122,6 @@ TEST(Selector, TimesAVectorOfSeveralOperationsAsAWhole) {
   Job job(kTunnelRoundTrip);
   job.run(8, 16 * 55ms, 0us, 64 * kMiB);
   EXPECT_EQ(job.piece_bytes(64 * kMiB), 128 * kKiB);
-  EXPECT_EQ(job.selector().usual_time(job.operation_of(64 * kMiB)), 55ms);
 }
 
 TEST(Selector, LeavesAForcedPlanAlone) {

@@ -25,8 +25,8 @@ class TestCluster : public TestNode::Dependencies {
 
   const Layout& layout() const { return layout_; }
 
-  // From now on a node takes its link for slow in this share of its operations.
-  void set_slow_links(uint32_t percent) { slow_percent_ = percent; }
+  // From now on a node declines its share after this part of its events, in thousandths.
+  void decline_at_random(uint32_t permille) { decline_permille_ = permille; }
   void pack_at_random() { packs_ = true; }
 
   void repeat_agreement_messages() { repeats_ = true; }
@@ -58,7 +58,9 @@ class TestCluster : public TestNode::Dependencies {
   Time now() const override { return now_; }
   Duration jitter() override;
   bool packs_payload() override { return packs_ && random_() % 2 == 0; }
-  bool link_seems_slow() override { return slow_percent_ > 0 && random_() % 100 < slow_percent_; }
+  uint32_t declines_share(NodeId /*node*/) override {
+    return decline_permille_ > 0 && random_() % 1000 < decline_permille_ ? 1 + random_() % 3 : 0;
+  }
   void at(Time when, NodeId node, TestNode::Action action) override;
   void carry(NodeId from, NodeId to, Urgency urgency, const Message& message,
              Time arrival) override;
@@ -70,7 +72,7 @@ class TestCluster : public TestNode::Dependencies {
   std::deque<TestNode> nodes_;
   std::multimap<Time, std::pair<NodeId, TestNode::Action>> events_;
   Time now_{0};
-  uint32_t slow_percent_ = 0;
+  uint32_t decline_permille_ = 0;
   bool packs_ = false;
   bool repeats_ = false;
   bool one_rank_late_ = false;

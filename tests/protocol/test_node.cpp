@@ -47,7 +47,7 @@ TestNode::TestNode(Dependencies& dependencies, const Layout& layout, NodeId self
 
 void TestNode::enter(Seq seq, const Operation& operation) {
   operations_[seq] = operation;
-  participant_.handle_entry(now(), seq, operation, dependencies_.link_seems_slow());
+  participant_.handle_entry(now(), seq, operation);
 }
 
 void TestNode::await_last_rank(Seq seq, const std::vector<Bytes>& inputs) {
@@ -107,6 +107,12 @@ void TestNode::receive(NodeId from, const Message& message) {
 
 void TestNode::settle() {
   send_sums_ahead();
+  // Once for each operation at most: a lease is an event for those that hear of it.
+  const Seq oldest = ledger_.committed() + 1;
+  if (const uint32_t count = oldest > declined_in_ ? dependencies_.declines_share(self_) : 0) {
+    declined_in_ = oldest;
+    participant_.decline_share(oldest, count);
+  }
   for (const Priority priority : {Priority::kNeeded, Priority::kSpare}) {
     while (const std::optional<ReduceTask> task = participant_.poll_task(priority)) {
       dependencies_.at(now() + dependencies_.jitter(), self_,

@@ -26,7 +26,8 @@ class TestNode : NodeIo {
     // Should end in `receive` on the node `to`, at `arrival` or later.
     virtual void carry(NodeId from, NodeId to, Urgency urgency, const Message& message,
                        Time arrival) = 0;
-    virtual bool link_seems_slow() { return false; }
+    // In how many further operations a node declines its share. Asked whenever anything happens.
+    virtual uint32_t declines_share(NodeId /*node*/) { return 0; }
     virtual bool packs_payload() { return false; }
     virtual void on_output(NodeId /*node*/) {}
     virtual void on_committed(NodeId /*node*/) {}
@@ -86,6 +87,7 @@ class TestNode : NodeIo {
   std::map<Seq, const std::vector<Bytes>*> inputs_;  // Read in place, as library buffers are.
   std::map<Seq, Bytes> results_;
   std::map<Seq, std::set<uint32_t>> stored_pieces_;
+  Seq declined_in_ = 0;
   Time alarm_ = kNever;
 };
 

@@ -62,8 +62,8 @@ BUGS = {
     "a paused representative is never replaced": (
         "recovery/recovery.cpp", "now - lease_seen_at_ >= timing_.representative_lease", "false"),
     "a frozen node passes on what it has summed": (
-        "participant.cpp", "if (ledger_.frozen()) return; Active& active = at(seq); if (",
-        "Active& active = at(seq); if (", "--local"),
+        "participant.cpp", "if (ledger_.frozen()) return; Active& active = at(seq); active.busy_since",
+        "Active& active = at(seq); active.busy_since", "--local"),
     "a straggler rounds a small sum before it is whole": (
         "commit/straggler_sum.cpp", "added && sum_.ranks() == all ?", "added && sum_.ranks() + 1 >= all ?",
         "--straggler"),

@@ -118,8 +118,9 @@ TEST_P(Paths, ALateVectorIsSentOnceAndTheResultReceivedOnce) {
            (event.ranks == 1 || event.ranks == kRanksPerNode);
   };
   EXPECT_EQ(count("sent_contribution", late_part), kPieces - kRooted);
-  EXPECT_EQ(count_on_late_node("received_result") + count_on_late_node("received_result_delegated"),
-            kPieces - kRooted);
+  EXPECT_EQ(
+      count_on_late_node("received_result") + count_on_late_node("received_result_for_substitute"),
+      kPieces - kRooted);
   if (GetParam().ranks == 1) {
     const auto raw = [&](auto& event) {
       return on_late_node(event) && !early(event) && event.ranks == 1;
@@ -131,8 +132,8 @@ TEST_P(Paths, ALateVectorIsSentOnceAndTheResultReceivedOnce) {
     const int owner = event.peer - event.peer % kRowNodes + event.piece % kRowNodes;
     return owner == GetParam().first_rank / kRanksPerNode;
   };
-  EXPECT_EQ(count("sent_result_delegated", in_its_stead), kOwned);
-  // On a busy machine a neighbour may start late too, and take this node for its delegate.
+  EXPECT_EQ(count("sent_result_for_substitute", in_its_stead), kOwned);
+  // On a busy machine a neighbour may start late too, and take this node for its substitute.
   const auto of_its_own = [](auto& event) {
     return on_late_node(event) && event.piece % kRowNodes == event.rank / kRanksPerNode % kRowNodes;
   };
@@ -149,14 +150,14 @@ TEST_P(Paths, EarlyVectorsAreCombinedBeforeTheLateOneComes) {
                            event.ranks < kRowRanks - kRanksPerNode;
                   }),
             0);
-  // ...which was summed beforehand, even the pieces that an absent node owns.
+  // ...which was summed beforehand, except the pieces that an absent node owns.
   const int late_row = GetParam().first_rank / kRowRanks;
   EXPECT_GE(count("combined",
                   [&](auto& event) {
                     return early(event) && event.rank / kRowRanks == late_row &&
                            event.ranks >= kRowRanks - kRanksPerNode;
                   }),
-            kPieces);
+            GetParam().ranks == 1 ? kPieces : kPieces - kPieces / kRowNodes);
   if (GetParam().ranks == 1) {
     EXPECT_EQ(count_on_late_node("fold_final"), 0) << "its input follows the early sums as it lies";
   }

@@ -18,6 +18,9 @@ Scenario job_for(Mechanism mechanism) {
       scenario = small_job("calm", 32);
       scenario.play.buffers = workload::Buffers::kPrivate;
       break;
+    case Mechanism::kSlowRelief:
+      scenario = small_job("slow-link", 256);
+      break;
     case Mechanism::kStragglerAsRoot:
       scenario = small_job("same-late", 64);
       scenario.play.completion = workload::Completion::kLocal;
@@ -71,7 +74,7 @@ INSTANTIATE_TEST_SUITE_P(All, EachMechanism,
 
 TEST(Mechanisms, AreNamedBetweenCommas) {
   EXPECT_EQ(protocol::parse_mechanisms(""), 0);
-  EXPECT_EQ(protocol::parse_mechanisms("sums-ahead,early-folds"), 0b101);
+  EXPECT_EQ(protocol::parse_mechanisms("late-relief,early-folds"), 0b101);
   EXPECT_THAT([] { protocol::parse_mechanisms("early-folds,folds"); },
               testing::ThrowsMessage<Error>(testing::HasSubstr("\"folds\" cannot be disabled")));
 }

@@ -42,7 +42,7 @@ struct ArrivalRow {
 struct MessageRow {
   std::string call;   // halo, scalar or vector.
   uint32_t part;      // Which of the call's operations.
-  std::string topic;  // protocol::topic_name, or "result_delegated".
+  std::string topic;  // protocol::topic_name, or "result_for_substitute".
   NodeId from;
   NodeId to;
   uint32_t piece;

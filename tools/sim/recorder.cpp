@@ -65,8 +65,8 @@ void Recorder::note_message(const Transfer& transfer, const protocol::Message& m
       [&](const auto& topic) {
         if constexpr (requires { topic.piece; }) row.piece = topic.piece;
         if constexpr (requires { topic.ranks; }) row.ranks = topic.ranks;
-        if constexpr (requires { topic.delegated; })
-          row.topic += topic.delegated ? "_delegated" : "";
+        if constexpr (requires { topic.duty; })
+          row.topic += topic.duty == protocol::Result::Duty::kSubstitute ? "_for_substitute" : "";
       },
       message.topic);
   const std::lock_guard lock(rows_mutex_);

@@ -15,6 +15,8 @@ namespace lc::protocol {
 enum class Mechanism : uint8_t {
   kEarlyFolds,
   kDirectFolds,
+  kLateRelief,
+  kSlowRelief,
   kSumsAhead,
   kJoiningAtRoot,
   kStragglerAsRoot,
@@ -33,6 +35,8 @@ enum class Mechanism : uint8_t {
 inline constexpr auto kMechanismNames = std::to_array<std::string_view>({
     "early-folds",
     "direct-folds",
+    "late-relief",
+    "slow-relief",
     "sums-ahead",
     "joining-at-root",
     "straggler-as-root",

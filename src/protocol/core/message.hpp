@@ -20,11 +20,12 @@ using Payload = std::shared_ptr<const Block>;
 
 // ---- Bulk operations: see grid_schedule.hpp ----
 
-// The sender has entered the operation, and will sum the pieces that it owns.
-struct Present {};
-// The sender got this far with its contributions before the receiver arrived.
-struct Ahead {
-  uint32_t percent;
+// The sender declines its share in these allreduces, which are numbered as in relief.hpp.
+struct Lease {
+  uint64_t first;
+  uint64_t end;
+
+  bool covers(uint64_t number) const { return first <= number && number < end; }
 };
 // The payload is one piece of the inputs of `ranks` ranks. They are in no other contribution.
 struct Contribution {
@@ -33,10 +34,6 @@ struct Contribution {
   // So many more ranks send straight to the root, and the levels in between do not wait for them.
   uint32_t direct_ranks;
   uint32_t raw;  // Whether the payload is one rank's own input, rather than a partial.
-  // The node in the sender's row that should get the result instead of the sender, if any.
-  NodeId delegate = kNobody;
-
-  static constexpr NodeId kNobody = UINT32_MAX;
 };
 // For the pieces listed in the value, so many of the sender's ranks go straight to the root, though
 // no contribution has said so.
@@ -45,8 +42,19 @@ struct Direct {
 };
 // The payload is a finished piece.
 struct Result {
+  // What the receiver is to do besides keeping it.
+  enum class Duty : uint32_t {
+    kNone,
+    kOwner,       // Distribute it, or find a substitute who will.
+    kSubstitute,  // Distribute it in the sender's stead.
+  };
+
   uint32_t piece;
-  uint32_t delegated;  // Whether the receiver distributes it for its row's owner.
+  Duty duty = Duty::kNone;
+  // If not zero: for how long the sender has had all of the receiver's contributions, and its own
+  // slowdown in the operation before. See pace.hpp.
+  uint32_t held_ns = 0;
+  uint32_t slowdown_permille = 0;
 };
 
 // ---- Pieces whose rounding is in doubt: see refetch.hpp ----
@@ -122,8 +130,8 @@ struct Absent {
 
 struct Message {
   using Topic =
-      std::variant<Present, Ahead, Contribution, Result, HaloBlock, HaloWanted, Report, GoStraight,
-                   Vote, Commit, Probe, Overdue, Absent, Direct, ForStraggler, Refetch, Refetched>;
+      std::variant<Lease, Contribution, Result, HaloBlock, HaloWanted, Report, GoStraight, Vote,
+                   Commit, Probe, Overdue, Absent, Direct, ForStraggler, Refetch, Refetched>;
 
   Seq seq = 0;
   // The sender's version. A receiver whose ranks made a different call sees the mismatch here, and

@@ -10,9 +10,8 @@ enum class Urgency : uint8_t {
   kExpress,   // As kControl, but a shortcut that may be lost and that needs no connection.
   kControl,   // No payload. Never waits behind one.
   kUpward,    // Between rows, towards a root.
-  kDownward,  // From a root towards the rows, and to delegates.
+  kDownward,  // From a root towards the rows, and to substitutes.
   kHalo,
-  kHandover,
   kContribution,
   kFanOut,
 };

@@ -19,8 +19,27 @@ struct Observation {
   // Between two nodes: the quickest that any has lately seen its report come back as a commit, for
   // each two hops of the way.
   Duration round_trip = kUnknown;
+  // Of the nodes that have measured one: see schedule/pace.hpp.
+  struct Mean {
+    uint64_t total_ns = 0;
+    uint64_t count = 0;
+
+    static Mean of(Duration time) {
+      return {static_cast<uint64_t>(time.count()), time.count() > 0};
+    }
+  } turnarounds;
 
   // These only inform the user.
+  // One of the nodes that others did work for. The one with the highest lot is kept, so all get
+  // their turn.
+  struct Relieved {
+    enum class Cause : uint8_t { kNone, kLate, kSlowLink, kSlowCores };
+
+    NodeId node = 0;
+    uint16_t slowdown_percent = 0;  // Its turnaround, when last judged slow, against the others'.
+    uint8_t lot = 0;
+    Cause cause = Cause::kNone;
+  } relieved;
   Arrivals arrivals;
   // The longest that payloads have waited in front of any node's link since the operation before.
   struct Queue {
@@ -43,14 +62,22 @@ class Observer {
     if (!seen.plausible()) return;
     last_arrival_ = std::max(last_arrival_, now - std::min(seen.since_arrival, kLongest));
     round_trip_ = std::min(round_trip_, seen.round_trip);
+    turnarounds_.total_ns += seen.turnarounds.total_ns;
+    turnarounds_.count += seen.turnarounds.count;
+    if (seen.relieved.lot > relieved_.lot) relieved_ = seen.relieved;
     const Arrivals more = seen.arrivals.shifted(now);
     arrivals_ = arrivals_ ? merge(*arrivals_, more) : more;
     if (seen.queue.delay > queue_.delay) queue_ = seen.queue;
     if (seen.damaged.from != seen.damaged.to) damaged_ = seen.damaged;
   }
   Observation at(Time now) const {
-    return {last_arrival_ == Time::min() ? Observation::kUnknown : now - last_arrival_, round_trip_,
-            arrivals_.value_or(Arrivals{}).shifted(-now), queue_, damaged_};
+    return {last_arrival_ == Time::min() ? Observation::kUnknown : now - last_arrival_,
+            round_trip_,
+            turnarounds_,
+            relieved_,
+            arrivals_.value_or(Arrivals{}).shifted(-now),
+            queue_,
+            damaged_};
   }
 
  private:
@@ -58,6 +85,8 @@ class Observer {
 
   Time last_arrival_ = Time::min();
   Duration round_trip_ = Observation::kUnknown;
+  Observation::Mean turnarounds_;
+  Observation::Relieved relieved_;
   std::optional<Arrivals> arrivals_;
   Observation::Queue queue_;
   Observation::Link damaged_;

@@ -24,6 +24,9 @@ class OpContext {
   Mechanisms& mechanisms() const { return mechanisms_; }
   Seq seq() const { return seq_; }
   const Operation& operation() const { return operation_; }
+  // Of the event that is being handled.
+  Time now() const { return now_; }
+  void set_time(Time now) { now_ = now; }
 
   void tell(NodeId to, Message::Topic topic, Bytes value = {}) {
     io_.send(to, Urgency::kControl, {seq_, operation_, topic, std::move(value)});
@@ -32,10 +35,9 @@ class OpContext {
     if (payload) ++unsent_;
     io_.send(to, urgency, {seq_, operation_, topic, {}, std::move(payload)});
   }
-  void contribute(NodeId to, Urgency urgency, uint32_t piece, Addend addend,
-                  NodeId delegate = Contribution::kNobody) {
+  void contribute(NodeId to, Urgency urgency, uint32_t piece, Addend addend) {
     const Contribution topic{piece, addend.ranks, addend.direct_ranks,
-                             addend.form == sum::Form::kRaw, delegate};
+                             addend.form == sum::Form::kRaw};
     send(to, urgency, topic, std::move(addend.payload));
   }
 
@@ -69,6 +71,7 @@ class OpContext {
   Mechanisms& mechanisms_;
   Seq seq_;
   Operation operation_;
+  Time now_{0};
   uint32_t unsent_ = 0;
   std::vector<ReduceTask> to_unpack_;
   uint32_t next_to_unpack_ = 0;

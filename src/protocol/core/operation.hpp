@@ -82,8 +82,7 @@ struct Plan {
 
   uint32_t piece_elements = 0;  // Zero if the result is small.
   uint16_t row_nodes = 2;       // The first dimension of the grid.
-  uint8_t upper_radix = 2;      // The most that any other dimension may be.
-  uint8_t stand_ins = 0;        // Whether owners announce themselves, and absent ones are replaced.
+  uint16_t upper_radix = 2;     // The most that any other dimension may be.
   uint16_t tree_radix = 2;      // Of the tree that carries reports and small values.
   // The node that is expected last, and finishes every sum: see straggler_schedule.hpp.
   uint16_t straggler = kNoStraggler;

@@ -117,7 +117,7 @@ Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
   const Tuning tuning = bulk ? shaped(start, shape, layout) : start;
   Plan& plan = operation.plan;
   plan.tree_radix = tuning.tree_radix;
-  plan.upper_radix = std::min<uint16_t>(tuning.upper_radix, UINT8_MAX);
+  plan.upper_radix = tuning.upper_radix;
   plan.row_nodes = row_nodes(layout.node_count(), tuning.row_nodes);
   if (call.kind == Kind::kAllreduce && total > 0 && operation.bytes() <= kSmallBytes)
     plan.straggler = stragglers.of(Stragglers::kSmallValues).value_or(Plan::kNoStraggler);
@@ -128,9 +128,6 @@ Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
   plan.piece_elements =
       round_up(elements, elements > 8 * kLargePieceUnitElements ? kLargePieceUnitElements
                                                                 : kPieceUnitElements);
-  // With fewer pieces latency matters most, and waiting for announcements would add a hop.
-  plan.stand_ins = operation.piece_count() >= plan.row_nodes && plan.row_nodes > 2 &&
-                   operation.bytes() >= uint64_t{2} * tuning.piece_bytes;
   plan.straggler = straggler_of(operation, layout, stragglers);
   return operation;
 }

@@ -61,9 +61,4 @@ Conditions Selector::conditions(const Operation& operation) const {
   return history_of(operation).conditions;
 }
 
-Duration Selector::usual_time(const Operation& operation) const {
-  const History& history = history_of(operation);
-  return history.usual / std::max<uint64_t>(1, ceil_div(history.call_bytes, kOperationBytes));
-}
-
 }  // namespace lc::protocol

@@ -27,8 +27,6 @@ class Selector {
 
   // What the shape for this operation's call was last chosen from.
   Conditions conditions(const Operation& operation) const;
-  // How long operations like this one have lately taken. Zero if none has been seen.
-  Duration usual_time(const Operation& operation) const;
 
  private:
   // Of the calls of one size class.

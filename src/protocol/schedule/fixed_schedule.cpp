@@ -110,7 +110,7 @@ void FixedSchedule::handle_result(uint32_t piece, const Payload& payload) {
     if (progress.steps[index].move != Move::kTake) continue;
     // The partner of a first step has nobody to pass it on to.
     context_.send(progress.steps[index].partner, index > 0 ? Urgency::kDownward : Urgency::kFanOut,
-                  Result{piece, false}, payload);
+                  Result{piece}, payload);
   }
   context_.store_result(piece, payload);
   --results_missing_;

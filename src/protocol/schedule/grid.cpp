@@ -9,9 +9,6 @@ Grid::Grid(uint32_t node_count, const Plan& plan)
   for (uint32_t level = 1; level < hierarchy_.top().level; ++level) {
     place_values_.push_back(place_values_.back() * hierarchy_.radix(level));
   }
-  if (plan.straggler == Plan::kNoStraggler) return;
-  straggler_ = plan.straggler;
-  stragglers_row_ = hierarchy_.nodes(row_of(plan.straggler));
 }
 
 uint32_t Grid::owning_child(NodeGroup group, uint32_t piece) const {
@@ -20,25 +17,14 @@ uint32_t Grid::owning_child(NodeGroup group, uint32_t piece) const {
   return (piece / place + piece % place) % hierarchy_.child_count(group);
 }
 
-NodeId Grid::substitute(uint32_t piece) const {
-  const uint32_t nodes = stragglers_row_.size();
-  const uint32_t places_on = 1 + piece / nodes % (nodes - 1);
-  return stragglers_row_.first + (*straggler_ - stragglers_row_.first + places_on) % nodes;
-}
-
 NodeId Grid::owner(NodeGroup group, uint32_t piece) const {
-  if (group.level == 0) return group.index;
   while (group.level > 0) group = hierarchy_.child(group, owning_child(group, piece));
-  return is_straggler(group.index) ? substitute(piece) : group.index;
+  return group.index;
 }
 
 uint32_t Grid::pieces_owned(NodeId node, uint32_t piece_count) const {
   const NodeRange row = hierarchy_.nodes(row_of(node));
-  uint32_t count = (piece_count + row.end - 1 - node) / row.size();
-  if (!stragglers_row_.contains(node)) return count;
-  for (uint32_t piece = *straggler_ - row.first; piece < piece_count; piece += row.size())
-    count += substitute(piece) == node;
-  return is_straggler(node) ? 0 : count;
+  return (piece_count + row.end - 1 - node) / row.size();
 }
 
 NodeGroup Grid::subtree(NodeId node, uint32_t piece) const {
@@ -50,6 +36,20 @@ NodeGroup Grid::subtree(NodeId node, uint32_t piece) const {
     group = parent;
   }
   return group;
+}
+
+std::vector<Grid::Branch> Grid::branches(NodeId node, uint32_t piece) const {
+  const NodeGroup largest = subtree(node, piece);
+  std::vector<Branch> branches;
+  const auto add = [&](NodeGroup group) { branches.push_back({owner(group, piece), group}); };
+  if (largest != hierarchy_.top()) add(hierarchy_.parent(largest));
+  for (NodeGroup own{0, node}; own != largest; own = hierarchy_.parent(own)) {
+    const NodeGroup group = hierarchy_.parent(own);
+    for (uint32_t position = 0; position < hierarchy_.child_count(group); ++position) {
+      if (hierarchy_.child(group, position) != own) add(hierarchy_.child(group, position));
+    }
+  }
+  return branches;
 }
 
 PieceOrder::PieceOrder(const Operation& operation, uint32_t node_count, NodeId node,

@@ -5,8 +5,6 @@
 // owner in the top group is the piece's *root*. The digits of the piece's number choose the child
 // at each level, so the work is spread evenly and a node talks only to its row and to its own place
 // in other rows.
-//
-// A plan's straggler owns nothing. The others of its row take its pieces in turn, at every level.
 
 #include "protocol/core/algorithm.hpp"
 #include "protocol/core/hierarchy.hpp"
@@ -23,19 +21,22 @@ class Grid {
   NodeId root(uint32_t piece) const { return owner(hierarchy_.top(), piece); }
   // In its row.
   uint32_t pieces_owned(NodeId node, uint32_t piece_count) const;
-  bool is_straggler(NodeId node) const { return node == straggler_; }
-  std::optional<NodeId> straggler() const { return straggler_; }
   // The largest group in which `node` owns `piece`: of level 0 if it is not even its row's owner.
   NodeGroup subtree(NodeId node, uint32_t piece) const;
 
+  // A neighbour in a piece's tree, and the group of which it is the owner.
+  struct Branch {
+    NodeId node;
+    NodeGroup group;
+  };
+  // The parent first, unless `node` is the root, and then the children.
+  std::vector<Branch> branches(NodeId node, uint32_t piece) const;
+
  private:
   uint32_t owning_child(NodeGroup group, uint32_t piece) const;
-  NodeId substitute(uint32_t piece) const;
 
   Hierarchy hierarchy_;
   std::vector<uint32_t> place_values_;  // Of each level's digit.
-  std::optional<NodeId> straggler_;
-  NodeRange stragglers_row_;
 };
 
 // The order in which a node prepares and sends its pieces. Each *round* has one piece for every

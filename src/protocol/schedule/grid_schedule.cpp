@@ -2,48 +2,42 @@
 
 #include <utility>
 
-#include "base/hash.hpp"
 #include "base/wire.hpp"
 
 namespace lc::protocol {
 
 namespace {
-// A shortcut to a delegate or a root may need a new connection. Few rounds mean large pieces, and
-// those are chosen where messages and connections are expensive.
-constexpr uint32_t kLeastRoundsForShortcuts = 8;
+// A shortcut to a root may need a new connection. Few rounds mean large pieces, and those are
+// chosen where messages and connections are expensive.
+constexpr uint32_t kLeastRoundsForShortcuts = 4;
 // A job of this size can afford a connection from every node to every other.
 constexpr uint32_t kMostNodesInFullMesh = 64;
+// If a smaller part of the row is ahead, the lateness is general. The few early nodes would get the
+// work of many, and their lead is spent before the results come.
+constexpr double kLeastLeaders = 0.75;
 }  // namespace
 
-GridSchedule::GridSchedule(OpContext& context, bool adaptive, bool skips_stand_ins)
+GridSchedule::GridSchedule(OpContext& context, bool adaptive)
     : context_(context),
       adaptive_(adaptive),
       grid_(context.layout().node_count(), context.operation().plan),
-      row_(grid_.row_of(context.self())),
+      shares_(grid_, context.operation()),
+      row_(grid_.row_of(self())),
       row_nodes_(grid_.hierarchy().nodes(row_)),
-      pieces_owned_(grid_.pieces_owned(context.self(), context.operation().piece_count())),
-      progress_(ranks_by_position(), position(context.self()), pieces_owned_),
-      row_peers_(row_nodes_.size()),
+      pieces_owned_(grid_.pieces_owned(self(), context.operation().piece_count())),
+      progress_(ranks_by_position(), position(self()), pieces_owned_),
+      meter_(row_nodes_.size()),
       goes_direct_(context.operation().piece_count()) {
   const Operation& operation = context.operation();
   for (uint32_t piece = 0; piece < operation.piece_count(); ++piece) {
-    result_awaited_.push_back(operation.sinks(piece, context.layout()).contains(context.self()));
+    result_awaited_.push_back(operation.sinks(piece, context.layout()).contains(self()));
     results_missing_ += result_awaited_.back();
-  }
-  const bool announces = adaptive && operation.plan.stand_ins && !skips_stand_ins;
-  // Each node announces itself in a different order, or all would release their held pieces to the
-  // same owner at once.
-  for (uint32_t i = 0; i < row_nodes_.size(); ++i) {
-    const NodeId node = row_nodes_.first + (position(context.self()) + i) % row_nodes_.size();
-    if (grid_.is_straggler(node)) continue;
-    row_peer(node).present = !announces || node == context.self();
-    if (!row_peer(node).present) context.tell(node, Present{});
   }
 }
 
 uint32_t GridSchedule::ranks_in(NodeRange nodes) const {
   const Layout& layout = context_.layout();
-  const std::optional<NodeId> straggler = grid_.straggler();
+  const std::optional<NodeId> straggler = shares_.straggler();
   const bool among_them = straggler && nodes.contains(*straggler);
   return layout.ranks_in(nodes) - (among_them ? layout.ranks_on(*straggler).size() : 0);
 }
@@ -56,22 +50,41 @@ std::vector<uint32_t> GridSchedule::ranks_by_position() const {
   return ranks;
 }
 
-void GridSchedule::handle_local(uint32_t piece, Addend addend) {
-  if (!contributing_) {
-    redirect_to_roots(/*arriving=*/true);
-    contributing_ = true;
-    note_leads();
+void GridSchedule::handle_message(NodeId from, Message&& message) {
+  if (const auto* contribution = std::get_if<Contribution>(&message.topic)) {
+    handle_contribution(from, contribution->piece,
+                        addend_of(*contribution, std::move(message.payload)));
+  } else if (const auto* result = std::get_if<Result>(&message.topic)) {
+    handle_result(from, *result, message.payload);
+  } else if (const auto* direct = std::get_if<Direct>(&message.topic)) {
+    if (row_nodes_.contains(from)) handle_direct(message.value, direct->ranks);
   }
-  if (!goes_direct_[piece]) return route(piece, std::move(addend));
-  context_.mechanisms().count(Mechanism::kJoiningAtRoot);
-  contribute(grid_.root(piece), Urgency::kContribution, piece, std::move(addend));
+}
+
+Pace GridSchedule::pace() {
+  // A late node's contributions may have gone past the owners.
+  Pace pace = all_direct_ || sends_ahead_ ? Pace{} : meter_.pace();
+  pace.declined = shares_.has_declined(self());
+  pace.others_declined = shares_.declined_in(row_nodes_) - pace.declined;
+  pace.late = !leaders().empty();
+  return pace;
+}
+
+// ---- On the way up ----
+
+void GridSchedule::handle_local(uint32_t piece, Addend addend) {
+  redirect_to_roots(/*arriving=*/true);
+  progress_.note_start();
+  meter_.note_contribution(now());
+  if (goes_direct_[piece]) context_.mechanisms().count(Mechanism::kJoiningAtRoot);
+  const NodeGroup group = goes_direct_[piece] ? grid_.hierarchy().top() : row_;
+  contribute(shares_.acting_owner(group, piece), Urgency::kContribution, piece, std::move(addend));
 }
 
 bool GridSchedule::wants_ahead() const {
   // Few enough that the late rank's own pieces never queue behind them for long.
   constexpr uint32_t kMostUnsent = 4;
-  const bool behind = progress_.share_of_others() >= Delegation::kLeastLead;
-  return adaptive_ && behind && !all_direct_ && context_.unsent() < kMostUnsent;
+  return adaptive_ && progress_.is_behind() && !all_direct_ && context_.unsent() < kMostUnsent;
 }
 
 void GridSchedule::handle_ahead(uint32_t piece, Addend addend) {
@@ -82,8 +95,55 @@ void GridSchedule::handle_ahead(uint32_t piece, Addend addend) {
   } else {
     ahead_through_row_.push_back(piece);
   }
-  route(piece, std::move(addend));
+  contribute(shares_.acting_owner(row_, piece), Urgency::kContribution, piece, std::move(addend));
 }
+
+void GridSchedule::handle_contribution(NodeId from, uint32_t piece, Addend addend) {
+  if (row_nodes_.contains(from) && grid_.owner(row_, piece) == self())
+    progress_.note_received(now(), position(from), addend);
+  contribute(summer_of_received(piece), Urgency::kUpward, piece, std::move(addend));
+  redirect_to_roots(/*arriving=*/false);
+}
+
+// The sender knew that all before this node in the order of succession have declined.
+NodeId GridSchedule::summer_of_received(uint32_t piece) const {
+  return shares_.has_declined(self()) ? shares_.successor(self(), piece) : self();
+}
+
+void GridSchedule::contribute(NodeId to, Urgency urgency, uint32_t piece, Addend addend) {
+  if (to != self()) return context_.contribute(to, urgency, piece, std::move(addend));
+  sums_.add(piece, goal_of(piece), std::move(addend));
+  pass_on_if_complete(piece);
+}
+
+PieceSums::Goal GridSchedule::goal_of(uint32_t piece) const {
+  const NodeGroup group = subtree(piece);
+  const NodeRange sources =
+      grid_.hierarchy().nodes(group) & context_.operation().sources(piece, context_.layout());
+  const bool at_root = group == grid_.hierarchy().top();
+  return {.ranks = ranks_in(sources), .final = at_root && !shares_.straggler(), .at_root = at_root};
+}
+
+void GridSchedule::handle_task_done(const ReduceTask& task, Payload output) {
+  sums_.handle_task_done(task, std::move(output));
+  pass_on_if_complete(task.piece);
+}
+
+void GridSchedule::pass_on_if_complete(uint32_t piece) {
+  std::optional<Addend> total = sums_.take_complete(piece);
+  if (!total) return;
+  const NodeGroup group = subtree(piece);
+  if (group != grid_.hierarchy().top()) {
+    const NodeId parent = shares_.acting_owner(grid_.hierarchy().parent(group), piece);
+    return context_.contribute(parent, Urgency::kUpward, piece, std::move(*total));
+  }
+  if (const std::optional<NodeId> straggler = shares_.straggler())
+    return context_.contribute(*straggler, Urgency::kUpward, piece, std::move(*total));
+  keep_result(piece, total->payload);
+  pass_down(piece, total->payload);
+}
+
+// ---- Joining at the root ----
 
 // Only the node that arrives last in its row may send straight to the roots, so that a root gets no
 // more direct pieces than it has rows below it.
@@ -91,259 +151,69 @@ bool GridSchedule::may_join_at_root() const {
   const bool few_connections = pieces_owned_ >= kLeastRoundsForShortcuts ||
                                context_.layout().node_count() <= kMostNodesInFullMesh;
   return adaptive_ && few_connections && grid_.hierarchy().top() != row_ &&
-         (progress_.others_have_arrived() || progress_.has_all_of_others()) &&
-         context_.mechanisms().allows(Mechanism::kJoiningAtRoot);
+         progress_.others_have_arrived() && context_.mechanisms().allows(Mechanism::kJoiningAtRoot);
 }
 
 // Called until this node begins to contribute, since the rest of the row may turn out to be on
 // time. Once the row has sent everything, its sums should climb without waiting for this node.
 void GridSchedule::redirect_to_roots(bool arriving) {
-  if (contributing_ || all_direct_ || !may_join_at_root()) return;
-  redirect(std::exchange(ahead_through_row_, {}), 1);
+  if (meter_.has_begun() || all_direct_ || !may_join_at_root()) return;
+  if (!ahead_through_row_.empty()) redirect(std::exchange(ahead_through_row_, {}), 1);
   // A node of more ranks may be about to send sums ahead, which gains more than going direct as a
   // whole.
-  const bool may_send_ahead = sends_ahead_ || ranks_on(context_.self()) > 2;
+  const bool may_send_ahead = sends_ahead_ || ranks_on(self()) > 2;
   if (!progress_.has_all_of_others() || (may_send_ahead && !arriving)) return;
   all_direct_ = true;
   std::vector<uint32_t> rest;
   for (uint32_t piece = 0; piece < goes_direct_.size(); ++piece) {
     if (!goes_direct_[piece]) rest.push_back(piece);
   }
-  redirect(rest, ranks_on(context_.self()));
+  redirect(rest, ranks_on(self()));
 }
 
 void GridSchedule::redirect(const std::vector<uint32_t>& pieces, uint32_t ranks) {
-  std::map<NodeId, Bytes> lists;  // By owner.
+  std::vector<Bytes> lists(row_nodes_.size());
   for (const uint32_t piece : pieces) {
     goes_direct_[piece] = true;
-    WireWriter(lists[row_owner(piece)]).put(piece);
+    add_direct_ranks(shares_.acting_owner(row_, piece), piece, ranks, lists);
   }
-  for (auto& [owner, list] : lists) {
-    if (owner == context_.self()) {
-      handle_direct(list, ranks);
-    } else {
-      context_.tell(owner, Direct{ranks}, std::move(list));
-    }
-  }
+  tell_direct(std::move(lists), ranks);
 }
 
 void GridSchedule::handle_direct(ByteView pieces, uint32_t ranks) {
+  std::vector<Bytes> lists(row_nodes_.size());
   for (WireReader reader(pieces); reader.rest().size() >= sizeof(uint32_t);) {
     const auto piece = reader.get<uint32_t>();
-    if (piece >= goes_direct_.size() || row_owner(piece) != context_.self()) continue;
-    // A root waits for these ranks in any case, and may have finished the piece by now.
-    if (grid_.root(piece) == context_.self()) continue;
-    sums_.add_direct_ranks(piece, goal_of(piece), ranks);
-    pass_on_if_complete(piece);
+    if (piece < goes_direct_.size())
+      add_direct_ranks(summer_of_received(piece), piece, ranks, lists);
   }
+  tell_direct(std::move(lists), ranks);
 }
 
-void GridSchedule::route(uint32_t piece, Addend addend) {
-  const NodeId owner = row_owner(piece);
-  if (row_peer(owner).present) {
-    contribute(owner, Urgency::kContribution, piece, std::move(addend));
-  } else if (far_ahead_) {
-    contribute(stand_in_for(piece), Urgency::kContribution, piece, std::move(addend));
-  } else {
-    row_peer(owner).held.emplace_back(piece, std::move(addend));
-  }
-}
-
-void GridSchedule::handle_message(NodeId from, Message&& message) {
-  if (const auto* contribution = std::get_if<Contribution>(&message.topic)) {
-    note_delegate(from, *contribution);
-    handle_contribution(from, contribution->piece,
-                        addend_of(*contribution, std::move(message.payload)));
-  } else if (const auto* result = std::get_if<Result>(&message.topic)) {
-    handle_result(from, *result, message.payload);
-  } else if (!row_nodes_.contains(from)) {
-    return;
-  } else if (const auto* ahead = std::get_if<Ahead>(&message.topic)) {
-    progress_.note_lead(position(from), ahead->percent / 100.0);
-    delegation_.reset();
-  } else if (const auto* direct = std::get_if<Direct>(&message.topic)) {
-    handle_direct(message.value, direct->ranks);
-  } else if (std::holds_alternative<Present>(message.topic)) {
-    handle_present(from);
-  }
-}
-
-void GridSchedule::handle_contribution(NodeId from, uint32_t piece, Addend addend) {
-  const NodeId owner = row_owner(piece);
-  if (row_nodes_.contains(from)) handle_present(from);
-  if (owner == context_.self() && row_nodes_.contains(from)) {
-    progress_.note_received(position(from), addend, contributing_);
-    divert_if_far_ahead();
-  }
-  if (row_peer(owner).present) {
-    contribute(owner, Urgency::kHandover, piece, std::move(addend));
-  } else {
-    accumulate(piece, std::move(addend));
-  }
-  redirect_to_roots(/*arriving=*/false);
-}
-
-void GridSchedule::contribute(NodeId to, Urgency urgency, uint32_t piece, Addend addend) {
-  if (to == context_.self()) return accumulate(piece, std::move(addend));
-  context_.contribute(to, urgency, piece, std::move(addend));
-}
-
-PieceSums::Goal GridSchedule::goal_of(uint32_t piece) const {
-  const NodeGroup subtree = grid_.subtree(context_.self(), piece);
-  const NodeRange sources =
-      grid_.hierarchy().nodes(subtree) & context_.operation().sources(piece, context_.layout());
-  const bool at_root = subtree == grid_.hierarchy().top();
-  return {.ranks = subtree.level == 0 ? 0 : ranks_in(sources),
-          .final = at_root && !grid_.straggler(),
-          .at_root = at_root};
-}
-
-void GridSchedule::accumulate(uint32_t piece, Addend addend) {
-  sums_.add(piece, goal_of(piece), std::move(addend));
+// `lists` has, for each position in the row, the pieces of which it must be told.
+void GridSchedule::add_direct_ranks(NodeId summer, uint32_t piece, uint32_t ranks,
+                                    std::vector<Bytes>& lists) {
+  // A root waits for these ranks in any case, and may have finished the piece by now.
+  if (subtree(piece) == grid_.hierarchy().top()) return;
+  if (summer != self()) return WireWriter(lists[position(summer)]).put(piece);
+  sums_.add_direct_ranks(piece, goal_of(piece), ranks);
   pass_on_if_complete(piece);
 }
 
-void GridSchedule::handle_task_done(const ReduceTask& task, Payload output) {
-  sums_.handle_task_done(task, std::move(output));
-  const NodeId owner = row_owner(task.piece);
-  if (owner == context_.self()) {
-    pass_on_if_complete(task.piece);
-  } else if (row_peer(owner).present || lacks_only_owner(task.piece)) {
-    hand_over(task.piece);
-  }
-}
-
-// Whether the stand-in's sum lacks only the owner's own ranks, and so may as well wait at the
-// owner.
-bool GridSchedule::lacks_only_owner(uint32_t piece) const {
-  const NodeRange sources = row_nodes_ & context_.operation().sources(piece, context_.layout());
-  const NodeId owner = row_owner(piece);
-  const uint32_t owners_ranks = sources.contains(owner) ? ranks_on(owner) : 0;
-  return sums_.is_one_addend(piece) && sums_.ranks(piece) + owners_ranks == ranks_in(sources);
-}
-
-void GridSchedule::pass_on_if_complete(uint32_t piece) {
-  std::optional<Addend> total = sums_.take_complete(piece);
-  if (!total) return;
-  const Hierarchy& hierarchy = grid_.hierarchy();
-  const NodeGroup subtree = grid_.subtree(context_.self(), piece);
-  if (subtree == hierarchy.top()) {
-    if (const std::optional<NodeId> straggler = grid_.straggler())
-      return context_.contribute(*straggler, Urgency::kUpward, piece, std::move(*total));
-    keep_result(piece, total->payload);
-    return pass_down(piece, total->payload);
-  }
-  // This node is still waiting for its late rank, so the others' leads are still growing.
-  if (!contributing_ && goes_direct_[piece]) {
-    note_leads();
-    delegation_.reset();
-  }
-  const bool named = pieces_owned_ >= kLeastRoundsForShortcuts;
-  context_.contribute(grid_.owner(hierarchy.parent(subtree), piece), Urgency::kUpward, piece,
-                      std::move(*total), named ? delegate_for(piece) : Contribution::kNobody);
-}
-
-void GridSchedule::handle_present(NodeId owner) {
-  if (grid_.is_straggler(owner) || std::exchange(row_peer(owner).present, true)) return;
-  tell_ahead(owner);
-  for (auto& [piece, addend] : std::exchange(row_peer(owner).held, {})) {
-    contribute(owner, Urgency::kContribution, piece, std::move(addend));
-  }
-  for (const uint32_t piece : sums_.pieces()) {
-    if (row_owner(piece) == owner) hand_over(piece);
-  }
-}
-
-void GridSchedule::hand_over(uint32_t piece) {
-  for (Addend& addend : sums_.take_idle(piece)) {
-    contribute(row_owner(piece), Urgency::kHandover, piece, std::move(addend));
-  }
-}
-
-void GridSchedule::handle_idle() {
-  if (!adaptive_) return;
-  for (uint32_t piece = 0; piece < context_.operation().piece_count(); ++piece) {
-    if (!row_peer(row_owner(piece)).present) yield_to_better_stand_in(piece);
-  }
-  for (NodeId owner = row_nodes_.first; owner < row_nodes_.end; ++owner) {
-    if (!row_peer(owner).present && !grid_.is_straggler(owner)) tell_ahead(owner);
-  }
-  if (grace_over_) divert_held();
-  sums_.handle_idle();
-}
-
-void GridSchedule::handle_grace_over() {
-  grace_over_ = adaptive_;
-  divert_if_far_ahead();
-}
-
-void GridSchedule::divert_if_far_ahead() {
-  if (!grace_over_ || far_ahead_) return;
-  far_ahead_ = pieces_owned_ == 0 || progress_.share_of_row() >= Delegation::kLeastLead;
-  if (far_ahead_) divert_held();
-}
-
-void GridSchedule::divert_held() {
-  for (RowPeer& owner : row_peers_) {
-    for (auto& [piece, addend] : std::exchange(owner.held, {})) {
-      contribute(stand_in_for(piece), Urgency::kContribution, piece, std::move(addend));
-    }
-  }
-}
-
-// Nodes that arrived at different times chose different stand-ins, so a sum moves on to the best
-// one known. Its score only rises, so this ends.
-void GridSchedule::yield_to_better_stand_in(uint32_t piece) {
-  if (!sums_.is_one_addend(piece)) return;
-  const NodeId best = stand_in_for(piece);
-  if (best == context_.self()) return;
-  contribute(best, Urgency::kContribution, piece, std::move(sums_.take_idle(piece).front()));
-}
-
-// Rendezvous hashing: nodes that see nearly the same set of neighbours mostly choose the same one.
-NodeId GridSchedule::stand_in_for(uint32_t piece) const {
-  const auto score = [&](NodeId node) { return mix(context_.seq(), piece, node); };
-  NodeId best = context_.self();
+void GridSchedule::tell_direct(std::vector<Bytes> lists, uint32_t ranks) {
   for (NodeId node = row_nodes_.first; node < row_nodes_.end; ++node) {
-    if (row_peers_[node - row_nodes_.first].present && score(node) > score(best)) best = node;
-  }
-  return best;
-}
-
-void GridSchedule::tell_ahead(NodeId late) {
-  if (!contributing_) return;
-  if (const std::optional<double> lead = progress_.lead_to_tell(position(late)))
-    context_.tell(late, Ahead{static_cast<uint32_t>(100 * *lead)});
-}
-
-void GridSchedule::note_leads() {
-  for (NodeId node = row_nodes_.first; node < row_nodes_.end; ++node) {
-    if (row_peer(node).present) progress_.judge_lead(position(node));
+    Bytes& list = lists[position(node)];
+    if (!list.empty()) context_.tell(node, Direct{ranks}, std::move(list));
   }
 }
 
-NodeId GridSchedule::delegate_for(uint32_t piece) {
-  if (!adaptive_) return Contribution::kNobody;
-  if (!delegation_)
-    delegation_.emplace(progress_.leads(), position(context_.self()), pieces_owned_);
-  const auto delegate = delegation_->delegate(piece / row_nodes_.size());
-  return delegate ? row_nodes_.first + *delegate : Contribution::kNobody;
-}
+// ---- On the way down ----
 
-void GridSchedule::note_delegate(NodeId owner, const Contribution& contribution) {
-  if (contribution.delegate == Contribution::kNobody || contribution.delegate == owner) return;
-  if (row_nodes_.contains(owner)) return;  // Only a sum that goes up names one.
-  if (!grid_.hierarchy().nodes(grid_.row_of(owner)).contains(contribution.delegate)) return;
-  named_delegates_[{contribution.piece, owner}] = contribution.delegate;
-}
-
-void GridSchedule::handle_result(NodeId from, Result result, const Payload& payload) {
+void GridSchedule::handle_result(NodeId from, const Result& result, const Payload& payload) {
   keep_result(result.piece, payload);
-  if (result.delegated) return distribute(result.piece, payload, from);
-  // An owner that gets its piece from within the row has it from its own delegate.
-  const bool from_delegate = row_nodes_.contains(from) && !grid_.is_straggler(from);
-  if (row_owner(result.piece) == context_.self() && !from_delegate)
-    pass_down(result.piece, payload);
+  if (result.duty == Result::Duty::kOwner) return pass_down(result.piece, payload);
+  if (result.duty == Result::Duty::kSubstitute) return distribute(result.piece, payload, from);
+  meter_.note_result(now(), result);
 }
 
 void GridSchedule::keep_result(uint32_t piece, const Payload& payload) {
@@ -353,31 +223,65 @@ void GridSchedule::keep_result(uint32_t piece, const Payload& payload) {
   context_.store_result(piece, payload);
 }
 
+// A result is passed on once at most, so whoever distributes it knows who has it already.
 void GridSchedule::pass_down(uint32_t piece, const Payload& payload) {
-  const NodeId delegate = delegate_for(piece);
-  if (delegate == Contribution::kNobody) return distribute(piece, payload, context_.self());
-  context_.send(delegate, Urgency::kDownward, Result{piece, true}, payload);
+  const NodeId distributor = distributor_of(piece);
+  if (distributor == self()) return distribute(piece, payload, self());
+  context_.send(distributor, Urgency::kDownward, Result{piece, Result::Duty::kSubstitute}, payload);
 }
 
+// The nodes of the row that were well ahead when this one began, if enough were for it to be late.
+const std::vector<NodeId>& GridSchedule::leaders() {
+  if (leaders_) return *leaders_;
+  std::vector<NodeId>& leaders = leaders_.emplace();
+  // In a row of two, the substitute would be the only recipient.
+  if (!adaptive_ || row_nodes_.size() <= 2 || !progress_.is_behind()) return leaders;
+  if (!context_.mechanisms().allows(Mechanism::kLateRelief)) return leaders;
+  for (NodeId node = row_nodes_.first; node < row_nodes_.end; ++node) {
+    if (progress_.leads(position(node)) && !shares_.has_declined(node)) leaders.push_back(node);
+  }
+  if (leaders.size() < kLeastLeaders * (row_nodes_.size() - 1)) leaders.clear();
+  return leaders;
+}
+
+// Any node of the row can distribute a result, so a late one chooses among those that lead it.
+NodeId GridSchedule::distributor_of(uint32_t piece) {
+  if (leaders().empty()) return summer_of_received(piece);
+  context_.mechanisms().count(Mechanism::kLateRelief);
+  return leaders()[shares_.turn(row_nodes_, piece) % leaders().size()];
+}
+
+// The largest groups go first: they have the longest way to go.
 void GridSchedule::distribute(uint32_t piece, const Payload& payload, NodeId has_it) {
   const Hierarchy& hierarchy = grid_.hierarchy();
   const NodeRange sinks = context_.operation().sinks(piece, context_.layout());
-  // The largest groups first: they have the longest way to go.
-  for (NodeGroup group = grid_.subtree(row_owner(piece), piece); group.level > 0;) {
-    NodeGroup own{0, context_.self()};
+  for (NodeGroup group = subtree(piece); group != row_;) {
+    NodeGroup own = row_;
     while (own.level + 1 < group.level) own = hierarchy.parent(own);
     const uint32_t children = hierarchy.child_count(group);
-    const Urgency urgency = group.level > 1 ? Urgency::kDownward : Urgency::kFanOut;
     for (uint32_t i = 1; i < children; ++i) {
       const NodeGroup child = hierarchy.child(group, (hierarchy.position(own) + i) % children);
-      const NodeId to = grid_.owner(child, piece);
-      if (to == has_it || grid_.is_straggler(to) || (hierarchy.nodes(child) & sinks).size() == 0)
-        continue;
-      const auto named = named_delegates_.find({piece, to});
-      const bool delegated = named != named_delegates_.end();
-      context_.send(delegated ? named->second : to, urgency, Result{piece, delegated}, payload);
+      if ((hierarchy.nodes(child) & sinks).size() == 0) continue;
+      context_.send(shares_.acting_owner(child, piece), Urgency::kDownward,
+                    Result{piece, Result::Duty::kOwner}, payload);
     }
     group = own;
+  }
+  fan_out(piece, payload, has_it);
+}
+
+void GridSchedule::fan_out(uint32_t piece, const Payload& payload, NodeId has_it) {
+  const NodeRange sinks = context_.operation().sinks(piece, context_.layout());
+  const bool last_owned =
+      piece + row_nodes_.size() >= goes_direct_.size() && grid_.owner(row_, piece) == self();
+  for (uint32_t i = 1; i < row_nodes_.size(); ++i) {
+    const NodeId to = row_nodes_.first + (position(self()) + i) % row_nodes_.size();
+    if (to == has_it || shares_.is_straggler(to) || !sinks.contains(to)) continue;
+    const Duration held = now() - progress_.last_arrival(position(to));
+    const bool timed = last_owned && held > Duration::zero() && held.count() <= UINT32_MAX;
+    const uint32_t held_ns = timed ? held.count() : 0;
+    context_.send(to, Urgency::kFanOut,
+                  Result{piece, Result::Duty::kNone, held_ns, slowdown_permille_}, payload);
   }
 }
 

@@ -67,8 +67,8 @@ void PieceSums::handle_task_done(const ReduceTask& task, Payload output) {
 
 void PieceSums::handle_idle() {
   spare_.clear();
-  for (const uint32_t piece : pieces()) {
-    if (find(piece)->has_work()) spare_.push(piece);
+  for (uint32_t piece = 0; piece < places_.size(); ++piece) {
+    if (const Sum* sum = find(piece); sum && sum->has_work()) spare_.push(piece);
   }
 }
 
@@ -103,29 +103,6 @@ std::optional<Addend> PieceSums::take_complete(uint32_t piece) {
   total.direct_ranks = sum.goal.at_root ? 0 : sum.direct_ranks;
   sum = {};
   return total;
-}
-
-bool PieceSums::is_one_addend(uint32_t piece) const {
-  const Sum* sum = find(piece);
-  return sum && sum->running == 0 && sum->addends.size() == 1;
-}
-
-std::vector<uint32_t> PieceSums::pieces() const {
-  std::vector<uint32_t> pieces;
-  for (uint32_t piece = 0; piece < places_.size(); ++piece) {
-    if (find(piece)) pieces.push_back(piece);
-  }
-  return pieces;
-}
-
-std::vector<Addend> PieceSums::take_idle(uint32_t piece) {
-  Sum* sum = find(piece);
-  if (!sum) return {};
-  for (const Addend& addend : sum->addends) {
-    sum->ranks -= addend.ranks;
-    sum->direct_ranks -= addend.direct_ranks;
-  }
-  return std::exchange(sum->addends, {});
 }
 
 }  // namespace lc::protocol

@@ -15,9 +15,9 @@ class PieceSums {
  public:
   // What a piece is waiting for.
   struct Goal {
-    uint32_t ranks;  // Zero for a stand-in, which never completes a sum.
-    bool final;      // Whether the complete sum is the result.
-    bool at_root;    // If so, it also waits for the ranks that come straight here.
+    uint32_t ranks;
+    bool final;    // Whether the complete sum is the result.
+    bool at_root;  // If so, it also waits for the ranks that come straight here.
   };
 
   void add(uint32_t piece, Goal goal, Addend addend);
@@ -30,13 +30,6 @@ class PieceSums {
 
   // Removes the piece's sum if it is complete, in one addend, and no task is left to do for it.
   std::optional<Addend> take_complete(uint32_t piece);
-  bool is_one_addend(uint32_t piece) const;
-  // Those that the piece's addends account for, whether they hold them or not.
-  uint32_t ranks(uint32_t piece) const { return find(piece)->ranks + find(piece)->direct_ranks; }
-  // Those that have addends or tasks, ascending.
-  std::vector<uint32_t> pieces() const;
-  // Removes the addends that no task is reading.
-  std::vector<Addend> take_idle(uint32_t piece);
 
  private:
   struct Sum {

@@ -12,24 +12,13 @@ bool Refetcher::handles(const Message& message) {
          std::holds_alternative<Refetched>(message.topic);
 }
 
-std::vector<Refetcher::Branch> Refetcher::branches(uint32_t piece) const {
-  const Hierarchy& hierarchy = grid_.hierarchy();
+// The parent's side is all that is not below this node.
+uint32_t Refetcher::ranks_behind(const Grid::Branch& branch, uint32_t piece) const {
   const Layout& layout = context_.layout();
+  const NodeRange nodes = grid_.hierarchy().nodes(branch.group);
+  if (!nodes.contains(context_.self())) return layout.ranks_in(nodes);
   const NodeGroup subtree = grid_.subtree(context_.self(), piece);
-  std::vector<Branch> branches;
-  if (subtree != hierarchy.top()) {
-    branches.push_back({grid_.owner(hierarchy.parent(subtree), piece),
-                        layout.rank_count() - layout.ranks_in(hierarchy.nodes(subtree))});
-  }
-  for (NodeGroup own{0, context_.self()}; own != subtree; own = hierarchy.parent(own)) {
-    const NodeGroup group = hierarchy.parent(own);
-    for (uint32_t position = 0; position < hierarchy.child_count(group); ++position) {
-      const NodeGroup child = hierarchy.child(group, position);
-      if (child != own)
-        branches.push_back({grid_.owner(child, piece), layout.ranks_in(hierarchy.nodes(child))});
-    }
-  }
-  return branches;
+  return layout.rank_count() - layout.ranks_in(grid_.hierarchy().nodes(subtree));
 }
 
 void Refetcher::start(const ReduceTask& in_doubt) {
@@ -43,9 +32,9 @@ void Refetcher::handle_request(NodeId asker, uint32_t piece, const ReduceTask& i
       requests_.try_emplace(piece, Request{asker, {own_ranks, at_origin, true}, {}, in_doubt});
   if (!is_new) return;
   Request& request = entry->second;
-  for (const Branch& branch : branches(piece)) {
+  for (const Grid::Branch& branch : grid_.branches(context_.self(), piece)) {
     if (branch.node == asker) continue;
-    request.goal.ranks += branch.ranks;
+    request.goal.ranks += ranks_behind(branch, piece);
     request.awaited.push_back(branch.node);
     context_.tell(branch.node, Refetch{piece});
   }

@@ -49,13 +49,8 @@ class Refetcher {
     std::vector<NodeId> awaited;
     ReduceTask in_doubt;  // At the origin.
   };
-  // A neighbour in a piece's tree, and the ranks on its side.
-  struct Branch {
-    NodeId node;
-    uint32_t ranks;
-  };
 
-  std::vector<Branch> branches(uint32_t piece) const;
+  uint32_t ranks_behind(const Grid::Branch& branch, uint32_t piece) const;
   void handle_request(NodeId asker, uint32_t piece, const ReduceTask& in_doubt);
   void answer_if_complete(uint32_t piece);
 

@@ -2,81 +2,47 @@
 
 #include <algorithm>
 
-#include "protocol/schedule/delegation.hpp"
-
 namespace lc::protocol {
 
+namespace {
+// As a share of all that there is to send. A smaller lead is jitter, and not worth an extra hop.
+constexpr double kLeastLead = 0.25;
+}  // namespace
+
 RowProgress::RowProgress(const std::vector<uint32_t>& ranks, uint32_t self, uint32_t pieces_owned)
-    : self_(self), pieces_owned_(pieces_owned) {
+    : pieces_owned_(pieces_owned) {
   nodes_.reserve(ranks.size());
   for (const uint32_t count : ranks) {
-    others_ += nodes_.size() == self ? 0 : count;
-    nodes_.push_back({count});
+    nodes_.push_back({nodes_.size() == self ? 0 : count});
+    absent_ += nodes_.back().ranks > 0;
+    expected_ += uint64_t{nodes_.back().ranks} * pieces_owned;
   }
 }
 
 // A node that sends sums ahead still has a whole vector to go. So those count for nothing, and the
 // raw piece that follows counts for all its ranks.
-void RowProgress::note_received(uint32_t from, const Addend& addend, bool contributing) {
+void RowProgress::note_received(Time now, uint32_t from, const Addend& addend) {
   Node& node = nodes_[from];
+  received_ += addend.ranks;
   const bool raw = addend.form == sum::Form::kRaw;
-  const uint32_t ranks = raw ? node.ranks : addend.ranks < node.ranks ? 0 : addend.ranks;
-  // A node that sends a raw input had a late rank, so it has no lead and cannot be a delegate.
-  if (raw && node.ranks > 1 && contributing) node.lead = 0;
-  node.received += ranks;
-  received_ += ranks;
-  really_received_ += addend.ranks;
+  if (node.ranks == 0 || (!raw && addend.ranks < node.ranks)) return;
+  absent_ -= node.last == kNever;
+  node.last = now;
+  if (!started_) {
+    node.lead += node.ranks;
+    lead_ += node.ranks;
+  } else if (raw && node.ranks > 1) {
+    node.lead = 0;  // It had a late rank too, and is still busy with that.
+  }
 }
 
-double RowProgress::share_of(uint64_t ranks) const {
-  return std::min(1.0, received_ / std::max(1.0, 1.0 * ranks * pieces_owned_));
-}
+bool RowProgress::is_behind() const { return lead_ > 0 && lead_ >= kLeastLead * expected_; }
 
-// The weighted counts fall short if a stand-in has mixed sums that went ahead with others.
-bool RowProgress::has_all_of(uint64_t ranks) const {
-  return really_received_ > 0 && really_received_ >= ranks * pieces_owned_;
-}
-
-bool RowProgress::others_have_arrived() const {
-  return std::ranges::all_of(nodes_, [&](const Node& node) {
-    return node.received > 0 || node.ranks == 0 || &node == &nodes_[self_];
-  });
-}
-
-std::optional<double> RowProgress::lead_to_tell(uint32_t late) {
-  const uint64_t ranks = others_ - nodes_[late].ranks;
-  const double lead = has_all_of(ranks) ? 1 : share_of(ranks);
-  double& told = nodes_[late].told_lead;
-  if (told == 1 || lead < std::min(1.0, told + Delegation::kLeastLead)) return std::nullopt;
-  return told = lead;
-}
-
-void RowProgress::note_lead(uint32_t from, double lead) {
-  nodes_[from].lead = std::max(nodes_[from].lead, lead);
-}
-
-double RowProgress::unseen(uint32_t position) const {
+bool RowProgress::leads(uint32_t position) const {
   const Node& node = nodes_[position];
-  return position == self_ ? 0 : std::max(0.0, 1.0 * pieces_owned_ * node.ranks - node.received);
+  return node.lead > 0 && node.lead >= kLeastLead * node.ranks * pieces_owned_;
 }
 
-// A stand-in has brought other nodes' parts with its own, so not all that is unseen is still to
-// come.
-void RowProgress::judge_lead(uint32_t of) {
-  const double expected = 1.0 * pieces_owned_ * nodes_[of].ranks;
-  if (of == self_ || expected == 0) return;
-  double all_unseen = 0;
-  for (uint32_t position = 0; position < nodes_.size(); ++position) all_unseen += unseen(position);
-  const double to_come = has_all_of_others() ? 0 : 1.0 * others_ * pieces_owned_ - received_;
-  const double share = std::max(0.0, to_come) / std::max(1.0, all_unseen);
-  note_lead(of, 1 - share * unseen(of) / expected);
-}
-
-std::vector<double> RowProgress::leads() const {
-  std::vector<double> leads;
-  leads.reserve(nodes_.size());
-  for (const Node& node : nodes_) leads.push_back(node.lead);
-  return leads;
-}
+bool RowProgress::has_all_of_others() const { return received_ > 0 && received_ >= expected_; }
 
 }  // namespace lc::protocol

@@ -2,9 +2,9 @@
 
 // How far the other nodes of a row have got with their contributions, as one owner sees it.
 //
-// What has really left a node is hidden in buffers. But a row sends at one pace, so what has come
-// for this owner's pieces is a good measure. It is counted in ranks, summed over those pieces.
-// Nodes are named by their position in the row.
+// What has really left a node is hidden in buffers. But a node sends to the owners in turn, so what
+// has come for this owner's pieces is a good measure. It is counted in ranks, summed over those
+// pieces. Nodes are named by their position in the row.
 
 #include <vector>
 
@@ -17,42 +17,35 @@ class RowProgress {
   // `ranks` are those of each position. A node that sends nothing to its row has none.
   RowProgress(const std::vector<uint32_t>& ranks, uint32_t self, uint32_t pieces_owned);
 
-  void note_received(uint32_t from, const Addend& addend, bool contributing);
+  void note_received(Time now, uint32_t from, const Addend& addend);
+  // This node has begun to contribute.
+  void note_start() { started_ = true; }
 
-  // The share that has come of what all other nodes have to send, or of what the whole row has.
-  double share_of_others() const { return share_of(others_); }
-  double share_of_row() const { return share_of(others_ + nodes_[self_].ranks); }
-  bool has_all_of_others() const { return has_all_of(others_); }
+  // Whether the others had sent a good part of their contributions before this node began.
+  bool is_behind() const;
+  // Whether that one had.
+  bool leads(uint32_t position) const;
+  bool has_all_of_others() const;
   // Whether every rank of every other node has come.
-  bool others_have_arrived() const;
+  bool others_have_arrived() const { return absent_ == 0; }
 
-  // This node's lead over one that has sent nothing, if it has grown enough to be told again.
-  std::optional<double> lead_to_tell(uint32_t late);
-
-  // The others' leads over this node: see delegation.hpp. They are told, or judged by what has
-  // come.
-  void note_lead(uint32_t from, double lead);
-  void judge_lead(uint32_t of);
-  std::vector<double> leads() const;
+  // Of that node's latest contribution, or kNever.
+  Time last_arrival(uint32_t position) const { return nodes_[position].last; }
 
  private:
   struct Node {
     uint32_t ranks;
-    uint64_t received = 0;
-    double lead = 0;
-    double told_lead = 0;  // Ours.
+    uint32_t lead = 0;  // What had come before this node began.
+    Time last = kNever;
   };
 
-  double share_of(uint64_t ranks) const;
-  bool has_all_of(uint64_t ranks) const;
-  double unseen(uint32_t position) const;
-
   std::vector<Node> nodes_;
-  uint32_t self_;
   uint32_t pieces_owned_;
-  uint64_t others_ = 0;           // The ranks of the other nodes.
-  uint64_t received_ = 0;         // Weighted, as in note_received.
-  uint64_t really_received_ = 0;  // Not weighted.
+  bool started_ = false;
+  uint32_t absent_ = 0;
+  uint64_t expected_ = 0;  // These three are for all other nodes together.
+  uint64_t received_ = 0;
+  uint64_t lead_ = 0;
 };
 
 }  // namespace lc::protocol

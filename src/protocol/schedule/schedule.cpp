@@ -12,8 +12,7 @@ bool is_scheduled(Algorithm algorithm, const Operation& operation) {
   return operation.is_bulk() || (plain_sum && operation.count > 0);
 }
 
-std::unique_ptr<Schedule> make_schedule(Algorithm algorithm, OpContext& context,
-                                        bool skips_stand_ins) {
+std::unique_ptr<Schedule> make_schedule(Algorithm algorithm, OpContext& context) {
   const Operation& operation = context.operation();
   const uint32_t nodes = context.layout().node_count();
   const NodeId self = context.self();
@@ -27,7 +26,7 @@ std::unique_ptr<Schedule> make_schedule(Algorithm algorithm, OpContext& context,
         context, [&](uint32_t piece) { return butterfly->path(self, piece); });
   }
   if (operation.plan.straggler == self) return std::make_unique<StragglerSchedule>(context);
-  return std::make_unique<GridSchedule>(context, follows_arrivals(algorithm), skips_stand_ins);
+  return std::make_unique<GridSchedule>(context, follows_arrivals(algorithm));
 }
 
 }  // namespace lc::protocol

@@ -4,6 +4,7 @@
 
 #include "protocol/core/algorithm.hpp"
 #include "protocol/core/op_context.hpp"
+#include "protocol/schedule/pace.hpp"
 
 namespace lc::protocol {
 
@@ -21,6 +22,10 @@ class Schedule {
  public:
   virtual ~Schedule() = default;
 
+  // That node has declined its share: see shares.hpp.
+  virtual void handle_declined(NodeId /*node*/) {}
+  // This node's, in the operation before: see pace.hpp.
+  virtual void set_slowdown(uint32_t /*permille*/) {}
   // Inputs of this node's own ranks.
   virtual void handle_local(uint32_t piece, Addend addend) = 0;
   // Whether this node is so late that its idle link should carry what its early ranks have.
@@ -31,17 +36,15 @@ class Schedule {
   // The piece number and the size of a result's payload have been checked.
   virtual void handle_message(NodeId from, Message&& message) = 0;
   virtual void handle_task_done(const ReduceTask& task, Payload output) = 0;
-  // A node that has not been heard from by now is late, and not just a little behind.
-  virtual void handle_grace_over() {}
   // The link is idle and nothing has happened for a while: somebody must be late.
   virtual void handle_idle() {}
 
   virtual std::optional<ReduceTask> poll_task(Priority priority) = 0;
   // Whether the node holds every piece of the result that it needs.
   virtual bool finished() const = 0;
+  virtual Pace pace() { return {}; }
 };
 
-std::unique_ptr<Schedule> make_schedule(Algorithm algorithm, OpContext& context,
-                                        bool skips_stand_ins);
+std::unique_ptr<Schedule> make_schedule(Algorithm algorithm, OpContext& context);
 
 }  // namespace lc::protocol

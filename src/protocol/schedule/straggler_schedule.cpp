@@ -4,7 +4,7 @@ namespace lc::protocol {
 
 StragglerSchedule::StragglerSchedule(OpContext& context)
     : context_(context),
-      grid_(context.layout().node_count(), context.operation().plan),
+      roots_(context.operation().piece_count(), context.self()),
       results_missing_(context.operation().piece_count()) {}
 
 void StragglerSchedule::handle_ahead(uint32_t piece, Addend addend) {
@@ -14,8 +14,9 @@ void StragglerSchedule::handle_ahead(uint32_t piece, Addend addend) {
 
 void StragglerSchedule::handle_message(NodeId from, Message&& message) {
   const auto* others = std::get_if<Contribution>(&message.topic);
-  if (others && from == grid_.root(others->piece))
-    add(others->piece, addend_of(*others, std::move(message.payload)));
+  if (!others) return;
+  roots_[others->piece] = from;
+  add(others->piece, addend_of(*others, std::move(message.payload)));
 }
 
 void StragglerSchedule::add(uint32_t piece, Addend addend) {
@@ -30,8 +31,8 @@ void StragglerSchedule::handle_task_done(const ReduceTask& task, Payload output)
   --results_missing_;
   context_.store_result(task.piece, result->payload);
   // Less urgent than the halo, for which the others wait before they report the small values.
-  context_.send(grid_.root(task.piece), Urgency::kContribution, Result{task.piece, false},
-                result->payload);
+  context_.send(roots_[task.piece], Urgency::kContribution,
+                Result{task.piece, Result::Duty::kOwner}, result->payload);
 }
 
 }  // namespace lc::protocol

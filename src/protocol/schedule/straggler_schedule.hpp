@@ -13,7 +13,6 @@
 // a link that carries partials, which are wider than results.
 
 #include "protocol/core/op_context.hpp"
-#include "protocol/schedule/grid.hpp"
 #include "protocol/schedule/piece_sums.hpp"
 #include "protocol/schedule/schedule.hpp"
 
@@ -37,7 +36,7 @@ class StragglerSchedule final : public Schedule {
   void add(uint32_t piece, Addend addend);
 
   OpContext& context_;
-  Grid grid_;
+  std::vector<NodeId> roots_;  // By piece: who sent the others' sum.
   PieceSums sums_;
   uint32_t results_missing_;
 };

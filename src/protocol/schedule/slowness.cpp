@@ -1,0 +1,24 @@
+#include "protocol/schedule/slowness.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace lc::protocol {
+
+namespace {
+// Other traffic that covers only a part of an operation stays below this.
+constexpr double kLeastLimit = 0.35;
+constexpr double kNoisesInLimit = 4;
+constexpr double kSmoothing = 4;
+}  // namespace
+
+bool SlownessTest::add(double excess) {
+  excess = std::clamp(excess, -1.0, 1.0);
+  const double limit = std::max(kLeastLimit, kNoisesInLimit * noise_);
+  sum_ = std::clamp(sum_ + excess, 0.0, limit);
+  noise_ += (std::abs(excess - last_) - noise_) / kSmoothing;
+  last_ = excess;
+  return sum_ == limit && excess > 0;
+}
+
+}  // namespace lc::protocol
