@@ -21,6 +21,8 @@ uint64_t file_size_limit_bytes() { return soft_limit(RLIMIT_FSIZE); }
 
 uint64_t address_space_limit_bytes() { return soft_limit(RLIMIT_AS); }
 
+uint64_t locked_memory_limit_bytes() { return soft_limit(RLIMIT_MEMLOCK); }
+
 std::string mention_address_space_limit() {
   const uint64_t limit_bytes = address_space_limit_bytes();
   if (limit_bytes == kUnlimited) return "";

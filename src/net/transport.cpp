@@ -1,6 +1,7 @@
 #include "net/transport.hpp"
 
 #include "base/error.hpp"
+#include "net/fabric/port.hpp"
 #include "net/fabric/transport.hpp"
 #include "net/tcp_transport.hpp"
 
@@ -24,7 +25,7 @@ std::unique_ptr<Transport> open_transport(const Settings& settings, uint32_t ip)
                                      "': write tcp[:CONGESTION_CONTROL] or libfabric[:PROVIDER]");
   }
 #ifdef LATECOMER_HAS_LIBFABRIC
-  return fabric::open_transport(settings, ip, variant);
+  return fabric::open_transport(settings, ip, fabric::open_port(variant, ip));
 #else
   throw Error(LC_ERR_STARTUP, "this Latecomer was built without libfabric's headers");
 #endif

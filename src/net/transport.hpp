@@ -14,8 +14,8 @@
 
 namespace lc::net {
 
-// Each reliable lane delivers its frames to one peer once and in order, and never waits for another
-// lane.
+// Each reliable lane delivers its frames to one peer once, and never waits for another lane. Those
+// without a body come in order.
 enum class Lane : uint8_t {
   kControl,  // Reliable.
   kBulk,     // Reliable.
@@ -31,6 +31,12 @@ inline constexpr std::array kBulkLanes{Lane::kBulk, Lane::kBulk2, Lane::kBulk3, 
 // Room for the widest exact sum of a result that rides on the commit.
 inline constexpr size_t kMaxHeadBytes = 256 * kKiB;
 
+// Mapped memory that keeps its pages, so that a card need register them only once.
+struct Home {
+  std::weak_ptr<const void> mapping;  // Expires before the memory is unmapped.
+  std::span<std::byte> whole;         // If it is dense, and best registered in one piece.
+};
+
 // Memory that stays valid until `owner` is dropped. A sender's is kept until the peer has
 // acknowledged it, and may be read again until then.
 struct Body {
@@ -41,7 +47,33 @@ struct Body {
   std::optional<Checksum>* checksum = nullptr;
   // Dropped as soon as a sender's bytes have been handed to the network for the first time.
   std::shared_ptr<const void> until_written;
+  const Home* home = nullptr;    // Lasts as long as `owner`.
+  bool has_final_place = false;  // At the receiver, so that a slot would cost a copy.
 };
+
+// Memory that peers may write a body to without asking first.
+class SlotSource {
+ public:
+  virtual ~SlotSource() = default;
+  // Of fabric::kSlotBytes, or empty. Called from any of the transport's methods.
+  virtual Body lend_slot() = 0;
+};
+
+// A *window* is memory that peers fill directly, in parts of equal length: see open_window.
+struct WindowId {
+  uint64_t owner = 0;
+  uint64_t number = 0;  // Consecutive, for those that are open together.
+
+  bool operator==(const WindowId&) const = default;
+};
+struct WindowPart {
+  static constexpr uint32_t kIndices = 1024;
+  static constexpr uint32_t kFlagValues = 8;
+
+  uint32_t index = 0;
+  uint32_t flags = 0;  // All that there is of a head.
+};
+enum class WindowEnd : uint8_t { kComplete, kAbandoned };
 
 // Called only from within Transport::poll. May call Transport::send. An exception passes through
 // the poll, and costs the connection to that peer.
@@ -53,7 +85,9 @@ class Receiver {
   // has been verified. The body has not until on_frame, so the place must hold nothing that is in
   // use. If the connection ends first, this is asked again for the same frame.
   virtual Body place_body(JobRank from, ByteView head, uint64_t body_bytes) = 0;
+  // The body is in that place, or else in the front of a slot, and no place was asked for.
   virtual void on_frame(JobRank from, ByteView head, Body body) = 0;
+  virtual void on_window_part(JobRank /*from*/, WindowId /*window*/, WindowPart /*part*/) {}
   // Bytes for `peer` (or an attempt to connect) have had no answer for 200 ms. Repeats every 100 ms
   // while that lasts. Congestion can cause this, so it calls for a probe and not for a verdict.
   virtual void on_stalled(JobRank peer) = 0;
@@ -78,8 +112,8 @@ class Transport {
   // Must precede every call below. `wake_fd` ends a poll when it is readable; the caller drains it.
   virtual void start(JobRank self, Directory directory, const JobKey& key, int wake_fd) = 0;
 
-  // Only queues. The next poll writes, so that frames for one peer share a system call. Throws if
-  // the frame cannot be sent: see check_frame.
+  // May only queue. The next poll writes, so that frames for one peer share a system call. Throws
+  // if the frame cannot be sent: see check_frame.
   virtual void send(JobRank to, Lane lane, ByteView head, Body body) = 0;
   // Writes what it can at once, and reads nothing.
   virtual void flush() = 0;
@@ -102,6 +136,22 @@ class Transport {
   virtual void request_acknowledgements() {}
   // Whether all that was sent has reached its peer, so that closing would lose nothing.
   virtual bool drained() = 0;
+
+  // These five are for a transport that writes into its peers' memory. The source must outlive it.
+  virtual void use_slots_of(SlotSource& /*source*/) {}
+  // A hint that a body will soon go to a peer that seldom gets one.
+  virtual void expect_body(JobRank /*to*/) {}
+  // Lets peers write into `memory`, once they have heard from this process. No id is used twice in
+  // a job. The caller vouches that each part is sent to this process once at most.
+  virtual void open_window(WindowId /*id*/, Body /*memory*/, uint32_t /*part_bytes*/) {}
+  // Complete means that every part which anybody sends has arrived. Otherwise a peer may write at
+  // any time yet: the owner is kept for good, and the memory must never be used for anything else.
+  virtual void close_window(WindowId /*id*/, WindowEnd /*end*/) {}
+  // False, and `body` is left alone, if the peer has not granted that window or the size is wrong.
+  virtual bool send_into_window(JobRank /*to*/, WindowId /*id*/, WindowPart /*part*/,
+                                Body& /*body*/) {
+    return false;
+  }
 
   // While this is on, poll and flush leave long reads and writes on the bulk lanes to `claim_io`.
   virtual void defer_io(bool /*on*/) {}

@@ -23,6 +23,7 @@ add_library(latecomer SHARED
   progress_engine_receiving.cpp
   rejoin.cpp
   result_copier.cpp
+  slot_pool.cpp
   trace.cpp
   unacknowledged_sends.cpp
   failure_text.cpp)

@@ -17,7 +17,8 @@ constexpr uint64_t slab_bytes_for(uint64_t block_bytes) {
 
 struct Arena::Lease : SharedBlock {
   Lease(Arena& owner, shm::Address place, uint64_t size)
-      : SharedBlock{{size}, place, owner.memory_->at(place, size).data()}, arena(owner) {}
+      : SharedBlock{{size}, place, owner.memory_->at(place, size).data(), &owner.home_},
+        arena(owner) {}
   Lease(const Lease&) = delete;
   ~Lease() {
     if (slab) arena.give_back({address.offset, *slab});

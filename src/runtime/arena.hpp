@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/spare_list.hpp"
+#include "net/transport.hpp"
 #include "shm/comm_memory.hpp"
 
 namespace lc::runtime {
@@ -13,12 +14,29 @@ namespace lc::runtime {
 struct SharedBlock : protocol::Block {
   shm::Address address{};
   std::byte* data = nullptr;
-  mutable std::optional<uint64_t> checksum;  // For net::Body.
+  // These two are for net::Body.
+  const net::Home* home = nullptr;
+  mutable std::optional<uint64_t> checksum;
 
   static const SharedBlock& of(const protocol::Payload& payload) {
     return static_cast<const SharedBlock&>(*payload);
   }
 };
+
+inline net::Body body_of(std::shared_ptr<const SharedBlock> block) {
+  const SharedBlock& kept = *block;
+  return {.bytes = {kept.data, kept.bytes},
+          .owner = std::move(block),
+          .checksum = &kept.checksum,
+          .home = kept.home};
+}
+
+// Of a body that has arrived in what body_of gave, and may be shorter than that.
+inline protocol::Payload payload_of(net::Body&& body) {
+  auto block = std::static_pointer_cast<const SharedBlock>(std::move(body.owner));
+  if (block) const_cast<SharedBlock&>(*block).bytes = body.bytes.size();
+  return block;
+}
 
 // Makes payloads for the engine. Each keeps the memory mapped, since the transport may hold one
 // long after its communicator has failed and gone. One thread at a time may make or drop them.
@@ -65,6 +83,7 @@ class Arena : public std::enable_shared_from_this<Arena> {
   void give_back(Block block);
 
   std::shared_ptr<shm::CommMemory> memory_;
+  net::Home home_{memory_};
   SpareList leases_;
   size_t leases_out_ = 0;
   std::shared_ptr<Arena> self_;

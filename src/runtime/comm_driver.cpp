@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/cache.hpp"
+#include "engine/result_window.hpp"
 #include "engine/rules.hpp"
 #include "shm/halo_table.hpp"
 #include "sum/packing.hpp"
@@ -49,6 +50,43 @@ CommDriver::CommDriver(std::shared_ptr<const Group> group, Services services,
   }
 }
 
+// Peers may still write the results of operations that have failed. Nothing here will use those
+// blocks again, and a communicator made by shrinking takes others.
+CommDriver::~CommDriver() {
+  const Seq first = windows_opened_ - std::min<Seq>(windows_opened_, protocol::kWindow) + 1;
+  for (Seq seq = first; seq <= windows_opened_; ++seq)
+    services_.transport.close_window({group_->id(), seq}, net::WindowEnd::kAbandoned);
+}
+
+// Before the messages leave that the entry has caused, since the grants ride on those.
+void CommDriver::open_windows() {
+  while (windows_opened_ < engine_.entered()) {
+    const Seq seq = ++windows_opened_;
+    if (seq <= memory_.ledger().committed()) continue;
+    const shm::OpState& op_state = *reducer_.op_state(seq);
+    if (!engine::has_window(op_state.operation())) continue;
+    services_.transport.open_window(
+        {group_->id(), seq},
+        body_of(arena_->view(op_state.result(0), op_state.operation().bytes())),
+        op_state.piece_bytes(0));
+  }
+}
+
+bool CommDriver::describe_result(Seq seq, protocol::Result result, Message& message) {
+  if (seq <= memory_.ledger().committed()) return false;
+  if (memory_.slot(seq).stored[result.piece].load(std::memory_order_relaxed)) {
+    engine_.abort("a piece of a result was written twice");
+    return false;
+  }
+  const shm::OpState& op_state = *reducer_.op_state(seq);
+  message = {
+      .seq = seq,
+      .operation = op_state.operation(),
+      .topic = result,
+      .payload = arena_->view(op_state.result(result.piece), op_state.piece_bytes(result.piece))};
+  return true;
+}
+
 std::shared_ptr<SharedBlock> CommDriver::place(const Message& message, uint64_t bytes) {
   const auto* result = std::get_if<protocol::Result>(&message.topic);
   if (result && message.seq > memory_.ledger().committed() && message.seq <= engine_.entered()) {
@@ -91,6 +129,7 @@ void CommDriver::handle_message(Time now, JobRank from, Message&& message) {
 
 bool CommDriver::poll(Time now) {
   const bool progressed = engine_.poll(now);
+  if (!services_.over_tcp) open_windows();
   if (const auto* complaint = reducer_.complaint(engine_.entered())) engine_.complain(*complaint);
   // A card that has registered a page would go on using it after it had been given back.
   if (services_.over_tcp && next_trim_ <= now) {
@@ -186,6 +225,7 @@ void CommDriver::store_halo(Seq seq, Rank rank, uint32_t index, const Payload& p
 
 void CommDriver::committed(Seq seq) {
   services_.paths.record({group_->id(), seq, "committed"});
+  services_.transport.close_window({group_->id(), seq}, net::WindowEnd::kComplete);
   const bool tunnelled = services_.pacer.tunnelled();
   if (memory_.header().tunnelled != tunnelled) memory_.header().tunnelled = tunnelled;
   if (halo_blocks_.empty()) return;

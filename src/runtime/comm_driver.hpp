@@ -22,16 +22,22 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
     Watchdog& watchdog;
     shm::PathLog& paths;
     const CoreBudget& core_budget;
+    net::Transport& transport;
     bool over_tcp;
   };
 
   CommDriver(std::shared_ptr<const Group> group, Services services,
              protocol::Participant::Options options);
+  CommDriver(const CommDriver&) = delete;
+  ~CommDriver() override;
 
   // Where the payload of `message` should land.
   std::shared_ptr<SharedBlock> place(const protocol::Message& message, uint64_t bytes);
   // Null unless this is a baseline without the agreement.
   UnacknowledgedSends* unacknowledged_sends() { return unacknowledged_sends_.get(); }
+  // Fills in the message for a piece that a peer has written into the window of that operation.
+  // Returns whether it is of any use.
+  bool describe_result(Seq seq, protocol::Result result, protocol::Message& message);
   // The sender had overwritten a payload before it had arrived.
   void handle_withdrawn(JobRank from, Seq seq);
 
@@ -76,6 +82,7 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
     services_.watchdog.raise(group_->id(), std::move(complaint));
   }
 
+  void open_windows();
   void record(std::string_view direction, NodeId peer, const protocol::Message& message);
 
   std::shared_ptr<const Group> group_;
@@ -90,6 +97,7 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   std::array<std::shared_ptr<SharedBlock>, shm::TaskBoard::kPlaces> packed_outputs_;
   // Received halo blocks, until their receivers have copied them.
   std::vector<std::pair<Seq, protocol::Payload>> halo_blocks_;
+  Seq windows_opened_ = 0;  // Up to here, for the operations that have one.
   Time next_trim_{0};
   engine::NodeEngine engine_;
 };

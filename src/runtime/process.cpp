@@ -86,14 +86,16 @@ Process::Process(const lc_config& config, Settings settings, Duration startup_ti
   local_processes_.emplace(roster_.self, self);
   open_local_processes();
   core_budget_ = CoreBudget::of(roster_);
-  heap_ = std::make_unique<shm::Heap>(*self, shm::most_heap_bytes_shared(local_ranks));
+  heap_ = std::make_unique<shm::Heap>(
+      *self, shm::most_heap_bytes_shared(local_ranks),
+      settings_.over_tcp() ? shm::Heap::FreedPages::kGiveBack : shm::Heap::FreedPages::kKeep);
   heap_at_fork_.emplace(*heap_);
   paths_ = std::make_unique<shm::PathLog>(settings_.paths_dir, roster_.self);
   if (!settings_.trace_dir.empty()) trace_ = std::make_unique<Trace>(settings_.trace_dir, roster_);
   summary_ = std::make_unique<status::ExitSummary>(settings_.summary && roster_.self == 0);
   engine_ = std::make_unique<ProgressEngine>(
-      ProgressEngine::Dependencies{settings_, tuning_, roster_, core_budget_, *self, *watchdog_,
-                                   *paths_},
+      ProgressEngine::Dependencies{settings_, tuning_, roster_, core_budget_, *self, *heap_,
+                                   *watchdog_, *paths_},
       std::move(transport));
 }
 

@@ -7,6 +7,7 @@
 #include "base/clock.hpp"
 #include "base/error.hpp"
 #include "base/out_of_memory.hpp"
+#include "engine/result_window.hpp"
 #include "engine/rules.hpp"
 #include "engine/turn.hpp"
 #include "runtime/turn_timer.hpp"
@@ -67,6 +68,7 @@ ProgressEngine::ProgressEngine(Dependencies dependencies, std::unique_ptr<net::T
   transport_->start(
       roster.self, [&roster](JobRank rank) { return roster.cards.at(rank).transport; }, roster.key,
       deps_.self.doorbell_fd());
+  transport_->use_slots_of(slots_);
 }
 
 ProgressEngine::~ProgressEngine() {
@@ -280,8 +282,13 @@ void ProgressEngine::begin_serving(const std::shared_ptr<const Group>& group) {
                                                .deadline = deps_.settings.deadline,
                                                .tuning = deps_.tuning,
                                                .stats = &group->memory->header().stats};
-  const CommDriver::Services services{
-      pacer_, tally_, deps_.watchdog, deps_.paths, deps_.core_budget, deps_.settings.over_tcp()};
+  const CommDriver::Services services{pacer_,
+                                      tally_,
+                                      deps_.watchdog,
+                                      deps_.paths,
+                                      deps_.core_budget,
+                                      *transport_,
+                                      deps_.settings.over_tcp()};
   CommDriver& driver = *(drivers_[id] = std::make_unique<CommDriver>(group, services, options));
   std::erase_if(unexpected_, [&](Unexpected& unexpected) {
     if (unexpected.id == id)
@@ -324,19 +331,22 @@ bool ProgressEngine::send_envelopes() {
 }
 
 void ProgressEngine::send(const protocol::Envelope& envelope) {
-  head_.clear();
-  encode(envelope, head_);
+  const protocol::Message& message = envelope.message;
   net::Body body;
-  if (const protocol::Payload& payload = envelope.message.payload) {
-    const SharedBlock& block = SharedBlock::of(payload);
-    body = {{block.data, block.bytes},
-            payload,
-            &block.checksum,
-            std::make_shared<SendCompletion>(*this, envelope)};
+  if (message.payload) {
+    body = body_of(std::static_pointer_cast<const SharedBlock>(message.payload));
+    body.until_written = std::make_shared<SendCompletion>(*this, envelope);
     const auto driver = drivers_.find(envelope.comm);
     if (auto* sends = driver == drivers_.end() ? nullptr : driver->second->unacknowledged_sends())
-      wants_acknowledgements_ |= sends->add(envelope.message, body);
+      wants_acknowledgements_ |= sends->add(message, body);
   }
+  if (const protocol::Result* result = engine::plain_result(message)) {
+    const net::WindowPart part{result->piece, engine::flags_of(*result, envelope.stamp)};
+    if (transport_->send_into_window(envelope.to, {envelope.comm, message.seq}, part, body)) return;
+    body.has_final_place = engine::is_worth_an_offer(body.bytes.size());
+  }
+  head_.clear();
+  encode(envelope, head_);
   const net::Lane lane = lane_of(envelope.urgency);
   transport_->send(envelope.to, lane == net::Lane::kBulk ? bulk_lane_for(envelope) : lane, head_,
                    std::move(body));

@@ -1,6 +1,7 @@
 // What the progress engine does with the frames and reports that its transport delivers.
 
 #include "base/clock.hpp"
+#include "engine/result_window.hpp"
 #include "runtime/progress_engine.hpp"
 
 namespace lc::runtime {
@@ -18,9 +19,7 @@ net::Body ProgressEngine::place_body(JobRank from, ByteView head, uint64_t body_
     pacer_.handle_arrival(monotonic_now(), from, incoming_.stamp, body_bytes);
     return {};
   }
-  std::shared_ptr<SharedBlock> block = driver->place(incoming_.message, body_bytes);
-  const SharedBlock& place = *block;
-  return {{place.data, place.bytes}, std::move(block), &place.checksum};
+  return body_of(driver->place(incoming_.message, body_bytes));
 }
 
 void ProgressEngine::on_frame(JobRank from, ByteView head, net::Body body) {
@@ -28,9 +27,9 @@ void ProgressEngine::on_frame(JobRank from, ByteView head, net::Body body) {
   const Time now = monotonic_now();
   deps_.watchdog.await_reading(now);
   protocol::Message& message = incoming_.message;
-  message.payload = std::static_pointer_cast<const SharedBlock>(std::move(body.owner));
+  message.payload = payload_of(std::move(body));
   tally_.add(engine::receiving_of(message));
-  pacer_.handle_arrival(now, from, incoming_.stamp, body.bytes.size());
+  pacer_.handle_arrival(now, from, incoming_.stamp, message.payload ? message.payload->bytes : 0);
   if (!incoming_.stamp.has_message()) return;
   const CommId id = incoming_.comm;
   if (CommDriver* driver = find(id)) {
@@ -39,6 +38,19 @@ void ProgressEngine::on_frame(JobRank from, ByteView head, net::Body body) {
     if (unexpected_.size() == kMostUnexpected) unexpected_.pop_front();
     unexpected_.push_back({id, from, std::move(message)});
   }
+  incoming_.message.payload = nullptr;
+}
+
+void ProgressEngine::on_window_part(JobRank from, net::WindowId window, net::WindowPart part) {
+  CommDriver* driver = find(window.owner);
+  protocol::Message& message = incoming_.message;
+  const protocol::Result result{part.index, part.flags & engine::kDelegatedFlag};
+  if (driver == nullptr || !driver->describe_result(window.number, result, message)) return;
+  const Time now = monotonic_now();
+  deps_.watchdog.await_reading(now);
+  tally_.add(engine::Event::kReceiveResult);
+  pacer_.handle_arrival(now, from, engine::stamp_from(part.flags), message.payload->bytes);
+  driver->handle_message(now, from, std::move(message));
   incoming_.message.payload = nullptr;
 }
 

@@ -10,9 +10,10 @@
 
 namespace lc::shm {
 
-Heap::Heap(LocalProcess& self, uint64_t shared_bytes)
+Heap::Heap(LocalProcess& self, uint64_t shared_bytes, FreedPages freed_pages)
     : region_(self.heap()),
       shared_bytes_(shared_bytes),
+      freed_pages_(freed_pages),
       capacity_bytes_(file_bytes(region_.fd())),
       gaps_{{LocalProcess::kHeapStartBytes, capacity_bytes_ - LocalProcess::kHeapStartBytes}} {}
 
@@ -21,7 +22,7 @@ void* Heap::allocate(uint64_t bytes) {
   const uint64_t machine_bytes = ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE);
   const uint64_t length = round_up(std::max<uint64_t>(bytes, 1), ::sysconf(_SC_PAGESIZE));
   const std::lock_guard lock(mutex_);
-  const auto gap = std::ranges::find_if(gaps_, [&](auto& some) { return some.second >= length; });
+  const auto gap = find_gap(length);
   if (bytes > machine_bytes || gap == gaps_.end()) {
     const bool limited = bytes <= machine_bytes && capacity_bytes_ < kLargestFileBytes;
     throw Error(LC_ERR_RESOURCE,
@@ -35,13 +36,28 @@ void* Heap::allocate(uint64_t bytes) {
   std::byte* data =
       buffer.own_mapping.size() > 0 ? buffer.own_mapping.data() : region_.at(offset, length).data();
   buffers_.emplace(data, std::move(buffer));
-
-  // Nothing can fail from here on.
-  auto rest = gaps_.extract(gap);
-  rest.key() += length;
-  rest.mapped() -= length;
-  if (rest.mapped() > 0) gaps_.insert(std::move(rest));
+  take_from(gap, length);
   return data;
+}
+
+std::optional<Heap::Reserved> Heap::reserve(uint64_t bytes) {
+  const std::lock_guard lock(mutex_);
+  const auto gap = find_gap(bytes);
+  if (gap == gaps_.end() || gap->first + bytes > shared_bytes_) return std::nullopt;
+  const Reserved reserved{gap->first, region_.at(gap->first, bytes)};
+  take_from(gap, bytes);
+  return reserved;
+}
+
+Heap::Gaps::iterator Heap::find_gap(uint64_t bytes) {
+  return std::ranges::find_if(gaps_, [&](auto& some) { return some.second >= bytes; });
+}
+
+void Heap::take_from(Gaps::iterator gap, uint64_t bytes) noexcept {
+  auto rest = gaps_.extract(gap);
+  rest.key() += bytes;
+  rest.mapped() -= bytes;
+  if (rest.mapped() > 0) gaps_.insert(std::move(rest));
 }
 
 bool Heap::free(void* buffer) {
@@ -50,7 +66,7 @@ bool Heap::free(void* buffer) {
   if (!entry) return false;
   const uint64_t offset = entry.mapped().offset;
   uint64_t bytes = entry.mapped().bytes;
-  region_.discard(offset, bytes);
+  if (freed_pages_ == FreedPages::kGiveBack) region_.discard(offset, bytes);
 
   if (const auto next = gaps_.extract(offset + bytes)) bytes += next.mapped();
   const auto gap = gaps_.emplace(offset, bytes).first;

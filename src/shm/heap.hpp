@@ -10,12 +10,21 @@ namespace lc::shm {
 // This process's library buffers. Thread-safe.
 class Heap {
  public:
+  // A card that has registered a page would go on using it after it had been given back.
+  enum class FreedPages : uint8_t { kGiveBack, kKeep };
+  struct Reserved {
+    uint64_t offset;
+    std::span<std::byte> bytes;
+  };
+
   // Other ranks are only asked to read the first `shared_bytes`.
-  Heap(LocalProcess& self, uint64_t shared_bytes);
+  Heap(LocalProcess& self, uint64_t shared_bytes, FreedPages freed_pages = FreedPages::kGiveBack);
 
   void* allocate(uint64_t bytes);
   // Returns false if `buffer` did not come from allocate.
   bool free(void* buffer);
+  // Whole pages for the library itself, for good. Nothing if other ranks could not read them.
+  std::optional<Reserved> reserve(uint64_t bytes);
   // Where `bytes` is in the heap's region, if it lies within one library buffer that is shared.
   std::optional<uint64_t> offset_of(ByteView bytes) const;
 
@@ -32,14 +41,19 @@ class Heap {
     Mapping copy_for_child;
   };
 
+  using Gaps = std::map<uint64_t, uint64_t>;  // Bytes by offset.
+
+  Gaps::iterator find_gap(uint64_t bytes);
+  void take_from(Gaps::iterator gap, uint64_t bytes) noexcept;
   Mapping copy_of(const std::byte* data, const Buffer& buffer) const;
 
   Region& region_;
   uint64_t shared_bytes_;
+  FreedPages freed_pages_;
   uint64_t capacity_bytes_;
   mutable std::mutex mutex_;
   std::map<std::byte*, Buffer, std::less<>> buffers_;
-  std::map<uint64_t, uint64_t> gaps_;  // Bytes by offset.
+  Gaps gaps_;
 };
 
 }  // namespace lc::shm

@@ -5,9 +5,10 @@
 
 #include "base/check.hpp"
 #include "net/datagram_seal.hpp"
-#include "net/fake_carrier.hpp"
+#include "net/fabric/link.hpp"
 #include "net/handshake.hpp"
 #include "net/rig.hpp"
+#include "net/unkind_fabric.hpp"
 
 namespace lc::net {
 namespace {
@@ -162,24 +163,34 @@ void fuzz_datagrams(FuzzedDataProvider& input) {
   }
 }
 
+// A rank that has the password, and sends any packet or mark at all.
 void fuzz_fabric_link(FuzzedDataProvider& input) {
-  const fabric::Credentials credentials{1, kKey};
-  LC_CHECK(!credentials.open(take_bytes(input, input.ConsumeIntegral<uint8_t>())));
-  fabric::FakeCarrier carrier;
-  fabric::Link link({0, Lane::kBulk}, credentials, carrier);
-  link.queue({}, body_of(Bytes(20 * kKiB)));
-  WaryRecorder recorder;
-  while (input.remaining_bytes() > 0) {
-    const fabric::PacketHeader header{.number = input.ConsumeIntegral<uint8_t>(),
-                                      .taken = input.ConsumeIntegral<uint8_t>(),
-                                      .offer = {.bytes = input.ConsumeIntegral<uint8_t>()}};
-    link.handle_packet({header, take_bytes(input, input.ConsumeIntegral<uint8_t>())}, recorder);
-    link.advance();
-    if (carrier.pull_offer && input.ConsumeBool()) {
-      std::memset(carrier.pull_target.bytes.data(), 0, carrier.pull_offer->bytes);
-      carrier.pull_offer.reset();
-      link.handle_pulled(recorder);
-    }
+  using namespace fabric;
+  struct : WaryRecorder, SlotSource {
+    Body lend_slot() override { return body_of(Bytes(kSlotBytes)); }
+  } recorder;
+  UnkindFabric unkind(0);
+  const auto card = unkind.open_card();
+  card->add_peer(0, card->address());
+  Station station(*card);
+  station.grants.use_slots_of(recorder);
+  station.grants.open_window({}, body_of(Bytes(1000)), 300);
+  Link link(0, station);
+  for (bool sound = true; sound && input.remaining_bytes() > 0;) {
+    link.send({}, body_of(Bytes(5 * kKiB)));
+    const Mark mark(input.ConsumeIntegral<uint32_t>());
+    const Bytes notes = take_bytes(input, input.ConsumeIntegral<uint8_t>() % 64);
+    Bytes packet;
+    WireWriter(packet).put(Header{.number = input.ConsumeIntegral<uint8_t>(),
+                                  .packets_taken = input.ConsumeIntegral<uint8_t>(),
+                                  .writes_landed = input.ConsumeIntegral<uint8_t>(),
+                                  .notes_bytes = static_cast<uint16_t>(notes.size()),
+                                  .head_bytes = input.ConsumeIntegral<uint8_t>(),
+                                  .content = Content(input.ConsumeIntegral<uint8_t>() % 5)});
+    WireWriter(packet).put_raw(notes);
+    WireWriter(packet).put_raw(take_bytes(input, input.ConsumeIntegral<uint8_t>()));
+    sound = link.handle_packet(packet, recorder) &&
+            (station.grants.holder_of(mark) != 0 || link.handle_landed(mark.bits(), recorder));
   }
 }
 

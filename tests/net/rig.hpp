@@ -12,6 +12,7 @@
 #include "base/fd.hpp"
 #include "base/hash.hpp"
 #include "net/auth.hpp"
+#include "net/fabric/flow_rules.hpp"
 #include "net/transport.hpp"
 
 namespace lc::net {
@@ -42,6 +43,15 @@ struct Frame {
   bool operator==(const Frame&) const = default;
 };
 
+// Frames with a body may overtake others, so this is the form in which to compare what was sent
+// with what has arrived.
+inline std::vector<Frame> bodies_last(std::vector<Frame> frames) {
+  const auto bodies =
+      std::ranges::stable_partition(frames, [](auto& one) { return one.body.empty(); });
+  std::ranges::sort(bodies, {}, [](auto& one) { return std::tie(one.head, one.body); });
+  return frames;
+}
+
 struct Recorder : Receiver {
   Body place_body(JobRank /*from*/, ByteView /*head*/, uint64_t body_bytes) override {
     return place ? place(body_bytes) : body_of(Bytes(body_bytes));
@@ -50,6 +60,9 @@ struct Recorder : Receiver {
     ++frame_count;
     if (handle) return handle(from, head, body);
     frames.push_back({from, {head.begin(), head.end()}, {body.bytes.begin(), body.bytes.end()}});
+  }
+  void on_window_part(JobRank from, WindowId window, WindowPart part) override {
+    parts.push_back({from, window, part.index, part.flags});
   }
   void on_stalled(JobRank peer) override { stalls.emplace_back(peer, monotonic_now()); }
   void on_withdrawn(JobRank from, ByteView head) override {
@@ -60,6 +73,14 @@ struct Recorder : Receiver {
     losses.push_back({peer, reason, frame_count});
   }
 
+  struct Part {
+    JobRank from;
+    WindowId window;
+    uint32_t index;
+    uint32_t flags;
+
+    bool operator==(const Part&) const = default;
+  };
   struct Loss {
     JobRank peer;
     std::string reason;
@@ -72,13 +93,31 @@ struct Recorder : Receiver {
 
   size_t frame_count = 0;
   std::vector<Frame> frames;
+  std::vector<Part> parts;
   std::vector<std::pair<JobRank, Time>> stalls;
   std::vector<Frame> withdrawn;
   std::vector<JobRank> damages;
   std::vector<Loss> losses;
 };
 
-struct Process : Recorder {
+struct Process : Recorder, SlotSource {
+  // The first that is free, so that they are used again as soon as possible.
+  Body lend_slot() override {
+    ++slots_lent;
+    const auto free = std::ranges::find(slots, 1, &std::shared_ptr<Bytes>::use_count);
+    const auto& slot = free != slots.end()
+                           ? *free
+                           : slots.emplace_back(std::make_shared<Bytes>(fabric::kSlotBytes));
+    return {.bytes = *slot, .owner = slot, .home = &home};
+  }
+  size_t slots_in_use() const {
+    return slots.size() - std::ranges::count(slots, 1, &std::shared_ptr<Bytes>::use_count);
+  }
+
+  std::vector<std::shared_ptr<Bytes>> slots;
+  size_t slots_lent = 0;
+  std::shared_ptr<int> mapping = std::make_shared<int>();
+  Home home{mapping};
   Fd wake{::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
   std::unique_ptr<Transport> transport;  // Resetting it ends the process.
   bool paused = false;
@@ -89,10 +128,11 @@ class Rig {
   Process& add(JobRank rank, uint32_t ip = kLoopback) { return add(rank, ip, key); }
   Process& add(JobRank rank, uint32_t ip, const JobKey& its_key) {
     Process& process = processes_.emplace_back();
-    process.transport = open_transport(settings, ip);
+    process.transport = open ? open(ip) : open_transport(settings, ip);
     addresses.try_emplace(rank, process.transport->address());
     process.transport->start(
         rank, [this](JobRank peer) { return addresses.at(peer); }, its_key, process.wake.get());
+    process.transport->use_slots_of(process);
     return process;
   }
 
@@ -108,6 +148,9 @@ class Rig {
     run_until([] { return false; }, duration);
   }
 
+  std::deque<Process>& processes() { return processes_; }
+
+  std::function<std::unique_ptr<Transport>(uint32_t ip)> open;  // If not as the settings say.
   Settings settings;
   JobKey key = random_key();
   std::map<JobRank, TransportAddress> addresses;

@@ -59,7 +59,9 @@ TEST_P(Frames, OfEverySizeArriveInOrder) {
       if (random() % 8 == 0) run_for(0s);
     }
     ASSERT_TRUE(run_until([&] { return b.frames.size() == sent.size(); }));
-    EXPECT_TRUE(std::exchange(b.frames, {}) == sent);
+    EXPECT_TRUE(settings.over_tcp() ? b.frames == sent
+                                    : bodies_last(b.frames) == bodies_last(sent));
+    b.frames.clear();
   }
 }
 

@@ -14,6 +14,8 @@ namespace lc::net::fabric {
 namespace {
 
 constexpr uint32_t kApiVersion = FI_VERSION(1, 11);
+// It reaches only this machine, so it is for tests, and never chosen unless it is named.
+constexpr std::string_view kSharedMemory = "shm";
 
 // Debian's libfabric brings in libinfinipath, which takes these signals over as it loads and turns
 // them into exit(1).
@@ -39,7 +41,6 @@ Library load() {
     throw Error(LC_ERR_STARTUP, fmt::format("cannot load libfabric: {}", ::dlerror()));
   }
   Library loaded{};
-  find_function(handle, "fi_version", loaded.version);
   find_function(handle, "fi_getinfo", loaded.getinfo);
   find_function(handle, "fi_dupinfo", loaded.dupinfo);
   find_function(handle, "fi_freeinfo", loaded.freeinfo);
@@ -48,12 +49,14 @@ Library load() {
   return loaded;
 }
 
-// Neither ordering nor remote writes are asked for.
+// No ordering is asked for.
 Info requirements(const std::string& provider) {
   Info hints(library().dupinfo(nullptr));
   if (!hints) throw std::bad_alloc();
-  hints->caps = FI_MSG | FI_SEND | FI_RECV | FI_RMA | FI_READ | FI_REMOTE_READ | FI_LOCAL_COMM |
-                FI_REMOTE_COMM;
+  hints->caps = FI_MSG | FI_SEND | FI_RECV | FI_RMA | FI_WRITE | FI_REMOTE_WRITE;
+  if (provider != kSharedMemory) hints->caps |= FI_LOCAL_COMM | FI_REMOTE_COMM;
+  hints->tx_attr->iov_limit = 2;
+  hints->domain_attr->cq_data_size = sizeof(uint32_t);
   hints->mode = FI_CONTEXT | FI_CONTEXT2;
   hints->ep_attr->type = FI_EP_RDM;
   hints->domain_attr->threading = FI_THREAD_DOMAIN;
@@ -85,13 +88,14 @@ Info find_provider(const std::string& name, uint32_t ip) {
   Info best = query(name, nullptr);
   if (!best) {
     throw Error(LC_ERR_STARTUP,
-                fmt::format("libfabric has no provider {}with reliable datagrams and remote reads",
+                fmt::format("libfabric has no provider {}with reliable datagrams and remote writes",
                             name.empty() ? "" : "'" + name + "' "));
   }
   if (std::string_view(best->fabric_attr->prov_name) == "sockets") {
     throw Error(LC_ERR_STARTUP,
                 "libfabric's sockets provider blocks for seconds on a cut link: use net or tcp");
   }
+  if (name == kSharedMemory) return best;
   const std::string endpoint = to_string({ip, 0});
   Info at_ip = query(best->fabric_attr->prov_name, endpoint.substr(0, endpoint.find(':')).c_str());
   return std::move(at_ip ? at_ip : best);

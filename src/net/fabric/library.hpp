@@ -9,7 +9,6 @@ namespace lc::net::fabric {
 
 // What we use of the functions that libfabric exports. The rest of its API is inline.
 struct Library {
-  decltype(&fi_version) version;
   decltype(&fi_getinfo) getinfo;
   decltype(&fi_dupinfo) dupinfo;
   decltype(&fi_freeinfo) freeinfo;

@@ -1,134 +1,164 @@
 #pragma once
 
-// One reliable lane to one peer over a fabric, with no I/O of its own.
+// All that goes to and comes from one peer over a fabric, with no I/O of its own.
 //
-// The lane's stream of frames (net/frames.hpp) is cut into numbered *packets*. A packet holds some
-// bytes of the stream and may end with an *offer*, which stands for the next stretch of a large
-// body: the receiver *pulls* that from the sender's memory straight into the body's place. So no
-// process ever writes into another. Packets are taken in order, whatever order they come in, and
-// acknowledged once their offer has been pulled. That ends the offer, and opens the window.
+// Once traffic has settled, each frame is one operation of the card, and nothing answers it:
+//
+// 1. A head, with a short body if there is one, goes in a *packet*. Packets are numbered and taken
+// in order, whatever order they come in.
+// 2. A longer body is written, with its head behind it, into a *slot*: memory that the receiver has
+// granted to this sender beforehand. It is used where it lands.
+// 3. A part of a *window* is written straight into its final place, with no head.
+//
+// A body for which nothing has been granted is *offered* in a packet. The receiver answers by
+// granting a *place* for it, and slots for the next ones (flow_rules.hpp). Other grants, and
+// acknowledgements, ride as *notes* on whatever goes the other way. grants.hpp says why a write
+// that comes late does no harm.
 
 #include <map>
-#include <optional>
 
-#include "net/auth.hpp"
-#include "net/channel_id.hpp"
-#include "net/frames.hpp"
+#include "net/fabric/grants.hpp"
+#include "net/fabric/writes.hpp"
 
 namespace lc::net::fabric {
 
-inline constexpr size_t kPacketBytes = 8 * kKiB;
+class Link;
 
-struct Offer {
-  uint64_t address = 0;
-  uint64_t key = 0;
-  uint64_t bytes = 0;  // 0 if there is no offer.
-};
+// What the links of one process share.
+struct Station {
+  explicit Station(Card& its_card) : card(its_card), checksums(!card.checks_end_to_end()) {}
 
-struct PacketHeader {
-  Mac mac;  // Of the receiver's rank and the rest of the header.
-  JobRank from;
-  uint16_t lane;
-  uint16_t payload_bytes;
-  uint64_t number;  // A packet with neither payload nor offer only acknowledges, and takes none.
-  uint64_t taken;   // How many packets of the other direction are acknowledged.
-  Offer offer;
-};
+  uint64_t password(JobRank from, JobRank to) const;
 
-struct Packet {
-  PacketHeader header;
-  ByteView payload;
-
-  ChannelId channel() const { return {header.from, kReliableLanes[header.lane]}; }
-};
-
-struct Credentials {
+  Card& card;
+  const bool checksums;
   JobRank self = 0;
   JobKey key{};
-
-  Mac mac_for(JobRank to, const PacketHeader& header) const;
-  // Nothing, unless a rank of the job sent this to us.
-  std::optional<Packet> open(ByteView bytes) const;
-};
-
-// What a link needs of the fabric. A failure is reported to whoever drives the link, not to it.
-class Carrier {
- public:
-  virtual ~Carrier() = default;
-  // Copies the packet. False means: try again later.
-  virtual bool post(JobRank to, ByteView packet) = 0;
-  // If not, large bodies are copied into packets like the rest.
-  virtual bool can_pull() const = 0;
-  // Lets the peer read `body`, and keeps its owner, until the offer in that packet is withdrawn.
-  virtual std::optional<Offer> expose(ChannelId to, uint64_t packet_number, Body body) = 0;
-  virtual void withdraw(ChannelId to, uint64_t packet_number) = 0;
-  // Keeps the owner until nothing more can be written there. False means: try again later.
-  virtual bool pull(ChannelId from, const Offer& offer, Body into) = 0;
+  uint64_t backlog_bytes = 0;  // What the card has yet to read.
+  std::vector<Link*> blocked;  // Those that the card has told to try again.
+  std::vector<Link*> short_of_slots;
+  Registry registry{card};
+  Grants grants{registry};
+  Writes writes{registry};
+  std::array<std::byte, kPacketBytes> packet;  // The one being put together.
 };
 
 class Link {
  public:
-  static constexpr uint64_t kWindowPackets = 32;
+  Link(JobRank peer, Station& station);
 
-  Link(ChannelId id, const Credentials& credentials, Carrier& carrier)
-      : id_(id), credentials_(credentials), carrier_(carrier), parser_(id.peer) {}
+  JobRank peer() const { return peer_; }
 
-  ChannelId id() const { return id_; }
-  void queue(ByteView head, Body body, FrameKind kind = FrameKind::kData) {
-    queue_.push(head, std::move(body), kind);
-  }
+  // ---- Sending: link_sending.cpp ----
 
-  void handle_packet(const Packet& packet, Receiver& receiver);
-  void handle_pulled(Receiver& receiver);
-  // Acknowledgements wait for this, or for a packet to ride on, unless the sender needs them.
-  void hasten_acknowledgement() { acknowledge_now_ = taken_ > taken_told_; }
+  void send(ByteView head, Body&& body);
+  // As in Transport.
+  bool send_into_window(WindowId id, WindowPart part, Body& body);
+  void expect_body();
+  void handle_written(uint32_t id);
+  // For a link that has been taken off the station's list of blocked ones. Returns whether the card
+  // took anything.
+  bool retry();
+  // Likewise, for its list of those short of slots. Returns whether it still was.
+  bool grant_slots_if_short();
+  // Sends the acknowledgement that has found nothing to ride on, if there is one.
+  void acknowledge();
+  // Every kStallCheckPeriod. Tidies up after traffic that has ceased.
+  void tick();
+  // Drops what has not been handed to the card. The peer's grants stay.
+  void close();
 
-  // Whether `advance` has something to hand to the carrier.
-  bool has_work() const;
-  // Returns whether the carrier took anything.
-  bool advance();
+  size_t queued_packets() const { return packets_beyond_limit_.size(); }
+  bool awaits_peer() const;
+  // Changes whenever the peer has acknowledged more.
+  uint32_t acknowledged() const { return packets_acknowledged_ + writes_acknowledged_; }
 
-  bool malformed() const { return malformed_ || parser_.broken(); }
-  // What the peer has yet to receive, apart from packets that the carrier has copied.
-  uint64_t backlog_bytes() const { return queue_.bytes() + offered_bytes_; }
-  bool awaits_peer() const { return queue_.bytes() > 0 || acknowledged_ < sent_; }
-  uint64_t acknowledged() const { return acknowledged_; }
+  // ---- Receiving: link_receiving.cpp ----
+
+  bool is_from_peer(const Header& header) const { return header.password == peers_password_; }
+  // These return false if the peer has sent nonsense, or something was damaged. `data` has the mark
+  // of a grant that this peer holds.
+  [[nodiscard]] bool handle_packet(ByteView packet, Receiver& receiver);
+  [[nodiscard]] bool handle_landed(uint64_t data, Receiver& receiver);
 
  private:
-  struct Held {
-    Bytes payload;
-    Offer offer;
+  struct WaitingFrame {
+    Bytes head;
+    Body body;
   };
+  struct OpenOffer {
+    uint32_t number;
+    Body rest;
+  };
+  static constexpr size_t kWindowsKept = 16;
+  static size_t index_of(WindowId id) { return (id.owner + id.number) % kWindowsKept; }
 
-  bool can_send_data() const {
-    return queue_.bytes() > 0 && sent_ - acknowledged_ < kWindowPackets;
+  bool start_body(ByteView head, Body& body);
+  void start_waiting_bodies();
+  void write_into_slot(ByteView head, Body&& body);
+  bool write_into_place(const PlaceGrant& grant);
+  void post_write(Writes::Pending& pending, Mark mark);
+  void send_numbered(Content content, ByteView head, ByteView rest);
+  void send_packet(Content content, ByteView head, ByteView rest);
+  template <typename Note>
+  void send_note(const Note& note) {
+    Composer packet(station_.packet.data());
+    packet.add_note(note);
+    send_notes(packet);
   }
-  bool stage();
-  Offer fill_staged();
-  void handle_acknowledgement(uint64_t taken);
-  void take(ByteView payload, const Offer& offer, Receiver& receiver);
-  void take_held(Receiver& receiver);
-  void finish_packet(bool had_offer);
+  void send_notes() { send_notes(Composer(station_.packet.data())); }
+  void send_notes(Composer packet);
+  void add_notes_and_header(Composer& out, size_t most_bytes, Content content, size_t head_bytes);
+  Header header(Content content, size_t head_bytes) const;
+  void seal(Composer& packet) const;
+  void post_packet(ByteView packet);
+  void note_blocked();
+  void add_backlog(int64_t bytes);
+  void release_packets();
+  void return_slots();
 
-  ChannelId id_;
-  const Credentials& credentials_;
-  Carrier& carrier_;
+  bool take_notes(const Parsed& parsed);
+  bool take_note(Tag tag, WireReader& in);
+  bool take_in_order(const Parsed& parsed, ByteView packet, Receiver& receiver);
+  bool take_content(const Parsed& parsed, Receiver& receiver);
+  void take_offer(uint32_t number, Offer offer, ByteView head, Receiver& receiver);
+  bool take_slot(uint64_t data, Receiver& receiver);
+  bool take_stretch(uint64_t data, Receiver& receiver);
+  bool take_window_part(uint64_t data, Receiver& receiver);
+  bool is_intact(uint64_t data, ByteView body, ByteView trailer,
+                 std::optional<Checksum>* kept) const;
 
-  FrameQueue queue_;
-  Bytes staged_;  // The next packet, until the carrier takes it.
-  uint64_t sent_ = 0;
-  uint64_t acknowledged_ = 0;
-  std::deque<std::pair<uint64_t, Offer>> offers_;  // With their packets' numbers.
-  uint64_t offered_bytes_ = 0;
+  // What every frame touches comes first.
+  Station& station_;
+  JobRank peer_;
+  uint32_t packets_sent_ = 0;  // Or numbered, at least.
+  uint32_t packets_acknowledged_ = 0;
+  uint32_t writes_sent_ = 0;  // Likewise.
+  uint32_t writes_acknowledged_ = 0;
+  uint32_t writes_at_card_ = 0;
+  uint32_t packets_taken_ = 0;
+  uint32_t writes_landed_ = 0;
+  uint32_t packets_taken_told_ = 0;
+  uint32_t writes_landed_told_ = 0;
+  Allowance allowance_;  // The peer's.
+  bool is_blocked_ = false;
+  bool is_short_ = false;
+  bool has_spoken_ = false;  // Since the last tick.
+  uint8_t ticks_without_body_ = 0;
+  uint64_t windows_told_ = 0;
+  uint64_t backlog_bytes_ = 0;
+  uint64_t password_;
+  uint64_t peers_password_;
+  std::vector<SlotGrant> slots_;  // At the peer.
+  std::list<WaitingFrame> waiting_bodies_;
+  std::list<Bytes> packets_beyond_limit_;
+  std::list<Bytes> blocked_packets_;
+  std::list<uint32_t> blocked_writes_;
 
-  FrameParser parser_;
-  uint64_t taken_ = 0;
-  uint64_t taken_told_ = 0;
-  bool acknowledge_now_ = false;
-  std::map<uint64_t, Held> held_;  // Packets that are ahead of their turn, by number.
-  std::optional<Offer> pull_;      // Of packet `taken_`.
-  bool pull_started_ = false;
-  bool malformed_ = false;
+  std::vector<OpenOffer> offers_;
+  std::map<uint32_t, Bytes> early_packets_;  // By number.
+  Bytes long_head_;                          // The parts so far.
+  std::array<WindowGrant, kWindowsKept> windows_{};
 };
 
 }  // namespace lc::net::fabric

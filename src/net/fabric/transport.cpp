@@ -9,13 +9,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <deque>
 #include <set>
 #include <utility>
 
 #include "base/clock.hpp"
 #include "base/error.hpp"
 #include "net/datagram_socket.hpp"
-#include "net/fabric/port.hpp"
+#include "net/fabric/link.hpp"
 #include "net/stall_clock.hpp"
 #include "net/tcp_transport.hpp"
 
@@ -24,255 +25,312 @@ namespace {
 
 // Enough to empty the completion queue, though other peers may keep filling it.
 constexpr int kMaxProgressBeforeLoss = 128;
+constexpr size_t kMostQueuedForExpress = 1024;
+// Reading the clock costs as much as a poll that finds nothing.
+constexpr uint32_t kPollsPerLookAtClock = 16;
 
 // One ping at a time awaits its pong, or a peer that resumes would answer many at once. Meanwhile
 // nudges, which get no answer, let TCP find out whether the peer's machine is still there.
 enum class Side : uint8_t { kPing, kPong, kNudge };
 
-// Their cards put a CRC on each packet that no switch may change. A name may go on with a layer.
-bool checks_end_to_end(std::string_view provider) {
-  const std::string_view core = provider.substr(0, provider.find(';'));
-  return core == "verbs" || core == "efa" || core == "cxi";
-}
-
-class FabricTransport final : public Transport, Port::Client, Receiver {
+class FabricTransport final : public Transport, Card::Client, Receiver {
  public:
-  FabricTransport(const Settings& settings, uint32_t ip, const std::string& provider)
+  FabricTransport(const Settings& settings, uint32_t ip, std::unique_ptr<Card> card)
       : pongs_until_dead_(dead_path_timeout(settings) / StallClock::kRepeat),
         side_(open_tcp_transport(settings, ip)),
-        port_(provider, ip, *this),
-        frame_kind_(checks_end_to_end(port_.provider()) ? FrameKind::kDataWithoutBodyChecksum
-                                                        : FrameKind::kData) {}
-
-  // Peers that wait for our last acknowledgements would otherwise have to find out that we are
-  // gone.
-  ~FabricTransport() override {
-    hasten_acknowledgements();
-    advance_scheduled();
-  }
+        card_(std::move(card)),
+        station_(*card_) {}
+  ~FabricTransport() override;
 
   TransportAddress address() const override;
   void start(JobRank self, Directory directory, const JobKey& key, int wake_fd) override;
   void send(JobRank to, Lane lane, ByteView head, Body body) override;
-  void flush() override { advance_scheduled(); }
-  uint64_t backlog_bytes() const override { return backlog_bytes_; }
+  void flush() override { retry_blocked(); }
+  uint64_t backlog_bytes() const override { return station_.backlog_bytes; }
   Activity poll(Receiver& receiver, Duration timeout) override;
   bool drained() override;
 
+  void use_slots_of(SlotSource& source) override { station_.grants.use_slots_of(source); }
+  void expect_body(JobRank to) override {
+    if (Link* link = link_to(to)) link->expect_body();
+  }
+  void open_window(WindowId id, Body memory, uint32_t part_bytes) override {
+    start_card();
+    station_.grants.open_window(id, std::move(memory), part_bytes);
+  }
+  void close_window(WindowId id, WindowEnd end) override { station_.grants.close_window(id, end); }
+  bool send_into_window(JobRank to, WindowId id, WindowPart part, Body& body) override {
+    Link* link = link_to(to);
+    return link != nullptr && link->send_into_window(id, part, body);
+  }
+
  private:
-  struct Channel {
+  struct Peer {
+    // What had arrived from a peer that is lost is delivered until that has been reported.
+    bool is_heard = true;
+    bool is_lost = false;
     Link link;
-    uint64_t counted_backlog = 0;
-    bool scheduled = false;
+
+    std::string why_lost;
     bool awaited = false;       // At the latest tick.
-    uint64_t acknowledged = 0;  // Likewise.
+    uint32_t acknowledged = 0;  // Likewise.
     StallClock clock;
+    bool pinged = false;
     int64_t pongs_while_stalled = 0;
   };
 
-  Bytes address_of(JobRank peer) override;
-  void on_packet(ByteView bytes) override;
-  void on_pulled(ChannelId from) override;
+  void on_packet(ByteView packet) override;
+  void on_landed(uint64_t data) override;
+  void on_written(uint32_t id) override {
+    by_rank_[station_.writes[id].write.to]->link.handle_written(id);
+  }
   void on_failed(JobRank peer, const std::string& why) override;
 
   // From the side channel.
   Body place_body(JobRank /*from*/, ByteView /*head*/, uint64_t /*bytes*/) override { return {}; }
   void on_frame(JobRank from, ByteView head, Body body) override;
   void on_stalled(JobRank /*peer*/) override {}
-  void on_lost(JobRank peer, const std::string& reason) override;
+  void on_lost(JobRank rank, const std::string& reason) override;
 
-  Channel& channel(ChannelId id);
-  void note_change(Channel& changed);
-  void hasten_acknowledgements();
-  bool advance_scheduled();
+  void start_card();
+  Peer* find(JobRank rank) const { return rank < by_rank_.size() ? by_rank_[rank] : nullptr; }
+  Peer& peer(JobRank rank) { return find(rank) != nullptr ? *by_rank_[rank] : add_peer(rank); }
+  Peer& add_peer(JobRank rank);
+  // Null if the peer is lost.
+  Link* link_to(JobRank rank) {
+    Peer& to = peer(rank);
+    return to.is_lost ? nullptr : &to.link;
+  }
+  template <typename Handle>
+  void receive(Peer& from, Handle handle);
+  bool progress();
+  bool retry_blocked();
+  bool grant_slots_to_one();
   void tick(Time now);
-  bool is_stalled(Channel& checked, Time now);
+  static bool is_stalled(Peer& checked, Time now);
   void report_losses();
 
   int64_t pongs_until_dead_;
   std::unique_ptr<Transport> side_;
-  Port port_;
-  FrameKind frame_kind_;
-  Credentials credentials_;
+  std::unique_ptr<Card> card_;
+  bool card_started_ = false;
   Directory directory_;
   int wake_fd_ = -1;
   Receiver* receiver_ = nullptr;  // That of the current poll.
   bool received_ = false;         // In it.
-
-  std::unordered_map<uint64_t, Channel> channels_;  // By packed id.
-  std::vector<Channel*> scheduled_;                 // Those whose link has work.
-  uint64_t backlog_bytes_ = 0;
+  std::exception_ptr thrown_;     // By it.
+  uint32_t polls_ = 0;
   Time next_tick_{};
-  std::set<JobRank> pinged_;
-
-  std::unordered_map<JobRank, std::string> lost_;  // With the first reason known.
+  std::vector<Peer*> by_rank_;
   std::set<JobRank> losses_to_report_;
+  Station station_;
+  std::deque<Peer> peers_;
 };
 
-// The side channel's address, and then the port's.
+// Peers that wait for our last acknowledgements would otherwise have to find out that we are gone.
+// Granted memory is let go of only once the card has closed.
+FabricTransport::~FabricTransport() {
+  try {
+    drained();
+    retry_blocked();
+  } catch (const std::exception&) {
+    // They will find out.
+  }
+  if (card_->binds_regions()) station_.registry.close();
+  card_->close();
+}
+
+// The side channel's address, and then the card's.
 TransportAddress FabricTransport::address() const {
   TransportAddress whole = side_->address();
-  const Bytes name = port_.address();
+  const Bytes name = card_->address();
   if (whole.bytes + name.size() > whole.data.size()) {
     throw Error(LC_ERR_STARTUP,
-                fmt::format("the addresses of libfabric's {} are too long", port_.provider()));
+                fmt::format("the addresses of libfabric's {} are too long", card_->name()));
   }
-  std::ranges::copy(name, whole.data.begin() + whole.bytes);
+  copy_bytes(name, &whole.data[whole.bytes]);
   whole.bytes += name.size();
   return whole;
 }
 
-Bytes FabricTransport::address_of(JobRank peer) {
-  const TransportAddress whole = directory_(peer);
-  const size_t start = side_->address().bytes;
-  const size_t end = std::clamp<size_t>(whole.bytes, start, whole.data.size());
-  return {whole.data.begin() + start, whole.data.begin() + end};
-}
-
 void FabricTransport::start(JobRank self, Directory directory, const JobKey& key, int wake_fd) {
-  credentials_ = {self, derive_key(key, "fabric packet")};
+  station_.self = self;
+  station_.key = derive_key(key, "fabric password");
   directory_ = std::move(directory);
   wake_fd_ = wake_fd;
   // With a key of its own, it turns away a rank that was wrongly set to use TCP for its frames.
   side_->start(self, directory_, derive_key(key, "fabric side channel"), -1);
 }
 
+// Not before it is needed, since it locks memory.
+void FabricTransport::start_card() {
+  if (!std::exchange(card_started_, true)) card_->start(*this);
+}
+
+FabricTransport::Peer& FabricTransport::add_peer(JobRank rank) {
+  start_card();
+  const TransportAddress whole = directory_(rank);
+  const size_t start = side_->address().bytes;
+  const size_t end = std::clamp<size_t>(whole.bytes, start, whole.data.size());
+  by_rank_.resize(std::max<size_t>(by_rank_.size(), rank + 1));
+  Peer& added = *(by_rank_[rank] = &peers_.emplace_back(Peer{.link{rank, station_}}));
+  if (!card_->add_peer(rank, std::span(whole.data).subspan(start, end - start))) {
+    added.is_heard = false;
+    on_failed(rank, "the peer uses another transport or provider");
+  }
+  return added;
+}
+
 void FabricTransport::send(JobRank to, Lane lane, ByteView head, Body body) {
-  check_frame(credentials_.self, to, lane, head, body);
-  const bool express = lane == Lane::kExpress;
-  if (lost_.contains(to)) {
-    if (!express) losses_to_report_.insert(to);
+  check_frame(station_.self, to, lane, head, body);
+  Link* link = link_to(to);
+  // The fabric is faster than UDP. Being droppable, express frames need not pile up.
+  if (lane == Lane::kExpress && (link == nullptr || head.size() > DatagramSocket::kMaxBytes ||
+                                 link->queued_packets() > kMostQueuedForExpress)) {
     return;
   }
-  // The fabric is faster than UDP. Being droppable, express frames need not pile up.
-  Channel& out = channel({to, express ? Lane::kControl : lane});
-  if (express && (head.size() > DatagramSocket::kMaxBytes || out.counted_backlog > kMiB)) return;
-  out.link.queue(head, std::move(body), frame_kind_);
-  note_change(out);
+  if (link != nullptr) return link->send(head, std::move(body));
+  losses_to_report_.insert(to);
 }
 
 Transport::Activity FabricTransport::poll(Receiver& receiver, Duration timeout) {
   receiver_ = &receiver;
-  Activity activity{.progressed = advance_scheduled()};
-  activity.progressed |= port_.progress();
-  const Time now = monotonic_now();
-  if (now >= next_tick_) tick(now);
-
+  start_card();
+  Activity activity{.progressed = progress() || grant_slots_to_one()};
   if (activity.progressed || !losses_to_report_.empty()) timeout = Duration::zero();
-  // The provider has said "later", perhaps while it connects.
-  if (!scheduled_.empty()) timeout = std::min(timeout, Port::kBlindSleep);
-  activity.woken = port_.sleep(std::min(timeout, next_tick_ - now), wake_fd_);
-  if (timeout > Duration::zero()) activity.progressed |= port_.progress();
+  if (timeout > Duration::zero() || polls_++ % kPollsPerLookAtClock == 0) {
+    const Time now = monotonic_now();
+    if (now >= next_tick_) tick(now);
+    timeout = std::min(timeout, next_tick_ - now);
+  }
+  if (timeout > Duration::zero()) {
+    // The card may have said "later", perhaps while it connects.
+    if (!station_.blocked.empty()) timeout = std::min(timeout, kBlindSleep);
+    activity.woken = card_->sleep(timeout, wake_fd_);
+    activity.progressed = progress();
+  }
   activity.received = std::exchange(received_, false);
-  report_losses();
+  if (!losses_to_report_.empty()) report_losses();
   return activity;
+}
+
+bool FabricTransport::progress() {
+  const bool progressed = card_->progress();
+  if (thrown_) std::rethrow_exception(std::exchange(thrown_, nullptr));
+  return retry_blocked() || progressed;
+}
+
+bool FabricTransport::retry_blocked() {
+  if (station_.blocked.empty()) return false;
+  bool progressed = false;
+  for (Link* link : std::exchange(station_.blocked, {})) progressed |= link->retry();
+  return progressed;
+}
+
+// One at a time, so that what arrives meanwhile does not wait.
+bool FabricTransport::grant_slots_to_one() {
+  while (!station_.short_of_slots.empty()) {
+    Link* link = station_.short_of_slots.back();
+    station_.short_of_slots.pop_back();
+    if (link->grant_slots_if_short()) return true;
+  }
+  return false;
 }
 
 // Whoever asks is about to close, and its peers may be waiting to do the same.
 bool FabricTransport::drained() {
-  hasten_acknowledgements();
-  const auto awaits_peer = [](const auto& entry) { return entry.second.link.awaits_peer(); };
-  return scheduled_.empty() && std::ranges::none_of(channels_, awaits_peer);
+  bool awaits_any = false;
+  for (Peer& each : peers_) {
+    if (!each.is_heard) continue;
+    each.link.acknowledge();
+    awaits_any |= each.link.awaits_peer();
+  }
+  return !awaits_any;
 }
 
-void FabricTransport::on_packet(ByteView bytes) {
-  const std::optional<Packet> packet = credentials_.open(bytes);
-  if (!packet) return;
-  const JobRank from = packet->header.from;
-  if (lost_.contains(from) && !channels_.contains(packet->channel().packed())) return;
-  Channel& in = channel(packet->channel());
+// ---- What arrives ----
+
+// An exception must not cost other peers what the card has for them.
+template <typename Handle>
+void FabricTransport::receive(Peer& from, Handle handle) {
+  if (!from.is_heard) return;
   received_ = true;
-  in.link.handle_packet(*packet, *receiver_);
-  note_change(in);
+  try {
+    if (handle()) return;
+  } catch (const std::exception&) {
+    thrown_ = std::current_exception();
+  }
+  from.is_heard = false;
+  on_failed(from.link.peer(), "something was damaged, or was refused");
 }
 
-void FabricTransport::on_pulled(ChannelId from) {
-  const auto in = channels_.find(from.packed());
-  if (in == channels_.end()) return;  // The peer was lost meanwhile.
-  received_ = true;
-  in->second.link.handle_pulled(*receiver_);
-  note_change(in->second);
+void FabricTransport::on_packet(ByteView packet) {
+  WireReader in(packet);
+  const auto header = in.get<Header>();
+  Peer* from = find(header.from);
+  const bool genuine = from != nullptr
+                           ? from->link.is_from_peer(header)
+                           : header.password == station_.password(header.from, station_.self);
+  if (!in.ok() || !genuine) return;
+  try {
+    if (from == nullptr) from = &add_peer(header.from);
+  } catch (const std::exception&) {
+    thrown_ = std::current_exception();
+    return;
+  }
+  receive(*from, [&] { return from->link.handle_packet(packet, *receiver_); });
 }
+
+void FabricTransport::on_landed(uint64_t data) {
+  if (Peer* from = find(station_.grants.holder_of(Mark(data))))
+    receive(*from, [&] { return from->link.handle_landed(data, *receiver_); });
+}
+
+// ---- Stalls and losses ----
 
 void FabricTransport::on_failed(JobRank peer, const std::string& why) {
-  on_lost(peer, fmt::format("the path from {} to {} over libfabric's {} failed: {}",
-                            to_string(decode_tcp_address(side_->address()).stream),
-                            to_string(decode_tcp_address(directory_(peer)).stream),
-                            port_.provider(), why));
+  on_lost(peer,
+          fmt::format("the path from {} to {} over libfabric's {} failed: {}",
+                      to_string(decode_tcp_address(side_->address()).stream),
+                      to_string(decode_tcp_address(directory_(peer)).stream), card_->name(), why));
 }
 
 void FabricTransport::on_frame(JobRank from, ByteView head, Body /*body*/) {
   const auto message = WireReader(head).get<Side>();
   if (message == Side::kPing) side_->send(from, Lane::kControl, bytes_of(Side::kPong), {});
-  if (message != Side::kPong) return;
-  pinged_.erase(from);
-  for (const Lane lane : kReliableLanes) {
-    const auto entry = channels_.find(ChannelId{from, lane}.packed());
-    if (entry != channels_.end() && ++entry->second.pongs_while_stalled > pongs_until_dead_) {
-      on_failed(from, "nothing gets through");
-    }
-  }
+  Peer* stalled = find(from);
+  if (message != Side::kPong || stalled == nullptr) return;
+  stalled->pinged = false;
+  if (++stalled->pongs_while_stalled > pongs_until_dead_) on_failed(from, "nothing gets through");
 }
 
-void FabricTransport::on_lost(JobRank peer, const std::string& reason) {
-  if (lost_.try_emplace(peer, reason).second) losses_to_report_.insert(peer);
-}
-
-FabricTransport::Channel& FabricTransport::channel(ChannelId id) {
-  const auto known = channels_.find(id.packed());
-  if (known != channels_.end()) return known->second;
-  return channels_.emplace(id.packed(), Channel{Link(id, credentials_, port_)}).first->second;
-}
-
-void FabricTransport::note_change(Channel& changed) {
-  const uint64_t backlog = changed.link.backlog_bytes();
-  backlog_bytes_ += backlog - std::exchange(changed.counted_backlog, backlog);
-  if (changed.link.malformed())
-    on_failed(changed.link.id().peer, "a packet was damaged, or was refused");
-  if (changed.link.has_work() && !std::exchange(changed.scheduled, true)) {
-    scheduled_.push_back(&changed);
-  }
-}
-
-void FabricTransport::hasten_acknowledgements() {
-  for (auto& [id, each] : channels_) {
-    each.link.hasten_acknowledgement();
-    note_change(each);
-  }
-}
-
-bool FabricTransport::advance_scheduled() {
-  bool progressed = false;
-  for (const Lane lane : kReliableLanes) {
-    for (Channel* next : scheduled_) {
-      if (next->link.id().lane != lane) continue;
-      progressed |= next->link.advance();
-      note_change(*next);
-      next->scheduled = next->link.has_work();
-    }
-  }
-  std::erase_if(scheduled_, [](const Channel* each) { return !each->scheduled; });
-  return progressed;
+void FabricTransport::on_lost(JobRank rank, const std::string& reason) {
+  Peer& lost = peer(rank);
+  if (std::exchange(lost.is_lost, true)) return;
+  lost.why_lost = reason;
+  losses_to_report_.insert(rank);
 }
 
 void FabricTransport::tick(Time now) {
   next_tick_ = now + kStallCheckPeriod;
-  std::set<JobRank> stalled;
-  hasten_acknowledgements();
-  for (auto& [id, each] : channels_) {
-    if (is_stalled(each, now)) stalled.insert(each.link.id().peer);
+  std::vector<JobRank> stalled;
+  for (Peer& each : peers_) {
+    if (each.is_lost) continue;
+    each.link.tick();
+    if (is_stalled(each, now)) stalled.push_back(each.link.peer());
   }
-  for (const JobRank peer : stalled) {
-    const Side message = pinged_.insert(peer).second ? Side::kPing : Side::kNudge;
-    side_->send(peer, Lane::kControl, bytes_of(message), {});
-    receiver_->on_stalled(peer);
+  for (const JobRank rank : stalled) {
+    const Side message = std::exchange(peer(rank).pinged, true) ? Side::kNudge : Side::kPing;
+    side_->send(rank, Lane::kControl, bytes_of(message), {});
+    receiver_->on_stalled(rank);
   }
   // The second poll writes what the first has queued.
   for (int i = 0; i < 2; ++i) side_->poll(*this, Duration::zero());
+  station_.registry.forget_unmapped();
 }
 
-bool FabricTransport::is_stalled(Channel& checked, Time now) {
-  const uint64_t acknowledged = checked.link.acknowledged();
+bool FabricTransport::is_stalled(Peer& checked, Time now) {
+  const uint32_t acknowledged = checked.link.acknowledged();
   const bool moved = std::exchange(checked.acknowledged, acknowledged) != acknowledged;
   const bool was_awaited = std::exchange(checked.awaited, checked.link.awaits_peer());
   if (moved || !was_awaited || !checked.awaited) {
@@ -282,27 +340,21 @@ bool FabricTransport::is_stalled(Channel& checked, Time now) {
   return checked.clock.take_report(now);
 }
 
-// A lost link's offers are never withdrawn. The peer may be alive and pull them yet, and must then
-// get the bytes that were promised, not whatever took their place.
 void FabricTransport::report_losses() {
-  if (losses_to_report_.empty()) return;
-  for (int i = 0; i < kMaxProgressBeforeLoss && port_.progress(); ++i) continue;
-  for (const JobRank peer : std::exchange(losses_to_report_, {})) {
-    for (const Lane lane : kReliableLanes) {
-      Channel& ended = channel({peer, lane});
-      backlog_bytes_ -= ended.counted_backlog;
-      std::erase(scheduled_, &ended);
-      channels_.erase(ChannelId{peer, lane}.packed());
-    }
-    receiver_->on_lost(peer, lost_.at(peer));
+  for (int i = 0; i < kMaxProgressBeforeLoss && progress(); ++i) continue;
+  for (const JobRank rank : std::exchange(losses_to_report_, {})) {
+    Peer& lost = peer(rank);
+    lost.is_heard = false;
+    lost.link.close();
+    receiver_->on_lost(rank, lost.why_lost);
   }
 }
 
 }  // namespace
 
 std::unique_ptr<Transport> open_transport(const Settings& settings, uint32_t ip,
-                                          const std::string& provider) {
-  return std::make_unique<FabricTransport>(settings, ip, provider);
+                                          std::unique_ptr<Card> card) {
+  return std::make_unique<FabricTransport>(settings, ip, std::move(card));
 }
 
 }  // namespace lc::net::fabric

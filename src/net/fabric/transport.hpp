@@ -1,12 +1,12 @@
 #pragma once
 
+#include "net/fabric/card.hpp"
 #include "net/transport.hpp"
 
 namespace lc::net::fabric {
 
-// Frames over one reliable-datagram endpoint of libfabric. An empty `provider` leaves the choice
-// to libfabric.
+// Frames over a card that can write into its peers' memory. link.hpp says how.
 std::unique_ptr<Transport> open_transport(const Settings& settings, uint32_t ip,
-                                          const std::string& provider);
+                                          std::unique_ptr<Card> card);
 
 }  // namespace lc::net::fabric

@@ -34,7 +34,7 @@ struct Stamp {
   };
   static constexpr Duration kUnknown = Duration::max();
 
-  Time sent{0};  // By the sender's clock.
+  Time sent{0};  // By the sender's clock. Never, if the transport had no room for it.
   // The least by which a stamp going the other way has been behind the sender's clock.
   Duration least_lag = kUnknown;
   Duration lease{0};  // Of a grant: for this long, further payloads must be asked for.

@@ -29,8 +29,13 @@ Duration bounded(Duration time) {
 }  // namespace
 
 void QueueEstimator::observe(Time now, JobRank from, const Stamp& stamp, uint64_t payload_bytes) {
-  const Duration excess = excess_lag(now, from, stamp);
+  const bool timed = stamp.sent != kNever;
+  const Duration excess = timed ? excess_lag(now, from, stamp) : Duration::zero();
   if (payload_bytes == 0) return;
+  if (!timed) {  // The latest delays stand.
+    arrivals_[payloads_ % arrivals_.size()] = {now, payload_bytes};
+    return measure_rate(now, payload_bytes);
+  }
   const Duration waited = std::max(Duration::zero(), excess - time_for(stamp.bytes));
   const Meanwhile meanwhile = arrivals_since(now - waited, now);
   const Duration stall =

@@ -1,0 +1,68 @@
+#pragma once
+
+// How a frame crosses a fabric, and how many slots a peer is granted. The simulator plays the same
+// rules. See link.hpp for the terms.
+
+#include <algorithm>
+
+#include "base/types.hpp"
+
+namespace lc::net::fabric {
+
+// Up to here, copying a body twice costs less than the completion of a write.
+inline constexpr uint64_t kMostCopiedBytes = 4 * kKiB;
+// Room for the exact sum of a 64 KiB piece. Whatever is longer spends more time on the wire than
+// its offer costs.
+inline constexpr uint64_t kSlotBytes = 80 * kKiB;
+// What follows a body in its slot: a header, the frame's head, and notes.
+inline constexpr uint64_t kMostTrailerBytes = 512;
+inline constexpr uint64_t kMostHeadBytesInSlot = 256;
+// Of a process, granted or in use.
+inline constexpr uint32_t kMostSlots = 96 * kMiB / kSlotBytes;
+
+// These three are for each peer. They bound what one that is paused can hold up.
+inline constexpr uint32_t kMostUnacknowledgedPackets = 32;
+inline constexpr uint32_t kMostOffers = 16;
+inline constexpr uint32_t kMostWritesAtCard = 32;
+// A receiver that has had nothing to say for so many packets acknowledges them.
+inline constexpr uint32_t kPacketsPerAcknowledgement = kMostUnacknowledgedPackets / 2;
+
+inline bool is_copied(uint64_t body_bytes) { return body_bytes <= kMostCopiedBytes; }
+
+inline bool fits_slot(uint64_t head_bytes, uint64_t body_bytes) {
+  return head_bytes <= kMostHeadBytesInSlot && body_bytes <= kSlotBytes - kMostTrailerBytes;
+}
+
+// A receiver's count of the slots that one peer holds, and should hold. That starts at none, and
+// grows whenever the peer has had to offer a body for lack of a slot. So the slots are where the
+// traffic is, whatever the schedule.
+class Allowance {
+ public:
+  void note_granted() { ++held_; }
+  void note_used() {
+    --held_;
+    requested_ -= requested_ > 0 ? 1 : 0;
+  }
+  // One more for the body that missed, and one for the time that a new grant takes.
+  void note_miss() { usual_ = std::min(usual_ + 2, kMostForPeer); }
+  // For one body, and not to be replaced afterwards.
+  void note_request() { requested_ = std::min(requested_ + 1, kMostForPeer); }
+  void note_returned() {
+    --held_;
+    usual_ = requested_ = 0;
+  }
+
+  // Whether to grant a slot on whatever goes to the peer anyway.
+  bool is_owed() const { return held_ < std::max(usual_, requested_); }
+  // Whether that is worth a packet of its own, once there is nothing else to do.
+  bool is_short() const { return 2 * held_ < usual_; }
+
+ private:
+  static constexpr uint32_t kMostForPeer = 64;
+
+  uint32_t held_ = 0;
+  uint32_t usual_ = 0;
+  uint32_t requested_ = 0;
+};
+
+}  // namespace lc::net::fabric

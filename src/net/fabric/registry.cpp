@@ -1,0 +1,68 @@
+#include "net/fabric/registry.hpp"
+
+#include <unistd.h>
+
+#include <algorithm>
+
+namespace lc::net::fabric {
+namespace {
+
+// Each is searched for what is new.
+constexpr size_t kMostEntries = 8192;
+
+// The card pins whole pages anyway, and the next body there may be a little longer.
+std::span<std::byte> whole_pages(std::span<std::byte> bytes) {
+  const uint64_t page_bytes = ::sysconf(_SC_PAGESIZE);
+  const uint64_t lead = reinterpret_cast<uintptr_t>(bytes.data()) % page_bytes;
+  return {bytes.data() - lead, round_up(lead + bytes.size(), page_bytes)};
+}
+
+}  // namespace
+
+template <typename Predicate>
+void Registry::forget_if(Predicate unwanted) {
+  const size_t forgotten = entries_.remove_if([&](const Entry& entry) {
+    const bool goes = entry.pins == 0 && unwanted(entry);
+    if (goes) bytes_ -= entry.bytes.size();
+    return goes;
+  });
+  if (forgotten > 0) by_page_ = {};
+}
+
+void Registry::forget_unmapped() {
+  forget_if([](const Entry& entry) { return entry.mapping.expired(); });
+}
+
+void Registry::close() {
+  for (Entry& entry : entries_) entry.region.reset();
+}
+
+Registry::Entry& Registry::find(std::span<std::byte> bytes, const Home* home, Access access) {
+  if (home == nullptr) return add(bytes, home, access);
+  const auto known =
+      std::ranges::find_if(entries_, [&](const Entry& some) { return some.serves(bytes, access); });
+  const std::span<std::byte> wanted = home->whole.empty() ? whole_pages(bytes) : home->whole;
+  Entry& entry = known != entries_.end() ? *known : add(wanted, home, access);
+  by_page_.find_or_add(page_of(bytes)) = &entry;
+  return entry;
+}
+
+Registry::Entry& Registry::add(std::span<std::byte> bytes, const Home* home, Access access) {
+  if (bytes_ + bytes.size() > kMostBytes || entries_.size() >= kMostEntries)
+    forget_if([](const Entry&) { return true; });
+  Entry& entry = entries_.emplace_front(Entry{.bytes = bytes,
+                                              .region = card_.register_memory(bytes, access),
+                                              .access = access,
+                                              .has_home = home != nullptr});
+  if (home != nullptr) entry.mapping = home->mapping;
+  entry.position = entries_.begin();
+  bytes_ += bytes.size();
+  return entry;
+}
+
+void Registry::remove(Entry& entry) {
+  bytes_ -= entry.bytes.size();
+  entries_.erase(entry.position);
+}
+
+}  // namespace lc::net::fabric

@@ -1,0 +1,150 @@
+#pragma once
+
+// A fabric in memory that does the worst that libfabric's manual allows. Nothing keeps its order,
+// not even the bytes of one write. A source is read at the last moment. A card is often busy, and
+// no key is ever revoked while it is open.
+
+#include <algorithm>
+#include <deque>
+#include <random>
+
+#include "base/check.hpp"
+#include "base/wire.hpp"
+#include "net/auth.hpp"
+#include "net/fabric/card.hpp"
+
+namespace lc::net::fabric {
+
+class UnkindFabric {
+ public:
+  class UnkindCard;
+
+  explicit UnkindFabric(uint64_t seed) : random_(seed) {}
+  std::unique_ptr<UnkindCard> open_card();
+
+  bool checks_end_to_end = true;
+  // Writes stay in the fabric, as if their senders were paused just before them.
+  bool holds_writes = false;
+  bool is_kind = false;  // No card is busy, and whatever is under way arrives at the next poll.
+  uint64_t packets = 0;
+  uint64_t writes = 0;
+  uint64_t registrations = 0;
+
+ private:
+  struct Transfer {
+    size_t from;
+    std::optional<Card::Write> write;
+    Bytes packet;
+    bool half_written = false;
+  };
+  struct Endpoint {
+    bool closed = false;
+    std::vector<Transfer> incoming;
+    std::vector<uint32_t> written;
+    std::vector<std::span<std::byte>> targets;  // By key.
+  };
+
+  bool by_chance() { return !is_kind && random_() % 4 == 0; }
+
+  std::mt19937_64 random_;
+  std::deque<Endpoint> endpoints_;
+};
+
+class UnkindFabric::UnkindCard final : public Card {
+ public:
+  UnkindCard(UnkindFabric& fabric, size_t index) : fabric_(fabric), index_(index) {}
+
+  std::string_view name() const override { return "unkind"; }
+  bool checks_end_to_end() const override { return fabric_.checks_end_to_end; }
+  Bytes address() const override { return {bytes_of(index_).begin(), bytes_of(index_).end()}; }
+  void start(Client& its_client) override { client = &its_client; }
+  bool add_peer(JobRank peer, ByteView address) override {
+    routes_.resize(std::max<size_t>(routes_.size(), peer + 1));
+    routes_[peer] = WireReader(address).get<size_t>();
+    return true;
+  }
+
+  std::unique_ptr<Region> register_memory(std::span<std::byte> bytes, Access access) override {
+    ++fabric_.registrations;
+    auto region = std::make_unique<Region>();
+    region->key = own().targets.size();
+    region->origin = reinterpret_cast<uintptr_t>(bytes.data());
+    own().targets.push_back(access == Access::kSourceAndTarget ? bytes : bytes.first(0));
+    return region;
+  }
+
+  bool send(JobRank to, ByteView packet) override {
+    LC_CHECK(packet.size() <= kPacketBytes);
+    if (fabric_.by_chance()) return false;
+    ++fabric_.packets;
+    incoming_of(to).push_back({index_, std::nullopt, {packet.begin(), packet.end()}});
+    return true;
+  }
+  bool write(const Write& write) override {
+    if (fabric_.by_chance()) return false;
+    LC_CHECK(!checks_end_to_end() || write.data <= UINT32_MAX);
+    ++fabric_.writes;
+    incoming_of(write.to).push_back({index_, write});
+    return true;
+  }
+
+  bool progress() override {
+    bool progressed = !own().written.empty();
+    for (const uint32_t id : std::exchange(own().written, {})) client->on_written(id);
+    std::vector<Transfer> transfers = std::exchange(own().incoming, {});
+    std::ranges::shuffle(transfers, fabric_.random_);
+    for (Transfer& transfer : transfers) {
+      const bool held = transfer.write && fabric_.holds_writes;
+      progressed |= !held;
+      if (held || fabric_.by_chance() || !carry(transfer))
+        own().incoming.push_back(std::move(transfer));
+    }
+    return progressed;
+  }
+  bool sleep(Duration /*timeout*/, int /*other_fd*/) override { return false; }
+  void close() override { own().closed = true; }
+
+  Client* client = nullptr;  // For a test to tell it lies.
+
+ private:
+  Endpoint& own() { return fabric_.endpoints_[index_]; }
+  std::vector<Transfer>& incoming_of(JobRank peer) {
+    return fabric_.endpoints_[routes_.at(peer)].incoming;
+  }
+
+  // Returns whether the transfer is over. The back of a write lands first.
+  bool carry(Transfer& transfer) {
+    if (!transfer.write) {
+      client->on_packet(transfer.packet);
+      return true;
+    }
+    Endpoint& sender = fabric_.endpoints_[transfer.from];
+    if (sender.closed) return true;
+    const Write& write = *transfer.write;
+    const ByteView first = write.sources[0].bytes;
+    const ByteView second = write.sources[1].bytes;
+    const std::span<std::byte> target = own().targets.at(write.target.key);
+    LC_CHECK(write.target.address + first.size() + second.size() <= target.size());
+    std::byte* start = &target[write.target.address];
+    const size_t half = first.size() / 2;
+    if (!std::exchange(transfer.half_written, true)) {
+      copy_bytes(second, copy_bytes(first.subspan(half), start + half));
+      if (!fabric_.is_kind) return false;
+    }
+    copy_bytes(first.first(half), start);
+    sender.written.push_back(write.id);
+    client->on_landed(write.data);
+    return true;
+  }
+
+  UnkindFabric& fabric_;
+  size_t index_;
+  std::vector<size_t> routes_;  // By peer.
+};
+
+inline std::unique_ptr<UnkindFabric::UnkindCard> UnkindFabric::open_card() {
+  endpoints_.emplace_back();
+  return std::make_unique<UnkindCard>(*this, endpoints_.size() - 1);
+}
+
+}  // namespace lc::net::fabric
