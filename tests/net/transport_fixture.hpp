@@ -8,16 +8,19 @@
 
 namespace lc::net {
 
-// Values of LATECOMER_TRANSPORT.
-inline const std::vector<std::string> kTransports{
-    "tcp",
+// Values of LATECOMER_TRANSPORT. If that is set, as on a machine with verbs, it is the only one.
+inline const std::vector<std::string> kTransports = []() -> std::vector<std::string> {
+  if (const char* only = ::getenv("LATECOMER_TRANSPORT")) return {only};
+  return {
+      "tcp",
 #ifdef LATECOMER_HAS_LIBFABRIC
-    "libfabric:tcp;ofi_rxm",
-    "libfabric:net",
-    "libfabric:net;ofi_rxm",
-    "libfabric:udp;ofi_rxd",
+      "libfabric:tcp;ofi_rxm",
+      "libfabric:net",
+      "libfabric:net;ofi_rxm",
+      "libfabric:udp;ofi_rxd",
 #endif
-};
+  };
+}();
 
 inline std::string transport_test_name(const testing::TestParamInfo<std::string>& info) {
   std::string name = info.param;

@@ -224,7 +224,7 @@ void Port::complete(const fi_cq_data_entry& entry) {
   if (operation.kind == Operation::Kind::kReceive) {
     --receives_posted_;
     const ByteView packet(operation.packet, std::min(entry.len, kPacketBytes));
-    sends_data_apart_ && packet.size() == sizeof(uint64_t)
+    sends_data_apart_&& packet.size() == sizeof(uint64_t)
         ? client_->on_landed(WireReader(packet).get<uint64_t>())
         : client_->on_packet(packet);
   } else if (operation.kind == Operation::Kind::kWrite) {
@@ -253,7 +253,8 @@ void Port::complete_failed() {
 bool Port::sleep(Duration timeout, int other_fd) {
   std::array watched{pollfd{other_fd, POLLIN}, pollfd{-1, POLLIN}};
   fid* queue = &domain_.completions()->fid;
-  if (domain_.wait_fd() < 0 || !data_of_delivered_.empty() || wakes_since_completion_ >= kMaxWakesWithoutCompletion) {
+  if (domain_.wait_fd() < 0 || !data_of_delivered_.empty() ||
+      wakes_since_completion_ >= kMaxWakesWithoutCompletion) {
     timeout = std::min(timeout, kBlindSleep);
   } else {
     if (fi_trywait(domain_.fabric(), &queue, 1) == -FI_EAGAIN) timeout = Duration::zero();
