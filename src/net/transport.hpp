@@ -143,7 +143,7 @@ class Transport {
   virtual void expect_body(JobRank /*to*/) {}
   // Lets peers write into `memory`, once they have heard from this process. No id is used twice in
   // a job. The caller vouches that each part is sent to this process once at most.
-  virtual void open_window(WindowId /*id*/, Body /*memory*/, uint32_t /*part_bytes*/) {}
+  virtual void open_window(WindowId /*id*/, Body&& /*memory*/, uint32_t /*part_bytes*/) {}
   // Complete means that every part which anybody sends has arrived. Otherwise a peer may write at
   // any time yet: the owner is kept for good, and the memory must never be used for anything else.
   virtual void close_window(WindowId /*id*/, WindowEnd /*end*/) {}

@@ -54,7 +54,7 @@ class FabricTransport final : public Transport, Card::Client, Receiver {
   void expect_body(JobRank to) override {
     if (Link* link = link_to(to)) link->expect_body();
   }
-  void open_window(WindowId id, Body memory, uint32_t part_bytes) override {
+  void open_window(WindowId id, Body&& memory, uint32_t part_bytes) override {
     start_card();
     station_.grants.open_window(id, std::move(memory), part_bytes);
   }
