@@ -4,7 +4,6 @@
 #include <rdma/fi_cm.h>
 
 #include <algorithm>
-#include <cstdlib>
 #include <mutex>
 #include <optional>
 #include <set>
@@ -32,24 +31,6 @@ int open_into(Object<T>& object, Open open) {
   if (status == 0) object.reset(opened);
   return status;
 }
-
-// While this lasts, new endpoints of the rxm layer have one receive queue for all peers, unless the
-// user has chosen. Otherwise each peer would lock 2 MiB, and closing could crash: rxm posts a
-// receive on the connection that it has just closed. Only the environment can ask for this.
-class SharedReceiveQueue {
- public:
-  SharedReceiveQueue() {
-    if (is_ours_) ::setenv(kName, "1", 0);  // NOLINT(concurrency-mt-unsafe)
-  }
-  SharedReceiveQueue(const SharedReceiveQueue&) = delete;
-  ~SharedReceiveQueue() {
-    if (is_ours_) ::unsetenv(kName);  // NOLINT(concurrency-mt-unsafe)
-  }
-
- private:
-  static constexpr const char* kName = "FI_OFI_RXM_USE_SRX";
-  bool is_ours_ = ::getenv(kName) == nullptr;  // NOLINT(concurrency-mt-unsafe)
-};
 
 // A peer may still hold keys for an endpoint that has closed, and a card may give out the same keys
 // again. So a process never listens at the same address twice.
@@ -83,8 +64,9 @@ void require(ssize_t status, const char* action) {
 }
 
 Domain::Domain(const std::string& provider, uint32_t ip) : info_(find_provider(provider, ip)) {
-  std::optional<SharedReceiveQueue> shared_queue;
-  if (is_rxm_on_verbs()) shared_queue.emplace();
+  // With one receive queue for all peers, verbs reports a remote write as a packet (1.16 to 2.3).
+  std::optional<TemporaryVariable> own_queues;
+  if (is_rxm_on_verbs()) own_queues.emplace("FI_OFI_RXM_USE_SRX", "0", /*overrides=*/true);
   fi_av_attr routes{.type = FI_AV_UNSPEC};
   const auto fabric = [&](auto** out) {
     return library().fabric(info_->fabric_attr, out, nullptr);

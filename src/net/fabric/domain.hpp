@@ -21,6 +21,7 @@ class Domain {
   const fi_info& info() const { return *info_; }
   // Without the layers that may be on top of it.
   std::string_view core_provider() const;
+  bool is_rxm_on_verbs() const;
   Bytes address() const;
   // Before the endpoint is used.
   void enable();
@@ -36,7 +37,6 @@ class Domain {
 
  private:
   bool has_mode(int mode) const { return (info_->domain_attr->mr_mode & mode) != 0; }
-  bool is_rxm_on_verbs() const;
   void open_completion_queue();
   void open_endpoint();
   void check_locked_memory_limit();

@@ -2,8 +2,10 @@
 
 #include <dlfcn.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <csignal>
+#include <cstdlib>
 #include <cstring>
 #include <map>
 
@@ -35,6 +37,18 @@ void find_function(void* handle, const char* name, Function& function) {
   if (function == nullptr) throw Error(LC_ERR_STARTUP, fmt::format("libfabric lacks {}", name));
 }
 
+// The rxm layer reads these once, when the process first asks for a provider. By its defaults each
+// peer would lock 2 MiB, though all but a few of our packets are short, and a write needs no
+// buffer.
+void start_providers_for_verbs(const Library& loaded) {
+  const TemporaryVariable buffer_bytes("FI_OFI_RXM_BUFFER_SIZE", "1024");
+  const TemporaryVariable receives_for_peer("FI_OFI_RXM_MSG_RX_SIZE", "32");
+  const TemporaryVariable sends_for_peer("FI_OFI_RXM_MSG_TX_SIZE", "64");
+  fi_info* providers = nullptr;
+  if (loaded.getinfo(kApiVersion, nullptr, nullptr, FI_PROV_ATTR_ONLY, nullptr, &providers) == 0)
+    loaded.freeinfo(providers);
+}
+
 Library load() {
   void* handle = open_keeping_signals("libfabric.so.1");
   if (handle == nullptr) {
@@ -46,6 +60,7 @@ Library load() {
   find_function(handle, "fi_freeinfo", loaded.freeinfo);
   find_function(handle, "fi_fabric", loaded.fabric);
   find_function(handle, "fi_strerror", loaded.strerror);
+  if (::access("/dev/infiniband", F_OK) == 0) start_providers_for_verbs(loaded);
   return loaded;
 }
 
@@ -78,6 +93,16 @@ Info query(const std::string& provider, const char* source) {
 }
 
 }  // namespace
+
+TemporaryVariable::TemporaryVariable(const char* name, const char* value, bool overrides)
+    : name_(name) {
+  if (const char* before = ::getenv(name)) before_ = before;
+  ::setenv(name, value, overrides ? 1 : 0);
+}
+
+TemporaryVariable::~TemporaryVariable() {
+  before_ ? ::setenv(name_, before_->c_str(), 1) : ::unsetenv(name_);
+}
 
 const Library& library() {
   static const Library loaded = load();

@@ -3,6 +3,7 @@
 #include <rdma/fabric.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 
 namespace lc::net::fabric {
@@ -14,6 +15,18 @@ struct Library {
   decltype(&fi_freeinfo) freeinfo;
   decltype(&fi_fabric) fabric;
   decltype(&fi_strerror) strerror;
+};
+
+// Sets a variable of the environment while it lasts. Some of libfabric can be told in no other way.
+class TemporaryVariable {
+ public:
+  TemporaryVariable(const char* name, const char* value, bool overrides = false);
+  TemporaryVariable(const TemporaryVariable&) = delete;
+  ~TemporaryVariable();
+
+ private:
+  const char* name_;
+  std::optional<std::string> before_;
 };
 
 // Loads libfabric on first use, for good. Throws if it is not installed.

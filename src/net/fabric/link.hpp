@@ -65,6 +65,8 @@ class Link {
   void acknowledge();
   // Every kStallCheckPeriod. Tidies up after traffic that has ceased.
   void tick();
+  // After this, nothing more goes to the card. Returns false if it must be tried again.
+  bool say_goodbye();
   // Drops what has not been handed to the card. The peer's grants stay.
   void close();
 
@@ -143,6 +145,8 @@ class Link {
   Allowance allowance_;  // The peer's.
   bool is_blocked_ = false;
   bool is_short_ = false;
+  bool is_mute_ = false;
+  bool said_goodbye_ = false;
   bool has_spoken_ = false;  // Since the last tick.
   uint8_t ticks_without_body_ = 0;
   uint64_t windows_told_ = 0;

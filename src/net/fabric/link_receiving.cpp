@@ -26,7 +26,7 @@ bool Link::handle_packet(ByteView packet, Receiver& receiver) {
   }
   const std::optional<Parsed> parsed = Parsed::from(packet);
   if (!parsed || !take_notes(*parsed)) return false;
-  if (parsed->header.content == Content::kNotesOnly) return true;
+  if (parsed->header.content <= Content::kGoodbye) return true;
   if (!take_in_order(*parsed, packet, receiver)) return false;
   if (packets_taken_ - packets_taken_told_ >= kPacketsPerAcknowledgement) send_notes();
   return true;

@@ -119,7 +119,7 @@ void Link::post_write(Writes::Pending& pending, Mark mark) {
                    ? mark.sealed(checksum_of_body(pending.body), write.sources[1].bytes)
                    : mark.bits();
   ++writes_sent_;
-  if (blocked_writes_.empty() && writes_at_card_ < kMostWritesAtCard &&
+  if (!is_mute_ && blocked_writes_.empty() && writes_at_card_ < kMostWritesAtCard &&
       station_.card.write(write)) {
     ++writes_at_card_;
     return;
@@ -219,7 +219,7 @@ void Link::seal(Composer& packet) const {
 }
 
 void Link::post_packet(ByteView packet) {
-  if (blocked_packets_.empty() && station_.card.send(peer_, packet)) return;
+  if (!is_mute_ && blocked_packets_.empty() && station_.card.send(peer_, packet)) return;
   blocked_packets_.emplace_back(packet.begin(), packet.end());
   add_backlog(std::ssize(packet));
   note_blocked();
@@ -228,7 +228,7 @@ void Link::post_packet(ByteView packet) {
 // ---- What is left for later ----
 
 void Link::note_blocked() {
-  if (!std::exchange(is_blocked_, true)) station_.blocked.push_back(this);
+  if (!is_mute_ && !std::exchange(is_blocked_, true)) station_.blocked.push_back(this);
 }
 
 bool Link::retry() {
@@ -273,6 +273,15 @@ void Link::return_slots() {
     packet.add_note(SlotReturn{slots_.back().slot});
   }
   send_notes(packet);
+}
+
+bool Link::say_goodbye() {
+  is_mute_ = true;
+  std::erase(station_.blocked, this);
+  Composer packet(station_.packet.data());
+  packet.set_header(header(Content::kGoodbye, 0));
+  seal(packet);
+  return said_goodbye_ = said_goodbye_ || station_.card.send(peer_, packet.bytes());
 }
 
 void Link::close() {

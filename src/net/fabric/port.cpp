@@ -39,6 +39,8 @@ class Port final : public Card {
   bool progress() override;
   bool sleep(Duration timeout, int other_fd) override;
   void close() override;
+  // It would crash: rxm posts a new receive on the connection that it has just freed.
+  bool closes_only_in_silence() const override { return domain_.is_rxm_on_verbs(); }
   bool binds_regions() const override { return domain_.binds_memory_to_endpoint(); }
 
  private:

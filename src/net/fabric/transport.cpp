@@ -26,6 +26,7 @@ namespace {
 // Enough to empty the completion queue, though other peers may keep filling it.
 constexpr int kMaxProgressBeforeLoss = 128;
 constexpr size_t kMostQueuedForExpress = 1024;
+constexpr Duration kLongestGoodbye = std::chrono::milliseconds(200);
 // Reading the clock costs as much as a poll that finds nothing.
 constexpr uint32_t kPollsPerLookAtClock = 16;
 
@@ -71,6 +72,8 @@ class FabricTransport final : public Transport, Card::Client, Receiver {
     bool is_lost = false;
     Link link;
 
+    bool has_route = true;
+    bool said_goodbye = false;
     std::string why_lost;
     bool awaited = false;       // At the latest tick.
     uint32_t acknowledged = 0;  // Likewise.
@@ -92,6 +95,7 @@ class FabricTransport final : public Transport, Card::Client, Receiver {
   void on_stalled(JobRank /*peer*/) override {}
   void on_lost(JobRank rank, const std::string& reason) override;
 
+  void await_silence();
   void start_card();
   Peer* find(JobRank rank) const { return rank < by_rank_.size() ? by_rank_[rank] : nullptr; }
   Peer& peer(JobRank rank) { return find(rank) != nullptr ? *by_rank_[rank] : add_peer(rank); }
@@ -133,11 +137,26 @@ FabricTransport::~FabricTransport() {
   try {
     drained();
     retry_blocked();
+    if (card_started_ && card_->closes_only_in_silence()) await_silence();
   } catch (const std::exception&) {
     // They will find out.
   }
   if (card_->binds_regions()) station_.registry.close();
   card_->close();
+}
+
+// A peer that does not answer in time is dead or paused, and so is silent too.
+void FabricTransport::await_silence() {
+  receiver_ = nullptr;
+  for (const Time limit = monotonic_now() + kLongestGoodbye; monotonic_now() < limit;) {
+    bool awaits_any = false;
+    for (Peer& each : peers_) {
+      if (each.has_route) awaits_any |= !each.link.say_goodbye() || !each.said_goodbye;
+    }
+    if (!awaits_any) break;
+    if (!card_->progress()) card_->sleep(kBlindSleep, -1);
+  }
+  for (int i = 0; i < kMaxProgressBeforeLoss && card_->progress(); ++i) continue;
 }
 
 // The side channel's address, and then the card's.
@@ -175,7 +194,7 @@ FabricTransport::Peer& FabricTransport::add_peer(JobRank rank) {
   by_rank_.resize(std::max<size_t>(by_rank_.size(), rank + 1));
   Peer& added = *(by_rank_[rank] = &peers_.emplace_back(Peer{.link{rank, station_}}));
   if (!card_->add_peer(rank, std::span(whole.data).subspan(start, end - start))) {
-    added.is_heard = false;
+    added.is_heard = added.has_route = false;
     on_failed(rank, "the peer uses another transport or provider");
   }
   return added;
@@ -253,7 +272,7 @@ bool FabricTransport::drained() {
 // An exception must not cost other peers what the card has for them.
 template <typename Handle>
 void FabricTransport::receive(Peer& from, Handle handle) {
-  if (!from.is_heard) return;
+  if (!from.is_heard || receiver_ == nullptr) return;
   received_ = true;
   try {
     if (handle()) return;
@@ -279,6 +298,9 @@ void FabricTransport::on_packet(ByteView packet) {
     return;
   }
   receive(*from, [&] { return from->link.handle_packet(packet, *receiver_); });
+  if (header.content != Content::kGoodbye || !from->has_route) return;
+  from->said_goodbye = true;
+  from->link.say_goodbye();
 }
 
 void FabricTransport::on_landed(uint64_t data) {

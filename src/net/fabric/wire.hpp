@@ -19,7 +19,9 @@
 namespace lc::net::fabric {
 
 enum class Content : uint32_t {
-  kNotesOnly,  // The only kind of packet that takes no number.
+  // These two take no number.
+  kNotesOnly,
+  kGoodbye,  // The sender's last packet. It is answered with another.
   kPartOfHead,
   kFrame,
   kOffer,
