@@ -26,12 +26,18 @@ inline const protocol::Result* plain_result(const protocol::Message& message) {
 }
 
 // Such a write has no head. These flags are all that is left of the message and its stamp.
-inline constexpr uint32_t kDelegatedFlag = 1;
-inline constexpr uint32_t kGrantedFlag = 2;
+inline constexpr uint32_t kDutyFlags = 3;
+inline constexpr uint32_t kGrantedFlag = 4;
+
+inline bool needs_no_head(const protocol::Result& result) { return result.held_ns == 0; }
 
 inline uint32_t flags_of(const protocol::Result& result, const protocol::Stamp& stamp) {
   const bool granted = stamp.kind == protocol::Stamp::Kind::kGrantedMessage;
-  return (result.delegated ? kDelegatedFlag : 0) | (granted ? kGrantedFlag : 0);
+  return static_cast<uint32_t>(result.duty) | (granted ? kGrantedFlag : 0);
+}
+
+inline protocol::Result result_from(uint32_t piece, uint32_t flags) {
+  return {piece, static_cast<protocol::Result::Duty>(flags & kDutyFlags)};
 }
 
 inline protocol::Stamp stamp_from(uint32_t flags) {

@@ -44,7 +44,7 @@ void ProgressEngine::on_frame(JobRank from, ByteView head, net::Body body) {
 void ProgressEngine::on_window_part(JobRank from, net::WindowId window, net::WindowPart part) {
   CommDriver* driver = find(window.owner);
   protocol::Message& message = incoming_.message;
-  const protocol::Result result{part.index, part.flags & engine::kDelegatedFlag};
+  const protocol::Result result = engine::result_from(part.index, part.flags);
   if (driver == nullptr || !driver->describe_result(window.number, result, message)) return;
   const Time now = monotonic_now();
   deps_.watchdog.await_reading(now);
