@@ -63,7 +63,8 @@ typedef struct lc_config {
   const char* ports;     /* As LATECOMER_PORTS. */
   double timeout_s;      /* As LATECOMER_TIMEOUT. */
   double deadline_s;     /* As LATECOMER_DEADLINE. */
-  /* Called at least every millisecond by a thread that waits, to keep another library moving. */
+  /* Called at least every millisecond by a thread that waits, to keep another library moving.
+   * By default it keeps the process's MPI moving: see docs/md-loop.md. */
   void (*idle)(void* context);
   void* idle_context;
   int wait_for_stopped; /* As LATECOMER_WAIT_FOR_STOPPED. */
@@ -102,6 +103,10 @@ LC_API lc_status lc_comm_dup(lc_comm* comm, lc_comm** copy);
 LC_API lc_status lc_comm_create(lc_comm* comm, const int* ranks, size_t rank_count,
                                 lc_allgather_fn allgather, void* context, lc_comm** part);
 
+/* Says that this rank has just spent `seconds` waiting for other ranks outside the library, as in
+ * MPI_Waitall. Reports and traces then count that time neither as lateness nor as work. */
+LC_API lc_status lc_note_wait(lc_comm* comm, double seconds);
+
 /* ---- Failure ---- */
 
 typedef enum lc_cause {
@@ -133,6 +138,12 @@ typedef struct lc_suspicion {
 /* Describes the failure that calls on `comm` have reported. */
 LC_API lc_status lc_comm_failure(lc_comm* comm, lc_failure* failure);
 LC_API lc_status lc_comm_suspicion(lc_comm* comm, lc_suspicion* suspicion);
+/* Calls `notify` once, as soon as this rank knows that `comm` has failed, even if no collective is
+ * open. It runs on a thread of the library, or in this call if the failure is known already. It
+ * must return promptly and not call the library. It replaces an earlier one, and is dropped by NULL
+ * or by entering lc_comm_free. */
+typedef void (*lc_failure_fn)(lc_cause cause, const char* text, void* context);
+LC_API lc_status lc_comm_on_failure(lc_comm* comm, lc_failure_fn notify, void* context);
 /* Fails the communicator on every rank, blaming this one. Not collective. */
 LC_API lc_status lc_comm_abort(lc_comm* comm);
 /* After a failure, collective over the ranks not blamed: makes a communicator of them, in their
@@ -272,12 +283,38 @@ typedef struct lc_halo_receive {
 
 /* Exchanges blocks with any neighbours, this rank included. The n-th block that A sends to B lands
  * in the n-th that B receives from A, and their sizes must be equal. Every rank takes part, even
- * with empty lists. The lists may be reused as soon as the call returns. */
+ * with empty lists. The lists may be reused as soon as the call returns. If a rank's left and right
+ * neighbours may be the same rank, use lc_halo_tagged. */
 LC_API lc_status lc_halo(lc_comm* comm, const lc_halo_send* sends, size_t send_count,
                          const lc_halo_receive* receives, size_t receive_count);
 LC_API lc_status lc_ihalo(lc_comm* comm, const lc_halo_send* sends, size_t send_count,
                           const lc_halo_receive* receives, size_t receive_count,
                           lc_request** request);
+
+/* The same with tags, from 0 to 32767, for when two of a rank's neighbours may be the same rank.
+ * The n-th block that A sends to B with a tag lands in the n-th that B receives from A with that
+ * tag. A block with a negative rank, such as LC_NO_RANK or MPI_PROC_NULL, is skipped. */
+enum { LC_NO_RANK = -1 };
+
+typedef struct lc_tagged_send {
+  int rank;
+  int tag;
+  const void* data;
+  uint64_t bytes;
+} lc_tagged_send;
+
+typedef struct lc_tagged_receive {
+  int rank;
+  int tag;
+  void* data;
+  uint64_t bytes;
+} lc_tagged_receive;
+
+LC_API lc_status lc_halo_tagged(lc_comm* comm, const lc_tagged_send* sends, size_t send_count,
+                                const lc_tagged_receive* receives, size_t receive_count);
+LC_API lc_status lc_ihalo_tagged(lc_comm* comm, const lc_tagged_send* sends, size_t send_count,
+                                 const lc_tagged_receive* receives, size_t receive_count,
+                                 lc_request** request);
 
 /* ---- Library buffers ---- */
 

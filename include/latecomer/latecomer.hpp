@@ -248,6 +248,16 @@ lc_halo_receive receive_from(int rank, Block&& block) {
   return {rank, std::ranges::data(block), std::span(block).size_bytes()};
 }
 
+template <detail::Array Block>
+lc_tagged_send send_to(int rank, int tag, Block&& block) {
+  return {rank, tag, std::ranges::data(block), std::span(block).size_bytes()};
+}
+
+template <detail::Array Block>
+lc_tagged_receive receive_from(int rank, int tag, Block&& block) {
+  return {rank, tag, std::ranges::data(block), std::span(block).size_bytes()};
+}
+
 // Each collective is the C function of the same name. For a reduction in place, pass one range
 // twice. Ranges whose sizes do not fit are refused as a null buffer would be.
 class Communicator {
@@ -343,6 +353,10 @@ class Communicator {
   Request ihalo(std::span<const lc_halo_send> sends, std::span<const lc_halo_receive> receives) {
     return start(lc_ihalo, sends.data(), sends.size(), receives.data(), receives.size());
   }
+  Request ihalo_tagged(std::span<const lc_tagged_send> sends,
+                       std::span<const lc_tagged_receive> receives) {
+    return start(lc_ihalo_tagged, sends.data(), sends.size(), receives.data(), receives.size());
+  }
 
   template <detail::Array Out>
   void allreduce(detail::InputLike<Out> in, Out&& out, lc_op op = LC_SUM) {
@@ -377,6 +391,10 @@ class Communicator {
   void barrier() { check(lc_barrier(get())); }
   void halo(std::span<const lc_halo_send> sends, std::span<const lc_halo_receive> receives) {
     ihalo(sends, receives).wait();
+  }
+  void halo_tagged(std::span<const lc_tagged_send> sends,
+                   std::span<const lc_tagged_receive> receives) {
+    ihalo_tagged(sends, receives).wait();
   }
 
  private:

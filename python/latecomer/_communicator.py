@@ -3,7 +3,7 @@ from __future__ import annotations
 import functools
 import operator
 from ctypes import byref, c_void_p, sizeof
-from typing import Any, Callable, Iterable, Sequence, Tuple, TypeVar, cast
+from typing import Any, Callable, Iterable, Optional, Sequence, Tuple, TypeVar, Union, cast
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
@@ -11,13 +11,13 @@ from numpy.typing import ArrayLike, DTypeLike
 from ._arrays import Op, c_integer, output, readable, reduction, writable
 from ._errors import ArgumentError, Error, check
 from ._lifetime import Handle, Loan, adopt
-from ._native import TYPES, Config, HaloBlock, lib
+from ._native import TYPES, Config, TaggedBlock, lib
 from ._request import Request
 
 _BYTE = TYPES.index("byte")
 _NUMBERS = (int, float, complex, np.generic)
 
-Blocks = Iterable[Tuple[int, np.ndarray]]
+Blocks = Iterable[Union[Tuple[Optional[int], np.ndarray], Tuple[Optional[int], np.ndarray, int]]]
 Method = TypeVar("Method", bound=Callable[..., Any])
 
 
@@ -54,10 +54,12 @@ def _like(given: Any, result: np.ndarray, out: np.ndarray | None = None) -> Call
     return lambda: result
 
 
-def _halo_list(blocks: list[tuple[int, np.ndarray]]) -> Any:
-    return (HaloBlock * len(blocks))(*(
-        HaloBlock(c_integer(rank, "a neighbour"), array.ctypes.data, array.nbytes)
-        for rank, array in blocks))
+def _halo_list(blocks: list[tuple[Any, ...]]) -> Any:
+    def block(rank: int, array: np.ndarray, tag: int = 0) -> TaggedBlock:
+        return TaggedBlock(c_integer(rank, "a neighbour"), c_integer(tag, "a tag"), array.ctypes.data,
+                           array.nbytes)
+
+    return (TaggedBlock * len(blocks))(*(block(*fields) for fields in blocks))
 
 
 class Communicator:
@@ -179,7 +181,8 @@ class Communicator:
         self.ibarrier().wait()
 
     def halo(self, sends: Blocks, receives: Blocks) -> None:
-        """Both are (rank, array) pairs. A's n-th array for B fills B's n-th from A."""
+        """Both hold (rank, array) or (rank, array, tag). A's n-th array for B with a tag fills B's n-th
+        from A with that tag, which is 0 by default. A rank of None, or a negative one, is skipped."""
         self.ihalo(sends, receives).wait()
 
     @_collective
@@ -246,10 +249,12 @@ class Communicator:
 
     @_collective
     def ihalo(self, sends: Blocks, receives: Blocks) -> Request[None]:
-        sent = [(rank, readable(array, "a block to send")) for rank, array in sends]
-        filled = [(rank, writable(array, "a block to receive")) for rank, array in receives]
+        sent = [(rank, readable(array, "a block to send"), *tag)
+                for rank, array, *tag in sends if rank is not None]
+        filled = [(rank, writable(array, "a block to receive"), *tag)
+                  for rank, array, *tag in receives if rank is not None]
         arguments = (_halo_list(sent), len(sent), _halo_list(filled), len(filled))
-        return self._handle.start(lib.lc_ihalo, arguments, (sent, filled), lambda: None)
+        return self._handle.start(lib.lc_ihalo_tagged, arguments, (sent, filled), lambda: None)
 
     def _existing(self, rank: int) -> int:
         if not 0 <= rank < self.size:

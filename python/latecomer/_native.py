@@ -33,6 +33,10 @@ class HaloBlock(Structure):
     _fields_ = [("rank", c_int), ("data", c_void_p), ("bytes", c_uint64)]
 
 
+class TaggedBlock(Structure):
+    _fields_ = [("rank", c_int), ("tag", c_int), ("data", c_void_p), ("bytes", c_uint64)]
+
+
 def _load() -> CDLL:
     library = CDLL(str(Path(__file__).with_name("liblatecomer.so")))
     pointer = c_void_p
@@ -67,6 +71,7 @@ def _load() -> CDLL:
         "iallgather": [pointer, pointer, pointer, c_uint64, c_int, pointer],
         "ibarrier": [pointer, pointer],
         "ihalo": [pointer, pointer, c_size_t, pointer, c_size_t, pointer],
+        "ihalo_tagged": [pointer, pointer, c_size_t, pointer, c_size_t, pointer],
         "alloc": [pointer, c_uint64, pointer],
         "free": [pointer, pointer],
         "release": [pointer, pointer],

@@ -17,6 +17,8 @@ class BackgroundThread {
   void start(const char* name, std::function<void()> body);
   bool joinable() const { return thread_.has_value(); }
   void join() { ::pthread_join(*std::exchange(thread_, std::nullopt), nullptr); }
+  // The object must still last as long as the thread.
+  void detach() { ::pthread_detach(*std::exchange(thread_, std::nullopt)); }
 
  private:
   std::function<void()> body_;

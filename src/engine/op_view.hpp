@@ -20,17 +20,20 @@ bool passes_through(const protocol::Layout& layout, NodeId node, protocol::Algor
 bool sends_in_place(const protocol::Layout& layout, const protocol::Ledger& ledger, Seq seq,
                     const protocol::Operation& operation);
 
-// From every local rank's `entered` time and `stride`, in order of entry. A rank that is held up
-// between reading the clock and drawing its ticket has the others' times ahead of its own. Its
-// margin is then negative, and nobody is blamed.
+// From every local rank's `entered`, `stride` and `excused`. The rank in it is an index of
+// `entries`.
 template <typename Entry>
-protocol::Arrivals arrivals_of(std::span<const Entry> entries, uint64_t last_rank) {
-  const Entry& last = entries.back();
-  protocol::Arrivals arrivals{.last = last.entered,
-                              .stride = last.stride,
-                              .after_first = last.entered - entries.front().entered,
-                              .rank = last_rank};
-  if (entries.size() > 1) arrivals.after_ranks = last.entered - entries.rbegin()[1].entered;
+protocol::Arrivals arrivals_of(std::span<const Entry> entries) {
+  const auto alone = [&](uint64_t index) {
+    const Entry& entry = entries[index];
+    return protocol::Arrivals{.last = entry.entered - entry.excused,
+                              .stride = entry.stride - entry.excused,
+                              .rank = index};
+  };
+  protocol::Arrivals arrivals = alone(entries.size() - 1);
+  for (size_t index = 0; index + 1 < entries.size(); ++index)
+    arrivals = merge(arrivals, alone(index));
+  arrivals.after_nodes = protocol::Arrivals::kLongest;
   return arrivals;
 }
 

@@ -71,6 +71,13 @@ constexpr Duration spin_time(bool has_own_core) {
   return has_own_core ? Duration(std::chrono::milliseconds(3)) : std::chrono::microseconds(50);
 }
 
+// Whether ranks that share the cores of a single node poll for as long as if each had its own,
+// yielding at every look. A few that wait for a short value would all sleep, and waking an idle
+// core costs more than their turns do. With more ranks or more work, the turns are in the way.
+constexpr bool takes_turns(int ranks_to_a_core, uint64_t bytes_in_flight) {
+  return ranks_to_a_core <= 4 && bytes_in_flight < 64 * kKiB;
+}
+
 // A user-space tunnel, such as a VPN's daemon, needs cores for its packets. A waiting rank then has
 // a core to itself only if some are spare.
 constexpr bool rank_has_own_core(bool core_for_each_rank, bool spare_cores, bool tunnelled) {

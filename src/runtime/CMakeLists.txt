@@ -15,6 +15,7 @@ add_library(latecomer SHARED
   fork.cpp
   group.cpp
   history.cpp
+  idle_hook.cpp
   input_stager.cpp
   io_thread.cpp
   lifecycle.cpp
@@ -29,6 +30,7 @@ add_library(latecomer SHARED
   failure_text.cpp)
 target_include_directories(latecomer PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_compile_definitions(latecomer PRIVATE LATECOMER_VERSION="${PROJECT_VERSION}")
-target_link_libraries(latecomer PRIVATE lc_bootstrap lc_core_budget lc_shm lc_status lc_watchdog)
+target_link_libraries(latecomer PRIVATE lc_bootstrap lc_core_budget lc_shm lc_status lc_watchdog
+                                        ${CMAKE_DL_LIBS})
 target_link_options(latecomer PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 set_target_properties(latecomer PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})

@@ -52,8 +52,8 @@ auto uneven(const void* in, void* out, const uint64_t* counts, lc_type type) {
   };
 }
 
-auto halo(const lc_halo_send* sends, size_t send_count, const lc_halo_receive* receives,
-          size_t receive_count) {
+template <typename Send, typename Receive>
+auto halo(const Send* sends, size_t send_count, const Receive* receives, size_t receive_count) {
   return [=](Request& request, const Group& group) {
     prepare_halo(request, group, sends, send_count, receives, receive_count);
   };
@@ -259,5 +259,16 @@ lc_status lc_halo(lc_comm* comm, const lc_halo_send* sends, size_t send_count,
 
 lc_status lc_ihalo(lc_comm* comm, const lc_halo_send* sends, size_t send_count,
                    const lc_halo_receive* receives, size_t receive_count, lc_request** request) {
+  return start(__func__, comm, halo(sends, send_count, receives, receive_count), request);
+}
+
+lc_status lc_halo_tagged(lc_comm* comm, const lc_tagged_send* sends, size_t send_count,
+                         const lc_tagged_receive* receives, size_t receive_count) {
+  return run(__func__, comm, halo(sends, send_count, receives, receive_count));
+}
+
+lc_status lc_ihalo_tagged(lc_comm* comm, const lc_tagged_send* sends, size_t send_count,
+                          const lc_tagged_receive* receives, size_t receive_count,
+                          lc_request** request) {
   return start(__func__, comm, halo(sends, send_count, receives, receive_count), request);
 }

@@ -109,6 +109,11 @@ lc_status lc_comm_create(lc_comm* comm, const int* ranks, size_t rank_count,
   });
 }
 
+lc_status lc_note_wait(lc_comm* comm, double seconds) {
+  return guarded(__func__, comm,
+                 [&] { unwrap(comm).process()->note_wait(lc::from_seconds("the wait", seconds)); });
+}
+
 lc_status lc_comm_dup_baseline(lc_comm* comm, const char* schedule, lc_comm** copy) {
   return split_into(__func__, comm, 0, 0, lc::protocol::baseline_named(schedule ? schedule : ""),
                     copy);
@@ -126,6 +131,10 @@ lc_status lc_comm_suspicion(lc_comm* comm, lc_suspicion* suspicion) {
     require(suspicion != nullptr, "the pointer for the suspicion is null");
     *suspicion = unwrap(comm).suspicion();
   });
+}
+
+lc_status lc_comm_on_failure(lc_comm* comm, lc_failure_fn notify, void* context) {
+  return guarded(__func__, comm, [&] { unwrap(comm).monitor().listen({notify, context}); });
 }
 
 lc_status lc_comm_abort(lc_comm* comm) {

@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "base/hash.hpp"
+#include "protocol/schedule/halo_exchange.hpp"
 
 namespace lc::runtime {
 
@@ -49,14 +50,29 @@ Call checked_call(const Group& group, const VectorArguments& arguments) {
 }
 
 template <typename Spec>
-std::vector<Spec> checked_list(const Spec* specs, size_t count, const Group& group) {
+void check_block(const Spec& spec, const Group& group) {
+  require_rank(spec.rank, group, "neighbour");
+  require(spec.data != nullptr || spec.bytes == 0, "a halo block is null");
+  require(spec.bytes < kMostBytes, "a halo block is too large");
+}
+
+template <typename Tagged, typename Spec>
+std::vector<Tagged> checked_list(const Spec* specs, size_t count, const Group& group) {
   require(specs != nullptr || count == 0, "a halo list is null");
+  std::vector<Tagged> list;
+  list.reserve(count);
   for (const Spec& spec : std::span(specs, count)) {
-    require_rank(spec.rank, group, "neighbour");
-    require(spec.data != nullptr || spec.bytes == 0, "a halo block is null");
-    require(spec.bytes < kMostBytes, "a halo block is too large");
+    int tag = 0;
+    if constexpr (std::is_same_v<Spec, Tagged>) {
+      if (spec.rank < 0) continue;
+      tag = spec.tag;
+      require(tag >= 0 && tag < protocol::kHaloTags, "a halo tag is not from 0 to 32767");
+      require(tag == 0 || count <= protocol::kHaloBlocksOfATag, "a halo list is too long for tags");
+    }
+    check_block(spec, group);
+    list.push_back({spec.rank, tag, spec.data, spec.bytes});
   }
-  return {specs, specs + count};
+  return list;
 }
 
 // The request's call and `given` must be set.
@@ -116,20 +132,26 @@ void prepare_shared(Request& request, const Group& group, const VectorArguments&
   request.shared_result = result;
 }
 
-void prepare_halo(Request& request, const Group& group, const lc_halo_send* sends,
-                  size_t send_count, const lc_halo_receive* receives, size_t receive_count) {
+template <typename Send, typename Receive>
+void prepare_halo(Request& request, const Group& group, const Send* sends, size_t send_count,
+                  const Receive* receives, size_t receive_count) {
   request.call.kind = Kind::kHalo;
-  request.sends = checked_list(sends, send_count, group);
-  request.receives = checked_list(receives, receive_count, group);
+  request.sends = checked_list<lc_tagged_send>(sends, send_count, group);
+  request.receives = checked_list<lc_tagged_receive>(receives, receive_count, group);
 
   // Blocks to send are copied before any is received, so only those received may not overlap.
   std::vector<Extent> extents;
-  for (const lc_halo_receive& receive : request.receives) {
+  for (const lc_tagged_receive& receive : request.receives) {
     if (receive.bytes > 0) extents.emplace_back(receive.data, receive.bytes);
   }
   std::ranges::sort(extents, {}, &Extent::first);
   const auto clash = std::ranges::adjacent_find(extents, &Extent::overlaps);
   require(clash == extents.end(), "two halo blocks to receive overlap");
 }
+
+template void prepare_halo(Request&, const Group&, const lc_halo_send*, size_t,
+                           const lc_halo_receive*, size_t);
+template void prepare_halo(Request&, const Group&, const lc_tagged_send*, size_t,
+                           const lc_tagged_receive*, size_t);
 
 }  // namespace lc::runtime

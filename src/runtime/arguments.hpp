@@ -24,8 +24,10 @@ void prepare_allgatherv(Request& request, const Group& group, VectorArguments ar
                         const uint64_t* counts);
 void prepare_shared(Request& request, const Group& group, const VectorArguments& arguments,
                     const void** result);
-void prepare_halo(Request& request, const Group& group, const lc_halo_send* sends,
-                  size_t send_count, const lc_halo_receive* receives, size_t receive_count);
+// For the lists of lc_halo, or those of lc_halo_tagged.
+template <typename Send, typename Receive>
+void prepare_halo(Request& request, const Group& group, const Send* sends, size_t send_count,
+                  const Receive* receives, size_t receive_count);
 
 inline void require(bool condition, const char* otherwise) {
   if (!condition) throw Error(LC_ERR_ARGUMENT, otherwise);

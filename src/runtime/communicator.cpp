@@ -52,7 +52,9 @@ Communicator::~Communicator() {
   }
   if (group_->runs_engine()) retry_on_bad_alloc([&] { process_->engine().detach(group_->id()); });
   monitor_.reset();
-  if_memory_allows([&] { process_->summary().add(memory_.place()); });
+  status::CallPattern calls = history_.pattern();
+  calls.waited_elsewhere = process_->waited_elsewhere();
+  if_memory_allows([&] { process_->summary().add(memory_.place(), calls); });
 }
 
 void Communicator::start(Request& request) {
@@ -88,6 +90,9 @@ void Communicator::enqueue(Request& request) {
   if (!request.internal) history_.note_entered(request.number, request.call, now);
   while (has_backlog() && progress(now, WorkScope::kOwnRequests)) {
   }
+  if (!process_->settings().summary || !History::is_long_sum(request.call)) return;
+  const bool shared = process_->heap().offset_of({request.in, 1}).has_value();
+  history_.note_long_sum(shared ? Duration(0) : monotonic_now() - now);
 }
 
 // Called before returning to the user's computation, which must not hold up other ranks.

@@ -82,7 +82,9 @@ class Communicator {
   void sleep_unless(Step step, bool drives, Duration timeout);
   template <typename Done>
   bool confirm_at_once(Done done);
+  Spinner make_spinner() const;
   void call_idle_hook_if_due(Time now, const Spinner& spinner, Time& due);
+  void let_others_advance() const;
   bool takes_over_engine();
   bool ranks_lend_cores();  // Needs the mutex.
   // Null unless this rank lends its core while it waits.

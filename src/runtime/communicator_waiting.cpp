@@ -35,9 +35,18 @@ void Communicator::wait(Request& request, Time limit) {
 }
 
 void Communicator::test(Request& request) {
-  const std::lock_guard lock(mutex_);
-  while (!conclude(request) && progress(monotonic_now(), WorkScope::kWholeNode)) {
+  {
+    const std::lock_guard lock(mutex_);
+    while (!conclude(request) && progress(monotonic_now(), WorkScope::kWholeNode)) {
+    }
   }
+  if (request.pending()) let_others_advance();
+}
+
+// The caller may do nothing but test, which is then a wait like any other.
+void Communicator::let_others_advance() const {
+  process_->idle_hook().call();
+  if (!process_->core_budget().own_core) std::this_thread::yield();
 }
 
 void Communicator::wait_local(Request& request, Time limit) {
@@ -58,6 +67,7 @@ void Communicator::test_local(Request& request) {
     }
   }
   leave_unconfirmed();
+  if (!request.ready && request.pending()) let_others_advance();
 }
 
 // Asks to be woken when the output is there. That is pointless for operations before one whose
@@ -101,9 +111,7 @@ void Communicator::stream_backlog() {
 
 template <typename Done>
 void Communicator::work_until(Done done, bool may_spin, Time limit) {
-  const CoreBudget& core_budget = process_->core_budget();
-  Spinner spinner(engine::rank_has_own_core(core_budget.own_core, core_budget.spare_cores,
-                                            memory_.header().tunnelled));
+  Spinner spinner = make_spinner();
   const bool drives = may_spin && takes_over_engine();
   if (drives && confirm_at_once(done)) return;
   shm::CoreLoan* loan = may_spin ? loan_of_core() : nullptr;
@@ -139,12 +147,22 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
   if (!group_->info.single_node()) leave_work_to_engine();
 }
 
-// The hook may take as long as a hop, so it is put off while things move, but not for long.
+Spinner Communicator::make_spinner() const {
+  const CoreBudget& budget = process_->core_budget();
+  const bool own_core =
+      engine::rank_has_own_core(budget.own_core, budget.spare_cores, memory_.header().tunnelled);
+  if (own_core || !group_->info.single_node()) return {own_core, engine::spin_time(own_core)};
+  const std::lock_guard lock(mutex_);
+  return {false, engine::spin_time(engine::takes_turns(budget.ranks_to_a_core, bytes_in_flight_))};
+}
+
+// The hook may take as long as a hop, so it is put off while things move, but not for long. On a
+// shared core it is always put off: MPI's yields too, which would cost a second round of turns.
 void Communicator::call_idle_hook_if_due(Time now, const Spinner& spinner, Time& due) {
   due = std::min(due, now + kLongestIdleHookDelay);
   if (now < due && !spinner.has_waited_long(now)) return;
   due = kNever;
-  process_->call_idle_hook();
+  process_->idle_hook().call();
 }
 
 template <typename Step>
@@ -226,7 +244,7 @@ void Communicator::poll_briefly(Done done) {
     const Time now = monotonic_now();
     if (now >= limit) return;
     limit = std::min(limit, now + kLongestPassiveWait);
-    process_->call_idle_hook();
+    process_->idle_hook().call();
   }
 }
 
@@ -245,7 +263,8 @@ void Communicator::leave_work_to_engine() {
 
 Duration Communicator::time_to_sleep(Time now) {
   const std::lock_guard lock(mutex_);
-  Time wake_at = now + (process_->has_idle_hook() ? kLongestSleepWithIdleHook : kLongestSleep);
+  Time wake_at =
+      now + (process_->idle_hook().is_wanted() ? kLongestSleepWithIdleHook : kLongestSleep);
   // One timer for the early folds is enough, so the latest rank to arrive keeps it.
   if_memory_allows([&] {
     for (const Posted& posted : in_flight_) {

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "base/cache.hpp"
-#include "engine/rules.hpp"
+#include "base/clock.hpp"
 
 namespace lc::runtime {
 
@@ -14,6 +14,11 @@ using namespace std::chrono_literals;
 
 // Other programs may want the core even if this job does not.
 constexpr Duration kSpinBeforeYielding = 20us;
+// But one that computes gets a whole time slice for each yield, however low its priority. Once that
+// has happened, the thread sleeps instead for a while. It then has the core as soon as it is woken.
+constexpr Duration kLongestYield = 500us;
+constexpr Duration kContestedFor = 100ms;
+thread_local Time core_contested_until{0};
 
 }  // namespace
 
@@ -37,23 +42,26 @@ CoreBudget CoreBudget::of(const bootstrap::Roster& roster) {
   const int engines = roster.hosts.size() > 1 ? nodes.size() : 0;
   core_budget.own_core = ranks <= cores;
   core_budget.spare_cores = ranks + engines <= cores;
+  core_budget.ranks_to_a_core = ceil_div(ranks, std::max(cores, 1));
   core_budget.node_cores = std::max<int>(1, cores / nodes.size());
   return core_budget;
 }
 
 bool Spinner::has_waited_long(Time now) const {
-  return !own_core_ || now - std::min(idle_since_, now) >= kSpinBeforeYielding;
+  return own_core_ && now - std::min(idle_since_, now) >= kSpinBeforeYielding;
 }
 
 bool Spinner::spin(Time now) {
   idle_since_ = std::min(idle_since_, now);
-  const Duration idle = now - idle_since_;
-  if (idle > engine::spin_time(own_core_)) return false;
-  if (has_waited_long(now)) {
-    ::sched_yield();
-  } else {
+  if (now - idle_since_ > spin_time_) return false;
+  if (own_core_ && !has_waited_long(now)) {
     relax();
+    return true;
   }
+  if (own_core_ && now < core_contested_until) return false;
+  ::sched_yield();
+  if (own_core_ && monotonic_now() - now > kLongestYield)
+    core_contested_until = now + kContestedFor;
   return true;
 }
 

@@ -13,6 +13,7 @@ struct CoreBudget {
 
   bool own_core = true;     // There is a core for each rank...
   bool spare_cores = true;  // ...and one more for each engine's thread.
+  int ranks_to_a_core = 1;  // Rounded up.
   // This node's share of the machine's cores: more threads than this cannot work at once.
   int node_cores = 1;
   // All that this node's ranks may run on.
@@ -23,16 +24,17 @@ struct CoreBudget {
 class Spinner {
  public:
   // `own_core` is whether the thread has a core to itself.
-  explicit Spinner(bool own_core) : own_core_(own_core) {}
+  Spinner(bool own_core, Duration spin_time) : own_core_(own_core), spin_time_(spin_time) {}
 
   void note_progress() { idle_since_ = kNever; }
   // Pauses briefly and returns true, or returns false once it is time to sleep.
   bool spin(Time now);
-  // Whether it is time to let other work have the core.
+  // Whether the thread has had nothing to do for a while, on a core of its own.
   bool has_waited_long(Time now) const;
 
  private:
   bool own_core_;
+  Duration spin_time_;
   Time idle_since_ = kNever;
 };
 

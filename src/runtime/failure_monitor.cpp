@@ -4,6 +4,7 @@
 
 #include "base/out_of_memory.hpp"
 #include "protocol/recovery/withdrawals.hpp"
+#include "runtime/failure_text.hpp"
 
 namespace lc::runtime {
 
@@ -14,6 +15,26 @@ FailureMonitor::~FailureMonitor() {
 }
 
 void FailureMonitor::begin(bool starting) { process_.watchdog().watch(registration(starting)); }
+
+void FailureMonitor::listen(Listener listener) {
+  {
+    const std::lock_guard lock(listener_mutex_);
+    listener_ = listener;
+  }
+  has_listener_ = listener.notify != nullptr;
+  notify_if_failed();
+}
+
+void FailureMonitor::notify_if_failed() {
+  if (!outcome_known_ || !has_listener_) return;
+  const std::lock_guard lock(listener_mutex_);
+  const auto [notify, context] = std::exchange(listener_, {});
+  if (notify == nullptr) return;
+  std::string text;
+  if_memory_allows([&] { text = describe_failure(process_, *group_, outcome_); });
+  notify(outcome_.agreed ? outcome_.complaint.cause : LC_CAUSE_LOST,
+         text.empty() ? "the communicator has failed" : text.c_str(), context);
+}
 
 bool FailureMonitor::has_successor() const {
   return outcome_known_ && outcome_.agreed &&
@@ -47,6 +68,7 @@ Watchdog::Registration FailureMonitor::registration(bool starting) {
     outcome_ = std::move(outcome);
     outcome_known_ = true;
     group_->memory->header().wait_queue.wake();
+    notify_if_failed();
   };
   return {.id = group_->id(),
           .self = group_->info.rank,

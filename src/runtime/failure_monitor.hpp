@@ -27,6 +27,12 @@ class FailureMonitor {
   const std::shared_ptr<const Group>& group() const { return group_; }
   // Null until it is known.
   const protocol::Outcome* outcome() const { return outcome_known_ ? &outcome_ : nullptr; }
+  // See lc_comm_on_failure.
+  struct Listener {
+    lc_failure_fn notify = nullptr;
+    void* context = nullptr;
+  };
+  void listen(Listener listener);
   // Whether an agreed verdict lets this rank go on.
   bool has_successor() const;
   // Returns null the second time.
@@ -39,6 +45,7 @@ class FailureMonitor {
   Watchdog::Registration registration(bool starting);
   std::optional<Watchdog::Registration> join_successor();
   void make_successor();
+  void notify_if_failed();
 
   Process& process_;
   std::shared_ptr<const Group> group_;
@@ -46,6 +53,10 @@ class FailureMonitor {
   // Written once, by the watchdog.
   protocol::Outcome outcome_;
   std::atomic<bool> outcome_known_ = false;
+
+  std::atomic<bool> has_listener_ = false;  // Spares the watchdog a lock that may be held.
+  std::mutex listener_mutex_;
+  Listener listener_;
 
   std::mutex mutex_;
   std::shared_ptr<FailureMonitor> successor_;

@@ -21,6 +21,19 @@ std::string_view cause_text(lc_cause cause) {
   }
 }
 
+std::string describe_reason(const Process& process, const Group& group,
+                            const protocol::Outcome& outcome, bool in_doubt) {
+  const protocol::Complaint& complaint = outcome.complaint;
+  std::string why = fmt::format("{} {}", cause_text(complaint.cause),
+                                name_ranks(process, group, complaint.blamed));
+  if (!complaint.detail.empty()) why += fmt::format(" ({})", complaint.detail);
+  std::string text =
+      outcome.agreed ? why : "ranks were lost, with no verdict on which (see LATECOMER_TIMEOUT)";
+  if (in_doubt) text += "; in doubt: ranks reached no quorum, and others may have succeeded";
+  if (!outcome.agreed) text += ". This rank's own suspicion: " + why;
+  return text;
+}
+
 }  // namespace
 
 std::string name_ranks(const Process& process, const Group& group, std::span<const Rank> ranks) {
@@ -47,17 +60,15 @@ std::string name_self(const Process& process, const Group& group) {
 
 std::string describe_failure(const Process& process, const Group& group, const Request& request,
                              const protocol::Outcome& outcome, bool in_doubt) {
-  const protocol::Complaint& complaint = outcome.complaint;
-  std::string why = fmt::format("{} {}", cause_text(complaint.cause),
-                                name_ranks(process, group, complaint.blamed));
-  if (!complaint.detail.empty()) why += fmt::format(" ({})", complaint.detail);
-  std::string text = fmt::format(
-      "{}: collective #{}, {}, failed: {}", name_self(process, group), request.number,
-      describe(request.call),
-      outcome.agreed ? why : "ranks were lost, with no verdict on which (see LATECOMER_TIMEOUT)");
-  if (in_doubt) text += "; in doubt: ranks reached no quorum, and others may have succeeded";
-  if (!outcome.agreed) text += ". This rank's own suspicion: " + why;
-  return text;
+  return fmt::format("{}: collective #{}, {}, failed: {}", name_self(process, group),
+                     request.number, describe(request.call),
+                     describe_reason(process, group, outcome, in_doubt));
+}
+
+std::string describe_failure(const Process& process, const Group& group,
+                             const protocol::Outcome& outcome) {
+  return fmt::format("{}: the communicator failed: {}", name_self(process, group),
+                     describe_reason(process, group, outcome, false));
 }
 
 std::string describe_wait(const Process& process, const Group& group) {

@@ -14,6 +14,9 @@ std::string name_self(const Process& process, const Group& group);
 
 std::string describe_failure(const Process& process, const Group& group, const Request& request,
                              const protocol::Outcome& outcome, bool in_doubt);
+// The same, apart from any collective.
+std::string describe_failure(const Process& process, const Group& group,
+                             const protocol::Outcome& outcome);
 // What the oldest uncommitted operation lacks, as far as this node knows.
 std::string describe_wait(const Process& process, const Group& group);
 

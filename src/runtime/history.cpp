@@ -2,7 +2,25 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 namespace lc::runtime {
+
+bool History::is_long_sum(const protocol::Call& call) {
+  constexpr uint64_t kLeastElements = 16 * 1024;
+  return call.kind == protocol::Kind::kAllreduce && call.count >= kLeastElements;
+}
+
+void History::note_long_sum(Duration copying_in) {
+  const Record& before = at(latest_ - 1);
+  const Time entered = at(latest_).entered;
+  const Duration step = entered - std::exchange(last_long_sum_, entered);
+  ++pattern_.long_sums;
+  pattern_.copying_in += copying_in;
+  if (before.succeeded && !is_long_sum(before.call) && before.ended < entered &&
+      entered - before.ended < step / 10)
+    ++pattern_.long_sums_after_short_call;
+}
 
 std::string History::to_text(Time now) const {
   const auto ms = [](Duration time) {

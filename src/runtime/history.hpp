@@ -3,10 +3,12 @@
 #include <array>
 
 #include "protocol/core/operation.hpp"
+#include "status/report.hpp"
 
 namespace lc::runtime {
 
-// A rank's latest calls on one communicator, for finding out what went wrong.
+// A rank's latest calls on one communicator, for finding out what went wrong, and the pattern of
+// all its calls, for advice.
 class History {
  public:
   void note_entered(uint64_t number, const protocol::Call& call, Time now) {
@@ -19,6 +21,11 @@ class History {
     at(number).succeeded = succeeded;
   }
 
+  // The latest call, which was a long sum, has taken this long to copy its input, if it had to.
+  void note_long_sum(Duration copying_in);
+  static bool is_long_sum(const protocol::Call& call);
+
+  const status::CallPattern& pattern() const { return pattern_; }
   // A line for each call, oldest first.
   std::string to_text(Time now) const;
 
@@ -36,6 +43,8 @@ class History {
 
   std::array<Record, kLength> records_;
   uint64_t latest_ = 0;
+  status::CallPattern pattern_;
+  Time last_long_sum_{};
 };
 
 }  // namespace lc::runtime

@@ -106,10 +106,12 @@ Posted InputStager::post(Request& request, const Operation& operation, Time now)
   entry.input = input;
   entry.given = given;
   entry.entered = now;
-  entry.stride = next_stride(call, now);
+  const auto [stride, excused] = since_last_entry(call, now);
+  entry.stride = stride;
+  entry.excused = excused;
   entry.ready_pieces.store(staged ? 0 : operation.piece_count(), std::memory_order_relaxed);
   entry.passed_pieces.store(staged ? 0 : operation.piece_count(), std::memory_order_relaxed);
-  if (exchange_.in_use()) exchange_.post(seq, call, {}, now, entry.stride);
+  if (exchange_.in_use()) exchange_.post(seq, call, {}, now - excused, stride - excused);
   entry.seq.store(seq);
   last_posted_ = seq;
   process_.paths().record({group_.id(), seq, "entered"});
@@ -125,7 +127,8 @@ Posted InputStager::exchange(Request& request, const Operation& operation, ByteV
                              Time now) {
   const Seq seq = last_posted_ + 1;
   process_.paths().record({group_.id(), seq, "entered"});
-  exchange_.post(seq, operation.call, input, now, next_stride(operation.call, now));
+  const auto [stride, excused] = since_last_entry(operation.call, now);
+  exchange_.post(seq, operation.call, input, now - excused, stride - excused);
   last_posted_ = seq;
   shm::WaitQueue& wait_queue = memory_.header().wait_queue;
   if (wait_queue.has_sleepers() && exchange_.all_entered(seq)) wait_queue.wake();
@@ -134,8 +137,11 @@ Posted InputStager::exchange(Request& request, const Operation& operation, ByteV
 
 // The rank that writes the program's output is late for the final barrier, but that delays no work
 // and is not counted.
-Duration InputStager::next_stride(const protocol::Call& call, Time now) {
-  return call.kind == Kind::kFree ? Duration(0) : now - std::exchange(last_entered_, now);
+InputStager::Interval InputStager::since_last_entry(const protocol::Call& call, Time now) {
+  if (call.kind == Kind::kFree) return {};
+  const Duration stride = now - std::exchange(last_entered_, now);
+  const Duration waited = process_.waited_elsewhere();
+  return {stride, std::min(stride, waited - std::exchange(waited_elsewhere_, waited))};
 }
 
 Seq InputStager::over_for_engine() const { return memory_.reusable(memory_.ledger().committed()); }

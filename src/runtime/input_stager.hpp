@@ -29,7 +29,11 @@ class InputStager {
   Seq over_for_all() const;
   Posted exchange(Request& request, const protocol::Operation& operation, ByteView input, Time now);
   // See protocol/core/arrivals.hpp.
-  Duration next_stride(const protocol::Call& call, Time now);
+  struct Interval {
+    Duration stride;
+    Duration excused;
+  };
+  Interval since_last_entry(const protocol::Call& call, Time now);
   void open(Seq seq, const protocol::Operation& operation);
   void await_earlier_openers(Seq seq);
   shm::Address stage_halo(Seq seq, const Request& request);
@@ -46,9 +50,10 @@ class InputStager {
   Seq last_posted_ = 0;
   Seq direct_folds_resume_ = 0;
   Time last_entered_ = monotonic_now();
-  Seq completed_by_all_ = 0;                  // As last seen.
-  std::bitset<protocol::kWindow> exchanged_;  // By slot.
-  std::unique_ptr<shm::BlockPool> staging_;   // Both are made when first needed.
+  Duration waited_elsewhere_ = process_.waited_elsewhere();  // As of then.
+  Seq completed_by_all_ = 0;                                 // As last seen.
+  std::bitset<protocol::kWindow> exchanged_;                 // By slot.
+  std::unique_ptr<shm::BlockPool> staging_;                  // Both are made when first needed.
   std::unique_ptr<shm::BlockPool> halo_staging_;
 };
 

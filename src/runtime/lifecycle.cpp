@@ -259,6 +259,7 @@ std::unique_ptr<Communicator> shrink(Communicator& parent) {
 }
 
 void close(std::unique_ptr<Communicator> comm) {
+  comm->monitor().listen({});  // From here on, an outcome may be an orderly end.
   const bool failure_reported = comm->failure().cause != LC_CAUSE_NONE;
   Request barrier{.call = {.kind = Kind::kFree}};
   comm->run(barrier);

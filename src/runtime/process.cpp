@@ -110,6 +110,11 @@ void Process::open_local_processes() {
   }
 }
 
+void Process::note_wait(Duration time) {
+  waited_elsewhere_ += time.count();
+  if (trace_) trace_->note_wait(time);
+}
+
 std::shared_ptr<Fd> Process::take_world_file() {
   const JobRank lowest = local_processes_.begin()->first;
   Fd own = std::move(world_file_);

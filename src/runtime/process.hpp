@@ -5,6 +5,7 @@
 #include "bootstrap/discovery.hpp"
 #include "protocol/plan/planner.hpp"
 #include "runtime/fork.hpp"
+#include "runtime/idle_hook.hpp"
 #include "runtime/progress_engine.hpp"
 #include "runtime/trace.hpp"
 #include "shm/heap.hpp"
@@ -45,10 +46,11 @@ class Process {
   // A rejoin has made a later world, or may have. Nothing of this one may be shrunk any more.
   std::atomic<bool>& superseded() { return superseded_; }
 
-  bool has_idle_hook() const { return config_.idle != nullptr; }
-  void call_idle_hook() const {
-    if (has_idle_hook()) config_.idle(config_.idle_context);
-  }
+  // See lc_note_wait.
+  void note_wait(Duration time);
+  Duration waited_elsewhere() const { return Duration(waited_elsewhere_.load()); }
+
+  const IdleHook& idle_hook() const { return idle_hook_; }
 
  private:
   void open_local_processes();
@@ -56,9 +58,11 @@ class Process {
   // In order of dependence.
   ForkGuard fork_guard_;
   lc_config config_;
+  IdleHook idle_hook_{config_};
   Settings given_settings_;
   Settings settings_;
   std::atomic<bool> superseded_ = false;
+  std::atomic<Duration::rep> waited_elsewhere_ = 0;
   protocol::Tuning tuning_;
   bootstrap::Roster roster_;
   CoreBudget core_budget_;

@@ -103,7 +103,7 @@ void ProgressEngine::run() {
   // With local completion every core computes, while other nodes wait for what this one has to
   // send.
   prefer_short_time_slices();
-  Spinner spinner(deps_.core_budget.spare_cores);
+  Spinner spinner(deps_.core_budget.spare_cores, engine::spin_time(deps_.core_budget.spare_cores));
   while (!stopping_) {
     if (const Time now = monotonic_now(); lease_.is_held(now)) {
       lease_given_back_.sleep_unless([&] { return !lease_.is_held(now); },

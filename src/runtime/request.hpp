@@ -18,8 +18,8 @@ struct Request {
   protocol::ElementRange given;   // ...and where in the vector that lies.
   std::byte* out = nullptr;
   const void** shared_result = nullptr;
-  std::vector<lc_halo_send> sends;
-  std::vector<lc_halo_receive> receives;
+  std::vector<lc_tagged_send> sends;
+  std::vector<lc_tagged_receive> receives;
   // A part of the previous call, or of making the communicator: it has no number of its own.
   bool internal = false;
 

@@ -116,15 +116,22 @@ void ResultCopier::deliver(const Posted& posted, ByteView small_result) {
 }
 
 void ResultCopier::complete(const Posted& posted) {
-  if (posted.exchanged) {
-    if (const auto arrivals = exchange_.own_lateness(posted.seq)) rank_state_.late.add(*arrivals);
-  } else if (posted.ticket + 1 == memory_.local_ranks() && group_.info.single_node()) {
-    rank_state_.late.add(memory_.arrivals(posted.seq));
-  }
+  if (const auto arrivals = own_lateness(posted)) rank_state_.late.add(*arrivals);
   rank_state_.completed.store(posted.seq);
   return_released_blocks();
   shm::SharedHeader& header = memory_.header();
   if (header.slot_wanted.load() && header.slot_wanted.exchange(false)) header.wait_queue.wake();
+}
+
+// On a single node, if this rank was the last. Reading all the entries is slow, so it is left to
+// the last to enter, and to ranks of a program whose waits elsewhere may have changed the order.
+std::optional<protocol::Arrivals> ResultCopier::own_lateness(const Posted& posted) {
+  if (posted.exchanged) return exchange_.own_lateness(posted.seq);
+  if (!group_.info.single_node()) return std::nullopt;
+  const shm::Entry& own = memory_.entry(posted.seq, posted.ticket);
+  if (posted.ticket + 1 < memory_.local_ranks() && own.excused == Duration(0)) return std::nullopt;
+  const protocol::Arrivals arrivals = memory_.arrivals(posted.seq);
+  return arrivals.rank == own.local_index ? std::optional(arrivals) : std::nullopt;
 }
 
 const std::byte* ResultCopier::pieces_of(const Posted& posted) {

@@ -40,6 +40,7 @@ class ResultCopier {
   bool has_halo_blocks(Posted& posted);
   bool has_pieces(Posted& posted);
   bool opened_alike(const Posted& posted);
+  std::optional<protocol::Arrivals> own_lateness(const Posted& posted);
   void return_released_blocks();
   bool comes_in_pieces(const Posted& posted) const {
     return !posted.exchanged && group_.info.is_scheduled(posted.operation);

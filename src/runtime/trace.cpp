@@ -53,6 +53,11 @@ Trace::Trace(const std::string& directory, const bootstrap::Roster& roster)
   std::fputs("busy_ns,call,bytes\n", file_.get());
 }
 
+void Trace::note_wait(Duration time) {
+  const std::lock_guard lock(mutex_);
+  left_at_ = std::min(left_at_ + time, monotonic_now());
+}
+
 void Trace::enter(bool polling) {
   const std::lock_guard lock(mutex_);
   const Duration away = monotonic_now() - left_at_;
@@ -71,7 +76,7 @@ void Trace::note(const Request& request, size_t ranks, bool blocking) {
   const bool is_halo = call.kind == protocol::Kind::kHalo;
   if (ranks != job_ranks_ || (!is_halo && call.kind != protocol::Kind::kAllreduce)) return;
   uint64_t bytes = is_halo ? 0 : call.count * sum::element_bytes(call.reduction().type);
-  for (const lc_halo_send& send : request.sends) bytes += send.bytes;
+  for (const lc_tagged_send& send : request.sends) bytes += send.bytes;
 
   const std::lock_guard lock(mutex_);
   const std::string row = fmt::format("{},{},{}\n", busy_.count(),

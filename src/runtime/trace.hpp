@@ -42,6 +42,9 @@ class Trace {
 
   Trace(const std::string& directory, const bootstrap::Roster& roster);
 
+  // The rank has spent `time` waiting outside the library, since it last left it.
+  void note_wait(Duration time);
+
  private:
   void enter(bool polling);
   void leave();

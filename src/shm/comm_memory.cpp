@@ -111,7 +111,9 @@ std::vector<uint32_t> CommMemory::absent(Seq seq) {
 
 protocol::Arrivals CommMemory::arrivals(Seq seq) {
   const std::span<const Entry> entries(&entry(seq, 0), local_ranks());
-  return engine::arrivals_of(entries, entries.back().local_index);
+  protocol::Arrivals arrivals = engine::arrivals_of(entries);
+  arrivals.rank = entries[arrivals.rank].local_index;
+  return arrivals;
 }
 
 void CommMemory::prefetch_for_folding(Seq seq, uint32_t small_bytes) {

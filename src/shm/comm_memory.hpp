@@ -81,7 +81,8 @@ struct alignas(2 * kCacheLineBytes) Entry {
   Address input;                 // The rank's part of the operation's elements, or its HaloTable.
   protocol::ElementRange given;  // Which part that is.
   Time entered;
-  Duration stride;  // See protocol/core/arrivals.hpp.
+  Duration stride;  // For these two, see protocol/core/arrivals.hpp.
+  Duration excused;
   std::array<std::byte, protocol::kSmallBytes> small_input;
 };
 
@@ -89,7 +90,7 @@ struct alignas(2 * kCacheLineBytes) Entry {
 struct alignas(2 * kCacheLineBytes) Post {
   std::atomic<Seq> seq;  // Stored last.
   protocol::Call call;
-  Time entered;
+  Time entered;                     // Less the time that is excused, as is the stride.
   Seq completed;                    // As in the rank's RankState.
   std::array<std::byte, 80> input;  // Unless it is longer.
   Duration stride;

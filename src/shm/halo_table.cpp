@@ -21,23 +21,24 @@ uint64_t lists_bytes(Counts counts) {
 
 template <typename Spec>
 void fill(std::span<HaloTable::Item> items, std::span<const Spec> specs) {
-  std::map<Rank, uint32_t> seen;
+  std::map<std::pair<Rank, int>, uint32_t> seen;
   for (size_t i = 0; i < specs.size(); ++i) {
     const Rank peer = specs[i].rank;
-    new (&items[i]) HaloTable::Item{peer, seen[peer]++, specs[i].bytes, Address{}};
+    const uint32_t ordinal = protocol::halo_ordinal(specs[i].tag, seen[{peer, specs[i].tag}]++);
+    new (&items[i]) HaloTable::Item{peer, ordinal, specs[i].bytes, Address{}};
   }
 }
 
 }  // namespace
 
-uint64_t HaloTable::bytes_needed(std::span<const lc_halo_send> sends, size_t receive_count) {
+uint64_t HaloTable::bytes_needed(std::span<const lc_tagged_send> sends, size_t receive_count) {
   uint64_t bytes = lists_bytes({sends.size(), receive_count});
-  for (const lc_halo_send& send : sends) bytes += round_up(send.bytes, kCacheLineBytes);
+  for (const lc_tagged_send& send : sends) bytes += round_up(send.bytes, kCacheLineBytes);
   return bytes;
 }
 
-void HaloTable::write(CommMemory& memory, Address address, std::span<const lc_halo_send> sends,
-                      std::span<const lc_halo_receive> receives) {
+void HaloTable::write(CommMemory& memory, Address address, std::span<const lc_tagged_send> sends,
+                      std::span<const lc_tagged_receive> receives) {
   const Counts counts{sends.size(), receives.size()};
   std::memcpy(memory.at(address, sizeof counts).data(), &counts, sizeof counts);
   const HaloTable table(memory, address);

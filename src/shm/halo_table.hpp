@@ -12,14 +12,14 @@ class HaloTable {
  public:
   struct Item {
     Rank peer;
-    uint32_t ordinal;  // How many items for the same peer precede it.
+    uint32_t ordinal;  // See protocol::halo_ordinal.
     uint64_t bytes;
     std::atomic<Address> data;  // Zero for a block to receive that has not been matched yet.
   };
 
-  static uint64_t bytes_needed(std::span<const lc_halo_send> sends, size_t receive_count);
-  static void write(CommMemory& memory, Address address, std::span<const lc_halo_send> sends,
-                    std::span<const lc_halo_receive> receives);
+  static uint64_t bytes_needed(std::span<const lc_tagged_send> sends, size_t receive_count);
+  static void write(CommMemory& memory, Address address, std::span<const lc_tagged_send> sends,
+                    std::span<const lc_tagged_receive> receives);
 
   HaloTable(CommMemory& memory, Address address);
 

@@ -1,1 +1,2 @@
-lc_component(status SOURCES directory.cpp node_view.cpp report.cpp exit_summary.cpp text.cpp LINKS lc_shm)
+lc_component(status SOURCES advice.cpp directory.cpp exit_summary.cpp node_view.cpp report.cpp
+                            text.cpp LINKS lc_shm)

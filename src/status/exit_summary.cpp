@@ -14,12 +14,13 @@ ExitSummary::~ExitSummary() {
       [&] { std::fputs(to_text(std::move(reports_), Occasion::kExit).c_str(), stderr); });
 }
 
-void ExitSummary::add(const shm::CommMemory::Place& place) {
+void ExitSummary::add(const shm::CommMemory::Place& place, const CallPattern& calls) {
   if (!wanted_) return;
   const std::optional<NodeView> view = NodeView::open(place.file, place.generation);
   if (!view) return;
   const std::lock_guard lock(mutex_);
   reports_.push_back(make_report({&*view, 1}, monotonic_now()));
+  reports_.back().calls = calls;
   keep_busiest(reports_);
 }
 

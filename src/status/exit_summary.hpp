@@ -14,7 +14,7 @@ class ExitSummary {
   ~ExitSummary();
 
   // Thread-safe.
-  void add(const shm::CommMemory::Place& place);
+  void add(const shm::CommMemory::Place& place, const CallPattern& calls);
 
  private:
   bool wanted_;

@@ -40,6 +40,14 @@ struct Wait {
   bool complete;  // No other rank is absent.
 };
 
+// How one rank has made its calls. A *long* sum is one that is worth overlapping.
+struct CallPattern {
+  uint64_t long_sums = 0;
+  uint64_t long_sums_after_short_call = 0;  // Begun just after that had ended.
+  Duration copying_in{0};                   // Of long sums' private inputs.
+  Duration waited_elsewhere{0};             // See lc_note_wait.
+};
+
 struct CommReport {
   uint64_t job_ranks;
   CommId comm;
@@ -63,6 +71,8 @@ struct CommReport {
   Duration late_threshold;
   std::vector<protocol::CommStats::Choice> choices;
   protocol::MechanismUses mechanism_uses{};  // On this machine.
+
+  CallPattern calls;  // Known only in the summary at the end, and of the rank that prints it.
 };
 
 // `views` are of one communicator. There are several if the machine has been split into nodes.

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "status/advice.hpp"
+
 namespace lc::status {
 
 namespace {
@@ -126,7 +128,8 @@ std::string describe(const CommReport& report, Occasion occasion) {
                       show(report.waited), share_of(report.waited, report));
   text += table("Late, after all other ranks", report.late_ranks, &report);
   text += table("Late, after all other hosts", report.late_hosts, &report);
-  return report.nodes == 1 ? text : text + describe_network(report);
+  if (report.nodes > 1) text += describe_network(report);
+  return occasion == Occasion::kExit ? text + advise(report) : text;
 }
 
 }  // namespace

@@ -87,6 +87,10 @@ class Collectives(unittest.TestCase):
         ghosts = np.empty((2, 3, 7), complex)
         comm.halo([(right, own), (left, -own)], zip((left, right), ghosts))
         assert_array_equal(ghosts, [of(left), -of(right)])
+        ghosts[:] = 0
+        comm.halo([(left, -own, 0), (right, own, 1), (None, own)],
+                  [(left, ghosts[0], 1), (right, ghosts[1], 0), (None, ghosts[0])])
+        assert_array_equal(ghosts, [of(left), -of(right)])
         self.assertIs(comm.broadcast(own, root=comm.size - 1), own)
         assert_array_equal(own, of(comm.size - 1))
 

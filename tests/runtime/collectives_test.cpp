@@ -241,6 +241,30 @@ TEST_F(Collectives, HaloWithUnevenRepeatedAndEmptyBlocks) {
   }
 }
 
+// In a ring of two, and of one, both neighbours are the same rank. The first dimension is open.
+TEST_F(Collectives, TagsTellBlocksApartAndMissingNeighboursAreSkipped) {
+  enum { kDownwards, kUpwards = 32767 };
+  const int partner = (rank ^ 1) < size ? rank ^ 1 : rank;
+  const int below = rank - 1;
+  const int above = rank + 1 < size ? rank + 1 : LC_NO_RANK;
+  const std::array low{rank, 0};
+  const std::array high{rank, 1};
+  std::array<std::array<int, 2>, 4> ghosts{};
+  ghosts.fill({-1, -1});
+  using latecomer::receive_from;
+  using latecomer::send_to;
+  comm.halo_tagged(
+      std::array{send_to(partner, kDownwards, low), send_to(partner, kUpwards, high),
+                 send_to(below, 5, low), send_to(above, 6, high)},
+      std::array{receive_from(partner, kUpwards, ghosts[0]),
+                 receive_from(partner, kDownwards, ghosts[1]), receive_from(below, 6, ghosts[2]),
+                 receive_from(above, 5, ghosts[3])});
+  EXPECT_EQ(ghosts[0], (std::array{partner, 1}));
+  EXPECT_EQ(ghosts[1], (std::array{partner, 0}));
+  EXPECT_EQ(ghosts[2], (std::array{below, below < 0 ? -1 : 1}));
+  EXPECT_EQ(ghosts[3], (std::array{above, above < 0 ? -1 : 0}));
+}
+
 TEST_F(Collectives, ManyRequestsCompleteInOrder) {
   std::vector<std::vector<double>> data;
   std::vector<latecomer::Request> requests;

@@ -1,5 +1,7 @@
 #include <sys/mman.h>
 
+#include <future>
+
 #include "runtime/job.hpp"
 
 namespace lc::test {
@@ -76,6 +78,30 @@ TEST_F(Errors, HaloListsDoNotMatch) {
   expect_mismatch(nothing, [&](auto& doomed) { doomed.halo({}, receive); });
 }
 
+TEST_F(Errors, HaloTagsDoNotMatch) {
+  std::array<double, 4> block{};
+  const std::array receive{latecomer::receive_from(rank == 0 ? size - 1 : LC_NO_RANK, 7, block)};
+  const std::array send{latecomer::send_to(0, 8, block)};
+  expect_mismatch([&](auto& doomed) { doomed.halo_tagged({}, receive); },
+                  [&](auto& doomed) { doomed.halo_tagged(send, {}); });
+}
+
+TEST_F(Errors, AListenerHearsOfAFailureWithoutACollective) {
+  latecomer::Communicator doomed = comm.dup();
+  std::promise<std::string> heard[2];
+  const auto notify = [](lc_cause cause, const char* text, void* promise) {
+    EXPECT_EQ(cause, LC_CAUSE_ABORTED);
+    static_cast<std::promise<std::string>*>(promise)->set_value(text);
+  };
+  lc_comm_on_failure(doomed.get(), notify, &heard[0]);
+  comm.barrier();
+  if (rank == 1) lc_comm_abort(doomed.get());
+  EXPECT_THAT(heard[0].get_future().get(), HasSubstr("aborted by rank 1"));
+  lc_comm_on_failure(doomed.get(), notify, &heard[1]);
+  EXPECT_THAT(heard[1].get_future().get(), HasSubstr("aborted by rank 1"));
+  EXPECT_EQ(lc_barrier(doomed.get()), LC_ERR_FAILED);
+}
+
 TEST_F(Errors, OneRanksBadArgumentsDoNotLeaveTheOthersWaiting) {
   expect_mismatch(allreduce(1), [](auto& doomed) {
     double out = 0;
@@ -100,6 +126,8 @@ TEST_F(Errors, BadArgumentsOnEveryRankLeaveTheCommunicatorWorking) {
   expect_refused(lc_ibarrier(c, nullptr), "request");
   const lc_halo_send stranger{-1, p, 8};
   expect_refused(lc_halo(c, &stranger, 1, nullptr, 0), "neighbour");
+  const lc_tagged_send mislabelled{0, 32768, p, 8};
+  expect_refused(lc_halo_tagged(c, &mislabelled, 1, nullptr, 0), "tag");
   expect_refused(lc_barrier(nullptr), "communicator is null");
   expect_refused(lc_release(c, p), "no such shared result");
   expect_refused(lc_free(c, p), "lc_alloc");

@@ -31,7 +31,9 @@ class SimOp final : FoldCells, public engine::OpView {
     entries_[ticket].passed_pieces = passed;
   }
   protocol::Arrivals arrivals() const {
-    return engine::arrivals_of(std::span(entries_), entered.back());
+    protocol::Arrivals arrivals = engine::arrivals_of(std::span(entries_));
+    arrivals.rank = entered[arrivals.rank];
+    return arrivals;
   }
   std::optional<protocol::Fold> publish(const protocol::Fold& fold, protocol::Payload output);
 
@@ -57,6 +59,7 @@ class SimOp final : FoldCells, public engine::OpView {
   struct Entry {
     Time entered;
     Duration stride;
+    Duration excused{0};
     uint32_t ready_pieces = 0;
     uint32_t passed_pieces = 0;
   };

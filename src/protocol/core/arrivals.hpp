@@ -8,6 +8,10 @@
 // several operations in a row is late for all of them by the same delay, which must count only
 // once. So the cost is capped by the rank's *stride*: the time since it entered the previous
 // operation.
+//
+// Time that a rank has spent waiting for others elsewhere, as in a halo exchange over MPI, is
+// *excused*. It counts as having arrived that much sooner, or it would hide the rank that it
+// waited for.
 
 #include <algorithm>
 

@@ -25,11 +25,13 @@ Complaint halo_mismatch(HaloBlock block, std::optional<uint64_t> sent_bytes,
   };
   std::vector<Rank> ranks{std::min(block.from, block.to)};
   if (block.from != block.to) ranks.push_back(std::max(block.from, block.to));
-  return {
-      LC_CAUSE_MISMATCH, ranks,
-      fmt::format("for halo block {} from rank {} to rank {}, the sender gave {} and the "
-                  "receiver {}",
-                  block.ordinal + 1, block.from, block.to, size(sent_bytes), size(expected_bytes))};
+  const uint32_t tag = block.ordinal / kHaloBlocksOfATag;
+  return {LC_CAUSE_MISMATCH, ranks,
+          fmt::format("for halo block {}{} from rank {} to rank {}, the sender gave {} and the "
+                      "receiver {}",
+                      block.ordinal % kHaloBlocksOfATag + 1,
+                      tag == 0 ? "" : fmt::format(" with tag {}", tag), block.from, block.to,
+                      size(sent_bytes), size(expected_bytes))};
 }
 
 void HaloExchange::handle_rank(Rank rank, HaloLists lists) {

@@ -13,6 +13,13 @@
 
 namespace lc::protocol {
 
+// The blocks from one rank to another are numbered by their tags, and then by their order.
+inline constexpr int kHaloTags = 1 << 15;
+inline constexpr uint32_t kHaloBlocksOfATag = 1 << 17;
+constexpr uint32_t halo_ordinal(int tag, uint32_t earlier_with_tag) {
+  return tag * kHaloBlocksOfATag + earlier_with_tag;
+}
+
 // One rank's blocks to and from other nodes.
 struct HaloLists {
   struct Send {

@@ -1,0 +1,48 @@
+#pragma once
+
+// Keeps another library moving while a thread waits in ours.
+//
+// MPI makes progress only inside its own calls. So a rank that has posted a receive and then waits
+// for one of our collectives would hold up the sender, who then never enters that collective.
+// Unless the caller has given a hook of its own, a waiting thread therefore probes the process's
+// MPI, if there is one. The library is not linked with any, and finds it by its symbols.
+
+#include <cstdint>
+
+#include "latecomer/latecomer.h"
+
+namespace lc::runtime {
+
+class IdleHook {
+ public:
+  explicit IdleHook(const lc_config& config);
+
+  // Whether the calling thread has anything to keep moving.
+  bool is_wanted() const { return given_ != nullptr || (probe_ != nullptr && may_call_mpi()); }
+  void call() const;
+
+ private:
+  // The constants that differ between MPIs. A handle is an int or a pointer, and either travels in
+  // one register.
+  struct Abi {
+    uintptr_t world;
+    int any_source;
+    uintptr_t ignored_status;
+  };
+  using Query = int (*)(int* answer);
+
+  bool find_mpi(void* library);
+  bool may_call_mpi() const;
+
+  void (*given_)(void* context);
+  void* context_;
+
+  Abi abi_{};
+  int (*probe_)(int source, int tag, uintptr_t comm, int* found, uintptr_t status) = nullptr;
+  Query initialized_ = nullptr;
+  Query finalized_ = nullptr;
+  Query thread_level_ = nullptr;
+  Query is_main_thread_ = nullptr;
+};
+
+}  // namespace lc::runtime
