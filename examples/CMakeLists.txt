@@ -8,6 +8,17 @@ target_link_libraries(example-lost-rank PRIVATE latecomer)
 add_executable(example-md-loop md_loop.c)
 target_link_libraries(example-md-loop PRIVATE latecomer)
 
+# Plain MPI programs, for the shim to be preloaded into. A sanitized one must be linked instead.
+foreach(mpi openmpi mpich)
+  if(TARGET latecomer-${mpi})
+    add_executable(example-mpi-md-loop-${mpi} mpi_md_loop.c)
+    target_link_libraries(example-mpi-md-loop-${mpi} PRIVATE
+                          $<$<BOOL:${LATECOMER_SANITIZE}>:latecomer-${mpi}> PkgConfig::mpi_${mpi})
+    # MPICH's MPI_STATUSES_IGNORE looks to GCC like an array of no elements.
+    target_compile_options(example-mpi-md-loop-${mpi} PRIVATE $<$<C_COMPILER_ID:GNU>:-Wno-stringop-overflow>)
+  endif()
+endforeach()
+
 find_package(CLI11 REQUIRED)
 add_executable(example-md md/cell_grid.cpp md/main.cpp md/simulation.cpp md/snapshot.cpp)
 target_link_libraries(example-md PRIVATE latecomer CLI11::CLI11)

@@ -17,8 +17,10 @@ function(lc_mpi_shim name package)
     interpose_collectives.cpp
     interpose_fortran.cpp
     interpose_other_collectives.cpp
+    interpose_point_to_point.cpp
     interpose_requests.cpp
     interpose_session.cpp
+    loss_alarm.cpp
     reductions.cpp
     requests.cpp
     session.cpp

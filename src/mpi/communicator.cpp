@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "mpi/blocking_call.hpp"
+
 namespace lc::mpi {
 
 namespace {
@@ -109,8 +111,8 @@ bool Communicator::on_one_node() {
 }
 
 void Communicator::set_up() {
-  if (disposition_ == Disposition::kNotSetUp && !lease(kMostInUse))
-    disposition_ = Disposition::kNoRoom;
+  if (disposition_ != Disposition::kNotSetUp) return;
+  if (!LC_BLOCKING(lease(kMostInUse))) disposition_ = Disposition::kNoRoom;
 }
 
 void Communicator::set_up_if_cheap() {
@@ -157,6 +159,7 @@ int raise_on(MPI_Comm comm, const std::string& text) {
   PMPI_Comm_get_errhandler(comm, &handler);
   if (handler == MPI_ERRORS_ARE_FATAL) fmt::print(stderr, "{}\n", line);
   PMPI_Errhandler_free(&handler);
+  LossAlarm::instance().note_error_raised();
   PMPI_Comm_call_errhandler(comm, code);
   return code;
 }

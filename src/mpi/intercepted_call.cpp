@@ -1,5 +1,7 @@
 #include "mpi/intercepted_call.hpp"
 
+#include "mpi/wait_clock.hpp"
+
 namespace lc::mpi {
 
 InterceptedCall::InterceptedCall(Call call, MPI_Comm comm, MPI_Request* request,
@@ -30,6 +32,8 @@ bool InterceptedCall::accept(int64_t bytes) {
   if (!require(chosen == Disposition::kTaken, chosen)) return false;
   if (!require(comm().disposition() == Disposition::kTaken, comm().disposition())) return false;
   count(Disposition::kTaken);
+  if (const Duration waited = wait_clock.take(); waited > Duration(0))
+    lc_note_wait(session_->world(), std::chrono::duration<double>(waited).count());
   return true;
 }
 

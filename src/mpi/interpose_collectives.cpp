@@ -1,5 +1,6 @@
 // MPI's names for the functions of collectives.hpp.
 
+#include "mpi/blocking_call.hpp"
 #include "mpi/collectives.hpp"
 
 #define LC_LIST(...) __VA_ARGS__
@@ -8,7 +9,7 @@
 #define LC_COLLECTIVE(Name, Iname, function, arguments, ...)                                  \
   LC_INTERPOSE(Name, __VA_ARGS__) {                                                           \
     const lc::mpi::MaybeStatus code = lc::mpi::function(LC_LIST arguments, nullptr);          \
-    return code ? *code : LC_REAL(Name)(LC_LIST arguments);                                   \
+    return code ? *code : LC_BLOCKING(LC_REAL(Name)(LC_LIST arguments));                      \
   }                                                                                           \
   LC_INTERPOSE(Iname, __VA_ARGS__, MPI_Request* request) {                                    \
     const auto code = request ? lc::mpi::function(LC_LIST arguments, request) : std::nullopt; \

@@ -1,6 +1,7 @@
 // The collectives that Latecomer lacks. They always go to MPI, and are seen only to be counted for
 // the summary. Each is named by a datatype that means something on every rank.
 
+#include "mpi/blocking_call.hpp"
 #include "mpi/intercepted_call.hpp"
 
 namespace {
@@ -23,7 +24,7 @@ void count_passed_on(Call call, MPI_Comm comm, MPI_Request* request,
 #define LC_PASSED_ON(Name, Iname, call, type_and_op, arguments, ...)      \
   LC_INTERPOSE(Name, __VA_ARGS__, MPI_Comm comm) {                        \
     count_passed_on(Call::call, comm, nullptr, {LC_LIST type_and_op});    \
-    return LC_REAL(Name)(LC_LIST arguments, comm);                        \
+    return LC_BLOCKING(LC_REAL(Name)(LC_LIST arguments, comm));           \
   }                                                                       \
   LC_INTERPOSE(Iname, __VA_ARGS__, MPI_Comm comm, MPI_Request* request) { \
     count_passed_on(Call::call, comm, request, {LC_LIST type_and_op});    \

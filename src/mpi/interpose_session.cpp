@@ -1,12 +1,14 @@
-// Start-up, memory, and the calls that make communicators.
+// Start-up, error handlers, memory, and the calls that make communicators.
 
 #include <cstdio>
 #include <cstdlib>
 
+#include "mpi/blocking_call.hpp"
 #include "mpi/session.hpp"
 
 namespace {
 
+using lc::mpi::LossAlarm;
 using lc::mpi::Session;
 
 // With the other MPI's shim, the first handle that we passed would crash the program.
@@ -23,11 +25,15 @@ void require_our_mpi() {
 
 // A nonblocking call cannot set a communicator up, so one that saw only such calls would never be
 // taken. Its constructor is the one blocking call that it is sure to see.
-int adopt(int code, const MPI_Comm* made) {
-  Session* session = Session::current();
-  if (code == MPI_SUCCESS && session && *made != MPI_COMM_NULL)
-    session->find(*made)->set_up_if_cheap();
-  return code;
+template <typename Constructor>
+int construct(const MPI_Comm* made, Constructor constructor) {
+  return lc::mpi::block_in_mpi([&] {
+    const int code = constructor();
+    Session* session = Session::current();
+    if (code == MPI_SUCCESS && session && *made != MPI_COMM_NULL)
+      session->find(*made)->set_up_if_cheap();
+    return code;
+  });
 }
 
 }  // namespace
@@ -42,6 +48,18 @@ LC_INTERPOSE(Init_thread, int* argc, char*** argv, int required, int* provided) 
   require_our_mpi();
   const int code = LC_REAL(Init_thread)(argc, argv, required, provided);
   return code == MPI_SUCCESS ? Session::start() : code;
+}
+
+LC_INTERPOSE(Finalize, void) {
+  LossAlarm::instance().note_finalizing();
+  const int code = LC_BLOCKING(LC_REAL(Finalize)());
+  LossAlarm::instance().note_finalized();
+  return code;
+}
+
+LC_INTERPOSE(Comm_set_errhandler, MPI_Comm comm, MPI_Errhandler handler) {
+  LossAlarm::instance().note_handler(comm, handler);
+  return LC_REAL(Comm_set_errhandler)(comm, handler);
 }
 
 // A hint may ask for a kind of memory that only MPI has.
@@ -59,55 +77,60 @@ LC_INTERPOSE(Free_mem, void* buffer) {
 }
 
 LC_INTERPOSE(Comm_dup, MPI_Comm comm, MPI_Comm* made) {
-  return adopt(LC_REAL(Comm_dup)(comm, made), made);
+  return construct(made, [&] { return LC_REAL(Comm_dup)(comm, made); });
 }
 
 LC_INTERPOSE(Comm_dup_with_info, MPI_Comm comm, MPI_Info hints, MPI_Comm* made) {
-  return adopt(LC_REAL(Comm_dup_with_info)(comm, hints, made), made);
+  return construct(made, [&] { return LC_REAL(Comm_dup_with_info)(comm, hints, made); });
 }
 
 LC_INTERPOSE(Comm_split, MPI_Comm comm, int color, int key, MPI_Comm* made) {
-  return adopt(LC_REAL(Comm_split)(comm, color, key, made), made);
+  return construct(made, [&] { return LC_REAL(Comm_split)(comm, color, key, made); });
 }
 
 LC_INTERPOSE(Comm_split_type, MPI_Comm comm, int type, int key, MPI_Info hints, MPI_Comm* made) {
-  return adopt(LC_REAL(Comm_split_type)(comm, type, key, hints, made), made);
+  return construct(made, [&] { return LC_REAL(Comm_split_type)(comm, type, key, hints, made); });
 }
 
 LC_INTERPOSE(Comm_create, MPI_Comm comm, MPI_Group group, MPI_Comm* made) {
-  return adopt(LC_REAL(Comm_create)(comm, group, made), made);
+  return construct(made, [&] { return LC_REAL(Comm_create)(comm, group, made); });
 }
 
 LC_INTERPOSE(Comm_create_group, MPI_Comm comm, MPI_Group group, int tag, MPI_Comm* made) {
-  return adopt(LC_REAL(Comm_create_group)(comm, group, tag, made), made);
+  return construct(made, [&] { return LC_REAL(Comm_create_group)(comm, group, tag, made); });
 }
 
 LC_INTERPOSE(Cart_create, MPI_Comm comm, int dimensions, const int lengths[], const int periodic[],
              int reorder, MPI_Comm* made) {
-  return adopt(LC_REAL(Cart_create)(comm, dimensions, lengths, periodic, reorder, made), made);
+  return construct(made, [&] {
+    return LC_REAL(Cart_create)(comm, dimensions, lengths, periodic, reorder, made);
+  });
 }
 
 LC_INTERPOSE(Cart_sub, MPI_Comm comm, const int kept[], MPI_Comm* made) {
-  return adopt(LC_REAL(Cart_sub)(comm, kept, made), made);
+  return construct(made, [&] { return LC_REAL(Cart_sub)(comm, kept, made); });
 }
 
 LC_INTERPOSE(Graph_create, MPI_Comm comm, int nodes, const int ends[], const int edges[],
              int reorder, MPI_Comm* made) {
-  return adopt(LC_REAL(Graph_create)(comm, nodes, ends, edges, reorder, made), made);
+  return construct(made,
+                   [&] { return LC_REAL(Graph_create)(comm, nodes, ends, edges, reorder, made); });
 }
 
 LC_INTERPOSE(Dist_graph_create, MPI_Comm comm, int count, const int sources[], const int degrees[],
              const int targets[], const int weights[], MPI_Info hints, int reorder,
              MPI_Comm* made) {
-  return adopt(LC_REAL(Dist_graph_create)(comm, count, sources, degrees, targets, weights, hints,
-                                          reorder, made),
-               made);
+  return construct(made, [&] {
+    return LC_REAL(Dist_graph_create)(comm, count, sources, degrees, targets, weights, hints,
+                                      reorder, made);
+  });
 }
 
 LC_INTERPOSE(Dist_graph_create_adjacent, MPI_Comm comm, int in, const int sources[],
              const int in_weights[], int out, const int targets[], const int out_weights[],
              MPI_Info hints, int reorder, MPI_Comm* made) {
-  return adopt(LC_REAL(Dist_graph_create_adjacent)(comm, in, sources, in_weights, out, targets,
-                                                   out_weights, hints, reorder, made),
-               made);
+  return construct(made, [&] {
+    return LC_REAL(Dist_graph_create_adjacent)(comm, in, sources, in_weights, out, targets,
+                                               out_weights, hints, reorder, made);
+  });
 }

@@ -7,6 +7,7 @@
 #include "base/environment.hpp"
 #include "base/error.hpp"
 #include "base/settings.hpp"
+#include "mpi/loss_alarm.hpp"
 
 namespace lc::mpi {
 
@@ -55,6 +56,7 @@ Session::Session() {
   PMPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, forget_communicator, &comm_key_, nullptr);
   world_ = std::make_shared<Communicator>(join());
   pool_ = std::make_shared<CommPool>(world());
+  LossAlarm::instance().watch(world());
 }
 
 // A launcher may forward a variable to some machines only.
@@ -90,7 +92,11 @@ void Session::stop() {
   running = nullptr;
   pool_->close();
   // With a rank gone, the real MPI would wait for its counts for ever.
-  if (lc_comm_free(world()) == LC_OK && summary_) print_summary();
+  if (lc_comm_free(world()) != LC_OK) {
+    LossAlarm::instance().sound(lc_last_error());
+  } else if (summary_ && !LossAlarm::instance().has_sounded()) {
+    print_summary();
+  }
   PMPI_Comm_free(&silent_comm_);
   PMPI_Comm_free_keyval(&comm_key_);
 }

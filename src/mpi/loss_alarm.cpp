@@ -1,0 +1,97 @@
+#include "mpi/loss_alarm.hpp"
+
+#include <csignal>
+#include <cstdio>
+#include <cstdlib>
+#include <ctime>
+
+#include "mpi/communicator.hpp"
+
+namespace lc::mpi {
+
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kLookPeriod = 10ms;
+// Lets a collective that we have taken report first, since it has more to say.
+constexpr Duration kPatienceAtFirst = 40ms;
+constexpr Duration kPatienceOnceTold = 1500ms;
+constexpr Duration kPatienceToFinalize = 10s;
+constexpr std::chrono::nanoseconds kLongestAbort = 200ms;
+
+void kill_self_after(std::chrono::nanoseconds delay) {
+  sigevent event{};
+  event.sigev_notify = SIGEV_SIGNAL;
+  event.sigev_signo = SIGKILL;
+  const itimerspec when{.it_value = {0, delay.count()}};
+  timer_t timer{};
+  if (::timer_create(CLOCK_MONOTONIC, &event, &timer) == 0)
+    ::timer_settime(timer, 0, &when, nullptr);
+}
+
+}  // namespace
+
+constinit LossAlarm LossAlarm::only;
+
+void LossAlarm::watch(lc_comm* world) {
+  MPI_Errhandler initial = MPI_ERRHANDLER_NULL;
+  PMPI_Comm_get_errhandler(MPI_COMM_WORLD, &initial);
+  note_handler(MPI_COMM_WORLD, initial);
+  PMPI_Errhandler_free(&initial);
+  const auto on_failure = [](lc_cause cause, const char* text, void* self) {
+    if (cause == LC_CAUSE_LOST) static_cast<LossAlarm*>(self)->sound(text);
+  };
+  lc_comm_on_failure(world, on_failure, this);
+}
+
+void LossAlarm::note_handler(MPI_Comm comm, MPI_Errhandler handler) {
+  if (comm == MPI_COMM_WORLD) world_returns_ = handler == MPI_ERRORS_RETURN;
+  if (handler != MPI_ERRORS_ARE_FATAL) handled_ = true;
+}
+
+// On the library's watchdog thread, or once that has let go of the world.
+void LossAlarm::sound(const char* text) {
+  if (lost_) return;
+  std::snprintf(text_.data(), text_.size(), "%s", text);
+  lost_ = true;
+  try {
+    static auto* const thread = new BackgroundThread;
+    thread->start("lc-loss", [this] { end_job_when_stuck(); });
+    thread->detach();
+  } catch (const std::exception&) {
+    if (!program_handles_errors()) end_job();
+  }
+}
+
+Duration LossAlarm::patience() const {
+  if (finalizing_) return kPatienceToFinalize;
+  return told_ ? kPatienceOnceTold : kPatienceAtFirst;
+}
+
+int LossAlarm::raise(MPI_Comm comm) const { return raise_on(comm, text_.data()); }
+
+void LossAlarm::end_job_when_stuck() const {
+  // Counted in looks, so that a pause of this process is not held against a call.
+  Duration stuck_for{0};
+  for (uint64_t ended = calls_ended_; !finalized_; std::this_thread::sleep_for(kLookPeriod)) {
+    const uint64_t before = std::exchange(ended, calls_ended_);
+    const bool same_call = before == ended && calls_begun_ > ended;
+    if (program_handles_errors() && !same_call) stuck_for = {};
+    if (stuck_for >= (program_handles_errors() ? patience() : kPatienceAtFirst)) end_job();
+    stuck_for += kLookPeriod;
+  }
+}
+
+// MPI_Abort also has the launcher end the ranks that are frozen. But the program's thread may be
+// inside MPI, so it could hang.
+void LossAlarm::end_job() const {
+  std::fprintf(
+      stderr, "latecomer: %s%s\n", text_.data(),
+      program_handles_errors() ? ". MPI is stuck in a call that cannot be interrupted" : "");
+  kill_self_after(kLongestAbort);
+  if (!finalizing_) PMPI_Abort(MPI_COMM_WORLD, EXIT_FAILURE);
+  std::_Exit(EXIT_FAILURE);
+}
+
+}  // namespace lc::mpi

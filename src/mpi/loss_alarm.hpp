@@ -1,0 +1,84 @@
+#pragma once
+
+// Brings the loss of a rank to the survivors that are blocked in MPI's own calls.
+//
+// Until a rank is lost, nothing runs. Then it depends on the program:
+//
+//   - If it has never set an error handler, any error ends the job. So a thread of ours does that,
+//     whatever the program is doing, and MPI's calls need no checks.
+//   - Otherwise, waits and point-to-point calls are made by *polling* their nonblocking forms, and
+//     raise the error themselves. That cannot be done for a collective, whose two forms do not
+//     match. So such a call is only *watched*, and the thread ends the job if it is stuck.
+//
+// We cannot tell whom a call waits for. So once the program has had the error, a call gets more
+// time, in which the survivors can still talk to each other.
+
+#include <atomic>
+
+#include "base/clock.hpp"
+#include "base/thread.hpp"
+#include "latecomer/latecomer.h"
+#include "mpi/real_mpi.hpp"
+
+namespace lc::mpi {
+
+class LossAlarm {
+ public:
+  // Never destroyed, since its thread may outlive main.
+  static LossAlarm& instance() { return only; }
+
+  void watch(lc_comm* world);
+  // Only the first call counts.
+  void sound(const char* text);
+  bool has_sounded() const { return lost_; }
+  void note_handler(MPI_Comm comm, MPI_Errhandler handler);
+  void note_error_raised() { told_ = told_ || lost_; }
+  void note_finalizing() { finalizing_ = true; }
+  void note_finalized() { finalized_ = true; }
+
+  bool program_handles_errors() const { return handled_.load(std::memory_order_relaxed); }
+  bool world_returns_errors() const { return world_returns_.load(std::memory_order_relaxed); }
+
+  // Returns MPI's code. `test(done)` is a nonblocking call of the real MPI.
+  template <typename Test>
+  int poll(MPI_Comm comm, Test test) {
+    for (Time limit = kNever;;) {
+      int done = 0;
+      if (const int code = test(&done); done || code != MPI_SUCCESS) return code;
+      if (!lost_) continue;
+      const Time now = monotonic_now();
+      limit = std::min(limit, now + patience());
+      if (now >= limit) return raise(comm);
+    }
+  }
+  // For a test that has found nothing: a program that loops over one is blocked as well.
+  int raise_if_untold() { return lost_ && !told_ ? raise(MPI_COMM_WORLD) : MPI_SUCCESS; }
+
+  template <typename Call>
+  int watch_over(Call call) {
+    ++calls_begun_;
+    const int code = call();
+    ++calls_ended_;
+    return code;
+  }
+
+ private:
+  static LossAlarm only;
+
+  Duration patience() const;
+  int raise(MPI_Comm comm) const;
+  void end_job_when_stuck() const;
+  [[noreturn]] void end_job() const;
+
+  std::atomic<bool> handled_ = false;
+  std::atomic<bool> world_returns_ = false;
+  std::atomic<bool> lost_ = false;
+  std::atomic<bool> told_ = false;
+  std::atomic<bool> finalizing_ = false;
+  std::atomic<bool> finalized_ = false;
+  std::atomic<uint64_t> calls_begun_ = 0;  // Of those that are watched.
+  std::atomic<uint64_t> calls_ended_ = 0;
+  std::array<char, 1024> text_{};  // Written once, before `lost_`.
+};
+
+}  // namespace lc::mpi

@@ -1,0 +1,119 @@
+"""What the shim does for the parts of a step that stay with MPI: errors, and who is late."""
+
+import os
+import re
+import signal
+import subprocess
+import threading
+import time
+import unittest
+from contextlib import suppress
+from pathlib import Path
+
+from programs import BIN, ProgramTest, run
+
+LAUNCH = Path(__file__).with_name("launch")
+DEADLINE_S = 2
+POINT_TO_POINT = "recv,ssend,sendrecv,probe,mprobe", "wait,waitall,waitany,waitsome,test"
+
+
+class Errors:
+    def freeze(self, ranks, nodes, handler, calls, victims, *settings):
+        """Starts a job, and returns when its victims stopped. Its lines gather in self.lines, timed."""
+        argv = [LAUNCH, self.mpi, ranks, nodes, *settings, BIN.parent / "tests" / f"blocked_{self.mpi}",
+                handler, calls, *victims]
+        self.job = subprocess.Popen(list(map(str, argv)), stdin=subprocess.DEVNULL, text=True,
+                                    stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+        self.lines = []
+        reader = threading.Thread(
+            target=lambda: self.lines.extend((time.monotonic(), line) for line in self.job.stdout))
+        reader.start()
+        self.addCleanup(self.end, self.job, self.lines, reader)
+        return min(float(found[2]) for _, found in self.await_lines(r"stopping (\d+) (\S+)", len(victims)))
+
+    @staticmethod
+    def end(job, lines, reader):
+        job.terminate()
+        for _, line in list(lines):
+            with suppress(ProcessLookupError):
+                if line.startswith("stopping"):
+                    os.kill(int(line.split()[1]), signal.SIGKILL)
+        job.wait(60)
+        reader.join()
+        job.stdout.close()
+
+    def await_lines(self, pattern, count):
+        limit = time.monotonic() + 60
+        while True:
+            found = [(at, match) for at, line in list(self.lines) if (match := re.search(pattern, line))]
+            if len(found) >= count:
+                return found
+            self.assertLess(time.monotonic(), limit, self.lines)
+            time.sleep(0.02)
+
+    def assert_job_ends(self, stopped_at, named):
+        (at, _), *_ = self.await_lines(f"latecomer: .*lost {named}", 1)
+        self.assertLess(at - stopped_at, DEADLINE_S)
+        self.assertNotEqual(self.job.wait(60), 0)
+        self.assertFalse([line for _, line in self.lines if line.startswith("returned")])
+
+    def test_by_default_the_job_ends(self):
+        stopped_at = self.freeze(3, 1, "fatal", "waitall", [1], "LATECOMER_WAIT_FOR_STOPPED=0")
+        self.assert_job_ends(stopped_at, "rank 1 ")
+
+    def test_a_frozen_node_needs_no_setting(self):
+        stopped_at = self.freeze(5, 3, "fatal", "recv,recv,scatter,finalize", [1, 4])
+        self.assert_job_ends(stopped_at, "rank 1 .*rank 4 ")
+
+    def test_with_a_handler_every_call_returns_the_error(self):
+        for calls in POINT_TO_POINT:
+            stopped_at = self.freeze(6, 2, "return", calls, [5], "LATECOMER_WAIT_FOR_STOPPED=0")
+            for _, found in self.await_lines(r"returned \d (\S+) (.*)", 5):
+                self.assertIn("lost rank 5 ", found[2])
+                self.assertLess(float(found[1]) - stopped_at, DEADLINE_S)
+            self.doCleanups()
+
+    def test_a_collective_that_cannot_return_ends_the_job(self):
+        self.assert_job_ends(self.freeze(3, 3, "return", "scatter", [2]), "rank 2 .*cannot be interrupted")
+
+
+class Guide:
+    def play(self, nodes, move, late_ms, steps, *settings):
+        shim = f"LD_PRELOAD={BIN.parent}/lib/liblatecomer-{self.mpi}.so"
+        program = BIN / f"example-mpi-md-loop-{self.mpi}"
+        linked = b"liblatecomer" in program.read_bytes()
+        finished = run(LAUNCH, self.mpi, 4, nodes, *[shim] * (not linked), *settings, program, move,
+                       late_ms, steps)
+        return re.search(r"final state (\S+),", self.output_of(finished))[1], finished.stderr
+
+    def test_the_moves_change_no_bit(self):
+        self.assertEqual(len({self.play(move + 1, move, 0, 5)[0] for move in range(3)}), 1)
+
+    def test_the_summary_names_the_rank_behind_the_halo_and_what_would_help(self):
+        for nodes, move in (1, 0), (2, 0), (1, 1):
+            _, summary = self.play(nodes, move, 150, 5, "LATECOMER_SUMMARY=1")
+            rank, share = re.search(r"all other ranks.*\n +rank (\d).* ([\d.]+)%", summary).groups()
+            self.assertEqual(rank, "3", summary)
+            self.assertGreater(float(share), 20, summary)
+            self.assertIn("Advice: rank 3 causes most", summary)
+            self.assertEqual("Advice: a small blocking call" in summary, move == 0, summary)
+
+
+class OpenMpiErrors(Errors, ProgramTest):
+    mpi = "openmpi"
+
+
+class MpichErrors(Errors, ProgramTest):
+    mpi = "mpich"
+
+
+class OpenMpiGuide(Guide, ProgramTest):
+    mpi = "openmpi"
+
+
+class MpichGuide(Guide, ProgramTest):
+    mpi = "mpich"
+
+
+if __name__ == "__main__":
+    unittest.main()
