@@ -41,6 +41,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | Question | Outcome |
 |---|---|
 | [How do a node's ranks share the work?](within-a-node.md) | Whoever waits sums what has arrived. Small values take one cache-line transfer. |
+| [What if another program wants the core?](busy-neighbour.md) | After one long yield, a waiting rank sleeps instead. |
 | [Who drives the network?](who-drives-the-network.md) | The node's lowest rank while it waits, and a thread otherwise. |
 | [Can several cores share a fast link?](several-cores-at-the-link.md) | Waiting ranks lend theirs to threads of the engine. Ranks with connections of their own were slower. |
 | [Must a private input be copied?](direct-folds.md) | All but the share that its rank folds itself. That saves 1% of a modelled step, short of the goal. |
@@ -76,6 +77,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | Question | Outcome |
 |---|---|
 | [How does the MPI shim reach Fortran?](mpi-shim.md) | It defines the `PMPI_` names too, so each MPI's own bindings do the work. |
+| [What about ranks that are blocked in MPI?](blocked-in-mpi.md) | After a loss a thread ends the job, or polled calls return the error. Time in MPI is not lateness. |
 | [Which MPI calls should it take?](shim-default-choice.md) | Floating-point sums always, and others only where MPI is no faster. |
 | [How is Python bound?](python.md) | With ctypes, so that one copy serves every Python. Waits are made in short turns, so that Ctrl-C gets through. |
 | [How does PyTorch use it?](pytorch.md) | Through a process group written in Python, with one thread that waits while the program computes. |

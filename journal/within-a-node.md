@@ -249,6 +249,8 @@ complaint about a buffer that vanishes once the ledger is frozen; and that only 
 
 ## Cores shared with other programs
 
+*Overturned: it was the yield. See [a busy neighbour](busy-neighbour.md).*
+
 A newcomer ran LAMMPS on 4 ranks at a load of over 200, and the shim took 1.55 s where plain Open MPI took 0.18. We suspected the yield, which gives another program a whole time slice, and tried not yielding for 100 ms after
 one had taken a millisecond. Real loop times in s, alternated, with a busy loop on each rank's core and the rest of the machine busy too:
 

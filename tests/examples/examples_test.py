@@ -1,4 +1,5 @@
 import re
+import shutil
 import unittest
 from pathlib import Path
 
@@ -19,9 +20,9 @@ class Allreduce(ProgramTest):
 
 
 class Guides(ProgramTest):
-    def test_the_four_loops_give_the_same_bits(self):
+    def test_the_loops_give_the_same_bits(self):
         states = self.output_of(run_job(5, 2, BIN / "example-md-loop")).splitlines()
-        self.assertEqual(states, [states[0]] * 4)
+        self.assertEqual(states, [states[0]] * 3)
         self.assertRegex(states[0], r"0x1\.\w+p")
 
     def test_all_their_code_comes_from_the_examples(self):
@@ -31,10 +32,39 @@ class Guides(ProgramTest):
         examples = words(" ".join(path.read_text() for path in (ROOT / "examples").rglob("*.*")))
         for guide, least_blocks in ("README.md", 1), ("docs/md-loop.md", 3), ("docs/api.md", 3):
             text = (ROOT / guide).read_text()
-            blocks = re.findall(r"```(?:c|cpp|python)\n(.*?)```", text, re.S)
+            blocks = re.findall(r"```(?:c|cpp|fortran|python)\n(.*?)```", text, re.S)
             self.assertGreaterEqual(len(blocks), least_blocks)
             for block in blocks:
                 self.assertTrue(words(block) in examples, f"{guide} has:\n{block}")
+
+
+@unittest.skipUnless(shutil.which("gfortran"), "needs gfortran")
+class Fortran(ProgramTest):
+    MODULE = ROOT / "include/latecomer/latecomer.f90"
+
+    def build(self, source):
+        lib = BIN.parent / "lib"
+        self.output_of(run("gfortran", "-std=f2018", "-O2", "-Wall", "-Werror", "-ffp-contract=off", "-J", self.scratch,
+                           self.MODULE, source, f"-L{lib}", f"-Wl,-rpath,{lib}", "-llatecomer",
+                           "-o", self.scratch / "program"))
+        return self.scratch / "program"
+
+    def test_the_loop_gives_the_bits_that_it_does_in_c(self):
+        program = self.build(ROOT / "examples/md_loop.f90")
+        for ranks in 2, 5:  # Of two, both neighbours are the same rank.
+            in_c = self.output_of(run_job(ranks, 2, BIN / "example-md-loop")).split()[-1]
+            self.assertEqual(float(self.output_of(run_job(ranks, 2, program)).split()[-1]), float.fromhex(in_c))
+
+    def test_every_wrapper_works(self):
+        self.output_of(run_job(3, 2, self.build(Path(__file__).with_name("module_test.f90"))))
+
+    def test_the_module_has_all_of_the_header(self):
+        header, module = (ROOT / "include/latecomer/latecomer.h").read_text(), self.MODULE.read_text()
+        functions = {name.removesuffix("_tagged") for name in re.findall(r"^LC_API .*?(lc_\w+)\(", header, re.M)}
+        self.assertEqual(set(re.findall(r"function (lc_\w+)", module)), functions)
+        code = re.sub(r"/\*.*?\*/", "", header, flags=re.S)
+        self.assertEqual([re.findall(r"LC_\w+", body) for body in re.findall(r"enum, bind(.*?)end enum", module, re.S)],
+                         [re.findall(r"LC_\w+", body) for body in re.findall(r"enum \w* ?{(.*?)}", code, re.S)])
 
 
 class MolecularDynamics(ProgramTest):

@@ -1,0 +1,67 @@
+! Every wrapper of the Fortran module, and every layout that it shares with C. For three ranks.
+program module_test
+  use latecomer
+  implicit none
+  real(c_double) :: x, many(6), own(2)
+  integer :: numbers(6), done, rank
+  type(c_ptr) :: world, comm, request
+  type(c_ptr), target :: result
+  type(lc_failure) :: failure
+  integer(c_int), pointer :: blamed(:)
+  real(c_double), pointer :: shared
+
+  call expect(lc_init(world, lc_config(deadline_s=600)) == LC_OK, "init")
+  call expect(lc_comm_dup(world, comm) == LC_OK, "dup")
+  rank = lc_comm_rank(comm)
+  call expect(lc_status_name(LC_PENDING) == "LC_PENDING", "status_name")
+  call expect(len(lc_version()) > 0, "version")
+  call expect(len(lc_comm_host(comm, 2)) > 0, "host")
+  call expect(len(lc_comm_host(comm, 3)) == 0, "no host")
+
+  many(1:3) = [1d100, 1d0, -1d100]
+  x = many(rank + 1)
+  call expect(lc_allreduce_shared(comm, x, result, 1, LC_FLOAT64, LC_SUM) == LC_OK, "shared")
+  call c_f_pointer(result, shared)
+  call expect(lc_allreduce(comm, x, x, 1_c_int64_t, LC_FLOAT64, LC_SUM) == LC_OK, "allreduce")
+  call expect(x == 1 .and. shared == 1, "the exact sum")
+
+  many = [1, 2, 3, 4, 5, 6]
+  call expect(lc_reduce_scatter(comm, many, own, 2, LC_FLOAT64, LC_SUM) == LC_OK, "reduce_scatter")
+  call expect(all(own == 3 * many(2 * rank + 1:2 * rank + 2)), "its block")
+  call expect(lc_reduce(comm, rank, done, 1, LC_INT32, LC_MAX, 1) == LC_OK, "reduce")
+  call expect(rank /= 1 .or. done == 2, "its maximum")
+  call expect(lc_allgather(comm, [rank, 7], numbers, 2, LC_INT32) == LC_OK, "allgather")
+  call expect(all(numbers == [0, 7, 1, 7, 2, 7]), "its blocks")
+  call expect(lc_allgatherv(comm, [rank, rank, rank], numbers, int([1, 2, 3], c_int64_t), LC_INT32) &
+      == LC_OK, "allgatherv")
+  call expect(all(numbers == [0, 1, 1, 2, 2, 2]), "its unequal blocks")
+  x = rank
+  call expect(lc_broadcast(comm, x, 1, LC_FLOAT64, 2) == LC_OK, "broadcast")
+  call expect(x == 2, "its value")
+  call expect(lc_halo(comm, [lc_block(LC_NO_RANK, 0, c_null_ptr, 8)], [lc_block ::]) == LC_OK, "halo")
+  call expect(lc_ibarrier(comm, request) == LC_OK, "ibarrier")
+  call expect(lc_wait_for(request, 600d0, done) == LC_OK, "wait_for")
+  call expect(done == 1 .and. .not. c_associated(request), "its end")
+
+  call expect(lc_allreduce(comm, many(::2), many(::2), 3, LC_FLOAT64, LC_SUM) == LC_ERR_ARGUMENT, "gaps")
+  call expect(lc_allreduce(comm, x, x, 1.0, LC_FLOAT64, LC_SUM) == LC_ERR_ARGUMENT, "a real count")
+  call expect(lc_barrier(comm) == LC_OK, "barrier")
+  call expect(lc_barrier(world) == LC_OK, "barrier")
+  if (rank == 2) call expect(lc_comm_abort(comm) == LC_OK, "abort")
+  call expect(lc_barrier(comm) == LC_ERR_FAILED, "the failure")
+  call expect(index(lc_last_error(), "aborted by rank 2") > 0, "its text")
+  call expect(lc_comm_failure(comm, failure) == LC_OK, "comm_failure")
+  call c_f_pointer(failure%ranks, blamed, [failure%rank_count])
+  call expect(failure%cause == LC_CAUSE_ABORTED .and. all(blamed == [2]), "its fields")
+  call expect(lc_comm_free(comm) == LC_OK, "free")
+  call expect(lc_comm_free(world) == LC_OK, "free")
+
+contains
+
+  subroutine expect(holds, what)
+    logical, intent(in) :: holds
+    character(*), intent(in) :: what
+    if (.not. holds) error stop what // ": " // lc_last_error()
+  end subroutine
+
+end program
