@@ -21,6 +21,7 @@ lc_component(sim
     sim_op.cpp
     sim_ranks.cpp
     sim_ranks_waiting.cpp
+    sim_wire.cpp
     simulation.cpp
     sizes.cpp
     spare_capacity.cpp

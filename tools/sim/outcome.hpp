@@ -22,6 +22,8 @@ struct StepOutcome {
 // Over all nodes and steps.
 struct Load {
   uint64_t messages = 0;
+  uint64_t offers = 0;  // Of those, the transport's own: see sim_wire.hpp.
+  uint64_t grants_and_acknowledgements = 0;
   uint64_t wire_bytes = 0;
   uint64_t pauses = 0;
   Histogram bulk_queue;  // The time that messages spent in switches.
@@ -31,6 +33,8 @@ struct Load {
 
   Load& operator+=(const Load& other) {
     messages += other.messages;
+    offers += other.offers;
+    grants_and_acknowledgements += other.grants_and_acknowledgements;
     wire_bytes += other.wire_bytes;
     pauses += other.pauses;
     bulk_queue += other.bulk_queue;

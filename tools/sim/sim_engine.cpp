@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "base/hash.hpp"
+#include "engine/result_window.hpp"
 #include "sim/node.hpp"
 #include "sum/packing.hpp"
 
@@ -32,11 +33,11 @@ uint64_t payload_bytes(const protocol::Envelope& envelope) {
   return envelope.message.payload ? envelope.message.payload->bytes : 0;
 }
 
-uint64_t size_of(const protocol::Envelope& envelope) {
+uint32_t head_bytes(const protocol::Envelope& envelope) {
   thread_local Bytes head;
   head.clear();
   encode(envelope, head);
-  return head.size() + payload_bytes(envelope);
+  return head.size();
 }
 
 // The engine itself adds a small value that comes on a report, and a witness may have to round it.
@@ -73,6 +74,7 @@ SimEngine::SimEngine(World& world, Node& node)
       engine_({kComm, world.layout, node.id, world.host.cores, node.ledger, node.memory.tasks(),
                pacer_, tally_, node.memory, *this, *this},
               options_of(world)) {
+  if (!copies_payloads_ && costs_.turn > Duration::zero()) wire_.emplace();
   if (world.scenario.play.victim_pause) victim_ = std::make_unique<Victim>(world, node.id, pacer_);
 }
 
@@ -133,7 +135,7 @@ void SimEngine::note_gone(uint32_t receipt) {
 }
 
 void SimEngine::prefetch_messages() {
-  if (transfer_.content) prefetch(transfer_.content.get(), sizeof(protocol::Envelope));
+  if (transfer_.content) prefetch(transfer_.content.get(), sizeof(Parcel));
   if (!arrived_bulk_.empty()) prefetch(&arrived_bulk_.front(), sizeof(Transfer));
 }
 
@@ -187,6 +189,7 @@ void SimEngine::begin_turn() {
 void SimEngine::go_on_with_turn() {
   if (packing_.core > Duration::zero())
     return occupy<&SimEngine::on_free>(Stage::kMessageCpu, std::exchange(packing_, {}));
+  if (wire_ && wire_->has_parcel()) return start_posting(wire_->take_parcel());
   if (sending_ && start_sending()) return;
   if (receiving_ && start_receiving()) return;
   if (const Duration owed = take_bill(); owed > Duration::zero())
@@ -215,6 +218,7 @@ bool SimEngine::poll_engines() {
   for (const Seq seq : released_) engine_.handle_sent(now, seq);
   released_.clear();
   const bool progressed = engine_.poll(now);
+  if (wire_) wire_->catch_up(now, engine_.entered(), node_.ledger.committed());
   if (victim_ && victim_->poll_timeout() <= now) victim_->handle_timeout();
   return released || progressed;
 }
@@ -230,7 +234,7 @@ bool SimEngine::receive(bool /*idle*/) {
   unread_control_ = arrived_control_.size();
   unread_bulk_ = arrived_bulk_.size();
   receiving_ = true;
-  return start_receiving() || gone_bytes_ > 0;
+  return start_receiving() || gone_bytes_ > 0 || (wire_ && wire_->grant_slots_to_one());
 }
 
 // ---- Work ----
@@ -261,13 +265,14 @@ void SimEngine::on_free(uint32_t /*unused*/) {
   node_.settle();
 }
 
-// The libfabric transport offers a long payload, and its receiver reads it and acknowledges.
-bool SimEngine::is_pulled(const Transfer& transfer) const {
-  return costs_.turn > Duration::zero() && transfer.bulk && transfer.bytes > 17 * kKiB;
-}
-
-Duration SimEngine::provider_cost(const Transfer& transfer, int more_if_pulled) const {
-  return (1 + (is_pulled(transfer) ? more_if_pulled : 0)) * world_.host.message_cpu;
+// A short body is copied into its packet, into the port's buffer, and out again. A result that has
+// come in a slot is copied to its place.
+Effort SimEngine::effort_of_copying(const Parcel& parcel, bool receiving) const {
+  if (parcel.way == Parcel::Way::kPacket)
+    return world_.costs.copy(parcel.body_bytes() * (receiving ? 1 : 2));
+  const bool moves = receiving && parcel.way == Parcel::Way::kSlot &&
+                     engine::plain_result(parcel.envelope.message);
+  return moves ? world_.costs.copy(parcel.body_bytes()) : Effort();
 }
 
 Duration SimEngine::byte_cost(uint64_t bytes) const {
@@ -286,31 +291,40 @@ bool SimEngine::start_sending() {
     return false;
   }
   tally_.add(engine::sending_of(envelope->message));
-  transfer_ = {.from = node_.id,
-               .to = world_.layout.node_of(envelope->to),
-               .bytes = size_of(*envelope),
-               .bulk = envelope->message.payload != nullptr,
-               .acknowledged = !copies_payloads_};
-  if (transfer_.bulk) {
-    backlog_bytes_ += transfer_.bytes;
-    transfer_.receipt = outgoing_.put({envelope->message.seq, transfer_.bytes});
-    if (copies_payloads_) released_.push_back(envelope->message.seq);
+  Parcel parcel{.to = world_.layout.node_of(envelope->to), .head_bytes = head_bytes(*envelope)};
+  parcel.envelope = std::move(*envelope);
+  if (const protocol::Message& message = parcel.envelope.message; message.payload) {
+    backlog_bytes_ += parcel.wire_bytes();
+    parcel.receipt = outgoing_.put({message.seq, parcel.wire_bytes()});
+    if (copies_payloads_) released_.push_back(message.seq);
   }
-  // A result is passed on with the checksum that it came with. Its root's one pass is left out.
-  const bool is_result = std::holds_alternative<protocol::Result>(envelope->message.topic);
-  const Duration hashing = is_result ? Duration::zero() : checksum_cost(*envelope);
-  transfer_.content = make_recycled(std::move(*envelope));
-  occupy<&SimEngine::on_posted>(cpu_stage(transfer_),
-                                {provider_cost(transfer_, 1) + take_bill() + hashing});
+  wire_ ? wire_->send(std::move(parcel)) : start_posting(std::move(parcel));
   return true;
+}
+
+// The transport's own operations are charged as the engine's messages that are most like them.
+void SimEngine::start_posting(Parcel&& parcel) {
+  if (parcel.way == Parcel::Way::kPlace) tally_.add(engine::Event::kSendResult);
+  if (parcel.way > Parcel::Way::kOffer) tally_.add(engine::Event::kSendControl);
+  transfer_ = {.from = node_.id,
+               .to = parcel.to,
+               .bytes = parcel.wire_bytes(),
+               .bulk = parcel.envelope.message.payload != nullptr,
+               .acknowledged = !copies_payloads_,
+               .receipt = parcel.receipt};
+  // A result is passed on with the checksum that it came with. Its root's one pass is left out.
+  const bool is_result = std::holds_alternative<protocol::Result>(parcel.envelope.message.topic);
+  const Duration hashing = is_result ? Duration::zero() : checksum_cost(parcel.envelope);
+  const Effort effort = effort_of_copying(parcel, /*receiving=*/false) +
+                        Effort{world_.host.message_cpu + take_bill() + hashing};
+  transfer_.content = make_recycled(std::move(parcel));
+  occupy<&SimEngine::on_posted>(cpu_stage(transfer_), effort);
 }
 
 // A core that must copy a payload does so while the link carries it.
 void SimEngine::on_posted(uint32_t /*unused*/) {
   const Duration copying = byte_cost(transfer_.bytes);
   transfer_.written = world_.now() + copying;
-  if (is_pulled(transfer_))
-    transfer_.written += 2 * world_.scenario.machine.fabric.same_leaf_latency;
   node_.cores.use_memory(transfer_.bytes);
   node_.stack ? node_.stack->send(transfer_) : world_.fabric.send(transfer_);
   transfer_.content = nullptr;
@@ -333,20 +347,26 @@ bool SimEngine::start_receiving() {
   // Likewise: while it had nothing else to do, it has read what had come of the message.
   const Time reading_since = std::max(worked_until_, transfer_.head_arrived);
   const Duration unread = byte_cost(transfer_.bytes) - (world_.now() - reading_since);
-  const Duration hashing = checksum_cost(transfer_.as<protocol::Envelope>());
-  const protocol::Message& message = transfer_.as<protocol::Envelope>().message;
-  Effort effort = effort_of_adding(message, world_.costs);
+  const Parcel& parcel = transfer_.as<Parcel>();
+  const Duration hashing = checksum_cost(parcel.envelope);
+  const protocol::Message& message = parcel.envelope.message;
+  Effort effort =
+      effort_of_adding(message, world_.costs) + effort_of_copying(parcel, /*receiving=*/true);
   for (const protocol::Message& more : message.merged)
     effort.core += effort_of_adding(more, world_.costs).core;
   tally_.add(engine::receiving_of(message));
   effort.core +=
-      provider_cost(transfer_, 2) + take_bill() + std::max(Duration::zero(), unread) + hashing;
+      world_.host.message_cpu + take_bill() + std::max(Duration::zero(), unread) + hashing;
   occupy<&SimEngine::on_received>(cpu_stage(transfer_), effort);
   return true;
 }
 
 void SimEngine::on_received(uint32_t /*unused*/) {
-  protocol::Envelope envelope = std::move(transfer_.as<protocol::Envelope>());
+  Parcel& parcel = transfer_.as<Parcel>();
+  if (wire_) wire_->receive(transfer_.from, parcel);
+  if (!parcel.has_envelope()) return on_free(0);
+  protocol::Envelope envelope = std::move(parcel.envelope);
+  check_sent_once(envelope.message);
   pacer_.handle_arrival(world_.now(), address_of(transfer_.from), envelope.stamp,
                         payload_bytes(envelope));
   node_.cores.set_tunnelled(pacer_.tunnelled());
@@ -356,6 +376,16 @@ void SimEngine::on_received(uint32_t /*unused*/) {
     engine_.handle_message(world_.now(), transfer_.from, std::move(envelope.message));
   }
   on_free(0);
+}
+
+// The safety of windows rests on this.
+void SimEngine::check_sent_once(const protocol::Message& message) {
+  const auto* result = std::get_if<protocol::Result>(&message.topic);
+  if (!result || !engine::has_window(message.operation) || node_.ledger.frozen()) return;
+  if (message.seq <= node_.ledger.committed() ||
+      (message.seq <= engine_.entered() &&
+       node_.memory.op_state(message.seq).is_stored(result->piece)))
+    complain({.detail = "a node was sent a piece of a result that it had already"});
 }
 
 bool SimEngine::start_work(std::optional<Work> work) {

@@ -14,6 +14,7 @@
 #include "engine/turn.hpp"
 #include "sim/engine_thread.hpp"
 #include "sim/sim_memory.hpp"
+#include "sim/sim_wire.hpp"
 #include "sim/victim.hpp"
 
 namespace lc::sim {
@@ -86,8 +87,9 @@ class SimEngine final : engine::NodeCores, engine::NodeLink {
   template <auto Then>
   void occupy(Stage stage, Effort effort);
   void vacate();
-  bool is_pulled(const Transfer& transfer) const;
-  Duration provider_cost(const Transfer& transfer, int more_if_pulled) const;
+  void start_posting(Parcel&& parcel);
+  Effort effort_of_copying(const Parcel& parcel, bool receiving) const;
+  void check_sent_once(const protocol::Message& message);
   Duration byte_cost(uint64_t bytes) const;
   Duration checksum_cost(const protocol::Envelope& envelope) const;
   void set_alarm(Time due);
@@ -130,6 +132,7 @@ class SimEngine final : engine::NodeCores, engine::NodeLink {
   Fifo<Transfer> arrived_bulk_;
   Transfer transfer_{};  // The one in hand.
   std::optional<Work> work_;
+  std::optional<SimWire> wire_;  // Where our own code's costs are charged.
   std::unique_ptr<Victim> victim_;
   protocol::Pacer pacer_;
   engine::Tally tally_;  // Not paid for yet.

@@ -102,13 +102,16 @@ class Simulation final : Fabric::Listener {
     }
     if (transfer.datagram) return watchdogs_->deliver(transfer);
 
-    prefetch_for_writing(transfer.content.get(), sizeof(protocol::Envelope) + kCacheLineBytes);
+    prefetch_for_writing(transfer.content.get(), sizeof(Parcel) + kCacheLineBytes);
     Load& load = world_.totals().load;
     ++load.messages;
+    load.offers += transfer.as<Parcel>().way == Parcel::Way::kOffer ? 1 : 0;
+    load.grants_and_acknowledgements += transfer.as<Parcel>().way > Parcel::Way::kOffer ? 1 : 0;
     load.wire_bytes += world_.scenario.machine.fabric.wire_bytes(transfer.bytes);
     (transfer.bulk ? load.bulk_queue : load.control_queue).add(transfer.queued);
-    const protocol::Envelope& envelope = transfer.as<protocol::Envelope>();
-    if (world_.recorder && envelope.stamp.has_message() && envelope.comm == kComm) {
+    const protocol::Envelope& envelope = transfer.as<Parcel>().envelope;
+    if (world_.recorder && transfer.as<Parcel>().has_envelope() && envelope.stamp.has_message() &&
+        envelope.comm == kComm) {
       world_.recorder->note_message(transfer, envelope.message, world_.now());
     }
     Node& node = *nodes_[transfer.to];
@@ -164,7 +167,10 @@ class Simulation final : Fabric::Listener {
   // What a reliable lane loses is sent again, and arrives as the cut heals.
   void hold_or_drop(const Transfer& transfer, Time healed) {
     if (transfer.datagram || healed == kNever) return;
-    if (transfer.as<protocol::Envelope>().urgency == protocol::Urgency::kExpress) return;
+    if (const Parcel& parcel = transfer.as<Parcel>();
+        parcel.way == Parcel::Way::kStream &&
+        parcel.envelope.urgency == protocol::Urgency::kExpress)
+      return;
     world_.events.schedule<&Simulation::on_healed>(transfer.to, this,
                                                    std::make_unique<Transfer>(transfer),
                                                    Leg{healed, Stage::kLatency, transfer.to});

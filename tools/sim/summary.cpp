@@ -44,6 +44,9 @@ void add_breakdown(Summary& summary, const Outcome& outcome) {
 void add_load(Summary& summary, const Scenario& scenario, const Outcome& outcome) {
   const double node_steps = 1.0 * scenario.nodes() * outcome.steps.size();
   summary["node_messages"] = outcome.load.messages / node_steps;
+  summary["node_offers"] = outcome.load.offers / node_steps;
+  summary["node_grants_and_acknowledgements"] =
+      outcome.load.grants_and_acknowledgements / node_steps;
   summary["node_link_us"] =
       to_us(scenario.machine.fabric.link.time_for(outcome.load.wire_bytes / node_steps));
   for (const Stage stage :

@@ -17,6 +17,7 @@ inline constexpr uint64_t kSlotBytes = 80 * kKiB;
 // What follows a body in its slot: a header, the frame's head, and notes.
 inline constexpr uint64_t kMostTrailerBytes = 512;
 inline constexpr uint64_t kMostHeadBytesInSlot = 256;
+inline constexpr uint64_t kMostHeaderAndNotesBytes = 1536;  // In a packet.
 // Of a process, granted or in use.
 inline constexpr uint32_t kMostSlots = 96 * kMiB / kSlotBytes;
 
@@ -26,6 +27,9 @@ inline constexpr uint32_t kMostOffers = 16;
 inline constexpr uint32_t kMostWritesAtCard = 32;
 // A receiver that has had nothing to say for so many packets acknowledges them.
 inline constexpr uint32_t kPacketsPerAcknowledgement = kMostUnacknowledgedPackets / 2;
+
+// A sender that has not used its slots for so many ticks, of 50 ms, gives them back.
+inline constexpr uint8_t kTicksUntilSlotsReturn = 3;
 
 inline bool is_copied(uint64_t body_bytes) { return body_bytes <= kMostCopiedBytes; }
 

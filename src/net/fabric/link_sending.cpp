@@ -5,11 +5,8 @@
 namespace lc::net::fabric {
 namespace {
 
-constexpr size_t kMostHeaderAndNotesBytes = 1536;
 constexpr size_t kMostContentBytes = kPacketBytes - kMostHeaderAndNotesBytes - sizeof(Checksum);
 static_assert(kMostCopiedBytes < kMostContentBytes);
-// After so many, the peer has better uses for the slots that it has granted.
-constexpr uint8_t kTicksUntilSlotsReturn = 3;
 
 template <typename Note>
 bool has_room_for(const Composer& out, size_t most_bytes) {

@@ -1,0 +1,109 @@
+#pragma once
+
+// What the libfabric transport of one node puts on the wire for its engine's messages: packets,
+// writes to slots and windows, offers, grants and acknowledgements. It follows net/fabric/link.hpp,
+// by the same rules (flow_rules.hpp), and keeps counts where that keeps addresses.
+
+#include <list>
+
+#include "base/fifo.hpp"
+#include "base/flat_map.hpp"
+#include "base/pool.hpp"
+#include "net/fabric/flow_rules.hpp"
+#include "protocol/flow/outbox.hpp"
+
+namespace lc::sim {
+
+// One operation of a card.
+struct Parcel {
+  enum class Way : uint8_t {
+    kStream,  // Not by this transport, and with nothing added.
+    kPacket,
+    kSlot,
+    kWindow,
+    kPlace,
+    // The rest have no envelope.
+    kOffer,
+    kPlaceGrant,
+    kNotes,
+  };
+  struct Notes {
+    Seq newest_window = 0;
+    uint32_t packets_taken = 0;
+    uint32_t offer = 0;
+    uint8_t slots_granted = 0;
+    uint8_t slots_returned = 0;
+    bool lacked_slot = false;
+    bool requests_slot = false;
+  };
+
+  bool has_envelope() const { return way < Way::kOffer; }
+  uint64_t body_bytes() const {
+    return envelope.message.payload ? envelope.message.payload->bytes : 0;
+  }
+  uint64_t wire_bytes() const { return body_bytes() + head_bytes + added_bytes; }
+
+  protocol::Envelope envelope;
+  NodeId to = 0;
+  uint32_t head_bytes = 0;
+  uint32_t added_bytes = 0;  // A header, and notes.
+  uint32_t receipt = 0;      // The caller's.
+  Way way = Way::kStream;
+  Notes notes;
+};
+
+class SimWire {
+ public:
+  // The engine has entered the operations up to the one, and committed those up to the other.
+  void catch_up(Time now, Seq entered, Seq committed);
+  void send(Parcel&& parcel);
+  void expect_body(NodeId to);
+  void receive(NodeId from, const Parcel& parcel);
+  // When a poll has found nothing. Returns whether there was a peer short of slots.
+  bool grant_slots_to_one();
+
+  // What those have caused is posted at once, in this order.
+  bool has_parcel() const { return !ready_.empty(); }
+  Parcel take_parcel() { return ready_.pop(); }
+
+ private:
+  struct Peer {
+    NodeId node = 0;
+    uint32_t slots = 0;  // At the peer.
+    uint32_t offers = 0;
+    uint32_t packets_sent = 0;
+    uint32_t packets_acknowledged = 0;
+    uint32_t packets_taken = 0;
+    uint32_t packets_taken_told = 0;
+    uint32_t waiting = 0;
+    Seq newest_window = 0;
+    Seq windows_told = 0;
+    net::fabric::Allowance allowance;
+    uint8_t ticks_without_body = 0;
+    bool owes_acknowledgement = false;
+    bool has_spoken = false;
+    bool is_short = false;
+  };
+
+  Peer& peer(NodeId node) { return peers_.find_or_add(node, {node}); }
+  bool start(Peer& to, Parcel& parcel);
+  void start_waiting(Peer& to);
+  void post(Peer& to, Parcel&& parcel, Parcel::Way way);
+  void send_notes(Peer& to, Parcel::Notes notes = {}, Parcel::Way way = Parcel::Way::kNotes);
+  void add_notes(Peer& to, Parcel& parcel);
+  void take_notes(Peer& from, const Parcel::Notes& notes);
+  void tick(Peer& each);
+
+  FlatMap<Peer> peers_;
+  Fifo<Parcel> ready_;
+  std::list<Parcel> waiting_;  // For a peer that has too many packets or offers.
+  Pool<Parcel> offered_;
+  std::vector<NodeId> short_of_slots_;
+  uint32_t slots_granted_ = 0;
+  uint32_t slots_in_use_ = 0;  // Taken to be so until the next commit.
+  Seq entered_ = 0;
+  Seq committed_ = 0;
+  Time next_tick_{0};
+};
+
+}  // namespace lc::sim
