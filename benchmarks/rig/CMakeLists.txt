@@ -3,11 +3,17 @@ if(NOT LIBFABRIC_FOUND OR LATECOMER_SANITIZE OR NOT CMAKE_SYSTEM_PROCESSOR STREQ
   return()
 endif()
 
-add_library(rig_fabric SHARED card.cpp endpoint.cpp provider.cpp provider_transfers.cpp
-                              slow_motion.cpp turn_log.cpp wire.cpp)
-# In a folder of its own, so that no search path finds it by accident.
-set_target_properties(rig_fabric PROPERTIES OUTPUT_NAME fabric SOVERSION 1
-                                            LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/rig)
-target_include_directories(rig_fabric PRIVATE ${PROJECT_SOURCE_DIR}/benchmarks)
-target_include_directories(rig_fabric SYSTEM PRIVATE ${LIBFABRIC_INCLUDE_DIRS})
-target_link_libraries(rig_fabric PRIVATE lc_base Threads::Threads ${CMAKE_DL_LIBS})
+lc_component(rig SOURCES card.cpp endpoint.cpp wire.cpp LINKS lc_base Threads::Threads)
+target_include_directories(lc_rig PUBLIC ${PROJECT_SOURCE_DIR}/benchmarks)
+target_include_directories(lc_rig SYSTEM PUBLIC ${LIBFABRIC_INCLUDE_DIRS})
+
+add_library(rig_fabric SHARED provider.cpp provider_transfers.cpp slow_motion.cpp turn_log.cpp)
+target_link_libraries(rig_fabric PRIVATE lc_rig ${CMAKE_DL_LIBS})
+set_target_properties(rig_fabric PROPERTIES OUTPUT_NAME fabric SOVERSION 1)
+
+add_executable(rig_calibrate calibrate.cpp)
+target_link_libraries(rig_calibrate PRIVATE lc_calibrate lc_rig)
+
+# In a folder of their own, so that no search path finds the stand-in by accident.
+set_target_properties(rig_fabric rig_calibrate PROPERTIES
+  LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/rig RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/rig)

@@ -10,8 +10,13 @@ namespace lc::rig {
 
 void Card::poll() {
   if (!threads_.empty()) return;
-  for (const int core : setup().card_cores)
-    threads_.emplace_back([this, core](const std::stop_token& stop) { run(core, stop); });
+  const std::span<const int> all = setup().card_cores;
+  const size_t each = setup().in_slow_motion() ? all.size() : 1;
+  for (size_t first = 0; first < all.size(); first += each) {
+    threads_.emplace_back([this, cores = all.subspan(first, each)](const std::stop_token& stop) {
+      run(cores, stop);
+    });
+  }
   while (threads_.empty() && carry_next()) continue;
 }
 
@@ -26,10 +31,10 @@ bool Card::carry_next() {
   return true;
 }
 
-void Card::run(int core, const std::stop_token& stop) {
-  cpu_set_t cores{};
-  CPU_SET(core, &cores);
-  LC_CHECK(::sched_setaffinity(0, sizeof cores, &cores) == 0);
+void Card::run(std::span<const int> cores, const std::stop_token& stop) {
+  cpu_set_t set{};
+  for (const int core : cores) CPU_SET(core, &set);
+  LC_CHECK(::sched_setaffinity(0, sizeof set, &set) == 0);
   ::pthread_setname_np(::pthread_self(), "rig-card");
   while (!stop.stop_requested()) {
     if (carry_next()) continue;

@@ -4,6 +4,7 @@
 // started. It copies at once, and the endpoint shows a completion only when that is due. A card
 // that cannot keep up with the link makes them late, which calibration shows.
 
+#include <span>
 #include <thread>
 #include <vector>
 
@@ -21,7 +22,7 @@ class Card {
 
  private:
   bool carry_next();
-  void run(int core, const std::stop_token& stop);
+  void run(std::span<const int> cores, const std::stop_token& stop);
 
   Inbox& inbox_;
   std::vector<std::jthread> threads_;

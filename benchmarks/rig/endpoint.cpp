@@ -1,6 +1,7 @@
 #include "rig/endpoint.hpp"
 
 #include <cstring>
+#include <utility>
 
 #include "base/clock.hpp"
 #include "rig/setup.hpp"
@@ -73,14 +74,14 @@ Time Endpoint::book(const Request& request, uint64_t bytes) {
 }
 
 size_t Endpoint::poll(std::span<Completion> completions) {
+  if (polls_++ == 0) wire_.map_pages(id_);
   card_.poll();
   for (; inbox_.holds(seen_); ++seen_) arrivals_.emplace(inbox_.at(seen_).due, seen_);
   size_t count = 0;
   if (!arrivals_.empty() || !departures_.empty()) {
     const Time now = monotonic_now();
-    if (gathers(now)) return 0;
-    count = poll_arrivals(now, completions);
-    count += poll_departures(now, completions.subspan(count));
+    count = setup().gather > Duration::zero() ? poll_gathered(now, completions)
+                                              : poll_due(now, completions);
   }
   const uint64_t before = forgotten_;
   while (delivered_[forgotten_ % Inbox::kTransfers] && forgotten_ < inbox_.carried.load())
@@ -89,11 +90,24 @@ size_t Endpoint::poll(std::span<Completion> completions) {
   return count;
 }
 
-bool Endpoint::gathers(Time now) {
-  if (setup().gather == Duration::zero()) return false;
-  if (now < gathers_until_) return true;
-  gathers_until_ = now + Duration(random_() % setup().gather.count());
-  return false;
+// In slow motion a message would find the caches as a long idle time had left them. So completions
+// are gathered, and then shown back to back as on a busy link. Turns get different numbers of them,
+// or a turn's own cost could not be told from theirs.
+size_t Endpoint::poll_gathered(Time now, std::span<Completion> completions) {
+  constexpr size_t kMostAtOnce = 4;
+  if (!showing_ && now < gathered_until_ + setup().gather) return 0;
+  if (!std::exchange(showing_, true)) gathered_until_ = now;
+  const size_t most = std::min(completions.size(), 1 + random_() % kMostAtOnce);
+  const size_t count = poll_due(gathered_until_, completions.first(most));
+  showing_ = count > 0;
+  return count;
+}
+
+// Arrivals and departures take turns at going first.
+size_t Endpoint::poll_due(Time now, std::span<Completion> completions) {
+  size_t count = polls_ % 2 == 0 ? poll_departures(now, completions) : 0;
+  count += poll_arrivals(now, completions.subspan(count));
+  return count + poll_departures(now, completions.subspan(count));
 }
 
 size_t Endpoint::poll_arrivals(Time now, std::span<Completion> completions) {

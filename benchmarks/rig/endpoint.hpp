@@ -55,7 +55,8 @@ class Endpoint {
   using Arrival = std::pair<Time, uint64_t>;  // When it is due, and its number in the inbox.
 
   Time book(const Request& request, uint64_t bytes);
-  bool gathers(Time now);
+  size_t poll_gathered(Time now, std::span<Completion> completions);
+  size_t poll_due(Time now, std::span<Completion> completions);
   size_t poll_arrivals(Time now, std::span<Completion> completions);
   std::optional<Completion> deliver(const Transfer& transfer);
   size_t poll_departures(Time now, std::span<Completion> completions);
@@ -72,7 +73,9 @@ class Endpoint {
   std::deque<Receive> receives_;
   std::vector<Departure> departures_;
   std::vector<Time> last_due_;  // By peer.
-  Time gathers_until_{0};
+  uint64_t polls_ = 0;
+  Time gathered_until_{0};
+  bool showing_ = false;
   std::minstd_rand random_;
 };
 

@@ -23,12 +23,11 @@ ALGORITHMS = ("latecomer", "grid", "grid-agreed", "binomial", "doubling", "halvi
 WARMUP_STEPS = 6
 # Karsvik's fabric, as the slow clock tells it.
 FABRIC = {"RIG_GBIT": 200, "RIG_LATENCY_US": 2.5}
-# Turns must have different numbers of messages, or their own cost could not be told from theirs.
-GATHER_US = 4
 
 
 def ranks_of(options, turns):
-    own = {"RIG_HOST": "measured", "RIG_CARD_CORES": options.peer_cores[-1], "RIG_GATHER_US": GATHER_US}
+    own = {"RIG_HOST": "measured", "RIG_GATHER_US": options.gather_us,
+           "RIG_CARD_CORES": " ".join(map(str, options.peer_cores))}
     ranks = [job.Rank(0, [core], dict(own)) for core in options.node_cores]
     ranks[0].variables["RIG_TURNS"] = turns
     ranks[0].prefix = shlex.split(options.prefix)
@@ -45,9 +44,10 @@ def measure(options, algorithm, seed, folder):
                   "--ranks-per-node", 1, "--steps", options.steps, "--seed", seed,
                   "--compute-us", 100, "--late-us", 100)
     command = [options.build / "bin/latecomer", "bench", workload, "--json", "--check", "due",
-               "--warmup", WARMUP_STEPS, *(("--baseline", algorithm) if algorithm != "latecomer" else ())]
+               "--warmup", WARMUP_STEPS, *job.baseline_option(algorithm)]
     variables = {**FABRIC, "RIG_SLOWDOWN": options.slowdown, "LATECOMER_ROW_NODES": options.row_nodes,
                  "LATECOMER_PIECE_BYTES": options.piece_bytes, "LATECOMER_TIMEOUT": 20 / options.slowdown}
+    variables["LATECOMER_DISABLE"] = "slow-relief"  # It would take the measured node's share away.
     summary = job.last_json(job.run(options.build, ranks, command, variables))
     costs, per_step, facts = fit.costs_of(fit.read_turns(turns, WARMUP_STEPS))
     facts["us for a step, by the slow clock"] = summary["mean_step_us"]
@@ -82,6 +82,7 @@ def parse_options():
     parser.add_argument("--piece-bytes", type=int, default=32768)
     parser.add_argument("--workload", default="karsvik")
     parser.add_argument("--slowdown", type=float, default=100, help="of the clock that the library reads")
+    parser.add_argument("--gather-us", type=float, default=20, help="of traffic, handled back to back")
     parser.add_argument("--prefix", default="", help="for the rank that drives, such as 'perf record -g'")
     parser.add_argument("--turns", type=Path, help="keep the last run's turns in this CSV file")
     parser.add_argument("--verbose", "-v", action="store_true", help="show where each run's time goes")

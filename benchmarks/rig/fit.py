@@ -12,7 +12,7 @@ import numpy as np
 LONGEST_GAP_NS = 2000
 # A turn that takes this much longer than its events explain has lost its core.
 LONGEST_EXCESS_NS = 50_000
-NOT_EVENTS = ("own_ns", "provider_ns", "gap_ns", "posts", "completions", "own_work")
+NOT_EVENTS = ("own_ns", "timing_ns", "provider_ns", "gap_ns", "posts", "completions", "own_work")
 
 
 def read_turns(path, warmup_steps):

@@ -39,17 +39,21 @@ def latecomer(build, *arguments):
     return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
+def baseline_option(algorithm):
+    return [] if algorithm == "latecomer" else ["--baseline", algorithm]
+
+
 def last_json(output):
     return json.loads(output.splitlines()[-1])
 
 
 def run(build, ranks, command, variables, timeout_s=300):
-    """What rank 0 prints. Raises, with what they all printed, if any rank fails."""
+    """What the ranks print. Raises, with their errors, if any fails."""
     stand_in = (build / "rig/libfabric.so.1").resolve(strict=True)
     with socket.create_server(("127.0.0.1", 0)) as free:
         port = free.getsockname()[1]
     with (open(os.memfd_create("rig-wire")) as wire,
-          tempfile.TemporaryFile("w+") as output, tempfile.TemporaryFile("a+") as errors):
+          tempfile.TemporaryFile("a+") as output, tempfile.TemporaryFile("a+") as errors):
         shared = {**os.environ, **variables, "WORLD_SIZE": len(ranks),
                   "RIG_WIRE": f"/proc/{os.getpid()}/fd/{wire.fileno()}",
                   "MASTER_ADDR": "127.0.0.1", "MASTER_PORT": port, "LATECOMER_INTERFACE": "lo",

@@ -80,10 +80,12 @@ int open_queue(fid_domain*, fi_cq_attr* wanted, fid_cq** opened, void*) {
 }
 
 int insert_addresses(fid_av*, const void* names, size_t count, fi_addr_t* routes, uint64_t, void*) {
+  const ProviderTime time;
   for (size_t index = 0; index < count; ++index) {
     EndpointId id = 0;
     std::memcpy(&id, static_cast<const std::byte*>(names) + index * sizeof id, sizeof id);
     routes[index] = id;
+    Wire::of_job().map_pages(id);
   }
   return static_cast<int>(count);
 }

@@ -15,14 +15,14 @@ struct Setup {
   uint32_t node = number("LATECOMER_NODE", 0);
   double link_bytes_per_ns = number("RIG_GBIT", 50) / 8;
   Duration latency = microseconds("RIG_LATENCY_US");
-  // One thread of the card runs on each. With none, whoever polls the endpoint carries the bytes.
+  // One thread of the card runs on each, or in slow motion one on any. With none, whoever polls the
+  // endpoint carries the bytes.
   std::vector<int> card_cores = list("RIG_CARD_CORES");
 
   // The rest is for measuring costs: see slow_motion.cpp and turn_log.hpp.
   double slowdown = number("RIG_SLOWDOWN", 1);
   std::string host = text("RIG_HOST");
-  // Completions are shown at random moments, up to this far apart, so that they come in batches.
-  Duration gather = microseconds("RIG_GATHER_US");
+  Duration gather = microseconds("RIG_GATHER_US");  // See Endpoint::poll_gathered.
   std::string turns_path = text("RIG_TURNS");
 
   bool in_slow_motion() const { return slowdown > 1; }

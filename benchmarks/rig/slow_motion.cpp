@@ -4,11 +4,14 @@
 // slowly too. These functions take the place of the C library's.
 
 #include <dlfcn.h>
+#include <linux/futex.h>
 #include <sched.h>
 #include <sys/syscall.h>
 #include <sys/utsname.h>
 #include <unistd.h>
 
+#include <array>
+#include <cstdarg>
 #include <cstring>
 #include <ctime>
 
@@ -20,6 +23,11 @@ using lc::rig::setup;
 
 constexpr int64_t kNsPerSecond = 1'000'000'000;
 
+timespec scaled(timespec time, double factor) {
+  const auto ns = static_cast<int64_t>(factor * (time.tv_sec * kNsPerSecond + time.tv_nsec));
+  return {ns / kNsPerSecond, ns % kNsPerSecond};
+}
+
 template <typename Function>
 Function* original(const char* name) {
   return reinterpret_cast<Function*>(::dlsym(RTLD_NEXT, name));
@@ -30,15 +38,29 @@ Function* original(const char* name) {
 #pragma GCC visibility push(default)
 extern "C" {
 
-// The library sleeps for lengths of time, and never until a time. So it only wakes too early.
+// The library sleeps for lengths of time, and never until a time, so at worst it wakes too early.
 int clock_gettime(clockid_t clock, timespec* time) noexcept {
   static const auto read = original<int(clockid_t, timespec*)>("clock_gettime");
   static const double speed = 1 / setup().slowdown;
   const int status = read(clock, time);
-  if (clock != CLOCK_MONOTONIC || speed == 1) return status;
-  const auto ns = static_cast<int64_t>(speed * (time->tv_sec * kNsPerSecond + time->tv_nsec));
-  *time = {ns / kNsPerSecond, ns % kNsPerSecond};
+  if (clock == CLOCK_MONOTONIC && speed != 1) *time = scaled(*time, speed);
   return status;
+}
+
+// But the progress thread must not, or it would disturb the caches far more often than it does.
+long syscall(long number, ...) noexcept {
+  static const auto call = original<long(long, ...)>("syscall");
+  std::array<long, 6> words{};
+  va_list arguments;
+  va_start(arguments, number);
+  for (long& word : words) word = va_arg(arguments, long);
+  va_end(arguments);
+  timespec timeout{};
+  if (number == SYS_futex && static_cast<int>(words[1]) == FUTEX_WAIT && words[3] != 0) {
+    timeout = scaled(*reinterpret_cast<const timespec*>(words[3]), setup().slowdown);
+    words[3] = reinterpret_cast<long>(&timeout);
+  }
+  return call(number, words[0], words[1], words[2], words[3], words[4], words[5]);
 }
 
 // A peer's brief spin would now last for milliseconds.

@@ -22,6 +22,7 @@ struct Turn {
   uint64_t end_ticks = 0;
   uint64_t provider_ticks = 0;
   uint64_t gap_ticks = 0;
+  uint32_t calls = 0;  // Of the provider, among which are the posts.
   uint32_t posts = 0;
   uint32_t completions = 0;
   engine::Tally tally;
@@ -65,16 +66,34 @@ class TurnLog {
   Turn turn;
 
  private:
-  void write() const {
+  // The least that the timing itself adds to a turn with so many calls of the provider, and its
+  // gap.
+  uint64_t overhead_ticks(int calls) {
+    uint64_t least = UINT64_MAX;
+    for (int trial = 0; trial < 1000; ++trial) {
+      lc_turn_begins();
+      for (int call = 0; call < calls; ++call) const ProviderTime time;
+      lc_turn_ends(&turn.tally);
+      least = std::min<uint64_t>(least, __rdtsc() - turn.start_ticks - turn.provider_ticks);
+    }
+    return least;
+  }
+
+  void write() {
+    const std::vector<Turn> rows = std::move(rows_);
+    const double turn_ticks = overhead_ticks(0);
+    const double call_ticks = (overhead_ticks(8) - turn_ticks) / 8;
     const double tick_ns = (real_ns() - first_ns_) / (__rdtsc() - first_ticks_);
     std::ofstream file(setup().turns_path);
-    file << "own_ns,provider_ns,gap_ns,posts,completions";
+    file << "own_ns,timing_ns,provider_ns,gap_ns,posts,completions";
     for (const std::string_view name : engine::kEventNames) file << ',' << name;
-    for (const Turn& row : rows_) {
-      const uint64_t own_ticks = row.end_ticks - row.start_ticks - row.provider_ticks;
+    for (const Turn& row : rows) {
+      const double timing_ticks = turn_ticks + row.calls * call_ticks;
+      const double own_ticks = row.end_ticks - row.start_ticks - row.provider_ticks - timing_ticks;
       file << '\n';
-      for (const uint64_t ticks : {own_ticks, row.provider_ticks, row.gap_ticks})
-        file << static_cast<uint64_t>(ticks * tick_ns) << ',';
+      for (const double ticks :
+           {own_ticks, timing_ticks, 1.0 * row.provider_ticks, 1.0 * row.gap_ticks})
+        file << static_cast<int64_t>(ticks * tick_ns) << ',';
       file << row.posts << ',' << row.completions;
       for (const uint32_t count : row.tally.counts) file << ',' << count;
     }
@@ -102,6 +121,7 @@ ProviderTime::ProviderTime(Kind kind) : kind_(kind) {
 // The provider's own writes must not be left for the library to wait for.
 ProviderTime::~ProviderTime() {
   if (!in_turn) return;
+  ++turn_log.turn.calls;
   turn_log.turn.posts += kind_ == kRingsDoorbell;
   turn_log.turn.completions += completions_;
   if (kind_ == kRingsDoorbell || completions_ > 0) _mm_mfence();

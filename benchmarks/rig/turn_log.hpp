@@ -2,7 +2,8 @@
 
 // With RIG_TURNS set, times the turns that this process's rank takes at the engine
 // (runtime/turn_timer.hpp), and writes them to that file as the process ends. A row has the turn's
-// time without the provider's, the gap until the next turn, and the counts of what was done.
+// time without the provider's or that of the timing itself, the gap until the next turn, and the
+// counts of what was done.
 
 #include <cstddef>
 #include <cstdint>

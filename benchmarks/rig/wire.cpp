@@ -19,6 +19,8 @@ namespace {
 constexpr uint64_t kPacketBytes = 4096;
 constexpr uint64_t kHeaderBytes = 64;
 
+constexpr uintptr_t kPageBytes = 4096;
+
 double ns_on_link(uint64_t bytes) {
   return (bytes + kHeaderBytes * ceil_div(bytes, kPacketBytes)) / setup().link_bytes_per_ns;
 }
@@ -55,11 +57,21 @@ Wire& Wire::of_job() {
 }
 
 EndpointId Wire::open_inbox() {
-  const EndpointId id = opened_++;
+  const EndpointId id = claimed_++;
   LC_CHECK(id < kMostEndpoints && setup().node < kMostEndpoints);
   inboxes_[id].pid = ::getpid();
   inboxes_[id].node = setup().node;
+  ++opened_;
   return id;
+}
+
+void Wire::map_pages(EndpointId id) {
+  const auto populate = [](auto& object) {
+    const auto start = reinterpret_cast<uintptr_t>(&object) & ~(kPageBytes - 1);
+    ::madvise(reinterpret_cast<void*>(start), sizeof object + kPageBytes, MADV_POPULATE_WRITE);
+  };
+  populate(inboxes_[id]);
+  populate(links_[inboxes_[id].node]);
 }
 
 int64_t Wire::Link::take_tick(int64_t earliest) {
@@ -78,6 +90,8 @@ Time Wire::book(Time start, uint32_t from, uint32_t to, uint64_t bytes) {
   Time before = sending_until.load();
   while (!sending_until.compare_exchange_weak(before, std::max(before, start) + length)) continue;
   const Time arrival = std::max(before, start) + setup().latency;
+  // Reading calendars would cost the node that is being timed more of its cache than a card does.
+  if (setup().gather > Duration::zero()) return arrival + length;
 
   const double tick_ns = ns_on_link(kPacketBytes);
   auto next = static_cast<int64_t>(arrival.count() / tick_ns);

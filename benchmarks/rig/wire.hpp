@@ -57,7 +57,7 @@ struct alignas(kCacheLineBytes) Transfer {
 };
 
 struct Inbox {
-  static constexpr uint64_t kTransfers = 2048;
+  static constexpr uint64_t kTransfers = 1024;
 
   pid_t pid;
   uint32_t node;
@@ -79,6 +79,9 @@ class Wire {
   static Wire& of_job();
 
   EndpointId open_inbox();
+  uint32_t open_inboxes() const { return opened_; }
+  // Before the first use of an inbox, so that later ones take no page faults.
+  void map_pages(EndpointId id);
   Inbox& inbox(EndpointId id) { return inboxes_[id]; }
   // When the last byte of a transfer that is ready at `start` reaches node `to`.
   Time book(Time start, uint32_t from, uint32_t to, uint64_t bytes);
@@ -95,6 +98,7 @@ class Wire {
     int64_t take_tick(int64_t earliest);
   };
 
+  std::atomic<EndpointId> claimed_;
   std::atomic<EndpointId> opened_;
   std::array<Link, kMostEndpoints> links_;
   std::array<Inbox, kMostEndpoints> inboxes_;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/error.hpp"
 #include "sim/machine.hpp"
 #include "workload/key_file.hpp"
 
@@ -13,17 +14,13 @@ constexpr auto kSections = std::to_array<std::string_view>(
 
 // Calls `visit` with the key and the place of each cost.
 template <typename Visit>
-void for_each_cost(EngineCostTable& table, Visit visit) {
-  for (const std::string_view section : kSections) {
-    EngineCosts& costs =
-        table[protocol::baseline_named(section).value_or(protocol::Algorithm::kLatecomer)];
-    const auto key = [&](std::string_view name) { return fmt::format("{}.{}_us", section, name); };
-    visit(key("empty_turn"), costs.empty_turn);
-    visit(key("turn"), costs.turn);
-    for (size_t event = 0; event < costs.events.size(); ++event) {
-      if (engine::Event(event) != engine::Event::kOwnWork)
-        visit(key(engine::kEventNames[event]), costs.events[event]);
-    }
+void for_each_cost(std::string_view section, EngineCosts& costs, Visit visit) {
+  const auto key = [&](std::string_view name) { return fmt::format("{}.{}_us", section, name); };
+  visit(key("empty_turn"), costs.empty_turn);
+  visit(key("turn"), costs.turn);
+  for (size_t event = 0; event < costs.events.size(); ++event) {
+    if (engine::Event(event) != engine::Event::kOwnWork)
+      visit(key(engine::kEventNames[event]), costs.events[event]);
   }
 }
 
@@ -37,14 +34,30 @@ Duration EngineCosts::of(const engine::Tally& tally) const {
 }
 
 EngineCostTable read_engine_costs(const std::filesystem::path& path, double scale) {
-  EngineCostTable table;
   std::vector<std::string> names{"processor"};
-  for_each_cost(table, [&](std::string key, Duration) { names.push_back(std::move(key)); });
-  const std::vector<std::string_view> known(names.begin(), names.end());
-  const workload::KeyFile keys(path, known);
-  for_each_cost(
-      table, [&](const std::string& key, Duration& cost) { cost = scaled(keys.time(key), scale); });
+  for (const std::string_view section : kSections) {
+    EngineCosts unused;
+    for_each_cost(section, unused,
+                  [&](std::string key, Duration) { names.push_back(std::move(key)); });
+  }
+  const workload::KeyFile keys(path, std::vector<std::string_view>(names.begin(), names.end()));
+  const auto read = [&](const std::string& key, Duration& cost) {
+    cost = scaled(keys.time(key), scale);
+  };
+  EngineCostTable table;
+  for (const std::string_view section : kSections) {
+    const auto algorithm =
+        protocol::baseline_named(section).value_or(protocol::Algorithm::kLatecomer);
+    if (keys.has(section) || algorithm == protocol::Algorithm::kLatecomer)
+      for_each_cost(section, table[algorithm], read);
+  }
   return table;
+}
+
+EngineCosts costs_for(protocol::Algorithm algorithm, const EngineCostTable& table) {
+  if (table.empty()) return {};
+  if (table.contains(algorithm)) return table.at(algorithm);
+  throw Error(LC_ERR_ARGUMENT, "the table of engine costs has no section for this baseline");
 }
 
 }  // namespace lc::sim

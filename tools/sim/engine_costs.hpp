@@ -19,11 +19,13 @@ struct EngineCosts {
   Duration of(const engine::Tally& tally) const;
 };
 
-// Each algorithm pays its own. One that is missing pays nothing.
+// Each algorithm pays its own. With an empty table, none pays anything.
 using EngineCostTable = std::map<protocol::Algorithm, EngineCosts>;
 
-// Every cost is multiplied by `scale`. The file must have all that the engine counts, for every
-// algorithm. Throws lc::Error naming the file, the line and the key that is wrong.
+// Every cost is multiplied by `scale`. A section of the file must have all that the engine
+// counts. Throws lc::Error naming the file, the line and the key that is wrong.
 EngineCostTable read_engine_costs(const std::filesystem::path& path, double scale = 1);
+// Throws if the algorithm would be the only one to pay nothing.
+EngineCosts costs_for(protocol::Algorithm algorithm, const EngineCostTable& table);
 
 }  // namespace lc::sim

@@ -30,8 +30,7 @@ World::World(const Scenario& run, Fabric::Listener& listener)
       neighbours(run.workload.ranks),
       program(run.workload, layout, run.play.buffers == workload::Buffers::kShared),
       costs(run),
-      engine_costs(run.engine_costs.contains(algorithm) ? run.engine_costs.at(algorithm)
-                                                        : EngineCosts{}),
+      engine_costs(costs_for(algorithm, run.engine_costs)),
       ledgers(layout.node_count()),
       values(run.workload),
       events(layout.node_count(), Fabric::lookahead_for(run.machine.fabric), run.threads),
