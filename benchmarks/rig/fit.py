@@ -2,8 +2,9 @@
 
 A turn's time is taken for a constant, plus a cost for each event that was counted in it. Least
 squares then finds costs that add up to the time of all the turns, so nothing is left out of the
-bill, however the turns were cut. A turn in which only the transport worked, say on an
-acknowledgement, has no event to pay for it. Its time is spread over all the messages.
+bill, however the turns were cut. The transport's own packets count as control messages, as they
+do in the simulator. A turn that only hears of finished sends has no event to pay for it, so its time
+is spread over all the messages.
 """
 
 import numpy as np
@@ -12,7 +13,7 @@ import numpy as np
 LONGEST_GAP_NS = 2000
 # A turn that takes this much longer than its events explain has lost its core.
 LONGEST_EXCESS_NS = 50_000
-NOT_EVENTS = ("own_ns", "timing_ns", "provider_ns", "gap_ns", "posts", "completions", "own_work")
+NOT_EVENTS = ("own_ns", "timing_ns", "provider_ns", "gap_ns", "posts", "completions", "arrivals", "own_work")
 
 
 def read_turns(path, warmup_steps):
@@ -22,6 +23,15 @@ def read_turns(path, warmup_steps):
         rows = np.loadtxt(file, delimiter=",")
     ends = np.flatnonzero(rows[:, names.index("vector_commit")])
     return dict(zip(names, rows[ends[warmup_steps] + 1:ends[-1] + 1].T))
+
+
+def with_transports_packets(turns):
+    def beyond(column, prefix):
+        messages = sum(counts for name, counts in turns.items() if name.startswith(prefix))
+        return np.maximum(turns[column] - messages, 0)
+
+    return {**turns, "send_control": turns["send_control"] + beyond("posts", "send_"),
+            "receive_control": turns["receive_control"] + beyond("arrivals", "receive_")}
 
 
 def nonnegative_fit(counts, times):
@@ -45,7 +55,8 @@ def uninterrupted(counts, times):
 
 
 def costs_of(turns):
-    """Microseconds by name, and some facts about the run."""
+    """Microseconds by name, how often each comes in a step, and some facts about the run."""
+    turns = with_transports_packets(turns)
     events = [name for name in turns if name not in NOT_EVENTS]
     counts = np.column_stack([np.ones_like(turns["own_ns"]), *(turns[name] for name in events)])
     gaps = turns["gap_ns"]
@@ -67,8 +78,6 @@ def costs_of(turns):
     steps = turns["vector_commit"].sum()
     facts = {"us for each end of a message, all told": counts.sum(axis=0) @ costs / ends / 1e3,
              "of which in turns of the transport alone": transport_ns / ends / 1e3,
-             "posts for each message sent": turns["posts"].sum() / sum(
-                 turns[name].sum() for name in events if name.startswith("send_")),
              "percent of turns interrupted": 100 * (1 - kept.mean()),
              "percent of turns with a sum or packing": 100 * (~usable).sum() / counted.sum()}
     per_step = dict(zip(["turn", *events], counts.sum(axis=0) / steps))

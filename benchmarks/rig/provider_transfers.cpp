@@ -129,9 +129,10 @@ ssize_t read_completions(fid_cq* handle, void* entries, size_t room) {
   const auto& queue = static_cast<QueueObject&>(*handle);
   std::array<Endpoint::Completion, 64> found;
   const size_t count = queue.endpoint->poll(std::span(found).first(std::min(room, found.size())));
-  for (size_t index = 0; index < count; ++index)
-    entries = ::mempcpy(entries, &found[index], queue.entry_bytes);
-  time.note_completions(count);
+  for (const Endpoint::Completion& completion : std::span(found).first(count)) {
+    entries = ::mempcpy(entries, &completion, queue.entry_bytes);
+    time.note_completion((completion.flags & (FI_RECV | FI_REMOTE_WRITE)) != 0);
+  }
   return count > 0 ? static_cast<ssize_t>(count) : -FI_EAGAIN;
 }
 

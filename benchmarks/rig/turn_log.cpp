@@ -25,6 +25,7 @@ struct Turn {
   uint32_t calls = 0;  // Of the provider, among which are the posts.
   uint32_t posts = 0;
   uint32_t completions = 0;
+  uint32_t arrivals = 0;  // Among those.
   engine::Tally tally;
 
   bool empty() const { return posts + completions == 0 && std::ranges::max(tally.counts) == 0; }
@@ -85,7 +86,7 @@ class TurnLog {
     const double call_ticks = (overhead_ticks(8) - turn_ticks) / 8;
     const double tick_ns = (real_ns() - first_ns_) / (__rdtsc() - first_ticks_);
     std::ofstream file(setup().turns_path);
-    file << "own_ns,timing_ns,provider_ns,gap_ns,posts,completions";
+    file << "own_ns,timing_ns,provider_ns,gap_ns,posts,completions,arrivals";
     for (const std::string_view name : engine::kEventNames) file << ',' << name;
     for (const Turn& row : rows) {
       const double timing_ticks = turn_ticks + row.calls * call_ticks;
@@ -94,7 +95,7 @@ class TurnLog {
       for (const double ticks :
            {own_ticks, timing_ticks, 1.0 * row.provider_ticks, 1.0 * row.gap_ticks})
         file << static_cast<int64_t>(ticks * tick_ns) << ',';
-      file << row.posts << ',' << row.completions;
+      file << row.posts << ',' << row.completions << ',' << row.arrivals;
       for (const uint32_t count : row.tally.counts) file << ',' << count;
     }
     file << '\n';
@@ -124,6 +125,7 @@ ProviderTime::~ProviderTime() {
   ++turn_log.turn.calls;
   turn_log.turn.posts += kind_ == kRingsDoorbell;
   turn_log.turn.completions += completions_;
+  turn_log.turn.arrivals += arrivals_;
   if (kind_ == kRingsDoorbell || completions_ > 0) _mm_mfence();
   _mm_lfence();
   turn_log.turn.provider_ticks += __rdtsc() - start_ticks_;

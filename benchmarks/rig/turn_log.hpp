@@ -5,7 +5,6 @@
 // time without the provider's or that of the timing itself, the gap until the next turn, and the
 // counts of what was done.
 
-#include <cstddef>
 #include <cstdint>
 
 namespace lc::rig {
@@ -21,11 +20,15 @@ class ProviderTime {
   ProviderTime(const ProviderTime&) = delete;
   ~ProviderTime();
 
-  void note_completions(size_t count) { completions_ = count; }
+  void note_completion(bool is_arrival) {
+    ++completions_;
+    arrivals_ += is_arrival;
+  }
 
  private:
   Kind kind_;
-  size_t completions_ = 0;
+  uint32_t completions_ = 0;
+  uint32_t arrivals_ = 0;
   uint64_t start_ticks_ = 0;
 };
 
