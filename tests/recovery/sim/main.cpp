@@ -6,6 +6,7 @@
 //   fault_sim --starved --seeds 20000    the same jobs, with control threads kept waiting
 //   fault_sim --local --seeds 20000      the same jobs, with local completion
 //   fault_sim --straggler --seeds 20000  those, with a node that is sent the others' sums ahead
+//   fault_sim --shares --seeds 20000     any of those, with nodes that decline their shares
 //   fault_sim --long --seeds 20000       the same jobs, with long results that ride on the commit
 //   fault_sim --queued 80 --seeds 2000   one loss, where datagrams take up to 80 ms
 //   fault_sim --nodes 1000 --seeds 20    large jobs, eight ranks to a one-core node
@@ -39,6 +40,7 @@ struct Options {
   bool starved = false;
   bool local = false;
   bool straggler = false;
+  bool shares = false;
   bool long_results = false;
   bool path_setup = false;
   bool scarce_memory = false;
@@ -51,7 +53,8 @@ class CommStats {
   void add(const Scenario& scenario, const History& history) {
     Counts seen{.runs = 1,
                 .stopped_inside = history.stopped_inside_a_step,
-                .overflows = history.overflowed_datagrams > 0};
+                .overflows = history.overflowed_datagrams > 0,
+                .declines = history.declined};
     Seq last_success = 0;
     Seq first_doubt = ~Seq{0};
     Time last_error_at{0};
@@ -82,9 +85,10 @@ class CommStats {
     fmt::print(
         "{} runs: {} stopped a rank inside a step, {} overflowed a socket, {} had errors, {} a "
         "verdict, "
-        "{} a rank in doubt, {} doubt beside success, {} an error for a ready value\n",
+        "{} a rank in doubt, {} doubt beside success, {} an error for a ready value, {} a share "
+        "declined\n",
         total_.runs, total_.stopped_inside, total_.overflows, total_.errors, total_.verdicts,
-        total_.doubts, total_.mixed, total_.ready_in_vain);
+        total_.doubts, total_.mixed, total_.ready_in_vain, total_.declines);
     fmt::print("largest datagram {} bytes; at most {} datagrams to one node in a run\n",
                largest_datagram_bytes_, most_datagrams_);
     if (times_to_error_.empty()) return;
@@ -100,12 +104,13 @@ class CommStats {
 
  private:
   struct Counts {
-    uint64_t runs, stopped_inside, overflows, errors, verdicts, doubts, mixed, ready_in_vain;
+    uint64_t runs, stopped_inside, overflows, declines, errors, verdicts, doubts, mixed,
+        ready_in_vain;
 
     void operator+=(const Counts& other) {
-      for (const auto count :
-           {&Counts::runs, &Counts::stopped_inside, &Counts::overflows, &Counts::errors,
-            &Counts::verdicts, &Counts::doubts, &Counts::mixed, &Counts::ready_in_vain}) {
+      for (const auto count : {&Counts::runs, &Counts::stopped_inside, &Counts::overflows,
+                               &Counts::declines, &Counts::errors, &Counts::verdicts,
+                               &Counts::doubts, &Counts::mixed, &Counts::ready_in_vain}) {
         this->*count += other.*count;
       }
     }
@@ -137,6 +142,7 @@ Scenario scenario_of(const Options& options, uint64_t seed) {
   if (options.queued_ms != 0) return queued_scenario(seed, options.queued_ms * 1ms);
   if (options.long_results) return long_results_scenario(seed);
   if (options.starved) return starved_scenario(seed);
+  if (options.shares) return shares_scenario(seed);
   if (options.straggler) return straggler_scenario(seed);
   if (options.local) return local_scenario(seed);
   return options.stalls ? stall_scenario(seed) : small_scenario(seed);
@@ -199,6 +205,7 @@ int main(int argc, char** argv) {
   app.add_flag("--starved", options.starved, "Starve control threads, in place of those faults");
   app.add_flag("--local", options.local, "Use results as soon as they are ready");
   app.add_flag("--straggler", options.straggler, "The same, and plan with a straggler");
+  app.add_flag("--shares", options.shares, "Let nodes decline their shares at random");
   app.add_flag("--long", options.long_results, "Let results of up to 4 KiB ride on the commit");
   app.add_flag("--path-setup", options.path_setup, "Give unheard partners time, as in a large job");
   app.add_flag("--scarce-memory", options.scarce_memory, "Fail allocations in control threads");

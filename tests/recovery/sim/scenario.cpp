@@ -254,6 +254,21 @@ Scenario straggler_scenario(uint64_t seed) {
   return scenario;
 }
 
+Scenario shares_scenario(uint64_t seed) {
+  Dice dice(mix(seed, 8));
+  const auto draw =
+      dice.one_of({small_scenario, small_scenario, local_scenario, straggler_scenario});
+  Scenario scenario = draw(seed);
+  while (scenario.ranks_by_node.size() < 3 || scenario.calls.size() < 4)
+    scenario = draw(mix(scenario.seed, 9));
+  scenario.tuning.row_nodes = dice.one_of<uint16_t>({3, 4, 8});
+  for (Scenario::Call& call : std::span(scenario.calls).first(scenario.calls.size() - 1)) {
+    if (dice.percent(scenario.calls.size() > 8 ? 30 : 90)) call.elements = dice.between(200, 800);
+  }
+  scenario.decline_percent = dice.one_of({1, 3, 10, 100});
+  return scenario;
+}
+
 Scenario queued_scenario(uint64_t seed, Duration delay) {
   Dice dice(mix(seed, 4));
   const uint32_t nodes = dice.one_of({3, 4, 5, 7, 9, 16, 32});

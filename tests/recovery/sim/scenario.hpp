@@ -73,6 +73,8 @@ struct Scenario {
   // The node that every plan expects last. Nodes then also send their early ranks' sums ahead.
   std::optional<NodeId> straggler;
   Duration stragglers_lateness{0};  // Of its last rank, in every call that does not overlap.
+  // After this part of its events, a node declines its share of the next few vectors.
+  uint32_t decline_percent = 0;
   // Whether the kernel shows ranks that are not stopped as running, or as asleep.
   bool ranks_spin = false;
   // All watchdog threads of a node but one may wait this long for a core.
@@ -105,6 +107,9 @@ Scenario starved_scenario(uint64_t seed);
 Scenario local_scenario(uint64_t seed);
 // That job with a straggler, who is usually last indeed, and often lost just as it is ready.
 Scenario straggler_scenario(uint64_t seed);
+// A job of more nodes and vectors, in which nodes decline their shares at random. It may have local
+// completion and a straggler.
+Scenario shares_scenario(uint64_t seed);
 // The same job and faults, with results of up to 4 KiB that ride on the commit.
 Scenario long_results_scenario(uint64_t seed);
 // A job of three nodes or more that loses one, or a rank of it, where every datagram takes between

@@ -188,11 +188,17 @@ void World::at(Time when, NodeId node, Scheduler::Action action) {
 void World::carry(NodeId from, NodeId to, protocol::Urgency urgency,
                   const protocol::Message& message, Time arrival) {
   scheduler.point(leader_of(from));
+  history.declined |= std::holds_alternative<protocol::Lease>(message.topic);
   const auto arrive = [=, this] {
     at(now(), to, [=, this] { nodes_[to].receive(from, message); });
   };
   if (urgency != protocol::Urgency::kExpress) return network.send_frame(from, to, arrival, arrive);
   if (!network.is_cut(from, to) && dice.percent(50)) scheduler.at(arrival, arrive);
+}
+
+uint32_t World::declines_share(NodeId /*node*/) {
+  const bool declines = scenario.decline_percent > 0 && dice.percent(scenario.decline_percent);
+  return declines ? dice.between(1, 3) : 0;
 }
 
 void World::on_committed(NodeId node) {

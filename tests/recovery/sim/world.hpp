@@ -107,6 +107,7 @@ class World : protocol::TestNode::Dependencies, Network::Listener {
   void at(Time when, NodeId node, Scheduler::Action action) override;
   void carry(NodeId from, NodeId to, protocol::Urgency urgency, const protocol::Message& message,
              Time arrival) override;
+  uint32_t declines_share(NodeId node) override;
   void on_output(NodeId node) override { nudge_ranks(node); }
   void on_committed(NodeId node) override;
   void on_complaint(NodeId node, protocol::Complaint complaint) override;
