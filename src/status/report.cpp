@@ -57,6 +57,10 @@ void add_stats(CommReport& report, std::span<const NodeView> views) {
   report.late_hosts = by_host(stats.late_nodes, views.front().directory());
   report.queues = by_host(stats.queues, views.front().directory());
   report.damaged_links = by_link(stats.damaged_links, views.front().directory());
+  for (const protocol::RelievedNode& row : stats.relieved_nodes()) {
+    if (row.node < report.nodes)
+      report.relieved.push_back({row, views.front().directory().hosts[row.node]});
+  }
   std::ranges::copy_if(stats.choices, std::back_inserter(report.choices),
                        [](const auto& choice) { return choice.operations > 0; });
 }

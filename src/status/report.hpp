@@ -32,6 +32,10 @@ struct DamagedLink {
   uint64_t operations;
 };
 
+struct RelievedHost : protocol::RelievedNode {
+  std::string host;
+};
+
 // The oldest operation that some rank has entered, and that has not ended.
 struct Wait {
   std::string call;
@@ -67,6 +71,7 @@ struct CommReport {
   std::vector<HostScore> late_hosts;
   std::vector<HostScore> queues;
   std::vector<DamagedLink> damaged_links;
+  std::vector<RelievedHost> relieved;
 
   Duration late_threshold;
   std::vector<protocol::CommStats::Choice> choices;

@@ -102,6 +102,18 @@ std::string describe_choice(const protocol::CommStats::Choice& choice) {
   return text;
 }
 
+std::string describe_relieved(std::span<const RelievedHost> hosts) {
+  std::string text = hosts.empty() ? "" : "  Relieved of work, which other nodes did instead\n";
+  for (const RelievedHost& row : hosts.first(std::min(hosts.size(), kMostRows))) {
+    text += fmt::format("    {} (node {}): {}, in {}", row.host, row.node, row.reason(),
+                        count_of(row.operations, "operation"));
+    if (row.slowdown > 0)
+      text += fmt::format("; took {:.1f} times as long as the others", row.slowdown);
+    text += '\n';
+  }
+  return text;
+}
+
 std::string describe_network(const CommReport& report) {
   std::string text = table("Longest queue, on the link into", report.queues, nullptr);
   if (report.queues.empty()) text = "  No link has queued.\n";
@@ -110,6 +122,7 @@ std::string describe_network(const CommReport& report) {
                         link.from_host, link.from_node, link.to_host, link.to_node,
                         count_of(link.operations, "operation"));
   }
+  text += describe_relieved(report.relieved);
   for (const auto& choice : report.choices) text += describe_choice(choice);
   if (report.late_threshold == 0s) return text;
   return text +

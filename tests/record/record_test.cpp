@@ -40,6 +40,7 @@ TEST_F(RecordFile, KeepsEveryColumn) {
   Record record = two_steps();
   record.messages = {{"vector", 1, "contribution", 2, 3, 4, 5, 6, 7.125, 8, 9}};
   record.work = {{"halo", 1, "post", 2, -1, 3, 4.5, 5}};
+  record.relieved = {{1, "slow link", 2, 2.5}};
   record.path = {{"link", 1, 2}, {"sum", 3, 4}};
   record.links = {{1, 2, 3, 0.6, 4, 5}};
   write_record(record, path);

@@ -66,6 +66,15 @@ class Browser(RunsTest):
                                delta=0.1)
         self.assert_drawn("hours", "steps", "late", "tree", "queue", "pace")
 
+    def test_a_slow_link_is_named(self):
+        workload = self.workload("slow-link", "--ranks", 128, "--steps", 2)
+        node = (workload / "bursts.csv").read_text().split()[1].split(",")[2]
+        path = self.scratch / "slow.json"
+        self.output_of(run(LATECOMER, "sim", workload, "--machine", "karsvik", "--record", path,
+                           "--engine-costs", "none"))
+        self.open(path)
+        self.assertIn(f"node {node} slow link", self.find("#relieved").text)
+
     def test_the_floor_has_a_colour_that_no_run_has(self):
         self.open(*[self.simulated("ours")] * 7)
         floor = self.chart("hours", "datasets[2].backgroundColor.at(-1)")

@@ -49,6 +49,22 @@ TEST(Arrivals, OneDelayCountsOnceForOperationsInARow) {
   EXPECT_EQ(stats.waited, 401us);
 }
 
+TEST(CommStats, ListsEveryRelievedNodeAndSlowOnesFirst) {
+  using Cause = Observation::Relieved::Cause;
+  const Layout layout(std::vector<uint32_t>{0, 1, 2});
+  CommStats stats{};
+  for (const uint8_t lot : {10, 30, 40}) {
+    Observer witness;
+    witness.add(0s, {.relieved = {.node = 1, .lot = lot, .cause = Cause::kLate}});
+    witness.add(0s, {.relieved = {2, 250, 20, Cause::kSlowLink}});
+    stats.add(layout, witness.at(0s), 10us);
+  }
+  stats.add(layout, {.relieved = {3, 250, 20, Cause::kSlowLink}}, 10us);
+  EXPECT_THAT(stats.relieved_nodes(),
+              testing::ElementsAre(testing::FieldsAre(2, Cause::kSlowLink, 1, 2.5),
+                                   testing::FieldsAre(1, Cause::kLate, 2, 0)));
+}
+
 TEST(CommStats, KeepsTheLongestQueueAndIgnoresStrangers) {
   const std::vector<uint32_t> nodes{0, 1};
   Observer witness;

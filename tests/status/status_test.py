@@ -78,6 +78,7 @@ class Lateness(StatusTest):
         self.assertTrue(plan["one_node_late"])
         self.assertGreater(plan["piece_bytes"], 0)
         self.assertIsNone(plan["straggler"])
+        self.assertIn((1, "late"), [(row["node"], row["reason"]) for row in report["relieved"]])
 
     def test_a_disabled_mechanism_is_not_used(self):
         with mock.patch.dict(os.environ, LATECOMER_DISABLE="early-folds"):

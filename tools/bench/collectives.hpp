@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/types.hpp"
+#include "record/record.hpp"
 #include "workload/play_options.hpp"
 
 namespace lc::bench {
@@ -71,6 +72,8 @@ class Collectives {
   // Collective, and only for a library that has one: see victim.hpp. The times are those of rank 0.
   virtual void start_victim(Duration /*pause*/) {}
   virtual std::vector<Duration> finish_victim() { return {}; }
+  // The nodes whose work others have done so far. Not collective.
+  virtual std::vector<record::RelievedRow> relieved_nodes() const { return {}; }
 
   int64_t combined(int64_t value, Combine how) {
     combine({&value, 1}, how);

@@ -1,8 +1,11 @@
 #include "bench/library_collectives.hpp"
 
+#include <unistd.h>
+
 #include "bench/victim.hpp"
 #include "latecomer/baseline.h"
 #include "latecomer/latecomer.hpp"
+#include "status/finder.hpp"
 
 namespace lc::bench {
 namespace {
@@ -111,6 +114,15 @@ class LibraryCollectives final : public Collectives {
 
   void combine(std::span<int64_t> values, Combine how) override {
     world_.allreduce(values, values, how == Combine::kSum ? LC_SUM : LC_MAX);
+  }
+
+  std::vector<record::RelievedRow> relieved_nodes() const override {
+    std::vector<record::RelievedRow> rows;
+    for (const status::Job& job : status::find_jobs(getpid())) {
+      for (const status::RelievedHost& host : job.front().relieved)
+        rows.push_back({host.node, std::string(host.reason()), host.operations, host.slowdown});
+    }
+    return rows;
   }
 
   // On the lowest rank of each node, whose engine also carries the step.

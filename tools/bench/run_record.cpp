@@ -48,6 +48,7 @@ record::Record make_record(Collectives& job, const workload::Workload& workload,
   for (const int64_t node : of_every_rank(job, job.node())) {
     record.ranks.push_back({static_cast<NodeId>(node)});
   }
+  if (job.rank() == 0) record.relieved = job.relieved_nodes();
   // As in the summary, step 0 starts when the last rank has left the warm-up.
   const Time start(job.combined(own.start.count(), Combine::kMax));
   gather_steps(job, own, start, [&](std::span<const Time> arrivals, std::span<const Time> ends) {

@@ -30,6 +30,16 @@ struct RankRow {
   bool operator==(const RankRow&) const = default;
 };
 
+// A node that others worked for, as `latecomer status` lists it. The warm-up counts too.
+struct RelievedRow {
+  NodeId node;
+  std::string reason;
+  uint64_t operations;
+  double slowdown;  // 0 for a late node.
+
+  bool operator==(const RelievedRow&) const = default;
+};
+
 // ---- The rest is about one chosen step ----
 
 struct ArrivalRow {
@@ -93,6 +103,7 @@ struct Record {
   workload::Summary summary;   // As --json prints it.
   std::vector<StepRow> steps;  // By step.
   std::vector<RankRow> ranks;  // By rank.
+  std::vector<RelievedRow> relieved;
 
   uint32_t chosen_step = 0;
   std::vector<ArrivalRow> arrivals;  // By rank.

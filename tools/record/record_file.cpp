@@ -30,6 +30,13 @@ void columns(const RankRow* /*table*/, auto&& column) {
   column("worst_late_us", &RankRow::worst_late_us);
 }
 
+void columns(const RelievedRow* /*table*/, auto&& column) {
+  column("node", &RelievedRow::node);
+  column("reason", &RelievedRow::reason);
+  column("operations", &RelievedRow::operations);
+  column("slowdown", &RelievedRow::slowdown);
+}
+
 void columns(const ArrivalRow* /*table*/, auto&& column) {
   column("arrival_us", &ArrivalRow::arrival_us);
   column("end_us", &ArrivalRow::end_us);
@@ -78,6 +85,7 @@ void columns(const LinkRow* /*table*/, auto&& column) {
 void tables(auto& record, auto&& table) {
   table("steps", record.steps);
   table("ranks", record.ranks);
+  table("relieved", record.relieved);
   table("arrivals", record.arrivals);
   table("messages", record.messages);
   table("work", record.work);
@@ -91,6 +99,7 @@ Record parse(const Json& json, const std::string& file) {
   }
   Record record{.summary = json.at("summary"), .chosen_step = json.at("chosen_step")};
   tables(record, [&](const char* table, auto& rows) {
+    if (!json.contains(table) && std::string_view(table) == "relieved") return;  // An older record.
     rows.resize(json.at(table).empty() ? 0 : json.at(table).front().size());
     columns(rows.data(), [&](const char* name, auto member) {
       const Json& values = json.at(table).at(name);

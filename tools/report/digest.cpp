@@ -35,6 +35,13 @@ json rank_rows(const Record& record) {
   return rows;
 }
 
+json relieved_rows(const Record& record) {
+  json rows = json::array();
+  for (const record::RelievedRow& row : record.relieved)
+    rows.push_back({row.node, row.reason, row.operations, tenths(row.slowdown)});
+  return rows;
+}
+
 // Of the chosen step, and with times from its median arrival.
 class StepDigest {
  public:
@@ -114,8 +121,10 @@ class StepDigest {
 }  // namespace
 
 json digest_of(const Record& record) {
-  json digest = {
-      {"summary", record.summary}, {"step_us", step_times(record)}, {"ranks", rank_rows(record)}};
+  json digest = {{"summary", record.summary},
+                 {"step_us", step_times(record)},
+                 {"ranks", rank_rows(record)},
+                 {"relieved", relieved_rows(record)}};
   // A run that failed may not have got that far.
   if (record.chosen_step < record.steps.size()) digest["step"] = StepDigest(record).to_json();
   return digest;

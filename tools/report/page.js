@@ -150,6 +150,15 @@ function showLateness(run) {
       figure((100 * row.last) / steps, 1), figure(row.mean, 1), figure(row.worst, 1)]));
 }
 
+function showRelief({ relieved }) {
+  introduce("#relief", relieved.length > 0,
+    "Other nodes did a part of these nodes' work. Each operation names one of them at most.",
+    "No node had its work done by others.");
+  fillTable("#relieved", ["node", "why", "operations", "times as slow as the others"],
+    relieved.slice(0, 8).map(([node, reason, operations, slowdown]) =>
+      [`node ${node}`, reason, figure(operations), slowdown > 0 ? figure(slowdown, 1) : ""]));
+}
+
 // A message is *inward* if it holds some ranks' inputs. Nodes are laid out depth first along the
 // inward messages, so that each subtree is one band, whatever the nodes' numbers.
 function layOut(edges) {
@@ -257,8 +266,9 @@ function showLinks({ step }) {
 }
 
 function showRun(run) {
-  for (const section of ["#late", "#tree", "#link"]) markOrigin(section, [run]);
+  for (const section of ["#late", "#relief", "#tree", "#link"]) markOrigin(section, [run]);
   showLateness(run);
+  showRelief(run);
   showTrees(run);
   showLinks(run);
 }

@@ -124,6 +124,8 @@ void Recorder::count_from_origin() {
 record::Record Recorder::take() {
   if (!samples_.empty()) keep_telling_links();
   count_from_origin();
+  for (const protocol::RelievedNode& row : stats_.relieved_nodes())
+    record_.relieved.push_back({row.node, std::string(row.reason()), row.operations, row.slowdown});
   // Only the rows that one node wrote are in a fixed order.
   std::ranges::stable_sort(record_.messages, {},
                            [](const auto& row) { return std::pair(row.sent_us, row.to); });

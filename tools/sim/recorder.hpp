@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "protocol/core/message.hpp"
+#include "protocol/stats/comm_stats.hpp"
 #include "record/record.hpp"
 #include "sim/fabric.hpp"
 #include "sim/program.hpp"
@@ -31,6 +32,9 @@ class Recorder {
   bool wants_links(Time now) const;
   void note_links(Time now, std::vector<record::LinkRow> links);
 
+  // For one node to keep.
+  protocol::CommStats& stats() { return stats_; }
+
   record::Record take();
 
  private:
@@ -48,6 +52,7 @@ class Recorder {
   uint32_t warmup_steps_;
   uint32_t chosen_turn_;
   Time origin_{0};  // The end of the warm-up.
+  protocol::CommStats stats_{};
   std::mutex rows_mutex_;
   record::Record record_;
   std::map<uint32_t, OpenStep> open_steps_;

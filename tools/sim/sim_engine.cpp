@@ -17,10 +17,11 @@ namespace {
 // Packing saves up to this much on doubles of which none is zero.
 constexpr double kPackedShareWithoutZeros = 0.8;
 
-protocol::Participant::Options options_of(const World& world) {
+protocol::Participant::Options options_of(World& world, NodeId node) {
   return {.algorithm = world.algorithm,
           .late_threshold = world.scenario.choices.late_threshold,
-          .tuning = world.tuning};
+          .tuning = world.tuning,
+          .stats = world.recorder && node == 0 ? &world.recorder->stats() : nullptr};
 }
 
 protocol::Pacing pacing_of(const Scenario& scenario) {
@@ -73,7 +74,7 @@ SimEngine::SimEngine(World& world, Node& node)
                                     : protocol::Pacer::Driver::kSharesCore),
       engine_({kComm, world.layout, node.id, world.host.cores, node.ledger, node.memory.tasks(),
                pacer_, tally_, node.memory, *this, *this},
-              options_of(world)) {
+              options_of(world, node.id)) {
   if (!copies_payloads_ && costs_.turn > Duration::zero()) wire_.emplace();
   if (world.scenario.play.victim_pause) victim_ = std::make_unique<Victim>(world, node.id, pacer_);
 }
@@ -362,7 +363,7 @@ bool SimEngine::start_receiving() {
 }
 
 void SimEngine::on_received(uint32_t /*unused*/) {
-  Parcel& parcel = transfer_.as<Parcel>();
+  auto& parcel = transfer_.as<Parcel>();
   if (wire_) wire_->receive(transfer_.from, parcel);
   if (!parcel.has_envelope()) return on_free(0);
   protocol::Envelope envelope = std::move(parcel.envelope);

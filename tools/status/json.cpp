@@ -45,6 +45,14 @@ Json of_host(const HostScore& row) {
   return with_score({{"node", row.node}, {"host", row.host}}, row.score);
 }
 
+Json of_relieved(const RelievedHost& row) {
+  return {{"node", row.node},
+          {"host", row.host},
+          {"reason", row.reason()},
+          {"operations", row.operations},
+          {"slowdown", row.slowdown > 0 ? Json(row.slowdown) : Json()}};
+}
+
 Json of_wait(const Wait& wait) {
   return {{"call", wait.call},
           {"so_far_s", seconds(wait.so_far)},
@@ -85,6 +93,7 @@ Json of_report(const CommReport& report) {
           {"late_hosts", array_of(report.late_hosts, of_host)},
           {"queues", array_of(report.queues, of_host)},
           {"damaged_links", array_of(report.damaged_links, of_link)},
+          {"relieved", array_of(report.relieved, of_relieved)},
           {"late_threshold_s", seconds(report.late_threshold)},
           {"plans", array_of(report.choices, of_choice)},
           {"mechanisms", of_uses(report.mechanism_uses)}};

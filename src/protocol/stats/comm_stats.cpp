@@ -2,6 +2,14 @@
 
 namespace lc::protocol {
 
+using Cause = Observation::Relieved::Cause;
+
+std::string_view RelievedNode::reason() const {
+  return cause == Cause::kSlowLink    ? "slow link"
+         : cause == Cause::kSlowCores ? "slow cores"
+                                      : "late";
+}
+
 void CommStats::add(const Layout& layout, const Observation& seen, Duration round_trip) {
   late_threshold = round_trip;
   const Duration queued = std::clamp(seen.queue.delay, Duration(0), Arrivals::kLongest);
@@ -19,6 +27,24 @@ void CommStats::add(const Layout& layout, const Observation& seen, Duration roun
   const auto [from, to] = seen.damaged;
   if (from != to && std::max(from, to) < layout.node_count())
     damaged_links.add(uint64_t{from} << 32 | to, Duration(1));
+  const Observation::Relieved& one = seen.relieved;
+  if (one.cause != Cause::kNone && one.node < layout.node_count())
+    relieved.add(static_cast<uint64_t>(one.cause) << 32 | one.node,
+                 Duration(1 + one.slowdown_percent));
+}
+
+std::vector<RelievedNode> CommStats::relieved_nodes() const {
+  std::vector<RelievedNode> nodes;
+  for (const auto& [key, score, inherited] : relieved.rows()) {
+    if (score.times == 0) continue;
+    const double percent = 1.0 * score.total.count() / score.times - 1;
+    nodes.push_back(
+        {static_cast<NodeId>(key), static_cast<Cause>(key >> 32), score.times, percent / 100});
+  }
+  std::ranges::stable_sort(nodes, std::greater(), [](const RelievedNode& row) {
+    return std::pair(row.cause != Cause::kLate, row.operations);
+  });
+  return nodes;
 }
 
 void CommStats::note_choice(const Operation& operation, const Selector& selector) {

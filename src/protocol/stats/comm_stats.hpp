@@ -10,6 +10,16 @@
 
 namespace lc::protocol {
 
+// A node that others have worked for, for one reason.
+struct RelievedNode {
+  NodeId node;
+  Observation::Relieved::Cause cause;
+  uint64_t operations;  // That named it. Each names one such node at most.
+  double slowdown;      // The mean (schedule/pace.hpp). Zero for a late node.
+
+  std::string_view reason() const;
+};
+
 struct CommStats {
   // For the allreduces of one size class.
   struct Choice {
@@ -26,6 +36,8 @@ struct CommStats {
   // Lateness that cannot be told from the network's own delays does not count.
   void add(const Layout& layout, const Observation& seen, Duration round_trip);
   void note_choice(const Operation& operation, const Selector& selector);
+  // The slow ones first, and then the most often named.
+  std::vector<RelievedNode> relieved_nodes() const;
 
   Duration waited;  // From the first arrival to the last, over all operations.
   Duration late_threshold;
@@ -33,6 +45,7 @@ struct CommStats {
   HeavyHitters late_nodes;
   HeavyHitters queues;         // By node: its delay, whenever that was the longest.
   HeavyHitters damaged_links;  // By the sender's node times 2^32, plus the receiver's.
+  HeavyHitters relieved;       // By the cause times 2^32, plus the node: 1 + slowdown_percent.
   std::array<Choice, kSizeClasses> choices;
   AbsentRanks absentees;
 };
