@@ -29,8 +29,6 @@ inline const protocol::Result* plain_result(const protocol::Message& message) {
 inline constexpr uint32_t kDutyFlags = 3;
 inline constexpr uint32_t kGrantedFlag = 4;
 
-inline bool needs_no_head(const protocol::Result& result) { return result.held_ns == 0; }
-
 inline uint32_t flags_of(const protocol::Result& result, const protocol::Stamp& stamp) {
   const bool granted = stamp.kind == protocol::Stamp::Kind::kGrantedMessage;
   return static_cast<uint32_t>(result.duty) | (granted ? kGrantedFlag : 0);

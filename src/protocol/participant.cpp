@@ -59,7 +59,7 @@ void Participant::handle_entry(Time now, Seq seq, const Operation& operation) {
   if (options_.stats) active.next_status_query = now + kStatusQueryPeriod;
   if (is_scheduled(options_.algorithm, operation)) {
     active.schedule = make_schedule(options_.algorithm, active.context);
-    if (Relief::is_eligible(options_.algorithm, operation))
+    if (Relief::is_eligible(options_.algorithm, active.context))
       active.eligible_number = relief_.handle_entry(*active.schedule);
   } else if (operation.call.kind == Kind::kHalo) {
     active.halo.emplace(active.context);
@@ -316,10 +316,10 @@ bool Participant::acknowledge_next(Time now) {
   // A straggler may hold the result before its rank has begun to wait for it.
   const Seq awaited = next->schedule ? ledger_.last_awaited_locally() : 0;
   if (awaited > 0 && awaited + kWindow > seq) next->arrivals.local_wait = now - next->arrival;
-  const Pace pace = next->eligible_number > 0 ? next->schedule->pace() : Pace{};
+  if (next->schedule) next->pace = next->schedule->pace();
   const Observation seen{.since_arrival = now - next->arrival,
-                         .turnarounds = Observation::Mean::of(pace.turnaround),
-                         .relieved = relief_.describe(pace, seq),
+                         .turnarounds = Observation::Mean::of(next->pace.turnaround),
+                         .relieved = relief_.describe(next->pace, seq),
                          .arrivals = next->arrivals.shifted(-now),
                          .queue = {std::exchange(longest_queue_, {}), self_},
                          .damaged = std::exchange(damaged_, {})};
@@ -377,8 +377,8 @@ void Participant::learn(Seq seq, const Observation& seen) {
       forecast_.observe(operation, seen);
   }
   if (Active& active = at(seq); active.eligible_number > 0) {
-    relief_.handle_commit(active.context, active.eligible_number, active.schedule->pace(),
-                          seen.turnarounds, late_threshold_.get());
+    relief_.handle_commit(active.context, active.eligible_number, active.pace, seen.turnarounds,
+                          late_threshold_.get());
   }
   ledger_.record_shapes(seq, selector_.shapes(), forecast_.stragglers());
 }

@@ -81,6 +81,7 @@ class Participant {
     std::optional<HaloExchange> halo;
     std::optional<StragglerSum> straggler_sum;
     uint64_t eligible_number = 0;  // See Relief. Zero if it is not eligible.
+    Pace pace;                     // As it was reported.
     bool arrived = false;
     Time arrival{};  // At the first operation of its call.
     Arrivals arrivals;

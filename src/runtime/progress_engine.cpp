@@ -342,9 +342,7 @@ void ProgressEngine::send(const protocol::Envelope& envelope) {
   }
   if (const protocol::Result* result = engine::plain_result(message)) {
     const net::WindowPart part{result->piece, engine::flags_of(*result, envelope.stamp)};
-    if (engine::needs_no_head(*result) &&
-        transport_->send_into_window(envelope.to, {envelope.comm, message.seq}, part, body))
-      return;
+    if (transport_->send_into_window(envelope.to, {envelope.comm, message.seq}, part, body)) return;
     body.has_final_place = engine::is_worth_an_offer(body.bytes.size());
   }
   head_.clear();

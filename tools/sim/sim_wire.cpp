@@ -48,8 +48,7 @@ bool SimWire::start(Peer& to, Parcel& parcel) {
   const protocol::Message& message = parcel.envelope.message;
   const uint64_t bytes = parcel.body_bytes();
   const bool is_result = engine::plain_result(message) != nullptr;
-  if (is_result && engine::needs_no_head(std::get<protocol::Result>(message.topic)) &&
-      engine::has_window(message.operation) && message.seq <= to.newest_window) {
+  if (is_result && engine::has_window(message.operation) && message.seq <= to.newest_window) {
     post(to, std::move(parcel), Way::kWindow);
     return true;
   }

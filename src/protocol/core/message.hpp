@@ -51,10 +51,11 @@ struct Result {
 
   uint32_t piece;
   Duty duty = Duty::kNone;
-  // If not zero: for how long the sender has had all of the receiver's contributions, and its own
-  // slowdown in the operation before. See pace.hpp.
-  uint32_t held_ns = 0;
-  uint32_t slowdown_permille = 0;
+};
+// Goes beside an owner's last result: see pace.hpp.
+struct Timing {
+  uint32_t held_ns;            // Since the receiver's last contribution came. Zero if not told.
+  uint32_t slowdown_permille;  // The sender's own in the operation before, if it was slow.
 };
 
 // ---- Pieces whose rounding is in doubt: see refetch.hpp ----
@@ -129,9 +130,9 @@ struct Absent {
 };
 
 struct Message {
-  using Topic =
-      std::variant<Lease, Contribution, Result, HaloBlock, HaloWanted, Report, GoStraight, Vote,
-                   Commit, Probe, Overdue, Absent, Direct, ForStraggler, Refetch, Refetched>;
+  using Topic = std::variant<Lease, Contribution, Result, HaloBlock, HaloWanted, Report, GoStraight,
+                             Vote, Commit, Probe, Overdue, Absent, Direct, ForStraggler, Refetch,
+                             Refetched, Timing>;
 
   Seq seq = 0;
   // The sender's version. A receiver whose ranks made a different call sees the mismatch here, and

@@ -26,7 +26,7 @@ GridSchedule::GridSchedule(OpContext& context, bool adaptive)
       row_nodes_(grid_.hierarchy().nodes(row_)),
       pieces_owned_(grid_.pieces_owned(self(), context.operation().piece_count())),
       progress_(ranks_by_position(), position(self()), pieces_owned_),
-      meter_(row_nodes_.size()),
+      meter_(row_nodes_.size(), context.seq()),
       goes_direct_(context.operation().piece_count()) {
   const Operation& operation = context.operation();
   for (uint32_t piece = 0; piece < operation.piece_count(); ++piece) {
@@ -56,8 +56,12 @@ void GridSchedule::handle_message(NodeId from, Message&& message) {
                         addend_of(*contribution, std::move(message.payload)));
   } else if (const auto* result = std::get_if<Result>(&message.topic)) {
     handle_result(from, *result, message.payload);
+  } else if (!row_nodes_.contains(from)) {
+    return;
   } else if (const auto* direct = std::get_if<Direct>(&message.topic)) {
-    if (row_nodes_.contains(from)) handle_direct(message.value, direct->ranks);
+    handle_direct(message.value, direct->ranks);
+  } else if (const auto* timing = std::get_if<Timing>(&message.topic)) {
+    meter_.note_timing(position(from), *timing);
   }
 }
 
@@ -213,7 +217,7 @@ void GridSchedule::handle_result(NodeId from, const Result& result, const Payloa
   keep_result(result.piece, payload);
   if (result.duty == Result::Duty::kOwner) return pass_down(result.piece, payload);
   if (result.duty == Result::Duty::kSubstitute) return distribute(result.piece, payload, from);
-  meter_.note_result(now(), result);
+  if (is_last_owned(from, result.piece)) meter_.note_last_result(now(), position(from));
 }
 
 void GridSchedule::keep_result(uint32_t piece, const Payload& payload) {
@@ -272,16 +276,20 @@ void GridSchedule::distribute(uint32_t piece, const Payload& payload, NodeId has
 
 void GridSchedule::fan_out(uint32_t piece, const Payload& payload, NodeId has_it) {
   const NodeRange sinks = context_.operation().sinks(piece, context_.layout());
-  const bool last_owned =
-      piece + row_nodes_.size() >= goes_direct_.size() && grid_.owner(row_, piece) == self();
   for (uint32_t i = 1; i < row_nodes_.size(); ++i) {
-    const NodeId to = row_nodes_.first + (position(self()) + i) % row_nodes_.size();
-    if (to == has_it || shares_.is_straggler(to) || !sinks.contains(to)) continue;
-    const Duration held = now() - progress_.last_arrival(position(to));
-    const bool timed = last_owned && held > Duration::zero() && held.count() <= UINT32_MAX;
-    const uint32_t held_ns = timed ? held.count() : 0;
-    context_.send(to, Urgency::kFanOut,
-                  Result{piece, Result::Duty::kNone, held_ns, slowdown_permille_}, payload);
+    const NodeId to = after_self(i);
+    if (to != has_it && !shares_.is_straggler(to) && sinks.contains(to))
+      context_.send(to, Urgency::kFanOut, Result{piece}, payload);
+  }
+  if (slowdown_permille_ && is_last_owned(self(), piece)) tell_timings();
+}
+
+void GridSchedule::tell_timings() {
+  for (uint32_t i = 1; i < row_nodes_.size(); ++i) {
+    const Duration held = now() - progress_.last_arrival(position(after_self(i)));
+    const bool timed = meter_.is_timed(i) && held > Duration::zero() && held.count() <= UINT32_MAX;
+    const Timing timing{timed ? static_cast<uint32_t>(held.count()) : 0, *slowdown_permille_};
+    if (timed || timing.slowdown_permille > 0) context_.tell(after_self(i), timing);
   }
 }
 

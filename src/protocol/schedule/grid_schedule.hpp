@@ -41,7 +41,7 @@ class GridSchedule final : public Schedule {
   GridSchedule(OpContext& context, bool adaptive);
 
   void handle_declined(NodeId node) override { shares_.add_declined(node); }
-  void set_slowdown(uint32_t permille) override { slowdown_permille_ = permille; }
+  void measure_pace(uint32_t slowdown_permille) override { slowdown_permille_ = slowdown_permille; }
   void handle_local(uint32_t piece, Addend addend) override;
   bool wants_ahead() const override;
   void handle_ahead(uint32_t piece, Addend addend) override;
@@ -58,6 +58,12 @@ class GridSchedule final : public Schedule {
   NodeId self() const { return context_.self(); }
   Time now() const { return context_.now(); }
   uint32_t position(NodeId node) const { return node - row_nodes_.first; }
+  NodeId after_self(uint32_t places) const {
+    return row_nodes_.first + (position(self()) + places) % row_nodes_.size();
+  }
+  bool is_last_owned(NodeId node, uint32_t piece) const {
+    return piece + row_nodes_.size() >= goes_direct_.size() && grid_.owner(row_, piece) == node;
+  }
   // The group for which this row's owner of the piece, or its substitute, sums and distributes.
   NodeGroup subtree(uint32_t piece) const { return grid_.subtree(grid_.owner(row_, piece), piece); }
   // The straggler's are left out, since they pass through nobody else's sums.
@@ -88,6 +94,7 @@ class GridSchedule final : public Schedule {
   NodeId distributor_of(uint32_t piece);
   void distribute(uint32_t piece, const Payload& payload, NodeId has_it);
   void fan_out(uint32_t piece, const Payload& payload, NodeId has_it);
+  void tell_timings();
 
   OpContext& context_;
   bool adaptive_;
@@ -106,7 +113,7 @@ class GridSchedule final : public Schedule {
   uint32_t results_missing_ = 0;
   bool sends_ahead_ = false;
   bool all_direct_ = false;
-  uint32_t slowdown_permille_ = 0;
+  std::optional<uint32_t> slowdown_permille_;  // If the pace is measured.
 };
 
 }  // namespace lc::protocol

@@ -1,32 +1,45 @@
 #include "protocol/schedule/pace.hpp"
 
 #include <algorithm>
+#include <array>
+
+#include "base/hash.hpp"
 
 namespace lc::protocol {
+
+namespace {
+// The fewest of which a median leaves one out.
+constexpr uint32_t kOwnersTiming = 3;
+}  // namespace
+
+PaceMeter::PaceMeter(uint32_t row_nodes, Seq seq)
+    : owners_(row_nodes), rotation_(mix(seq) % row_nodes) {}
+
+// They are spread evenly, since neighbours are often slow together.
+bool PaceMeter::is_timed(uint32_t distance) const {
+  return (distance + rotation_) * kOwnersTiming % (owners_.size() - 1) < kOwnersTiming;
+}
 
 void PaceMeter::note_contribution(Time now) {
   first_contribution_ = std::min(first_contribution_, now);
   last_contribution_ = now;
 }
 
-void PaceMeter::note_result(Time now, const Result& result) {
-  if (result.held_ns == 0 || !has_begun()) return;
-  const Duration turnaround = now - first_contribution_ - Duration(result.held_ns);
-  if (turnaround > Duration::zero()) samples_.push_back({turnaround, result.slowdown_permille});
-}
-
-Pace PaceMeter::pace() {
-  if (samples_.empty()) return {};
-  const auto median = [&](auto Sample::*field) {
-    const auto middle = samples_.begin() + (std::ssize(samples_) - 1) / 2;
-    std::ranges::nth_element(samples_, middle, {}, field);
-    return (*middle).*field;
-  };
-  return {.turnaround = median(&Sample::turnaround),
-          .folding = last_contribution_ - first_contribution_,
-          .median_slowdown_permille = median(&Sample::slowdown_permille),
-          .worst_slowdown_permille =
-              std::ranges::max(samples_, {}, &Sample::slowdown_permille).slowdown_permille};
+Pace PaceMeter::pace() const {
+  if (!has_begun()) return {};
+  Pace pace{.folding = last_contribution_ - first_contribution_};
+  std::array<Duration, kOwnersTiming> turnarounds{};
+  size_t count = 0;
+  for (const auto& [last_result, timing] : owners_) {
+    pace.others_slow += timing.slowdown_permille > 0;
+    pace.worst_slowdown_permille = std::max(pace.worst_slowdown_permille, timing.slowdown_permille);
+    const Duration turnaround = last_result - first_contribution_ - Duration(timing.held_ns);
+    if (timing.held_ns > 0 && turnaround > Duration::zero() && count < turnarounds.size())
+      turnarounds[count++] = turnaround;
+  }
+  std::ranges::sort(std::span(turnarounds).first(count));
+  if (count > 0) pace.turnaround = turnarounds[(count - 1) / 2];
+  return pace;
 }
 
 }  // namespace lc::protocol

@@ -4,10 +4,13 @@
 //
 // A node's *turnaround* with an owner is the time from its first contribution until it has that
 // owner's last result, less the time for which the owner *held* its contributions while waiting for
-// others. The owner says that in the result, as an NTP server does, so no clocks are compared. What
+// others. The owner says that in a Timing, as an NTP server does, so no clocks are compared. What
 // is left is the time that the node took to make and send its contributions, and to receive a
 // result. A slow core or a slow link in either direction lengthens it, and lateness does not. A
 // node's *slowdown* is its turnaround as a multiple of the other nodes' mean.
+//
+// Each owner times only three nodes of its row, and others in the next operation. One that was slow
+// itself tells that to the whole row.
 
 #include <vector>
 
@@ -16,36 +19,42 @@
 namespace lc::protocol {
 
 struct Pace {
-  // The median over the row's owners, so that a slow one does not count. Zero if there is none.
+  // The median over the owners, so that a slow one does not count. Zero if there is none.
   Duration turnaround{0};
   Duration folding{0};  // The part of it in which the node's own cores made the contributions.
-  // Those owners' slowdowns in the operation before.
-  uint32_t median_slowdown_permille = 0;
+  // Of the other nodes in the row, in the operation before: how many were slow, and the worst.
+  uint32_t others_slow = 0;
   uint32_t worst_slowdown_permille = 0;
-  uint32_t others_declined = 0;  // In its row.
+  uint32_t others_declined = 0;
   bool declined = false;
   bool late = false;  // It began so late that it passed its results on.
 };
 
+// Nodes are named by their position in the row.
 class PaceMeter {
  public:
-  explicit PaceMeter(uint32_t row_nodes) { samples_.reserve(row_nodes); }
+  PaceMeter(uint32_t row_nodes, Seq seq);
+
+  // Whether an owner times the node that is so many places after it.
+  bool is_timed(uint32_t distance) const;
 
   void note_contribution(Time now);
-  void note_result(Time now, const Result& result);
+  void note_last_result(Time now, uint32_t owner) { owners_[owner].last_result = now; }
+  void note_timing(uint32_t owner, Timing timing) { owners_[owner].timing = timing; }
   bool has_begun() const { return first_contribution_ != kNever; }
   // Without the last three fields.
-  Pace pace();
+  Pace pace() const;
 
  private:
-  struct Sample {
-    Duration turnaround;
-    uint32_t slowdown_permille;
+  struct Owner {
+    Time last_result{0};
+    Timing timing{};
   };
 
+  std::vector<Owner> owners_;
+  uint32_t rotation_;
   Time first_contribution_ = kNever;
   Time last_contribution_ = kNever;
-  std::vector<Sample> samples_;
 };
 
 }  // namespace lc::protocol

@@ -53,10 +53,11 @@ std::vector<NodeId> senders_to(NodeId node, const Grid& grid, uint32_t pieces) {
 
 }  // namespace
 
-bool Relief::is_eligible(Algorithm algorithm, const Operation& operation) {
-  return follows_arrivals(algorithm) && operation.call.kind == Kind::kAllreduce &&
-         operation.is_bulk() && operation.plan.row_nodes > 2 &&
-         2 * operation.piece_count() > operation.plan.row_nodes;
+bool Relief::is_eligible(Algorithm algorithm, const OpContext& context) {
+  const Operation& operation = context.operation();
+  return context.mechanisms().allows(Mechanism::kSlowRelief) && follows_arrivals(algorithm) &&
+         operation.call.kind == Kind::kAllreduce && operation.is_bulk() &&
+         operation.plan.row_nodes > 2 && 2 * operation.piece_count() > operation.plan.row_nodes;
 }
 
 uint64_t Relief::handle_entry(Schedule& schedule) {
@@ -66,7 +67,7 @@ uint64_t Relief::handle_entry(Schedule& schedule) {
     if (lease.covers(number)) schedule.handle_declined(node);
   }
   if (own_.covers(number)) schedule.handle_declined(self_);
-  schedule.set_slowdown(slowdown_permille_);
+  schedule.measure_pace(slowdown_permille_);
   return number;
 }
 
@@ -86,16 +87,15 @@ void Relief::handle_commit(OpContext& context, uint64_t number, const Pace& pace
   const double slowdown = (own_ns + jitter_ns) / (others_ns + jitter_ns);
   const double least = break_even(context.operation(), pace.others_declined);
   if (number < resting_until_) return;
-  slowdown_permille_ = std::min(1000 * slowdown, 1e6);
+  if (slowdown > least) slowdown_permille_ = std::min(1000 * slowdown, 1e6);
   const bool leased = number < own_.end;
-  if (pace.median_slowdown_permille > 1000 * least) {
+  if (2 * pace.others_slow >= context.operation().plan.row_nodes) {
     if (leased && number > own_.first) resting_until_ = number + kRest;
     if (leased) return;
     if (before_permille < pace.worst_slowdown_permille || pace.others_declined > 0)
       return test_.reset();
   }
   if (leased ? slowdown <= least : !test_.add(std::log(slowdown / least))) return;
-  if (!context.mechanisms().try_use(Mechanism::kSlowRelief)) return;
   found_ = {.slowdown_percent = static_cast<uint16_t>(std::min(100 * slowdown, 1e4)),
             .cause = pace.folding > kFoldingOfSlowCores * pace.turnaround ? Cause::kSlowCores
                                                                           : Cause::kSlowLink};
@@ -119,6 +119,7 @@ Observation::Relieved Relief::describe(const Pace& pace, Seq seq) const {
 }
 
 void Relief::decline(OpContext& context, uint64_t operations) {
+  context.mechanisms().count(Mechanism::kSlowRelief);
   const uint64_t next = entered_ + 1;
   own_ = {own_.end < next ? next : own_.first, std::max(own_.end, next + operations)};
   const Operation& operation = context.operation();

@@ -28,7 +28,7 @@ class Relief {
   explicit Relief(NodeId self) : self_(self) {}
 
   // Whether its share can be declined. With fewer pieces, the time goes on hops rather than bytes.
-  static bool is_eligible(Algorithm algorithm, const Operation& operation);
+  static bool is_eligible(Algorithm algorithm, const OpContext& context);
 
   // For each eligible operation, in order. Tells its schedule who has declined, and returns its
   // number.
@@ -57,7 +57,7 @@ class Relief {
   SlownessTest test_;
   uint64_t slow_since_ = 0;     // The start of this run of leases, with the trials between them.
   uint64_t resting_until_ = 0;  // Up to this operation it does not decline.
-  uint32_t slowdown_permille_ = 0;  // In the latest operation.
+  uint32_t slowdown_permille_ = 0;  // In the latest operation, if it was slow.
   Observation::Relieved found_;     // When it was last found slow.
 };
 
