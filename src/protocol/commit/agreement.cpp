@@ -15,8 +15,8 @@ constexpr int kLateFollowerRoundTrips = 4;
 // those straight reports cost the witnesses far more than the hops that they save.
 constexpr uint32_t kMostLevelsOnSlowNetwork = 2;
 
-// A piece this long takes longer to send than a report takes to receive, on any network.
-constexpr uint64_t kSpreadingPieceBytes = 16 * kKiB;
+// A piece this long takes several times as long to send as a report takes to receive.
+constexpr uint64_t kSpreadingPieceBytes = 128 * kKiB;
 
 // The nodes get a vector's last piece one after another, so a leader can take twice as many of
 // their reports without falling behind, and the last report has a level less to climb.
@@ -28,10 +28,23 @@ uint32_t report_radix(const Operation& operation, Mechanisms& mechanisms) {
               : 1);
 }
 
+// Returns whether it was not among them yet.
+bool add_new(std::vector<NodeId>& nodes, NodeId node) {
+  constexpr size_t kUsualMost = 32;
+  if (std::ranges::find(nodes, node) != nodes.end()) return false;
+  nodes.reserve(kUsualMost);
+  nodes.push_back(node);
+  return true;
+}
+
 }  // namespace
 
-Agreement::Instance::Instance(Seq number, const Operation& op, const ReportTree& place)
-    : seq(number), operation(op), tree(place), missing(place.followers), gathered(op), total(op) {}
+Agreement::Instance::Instance(Seq number, const Operation& op, const ReportTree& place, NodeId self)
+    : seq(number), operation(op), tree(place), gathered(op), total(op) {
+  missing.reserve(tree.followers.size() + 1);
+  missing = tree.followers;
+  missing.push_back(self);
+}
 
 bool Agreement::handles(const Message& message) {
   const Message::Topic& topic = message.topic;
@@ -41,10 +54,12 @@ bool Agreement::handles(const Message& message) {
 
 // Returns nothing if nodes disagree on the operation. It then never commits, and a probe finds why.
 Agreement::Instance* Agreement::find_instance(Seq seq, const Operation& operation) {
-  const uint32_t radix = report_radix(operation, ledger_.mechanisms());
-  const ReportTree& tree = report_trees_.try_emplace(radix, layout_, self_, radix).first->second;
-  const auto [entry, added] = instances_.try_emplace(seq, seq, operation, tree);
-  if (added) entry->second.missing.push_back(self_);
+  auto entry = instances_.find(seq);
+  if (entry == instances_.end()) {
+    const uint32_t radix = report_radix(operation, ledger_.mechanisms());
+    const ReportTree& tree = report_trees_.try_emplace(radix, layout_, self_, radix).first->second;
+    entry = instances_.try_emplace(seq, seq, operation, tree, self_).first;
+  }
   return entry->second.operation == operation ? &entry->second : nullptr;
 }
 
@@ -147,7 +162,7 @@ void Agreement::send_to_witnesses(Instance& instance, Report report, const Bytes
 }
 
 void Agreement::sum_as_witness(Instance& instance, Report report, const Bytes& partial) {
-  if (!layout_.is_witness(self_) || !instance.origins.insert(report.origin).second) return;
+  if (!layout_.is_witness(self_) || !add_new(instance.origins, report.origin)) return;
   instance.total_seen.add(now_, report.seen);
   if (instance.total.add(partial, report.ranks)) finish_sum(instance);
 }
@@ -185,7 +200,7 @@ void Agreement::spread_vote(Instance& instance) {
 }
 
 void Agreement::count_vote(Instance& instance, NodeId witness, Vote vote, const Bytes& result) {
-  if (!instance.voters.insert(witness).second) return;
+  if (!add_new(instance.voters, witness)) return;
   // Witnesses have the same result but time things differently, and all nodes must be told the
   // same.
   if (witness == layout_.witnesses().front()) instance.first_vote = {result, vote.seen};

@@ -19,7 +19,6 @@
 // Any of these messages may come twice, and in any order.
 
 #include <map>
-#include <set>
 
 #include "protocol/commit/commit_tree.hpp"
 #include "protocol/commit/report_tree.hpp"
@@ -61,7 +60,7 @@ class Agreement {
  private:
   // What this node knows of one operation, in each of its roles.
   struct Instance {
-    Instance(Seq number, const Operation& op, const ReportTree& place);
+    Instance(Seq number, const Operation& op, const ReportTree& place, NodeId self);
 
     Seq seq;
     Operation operation;
@@ -78,13 +77,13 @@ class Agreement {
     bool go_straight = false;
 
     // As a witness.
-    std::set<NodeId> origins;
+    std::vector<NodeId> origins;
     SmallSum total;
     Observer total_seen;
     std::optional<Bytes> result;  // Once the total has all ranks.
 
     // In the commit tree.
-    std::set<NodeId> voters;
+    std::vector<NodeId> voters;
     Decision first_vote;
     Time reported = kNever;
     std::optional<Decision> decision;
