@@ -125,6 +125,8 @@ void Participant::handle_message(Time now, NodeId from, Message&& message) {
   if (message.seq <= committed || message.seq > committed + 2 * kWindow) return;
   if (Agreement::handles(message)) {
     agreement_.handle_message(now, from, message);
+    // Committing takes as long as several sends, so the nodes that wait for this one come first.
+    if (agreement_.has_passed_on_commit(message.seq)) advance_due_ = now;
   } else if (AbsenceQuery::handles(message)) {
     absence_query_.handle_message(from, message);
   } else if (Active* active = find(message.seq)) {
@@ -227,6 +229,7 @@ void Participant::note_activity(Time now, Active& active) const {
 }
 
 void Participant::handle_timeout(Time now) {
+  advance_due_ = kNever;
   agreement_.handle_timeout(now);
   for (const auto& entry : active_) {
     Active& active = *entry;
@@ -253,7 +256,7 @@ void Participant::handle_timeout(Time now) {
 }
 
 Time Participant::poll_timeout() const {
-  Time earliest = agreement_.poll_timeout();
+  Time earliest = std::min(advance_due_, agreement_.poll_timeout());
   for (const auto& active : active_) {
     earliest = std::min(
         {earliest, active->idle, active->stall, active->overdue, active->next_status_query});
@@ -281,6 +284,7 @@ void Participant::advance_after_piece(Time now, const Active& active) {
 }
 
 void Participant::advance(Time now) {
+  if (advance_due_ != kNever) return;
   while (acknowledge_next(now) || commit_next()) {
   }
   announce_output();

@@ -143,6 +143,7 @@ class Participant {
   Duration longest_queue_{0};                      // Since the last report.
   Time call_arrival_{};                            // The latest.
   Observation::Link damaged_;                      // Likewise.
+  Time advance_due_ = kNever;                      // If set, nothing advances until then.
   TruncationPauses truncation_pauses_;
   bool complained_ = false;
 };

@@ -55,6 +55,9 @@ class Agreement {
 
   // Nothing until the votes for `seq` are in, or its commit has come.
   const Decision* decision(Seq seq) const;
+  bool has_passed_on_commit(Seq seq) const {
+    return !commit_tree_.children.empty() && decision(seq);
+  }
   void forget(Seq seq) { instances_.erase(seq); }
 
  private:
