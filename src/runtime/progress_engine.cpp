@@ -47,7 +47,7 @@ struct ProgressEngine::SendCompletion {
   SendCompletion(const SendCompletion&) = delete;
   ~SendCompletion() {
     try {
-      engine.completed_sends_.emplace_back(id, seq);
+      engine.completed_sends_.push({id, seq});
     } catch (const std::bad_alloc&) {
       engine.lost_a_completion_ = true;
     }
@@ -131,7 +131,7 @@ void ProgressEngine::take_threads_turn(Spinner& spinner) {
   const Time now = monotonic_now();
   const bool may_sleep = !spinner.spin(now);
   if (may_sleep) deps_.self.set_engine_asleep(true);
-  if (run_turn(now, may_sleep)) spinner.note_progress();
+  if (run_turn(monotonic_now(), may_sleep)) spinner.note_progress();
   if (may_sleep) deps_.self.set_engine_asleep(false);
 }
 
@@ -197,7 +197,7 @@ void ProgressEngine::hand_back() {
 
 // The steps of one engine::Turn.
 struct ProgressEngine::TurnHost {
-  bool poll_engines() const { return self.poll_engines(now); }
+  bool poll_engines() const { return self.poll_engines(); }
   bool send_envelopes() const { return self.send_envelopes(); }
   void tell_ranks_of_commits() const {
     for (auto& [id, driver] : self.drivers_) driver->engine().tell_ranks_of_commit();
@@ -207,8 +207,10 @@ struct ProgressEngine::TurnHost {
                                [](auto& entry) { return entry.second->engine().has_own_task(); });
   }
   bool help() const {
-    return std::ranges::any_of(self.drivers_,
-                               [](auto& entry) { return entry.second->engine().help(); });
+    const bool helped = std::ranges::any_of(
+        self.drivers_, [](auto& entry) { return entry.second->engine().help(); });
+    if (helped) self.now_ = monotonic_now();
+    return helped;
   }
   bool receive(bool idle) const {
     const bool sleeps = may_sleep && idle && !self.stopping_ && !self.lease_.is_held(now);
@@ -222,26 +224,29 @@ struct ProgressEngine::TurnHost {
 
 bool ProgressEngine::run_turn(Time now, bool may_sleep) {
   const TurnTimer timer(tally_);
+  now_ = now;
   TurnHost host{*this, now, may_sleep};
   engine::Turn turn;
   while (!turn.over()) turn.take_step(host);
   return turn.progressed();
 }
 
-bool ProgressEngine::poll_engines(Time now) {
-  deps_.watchdog.await_reading(monotonic_now());
-  run_commands();
+bool ProgressEngine::poll_engines() {
+  deps_.watchdog.await_reading(now_);
+  if (commands_waiting_) run_commands();
   if (std::exchange(lost_a_completion_, false)) throw std::bad_alloc();
   bool progressed = !completed_sends_.empty();
-  for (const auto& [id, seq] : std::exchange(completed_sends_, {})) {
-    if (CommDriver* driver = find(id)) driver->engine().handle_sent(now, seq);
+  while (!completed_sends_.empty()) {
+    const auto [id, seq] = completed_sends_.pop();
+    if (CommDriver* driver = served(id)) driver->engine().handle_sent(now_, seq);
   }
-  for (auto& [id, driver] : drivers_) progressed |= driver->poll(now);
+  for (auto& [id, driver] : drivers_) progressed |= driver->poll(now_);
   return progressed;
 }
 
 bool ProgressEngine::receive(Duration timeout) {
-  const Time start = monotonic_now();
+  const Time start = over_tcp_ ? monotonic_now() : now_;
+  has_timed_arrival_ = false;
   const net::Transport::Activity activity = transport_->poll(*this, timeout);
   if (!activity.unread) pacer_.handle_caught_up(start);
   if (activity.received) deps_.watchdog.note_data(start);
@@ -289,7 +294,8 @@ void ProgressEngine::begin_serving(const std::shared_ptr<const Group>& group) {
                                       deps_.core_budget,
                                       *transport_,
                                       deps_.settings.over_tcp()};
-  CommDriver& driver = *(drivers_[id] = std::make_unique<CommDriver>(group, services, options));
+  CommDriver& driver =
+      *drivers_.emplace_back(id, std::make_unique<CommDriver>(group, services, options)).second;
   std::erase_if(unexpected_, [&](Unexpected& unexpected) {
     if (unexpected.id == id)
       driver.handle_message(monotonic_now(), unexpected.from, std::move(unexpected.message));
@@ -299,64 +305,68 @@ void ProgressEngine::begin_serving(const std::shared_ptr<const Group>& group) {
 
 void ProgressEngine::stop_serving(CommId id) {
   pacer_.cancel(id);
-  drivers_.erase(id);
+  std::erase_if(drivers_, [id](const auto& entry) { return entry.first == id; });
 }
 
 CommDriver* ProgressEngine::find(CommId id) {
   // A peer can learn that this process has made a communicator before this thread does.
-  if (const auto entry = drivers_.find(id); entry != drivers_.end()) return entry->second.get();
+  if (CommDriver* driver = served(id)) return driver;
   run_commands();
-  const auto entry = drivers_.find(id);
-  return entry == drivers_.end() ? nullptr : entry->second.get();
+  return served(id);
 }
 
 bool ProgressEngine::send_envelopes() {
-  uint64_t backlog_bytes = pacer_.has_envelopes() ? transport_->departing_bytes() : 0;
-  Time now = monotonic_now();
+  if (!pacer_.has_envelopes() && now_ < pacer_.poll_timeout()) return false;
+  uint64_t backlog_bytes = transport_->departing_bytes();
+  now_ = monotonic_now();
   bool any = false;
-  while (std::optional<protocol::Envelope> envelope = pacer_.poll(now, backlog_bytes)) {
+  while (std::optional<protocol::Envelope> envelope = pacer_.poll(now_, backlog_bytes)) {
     if (envelope->message.payload) backlog_bytes += envelope->message.payload->bytes;
     tally_.add(engine::sending_of(envelope->message));
     send(*envelope);
     any = true;
     // Each peer has one of these at most. If they were stamped together and then written one after
     // another, the last would seem to have had a long way.
-    if (backlog_bytes > 0 || !protocol::Agreement::handles(envelope->message)) continue;
+    if (!over_tcp_ || backlog_bytes > 0 || !protocol::Agreement::handles(envelope->message))
+      continue;
     transport_->flush();
-    now = monotonic_now();
+    now_ = monotonic_now();
   }
   if (std::exchange(wants_acknowledgements_, false)) transport_->request_acknowledgements();
   if (any) transport_->flush();
   return any;
 }
 
-void ProgressEngine::send(const protocol::Envelope& envelope) {
-  const protocol::Message& message = envelope.message;
+void ProgressEngine::send(protocol::Envelope& envelope) {
+  protocol::Message& message = envelope.message;
+  net::Lane lane = lane_of(envelope.urgency);
   net::Body body;
   if (message.payload) {
-    body = body_of(std::static_pointer_cast<const SharedBlock>(message.payload));
-    body.until_written = std::make_shared<SendCompletion>(*this, envelope);
-    const auto driver = drivers_.find(envelope.comm);
-    if (auto* sends = driver == drivers_.end() ? nullptr : driver->second->unacknowledged_sends())
-      wants_acknowledgements_ |= sends->add(message, body);
-  }
-  if (const protocol::Result* result = engine::plain_result(message)) {
-    const net::WindowPart part{result->piece, engine::flags_of(*result, envelope.stamp)};
-    if (transport_->send_into_window(envelope.to, {envelope.comm, message.seq}, part, body)) return;
-    body.has_final_place = engine::is_worth_an_offer(body.bytes.size());
+    const protocol::Result* result = engine::plain_result(message);
+    CommDriver* driver = served(envelope.comm);
+    UnacknowledgedSends* unacknowledged = driver ? driver->unacknowledged_sends() : nullptr;
+    protocol::Payload payload = unacknowledged ? message.payload : std::move(message.payload);
+    body = body_of(std::static_pointer_cast<const SharedBlock>(std::move(payload)));
+    body.until_written = std::allocate_shared<SendCompletion>(
+        SpareAllocator<SendCompletion>(completions_), *this, envelope);
+    if (unacknowledged) wants_acknowledgements_ |= unacknowledged->add(message, body);
+    if (result && !over_tcp_) {
+      const net::WindowPart part{result->piece, engine::flags_of(*result, envelope.stamp)};
+      if (transport_->send_into_window(envelope.to, {envelope.comm, message.seq}, part, body))
+        return;
+      body.has_final_place = engine::is_worth_an_offer(body.bytes.size());
+    }
+    if (over_tcp_ && driver && lane == net::Lane::kBulk) lane = bulk_lane_for(envelope, *driver);
   }
   head_.clear();
   encode(envelope, head_);
-  const net::Lane lane = lane_of(envelope.urgency);
-  transport_->send(envelope.to, lane == net::Lane::kBulk ? bulk_lane_for(envelope) : lane, head_,
-                   std::move(body));
+  transport_->send(envelope.to, lane, head_, std::move(body));
 }
 
-net::Lane ProgressEngine::bulk_lane_for(const protocol::Envelope& envelope) {
-  const auto driver = drivers_.find(envelope.comm);
-  if (driver == drivers_.end() || !envelope.message.payload) return net::Lane::kBulk;
-  const size_t lanes = std::min<size_t>(
-      net::kBulkLanes.size(), driver->second->connections_for(envelope.message.operation));
+net::Lane ProgressEngine::bulk_lane_for(const protocol::Envelope& envelope,
+                                        const CommDriver& driver) {
+  const size_t lanes =
+      std::min<size_t>(net::kBulkLanes.size(), driver.connections_for(envelope.message.operation));
   return lanes == 1 ? net::Lane::kBulk : net::kBulkLanes[payloads_spread_[envelope.to]++ % lanes];
 }
 

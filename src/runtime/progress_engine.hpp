@@ -92,20 +92,27 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   void run();
   void take_threads_turn(Spinner& spinner);
   bool run_turn(Time now, bool may_sleep);
-  bool poll_engines(Time now);
+  bool poll_engines();
   bool receive(Duration timeout);
   void abort_all(const std::exception& error) noexcept;
   void run_commands();
   void begin_serving(const std::shared_ptr<const Group>& group);
   void stop_serving(CommId id);
+  CommDriver* served(CommId id) const {
+    const auto entry =
+        std::ranges::find_if(drivers_, [id](auto& each) { return each.first == id; });
+    return entry == drivers_.end() ? nullptr : entry->second.get();
+  }
   CommDriver* find(CommId id);
+  Time time_of_arrival(bool has_payload);
   bool send_envelopes();
-  void send(const protocol::Envelope& envelope);
-  net::Lane bulk_lane_for(const protocol::Envelope& envelope);
+  void send(protocol::Envelope& envelope);
+  net::Lane bulk_lane_for(const protocol::Envelope& envelope, const CommDriver& driver);
   Duration time_to_sleep(Time now) const;
   void drain();
 
   Dependencies deps_;
+  const bool over_tcp_ = deps_.settings.over_tcp();
 
   std::mutex mutex_;
   std::vector<Command> commands_;
@@ -121,14 +128,17 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   shm::WaitQueue lease_given_back_{};
 
   // The rest belongs to whoever has the turn.
-  std::vector<std::pair<CommId, Seq>> completed_sends_;  // Payloads that have left the node.
-  bool lost_a_completion_ = false;                       // For lack of memory.
+  Time now_{};                      // When the clock was last read.
+  bool has_timed_arrival_ = false;  // In this poll of the transport.
+  SpareList completions_;
+  Fifo<std::pair<CommId, Seq>> completed_sends_;  // Payloads that have left the node.
+  bool lost_a_completion_ = false;                // For lack of memory.
   SlotPool slots_{deps_.heap};
   std::unique_ptr<net::Transport> transport_;
   protocol::Pacer pacer_;
   engine::Tally tally_;
   protocol::StallAges stall_ages_;
-  std::map<CommId, std::unique_ptr<CommDriver>> drivers_;
+  std::vector<std::pair<CommId, std::unique_ptr<CommDriver>>> drivers_;
   std::deque<Unexpected> unexpected_;
   bool wants_acknowledgements_ = false;
   Bytes head_;

@@ -11,6 +11,15 @@ namespace {
 constexpr size_t kMostUnexpected = 4096;
 }  // namespace
 
+// The process may have been stopped while it slept in the poll, or just before. A card's payloads
+// that one poll finds are handled within microseconds, so they share one reading of the clock.
+Time ProgressEngine::time_of_arrival(bool has_payload) {
+  if (std::exchange(has_timed_arrival_, true) && has_payload && !over_tcp_) return now_;
+  now_ = monotonic_now();
+  deps_.watchdog.await_reading(now_);
+  return now_;
+}
+
 net::Body ProgressEngine::place_body(JobRank from, ByteView head, uint64_t body_bytes) {
   if (!decode(head, incoming_) || !incoming_.stamp.has_message()) return {};
   CommDriver* driver = find(incoming_.comm);
@@ -24,8 +33,7 @@ net::Body ProgressEngine::place_body(JobRank from, ByteView head, uint64_t body_
 
 void ProgressEngine::on_frame(JobRank from, ByteView head, net::Body body) {
   if (!decode(head, incoming_)) return;
-  const Time now = monotonic_now();
-  deps_.watchdog.await_reading(now);
+  const Time now = time_of_arrival(body.owner != nullptr);
   protocol::Message& message = incoming_.message;
   message.payload = payload_of(std::move(body));
   tally_.add(engine::receiving_of(message));
@@ -46,8 +54,7 @@ void ProgressEngine::on_window_part(JobRank from, net::WindowId window, net::Win
   protocol::Message& message = incoming_.message;
   const protocol::Result result = engine::result_from(part.index, part.flags);
   if (driver == nullptr || !driver->describe_result(window.number, result, message)) return;
-  const Time now = monotonic_now();
-  deps_.watchdog.await_reading(now);
+  const Time now = time_of_arrival(/*has_payload=*/true);
   tally_.add(engine::Event::kReceiveResult);
   pacer_.handle_arrival(now, from, engine::stamp_from(part.flags), message.payload->bytes);
   driver->handle_message(now, from, std::move(message));

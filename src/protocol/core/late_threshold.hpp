@@ -21,16 +21,17 @@ class LateThreshold {
   // The minimum is used: waiting for a late rank can lengthen a sample, but nothing can shorten
   // one.
   void observe(Duration round_trip) {
-    if (round_trip != Observation::kUnknown) seen_[next_++ % seen_.size()] = round_trip;
+    if (round_trip == Observation::kUnknown) return;
+    seen_[next_++ % seen_.size()] = round_trip;
+    least_ = std::ranges::min(seen_);
   }
   Duration get() const {
-    const Duration least = *std::ranges::min_element(seen_);
-    return forced_.value_or(next_ == 0 ? kAtFirst : std::min(least, kLongest));
+    return forced_.value_or(next_ == 0 ? kAtFirst : std::min(least_, kLongest));
   }
   // The round trip itself, once there are enough samples that one of them should be right.
   std::optional<Duration> round_trip() const {
     if (next_ < seen_.size() / 2) return std::nullopt;
-    return *std::ranges::min_element(seen_);
+    return least_;
   }
 
  private:
@@ -39,6 +40,7 @@ class LateThreshold {
 
   std::optional<Duration> forced_;
   std::array<Duration, 8> seen_;
+  Duration least_ = Observation::kUnknown;
   uint64_t next_ = 0;
 };
 

@@ -1,5 +1,7 @@
 #include "protocol/flow/outbox.hpp"
 
+#include <bit>
+
 #include "base/cache.hpp"
 #include "base/wire.hpp"
 
@@ -19,28 +21,34 @@ bool decode(ByteView bytes, Envelope& envelope) {
 
 void Outbox::push_front(Envelope&& envelope) {
   queues_[static_cast<size_t>(envelope.urgency)].push_front(std::move(envelope));
-  ++waiting_;
+  occupied_ |= 1U << static_cast<int>(envelope.urgency);
 }
 
 std::optional<Envelope> Outbox::poll(bool link_has_room) {
-  std::optional<Envelope> envelope;
-  const size_t urgencies = link_has_room ? kUrgencies : static_cast<size_t>(Urgency::kControl) + 1;
-  for (Fifo<Envelope>& queue : std::span(queues_).first(urgencies)) {
-    if (queue.empty()) continue;
-    envelope.emplace(std::move(queue.front()));
-    queue.drop_front();
-    --waiting_;
-    if (!queue.empty()) prefetch(&queue.front(), sizeof(Envelope));  // It may have waited long.
-    break;
+  const size_t urgency = std::countr_zero(occupied_);
+  if (urgency > (link_has_room ? kUrgencies : static_cast<size_t>(Urgency::kControl)))
+    return std::nullopt;
+  return take_front(urgency);
+}
+
+std::optional<Envelope> Outbox::take_front(size_t urgency) {
+  Fifo<Envelope>& queue = queues_[urgency];
+  std::optional<Envelope> envelope(std::move(queue.front()));
+  queue.drop_front();
+  if (queue.empty()) {
+    occupied_ &= ~(1U << urgency);
+  } else {
+    prefetch(&queue.front(), sizeof(Envelope));  // It may have waited long.
   }
   return envelope;
 }
 
 void Outbox::cancel(CommId comm) {
-  for (Fifo<Envelope>& queue : queues_) {
-    waiting_ -= queue.erase_if([&](const Envelope& envelope) {
+  for (size_t urgency = 0; urgency < kUrgencies; ++urgency) {
+    queues_[urgency].erase_if([&](const Envelope& envelope) {
       return envelope.comm == comm && envelope.message.payload;
     });
+    if (queues_[urgency].empty()) occupied_ &= ~(1U << urgency);
   }
 }
 

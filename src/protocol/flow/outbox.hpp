@@ -27,7 +27,7 @@ class Outbox {
  public:
   void push(Envelope&& envelope) {
     queues_[static_cast<size_t>(envelope.urgency)].push(std::move(envelope));
-    ++waiting_;
+    occupied_ |= 1U << static_cast<int>(envelope.urgency);
   }
   // Ahead of those of the same urgency.
   void push_front(Envelope&& envelope);
@@ -35,11 +35,13 @@ class Outbox {
   std::optional<Envelope> poll(bool link_has_room);
   // Drops the payloads that a communicator still has waiting.
   void cancel(CommId comm);
-  bool empty() const { return waiting_ == 0; }
+  bool empty() const { return occupied_ == 0; }
 
  private:
+  std::optional<Envelope> take_front(size_t urgency);
+
+  uint32_t occupied_ = 0;  // A bit for each queue that is not empty.
   std::array<Fifo<Envelope>, kUrgencies> queues_;
-  size_t waiting_ = 0;
 };
 
 }  // namespace lc::protocol
