@@ -26,6 +26,11 @@ Scenario job_for(Mechanism mechanism) {
       scenario.play.completion = workload::Completion::kLocal;
       scenario.warmup_steps = 30;
       break;
+    case Mechanism::kWideReportTree:
+      scenario.choices.tuning.piece_bytes = 128 * kKiB;
+      scenario.choices.tuning.piece_forced = true;
+      scenario.workload.vector_bytes = 4 * kMiB;
+      break;
     case Mechanism::kTruncation:
       scenario.workload.data = workload::DataKind::kWide;
       break;
