@@ -23,6 +23,8 @@ ALGORITHMS = ("latecomer", "grid", "grid-agreed")
 TOLERANCE = 0.15
 # With Karsvik's 200 Gb/s taken for 1, all the workloads' times stretch as the link's do.
 KARSVIK_GBIT = 200
+# Before that. All ranks rewrite their inputs in this time, through one machine's memory.
+COMPUTE_US = 1500
 PAYLOAD_SHARE = 4096 / (4096 + 64)
 
 MACHINE = """\
@@ -77,9 +79,7 @@ def write_workload(options, name, seed, parent):
     folder = Path(parent) / f"{name}-{seed}"
     job.latecomer(options.build, "workload", name, folder, "--ranks", options.nodes * options.ranks_per_node,
                   "--ranks-per-node", options.ranks_per_node, "--steps", options.steps, "--seed", seed,
-                  "--time-scale", KARSVIK_GBIT / options.gbit)
-    bursts = folder / "bursts.csv"  # The rig has no other traffic.
-    bursts.write_text(bursts.read_text().splitlines(keepends=True)[0])
+                  "--time-scale", KARSVIK_GBIT / options.gbit, "--compute-us", COMPUTE_US)
     return folder
 
 
@@ -91,14 +91,14 @@ def exposed_times(options, play):
             for name in WORKLOADS:
                 folder = write_workload(options, name, seed, parent)
                 for algorithm in ALGORITHMS:
-                    summary = job.last_json(play([folder, "--json", *job.baseline_option(algorithm)]))
+                    summary = job.last_json(play(folder, "--json", *job.baseline_option(algorithm)))
                     times[name][algorithm].append(round(summary["exposed_us"]))
     return times
 
 
 def predict(options):
     model = ["--machine", options.folder / "machine.toml", "--engine-costs", options.folder / "engine.toml"]
-    times = exposed_times(options, lambda arguments: job.latecomer(options.build, "sim", *arguments, *model))
+    times = exposed_times(options, lambda *arguments: job.latecomer(options.build, "sim", *arguments, *model))
     (options.folder / "predicted.json").write_text(json.dumps(times) + "\n")
     print(json.dumps(times))
 
@@ -106,8 +106,12 @@ def predict(options):
 def run(options):
     ranks = [job.Rank(node, [core], card)
              for node, (cores, card) in enumerate(nodes_of(options)) for core in cores]
-    bench = [options.build / "bin/latecomer", "bench"]
-    times = exposed_times(options, lambda arguments: job.run(options.build, ranks, bench + arguments, {}))
+
+    def play(folder, *arguments):
+        command = [options.build / "bin/latecomer", "bench", folder, *arguments]
+        return job.run(options.build, ranks, command, {"RIG_WORKLOAD": folder})
+
+    times = exposed_times(options, play)
     (options.folder / "measured.json").write_text(json.dumps(times) + "\n")
     compare(options)
 

@@ -18,6 +18,7 @@ struct Setup {
   // One thread of the card runs on each, or in slow motion one on any. With none, whoever polls the
   // endpoint carries the bytes.
   std::vector<int> card_cores = list("RIG_CARD_CORES");
+  std::string workload = text("RIG_WORKLOAD");  // A folder, whose bursts take their share of links.
 
   // The rest is for measuring costs: see slow_motion.cpp and turn_log.hpp.
   double slowdown = number("RIG_SLOWDOWN", 1);

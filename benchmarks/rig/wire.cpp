@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cmath>
 #include <cstring>
 #include <span>
@@ -11,6 +12,8 @@
 #include "base/check.hpp"
 #include "base/fd.hpp"
 #include "rig/setup.hpp"
+#include "sim/spare_capacity.hpp"
+#include "workload/folder.hpp"
 
 namespace lc::rig {
 namespace {
@@ -26,6 +29,14 @@ double ns_on_link(uint64_t bytes) {
 }
 
 Duration rounded(double ns) { return Duration(std::llround(ns)); }
+
+const sim::SpareCapacity& spare_of(uint32_t node) {
+  static const sim::SpareCapacity all;
+  static const auto spare = setup().workload.empty()
+                                ? std::vector<sim::SpareCapacity>()
+                                : sim::spare_capacities(workload::read_workload(setup().workload));
+  return node < spare.size() ? spare[node] : all;
+}
 
 }  // namespace
 
@@ -74,30 +85,40 @@ void Wire::map_pages(EndpointId id) {
   populate(links_[inboxes_[id].node]);
 }
 
-int64_t Wire::Link::take_tick(int64_t earliest) {
-  for (int64_t tick = earliest;; ++tick) {
-    std::atomic<uint32_t>& entry = calendar[tick % kCalendarTicks];
-    const auto mark = static_cast<uint32_t>(tick);
-    if (entry.load(std::memory_order_relaxed) != mark && entry.exchange(mark) != mark) return tick;
-  }
+bool Wire::Link::take(int64_t tick) {
+  std::atomic<uint32_t>& entry = calendar[tick % kCalendarTicks];
+  const auto mark = static_cast<uint32_t>(tick);
+  return entry.load(std::memory_order_relaxed) != mark && entry.exchange(mark) != mark;
 }
 
 Time Wire::book(Time start, uint32_t from, uint32_t to, uint64_t bytes) {
   const Duration length = rounded(ns_on_link(bytes));
   if (bytes < kPacketBytes) return start + length + setup().latency;
+  if (Time none{0}; first_payload_.load() == none)
+    first_payload_.compare_exchange_strong(none, start);
+  const Time origin = first_payload_;
 
   std::atomic<Time>& sending_until = links_[from].sending_until;
   Time before = sending_until.load();
-  while (!sending_until.compare_exchange_weak(before, std::max(before, start) + length)) continue;
-  const Time arrival = std::max(before, start) + setup().latency;
-  // Reading calendars would cost the node that is being timed more of its cache than a card does.
-  if (setup().gather > Duration::zero()) return arrival + length;
+  Time end{};
+  do {
+    end = origin + spare_of(from).finish(std::max({before, start, origin}) - origin, length);
+  } while (!sending_until.compare_exchange_weak(before, end));
+  // Reading calendars would cost a node that is being timed more of its cache than a card does.
+  if (setup().gather > Duration::zero()) return end + setup().latency;
+  const Time head = std::max({before, start, origin}) + setup().latency;
+  return std::max(end + setup().latency, origin + book_arrival(head - origin, to, bytes));
+}
 
+// In times since the first payload. A burst takes its share of the ticks, evenly spread.
+Time Wire::book_arrival(Time arrival, uint32_t to, uint64_t bytes) {
   const double tick_ns = ns_on_link(kPacketBytes);
-  auto next = static_cast<int64_t>(arrival.count() / tick_ns);
-  for (uint64_t packet = 0; packet < (bytes + kPacketBytes / 2) / kPacketBytes; ++packet)
-    next = links_[to].take_tick(next) + 1;
-  return std::max(arrival + length, rounded(next * tick_ns));
+  auto tick = static_cast<int64_t>(arrival.count() / tick_ns);
+  for (uint64_t packets = (bytes + kPacketBytes / 2) / kPacketBytes; packets > 0; ++tick) {
+    const double spare = spare_of(to).share_at(rounded(tick * tick_ns));
+    packets -= std::floor(spare * (tick + 1)) > std::floor(spare * tick) && links_[to].take(tick);
+  }
+  return rounded(tick * tick_ns);
 }
 
 }  // namespace lc::rig

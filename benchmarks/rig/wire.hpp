@@ -6,7 +6,7 @@
 // Whoever starts a transfer books both links, and so knows at once when it is due. The sender's
 // link serves payloads in turn. The receiver's is a calendar of *ticks*, each the time of one full
 // packet, and a packet takes the first free tick from its arrival on. What is shorter than a packet
-// slips in between, and waits for neither.
+// slips in between, and waits for neither. A workload's bursts count from the first payload.
 
 #include <sys/uio.h>
 
@@ -95,11 +95,14 @@ class Wire {
     // Each holds the latest tick for which it was taken, modulo 2^32.
     alignas(kCacheLineBytes) std::array<std::atomic<uint32_t>, kCalendarTicks> calendar;
 
-    int64_t take_tick(int64_t earliest);
+    bool take(int64_t tick);
   };
+
+  Time book_arrival(Time arrival, uint32_t to, uint64_t bytes);
 
   std::atomic<EndpointId> claimed_;
   std::atomic<EndpointId> opened_;
+  std::atomic<Time> first_payload_;
   std::array<Link, kMostEndpoints> links_;
   std::array<Inbox, kMostEndpoints> inboxes_;
 };
