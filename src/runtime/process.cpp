@@ -47,6 +47,7 @@ protocol::Tuning tuning_from(const Settings& settings) {
   override_with(tuning.tree_radix, settings.tree_radix, "LATECOMER_TREE_RADIX", 2, 1024);
   tuning.piece_forced = settings.piece_bytes != 0;
   tuning.row_forced = settings.row_nodes != 0;
+  tuning.over_sockets = settings.over_tcp();
   tuning.disabled = protocol::parse_mechanisms(settings.disable);
   return tuning;
 }

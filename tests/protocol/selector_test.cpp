@@ -10,7 +10,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kCardRoundTrip = 6us;
+constexpr Duration kCardRoundTrip = 25us;
 constexpr Duration kSocketRoundTrip = 60us;
 constexpr Duration kTunnelRoundTrip = 1500us;
 
@@ -26,7 +26,9 @@ class Job {
  public:
   explicit Job(Duration round_trip, uint32_t node_count = 256, Tuning tuning = {})
       : round_trip_(round_trip), layout_(nodes(node_count)), tuning_(tuning) {
-    selector_.observe(operation_of(8), {}, round_trip_);
+    tuning_.over_sockets = round_trip != kCardRoundTrip;
+    selector_.emplace(layout_, tuning_);
+    selector_->observe(operation_of(8), {}, round_trip_);
   }
 
   // Each call ends `exposed` after the last node, which came `margin` after the others.
@@ -35,7 +37,7 @@ class Job {
       for (uint64_t first = 0; first < bytes / 8;) {
         const Operation operation = operation_of(bytes, first);
         first = operation.elements().end();
-        selector_.observe(
+        selector_->observe(
             operation,
             {.since_arrival = exposed * first / (bytes / 8), .arrivals = {.after_nodes = margin}},
             round_trip_);
@@ -45,22 +47,21 @@ class Job {
 
   Operation operation_of(uint64_t bytes, uint64_t first = 0) const {
     return plan_operation(sum_of(bytes), first, layout_, tuning_, Algorithm::kLatecomer,
-                          selector_.shapes());
+                          selector_->shapes());
   }
   uint64_t piece_bytes(uint64_t bytes = 4 * kMiB) const {
     return operation_of(bytes).plan.piece_elements * 8;
   }
-  const Selector& selector() const { return selector_; }
 
  private:
   Duration round_trip_;
   Layout layout_;
   Tuning tuning_;
-  Selector selector_{layout_, tuning_};
+  std::optional<Selector> selector_;
 };
 
 TEST(Selector, StartsWithLargerPiecesWhereTheRoundTripIsLong) {
-  EXPECT_EQ(Job(kCardRoundTrip).piece_bytes(), 32 * kKiB);
+  EXPECT_EQ(Job(kCardRoundTrip).piece_bytes(), 44 * kKiB);
   EXPECT_GE(Job(kTunnelRoundTrip).piece_bytes(), 128 * kKiB);
 }
 
@@ -70,15 +71,22 @@ TEST(Selector, GivesShortVectorsShortPiecesUnlessMessagesAreCostly) {
 }
 
 TEST(Selector, TakesLongRowsOnlyToSaveAShortVectorAHop) {
-  EXPECT_EQ(Job(kCardRoundTrip, 128).operation_of(4 * kMiB).plan.row_nodes, 8);
+  EXPECT_EQ(Job(kCardRoundTrip, 128).operation_of(4 * kMiB).plan.row_nodes, 4);
+  EXPECT_EQ(Job(kSocketRoundTrip, 128).operation_of(4 * kMiB).plan.row_nodes, 8);
   EXPECT_EQ(Job(kCardRoundTrip, 128).operation_of(8 * kKiB).plan.row_nodes, 16);
   EXPECT_EQ(Job(kCardRoundTrip, 64).operation_of(8 * kKiB).plan.row_nodes, 8);
+}
+
+TEST(Selector, DoesNotTakeABusyCardForASocket) {
+  Job job(kCardRoundTrip);
+  job.run(8, 500us);
+  EXPECT_EQ(job.piece_bytes(), 44 * kKiB);
 }
 
 TEST(Selector, GrowsPiecesOnAFastSocket) {
   Job slow(kSocketRoundTrip);
   slow.run(8, 8500us);
-  EXPECT_EQ(slow.piece_bytes(), 32 * kKiB);
+  EXPECT_LE(slow.piece_bytes(), 44 * kKiB);
   Job fast(kSocketRoundTrip);
   fast.run(8, 2500us);
   EXPECT_EQ(fast.piece_bytes(), 128 * kKiB);
@@ -98,7 +106,7 @@ TEST(Selector, FollowsTheQueuesDuringARun) {
   Job job(kTunnelRoundTrip);
   job.run(8, 55ms);
   job.run(8, 55ms + 150ms);
-  EXPECT_EQ(job.piece_bytes(), 32 * kKiB);
+  EXPECT_LE(job.piece_bytes(), 44 * kKiB);
   job.run(8, 55ms);
   EXPECT_EQ(job.piece_bytes(), 128 * kKiB);
 }

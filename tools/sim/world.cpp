@@ -16,6 +16,7 @@ protocol::Layout layout_of(const Scenario& scenario) {
 protocol::Tuning tuning_of(const Scenario& scenario) {
   protocol::Tuning tuning = scenario.choices.tuning;
   tuning.small_bytes = protocol::small_bytes_for(scenario.machine.fabric.packet_bytes);
+  tuning.over_sockets = scenario.machine.host.copies_payloads();
   return tuning;
 }
 

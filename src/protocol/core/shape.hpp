@@ -8,10 +8,11 @@
 
 namespace lc::protocol {
 
-// A plan's piece size and row length, as doublings and halvings of the job's starting Tuning.
+// What the Selector may change in a plan. Zero leaves the figure of the job's Tuning.
 struct Shape {
-  int8_t piece_doublings = 0;
-  int8_t row_halvings = 0;
+  uint16_t piece_kib = 0;
+  uint8_t row_nodes = 0;  // These two are limits.
+  uint8_t upper_radix = 0;
 
   auto operator<=>(const Shape&) const = default;
 };

@@ -1,7 +1,6 @@
 #include "protocol/plan/planner.hpp"
 
 #include <bit>
-#include <cmath>
 
 #include "protocol/core/hierarchy.hpp"
 #include "protocol/plan/piece_path.hpp"
@@ -84,10 +83,12 @@ uint16_t straggler_of(const Operation& operation, const Layout& layout,
   return hierarchy.child_count(hierarchy.parent({0, *node})) > 1 ? *node : Plan::kNoStraggler;
 }
 
-Tuning shaped(Tuning tuning, Shape shape, const Layout& layout) {
-  tuning.piece_bytes = std::max(1.0, std::ldexp(tuning.piece_bytes, shape.piece_doublings));
-  const uint32_t row = std::min<uint32_t>(tuning.row_nodes, layout.node_count());
-  tuning.row_nodes = std::max(2U, row >> shape.row_halvings);
+Tuning shaped(Tuning tuning, Shape shape) {
+  if (shape.piece_kib != 0 && !tuning.piece_forced) tuning.piece_bytes = shape.piece_kib * kKiB;
+  if (shape.row_nodes != 0 && !tuning.row_forced) {
+    tuning.row_nodes = std::min<uint16_t>(tuning.row_nodes, shape.row_nodes);
+    tuning.upper_radix = std::min<uint16_t>(tuning.upper_radix, shape.upper_radix);
+  }
   return tuning;
 }
 
@@ -114,7 +115,7 @@ Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
   const bool bulk = operation.bytes() > small_limit_bytes(layout, start, algorithm);
   const size_t size = size_class(total * operation.element_bytes());
   const Shape shape = shapes[size];
-  const Tuning tuning = bulk ? shaped(start, shape, layout) : start;
+  const Tuning tuning = bulk ? shaped(start, shape) : start;
   Plan& plan = operation.plan;
   plan.tree_radix = tuning.tree_radix;
   plan.upper_radix = tuning.upper_radix;

@@ -15,6 +15,7 @@ struct Tuning {
   bool piece_forced = false;  // The Selector leaves these alone.
   bool row_forced = false;
   uint32_t small_bytes = kSmallBytes;  // The longest result that rides on the commit between nodes.
+  bool over_sockets = true;            // Rather than a card that carries messages by itself.
   MechanismSet disabled = 0;
 
   bool operator==(const Tuning&) const = default;

@@ -32,6 +32,7 @@ void Selector::observe(const Operation& operation, const Observation& seen,
 void Selector::observe_call(uint64_t call_bytes, const Observation& seen) {
   const size_t size = size_class(call_bytes);
   History& history = histories_[size];
+  ++history.calls;
   history.call_bytes = call_bytes;
   history.exposed_ns.add(sample_of(seen.since_arrival));
   history.margin_ns.add(sample_of(seen.arrivals.after_nodes));
@@ -49,8 +50,10 @@ void Selector::choose(size_t size) {
   History& history = histories_[size];
   history.conditions.round_trip = *round_trip_;
   const uint64_t call_bytes = history.call_bytes > 0 ? history.call_bytes : uint64_t{1} << size;
+  // A shape that was chosen from little is not worth keeping.
+  const Shape current = history.calls > kSamplesKept ? shapes_[size] : Shape{};
   shapes_[size] =
-      choose_shape(call_bytes, history.conditions, shapes_[size], layout_.node_count(), tuning_);
+      choose_shape(call_bytes, history.conditions, current, layout_.node_count(), tuning_);
 }
 
 const Selector::History& Selector::history_of(const Operation& operation) const {

@@ -29,11 +29,14 @@ class Selector {
   Conditions conditions(const Operation& operation) const;
 
  private:
+  static constexpr size_t kSamplesKept = 8;
+
   // Of the calls of one size class.
   struct History {
+    uint64_t calls = 0;
     uint64_t call_bytes = 0;  // Of the latest.
-    RecentSamples<8> exposed_ns;
-    RecentSamples<8> margin_ns;  // Of the last node over all others.
+    RecentSamples<kSamplesKept> exposed_ns;
+    RecentSamples<kSamplesKept> margin_ns;  // Of the last node over all others.
     Duration usual{0};
     Conditions conditions{};
   };

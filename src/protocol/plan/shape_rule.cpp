@@ -1,7 +1,6 @@
 #include "protocol/plan/shape_rule.hpp"
 
 #include <cmath>
-#include <numbers>
 
 #include "protocol/core/hierarchy.hpp"
 #include "protocol/core/late_threshold.hpp"
@@ -12,8 +11,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Below this the card carries messages by itself. Above it each one takes system calls.
-constexpr Duration kShortestSocketRoundTrip = 20us;
 constexpr Duration kPieceTimeOnCard = 2us;
 constexpr Duration kLeastPieceTimeOnSocket = 40us;
 // A guess for a whole operation, until a call has been timed.
@@ -24,15 +21,20 @@ constexpr double kBytesPerNanosecondAtFirst = 0.25;
 constexpr double kPasses = 2;
 constexpr double kPassesWhenLate = 0.75;
 
-constexpr uint64_t kLeastPieceOfWholeOperation = 32 * kKiB;
+// For a whole operation.
+constexpr uint64_t kLeastPieceBytesOnSocket = 32 * kKiB;
+constexpr uint64_t kLeastPieceBytesOnCard = 44 * kKiB;
 constexpr uint64_t kLargestPieceBytes = 256 * kKiB;
-constexpr double kToleratedRatio = 1.6;
+constexpr double kToleratedRatio = 1.5;
 
+// On a card a hop is cheap, and a burst on one link then holds up fewer senders.
+constexpr uint64_t kLeastPiecesForDeepGrid = 32;
+constexpr uint32_t kShortestRowNodes = 4;
 constexpr uint32_t kShortRowNodes = 8;
 constexpr uint32_t kLongRowNodes = 16;
 
-Duration piece_time(Duration round_trip) {
-  if (round_trip < kShortestSocketRoundTrip) return kPieceTimeOnCard;
+Duration piece_time(Duration round_trip, bool over_sockets) {
+  if (!over_sockets) return kPieceTimeOnCard;
   return std::max(round_trip / 2, kLeastPieceTimeOnSocket);
 }
 
@@ -41,27 +43,30 @@ double short_vector_factor(uint64_t call_bytes) {
   return std::ldexp(1, -static_cast<int>(std::bit_width(kOperationBytes / call_bytes)) / 3);
 }
 
-double ideal_piece_bytes(uint64_t call_bytes, const Conditions& conditions) {
+double ideal_piece_bytes(uint64_t call_bytes, const Conditions& conditions, bool over_sockets) {
   const double factor = short_vector_factor(call_bytes);
   const double passes = conditions.one_node_late ? kPassesWhenLate : kPasses;
   const double bytes_per_ns = conditions.exposed > Duration::zero()
                                   ? passes * call_bytes / conditions.exposed.count()
                                   : kBytesPerNanosecondAtFirst * factor;
   // A short vector spends most of its time on hops, so its throughput says little.
-  const double least =
-      kLeastPieceOfWholeOperation * (conditions.round_trip < kLongRoundTrip ? factor : 1);
-  return std::clamp<double>(bytes_per_ns * piece_time(conditions.round_trip).count(), least,
-                            kLargestPieceBytes);
+  const double least = (over_sockets ? kLeastPieceBytesOnSocket : kLeastPieceBytesOnCard) *
+                       (conditions.round_trip < kLongRoundTrip ? factor : 1);
+  return std::clamp<double>(bytes_per_ns * piece_time(conditions.round_trip, over_sockets).count(),
+                            least, kLargestPieceBytes);
 }
 
-// All nodes must round alike, so this avoids logarithms, which differ between processors.
-int8_t doublings_for(double ratio, int8_t current) {
-  const double off = std::ldexp(ratio, -current);
-  if (off < kToleratedRatio && off * kToleratedRatio > 1) return current;
-  return static_cast<int8_t>(std::ilogb(ratio * std::numbers::sqrt2));
+// Sizes are powers of two, and 11/8 of those. All nodes must round alike, so this avoids
+// logarithms, which differ between processors.
+uint16_t piece_kib_for(double ideal_bytes, uint16_t current_kib) {
+  const double ideal_kib = std::max(1.0, ideal_bytes / kKiB);
+  if (ideal_kib < current_kib * kToleratedRatio && ideal_kib * kToleratedRatio > current_kib)
+    return current_kib;
+  const uint32_t power = std::bit_floor(static_cast<uint32_t>(ideal_kib * 1.2));
+  return ideal_kib > 1.18 * power ? 11 * power / 8 : power;
 }
 
-uint32_t row_limit(double pieces, uint32_t node_count, uint32_t upper_radix) {
+uint32_t row_limit(uint64_t pieces, uint32_t node_count, uint32_t upper_radix) {
   const auto levels = [&](uint32_t row) {
     return Hierarchy(node_count, row, upper_radix).top().level;
   };
@@ -74,15 +79,14 @@ uint32_t row_limit(double pieces, uint32_t node_count, uint32_t upper_radix) {
 
 Shape choose_shape(uint64_t call_bytes, const Conditions& conditions, Shape current,
                    uint32_t node_count, const Tuning& tuning) {
-  Shape shape;
-  if (!tuning.piece_forced) {
-    const double ratio = ideal_piece_bytes(call_bytes, conditions) / tuning.piece_bytes;
-    shape.piece_doublings = doublings_for(ratio, current.piece_doublings);
-  }
-  const double pieces = call_bytes / std::ldexp(tuning.piece_bytes, shape.piece_doublings);
-  const uint32_t row = row_limit(pieces, node_count, tuning.upper_radix);
-  const uint32_t longest = std::min<uint32_t>(tuning.row_nodes, node_count);
-  while (!tuning.row_forced && longest >> shape.row_halvings > row) ++shape.row_halvings;
+  Shape shape{piece_kib_for(ideal_piece_bytes(call_bytes, conditions, tuning.over_sockets),
+                            current.piece_kib)};
+  const uint64_t pieces =
+      call_bytes / (tuning.piece_forced ? tuning.piece_bytes : shape.piece_kib * kKiB);
+  const bool deep =
+      !tuning.over_sockets && pieces >= kLeastPiecesForDeepGrid && node_count > kLongRowNodes;
+  shape.row_nodes = deep ? kShortestRowNodes : row_limit(pieces, node_count, tuning.upper_radix);
+  shape.upper_radix = deep ? kShortestRowNodes : UINT8_MAX;
   return shape;
 }
 
