@@ -8,6 +8,8 @@
 #include <memory>
 #include <utility>
 
+#include "base/cache.hpp"
+
 namespace lc {
 
 template <typename Item>
@@ -40,6 +42,10 @@ class Fifo {
     if (size_ == capacity_) grow();
     std::construct_at(&(*this)[size_], std::forward<From>(item));
     ++size_;
+  }
+  // For a queue of large items that has grown into lines which it has not used lately.
+  void prefetch_next_place() const {
+    if (size_ < capacity_) prefetch_for_writing(&(*this)[size_], sizeof(Item));
   }
   void push_front(Item&& item) {
     if (size_ == capacity_) grow();

@@ -8,6 +8,8 @@
 #include <new>
 #include <utility>
 
+#include "base/cache.hpp"
+
 namespace lc {
 
 class SpareList {
@@ -22,7 +24,9 @@ class SpareList {
   void* take() {
     if (!first_) return ::operator new(sizeof(Item));
     ASAN_UNPOISON_MEMORY_REGION(first_, sizeof(Item));
-    return std::exchange(first_, first_->next);
+    void* taken = std::exchange(first_, first_->next);
+    if (first_) prefetch_for_writing(first_, sizeof(Item) + kCacheLineBytes - 1);
+    return taken;
   }
   template <typename Item>
   void give_back(Item* destroyed) noexcept {

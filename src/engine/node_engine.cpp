@@ -54,7 +54,7 @@ void NodeEngine::count(Event event, Event for_vector, const OpView& view) {
 // ---- The local ranks ----
 
 bool NodeEngine::poll_entries(Time now) {
-  std::erase_if(watches_, [&](const Watch& watch) { return over(watch); });
+  while (!watches_.empty() && over(watches_.front())) watches_.erase(watches_.begin());
   const Seq before = entered_;
   while (OpView* view = node_.memory.find(entered_ + 1)) {
     watches_.push_back({++entered_, view, view->scheduled()});
@@ -71,11 +71,14 @@ bool NodeEngine::poll_operation(Time now, Watch& watch) {
   if (!watch.arrived) {
     progressed |= poll_halo(now, watch);
     progressed |= poll_arrival(now, watch);
-    progressed |= poll_ahead(now, watch);
+    if (watch.scheduled) progressed |= poll_ahead(now, watch);
   }
-  if (!watch.arrived || over(watch) || !watch.view->scheduled()) return progressed;
+  if (!watch.arrived || !watch.scheduled || watch.all_reported || over(watch)) return progressed;
   progressed |= poll_unfolded(now, watch);
-  return (!over(watch) && poll_folds(now, watch)) || progressed;
+  progressed |= !over(watch) && poll_folds(now, watch);
+  watch.all_reported = progressed && !over(watch) && watch.next_unfolded == watch.unfolded_end &&
+                       watch.next_folded == watch.view->piece_count() && watch.folding.empty();
+  return progressed;
 }
 
 bool NodeEngine::poll_halo(Time now, Watch& watch) {
@@ -273,7 +276,7 @@ void NodeEngine::handle_message(Time now, NodeId from, Message&& message) {
 void NodeEngine::handle_sent(Time now, Seq seq) {
   node_.tally.add(Event::kRelease);
   participant().handle_sent(now, seq);
-  send_held();
+  if (!held_.empty()) send_held();
 }
 
 void NodeEngine::send(NodeId to, protocol::Urgency urgency, Message&& message) {
@@ -286,6 +289,8 @@ void NodeEngine::send(NodeId to, protocol::Urgency urgency, Message&& message) {
 
 // Operations that are issued together are often agreed together, and then share their messages.
 void NodeEngine::hold(protocol::Envelope&& envelope) {
+  if (held_.empty() || held_.front().message.seq == envelope.message.seq)
+    return held_.push_back(std::move(envelope));
   const auto first = std::ranges::find_if(held_, [&](const protocol::Envelope& held) {
     return held.to == envelope.to && held.urgency == envelope.urgency &&
            protocol::may_merge(held.message, envelope.message);

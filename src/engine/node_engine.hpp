@@ -73,6 +73,7 @@ class NodeEngine final : protocol::NodeIo {
     uint32_t next_folded = 0;
     uint32_t halo_entries = 0;
     bool arrived = false;
+    bool all_reported = false;
     std::vector<uint32_t> folding;  // Positions below the next whose final folds still run.
   };
 

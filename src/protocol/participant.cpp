@@ -344,6 +344,7 @@ bool Participant::commit_alone(Active& active) {
     ledger_.set_oldest_sending(unsent_after_commit_.begin()->first);
   }
   commit(seq);
+  retire(seq);
   return true;
 }
 
@@ -356,8 +357,13 @@ bool Participant::commit_next() {
   if (!layout_.is_witness(self_)) ledger_.record_result(seq, decision->result);
   const Observation seen = decision->seen;
   const Operation operation = at(seq).context.operation();
-  learn(seq, seen);
+  if (is_agreed(options_.algorithm) && seen.arrivals.local_wait < Arrivals::kLongest)
+    ledger_.record_local_completion(seq);
+  // The ranks need not wait for the learning, so what it yields is recorded with the next commit.
+  ledger_.record_shapes(seq, selector_.shapes(), forecast_.stragglers());
   commit(seq);
+  learn(seq, seen);
+  retire(seq);
   keep_stats(operation, seen);
   return true;
 }
@@ -370,7 +376,6 @@ void Participant::keep_stats(const Operation& operation, const Observation& seen
 
 void Participant::learn(Seq seq, const Observation& seen) {
   if (!is_agreed(options_.algorithm)) return;
-  if (seen.arrivals.local_wait < Arrivals::kLongest) ledger_.record_local_completion(seq);
   if (seen.plausible()) late_threshold_.observe(seen.round_trip);
   if (seen.plausible() && follows_arrivals(options_.algorithm)) {
     const Operation& operation = at(seq).context.operation();
@@ -384,12 +389,14 @@ void Participant::learn(Seq seq, const Observation& seen) {
     relief_.handle_commit(active.context, active.eligible_number, active.pace, seen.turnarounds,
                           late_threshold_.get());
   }
-  ledger_.record_shapes(seq, selector_.shapes(), forecast_.stragglers());
 }
 
 void Participant::commit(Seq seq) {
   if (const auto& refetcher = at(seq).refetcher) truncation_pauses_.note(seq, *refetcher, ledger_);
   ledger_.commit(seq);
+}
+
+void Participant::retire(Seq seq) {
   agreement_.forget(seq);
   absence_query_.forget(seq);
   LC_CHECK(seq == first_active_);

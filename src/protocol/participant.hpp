@@ -121,6 +121,7 @@ class Participant {
   bool commit_next();
   void learn(Seq seq, const Observation& seen);
   void commit(Seq seq);
+  void retire(Seq seq);
   void keep_stats(const Operation& operation, const Observation& seen) const;
   bool needs_agreement(const Active& active) const;
   void complain_about_oldest();

@@ -1,13 +1,11 @@
 #include "runtime/comm_driver.hpp"
 
-#include <climits>
 #include <cstring>
 #include <utility>
 
 #include "base/cache.hpp"
 #include "engine/result_window.hpp"
 #include "engine/rules.hpp"
-#include "shm/halo_table.hpp"
 #include "sum/packing.hpp"
 
 namespace lc::runtime {
@@ -153,7 +151,11 @@ CommDriver::RankHalo CommDriver::halo(Seq seq, uint32_t ticket) {
   const shm::Entry& entry = memory_.entry(seq, ticket);
   const shm::CommInfo& info = group_->info;
   const Rank rank = info.local_ranks()[entry.local_index];
+  // The lists for the six faces of a box, which that rank has just written.
+  constexpr uint64_t kUsualListBytes = 6 * kCacheLineBytes;
+  prefetch(memory_.at(entry.input, 1).data(), kUsualListBytes);
   const HaloTable table(memory_, entry.input);
+  halo_receives_.push_back({seq, rank, table.receives()});
 
   protocol::HaloLists lists;
   lists.sends.reserve(table.sends().size());
@@ -211,15 +213,14 @@ void CommDriver::store_result(Seq seq, uint32_t piece, const Payload& payload) {
   const SharedBlock& block = SharedBlock::of(payload);
   if (block.address != home)
     std::memcpy(memory_.at(home, block.bytes).data(), block.data, block.bytes);
-  memory_.slot(seq).stored[piece].store(true);
+  memory_.slot(seq).stored[piece].store(true, std::memory_order_release);
 }
 
 void CommDriver::store_halo(Seq seq, Rank rank, uint32_t index, const Payload& payload) {
-  const std::span<const Rank> ranks = group_->info.local_ranks();
-  uint32_t ticket = 0;
-  while (ranks[memory_.entry(seq, ticket).local_index] != rank) ++ticket;
-  const HaloTable table(memory_, memory_.entry(seq, ticket).input);
-  table.receives()[index].data = SharedBlock::of(payload).address;
+  const auto local = std::ranges::find_if(halo_receives_, [&](const HaloReceives& each) {
+    return each.rank == rank && each.seq == seq;
+  });
+  local->items[index].data.store(SharedBlock::of(payload).address, std::memory_order_release);
   halo_blocks_.emplace_back(seq, payload);
 }
 
@@ -228,8 +229,12 @@ void CommDriver::committed(Seq seq) {
   services_.transport.close_window({group_->id(), seq}, net::WindowEnd::kComplete);
   const bool tunnelled = services_.pacer.tunnelled();
   if (memory_.header().tunnelled != tunnelled) memory_.header().tunnelled = tunnelled;
-  if (halo_blocks_.empty()) return;
+  std::erase_if(halo_receives_, [&](const HaloReceives& each) { return each.seq == seq; });
+  // The ranks cannot have copied the blocks of this very operation yet.
+  if (halo_blocks_.empty() || halo_blocks_.front().first >= seq) return;
   const Seq copied = memory_.completed_by_all();
+  if (halo_blocks_.front().first > copied) return;
+  for (const auto& block : halo_blocks_) prefetch_for_writing(block.second.get(), 1);
   std::erase_if(halo_blocks_, [&](const auto& block) { return block.first <= copied; });
 }
 
@@ -238,6 +243,8 @@ void CommDriver::committed(Seq seq) {
 void CommDriver::prepare_task(uint32_t place, const protocol::ReduceTask& task) {
   const shm::OpState& op_state = *reducer_.op_state(task.seq);
   TaskBoard::ReduceTask& posted = memory_.header().tasks.at(place);
+  prefetch_for_writing(&posted, offsetof(TaskBoard::ReduceTask, inputs) +
+                                    task.addends.size() * sizeof(TaskBoard::Buffer));
   posted.reduction = group_->info.reduction(op_state.operation().call);
   posted.reduction.truncation = op_state.truncation(memory_.ledger(), task);
   posted.count = op_state.operation().piece(task.piece).count;
@@ -278,9 +285,9 @@ CommDriver::TaskOutput CommDriver::take_output(uint32_t place, const protocol::R
 }
 
 void CommDriver::wake_ranks(uint32_t count) {
+  shm::WaitQueue& queue = memory_.header().wait_queue;
   // A rank may have several threads asleep.
-  memory_.header().wait_queue.wake(count >= memory_.local_ranks() ? INT_MAX
-                                                                  : static_cast<int>(count));
+  count >= memory_.local_ranks() ? queue.wake_after_release() : queue.wake(static_cast<int>(count));
 }
 
 Payload CommDriver::pack(const Payload& doubles) {

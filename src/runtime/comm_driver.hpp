@@ -7,6 +7,7 @@
 #include "runtime/group.hpp"
 #include "runtime/unacknowledged_sends.hpp"
 #include "runtime/watchdog.hpp"
+#include "shm/halo_table.hpp"
 #include "shm/local_reducer.hpp"
 
 namespace lc::runtime {
@@ -52,6 +53,12 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   engine::NodeEngine& engine() { return engine_; }
 
  private:
+  struct HaloReceives {
+    Seq seq;
+    Rank rank;
+    std::span<shm::HaloTable::Item> items;
+  };
+
   engine::OpView* find(Seq seq) override;
   RankHalo halo(Seq seq, uint32_t ticket) override;
   protocol::Arrivals arrivals(Seq seq) override;
@@ -95,6 +102,7 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   shm::LocalReducer reducer_;
   std::array<std::shared_ptr<SharedBlock>, shm::TaskBoard::kPlaces> task_outputs_;
   std::array<std::shared_ptr<SharedBlock>, shm::TaskBoard::kPlaces> packed_outputs_;
+  std::vector<HaloReceives> halo_receives_;  // Of the ranks in exchanges that are not committed.
   // Received halo blocks, until their receivers have copied them.
   std::vector<std::pair<Seq, protocol::Payload>> halo_blocks_;
   Seq windows_opened_ = 0;  // Up to here, for the operations that have one.

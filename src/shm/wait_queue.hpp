@@ -13,6 +13,10 @@ class alignas(kCacheLineBytes) WaitQueue {
  public:
   // Call after storing the change.
   void wake(int sleepers_to_wake = INT_MAX);
+  // The same, if the change was stored with no more than release order. Wakes all.
+  void wake_after_release() {
+    if (sleepers_.fetch_add(0) > 0) wake();
+  }
 
   bool has_sleepers() const { return sleepers_.load() > 0; }
 

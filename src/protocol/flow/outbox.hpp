@@ -26,8 +26,10 @@ void encode(const Envelope& envelope, Bytes& out);
 class Outbox {
  public:
   void push(Envelope&& envelope) {
-    queues_[static_cast<size_t>(envelope.urgency)].push(std::move(envelope));
-    occupied_ |= 1U << static_cast<int>(envelope.urgency);
+    const auto urgency = static_cast<size_t>(envelope.urgency);
+    queues_[urgency].push(std::move(envelope));
+    queues_[urgency].prefetch_next_place();
+    occupied_ |= 1U << urgency;
   }
   // Ahead of those of the same urgency.
   void push_front(Envelope&& envelope);
