@@ -103,17 +103,47 @@ class Lab:
         for namespace in [*self.nodes, self.switch]:
             namespace.close()
 
-    def cut(self, senders, receivers, both_ways=True, only_tcp=False):
-        """Silently drops what the senders send to the receivers. Returns a handle for heal()."""
+    def cut(self, senders, receivers, both_ways=True, only_tcp=False, mtu=None):
+        """Silently drops what the senders send to the receivers. Returns a handle for heal().
+
+        With an `mtu`, packets of up to that size still pass.
+        """
         table = f"cut{next(self._cut_numbers)}"
         rules = [self._drop_rule(senders, receivers)]
         if both_ways:
             rules.append(self._drop_rule(receivers, senders))
         if only_tcp:
             rules = [f"  ip protocol tcp{rule}" for rule in rules]
+        if mtu:
+            rules = [f"  meta length > {mtu}{rule}" for rule in rules]
         self.switch.run("nft", "-f", "-", script=(
             f"table bridge {table} {{\n chain forward {{\n"
             f"  type filter hook forward priority 0;\n{''.join(rules)} }}\n}}\n"))
+        return table
+
+    def drop_datagrams(self, nodes, percent=0, gap_ms=0, period_ms=0):
+        """Drops UDP to and from `nodes`: `percent` of it, or all for `gap_ms` in each `period_ms`.
+
+        Returns a handle for heal().
+        """
+        table = f"drop{next(self._cut_numbers)}"
+        ports = ", ".join(self.nodes[index].port for index in nodes)
+        kind = "type inet_proto; flags dynamic"
+        rules = [f"numgen random mod 100 < {percent} drop"] if percent else [
+            "ip protocol != @period add @period { ip protocol } add @gap { ip protocol }",
+            "ip protocol @gap drop"]
+        self.switch.run("nft", "-f", "-", script=f"""
+            table bridge {table} {{
+              set period {{ {kind}; timeout {period_ms}ms; }}
+              set gap {{ {kind}; timeout {gap_ms}ms; }}
+              chain forward {{
+                type filter hook forward priority 0;
+                ip protocol != udp accept
+                iifname != {{ {ports} }} oifname != {{ {ports} }} accept
+                {"; ".join(rules)}
+              }}
+            }}
+            """)
         return table
 
     def open_paths_slowly(self, setup_ms, idle_s=30, among=None):

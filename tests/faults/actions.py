@@ -3,9 +3,12 @@
 import json
 import math
 import signal
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+
+DISCARD_PORT = 9
 
 
 def log_fault(job, kind, start, in_effect, lasted=False, **who):
@@ -70,16 +73,17 @@ class Cut:
     one_way: bool = False
     after_s: float = 0.0
     only_tcp: bool = False
+    mtu: int | None = None  # Only longer packets are dropped, and of the job's those are all TCP's.
 
     def play(self, job):
         start, in_effect, cut = _timed(job.lab.cut, self.nodes, self.others, not self.one_way,
-                                       self.only_tcp)
+                                       self.only_tcp, self.mtu)
         heals = math.isfinite(self.seconds)
         if heals:
             time.sleep(self.seconds)
             job.lab.heal(cut)
         log_fault(job, "cut", start, in_effect, lasted=heals, nodes=self.nodes, others=self.others,
-                  one_way=self.one_way, only_tcp=self.only_tcp)
+                  one_way=self.one_way, only_tcp=self.only_tcp or bool(self.mtu), mtu=self.mtu)
 
 
 @dataclass
@@ -91,13 +95,46 @@ class Narrow:
     seconds: float
     queue_ms: int = 1000
     after_s: float = 0.0
+    burst: str = "32k"
+    flooded: bool = False  # Other traffic keeps the queue full.
 
     def play(self, job):
         port = ["dev", job.lab.nodes[self.node].port, "root"]
         job.lab.switch.run("tc", "qdisc", "add", *port, "tbf", "rate", f"{self.mbit_s}mbit",
-                           "burst", "32k", "latency", f"{self.queue_ms}ms")
-        time.sleep(self.seconds)
+                           "burst", self.burst, "latency", f"{self.queue_ms}ms")
+        if self.flooded:
+            self._flood(job.lab)
+        else:
+            time.sleep(self.seconds)
         job.lab.switch.run("tc", "qdisc", "del", *port)
+
+    def _flood(self, lab):
+        """Fills the queue at once, and then sends as fast as it drains."""
+        packet, frame_bytes = bytes(1400), 1442
+        began, sent_bytes = time.monotonic(), 0
+        with lab.nodes[self.node - 1].call(lambda: socket.socket(type=socket.SOCK_DGRAM)) as out:
+            while (elapsed_s := time.monotonic() - began) < self.seconds:
+                while sent_bytes < (self.queue_ms / 1000 + elapsed_s) * self.mbit_s * 1e6 / 8:
+                    out.sendto(packet, (lab.nodes[self.node].address, DISCARD_PORT))
+                    sent_bytes += frame_bytes
+                time.sleep(0.005)
+
+
+@dataclass
+class DropDatagrams:
+    """Some of those that `nodes` send or are sent. It is not logged, so it excuses no error."""
+
+    nodes: list
+    seconds: float
+    percent: int = 0
+    gap_ms: int = 0  # All are dropped for this long in every period.
+    period_ms: int = 0
+    after_s: float = 0.0
+
+    def play(self, job):
+        handle = job.lab.drop_datagrams(self.nodes, self.percent, self.gap_ms, self.period_ms)
+        time.sleep(self.seconds)
+        job.lab.heal(handle)
 
 
 @dataclass

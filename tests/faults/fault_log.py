@@ -18,6 +18,7 @@ class Fault:
     one_way: bool = False
     only_tcp: bool = False
     replaced: float = NEVER  # When other machines were started in the places of those hit.
+    mtu: int | None = None  # Only longer packets were dropped.
 
     @property
     def stops_ranks(self):
@@ -47,7 +48,7 @@ def read_faults(path, node_of):
 
 def parse_fault(entry, node_of):
     unknown = entry.keys() - {"kind", "start", "in_effect", "end", "ranks", "nodes", "others",
-                              "one_way", "only_tcp", "replaced"}
+                              "one_way", "only_tcp", "replaced", "mtu"}
     if unknown or entry["kind"] not in ("kill", "pause", "cut"):
         raise ValueError(f"not a fault: {entry}")
     times = entry["start"], entry.get("in_effect", entry["start"]), entry.get("end", NEVER)
@@ -62,4 +63,4 @@ def parse_fault(entry, node_of):
     others = frozenset(entry.get("others", set(node_of.values()) - nodes))
     return Fault("cut", *times, ranks_on(nodes | others), nodes, others,
                  entry.get("one_way", False), entry.get("only_tcp", False),
-                 entry.get("replaced", NEVER))
+                 entry.get("replaced", NEVER), entry.get("mtu"))

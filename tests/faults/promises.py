@@ -39,6 +39,15 @@ def explanation(situation):
             yield f"{member} could not dump its latest collectives"
 
 
+def small_mtu_is_named(situation):
+    """With the addresses at both ends of the link."""
+    fault = situation.sole_fault
+    for member in situation.comm.members if fault and fault.mtu else ():
+        text = member.failure["text"] if member.failure and member.first_error else None
+        if text and ("MTU" not in text or len(set(re.findall(r"(?:\d+\.){3}\d+", text))) < 2):
+            yield f"{member} is not told which link has too small an MTU: {text}"
+
+
 def verdict_arrives(situation):
     for member in situation.comm.members:
         if not member.failure or not member.first_error or member.agreed:
@@ -218,7 +227,7 @@ def leaving(situation):
 FOR_COMMUNICATORS = [explanation, verdict_arrives, shrink, nobody_waits, the_withdrawn_are_blamed,
                      blame_is_exact, the_resumed_share_the_error, suspicion_is_apart,
                      only_the_interrupted_return_succeeds, one_error_after_a_pause, ready_value,
-                     ready_order, buffers, leaving]
+                     ready_order, buffers, leaving, small_mtu_is_named]
 
 # ---- For the job ----
 

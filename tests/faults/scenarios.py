@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from actions import Trap
 from choices import LOADS
 from fast_scenarios import FastScenarios
+from link_scenarios import LinkScenarios
 from local_scenarios import LocalScenarios
 from mixed_scenarios import MixedScenarios
 from network_scenarios import NetworkScenarios
@@ -43,7 +44,7 @@ class Plan:
 
 
 class Planner(ProcessScenarios, LocalScenarios, NetworkScenarios, MixedScenarios, RejoinScenarios,
-              FastScenarios, StoppedScenarios):
+              FastScenarios, StoppedScenarios, LinkScenarios):
     """Draws the job and its load, which a scenario then amends."""
 
     def __init__(self, name, seed, in_lab):
@@ -82,6 +83,7 @@ ON_REQUEST = ["paused_quorum", "during_create", "bypassed_link", "bypassed_wide_
                 if name.startswith(("quitter", "false_accusers", "frozen_quorum", "late_quorum"))),
               *(name for name in SCENARIOS if name.startswith(("narrowed_", "tcp_", "mixed_", "rejoin_"))),
               *(name for name in SCENARIOS if name.startswith(("quick_", "lent_", "training_", "stopped_"))),
+              *(name for name in SCENARIOS if name.startswith("link_")),
               *COMPLETING_LOCALLY, *ON_SLOW_LINKS, *ON_COLD_PATHS]
 NEED_A_LAB = set(SCENARIOS[SCENARIOS.index("node_cut_off"):])
 WITH_ONE_NODE = {"one_rank", "rank_zero", "half_the_ranks", "brief_pauses", "very_late_rank",
