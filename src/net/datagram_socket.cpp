@@ -41,12 +41,15 @@ Endpoint DatagramSocket::endpoint() const { return local_endpoint(fd()); }
 
 int DatagramSocket::fd() const { return state_->socket.get(); }
 
+size_t DatagramSocket::payload_bytes(size_t packet_bytes) {
+  return packet_bytes - std::min(packet_bytes, kIpAndUdpHeaderBytes + DatagramSeal::kOverheadBytes);
+}
+
 uint32_t DatagramSocket::safe_bytes(uint32_t mtu_bytes) const {
   int buffer_bytes = 0;
   socklen_t size = sizeof buffer_bytes;
   ::getsockopt(fd(), SOL_SOCKET, SO_RCVBUF, &buffer_bytes, &size);
-  const size_t packet_bytes = std::min<size_t>(mtu_bytes, buffer_bytes / kBufferBytesPerSafeByte);
-  return packet_bytes - std::min(packet_bytes, kIpAndUdpHeaderBytes + DatagramSeal::kOverheadBytes);
+  return payload_bytes(std::min<size_t>(mtu_bytes, buffer_bytes / kBufferBytesPerSafeByte));
 }
 
 void DatagramSocket::start(JobRank self, Directory directory, const JobKey& key) {

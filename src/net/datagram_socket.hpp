@@ -31,6 +31,8 @@ class DatagramSocket {
   // Readable when a packet waits.
   int fd() const;
 
+  // The datagram that fills an IP packet of this length.
+  static size_t payload_bytes(size_t packet_bytes);
   // The longest datagram that is no more likely to be lost than a short one: it needs no fragments,
   // and a reader that is paused has room for hundreds.
   uint32_t safe_bytes(uint32_t mtu_bytes) const;

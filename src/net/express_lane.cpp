@@ -69,11 +69,14 @@ void ExpressLane::handle_packet(const DatagramSocket::Datagram& packet, Receiver
     receiver.on_frame(packet.from, head, {});
 }
 
-void ExpressLane::ping(JobRank to, Time now) { send_probe(to, kPing, now); }
+void ExpressLane::ping(JobRank to, Time now, uint32_t packet_bytes) {
+  send_probe(to, kPing, now, DatagramSocket::payload_bytes(packet_bytes));
+}
 
-void ExpressLane::send_probe(JobRank to, uint32_t kind, Time pinged_at) {
+void ExpressLane::send_probe(JobRank to, uint32_t kind, Time pinged_at, size_t least_bytes) {
   Bytes bytes;
   WireWriter(bytes).put(kind, pinged_at);
+  bytes.resize(std::max(bytes.size(), least_bytes));
   socket_.send(to, bytes);
 }
 

@@ -28,8 +28,8 @@ class ExpressLane {
   // These two return whether any packet moved.
   bool flush();
   bool receive(Receiver& receiver, Prober& prober);
-  // Goes at once.
-  void ping(JobRank to, Time now);
+  // Goes at once, in an IP packet of at least `packet_bytes`. The pong is always small.
+  void ping(JobRank to, Time now, uint32_t packet_bytes = 0);
 
  private:
   struct Packet {
@@ -38,7 +38,7 @@ class ExpressLane {
   };
 
   Packet& packet_for(JobRank to, size_t bytes);
-  void send_probe(JobRank to, uint32_t kind, Time pinged_at);
+  void send_probe(JobRank to, uint32_t kind, Time pinged_at, size_t least_bytes = 0);
   void handle_packet(const DatagramSocket::Datagram& packet, Receiver& receiver, Prober& prober);
 
   DatagramSocket socket_;

@@ -3,15 +3,19 @@
 namespace lc::net {
 namespace {
 
-constexpr uint64_t kMagic = 0x32'70'63'74'65'74'61'4c;  // "Latetcp2"
+constexpr uint64_t kMagic = 0x33'70'63'74'65'74'61'4c;  // "Latetcp3"
 
 }  // namespace
 
 Challenge Handshake::challenge() { return {kMagic, random_nonce()}; }
 
+bool Handshake::is_authentic(const Challenge& challenge, const Hello& hello) const {
+  return same_mac(hello.mac, hello_mac(challenge, hello));
+}
+
 std::optional<ChannelId> Handshake::check_hello(const Challenge& challenge,
                                                 const Hello& hello) const {
-  if (!same_mac(hello.mac, hello_mac(challenge, hello))) return std::nullopt;
+  if (!is_authentic(challenge, hello)) return std::nullopt;
   if (hello.to != self_ || hello.from == self_ || hello.lane >= kReliableLanes.size()) {
     return std::nullopt;
   }
@@ -20,7 +24,7 @@ std::optional<ChannelId> Handshake::check_hello(const Challenge& challenge,
 
 bool Handshake::check_relay_request(const Challenge& challenge, const Hello& hello) const {
   return hello.via == self_ && hello.to != self_ &&
-         same_mac(hello.mac, hello_mac(challenge, hello));
+         is_authentic(challenge, hello);
 }
 
 // The Hello's own MAC brings in the acceptor's nonce.
@@ -29,10 +33,10 @@ Welcome Handshake::welcome(const Hello& hello) const {
 }
 
 std::optional<Hello> Handshake::hello(const Challenge& challenge, ChannelId channel,
-                                      std::optional<JobRank> relay) const {
+                                      std::optional<JobRank> relay, uint16_t padding_bytes) const {
   if (challenge.magic != kMagic) return std::nullopt;
   Hello hello{self_, channel.peer, relay.value_or(channel.peer),
-              static_cast<uint32_t>(channel.lane), random_nonce()};
+              static_cast<uint16_t>(channel.lane), padding_bytes, random_nonce()};
   hello.mac = hello_mac(challenge, hello);
   return hello;
 }

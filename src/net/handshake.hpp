@@ -8,7 +8,9 @@
 // before the Welcome: until then, either end may drop the connection and lose nothing.
 //
 // With a *relay*, the first handshake is with the relay, in a Hello that names it as the way to the
-// peer. It sends no Welcome: what follows is the peer's own Challenge.
+// peer. What follows its Welcome is the peer's own Challenge.
+//
+// A Hello may be followed by *padding*. Then it is answered only if the path carries long packets.
 
 #include <optional>
 
@@ -28,10 +30,13 @@ struct Hello {
   JobRank from;
   JobRank to;
   JobRank via;  // A relay, or else the same as `to`.
-  uint32_t lane;
+  uint16_t lane;
+  uint16_t padding_bytes;
   Nonce nonce;
   Mac mac;
 };
+
+inline constexpr uint16_t kMostPaddingBytes = 9000;  // Fills a jumbo frame.
 
 struct Welcome {
   Mac mac;
@@ -43,13 +48,15 @@ class Handshake {
 
   // The acceptor's part.
   static Challenge challenge();
+  bool is_authentic(const Challenge& challenge, const Hello& hello) const;
   std::optional<ChannelId> check_hello(const Challenge& challenge, const Hello& hello) const;
   bool check_relay_request(const Challenge& challenge, const Hello& hello) const;
   Welcome welcome(const Hello& hello) const;
 
   // The dialer's part.
   std::optional<Hello> hello(const Challenge& challenge, ChannelId channel,
-                             std::optional<JobRank> relay = std::nullopt) const;
+                             std::optional<JobRank> relay = std::nullopt,
+                             uint16_t padding_bytes = 0) const;
   bool check_welcome(const Hello& hello, const Welcome& answer) const;
 
  private:

@@ -83,6 +83,7 @@ class TcpChannel {
   struct Health {
     bool stalled = false;     // Receiver::on_stalled is due.
     bool holds_data = false;  // If it is silent: more than acknowledgements are held up.
+    uint32_t packet_bytes = 0;  // And the longest IP packet that is.
     // An answer is overdue, going by recent ones but allowing `longest_answer_time` at most.
     bool silent = false;
   };

@@ -17,12 +17,15 @@ constexpr uint64_t kListenerTag = 0;
 // A caller is not evicted before it has had this long to answer.
 constexpr Duration kCallerGrace = std::chrono::milliseconds(100);
 constexpr int kMaxAcceptsPerAdvance = 64;
+// However fast dials follow each other, each then has some time.
+constexpr size_t kEarlierSynsKept = 4;
+constexpr uint32_t kIpAndTcpHeaderBytes = 40;
 
 enum class Progress { kWaiting, kComplete, kHungUp, kFailed };
 
 // Reads no further than the message's end, where frames may follow. After kFailed, errno says why.
 Progress read_message(int socket, Bytes& received, size_t message_bytes) {
-  std::array<std::byte, std::max({sizeof(Challenge), sizeof(Hello), sizeof(Welcome)})> buffer;
+  std::array<std::byte, sizeof(Hello) + kMostPaddingBytes> buffer;
   const ssize_t count = ::recv(socket, buffer.data(), message_bytes - received.size(), 0);
   if (count == 0 || (count < 0 && errno == ECONNRESET)) return Progress::kHungUp;
   if (count < 0) return errno == EAGAIN ? Progress::kWaiting : Progress::kFailed;
@@ -32,8 +35,10 @@ Progress read_message(int socket, Bytes& received, size_t message_bytes) {
 
 // A new socket has room for the whole handshake.
 template <WireField Message>
-bool write_message(int socket, const Message& message) {
-  return send_some(socket, bytes_of(message)) == static_cast<ssize_t>(sizeof message);
+bool write_message(int socket, const Message& message, size_t padding_bytes = 0) {
+  Bytes bytes(sizeof message + padding_bytes);
+  std::ranges::copy(bytes_of(message), bytes.begin());
+  return send_some(socket, bytes) == std::ssize(bytes);
 }
 
 // The system's choice stands, unless it is BBR: that paces a step's short bursts at a rate it has
@@ -88,8 +93,8 @@ TcpConnector::Dial::~Dial() {
   if (socket && hello) reset_on_close(socket->get());
 }
 
-void TcpConnector::dial(Route route) {
-  std::erase_if(dials_, [&](const auto& entry) { return entry.second.route == route; });
+void TcpConnector::dial(Route route, uint32_t packet_bytes) {
+  drop_superseded_dials(route);
   Connecting connecting = connect(route.via);
   if (connecting.error != 0) {
     return client_.on_dial_failed(route, connecting.error,
@@ -100,16 +105,32 @@ void TcpConnector::dial(Route route) {
   Dial& dial = dials_[tag];
   dial.route = route;
   dial.awaits_relay = route.relayed();
+  dial.padding_bytes = std::clamp<int64_t>(
+      int64_t{packet_bytes} - kIpAndTcpHeaderBytes - int64_t{sizeof(Hello)}, 0, kMostPaddingBytes);
   // The acceptor speaks first, so input signals success as well as failure.
   dial.socket.emplace(poller_, std::move(connecting.socket), tag);
 }
 
+void TcpConnector::drop_superseded_dials(Route route) {
+  size_t syns_kept = kEarlierSynsKept;
+  for (auto at = dials_.end(); at != dials_.begin();) {
+    if ((--at)->second.route != route) continue;
+    if (syns_kept > 0 && !is_established(at->second.socket->get())) {
+      --syns_kept;
+    } else {
+      at = dials_.erase(at);
+    }
+  }
+}
+
 TcpConnector::Stage TcpConnector::stage(Route route) const {
+  Stage stage = Stage::kIdle;
   for (const auto& [tag, dial] : dials_) {
     if (dial.route != route) continue;
-    return is_established(dial.socket->get()) ? Stage::kShakingHands : Stage::kConnecting;
+    if (is_established(dial.socket->get())) return Stage::kShakingHands;
+    stage = Stage::kConnecting;
   }
-  return Stage::kIdle;
+  return stage;
 }
 
 void TcpConnector::cancel(ChannelId channel) {
@@ -127,7 +148,7 @@ void TcpConnector::give_up(JobRank peer) {
 std::vector<uint64_t> TcpConnector::dials_with_hello(ChannelId channel) const {
   std::vector<uint64_t> tags;
   for (const auto& [tag, dial] : dials_) {
-    if (dial.route.channel == channel && dial.hello) tags.push_back(tag);
+    if (dial.route.channel == channel && dial.hello && !dial.awaits_relay) tags.push_back(tag);
   }
   return tags;
 }
@@ -163,29 +184,35 @@ void TcpConnector::advance_dial(uint64_t tag) {
     case Progress::kComplete:
       break;
   }
-  if (!dial.hello) return answer_challenge(tag, dial);
+  dial.hello ? take_welcome(tag, dial) : answer_challenge(tag, dial);
+}
+
+void TcpConnector::take_welcome(uint64_t tag, Dial& dial) {
   if (!handshake_->check_welcome(*dial.hello, WireReader(dial.received).get<Welcome>()))
     return fail_dial(tag, 0, "it does not hold this job's key");
-  limit_silence(dial.socket->get(), Duration::zero());
   dial.hello.reset();
+  dial.received.clear();
+  if (std::exchange(dial.awaits_relay, false)) return client_.on_relay_reached(dial.route.channel);
+  limit_silence(dial.socket->get(), Duration::zero());
   settle(dial.route, dial.socket->release());
 }
 
 void TcpConnector::answer_challenge(uint64_t tag, Dial& dial) {
   const auto challenge = WireReader(dial.received).get<Challenge>();
-  const auto hello = handshake_->hello(challenge, dial.route.channel, dial.route.via);
+  const auto hello =
+      handshake_->hello(challenge, dial.route.channel, dial.route.via, dial.padding_bytes);
   if (!hello) return fail_dial(tag, 0, "some other program answers there");
   // Through a relay, the second challenge is about another connection.
   const bool from_other_end = dial.awaits_relay || !dial.route.relayed();
   if (from_other_end && !are_compatible(window_scales(dial.socket->get()), challenge.scales))
     return fail_dial(tag, 0, "something on the way damages TCP's window scale option");
   dial.received.clear();
-  write_message(dial.socket->get(), *hello);  // If this fails, so does the next read.
-  if (std::exchange(dial.awaits_relay, false)) {
-    client_.on_relay_reached(dial.route.channel);
-  } else {
-    dial.hello = hello;
-  }
+  // If this fails, so does the next read.
+  write_message(dial.socket->get(), *hello, dial.padding_bytes);
+  dial.hello = hello;
+  std::erase_if(dials_, [&, route = dial.route](const auto& other) {
+    return other.first != tag && other.second.route == route;
+  });
 }
 
 void TcpConnector::fail_dial(uint64_t tag, int error, const std::string& why) {
@@ -227,13 +254,24 @@ bool TcpConnector::evict_caller(Time now) {
   return true;
 }
 
+// With its padding, once it has come and proved to be from a rank of the job.
+size_t TcpConnector::hello_bytes(const Caller& caller) const {
+  if (caller.received.size() < sizeof(Hello)) return sizeof(Hello);
+  const auto hello = WireReader(caller.received).get<Hello>();
+  const bool padded = hello.padding_bytes > 0 && handshake_->is_authentic(caller.challenge, hello);
+  return sizeof(Hello) + (padded ? std::min(hello.padding_bytes, kMostPaddingBytes) : 0);
+}
+
 void TcpConnector::advance_caller(uint64_t tag) {
   const auto entry = callers_.find(tag);
   if (entry == callers_.end()) return;
   Caller& caller = entry->second;
-  const Progress progress = read_message(caller.socket->get(), caller.received, sizeof(Hello));
+  // One that is kept waiting can only have hung up.
+  const bool waiting = caller.received.size() == hello_bytes(caller);
+  Progress progress = waiting ? Progress::kHungUp : Progress::kComplete;
+  while (progress == Progress::kComplete && caller.received.size() < hello_bytes(caller))
+    progress = read_message(caller.socket->get(), caller.received, hello_bytes(caller));
   if (progress == Progress::kWaiting) return;
-
   if (progress != Progress::kComplete || answer_hello(tag, caller)) callers_.erase(tag);
 }
 
@@ -241,6 +279,7 @@ void TcpConnector::advance_caller(uint64_t tag) {
 bool TcpConnector::answer_hello(uint64_t tag, Caller& caller) {
   const auto hello = WireReader(caller.received).get<Hello>();
   if (handshake_->check_relay_request(caller.challenge, hello)) {
+    write_message(caller.socket->get(), handshake_->welcome(hello));
     client_.on_relay_request(hello.to, caller.socket->release());
     return true;
   }

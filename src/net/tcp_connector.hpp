@@ -57,8 +57,9 @@ class TcpConnector {
   // Without a handshake.
   Connecting connect(JobRank peer);
 
-  // Takes the place of an unfinished attempt on the same route.
-  void dial(Route route);
+  // Takes the place of an unfinished handshake on the same route. A few earlier SYNs may still be
+  // answered. The Hello is padded to fill an IP packet of `packet_bytes`.
+  void dial(Route route, uint32_t packet_bytes = 0);
   enum class Stage { kIdle, kConnecting, kShakingHands };
   Stage stage(Route route) const;
   void cancel(ChannelId channel);
@@ -79,8 +80,9 @@ class TcpConnector {
     Route route;
     std::optional<PolledSocket> socket;
     Bytes received;
-    bool awaits_relay = false;   // The next Challenge is the relay's.
-    std::optional<Hello> hello;  // Once sent to the peer.
+    uint16_t padding_bytes = 0;
+    bool awaits_relay = false;   // The handshake is still the one with the relay.
+    std::optional<Hello> hello;  // Until it is answered.
 
     ~Dial();
   };
@@ -93,11 +95,14 @@ class TcpConnector {
   };
 
   std::vector<uint64_t> dials_with_hello(ChannelId channel) const;
+  void drop_superseded_dials(Route route);
   void advance_dial(uint64_t tag);
   void answer_challenge(uint64_t tag, Dial& dial);
+  void take_welcome(uint64_t tag, Dial& dial);
   void fail_dial(uint64_t tag, int error, const std::string& why);
   void accept_callers(Time now);
   bool evict_caller(Time now);
+  size_t hello_bytes(const Caller& caller) const;
   void advance_caller(uint64_t tag);
   bool answer_hello(uint64_t tag, Caller& caller);
   void settle(Route route, Fd socket);

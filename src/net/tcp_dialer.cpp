@@ -18,8 +18,8 @@ using Stage = TcpConnector::Stage;
 
 enum Tag : uint64_t { kConnectorTag, kRelayTag };
 
-// The period of pings, redials and relays during an outage. A pong that takes longer is not prompt.
-constexpr Duration kPingPeriod = 100ms;
+// The period of redials and relays during an outage.
+constexpr Duration kRetryPeriod = 100ms;
 // Nodes with near numbers are likely to have connections to the same others. Several take turns,
 // since a relay's own paths can stall.
 constexpr uint32_t kRelays = 4;
@@ -63,6 +63,7 @@ void TcpDialer::handle_down(ChannelId channel, Time now, Cause cause) {
   if (outage != nullptr && !outage->relayed) {
     outage->cause.closed |= cause.closed;
     outage->cause.holds_data = cause.holds_data;
+    outage->cause.packet_bytes = std::max(outage->cause.packet_bytes, cause.packet_bytes);
   } else if (Outage& begun = begin_outage(channel, now, std::move(cause)); begun.dial_at <= now) {
     dial_directly(channel, begun, now);
   }
@@ -71,13 +72,14 @@ void TcpDialer::handle_down(ChannelId channel, Time now, Cause cause) {
 // A first dial usually needs no help. On a path that keeps damaging frames it would succeed to no
 // purpose, so there a relay goes first.
 TcpDialer::Outage& TcpDialer::begin_outage(ChannelId channel, Time now, Cause cause) {
-  const Time help_at = cause.why.empty() ? now + kPingPeriod : now;
+  const Time help_at = cause.why.empty() ? now + kRetryPeriod : now;
   const Time dial_at = now + cause.delay;
   const Time relay_at =
       cause.damaged && cause.recurring ? now + cause.delay / 4 : std::max(help_at, dial_at) + 5ms;
   due_ = now;
   return outages_[channel.packed()] = {.cause = std::move(cause),
                                        .checked_at = now,
+                                       .began_at = now,
                                        .dial_at = dial_at,
                                        .dialed_at = now,
                                        .ping_at = help_at,
@@ -87,11 +89,14 @@ TcpDialer::Outage& TcpDialer::begin_outage(ChannelId channel, Time now, Cause ca
 void TcpDialer::handle_up(ChannelId channel, Time now, bool relayed) {
   const Outage* outage = find(channel);
   if (outage != nullptr ? outage->relayed && relayed : !relayed) return;
-  const bool bad_path = outage != nullptr && outage->cause.recurring;
+  const Cause before = outage != nullptr ? outage->cause : Cause{};
   connector_.cancel(channel);
   outages_.erase(channel.packed());
-  if (relayed)
-    begin_outage(channel, now, {.delay = bad_path ? kBadPathRest : 2 * kPingPeriod}).relayed = true;
+  if (!relayed) return;
+  Outage& detour = begin_outage(channel, now,
+                                {.packet_bytes = before.packet_bytes,
+                                 .delay = before.recurring ? kBadPathRest : 2 * kRetryPeriod});
+  detour.relayed = detour.relay_reached = true;
 }
 
 void TcpDialer::give_up(JobRank peer) {
@@ -116,12 +121,10 @@ void TcpDialer::handle_timeout(Time now, Duration time_limit) {
 
 // Returns when it is due again.
 Time TcpDialer::advance_outage(ChannelId channel, Outage& outage, Time now, Duration time_limit) {
-  const Duration elapsed = std::min(now - std::exchange(outage.checked_at, now), 2 * kPingPeriod);
-  outage.held_up |= elapsed == 2 * kPingPeriod;
-  if (now >= outage.ping_at) {
-    express_.ping(channel.peer, now);
-    outage.ping_at = now + kPingPeriod;
-  }
+  const Duration elapsed = std::min(now - std::exchange(outage.checked_at, now), 2 * kRetryPeriod);
+  if (elapsed == 2 * kRetryPeriod) outage.test = {};  // This process stood still.
+  if (now >= outage.ping_at) ping(channel, outage, now);
+  judge(channel, outage, now);
   const Stage stage = connector_.stage(direct(channel));
   if (stage == Stage::kIdle && now >= outage.dial_at) dial_directly(channel, outage, now);
   const Time next =
@@ -129,22 +132,37 @@ Time TcpDialer::advance_outage(ChannelId channel, Outage& outage, Time now, Dura
   if (outage.relayed) return next;
 
   // The peer's machine has taken the call, and its process is paused or not polling yet.
-  const bool held = stage == Stage::kShakingHands && now > outage.answered_at + 10 * kPingPeriod;
+  const bool held = stage == Stage::kShakingHands && now > outage.ponged_at + 10 * kRetryPeriod;
   if (held && outage.cause.why.empty()) return next;
   if (!held && outage.cause.holds_data) outage.lasted += elapsed;
-  if (outage.lasted >= time_limit) report_loss(channel, outage, "nothing gets through");
+  if (outage.lasted >= time_limit) {
+    const bool running = now < outage.ponged_at + 2 * kRetryPeriod;
+    report_loss(channel, outage, outage.failure.empty() ? "nothing gets through" : outage.failure,
+                running ? Culprit::kPeersNode : Culprit::kPeer);
+  }
   if (now >= outage.relay_at) dial_through_relay(channel, outage, now);
   return std::min(next, outage.relay_at);
 }
 
+// While a relay serves, only a direct path that opens and then fails is of interest.
+void TcpDialer::ping(ChannelId channel, Outage& outage, Time now) {
+  const bool shaking_hands = connector_.stage(direct(channel)) == Stage::kShakingHands;
+  const bool testing = shaking_hands || (!outage.relayed && now >= outage.dial_at);
+  using Ping = PathTest::Ping;
+  const Ping kind = testing ? outage.test.begin_ping(now, shaking_hands) : Ping::kAlone;
+  if (kind == Ping::kWithSyn) dial_directly(channel, outage, now);
+  express_.ping(channel.peer, now, kind == Ping::kLong ? outage.cause.packet_bytes : 0);
+  outage.ping_at = now + (testing ? outage.test.period(now) : kRetryPeriod);
+}
+
 void TcpDialer::dial_directly(ChannelId channel, Outage& outage, Time now) {
   outage.dialed_at = now;
-  connector_.dial(direct(channel));
+  connector_.dial(direct(channel), outage.cause.packet_bytes);
 }
 
 // The gaps grow with each round, or a slow handshake would always be replaced before it ended.
 void TcpDialer::dial_through_relay(ChannelId channel, Outage& outage, Time now) {
-  outage.relay_at = now + doubled(kPingPeriod, outage.relay_dials / kRelays, 32 * kPingPeriod);
+  outage.relay_at = now + doubled(kRetryPeriod, outage.relay_dials / kRelays, 32 * kRetryPeriod);
   std::vector<JobRank> relays = healthy_peers();
   std::erase(relays, channel.peer);
   if (relays.empty()) return;
@@ -154,7 +172,7 @@ void TcpDialer::dial_through_relay(ChannelId channel, Outage& outage, Time now) 
   const Route route{channel,
                     relays[outage.relay_dials++ % std::min<size_t>(kRelays, relays.size())]};
   const bool begun = connector_.stage(route) == Stage::kShakingHands;
-  if (!begun || outage.relay_dials > 2 * kRelays) connector_.dial(route);
+  if (!begun || outage.relay_dials > 2 * kRelays) connector_.dial(route, outage.cause.packet_bytes);
 }
 
 // In order of rank.
@@ -171,41 +189,45 @@ std::vector<JobRank> TcpDialer::healthy_peers() const {
   return peers;
 }
 
-void TcpDialer::handle_pong(JobRank peer, Time now, Duration round_trip) {
+void TcpDialer::handle_pong(JobRank peer, Time pinged_at, Time now) {
   for (const Lane lane : kReliableLanes) {
     const ChannelId channel{peer, lane};
     Outage* outage = find(channel);
     if (outage == nullptr) continue;
     outage->ponged_at = now;
     const bool begun = connector_.stage(direct(channel)) == Stage::kShakingHands;
-    const Duration allowance = (begun ? 5 * kPingPeriod : kPingPeriod / 2) + 4 * round_trip;
+    const Duration allowance = (begun ? 5 * kRetryPeriod : kRetryPeriod / 2) + 4 * (now - pinged_at);
     if (now >= std::max(outage->dial_at, outage->dialed_at + allowance))
       dial_directly(channel, *outage, now);
-    outage->held_up |= round_trip > kPingPeriod;
-    if (round_trip <= kPingPeriod) note_answer(channel, *outage, now);
+    outage->test.handle_pong(pinged_at, now);
   }
 }
 
-// A gap in the prompt answers may be loss or congestion, so their count starts again. But if one
-// end merely lacked a core for a moment, that would make the error late. So one brief gap with a
-// sign of that is only left out of the count.
-void TcpDialer::note_gap(Outage& outage, Time now) {
-  const Duration gap = now - std::exchange(outage.answered_at, now);
-  const bool held_up = std::exchange(outage.held_up, false);
-  if (gap <= kPingPeriod * 5 / 2) return;
-  outage.gap_excused = held_up && gap <= 5 * kPingPeriod && !outage.gap_excused;
-  outage.answering_since = outage.gap_excused ? outage.answering_since + gap - kPingPeriod : now;
+// The limit leaves time for a verdict within the timeout. A rank that cannot reach a relay either
+// lets its peers complain first. A wrong MTU is an error even if a relay serves, since somebody has
+// to mend it.
+void TcpDialer::judge(ChannelId channel, const Outage& outage, Time now) {
+  Duration limit = std::max(timeout_ * 23 / 40, 5 * kRetryPeriod);
+  if (outage.cause.why.empty() && !outage.relayed) limit += path_setup_;
+  if (!outage.relay_reached) limit += 3 * kRetryPeriod;
+  if (now - outage.began_at < limit) return;
+  const PathTest::Finding finding = outage.test.finding();
+  std::string why;
+  if (finding == PathTest::Finding::kMtuIsTooSmall) {
+    why = fmt::format("packets of {} bytes are lost and small ones pass; check the link's MTU",
+                      outage.cause.packet_bytes);
+  } else if (finding == PathTest::Finding::kTcpIsBlocked && !outage.relayed) {
+    why = outage.failure.empty() ? "datagrams pass, but TCP does not" : outage.failure;
+  }
+  if (!why.empty()) report_loss(channel, outage, why, cut_off_node(channel.peer, outage));
 }
 
-// The limit leaves time for a verdict within the timeout. A rank that cannot reach its relays
-// either is likely the one that is cut off, so it lets its peers complain first.
-void TcpDialer::note_answer(ChannelId channel, Outage& outage, Time now) {
-  note_gap(outage, now);
-  Duration limit = std::max(timeout_ * 23 / 40, 5 * kPingPeriod);
-  if (outage.cause.why.empty()) limit += path_setup_;
-  if (!outage.relay_reached) limit += 3 * kPingPeriod;
-  if (!outage.relayed && now - outage.answering_since >= limit)
-    report_loss(channel, outage, "datagrams pass, but TCP does not");
+// It is this one if it has tried a third node, and failed there too.
+Culprit TcpDialer::cut_off_node(JobRank peer, const Outage& outage) const {
+  const bool tried = outage.relay_dials > 0 || std::ranges::any_of(outages_, [&](const auto& other) {
+                       return ChannelId::unpack(other.first).peer != peer;
+                     });
+  return tried && !outage.relay_reached ? Culprit::kOwnNode : Culprit::kPeersNode;
 }
 
 // A path that stalls takes both lanes with it, so the other one need not find that out for itself.
@@ -224,14 +246,14 @@ void TcpDialer::on_dial_failed(Route route, int error, std::string why) {
   Outage* outage = find(route.channel);
   if (outage == nullptr || route.relayed()) return;
   const Time now = monotonic_now();
-  outage->dial_at = now + doubled(100us, outage->failures++, outage->relayed ? 1s : kPingPeriod);
+  outage->dial_at = now + doubled(100us, outage->failures++, outage->relayed ? 1s : kRetryPeriod);
   due_ = std::min(due_, outage->dial_at);
   // An earlier answer says more than that the port has since been closed.
   if (outage->failure.empty() || error != ECONNREFUSED) outage->failure = std::move(why);
   if (error == ECONNREFUSED && !outage->relayed && has_exited(route.channel.peer, *outage)) {
-    report_loss(route.channel, *outage, {});
+    report_loss(route.channel, *outage, outage->failure, Culprit::kPeer);
   } else if (error != ETIMEDOUT && error != EHOSTUNREACH) {
-    note_answer(route.channel, *outage, now);
+    outage->test.handle_refusal();
   }
 }
 
@@ -257,16 +279,14 @@ void TcpDialer::on_relay_request(JobRank target, Fd caller) {
     relay_.open(std::move(caller), std::move(onward));
 }
 
-// `otherwise` says why, if no dial has failed outright. It is empty if the peer has exited.
-void TcpDialer::report_loss(ChannelId channel, const Outage& outage, std::string_view otherwise) {
+void TcpDialer::report_loss(ChannelId channel, const Outage& outage, std::string_view why,
+                            Culprit culprit) {
   const std::string& before = outage.cause.why;
-  const bool running = !otherwise.empty() && outage.checked_at < outage.ponged_at + 2 * kPingPeriod;
   client_.on_unreachable(
       channel.peer, {fmt::format("cannot connect from {} to {}: {}{}", to_string(endpoint()),
-                                 to_string(decode_tcp_address(directory_(channel.peer)).stream),
-                                 outage.failure.empty() ? otherwise : outage.failure,
+                                 to_string(decode_tcp_address(directory_(channel.peer)).stream), why,
                                  before.empty() ? "" : " (the last connection: " + before + ")"),
-                     running});
+                     culprit});
 }
 
 }  // namespace lc::net

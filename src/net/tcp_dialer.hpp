@@ -13,11 +13,11 @@
 //
 // The peer is lost
 // - at once, if it refuses a dial and has evidently exited;
-// - within the timeout, if pongs keep coming promptly, or dials keep being turned away, and still
-//   no connection results. Congestion cannot cause this, since it delays or drops the pongs too;
+// - within the timeout, if the pings show that the path blocks TCP, or long packets (PathTest);
 // - otherwise only if data has been held up for long, and never while its machine holds our dial.
 
 #include "net/express_lane.hpp"
+#include "net/path_test.hpp"
 #include "net/tcp_connector.hpp"
 #include "net/tcp_relay.hpp"
 
@@ -27,7 +27,7 @@ class TcpDialer final : TcpConnector::Client {
  public:
   struct Loss {
     std::string reason;
-    bool still_running = false;
+    Culprit culprit = Culprit::kPeer;
   };
   // Its methods must not call the dialer.
   class Client {
@@ -49,6 +49,8 @@ class TcpDialer final : TcpConnector::Client {
     std::string why;         // Empty if the channel has had no connection yet.
     bool closed = false;     // In good order, by the peer itself.
     bool holds_data = true;  // For all that is known.
+    // The longest that is held up. A new connection is of use only if it carries that too.
+    uint32_t packet_bytes = 0;
     bool damaged = false;
     bool recurring = false;  // Several connections in a row have carried nothing.
     Duration delay{0};       // Before the first dial.
@@ -57,7 +59,7 @@ class TcpDialer final : TcpConnector::Client {
   void handle_down(ChannelId channel, Time now, Cause cause);
   // Its connection works.
   void handle_up(ChannelId channel, Time now, bool relayed);
-  void handle_pong(JobRank peer, Time now, Duration round_trip);
+  void handle_pong(JobRank peer, Time pinged_at, Time now);
   // As TcpConnector::give_up.
   void give_up(JobRank peer);
 
@@ -73,6 +75,7 @@ class TcpDialer final : TcpConnector::Client {
     Cause cause;
     bool relayed = false;  // A connection through a relay works.
     Time checked_at{};
+    Time began_at{};
     Duration lasted{0};  // While this process ran, and the peer's machine held no dial.
 
     Time dial_at{};  // The earliest time for the next direct dial.
@@ -83,10 +86,7 @@ class TcpDialer final : TcpConnector::Client {
 
     Time ping_at{};
     Time ponged_at = -kNever / 2;
-    Time answered_at = -kNever / 2;
-    Time answering_since{};
-    bool held_up = false;  // Since the last answer: a pong came late, or this process stood still.
-    bool gap_excused = false;
+    PathTest test;
 
     Time relay_at{};
     uint32_t relay_dials = 0;
@@ -101,13 +101,14 @@ class TcpDialer final : TcpConnector::Client {
   Outage* find(ChannelId channel);
   Outage& begin_outage(ChannelId channel, Time now, Cause cause);
   Time advance_outage(ChannelId channel, Outage& outage, Time now, Duration time_limit);
+  void ping(ChannelId channel, Outage& outage, Time now);
   void dial_directly(ChannelId channel, Outage& outage, Time now);
   void dial_through_relay(ChannelId channel, Outage& outage, Time now);
   std::vector<JobRank> healthy_peers() const;
   bool has_exited(JobRank peer, Outage& outage);
-  void note_answer(ChannelId channel, Outage& outage, Time now);
-  static void note_gap(Outage& outage, Time now);
-  void report_loss(ChannelId channel, const Outage& outage, std::string_view otherwise);
+  void judge(ChannelId channel, const Outage& outage, Time now);
+  Culprit cut_off_node(JobRank peer, const Outage& outage) const;
+  void report_loss(ChannelId channel, const Outage& outage, std::string_view why, Culprit culprit);
 
   Client& client_;
   ExpressLane& express_;

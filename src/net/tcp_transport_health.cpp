@@ -60,7 +60,7 @@ void TcpTransport::on_ping(JobRank from) {
 
 void TcpTransport::on_pong(JobRank from, Time pinged_at) {
   const Time now = monotonic_now();
-  if (pinged_at <= now && pinged_at > now - 1min) dialer_.handle_pong(from, now, now - pinged_at);
+  if (pinged_at <= now && pinged_at > now - 1min) dialer_.handle_pong(from, pinged_at, now);
 }
 
 void TcpTransport::tick(Receiver& receiver, Time now) {
@@ -83,7 +83,7 @@ void TcpTransport::tick(Receiver& receiver, Time now) {
 bool TcpTransport::check(Channel& channel, Time now) {
   const TcpChannel::Health health = channel.check(now, longest_answer_time_);
   if (health.silent) {
-    replace(channel, now, {.why = "it fell silent", .holds_data = health.holds_data});
+    replace(channel, now, {.why = "it fell silent", .holds_data = health.holds_data, .packet_bytes = health.packet_bytes});
   } else if (channel.connected()) {
     dialer_.handle_up(channel.id(), now, channel.relayed());
   }
@@ -127,7 +127,7 @@ void TcpTransport::replace(Channel& channel, Time now, TcpDialer::Cause cause) {
       peer, {fmt::format("the connection from {} to {} ended: {}{}", to_string(dialer_.endpoint()),
                          to_string(decode_tcp_address(directory_(peer)).stream), cause.why,
                          hopeless ? ", and nothing gets through on new ones" : ""),
-             hopeless});
+             hopeless ? Culprit::kPeersNode : Culprit::kPeer});
 }
 
 // A peer's last frames may wait on any lane, whichever of them ended first.
@@ -144,8 +144,9 @@ void TcpTransport::report_losses(Receiver& receiver) {
       channels_.erase(lost.id().packed());
     }
     losses_to_report_.erase(peer);
-    const auto& [reason, still_running] = lost_.at(peer);
-    still_running ? receiver.on_cut_off(peer, reason) : receiver.on_lost(peer, reason);
+    const auto& [reason, culprit] = lost_.at(peer);
+    culprit == Culprit::kPeer ? receiver.on_lost(peer, reason)
+                              : receiver.on_cut_off(peer, reason, culprit);
   }
 }
 

@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/culprit.hpp"
 #include "base/checksum.hpp"
 #include "base/settings.hpp"
 #include "net/deferred_io.hpp"
@@ -98,8 +99,10 @@ class Receiver {
   // The peer is out of reach, and frames may be lost. All that did arrive was delivered first.
   // This is final: whatever is sent to `peer` later is dropped, and reported here again.
   virtual void on_lost(JobRank peer, const std::string& reason) = 0;
-  // In place of that, if the peer is known to be running: so it is the way to its node that is cut.
-  virtual void on_cut_off(JobRank peer, const std::string& reason) { on_lost(peer, reason); }
+  // In place of that, if the peer is known to be running: so it is one of the nodes that is cut off.
+  virtual void on_cut_off(JobRank peer, const std::string& reason, Culprit /*node*/) {
+    on_lost(peer, reason);
+  }
 };
 
 // Used by one thread at a time. Connects to a peer when first asked to send to it.

@@ -123,14 +123,15 @@ bool Supervisor::handle_stalled(JobRank peer, Time real_now) {
 // The peer may only have exited after an orderly end. Freezing is harmless then: the last operation
 // has committed, and recovery will find that out if the commit itself does not arrive first.
 void Supervisor::handle_lost(JobRank peer, const std::string& reason, Time real_now,
-                             bool whole_node) {
+                             Culprit culprit) {
   set_time(real_now);
   for (auto& [comm, watched] : watched_) {
     if (const std::optional<Rank> rank = watched.member.rank_of(peer)) {
       const std::string detail =
           fmt::format("rank {} lost its connection: {}", watched.member.self, reason);
       const Layout& layout = *watched.member.layout;
-      const auto ranks = whole_node ? layout.ranks_on(layout.node_of(*rank)) : std::span(&*rank, 1);
+      const NodeId node = layout.node_of(culprit == Culprit::kOwnNode ? watched.member.self : *rank);
+      const auto ranks = culprit == Culprit::kPeer ? std::span(&*rank, 1) : layout.ranks_on(node);
       recover(watched).complain({LC_CAUSE_LOST, {ranks.begin(), ranks.end()}, detail}, false);
     }
   }

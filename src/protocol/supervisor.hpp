@@ -17,6 +17,7 @@
 
 #include <map>
 
+#include "base/culprit.hpp"
 #include "protocol/detection/detector.hpp"
 #include "protocol/detection/indirect_probes.hpp"
 #include "protocol/detection/ingress_monitor.hpp"
@@ -67,8 +68,7 @@ class Supervisor {
   void handle_data(Time real_time) { ingress_.note_data(real_time); }
   // See net::Receiver. The first returns whether `advance` has work to do.
   bool handle_stalled(JobRank peer, Time real_now);
-  // With `whole_node`, no other rank of its node could be reached either.
-  void handle_lost(JobRank peer, const std::string& reason, Time real_now, bool whole_node = false);
+  void handle_lost(JobRank peer, const std::string& reason, Time real_now, Culprit culprit = Culprit::kPeer);
 
   Time advance(Time real_now);
   // Each communicator's outcome is reported once at most.

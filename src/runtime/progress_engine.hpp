@@ -81,8 +81,8 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   void on_lost(JobRank peer, const std::string& reason) override {
     deps_.watchdog.report_lost(peer, reason);
   }
-  void on_cut_off(JobRank peer, const std::string& reason) override {
-    deps_.watchdog.report_lost(peer, reason, /*whole_node=*/true);
+  void on_cut_off(JobRank peer, const std::string& reason, Culprit node) override {
+    deps_.watchdog.report_lost(peer, reason, node);
   }
 
   void begin_io() override { ++io_threads_at_work_; }

@@ -115,8 +115,8 @@ class Watchdog::Thread : recovery::DatagramSink {
     wake();
   }
 
-  void report_lost(JobRank peer, const std::string& reason, bool whole_node) {
-    lost_.post({peer, reason, whole_node});
+  void report_lost(JobRank peer, const std::string& reason, Culprit culprit) {
+    lost_.post({peer, reason, culprit});
     wake();
   }
 
@@ -230,8 +230,8 @@ class Watchdog::Thread : recovery::DatagramSink {
     supervisor_.handle_data(data_at_.load(std::memory_order_relaxed));
     stalled_.drain([&](JobRank peer) { supervisor_.handle_stalled(peer, monotonic_now()); });
     lost_.drain([&](const auto& loss) {
-      const auto& [peer, reason, whole_node] = loss;
-      supervisor_.handle_lost(peer, reason, monotonic_now(), whole_node);
+      const auto& [peer, reason, culprit] = loss;
+      supervisor_.handle_lost(peer, reason, monotonic_now(), culprit);
     });
   }
 
@@ -275,7 +275,7 @@ class Watchdog::Thread : recovery::DatagramSink {
   std::atomic<Time> data_at_{};
   Fd wake_fd_;
   Mailbox<JobRank> stalled_;
-  Mailbox<std::tuple<JobRank, std::string, bool>> lost_;
+  Mailbox<std::tuple<JobRank, std::string, Culprit>> lost_;
 
   std::mutex mutex_;
   recovery::Supervisor supervisor_;
@@ -330,8 +330,8 @@ void Watchdog::note_data(Time now) { thread_->note_data(now); }
 
 void Watchdog::report_stalled(JobRank peer) { thread_->report_stalled(peer); }
 
-void Watchdog::report_lost(JobRank peer, const std::string& reason, bool whole_node) {
-  thread_->report_lost(peer, reason, whole_node);
+void Watchdog::report_lost(JobRank peer, const std::string& reason, Culprit culprit) {
+  thread_->report_lost(peer, reason, culprit);
 }
 
 }  // namespace lc::runtime

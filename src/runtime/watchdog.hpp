@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/culprit.hpp"
 #include "base/settings.hpp"
 #include "bootstrap/roster.hpp"
 #include "net/datagram_socket.hpp"
@@ -63,7 +64,7 @@ class Watchdog {
   // From the transport: see net::Receiver. The first only stores the time.
   void note_data(Time now);
   void report_stalled(JobRank peer);
-  void report_lost(JobRank peer, const std::string& reason, bool whole_node = false);
+  void report_lost(JobRank peer, const std::string& reason, Culprit culprit = Culprit::kPeer);
 
   // Returns at once, unless this process has been stopped and has not read its alarms since, or is
   // in quarantine. Others may have given up on an operation meanwhile, and this node must then not
