@@ -21,7 +21,7 @@ Archive::Recipients recipients_on_node_of(const Membership& member, Rank first) 
 }  // namespace
 
 Supervisor::Supervisor(const Timing& timing, DatagramSink& sink, Time real_now,
-                       IsRunning is_running, StoppedPeers::Dependencies for_stopped)
+                       IsRunning is_running, StoppedPeers::Dependencies for_stopped, ReceivedBytes received_bytes)
     : timing_(timing),
       sink_(sink),
       is_running_(std::move(is_running)),
@@ -29,14 +29,16 @@ Supervisor::Supervisor(const Timing& timing, DatagramSink& sink, Time real_now,
       detector_(timing_, clock_, sink),
       proxies_(timing_, is_running_),
       stopped_(timing_, sink, std::move(for_stopped)),
-      ingress_(timing_),
+      ingress_(timing_, std::move(received_bytes)),
       archive_(timing_, sink) {}
 
 void Supervisor::watch(Membership member) {
   LC_CHECK(member.layout->rank_count() <= kMaxRanks);
   const CommId comm = member.id;
   if (timing_.path_setup > Duration(0)) warming_due_at_ = Time(0);
-  LC_CHECK(watched_.emplace(comm, Watched{std::move(member)}).second);
+  const std::optional<RecoveryState> parent = archive_.find(id_before_shrink(comm));
+  const bool some_node_lags = parent && parent->some_node_lags;
+  LC_CHECK(watched_.emplace(comm, Watched{std::move(member), some_node_lags}).second);
 }
 
 void Supervisor::raise(CommId comm, Complaint complaint, Time real_now) {
@@ -128,7 +130,7 @@ void Supervisor::handle_lost(JobRank peer, const std::string& reason, Time real_
   for (auto& [comm, watched] : watched_) {
     if (const std::optional<Rank> rank = watched.member.rank_of(peer)) {
       const std::string detail =
-          fmt::format("rank {} lost its connection: {}", watched.member.self, reason);
+          fmt::format("rank {} lost contact: {}", watched.member.self, reason);
       const Layout& layout = *watched.member.layout;
       const NodeId node = layout.node_of(culprit == Culprit::kOwnNode ? watched.member.self : *rank);
       const auto ranks = culprit == Culprit::kPeer ? std::span(&*rank, 1) : layout.ranks_on(node);
@@ -182,8 +184,14 @@ Recovery& Supervisor::recover(Watched& watched) {
 }
 
 void Supervisor::handle(JobRank from, const Heartbeat& heartbeat) {
-  detector_.handle_heartbeat(from, heartbeat, clock_.now());
-  for (const CommId comm : heartbeat.comms) tell_if_over(from, comm);
+  const bool is_news = detector_.handle_heartbeat(from, heartbeat, clock_.now());
+  for (const CommId comm : heartbeat.comms) {
+    if (tell_if_over(from, comm) || !is_news || !heartbeat.all_is_well) continue;
+    const auto found = watched_.find(comm);
+    if (found == watched_.end() || !found->second.recovery) continue;
+    if (const std::optional<Rank> rank = found->second.member.rank_of(from))
+      recover(found->second).handle_all_is_well(*rank, clock_.now());
+  }
 }
 
 void Supervisor::handle(JobRank from, const StateGossip& gossip) {

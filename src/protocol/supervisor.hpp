@@ -36,7 +36,7 @@ class Supervisor {
   Supervisor(
       const Timing& timing, DatagramSink& sink, Time real_now = Time(0),
       IsRunning is_running = [](JobRank) { return false; },
-      StoppedPeers::Dependencies for_stopped = {});
+      StoppedPeers::Dependencies for_stopped = {}, ReceivedBytes received_bytes = {});
   Supervisor(const Supervisor&) = delete;
   Supervisor& operator=(const Supervisor&) = delete;
 
@@ -84,12 +84,14 @@ class Supervisor {
  private:
   struct Watched {
     Membership member;
+    bool some_node_lags = false;  // As the recovery before a shrink has found.
     std::vector<Time> pulses;  // Of the ranks that follow this one on its node.
     IndirectProbes indirect_probes;
     std::array<NodeProbe, 2> node_probes;  // By Side, if this is the node's first rank.
     std::unique_ptr<Recovery> recovery;    // Once frozen.
     bool reported = false;
     bool deputy = false;
+    NodeId told_of_queue = 0;  // Counts through the nodes.
   };
 
   Time set_time(Time real_now);
@@ -108,6 +110,7 @@ class Supervisor {
   void replay_early_gossip();
 
   void run_round(Time now);
+  bool node_is_well(Time now) const;
   void check_peers(Watched& watched, Time now);
   void check_local_ranks(Watched& watched, Time now);
   void check_as_deputy(Watched& watched, Time now);
@@ -119,9 +122,10 @@ class Supervisor {
   void note_silence(Watched& watched, Rank peer, Duration left, Time now);
   void advance_node_probes(Watched& watched, Time now);
   void check_stalled(Watched& watched, Rank peer, Time now);
-  Duration silence_limit(const Membership& member, Rank peer) const;
+  Duration silence_limit(const Watched& watched, Rank peer) const;
   bool may_be_starting(const Membership& member, Rank peer) const;
   void suspect(Watched& watched, Rank peer, Duration silence);
+  void announce_queue(Watched& watched);
   void keep_paths_warm();
   Time advance_recovery(CommId comm, Time now);
   void archive_recovery(const Watched& watched);

@@ -35,12 +35,25 @@ void Supervisor::run_round(Time now) {
     ingress_.pool(member);
   }
   proxies_.finish_round(sink_, clock_.to_real(now));
-  detector_.finish_round(now);
+  detector_.finish_round(now, node_is_well(now));
   if (now >= warming_due_at_ && !watched_.empty()) {
     keep_paths_warm();
     warming_due_at_ = now + timing_.keep_warm;
   }
   round_unfinished_ = false;
+}
+
+// Only the few ranks that have partners go to the trouble of finding out.
+bool Supervisor::node_is_well(Time now) const {
+  for (const auto& [comm, watched] : watched_) {
+    if (watched.reported || watched.member.layout->node_count() == 1) continue;
+    if (watched.recovery || watched.member.partners().empty()) return false;
+    const RecoveryBoard board = watched.member.board();
+    for (uint32_t index = 0; index < watched.member.local_ranks().size(); ++index) {
+      if (clock_.to_real(now) - board.pulse(index) >= timing_.proxy) return false;
+    }
+  }
+  return true;
 }
 
 void Supervisor::check_peers(Watched& watched, Time now) {
@@ -53,6 +66,7 @@ void Supervisor::check_peers(Watched& watched, Time now) {
   for (const auto& [peer, stalled_at] : stalled_at_) {
     if (const std::optional<Rank> rank = member.rank_of(peer)) check_stalled(watched, *rank, now);
   }
+  if (ingress_.is_behind_queue(clock_.to_real(now))) announce_queue(watched);
 }
 
 // A stopped rank that is waited for watches nobody, so the one after it is watched from here.
@@ -96,7 +110,8 @@ Duration Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact c
   const Duration left = time_left(watched, peer, found, now);
   if (contact == Detector::Contact::kHeartbeats) note_silence(watched, peer, left, now);
   if (left <= Duration(0)) suspect(watched, peer, silence);
-  if (left <= Duration(0) || silence < timing_.overdue || left > timing_.silence) return silence;
+  if (left <= Duration(0) || found.since_sent() < timing_.overdue || left > timing_.silence_on_busy_link)
+    return silence;
   round_due_at_ = std::min(round_due_at_, now + std::min(timing_.probe, left));
   if (silence >= timing_.indirect && !member.is_local(peer) && !watched.recovery) {
     watched.indirect_probes.probe(member, peer, timing_, sink_, now);
@@ -116,13 +131,16 @@ Detector::Silence Supervisor::measure_silence(const Membership& member, Rank pee
 Duration Supervisor::time_left(Watched& watched, Rank peer, const Detector::Silence& silence,
                                Time now) {
   const Membership& member = watched.member;
-  const Duration limit = silence_limit(member, peer);
+  const Duration limit = silence_limit(watched, peer);
   const Duration unvouched = watched.indirect_probes.unvouched(peer, now);
   const Duration since_heard = std::min(silence.total, unvouched);
   if (member.is_local(peer)) return limit - since_heard;
-  ingress_.note_heartbeat(clock_.to_real(now - silence.total - silence.queued));
-  const Duration since_sent = std::min(silence.total + silence.queued, unvouched);
-  Duration left = limit + timing_.silence_behind_queue - timing_.silence - since_sent;
+  ingress_.note_heartbeat(clock_.to_real(now - silence.since_sent()), clock_.to_real(now));
+  const Duration since_sent = std::min(silence.since_sent(), unvouched);
+  const Duration longest = ingress_.is_behind_queue(clock_.to_real(now))
+                               ? timing_.silence_on_busy_link
+                               : timing_.silence_behind_queue;
+  Duration left = limit + longest - timing_.silence - since_sent;
   if (!ingress_.saw_queue_since(clock_.to_real(now - since_heard)))
     left = std::min(left, limit - since_heard);
   if (left <= Duration(0) && !watched.recovery)
@@ -173,12 +191,25 @@ void Supervisor::check_stalled(Watched& watched, Rank peer, Time now) {
   if (neighbour != peer) detector_.probe_beside(process, member.members[neighbour]);
 }
 
+// Any node may have data stalled in this one's queue, and its probes with it. The way out is free,
+// so they are answered before they arrive. If paths open slowly, stalls are given that time instead.
+void Supervisor::announce_queue(Watched& watched) {
+  const Membership& member = watched.member;
+  if (member.self != member.local_ranks().front() || timing_.path_setup > Duration(0)) return;
+  const uint32_t node_count = member.layout->node_count();
+  for (size_t i = 0; i < std::min<size_t>(node_count, kMostDatagramsAtOnce); ++i) {
+    const NodeId node = watched.told_of_queue++ % node_count;
+    if (node != member.node()) detector_.send_reply(member.members[member.layout->ranks_on(node).front()]);
+  }
+}
+
 // Any loss is detected by a ring neighbour, so giving the other paths time to open delays no error.
-Duration Supervisor::silence_limit(const Membership& member, Rank peer) const {
+Duration Supervisor::silence_limit(const Watched& watched, Rank peer) const {
+  const Membership& member = watched.member;
   if (may_be_starting(member, peer)) return timing_.startup_silence;
-  const bool may_be_opening = !member.is_local(peer) && !member.on_line_with(peer) &&
-                              !detector_.in_contact(member.members[peer]);
-  return timing_.silence + (may_be_opening ? timing_.path_setup : Duration(0));
+  if (member.is_local(peer) || detector_.in_contact(member.members[peer])) return timing_.silence;
+  return (watched.some_node_lags ? timing_.silence_behind_queue : timing_.silence) +
+         (member.on_line_with(peer) ? Duration(0) : timing_.path_setup);
 }
 
 bool Supervisor::may_be_starting(const Membership& member, Rank peer) const {
@@ -187,9 +218,12 @@ bool Supervisor::may_be_starting(const Membership& member, Rank peer) const {
 }
 
 void Supervisor::suspect(Watched& watched, Rank peer, Duration silence) {
-  const std::string detail =
-      fmt::format("rank {} heard nothing for {} ms; see LATECOMER_TIMEOUT", watched.member.self,
-                  silence / std::chrono::milliseconds(1));
+  const Membership& member = watched.member;
+  const bool may_be_opening = !member.is_local(peer) && !detector_.ever_heard(member.members[peer]);
+  const std::string detail = fmt::format(
+      "rank {} heard nothing for {} ms{}", member.self, silence / std::chrono::milliseconds(1),
+      may_be_opening ? " on a new path; if paths open slowly, set LATECOMER_PATH_SETUP"
+                     : "; see LATECOMER_TIMEOUT");
   recover(watched).complain({LC_CAUSE_LOST, {peer}, detail}, true);
 }
 

@@ -1,5 +1,6 @@
 lc_component(core_budget SOURCES core_budget.cpp)
-lc_component(watchdog SOURCES process_state.cpp watchdog.cpp LINKS lc_recovery lc_net)
+lc_component(watchdog SOURCES interface_counter.cpp process_state.cpp watchdog.cpp
+                      LINKS lc_bootstrap lc_recovery lc_net)
 
 add_library(latecomer SHARED
   api_collectives.cpp

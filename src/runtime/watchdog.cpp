@@ -6,6 +6,7 @@
 #include <sys/resource.h>
 
 #include <atomic>
+#include <csignal>
 #include <cstdlib>
 #include <mutex>
 #include <unordered_map>
@@ -17,6 +18,7 @@
 #include "base/out_of_memory.hpp"
 #include "base/thread.hpp"
 #include "protocol/supervisor.hpp"
+#include "runtime/interface_counter.hpp"
 #include "runtime/process_state.hpp"
 
 namespace lc::runtime {
@@ -62,7 +64,8 @@ class Watchdog::Thread : recovery::DatagramSink {
                     [this](JobRank rank) { return ask_kernel(rank, &ProcessState::is_running); },
                     {settings.wait_for_stopped, roster.self, roster.node_of, [this](JobRank rank) {
                        return ask_kernel(rank, &ProcessState::is_stopped);
-                     }}) {
+                     }},
+                    [counter = InterfaceCounter(socket.endpoint().ip)] { return counter.received_bytes(); }) {
     if (!wake_fd_) throw_errno(LC_ERR_RESOURCE, "create an eventfd");
     thread_.start(kThreadName, [this] { run(); });
     started_.wait(false);
@@ -165,6 +168,9 @@ class Watchdog::Thread : recovery::DatagramSink {
   }
 
   bool ask_kernel(JobRank rank, bool (ProcessState::*question)() const) {
+    // Only a node's first rank has connections that would close.
+    if (::kill(roster_.cards[rank].pid, 0) != 0 && errno == ESRCH)
+      report_lost(rank, "its process has ended", Culprit::kPeer);
     if (local_processes_.size() > kMostLocalProcessesOpen) local_processes_.clear();
     const auto at = local_processes_.try_emplace(rank, roster_.cards[rank].pid, kThreadName).first;
     if (at->second.is_open()) return (at->second.*question)();

@@ -22,16 +22,21 @@ uint64_t Detector::next_serial() {
   return serial_ = std::max<uint64_t>(serial_ + 1, clock_.to_real(clock_.now()).count());
 }
 
-void Detector::handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time now) {
+bool Detector::handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time now) {
   Peer& peer = peers_[from];
-  if (heartbeat.serial <= peer.serial) return;
+  if (heartbeat.serial <= peer.serial) return false;
   peer.serial = heartbeat.serial;
   peer.note_lag(now - Time(heartbeat.serial & kTimeMask), now);
   peer.heard_at = now;
   if (!heartbeat.comms.empty()) peer.watched_back_at = now;
   if (heartbeat.is_reply) peer.answered_at = now;
   if (heartbeat.is_reply && peer.answers_for) peers_.at(*peer.answers_for).answered_at = now;
-  if (heartbeat.wants_reply) sink_.send(from, encode(Heartbeat{false, next_serial(), {}, true}));
+  if (heartbeat.wants_reply) send_reply(from);
+  return peer.queued < timing_.heartbeat;
+}
+
+void Detector::send_reply(JobRank to) {
+  sink_.send(to, encode(Heartbeat{false, next_serial(), {}, true}));
 }
 
 void Detector::handle_proxy_heartbeat(const ProxyHeartbeat& proxy, Time now) {
@@ -98,18 +103,19 @@ Detector::Silence Detector::expect(JobRank peer, CommId comm, Contact contact, T
   return state.silence(now, probed);
 }
 
-void Detector::finish_round(Time now) {
+void Detector::finish_round(Time now, bool node_is_well) {
   for (const JobRank peer : expected_) {
     Peer& state = peers_[peer];
     const bool probed = state.contact == Contact::kProbes;
-    const bool overdue = state.silence(now, probed).total >= timing_.overdue;
+    const bool overdue = state.silence(now, probed).since_sent() >= timing_.overdue;
     // A round comes early when any peer is overdue, but the other peers keep their usual pace.
     const bool due =
         now - state.sent_at >= (overdue ? timing_.probe / 2 : timing_.heartbeat * 3 / 4);
     std::vector<CommId> comms = std::exchange(state.comms, {});
     if (due && (overdue || state.contact != Contact::kSharedMemory)) {
       const bool one_sided = probed || now - state.watched_back_at >= timing_.overdue;
-      send_heartbeat(peer, std::move(comms), overdue || one_sided);
+      const bool hears = state.heard_at > now - timing_.indirect;
+      send_heartbeat(peer, std::move(comms), overdue || one_sided, node_is_well && hears);
       state.sent_at = now;
     }
   }
@@ -118,12 +124,12 @@ void Detector::finish_round(Time now) {
 }
 
 // More communicators than fit into a heartbeat take turns.
-void Detector::send_heartbeat(JobRank to, std::vector<CommId> comms, bool wants_reply) {
+void Detector::send_heartbeat(JobRank to, std::vector<CommId> comms, bool wants_reply, bool all_is_well) {
   if (comms.size() > Heartbeat::kMaxComms) {
     std::ranges::rotate(comms, comms.begin() + round_ * Heartbeat::kMaxComms % comms.size());
     comms.resize(Heartbeat::kMaxComms);
   }
-  sink_.send(to, encode(Heartbeat{wants_reply, next_serial(), std::move(comms)}));
+  sink_.send(to, encode(Heartbeat{wants_reply, next_serial(), std::move(comms), false, all_is_well}));
 }
 
 }  // namespace lc::protocol::recovery

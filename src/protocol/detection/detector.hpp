@@ -29,13 +29,16 @@ class Detector {
     Duration unanswered;
     // How much longer than usual the last heartbeat was on its way.
     Duration queued;
+
+    Duration since_sent() const { return total + queued; }
   };
 
   Detector(const Timing& timing, const RunningClock& clock, DatagramSink& sink)
       : timing_(timing), clock_(clock), sink_(sink) {}
 
   void heard(JobRank peer, Time now) { peers_[peer].heard_at = now; }
-  void handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time now);
+  // Returns whether it is news: not overtaken, and not much longer on its way than usual.
+  bool handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time now);
   void handle_proxy_heartbeat(const ProxyHeartbeat& proxy, Time now);
   // Counts as both a heartbeat and a reply, unless it is stale. Returns the silence that is left.
   Silence excuse(JobRank peer, Time until, Contact contact, Time now);
@@ -45,13 +48,15 @@ class Detector {
   bool heard_since(JobRank peer, Time since) const;
   // At the pace of heartbeats, however often it is called.
   void probe_if_due(JobRank peer, Time now);
-  void send_heartbeat(JobRank to, std::vector<CommId> comms = {}, bool wants_reply = false);
+  void send_heartbeat(JobRank to, std::vector<CommId> comms = {}, bool wants_reply = false,
+                      bool all_is_well = false);
+  void send_reply(JobRank to);
   // Probes the path to `peer` at another process of its node, whose reply then counts as its own.
   void probe_beside(JobRank peer, JobRank neighbour);
 
   Silence expect(JobRank peer, CommId comm, Contact contact, Time now);
-  // Sends the round's heartbeats.
-  void finish_round(Time now);
+  // Sends the round's heartbeats. See Heartbeat::all_is_well.
+  void finish_round(Time now, bool node_is_well);
 
  private:
   struct Peer {

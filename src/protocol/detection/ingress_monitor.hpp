@@ -1,11 +1,11 @@
 #pragma once
 
-// Tells a lost peer from congestion on this node's incoming link. When the link slows down, the
-// job's own data fills its queue at once, and every heartbeat waits behind that data. No loss looks
-// like this: data keeps arriving, yet none of the node's ranks gets a fresh heartbeat. Peers that
-// were silent during such a time are given the longest timeout that the 2 s deadline allows.
+// Tells a lost peer from congestion on this node's incoming link. When the link slows down, its
+// queue may fill at once, and every heartbeat waits there or finds no room. No loss looks like
+// this: bytes keep arriving, yet none of the node's ranks gets a fresh heartbeat. Peers that were
+// silent during such a time are given longer, and while it lasts, all that the 2 s deadline allows.
 //
-// The data may also be the last that a stopped peer's kernel still had to send, so the Supervisor
+// The bytes may also be the last that a stopped peer's kernel still had to send, so the Supervisor
 // bounds the wait, and deducts it from the time for recovery. Other nodes are not delayed: a
 // node that hears any partner does not wait, and they hear this one.
 //
@@ -17,23 +17,33 @@
 
 namespace lc::protocol::recovery {
 
+// Asks the kernel how many bytes the node's interface has received, for any program.
+using ReceivedBytes = std::function<uint64_t()>;
+
 class IngressMonitor {
  public:
-  explicit IngressMonitor(const Timing& timing) : timing_(timing) {}
+  IngressMonitor(const Timing& timing, ReceivedBytes received_bytes)
+      : timing_(timing), received_bytes_(std::move(received_bytes)) {}
 
   void note_data(Time at) { data_at_ = std::max(data_at_, at); }
-  void note_heartbeat(Time sent_at) { sent_at_ = std::max(sent_at_, sent_at); }
+  void note_heartbeat(Time sent_at, Time now);
   // For every communicator, before `judge` and after new notes.
   void pool(const Membership& member);
   void judge();
 
   bool saw_queue_since(Time time) const { return queued_at_ > time; }
+  bool is_behind_queue(Time now) const { return saw_queue_since(now - timing_.indirect); }
 
  private:
+  void read_interface(Time now);
+
   const Timing& timing_;
+  const ReceivedBytes received_bytes_;
   Time data_at_{0};
   Time sent_at_{0};
-  Time queued_at_ = -kNever / 2;  // When data last came while partners were not heard.
+  Time queued_at_ = -kNever / 2;  // When bytes last came while partners were not heard.
+  Time read_at_ = -kNever / 2;
+  uint64_t bytes_then_ = 0;
 };
 
 }  // namespace lc::protocol::recovery

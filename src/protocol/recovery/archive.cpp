@@ -23,6 +23,11 @@ void Archive::keep(CommId comm, const RecoveryState& known) {
   }
 }
 
+std::optional<RecoveryState> Archive::find(CommId comm) const {
+  const auto found = final_states_.find(comm);
+  return found == final_states_.end() ? std::nullopt : RecoveryState::decode(found->second);
+}
+
 void Archive::announce(CommId comm, Recipients recipients, Time now, Time until) {
   const Time ends_at =
       std::clamp(until, now + timing_.shortest_linger, now + timing_.longest_linger);

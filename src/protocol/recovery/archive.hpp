@@ -26,6 +26,7 @@ class Archive {
   Archive(const Timing& timing, DatagramSink& sink) : timing_(timing), sink_(sink) {}
 
   void keep(CommId comm, const RecoveryState& known);
+  std::optional<RecoveryState> find(CommId comm) const;
   // Keeps trying until about `until`, within the bounds that Timing sets.
   void announce(CommId comm, Recipients recipients, Time now, Time until = kNever);
   void announce_at_exit(CommId comm, Recipients recipients);

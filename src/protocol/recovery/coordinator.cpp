@@ -134,8 +134,10 @@ Verdict Coordinator::make_verdict(const RecoveryState& known) const {
     if (!known.present.contains(rank)) absent.push_back(rank);
   }
   if (!std::ranges::includes(known.complaint.blamed, absent)) {
-    verdict.complaint = {LC_CAUSE_LOST, std::move(absent),
-                         "no answer to the roll call; see LATECOMER_TIMEOUT"};
+    std::string detail = "no answer to the roll call";
+    if (!known.complaint.detail.empty()) detail += ", after " + known.complaint.detail;
+    detail.resize(std::min(detail.size(), Complaint::kMaxDetailBytes));
+    verdict.complaint = {LC_CAUSE_LOST, std::move(absent), std::move(detail)};
   }
   return verdict;
 }

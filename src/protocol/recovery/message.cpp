@@ -33,7 +33,7 @@ Bytes encode(const Heartbeat& heartbeat) {
   Bytes datagram =
       header(heartbeat.is_reply ? Kind::kReply : Kind::kHeartbeat, heartbeat.wants_reply);
   WireWriter out(datagram);
-  out.put(heartbeat.serial);
+  out.put(heartbeat.serial, uint8_t{heartbeat.all_is_well});
   out.put_raw(std::as_bytes(std::span(heartbeat.comms)));
   return datagram;
 }
@@ -92,7 +92,7 @@ std::optional<Message> decode_message(ByteView datagram) {
   const auto kind = in.get<Kind>();
   const bool flag = in.get<uint8_t>() != 0;
   if (kind == Kind::kHeartbeat || kind == Kind::kReply) {
-    Heartbeat heartbeat{flag, in.get<uint64_t>(), {}, kind == Kind::kReply};
+    Heartbeat heartbeat{flag, in.get<uint64_t>(), {}, kind == Kind::kReply, in.get<uint8_t>() != 0};
     while (in.ok() && !in.finished() && heartbeat.comms.size() < Heartbeat::kMaxComms) {
       heartbeat.comms.push_back(in.get<CommId>());
     }

@@ -19,6 +19,8 @@ struct Heartbeat {
   uint64_t serial = 0;
   std::vector<CommId> comms;
   bool is_reply = false;  // Which shows that the path works both ways.
+  // The sender hears the receiver, all ranks of its node run, and it knows of no failure.
+  bool all_is_well = false;
 
   bool operator==(const Heartbeat&) const = default;
 };

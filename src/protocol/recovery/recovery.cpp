@@ -91,6 +91,18 @@ void Recovery::handle_unknown_comm(Rank from) {
   excused_.insert(from);
 }
 
+// The alarm has not reached that node although it hears this one, so it is behind a queue. Waiting
+// for its answer would make the verdict pass through that queue only after the alarm has.
+void Recovery::handle_all_is_well(Rank from, Time now) {
+  // By then, whatever has caused the alarm would show in a heartbeat, had it struck that node too.
+  const Duration wait = known_.urgent ? timing_.overdue : timing_.roll_call;
+  if (member_.is_local(from) || now - started_at_ < wait || known_.proposed != 0) return;
+  for (const Rank rank : member_.layout->ranks_on(member_.layout->node_of(from))) {
+    if (!withdrawn_.contains(rank)) excused_.insert(rank);
+  }
+  learn(!std::exchange(known_.some_node_lags, true));
+}
+
 void Recovery::handle_withdrawal(Rank from) {
   gossip_.declined(from);
   withdrawn_.insert(from);
@@ -287,9 +299,10 @@ void Recovery::send(std::span<const Rank> ranks, bool wants_reply) {
 
 // An alarm that a queue has delayed leaves less time.
 Time Recovery::give_up_at() const {
-  const Duration waited = std::min(board_.link().waited.load(), timing_.silence_behind_queue);
+  const Duration waited = std::min(board_.link().waited.load(), timing_.silence_on_busy_link);
   const Duration spent = std::max(waited - timing_.silence - timing_.overdue, Duration(0));
-  return urgent_at_.value_or(started_at_ + timing_.silence) + timing_.give_up - spent;
+  return urgent_at_.value_or(started_at_ + timing_.silence) +
+         std::max(timing_.give_up - spent, timing_.overdue);
 }
 
 Time Recovery::announce_commit_until() const {

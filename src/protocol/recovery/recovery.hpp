@@ -31,6 +31,7 @@ class Recovery {
   void accuse(Side neighbour);
   void handle_gossip(Rank from, const StateGossip& gossip);
   void handle_unknown_comm(Rank from);
+  void handle_all_is_well(Rank from, Time now);
   void handle_withdrawal(Rank from);
   void handle_own_pause(Time now);
 
@@ -75,7 +76,8 @@ class Recovery {
   bool unposted_ = true;                 // `known_` holds something that may not be on the board.
   std::vector<uint64_t> versions_read_;  // By local index.
   RankSet awaiting_reply_;
-  RankSet excused_;    // From answering the roll call: they have not joined yet, or have no core.
+  // From answering the roll call: they have not joined yet, have no core, or are behind a queue.
+  RankSet excused_;
   RankSet withdrawn_;  // Never excused, though answering makes them look starved.
   std::vector<NodeId> echoes_;  // Nodes that have just shown that they heard of this one's seat.
   std::set<NodeId> informed_;   // Nodes that know how it ended.

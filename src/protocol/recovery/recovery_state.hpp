@@ -53,6 +53,7 @@ struct RecoveryState {
   std::vector<Bytes> results;
   bool ended = false;   // A rank has freed the communicator, and `committed` is its last operation.
   bool urgent = false;  // See Timing.
+  bool some_node_lags = false;  // It was excused from the roll call, being behind a queue.
   // A rank has given up waiting for the verdict, and fails the operations after this one.
   Seq abandoned_after = kUnbounded;
 

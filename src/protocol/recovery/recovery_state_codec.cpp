@@ -12,6 +12,7 @@ enum Flag : uint8_t {
   kUrgent = 4,
   kDecided = 8,
   kBinding = 16,
+  kSomeNodeLags = 32,
 };
 
 void put_complaint(WireWriter& out, const Complaint& complaint) {
@@ -56,7 +57,8 @@ bool consistent(const RecoveryState& k) {
 
 void RecoveryState::encode(WireWriter& out) const {
   const uint8_t flags = (voted ? kVoted : 0) | (ended ? kEnded : 0) | (urgent ? kUrgent : 0) |
-                        (decided ? kDecided : 0) | (proposal.binding ? kBinding : 0);
+                        (decided ? kDecided : 0) | (proposal.binding ? kBinding : 0) |
+ (some_node_lags ? kSomeNodeLags : 0);
   out.put(flags, committed, ceiling, abandoned_after, voted.value_or(0), results_end, awake, ballot,
           promised, proposed, static_cast<uint8_t>(results.size()));
   for (const Bytes& result : results) {
@@ -83,6 +85,7 @@ std::optional<RecoveryState> RecoveryState::decode(ByteView bytes) {
   if ((flags & kVoted) != 0) k.voted = vote;
   k.ended = (flags & kEnded) != 0;
   k.urgent = (flags & kUrgent) != 0;
+  k.some_node_lags = (flags & kSomeNodeLags) != 0;
   k.decided = (flags & kDecided) != 0;
   if (!get_results(in, k.results)) return std::nullopt;
   if (k.proposed != 0) {

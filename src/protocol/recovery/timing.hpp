@@ -33,9 +33,11 @@ struct Timing {
   // How long data may stay stalled to a node that answers no probe. The transport notices a
   // stall late, so this ends about 1.5 s after the fault, and leaves the rest for the ballot.
   Duration stalled_link = 1450 * unit;
-  // However long a queue is (see IngressMonitor), a peer is suspected this long after it sent its
-  // last heartbeat. That leaves time for a roll call.
+  // Behind a queue (see IngressMonitor), a peer is suspected this long after it sent its last
+  // heartbeat. That leaves time for a roll call...
   Duration silence_behind_queue = 1350 * unit;
+  // ...which is not needed while bytes still arrive, as this node is then not the one cut off.
+  Duration silence_on_busy_link = 1700 * unit;
   Duration keep_warm = 5000 * unit;
   // A longer gap between two calls means that this process was itself paused, or starved.
   Duration longest_gap = 200 * unit;
