@@ -20,9 +20,6 @@ constexpr std::string_view kPrefix = "LATECOMER_";
 constexpr std::string_view kInternalPrefix = "LATECOMER_INTERNAL_";
 // Long enough to mean "never", and short enough to add to a clock without overflow.
 constexpr Duration kLongestDuration = 24h * 365 * 10;
-// Larger virtual networks open paths on demand (journal/cold-paths.md).
-constexpr uint32_t kMostNodesFullyMeshed = 256;
-constexpr Duration kLargeNetworkPathSetup = 15s;
 
 // The field's type decides how the variable is parsed and printed.
 using Field = std::variant<std::string Settings::*, Duration Settings::*, bool Settings::*,
@@ -149,11 +146,6 @@ Settings load_settings(const lc_config& config) {
   if (settings.timeout == 0s) reject("LATECOMER_TIMEOUT", "0", "more than that");
   if (settings.startup_timeout == 0s) reject("LATECOMER_STARTUP_TIMEOUT", "0", "more than that");
   return settings;
-}
-
-Duration path_setup_for(const Settings& settings, uint32_t node_count) {
-  if (settings.path_setup != 0s) return settings.path_setup;
-  return node_count > kMostNodesFullyMeshed ? kLargeNetworkPathSetup : 0s;
 }
 
 std::vector<SettingValue> describe(const Settings& settings) {

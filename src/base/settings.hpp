@@ -24,8 +24,7 @@ struct Settings {
   Duration deadline{0};
   // LATECOMER_STARTUP_TIMEOUT: how long lc_init waits for the other ranks.
   Duration startup_timeout = std::chrono::seconds(120);
-  // LATECOMER_PATH_SETUP: how long the network may take to open a path. Zero leaves that to
-  // `path_setup_for`.
+  // LATECOMER_PATH_SETUP: how long the network may take to open a path.
   Duration path_setup{0};
   // LATECOMER_PIECE_BYTES, LATECOMER_ROW_NODES and LATECOMER_TREE_RADIX: for experiments, these
   // override the library's choices. Zero does not.
@@ -50,9 +49,6 @@ Duration from_seconds(std::string_view name, double seconds);
 Settings read_settings();
 // The environment, overridden by `config`. Throws on a malformed value; warns of unknown names.
 Settings load_settings(const lc_config& config);
-
-// The time that idle paths are given in a job of this size.
-Duration path_setup_for(const Settings& settings, uint32_t node_count);
 
 struct SettingValue {
   std::string name;

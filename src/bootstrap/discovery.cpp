@@ -70,7 +70,6 @@ class ExchangeDiscovery : public Discovery {
   }
 
   uint32_t local_ip() override { return local_ip_; }
-  uint32_t node_count() const override { return leaders_.size(); }
 
   Roster join(const BusinessCard& mine) override {
     const ByteView transport = ByteView(mine.transport.data).first(mine.transport.bytes);

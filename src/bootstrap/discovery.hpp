@@ -15,7 +15,6 @@ class Discovery {
   virtual ~Discovery() = default;
   // The address on which this process should listen.
   virtual uint32_t local_ip() = 0;
-  virtual uint32_t node_count() const = 0;
   // Waits for every rank's card. Throws LC_ERR_STARTUP, naming the ranks that did not come.
   virtual Roster join(const BusinessCard& mine) = 0;
 };

@@ -63,7 +63,6 @@ Process::Process(const lc_config& config, Settings settings, Duration startup_ti
       world_file_(shm::create_shared_file("latecomer-comm")) {
   const std::unique_ptr<bootstrap::Discovery> discovery = discover();
   settings_.startup_timeout = startup_timeout;
-  settings_.path_setup = path_setup_for(settings_, discovery->node_count());
   const uint32_t ip = discovery->local_ip();
   std::unique_ptr<net::Transport> transport = net::open_transport(settings_, ip);
   control_socket_ = std::make_unique<net::DatagramSocket>(settings_, ip);

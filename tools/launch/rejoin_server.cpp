@@ -104,10 +104,7 @@ void RejoinServer::refuse_requests(const Closure& closure) {
 // A fault that strikes in silence costs this much, so it is short at first. On machines that are
 // too slow for that, it grows.
 Duration RejoinServer::time_limit() const {
-  uint32_t nodes = 0;
-  for (const NodeRun& run : rendezvous_.first_welcome().nodes) nodes += run.nodes;
-  const Duration first =
-      2 * settings_.timeout + path_setup_for(settings_, nodes) + job_ranks_ * 1ms;
+  const Duration first = 2 * settings_.timeout + settings_.path_setup + job_ranks_ * 1ms;
   return std::min<Duration>(first * (1 << std::min(slow_tries_, kMostDoublings)), 24h);
 }
 
