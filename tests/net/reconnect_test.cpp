@@ -174,6 +174,37 @@ TEST_P(Reconnect, GivesUpInTimeIfOnlyDatagramsPass) {
   EXPECT_THAT(a->losses[0].reason, HasSubstr("datagrams pass"));
 }
 
+TEST_P(Reconnect, GivesUpInTimeIfOnlyHalfTheDatagramsPass) {
+  start();
+  connect(*a, *b, 1);
+  drop("input ip protocol tcp");
+  drop("input ip daddr 127.0.0.2 numgen random mod 2 == 0");
+  a->transport->send(1, Lane::kControl, {}, {});
+  EXPECT_LT(time_to_loss(), 2s);
+}
+
+TEST_P(Reconnect, NamesALinkWhoseMtuIsTooSmallInTime) {
+  start();
+  connect(*a, *b, 1);
+  drop("input ip length > 1200");
+  a->transport->send(1, Lane::kBulk, {}, body_of(pattern(100 * kKiB, 1)));
+  EXPECT_LT(time_to_loss(), 2s);
+  EXPECT_THAT(a->losses[0].reason, testing::ContainsRegex("127.0.0.1.*127.0.0.2.*MTU"));
+}
+
+// As a full queue does.
+TEST_P(Reconnect, OutlastsAPathThatLosesMostLongPacketsAndNoSmallOnes) {
+  start();
+  connect(*a, *b, 1);
+  drop("input ip protocol tcp ip length > 1200");
+  drop("input ip protocol udp ip length > 1200 numgen inc mod 4 != 0");
+  a->transport->send(1, Lane::kBulk, {}, body_of(pattern(100 * kKiB, 1)));
+  run_for(2200ms);
+  heal();
+  EXPECT_TRUE(run_until([&] { return a->transport->drained() || !a->losses.empty(); }));
+  EXPECT_THAT(a->losses, IsEmpty());
+}
+
 // A count that started afresh would take 1.45 s from the end of the pause.
 TEST_P(Reconnect, ABriefPauseOfThePeerOnlyPutsOffGivingUp) {
   start();

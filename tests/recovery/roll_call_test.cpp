@@ -59,6 +59,8 @@ class QueuedJob {
 
   void withdraw(Rank rank) { processes_[rank].supervisor.withdraw(id_before_shrink(1)); }
 
+  void lose_connection(Rank to) { processes_[0].supervisor.handle_lost(to, "reset", now_); }
+
   // Nothing, unless `rank` has a verdict.
   std::vector<Rank> blamed_by(Rank rank) const {
     const std::optional<Outcome>& outcome = processes_[rank].outcome;
@@ -214,6 +216,43 @@ TEST(RollCall, ItTakesTwoAccusersThatArePresent) {
   for (const Side side : kSides) accusations.insert(3, side);
   EXPECT_TRUE(closes_early({2}, accusations));
   EXPECT_FALSE(closes_early({2, 3}, accusations));
+}
+
+// Slowly enough for no heartbeat to be missed.
+void build_queue(QueuedJob& job, NodeId node, Duration longest) {
+  for (Duration delay = 50ms; delay <= longest; delay += 50ms) {
+    for (const Rank rank : ranks_on(node)) job.delays_to[rank] = delay;
+    job.run(200ms);
+  }
+}
+
+TEST(RollCall, ANodeBehindAQueueIsNotBlamedAndHasTheVerdictInTime) {
+  for (const NodeId queued : {1, 3}) {
+    QueuedJob job(1ms);
+    build_queue(job, queued, 1200ms);
+    job.stop({12});
+    job.lose_connection(12);
+    job.run(1900ms);
+    for (const Rank rank : {0U, ranks_on(queued).front(), ranks_on(queued).back()})
+      EXPECT_THAT(job.blamed_by(rank), ElementsAreArray({12}));
+  }
+}
+
+TEST(RollCall, NorWhenTheLossIsFoundBySilence) {
+  QueuedJob job(1ms);
+  build_queue(job, 4, 600ms);
+  job.stop(ranks_on(2));
+  job.run(1900ms);
+  for (const Rank rank : {0, 29}) EXPECT_THAT(job.blamed_by(rank), ElementsAreArray(ranks_on(2)));
+}
+
+TEST(RollCall, ARankThatIsLostBehindAQueueIsNotExcusedWithItsNode) {
+  QueuedJob job(1ms);
+  build_queue(job, 4, 600ms);
+  job.stop({12, 29});
+  job.lose_connection(12);
+  job.run(1900ms);
+  EXPECT_THAT(job.blamed_by(0), testing::IsSupersetOf({12, 29}));
 }
 
 }  // namespace

@@ -64,6 +64,17 @@ class Job {
     processes_[process].behind_queue = false;
   }
 
+  // The same, but the bytes are for other programs, and fill a link of 5 Mbit/s. `meanwhile` is
+  // called every 100 ms.
+  void run_behind_flood(JobRank process, Duration span, const std::function<void()>& meanwhile = [] {}) {
+    processes_[process].behind_queue = true;
+    for (const Time end = now + span; now < end; run(100ms)) {
+      processes_[process].received_bytes += 64 * kKiB;
+      meanwhile();
+    }
+    processes_[process].behind_queue = false;
+  }
+
   bool frozen(CommId id, NodeId node) { return comms_[id].nodes[node].ledger().frozen(); }
   Supervisor& at(JobRank process) { return processes_[process].supervisor; }
   const std::map<CommId, Outcome>& outcomes(JobRank process) {
@@ -84,7 +95,7 @@ class Job {
 
   struct Process : DatagramSink {
     Process(Job& owner, JobRank rank, const Timing& timing)
-        : job(owner), self(rank), supervisor(timing, *this) {}
+        : job(owner), self(rank), supervisor(timing, *this, Time(0), [](JobRank) { return false; }, {}, [this] { return received_bytes; }) {}
 
     void send(JobRank to, ByteView datagram) override {
       ++job.datagrams;
@@ -108,6 +119,7 @@ class Job {
     Supervisor supervisor;
     std::vector<std::pair<JobRank, Bytes>> socket;
     bool behind_queue = false;
+    uint64_t received_bytes = 0;
     std::map<CommId, Outcome> outcomes;
   };
 
@@ -136,6 +148,28 @@ TEST(Supervisor, NorIfTheDataStopsFirst) {
   job.run_behind_queue(1, 550ms, 600ms);
   job.run(3s);
   EXPECT_FALSE(job.frozen(1, 1));
+}
+
+// A queue of 1.1 s that has had no room for 0.4 s, and holds data from every node.
+TEST(Supervisor, NorDoHeartbeatsAndProbesThatAFullQueueDrops) {
+  Job job(8);
+  job.watch(1, {0, 1, 2, 3, 4, 5, 6, 7});
+  job.run(1s);
+  job.run_behind_flood(1, 1500ms, [&] {
+    for (const JobRank sender : {0, 4, 6}) job.at(sender).handle_stalled(1, job.now);
+  });
+  job.run(3s);
+  EXPECT_THAT(job.outcomes(0), IsEmpty());
+}
+
+TEST(Supervisor, ADeafNodeOnABusyLinkIsBlamedWithinTheTimeout) {
+  Job job(5);
+  job.watch(1, {0, 1, 2, 3, 4});
+  job.run(1s);
+  job.run_behind_flood(1, 1900ms);
+  EXPECT_TRUE(job.outcomes(1).contains(1));
+  EXPECT_TRUE(job.outcomes(0).at(1).agreed);
+  EXPECT_THAT(job.outcomes(0).at(1).complaint.blamed, ElementsAre(1));
 }
 
 TEST(Supervisor, DataFromAStoppedPeersKernelDelaysNoErrorBeyondTheTimeout) {
@@ -362,6 +396,18 @@ TEST(Supervisor, PathsOffTheLineGetTimeToOpenButNotForEver) {
     EXPECT_THAT(job.outcomes(7), IsEmpty());
     job.run(1300ms);
     EXPECT_TRUE(job.outcomes(7).contains(1));
+  }
+}
+
+TEST(Supervisor, OnlyAPathThatNeverOpenedSuggestsTheSettingForThat) {
+  for (const bool was_open : {false, true}) {
+    Job job(3);
+    job.watch(1, {0, 1, 2});
+    if (was_open) job.run(1s);
+    job.cut = {{0, 2}, {2, 0}, {1, 2}, {2, 1}};
+    job.run(2s);
+    const std::string& detail = job.outcomes(0).at(1).complaint.detail;
+    EXPECT_EQ(detail.find("LATECOMER_PATH_SETUP") == std::string::npos, was_open) << detail;
   }
 }
 
