@@ -186,9 +186,9 @@ TEST_P(Reconnect, GivesUpInTimeIfOnlyHalfTheDatagramsPass) {
 TEST_P(Reconnect, NamesALinkWhoseMtuIsTooSmallInTime) {
   start();
   connect(*a, *b, 1);
-  drop("input ip length > 1200");
+  rule("input ip length > 1200 drop");
   a->transport->send(1, Lane::kBulk, {}, body_of(pattern(100 * kKiB, 1)));
-  EXPECT_LT(time_to_loss(), 2s);
+  ASSERT_LT(time_to_loss(), 2s);
   EXPECT_THAT(a->losses[0].reason, testing::ContainsRegex("127.0.0.1.*127.0.0.2.*MTU"));
 }
 
@@ -196,8 +196,8 @@ TEST_P(Reconnect, NamesALinkWhoseMtuIsTooSmallInTime) {
 TEST_P(Reconnect, OutlastsAPathThatLosesMostLongPacketsAndNoSmallOnes) {
   start();
   connect(*a, *b, 1);
-  drop("input ip protocol tcp ip length > 1200");
-  drop("input ip protocol udp ip length > 1200 numgen inc mod 4 != 0");
+  rule("input ip protocol tcp ip length > 1200 drop");
+  rule("input ip protocol udp ip length > 1200 numgen inc mod 4 != 0 drop");
   a->transport->send(1, Lane::kBulk, {}, body_of(pattern(100 * kKiB, 1)));
   run_for(2200ms);
   heal();

@@ -150,13 +150,14 @@ TEST(Supervisor, NorIfTheDataStopsFirst) {
   EXPECT_FALSE(job.frozen(1, 1));
 }
 
-// A queue of 1.1 s that has had no room for 0.4 s, and holds data from every node.
+// A queue of 1.1 s that has had no room for 0.4 s, and holds other nodes' data and acknowledgements.
 TEST(Supervisor, NorDoHeartbeatsAndProbesThatAFullQueueDrops) {
   Job job(8);
   job.watch(1, {0, 1, 2, 3, 4, 5, 6, 7});
   job.run(1s);
   job.run_behind_flood(1, 1500ms, [&] {
     for (const JobRank sender : {0, 4, 6}) job.at(sender).handle_stalled(1, job.now);
+    job.at(1).handle_stalled(4, job.now);
   });
   job.run(3s);
   EXPECT_THAT(job.outcomes(0), IsEmpty());
