@@ -23,8 +23,7 @@ std::optional<ChannelId> Handshake::check_hello(const Challenge& challenge,
 }
 
 bool Handshake::check_relay_request(const Challenge& challenge, const Hello& hello) const {
-  return hello.via == self_ && hello.to != self_ &&
-         is_authentic(challenge, hello);
+  return hello.via == self_ && hello.to != self_ && is_authentic(challenge, hello);
 }
 
 // The Hello's own MAC brings in the acceptor's nonce.
@@ -35,8 +34,12 @@ Welcome Handshake::welcome(const Hello& hello) const {
 std::optional<Hello> Handshake::hello(const Challenge& challenge, ChannelId channel,
                                       std::optional<JobRank> relay, uint16_t padding_bytes) const {
   if (challenge.magic != kMagic) return std::nullopt;
-  Hello hello{self_, channel.peer, relay.value_or(channel.peer),
-              static_cast<uint16_t>(channel.lane), padding_bytes, random_nonce()};
+  Hello hello{self_,
+              channel.peer,
+              relay.value_or(channel.peer),
+              static_cast<uint16_t>(channel.lane),
+              padding_bytes,
+              random_nonce()};
   hello.mac = hello_mac(challenge, hello);
   return hello;
 }

@@ -81,8 +81,8 @@ class TcpChannel {
   std::optional<uint64_t> departing_bytes() const;
 
   struct Health {
-    bool stalled = false;     // Receiver::on_stalled is due.
-    bool holds_data = false;  // If it is silent: more than acknowledgements are held up.
+    bool stalled = false;       // Receiver::on_stalled is due.
+    bool holds_data = false;    // If it is silent: more than acknowledgements are held up.
     uint32_t packet_bytes = 0;  // And the longest IP packet that is.
     // An answer is overdue, going by recent ones but allowing `longest_answer_time` at most.
     bool silent = false;

@@ -196,7 +196,8 @@ void TcpDialer::handle_pong(JobRank peer, Time pinged_at, Time now) {
     if (outage == nullptr) continue;
     outage->ponged_at = now;
     const bool begun = connector_.stage(direct(channel)) == Stage::kShakingHands;
-    const Duration allowance = (begun ? 5 * kRetryPeriod : kRetryPeriod / 2) + 4 * (now - pinged_at);
+    const Duration allowance =
+        (begun ? 5 * kRetryPeriod : kRetryPeriod / 2) + 4 * (now - pinged_at);
     if (now >= std::max(outage->dial_at, outage->dialed_at + allowance))
       dial_directly(channel, *outage, now);
     outage->test.handle_pong(pinged_at, now);
@@ -224,9 +225,10 @@ void TcpDialer::judge(ChannelId channel, const Outage& outage, Time now) {
 
 // It is this one if it has tried a third node, and failed there too.
 Culprit TcpDialer::cut_off_node(JobRank peer, const Outage& outage) const {
-  const bool tried = outage.relay_dials > 0 || std::ranges::any_of(outages_, [&](const auto& other) {
-                       return ChannelId::unpack(other.first).peer != peer;
-                     });
+  const bool tried =
+      outage.relay_dials > 0 || std::ranges::any_of(outages_, [&](const auto& other) {
+        return ChannelId::unpack(other.first).peer != peer;
+      });
   return tried && !outage.relay_reached ? Culprit::kOwnNode : Culprit::kPeersNode;
 }
 
@@ -283,10 +285,11 @@ void TcpDialer::report_loss(ChannelId channel, const Outage& outage, std::string
                             Culprit culprit) {
   const std::string& before = outage.cause.why;
   client_.on_unreachable(
-      channel.peer, {fmt::format("cannot connect from {} to {}: {}{}", to_string(endpoint()),
-                                 to_string(decode_tcp_address(directory_(channel.peer)).stream), why,
-                                 before.empty() ? "" : " (the last connection: " + before + ")"),
-                     culprit});
+      channel.peer,
+      {fmt::format("cannot connect from {} to {}: {}{}", to_string(endpoint()),
+                   to_string(decode_tcp_address(directory_(channel.peer)).stream), why,
+                   before.empty() ? "" : " (the last connection: " + before + ")"),
+       culprit});
 }
 
 }  // namespace lc::net

@@ -83,7 +83,10 @@ void TcpTransport::tick(Receiver& receiver, Time now) {
 bool TcpTransport::check(Channel& channel, Time now) {
   const TcpChannel::Health health = channel.check(now, longest_answer_time_);
   if (health.silent) {
-    replace(channel, now, {.why = "it fell silent", .holds_data = health.holds_data, .packet_bytes = health.packet_bytes});
+    replace(channel, now,
+            {.why = "it fell silent",
+             .holds_data = health.holds_data,
+             .packet_bytes = health.packet_bytes});
   } else if (channel.connected()) {
     dialer_.handle_up(channel.id(), now, channel.relayed());
   }

@@ -7,8 +7,8 @@
 #include <memory>
 #include <optional>
 
-#include "base/culprit.hpp"
 #include "base/checksum.hpp"
+#include "base/culprit.hpp"
 #include "base/settings.hpp"
 #include "net/deferred_io.hpp"
 #include "net/endpoint.hpp"
@@ -99,7 +99,8 @@ class Receiver {
   // The peer is out of reach, and frames may be lost. All that did arrive was delivered first.
   // This is final: whatever is sent to `peer` later is dropped, and reported here again.
   virtual void on_lost(JobRank peer, const std::string& reason) = 0;
-  // In place of that, if the peer is known to be running: so it is one of the nodes that is cut off.
+  // In place of that, if the peer is known to be running: so it is one of the nodes that is cut
+  // off.
   virtual void on_cut_off(JobRank peer, const std::string& reason, Culprit /*node*/) {
     on_lost(peer, reason);
   }

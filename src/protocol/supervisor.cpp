@@ -21,7 +21,8 @@ Archive::Recipients recipients_on_node_of(const Membership& member, Rank first) 
 }  // namespace
 
 Supervisor::Supervisor(const Timing& timing, DatagramSink& sink, Time real_now,
-                       IsRunning is_running, StoppedPeers::Dependencies for_stopped, ReceivedBytes received_bytes)
+                       IsRunning is_running, StoppedPeers::Dependencies for_stopped,
+                       ReceivedBytes received_bytes)
     : timing_(timing),
       sink_(sink),
       is_running_(std::move(is_running)),
@@ -132,7 +133,8 @@ void Supervisor::handle_lost(JobRank peer, const std::string& reason, Time real_
       const std::string detail =
           fmt::format("rank {} lost contact: {}", watched.member.self, reason);
       const Layout& layout = *watched.member.layout;
-      const NodeId node = layout.node_of(culprit == Culprit::kOwnNode ? watched.member.self : *rank);
+      const NodeId node =
+          layout.node_of(culprit == Culprit::kOwnNode ? watched.member.self : *rank);
       const auto ranks = culprit == Culprit::kPeer ? std::span(&*rank, 1) : layout.ranks_on(node);
       recover(watched).complain({LC_CAUSE_LOST, {ranks.begin(), ranks.end()}, detail}, false);
     }

@@ -68,7 +68,8 @@ class Supervisor {
   void handle_data(Time real_time) { ingress_.note_data(real_time); }
   // See net::Receiver. The first returns whether `advance` has work to do.
   bool handle_stalled(JobRank peer, Time real_now);
-  void handle_lost(JobRank peer, const std::string& reason, Time real_now, Culprit culprit = Culprit::kPeer);
+  void handle_lost(JobRank peer, const std::string& reason, Time real_now,
+                   Culprit culprit = Culprit::kPeer);
 
   Time advance(Time real_now);
   // Each communicator's outcome is reported once at most.
@@ -85,7 +86,7 @@ class Supervisor {
   struct Watched {
     Membership member;
     bool some_node_lags = false;  // As the recovery before a shrink has found.
-    std::vector<Time> pulses;  // Of the ranks that follow this one on its node.
+    std::vector<Time> pulses;     // Of the ranks that follow this one on its node.
     IndirectProbes indirect_probes;
     std::array<NodeProbe, 2> node_probes;  // By Side, if this is the node's first rank.
     std::unique_ptr<Recovery> recovery;    // Once frozen.

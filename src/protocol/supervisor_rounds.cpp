@@ -110,7 +110,8 @@ Duration Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact c
   const Duration left = time_left(watched, peer, found, now);
   if (contact == Detector::Contact::kHeartbeats) note_silence(watched, peer, left, now);
   if (left <= Duration(0)) suspect(watched, peer, silence);
-  if (left <= Duration(0) || found.since_sent() < timing_.overdue || left > timing_.silence_on_busy_link)
+  if (left <= Duration(0) || found.since_sent() < timing_.overdue ||
+      left > timing_.silence_on_busy_link)
     return silence;
   round_due_at_ = std::min(round_due_at_, now + std::min(timing_.probe, left));
   if (silence >= timing_.indirect && !member.is_local(peer) && !watched.recovery) {
@@ -179,7 +180,8 @@ void Supervisor::check_stalled(Watched& watched, Rank peer, Time now) {
   const Duration limit = may_be_starting(member, peer)
                              ? timing_.startup_silence
                              : std::max(timing_.silence, timing_.stalled_link - unseen);
-  // While this node is behind a queue, so are the answers, and its partners' silence sets the limit.
+  // While this node is behind a queue, so are the answers, and its partners' silence sets the
+  // limit.
   const bool queued = ingress_.is_behind_queue(clock_.to_real(now));
   const Duration left = queued ? std::max(limit - unanswered, timing_.probe) : limit - unanswered;
   if (left <= Duration(0)) return suspect(watched, peer, unanswered);
@@ -194,14 +196,16 @@ void Supervisor::check_stalled(Watched& watched, Rank peer, Time now) {
 }
 
 // Any node may have data stalled in this one's queue, and its probes with it. The way out is free,
-// so they are answered before they arrive. If paths open slowly, stalls are given that time instead.
+// so they are answered before they arrive. If paths open slowly, stalls are given that time
+// instead.
 void Supervisor::announce_queue(Watched& watched) {
   const Membership& member = watched.member;
   if (member.self != member.local_ranks().front() || timing_.path_setup > Duration(0)) return;
   const uint32_t node_count = member.layout->node_count();
   for (size_t i = 0; i < std::min<size_t>(node_count, kMostDatagramsAtOnce); ++i) {
     const NodeId node = watched.told_of_queue++ % node_count;
-    if (node != member.node()) detector_.send_reply(member.members[member.layout->ranks_on(node).front()]);
+    if (node != member.node())
+      detector_.send_reply(member.members[member.layout->ranks_on(node).front()]);
   }
 }
 

@@ -60,12 +60,14 @@ class Watchdog::Thread : recovery::DatagramSink {
         roster_(roster),
         timing_(settings.timeout, settings.startup_timeout, settings.path_setup),
         wake_fd_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
-        supervisor_(timing_, *this, monotonic_now(),
-                    [this](JobRank rank) { return ask_kernel(rank, &ProcessState::is_running); },
-                    {settings.wait_for_stopped, roster.self, roster.node_of, [this](JobRank rank) {
-                       return ask_kernel(rank, &ProcessState::is_stopped);
-                     }},
-                    [counter = InterfaceCounter(socket.endpoint().ip)] { return counter.received_bytes(); }) {
+        supervisor_(
+            timing_, *this, monotonic_now(),
+            [this](JobRank rank) { return ask_kernel(rank, &ProcessState::is_running); },
+            {settings.wait_for_stopped, roster.self, roster.node_of,
+             [this](JobRank rank) { return ask_kernel(rank, &ProcessState::is_stopped); }},
+            [counter = InterfaceCounter(socket.endpoint().ip)] {
+              return counter.received_bytes();
+            }) {
     if (!wake_fd_) throw_errno(LC_ERR_RESOURCE, "create an eventfd");
     thread_.start(kThreadName, [this] { run(); });
     started_.wait(false);

@@ -30,7 +30,9 @@ TEST(PathTest, FindsBlockedSynsAlthoughMostPingsAreLost) {
 TEST(PathTest, FindsNothingWithoutPromptPongs) {
   for (const bool shaking_hands : {false, true}) {
     EXPECT_EQ(find(shaking_hands, [](Ping) { return false; }), Finding::kNone);
-    EXPECT_EQ(find(shaking_hands, [](Ping) { return true; }, 150ms), Finding::kNone);
+    EXPECT_EQ(find(
+                  shaking_hands, [](Ping) { return true; }, 150ms),
+              Finding::kNone);
   }
 }
 

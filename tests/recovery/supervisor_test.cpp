@@ -66,7 +66,8 @@ class Job {
 
   // The same, but the bytes are for other programs, and fill a link of 5 Mbit/s. `meanwhile` is
   // called every 100 ms.
-  void run_behind_flood(JobRank process, Duration span, const std::function<void()>& meanwhile = [] {}) {
+  void run_behind_flood(
+      JobRank process, Duration span, const std::function<void()>& meanwhile = [] {}) {
     processes_[process].behind_queue = true;
     for (const Time end = now + span; now < end; run(100ms)) {
       processes_[process].received_bytes += 64 * kKiB;
@@ -95,7 +96,11 @@ class Job {
 
   struct Process : DatagramSink {
     Process(Job& owner, JobRank rank, const Timing& timing)
-        : job(owner), self(rank), supervisor(timing, *this, Time(0), [](JobRank) { return false; }, {}, [this] { return received_bytes; }) {}
+        : job(owner),
+          self(rank),
+          supervisor(
+              timing, *this, Time(0), [](JobRank) { return false; }, {},
+              [this] { return received_bytes; }) {}
 
     void send(JobRank to, ByteView datagram) override {
       ++job.datagrams;
@@ -150,7 +155,8 @@ TEST(Supervisor, NorIfTheDataStopsFirst) {
   EXPECT_FALSE(job.frozen(1, 1));
 }
 
-// A queue of 1.1 s that has had no room for 0.4 s, and holds other nodes' data and acknowledgements.
+// A queue of 1.1 s that has had no room for 0.4 s, and holds other nodes' data and
+// acknowledgements.
 TEST(Supervisor, NorDoHeartbeatsAndProbesThatAFullQueueDrops) {
   Job job(8);
   job.watch(1, {0, 1, 2, 3, 4, 5, 6, 7});

@@ -124,12 +124,14 @@ void Detector::finish_round(Time now, bool node_is_well) {
 }
 
 // More communicators than fit into a heartbeat take turns.
-void Detector::send_heartbeat(JobRank to, std::vector<CommId> comms, bool wants_reply, bool all_is_well) {
+void Detector::send_heartbeat(JobRank to, std::vector<CommId> comms, bool wants_reply,
+                              bool all_is_well) {
   if (comms.size() > Heartbeat::kMaxComms) {
     std::ranges::rotate(comms, comms.begin() + round_ * Heartbeat::kMaxComms % comms.size());
     comms.resize(Heartbeat::kMaxComms);
   }
-  sink_.send(to, encode(Heartbeat{wants_reply, next_serial(), std::move(comms), false, all_is_well}));
+  sink_.send(to,
+             encode(Heartbeat{wants_reply, next_serial(), std::move(comms), false, all_is_well}));
 }
 
 }  // namespace lc::protocol::recovery

@@ -78,7 +78,7 @@ class Recovery {
   RankSet awaiting_reply_;
   // From answering the roll call: they have not joined yet, have no core, or are behind a queue.
   RankSet excused_;
-  RankSet withdrawn_;  // Never excused, though answering makes them look starved.
+  RankSet withdrawn_;           // Never excused, though answering makes them look starved.
   std::vector<NodeId> echoes_;  // Nodes that have just shown that they heard of this one's seat.
   std::set<NodeId> informed_;   // Nodes that know how it ended.
 

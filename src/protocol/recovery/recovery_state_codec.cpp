@@ -58,7 +58,7 @@ bool consistent(const RecoveryState& k) {
 void RecoveryState::encode(WireWriter& out) const {
   const uint8_t flags = (voted ? kVoted : 0) | (ended ? kEnded : 0) | (urgent ? kUrgent : 0) |
                         (decided ? kDecided : 0) | (proposal.binding ? kBinding : 0) |
- (some_node_lags ? kSomeNodeLags : 0);
+                        (some_node_lags ? kSomeNodeLags : 0);
   out.put(flags, committed, ceiling, abandoned_after, voted.value_or(0), results_end, awake, ballot,
           promised, proposed, static_cast<uint8_t>(results.size()));
   for (const Bytes& result : results) {
