@@ -14,6 +14,9 @@
 // last case only the link is dead. That is no fault until data stalls on the link, which then gets
 // all the time that the deadline allows. The ballot can be quick in that case, because the
 // neighbours of any lost rank would have raised the alarm long before.
+//
+// A node that is behind a queue hears late, but is heard at once. So its heartbeats can answer a
+// roll call for it (Heartbeat::all_is_well), and it answers probes that are still on their way.
 
 #include <map>
 
@@ -85,7 +88,7 @@ class Supervisor {
  private:
   struct Watched {
     Membership member;
-    bool some_node_lags = false;  // As the recovery before a shrink has found.
+    bool some_node_lags = false;  // So it joins this shrunk communicator late.
     std::vector<Time> pulses;     // Of the ranks that follow this one on its node.
     IndirectProbes indirect_probes;
     std::array<NodeProbe, 2> node_probes;  // By Side, if this is the node's first rank.
@@ -123,7 +126,7 @@ class Supervisor {
   void note_silence(Watched& watched, Rank peer, Duration left, Time now);
   void advance_node_probes(Watched& watched, Time now);
   void check_stalled(Watched& watched, Rank peer, Time now);
-  Duration silence_limit(const Watched& watched, Rank peer) const;
+  Duration silence_limit(const Membership& member, Rank peer) const;
   bool may_be_starting(const Membership& member, Rank peer) const;
   void suspect(Watched& watched, Rank peer, Duration silence);
   void announce_queue(Watched& watched);

@@ -132,7 +132,7 @@ Detector::Silence Supervisor::measure_silence(const Membership& member, Rank pee
 Duration Supervisor::time_left(Watched& watched, Rank peer, const Detector::Silence& silence,
                                Time now) {
   const Membership& member = watched.member;
-  const Duration limit = silence_limit(watched, peer);
+  const Duration limit = silence_limit(member, peer);
   const Duration unvouched = watched.indirect_probes.unvouched(peer, now);
   const Duration since_heard = std::min(silence.total, unvouched);
   if (member.is_local(peer)) return limit - since_heard;
@@ -142,7 +142,8 @@ Duration Supervisor::time_left(Watched& watched, Rank peer, const Detector::Sile
                                ? timing_.silence_on_busy_link
                                : timing_.silence_behind_queue;
   Duration left = limit + longest - timing_.silence - since_sent;
-  if (!ingress_.saw_queue_since(clock_.to_real(now - since_heard)))
+  const bool verdict_may_be_queued = watched.some_node_lags && member.ledger->committed() == 0;
+  if (!verdict_may_be_queued && !ingress_.saw_queue_since(clock_.to_real(now - since_heard)))
     left = std::min(left, limit - since_heard);
   if (left <= Duration(0) && !watched.recovery)
     member.board().link().waited = since_sent - (limit - timing_.silence);
@@ -210,12 +211,11 @@ void Supervisor::announce_queue(Watched& watched) {
 }
 
 // Any loss is detected by a ring neighbour, so giving the other paths time to open delays no error.
-Duration Supervisor::silence_limit(const Watched& watched, Rank peer) const {
-  const Membership& member = watched.member;
+Duration Supervisor::silence_limit(const Membership& member, Rank peer) const {
   if (may_be_starting(member, peer)) return timing_.startup_silence;
-  if (member.is_local(peer) || detector_.in_contact(member.members[peer])) return timing_.silence;
-  return (watched.some_node_lags ? timing_.silence_behind_queue : timing_.silence) +
-         (member.on_line_with(peer) ? Duration(0) : timing_.path_setup);
+  const bool may_be_opening = !member.is_local(peer) && !member.on_line_with(peer) &&
+                              !detector_.in_contact(member.members[peer]);
+  return timing_.silence + (may_be_opening ? timing_.path_setup : Duration(0));
 }
 
 bool Supervisor::may_be_starting(const Membership& member, Rank peer) const {

@@ -59,6 +59,18 @@ class QueuedJob {
 
   void withdraw(Rank rank) { processes_[rank].supervisor.withdraw(id_before_shrink(1)); }
 
+  // From now on, each rank that has its verdict goes on without `lost`.
+  void shrink_without(Rank lost) {
+    std::vector<uint32_t> labels;
+    for (const JobRank rank : members_) {
+      if (rank == lost) continue;
+      survivors_.push_back(rank);
+      labels.push_back(rank / kRanksPerNode);
+    }
+    shrunk_ = std::make_shared<Layout>(labels);
+    for (NodeId node = 0; node < kNodes; ++node) memories_.emplace_back(*shrunk_, node);
+  }
+
   void lose_connection(Rank to) { processes_[0].supervisor.handle_lost(to, "reset", now_); }
 
   // Nothing, unless `rank` has a verdict.
@@ -99,7 +111,18 @@ class QueuedJob {
         supervisor.handle_datagram(from, datagram, job.now_);
       }
       supervisor.advance(job.now_);
-      for (auto& [id, each] : supervisor.take_outcomes()) outcome = std::move(each);
+      for (auto& [id, each] : supervisor.take_outcomes()) {
+        outcome = std::move(each);
+        if (job.shrunk_ && id == 1) shrink();
+      }
+    }
+
+    void shrink() {
+      const Rank rank = std::ranges::find(job.survivors_, self) - job.survivors_.begin();
+      NodeMemory& memory = job.memories_[kNodes + self / kRanksPerNode];
+      outcome.reset();
+      supervisor.watch({id_after_shrink(1), rank, job.shrunk_, job.survivors_, &memory.ledger(),
+                        memory.board(), false});
     }
 
     QueuedJob& job;
@@ -110,6 +133,8 @@ class QueuedJob {
   };
 
   std::vector<JobRank> members_;
+  std::vector<JobRank> survivors_;
+  std::shared_ptr<Layout> shrunk_;
   std::deque<NodeMemory> memories_;
   std::deque<Process> processes_;
   Time now_{0};
@@ -236,6 +261,17 @@ TEST(RollCall, ANodeBehindAQueueIsNotBlamedAndHasTheVerdictInTime) {
     for (const Rank rank : {0U, ranks_on(queued).front(), ranks_on(queued).back()})
       EXPECT_THAT(job.blamed_by(rank), ElementsAreArray({12}));
   }
+}
+
+// Rank 13 becomes its node's first, and so expects heartbeats that went to rank 12 before.
+TEST(RollCall, NorInTheShrinkThatItJoinsLate) {
+  QueuedJob job(1ms);
+  build_queue(job, 3, 1000ms);
+  job.shrink_without(12);
+  job.stop({12});
+  job.lose_connection(12);
+  job.run(5s);
+  EXPECT_THAT(job.blamed_by(0), testing::IsEmpty());
 }
 
 TEST(RollCall, NorWhenTheLossIsFoundBySilence) {

@@ -80,7 +80,8 @@ class Detector {
     Silence silence(Time now, bool probed) const {
       const Duration unheard = now - std::max(expected_since, heard_at.value_or(expected_since));
       const Duration unanswered = probed ? now - answered_at : Duration(0);
-      return {std::max(unheard, unanswered), unanswered, queued};
+      return {std::max(unheard, unanswered), unanswered,
+              heard_at >= expected_since ? queued : Duration(0)};
     }
     void note_lag(Duration lag, Time now);
   };
