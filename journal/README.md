@@ -65,6 +65,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [What if a path stalls?](bypass.md) | At first, copies went through a third node. The next page replaced that. |
 | [What if a connection breaks?](reconnecting.md) | It is made again, through a third node if need be. Dropping the copies saved a fifth of a step. |
 | [What if a link slows behind a long queue?](own-queues.md) | Arriving data counts as a sign of life, and senders drain the queue. Evictions fell from 7 jobs in 8 to none. |
+| [How are faults told from congestion?](telling-faults-from-congestion.md) | Each dial is compared with a ping like it, and a node behind a queue speaks for itself. |
 | [What if paths take seconds to open?](cold-paths.md) | All paths get more time, except a line of neighbours that still notices a loss in 2 s. |
 | [Why was a healthy rank blamed in a split?](opening-a-dead-ranks-file.md) | It could not open a dead rank's file. Now it blames that rank, and checks which file it has opened. |
 | [Must a stopped rank end an MPI job?](waiting-for-stopped-ranks.md) | No. Whoever misses it asks the other processes of its node, and waits. |

@@ -1,5 +1,7 @@
 # When a link slows down behind a long queue
 
+*The limit of 1.35 s and the roll call have since [been changed](telling-faults-from-congestion.md).*
+
 **Decision.** Data that keeps arriving counts as a sign of life for a link, and senders limit their rate so that the queue drains. Evictions in our scenario fell from 7 jobs in 8 to none.
 
 ## The problem

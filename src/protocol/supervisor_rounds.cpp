@@ -184,7 +184,7 @@ void Supervisor::check_stalled(Watched& watched, Rank peer, Time now) {
   // While this node is behind a queue, so are the answers, and its partners' silence sets the
   // limit.
   const bool queued = ingress_.is_behind_queue(clock_.to_real(now));
-  const Duration left = queued ? std::max(limit - unanswered, timing_.probe) : limit - unanswered;
+  const Duration left = std::max(limit - unanswered, queued ? timing_.probe : Duration(0));
   if (left <= Duration(0)) return suspect(watched, peer, unanswered);
   if (unanswered < timing_.overdue || left > timing_.stalled_link) return;
   // A link that comes back at the last moment must be able to lose a few probes.
