@@ -76,6 +76,8 @@ class NodeLink {
 
   // The process that runs a node's engine.
   virtual JobRank address_of(NodeId node) const = 0;
+  // As in protocol::NodeIo.
+  virtual void expect_payload(NodeId to) = 0;
   // For LATECOMER_PATHS.
   virtual void note_sent(NodeId /*to*/, const protocol::Message& /*message*/) {}
   // Fails the communicator, here and everywhere.

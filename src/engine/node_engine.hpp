@@ -78,6 +78,7 @@ class NodeEngine final : protocol::NodeIo {
   };
 
   void send(NodeId to, protocol::Urgency urgency, protocol::Message&& message) override;
+  void expect_payload(NodeId to) override { node_.link.expect_payload(to); }
   protocol::Payload input(Seq seq, uint32_t index, uint32_t piece) override {
     return node_.memory.input(seq, index, piece);
   }

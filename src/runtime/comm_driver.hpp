@@ -82,6 +82,7 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   bool seem_mostly_zeros(const protocol::Payload& doubles) override;
 
   JobRank address_of(NodeId node) const override { return engine_of_node_[node]; }
+  void expect_payload(NodeId to) override { services_.transport.expect_body(address_of(to)); }
   void note_sent(NodeId to, const protocol::Message& message) override {
     if (services_.paths.enabled()) record("sent_", to, message);
   }

@@ -70,6 +70,9 @@ class SimEngine final : engine::NodeCores, engine::NodeLink {
   bool seem_mostly_zeros(const protocol::Payload& doubles) override;
 
   JobRank address_of(NodeId node) const override { return world_.layout.ranks_on(node)[0]; }
+  void expect_payload(NodeId to) override {
+    if (wire_) wire_->expect_body(to);
+  }
   void complain(protocol::Complaint complaint) override;
 
   bool is_free() const { return !busy_ && world_.now() >= suspended_until_; }

@@ -30,14 +30,18 @@ void SimWire::catch_up(Time now, Seq entered, Seq committed) {
 void SimWire::tick(Peer& each) {
   if (!each.has_spoken && each.owes_acknowledgement) send_notes(each);
   each.has_spoken = false;
-  if (each.slots > 0 && ++each.ticks_without_body >= fabric::kTicksUntilSlotsReturn)
-    send_notes(each, {.slots_returned = static_cast<uint8_t>(std::exchange(each.slots, 0))});
+  if (each.slots == 0 || ++each.ticks_without_body < fabric::kTicksUntilSlotsReturn) return;
+  each.bodies_expected = 0;
+  send_notes(each, {.slots_returned = static_cast<uint8_t>(std::exchange(each.slots, 0))});
 }
 
 // ---- Sending ----
 
 void SimWire::send(Parcel&& parcel) {
   Peer& to = peer(parcel.to);
+  if (to.bodies_expected > 0 && !fabric::is_copied(parcel.body_bytes()) &&
+      !engine::plain_result(parcel.envelope.message))
+    --to.bodies_expected;
   if (start(to, parcel)) return;
   ++to.waiting;
   waiting_.push_back(std::move(parcel));
@@ -81,7 +85,8 @@ void SimWire::start_waiting(Peer& to) {
 void SimWire::expect_body(NodeId to) {
   Peer& expecting = peer(to);
   expecting.ticks_without_body = 0;
-  if (expecting.slots == 0) send_notes(expecting, {.requests_slot = true});
+  if (++expecting.bodies_expected > expecting.slots)
+    send_notes(expecting, {.slots_requested = expecting.bodies_expected});
 }
 
 void SimWire::send_notes(Peer& to, Parcel::Notes notes, Way way) {
@@ -170,8 +175,8 @@ void SimWire::take_notes(Peer& from, const Parcel::Notes& notes) {
   from.packets_acknowledged = std::max(from.packets_acknowledged, notes.packets_taken);
   for (uint32_t i = 0; i < notes.slots_returned; ++i) from.allowance.note_returned();
   slots_granted_ -= notes.slots_returned;
-  if (notes.requests_slot) {
-    from.allowance.note_request();
+  if (notes.slots_requested > 0) {
+    from.allowance.note_request(notes.slots_requested);
     send_notes(from);
   }
   if (from.waiting > 0) start_waiting(from);

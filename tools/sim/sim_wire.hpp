@@ -31,10 +31,10 @@ struct Parcel {
     Seq newest_window = 0;
     uint32_t packets_taken = 0;
     uint32_t offer = 0;
+    uint32_t slots_requested = 0;
     uint8_t slots_granted = 0;
     uint8_t slots_returned = 0;
     bool lacked_slot = false;
-    bool requests_slot = false;
   };
 
   bool has_envelope() const { return way < Way::kOffer; }
@@ -70,6 +70,7 @@ class SimWire {
   struct Peer {
     NodeId node = 0;
     uint32_t slots = 0;  // At the peer.
+    uint32_t bodies_expected = 0;
     uint32_t offers = 0;
     uint32_t packets_sent = 0;
     uint32_t packets_acknowledged = 0;

@@ -49,8 +49,8 @@ class Allowance {
   }
   // One more for the body that missed, and one for the time that a new grant takes.
   void note_miss() { usual_ = std::min(usual_ + 2, kMostForPeer); }
-  // For one body, and not to be replaced afterwards.
-  void note_request() { requested_ = std::min(requested_ + 1, kMostForPeer); }
+  // For the next bodies, and not to be replaced afterwards.
+  void note_request(uint32_t slots) { requested_ = std::min(slots, kMostForPeer); }
   void note_returned() {
     --held_;
     usual_ = requested_ = 0;

@@ -138,6 +138,7 @@ class Link {
   uint32_t writes_sent_ = 0;  // Likewise.
   uint32_t writes_acknowledged_ = 0;
   uint32_t writes_at_card_ = 0;
+  uint32_t bodies_expected_ = 0;
   uint32_t packets_taken_ = 0;
   uint32_t writes_landed_ = 0;
   uint32_t packets_taken_told_ = 0;

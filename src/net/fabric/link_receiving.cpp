@@ -63,8 +63,7 @@ bool Link::take_note(Tag tag, WireReader& in) {
       return in.ok() && write_into_place(grant);
     }
     case Tag::kSlotRequest:
-      in.get<SlotRequest>();
-      allowance_.note_request();
+      allowance_.note_request(in.get<SlotRequest>().slots);
       send_notes();
       return in.ok();
     case Tag::kSlotReturn: {

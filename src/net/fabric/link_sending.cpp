@@ -37,6 +37,7 @@ Link::Link(JobRank peer, Station& station)
 void Link::send(ByteView head, Body&& body) {
   if (is_copied(body.bytes.size())) return send_numbered(Content::kFrame, head, body.bytes);
   add_backlog(std::ssize(body.bytes));
+  bodies_expected_ -= bodies_expected_ > 0 ? 1 : 0;
   if (waiting_bodies_.empty() && start_body(head, body)) return;
   waiting_bodies_.push_back({{head.begin(), head.end()}, std::move(body)});
 }
@@ -134,7 +135,7 @@ void Link::handle_written(uint32_t id) {
 
 void Link::expect_body() {
   ticks_without_body_ = 0;
-  if (slots_.empty()) send_note(SlotRequest{});
+  if (++bodies_expected_ > slots_.size()) send_note(SlotRequest{bodies_expected_});
 }
 
 // ---- Packets ----
@@ -264,6 +265,7 @@ void Link::tick() {
 }
 
 void Link::return_slots() {
+  bodies_expected_ = 0;
   Composer packet(station_.packet.data());
   for (; !slots_.empty() && has_room_for<SlotReturn>(packet, kMostHeaderAndNotesBytes);
        slots_.pop_back()) {

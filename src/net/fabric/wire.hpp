@@ -73,7 +73,7 @@ struct PlaceGrant {
 };
 struct SlotRequest {
   static constexpr Tag kTag = Tag::kSlotRequest;
-  uint8_t unused;
+  uint32_t slots;  // For so many bodies in all, counting those for which it has slots already.
 };
 // The sender will not write there.
 struct SlotReturn {

@@ -74,6 +74,8 @@ class NodeIo {
   virtual ~NodeIo() = default;
   // Reliable, unless express. Messages with payloads may overtake each other.
   virtual void send(NodeId to, Urgency urgency, Message&& message) = 0;
+  // A payload will soon go to a node that seldom gets one from here, so the way may be prepared.
+  virtual void expect_payload(NodeId /*to*/) {}
   // One local rank's own input, once all have arrived. `index` is below their number.
   virtual Payload input(Seq seq, uint32_t index, uint32_t piece) = 0;
   // If one of those is not to be had for this piece: the partial of them all, not truncated.

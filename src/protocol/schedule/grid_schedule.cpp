@@ -96,6 +96,7 @@ void GridSchedule::handle_ahead(uint32_t piece, Addend addend) {
   goes_direct_[piece] = may_join_at_root();
   if (goes_direct_[piece]) {
     addend.direct_ranks = 1;
+    prepare_way_to_root(piece);
   } else {
     ahead_through_row_.push_back(piece);
   }
@@ -179,9 +180,16 @@ void GridSchedule::redirect(const std::vector<uint32_t>& pieces, uint32_t ranks)
   std::vector<Bytes> lists(row_nodes_.size());
   for (const uint32_t piece : pieces) {
     goes_direct_[piece] = true;
+    prepare_way_to_root(piece);
     add_direct_ranks(shares_.acting_owner(row_, piece), piece, ranks, lists);
   }
   tell_direct(std::move(lists), ranks);
+}
+
+// This node has time now, and will have none when its late rank has come.
+void GridSchedule::prepare_way_to_root(uint32_t piece) {
+  const NodeId root = shares_.acting_owner(grid_.hierarchy().top(), piece);
+  if (root != self()) context_.io().expect_payload(root);
 }
 
 void GridSchedule::handle_direct(ByteView pieces, uint32_t ranks) {

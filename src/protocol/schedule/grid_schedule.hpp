@@ -82,6 +82,7 @@ class GridSchedule final : public Schedule {
   bool may_join_at_root() const;
   void redirect_to_roots(bool arriving);
   void redirect(const std::vector<uint32_t>& pieces, uint32_t ranks);
+  void prepare_way_to_root(uint32_t piece);
   void handle_direct(ByteView pieces, uint32_t ranks);
   void add_direct_ranks(NodeId summer, uint32_t piece, uint32_t ranks, std::vector<Bytes>& lists);
   void tell_direct(std::vector<Bytes> lists, uint32_t ranks);
