@@ -1,6 +1,7 @@
 #include "protocol/test_node.hpp"
 
 #include "base/check.hpp"
+#include "engine/result_window.hpp"
 #include "protocol/schedule/grid.hpp"
 #include "sum/packing.hpp"
 
@@ -102,7 +103,24 @@ void TestNode::receive(NodeId from, const Message& message) {
   Message received;
   LC_CHECK(decode(wire, received));
   received.payload = message.payload;
+  if (const auto* result = std::get_if<Result>(&message.topic))
+    note_result_made(message.seq, message.operation, result->piece);
   participant_.handle_message(now(), from, std::move(received));
+}
+
+void TestNode::finish(const ReduceTask& task) {
+  Payload output = run(task);
+  if (task.final && task.kind != ReduceTask::Kind::kUnpack && output->bytes > 0)
+    note_result_made(task.seq, operations_.at(task.seq), task.piece);
+  participant_.handle_task_done(now(), task, std::move(output));
+}
+
+// Over a fabric, a second copy of a piece, or one after the commit, could land in memory that has
+// been reused: see engine/result_window.hpp.
+void TestNode::note_result_made(Seq seq, const Operation& operation, uint32_t piece) {
+  if (!engine::has_window(operation)) return;
+  LC_CHECK(pieces_made_.emplace(seq, piece).second);
+  LC_CHECK(seq > ledger_.committed());
 }
 
 void TestNode::settle() {
@@ -115,8 +133,7 @@ void TestNode::settle() {
   }
   for (const Priority priority : {Priority::kNeeded, Priority::kSpare}) {
     while (const std::optional<ReduceTask> task = participant_.poll_task(priority)) {
-      dependencies_.at(now() + dependencies_.jitter(), self_,
-                       [this, task] { participant_.handle_task_done(now(), *task, run(*task)); });
+      dependencies_.at(now() + dependencies_.jitter(), self_, [this, task] { finish(*task); });
     }
   }
   const Time timeout = participant_.poll_timeout();

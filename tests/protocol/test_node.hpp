@@ -74,6 +74,8 @@ class TestNode : NodeIo {
   Bytes fold(const Operation& operation, uint32_t piece, const std::vector<Bytes>& inputs,
              std::span<const Rank> ranks) const;
   void send_sums_ahead();
+  void finish(const ReduceTask& task);
+  void note_result_made(Seq seq, const Operation& operation, uint32_t piece);
   Payload run(const ReduceTask& task) const;
 
   Dependencies& dependencies_;
@@ -87,6 +89,7 @@ class TestNode : NodeIo {
   std::map<Seq, const std::vector<Bytes>*> inputs_;  // Read in place, as library buffers are.
   std::map<Seq, Bytes> results_;
   std::map<Seq, std::set<uint32_t>> stored_pieces_;
+  std::set<std::pair<Seq, uint32_t>> pieces_made_;  // Of results: received, or finished here.
   Seq declined_in_ = 0;
   Time alarm_ = kNever;
 };

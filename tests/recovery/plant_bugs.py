@@ -70,6 +70,8 @@ BUGS = {
     "a straggler rounds a small sum before it is whole": (
         "commit/straggler_sum.cpp", "added && sum_.ranks() == all ?", "added && sum_.ranks() + 1 >= all ?",
         "--straggler"),
+    "a substitute sends a result back to its owner": (
+        "schedule/grid_schedule.cpp", "to == has_it ||", ""),
 }
 
 

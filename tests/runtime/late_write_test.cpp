@@ -1,0 +1,150 @@
+// A remote write that comes late must not spoil an answer. One rank's engine is paused just before
+// it hands a write to libfabric. The communicator fails, the others go on, and in the midst of
+// their sums the write is let go, with rubbish for its bytes. Runs as a job of one rank a node.
+
+#include <netinet/in.h>
+#include <rdma/fi_rma.h>
+
+#include <atomic>
+#include <csignal>
+#include <cstring>
+
+#include "net/fabric/domain.hpp"
+#include "net/fabric/wire.hpp"
+#include "runtime/job.hpp"
+
+namespace lc::test {
+namespace {
+
+using latecomer::Communicator;
+using Kind = net::fabric::Mark::Kind;
+
+constexpr int kSender = 1;
+constexpr size_t kCount = 64 * kKiB;
+
+// Stands between the library and its provider, whose endpoints all share one table of functions.
+class Pause {
+ public:
+  static void install() {
+    const std::string transport = ::getenv("LATECOMER_TRANSPORT");
+    const net::fabric::Domain domain(transport.substr(transport.find(':') + 1), INADDR_LOOPBACK);
+    write_ = std::exchange(domain.endpoint()->rma->writemsg, &write);
+    std::signal(SIGUSR1, [](int) { resumed_ = true; });
+  }
+  static void arm(Kind kind) {
+    kind_ = kind;
+    resumed_ = false;
+    state_ = State::kArmed;
+  }
+  static void await_pause() { await(State::kPaused); }
+  static void await_write() { await(State::kWritten); }
+
+ private:
+  enum class State : uint8_t { kOff, kArmed, kPaused, kWritten };
+
+  static void await(State state) {
+    while (state_ != state) std::this_thread::sleep_for(1ms);
+  }
+  static ssize_t write(fid_ep* endpoint, const fi_msg_rma* message, uint64_t flags) {
+    // The caller's own thread must stay free, to get the error.
+    const bool pauses = state_ == State::kArmed && ::gettid() != ::getpid() &&
+                        net::fabric::Mark(message->data).kind() == kind_;
+    if (!pauses) return write_(endpoint, message, flags);
+    state_ = State::kPaused;
+    while (!resumed_) std::this_thread::sleep_for(1ms);
+    std::memset(message->msg_iov[0].iov_base, 0x7f, message->msg_iov[0].iov_len);
+    const ssize_t status = write_(endpoint, message, flags);
+    state_ = State::kWritten;
+    return status;
+  }
+
+  static inline decltype(fi_ops_rma::writemsg) write_ = nullptr;
+  static inline std::atomic<Kind> kind_;
+  static inline std::atomic<State> state_ = State::kOff;
+  static inline std::atomic<bool> resumed_ = false;
+};
+
+enum class After : uint8_t { kFailure, kShrink, kRejoin };
+
+class LateWrite : public testing::TestWithParam<std::tuple<Kind, After>> {
+ protected:
+  static void SetUpTestSuite() {
+    world.emplace(Communicator::init());
+    Pause::install();
+  }
+  static void TearDownTestSuite() { world.reset(); }
+
+  // The sender is paused in an operation that the others are waiting for, and then fails it.
+  void fail(Communicator& comm) const {
+    const Kind kind = std::get<Kind>(GetParam());
+    const std::vector<double> input = input_of(rank, kCount);
+    std::vector<double> output(kCount * comm.size());
+    // Slots are granted once they have been missed. An allgather has no window, and needs places.
+    for (int i = 0; i < 3; ++i) comm.allreduce(input, std::span(output).first(kCount));
+    if (rank == kSender) Pause::arm(kind);
+    lc_request* request = nullptr;
+    kind == Kind::kPlace
+        ? lc_iallgather(comm.get(), input.data(), output.data(), kCount, LC_FLOAT64, &request)
+        : lc_iallreduce(comm.get(), input.data(), output.data(), kCount, LC_FLOAT64, LC_SUM,
+                        &request);
+    if (rank == kSender) {
+      Pause::await_pause();
+      lc_comm_abort(comm.get());
+    }
+    EXPECT_EQ(lc_wait(&request), LC_ERR_FAILED);
+  }
+
+  // Every result is kept to the end, so a write that hits one is seen whenever it comes.
+  void sum_while_the_write_comes(Communicator& comm) const {
+    const std::vector<double> input = input_of(comm.rank(), kCount);
+    const std::vector<double> total = total_of(comm.size(), kCount);
+    std::vector<const void*> results(30);
+    for (const void*& result : results) {
+      if (&result == &results[10] && comm.rank() == 0) ::kill(sender_, SIGUSR1);
+      EXPECT_EQ(lc_allreduce_shared(comm.get(), input.data(), &result, kCount, LC_FLOAT64, LC_SUM),
+                LC_OK);
+      std::this_thread::sleep_for(1ms);
+    }
+    for (const void* result : results)
+      EXPECT_TRUE(result && std::memcmp(result, total.data(), kCount * sizeof(double)) == 0);
+  }
+
+  static inline std::optional<Communicator> world;
+  const int rank = world->rank();
+
+ private:
+  const pid_t sender_ = world->allreduce(rank == kSender ? ::getpid() : 0);
+};
+
+TEST_P(LateWrite, SpoilsNoAnswer) {
+  const After after = std::get<After>(GetParam());
+  std::optional<Communicator> others = world->split(rank == kSender ? 1 : 0, rank);
+  std::optional<Communicator> old = std::exchange(world, std::nullopt);
+  fail(*old);
+  if (after == After::kRejoin) {
+    others.reset();
+    world = old->rejoin();
+    // The receivers' old cards close, and their memory goes back. The sender's is still in use.
+    if (rank != kSender) old.reset();
+    sum_while_the_write_comes(*world);
+  } else if (rank != kSender) {
+    if (after == After::kShrink) others = old->shrink();
+    sum_while_the_write_comes(*others);
+  }
+  if (rank == kSender) Pause::await_write();
+  if (world) return;
+  if (rank != kSender && after == After::kShrink) {
+    lc_comm_abort(others->get());
+    failure_of([&] { others->barrier(); });
+    old = std::move(others);
+  }
+  world = old->rejoin();
+}
+
+INSTANTIATE_TEST_SUITE_P(All, LateWrite,
+                         testing::Combine(testing::Values(Kind::kSlot, Kind::kPlace, Kind::kWindow),
+                                          testing::Values(After::kFailure, After::kShrink,
+                                                          After::kRejoin)));
+
+}  // namespace
+}  // namespace lc::test
