@@ -71,7 +71,7 @@ BUGS = {
         "commit/straggler_sum.cpp", "added && sum_.ranks() == all ?", "added && sum_.ranks() + 1 >= all ?",
         "--straggler"),
     "a substitute sends a result back to its owner": (
-        "schedule/grid_schedule.cpp", "to == has_it ||", ""),
+        "schedule/grid_schedule.cpp", "to != has_it &&", ""),
 }
 
 

@@ -36,25 +36,31 @@ class Pause {
     resumed_ = false;
     state_ = State::kArmed;
   }
-  static void await_pause() { await(State::kPaused); }
-  static void await_write() { await(State::kWritten); }
+  // If not, it is called off.
+  static bool happens_soon() {
+    for (int i = 0; i < 60 && state_ == State::kArmed; ++i) std::this_thread::sleep_for(1ms);
+    return !leave_armed(State::kOff);
+  }
+  static void await_write() {
+    while (state_ == State::kPaused) std::this_thread::sleep_for(1ms);
+  }
 
  private:
-  enum class State : uint8_t { kOff, kArmed, kPaused, kWritten };
+  enum class State : uint8_t { kOff, kArmed, kPaused };
 
-  static void await(State state) {
-    while (state_ != state) std::this_thread::sleep_for(1ms);
+  static bool leave_armed(State next) {
+    State armed = State::kArmed;
+    return state_.compare_exchange_strong(armed, next);
   }
   static ssize_t write(fid_ep* endpoint, const fi_msg_rma* message, uint64_t flags) {
     // The caller's own thread must stay free, to get the error.
-    const bool pauses = state_ == State::kArmed && ::gettid() != ::getpid() &&
-                        net::fabric::Mark(message->data).kind() == kind_;
-    if (!pauses) return write_(endpoint, message, flags);
-    state_ = State::kPaused;
+    const bool pauses =
+        ::gettid() != ::getpid() && net::fabric::Mark(message->data).kind() == kind_;
+    if (!pauses || !leave_armed(State::kPaused)) return write_(endpoint, message, flags);
     while (!resumed_) std::this_thread::sleep_for(1ms);
     std::memset(message->msg_iov[0].iov_base, 0x7f, message->msg_iov[0].iov_len);
     const ssize_t status = write_(endpoint, message, flags);
-    state_ = State::kWritten;
+    state_ = State::kOff;
     return status;
   }
 
@@ -69,6 +75,8 @@ enum class After : uint8_t { kFailure, kShrink, kRejoin };
 class LateWrite : public testing::TestWithParam<std::tuple<Kind, After>> {
  protected:
   static void SetUpTestSuite() {
+    // The sender would seem slow, and give its share away.
+    ::setenv("LATECOMER_DISABLE", "late-relief,slow-relief", 1);
     world.emplace(Communicator::init());
     Pause::install();
   }
@@ -79,19 +87,20 @@ class LateWrite : public testing::TestWithParam<std::tuple<Kind, After>> {
     const Kind kind = std::get<Kind>(GetParam());
     const std::vector<double> input = input_of(rank, kCount);
     std::vector<double> output(kCount * comm.size());
-    // Slots are granted once they have been missed. An allgather has no window, and needs places.
-    for (int i = 0; i < 3; ++i) comm.allreduce(input, std::span(output).first(kCount));
-    if (rank == kSender) Pause::arm(kind);
-    lc_request* request = nullptr;
-    kind == Kind::kPlace
-        ? lc_iallgather(comm.get(), input.data(), output.data(), kCount, LC_FLOAT64, &request)
-        : lc_iallreduce(comm.get(), input.data(), output.data(), kCount, LC_FLOAT64, LC_SUM,
-                        &request);
-    if (rank == kSender) {
-      Pause::await_pause();
-      lc_comm_abort(comm.get());
+    // Which kinds of write an operation needs depends on what has been granted by then. An
+    // allgather has no window, and so needs places.
+    lc_status status = LC_OK;
+    for (int tries = 0; status == LC_OK && tries < 100; ++tries) {
+      if (rank == kSender) Pause::arm(kind);
+      lc_request* request = nullptr;
+      kind == Kind::kPlace
+          ? lc_iallgather(comm.get(), input.data(), output.data(), kCount, LC_FLOAT64, &request)
+          : lc_iallreduce(comm.get(), input.data(), output.data(), kCount, LC_FLOAT64, LC_SUM,
+                          &request);
+      if (rank == kSender && Pause::happens_soon()) lc_comm_abort(comm.get());
+      status = lc_wait(&request);
     }
-    EXPECT_EQ(lc_wait(&request), LC_ERR_FAILED);
+    EXPECT_EQ(status, LC_ERR_FAILED);
   }
 
   // Every result is kept to the end, so a write that hits one is seen whenever it comes.

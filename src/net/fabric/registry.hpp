@@ -18,7 +18,7 @@ class Registry {
 
  public:
   // Beyond this, what is not in use is forgotten.
-  static constexpr uint64_t kMostBytes = 160 * kMiB;
+  static constexpr uint64_t kMostBytes = 150 * kMiB;
 
   struct Unpin {
     Registry* registry;

@@ -1,0 +1,94 @@
+// How much memory verbs lock. These run only where LATECOMER_TRANSPORT names that provider.
+
+#include <linux/capability.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+
+#include <fstream>
+
+#include "base/error.hpp"
+#include "net/fabric/registry.hpp"
+#include "net/transport_fixture.hpp"
+
+namespace lc::net {
+namespace {
+
+class LockedMemory : public testing::Test, protected Rig {
+ protected:
+  void SetUp() override {
+    settings.transport = kTransports.front();
+    if (settings.transport != "libfabric:verbs") GTEST_SKIP() << "only verbs lock memory";
+  }
+};
+
+uint64_t pinned_bytes() {
+  std::ifstream status("/proc/self/status");
+  std::string word;
+  while (status >> word && word != "VmPin:") continue;
+  uint64_t kib = 0;
+  status >> kib;
+  return kib * kKiB;
+}
+
+// While it lasts: the limit of an ordinary user on Debian, without root's leave to exceed it.
+class Unprivileged {
+ public:
+  Unprivileged() {
+    ::getrlimit(RLIMIT_MEMLOCK, &limit_);
+    ::syscall(SYS_capget, &header_, capabilities_.data());
+    auto fewer = capabilities_;
+    fewer[0].effective &= ~(1U << CAP_IPC_LOCK);
+    set({8 * kMiB, limit_.rlim_max}, fewer);
+  }
+  Unprivileged(const Unprivileged&) = delete;
+  ~Unprivileged() { set(limit_, capabilities_); }
+
+ private:
+  using Capabilities = std::array<__user_cap_data_struct, 2>;
+
+  void set(const rlimit& limit, const Capabilities& capabilities) {
+    ::setrlimit(RLIMIT_MEMLOCK, &limit);
+    ::syscall(SYS_capset, &header_, capabilities.data());
+  }
+
+  __user_cap_header_struct header_{_LINUX_CAPABILITY_VERSION_3};
+  Capabilities capabilities_{};
+  rlimit limit_{};
+};
+
+TEST_F(LockedMemory, ThatIsTooLittleIsAnErrorAtTheStart) {
+  const Unprivileged unprivileged;
+  EXPECT_THAT([&] { open_transport(settings, kLoopback); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("(ulimit -l) is 8 MiB")));
+}
+
+// All the transports are in this process, so each figure is a mean over them.
+TEST_F(LockedMemory, StaysWithinItsLimitAmongAThousandNodes) {
+  constexpr JobRank kRanks = 12;
+  constexpr JobRank kPeersLater = 1023;
+  std::vector<Process*> all;
+  for (JobRank rank = 0; rank < kRanks; ++rank) all.push_back(&add(rank));
+  const uint64_t unused = pinned_bytes() / kRanks;
+  const auto connect_each_to_next = [&](JobRank count) {
+    for (JobRank from = 0; from < kRanks; ++from) {
+      for (JobRank step = 1; step <= count; ++step)
+        all[from]->transport->send((from + step) % kRanks, Lane::kControl, Bytes(2000), {});
+    }
+    EXPECT_TRUE(run_until([&] {
+      return std::ranges::all_of(all, [](Process* each) { return each->transport->drained(); });
+    }));
+    return pinned_bytes() / kRanks;
+  };
+  const uint64_t with_two_peers = connect_each_to_next(1);
+  const uint64_t with_all = connect_each_to_next(kRanks - 1);
+  std::cout << "Pinned KiB: " << unused / kKiB << " unused, " << with_two_peers / kKiB
+            << " with 2 peers, " << with_all / kKiB << " with " << kRanks - 1 << '\n';
+  // The provider takes its buffers in slabs, of which these few peers fill only the first.
+  constexpr uint64_t kBufferBytesForPeer = 32 * 1536;
+  const uint64_t for_peer = (with_all - with_two_peers) / (kRanks - 3) + kBufferBytesForPeer;
+  EXPECT_EQ(unused, 0);
+  EXPECT_LT(with_all + kPeersLater * for_peer + fabric::Registry::kMostBytes, 256'000'000);
+}
+
+}  // namespace
+}  // namespace lc::net
