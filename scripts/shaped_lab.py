@@ -5,6 +5,7 @@
 
 Each node is a network namespace (netlab.py) with its own share of the cores. Both directions of
 its link are a token bucket in front of one first-in, first-out queue, like a switch port.
+With --hidden both are beyond the sight of the node's kernel, like a hypervisor's rate cap.
 """
 
 import argparse
@@ -41,7 +42,7 @@ _SO_SNDBUFFORCE = 32
 class ShapedLab(netlab.Lab):
     """`workers` run jobs. One more node, on a link without limit, is the far end of all bursts."""
 
-    def __init__(self, node_count, mbit, queue_kib=8192, mtu=9000):
+    def __init__(self, node_count, mbit, queue_kib=8192, mtu=9000, hidden=False):
         super().__init__(node_count + 1, mtu=mtu)
         *self.workers, self.outsider = self.nodes
         self.mtu = mtu
@@ -49,9 +50,34 @@ class ShapedLab(netlab.Lab):
         batch = min(_BATCH_BYTES, self.bytes_per_s * _LONGEST_BUCKET_S)
         bucket = round(max(2 * mtu, batch, self.bytes_per_s * _BUCKET_S))
         shape = f"root tbf rate {mbit}mbit burst {bucket} limit {queue_kib * 1024}".split()
-        for node in self.workers:
-            node.run("tc", "qdisc", "add", "dev", netlab.INTERFACE, *shape)
+        self._hosts = [self._insert_host(node) for node in self.workers] if hidden else []
+        for node, sender in zip(self.workers, self._hosts or self.workers):
+            sender.run("tc", "qdisc", "add", "dev", netlab.INTERFACE, *shape)
             self.switch.run("tc", "qdisc", "add", "dev", node.port, *shape)
+
+    def __exit__(self, *error):
+        for host in self._hosts:
+            host.close()
+        super().__exit__(*error)
+
+    def _insert_host(self, node):
+        """A router before the node. Unlike a bridge, it frees a packet's sender to send more."""
+        host, outer = netlab.Namespace(), netlab.INTERFACE
+        self.switch.run("ip", "-batch", "-", script=f"""
+            link set {node.port} netns {host.path} name guest
+            link add {node.port} mtu {self.mtu} type veth peer {outer} mtu {self.mtu} netns {host.path}
+            link set {node.port} master {netlab.BRIDGE} up
+            """)
+        address = netlab.SUBNET[-2 - self.workers.index(node)]
+        host.run("ip", "-batch", "-", script=f"""
+            address add {address}/{netlab.SUBNET.prefixlen} dev {outer}
+            link set {outer} up
+            link set guest up
+            route add {node.address} dev guest
+            """)
+        host.run("sysctl", "net.ipv4.ip_forward=1", "net.ipv4.conf.all.proxy_arp=1",
+                 *(f"net.ipv4.neigh.{device}.proxy_delay=0" for device in ("guest", outer)))
+        return host
 
     def run_job(self, ranks_per_node, program, launcher=DEFAULT_LAUNCHER, env=None, timeout_s=None,
                 **streams):
@@ -173,13 +199,14 @@ def add_link_options(parser):
     parser.add_argument("--queue-kib", type=int, default=8192,
                         help="in front of each link; more is dropped [8192]")
     parser.add_argument("--mtu", type=int, default=9000, help="[9000]")
+    parser.add_argument("--hidden", action="store_true", help="no queue holds a sender back")
 
 
 def build_lab(options):
     """From the options above. Ends the program if this machine cannot."""
     if reason := netlab.why_unavailable():
         sys.exit(reason)
-    return ShapedLab(options.nodes, options.mbit, options.queue_kib, options.mtu)
+    return ShapedLab(options.nodes, options.mbit, options.queue_kib, options.mtu, options.hidden)
 
 
 def main():

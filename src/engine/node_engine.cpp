@@ -3,6 +3,7 @@
 #include <bit>
 #include <utility>
 
+#include "engine/link_rules.hpp"
 #include "engine/packing_rules.hpp"
 #include "engine/rules.hpp"
 
@@ -253,12 +254,12 @@ bool NodeEngine::should_pack(const ReduceTask& task) const {
   const OpView& view = *node_.memory.find(task.seq);
   const uint32_t workers = view.is_staged(0) ? 0 : std::min(view.local_ranks(), node_.core_count);
   return view.may_pack() &&
-         (packs_for_slow_link(view.operation()) ||
+         (packs_for_slow_link() ||
           (cores_are_spare(task, workers) && mechanisms().try_use(Mechanism::kLatePacking)));
 }
 
-bool NodeEngine::packs_for_slow_link(const protocol::Operation& operation) const {
-  return node_.pacer.link_is_slow_for(operation) &&
+bool NodeEngine::packs_for_slow_link() const {
+  return link_policy(node_.pacer.link()).packs_everything &&
          mechanisms().try_use(Mechanism::kSlowLinkPacking);
 }
 
@@ -323,7 +324,7 @@ bool NodeEngine::worth_packing(const Message& message) {
   const sum::Reduction reduction = message.operation.call.reduction();
   if (part && !part->raw && is_exact(algorithm_) && sum::adds_floats(reduction.type, reduction.op))
     return false;
-  if (packs_for_slow_link(message.operation)) return true;
+  if (packs_for_slow_link()) return true;
   // What is only passed on has been looked at by its sender, and is in no cache of this node.
   return follows_arrivals(algorithm_) && message.payload.get() != received_ &&
          node_.cores.seem_mostly_zeros(message.payload) &&

@@ -118,7 +118,7 @@ class NodeEngine final : protocol::NodeIo {
   void send_held();
   bool keeps_task(const protocol::ReduceTask& task) const;
   bool should_pack(const protocol::ReduceTask& task) const;
-  bool packs_for_slow_link(const protocol::Operation& operation) const;
+  bool packs_for_slow_link() const;
   void pack_if_worthwhile(protocol::Message& message);
   bool worth_packing(const protocol::Message& message);
   void note_packing(const protocol::Payload& plain, protocol::Payload packed);

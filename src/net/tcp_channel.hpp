@@ -4,6 +4,7 @@
 
 #include "net/channel_id.hpp"
 #include "net/frames.hpp"
+#include "net/loss_counter.hpp"
 #include "net/poller.hpp"
 #include "net/send_throttle.hpp"
 #include "net/stall_clock.hpp"
@@ -89,6 +90,8 @@ class TcpChannel {
   };
   // To be called every kStallCheckPeriod while it needs checks.
   Health check(Time now, Duration longest_answer_time);
+  // Whether the network has dropped packets of this connection, since the last call.
+  bool has_lost_packets() { return connected() && connection_->losses.look(socket()); }
   bool needs_checks() const { return needs_checks_; }
 
  private:
@@ -105,6 +108,7 @@ class TcpChannel {
     uint64_t read_bytes = 0;
     uint64_t progress_bytes = 0;  // At the latest check.
     SendThrottle throttle;
+    LossCounter losses;
   };
 
   int socket() const { return connection_->socket.get(); }

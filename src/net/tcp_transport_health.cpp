@@ -70,6 +70,8 @@ void TcpTransport::tick(Receiver& receiver, Time now) {
   needs_ticks_ = false;
   std::set<JobRank> stalled;
   for (auto& [id, each] : channels_) {
+    if (each.needs_checks() && each.id().is_bulk() && each.has_lost_packets())
+      receiver.on_packets_lost(each.id().peer);
     if (each.needs_checks() && check(each, now)) stalled.insert(each.id().peer);
     if (each.relayed()) each.queue_keepalive();
     if (acknowledging) each.queue_overdue_acknowledgement();

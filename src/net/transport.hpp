@@ -94,6 +94,8 @@ class Receiver {
   virtual void on_stalled(JobRank peer) = 0;
   // In place of on_frame, if the sender had changed the body before it had arrived intact.
   virtual void on_withdrawn(JobRank /*from*/, ByteView /*head*/) {}
+  // The network has dropped packets for `peer`, which have been sent again. Must not send.
+  virtual void on_packets_lost(JobRank /*peer*/) {}
   // A frame was damaged on its way, and has been sent again.
   virtual void on_damaged(JobRank /*from*/) {}
   // The peer is out of reach, and frames may be lost. All that did arrive was delivered first.

@@ -19,6 +19,8 @@ lc_component(protocol
     flow/pacer.cpp
     flow/pacing.cpp
     flow/queue_estimator.cpp
+    flow/rate_limit.cpp
+    flow/rate_meter.cpp
     participant.cpp
     plan/piece_path.cpp
     plan/planner.cpp

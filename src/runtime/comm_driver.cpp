@@ -174,12 +174,6 @@ CommDriver::RankHalo CommDriver::halo(Seq seq, uint32_t ticket) {
 }
 
 protocol::Arrivals CommDriver::arrivals(Seq seq) {
-  if (const protocol::Operation& operation = reducer_.op_state(seq)->operation();
-      operation.is_bulk()) {
-    const bool very_slow = services_.pacer.link_is_very_slow_for(operation);
-    if (memory_.header().link_is_very_slow != very_slow)
-      memory_.header().link_is_very_slow = very_slow;
-  }
   protocol::Arrivals arrivals = memory_.arrivals(seq);
   arrivals.rank = group_->info.local_ranks()[arrivals.rank];
   return arrivals;
@@ -227,8 +221,8 @@ void CommDriver::store_halo(Seq seq, Rank rank, uint32_t index, const Payload& p
 void CommDriver::committed(Seq seq) {
   services_.paths.record({group_->id(), seq, "committed"});
   services_.transport.close_window({group_->id(), seq}, net::WindowEnd::kComplete);
-  const bool tunnelled = services_.pacer.tunnelled();
-  if (memory_.header().tunnelled != tunnelled) memory_.header().tunnelled = tunnelled;
+  const engine::LinkPolicy policy = engine::link_policy(services_.pacer.link());
+  if (memory_.header().link_policy.load() != policy) memory_.header().link_policy = policy;
   std::erase_if(halo_receives_, [&](const HaloReceives& each) { return each.seq == seq; });
   // The ranks cannot have copied the blocks of this very operation yet.
   if (halo_blocks_.empty() || halo_blocks_.front().first >= seq) return;
@@ -307,11 +301,10 @@ bool CommDriver::seem_mostly_zeros(const Payload& doubles) {
 
 uint32_t CommDriver::connections_for(const protocol::Operation& operation) const {
   const uint32_t nodes = group_->layout().node_count();
-  const protocol::Pacer& pacer = services_.pacer;
-  const bool shared = services_.over_tcp &&
-                      engine::lends_cores(services_.core_budget.own_core,
-                                          !pacer.tunnelled() && !pacer.link_is_slow_for(operation),
-                                          nodes, operation.bytes());
+  const bool fast_link = !engine::link_policy(services_.pacer.link()).one_core_is_enough;
+  const bool shared =
+      services_.over_tcp &&
+      engine::lends_cores(services_.core_budget.own_core, fast_link, nodes, operation.bytes());
   return shared ? engine::connections_to_each_peer(memory_.local_ranks(), nodes) : 1;
 }
 

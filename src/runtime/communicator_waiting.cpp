@@ -150,7 +150,7 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
 Spinner Communicator::make_spinner() const {
   const CoreBudget& budget = process_->core_budget();
   const bool own_core =
-      engine::rank_has_own_core(budget.own_core, budget.spare_cores, memory_.header().tunnelled);
+      engine::rank_has_own_core(budget.own_core, budget.spare_cores, memory_.header().link_policy.load().needs_cores);
   if (own_core || !group_->info.single_node()) return {own_core, engine::spin_time(own_core)};
   const std::lock_guard lock(mutex_);
   return {false, engine::spin_time(engine::takes_turns(budget.ranks_to_a_core, bytes_in_flight_))};
@@ -195,7 +195,7 @@ bool Communicator::takes_over_engine() {
 }
 
 bool Communicator::ranks_lend_cores() {
-  const bool fast_link = !memory_.header().tunnelled && !memory_.header().link_is_very_slow;
+  const bool fast_link = !memory_.header().link_policy.load().one_core_is_enough;
   return engine::lends_cores(process_->core_budget().own_core, fast_link,
                              group_->layout().node_count(), bytes_in_flight_) &&
          process_->settings().over_tcp() &&

@@ -77,6 +77,7 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   void on_window_part(JobRank from, net::WindowId window, net::WindowPart part) override;
   void on_withdrawn(JobRank from, ByteView head) override;
   void on_damaged(JobRank from) override;
+  void on_packets_lost(JobRank peer) override { pacer_.handle_loss(monotonic_now(), peer); }
   void on_stalled(JobRank peer) override;
   void on_lost(JobRank peer, const std::string& reason) override {
     deps_.watchdog.report_lost(peer, reason);

@@ -9,6 +9,7 @@
 
 #include <memory>
 
+#include "engine/link_rules.hpp"
 #include "protocol/schedule/fold_board.hpp"
 #include "protocol/stats/comm_stats.hpp"
 #include "shm/block_pool.hpp"
@@ -25,8 +26,7 @@ struct SharedHeader {
   alignas(kCacheLineBytes) std::atomic<uint32_t> awake;    // Waiting ranks that look for work.
   // A hint, on a single node: this operation's last arriver has gone off without folding it.
   alignas(kCacheLineBytes) std::atomic<Seq> left_to_others;
-  alignas(kCacheLineBytes) std::atomic<bool> tunnelled;  // By the engine's measure.
-  std::atomic<bool> link_is_very_slow;                   // Likewise, for the latest vector.
+  alignas(kCacheLineBytes) std::atomic<engine::LinkPolicy> link_policy;  // As of the last commit.
   // Whoever writes something for the link then hashes it at once. That takes a fifth of the time
   // that the engine would need, out of another core's cache, and nothing else waits for it.
   std::atomic<bool> wants_checksums;

@@ -196,15 +196,6 @@ TEST(Pacer, APausedReceiverDoesNotMistakeItsPauseForAQueue) {
   EXPECT_EQ(star.pacing_messages, 0);
 }
 
-TEST(Pacer, HoldsNothingBackInATunnel) {
-  Star star = warmed_up({}, 150us);
-  star[0].ticks_for_piece = 3;
-  star.feed_node_0(2000);
-  EXPECT_EQ(star.pacing_messages, 0);
-  star[0].pacer.push(piece_for(1));
-  EXPECT_TRUE(star[0].pacer.poll(1s, 64 * kMiB));
-}
-
 TEST(Pacer, DoesNotTakeComputingBetweenVectorsOfLargePiecesForASlowLink) {
   const Operation vector{.call = {.count = 4 * kMiB, .kind = Kind::kBroadcast, .type = LC_BYTE},
                          .count = 4 * kMiB,
@@ -217,7 +208,7 @@ TEST(Pacer, DoesNotTakeComputingBetweenVectorsOfLargePiecesForASlowLink) {
       now += piece % vector.piece_count() == 0 ? 50ms : each_piece;
       pacer.handle_arrival(now, 1, {.sent = now - 20us, .least_lag = 20us}, 256 * kKiB);
     }
-    EXPECT_EQ(pacer.link_is_slow_for(vector), each_piece == 1000us);
+    EXPECT_EQ(pacer.link().slower_than(4.8), each_piece == 1000us);
   }
 }
 
@@ -228,7 +219,7 @@ TEST(Pacer, DoesNotTakeLongCongestionForATunnel) {
     const Duration lag = piece < 200 ? 20us : 5ms;
     pacer.handle_arrival(now, 1, {.sent = now - lag, .least_lag = lag}, kPiece);
   }
-  ASSERT_GT(pacer.round_trip(), 1ms);
+  EXPECT_FALSE(pacer.link().runs_in_software());
   pacer.push(piece_for(1));
   EXPECT_FALSE(pacer.poll(now, 64 * kMiB));
 }

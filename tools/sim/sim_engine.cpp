@@ -370,7 +370,7 @@ void SimEngine::on_received(uint32_t /*unused*/) {
   check_sent_once(envelope.message);
   pacer_.handle_arrival(world_.now(), address_of(transfer_.from), envelope.stamp,
                         payload_bytes(envelope));
-  node_.cores.set_tunnelled(pacer_.tunnelled());
+  node_.cores.set_tunnelled(pacer_.link().runs_in_software());
   if (envelope.comm == Victim::kId) {
     victim_->handle_message(transfer_.from, std::move(envelope.message));
   } else if (envelope.stamp.has_message()) {

@@ -1,4 +1,5 @@
 #include "protocol/commit/agreement.hpp"
+#include "protocol/core/link_profile.hpp"
 
 #include <utility>
 
@@ -106,8 +107,8 @@ void Agreement::gather(Instance& instance, NodeId from, Report report, const Byt
   instance.first_gathered = std::min(instance.first_gathered, now_);
   const Duration wait =
       std::max(kLateFollowerRoundTrips * late_threshold_.get(), now_ - instance.first_gathered);
-  const bool too_expensive =
-      instance.tree.levels > kMostLevelsOnSlowNetwork && late_threshold_.get() > kLongRoundTrip;
+  const bool too_expensive = instance.tree.levels > kMostLevelsOnSlowNetwork &&
+                             LinkProfile{late_threshold_.get()}.runs_in_software();
   instance.give_up = instance.missing.size() <= kMostLateFollowers && !too_expensive &&
                              ledger_.mechanisms().allows(Mechanism::kStraightReports)
                          ? now_ + wait

@@ -7,10 +7,6 @@
 
 namespace lc::protocol {
 
-// A round trip this long is spent in software rather than in switches, so every message is
-// expensive.
-inline constexpr Duration kLongRoundTrip = std::chrono::microseconds(250);
-
 // How long a node waits for a peer before it treats that peer as late: about one round trip.
 class LateThreshold {
  public:

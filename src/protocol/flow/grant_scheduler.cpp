@@ -43,8 +43,7 @@ Duration GrantScheduler::turnaround() const {
 }
 
 bool GrantScheduler::congested() const {
-  if (pacing_.mode != Pacing::Mode::kAuto || !estimator_.ready() || estimator_.tunnelled())
-    return false;
+  if (pacing_.mode != Pacing::Mode::kAuto || !estimator_.ready()) return false;
   const Duration limit = turnaround();
   return estimator_.queue_delay() > limit &&
          estimator_.foreign_delay() > kForeignQueueLimit * limit;
@@ -61,6 +60,10 @@ uint64_t GrantScheduler::window_bytes(Time now) const {
 }
 
 void GrantScheduler::handle_ask(Time now, JobRank from, const Stamp& ask) {
+  if (ask.lease.count() > 0) {
+    foreign_seen_ = now;
+    if (window_bytes_ == 0) window_bytes_ = kWindowShare * estimator_.bytes_in(turnaround());
+  }
   asks_.insert(std::ranges::upper_bound(asks_, ask.urgency, {}, &Ask::urgency),
                {from, ask.urgency, std::max(ask.bytes, 1U), ask.payloads});
   grant_what_fits(now);

@@ -11,12 +11,7 @@ constexpr Duration kLongestLease = std::chrono::seconds(1);
 // Twice the time between a sleeping driver's looks at its link, and a little to wake.
 constexpr Duration kLongestBacklog = std::chrono::microseconds(250);
 
-// Packing and unpacking take a fraction of the time that such a link needs for the bytes that they
-// save.
-constexpr Duration kSlowMiB = std::chrono::microseconds(1750);
-// Lesser operations leave the link idle between them, which makes any link look slow.
-constexpr uint64_t kLeastBytesToJudge = kMiB;
-constexpr uint32_t kLeastPiecesToJudge = 16;
+constexpr Duration kTimeSlice = std::chrono::milliseconds(1);
 
 uint32_t saturated(uint64_t bytes) { return std::min<uint64_t>(bytes, UINT32_MAX); }
 
@@ -32,22 +27,33 @@ std::optional<Envelope> Pacer::poll(Time now, uint64_t backlog_bytes) {
     if (!envelope) envelope = outbox_.poll(link_has_room(now, backlog_bytes));
     if (!envelope) return std::nullopt;
     if (needs_grant(now, *envelope)) {
-      hold(std::move(*envelope));
+      hold(now, std::move(*envelope));
       continue;
     }
     Stamp& stamp = envelope->stamp;
     stamp.sent = now;
-    stamp.least_lag = estimator_.least_lag(envelope->to);
+    estimator_.report(envelope->to, stamp);
+    if (const Payload& payload = envelope->message.payload)
+      rate_limit_.handle_sent(now, envelope->to, payload->bytes, estimator_.recent_bytes_per_ns());
     if (stamp.has_message()) stamp.bytes = saturated(backlog_bytes);
     return envelope;
   }
   limit_.handle_idle();
+  rate_wait_end_ = kNever;
   return std::nullopt;
 }
 
 // A driver may learn up to a round trip late that bytes have left.
 bool Pacer::link_has_room(Time now, uint64_t backlog_bytes) {
-  if (pacing_.mode == Pacing::Mode::kOff || estimator_.tunnelled()) return true;
+  if (pacing_.mode == Pacing::Mode::kOff) return true;
+  const Duration lead =
+      std::max(link().round_trip, driver_ == Driver::kHasOwnCore ? kLongestBacklog : kTimeSlice);
+  rate_wait_end_ = rate_limit_.busy_until() - lead;
+  if (now < rate_wait_end_) {
+    limit_.handle_idle();
+    return false;
+  }
+  rate_wait_end_ = kNever;
   BacklogLimit::Bounds bounds{.floor_bytes = estimator_.bytes_in(estimator_.round_trip())};
   if (estimator_.ready() && driver_ == Driver::kHasOwnCore)
     bounds.ceiling_bytes = std::min(bounds.ceiling_bytes, estimator_.bytes_in(kLongestBacklog));
@@ -59,26 +65,27 @@ bool Pacer::needs_grant(Time now, const Envelope& envelope) const {
     return false;
   if (pacing_.mode != Pacing::Mode::kAuto) return pacing_.mode == Pacing::Mode::kStatic;
   const Gate* gate = gates_.find(envelope.to);
-  return gate && (now < gate->lease_end || !gate->held.empty());
+  return gate && (now < std::max(gate->lease_end, gate->lossy_until) || !gate->held.empty());
 }
 
 // While an ask is open, later payloads wait to share one, unless they are more urgent.
-void Pacer::hold(Envelope envelope) {
+void Pacer::hold(Time now, Envelope envelope) {
   Gate& gate = gates_.find_or_add(envelope.to);
   const auto place = std::ranges::upper_bound(gate.held, envelope.urgency, {}, &Envelope::urgency);
   const bool first = place == gate.held.begin();
   gate.held.insert(place, std::move(envelope));
-  if (first) ask_for_the_rest(gate);
+  if (first) ask_for_the_rest(now, gate);
 }
 
-void Pacer::ask_for_the_rest(Gate& gate) {
+void Pacer::ask_for_the_rest(Time now, Gate& gate) {
   if (gate.held.size() <= gate.asked) return;
   const Envelope& first = gate.held.front();
   const uint16_t payloads = std::min<size_t>(gate.held.size() - gate.asked, UINT16_MAX);
   gate.asked += payloads;
   outbox_.push({.to = first.to,
                 .urgency = Urgency::kControl,
-                .stamp = {.bytes = saturated(first.message.payload->bytes),
+                .stamp = {.lease = Stamp::ShortDuration(now < gate.lossy_until),
+                          .bytes = saturated(first.message.payload->bytes),
                           .payloads = payloads,
                           .kind = Stamp::Kind::kAsk,
                           .urgency = first.urgency}});
@@ -86,6 +93,7 @@ void Pacer::ask_for_the_rest(Gate& gate) {
 
 void Pacer::handle_arrival(Time now, JobRank from, const Stamp& stamp, uint64_t payload_bytes) {
   estimator_.observe(now, from, stamp, payload_bytes);
+  if (stamp.delay.count() > 0) rate_limit_.handle_delay(stamp.delay);
   if (stamp.kind == Stamp::Kind::kAsk) {
     grant_scheduler_.handle_ask(now, from, stamp);
   } else if (stamp.kind == Stamp::Kind::kGrant) {
@@ -98,7 +106,7 @@ void Pacer::handle_arrival(Time now, JobRank from, const Stamp& stamp, uint64_t 
 
 void Pacer::handle_grant(Time now, JobRank from, const Stamp& grant) {
   Gate& gate = gates_.find_or_add(from);
-  gate.lease_end = now + std::clamp(grant.lease, Duration::zero(), kLongestLease);
+  gate.lease_end = now + std::min<Duration>(grant.lease, kLongestLease);
   // The end of a lease also frees those that have not been asked for yet.
   const bool free = pacing_.mode == Pacing::Mode::kAuto && gate.lease_end == now;
   const auto end =
@@ -110,18 +118,12 @@ void Pacer::handle_grant(Time now, JobRank from, const Stamp& grant) {
   }
   gate.held.erase(gate.held.begin(), end);
   gate.asked -= std::min<size_t>(gate.asked, grant.payloads);
-  if (gate.held.size() >= 2 * gate.asked) ask_for_the_rest(gate);
+  if (gate.held.size() >= 2 * gate.asked) ask_for_the_rest(now, gate);
 }
 
-bool Pacer::link_is_slow_for(const Operation& operation) const {
-  return operation.bytes() >= kLeastBytesToJudge &&
-         operation.piece_count() >= kLeastPiecesToJudge && estimator_.time_for(kMiB) > kSlowMiB;
-}
-
-// Small pieces, or an engine that lacks cores, can make a fast link seem slow, but not twice as
-// slow.
-bool Pacer::link_is_very_slow_for(const Operation& operation) const {
-  return link_is_slow_for(operation) && estimator_.time_for(kMiB) > 2 * kSlowMiB;
+void Pacer::handle_loss(Time now, JobRank to) {
+  rate_limit_.handle_loss(to);
+  gates_.find_or_add(to).lossy_until = now + kLongestLease;
 }
 
 void Pacer::cancel(CommId comm) {

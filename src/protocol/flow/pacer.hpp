@@ -10,12 +10,14 @@
 // for a grant lets others pass, so a slow or dead receiver delays only its own. Messages without a
 // payload never wait.
 //
-// Neither applies in a tunnel, unless the user has fixed a window (QueueEstimator::tunnelled).
+// Behind a queue that the node cannot see, payloads are also let out at the link's rate
+// (rate_limit.hpp). A sender whose packets are lost asks for grants by itself.
 //
 // Pacing only ever changes when things are sent. Nodes may even have different settings.
 
 #include "protocol/flow/backlog_limit.hpp"
 #include "protocol/flow/grant_scheduler.hpp"
+#include "protocol/flow/rate_limit.hpp"
 
 namespace lc::protocol {
 
@@ -41,12 +43,13 @@ class Pacer {
   std::optional<Envelope> poll(Time now, uint64_t backlog_bytes);
   // When to poll again, even if nothing has arrived and the backlog has not moved.
   Time poll_timeout() const {
-    return std::min(limit_.poll_timeout(), grant_scheduler_.poll_timeout());
+    return std::min({limit_.poll_timeout(), grant_scheduler_.poll_timeout(), rate_wait_end_});
   }
   // For everything that arrives, even if its communicator is gone.
   void handle_arrival(Time now, JobRank from, const Stamp& stamp, uint64_t payload_bytes);
   // Whatever had reached the node by `time` has been passed to handle_arrival.
   void handle_caught_up(Time time) { estimator_.handle_caught_up(time); }
+  void handle_loss(Time now, JobRank to);
   // Drops the payloads that a communicator still has waiting.
   void cancel(CommId comm);
 
@@ -54,26 +57,23 @@ class Pacer {
   bool has_envelopes() const { return !outbox_.empty(); }
   // In front of this node's link, for the latest payloads.
   Duration queue_delay() const { return estimator_.queue_delay(); }
-  // Whether a core can pass over the operation's vector many times while the link carries it once.
-  bool link_is_slow_for(const Operation& operation) const;
-  // Whether it is even far slower than one core's TCP.
-  bool link_is_very_slow_for(const Operation& operation) const;
-  bool tunnelled() const { return estimator_.tunnelled(); }
-  Duration round_trip() const { return estimator_.round_trip(); }
+  bool awaits_backlog() const { return has_envelopes() && rate_wait_end_ == kNever; }
+  const LinkProfile& link() const { return estimator_.profile(); }
   uint64_t window_bytes(Time now) const { return grant_scheduler_.window_bytes(now); }
 
  private:
   // The payloads for one receiver that requires grants.
   struct Gate {
     Time lease_end{0};
+    Time lossy_until{0};
     std::vector<Envelope> held;  // The most urgent first.
     size_t asked = 0;            // And not granted yet. Never 0 while any are held.
   };
 
   bool link_has_room(Time now, uint64_t backlog_bytes);
   bool needs_grant(Time now, const Envelope& envelope) const;
-  void hold(Envelope envelope);
-  void ask_for_the_rest(Gate& gate);
+  void hold(Time now, Envelope envelope);
+  void ask_for_the_rest(Time now, Gate& gate);
   void handle_grant(Time now, JobRank from, const Stamp& grant);
 
   Pacing pacing_;
@@ -82,6 +82,8 @@ class Pacer {
   Outbox outbox_;
   QueueEstimator estimator_;
   BacklogLimit limit_;
+  RateLimit rate_limit_;
+  Time rate_wait_end_ = kNever;
   GrantScheduler grant_scheduler_;
   FlatMap<Gate> gates_;  // By receiver.
 };

@@ -32,12 +32,16 @@ struct Stamp {
     kAsk,    // The sender holds further payloads until they are granted.
     kGrant,  // May be for no payloads, just to give a lease.
   };
+  using ShortDuration = std::chrono::duration<uint32_t, std::nano>;
   static constexpr Duration kUnknown = Duration::max();
 
   Time sent{0};  // By the sender's clock. Never, if the transport had no room for it.
   // The least by which a stamp going the other way has been behind the sender's clock.
   Duration least_lag = kUnknown;
-  Duration lease{0};  // Of a grant: for this long, further payloads must be asked for.
+  // How long the latest payload going the other way has waited. Zero if that has been said.
+  ShortDuration delay{0};
+  // Of a grant: for this long, further payloads must be asked for. Of an ask: packets were lost.
+  ShortDuration lease{0};
   // Of an ask, the size of a payload. Of a message, what was ahead of it on the sender's own link.
   uint32_t bytes = 0;
   uint16_t payloads = 0;  // Asked for, or granted.

@@ -10,10 +10,6 @@ namespace {
 // A least lag rises by one part in this many of the time that passes: more than clocks drift.
 constexpr int kDriftDivisor = 4096;
 constexpr int kSmoothing = 16;
-constexpr uint64_t kBatchPayloads = 16;
-// Or every batch of large pieces would span the program's computing between two vectors.
-constexpr uint64_t kBatchBytes = 2 * kMiB;
-constexpr size_t kOutliers = 6;
 // Of any measured time. Anything more is a link that has been idle, or nonsense from a peer.
 constexpr Duration kLongest = std::chrono::milliseconds(100);
 
@@ -34,7 +30,7 @@ void QueueEstimator::observe(Time now, JobRank from, const Stamp& stamp, uint64_
   if (payload_bytes == 0) return;
   if (!timed) {  // The latest delays stand.
     arrivals_[payloads_ % arrivals_.size()] = {now, payload_bytes};
-    return measure_rate(now, payload_bytes);
+    return rate_.observe(now, caught_up_, payload_bytes, /*after_idleness=*/false);
   }
   const Duration waited = std::max(Duration::zero(), excess - time_for(stamp.bytes));
   const Meanwhile meanwhile = arrivals_since(now - waited, now);
@@ -47,28 +43,33 @@ void QueueEstimator::observe(Time now, JobRank from, const Stamp& stamp, uint64_
   arrivals_[payloads_ % arrivals_.size()] = {now, payload_bytes};
   payload_bytes_ = smoothed(payload_bytes_, payload_bytes);
   backlog_bytes_ = smoothed(backlog_bytes_, stamp.bytes);
-  measure_rate(now, payload_bytes);
-  if (ready()) idle_round_trip_ = std::min(idle_round_trip_.value_or(round_trip_), round_trip_);
+  ++payloads_;
+  const Duration own = waited - std::max(time_for(payload_bytes), now - caught_up_);
+  paths_.find_or_add(from).unreported_delay =
+      std::clamp<Duration>(own, Duration(1), std::chrono::seconds(1));
+  const bool idle = now - std::exchange(last_payload_, now) > excess + 2 * round_trip_;
+  rate_.observe(now, std::max(caught_up_, now - excess), payload_bytes, idle);
+  profile_.bytes_per_ns = rate_.best();
 }
 
-Duration QueueEstimator::least_lag(JobRank peer) const {
-  const Path* path = paths_.find(peer);
-  return path ? path->least_lag : Stamp::kUnknown;
-}
-
-Duration QueueEstimator::time_for(uint64_t bytes) const {
-  if (!ready()) return Duration::zero();
-  return Duration(static_cast<int64_t>(std::min<double>(bytes / bytes_per_ns_, kLongest.count())));
+void QueueEstimator::report(JobRank peer, Stamp& stamp) {
+  if (!paths_.find(peer)) return;
+  Path& path = paths_.find_or_add(peer);
+  stamp.least_lag = path.least_lag;
+  stamp.delay = std::exchange(path.unreported_delay, {});
 }
 
 Duration QueueEstimator::excess_lag(Time now, JobRank from, const Stamp& stamp) {
   const Duration lag = now - bounded(stamp.sent);
   Path& path = paths_.find_or_add(from, {lag, now});
-  path = {std::min(lag, path.least_lag + (now - path.heard) / kDriftDivisor), now};
+  path = {std::min(lag, path.least_lag + (now - path.heard) / kDriftDivisor), now,
+          path.unreported_delay};
   if (stamp.least_lag != Stamp::kUnknown) {
     const Duration both_ways =
         std::clamp(path.least_lag + bounded(stamp.least_lag), Duration::zero(), kLongest);
     round_trip_ += (both_ways - round_trip_) / kSmoothing;
+    if (++round_trips_ == 3 * kSmoothing || round_trip_ < profile_.round_trip)
+      profile_.round_trip = round_trip_;
   }
   return lag - path.least_lag;
 }
@@ -87,21 +88,6 @@ QueueEstimator::Meanwhile QueueEstimator::arrivals_since(Time since, Time now) c
   }
   meanwhile.longest_silence = std::max(meanwhile.longest_silence, later - since);
   return meanwhile;
-}
-
-// Few batches find the link busy throughout, so the rate is one of the best of many. A batch starts
-// when its first bytes may have come, or reading in a rush would look like a fast link.
-void QueueEstimator::measure_rate(Time now, uint64_t bytes) {
-  batch_bytes_ += bytes;
-  ++payloads_;
-  if (++batch_payloads_ < kBatchPayloads && batch_bytes_ < kBatchBytes) return;
-  batch_payloads_ = 0;
-  const Duration took = std::max(Duration(1), now - std::exchange(batch_start_, caught_up_));
-  batch_rates_[++batches_ % batch_rates_.size()] =
-      1.0 * std::exchange(batch_bytes_, 0) / took.count();
-  auto rates = batch_rates_;
-  std::ranges::nth_element(rates, rates.begin() + kOutliers, std::greater());
-  bytes_per_ns_ = rates[kOutliers];
 }
 
 }  // namespace lc::protocol

@@ -14,7 +14,9 @@
 #include <array>
 
 #include "base/flat_map.hpp"
+#include "protocol/core/link_profile.hpp"
 #include "protocol/flow/pacing.hpp"
+#include "protocol/flow/rate_meter.hpp"
 
 namespace lc::protocol {
 
@@ -22,30 +24,27 @@ class QueueEstimator {
  public:
   void observe(Time now, JobRank from, const Stamp& stamp, uint64_t payload_bytes);
   void handle_caught_up(Time time) { caught_up_ = time; }
-  Duration least_lag(JobRank peer) const;
+  // Fills in what is known of the way from that peer.
+  void report(JobRank peer, Stamp& stamp);
+
+  const LinkProfile& profile() const { return profile_; }
+  double recent_bytes_per_ns() const { return rate_.recent(); }
 
   // The least of the latest few payloads, so that one slow sender does not count.
   Duration queue_delay() const { return std::ranges::min(delays_); }
   // The part of it that this node's own payloads do not explain: it is other people's traffic.
   Duration foreign_delay() const { return std::ranges::min(foreign_delays_); }
   // Whether enough has arrived for the rest to mean anything.
-  bool ready() const { return bytes_per_ns_ > 0; }
+  bool ready() const { return profile_.knows_rate(); }
   Duration round_trip() const { return round_trip_; }
   // The means of the latest payloads, and of what their senders had ahead of them.
   uint64_t payload_bytes() const { return payload_bytes_; }
   uint64_t backlog_bytes() const { return backlog_bytes_; }
-  // Whether packets pass through software that shares the cores, such as a tunnel's daemon. Their
-  // delays then come from scheduling and differ by path, and are no queue that pacing could
-  // shorten.
-  bool tunnelled() const { return idle_round_trip_ >= kLeastTunnelRoundTrip; }
-  // These two are for the link at its best.
-  Duration time_for(uint64_t bytes) const;
-  uint64_t bytes_in(Duration time) const { return bytes_per_ns_ * time.count(); }
+  Duration time_for(uint64_t bytes) const { return profile_.time_for(bytes); }
+  uint64_t bytes_in(Duration time) const { return profile_.bytes_in(time); }
 
  private:
   static constexpr size_t kSamples = 3;
-  // The kernel's TCP through a switch takes a quarter of this, and tunnels twice as much.
-  static constexpr Duration kLeastTunnelRoundTrip = std::chrono::microseconds(200);
 
   struct Arrival {
     Time at;
@@ -60,16 +59,16 @@ class QueueEstimator {
   struct Path {
     Duration least_lag;
     Time heard;
+    Stamp::ShortDuration unreported_delay{0};
   };
 
   Duration excess_lag(Time now, JobRank from, const Stamp& stamp);
   Meanwhile arrivals_since(Time since, Time now) const;
-  void measure_rate(Time now, uint64_t bytes);
 
   FlatMap<Path> paths_;  // By peer.
   Time caught_up_{0};
   Duration round_trip_{0};
-  std::optional<Duration> idle_round_trip_;  // The least so far: congestion must not count.
+  uint64_t round_trips_ = 0;
   std::array<Duration, kSamples> delays_{};
   std::array<Duration, kSamples> foreign_delays_{};
   std::array<Arrival, 64> arrivals_{};
@@ -77,12 +76,9 @@ class QueueEstimator {
   uint64_t payload_bytes_ = 0;
   uint64_t backlog_bytes_ = 0;
 
-  Time batch_start_{0};
-  uint64_t batch_bytes_ = 0;
-  uint64_t batch_payloads_ = 0;
-  uint64_t batches_ = 0;
-  std::array<float, 128> batch_rates_{};
-  double bytes_per_ns_ = 0;
+  Time last_payload_{0};
+  RateMeter rate_;
+  LinkProfile profile_;
 };
 
 }  // namespace lc::protocol

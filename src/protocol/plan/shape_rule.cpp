@@ -3,7 +3,7 @@
 #include <cmath>
 
 #include "protocol/core/hierarchy.hpp"
-#include "protocol/core/late_threshold.hpp"
+#include "protocol/core/link_profile.hpp"
 
 namespace lc::protocol {
 
@@ -51,7 +51,7 @@ double ideal_piece_bytes(uint64_t call_bytes, const Conditions& conditions, bool
                                   : kBytesPerNanosecondAtFirst * factor;
   // A short vector spends most of its time on hops, so its throughput says little.
   const double least = (over_sockets ? kLeastPieceBytesOnSocket : kLeastPieceBytesOnCard) *
-                       (conditions.round_trip < kLongRoundTrip ? factor : 1);
+                       (LinkProfile{conditions.round_trip}.runs_in_software() ? 1 : factor);
   return std::clamp<double>(bytes_per_ns * piece_time(conditions.round_trip, over_sockets).count(),
                             least, kLargestPieceBytes);
 }

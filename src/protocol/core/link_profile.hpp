@@ -1,0 +1,31 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/types.hpp"
+
+namespace lc::protocol {
+
+// What has been measured of a link at its best. Every choice that depends on the kind of network
+// is a rule on these two figures. Each is zero until it is known.
+struct LinkProfile {
+  Duration round_trip{0};  // With no queue on the way.
+  double bytes_per_ns = 0;
+
+  bool knows_rate() const { return bytes_per_ns > 0; }
+  uint64_t bytes_in(Duration time) const { return bytes_per_ns * time.count(); }
+  Duration time_for(uint64_t bytes) const {
+    constexpr Duration kLongest = std::chrono::seconds(10);
+    if (!knows_rate()) return Duration::zero();
+    return Duration(static_cast<int64_t>(std::min<double>(bytes / bytes_per_ns, kLongest.count())));
+  }
+  bool slower_than(double gbit_per_s) const {
+    return knows_rate() && 8 * bytes_per_ns < gbit_per_s;
+  }
+  // Whether packets spend their time in software rather than in switches, as in a tunnel. Every
+  // message is then expensive, and needs a core of the node. The kernel's TCP through a switch
+  // takes a fifth of this.
+  bool runs_in_software() const { return round_trip >= std::chrono::microseconds(250); }
+};
+
+}  // namespace lc::protocol

@@ -1,0 +1,47 @@
+#include "protocol/flow/rate_limit.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace lc::protocol {
+
+namespace {
+
+// The link's rate is measured a little too low, and is only found to have risen by sending faster.
+constexpr double kLeastGain = 1.03;
+constexpr double kMostGain = 2;
+constexpr double kGainKept = 0.9;
+// Times the calm epochs so far, so that the limit is lifted after about thirty.
+constexpr double kGainStep = 0.002;
+// A loss costs far more than a queue, so the rate is not raised again for this many epochs.
+constexpr int32_t kEpochsHeldAfterLoss = 64;
+// One stall delays everything that is in flight, so it takes evidence twice within this many.
+constexpr int32_t kEpochsToConfirm = 4;
+constexpr uint32_t kLeastDelays = 4;
+// What a link delivers also depends on the senders' limits. If a limit followed every fall, they
+// could drag each other down.
+constexpr double kFallFollowed = 0.75;
+
+}  // namespace
+
+void RateLimit::end_epoch(double link_bytes_per_ns) {
+  const Epoch epoch = std::exchange(epoch_, {});
+  // Losses on the way to just one of several peers are that peer's trouble.
+  const bool lost = epoch.losers.count >= epoch.receivers.count;
+  const bool delayed = epoch.delays >= kLeastDelays && 2 * epoch.long_delays > epoch.delays;
+  if (gain_ == 0 || link_bytes_per_ns > link_bytes_per_ns_ ||
+      link_bytes_per_ns < kFallFollowed * link_bytes_per_ns_)
+    link_bytes_per_ns_ = link_bytes_per_ns;
+
+  if (lost || delayed) {
+    const bool confirmed = gain_ > 0 || calm_epochs_ < kEpochsToConfirm;
+    if (confirmed && link_bytes_per_ns_ > 0) gain_ = std::max(kLeastGain, kGainKept * gain_);
+    calm_epochs_ = lost && confirmed ? -kEpochsHeldAfterLoss : std::min(calm_epochs_, 0);
+    return;
+  }
+  calm_epochs_ = std::min(calm_epochs_ + 1, INT16_MAX);
+  if (gain_ > 0) gain_ += kGainStep * std::max(calm_epochs_, 0);
+  if (gain_ > kMostGain) gain_ = 0;
+}
+
+}  // namespace lc::protocol
