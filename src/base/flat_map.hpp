@@ -21,6 +21,8 @@ class FlatMap {
     return slot.used ? &slot.value : nullptr;
   }
 
+  Value* find(uint32_t key) { return const_cast<Value*>(std::as_const(*this).find(key)); }
+
   // Adds `initial` first, if the key is new.
   Value& find_or_add(uint32_t key, Value initial = {}) {
     if (4 * size_ >= 3 * slots_.size()) grow();

@@ -25,22 +25,16 @@ inline const protocol::Result* plain_result(const protocol::Message& message) {
              : nullptr;
 }
 
-// Such a write has no head. These flags are all that is left of the message and its stamp.
+// Such a write has no head. These flags are all that is left of the message, and it has no stamp.
 inline constexpr uint32_t kDutyFlags = 3;
-inline constexpr uint32_t kGrantedFlag = 4;
+inline constexpr protocol::Stamp kNoStamp{.sent = kNever};
 
-inline uint32_t flags_of(const protocol::Result& result, const protocol::Stamp& stamp) {
-  const bool granted = stamp.kind == protocol::Stamp::Kind::kGrantedMessage;
-  return static_cast<uint32_t>(result.duty) | (granted ? kGrantedFlag : 0);
+inline uint32_t flags_of(const protocol::Result& result) {
+  return static_cast<uint32_t>(result.duty);
 }
 
 inline protocol::Result result_from(uint32_t piece, uint32_t flags) {
   return {piece, static_cast<protocol::Result::Duty>(flags & kDutyFlags)};
-}
-
-inline protocol::Stamp stamp_from(uint32_t flags) {
-  using enum protocol::Stamp::Kind;
-  return {.sent = kNever, .kind = (flags & kGrantedFlag) != 0 ? kGrantedMessage : kMessage};
 }
 
 // Without a window, such a piece is either offered or copied out of a slot. Copying a short one

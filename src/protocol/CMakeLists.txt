@@ -14,13 +14,13 @@ lc_component(protocol
     core/message.cpp
     core/operation.cpp
     flow/backlog_limit.cpp
-    flow/grant_scheduler.cpp
+    flow/link_meter.cpp
     flow/outbox.cpp
     flow/pacer.cpp
     flow/pacing.cpp
-    flow/queue_estimator.cpp
     flow/rate_limit.cpp
     flow/rate_meter.cpp
+    flow/spacing.cpp
     participant.cpp
     plan/piece_path.cpp
     plan/planner.cpp

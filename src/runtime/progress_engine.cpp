@@ -43,9 +43,14 @@ net::Lane lane_of(Urgency urgency) {
 // The transport drops this once a payload has left the node, which the next turn then reports.
 struct ProgressEngine::SendCompletion {
   SendCompletion(ProgressEngine& by, const protocol::Envelope& envelope)
-      : engine(by), id(envelope.comm), seq(envelope.message.seq) {}
+      : engine(by),
+        id(envelope.comm),
+        seq(envelope.message.seq),
+        to(envelope.to),
+        departure(by.pacer_.departure_of(envelope.stamp)) {}
   SendCompletion(const SendCompletion&) = delete;
   ~SendCompletion() {
+    engine.pacer_.handle_released(to, departure);
     try {
       engine.completed_sends_.push({id, seq});
     } catch (const std::bad_alloc&) {
@@ -56,14 +61,16 @@ struct ProgressEngine::SendCompletion {
   ProgressEngine& engine;
   CommId id;
   Seq seq;
+  JobRank to;
+  Time departure;
 };
 
 ProgressEngine::ProgressEngine(Dependencies dependencies, std::unique_ptr<net::Transport> transport)
     : deps_(dependencies),
-      transport_(std::move(transport)),
       pacer_(pacing_from(deps_.settings), backlog_of(deps_.settings),
              deps_.core_budget.spare_cores ? protocol::Pacer::Driver::kHasOwnCore
-                                           : protocol::Pacer::Driver::kSharesCore) {
+                                           : protocol::Pacer::Driver::kSharesCore),
+      transport_(std::move(transport)) {
   const bootstrap::Roster& roster = deps_.roster;
   transport_->start(
       roster.self, [&roster](JobRank rank) { return roster.cards.at(rank).transport; }, roster.key,
@@ -351,7 +358,7 @@ void ProgressEngine::send(protocol::Envelope& envelope) {
         SpareAllocator<SendCompletion>(completions_), *this, envelope);
     if (unacknowledged) wants_acknowledgements_ |= unacknowledged->add(message, body);
     if (result && !over_tcp_) {
-      const net::WindowPart part{result->piece, engine::flags_of(*result, envelope.stamp)};
+      const net::WindowPart part{result->piece, engine::flags_of(*result)};
       if (transport_->send_into_window(envelope.to, {envelope.comm, message.seq}, part, body))
         return;
       body.has_final_place = engine::is_worth_an_offer(body.bytes.size());

@@ -77,7 +77,7 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   void on_window_part(JobRank from, net::WindowId window, net::WindowPart part) override;
   void on_withdrawn(JobRank from, ByteView head) override;
   void on_damaged(JobRank from) override;
-  void on_packets_lost(JobRank peer) override { pacer_.handle_loss(monotonic_now(), peer); }
+  void on_packets_lost(JobRank peer) override { pacer_.handle_loss(peer); }
   void on_stalled(JobRank peer) override;
   void on_lost(JobRank peer, const std::string& reason) override {
     deps_.watchdog.report_lost(peer, reason);
@@ -135,8 +135,8 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   Fifo<std::pair<CommId, Seq>> completed_sends_;  // Payloads that have left the node.
   bool lost_a_completion_ = false;                // For lack of memory.
   SlotPool slots_{deps_.heap};
-  std::unique_ptr<net::Transport> transport_;
   protocol::Pacer pacer_;
+  std::unique_ptr<net::Transport> transport_;  // Drops completions, so it must go before those.
   engine::Tally tally_;
   protocol::StallAges stall_ages_;
   std::vector<std::pair<CommId, std::unique_ptr<CommDriver>>> drivers_;

@@ -56,7 +56,7 @@ void ProgressEngine::on_window_part(JobRank from, net::WindowId window, net::Win
   if (driver == nullptr || !driver->describe_result(window.number, result, message)) return;
   const Time now = time_of_arrival(/*has_payload=*/true);
   tally_.add(engine::Event::kReceiveResult);
-  pacer_.handle_arrival(now, from, engine::stamp_from(part.flags), message.payload->bytes);
+  pacer_.handle_arrival(now, from, engine::kNoStamp, message.payload->bytes);
   driver->handle_message(now, from, std::move(message));
   incoming_.message.payload = nullptr;
 }

@@ -16,8 +16,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     protocol::Envelope arrived{};
     if (!decode(head, arrived)) arrived = {};
     const protocol::Stamp stamp = arrived.stamp;
-    // Often enough for the gauge to become ready.
-    for (int i = 0; i < 8; ++i) pacer.handle_arrival(now, peer, stamp, head.size());
+    // Often enough for the link to be measured.
+    for (int i = 0; i < 8; ++i) pacer.handle_arrival(now, peer, stamp, head.size() * kKiB);
+    if (input.ConsumeBool()) pacer.handle_loss(peer);
     pacer.handle_caught_up(now);
     pacer.push(
         {peer, 1, protocol::Urgency::kHalo, {.payload = std::make_shared<protocol::Block>(1)}});

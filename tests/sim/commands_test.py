@@ -98,7 +98,9 @@ class ThreeFailures(ProgramTest):
         pacing = found["pacing"]
         self.assertLess(pacing["32K"]["p99_victim_us"], pacing["2M"]["p99_victim_us"])
         self.assertLess(pacing["auto"]["mean_step_us"], pacing["32K"]["mean_step_us"])
-        self.assertLess(pacing["auto"]["mean_step_us"], pacing["2M"]["mean_step_us"])
+        # So few nodes seldom meet a burst, and pacing then gains only for the victim.
+        self.assertLess(pacing["auto"]["mean_step_us"], 1.02 * pacing["2M"]["mean_step_us"])
+        self.assertLess(pacing["auto"]["p99_victim_us"], 0.9 * pacing["2M"]["p99_victim_us"])
 
 
 if __name__ == "__main__":

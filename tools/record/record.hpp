@@ -94,7 +94,7 @@ struct LinkRow {
   double queue_us;     // What a packet for the node would wait in the switch.
   double burst_share;  // Of the link, taken by other traffic.
   uint64_t backlog_bytes;
-  uint64_t window_bytes;  // What may be in flight to the node; 0 if there is no limit.
+  uint64_t window_bytes;  // The backlog at which its payloads wait; 0 if they never do.
 
   bool operator==(const LinkRow&) const = default;
 };

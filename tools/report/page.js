@@ -242,11 +242,11 @@ function showLink(samples) {
   draw("queue-chart", "scatter",
     { datasets: [line("wait in the switch", RED, series((sample) => sample.queue)), burst()] },
     scales("µs"));
-  const window = line("what may be in flight to the node (a gap: no limit)", BLUE,
+  const window = line("the limit on that backlog", BLUE,
     series((sample) => sample.window / 1024 || NaN), { stepped: true });
   const backlog = line("waiting in the node's own card", GREEN, series((sample) => sample.backlog / 1024));
   const paced = samples.some((sample) => sample.window > 0);
-  draw("pace-chart", "scatter", { datasets: [...(paced ? [window] : []), backlog, burst()] }, scales("KiB"));
+  draw("pace-chart", "scatter", { datasets: [backlog, ...(paced ? [window] : []), burst()] }, scales("KiB"));
 }
 
 function showLinks({ step }) {

@@ -118,19 +118,25 @@ void SimEngine::complain(protocol::Complaint complaint) {
 
 // ---- News ----
 
-void SimEngine::deliver(const Transfer& transfer) {
-  // The empty turns of a thread that spins are not played.
+// The empty turns of a thread that spins are not played.
+void SimEngine::catch_up_if_spinning() {
   const bool spins = !turn_ && is_free() && !has_reason_for_turn() && !is_asleep();
   if (spins) pacer_.handle_caught_up(world_.now());
+}
+
+void SimEngine::deliver(const Transfer& transfer) {
+  catch_up_if_spinning();
   (transfer.bulk ? arrived_bulk_ : arrived_control_).push(transfer);
 }
 
 void SimEngine::note_gone(uint32_t receipt) {
   const Outgoing gone = outgoing_.take(receipt);
   gone_bytes_ += gone.bytes;
+  catch_up_if_spinning();
+  pacer_.handle_released(gone.to, gone.departure);
   if (!copies_payloads_) released_.push_back(gone.seq);
   if (!copies_payloads_ || !is_asleep()) return wake();
-  if (!pacer_.has_envelopes()) return;
+  if (!pacer_.awaits_backlog()) return;
   const Duration since_check = (world_.now() - idle_since_) % engine::kLinkCheckPeriod;
   link_check_ = world_.now() - since_check + engine::kLinkCheckPeriod;
 }
@@ -296,7 +302,8 @@ bool SimEngine::start_sending() {
   parcel.envelope = std::move(*envelope);
   if (const protocol::Message& message = parcel.envelope.message; message.payload) {
     backlog_bytes_ += parcel.wire_bytes();
-    parcel.receipt = outgoing_.put({message.seq, parcel.wire_bytes()});
+    parcel.receipt = outgoing_.put({message.seq, parcel.wire_bytes(), parcel.envelope.to,
+                                    pacer_.departure_of(parcel.envelope.stamp)});
     if (copies_payloads_) released_.push_back(message.seq);
   }
   wire_ ? wire_->send(std::move(parcel)) : start_posting(std::move(parcel));

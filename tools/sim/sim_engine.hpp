@@ -51,12 +51,14 @@ class SimEngine final : engine::NodeCores, engine::NodeLink {
   // With its process. `end` may be never.
   void suspend(Time end);
   uint64_t backlog_bytes() const { return backlog_bytes_ - gone_bytes_; }
-  uint64_t window_bytes() const { return pacer_.window_bytes(world_.now()); }
+  uint64_t window_bytes() const { return pacer_.window_bytes(); }
 
  private:
   struct Outgoing {
     Seq seq;
     uint64_t bytes;
+    JobRank to;
+    Time departure;
   };
 
   void prepare_task(uint32_t place, const protocol::ReduceTask& task) override;
@@ -77,6 +79,7 @@ class SimEngine final : engine::NodeCores, engine::NodeLink {
 
   bool is_free() const { return !busy_ && world_.now() >= suspended_until_; }
   bool is_asleep() const;
+  void catch_up_if_spinning();
   Time timeout() const;
   bool has_reason_for_turn() const;
   void begin_turn();

@@ -105,8 +105,7 @@ void SimWire::post(Peer& to, Parcel&& parcel, Way way) {
     parcel.head_bytes = 0;
   }
   if (way == Way::kWindow) {
-    const protocol::Result& result = std::get<protocol::Result>(parcel.envelope.message.topic);
-    parcel.envelope.stamp = engine::stamp_from(engine::flags_of(result, parcel.envelope.stamp));
+    parcel.envelope.stamp = engine::kNoStamp;
   }
   ready_.push(std::move(parcel));
 }

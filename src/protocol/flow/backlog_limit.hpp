@@ -25,6 +25,7 @@ class BacklogLimit {
   // After a refusal: when there will be room even if the backlog has not moved.
   Time poll_timeout() const { return refused_ ? moved_ + kLongestStandstill : kNever; }
   void handle_idle() { refused_ = false; }
+  uint64_t limit_bytes() const { return limit_bytes_; }
 
  private:
   static constexpr uint64_t kLeastBytes = 64 * kKiB;

@@ -15,13 +15,8 @@ void encode(const Envelope& envelope, Bytes& out) {
 bool decode(ByteView bytes, Envelope& envelope) {
   WireReader reader(bytes);
   reader.get_into(envelope.stamp, envelope.comm);
-  if (!reader.ok() || envelope.stamp.kind > Stamp::Kind::kGrant) return false;
+  if (!reader.ok() || envelope.stamp.kind > Stamp::Kind::kNotice) return false;
   return !envelope.stamp.has_message() || decode(reader.rest(), envelope.message);
-}
-
-void Outbox::push_front(Envelope&& envelope) {
-  queues_[static_cast<size_t>(envelope.urgency)].push_front(std::move(envelope));
-  occupied_ |= 1U << static_cast<int>(envelope.urgency);
 }
 
 std::optional<Envelope> Outbox::poll(bool link_has_room) {

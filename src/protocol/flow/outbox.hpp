@@ -31,8 +31,6 @@ class Outbox {
     queues_[urgency].prefetch_next_place();
     occupied_ |= 1U << urgency;
   }
-  // Ahead of those of the same urgency.
-  void push_front(Envelope&& envelope);
   // Control messages are offered even if the link has no room.
   std::optional<Envelope> poll(bool link_has_room);
   // Drops the payloads that a communicator still has waiting.

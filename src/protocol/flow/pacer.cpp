@@ -1,136 +1,157 @@
 #include "protocol/flow/pacer.hpp"
 
 #include <algorithm>
-#include <ranges>
+#include <utility>
 
 namespace lc::protocol {
 
 namespace {
 
-constexpr Duration kLongestLease = std::chrono::seconds(1);
 // Twice the time between a sleeping driver's looks at its link, and a little to wake.
 constexpr Duration kLongestBacklog = std::chrono::microseconds(250);
-
+// How late a driver that shares its core is likely to wake.
 constexpr Duration kTimeSlice = std::chrono::milliseconds(1);
+constexpr Duration kLossMemory = std::chrono::seconds(10);
 
-uint32_t saturated(uint64_t bytes) { return std::min<uint64_t>(bytes, UINT32_MAX); }
+// Never zero, which in a stamp means none.
+Stamp::ShortDuration for_stamp(Duration time) {
+  return std::clamp<Duration>(time, Duration(1), Stamp::ShortDuration::max());
+}
 
 }  // namespace
 
 std::optional<Envelope> Pacer::poll(Time now, uint64_t backlog_bytes) {
-  if (grant_scheduler_.poll_timeout() <= now) grant_scheduler_.handle_timeout(now);
   // A round trip's worth has left already. If that counted, the link would never seem to run dry.
-  if (backlog_ == Backlog::kUntilAcknowledged)
-    backlog_bytes -= std::min(backlog_bytes, estimator_.bytes_in(estimator_.round_trip()));
-  while (!outbox_.empty()) {
-    std::optional<Envelope> envelope = outbox_.poll(/*link_has_room=*/false);
-    if (!envelope) envelope = outbox_.poll(link_has_room(now, backlog_bytes));
-    if (!envelope) return std::nullopt;
-    if (needs_grant(now, *envelope)) {
-      hold(now, std::move(*envelope));
-      continue;
+  if (backlog_ == Backlog::kUntilAcknowledged && is_auto())
+    backlog_bytes -= std::min(backlog_bytes, link().bytes_in(link().round_trip));
+  std::optional<Envelope> envelope = outbox_.poll(/*link_has_room=*/false);
+  while (!envelope && (!outbox_.empty() || held_.due() <= now)) {
+    if (!link_has_room(now, backlog_bytes)) return envelope;
+    if (held_.due() <= now) {
+      envelope = held_.pop();
+      break;
     }
-    Stamp& stamp = envelope->stamp;
-    stamp.sent = now;
-    estimator_.report(envelope->to, stamp);
-    if (const Payload& payload = envelope->message.payload)
-      rate_limit_.handle_sent(now, envelope->to, payload->bytes, estimator_.recent_bytes_per_ns());
-    if (stamp.has_message()) stamp.bytes = saturated(backlog_bytes);
+    envelope = outbox_.poll(/*link_has_room=*/true);
+    const Time due = earliest_for(envelope->to);
+    if (now < due || held_.has(envelope->to))
+      held_.push(*std::exchange(envelope, std::nullopt), due);
+  }
+  if (envelope) {
+    stamp(now, backlog_bytes, peers_.find_or_add(envelope->to), *envelope);
     return envelope;
   }
-  limit_.handle_idle();
-  rate_wait_end_ = kNever;
-  return std::nullopt;
+  backlog_limit_.handle_idle();
+  awaits_backlog_ = false;
+  poll_timeout_ = held_.due();
+  return envelope;
 }
 
-// A driver may learn up to a round trip late that bytes have left.
 bool Pacer::link_has_room(Time now, uint64_t backlog_bytes) {
-  if (pacing_.mode == Pacing::Mode::kOff) return true;
-  const Duration lead =
-      std::max(link().round_trip, driver_ == Driver::kHasOwnCore ? kLongestBacklog : kTimeSlice);
-  rate_wait_end_ = rate_limit_.busy_until() - lead;
-  if (now < rate_wait_end_) {
-    limit_.handle_idle();
+  if (!is_auto()) {
+    awaits_backlog_ =
+        pacing_.mode == Pacing::Mode::kStatic && backlog_bytes >= pacing_.window_bytes;
+    return !awaits_backlog_;
+  }
+  const bool own_core = driver_ == Driver::kHasOwnCore;
+  const Duration lead = std::max(link().round_trip, own_core ? kLongestBacklog : kTimeSlice);
+  poll_timeout_ = rate_limit_.busy_until() - lead;
+  if (now < poll_timeout_) {
+    backlog_limit_.handle_idle();
+    awaits_backlog_ = false;
     return false;
   }
-  rate_wait_end_ = kNever;
-  BacklogLimit::Bounds bounds{.floor_bytes = estimator_.bytes_in(estimator_.round_trip())};
-  if (estimator_.ready() && driver_ == Driver::kHasOwnCore)
-    bounds.ceiling_bytes = std::min(bounds.ceiling_bytes, estimator_.bytes_in(kLongestBacklog));
-  return limit_.has_room(now, backlog_bytes, bounds);
+  // A driver may learn up to a round trip late that bytes have left.
+  BacklogLimit::Bounds bounds{.floor_bytes = link().bytes_in(link().round_trip)};
+  if (own_core && link().knows_rate())
+    bounds.ceiling_bytes = std::min(bounds.ceiling_bytes, link().bytes_in(kLongestBacklog));
+  awaits_backlog_ = !backlog_limit_.has_room(now, backlog_bytes, bounds);
+  poll_timeout_ = backlog_limit_.poll_timeout();
+  return !awaits_backlog_;
 }
 
-bool Pacer::needs_grant(Time now, const Envelope& envelope) const {
-  if (!envelope.message.payload || envelope.stamp.kind == Stamp::Kind::kGrantedMessage)
-    return false;
-  if (pacing_.mode != Pacing::Mode::kAuto) return pacing_.mode == Pacing::Mode::kStatic;
-  const Gate* gate = gates_.find(envelope.to);
-  return gate && (now < std::max(gate->lease_end, gate->lossy_until) || !gate->held.empty());
+Time Pacer::earliest_for(JobRank to) {
+  Peer& peer = peers_.find_or_add(to);
+  if (usual_delay_.known() && delays_show_queue(meter_.caught_up(), peer))
+    peer.spacing.check_overdue(meter_.caught_up() - usual_delay_.upper_quartile());
+  return peer.spacing.next();
 }
 
-// While an ask is open, later payloads wait to share one, unless they are more urgent.
-void Pacer::hold(Time now, Envelope envelope) {
-  Gate& gate = gates_.find_or_add(envelope.to);
-  const auto place = std::ranges::upper_bound(gate.held, envelope.urgency, {}, &Envelope::urgency);
-  const bool first = place == gate.held.begin();
-  gate.held.insert(place, std::move(envelope));
-  if (first) ask_for_the_rest(now, gate);
-}
-
-void Pacer::ask_for_the_rest(Time now, Gate& gate) {
-  if (gate.held.size() <= gate.asked) return;
-  const Envelope& first = gate.held.front();
-  const uint16_t payloads = std::min<size_t>(gate.held.size() - gate.asked, UINT16_MAX);
-  gate.asked += payloads;
-  outbox_.push({.to = first.to,
-                .urgency = Urgency::kControl,
-                .stamp = {.lease = Stamp::ShortDuration(now < gate.lossy_until),
-                          .bytes = saturated(first.message.payload->bytes),
-                          .payloads = payloads,
-                          .kind = Stamp::Kind::kAsk,
-                          .urgency = first.urgency}});
+void Pacer::stamp(Time now, uint64_t backlog_bytes, Peer& peer, Envelope& envelope) {
+  Stamp& stamp = envelope.stamp;
+  stamp.sent = now;
+  stamp.least_lag = peer.path.least_lag;
+  stamp.delay = std::exchange(peer.unreported_delay, {});
+  stamp.backlog_bytes = std::min<uint64_t>(backlog_bytes, UINT32_MAX);
+  if (!envelope.message.payload || !is_auto()) return;
+  const uint64_t bytes = envelope.message.payload->bytes;
+  peer.spacing.handle_sent(now, link().time_for(bytes * envelope.message.operation.plan.row_nodes),
+                           backlog_ == Backlog::kUntilAcknowledged);
+  if (!held_.empty()) held_.set_due(envelope.to, peer.spacing.next());
+  if (backlog_ == Backlog::kUntilAcknowledged) return;
+  rate_limit_.handle_sent(now, envelope.to, bytes, meter_.recent_bytes_per_ns());
+  if (usual_delay_.known() && delays_show_queue(now, peer))
+    stamp.tolerance = for_stamp(usual_delay_.fence() - link().round_trip);
 }
 
 void Pacer::handle_arrival(Time now, JobRank from, const Stamp& stamp, uint64_t payload_bytes) {
-  estimator_.observe(now, from, stamp, payload_bytes);
-  if (stamp.delay.count() > 0) rate_limit_.handle_delay(stamp.delay);
-  if (stamp.kind == Stamp::Kind::kAsk) {
-    grant_scheduler_.handle_ask(now, from, stamp);
-  } else if (stamp.kind == Stamp::Kind::kGrant) {
-    handle_grant(now, from, stamp);
-  } else if (payload_bytes > 0) {
-    grant_scheduler_.handle_payload(now, from, payload_bytes,
-                                    stamp.kind == Stamp::Kind::kGrantedMessage);
+  if (stamp.sent == kNever) return meter_.observe_unstamped(now, payload_bytes);
+  Peer& peer = peers_.find_or_add(from);
+  const Duration delay = meter_.observe(now, peer.path, stamp, payload_bytes);
+  if (backlog_ == Backlog::kUntilAcknowledged) return;
+  if (payload_bytes > 0) peer.unreported_delay = for_stamp(delay);
+  if (stamp.tolerance.count() > 0 && delay > stamp.tolerance)
+    outbox_.push(
+        {.to = from, .urgency = Urgency::kControl, .stamp = {.kind = Stamp::Kind::kNotice}});
+  if (stamp.delay.count() == 0 || !is_auto()) return;
+  // With the round trip, so that it is never so short as to be all noise.
+  const Duration reported = link().round_trip + stamp.delay;
+  // Notices tell only of the worst.
+  if (stamp.has_message()) {
+    usual_delay_.observe(reported);
+    rate_limit_.handle_delay(stamp.delay);
   }
+  adjust_spacing(from, peer, reported);
 }
 
-void Pacer::handle_grant(Time now, JobRank from, const Stamp& grant) {
-  Gate& gate = gates_.find_or_add(from);
-  gate.lease_end = now + std::min<Duration>(grant.lease, kLongestLease);
-  // The end of a lease also frees those that have not been asked for yet.
-  const bool free = pacing_.mode == Pacing::Mode::kAuto && gate.lease_end == now;
-  const auto end =
-      free ? gate.held.end()
-           : gate.held.begin() + std::min<ptrdiff_t>(grant.payloads, std::ssize(gate.held));
-  for (Envelope& envelope : std::span(gate.held.begin(), end) | std::views::reverse) {
-    envelope.stamp.kind = Stamp::Kind::kGrantedMessage;
-    outbox_.push_front(std::move(envelope));
-  }
-  gate.held.erase(gate.held.begin(), end);
-  gate.asked -= std::min<size_t>(gate.asked, grant.payloads);
-  if (gate.held.size() >= 2 * gate.asked) ask_for_the_rest(now, gate);
+// A driver that has been away cannot tell when the acknowledgement came, only when it had not.
+void Pacer::handle_released(JobRank to, Time departure) noexcept {
+  if (backlog_ != Backlog::kUntilAcknowledged || !is_auto()) return;
+  Peer* peer = peers_.find(to);
+  if (peer == nullptr) return;
+  peer->spacing.handle_acknowledged();
+  const Duration delay = meter_.caught_up() - departure;
+  if (delay > Duration::zero()) usual_delay_.observe(delay);
+  adjust_spacing(to, *peer, delay);
 }
 
-void Pacer::handle_loss(Time now, JobRank to) {
+void Pacer::handle_loss(JobRank to) {
   rate_limit_.handle_loss(to);
-  gates_.find_or_add(to).lossy_until = now + kLongestLease;
+  if (Peer* peer = peers_.find(to)) peer->lossy_until = meter_.caught_up() + kLossMemory;
+}
+
+// Packets that pass through software also wait for cores, now here and now there, and a gap would
+// only add to that. So there it takes a loss to show that a receiver is overrun. If the rate is
+// limited, that is the answer to the losses.
+bool Pacer::delays_show_queue(Time now, const Peer& peer) const {
+  return !link().runs_in_software() || (now < peer.lossy_until && rate_limit_.bytes_per_ns() == 0);
+}
+
+void Pacer::adjust_spacing(JobRank to, Peer& peer, Duration delay) {
+  const Duration excess = usual_delay_.judge(to, delay);
+  peer.spacing.handle_delay(delays_show_queue(meter_.caught_up(), peer) ? excess
+                                                                        : Duration::zero());
+  if (held_.empty()) return;
+  held_.set_due(to, peer.spacing.next());
+  poll_timeout_ = std::min(poll_timeout_, held_.due());
 }
 
 void Pacer::cancel(CommId comm) {
   outbox_.cancel(comm);
-  gates_.for_each([&](Gate& gate) {
-    std::erase_if(gate.held, [&](const Envelope& envelope) { return envelope.comm == comm; });
-  });
+  held_.cancel(comm);
+}
+
+uint64_t Pacer::window_bytes() const {
+  return is_auto() ? backlog_limit_.limit_bytes() : pacing_.window_bytes;
 }
 
 }  // namespace lc::protocol

@@ -3,21 +3,27 @@
 // Decides when each of a node's messages goes to the network. There is one for an engine, shared by
 // all its communicators.
 //
-// A queue in the network is first in, first out, and on a lossless fabric it also blocks unrelated
-// traffic. So payloads wait here instead, where small and urgent messages can overtake them. A
-// payload is held back for two reasons: this node's link has enough queued (backlog_limit.hpp), or
-// the receiver is congested and wants to be asked first (grant_scheduler.hpp). A payload that waits
-// for a grant lets others pass, so a slow or dead receiver delays only its own. Messages without a
-// payload never wait.
+// A queue in the network is first in, first out. When it is full it drops packets, or on a lossless
+// fabric blocks unrelated traffic. So payloads wait here instead, where small and urgent messages
+// can overtake them. There is a rule for each of the three queues on a payload's way:
 //
-// Behind a queue that the node cannot see, payloads are also let out at the link's rate
-// (rate_limit.hpp). A sender whose packets are lost asks for grants by itself.
+//   in this node's own card or kernel       a limit on the backlog (backlog_limit.hpp);
+//   behind that, out of the node's sight    a limit on the rate (rate_limit.hpp);
+//   in front of the receiver                gaps between its payloads (spacing.hpp).
 //
-// Pacing only ever changes when things are sent. Nodes may even have different settings.
+// The last two follow how long payloads were queued. A card that knows when the receiver has a
+// payload tells that by itself. Otherwise the receiver measures it (link_meter.hpp), and says so in
+// the stamp of its next message, or at once in a *notice* if the delay stands out.
+//
+// Messages without a payload never wait. Pacing only ever changes when things are sent, and nodes
+// may even have different settings.
 
+#include "base/flat_map.hpp"
 #include "protocol/flow/backlog_limit.hpp"
-#include "protocol/flow/grant_scheduler.hpp"
+#include "protocol/flow/link_meter.hpp"
 #include "protocol/flow/rate_limit.hpp"
+#include "protocol/flow/spacing.hpp"
+#include "protocol/flow/usual_delay.hpp"
 
 namespace lc::protocol {
 
@@ -32,60 +38,65 @@ class Pacer {
 
   explicit Pacer(Pacing pacing, Backlog backlog = Backlog::kUntilLeft,
                  Driver driver = Driver::kHasOwnCore)
-      : pacing_(pacing),
-        backlog_(backlog),
-        driver_(driver),
-        grant_scheduler_(pacing, estimator_, outbox_) {}
-  Pacer(const Pacer&) = delete;
+      : pacing_(pacing), backlog_(backlog), driver_(driver) {}
 
   void push(Envelope&& envelope) { outbox_.push(std::move(envelope)); }
   // The next envelope to send, stamped. `backlog_bytes` are as the link counts them.
   std::optional<Envelope> poll(Time now, uint64_t backlog_bytes);
-  // When to poll again, even if nothing has arrived and the backlog has not moved.
-  Time poll_timeout() const {
-    return std::min({limit_.poll_timeout(), grant_scheduler_.poll_timeout(), rate_wait_end_});
+  // When the payload that has just been given this stamp should leave the node.
+  Time departure_of(const Stamp& stamp) const {
+    return stamp.sent + link().time_for(stamp.backlog_bytes);
   }
-  // For everything that arrives, even if its communicator is gone.
-  void handle_arrival(Time now, JobRank from, const Stamp& stamp, uint64_t payload_bytes);
-  // Whatever had reached the node by `time` has been passed to handle_arrival.
-  void handle_caught_up(Time time) { estimator_.handle_caught_up(time); }
-  void handle_loss(Time now, JobRank to);
+  // When to poll again, even if nothing has arrived and the backlog has not moved.
+  Time poll_timeout() const { return poll_timeout_; }
   // Drops the payloads that a communicator still has waiting.
   void cancel(CommId comm);
 
-  // Whether anything waits, other than for a grant.
-  bool has_envelopes() const { return !outbox_.empty(); }
+  // For everything that arrives, even if its communicator is gone.
+  void handle_arrival(Time now, JobRank from, const Stamp& stamp, uint64_t payload_bytes);
+  // The link no longer needs a payload. `departure` is as `departure_of` gave it.
+  void handle_released(JobRank to, Time departure) noexcept;
+  // The two above have been told of everything that had happened by `time`.
+  void handle_caught_up(Time time) { meter_.handle_caught_up(time); }
+  // The network has dropped packets on the way to that peer.
+  void handle_loss(JobRank to);
+
+  bool has_envelopes() const { return !outbox_.empty() || !held_.empty(); }
+  // Whether a payload waits for the backlog to shrink, of which a socket gives no sign.
+  bool awaits_backlog() const { return awaits_backlog_; }
+  const LinkProfile& link() const { return meter_.profile(); }
   // In front of this node's link, for the latest payloads.
-  Duration queue_delay() const { return estimator_.queue_delay(); }
-  bool awaits_backlog() const { return has_envelopes() && rate_wait_end_ == kNever; }
-  const LinkProfile& link() const { return estimator_.profile(); }
-  uint64_t window_bytes(Time now) const { return grant_scheduler_.window_bytes(now); }
+  Duration queue_delay() const { return meter_.queue_delay(); }
+  // The backlog at which payloads wait. Zero if they never do.
+  uint64_t window_bytes() const;
 
  private:
-  // The payloads for one receiver that requires grants.
-  struct Gate {
-    Time lease_end{0};
+  struct Peer {
+    LinkMeter::Path path;
+    Spacing spacing;
     Time lossy_until{0};
-    std::vector<Envelope> held;  // The most urgent first.
-    size_t asked = 0;            // And not granted yet. Never 0 while any are held.
+    Stamp::ShortDuration unreported_delay{0};
   };
 
+  bool is_auto() const { return pacing_.mode == Pacing::Mode::kAuto; }
   bool link_has_room(Time now, uint64_t backlog_bytes);
-  bool needs_grant(Time now, const Envelope& envelope) const;
-  void hold(Time now, Envelope envelope);
-  void ask_for_the_rest(Time now, Gate& gate);
-  void handle_grant(Time now, JobRank from, const Stamp& grant);
+  void stamp(Time now, uint64_t backlog_bytes, Peer& peer, Envelope& envelope);
+  Time earliest_for(JobRank to);
+  bool delays_show_queue(Time now, const Peer& peer) const;
+  void adjust_spacing(JobRank to, Peer& peer, Duration delay);
 
   Pacing pacing_;
   Backlog backlog_;
   Driver driver_;
-  Outbox outbox_;
-  QueueEstimator estimator_;
-  BacklogLimit limit_;
+  bool awaits_backlog_ = false;
+  Time poll_timeout_ = kNever;
+  FlatMap<Peer> peers_;
+  HeldPayloads held_;
+  UsualDelay usual_delay_;
+  BacklogLimit backlog_limit_;
   RateLimit rate_limit_;
-  Time rate_wait_end_ = kNever;
-  GrantScheduler grant_scheduler_;
-  FlatMap<Gate> gates_;  // By receiver.
+  LinkMeter meter_;
+  Outbox outbox_;
 };
 
 }  // namespace lc::protocol

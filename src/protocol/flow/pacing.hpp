@@ -13,7 +13,7 @@ struct Pacing {
   enum class Mode : uint8_t {
     kAuto,
     kOff,     // Everything goes to the network at once.
-    kStatic,  // Every payload needs a grant, and the window never changes.
+    kStatic,  // Payloads wait only while the link holds a fixed window of them.
   };
 
   Mode mode = Mode::kAuto;
@@ -23,32 +23,26 @@ struct Pacing {
   static std::optional<Pacing> parse(std::string_view text);
 };
 
-// The pacing header of every message between engines. A request for a grant, or a grant, is only
-// this header.
+// The pacing header of every message between engines.
 struct Stamp {
-  enum class Kind : uint8_t {
+  enum class Kind : uint32_t {
     kMessage,
-    kGrantedMessage,
-    kAsk,    // The sender holds further payloads until they are granted.
-    kGrant,  // May be for no payloads, just to give a lease.
+    kNotice,  // Only this header, sent for the sake of its `delay`.
   };
   using ShortDuration = std::chrono::duration<uint32_t, std::nano>;
   static constexpr Duration kUnknown = Duration::max();
 
-  Time sent{0};  // By the sender's clock. Never, if the transport had no room for it.
+  Time sent{0};  // By the sender's clock. kNever for a payload that came without a header.
   // The least by which a stamp going the other way has been behind the sender's clock.
   Duration least_lag = kUnknown;
-  // How long the latest payload going the other way has waited. Zero if that has been said.
+  // How long the latest payload going the other way was delayed. Zero if that has been said.
   ShortDuration delay{0};
-  // Of a grant: for this long, further payloads must be asked for. Of an ask: packets were lost.
-  ShortDuration lease{0};
-  // Of an ask, the size of a payload. Of a message, what was ahead of it on the sender's own link.
-  uint32_t bytes = 0;
-  uint16_t payloads = 0;  // Asked for, or granted.
+  // The sender wants a notice if this payload is delayed for longer. Zero if it wants none.
+  ShortDuration tolerance{0};
+  uint32_t backlog_bytes = 0;  // What was ahead of the message on the sender's own link.
   Kind kind = Kind::kMessage;
-  Urgency urgency = Urgency::kControl;  // Of what is asked for.
 
-  bool has_message() const { return kind == Kind::kMessage || kind == Kind::kGrantedMessage; }
+  bool has_message() const { return kind == Kind::kMessage; }
 };
 
 }  // namespace lc::protocol

@@ -11,8 +11,8 @@ namespace {
 constexpr double kLeastGain = 1.03;
 constexpr double kMostGain = 2;
 constexpr double kGainKept = 0.9;
-// Times the calm epochs so far, so that the limit is lifted after about thirty.
-constexpr double kGainStep = 0.002;
+// Times the calm epochs so far, so that the limit is lifted after about sixty.
+constexpr double kGainStep = 0.0005;
 // A loss costs far more than a queue, so the rate is not raised again for this many epochs.
 constexpr int32_t kEpochsHeldAfterLoss = 64;
 // One stall delays everything that is in flight, so it takes evidence twice within this many.

@@ -32,17 +32,20 @@ class RateLimit {
           std::max(busy_until_, now) + Duration(static_cast<int64_t>(bytes / bytes_per_ns()));
     }
     epoch_.receivers.add(to);
-    if (++epoch_.payloads == kEpochPayloads) end_epoch(link_bytes_per_ns);
+    epoch_.bytes += bytes;
+    if (++epoch_.payloads >= kEpochPayloads && epoch_.bytes >= kEpochBytes)
+      end_epoch(link_bytes_per_ns);
   }
   // A receiver says how long a payload has waited on its way.
   void handle_delay(Duration delay) {
     ++epoch_.delays;
-    epoch_.long_delays += delay > (gain_ > 0 ? kLongDelay / 2 : kLongDelay);
+    epoch_.long_delays += delay > (gain_ > 0 ? kLongDelay / 4 : kLongDelay);
   }
   void handle_loss(JobRank to) { epoch_.losers.add(to); }
 
  private:
   static constexpr uint32_t kEpochPayloads = 32;
+  static constexpr uint64_t kEpochBytes = kMiB;
   // TCP takes a packet for lost after this, at the soonest. Waiting for a core rarely takes as
   // long.
   static constexpr Duration kLongDelay = std::chrono::milliseconds(20);
@@ -57,6 +60,7 @@ class RateLimit {
     uint32_t count = 0;
   };
   struct Epoch {
+    uint64_t bytes = 0;
     uint32_t payloads = 0;
     uint32_t delays = 0;
     uint32_t long_delays = 0;

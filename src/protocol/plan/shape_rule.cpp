@@ -13,6 +13,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPieceTimeOnCard = 2us;
 constexpr Duration kLeastPieceTimeOnSocket = 40us;
+// In a tunnel the rest of a round trip is waiting, and no cost of the message.
+constexpr Duration kLongestPieceTime = 750us;
 // A guess for a whole operation, until a call has been timed.
 constexpr double kBytesPerNanosecondAtFirst = 0.25;
 
@@ -32,9 +34,13 @@ constexpr uint64_t kLeastPiecesForDeepGrid = 32;
 constexpr uint32_t kShortestRowNodes = 4;
 constexpr uint32_t kShortRowNodes = 8;
 constexpr uint32_t kLongRowNodes = 16;
+constexpr uint32_t kLongestRowNodes = 32;
+
+bool in_tunnel(Duration round_trip) { return LinkProfile{round_trip}.runs_in_software(); }
 
 Duration piece_time(Duration round_trip, bool over_sockets) {
   if (!over_sockets) return kPieceTimeOnCard;
+  if (in_tunnel(round_trip)) return std::min(round_trip, kLongestPieceTime);
   return std::max(round_trip / 2, kLeastPieceTimeOnSocket);
 }
 
@@ -50,8 +56,10 @@ double ideal_piece_bytes(uint64_t call_bytes, const Conditions& conditions, bool
                                   ? passes * call_bytes / conditions.exposed.count()
                                   : kBytesPerNanosecondAtFirst * factor;
   // A short vector spends most of its time on hops, so its throughput says little.
+  // A long one that is this slow in a tunnel is held up by the link, and has cores to spare.
+  const double share_in_tunnel = call_bytes > kOperationBytes / 2 ? 0.5 : 1;
   const double least = (over_sockets ? kLeastPieceBytesOnSocket : kLeastPieceBytesOnCard) *
-                       (LinkProfile{conditions.round_trip}.runs_in_software() ? 1 : factor);
+                       (in_tunnel(conditions.round_trip) ? share_in_tunnel : factor);
   return std::clamp<double>(bytes_per_ns * piece_time(conditions.round_trip, over_sockets).count(),
                             least, kLargestPieceBytes);
 }
@@ -86,6 +94,9 @@ Shape choose_shape(uint64_t call_bytes, const Conditions& conditions, Shape curr
   const bool deep =
       !tuning.over_sockets && pieces >= kLeastPiecesForDeepGrid && node_count > kLongRowNodes;
   shape.row_nodes = deep ? kShortestRowNodes : row_limit(pieces, node_count, tuning.upper_radix);
+  // In a tunnel a level costs more than the long fan-out that saves it.
+  if (tuning.over_sockets && in_tunnel(conditions.round_trip) && node_count <= kLongestRowNodes)
+    shape.row_nodes = kLongestRowNodes;
   shape.upper_radix = deep ? kShortestRowNodes : UINT8_MAX;
   return shape;
 }
