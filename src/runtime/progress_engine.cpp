@@ -117,9 +117,13 @@ void ProgressEngine::run() {
                                      lease_.time_to_next_look(now));
       continue;
     }
+    // Without the lock: a rank that is given the core may keep it for milliseconds, and meanwhile
+    // come to drive.
+    const bool may_sleep = !spinner.spin(monotonic_now());
+    if (lease_.is_held(monotonic_now())) continue;
     const std::lock_guard lock(turn_mutex_);
     try {
-      take_threads_turn(spinner);
+      if (take_threads_turn(may_sleep)) spinner.note_progress();
     } catch (const std::exception& error) {
       abort_all(error);
       std::this_thread::sleep_for(kLongestSleep);
@@ -133,13 +137,12 @@ void ProgressEngine::run() {
   }
 }
 
-void ProgressEngine::take_threads_turn(Spinner& spinner) {
+bool ProgressEngine::take_threads_turn(bool may_sleep) {
   transport_->defer_io(false);
-  const Time now = monotonic_now();
-  const bool may_sleep = !spinner.spin(now);
   if (may_sleep) deps_.self.set_engine_asleep(true);
-  if (run_turn(monotonic_now(), may_sleep)) spinner.note_progress();
+  const bool progressed = run_turn(monotonic_now(), may_sleep);
   if (may_sleep) deps_.self.set_engine_asleep(false);
+  return progressed;
 }
 
 bool ProgressEngine::take_turn(Time now) {

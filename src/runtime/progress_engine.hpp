@@ -91,7 +91,7 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
 
   void submit(Command command);
   void run();
-  void take_threads_turn(Spinner& spinner);
+  bool take_threads_turn(bool may_sleep);
   bool run_turn(Time now, bool may_sleep);
   bool poll_engines();
   bool receive(Duration timeout);
