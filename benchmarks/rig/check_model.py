@@ -28,7 +28,7 @@ COMPUTE_US = 1500
 PAYLOAD_SHARE = 4096 / (4096 + 64)
 
 MACHINE = """\
-# The rig on {processor}, from check_model.py. Medians over the nodes.
+# The rig on {processor}, from check_model.py. Each figure is that of the worst node.
 [cluster]
 nodes = {nodes}
 ranks_per_node = {ranks_per_node}
@@ -60,11 +60,17 @@ def nodes_of(options):
               "RIG_GBIT": options.gbit, "RIG_LATENCY_US": options.latency_us}) for block in blocks]
 
 
+def worst_node(output):
+    """The model's nodes are all alike, and a step waits for the slowest."""
+    rows = [json.loads(line) for line in output.splitlines()]
+    return {name: (max if name.endswith("_us") else min)(row[name] for row in rows) for name in rows[0]}
+
+
 def calibrate(options):
     ranks = [job.Rank(node, cores, card) for node, (cores, card) in enumerate(nodes_of(options))]
-    rows = [json.loads(line) for _ in range(options.runs)
-            for line in job.run(options.build, ranks, [options.build / "rig/rig_calibrate"], {}).splitlines()]
-    seen = {name: statistics.median(row[name] for row in rows) for name in rows[0]}
+    command = [options.build / "rig/rig_calibrate"]
+    runs = [worst_node(job.run(options.build, ranks, command, {})) for _ in range(options.runs)]
+    seen = {name: statistics.median(run[name] for run in runs) for name in runs[0]}
     link_gbit = seen["payload_gbit"] / PAYLOAD_SHARE
     # The cards were idle while the cores copied, but had shown that the memory can feed them.
     memory_gbyte = 2 * max(seen["all_copy_gbyte"], 1.01 * link_gbit / 8)
@@ -84,15 +90,18 @@ def write_workload(options, name, seed, parent):
 
 
 def exposed_times(options, play):
-    """By workload and algorithm, one for each run. The algorithms take turns."""
-    times = {name: {algorithm: [] for algorithm in ALGORITHMS} for name in WORKLOADS}
+    """Of the mean and the median step, by workload and algorithm, for each run. Algorithms take turns."""
+    times = {step: {name: {algorithm: [] for algorithm in ALGORITHMS} for name in WORKLOADS}
+             for step in ("mean", "median")}
     with tempfile.TemporaryDirectory() as parent:
         for seed in range(1, options.runs + 1):
             for name in WORKLOADS:
                 folder = write_workload(options, name, seed, parent)
                 for algorithm in ALGORITHMS:
                     summary = job.last_json(play(folder, "--json", *job.baseline_option(algorithm)))
-                    times[name][algorithm].append(round(summary["exposed_us"]))
+                    skew_us = summary["mean_step_us"] - summary["p50_step_us"]
+                    times["mean"][name][algorithm].append(round(summary["exposed_us"]))
+                    times["median"][name][algorithm].append(round(summary["exposed_us"] - skew_us))
     return times
 
 
@@ -119,7 +128,12 @@ def run(options):
 def compare(options):
     predicted, measured = (json.loads((options.folder / f"{name}.json").read_text())
                            for name in ("predicted", "measured"))
-    print("| exposed us | | model | real, median | real, range | model's error |\n|---|---|--:|--:|--:|--:|")
+    for step in measured:
+        print(f"\n| exposed us, {step} step | | model | real | its range | error |\n|---|---|--:|--:|--:|--:|")
+        print_rows(predicted[step], measured[step])
+
+
+def print_rows(predicted, measured):
     for name in WORKLOADS:
         for algorithm in ALGORITHMS:
             runs = measured[name][algorithm]
@@ -136,10 +150,10 @@ def main():
     parser.add_argument("folder", type=Path)
     parser.add_argument("--build", type=lambda text: Path(text).resolve(), default=job.DEFAULT_BUILD)
     parser.add_argument("--nodes", type=int, default=3)
-    parser.add_argument("--ranks-per-node", type=int, default=6)
-    parser.add_argument("--card-threads", type=int, default=4)
+    parser.add_argument("--ranks-per-node", type=int, default=4)
+    parser.add_argument("--card-threads", type=int, default=3)
     parser.add_argument("--gbit", type=float, default=50)
-    parser.add_argument("--latency-us", type=float, default=5)
+    parser.add_argument("--latency-us", type=float, default=2.5)
     parser.add_argument("--steps", type=int, default=100)
     parser.add_argument("--runs", type=int, default=3)
     options = parser.parse_args()
