@@ -59,6 +59,10 @@ inline bool sends_after_commit(const protocol::Ledger& ledger) {
 inline bool hands_back_to_copy(uint64_t bytes, const protocol::Ledger& ledger, Seq seq) {
   return bytes >= scaled(256 * kKiB) && (seq > ledger.committed() || sends_after_commit(ledger));
 }
+// It does when a wait returns while more of a vector is open: the program has other work first.
+constexpr bool hands_back_to_return(uint64_t bytes_in_flight) {
+  return bytes_in_flight >= scaled(128 * kKiB);
+}
 // It also does before staging a long input, whose first pieces are folded long before that ends.
 constexpr bool hands_back_to_stage(uint64_t bytes) { return bytes > scaled(kMiB); }
 // Nothing wakes the engine when a socket's link has room again, so it looks this often.

@@ -1,6 +1,7 @@
 #include "mpi/requests.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 namespace lc::mpi {
 
@@ -59,8 +60,9 @@ Batch::Batch(Requests* requests, int count, const MPI_Request* handles) : handle
   }
 }
 
+// Backwards, as in lc_wait_all.
 void Batch::settle(Pending::WaitMode mode) {
-  for (const auto& [index, pending] : members_) pending->settle(mode);
+  for (const auto& [index, pending] : members_ | std::views::reverse) pending->settle(mode);
 }
 
 int Batch::conclude_one(int code) const {

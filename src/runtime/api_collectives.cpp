@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "base/clock.hpp"
 #include "runtime/api_support.hpp"
 #include "runtime/lifecycle.hpp"
@@ -135,9 +137,10 @@ lc_status lc_wait_all(size_t count, lc_request** requests) {
   if (listed != LC_OK) return listed;
   lc_status first = LC_OK;
   std::optional<ErrorText> first_text;
-  for (lc_request*& request : std::span(requests, count)) {
+  // Backwards, since a wait that leaves later requests open hands the engine back to its thread.
+  for (lc_request*& request : std::span(requests, count) | std::views::reverse) {
     const lc_status status = lc_wait(&request);
-    if (status == LC_OK || first != LC_OK) continue;
+    if (status == LC_OK) continue;
     first = status;
     first_text = last_error();
   }

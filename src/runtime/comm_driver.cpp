@@ -72,7 +72,7 @@ void CommDriver::open_windows() {
 
 bool CommDriver::describe_result(Seq seq, protocol::Result result, Message& message) {
   if (seq <= memory_.ledger().committed()) return false;
-  if (memory_.slot(seq).stored[result.piece].load(std::memory_order_relaxed)) {
+  if (memory_.slot(seq).stored.is_set(result.piece)) {
     engine_.abort("a piece of a result was written twice");
     return false;
   }
@@ -93,7 +93,7 @@ std::shared_ptr<SharedBlock> CommDriver::place(const Message& message, uint64_t 
                       result->piece < op_state.piece_count() &&
                       op_state.piece_bytes(result->piece) == bytes;
     // Incoming bytes are not verified yet, so they must not overwrite a piece that is.
-    if (fits && !memory_.slot(message.seq).stored[result->piece].load())
+    if (fits && !memory_.slot(message.seq).stored.is_set(result->piece))
       return arena_->view(op_state.result(result->piece), bytes);
   }
   return arena_->allocate(bytes);
@@ -207,7 +207,7 @@ void CommDriver::store_result(Seq seq, uint32_t piece, const Payload& payload) {
   const SharedBlock& block = SharedBlock::of(payload);
   if (block.address != home)
     std::memcpy(memory_.at(home, block.bytes).data(), block.data, block.bytes);
-  memory_.slot(seq).stored[piece].store(true, std::memory_order_release);
+  memory_.slot(seq).stored.set_alone(piece);
 }
 
 void CommDriver::store_halo(Seq seq, Rank rank, uint32_t index, const Payload& payload) {

@@ -117,6 +117,7 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
   shm::CoreLoan* loan = may_spin ? loan_of_core() : nullptr;
   const int most_tasks = group_->info.single_node() ? kTasksPerStep : 1;
   bool finished = false;
+  uint64_t bytes_left = 0;
   Time hook_due = kNever;
   const auto step = [&](Time now) {
     const std::lock_guard lock(mutex_);
@@ -125,6 +126,7 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
     while (tasks < most_tasks && !done() && progress(now, scope)) ++tasks;
     const bool advanced = tasks > 0;
     finished = done();
+    bytes_left = bytes_in_flight_;
     if (advanced) spinner.note_progress();
     return advanced || finished;
   };
@@ -144,6 +146,7 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
   }
   set_awake(false);
   if (loan) loan->end();
+  if (drives && engine::hands_back_to_return(bytes_left)) process_->engine().hand_back();
   if (!group_->info.single_node()) leave_work_to_engine();
 }
 

@@ -35,8 +35,8 @@ shm::BlockPool& made(std::unique_ptr<shm::BlockPool>& pool) {
   return *pool;
 }
 
-// Only an allreduce may read a library buffer in place: having a piece of its result proves that
-// this piece of the input is no longer needed.
+// Only an allreduce may read a library buffer in place: having a piece of its result proves that no
+// fold or refetch will read this piece of the input again.
 bool may_read_in_place(const shm::CommInfo& info, const protocol::Ledger& ledger, Seq seq,
                        const Operation& operation) {
   const protocol::Layout& layout = *info.layout;
@@ -120,7 +120,10 @@ Posted InputStager::post(Request& request, const Operation& operation, Time now)
   if (call.kind == Kind::kHalo && memory_.ledger().awaited_locally(seq))
     memory_.header().wait_queue.wake();
   if (staged) stage_pieces(ticket, source.data(), given);
-  return {seq, operation, &request, ticket, in_heap && request.in == request.out};
+  const bool sent_as_it_lies =
+      in_heap &&
+      engine::passes_through(group_.layout(), group_.info.node(), group_.info.algorithm, operation);
+  return {seq, operation, &request, ticket, sent_as_it_lies && request.in == request.out};
 }
 
 Posted InputStager::exchange(Request& request, const Operation& operation, ByteView input,
@@ -157,8 +160,7 @@ void InputStager::open(Seq seq, const Operation& operation) {
   if (!scheduled && shm::fits_entry(operation)) return;
 
   await_earlier_openers(seq);
-  for (auto& stored : std::span(slot.stored).first(pieces))
-    stored.store(false, std::memory_order_relaxed);
+  slot.stored.reset(pieces);
   shm::SharedHeader& header = memory_.header();
   const uint64_t partial_bytes = 2 * pieces * partial_stride_bytes(group_.info, operation);
   slot.partials =

@@ -17,12 +17,6 @@ namespace {
 // If a node's copies of a result come to this much, the user would not find them in a cache anyway.
 constexpr uint64_t kUncachedResultBytes = 64 * kMiB;
 
-ElementRange not_copied(const Posted& posted) {
-  const Operation& operation = posted.operation;
-  const uint64_t copied = uint64_t{posted.copied_pieces} * operation.plan.piece_elements;
-  return ElementRange{operation.first + copied, operation.count} & operation.elements();
-}
-
 }  // namespace
 
 ResultCopier::ResultCopier(const Group& group, const shm::SmallExchange& exchange)
@@ -33,14 +27,25 @@ ResultCopier::ResultCopier(const Group& group, const shm::SmallExchange& exchang
 
 bool ResultCopier::copy_ahead(Posted& posted) {
   const Operation& operation = posted.operation;
-  if (!operation.is_bulk() || operation.call.shared_result || posted.output_is_input) return false;
-  if (posted.exchanged || !opened_alike(posted)) return false;
-  const uint32_t piece = posted.copied_pieces;
-  if (piece == operation.piece_count() || !memory_.slot(posted.seq).stored[piece].load())
+  if (!operation.is_bulk() || operation.call.shared_result || posted.output_is_on_link)
     return false;
-  copy_out(posted, operation.piece(piece), pieces_of(posted));
+  if (posted.exchanged || !opened_alike(posted)) return false;
+  shm::PieceFlags::Taken& copied = copied_[posted.seq % protocol::kWindow];
+  if (posted.copied_pieces == 0) copied = {};
+  const auto piece = memory_.slot(posted.seq).stored.take(operation.piece_count(), copied);
+  if (!piece) return false;
+  copy_out(posted, operation.piece(*piece), pieces_of(posted));
   ++posted.copied_pieces;
   return true;
+}
+
+void ResultCopier::copy_the_rest(const Posted& posted) {
+  const Operation& operation = posted.operation;
+  if (posted.copied_pieces == 0) return copy_out(posted, operation.elements(), pieces_of(posted));
+  for (uint32_t piece = 0; piece < operation.piece_count(); ++piece) {
+    if (!shm::PieceFlags::is_taken(piece, copied_[posted.seq % protocol::kWindow]))
+      copy_out(posted, operation.piece(piece), pieces_of(posted));
+  }
 }
 
 // If the opener's call differs, so do its pieces, and they may not cover ours.
@@ -88,7 +93,7 @@ bool ResultCopier::has_pieces(Posted& posted) {
   if ((own & operation.elements()).count == 0) return true;
   if (!opened_alike(posted)) return false;
   for (uint32_t& piece = posted.parts_found; piece < operation.piece_count(); ++piece) {
-    const bool stored = memory_.slot(posted.seq).stored[piece].load();
+    const bool stored = memory_.slot(posted.seq).stored.is_set(piece);
     if (!stored && (own & operation.piece(piece)).count > 0) return false;
   }
   return true;
@@ -97,7 +102,10 @@ bool ResultCopier::has_pieces(Posted& posted) {
 uint64_t ResultCopier::bytes_to_copy(const Posted& posted) const {
   const Operation& operation = posted.operation;
   if (operation.call.shared_result) return 0;
-  return (not_copied(posted) & wanted(operation)).count * operation.element_bytes();
+  const uint64_t bytes =
+      (operation.elements() & wanted(operation)).count * operation.element_bytes();
+  return posted.copied_pieces == 0 ? bytes
+                                   : bytes - bytes * posted.copied_pieces / operation.piece_count();
 }
 
 void ResultCopier::deliver(const Posted& posted, ByteView small_result) {
@@ -109,7 +117,7 @@ void ResultCopier::deliver(const Posted& posted, ByteView small_result) {
   } else if ((wanted(operation) & operation.elements()).count == 0) {
     return;  // The slot may not even be open yet.
   } else if (comes_in_pieces(posted)) {
-    copy_out(posted, not_copied(posted), pieces_of(posted));
+    copy_the_rest(posted);
   } else {
     copy_out(posted, operation.elements(), small_result.data());
   }

@@ -13,13 +13,14 @@ class ResultCopier {
  public:
   explicit ResultCopier(const Group& group, const shm::SmallExchange& exchange);
 
-  // Copies one more piece ahead of the commit, if one is there. Returns whether it did.
+  // Copies one more piece ahead of the commit, whichever is there, since a congested link
+  // holds up only some. Returns whether it did.
   bool copy_ahead(Posted& posted);
   // Whether only its commit can make an operation ready on this rank.
   bool needs_commit(const Posted& posted) const;
   // Whether the rank's whole output is on the node, though the operation has not been committed.
   bool has_output(Posted& posted);
-  // Of a vector, what has not been copied ahead.
+  // Of a vector, about what has not been copied ahead.
   uint64_t bytes_to_copy(const Posted& posted) const;
   // Gives the user the rest of an output, once it is on the node or the operation has succeeded.
   void deliver(const Posted& posted, ByteView small_result);
@@ -47,6 +48,7 @@ class ResultCopier {
   }
   void copy_out(const Posted& posted, protocol::ElementRange range, const std::byte* result) const;
   const std::byte* pieces_of(const Posted& posted);
+  void copy_the_rest(const Posted& posted);
   void copy_halo(const Posted& posted);
   void share(const Posted& posted, ByteView small_result);
 
@@ -54,6 +56,7 @@ class ResultCopier {
   shm::CommMemory& memory_;
   const shm::SmallExchange& exchange_;
   shm::RankState& rank_state_;
+  std::array<shm::PieceFlags::Taken, protocol::kWindow> copied_{};  // Ahead, by slot.
   std::unordered_map<const void*, Held> held_;
   std::vector<Held> released_;  // By the user, but still needed by the node.
 };

@@ -14,6 +14,7 @@
 #include "protocol/stats/comm_stats.hpp"
 #include "shm/block_pool.hpp"
 #include "shm/local_process.hpp"
+#include "shm/piece_flags.hpp"
 #include "shm/task_board.hpp"
 #include "shm/wait_queue.hpp"
 
@@ -67,7 +68,7 @@ struct alignas(kCacheLineBytes) Slot {
   alignas(kCacheLineBytes) Address result;
   BlockPool::Loan result_loan;  // The operations of a shared result have one between them.
   Address partials;
-  std::array<std::atomic<bool>, protocol::kMaxPieces> stored;  // Pieces of the result.
+  alignas(kCacheLineBytes) PieceFlags stored;                  // Pieces of the result.
   std::array<Checksum, protocol::kMaxPieces> fold_checksums;   // Of final folds, by position.
   std::array<Checksum, protocol::kMaxPieces> input_checksums;  // Of the last input, by piece.
 };

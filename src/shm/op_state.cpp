@@ -99,7 +99,7 @@ std::optional<uint32_t> OpState::run(const Fold& fold, OwnInput own,
   }
   const auto bytes =
       operation().call.gathers() ? gather(piece, out) : reduce(fold, own, out, operands);
-  if (bytes && is_result) memory_.slot(seq()).stored[piece].store(true, std::memory_order_release);
+  if (bytes && is_result) memory_.slot(seq()).stored.set(piece);
   return bytes;
 }
 

@@ -31,9 +31,11 @@ BUGS = {
         "runtime/input_stager.cpp", "bytes, seq, over_for_all()).address", "bytes, seq, over_for_engine()).address"),
     "a halo's blocks are dropped at the commit": (
         "runtime/comm_driver.cpp", "memory_.completed_by_all();", "seq - 1;"),
+    "a slot's earlier operation counts as copied": (
+        "runtime/result_copier.cpp", "if (posted.copied_pieces == 0) copied = {};", ""),
     "a piece is marked as stored before it is": (
         "shm/op_state.cpp", "const auto bytes = operation().call.gathers()",
-        "if (is_result) memory_.slot(seq()).stored[piece] = true; const auto bytes = operation().call.gathers()"),
+        "if (is_result) memory_.slot(seq()).stored.set(piece); const auto bytes = operation().call.gathers()"),
 }
 # These need an abort during one particular pause, and take minutes to find.
 RARE_BUGS = {

@@ -75,6 +75,25 @@ TEST_F(Packing, WideDataThatCancelsAcrossNodesIsSummedExactly) {
   }
 }
 
+// Ranks overwrite each piece of their inputs as its result comes, while other pieces are refetched.
+TEST_F(Packing, ALibraryBufferSummedInPlaceCanBeRefetched) {
+  Inputs<double> inputs = inputs_of(DataKind::kWide);
+  for (size_t i = 0; i < kCount; i += kCount / 2) {
+    inputs.front()[i] = 0x1p90;
+    inputs.back()[i] = -0x1p90;
+  }
+  const std::vector<double> expected = exact_sum(inputs);
+  auto data = comm.allocate<double>(kCount);
+  for (int call = 0; call < 12; ++call) {
+    // A new communicator truncates again, however often the last had to refetch.
+    latecomer::Communicator fresh = comm.dup();
+    std::ranges::copy(inputs[rank], data.begin());
+    dawdle();
+    fresh.allreduce(data, data);
+    EXPECT_EQ(first_difference({data.begin(), data.end()}, expected), "");
+  }
+}
+
 // The nodes in between have ordinary data, so their ranks go on folding inputs that they never
 // copy.
 using DirectFolds = Packing;
