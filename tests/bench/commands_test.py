@@ -37,6 +37,13 @@ class Bench(ProgramTest):
                         "inexact": 0, "checked_share": 1}
             self.assertEqual({key: summary[key] for key in expected}, expected)
 
+    def test_plays_mpi_buffers_and_a_vector_in_parts(self):
+        workload = self.workload("few-late", *SMALL)
+        for buffers, parts in ("shared-input", 1), ("in-place", 1), ("in-place", 3), ("shared", 4), ("private", 2):
+            summary = self.bench(workload, "--buffers", buffers, "--parts", parts)
+            expected = {"buffers": buffers, "parts": parts, "wrong": 0, "inexact": 0, "checked_share": 1}
+            self.assertEqual({key: summary[key] for key in expected}, expected)
+
     def test_local_completion_is_exact_and_does_fixed_work(self):
         workload = self.workload("few-late", *SMALL)
         for buffers, order in ("shared", "overlapped"), ("private", "blocking"):

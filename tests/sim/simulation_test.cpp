@@ -65,6 +65,40 @@ TEST(Simulation, LocalCompletionGivesTheSameBitsForAnyJob) {
   }
 }
 
+TEST(Simulation, AnyBuffersAndPartsGiveRightSums) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    Scenario scenario = random_scenario(random);
+    scenario.play.order = workload::Order::kOverlapped;
+    scenario.play.buffers = static_cast<workload::Buffers>(seed % 4);
+    scenario.play.parts = std::clamp<uint64_t>(scenario.workload.vector_count(), 1, 1 + seed % 7);
+    const Outcome outcome = simulate(scenario);
+    ASSERT_EQ(outcome.wrong, 0);
+    ASSERT_EQ(outcome.steps.size(), 3);
+  }
+}
+
+TEST(Simulation, ASumInPlaceIsCopiedOutAsEarlyAsAnyOther) {
+  Scenario scenario = small_job("one-late", 128);
+  const auto step_with = [&](workload::Buffers buffers) {
+    scenario.play.buffers = buffers;
+    return figure(scenario, "mean_step_us");
+  };
+  EXPECT_EQ(step_with(workload::Buffers::kInPlace), step_with(workload::Buffers::kSharedInput));
+  EXPECT_LT(step_with(workload::Buffers::kShared), step_with(workload::Buffers::kInPlace));
+  EXPECT_LT(step_with(workload::Buffers::kInPlace), step_with(workload::Buffers::kPrivate));
+}
+
+TEST(Simulation, WorkOnPartsIsNeitherAddedNorLost) {
+  Scenario scenario = small_job("calm", 1);
+  scenario.workload.halo_bytes = 0;
+  scenario.workload.vector_bytes = 64;
+  const double whole = figure(scenario, "mean_step_us");
+  scenario.play.parts = 4;
+  EXPECT_NEAR(figure(scenario, "mean_step_us"), whole, 10);
+}
+
 TEST(Simulation, ThreadsChangeNothing) {
   Scenario busy = small_job("karsvik", 320);
   busy.play.victim_pause = 100us;

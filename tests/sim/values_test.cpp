@@ -24,7 +24,7 @@ class ValuesTest : public testing::TestWithParam<uint32_t> {
                                                  .op = LC_SUM},
                                         .count = 4096,
                                         .plan = {.piece_elements = kPieceElements[GetParam()]}};
-    return {step, Role::kVector, operation, index};
+    return {step, {Role::kVector}, operation, index};
   }
 
   Addend partial(const PieceId& of, Rank first, uint32_t count, bool exact = true) {

@@ -53,7 +53,7 @@ int64_t fingerprint(const Workload& workload, const BenchOptions& options) {
           static_cast<uint64_t>(workload.data), workload.seed, workload.late.size(),
           options.warmup_steps, options.times_file.empty(), options.record_file.empty(),
           options.recorded_step.value_or(0), options.play.victim_pause.has_value(),
-          static_cast<uint64_t>(options.play.completion),
+          static_cast<uint64_t>(options.play.completion), options.play.parts,
           static_cast<uint64_t>(options.play.compute())));
 }
 

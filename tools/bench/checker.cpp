@@ -27,10 +27,12 @@ StepHashes Checker::check(uint64_t step, const Sums& sums, Time stop) {
   if (plan_.has_scalar) scalar = reference_.compare(workload::scalar_slot(step), {&sums.scalar, 1});
   count(scalar);
   StepHashes hashes;
-  if (sums.vector.size() != plan_.vector_count) {
+  size_t elements = sums.vector.size();
+  for (const auto part : sums.later_parts) elements += part.size();
+  if (elements != plan_.vector_count) {
     ++checks_.wrong;
   } else if (!sums.vector.empty()) {
-    hashes = check_vector(step, sums.vector, stop);
+    hashes = check_vector(step, sums, stop);
   }
   hashes.common += scalar.hash;
   return hashes;
@@ -47,15 +49,29 @@ void Checker::check_halo(uint64_t step) {
   checks_.wrong += differs;
 }
 
-StepHashes Checker::check_vector(uint64_t step, std::span<const double> vector, Time stop) {
-  const uint64_t blocks = ceil_div(vector.size(), kBlockElements);
+// Only a block that lies in two parts is copied.
+std::span<const double> Checker::block_of(const Sums& sums, size_t first) {
+  const size_t length = std::min(kBlockElements, plan_.vector_count - first);
+  joined_block_.clear();
+  for (size_t index = 0; joined_block_.size() < length; ++index) {
+    std::span<const double> part = index == 0 ? sums.vector : sums.later_parts[index - 1];
+    const size_t skipped = std::min(first, part.size());
+    first -= skipped;
+    part = part.subspan(skipped, std::min(length - joined_block_.size(), part.size() - skipped));
+    if (part.size() == length) return part;
+    joined_block_.insert(joined_block_.end(), part.begin(), part.end());
+  }
+  return joined_block_;
+}
+
+StepHashes Checker::check_vector(uint64_t step, const Sums& sums, Time stop) {
+  const uint64_t blocks = ceil_div(plan_.vector_count, kBlockElements);
   const uint64_t common_block = mix(step) % blocks;
   Comparison total;
   const auto check_block = [&](uint64_t places_after_common) {
     const size_t first = (common_block + places_after_common) % blocks * kBlockElements;
     const Comparison block =
-        reference_.compare(workload::vector_slot(step, first),
-                           vector.subspan(first, std::min(kBlockElements, vector.size() - first)));
+        reference_.compare(workload::vector_slot(step, first), block_of(sums, first));
     total.differs |= block.differs;
     total.beyond_rounding |= block.beyond_rounding;
     total.hash += mix(first, block.hash);  // A sum, because ranks take the blocks in any order.

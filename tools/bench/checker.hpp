@@ -39,7 +39,8 @@ class Checker {
 
  private:
   void check_halo(uint64_t step);
-  StepHashes check_vector(uint64_t step, std::span<const double> vector, Time stop);
+  StepHashes check_vector(uint64_t step, const Sums& sums, Time stop);
+  std::span<const double> block_of(const Sums& sums, size_t first);
   void count(const Comparison& result);
 
   const workload::Inputs inputs_;
@@ -49,6 +50,7 @@ class Checker {
   const uint32_t ranks_;
   const bool must_be_exact_;
   Bytes expected_block_;
+  std::vector<double> joined_block_;
   CheckCounts checks_;
 };
 

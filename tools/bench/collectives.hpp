@@ -3,6 +3,7 @@
 // What the step player needs from a communication library. Latecomer, its baselines and its peers
 // all sit behind this, so that they are timed and checked by the same code.
 
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -29,11 +30,15 @@ struct ExchangePlan {
       workload::Buffers::kShared;  // Other libraries have only private ones.
   // A library that has no agreement completes locally either way.
   workload::Completion completion = workload::Completion::kAgreed;
+  // Only Latecomer's player has parts. It calls `work_on_part` between two of them.
+  uint32_t parts = 1;
+  std::function<void()> work_on_part;
 };
 
 struct Sums {
   double scalar = 0;
   std::span<const double> vector;
+  std::span<const std::span<const double>> later_parts;  // If `vector` is only the first.
 };
 
 // The exchange that ends a step, with the buffers of its vector.

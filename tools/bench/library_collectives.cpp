@@ -17,45 +17,70 @@ using workload::Buffers;
 class LibraryExchange final : public StepExchange {
  public:
   LibraryExchange(Communicator& comm, const ExchangePlan& plan)
-      : comm_(comm), plan_(plan), shared_(plan.buffers == Buffers::kShared) {
+      : comm_(comm),
+        plan_(plan),
+        parts_(plan.vector_count > 0 ? plan.parts : 0),
+        sums_(parts_.size()) {
     for (const auto& [peer, bytes] : plan.sends) sends_.push_back(latecomer::send_to(peer, bytes));
     for (const auto& [peer, bytes] : plan.receives) {
       receives_.push_back(latecomer::receive_from(peer, bytes));
     }
     if (plan.vector_count == 0) return;
-    if (shared_) {
-      library_input_ = comm.allocate<double>(plan.vector_count);
-    } else {
-      private_input_.resize(plan.vector_count);
-      private_result_.resize(plan.vector_count);
-    }
+    input_ = allocate(plan.buffers != Buffers::kPrivate);
+    if (plan.buffers != Buffers::kShared) other_ = allocate(plan.buffers == Buffers::kInPlace);
   }
 
-  std::span<double> input() override {
-    return shared_ ? std::span(library_input_) : std::span(private_input_);
-  }
+  std::span<double> input() override { return input_; }
 
   Sums run(double scalar) override {
     confirm();
     scalar_ = scalar;
+    for (size_t part = 0; part + 1 < parts_.size(); ++part) {
+      start_part(part);
+      plan_.work_on_part();
+    }
     if (!sends_.empty()) halo_ = in_order(comm_.ihalo(sends_, receives_));
     if (plan_.has_scalar)
       small_ = in_order(comm_.iallreduce({&scalar_, 1}, std::span(&scalar_, 1)));
-    // Collectives complete in order, so waiting for the last first loses nothing.
-    const std::span<const double> vector = sum_vector();
+    if (!parts_.empty()) start_part(parts_.size() - 1);
+    // Collectives complete in order, so waiting for the vector first loses nothing.
+    for (size_t part = 0; part < parts_.size(); ++part) {
+      if (part > 0) plan_.work_on_part();
+      await_part(part);
+    }
     await(small_);
     await(halo_);
-    return {scalar_, vector};
+    // The next input must not overwrite these sums before they have been checked.
+    if (plan_.buffers == Buffers::kInPlace) std::swap(input_, other_);
+    return sums_.empty() ? Sums{scalar_} : Sums{scalar_, sums_[0], std::span(sums_).subspan(1)};
   }
 
   void confirm() override {
-    if (shared_vector_) std::exchange(shared_vector_, std::nullopt)->wait();
-    for (Request* request : {&vector_, &small_, &halo_}) request->wait();
+    for (Part& part : parts_) {
+      if (part.shared) std::exchange(part.shared, std::nullopt)->wait();
+      part.request.wait();
+    }
+    for (Request* request : {&small_, &halo_}) request->wait();
   }
 
-  void release() override { shared_result_ = {}; }
+  void release() override {
+    for (Part& part : parts_) part.shared_result = {};
+  }
 
  private:
+  // The requests are the latest step's, until it is confirmed.
+  struct Part {
+    latecomer::SharedResult<double> shared_result;
+    std::optional<latecomer::SharedRequest<double>> shared;
+    Request request;
+  };
+
+  std::span<double> allocate(bool from_library) {
+    if (from_library)
+      return library_buffers_.emplace_back(comm_.allocate<double>(plan_.vector_count));
+    return private_buffers_.emplace_back(plan_.vector_count);
+  }
+
   template <typename AnyRequest>
   auto await(AnyRequest& request) const -> decltype(request.wait()) {
     return plan_.completion == workload::Completion::kLocal ? request.wait_local() : request.wait();
@@ -66,30 +91,42 @@ class LibraryExchange final : public StepExchange {
     return request;
   }
 
-  std::span<const double> sum_vector() {
-    if (plan_.vector_count == 0) return {};
-    if (shared_)
-      return shared_result_ =
-                 await(shared_vector_.emplace(comm_.iallreduce_shared(library_input_)));
-    await(vector_ = comm_.iallreduce(private_input_, private_result_));
-    return private_result_;
+  std::span<double> part_of(std::span<double> vector, size_t part) const {
+    const size_t first = workload::start_of_part(part, plan_.parts, vector.size());
+    return vector.first(workload::start_of_part(part + 1, plan_.parts, vector.size()))
+        .subspan(first);
+  }
+
+  void start_part(size_t part) {
+    const std::span<double> in = part_of(input_, part);
+    if (plan_.buffers == Buffers::kShared) {
+      parts_[part].shared.emplace(comm_.iallreduce_shared(in));
+      return;
+    }
+    const std::span<double> out = plan_.buffers == Buffers::kInPlace ? in : part_of(other_, part);
+    parts_[part].request = comm_.iallreduce(in, out);
+    sums_[part] = out;
+  }
+
+  void await_part(size_t index) {
+    Part& part = parts_[index];
+    if (!part.shared) return await(part.request);
+    sums_[index] = part.shared_result = await(*part.shared);
   }
 
   Communicator& comm_;
   const ExchangePlan plan_;
-  const bool shared_;
   std::vector<lc_halo_send> sends_;
   std::vector<lc_halo_receive> receives_;
-  latecomer::Buffer<double> library_input_;
-  latecomer::SharedResult<double> shared_result_;
-  std::vector<double> private_input_;
-  std::vector<double> private_result_;
+  std::vector<latecomer::Buffer<double>> library_buffers_;
+  std::vector<std::vector<double>> private_buffers_;
+  std::span<double> input_;
+  std::span<double> other_;  // The output, or in place the input of the step before.
   double scalar_ = 0;
-  // The latest step's, until it is confirmed.
   Request halo_;
   Request small_;
-  Request vector_;
-  std::optional<latecomer::SharedRequest<double>> shared_vector_;
+  std::vector<Part> parts_;
+  std::vector<std::span<const double>> sums_;  // By part.
 };
 
 class LibraryCollectives final : public Collectives {

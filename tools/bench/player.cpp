@@ -23,12 +23,14 @@ constexpr Duration kCheckMargin = 20us;
 constexpr double kSharedCoreCheckShare = 0.25;
 
 ExchangePlan plan_exchange(const Workload& workload, const BenchOptions& options, Rank rank,
-                           std::span<std::byte> halo_memory) {
+                           std::span<std::byte> halo_memory, std::function<void()> work_on_part) {
   ExchangePlan plan{.has_scalar = !options.sweep.enabled,
                     .vector_count = workload.vector_count(),
                     .order = options.play.order,
                     .buffers = options.play.buffers,
-                    .completion = options.play.completion};
+                    .completion = options.play.completion,
+                    .parts = options.play.parts,
+                    .work_on_part = std::move(work_on_part)};
   if (workload.halo_bytes == 0) return plan;
   const NeighbourGrid grid(workload.ranks);
   const auto block = [&](size_t index) {
@@ -53,7 +55,8 @@ class Player {
         inputs_(workload),
         ring_(inputs_, job.rank()),
         halo_memory_(2 * NeighbourGrid::kDirections * workload.halo_bytes),
-        plan_(plan_exchange(workload, options, job.rank(), halo_memory_)),
+        plan_(
+            plan_exchange(workload, options, job.rank(), halo_memory_, [this] { work_on_part(); })),
         checker_(job, inputs_, plan_),
         exchange_(job.prepare(plan_)),
         seen_{.arrivals = std::vector<Time>(workload.steps),
@@ -90,27 +93,35 @@ class Player {
     return placement_.one_machine ? latest : turn_start_;
   }
 
-  // Returns when the rank arrived.
+  // Returns when the rank arrived, or would have if it had done the work on the parts first.
   Time take_turn() {
     const Time arrival =
         options_.play.compute() == workload::Compute::kWork ? do_work() : await_deadline();
     sums_ = exchange_->run(ring_.scalar(turn_));
     turn_start_ = monotonic_now();
     ++turn_;
-    return arrival;
+    return arrival + workload_.compute - main_work();
   }
 
   Time await_deadline() {
-    const Time deadline = turn_start_ + workload_.compute + lateness();
+    const Time deadline = turn_start_ + main_work() + lateness();
     write_and_check(deadline);
     return wait_until(deadline);
   }
 
+  Duration main_work() const { return options_.play.main_work(workload_); }
+
   // Ranks that share a core share its compute time, so that they still finish when one alone would.
+  Duration own_share_of(Duration work) const {
+    return duration_cast<Duration>(work / std::max(1.0, placement_.ranks_per_core));
+  }
+
+  // Always work: a deadline this short would hide all that the engine's thread takes from it.
+  void work_on_part() const { work_.run(own_share_of(options_.play.part_work(workload_))); }
+
   Time do_work() {
     const Duration before = thread_cpu_time();
-    const double sharers = std::max(1.0, placement_.ranks_per_core);
-    const Duration work = duration_cast<Duration>(workload_.compute / sharers) + lateness();
+    const Duration work = own_share_of(main_work()) + lateness();
     write_and_check(turn_start_ + work);
     return work_.run(work - (thread_cpu_time() - before));
   }
@@ -181,6 +192,7 @@ class Player {
 
 Performance play(Collectives& job, const Placement& placement, const Workload& workload,
                  const BenchOptions& options) {
+  check(options.play, workload);
   prctl(PR_SET_TIMERSLACK, 1);  // By default every sleep may run 50 us over.
   return Player(job, placement, workload, options).run();
 }

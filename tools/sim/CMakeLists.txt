@@ -20,6 +20,7 @@ lc_component(sim
     sim_memory.cpp
     sim_op.cpp
     sim_ranks.cpp
+    sim_ranks_computing.cpp
     sim_ranks_waiting.cpp
     sim_wire.cpp
     simulation.cpp

@@ -15,7 +15,7 @@ using TaskKind = protocol::ReduceTask::Kind;
 SimMemory::SimMemory(World& world, Node& node)
     : world_(world),
       node_(node),
-      outputs_are_news_(world.scenario.play.buffers == workload::Buffers::kPrivate ||
+      outputs_are_news_(world.scenario.play.buffers != workload::Buffers::kShared ||
                         world.scenario.play.completion == workload::Completion::kLocal),
       early_fold_delay_(world.scenario.choices.early_fold_delay.value_or(
           engine::early_fold_delay(world.layout.ranks_on(node.id).size(), world.host.cores))) {}

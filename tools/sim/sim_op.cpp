@@ -17,9 +17,12 @@ SimOp::SimOp(World& world, NodeId node, const protocol::Ledger& ledger, Seq seq,
       step(world.program.step_of(seq)),
       role(world.program[seq].role),
       copies_out(operation.bytes() > protocol::kSmallBytes &&
-                 world.scenario.play.buffers == workload::Buffers::kPrivate),
+                 world.scenario.play.buffers != workload::Buffers::kShared),
       sent_in_place(engine::sends_in_place(world.layout, ledger, seq, operation)),
-      copies_in(copies_out || (passes_through() && operation.is_bulk() && !sent_in_place)),
+      copies_in((copies_out && world.scenario.play.buffers == workload::Buffers::kPrivate) ||
+                (passes_through() && operation.is_bulk() && !sent_in_place)),
+      copies_ahead(copies_out && (copies_in || !passes_through() ||
+                                  world.scenario.play.buffers != workload::Buffers::kInPlace)),
       partials(piece_count()),
       world_(world),
       node_(node),

@@ -23,7 +23,7 @@ class SimOp final : FoldCells, public engine::OpView {
   uint32_t passed_pieces(uint32_t ticket) const override { return entries_[ticket].passed_pieces; }
   bool is_staged(uint32_t /*ticket*/) const override { return copies_in; }
 
-  PieceId piece(uint32_t index) const { return {step, role, operation(), index}; }
+  PieceId piece(uint32_t index) const { return {step, world_.program[seq()], operation(), index}; }
 
   uint32_t enter(Rank rank, Duration stride);
   void set_ready(uint32_t ticket, uint32_t ready, uint32_t passed) {
@@ -40,7 +40,8 @@ class SimOp final : FoldCells, public engine::OpView {
   void store_piece(uint32_t index, const protocol::Payload& payload);
   void store_small(ByteView result);
   void store_halo(Rank rank, uint32_t direction, const protocol::Payload& payload);
-  bool is_stored(uint32_t index) const { return index < piece_count() && stored_[index]; }
+  bool is_stored(uint32_t index) const { return stored_[index]; }
+  uint32_t pieces_stored() const { return pieces_stored_; }
   // Whether the rank could return without the commit.
   bool has_output(Rank rank) const;
   // On what a rank would find if it returned now.
@@ -51,6 +52,7 @@ class SimOp final : FoldCells, public engine::OpView {
   const bool copies_out;  // The ranks' results, to private buffers.
   const bool sent_in_place;
   const bool copies_in;
+  const bool copies_ahead;                  // Pieces of the result, before the commit.
   std::vector<Rank> entered;                // By ticket.
   std::vector<protocol::Payload> partials;  // By position.
   uint32_t finished_ranks = 0;

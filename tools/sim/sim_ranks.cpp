@@ -135,6 +135,8 @@ bool SimRanks::may_post(const Member& member) const {
 void SimRanks::start_own(Member& member) {
   if (!member.staging.done()) {
     start_staging(member);
+  } else if (has_part_work(member)) {
+    start_part_work(member);
   } else if (member.finished < std::min(member.posted, node_.memory.committed())) {
     if (member.finished == member.delivered) return start_delivery(member, Activity::kReturn);
     start(member, Activity::kReturn, Stage::kCopy, {}, 1);
@@ -149,7 +151,7 @@ void SimRanks::start_own(Member& member) {
 void SimRanks::start_copy_out(Member& member) {
   if (member.delivered == member.posted) return;
   const SimOp& op_state = node_.memory.op_state(member.delivered + 1);
-  if (op_state.copies_out && op_state.is_stored(member.copied_out)) {
+  if (op_state.copies_ahead && member.copied_out < op_state.pieces_stored()) {
     start(member, Activity::kCopyOut, Stage::kCopy, copy_of(op_state, 1), 0);
   }
 }
@@ -187,29 +189,6 @@ void SimRanks::start(Member& member, Activity activity, Stage stage, Effort effo
   world_.events.schedule<&SimRanks::on_done>(node_.id, this, index,
                                              Leg{begin, Stage::kHandoff, node_.id},
                                              Leg{member.until, stage, node_.id});
-}
-
-void SimRanks::start_compute(Member& member) {
-  const uint32_t step = world_.program.step_of(member.delivered + 1);
-  if (step == world_.scenario.turns()) {
-    if (member.finished == member.delivered) stop(member);
-    return;
-  }
-  --idle_;
-  set_waiting(member, false);
-  if (is_driver(member) && (completes_locally() || engine::sends_after_commit(node_.ledger)))
-    node_.engine->hand_back();
-  member.activity = Activity::kCompute;
-  member.holds_core = !node_.cores.shared();
-  if (member.holds_core) node_.cores.take();
-  const uint32_t index = &member - members_.data();
-  const Duration time = world_.compute_time(step, member.rank);
-  world_.note_activity(world_.now() + time);
-  if (node_.cores.time_shared())
-    return node_.cores.run_compute(time, [this, index] { on_done(index); });
-  member.until = node_.cores.spend_on_compute(time);
-  world_.events.schedule<&SimRanks::on_done>(node_.id, this, index,
-                                             Leg{member.until, Stage::kCompute, node_.id});
 }
 
 // The engine stays where it last ran, and that is a waiting rank's core if there has been one.
@@ -294,7 +273,8 @@ void SimRanks::on_done(uint32_t index) {
 void SimRanks::end_activity(Member& member, Activity activity) {
   SimMemory& memory = node_.memory;
   if (activity == Activity::kCompute) {
-    world_.note_arrival(world_.program.step_of(member.posted + 1), member.rank);
+    if (world_.program.follows_arrival(member.posted + 1))
+      world_.note_arrival(world_.program.step_of(member.posted + 1), member.rank);
   } else if (activity == Activity::kPost) {
     post(member);
   } else if (activity == Activity::kCopyIn) {

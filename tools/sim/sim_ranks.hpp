@@ -82,7 +82,9 @@ class SimRanks {
     Seq posted = 0;
     Seq delivered = 0;
     Seq finished = 0;
-    uint32_t ticket = 0;           // In the last operation posted...
+    Seq prepared = 0;     // With a vector in parts: the latest operation for which it has worked,
+    Seq used = 0;         // and the latest whose result it has worked on.
+    uint32_t ticket = 0;  // In the last operation posted...
     engine::StagingOrder staging;  // ...whose input may not be in shared memory yet.
     uint32_t copying_in = 0;       // A piece.
     Seq direct_folds_resume = 0;
@@ -96,6 +98,7 @@ class SimRanks {
   void put_to_sleep();
   void note_idle(Member& member);
   void set_waiting(Member& member, bool waiting);
+  uint64_t bytes_in_flight(const Member& member) const;
   void decide_who_drives();
   void set_driving(bool driving);
   void stop_waiting(Member& member);
@@ -110,6 +113,10 @@ class SimRanks {
   Effort halo_copy() const;
   void start_work(Member& member, Work work);
   void start_compute(Member& member);
+  bool has_part_work(const Member& member) const;
+  Seq part_to_use(const Member& member) const;
+  void start_part_work(Member& member);
+  void compute_for(Member& member, Duration time);
   void start(Member& member, Activity activity, Stage stage, Effort effort, int handoffs);
   bool offer(void (SimRanks::*starter)(Member&));
   void offer(engine::WorkKind work_kind);

@@ -51,12 +51,16 @@ void SimRanks::set_waiting(Member& member, bool waiting) {
   if (!waiting && awake() == 0) node_.wake_engine();
 }
 
+uint64_t SimRanks::bytes_in_flight(const Member& member) const {
+  uint64_t bytes = 0;
+  for (Seq seq = member.finished + 1; seq <= member.posted; ++seq)
+    bytes += world_.program[seq].bytes;
+  return bytes;
+}
+
 void SimRanks::decide_who_drives() {
-  const Member& first = members_.front();
-  uint64_t bytes_in_flight = 0;
-  for (Seq seq = first.finished + 1; seq <= first.posted; ++seq)
-    bytes_in_flight += world_.program[seq].bytes;
-  may_drive_ = engine::rank_drives(!node_.cores.shared(), node_.cores.has_spare(), bytes_in_flight);
+  may_drive_ = engine::rank_drives(!node_.cores.shared(), node_.cores.has_spare(),
+                                   bytes_in_flight(members_.front()));
   if (!may_drive_) node_.engine->hand_back();
 }
 
@@ -73,10 +77,11 @@ void SimRanks::stop_waiting(Member& member) {
 // A call posts what it can before it returns or waits. To confirm what is committed is no wait.
 void SimRanks::wait_unless_calling(Member& member) {
   if (!member.staging.done()) return;
+  if (has_part_work(member)) return set_waiting(member, false);
   const bool confirms = member.finished < member.delivered && member.delivered == member.posted;
   if (confirms && member.posted <= node_.memory.committed()) return;
   if (!may_post(member)) return set_waiting(member, true);
-  if (world_.program[member.posted + 1].part == 0) set_waiting(member, false);
+  if (world_.program[member.posted + 1].first == 0) set_waiting(member, false);
 }
 
 void SimRanks::note_driver_progress() {

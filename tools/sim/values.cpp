@@ -38,11 +38,11 @@ Payload resized(const Payload& payload, uint64_t bytes) {
   return copy;
 }
 
-PieceId::PieceId(uint32_t in_step, Role of_role, const protocol::Operation& operation,
-                 uint32_t index)
+PieceId::PieceId(uint32_t in_step, const Program::Entry& entry,
+                 const protocol::Operation& operation, uint32_t index)
     : step(in_step),
-      role(of_role),
-      elements(operation.piece(index)),
+      role(entry.role),
+      elements{entry.call_start + operation.piece(index).first, operation.piece(index).count},
       sampled(elements.count),
       first_sampled(elements.first) {
   if (!operation.is_bulk()) return;

@@ -34,7 +34,8 @@ inline const Sample& sample_of(const protocol::Payload& payload) {
 protocol::Payload resized(const protocol::Payload& payload, uint64_t bytes);
 
 struct PieceId {
-  PieceId(uint32_t in_step, Role of_role, const protocol::Operation& operation, uint32_t index);
+  PieceId(uint32_t in_step, const Program::Entry& entry, const protocol::Operation& operation,
+          uint32_t index);
 
   uint32_t step;
   Role role;

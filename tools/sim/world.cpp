@@ -29,7 +29,7 @@ World::World(const Scenario& run, Fabric::Listener& listener)
       tuning(tuning_of(run)),
       layout(layout_of(run)),
       neighbours(run.workload.ranks),
-      program(run.workload, layout, run.play.buffers == workload::Buffers::kShared),
+      program(run.workload, layout, run.play),
       costs(run),
       engine_costs(costs_for(algorithm, run.engine_costs)),
       ledgers(layout.node_count()),
@@ -45,7 +45,7 @@ World::World(const Scenario& run, Fabric::Listener& listener)
 
 Duration World::compute_time(uint32_t step, Rank rank) const {
   const workload::Workload& workload = scenario.workload;
-  return workload.compute + workload.lateness(scenario.step_played(step), rank) +
+  return scenario.play.main_work(workload) + workload.lateness(scenario.step_played(step), rank) +
          exponential_delay(host.jitter, mix(~scenario.machine_seed(), step, rank));
 }
 

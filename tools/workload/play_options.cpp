@@ -2,10 +2,15 @@
 
 #include <CLI/CLI.hpp>
 
+#include "base/error.hpp"
 #include "workload/workload.hpp"
 
 namespace lc::workload {
 namespace {
+
+constexpr std::array kBufferNames{"shared", "shared-input", "in-place", "private"};
+constexpr uint32_t kMostParts = 8;
+constexpr Duration kUsualPartWork = std::chrono::microseconds(50);
 
 template <typename Choice>
 CLI::Option* add_either(CLI::App& command, const std::string& flag, Choice& choice, Choice first,
@@ -29,9 +34,50 @@ void add_compute_option(CLI::App& command, PlayOptions& options) {
       ->check(CLI::IsMember({name_of(Compute::kDeadline), name_of(Compute::kWork)}));
 }
 
+void add_vector_options(CLI::App& command, PlayOptions& options) {
+  const auto choose = [&options](const std::string& name) {
+    options.buffers =
+        static_cast<Buffers>(std::ranges::find(kBufferNames, name) - kBufferNames.begin());
+    options.buffers_given = true;
+  };
+  command
+      .add_option_function<std::string>(
+          "--buffers", choose,
+          "Whether the library allocates the vector and its result, only the vector, a vector that "
+          "is summed in place, or neither")
+      ->check(CLI::IsMember(kBufferNames))
+      ->default_str(name_of(options.buffers));
+  command.add_option("--parts", options.parts, "Finish and use the vector in so many parts [1]")
+      ->check(CLI::Range(1U, kMostParts).description(""));
+  command
+      .add_option_function<double>(
+          "--part-work-us", [&options](double us) { options.chosen_part_work = from_us(us); },
+          "The compute that finishes one part, and that uses one [50]")
+      ->check(CLI::Range(0.0, kMaxTimeUs).description(""));
+}
+
 }  // namespace
 
-const char* name_of(Buffers buffers) { return buffers == Buffers::kShared ? "shared" : "private"; }
+Duration PlayOptions::part_work(const Workload& workload) const {
+  return chosen_part_work.value_or(std::min(kUsualPartWork, workload.compute / (2 * parts)));
+}
+
+Duration PlayOptions::main_work(const Workload& workload) const {
+  return workload.compute - 2 * (parts - 1) * part_work(workload);
+}
+
+void check(const PlayOptions& options, const Workload& workload) {
+  if (options.parts == 1) return;
+  const auto require = [](bool holds, const char* what) {
+    if (!holds) throw Error(LC_ERR_ARGUMENT, std::string("--parts needs ") + what);
+  };
+  require(options.order == Order::kOverlapped && options.completion == Completion::kAgreed,
+          "--order overlapped and --completion agreed");
+  require(workload.vector_count() >= options.parts, "a vector with an element for each");
+  require(options.main_work(workload) >= Duration(0), "more compute, or a smaller --part-work-us");
+}
+
+const char* name_of(Buffers buffers) { return kBufferNames[static_cast<size_t>(buffers)]; }
 const char* name_of(Order order) { return order == Order::kOverlapped ? "overlapped" : "blocking"; }
 const char* name_of(Completion completion) {
   return completion == Completion::kAgreed ? "agreed" : "local";
@@ -65,9 +111,7 @@ void add_play_options(CLI::App& command, PlayOptions& options) {
       .add_option("--baseline", options.baseline,
                   "Use a fixed schedule; only grid-agreed sums exactly and commits")
       ->check(CLI::IsMember({"binomial", "doubling", "halving", "grid", "grid-agreed"}));
-  add_either(command, "--buffers", options.buffers, Buffers::kShared, Buffers::kPrivate,
-             "Whether the library or the program allocates the vector and its result")
-      ->each([&options](const std::string&) { options.buffers_given = true; });
+  add_vector_options(command, options);
   command.add_option("--pacing", options.pacing,
                      "auto, off, or a fixed window such as 256K [auto]");
   command

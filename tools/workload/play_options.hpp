@@ -18,8 +18,10 @@ namespace lc::workload {
 struct Workload;
 
 enum class Buffers : uint8_t {
-  kShared,   // Allocated by the library, with one result for each node.
-  kPrivate,  // The program's own.
+  kShared,       // Allocated by the library, with one result for each node.
+  kSharedInput,  // Only the input is the library's, as from MPI_Alloc_mem.
+  kInPlace,      // The same, and the result replaces it.
+  kPrivate,      // The program's own.
 };
 
 enum class Order : uint8_t {
@@ -42,6 +44,11 @@ struct PlayOptions {
   Buffers buffers = Buffers::kShared;
   Order order = Order::kOverlapped;
   Completion completion = Completion::kAgreed;
+  // The program finishes its vector, and uses the sum, in so many parts, each a call of its own. It
+  // starts each but the last before the end of its compute, and waits for them one by one. Between
+  // two starts, and between two waits, it does `part_work` of that compute.
+  uint32_t parts = 1;
+  std::optional<Duration> chosen_part_work;
   std::string pacing;                    // As LATECOMER_PACING; empty for the default.
   std::optional<Duration> victim_pause;  // Between the calls of a second communicator, if any.
   bool json = false;
@@ -53,6 +60,9 @@ struct PlayOptions {
     const bool local = completion == Completion::kLocal;
     return chosen_compute.value_or(local ? Compute::kWork : Compute::kDeadline);
   }
+  Duration part_work(const Workload& workload) const;
+  // The rest of the compute, without any lateness.
+  Duration main_work(const Workload& workload) const;
 };
 
 const char* name_of(Buffers buffers);
@@ -65,9 +75,16 @@ std::string schedule_name(const PlayOptions& options);
 // Blocks, or uses private buffers, if the recorded program did and the user has not said otherwise.
 void follow_recording(PlayOptions& options, const Workload& workload);
 
+// Throws if the options do not fit each other or the workload.
+void check(const PlayOptions& options, const Workload& workload);
+// Where a part of the vector begins, in elements. The last ends where one more would begin.
+inline uint64_t start_of_part(uint32_t part, uint32_t parts, uint64_t count) {
+  return count * part / parts;
+}
+
 // --order, --completion, --compute and --json, which mean something to any library.
 void add_step_options(CLI::App& command, PlayOptions& options);
-// Those four, --baseline, --buffers, --pacing and --victim-us.
+// Those four, --baseline, --buffers, --parts, --part-work-us, --pacing and --victim-us.
 void add_play_options(CLI::App& command, PlayOptions& options);
 
 }  // namespace lc::workload
