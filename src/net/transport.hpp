@@ -35,7 +35,6 @@ inline constexpr size_t kMaxHeadBytes = 256 * kKiB;
 // Mapped memory that keeps its pages, so that a card need register them only once.
 struct Home {
   std::weak_ptr<const void> mapping;  // Expires before the memory is unmapped.
-  std::span<std::byte> whole;         // If it is dense, and best registered in one piece.
 };
 
 // Memory that stays valid until `owner` is dropped. A sender's is kept until the peer has
@@ -52,12 +51,21 @@ struct Body {
   bool has_final_place = false;  // At the receiver, so that a slot would cost a copy.
 };
 
-// Memory that peers may write a body to without asking first.
+// Memory that peers may write a body to without asking first: numbered *slots*, which lie back to
+// back in slabs. Any of the transport's methods may call these.
 class SlotSource {
  public:
+  static constexpr uint64_t kSlotBytes = 80 * kKiB;
+  static constexpr uint32_t kSlotsInSlab = 32;
+
   virtual ~SlotSource() = default;
-  // Of fabric::kSlotBytes, or empty. Called from any of the transport's methods.
-  virtual Body lend_slot() = 0;
+  // For the next so many numbers, until the source is destroyed. Empty if there is no room.
+  virtual std::span<std::byte> add_slab() = 0;
+  // For the body that has landed at the front of a slot. Dropping its owner must free the slot.
+  virtual Body lend(uint32_t slot, std::span<std::byte> body) = 0;
+
+  // The last is used first. There is room for all, so freeing one does not allocate.
+  std::vector<uint32_t> free_slots;
 };
 
 // A *window* is memory that peers fill directly, in parts of equal length: see open_window.

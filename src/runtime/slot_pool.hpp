@@ -4,8 +4,7 @@
 // the engine's own heap, which the ranks of every communicator that it serves can read, so a
 // payload is summed where it has landed. For one thread at a time. It must outlive its payloads.
 
-#include <deque>
-
+#include "base/spare_list.hpp"
 #include "net/transport.hpp"
 #include "runtime/arena.hpp"
 #include "shm/heap.hpp"
@@ -16,29 +15,18 @@ class SlotPool final : public net::SlotSource {
  public:
   explicit SlotPool(shm::Heap& heap) : heap_(heap) {}
 
+  std::span<std::byte> add_slab() override;
   // The owner is a SharedBlock.
-  net::Body lend_slot() override;
+  net::Body lend(uint32_t slot, std::span<std::byte> body) override;
 
  private:
-  // Each has room for its own shared_ptr's block, and is free once that has been given back.
-  struct alignas(kCacheLineBytes) Slot {
-    std::array<std::byte, 96> room;
-    shm::Address address;
-    std::byte* data;
-    const net::Home* home;
-    SlotPool* pool;
-  };
-  template <typename Item>
-  struct InSlot;
-
-  void grow();
+  struct Loan;
 
   shm::Heap& heap_;
+  std::vector<uint64_t> slab_offsets_;
   std::shared_ptr<const void> mapped_ = std::make_shared<char>();
-  std::deque<net::Home> homes_;
-  std::deque<Slot> slots_;
-  std::vector<Slot*> free_;
-  bool exhausted_ = false;
+  net::Home home_{mapped_};
+  SpareList loans_;
 };
 
 }  // namespace lc::runtime

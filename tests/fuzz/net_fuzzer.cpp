@@ -166,16 +166,14 @@ void fuzz_datagrams(FuzzedDataProvider& input) {
 // A rank that has the password, and sends any packet or mark at all.
 void fuzz_fabric_link(FuzzedDataProvider& input) {
   using namespace fabric;
-  struct : WaryRecorder, SlotSource {
-    Body lend_slot() override { return body_of(Bytes(kSlotBytes)); }
-  } recorder;
+  TestSlots slots;
+  WaryRecorder recorder;
   UnkindFabric unkind(0);
   const auto card = unkind.open_card();
-  card->add_peer(0, card->address());
   Station station(*card);
-  station.grants.use_slots_of(recorder);
+  station.grants.use_slots_of(slots);
   station.grants.open_window({}, body_of(Bytes(1000)), 300);
-  Link link(0, station);
+  Link link(*card->route_to(0, card->address()), station);
   for (bool sound = true; sound && input.remaining_bytes() > 0;) {
     link.send({}, body_of(Bytes(5 * kKiB)));
     const Mark mark(input.ConsumeIntegral<uint32_t>());

@@ -1,12 +1,7 @@
 // How much memory verbs lock. These run only where LATECOMER_TRANSPORT names that provider.
 
-#include <linux/capability.h>
-#include <sys/resource.h>
-#include <sys/syscall.h>
-
 #include <fstream>
 
-#include "base/error.hpp"
 #include "net/fabric/registry.hpp"
 #include "net/transport_fixture.hpp"
 
@@ -28,38 +23,6 @@ uint64_t pinned_bytes() {
   uint64_t kib = 0;
   status >> kib;
   return kib * kKiB;
-}
-
-// While it lasts: the limit of an ordinary user on Debian, without root's leave to exceed it.
-class Unprivileged {
- public:
-  Unprivileged() {
-    ::getrlimit(RLIMIT_MEMLOCK, &limit_);
-    ::syscall(SYS_capget, &header_, capabilities_.data());
-    auto fewer = capabilities_;
-    fewer[0].effective &= ~(1U << CAP_IPC_LOCK);
-    set({8 * kMiB, limit_.rlim_max}, fewer);
-  }
-  Unprivileged(const Unprivileged&) = delete;
-  ~Unprivileged() { set(limit_, capabilities_); }
-
- private:
-  using Capabilities = std::array<__user_cap_data_struct, 2>;
-
-  void set(const rlimit& limit, const Capabilities& capabilities) {
-    ::setrlimit(RLIMIT_MEMLOCK, &limit);
-    ::syscall(SYS_capset, &header_, capabilities.data());
-  }
-
-  __user_cap_header_struct header_{_LINUX_CAPABILITY_VERSION_3};
-  Capabilities capabilities_{};
-  rlimit limit_{};
-};
-
-TEST_F(LockedMemory, ThatIsTooLittleIsAnErrorAtTheStart) {
-  const Unprivileged unprivileged;
-  EXPECT_THAT([&] { open_transport(settings, kLoopback); },
-              testing::ThrowsMessage<Error>(testing::HasSubstr("(ulimit -l) is 8 MiB")));
 }
 
 // All the transports are in this process, so each figure is a mean over them.

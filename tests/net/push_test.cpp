@@ -1,7 +1,8 @@
 // Slots, windows and offers: what they cost, and that a late write does no harm. Each runs over the
 // unkind fabric, and over libfabric's providers.
 
-#include "net/fabric/flow_rules.hpp"
+#include <ranges>
+
 #include "net/fabric/transport.hpp"
 #include "net/transport_fixture.hpp"
 #include "net/unkind_fabric.hpp"
@@ -113,20 +114,20 @@ TEST_P(Push, SettlesToOneOperationAFrame) {
 
 TEST_P(Push, ToAPeerThatExpectsItNeedsNoOffer) {
   a->transport->expect_body(1);
-  ASSERT_TRUE(run_until([&] { return b->slots_lent == 1; }));
+  ASSERT_TRUE(run_until([&] { return b->slots_taken() == 1; }));
   b->transport->send(0, Lane::kControl, {}, {});
   b->place = [](uint64_t) { return Body{}; };
   settle();
   a->transport->send(1, Lane::kBulk, {}, body_of(pattern(50000, 1)));
   settle();
   EXPECT_TRUE(b->frames == (std::vector<Frame>{{0, {}, pattern(50000, 1)}}));
-  EXPECT_EQ(b->slots_lent, 1);
+  EXPECT_EQ(b->slots_taken(), 0);
 }
 
 TEST_P(Push, GivesBackSlotsThatItNoLongerUses) {
   earn_slots(*a, 1, 4);
-  EXPECT_GT(b->slots_lent, 0);
-  EXPECT_TRUE(run_until([&] { return b->slots_in_use() == 0; }));
+  EXPECT_GT(b->slots_taken(), 0);
+  EXPECT_TRUE(run_until([&] { return b->slots_taken() == 0; }));
 }
 
 TEST_P(Push, WritesPartsStraightIntoAWindow) {
@@ -186,10 +187,10 @@ TEST_P(Push, LateFromALostPeerSpoilsNothingThatOthersHaveSent) {
   run_for(50ms);
   EXPECT_EQ(kept.size(), 64);
   for (const Body& body : kept) EXPECT_TRUE(std::ranges::equal(body.bytes, pattern(9000, 2)));
-  const auto was_hit = [](const auto& slot) {
-    return std::ranges::equal(std::span(*slot).first(9000), pattern(9000, 1));
+  const auto was_hit = [&](uint32_t slot) {
+    return std::ranges::equal(b->slot(slot).first(9000), pattern(9000, 1));
   };
-  EXPECT_EQ(std::ranges::count_if(b->slots, was_hit), 8);
+  EXPECT_EQ(std::ranges::count_if(std::views::iota(0U, b->slot_count()), was_hit), 8);
 }
 
 TEST_P(Push, LateFromALostPeerFindsItsPlaceKept) {

@@ -12,7 +12,6 @@
 #include "base/fd.hpp"
 #include "base/hash.hpp"
 #include "net/auth.hpp"
-#include "net/fabric/flow_rules.hpp"
 #include "net/transport.hpp"
 
 namespace lc::net {
@@ -100,24 +99,23 @@ struct Recorder : Receiver {
   std::vector<Loss> losses;
 };
 
-struct Process : Recorder, SlotSource {
-  // The first that is free, so that they are used again as soon as possible.
-  Body lend_slot() override {
-    ++slots_lent;
-    const auto free = std::ranges::find(slots, 1, &std::shared_ptr<Bytes>::use_count);
-    const auto& slot = free != slots.end()
-                           ? *free
-                           : slots.emplace_back(std::make_shared<Bytes>(fabric::kSlotBytes));
-    return {.bytes = *slot, .owner = slot, .home = &home};
+// Slots in ordinary memory.
+struct TestSlots : SlotSource {
+  std::span<std::byte> add_slab() override { return slabs.emplace_back(kSlotsInSlab * kSlotBytes); }
+  Body lend(uint32_t slot, std::span<std::byte> body) override {
+    return {body, {body.data(), [this, slot](std::byte*) { free_slots.push_back(slot); }}};
   }
-  size_t slots_in_use() const {
-    return slots.size() - std::ranges::count(slots, 1, &std::shared_ptr<Bytes>::use_count);
+  ByteView slot(uint32_t number) const {
+    return ByteView(slabs[number / kSlotsInSlab])
+        .subspan(number % kSlotsInSlab * kSlotBytes, kSlotBytes);
   }
+  uint32_t slot_count() const { return slabs.size() * kSlotsInSlab; }
+  uint32_t slots_taken() const { return slot_count() - free_slots.size(); }
 
-  std::vector<std::shared_ptr<Bytes>> slots;
-  size_t slots_lent = 0;
-  std::shared_ptr<int> mapping = std::make_shared<int>();
-  Home home{mapping};
+  std::vector<Bytes> slabs;
+};
+
+struct Process : TestSlots, Recorder {
   Fd wake{::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
   std::unique_ptr<Transport> transport;  // Resetting it ends the process.
   bool paused = false;

@@ -58,10 +58,8 @@ class UnkindFabric::UnkindCard final : public Card {
   bool checks_end_to_end() const override { return fabric_.checks_end_to_end; }
   Bytes address() const override { return {bytes_of(index_).begin(), bytes_of(index_).end()}; }
   void start(Client& its_client) override { client = &its_client; }
-  bool add_peer(JobRank peer, ByteView address) override {
-    routes_.resize(std::max<size_t>(routes_.size(), peer + 1));
-    routes_[peer] = WireReader(address).get<size_t>();
-    return true;
+  std::optional<Route> route_to(JobRank peer, ByteView address) override {
+    return Route{WireReader(address).get<size_t>(), peer};
   }
 
   std::unique_ptr<Region> register_memory(std::span<std::byte> bytes, Access access) override {
@@ -73,7 +71,7 @@ class UnkindFabric::UnkindCard final : public Card {
     return region;
   }
 
-  bool send(JobRank to, ByteView packet) override {
+  bool send(Route to, ByteView packet) override {
     LC_CHECK(packet.size() <= kPacketBytes);
     if (fabric_.by_chance()) return false;
     ++fabric_.packets;
@@ -108,9 +106,7 @@ class UnkindFabric::UnkindCard final : public Card {
 
  private:
   Endpoint& own() { return fabric_.endpoints_[index_]; }
-  std::vector<Transfer>& incoming_of(JobRank peer) {
-    return fabric_.endpoints_[routes_.at(peer)].incoming;
-  }
+  std::vector<Transfer>& incoming_of(Route to) { return fabric_.endpoints_[to.address].incoming; }
 
   // Returns whether the transfer is over. The back of a write lands first.
   bool carry(Transfer& transfer) {
@@ -133,13 +129,13 @@ class UnkindFabric::UnkindCard final : public Card {
     }
     copy_bytes(first.first(half), start);
     sender.written.push_back(write.id);
+    client->prefetch_landed(write.data);
     client->on_landed(write.data);
     return true;
   }
 
   UnkindFabric& fabric_;
   size_t index_;
-  std::vector<size_t> routes_;  // By peer.
 };
 
 inline std::unique_ptr<UnkindFabric::UnkindCard> UnkindFabric::open_card() {

@@ -8,6 +8,7 @@
 
 #include <array>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/types.hpp"
@@ -15,6 +16,12 @@
 namespace lc::net::fabric {
 
 inline constexpr size_t kPacketBytes = 8 * kKiB;
+
+// The way to a peer.
+struct Route {
+  uint64_t address = 0;
+  JobRank peer = 0;
+};
 
 // A place in a process's memory, as its peers name it.
 struct Target {
@@ -43,7 +50,8 @@ class Card {
    public:
     virtual ~Client() = default;
     virtual void on_packet(ByteView packet) = 0;
-    // A peer's write has arrived in full.
+    // A peer's write has arrived in full. The first is only a hint that the second will follow.
+    virtual void prefetch_landed(uint64_t /*data*/) {}
     virtual void on_landed(uint64_t data) = 0;
     // The sources of our write will not be read again.
     virtual void on_written(uint32_t id) = 0;
@@ -55,7 +63,7 @@ class Card {
     void* descriptor = nullptr;
   };
   struct Write {
-    JobRank to = 0;
+    Route to;
     uint32_t id = 0;
     std::array<Source, 2> sources;  // They land back to back. The second may be empty.
     Target target;
@@ -69,13 +77,13 @@ class Card {
   virtual Bytes address() const = 0;
   // Must precede every call below.
   virtual void start(Client& client) = 0;
-  // False if that is not the address of a card like this one.
-  virtual bool add_peer(JobRank peer, ByteView address) = 0;
+  // Nothing if that is not the address of a card like this one.
+  virtual std::optional<Route> route_to(JobRank peer, ByteView address) = 0;
   // Throws if it cannot. A region must be dropped before its card.
   virtual std::unique_ptr<Region> register_memory(std::span<std::byte> bytes, Access access) = 0;
 
   // For these two, false means: try again later. A packet is copied.
-  virtual bool send(JobRank to, ByteView packet) = 0;
+  virtual bool send(Route to, ByteView packet) = 0;
   virtual bool write(const Write& write) = 0;
 
   // Tells the client what has happened, and returns whether anything has.

@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "base/types.hpp"
+#include "net/transport.hpp"
 
 namespace lc::net::fabric {
 
@@ -13,13 +13,13 @@ namespace lc::net::fabric {
 inline constexpr uint64_t kMostCopiedBytes = 4 * kKiB;
 // Room for the exact sum of a 64 KiB piece. Whatever is longer spends more time on the wire than
 // its offer costs.
-inline constexpr uint64_t kSlotBytes = 80 * kKiB;
+inline constexpr uint64_t kSlotBytes = SlotSource::kSlotBytes;
 // What follows a body in its slot: a header, the frame's head, and notes.
 inline constexpr uint64_t kMostTrailerBytes = 512;
 inline constexpr uint64_t kMostHeadBytesInSlot = 256;
 inline constexpr uint64_t kMostHeaderAndNotesBytes = 1536;  // In a packet.
-// Of a process, granted or in use.
-inline constexpr uint32_t kMostSlots = 96 * kMiB / kSlotBytes;
+// Of a process, granted or in use: 95 MiB.
+inline constexpr uint32_t kMostSlots = 38 * SlotSource::kSlotsInSlab;
 
 // These three are for each peer. They bound what one that is paused can hold up.
 inline constexpr uint32_t kMostUnacknowledgedPackets = 32;

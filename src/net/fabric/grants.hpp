@@ -21,11 +21,6 @@ class Grants {
  public:
   static constexpr JobRank kNobody = UINT32_MAX;
 
-  struct Slot {
-    JobRank holder = kNobody;
-    Body body;
-    Registry::Pin pin;
-  };
   // Where an offered body goes, a stretch at a time.
   struct Place {
     JobRank holder = kNobody;
@@ -50,7 +45,18 @@ class Grants {
   void use_slots_of(SlotSource& source) { source_ = &source; }
   // Nothing if there are none left.
   std::optional<SlotGrant> grant_slot(JobRank to);
-  Body take_slot(uint32_t slot);
+  std::byte* slot_data(uint32_t slot) const {
+    return slabs_[slot / SlotSource::kSlotsInSlab].data + offset_in_slab(slot);
+  }
+  // These two end a grant.
+  Body take_slot(uint32_t slot, uint64_t body_bytes) {
+    slot_holders_[slot] = kNobody;
+    return source_->lend(slot, {slot_data(slot), body_bytes});
+  }
+  void free_slot(uint32_t slot) {
+    slot_holders_[slot] = kNobody;
+    source_->free_slots.push_back(slot);
+  }
 
   PlaceGrant grant_place(Place place);
   PlaceGrant grant_next_stretch(uint32_t place);
@@ -63,23 +69,32 @@ class Grants {
   // The first open window after the one numbered `told`, which is moved on.
   std::optional<WindowGrant> grant_window(JobRank to, uint64_t& told);
 
-  // Nobody, if the mark is not that of a grant.
+  // The rest take numbers that came off the wire. Nobody, or null, if they are not granted.
   JobRank holder_of(Mark mark);
-  // These three take a number that came off the wire. Null if it is not granted.
-  Slot* find_slot(uint32_t slot) { return find(slots_, slot); }
+  JobRank holder_of_slot(uint32_t slot) const {
+    return slot < slot_holders_.size() ? slot_holders_[slot] : kNobody;
+  }
   Place* find_place(uint32_t place) { return find(places_, place); }
   Permit* find_permit(uint32_t permit) { return find(permits_, permit); }
 
  private:
+  struct Slab {
+    std::byte* data;
+    Target target;
+    Registry::Pin pin;
+  };
   struct Window {
-    WindowId id;
     uint64_t number;
-    uint32_t part_bytes;
+    WindowGrant grant;  // But for the permit.
     Body body;
     Registry::Pin pin;
     std::vector<uint32_t> permits;
   };
 
+  static uint64_t offset_in_slab(uint32_t slot) {
+    return slot % SlotSource::kSlotsInSlab * SlotSource::kSlotBytes;
+  }
+  void add_slab();
   template <typename Item>
   static Item* find(Pool<Item>& pool, uint32_t number) {
     return number < pool.bound() && pool[number].holder != kNobody ? &pool[number] : nullptr;
@@ -92,11 +107,16 @@ class Grants {
 
   Registry& registry_;
   SlotSource* source_ = nullptr;
-  Pool<Slot> slots_;
+  bool source_is_exhausted_ = false;
+  std::shared_ptr<const void> slots_mapped_ = std::make_shared<char>();
+  Home slots_home_{slots_mapped_};
+  std::vector<Slab> slabs_;
+  std::vector<JobRank> slot_holders_;
   Pool<Place> places_;
   Pool<Permit> permits_;
-  std::list<Window> windows_;  // The oldest first.
-  std::list<Window> abandoned_;
+  std::vector<Window> windows_;  // The oldest first.
+  std::vector<Window> abandoned_;
+  std::vector<uint32_t> spare_permits_;  // Empty, with room that a window has left.
   uint64_t newest_window_ = 0;
 };
 

@@ -22,10 +22,10 @@
 
 namespace lc::net::fabric {
 
-class Link;
-
 // What the links of one process share.
 struct Station {
+  static constexpr size_t kWindowsKept = 16;  // Of each peer.
+
   explicit Station(Card& its_card) : card(its_card), checksums(!card.checks_end_to_end()) {}
 
   uint64_t password(JobRank from, JobRank to) const;
@@ -37,17 +37,21 @@ struct Station {
   uint64_t backlog_bytes = 0;  // What the card has yet to read.
   std::vector<Link*> blocked;  // Those that the card has told to try again.
   std::vector<Link*> short_of_slots;
+  // By window and then by link, because a result is sent to one peer after another.
+  std::array<std::vector<WindowGrant>, kWindowsKept> windows_at_peers;
   Registry registry{card};
   Grants grants{registry};
   Writes writes{registry};
-  std::array<std::byte, kPacketBytes> packet;  // The one being put together.
+  alignas(
+      kCacheLineBytes) std::array<std::byte, kPacketBytes> packet;  // The one being put together.
 };
 
 class Link {
  public:
-  Link(JobRank peer, Station& station);
+  Link(Route route, Station& station);
 
-  JobRank peer() const { return peer_; }
+  JobRank peer() const { return route_.peer; }
+  void prefetch() const { prefetch_for_writing(this, kBusyBytes); }
 
   // ---- Sending: link_sending.cpp ----
 
@@ -92,8 +96,10 @@ class Link {
     uint32_t number;
     Body rest;
   };
-  static constexpr size_t kWindowsKept = 16;
-  static size_t index_of(WindowId id) { return (id.owner + id.number) % kWindowsKept; }
+  static constexpr size_t kBusyBytes = 4 * kCacheLineBytes;
+  WindowGrant& window_at_peer(WindowId id) {
+    return station_.windows_at_peers[(id.owner + id.number) % Station::kWindowsKept][index_];
+  }
 
   bool start_body(ByteView head, Body& body);
   void start_waiting_bodies();
@@ -132,7 +138,8 @@ class Link {
 
   // What every frame touches comes first.
   Station& station_;
-  JobRank peer_;
+  Route route_;
+  uint32_t index_;             // Among the station's links.
   uint32_t packets_sent_ = 0;  // Or numbered, at least.
   uint32_t packets_acknowledged_ = 0;
   uint32_t writes_sent_ = 0;  // Likewise.
@@ -163,7 +170,6 @@ class Link {
   std::vector<OpenOffer> offers_;
   std::map<uint32_t, Bytes> early_packets_;  // By number.
   Bytes long_head_;                          // The parts so far.
-  std::array<WindowGrant, kWindowsKept> windows_{};
 };
 
 }  // namespace lc::net::fabric

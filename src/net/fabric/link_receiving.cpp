@@ -55,7 +55,7 @@ bool Link::take_note(Tag tag, WireReader& in) {
     }
     case Tag::kWindowGrant: {
       const auto grant = in.get<WindowGrant>();
-      windows_[index_of(grant.id)] = grant;
+      window_at_peer(grant.id) = grant;
       return in.ok();
     }
     case Tag::kPlaceGrant: {
@@ -68,9 +68,8 @@ bool Link::take_note(Tag tag, WireReader& in) {
       return in.ok();
     case Tag::kSlotReturn: {
       const uint32_t number = in.get<SlotReturn>().slot;
-      const Grants::Slot* slot = station_.grants.find_slot(number);
-      if (!in.ok() || slot == nullptr || slot->holder != peer_) return false;
-      station_.grants.take_slot(number);
+      if (!in.ok() || station_.grants.holder_of_slot(number) != peer()) return false;
+      station_.grants.free_slot(number);
       allowance_.note_returned();
       return true;
     }
@@ -109,22 +108,22 @@ bool Link::take_content(const Parsed& parsed, Receiver& receiver) {
   }
   Body body;
   if (!parsed.rest.empty()) {
-    body = receiver.place_body(peer_, head, parsed.rest.size());
+    body = receiver.place_body(peer(), head, parsed.rest.size());
     if (body.bytes.size() < parsed.rest.size()) return true;
     body.bytes = body.bytes.first(parsed.rest.size());
     copy_bytes(parsed.rest, body.bytes.data());
   }
-  receiver.on_frame(peer_, head, std::move(body));
+  receiver.on_frame(peer(), head, std::move(body));
   return true;
 }
 
 void Link::take_offer(uint32_t number, Offer offer, ByteView head, Receiver& receiver) {
   if (offer.lacked_slot != 0) allowance_.note_miss();
-  Body body = receiver.place_body(peer_, head, offer.bytes);
+  Body body = receiver.place_body(peer(), head, offer.bytes);
   if (body.bytes.size() < offer.bytes) return send_note(PlaceGrant{.offer = number});
   body.bytes = body.bytes.first(offer.bytes);
   send_note(
-      station_.grants.grant_place({peer_, number, {head.begin(), head.end()}, std::move(body)}));
+      station_.grants.grant_place({peer(), number, {head.begin(), head.end()}, std::move(body)}));
 }
 
 // ---- Writes ----
@@ -147,23 +146,23 @@ bool Link::handle_landed(uint64_t data, Receiver& receiver) {
 bool Link::take_slot(uint64_t data, Receiver& receiver) {
   const Mark mark(data);
   if (!fits_slot(0, mark.body_bytes())) return false;
-  const Body& slot = station_.grants.find_slot(mark.slot())->body;
-  const ByteView room = slot.bytes.subspan(mark.body_bytes(), kMostTrailerBytes);
+  const ByteView landed(station_.grants.slot_data(mark.slot()), mark.body_bytes());
+  const ByteView room(std::to_address(landed.end()), kMostTrailerBytes);
   const std::optional<Parsed> trailer = Parsed::from(room);
+  std::optional<Checksum> checksum;
   if (!trailer || !is_from_peer(trailer->header) ||
-      !is_intact(data, slot.bytes.first(mark.body_bytes()),
-                 room.first(room.size() - trailer->rest.size()), slot.checksum)) {
+      !is_intact(data, landed, room.first(room.size() - trailer->rest.size()), &checksum)) {
     return false;
   }
-  Body body = station_.grants.take_slot(mark.slot());
-  body.bytes = body.bytes.first(mark.body_bytes());
+  Body body = station_.grants.take_slot(mark.slot(), landed.size());
+  if (body.checksum != nullptr) *body.checksum = checksum;
   allowance_.note_used();
   if (allowance_.is_short() && !std::exchange(is_short_, true))
     station_.short_of_slots.push_back(this);
   if (!take_notes(*trailer)) return false;
   // The head lies in the slot, which the receiver could drop and have granted again at once.
   std::array<std::byte, kMostTrailerBytes> head;
-  receiver.on_frame(peer_, {head.data(), copy_bytes(trailer->head, head.data())}, std::move(body));
+  receiver.on_frame(peer(), {head.data(), copy_bytes(trailer->head, head.data())}, std::move(body));
   return true;
 }
 
@@ -177,7 +176,7 @@ bool Link::take_stretch(uint64_t data, Receiver& receiver) {
     return true;
   }
   Grants::Place place = station_.grants.take_place(number);
-  receiver.on_frame(peer_, place.head, std::move(place.body));
+  receiver.on_frame(peer(), place.head, std::move(place.body));
   return true;
 }
 
@@ -190,7 +189,7 @@ bool Link::take_window_part(uint64_t data, Receiver& receiver) {
   const ByteView rest = permit.bytes.subspan(offset);
   if (!is_intact(data, rest.first(std::min<size_t>(rest.size(), permit.part_bytes)), {}, nullptr))
     return false;
-  receiver.on_window_part(peer_, permit.window, mark.part());
+  receiver.on_window_part(peer(), permit.window, mark.part());
   return true;
 }
 

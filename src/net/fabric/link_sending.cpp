@@ -1,3 +1,4 @@
+#include <ranges>
 #include <utility>
 
 #include "net/fabric/link.hpp"
@@ -26,11 +27,15 @@ uint64_t Station::password(JobRank from, JobRank to) const {
   return WireReader(mac).get<uint64_t>();
 }
 
-Link::Link(JobRank peer, Station& station)
+Link::Link(Route route, Station& station)
     : station_(station),
-      peer_(peer),
-      password_(station.password(station.self, peer)),
-      peers_password_(station.password(peer, station.self)) {}
+      route_(route),
+      index_(station.windows_at_peers.front().size()),
+      password_(station.password(station.self, route.peer)),
+      peers_password_(station.password(route.peer, station.self)) {
+  for (std::vector<WindowGrant>& by_link : station.windows_at_peers | std::views::reverse)
+    by_link.resize(index_ + 1);
+}
 
 // ---- Bodies ----
 
@@ -64,19 +69,21 @@ void Link::start_waiting_bodies() {
 }
 
 void Link::write_into_slot(ByteView head, Body&& body) {
-  const SlotGrant slot = slots_.back();
-  Writes::Pending& pending = station_.writes.add(peer_, {slot.address, slot.key}, std::move(body));
-  slots_.pop_back();
+  __builtin_prefetch(&slots_.back());
+  Writes::Pending& pending = station_.writes.add(*this, route_, {}, std::move(body));
   const Writes::TrailerRoom room = station_.writes.trailer_room(pending.write.id);
   Composer trailer(room.data);
   add_notes_and_header(trailer, kMostTrailerBytes - head.size(), Content::kFrame, head.size());
   trailer.add(head);
   pending.write.sources[1] = {trailer.bytes(), room.descriptor};
+  const SlotGrant slot = slots_.back();
+  slots_.pop_back();
+  pending.write.target = {slot.address, slot.key};
   post_write(pending, Mark::of_slot(slot.slot, pending.body.bytes.size()));
 }
 
 bool Link::send_into_window(WindowId id, WindowPart part, Body& body) {
-  const WindowGrant& window = windows_[index_of(id)];
+  const WindowGrant& window = window_at_peer(id);
   const uint64_t offset = uint64_t{part.index} * window.part_bytes;
   if (window.id != id || offset >= window.bytes ||
       body.bytes.size() != std::min<uint64_t>(window.part_bytes, window.bytes - offset)) {
@@ -84,7 +91,7 @@ bool Link::send_into_window(WindowId id, WindowPart part, Body& body) {
   }
   add_backlog(std::ssize(body.bytes));
   const Target target{window.target.address + offset, window.target.key};
-  post_write(station_.writes.add(peer_, target, std::move(body)),
+  post_write(station_.writes.add(*this, route_, target, std::move(body)),
              Mark::of_window(window.permit, part));
   return true;
 }
@@ -105,7 +112,7 @@ bool Link::write_into_place(const PlaceGrant& grant) {
   if (grant.bytes == 0) {
     add_backlog(-std::ssize(stretch.bytes));
   } else {
-    post_write(station_.writes.add(peer_, grant.target, std::move(stretch)),
+    post_write(station_.writes.add(*this, route_, grant.target, std::move(stretch)),
                Mark::of_place(grant.place));
   }
   return true;
@@ -188,10 +195,10 @@ void Link::add_notes_and_header(Composer& out, size_t most_bytes, Content conten
                                 size_t head_bytes) {
   Grants& grants = station_.grants;
   while (windows_told_ < grants.newest_window() && has_room_for<WindowGrant>(out, most_bytes)) {
-    if (const auto window = grants.grant_window(peer_, windows_told_)) out.add_note(*window);
+    if (const auto window = grants.grant_window(peer(), windows_told_)) out.add_note(*window);
   }
   while (allowance_.is_owed() && has_room_for<SlotGrant>(out, most_bytes)) {
-    const std::optional<SlotGrant> slot = grants.grant_slot(peer_);
+    const std::optional<SlotGrant> slot = grants.grant_slot(peer());
     if (!slot) break;
     out.add_note(*slot);
     allowance_.note_granted();
@@ -217,7 +224,7 @@ void Link::seal(Composer& packet) const {
 }
 
 void Link::post_packet(ByteView packet) {
-  if (!is_mute_ && blocked_packets_.empty() && station_.card.send(peer_, packet)) return;
+  if (!is_mute_ && blocked_packets_.empty() && station_.card.send(route_, packet)) return;
   blocked_packets_.emplace_back(packet.begin(), packet.end());
   add_backlog(std::ssize(packet));
   note_blocked();
@@ -232,7 +239,7 @@ void Link::note_blocked() {
 bool Link::retry() {
   is_blocked_ = false;
   const size_t before = blocked_packets_.size() + blocked_writes_.size();
-  while (!blocked_packets_.empty() && station_.card.send(peer_, blocked_packets_.front())) {
+  while (!blocked_packets_.empty() && station_.card.send(route_, blocked_packets_.front())) {
     add_backlog(-std::ssize(blocked_packets_.front()));
     blocked_packets_.pop_front();
   }
@@ -280,7 +287,7 @@ bool Link::say_goodbye() {
   Composer packet(station_.packet.data());
   packet.set_header(header(Content::kGoodbye, 0));
   seal(packet);
-  return said_goodbye_ = said_goodbye_ || station_.card.send(peer_, packet.bytes());
+  return said_goodbye_ = said_goodbye_ || station_.card.send(route_, packet.bytes());
 }
 
 void Link::close() {

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "base/cache.hpp"
 #include "base/error.hpp"
 #include "net/fabric/domain.hpp"
 #include "net/poller.hpp"
@@ -30,11 +31,11 @@ class Port final : public Card {
   bool checks_end_to_end() const override;
   Bytes address() const override { return domain_.address(); }
   void start(Client& client) override;
-  bool add_peer(JobRank peer, ByteView address) override;
+  std::optional<Route> route_to(JobRank peer, ByteView address) override;
   std::unique_ptr<Region> register_memory(std::span<std::byte> bytes, Access access) override {
     return domain_.register_memory(bytes, access);
   }
-  bool send(JobRank to, ByteView packet) override;
+  bool send(Route to, ByteView packet) override;
   bool write(const Write& write) override;
   bool progress() override;
   bool sleep(Duration timeout, int other_fd) override;
@@ -50,7 +51,7 @@ class Port final : public Card {
 
     fi_context2 context;  // First, so that a completion's context is the operation.
     Kind kind;
-    JobRank peer;
+    Route to;
     uint32_t write_id;
     uint64_t write_data;
     std::byte* packet;  // Writes have none.
@@ -61,14 +62,15 @@ class Port final : public Card {
     std::unique_ptr<Region> region;
   };
 
-  Operation& begin(Operation::Kind kind, JobRank peer);
+  Operation& begin(Operation::Kind kind, Route to);
   void add_slab();
   void end(Operation& operation) {
     (operation.packet ? idle_with_packet_ : idle_).push_back(&operation);
   }
-  bool accepted(ssize_t status, JobRank peer, const char* action);
+  bool accepted(ssize_t status, Route to, const char* action);
   void post_receives();
   void send_data_of_delivered();
+  void prefetch_for(const fi_cq_data_entry& entry);
   void complete(const fi_cq_data_entry& entry);
   void complete_failed();
 
@@ -77,9 +79,8 @@ class Port final : public Card {
   // In libfabric 1.17, rxm over TCP crashes if a connection ends in the middle of a write that has
   // data. There the data follows in a packet of its own, once the write has been delivered.
   bool sends_data_apart_ = name() == "tcp;ofi_rxm" || name() == "net;ofi_rxm";
-  std::vector<std::pair<JobRank, uint64_t>> data_of_delivered_;
+  std::vector<std::pair<Route, uint64_t>> data_of_delivered_;
   Client* client_ = nullptr;
-  std::vector<fi_addr_t> routes_;  // By peer.
   std::vector<Slab> slabs_;
   std::deque<Operation> operations_;
   std::vector<Operation*> idle_;
@@ -113,24 +114,26 @@ void Port::close() {
   domain_.close_endpoint();
 }
 
-bool Port::add_peer(JobRank peer, ByteView address) {
+std::optional<Route> Port::route_to(JobRank peer, ByteView address) {
   const bool is_text = domain_.info().addr_format == FI_ADDR_STR;
   const bool plausible = is_text ? !address.empty() && address.back() == std::byte{0}
                                  : address.size() == domain_.address().size();
-  routes_.resize(std::max<size_t>(routes_.size(), peer + 1), FI_ADDR_NOTAVAIL);
-  return plausible &&
-         fi_av_insert(domain_.routes(), address.data(), 1, &routes_[peer], 0, nullptr) == 1;
+  Route route{.peer = peer};
+  if (!plausible ||
+      fi_av_insert(domain_.routes(), address.data(), 1, &route.address, 0, nullptr) != 1)
+    return std::nullopt;
+  return route;
 }
 
 // The pools grow to the most that was ever under way, which the links' limits bound.
-Port::Operation& Port::begin(Operation::Kind kind, JobRank peer) {
+Port::Operation& Port::begin(Operation::Kind kind, Route to) {
   const bool is_write = kind == Operation::Kind::kWrite;
   std::vector<Operation*>& idle = is_write ? idle_ : idle_with_packet_;
   if (idle.empty()) is_write ? end(operations_.emplace_back()) : add_slab();
   Operation& operation = *idle.back();
   idle.pop_back();
   operation.kind = kind;
-  operation.peer = peer;
+  operation.to = to;
   return operation;
 }
 
@@ -143,14 +146,14 @@ void Port::add_slab() {
   }
 }
 
-bool Port::send(JobRank to, ByteView packet) {
+bool Port::send(Route to, ByteView packet) {
   if (packet.size() <= most_injected_bytes_)
-    return accepted(fi_inject(domain_.endpoint(), packet.data(), packet.size(), routes_[to]), to,
+    return accepted(fi_inject(domain_.endpoint(), packet.data(), packet.size(), to.address), to,
                     "send");
   Operation& send = begin(Operation::Kind::kSend, to);
   copy_bytes(packet, send.packet);
   const ssize_t status =
-      fi_send(domain_.endpoint(), send.packet, packet.size(), send.descriptor, routes_[to], &send);
+      fi_send(domain_.endpoint(), send.packet, packet.size(), send.descriptor, to.address, &send);
   if (status != 0) end(send);
   return accepted(status, to, "send");
 }
@@ -170,7 +173,7 @@ bool Port::write(const Write& write) {
   const fi_msg_rma message{.msg_iov = sources.data(),
                            .desc = descriptors.data(),
                            .iov_count = second.bytes.empty() ? 1U : 2U,
-                           .addr = routes_[write.to],
+                           .addr = write.to.address,
                            .rma_iov = &target,
                            .rma_iov_count = 1,
                            .context = &operation,
@@ -181,15 +184,15 @@ bool Port::write(const Write& write) {
   return accepted(status, write.to, "write");
 }
 
-bool Port::accepted(ssize_t status, JobRank peer, const char* action) {
+bool Port::accepted(ssize_t status, Route to, const char* action) {
   if (status != 0 && status != -FI_EAGAIN)
-    client_->on_failed(peer, fmt::format("cannot {}: {}", action, describe_status(status)));
+    client_->on_failed(to.peer, fmt::format("cannot {}: {}", action, describe_status(status)));
   return status == 0;
 }
 
 void Port::post_receives() {
   for (; receives_posted_ < kPostedReceives; ++receives_posted_) {
-    Operation& receive = begin(Operation::Kind::kReceive, 0);
+    Operation& receive = begin(Operation::Kind::kReceive, {});
     const ssize_t status = fi_recv(domain_.endpoint(), receive.packet, kPacketBytes,
                                    receive.descriptor, FI_ADDR_UNSPEC, &receive);
     if (status == -FI_EAGAIN) return end(receive);
@@ -214,9 +217,18 @@ bool Port::progress() {
     return true;
   }
   if (count < 0) require(count, "read its completion queue");
-  for (const fi_cq_data_entry& entry : std::span(entries).first(count)) complete(entry);
+  const auto batch = std::span(entries).first(count);
+  for (const fi_cq_data_entry& entry : batch) prefetch_for(entry);
+  for (const fi_cq_data_entry& entry : batch) complete(entry);
   send_data_of_delivered();
   return true;
+}
+
+// What the card has written is in no cache of this core.
+void Port::prefetch_for(const fi_cq_data_entry& entry) {
+  if ((entry.flags & FI_REMOTE_WRITE) != 0) return client_->prefetch_landed(entry.data);
+  if ((entry.flags & FI_RECV) != 0 && entry.op_context != nullptr)
+    prefetch(static_cast<Operation*>(entry.op_context)->packet, std::min(entry.len, kKiB));
 }
 
 void Port::complete(const fi_cq_data_entry& entry) {
@@ -230,7 +242,7 @@ void Port::complete(const fi_cq_data_entry& entry) {
         ? client_->on_landed(WireReader(packet).get<uint64_t>())
         : client_->on_packet(packet);
   } else if (operation.kind == Operation::Kind::kWrite) {
-    if (sends_data_apart_) data_of_delivered_.emplace_back(operation.peer, operation.write_data);
+    if (sends_data_apart_) data_of_delivered_.emplace_back(operation.to, operation.write_data);
     client_->on_written(operation.write_id);
   }
   end(operation);
@@ -246,7 +258,7 @@ void Port::complete_failed() {
   if (operation.kind == Operation::Kind::kReceive) {
     --receives_posted_;
   } else {
-    accepted(-entry.err, operation.peer, is_write ? "write" : "send");
+    accepted(-entry.err, operation.to, is_write ? "write" : "send");
   }
   if (is_write) client_->on_written(operation.write_id);
   end(operation);

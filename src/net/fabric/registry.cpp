@@ -26,7 +26,10 @@ void Registry::forget_if(Predicate unwanted) {
     if (goes) bytes_ -= entry.bytes.size();
     return goes;
   });
-  if (forgotten > 0) by_page_ = {};
+  if (forgotten == 0) return;
+  by_page_ = {};
+  last_source_ = last_target_ = nullptr;
+  for (Entry& entry : entries_) entry.next = nullptr;
 }
 
 void Registry::forget_unmapped() {
@@ -37,12 +40,12 @@ void Registry::close() {
   for (Entry& entry : entries_) entry.region.reset();
 }
 
-Registry::Entry& Registry::find(std::span<std::byte> bytes, const Home* home, Access access) {
-  if (home == nullptr) return add(bytes, home, access);
+Registry::Entry& Registry::find(std::span<std::byte> bytes, const Home& home, Access access) {
+  Entry* const* hinted = by_page_.find(page_of(bytes));
+  if (hinted != nullptr && (*hinted)->serves(bytes, access)) return **hinted;
   const auto known =
       std::ranges::find_if(entries_, [&](const Entry& some) { return some.serves(bytes, access); });
-  const std::span<std::byte> wanted = home->whole.empty() ? whole_pages(bytes) : home->whole;
-  Entry& entry = known != entries_.end() ? *known : add(wanted, home, access);
+  Entry& entry = known != entries_.end() ? *known : add(whole_pages(bytes), &home, access);
   by_page_.find_or_add(page_of(bytes)) = &entry;
   return entry;
 }
@@ -50,10 +53,12 @@ Registry::Entry& Registry::find(std::span<std::byte> bytes, const Home* home, Ac
 Registry::Entry& Registry::add(std::span<std::byte> bytes, const Home* home, Access access) {
   if (bytes_ + bytes.size() > kMostBytes || entries_.size() >= kMostEntries)
     forget_if([](const Entry&) { return true; });
+  std::unique_ptr<Region> region = card_.register_memory(bytes, access);
   Entry& entry = entries_.emplace_front(Entry{.bytes = bytes,
-                                              .region = card_.register_memory(bytes, access),
+                                              .descriptor = region->descriptor,
                                               .access = access,
-                                              .has_home = home != nullptr});
+                                              .has_home = home != nullptr,
+                                              .region = std::move(region)});
   if (home != nullptr) entry.mapping = home->mapping;
   entry.position = entries_.begin();
   bytes_ += bytes.size();

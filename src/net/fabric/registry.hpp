@@ -7,6 +7,7 @@
 
 #include <list>
 
+#include "base/cache.hpp"
 #include "base/flat_map.hpp"
 #include "net/fabric/card.hpp"
 #include "net/transport.hpp"
@@ -31,8 +32,7 @@ class Registry {
 
   // For `bytes`, which lie in `home`. Without one, the registration ends with the pin.
   Pin pin(std::span<std::byte> bytes, const Home* home, Access access) {
-    Entry* const* known = home ? by_page_.find(page_of(bytes)) : nullptr;
-    Entry& entry = known && (*known)->serves(bytes, access) ? **known : find(bytes, home, access);
+    Entry& entry = home ? predict(bytes, *home, access) : add(bytes, nullptr, access);
     ++entry.pins;
     return {&entry, Unpin{this}};
   }
@@ -40,29 +40,45 @@ class Registry {
   void forget_unmapped();
   // Ends every registration, for a card that is closing. Pins may still be dropped.
   void close();
-  uint64_t bytes() const { return bytes_; }
 
  private:
-  struct Entry {
+  // The first cache line has all that a write needs.
+  struct alignas(kCacheLineBytes) Entry {
     bool serves(std::span<std::byte> some, Access wanted) const {
       return some.data() >= bytes.data() &&
              std::to_address(some.end()) <= std::to_address(bytes.end()) && access >= wanted &&
              !mapping.expired();
     }
+    Target target_of(const std::byte* data) const { return region->target_of(data); }
 
     std::span<std::byte> bytes;
     std::weak_ptr<const void> mapping;  // Once that has gone, other pages may have the addresses.
-    std::unique_ptr<Region> region;
+    void* descriptor = nullptr;
+    Entry* next = nullptr;  // The one that was wanted after this, the last time.
     uint32_t pins = 0;
     Access access;
     bool has_home;
+    std::unique_ptr<Region> region;
     std::list<Entry>::iterator position;
   };
 
+  // A lookup costs two cache misses in a row. But a result is sent to many peers in turn, and a
+  // step sends the same pieces in much the same order as the one before last.
+  Entry& predict(std::span<std::byte> bytes, const Home& home, Access access) {
+    for (Entry* guess : {last_target_, last_source_}) {
+      if (guess != nullptr && guess->serves(bytes, access)) return *guess;
+    }
+    Entry* guess = last_source_ ? last_source_->next : nullptr;
+    Entry& entry = guess && guess->serves(bytes, access) ? *guess : find(bytes, home, access);
+    if (entry.access == Access::kSourceAndTarget) return *(last_target_ = &entry);
+    if (last_source_ != nullptr) last_source_->next = &entry;
+    prefetch_for_writing(entry.next ? entry.next : &entry, kCacheLineBytes);
+    return *(last_source_ = &entry);
+  }
   static uint32_t page_of(std::span<std::byte> bytes) {
     return reinterpret_cast<uintptr_t>(bytes.data()) / (4 * kKiB);
   }
-  Entry& find(std::span<std::byte> bytes, const Home* home, Access access);
+  Entry& find(std::span<std::byte> bytes, const Home& home, Access access);
   Entry& add(std::span<std::byte> bytes, const Home* home, Access access);
   void unpin(Entry& entry) {
     if (--entry.pins == 0 && !entry.has_home) remove(entry);
@@ -74,6 +90,8 @@ class Registry {
   Card& card_;
   std::list<Entry> entries_;  // The newest first.
   FlatMap<Entry*> by_page_;   // A hint, for bodies that start there.
+  Entry* last_source_ = nullptr;
+  Entry* last_target_ = nullptr;
   uint64_t bytes_ = 0;
 };
 

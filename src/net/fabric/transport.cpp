@@ -66,7 +66,7 @@ class FabricTransport final : public Transport, Card::Client, Receiver {
   }
 
  private:
-  struct Peer {
+  struct alignas(kCacheLineBytes) Peer {
     // What had arrived from a peer that is lost is delivered until that has been reported.
     bool is_heard = true;
     bool is_lost = false;
@@ -83,10 +83,9 @@ class FabricTransport final : public Transport, Card::Client, Receiver {
   };
 
   void on_packet(ByteView packet) override;
+  void prefetch_landed(uint64_t data) override;
   void on_landed(uint64_t data) override;
-  void on_written(uint32_t id) override {
-    by_rank_[station_.writes[id].write.to]->link.handle_written(id);
-  }
+  void on_written(uint32_t id) override { station_.writes[id].link->handle_written(id); }
   void on_failed(JobRank peer, const std::string& why) override;
 
   // From the side channel.
@@ -97,12 +96,19 @@ class FabricTransport final : public Transport, Card::Client, Receiver {
 
   void await_silence();
   void start_card();
-  Peer* find(JobRank rank) const { return rank < by_rank_.size() ? by_rank_[rank] : nullptr; }
-  Peer& peer(JobRank rank) { return find(rank) != nullptr ? *by_rank_[rank] : add_peer(rank); }
+  Peer* find(JobRank rank) const {
+    Peer* const* found = by_rank_.find(rank);
+    return found != nullptr ? *found : nullptr;
+  }
+  Peer& peer(JobRank rank) {
+    Peer* found = find(rank);
+    return found != nullptr ? *found : add_peer(rank);
+  }
   Peer& add_peer(JobRank rank);
   // Null if the peer is lost.
   Link* link_to(JobRank rank) {
     Peer& to = peer(rank);
+    to.link.prefetch();
     return to.is_lost ? nullptr : &to.link;
   }
   template <typename Handle>
@@ -125,7 +131,7 @@ class FabricTransport final : public Transport, Card::Client, Receiver {
   std::exception_ptr thrown_;     // By it.
   uint32_t polls_ = 0;
   Time next_tick_{};
-  std::vector<Peer*> by_rank_;
+  FlatMap<Peer*> by_rank_;
   std::set<JobRank> losses_to_report_;
   Station station_;
   std::deque<Peer> peers_;
@@ -191,9 +197,11 @@ FabricTransport::Peer& FabricTransport::add_peer(JobRank rank) {
   const TransportAddress whole = directory_(rank);
   const size_t start = side_->address().bytes;
   const size_t end = std::clamp<size_t>(whole.bytes, start, whole.data.size());
-  by_rank_.resize(std::max<size_t>(by_rank_.size(), rank + 1));
-  Peer& added = *(by_rank_[rank] = &peers_.emplace_back(Peer{.link{rank, station_}}));
-  if (!card_->add_peer(rank, std::span(whole.data).subspan(start, end - start))) {
+  const std::optional<Route> route =
+      card_->route_to(rank, std::span(whole.data).subspan(start, end - start));
+  Peer& added = peers_.emplace_back(Peer{.link{route.value_or(Route{.peer = rank}), station_}});
+  by_rank_.find_or_add(rank) = &added;
+  if (!route) {
     added.is_heard = added.has_route = false;
     on_failed(rank, "the peer uses another transport or provider");
   }
@@ -301,6 +309,16 @@ void FabricTransport::on_packet(ByteView packet) {
   if (header.content != Content::kGoodbye || !from->has_route) return;
   from->said_goodbye = true;
   from->link.say_goodbye();
+}
+
+void FabricTransport::prefetch_landed(uint64_t data) {
+  constexpr size_t kUsualTrailerBytes = 4 * kCacheLineBytes;
+  const Mark mark(data);
+  const JobRank holder = station_.grants.holder_of(mark);
+  if (holder == Grants::kNobody) return;
+  if (mark.kind() == Mark::Kind::kSlot)
+    prefetch(station_.grants.slot_data(mark.slot()) + mark.body_bytes(), kUsualTrailerBytes);
+  find(holder)->link.prefetch();
 }
 
 void FabricTransport::on_landed(uint64_t data) {
