@@ -35,11 +35,6 @@ Time NodeEngine::poll_timeout() const {
 }
 
 bool NodeEngine::help() {
-  if (own_task_) {
-    node_.tally.add(Event::kOwnWork);
-    node_.cores.run_own_task(*std::exchange(own_task_, std::nullopt));
-    return true;
-  }
   // A sum keeps the engine from the link, so it leaves them to any rank that can take them.
   if (!busy() || node_.cores.awake_ranks() > 0) return false;
   const bool helped = node_.cores.run_task() || node_.cores.fold_final(entered_);
@@ -229,11 +224,7 @@ bool NodeEngine::post_tasks() {
     node_.cores.prepare_task(place, posted_[place] = std::move(*task));
     occupied_ |= TaskQueue::bit(place);
     node_.tally.add(Event::kPostTask);
-    if (keeps_task(posted_[place])) {
-      own_task_ = place;
-    } else {
-      node_.tasks.post(place);
-    }
+    node_.tasks.post(place);
     ++posted;
   }
   if (posted == 0 || !node_.cores.any_rank_sleeps()) return posted > 0;
@@ -241,11 +232,6 @@ bool NodeEngine::post_tasks() {
   const uint32_t workers = std::min(node_.tasks.waiting(), node_.core_count);
   if (workers > 1) node_.cores.wake_ranks(workers - 1);
   return true;
-}
-
-bool NodeEngine::keeps_task(const ReduceTask& task) const {
-  return !own_task_ && engine_sums_itself(node_.memory.find(task.seq)->operation()) &&
-         mechanisms().try_use(Mechanism::kEngineSums);
 }
 
 bool NodeEngine::should_pack(const ReduceTask& task) const {

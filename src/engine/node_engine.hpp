@@ -41,8 +41,6 @@ class NodeEngine final : protocol::NodeIo {
   bool poll(Time now);
   // Does one task or fold, in case no rank is waiting to.
   bool help();
-  // Whether there is a task that only `help` will do.
-  bool has_own_task() const { return own_task_.has_value(); }
   Time poll_timeout() const;
 
   // Sleeping ranks are not woken by a commit, or by their output, until this is called. One that
@@ -116,7 +114,6 @@ class NodeEngine final : protocol::NodeIo {
   bool post_tasks();
   void hold(protocol::Envelope&& envelope);
   void send_held();
-  bool keeps_task(const protocol::ReduceTask& task) const;
   bool should_pack(const protocol::ReduceTask& task) const;
   bool packs_for_slow_link() const;
   void pack_if_worthwhile(protocol::Message& message);
@@ -130,7 +127,6 @@ class NodeEngine final : protocol::NodeIo {
   std::vector<protocol::ReduceTask> posted_;  // By place. Each keeps its addends alive.
   uint64_t occupied_ = 0;                     // A bit for each place.
   std::vector<protocol::Envelope> held_;      // Until the call that has caused them returns.
-  std::optional<uint32_t> own_task_;          // A place that is occupied and has not been posted.
   bool may_have_tasks_ = false;
   bool wakeup_pending_ = false;
   bool complained_ = false;

@@ -43,12 +43,6 @@ constexpr uint32_t connections_to_each_peer(uint32_t local_ranks, uint32_t nodes
   return ceil_div(std::min(local_ranks, kMostCoresAtLink), nodes - 1);
 }
 
-// Whether the engine makes an operation's sums without offering them to the ranks. With so few
-// pieces it has nothing to send meanwhile, and what it has just received is in its own cache.
-inline bool engine_sums_itself(const protocol::Operation& operation) {
-  return operation.piece_count() <= 2 && operation.bytes() <= 128 * kKiB;
-}
-
 // A baseline's operation can end while its node still has payloads to send. A rank that then goes
 // off to compute hands the engine back at once, or other nodes would wait out the lease.
 inline bool sends_after_commit(const protocol::Ledger& ledger) {

@@ -19,7 +19,6 @@ concept TurnHost = requires(Host host, bool idle) {
   // Hands all that the pacer releases to the network.
   { host.send_envelopes() } -> std::same_as<bool>;
   host.tell_ranks_of_commits();
-  { host.has_own_task() } -> std::same_as<bool>;
   { host.help() } -> std::same_as<bool>;
   // Reads only once: on a busy link there is always more, and meanwhile nobody would look for
   // finished sums or for another communicator's calls. It may sleep if the turn has been `idle`.
@@ -40,8 +39,6 @@ class Turn {
         return end_step(host.send_envelopes(), Step::kHelp);
       case Step::kHelp:
         host.tell_ranks_of_commits();
-        // A peer may be waiting for what has just been summed, so that leaves before the next sum.
-        if (host.has_own_task()) return end_step(host.help(), Step::kPoll);
         return end_step(!progressed_ && host.help(), Step::kReceive);
       case Step::kReceive: {
         const bool received = host.receive(!progressed_);

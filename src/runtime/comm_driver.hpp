@@ -75,7 +75,6 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   uint32_t awake_ranks() override { return memory_.header().awake.load(); }
   bool any_rank_sleeps() override { return memory_.header().wait_queue.has_sleepers(); }
   void wake_ranks(uint32_t count) override;
-  void run_own_task(uint32_t place) override { reducer_.run_claimed_task(place); }
   bool run_task() override { return reducer_.run_task(); }
   bool fold_final(Seq last) override { return reducer_.fold_final(last); }
   protocol::Payload pack(const protocol::Payload& doubles) override;

@@ -212,10 +212,6 @@ struct ProgressEngine::TurnHost {
   void tell_ranks_of_commits() const {
     for (auto& [id, driver] : self.drivers_) driver->engine().tell_ranks_of_commit();
   }
-  bool has_own_task() const {
-    return std::ranges::any_of(self.drivers_,
-                               [](auto& entry) { return entry.second->engine().has_own_task(); });
-  }
   bool help() const {
     const bool helped = std::ranges::any_of(
         self.drivers_, [](auto& entry) { return entry.second->engine().help(); });

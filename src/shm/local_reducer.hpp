@@ -20,7 +20,6 @@ class LocalReducer {
   OpState* op_state(Seq seq);
 
   bool run_task();
-  void run_claimed_task(uint32_t place);
   bool fold_final(Seq last);
   bool fold_early(Seq last, Time now, Duration fold_delay);
   // A fold that the caller has claimed. Returns the bytes written.
@@ -33,6 +32,7 @@ class LocalReducer {
   const protocol::Complaint* complaint(Seq last);
 
  private:
+  void run_claimed_task(uint32_t place);
   CommMemory& memory_;
   const CommInfo& info_;
   PathLog& paths_;

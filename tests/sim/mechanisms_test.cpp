@@ -26,11 +26,6 @@ Scenario job_for(Mechanism mechanism) {
       scenario.play.completion = workload::Completion::kLocal;
       scenario.warmup_steps = 30;
       break;
-    case Mechanism::kWideReportTree:
-      scenario.choices.tuning.piece_bytes = 128 * kKiB;
-      scenario.choices.tuning.piece_forced = true;
-      scenario.workload.vector_bytes = 4 * kMiB;
-      break;
     case Mechanism::kTruncation:
       scenario.workload.data = workload::DataKind::kWide;
       break;
@@ -41,9 +36,6 @@ Scenario job_for(Mechanism mechanism) {
     case Mechanism::kZeroPacking:
       scenario = small_job("calm", 4, 1);
       scenario.workload.data = workload::DataKind::kOwned;
-      break;
-    case Mechanism::kEngineSums:
-      scenario.workload.vector_bytes = 8 * kKiB;
       break;
     default:
       break;

@@ -95,8 +95,6 @@ void SimEngine::wake_ranks(uint32_t count) { node_.ranks.wake(count); }
 
 bool SimEngine::run_task() { return start_work(node_.memory.claim_task()); }
 
-void SimEngine::run_own_task(uint32_t place) { start_work(node_.memory.take_task(place)); }
-
 bool SimEngine::fold_final(Seq /*last*/) { return start_work(node_.memory.claim_final()); }
 
 Payload SimEngine::pack(const Payload& doubles) { return node_.memory.pack(doubles, packing_); }

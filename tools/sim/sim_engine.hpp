@@ -44,7 +44,6 @@ class SimEngine final : engine::NodeCores, engine::NodeLink {
   bool poll_engines();
   bool send_envelopes();
   void tell_ranks_of_commits() { engine_.tell_ranks_of_commit(); }
-  bool has_own_task() const { return engine_.has_own_task(); }
   bool help() { return engine_.help(); }
   bool receive(bool idle);
 
@@ -66,7 +65,6 @@ class SimEngine final : engine::NodeCores, engine::NodeLink {
   uint32_t awake_ranks() override;
   void wake_ranks(uint32_t count) override;
   bool run_task() override;
-  void run_own_task(uint32_t place) override;
   bool fold_final(Seq last) override;
   protocol::Payload pack(const protocol::Payload& doubles) override;
   bool seem_mostly_zeros(const protocol::Payload& doubles) override;

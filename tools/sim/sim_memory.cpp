@@ -81,12 +81,8 @@ Payload SimMemory::pack(const Payload& doubles, Effort& effort) const {
 std::optional<Work> SimMemory::claim_task() {
   const std::optional<uint32_t> place = tasks_.claim();
   if (!place) return std::nullopt;
-  return take_task(*place);
-}
-
-Work SimMemory::take_task(uint32_t place) {
-  task_work_[place].start = world_.now();
-  return std::move(task_work_[place]);
+  task_work_[*place].start = world_.now();
+  return std::move(task_work_[*place]);
 }
 
 std::optional<Work> SimMemory::claim_final() {

@@ -58,7 +58,6 @@ class SimMemory final : public engine::NodeMemory {
   bool has_tasks() const { return tasks_.waiting() > 0; }
   bool may_have_finals() const { return may_have_finals_; }
   std::optional<Work> claim_task();
-  Work take_task(uint32_t place);
   std::optional<Work> claim_final();
   std::optional<Work> claim_early();
   Work prepare(SimOp& op_state, const protocol::Fold& fold);

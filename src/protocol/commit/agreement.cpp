@@ -16,19 +16,6 @@ constexpr int kLateFollowerRoundTrips = 4;
 // those straight reports cost the witnesses far more than the hops that they save.
 constexpr uint32_t kMostLevelsOnSlowNetwork = 2;
 
-// A piece this long takes several times as long to send as a report takes to receive.
-constexpr uint64_t kSpreadingPieceBytes = 128 * kKiB;
-
-// The nodes get a vector's last piece one after another, so a leader can take twice as many of
-// their reports without falling behind, and the last report has a level less to climb.
-uint32_t report_radix(const Operation& operation, Mechanisms& mechanisms) {
-  const uint64_t piece_bytes = operation.piece(0).count * operation.element_bytes();
-  return operation.plan.tree_radix *
-         (piece_bytes >= kSpreadingPieceBytes && mechanisms.try_use(Mechanism::kWideReportTree)
-              ? 2
-              : 1);
-}
-
 // Returns whether it was not among them yet.
 bool add_new(std::vector<NodeId>& nodes, NodeId node) {
   constexpr size_t kUsualMost = 32;
@@ -57,7 +44,7 @@ bool Agreement::handles(const Message& message) {
 Agreement::Instance* Agreement::find_instance(Seq seq, const Operation& operation) {
   auto entry = instances_.find(seq);
   if (entry == instances_.end()) {
-    const uint32_t radix = report_radix(operation, ledger_.mechanisms());
+    const uint32_t radix = operation.plan.tree_radix;
     const ReportTree& tree = report_trees_.try_emplace(radix, layout_, self_, radix).first->second;
     entry = instances_.try_emplace(seq, seq, operation, tree, self_).first;
   }

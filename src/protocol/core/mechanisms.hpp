@@ -25,9 +25,7 @@ enum class Mechanism : uint8_t {
   kSlowLinkPacking,
   kZeroPacking,
   kStraightReports,
-  kWideReportTree,
   kMergedMessages,
-  kEngineSums,
   kIoThreads,
 };
 
@@ -45,9 +43,7 @@ inline constexpr auto kMechanismNames = std::to_array<std::string_view>({
     "slow-link-packing",
     "zero-packing",
     "straight-reports",
-    "wide-report-tree",
     "merged-messages",
-    "engine-sums",
     "io-threads",
 });
 
