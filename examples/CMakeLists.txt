@@ -12,8 +12,10 @@ target_link_libraries(example-md-loop PRIVATE latecomer)
 foreach(mpi openmpi mpich)
   if(TARGET latecomer-${mpi})
     add_executable(example-mpi-md-loop-${mpi} mpi_md_loop.c)
-    target_link_libraries(example-mpi-md-loop-${mpi} PRIVATE
-                          $<$<BOOL:${LATECOMER_SANITIZE}>:latecomer-${mpi}> PkgConfig::mpi_${mpi})
+    if(LATECOMER_SANITIZE)
+      target_link_libraries(example-mpi-md-loop-${mpi} PRIVATE latecomer-${mpi})
+    endif()
+    target_link_libraries(example-mpi-md-loop-${mpi} PRIVATE PkgConfig::mpi_${mpi})
     # MPICH's MPI_STATUSES_IGNORE looks to GCC like an array of no elements.
     target_compile_options(example-mpi-md-loop-${mpi} PRIVATE $<$<C_COMPILER_ID:GNU>:-Wno-stringop-overflow>)
   endif()
