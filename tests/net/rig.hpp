@@ -80,10 +80,15 @@ struct Recorder : Receiver {
 
     bool operator==(const Part&) const = default;
   };
+  void on_cut_off(JobRank peer, const std::string& reason, Culprit node) override {
+    losses.push_back({peer, reason, frame_count, node});
+  }
+
   struct Loss {
     JobRank peer;
     std::string reason;
     size_t frames_before;
+    Culprit culprit = Culprit::kPeer;
   };
 
   // If set, these replace fresh memory and the record of frames.

@@ -26,6 +26,7 @@ class UnkindFabric {
   // Writes stay in the fabric, as if their senders were paused just before them.
   bool holds_writes = false;
   bool is_kind = false;  // No card is busy, and whatever is under way arrives at the next poll.
+  std::optional<size_t> cut_off;  // Nothing reaches that card, or leaves it.
   uint64_t packets = 0;
   uint64_t writes = 0;
   uint64_t registrations = 0;
@@ -92,7 +93,8 @@ class UnkindFabric::UnkindCard final : public Card {
     std::vector<Transfer> transfers = std::exchange(own().incoming, {});
     std::ranges::shuffle(transfers, fabric_.random_);
     for (Transfer& transfer : transfers) {
-      const bool held = transfer.write && fabric_.holds_writes;
+      const bool held = (transfer.write && fabric_.holds_writes) || fabric_.cut_off == index_ ||
+                        fabric_.cut_off == transfer.from;
       progressed |= !held;
       if (held || fabric_.by_chance() || !carry(transfer))
         own().incoming.push_back(std::move(transfer));

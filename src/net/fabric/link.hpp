@@ -67,6 +67,12 @@ class Link {
   bool grant_slots_if_short();
   // Sends the acknowledgement that has found nothing to ride on, if there is one.
   void acknowledge();
+  // Sends a numbered packet that holds nothing.
+  void ask_for_acknowledgement() { send_packet(Content::kPartOfHead, {}, {}); }
+  // A card may take seconds to notice that its last packet was lost, unless another follows it.
+  void reveal_lost_packets() {
+    if (blocked_packets_.empty()) send_notes();
+  }
   // Every kStallCheckPeriod. Tidies up after traffic that has ceased.
   void tick();
   // After this, nothing more goes to the card. Returns false if it must be tried again.

@@ -1,8 +1,7 @@
 // A fabric has no connections that end, and silence on it may mean a paused peer, a dead one or a
 // dead path. So a TCP transport runs alongside, the *side channel*, unused until a peer stalls.
 // Then it carries a ping. A refused connection means that the peer has gone, and no answer that it
-// is paused. Answer after answer, while the fabric still moves nothing, means that the path is
-// dead.
+// is paused. path_health.hpp says what answers mean.
 
 #include "net/fabric/transport.hpp"
 
@@ -10,6 +9,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <ranges>
 #include <set>
 #include <utility>
 
@@ -17,7 +17,7 @@
 #include "base/error.hpp"
 #include "net/datagram_socket.hpp"
 #include "net/fabric/link.hpp"
-#include "net/stall_clock.hpp"
+#include "net/fabric/path_health.hpp"
 #include "net/tcp_transport.hpp"
 
 namespace lc::net::fabric {
@@ -26,18 +26,19 @@ namespace {
 // Enough to empty the completion queue, though other peers may keep filling it.
 constexpr int kMaxProgressBeforeLoss = 128;
 constexpr size_t kMostQueuedForExpress = 1024;
+constexpr int kThirdPeersAsked = 3;
 constexpr Duration kLongestGoodbye = std::chrono::milliseconds(200);
 // Reading the clock costs as much as a poll that finds nothing.
 constexpr uint32_t kPollsPerLookAtClock = 16;
 
-// One ping at a time awaits its pong, or a peer that resumes would answer many at once. Meanwhile
-// nudges, which get no answer, let TCP find out whether the peer's machine is still there.
+// Nudges get no answer. While a ping awaits its own, they let TCP find out whether the peer's
+// machine is still there.
 enum class Side : uint8_t { kPing, kPong, kNudge };
 
 class FabricTransport final : public Transport, Card::Client, Receiver {
  public:
   FabricTransport(const Settings& settings, uint32_t ip, std::unique_ptr<Card> card)
-      : pongs_until_dead_(dead_path_timeout(settings) / StallClock::kRepeat),
+      : path_limits_(settings, /*in_hardware=*/card->checks_end_to_end()),
         side_(open_tcp_transport(settings, ip)),
         card_(std::move(card)),
         station_(*card_) {}
@@ -75,11 +76,8 @@ class FabricTransport final : public Transport, Card::Client, Receiver {
     bool has_route = true;
     bool said_goodbye = false;
     std::string why_lost;
-    bool awaited = false;       // At the latest tick.
-    uint32_t acknowledged = 0;  // Likewise.
-    StallClock clock;
-    bool pinged = false;
-    int64_t pongs_while_stalled = 0;
+    Culprit culprit = Culprit::kPeer;
+    PathHealth health;
   };
 
   void on_packet(ByteView packet) override;
@@ -117,10 +115,10 @@ class FabricTransport final : public Transport, Card::Client, Receiver {
   bool retry_blocked();
   bool grant_slots_to_one();
   void tick(Time now);
-  static bool is_stalled(Peer& checked, Time now);
+  void handle_pong(Peer& stalled);
   void report_losses();
 
-  int64_t pongs_until_dead_;
+  PathHealth::Limits path_limits_;
   std::unique_ptr<Transport> side_;
   std::unique_ptr<Card> card_;
   bool card_started_ = false;
@@ -338,10 +336,30 @@ void FabricTransport::on_failed(JobRank peer, const std::string& why) {
 void FabricTransport::on_frame(JobRank from, ByteView head, Body /*body*/) {
   const auto message = WireReader(head).get<Side>();
   if (message == Side::kPing) side_->send(from, Lane::kControl, bytes_of(Side::kPong), {});
-  Peer* stalled = find(from);
-  if (message != Side::kPong || stalled == nullptr) return;
-  stalled->pinged = false;
-  if (++stalled->pongs_while_stalled > pongs_until_dead_) on_failed(from, "nothing gets through");
+  if (message == Side::kPong && find(from) != nullptr) handle_pong(*find(from));
+}
+
+// Either end's card may be the one that is cut off. It is ours if other peers cannot be reached
+// either.
+void FabricTransport::handle_pong(Peer& stalled) {
+  const Time now = monotonic_now();
+  const auto is_third = [&](const Peer& each) { return &each != &stalled && each.has_route; };
+  auto thirds = peers_ | std::views::filter(is_third);
+  if (stalled.health.handle_pong() == 2) {
+    for (Peer& third : thirds | std::views::take(kThirdPeersAsked)) {
+      if (!third.is_lost) third.link.ask_for_acknowledgement();
+    }
+  }
+  if (stalled.is_lost || !stalled.health.is_dead(path_limits_, now)) return;
+  const auto is_reached = [&](Peer& each) {
+    return each.health.has_moved_during(stalled.health, now);
+  };
+  const bool is_ours = !thirds.empty() && std::ranges::none_of(thirds, is_reached);
+  stalled.culprit = is_ours ? Culprit::kOwnNode : Culprit::kPeersNode;
+  on_failed(stalled.link.peer(),
+            stalled.health.is_new()
+                ? "nothing gets through; if paths are only slow to open, set LATECOMER_PATH_SETUP"
+                : "nothing gets through");
 }
 
 void FabricTransport::on_lost(JobRank rank, const std::string& reason) {
@@ -357,10 +375,11 @@ void FabricTransport::tick(Time now) {
   for (Peer& each : peers_) {
     if (each.is_lost) continue;
     each.link.tick();
-    if (is_stalled(each, now)) stalled.push_back(each.link.peer());
+    if (each.health.check(each.link, now)) stalled.push_back(each.link.peer());
   }
   for (const JobRank rank : stalled) {
-    const Side message = std::exchange(peer(rank).pinged, true) ? Side::kNudge : Side::kPing;
+    const Side message = peer(rank).health.take_ping() ? Side::kPing : Side::kNudge;
+    peer(rank).link.reveal_lost_packets();
     side_->send(rank, Lane::kControl, bytes_of(message), {});
     receiver_->on_stalled(rank);
   }
@@ -369,24 +388,14 @@ void FabricTransport::tick(Time now) {
   station_.registry.forget_unmapped();
 }
 
-bool FabricTransport::is_stalled(Peer& checked, Time now) {
-  const uint32_t acknowledged = checked.link.acknowledged();
-  const bool moved = std::exchange(checked.acknowledged, acknowledged) != acknowledged;
-  const bool was_awaited = std::exchange(checked.awaited, checked.link.awaits_peer());
-  if (moved || !was_awaited || !checked.awaited) {
-    checked.clock.restart(now);
-    checked.pongs_while_stalled = 0;
-  }
-  return checked.clock.take_report(now);
-}
-
 void FabricTransport::report_losses() {
   for (int i = 0; i < kMaxProgressBeforeLoss && progress(); ++i) continue;
   for (const JobRank rank : std::exchange(losses_to_report_, {})) {
     Peer& lost = peer(rank);
     lost.is_heard = false;
     lost.link.close();
-    receiver_->on_lost(rank, lost.why_lost);
+    lost.culprit == Culprit::kPeer ? receiver_->on_lost(rank, lost.why_lost)
+                                   : receiver_->on_cut_off(rank, lost.why_lost, lost.culprit);
   }
 }
 
