@@ -92,6 +92,8 @@ LC_API uint64_t lc_comm_id(const lc_comm* comm);
 LC_API int lc_comm_node(const lc_comm* comm, int rank);
 /* The host name of `rank`, or NULL. Valid as long as `comm`. */
 LC_API const char* lc_comm_host(const lc_comm* comm, int rank);
+/* How the job's nodes exchange data, and why: "tcp, because ...". Valid as long as `comm`. */
+LC_API const char* lc_comm_transport(const lc_comm* comm);
 
 /* Ranks of one colour form a communicator, ordered by key and then by old rank. A negative colour
  * joins none and yields NULL. */

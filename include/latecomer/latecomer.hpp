@@ -279,6 +279,7 @@ class Communicator {
   uint64_t id() const { return lc_comm_id(get()); }
   int node(int rank) const { return lc_comm_node(get(), rank); }
   const char* host(int rank) const { return lc_comm_host(get(), rank); }
+  const char* transport() const { return lc_comm_transport(get()); }
 
   Communicator dup() { return Communicator(make(lc_comm_dup)); }
   Communicator shrink() { return Communicator(make(lc_comm_shrink)); }

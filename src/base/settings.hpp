@@ -39,6 +39,7 @@ struct Settings {
   std::string mpi_calls = "auto";  // LATECOMER_MPI_CALLS: those that the MPI shim takes.
   bool mpi_summary = false;        // LATECOMER_MPI_SUMMARY
 
+  bool chooses_transport() const { return transport == "auto" || transport.starts_with("auto:"); }
   bool over_tcp() const { return transport.starts_with("tcp"); }
 };
 

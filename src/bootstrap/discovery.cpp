@@ -24,9 +24,10 @@ namespace {
 struct Introduction {
   JobRank rank = 0;
   Identity identity;
-  Bytes key_seed;  // From rank 0.
+  Bytes key_seed;                 // From rank 0.
+  uint8_t chooses_transport = 0;  // That takes further rounds, so it must be compared first.
 
-  auto fields() { return std::tie(rank, identity, key_seed); }
+  auto fields() { return std::tie(rank, identity, key_seed, chooses_transport); }
 };
 
 struct CardRecord {
@@ -54,6 +55,7 @@ class ExchangeDiscovery : public Discovery {
       : exchange_(std::move(exchange)) {
     roster_.self = exchange_->place().rank;
     const std::vector<Introduction> all = introduce(settings);
+    require_same(all, &Introduction::chooses_transport);
     number_nodes(all);
     roster_.key =
         net::derive_key(net::key_from_secret(settings.secret), "job", {all.front().key_seed});
@@ -71,13 +73,17 @@ class ExchangeDiscovery : public Discovery {
 
   uint32_t local_ip() override { return local_ip_; }
 
+  uint32_t node_count() const override { return leaders_.size(); }
+  const Roster& roster_so_far() const override { return roster_; }
+  std::vector<Bytes> allgather(ByteView mine) override { return exchange_->allgather(mine); }
+
   Roster join(const BusinessCard& mine) override {
     const ByteView transport = ByteView(mine.transport.data).first(mine.transport.bytes);
     const bool leads_node = leaders_[roster_.node_of[roster_.self]] == roster_.self;
     std::vector<CardRecord> all = gather(CardRecord{
         terms_, mine, {transport.begin(), transport.end()}, leads_node ? host_name() : ""});
     exchange_.reset();
-    require_same_terms(all);
+    require_same(all, &CardRecord::terms);
     for (auto& [terms, card, address, host] : all) {
       if (address.size() > card.transport.data.size()) throw_malformed(roster_.cards.size());
       card.transport.bytes = address.size();
@@ -101,9 +107,9 @@ class ExchangeDiscovery : public Discovery {
   }
 
   std::vector<Introduction> introduce(const Settings& settings) {
-    std::vector<Introduction> all =
-        gather(Introduction{roster_.self, own_identity(settings),
-                            roster_.self == 0 ? to_bytes(net::random_key()) : Bytes()});
+    std::vector<Introduction> all = gather(Introduction{
+        roster_.self, own_identity(settings),
+        roster_.self == 0 ? to_bytes(net::random_key()) : Bytes(), settings.chooses_transport()});
     for (JobRank rank = 0; rank < all.size(); ++rank) {
       if (all[rank].rank == rank) continue;
       throw Error(LC_ERR_STARTUP, fmt::format("the process in the place of rank {} claims to be "
@@ -123,9 +129,10 @@ class ExchangeDiscovery : public Discovery {
   }
 
   // Such ranks would take each other for strangers, and so for dead.
-  static void require_same_terms(std::span<const CardRecord> all) {
-    if (std::ranges::count(all, all.front().terms, &CardRecord::terms) == std::ssize(all)) return;
-    const auto differs = [&](JobRank rank) { return all[rank].terms != all.front().terms; };
+  template <typename Record, typename Field>
+  static void require_same(const std::vector<Record>& all, Field Record::*terms) {
+    if (std::ranges::count(all, all.front().*terms, terms) == std::ssize(all)) return;
+    const auto differs = [&](JobRank rank) { return all[rank].*terms != all.front().*terms; };
     throw Error(LC_ERR_STARTUP,
                 fmt::format("LATECOMER_SECRET or LATECOMER_TRANSPORT differs between rank 0 and {}",
                             name_those("rank", all.size(), differs)));

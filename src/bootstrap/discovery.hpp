@@ -15,6 +15,11 @@ class Discovery {
   virtual ~Discovery() = default;
   // The address on which this process should listen.
   virtual uint32_t local_ip() = 0;
+  virtual uint32_t node_count() const = 0;
+  // It lacks the cards and the hosts.
+  virtual const Roster& roster_so_far() const = 0;
+  // As an Exchange's, for whatever else the ranks must settle before they can write their cards.
+  virtual std::vector<Bytes> allgather(ByteView mine) = 0;
   // Waits for every rank's card. Throws LC_ERR_STARTUP, naming the ranks that did not come.
   virtual Roster join(const BusinessCard& mine) = 0;
 };

@@ -91,17 +91,18 @@ lc_comm* Session::join() {
 void Session::stop() {
   running = nullptr;
   pool_->close();
+  const std::string transport = lc_comm_transport(world());
   // With a rank gone, the real MPI would wait for its counts for ever.
   if (lc_comm_free(world()) != LC_OK) {
     LossAlarm::instance().sound(lc_last_error());
   } else if (summary_ && !LossAlarm::instance().has_sounded()) {
-    print_summary();
+    print_summary(transport);
   }
   PMPI_Comm_free(&silent_comm_);
   PMPI_Comm_free_keyval(&comm_key_);
 }
 
-void Session::print_summary() const {
+void Session::print_summary(const std::string& transport) const {
   const std::string own = call_counts_.serialise();
   const int own_bytes = own.size();
   std::vector<int> bytes(world_->size());
@@ -116,6 +117,7 @@ void Session::print_summary() const {
   total.add(all);
   fmt::print(stderr, "latecomer: MPI collectives, counted over all {} ranks\n{}", world_->size(),
              total.describe());
+  fmt::print(stderr, "latecomer: transport between nodes: {}\n", transport);
 }
 
 const std::shared_ptr<Communicator>& Session::find(MPI_Comm comm) {

@@ -26,7 +26,7 @@ class Session {
   void agree_on_settings();
   lc_comm* join();
   void stop();
-  void print_summary() const;
+  void print_summary(const std::string& transport) const;
 
   static inline Session* running = nullptr;
 

@@ -8,7 +8,7 @@ lc_component(net
           poller.cpp send_throttle.cpp
           socket.cpp tcp_address.cpp tcp_channel.cpp tcp_connector.cpp tcp_dialer.cpp tcp_relay.cpp
           tcp_transport.cpp
-          tcp_transport_health.cpp transport.cpp
+          tcp_transport_health.cpp transport.cpp rdma_cards.cpp transport_trial.cpp
   LINKS lc_checksum ${LATECOMER_SODIUM})
 target_include_directories(lc_net PRIVATE ${SODIUM_INCLUDE_DIRS})
 # Keeps our copy of libsodium out of the way of a program's own.

@@ -21,8 +21,9 @@ std::unique_ptr<Transport> open_transport(const Settings& settings, uint32_t ip)
   const std::string variant = colon == std::string::npos ? "" : choice.substr(colon + 1);
   if (kind == "tcp") return open_tcp_transport(settings, ip, variant);
   if (kind != "libfabric") {
-    throw Error(LC_ERR_ARGUMENT, "LATECOMER_TRANSPORT is '" + choice +
-                                     "': write tcp[:CONGESTION_CONTROL] or libfabric[:PROVIDER]");
+    throw Error(LC_ERR_ARGUMENT,
+                "LATECOMER_TRANSPORT is '" + choice +
+                    "': write tcp[:CONGESTION_CONTROL], libfabric[:PROVIDER] or auto[:PROVIDER]");
   }
 #ifdef LATECOMER_HAS_LIBFABRIC
   return fabric::open_transport(settings, ip, fabric::open_port(variant, ip));

@@ -82,6 +82,11 @@ const char* lc_comm_host(const lc_comm* comm, int rank) {
   return found ? found->process()->host_of(found->group().members[rank]).c_str() : nullptr;
 }
 
+const char* lc_comm_transport(const lc_comm* comm) {
+  const Communicator* found = with_rank(comm, 0);
+  return found ? found->process()->transport_text().c_str() : nullptr;
+}
+
 lc_status lc_comm_split(lc_comm* comm, int color, int key, lc_comm** part) {
   return split_into(__func__, comm, color, key, Algorithm::kLatecomer, part);
 }

@@ -6,6 +6,7 @@
 #include "base/error.hpp"
 #include "bootstrap/exchange.hpp"
 #include "bootstrap/interface.hpp"
+#include "bootstrap/transport_choice.hpp"
 #include "shm/memory_budget.hpp"
 
 namespace lc::runtime {
@@ -64,7 +65,7 @@ Process::Process(const lc_config& config, Settings settings, Duration startup_ti
   const std::unique_ptr<bootstrap::Discovery> discovery = discover();
   settings_.startup_timeout = startup_timeout;
   const uint32_t ip = discovery->local_ip();
-  std::unique_ptr<net::Transport> transport = net::open_transport(settings_, ip);
+  std::unique_ptr<net::Transport> transport = open_transport(*discovery);
   control_socket_ = std::make_unique<net::DatagramSocket>(settings_, ip);
   Fd heap_file = shm::create_shared_file("latecomer-heap");
   Fd doorbell = create_doorbell();
@@ -92,11 +93,24 @@ Process::Process(const lc_config& config, Settings settings, Duration startup_ti
   heap_at_fork_.emplace(*heap_);
   paths_ = std::make_unique<shm::PathLog>(settings_.paths_dir, roster_.self);
   if (!settings_.trace_dir.empty()) trace_ = std::make_unique<Trace>(settings_.trace_dir, roster_);
-  summary_ = std::make_unique<status::ExitSummary>(settings_.summary && roster_.self == 0);
+  summary_ = std::make_unique<status::ExitSummary>(settings_.summary && roster_.self == 0,
+                                                   roster_.hosts.size() > 1 ? transport_text_ : "");
   engine_ = std::make_unique<ProgressEngine>(
       ProgressEngine::Dependencies{settings_, tuning_, roster_, core_budget_, *self, *heap_,
                                    *watchdog_, *paths_},
       std::move(transport));
+}
+
+std::unique_ptr<net::Transport> Process::open_transport(bootstrap::Discovery& discovery) {
+  bootstrap::TransportChoice choice = bootstrap::choose_transport(discovery, settings_);
+  static std::atomic<bool> told = false;  // A rejoin makes a new Process.
+  if (discovery.roster_so_far().self == 0 && discovery.node_count() > 1 && !told) {
+    const std::string notice = bootstrap::notice_of_unused_card(choice, settings_);
+    if (!notice.empty() && !told.exchange(true)) fmt::print(stderr, "latecomer: {}.\n", notice);
+  }
+  settings_.transport = choice.name;
+  transport_text_ = choice.describe();
+  return std::move(choice.transport);
 }
 
 // All at once, and now: a process's descriptors cannot be opened after it has died.

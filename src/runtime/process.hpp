@@ -25,7 +25,8 @@ class Process {
   bool inherited() const { return fork_guard_.inherited(); }
   const lc_config& config() const { return config_; }  // Its strings may be gone.
   const Settings& given_settings() const { return given_settings_; }
-  const Settings& settings() const { return settings_; }  // As adapted to this job.
+  const Settings& settings() const { return settings_; }                 // As adapted to this job.
+  const std::string& transport_text() const { return transport_text_; }  // Which, and why.
   const bootstrap::Roster& roster() const { return roster_; }
   const CoreBudget& core_budget() const { return core_budget_; }
   const protocol::Tuning& tuning() const { return tuning_; }
@@ -53,6 +54,7 @@ class Process {
   const IdleHook& idle_hook() const { return idle_hook_; }
 
  private:
+  std::unique_ptr<net::Transport> open_transport(bootstrap::Discovery& discovery);
   void open_local_processes();
 
   // In order of dependence.
@@ -61,6 +63,7 @@ class Process {
   IdleHook idle_hook_{config_};
   Settings given_settings_;
   Settings settings_;
+  std::string transport_text_;
   std::atomic<bool> superseded_ = false;
   std::atomic<Duration::rep> waited_elsewhere_ = 0;
   protocol::Tuning tuning_;

@@ -12,6 +12,8 @@ ExitSummary::~ExitSummary() {
   if (reports_.empty()) return;
   if_memory_allows(
       [&] { std::fputs(to_text(std::move(reports_), Occasion::kExit).c_str(), stderr); });
+  if (!transport_.empty())
+    std::fprintf(stderr, "transport between nodes: %s\n", transport_.c_str());
 }
 
 void ExitSummary::add(const shm::CommMemory::Place& place, const CallPattern& calls) {

@@ -9,7 +9,9 @@ namespace lc::status {
 // Keeps the reports of a process's communicators as they end, and prints them when it ends itself.
 class ExitSummary {
  public:
-  explicit ExitSummary(bool wanted) : wanted_(wanted) {}
+  // `transport` says which the nodes use, and why. It is empty if there is only one node.
+  ExitSummary(bool wanted, std::string transport)
+      : wanted_(wanted), transport_(std::move(transport)) {}
   ExitSummary(const ExitSummary&) = delete;
   ~ExitSummary();
 
@@ -18,6 +20,7 @@ class ExitSummary {
 
  private:
   bool wanted_;
+  std::string transport_;
   std::mutex mutex_;
   std::vector<CommReport> reports_;
 };

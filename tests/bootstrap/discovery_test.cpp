@@ -10,6 +10,8 @@
 
 #include "base/error.hpp"
 #include "bootstrap/identity.hpp"
+#include "bootstrap/transport_choice.hpp"
+#include "net/rdma_cards.hpp"
 
 namespace lc::bootstrap {
 namespace {
@@ -36,6 +38,16 @@ class CallersAllgather : public Test {
     return card;
   }
 
+  // Two ranks on each of two nodes. Returns what each chose, which must be the same.
+  std::string choose_with(const std::string& transport, const std::string& on_rank_3 = "") {
+    for (Settings& settings : settings_) settings.transport = transport;
+    if (!on_rank_3.empty()) settings_[3].transport = on_rank_3;
+    settings_[0].node = settings_[2].node = "z";
+    for (auto& roster : meet()) roster.wait();
+    EXPECT_THAT(choices_, Each(choices_[0]));
+    return choices_[0];
+  }
+
   std::array<Settings, kRanks> settings_;
   std::array<int, kRanks> claimed_ranks_ = {0, 1, 2, 3};
 
@@ -56,9 +68,12 @@ class CallersAllgather : public Test {
       test->barrier_.arrive_and_wait();
       return 0;
     };
-    return choose_discovery(config, settings_[rank])->join(card_of(rank));
+    const auto discovery = choose_discovery(config, settings_[rank]);
+    choices_[rank] = choose_transport(*discovery, settings_[rank]).describe();
+    return discovery->join(card_of(rank));
   }
 
+  std::array<std::string, kRanks> choices_;
   std::barrier<> barrier_{kRanks};
   std::array<const void*, kRanks> posted_{};
 };
@@ -87,6 +102,37 @@ TEST_F(CallersAllgather, AllRanksLearnWhoseSecretDiffers) {
                 ThrowsMessage<Error>(HasSubstr("between rank 0 and rank 2")));
   }
 }
+
+TEST_F(CallersAllgather, AllRanksLearnOfOneThatAloneWouldChooseATransport) {
+  settings_[1].transport = "auto";
+  for (auto& roster : meet()) {
+    EXPECT_THAT([shared = roster.share()] { shared.get(); },
+                ThrowsMessage<Error>(HasSubstr("TRANSPORT differs between rank 0 and rank 1")));
+  }
+}
+
+TEST_F(CallersAllgather, AutoChoosesTcpWithoutACard) {
+  if (net::find_rdma_card()) GTEST_SKIP() << "this machine has one";
+  EXPECT_THAT(choose_with("auto"), AllOf(StartsWith("tcp, because"), HasSubstr("no RDMA card")));
+}
+
+#ifdef LATECOMER_HAS_LIBFABRIC
+TEST_F(CallersAllgather, AutoChoosesAProviderThatPassesTheTrial) {
+  for (Settings& settings : settings_) settings.timeout = std::chrono::seconds(30);
+  EXPECT_THAT(choose_with("auto:net"), StartsWith("libfabric:net, because"));
+}
+
+// That rank runs no engine for the whole job, but may for a part of it.
+TEST_F(CallersAllgather, AutoChoosesTcpIfAnyRankCannotOpenTheProvider) {
+  EXPECT_THAT(choose_with("auto:net", "auto:pigeon"),
+              AllOf(StartsWith("tcp, because RDMA failed on rank 3"), HasSubstr("'pigeon'")));
+}
+
+TEST_F(CallersAllgather, AutoChoosesTcpIfProvidersDiffer) {
+  EXPECT_THAT(choose_with("auto:net", "auto:tcp;ofi_rxm"),
+              StartsWith("tcp, because rank 0 has libfabric:net, but rank 3 has"));
+}
+#endif
 
 TEST_F(CallersAllgather, AllRanksLearnOfOneThatIsOutOfPlace) {
   claimed_ranks_[3] = 1;

@@ -8,7 +8,7 @@
 #include "base/clock.hpp"
 #include "base/error.hpp"
 #include "base/wire.hpp"
-#include "bootstrap/discovery.hpp"
+#include "bootstrap/transport_choice.hpp"
 #include "calibrate/samples.hpp"
 
 namespace lc::calibrate {
@@ -30,7 +30,7 @@ ProbeGroup::ProbeGroup() {
   const Settings settings = load_settings(config);
   const std::unique_ptr<bootstrap::Discovery> discovery =
       bootstrap::choose_discovery(config, settings);
-  transport_ = net::open_transport(settings, discovery->local_ip());
+  transport_ = bootstrap::choose_transport(*discovery, settings).transport;
   roster_ = discovery->join({.transport = transport_->address(), .pid = ::getpid()});
   const auto address_of = [this](JobRank rank) { return roster_.cards.at(rank).transport; };
   transport_->start(roster_.self, address_of, roster_.key, -1);

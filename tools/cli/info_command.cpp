@@ -3,9 +3,10 @@
 #include "base/settings.hpp"
 #include "bootstrap/identity.hpp"
 #include "bootstrap/interface.hpp"
+#include "bootstrap/transport_choice.hpp"
 #include "cli/commands.hpp"
 #include "launch/binding.hpp"
-#include "net/transport.hpp"
+#include "net/rdma_cards.hpp"
 #include "sum/reduction.hpp"
 
 namespace lc::cli {
@@ -25,8 +26,12 @@ void print_network(const Settings& settings) {
               fmt::format("{} {}{}", interface.name, bootstrap::ip_to_string(interface.ip),
                           interface.ip == ip ? " (first choice between machines)" : ""));
   }
-  net::open_transport(settings, ip);
-  print_row("transport", settings.transport + " between nodes, shared memory within one");
+  const std::optional<net::RdmaCard> card = net::find_rdma_card();
+  print_row("RDMA card", card ? card->name : "none whose link is up");
+  const bootstrap::TransportChoice choice = bootstrap::choose_transport_alone(settings, ip);
+  print_row("transport", choice.describe());
+  if (const std::string notice = notice_of_unused_card(choice, settings); !notice.empty())
+    print_row("note", notice);
 }
 
 void run() {
