@@ -78,6 +78,8 @@ class Node(Namespace):
 
 
 class Lab:
+    DATA_PACKETS = "ip protocol tcp"
+
     def __init__(self, node_count, mtu=1500):
         self.switch = Namespace()
         self.nodes = [Node(index) for index in range(node_count)]
@@ -113,7 +115,7 @@ class Lab:
         if both_ways:
             rules.append(self._drop_rule(receivers, senders))
         if only_tcp:
-            rules = [f"  ip protocol tcp{rule}" for rule in rules]
+            rules = [f"  {self.DATA_PACKETS}{rule}" for rule in rules]
         if mtu:
             rules = [f"  meta length > {mtu}{rule}" for rule in rules]
         self.switch.run("nft", "-f", "-", script=(

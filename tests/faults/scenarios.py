@@ -13,6 +13,7 @@ from network_scenarios import NetworkScenarios
 from process_scenarios import ProcessScenarios
 from rejoin_scenarios import RejoinScenarios
 from situation import COMMITTEE_LIMIT, Limits
+from soft_roce import SoftRoceScenarios
 from stopped_scenarios import StoppedScenarios
 
 
@@ -28,6 +29,7 @@ class Plan:
     # After start-up. By default the job is told to stop a while after the last action has ended.
     stop_after_s: float | None = None
     intruder: bool = False
+    over_verbs: bool = False
     link_mbit_s: int | None = None
     cross_traffic: bool = True  # On links that are narrowed.
     crawls: bool = False
@@ -44,7 +46,7 @@ class Plan:
 
 
 class Planner(ProcessScenarios, LocalScenarios, NetworkScenarios, MixedScenarios, RejoinScenarios,
-              FastScenarios, StoppedScenarios, LinkScenarios):
+              FastScenarios, StoppedScenarios, LinkScenarios, SoftRoceScenarios):
     """Draws the job and its load, which a scenario then amends."""
 
     def __init__(self, name, seed, in_lab):
@@ -83,7 +85,7 @@ ON_REQUEST = ["paused_quorum", "during_create", "bypassed_link", "bypassed_wide_
                 if name.startswith(("quitter", "false_accusers", "frozen_quorum", "late_quorum"))),
               *(name for name in SCENARIOS if name.startswith(("narrowed_", "tcp_", "mixed_", "rejoin_"))),
               *(name for name in SCENARIOS if name.startswith(("quick_", "lent_", "training_", "stopped_"))),
-              *(name for name in SCENARIOS if name.startswith("link_")),
+              *(name for name in SCENARIOS if name.startswith(("link_", "verbs_"))),
               *COMPLETING_LOCALLY, *ON_SLOW_LINKS, *ON_COLD_PATHS]
 NEED_A_LAB = set(SCENARIOS[SCENARIOS.index("node_cut_off"):])
 WITH_ONE_NODE = {"one_rank", "rank_zero", "half_the_ranks", "brief_pauses", "very_late_rank",

@@ -17,6 +17,7 @@ from background import StallMeter  # noqa: E402
 from check import check_folder  # noqa: E402
 from job import HANG_S, Job, RejoiningJob, command_lines, wait_until  # noqa: E402
 from situation import Limits  # noqa: E402
+from soft_roce import SoftRoceLab  # noqa: E402
 from traffic import Congestion, Intruder  # noqa: E402
 
 # Long enough for an alarm that the last fault may have set off.
@@ -27,7 +28,7 @@ def run_trial(plan, build, folder):
     """Returns a check.Report. The histories and the fault log are left in `folder`."""
     with contextlib.ExitStack() as stack:
         lab = plan.in_lab and stack.enter_context(
-            netlab.Lab(len(plan.sizes) + plan.intruder + plan.spares))
+            (SoftRoceLab if plan.over_verbs else netlab.Lab)(len(plan.sizes) + plan.intruder + plan.spares))
         if plan.path_setup_ms:
             lab.open_paths_slowly(plan.path_setup_ms)
             if plan.slower_path:

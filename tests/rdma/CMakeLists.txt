@@ -1,0 +1,15 @@
+# Each test boots an emulated machine with Soft-RoCE, and runs one class of rdma_test.py in it.
+get_target_property(net_definitions lc_net INTERFACE_COMPILE_DEFINITIONS)
+if(LATECOMER_SANITIZE OR NOT LATECOMER_HAS_LIBFABRIC IN_LIST net_definitions)
+  return()
+endif()
+
+foreach(class Transport Collectives Errors LocalCompletion Benchmark Shim Auto Kills Pauses Cuts Rejoins)
+  add_test(NAME rdma.${class}
+           COMMAND ${PROJECT_SOURCE_DIR}/scripts/rdma-guest -c 4 -m 3 -t 900
+                   env LC_TEST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
+                       PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support:${PROJECT_SOURCE_DIR}/tests/faults
+                   python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/rdma_test.py ${class})
+  # A machine keeps about three of its four processors busy.
+  set_tests_properties(rdma.${class} PROPERTIES LABELS rdma TIMEOUT 960 PROCESSORS 3 SKIP_RETURN_CODE 77)
+endforeach()
