@@ -71,6 +71,8 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [Must a stopped rank end an MPI job?](waiting-for-stopped-ranks.md) | No. Whoever misses it asks the other processes of its node, and waits. |
 | [What about `ulimit` and `fork`?](limits-and-forks.md) | Shared memory fits itself to the limits, and a child cannot harm its parent's job. |
 | [What if recovery runs out of memory?](recovery-without-memory.md) | Every step of it is safe to repeat. |
+| [What if a rank is paused at the worst instruction?](pauses.md) | It once gave a wrong sum. A test now pauses the real library at every access to shared memory. |
+| [Does it work over real verbs, and when are they chosen?](soft-roce-and-auto.md) | CI runs it on Soft-RoCE, which found a wrong sum and a late error. `auto` chooses RDMA after a checked trial. |
 | [Do the promises hold, judged from outside?](independent-check.md) | Every check by a reader who had not seen the code, with what it found and what was fixed. |
 
 ## Other languages and libraries
@@ -78,6 +80,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | Question | Outcome |
 |---|---|
 | [How does the MPI shim reach Fortran?](mpi-shim.md) | It defines the `PMPI_` names too, so each MPI's own bindings do the work. |
+| [And if it is linked, not preloaded?](linking-the-shim.md) | Linkers dropped it. It now defines one Fortran procedure, so that they keep it. |
 | [What about ranks that are blocked in MPI?](blocked-in-mpi.md) | After a loss a thread ends the job, or polled calls return the error. Time in MPI is not lateness. |
 | [Which MPI calls should it take?](shim-default-choice.md) | Floating-point sums always, and others only where MPI is no faster. |
 | [How is Python bound?](python.md) | With ctypes, so that one copy serves every Python. Waits are made in short turns, so that Ctrl-C gets through. |
@@ -89,6 +92,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 |---|---|
 | [How does the benchmark time and check?](benchmark-method.md) | One player drives every library, and checks results inside the compute time. |
 | [What do we compare with?](baselines.md) | Fixed textbook schedules on our own transport, with their message counts checked. |
+| [Can those survive a broken connection?](baselines-and-reconnection.md) | Now they do: their memory waits for acknowledgements that ride on other traffic. |
 | [Where did we start?](baseline.md) | The first commit that did the whole step, and its times. |
 | [How to measure on many machines?](many-machines.md) | Each works out the same list of runs. 272 could be had, and 1,000 could not. |
 | [What did earlier versions measure?](earlier-figures.md) | Every run and goal up to ea5763c, with the only figures on 256 machines and more. |

@@ -51,4 +51,4 @@ Exposed ms of eight alternated runs on 32 machines, nobody late ([raw](../benchm
 
 A fixed schedule failed once with 4,096 ranks, later in 1 run of 18 on 128 machines, and in 2 of 3 with 8,192 ranks: "its node changed a buffer that was still being sent". It commits alone and reuses its memory once the kernel has the bytes, so a connection that is made again
 may find nothing to resend. That is our reading of the code; we have no small case of it. The library's own schedule keeps memory until the agreed commit. The fixed schedules exist only to be measured against,
-and waiting for acknowledgements would slow them. It still needs a fix, since it spoils the comparison at the largest size.
+and waiting for acknowledgements would slow them. It [has since been fixed](baselines-and-reconnection.md).
