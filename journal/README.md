@@ -47,7 +47,9 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [Must a private input be copied?](direct-folds.md) | All but the share that its rank folds itself. That saves 1% of a modelled step, short of the goal. |
 | [Does one engine serve runtime and simulator?](one-engine.md) | It does now. The two had drifted, and the model had been up to 27 us too kind. |
 | [How is TCP used?](transport.md) | One connection serves both directions, BBR is replaced, and a lost packet is resent after 20 ms. |
-| [And libfabric?](libfabric.md) | Receivers pull, so no memory is open to remote writes. It has not run on RDMA hardware. |
+| [And libfabric?](libfabric.md) | Receivers pull, so no memory is open to remote writes. Overturned by the next. |
+| [How does a piece cross RDMA?](pushing.md) | As one write, to a slot granted beforehand or to its final place. It has not run on RDMA hardware. |
+| [Can a late write spoil an answer?](remote-writes.md) | No: nothing is revoked, and what was granted waits for its write. |
 | [How fast to send?](pacing.md) | Always keep the backlog short. Use grants only among other people's traffic. The goal for a bystander's latency is missed. |
 | [What if the network is made of processor time?](slow-networks.md) | Send fewer and larger messages. Following arrivals gains little there. |
 | [What limits the step on real machines?](what-limits-the-real-step.md) | The tunnel, and one slow machine. Five changes were weighed, and none was worth making. |
