@@ -39,6 +39,9 @@ fabric (`tests/net/unkind_fabric.hpp`) shuffles everything, writes the back of e
    place only when no rank may complete before the commit (`engine::sends_in_place`).
 6. **A registration never outlives its pages.** Ours end with their mapping. `lc_free` no longer gives pages back to the system unless
    the transport is TCP. It used to, and the provider's cache then sent the old pages: 4f2490f gave a wrong sum on Soft-RoCE.
+7. **A slot outlives its communicator's engine** if a local rank has yet to copy a halo block out of it. We missed this at first, and
+   found it by writing this list: slots belong to the process, so a rank that came late for a halo that had succeeded could read the
+   next communicator's block. `Errors.AHaloThatSucceededIsIntactForARankThatComesForItLate` did. Such slots are now given up for good.
 
 ## Options that were not built
 | | Why not |
@@ -56,4 +59,4 @@ fabric (`tests/net/unkind_fabric.hpp`) shuffles everything, writes the back of e
 
 ## The price
 A communicator that fails with an allreduce open keeps its shared memory until the process leaves the job or rejoins. Each lost peer
-keeps up to 64 slots. A stranger who can reach the fabric and guess a key can write: see [SECURITY.md](../SECURITY.md).
+keeps up to 64 slots, and a dead local rank those of its last halos; without slots, bodies are offered. A stranger who can reach the fabric and guess a key can write: see [SECURITY.md](../SECURITY.md).

@@ -54,6 +54,11 @@ CommDriver::~CommDriver() {
   const Seq first = windows_opened_ - std::min<Seq>(windows_opened_, protocol::kWindow) + 1;
   for (Seq seq = first; seq <= windows_opened_; ++seq)
     services_.transport.close_window({group_->id(), seq}, net::WindowEnd::kAbandoned);
+  // A slower rank may still come for the blocks of a halo that has succeeded.
+  const Seq copied = memory_.completed_by_all();
+  for (const auto& [seq, block] : halo_blocks_) {
+    if (seq > copied) services_.slots.forfeit(block);
+  }
 }
 
 // Before the messages leave that the entry has caused, since the grants ride on those.

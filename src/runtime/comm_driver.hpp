@@ -5,6 +5,7 @@
 #include "runtime/arena.hpp"
 #include "runtime/core_budget.hpp"
 #include "runtime/group.hpp"
+#include "runtime/slot_pool.hpp"
 #include "runtime/unacknowledged_sends.hpp"
 #include "runtime/watchdog.hpp"
 #include "shm/halo_table.hpp"
@@ -24,6 +25,7 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
     shm::PathLog& paths;
     const CoreBudget& core_budget;
     net::Transport& transport;
+    const SlotPool& slots;
     bool over_tcp;
   };
 

@@ -293,13 +293,9 @@ void ProgressEngine::begin_serving(const std::shared_ptr<const Group>& group) {
                                                .deadline = deps_.settings.deadline,
                                                .tuning = deps_.tuning,
                                                .stats = &group->memory->header().stats};
-  const CommDriver::Services services{pacer_,
-                                      tally_,
-                                      deps_.watchdog,
-                                      deps_.paths,
-                                      deps_.core_budget,
-                                      *transport_,
-                                      deps_.settings.over_tcp()};
+  const CommDriver::Services services{
+      pacer_,      tally_, deps_.watchdog,           deps_.paths, deps_.core_budget,
+      *transport_, slots_, deps_.settings.over_tcp()};
   CommDriver& driver =
       *drivers_.emplace_back(id, std::make_unique<CommDriver>(group, services, options)).second;
   std::erase_if(unexpected_, [&](Unexpected& unexpected) {

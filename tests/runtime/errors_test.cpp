@@ -136,6 +136,35 @@ TEST_F(Errors, BadArgumentsOnEveryRankLeaveTheCommunicatorWorking) {
   EXPECT_EQ(comm.allreduce(1), size);
 }
 
+// Over a fabric the block waits in memory that all communicators share.
+TEST_F(Errors, AHaloThatSucceededIsIntactForARankThatComesForItLate) {
+  if (size < 3) return;
+  std::optional<latecomer::Communicator> doomed = comm.dup();
+  latecomer::Communicator others = *comm.split(rank == 1 ? 1 : 0, rank);
+  std::vector<double> block(2000);
+  const auto start = [&](latecomer::Communicator& on, int to, double value) {
+    const bool sends = on.rank() == on.size() - 1;
+    if (sends) std::ranges::fill(block, value);
+    const std::array send{latecomer::send_to(to, block)};
+    const std::array receive{latecomer::receive_from(on.size() - 1, block)};
+    return on.ihalo(std::span(send).first(sends), std::span(receive).first(on.rank() == to));
+  };
+  for (int i = 0; i < 3; ++i) start(*doomed, 1, 1).wait();
+  latecomer::Request late = start(*doomed, 1, 2);
+  if (rank != 1) {
+    late.wait();
+    others.barrier();
+    doomed->abort();
+    doomed.reset();
+    for (int i = 0; i < 20; ++i) start(others, 0, 3).wait();
+  }
+  comm.barrier();
+  if (rank != 1) return;
+  late.wait();
+  EXPECT_THAT(block, testing::Each(2));
+  doomed->abort();
+}
+
 TEST_F(Errors, SurvivorsOfAnAbortShrinkAndGoOn) {
   if (rank == 0) comm.abort();
   const latecomer::Failed failed = failure_of([&] { comm.barrier(); });
