@@ -21,6 +21,8 @@ import job
 
 ALGORITHMS = ("latecomer", "grid", "grid-agreed", "binomial", "doubling", "halving")
 WARMUP_STEPS = 6
+# On a grid, by the slow clock. Beyond this, messages trickle in and waiting ranks go to sleep.
+LONGEST_STEP_US = 1500
 # Karsvik's fabric, as the slow clock tells it.
 FABRIC = {"RIG_GBIT": 200, "RIG_LATENCY_US": 2.5}
 
@@ -51,6 +53,8 @@ def measure(options, algorithm, seed, folder):
     summary = job.last_json(job.run(options.build, ranks, command, variables))
     costs, per_step, facts = fit.costs_of(fit.read_turns(turns, WARMUP_STEPS))
     facts["us for a step, by the slow clock"] = summary["mean_step_us"]
+    if algorithm in ALGORITHMS[:3] and summary["mean_step_us"] > LONGEST_STEP_US:
+        print("warning: the peers were too slow, so these costs are too high", file=sys.stderr)
     if options.verbose:
         print(f"{'':22}{'us':>8}{'a step':>9}{'us a step':>11}", file=sys.stderr)
         for name, count in per_step.items():

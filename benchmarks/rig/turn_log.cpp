@@ -14,7 +14,7 @@ namespace lc::rig {
 namespace {
 
 // Nearly all turns are empty, and a sample of those will do.
-constexpr uint64_t kEmptyTurnsPerRow = 512;
+constexpr uint64_t kTicksPerEmptyRow = 500'000;
 constexpr size_t kMostRows = 1 << 20;
 
 struct Turn {
@@ -49,9 +49,10 @@ class TurnLog {
   void begin() {
     const uint64_t now = __rdtsc();
     turn.gap_ticks = now - turn.end_ticks;
-    const bool wanted = !turn.empty() || ++empty_turns_ % kEmptyTurnsPerRow == 0;
+    const bool wanted = !turn.empty() || turn.start_ticks > next_empty_ticks_;
     if (wanted && turn.end_ticks != 0 && rows_.size() < kMostRows) {
       rows_.push_back(turn);
+      if (turn.empty()) next_empty_ticks_ = now + kTicksPerEmptyRow;
       _mm_mfence();
     }
     turn = {};
@@ -103,7 +104,7 @@ class TurnLog {
 
   double first_ns_ = real_ns();
   uint64_t first_ticks_ = __rdtsc();
-  uint64_t empty_turns_ = 0;
+  uint64_t next_empty_ticks_ = 0;
   std::vector<Turn> rows_;
 };
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// With RIG_TURNS set, times the turns that this process's rank takes at the engine
+// With RIG_TURNS set, times the turns of this process's engine
 // (runtime/turn_timer.hpp), and writes them to that file as the process ends. A row has the turn's
 // time without the provider's or that of the timing itself, the gap until the next turn, and the
 // counts of what was done.

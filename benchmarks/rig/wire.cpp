@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -70,6 +71,7 @@ Wire& Wire::of_job() {
 EndpointId Wire::open_inbox() {
   const EndpointId id = claimed_++;
   LC_CHECK(id < kMostEndpoints && setup().node < kMostEndpoints);
+  ::prctl(PR_SET_PTRACER, PR_SET_PTRACER_ANY);  // Or Yama would keep the peers' cards out.
   inboxes_[id].pid = ::getpid();
   inboxes_[id].node = setup().node;
   ++opened_;

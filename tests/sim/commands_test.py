@@ -31,6 +31,19 @@ class Sim(ProgramTest):
         self.assertEqual(self.summary_of(self.sim(machine="karsvik")), self.summary_of(self.sim()))
         self.assertRegex(self.sim(machine="carsvik").stderr, "not one of: .*karsvik")
 
+    def test_our_own_costs_are_charged_where_cards_move_the_bytes(self):
+        def cpu_us(*options, machine="karsvik"):
+            return self.summary_of(self.sim(*options, machine=machine))["node_message_cpu_us"]
+
+        self.assertGreater(cpu_us(), cpu_us("--engine-cost-scale", 0.5))
+        self.assertEqual(cpu_us("--engine-costs", "none"), cpu_us("--engine-cost-scale", 0))
+        self.assertEqual(cpu_us(machine="tcp-10g"), cpu_us("--engine-costs", "none", machine="tcp-10g"))
+
+    def test_a_cost_that_is_missing_is_not_taken_for_zero(self):
+        table = self.scratch / "costs.toml"
+        table.write_text((ROOT / "machines/costs/engine.toml").read_text().replace("post_task_us", "# ", 1))
+        self.assert_refused(self.sim("--engine-costs", table), "'latecomer.post_task_us' is missing")
+
     def test_a_mistake_in_the_machine_file_names_its_key(self):
         for old, new, key in [
             ("link_gbit", "link_gbits", "unknown key 'fabric.link_gbits'"),

@@ -1,0 +1,90 @@
+"""benchmarks/rig: the fit finds costs that were planted, and the library runs on the stand-in."""
+
+import os
+import sys
+import unittest
+from pathlib import Path
+
+import numpy as np
+
+from programs import LATECOMER, ProgramTest, run
+
+RIG = Path(__file__).parents[2] / "benchmarks/rig"
+sys.path.insert(0, str(RIG))
+
+import fit
+import job
+
+BUILD = Path(LATECOMER).parents[1]
+PLANTED_NS = {"send_control": 300, "send_result": 700, "receive_control": 450, "vector_commit": 5000}
+TURN_NS, EMPTY_NS, GAP_NS = 250, 150, 50
+
+
+def planted_turns():
+    random = np.random.default_rng(1)
+    turns = {name: random.poisson(0.4, 20_000).astype(float) for name in PLANTED_NS}
+    counted = sum(turns.values()) > 0
+    own_ns = sum(cost * turns[name] for name, cost in PLANTED_NS.items()) + np.where(counted, TURN_NS, EMPTY_NS)
+    return {**turns, "own_ns": own_ns - GAP_NS, "gap_ns": np.full_like(own_ns, GAP_NS),
+            "posts": turns["send_control"] + turns["send_result"], "arrivals": turns["receive_control"].copy(),
+            "completions": turns["receive_control"].copy(), "own_work": np.zeros_like(own_ns)}
+
+
+class Fit(unittest.TestCase):
+    def assert_finds_what_was_planted(self, turns):
+        costs = fit.costs_of(turns)[0]
+        for name, cost_ns in {**PLANTED_NS, "turn": TURN_NS, "empty_turn": EMPTY_NS}.items():
+            self.assertAlmostEqual(costs[name], cost_ns / 1e3, places=3, msg=name)
+
+    def test_lost_cores_sums_and_other_work_are_left_out(self):
+        turns = planted_turns()
+        turns["own_ns"][::100] += 400_000
+        turns["own_work"][1::50] = 1
+        turns["own_ns"][1::50] += 9000
+        turns["gap_ns"][2::20] = 30_000
+        self.assert_finds_what_was_planted(turns)
+
+    def test_the_transports_own_packets_count_as_control_messages(self):
+        turns = planted_turns()
+        turns["send_control"][::2] = turns["receive_control"][::3] = 0
+        self.assert_finds_what_was_planted(turns)
+
+    def test_time_that_no_event_explains_is_still_charged(self):
+        turns = planted_turns()
+        finds_completions = sum(turns[name] for name in PLANTED_NS) == 0
+        finds_completions[::2] = False
+        turns["completions"] += finds_completions
+        turns["own_ns"] += 1000 * finds_completions
+        costs = fit.costs_of(turns)[0]
+        surcharge_ns = sum((1e3 * costs[name] - cost) * turns[name].sum() for name, cost in PLANTED_NS.items())
+        self.assertAlmostEqual(surcharge_ns / (1000 * finds_completions.sum()), 1, places=3)
+
+
+class Rig(ProgramTest):
+    CORES = sorted(os.sched_getaffinity(0))
+
+    def test_results_are_right_and_no_quicker_than_the_link(self):
+        gbit, vector_bytes = 0.5, 2**20
+        folder = self.workload("calm", "--ranks", 3, "--ranks-per-node", 1, "--steps", 3,
+                               "--vector-bytes", vector_bytes)
+        ranks = [job.Rank(node, self.CORES) for node in range(3)]
+        command = [LATECOMER, "bench", folder, "--json", "--baseline", "grid-agreed", "--warmup", 1]
+        summary = job.last_json(job.run(BUILD, ranks, command, {"RIG_GBIT": gbit}))
+        self.assertEqual(summary["wrong"], 0)
+        self.assertGreater(summary["mean_step_us"], 8 * vector_bytes / gbit / 1e3)
+
+    def test_the_simulator_takes_the_table_that_is_measured(self):
+        cores = ",".join(map(str, self.CORES))
+        measured = run(sys.executable, "-B", RIG / "engine_costs.py", "--build", BUILD, "--nodes", 3, "--steps", 6,
+                       "--slowdown", 2, "--node-cores", self.CORES[0], "--peer-cores", cores)
+        self.assertEqual(measured.returncode, 0, measured.stderr)
+        table = self.scratch / "costs.toml"
+        table.write_text(measured.stdout)
+        folder = self.workload("calm", "--ranks", 32, "--steps", 2)
+        charged, free = (self.summary_of(run(LATECOMER, "sim", folder, "--machine", "karsvik", "--json",
+                                             "--engine-costs", costs)) for costs in (table, "none"))
+        self.assertGreater(charged["node_message_cpu_us"], free["node_message_cpu_us"])
+
+
+if __name__ == "__main__":
+    unittest.main()

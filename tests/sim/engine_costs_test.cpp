@@ -1,0 +1,103 @@
+#include <gtest/gtest.h>
+
+#include "sim/engine_thread.hpp"
+#include "sim/scenarios.hpp"
+
+namespace lc::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using engine::Event;
+using protocol::Algorithm;
+
+constexpr uint32_t kNodes = 8;
+constexpr uint32_t kPieces = 32;
+
+// A fixed grid of one row, whose counts are known.
+Scenario job_with(const EngineCosts& costs) {
+  Scenario scenario = small_job("calm", 8 * kNodes);
+  scenario.warmup_steps = 3;  // Until every peer has been granted slots.
+  scenario.play.baseline = "grid-agreed";
+  scenario.choices.tuning = {.piece_bytes = kMiB / kPieces, .row_nodes = kNodes};
+  scenario.engine_costs = {{Algorithm::kGridAgreed, costs}};
+  return scenario;
+}
+
+// What the mean node pays in a step.
+double bill_us(const EngineCosts& costs) {
+  const auto engine_us = [](const Scenario& scenario) {
+    const workload::Summary summary = summary_of(scenario);
+    return summary["node_message_cpu_us"].get<double>() + summary["node_control_us"].get<double>();
+  };
+  return engine_us(job_with(costs)) - engine_us(job_with({}));
+}
+
+double times_charged(Event event) {
+  EngineCosts costs;
+  costs.events[static_cast<size_t>(event)] = 100us;
+  return bill_us(costs) / 100;
+}
+
+TEST(EngineCosts, EachEventIsChargedAsOftenAsItHappens) {
+  constexpr double kForOtherOwners = kPieces - 1.0 * kPieces / kNodes;
+  for (const auto& [event, times] : std::map<Event, double>{{Event::kSendContribution, kForOtherOwners},
+                                                            {Event::kReceiveContribution, kForOtherOwners},
+                                                            {Event::kSendResult, kForOtherOwners},
+                                                            {Event::kReceiveResult, kForOtherOwners},
+                                                            {Event::kLocalPiece, kPieces},
+                                                            {Event::kHaloRank, 8},
+                                                            {Event::kEntry, 3},
+                                                            {Event::kArrival, 3},
+                                                            {Event::kVectorEntry, 1},
+                                                            {Event::kVectorArrival, 1}}) {
+    EXPECT_NEAR(times_charged(event) / times, 1, 0.15) << engine::kEventNames[static_cast<size_t>(event)];
+  }
+}
+
+TEST(EngineCosts, NothingThatIsMeasuredGoesUncharged) {
+  for (size_t event = 0; Event(event) != Event::kOwnWork; ++event)
+    EXPECT_GT(times_charged(Event(event)), 0.5) << engine::kEventNames[event];
+}
+
+TEST(EngineCosts, MessagesShareTheCostOfATurnWhenTheEngineFallsBehind) {
+  const auto turns = [](Duration cost) {
+    EngineCosts costs{.turn = cost};
+    costs.events.fill(1ns);
+    return bill_us(costs) / workload::to_us(cost);
+  };
+  EXPECT_GT(turns(100us), 3);
+  EXPECT_GT(turns(500ns), 2 * turns(100us));
+}
+
+TEST(EngineCosts, EveryAlgorithmPaysWhatIsShipped) {
+  const EngineCostTable table = read_engine_costs(MACHINES "/costs/engine.toml");
+  for (const char* name : {"", "grid", "grid-agreed", "binomial", "doubling", "halving"}) {
+    const Algorithm algorithm = protocol::baseline_named(name).value_or(Algorithm::kLatecomer);
+    engine::Tally message;
+    message.add(Event::kSendContribution);
+    message.add(Event::kLocalPiece);
+    EXPECT_GT(costs_for(algorithm, table).of(message), 0ns) << name;
+  }
+  EXPECT_ANY_THROW(costs_for(Algorithm::kGrid, {{Algorithm::kLatecomer, {}}}));
+}
+
+TEST(EngineThread, ResumesAtItsFirstLookAfterTheLease) {
+  const auto delay_after_driving_for = [](Duration time) {
+    EngineThread thread;
+    thread.note_driver_came(1s);
+    thread.note_driver_left(1s + time);
+    Time now = 1s + time;
+    while (thread.resumes_at(now) > now) now = thread.resumes_at(now);
+    return now - (1s + time);
+  };
+  EXPECT_EQ(delay_after_driving_for(50us), 350us);
+  EXPECT_EQ(delay_after_driving_for(750us), 250us);
+  Duration longest{0};
+  for (Duration time = 100ms; time < 102ms; time += 100us)
+    longest = std::max(longest, delay_after_driving_for(time));
+  EXPECT_GT(longest, 2ms);
+  EXPECT_LE(longest, 2200us);
+}
+
+}  // namespace
+}  // namespace lc::sim
