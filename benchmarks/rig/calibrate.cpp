@@ -144,13 +144,18 @@ void measure(uint32_t nodes) {
   const double copy =
       together([&] { return calibrate::time_copying(std::span(cores).first(1), kProbeLength); });
   const double all_copy = together([&] { return calibrate::time_copying(cores, kProbeLength); });
+  double alone_copy = 0;
+  for (uint32_t node = 0; node < nodes; ++node) {
+    alone_copy += together(
+        [&] { return node == setup().node ? calibrate::time_copying(cores, kProbeLength) : 0; });
+  }
   const double handoff_ns = together([&] { return calibrate::time_handoff(cores, kProbeLength); });
   const auto waking = together([&] { return calibrate::time_waking(cores, kProbeLength); });
   fmt::print(
       R"({{"round_trip_us": {}, "payload_gbit": {}, "message_cpu_us": {}, "core_copy_gbyte": {}, )"
-      R"("all_copy_gbyte": {}, "handoff_us": {}, "wake_us": {}}})"
+      R"("all_copy_gbyte": {}, "alone_copy_gbyte": {}, "handoff_us": {}, "wake_us": {}}})"
       "\n",
-      round_trip_ns / 1e3, 8 * stream.bytes_per_ns, stream.cpu_ns / 1e3, copy, all_copy,
+      round_trip_ns / 1e3, 8 * stream.bytes_per_ns, stream.cpu_ns / 1e3, copy, all_copy, alone_copy,
       handoff_ns / 1e3, waking.delay / 1e3);
   std::fflush(stdout);
   prober.meet();

@@ -41,7 +41,7 @@ header_bytes = 64
 
 [host]
 core_copy_gbyte = {core_copy_gbyte:.2f}
-node_memory_gbyte = {node_memory_gbyte:.1f}
+node_memory_gbyte = {node_memory_gbyte:.1f}  # {alone_gbyte:.1f} while the other nodes are idle
 message_cpu_us = {message_cpu_us:.2f}
 shared_memory_latency_us = {handoff_us:.2f}
 wake_us = {wake_us:.1f}
@@ -76,7 +76,8 @@ def calibrate(options):
     memory_gbyte = 2 * max(seen["all_copy_gbyte"], 1.01 * link_gbit / 8)
     text = MACHINE.format(**{**vars(options), **seen, "set_latency_us": options.latency_us,
                              "latency_us": seen["round_trip_us"] / 2 - seen["message_cpu_us"]},
-                          processor=job.processor_name(), link_gbit=link_gbit, node_memory_gbyte=memory_gbyte)
+                          processor=job.processor_name(), link_gbit=link_gbit, node_memory_gbyte=memory_gbyte,
+                          alone_gbyte=2 * seen["alone_copy_gbyte"])
     (options.folder / "machine.toml").write_text(text)
     print(text)
 
