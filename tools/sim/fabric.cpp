@@ -57,13 +57,41 @@ void Fabric::send(Transfer transfer) {
 }
 
 void Fabric::on_posted(std::unique_ptr<Transfer> posted) {
-  const Transfer& transfer = *posted;
+  Transfer& transfer = *posted;
   Port& card = ports_[transfer.from];
   const Train whole{.transfer = posted.release(),
-                    .bytes = figures_.wire_bytes(transfer.bytes),
+                    .bytes = transfer.resent ? std::exchange(transfer.lost_bytes, 0)
+                                             : figures_.wire_bytes(transfer.bytes),
                     .to = transfer.to};
+  if (hides_queue()) return enter_hidden_queue(whole);
   (transfer.bulk ? card.queue : card.urgent).push(whole);
   serve(transfer.from);
+}
+
+// Nothing overtakes here, and the sender is told at once that its message has gone.
+void Fabric::enter_hidden_queue(const Train& train) {
+  Transfer& transfer = *train.transfer;
+  Port& card = ports_[transfer.from];
+  if (transfer.bulk && !transfer.resent) {
+    const Leg leg{events_.now() + events_.lookahead(), Stage::kLatency, transfer.from};
+    events_.schedule<&Fabric::on_sent>(transfer.from, this, transfer.receipt, leg);
+  }
+  if (transfer.bulk && card.queued_bytes >= figures_.hidden_buffer_bytes) {
+    transfer.lost_bytes = train.bytes;
+    return resend_later(&transfer);
+  }
+  card.queued_bytes += train.bytes;
+  card.queue.push(train);
+  serve(transfer.from);
+}
+
+void Fabric::resend_later(Transfer* transfer) {
+  ++losses_;
+  transfer->resent = true;
+  const Leg leg{events_.now() + figures_.resend_time, Stage::kQueue, transfer->to};
+  events_.schedule<&Fabric::on_lost>(transfer->from, this, transfer->to, leg);
+  events_.schedule<&Fabric::on_posted>(Events::kFabric, this, std::unique_ptr<Transfer>(transfer),
+                                       leg);
 }
 
 Duration Fabric::queue_delay(NodeId node) const {
@@ -135,6 +163,7 @@ bool Fabric::start_bulk(NodeId card) {
   train.tail = port.free_at = spare_[card].finish(train.left, time_to_send(card, train.bytes));
   rest.bytes -= train.bytes;
   rest.first = false;
+  if (hides_queue()) port.queued_bytes -= train.bytes;
   if (train.last) {
     port.queue.pop();
     // The next message has waited too long to be in any cache.
@@ -142,7 +171,7 @@ bool Fabric::start_bulk(NodeId card) {
     if (port.queue.size() > 2) __builtin_prefetch(&port.queue[2]);
     const Transfer& transfer = *train.transfer;
     train.tail = std::max(train.tail, transfer.written);
-    if (!transfer.acknowledged) {
+    if (!transfer.acknowledged && !transfer.resent && !hides_queue()) {
       events_.schedule<&Fabric::on_sent>(
           card, this, transfer.receipt, Leg{train.tail, Stage::kLink, card},
           Leg{train.tail + events_.lookahead(), Stage::kLatency, card});
@@ -181,6 +210,7 @@ bool Fabric::is_full(PortId id) const {
 
 // Pauses the feeder if not. Paused feeders get in by turns, one train each.
 bool Fabric::may_enter(PortId id, PortId feeder) {
+  if (is_drop(id) && figures_.resend_time > Duration::zero()) return true;
   Port& port = ports_[id];
   if (!is_full(id) && (port.feeders.empty() || resumed_ == feeder)) return true;
   ++pauses_;
@@ -227,6 +257,12 @@ void Fabric::enter(PortId id, const Train& train) {
 }
 
 void Fabric::enter_drop(const Train& train) {
+  const bool lossy = figures_.resend_time > Duration::zero() && train.transfer->bulk;
+  if (lossy && is_full(nodes_ + train.to)) {
+    train.transfer->lost_bytes += train.bytes;
+    if (train.last) resend_later(train.transfer);
+    return;
+  }
   const Time start = events_.now() + queue_delay(train.to);
   const Duration work = figures_.link.time_for(train.bytes);
   Time& empty_at = ports_[nodes_ + train.to].free_at;
@@ -239,6 +275,7 @@ void Fabric::enter_drop(const Train& train) {
                                : figures_.cross_leaf_latency;
   if (train.first) transfer.head_arrived = start + latency;
   if (!train.last) return;
+  if (lossy && transfer.lost_bytes > 0) return resend_later(&transfer);
   transfer.queued = start - train.left;
   const Time end = at_path_rate(transfer, std::max(start + work, train.tail));
   const bool bulk = transfer.bulk;

@@ -10,6 +10,10 @@
 //
 // A card sends its bulk messages in order, and lets any other out between two packets.
 //
+// On Ethernet a full drop loses bulk trains instead, and a hypervisor's cap puts a queue that does
+// the same in the card's place. What was lost of a message is sent again after a fixed time. TCP's
+// windows and its quicker recoveries are left out: they do little for a piece or two to each peer.
+//
 // A burst slows the node's card. In its drop it is a fluid that queues along with the trains.
 // Nothing ever pauses a drop, so its queue is just the time at which it will be empty.
 
@@ -39,6 +43,9 @@ struct Transfer {
   Time head_arrived = kNever;
   Duration queued{0};  // How long the last train waited in switches.
 
+  uint64_t lost_bytes = 0;  // With headers, and not sent again yet.
+  bool resent = false;
+
   // The rest is only for the caller, and so lies apart from what the fabric touches.
   bool datagram = false;
   std::shared_ptr<void> content;
@@ -64,6 +71,7 @@ class Fabric {
     virtual ~Listener() = default;
     virtual void on_sent(NodeId node, uint32_t receipt) = 0;
     virtual void on_delivered(const Transfer& transfer) = 0;
+    virtual void on_lost(NodeId /*from*/, NodeId /*to*/) {}
   };
 
   struct Options {
@@ -88,6 +96,8 @@ class Fabric {
   void set_spare(std::vector<SpareCapacity> spare) { spare_ = std::move(spare); }
   // How often a full port has paused a feeder.
   uint64_t pauses() const { return pauses_; }
+  // Of messages, in whole or in part.
+  uint64_t losses() const { return losses_; }
 
  private:
   using PortId = uint32_t;  // Cards, then drops, then trunks up, then trunks down.
@@ -119,6 +129,10 @@ class Fabric {
   PortId next_port(PortId id, NodeId to) const;
 
   void on_posted(std::unique_ptr<Transfer> posted);
+  bool hides_queue() const { return figures_.hidden_buffer_bytes > 0; }
+  void enter_hidden_queue(const Train& train);
+  void resend_later(Transfer* transfer);
+  void on_lost(NodeId to) { listener_.on_lost(events_.running(), to); }
   void serve(PortId id);
   void serve_when_free(PortId id);
   void on_free(PortId id);
@@ -155,6 +169,7 @@ class Fabric {
   std::vector<Port> ports_;
   PortId resumed_ = UINT32_MAX;  // The feeder whose turn it is.
   uint64_t pauses_ = 0;
+  uint64_t losses_ = 0;
   uint64_t seed_;
   uint64_t jitter_state_;
   std::unordered_map<uint64_t, Time> path_free_at_;

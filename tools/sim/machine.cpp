@@ -22,6 +22,8 @@ constexpr auto kKeys = std::to_array<std::string_view>({"cluster.nodes",
                                                         "fabric.cross_leaf_latency_us",
                                                         "fabric.jitter_us",
                                                         "fabric.port_buffer_bytes",
+                                                        "fabric.resend_us",
+                                                        "fabric.hidden_buffer_bytes",
                                                         "fabric.packet_bytes",
                                                         "fabric.header_bytes",
                                                         "host.cores",
@@ -72,6 +74,16 @@ std::vector<StallRate> read_stalls(const KeyFile& keys, const std::string& what)
   return stalls;
 }
 
+void read_losses(const KeyFile& keys, FabricFigures& fabric) {
+  constexpr std::string_view kResend = "fabric.resend_us";
+  constexpr std::string_view kHidden = "fabric.hidden_buffer_bytes";
+  if (!keys.has(kResend) && !keys.has(kHidden)) return;
+  fabric.resend_time = keys.time(kResend);
+  if (fabric.resend_time < std::chrono::microseconds(10)) keys.fail(kResend, "at least 10");
+  if (!keys.has("host.byte_cpu_ns")) keys.fail(kResend, "used with host.byte_cpu_ns, for TCP");
+  if (keys.has(kHidden)) fabric.hidden_buffer_bytes = keys.integer(kHidden, 1, workload::kMaxBytes);
+}
+
 FabricFigures read_fabric(const KeyFile& keys) {
   FabricFigures fabric;
   fabric.link = {keys.number("fabric.link_gbit", kSlowest, kFastest) / 8};
@@ -105,6 +117,7 @@ FabricFigures read_fabric(const KeyFile& keys) {
   fabric.header_bytes = keys.integer("fabric.header_bytes", 0, fabric.packet_bytes);
   fabric.port_buffer_bytes = keys.integer(
       "fabric.port_buffer_bytes", fabric.wire_bytes(fabric.packet_bytes), workload::kMaxBytes);
+  read_losses(keys, fabric);
   return fabric;
 }
 

@@ -46,6 +46,10 @@ struct FabricFigures {
   Duration cross_leaf_latency{0};
   Duration jitter{0};  // The mean of an exponential delay added to each message.
   uint64_t port_buffer_bytes = 0;
+  // If set, a receiver's full port loses packets, which are sent again after this long.
+  Duration resend_time{0};
+  // If set, a card takes all that it is given, and loses what does not fit a queue of this size.
+  uint64_t hidden_buffer_bytes = 0;
   uint32_t packet_bytes = 4096;
   uint32_t header_bytes = 0;
 

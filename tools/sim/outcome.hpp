@@ -26,6 +26,7 @@ struct Load {
   uint64_t grants_and_acknowledgements = 0;
   uint64_t wire_bytes = 0;
   uint64_t pauses = 0;
+  uint64_t losses = 0;
   Histogram bulk_queue;  // The time that messages spent in switches.
   Histogram control_queue;
   Histogram victim_calls;
@@ -37,6 +38,7 @@ struct Load {
     grants_and_acknowledgements += other.grants_and_acknowledgements;
     wire_bytes += other.wire_bytes;
     pauses += other.pauses;
+    losses += other.losses;
     bulk_queue += other.bulk_queue;
     control_queue += other.control_queue;
     victim_calls += other.victim_calls;

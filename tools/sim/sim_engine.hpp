@@ -30,6 +30,7 @@ class SimEngine final : engine::NodeCores, engine::NodeLink {
   void wake() { has_news_ = true; }
   void deliver(const Transfer& transfer);
   void note_gone(uint32_t receipt);
+  void note_loss(NodeId to) { pacer_.handle_loss(address_of(to)); }
   // Unless the thread is busy: goes on until it is, or has nothing to do.
   void proceed();
   void prefetch_messages();

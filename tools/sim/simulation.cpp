@@ -32,6 +32,7 @@ class Simulation final : Fabric::Listener {
     world_.fabric.set_spare(spare_capacities(scenario.workload, origin_));
     world_.forget_load();
     pauses_in_warmup_ = world_.fabric.pauses();
+    losses_in_warmup_ = world_.fabric.losses();
     if (scenario.faults.empty()) return;
     watchdogs_.emplace(world_, nodes_);
     for (Fault fault : scenario.faults) {
@@ -70,6 +71,7 @@ class Simulation final : Fabric::Listener {
       outcome.wrong += split && is_agreed(world_.algorithm);
     }
     outcome.load.pauses = world_.fabric.pauses() - pauses_in_warmup_;
+    outcome.load.losses = world_.fabric.losses() - losses_in_warmup_;
     for (const auto& node : nodes_) {
       std::ranges::transform(outcome.uses, node->ledger.mechanisms().uses(), outcome.uses.begin(),
                              std::plus());
@@ -90,6 +92,8 @@ class Simulation final : Fabric::Listener {
     nodes_[id]->engine->note_gone(receipt);
     nodes_[id]->settle();
   }
+
+  void on_lost(NodeId from, NodeId to) override { nodes_[from]->engine->note_loss(to); }
 
   void on_delivered(const Transfer& transfer) override {
     Stack* stack = transfer.datagram ? nullptr : nodes_[transfer.to]->stack.get();
@@ -188,6 +192,7 @@ class Simulation final : Fabric::Listener {
   std::vector<std::unique_ptr<Node>> nodes_;
   Time origin_{0};
   uint64_t pauses_in_warmup_ = 0;
+  uint64_t losses_in_warmup_ = 0;
   std::vector<Fault> faults_;
   std::optional<Watchdogs> watchdogs_;
   Time faults_over_{0};

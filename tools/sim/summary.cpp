@@ -55,6 +55,7 @@ void add_load(Summary& summary, const Scenario& scenario, const Outcome& outcome
         to_us(outcome.load.core_time[static_cast<size_t>(stage)]) / node_steps;
   }
   summary["node_pauses"] = outcome.load.pauses / node_steps;
+  summary["node_losses"] = outcome.load.losses / node_steps;
   summary["p99_bulk_queue_us"] = to_us(outcome.load.bulk_queue.percentile(99));
   summary["p99_control_queue_us"] = to_us(outcome.load.control_queue.percentile(99));
   if (!scenario.play.victim_pause) return;

@@ -1,0 +1,55 @@
+// Queues that drop: the model of them, and what pacing does behind them.
+
+#include <gtest/gtest.h>
+
+#include "scenarios.hpp"
+
+namespace lc::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr double kVectorUs = 4.0 * kMiB * 8 / 400;
+
+Scenario capped(const std::string& name, const std::string& pacing) {
+  Scenario scenario{.workload = workload::generate({.name = name,
+                                                    .ranks = 64,
+                                                    .ranks_per_node = 2,
+                                                    .steps = 12,
+                                                    .compute = 5ms,
+                                                    .vector_bytes = 4 * kMiB},
+                                                    {.late = 240ms}),
+                    .machine = read_machine(MACHINES "/capped-400m.toml")};
+  scenario.play.pacing = pacing;
+  scenario.warmup_steps = 20;
+  return scenario;
+}
+
+TEST(Losses, AnUnpacedNodeOverflowsItsOwnHiddenQueue) {
+  const workload::Summary summary = summary_of(capped("calm", "off"));
+  EXPECT_GT(summary["node_losses"], 10);
+  EXPECT_EQ(summary["wrong"], 0);
+}
+
+TEST(Losses, APacedOneLosesNothingAndKeepsItsLinkBusy) {
+  const workload::Summary summary = summary_of(capped("calm", "auto"));
+  EXPECT_EQ(summary["node_losses"], 0);
+  EXPECT_LT(summary["exposed_us"], 2.3 * kVectorUs);
+}
+
+TEST(Losses, AfterALateArrivalLittleMoreThanOneVectorIsLeft) {
+  EXPECT_LT(figure(capped("one-late", "auto"), "exposed_us"), 1.5 * kVectorUs);
+}
+
+TEST(Losses, AShallowPortLosesWhatComesTogetherAndTheSumIsStillRight) {
+  Scenario scenario = capped("calm", "off");
+  scenario.machine.fabric.hidden_buffer_bytes = 0;
+  EXPECT_EQ(figure(scenario, "node_losses"), 0);
+  scenario.machine.fabric.port_buffer_bytes = 64 * kKiB;
+  const workload::Summary summary = summary_of(scenario);
+  EXPECT_GT(summary["node_losses"], 0);
+  EXPECT_EQ(summary["wrong"], 0);
+}
+
+}  // namespace
+}  // namespace lc::sim
