@@ -370,8 +370,9 @@ constexpr double kLinkRate = 0.05;
 
 // Sends so many payloads to eight peers in turn, and loses some of those for the first `lossy`.
 void send(RateLimit& limit, int payloads, JobRank lossy, double link_rate = kLinkRate) {
+  static Time now{0};
   for (JobRank i = 0; std::cmp_less(i, payloads); ++i) {
-    limit.handle_sent(0s, i % 8, kPiece, link_rate);
+    limit.handle_sent(now += 2ms, i % 8, kPiece, link_rate);
     if (i % 8 < lossy) limit.handle_loss(i % 8);
   }
 }
@@ -384,6 +385,15 @@ TEST(RateLimit, StartsOnlyAfterRepeatedLossesToSeveralPeers) {
   EXPECT_EQ(limit.bytes_per_ns(), 0);
   send(limit, 32, 2);
   EXPECT_NEAR(limit.bytes_per_ns() / kLinkRate, 1, 0.05);
+}
+
+TEST(RateLimit, StartsOnAFastLinkThoughLossesAreReportedSeldom) {
+  RateLimit limit;
+  for (Time now{0}; now < 200ms; now += 25us) {
+    limit.handle_sent(now, now / 25us % 8, kPiece, 1.25);
+    for (JobRank to = 0; to < 8 && now % 50ms == 0ms; ++to) limit.handle_loss(to);
+  }
+  EXPECT_GT(limit.bytes_per_ns(), 0);
 }
 
 TEST(RateLimit, IsNotDraggedDownByLossesThatItCannotCure) {

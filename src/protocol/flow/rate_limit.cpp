@@ -7,6 +7,8 @@ namespace lc::protocol {
 
 namespace {
 
+// TCP is asked about its losses this often.
+constexpr Duration kShortestEpoch = std::chrono::milliseconds(50);
 // The link's rate is measured a little too low, and is only found to have risen by sending faster.
 constexpr double kLeastGain = 1.03;
 constexpr double kMostGain = 2;
@@ -24,8 +26,8 @@ constexpr double kFallFollowed = 0.75;
 
 }  // namespace
 
-void RateLimit::end_epoch(double link_bytes_per_ns) {
-  const Epoch epoch = std::exchange(epoch_, {});
+void RateLimit::end_epoch(Time now, double link_bytes_per_ns) {
+  const Epoch epoch = std::exchange(epoch_, {.earliest_end = now + kShortestEpoch});
   // Losses on the way to just one of several peers are that peer's trouble.
   const bool lost = epoch.losers.count >= epoch.receivers.count;
   const bool delayed = epoch.delays >= kLeastDelays && 2 * epoch.long_delays > epoch.delays;

@@ -8,7 +8,7 @@
 // packets to several peers are lost, the node's payloads are let out evenly. The rate is a little
 // above that at which its link delivers to it, since links are as fast one way as the other.
 //
-// The evidence is weighed once in each *epoch* of a few dozen payloads. While there is none the
+// The evidence is weighed once in each *epoch*: a few dozen payloads, and 50 ms at least. While there is none the
 // rate rises ever faster, and far above the link's it is lifted. It never falls below the link's,
 // so other people's queues and random loss cannot starve the job.
 
@@ -32,9 +32,8 @@ class RateLimit {
           std::max(busy_until_, now) + Duration(static_cast<int64_t>(bytes / bytes_per_ns()));
     }
     epoch_.receivers.add(to);
-    epoch_.bytes += bytes;
-    if (++epoch_.payloads >= kEpochPayloads && epoch_.bytes >= kEpochBytes)
-      end_epoch(link_bytes_per_ns);
+    if (++epoch_.payloads >= kEpochPayloads && now >= epoch_.earliest_end)
+      end_epoch(now, link_bytes_per_ns);
   }
   // A receiver says how long a payload has waited on its way.
   void handle_delay(Duration delay) {
@@ -45,7 +44,6 @@ class RateLimit {
 
  private:
   static constexpr uint32_t kEpochPayloads = 32;
-  static constexpr uint64_t kEpochBytes = kMiB;
   // TCP takes a packet for lost after this, at the soonest. Waiting for a core rarely takes as
   // long.
   static constexpr Duration kLongDelay = std::chrono::milliseconds(20);
@@ -60,7 +58,7 @@ class RateLimit {
     uint32_t count = 0;
   };
   struct Epoch {
-    uint64_t bytes = 0;
+    Time earliest_end{0};
     uint32_t payloads = 0;
     uint32_t delays = 0;
     uint32_t long_delays = 0;
@@ -68,7 +66,7 @@ class RateLimit {
     DistinctPeers losers;
   };
 
-  void end_epoch(double link_bytes_per_ns);
+  void end_epoch(Time now, double link_bytes_per_ns);
 
   Time busy_until_{0};
   double gain_ = 0;  // The limit over the link's rate. Zero if there is none.
