@@ -26,7 +26,11 @@ Scenario capped(const std::string& name, const std::string& pacing) {
 }
 
 TEST(Losses, AnUnpacedNodeOverflowsItsOwnHiddenQueue) {
-  const workload::Summary summary = summary_of(capped("calm", "off"));
+  Scenario scenario = capped("calm", "off");
+  scenario.choices.tuning.piece_bytes = 128 * kKiB;
+  scenario.choices.tuning.piece_forced = true;
+  const workload::Summary summary = summary_of(scenario);
+  EXPECT_GT(summary["exposed_us"], 3 * kVectorUs);
   EXPECT_GT(summary["node_losses"], 10);
   EXPECT_EQ(summary["wrong"], 0);
 }
