@@ -403,6 +403,17 @@ TEST(RateLimit, IsNotDraggedDownByLossesThatItCannotCure) {
   EXPECT_GE(limit.bytes_per_ns(), kLinkRate);
 }
 
+TEST(RateLimit, RisesAtOnceFromItsFirstGuessButRestsAfterOvershooting) {
+  RateLimit limit;
+  send(limit, 4 * 32, 8);
+  send(limit, 15 * 32, 0);
+  EXPECT_GT(limit.bytes_per_ns(), 1.2 * kLinkRate);
+  send(limit, 32, 8);
+  const double after_loss = limit.bytes_per_ns();
+  send(limit, 50 * 32, 0);
+  EXPECT_EQ(limit.bytes_per_ns(), after_loss);
+}
+
 TEST(RateLimit, FollowsALinkThatNarrowsAndIsLiftedWhenTheTroubleEnds) {
   RateLimit limit;
   send(limit, 64, 8);

@@ -18,7 +18,7 @@ Scenario capped(const std::string& name, const std::string& pacing) {
                                                     .steps = 12,
                                                     .compute = 5ms,
                                                     .vector_bytes = 4 * kMiB},
-                                                    {.late = 240ms}),
+                                                   {.late = 240ms}),
                     .machine = read_machine(MACHINES "/capped-400m.toml")};
   scenario.play.pacing = pacing;
   scenario.warmup_steps = 20;

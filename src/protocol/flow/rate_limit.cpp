@@ -13,8 +13,8 @@ constexpr Duration kShortestEpoch = std::chrono::milliseconds(50);
 constexpr double kLeastGain = 1.03;
 constexpr double kMostGain = 2;
 constexpr double kGainKept = 0.9;
-// Times the calm epochs so far, so that the limit is lifted after about sixty.
-constexpr double kGainStep = 0.0005;
+// Times the calm epochs so far, so that the limit is lifted after about thirty.
+constexpr double kGainStep = 0.002;
 // A loss costs far more than a queue, so the rate is not raised again for this many epochs.
 constexpr int32_t kEpochsHeldAfterLoss = 64;
 // One stall delays everything that is in flight, so it takes evidence twice within this many.
@@ -26,19 +26,26 @@ constexpr double kFallFollowed = 0.75;
 
 }  // namespace
 
+void RateLimit::follow(double link_bytes_per_ns) {
+  const bool rose = link_bytes_per_ns > link_bytes_per_ns_;
+  // A link that delivers more has only borne out the rate, which need not rise again.
+  if (rose && gain_ > 0) gain_ = std::max(kLeastGain, bytes_per_ns() / link_bytes_per_ns);
+  if (rose || gain_ == 0 || link_bytes_per_ns < kFallFollowed * link_bytes_per_ns_)
+    link_bytes_per_ns_ = link_bytes_per_ns;
+}
+
 void RateLimit::end_epoch(Time now, double link_bytes_per_ns) {
   const Epoch epoch = std::exchange(epoch_, {.earliest_end = now + kShortestEpoch});
   // Losses on the way to just one of several peers are that peer's trouble.
   const bool lost = epoch.losers.count >= epoch.receivers.count;
   const bool delayed = epoch.delays >= kLeastDelays && 2 * epoch.long_delays > epoch.delays;
-  if (gain_ == 0 || link_bytes_per_ns > link_bytes_per_ns_ ||
-      link_bytes_per_ns < kFallFollowed * link_bytes_per_ns_)
-    link_bytes_per_ns_ = link_bytes_per_ns;
-
+  follow(link_bytes_per_ns);
   if (lost || delayed) {
+    // Losses lower what a link delivers, so the first rate is too low, and should rise at once.
+    const bool overshot = lost && gain_ > kLeastGain;
     const bool confirmed = gain_ > 0 || calm_epochs_ < kEpochsToConfirm;
     if (confirmed && link_bytes_per_ns_ > 0) gain_ = std::max(kLeastGain, kGainKept * gain_);
-    calm_epochs_ = lost && confirmed ? -kEpochsHeldAfterLoss : std::min(calm_epochs_, 0);
+    calm_epochs_ = overshot ? -kEpochsHeldAfterLoss : std::min(calm_epochs_, 0);
     return;
   }
   calm_epochs_ = std::min(calm_epochs_ + 1, INT16_MAX);

@@ -8,9 +8,9 @@
 // packets to several peers are lost, the node's payloads are let out evenly. The rate is a little
 // above that at which its link delivers to it, since links are as fast one way as the other.
 //
-// The evidence is weighed once in each *epoch*: a few dozen payloads, and 50 ms at least. While there is none the
-// rate rises ever faster, and far above the link's it is lifted. It never falls below the link's,
-// so other people's queues and random loss cannot starve the job.
+// The evidence is weighed once in each *epoch*: a few dozen payloads, and 50 ms at least. While
+// there is none the rate rises ever faster, and far above the link's it is lifted. It never falls
+// below the link's, so other people's queues and random loss cannot starve the job.
 
 #include <optional>
 
@@ -66,6 +66,7 @@ class RateLimit {
     DistinctPeers losers;
   };
 
+  void follow(double link_bytes_per_ns);
   void end_epoch(Time now, double link_bytes_per_ns);
 
   Time busy_until_{0};
