@@ -46,22 +46,44 @@ enum class CachePath : uint8_t {
   kToMemory,  // Neither reads the destination first nor evicts anything.
 };
 
+#ifdef __x86_64__
+// All of it is read before any is written: see copy_lines.
+inline void copy_line(std::byte* to, const std::byte* from, CachePath cache_path) {
+  constexpr size_t kParts = kCacheLineBytes / sizeof(__m128i);
+  __m128i parts[kParts];
+#pragma GCC unroll 4
+  for (size_t i = 0; i < kParts; ++i)
+    parts[i] = _mm_loadu_si128(reinterpret_cast<const __m128i*>(from) + i);
+#pragma GCC unroll 4
+  for (size_t i = 0; i < kParts; ++i) {
+    auto* part = reinterpret_cast<__m128i*>(to) + i;
+    cache_path == CachePath::kToMemory ? _mm_stream_si128(part, parts[i])
+                                       : _mm_store_si128(part, parts[i]);
+  }
+}
+#endif
+
 // For copies of many lines. Even through the cache it is not memcpy, whose string instruction can
 // take twice as long on AMD's processors, depending on where in their pages the two buffers start.
+//
+// On Intel's, a load waits for an earlier store to the same place in any page. After a store to
+// memory that has made a copy 28 times slower, when the destination began 16 bytes further into its
+// page, as one from malloc does. Such a copy therefore goes backwards.
 inline void copy_lines(std::byte* to, ByteView from, [[maybe_unused]] CachePath cache_path) {
   size_t done = 0;
 #ifdef __x86_64__
-  done = std::min(from.size(), -reinterpret_cast<uintptr_t>(to) % kCacheLineBytes);
-  std::memcpy(to, from.data(), done);
-  for (; done + kCacheLineBytes <= from.size(); done += kCacheLineBytes) {
-    const auto* source = reinterpret_cast<const __m128i*>(from.data() + done);
-    auto* line = reinterpret_cast<__m128i*>(to + done);
-#pragma GCC unroll 4
-    for (size_t i = 0; i < kCacheLineBytes / sizeof(__m128i); ++i) {
-      const __m128i part = _mm_loadu_si128(source + i);
-      cache_path == CachePath::kToMemory ? _mm_stream_si128(line + i, part)
-                                         : _mm_store_si128(line + i, part);
-    }
+  constexpr uintptr_t kAliasedBytes = 4096;
+  const auto address = [](const std::byte* byte) { return reinterpret_cast<uintptr_t>(byte); };
+  const size_t head = std::min(from.size(), -address(to) % kCacheLineBytes);
+  std::memcpy(to, from.data(), head);
+  done = from.size() - (from.size() - head) % kCacheLineBytes;
+  const uintptr_t lead = (address(to) - address(from.data())) % kAliasedBytes;
+  if (cache_path == CachePath::kToMemory && lead > 0 && lead < 2 * kCacheLineBytes) {
+    for (size_t end = done; end > head; end -= kCacheLineBytes)
+      copy_line(to + end - kCacheLineBytes, from.data() + end - kCacheLineBytes, cache_path);
+  } else {
+    for (size_t at = head; at < done; at += kCacheLineBytes)
+      copy_line(to + at, from.data() + at, cache_path);
   }
   if (cache_path == CachePath::kToMemory) _mm_sfence();
 #endif

@@ -24,5 +24,19 @@ TEST(CopyLines, CopiesItsBytesAndNoOthersAtEveryAlignment) {
   }
 }
 
+TEST(CopyLines, CopiesToMemoryWhereverInItsPageTheDestinationBegins) {
+  constexpr size_t kPageBytes = 4096;
+  constexpr size_t kBytes = 5 * kCacheLineBytes + 7;
+  Bytes memory(3 * kPageBytes);
+  for (size_t i = 0; i < kBytes; ++i) memory[i] = static_cast<std::byte>(1 + i % 251);
+  for (size_t lead = 0; lead < 3 * kCacheLineBytes; ++lead) {
+    std::ranges::fill(std::span(memory).subspan(kBytes), std::byte{0});
+    Bytes expected = memory;
+    std::copy_n(memory.begin(), kBytes, &expected[kPageBytes + lead]);
+    copy_lines(&memory[kPageBytes + lead], {memory.data(), kBytes}, CachePath::kToMemory);
+    ASSERT_EQ(memory, expected) << lead;
+  }
+}
+
 }  // namespace
 }  // namespace lc
