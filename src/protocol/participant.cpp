@@ -38,7 +38,6 @@ Participant::Participant(const Layout& layout, NodeId self, Ledger& ledger, Node
       late_threshold_(options.late_threshold),
       selector_(layout, options.tuning),
       forecast_(layout),
-      relief_(self),
       agreement_(layout, self, ledger, io, late_threshold_),
       absence_query_(layout, self, io, options.stats ? &options.stats->absentees : nullptr) {}
 
@@ -60,7 +59,7 @@ void Participant::handle_entry(Time now, Seq seq, const Operation& operation) {
   if (is_scheduled(options_.algorithm, operation)) {
     active.schedule = make_schedule(options_.algorithm, active.context);
     if (Relief::is_eligible(options_.algorithm, active.context))
-      active.eligible_number = relief_.handle_entry(*active.schedule);
+      relief_.handle_entry(active.context, active.relief, *active.schedule);
   } else if (operation.call.kind == Kind::kHalo) {
     active.halo.emplace(active.context);
   } else if (operation.plan.straggler != Plan::kNoStraggler) {
@@ -144,6 +143,8 @@ void Participant::deliver(Time now, Active& active, NodeId from, Message&& messa
     // Only a probe shows that all ranks of the sender's node made that call.
     if (std::holds_alternative<Probe>(message.topic))
       active.mismatch = {from, message.operation.call};
+  } else if (const auto* warning = std::get_if<Warning>(&message.topic)) {
+    Relief::handle_warning(active.context, active.relief, *warning);
   } else if (active.halo) {
     active.halo->handle_message(std::move(message));
   } else if (active.straggler_sum) {
@@ -160,14 +161,14 @@ void Participant::deliver(Time now, Active& active, NodeId from, Message&& messa
 void Participant::handle_lease(NodeId from, Lease lease) {
   relief_.handle_lease(from, lease);
   for (const auto& active : active_) {
-    if (active->eligible_number > 0 && lease.covers(active->eligible_number))
+    if (active->relief.number > 0 && lease.covers(active->relief.number))
       active->schedule->handle_declined(from);
   }
 }
 
 void Participant::decline_share(Seq seq, uint32_t operations) {
   Active* active = find(seq);
-  if (active && active->eligible_number > 0) relief_.decline(active->context, operations);
+  if (active && active->relief.number > 0) relief_.decline(active->context, operations);
 }
 
 // Returns null if the operation cannot need a refetch, in which case the request came from a faulty
@@ -320,13 +321,12 @@ bool Participant::acknowledge_next(Time now) {
   // A straggler may hold the result before its rank has begun to wait for it.
   const Seq awaited = next->schedule ? ledger_.last_awaited_locally() : 0;
   if (awaited > 0 && awaited + kWindow > seq) next->arrivals.local_wait = now - next->arrival;
-  if (next->schedule) next->pace = next->schedule->pace();
-  const Observation seen{.since_arrival = now - next->arrival,
-                         .turnarounds = Observation::Mean::of(next->pace.turnaround),
-                         .relieved = relief_.describe(next->pace, seq),
-                         .arrivals = next->arrivals.shifted(-now),
-                         .queue = {std::exchange(longest_queue_, {}), self_},
-                         .damaged = std::exchange(damaged_, {})};
+  Observation seen{.since_arrival = now - next->arrival,
+                   .arrivals = next->arrivals.shifted(-now),
+                   .queue = {std::exchange(longest_queue_, {}), self_},
+                   .damaged = std::exchange(damaged_, {})};
+  if (next->schedule)
+    relief_.handle_report(next->context, next->relief, next->schedule->pace(), seen);
   agreement_.report(now, seen, seq, next->context.operation(), next->partial);
   return true;
 }
@@ -385,10 +385,8 @@ void Participant::learn(Seq seq, const Observation& seen) {
     if (ledger_.mechanisms().allows(Mechanism::kStragglerAsRoot))
       forecast_.observe(operation, seen);
   }
-  if (Active& active = at(seq); active.eligible_number > 0) {
-    relief_.handle_commit(active.context, active.eligible_number, active.pace, seen.turnarounds,
-                          late_threshold_.get());
-  }
+  if (Active& active = at(seq); active.relief.number > 0)
+    relief_.handle_commit(active.context, active.relief, seen.paces, late_threshold_.get());
 }
 
 void Participant::commit(Seq seq) {

@@ -61,7 +61,10 @@ class Participant {
   void handle_task_done(Time now, const ReduceTask& task, Payload output);
   void handle_timeout(Time now);
   // The queueing delay on this node's incoming link.
-  void handle_queue_delay(Duration delay) { longest_queue_ = std::max(longest_queue_, delay); }
+  void handle_queue_delay(Duration delay) {
+    longest_queue_ = std::max(longest_queue_, delay);
+    relief_.handle_queue_delay(delay);
+  }
   // A frame from that node had to be sent again.
   void handle_damage(NodeId from) { damaged_ = {from, self_}; }
   // Declines this node's share in so many further allreduces, as it would by itself if it were
@@ -80,8 +83,7 @@ class Participant {
     std::unique_ptr<Schedule> schedule;
     std::optional<HaloExchange> halo;
     std::optional<StragglerSum> straggler_sum;
-    uint64_t eligible_number = 0;  // See Relief. Zero if it is not eligible.
-    Pace pace;                     // As it was reported.
+    Relief::Entry relief;
     bool arrived = false;
     Time arrival{};  // At the first operation of its call.
     Arrivals arrivals;

@@ -16,6 +16,7 @@ lc_test(protocol
     refetch_test.cpp
     selector_test.cpp
     shares_test.cpp
+    slowness_test.cpp
     stall_ages_test.cpp
     straggler_forecast_test.cpp
     task_queue_test.cpp

@@ -54,8 +54,12 @@ struct Result {
 };
 // Goes beside an owner's last result: see pace.hpp.
 struct Timing {
-  uint32_t held_ns;            // Since the receiver's last contribution came. Zero if not told.
-  uint32_t slowdown_permille;  // The sender's own in the operation before, if it was slow.
+  Duration held;  // Since the receiver's last contribution came.
+};
+// The sender has been slow in this operation: see relief.hpp.
+struct Warning {
+  Duration turnaround;
+  Duration queue_delay;  // The mean, in front of its link.
 };
 
 // ---- Pieces whose rounding is in doubt: see refetch.hpp ----
@@ -132,7 +136,7 @@ struct Absent {
 struct Message {
   using Topic = std::variant<Lease, Contribution, Result, HaloBlock, HaloWanted, Report, GoStraight,
                              Vote, Commit, Probe, Overdue, Absent, Direct, ForStraggler, Refetch,
-                             Refetched, Timing>;
+                             Refetched, Timing, Warning>;
 
   Seq seq = 0;
   // The sender's version. A receiver whose ranks made a different call sees the mismatch here, and

@@ -19,15 +19,12 @@ struct Observation {
   // Between two nodes: the quickest that any has lately seen its report come back as a commit, for
   // each two hops of the way.
   Duration round_trip = kUnknown;
-  // Of the nodes that have measured one: see schedule/pace.hpp.
-  struct Mean {
-    uint64_t total_ns = 0;
-    uint64_t count = 0;
-
-    static Mean of(Duration time) {
-      return {static_cast<uint64_t>(time.count()), time.count() > 0};
-    }
-  } turnarounds;
+  // Summed over the nodes that have measured one: see schedule/pace.hpp.
+  struct Paces {
+    uint64_t turnaround_ns = 0;
+    uint64_t folding_ns = 0;
+    uint64_t nodes = 0;
+  } paces;
 
   // These only inform the user.
   // One of the nodes that others did work for. The one with the highest lot is kept, so all get
@@ -62,8 +59,8 @@ class Observer {
     if (!seen.plausible()) return;
     last_arrival_ = std::max(last_arrival_, now - std::min(seen.since_arrival, kLongest));
     round_trip_ = std::min(round_trip_, seen.round_trip);
-    turnarounds_.total_ns += seen.turnarounds.total_ns;
-    turnarounds_.count += seen.turnarounds.count;
+    paces_ = {paces_.turnaround_ns + seen.paces.turnaround_ns,
+              paces_.folding_ns + seen.paces.folding_ns, paces_.nodes + seen.paces.nodes};
     if (seen.relieved.lot > relieved_.lot) relieved_ = seen.relieved;
     const Arrivals more = seen.arrivals.shifted(now);
     arrivals_ = arrivals_ ? merge(*arrivals_, more) : more;
@@ -73,7 +70,7 @@ class Observer {
   Observation at(Time now) const {
     return {last_arrival_ == Time::min() ? Observation::kUnknown : now - last_arrival_,
             round_trip_,
-            turnarounds_,
+            paces_,
             relieved_,
             arrivals_.value_or(Arrivals{}).shifted(-now),
             queue_,
@@ -85,7 +82,7 @@ class Observer {
 
   Time last_arrival_ = Time::min();
   Duration round_trip_ = Observation::kUnknown;
-  Observation::Mean turnarounds_;
+  Observation::Paces paces_;
   Observation::Relieved relieved_;
   std::optional<Arrivals> arrivals_;
   Observation::Queue queue_;

@@ -289,15 +289,13 @@ void GridSchedule::fan_out(uint32_t piece, const Payload& payload, NodeId has_it
     if (to != has_it && !shares_.is_straggler(to) && sinks.contains(to))
       context_.send(to, Urgency::kFanOut, Result{piece}, payload);
   }
-  if (slowdown_permille_ && is_last_owned(self(), piece)) tell_timings();
+  if (measures_pace_ && is_last_owned(self(), piece)) tell_timings();
 }
 
 void GridSchedule::tell_timings() {
   for (uint32_t i = 1; i < row_nodes_.size(); ++i) {
     const Duration held = now() - progress_.last_arrival(position(after_self(i)));
-    const bool timed = meter_.is_timed(i) && held > Duration::zero() && held.count() <= UINT32_MAX;
-    const Timing timing{timed ? static_cast<uint32_t>(held.count()) : 0, *slowdown_permille_};
-    if (timed || timing.slowdown_permille > 0) context_.tell(after_self(i), timing);
+    if (meter_.is_timed(i) && held > Duration::zero()) context_.tell(after_self(i), Timing{held});
   }
 }
 

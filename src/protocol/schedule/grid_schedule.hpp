@@ -41,7 +41,7 @@ class GridSchedule final : public Schedule {
   GridSchedule(OpContext& context, bool adaptive);
 
   void handle_declined(NodeId node) override { shares_.add_declined(node); }
-  void measure_pace(uint32_t slowdown_permille) override { slowdown_permille_ = slowdown_permille; }
+  void measure_pace() override { measures_pace_ = true; }
   void handle_local(uint32_t piece, Addend addend) override;
   bool wants_ahead() const override;
   void handle_ahead(uint32_t piece, Addend addend) override;
@@ -114,7 +114,7 @@ class GridSchedule final : public Schedule {
   uint32_t results_missing_ = 0;
   bool sends_ahead_ = false;
   bool all_direct_ = false;
-  std::optional<uint32_t> slowdown_permille_;  // If the pace is measured.
+  bool measures_pace_ = false;
 };
 
 }  // namespace lc::protocol

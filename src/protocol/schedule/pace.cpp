@@ -30,12 +30,10 @@ Pace PaceMeter::pace() const {
   Pace pace{.folding = last_contribution_ - first_contribution_};
   std::array<Duration, kOwnersTiming> turnarounds{};
   size_t count = 0;
-  for (const auto& [last_result, timing] : owners_) {
-    pace.others_slow += timing.slowdown_permille > 0;
-    pace.worst_slowdown_permille = std::max(pace.worst_slowdown_permille, timing.slowdown_permille);
-    const Duration turnaround = last_result - first_contribution_ - Duration(timing.held_ns);
-    if (timing.held_ns > 0 && turnaround > Duration::zero() && count < turnarounds.size())
-      turnarounds[count++] = turnaround;
+  for (const auto& [last_result, held] : owners_) {
+    const Duration in_all = last_result - first_contribution_;
+    if (held > Duration::zero() && held < in_all && count < turnarounds.size())
+      turnarounds[count++] = in_all - held;
   }
   std::ranges::sort(std::span(turnarounds).first(count));
   if (count > 0) pace.turnaround = turnarounds[(count - 1) / 2];

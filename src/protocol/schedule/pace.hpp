@@ -6,11 +6,8 @@
 // owner's last result, less the time for which the owner *held* its contributions while waiting for
 // others. The owner says that in a Timing, as an NTP server does, so no clocks are compared. What
 // is left is the time that the node took to make and send its contributions, and to receive a
-// result. A slow core or a slow link in either direction lengthens it, and lateness does not. A
-// node's *slowdown* is its turnaround as a multiple of the other nodes' mean.
-//
-// Each owner times only three nodes of its row, and others in the next operation. One that was slow
-// itself tells that to the whole row.
+// result. A slow core or a slow link in either direction lengthens it, and lateness does not.
+// Each owner times only three nodes of its row, and others in the next operation.
 
 #include <vector>
 
@@ -22,10 +19,7 @@ struct Pace {
   // The median over the owners, so that a slow one does not count. Zero if there is none.
   Duration turnaround{0};
   Duration folding{0};  // The part of it in which the node's own cores made the contributions.
-  // Of the other nodes in the row, in the operation before: how many were slow, and the worst.
-  uint32_t others_slow = 0;
-  uint32_t worst_slowdown_permille = 0;
-  uint32_t others_declined = 0;
+  uint32_t others_declined = 0;  // In its row.
   bool declined = false;
   bool late = false;  // It began so late that it passed its results on.
 };
@@ -40,7 +34,7 @@ class PaceMeter {
 
   void note_contribution(Time now);
   void note_last_result(Time now, uint32_t owner) { owners_[owner].last_result = now; }
-  void note_timing(uint32_t owner, Timing timing) { owners_[owner].timing = timing; }
+  void note_timing(uint32_t owner, Timing timing) { owners_[owner].held = timing.held; }
   bool has_begun() const { return first_contribution_ != kNever; }
   // Without the last three fields.
   Pace pace() const;
@@ -48,7 +42,7 @@ class PaceMeter {
  private:
   struct Owner {
     Time last_result{0};
-    Timing timing{};
+    Duration held{0};
   };
 
   std::vector<Owner> owners_;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/hash.hpp"
+#include "protocol/schedule/break_even.hpp"
 #include "protocol/schedule/grid.hpp"
 
 namespace lc::protocol {
@@ -17,25 +18,13 @@ using Cause = Observation::Relieved::Cause;
 // lasting fault costs few messages.
 constexpr uint64_t kShortestLease = 3;
 constexpr uint64_t kLongestLease = 32;
-// If its row stays slow although a node has declined, it leaves the next trials to the others.
-constexpr uint64_t kRest = 128;
-// Beyond this share of a turnaround, the link was mostly waiting for the cores.
-constexpr double kFoldingOfSlowCores = 0.75;
+// If this part of a row's owners is slow, the row is.
+constexpr double kMostOfARow = 0.75;
+// The model of break_even.hpp leaves out the substitutes' extra sums and hops.
+constexpr double kLeastGain = 1.05;
+constexpr double kLongestNs = 1e12;  // Of any time that comes off the wire.
 // Times of about a round trip differ by chance.
 constexpr int kRoundTripsOfJitter = 2;
-
-// How much slower than the others a node must be, for its own link to take longer with its share
-// than its busiest substitute's would. In a row of n, one that owns a part s of the pieces sends
-// 1 - s vectors of contributions and (n - 1) s of results, and receives as much.
-double break_even(const Operation& operation, uint32_t others_declined) {
-  const uint32_t pieces = operation.piece_count();
-  const uint32_t row_nodes = operation.plan.row_nodes;
-  const uint32_t declined = others_declined + 1;
-  if (2 * declined > row_nodes) return INFINITY;
-  const auto vectors = [&](uint64_t owned) { return 1 + (row_nodes - 2.0) * owned / pieces; };
-  const uint64_t owned = ceil_div(pieces, row_nodes);
-  return vectors(owned + ceil_div(owned * declined, row_nodes - declined)) / vectors(owned);
-}
 
 // Those that send `node` something for the pieces that it owns, its own row first.
 std::vector<NodeId> senders_to(NodeId node, const Grid& grid, uint32_t pieces) {
@@ -51,6 +40,22 @@ std::vector<NodeId> senders_to(NodeId node, const Grid& grid, uint32_t pieces) {
   return senders;
 }
 
+// The other nodes whose turnaround is over `limit`, except those that this one holds up.
+// Backpressure from a slow link can make a whole row seem slow, and the cause need not be the
+// slowest. It is told by the queue in front of its link.
+std::vector<Warning> slow_by_themselves(const Relief::Entry& entry, const Operation& operation,
+                                        Duration limit, Duration round_trip) {
+  std::vector<Warning> slow = entry.warnings;
+  std::erase_if(slow, [&](const Warning& other) { return other.turnaround <= limit; });
+  const uint32_t other_owners = operation.plan.row_nodes - 1 - entry.pace.others_declined;
+  if (!entry.own_warning || slow.empty() || slow.size() < kMostOfARow * other_owners) return slow;
+  std::ranges::sort(slow, {}, &Warning::queue_delay);
+  const Duration long_queue = 2 * slow[(slow.size() - 1) / 2].queue_delay + round_trip / 4;
+  if (entry.own_warning->queue_delay > long_queue)
+    std::erase_if(slow, [&](const Warning& other) { return other.queue_delay <= long_queue; });
+  return slow;
+}
+
 }  // namespace
 
 bool Relief::is_eligible(Algorithm algorithm, const OpContext& context) {
@@ -60,15 +65,14 @@ bool Relief::is_eligible(Algorithm algorithm, const OpContext& context) {
          operation.plan.row_nodes > 2 && 2 * operation.piece_count() > operation.plan.row_nodes;
 }
 
-uint64_t Relief::handle_entry(Schedule& schedule) {
-  const uint64_t number = ++entered_;
-  std::erase_if(others_, [&](const Declined& other) { return other.lease.end <= number; });
+void Relief::handle_entry(const OpContext& context, Entry& entry, Schedule& schedule) {
+  entry.number = ++entered_;
+  std::erase_if(others_, [&](const Declined& other) { return other.lease.end <= entered_; });
   for (const auto& [node, lease] : others_) {
-    if (lease.covers(number)) schedule.handle_declined(node);
+    if (lease.covers(entered_)) schedule.handle_declined(node);
   }
-  if (own_.covers(number)) schedule.handle_declined(self_);
-  schedule.measure_pace(slowdown_permille_);
-  return number;
+  if (own_.covers(entered_)) schedule.handle_declined(context.self());
+  schedule.measure_pace();
 }
 
 // Every lease is true, so it does not matter if an older one replaces a newer.
@@ -77,29 +81,70 @@ void Relief::handle_lease(NodeId from, Lease lease) {
   others_.push_back({from, lease});
 }
 
-void Relief::handle_commit(OpContext& context, uint64_t number, const Pace& pace,
-                           Observation::Mean all, Duration round_trip) {
-  const uint32_t before_permille = std::exchange(slowdown_permille_, 0);
-  if (pace.turnaround <= Duration::zero() || all.count < 2) return;
-  const double own_ns = pace.turnaround.count();
-  const double others_ns = std::max(1.0, (all.total_ns - own_ns) / (all.count - 1));
-  const double jitter_ns = kRoundTripsOfJitter * round_trip.count();
-  const double slowdown = (own_ns + jitter_ns) / (others_ns + jitter_ns);
-  const double least = break_even(context.operation(), pace.others_declined);
-  if (number < resting_until_) return;
-  if (slowdown > least) slowdown_permille_ = std::min(1000 * slowdown, 1e6);
-  const bool leased = number < own_.end;
-  if (2 * pace.others_slow >= context.operation().plan.row_nodes) {
-    if (leased && number > own_.first) resting_until_ = number + kRest;
-    if (leased) return;
-    if (before_permille < pace.worst_slowdown_permille || pace.others_declined > 0)
-      return test_.reset();
+void Relief::handle_warning(const OpContext& context, Entry& entry, Warning warning) {
+  if (entry.warnings.size() < context.operation().plan.row_nodes &&
+      warning.turnaround > Duration::zero() && warning.turnaround.count() < kLongestNs)
+    entry.warnings.push_back({warning.turnaround, std::clamp(warning.queue_delay, Duration::zero(),
+                                                             warning.turnaround)});
+}
+
+void Relief::handle_report(OpContext& context, Entry& entry, const Pace& pace, Observation& seen) {
+  entry.pace = pace;
+  if (pace.turnaround > Duration::zero())
+    seen.paces = {static_cast<uint64_t>(pace.turnaround.count()),
+                  static_cast<uint64_t>(pace.folding.count()), 1};
+  // Slow nodes draw the higher lots: late ones are reported in other ways too.
+  const uint8_t lot = 1 + mix(context.seq(), context.self()) % 127;
+  if (pace.late) seen.relieved = {context.self(), 0, lot, Cause::kLate};
+  if (pace.declined) {
+    seen.relieved = {context.self(), found_.slowdown_percent, static_cast<uint8_t>(128 + lot),
+                     found_.cause};
   }
-  if (leased ? slowdown <= least : !test_.add(std::log(slowdown / least))) return;
+  if (entry.number == 0) return;
+  const Duration queue_delay =
+      std::exchange(total_queue_delay_, {}) / std::max(1U, std::exchange(queue_delays_, 0));
+  const Duration limit = warn_above_[size_class(context.operation().bytes())];
+  if (pace.declined || limit <= Duration::zero() || pace.turnaround <= limit) return;
+  entry.own_warning = {pace.turnaround, queue_delay};
+  const Grid grid(context.layout().node_count(), context.operation().plan);
+  const NodeRange row = grid.hierarchy().nodes(grid.row_of(context.self()));
+  for (NodeId node = row.first; node < row.end; ++node) {
+    if (node != context.self()) context.tell(node, *entry.own_warning);
+  }
+}
+
+void Relief::handle_commit(OpContext& context, const Entry& entry, Observation::Paces all,
+                           Duration round_trip) {
+  const Pace& pace = entry.pace;
+  if (pace.turnaround <= Duration::zero() || all.nodes < 2) return;
+  const auto mean_of_others = [&](uint64_t total_ns, Duration own) {
+    return std::clamp((1.0 * total_ns - own.count()) / (all.nodes - 1), 1.0, kLongestNs);
+  };
+  const Operation& operation = context.operation();
+  const double usual_ns = mean_of_others(all.turnaround_ns, pace.turnaround);
+  const double jitter_ns = kRoundTripsOfJitter * round_trip.count();
+  const auto slowdown_of = [&](Duration time) {
+    return (time.count() + jitter_ns) / (usual_ns + jitter_ns);
+  };
+  const Duration limit(std::llround(break_even(operation, 1) * (usual_ns + jitter_ns) - jitter_ns));
+  warn_above_[size_class(operation.bytes())] = limit;
+
+  const double slowdown = slowdown_of(pace.turnaround);
+  std::vector<double> others;
+  for (const Warning& other : slow_by_themselves(entry, operation, limit, round_trip))
+    others.push_back(slowdown_of(other.turnaround));
+  std::ranges::sort(others, std::greater());
+  const double gain =
+      gain_of_declining(operation, slowdown, others, pace.others_declined) / kLeastGain;
+  const bool leased = entry.number < own_.end;
+  if (leased ? gain <= 1 : !test_.add(std::log(gain)) || !entry.own_warning) return;
+
+  const double more_folding_ns =
+      pace.folding.count() - mean_of_others(all.folding_ns, pace.folding);
+  const bool mostly_cores = 2 * more_folding_ns > pace.turnaround.count() - usual_ns;
   found_ = {.slowdown_percent = static_cast<uint16_t>(std::min(100 * slowdown, 1e4)),
-            .cause = pace.folding > kFoldingOfSlowCores * pace.turnaround ? Cause::kSlowCores
-                                                                          : Cause::kSlowLink};
-  renew(context, number);
+            .cause = mostly_cores ? Cause::kSlowCores : Cause::kSlowLink};
+  renew(context, entry.number);
 }
 
 void Relief::renew(OpContext& context, uint64_t number) {
@@ -110,21 +155,13 @@ void Relief::renew(OpContext& context, uint64_t number) {
   if (own_.end <= entered_ + 1 + length / 2 + in_flight) decline(context, length + in_flight);
 }
 
-Observation::Relieved Relief::describe(const Pace& pace, Seq seq) const {
-  if (!pace.declined && !pace.late) return {};
-  // Slow nodes draw the higher lots: late ones are reported in other ways too.
-  const uint8_t lot = 1 + mix(seq, self_) % 127;
-  if (!pace.declined) return {.node = self_, .lot = lot, .cause = Cause::kLate};
-  return {self_, found_.slowdown_percent, static_cast<uint8_t>(128 + lot), found_.cause};
-}
-
 void Relief::decline(OpContext& context, uint64_t operations) {
   context.mechanisms().count(Mechanism::kSlowRelief);
   const uint64_t next = entered_ + 1;
   own_ = {own_.end < next ? next : own_.first, std::max(own_.end, next + operations)};
   const Operation& operation = context.operation();
   const Grid grid(context.layout().node_count(), operation.plan);
-  for (const NodeId node : senders_to(self_, grid, operation.piece_count()))
+  for (const NodeId node : senders_to(context.self(), grid, operation.piece_count()))
     context.tell(node, own_);
 }
 

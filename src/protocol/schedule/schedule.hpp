@@ -24,8 +24,8 @@ class Schedule {
 
   // That node has declined its share: see shares.hpp.
   virtual void handle_declined(NodeId /*node*/) {}
-  // Makes it send Timings (pace.hpp), with that figure.
-  virtual void measure_pace(uint32_t /*slowdown_permille*/) {}
+  // Makes it send Timings: see pace.hpp.
+  virtual void measure_pace() {}
   // Inputs of this node's own ranks.
   virtual void handle_local(uint32_t piece, Addend addend) = 0;
   // Whether this node is so late that its idle link should carry what its early ranks have.

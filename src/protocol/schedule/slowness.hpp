@@ -14,7 +14,6 @@ class SlownessTest {
  public:
   // Returns whether the node is slow.
   bool add(double excess);
-  void reset() { sum_ = 0; }
 
  private:
   double sum_ = 0;
