@@ -36,6 +36,7 @@ struct Hello {
   Mac mac;
 };
 
+inline constexpr uint32_t kIpAndTcpHeaderBytes = 40;
 inline constexpr uint16_t kMostPaddingBytes = 9000;  // Fills a jumbo frame.
 
 struct Welcome {

@@ -299,8 +299,9 @@ TcpChannel::Health TcpChannel::check(Time now, Duration longest_answer_time) {
   return {.stalled = holds_data && clock_.take_report(now),
           .holds_data = holds_data,
           .packet_bytes = end_to_end ? 0
-                                     : std::min<uint32_t>({static_cast<uint32_t>(in_kernel),
-                                                           info.tcpi_pmtu, kMostPaddingBytes}),
+                                     : std::min<uint32_t>(
+                                           {static_cast<uint32_t>(in_kernel) + kIpAndTcpHeaderBytes,
+                                            info.tcpi_pmtu, kMostPaddingBytes}),
           .silent = end_to_end ? clock_.is_silent(now, 2 * (usual + kStallCheckPeriod))
                                : clock_.is_silent(now, usual) && awaits_answer(info)};
 }

@@ -19,7 +19,6 @@ constexpr Duration kCallerGrace = std::chrono::milliseconds(100);
 constexpr int kMaxAcceptsPerAdvance = 64;
 // However fast dials follow each other, each then has some time.
 constexpr size_t kEarlierSynsKept = 4;
-constexpr uint32_t kIpAndTcpHeaderBytes = 40;
 
 enum class Progress { kWaiting, kComplete, kHungUp, kFailed };
 

@@ -149,9 +149,11 @@ void TcpDialer::ping(ChannelId channel, Outage& outage, Time now) {
   const bool shaking_hands = connector_.stage(direct(channel)) == Stage::kShakingHands;
   const bool testing = shaking_hands || (!outage.relayed && now >= outage.dial_at);
   using Ping = PathTest::Ping;
-  const Ping kind = testing ? outage.test.begin_ping(now, shaking_hands) : Ping::kAlone;
+  // A pong is known by its ping's time, so no two lanes may use the same.
+  const Time pinged_at = now - 1ns * static_cast<int>(channel.lane);
+  const Ping kind = testing ? outage.test.begin_ping(pinged_at, shaking_hands) : Ping::kAlone;
   if (kind == Ping::kWithSyn) dial_directly(channel, outage, now);
-  express_.ping(channel.peer, now, kind == Ping::kLong ? outage.cause.packet_bytes : 0);
+  express_.ping(channel.peer, pinged_at, kind == Ping::kLong ? outage.cause.packet_bytes : 0);
   outage.ping_at = now + (testing ? outage.test.period(now) : kRetryPeriod);
 }
 
