@@ -4,6 +4,7 @@
 #include <climits>
 
 #include "base/error.hpp"
+#include "base/host_memory.hpp"
 
 namespace lc::mpi {
 
@@ -105,6 +106,7 @@ void* Staging::target_of_all(std::span<const Elements> blocks) {
     const ByteView packed = rest.first(block.bytes());
     rest = rest.subspan(packed.size());
     if (is_plain(block)) {
+      require_host_memory(block.address, "the output buffer");
       excerpts_.emplace_back(packed, static_cast<std::byte*>(const_cast<void*>(block.address)));
     } else {
       targets_.push_back({packed, anchored(block, this)});
@@ -114,6 +116,7 @@ void* Staging::target_of_all(std::span<const Elements> blocks) {
 }
 
 void* Staging::target_around(void* address, int64_t bytes, int64_t offset, int64_t whole_bytes) {
+  if (bytes > 0) require_host_memory(address, "the output buffer");
   const std::span<std::byte> whole = allocate(whole_bytes);
   excerpts_.emplace_back(whole.subspan(offset, bytes), static_cast<std::byte*>(address));
   return whole.data();

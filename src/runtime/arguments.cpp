@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "base/hash.hpp"
+#include "base/host_memory.hpp"
 #include "protocol/schedule/halo_exchange.hpp"
 
 namespace lc::runtime {
@@ -26,6 +27,12 @@ struct Extent {
            other.first < first + bytes;
   }
 };
+
+void require_buffer(const void* data, uint64_t bytes, const char* what) {
+  if (bytes == 0) return;
+  if (data == nullptr) throw Error(LC_ERR_ARGUMENT, fmt::format("{} is null", what));
+  require_host_memory(data, what);
+}
 
 void require_rank(int rank, const Group& group, const char* role) {
   if (rank >= 0 && std::cmp_less(rank, group.members.size())) return;
@@ -52,7 +59,7 @@ Call checked_call(const Group& group, const VectorArguments& arguments) {
 template <typename Spec>
 void check_block(const Spec& spec, const Group& group) {
   require_rank(spec.rank, group, "neighbour");
-  require(spec.data != nullptr || spec.bytes == 0, "a halo block is null");
+  require_buffer(spec.data, spec.bytes, "a halo block");
   require(spec.bytes < kMostBytes, "a halo block is too large");
 }
 
@@ -86,8 +93,8 @@ void set_buffers(Request& request, const Group& group, const VectorArguments& ar
   const protocol::ElementRange wanted = call.output_of(group.info.rank, group.members.size());
   const Extent in(request.in, given.count * size);
   const Extent out(request.out, wanted.count * size);
-  require(request.in != nullptr || in.bytes == 0, "the input buffer is null");
-  require(request.out != nullptr || out.bytes == 0, "the output buffer is null");
+  require_buffer(request.in, in.bytes, "the input buffer");
+  require_buffer(request.out, out.bytes, "the output buffer");
   const bool same_elements = in.first + wanted.first * size == out.first + given.first * size;
   const bool scatters_to_front = call.kind == Kind::kReduceScatter && in.first == out.first;
   require(!in.overlaps(out) || same_elements || scatters_to_front,
@@ -125,7 +132,7 @@ void prepare_allgatherv(Request& request, const Group& group, VectorArguments ar
 void prepare_shared(Request& request, const Group& group, const VectorArguments& arguments,
                     const void** result) {
   set_call(request, group, arguments);
-  require(arguments.in != nullptr || arguments.count == 0, "the input buffer is null");
+  require_buffer(arguments.in, arguments.count, "the input buffer");
   require(result != nullptr, "the pointer for the result is null");
   request.call.shared_result = true;
   request.in = static_cast<const std::byte*>(arguments.in);

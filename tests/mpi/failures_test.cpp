@@ -1,3 +1,4 @@
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -48,6 +49,21 @@ TEST_F(Failures, AMismatchReachesTheHandlerAndSparesOtherCommunicators) {
   EXPECT_THAT(handled, ElementsAre(comm));
   EXPECT_NE(MPI_Barrier(comm), MPI_SUCCESS);
   EXPECT_EQ(telltale_sum(MPI_COMM_WORLD), kExactSum);
+}
+
+// From the host, a GPU's memory looks like a mapping without access.
+TEST_F(Failures, ABufferOnAGpuIsAnErrorAndNoCrash) {
+  void* device = mmap(nullptr, 4096, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  EXPECT_THAT(text_of(MPI_Allreduce(device, values, 1, MPI_DOUBLE, MPI_SUM, comm)),
+              HasSubstr("on a GPU"));
+  // Unequal blocks are copied out by the shim itself.
+  std::vector<int> counts(size, 1);
+  counts[0] = 2;
+  const std::vector<double> given(size + 1);
+  EXPECT_THAT(
+      text_of(MPI_Reduce_scatter(given.data(), device, counts.data(), MPI_DOUBLE, MPI_SUM, comm)),
+      HasSubstr("on a GPU"));
+  munmap(device, 4096);
 }
 
 TEST_F(Failures, ARequestsErrorIsInItsStatus) {
