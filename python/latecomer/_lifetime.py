@@ -12,6 +12,7 @@ import atexit
 import contextlib
 import os
 import sys
+import threading
 import weakref
 from concurrent.futures import Future
 from ctypes import byref, c_void_p
@@ -29,6 +30,7 @@ _MANY_REQUESTS = 64
 
 _handles: list[Handle] = []  # Those not yet freed, oldest first.
 _abandoned: list[Handle] = []  # Never to be freed, because an interrupted call may still use them.
+_closing: dict[Handle, threading.Thread] = {}  # Those that a thread of their own is freeing.
 
 
 class Loan:
@@ -51,7 +53,7 @@ class Job:
         self.buffers: weakref.WeakSet[Loan] = weakref.WeakSet()
 
     def handles(self) -> list[Handle]:
-        return [handle for handle in _handles if handle.job is self]
+        return [handle for handle in _handles[:] if handle.job is self]
 
     def free_buffer(self, address: int) -> None:
         for handle in self.handles()[:1]:
@@ -118,6 +120,22 @@ class Handle:
             if not needed:
                 self.free()
 
+    def close_in_background(self) -> None:
+        """Returns at once, so the other ranks may close theirs at any time, or only at exit."""
+
+        def close() -> None:
+            with contextlib.suppress(Error):
+                self.close()
+            del _closing[self]
+
+        if not self.is_open or self in _closing or self.results or self.job.buffers:
+            return
+        _closing[self] = threading.Thread(target=close, name="latecomer-close", daemon=True)
+        try:
+            _closing[self].start()
+        except RuntimeError:  # Python is exiting.
+            del _closing[self]
+
     def say_farewell(self, needed: bool) -> Request[bool]:
         # Users gather bytes, so a rank that is in another call gets a mismatch and not these words.
         own = np.array(needed, np.int32)
@@ -175,21 +193,26 @@ def _leave() -> None:
     # whichever communicator it waits on. A free that was put off needs one again, since Ctrl-C
     # could not interrupt the wait for the others in lc_comm_free.
     crashed = hasattr(sys, "last_value") and not hasattr(sys, "ps1")
-    for handle in _handles:
+    closing = dict(_closing)
+    handles = [handle for handle in _handles[:] if handle not in closing]
+    for handle in handles:
         if crashed:
             lib.lc_comm_abort(handle.pointer)
         else:
             handle.is_open = True
             with contextlib.suppress(Error):
                 handle.say_farewell(needed=False)
-    for handle in _handles[::-1]:
+    for handle in handles[::-1]:
         handle.free()
+    for thread in () if crashed else closing.values():
+        thread.join()
 
 
 def _disown() -> None:
     for handle in _handles:
         handle.is_open = False
     _handles.clear()
+    _closing.clear()
 
 
 os.register_at_fork(after_in_child=_disown)

@@ -80,6 +80,38 @@ class Training(ProgramTest):
                 print("total", total.item())""")))
         self.assertEqual(output.count("total 3"), 4)
 
+    def test_destroyed_groups_give_back_their_threads_files_and_memory(self):
+        self.output_of(run_job(2, 2, *program("""
+            def usage():
+                maps = open("/proc/self/maps").read().count("latecomer-")
+                return len(os.listdir("/proc/self/task")), len(os.listdir("/proc/self/fd")), maps
+
+            def settle(most):
+                limit_s = time.monotonic() + 30
+                while any(now > allowed for now, allowed in zip(usage(), most)):
+                    assert time.monotonic() < limit_s, (usage(), most)
+                    time.sleep(0.01)
+
+            first, kept = usage(), []
+            for _ in range(8):
+                dist.destroy_process_group()
+                dist.init_process_group("latecomer")
+                kept.append(dist.new_group())
+                dist.all_reduce(torch.ones(1 << 20), group=kept[-1])
+            settle([2 * each for each in first])
+            kept.clear()
+            dist.destroy_process_group()
+            settle([*first[:2], 0])""")))
+
+    def test_ranks_may_destroy_different_groups_and_leave_the_rest_to_the_exit(self):
+        self.output_of(run_job(2, 2, *program("""
+            groups = [dist.new_group(), dist.new_group()]
+            work = dist.all_reduce(total := torch.ones(1 << 20), group=groups[rank], async_op=True)
+            dist.all_reduce(torch.ones(1 << 20), group=groups[1 - rank])
+            dist.destroy_process_group(groups.pop(rank))
+            work.wait()
+            assert (total == 2).all()""")))
+
 
 class Failures(ProgramTest):
     def test_a_killed_worker_is_named_by_the_backward_pass_within_two_seconds(self):

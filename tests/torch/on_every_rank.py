@@ -77,6 +77,21 @@ class Reductions(Test):
             dist.reduce_scatter_tensor(outputs[1], torch.cat(blocks), op)
             self.assert_same(outputs, expected.expand(2, -1))
 
+    def test_sparse_sums_are_rounded_once(self):
+        def dense(rank):
+            rows = block(rank, length=40).view(20, 2) * (block(rank, 1, length=20) > 1).view(20, 1)
+            rows[0] = (1e30, 0.25, -1e30)[rank] if rank < 3 else 0
+            return rows * (rank != 3)
+
+        expected = sum(dense(rank) for rank in RANKS)
+        expected[0] = 0.25
+        for dimensions in 1, 2:
+            own, empty = dense(RANK).to_sparse(dimensions), torch.zeros(3, 2).to_sparse(dimensions)
+            dist.all_reduce(own)
+            dist.all_reduce(empty)
+            self.assert_same(own.to_dense(), expected)
+            self.assertEqual(empty._nnz(), 0)
+
     def test_views_and_parameters(self):
         matrix = nn.Parameter(torch.ones(4, 6))
         dist.all_reduce(matrix[:, ::2])
@@ -136,6 +151,37 @@ class Movement(Test):
         self.assertEqual(objects, [expected[RANK]])
 
 
+class PointToPoint(Test):
+    def test_a_ring_in_one_batch(self):
+        got = torch.empty(100_000)
+        for work in dist.batch_isend_irecv([
+                dist.P2POp(dist.isend, block(RANK, length=100_000), (RANK + 1) % SIZE),
+                dist.P2POp(dist.irecv, got, (RANK - 1) % SIZE)]):
+            work.wait()
+        self.assert_same(got, block((RANK - 1) % SIZE, length=100_000))
+
+    def test_tags_and_any_source_in_a_subgroup(self):
+        group, got = dist.new_group([1, LAST]), torch.empty(2, 50)
+        if RANK == 1:
+            for work in [dist.isend(block(tag), LAST, group, tag) for tag in (0, 1)]:
+                work.wait()
+        if RANK == LAST:
+            self.assertEqual(dist.recv(got[1], group=group, tag=1), 1)
+            dist.recv(got[0], 1, group)
+            self.assert_same(got, torch.stack([block(0), block(1)]))
+
+    def test_a_monitored_barrier_names_who_is_missing(self):
+        group = dist.new_group()
+        group.monitored_barrier()
+        if RANK == 0:
+            self.assertRaisesRegex(RuntimeError, "Rank 1", group.monitored_barrier, timedelta(seconds=0.1))
+        dist.barrier()
+
+    def test_a_group_can_do_without(self):
+        group = dist.new_group(pg_options={"point_to_point": False})
+        self.assertRaisesRegex(RuntimeError, "pg_options", dist.send, torch.ones(1), 0, group)
+
+
 class Groups(Test):
     def test_subgroups_work_side_by_side(self):
         memberships = [0, LAST], list(RANKS[1:]), [1]
@@ -167,11 +213,11 @@ class Groups(Test):
         for text, call in [
             ("only CPU tensors, and this one is on meta", lambda: dist.all_reduce(good.to("meta"))),
             ("only CPU tensors", lambda: dist.all_gather([good.to("meta")] * SIZE, good)),
-            ("sparse", lambda: dist.all_reduce(good.to_sparse())),
+            ("sparse", lambda: dist.broadcast(good.to_sparse(), 0)),
             ("avg is not defined on int32", lambda: dist.all_reduce(good.int(), ReduceOp.AVG)),
             ("blocks of 4", lambda: dist.all_gather_into_tensor(torch.ones(5), good)),
             ("1 tensors for", lambda: dist.all_to_all([good], [good])),
-            ("send and recv", lambda: dist.send(good, 0)),
+            ("only CPU tensors", lambda: dist.send(good.to("meta"), 0)),
         ]:
             self.assertRaisesRegex(RuntimeError, text, call)
             dist.barrier()
@@ -211,6 +257,17 @@ class DataParallel(Test):
                 model.zero_grad()
                 model(torch.ones(3)).sum().backward()
                 self.assert_same(network.spare.grad, torch.tensor([1 / SIZE]))
+
+    def test_sparse_gradients(self):
+        model = DistributedDataParallel(nn.Embedding(50, 3, sparse=True))
+        optimizer = torch.optim.SGD(model.parameters(), 0.1)
+        expected = torch.zeros(50, 3)
+        expected[:SIZE], expected[40] = 1 / SIZE, 2
+        for _ in range(3):
+            optimizer.zero_grad()
+            model(torch.tensor([RANK, 40, 40])).sum().backward()
+            torch.testing.assert_close(model.module.weight.grad.to_dense(), expected)
+            optimizer.step()
 
     def test_hooks_that_wait_within_callbacks(self):
         power = powerSGD_hook.PowerSGDState(None, start_powerSGD_iter=2)

@@ -40,7 +40,7 @@ def check(tensor: Tensor) -> Tensor:
     if tensor.device.type != "cpu":
         raise ArgumentError(f"the latecomer back end takes only CPU tensors, and this one is on "
                             f"{tensor.device}: move it with .cpu(), or use another back end for it")
-    require(tensor.layout == torch.strided, "the latecomer back end takes no sparse tensors")
+    require(tensor.layout == torch.strided, "only all_reduce takes sparse tensors, in the COO layout")
     return tensor
 
 
@@ -64,6 +64,8 @@ class Collective:
         self.steps: list[Callable[[], object]] = []  # To be run in order once all have succeeded.
 
     def allreduce(self, tensor: Tensor, op: dist.ReduceOp) -> None:
+        if tensor.is_sparse:
+            return self._sum_sparse(tensor, op)
         self._reduce(lib.lc_iallreduce, tensor, tensor, op, slice(None))
 
     def reduce(self, source: Tensor, target: Tensor, op: dist.ReduceOp, root: int) -> None:
@@ -111,6 +113,27 @@ class Collective:
         given = self._input(source, dtype)
         out = None if target is None else self._output(target, dtype)
         self._start(function, (given, out), given.data_ptr(), None if out is None else out.data_ptr(), *how)
+
+    # The ranks first learn which entries any of them has, and wait for that. Then those are a dense sum.
+    def _sum_sparse(self, tensor: Tensor, op: dist.ReduceOp) -> None:
+        require(getattr(op, "op", op).name in ("SUM", "AVG"), "sparse tensors have only SUM and AVG")
+        own = tensor.detach().coalesce()
+        indices, values = check(own.indices()), own.values()
+        counts = self._comm.allgather(len(values)).tolist()
+        padded = torch.nn.functional.pad(indices, (0, max(counts) - len(values)))
+        everyones = torch.from_numpy(self._comm.allgather(padded.contiguous().numpy()))
+        listed = torch.cat([each[:, :count] for each, count in zip(everyones, counts)], 1)
+        union, places = listed.unique(dim=1, return_inverse=True) if any(counts) else (listed, listed[0])
+        total = values.new_zeros(union.shape[1], *values.shape[1:])
+        total[places.split(counts)[self._comm.rank]] = values
+        self._reduce(lib.lc_iallreduce, total, total, op, slice(None))
+
+        @torch.inference_mode(tensor.is_inference())  # Or its new entries could not be written later.
+        def put_in_place() -> None:
+            with torch.no_grad():
+                tensor.copy_(torch.sparse_coo_tensor(union, total, tensor.shape)._coalesced_(True))
+
+        self.steps.append(put_in_place)
 
     # The library has no exact product. In the order of the ranks it is at least always the same.
     def _multiply(self, source: Tensor, target: Tensor | None, part: slice) -> None:

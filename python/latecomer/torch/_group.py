@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import functools
-from typing import Any, Callable, List, NoReturn
+import weakref
+from datetime import timedelta
+from typing import Any, Callable, List
 
 import torch
 import torch.distributed as dist
@@ -11,6 +13,7 @@ from torch import Tensor
 
 from .._communicator import Communicator
 from ._collective import Collective, check, require, size_bytes
+from ._point_to_point import PointToPoint, Transfer
 from ._work import Completer, Work
 
 Tensors = List[Tensor]
@@ -24,6 +27,7 @@ def _collective(method: Callable[..., Tensors]) -> Callable[..., Work]:
 
     @functools.wraps(method)
     def issue(self: ProcessGroup, *arguments: Any, **keywords: Any) -> Work:
+        require(self._release.alive, "the group has been destroyed")
         call = Collective(self.communicator)
         try:
             outputs = method(self, call, *arguments, **keywords)
@@ -58,14 +62,27 @@ def _are_small_and_alike(blocks: Tensors) -> bool:
     return len(kinds) == 1 and size_bytes(blocks[0]) < _SMALL_BLOCK_BYTES
 
 
-class ProcessGroup(dist.ProcessGroup):
-    """`communicator` is the group's latecomer.Communicator. It is freed at exit."""
+def _release(communicator: Communicator, completer: Completer, point_to_point: PointToPoint) -> None:
+    completer.finish()
+    point_to_point.close()
+    communicator._handle.close_in_background()
 
-    def __init__(self, communicator: Communicator, name: str) -> None:
+
+class ProcessGroup(dist.ProcessGroup):
+    """`communicator` is the group's latecomer.Communicator. It is freed with the group."""
+
+    def __init__(self, communicator: Communicator, name: str, point_to_point: PointToPoint) -> None:
         super().__init__(communicator.rank, communicator.size)
         self.communicator = communicator
         self._name = name
         self._completer = Completer()
+        self._point_to_point = point_to_point
+        self._release = weakref.finalize(self, _release, communicator, self._completer, point_to_point)
+        self._release.atexit = False
+
+    def shutdown(self) -> None:
+        """Waits for no other rank. Older versions of PyTorch do not call it, and only drop the group."""
+        self._release()
 
     def getBackendName(self) -> str:
         return "latecomer"
@@ -191,12 +208,19 @@ class ProcessGroup(dist.ProcessGroup):
     reduce_scatter_single_coalesced = reduce_scatter_tensor_coalesced
     all_to_all_single = alltoall_base
 
-    def send(self, *_arguments: Any) -> NoReturn:
-        raise NotImplementedError(
-            "the latecomer back end has only collectives. For send and recv, pass a group from "
-            'new_group(backend="gloo"), or use all_to_all with empty tensors for the other ranks')
+    def send(self, tensors: Tensors, to: int, tag: int) -> Transfer:
+        return self._point_to_point.start("send", [check(_only(tensors))], to, tag)
 
-    recv = recv_anysource = send
+    def recv(self, tensors: Tensors, source: int, tag: int) -> Transfer:
+        return self._point_to_point.start("recv", [check(_only(tensors))], source, tag)
+
+    def recv_anysource(self, tensors: Tensors, tag: int) -> Transfer:
+        return self._point_to_point.start("recv_anysource", [check(_only(tensors))], tag)
+
+    def monitored_barrier(self, timeout: timedelta = dist.default_pg_timeout,
+                          wait_all_ranks: bool = False) -> None:
+        """The function of that name in torch.distributed refuses every back end but Gloo."""
+        self._point_to_point.gloo().monitored_barrier(timeout, wait_all_ranks)
 
     def _block_each(self, blocks: Tensors) -> Tensors:
         require(len(blocks) == self.size(), f"{len(blocks)} tensors for {self.size()} ranks")

@@ -29,6 +29,10 @@ class _StoreAllgather:
         self.error: Exception | None = None  # An exception cannot pass through C.
         self.function = Allgather(self._callback)
 
+    def close(self) -> None:
+        """The callback refers to this object, so the store would wait for the garbage collector."""
+        del self._store
+
     def _callback(self, mine: int, everyone: int, size_bytes: int, _context: None) -> int:
         try:
             blocks = self._gather(ctypes.string_at(mine, size_bytes))
@@ -66,6 +70,8 @@ def communicator_for(options: Any) -> Communicator:
         comm = Communicator(_join(options, allgather))
     except Error as error:
         raise error from allgather.error
+    finally:
+        allgather.close()
     if not is_subgroup:
         _world = comm, options.timeout
     return comm

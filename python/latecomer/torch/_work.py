@@ -19,6 +19,7 @@ from .._request import Request, wait_all
 # ends. C++ asks once, and soon, so the latest are kept here until their outcome has been asked for.
 _MOST_UNCLAIMED = 64
 _unclaimed: dict[Work, None] = {}
+_completers: set[Completer] = set()
 
 
 class Work(dist.Work):
@@ -105,8 +106,8 @@ class Completer:
         self._queue: queue.SimpleQueue[Work | None] = queue.SimpleQueue()
         self._stopping = False
         self._thread = threading.Thread(target=self._run, name="latecomer-torch", daemon=True)
+        _completers.add(self)
         self._thread.start()
-        atexit.register(self._stop)
 
     def add(self, work: Work) -> None:
         if threading.current_thread() is self._thread:
@@ -114,9 +115,14 @@ class Completer:
         else:
             self._queue.put(work)
 
+    def finish(self) -> None:
+        """Lets the thread end once it has completed what it has."""
+        self._queue.put(None)
+
     def _run(self) -> None:
         while self._complete(self._queue.get()):
             pass
+        _completers.discard(self)
 
     def _complete(self, work: Work | None) -> bool:
         while work is not None and not self._stopping:
@@ -124,8 +130,14 @@ class Completer:
                 return True
         return False
 
-    # Python would end the thread wherever it was, and within PyTorch's C++ that aborts the process.
-    def _stop(self) -> None:
+    def stop(self) -> None:
         self._stopping = True
         self._queue.put(None)
         self._thread.join()
+
+
+# Python would end a thread wherever it was, and within PyTorch's C++ that aborts the process.
+@atexit.register
+def _stop_completers() -> None:
+    for completer in list(_completers):
+        completer.stop()
