@@ -87,6 +87,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [Which MPI calls should it take?](shim-default-choice.md) | Floating-point sums always, and others only where MPI is no faster. |
 | [How is Python bound?](python.md) | With ctypes, so that one copy serves every Python. Waits are made in short turns, so that Ctrl-C gets through. |
 | [How does PyTorch use it?](pytorch.md) | Through a process group written in Python, with one thread that waits while the program computes. |
+| [How are PyTorch's groups freed, and what of send, sparse and GPU tensors?](pytorch-groups.md) | A thread frees each group, Gloo carries `send`, and sparse sums are our own. No GPU could be had. |
 
 ## Tools and measurements
 

@@ -23,11 +23,7 @@ the group's store. PyTorch's timeout becomes the deadline, whose error names the
 `latecomer run` sets no `MASTER_PORT`. It could pick a free port, but PyTorch would bind it seconds later, when something else may have it. Instead rank 0
 opens the store on port 0 and broadcasts the address over a short-lived communicator.
 
-`destroy_process_group` frees nothing. Freeing is collective, version 1 gives a back end no call for it, and programs destroy their group in a `finally` on one rank alone.
-
-## What was left out
-`send` and `recv`. A halo exchange involves every rank of its communicator, so each pair and direction would need a communicator of its own, made at its first
-message while the other side may be anywhere. Tags and "any source" would still be missing. Gather, scatter and all-to-all do involve everybody, and are halo exchanges.
+Freeing groups, `send`, `recv` and sparse tensors [came later](pytorch-groups.md). Gather, scatter and all-to-all involve everybody, and are halo exchanges.
 
 ## Speed
 `benchmarks/ddp.py`: eight layers of 1,024 x 1,024 floats, 4 samples and one thread a rank, Debian's PyTorch 1.13.1 with the reference BLAS. All runs are real, on private
