@@ -226,10 +226,10 @@ bool Supervisor::may_be_starting(const Membership& member, Rank peer) const {
 void Supervisor::suspect(Watched& watched, Rank peer, Duration silence) {
   const Membership& member = watched.member;
   const bool may_be_opening = !member.is_local(peer) && !detector_.ever_heard(member.members[peer]);
-  const std::string detail = fmt::format(
-      "rank {} heard nothing for {} ms{}", member.self, silence / std::chrono::milliseconds(1),
-      may_be_opening ? " on a new path; if paths open slowly, set LATECOMER_PATH_SETUP"
-                     : "; see LATECOMER_TIMEOUT");
+  const std::string detail =
+      fmt::format("rank {} heard nothing for {} ms; see LATECOMER_TIMEOUT{}", member.self,
+                  silence / std::chrono::milliseconds(1),
+                  may_be_opening ? ", or LATECOMER_PATH_SETUP if new paths open slowly" : "");
   recover(watched).complain({LC_CAUSE_LOST, {peer}, detail}, true);
 }
 
