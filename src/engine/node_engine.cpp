@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "engine/link_rules.hpp"
-#include "engine/packing_rules.hpp"
 #include "engine/rules.hpp"
 
 namespace lc::engine {
@@ -237,11 +236,7 @@ bool NodeEngine::post_tasks() {
 bool NodeEngine::should_pack(const ReduceTask& task) const {
   if (!task.final || task.kind != ReduceTask::Kind::kSum || !follows_arrivals(algorithm_))
     return false;
-  const OpView& view = *node_.memory.find(task.seq);
-  const uint32_t workers = view.is_staged(0) ? 0 : std::min(view.local_ranks(), node_.core_count);
-  return view.may_pack() &&
-         (packs_for_slow_link() ||
-          (cores_are_spare(task, workers) && mechanisms().try_use(Mechanism::kLatePacking)));
+  return node_.memory.find(task.seq)->may_pack() && packs_for_slow_link();
 }
 
 bool NodeEngine::packs_for_slow_link() const {
@@ -294,6 +289,10 @@ void NodeEngine::send_held() {
   packing_ = {};
 }
 
+// Doubles travel packed (sum/packing.hpp) on a slow link, and if they seem to be mostly zeros. A
+// late rank's input is also packed, by the fold that would otherwise copy it. Each sender decides
+// alone, since the size of a payload tells its receiver. Dense results stay plain on a fast link:
+// they then land in their final place, and no node has to unpack them.
 void NodeEngine::pack_if_worthwhile(Message& message) {
   if (packing_.of != message.payload.get()) {
     const bool worthwhile = worth_packing(message);

@@ -72,7 +72,7 @@ class OpView {
   bool last_passes_through() const {
     return is_staged(local_ranks_ - 1) || operation_.plan.straggler == node_;
   }
-  // See packing_rules.hpp.
+  // An expected straggler's node packs nothing: its cores are what everyone waits for.
   bool may_pack() const {
     return operation_.call.reduction().type == LC_FLOAT64 && operation_.plan.straggler != node_;
   }

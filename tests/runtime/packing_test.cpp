@@ -1,4 +1,4 @@
-// Packed and truncated pieces in real jobs of several nodes: engine/packing_rules.hpp and
+// Packed and truncated pieces in real jobs of several nodes: sum/packing.hpp and
 // protocol/schedule/refetch.hpp.
 
 #include <filesystem>
