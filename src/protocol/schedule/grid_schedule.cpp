@@ -86,8 +86,9 @@ void GridSchedule::handle_local(uint32_t piece, Addend addend) {
 }
 
 bool GridSchedule::wants_ahead() const {
-  // Few enough that the late rank's own pieces never queue behind them for long.
-  constexpr uint32_t kMostUnsent = 4;
+  // Few enough that the late rank's own pieces never queue behind them for long. A card counts
+  // a payload until it has been acknowledged, and with fewer the link would wait for that.
+  constexpr uint32_t kMostUnsent = 8;
   return adaptive_ && progress_.is_behind() && !all_direct_ && context_.unsent() < kMostUnsent;
 }
 
