@@ -82,11 +82,12 @@ bool CommDriver::describe_result(Seq seq, protocol::Result result, Message& mess
     return false;
   }
   const shm::OpState& op_state = *reducer_.op_state(seq);
-  message = {
-      .seq = seq,
-      .operation = op_state.operation(),
-      .topic = result,
-      .payload = arena_->view(op_state.result(result.piece), op_state.piece_bytes(result.piece))};
+  message.seq = seq;
+  message.operation = op_state.operation();
+  message.topic = result;
+  message.value.clear();
+  message.merged.clear();
+  message.payload = arena_->view(op_state.result(result.piece), op_state.piece_bytes(result.piece));
   return true;
 }
 

@@ -1,7 +1,5 @@
 #include "protocol/flow/outbox.hpp"
 
-#include <bit>
-
 #include "base/cache.hpp"
 #include "base/wire.hpp"
 
@@ -20,10 +18,8 @@ bool decode(ByteView bytes, Envelope& envelope) {
 }
 
 std::optional<Envelope> Outbox::poll(bool link_has_room) {
-  const size_t urgency = std::countr_zero(occupied_);
-  if (urgency > (link_has_room ? kUrgencies : static_cast<size_t>(Urgency::kControl)))
-    return std::nullopt;
-  return take_front(urgency);
+  if (link_has_room ? empty() : !has_control()) return std::nullopt;
+  return take_front(std::countr_zero(occupied_));
 }
 
 std::optional<Envelope> Outbox::take_front(size_t urgency) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 
 #include "base/fifo.hpp"
 #include "protocol/flow/pacing.hpp"
@@ -36,6 +37,11 @@ class Outbox {
   // Drops the payloads that a communicator still has waiting.
   void cancel(CommId comm);
   bool empty() const { return occupied_ == 0; }
+  bool has_control() const {
+    return std::countr_zero(occupied_) <= static_cast<int>(Urgency::kControl);
+  }
+  // Of the envelope that `poll` would give. There must be one.
+  JobRank next_receiver() const { return queues_[std::countr_zero(occupied_)].front().to; }
 
  private:
   std::optional<Envelope> take_front(size_t urgency);

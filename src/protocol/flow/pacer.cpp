@@ -24,26 +24,26 @@ std::optional<Envelope> Pacer::poll(Time now, uint64_t backlog_bytes) {
   // A round trip's worth has left already. If that counted, the link would never seem to run dry.
   if (backlog_ == Backlog::kUntilAcknowledged && is_auto())
     backlog_bytes -= std::min(backlog_bytes, link().bytes_in(link().round_trip));
-  std::optional<Envelope> envelope = outbox_.poll(/*link_has_room=*/false);
-  while (!envelope && (!outbox_.empty() || held_.due() <= now)) {
-    if (!link_has_room(now, backlog_bytes)) return envelope;
-    if (held_.due() <= now) {
-      envelope = held_.pop();
-      break;
-    }
-    envelope = outbox_.poll(/*link_has_room=*/true);
-    const Time due = earliest_for(envelope->to);
-    if (now < due || held_.has(envelope->to))
-      held_.push(*std::exchange(envelope, std::nullopt), due);
-  }
-  if (envelope) {
-    stamp(now, backlog_bytes, peers_.find_or_add(envelope->to), *envelope);
-    return envelope;
+  std::optional<Envelope> envelope = take_next(now, backlog_bytes);
+  if (envelope) stamp(now, backlog_bytes, peers_.find_or_add(envelope->to), *envelope);
+  return envelope;
+}
+
+// An envelope is large, so each is moved only once.
+std::optional<Envelope> Pacer::take_next(Time now, uint64_t backlog_bytes) {
+  if (outbox_.has_control()) return outbox_.poll(/*link_has_room=*/false);
+  while (!outbox_.empty() || held_.due() <= now) {
+    if (!link_has_room(now, backlog_bytes)) return std::nullopt;
+    if (held_.due() <= now) return held_.pop();
+    const JobRank to = outbox_.next_receiver();
+    const Time due = earliest_for(to);
+    if (now >= due && !held_.has(to)) return outbox_.poll(/*link_has_room=*/true);
+    held_.push(*outbox_.poll(/*link_has_room=*/true), due);
   }
   backlog_limit_.handle_idle();
   awaits_backlog_ = false;
   poll_timeout_ = held_.due();
-  return envelope;
+  return std::nullopt;
 }
 
 bool Pacer::link_has_room(Time now, uint64_t backlog_bytes) {

@@ -79,6 +79,7 @@ class Pacer {
   };
 
   bool is_auto() const { return pacing_.mode == Pacing::Mode::kAuto; }
+  std::optional<Envelope> take_next(Time now, uint64_t backlog_bytes);
   bool link_has_room(Time now, uint64_t backlog_bytes);
   void stamp(Time now, uint64_t backlog_bytes, Peer& peer, Envelope& envelope);
   Time earliest_for(JobRank to);
