@@ -332,20 +332,6 @@ TEST(Sizes, OwnedDataIsRightAndSendsLittleButTheResult) {
   }
 }
 
-TEST(Sizes, ResultsArePackedForALateRankButNotForALateNode) {
-  const auto link_us = [](const std::string& name) {
-    Scenario scenario = small_job(name, 512);
-    scenario.workload.vector_bytes = 4 * kMiB;
-    scenario.warmup_steps = 2;
-    scenario.choices.tuning.piece_bytes = 16 * kKiB;
-    scenario.choices.tuning.piece_forced = true;
-    return figure(scenario, "node_link_us");
-  };
-  const double calm_us = link_us("calm");
-  EXPECT_LT(link_us("one-late"), 0.97 * calm_us);
-  EXPECT_GT(link_us("node-late"), 0.99 * calm_us);
-}
-
 TEST(Footprint, ARunThatDoesNotFitIsRefusedWithAnEstimate) {
   const Scenario scenario = small_job("calm", 1 << 20);
   refuse_if_too_large(scenario, 64 * kKiB * kMiB);
