@@ -23,8 +23,10 @@ class Pool {
 
   // Valid until the next put.
   Item& operator[](uint32_t number) { return items_[number]; }
-  // Above every number that was ever given out, and the next one if none is free.
+  // Above every number that was ever given out.
   uint32_t bound() const { return items_.size(); }
+  // The number that the next put will give.
+  uint32_t next() const { return free_.empty() ? bound() : free_.back(); }
   uint32_t size() const { return items_.size() - free_.size(); }
 
   Item take(uint32_t number) {

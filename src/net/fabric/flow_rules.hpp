@@ -16,6 +16,7 @@ inline constexpr uint64_t kMostCopiedBytes = 4 * kKiB;
 inline constexpr uint64_t kSlotBytes = SlotSource::kSlotBytes;
 // What follows a body in its slot: a header, the frame's head, and notes.
 inline constexpr uint64_t kMostTrailerBytes = 512;
+inline constexpr uint64_t kUsualTrailerBytes = 3 * kCacheLineBytes;
 inline constexpr uint64_t kMostHeadBytesInSlot = 256;
 inline constexpr uint64_t kMostHeaderAndNotesBytes = 1536;  // In a packet.
 // Of a process, granted or in use: 95 MiB.

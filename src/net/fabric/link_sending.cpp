@@ -70,6 +70,7 @@ void Link::start_waiting_bodies() {
 
 void Link::write_into_slot(ByteView head, Body&& body) {
   __builtin_prefetch(&slots_.back());
+  station_.writes.prefetch_next();
   Writes::Pending& pending = station_.writes.add(*this, route_, {}, std::move(body));
   const Writes::TrailerRoom room = station_.writes.trailer_room(pending.write.id);
   Composer trailer(room.data);
@@ -127,7 +128,7 @@ void Link::post_write(Writes::Pending& pending, Mark mark) {
   if (!is_mute_ && blocked_writes_.empty() && writes_at_card_ < kMostWritesAtCard &&
       station_.card.write(write)) {
     ++writes_at_card_;
-    return;
+    return station_.writes.prefetch_next();
   }
   blocked_writes_.push_back(write.id);
   if (writes_at_card_ < kMostWritesAtCard) note_blocked();

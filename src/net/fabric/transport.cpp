@@ -310,12 +310,12 @@ void FabricTransport::on_packet(ByteView packet) {
 }
 
 void FabricTransport::prefetch_landed(uint64_t data) {
-  constexpr size_t kUsualTrailerBytes = 4 * kCacheLineBytes;
   const Mark mark(data);
   const JobRank holder = station_.grants.holder_of(mark);
   if (holder == Grants::kNobody) return;
   if (mark.kind() == Mark::Kind::kSlot)
-    prefetch(station_.grants.slot_data(mark.slot()) + mark.body_bytes(), kUsualTrailerBytes);
+    prefetch(station_.grants.slot_data(mark.slot()) + mark.body_bytes(),
+             kUsualTrailerBytes + kCacheLineBytes);
   find(holder)->link.prefetch();
 }
 

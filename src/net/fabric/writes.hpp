@@ -12,7 +12,7 @@ class Link;
 
 class Writes {
  public:
-  struct Pending {
+  struct alignas(kCacheLineBytes) Pending {
     Link* link;
     Card::Write write;
     Body body;
@@ -37,27 +37,34 @@ class Writes {
     return pending_[id];
   }
   Pending& operator[](uint32_t id) { return pending_[id]; }
-  // Its number is the next to be used, and the card has had its trailer's lines.
-  void remove(uint32_t id) {
-    const ByteView trailer = pending_.take(id).write.sources[1].bytes;
-    prefetch_for_writing(trailer.data(), trailer.size());
+  void remove(uint32_t id) { pending_.take(id); }
+  // While the engine prepares the next frame. The card was the last to read its trailer's room.
+  void prefetch_next() {
+    const uint32_t id = pending_.next();
+    if (id == pending_.bound() || id / kTrailersInSlab >= slabs_.size()) return;
+    prefetch_for_writing(&pending_[id], sizeof(Pending));
+    prefetch_for_writing(trailer_room(id).data, kUsualTrailerBytes);
   }
 
   // Registered memory for kMostTrailerBytes, which is that write's until it is removed.
   TrailerRoom trailer_room(uint32_t id) {
     while (id / kTrailersInSlab >= slabs_.size()) {
-      Bytes bytes(kTrailersInSlab * kMostTrailerBytes);
-      Registry::Pin pin = registry_.pin(bytes, nullptr, Access::kSource);
-      slabs_.push_back({std::move(bytes), pin->descriptor, std::move(pin)});
+      std::vector<Trailer> trailers(kTrailersInSlab);
+      Registry::Pin pin =
+          registry_.pin(std::as_writable_bytes(std::span(trailers)), nullptr, Access::kSource);
+      slabs_.push_back({std::move(trailers), pin->descriptor, std::move(pin)});
     }
     Slab& slab = slabs_[id / kTrailersInSlab];
-    return {&slab.bytes[id % kTrailersInSlab * kMostTrailerBytes], slab.descriptor};
+    return {slab.trailers[id % kTrailersInSlab].bytes.data(), slab.descriptor};
   }
 
  private:
   static constexpr uint32_t kTrailersInSlab = 128;
+  struct alignas(kCacheLineBytes) Trailer {
+    std::array<std::byte, kMostTrailerBytes> bytes;
+  };
   struct Slab {
-    Bytes bytes;
+    std::vector<Trailer> trailers;
     void* descriptor;
     Registry::Pin pin;
   };
