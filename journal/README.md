@@ -46,6 +46,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [Can several cores share a fast link?](several-cores-at-the-link.md) | Waiting ranks lend theirs to threads of the engine. Ranks with connections of their own were slower. |
 | [Must a private input be copied?](direct-folds.md) | All but the share that its rank folds itself. That saves 1% of a modelled step, short of the goal. |
 | [Does one engine serve runtime and simulator?](one-engine.md) | It does now. The two had drifted, and the model had been up to 27 us too kind. |
+| [And the loop around it?](shared-turn.md) | That too, as a state machine of six steps. Only TCP's I/O threads are not modelled. |
 | [How is TCP used?](transport.md) | One connection serves both directions, BBR is replaced, and a lost packet is resent after 20 ms. |
 | [And libfabric?](libfabric.md) | Receivers pull, so no memory is open to remote writes. Overturned by the next. |
 | [How does a piece cross RDMA?](pushing.md) | As one write, to a slot granted beforehand or to its final place. It has not run on RDMA hardware. |
@@ -100,6 +101,8 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [How to measure on many machines?](many-machines.md) | Each works out the same list of runs. 272 could be had, and 1,000 could not. |
 | [What did earlier versions measure?](earlier-figures.md) | Every run and goal up to ea5763c, with the only figures on 256 machines and more. |
 | [What does the simulator model?](simulator.md) | Only cores, memory, cards and switches. The protocol is the real one. |
+| [What does our own code cost?](engine-costs.md) | Each turn of the running engine is timed, and the model charges what is fitted to its counts. |
+| [Is the model right where cores are the limit?](rig.md) | Spare cores played 50 Gb/s cards. See the page for what held and what missed. |
 | [Can it use many cores?](parallel-simulator.md) | Yes, with the same output on any number of threads. On 16 it is 6.2 times faster than the first version. |
 | [Does it predict real runs?](validation.md) | The first prediction was 56% off. It is calibrated without collectives, and checked against ns-3. |
 | [And machines whose cores carry packets?](tunnelled-machines.md) | It models their network stack and their freezes. Its prediction for 256 machines missed. |

@@ -1,6 +1,7 @@
 # One engine for the runtime and the simulator
 
 **Decision.** The runtime and the simulator run the same `NodeEngine`. Their two copies had drifted, and the model had been up to 27 us too kind.
+The loop of a turn, which this page leaves written twice, [has since been shared too](shared-turn.md).
 
 The protocol was shared from the start, but the code that drives it on a node was written twice, and the two had drifted. Every design is
 judged first in the simulator, so each drift was a way to choose wrongly. 9e6d6f2 moved the driver to `src/engine`.
