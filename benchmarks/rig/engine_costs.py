@@ -82,8 +82,8 @@ def parse_options():
     parser.add_argument("--runs", type=int, default=1, help="the table has their medians")
     parser.add_argument("--steps", type=int, default=30)
     parser.add_argument("--nodes", type=int, default=64)
-    parser.add_argument("--row-nodes", type=int, default=32)
-    parser.add_argument("--piece-bytes", type=int, default=32768)
+    parser.add_argument("--row-nodes", type=int, default=4, help="as the library chooses among 1,024")
+    parser.add_argument("--piece-bytes", type=int, default=45056, help="likewise")
     parser.add_argument("--workload", default="karsvik")
     parser.add_argument("--slowdown", type=float, default=100, help="of the clock that the library reads")
     parser.add_argument("--gather-us", type=float, default=20, help="of traffic, handled back to back")
@@ -105,7 +105,8 @@ def main():
             for algorithm in algorithms:
                 runs[algorithm].append(measure(options, algorithm, seed, Path(folder)))
     print("# What our engine and libfabric transport cost, from benchmarks/rig/engine_costs.py.")
-    print(f"# Medians of {options.runs} runs, on {options.nodes} nodes, in pieces of {options.piece_bytes} bytes.")
+    print(f"# Medians of {options.runs} runs, on {options.nodes} nodes in rows of {options.row_nodes},"
+          f" with pieces of {options.piece_bytes} bytes.")
     print(f'processor = "{job.processor_name()}"')
     for algorithm in algorithms:
         print_section(algorithm, runs[algorithm])
