@@ -85,11 +85,11 @@ TEST(Selector, DoesNotTakeABusyCardForASocket) {
 
 TEST(Selector, GrowsPiecesOnAFastSocket) {
   Job slow(kSocketRoundTrip);
-  slow.run(8, 8500us);
-  EXPECT_LE(slow.piece_bytes(), 44 * kKiB);
+  slow.run(8, 16ms);
+  EXPECT_EQ(slow.piece_bytes(), 64 * kKiB);
   Job fast(kSocketRoundTrip);
   fast.run(8, 2500us);
-  EXPECT_EQ(fast.piece_bytes(), 128 * kKiB);
+  EXPECT_EQ(fast.piece_bytes(), 256 * kKiB);
 }
 
 TEST(Selector, FollowsTheSkewDuringARun) {

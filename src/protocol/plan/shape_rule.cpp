@@ -12,7 +12,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPieceTimeOnCard = 2us;
-constexpr Duration kLeastPieceTimeOnSocket = 40us;
+// Several times what its system calls cost, or pieces that are too short would never grow.
+constexpr Duration kPieceTimeOnSocket = 120us;
 // In a tunnel the rest of a round trip is waiting, and no cost of the message.
 constexpr Duration kLongestPieceTime = 750us;
 // A guess for a whole operation, until a call has been timed.
@@ -41,7 +42,7 @@ bool in_tunnel(Duration round_trip) { return LinkProfile{round_trip}.runs_in_sof
 Duration piece_time(Duration round_trip, bool over_sockets) {
   if (!over_sockets) return kPieceTimeOnCard;
   if (in_tunnel(round_trip)) return std::min(round_trip, kLongestPieceTime);
-  return std::max(round_trip / 2, kLeastPieceTimeOnSocket);
+  return kPieceTimeOnSocket;
 }
 
 // About the cube root of the vector's share of a whole operation.
