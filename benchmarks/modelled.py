@@ -22,7 +22,8 @@ from pathlib import Path
 from statistics import mean
 
 ROOT = Path(__file__).resolve().parent.parent
-WORKLOADS = ("karsvik", "one-late", "same-late", "few-late", "node-late", "calm", "bursts", "diffuse")
+WORKLOADS = ("karsvik", "one-late", "same-late", "few-late", "node-late", "calm", "bursts", "diffuse",
+             "slow-link", "slow-links")
 CASES = {**{name: name for name in WORKLOADS},
          **{f"calm, {kind} data": f"calm --data {kind}" for kind in ("wide", "sparse", "owned")}}
 SEEDS = (31, 32, 33)

@@ -23,6 +23,8 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 |---|---|
 | [One protocol for seven collectives?](protocol-core.md) | Yes: one kind of operation, in a core that never touches a vector, a socket or a clock. |
 | [How are large vectors summed?](large-vectors.md) | In pieces, over a grid of nodes. Neighbours take over a late node's duties. |
+| [And if one node is slow?](shares.md) | It declines its share by a lease, without agreement. The same substitutes serve late nodes and stragglers. |
+| [How does a node know that it is slow?](finding-slow-nodes.md) | Owners time it, and the commit carries the mean. Three simpler signals failed. |
 | [Where does a late rank's input go?](joining-at-the-root.md) | Straight to the root of each piece, instead of three hops. |
 | [And if the same rank is always late?](straggler-as-root.md) | With local completion, it is sent the others' sum beforehand and finishes the sum itself. |
 | [How are 8 bytes summed?](small-values.md) | On the agreement's own messages. |

@@ -2,6 +2,8 @@
 
 **Decision.** Late nodes do not report straight to the witnesses in a deep tree on a slow network, and a run of late nodes does not share one delegate. Both hot spots were found in the simulator.
 
+**Later:** stand-ins and delegates were replaced by [substitutes](shares.md).
+
 All figures are modelled exposed ms on the one-core virtual machines (`all-256.toml`), with pieces of 128 KiB and rows of 32, on one seed.
 Neither change has been timed on real machines.
 

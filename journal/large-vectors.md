@@ -2,6 +2,8 @@
 
 **Decision.** A long vector is summed in pieces over a grid of nodes of any depth, and a piece is never split. Early ranks send their sum ahead, and neighbours take over a late node's duties.
 
+**Later:** stand-ins and delegates were replaced by [substitutes](shares.md).
+
 All figures are modelled unless they say otherwise: `karsvik.toml`, 8,192 ranks, mean step in us over
 3 or 4 steps, before pacing. They rank options; [the final ones](earlier-figures.md) came later.
 

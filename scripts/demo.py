@@ -1,12 +1,14 @@
 #!/usr/bin/env python3
-"""Shows in under a minute what Latecomer does about late ranks, rounding and a killed rank.
+"""Shows in under a minute what Latecomer does about late ranks, rounding, a killed rank and a slow link.
 
-Every figure is measured here and now, on nodes that are emulated on this machine.
+The slow link is modelled, since a real one needs root. All other figures are measured here and now,
+on nodes that are emulated on this machine.
 """
 
 import argparse
 import json
 import os
+import re
 import statistics
 import subprocess
 import sys
@@ -146,8 +148,26 @@ class Demo:
         for line in sorted(done.stdout.splitlines(), key=lambda line: "finished" in line):
             say(line, subsequent_indent="    ")
 
+    def slow_link(self):
+        heading("4. A link is slow (modelled)")
+        say("Slowing a real link needs root, so this runs in the simulator: 32 nodes on 25 Gb/s links, and "
+            "other traffic takes 60% of one. That node notices, and hands its share of the sum to others.")
+        machine = self.options.out / "25-gbit.toml"
+        machine.write_text(re.sub(r"link_gbit = \d+", "link_gbit = 25", (ROOT / "machines/karsvik.toml").read_text()))
+        print()
+        for title, name, options in (("no slow link", "calm", []),
+                                     ("every node keeps its share", "slow-link", ["--disable", "slow-relief"]),
+                                     ("shares follow capacity", "slow-link", [])):
+            workload, record = self.options.out / name, self.options.out / "slow-link.json"
+            self.call(self.latecomer, "workload", name, workload, "--ranks", 256, "--steps", 4, "--time-scale", 8)
+            self.call(self.latecomer, "sim", workload, "--machine", machine, "--record", record, *options)
+            run = json.loads(record.read_text())
+            relieved = "".join(f"    node {node} relieved: {reason}"
+                               for node, reason in zip(run["relieved"]["node"], run["relieved"]["reason"]))
+            print(f"{title:<28} {run['summary']['exposed_us'] / 1e3:.1f} ms{relieved}", flush=True)
+
     def report(self, contenders):
-        heading("4. The report")
+        heading("5. The report")
         # Noting every message's path costs time, so the runs above went without.
         self.play(replace(contenders[0], env={"LATECOMER_PATHS": self.options.out / "paths"}), NODES)
         page = self.options.out / "report.html"
@@ -184,6 +204,7 @@ def main():
     contenders = demo.late_rank()
     demo.same_bits()
     demo.lost_rank()
+    demo.slow_link()
     demo.report(contenders)
 
 

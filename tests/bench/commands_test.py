@@ -97,6 +97,9 @@ class Demo(ProgramTest):
         self.assertEqual(exact, exact[:1] * 5)
         self.assertEqual(sorted(re.findall(r"s: rank (\d) .*? lost rank 3 ", " ".join(output.split()))), ["0", "1", "2"])
         self.assertIn("3 ranks went on", output)
+        kept, relieved = map(float, re.search(r"its share +(\S+) ms\n.* (\S+) ms +node \d+ relieved: slow link",
+                                              output).groups())
+        self.assertLess(relieved, 0.8 * kept)
         self.assertTrue(Path(re.search(r"file://(.*)", output)[1]).exists())
 
     def test_does_without_mpi(self):
