@@ -32,6 +32,8 @@ chance of 4/(n+8). CI's 96 jobs make about 130,000 pauses. In one such run they 
 
 **For how long.** Until nobody else has made a plain write to shared memory for 0.1 to 1.6 ms, and 20 ms at most.
 
+Three jobs in ten run over libfabric, where peers write straight into slots and results.
+
 **Small limits.** Four slots and operations of 32 KiB make reuse 4 times sooner and 128 times cheaper. The thresholds that choose paths shrink alike. In four
 jobs of ten the library is told of a low `ulimit -v`, so that it posts one part at a time, as in the reader's case.
 

@@ -17,7 +17,7 @@ The fault tests give each node a network namespace, but Soft-RoCE in Linux 6.1 w
 The emulated processor is slow, so these scenarios set the timeout to 6 s, and the checker scales its limits with that. They show that errors come within
 the timeout, not that they come within 2 s.
 
-The tests are split over 11 machines, which run side by side and beside nothing else. A machine boots in 5 to 10 s.
+The tests are split over 12 machines, which run side by side and beside nothing else. A machine boots in 5 to 10 s.
 
 ## What they found
 

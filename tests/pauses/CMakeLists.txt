@@ -10,6 +10,7 @@ find_package(CLI11 REQUIRED)
 add_executable(pause_test call.cpp hooks.cpp job.cpp main.cpp pauses.cpp program.cpp)
 set_target_properties(pause_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 target_include_directories(pause_test PRIVATE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/tests)
+target_compile_definitions(pause_test PRIVATE $<TARGET_PROPERTY:lc_net,INTERFACE_COMPILE_DEFINITIONS>)
 target_link_libraries(pause_test PRIVATE latecomer CLI11::CLI11 fmt::fmt-header-only)
 
 add_test(NAME pauses.seeds COMMAND pause_test --seeds 96 --jobs 24)

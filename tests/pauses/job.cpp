@@ -37,6 +37,10 @@ struct Setup {
     setup.piece_bytes = dice.one_of({0, 1024, 4096});
     setup.row_nodes = dice.one_of({0, 2});
     setup.address_space_bytes = dice.percent(40) ? 4 * kMiB : 0;
+#ifdef LATECOMER_HAS_LIBFABRIC
+    // Peers then write straight into slots and results.
+    if (dice.percent(30)) setup.transport = "libfabric:net";
+#endif
     return setup;
   }
 
@@ -45,6 +49,7 @@ struct Setup {
   int piece_bytes;
   int row_nodes;
   uint64_t address_space_bytes;
+  const char* transport = "tcp";
 };
 
 // Where the ranks meet at the start.
@@ -95,6 +100,7 @@ int run_rank(const Setup& setup, uint64_t seed, Member member) {
                                     {"LATECOMER_ROW_NODES", setup.row_nodes}}) {
     ::setenv(name, std::to_string(value).c_str(), 1);
   }
+  ::setenv("LATECOMER_TRANSPORT", setup.transport, 1);
   lc_config config = LC_CONFIG_INIT;
   config.allgather = Member::allgather;
   config.allgather_context = &member;
@@ -154,8 +160,8 @@ bool run_job(uint64_t seed, Coverage& coverage) {
   }
   if (await_ranks(seed, running, pauses)) return true;
   for (const auto& [pid, rank] : running) ::kill(pid, SIGKILL);
-  fmt::print(stderr, "Seed {} has its ranks on nodes {}. {}", seed, setup.node_of,
-             describe_latest(pauses));
+  fmt::print(stderr, "Seed {} has its ranks on nodes {}, over {}. {}", seed, setup.node_of,
+             setup.transport, describe_latest(pauses));
   return false;
 }
 

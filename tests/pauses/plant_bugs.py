@@ -30,7 +30,7 @@ BUGS = {
     "a halo's table is reused before every rank has read it": (
         "runtime/input_stager.cpp", "bytes, seq, over_for_all()).address", "bytes, seq, over_for_engine()).address"),
     "a halo's blocks are dropped at the commit": (
-        "runtime/comm_driver.cpp", "memory_.completed_by_all();", "seq - 1;"),
+        "runtime/comm_driver.cpp", "memory_.completed_by_all(); if (halo_blocks_", "seq - 1; if (halo_blocks_"),
     "a slot's earlier operation counts as copied": (
         "runtime/result_copier.cpp", "if (posted.copied_pieces == 0) copied = {};", ""),
     "a piece is marked as stored before it is": (
