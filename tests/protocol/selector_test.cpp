@@ -61,7 +61,7 @@ class Job {
 };
 
 TEST(Selector, StartsWithLargerPiecesWhereTheRoundTripIsLong) {
-  EXPECT_EQ(Job(kCardRoundTrip).piece_bytes(), 44 * kKiB);
+  EXPECT_EQ(Job(kCardRoundTrip).piece_bytes(), 64 * kKiB);
   EXPECT_GE(Job(kTunnelRoundTrip).piece_bytes(), 128 * kKiB);
 }
 
@@ -80,7 +80,13 @@ TEST(Selector, TakesLongRowsOnlyToSaveAShortVectorAHop) {
 TEST(Selector, DoesNotTakeABusyCardForASocket) {
   Job job(kCardRoundTrip);
   job.run(8, 500us);
-  EXPECT_EQ(job.piece_bytes(), 44 * kKiB);
+  EXPECT_EQ(job.piece_bytes(), 64 * kKiB);
+}
+
+TEST(Selector, KeepsACardsPiecesWithinItsSlots) {
+  Job job(kCardRoundTrip);
+  job.run(8, 100us);
+  EXPECT_EQ(job.piece_bytes(), 64 * kKiB);
 }
 
 TEST(Selector, GrowsPiecesOnAFastSocket) {

@@ -26,7 +26,8 @@ constexpr double kPassesWhenLate = 0.75;
 
 // For a whole operation.
 constexpr uint64_t kLeastPieceBytesOnSocket = 32 * kKiB;
-constexpr uint64_t kLeastPieceBytesOnCard = 44 * kKiB;
+// Smaller ones are more than the engine can keep up with, and the sum of a larger one fits no slot.
+constexpr uint64_t kPieceBytesOnCard = 64 * kKiB;
 constexpr uint64_t kLargestPieceBytes = 256 * kKiB;
 constexpr double kToleratedRatio = 1.5;
 
@@ -59,10 +60,10 @@ double ideal_piece_bytes(uint64_t call_bytes, const Conditions& conditions, bool
   // A short vector spends most of its time on hops, so its throughput says little.
   // A long one that is this slow in a tunnel is held up by the link, and has cores to spare.
   const double share_in_tunnel = call_bytes > kOperationBytes / 2 ? 0.5 : 1;
-  const double least = (over_sockets ? kLeastPieceBytesOnSocket : kLeastPieceBytesOnCard) *
+  const double least = (over_sockets ? kLeastPieceBytesOnSocket : kPieceBytesOnCard) *
                        (in_tunnel(conditions.round_trip) ? share_in_tunnel : factor);
   return std::clamp<double>(bytes_per_ns * piece_time(conditions.round_trip, over_sockets).count(),
-                            least, kLargestPieceBytes);
+                            least, over_sockets ? kLargestPieceBytes : kPieceBytesOnCard);
 }
 
 // Sizes are powers of two, and 11/8 of those. All nodes must round alike, so this avoids
