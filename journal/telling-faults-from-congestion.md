@@ -44,7 +44,8 @@ the receiver, has all its ranks running, and knows of no failure. One that says 
 
 - A killed rank without connections took 0.85 s to notice, which left no time. The kernel was already being asked whether it ran, so a process that is gone now raises the alarm, after 0.2 to 0.3 s.
 - The excused node joins the shrunk communicator a second late, and was evicted from that. The verdict now says that some node lags, and until the first commit silence gets the 1.35 s of a queue.
-  Our first version gave that only to partners not yet heard, and failed 1 job in 8: one stray heartbeat ended it.
+  Our first version gave that only to partners not yet heard, and failed 1 job in 8: one stray heartbeat ended it. The second ended it at the commit, which can come
+  before the node's first heartbeat, and failed 1 in 64. Now a silence that began before the commit keeps its time.
 - **The simulation caught two mistakes.** Excusing after 150 ms left ranks unblamed that had died in the same instant, so without urgency it waits 350 ms. And a rank without partners, which skips the look at its node, said that all was well.
 
 **False alarms.** We sent a datagram through the queue every 20 ms. With `burst 70k` the losses come in runs of up to 280 ms, and the survivors take 1.0 to 1.1 s. A limit of 1.35 s from the last heartbeat's sending cannot bear that.

@@ -88,8 +88,9 @@ class Supervisor {
  private:
   struct Watched {
     Membership member;
-    bool some_node_lags = false;  // So it joins this shrunk communicator late.
-    std::vector<Time> pulses;     // Of the ranks that follow this one on its node.
+    bool some_node_lags = false;   // So it joins this shrunk communicator late.
+    Time lagged_at = -kNever / 2;  // When that was last still to come.
+    std::vector<Time> pulses;      // Of the ranks that follow this one on its node.
     IndirectProbes indirect_probes;
     std::array<NodeProbe, 2> node_probes;  // By Side, if this is the node's first rank.
     std::unique_ptr<Recovery> recovery;    // Once frozen.

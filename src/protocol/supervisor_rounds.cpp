@@ -142,8 +142,10 @@ Duration Supervisor::time_left(Watched& watched, Rank peer, const Detector::Sile
                                ? timing_.silence_on_busy_link
                                : timing_.silence_behind_queue;
   Duration left = limit + longest - timing_.silence - since_sent;
-  const bool verdict_may_be_queued = watched.some_node_lags && member.ledger->committed() == 0;
-  if (!verdict_may_be_queued && !ingress_.saw_queue_since(clock_.to_real(now - since_heard)))
+  // A lagging node's first heartbeat may come only after the commit that it has made possible.
+  if (watched.some_node_lags && member.ledger->committed() == 0) watched.lagged_at = now;
+  const Time heard_at = now - since_heard;
+  if (watched.lagged_at < heard_at && !ingress_.saw_queue_since(clock_.to_real(heard_at)))
     left = std::min(left, limit - since_heard);
   if (left <= Duration(0) && !watched.recovery)
     member.board().link().waited = since_sent - (limit - timing_.silence);

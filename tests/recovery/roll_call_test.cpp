@@ -71,6 +71,8 @@ class QueuedJob {
     for (NodeId node = 0; node < kNodes; ++node) memories_.emplace_back(*shrunk_, node);
   }
 
+  void commit_after_shrink(NodeId node) { memories_[kNodes + node].ledger().commit(1); }
+
   void lose_connection(Rank to) { processes_[0].supervisor.handle_lost(to, "reset", now_); }
 
   // Nothing, unless `rank` has a verdict.
@@ -270,7 +272,9 @@ TEST(RollCall, NorInTheShrinkThatItJoinsLate) {
   job.shrink_without(12);
   job.stop({12});
   job.lose_connection(12);
-  job.run(5s);
+  job.run(1300ms);
+  job.commit_after_shrink(2);  // That may come before the first heartbeat.
+  job.run(4s);
   EXPECT_THAT(job.blamed_by(0), testing::IsEmpty());
 }
 
