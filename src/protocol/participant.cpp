@@ -386,7 +386,7 @@ void Participant::learn(Seq seq, const Observation& seen) {
       forecast_.observe(operation, seen);
   }
   if (Active& active = at(seq); active.relief.number > 0)
-    relief_.handle_commit(active.context, active.relief, seen.paces, late_threshold_.get());
+    relief_.handle_commit(active.context, active.relief, seen, late_threshold_.get());
 }
 
 void Participant::commit(Seq seq) {

@@ -99,6 +99,15 @@ TEST_F(Relief, NorIfOneWholeRowIs) {
   EXPECT_THAT(slow_nodes(run()), testing::IsEmpty());
 }
 
+// One of the three declines, and loads the other two.
+TEST_F(Relief, ALeaseThatDoesHarmIsNotRenewed) {
+  scenario_.choices.tuning.row_nodes = 4;
+  scenario_.workload.steps = 24;
+  for (const NodeId node : {8, 9, 10}) slow_down(node, 0.6);
+  const Outcome outcome = run();
+  EXPECT_LT(exposed(outcome.steps.back()), 1.05 * exposed(run_without_relief().steps.back()));
+}
+
 TEST_F(Relief, LatenessIsNotSlowness) {
   for (const char* name : {"same-late", "node-late", "diffuse"}) {
     scenario_.workload = workload::generate({.name = name, .ranks = 256, .steps = 12});

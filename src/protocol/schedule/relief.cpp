@@ -18,8 +18,13 @@ using Cause = Observation::Relieved::Cause;
 // lasting fault costs few messages.
 constexpr uint64_t kShortestLease = 3;
 constexpr uint64_t kLongestLease = 32;
+// After a lease that made operations this much longer, a node keeps its share for so many.
+constexpr double kHarm = 1.05;
+constexpr uint64_t kRest = 256;
 // If this part of a row's owners is slow, the row is.
-constexpr double kMostOfARow = 0.75;
+constexpr double kMostOfARow = 0.6;
+// By less than this, any node of such a row may happen to be the slowest.
+constexpr double kClearlySlower = 1.03;
 // The model of break_even.hpp leaves out the substitutes' extra sums and hops.
 constexpr double kLeastGain = 1.05;
 constexpr double kLongestNs = 1e12;  // Of any time that comes off the wire.
@@ -41,8 +46,9 @@ std::vector<NodeId> senders_to(NodeId node, const Grid& grid, uint32_t pieces) {
 }
 
 // The other nodes whose turnaround is over `limit`, except those that this one holds up.
-// Backpressure from a slow link can make a whole row seem slow, and the cause need not be the
-// slowest. It is told by the queue in front of its link.
+// Backpressure from a slow link can make a whole row seem slow. The cause is then the node with a
+// queue in front of its link, or if the senders have kept that short, the one that is clearly
+// slowest.
 std::vector<Warning> slow_by_themselves(const Relief::Entry& entry, const Operation& operation,
                                         Duration limit, Duration round_trip) {
   std::vector<Warning> slow = entry.warnings;
@@ -51,8 +57,13 @@ std::vector<Warning> slow_by_themselves(const Relief::Entry& entry, const Operat
   if (!entry.own_warning || slow.empty() || slow.size() < kMostOfARow * other_owners) return slow;
   std::ranges::sort(slow, {}, &Warning::queue_delay);
   const Duration long_queue = 2 * slow[(slow.size() - 1) / 2].queue_delay + round_trip / 4;
-  if (entry.own_warning->queue_delay > long_queue)
-    std::erase_if(slow, [&](const Warning& other) { return other.queue_delay <= long_queue; });
+  const Warning& own = *entry.own_warning;
+  const auto is_held_up = [&](const Warning& other) {
+    return other.queue_delay <= long_queue &&
+           (own.queue_delay > long_queue || own.turnaround > kClearlySlower * other.turnaround);
+  };
+  if (own.queue_delay > long_queue || std::ranges::all_of(slow, is_held_up))
+    std::erase_if(slow, is_held_up);
   return slow;
 }
 
@@ -113,8 +124,9 @@ void Relief::handle_report(OpContext& context, Entry& entry, const Pace& pace, O
   }
 }
 
-void Relief::handle_commit(OpContext& context, const Entry& entry, Observation::Paces all,
+void Relief::handle_commit(OpContext& context, const Entry& entry, const Observation& seen,
                            Duration round_trip) {
+  const Observation::Paces& all = seen.paces;
   const Pace& pace = entry.pace;
   if (pace.turnaround <= Duration::zero() || all.nodes < 2) return;
   const auto mean_of_others = [&](uint64_t total_ns, Duration own) {
@@ -136,8 +148,7 @@ void Relief::handle_commit(OpContext& context, const Entry& entry, Observation::
   std::ranges::sort(others, std::greater());
   const double gain =
       gain_of_declining(operation, slowdown, others, pace.others_declined) / kLeastGain;
-  const bool leased = entry.number < own_.end;
-  if (leased ? gain <= 1 : !test_.add(std::log(gain)) || !entry.own_warning) return;
+  if (!should_decline(entry, gain, seen.since_arrival)) return;
 
   const double more_folding_ns =
       pace.folding.count() - mean_of_others(all.folding_ns, pace.folding);
@@ -145,6 +156,22 @@ void Relief::handle_commit(OpContext& context, const Entry& entry, Observation::
   found_ = {.slowdown_percent = static_cast<uint16_t>(std::min(100 * slowdown, 1e4)),
             .cause = mostly_cores ? Cause::kSlowCores : Cause::kSlowLink};
   renew(context, entry.number);
+}
+
+// The gain is only an estimate. If every operation under a lease has taken clearly longer than the
+// one before it, the substitutes are no better off than this node.
+bool Relief::should_decline(const Entry& entry, double gain, Duration took) {
+  if (entry.number < own_.end) {
+    if (!entry.pace.declined) return gain > 1;
+    if (took > kHarm * took_before_) return false;
+    resting_until_ = 0;
+    return gain > 1;
+  }
+  if (!test_.add(std::log(gain)) || !entry.own_warning || entry.number < resting_until_)
+    return false;
+  took_before_ = took;
+  resting_until_ = entry.number + kRest;
+  return true;
 }
 
 void Relief::renew(OpContext& context, uint64_t number) {

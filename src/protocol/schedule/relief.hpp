@@ -46,7 +46,7 @@ class Relief {
   static void handle_warning(const OpContext& context, Entry& entry, Warning warning);
   // This node is about to report on any scheduled operation. Adds its figures to `seen`.
   void handle_report(OpContext& context, Entry& entry, const Pace& pace, Observation& seen);
-  void handle_commit(OpContext& context, const Entry& entry, Observation::Paces all,
+  void handle_commit(OpContext& context, const Entry& entry, const Observation& seen,
                      Duration round_trip);
   // Declines so many operations after the last that was entered, whatever has been measured.
   void decline(OpContext& context, uint64_t operations);
@@ -57,6 +57,7 @@ class Relief {
     Lease lease;
   };
 
+  bool should_decline(const Entry& entry, double gain, Duration took);
   void renew(OpContext& context, uint64_t number);
 
   uint64_t entered_ = 0;
@@ -67,6 +68,8 @@ class Relief {
   uint64_t slow_since_ = 0;        // The start of this run of leases, with the trials between them.
   Duration total_queue_delay_{0};  // These two are since the last eligible report.
   uint32_t queue_delays_ = 0;
+  Duration took_before_{0};      // The operation that led to this lease, after its last arrival.
+  uint64_t resting_until_ = 0;   // Holds unless an operation under the lease has done no harm.
   Observation::Relieved found_;  // When it was last found slow.
 };
 
