@@ -39,7 +39,8 @@ class Job {
         first = operation.elements().end();
         selector_->observe(
             operation,
-            {.since_arrival = exposed * first / (bytes / 8), .arrivals = {.after_nodes = margin}},
+            {.since_arrival = exposed * first / (bytes / 8),
+             .arrivals = {.stride = stride.value_or(2 * exposed), .after_nodes = margin}},
             round_trip_);
       }
     }
@@ -52,6 +53,8 @@ class Job {
   uint64_t piece_bytes(uint64_t bytes = 4 * kMiB) const {
     return operation_of(bytes).plan.piece_elements * 8;
   }
+
+  std::optional<Duration> stride;  // From one call to the next, unless they are well apart.
 
  private:
   Duration round_trip_;
@@ -68,6 +71,20 @@ TEST(Selector, StartsWithLargerPiecesWhereTheRoundTripIsLong) {
 TEST(Selector, GivesShortVectorsShortPiecesUnlessMessagesAreCostly) {
   EXPECT_EQ(Job(kCardRoundTrip).piece_bytes(64 * kKiB), 8 * kKiB);
   EXPECT_EQ(Job(kTunnelRoundTrip).operation_of(16 * kKiB).piece_count(), 1);
+}
+
+TEST(Selector, GivesThePartsOfAVectorThePiecesOfTheWhole) {
+  Job job(kCardRoundTrip, 1024);
+  job.run(20, 400us, 0us, kMiB);
+  EXPECT_LT(job.piece_bytes(kMiB), 32 * kKiB);
+  for (int step = 0; step < 5; ++step) {
+    job.stride = 1ms;
+    job.run(1, 400us, 0us, kMiB);
+    job.stride = 50us;
+    job.run(3, 400us, 0us, kMiB);
+  }
+  EXPECT_NEAR(job.piece_bytes(kMiB), job.piece_bytes(4 * kMiB), 4 * kKiB);
+  EXPECT_EQ(job.operation_of(kMiB).plan.upper_radix, 4);
 }
 
 TEST(Selector, TakesLongRowsOnlyToSaveAShortVectorAHop) {

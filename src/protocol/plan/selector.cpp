@@ -10,6 +10,8 @@ constexpr Duration kLongestSample = std::chrono::hours(24);
 constexpr size_t kLeastSamples = 3;
 // Stalls only ever add time.
 constexpr size_t kExposedPercentile = 25;
+// A train shows its length only in its last calls.
+constexpr size_t kTrainPercentile = 80;
 
 int64_t sample_of(Duration time) { return std::clamp(time, Duration(1), kLongestSample).count(); }
 
@@ -23,6 +25,7 @@ void Selector::observe(const Operation& operation, const Observation& seen,
     round_trip_ = std::min(*round_trip, kLongestSample);
     for (size_t size = 0; size < kSizeClasses; ++size) choose(size);
   }
+  train_.since_entry = Duration(sample_of(train_.since_entry) + sample_of(seen.arrivals.stride));
   const Call& call = operation.call;
   if (call.kind == Kind::kAllreduce && operation.is_bulk() &&
       operation.elements().end() == call.count)
@@ -36,12 +39,18 @@ void Selector::observe_call(uint64_t call_bytes, const Observation& seen) {
   history.call_bytes = call_bytes;
   history.exposed_ns.add(sample_of(seen.since_arrival));
   history.margin_ns.add(sample_of(seen.arrivals.after_nodes));
+  const bool overlaps = 4 * train_.since_entry < 3 * train_.exposed;
+  train_ = {
+      std::min(call_bytes + (overlaps ? train_.bytes : 0), std::max(call_bytes, kOperationBytes)),
+      Duration(sample_of(seen.since_arrival))};
+  history.train_bytes.add(train_.bytes);
   history.usual = Duration(history.exposed_ns.median());
   if (history.exposed_ns.size() < kLeastSamples) return;
   Conditions& conditions = history.conditions;
   conditions.exposed = Duration(history.exposed_ns.percentile(kExposedPercentile));
   // By then the others have sent much of their part.
   conditions.one_node_late = 2 * Duration(history.margin_ns.median()) > conditions.exposed;
+  conditions.train_bytes = history.train_bytes.percentile(kTrainPercentile);
   choose(size);
 }
 

@@ -37,8 +37,16 @@ class Selector {
     uint64_t call_bytes = 0;  // Of the latest.
     RecentSamples<kSamplesKept> exposed_ns;
     RecentSamples<kSamplesKept> margin_ns;  // Of the last node over all others.
+    RecentSamples<kSamplesKept> train_bytes;
     Duration usual{0};
     Conditions conditions{};
+  };
+
+  // Calls that overlap: each began well before the one before it had ended.
+  struct Train {
+    uint64_t bytes = 0;
+    Duration exposed{0};      // Of its latest call...
+    Duration since_entry{0};  // ...and the time since that was entered.
   };
 
   void observe_call(uint64_t call_bytes, const Observation& seen);
@@ -49,6 +57,7 @@ class Selector {
   Tuning tuning_;
   std::optional<Duration> round_trip_;
   std::array<History, kSizeClasses> histories_;
+  Train train_;
   Shapes shapes_{};
 };
 

@@ -52,7 +52,8 @@ double short_vector_factor(uint64_t call_bytes) {
 }
 
 double ideal_piece_bytes(uint64_t call_bytes, const Conditions& conditions, bool over_sockets) {
-  const double factor = short_vector_factor(call_bytes);
+  const double factor =
+      short_vector_factor(std::max(call_bytes, over_sockets ? 0 : conditions.train_bytes));
   const double passes = conditions.one_node_late ? kPassesWhenLate : kPasses;
   const double bytes_per_ns = conditions.exposed > Duration::zero()
                                   ? passes * call_bytes / conditions.exposed.count()
@@ -99,7 +100,9 @@ Shape choose_shape(uint64_t call_bytes, const Conditions& conditions, Shape curr
   // In a tunnel a level costs more than the long fan-out that saves it.
   if (tuning.over_sockets && in_tunnel(conditions.round_trip) && node_count <= kLongestRowNodes)
     shape.row_nodes = kLongestRowNodes;
-  shape.upper_radix = deep ? kShortestRowNodes : UINT8_MAX;
+  const bool is_part = !tuning.over_sockets && conditions.train_bytes > call_bytes;
+  shape.upper_radix = deep || is_part ? kShortestRowNodes : UINT8_MAX;
+  if (is_part && !deep && node_count > kLongRowNodes) shape.row_nodes = kShortRowNodes;
   return shape;
 }
 

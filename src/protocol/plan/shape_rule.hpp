@@ -9,6 +9,11 @@
 // later than the rest: the others' work is then done, and filling the pipeline is a larger part of
 // what remains.
 //
+// A call that overlaps others, as one part of a vector does, is no short vector: the parts fill the
+// pipeline together. On a card it gets the pieces that all of them would get as one vector. But
+// every part has the same few roots, so their work is spread over longer rows and short upper
+// levels.
+//
 // Short rows spread the load over more roots, and bring fewer senders to one link. Long ones save
 // hops, which pays only for a vector of a few pieces. The figures are in journal/plan-rule.md.
 
@@ -22,6 +27,8 @@ struct Conditions {
   // From the last arrival to the commit. Zero until such a call has been seen.
   Duration exposed{0};
   bool one_node_late = false;
+  // Of the calls that are in flight with it, as the parts of one vector are, if that is more.
+  uint64_t train_bytes = 0;
 };
 
 // The piece size of `current` is kept unless it is well off, so that noise changes no plan.
