@@ -5,18 +5,20 @@ a long queue is not waited for and not blamed: it hears late but is heard at onc
 
 ## The problem
 An outside check of 709 jobs found five cases of late errors or false alarms. We wrote each as a scenario (`tests/faults/link_scenarios.py`) before changing anything.
-All figures are from real processes in network namespaces, on a 32-core virtual machine with a load of 50 to 90.
+All figures are from real processes in network namespaces, on a 32-core virtual machine with a load of 20 to 150.
 
 | Scenario | 4f2490f | Now: jobs that fail | The last error, median and worst |
 |---|---|---|---|
-| `link_with_small_mtu` | 2 of 2 had no error in 4 s | 0 of 12 | 1.3 s, 1.62 s |
-| `link_with_small_mtu_between_two` | 2 of 2 | 0 of 12 | 1.57 s at worst |
-| `link_without_tcp_and_half_its_datagrams` | 2 of 2 late | 0 of 12 | 1.3 s, 1.31 s |
-| `link_without_tcp_and_with_gaps` | 2 of 2 | 0 of 12 | 1.3 s, 1.59 s |
-| `link_full_and_a_kill` | 2 of 2 blamed a healthy node | 0 of 40 | 1.42 s, 1.70 s |
-| `link_full_of_own_packets` (`burst 70k`) | 3 of 26 evicted one | 0 of 60 | |
-| `link_full_of_other_packets` | see below | 0 of 20 | |
-| `narrowed_link_and_a_loss`, seeds 6039 to 6098 | 3 of 60, in the outside check | 0 of 60 | 0.82 s, 1.91 s |
+| `link_with_small_mtu` | 2 of 2 had no error in 4 s | 0 of 24 | 1.31 s, 1.62 s |
+| `link_with_small_mtu_between_two` | 2 of 2 | 0 of 24 | 1.63 s at worst |
+| `link_without_tcp_and_half_its_datagrams` | 2 of 2 late | 0 of 24 | 1.30 s, 1.45 s |
+| `link_without_tcp_and_with_gaps` | 2 of 2 | 0 of 24 | 1.32 s, 1.61 s |
+| `link_full_and_a_kill` | 2 of 2 blamed a healthy node | 0 of 70 | 1.40 s, 1.66 s |
+| `link_full_of_own_packets` (`burst 70k`) | 3 of 26 evicted one | 0 of 50 | |
+| `link_full_of_other_packets` | see below | 0 of 24 | |
+| `narrowed_link_and_a_loss`, seeds 6039 to 6098 | 3 of 60, in the outside check | 0 of 60 | 0.81 s, 1.62 s |
+
+Those are the last series. Earlier ones had the failures that are told below, and errors after up to 1.91 s.
 
 The outside check saw evictions in 20 of 46 jobs with `burst 70k`. Our scenario is milder, or our machine was.
 
@@ -32,6 +34,8 @@ For the MTU we weighed three designs on paper.
 - *Long pings alone.* They miss a filter that drops only TCP's long packets, and say nothing of which end is at fault.
 - **Pad the handshake to the length that is held up** (kept). The dial then never succeeds, and a small MTU is a cut of TCP like any other, relays included. Long and short pings take turns meanwhile.
   If *some* long ones pass, it is a full queue, and there is no error. Only a dial after a silence is padded, so a job of small messages still runs on such a network.
+
+Once in 42 jobs the error named a firewall and not the MTU. Two lanes had pinged in the same nanosecond, and a small ping's pong was counted for the long one.
 
 A relay could carry the job round a wrong MTU between two nodes. We report it all the same, since somebody has to mend it.
 
@@ -56,7 +60,8 @@ the receiver, has all its ranks running, and knows of no failure. One that says 
 | 1.7 s, but only while bytes still arrive; and the queued node answers probes before they reach it | 3 in 60, all from the queued node itself, judging its own stalled data |
 | It leaves that to its partners' silence | 0 in 60 |
 
-While bytes arrive the node is not the one cut off, so it need leave no time for a roll call. It gives up 1.85 s after the last heartbeat was sent, 50 ms later than before.
+While bytes arrive the node is not the one cut off, so it need leave no time for a roll call. It gives up 1.85 s after the last heartbeat was sent, 50 ms later than before
+(`narrowed_link_as_the_rest_stop`: 1.92 s at worst in 12 jobs, at a load of 130).
 
 **A case that nobody had reported.** When other traffic filled the queue at once and the job had only small messages, no data arrived, and the node raised the alarm after 750 ms: 4 of the first 8 flooded jobs. A node that misses heartbeats now also
 reads its interface's count of bytes. We considered dropping that evidence altogether, and letting any node that hears nobody wait. It is less code, but every cut-off node would then take 1.7 s to notice, too late for a verdict on a slow network.
@@ -71,3 +76,4 @@ A verdict from the roll call used to drop the first complaint's text. It keeps i
 - A *paused* rank is noticed after 0.85 s at best, so a node behind over 0.8 s of queue can still give up before that verdict reaches it.
 - If the queued node is needed for the quorum, the ballot must pass through its queue several times.
 - A wrong MTU together with heavy loss, or with round trips of over 100 ms, still takes 20 s.
+- `fault_sim --starved` fails about 1 seed in 10,000 beyond those that CI plays, mostly by not finishing: 5 of 50,000 from seed 100,000, and 6 at 4f2490f.
