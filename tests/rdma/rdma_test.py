@@ -43,6 +43,19 @@ class Transport(GuestTest):
     def test_frames(self):
         self.passing(run(PROGRAMS / "net_test", "--gtest_brief=1", "--gtest_filter=All/Push*verbs:All/Frames*:-*Four*:*Million*", timeout_s=800))
 
+    def test_locked_memory(self):
+        self.passing(run(PROGRAMS / "net_test", "--gtest_brief=1", "--gtest_filter=LockedMemory.*", timeout_s=300))
+        refused = run("sh", "-c", 'ulimit -l 8192; exec setpriv --bounding-set=-ipc_lock "$@"', "sh",
+                      LATECOMER, "run", "-n", 2, "--emulate-nodes", 2, "--", BIN / "example-allreduce")
+        self.assertNotEqual(refused.returncode, 0)
+        self.assertIn("(ulimit -l) is 8 MiB", refused.stdout + refused.stderr)
+
+
+class LateWrites(GuestTest):
+    def test_spoil_no_answer(self):
+        self.set(LATECOMER_PIECE_BYTES="32768")
+        self.passing(run_job(4, 4, PROGRAMS / "late_write_test", "--gtest_brief=1"))
+
 
 class Collectives(GuestTest):
     def test_api(self):

@@ -75,8 +75,10 @@ enum class After : uint8_t { kFailure, kShrink, kRejoin };
 class LateWrite : public testing::TestWithParam<std::tuple<Kind, After>> {
  protected:
   static void SetUpTestSuite() {
-    // The sender would seem slow, and give its share away.
-    ::setenv("LATECOMER_DISABLE", "late-relief,slow-relief", 1);
+    // The sender must write results to windows. It would seem slow and give its share away, and a
+    // packed result goes to a slot.
+    ::setenv("LATECOMER_DISABLE",
+             "late-relief,slow-relief,straggler-as-root,late-packing,slow-link-packing", 1);
     world.emplace(Communicator::init());
     Pause::install();
   }
