@@ -71,7 +71,10 @@ a message, engine and transport together, from `benchmarks/rig/engine_costs.py`:
 The first two rows were not taken in turn, and the first on a busier machine. We had guessed that a path with no allocation, hash or
 lock would take well under 0.1 us. It did not, because the guess counted instructions. Between two messages the engine's core sums
 vectors, so nearly every line that the transport touches has left its cache, and each miss in a row costs 0.1 to 0.2 us. A slot's grant
-went through six objects. It is now a number in a dense table.
+went through six objects. It is now a number in a dense table. By probes that themselves serialise the misses, the transport's own
+share was then at most 0.4 us an end, and so still several times its budget. About a fifth of the whole is misses in the TLB: with the
+heap in huge pages (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1` and a large `top_pad`), runs gave 1.20, 1.13 and 1.18 against 1.48 and
+1.47 in turn with them, on a busier machine. A heap of the engine's own is the next thing to try.
 
 ## The model
 `tools/sim/sim_wire` plays slots and their running out, windows, offers, acknowledgements and copies. It shares the rules and the count

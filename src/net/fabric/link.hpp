@@ -29,6 +29,9 @@ struct Station {
   explicit Station(Card& its_card) : card(its_card), checksums(!card.checks_end_to_end()) {}
 
   uint64_t password(JobRank from, JobRank to) const;
+  // These two return whether anything was sent. The second is for a poll that has found nothing.
+  bool retry_blocked();
+  bool grant_slots_to_one();
 
   Card& card;
   const bool checksums;

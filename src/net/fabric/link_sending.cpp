@@ -27,6 +27,23 @@ uint64_t Station::password(JobRank from, JobRank to) const {
   return WireReader(mac).get<uint64_t>();
 }
 
+bool Station::retry_blocked() {
+  if (blocked.empty()) return false;
+  bool progressed = false;
+  for (Link* link : std::exchange(blocked, {})) progressed |= link->retry();
+  return progressed;
+}
+
+// One at a time, so that what arrives meanwhile does not wait.
+bool Station::grant_slots_to_one() {
+  while (!short_of_slots.empty()) {
+    Link* link = short_of_slots.back();
+    short_of_slots.pop_back();
+    if (link->grant_slots_if_short()) return true;
+  }
+  return false;
+}
+
 Link::Link(Route route, Station& station)
     : station_(station),
       route_(route),

@@ -53,12 +53,11 @@ Registry::Entry& Registry::find(std::span<std::byte> bytes, const Home& home, Ac
 Registry::Entry& Registry::add(std::span<std::byte> bytes, const Home* home, Access access) {
   if (bytes_ + bytes.size() > kMostBytes || entries_.size() >= kMostEntries)
     forget_if([](const Entry&) { return true; });
-  std::unique_ptr<Region> region = card_.register_memory(bytes, access);
   Entry& entry = entries_.emplace_front(Entry{.bytes = bytes,
-                                              .descriptor = region->descriptor,
                                               .access = access,
                                               .has_home = home != nullptr,
-                                              .region = std::move(region)});
+                                              .region = card_.register_memory(bytes, access)});
+  entry.descriptor = entry.region->descriptor;
   if (home != nullptr) entry.mapping = home->mapping;
   entry.position = entries_.begin();
   bytes_ += bytes.size();

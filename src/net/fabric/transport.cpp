@@ -47,7 +47,7 @@ class FabricTransport final : public Transport, Card::Client, Receiver {
   TransportAddress address() const override;
   void start(JobRank self, Directory directory, const JobKey& key, int wake_fd) override;
   void send(JobRank to, Lane lane, ByteView head, Body body) override;
-  void flush() override { retry_blocked(); }
+  void flush() override { station_.retry_blocked(); }
   uint64_t backlog_bytes() const override { return station_.backlog_bytes; }
   Activity poll(Receiver& receiver, Duration timeout) override;
   bool drained() override;
@@ -112,8 +112,6 @@ class FabricTransport final : public Transport, Card::Client, Receiver {
   template <typename Handle>
   void receive(Peer& from, Handle handle);
   bool progress();
-  bool retry_blocked();
-  bool grant_slots_to_one();
   void tick(Time now);
   void handle_pong(Peer& stalled);
   void report_losses();
@@ -140,7 +138,7 @@ class FabricTransport final : public Transport, Card::Client, Receiver {
 FabricTransport::~FabricTransport() {
   try {
     drained();
-    retry_blocked();
+    station_.retry_blocked();
     if (card_started_ && card_->closes_only_in_silence()) await_silence();
   } catch (const std::exception&) {
     // They will find out.
@@ -221,7 +219,7 @@ void FabricTransport::send(JobRank to, Lane lane, ByteView head, Body body) {
 Transport::Activity FabricTransport::poll(Receiver& receiver, Duration timeout) {
   receiver_ = &receiver;
   start_card();
-  Activity activity{.progressed = progress() || grant_slots_to_one()};
+  Activity activity{.progressed = progress() || station_.grant_slots_to_one()};
   if (activity.progressed || !losses_to_report_.empty()) timeout = Duration::zero();
   if (timeout > Duration::zero() || polls_++ % kPollsPerLookAtClock == 0) {
     const Time now = monotonic_now();
@@ -242,24 +240,7 @@ Transport::Activity FabricTransport::poll(Receiver& receiver, Duration timeout) 
 bool FabricTransport::progress() {
   const bool progressed = card_->progress();
   if (thrown_) std::rethrow_exception(std::exchange(thrown_, nullptr));
-  return retry_blocked() || progressed;
-}
-
-bool FabricTransport::retry_blocked() {
-  if (station_.blocked.empty()) return false;
-  bool progressed = false;
-  for (Link* link : std::exchange(station_.blocked, {})) progressed |= link->retry();
-  return progressed;
-}
-
-// One at a time, so that what arrives meanwhile does not wait.
-bool FabricTransport::grant_slots_to_one() {
-  while (!station_.short_of_slots.empty()) {
-    Link* link = station_.short_of_slots.back();
-    station_.short_of_slots.pop_back();
-    if (link->grant_slots_if_short()) return true;
-  }
-  return false;
+  return station_.retry_blocked() || progressed;
 }
 
 // Whoever asks is about to close, and its peers may be waiting to do the same.
