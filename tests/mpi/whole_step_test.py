@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import signal
 import subprocess
 import threading
@@ -18,9 +19,9 @@ POINT_TO_POINT = "recv,ssend,sendrecv,probe,mprobe", "wait,waitall,waitany,waits
 
 
 class Errors:
-    def freeze(self, ranks, nodes, handler, calls, victims, *settings):
+    def freeze(self, ranks, nodes, handler, calls, victims, *settings, within=()):
         """Starts a job, and returns when its victims stopped. Its lines gather in self.lines, timed."""
-        argv = [LAUNCH, self.mpi, ranks, nodes, *settings, BIN.parent / "tests" / f"blocked_{self.mpi}",
+        argv = [*within, LAUNCH, self.mpi, ranks, nodes, *settings, BIN.parent / "tests" / f"blocked_{self.mpi}",
                 handler, calls, *victims]
         self.job = subprocess.Popen(list(map(str, argv)), stdin=subprocess.DEVNULL, text=True,
                                     stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
@@ -64,6 +65,23 @@ class Errors:
     def test_a_frozen_node_needs_no_setting(self):
         stopped_at = self.freeze(5, 3, "fatal", "recv,recv,scatter,finalize", [1, 4])
         self.assert_job_ends(stopped_at, "rank 1 .*rank 4 ")
+
+    def test_a_node_that_is_cut_off_needs_no_setting(self):
+        if not shutil.which("nft") or run("unshare", "--net", "true").returncode != 0:
+            self.skipTest("needs nftables and a network namespace")
+        own_ports = ("sh", "-c", 'LATECOMER_PORTS=2${LATECOMER_NODE}000-2${LATECOMER_NODE}099 exec "$@"', "sh")
+        # Rank 5 is waited for, since rank 2 can see that it has only been stopped.
+        self.freeze(6, 3, "return", "waitall", [5], *own_ports,
+                    within=("unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"))
+        time.sleep(DEADLINE_S)
+        self.assertFalse([line for _, line in self.lines if line.startswith("returned")])
+        self.output_of(run("nsenter", "--net", "--target", self.job.pid, "nft",
+                           "table ip cut { chain out { type filter hook input priority 0; "
+                           "th sport 22000-22099 drop; th dport 22000-22099 drop; }; }"))
+        cut_at = time.monotonic()
+        for _, found in self.await_lines(r"returned (\d) (\S+) (.*)", 5):
+            self.assertRegex(found[3], "lost" if found[1] == "2" else "lost rank 2 .*rank 5 ")
+            self.assertLess(float(found[2]) - cut_at, DEADLINE_S)
 
     def test_with_a_handler_every_call_returns_the_error(self):
         for calls in POINT_TO_POINT:
