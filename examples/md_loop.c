@@ -1,10 +1,18 @@
-/* The end of an MD step on the library's own calls, three ways. docs/md-loop.md walks through them.
+/* The end of an MD step on the library's own calls, four ways. docs/md-loop.md walks through them.
  * latecomer run -n 4 -- build/bin/example-md-loop */
 #include <latecomer/latecomer.h>
 #include <stdio.h>
 #include <stdlib.h>
 
-enum { kSteps = 5, kGhosts = 256, kGrid = 65536, kLeftwards = 0, kRightwards = 1 };
+enum {
+  kSteps = 5,
+  kGhosts = 256,
+  kGrid = 65536,
+  kParts = 4,
+  kPart = kGrid / kParts,
+  kLeftwards = 0,
+  kRightwards = 1
+};
 
 #define CHECK(call) \
   ((call) == LC_OK ? (void)0 : (fprintf(stderr, "%s\n", lc_last_error()), exit(1)))
@@ -15,15 +23,37 @@ static lc_tagged_send sends[2];
 static lc_tagged_receive receives[2];
 static double state; /* Stands in for the atoms. */
 
-/* Fills `border` and this rank's share of the grid, and returns its energy. */
-static double compute(double* grid) {
+/* Fills the borders, and returns this rank's energy. */
+static double compute_forces(void) {
   for (int i = 0; i < kGhosts; ++i) border[0][i] = state + i, border[1][i] = state - i;
-  for (int i = 0; i < kGrid; ++i) grid[i] = state / (i + 1);
   return state * state;
 }
 
+/* Fills this rank's share of one part of the grid. */
+static void spread(double* grid, int part) {
+  for (int i = part * kPart; i < (part + 1) * kPart; ++i) grid[i] = state / (i + 1);
+}
+
+static double compute(double* grid) {
+  for (int part = 0; part < kParts; ++part) spread(grid, part);
+  return compute_forces();
+}
+
+/* These three stand in for the use of the sums. */
+static double first_of_grid, last_of_grid;
+
+static void interpolate(const double* total, int part) {
+  if (part == 0) first_of_grid = total[0];
+  if (part == kParts - 1) last_of_grid = total[kPart - 1];
+}
+
+static void move_atoms(double energy) {
+  state = (ghosts[0][1] + 2 * ghosts[1][1] + first_of_grid + last_of_grid) / (1 + energy);
+}
+
 static void integrate(double energy, const double* grid) {
-  state = (ghosts[0][1] + 2 * ghosts[1][1] + grid[0] + grid[kGrid - 1]) / (1 + energy);
+  for (int part = 0; part < kParts; ++part) interpolate(grid + part * kPart, part);
+  move_atoms(energy);
 }
 
 static void overlapped(lc_comm* comm) {
@@ -52,6 +82,31 @@ static void without_copies(lc_comm* comm) {
     CHECK(lc_wait_all(3, requests));
     integrate(energy, total);
     CHECK(lc_release(comm, total));
+  }
+  CHECK(lc_free(comm, grid));
+}
+
+static void in_parts(lc_comm* comm) {
+  double* grid;
+  CHECK(lc_alloc(comm, kGrid * sizeof(double), (void**)&grid));
+  for (int step = 0; step < kSteps; ++step) {
+    double energy = compute_forces();
+    lc_request *small[2], *parts[kParts];
+    const void* totals[kParts];
+    CHECK(lc_ihalo_tagged(comm, sends, 2, receives, 2, &small[0]));
+    CHECK(lc_iallreduce(comm, &energy, &energy, 1, LC_FLOAT64, LC_SUM, &small[1]));
+    for (int part = 0; part < kParts; ++part) {
+      spread(grid, part);
+      CHECK(lc_iallreduce_shared(comm, grid + part * kPart, &totals[part], kPart, LC_FLOAT64,
+                                 LC_SUM, &parts[part]));
+    }
+    for (int part = 0; part < kParts; ++part) {
+      CHECK(lc_wait(&parts[part]));
+      interpolate(totals[part], part);
+      CHECK(lc_release(comm, totals[part]));
+    }
+    CHECK(lc_wait_all(2, small));
+    move_atoms(energy);
   }
   CHECK(lc_free(comm, grid));
 }
@@ -90,8 +145,8 @@ int main(void) {
   receives[0] = (lc_tagged_receive){left, kRightwards, ghosts[0], sizeof ghosts[0]};
   receives[1] = (lc_tagged_receive){right, kLeftwards, ghosts[1], sizeof ghosts[1]};
 
-  void (*const loops[])(lc_comm*) = {overlapped, without_copies, completing_locally};
-  for (int i = 0; i < 3; ++i) {
+  void (*const loops[])(lc_comm*) = {overlapped, without_copies, in_parts, completing_locally};
+  for (int i = 0; i < 4; ++i) {
     state = 1.0 / (rank + 3);
     loops[i](comm);
     if (rank == 0) printf("final state %a\n", state);

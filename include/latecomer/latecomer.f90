@@ -234,6 +234,10 @@ module latecomer_c
       type(c_ptr), value :: comm
       integer(c_int), value :: rank
     end function
+    type(c_ptr) function c_comm_transport(comm) bind(c, name="lc_comm_transport")
+      import
+      type(c_ptr), value :: comm
+    end function
     integer(c_size_t) function c_strlen(text) bind(c, name="strlen")
       import
       type(c_ptr), value :: text
@@ -320,7 +324,7 @@ module latecomer
   use latecomer_c
   implicit none
   private :: address_of, count_of, string_at
-  private :: c_init, c_last_error, c_version, c_status_name, c_comm_host, c_strlen
+  private :: c_init, c_last_error, c_version, c_status_name, c_comm_host, c_comm_transport, c_strlen
   private :: c_iallreduce, c_ireduce, c_ireduce_scatter, c_ibroadcast, c_iallgather
   private :: c_iallgatherv, c_iallreduce_shared, c_ihalo_tagged, c_alloc, c_wait_all
 
@@ -535,6 +539,12 @@ contains
     integer(c_int), intent(in) :: rank
     character(:), allocatable :: text
     text = string_at(c_comm_host(comm, rank))
+  end function
+
+  function lc_comm_transport(comm) result(text)
+    type(c_ptr), intent(in) :: comm
+    character(:), allocatable :: text
+    text = string_at(c_comm_transport(comm))
   end function
 
   type(c_ptr) function address_of(buffer)

@@ -22,7 +22,7 @@ class Allreduce(ProgramTest):
 class Guides(ProgramTest):
     def test_the_loops_give_the_same_bits(self):
         states = self.output_of(run_job(5, 2, BIN / "example-md-loop")).splitlines()
-        self.assertEqual(states, [states[0]] * 3)
+        self.assertEqual(states, [states[0]] * 4)
         self.assertRegex(states[0], r"0x1\.\w+p")
 
     def test_all_their_code_comes_from_the_examples(self):

@@ -15,6 +15,7 @@ program module_test
   rank = lc_comm_rank(comm)
   call expect(lc_status_name(LC_PENDING) == "LC_PENDING", "status_name")
   call expect(len(lc_version()) > 0, "version")
+  call expect(len(lc_comm_transport(comm)) > 0, "transport")
   call expect(len(lc_comm_host(comm, 2)) > 0, "host")
   call expect(len(lc_comm_host(comm, 3)) == 0, "no host")
 
