@@ -10,31 +10,31 @@
 namespace lc::protocol {
 namespace {
 
-constexpr double kHealthy = -0.1;
+bool add(SlownessTest& test, double slowdown) { return test.add(slowdown / 1.15, slowdown); }
 
-SlownessTest after(std::initializer_list<double> pattern) {
+SlownessTest after(std::initializer_list<double> slowdowns) {
   SlownessTest test;
   for (int i = 0; i < 20; ++i) {
-    for (const double excess : pattern) EXPECT_FALSE(test.add(excess));
+    for (const double slowdown : slowdowns) EXPECT_FALSE(add(test, slowdown));
   }
   return test;
 }
 
-uint32_t samples_until_slow(SlownessTest test, double excess) {
+uint32_t samples_until_slow(SlownessTest test, double slowdown) {
   uint32_t samples = 1;
-  while (!test.add(excess) && samples < 100) ++samples;
+  while (!add(test, slowdown) && samples < 100) ++samples;
   return samples;
 }
 
 TEST(Slowness, IsFoundAtOnceIfGrossAndSoonIfMild) {
-  EXPECT_EQ(samples_until_slow(after({kHealthy}), 0.5), 1);
-  EXPECT_EQ(samples_until_slow(after({kHealthy}), 0.1), 4);
+  EXPECT_EQ(samples_until_slow(after({1}), 1.8), 1);
+  EXPECT_EQ(samples_until_slow(after({1}), 1.4), 3);
 }
 
-TEST(Slowness, ABurstNowAndThenIsForgotten) { after({kHealthy, kHealthy, 0.25, kHealthy}); }
+TEST(Slowness, ABurstNowAndThenIsForgotten) { after({1, 1, 1.5, 1}); }
 
-TEST(Slowness, TakesLongerToFindInNoise) {
-  EXPECT_GT(samples_until_slow(after({0.1, -0.3}), 0.5), 1);
+TEST(Slowness, InNoiseOnlyAGrossOneCounts) {
+  EXPECT_LE(samples_until_slow(after({1.5, 1.2}), 2.5), 3);
 }
 
 Operation in_rows_of(uint16_t row_nodes, uint32_t pieces) {

@@ -148,7 +148,7 @@ void Relief::handle_commit(OpContext& context, const Entry& entry, const Observa
   std::ranges::sort(others, std::greater());
   const double gain =
       gain_of_declining(operation, slowdown, others, pace.others_declined) / kLeastGain;
-  if (!should_decline(entry, gain, seen.since_arrival)) return;
+  if (!should_decline(entry, gain, slowdown, seen.since_arrival)) return;
 
   const double more_folding_ns =
       pace.folding.count() - mean_of_others(all.folding_ns, pace.folding);
@@ -160,14 +160,14 @@ void Relief::handle_commit(OpContext& context, const Entry& entry, const Observa
 
 // The gain is only an estimate. If every operation under a lease has taken clearly longer than the
 // one before it, the substitutes are no better off than this node.
-bool Relief::should_decline(const Entry& entry, double gain, Duration took) {
+bool Relief::should_decline(const Entry& entry, double gain, double slowdown, Duration took) {
   if (entry.number < own_.end) {
     if (!entry.pace.declined) return gain > 1;
     if (took > kHarm * took_before_) return false;
     resting_until_ = 0;
     return gain > 1;
   }
-  if (!test_.add(std::log(gain)) || !entry.own_warning || entry.number < resting_until_)
+  if (!test_.add(gain, slowdown) || !entry.own_warning || entry.number < resting_until_)
     return false;
   took_before_ = took;
   resting_until_ = entry.number + kRest;

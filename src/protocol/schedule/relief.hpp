@@ -57,7 +57,7 @@ class Relief {
     Lease lease;
   };
 
-  bool should_decline(const Entry& entry, double gain, Duration took);
+  bool should_decline(const Entry& entry, double gain, double slowdown, Duration took);
   void renew(OpContext& context, uint64_t number);
 
   uint64_t entered_ = 0;

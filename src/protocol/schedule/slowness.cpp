@@ -8,19 +8,21 @@ namespace lc::protocol {
 namespace {
 // Other traffic that covers only a part of an operation stays below this.
 constexpr double kLeastLimit = 0.35;
-// No single sample wipes out the others, nor passes for more noise than it is.
+// No single sample wipes out the others.
 constexpr double kLeastExcess = -0.125;
-constexpr double kMostExcess = 1;
 constexpr double kNoisesInLimit = 4;
+// The start of a fault is a change too, and must not hide what follows.
+constexpr double kLargestChange = 0.4;
 constexpr double kSmoothing = 4;
 }  // namespace
 
-bool SlownessTest::add(double excess) {
-  excess = std::clamp(excess, kLeastExcess, kMostExcess);
+bool SlownessTest::add(double gain, double slowdown) {
+  const double excess = std::max(kLeastExcess, std::log(gain) - noise_);
   const double limit = std::max(kLeastLimit, kNoisesInLimit * noise_);
   sum_ = std::clamp(sum_ + excess, 0.0, limit);
-  noise_ += (std::abs(excess - last_) - noise_) / kSmoothing;
-  last_ = excess;
+  const double change = std::abs(std::log(slowdown / last_slowdown_.value_or(slowdown)));
+  noise_ += (std::min(change, kLargestChange) - noise_) / kSmoothing;
+  last_slowdown_ = slowdown;
   return sum_ == limit && excess > 0;
 }
 
