@@ -6,6 +6,7 @@
 #include "base/check.hpp"
 #include "net/datagram_seal.hpp"
 #include "net/fabric/link.hpp"
+#include "net/frames.hpp"
 #include "net/handshake.hpp"
 #include "net/rig.hpp"
 #include "net/unkind_fabric.hpp"
