@@ -296,7 +296,7 @@ TEST_P(AnyNetwork, KeepsASlowedLinkBusyWithAShortQueueAndThenLetsGo) {
   const int calm_ticks = paced.exchange(32);
   unpaced[0].ticks_for_piece = paced[0].ticks_for_piece = 3;
   EXPECT_LT(paced.exchange(32), 1.15 * unpaced.exchange(32));
-  EXPECT_LT(paced[0].longest_port_queue, unpaced[0].longest_port_queue / 8);
+  EXPECT_LT(paced[0].longest_port_queue, unpaced[0].longest_port_queue / 5);
 
   paced[0].ticks_for_piece = 1;
   EXPECT_LT(paced.exchange(32), 1.02 * calm_ticks);

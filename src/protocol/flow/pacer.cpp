@@ -107,7 +107,7 @@ void Pacer::handle_arrival(Time now, JobRank from, const Stamp& stamp, uint64_t 
   const Duration reported = link().round_trip + stamp.delay;
   // Notices tell only of the worst.
   if (stamp.has_message()) {
-    usual_delay_.observe(reported);
+    learn_usual(reported);
     rate_limit_.handle_delay(stamp.delay);
   }
   adjust_spacing(from, peer, reported);
@@ -120,8 +120,15 @@ void Pacer::handle_released(JobRank to, Time departure) noexcept {
   if (peer == nullptr) return;
   peer->spacing.handle_acknowledged();
   const Duration delay = meter_.caught_up() - departure;
-  if (delay > Duration::zero()) usual_delay_.observe(delay);
+  if (delay > Duration::zero()) learn_usual(delay);
   adjust_spacing(to, *peer, delay);
+}
+
+// Before the link is known a delay can come out as next to nothing. Quartiles that started there
+// would take many vectors to rise, and meanwhile every delay would stand out.
+void Pacer::learn_usual(Duration delay) {
+  if (link().knows_rate() && link().round_trip > Duration::zero())
+    usual_delay_.observe(std::max(delay, link().round_trip));
 }
 
 void Pacer::handle_loss(JobRank to) {

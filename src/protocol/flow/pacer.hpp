@@ -38,7 +38,10 @@ class Pacer {
 
   explicit Pacer(Pacing pacing, Backlog backlog = Backlog::kUntilLeft,
                  Driver driver = Driver::kHasOwnCore)
-      : pacing_(pacing), backlog_(backlog), driver_(driver) {}
+      : pacing_(pacing),
+        backlog_(backlog),
+        driver_(driver),
+        usual_delay_(backlog == Backlog::kUntilAcknowledged ? kFenceOnCard : kFenceOnSocket) {}
 
   void push(Envelope&& envelope) { outbox_.push(std::move(envelope)); }
   // The next envelope to send, stamped. `backlog_bytes` are as the link counts them.
@@ -71,6 +74,10 @@ class Pacer {
   uint64_t window_bytes() const;
 
  private:
+  // A kernel and its scheduler make delays scatter with a long tail, which a card does not.
+  static constexpr float kFenceOnCard = 1;
+  static constexpr float kFenceOnSocket = 4;
+
   struct Peer {
     LinkMeter::Path path;
     Spacing spacing;
@@ -83,6 +90,7 @@ class Pacer {
   bool link_has_room(Time now, uint64_t backlog_bytes);
   void stamp(Time now, uint64_t backlog_bytes, Peer& peer, Envelope& envelope);
   Time earliest_for(JobRank to);
+  void learn_usual(Duration delay);
   bool delays_show_queue(Time now, const Peer& peer) const;
   void adjust_spacing(JobRank to, Peer& peer, Duration delay);
 

@@ -3,8 +3,8 @@
 // Tells a delay that stands out from those that a node's payloads usually have, to any receiver. So
 // no setting has to say what is long on this network, nor how much delays scatter on it.
 //
-// A delay stands out beyond a *fence*, as in a box plot: the upper quartile plus the distance
-// between the quartiles. Each quartile is a single number, which every sample nudges its way.
+// A delay stands out beyond a *fence*, as in a box plot: the upper quartile plus a multiple of
+// the distance between the quartiles. Each is a single number, which every sample nudges its way.
 
 #include <algorithm>
 #include <array>
@@ -16,6 +16,9 @@ namespace lc::protocol {
 
 class UsualDelay {
  public:
+  // `width` is that multiple.
+  explicit UsualDelay(float width) : width_(width) {}
+
   // For a fair sample of all payloads.
   void observe(Duration delay) {
     const float sample = std::max<float>(delay.count(), 1);
@@ -38,7 +41,7 @@ class UsualDelay {
     const float scatter_ns = std::max(upper_ns_ - lower_ns_, kLeastScatter * upper_ns_);
     // What the latest receivers all have in common is on this node's own link.
     const float common_ns = std::max(0.0F, std::ranges::min(latest_ns_) - lower_ns_);
-    return Duration(static_cast<int64_t>(upper_ns_ + scatter_ns + common_ns));
+    return Duration(static_cast<int64_t>(upper_ns_ + width_ * scatter_ns + common_ns));
   }
 
  private:
@@ -47,6 +50,7 @@ class UsualDelay {
   static constexpr uint32_t kSettledSamples = 256;
   static constexpr float kLeastScatter = 0.1F;
 
+  float width_;
   float lower_ns_ = 0;
   float upper_ns_ = 0;
   float step_ = 0;

@@ -93,7 +93,8 @@ Shape choose_shape(uint64_t call_bytes, const Conditions& conditions, Shape curr
   Shape shape{piece_kib_for(ideal_piece_bytes(call_bytes, conditions, tuning.over_sockets),
                             current.piece_kib)};
   const uint64_t pieces =
-      call_bytes / (tuning.piece_forced ? tuning.piece_bytes : shape.piece_kib * kKiB);
+      call_bytes /
+      std::max<uint64_t>(1, tuning.piece_forced ? tuning.piece_bytes : shape.piece_kib * kKiB);
   const bool deep =
       !tuning.over_sockets && pieces >= kLeastPiecesForDeepGrid && node_count > kLongRowNodes;
   shape.row_nodes = deep ? kShortestRowNodes : row_limit(pieces, node_count, tuning.upper_radix);
