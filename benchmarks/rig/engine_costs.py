@@ -83,7 +83,7 @@ def parse_options():
     parser.add_argument("--steps", type=int, default=30)
     parser.add_argument("--nodes", type=int, default=64)
     parser.add_argument("--row-nodes", type=int, default=4, help="as the library chooses among 1,024")
-    parser.add_argument("--piece-bytes", type=int, default=45056, help="likewise")
+    parser.add_argument("--piece-bytes", type=int, default=65536, help="likewise")
     parser.add_argument("--workload", default="karsvik")
     parser.add_argument("--slowdown", type=float, default=100, help="of the clock that the library reads")
     parser.add_argument("--gather-us", type=float, default=20, help="of traffic, handled back to back")

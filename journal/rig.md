@@ -1,0 +1,76 @@
+# The model where the cores are the limit
+
+**Decision.** Spare cores play 50 Gb/s cards under the real transport, and the model is checked against that. **It misses the aim of 15%:** in the last try
+its errors ran from -29 to +17%. With a late rank it ranks the library first, rightly, but promises a gain of 40% on `grid-agreed` where the real one is 7 to 9%.
+
+## The rig
+
+Every earlier check was on links so slow that they hid the cores. [The rig](../benchmarks/rig/README.md) stands in for libfabric itself, so the
+library runs unmodified. Whoever posts a write books both links, and so knows when it is due. Threads in the receiving process copy the bytes at once, with
+`process_vm_readv`, and the completion shows when it is due. Three or four threads reach 43 to 49 Gb/s of the 50.
+
+- A ring between two card threads would have copied twice, through a memory that is already the limit.
+- Mapping the peer's memory would have saved the system call. But the stand-in would have had to find the file behind each registered address.
+- Booking the receiver's link in order of posting would leave it idle whenever one sender had a backlog. So that link is a calendar of packet times.
+
+Calibration runs no collective. The engine's table is [measured](engine-costs.md) with collectives, but on 64 nodes in slow motion, and on the same machine.
+All runs are on a 32-core virtual AMD EPYC (family 25), with library buffers, agreed completion, 4 MiB, and a rank 1.6 ms late. Every result was checked.
+Figures are exposed microseconds, as the median of the runs' means: real / model.
+
+## First try: 3 nodes of 6 ranks
+
+The prediction is in 451cdc9, from before the runs. (One run with the transport that pulled had come earlier, to try the rig.)
+
+| | library | `grid` | `grid-agreed` |
+|---|--:|--:|--:|
+| `calm` | 3,868 / 1,898 | 3,235 / 1,835 | 2,663 / 1,885 |
+| `one-late` | 2,691 / 1,165 | 2,968 / 1,686 | 3,797 / 1,739 |
+| `karsvik` | 2,941 / 1,182 | 2,905 / 1,687 | 2,743 / 1,739 |
+
+**All nine missed,** by 29 to 60%, and runs differed twofold among themselves. The engine was not the cause: timed in these runs it cost about 3.0 us an
+end, and the table said 2.8. We found three others.
+
+1. The host took 6% of the cores' time away. With 30 spinning threads, one of them was nearly always stopped.
+2. **The library had a defect that no model of ours has.** The progress thread yielded its core while it held the engine's lock. A rank then folded on that core
+   for a whole time slice, and could not drive. On two nodes of two ranks, the first piece left over 400 us late in 812 of 1,320 steps, and after bf60c1e in none.
+   The folds went on meanwhile, so the step gained only 5% (2,289 to 2,173 us, medians of six runs each in turn, on the Xeon).
+3. Calibration took the median node, and a step waits for the slowest. It now takes the worst.
+
+## Second try: 3 nodes of 4 ranks
+
+Calibration, prediction and runs followed each other by script, at dbd6074, on a host that was quiet this time. Five runs each.
+
+| | library | `grid` | `grid-agreed` |
+|---|--:|--:|--:|
+| `calm` | 2,162 / 2,233 | 2,049 / 2,147 | 2,164 / 2,212 |
+| `one-late` | 1,554 / 1,624 | **1,372 / 1,965** | **1,434 / 2,033** |
+| `karsvik` | 1,549 / 1,626 | **1,397 / 1,968** | **1,495 / 2,033** |
+
+Five were within 5%, but the ranking with a late rank was wrong. The model promised that following arrivals gains 20% on `grid-agreed`, and it lost 8%.
+In the calibrated model, packing cost the library 335 us here. Results are no longer packed on a fast link.
+
+## Third try: the same, without packed results
+
+By the same script, at e21d14e, on a quiet host. The second and third predictions were written before their runs, but committed with them.
+
+| | library | `grid` | `grid-agreed` |
+|---|--:|--:|--:|
+| `calm` | 2,043 / 1,797 | **2,426 / 1,731** | **2,098 / 1,770** |
+| `one-late` | **1,272 / 973** | 1,501 / 1,586 | **1,394 / 1,633** |
+| `karsvik` | **1,304 / 982** | 1,403 / 1,591 | **1,395 / 1,636** |
+
+Three of nine are within 15%. `grid` had some very slow steps, which we did not trace. Its median steps took 1,896, 1,266 and 1,215 us, level with the library's or better.
+With one mechanism of the library switched off, `one-late` took 1,338 us without early folds, 1,301 without packing the late input, 1,273 without sums ahead
+and 1,266 without relieving the late node (three runs each). Only the first is outside the range of the full library's runs, 1,196 to 1,314.
+
+## Why the model is wrong here
+
+**The rig's nodes share one memory, and the model's have one each.** A node copied at 23 GB/s while all three did, and at 52 GB/s alone. The model has one
+figure, and was given the first. So it takes a fixed schedule's late node to be short of memory while it folds all its inputs, though the other nodes are idle then.
+Given 52 GB/s, it predicts 873, 1,033 and 1,105 us for `one-late`. The fixed schedules' real times lie between the two predictions, and the gain shrinks to 21%.
+
+That is a fault of the rig, and not of Karsvik's machine. But it does not explain the library's own 1,272 us, which is 31% above even the slower prediction.
+The model has no caches, so it does not know that a late input and an early sum were last written on other dies. That is a guess, and we have not tested it.
+
+So what the simulator says that following arrivals gains should be read as an upper bound.
+
