@@ -206,6 +206,20 @@ TEST_P(Cut, ByTheSendersEndInTheMiddleOfABodyIsALoss) {
   a->transport.reset();
 }
 
+// The peer answers pings all along, and one body takes longer than a dead path is given.
+TEST_P(Cut, IsNotAPathThatCrawls) {
+  if (GetParam() != "libfabric:net") GTEST_SKIP() << "one fabric is enough";
+  settings.timeout = 100ms;
+  ASSERT_TRUE(
+      shell("ip link set lo mtu 1500 &&"
+            "tc qdisc add dev lo root tbf rate 16mbit burst 16k latency 5ms"));
+  start();
+  connect(*a, *b, 1);
+  a->transport->send(1, Lane::kBulk, {}, body_of(Bytes(6 * kMiB)));
+  ASSERT_TRUE(run_until([&] { return !b->frames.empty() || !a->losses.empty(); }));
+  EXPECT_THAT(a->losses, IsEmpty());
+}
+
 TEST_P(Cut, OfLargePacketsOnlyIsALoss) {
   settings.timeout = 100ms;
   start();

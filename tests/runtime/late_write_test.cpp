@@ -37,8 +37,9 @@ class Pause {
     state_ = State::kArmed;
   }
   // If not, it is called off.
-  static bool happens_soon() {
-    for (int i = 0; i < 60 && state_ == State::kArmed; ++i) std::this_thread::sleep_for(1ms);
+  static bool happens_within(int milliseconds) {
+    for (int i = 0; i < milliseconds && state_ == State::kArmed; ++i)
+      std::this_thread::sleep_for(1ms);
     return !leave_armed(State::kOff);
   }
   static void await_write() {
@@ -99,7 +100,8 @@ class LateWrite : public testing::TestWithParam<std::tuple<Kind, After>> {
           ? lc_iallgather(comm.get(), input.data(), output.data(), kCount, LC_FLOAT64, &request)
           : lc_iallreduce(comm.get(), input.data(), output.data(), kCount, LC_FLOAT64, LC_SUM,
                           &request);
-      if (rank == kSender && Pause::happens_soon()) lc_comm_abort(comm.get());
+      // On a busy machine, the others may take long to come.
+      if (rank == kSender && Pause::happens_within(60 * (1 + tries))) lc_comm_abort(comm.get());
       status = lc_wait(&request);
     }
     EXPECT_EQ(status, LC_ERR_FAILED);

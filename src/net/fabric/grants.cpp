@@ -5,8 +5,9 @@
 namespace lc::net::fabric {
 namespace {
 
-// Long enough to hide the round trip before the next, and no more than any card takes at once.
-constexpr uint64_t kMostStretchBytes = 4 * kMiB;
+// The grant of the next stretch is all that tells a sender that its path is alive. So one must not
+// take long on a path that crawls, though a round trip is lost between two.
+constexpr uint64_t kMostStretchBytes = 512 * kKiB;
 
 }  // namespace
 
