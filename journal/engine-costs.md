@@ -1,8 +1,8 @@
 # What our own code costs
 
 **Decision.** The model charges our engine and transport on top of the frozen 0.25 us, from a table that `benchmarks/rig/engine_costs.py` measures.
-It times every turn of one node in a running job of 64, and fits a cost to each thing that the engine counts. The simulator keeps the same counts.
-@HEADLINE@
+It times every turn of one node in a running job of 256, and fits a cost to each thing that the engine counts. The simulator keeps the same counts.
+An end of a message costs 1.65 us all told, where 4f2490f cost 3.26 on the same Xeon. The `karsvik` step is then **1,804 us, and misses the goal of 1,500.**
 
 ## The problem
 
@@ -18,15 +18,16 @@ and an optimiser could have moved work into whatever was not charged.
 | One real node, and a script of its peers' messages from the simulator | It needs the protocol's causality written a second time, and no result could be checked. |
 | One real node among 1,023 simulated ones | Seconds for each step, and each peer still needs the real transport. |
 | 1,024 real processes | 40 GB, and minutes. |
-| **64 real nodes, of which one has cores of its own** | Chosen. A node sends as many messages among 64 as among 1,024. |
+| **256 real nodes, of which one has cores of its own** | Chosen. A node sends as many messages among 256 as among 1,024. |
 
-Among 1,024 nodes the library chooses rows of 4, and the median node then has 11 peers for pieces and 15 in all. The measured node has 9 for pieces,
-but is also a witness, and its halo goes to many nodes of one rank. As a check we gave it 32 peers for pieces, and then 255 peers in all: see the last table.
+Among 1,024 nodes the library chooses rows of 4, and the median node then has 11 peers for pieces and 15 in all. For most of the work we measured on 64 nodes,
+which give 9 for pieces. On 256, which give 12, the cost is a fifth higher: 1.65 us against 1.37. About a third of that is the harness's, since 64 nodes
+on a quarter of the peers' cores read 1.45. We kept the less kind figure, though it adds 100 us to the step. The measured node is also a witness, and its halo goes to many small nodes.
 
 The seam is libfabric's own API. A stand-in for `libfabric.so.1` is preloaded, so the library has no interface for tests, and one harness measured both
 the transport that pulled and the one that pushes. The library gained only the counters and two weak symbols around a turn.
 
-Slow peers would make the library pack, sleep and reroute as on a slow network. So its clock runs at a hundredth of real speed, while turns are timed in real time.
+Slow peers would make the library pack, sleep and reroute as on a slow network. So its clock runs 200 times too slowly, while turns are timed in real time.
 
 ## Timing the parts, or fitting them
 
@@ -47,7 +48,37 @@ a local piece often gets 0, and its sending pays for both.
 
 ## Results
 
-@RESULTS@
+Microseconds for each end of a message, with all turns, tasks and operations spread over them. Medians, with the range. The tables are in `machines/costs`.
+
+| | Processor | Nodes, pieces | Runs | us |
+|---|---|---|--:|--:|
+| 4f2490f, with the counters | Xeon at 2.8 GHz (family 6, model 106), virtual | 256, 64 KiB | 3 | 3.26 (3.22 to 3.37) |
+| **b09f205** | the same | 256, 64 KiB | 3 | **1.65** (1.58 to 1.65) |
+| its `grid` | the same | 256, 64 KiB | 3 | 1.70 (1.58 to 1.80) |
+| its `grid-agreed` | the same | 256, 64 KiB | 3 | 1.62 (1.61 to 1.66) |
+| 4f2490f | the same | 64, 64 KiB | 3 | 2.95 (2.83 to 2.97) |
+| b09f205 | the same | 64, 64 KiB | 5 | 1.37 (1.34 to 1.39) |
+| 4f2490f | EPYC (family 25, model 1), virtual | 64, 32 KiB | 3 | 8.33 (5.99 to 8.51), before completions were gathered |
+| e21d14e | the same | 64, 44 KiB | 5 | 2.70 (2.60 to 2.90) |
+| e21d14e | the same | 256, 44 KiB | 2 | 3.43 and 3.62 |
+
+The Xeon's table is the default because the first costs were measured there, and because its runs agree with each other. Timed at full speed on [the rig](rig.md),
+with only two peers, the EPYC's engine cost about 3.0 us where slow motion had said 2.8. With huge pages for the heap, the Xeon's cost a fifth less (1.17 against 1.47 us).
+The table is without them.
+
+The modelled `karsvik` step in us: 8,192 ranks, library buffers, agreed, the library's own plan at 98bdb69, 12 steps of seed 701.
+
+| Charged | Step |
+|---|--:|
+| Nothing of ours | 1,519 |
+| The Xeon, on 64 nodes | 1,694 |
+| **The Xeon, on 256 nodes** | **1,798** (1,823 and 1,791 with seeds 702 and 703) |
+| The same, `grid` at the best of four plans (64 KiB, rows of 8) | 1,639 (1,644 and 1,638) |
+| The EPYC, on 64 nodes | 2,151 |
+| 4f2490f's costs, on today's wire and plan | 2,739 |
+
+So with our costs counted, the fixed grid is 160 us ahead. Of the library's 697 exposed microseconds, 303 wait for links, 100 for the engine's payloads, and 242 for
+messages without a payload, which cost 1.5 us at each end. The grid has almost none of those. The first figure of the round, with pulls, 3.6 us an end and pieces of 128 KiB, was 2,280.
 
 ## What is still not charged
 

@@ -13,7 +13,7 @@ library runs unmodified. Whoever posts a write books both links, and so knows wh
 - Mapping the peer's memory would have saved the system call. But the stand-in would have had to find the file behind each registered address.
 - Booking the receiver's link in order of posting would leave it idle whenever one sender had a backlog. So that link is a calendar of packet times.
 
-Calibration runs no collective. The engine's table is [measured](engine-costs.md) with collectives, but on 64 nodes in slow motion, and on the same machine.
+Calibration runs no collective. The engine's table is [measured](engine-costs.md) with collectives, but in slow motion among 64 nodes, and on the same machine.
 All runs are on a 32-core virtual AMD EPYC (family 25), with library buffers, agreed completion, 4 MiB, and a rank 1.6 ms late. Every result was checked.
 Figures are exposed microseconds, as the median of the runs' means: real / model.
 
