@@ -99,13 +99,16 @@ TEST_F(Relief, NorIfOneWholeRowIs) {
   EXPECT_THAT(slow_nodes(run()), testing::IsEmpty());
 }
 
-// One of the three declines, and loads the other two.
+// Each of the three tries in turn, and loads the other two.
 TEST_F(Relief, ALeaseThatDoesHarmIsNotRenewed) {
   scenario_.choices.tuning.row_nodes = 4;
-  scenario_.workload.steps = 24;
+  scenario_.workload.steps = 32;
   for (const NodeId node : {8, 9, 10}) slow_down(node, 0.6);
-  const Outcome outcome = run();
-  EXPECT_LT(exposed(outcome.steps.back()), 1.05 * exposed(run_without_relief().steps.back()));
+  const auto at_the_end = [](const Outcome& outcome) {
+    return exposed(std::ranges::min(std::span(outcome.steps).last(6), {}, exposed));
+  };
+  const Duration with_relief = at_the_end(run());
+  EXPECT_LT(with_relief, 1.05 * at_the_end(run_without_relief()));
 }
 
 TEST_F(Relief, LatenessIsNotSlowness) {

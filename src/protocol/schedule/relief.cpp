@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <utility>
 
 #include "base/hash.hpp"
@@ -18,9 +19,11 @@ using Cause = Observation::Relieved::Cause;
 // lasting fault costs few messages.
 constexpr uint64_t kShortestLease = 3;
 constexpr uint64_t kLongestLease = 32;
-// After a lease that made operations this much longer, a node keeps its share for so many.
-constexpr double kHarm = 1.05;
+// After a lease that has failed, a node keeps its share for so many operations.
 constexpr uint64_t kRest = 256;
+constexpr double kHarm = 1.05;
+// The slowdown that a healthy node may have from its work as a substitute.
+constexpr double kBusySubstitute = 1.25;
 // If this part of a row's owners is slow, the row is.
 constexpr double kMostOfARow = 0.6;
 // By less than this, any node of such a row may happen to be the slowest.
@@ -58,12 +61,15 @@ std::vector<Warning> slow_by_themselves(const Relief::Entry& entry, const Operat
   std::ranges::sort(slow, {}, &Warning::queue_delay);
   const Duration long_queue = 2 * slow[(slow.size() - 1) / 2].queue_delay + round_trip / 4;
   const Warning& own = *entry.own_warning;
-  const auto is_held_up = [&](const Warning& other) {
-    return other.queue_delay <= long_queue &&
-           (own.queue_delay > long_queue || own.turnaround > kClearlySlower * other.turnaround);
-  };
-  if (own.queue_delay > long_queue || std::ranges::all_of(slow, is_held_up))
-    std::erase_if(slow, is_held_up);
+  const auto is_congested = [&](const Warning& node) { return node.queue_delay > long_queue; };
+  if (is_congested(own)) {
+    std::erase_if(slow, std::not_fn(is_congested));
+  } else if (!is_congested(slow.back())) {
+    // Paused senders look like a queue to all their receivers, but the cause has its own on top.
+    const bool longest_queue = own.queue_delay > std::max(slow.back().queue_delay, 2 * round_trip);
+    const Duration worst = std::ranges::max(slow, {}, &Warning::turnaround).turnaround;
+    if (longest_queue || own.turnaround > kClearlySlower * worst) slow.clear();
+  }
   return slow;
 }
 
@@ -148,7 +154,9 @@ void Relief::handle_commit(OpContext& context, const Entry& entry, const Observa
   std::ranges::sort(others, std::greater());
   const double gain =
       gain_of_declining(operation, slowdown, others, pace.others_declined) / kLeastGain;
-  if (!should_decline(entry, gain, slowdown, seen.since_arrival)) return;
+  if (!should_decline(entry,
+                      {gain, slowdown, others.empty() ? 1 : others.front(), seen.since_arrival}))
+    return;
 
   const double more_folding_ns =
       pace.folding.count() - mean_of_others(all.folding_ns, pace.folding);
@@ -158,18 +166,20 @@ void Relief::handle_commit(OpContext& context, const Entry& entry, const Observa
   renew(context, entry.number);
 }
 
-// The gain is only an estimate. If every operation under a lease has taken clearly longer than the
-// one before it, the substitutes are no better off than this node.
-bool Relief::should_decline(const Entry& entry, double gain, double slowdown, Duration took) {
+// The gain is only an estimate. A lease has failed if the row has not come at least halfway back to
+// the others' pace, or if the operation takes longer than the one before the lease.
+bool Relief::should_decline(const Entry& entry, const Sample& sample) {
   if (entry.number < own_.end) {
-    if (!entry.pace.declined) return gain > 1;
-    if (took > kHarm * took_before_) return false;
+    if (!entry.pace.declined) return sample.gain > 1;
+    const double halfway = std::max(kBusySubstitute, (1 + before_lease_.slowdown) / 2);
+    if (sample.worst_other > halfway || sample.took > kHarm * before_lease_.took) return false;
     resting_until_ = 0;
-    return gain > 1;
+    return sample.gain > 1;
   }
-  if (!test_.add(gain, slowdown) || !entry.own_warning || entry.number < resting_until_)
+  if (!test_.add(sample.gain, sample.slowdown) || !entry.own_warning ||
+      entry.number < resting_until_)
     return false;
-  took_before_ = took;
+  before_lease_ = sample;
   resting_until_ = entry.number + kRest;
   return true;
 }

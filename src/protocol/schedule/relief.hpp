@@ -57,7 +57,15 @@ class Relief {
     Lease lease;
   };
 
-  bool should_decline(const Entry& entry, double gain, double slowdown, Duration took);
+  // What one commit has shown.
+  struct Sample {
+    double gain;  // Of declining.
+    double slowdown;
+    double worst_other;  // The largest slowdown of the row's other owners.
+    Duration took;       // The whole operation, after the last arrival.
+  };
+
+  bool should_decline(const Entry& entry, const Sample& sample);
   void renew(OpContext& context, uint64_t number);
 
   uint64_t entered_ = 0;
@@ -68,8 +76,8 @@ class Relief {
   uint64_t slow_since_ = 0;        // The start of this run of leases, with the trials between them.
   Duration total_queue_delay_{0};  // These two are since the last eligible report.
   uint32_t queue_delays_ = 0;
-  Duration took_before_{0};      // The operation that led to this lease, after its last arrival.
-  uint64_t resting_until_ = 0;   // Holds unless an operation under the lease has done no harm.
+  Sample before_lease_{};
+  uint64_t resting_until_ = 0;   // Holds unless an operation under the lease has gone well.
   Observation::Relieved found_;  // When it was last found slow.
 };
 
