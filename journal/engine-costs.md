@@ -74,11 +74,12 @@ The modelled `karsvik` step in us: 8,192 ranks, library buffers, agreed, the lib
 | The Xeon, on 64 nodes | 1,694 |
 | **The Xeon, on 256 nodes** | **1,798** (1,823 and 1,791 with seeds 702 and 703) |
 | The same, `grid` at the best of four plans (64 KiB, rows of 8) | 1,639 (1,644 and 1,638) |
+| The same, `grid-agreed` with that plan, six steps | 1,839 |
 | The EPYC, on 64 nodes | 2,151 |
 | 4f2490f's costs, on today's wire and plan | 2,739 |
 
-So with our costs counted, the fixed grid is 160 us ahead. Of the library's 697 exposed microseconds, 303 wait for links, 100 for the engine's payloads, and 242 for
-messages without a payload, which cost 1.5 us at each end. The grid has almost none of those. The first figure of the round, with pulls, 3.6 us an end and pieces of 128 KiB, was 2,280.
+So with our costs counted, the plain fixed grid is 160 us ahead. Of the library's 697 exposed microseconds, 303 wait for links, 100 for the engine's payloads, and 242 for
+messages without a payload, which cost 1.5 us at each end. The plain grid has almost none of those, and `grid-agreed` has 147 us. In one step that we traced, 109 us were on the late node, before its first piece left. The first figure of the round, with pulls, 3.6 us an end and pieces of 128 KiB, was 2,280.
 
 ## What is still not charged
 
