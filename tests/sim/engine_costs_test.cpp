@@ -40,17 +40,19 @@ double times_charged(Event event) {
 
 TEST(EngineCosts, EachEventIsChargedAsOftenAsItHappens) {
   constexpr double kForOtherOwners = kPieces - 1.0 * kPieces / kNodes;
-  for (const auto& [event, times] : std::map<Event, double>{{Event::kSendContribution, kForOtherOwners},
-                                                            {Event::kReceiveContribution, kForOtherOwners},
-                                                            {Event::kSendResult, kForOtherOwners},
-                                                            {Event::kReceiveResult, kForOtherOwners},
-                                                            {Event::kLocalPiece, kPieces},
-                                                            {Event::kHaloRank, 8},
-                                                            {Event::kEntry, 3},
-                                                            {Event::kArrival, 3},
-                                                            {Event::kVectorEntry, 1},
-                                                            {Event::kVectorArrival, 1}}) {
-    EXPECT_NEAR(times_charged(event) / times, 1, 0.15) << engine::kEventNames[static_cast<size_t>(event)];
+  for (const auto& [event, times] :
+       std::map<Event, double>{{Event::kSendContribution, kForOtherOwners},
+                               {Event::kReceiveContribution, kForOtherOwners},
+                               {Event::kSendResult, kForOtherOwners},
+                               {Event::kReceiveResult, kForOtherOwners},
+                               {Event::kLocalPiece, kPieces},
+                               {Event::kHaloRank, 8},
+                               {Event::kEntry, 3},
+                               {Event::kArrival, 3},
+                               {Event::kVectorEntry, 1},
+                               {Event::kVectorArrival, 1}}) {
+    EXPECT_NEAR(times_charged(event) / times, 1, 0.15)
+        << engine::kEventNames[static_cast<size_t>(event)];
   }
 }
 
