@@ -132,7 +132,10 @@ Time TcpDialer::advance_outage(ChannelId channel, Outage& outage, Time now, Dura
   if (outage.relayed) return next;
 
   // The peer's machine has taken the call, and its process is paused or not polling yet.
-  const bool held = stage == Stage::kShakingHands && now > outage.ponged_at + 10 * kRetryPeriod;
+  constexpr Duration kSilenceOfPausedPeer = 10 * kRetryPeriod;
+  const bool held = stage == Stage::kShakingHands && now > outage.ponged_at + kSilenceOfPausedPeer;
+  // One that is paused again in the middle of the handshake takes that long to look it.
+  if (stage == Stage::kShakingHands) time_limit = std::max(time_limit, 3 * kSilenceOfPausedPeer);
   if (held && outage.cause.why.empty()) return next;
   if (!held && outage.cause.holds_data) outage.lasted += elapsed;
   if (outage.lasted >= time_limit) {
