@@ -49,6 +49,8 @@ save locked memory. Slots lie in the engine's own heap, which every communicator
 **Registration** is by the pages of each body, once, for as long as its mapping lives. Whole blocks would be simpler, but the room for
 partial sums is sized for the worst case and mostly untouched, and registering allocates it.
 
+**A long body is granted 512 KiB at a time.** With 4 MiB, a path that crawled showed no progress for so long that it was taken for dead.
+
 **Frames with a body may now overtake each other,** as they already did over several TCP connections. Only packets are numbered.
 
 **A password replaces the MAC.** Each pair of ranks derives 64 bits once. The MAC had covered only the header, so it stopped nobody who
