@@ -88,7 +88,7 @@ TEST(Selector, GivesThePartsOfAVectorThePiecesOfTheWhole) {
 }
 
 TEST(Selector, TakesLongRowsOnlyToSaveAShortVectorAHop) {
-  EXPECT_EQ(Job(kCardRoundTrip, 128).operation_of(4 * kMiB).plan.row_nodes, 4);
+  EXPECT_EQ(Job(kCardRoundTrip, 128).operation_of(4 * kMiB).plan.row_nodes, 8);
   EXPECT_EQ(Job(kSocketRoundTrip, 128).operation_of(4 * kMiB).plan.row_nodes, 8);
   EXPECT_EQ(Job(kCardRoundTrip, 128).operation_of(8 * kKiB).plan.row_nodes, 16);
   EXPECT_EQ(Job(kCardRoundTrip, 64).operation_of(8 * kKiB).plan.row_nodes, 8);

@@ -31,9 +31,7 @@ constexpr uint64_t kPieceBytesOnCard = 64 * kKiB;
 constexpr uint64_t kLargestPieceBytes = 256 * kKiB;
 constexpr double kToleratedRatio = 1.5;
 
-// On a card a hop is cheap, and a burst on one link then holds up fewer senders.
-constexpr uint64_t kLeastPiecesForDeepGrid = 32;
-constexpr uint32_t kShortestRowNodes = 4;
+constexpr uint32_t kUpperRadixOfPart = 4;
 constexpr uint32_t kShortRowNodes = 8;
 constexpr uint32_t kLongRowNodes = 16;
 constexpr uint32_t kLongestRowNodes = 32;
@@ -95,15 +93,13 @@ Shape choose_shape(uint64_t call_bytes, const Conditions& conditions, Shape curr
   const uint64_t pieces =
       call_bytes /
       std::max<uint64_t>(1, tuning.piece_forced ? tuning.piece_bytes : shape.piece_kib * kKiB);
-  const bool deep =
-      !tuning.over_sockets && pieces >= kLeastPiecesForDeepGrid && node_count > kLongRowNodes;
-  shape.row_nodes = deep ? kShortestRowNodes : row_limit(pieces, node_count, tuning.upper_radix);
+  shape.row_nodes = row_limit(pieces, node_count, tuning.upper_radix);
   // In a tunnel a level costs more than the long fan-out that saves it.
   if (tuning.over_sockets && in_tunnel(conditions.round_trip) && node_count <= kLongestRowNodes)
     shape.row_nodes = kLongestRowNodes;
   const bool is_part = !tuning.over_sockets && conditions.train_bytes > call_bytes;
-  shape.upper_radix = deep || is_part ? kShortestRowNodes : UINT8_MAX;
-  if (is_part && !deep && node_count > kLongRowNodes) shape.row_nodes = kShortRowNodes;
+  shape.upper_radix = is_part ? kUpperRadixOfPart : UINT8_MAX;
+  if (is_part && node_count > kLongRowNodes) shape.row_nodes = kShortRowNodes;
   return shape;
 }
 
