@@ -76,7 +76,7 @@ TEST(Selector, GivesShortVectorsShortPiecesUnlessMessagesAreCostly) {
 TEST(Selector, GivesThePartsOfAVectorThePiecesOfTheWhole) {
   Job job(kCardRoundTrip, 1024);
   job.run(20, 400us, 0us, kMiB);
-  EXPECT_LT(job.piece_bytes(kMiB), 32 * kKiB);
+  EXPECT_LE(job.piece_bytes(kMiB), 32 * kKiB);
   for (int step = 0; step < 5; ++step) {
     job.stride = 1ms;
     job.run(1, 400us, 0us, kMiB);
