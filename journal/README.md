@@ -53,7 +53,9 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [And libfabric?](libfabric.md) | Receivers pull, so no memory is open to remote writes. Overturned by the next. |
 | [How does a piece cross RDMA?](pushing.md) | As one write, to a slot granted beforehand or to its final place. It has not run on RDMA hardware. |
 | [Can a late write spoil an answer?](remote-writes.md) | No: nothing is revoked, and what was granted waits for its write. |
-| [How fast to send?](pacing.md) | Always keep the backlog short. Use grants only among other people's traffic. The goal for a bystander's latency is missed. |
+| [How fast to send?](pacing.md) | Always keep the backlog short. The next two pages replaced its grants. |
+| [Why did capped links lose so much?](dropping-queues.md) | Each node overflowed its own, hidden queue. It now sends at its link's rate, which halves the time. |
+| [Grants, or gaps?](grants-or-gaps.md) | Senders leave gaps for a slow receiver, by their own delays. The goal for a bystander's latency is still missed. |
 | [What if the network is made of processor time?](slow-networks.md) | Send fewer and larger messages. Following arrivals gains little there. |
 | [What limits the step on real machines?](what-limits-the-real-step.md) | The tunnel, and one slow machine. Five changes were weighed, and none was worth making. |
 | [How do 8,192 ranks meet?](startup.md) | Through a tree of launchers, with 75 bytes a rank. |

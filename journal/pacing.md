@@ -1,5 +1,8 @@
 # Pacing: a short backlog always, and grants only in other people's traffic
 
+**Decision, partly overturned.** A node keeps its backlog short, and that stands. [Gaps](grants-or-gaps.md) have replaced the grants, and pacing no longer
+stands aside in tunnels ([dropping queues](dropping-queues.md)).
+
 Modelled figures are for 8,192 ranks on `machines/karsvik.toml`, with rows of 32 and 32 KiB pieces unless said otherwise, over 6 to 12
 steps. They move by about 10 us with the seed, and the victim's p99 by a quarter. Real ones are for 8 nodes of 2 ranks in namespaces with
 1 Gb/s links, on an otherwise idle 32-core virtual machine (AMD EPYC, AVX-512): single runs of 16 to 40 steps unless several are shown.

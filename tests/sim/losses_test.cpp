@@ -56,15 +56,15 @@ TEST(Losses, AShallowPortLosesWhatComesTogetherAndTheSumIsStillRight) {
 }
 
 TEST(Pacing, CostsNextToNothingOnACalmRackFromTheFirstSteps) {
-  Scenario scenario = small_job("calm", 64, 2);
+  Scenario scenario = small_job("calm", 128, 2);
   scenario.machine = read_machine(MACHINES "/tcp-10g.toml");
   scenario.workload.vector_bytes = 4 * kMiB;
-  scenario.warmup_steps = 2;
+  scenario.warmup_steps = 4;
   scenario.choices.tuning.piece_bytes = 32 * kKiB;
   scenario.choices.tuning.piece_forced = true;
   const double paced_us = figure(scenario, "exposed_us");
   scenario.play.pacing = "off";
-  EXPECT_LT(paced_us, 1.05 * figure(scenario, "exposed_us"));
+  EXPECT_LT(paced_us, 1.02 * figure(scenario, "exposed_us"));
 }
 
 }  // namespace
