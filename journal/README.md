@@ -47,6 +47,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [Who drives the network?](who-drives-the-network.md) | The node's lowest rank while it waits, and a thread otherwise. |
 | [Can several cores share a fast link?](several-cores-at-the-link.md) | Waiting ranks lend theirs to threads of the engine. Ranks with connections of their own were slower. |
 | [Must a private input be copied?](direct-folds.md) | All but the share that its rank folds itself. That saves 1% of a modelled step, short of the goal. |
+| [And programs with their own buffers, or a vector in parts?](ordinary-programs.md) | Pieces are copied out as they come, also in place. Blocking calls and parts miss their goals. One copy had been 28 times too slow. |
 | [Does one engine serve runtime and simulator?](one-engine.md) | It does now. The two had drifted, and the model had been up to 27 us too kind. |
 | [And the loop around it?](shared-turn.md) | That too, as a state machine of six steps. Only TCP's I/O threads are not modelled. |
 | [How is TCP used?](transport.md) | One connection serves both directions, BBR is replaced, and a lost packet is resent after 20 ms. |

@@ -31,6 +31,8 @@ A wrong guess, caught by reading: that every outcome of the watchdog is a failur
 Two clock reads around each call cost about 40 ns, a fifth of a ping-pong within a node. Timing only with `LATECOMER_SUMMARY` would have left `latecomer status` wrong. So the clock times every call, unless 256 of them
 came within a millisecond. It then rests for 8,192 calls.
 
+What is left, in ns for one way of a ping-pong on a busy Xeon, with and without the shim in turn in one process: Open MPI 429 and 437, MPICH 818 and 825. With a handler set, 444 and 449, and 774 and 833.
+
 The time is subtracted from the rank's arrival only in the statistics. Folds follow the true times. The rank that is last by this measure need not be
 the last to enter, so on a single node each rank that has waited elsewhere now checks whether it was.
 

@@ -16,6 +16,8 @@ Real seconds for 1,000 steps of 100 us of work and an 8-byte sum, one rank in tu
 | After a long yield, spin for 300 us and then sleep | 0.27 - 0.28 | 0.27 - 0.29 |
 | **After a long yield, sleep** | 0.26 - 0.27 | 0.24 - 0.28 |
 
+On a quiet EPYC, in four alternated runs, the shim went from 1.14 - 1.20 to 0.270 - 0.273, beside Open MPI's 0.264 - 0.269.
+
 Never yielding is as quick, but starves the engine's thread and other jobs. With the ranks not pinned, Open MPI took 1.2 to 3.7 s and we take 0.30.
 
 ## Ranks that share cores
