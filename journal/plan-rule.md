@@ -3,6 +3,8 @@
 **Decision.** The library no longer tries plans. It takes rows of 8, and pieces of about what a node gets through in a few times the cost of a message,
 judged from the round trip and from how long its own calls take. One late node halves that. This overturns [the search](online-selection.md), whose last commit is 0708d55.
 
+Real runs later changed the rule for tunnels: see [dropping queues](dropping-queues.md#the-late-rank-and-the-plan).
+
 ## The problem
 
 The search was 500 lines, and a cold read found that switching it off cost nothing. On real machines it was level with its own starting plan, and its trials cost
