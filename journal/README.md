@@ -15,7 +15,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [How does a partial sum travel?](wire-format.md) | Each block as integers of one width, or as the operands if those are shorter. |
 | [What about data of a wide range?](wide-data.md) | Send the top 88 bits with a bound. If the rounding is then in doubt, sum the piece again in full. |
 | [What about zeros?](zeros.md) | A block of zeros takes four bytes. A list of entries was built and dropped. |
-| [When to shorten doubles?](packing.md) | A late rank's input, and the results that follow it, travel in 7 bytes an element. |
+| [When to shorten doubles?](packing.md) | A late rank's input travels in 7 bytes an element. Its results did too, until each message's cost was counted. |
 
 ## Schedules
 
@@ -35,6 +35,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [What does that cost the compute?](background-work.md) | The network thread must win a core. The benchmark gained a kind of compute that cannot hide this. |
 | [Who chooses piece size and grid shape?](online-selection.md) | At first a search, with trials. The next page replaced that. |
 | [Is a rule enough?](plan-rule.md) | Yes: rows of 8, and pieces that follow the throughput and the lateness that the job sees. |
+| [How few messages on a card?](fewer-messages.md) | Pieces of 64 KiB, results that are not packed, and no shortcut that needs a request. |
 | [Must those trials cost memory?](memory-and-plans.md) | No: slabs of 1 MiB pass from one piece size to another. |
 | [What limits thousands of slow nodes?](hot-spots.md) | Two hot spots, at the witnesses and at one delegate. Both were found in the simulator and removed. |
 
@@ -45,6 +46,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [How do a node's ranks share the work?](within-a-node.md) | Whoever waits sums what has arrived. Small values take one cache-line transfer. |
 | [What if another program wants the core?](busy-neighbour.md) | After one long yield, a waiting rank sleeps instead. |
 | [Who drives the network?](who-drives-the-network.md) | The node's lowest rank while it waits, and a thread otherwise. |
+| [How cheap can the engine be?](cheap-engine.md) | Its time is cache misses. It costs half as much as it did, and the step still misses 1.5 ms. |
 | [Can several cores share a fast link?](several-cores-at-the-link.md) | Waiting ranks lend theirs to threads of the engine. Ranks with connections of their own were slower. |
 | [Must a private input be copied?](direct-folds.md) | All but the share that its rank folds itself. That saves 1% of a modelled step, short of the goal. |
 | [And programs with their own buffers, or a vector in parts?](ordinary-programs.md) | Pieces are copied out as they come, also in place. Blocking calls and parts miss their goals. One copy had been 28 times too slow. |

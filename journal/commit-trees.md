@@ -2,6 +2,8 @@
 
 **Decision.** The commit goes down a lopsided tree, reports of a long vector climb a wider one, and operations that are issued together share their messages. Little more can be saved.
 
+With our own code's cost counted, a send hands over a quarter, and the wider tree is only for pieces of 128 KiB or more: see [a cheap engine](cheap-engine.md).
+
 All figures are modelled: `karsvik.toml`, 8,192 ranks, pieces of 16 KiB and rows of 16, unless they say otherwise.
 
 ## The problem

@@ -5,6 +5,8 @@ judged from the round trip and from how long its own calls take. One late node h
 
 Real runs later changed the rule for tunnels: see [dropping queues](dropping-queues.md#the-late-rank-and-the-plan).
 
+A card now gets [pieces of 64 KiB in rows of 8](fewer-messages.md).
+
 ## The problem
 
 The search was 500 lines, and a cold read found that switching it off cost nothing. On real machines it was level with its own starting plan, and its trials cost
