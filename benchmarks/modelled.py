@@ -26,16 +26,17 @@ WORKLOADS = ("karsvik", "one-late", "same-late", "few-late", "node-late", "calm"
              "slow-link", "slow-links")
 CASES = {**{name: name for name in WORKLOADS},
          **{f"calm, {kind} data": f"calm --data {kind}" for kind in ("wide", "sparse", "owned")}}
-SEEDS = (31, 32, 33)
-MORE_SEEDS = (34,)  # For karsvik, which is close to its goal.
-TUNING_SEED = 30
+# Steps differ from each other only where other traffic comes and goes.
+STEPS = {"karsvik": 40, "bursts": 20, "slow-link": 20, "slow-links": 20}
+SEEDS = (131, 132, 133)
+TUNING_SEED = 130
 COLUMNS = ("case", "side", "seed", "workload", "options", "mean_step_us", "p50_step_us", "p99_step_us",
            "exposed_us", "floor_step_us", "p99_victim_us", "plan_piece_bytes", "plan_row_nodes", "wrong")
 KIB = 1024
 
 
 def plan(piece_kib, row):
-    return f"--piece-bytes {piece_kib * KIB} --row-nodes {row}"
+    return f"--piece-bytes {piece_kib * KIB} --row-nodes {row} --upper-radix {min(row, 8)}"
 
 
 def grid(piece_kib, row):
@@ -46,44 +47,43 @@ def grid(piece_kib, row):
 
 def rivals():
     """Tunes the fixed schedules, with and without exact sums and the commit, on a seed of their own."""
-    shapes = [plan(16, 8), plan(16, 16), plan(16, 32), plan(32, 16), f"{plan(16, 16)} --pacing off"]
+    shapes = [plan(64, 4), plan(64, 8), plan(44, 4), f"{plan(64, 4)} --pacing off"]
     sides = [*(("fixed", f"--baseline grid {shape}") for shape in shapes),
-             ("fixed", f"--baseline halving --piece-bytes {16 * KIB}"),
-             *(("grid-agreed", f"--baseline grid-agreed {shape}") for shape in shapes[:4])]
+             ("fixed", f"--baseline halving --piece-bytes {64 * KIB}"),
+             *(("grid-agreed", f"--baseline grid-agreed {shape}") for shape in shapes[:2])]
     for (case, workload), (side, options) in itertools.product(CASES.items(), sides):
         yield case, side, TUNING_SEED, f"{workload} --steps 4", f"-w 2 {options}"
 
 
 def steps(tuned):
-    """The headline. The library's steps include its search; the others are the best of `rivals`."""
-    runs = [*itertools.product(CASES, SEEDS), *(("karsvik", seed) for seed in MORE_SEEDS)]
-    for case, seed in runs:
-        workload = f"{CASES[case]} --steps {60 if case == 'karsvik' else 30}"
+    """The headline. The library chooses its own plan; the others are the best of `rivals`."""
+    for case, seed in itertools.product(CASES, SEEDS):
+        workload = f"{CASES[case]} --steps {STEPS.get(case, 10)}"
         yield case, "agreed", seed, workload, ""
-        yield case, "local", seed, workload, "--completion local"
-    for (case, seed), side in itertools.product(runs, ("fixed", "grid-agreed")):
-        yield case, side, seed, f"{CASES[case]} --steps {20 if case in ('karsvik', 'bursts') else 8}", tuned[case, side][0]["options"]
+        yield case, "local", seed, workload, "--completion local" + (" -w 30" if case == "same-late" else "")
+        for side in ("fixed", "grid-agreed"):
+            yield case, side, seed, workload, tuned[case, side][0]["options"]
 
 
 def plans():
-    """The library after 50 steps, its trials included, against forced plans."""
-    shapes = [*itertools.product((16,), (4, 8, 16, 32)), *itertools.product((8, 32), (8, 16))]
+    """The library's own choice against forced plans."""
+    shapes = [(44, 4), (64, 4), (64, 8), (128, 4)]
     for case, workload in CASES.items():
-        yield case, "library", TUNING_SEED, f"{workload} --steps 12", "-w 50"
+        yield case, "library", TUNING_SEED, f"{workload} --steps 12", ""
     for (case, workload), shape in itertools.product(CASES.items(), shapes):
-        yield case, "forced", TUNING_SEED, f"{workload} --steps 12", f"-w 2 {plan(*shape)}"
+        yield case, "forced", TUNING_SEED, f"{workload} --steps 12", f"{plan(*shape)}"
 
 
 def variants():
     large = "one-late --ranks 65536 --steps 3"
-    yield "one-late, 65,536 ranks", "library", SEEDS[0], large, f"-w 2 {plan(16, 16)}"
-    yield "one-late, 65,536 ranks", "fixed", SEEDS[0], large, f"-w 2 {grid(16, 16)}"
+    yield "one-late, 65,536 ranks", "library", SEEDS[0], large, f"-w 2 {plan(64, 4)}"
+    yield "one-late, 65,536 ranks", "fixed", SEEDS[0], large, f"-w 2 {grid(64, 4)}"
     cases = [("karsvik, blocking calls and private buffers", "karsvik", "--order blocking --buffers private"),
              *((f"one-late, {kind} data", f"one-late --data {kind}", "")
                for kind in ("wide", "cancelling", "sparse", "owned"))]
     for case, workload, options in cases:
         yield case, "library", SEEDS[0], f"{workload} --steps 15", f"-w 35 {options}"
-        yield case, "fixed", SEEDS[0], f"{workload} --steps 15", f"-w 2 {options} {grid(16, 16)}"
+        yield case, "fixed", SEEDS[0], f"{workload} --steps 15", f"-w 2 {options} {grid(64, 4)}"
     for seed, (side, options) in itertools.product(SEEDS, (
             ("library", ""), ("fixed", "--baseline doubling"), ("binomial", "--baseline binomial"))):
         yield "8 bytes alone, one late", side, seed, "one-late --halo-bytes 0 --vector-bytes 0", options
@@ -97,9 +97,9 @@ def sizes():
         workload = f"one-late --halo-bytes 0 --vector-bytes {size} --steps {max(2, 8 // operations)}"
         case = f"{size:,} bytes"
         yield case, "library", SEEDS[0], workload, f"-w {max(4, 60 // operations)}"
-        rivals = [grid(16, 16)]
+        rivals = [grid(64, 4)]
         if size <= 1024 * KIB:
-            rivals += [grid(4, 16), *(f"--baseline {name} --piece-bytes {piece * KIB}"
+            rivals += [grid(8, 8), *(f"--baseline {name} --piece-bytes {piece * KIB}"
                                       for name in ("doubling", "halving") for piece in (4, 16))]
         for options in rivals:
             yield case, "fixed", SEEDS[0], workload, f"-w 1 {options}"
@@ -112,7 +112,7 @@ def short():
         case = f"{size:,} bytes"
         yield case, "agreed", SEEDS[0], workload, "-w 30"
         yield case, "local", SEEDS[0], workload, "-w 30 --completion local"
-        for options in (grid(4, 16), grid(16, 16), *(f"--baseline {name} --piece-bytes {piece * KIB}"
+        for options in (grid(8, 8), grid(64, 4), *(f"--baseline {name} --piece-bytes {piece * KIB}"
                                                      for name in ("doubling", "halving") for piece in (4, 16))):
             yield case, "fixed", SEEDS[0], workload, f"-w 1 {options}"
 
@@ -123,7 +123,7 @@ def traces():
         case = name + phase.replace(" --", ", ")
         workload = f"workloads/lammps-{name} --ranks 8192 --ranks-per-node 8 --steps 30{phase}"
         yield case, "library", SEEDS[0], workload, "-w 50"
-        for options in (grid(16, 16), grid(8, 16), *(f"--baseline {name} --piece-bytes {8 * KIB}"
+        for options in (grid(64, 4), grid(16, 8), *(f"--baseline {name} --piece-bytes {8 * KIB}"
                                                      for name in ("halving", "doubling"))):
             if name == "ewald" or "doubling" not in options:
                 yield case, "fixed", SEEDS[0], workload, f"-w 2 {options}"
@@ -136,7 +136,7 @@ def pacing():
              **{f"{gbit} Gb/s": ("", f"link_gbit={gbit}") for gbit in (100, 400)}}
     for (case, (bursts, link)), window in itertools.product(cases.items(), ("auto", "off", "512K", "128K")):
         yield (case, window, SEEDS[0], f"karsvik --steps 20 {bursts}",
-               f"-w 3 {plan(16, 16)} --victim-us 100 --pacing {window} {link}")
+               f"-w 3 {plan(64, 4)} --victim-us 100 --pacing {window} {link}")
 
 
 SUITES = {suite.__name__: suite for suite in (rivals, steps, plans, variants, sizes, short, traces, pacing)}
