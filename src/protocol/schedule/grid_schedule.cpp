@@ -165,10 +165,12 @@ bool GridSchedule::may_join_at_root() const {
 void GridSchedule::redirect_to_roots(bool arriving) {
   if (meter_.has_begun() || all_direct_ || !may_join_at_root()) return;
   if (!ahead_through_row_.empty()) redirect(std::exchange(ahead_through_row_, {}), 1);
+  // What has not gone ahead by the arrival stays on the usual way: preparing the ways to more roots
+  // would then hold up the late input.
+  if (sends_ahead_ || !progress_.has_all_of_others()) return;
   // A node of more ranks may be about to send sums ahead, which gains more than going direct as a
   // whole.
-  const bool may_send_ahead = sends_ahead_ || ranks_on(self()) > 2;
-  if (!progress_.has_all_of_others() || (may_send_ahead && !arriving)) return;
+  if (ranks_on(self()) > 2 && !arriving) return;
   all_direct_ = true;
   std::vector<uint32_t> rest;
   for (uint32_t piece = 0; piece < goes_direct_.size(); ++piece) {
