@@ -28,14 +28,15 @@ void PaceMeter::note_contribution(Time now) {
 Pace PaceMeter::pace() const {
   if (!has_begun()) return {};
   Pace pace{.folding = last_contribution_ - first_contribution_};
-  std::array<Duration, kOwnersTiming> turnarounds{};
+  std::array<Duration, kOwnersTiming> turnarounds;
+  turnarounds.fill(Duration::max());
   size_t count = 0;
   for (const auto& [last_result, held] : owners_) {
     const Duration in_all = last_result - first_contribution_;
     if (held > Duration::zero() && held < in_all && count < turnarounds.size())
       turnarounds[count++] = in_all - held;
   }
-  std::ranges::sort(std::span(turnarounds).first(count));
+  std::ranges::sort(turnarounds);
   if (count > 0) pace.turnaround = turnarounds[(count - 1) / 2];
   return pace;
 }
