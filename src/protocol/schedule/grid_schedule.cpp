@@ -9,7 +9,7 @@ namespace lc::protocol {
 namespace {
 // A shortcut to a root may need a new connection, or a request for a slot. Few rounds mean large
 // pieces, and those are chosen where messages and connections are expensive.
-constexpr uint32_t kLeastRoundsForShortcuts = 16;
+constexpr uint32_t kLeastRoundsForShortcuts = 4;
 // A job of this size can afford a connection from every node to every other.
 constexpr uint32_t kMostNodesInFullMesh = 64;
 // If a smaller part of the row is ahead, the lateness is general. The few early nodes would get the
