@@ -48,7 +48,7 @@ operations, so such a row costs a few slow steps for each node that tries. The s
 
 A single threshold cannot work: one burst lengthens a turnaround as much as a lasting loss of 40% does. Page's CUSUM test adds up the excess over operations, so a loss of 60% is
 found in one and a mild one in several. Noise is the mean change in a node's slowdown from one operation to the next. The limit is at least four times that, and it is
-subtracted from each sample: with the limit alone, uneven links in the namespaces still made nodes decline, and 4 of 6 runs were slower for it. A job's first few operations go by unrelieved.
+subtracted from each sample: with the limit alone, uneven links in the namespaces still made nodes decline, and 5 of 6 runs were slower than with no relief. A job's first few operations go by unrelieved.
 
 A link that has lost 40% keeps up once it is relieved, and so looks healthy. The end of each lease is therefore a trial. Leases grow from 3 operations to 32, so those
 trials cost one or two slow steps in 33, and a node that has recovered waits 32 operations at most.

@@ -80,6 +80,33 @@ leads at every level, the step took 1,862 us, and at three other nodes 1,817 to 
 
 ## Results
 
+**Modelled,** with the measured costs of 98bdb69 (1.65 us an end) and the library's own plan (64 KiB, rows of 4). One new seed, 200 steps after 20; the figures in brackets are of 20 or 40 steps,
+in workloads whose steps are all alike.
+
+| | 8,192 ranks | over `calm` | target | without relief | 2,048 ranks | without relief |
+|---|--:|--:|--:|--:|--:|--:|
+| `calm` | (1,622) | | | | (1,525) | |
+| `slow-link` | 1,766 | 8.9% | 12% | (1,794) | 1,679 | (1,769) |
+| `slow-links` | 1,748 | 7.8% | 20% | not run | 1,594 | 1,599 |
+| `bursts` | 1,705 | 5.1% | 8% | nobody declined | 1,590 | nobody declined |
+
+**The targets are met, but little of that is the doing of relief.** With these costs the engine is the limit, so a slow link has slack to lose, and rows of four put a third more on
+each substitute's engine. Relief is worth 1.6% on `slow-link` at 8,192 ranks and 5% at 2,048. Where the links are the limit it is worth much more. With cheap messages and rows of 8,
+`slow-link` took 1,377 against 1,679 without, beside a `calm` of 1,256. Declining only a part of a share might suit the first case better, and was not tried.
+
+**In namespaces,** 32 nodes of two ranks with private buffers, links of 1 to 2 Gb/s. Rates were divided by four and times by four again, so that the cores could keep up. Exposed ms of three
+alternated runs with 6a85094, on a machine that was busy with other work:
+
+| | with relief | without |
+|---|---|---|
+| one link at 600 Mbit/s | 136, 105, 99 | 313, 160, 293 |
+| three such links | 113, 93, 134 | 395, 240, 376 |
+| none, rates fixed | 91, 114, 86 | 90, 94, 89 |
+| none, rates changing | 103, 133, 92 | 91, 83, 91 |
+
+The last two rows led to the stricter treatment of noise. After it the last row had 133, 149 and 128 against 151, 134 and 119, with a node still declining in two runs, on a machine too busy to show a few percent.
+So harm on uneven links is not ruled out. An earlier version also relieved a link that was slow in one direction only (75 against 145 inwards, 77 against 110 outwards), and nobody when all links were at 400 Mbit/s.
+
 **Real,** on 32 two-core virtual machines with two ranks each and private buffers, one machine capped at 600 Mbit/s; exposed ms, single runs, with 11c01d2 and the rate limit.
 Relief took 127 down to 74 to 83, depending on the plan; the target was 85, and one vector takes 56. The slow node sent 4.46 MB and received 3.86. Uncapped, three runs took
 48, 50 and 50 with relief and 52, 49 and 49 without. The later changes to the detection have run only in namespaces.
