@@ -1,6 +1,6 @@
 # Fewer messages on a card
 
-**Decision.** On a card a long vector goes in pieces of 64 KiB, through rows of 8, and among more than 64 nodes its late input no longer joins at the root. Dense results are no longer packed on a fast
+**Decision.** On a card a long vector goes in pieces of 64 KiB, through rows of 8. A late rank still joins at the root, although that no longer gains anything there. Dense results are no longer packed on a fast
 link, since each one then costs a slot and a task on every node. Sizes that differ by level or by direction were worked out, and not built.
 
 All figures are modelled mean steps in us: `karsvik.toml`, 8,192 ranks, library buffers, agreed completion, one seed, 4 to 6 steps. The
@@ -45,8 +45,16 @@ first, and among 256 real peers a request and its answer cost it 3.6 us. That is
 | the same, without asking, so that each piece is offered | 1,904 | 1,869 |
 | **through the row** | 1,775 | **1,747** |
 
-So a shortcut now needs 16 rounds of pieces, or 64 nodes at most. A root could grant the slot unasked, but it hears of the late node too late. With a
-cheaper control message, both choices should be looked at again.
+So 590f4f6 switched the shortcut off for such jobs. But one step's record showed where the loss was: when the late rank came, its node still prepared the way to the roots of all
+pieces that had not gone ahead, and the first late piece left 110 us after the arrival. Those pieces now stay on the usual way. With that, over three new seeds of 8 steps:
+
+| | joining at the root | through the row |
+|---|--:|--:|
+| `karsvik` | 1,767, 1,766, 1,759 | 1,757, 1,758, 1,766 |
+| `one-late` | 1,724, 1,730, 1,730 | 1,705, 1,714, 1,700 |
+
+The main job ties, and the user asked for late ranks to join near the root, so it is on again. That costs `one-late` 22 us. A root could grant the slot unasked, but it hears of the late node too late.
+Trees of 6 or 8 for the reports, and thirds in place of quarters for the commit, moved `karsvik` by under 10 us.
 
 ## Packed results
 

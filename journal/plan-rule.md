@@ -57,6 +57,13 @@ The last column includes the steps in which the rule was still moving.
 
 A size stays until the ideal is 1.6 times off, and the throughput is that of the lower quartile of eight calls, so noise and stalls change nothing. All nodes must come to the same answer, so the rule uses no function of `libm` that rounds.
 
-## What is left
+## A wrong guess: 40 us on a socket
+
+We wrote above that pieces which are too short ask for longer ones. That holds only if the time is well above what a piece costs the cores, and 40 us was about equal to it. On four real nodes over loopback the rule
+stayed at 32 KiB and left 4,300 to 4,950 us exposed with a rank late, where 4f2490f left 3,100. With 120 us it left 2,960 to 3,440, against 2,980 to 3,250 (library buffers, agreed, three alternated runs).
+The price is larger pieces than the modelled 10 Gb/s likes: 128 KiB costs it up to 17% of the exposed time with nobody late. And on a card the commit's round trip, which includes our own costs,
+passed for a socket's, and the pieces ran away to 256 KiB. The transport now says which it is.
+
+### Before that change
 
 At 100 Gb/s over TCP the rule stops one doubling short, and leaves 8 to 10% more exposed than the best plan. A longer time for sockets would mend that and cost 10 Gb/s as much: the two differ in what limits them, the cores or the link, and a call's time does not say which.
