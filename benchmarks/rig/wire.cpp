@@ -13,7 +13,7 @@
 #include "base/check.hpp"
 #include "base/fd.hpp"
 #include "rig/setup.hpp"
-#include "sim/spare_capacity.hpp"
+#include "sim/network/spare_capacity.hpp"
 #include "workload/folder.hpp"
 
 namespace lc::rig {

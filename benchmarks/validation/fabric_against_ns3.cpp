@@ -6,7 +6,7 @@
 #include <cmath>
 
 #include "base/hash.hpp"
-#include "sim/fabric.hpp"
+#include "sim/network/fabric.hpp"
 #include "traffic.hpp"
 
 namespace lc::validation {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "sim/engine_thread.hpp"
+#include "sim/node/engine_thread.hpp"
 #include "sim/scenarios.hpp"
 
 namespace lc::sim {

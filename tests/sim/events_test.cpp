@@ -1,11 +1,11 @@
-#include "sim/events.hpp"
+#include "sim/clock/events.hpp"
 
 #include <gmock/gmock.h>
 
 #include <map>
 #include <random>
 
-#include "sim/histogram.hpp"
+#include "sim/clock/histogram.hpp"
 
 namespace lc::sim {
 namespace {

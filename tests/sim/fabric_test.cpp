@@ -1,4 +1,4 @@
-#include "sim/fabric.hpp"
+#include "sim/network/fabric.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "sim/results/summary.hpp"
 #include "sim/simulation.hpp"
-#include "sim/summary.hpp"
 #include "workload/generate.hpp"
 
 namespace lc::sim {

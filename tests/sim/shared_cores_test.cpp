@@ -1,4 +1,4 @@
-#include "sim/shared_cores.hpp"
+#include "sim/host/shared_cores.hpp"
 
 #include <gtest/gtest.h>
 

@@ -5,9 +5,9 @@
 
 #include "base/error.hpp"
 #include "kernel_costs/kernel_timer.hpp"
+#include "sim/data/sizes.hpp"
 #include "sim/footprint.hpp"
 #include "sim/scenarios.hpp"
-#include "sim/sizes.hpp"
 
 namespace lc::sim {
 namespace {

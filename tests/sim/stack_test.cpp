@@ -1,6 +1,6 @@
 // Nodes whose cores carry their packets, against sums that can be done by hand.
 
-#include "sim/stack.hpp"
+#include "sim/network/stack.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "sim/stalls.hpp"
+#include "sim/host/stalls.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,6 +1,6 @@
 // That `wrong` means something: each mistake a schedule could make must show.
 
-#include "sim/values.hpp"
+#include "sim/data/values.hpp"
 
 #include <gtest/gtest.h>
 

@@ -5,8 +5,8 @@
 #include "net/fabric/transport.hpp"
 #include "net/rig.hpp"
 #include "net/unkind_fabric.hpp"
+#include "sim/network/sim_wire.hpp"
 #include "sim/scenarios.hpp"
-#include "sim/sim_wire.hpp"
 
 namespace lc::sim {
 namespace {

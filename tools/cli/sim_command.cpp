@@ -4,8 +4,8 @@
 #include "cli/commands.hpp"
 #include "cli/sim_options.hpp"
 #include "sim/footprint.hpp"
+#include "sim/results/summary.hpp"
 #include "sim/simulation.hpp"
-#include "sim/summary.hpp"
 #include "workload/folder.hpp"
 #include "workload/progress_bar.hpp"
 

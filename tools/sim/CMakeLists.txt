@@ -2,38 +2,38 @@ pkg_check_modules(MPFR REQUIRED IMPORTED_TARGET mpfr)
 
 lc_component(sim
   SOURCES
-    cores.cpp
-    costs.cpp
-    engine_costs.cpp
-    events.cpp
-    fabric.cpp
+    clock/events.cpp
+    clock/thread_pool.cpp
+    data/owned_pieces.cpp
+    data/sizes.cpp
+    data/values.cpp
     fault.cpp
-    floor.cpp
     footprint.cpp
-    halo_lists.cpp
+    host/cores.cpp
+    host/costs.cpp
+    host/engine_costs.cpp
+    host/shared_cores.cpp
+    host/stalls.cpp
     machine.cpp
-    owned_pieces.cpp
-    program.cpp
-    recorder.cpp
-    shared_cores.cpp
-    sim_engine.cpp
-    sim_memory.cpp
-    sim_op.cpp
-    sim_ranks.cpp
-    sim_ranks_computing.cpp
-    sim_ranks_waiting.cpp
-    sim_wire.cpp
+    network/fabric.cpp
+    network/sim_wire.cpp
+    network/spare_capacity.cpp
+    network/stack.cpp
+    node/halo_lists.cpp
+    node/program.cpp
+    node/sim_engine.cpp
+    node/sim_memory.cpp
+    node/sim_op.cpp
+    node/sim_ranks.cpp
+    node/sim_ranks_computing.cpp
+    node/sim_ranks_waiting.cpp
+    node/victim.cpp
+    node/watchdogs.cpp
+    results/floor.cpp
+    results/recorder.cpp
+    results/summary.cpp
     simulation.cpp
-    sizes.cpp
-    spare_capacity.cpp
-    stack.cpp
-    stalls.cpp
-    summary.cpp
     sweep.cpp
-    thread_pool.cpp
-    values.cpp
-    victim.cpp
-    watchdogs.cpp
     world.cpp
   LINKS lc_base lc_engine lc_kernel_costs lc_protocol lc_record lc_recovery lc_sum lc_workload
         PkgConfig::MPFR Threads::Threads)

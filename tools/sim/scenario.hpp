@@ -3,8 +3,8 @@
 #include <optional>
 
 #include "protocol/plan/planner.hpp"
-#include "sim/engine_costs.hpp"
 #include "sim/fault.hpp"
+#include "sim/host/engine_costs.hpp"
 #include "sim/machine.hpp"
 #include "workload/play_options.hpp"
 #include "workload/workload.hpp"

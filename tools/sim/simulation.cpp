@@ -5,7 +5,7 @@
 #include "base/cache.hpp"
 #include "base/error.hpp"
 #include "sim/footprint.hpp"
-#include "sim/watchdogs.hpp"
+#include "sim/node/watchdogs.hpp"
 
 namespace lc::sim {
 namespace {

@@ -5,7 +5,7 @@
 
 #include <functional>
 
-#include "sim/outcome.hpp"
+#include "sim/results/outcome.hpp"
 #include "sim/scenario.hpp"
 
 namespace lc::sim {

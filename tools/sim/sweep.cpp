@@ -7,8 +7,8 @@
 #include <mutex>
 
 #include "sim/footprint.hpp"
+#include "sim/results/summary.hpp"
 #include "sim/simulation.hpp"
-#include "sim/summary.hpp"
 
 namespace lc::sim {
 namespace {

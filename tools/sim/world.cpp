@@ -1,8 +1,8 @@
 #include "sim/world.hpp"
 
 #include "base/hash.hpp"
-#include "sim/floor.hpp"
-#include "sim/noise.hpp"
+#include "sim/clock/noise.hpp"
+#include "sim/results/floor.hpp"
 
 namespace lc::sim {
 namespace {

@@ -4,12 +4,12 @@
 #include <mutex>
 
 #include "protocol/flow/outbox.hpp"
-#include "sim/costs.hpp"
-#include "sim/fabric.hpp"
-#include "sim/ledgers.hpp"
-#include "sim/outcome.hpp"
-#include "sim/recorder.hpp"
-#include "sim/values.hpp"
+#include "sim/data/values.hpp"
+#include "sim/host/costs.hpp"
+#include "sim/network/fabric.hpp"
+#include "sim/node/ledgers.hpp"
+#include "sim/results/outcome.hpp"
+#include "sim/results/recorder.hpp"
 #include "workload/neighbour_grid.hpp"
 
 namespace lc::sim {

@@ -1,0 +1,93 @@
+#pragma once
+
+// A node's cores and its memory. A rank holds a core for as long as one piece of work takes.
+// Waiting ranks hold none: they would give way to anyone.
+//
+// Usually it is known at the start when work will end. Where threads compete all the time, the
+// cores are *time-shared* (shared_cores.hpp), and whoever runs work is called back when it is done.
+
+#include <functional>
+
+#include "base/pool.hpp"
+#include "engine/rules.hpp"
+#include "sim/host/shared_cores.hpp"
+#include "sim/world.hpp"
+
+namespace lc::sim {
+
+class Cores {
+ public:
+  using Thread = SharedCores::Thread;
+  using Callback = std::function<void()>;
+
+  Cores(World& world, NodeId node, uint32_t local_ranks);
+
+  // Whether there are more ranks than cores. They then sleep through their compute time, as in the
+  // benchmark.
+  bool shared() const { return shared_; }
+  // Whether there is one for the engine's thread too.
+  bool has_spare() const { return ranks_ < world_.host.cores; }
+  bool time_shared() const { return shared_cores_ != nullptr; }
+  bool any_free() const { return free_ > 0; }
+  void take() { --free_; }
+  void release() { ++free_; }
+
+  // How long an idle rank polls before it sleeps.
+  Duration spin() const { return spin_; }
+  void set_tunnelled(bool tunnelled) {
+    spin_ = engine::spin_time(engine::rank_has_own_core(!shared_, has_spare(), tunnelled));
+  }
+  // A thread has been woken, which takes time from others only if the cores are time-shared.
+  void note_wake_up();
+
+  // The memory serves cores and card in turn. Returns when it is done with these bytes.
+  Time use_memory(uint64_t bytes) {
+    memory_free_at_ = std::max(memory_free_at_, world_.now()) + world_.host.memory.time_for(bytes);
+    return memory_free_at_;
+  }
+
+  // These two are for cores that are not time-shared, and return when the work ends.
+  Time spend(Time start, Stage stage, Effort effort) {
+    Time end = stalls_.finish(start, effort.core);
+    if (effort.memory_bytes > 0) end = std::max(end, use_memory(effort.memory_bytes));
+    count(stage, end - start);
+    return end;
+  }
+  Time spend_on_compute(Duration time) const { return stalls_.finish(world_.now(), time); }
+
+  // These two are for those that are.
+  void run(Time start, Thread thread, Stage stage, Effort effort, Callback done);
+  void run_compute(Duration time, Callback done);
+
+ private:
+  struct Running {
+    Thread thread;
+    Stage stage;
+    Duration work;
+    Callback done;
+    SharedCores::Claim claim{};
+  };
+
+  void count(Stage stage, Duration time) {
+    world_.totals().load.core_time[static_cast<size_t>(stage)] += time;
+  }
+  Duration time_for(Effort effort) const;
+  Duration benchmark_overhead() const;
+  void await_deadline(Time deadline, Callback done);
+  void on_start(uint32_t number);
+  void on_look(uint32_t number);
+  void on_deadline(uint32_t number);
+
+  World& world_;
+  NodeId node_;
+  uint32_t free_;
+  uint32_t ranks_;
+  bool shared_;
+  Duration spin_;
+  Time memory_free_at_{0};
+  Stalls stalls_;
+  std::unique_ptr<SharedCores> shared_cores_;
+  Pool<Running> running_;
+};
+
+}  // namespace lc::sim

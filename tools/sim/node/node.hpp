@@ -1,0 +1,50 @@
+#pragma once
+
+#include "sim/host/cores.hpp"
+#include "sim/network/stack.hpp"
+#include "sim/node/sim_engine.hpp"
+#include "sim/node/sim_ranks.hpp"
+
+namespace lc::sim {
+
+// One machine, and what runs on it.
+class Node {
+ public:
+  Node(World& world, NodeId self, const Stack::Deliver& deliver)
+      : id(self),
+        ledger(world.ledgers.of(self)),
+        cores(world, self, world.layout.ranks_on(self).size()),
+        stack(world.host.stack ? std::make_unique<Stack>(world, self, cores, deliver) : nullptr),
+        memory(world, *this),
+        engine(world.layout.node_count() > 1 ? std::make_unique<SimEngine>(world, *this) : nullptr),
+        ranks(world, *this) {}
+  Node(const Node&) = delete;
+
+  // Starts whatever can start. Every event on the node ends with this.
+  void settle() {
+    ranks.note_sleepers();
+    if (engine) engine->proceed();
+    ranks.dispatch();
+  }
+  void wake_engine() const {
+    if (engine) engine->wake();
+  }
+
+  // See Events::set_prefetcher.
+  void prefetch(uint32_t stage) const {
+    if (stage == 0) return lc::prefetch(this, sizeof *this);
+    stage == 1 ? ranks.prefetch() : memory.prefetch();
+    if (engine)
+      stage == 1 ? lc::prefetch(engine.get(), sizeof *engine) : engine->prefetch_messages();
+  }
+
+  const NodeId id;
+  protocol::Ledger& ledger;
+  Cores cores;
+  const std::unique_ptr<Stack> stack;
+  SimMemory memory;
+  const std::unique_ptr<SimEngine> engine;  // None if the job has a single node.
+  SimRanks ranks;
+};
+
+}  // namespace lc::sim

@@ -1,0 +1,224 @@
+#include "sim/node/sim_memory.hpp"
+
+#include "sim/node/halo_lists.hpp"
+#include "sim/node/node.hpp"
+
+namespace lc::sim {
+
+using protocol::Addend;
+using protocol::Fold;
+using protocol::FoldedPiece;
+using protocol::Payload;
+using sum::Form;
+using TaskKind = protocol::ReduceTask::Kind;
+
+SimMemory::SimMemory(World& world, Node& node)
+    : world_(world),
+      node_(node),
+      outputs_are_news_(world.scenario.play.buffers != workload::Buffers::kShared ||
+                        world.scenario.play.completion == workload::Completion::kLocal),
+      early_fold_delay_(world.scenario.choices.early_fold_delay.value_or(
+          engine::early_fold_delay(world.layout.ranks_on(node.id).size(), world.host.cores))) {}
+
+// ---- A rank's own part ----
+
+uint32_t SimMemory::enter(Seq seq, Rank rank, Duration stride) {
+  if (!is_open(seq)) {
+    const Program::Entry& entry = world_.program[seq];
+    if (entry.first == 0) call_shapes_ = node_.ledger.shapes_for(seq);
+    const protocol::Operation operation =
+        plan_operation(entry.call, entry.first, world_.layout, world_.tuning, world_.algorithm,
+                       call_shapes_, node_.ledger.stragglers_for(seq));
+    op_states_.push_back(std::make_unique<SimOp>(world_, node_.id, node_.ledger, seq, operation));
+    opened_ = seq;
+    if (node_.id == 0 && operation.is_bulk()) world_.outcome.plan = operation.plan;
+  }
+  return op_state(seq).enter(rank, stride);
+}
+
+void SimMemory::set_ready(Seq seq, uint32_t ticket, uint32_t ready, uint32_t passed) {
+  SimOp& open = op_state(seq);
+  open.set_ready(ticket, ready, passed);
+  may_have_finals_ = true;
+  early_due_ = {};
+  node_.wake_engine();
+  if (open.operation().is_bulk() && open.all_agree()) node_.ranks.wake(world_.host.cores - 1);
+}
+
+void SimMemory::finish(Seq seq, Rank rank) {
+  SimOp& open = op_state(seq);
+  world_.note_result(seq, open.exactness(rank));
+  // After a failure the engine may still be at work on operations that never commit here.
+  if (++open.finished_ranks < open.local_ranks() || seq > committed_) return;
+  op_states_.erase(op_states_.begin());
+  if (opened_ == completed_++ + protocol::kWindow) node_.ranks.wake(SimRanks::kAll);
+}
+
+// ---- Work for all ----
+
+void SimMemory::prepare_task(uint32_t place, const protocol::ReduceTask& task) {
+  if (place == task_work_.size()) task_work_.emplace_back();
+  Work& work = task_work_[place] = {task.seq, task.piece, place};
+  if (task.kind == TaskKind::kUnpack) {
+    const Payload& packed = task.addends[0].payload;
+    work.output =
+        resized(packed, op_state(task.seq).operation().piece(task.piece).count * sizeof(double));
+    work.effort = world_.costs.unpack(work.output->bytes, packed->bytes);
+    return;
+  }
+  combine(work, task.addends, {}, task.final ? Form::kRaw : Form::kPartial,
+          op_state(task.seq).truncation(node_.ledger, task));
+  if (task.kind == TaskKind::kSumAndPack && work.output->bytes > 0)
+    work.packed = pack(work.output, work.effort);
+}
+
+Payload SimMemory::pack(const Payload& doubles, Effort& effort) const {
+  const uint64_t packed_bytes = sample_of(doubles).packed_bytes;
+  effort = effort + world_.costs.pack(doubles->bytes, packed_bytes);
+  return packed_bytes > 0 ? resized(doubles, packed_bytes) : nullptr;
+}
+
+std::optional<Work> SimMemory::claim_task() {
+  const std::optional<uint32_t> place = tasks_.claim();
+  if (!place) return std::nullopt;
+  task_work_[*place].start = world_.now();
+  return std::move(task_work_[*place]);
+}
+
+std::optional<Work> SimMemory::claim_final() {
+  if (!may_have_finals_) return std::nullopt;
+  for (const auto& open : uncommitted()) {
+    if (const auto fold = open->claim_final()) return prepare(*open, *fold);
+  }
+  may_have_finals_ = false;
+  return std::nullopt;
+}
+
+std::optional<Work> SimMemory::claim_early() {
+  Time due = kNever;
+  for (const auto& open : uncommitted()) {
+    if (const auto fold = open->claim_early(world_.now(), early_fold_delay_))
+      return prepare(*open, *fold);
+    due = std::min(due, open->early_due(early_fold_delay_));
+  }
+  early_due_ = due;
+  return std::nullopt;
+}
+
+Work SimMemory::prepare(SimOp& op_state, const Fold& fold) {
+  Work work{op_state.seq(), op_state.order().piece_at(fold.position), fold};
+  work.start = world_.now();
+  if (op_state.role == Role::kHalo) return work;
+  if (fold.before.ahead) {
+    const Payload last = world_.values.input(op_state.piece(work.piece), op_state.entered.back());
+    if (op_state.packs_late_input()) work.output = pack(last, work.effort);
+    if (work.output) return work;
+    work.output = last;
+    work.effort = work.effort + world_.costs.copy(last->bytes);
+    return work;
+  }
+  const Addend before{op_state.partials[fold.position], Form::kPartial, fold.before.inputs};
+  combine(work, {&before, before.ranks > 0 ? 1U : 0U},
+          std::span(op_state.entered).subspan(before.ranks, fold.inputs - before.ranks),
+          fold.final && !node_.engine ? Form::kRaw : Form::kPartial,
+          op_state.truncation(node_.ledger, fold));
+  return work;
+}
+
+void SimMemory::combine(Work& work, std::span<const Addend> addends, std::span<const Rank> ranks,
+                        Form form, sum::Truncation truncation) {
+  const SimOp& open = op_state(work.seq);
+  const PieceId piece = open.piece(work.piece);
+  const uint64_t count = piece.elements.count;
+  OperandSizes operands{.raws = static_cast<uint32_t>(ranks.size()),
+                        .bytes = ranks.size() * count * sizeof(double)};
+  for (const Addend& addend : addends) operands.add(addend.form, addend.payload->bytes);
+  // The agreement adds small values itself, and only ever exactly.
+  const bool exact = world_.scenario.exact() || !open.scheduled();
+  work.output = world_.values.combine(piece, addends, ranks,
+                                      {.exact = exact, .truncation = truncation}, form);
+  OperandSizes output;
+  output.add(form, work.output->bytes);
+  work.effort = world_.costs.combine(count, operands, output);
+}
+
+std::optional<Work> SimMemory::publish(Work work) {
+  if (const auto* place = std::get_if<Work::TaskPlace>(&work.what)) {
+    task_work_[*place].output = std::move(work.output);
+    task_work_[*place].packed = std::move(work.packed);
+    tasks_.finish(*place);
+    node_.wake_engine();
+    return std::nullopt;
+  }
+  const Fold& fold = std::get<Fold>(work.what);
+  SimOp& open = op_state(work.seq);
+  if (!fold.final) early_due_ = {};
+  if (const auto next = open.publish(fold, std::move(work.output))) return prepare(open, *next);
+  if (open.concerns_engine(fold)) node_.wake_engine();
+  if (fold.final && !node_.engine) finish_alone(open, fold.position);
+  return std::nullopt;
+}
+
+void SimMemory::record(const Work& work, int64_t rank) {
+  if (!world_.recorder) return;
+  const Fold* fold = std::get_if<Fold>(&work.what);
+  const char* what = !fold ? "sum" : fold->final ? "fold_final" : "fold_early";
+  world_.recorder->note_work(work.seq, what, node_.id, rank, work.piece, work.start, world_.now());
+}
+
+// A job on a single node has no engine.
+void SimMemory::finish_alone(SimOp& open, uint32_t position) {
+  protocol::Ledger& ledger = node_.ledger;
+  const Payload total = std::move(open.partials[position]);
+  if (total) store_result(open.seq(), open.order().piece_at(position), total);
+  ledger.record_result(open.seq(), total && !open.scheduled() ? sample_of(total).values : Bytes());
+  for (Seq seq = committed_ + 1; is_open(seq) && op_state(seq).board().all_finished(); ++seq) {
+    if (!ledger.acknowledge(seq) || !ledger.vote(seq)) return;
+    ledger.commit(committed_ = seq);
+    news_ = true;
+    node_.ranks.wake(SimRanks::kAll);
+  }
+}
+
+// ---- What the engine asks for ----
+
+SimMemory::RankHalo SimMemory::halo(Seq seq, uint32_t ticket) {
+  const Rank rank = op_state(seq).entered[ticket];
+  return {rank, halo_lists(world_, rank, op_state(seq).step)};
+}
+
+std::vector<Rank> SimMemory::absent_ranks(Seq seq) { return node_.ranks.absent_from(seq); }
+
+Payload SimMemory::input(Seq seq, uint32_t ticket, uint32_t piece) {
+  return world_.values.input(op_state(seq).piece(piece), op_state(seq).entered[ticket]);
+}
+
+// Once the engine has a piece's sum, no fold reads it again, but a direct one's may be refetched.
+Payload SimMemory::partial(Seq seq, uint32_t position, FoldedPiece folded) {
+  Payload& sum = op_state(seq).partials[position];
+  return folded.direct ? sum : std::move(sum);
+}
+
+Bytes SimMemory::small_partial(Seq seq, FoldedPiece /*folded*/) {
+  const Payload& total = op_state(seq).partials[0];
+  return total ? sample_of(total).values : Bytes();
+}
+
+void SimMemory::committed(Seq seq) {
+  SimOp& open = op_state(seq);
+  if (!open.scheduled() && open.role != Role::kHalo) open.store_small(node_.ledger.result(seq));
+  committed_ = seq;
+  news_ = true;
+}
+
+void SimMemory::store_result(Seq seq, uint32_t piece, const Payload& payload) {
+  op_state(seq).store_piece(piece, payload);
+  news_ |= outputs_are_news_;
+}
+
+void SimMemory::store_halo(Seq seq, Rank rank, uint32_t index, const Payload& payload) {
+  op_state(seq).store_halo(rank, index, payload);
+  news_ |= outputs_are_news_;
+}
+
+}  // namespace lc::sim

@@ -1,0 +1,110 @@
+#pragma once
+
+// What a node's ranks would keep in shared memory: its open operations, and the summing that any of
+// its threads may do for all.
+
+#include <memory>
+
+#include "base/cache.hpp"
+#include "engine/node.hpp"
+#include "sim/node/sim_op.hpp"
+
+namespace lc::sim {
+
+class Node;
+
+// A fold or a task. Its output is computed at the start, and published when its time is up.
+struct Work {
+  using TaskPlace = uint32_t;
+
+  Seq seq;
+  uint32_t piece;
+  std::variant<protocol::Fold, TaskPlace> what;
+  protocol::Payload output;
+  Effort effort;
+  Time start;
+  protocol::Payload packed;  // The output, if the task was to pack it.
+
+  Stage stage() const { return what.index() == 0 ? Stage::kFold : Stage::kSum; }
+};
+
+class SimMemory final : public engine::NodeMemory {
+ public:
+  SimMemory(World& world, Node& node);
+
+  SimOp& op_state(Seq seq) { return *op_states_[seq - completed_ - 1]; }
+  void prefetch() const {
+    if (!op_states_.empty()) lc::prefetch(op_states_.back().get(), sizeof(SimOp));
+  }
+  bool is_open(Seq seq) const { return seq <= opened_; }
+  Seq opened() const { return opened_; }
+  Seq committed() const { return committed_; }
+  // By every rank.
+  Seq completed() const { return completed_; }
+
+  // These three are a rank's part in an operation. The first returns its ticket.
+  uint32_t enter(Seq seq, Rank rank, Duration stride);
+  void set_ready(Seq seq, uint32_t ticket, uint32_t ready, uint32_t passed);
+  void finish(Seq seq, Rank rank);
+
+  engine::TaskQueue& tasks() { return tasks_; }
+  void prepare_task(uint32_t place, const protocol::ReduceTask& task);
+  engine::NodeCores::TaskOutput take_output(uint32_t place) {
+    return {std::move(task_work_[place].output), std::move(task_work_[place].packed)};
+  }
+  // Adds the cost of trying to `effort`. Nothing if it does not pay.
+  protocol::Payload pack(const protocol::Payload& doubles, Effort& effort) const;
+
+  bool has_tasks() const { return tasks_.waiting() > 0; }
+  bool may_have_finals() const { return may_have_finals_; }
+  std::optional<Work> claim_task();
+  std::optional<Work> claim_final();
+  std::optional<Work> claim_early();
+  Work prepare(SimOp& op_state, const protocol::Fold& fold);
+  // When an early fold may turn up without anything else happening.
+  Time early_due() const { return early_due_; }
+  // The caller must also do the work that this may return.
+  std::optional<Work> publish(Work work);
+
+  // Work that has just ended. `rank` is -1 for the engine.
+  void record(const Work& work, int64_t rank);
+
+  // Whether an operation has committed, or a piece of a result has come, since the last call.
+  bool take_news() { return std::exchange(news_, false); }
+
+ private:
+  engine::OpView* find(Seq seq) override { return is_open(seq) ? &op_state(seq) : nullptr; }
+  RankHalo halo(Seq seq, uint32_t ticket) override;
+  protocol::Arrivals arrivals(Seq seq) override { return op_state(seq).arrivals(); }
+  std::vector<Rank> absent_ranks(Seq seq) override;
+  protocol::Payload input(Seq seq, uint32_t ticket, uint32_t piece) override;
+  protocol::Payload partial(Seq seq, uint32_t position, protocol::FoldedPiece folded) override;
+  Bytes small_partial(Seq seq, protocol::FoldedPiece folded) override;
+  void store_result(Seq seq, uint32_t piece, const protocol::Payload& payload) override;
+  void store_halo(Seq seq, Rank rank, uint32_t index, const protocol::Payload& payload) override;
+  void committed(Seq seq) override;
+
+  std::span<const std::unique_ptr<SimOp>> uncommitted() const {
+    return std::span(op_states_).subspan(committed_ - completed_);
+  }
+  void combine(Work& work, std::span<const protocol::Addend> addends, std::span<const Rank> ranks,
+               sum::Form form, sum::Truncation truncation);
+  void finish_alone(SimOp& op_state, uint32_t position);
+
+  engine::TaskQueue tasks_{};
+  World& world_;
+  Node& node_;
+  std::vector<std::unique_ptr<SimOp>> op_states_;  // Until every rank has finished with them.
+  protocol::Shapes call_shapes_{};                 // Of the call that was opened last.
+  Seq opened_ = 0;
+  Seq committed_ = 0;
+  Seq completed_ = 0;
+  bool news_ = false;
+  bool may_have_finals_ = false;
+  Time early_due_ = kNever;
+  bool outputs_are_news_;  // Whether a rank has any use for one before the commit.
+  Duration early_fold_delay_;
+  std::vector<Work> task_work_;  // By place.
+};
+
+}  // namespace lc::sim
