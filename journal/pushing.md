@@ -79,7 +79,7 @@ heap in huge pages (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1` and a large `top_pad
 1.47 in turn with them, on a busier machine. A heap of the engine's own is the next thing to try.
 
 ## The model
-`tools/sim/sim_wire` plays slots and their running out, windows, offers, acknowledgements and copies. It shares the rules and the count
+`tools/sim/network/sim_wire` plays slots and their running out, windows, offers, acknowledgements and copies. It shares the rules and the count
 of each peer's slots (`net/fabric/flow_rules.hpp`), but not the links themselves, which need real addresses. A test sends the same
 3,000 frames through both, and the numbers of operations must agree within 5%. The transport's own packets are charged as the engine's
 control messages, which overstates them. Left out: making connections, registering memory the first time, and the credits that `rxm`
