@@ -3,6 +3,7 @@
 
 #include <ranges>
 
+#include "net/fabric/link.hpp"
 #include "net/fabric/transport.hpp"
 #include "net/transport_fixture.hpp"
 #include "net/unkind_fabric.hpp"
@@ -241,6 +242,22 @@ TEST_P(Push, RegistersAgainWhatWasMappedAgain) {
   EXPECT_EQ(registrations_for({mapping}), 0);
   mapping = std::make_shared<int>();
   EXPECT_EQ(registrations_for({mapping}), 1);
+}
+
+TEST(Password, OpensAPacketOnlyFromItsSenderToItsReceiverInItsJob) {
+  UnkindFabric fabric(1);
+  const auto card = fabric.open_card();
+  Station station(*card);
+  station.self = 1;
+  station.key = random_key();
+  const Link link(*card->route_to(0, card->address()), station);
+  const auto opens = [&](uint64_t password) { return link.is_from_peer({.password = password}); };
+  EXPECT_TRUE(opens(station.password(0, 1)));
+  EXPECT_FALSE(opens(station.password(0, 2)));
+  EXPECT_FALSE(opens(station.password(2, 1)));
+  EXPECT_FALSE(opens(station.password(1, 0)));
+  station.key = random_key();
+  EXPECT_FALSE(opens(station.password(0, 1)));
 }
 
 std::vector<std::string> fabrics() {

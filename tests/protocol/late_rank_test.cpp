@@ -99,6 +99,33 @@ TEST_F(LateRanks, AStragglerHasEverythingBeforeItComes) {
 
 TEST_F(LateRanks, AStragglerThatIsOnTimeWaitsForTheOneWhoIsNot) { run({14}, 13); }
 
+// The commit would not wait for any other piece, which could then land in the next result. A
+// substitute would get such pieces, if these calls had substitutes.
+TEST(ALateNode, SendsAPieceOfAResultOnlyToThoseWhoNeedItOrPassItOn) {
+  constexpr uint32_t kNodes = 24;
+  constexpr uint32_t kBlock = 128;
+  const Inputs inputs(kNodes, kNodes * kBlock, 1);
+  for (const Call& call :
+       {sum_of(kNodes * kBlock, Kind::kReduce), sum_of(kBlock, Kind::kReduceScatter)}) {
+    TestCluster cluster(std::vector<uint32_t>(kNodes, 1), 7);
+    const Operation operation = plan_operation(call, 0, cluster.layout(), kTinyPieces);
+    for (NodeId node = 0; node < kNodes; ++node)
+      cluster.issue(node, 1, operation, inputs.by_rank, 0ms, node == 0 ? kLate : 0ms);
+    cluster.run();
+    ASSERT_EQ(cluster.committed(0), 1);
+
+    std::set<std::pair<NodeId, uint32_t>> unused;
+    for (const Sent& some : cluster.sent()) {
+      const auto* result = std::get_if<Result>(&some.message.topic);
+      if (!result) continue;
+      unused.erase({some.from, result->piece});
+      if (!operation.sinks(result->piece, cluster.layout()).contains(some.to))
+        unused.emplace(some.to, result->piece);
+    }
+    EXPECT_EQ(unused.size(), 0) << describe(call);
+  }
+}
+
 TEST(AStraggler, KnowsASmallSumAsItArrives) {
   // A leader at the top, one below it, and a node that leads nobody.
   for (const uint16_t straggler : {0, 16, 20, 63}) {

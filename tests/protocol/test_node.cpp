@@ -1,7 +1,6 @@
 #include "protocol/test_node.hpp"
 
 #include "base/check.hpp"
-#include "engine/result_window.hpp"
 #include "protocol/schedule/grid.hpp"
 #include "sum/packing.hpp"
 
@@ -115,10 +114,10 @@ void TestNode::finish(const ReduceTask& task) {
   participant_.handle_task_done(now(), task, std::move(output));
 }
 
-// Over a fabric, a second copy of a piece, or one after the commit, could land in memory that has
-// been reused: see engine/result_window.hpp.
+// A piece lands in its final place, with or without a window (engine/result_window.hpp). So a
+// second copy, or one after the commit, could land in memory that has been reused.
 void TestNode::note_result_made(Seq seq, const Operation& operation, uint32_t piece) {
-  if (!engine::has_window(operation)) return;
+  if (!operation.is_bulk()) return;
   LC_CHECK(pieces_made_.emplace(seq, piece).second);
   LC_CHECK(seq > ledger_.committed());
 }
