@@ -532,3 +532,25 @@ and the documents now say so. Among worlds that share a process, none ever went 
 | The shim's lost rank | Yes. The old jobs and the 2 s are untouched. It gains an expectation, and a job with `LATECOMER_WAIT_FOR_STOPPED=0` |
 | Renames in `tests/recovery` and the planted bugs; `--butterfly` | Yes. Only names change, and the new loss of datagrams draws from the seed only in the new scenario |
 | The streamer's failure to start; the I/O threads' test | Yes. The same outcomes, with waits in place of sleeps. The latter now allows no wake-up at all during short vectors |
+
+## The changed fault tests since 4f2490f, by a reviewer who had not written them
+**No limit or timing of a fault test of 4f2490f was loosened.** Every test that went tested code that went with it, but for one check, which is back. We drew the plans of all 149 earlier scenarios for
+120 seeds, before and after. Three scenarios are gone, three have other plans (below), and the rest are the same, as is the order of the ordinary round.
+
+| Change | Is it as strict? |
+|---|---|
+| The mode for nodes on one machine is deleted (0708d55) | Yes. Three `quick_` scenarios, `recovery.pairwise`, `recovery.butterfly` and the quick lane's tests went with their code. Three other `quick_` scenarios lost a filter that would now match no packet. That moved their other draws, so **their recorded seeds no longer replay.** CI played none of the three |
+| `quick_passing_faults` for `quick_bad_datagrams` in `faults.fast_paths` | Yes. It too allows no error, and its neighbour keeps its seed |
+| Test nodes read inputs in place (ce47b4f), and stop at a second copy of a piece (c204698) | Stricter |
+| Planted bugs are respelled, and compiled by shared code (68adf80, 5a5304c, 11c01d2, 3510916) | Yes. They are the same bugs, and each must still match exactly once |
+| Shares declined at random, in place of slow links; a faulty lease, in place of a faulty delegate (11c01d2, 5d77bed) | Yes. The old inputs no longer exist, and the checks of the results are unchanged |
+| Frames with a body may come in any order over a fabric | Weaker there, as the contract is. TCP keeps the old check. The protocol's tests already deliver in any order |
+| `push_test` for `fabric_link_test` | **Not quite.** It has more frames, both ways, and late writes. But nothing checked any more that a packet opens only for its receiver; `Password` now does. Nor does it replay packets, which [the link no longer survives](remote-writes.md#a-second-reading) |
+| The `verbs_` scenarios (4695af1) | They are new, and move no seed. Their timeout is 6 s, so **they do not test the 2 s itself** |
+| A card's dead path is reported after 1.3 s (823d235) | No test changed. It tightens promise 3 and adds a stated limit. No test shows that a stall just short of it passes: the longest cut that must pass is 0.1 s |
+| The detector's tests, and the `link_` scenarios | Only additions. The documents' limits are tighter. `guarantees.md` had lost one that remains, a card that damages every long packet, and has it again |
+| Three seeds in ten of the pause test go over libfabric (be06e07) | The test is new since 4f2490f. Those seeds **no longer play TCP,** and no seeds were added |
+| `late_write_test` switches more mechanisms off (c9fca18) | Yes. That makes sure of the write which it pauses, and its checks are unchanged |
+| It also waits longer for that write with each try (03ede63) | Yes. That is a change of timing, but only in setting the fault up. No deadline or check of a result depends on it |
+
+The reading ends at 31f4b2d.

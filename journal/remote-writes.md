@@ -60,3 +60,21 @@ fabric (`tests/net/unkind_fabric.hpp`) shuffles everything, writes the back of e
 ## The price
 A communicator that fails with an allreduce open keeps its shared memory until the process leaves the job or rejoins. Each lost peer
 keeps up to 64 slots, and a dead local rank those of its last halos; without slots, bodies are offered. A stranger who can reach the fabric and guess a key can write: see [SECURITY.md](../SECURITY.md).
+
+## A second reading
+A reviewer who had not written it traced the argument through the code, and **found no way for a late write to give a wrong answer or a crash.** The reading covered senders that resume after a
+failure, a shrink or a rejoin; stale grants and reused numbers; sources that the card has yet to read; second copies under substitutes, refetching, the straggler and the baselines; and the order of
+packets, writes and completions. Nothing was run on a card. The argument leans on two things that it did not state.
+
+- **Point 2 is needed without a window too.** An offered piece of any long result is granted a place in that result (`CommDriver::place`), whose memory is reused after the commit. So a node must
+  be sent only pieces that it needs or passes on. A late node's substitute would break that in a reduce or a reduce-scatter, where the late node may be the only one to need a piece. Those calls are safe
+  only because they take the fixed grid (`algorithm_for`). No test said so. `ALateNode.SendsAPieceOfAResultOnlyToThoseWhoNeedItOrPassItOn` now fails if they are given the adaptive one.
+- **A rank that is paused in a task may read a slot that has been reused,** once its communicator has failed and gone. That is harmless: the kernels stay inside their buffers when an operand changes,
+  and only the engine, which is no longer there, could mark the output as stored.
+
+Three lesser things were found by reading, and left. The first two are older than pushing.
+
+- Over a software provider, a rank may overwrite a library buffer after its error while a write from it is still queued. The receiver then sees a wrong checksum and gives the sender up for good,
+  which can fail the shrunk communicator. Our TCP transport withdraws such a frame instead.
+- Point 5 does not hold for the baselines without an agreement, whose commit is local. On verbs, a node that has not yet heard of the failure could sum such an overwritten buffer.
+- A packet's notes are acted on before its number is checked, so a replayed packet could grant a slot twice. A reliable endpoint repeats nothing, so that takes an attacker. SECURITY.md now says so.
