@@ -13,7 +13,7 @@ target_include_directories(pause_test PRIVATE ${PROJECT_SOURCE_DIR}/src ${PROJEC
 target_compile_definitions(pause_test PRIVATE $<TARGET_PROPERTY:lc_net,INTERFACE_COMPILE_DEFINITIONS>)
 target_link_libraries(pause_test PRIVATE latecomer CLI11::CLI11 fmt::fmt-header-only)
 
-add_test(NAME pauses.seeds COMMAND pause_test --seeds 96 --jobs 24)
+add_test(NAME pauses.seeds COMMAND pause_test --seeds 140 --jobs 24)
 add_test(NAME pauses.planted_bugs
          COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/plant_bugs.py --build ${PROJECT_BINARY_DIR})
 set_tests_properties(pauses.seeds pauses.planted_bugs PROPERTIES LABELS pauses PROCESSORS 8)
