@@ -19,7 +19,8 @@ class RecentSamples {
   // Of at least one value. Between two, the mean of them.
   int64_t percentile(size_t percent) const {
     std::array<int64_t, kKept> sorted = values_;
-    std::sort(sorted.begin(), sorted.begin() + size());
+    std::ranges::fill(std::span(sorted).subspan(size()), INT64_MAX);
+    std::ranges::sort(sorted);
     const size_t place = (size() - 1) * percent;
     return (sorted[place / 100] + sorted[ceil_div(place, 100)]) / 2;
   }
