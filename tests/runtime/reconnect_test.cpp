@@ -59,7 +59,8 @@ TEST_P(Reconnect, ABaselineSendsAgainWhatItHasFinishedWith) {
       for (int call = 0; call < 3; ++call) {
         const double factor = 100 * round + 3 * step + call + 1;
         for (size_t i = 0; i < kCount; ++i) data[i] = factor * value_of(rank, i);
-        ASSERT_EQ(lc_allreduce(baseline, data.data(), data.data(), kCount, LC_FLOAT64, LC_SUM), LC_OK)
+        ASSERT_EQ(lc_allreduce(baseline, data.data(), data.data(), kCount, LC_FLOAT64, LC_SUM),
+                  LC_OK)
             << lc_last_error();  // On every rank.
         EXPECT_EQ(data.back(), factor * sum_of(size, kCount - 1));
       }
@@ -69,7 +70,8 @@ TEST_P(Reconnect, ABaselineSendsAgainWhatItHasFinishedWith) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Each, Reconnect,
-                         ::testing::Values("doubling", "halving", "binomial", "grid", "grid-agreed"));
+                         ::testing::Values("doubling", "halving", "binomial", "grid",
+                                           "grid-agreed"));
 
 }  // namespace
 }  // namespace lc::test
