@@ -1,5 +1,9 @@
 #include "mpi/loss_alarm.hpp"
 
+#include <sys/ioctl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
@@ -28,6 +32,18 @@ void kill_self_after(std::chrono::nanoseconds delay) {
   timer_t timer{};
   if (::timer_create(CLOCK_MONOTONIC, &event, &timer) == 0)
     ::timer_settime(timer, 0, &when, nullptr);
+}
+
+// MPICH's launcher drops what it has not read by the time of an abort.
+void wait_until_stderr_is_read() {
+  constexpr Duration kLongestWait = 200ms;
+  struct stat file {};
+  if (::fstat(STDERR_FILENO, &file) != 0 || !S_ISFIFO(file.st_mode)) return;
+  for (Duration waited{0}; waited < kLongestWait; waited += 1ms) {
+    int unread_bytes = 0;
+    if (::ioctl(STDERR_FILENO, FIONREAD, &unread_bytes) != 0 || unread_bytes == 0) return;
+    std::this_thread::sleep_for(1ms);
+  }
 }
 
 }  // namespace
@@ -89,6 +105,7 @@ void LossAlarm::end_job() const {
   std::fprintf(
       stderr, "latecomer: %s%s\n", text_.data(),
       program_handles_errors() ? ". MPI is stuck in a call that cannot be interrupted" : "");
+  wait_until_stderr_is_read();
   kill_self_after(kLongestAbort);
   if (!finalizing_) PMPI_Abort(MPI_COMM_WORLD, EXIT_FAILURE);
   std::_Exit(EXIT_FAILURE);
