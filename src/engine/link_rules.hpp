@@ -27,7 +27,10 @@ inline LinkPolicy link_policy(const protocol::LinkProfile& link) {
   constexpr double kOneCoreGbit = 2.4;
   return {.packs_everything = link.slower_than(kPackingGbit),
           .needs_cores = link.runs_in_software(),
-          .one_core_is_enough = link.slower_than(kOneCoreGbit) || link.runs_in_software()};
+          // Until vectors have passed, a long round trip may only show that the job began on busy
+          // cores.
+          .one_core_is_enough =
+              link.slower_than(kOneCoreGbit) || (link.knows_rate() && link.runs_in_software())};
 }
 
 }  // namespace lc::engine
