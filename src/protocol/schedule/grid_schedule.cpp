@@ -165,12 +165,13 @@ bool GridSchedule::may_join_at_root() const {
 void GridSchedule::redirect_to_roots(bool arriving) {
   if (meter_.has_begun() || all_direct_ || !may_join_at_root()) return;
   if (!ahead_through_row_.empty()) redirect(std::exchange(ahead_through_row_, {}), 1);
-  // What has not gone ahead by the arrival stays on the usual way: preparing the ways to more roots
-  // would then hold up the late input.
-  if (sends_ahead_ || !progress_.has_all_of_others()) return;
+  if (!progress_.has_all_of_others()) return;
+  // In a large job, what has not gone ahead by the arrival stays on the usual way: preparing the
+  // ways to more roots would then hold up the late input.
+  if (sends_ahead_ && context_.layout().node_count() > kMostNodesInFullMesh) return;
   // A node of more ranks may be about to send sums ahead, which gains more than going direct as a
   // whole.
-  if (ranks_on(self()) > 2 && !arriving) return;
+  if ((sends_ahead_ || ranks_on(self()) > 2) && !arriving) return;
   all_direct_ = true;
   std::vector<uint32_t> rest;
   for (uint32_t piece = 0; piece < goes_direct_.size(); ++piece) {
