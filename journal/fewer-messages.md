@@ -46,7 +46,7 @@ first, and among 256 real peers a request and its answer cost it 3.6 us. That is
 | **through the row** | 1,775 | **1,747** |
 
 So 590f4f6 switched the shortcut off for such jobs. But one step's record showed where the loss was: when the late rank came, its node still prepared the way to the roots of all
-pieces that had not gone ahead, and the first late piece left 110 us after the arrival. Those pieces now stay on the usual way. With that, over three new seeds of 8 steps:
+pieces that had not gone ahead, and the first late piece left 110 us after the arrival. Among more than 64 nodes, those pieces now stay on the usual way. With that, over three new seeds of 8 steps:
 
 | | joining at the root | through the row |
 |---|--:|--:|

@@ -1,6 +1,6 @@
 # Three failures of ordinary collectives
 
-**No decision.** In the model, ordinary collectives wait for a late rank, give different bits, or flood their neighbours. This page shows each, with the costs that the model had before it [charged for our own code](README.md#tools-and-measurements).
+**No decision.** In the model, ordinary collectives wait for a late rank, give different bits, or flood their neighbours. This page shows each, with the costs that the model had before it [charged for our own code](engine-costs.md).
 
 `scripts/three_failures.py` makes these tables: 8,192 ranks on the Karsvik machine, ten steps, modelled, in microseconds. Each baseline has
 the best of three piece sizes. The library chooses for itself, and is still trying plans so early in a run.
