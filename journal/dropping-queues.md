@@ -76,6 +76,35 @@ The older build is beside the first and last columns, and the grid beside the tw
 - **We did not explain the 126 and 122.** That is what the step takes when the slow node keeps its share, and the test for slowness had become stricter in between. On the quick set it did not happen, even with a busy loop on
   every machine (86 to 91), and loosening the test changed nothing there.
 
+## Measured again at 31f4b2d
+
+A third set of 32 machines, alternated as above, with no wrong answer. It slowed down as we went: without a cap, a first trial took 56 and the series twelve minutes later 71 to 84.
+
+| | one at 600 Mbit/s | all at 400 | and one rank 240 ms late | no cap | no cap, one rank 64 ms late |
+|---|---|---|---|---|---|
+| 31f4b2d | 74, 77, 78 | 184, 183, 189 | **125, 129, 129** | 81, 84, 71 | **60, 51, 60** |
+| `grid-agreed` | 119, 116, 118 | 190, 185, 187 | 171, 174, 173 | 87, 69, 67 | 54, 50, 57 |
+| 4f2490f | 145, 119, 153 | 366, 380, 381 | 303, 331, 321 | 87, 78, 73 | 58, 52, 49 |
+| Gloo | 154, 162, 156 | 283, 278, 288 | 265, 275, 283 | 157, 148, 140 | 123, 149, 123 |
+| Open MPI | 186, 191, 204 | 311, 342, 326 | 299, 274, 269 | 200, 192, 186 | 169, 158, 136 |
+
+The first two targets are met. With a late rank under the cap we take 0.74 of the grid's time, but miss 125 by 4 ms in the median. Without a cap, the calm runs add up to 1% below the older build's,
+but to 5% above on a fourth set (62, 57, 55 against 54, 54, 58). With a late rank they are 7% above, and behind the grid: the gain seen at 697e7b4 did not show. Three runs that scatter this much cannot settle 3%.
+
+For the one slow link, the job's summary says whether it was relieved:
+
+| | with relief | operations of 40 that name it, as `slow link` | `LATECOMER_DISABLE=slow-relief` | 4f2490f |
+|---|---|---|---|---|
+| third set | 77, 81, 85 | 18, 37, 37 | 119, 128, 124 | as above |
+| the same, once it had slowed | 90, 79, 79 | 37, 37, 38 | 134, 129, 126 | 172, 154, 147 |
+| fourth set, which was quick | 77, 76, 76 | 38, 38, 38 | 124, 115, 116 | 126, 127, 122 |
+
+It was relieved in every run. An operation names only one node, and in the run with 18 an uncapped machine was named in 19. Without relief the step takes what b09f205 took in its bad runs, which supports our reading of them.
+They did not come back, but these were other machines, and the peers ran faster on them than on the slow set, so that does not prove a cure.
+
+We also played [one fault of each kind](../tests/faults/plans/every-kind.toml) once, on the third set with 256 ranks and one machine at 600 Mbit/s. The checker found no violation in 254,432 successes and 1,271 errors,
+the slowest error took 1.62 s, and no bystander was blamed ([raw](../benchmarks/results/machines/capped-faults.jsonl)).
+
 ## Without machines
 
 `scripts/shaped_lab.py --hidden` puts a router before each node, since a bridge lets TCP see the queue. With 8 nodes, 2,500 KiB and packets of 60,000 bytes, 4f2490f took 170, 183 and 210 ms, and 083f98d 131 twice.
