@@ -109,7 +109,7 @@ Every frame now has a checksum, which costs 2 to 3% of a step. Short vectors are
 ## The first version, beside MPI and Gloo
 
 Everything below was measured at 2c9c718 or before, with agreed completion and compute as a deadline, and has not been repeated. Latecomer used library buffers unless
-a table says otherwise, and the peers private ones. The rows `modelled-plans`, `-variants` and `-pacing` in `benchmarks/results/` are as old.
+a table says otherwise, and the peers private ones. The rows `modelled-plans`, `-variants` and `-pacing` that 4f2490f has in `benchmarks/results/` are as old.
 
 ### Modelled: ever more ranks
 
