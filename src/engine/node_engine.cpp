@@ -50,6 +50,8 @@ void NodeEngine::count(Event event, Event for_vector, const OpView& view) {
 
 bool NodeEngine::poll_entries(Time now) {
   while (!watches_.empty() && over(watches_.front())) watches_.erase(watches_.begin());
+  // After an exception the participant may lack an entry, and no new operation can succeed.
+  if (complained_) return false;
   const Seq before = entered_;
   while (OpView* view = node_.memory.find(entered_ + 1)) {
     watches_.push_back({++entered_, view, view->scheduled()});

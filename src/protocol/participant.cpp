@@ -345,6 +345,7 @@ bool Participant::commit_alone(Active& active) {
   }
   commit(seq);
   retire(seq);
+  io_.committed(seq);
   return true;
 }
 
@@ -362,8 +363,10 @@ bool Participant::commit_next() {
   // The ranks need not wait for the learning, so what it yields is recorded with the next commit.
   ledger_.record_shapes(seq, selector_.shapes(), forecast_.stragglers());
   commit(seq);
-  learn(seq, seen);
-  retire(seq);
+  // Before the learning, which may fail to allocate: a committed operation must not stay active.
+  const std::unique_ptr<Active> committed = retire(seq);
+  learn(*committed, seen);
+  io_.committed(seq);
   keep_stats(operation, seen);
   return true;
 }
@@ -374,18 +377,18 @@ void Participant::keep_stats(const Operation& operation, const Observation& seen
   options_.stats->note_choice(operation, selector_);
 }
 
-void Participant::learn(Seq seq, const Observation& seen) {
+void Participant::learn(Active& active, const Observation& seen) {
   if (!is_agreed(options_.algorithm)) return;
   if (seen.plausible()) late_threshold_.observe(seen.round_trip);
   if (seen.plausible() && follows_arrivals(options_.algorithm)) {
-    const Operation& operation = at(seq).context.operation();
+    const Operation& operation = active.context.operation();
     selector_.observe(operation, seen, late_threshold_.round_trip());
     if (operation.plan.straggler != Plan::kNoStraggler)
       ledger_.mechanisms().count(Mechanism::kStragglerAsRoot);
     if (ledger_.mechanisms().allows(Mechanism::kStragglerAsRoot))
       forecast_.observe(operation, seen);
   }
-  if (Active& active = at(seq); active.relief.number > 0)
+  if (active.relief.number > 0)
     relief_.handle_commit(active.context, active.relief, seen, late_threshold_.get());
 }
 
@@ -394,13 +397,14 @@ void Participant::commit(Seq seq) {
   ledger_.commit(seq);
 }
 
-void Participant::retire(Seq seq) {
+std::unique_ptr<Participant::Active> Participant::retire(Seq seq) {
   agreement_.forget(seq);
   absence_query_.forget(seq);
   LC_CHECK(seq == first_active_);
   ++first_active_;
+  std::unique_ptr<Active> retired = std::move(active_.front());
   active_.erase(active_.begin());
-  io_.committed(seq);
+  return retired;
 }
 
 // A mismatch waits until the operations before it have committed, so that those succeed.

@@ -121,9 +121,9 @@ class Participant {
   bool commit_alone(Active& active);
   void note_sent_after_commit(Seq seq);
   bool commit_next();
-  void learn(Seq seq, const Observation& seen);
+  void learn(Active& active, const Observation& seen);
   void commit(Seq seq);
-  void retire(Seq seq);
+  std::unique_ptr<Active> retire(Seq seq);
   void keep_stats(const Operation& operation, const Observation& seen) const;
   bool needs_agreement(const Active& active) const;
   void complain_about_oldest();

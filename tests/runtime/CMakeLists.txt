@@ -81,6 +81,8 @@ if(NOT LATECOMER_SANITIZE)
   job_test(exhaustion_alone 1 1 "Exhaustion.*")
   job_test(exhaustion_one_node 2 1 "Exhaustion.*")
   job_test(exhaustion_two_nodes 3 2 "Exhaustion.*")
+  job_test(exhaustion_at_every_allocation 3 2 "Exhaustion.InTheCaller:Exhaustion.InTheEngine"
+           LATECOMER_INTERNAL_STEPS=1)
 
   # The tests set the limits themselves.
   set(program runtime_test)
