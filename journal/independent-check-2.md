@@ -58,3 +58,10 @@ Two more results need a word:
   The clock then starts only when data is held up, and the record does not show that instant. So the checker sets no limit there, and this one is **not proved to be on time.**
 - **The checker was wrong once** (`rejoin_under_many_kills`, 810128: "took inf s to free it"). The rank was killed 19 ms into `lc_comm_free`, after all others had left that world.
   `own_faults` in `worlds.py` ignores so late a kill. It has not been changed.
+
+## Fixes from the last runs of the tests
+- **A failed allocation aborted the process.** To save time we had moved the learning from a commit to after it. If that threw, a committed operation stayed active, and the next entry broke an invariant.
+  Failing every allocation in turn showed it in 3 runs of 3, and in none of 3 after 9c967a7. CI now plays that sweep. This fix came after the check above.
+- **MPICH's launcher dropped the lost rank's name** in 7 jobs of 120. The shim now waits until its message has been read before it aborts, and none of 240 lost it.
+- **I/O threads stayed idle on a busy machine,** once. We infer that a few slow round trips made the link pass for a tunnel. That now counts only once vectors have passed, as in 4f2490f.
+- **Keeping late pieces on the usual way** broke a test of paths on 16 nodes, as we read it. It now applies only among more than 64 nodes.
