@@ -309,7 +309,7 @@ bool NodeEngine::worth_packing(const Message& message) {
   if (protocol::bytes_of_doubles(message) != message.payload->bytes) return false;
   // An exact partial may have that size by chance.
   const sum::Reduction reduction = message.operation.call.reduction();
-  if (part && !part->raw && is_exact(algorithm_) && sum::adds_floats(reduction.type, reduction.op))
+  if (part && !part->raw && is_agreed(algorithm_) && sum::adds_floats(reduction.type, reduction.op))
     return false;
   if (packs_for_slow_link()) return true;
   // What is only passed on has been looked at by its sender, and is in no cache of this node.

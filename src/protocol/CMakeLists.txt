@@ -6,7 +6,6 @@ lc_component(protocol
     commit/report_tree.cpp
     commit/small_sum.cpp
     commit/straggler_sum.cpp
-    core/algorithm.cpp
     core/hierarchy.cpp
     core/layout.cpp
     core/ledger.cpp
@@ -22,12 +21,10 @@ lc_component(protocol
     flow/rate_meter.cpp
     flow/spacing.cpp
     participant.cpp
-    plan/piece_path.cpp
     plan/planner.cpp
     plan/selector.cpp
     plan/shape_rule.cpp
     plan/straggler_forecast.cpp
-    schedule/fixed_schedule.cpp
     schedule/break_even.cpp
     schedule/fold_board.cpp
     schedule/grid.cpp

@@ -1,6 +1,6 @@
 #include <cstring>
 
-#include "latecomer/baseline.h"
+#include "latecomer/extension.h"
 #include "net/auth.hpp"
 #include "runtime/api_support.hpp"
 #include "runtime/lifecycle.hpp"
@@ -27,13 +27,12 @@ lc_config full_config(const lc_config* given) {
 }
 
 lc_status split_into(const char* function, lc_comm* comm, int color, int key,
-                     std::optional<Algorithm> algorithm, lc_comm** part) {
+                     const Algorithm* algorithm, lc_comm** part) {
   return guarded_collective(function, comm, [&](Communicator& parent) {
     check_or_refuse(parent, [&] {
       require(part != nullptr, "the pointer for the new communicator is null");
       *part = nullptr;
-      require(algorithm.has_value(),
-              "the schedule must be binomial, doubling, halving, grid or grid-agreed");
+      require(algorithm != nullptr, "the algorithm is null, or from another version");
     });
     *part = wrap(split(parent, color, key, *algorithm));
   });
@@ -88,11 +87,11 @@ const char* lc_comm_transport(const lc_comm* comm) {
 }
 
 lc_status lc_comm_split(lc_comm* comm, int color, int key, lc_comm** part) {
-  return split_into(__func__, comm, color, key, Algorithm::kLatecomer, part);
+  return split_into(__func__, comm, color, key, &Algorithm::kLatecomer, part);
 }
 
 lc_status lc_comm_dup(lc_comm* comm, lc_comm** copy) {
-  return split_into(__func__, comm, 0, 0, Algorithm::kLatecomer, copy);
+  return split_into(__func__, comm, 0, 0, &Algorithm::kLatecomer, copy);
 }
 
 lc_status lc_comm_create(lc_comm* comm, const int* ranks, size_t rank_count,
@@ -119,9 +118,10 @@ lc_status lc_note_wait(lc_comm* comm, double seconds) {
                  [&] { unwrap(comm).process()->note_wait(lc::from_seconds("the wait", seconds)); });
 }
 
-lc_status lc_comm_dup_baseline(lc_comm* comm, const char* schedule, lc_comm** copy) {
-  return split_into(__func__, comm, 0, 0, lc::protocol::baseline_named(schedule ? schedule : ""),
-                    copy);
+lc_status lc_comm_dup_with_algorithm(lc_comm* comm, const char* version, const void* algorithm,
+                                     lc_comm** copy) {
+  if (!version || std::strcmp(version, lc_version()) != 0) algorithm = nullptr;
+  return split_into(__func__, comm, 0, 0, static_cast<const Algorithm*>(algorithm), copy);
 }
 
 lc_status lc_comm_failure(lc_comm* comm, lc_failure* failure) {

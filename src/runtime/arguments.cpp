@@ -49,7 +49,7 @@ Call checked_call(const Group& group, const VectorArguments& arguments) {
     throw Error(LC_ERR_ARGUMENT, fmt::format("{} is not defined on {}", sum::name_of(arguments.op),
                                              sum::name_of(arguments.type)));
   }
-  require(is_exact(group.info.algorithm) || sum::has_plain_form(arguments.type, arguments.op),
+  require(is_agreed(group.info.algorithm) || sum::has_plain_form(arguments.type, arguments.op),
           "the baselines have no averages, and no sums of 16-bit floats");
   require_rank(arguments.root, group, "root");
   require(arguments.count < kMostBytes / size / group.members.size(), "the count is too large");

@@ -74,7 +74,7 @@ struct SplitRequest {
   int32_t color;
   int32_t key;
   ExportedFd file;  // For the new communicator's memory, should this rank be its node's lowest.
-  uint32_t algorithm;
+  uint32_t algorithm_hash;
 };
 
 std::vector<SplitRequest> exchange_split_requests(Communicator& parent, const SplitRequest& own) {
@@ -123,20 +123,19 @@ std::unique_ptr<Communicator> make_of(Communicator& parent, std::span<const Rank
 
 std::unique_ptr<Communicator> make_part(Communicator& parent,
                                         const std::vector<SplitRequest>& requests,
-                                        const std::shared_ptr<Fd>& own_file) {
+                                        const std::shared_ptr<Fd>& own_file, Algorithm algorithm) {
   const Group& group = parent.group();
   const SplitRequest& own = requests[group.info.rank];
   std::vector<Rank> ranks;
   for (Rank rank = 0; rank < requests.size(); ++rank) {
     if (requests[rank].color == own.color) ranks.push_back(rank);
-    if (requests[rank].algorithm != own.algorithm)
-      throw Error(LC_ERR_ARGUMENT, "the baselines differ");
+    if (requests[rank].algorithm_hash != own.algorithm_hash)
+      throw Error(LC_ERR_ARGUMENT, "the algorithms differ");
   }
   std::ranges::stable_sort(ranks, {}, [&](Rank rank) { return requests[rank].key; });
   return make_of(
       parent, ranks, mix(group.id(), parent.calls(), own.color), own_file,
-      [&](size_t member) { return requests[ranks[member]].file; },
-      static_cast<Algorithm>(own.algorithm));
+      [&](size_t member) { return requests[ranks[member]].file; }, algorithm);
 }
 
 // What each member tells the others in lc_comm_create.
@@ -204,12 +203,13 @@ std::unique_ptr<Communicator> split(Communicator& parent, int color, int key, Al
     }
   };
   auto file = std::make_shared<Fd>();
-  SplitRequest own{color, key, {}, static_cast<uint32_t>(algorithm)};
+  SplitRequest own{
+      color, key, {}, static_cast<uint32_t>(std::hash<std::string_view>()(algorithm.name))};
   if (color >= 0) or_abort([&] { own.file = offer_new_file(*file); });
   const auto requests = exchange_split_requests(parent, own);
 
   std::unique_ptr<Communicator> part;
-  if (color >= 0) or_abort([&] { part = make_part(parent, requests, file); });
+  if (color >= 0) or_abort([&] { part = make_part(parent, requests, file, algorithm); });
   Request barrier{.call = {.kind = Kind::kSplit}};
   run_barrier(parent, barrier);
   check(barrier);

@@ -1,6 +1,5 @@
 #include "runtime/unacknowledged_sends.hpp"
 
-#include "protocol/plan/piece_path.hpp"
 #include "runtime/arena.hpp"
 
 namespace lc::runtime {
@@ -39,9 +38,9 @@ bool UnacknowledgedSends::add(const protocol::Message& message, net::Body& body)
 // Any other input is known to have arrived once its result has.
 bool UnacknowledgedSends::swaps_users_buffer(const protocol::Message& message) const {
   if (SharedBlock::of(message.payload).address.area != shm::Address::kHeap) return false;
-  const auto butterfly = protocol::Butterfly::of(group_->info.algorithm,
-                                                 group_->layout().node_count(), message.operation);
-  return butterfly && butterfly->swaps_inputs();
+  const protocol::Routing* routing = group_->info.algorithm.routing_of(message.operation.call);
+  return routing &&
+         routing->swaps_inputs(group_->layout().node_count(), message.operation.piece_count());
 }
 
 void UnacknowledgedSends::remove(Seq seq) {

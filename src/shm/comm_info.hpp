@@ -29,7 +29,7 @@ struct CommInfo {
   }
   sum::Reduction reduction(const protocol::Call& call) const {
     sum::Reduction plain_or_exact = call.reduction();
-    plain_or_exact.exact = is_exact(algorithm) || call.kind != protocol::Kind::kAllreduce;
+    plain_or_exact.exact = is_agreed(algorithm) || call.kind != protocol::Kind::kAllreduce;
     plain_or_exact.ranks = layout->rank_count();
     return plain_or_exact;
   }

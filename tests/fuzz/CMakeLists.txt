@@ -19,7 +19,7 @@ function(lc_fuzzer name)
 endfunction()
 
 lc_fuzzer(partial_sum SOURCES partial_sum_fuzzer.cpp LINKS lc_sum)
-lc_fuzzer(participant SOURCES participant_fuzzer.cpp LINKS lc_protocol)
+lc_fuzzer(participant SOURCES participant_fuzzer.cpp LINKS lc_baselines)
 lc_fuzzer(pacer SOURCES pacer_fuzzer.cpp LINKS lc_protocol)
 lc_fuzzer(startup SOURCES startup_fuzzer.cpp LINKS lc_bootstrap)
 lc_fuzzer(net SOURCES net_fuzzer.cpp LINKS lc_net)

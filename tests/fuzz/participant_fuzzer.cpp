@@ -5,6 +5,7 @@
 
 #include "base/check.hpp"
 #include "base/wire.hpp"
+#include "baselines/baselines.hpp"
 #include "protocol/participant.hpp"
 #include "protocol/plan/planner.hpp"
 
@@ -187,9 +188,9 @@ class Node : NodeIo {
 };
 
 void feed(ByteView input) {
-  constexpr std::array kAlgorithms{Algorithm::kLatecomer, Algorithm::kLatecomer,
-                                   Algorithm::kGrid,      Algorithm::kBinomial,
-                                   Algorithm::kDoubling,  Algorithm::kHalving};
+  static const std::array kAlgorithms{Algorithm::kLatecomer, Algorithm::kLatecomer,
+                                      baselines::kGrid,      baselines::kBinomial,
+                                      baselines::kDoubling,  baselines::kHalving};
   WireReader reader(input);
   const auto [self, algorithm, waiting] = reader.get<std::array<uint8_t, 3>>();
   Node node(self % kNodes, kAlgorithms[algorithm % kAlgorithms.size()]);

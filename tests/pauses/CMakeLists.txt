@@ -1,6 +1,6 @@
 # The compiler puts a call before each of these targets' accesses to memory, as for ThreadSanitizer.
 # But it is hooks.cpp that answers, and not the sanitizer's library.
-foreach(target latecomer lc_engine lc_protocol lc_recovery lc_shm lc_watchdog)
+foreach(target latecomer lc_baselines lc_engine lc_protocol lc_recovery lc_shm lc_watchdog)
   target_compile_options(${target} PRIVATE -fsanitize=thread -U__SANITIZE_THREAD__ -Wno-tsan
                                            --param=tsan-instrument-func-entry-exit=0)
 endforeach()
@@ -11,7 +11,7 @@ add_executable(pause_test call.cpp hooks.cpp job.cpp main.cpp pauses.cpp program
 set_target_properties(pause_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 target_include_directories(pause_test PRIVATE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/tests)
 target_compile_definitions(pause_test PRIVATE $<TARGET_PROPERTY:lc_net,INTERFACE_COMPILE_DEFINITIONS>)
-target_link_libraries(pause_test PRIVATE latecomer CLI11::CLI11 fmt::fmt-header-only)
+target_link_libraries(pause_test PRIVATE latecomer lc_baselines CLI11::CLI11 fmt::fmt-header-only)
 
 add_test(NAME pauses.seeds COMMAND pause_test --seeds 140 --jobs 24)
 add_test(NAME pauses.planted_bugs

@@ -7,7 +7,7 @@
 #include <optional>
 #include <thread>
 
-#include "latecomer/baseline.h"
+#include "baselines/communicator.hpp"
 #include "pauses/pauses.hpp"
 
 namespace lc::pauses {
@@ -200,7 +200,7 @@ void play_on_a_part(lc_comm* world, Dice dice) {
 void play_on_a_baseline(lc_comm* world, Dice dice) {
   const char* schedule = dice.one_of({"binomial", "doubling", "halving", "grid", "grid-agreed"});
   lc_comm* baseline = nullptr;
-  require(lc_comm_dup_baseline(world, schedule, &baseline));
+  require(baselines::dup(world, schedule, &baseline));
   play_phase(baseline, dice, false);
   require(lc_comm_free(baseline));
 }

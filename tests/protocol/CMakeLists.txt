@@ -22,4 +22,4 @@ lc_test(protocol
     task_queue_test.cpp
     test_cluster.cpp
     trees_test.cpp
-  LINKS lc_test_node)
+  LINKS lc_baselines lc_test_node)

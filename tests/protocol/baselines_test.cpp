@@ -3,6 +3,7 @@
 #include <bit>
 #include <numeric>
 
+#include "baselines/baselines.hpp"
 #include "protocol/schedule/grid.hpp"
 #include "protocol/test_cluster.hpp"
 
@@ -60,37 +61,37 @@ std::vector<uint64_t> pieces_sent(Algorithm algorithm, uint32_t nodes, uint32_t 
 
 TEST(Binomial, SendsTheVectorOnceEachWayAlongEveryEdge) {
   for (const uint32_t nodes : {2, 7, 16, 21}) {
-    const std::vector<uint64_t> sent = pieces_sent(Algorithm::kBinomial, nodes, 8);
+    const std::vector<uint64_t> sent = pieces_sent(baselines::kBinomial, nodes, 8);
     EXPECT_EQ(sent[0], 8 * std::bit_width(nodes - 1));
     EXPECT_EQ(std::accumulate(sent.begin(), sent.end(), uint64_t{0}), 8 * 2 * (nodes - 1));
   }
 }
 
 TEST(Doubling, SendsTheVectorOnceInEachRound) {
-  EXPECT_THAT(pieces_sent(Algorithm::kDoubling, 32, 8), Each(8 * 5));
-  EXPECT_THAT(allreduce(Algorithm::kDoubling, 32, 1).pieces_sent, Each(5));
+  EXPECT_THAT(pieces_sent(baselines::kDoubling, 32, 8), Each(8 * 5));
+  EXPECT_THAT(allreduce(baselines::kDoubling, 32, 1).pieces_sent, Each(5));
 }
 
 TEST(Doubling, MatesShareTheirCornersWork) {
-  EXPECT_THAT(pieces_sent(Algorithm::kDoubling, 6, 8),
+  EXPECT_THAT(pieces_sent(baselines::kDoubling, 6, 8),
               testing::ElementsAre(16, 16, 16, 16, 16, 16));
-  EXPECT_THAT(pieces_sent(Algorithm::kDoubling, 9, 8),
+  EXPECT_THAT(pieces_sent(baselines::kDoubling, 9, 8),
               testing::ElementsAre(20, 20, 24, 24, 24, 24, 24, 24, 24));
 }
 
 TEST(Halving, SendsTwiceTheVectorLessItsOwnShare) {
-  EXPECT_THAT(pieces_sent(Algorithm::kHalving, 16, 64), Each(2 * (64 - 64 / 16)));
+  EXPECT_THAT(pieces_sent(baselines::kHalving, 16, 64), Each(2 * (64 - 64 / 16)));
 }
 
 TEST(Halving, NeverSendsTwoWholeVectorsWhateverTheNodeCount) {
   for (uint32_t nodes = 2; nodes < 32; ++nodes) {
-    EXPECT_THAT(pieces_sent(Algorithm::kHalving, nodes, 32), Each(testing::Lt(2 * 32))) << nodes;
+    EXPECT_THAT(pieces_sent(baselines::kHalving, nodes, 32), Each(testing::Lt(2 * 32))) << nodes;
   }
 }
 
 TEST(Halving, SwapsOnceItIsDownToOnePiece) {
-  EXPECT_THAT(pieces_sent(Algorithm::kHalving, 64, 8), Each(2 * (8 - 1) + (6 - 3)));
-  EXPECT_THAT(allreduce(Algorithm::kHalving, 64, 1).pieces_sent, Each(6));
+  EXPECT_THAT(pieces_sent(baselines::kHalving, 64, 8), Each(2 * (8 - 1) + (6 - 3)));
+  EXPECT_THAT(allreduce(baselines::kHalving, 64, 1).pieces_sent, Each(6));
 }
 
 TEST(GridAgreed, HasTheLibrarysBitsAndCommitButNoneOfItsAnnouncements) {
@@ -104,9 +105,9 @@ TEST(GridAgreed, HasTheLibrarysBitsAndCommitButNoneOfItsAnnouncements) {
     cluster->run();
     return cluster;
   };
-  const auto agreed = run(Algorithm::kGridAgreed);
+  const auto agreed = run(baselines::kGridAgreed);
   EXPECT_EQ(agreed->result(3, 1), run(Algorithm::kLatecomer)->result(3, 1));
-  EXPECT_NE(agreed->result(3, 1), run(Algorithm::kGrid)->result(3, 1));
+  EXPECT_NE(agreed->result(3, 1), run(baselines::kGrid)->result(3, 1));
   size_t of_agreement = 0;
   for (const TestCluster::Sent& sent : agreed->sent()) {
     of_agreement += Agreement::handles(sent.message);
@@ -115,10 +116,10 @@ TEST(GridAgreed, HasTheLibrarysBitsAndCommitButNoneOfItsAnnouncements) {
 }
 
 TEST(FixedGrid, EndsBeforeItsSendsHaveLeftAndKeepsTheirMemoryUntilThen) {
-  TestCluster cluster(std::vector<uint32_t>(8, 1), 1, {Algorithm::kGrid});
+  TestCluster cluster(std::vector<uint32_t>(8, 1), 1, {baselines::kGrid});
   const std::vector<Bytes> inputs = fractions(8, kPieceElements);
   const Call call{kPieceElements, 0, Kind::kAllreduce, LC_FLOAT64, LC_SUM};
-  const Operation operation = plan_operation(call, 0, cluster.layout(), kTuning, Algorithm::kGrid);
+  const Operation operation = plan_operation(call, 0, cluster.layout(), kTuning, baselines::kGrid);
   for (NodeId node = 0; node < 8; ++node) cluster.issue(node, 1, operation, inputs, 0s, 0s);
 
   // Node 0 owns the only piece, and a send has left when it arrives.
@@ -157,8 +158,8 @@ TEST_P(FixedBaseline, OrdersEveryPieceOnce) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Algorithms, FixedBaseline,
-                         testing::Values(Algorithm::kBinomial, Algorithm::kDoubling,
-                                         Algorithm::kHalving));
+                         testing::Values(baselines::kBinomial, baselines::kDoubling,
+                                         baselines::kHalving));
 
 }  // namespace
 }  // namespace lc::protocol

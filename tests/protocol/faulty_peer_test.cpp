@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "baselines/baselines.hpp"
 #include "protocol/participant.hpp"
 #include "protocol/plan/planner.hpp"
 #include "protocol/test_node.hpp"
@@ -53,13 +54,13 @@ TEST_F(FaultyPeer, DeclinesForEver) {
 }
 
 TEST_F(FaultyPeer, CommitsWhatThisWitnessHasNotVotedFor) {
-  enter(Algorithm::kGrid, Kind::kBarrier, 0);
+  enter(baselines::kGrid, Kind::kBarrier, 0);
   receive(1, Commit{});
   EXPECT_EQ(ledger.committed(), 0);
 }
 
 TEST_F(FaultyPeer, EndsAnOperationBeforeThisNodeHasDoneItsPart) {
-  enter(Algorithm::kGrid, Kind::kAllreduce, 64);
+  enter(baselines::kGrid, Kind::kAllreduce, 64);
   receive(1, Result{}, piece());
   EXPECT_NO_THROW(participant->handle_local({}, seq, 0, addend()));
   EXPECT_NO_THROW(participant->handle_task_done({}, {.seq = seq}, piece()));

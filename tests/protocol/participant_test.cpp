@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "baselines/baselines.hpp"
 #include "protocol/random_jobs.hpp"
 #include "protocol/schedule/grid.hpp"
 
@@ -26,9 +27,9 @@ TEST_P(AnyShape, PassesOnAndUnpacksWhateverComesPacked) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Algorithms, AnyShape,
-                         testing::Values(Algorithm::kLatecomer, Algorithm::kGrid,
-                                         Algorithm::kBinomial, Algorithm::kDoubling,
-                                         Algorithm::kHalving, Algorithm::kGridAgreed));
+                         testing::Values(Algorithm::kLatecomer, baselines::kGrid,
+                                         baselines::kBinomial, baselines::kDoubling,
+                                         baselines::kHalving, baselines::kGridAgreed));
 
 TEST(Agreement, CountsAMessageThatComesTwiceOnce) {
   for (uint64_t seed = 0; seed < 100 && !HasFailure(); ++seed)

@@ -153,7 +153,7 @@ void TestNode::send(NodeId to, Urgency urgency, Message&& message) {
   }
   const auto* part = std::get_if<Contribution>(&message.topic);
   if (message.payload && bytes_of_doubles(message) == message.payload->bytes &&
-      (!part || part->raw || !is_exact(algorithm_)) && dependencies_.packs_payload()) {
+      (!part || part->raw || !is_agreed(algorithm_)) && dependencies_.packs_payload()) {
     Bytes packed(message.payload->bytes);
     if (const auto bytes = sum::pack(data_of(message.payload), packed))
       message.payload = payload_of({packed.begin(), packed.begin() + *bytes});
@@ -207,7 +207,7 @@ Bytes TestNode::combine(const Operation& operation, uint32_t piece,
                         std::span<const sum::Operand> operands, sum::Form form,
                         bool refetching) const {
   sum::Reduction reduction = operation.call.reduction();
-  reduction.exact = is_exact(algorithm_);
+  reduction.exact = is_agreed(algorithm_);
   if (is_scheduled(algorithm_, operation) && can_refetch(algorithm_, operation) && !refetching)
     reduction.truncation = sum::Truncation::kWanted;
   const size_t count = operation.piece(piece).count;

@@ -3,7 +3,7 @@ add_executable(runtime_test collectives_test.cpp cpp_api_test.cpp errors_test.cp
                             lost_owner_test.cpp packing_test.cpp paths_test.cpp resources_test.cpp
                             straggler_test.cpp)
 set_target_properties(runtime_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
-target_link_libraries(runtime_test PRIVATE latecomer lc_test_support lc_workload GTest::gmock
+target_link_libraries(runtime_test PRIVATE latecomer lc_baselines lc_test_support lc_workload GTest::gmock
                                            GTest::gtest_main)
 
 lc_test(arena SOURCES arena_test.cpp ${PROJECT_SOURCE_DIR}/src/runtime/arena.cpp LINKS lc_shm)
@@ -68,7 +68,8 @@ if(NOT LATECOMER_SANITIZE)
 
   add_executable(reconnect_test job.cpp reconnect_test.cpp)
   set_target_properties(reconnect_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
-  target_link_libraries(reconnect_test PRIVATE latecomer lc_test_support GTest::gmock GTest::gtest_main)
+  target_link_libraries(reconnect_test PRIVATE latecomer lc_baselines lc_test_support GTest::gmock
+                                               GTest::gtest_main)
   set(program reconnect_test)
   job_test(baselines_reconnect 4 2 "*")
   job_test(baselines_reconnect_lone_ranks 2 2 "*")

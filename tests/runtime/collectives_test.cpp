@@ -2,7 +2,7 @@
 #include <cmath>
 #include <numeric>
 
-#include "latecomer/baseline.h"
+#include "baselines/communicator.hpp"
 #include "runtime/job.hpp"
 #include "support/float_formats.hpp"
 #include "support/hostile_values.hpp"
@@ -349,7 +349,7 @@ TEST_F(Collectives, BlocksOfRanksInAnyOrder) {
 TEST_F(Collectives, BaselinesAddUpToo) {
   for (const char* schedule : {"binomial", "doubling", "halving", "grid", "grid-agreed"}) {
     lc_comm* made = nullptr;
-    EXPECT_EQ(lc_comm_dup_baseline(comm.get(), schedule, &made), LC_OK);
+    EXPECT_EQ(baselines::dup(comm.get(), schedule, &made), LC_OK);
     latecomer::Communicator baseline(made);
     for (const size_t count : kCounts) {
       std::vector<double> data = input_of(rank, count);

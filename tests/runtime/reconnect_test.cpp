@@ -6,7 +6,7 @@
 
 #include <atomic>
 
-#include "latecomer/baseline.h"
+#include "baselines/communicator.hpp"
 #include "runtime/job.hpp"
 
 namespace lc::test {
@@ -47,7 +47,7 @@ class Reconnect : public Job, public ::testing::WithParamInterface<const char*> 
 
 TEST_P(Reconnect, ABaselineSendsAgainWhatItHasFinishedWith) {
   lc_comm* baseline = nullptr;
-  EXPECT_EQ(lc_comm_dup_baseline(comm.get(), GetParam(), &baseline), LC_OK);
+  EXPECT_EQ(baselines::dup(comm.get(), GetParam(), &baseline), LC_OK);
   auto library_buffer = comm.allocate<double>(kCount);
   std::vector<double> private_buffer(kCount);
   for (int round = 0; round < 8; ++round) {

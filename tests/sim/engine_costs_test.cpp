@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "baselines/baselines.hpp"
 #include "sim/node/engine_thread.hpp"
 #include "sim/scenarios.hpp"
 
@@ -19,7 +20,7 @@ Scenario job_with(const EngineCosts& costs) {
   scenario.warmup_steps = 3;  // Until every peer has been granted slots.
   scenario.play.baseline = "grid-agreed";
   scenario.choices.tuning = {.piece_bytes = kMiB / kPieces, .row_nodes = kNodes};
-  scenario.engine_costs = {{Algorithm::kGridAgreed, costs}};
+  scenario.engine_costs = {{baselines::kGridAgreed, costs}};
   return scenario;
 }
 
@@ -74,13 +75,13 @@ TEST(EngineCosts, MessagesShareTheCostOfATurnWhenTheEngineFallsBehind) {
 TEST(EngineCosts, EveryAlgorithmPaysWhatIsShipped) {
   const EngineCostTable table = read_engine_costs(MACHINES "/costs/engine.toml");
   for (const char* name : {"", "grid", "grid-agreed", "binomial", "doubling", "halving"}) {
-    const Algorithm algorithm = protocol::baseline_named(name).value_or(Algorithm::kLatecomer);
+    const Algorithm algorithm = baselines::named(name);
     engine::Tally message;
     message.add(Event::kSendContribution);
     message.add(Event::kLocalPiece);
     EXPECT_GT(costs_for(algorithm, table).of(message), 0ns) << name;
   }
-  EXPECT_ANY_THROW(costs_for(Algorithm::kGrid, {{Algorithm::kLatecomer, {}}}));
+  EXPECT_ANY_THROW(costs_for(baselines::kGrid, {{Algorithm::kLatecomer, {}}}));
 }
 
 TEST(EngineThread, ResumesAtItsFirstLookAfterTheLease) {

@@ -2,8 +2,8 @@
 
 #include <unistd.h>
 
+#include "baselines/communicator.hpp"
 #include "bench/victim.hpp"
-#include "latecomer/baseline.h"
 #include "latecomer/latecomer.hpp"
 #include "status/finder.hpp"
 
@@ -134,10 +134,10 @@ class LibraryCollectives final : public Collectives {
   explicit LibraryCollectives(const workload::PlayOptions& options) : world_(Communicator::init()) {
     if (options.baseline.empty()) return;
     lc_comm* baseline = nullptr;
-    latecomer::detail::check(
-        lc_comm_dup_baseline(world_.get(), options.baseline.c_str(), &baseline), world_.get());
+    latecomer::detail::check(baselines::dup(world_.get(), options.baseline, &baseline),
+                             world_.get());
     baseline_.emplace(baseline);
-    exact_ = options.baseline == "grid-agreed";
+    exact_ = is_agreed(baselines::named(options.baseline));
   }
 
   Rank rank() const override { return world_.rank(); }

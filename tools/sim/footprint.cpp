@@ -9,6 +9,7 @@
 #include <fstream>
 
 #include "base/error.hpp"
+#include "baselines/baselines.hpp"
 
 namespace lc::sim {
 namespace {
@@ -27,7 +28,7 @@ constexpr double kTrainBytes = 64;
 constexpr double kGiB = 1024.0 * kMiB;
 
 double vectors_sent(const Scenario& scenario) {
-  const bool doubling = scenario.algorithm() == protocol::Algorithm::kDoubling;
+  const bool doubling = scenario.algorithm() == baselines::kDoubling;
   return doubling ? std::log2(scenario.nodes()) + 1 : 2;
 }
 

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "baselines/baselines.hpp"
 #include "protocol/plan/planner.hpp"
 #include "sim/fault.hpp"
 #include "sim/host/engine_costs.hpp"
@@ -50,16 +51,14 @@ struct Scenario {
     if (rank < first_on_fuller) return rank / workload.ranks_per_node;
     return nodes() - fuller_nodes + (rank - first_on_fuller) / (workload.ranks_per_node + 1);
   }
-  protocol::Algorithm algorithm() const {
-    return protocol::baseline_named(play.baseline).value_or(protocol::Algorithm::kLatecomer);
-  }
+  protocol::Algorithm algorithm() const { return baselines::named(play.baseline); }
   uint64_t machine_seed() const { return workload.seed + (noise_seed << 32); }
   uint32_t turns() const { return warmup_steps + workload.steps; }
   // Whose lateness a turn plays. The warm-up borrows that of the last steps, as in the benchmark.
   uint32_t step_played(uint32_t turn) const {
     return workload.steps - 1 - (turns() - 1 - turn) % workload.steps;
   }
-  bool exact() const { return !plain_sums && is_exact(algorithm()); }
+  bool exact() const { return !plain_sums && is_agreed(algorithm()); }
 };
 
 }  // namespace lc::sim

@@ -32,7 +32,7 @@ Point point_at(const Sweep& sweep, size_t index) {
     scenario.choices.tuning.piece_forced = true;
   }
   const std::string algorithm = pick(sweep.algorithms);
-  scenario.play.baseline = protocol::baseline_named(algorithm) ? algorithm : "";
+  scenario.play.baseline = follows_arrivals(baselines::named(algorithm)) ? "" : algorithm;
   scenario.workload.seed = pick(sweep.seeds);
   scenario.workload.vector_bytes = pick(sweep.vector_bytes);
   point.disturbance.burst_gap = pick(sweep.burst_gaps);

@@ -40,7 +40,7 @@ enum class Compute : uint8_t {
 };
 
 struct PlayOptions {
-  std::string baseline;  // As for lc_comm_dup_baseline; empty for the library itself.
+  std::string baseline;  // One of baselines/baselines.hpp; empty for the library itself.
   Buffers buffers = Buffers::kShared;
   Order order = Order::kOverlapped;
   Completion completion = Completion::kAgreed;

@@ -1,9 +1,6 @@
 #include "protocol/plan/planner.hpp"
 
-#include <bit>
-
 #include "protocol/core/hierarchy.hpp"
-#include "protocol/plan/piece_path.hpp"
 
 namespace lc::protocol {
 
@@ -18,9 +15,6 @@ constexpr uint64_t kSmallestLocalPieceBytes = 2 * kKiB;
 // codec.
 constexpr uint64_t kPieceUnitElements = 64;
 constexpr uint64_t kLargePieceUnitElements = 256;
-
-// How much smaller than the tuning's a baseline's pieces may be.
-constexpr uint64_t kBaselinePieceDivisor = 8;
 
 // An equal share of what is left of the vector, so that rounding never adds up to a sliver at the
 // end. Every operation of a long call must be bulk: a shared result is put together from pieces.
@@ -51,25 +45,12 @@ uint64_t network_pieces(uint64_t bytes, uint32_t row, const Tuning& tuning) {
   return 2 * pieces < row ? pieces : round_up(pieces, row);
 }
 
-// A pipeline needs about as many pieces as it has rounds, even if they are smaller than the tuning
-// likes, and a butterfly's load is level only over whole periods.
-uint64_t baseline_pieces(uint64_t bytes, uint32_t nodes, const Tuning& tuning,
-                         Algorithm algorithm) {
-  const uint64_t rounds = std::bit_width(nodes - 1);
-  const uint64_t affordable = bytes * kBaselinePieceDivisor / tuning.piece_bytes;
-  const uint64_t pieces = std::max<uint64_t>(ceil_div(bytes, tuning.piece_bytes),
-                                             std::bit_floor(std::min(rounds, affordable)));
-  const auto butterfly = Butterfly::of(algorithm, nodes, pieces);
-  return butterfly && pieces > 1 ? round_up(pieces, butterfly->period()) : pieces;
-}
-
 uint64_t pieces_of(const Operation& operation, const Layout& layout, const Tuning& tuning,
-                   Algorithm algorithm) {
-  if (layout.node_count() == 1) return local_pieces(operation.bytes(), layout.rank_count());
-  if (algorithm == Algorithm::kLatecomer || algorithm == Algorithm::kGrid) {
-    return network_pieces(operation.bytes(), operation.plan.row_nodes, tuning);
-  }
-  return baseline_pieces(operation.bytes(), layout.node_count(), tuning, algorithm);
+                   const Routing* routing) {
+  const uint64_t bytes = operation.bytes();
+  if (layout.node_count() == 1) return local_pieces(bytes, layout.rank_count());
+  return routing ? routing->piece_count(layout.node_count(), bytes, tuning.piece_bytes)
+                 : network_pieces(bytes, operation.plan.row_nodes, tuning);
 }
 
 // A straggler needs other nodes in its row to take over its pieces.
@@ -124,7 +105,7 @@ Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
     plan.straggler = stragglers.of(Stragglers::kSmallValues).value_or(Plan::kNoStraggler);
   if (!bulk) return operation;
 
-  const uint64_t pieces = pieces_of(operation, layout, tuning, algorithm_for(algorithm, call));
+  const uint64_t pieces = pieces_of(operation, layout, tuning, algorithm.routing_of(call));
   const uint64_t elements = ceil_div(operation.count, std::min<uint64_t>(pieces, kMaxPieces));
   plan.piece_elements =
       round_up(elements, elements > 8 * kLargePieceUnitElements ? kLargePieceUnitElements

@@ -1,7 +1,5 @@
 #include "protocol/schedule/grid.hpp"
 
-#include "protocol/plan/piece_path.hpp"
-
 namespace lc::protocol {
 
 Grid::Grid(uint32_t node_count, const Plan& plan)
@@ -56,10 +54,8 @@ PieceOrder::PieceOrder(const Operation& operation, uint32_t node_count, NodeId n
                        Algorithm algorithm)
     : piece_count_(operation.piece_count()) {
   if (piece_count_ == 1 || node_count == 1) return;
-  algorithm = algorithm_for(algorithm, operation.call);
-  if (algorithm == Algorithm::kBinomial) return;
-  if (const auto butterfly = Butterfly::of(algorithm, node_count, operation)) {
-    flip_ = butterfly->home_piece(node) ^ (butterfly->period() - 1);
+  if (const Routing* routing = algorithm.routing_of(operation.call)) {
+    flip_ = routing->order_mask(node_count, piece_count_, node);
     return;
   }
   const Hierarchy hierarchy(node_count, operation.plan.row_nodes, operation.plan.upper_radix);

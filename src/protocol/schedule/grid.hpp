@@ -41,7 +41,6 @@ class Grid {
 
 // The order in which a node prepares and sends its pieces. Each *round* has one piece for every
 // owner in the row. Nodes start their rounds at different owners, or all would send to one at once.
-// The butterfly baselines instead begin with the pieces that have the most hops to go.
 class PieceOrder {
  public:
   PieceOrder() = default;

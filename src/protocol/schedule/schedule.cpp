@@ -1,6 +1,5 @@
 #include "protocol/schedule/schedule.hpp"
 
-#include "protocol/schedule/fixed_schedule.hpp"
 #include "protocol/schedule/grid_schedule.hpp"
 #include "protocol/schedule/straggler_schedule.hpp"
 
@@ -14,19 +13,12 @@ bool is_scheduled(Algorithm algorithm, const Operation& operation) {
 
 std::unique_ptr<Schedule> make_schedule(Algorithm algorithm, OpContext& context) {
   const Operation& operation = context.operation();
-  const uint32_t nodes = context.layout().node_count();
-  const NodeId self = context.self();
-  algorithm = algorithm_for(algorithm, operation.call);
-  if (algorithm == Algorithm::kBinomial) {
-    return std::make_unique<FixedSchedule>(
-        context, [&](uint32_t /*piece*/) { return binomial_path(nodes, self); });
-  }
-  if (const auto butterfly = Butterfly::of(algorithm, nodes, operation)) {
-    return std::make_unique<FixedSchedule>(
-        context, [&](uint32_t piece) { return butterfly->path(self, piece); });
-  }
-  if (operation.plan.straggler == self) return std::make_unique<StragglerSchedule>(context);
-  return std::make_unique<GridSchedule>(context, follows_arrivals(algorithm));
+  if (const Routing* routing = algorithm.routing_of(operation.call))
+    return routing->make_schedule(context);
+  if (operation.plan.straggler == context.self())
+    return std::make_unique<StragglerSchedule>(context);
+  const bool adaptive = follows_arrivals(algorithm) && operation.call.kind == Kind::kAllreduce;
+  return std::make_unique<GridSchedule>(context, adaptive);
 }
 
 }  // namespace lc::protocol

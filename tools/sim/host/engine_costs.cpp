@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/error.hpp"
+#include "baselines/baselines.hpp"
 #include "sim/machine.hpp"
 #include "workload/key_file.hpp"
 
@@ -46,8 +47,7 @@ EngineCostTable read_engine_costs(const std::filesystem::path& path, double scal
   };
   EngineCostTable table;
   for (const std::string_view section : kSections) {
-    const auto algorithm =
-        protocol::baseline_named(section).value_or(protocol::Algorithm::kLatecomer);
+    const auto algorithm = baselines::named(section);
     if (keys.has(section) || algorithm == protocol::Algorithm::kLatecomer)
       for_each_cost(section, table[algorithm], read);
   }

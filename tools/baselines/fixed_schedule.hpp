@@ -9,12 +9,19 @@
 #include <deque>
 #include <functional>
 
-#include "protocol/plan/piece_path.hpp"
+#include "baselines/piece_path.hpp"
 #include "protocol/schedule/schedule.hpp"
 
-namespace lc::protocol {
+namespace lc::baselines {
 
-class FixedSchedule final : public Schedule {
+using protocol::Addend;
+using protocol::Message;
+using protocol::OpContext;
+using protocol::Payload;
+using protocol::Priority;
+using protocol::ReduceTask;
+
+class FixedSchedule final : public protocol::Schedule {
  public:
   FixedSchedule(OpContext& context, const std::function<PiecePath(uint32_t piece)>& path_of);
 
@@ -54,4 +61,4 @@ class FixedSchedule final : public Schedule {
   std::deque<uint32_t> spare_;
 };
 
-}  // namespace lc::protocol
+}  // namespace lc::baselines

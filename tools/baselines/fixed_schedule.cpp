@@ -1,9 +1,12 @@
-#include "protocol/schedule/fixed_schedule.hpp"
+#include "baselines/fixed_schedule.hpp"
 
 #include <utility>
 
-namespace lc::protocol {
+namespace lc::baselines {
 
+using protocol::Contribution;
+using protocol::Result;
+using protocol::Urgency;
 using Move = Step::Move;
 
 uint32_t FixedSchedule::Progress::fusable_end() const {
@@ -116,4 +119,4 @@ void FixedSchedule::handle_result(uint32_t piece, const Payload& payload) {
   --results_missing_;
 }
 
-}  // namespace lc::protocol
+}  // namespace lc::baselines

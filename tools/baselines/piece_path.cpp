@@ -1,9 +1,9 @@
-#include "protocol/plan/piece_path.hpp"
+#include "baselines/piece_path.hpp"
 
 #include <algorithm>
 #include <bit>
 
-namespace lc::protocol {
+namespace lc::baselines {
 
 using Move = Step::Move;
 
@@ -17,13 +17,6 @@ PiecePath binomial_path(uint32_t node_count, NodeId node) {
     if (node + bit < node_count) steps.push_back({Move::kTake, node + bit});
   }
   return steps;
-}
-
-std::optional<Butterfly> Butterfly::of(Algorithm algorithm, uint32_t node_count,
-                                       uint32_t piece_count) {
-  if (algorithm == Algorithm::kDoubling) return Butterfly(node_count, 1);
-  if (algorithm == Algorithm::kHalving) return Butterfly(node_count, piece_count);
-  return std::nullopt;
 }
 
 Butterfly::Butterfly(uint32_t node_count, uint32_t pieces_to_halve)
@@ -55,4 +48,4 @@ uint32_t Butterfly::home_piece(NodeId node) const {
   return (corner_of(node) << mate_bits_ | turn) % period();
 }
 
-}  // namespace lc::protocol
+}  // namespace lc::baselines

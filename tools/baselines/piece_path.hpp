@@ -10,9 +10,9 @@
 
 #include <vector>
 
-#include "protocol/core/algorithm.hpp"
+#include "base/types.hpp"
 
-namespace lc::protocol {
+namespace lc::baselines {
 
 struct Step {
   enum class Move : uint8_t {
@@ -44,14 +44,8 @@ PiecePath binomial_path(uint32_t node_count, NodeId node);
 // the corner's work, which then sends three vectors. Here they take turns by piece, and send two.
 class Butterfly {
  public:
-  // Nothing if the operation takes another route.
-  static std::optional<Butterfly> of(Algorithm algorithm, uint32_t node_count,
-                                     const Operation& operation) {
-    return of(algorithm_for(algorithm, operation.call), node_count, operation.piece_count());
-  }
-  // The same, before the plan has its pieces.
-  static std::optional<Butterfly> of(Algorithm algorithm, uint32_t node_count,
-                                     uint32_t piece_count);
+  // With one piece to halve, it is recursive doubling.
+  Butterfly(uint32_t node_count, uint32_t pieces_to_halve);
 
   PiecePath path(NodeId node, uint32_t piece) const;
   // Whether a piece's first round is a swap, so that a node's own input may be what is swapped.
@@ -62,8 +56,6 @@ class Butterfly {
   uint32_t home_piece(NodeId node) const;
 
  private:
-  Butterfly(uint32_t node_count, uint32_t pieces_to_halve);
-
   uint32_t corner_of(NodeId node) const { return node < 2 * pairs_ ? node / 2 : node - pairs_; }
   NodeId node_at(uint32_t corner, uint32_t piece) const {
     return corner < pairs_ ? 2 * corner + piece % 2 : corner + pairs_;
@@ -75,4 +67,4 @@ class Butterfly {
   uint32_t halving_rounds_;
 };
 
-}  // namespace lc::protocol
+}  // namespace lc::baselines
