@@ -55,6 +55,8 @@ def print_outcome(plan, report, folder, options, in_lab):
     print(f"FAILED {plan}")
     for promise, text in report.violations:
         print(f"  {promise}: {text}")
+    for line in (folder / "job/output.txt").read_text(errors="replace").splitlines()[-10:]:
+        print(f"  output: {line}")
     print(f"  conditions: {report.conditions}")
     print(f"  histories: {folder}\n  replay: {sys.argv[0]} --build {options.build}"
           f" --only {plan.name} --seed {plan.seed}{'' if in_lab else ' --no-lab'}", flush=True)
