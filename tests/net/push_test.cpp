@@ -2,6 +2,7 @@
 // unkind fabric, and over libfabric's providers.
 
 #include <ranges>
+#include <thread>
 
 #include "net/fabric/link.hpp"
 #include "net/fabric/transport.hpp"
@@ -226,6 +227,21 @@ TEST_P(Push, LateAfterTheReceiverHasClosedLandsNowhere) {
   run_for(100ms);
   EXPECT_THAT(b->parts, IsEmpty());
   EXPECT_TRUE(std::ranges::equal(memory.bytes, Bytes(kPartBytes)));
+}
+
+// Over verbs, the provider answers every sixteenth packet with a credit. Here that packet is a
+// goodbye. If the credit comes during the close, as it did in two rounds of five, that crashes.
+TEST_P(Push, ClosesSafelyJustAfterItsPeer) {
+  if (GetParam() != "libfabric:verbs") GTEST_SKIP() << "only verbs close in silence";
+  for (JobRank rank = 2; rank < 22; rank += 2) {
+    Process& last = add(rank);
+    Process& first = add(rank + 1);
+    for (int i = 0; i < 15; ++i) last.transport->send(rank + 1, Lane::kControl, Bytes(8), {});
+    settle();
+    const std::jthread closing([&] { first.transport.reset(); });
+    std::this_thread::sleep_for(20ms);
+    last.transport.reset();
+  }
 }
 
 TEST_P(Push, RegistersAgainWhatWasMappedAgain) {

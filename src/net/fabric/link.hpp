@@ -78,8 +78,10 @@ class Link {
   }
   // Every kStallCheckPeriod. Tidies up after traffic that has ceased.
   void tick();
-  // After this, nothing more goes to the card. Returns false if it must be tried again.
-  bool say_goodbye();
+  // After this, nothing more goes to the card.
+  void fall_silent();
+  // Asks the peer to do the same. It is called again and again, in case the card has no room.
+  void say_goodbye();
   // Drops what has not been handed to the card. The peer's grants stay.
   void close();
 
@@ -163,7 +165,7 @@ class Link {
   bool is_blocked_ = false;
   bool is_short_ = false;
   bool is_mute_ = false;
-  bool said_goodbye_ = false;
+  bool owes_goodbye_ = false;
   bool has_spoken_ = false;  // Since the last tick.
   uint8_t ticks_without_body_ = 0;
   uint64_t windows_told_ = 0;

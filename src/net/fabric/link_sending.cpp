@@ -299,13 +299,18 @@ void Link::return_slots() {
   send_notes(packet);
 }
 
-bool Link::say_goodbye() {
+void Link::fall_silent() {
   is_mute_ = true;
   std::erase(station_.blocked, this);
+}
+
+void Link::say_goodbye() {
+  if (is_mute_ && !owes_goodbye_) return;
+  fall_silent();
   Composer packet(station_.packet.data());
   packet.set_header(header(Content::kGoodbye, 0));
   seal(packet);
-  return said_goodbye_ = said_goodbye_ || station_.card.send(route_, packet.bytes());
+  owes_goodbye_ = !station_.card.send(route_, packet.bytes());
 }
 
 void Link::close() {

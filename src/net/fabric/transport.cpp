@@ -27,7 +27,7 @@ namespace {
 constexpr int kMaxProgressBeforeLoss = 128;
 constexpr size_t kMostQueuedForExpress = 1024;
 constexpr int kThirdPeersAsked = 3;
-constexpr Duration kLongestGoodbye = std::chrono::milliseconds(200);
+constexpr Duration kLinger = std::chrono::milliseconds(200);
 // Reading the clock costs as much as a poll that finds nothing.
 constexpr uint32_t kPollsPerLookAtClock = 16;
 
@@ -74,7 +74,6 @@ class FabricTransport final : public Transport, Card::Client, Receiver {
     Link link;
 
     bool has_route = true;
-    bool said_goodbye = false;
     std::string why_lost;
     Culprit culprit = Culprit::kPeer;
     PathHealth health;
@@ -147,15 +146,16 @@ FabricTransport::~FabricTransport() {
   card_->close();
 }
 
-// A peer that does not answer in time is dead or paused, and so is silent too.
+// No answer could tell us that a peer has fallen silent, since the provider may reply to any packet
+// with one of its own, and so to the last. So we linger, as TCP does. A peer that has not read the
+// goodbye by then is dead or paused, and is silent too.
 void FabricTransport::await_silence() {
   receiver_ = nullptr;
-  for (const Time limit = monotonic_now() + kLongestGoodbye; monotonic_now() < limit;) {
-    bool awaits_any = false;
+  if (peers_.empty()) return;
+  for (const Time limit = monotonic_now() + kLinger; monotonic_now() < limit;) {
     for (Peer& each : peers_) {
-      if (each.has_route) awaits_any |= !each.link.say_goodbye() || !each.said_goodbye;
+      if (each.has_route) each.link.say_goodbye();
     }
-    if (!awaits_any) break;
     if (!card_->progress()) card_->sleep(kBlindSleep, -1);
   }
   for (int i = 0; i < kMaxProgressBeforeLoss && card_->progress(); ++i) continue;
@@ -285,9 +285,7 @@ void FabricTransport::on_packet(ByteView packet) {
     return;
   }
   receive(*from, [&] { return from->link.handle_packet(packet, *receiver_); });
-  if (header.content != Content::kGoodbye || !from->has_route) return;
-  from->said_goodbye = true;
-  from->link.say_goodbye();
+  if (header.content == Content::kGoodbye) from->link.fall_silent();
 }
 
 void FabricTransport::prefetch_landed(uint64_t data) {

@@ -21,7 +21,7 @@ namespace lc::net::fabric {
 enum class Content : uint32_t {
   // These two take no number.
   kNotesOnly,
-  kGoodbye,  // The sender's last packet. It is answered with another.
+  kGoodbye,  // The sender's last packet. Nothing is sent to it afterwards.
   kPartOfHead,
   kFrame,
   kOffer,
