@@ -134,6 +134,19 @@ class AfterARejoin(Doctoring):
         process.exited = self.second.ended
         self.assertEqual(self.second.own_faults([slow], self.plan.limits), [])
 
+    def test_a_kill_just_after_the_rest_have_left_excuses_only_a_process_that_had_not(self):
+        process, limits = self.first.processes[0], self.plan.limits
+
+        def kill(after_s):
+            return parse_fault({"kind": "kill", "ranks": [0], "start": self.first.ended + after_s},
+                               self.job.node_of)
+
+        self.assertEqual(self.first.own_faults([kill(0.02)], limits), [])
+        process.exited = NEVER
+        self.assertEqual(self.first.own_faults([kill(0.02)], limits), [kill(0.02)])
+        self.assertEqual(self.first.own_faults([kill(-0.001), kill(0.02)], limits), [kill(-0.001)])
+        self.assertEqual(self.first.own_faults([kill(limits.timeout_s + 0.1)], limits), [])
+
     def test_a_rank_that_came_is_called_missing(self):
         self.in_vain.missing.append(self.in_vain.rank)
         self.assertEqual(self.broken(), {"the_missing_are_named"})

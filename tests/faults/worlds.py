@@ -40,7 +40,13 @@ class World(History):
         """Those of the job's that struck this world's processes, and not earlier or later ones."""
         formed, ended, own = self.formed, self.ended, []
         for fault in faults:
-            if fault.start > ended or fault.end < formed:
+            if ended < fault.start < ended + limits.timeout_s and fault.kind == "kill":
+                # It may have struck a process that was a little slower to leave than the rest.
+                fault = replace(fault, ranks=frozenset(
+                    rank for rank in fault.ranks & self.processes.keys()
+                    if self.processes[rank].exited == NEVER
+                    and not any(earlier.kind == "kill" and rank in earlier.ranks for earlier in own)))
+            elif fault.start > ended or fault.end < formed:
                 continue
             if fault.start < formed and fault.kind == "kill":
                 fault = replace(fault, ranks=frozenset(
