@@ -58,7 +58,7 @@ if(NOT LATECOMER_SANITIZE)
   # A scenario's seed follows from its place in the list, so new ones go last.
   drive_test(mixed --only mixed_loss mixed_passing_faults mixed_straggler_among_passing_faults
              mixed_straggler_lost_when_just_ready mixed_kills_in_a_row mixed_one_node mixed_ulimits
-             mixed_damaged_handshake mixed_damaged_window_scale)
+             mixed_damaged_handshake mixed_damaged_window_scale mixed_sums_in_a_library_buffer)
   drive_test(commits_in_hand --faults 8 --only frozen_quorum_with_commits_in_hand)
   drive_test(shared_results_in_hand --faults 8 --only frozen_quorum_with_shared_results_in_hand)
   drive_test(quitters --only quitter_without_a_verdict quitter quitters_of_several_communicators

@@ -57,6 +57,13 @@ class MixedScenarios(Choices):
     def mixed_passing_faults(self):
         self._passing_faults(self._any_job(), 4)
 
+    def mixed_sums_in_a_library_buffer(self):
+        """Results overwrite the input while pieces of it may have to be sent again."""
+        after_s = self._any_job("step")
+        self.plan.arguments[self.plan.arguments.index("--buffers") + 1] = "shared-in-place"
+        self._passing_faults(after_s, 2)
+        self._add(self._any_fault(self._random.choice(self._nodes)), after_s + 2)
+
     def mixed_damaged_handshake(self):
         """Connections are made again while the options of every SYN-ACK are being damaged."""
         after_s, node = self._any_job("step", slow=False), self._some_nodes(1)

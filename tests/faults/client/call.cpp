@@ -34,16 +34,20 @@ Call::Call(lc_comm* comm, const Payload& payload, Shape shape)
     case Kind::kReduceScatter:
       own_terms_.resize(shape.kind == Kind::kReduceScatter ? words * size_ : words);
       terms_ = own_terms_;
-      sums_.resize(words);
+      own_sums_.resize(words);
+      sums_ = own_sums_;
       break;
     case Kind::kSumInPlace:
-      sums_.resize(words);
+      own_sums_.resize(words);
+      sums_ = own_sums_;
       terms_ = sums_;
       break;
-    case Kind::kSumShared: {
+    case Kind::kSumShared:
+    case Kind::kSumInLibraryBuffer: {
       void* buffer = nullptr;
       require(lc_alloc(comm, words * sizeof(double), &buffer));
       terms_ = {static_cast<double*>(buffer), words};
+      if (shape.kind == Kind::kSumInLibraryBuffer) sums_ = terms_;
       break;
     }
     case Kind::kHalo:
@@ -62,7 +66,7 @@ Call::Call(lc_comm* comm, const Payload& payload, Shape shape)
 
 Call::~Call() {
   release();
-  if (shape_.kind == Kind::kSumShared) require(lc_free(comm_, terms_.data()));
+  if (has_library_buffer()) require(lc_free(comm_, terms_.data()));
 }
 
 void Call::release() {
@@ -138,6 +142,7 @@ lc_status Call::issue(lc_request** request) {
   switch (kind()) {
     case Kind::kSum:
     case Kind::kSumInPlace:
+    case Kind::kSumInLibraryBuffer:
     case Kind::kAverage:
     case Kind::kSumFloat16:
     case Kind::kAverageBfloat16:

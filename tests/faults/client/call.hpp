@@ -42,6 +42,9 @@ class Call {
   // Blocks differ in size, so that one in the wrong place shows.
   std::span<uint64_t> halo_block(std::vector<uint64_t>& words, int direction) const;
   lc_status issue_halo(lc_request** request);
+  bool has_library_buffer() const {
+    return kind() == Kind::kSumShared || kind() == Kind::kSumInLibraryBuffer;
+  }
   bool is_of_halves() const {
     return kind() == Kind::kSumFloat16 || kind() == Kind::kAverageBfloat16;
   }
@@ -62,7 +65,8 @@ class Call {
 
   std::vector<double> own_terms_;
   std::span<double> terms_;  // own_terms_, or a library buffer.
-  std::vector<double> sums_;
+  std::vector<double> own_sums_;
+  std::span<double> sums_;  // own_sums_, or the same library buffer.
   std::vector<uint64_t> sent_;
   std::vector<uint64_t> received_;
   const void* shared_result_ = nullptr;

@@ -5,16 +5,20 @@ namespace {
 
 // In the order of Kind.
 constexpr const char* kKindNames[] = {
-    "sum",   "sum",       "sum",         "reduce",           "reduce_scatter",
-    "halo",  "broadcast", "allgather",   "barrier",          "vote",
-    "split", "average",   "sum_float16", "average_bfloat16", "allgatherv"};
+    "sum",        "sum",     "sum",  "reduce", "reduce_scatter", "halo",        "broadcast",
+    "allgather",  "barrier", "vote", "split",  "average",        "sum_float16", "average_bfloat16",
+    "allgatherv", "sum"};
+
+Kind sum_on(const std::string& buffers) {
+  if (buffers == "shared") return Kind::kSumShared;
+  if (buffers == "shared-in-place") return Kind::kSumInLibraryBuffer;
+  return buffers == "in-place" ? Kind::kSumInPlace : Kind::kSum;
+}
 
 std::vector<Shape> md_step(const Options& options) {
-  const Kind vector = options.buffers == "shared"     ? Kind::kSumShared
-                      : options.buffers == "in-place" ? Kind::kSumInPlace
-                                                      : Kind::kSum;
-  return {
-      {Kind::kHalo, options.halo_bytes / 8}, {Kind::kSum, 1}, {vector, options.vector_bytes / 8}};
+  return {{Kind::kHalo, options.halo_bytes / 8},
+          {Kind::kSum, 1},
+          {sum_on(options.buffers), options.vector_bytes / 8}};
 }
 
 // Each collective both small and large, since the two may travel differently.

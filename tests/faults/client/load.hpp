@@ -27,7 +27,8 @@ enum class Kind {
   kAverage,
   kSumFloat16,  // These two have four elements in a word.
   kAverageBfloat16,
-  kAllgatherv,  // Each rank gives no words, or `words`, or twice as many.
+  kAllgatherv,          // Each rank gives no words, or `words`, or twice as many.
+  kSumInLibraryBuffer,  // In place, as on memory from MPI_Alloc_mem.
 };
 
 struct Shape {

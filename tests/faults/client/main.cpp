@@ -23,7 +23,7 @@ void add_load_options(CLI::App& app, Options& options) {
   app.add_option("--completion", options.completion, "local: confirm a batch before the next")
       ->check(CLI::IsMember({"agreed", "local"}));
   app.add_option("--buffers", options.buffers, "Of the step's vector")
-      ->check(CLI::IsMember({"shared", "private", "in-place"}));
+      ->check(CLI::IsMember({"shared", "private", "in-place", "shared-in-place"}));
   app.add_option("--vector-bytes", options.vector_bytes)->check(CLI::Range(8.0, 1e12));
   app.add_option("--halo-bytes", options.halo_bytes)->check(CLI::Range(8.0, 1e9));
   app.add_option("--binades", options.binades, "That a vector spans; only few can be packed")
