@@ -65,6 +65,19 @@ def steps(tuned):
             yield case, side, seed, workload, tuned[case, side][0]["options"]
 
 
+def programs(tuned):
+    """The README's table: `karsvik` as each kind of program plays it. The rivals get the same calls and buffers."""
+    kinds = {"unchanged": "--order blocking --buffers private", "nonblocking": "--buffers private",
+             "MPI_Alloc_mem": "--buffers in-place", "ported": "--buffers shared"}
+    workload = "karsvik --steps 20"
+    for (case, calls), seed in itertools.product(kinds.items(), SEEDS):
+        yield case, "library", seed, workload, calls
+        for side in ("fixed", "grid-agreed"):
+            yield case, side, seed, workload, f"{tuned['karsvik', side][0]['options']} {calls}"
+        for piece_kib in (32, 64):
+            yield case, "binomial", seed, workload, f"-w 2 --baseline binomial --piece-bytes {piece_kib * KIB} {calls}"
+
+
 def plans():
     """The library's own choice against forced plans."""
     shapes = [(44, 4), (64, 4), (64, 8), (128, 4)]
@@ -78,12 +91,10 @@ def variants():
     large = "one-late --ranks 65536 --steps 3"
     yield "one-late, 65,536 ranks", "library", SEEDS[0], large, f"-w 2 {plan(64, 4)}"
     yield "one-late, 65,536 ranks", "fixed", SEEDS[0], large, f"-w 2 {grid(64, 4)}"
-    cases = [("karsvik, blocking calls and private buffers", "karsvik", "--order blocking --buffers private"),
-             *((f"one-late, {kind} data", f"one-late --data {kind}", "")
-               for kind in ("wide", "cancelling", "sparse", "owned"))]
-    for case, workload, options in cases:
-        yield case, "library", SEEDS[0], f"{workload} --steps 15", f"-w 35 {options}"
-        yield case, "fixed", SEEDS[0], f"{workload} --steps 15", f"-w 2 {options} {grid(64, 4)}"
+    cases = [(f"one-late, {kind} data", f"one-late --data {kind}") for kind in ("wide", "cancelling", "sparse", "owned")]
+    for case, workload in cases:
+        yield case, "library", SEEDS[0], f"{workload} --steps 15", "-w 35"
+        yield case, "fixed", SEEDS[0], f"{workload} --steps 15", f"-w 2 {grid(64, 4)}"
     for seed, (side, options) in itertools.product(SEEDS, (
             ("library", ""), ("fixed", "--baseline doubling"), ("binomial", "--baseline binomial"))):
         yield "8 bytes alone, one late", side, seed, "one-late --halo-bytes 0 --vector-bytes 0", options
@@ -139,7 +150,7 @@ def pacing():
                f"-w 3 {plan(64, 4)} --victim-us 100 --pacing {window} {link}")
 
 
-SUITES = {suite.__name__: suite for suite in (rivals, steps, plans, variants, sizes, short, traces, pacing)}
+SUITES = {suite.__name__: suite for suite in (rivals, steps, programs, plans, variants, sizes, short, traces, pacing)}
 
 
 def results_of(arguments, suite):
@@ -174,7 +185,8 @@ def simulate(arguments, case, side, seed, workload, options):
 
 
 def runs_of(arguments, suite):
-    return steps(best_by_case(read(arguments, "rivals"))) if suite == "steps" else SUITES[suite]()
+    needs_rivals = suite in ("steps", "programs")
+    return SUITES[suite](best_by_case(read(arguments, "rivals"))) if needs_rivals else SUITES[suite]()
 
 
 def run(arguments):
@@ -206,7 +218,8 @@ def table(arguments):
     for suite in arguments.suites:
         best = best_by_case(read(arguments, suite))
         cases, sides = (dict.fromkeys(names) for names in zip(*best))
-        columns = {"steps": ("mean_step_us", "p99_step_us"), "variants": ("mean_step_us",),
+        columns = {"steps": ("mean_step_us", "p99_step_us"), "programs": ("mean_step_us",),
+                   "variants": ("mean_step_us",),
                    "pacing": ("mean_step_us", "p99_victim_us")}.get(suite, ("exposed_us",))
         listed = lambda rows, column: ", ".join(f"{float(row[column]):,.0f}" for row in rows)
         print(f"\n| {' / '.join(columns)} | {' | '.join(sides)} |\n|---|" + "--:|" * len(sides))
