@@ -30,7 +30,7 @@ class LateRanks : public testing::Test {
     stragglers.set(size_class(kCount * sizeof(double)), straggler);
     operation_ = plan_operation(sum_of(kCount), 0, cluster_.layout(), kTinyPieces,
                                 Algorithm::kLatecomer, {}, stragglers);
-    cluster_.let_only_one_rank_be_late();
+    if (!whole_nodes_) cluster_.let_only_one_rank_be_late();
     for (NodeId node = 0; node < kNodes; ++node) {
       const Time arrival = std::ranges::count(late, node) > 0 ? kLate
                            : node == second_last_             ? kLate / 2
@@ -59,24 +59,45 @@ class LateRanks : public testing::Test {
   Inputs inputs_{3 * kNodes, kCount, 1};
   Operation operation_;
   std::optional<NodeId> second_last_;
+  bool whole_nodes_ = false;
 };
 
-TEST_F(LateRanks, AloneInTheirRowsReachTheRootsInOneHop) {
+TEST_F(LateRanks, AloneInTheirRowsAreRelayedToTheRootsUnsummed) {
   run({13, 42});
   const Grid grid(kNodes, operation_.plan);
+  size_t relayed = 0;
   for (const Sent& some : sent<Contribution>(kLate)) {
     const auto& part = std::get<Contribution>(some.message.topic);
-    EXPECT_TRUE(part.raw && some.to == grid.root(part.piece));
+    const NodeId owner = grid.owner(grid.row_of(some.from), part.piece);
+    EXPECT_TRUE(part.raw && some.to == (some.from == owner ? grid.root(part.piece) : owner));
+    relayed += some.from == owner;
   }
-  // Each is the root of one piece itself.
-  EXPECT_EQ(sent<Contribution>(kLate).size(), 2 * (operation_.piece_count() - 1));
+  size_t rooted_elsewhere = 0;
+  for (uint32_t piece = 0; piece < operation_.piece_count(); ++piece) {
+    for (const NodeId late : {13, 42})
+      rooted_elsewhere += grid.row_of(grid.root(piece)) != grid.row_of(late);
+  }
+  EXPECT_EQ(relayed, rooted_elsewhere);
 }
 
 TEST_F(LateRanks, AlsoWhenAnotherOfTheRowComesAfterTheSumsHaveGoneAhead) {
   second_last_ = 12;
   run({13});
-  EXPECT_FALSE(sent<Direct>().empty());
-  EXPECT_EQ(sent<Contribution>(kLate).size(), operation_.piece_count() - 1);
+  ASSERT_FALSE(sent<Contribution>(kLate).empty());
+  for (const Sent& some : sent<Contribution>(kLate))
+    EXPECT_EQ(std::get<Contribution>(some.message.topic).ranks, 1);
+}
+
+TEST_F(LateRanks, AlsoWhenTheyAreAWholeNode) {
+  whole_nodes_ = true;
+  run({13});
+  const Grid grid(kNodes, operation_.plan);
+  ASSERT_FALSE(sent<Contribution>(kLate).empty());
+  for (const Sent& some : sent<Contribution>(kLate)) {
+    // It has yet to sum the pieces that it owns.
+    const auto& part = std::get<Contribution>(some.message.topic);
+    EXPECT_TRUE(part.ranks == 3 || grid.owner(grid.row_of(13), part.piece) == 13);
+  }
 }
 
 TEST_F(LateRanks, InOneRowDoNotSwampTheRoots) {

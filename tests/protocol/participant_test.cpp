@@ -131,9 +131,10 @@ TEST_P(OneLate, ItsVectorIsSentOnceAndTheResultReceivedOnce) {
   for (uint32_t i = 0; i < pieces; ++i) roots += grid.owner(grid.hierarchy().top(), i) == late();
   // Besides, it passes up the sums of the rest of its row, for the pieces that it owns.
   EXPECT_EQ(count<Contribution>([&](const auto& sent, const Contribution& part) {
-              return sent.from == late() && part.ranks == 2 && sent.to == grid.root(part.piece);
+              return sent.from == late() && part.ranks == 2 &&
+                     sent.to == grid.owner(grid.row_of(late()), part.piece);
             }),
-            pieces - roots);
+            pieces - pieces / 8);
   EXPECT_LE(count<Contribution>(from_late), pieces - roots + pieces / 8);
   EXPECT_EQ(count<Result>(to_late), pieces - roots);
   // It passes each result that it owns to one substitute, and distributes none.
@@ -146,9 +147,13 @@ TEST_P(OneLate, ItsVectorIsSentOnceAndTheResultReceivedOnce) {
 
 TEST_P(OneLate, TheOthersHaveCombinedBeforeItComes) {
   run(64 * 64);
-  // Whatever moves afterwards holds the late node's part, or is the rest of its row in one piece.
+  // Whatever moves afterwards is the late node's part on its way to a root, or holds at least the
+  // rest of its row.
+  const Grid grid(64, operation_.plan);
   EXPECT_EQ(count<Contribution>([&](const auto& sent, const Contribution& part) {
-              return sent.at >= kLate && sent.from != late() && part.ranks < 14;
+              const bool relayed = grid.row_of(sent.from) == grid.row_of(late()) &&
+                                   sent.to == grid.root(part.piece) && part.ranks == 2;
+              return sent.at >= kLate && sent.from != late() && part.ranks < 14 && !relayed;
             }),
             0);
 }

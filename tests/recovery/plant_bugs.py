@@ -65,8 +65,8 @@ BUGS = {
         "participant.cpp", "if (ledger_.frozen()) return; Active& active = at(seq); active.busy_since",
         "Active& active = at(seq); active.busy_since", "--local"),
     "a node sums what it has declined": (
-        "schedule/grid_schedule.cpp", "contribute(summer_of_received(piece), Urgency::kUpward,",
-        "contribute(self(), Urgency::kUpward,", "--shares"),
+        "schedule/grid_schedule.cpp", "summer = summer_of_received(piece);",
+        "summer = self();", "--shares"),
     "a straggler rounds a small sum before it is whole": (
         "commit/straggler_sum.cpp", "added && sum_.ranks() == all ?", "added && sum_.ranks() + 1 >= all ?",
         "--straggler"),

@@ -117,7 +117,11 @@ TEST_P(Paths, ALateVectorIsSentOnceAndTheResultReceivedOnce) {
     return on_late_node(event) && !early(event) &&
            (event.ranks == 1 || event.ranks == kRanksPerNode);
   };
-  EXPECT_EQ(count("sent_contribution", late_part), kPieces - kRooted);
+  const auto to_an_owner = [&](auto& event) {
+    return late_part(event) && event.peer / kRowNodes == event.rank / kRanksPerNode / kRowNodes;
+  };
+  EXPECT_EQ(count("sent_contribution", to_an_owner), kPieces - kOwned);
+  EXPECT_LE(count("sent_contribution", late_part), kPieces - kRooted);
   EXPECT_EQ(
       count_on_late_node("received_result") + count_on_late_node("received_result_for_substitute"),
       kPieces - kRooted);
@@ -125,8 +129,7 @@ TEST_P(Paths, ALateVectorIsSentOnceAndTheResultReceivedOnce) {
     const auto raw = [&](auto& event) {
       return on_late_node(event) && !early(event) && event.ranks == 1;
     };
-    EXPECT_EQ(count("sent_contribution", raw), kPieces - kRooted)
-        << "it goes straight to the roots";
+    EXPECT_EQ(count("sent_contribution", raw), kPieces - kRooted) << "it travels unsummed";
   }
   const auto in_its_stead = [](auto& event) {
     const int owner = event.peer - event.peer % kRowNodes + event.piece % kRowNodes;
@@ -142,16 +145,21 @@ TEST_P(Paths, ALateVectorIsSentOnceAndTheResultReceivedOnce) {
 
 TEST_P(Paths, EarlyVectorsAreCombinedBeforeTheLateOneComes) {
   if (!record_allreduce(kVectorCount)) return;
-  // Afterwards no other node sends anything less than the rest of a row...
+  // Afterwards no other node sends anything less than the rest of a row, unless it relays the late
+  // part...
   constexpr int kRowRanks = kRowNodes * kRanksPerNode;
+  const int late_row = GetParam().first_rank / kRowRanks;
+  const auto relayed = [&](auto& event) {
+    return event.rank / kRowRanks == late_row && event.peer / kRowNodes != late_row &&
+           event.ranks <= GetParam().ranks;
+  };
   EXPECT_EQ(count("sent_contribution",
                   [&](auto& event) {
-                    return !early(event) && !on_late_node(event) &&
+                    return !early(event) && !on_late_node(event) && !relayed(event) &&
                            event.ranks < kRowRanks - kRanksPerNode;
                   }),
             0);
   // ...which was summed beforehand, except the pieces that an absent node owns.
-  const int late_row = GetParam().first_rank / kRowRanks;
   EXPECT_GE(count("combined",
                   [&](auto& event) {
                     return early(event) && event.rank / kRowRanks == late_row &&

@@ -31,14 +31,9 @@ struct Lease {
 struct Contribution {
   uint32_t piece;
   uint32_t ranks;
-  // So many more ranks send straight to the root, and the levels in between do not wait for them.
+  // So many more ranks will join at the root, and the levels in between do not wait for them.
   uint32_t direct_ranks;
   uint32_t raw;  // Whether the payload is one rank's own input, rather than a partial.
-};
-// For the pieces listed in the value, so many of the sender's ranks go straight to the root, though
-// no contribution has said so.
-struct Direct {
-  uint32_t ranks;
 };
 // The payload is a finished piece.
 struct Result {
@@ -135,8 +130,8 @@ struct Absent {
 
 struct Message {
   using Topic = std::variant<Lease, Contribution, Result, HaloBlock, HaloWanted, Report, GoStraight,
-                             Vote, Commit, Probe, Overdue, Absent, Direct, ForStraggler, Refetch,
-                             Refetched, Timing, Warning>;
+                             Vote, Commit, Probe, Overdue, Absent, ForStraggler, Refetch, Refetched,
+                             Timing, Warning>;
 
   Seq seq = 0;
   // The sender's version. A receiver whose ranks made a different call sees the mismatch here, and

@@ -60,11 +60,6 @@ struct ReduceTask {
     for (const Addend& addend : addends) total += addend.ranks;
     return total;
   }
-  uint32_t direct_ranks() const {
-    uint32_t total = 0;
-    for (const Addend& addend : addends) total += addend.direct_ranks;
-    return total;
-  }
 };
 
 // What the protocol needs from the node that it runs on. NodeEngine implements it. None of these

@@ -2,16 +2,9 @@
 
 #include <utility>
 
-#include "base/wire.hpp"
-
 namespace lc::protocol {
 
 namespace {
-// A shortcut to a root may need a new connection, or a request for a slot. Few rounds mean large
-// pieces, and those are chosen where messages and connections are expensive.
-constexpr uint32_t kLeastRoundsForShortcuts = 4;
-// A job of this size can afford a connection from every node to every other.
-constexpr uint32_t kMostNodesInFullMesh = 64;
 // If a smaller part of the row is ahead, the lateness is general. The few early nodes would get the
 // work of many, and their lead is spent before the results come.
 constexpr double kLeastLeaders = 0.75;
@@ -24,10 +17,9 @@ GridSchedule::GridSchedule(OpContext& context, bool adaptive)
       shares_(grid_, context.operation()),
       row_(grid_.row_of(self())),
       row_nodes_(grid_.hierarchy().nodes(row_)),
-      pieces_owned_(grid_.pieces_owned(self(), context.operation().piece_count())),
-      progress_(ranks_by_position(), position(self()), pieces_owned_),
-      meter_(row_nodes_.size(), context.seq()),
-      goes_direct_(context.operation().piece_count()) {
+      progress_(ranks_by_position(), position(self()),
+                grid_.pieces_owned(self(), context.operation().piece_count())),
+      meter_(row_nodes_.size(), context.seq()) {
   const Operation& operation = context.operation();
   for (uint32_t piece = 0; piece < operation.piece_count(); ++piece) {
     result_awaited_.push_back(operation.sinks(piece, context.layout()).contains(self()));
@@ -56,18 +48,14 @@ void GridSchedule::handle_message(NodeId from, Message&& message) {
                         addend_of(*contribution, std::move(message.payload)));
   } else if (const auto* result = std::get_if<Result>(&message.topic)) {
     handle_result(from, *result, message.payload);
-  } else if (!row_nodes_.contains(from)) {
-    return;
-  } else if (const auto* direct = std::get_if<Direct>(&message.topic)) {
-    handle_direct(message.value, direct->ranks);
   } else if (const auto* timing = std::get_if<Timing>(&message.topic)) {
-    meter_.note_timing(position(from), *timing);
+    if (row_nodes_.contains(from)) meter_.note_timing(position(from), *timing);
   }
 }
 
 Pace GridSchedule::pace() {
-  // A late node's contributions may have gone past the owners.
-  Pace pace = all_direct_ || sends_ahead_ ? Pace{} : meter_.pace();
+  // A node that has sent sums ahead had less to do than the others.
+  Pace pace = sends_ahead_ ? Pace{} : meter_.pace();
   pace.declined = shares_.has_declined(self());
   pace.others_declined = shares_.declined_in(row_nodes_) - pace.declined;
   pace.late = !leaders().empty();
@@ -77,38 +65,34 @@ Pace GridSchedule::pace() {
 // ---- On the way up ----
 
 void GridSchedule::handle_local(uint32_t piece, Addend addend) {
-  redirect_to_roots(/*arriving=*/true);
   progress_.note_start();
   meter_.note_contribution(now());
-  if (goes_direct_[piece]) context_.mechanisms().count(Mechanism::kJoiningAtRoot);
-  const NodeGroup group = goes_direct_[piece] ? grid_.hierarchy().top() : row_;
-  contribute(shares_.acting_owner(group, piece), Urgency::kContribution, piece, std::move(addend));
+  contribute_own(piece, std::move(addend));
 }
 
 bool GridSchedule::wants_ahead() const {
   // Few enough that the late rank's own pieces never queue behind them for long. A card counts
   // a payload until it has been acknowledged, and with fewer the link would wait for that.
   constexpr uint32_t kMostUnsent = 8;
-  return adaptive_ && progress_.is_behind() && !all_direct_ && context_.unsent() < kMostUnsent;
+  return adaptive_ && progress_.is_behind() && context_.unsent() < kMostUnsent;
 }
 
 void GridSchedule::handle_ahead(uint32_t piece, Addend addend) {
   sends_ahead_ = true;
-  goes_direct_[piece] = may_join_at_root();
-  if (goes_direct_[piece]) {
-    addend.direct_ranks = 1;
-    prepare_way_to_root(piece);
-  } else {
-    ahead_through_row_.push_back(piece);
-  }
-  contribute(shares_.acting_owner(row_, piece), Urgency::kContribution, piece, std::move(addend));
+  contribute_own(piece, std::move(addend));
+}
+
+void GridSchedule::contribute_own(uint32_t piece, Addend addend) {
+  const NodeId owner = shares_.acting_owner(row_, piece);
+  if (owner == self()) return add(self(), piece, std::move(addend));
+  context_.contribute(owner, Urgency::kContribution, piece, std::move(addend));
 }
 
 void GridSchedule::handle_contribution(NodeId from, uint32_t piece, Addend addend) {
-  if (row_nodes_.contains(from) && grid_.owner(row_, piece) == self())
-    progress_.note_received(now(), position(from), addend);
-  contribute(summer_of_received(piece), Urgency::kUpward, piece, std::move(addend));
-  redirect_to_roots(/*arriving=*/false);
+  const NodeId summer = summer_of_received(piece);
+  if (summer == self()) return add(from, piece, std::move(addend));
+  note_progress(from, piece, addend);
+  context_.contribute(summer, Urgency::kUpward, piece, std::move(addend));
 }
 
 // The sender knew that all before this node in the order of succession have declined.
@@ -116,10 +100,15 @@ NodeId GridSchedule::summer_of_received(uint32_t piece) const {
   return shares_.has_declined(self()) ? shares_.successor(self(), piece) : self();
 }
 
-void GridSchedule::contribute(NodeId to, Urgency urgency, uint32_t piece, Addend addend) {
-  if (to != self()) return context_.contribute(to, urgency, piece, std::move(addend));
-  sums_.add(piece, goal_of(piece), std::move(addend));
-  pass_on_if_complete(piece);
+void GridSchedule::add(NodeId from, uint32_t piece, Addend addend) {
+  note_progress(from, piece, addend);
+  if (sums_.is_taken(piece)) {
+    relay(piece, std::move(addend));
+  } else {
+    sums_.add(piece, goal_of(piece), std::move(addend));
+    pass_on_if_complete(piece);
+  }
+  excuse_late_ranks();
 }
 
 PieceSums::Goal GridSchedule::goal_of(uint32_t piece) const {
@@ -140,8 +129,12 @@ void GridSchedule::pass_on_if_complete(uint32_t piece) {
   if (!total) return;
   const NodeGroup group = subtree(piece);
   if (group != grid_.hierarchy().top()) {
+    const bool will_relay = total->direct_ranks > 0 && sums_.excused_ranks() > 0;
     const NodeId parent = shares_.acting_owner(grid_.hierarchy().parent(group), piece);
-    return context_.contribute(parent, Urgency::kUpward, piece, std::move(*total));
+    context_.contribute(parent, Urgency::kUpward, piece, std::move(*total));
+    // There is time for that now, and will be none when the late node has come.
+    if (will_relay) context_.io().expect_payload(root_of(piece));
+    return;
   }
   if (const std::optional<NodeId> straggler = shares_.straggler())
     return context_.contribute(*straggler, Urgency::kUpward, piece, std::move(*total));
@@ -151,76 +144,24 @@ void GridSchedule::pass_on_if_complete(uint32_t piece) {
 
 // ---- Joining at the root ----
 
-// Only the node that arrives last in its row may send straight to the roots, so that a root gets no
-// more direct pieces than it has rows below it.
-bool GridSchedule::may_join_at_root() const {
-  const bool few_connections = pieces_owned_ >= kLeastRoundsForShortcuts ||
-                               context_.layout().node_count() <= kMostNodesInFullMesh;
-  return adaptive_ && few_connections && grid_.hierarchy().top() != row_ &&
-         progress_.others_have_arrived() && context_.mechanisms().allows(Mechanism::kJoiningAtRoot);
+void GridSchedule::note_progress(NodeId from, uint32_t piece, const Addend& addend) {
+  if (row_nodes_.contains(from) && grid_.owner(row_, piece) == self())
+    progress_.note_received(now(), position(from), addend);
 }
 
-// Called until this node begins to contribute, since the rest of the row may turn out to be on
-// time. Once the row has sent everything, its sums should climb without waiting for this node.
-void GridSchedule::redirect_to_roots(bool arriving) {
-  if (meter_.has_begun() || all_direct_ || !may_join_at_root()) return;
-  if (!ahead_through_row_.empty()) redirect(std::exchange(ahead_through_row_, {}), 1);
-  if (!progress_.has_all_of_others()) return;
-  // In a large job, what has not gone ahead by the arrival stays on the usual way: preparing the
-  // ways to more roots would then hold up the late input.
-  if (sends_ahead_ && context_.layout().node_count() > kMostNodesInFullMesh) return;
-  // A node of more ranks may be about to send sums ahead, which gains more than going direct as a
-  // whole.
-  if ((sends_ahead_ || ranks_on(self()) > 2) && !arriving) return;
-  all_direct_ = true;
-  std::vector<uint32_t> rest;
-  for (uint32_t piece = 0; piece < goes_direct_.size(); ++piece) {
-    if (!goes_direct_[piece]) rest.push_back(piece);
-  }
-  redirect(rest, ranks_on(self()));
+void GridSchedule::excuse_late_ranks() {
+  if (progress_.late_ranks() == sums_.excused_ranks() || !adaptive_ ||
+      !context_.mechanisms().allows(Mechanism::kJoiningAtRoot))
+    return;
+  sums_.excuse(progress_.late_ranks());
+  for (uint32_t some = 0; some < result_awaited_.size(); ++some) pass_on_if_complete(some);
 }
 
-void GridSchedule::redirect(const std::vector<uint32_t>& pieces, uint32_t ranks) {
-  std::vector<Bytes> lists(row_nodes_.size());
-  for (const uint32_t piece : pieces) {
-    goes_direct_[piece] = true;
-    prepare_way_to_root(piece);
-    add_direct_ranks(shares_.acting_owner(row_, piece), piece, ranks, lists);
-  }
-  tell_direct(std::move(lists), ranks);
-}
-
-// This node has time now, and will have none when its late rank has come.
-void GridSchedule::prepare_way_to_root(uint32_t piece) {
-  const NodeId root = shares_.acting_owner(grid_.hierarchy().top(), piece);
-  if (root != self()) context_.io().expect_payload(root);
-}
-
-void GridSchedule::handle_direct(ByteView pieces, uint32_t ranks) {
-  std::vector<Bytes> lists(row_nodes_.size());
-  for (WireReader reader(pieces); reader.rest().size() >= sizeof(uint32_t);) {
-    const auto piece = reader.get<uint32_t>();
-    if (piece < goes_direct_.size())
-      add_direct_ranks(summer_of_received(piece), piece, ranks, lists);
-  }
-  tell_direct(std::move(lists), ranks);
-}
-
-// `lists` has, for each position in the row, the pieces of which it must be told.
-void GridSchedule::add_direct_ranks(NodeId summer, uint32_t piece, uint32_t ranks,
-                                    std::vector<Bytes>& lists) {
-  // A root waits for these ranks in any case, and may have finished the piece by now.
+void GridSchedule::relay(uint32_t piece, Addend addend) {
+  // Only a faulty peer sends more than a root needs.
   if (subtree(piece) == grid_.hierarchy().top()) return;
-  if (summer != self()) return WireWriter(lists[position(summer)]).put(piece);
-  sums_.add_direct_ranks(piece, goal_of(piece), ranks);
-  pass_on_if_complete(piece);
-}
-
-void GridSchedule::tell_direct(std::vector<Bytes> lists, uint32_t ranks) {
-  for (NodeId node = row_nodes_.first; node < row_nodes_.end; ++node) {
-    Bytes& list = lists[position(node)];
-    if (!list.empty()) context_.tell(node, Direct{ranks}, std::move(list));
-  }
+  context_.mechanisms().count(Mechanism::kJoiningAtRoot);
+  context_.contribute(root_of(piece), Urgency::kUpward, piece, std::move(addend));
 }
 
 // ---- On the way down ----
@@ -243,7 +184,9 @@ void GridSchedule::keep_result(uint32_t piece, const Payload& payload) {
 void GridSchedule::pass_down(uint32_t piece, const Payload& payload) {
   const NodeId distributor = distributor_of(piece);
   if (distributor == self()) return distribute(piece, payload, self());
-  context_.send(distributor, Urgency::kDownward, Result{piece, Result::Duty::kSubstitute}, payload);
+  // If only this row waits for it, it gives way to the late input, for which everybody waits.
+  const Urgency urgency = subtree(piece) == row_ ? Urgency::kFanOut : Urgency::kDownward;
+  context_.send(distributor, urgency, Result{piece, Result::Duty::kSubstitute}, payload);
 }
 
 // The nodes of the row that were well ahead when this one began, if enough were for it to be late.

@@ -17,11 +17,10 @@
 // the sum of the others. The late rank's input then follows raw, which is never larger than a
 // partial sum and often much smaller.
 //
-// 3. Joining at the root (`handle_local`). If that is the only late node of its row, each sum ahead
-// also says that the missing rank will send *directly* to the piece's root. The levels in between
-// go on without it, and its input meets the sum of everybody else after one hop. A node that is
-// late as a whole does the same with its own sum, if the rest of its row has already sent
-// everything.
+// 3. Joining at the root (`excuse_late_ranks`). If one node is far behind the rest of its row, the
+// owners stop waiting for it. They send their sums up without its late ranks, and say how many are
+// to follow, so no level waits for those but the root. What comes afterwards they *relay* straight
+// there, unsummed. The late node knows nothing of this, and so talks only to its row.
 //
 // None of this needs agreement. An addend is in one place at a time and carries the number of ranks
 // that it stands for. So whatever path it takes, a sum is complete exactly when the ranks add up.
@@ -62,7 +61,7 @@ class GridSchedule final : public Schedule {
     return row_nodes_.first + (position(self()) + places) % row_nodes_.size();
   }
   bool is_last_owned(NodeId node, uint32_t piece) const {
-    return piece + row_nodes_.size() >= goes_direct_.size() && grid_.owner(row_, piece) == node;
+    return piece + row_nodes_.size() >= result_awaited_.size() && grid_.owner(row_, piece) == node;
   }
   // The group for which this row's owner of the piece, or its substitute, sums and distributes.
   NodeGroup subtree(uint32_t piece) const { return grid_.subtree(grid_.owner(row_, piece), piece); }
@@ -72,20 +71,20 @@ class GridSchedule final : public Schedule {
   std::vector<uint32_t> ranks_by_position() const;
 
   // On the way up.
+  void contribute_own(uint32_t piece, Addend addend);
   void handle_contribution(NodeId from, uint32_t piece, Addend addend);
   NodeId summer_of_received(uint32_t piece) const;
-  void contribute(NodeId to, Urgency urgency, uint32_t piece, Addend addend);
+  void note_progress(NodeId from, uint32_t piece, const Addend& addend);
+  void add(NodeId from, uint32_t piece, Addend addend);
   PieceSums::Goal goal_of(uint32_t piece) const;
   void pass_on_if_complete(uint32_t piece);
 
   // Joining at the root.
-  bool may_join_at_root() const;
-  void redirect_to_roots(bool arriving);
-  void redirect(const std::vector<uint32_t>& pieces, uint32_t ranks);
-  void prepare_way_to_root(uint32_t piece);
-  void handle_direct(ByteView pieces, uint32_t ranks);
-  void add_direct_ranks(NodeId summer, uint32_t piece, uint32_t ranks, std::vector<Bytes>& lists);
-  void tell_direct(std::vector<Bytes> lists, uint32_t ranks);
+  void excuse_late_ranks();
+  void relay(uint32_t piece, Addend addend);
+  NodeId root_of(uint32_t piece) const {
+    return shares_.acting_owner(grid_.hierarchy().top(), piece);
+  }
 
   // On the way down.
   void handle_result(NodeId from, const Result& result, const Payload& payload);
@@ -103,17 +102,13 @@ class GridSchedule final : public Schedule {
   Shares shares_;
   NodeGroup row_;
   NodeRange row_nodes_;
-  uint32_t pieces_owned_;
   RowProgress progress_;
   PaceMeter meter_;
   PieceSums sums_;
-  std::vector<bool> result_awaited_;  // By piece.
-  std::vector<bool> goes_direct_;     // By piece: what is left of it goes straight to the root.
-  std::vector<uint32_t> ahead_through_row_;     // Pieces sent ahead whose rest goes to the owner.
+  std::vector<bool> result_awaited_;            // By piece.
   std::optional<std::vector<NodeId>> leaders_;  // See `leaders`.
   uint32_t results_missing_ = 0;
   bool sends_ahead_ = false;
-  bool all_direct_ = false;
   bool measures_pace_ = false;
 };
 

@@ -10,11 +10,18 @@ namespace {
 constexpr size_t kSpareTaskAddends = 8;
 }  // namespace
 
-bool PieceSums::Sum::has_work() const {
+bool PieceSums::is_complete(const Sum& sum) const {
+  // More ranks than the goal has can come only from a faulty peer, and must make no result.
+  if (sum.goal.at_root || sum.ranks + sum.direct_ranks > sum.goal.ranks)
+    return sum.ranks == sum.goal.ranks;
+  return lacks_only_late(sum);
+}
+
+bool PieceSums::has_work(const Sum& sum) const {
   // Addends that a running task's output will join wait for it, unless there are enough for a task
   // of their own.
-  if (running > 0) return addends.size() >= kSpareTaskAddends;
-  return addends.size() > 1 || (complete() && goal.final && !rounded);
+  if (sum.running > 0) return sum.addends.size() >= kSpareTaskAddends;
+  return sum.addends.size() > 1 || (is_complete(sum) && sum.goal.final && !sum.rounded);
 }
 
 PieceSums::Sum& PieceSums::find_or_add(uint32_t piece) {
@@ -39,20 +46,20 @@ void PieceSums::add(uint32_t piece, Goal goal, Addend addend) {
   enqueue(piece, sum);
 }
 
-void PieceSums::add_direct_ranks(uint32_t piece, Goal goal, uint32_t ranks) {
-  Sum& sum = find_or_add(piece);
-  sum.goal = goal;
-  sum.direct_ranks += ranks;
-  enqueue(piece, sum);
+void PieceSums::excuse(uint32_t ranks) {
+  excused_ranks_ = ranks;
+  for (uint32_t piece = 0; piece < places_.size(); ++piece) {
+    if (const Sum* sum = find(piece)) enqueue(piece, *sum);
+  }
 }
 
 void PieceSums::enqueue(uint32_t piece, const Sum& sum) {
-  if (!sum.has_work()) return;
-  if (sum.complete()) {
+  if (!has_work(sum)) return;
+  if (is_complete(sum)) {
     needed_.push(piece);
     return;
   }
-  const bool worthwhile = sum.addends.size() >= kSpareTaskAddends || sum.lacks_only_direct();
+  const bool worthwhile = sum.addends.size() >= kSpareTaskAddends || lacks_only_late(sum);
   if (worthwhile && (spare_.empty() || spare_.back() != piece)) spare_.push(piece);
 }
 
@@ -61,14 +68,14 @@ void PieceSums::handle_task_done(const ReduceTask& task, Payload output) {
   --sum.running;
   sum.rounded = task.final;
   const sum::Form form = task.final ? sum::Form::kRaw : sum::Form::kPartial;
-  sum.addends.push_back({std::move(output), form, task.ranks(), task.direct_ranks()});
+  sum.addends.push_back({std::move(output), form, task.ranks()});
   enqueue(task.piece, sum);
 }
 
 void PieceSums::handle_idle() {
   spare_.clear();
   for (uint32_t piece = 0; piece < places_.size(); ++piece) {
-    if (const Sum* sum = find(piece); sum && sum->has_work()) spare_.push(piece);
+    if (const Sum* sum = find(piece); sum && has_work(*sum)) spare_.push(piece);
   }
 }
 
@@ -77,7 +84,7 @@ std::optional<ReduceTask> PieceSums::poll_task(Priority priority) {
   while (!queue.empty()) {
     const uint32_t piece = queue.pop();
     Sum* found = find(piece);
-    if (!found || !found->has_work()) continue;
+    if (!found || !has_work(*found)) continue;
 
     Sum& sum = *found;
     ReduceTask task{.piece = piece, .addends = std::exchange(sum.addends, {})};
@@ -87,7 +94,7 @@ std::optional<ReduceTask> PieceSums::poll_task(Priority priority) {
     for (; task.addends.size() > most; task.addends.pop_back()) {
       sum.addends.push_back(std::move(task.addends.back()));
     }
-    task.final = sum.goal.final && sum.complete() && sum.addends.empty() && sum.running == 0;
+    task.final = sum.goal.final && is_complete(sum) && sum.addends.empty() && sum.running == 0;
     ++sum.running;
     enqueue(piece, sum);
     return task;
@@ -96,12 +103,12 @@ std::optional<ReduceTask> PieceSums::poll_task(Priority priority) {
 }
 
 std::optional<Addend> PieceSums::take_complete(uint32_t piece) {
-  Sum& sum = *find(piece);
-  if (!sum.complete() || sum.running > 0 || sum.has_work() || sum.addends.empty())
+  Sum* sum = find(piece);
+  if (!sum || !is_complete(*sum) || sum->running > 0 || has_work(*sum) || sum->addends.empty())
     return std::nullopt;
-  Addend total = std::move(sum.addends.front());
-  total.direct_ranks = sum.goal.at_root ? 0 : sum.direct_ranks;
-  sum = {};
+  Addend total = std::move(sum->addends.front());
+  total.direct_ranks = sum->goal.ranks - sum->ranks;
+  *sum = {};
   return total;
 }
 

@@ -21,8 +21,9 @@ class PieceSums {
   };
 
   void add(uint32_t piece, Goal goal, Addend addend);
-  // So many more ranks go straight to the root.
-  void add_direct_ranks(uint32_t piece, Goal goal, uint32_t ranks);
+  // From now on, a sum below the root is complete if it lacks no more than so many ranks.
+  void excuse(uint32_t ranks);
+  uint32_t excused_ranks() const { return excused_ranks_; }
   void handle_task_done(const ReduceTask& task, Payload output);
   // Makes every piece with several addends worth a spare task.
   void handle_idle();
@@ -30,6 +31,9 @@ class PieceSums {
 
   // Removes the piece's sum if it is complete, in one addend, and no task is left to do for it.
   std::optional<Addend> take_complete(uint32_t piece);
+  bool is_taken(uint32_t piece) const {
+    return piece < places_.size() && places_[piece] != kNoPlace && !sums_[places_[piece]].open;
+  }
 
  private:
   struct Sum {
@@ -40,10 +44,6 @@ class PieceSums {
     uint32_t running = 0;
     bool rounded = false;
     bool open = false;  // Until the complete sum has been taken.
-
-    bool complete() const { return ranks + (goal.at_root ? 0 : direct_ranks) == goal.ranks; }
-    bool lacks_only_direct() const { return goal.at_root && ranks + direct_ranks >= goal.ranks; }
-    bool has_work() const;
   };
 
   static constexpr uint16_t kNoPlace = UINT16_MAX;
@@ -54,6 +54,11 @@ class PieceSums {
   }
   Sum* find(uint32_t piece) { return const_cast<Sum*>(std::as_const(*this).find(piece)); }
   Sum& find_or_add(uint32_t piece);
+  bool lacks_only_late(const Sum& sum) const {
+    return sum.ranks + sum.direct_ranks + excused_ranks_ >= sum.goal.ranks;
+  }
+  bool is_complete(const Sum& sum) const;
+  bool has_work(const Sum& sum) const;
   void enqueue(uint32_t piece, const Sum& sum);
 
   // A node sums few of the pieces, so the sums lie close together.
@@ -61,6 +66,7 @@ class PieceSums {
   std::vector<uint16_t> places_;  // Into those, by piece.
   Fifo<uint32_t> needed_;         // Both may hold pieces that have since been served.
   Fifo<uint32_t> spare_;
+  uint32_t excused_ranks_ = 0;
 };
 
 }  // namespace lc::protocol

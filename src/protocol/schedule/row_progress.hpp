@@ -1,6 +1,6 @@
 #pragma once
 
-// How far the other nodes of a row have got with their contributions, as one owner sees it.
+// How far the nodes of a row have got with their contributions, as one owner sees it.
 //
 // What has really left a node is hidden in buffers. But a node sends to the owners in turn, so what
 // has come for this owner's pieces is a good measure. It is counted in ranks, summed over those
@@ -25,9 +25,9 @@ class RowProgress {
   bool is_behind() const;
   // Whether that one had.
   bool leads(uint32_t position) const;
-  bool has_all_of_others() const;
-  // Whether every rank of every other node has come.
-  bool others_have_arrived() const { return absent_ == 0; }
+  // If one node, which may be this one, is far behind all others: how many of its ranks are not
+  // worth waiting for. That is one while it sends sums ahead, and otherwise all. It never falls.
+  uint32_t late_ranks() const { return late_ranks_; }
 
   // Of that node's latest contribution, or kNever.
   Time last_arrival(uint32_t position) const { return nodes_[position].last; }
@@ -35,16 +35,21 @@ class RowProgress {
  private:
   struct Node {
     uint32_t ranks;
-    uint32_t lead = 0;  // What had come before this node began.
+    uint32_t pieces = 0;  // Not counting sums ahead.
+    uint32_t lead = 0;    // What had come before this node began.
     Time last = kNever;
+    bool sends_ahead = false;
   };
 
+  void judge_last_node(bool arriving);
+
   std::vector<Node> nodes_;
+  uint32_t self_;
   uint32_t pieces_owned_;
   bool started_ = false;
   uint32_t absent_ = 0;
-  uint64_t expected_ = 0;  // These three are for all other nodes together.
-  uint64_t received_ = 0;
+  uint32_t late_ranks_ = 0;
+  uint64_t expected_ = 0;  // These two are for all other nodes together.
   uint64_t lead_ = 0;
 };
 
