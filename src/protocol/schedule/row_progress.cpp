@@ -49,14 +49,11 @@ void RowProgress::note_received(Time now, uint32_t from, const Addend& addend) {
 // given until it arrives or the others have finished.
 void RowProgress::judge_last_node(bool arriving) {
   if (absent_ != 1 || expected_ == 0) return;
-  const Node* last = nullptr;
+  const auto last = std::ranges::find_if(
+      nodes_, [](const Node& node) { return node.ranks > 0 && node.pieces == 0; });
   uint32_t rounds = pieces_owned_;  // That all others have sent.
   for (const Node& node : nodes_) {
-    if (node.pieces > 0) {
-      rounds = std::min(rounds, node.pieces);
-    } else if (node.ranks > 0) {
-      last = &node;
-    }
+    if (node.pieces > 0) rounds = std::min(rounds, node.pieces);
   }
   // One round is no lead, unless the node has said by its sums ahead that it is late.
   const uint32_t least_rounds = last->sends_ahead ? std::min(2U, pieces_owned_) : 2;
