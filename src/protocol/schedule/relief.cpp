@@ -176,9 +176,11 @@ bool Relief::should_decline(const Entry& entry, const Sample& sample) {
     resting_until_ = 0;
     return sample.gain > 1;
   }
-  if (!test_.add(sample.gain, sample.slowdown) || !entry.own_warning ||
-      entry.number < resting_until_)
-    return false;
+  // A slow substitute would make its neighbour's lease fail, so it cannot wait for more evidence.
+  const bool follows =
+      entry.pace.others_declined > 0 && sample.gain > 1 && sample.slowdown > kBusySubstitute;
+  const bool is_slow = test_.add(sample.gain, sample.slowdown) || follows;
+  if (!is_slow || !entry.own_warning || entry.number < resting_until_) return false;
   before_lease_ = sample;
   resting_until_ = entry.number + kRest;
   return true;
