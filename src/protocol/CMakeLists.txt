@@ -2,8 +2,7 @@ lc_component(protocol
   SOURCES
     commit/absence_query.cpp
     commit/agreement.cpp
-    commit/commit_tree.cpp
-    commit/report_tree.cpp
+    commit/agreement_tree.cpp
     commit/small_sum.cpp
     commit/straggler_sum.cpp
     core/hierarchy.cpp

@@ -38,7 +38,7 @@ Participant::Participant(const Layout& layout, NodeId self, Ledger& ledger, Node
       late_threshold_(options.late_threshold),
       selector_(layout, options.tuning),
       forecast_(layout),
-      agreement_(layout, self, ledger, io, late_threshold_),
+      agreement_(layout, self, ledger, io),
       absence_query_(layout, self, io, options.stats ? &options.stats->absentees : nullptr) {}
 
 bool Participant::Active::holds_result() const {
@@ -231,7 +231,6 @@ void Participant::note_activity(Time now, Active& active) const {
 
 void Participant::handle_timeout(Time now) {
   advance_due_ = kNever;
-  agreement_.handle_timeout(now);
   for (const auto& entry : active_) {
     Active& active = *entry;
     const Seq seq = active.context.seq();
@@ -257,7 +256,7 @@ void Participant::handle_timeout(Time now) {
 }
 
 Time Participant::poll_timeout() const {
-  Time earliest = std::min(advance_due_, agreement_.poll_timeout());
+  Time earliest = advance_due_;
   for (const auto& active : active_) {
     earliest = std::min(
         {earliest, active->idle, active->stall, active->overdue, active->next_status_query});

@@ -24,6 +24,7 @@
 #include "protocol/commit/absence_query.hpp"
 #include "protocol/commit/agreement.hpp"
 #include "protocol/commit/straggler_sum.hpp"
+#include "protocol/core/late_threshold.hpp"
 #include "protocol/plan/straggler_forecast.hpp"
 #include "protocol/schedule/halo_exchange.hpp"
 #include "protocol/schedule/refetch.hpp"

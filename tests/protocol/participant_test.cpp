@@ -1,6 +1,9 @@
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "baselines/baselines.hpp"
+#include "protocol/commit/agreement_tree.hpp"
 #include "protocol/random_jobs.hpp"
 #include "protocol/schedule/grid.hpp"
 
@@ -105,17 +108,17 @@ class OneLate : public testing::TestWithParam<Lateness> {
 TEST_P(OneLate, ItsSmallValueGoesStraightToTheWitnesses) {
   run(1);
   const NodeId witness = cluster_.layout().witnesses().back();
-  uint32_t ranks_there_early = 0;
-  count<Report>([&](const auto& sent, const Report& report) {
-    const bool reliable =
-        sent.urgency == Urgency::kControl && report.route == ReportRoute::kToWitness;
-    if (sent.at < kLate && sent.to == witness && reliable) ranks_there_early += report.ranks;
-    return true;
-  });
-  EXPECT_EQ(ranks_there_early, 126);
+  const auto since_arrival = [&](const auto& sent, const Report& report) {
+    return sent.to == witness && report.route == ReportRoute::kToWitness && sent.at >= kLate;
+  };
+  // Only its own tree has anything left to say, and that leaves at once.
+  const NodeId root = AgreementTree(cluster_.layout(), late(), kTinyPieces.tree_radix).root;
   EXPECT_EQ(count<Report>([&](const auto& sent, const Report& report) {
-              return sent.at == kLate && sent.from == late() && sent.to == witness &&
-                     report.route == ReportRoute::kToWitness && report.ranks == 2;
+              return since_arrival(sent, report) && report.root != root;
+            }),
+            0);
+  EXPECT_EQ(count<Report>([&](const auto& sent, const Report& report) {
+              return since_arrival(sent, report) && sent.at == kLate && sent.from == late();
             }),
             1);
 }
@@ -170,43 +173,22 @@ INSTANTIATE_TEST_SUITE_P(Nodes, OneLate,
                          testing::Values(Lateness{0, false}, Lateness{0, true}, Lateness{13, false},
                                          Lateness{13, true}, Lateness{36, true}));
 
-TEST(SpreadArrivals, MakeNoStragglersOfThoseWhoHappenToBeLast) {
+TEST(SpreadArrivals, SendEachWitnessTwoReportsOfATreeAtMost) {
   TestCluster cluster(std::vector<uint32_t>(64, 1), 7);
   const Inputs inputs(64, 1, 1);
   const Operation operation = plan_operation(sum_of(1), 0, cluster.layout(), kTinyPieces);
   for (NodeId node = 0; node < 64; ++node) {
-    // Each group of four comes at 0, 10, 15 and 20 ms.
-    const Time arrival = node % 4 == 0 ? 0ms : 5ms * (node % 4 + 1);
+    const Time arrival = 1ms * (node * 37 % 64);
     cluster.issue(node, 1, operation, inputs.by_rank, arrival, arrival);
   }
   cluster.run();
   EXPECT_EQ(cluster.result(0, 1), inputs.sum);
+  std::map<NodeId, int> reports;
   for (const TestCluster::Sent& sent : cluster.sent()) {
-    if (!std::holds_alternative<GoStraight>(sent.message.topic)) continue;
-    EXPECT_EQ(sent.to % 4, 0) << "node " << sent.to << " was told to go straight";
+    const auto* report = std::get_if<Report>(&sent.message.topic);
+    if (report && sent.to == 0) ++reports[report->root];
   }
-}
-
-// In a tree of radix 4 whose last node is late.
-size_t nodes_sent_straight(uint32_t nodes, Duration round_trip) {
-  TestCluster cluster(std::vector<uint32_t>(nodes, 1), 7, {.late_threshold = round_trip});
-  const Inputs inputs(nodes, 1, 1);
-  const Operation operation = plan_operation(sum_of(1), 0, cluster.layout(), kTinyPieces);
-  for (NodeId node = 0; node < nodes; ++node) {
-    const Time arrival = node + 1 == nodes ? 100ms : 0ms;
-    cluster.issue(node, 1, operation, inputs.by_rank, arrival, arrival);
-  }
-  cluster.run();
-  EXPECT_EQ(cluster.result(0, 1), inputs.sum);
-  return std::ranges::count_if(cluster.sent(), [](const TestCluster::Sent& sent) {
-    return std::holds_alternative<GoStraight>(sent.message.topic);
-  });
-}
-
-TEST(Stragglers, StayInADeepTreeWhereMessagesAreExpensive) {
-  EXPECT_EQ(nodes_sent_straight(64, 1ms), 0);
-  EXPECT_GT(nodes_sent_straight(64, 100us), 0);
-  EXPECT_GT(nodes_sent_straight(16, 1ms), 0);
+  EXPECT_EQ(std::ranges::max(reports | std::views::values), 2);
 }
 
 TEST(Mismatch, IsFoundBetweenNodesThatShareNoMessageAndSparesEarlierOperations) {

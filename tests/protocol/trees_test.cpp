@@ -1,10 +1,8 @@
 #include <gtest/gtest.h>
 
 #include <numeric>
-#include <set>
 
-#include "protocol/commit/commit_tree.hpp"
-#include "protocol/commit/report_tree.hpp"
+#include "protocol/commit/agreement_tree.hpp"
 
 namespace lc::protocol {
 namespace {
@@ -20,40 +18,25 @@ class Trees : public testing::TestWithParam<uint32_t> {
   Layout layout_ = one_rank_each(GetParam());
 };
 
-TEST_P(Trees, EveryReportHasOneWayToTheWitnesses) {
-  std::vector<NodeId> reached;
-  for (NodeId node = 0; node < GetParam(); ++node) {
-    const ReportTree tree(layout_, node, 11);
-    EXPECT_EQ(tree.hops == 1, !tree.leader);
-    if (!tree.leader) reached.push_back(node);
-    for (const NodeId follower : tree.followers) {
-      const ReportTree below(layout_, follower, 11);
-      EXPECT_EQ(below.leader, node);
-      EXPECT_GT(follower, node) << "or there might be a cycle";
-      reached.push_back(follower);
-    }
-  }
-  EXPECT_EQ(reached.size(), GetParam());
-  EXPECT_EQ(std::set(reached.begin(), reached.end()).size(), GetParam());
-}
-
-// When each node has the commit, in units of one send.
+// When each node has the commit, in units of one send. Checks that each child knows its place.
 std::vector<uint32_t> commit_times(const Layout& layout, uint32_t hop) {
   std::vector<uint32_t> times(layout.node_count());
   std::vector<NodeId> reached;
-  const auto send = [&](const std::vector<NodeId>& receivers, uint32_t now, uint32_t hops) {
+  const auto send = [&](const std::vector<NodeId>& receivers, std::optional<NodeId> from) {
+    uint32_t now = from ? times[*from] : 0;
     for (const NodeId receiver : receivers) {
+      const AgreementTree below(layout, receiver, hop);
       EXPECT_EQ(times[receiver], 0) << "node " << receiver << " is told twice";
-      EXPECT_EQ(CommitTree(layout, receiver).hops, hops);
+      EXPECT_EQ(below.parent, from);
+      EXPECT_EQ(below.root, from ? AgreementTree(layout, *from, hop).root : receiver);
+      EXPECT_EQ(below.hops, from ? AgreementTree(layout, *from, hop).hops + 1 : 1);
       times[receiver] = hop + now++;
       reached.push_back(receiver);
     }
   };
-  send(CommitTree(layout, 0).roots, 0, 1);
-  for (size_t i = 0; i < reached.size() && i < layout.node_count(); ++i) {
-    const CommitTree tree(layout, reached[i]);
-    send(tree.children, times[reached[i]], tree.hops + 1);
-  }
+  send(AgreementTree(layout, 0, hop).roots, std::nullopt);
+  for (size_t i = 0; i < reached.size() && i < layout.node_count(); ++i)
+    send(AgreementTree(layout, reached[i], hop).children, reached[i]);
   return times;
 }
 
@@ -65,10 +48,19 @@ uint32_t least_time(uint32_t nodes, uint32_t hop) {
 }
 
 TEST_P(Trees, TheCommitReachesEveryNodeOnceAndNearlyAsSoonAsItCan) {
-  for (const uint32_t hop : {4, 5, 6}) {
+  for (const uint32_t hop : {2, 4, 8, 16}) {
     const std::vector<uint32_t> times = commit_times(layout_, hop);
     EXPECT_GT(std::ranges::min(times), 0);
-    EXPECT_LE(std::ranges::max(times), 1.2 * least_time(GetParam(), hop)) << "hops of " << hop;
+    // The witnesses come last.
+    EXPECT_LE(std::ranges::max(times), least_time(GetParam(), hop) + 3) << "hops of " << hop;
+  }
+}
+
+TEST_P(Trees, AWitnessHasNothingElseToPassOn) {
+  for (const NodeId witness : layout_.witnesses()) {
+    const AgreementTree tree(layout_, witness, 4);
+    EXPECT_FALSE(tree.parent);
+    EXPECT_TRUE(tree.children.empty());
   }
 }
 

@@ -21,7 +21,9 @@ from planting import compile_planted
 # options of the simulation.
 BUGS = {
     "a commit on the first vote": (
-        "commit/agreement.cpp", "instance.voters.size() == layout_.witnesses().size()", "true"),
+        "commit/agreement.cpp", "instance.votes_missing.empty()", "true"),
+    "a straight report leaves out the rest of its tree": (
+        "commit/agreement.cpp", "known.sum.add(rest->sum.partial(),", "known.sum.add(known.sum.partial(),"),
     "a frozen witness votes": (
         "core/ledger.cpp", "if (now.frozen) return false; LC_CHECK(seq == now.voted + 1",
         "LC_CHECK(seq == now.voted + 1"),

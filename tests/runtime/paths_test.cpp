@@ -90,16 +90,11 @@ class Paths : public Job, public ::testing::WithParamInterface<Lateness> {
 TEST_P(Paths, ALateValueMeetsFinishedSumsAndGoesStraightToTheTop) {
   if (!record_allreduce(1)) return;
   EXPECT_GE(count("sent_report_to_witness",
-                  [&](auto& event) {
-                    return on_late_node(event) && !early(event) && event.ranks == kRanksPerNode;
-                  }),
+                  [&](auto& event) { return on_late_node(event) && !early(event); }),
             2);
-  EXPECT_EQ(count("sent_report",
-                  [&](auto& event) { return !early(event) && event.ranks != kRanksPerNode; }),
-            0);
-  EXPECT_EQ(count("sent_report_to_witness",
-                  [&](auto& event) { return !early(event) && event.ranks != kRanksPerNode; }),
-            0);
+  // Afterwards only its own report climbs to the root of its tree, which tells three witnesses.
+  EXPECT_LE(count("sent_report", [&](auto& event) { return !early(event); }), 2);
+  EXPECT_LE(count("sent_report_to_witness", [&](auto& event) { return !early(event); }), 2 * 3);
   if (GetParam().ranks == 1) {
     EXPECT_EQ(
         count("fold_final", [](auto& event) { return on_late_node(event) && event.ranks == 1; }),

@@ -347,7 +347,7 @@ TEST(Simulation, TwoSmallValuesThatAreIssuedTogetherShareTheirMessages) {
   scenario.workload.vector_bytes = 1024;
   const workload::Summary two = summary_of(scenario);
   EXPECT_LT(two["exposed_us"].get<double>(), 1.2 * one["exposed_us"].get<double>());
-  EXPECT_LT(two["node_messages"].get<double>(), 1.5 * one["node_messages"].get<double>());
+  EXPECT_LT(two["node_messages"].get<double>(), 1.6 * one["node_messages"].get<double>());
 }
 
 }  // namespace

@@ -1,54 +1,40 @@
 #include "protocol/commit/agreement.hpp"
-#include "protocol/core/link_profile.hpp"
 
 #include <utility>
 
 namespace lc::protocol {
 
-namespace {
-// If more reports than this are missing, many nodes are late, and straight reports would swamp the
-// witnesses.
-constexpr size_t kMostLateFollowers = 2;
-// Some node is last in every group. One counts as late only if it trails by more than the others'
-// own spread, and by more than a busy link can delay a report.
-constexpr int kLateFollowerRoundTrips = 4;
-// In a deeper tree some leader nearly always has a late follower. Where messages are expensive,
-// those straight reports cost the witnesses far more than the hops that they save.
-constexpr uint32_t kMostLevelsOnSlowNetwork = 2;
-
-// Returns whether it was not among them yet.
-bool add_new(std::vector<NodeId>& nodes, NodeId node) {
-  constexpr size_t kUsualMost = 32;
-  if (std::ranges::find(nodes, node) != nodes.end()) return false;
-  nodes.reserve(kUsualMost);
-  nodes.push_back(node);
+bool Agreement::Tally::add(Time now, NodeId origin, const Report& report, ByteView partial) {
+  const auto place = std::ranges::find(missing, origin);
+  if (place == missing.end() || !sum.add(partial, report.ranks)) return false;
+  missing.erase(place);
+  seen.add(now, report.seen);
   return true;
-}
-
-}  // namespace
-
-Agreement::Instance::Instance(Seq number, const Operation& op, const ReportTree& place, NodeId self)
-    : seq(number), operation(op), tree(place), gathered(op), total(op) {
-  missing.reserve(tree.followers.size() + 1);
-  missing = tree.followers;
-  missing.push_back(self);
 }
 
 bool Agreement::handles(const Message& message) {
   const Message::Topic& topic = message.topic;
-  return std::holds_alternative<Report>(topic) || std::holds_alternative<GoStraight>(topic) ||
-         std::holds_alternative<Vote>(topic) || std::holds_alternative<Commit>(topic);
+  return std::holds_alternative<Report>(topic) || std::holds_alternative<Vote>(topic) ||
+         std::holds_alternative<Commit>(topic);
 }
 
 // Returns nothing if nodes disagree on the operation. It then never commits, and a probe finds why.
 Agreement::Instance* Agreement::find_instance(Seq seq, const Operation& operation) {
-  auto entry = instances_.find(seq);
-  if (entry == instances_.end()) {
-    const uint32_t radix = operation.plan.tree_radix;
-    const ReportTree& tree = report_trees_.try_emplace(radix, layout_, self_, radix).first->second;
-    entry = instances_.try_emplace(seq, seq, operation, tree, self_).first;
-  }
-  return entry->second.operation == operation ? &entry->second : nullptr;
+  if (const auto entry = instances_.find(seq); entry != instances_.end())
+    return entry->second.operation == operation ? &entry->second : nullptr;
+  const uint32_t radix = operation.plan.tree_radix;
+  const AgreementTree& tree = trees_.try_emplace(radix, layout_, self_, radix).first->second;
+  Instance instance{.seq = seq,
+                    .operation = operation,
+                    .tree = tree,
+                    .subtree = {SmallSum(operation), {self_}},
+                    .total = {SmallSum(operation)}};
+  std::vector<NodeId>& missing = instance.subtree.missing;
+  missing.insert(missing.end(), tree.children.begin(), tree.children.end());
+  if (layout_.is_witness(self_)) instance.total.missing = tree.roots;
+  if (!tree.parent)
+    instance.votes_missing.assign(layout_.witnesses().begin(), layout_.witnesses().end());
+  return &instances_.emplace(seq, std::move(instance)).first->second;
 }
 
 void Agreement::report(Time now, Observation seen, Seq seq, const Operation& operation,
@@ -58,9 +44,8 @@ void Agreement::report(Time now, Observation seen, Seq seq, const Operation& ope
   if (!instance) return;
   instance->reported = now;
   seen.round_trip = std::exchange(round_trip_, Observation::kUnknown);
-  const Report own{self_, static_cast<uint32_t>(layout_.ranks_on(self_).size()),
-                   ReportRoute::kToLeader, seen};
-  gather(*instance, self_, own, partial);
+  const auto ranks = static_cast<uint32_t>(layout_.ranks_on(self_).size());
+  gather(*instance, self_, {.ranks = ranks, .seen = seen}, partial);
 }
 
 void Agreement::handle_message(Time now, NodeId from, const Message& message) {
@@ -69,95 +54,66 @@ void Agreement::handle_message(Time now, NodeId from, const Message& message) {
   if (!found) return;
   Instance& instance = *found;
   const bool fits = message.value.size() == instance.operation.small_result_bytes();
-  if (const auto* report = std::get_if<Report>(&message.topic)) {
-    if (report->route == ReportRoute::kToWitness)
-      return sum_as_witness(instance, *report, message.value);
-    gather(instance, from, *report, message.value);
-  } else if (std::holds_alternative<GoStraight>(message.topic)) {
-    instance.go_straight = true;
-  } else if (const auto* vote = std::get_if<Vote>(&message.topic)) {
-    if (from == layout_.witnesses().front() ? fits : layout_.is_witness(from))
+  if (const auto* vote = std::get_if<Vote>(&message.topic)) {
+    if (fits || from != layout_.witnesses().front())
       count_vote(instance, from, *vote, message.value);
-  } else if (fits) {
-    commit_down(instance, {message.value, std::get<Commit>(message.topic).seen});
+  } else if (const auto* commit = std::get_if<Commit>(&message.topic)) {
+    if (fits) commit_down(instance, {message.value, commit->seen});
+  } else if (const auto& report = std::get<Report>(message.topic);
+             report.route == ReportRoute::kToWitness) {
+    sum_as_witness(instance, report, message.value);
+  } else if (report.route == ReportRoute::kToParent) {
+    gather(instance, from, report, message.value);
+  } else if (from == instance.tree.parent && !instance.rest && !instance.subtree.missing.empty()) {
+    Tally& rest = instance.rest.emplace(SmallSum(instance.operation), std::vector{from});
+    rest.add(now, from, report, message.value) ? take_shortcut(instance) : instance.rest.reset();
   }
 }
 
-void Agreement::gather(Instance& instance, NodeId from, Report report, const Bytes& partial) {
-  if (report.route == ReportRoute::kUntouched) return send_up(instance, report, partial);
-  if (std::erase(instance.missing, from) == 0) return;
-  if (instance.sent_up) return send_straight(instance, report, partial);
-  if (!instance.gathered.add(partial, report.ranks)) return;
-  instance.origin = report.origin;
-  instance.gathered_seen.add(now_, report.seen);
-  if (instance.missing.empty()) return send_gathered(instance);
-  instance.first_gathered = std::min(instance.first_gathered, now_);
-  const Duration wait =
-      std::max(kLateFollowerRoundTrips * late_threshold_.get(), now_ - instance.first_gathered);
-  const bool too_expensive = instance.tree.levels > kMostLevelsOnSlowNetwork &&
-                             LinkProfile{late_threshold_.get()}.runs_in_software();
-  instance.give_up = instance.missing.size() <= kMostLateFollowers && !too_expensive &&
-                             ledger_.mechanisms().allows(Mechanism::kStraightReports)
-                         ? now_ + wait
-                         : kNever;
+void Agreement::gather(Instance& instance, NodeId from, const Report& report,
+                       const Bytes& partial) {
+  if (!instance.subtree.add(now_, from, report, partial)) return;
+  take_shortcut(instance);
+  if (!instance.subtree.missing.empty()) return;
+  if (!instance.tree.parent)
+    return send_to_witnesses(instance, instance.subtree, Urgency::kControl);
+  send_report(*instance.tree.parent, ReportRoute::kToParent, instance, instance.subtree);
 }
 
-void Agreement::handle_timeout(Time now) {
-  now_ = now;
-  for (auto& [seq, instance] : instances_) {
-    if (instance.give_up > now) continue;
-    ledger_.mechanisms().count(Mechanism::kStraightReports);
-    for (const NodeId straggler : instance.missing) {
-      if (straggler != self_) tell(straggler, instance, GoStraight{}, {});
-    }
-    send_gathered(instance);
+void Agreement::take_shortcut(Instance& instance) {
+  const std::vector<NodeId>& missing = instance.subtree.missing;
+  const bool holds_rest = instance.rest || (!instance.tree.parent && !missing.empty());
+  if (!holds_rest || missing.size() > 1 || (missing.size() == 1 && missing[0] == self_)) return;
+  if (!ledger_.mechanisms().try_use(Mechanism::kStraightReports)) return;
+  Tally known = instance.subtree;
+  if (const std::optional<Tally> rest = std::exchange(instance.rest, std::nullopt)) {
+    if (!known.sum.add(rest->sum.partial(), rest->sum.ranks())) return;
+    known.seen.add(now_, rest->seen.at(now_));
   }
+  if (!missing.empty()) return send_report(missing[0], ReportRoute::kToChild, instance, known);
+  instance.hops_up = 1;
+  send_to_witnesses(instance, known, Urgency::kExpress);
 }
 
-Time Agreement::poll_timeout() const {
-  Time earliest = kNever;
-  for (const auto& [seq, instance] : instances_) earliest = std::min(earliest, instance.give_up);
-  return earliest;
+void Agreement::send_report(NodeId to, ReportRoute route, Instance& instance, const Tally& tally,
+                            Urgency urgency) {
+  const Report report{instance.tree.root, tally.sum.ranks(), route, tally.seen.at(now_)};
+  if (to == self_) return sum_as_witness(instance, report, tally.sum.partial());
+  tell(to, instance, report, tally.sum.partial(), urgency);
 }
 
-void Agreement::send_gathered(Instance& instance) {
-  instance.sent_up = true;
-  instance.give_up = kNever;
-  const Report report{instance.origin, instance.gathered.ranks(), ReportRoute::kToLeader,
-                      instance.gathered_seen.at(now_)};
-  if (instance.go_straight) return send_straight(instance, report, instance.gathered.partial());
-  send_up(instance, report, instance.gathered.partial());
-}
-
-void Agreement::send_straight(Instance& instance, Report report, const Bytes& partial) {
-  if (instance.tree.leader) send_to_witnesses(instance, report, partial, Urgency::kExpress);
-  report.route = ReportRoute::kUntouched;
-  send_up(instance, report, partial);
-}
-
-void Agreement::send_up(Instance& instance, Report report, const Bytes& partial) {
-  if (instance.tree.leader) return tell(*instance.tree.leader, instance, report, partial);
-  send_to_witnesses(instance, report, partial, Urgency::kControl);
-}
-
-void Agreement::send_to_witnesses(Instance& instance, Report report, const Bytes& partial,
-                                  Urgency urgency) {
-  report.route = ReportRoute::kToWitness;
+void Agreement::send_to_witnesses(Instance& instance, const Tally& tally, Urgency urgency) {
   for (const NodeId witness : layout_.witnesses()) {
-    if (witness != self_) tell(witness, instance, report, partial, urgency);
+    if (witness != self_) send_report(witness, ReportRoute::kToWitness, instance, tally, urgency);
   }
-  sum_as_witness(instance, report, partial);
+  if (layout_.is_witness(self_)) send_report(self_, ReportRoute::kToWitness, instance, tally);
 }
 
-void Agreement::sum_as_witness(Instance& instance, Report report, const Bytes& partial) {
-  if (!layout_.is_witness(self_) || !add_new(instance.origins, report.origin)) return;
-  instance.total_seen.add(now_, report.seen);
-  if (instance.total.add(partial, report.ranks)) finish_sum(instance);
-}
-
-void Agreement::finish_sum(Instance& instance) {
-  if (instance.result || instance.total.ranks() != layout_.rank_count()) return;
-  std::optional<Bytes> result = instance.total.rounded();
+void Agreement::sum_as_witness(Instance& instance, const Report& report, const Bytes& partial) {
+  Tally& total = instance.total;
+  if (!total.add(now_, report.root, report, partial)) return;
+  if (!total.missing.empty() || total.sum.ranks() != layout_.rank_count()) return;
+  std::optional<Bytes> result = total.sum.rounded();
   if (result && instance.operation.call.kind == Kind::kHalo) {
     // The receiver of the mismatched halo block will report the error.
     if (*result != Bytes(result->size())) return;
@@ -179,30 +135,29 @@ void Agreement::vote_in_order() {
 }
 
 void Agreement::spread_vote(Instance& instance) {
-  const Vote vote{instance.total_seen.at(now_)};
+  const Vote vote{instance.total.seen.at(now_)};
   const Bytes result = self_ == layout_.witnesses().front() ? *instance.result : Bytes();
-  for (const NodeId root : commit_tree_.roots) {
+  for (const NodeId root : instance.tree.roots) {
     if (root != self_) tell(root, instance, vote, result);
   }
-  if (commit_tree_.is_root()) count_vote(instance, self_, vote, result);
+  count_vote(instance, self_, vote, result);
 }
 
 void Agreement::count_vote(Instance& instance, NodeId witness, Vote vote, const Bytes& result) {
-  if (!add_new(instance.voters, witness)) return;
+  if (std::erase(instance.votes_missing, witness) == 0) return;
   // Witnesses have the same result but time things differently, and all nodes must be told the
   // same.
   if (witness == layout_.witnesses().front()) instance.first_vote = {result, vote.seen};
-  if (instance.voters.size() == layout_.witnesses().size())
-    commit_down(instance, std::move(instance.first_vote));
+  if (instance.votes_missing.empty()) commit_down(instance, std::move(instance.first_vote));
 }
 
 void Agreement::commit_down(Instance& instance, Decision decision) {
   if (instance.decision) return;
-  for (const NodeId child : commit_tree_.children)
+  for (const NodeId child : instance.tree.children)
     tell(child, instance, Commit{decision.seen}, decision.result);
   instance.decision = std::move(decision);
   // The way of the report and the commit together gives a sample of the round trip.
-  const uint32_t hops = instance.tree.hops + commit_tree_.hops;
+  const uint32_t hops = instance.hops_up + instance.tree.hops;
   if (instance.reported <= now_)
     round_trip_ = std::min(round_trip_, 2 * (now_ - instance.reported) / hops);
 }

@@ -1,29 +1,26 @@
 #pragma once
 
 // Agrees that an operation has succeeded everywhere, as long as nothing fails. It is a two-phase
-// commit over trees, and small allreduces travel in its messages.
+// commit over trees (agreement_tree.hpp), and small allreduces travel in its messages.
 //
-// A node sends a *report* once its ranks have entered the operation and it holds all pieces of the
-// result. Reports are combined up a tree (report_tree.hpp) and sent to the *witnesses*: up to three
-// nodes that together act as the coordinator. A witness that has reports for all ranks rounds the
-// small result, if there is one, and *votes*. A node with every witness's vote *commits*, and
-// passes the commit and the result down another tree (commit_tree.hpp). If any of this stops,
-// recovery/ takes over.
+// A node sends its parent a *report* once its ranks have entered the operation, it holds all pieces
+// of the result, and its children have reported. The roots report to the *witnesses*: up to three
+// nodes that together act as the coordinator. A witness that has every root's report rounds the
+// small result, if there is one, and *votes*. A root with every witness's vote *commits*, and
+// passes the commit and the result down. If any of this stops, recovery/ takes over.
 //
-// A late node need not climb the whole tree. A leader (a parent in the tree) that lacks only one or
-// two reports sends up what it has, and tells those nodes to go *straight* to the witnesses. That
-// datagram may be lost, so a copy also climbs the tree. Nobody combines a straight report with
-// others, so any two reports that reach a witness are either disjoint or copies, and the witness
-// counts each origin once. In a deep tree on a slow network nobody goes straight.
+// The last node of a tree need not wait for its report to climb. A root that lacks only one child
+// sends that child the *rest* of the tree's report. The child does the same in turn, so the rest
+// comes to lie where the last report will be made. The node there completes the root's report, and
+// sends it *straight* to the witnesses. That datagram may be lost, so it also reports as usual.
+// Both reports stand for the whole tree, and a witness counts whichever comes first.
 //
 // Any of these messages may come twice, and in any order.
 
 #include <map>
 
-#include "protocol/commit/commit_tree.hpp"
-#include "protocol/commit/report_tree.hpp"
+#include "protocol/commit/agreement_tree.hpp"
 #include "protocol/commit/small_sum.hpp"
-#include "protocol/core/late_threshold.hpp"
 #include "protocol/core/node_io.hpp"
 
 namespace lc::protocol {
@@ -35,14 +32,8 @@ class Agreement {
     Observation seen;
   };
 
-  Agreement(const Layout& layout, NodeId self, Ledger& ledger, NodeIo& io,
-            const LateThreshold& late_threshold)
-      : layout_(layout),
-        self_(self),
-        ledger_(ledger),
-        io_(io),
-        late_threshold_(late_threshold),
-        commit_tree_(layout, self) {}
+  Agreement(const Layout& layout, NodeId self, Ledger& ledger, NodeIo& io)
+      : layout_(layout), self_(self), ledger_(ledger), io_(io) {}
 
   static bool handles(const Message& message);
 
@@ -50,43 +41,40 @@ class Agreement {
   void report(Time now, Observation seen, Seq seq, const Operation& operation,
               const Bytes& partial);
   void handle_message(Time now, NodeId from, const Message& message);
-  void handle_timeout(Time now);
-  Time poll_timeout() const;
 
   // Nothing until the votes for `seq` are in, or its commit has come.
   const Decision* decision(Seq seq) const;
   bool has_passed_on_commit(Seq seq) const {
-    return !commit_tree_.children.empty() && decision(seq);
+    return decision(seq) && !instances_.at(seq).tree.children.empty();
   }
   void forget(Seq seq) { instances_.erase(seq); }
 
  private:
+  // Reports that are being combined.
+  struct Tally {
+    // Returns whether the report was missing, and well formed.
+    bool add(Time now, NodeId origin, const Report& report, ByteView partial);
+
+    SmallSum sum;
+    std::vector<NodeId> missing;
+    Observer seen;
+  };
+
   // What this node knows of one operation, in each of its roles.
   struct Instance {
-    Instance(Seq number, const Operation& op, const ReportTree& place, NodeId self);
-
     Seq seq;
     Operation operation;
-    const ReportTree& tree;
+    const AgreementTree& tree;
 
-    // As a leader. A leaf is the leader of itself alone.
-    std::vector<NodeId> missing;
-    SmallSum gathered;
-    Observer gathered_seen;
-    NodeId origin = 0;  // Any node that is in `gathered`.
-    Time first_gathered = kNever;
-    Time give_up = kNever;
-    bool sent_up = false;
-    bool go_straight = false;
+    Tally subtree;
+    std::optional<Tally> rest;
+    uint32_t hops_up = tree.hops;
 
     // As a witness.
-    std::vector<NodeId> origins;
-    SmallSum total;
-    Observer total_seen;
+    Tally total;
     std::optional<Bytes> result;  // Once the total has all ranks.
 
-    // In the commit tree.
-    std::vector<NodeId> voters;
+    std::vector<NodeId> votes_missing;
     Decision first_vote;
     Time reported = kNever;
     std::optional<Decision> decision;
@@ -94,14 +82,13 @@ class Agreement {
 
   Instance* find_instance(Seq seq, const Operation& operation);
 
-  void gather(Instance& instance, NodeId from, Report report, const Bytes& partial);
-  void send_gathered(Instance& instance);
-  void send_straight(Instance& instance, Report report, const Bytes& partial);
-  void send_up(Instance& instance, Report report, const Bytes& partial);
-  void send_to_witnesses(Instance& instance, Report report, const Bytes& partial, Urgency urgency);
+  void gather(Instance& instance, NodeId from, const Report& report, const Bytes& partial);
+  void take_shortcut(Instance& instance);
+  void send_report(NodeId to, ReportRoute route, Instance& instance, const Tally& tally,
+                   Urgency urgency = Urgency::kControl);
+  void send_to_witnesses(Instance& instance, const Tally& tally, Urgency urgency);
 
-  void sum_as_witness(Instance& instance, Report report, const Bytes& partial);
-  void finish_sum(Instance& instance);
+  void sum_as_witness(Instance& instance, const Report& report, const Bytes& partial);
   void vote_in_order();
   void spread_vote(Instance& instance);
   void count_vote(Instance& instance, NodeId witness, Vote vote, const Bytes& result);
@@ -114,11 +101,9 @@ class Agreement {
   NodeId self_;
   Ledger& ledger_;
   NodeIo& io_;
-  const LateThreshold& late_threshold_;
-  CommitTree commit_tree_;
   Time now_{};
   Duration round_trip_ = Observation::kUnknown;  // The quickest since the last report.
-  std::map<uint32_t, ReportTree> report_trees_;  // By radix.
+  std::map<uint32_t, AgreementTree> trees_;      // By radix.
   std::map<Seq, Instance> instances_;
 };
 

@@ -1,14 +1,14 @@
 #include "protocol/commit/straggler_sum.hpp"
 
-#include "protocol/commit/report_tree.hpp"
+#include "protocol/commit/agreement_tree.hpp"
 
 namespace lc::protocol {
 
 StragglerSum::StragglerSum(OpContext& context)
     : context_(context), straggler_(context.operation().plan.straggler), sum_(context.operation()) {
-  ReportTree tree(context.layout(), context.self(), context.operation().plan.tree_radix);
-  next_ = tree.leader.value_or(straggler_);
-  missing_ = std::move(tree.followers);
+  AgreementTree tree(context.layout(), context.self(), context.operation().plan.tree_radix);
+  next_ = tree.parent.value_or(straggler_);
+  missing_ = std::move(tree.children);
   std::erase(missing_, straggler_);
   missing_.push_back(context.self());
 }

@@ -27,7 +27,7 @@ class StragglerSum {
   OpContext& context_;
   NodeId straggler_;
   NodeId next_;                  // Where this node's sum goes.
-  std::vector<NodeId> missing_;  // Of this node and its followers.
+  std::vector<NodeId> missing_;  // Of this node and its children.
   SmallSum sum_;
 };
 

@@ -108,9 +108,9 @@ std::optional<uint64_t> bytes_of_doubles(const Message& message) {
 
 std::string_view topic_name(const Message& message) {
   static constexpr std::array<std::string_view, std::variant_size_v<Message::Topic>> kNames{
-      "lease",         "contribution", "result",    "halo",   "halo_wanted", "report",
-      "go_straight",   "vote",         "commit",    "probe",  "overdue",     "absent",
-      "for_straggler", "refetch",      "refetched", "timing", "warning"};
+      "lease",   "contribution", "result", "halo",    "halo_wanted", "report",
+      "vote",    "commit",       "probe",  "overdue", "absent",      "for_straggler",
+      "refetch", "refetched",    "timing", "warning"};
   return kNames[message.topic.index()];
 }
 

@@ -71,7 +71,7 @@ struct Refetched {
 
 // ---- Halo exchanges: see halo_exchange.hpp ----
 
-// The payload, if any, is the `ordinal`-th block that rank `from` sends to rank `to`.
+// The `ordinal`-th block that rank `from` sends to rank `to`.
 struct HaloBlock {
   Rank from;
   Rank to;
@@ -89,19 +89,17 @@ struct HaloWanted {
 // ---- Small values and the commit: see agreement.hpp ----
 
 enum class ReportRoute : uint64_t {
-  kToLeader,
-  kUntouched,  // Up the tree, but not to be combined: a copy has gone straight.
-  kToWitness,
+  kToParent,   // For the sender's subtree.
+  kToChild,    // For all of the tree but the receiver's subtree.
+  kToWitness,  // For all of the tree.
 };
 // Nodes with `ranks` ranks in all have acknowledged, and the value is their partial.
 struct Report {
-  NodeId origin;  // One of them, which tells a copy from a new report.
+  NodeId root;  // Of their tree.
   uint32_t ranks;
   ReportRoute route;
   Observation seen;
 };
-// The receiver's leader has stopped waiting for it.
-struct GoStraight {};
 // The value of a commit, and of the first witness's vote, is the small result.
 struct Vote {
   Observation seen;
@@ -129,9 +127,9 @@ struct Absent {
 };
 
 struct Message {
-  using Topic = std::variant<Lease, Contribution, Result, HaloBlock, HaloWanted, Report, GoStraight,
-                             Vote, Commit, Probe, Overdue, Absent, ForStraggler, Refetch, Refetched,
-                             Timing, Warning>;
+  using Topic =
+      std::variant<Lease, Contribution, Result, HaloBlock, HaloWanted, Report, Vote, Commit, Probe,
+                   Overdue, Absent, ForStraggler, Refetch, Refetched, Timing, Warning>;
 
   Seq seq = 0;
   // The sender's version. A receiver whose ranks made a different call sees the mismatch here, and

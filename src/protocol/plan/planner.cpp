@@ -73,6 +73,16 @@ Tuning shaped(Tuning tuning, Shape shape) {
   return tuning;
 }
 
+// About as many sends as a hop takes: see journal/one-tree.md. Until the network is known it may be
+// a tunnel, where the connections of another tree would cost most.
+uint16_t tree_radix(const Tuning& tuning, Shape shape) {
+  constexpr uint16_t kOnCard = 4;
+  constexpr uint16_t kThroughSwitch = 8;
+  constexpr uint16_t kThroughTunnel = 16;
+  if (tuning.tree_radix != 0) return tuning.tree_radix;
+  return !tuning.over_sockets ? kOnCard : shape.short_hops ? kThroughSwitch : kThroughTunnel;
+}
+
 uint32_t small_limit_bytes(const Layout& layout, const Tuning& tuning, Algorithm algorithm) {
   return layout.node_count() > 1 && follows_arrivals(algorithm) ? tuning.small_bytes : kSmallBytes;
 }
@@ -98,7 +108,7 @@ Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
   const Shape shape = shapes[size];
   const Tuning tuning = bulk ? shaped(start, shape) : start;
   Plan& plan = operation.plan;
-  plan.tree_radix = tuning.tree_radix;
+  plan.tree_radix = tree_radix(tuning, shape);
   plan.upper_radix = tuning.upper_radix;
   plan.row_nodes = row_nodes(layout.node_count(), tuning.row_nodes);
   if (call.kind == Kind::kAllreduce && total > 0 && operation.bytes() <= kSmallBytes)

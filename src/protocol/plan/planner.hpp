@@ -9,9 +9,9 @@ namespace lc::protocol {
 // The defaults from which plans are made, before the Selector adjusts them. The same on every rank.
 struct Tuning {
   uint32_t piece_bytes = 32 * kKiB;  // Between nodes.
-  uint16_t row_nodes = 32;           // Each of these three is a limit.
+  uint16_t row_nodes = 32;           // Each of these two is a limit.
   uint16_t upper_radix = 8;
-  uint16_t tree_radix = 16;
+  uint16_t tree_radix = 0;    // Zero to suit the transport.
   bool piece_forced = false;  // The Selector leaves these alone.
   bool row_forced = false;
   uint32_t small_bytes = kSmallBytes;  // The longest result that rides on the commit between nodes.

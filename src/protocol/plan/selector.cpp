@@ -1,5 +1,7 @@
 #include "protocol/plan/selector.hpp"
 
+#include "protocol/core/link_profile.hpp"
+
 namespace lc::protocol {
 
 namespace {
@@ -63,6 +65,7 @@ void Selector::choose(size_t size) {
   const Shape current = history.calls > kSamplesKept ? shapes_[size] : Shape{};
   shapes_[size] =
       choose_shape(call_bytes, history.conditions, current, layout_.node_count(), tuning_);
+  shapes_[size].short_hops = !LinkProfile{*round_trip_}.runs_in_software();
 }
 
 const Selector::History& Selector::history_of(const Operation& operation) const {

@@ -45,8 +45,7 @@ uint32_t head_bytes(const protocol::Envelope& envelope) {
 Effort effort_of_adding(const protocol::Message& message, const Costs& costs) {
   const auto* report = std::get_if<protocol::Report>(&message.topic);
   const protocol::Operation& operation = message.operation;
-  const bool adds = report && report->route != protocol::ReportRoute::kUntouched;
-  if (!adds || operation.small_result_bytes() == 0) return {};
+  if (!report || operation.small_result_bytes() == 0) return {};
   const OperandSizes partial{.partials = 1, .bytes = message.value.size()};
   Effort effort =
       costs.combine(operation.count, {.partials = 2, .bytes = 2 * partial.bytes}, partial);
