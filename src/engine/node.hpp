@@ -36,7 +36,9 @@ class NodeMemory {
 
   // As in protocol::NodeIo.
   virtual void store_result(Seq seq, uint32_t piece, const protocol::Payload& payload) = 0;
-  virtual void store_halo(Seq seq, Rank rank, uint32_t index, const protocol::Payload& payload) = 0;
+  virtual protocol::Payload halo_payload(Seq seq, uint64_t place, uint64_t bytes) = 0;
+  virtual void store_halo(Seq seq, Rank rank, uint32_t index, const protocol::Payload& payload,
+                          uint64_t offset) = 0;
   virtual void committed(Seq seq) = 0;
 };
 

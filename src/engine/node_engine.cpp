@@ -80,11 +80,13 @@ bool NodeEngine::poll_operation(Time now, Watch& watch) {
 
 bool NodeEngine::poll_halo(Time now, Watch& watch) {
   if (watch.view->operation().call.kind != protocol::Kind::kHalo) return false;
-  if (watch.halo_entries == watch.view->count_entries()) return false;
-  auto [rank, lists] = node_.memory.halo(watch.seq, watch.halo_entries++);
-  node_.tally.add(Event::kHaloRank);
-  participant().handle_halo(now, watch.seq, rank, std::move(lists));
-  return true;
+  const uint32_t before = watch.halo_entries;
+  for (const uint32_t entries = watch.view->count_entries(); watch.halo_entries < entries;) {
+    auto [rank, lists] = node_.memory.halo(watch.seq, watch.halo_entries++);
+    node_.tally.add(Event::kHaloRank);
+    participant().handle_halo(now, watch.seq, rank, std::move(lists));
+  }
+  return watch.halo_entries != before;
 }
 
 bool NodeEngine::poll_arrival(Time now, Watch& watch) {

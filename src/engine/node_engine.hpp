@@ -84,8 +84,12 @@ class NodeEngine final : protocol::NodeIo {
   void store_result(Seq seq, uint32_t piece, const protocol::Payload& payload) override {
     node_.memory.store_result(seq, piece, payload);
   }
-  void store_halo(Seq seq, Rank rank, uint32_t index, const protocol::Payload& payload) override {
-    node_.memory.store_halo(seq, rank, index, payload);
+  protocol::Payload halo_payload(Seq seq, uint64_t place, uint64_t bytes) override {
+    return node_.memory.halo_payload(seq, place, bytes);
+  }
+  void store_halo(Seq seq, Rank rank, uint32_t index, const protocol::Payload& payload,
+                  uint64_t offset) override {
+    node_.memory.store_halo(seq, rank, index, payload, offset);
   }
   void output_arrived() override { wakeup_pending_ = true; }
   void committed(Seq seq) override;

@@ -52,7 +52,7 @@ inline Event sending_of(const protocol::Message& message) {
   if (!message.payload) return Event::kSendControl;
   // A packed result goes to a slot, with a head, and so costs what a contribution does.
   if (plain_result(message)) return Event::kSendResult;
-  const bool halo = std::holds_alternative<protocol::HaloBlock>(message.topic);
+  const bool halo = std::holds_alternative<protocol::Halo>(message.topic);
   return halo ? Event::kSendHalo : Event::kSendContribution;
 }
 

@@ -17,6 +17,9 @@ constexpr Duration kStall = std::chrono::milliseconds(250);
 // fraction of the time that the node has been sending.
 constexpr int kIdleDivisor = 8;
 
+// Ranks that enter a halo exchange within this time of each other share its messages.
+constexpr Duration kHaloHold = std::chrono::microseconds(10);
+
 Complaint call_mismatch(const Layout& layout, NodeId a, const Call& a_call, NodeId b,
                         const Call& b_call) {
   Complaint complaint{LC_CAUSE_MISMATCH};
@@ -72,7 +75,9 @@ void Participant::handle_entry(Time now, Seq seq, const Operation& operation) {
 }
 
 void Participant::handle_halo(Time now, Seq seq, Rank rank, HaloLists lists) {
-  at(seq).halo->handle_rank(rank, std::move(lists));
+  Active& active = at(seq);
+  active.halo->handle_rank(rank, std::move(lists));
+  active.idle = active.halo->holds_blocks() ? now + kHaloHold : kNever;
   advance(now);
 }
 
@@ -146,7 +151,7 @@ void Participant::deliver(Time now, Active& active, NodeId from, Message&& messa
   } else if (const auto* warning = std::get_if<Warning>(&message.topic)) {
     Relief::handle_warning(active.context, active.relief, *warning);
   } else if (active.halo) {
-    active.halo->handle_message(std::move(message));
+    active.halo->handle_message(message);
   } else if (active.straggler_sum) {
     offer_early(message.seq, active.straggler_sum->handle_message(from, message));
   } else if (active.schedule && fits_its_piece(message, layout_.rank_count())) {
@@ -236,7 +241,8 @@ void Participant::handle_timeout(Time now) {
     const Seq seq = active.context.seq();
     if (active.idle <= now) {
       active.idle = kNever;
-      if (active.context.drained()) active.schedule->handle_idle();
+      if (active.halo) active.halo->flush();
+      if (active.schedule && active.context.drained()) active.schedule->handle_idle();
     }
     if (active.stall <= now) {
       active.stall = kNever;

@@ -168,8 +168,7 @@ CommDriver::RankHalo CommDriver::halo(Seq seq, uint32_t ticket) {
   lists.receives.reserve(table.receives().size());
   for (const HaloTable::Item& item : table.sends()) {
     if (info.is_local(item.peer)) continue;
-    lists.sends.push_back({{rank, item.peer, item.ordinal},
-                           item.bytes > 0 ? arena_->view(item.data, item.bytes) : nullptr});
+    lists.sends.push_back({{rank, item.peer, item.ordinal}, item.bytes, item.data.load().offset});
   }
   for (uint32_t index = 0; index < table.receives().size(); ++index) {
     const HaloTable::Item& item = table.receives()[index];
@@ -216,12 +215,19 @@ void CommDriver::store_result(Seq seq, uint32_t piece, const Payload& payload) {
   memory_.slot(seq).stored.set_alone(piece);
 }
 
-void CommDriver::store_halo(Seq seq, Rank rank, uint32_t index, const Payload& payload) {
+Payload CommDriver::halo_payload(Seq /*seq*/, uint64_t place, uint64_t bytes) {
+  return arena_->view({shm::Address::kBlocks, 0, place}, bytes);
+}
+
+void CommDriver::store_halo(Seq seq, Rank rank, uint32_t index, const Payload& payload,
+                            uint64_t offset) {
   const auto local = std::ranges::find_if(halo_receives_, [&](const HaloReceives& each) {
     return each.rank == rank && each.seq == seq;
   });
-  local->items[index].data.store(SharedBlock::of(payload).address, std::memory_order_release);
-  halo_blocks_.emplace_back(seq, payload);
+  local->items[index].data.store(SharedBlock::of(payload).address + offset,
+                                 std::memory_order_release);
+  if (halo_blocks_.empty() || halo_blocks_.back().second != payload)
+    halo_blocks_.emplace_back(seq, payload);
 }
 
 void CommDriver::committed(Seq seq) {

@@ -69,7 +69,9 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   protocol::Payload partial(Seq seq, uint32_t position, protocol::FoldedPiece folded) override;
   Bytes small_partial(Seq seq, protocol::FoldedPiece folded) override;
   void store_result(Seq seq, uint32_t piece, const protocol::Payload& payload) override;
-  void store_halo(Seq seq, Rank rank, uint32_t index, const protocol::Payload& payload) override;
+  protocol::Payload halo_payload(Seq seq, uint64_t place, uint64_t bytes) override;
+  void store_halo(Seq seq, Rank rank, uint32_t index, const protocol::Payload& payload,
+                  uint64_t offset) override;
   void committed(Seq seq) override;
 
   void prepare_task(uint32_t place, const protocol::ReduceTask& task) override;

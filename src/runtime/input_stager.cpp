@@ -197,7 +197,7 @@ Address InputStager::stage_halo(Seq seq, const Request& request) {
   const uint64_t bytes = shm::HaloTable::bytes_needed(request.sends, request.receives.size());
   const Address table =
       made(halo_staging_).lend(memory_.file(), bytes, seq, over_for_all()).address;
-  shm::HaloTable::write(memory_, table, request.sends, request.receives);
+  shm::HaloTable::write(memory_, group_.info, seq, table, request.sends, request.receives);
   return table;
 }
 

@@ -9,6 +9,7 @@
 
 #include <memory>
 
+#include "engine/halo_bundles.hpp"
 #include "engine/link_rules.hpp"
 #include "protocol/schedule/fold_board.hpp"
 #include "protocol/stats/comm_stats.hpp"
@@ -36,6 +37,8 @@ struct SharedHeader {
   TaskBoard tasks;
   BlockPool results;  // Openers take turns with these two.
   BlockPool partials;
+  alignas(kCacheLineBytes) std::atomic<Address> halo_area;  // Zero until a rank needs it.
+  engine::HaloBundles halo_bundles;
   protocol::CommStats stats;  // The engine's.
 };
 

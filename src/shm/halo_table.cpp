@@ -29,6 +29,21 @@ void fill(std::span<HaloTable::Item> items, std::span<const Spec> specs) {
   }
 }
 
+// A place beside the other local ranks' blocks for the same node, if there is one.
+std::optional<Address> place_in_bundle(CommMemory& memory, const CommInfo& info, Seq seq,
+                                       const lc_tagged_send& send) {
+  if (memory.local_ranks() == 1 || info.is_local(send.rank)) return std::nullopt;
+  SharedHeader& header = memory.header();
+  const std::optional<uint64_t> offset =
+      header.halo_bundles.claim(seq, memory.reusable(memory.ledger().committed()),
+                                info.layout->node_of(send.rank), send.bytes);
+  if (!offset) return std::nullopt;
+  if (Address none{}; header.halo_area.load() == none)
+    header.halo_area.compare_exchange_strong(none,
+                                             memory.file().take(engine::HaloBundles::kAreaBytes));
+  return header.halo_area.load() + *offset;
+}
+
 }  // namespace
 
 uint64_t HaloTable::bytes_needed(std::span<const lc_tagged_send> sends, size_t receive_count) {
@@ -37,7 +52,8 @@ uint64_t HaloTable::bytes_needed(std::span<const lc_tagged_send> sends, size_t r
   return bytes;
 }
 
-void HaloTable::write(CommMemory& memory, Address address, std::span<const lc_tagged_send> sends,
+void HaloTable::write(CommMemory& memory, const CommInfo& info, Seq seq, Address address,
+                      std::span<const lc_tagged_send> sends,
                       std::span<const lc_tagged_receive> receives) {
   const Counts counts{sends.size(), receives.size()};
   std::memcpy(memory.at(address, sizeof counts).data(), &counts, sizeof counts);
@@ -48,9 +64,10 @@ void HaloTable::write(CommMemory& memory, Address address, std::span<const lc_ta
   Address next = address + lists_bytes(counts);
   for (size_t i = 0; i < sends.size(); ++i) {
     const uint64_t bytes = sends[i].bytes;
-    table.sends()[i].data.store(next, std::memory_order_relaxed);
-    if (bytes > 0) std::memcpy(memory.at(next, bytes).data(), sends[i].data, bytes);
-    next = next + round_up(bytes, kCacheLineBytes);
+    const Address place = place_in_bundle(memory, info, seq, sends[i]).value_or(next);
+    table.sends()[i].data.store(place, std::memory_order_relaxed);
+    if (bytes > 0) std::memcpy(memory.at(place, bytes).data(), sends[i].data, bytes);
+    if (place == next) next = next + round_up(bytes, kCacheLineBytes);
   }
 }
 

@@ -18,7 +18,8 @@ class HaloTable {
   };
 
   static uint64_t bytes_needed(std::span<const lc_tagged_send> sends, size_t receive_count);
-  static void write(CommMemory& memory, Address address, std::span<const lc_tagged_send> sends,
+  static void write(CommMemory& memory, const CommInfo& info, Seq seq, Address address,
+                    std::span<const lc_tagged_send> sends,
                     std::span<const lc_tagged_receive> receives);
 
   HaloTable(CommMemory& memory, Address address);

@@ -164,7 +164,8 @@ class Node : NodeIo {
     LC_CHECK(seq > ledger_.committed() && seq <= entered_);
     LC_CHECK(payload->bytes == raw_bytes(seq, piece));
   }
-  void store_halo(Seq /*seq*/, Rank /*rank*/, uint32_t /*index*/, const Payload&) override {
+  void store_halo(Seq /*seq*/, Rank /*rank*/, uint32_t /*index*/, const Payload&,
+                  uint64_t /*offset*/) override {
     LC_CHECK(!"no block is expected");
   }
   void committed(Seq seq) override {

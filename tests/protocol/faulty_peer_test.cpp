@@ -40,7 +40,8 @@ class FaultyPeer : public testing::Test, NodeIo {
   }
   Payload input(Seq /*seq*/, uint32_t /*index*/, uint32_t /*piece*/) override { return nullptr; }
   void store_result(Seq /*seq*/, uint32_t /*piece*/, const Payload& /*payload*/) override {}
-  void store_halo(Seq /*seq*/, Rank /*rank*/, uint32_t /*index*/, const Payload&) override {}
+  void store_halo(Seq /*seq*/, Rank /*rank*/, uint32_t /*index*/, const Payload&,
+                  uint64_t /*offset*/) override {}
   void committed(Seq /*seq*/) override {}
   std::vector<Rank> absent_ranks(Seq /*seq*/) override { return {}; }
   void complain(Complaint /*complaint*/) override {}

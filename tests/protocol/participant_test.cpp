@@ -227,15 +227,15 @@ struct HaloCase {
   std::optional<uint64_t> expected_bytes;
 };
 
-class Halo : public testing::TestWithParam<HaloCase> {};
+class HaloMatch : public testing::TestWithParam<HaloCase> {};
 
-TEST_P(Halo, CommitsOnlyIfTheListsMatch) {
+TEST_P(HaloMatch, CommitsOnlyIfTheListsMatch) {
   const auto [sent_bytes, expected_bytes] = GetParam();
   TestCluster cluster({1, 1, 1}, 5);
   const HaloBlock block{1, 2, 0};
   HaloLists sender;
   HaloLists receiver;
-  if (sent_bytes) sender.sends.push_back({block, payload_of(Bytes(*sent_bytes))});
+  if (sent_bytes) sender.sends.push_back({block, *sent_bytes, 0});
   if (expected_bytes) receiver.receives.push_back({block, *expected_bytes, 0});
   cluster.issue_halo(0, 1, {}, 0ms);
   cluster.issue_halo(1, 1, sender, 5ms);
@@ -250,9 +250,40 @@ TEST_P(Halo, CommitsOnlyIfTheListsMatch) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Lists, Halo,
+INSTANTIATE_TEST_SUITE_P(Lists, HaloMatch,
                          testing::Values(HaloCase{10, 10}, HaloCase{10, 12},
                                          HaloCase{10, std::nullopt}, HaloCase{std::nullopt, 10}));
+
+// Each rank of the first node sends the second node a block of 100 bytes, at these places and
+// times. Returns how many messages that took.
+size_t halo_messages(const std::vector<std::pair<uint64_t, Time>>& blocks) {
+  const auto senders = static_cast<Rank>(blocks.size());
+  TestCluster cluster({senders, 1}, 5);
+  HaloLists receiver;
+  Bytes expected;
+  for (Rank rank = 0; rank < senders; ++rank) {
+    const auto [line, time] = blocks[rank];
+    const HaloBlock block{rank, senders, 0};
+    cluster.issue_halo(rank, 1, {.sends{{block, 100, line * kCacheLineBytes}}}, time);
+    receiver.receives.push_back({block, 100, rank});
+    expected.push_back(std::byte(line));
+  }
+  cluster.issue_halo(senders, 1, receiver, 2ms);
+  cluster.run();
+  EXPECT_EQ(cluster.committed(1), 1);
+  EXPECT_EQ(cluster.result(1, 1), expected);
+  return std::ranges::count_if(cluster.sent(),
+                               [](auto& sent) { return sent.message.payload != nullptr; });
+}
+
+TEST(HaloBlocks, ShareAMessageIfTheyLieAndComeTogether) {
+  EXPECT_EQ(halo_messages({{4, 0us}, {0, 8us}, {2, 16us}}), 1);
+  EXPECT_EQ(halo_messages({{0, 0us}, {2, 0us}, {5, 0us}}), 2);
+  EXPECT_EQ(halo_messages({{0, 0us}, {2, 0us}, {4, 5ms}}), 2) << "a late rank holds up nobody";
+  std::vector<std::pair<uint64_t, Time>> many;
+  for (uint64_t i = 0; i <= Halo::kMostBlocks; ++i) many.emplace_back(2 * i, 0us);
+  EXPECT_EQ(halo_messages(many), 2);
+}
 
 }  // namespace
 }  // namespace lc::protocol

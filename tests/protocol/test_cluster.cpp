@@ -18,9 +18,11 @@ void TestCluster::issue(NodeId node, Seq seq, const Operation& operation,
   at(arrival, node, [seq, &self, &inputs] { self.arrive(seq, inputs); });
 }
 
-void TestCluster::issue_halo(NodeId node, Seq seq, HaloLists lists, Time at_time) {
-  at(at_time, node,
-     [this, node, seq, lists = std::move(lists)] { nodes_[node].exchange_halo(seq, lists); });
+void TestCluster::issue_halo(Rank rank, Seq seq, HaloLists lists, Time at_time) {
+  const NodeId node = layout().node_of(rank);
+  at(at_time, node, [this, node, rank, seq, lists = std::move(lists)] {
+    nodes_[node].exchange_halo(seq, rank, lists);
+  });
 }
 
 void TestCluster::run(Time limit) {

@@ -38,7 +38,7 @@ class TestCluster : public TestNode::Dependencies {
   // for each rank of the communicator, and must outlive the run.
   void issue(NodeId node, Seq seq, const Operation& operation, const std::vector<Bytes>& inputs,
              Time entry, Time arrival);
-  void issue_halo(NodeId node, Seq seq, HaloLists lists, Time at);
+  void issue_halo(Rank rank, Seq seq, HaloLists lists, Time at);
   // Until nothing is left to do before `limit`.
   void run(Time limit = std::chrono::seconds(10));
 

@@ -90,10 +90,10 @@ void TestNode::arrive(Seq seq, const std::vector<Bytes>& inputs) {
   }
 }
 
-void TestNode::exchange_halo(Seq seq, HaloLists lists) {
-  enter(seq, {{.kind = Kind::kHalo}});
-  participant_.handle_halo(now(), seq, layout_.ranks_on(self_)[0], std::move(lists));
-  participant_.handle_arrival(now(), seq, {});
+void TestNode::exchange_halo(Seq seq, Rank rank, HaloLists lists) {
+  if (rank == layout_.ranks_on(self_).front()) enter(seq, {{.kind = Kind::kHalo}});
+  participant_.handle_halo(now(), seq, rank, std::move(lists));
+  if (rank == layout_.ranks_on(self_).back()) participant_.handle_arrival(now(), seq, {});
 }
 
 void TestNode::receive(NodeId from, const Message& message) {
@@ -184,8 +184,19 @@ bool TestNode::has_all_pieces(Seq seq) const {
          stored->second.size() == operations_.at(seq).piece_count();
 }
 
-void TestNode::store_halo(Seq seq, Rank /*rank*/, uint32_t /*index*/, const Payload& payload) {
-  results_[seq].insert(results_[seq].end(), data_of(payload).begin(), data_of(payload).end());
+// Each byte tells in which cache line it lay.
+Payload TestNode::halo_payload(Seq /*seq*/, uint64_t place, uint64_t bytes) {
+  Bytes data;
+  for (uint64_t at = place; at < place + bytes; ++at)
+    data.push_back(std::byte(at / kCacheLineBytes));
+  return payload_of(std::move(data));
+}
+
+void TestNode::store_halo(Seq seq, Rank /*rank*/, uint32_t index, const Payload& payload,
+                          uint64_t offset) {
+  Bytes& first_bytes = results_[seq];
+  first_bytes.resize(std::max<size_t>(first_bytes.size(), index + 1));
+  first_bytes[index] = data_of(payload).at(offset);
 }
 
 void TestNode::committed(Seq seq) {

@@ -43,7 +43,8 @@ class TestNode : NodeIo {
   void await_last_rank(Seq seq, const std::vector<Bytes>& inputs);
   // All its ranks have entered. `inputs` has a whole vector for each rank of the communicator.
   void arrive(Seq seq, const std::vector<Bytes>& inputs);
-  void exchange_halo(Seq seq, HaloLists lists);
+  // One rank enters. They do so in order. The result has the first byte of each block received.
+  void exchange_halo(Seq seq, Rank rank, HaloLists lists);
   // The message passes through its wire form.
   void receive(NodeId from, const Message& message);
   void settle();
@@ -62,7 +63,9 @@ class TestNode : NodeIo {
   void send(NodeId to, Urgency urgency, Message&& message) override;
   Payload input(Seq seq, uint32_t index, uint32_t piece) override;
   void store_result(Seq seq, uint32_t piece, const Payload& payload) override;
-  void store_halo(Seq seq, Rank rank, uint32_t index, const Payload& payload) override;
+  Payload halo_payload(Seq seq, uint64_t place, uint64_t bytes) override;
+  void store_halo(Seq seq, Rank rank, uint32_t index, const Payload& payload,
+                  uint64_t offset) override;
   void output_arrived() override { dependencies_.on_output(self_); }
   void committed(Seq seq) override;
   std::vector<Rank> absent_ranks(Seq seq) override;

@@ -20,6 +20,8 @@ Scenario job_with(const EngineCosts& costs) {
   scenario.warmup_steps = 3;  // Until every peer has been granted slots.
   scenario.play.baseline = "grid-agreed";
   scenario.choices.tuning = {.piece_bytes = kMiB / kPieces, .row_nodes = kNodes};
+  // Further halo blocks of a message would be charged as pieces.
+  scenario.choices.tuning.disabled = protocol::parse_mechanisms("merged-messages");
   scenario.engine_costs = {{baselines::kGridAgreed, costs}};
   return scenario;
 }

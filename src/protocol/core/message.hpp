@@ -79,6 +79,15 @@ struct HaloBlock {
 
   auto operator<=>(const HaloBlock&) const = default;
 };
+// The payload, if any, has these blocks in order. Each begins on a cache line, and the last takes
+// all the rest, so that it may be of any length.
+struct Halo {
+  static constexpr uint32_t kMostBlocks = 8;
+
+  uint32_t count;
+  std::array<HaloBlock, kMostBlocks> blocks;
+  std::array<uint32_t, kMostBlocks - 1> bytes;
+};
 // Sent when a halo exchange stalls: the sender still lacks this block.
 struct HaloWanted {
   uint64_t bytes;
@@ -128,7 +137,7 @@ struct Absent {
 
 struct Message {
   using Topic =
-      std::variant<Lease, Contribution, Result, HaloBlock, HaloWanted, Report, Vote, Commit, Probe,
+      std::variant<Lease, Contribution, Result, Halo, HaloWanted, Report, Vote, Commit, Probe,
                    Overdue, Absent, ForStraggler, Refetch, Refetched, Timing, Warning>;
 
   Seq seq = 0;

@@ -78,8 +78,13 @@ class NodeIo {
   // Puts a finished piece, not packed, into the operation's result, unless it is there already. A
   // rank may then take it, and if this is an allreduce, overwrite its own input for it.
   virtual void store_result(Seq seq, uint32_t piece, const Payload& payload) = 0;
+  // Halo blocks of the local ranks, where they lie: from one block's place to the end of another.
+  virtual Payload halo_payload(Seq /*seq*/, uint64_t /*place*/, uint64_t /*bytes*/) {
+    return nullptr;
+  }
   // Gives a local rank the block for the `index`-th entry of its receive list.
-  virtual void store_halo(Seq seq, Rank rank, uint32_t index, const Payload& payload) = 0;
+  virtual void store_halo(Seq seq, Rank rank, uint32_t index, const Payload& payload,
+                          uint64_t offset) = 0;
   // What has just been stored may be all that a rank lacks for local completion, so wake sleepers.
   virtual void output_arrived() {}
   // The ledger has committed `seq`.

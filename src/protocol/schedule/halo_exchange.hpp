@@ -1,7 +1,10 @@
 #pragma once
 
-// The blocks of one halo exchange that cross between nodes. Each is sent as soon as its rank
-// arrives. The rest is about lists that do not match, which must give an error and never a hang:
+// The blocks of one halo exchange that cross between nodes. A message costs more than a short
+// block's bytes do, so blocks for one node that lie side by side in memory go as one. They wait for
+// that only while more local ranks keep arriving.
+//
+// The rest is about lists that do not match, which must give an error and never a hang:
 //
 //   - a block that nobody expects, or of the wrong size, is noticed by its receiver;
 //   - a block that nobody sends is noticed by its supposed sender, once the receiver asks for it;
@@ -20,11 +23,15 @@ constexpr uint32_t halo_ordinal(int tag, uint32_t earlier_with_tag) {
   return tag * kHaloBlocksOfATag + earlier_with_tag;
 }
 
+// Blocks are merged up to this length, which fits a card's slot.
+inline constexpr uint64_t kHaloBundleBytes = 76 * kKiB;
+
 // One rank's blocks to and from other nodes.
 struct HaloLists {
   struct Send {
     HaloBlock block;
-    Payload payload;  // None for an empty block.
+    uint64_t bytes;
+    uint64_t place;  // For NodeIo::halo_payload.
   };
   struct Receive {
     HaloBlock block;
@@ -46,7 +53,10 @@ class HaloExchange {
   explicit HaloExchange(OpContext& context) : context_(context) {}
 
   void handle_rank(Rank rank, HaloLists lists);
-  void handle_message(Message&& message);
+  // Sends the blocks of the ranks that have come. The last rank's coming does so by itself.
+  void flush();
+  bool holds_blocks() const { return !unsent_.empty(); }
+  void handle_message(const Message& message);
   // The exchange has taken suspiciously long.
   void handle_stall();
 
@@ -63,12 +73,25 @@ class HaloExchange {
     HaloLists lists;
   };
 
-  void deliver(Arrived& local, const Message& message);
-  void receive(Arrived& local, HaloBlock block, const Payload& payload);
+  // A block that has come, as part of a payload.
+  struct Incoming {
+    HaloBlock block;
+    uint64_t bytes;
+    uint64_t offset;
+    Payload payload;
+  };
+
+  bool can_append(std::span<const HaloLists::Send> run, const HaloLists::Send& next) const;
+  void send(std::span<const HaloLists::Send> run);
+  bool is_well_formed(HaloBlock block) const;
+  void receive(const Incoming& incoming);
+  void check(const HaloWanted& wanted);
 
   OpContext& context_;
   std::vector<Arrived> arrived_;
-  std::vector<std::pair<Rank, Message>> waiting_;  // For local ranks that have not arrived.
+  std::vector<HaloLists::Send> unsent_;
+  std::vector<Incoming> waiting_;  // These two are for local ranks that have not arrived.
+  std::vector<HaloWanted> wanted_;
   uint32_t blocks_missing_ = 0;
   uint32_t blocks_stored_ = 0;
   uint64_t balance_ = 0;

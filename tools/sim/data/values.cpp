@@ -55,11 +55,7 @@ PieceId::PieceId(uint32_t in_step, const Program::Entry& entry,
 uint64_t PieceId::key() const { return mix(step, static_cast<uint64_t>(role), elements.first) | 1; }
 
 Values::Values(const workload::Workload& workload)
-    : inputs_(workload),
-      sizes_(workload),
-      seed_(workload.seed),
-      ranks_(workload.ranks),
-      halo_bytes_(workload.halo_bytes) {
+    : inputs_(workload), sizes_(workload), seed_(workload.seed), ranks_(workload.ranks) {
   for (Rank rank = 0; rank < ranks_; ++rank) weight_of_all_ += weight_of(rank);
 }
 
@@ -189,10 +185,6 @@ Exactness Values::judge(const PieceId& piece, ByteView values) {
 Exactness Values::judge(const PieceId& piece, const Sample& result) {
   if (result.checksum != weight_of_all_ * piece.key()) return Exactness::kWrong;
   return judge(piece, result.values);
-}
-
-Payload Values::halo_block(Rank from, uint32_t step, size_t direction) const {
-  return make_recycled(Sample{{halo_bytes_}, halo_checksum(from, step, direction)});
 }
 
 uint64_t Values::halo_checksum(Rank from, uint32_t step, size_t direction) {

@@ -68,7 +68,6 @@ class Values {
   Exactness judge(const PieceId& piece, const Sample& result);
   void forget_references() { references_.clear(); }
 
-  protocol::Payload halo_block(Rank from, uint32_t step, size_t direction) const;
   static uint64_t halo_checksum(Rank from, uint32_t step, size_t direction);
 
  private:
@@ -90,7 +89,6 @@ class Values {
   Sizes sizes_;
   uint64_t seed_;
   uint32_t ranks_;
-  uint64_t halo_bytes_;
   uint64_t weight_of_all_ = 0;
   std::mutex references_mutex_;
   std::map<uint64_t, std::pair<std::once_flag, Reference>> references_;  // By key.

@@ -2,7 +2,7 @@
 
 namespace lc::sim {
 
-protocol::HaloLists halo_lists(const World& world, Rank rank, uint32_t step) {
+protocol::HaloLists halo_lists(const World& world, Rank rank) {
   constexpr uint32_t kDirections = workload::NeighbourGrid::kDirections;
   std::array<Rank, kDirections> peers{};
   for (uint32_t d = 0; d < kDirections; ++d) peers[d] = world.neighbours.destination(rank, d);
@@ -17,7 +17,7 @@ protocol::HaloLists halo_lists(const World& world, Rank rank, uint32_t step) {
     // Only on an axis of two do two blocks go between the same ranks.
     const uint32_t ordinal = d % 2 == 1 && to == from;
     if (is_remote(to)) {
-      lists.sends.push_back({{rank, to, ordinal}, world.values.halo_block(rank, step, d)});
+      lists.sends.push_back({{rank, to, ordinal}, world.scenario.workload.halo_bytes, d});
     }
     if (is_remote(from)) {
       lists.receives.push_back({{from, rank, ordinal}, world.scenario.workload.halo_bytes, d});

@@ -5,7 +5,8 @@
 
 namespace lc::sim {
 
-// A rank's blocks to and from other nodes. A receive's index is its direction.
-protocol::HaloLists halo_lists(const World& world, Rank rank, uint32_t step);
+// A rank's blocks to and from other nodes. A receive's index is its direction, and so is a send's
+// place.
+protocol::HaloLists halo_lists(const World& world, Rank rank);
 
 }  // namespace lc::sim

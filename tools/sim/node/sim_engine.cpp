@@ -360,6 +360,9 @@ bool SimEngine::start_receiving() {
   for (const protocol::Message& more : message.merged)
     effort.core += effort_of_adding(more, world_.costs).core;
   tally_.add(engine::receiving_of(message));
+  // The measured halo messages have one block. Each further one costs a look at a rank's memory.
+  if (const auto* halo = std::get_if<protocol::Halo>(&message.topic))
+    tally_.add(engine::Event::kLocalPiece, halo->count - 1);
   effort.core +=
       world_.host.message_cpu + take_bill() + std::max(Duration::zero(), unread) + hashing;
   occupy<&SimEngine::on_received>(cpu_stage(transfer_), effort);

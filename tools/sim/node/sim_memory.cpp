@@ -1,5 +1,7 @@
 #include "sim/node/sim_memory.hpp"
 
+#include "base/wire.hpp"
+#include "sim/clock/recycler.hpp"
 #include "sim/node/halo_lists.hpp"
 #include "sim/node/node.hpp"
 
@@ -184,7 +186,25 @@ void SimMemory::finish_alone(SimOp& open, uint32_t position) {
 
 SimMemory::RankHalo SimMemory::halo(Seq seq, uint32_t ticket) {
   const Rank rank = op_state(seq).entered[ticket];
-  return {rank, halo_lists(world_, rank, op_state(seq).step)};
+  protocol::HaloLists lists = halo_lists(world_, rank);
+  for (auto& [block, bytes, place] : lists.sends) {
+    const uint64_t checksum = Values::halo_checksum(rank, op_state(seq).step, place);
+    // Outside a bundle, it lies in the rank's own table.
+    const uint64_t own = (ticket + uint64_t{1}) << 40 | place * round_up(bytes, kCacheLineBytes);
+    const NodeId to = world_.layout.node_of(block.to);
+    place = halo_bundles_.claim(seq, node_.ledger.reusable(committed_), to, bytes).value_or(own);
+    op_state(seq).halo_sent.push_back({place, checksum});
+  }
+  return {rank, std::move(lists)};
+}
+
+// Its sample lists the blocks in it.
+Payload SimMemory::halo_payload(Seq seq, uint64_t place, uint64_t bytes) {
+  Sample sample{{bytes}};
+  for (const auto [at, checksum] : op_state(seq).halo_sent) {
+    if (at - place < bytes) WireWriter(sample.values).put(SimOp::HaloSample{at - place, checksum});
+  }
+  return make_recycled(std::move(sample));
 }
 
 std::vector<Rank> SimMemory::absent_ranks(Seq seq) { return node_.ranks.absent_from(seq); }
@@ -216,8 +236,9 @@ void SimMemory::store_result(Seq seq, uint32_t piece, const Payload& payload) {
   news_ |= outputs_are_news_;
 }
 
-void SimMemory::store_halo(Seq seq, Rank rank, uint32_t index, const Payload& payload) {
-  op_state(seq).store_halo(rank, index, payload);
+void SimMemory::store_halo(Seq seq, Rank rank, uint32_t index, const Payload& payload,
+                           uint64_t offset) {
+  op_state(seq).store_halo(rank, index, payload, offset);
   news_ |= outputs_are_news_;
 }
 

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/cache.hpp"
+#include "engine/halo_bundles.hpp"
 #include "engine/node.hpp"
 #include "sim/node/sim_op.hpp"
 
@@ -81,7 +82,9 @@ class SimMemory final : public engine::NodeMemory {
   protocol::Payload partial(Seq seq, uint32_t position, protocol::FoldedPiece folded) override;
   Bytes small_partial(Seq seq, protocol::FoldedPiece folded) override;
   void store_result(Seq seq, uint32_t piece, const protocol::Payload& payload) override;
-  void store_halo(Seq seq, Rank rank, uint32_t index, const protocol::Payload& payload) override;
+  protocol::Payload halo_payload(Seq seq, uint64_t place, uint64_t bytes) override;
+  void store_halo(Seq seq, Rank rank, uint32_t index, const protocol::Payload& payload,
+                  uint64_t offset) override;
   void committed(Seq seq) override;
 
   std::span<const std::unique_ptr<SimOp>> uncommitted() const {
@@ -94,6 +97,7 @@ class SimMemory final : public engine::NodeMemory {
   engine::TaskQueue tasks_{};
   World& world_;
   Node& node_;
+  engine::HaloBundles halo_bundles_{};
   std::vector<std::unique_ptr<SimOp>> op_states_;  // Until every rank has finished with them.
   protocol::Shapes call_shapes_{};                 // Of the call that was opened last.
   Seq opened_ = 0;

@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/hash.hpp"
+#include "base/wire.hpp"
 
 namespace lc::sim {
 
@@ -66,10 +67,13 @@ void SimOp::note_result(uint32_t index, ByteView values, Exactness exactness) {
   }
 }
 
-void SimOp::store_halo(Rank rank, uint32_t direction, const Payload& payload) {
+void SimOp::store_halo(Rank rank, uint32_t direction, const Payload& payload, uint64_t offset) {
   const Rank source = world_.neighbours.source(rank, direction);
-  if (sample_of(payload).checksum != Values::halo_checksum(source, step, direction)) return;
-  halo_blocks_[world_.layout.local_index(rank)] |= 1U << direction;
+  for (WireReader reader(sample_of(payload).values); !reader.rest().empty();) {
+    const auto [place, checksum] = reader.get<HaloSample>();
+    if (place == offset && checksum == Values::halo_checksum(source, step, direction))
+      halo_blocks_[world_.layout.local_index(rank)] |= 1U << direction;
+  }
 }
 
 bool SimOp::has_output(Rank rank) const {

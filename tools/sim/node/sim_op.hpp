@@ -14,6 +14,11 @@ struct FoldCells {
 // An operation that is open on one node. All the node's threads share this one view of it.
 class SimOp final : FoldCells, public engine::OpView {
  public:
+  struct HaloSample {
+    uint64_t place;
+    uint64_t checksum;
+  };
+
   SimOp(World& world, NodeId node, const protocol::Ledger& ledger, Seq seq,
         const protocol::Operation& operation);
   SimOp(const SimOp&) = delete;
@@ -39,7 +44,7 @@ class SimOp final : FoldCells, public engine::OpView {
 
   void store_piece(uint32_t index, const protocol::Payload& payload);
   void store_small(ByteView result);
-  void store_halo(Rank rank, uint32_t direction, const protocol::Payload& payload);
+  void store_halo(Rank rank, uint32_t direction, const protocol::Payload& payload, uint64_t offset);
   bool is_stored(uint32_t index) const { return stored_[index]; }
   uint32_t pieces_stored() const { return pieces_stored_; }
   // Whether the rank could return without the commit.
@@ -55,6 +60,7 @@ class SimOp final : FoldCells, public engine::OpView {
   const bool copies_ahead;                  // Pieces of the result, before the commit.
   std::vector<Rank> entered;                // By ticket.
   std::vector<protocol::Payload> partials;  // By position.
+  std::vector<HaloSample> halo_sent;
   uint32_t finished_ranks = 0;
 
  private:

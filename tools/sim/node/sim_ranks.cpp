@@ -142,7 +142,9 @@ void SimRanks::start_own(Member& member) {
     start(member, Activity::kReturn, Stage::kCopy, {}, 1);
   } else if (may_post(member)) {
     const bool halo = world_.program[member.posted + 1].role == Role::kHalo;
-    start(member, Activity::kPost, Stage::kCopy, halo ? halo_copy() : Effort{}, 1);
+    // Claiming room in a bundle may move a cache line for each block.
+    start(member, Activity::kPost, Stage::kCopy, halo ? halo_copy() : Effort{},
+          halo ? 1 + workload::NeighbourGrid::kDirections : 1);
   } else if (has_output(member)) {
     start_delivery(member, Activity::kDeliver);
   }

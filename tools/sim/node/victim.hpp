@@ -29,7 +29,7 @@ class Victim final : protocol::NodeIo {
   // It has no vectors, halos or deadline.
   protocol::Payload input(Seq, uint32_t, uint32_t) override { return nullptr; }
   void store_result(Seq, uint32_t, const protocol::Payload&) override {}
-  void store_halo(Seq, Rank, uint32_t, const protocol::Payload&) override {}
+  void store_halo(Seq, Rank, uint32_t, const protocol::Payload&, uint64_t) override {}
   std::vector<Rank> absent_ranks(Seq) override { return {}; }
 
   World& world_;
