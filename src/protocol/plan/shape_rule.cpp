@@ -26,6 +26,7 @@ constexpr double kPassesWhenLate = 0.75;
 
 // For a whole operation.
 constexpr uint64_t kLeastPieceBytesOnSocket = 32 * kKiB;
+constexpr uint64_t kUsualPieceBytesOnSocket = 64 * kKiB;
 // Smaller ones are more than the engine can keep up with, and the sum of a larger one fits no slot.
 constexpr uint64_t kPieceBytesOnCard = 64 * kKiB;
 constexpr uint64_t kLargestPieceBytes = 256 * kKiB;
@@ -61,8 +62,12 @@ double ideal_piece_bytes(uint64_t call_bytes, const Conditions& conditions, bool
   const double share_in_tunnel = call_bytes > kOperationBytes / 2 ? 0.5 : 1;
   const double least = (over_sockets ? kLeastPieceBytesOnSocket : kPieceBytesOnCard) *
                        (in_tunnel(conditions.round_trip) ? share_in_tunnel : factor);
-  return std::clamp<double>(bytes_per_ns * piece_time(conditions.round_trip, over_sockets).count(),
-                            least, over_sockets ? kLargestPieceBytes : kPieceBytesOnCard);
+  double bytes = bytes_per_ns * piece_time(conditions.round_trip, over_sockets).count();
+  // The throughput does not tell whether the cores limit it, which long pieces would relieve, or
+  // the link. So it counts by its square root, which every processor rounds alike.
+  if (over_sockets && !in_tunnel(conditions.round_trip))
+    bytes = std::sqrt(bytes * kUsualPieceBytesOnSocket * factor);
+  return std::clamp<double>(bytes, least, over_sockets ? kLargestPieceBytes : kPieceBytesOnCard);
 }
 
 // Sizes are powers of two, and 11/8 of those. All nodes must round alike, so this avoids
