@@ -111,8 +111,8 @@ TEST(Selector, GrowsPiecesOnAFastSocket) {
   slow.run(8, 16ms);
   EXPECT_EQ(slow.piece_bytes(), 64 * kKiB);
   Job fast(kSocketRoundTrip);
-  fast.run(8, 3500us);
-  EXPECT_EQ(fast.piece_bytes(), 128 * kKiB);
+  fast.run(8, 2500us);
+  EXPECT_EQ(fast.piece_bytes(), 256 * kKiB);
 }
 
 TEST(Selector, FollowsTheSkewDuringARun) {

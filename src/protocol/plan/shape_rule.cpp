@@ -12,8 +12,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPieceTimeOnCard = 2us;
-// Several times what its system calls cost, or pieces that are too short would never grow.
-constexpr Duration kPieceTimeOnSocket = 120us;
+// The throughput does not tell whether the cores limit it, which longer pieces would relieve, or
+// the link, which likes shorter ones. The added bytes let pieces that are too short grow.
+constexpr Duration kPieceTimeOnSocket = 70us;
+constexpr uint64_t kAddedBytesOnSocket = 24 * kKiB;
 // In a tunnel the rest of a round trip is waiting, and no cost of the message.
 constexpr Duration kLongestPieceTime = 750us;
 // A guess for a whole operation, until a call has been timed.
@@ -26,7 +28,6 @@ constexpr double kPassesWhenLate = 0.75;
 
 // For a whole operation.
 constexpr uint64_t kLeastPieceBytesOnSocket = 32 * kKiB;
-constexpr uint64_t kUsualPieceBytesOnSocket = 64 * kKiB;
 // Smaller ones are more than the engine can keep up with, and the sum of a larger one fits no slot.
 constexpr uint64_t kPieceBytesOnCard = 64 * kKiB;
 constexpr uint64_t kLargestPieceBytes = 256 * kKiB;
@@ -63,10 +64,7 @@ double ideal_piece_bytes(uint64_t call_bytes, const Conditions& conditions, bool
   const double least = (over_sockets ? kLeastPieceBytesOnSocket : kPieceBytesOnCard) *
                        (in_tunnel(conditions.round_trip) ? share_in_tunnel : factor);
   double bytes = bytes_per_ns * piece_time(conditions.round_trip, over_sockets).count();
-  // The throughput does not tell whether the cores limit it, which long pieces would relieve, or
-  // the link. So it counts by its square root, which every processor rounds alike.
-  if (over_sockets && !in_tunnel(conditions.round_trip))
-    bytes = std::sqrt(bytes * kUsualPieceBytesOnSocket * factor);
+  if (over_sockets && !in_tunnel(conditions.round_trip)) bytes += kAddedBytesOnSocket * factor;
   return std::clamp<double>(bytes, least, over_sockets ? kLargestPieceBytes : kPieceBytesOnCard);
 }
 
