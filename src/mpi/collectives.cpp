@@ -4,7 +4,6 @@
 #include <numeric>
 
 #include "base/error.hpp"
-#include "mpi/reductions.hpp"
 
 namespace lc::mpi {
 

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "mpi/reductions.hpp"
 #include "mpi/session.hpp"
-#include "mpi/type_and_op.hpp"
 
 namespace lc::mpi {
 

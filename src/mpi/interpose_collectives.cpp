@@ -3,8 +3,6 @@
 #include "mpi/blocking_call.hpp"
 #include "mpi/collectives.hpp"
 
-#define LC_LIST(...) __VA_ARGS__
-
 // A collective's blocking and nonblocking forms. A null request is MPI's to refuse.
 #define LC_COLLECTIVE(Name, Iname, function, arguments, ...)                                  \
   LC_INTERPOSE(Name, __VA_ARGS__) {                                                           \

@@ -18,8 +18,6 @@ void count_passed_on(Call call, MPI_Comm comm, MPI_Request* request,
 
 }  // namespace
 
-#define LC_LIST(...) __VA_ARGS__
-
 // The blocking and nonblocking forms. The last parameter, the communicator, is implied.
 #define LC_PASSED_ON(Name, Iname, call, type_and_op, arguments, ...)      \
   LC_INTERPOSE(Name, __VA_ARGS__, MPI_Comm comm) {                        \

@@ -76,61 +76,28 @@ LC_INTERPOSE(Free_mem, void* buffer) {
   return ours ? MPI_SUCCESS : LC_REAL(Free_mem)(buffer);
 }
 
-LC_INTERPOSE(Comm_dup, MPI_Comm comm, MPI_Comm* made) {
-  return construct(made, [&] { return LC_REAL(Comm_dup)(comm, made); });
-}
+// The last parameter, for the new communicator, is implied.
+#define LC_CONSTRUCTOR(Name, arguments, ...)                                        \
+  LC_INTERPOSE(Name, __VA_ARGS__, MPI_Comm* made) {                                 \
+    return construct(made, [&] { return LC_REAL(Name)(LC_LIST arguments, made); }); \
+  }
 
-LC_INTERPOSE(Comm_dup_with_info, MPI_Comm comm, MPI_Info hints, MPI_Comm* made) {
-  return construct(made, [&] { return LC_REAL(Comm_dup_with_info)(comm, hints, made); });
-}
-
-LC_INTERPOSE(Comm_split, MPI_Comm comm, int color, int key, MPI_Comm* made) {
-  return construct(made, [&] { return LC_REAL(Comm_split)(comm, color, key, made); });
-}
-
-LC_INTERPOSE(Comm_split_type, MPI_Comm comm, int type, int key, MPI_Info hints, MPI_Comm* made) {
-  return construct(made, [&] { return LC_REAL(Comm_split_type)(comm, type, key, hints, made); });
-}
-
-LC_INTERPOSE(Comm_create, MPI_Comm comm, MPI_Group group, MPI_Comm* made) {
-  return construct(made, [&] { return LC_REAL(Comm_create)(comm, group, made); });
-}
-
-LC_INTERPOSE(Comm_create_group, MPI_Comm comm, MPI_Group group, int tag, MPI_Comm* made) {
-  return construct(made, [&] { return LC_REAL(Comm_create_group)(comm, group, tag, made); });
-}
-
-LC_INTERPOSE(Cart_create, MPI_Comm comm, int dimensions, const int lengths[], const int periodic[],
-             int reorder, MPI_Comm* made) {
-  return construct(made, [&] {
-    return LC_REAL(Cart_create)(comm, dimensions, lengths, periodic, reorder, made);
-  });
-}
-
-LC_INTERPOSE(Cart_sub, MPI_Comm comm, const int kept[], MPI_Comm* made) {
-  return construct(made, [&] { return LC_REAL(Cart_sub)(comm, kept, made); });
-}
-
-LC_INTERPOSE(Graph_create, MPI_Comm comm, int nodes, const int ends[], const int edges[],
-             int reorder, MPI_Comm* made) {
-  return construct(made,
-                   [&] { return LC_REAL(Graph_create)(comm, nodes, ends, edges, reorder, made); });
-}
-
-LC_INTERPOSE(Dist_graph_create, MPI_Comm comm, int count, const int sources[], const int degrees[],
-             const int targets[], const int weights[], MPI_Info hints, int reorder,
-             MPI_Comm* made) {
-  return construct(made, [&] {
-    return LC_REAL(Dist_graph_create)(comm, count, sources, degrees, targets, weights, hints,
-                                      reorder, made);
-  });
-}
-
-LC_INTERPOSE(Dist_graph_create_adjacent, MPI_Comm comm, int in, const int sources[],
-             const int in_weights[], int out, const int targets[], const int out_weights[],
-             MPI_Info hints, int reorder, MPI_Comm* made) {
-  return construct(made, [&] {
-    return LC_REAL(Dist_graph_create_adjacent)(comm, in, sources, in_weights, out, targets,
-                                               out_weights, hints, reorder, made);
-  });
-}
+LC_CONSTRUCTOR(Comm_dup, (comm), MPI_Comm comm)
+LC_CONSTRUCTOR(Comm_dup_with_info, (comm, hints), MPI_Comm comm, MPI_Info hints)
+LC_CONSTRUCTOR(Comm_split, (comm, color, key), MPI_Comm comm, int color, int key)
+LC_CONSTRUCTOR(Comm_split_type, (comm, type, key, hints), MPI_Comm comm, int type, int key,
+               MPI_Info hints)
+LC_CONSTRUCTOR(Comm_create, (comm, group), MPI_Comm comm, MPI_Group group)
+LC_CONSTRUCTOR(Comm_create_group, (comm, group, tag), MPI_Comm comm, MPI_Group group, int tag)
+LC_CONSTRUCTOR(Cart_create, (comm, dimensions, lengths, periodic, reorder), MPI_Comm comm,
+               int dimensions, const int lengths[], const int periodic[], int reorder)
+LC_CONSTRUCTOR(Cart_sub, (comm, kept), MPI_Comm comm, const int kept[])
+LC_CONSTRUCTOR(Graph_create, (comm, nodes, ends, edges, reorder), MPI_Comm comm, int nodes,
+               const int ends[], const int edges[], int reorder)
+LC_CONSTRUCTOR(Dist_graph_create, (comm, count, sources, degrees, targets, weights, hints, reorder),
+               MPI_Comm comm, int count, const int sources[], const int degrees[],
+               const int targets[], const int weights[], MPI_Info hints, int reorder)
+LC_CONSTRUCTOR(Dist_graph_create_adjacent,
+               (comm, in, sources, in_weights, out, targets, out_weights, hints, reorder),
+               MPI_Comm comm, int in, const int sources[], const int in_weights[], int out,
+               const int targets[], const int out_weights[], MPI_Info hints, int reorder)

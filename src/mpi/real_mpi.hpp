@@ -25,6 +25,9 @@ auto* next_definition(const char* name) {
 // The real MPI's version of a function that the shim defines. Others can be called as PMPI_Name.
 #define LC_REAL(Name) (lc::mpi::next_definition<&PMPI_##Name>("PMPI_" #Name))
 
+// Takes a list of arguments out of its parentheses.
+#define LC_LIST(...) __VA_ARGS__
+
 // Begins the definition of MPI_Name and PMPI_Name.
 #define LC_INTERPOSE(Name, ...)                                                              \
   extern "C"                                                                                 \

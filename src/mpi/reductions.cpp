@@ -1,160 +1,119 @@
 #include "mpi/reductions.hpp"
 
-#include <utility>
+#include <algorithm>
+
+#include "mpi/staging.hpp"
 
 namespace lc::mpi {
 
 namespace {
 
-// MPI's groups of datatypes, each of which has its own operations. What MPI forbids is passed on,
-// for MPI to refuse in its usual way.
-enum class Family : uint8_t {
-  kReal,
-  kComplex,
-  kSigned,
-  kUnsigned,
-  kFortranInteger,
-  kBool,
-  kByte,
-  kRealPair,
-  kIntegerPair,
-  kFortranRealPair,
-  kFortranIntegerPair
+struct Operation {
+  MPI_Op op;
+  const char* name;  // MPI has no call that gives it.
+  std::optional<lc_op> ours;
 };
 
-std::optional<Family> family_of(MPI_Datatype datatype) {
-  using enum Family;
-  // The commonest first.
-  static const std::pair<MPI_Datatype, Family> families[] = {
-      {MPI_DOUBLE, kReal},
-      {MPI_INT, kSigned},
-      {MPI_FLOAT, kReal},
-      {MPI_DOUBLE_PRECISION, kReal},
-      {MPI_INTEGER, kFortranInteger},
-      {MPI_LONG, kSigned},
-      {MPI_LONG_LONG, kSigned},
-      {MPI_INT32_T, kSigned},
-      {MPI_INT64_T, kSigned},
-      {MPI_UNSIGNED, kUnsigned},
-      {MPI_UNSIGNED_LONG, kUnsigned},
-      {MPI_UNSIGNED_LONG_LONG, kUnsigned},
-      {MPI_UNSIGNED_CHAR, kUnsigned},
-      {MPI_UINT8_T, kUnsigned},
-      {MPI_UINT32_T, kUnsigned},
-      {MPI_UINT64_T, kUnsigned},
-      {MPI_REAL, kReal},
-      {MPI_REAL4, kReal},
-      {MPI_REAL8, kReal},
-      {MPI_INTEGER4, kFortranInteger},
-      {MPI_INTEGER8, kFortranInteger},
-      {MPI_AINT, kFortranInteger},
-      {MPI_OFFSET, kFortranInteger},
-      {MPI_COUNT, kFortranInteger},
-      {MPI_C_FLOAT_COMPLEX, kComplex},
-      {MPI_C_DOUBLE_COMPLEX, kComplex},
-      {MPI_CXX_FLOAT_COMPLEX, kComplex},
-      {MPI_CXX_DOUBLE_COMPLEX, kComplex},
-      {MPI_COMPLEX, kComplex},
-      {MPI_DOUBLE_COMPLEX, kComplex},
-      {MPI_COMPLEX8, kComplex},
-      {MPI_COMPLEX16, kComplex},
-      {MPI_C_BOOL, kBool},
-      {MPI_CXX_BOOL, kBool},
-      {MPI_LOGICAL, kBool},
-      {MPI_BYTE, kByte},
-      {MPI_DOUBLE_INT, kRealPair},
-      {MPI_FLOAT_INT, kRealPair},
-      {MPI_2INT, kIntegerPair},
-      {MPI_LONG_INT, kIntegerPair},
-      {MPI_2DOUBLE_PRECISION, kFortranRealPair},
-      {MPI_2REAL, kFortranRealPair},
-      {MPI_2INTEGER, kFortranIntegerPair}};
-  for (const auto& [candidate, family] : families) {
-    if (candidate == datatype && datatype != MPI_DATATYPE_NULL) return family;
-  }
-  return std::nullopt;
+Operation find_operation(MPI_Op op) {
+  static const Operation operations[] = {
+      {MPI_SUM, "MPI_SUM", LC_SUM},           {MPI_MAX, "MPI_MAX", LC_MAX},
+      {MPI_MIN, "MPI_MIN", LC_MIN},           {MPI_MINLOC, "MPI_MINLOC", LC_MINLOC},
+      {MPI_MAXLOC, "MPI_MAXLOC", LC_MAXLOC},  {MPI_BAND, "MPI_BAND", LC_BIT_AND},
+      {MPI_BOR, "MPI_BOR", LC_BIT_OR},        {MPI_BXOR, "MPI_BXOR", LC_BIT_XOR},
+      {MPI_LAND, "MPI_LAND", LC_LOGICAL_AND}, {MPI_LOR, "MPI_LOR", LC_LOGICAL_OR},
+      {MPI_LXOR, "MPI_LXOR", LC_LOGICAL_XOR}, {MPI_PROD, "MPI_PROD"},
+      {MPI_REPLACE, "MPI_REPLACE"},           {MPI_NO_OP, "MPI_NO_OP"}};
+  const Operation* found = std::ranges::find(operations, op, &Operation::op);
+  return found != std::end(operations) ? *found : Operation{op, "a user operation"};
 }
 
-bool allows(Family family, lc_op op) {
-  const bool arithmetic = op == LC_SUM || op == LC_MIN || op == LC_MAX;
-  const bool bitwise = op == LC_BIT_AND || op == LC_BIT_OR || op == LC_BIT_XOR;
-  const bool locating = op == LC_MINLOC || op == LC_MAXLOC;
-  switch (family) {
-    case Family::kReal:
-      return arithmetic;
-    case Family::kComplex:
-      return op == LC_SUM;
-    case Family::kSigned:
-    case Family::kUnsigned:
-      return !locating;
-    case Family::kFortranInteger:
-      return arithmetic || bitwise;
-    case Family::kBool:
-      return !arithmetic && !bitwise && !locating;
-    case Family::kByte:
-      return bitwise;
-    case Family::kRealPair:
-    case Family::kIntegerPair:
-    case Family::kFortranRealPair:
-    case Family::kFortranIntegerPair:
-      return locating;
-  }
-  return false;
+// Sets of operations, with a bit for each lc_op.
+constexpr uint32_t kSum = 1 << LC_SUM;
+constexpr uint32_t kArithmetic = kSum | 1 << LC_MIN | 1 << LC_MAX;
+constexpr uint32_t kBitwise = 1 << LC_BIT_AND | 1 << LC_BIT_OR | 1 << LC_BIT_XOR;
+constexpr uint32_t kLogical = 1 << LC_LOGICAL_AND | 1 << LC_LOGICAL_OR | 1 << LC_LOGICAL_XOR;
+constexpr uint32_t kLocating = 1 << LC_MINLOC | 1 << LC_MAXLOC;
+
+// One of MPI's groups of datatypes, each of which has its own operations. What MPI forbids is
+// passed on, for MPI to refuse in its usual way.
+struct Family {
+  std::vector<MPI_Datatype> datatypes;
+  uint32_t operations;
+  // By size in bytes, since that of a Fortran type depends on how MPI was built.
+  std::vector<std::pair<int, lc_type>> types;
+  uint32_t lanes = 1;
+};
+
+// The commonest first.
+std::vector<Family> list_families() {
+  const decltype(Family::types) with_sign{{4, LC_INT32}, {8, LC_INT64}};
+  const decltype(Family::types) without_sign{{1, LC_BYTE}, {4, LC_UINT32}, {8, LC_UINT64}};
+  return {
+      {{MPI_DOUBLE, MPI_FLOAT, MPI_DOUBLE_PRECISION, MPI_REAL, MPI_REAL4, MPI_REAL8},
+       kArithmetic,
+       {{4, LC_FLOAT32}, {8, LC_FLOAT64}}},
+      {{MPI_INT, MPI_LONG, MPI_LONG_LONG, MPI_INT32_T, MPI_INT64_T},
+       kArithmetic | kBitwise | kLogical,
+       with_sign},
+      {{MPI_INTEGER, MPI_INTEGER4, MPI_INTEGER8, MPI_AINT, MPI_OFFSET, MPI_COUNT},
+       kArithmetic | kBitwise,
+       with_sign},
+      {{MPI_UNSIGNED, MPI_UNSIGNED_LONG, MPI_UNSIGNED_LONG_LONG, MPI_UNSIGNED_CHAR, MPI_UINT8_T,
+        MPI_UINT32_T, MPI_UINT64_T},
+       kArithmetic | kBitwise | kLogical,
+       without_sign},
+      {{MPI_C_FLOAT_COMPLEX, MPI_C_DOUBLE_COMPLEX, MPI_CXX_FLOAT_COMPLEX, MPI_CXX_DOUBLE_COMPLEX,
+        MPI_COMPLEX, MPI_DOUBLE_COMPLEX, MPI_COMPLEX8, MPI_COMPLEX16},
+       kSum,
+       {{8, LC_FLOAT32}, {16, LC_FLOAT64}},
+       2},
+      {{MPI_C_BOOL, MPI_CXX_BOOL, MPI_LOGICAL}, kLogical, without_sign},
+      {{MPI_BYTE}, kBitwise, without_sign},
+      {{MPI_DOUBLE_INT, MPI_FLOAT_INT}, kLocating, {{8, LC_FLOAT32_INDEX}, {12, LC_FLOAT64_INDEX}}},
+      {{MPI_2INT, MPI_LONG_INT}, kLocating, {{8, LC_INT32_INDEX}, {12, LC_INT64_INDEX}}},
+      {{MPI_2DOUBLE_PRECISION, MPI_2REAL},
+       kLocating,
+       {{8, LC_FLOAT32_PAIR}, {16, LC_FLOAT64_PAIR}}},
+      {{MPI_2INTEGER}, kLocating, {{8, LC_INT32_INDEX}}}};
 }
 
-// By size, since that of a Fortran type depends on how MPI was built.
-std::optional<lc_type> type_of(Family family, int bytes) {
-  const auto by_width = [](int width, lc_type narrow, lc_type wide) -> std::optional<lc_type> {
-    if (width != 4 && width != 8) return std::nullopt;
-    return width == 4 ? narrow : wide;
-  };
-  constexpr int kIndexBytes = sizeof(int32_t);
-  switch (family) {
-    case Family::kReal:
-      return by_width(bytes, LC_FLOAT32, LC_FLOAT64);
-    case Family::kComplex:
-      return by_width(bytes / 2, LC_FLOAT32, LC_FLOAT64);
-    case Family::kSigned:
-    case Family::kFortranInteger:
-      return by_width(bytes, LC_INT32, LC_INT64);
-    case Family::kUnsigned:
-    case Family::kBool:
-    case Family::kByte:
-      return bytes == 1 ? LC_BYTE : by_width(bytes, LC_UINT32, LC_UINT64);
-    case Family::kRealPair:
-      return by_width(bytes - kIndexBytes, LC_FLOAT32_INDEX, LC_FLOAT64_INDEX);
-    case Family::kIntegerPair:
-      return by_width(bytes - kIndexBytes, LC_INT32_INDEX, LC_INT64_INDEX);
-    case Family::kFortranRealPair:
-      return by_width(bytes / 2, LC_FLOAT32_PAIR, LC_FLOAT64_PAIR);
-    case Family::kFortranIntegerPair:
-      return bytes == 2 * kIndexBytes ? std::optional(LC_INT32_INDEX) : std::nullopt;
+const Family* family_of(MPI_Datatype datatype) {
+  // Never destroyed: a program may reduce in a handler that runs at its exit.
+  static const auto* const families = new std::vector<Family>(list_families());
+  for (const Family& family : *families) {
+    if (std::ranges::count(family.datatypes, datatype) > 0) return &family;
   }
-  return std::nullopt;
+  return nullptr;
+}
+
+std::string name_of(MPI_Datatype datatype) {
+  if (datatype == MPI_DATATYPE_NULL) return "MPI_DATATYPE_NULL";
+  if (!is_predefined(datatype)) return "a derived datatype";
+  char name[MPI_MAX_OBJECT_NAME] = {};
+  int length = 0;
+  PMPI_Type_get_name(datatype, name, &length);
+  return name;
 }
 
 }  // namespace
 
-std::optional<lc_op> operation_of(MPI_Op op) {
-  static const std::pair<MPI_Op, lc_op> operations[] = {
-      {MPI_SUM, LC_SUM},        {MPI_MAX, LC_MAX},         {MPI_MIN, LC_MIN},
-      {MPI_MINLOC, LC_MINLOC},  {MPI_MAXLOC, LC_MAXLOC},   {MPI_BAND, LC_BIT_AND},
-      {MPI_BOR, LC_BIT_OR},     {MPI_BXOR, LC_BIT_XOR},    {MPI_LAND, LC_LOGICAL_AND},
-      {MPI_LOR, LC_LOGICAL_OR}, {MPI_LXOR, LC_LOGICAL_XOR}};
-  for (const auto& [candidate, ours] : operations) {
-    if (candidate == op) return ours;
-  }
-  return std::nullopt;
+std::string TypeAndOp::describe() const {
+  if (op != MPI_OP_NULL) return std::string(find_operation(op).name) + " of " + name_of(datatype);
+  return datatype == MPI_DATATYPE_NULL ? "" : name_of(datatype);
 }
 
+std::optional<lc_op> operation_of(MPI_Op op) { return find_operation(op).ours; }
+
 std::optional<Reduction> reduction_of(MPI_Datatype datatype, lc_op op) {
-  const std::optional<Family> family = family_of(datatype);
-  if (!family || !allows(*family, op)) return std::nullopt;
+  // An MPI that lacks one of the listed datatypes defines it as null.
+  const Family* family = datatype == MPI_DATATYPE_NULL ? nullptr : family_of(datatype);
+  if (!family || (family->operations >> op & 1) == 0) return std::nullopt;
   int bytes = 0;
   PMPI_Type_size(datatype, &bytes);
-  const std::optional<lc_type> type = type_of(*family, bytes);
-  if (!type) return std::nullopt;
-  return Reduction{*type, op, *family == Family::kComplex ? 2U : 1U};
+  for (const auto& [size, type] : family->types) {
+    if (size == bytes) return Reduction{type, op, family->lanes};
+  }
+  return std::nullopt;
 }
 
 }  // namespace lc::mpi
