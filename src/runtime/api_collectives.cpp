@@ -66,12 +66,6 @@ Request* request_at(lc_request** handle) {
   return reinterpret_cast<Request*>(*handle);
 }
 
-void retire(lc_request** handle) {
-  const std::unique_ptr<Request> request(request_at(handle));
-  *handle = nullptr;
-  if (request) check(*request);
-}
-
 lc::Time limit_after(double timeout_s) {
   constexpr double kLongestTimeoutS = 1e9;  // Much more would overflow the clock.
   require(timeout_s >= 0, "the timeout is negative");
@@ -79,20 +73,26 @@ lc::Time limit_after(double timeout_s) {
   return lc::monotonic_now() + std::chrono::duration_cast<lc::Duration>(timeout);
 }
 
-// In these two, `advance` waits for a pending request, or only tests it if `polling`.
+// In these three, `advance` waits for a pending request, or only tests it if `polling`.
+template <typename Advance>
+void advance_if_pending(Request* request, bool polling, Advance advance) {
+  if (!request || !request->pending()) return;
+  const Trace::InLibrary in_library(unless_inherited(*request->comm).process()->trace(), polling);
+  advance(*request);
+}
+
 template <typename Advance>
 lc_status complete(const char* function, lc_request** handle, int* done, bool polling,
                    Advance advance) {
   return guarded(function, nullptr, [&] {
     require(done != nullptr, "the pointer for the flag is null");
     Request* request = request_at(handle);
-    if (request && request->pending()) {
-      const Trace::InLibrary in_library(unless_inherited(*request->comm).process()->trace(),
-                                        polling);
-      advance(*request);
-    }
+    advance_if_pending(request, polling, advance);
     *done = !request || !request->pending();
-    if (*done) retire(handle);
+    if (!*done || !request) return;
+    const std::unique_ptr<Request> ended(request);
+    *handle = nullptr;
+    check(*ended);
   });
 }
 
@@ -103,11 +103,7 @@ lc_status complete_locally(const char* function, lc_request* handle, bool pollin
   if (!request) return LC_READY;
   bool ready = false;
   const lc_status status = guarded(function, nullptr, [&] {
-    if (request->pending()) {
-      const Trace::InLibrary in_library(unless_inherited(*request->comm).process()->trace(),
-                                        polling);
-      advance(*request);
-    }
+    advance_if_pending(request, polling, advance);
     const bool ended = !request->pending();
     if (ended) check(*request);
     ready = ended || request->ready;
@@ -120,14 +116,9 @@ lc_status complete_locally(const char* function, lc_request* handle, bool pollin
 size_t lc_type_bytes(lc_type type) { return lc::sum::element_bytes(type); }
 
 lc_status lc_wait(lc_request** request) {
-  return guarded(__func__, nullptr, [&] {
-    Request* awaited = request_at(request);
-    if (awaited && awaited->pending()) {
-      const Trace::InLibrary in_library(unless_inherited(*awaited->comm).process()->trace());
-      awaited->comm->wait(*awaited);
-    }
-    retire(request);
-  });
+  int done = 0;
+  return complete(__func__, request, &done, /*polling=*/false,
+                  [](Request& own) { own.comm->wait(own); });
 }
 
 lc_status lc_wait_all(size_t count, lc_request** requests) {
