@@ -5,21 +5,13 @@
 #include <sys/eventfd.h>
 #include <sys/resource.h>
 
-#include <atomic>
 #include <csignal>
 #include <cstdlib>
-#include <mutex>
-#include <unordered_map>
 
-#include "base/clock.hpp"
 #include "base/error.hpp"
-#include "base/fd.hpp"
-#include "base/mailbox.hpp"
 #include "base/out_of_memory.hpp"
-#include "base/thread.hpp"
-#include "protocol/supervisor.hpp"
+#include "net/poller.hpp"
 #include "runtime/interface_counter.hpp"
-#include "runtime/process_state.hpp"
 
 namespace lc::runtime {
 
@@ -53,293 +45,226 @@ NodeId seam_of(const Watchdog::Registration& registration, const bootstrap::Rost
 
 }  // namespace
 
-class Watchdog::Thread : recovery::DatagramSink {
- public:
-  Thread(net::DatagramSocket& socket, const bootstrap::Roster& roster, const Settings& settings)
-      : socket_(socket),
-        roster_(roster),
-        timing_(settings.timeout, settings.startup_timeout, settings.path_setup),
-        wake_fd_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
-        supervisor_(
-            timing_, *this, monotonic_now(),
-            [this](JobRank rank) { return ask_kernel(rank, &ProcessState::is_running); },
-            {settings.wait_for_stopped, roster.self, roster.node_of,
-             [this](JobRank rank) { return ask_kernel(rank, &ProcessState::is_stopped); }},
-            [counter = InterfaceCounter(socket.endpoint().ip)] {
-              return counter.received_bytes();
-            }) {
-    if (!wake_fd_) throw_errno(LC_ERR_RESOURCE, "create an eventfd");
-    thread_.start(kThreadName, [this] { run(); });
-    started_.wait(false);
-  }
-
-  ~Thread() override {
-    retry_on_bad_alloc([&] {
-      notify([&](recovery::Supervisor& supervisor, Time now) {
-        supervisor.begin_exit(now);
-        exiting_ = true;
-      });
-    });
-    thread_.join();
-  }
-
-  void watch(Registration registration) {
-    const std::scoped_lock lock(callback_mutex_);
-    begin_watch(std::move(registration));
-  }
-
-  void withdraw(CommId id) {
-    const std::scoped_lock lock(callback_mutex_, mutex_);
-    supervisor_.withdraw(id);
-    do {
-      id = recovery::id_after_shrink(id);
-    } while (registrations_.erase(id) > 0);
-  }
-
-  void await_line(CommId id) {
-    const auto is_open = [&] {
-      const std::scoped_lock lock(mutex_);
-      return supervisor_.line_is_open(id);
-    };
-    const Time limit = monotonic_now() + timing_.path_setup;
-    while (monotonic_now() < limit && !is_open()) std::this_thread::sleep_for(kLinePollPeriod);
-  }
-
-  void leave(CommId id) {
-    const std::scoped_lock lock(callback_mutex_, mutex_);
-    registrations_.erase(id);
-    if (supervisor_.leave(id, monotonic_now())) wake();
-  }
-
-  void note_data(Time now) { data_at_.store(now, std::memory_order_relaxed); }
-
-  // The transport reports often on a congested link, so it must not take the mutex: an engine that
-  // lost its core while holding it would silence this process.
-  void report_stalled(JobRank peer) {
-    stalled_.post(peer);
-    wake();
-  }
-
-  void report_lost(JobRank peer, const std::string& reason, Culprit culprit) {
-    lost_.post({peer, reason, culprit});
-    wake();
-  }
-
-  void await_reading(Time now) {
-    while (read_at_.load() < now - timing_.longest_unread) {
-      wake();
-      std::this_thread::sleep_for(kReadingPollPeriod);
-    }
-    while (in_quarantine_) std::this_thread::sleep_for(kQuarantinePollPeriod);
-  }
-
-  // A freeze ends the quarantine, so the ledger is read last.
-  bool may_return_success(const protocol::Ledger& ledger) {
-    if (read_at_.load() < monotonic_now() - timing_.longest_unread) return false;
-    return !in_quarantine_ && !(was_paused_ && ledger.frozen());
-  }
-
-  // Passes an event to the supervisor, and has the thread act on it.
-  void notify(const auto& event) {
-    std::unique_lock lock(mutex_);
-    event(supervisor_, monotonic_now());
-    lock.unlock();
-    wake();
-  }
-
- private:
-  void send(JobRank to, ByteView datagram) override {
-    if (to < roster_.cards.size()) socket_.send(to, datagram);
-  }
-
-  // With the callbacks' mutex held.
-  void begin_watch(Registration&& given) {
-    const auto [entry, is_new] = registrations_.try_emplace(given.id, std::move(given));
-    if (!is_new) return;
-    const Registration& registration = entry->second;
-    try {
-      const NodeId seam = timing_.path_setup > Duration(0) ? seam_of(registration, roster_) : 0;
-      const std::scoped_lock lock(mutex_);
-      supervisor_.watch({registration.id, registration.self, registration.layout,
-                         registration.members, registration.ledger, registration.shared,
-                         registration.starting, recovery::kCommitteeSeats, seam});
-    } catch (...) {
-      registrations_.erase(entry);  // Or the next attempt would take it for watched.
-      throw;
-    }
-  }
-
-  bool ask_kernel(JobRank rank, bool (ProcessState::*question)() const) {
-    // Only a node's first rank has connections that would close.
-    if (::kill(roster_.cards[rank].pid, 0) != 0 && errno == ESRCH)
-      report_lost(rank, "its process has ended", Culprit::kPeer);
-    if (local_processes_.size() > kMostLocalProcessesOpen) local_processes_.clear();
-    const auto at = local_processes_.try_emplace(rank, roster_.cards[rank].pid, kThreadName).first;
-    if (at->second.is_open()) return (at->second.*question)();
-    local_processes_.erase(at);
-    return false;
-  }
-
-  // Best called without the mutex: the thread may take the caller's core at once.
-  void wake() { eventfd_write(wake_fd_.get(), 1); }
-
-  void run() {
-    // On an oversubscribed core this thread must still run on time. Few users may ask for that, and
-    // nothing relies on it.
-    setpriority(PRIO_PROCESS, gettid(), PRIO_MIN);
-    // A thread's first allocation needs new address space. Later ones can do with the reserve.
-    void* volatile first = std::malloc(1);
-    std::free(first);
-    started_ = true;
-    started_.notify_one();
-    for (;;) {
-      try {
-        const std::optional<Time> due_at = work();
-        if (!due_at) return;
-        sleep_until(*due_at);
-      } catch (const std::exception&) {
-        // Every step can be repeated. Whoever is using up the memory would take the reserve too, so
-        // that is kept a while. If even it does not help, this process looks paused to its peers.
-        std::this_thread::sleep_for(kRetryPeriod);
-        if (monotonic_now() - read_at_.load() > timing_.longest_gap + timing_.heartbeat)
-          make_room();
-      }
-    }
-  }
-
-  // Returns when to come again, unless the process may exit.
-  std::optional<Time> work() {
-    std::unique_lock lock(mutex_);
-    const Time began = monotonic_now();
-    receive();
-    take_reports();
-    const Time due_at = supervisor_.advance(monotonic_now());
-    was_paused_ = supervisor_.was_paused();
-    in_quarantine_ = supervisor_.in_quarantine();
-    read_at_ = began;
-    if (exiting_ && supervisor_.may_exit()) return std::nullopt;
-    auto outcomes = supervisor_.take_outcomes();
-    const std::set<CommId> asked_about = supervisor_.take_unknown();
-    lock.unlock();
-    for (auto& [id, outcome] : outcomes) report(id, std::move(outcome));
-    for (const CommId id : asked_about) handle_join_request(id);
-    return due_at;
-  }
-
-  void receive() {
-    for (int i = 0; i < kMaxDatagramsAtOnce; ++i) {
-      const std::optional<net::DatagramSocket::Datagram> datagram = socket_.receive();
-      if (!datagram) return;
-      supervisor_.handle_datagram(datagram->from, datagram->bytes, monotonic_now());
-    }
-  }
-
-  void take_reports() {
-    supervisor_.handle_data(data_at_.load(std::memory_order_relaxed));
-    stalled_.drain([&](JobRank peer) { supervisor_.handle_stalled(peer, monotonic_now()); });
-    lost_.drain([&](const auto& loss) {
-      const auto& [peer, reason, culprit] = loss;
-      supervisor_.handle_lost(peer, reason, monotonic_now(), culprit);
-    });
-  }
-
-  void report(CommId id, protocol::Outcome outcome) {
-    const std::scoped_lock lock(callback_mutex_);
-    const auto found = registrations_.find(id);
-    if (found != registrations_.end()) found->second.on_outcome(std::move(outcome));
-  }
-
-  // Whoever holds the mutex may have lost its core, and the peer will ask again. An early round
-  // passes the join request on.
-  void handle_join_request(CommId id) {
-    const std::unique_lock lock(callback_mutex_, std::try_to_lock);
-    if (!lock || registrations_.contains(id)) return;
-    const auto parent = registrations_.find(recovery::id_before_shrink(id));
-    if (parent == registrations_.end() || !parent->second.on_join_request) return;
-    if (std::optional<Registration> registration = parent->second.on_join_request()) {
-      begin_watch(std::move(*registration));
-      notify(
-          [](recovery::Supervisor& supervisor, Time /*now*/) { supervisor.start_round_early(); });
-    }
-  }
-
-  void sleep_until(Time due_at) {
-    const Duration wait = std::max(due_at - monotonic_now(), Duration(0));
-    const auto seconds = std::chrono::duration_cast<std::chrono::seconds>(wait);
-    const timespec timeout{seconds.count(), (wait - seconds).count()};
-    pollfd fds[] = {{socket_.fd(), POLLIN}, {wake_fd_.get(), POLLIN}};
-    ppoll(fds, std::size(fds), &timeout, nullptr);
-    eventfd_t wakes = 0;
-    if (fds[1].revents != 0) eventfd_read(wake_fd_.get(), &wakes);
-  }
-
-  net::DatagramSocket& socket_;
-  const bootstrap::Roster& roster_;
-  const recovery::Timing timing_;
-  std::atomic<Time> read_at_ = monotonic_now();  // All that had come by then has been acted on.
-  std::atomic<bool> started_ = false;
-  std::atomic<bool> in_quarantine_ = false;
-  std::atomic<bool> was_paused_ = false;
-  std::atomic<Time> data_at_{};
-  Fd wake_fd_;
-  Mailbox<JobRank> stalled_;
-  Mailbox<std::tuple<JobRank, std::string, Culprit>> lost_;
-
-  std::mutex mutex_;
-  recovery::Supervisor supervisor_;
-  std::unordered_map<JobRank, ProcessState> local_processes_;
-  bool exiting_ = false;
-
-  // Held during a callback, so that none runs after `leave`. A callback may still `raise`.
-  std::mutex callback_mutex_;
-  std::unordered_map<CommId, Registration> registrations_;
-
-  BackgroundThread thread_;
-};
-
-size_t Watchdog::shared_bytes(uint32_t local_ranks, uint32_t rank_count) {
-  return recovery::RecoveryBoard::bytes_for(local_ranks, rank_count);
+// Passes an event to the supervisor, and has the thread act on it.
+void Watchdog::notify(const auto& event) {
+  std::unique_lock lock(mutex_);
+  event(supervisor_, monotonic_now());
+  lock.unlock();
+  wake();
 }
 
 Watchdog::Watchdog(const bootstrap::Roster& roster, net::DatagramSocket& socket,
-                   const Settings& settings) {
+                   const Settings& settings)
+    : socket_(socket),
+      roster_(roster),
+      timing_(settings.timeout, settings.startup_timeout, settings.path_setup),
+      wake_fd_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      supervisor_(
+          timing_, *this, monotonic_now(),
+          [this](JobRank rank) { return ask_kernel(rank, &ProcessState::is_running); },
+          {settings.wait_for_stopped, roster.self, roster.node_of,
+           [this](JobRank rank) { return ask_kernel(rank, &ProcessState::is_stopped); }},
+          [counter = InterfaceCounter(socket.endpoint().ip)] { return counter.received_bytes(); }) {
+  if (!wake_fd_) throw_errno(LC_ERR_RESOURCE, "create an eventfd");
   if (roster.cards.size() > recovery::kMaxRanks) {
     throw Error(LC_ERR_RESOURCE,
                 fmt::format("a job may have {} ranks at most", recovery::kMaxRanks));
   }
   socket.start(
       roster.self, [&roster](JobRank rank) { return roster.cards.at(rank).control; }, roster.key);
-  thread_ = std::make_unique<Thread>(socket, roster, settings);
+  thread_.start(kThreadName, [this] { run(); });
+  started_.wait(false);
 }
 
-Watchdog::~Watchdog() = default;
+Watchdog::~Watchdog() {
+  retry_on_bad_alloc([&] {
+    notify([&](recovery::Supervisor& supervisor, Time now) {
+      supervisor.begin_exit(now);
+      exiting_ = true;
+    });
+  });
+  thread_.join();
+}
 
-void Watchdog::watch(Registration registration) { thread_->watch(std::move(registration)); }
+void Watchdog::watch(Registration registration) {
+  const std::scoped_lock lock(callback_mutex_);
+  begin_watch(std::move(registration));
+}
 
-void Watchdog::await_line(CommId id) { thread_->await_line(id); }
+void Watchdog::withdraw(CommId id) {
+  const std::scoped_lock lock(callback_mutex_, mutex_);
+  supervisor_.withdraw(id);
+  do {
+    id = recovery::id_after_shrink(id);
+  } while (registrations_.erase(id) > 0);
+}
+
+void Watchdog::await_line(CommId id) {
+  const auto is_open = [&] {
+    const std::scoped_lock lock(mutex_);
+    return supervisor_.line_is_open(id);
+  };
+  const Time limit = monotonic_now() + timing_.path_setup;
+  while (monotonic_now() < limit && !is_open()) std::this_thread::sleep_for(kLinePollPeriod);
+}
 
 void Watchdog::raise(CommId id, protocol::Complaint complaint) {
-  thread_->notify([&](recovery::Supervisor& supervisor, Time now) {
+  notify([&](recovery::Supervisor& supervisor, Time now) {
     supervisor.raise(id, std::move(complaint), now);
   });
 }
 
-void Watchdog::leave(CommId id) { thread_->leave(id); }
-
-void Watchdog::withdraw(CommId id) { thread_->withdraw(id); }
-
-void Watchdog::await_reading(Time now) { thread_->await_reading(now); }
-
-bool Watchdog::may_return_success(const protocol::Ledger& ledger) {
-  return thread_->may_return_success(ledger);
+void Watchdog::leave(CommId id) {
+  const std::scoped_lock lock(callback_mutex_, mutex_);
+  registrations_.erase(id);
+  if (supervisor_.leave(id, monotonic_now())) wake();
 }
 
-void Watchdog::note_data(Time now) { thread_->note_data(now); }
-
-void Watchdog::report_stalled(JobRank peer) { thread_->report_stalled(peer); }
+// The transport reports often on a congested link, so it must not take the mutex: an engine that
+// lost its core while holding it would silence this process.
+void Watchdog::report_stalled(JobRank peer) {
+  stalled_.post(peer);
+  wake();
+}
 
 void Watchdog::report_lost(JobRank peer, const std::string& reason, Culprit culprit) {
-  thread_->report_lost(peer, reason, culprit);
+  lost_.post({peer, reason, culprit});
+  wake();
+}
+
+void Watchdog::await_reading(Time now) {
+  while (read_at_.load() < now - timing_.longest_unread) {
+    wake();
+    std::this_thread::sleep_for(kReadingPollPeriod);
+  }
+  while (in_quarantine_) std::this_thread::sleep_for(kQuarantinePollPeriod);
+}
+
+// A freeze ends the quarantine, so the ledger is read last.
+bool Watchdog::may_return_success(const protocol::Ledger& ledger) {
+  if (read_at_.load() < monotonic_now() - timing_.longest_unread) return false;
+  return !in_quarantine_ && !(was_paused_ && ledger.frozen());
+}
+
+void Watchdog::send(JobRank to, ByteView datagram) {
+  if (to < roster_.cards.size()) socket_.send(to, datagram);
+}
+
+// With the callbacks' mutex held.
+void Watchdog::begin_watch(Registration&& given) {
+  const auto [entry, is_new] = registrations_.try_emplace(given.id, std::move(given));
+  if (!is_new) return;
+  const Registration& registration = entry->second;
+  try {
+    const NodeId seam = timing_.path_setup > Duration(0) ? seam_of(registration, roster_) : 0;
+    const std::scoped_lock lock(mutex_);
+    supervisor_.watch({registration.id, registration.self, registration.layout,
+                       registration.members, registration.ledger, registration.shared,
+                       registration.starting, recovery::kCommitteeSeats, seam});
+  } catch (...) {
+    registrations_.erase(entry);  // Or the next attempt would take it for watched.
+    throw;
+  }
+}
+
+bool Watchdog::ask_kernel(JobRank rank, bool (ProcessState::*question)() const) {
+  // Only a node's first rank has connections that would close.
+  if (::kill(roster_.cards[rank].pid, 0) != 0 && errno == ESRCH)
+    report_lost(rank, "its process has ended", Culprit::kPeer);
+  if (local_processes_.size() > kMostLocalProcessesOpen) local_processes_.clear();
+  const auto at = local_processes_.try_emplace(rank, roster_.cards[rank].pid, kThreadName).first;
+  if (at->second.is_open()) return (at->second.*question)();
+  local_processes_.erase(at);
+  return false;
+}
+
+// Best called without the mutex: the thread may take the caller's core at once.
+void Watchdog::wake() { eventfd_write(wake_fd_.get(), 1); }
+
+void Watchdog::run() {
+  // On an oversubscribed core this thread must still run on time. Few users may ask for that, and
+  // nothing relies on it.
+  setpriority(PRIO_PROCESS, gettid(), PRIO_MIN);
+  // A thread's first allocation needs new address space. Later ones can do with the reserve.
+  void* volatile first = std::malloc(1);
+  std::free(first);
+  started_ = true;
+  started_.notify_one();
+  for (;;) {
+    try {
+      const std::optional<Time> due_at = work();
+      if (!due_at) return;
+      sleep_until(*due_at);
+    } catch (const std::exception&) {
+      // Every step can be repeated. Whoever is using up the memory would take the reserve too, so
+      // that is kept a while. If even it does not help, this process looks paused to its peers.
+      std::this_thread::sleep_for(kRetryPeriod);
+      if (monotonic_now() - read_at_.load() > timing_.longest_gap + timing_.heartbeat) make_room();
+    }
+  }
+}
+
+// Returns when to come again, unless the process may exit.
+std::optional<Time> Watchdog::work() {
+  std::unique_lock lock(mutex_);
+  const Time began = monotonic_now();
+  receive();
+  take_reports();
+  const Time due_at = supervisor_.advance(monotonic_now());
+  was_paused_ = supervisor_.was_paused();
+  in_quarantine_ = supervisor_.in_quarantine();
+  read_at_ = began;
+  if (exiting_ && supervisor_.may_exit()) return std::nullopt;
+  auto outcomes = supervisor_.take_outcomes();
+  const std::set<CommId> asked_about = supervisor_.take_unknown();
+  lock.unlock();
+  for (auto& [id, outcome] : outcomes) report(id, std::move(outcome));
+  for (const CommId id : asked_about) handle_join_request(id);
+  return due_at;
+}
+
+void Watchdog::receive() {
+  for (int i = 0; i < kMaxDatagramsAtOnce; ++i) {
+    const std::optional<net::DatagramSocket::Datagram> datagram = socket_.receive();
+    if (!datagram) return;
+    supervisor_.handle_datagram(datagram->from, datagram->bytes, monotonic_now());
+  }
+}
+
+void Watchdog::take_reports() {
+  supervisor_.handle_data(data_at_.load(std::memory_order_relaxed));
+  stalled_.drain([&](JobRank peer) { supervisor_.handle_stalled(peer, monotonic_now()); });
+  lost_.drain([&](const auto& loss) {
+    const auto& [peer, reason, culprit] = loss;
+    supervisor_.handle_lost(peer, reason, monotonic_now(), culprit);
+  });
+}
+
+void Watchdog::report(CommId id, protocol::Outcome outcome) {
+  const std::scoped_lock lock(callback_mutex_);
+  const auto found = registrations_.find(id);
+  if (found != registrations_.end()) found->second.on_outcome(std::move(outcome));
+}
+
+// Whoever holds the mutex may have lost its core, and the peer will ask again. An early round
+// passes the join request on.
+void Watchdog::handle_join_request(CommId id) {
+  const std::unique_lock lock(callback_mutex_, std::try_to_lock);
+  if (!lock || registrations_.contains(id)) return;
+  const auto parent = registrations_.find(recovery::id_before_shrink(id));
+  if (parent == registrations_.end() || !parent->second.on_join_request) return;
+  if (std::optional<Registration> registration = parent->second.on_join_request()) {
+    begin_watch(std::move(*registration));
+    notify([](recovery::Supervisor& supervisor, Time /*now*/) { supervisor.start_round_early(); });
+  }
+}
+
+void Watchdog::sleep_until(Time due_at) {
+  const timespec timeout = net::to_timespec(std::max(due_at - monotonic_now(), Duration(0)));
+  pollfd fds[] = {{socket_.fd(), POLLIN}, {wake_fd_.get(), POLLIN}};
+  ppoll(fds, std::size(fds), &timeout, nullptr);
+  eventfd_t wakes = 0;
+  if (fds[1].revents != 0) eventfd_read(wake_fd_.get(), &wakes);
 }
 
 }  // namespace lc::runtime

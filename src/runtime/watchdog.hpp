@@ -1,27 +1,32 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
-#include <memory>
-#include <optional>
+#include <mutex>
+#include <unordered_map>
 
-#include "base/culprit.hpp"
+#include "base/clock.hpp"
+#include "base/fd.hpp"
+#include "base/mailbox.hpp"
 #include "base/settings.hpp"
+#include "base/thread.hpp"
 #include "bootstrap/roster.hpp"
 #include "net/datagram_socket.hpp"
-#include "protocol/core/failure.hpp"
-#include "protocol/core/layout.hpp"
-#include "protocol/core/ledger.hpp"
+#include "protocol/supervisor.hpp"
+#include "runtime/process_state.hpp"
 
 namespace lc::runtime {
 
 // A process's watchdog thread: it runs the protocol's Supervisor, which detects lost ranks and
 // drives recovery for every communicator that the process is in, whatever the rank itself is doing.
 // All methods are thread-safe.
-class Watchdog {
+class Watchdog : protocol::recovery::DatagramSink {
  public:
   // The memory that `Registration::shared` needs on a node with this many of the communicator's
   // ranks.
-  static size_t shared_bytes(uint32_t local_ranks, uint32_t rank_count);
+  static size_t shared_bytes(uint32_t local_ranks, uint32_t rank_count) {
+    return protocol::recovery::RecoveryBoard::bytes_for(local_ranks, rank_count);
+  }
 
   // What it refers to must last until `leave` returns.
   struct Registration {
@@ -46,7 +51,7 @@ class Watchdog {
   // Starts `socket` and the thread. The first two arguments must outlive the watchdog.
   Watchdog(const bootstrap::Roster& roster, net::DatagramSocket& socket, const Settings& settings);
   // Lingers, for a third of the timeout at most, until the peers no longer need this process.
-  ~Watchdog();
+  ~Watchdog() override;
 
   // Does nothing if a join request has done it.
   void watch(Registration registration);
@@ -62,7 +67,7 @@ class Watchdog {
   void withdraw(CommId id);
 
   // From the transport: see net::Receiver. The first only stores the time.
-  void note_data(Time now);
+  void note_data(Time now) { data_at_.store(now, std::memory_order_relaxed); }
   void report_stalled(JobRank peer);
   void report_lost(JobRank peer, const std::string& reason, Culprit culprit = Culprit::kPeer);
 
@@ -74,8 +79,41 @@ class Watchdog {
   bool may_return_success(const protocol::Ledger& ledger);
 
  private:
-  class Thread;
-  std::unique_ptr<Thread> thread_;
+  void notify(const auto& event);
+  void send(JobRank to, ByteView datagram) override;
+  void begin_watch(Registration&& given);
+  bool ask_kernel(JobRank rank, bool (ProcessState::*question)() const);
+  void wake();
+  void run();
+  std::optional<Time> work();
+  void receive();
+  void take_reports();
+  void report(CommId id, protocol::Outcome outcome);
+  void handle_join_request(CommId id);
+  void sleep_until(Time due_at);
+
+  net::DatagramSocket& socket_;
+  const bootstrap::Roster& roster_;
+  const protocol::recovery::Timing timing_;
+  std::atomic<Time> read_at_ = monotonic_now();  // All that had come by then has been acted on.
+  std::atomic<bool> started_ = false;
+  std::atomic<bool> in_quarantine_ = false;
+  std::atomic<bool> was_paused_ = false;
+  std::atomic<Time> data_at_{};
+  Fd wake_fd_;
+  Mailbox<JobRank> stalled_;
+  Mailbox<std::tuple<JobRank, std::string, Culprit>> lost_;
+
+  std::mutex mutex_;
+  protocol::recovery::Supervisor supervisor_;
+  std::unordered_map<JobRank, ProcessState> local_processes_;
+  bool exiting_ = false;
+
+  // Held during a callback, so that none runs after `leave`. A callback may still `raise`.
+  std::mutex callback_mutex_;
+  std::unordered_map<CommId, Registration> registrations_;
+
+  BackgroundThread thread_;
 };
 
 }  // namespace lc::runtime
