@@ -3,8 +3,8 @@ add_executable(runtime_test collectives_test.cpp cpp_api_test.cpp errors_test.cp
                             lost_owner_test.cpp packing_test.cpp paths_test.cpp resources_test.cpp
                             straggler_test.cpp)
 set_target_properties(runtime_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
-target_link_libraries(runtime_test PRIVATE latecomer lc_baselines lc_test_support lc_workload GTest::gmock
-                                           GTest::gtest_main)
+target_link_libraries(runtime_test PRIVATE latecomer lc_baselines lc_status_tools lc_test_support
+                                           lc_workload GTest::gmock GTest::gtest_main)
 
 lc_test(arena SOURCES arena_test.cpp ${PROJECT_SOURCE_DIR}/src/runtime/arena.cpp LINKS lc_shm)
 lc_test(driver_lease SOURCES driver_lease_test.cpp

@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "runtime/job.hpp"
+#include "status/finder.hpp"
 #include "support/oracle.hpp"
 #include "support/scoped_environment.hpp"
 #include "workload/inputs.hpp"
@@ -12,6 +13,7 @@
 namespace lc::test {
 namespace {
 
+using protocol::Mechanism;
 using workload::DataKind;
 
 constexpr size_t kCount = 100'001;
@@ -25,6 +27,19 @@ class Packing : public Job {
     for (int other = 0; other < size; ++other)
       inputs.push_back(tabulate(kCount, [&](size_t i) { return source.element(other, 0, i); }));
     return inputs;
+  }
+
+  // By any node, on any communicator that has not been freed.
+  void expect_used(Mechanism mechanism) {
+    comm.barrier();
+    if (rank == 0) {
+      const std::vector<status::Job> jobs = status::find_jobs(getpid());
+      uint64_t uses = 0;
+      for (const status::CommReport& report : jobs.at(0))
+        uses += report.mechanism_uses[static_cast<size_t>(mechanism)];
+      EXPECT_GT(uses, 0) << protocol::kMechanismNames[static_cast<size_t>(mechanism)];
+    }
+    comm.barrier();
   }
 
   // The payloads that this process sent for one sum of `data`, in place.
@@ -73,6 +88,7 @@ TEST_F(Packing, WideDataThatCancelsAcrossNodesIsSummedExactly) {
     comm.allreduce(data, data);
     EXPECT_EQ(first_difference(data, exact_sum(inputs)), "");
   }
+  expect_used(Mechanism::kTruncation);
 }
 
 // Ranks overwrite each piece of their inputs as its result comes, while other pieces are refetched.
@@ -91,6 +107,7 @@ TEST_F(Packing, ALibraryBufferSummedInPlaceCanBeRefetched) {
     dawdle();
     fresh.allreduce(data, data);
     EXPECT_EQ(first_difference({data.begin(), data.end()}, expected), "");
+    if (call == 0) expect_used(Mechanism::kTruncation);
   }
 }
 
@@ -116,6 +133,8 @@ TEST_F(DirectFolds, TheirPiecesCanBeRefetched) {
     for (double& value : inputs[rank]) value *= 2;
     for (double& value : expected) value *= 2;
   }
+  expect_used(Mechanism::kDirectFolds);
+  expect_used(Mechanism::kTruncation);
 }
 
 TEST_F(Packing, ZerosCostLittleMoreThanHeaders) {
