@@ -72,6 +72,8 @@ class WireReader {
   }
   ByteView get_sized() { return get_raw(get<uint32_t>()); }
 
+  void fail() { ok_ = false; }
+
   ByteView rest() const { return rest_; }
   bool ok() const { return ok_; }
   bool finished() const { return ok_ && rest_.empty(); }

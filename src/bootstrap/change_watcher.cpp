@@ -1,7 +1,6 @@
 #include "bootstrap/change_watcher.hpp"
 
 #include <poll.h>
-#include <sys/epoll.h>
 
 #include <algorithm>
 #include <array>
@@ -25,22 +24,9 @@ bool await_events(std::initializer_list<int> fds, short events, Time deadline) {
   }
 }
 
-ChangeWatcher::ChangeWatcher() : epoll_(::epoll_create1(EPOLL_CLOEXEC)) {
-  if (!epoll_) throw_errno(LC_ERR_RESOURCE, "create an epoll instance");
-}
-
-void ChangeWatcher::watch(int fd) {
-  epoll_event event{.events = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, .data = {.fd = fd}};
-  if (::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, fd, &event) != 0) {
-    throw_errno(LC_ERR_RESOURCE, "watch a descriptor");
-  }
-}
-
 std::vector<int> ChangeWatcher::take_changed() {
-  std::array<epoll_event, 256> events;
-  const int count = ::epoll_wait(epoll_.get(), events.data(), events.size(), 0);
-  std::vector<int> changed(std::max(count, 0));
-  for (size_t i = 0; i < changed.size(); ++i) changed[i] = events[i].data.fd;
+  std::vector<int> changed;
+  for (const epoll_event& event : poller_.wait(Duration::zero())) changed.push_back(event.data.u64);
   return changed;
 }
 

@@ -2,8 +2,7 @@
 
 #include <initializer_list>
 
-#include "base/fd.hpp"
-#include "base/types.hpp"
+#include "net/poller.hpp"
 
 namespace lc::bootstrap {
 
@@ -14,17 +13,15 @@ bool await_events(std::initializer_list<int> fds, short events, Time deadline);
 // reported once, so whoever handles one must read, and write, until that would block.
 class ChangeWatcher {
  public:
-  ChangeWatcher();
-
   // Lasts until the descriptor is closed.
-  void watch(int fd);
+  void watch(int fd) { poller_.add(fd, EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, fd); }
   // Readable while a change is unreported.
-  int fd() const { return epoll_.get(); }
+  int fd() const { return poller_.fd(); }
   // Does not wait. May leave some for the next call.
   std::vector<int> take_changed();
 
  private:
-  Fd epoll_;
+  net::Poller poller_;
 };
 
 }  // namespace lc::bootstrap

@@ -1,33 +1,37 @@
 #pragma once
 
-#include <memory>
+// How a process finds the rest of its job, in two rounds of allgather. In the first, ranks say
+// where they run, which settles the nodes and whether loopback will do. In the second they exchange
+// their business cards. Whatever is the same for a node, or for the job, is said by one rank only,
+// because every process receives every record.
 
-#include "base/settings.hpp"
+#include "bootstrap/exchange.hpp"
 #include "bootstrap/roster.hpp"
 
 namespace lc::bootstrap {
 
-class Exchange;
-
-// One process's way of finding the rest of its job. Used once, at start.
+// Each round waits for every rank, and throws LC_ERR_STARTUP, naming those that did not come.
 class Discovery {
  public:
-  virtual ~Discovery() = default;
-  // The address on which this process should listen.
-  virtual uint32_t local_ip() = 0;
-  virtual uint32_t node_count() const = 0;
-  // It lacks the cards and the hosts.
-  virtual const Roster& roster_so_far() const = 0;
-  // As an Exchange's, for whatever else the ranks must settle before they can write their cards.
-  virtual std::vector<Bytes> allgather(ByteView mine) = 0;
-  // Waits for every rank's card. Throws LC_ERR_STARTUP, naming the ranks that did not come.
-  virtual Roster join(const BusinessCard& mine) = 0;
-};
+  // The first round.
+  Discovery(std::unique_ptr<Exchange> exchange, const Settings& settings);
 
-// Chooses by the configuration and the environment: the caller's allgather, a launcher, or a job of
-// one rank. Waits for the other ranks, and throws, as `join` does.
-std::unique_ptr<Discovery> choose_discovery(const lc_config& config, const Settings& settings);
-std::unique_ptr<Discovery> discover_through(std::unique_ptr<Exchange> exchange,
-                                            const Settings& settings);
+  // The address on which this process should listen.
+  uint32_t local_ip() const { return local_ip_; }
+  uint32_t node_count() const { return leaders_.size(); }
+  // It lacks the cards and the hosts.
+  const Roster& roster_so_far() const { return roster_; }
+  // For whatever else the ranks must settle before they can write their cards.
+  std::vector<Bytes> allgather(ByteView mine) { return exchange_->allgather(mine); }
+  // The last round.
+  Roster join(const BusinessCard& mine);
+
+ private:
+  std::unique_ptr<Exchange> exchange_;
+  Roster roster_;
+  std::vector<JobRank> leaders_;  // Each node's lowest rank.
+  uint32_t terms_ = 0;
+  uint32_t local_ip_ = 0;
+};
 
 }  // namespace lc::bootstrap

@@ -107,11 +107,7 @@ uint32_t mtu_at(uint32_t ip) {
 
 uint32_t default_route_ip() {
   // Connecting a UDP socket only looks up the route. RFC 5737 keeps this address off real networks.
-  const sockaddr_in far_away = net::to_sockaddr({*parse_ip("203.0.113.1"), 9});
-  const Fd socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  const auto* address = reinterpret_cast<const sockaddr*>(&far_away);
-  if (::connect(socket.get(), address, sizeof far_away) != 0) return 0;
-  return net::local_endpoint(socket.get()).ip;
+  return net::local_endpoint(net::connect_udp({*parse_ip("203.0.113.1"), 9}).get()).ip;
 }
 
 uint32_t choose_ip(std::string_view wanted, std::span<const Interface> interfaces,

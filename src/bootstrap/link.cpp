@@ -34,7 +34,7 @@ bool Link::await_greeting(Time deadline) {
 }
 
 void Link::send(const Message& message) {
-  const Bytes plain = encode(message);
+  const Bytes plain = to_bytes(message);
   send_frame(cipher_ ? cipher_->seal(plain) : plain);
 }
 
@@ -108,7 +108,7 @@ std::optional<Message> Link::handle_frame(ByteView frame) {
     return std::nullopt;
   }
   trusted_ = true;
-  auto message = decode_message(opened ? *opened : frame);
+  auto message = from_bytes<Message>(opened ? *opened : frame);
   if (!message) state_ = State::kGarbled;
   return message;
 }

@@ -8,6 +8,7 @@
 #include <tuple>
 #include <variant>
 
+#include "base/codec.hpp"
 #include "bootstrap/rank_bits.hpp"
 #include "net/endpoint.hpp"
 
@@ -156,8 +157,5 @@ struct Proceed {
 
 using Message = std::variant<Join, Welcome, Attach, Record, Table, GiveUp, Failure, Abort, Presence,
                              Attendance, Admission, Proceed>;
-
-Bytes encode(Message message);
-std::optional<Message> decode_message(ByteView bytes);
 
 }  // namespace lc::bootstrap

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/codec.hpp"
 #include "base/out_of_memory.hpp"
-#include "bootstrap/codec.hpp"
 #include "bootstrap/exchange.hpp"
 #include "net/auth.hpp"
 #include "net/rdma_cards.hpp"

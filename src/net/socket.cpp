@@ -7,10 +7,10 @@
 #include <sys/socket.h>
 
 #include <cerrno>
-#include <charconv>
 #include <climits>
 #include <optional>
 
+#include "base/environment.hpp"
 #include "base/error.hpp"
 #include "base/hash.hpp"
 
@@ -22,11 +22,8 @@ constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 constexpr int kListenBacklog = 65535;
 
 std::optional<uint16_t> parse_port(std::string_view text) {
-  uint16_t port = 0;
-  const char* end = text.data() + text.size();
-  const auto [stop, error] = std::from_chars(text.data(), end, port);
-  if (error != std::errc() || stop != end || port == 0) return std::nullopt;
-  return port;
+  const auto port = parse_number<uint16_t>(text);
+  return port == 0 ? std::nullopt : port;
 }
 
 template <typename Open>

@@ -170,9 +170,9 @@ std::unique_ptr<Communicator> join_job(const lc_config& config) {
   if (bootstrap::is_restartable() && config.allgather == nullptr)
     return join_restartable_job(config);
   const Settings settings = load_settings(config);
-  const auto discover = [&] { return bootstrap::choose_discovery(config, settings); };
+  const auto connect = [&] { return bootstrap::find_exchange(config, settings); };
   auto world =
-      open_world(std::make_shared<Process>(config, settings, settings.startup_timeout, discover));
+      open_world(std::make_shared<Process>(config, settings, settings.startup_timeout, connect));
   pass_first_barrier(*world);
   return world;
 }

@@ -56,23 +56,23 @@ protocol::Tuning tuning_from(const Settings& settings) {
 }  // namespace
 
 Process::Process(const lc_config& config, Settings settings, Duration startup_timeout,
-                 const std::function<std::unique_ptr<bootstrap::Discovery>()>& discover)
+                 const std::function<std::unique_ptr<bootstrap::Exchange>()>& connect)
     : config_(config),
       given_settings_(settings),
       settings_(std::move(settings)),
       tuning_(tuning_from(settings_)),
       world_file_(shm::create_shared_file("latecomer-comm")) {
-  const std::unique_ptr<bootstrap::Discovery> discovery = discover();
+  bootstrap::Discovery discovery(connect(), settings_);
   settings_.startup_timeout = startup_timeout;
-  const uint32_t ip = discovery->local_ip();
-  std::unique_ptr<net::Transport> transport = open_transport(*discovery);
+  const uint32_t ip = discovery.local_ip();
+  std::unique_ptr<net::Transport> transport = open_transport(discovery);
   control_socket_ = std::make_unique<net::DatagramSocket>(settings_, ip);
   Fd heap_file = shm::create_shared_file("latecomer-heap");
   Fd doorbell = create_doorbell();
 
-  roster_ = discovery->join({transport->address(), control_socket_->endpoint(),
-                             control_socket_->safe_bytes(bootstrap::mtu_at(ip)), ::getpid(),
-                             export_fd(heap_file), export_fd(world_file_), export_fd(doorbell)});
+  roster_ = discovery.join({transport->address(), control_socket_->endpoint(),
+                            control_socket_->safe_bytes(bootstrap::mtu_at(ip)), ::getpid(),
+                            export_fd(heap_file), export_fd(world_file_), export_fd(doorbell)});
   // By the fullest node, so that ranks with the same limits all fail alike.
   std::vector<uint32_t> ranks_on(roster_.hosts.size());
   for (const uint32_t node : roster_.node_of) ++ranks_on[node];

@@ -16,10 +16,10 @@ namespace lc::runtime {
 // This process's place in a job: all that its communicators share. Lives as long as any of them.
 class Process {
  public:
-  // Meets the other ranks through what `discover` returns. Until the first collective, they have
+  // Meets the other ranks through what `connect` returns. Until the first collective, they have
   // `startup_timeout` to be heard from.
   Process(const lc_config& config, Settings settings, Duration startup_timeout,
-          const std::function<std::unique_ptr<bootstrap::Discovery>()>& discover);
+          const std::function<std::unique_ptr<bootstrap::Exchange>()>& connect);
 
   // In a forked child, which may use none of this but the heap.
   bool inherited() const { return fork_guard_.inherited(); }

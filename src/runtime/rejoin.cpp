@@ -14,11 +14,8 @@ namespace {
 std::unique_ptr<Communicator> try_once(const lc_config& config, const Settings& settings,
                                        bootstrap::RejoinTry attempt,
                                        std::atomic<bool>& superseded) {
-  const auto discover = [&] {
-    return bootstrap::discover_through(std::move(attempt.exchange), settings);
-  };
-  auto world =
-      open_world(std::make_shared<Process>(config, settings, attempt.time_limit, discover));
+  const auto connect = [&] { return std::move(attempt.exchange); };
+  auto world = open_world(std::make_shared<Process>(config, settings, attempt.time_limit, connect));
   const bool was_superseded = superseded.exchange(true);
   try {
     pass_first_barrier(*world);

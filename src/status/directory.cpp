@@ -2,8 +2,8 @@
 
 #include <cstring>
 
+#include "base/codec.hpp"
 #include "base/hash.hpp"
-#include "base/wire.hpp"
 
 namespace lc::status {
 
@@ -20,7 +20,7 @@ struct Seal {
 
 // Change the number with the meaning of any structure that a NodeView reads.
 uint64_t format() {
-  constexpr uint64_t kVersion = 3;
+  constexpr uint64_t kVersion = 4;
   return mix(mix(kVersion, sizeof(shm::SharedHeader), sizeof(shm::Entry)), sizeof(shm::RankState));
 }
 
@@ -35,50 +35,28 @@ Directory::Places places_in(CommMemory& memory) {
   return places;
 }
 
-template <typename T>
-std::vector<T> get_array(WireReader& reader) {
-  WireReader items(reader.get_sized());
-  std::vector<T> array(items.rest().size() / sizeof(T));
-  for (T& item : array) item = items.get<T>();
-  return array;
-}
-
-// The text goes to a terminal, and root may be reading another user's job.
-std::string printable(ByteView bytes) {
-  std::string text(reinterpret_cast<const char*>(bytes.data()), bytes.size());
-  std::ranges::replace_if(
-      text, [](unsigned char c) { return c < ' ' || c > '~'; }, '?');
-  return text;
-}
-
 std::optional<Directory> decode(ByteView bytes) {
-  WireReader reader(bytes);
-  Directory directory;
-  reader.get_into(directory.head, directory.places);
-  directory.members = get_array<Directory::Member>(reader);
-  directory.locals = get_array<Directory::Local>(reader);
-  while (reader.ok() && !reader.finished())
-    directory.hosts.push_back(printable(reader.get_sized()));
+  std::optional<Directory> decoded = from_bytes<Directory>(bytes);
+  if (!decoded) return std::nullopt;
+  Directory& directory = *decoded;
+  // The text goes to a terminal, and root may be reading another user's job.
+  const auto unprintable = [](unsigned char c) { return c < ' ' || c > '~'; };
+  for (std::string& host : directory.hosts) std::ranges::replace_if(host, unprintable, '?');
 
   const auto has_host = [&](const auto& member) { return member.node < directory.hosts.size(); };
   const auto is_member = [&](const auto& local) { return local.rank < directory.members.size(); };
-  const bool sound = reader.ok() && !directory.locals.empty() &&
+  const bool sound = !directory.locals.empty() &&
                      directory.locals.size() <= CommMemory::kMaxLocalRanks &&
                      std::ranges::all_of(directory.members, has_host) &&
                      std::ranges::all_of(directory.locals, is_member);
-  return sound ? std::optional(std::move(directory)) : std::nullopt;
+  return sound ? decoded : std::nullopt;
 }
 
 }  // namespace
 
-void publish(const Directory& directory, CommMemory& memory) {
-  Bytes bytes;
-  WireWriter writer(bytes);
-  writer.put(directory.head, places_in(memory));
-  writer.put_sized(std::as_bytes(std::span(directory.members)));
-  writer.put_sized(std::as_bytes(std::span(directory.locals)));
-  for (const std::string& host : directory.hosts) writer.put_sized(std::as_bytes(std::span(host)));
-
+void publish(Directory directory, CommMemory& memory) {
+  directory.places = places_in(memory);
+  const Bytes bytes = to_bytes(std::move(directory));
   const Seal seal{format(), bytes.size()};
   const shm::Address place = memory.file().take(sizeof seal + bytes.size());
   const shm::Mapping mapping(memory.place().file->get(), place.offset, sizeof seal + bytes.size());

@@ -39,10 +39,12 @@ struct Directory {
   std::vector<Member> members;     // By rank.
   std::vector<Local> locals;       // By local index.
   std::vector<std::string> hosts;  // By node.
+
+  auto fields() { return std::tie(head, places, members, locals, hosts); }
 };
 
 // Works out the places itself.
-void publish(const Directory& directory, shm::CommMemory& memory);
+void publish(Directory directory, shm::CommMemory& memory);
 // Nothing if there is none, or if it is another version's.
 std::optional<Directory> read_directory(int fd, uint32_t generation);
 

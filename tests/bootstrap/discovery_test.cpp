@@ -68,9 +68,9 @@ class CallersAllgather : public Test {
       test->barrier_.arrive_and_wait();
       return 0;
     };
-    const auto discovery = choose_discovery(config, settings_[rank]);
-    choices_[rank] = choose_transport(*discovery, settings_[rank]).describe();
-    return discovery->join(card_of(rank));
+    Discovery discovery(find_exchange(config, settings_[rank]), settings_[rank]);
+    choices_[rank] = choose_transport(discovery, settings_[rank]).describe();
+    return discovery.join(card_of(rank));
   }
 
   std::array<std::string, kRanks> choices_;
@@ -145,7 +145,7 @@ TEST_F(CallersAllgather, AllRanksLearnOfOneThatIsOutOfPlace) {
 TEST_F(CallersAllgather, ItsFailureAndAnImpossibleRankAreErrors) {
   lc_config config = LC_CONFIG_INIT;
   config.allgather = [](const void*, void*, size_t, void*) { return 42; };
-  const auto find = [&] { choose_discovery(config, {}); };
+  const auto find = [&] { const Discovery discovery(find_exchange(config, {}), {}); };
   EXPECT_THAT(find, ThrowsMessage<Error>(HasSubstr("rank 0 of size 0")));
   config.size = 2;
   EXPECT_THAT(find, ThrowsMessage<Error>(HasSubstr("returned 42")));

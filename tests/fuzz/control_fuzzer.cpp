@@ -19,7 +19,7 @@ struct CheckingSink : DatagramSink {
 void check_round_trip(ByteView datagram) {
   const std::optional<Message> message = decode_message(datagram);
   if (const StateGossip* gossip = message ? std::get_if<StateGossip>(&*message) : nullptr) {
-    LC_CHECK(RecoveryState::decode(encode(gossip->state)) == gossip->state);
+    LC_CHECK(from_bytes<RecoveryState>(encode(gossip->state)) == gossip->state);
   }
 }
 

@@ -26,8 +26,8 @@ Fd socket_with(ByteView bytes) {
 }
 
 void fuzz_message(ByteView input) {
-  if (const auto message = decode_message(input)) {
-    LC_CHECK(std::ranges::equal(encode(*message), input));
+  if (const auto message = from_bytes<Message>(input)) {
+    LC_CHECK(std::ranges::equal(to_bytes(*message), input));
   }
 }
 
@@ -66,7 +66,7 @@ void fuzz_records(ByteView input) {
     return 0;
   };
   try {
-    const Roster roster = choose_discovery(config, {})->join({});
+    const Roster roster = Discovery(find_exchange(config, {}), {}).join({});
     LC_CHECK(roster.cards.size() == 2 && roster.node_of[1] < roster.hosts.size());
     LC_CHECK(roster.cards[1].transport.bytes <= roster.cards[1].transport.data.size());
   } catch (const Error&) {

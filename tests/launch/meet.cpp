@@ -35,19 +35,18 @@ bool is_intact(const bootstrap::BusinessCard& card) {
   return fields(card) == fields(card_of(card.pid, card.control.ip));
 }
 
-std::unique_ptr<bootstrap::Discovery> discover() {
+bootstrap::Discovery discover() {
   const lc_config config = LC_CONFIG_INIT;
   const Settings settings = load_settings(config);
-  if (!bootstrap::is_restartable()) return bootstrap::choose_discovery(config, settings);
+  if (!bootstrap::is_restartable()) return {bootstrap::find_exchange(config, settings), settings};
   const Time deadline = monotonic_now() + settings.startup_timeout;
-  return bootstrap::discover_through(bootstrap::await_all_ranks(0, deadline, settings).exchange,
-                                     settings);
+  return {bootstrap::await_all_ranks(0, deadline, settings).exchange, settings};
 }
 
 void meet() {
-  const auto discovery = discover();
-  const uint32_t ip = discovery->local_ip();
-  const bootstrap::Roster roster = discovery->join(card_of(::getpid(), ip));
+  bootstrap::Discovery discovery = discover();
+  const uint32_t ip = discovery.local_ip();
+  const bootstrap::Roster roster = discovery.join(card_of(::getpid(), ip));
   LC_CHECK(roster.cards.at(roster.self).pid == ::getpid());
   for (const bootstrap::BusinessCard& card : roster.cards) LC_CHECK(is_intact(card));
   fmt::print("rank {}/{} node {}/{} at {} key {:02x}\n", roster.self, roster.cards.size(),

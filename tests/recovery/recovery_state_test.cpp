@@ -84,7 +84,7 @@ TEST(RecoveryState, TheLargestKeepsWithinItsBound) {
     k.complaint = {LC_CAUSE_DEADLINE, some_ranks(dice, ranks, 50),
                    std::string(Complaint::kMaxDetailBytes, 'x')};
     EXPECT_LE(encode(k).size(), max_state_bytes(ranks));
-    EXPECT_EQ(RecoveryState::decode(encode(k)), k);
+    EXPECT_EQ(from_bytes<RecoveryState>(encode(k)), k);
   }
 }
 
@@ -96,9 +96,9 @@ TEST(RecoveryState, CarriesOneLongResultAndNoMore) {
   k.complaint = {LC_CAUSE_DEADLINE, some_ranks(dice, kMaxRanks, 50),
                  std::string(Complaint::kMaxDetailBytes, 'x')};
   EXPECT_LE(encode(k).size(), max_state_bytes(kMaxRanks));
-  EXPECT_EQ(RecoveryState::decode(encode(k)), k);
+  EXPECT_EQ(from_bytes<RecoveryState>(encode(k)), k);
   k.results.front().resize(kLargestWindowShare);
-  EXPECT_FALSE(RecoveryState::decode(encode(k)));
+  EXPECT_FALSE(from_bytes<RecoveryState>(encode(k)));
 }
 
 TEST(RecoveryState, AVerdictOnThousandsOfAdjacentRanksIsShort) {

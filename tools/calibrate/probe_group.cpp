@@ -28,10 +28,9 @@ constexpr Duration kLongestGoodbye = 5s;
 ProbeGroup::ProbeGroup() {
   const lc_config config = LC_CONFIG_INIT;
   const Settings settings = load_settings(config);
-  const std::unique_ptr<bootstrap::Discovery> discovery =
-      bootstrap::choose_discovery(config, settings);
-  transport_ = bootstrap::choose_transport(*discovery, settings).transport;
-  roster_ = discovery->join({.transport = transport_->address(), .pid = ::getpid()});
+  bootstrap::Discovery discovery(bootstrap::find_exchange(config, settings), settings);
+  transport_ = bootstrap::choose_transport(discovery, settings).transport;
+  roster_ = discovery.join({.transport = transport_->address(), .pid = ::getpid()});
   const auto address_of = [this](JobRank rank) { return roster_.cards.at(rank).transport; };
   transport_->start(roster_.self, address_of, roster_.key, -1);
   for (JobRank rank = 0; rank < roster_.cards.size(); ++rank) {

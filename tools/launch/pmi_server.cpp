@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/codec.hpp"
 #include "base/environment.hpp"
-#include "bootstrap/codec.hpp"
 
 namespace lc::launch {
 namespace {

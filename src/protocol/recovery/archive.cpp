@@ -25,7 +25,7 @@ void Archive::keep(CommId comm, const RecoveryState& known) {
 
 std::optional<RecoveryState> Archive::find(CommId comm) const {
   const auto found = final_states_.find(comm);
-  return found == final_states_.end() ? std::nullopt : RecoveryState::decode(found->second);
+  return found == final_states_.end() ? std::nullopt : from_bytes<RecoveryState>(found->second);
 }
 
 void Archive::announce(CommId comm, Recipients recipients, Time now, Time until) {

@@ -4,6 +4,7 @@
 
 #include <variant>
 
+#include "base/codec.hpp"
 #include "protocol/recovery/recovery_state.hpp"
 
 namespace lc::protocol::recovery {
@@ -22,6 +23,7 @@ struct Heartbeat {
   // The sender hears the receiver, all ranks of its node run, and it knows of no failure.
   bool all_is_well = false;
 
+  auto fields() { return std::tie(wants_reply, serial, comms, is_reply, all_is_well); }
   bool operator==(const Heartbeat&) const = default;
 };
 
@@ -30,6 +32,7 @@ struct ProxyHeartbeat {
   JobRank starved = 0;
   Time seen_at{};  // By that node's clock. It serves as a serial, whichever proxy sends it.
 
+  auto fields() { return std::tie(starved, seen_at); }
   bool operator==(const ProxyHeartbeat&) const = default;
 };
 
@@ -39,6 +42,7 @@ struct StopQuery {
   Time asked_at{};  // By the clock of the process that asks.
   bool is_answer = false;
 
+  auto fields() { return std::tie(subject, asked_at, is_answer); }
   bool operator==(const StopQuery&) const = default;
 };
 
@@ -52,6 +56,7 @@ struct IndirectProbe {
   JobRank far_end = 0;  // The one of the three that is not on this leg.
   Time sent_at{};       // By the clock of the process that asks.
 
+  auto fields() { return std::tie(leg, comm, far_end, sent_at); }
   bool operator==(const IndirectProbe&) const = default;
 };
 
@@ -62,6 +67,7 @@ struct StateGossip {
   CommId comm = 0;
   RecoveryState state;
 
+  auto fields() { return std::tie(wants_reply, archived, comm, state); }
   bool operator==(const StateGossip&) const = default;
 };
 
@@ -71,6 +77,7 @@ struct UnknownComm {
   CommId comm = 0;
   bool kept = false;  // The gossip was a final state, and will be read on joining.
 
+  auto fields() { return std::tie(comm, kept); }
   bool operator==(const UnknownComm&) const = default;
 };
 
@@ -78,19 +85,16 @@ struct UnknownComm {
 struct Withdrawal {
   CommId comm = 0;
 
+  auto fields() { return std::tie(comm); }
   bool operator==(const Withdrawal&) const = default;
 };
 
 using Message = std::variant<Heartbeat, StateGossip, UnknownComm, Withdrawal, IndirectProbe,
                              ProxyHeartbeat, StopQuery>;
 
-Bytes encode(const Heartbeat& heartbeat);
-Bytes encode(const ProxyHeartbeat& proxy);
-Bytes encode(const StopQuery& query);
-Bytes encode(const UnknownComm& unknown);
-Bytes encode(const Withdrawal& withdrawal);
-Bytes encode(const IndirectProbe& indirect);
+Bytes encode(Message message);
 Bytes encode(const RecoveryState& state);
+// The same as for a StateGossip, from a state that is encoded already.
 Bytes encode_gossip(bool wants_reply, bool archived, CommId comm, ByteView encoded_state);
 std::optional<Message> decode_message(ByteView datagram);
 

@@ -197,7 +197,7 @@ void Recovery::pool_with_node() {
     for (uint32_t index = 0; index < versions_read_.size(); ++index) {
       if (board_.version(index) == versions_read_[index]) continue;
       const uint64_t version = board_.read(index, posted);
-      const std::optional<RecoveryState> theirs = RecoveryState::decode(posted);
+      const std::optional<RecoveryState> theirs = from_bytes<RecoveryState>(posted);
       const bool learned = theirs && known_.merge(*theirs);
       versions_read_[index] = version;
       if (!learned) continue;
@@ -214,7 +214,7 @@ bool Recovery::end_is_on_board() const {
   for (uint32_t index = 0; index < versions_read_.size(); ++index) {
     if (board_.version(index) == 0) continue;
     board_.read(index, posted);
-    const std::optional<RecoveryState> theirs = RecoveryState::decode(posted);
+    const std::optional<RecoveryState> theirs = from_bytes<RecoveryState>(posted);
     if (theirs && theirs->conclusive()) return true;
   }
   return false;

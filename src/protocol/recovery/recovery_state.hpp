@@ -88,7 +88,7 @@ struct RecoveryState {
   bool fits(uint32_t rank_count) const;
 
   void encode(WireWriter& out) const;
-  static std::optional<RecoveryState> decode(ByteView bytes);
+  static std::optional<RecoveryState> decode(WireReader& in);
 
   bool operator==(const RecoveryState&) const = default;
 };

@@ -75,8 +75,7 @@ void RecoveryState::encode(WireWriter& out) const {
   }
 }
 
-std::optional<RecoveryState> RecoveryState::decode(ByteView bytes) {
-  WireReader in(bytes);
+std::optional<RecoveryState> RecoveryState::decode(WireReader& in) {
   RecoveryState k;
   uint8_t flags = 0;
   Seq vote = 0;
@@ -99,7 +98,7 @@ std::optional<RecoveryState> RecoveryState::decode(ByteView bytes) {
     k.present = std::move(*roll);
     k.accusations = std::move(*accused);
   }
-  if (!in.finished() || !consistent(k)) return std::nullopt;
+  if (!in.ok() || !consistent(k)) return std::nullopt;
   return k;
 }
 

@@ -1,24 +1,36 @@
 #pragma once
 
 // Encodes a structure that lists its members in `fields()`: each in turn, lists after their length.
+// A variant is its index and then its alternative. Not for the hot path, since it copies.
 
 #include <optional>
 #include <tuple>
+#include <variant>
 
 #include "base/wire.hpp"
 
-namespace lc::bootstrap {
+namespace lc {
 
 template <typename T>
 concept List = requires(T list) { list.push_back({}); };
 
 template <typename T>
 concept Structure = requires(T structure) { structure.fields(); };
+template <typename T>
+concept Variant = requires(T variant) { variant.valueless_by_exception(); };
+// Has a form of its own.
+template <typename T>
+concept SelfCoding = requires(T value, WireWriter writer) { value.encode(writer); };
 
 template <typename T>
 void put_field(WireWriter& writer, T& field) {
   if constexpr (Structure<T>) {
     std::apply([&](auto&... members) { (put_field(writer, members), ...); }, field.fields());
+  } else if constexpr (Variant<T>) {
+    writer.put(static_cast<uint8_t>(field.index()));
+    std::visit([&](auto& chosen) { put_field(writer, chosen); }, field);
+  } else if constexpr (SelfCoding<T>) {
+    field.encode(writer);
   } else if constexpr (!List<T>) {
     writer.put(field);
   } else if constexpr (sizeof(typename T::value_type) == 1) {
@@ -29,10 +41,30 @@ void put_field(WireWriter& writer, T& field) {
   }
 }
 
+template <size_t kCandidate = 0, Variant T>
+bool choose_alternative(T& variant, size_t index) {
+  if constexpr (kCandidate == std::variant_size_v<T>) {
+    return false;
+  } else {
+    if (index != kCandidate) return choose_alternative<kCandidate + 1>(variant, index);
+    variant.template emplace<kCandidate>();
+    return true;
+  }
+}
+
 template <typename T>
 void get_field(WireReader& reader, T& field) {
   if constexpr (Structure<T>) {
     std::apply([&](auto&... members) { (get_field(reader, members), ...); }, field.fields());
+  } else if constexpr (Variant<T>) {
+    if (!choose_alternative(field, reader.get<uint8_t>())) return reader.fail();
+    std::visit([&](auto& chosen) { get_field(reader, chosen); }, field);
+  } else if constexpr (SelfCoding<T>) {
+    std::optional<T> decoded = T::decode(reader);
+    if (!decoded) return reader.fail();
+    field = std::move(*decoded);
+  } else if constexpr (std::is_same_v<T, bool>) {
+    field = reader.get<uint8_t>() != 0;
   } else if constexpr (!List<T>) {
     reader.get_into(field);
   } else if constexpr (sizeof(typename T::value_type) == 1) {
@@ -65,4 +97,4 @@ std::optional<T> from_bytes(ByteView bytes) {
   return value;
 }
 
-}  // namespace lc::bootstrap
+}  // namespace lc
