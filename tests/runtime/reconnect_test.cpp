@@ -17,6 +17,15 @@ constexpr int kNextWithAPayload = -2;
 constexpr size_t kCount = 1000;  // Short enough for the engine itself to write.
 
 std::atomic<int> swallowing = kNone;  // A socket, or one of the above.
+// The connection that replaces it may get the same descriptor, before `swallowing` is cleared.
+std::atomic<uint64_t> swallowing_cookie;
+
+uint64_t cookie_of(int socket) {
+  uint64_t cookie = 0;
+  socklen_t size = sizeof cookie;
+  ::getsockopt(socket, SOL_SOCKET, SO_COOKIE, &cookie, &size);
+  return cookie;
+}
 
 }  // namespace
 }  // namespace lc::test
@@ -28,8 +37,10 @@ extern "C" [[gnu::visibility("default")]] ssize_t sendmsg(int socket, const msgh
   size_t bytes = 0;
   for (const iovec& part : std::span(message->msg_iov, message->msg_iovlen)) bytes += part.iov_len;
   int armed = kNextWithAPayload;
-  if (bytes >= kCount) swallowing.compare_exchange_strong(armed, socket);
-  return swallowing == socket ? bytes : ::syscall(SYS_sendmsg, socket, message, flags);
+  if (bytes >= kCount && swallowing.compare_exchange_strong(armed, socket))
+    swallowing_cookie = cookie_of(socket);
+  const bool swallowed = swallowing == socket && swallowing_cookie == cookie_of(socket);
+  return swallowed ? bytes : ::syscall(SYS_sendmsg, socket, message, flags);
 }
 
 namespace lc::test {
