@@ -5,7 +5,7 @@
 
 A job is played again for each mechanism that it has used. The rows go to standard output, and the
 job that misses each mechanism most goes to standard error. Mechanisms can cover for each other, so
-try several together with `--disable a,b`.
+try several together with `--disable a,b`. One seed can be 4% off, so a row is the mean of several.
 """
 
 import argparse
@@ -17,6 +17,7 @@ import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from statistics import mean
 
 ROOT = Path(__file__).resolve().parent.parent
 PUBLIC = ("calm", "one-late", "same-late", "node-late", "few-late", "diffuse", "bursts", "karsvik")
@@ -41,37 +42,44 @@ JOBS = [
 ]
 
 
-def simulate(arguments, job, disabled=""):
+def simulate(arguments, job, disabled, seed):
     machine, workload, options = job
     for name, default in (("--ranks ", arguments.ranks), ("--steps ", arguments.steps)):
         workload += "" if name in workload else f" {name}{default}"
     call = lambda *words: subprocess.run([arguments.program, *words], capture_output=True, text=True,
                                          check=True).stdout
     with tempfile.TemporaryDirectory() as folder:
-        call("workload", *workload.split(), folder, "--seed", str(arguments.seed))
+        call("workload", *workload.split(), folder, "--seed", str(seed))
         output = call("sim", folder, "--machine", ROOT / f"machines/{machine}.toml", "--json",
                       "--threads", "1", "--disable", disabled, *options.split())
     return json.loads(output.splitlines()[-1])
 
 
-def used_in(figures):
-    return [key.removeprefix("uses_") for key, uses in figures.items() if key.startswith("uses_") and uses]
+def used_in(runs):
+    return sorted({key.removeprefix("uses_") for figures in runs for key, uses in figures.items()
+                   if key.startswith("uses_") and uses})
 
 
 def row_of(job, disabled, usual, without):
-    lost_us = without["mean_step_us"] - usual["mean_step_us"]
-    return {"disabled": disabled, "machine": job[0], "ranks": usual["ranks"], "workload": job[1],
-            "options": job[2], "mean_step_us": round(usual["mean_step_us"], 1), "lost_us": round(lost_us, 1),
-            "percent_of_step": round(100 * lost_us / usual["mean_step_us"], 1),
-            "percent_of_exposed": round(100 * lost_us / usual["exposed_us"], 1)}
+    lost_us = [slow["mean_step_us"] - fast["mean_step_us"] for fast, slow in zip(usual, without)]
+    step_us, exposed_us = (mean(figures[key] for figures in usual) for key in ("mean_step_us", "exposed_us"))
+    return {"disabled": disabled, "machine": job[0], "ranks": usual[0]["ranks"], "workload": job[1],
+            "options": job[2], "mean_step_us": round(step_us, 1), "lost_us": round(mean(lost_us), 1),
+            "least_lost_us": round(min(lost_us), 1), "most_lost_us": round(max(lost_us), 1),
+            "percent_of_step": round(100 * mean(lost_us) / step_us, 1),
+            "percent_of_exposed": round(100 * mean(lost_us) / exposed_us, 1)}
 
 
 def measure(arguments):
     with ThreadPoolExecutor(arguments.jobs) as pool:
-        usual = dict(zip(JOBS, pool.map(lambda job: simulate(arguments, job), JOBS)))
+        def play(trials):
+            runs = [[pool.submit(simulate, arguments, *trial, seed) for seed in arguments.seeds]
+                    for trial in trials]
+            return [[run.result() for run in seeds] for seeds in runs]
+
+        usual = dict(zip(JOBS, play([(job, "") for job in JOBS])))
         trials = [(job, names) for job in JOBS for names in arguments.disable or used_in(usual[job])]
-        results = pool.map(lambda trial: simulate(arguments, *trial), trials)
-        return [row_of(job, names, usual[job], without) for (job, names), without in zip(trials, results)]
+        return [row_of(job, names, usual[job], without) for (job, names), without in zip(trials, play(trials))]
 
 
 def main():
@@ -79,7 +87,7 @@ def main():
     parser.add_argument("--program", default=ROOT / "build/bin/latecomer")
     parser.add_argument("--ranks", type=int, default=2048, help="on Karsvik's machine")
     parser.add_argument("--steps", type=int, default=10)
-    parser.add_argument("--seed", type=int, default=41)
+    parser.add_argument("--seeds", type=int, nargs="+", default=[41, 42, 43])
     parser.add_argument("--disable", nargs="+", metavar="NAMES", help="each is one trial")
     parser.add_argument("-j", "--jobs", type=int, default=os.cpu_count())
     rows = sorted(measure(parser.parse_args()), key=lambda row: (row["disabled"], -row["percent_of_step"]))
