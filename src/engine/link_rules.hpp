@@ -9,7 +9,7 @@
 namespace lc::engine {
 
 struct alignas(4) LinkPolicy {
-  // Every payload of doubles, and not only late inputs and zeros.
+  // Every payload of doubles, and not only zeros.
   bool packs_everything;
   // The packets need the node's cores, so a rank should not spin on the last one.
   bool needs_cores;

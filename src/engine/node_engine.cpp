@@ -293,10 +293,9 @@ void NodeEngine::send_held() {
   packing_ = {};
 }
 
-// Doubles travel packed (sum/packing.hpp) on a slow link, and if they seem to be mostly zeros. A
-// late rank's input is also packed, by the fold that would otherwise copy it. Each sender decides
-// alone, since the size of a payload tells its receiver. Dense results stay plain on a fast link:
-// they then land in their final place, and no node has to unpack them.
+// Doubles travel packed (sum/packing.hpp) on a slow link, and if they seem to be mostly zeros. Each
+// sender decides alone, since the size of a payload tells its receiver. Dense results stay plain on
+// a fast link: they then land in their final place, and no node has to unpack them.
 void NodeEngine::pack_if_worthwhile(Message& message) {
   if (packing_.of != message.payload.get()) {
     const bool worthwhile = worth_packing(message);

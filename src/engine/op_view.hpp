@@ -76,9 +76,6 @@ class OpView {
   bool may_pack() const {
     return operation_.call.reduction().type == LC_FLOAT64 && operation_.plan.straggler != node_;
   }
-  bool packs_late_input() const {
-    return may_pack() && mechanisms_.try_use(protocol::Mechanism::kLatePacking);
-  }
   // For a fold, and for a task.
   sum::Truncation truncation(const protocol::Ledger& ledger, const protocol::Fold& fold) const {
     return fold.direct ? sum::Truncation::kNever : truncation(ledger);

@@ -7,7 +7,6 @@
 
 #include "shm/halo_table.hpp"
 #include "shm/mismatch.hpp"
-#include "sum/packing.hpp"
 
 namespace lc::shm {
 
@@ -91,9 +90,6 @@ std::optional<uint32_t> OpState::run(const Fold& fold, OwnInput own,
                 : memory_.at(partial(fold.position, fold.output_side()), stride_bytes_);
   if (fold.before.ahead) {
     const ByteView last = memory_.at(input(fold.inputs - 1, piece), piece_bytes(piece));
-    if (packs_late_input()) {
-      if (const std::optional<size_t> bytes = sum::pack(last, out)) return bytes;
-    }
     std::memcpy(out.data(), last.data(), last.size());
     return last.size();
   }

@@ -78,8 +78,7 @@ class LateWrite : public testing::TestWithParam<std::tuple<Kind, After>> {
   static void SetUpTestSuite() {
     // The sender must write results to windows. It would seem slow and give its share away, and a
     // packed result goes to a slot.
-    ::setenv("LATECOMER_DISABLE",
-             "late-relief,slow-relief,straggler-as-root,late-packing,slow-link-packing", 1);
+    ::setenv("LATECOMER_DISABLE", "late-relief,slow-relief,straggler-as-root,slow-link-packing", 1);
     world.emplace(Communicator::init());
     Pause::install();
   }

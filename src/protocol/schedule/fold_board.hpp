@@ -14,8 +14,8 @@
 // rank to finish.
 //
 // While just one input is missing, the engine may take a piece's partial and send it *ahead*. The
-// final fold is then only a copy of that input, packed if that pays, which follows raw: a partial
-// would be wider. An input that is a copy already needs no other, and is sent from where it lies.
+// final fold is then only a copy of that input, which follows raw: a partial would be wider. An
+// input that is a copy already needs no other, and is sent from where it lies.
 
 #include <algorithm>
 #include <atomic>

@@ -113,8 +113,6 @@ Work SimMemory::prepare(SimOp& op_state, const Fold& fold) {
   if (op_state.role == Role::kHalo) return work;
   if (fold.before.ahead) {
     const Payload last = world_.values.input(op_state.piece(work.piece), op_state.entered.back());
-    if (op_state.packs_late_input()) work.output = pack(last, work.effort);
-    if (work.output) return work;
     work.output = last;
     work.effort = work.effort + world_.costs.copy(last->bytes);
     return work;
