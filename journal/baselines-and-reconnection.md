@@ -1,6 +1,6 @@
 # Letting the baselines survive a reconnection
 
-A baseline's memory is now kept until the peer has acknowledged what was sent from it. Acknowledgements still ride on other traffic, and are asked
+**Decision.** A baseline's memory is now kept until the peer has acknowledged what was sent from it. Acknowledgements still ride on other traffic, and are asked
 for only when they are more than four operations overdue, or when a program's own buffer was swapped. So the baselines send what they sent before.
 
 ## The problem

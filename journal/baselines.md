@@ -2,6 +2,8 @@
 
 **Decision.** We compare with the textbook's fixed schedules, run on our own transport and pipelined, so that they are stronger than the textbook's. Tests check their message counts against closed forms.
 
+**Later:** they [moved from the library to the tools](what-pays.md#the-baselines-left-the-library).
+
 Every claim of ours is a comparison with these, so a weak one would flatter us. The counts below
 are closed forms, and `tests/protocol/baselines_test.cpp` checks ours on the messages really sent.
 w is the time that one vector takes on a link, P the number of nodes.

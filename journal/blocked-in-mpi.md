@@ -1,6 +1,6 @@
 # Errors and lateness in MPI's own calls
 
-A lost rank reaches survivors that are blocked in MPI through a thread that starts only after the loss, and ends the job. Only a program that has set an
+**Decision.** A lost rank reaches survivors that are blocked in MPI through a thread that starts only after the loss, and ends the job. Only a program that has set an
 error handler has its waits and transfers made by polling, so that they can return the error. Time in those calls is handed to the library, which counts
 it as an earlier arrival.
 

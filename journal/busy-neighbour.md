@@ -1,6 +1,6 @@
 # A busy neighbour on a rank's core
 
-A waiting rank still yields its core after 20 us. But once a yield has cost it over 0.5 ms, it sleeps instead for the next 100 ms. And up to four ranks to a core, on one node,
+**Decision.** A waiting rank still yields its core after 20 us. But once a yield has cost it over 0.5 ms, it sleeps instead for the next 100 ms. And up to four ranks to a core, on one node,
 poll for short values as long as they would on cores of their own. This explains and ends the case that [within a node](within-a-node.md#cores-shared-with-other-programs) could not reproduce.
 
 `sched_yield` gives a thread that computes a whole time slice, even at `nice 5`. The earlier trial had a busy loop on every core, where plain MPI suffers as much.

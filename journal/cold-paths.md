@@ -1,8 +1,8 @@
 # Paths that take seconds to open
 
-*The default of 15 s above 256 nodes has since [been changed](telling-faults-from-congestion.md).*
-
 **Decision.** On a network that opens paths slowly, every path gets more time, except a line of neighbours that still notices a loss in 2 s.
+
+**Later:** the default of 15 s above 256 nodes has since [been changed](telling-faults-from-congestion.md).
 
 ## The problem
 

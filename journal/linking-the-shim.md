@@ -1,6 +1,6 @@
 # Keeping the shim linked
 
-The shim defines Fortran's `MPI_Finalize`, and passes it on, so that a linker sees a use for it. CMake's targets also force the shim ahead of MPI.
+**Decision.** The shim defines Fortran's `MPI_Finalize`, and passes it on, so that a linker sees a use for it. CMake's targets also force the shim ahead of MPI.
 
 A Fortran program calls only its MPI's Fortran library, so `--as-needed`, which is Debian's default, dropped the shim. The sum was then inexact, and
 nothing said so. The same happened in C if MPI was listed first, or if only another library called MPI.

@@ -1,6 +1,6 @@
 # Programs with their own buffers, and a vector in parts
 
-Ranks now copy each piece of a result out as it comes, in any order, and also when the sum is in place. A vector in parts gets the pieces of the whole, and a wait that leaves parts open hands the engine back.
+**Decision.** Ranks now copy each piece of a result out as it comes, in any order, and also when the sum is in place. A vector in parts gets the pieces of the whole, and a wait that leaves parts open hands the engine back.
 The goals for `MPI_Alloc_mem` and for private buffers are met; those for blocking calls and for parts are missed, because of the one core that runs the engine.
 
 ## Where it stands

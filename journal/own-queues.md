@@ -1,8 +1,8 @@
 # When a link slows down behind a long queue
 
-*The limit of 1.35 s and the roll call have since [been changed](telling-faults-from-congestion.md).*
-
 **Decision.** Data that keeps arriving counts as a sign of life for a link, and senders limit their rate so that the queue drains. Evictions in our scenario fell from 7 jobs in 8 to none.
+
+**Later:** the limit of 1.35 s and the roll call have since [been changed](telling-faults-from-congestion.md).
 
 ## The problem
 One node's incoming link falls to 5 to 20 Mbit/s for 4 s, with a queue of 1 s, and the only traffic is the job's own. That evicted healthy ranks in 7 of 8 jobs,

@@ -1,7 +1,7 @@
 # Packing doubles on a fast network
 
-**Decision.** A late rank's input always travels packed, in seven bytes an element. Results are packed when the root's
-last sum holds such an input, and every node's waiting ranks unpack them. [Results are no longer packed on a fast link](fewer-messages.md).
+**Decision, since overturned.** A late rank's input always travelled packed, in seven bytes an element, and so did the results that it had held up. On a fast link neither
+[results](fewer-messages.md) nor [inputs](what-pays.md) are packed any more. The kernels remain, for slow links and for zeros.
 
 Steps are modelled, on `karsvik.toml` with shared buffers, pieces of 16 KiB and rows of 16, in microseconds. A *copy* is
 memcpy's time for the same doubles, out of cache.

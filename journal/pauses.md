@@ -1,6 +1,6 @@
 # Pausing the real library at every access
 
-A second build of the library calls a hook before each access to memory, and the hook pauses the thread there by seed, until the others have
+**Decision.** A second build of the library calls a hook before each access to memory, and the hook pauses the thread there by seed, until the others have
 run as far ahead as they can. The compiler inserts the calls, so the source has no marks and the shipped library pays nothing. It finds the
 wrong sum that prompted it in a few seconds, and eight other planted races. It found no new one, in 1,056 jobs with 1.5 million pauses.
 

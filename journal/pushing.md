@@ -1,6 +1,6 @@
 # Pushing over RDMA
 
-Senders now write into memory that the receiver has granted beforehand, so a frame is one operation of the card and nothing answers
+**Decision.** Senders now write into memory that the receiver has granted beforehand, so a frame is one operation of the card and nothing answers
 it. Addends land in *slots* and are summed there; an allreduce's results land in their final place. This replaces the pulls of
 [the first transport](libfabric.md). **It has still not run on RDMA hardware,** only on Soft-RoCE, software providers and the rig.
 Why a late write does no harm has [a page of its own](remote-writes.md).

@@ -1,8 +1,8 @@
 # Making connections again
 
-*The rules for a cut of TCP and for a wrong MTU have since [been changed](telling-faults-from-congestion.md).*
-
 **Decision.** A stream of frames outlives its connections. A broken or stalled one is made again, through a third node if need be, and what was not acknowledged is sent again.
+
+**Later:** the rules for a cut of TCP and for a wrong MTU have since [been changed](telling-faults-from-congestion.md).
 
 ## The problem
 

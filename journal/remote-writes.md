@@ -1,6 +1,6 @@
 # Why a late remote write cannot give a wrong answer
 
-Nothing is ever revoked. Memory that a peer may write to stays registered, mapped and unused for anything else until the write has
+**Decision.** Nothing is ever revoked. Memory that a peer may write to stays registered, mapped and unused for anything else until the write has
 landed, the peer has given the grant back, or our endpoint is closed. No timeout, failure, shrink or loss of the peer ends a grant.
 
 ## The problem

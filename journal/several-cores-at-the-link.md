@@ -3,6 +3,8 @@
 **Decision.** On a fast TCP link, ranks that wait for a long vector lend their cores to I/O threads in the engine's process. The node keeps one engine and
 one set of connections, with up to four to a peer when there are fewer peers than cores. Ranks with connections of their own were built too, and dropped.
 
+**Later:** they [earn their place](what-pays.md#io-threads-stay) on a model of 100 Gb/s TCP too, but not at 25 Gb/s.
+
 All figures are real: 16 ranks on 16 cores as nodes over loopback, private buffers, agreed completion, every answer checked, median us after the last arrival. They
 come from quiet 32-core virtual machines whose hosts differ by a third, so only figures within one table compare. "MPI" is Open MPI with the best settings that we had found, in place.
 

@@ -1,6 +1,6 @@
 # Real verbs in CI, and choosing the transport
 
-CI runs the library over Soft-RoCE in emulated machines, with kills, pauses, cuts and rejoins. The first runs found a wrong sum in the old transport,
+**Decision.** CI runs the library over Soft-RoCE in emulated machines, with kills, pauses, cuts and rejoins. The first runs found a wrong sum in the old transport,
 and a cut that took 20 s to report in the new one. `LATECOMER_TRANSPORT=auto` takes RDMA only after every rank has opened it and the nodes have
 checked a trial exchange round a ring. No RDMA hardware has run any of this, so `tcp` stays the default.
 
