@@ -3,7 +3,7 @@ if(NOT LIBFABRIC_FOUND OR LATECOMER_SANITIZE OR NOT CMAKE_SYSTEM_PROCESSOR STREQ
   return()
 endif()
 
-lc_component(rig SOURCES card.cpp endpoint.cpp wire.cpp LINKS lc_sim)
+lc_component(rig SOURCES card.cpp endpoint.cpp shared_files.cpp wire.cpp LINKS lc_shm lc_sim)
 target_include_directories(lc_rig PUBLIC ${PROJECT_SOURCE_DIR}/benchmarks)
 target_include_directories(lc_rig SYSTEM PUBLIC ${LIBFABRIC_INCLUDE_DIRS})
 

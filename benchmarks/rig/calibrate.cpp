@@ -35,6 +35,7 @@ double ns_since(Time start) { return static_cast<double>((monotonic_now() - star
 class Prober {
  public:
   explicit Prober(uint32_t nodes) : nodes_(nodes), targets_(nodes) {
+    std::fill_n(source_.data(), kVectorBytes, std::byte{1});
     for (Greeting& greeting : greetings_) post_receive(greeting);
     while (Wire::of_job().open_inboxes() < nodes) continue;
     meet();
@@ -99,6 +100,7 @@ class Prober {
     const Time start = monotonic_now();
     Request request{.kind = Transfer::Kind::kWrite, .peer = to, .data = 0};
     request.local.add(source_.data() + offset, bytes);
+    request.local_file = source_file_;
     request.remote.add(targets_[to] + offset, bytes);
     in_flight_ += endpoint_.start(request);
     busy_ns_ += ns_since(start);
@@ -120,7 +122,9 @@ class Prober {
   }
 
   uint32_t nodes_;
-  Bytes source_ = Bytes(kVectorBytes, std::byte{1});
+  Fd file_ = shm::create_shared_file("rig-source");
+  shm::Mapping source_{file_.get(), 0, kVectorBytes};
+  MappedFile source_file_ = MappedFile::behind(source_.data());
   Bytes target_ = Bytes(kVectorBytes);
   std::vector<std::byte*> targets_;
   std::array<Greeting, 16> greetings_{};

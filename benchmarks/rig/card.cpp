@@ -2,11 +2,20 @@
 
 #include <sched.h>
 
+#include <fstream>
+
 #include "base/cache.hpp"
 #include "base/check.hpp"
+#include "base/clock.hpp"
 #include "rig/setup.hpp"
 
 namespace lc::rig {
+
+Card::~Card() {
+  threads_.clear();
+  if (payloads_ > 0 && !setup().late_path.empty())
+    std::ofstream(setup().late_path, std::ios::app) << 1.0 * late_payloads_ / payloads_ << '\n';
+}
 
 void Card::poll() {
   if (!threads_.empty()) return;
@@ -25,10 +34,31 @@ bool Card::carry_next() {
   if (!inbox_.holds(number)) return false;
   if (!inbox_.taken.compare_exchange_strong(number, number + 1)) return true;
   const Transfer& transfer = inbox_.at(number);
-  if (transfer.kind != Transfer::Kind::kSend) transfer.copy_to(transfer.target);
+  if (transfer.kind != Transfer::Kind::kSend) carry(transfer);
   while (inbox_.carried.load() != number) relax();
   inbox_.carried.store(number + 1, std::memory_order_release);
   return true;
+}
+
+// As a card's writes do, the body goes to memory and into no core's cache.
+void Card::carry(const Transfer& transfer) {
+  if (transfer.is_inline || !transfer.source_file || transfer.target.count != 1) {
+    transfer.copy_to(transfer.target);
+    return;
+  }
+  const iovec body = transfer.source.at[0];
+  const iovec place = transfer.target.at[0];
+  auto* const to = static_cast<std::byte*>(place.iov_base);
+  copy_lines(to,
+             files_.view(transfer.source_pid, transfer.source_file, body.iov_base, body.iov_len),
+             CachePath::kToMemory);
+  if (const iovec rest{to + body.iov_len, place.iov_len - body.iov_len}; rest.iov_len > 0) {
+    ::process_vm_readv(transfer.source_pid, &rest, 1, &transfer.source.at[1],
+                       transfer.source.count - 1, 0);
+  }
+  constexpr Duration kNoticeablyLate = std::chrono::microseconds(20);
+  ++payloads_;
+  late_payloads_ += monotonic_now() > transfer.due + kNoticeablyLate;
 }
 
 void Card::run(std::span<const int> cores, const std::stop_token& stop) {

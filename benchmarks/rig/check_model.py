@@ -41,7 +41,8 @@ header_bytes = 64
 
 [host]
 core_copy_gbyte = {core_copy_gbyte:.2f}
-node_memory_gbyte = {node_memory_gbyte:.1f}  # {alone_gbyte:.1f} while the other nodes are idle
+node_memory_gbyte = {node_memory_gbyte:.1f}  # while the other nodes are idle
+common_memory_gbyte = {common_memory_gbyte:.1f}
 message_cpu_us = {message_cpu_us:.2f}
 shared_memory_latency_us = {handoff_us:.2f}
 wake_us = {wake_us:.1f}
@@ -72,12 +73,11 @@ def calibrate(options):
     runs = [worst_node(job.run(options.build, ranks, command, {})) for _ in range(options.runs)]
     seen = {name: statistics.median(run[name] for run in runs) for name in runs[0]}
     link_gbit = seen["payload_gbit"] / PAYLOAD_SHARE
-    # The cards were idle while the cores copied, but had shown that the memory can feed them.
-    memory_gbyte = 2 * max(seen["all_copy_gbyte"], 1.01 * link_gbit / 8)
     text = MACHINE.format(**{**vars(options), **seen, "set_latency_us": options.latency_us,
                              "latency_us": seen["round_trip_us"] / 2 - seen["message_cpu_us"]},
-                          processor=job.processor_name(), link_gbit=link_gbit, node_memory_gbyte=memory_gbyte,
-                          alone_gbyte=2 * seen["alone_copy_gbyte"])
+                          processor=job.processor_name(), link_gbit=link_gbit,
+                          node_memory_gbyte=2 * seen["alone_copy_gbyte"],
+                          common_memory_gbyte=2 * options.nodes * seen["all_copy_gbyte"])
     (options.folder / "machine.toml").write_text(text)
     print(text)
 
@@ -119,9 +119,11 @@ def run(options):
 
     def play(folder, *arguments):
         command = [options.build / "bin/latecomer", "bench", folder, *arguments]
-        return job.run(options.build, ranks, command, {"RIG_WORKLOAD": folder})
+        return job.run(options.build, ranks, command, {"RIG_WORKLOAD": folder, "RIG_LATE": late.name})
 
-    times = exposed_times(options, play)
+    with tempfile.NamedTemporaryFile("r") as late:
+        times = exposed_times(options, play)
+        print(f"The cards were over 20 us late with {statistics.mean(map(float, late)):.0%} of the payloads.")
     (options.folder / "measured.json").write_text(json.dumps(times) + "\n")
     compare(options)
 

@@ -30,6 +30,7 @@ void describe(const Request& request, Transfer& transfer) {
     transfer.target = request.kind == kRead ? request.local : request.remote;
   if (!transfer.is_inline) {
     transfer.source = request.kind == kRead ? request.remote : request.local;
+    transfer.source_file = request.local_file;
     return;
   }
   std::byte* next = transfer.inlined.data();

@@ -22,7 +22,8 @@ struct Request {
   Transfer::Kind kind;
   EndpointId peer;
   Parts local;
-  Parts remote;  // Not for a send.
+  MappedFile local_file;  // Of the first part.
+  Parts remote;           // Not for a send.
   std::optional<uint64_t> data;
   void* context = nullptr;
   bool completes = true;  // Whether the caller wants a completion.

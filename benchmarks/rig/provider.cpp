@@ -8,6 +8,7 @@
 #include <cstring>
 #include <utility>
 
+#include "rig/setup.hpp"
 #include "rig/turn_log.hpp"
 
 namespace lc::rig {
@@ -99,13 +100,15 @@ int open_addresses(fid_domain*, fi_av_attr*, fid_av** opened, void*) {
   return 0;
 }
 
-int register_memory(fid*, const void*, size_t, uint64_t, uint64_t, uint64_t, uint64_t,
+int register_memory(fid*, const void* start, size_t, uint64_t, uint64_t, uint64_t, uint64_t,
                     fid_mr** opened, void*) {
   static std::atomic<uint32_t> keys = 0;
   const ProviderTime time;
-  *opened = make<fid_mr>(FI_CLASS_MR);
-  (*opened)->mem_desc = *opened;
-  (*opened)->key = ++keys;
+  auto* object = make<RegionObject>(FI_CLASS_MR);
+  object->mem_desc = object;
+  object->key = ++keys;
+  if (!setup().in_slow_motion()) object->file = MappedFile::behind(start);
+  *opened = object;
   return 0;
 }
 

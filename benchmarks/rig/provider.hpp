@@ -15,6 +15,11 @@ struct EndpointObject : fid_ep {
   uint64_t default_flags = 0;
 };
 
+// Its descriptor is its address.
+struct RegionObject : fid_mr {
+  MappedFile file;
+};
+
 // For one endpoint.
 struct QueueObject : fid_cq {
   size_t entry_bytes = 0;

@@ -4,6 +4,7 @@
 
 #include "base/check.hpp"
 #include "rig/provider.hpp"
+#include "rig/setup.hpp"
 #include "rig/turn_log.hpp"
 
 namespace lc::rig {
@@ -25,6 +26,8 @@ ssize_t start(fid_ep* handle, Transfer::Kind kind, const fi_msg_rma& message, ui
     request.local.add(part.iov_base, part.iov_len);
   for (const fi_rma_iov& part : std::span(message.rma_iov, message.rma_iov_count))
     request.remote.add(reinterpret_cast<void*>(part.addr), part.len);
+  if (kind == kWrite && message.desc != nullptr && !setup().in_slow_motion())
+    request.local_file = static_cast<const RegionObject*>(message.desc[0])->file;
   LC_CHECK((flags & FI_INJECT) == 0 || request.local.bytes() <= kInlineBytes);
   if ((flags & FI_REMOTE_CQ_DATA) != 0) request.data = static_cast<uint32_t>(message.data);
   request.context = message.context;

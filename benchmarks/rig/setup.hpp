@@ -19,6 +19,7 @@ struct Setup {
   // endpoint carries the bytes.
   std::vector<int> card_cores = list("RIG_CARD_CORES");
   std::string workload = text("RIG_WORKLOAD");  // A folder, whose bursts take their share of links.
+  std::string late_path = text("RIG_LATE");  // Each card adds the share of payloads that were late.
 
   // The rest is for measuring costs: see slow_motion.cpp and turn_log.hpp.
   double slowdown = number("RIG_SLOWDOWN", 1);

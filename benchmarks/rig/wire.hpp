@@ -13,7 +13,7 @@
 #include <array>
 #include <atomic>
 
-#include "base/types.hpp"
+#include "rig/shared_files.hpp"
 
 namespace lc::rig {
 
@@ -49,6 +49,7 @@ struct alignas(kCacheLineBytes) Transfer {
   uint64_t bytes;
   void* context;  // Of a read.
   alignas(kCacheLineBytes) std::array<std::byte, kInlineBytes> inlined;
+  MappedFile source_file;  // Of the first part.
   Parts source;
   Parts target;  // A send lands in a posted buffer instead.
 

@@ -241,6 +241,14 @@ TEST(Simulation, FoldingIsBoundByTheCoresAndThenByTheMemory) {
   EXPECT_NEAR(figure(scenario, "exposed_us") / (9 * kMiB / 10e3), 1, 0.02);
 }
 
+TEST(Simulation, NodesOnOneMachineShareItsMemory) {
+  Scenario scenario = small_job("calm", 32);
+  scenario.machine.host.memory = {10};
+  const double apart_us = figure(scenario, "exposed_us");
+  scenario.machine.host.common_memory = {10};
+  EXPECT_NEAR(figure(scenario, "exposed_us") / apart_us, 4, 0.4);
+}
+
 TEST(Simulation, TheEngineDelaysARankWhenAllCoresCompute) {
   Scenario scenario = small_job("node-late", 64);
   scenario.workload.steps = 1;

@@ -29,6 +29,7 @@ constexpr auto kKeys = std::to_array<std::string_view>({"cluster.nodes",
                                                         "host.cores",
                                                         "host.core_copy_gbyte",
                                                         "host.node_memory_gbyte",
+                                                        "host.common_memory_gbyte",
                                                         "host.message_cpu_us",
                                                         "host.byte_cpu_ns",
                                                         "host.checksum_gbyte",
@@ -141,6 +142,8 @@ HostFigures read_host(const KeyFile& keys, Rate link) {
   if (host.memory.bytes_per_ns < 2 * link.bytes_per_ns) {
     keys.fail("host.node_memory_gbyte", "enough to feed the link in both directions");
   }
+  if (keys.has("host.common_memory_gbyte"))
+    host.common_memory = {keys.number("host.common_memory_gbyte", kSlowest, kFastest)};
   host.message_cpu = keys.time("host.message_cpu_us");
   if (keys.has("host.byte_cpu_ns")) host.byte_cpu_ns = keys.number("host.byte_cpu_ns", 0, 1e3);
   host.shared_memory_latency = keys.time("host.shared_memory_latency_us");

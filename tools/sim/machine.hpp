@@ -72,7 +72,8 @@ struct StackFigures {
 struct HostFigures {
   uint32_t cores = 1;
   Rate core_copy;
-  Rate memory;  // Reads plus writes.
+  Rate memory;                        // Reads plus writes.
+  std::optional<Rate> common_memory;  // Likewise, of all nodes together if they are one machine.
   Duration message_cpu{0};
   double byte_cpu_ns = 0;  // Like message_cpu, for each byte of a message.
   double checksum_ns = 0;  // For each byte of a payload. Only TCP needs one.

@@ -34,7 +34,8 @@ World::World(const Scenario& run, Fabric::Listener& listener)
       engine_costs(costs_for(algorithm, run.engine_costs)),
       ledgers(layout.node_count()),
       values(run.workload),
-      events(layout.node_count(), Fabric::lookahead_for(run.machine.fabric), run.threads),
+      events(layout.node_count(), Fabric::lookahead_for(run.machine.fabric),
+             host.common_memory ? 1 : run.threads),
       fabric(run.machine.fabric, spare_capacities(run.workload),
              {run.train_packets, run.machine_seed()}, events, listener),
       totals_(events.partition_count()) {

@@ -42,8 +42,12 @@ class Cores {
 
   // The memory serves cores and card in turn. Returns when it is done with these bytes.
   Time use_memory(uint64_t bytes) {
-    memory_free_at_ = std::max(memory_free_at_, world_.now()) + world_.host.memory.time_for(bytes);
-    return memory_free_at_;
+    const auto use = [&](Time& free_at, Rate rate) {
+      return free_at = std::max(free_at, world_.now()) + rate.time_for(bytes);
+    };
+    const Time own = use(memory_free_at_, world_.host.memory);
+    const std::optional<Rate>& common = world_.host.common_memory;
+    return common ? std::max(own, use(world_.common_memory_free_at, *common)) : own;
   }
 
   // These two are for cores that are not time-shared, and return when the work ends.
