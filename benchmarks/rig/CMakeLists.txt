@@ -11,7 +11,7 @@ add_library(rig_fabric SHARED provider.cpp provider_transfers.cpp slow_motion.cp
 target_link_libraries(rig_fabric PRIVATE lc_rig ${CMAKE_DL_LIBS})
 set_target_properties(rig_fabric PROPERTIES OUTPUT_NAME fabric SOVERSION 1)
 
-add_executable(rig_calibrate calibrate.cpp)
+add_executable(rig_calibrate calibrate.cpp folding_load.cpp)
 target_link_libraries(rig_calibrate PRIVATE lc_calibrate lc_rig)
 
 # In a folder of their own, so that no search path finds the stand-in by accident.

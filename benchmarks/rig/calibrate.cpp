@@ -7,6 +7,7 @@
 #include "base/clock.hpp"
 #include "calibrate/host_probes.hpp"
 #include "rig/endpoint.hpp"
+#include "rig/folding_load.hpp"
 #include "rig/setup.hpp"
 
 namespace lc::rig {
@@ -134,6 +135,15 @@ class Prober {
   Endpoint endpoint_;
 };
 
+// While the cards and every other core are at work too.
+double time_folding(Prober& prober, std::span<const int> cores) {
+  FoldingLoad load(cores.subspan(1));
+  prober.meet();
+  load.take_copy_rate();
+  prober.time_stream();
+  return load.take_copy_rate();
+}
+
 void measure(uint32_t nodes) {
   const std::vector<int> cores = own_cores();
   Prober prober(nodes);
@@ -145,8 +155,7 @@ void measure(uint32_t nodes) {
   };
   const double round_trip_ns = together([&] { return prober.time_round_trip_ns(); });
   const auto stream = together([&] { return prober.time_stream(); });
-  const double copy =
-      together([&] { return calibrate::time_copying(std::span(cores).first(1), kProbeLength); });
+  const double copy = together([&] { return time_folding(prober, cores); });
   const double all_copy = together([&] { return calibrate::time_copying(cores, kProbeLength); });
   double alone_copy = 0;
   for (uint32_t node = 0; node < nodes; ++node) {
