@@ -47,13 +47,6 @@ class Fifo {
   void prefetch_next_place() const {
     if (size_ < capacity_) prefetch_for_writing(&(*this)[size_], sizeof(Item));
   }
-  void push_front(Item&& item) {
-    if (size_ == capacity_) grow();
-    first_ = (first_ - 1) & (capacity_ - 1);
-    std::construct_at(&front(), std::move(item));
-    ++size_;
-  }
-
   void drop_front() {
     std::destroy_at(&front());
     first_ = --size_ == 0 ? 0 : (first_ + 1) & (capacity_ - 1);

@@ -36,10 +36,9 @@ void withdraw_if_changed(std::span<std::byte> copied, Body& body) {
 }
 
 bool is_sound(const FramePrefix& prefix) {
-  const bool may_have_body = prefix.kind < FrameKind::kWithdrawn;
   return prefix.checksum == prefix.expected_checksum() && prefix.kind <= FrameKind::kResume &&
          prefix.head_bytes <= (prefix.is_data() ? kMaxHeadBytes : 0) &&
-         (may_have_body || prefix.body_bytes == 0);
+         (prefix.kind == FrameKind::kData || prefix.body_bytes == 0);
 }
 
 }  // namespace
@@ -54,13 +53,12 @@ FramePrefix resume_frame(uint64_t received) {
 
 void FrameQueue::push(ByteView head, Body body, FrameKind kind, uint64_t received) {
   LC_CHECK(head.size() <= kMaxHeadBytes);
-  const FramePrefix prefix =
-      sealed({.head_checksum = checksum_of(head, pushed()),
-              .body_checksum = kind == FrameKind::kData ? checksum_of_body(body) : 0,
-              .body_bytes = body.bytes.size(),
-              .received = received,
-              .head_bytes = static_cast<uint32_t>(head.size()),
-              .kind = kind});
+  const FramePrefix prefix = sealed({.head_checksum = checksum_of(head, pushed()),
+                                     .body_checksum = checksum_of_body(body),
+                                     .body_bytes = body.bytes.size(),
+                                     .received = received,
+                                     .head_bytes = static_cast<uint32_t>(head.size()),
+                                     .kind = kind});
   const Body small = body.bytes.size() <= kCopiedBodyBytes ? std::exchange(body, {}) : Body{};
   const size_t copied_bytes = sizeof prefix + head.size() + small.bytes.size();
   // Memory is had first, so that a lack of it leaves no part of a frame in the stream.
@@ -97,13 +95,6 @@ FrameQueue::Gathered FrameQueue::gather(std::span<iovec> pieces, size_t max_byte
     }
   }
   return gathered;
-}
-
-Body FrameQueue::front_body() const {
-  if (next_ == frames_.size() || next_written_ < frames_[next_].copied_bytes) return {};
-  Body rest = frames_[next_].body;
-  rest.bytes = rest.bytes.subspan(next_written_ - frames_[next_].copied_bytes);
-  return rest;
 }
 
 void FrameQueue::pop(size_t count) {
@@ -166,7 +157,7 @@ void FrameParser::body_arrived(size_t count, Receiver& receiver, std::optional<C
 
 // In one pass, since a body fits in the cache that it has just been written to.
 bool FrameParser::verify_body(std::optional<Checksum> checksum) {
-  if (body_.bytes.empty() || prefix_->kind == FrameKind::kDataWithoutBodyChecksum) return true;
+  if (body_.bytes.empty()) return true;
   if ((checksum ? *checksum : checksum_of(body_.bytes)) != prefix_->body_checksum) return false;
   if (body_.checksum != nullptr) *body_.checksum = prefix_->body_checksum;
   return true;

@@ -22,8 +22,7 @@ namespace lc::net {
 
 enum class FrameKind : uint32_t {
   kData,
-  kDataWithoutBodyChecksum,  // For hardware that checks from end to end.
-  kWithdrawn,                // Data that has lost its body.
+  kWithdrawn,  // Data that has lost its body.
   // The rest are nothing but a prefix.
   kAcknowledgement,
   kAcknowledgementRequest,
@@ -60,8 +59,6 @@ class FrameQueue {
   Gathered gather(std::span<iovec> pieces, size_t max_bytes);
   // Those of them that the queue has copied lie in here.
   ByteView copied() const { return copied_; }
-  // The rest of the body, if the next bytes are in one that was not copied. Otherwise empty.
-  Body front_body() const;
   // Says that the next `count` bytes have been written.
   void pop(size_t count);
 
@@ -103,7 +100,6 @@ class FrameParser {
   // saves a copy.
   std::span<std::byte> body_room() const;
   ByteView body() const { return body_.bytes; }
-  const std::shared_ptr<const void>& body_owner() const { return body_.owner; }
   // More than the room, if the body is being skipped.
   uint64_t body_missing() const { return body_missing_; }
   // Says that the next `count` bytes were put in body_room(), or were skipped. If they complete

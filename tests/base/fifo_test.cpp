@@ -18,9 +18,6 @@ TEST(Fifo, BehavesAsADequeWhileItWrapsAndGrows) {
     if (choice == 0) {
       ASSERT_EQ(fifo.erase_if([](const auto& item) { return *item % 7 == 0; }),
                 std::erase_if(model, [](int item) { return item % 7 == 0; }));
-    } else if (choice < 10) {
-      fifo.push_front(std::make_unique<int>(i));
-      model.push_front(i);
     } else if (choice < (filling ? 65U : 30U)) {
       fifo.push(std::make_unique<int>(i));
       model.push_back(i);

@@ -42,7 +42,7 @@ Bytes take_stream(FuzzedDataProvider& input) {
                        .body_bytes = body.size(),
                        .received = input.ConsumeIntegral<uint8_t>(),
                        .head_bytes = static_cast<uint32_t>(head.size()),
-                       .kind = FrameKind(input.ConsumeIntegral<uint8_t>() % 7)};
+                       .kind = FrameKind(input.ConsumeIntegral<uint8_t>() % 6)};
     if (input.ConsumeBool()) prefix.body_bytes = input.ConsumeIntegral<uint64_t>();
     if (input.ConsumeBool()) prefix.head_bytes = input.ConsumeIntegral<uint32_t>();
     prefix.checksum = prefix.expected_checksum();
