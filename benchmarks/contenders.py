@@ -12,6 +12,7 @@ class Setting:
     name: str
     arguments: tuple = ()
     env: dict = field(default_factory=dict)
+    preload: str = None  # A library in build/lib, for the ranks and not for their launcher.
 
 
 @dataclass
@@ -104,8 +105,18 @@ def open_mpi(networked):
         algorithms.append(Setting("blocking sm", _BLOCKING, _mca(coll_sm_priority=100)))
         transports = [[DEFAULT, Setting("no CMA", env=_mca(btl_vader_single_copy_mechanism="none"))]]
     yielding = [DEFAULT, Setting("yielding", env=_mca(mpi_yield_when_idle=1))]
+    if networked:
+        yielding.append(Setting("sleeping", env=yielding[1].env, preload="libsleeping-yield.so"))
     axes = [algorithms, _IN_PLACE, _MALLOC, *transports, yielding]
     return Contender("Open MPI", ("bench-openmpi",), axes, mpi="openmpi")
+
+
+def lammps(shimmed):
+    """Tuned over Open MPI's settings, but for those that only our own benchmark can follow."""
+    algorithms, _, *others = open_mpi(networked=True).axes
+    blocking = [Setting(each.name, env=each.env) for each in algorithms if each.arguments]
+    shim = Setting("", preload="liblatecomer-openmpi.so")
+    return Contender("LAMMPS", (), [[shim] if shimmed else blocking, *others], "openmpi", shimmed)
 
 
 def mpich(networked):

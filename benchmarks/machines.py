@@ -15,7 +15,7 @@ import time
 from pathlib import Path
 
 import contenders
-from campaign import machine, plan, results, roll_call
+from campaign import lammps, machine, plan, results, roll_call
 
 # Beyond a run's own limit, for machines that are slow to start or to notice.
 PATIENCE_S = 90
@@ -67,23 +67,35 @@ class Campaign:
                        env=machine.environment(writer, self.options.interface),
                        stdout=subprocess.DEVNULL, check=True)
 
+    def prepare(self, run):
+        """Writes the run's input, and returns the program that reads it."""
+        if run.keys["lammps"]:
+            lammps.write_input(self.scratch / "input", **run.keys["lammps"])
+            return [*lammps.COMMAND, self.scratch / "input"]
+        workload = self.scratch / "workload"
+        self.write_workload(run, workload)
+        name, *words = (word.format(workload=workload, interface=self.options.interface)
+                        for word in run.program())
+        return [self.build_of(run) / "bin" / name, *words]
+
     def run(self, index):
         options, run = self.options, self.runs[index]
-        build, workload = self.build_of(run), self.scratch / "workload"
+        build = self.build_of(run)
         env = {**machine.environment(build, options.interface),
                **contenders.over_tcp(options.interface),
                "LATECOMER_STARTUP_TIMEOUT": str(run.keys["limit_s"]), **run.env()}
-        self.write_workload(run, workload)
-        name, *words = (word.format(workload=workload, interface=options.interface)
-                        for word in run.program())
         command = [*machine.launcher(build, options, run.keys["ranks"], options.port + 1 + index),
-                   build / "bin" / name, *words]
+                   *run.preloading(), *self.prepare(run)]
         with tempfile.TemporaryFile("w+", errors="replace") as output:
             report = machine.run_metered(command, run.keys["limit_s"], options.interface, env=env,
                                          stdout=output, stderr=output)
             output.seek(0)
             lines = output.read().splitlines()
-        figures = next((json.loads(line) for line in lines if line.startswith('{"')), {})
+        if run.keys["lammps"]:
+            figures = lammps.figures_in("\n".join(lines), **run.keys["lammps"])
+            lines = [] if figures else lines[-12:]
+        else:
+            figures = next((json.loads(line) for line in lines if line.startswith('{"')), {})
         said = [line for line in lines if any(map(str.isalpha, line))
                 and not line.startswith(('{"', "# ")) and not any(chatter in line for chatter in CHATTER)]
         if said and options.logs:
@@ -95,6 +107,8 @@ class Campaign:
         commit_file = self.build_of(run) / "commit"
         commit = commit_file.read_text().strip() if commit_file.exists() else None
         record = results.record_of(run, figures, reports, commit)
+        if "energy" in record:
+            record["wrong"] = results.energy_differs(record, self.records)
         record.update(machines=self.options.machines, tuning=bool(self.options.tune))
         self.records.append(record)
         with open(self.options.out, "a") as out:

@@ -43,13 +43,13 @@ class Program:
     energy: str  # The same. An early energy, where rounding sends trajectories apart.
 
 
-def lammps(name, example, steps, edits):
+def lammps(name, example, steps, edits, first_steps=50):
     """The example up to its first run, with `edits` applied."""
     def make_input(source):
         text = source.read_text().split("\nrun")[0].replace("data.", f"{source.parent}/data.")
         for pattern, replacement in edits.items():
             text = re.sub(pattern, replacement, text)
-        return f'{text}\nrun 50\nprint "energy $(etotal)"\nrun {steps}\n'
+        return f'{text}\nrun {first_steps}\nprint "energy $(etotal)"\nrun {steps}\n'
 
     return Program(name, ("lmp", "-log", "none", "-in", "input"), LAMMPS / example, make_input,
                    r"Loop time of (\S+)", r"(?m)^energy (\S+)")

@@ -15,12 +15,15 @@ KINDS = {"latecomer": contenders.latecomer("shared"),
          "grid-agreed": contenders.grid_agreed(),
          "openmpi": contenders.open_mpi(networked=True),
          "mpich": contenders.mpich(networked=True),
-         "gloo": contenders.gloo("{interface}")}
+         "gloo": contenders.gloo("{interface}"),
+         "lammps": contenders.lammps(shimmed=False),
+         "lammps-shim": contenders.lammps(shimmed=True)}
 WORKLOAD_KEYS = ("steps", "compute_us", "late_us", "halo_bytes", "vector_bytes", "data", "seed")
 DEFAULTS = {"workload": "calm", "ranks_per_machine": 1, "ranks": None, "most_ranks": None,
             "kind": None, "build": "current", "settings": [], "arguments": [], "env": {},
             "warmup": 10, "check": "fit", "repeats": 3, "limit_s": 60, "tuning": {}, "field": [],
-            "completion": None, "compute": None, "sweep": None, **dict.fromkeys(WORKLOAD_KEYS)}
+            "completion": None, "compute": None, "sweep": None, "lammps": None,
+            **dict.fromkeys(WORKLOAD_KEYS)}
 
 
 class PlanError(Exception):
@@ -52,6 +55,11 @@ class Run:
                  *(word for setting in self.settings for word in setting.arguments),
                  *self.keys["arguments"]]
         return list(map(str, words))
+
+    def preloading(self):
+        """What goes before the program."""
+        libraries = [setting.preload for setting in self.settings if setting.preload]
+        return ["env", f"LD_PRELOAD={':'.join(libraries)}"] if libraries else []
 
     def env(self):
         tuned = {name: value for setting in self.settings for name, value in setting.env.items()}

@@ -12,6 +12,12 @@ def _spread(values):
     return {"median": statistics.median(values), "max": max(values)}
 
 
+def _what_ran(run):
+    if run.keys["lammps"]:
+        return {"lammps": run.keys["lammps"], "ranks": run.keys["ranks"]}
+    return {"workload_options": " ".join(run.workload_options()), "command": " ".join(run.program())}
+
+
 def record_of(run, figures, reports, commit):
     """`figures` are the benchmark's own, if it got that far; `reports` are the machines'."""
     last_start_s = max(report["start_unix_s"] for report in reports)
@@ -21,8 +27,7 @@ def record_of(run, figures, reports, commit):
     record = {
         "case": run.case, "contender": run.contender, "machines": len(reports),
         "settings": [setting.name for setting in run.settings if setting.name], "commit": commit,
-        "workload_options": " ".join(run.workload_options()), "env": run.env(),
-        "command": " ".join(run.program()), "start_unix_s": round(last_start_s, 3),
+        **_what_ran(run), "env": run.env(), "start_unix_s": round(last_start_s, 3),
         "wall_s": reports[0]["wall_s"], "failed_machines": len(failures),
         "machine_cpu_s": _spread([report["cpu_s"] for report in reports]),
         "machine_peak_mib": _spread([report["peak_mib"] for report in reports]),
@@ -40,9 +45,17 @@ def record_of(run, figures, reports, commit):
     return record
 
 
+def energy_differs(record, earlier):
+    """1 if a program's early energy is not that of the case's first run, but for rounding."""
+    first = next(each for each in (*earlier, record)
+                 if each["case"] == record["case"] and "energy" in each)
+    return int(not math.isclose(record["energy"], first["energy"], rel_tol=1e-6))
+
+
 def exposed_us(record):
-    """Infinite unless the run gave right results. A crash after that is forgiven."""
-    return record["exposed_us"] if record.get("wrong") == 0 else math.inf
+    """Infinite unless the run gave right results. A crash after that is forgiven. Of a whole
+    program, only the step is known."""
+    return record.get("exposed_us", record["mean_step_us"]) if record.get("wrong") == 0 else math.inf
 
 
 def line_for(record):
@@ -50,6 +63,10 @@ def line_for(record):
     if "rows" in record:
         words += [f"{row['bytes']}:{row['p50_tail_us']:.0f}" for row in record["rows"]]
         words.append(f"us, wrong {record['wrong']},")
+    elif "energy" in record:
+        parts = ", ".join(f"{part} {1e3 * time_s / record['steps']:.1f}"
+                          for part, time_s in record["parts_s"].items())
+        words.append(f"step {record['mean_step_us'] / 1e3:.1f} ms ({parts}), wrong {record['wrong']},")
     elif "wrong" in record:
         words.append(f"exposed {record['exposed_us'] / 1e3:.1f} ms, step p50 "
                      f"{record['p50_step_us'] / 1e3:.0f} p99 {record['p99_step_us'] / 1e3:.0f}, "

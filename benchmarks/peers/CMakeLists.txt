@@ -17,6 +17,7 @@ pkg_check_modules(PEER_OPENMPI QUIET IMPORTED_TARGET ompi-c)
 if(PEER_OPENMPI_FOUND)
   lc_peer(openmpi mpi_peer.cpp PkgConfig::PEER_OPENMPI)
   lc_shim_calls(openmpi PkgConfig::PEER_OPENMPI)
+  add_library(sleeping-yield MODULE sleeping_yield.cpp)
 endif()
 
 pkg_check_modules(PEER_MPICH QUIET IMPORTED_TARGET mpich)
