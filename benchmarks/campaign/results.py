@@ -55,7 +55,9 @@ def energy_differs(record, earlier):
 def exposed_us(record):
     """Infinite unless the run gave right results. A crash after that is forgiven. Of a whole
     program, only the step is known."""
-    return record.get("exposed_us", record["mean_step_us"]) if record.get("wrong") == 0 else math.inf
+    if record.get("wrong") != 0:
+        return math.inf
+    return record["mean_step_us" if "energy" in record else "exposed_us"]
 
 
 def line_for(record):
