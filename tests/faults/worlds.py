@@ -100,16 +100,18 @@ def full_size(job, faults, limits):
                 yield f"rank {process.rank} got a world of {process.members['w'].size}"
         if not world.successes():
             continue
+        formed = world.formed
         for process in job.everyone:
             if (process.rank not in world.processes
-                    and process.init.started < world.formed < process.init.returned):
+                    and process.init.started < formed < process.init.returned):
                 yield f"world {number} went on without rank {process.rank}, which was waiting"
 
 
 def one_world_at_a_time(job, faults, limits):
     """Nothing that starts once a world has been formed succeeds in an earlier one, shrunk or not."""
     for number, (earlier, later) in enumerate(pairwise(job.worlds)):
-        if any(call.started > later.formed + limits.allowance_s for call in earlier.successes()):
+        latest = later.formed + limits.allowance_s
+        if any(call.started > latest for call in earlier.successes()):
             yield f"world {number} went on beside world {number + 1}"
 
 
