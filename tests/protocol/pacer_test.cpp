@@ -400,14 +400,26 @@ TEST(RateLimit, IsNotDraggedDownByLossesThatItCannotCure) {
   RateLimit limit;
   send(limit, 64, 8);
   for (int epoch = 0; epoch < 1000; ++epoch) send(limit, 32, 8, 0.9 * limit.bytes_per_ns());
-  EXPECT_GE(limit.bytes_per_ns(), kLinkRate);
+  EXPECT_GE(limit.bytes_per_ns(), 0.9 * kLinkRate);
+}
+
+// The rate that is measured may be too high, and the queue would then grow with every vector.
+TEST(RateLimit, FallsBelowTheMeasuredRateWhileDelaysStayLong) {
+  RateLimit limit;
+  send(limit, 64, 8);
+  for (int epoch = 0; epoch < 4; ++epoch) {
+    for (int report = 0; report < 8; ++report) limit.handle_delay(10ms);
+    send(limit, 32, 0);
+  }
+  EXPECT_LT(limit.bytes_per_ns(), kLinkRate);
 }
 
 TEST(RateLimit, RisesAtOnceFromItsFirstGuessButRestsAfterOvershooting) {
   RateLimit limit;
   send(limit, 4 * 32, 8);
+  const double first_guess = limit.bytes_per_ns();
   send(limit, 15 * 32, 0);
-  EXPECT_GT(limit.bytes_per_ns(), 1.2 * kLinkRate);
+  EXPECT_GT(limit.bytes_per_ns(), 1.2 * first_guess);
   send(limit, 32, 8);
   const double after_loss = limit.bytes_per_ns();
   send(limit, 50 * 32, 0);

@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kLongestBacklog = std::chrono::microseconds(250);
 // How late a driver that shares its core is likely to wake.
 constexpr Duration kTimeSlice = std::chrono::milliseconds(1);
+// In a tunnel the driver also waits while the cores carry packets, and the link should not.
+constexpr int kRoundTripsAheadInTunnel = 3;
+constexpr Duration kLongestLead = std::chrono::milliseconds(10);
 constexpr Duration kLossMemory = std::chrono::seconds(10);
 
 // Never zero, which in a stamp means none.
@@ -53,7 +56,9 @@ bool Pacer::link_has_room(Time now, uint64_t backlog_bytes) {
     return !awaits_backlog_;
   }
   const bool own_core = driver_ == Driver::kHasOwnCore;
-  const Duration lead = std::max(link().round_trip, own_core ? kLongestBacklog : kTimeSlice);
+  Duration lead = std::max(link().round_trip, own_core ? kLongestBacklog : kTimeSlice);
+  if (link().runs_in_software())
+    lead = std::max(lead, std::min(kRoundTripsAheadInTunnel * link().round_trip, kLongestLead));
   poll_timeout_ = rate_limit_.busy_until() - lead;
   if (now < poll_timeout_) {
     backlog_limit_.handle_idle();

@@ -9,8 +9,10 @@ namespace {
 
 // TCP is asked about its losses this often.
 constexpr Duration kShortestEpoch = std::chrono::milliseconds(50);
-// The link's rate is measured a little too low, and is only found to have risen by sending faster.
-constexpr double kLeastGain = 1.03;
+// A link is only found to have become quicker by sending faster than it was.
+constexpr double kFirstGain = 1.03;
+// The rate is that of the best batches, which a token bucket lets through too fast.
+constexpr double kLeastGain = 0.95;
 constexpr double kMostGain = 2;
 constexpr double kGainKept = 0.9;
 // Times the calm epochs so far, so that the limit is lifted after about thirty.
@@ -29,7 +31,8 @@ constexpr double kFallFollowed = 0.75;
 void RateLimit::follow(double link_bytes_per_ns) {
   const bool rose = link_bytes_per_ns > link_bytes_per_ns_;
   // A link that delivers more has only borne out the rate, which need not rise again.
-  if (rose && gain_ > 0) gain_ = std::max(kLeastGain, bytes_per_ns() / link_bytes_per_ns);
+  if (rose && gain_ > 0)
+    gain_ = std::max(std::min(gain_, kFirstGain), bytes_per_ns() / link_bytes_per_ns);
   if (rose || gain_ == 0 || link_bytes_per_ns < kFallFollowed * link_bytes_per_ns_)
     link_bytes_per_ns_ = link_bytes_per_ns;
 }
@@ -42,9 +45,10 @@ void RateLimit::end_epoch(Time now, double link_bytes_per_ns) {
   follow(link_bytes_per_ns);
   if (lost || delayed) {
     // Losses lower what a link delivers, so the first rate is too low, and should rise at once.
-    const bool overshot = lost && gain_ > kLeastGain;
+    const bool overshot = lost && gain_ > kFirstGain;
     const bool confirmed = gain_ > 0 || calm_epochs_ < kEpochsToConfirm;
-    if (confirmed && link_bytes_per_ns_ > 0) gain_ = std::max(kLeastGain, kGainKept * gain_);
+    if (confirmed && link_bytes_per_ns_ > 0)
+      gain_ = gain_ == 0 ? kFirstGain : std::max(kLeastGain, kGainKept * gain_);
     calm_epochs_ = overshot ? -kEpochsHeldAfterLoss : std::min(calm_epochs_, 0);
     return;
   }

@@ -5,12 +5,12 @@
 // A hypervisor's or a tunnel's rate cap takes packets as fast as they come, and queues or drops
 // them out of the kernel's sight. TCP does not help: each of thirty connections sends only a piece
 // or two, which is within its window. So when most payloads are reported to have waited long, or
-// packets to several peers are lost, the node's payloads are let out evenly. The rate is a little
-// above that at which its link delivers to it, since links are as fast one way as the other.
+// packets to several peers are lost, the node's payloads are let out evenly. The rate is about
+// that at which its link delivers to it, since links are as fast one way as the other.
 //
 // The evidence is weighed once in each *epoch*: a few dozen payloads, and 50 ms at least. While
 // there is none the rate rises ever faster, and far above the link's it is lifted. It never falls
-// below the link's, so other people's queues and random loss cannot starve the job.
+// much below the link's, so other people's queues and random loss cannot starve the job.
 
 #include <optional>
 
