@@ -70,7 +70,17 @@ TEST(Selector, StartsWithLargerPiecesWhereTheRoundTripIsLong) {
 
 TEST(Selector, GivesShortVectorsShortPiecesUnlessMessagesAreCostly) {
   EXPECT_EQ(Job(kCardRoundTrip).piece_bytes(64 * kKiB), 8 * kKiB);
-  EXPECT_EQ(Job(kTunnelRoundTrip).operation_of(16 * kKiB).piece_count(), 1);
+  EXPECT_EQ(Job(kSocketRoundTrip).operation_of(4 * kKiB).piece_count(), 1);
+  EXPECT_EQ(Job(kTunnelRoundTrip).operation_of(4 * kKiB).piece_count(), 1);
+}
+
+TEST(Selector, GivesEveryNodeInATunnelAShareOfAMiddlingVector) {
+  for (const uint64_t bytes : {128 * kKiB, 300 * kKiB, 1200 * kKiB}) {
+    Job job(kTunnelRoundTrip, 32);
+    EXPECT_GE(job.operation_of(bytes).piece_count(), 32) << bytes;
+    job.run(20, 5ms, 0us, bytes);
+    EXPECT_EQ(job.operation_of(bytes).piece_count(), 32) << bytes;
+  }
 }
 
 TEST(Selector, GivesThePartsOfAVectorThePiecesOfTheWhole) {

@@ -31,6 +31,10 @@ constexpr uint64_t kLeastPieceBytesOnSocket = 32 * kKiB;
 // Smaller ones are more than the engine can keep up with, and the sum of a larger one fits no slot.
 constexpr uint64_t kPieceBytesOnCard = 64 * kKiB;
 constexpr uint64_t kLargestPieceBytes = 256 * kKiB;
+// Less than this is not worth a message in a tunnel, even to spread the load.
+constexpr double kLeastShareBytes = 4 * kKiB;
+// The planner rounds up to whole rounds, so a piece that is a little too short would make two.
+constexpr double kShareSlack = 1.4;
 constexpr double kToleratedRatio = 1.5;
 
 constexpr uint32_t kUpperRadixOfPart = 4;
@@ -91,15 +95,23 @@ uint32_t row_limit(uint64_t pieces, uint32_t node_count, uint32_t upper_radix) {
 
 Shape choose_shape(uint64_t call_bytes, const Conditions& conditions, Shape current,
                    uint32_t node_count, const Tuning& tuning) {
-  Shape shape{piece_kib_for(ideal_piece_bytes(call_bytes, conditions, tuning.over_sockets),
-                            current.piece_kib)};
+  const bool tunnelled = tuning.over_sockets && in_tunnel(conditions.round_trip);
+  double ideal_bytes = ideal_piece_bytes(call_bytes, conditions, tuning.over_sockets);
+  // An owner receives and sends its piece once for each node of its row, and in a tunnel bytes are
+  // slow. So every node should own one, even of a short vector.
+  if (tunnelled) {
+    // Until a call has been timed, its size is only known to be no larger.
+    const double slack = conditions.exposed > Duration::zero() ? kShareSlack : 1;
+    const double share_bytes = slack * call_bytes / std::min(node_count, kLongestRowNodes);
+    ideal_bytes = std::min(ideal_bytes, std::max(kLeastShareBytes, share_bytes));
+  }
+  Shape shape{piece_kib_for(ideal_bytes, current.piece_kib)};
   const uint64_t pieces =
       call_bytes /
       std::max<uint64_t>(1, tuning.piece_forced ? tuning.piece_bytes : shape.piece_kib * kKiB);
   shape.row_nodes = row_limit(pieces, node_count, tuning.upper_radix);
   // In a tunnel a level costs more than the long fan-out that saves it.
-  if (tuning.over_sockets && in_tunnel(conditions.round_trip) && node_count <= kLongestRowNodes)
-    shape.row_nodes = kLongestRowNodes;
+  if (tunnelled && node_count <= kLongestRowNodes) shape.row_nodes = kLongestRowNodes;
   const bool is_part = !tuning.over_sockets && conditions.train_bytes > call_bytes;
   shape.upper_radix = is_part ? kUpperRadixOfPart : UINT8_MAX;
   if (is_part && node_count > kLongRowNodes) shape.row_nodes = kShortRowNodes;
