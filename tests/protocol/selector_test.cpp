@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <numeric>
 #include <random>
 
 namespace lc::protocol {
@@ -16,16 +15,17 @@ constexpr Duration kTunnelRoundTrip = 1500us;
 
 Call sum_of(uint64_t bytes) { return {bytes / 8, 0, Kind::kAllreduce, LC_FLOAT64, LC_SUM}; }
 
-Layout nodes(uint32_t count) {
-  std::vector<uint32_t> labels(count);
-  std::iota(labels.begin(), labels.end(), 0);
+Layout nodes(uint32_t count, uint32_t ranks_each) {
+  std::vector<uint32_t> labels;
+  for (uint32_t node = 0; node < count; ++node) labels.insert(labels.end(), ranks_each, node);
   return Layout(labels);
 }
 
 class Job {
  public:
-  explicit Job(Duration round_trip, uint32_t node_count = 256, Tuning tuning = {})
-      : round_trip_(round_trip), layout_(nodes(node_count)), tuning_(tuning) {
+  explicit Job(Duration round_trip, uint32_t node_count = 256, Tuning tuning = {},
+               uint32_t ranks_per_node = 1)
+      : round_trip_(round_trip), layout_(nodes(node_count, ranks_per_node)), tuning_(tuning) {
     tuning_.over_sockets = round_trip != kCardRoundTrip;
     selector_.emplace(layout_, tuning_);
     selector_->observe(operation_of(8), {}, round_trip_);
@@ -142,6 +142,15 @@ TEST(Selector, FollowsTheQueuesDuringARun) {
   EXPECT_LE(job.piece_bytes(), 44 * kKiB);
   job.run(8, 55ms);
   EXPECT_EQ(job.piece_bytes(), 128 * kKiB);
+}
+
+TEST(Selector, DoesNotShortenPiecesInATunnelBecauseManyRanksAreSlow) {
+  Job crowded(kTunnelRoundTrip, 270, {}, 30);
+  crowded.run(20, 600ms, /*margin=*/400ms);
+  EXPECT_GT(crowded.piece_bytes(), 88 * kKiB);
+  Job roomy(kTunnelRoundTrip, 32, {}, 2);
+  roomy.run(20, 600ms, /*margin=*/400ms);
+  EXPECT_EQ(roomy.piece_bytes(), 16 * kKiB);
 }
 
 TEST(Selector, DoesNotChaseNoiseOrStalls) {

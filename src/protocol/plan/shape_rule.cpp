@@ -72,6 +72,20 @@ double ideal_piece_bytes(uint64_t call_bytes, const Conditions& conditions, bool
   return std::clamp<double>(bytes, least, over_sockets ? kLargestPieceBytes : kPieceBytesOnCard);
 }
 
+double bounded_in_tunnel(double piece_bytes, uint64_t call_bytes, const Conditions& conditions,
+                         uint32_t node_count) {
+  // Every rank handles every piece. If many do so on the cores that also carry the packets, calls
+  // are slow for that reason, and shorter pieces would make them slower still.
+  const double least = kLeastShareBytes * conditions.ranks_per_node;
+  // An owner receives and sends its piece once for each node of its row, and bytes are slow. So
+  // every node should own one, even of a short vector. Until a call has been timed, its size is
+  // only known to be no larger.
+  const double slack = conditions.exposed > Duration::zero() ? kShareSlack : 1;
+  const double share = slack * call_bytes / std::min(node_count, kLongestRowNodes);
+  return std::min(std::max(piece_bytes, std::min<double>(least, kLargestPieceBytes)),
+                  std::max(kLeastShareBytes, share));
+}
+
 // Sizes are powers of two, and 11/8 of those. All nodes must round alike, so this avoids
 // logarithms, which differ between processors.
 uint16_t piece_kib_for(double ideal_bytes, uint16_t current_kib) {
@@ -97,14 +111,7 @@ Shape choose_shape(uint64_t call_bytes, const Conditions& conditions, Shape curr
                    uint32_t node_count, const Tuning& tuning) {
   const bool tunnelled = tuning.over_sockets && in_tunnel(conditions.round_trip);
   double ideal_bytes = ideal_piece_bytes(call_bytes, conditions, tuning.over_sockets);
-  // An owner receives and sends its piece once for each node of its row, and in a tunnel bytes are
-  // slow. So every node should own one, even of a short vector.
-  if (tunnelled) {
-    // Until a call has been timed, its size is only known to be no larger.
-    const double slack = conditions.exposed > Duration::zero() ? kShareSlack : 1;
-    const double share_bytes = slack * call_bytes / std::min(node_count, kLongestRowNodes);
-    ideal_bytes = std::min(ideal_bytes, std::max(kLeastShareBytes, share_bytes));
-  }
+  if (tunnelled) ideal_bytes = bounded_in_tunnel(ideal_bytes, call_bytes, conditions, node_count);
   Shape shape{piece_kib_for(ideal_bytes, current.piece_kib)};
   const uint64_t pieces =
       call_bytes /

@@ -29,6 +29,7 @@ struct Conditions {
   bool one_node_late = false;
   // Of the calls that are in flight with it, as the parts of one vector are, if that is more.
   uint64_t train_bytes = 0;
+  uint32_t ranks_per_node = 1;
 };
 
 // The piece size of `current` is kept unless it is well off, so that noise changes no plan.
