@@ -44,6 +44,7 @@ constexpr Row kRows[] = {
     {"LATECOMER_PATH_SETUP", &Settings::path_setup},
     {"LATECOMER_PIECE_BYTES", &Settings::piece_bytes},
     {"LATECOMER_ROW_NODES", &Settings::row_nodes},
+    {"LATECOMER_ENGINES", &Settings::engines},
     {"LATECOMER_TREE_RADIX", &Settings::tree_radix},
     {"LATECOMER_DISABLE", &Settings::disable},
     {"LATECOMER_PATHS", &Settings::paths_dir},

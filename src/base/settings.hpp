@@ -30,6 +30,7 @@ struct Settings {
   // override the library's choices. Zero does not.
   uint64_t piece_bytes = 0;
   uint64_t row_nodes = 0;
+  uint64_t engines = 0;
   uint64_t tree_radix = 0;
   std::string disable;             // LATECOMER_DISABLE: likewise, the mechanisms to do without.
   std::string paths_dir;           // LATECOMER_PATHS: where to record the path of every piece.

@@ -11,7 +11,7 @@
 
 namespace lc::engine {
 
-// What the node's ranks share. The engine asks only about operations that are not committed.
+// What the node's ranks share. The engine asks only about operations that are not over.
 class NodeMemory {
  public:
   struct RankHalo {
@@ -21,7 +21,7 @@ class NodeMemory {
 
   virtual ~NodeMemory() = default;
 
-  // Nothing if no rank has entered `seq` yet. A view lasts until the commit.
+  // Nothing if no rank has entered `seq` yet. A view lasts until it is over.
   virtual OpView* find(Seq seq) = 0;
   virtual RankHalo halo(Seq seq, uint32_t ticket) = 0;
   // Once all have entered.
@@ -40,6 +40,8 @@ class NodeMemory {
   virtual void store_halo(Seq seq, Rank rank, uint32_t index, const protocol::Payload& payload,
                           uint64_t offset) = 0;
   virtual void committed(Seq seq) = 0;
+  // In place of that for the engine of a stripe, while the memory is still there.
+  virtual void stripe_finished(Seq seq) = 0;
 };
 
 // The ranks that work while they wait, and the engine's own core.
@@ -60,6 +62,7 @@ class NodeCores {
   virtual uint32_t awake_ranks() = 0;
   virtual bool any_rank_sleeps() { return true; }  // May say so in doubt.
   virtual void wake_ranks(uint32_t count) = 0;
+  virtual void wake_engine(uint32_t number) = 0;
 
   // The rest is done on the engine's core. These two return whether there was any such work.
   virtual bool run_task() = 0;
@@ -74,7 +77,7 @@ class NodeLink {
  public:
   virtual ~NodeLink() = default;
 
-  // The process that runs a node's engine.
+  // The process that runs a node's engine of this one's number.
   virtual JobRank address_of(NodeId node) const = 0;
   // As in protocol::NodeIo.
   virtual void expect_payload(NodeId to) = 0;

@@ -17,6 +17,7 @@ using protocol::ReduceTask;
 NodeEngine::NodeEngine(Dependencies dependencies, protocol::Participant::Options options)
     : node_(dependencies),
       algorithm_(options.algorithm),
+      role_(options.role),
       participant_(node_.layout, node_.self, node_.ledger, *this, options) {}
 
 bool NodeEngine::poll(Time now) {
@@ -36,7 +37,9 @@ Time NodeEngine::poll_timeout() const {
 bool NodeEngine::help() {
   // A sum keeps the engine from the link, so it leaves them to any rank that can take them.
   if (!busy() || node_.cores.awake_ranks() > 0) return false;
-  const bool helped = node_.cores.run_task() || node_.cores.fold_final(entered_);
+  // Only the main engine knows that none of the operations that it would fold can commit meanwhile.
+  const bool helped =
+      node_.cores.run_task() || (role_.is_main() && node_.cores.fold_final(entered_));
   node_.tally.add(Event::kOwnWork, helped);
   return helped;
 }
@@ -53,17 +56,32 @@ bool NodeEngine::poll_entries(Time now) {
   // After an exception the participant may lack an entry, and no new operation can succeed.
   if (complained_) return false;
   const Seq before = entered_;
-  while (OpView* view = node_.memory.find(entered_ + 1)) {
-    watches_.push_back({++entered_, view, view->scheduled()});
-    count(Event::kEntry, Event::kVectorEntry, *view);
-    participant().handle_entry(now, entered_, view->operation());
+  if (role_.is_main()) {
+    while (OpView* view = node_.memory.find(entered_ + 1)) {
+      watch_entered(*view);
+      participant().handle_entry(now, entered_, view->operation());
+    }
+  } else {
+    while (const StripeBoard::Start* start = node_.stripes.find_start(starts_)) {
+      OpView& view = *node_.memory.find(start->seq);
+      watch_entered(view);
+      ++starts_;
+      participant().handle_start(now, entered_, view.operation(), start->declined());
+    }
   }
   return entered_ != before;
+}
+
+void NodeEngine::watch_entered(OpView& view) {
+  watches_.push_back({view.seq(), &view, view.scheduled(), {view.operation(), role_}});
+  entered_ = view.seq();
+  count(Event::kEntry, Event::kVectorEntry, view);
 }
 
 // Anything that the participant is told may commit the operation, after which its memory is no
 // longer ours to read.
 bool NodeEngine::poll_operation(Time now, Watch& watch) {
+  if (poll_stripes(now, watch)) return true;
   bool progressed = false;
   if (!watch.arrived) {
     progressed |= poll_halo(now, watch);
@@ -73,7 +91,7 @@ bool NodeEngine::poll_operation(Time now, Watch& watch) {
   if (!watch.arrived || !watch.scheduled || watch.all_reported || over(watch)) return progressed;
   progressed |= poll_unfolded(now, watch);
   progressed |= !over(watch) && poll_folds(now, watch);
-  watch.all_reported = progressed && !over(watch) && watch.next_unfolded == watch.unfolded_end &&
+  watch.all_reported = !over(watch) && watch.next_unfolded == watch.unfolded_end &&
                        watch.next_folded == watch.view->piece_count() && watch.folding.empty();
   return progressed;
 }
@@ -125,15 +143,20 @@ bool NodeEngine::poll_ahead(Time now, Watch& watch) {
   if (!mechanisms().allows(Mechanism::kSumsAhead)) return false;
   const uint32_t before = watch.next_ahead;
   while (participant_.wants_ahead(watch.seq) && watch.next_ahead < watch.view->piece_count()) {
-    const auto early = watch.view->board().take_ahead(watch.next_ahead);
+    const uint32_t position = watch.next_ahead;
+    if (!watch.handles(position)) {
+      ++watch.next_ahead;
+      continue;
+    }
+    const auto early = watch.view->board().take_ahead(position);
     if (!early) break;
     mechanisms().count(Mechanism::kSumsAhead);
-    const uint32_t position = watch.next_ahead++;
+    node_.tally.add(Event::kLocalPiece);
+    ++watch.next_ahead;
     participant().handle_ahead(
         now, watch.seq, watch.view->order().piece_at(position),
         {node_.memory.partial(watch.seq, position, *early), sum::Form::kPartial, early->inputs});
   }
-  node_.tally.add(Event::kLocalPiece, watch.next_ahead - before);
   return watch.next_ahead != before;
 }
 
@@ -144,16 +167,19 @@ bool NodeEngine::poll_unfolded(Time now, Watch& watch) {
   const uint32_t end = std::min(watch.unfolded_end, watch.view->ready_pieces(last));
   while (!over(watch) && watch.next_unfolded < end) {
     const uint32_t piece = watch.view->order().piece_at(watch.next_unfolded++);
+    if (!watch.pieces.contains(piece)) continue;
+    node_.tally.add(Event::kLocalPiece);
     participant().handle_local(now, watch.seq, piece,
                                {node_.memory.input(watch.seq, last, piece), sum::Form::kRaw, 1});
   }
-  node_.tally.add(Event::kLocalPiece, watch.next_unfolded - before);
   return watch.next_unfolded != before;
 }
 
 bool NodeEngine::poll_folds(Time now, Watch& watch) {
   OpView& view = *watch.view;
-  while (watch.next_folded < view.board().claimed()) watch.folding.push_back(watch.next_folded++);
+  for (; watch.next_folded < view.board().claimed(); ++watch.next_folded) {
+    if (watch.handles(watch.next_folded)) watch.folding.push_back(watch.next_folded);
+  }
   const auto report_if_finished = [&](uint32_t position) {
     const auto folded = over(watch) ? std::nullopt : view.board().finished(position);
     if (!folded) return false;
@@ -187,6 +213,32 @@ void NodeEngine::committed(Seq seq) {
 void NodeEngine::tell_ranks_of_commit() {
   if (std::exchange(wakeup_pending_, false))
     node_.cores.wake_ranks(node_.layout.ranks_on(node_.self).size());
+}
+
+// ---- The node's other engines ----
+
+void NodeEngine::start_stripes(Seq seq, std::span<const NodeId> declined) {
+  watches_.back().awaits_stripes = watches_.back().all_reported = true;
+  node_.stripes.start(seq, declined);
+  for (uint32_t number = 1; number < role_.count; ++number) node_.cores.wake_engine(number);
+  mechanisms().count(Mechanism::kStripes);
+}
+
+bool NodeEngine::poll_stripes(Time now, Watch& watch) {
+  if (!watch.awaits_stripes || !node_.stripes.all_have_finished(watch.seq, role_.count))
+    return false;
+  watch.awaits_stripes = false;
+  participant().handle_stripes_finished(now, watch.seq, node_.stripes.report(watch.seq));
+  return true;
+}
+
+void NodeEngine::stripe_finished(Seq seq, const protocol::StripeReport& report) {
+  finished_ = seq;
+  node_.tally.add(Event::kCommit);
+  node_.tally.add(Event::kVectorCommit);
+  node_.memory.stripe_finished(seq);
+  node_.stripes.finish(seq, role_, report);
+  node_.cores.wake_engine(0);
 }
 
 // ---- Tasks ----
@@ -329,7 +381,8 @@ void NodeEngine::complain(protocol::Complaint complaint) {
 }
 
 void NodeEngine::abort(std::string reason) {
-  complain({LC_CAUSE_ABORTED, {node_.layout.ranks_on(node_.self).front()}, std::move(reason)});
+  const std::span<const Rank> ranks = node_.layout.ranks_on(node_.self);
+  complain({LC_CAUSE_ABORTED, {ranks[host_of(role_.index, ranks.size())]}, std::move(reason)});
 }
 
 }  // namespace lc::engine

@@ -4,8 +4,11 @@
 // leave in the node's memory and tells the Participant. It posts the Participant's sums as tasks
 // for waiting ranks, and hands its messages to the Pacer. The runtime's ProgressEngine and the
 // simulator's SimEngine both run this class, in turns (turn.hpp).
+//
+// A node may have several, each for a stripe of the long allreduces (protocol/core/stripe.hpp).
 
 #include "engine/node.hpp"
+#include "engine/stripe_board.hpp"
 #include "engine/tally.hpp"
 #include "protocol/flow/pacer.hpp"
 #include "protocol/participant.hpp"
@@ -21,7 +24,8 @@ class NodeEngine final : protocol::NodeIo {
     NodeId self;
     uint32_t core_count;  // More threads than this cannot work at once.
     protocol::Ledger& ledger;
-    TaskQueue& tasks;
+    StripeBoard& stripes;
+    TaskQueue& tasks;        // This engine's own.
     protocol::Pacer& pacer;  // Shared by all the communicators on the link.
     Tally& tally;            // Likewise.
     NodeMemory& memory;
@@ -50,7 +54,24 @@ class NodeEngine final : protocol::NodeIo {
 
   // The newest operation that the participant has been told of.
   Seq entered() const { return entered_; }
-  bool busy() const { return entered_ > node_.ledger.committed(); }
+  // The first after `seq` that may still be open, or else the newest.
+  Seq entered_after(Seq seq) const {
+    const auto next = std::ranges::upper_bound(watches_, seq, {}, &Watch::seq);
+    return next == watches_.end() ? entered_ : next->seq;
+  }
+  // The memory of those up to here is no longer this engine's to read.
+  Seq over() const { return role_.is_main() ? node_.ledger.committed() : finished_; }
+  bool busy() const { return entered_ > over(); }
+  bool is_open(Seq seq) const {
+    return seq > over() && std::ranges::count(watches_, seq, &Watch::seq) > 0;
+  }
+
+  // For the pacer: see StripeBoard.
+  uint64_t backlog_of_others() const { return node_.stripes.backlog_of_others(role_); }
+  void publish_backlog(uint64_t bytes) {
+    if (std::exchange(published_backlog_bytes_, bytes) != bytes)
+      node_.stripes.set_backlog(role_.index, bytes);
+  }
 
   void handle_damage(NodeId from) { participant_.handle_damage(from); }
   // Only the first complaint counts.
@@ -63,6 +84,8 @@ class NodeEngine final : protocol::NodeIo {
     Seq seq;
     OpView* view;  // Not to be touched once the operation is over.
     bool scheduled;
+    protocol::PieceSet pieces;
+    bool awaits_stripes = false;
     uint32_t next_ahead = 0;
     // Of the positions below this, only the last rank's input is left, and it is sent without a
     // copy.
@@ -73,6 +96,10 @@ class NodeEngine final : protocol::NodeIo {
     bool arrived = false;
     bool all_reported = false;
     std::vector<uint32_t> folding;  // Positions below the next whose final folds still run.
+
+    bool handles(uint32_t position) const {
+      return pieces.contains(view->order().piece_at(position));
+    }
   };
 
   void send(NodeId to, protocol::Urgency urgency, protocol::Message&& message) override;
@@ -92,6 +119,8 @@ class NodeEngine final : protocol::NodeIo {
     node_.memory.store_halo(seq, rank, index, payload, offset);
   }
   void output_arrived() override { wakeup_pending_ = true; }
+  void start_stripes(Seq seq, std::span<const NodeId> declined) override;
+  void stripe_finished(Seq seq, const protocol::StripeReport& report) override;
   void committed(Seq seq) override;
   std::vector<Rank> absent_ranks(Seq seq) override { return node_.memory.absent_ranks(seq); }
 
@@ -103,10 +132,12 @@ class NodeEngine final : protocol::NodeIo {
     return participant_;
   }
   protocol::Mechanisms& mechanisms() const { return node_.ledger.mechanisms(); }
-  bool over(const Watch& watch) const { return watch.seq <= node_.ledger.committed(); }
+  bool over(const Watch& watch) const { return watch.seq <= over(); }
 
   void count(Event event, Event for_vector, const OpView& view);
   bool poll_entries(Time now);
+  void watch_entered(OpView& view);
+  bool poll_stripes(Time now, Watch& watch);
   bool poll_operation(Time now, Watch& watch);
   bool poll_halo(Time now, Watch& watch);
   bool poll_arrival(Time now, Watch& watch);
@@ -126,7 +157,11 @@ class NodeEngine final : protocol::NodeIo {
 
   Dependencies node_;
   protocol::Algorithm algorithm_;
+  protocol::EngineRole role_;
   Seq entered_ = 0;
+  uint64_t starts_ = 0;  // These two are for an engine of a stripe.
+  Seq finished_ = 0;
+  uint64_t published_backlog_bytes_ = 0;
   std::vector<Watch> watches_;
   std::vector<protocol::ReduceTask> posted_;  // By place. Each keeps its addends alive.
   uint64_t occupied_ = 0;                     // A bit for each place.

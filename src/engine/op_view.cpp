@@ -22,7 +22,7 @@ bool passes_through(const protocol::Layout& layout, NodeId node, protocol::Algor
 
 bool sends_in_place(const protocol::Layout& layout, const protocol::Ledger& ledger, Seq seq,
                     const protocol::Operation& operation) {
-  return layout.has_lone_rank() && layout.node_count() > 1 && operation.is_bulk() &&
+  return layout.fewest_ranks() == 1 && layout.node_count() > 1 && operation.is_bulk() &&
          operation.call.kind == protocol::Kind::kAllreduce && !ledger.expects_local_completion(seq);
 }
 

@@ -17,7 +17,14 @@ enum class WorkKind : uint8_t { kTask, kFinalFold, kCopyResult, kEarlyFold };
 inline constexpr std::array kWorkOrder{WorkKind::kTask, WorkKind::kFinalFold, WorkKind::kCopyResult,
                                        WorkKind::kEarlyFold};
 
-// Whether the lowest rank drives the engine while it waits. That saves two switches between threads
+// The local index of the rank in whose process an engine runs.
+constexpr uint32_t host_of(uint32_t number, uint32_t local_ranks) { return number % local_ranks; }
+
+// Whether pieces pass through an engine, by whether an allreduce in flight is divided. The rank of
+// a stripe's engine drives it only then, and that of the main engine is then not spared.
+constexpr bool carries_pieces(uint32_t number, bool divided) { return (number > 0) == divided; }
+
+// Whether a rank drives its engine while it waits. That saves two switches between threads
 // for each message. But with a long vector in flight, a thread on a spare core does more good.
 constexpr bool rank_drives(bool core_for_each_rank, bool spare_cores, uint64_t bytes_in_flight) {
   return core_for_each_rank && (!spare_cores || bytes_in_flight < scaled(512 * kKiB));

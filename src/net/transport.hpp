@@ -151,8 +151,11 @@ class Transport {
   // Whether all that was sent has reached its peer, so that closing would lose nothing.
   virtual bool drained() = 0;
 
-  // These five are for a transport that writes into its peers' memory. The source must outlive it.
+  // These six are for a transport that writes into its peers' memory. The source must outlive it.
   virtual void use_slots_of(SlotSource& /*source*/) {}
+  // So many processes of this node have such a transport, and share its limits on locked memory.
+  // They all open the same windows.
+  virtual void share_limits(uint32_t /*processes*/) {}
   // A hint that a body will soon go to a peer that seldom gets one.
   virtual void expect_body(JobRank /*to*/) {}
   // Lets peers write into `memory`, once they have heard from this process. No id is used twice in

@@ -1,9 +1,11 @@
 #include "protocol/participant.hpp"
 
+#include <ranges>
 #include <utility>
 
 #include "base/check.hpp"
 #include "base/wire.hpp"
+#include "protocol/schedule/divided_schedule.hpp"
 
 namespace lc::protocol {
 
@@ -52,26 +54,80 @@ uint32_t Participant::Active::output_progress() const {
   return halo ? halo->blocks_stored() : schedule && has_all_pieces();
 }
 
+// A vector has the most messages, and is usually the newest.
+Participant::Active* Participant::find(Seq seq) const {
+  for (const auto& active : std::views::reverse(active_)) {
+    if (active->context.seq() == seq) return active.get();
+  }
+  return nullptr;
+}
+
+Participant::Active& Participant::at(Seq seq) const {
+  Active* active = find(seq);
+  LC_CHECK(active != nullptr);
+  return *active;
+}
+
+Participant::Active& Participant::add_active(Seq seq, const Operation& operation) {
+  return *active_.emplace_back(std::make_unique<Active>(
+      OpContext(layout_, self_, io_, ledger_.mechanisms(), seq, operation, options_.role)));
+}
+
 void Participant::handle_entry(Time now, Seq seq, const Operation& operation) {
   LC_CHECK(seq == ledger_.committed() + active_.size() + 1);
-  if (active_.empty()) first_active_ = seq;
-  Active& active = *active_.emplace_back(std::make_unique<Active>(
-      OpContext(layout_, self_, io_, ledger_.mechanisms(), seq, operation)));
+  Active& active = add_active(seq, operation);
   if (options_.deadline > Duration::zero()) active.overdue = now + options_.deadline;
   if (options_.stats) active.next_status_query = now + kStatusQueryPeriod;
   if (is_scheduled(options_.algorithm, operation)) {
-    active.schedule = make_schedule(options_.algorithm, active.context);
-    if (Relief::is_eligible(options_.algorithm, active.context))
-      relief_.handle_entry(active.context, active.relief, *active.schedule);
+    start_schedule(active);
   } else if (operation.call.kind == Kind::kHalo) {
     active.halo.emplace(active.context);
   } else if (operation.plan.straggler != Plan::kNoStraggler) {
     active.straggler_sum.emplace(active.context);
   }
+  deliver_early(now, active);
+}
+
+void Participant::start_schedule(Active& active) {
+  std::vector<NodeId> declined;
+  if (Relief::is_eligible(options_.algorithm, active.context))
+    declined = relief_.handle_entry(active.context, active.relief);
+  if (!is_divided(active.context.operation(), options_.role.count))
+    return add_schedule(active, declined);
+  io_.start_stripes(active.context.seq(), declined);
+  active.schedule = std::make_unique<DividedSchedule>();
+}
+
+void Participant::add_schedule(Active& active, std::span<const NodeId> declined) const {
+  active.schedule = make_schedule(options_.algorithm, active.context);
+  for (const NodeId node : declined) active.schedule->handle_declined(node);
+  if (active.context.pieces().contains(0) &&
+      Relief::is_eligible(options_.algorithm, active.context))
+    active.schedule->measure_pace();
+}
+
+void Participant::handle_start(Time now, Seq seq, const Operation& operation,
+                               std::span<const NodeId> declined) {
+  Active& active = add_active(seq, operation);
+  add_schedule(active, declined);
+  deliver_early(now, active);
+}
+
+// Any for an earlier operation came after this stripe of it was finished.
+void Participant::deliver_early(Time now, Active& active) {
+  const Seq seq = active.context.seq();
   for (auto& [from, message] : early_) {
     if (message.seq == seq) deliver(now, active, from, std::move(message));
   }
-  std::erase_if(early_, [&](const auto& early) { return early.second.seq == seq; });
+  std::erase_if(early_, [&](const auto& early) { return early.second.seq <= seq; });
+}
+
+void Participant::handle_stripes_finished(Time now, Seq seq, const StripeReport& report) {
+  static_cast<DividedSchedule&>(*at(seq).schedule).finish(report.pace);
+  longest_queue_ = std::max(longest_queue_, report.longest_queue_delay);
+  relief_.take_mean_queue_delay();  // Of halos, which say little.
+  relief_.handle_queue_delay(report.mean_queue_delay);
+  advance(now);
 }
 
 void Participant::handle_halo(Time now, Seq seq, Rank rank, HaloLists lists) {
@@ -107,6 +163,7 @@ void Participant::handle_ahead(Time now, Seq seq, uint32_t piece, Addend addend)
 void Participant::handle_arrival(Time now, Seq seq, Bytes partial, const Arrivals& arrivals) {
   Active& active = at(seq);
   active.arrived = true;
+  if (!options_.role.is_main()) return;
   if (active.context.operation().first == 0) call_arrival_ = now;
   active.arrival = call_arrival_;
   active.arrivals = arrivals;
@@ -290,11 +347,26 @@ void Participant::advance_after_piece(Time now, const Active& active) {
 }
 
 void Participant::advance(Time now) {
+  if (!options_.role.is_main()) return finish_stripes();
   if (advance_due_ != kNever) return;
   while (acknowledge_next(now) || commit_next()) {
   }
   announce_output();
   complain_about_oldest();
+}
+
+// Without an agreement, nothing else would show that the operation's payloads have been read.
+void Participant::finish_stripes() {
+  while (!active_.empty() && active_.front()->holds_result()) {
+    const Active& oldest = *active_.front();
+    if (!needs_agreement(oldest) && !oldest.context.drained()) return;
+    const Seq seq = oldest.context.seq();
+    if (oldest.refetcher) truncation_pauses_.note(seq, *oldest.refetcher, ledger_);
+    const StripeReport report{oldest.schedule->pace(), relief_.take_mean_queue_delay(),
+                              std::exchange(longest_queue_, {})};
+    retire(seq);
+    io_.stripe_finished(seq, report);
+  }
 }
 
 // Wakes ranks that wait for local completion. One that begins to wait later checks for itself.
@@ -317,7 +389,7 @@ bool Participant::acknowledge_next(Time now) {
   Active* next = find(seq);
   if (!next || !next->holds_result()) return false;
   uint32_t unconfirmed_bytes = 0;
-  for (Seq earlier = first_active_; earlier <= seq; ++earlier)
+  for (Seq earlier = active_.front()->context.seq(); earlier <= seq; ++earlier)
     unconfirmed_bytes += window_share(at(earlier).context.operation().small_result_bytes());
   if (unconfirmed_bytes > kWindowResultBytes || seq > ledger_.committed() + kWindow) return false;
 
@@ -405,8 +477,7 @@ void Participant::commit(Seq seq) {
 std::unique_ptr<Participant::Active> Participant::retire(Seq seq) {
   agreement_.forget(seq);
   absence_query_.forget(seq);
-  LC_CHECK(seq == first_active_);
-  ++first_active_;
+  LC_CHECK(seq == active_.front()->context.seq());
   std::unique_ptr<Active> retired = std::move(active_.front());
   active_.erase(active_.begin());
   return retired;

@@ -14,6 +14,10 @@
 // participant answers through its NodeIo, and through the ledger, from which ranks learn of
 // success.
 //
+// On a node with several engines (stripe.hpp), each has a participant. Apart from the main one they
+// have only the allreduces that are divided, with handle_start for handle_entry. They take no part
+// in the agreement, and are done with an operation once they have the results of their stripe.
+//
 // With local completion a rank takes its output before the commit, so whatever a node sends must be
 // right even if the operation fails. A rank that has been given an error may overwrite an input
 // that is read in place, and the ledger freezes before any error. So a sum counts only if the
@@ -42,12 +46,17 @@ class Participant {
     // How long an operation may wait for a rank to enter it. Zero is for ever.
     Duration deadline{0};
     Tuning tuning;
+    EngineRole role;
     CommStats* stats = nullptr;  // To be kept up to date, if anybody is to read it.
   };
 
   Participant(const Layout& layout, NodeId self, Ledger& ledger, NodeIo& io, Options options);
 
   void handle_entry(Time now, Seq seq, const Operation& operation);
+  // These two are for what NodeIo::start_stripes and stripe_finished have told the other side.
+  void handle_start(Time now, Seq seq, const Operation& operation,
+                    std::span<const NodeId> declined);
+  void handle_stripes_finished(Time now, Seq seq, const StripeReport& report);
   void handle_halo(Time now, Seq seq, Rank rank, HaloLists lists);
   void handle_local(Time now, Seq seq, uint32_t piece, Addend addend);
   // While this holds, the driver may pass on what FoldBoard::take_ahead gives it.
@@ -105,10 +114,12 @@ class Participant {
     uint32_t output_progress() const;
   };
 
-  Active* find(Seq seq) const {
-    return seq - first_active_ < active_.size() ? active_[seq - first_active_].get() : nullptr;
-  }
-  Active& at(Seq seq) const { return *active_.at(seq - first_active_); }
+  Active* find(Seq seq) const;
+  Active& at(Seq seq) const;
+  Active& add_active(Seq seq, const Operation& operation);
+  void start_schedule(Active& active);
+  void add_schedule(Active& active, std::span<const NodeId> declined) const;
+  void deliver_early(Time now, Active& active);
   void deliver(Time now, Active& active, NodeId from, Message&& message);
   void handle_lease(NodeId from, Lease lease);
   Refetcher* refetcher_of(Active& active);
@@ -117,6 +128,7 @@ class Participant {
 
   void advance_after_piece(Time now, const Active& active);
   void advance(Time now);
+  void finish_stripes();
   void announce_output();
   bool acknowledge_next(Time now);
   bool commit_alone(Active& active);
@@ -140,8 +152,7 @@ class Participant {
   Relief relief_;
   Agreement agreement_;
   AbsenceQuery absence_query_;
-  std::vector<std::unique_ptr<Active>> active_;  // In order, without gaps.
-  Seq first_active_ = 0;
+  std::vector<std::unique_ptr<Active>> active_;    // In order.
   std::vector<std::pair<NodeId, Message>> early_;  // For operations not entered yet.
   std::map<Seq, uint32_t> unsent_after_commit_;    // Payloads, of a baseline.
   Duration longest_queue_{0};                      // Since the last report.

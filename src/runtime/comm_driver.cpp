@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/cache.hpp"
+#include "base/hash.hpp"
 #include "engine/result_window.hpp"
 #include "engine/rules.hpp"
 #include "sum/packing.hpp"
@@ -33,18 +34,22 @@ CommDriver::CommDriver(std::shared_ptr<const Group> group, Services services,
     : group_(std::move(group)),
       memory_(*group_->memory),
       services_(services),
+      role_(options.role),
+      id_(role_.is_main() ? group_->id() : mix(group_->id(), role_.index)),
+      tasks_(memory_.header().tasks[role_.index]),
       arena_(std::make_shared<Arena>(group_->memory)),
       reducer_(memory_, group_->info, services.paths),
-      engine_({group_->id(), group_->layout(), group_->info.node(),
-               static_cast<uint32_t>(services.core_budget.node_cores), memory_.ledger(),
-               memory_.header().tasks, services.pacer, services.tally, *this, *this, *this},
-              options) {
-  if (!is_agreed(group_->info.algorithm))
+      engine_(
+          {id_, group_->layout(), group_->info.node(),
+           static_cast<uint32_t>(services.core_budget.node_cores), memory_.ledger(),
+           memory_.header().stripes, tasks_, services.pacer, services.tally, *this, *this, *this},
+          options) {
+  if (!is_agreed(group_->info.algorithm) && role_.is_main())
     unacknowledged_sends_ = std::make_shared<UnacknowledgedSends>(group_);
   memory_.header().wants_checksums = services.over_tcp;
   for (NodeId node = 0; node < group_->layout().node_count(); ++node) {
-    node_of_engine_.find_or_add(group_->engine_of(node), node);
-    engine_of_node_.push_back(group_->engine_of(node));
+    node_of_engine_.find_or_add(group_->engine_of(node, role_.index), node);
+    engine_of_node_.push_back(group_->engine_of(node, role_.index));
   }
 }
 
@@ -53,7 +58,7 @@ CommDriver::CommDriver(std::shared_ptr<const Group> group, Services services,
 CommDriver::~CommDriver() {
   const Seq first = windows_opened_ - std::min<Seq>(windows_opened_, protocol::kWindow) + 1;
   for (Seq seq = first; seq <= windows_opened_; ++seq)
-    services_.transport.close_window({group_->id(), seq}, net::WindowEnd::kAbandoned);
+    services_.transport.close_window({id_, seq}, net::WindowEnd::kAbandoned);
   // A slower rank may still come for the blocks of a halo that has succeeded.
   const Seq copied = memory_.completed_by_all();
   for (const auto& [seq, block] : halo_blocks_) {
@@ -64,19 +69,18 @@ CommDriver::~CommDriver() {
 // Before the messages leave that the entry has caused, since the grants ride on those.
 void CommDriver::open_windows() {
   while (windows_opened_ < engine_.entered()) {
-    const Seq seq = ++windows_opened_;
-    if (seq <= memory_.ledger().committed()) continue;
+    const Seq seq = windows_opened_ = engine_.entered_after(windows_opened_);
+    if (!engine_.is_open(seq)) continue;
     const shm::OpState& op_state = *reducer_.op_state(seq);
     if (!engine::has_window(op_state.operation())) continue;
     services_.transport.open_window(
-        {group_->id(), seq},
-        body_of(arena_->view(op_state.result(0), op_state.operation().bytes())),
+        {id_, seq}, body_of(arena_->view(op_state.result(0), op_state.operation().bytes())),
         op_state.piece_bytes(0));
   }
 }
 
 bool CommDriver::describe_result(Seq seq, protocol::Result result, Message& message) {
-  if (seq <= memory_.ledger().committed()) return false;
+  if (!engine_.is_open(seq)) return false;
   if (memory_.slot(seq).stored.is_set(result.piece)) {
     engine_.abort("a piece of a result was written twice");
     return false;
@@ -93,7 +97,7 @@ bool CommDriver::describe_result(Seq seq, protocol::Result result, Message& mess
 
 std::shared_ptr<SharedBlock> CommDriver::place(const Message& message, uint64_t bytes) {
   const auto* result = std::get_if<protocol::Result>(&message.topic);
-  if (result && message.seq > memory_.ledger().committed() && message.seq <= engine_.entered()) {
+  if (result && engine_.is_open(message.seq)) {
     const shm::OpState& op_state = *reducer_.op_state(message.seq);
     const bool fits = op_state.scheduled() && op_state.operation() == message.operation &&
                       result->piece < op_state.piece_count() &&
@@ -134,7 +138,8 @@ void CommDriver::handle_message(Time now, JobRank from, Message&& message) {
 bool CommDriver::poll(Time now) {
   const bool progressed = engine_.poll(now);
   if (!services_.over_tcp) open_windows();
-  if (const auto* complaint = reducer_.complaint(engine_.entered())) engine_.complain(*complaint);
+  const auto* complaint = role_.is_main() ? reducer_.complaint(engine_.entered()) : nullptr;
+  if (complaint) engine_.complain(*complaint);
   // A card that has registered a page would go on using it after it had been given back.
   if (services_.over_tcp && next_trim_ <= now) {
     arena_->trim();
@@ -149,7 +154,7 @@ engine::OpView* CommDriver::find(Seq seq) {
   shm::OpState* op_state = reducer_.op_state(seq);
   // The opener saw that this process's rank had finished with the memory that it lent. If that was
   // another process, only this load shows the order to ThreadSanitizer.
-  if (op_state) memory_.rank_state(0).completed.load();
+  if (op_state) memory_.rank_state(group_->local_index()).completed.load();
   return op_state;
 }
 
@@ -212,7 +217,8 @@ void CommDriver::store_result(Seq seq, uint32_t piece, const Payload& payload) {
   const SharedBlock& block = SharedBlock::of(payload);
   if (block.address != home)
     std::memcpy(memory_.at(home, block.bytes).data(), block.data, block.bytes);
-  memory_.slot(seq).stored.set_alone(piece);
+  shm::PieceFlags& stored = memory_.slot(seq).stored;
+  role_.count == 1 ? stored.set_alone(piece) : stored.set(piece);
 }
 
 Payload CommDriver::halo_payload(Seq /*seq*/, uint64_t place, uint64_t bytes) {
@@ -232,7 +238,7 @@ void CommDriver::store_halo(Seq seq, Rank rank, uint32_t index, const Payload& p
 
 void CommDriver::committed(Seq seq) {
   services_.paths.record({group_->id(), seq, "committed"});
-  services_.transport.close_window({group_->id(), seq}, net::WindowEnd::kComplete);
+  services_.transport.close_window({id_, seq}, net::WindowEnd::kComplete);
   const engine::LinkPolicy policy = engine::link_policy(services_.pacer.link());
   if (memory_.header().link_policy.load() != policy) memory_.header().link_policy = policy;
   std::erase_if(halo_receives_, [&](const HaloReceives& each) { return each.seq == seq; });
@@ -244,11 +250,23 @@ void CommDriver::committed(Seq seq) {
   std::erase_if(halo_blocks_, [&](const auto& block) { return block.first <= copied; });
 }
 
+void CommDriver::stripe_finished(Seq seq) {
+  services_.transport.close_window({id_, seq}, net::WindowEnd::kComplete);
+}
+
 // ---- Cores ----
+
+// Slots serve all the communicators of a process, in each of which it may have another index.
+shm::Address CommDriver::address_of(const SharedBlock& block) const {
+  shm::Address address = block.address;
+  if (services_.slots.has_lent(block))
+    address.owner = engine::host_of(role_.index, memory_.local_ranks());
+  return address;
+}
 
 void CommDriver::prepare_task(uint32_t place, const protocol::ReduceTask& task) {
   const shm::OpState& op_state = *reducer_.op_state(task.seq);
-  TaskBoard::ReduceTask& posted = memory_.header().tasks.at(place);
+  TaskBoard::ReduceTask& posted = tasks_.at(place);
   prefetch_for_writing(&posted, offsetof(TaskBoard::ReduceTask, inputs) +
                                     task.addends.size() * sizeof(TaskBoard::Buffer));
   posted.reduction = group_->info.reduction(op_state.operation().call);
@@ -268,7 +286,7 @@ void CommDriver::prepare_task(uint32_t place, const protocol::ReduceTask& task) 
   posted.input_count = 0;
   for (const protocol::Addend& addend : task.addends) {
     const SharedBlock& block = SharedBlock::of(addend.payload);
-    posted.inputs[posted.input_count++] = {block.address, block.bytes, addend.form};
+    posted.inputs[posted.input_count++] = {address_of(block), block.bytes, addend.form};
   }
 }
 
@@ -278,7 +296,7 @@ CommDriver::TaskOutput CommDriver::take_output(uint32_t place, const protocol::R
     block->bytes = buffer.bytes;
     return with_checksum(std::move(block), buffer.checksum);
   };
-  const TaskBoard::ReduceTask& done = memory_.header().tasks.at(place);
+  const TaskBoard::ReduceTask& done = tasks_.at(place);
   prefetch_for_writing(&done, 2 * kCacheLineBytes);  // The next task will take this place.
   TaskOutput taken{written(std::move(task_outputs_[place]), done.output),
                    written(std::move(packed_outputs_[place]), done.packed)};

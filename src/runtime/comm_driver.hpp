@@ -13,7 +13,7 @@
 
 namespace lc::runtime {
 
-// Gives one communicator's NodeEngine the real node: shared memory, waiting ranks and peers'
+// Gives one NodeEngine of a communicator the real node: shared memory, waiting ranks and peers'
 // addresses. The simulator has its own versions of these three interfaces.
 class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink {
  public:
@@ -33,6 +33,13 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
              protocol::Participant::Options options);
   CommDriver(const CommDriver&) = delete;
   ~CommDriver() override;
+
+  const Group& group() const { return *group_; }
+  // What its messages and windows go by: for the main engine, the communicator's own.
+  CommId id() const { return id_; }
+
+  // With the node's other engines, which have a process and so a pacer each.
+  bool shares_link() const { return role_.count > 1 && role_.count <= memory_.local_ranks(); }
 
   // Where the payload of `message` should land.
   std::shared_ptr<SharedBlock> place(const protocol::Message& message, uint64_t bytes);
@@ -73,12 +80,14 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   void store_halo(Seq seq, Rank rank, uint32_t index, const protocol::Payload& payload,
                   uint64_t offset) override;
   void committed(Seq seq) override;
+  void stripe_finished(Seq seq) override;
 
   void prepare_task(uint32_t place, const protocol::ReduceTask& task) override;
   TaskOutput take_output(uint32_t place, const protocol::ReduceTask& task) override;
   uint32_t awake_ranks() override { return memory_.header().awake.load(); }
   bool any_rank_sleeps() override { return memory_.header().wait_queue.has_sleepers(); }
   void wake_ranks(uint32_t count) override;
+  void wake_engine(uint32_t number) override { memory_.engine_host(number).wake_engine(); }
   bool run_task() override { return reducer_.run_task(); }
   bool fold_final(Seq last) override { return reducer_.fold_final(last); }
   protocol::Payload pack(const protocol::Payload& doubles) override;
@@ -94,11 +103,15 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   }
 
   void open_windows();
+  shm::Address address_of(const SharedBlock& block) const;
   void record(std::string_view direction, NodeId peer, const protocol::Message& message);
 
   std::shared_ptr<const Group> group_;
   shm::CommMemory& memory_;
   Services services_;
+  protocol::EngineRole role_;
+  CommId id_;
+  shm::TaskBoard& tasks_;
   FlatMap<NodeId> node_of_engine_;
   std::vector<JobRank> engine_of_node_;
   std::shared_ptr<Arena> arena_;

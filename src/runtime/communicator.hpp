@@ -86,6 +86,7 @@ class Communicator {
   void call_idle_hook_if_due(Time now, const Spinner& spinner, Time& due);
   void let_others_advance() const;
   bool takes_over_engine();
+  bool engine_carries_pieces() const;
   bool ranks_lend_cores();  // Needs the mutex.
   // Null unless this rank lends its core while it waits.
   shm::CoreLoan* loan_of_core();

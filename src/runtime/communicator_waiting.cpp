@@ -190,11 +190,20 @@ bool Communicator::takes_over_engine() {
   if (!group_->runs_engine()) return false;
   const CoreBudget& core_budget = process_->core_budget();
   const std::lock_guard lock(mutex_);
-  if (ranks_lend_cores() && process_->engine().start_io_threads(*group_)) return true;
+  const bool is_main = group_->local_index() == 0;
+  if (!is_main && !engine_carries_pieces()) return false;
+  if (is_main && ranks_lend_cores() && process_->engine().start_io_threads(*group_)) return true;
   if (engine::rank_drives(core_budget.own_core, core_budget.spare_cores, bytes_in_flight_))
     return true;
   process_->engine().hand_back();  // It may have driven for an earlier call.
   return false;
+}
+
+bool Communicator::engine_carries_pieces() const {
+  const bool divided = std::ranges::any_of(in_flight_, [&](const Posted& posted) {
+    return protocol::is_divided(posted.operation, group_->info.engines);
+  });
+  return engine::carries_pieces(group_->local_index(), divided);
 }
 
 bool Communicator::ranks_lend_cores() {
@@ -209,13 +218,13 @@ shm::CoreLoan* Communicator::loan_of_core() {
   if (group_->info.single_node() || group_->runs_engine()) return nullptr;
   const std::lock_guard lock(mutex_);
   if (!ranks_lend_cores()) return nullptr;
-  const uint32_t index = group_->layout().local_index(group_->info.rank);
+  const uint32_t index = group_->local_index();
   return index < engine::kMostCoresAtLink ? &memory_.local_process(index)->core_loan() : nullptr;
 }
 
 Communicator::WorkScope Communicator::scope_of_driver() {
-  return engine::spares_driver(memory_.header().awake) ? WorkScope::kOwnResults
-                                                       : WorkScope::kWholeNode;
+  const bool spared = engine_carries_pieces() && engine::spares_driver(memory_.header().awake);
+  return spared ? WorkScope::kOwnResults : WorkScope::kWholeNode;
 }
 
 // With one short operation in flight there is no work to look for. An exchange needs only the
@@ -258,7 +267,7 @@ void Communicator::set_awake(bool awake) {
 // Wakes the engine, which may have gone to sleep expecting this rank to make the sums.
 void Communicator::leave_work_to_engine() {
   if (memory_.is_open(memory_.ledger().committed() + 1)) {
-    if (memory_.header().awake == 0) memory_.engine_host().wake_engine();
+    if (memory_.header().awake == 0) memory_.wake_engines(group_->info.engines);
   } else if (group_->runs_engine() && engine::sends_after_commit(memory_.ledger())) {
     process_->engine().hand_back();
   }

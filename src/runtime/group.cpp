@@ -12,7 +12,9 @@ std::shared_ptr<const Group> make_group(const Process& process, CommId id,
   nodes.reserve(members.size());
   for (const JobRank member : members) nodes.push_back(roster.node_of[member]);
   const Rank rank = std::ranges::find(members, roster.self) - members.begin();
-  const shm::CommInfo info{id, std::make_shared<protocol::Layout>(nodes), rank, algorithm};
+  const auto layout = std::make_shared<protocol::Layout>(nodes);
+  const shm::CommInfo info{id, layout, rank, algorithm,
+                           protocol::engine_count(*layout, process.tuning())};
 
   std::vector<std::shared_ptr<shm::LocalProcess>> local_processes;
   for (const Rank local : info.local_ranks())

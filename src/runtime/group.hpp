@@ -15,10 +15,12 @@ struct Group {
 
   CommId id() const { return info.id; }
   const protocol::Layout& layout() const { return *info.layout; }
-  JobRank engine_of(NodeId node) const { return members[layout().ranks_on(node).front()]; }
-  bool runs_engine() const {
-    return !info.single_node() && info.local_ranks().front() == info.rank;
+  JobRank engine_of(NodeId node, uint32_t number = 0) const {
+    const std::span<const Rank> ranks = layout().ranks_on(node);
+    return members[ranks[engine::host_of(number, ranks.size())]];
   }
+  uint32_t local_index() const { return layout().local_index(info.rank); }
+  bool runs_engine() const { return !info.single_node() && local_index() < info.engines; }
   // The local ranks that have not entered `seq`, which must not be over.
   std::vector<Rank> absent_ranks(Seq seq) const {
     std::vector<Rank> ranks = memory->absent(seq);

@@ -116,7 +116,7 @@ Posted InputStager::post(Request& request, const Operation& operation, Time now)
   last_posted_ = seq;
   process_.paths().record({group_.id(), seq, "entered"});
 
-  announce(operation.is_bulk());
+  announce(operation);
   if (call.kind == Kind::kHalo && memory_.ledger().awaited_locally(seq))
     memory_.header().wait_queue.wake();
   if (staged) stage_pieces(ticket, source.data(), given);
@@ -232,7 +232,7 @@ void InputStager::stage_pieces(uint32_t ticket, const std::byte* source, Element
     }
     entry.passed_pieces.store(steps.passed(), std::memory_order_release);
     entry.ready_pieces.store(steps.ready());
-    announce(operation.is_bulk());
+    announce(operation);
   }
 }
 
@@ -247,9 +247,10 @@ void InputStager::note_checksum(shm::OpState* open, uint32_t position, uint32_t 
 
 // Once every rank has entered a large operation there is work for every core, so this wakes one
 // rank for each core but its own.
-void InputStager::announce(bool bulk) {
-  if (!group_.info.single_node()) memory_.engine_host().wake_engine();
-  if (bulk && memory_.slot(last_posted_).tickets.load() % memory_.local_ranks() == 0) {
+void InputStager::announce(const Operation& operation) {
+  if (!group_.info.single_node()) memory_.wake_engines(group_.info.engines_for(operation));
+  if (operation.is_bulk() &&
+      memory_.slot(last_posted_).tickets.load() % memory_.local_ranks() == 0) {
     memory_.header().wait_queue.wake(process_.core_budget().node_cores - 1);
   }
 }

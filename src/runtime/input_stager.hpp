@@ -39,7 +39,7 @@ class InputStager {
   shm::Address stage_halo(Seq seq, const Request& request);
   void stage_pieces(uint32_t ticket, const std::byte* source, protocol::ElementRange given);
   void note_checksum(shm::OpState* open, uint32_t position, uint32_t piece, ByteView bytes);
-  void announce(bool bulk);
+  void announce(const protocol::Operation& operation);
 
   Process& process_;
   const Group& group_;

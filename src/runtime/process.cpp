@@ -46,6 +46,7 @@ protocol::Tuning tuning_from(const Settings& settings) {
                 protocol::kOperationBytes);
   override_with(tuning.row_nodes, settings.row_nodes, "LATECOMER_ROW_NODES", 2, 1024);
   override_with(tuning.tree_radix, settings.tree_radix, "LATECOMER_TREE_RADIX", 2, 1024);
+  override_with(tuning.engines, settings.engines, "LATECOMER_ENGINES", 1, protocol::kMostEngines);
   tuning.piece_forced = settings.piece_bytes != 0;
   tuning.row_forced = settings.row_nodes != 0;
   tuning.over_sockets = settings.over_tcp();

@@ -208,7 +208,11 @@ void ProgressEngine::hand_back() {
 // The steps of one engine::Turn.
 struct ProgressEngine::TurnHost {
   bool poll_engines() const { return self.poll_engines(); }
-  bool send_envelopes() const { return self.send_envelopes(); }
+  bool send_envelopes() const {
+    const bool sent = self.send_envelopes();
+    self.publish_backlog();
+    return sent;
+  }
   void tell_ranks_of_commits() const {
     for (auto& [id, driver] : self.drivers_) driver->engine().tell_ranks_of_commit();
   }
@@ -288,16 +292,25 @@ void ProgressEngine::run_commands() {
 }
 
 void ProgressEngine::begin_serving(const std::shared_ptr<const Group>& group) {
-  const CommId id = group->id();
+  transport_->share_limits(std::min(group->info.engines, group->memory->local_ranks()));
+  for (uint32_t number = 0; number < group->info.engines; ++number) {
+    if (group->engine_of(group->info.node(), number) == deps_.roster.self)
+      add_driver(group, number);
+  }
+}
+
+void ProgressEngine::add_driver(const std::shared_ptr<const Group>& group, uint32_t number) {
   const protocol::Participant::Options options{.algorithm = group->info.algorithm,
                                                .deadline = deps_.settings.deadline,
                                                .tuning = deps_.tuning,
+                                               .role = {number, group->info.engines},
                                                .stats = &group->memory->header().stats};
   const CommDriver::Services services{
       pacer_,      tally_, deps_.watchdog,           deps_.paths, deps_.core_budget,
       *transport_, slots_, deps_.settings.over_tcp()};
-  CommDriver& driver =
-      *drivers_.emplace_back(id, std::make_unique<CommDriver>(group, services, options)).second;
+  auto made = std::make_unique<CommDriver>(group, services, options);
+  const CommId id = made->id();
+  CommDriver& driver = *drivers_.emplace_back(id, std::move(made)).second;
   std::erase_if(unexpected_, [&](Unexpected& unexpected) {
     if (unexpected.id == id)
       driver.handle_message(monotonic_now(), unexpected.from, std::move(unexpected.message));
@@ -306,8 +319,11 @@ void ProgressEngine::begin_serving(const std::shared_ptr<const Group>& group) {
 }
 
 void ProgressEngine::stop_serving(CommId id) {
-  pacer_.cancel(id);
-  std::erase_if(drivers_, [id](const auto& entry) { return entry.first == id; });
+  std::erase_if(drivers_, [&](const auto& entry) {
+    const bool goes = entry.second->group().id() == id;
+    if (goes) pacer_.cancel(entry.first);
+    return goes;
+  });
 }
 
 CommDriver* ProgressEngine::find(CommId id) {
@@ -317,12 +333,28 @@ CommDriver* ProgressEngine::find(CommId id) {
   return served(id);
 }
 
+// Each communicator hears of the same processes, as far as they are in it.
+uint64_t ProgressEngine::backlog_of_others() const {
+  uint64_t bytes = 0;
+  for (const auto& [id, driver] : drivers_)
+    bytes = std::max(bytes, driver->engine().backlog_of_others());
+  return bytes;
+}
+
+void ProgressEngine::publish_backlog() {
+  for (auto& [id, driver] : drivers_) {
+    if (driver->shares_link()) driver->engine().publish_backlog(transport_->backlog_bytes());
+  }
+}
+
 bool ProgressEngine::send_envelopes() {
   if (!pacer_.has_envelopes() && now_ < pacer_.poll_timeout()) return false;
   uint64_t backlog_bytes = transport_->departing_bytes();
+  const uint64_t others_bytes = backlog_of_others();
   now_ = monotonic_now();
   bool any = false;
-  while (std::optional<protocol::Envelope> envelope = pacer_.poll(now_, backlog_bytes)) {
+  while (std::optional<protocol::Envelope> envelope =
+             pacer_.poll(now_, backlog_bytes, others_bytes)) {
     if (envelope->message.payload) backlog_bytes += envelope->message.payload->bytes;
     tally_.add(engine::sending_of(envelope->message));
     send(*envelope);

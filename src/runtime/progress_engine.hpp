@@ -98,6 +98,7 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   void abort_all(const std::exception& error) noexcept;
   void run_commands();
   void begin_serving(const std::shared_ptr<const Group>& group);
+  void add_driver(const std::shared_ptr<const Group>& group, uint32_t number);
   void stop_serving(CommId id);
   CommDriver* served(CommId id) const {
     const auto entry =
@@ -106,6 +107,8 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   }
   CommDriver* find(CommId id);
   Time time_of_arrival(bool has_payload);
+  uint64_t backlog_of_others() const;
+  void publish_backlog();
   bool send_envelopes();
   void send(protocol::Envelope& envelope);
   net::Lane bulk_lane_for(const protocol::Envelope& envelope, const CommDriver& driver);

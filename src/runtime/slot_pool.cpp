@@ -31,7 +31,7 @@ net::Body SlotPool::lend(uint32_t slot, std::span<std::byte> body) {
 
 void SlotPool::forfeit(const protocol::Payload& payload) const {
   const SharedBlock& block = SharedBlock::of(payload);
-  if (block.home == &home_) static_cast<const Loan&>(block).forfeited = true;
+  if (has_lent(block)) static_cast<const Loan&>(block).forfeited = true;
 }
 
 }  // namespace lc::runtime

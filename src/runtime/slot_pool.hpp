@@ -19,6 +19,7 @@ class SlotPool final : public net::SlotSource {
   // The owner is a SharedBlock.
   net::Body lend(uint32_t slot, std::span<std::byte> body) override;
   // If the payload is in a slot, that is never used again: a rank may read it at any time yet.
+  bool has_lent(const SharedBlock& block) const { return block.home == &home_; }
   void forfeit(const protocol::Payload& payload) const;
 
  private:

@@ -11,12 +11,18 @@ struct CommInfo {
   std::shared_ptr<const protocol::Layout> layout;
   Rank rank = 0;
   protocol::Algorithm algorithm = protocol::Algorithm::kLatecomer;
+  uint32_t engines = 1;
 
   NodeId node() const { return layout->node_of(rank); }
   std::span<const Rank> local_ranks() const { return layout->ranks_on(node()); }
   bool is_local(Rank other) const { return layout->node_of(other) == node(); }
   // A communicator on a single node has no engine: its ranks finish and commit by themselves.
   bool single_node() const { return layout->node_count() == 1; }
+
+  // How many of the node's engines are at work on it.
+  uint32_t engines_for(const protocol::Operation& operation) const {
+    return protocol::is_divided(operation, engines) ? engines : 1;
+  }
 
   // Whether a SmallExchange carries the small operations.
   bool exchanges_small_values() const {

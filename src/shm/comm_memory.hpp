@@ -11,6 +11,8 @@
 
 #include "engine/halo_bundles.hpp"
 #include "engine/link_rules.hpp"
+#include "engine/rules.hpp"
+#include "engine/stripe_board.hpp"
 #include "protocol/schedule/fold_board.hpp"
 #include "protocol/stats/comm_stats.hpp"
 #include "shm/block_pool.hpp"
@@ -34,8 +36,9 @@ struct SharedHeader {
   std::atomic<bool> wants_checksums;
   // Zero, or a baseline's oldest operation whose payloads the transport may still have to read.
   alignas(kCacheLineBytes) std::atomic<Seq> oldest_unacknowledged;
-  TaskBoard tasks;
-  BlockPool results;  // Openers take turns with these two.
+  engine::StripeBoard stripes;
+  std::array<TaskBoard, protocol::kMostEngines> tasks;  // By engine.
+  BlockPool results;                                    // Openers take turns with these two.
   BlockPool partials;
   alignas(kCacheLineBytes) std::atomic<Address> halo_area;  // Zero until a rank needs it.
   engine::HaloBundles halo_bundles;
@@ -123,8 +126,12 @@ class CommMemory {
 
   const Place& place() const { return place_; }
   uint32_t local_ranks() const { return local_processes_.size(); }
-  // The lowest local rank's process runs the engine.
-  LocalProcess& engine_host() { return *local_processes_.front(); }
+  LocalProcess& engine_host(uint32_t number) {
+    return *local_processes_[engine::host_of(number, local_ranks())];
+  }
+  void wake_engines(uint32_t engines) {
+    for (uint32_t number = 0; number < engines; ++number) engine_host(number).wake_engine();
+  }
   const std::shared_ptr<LocalProcess>& local_process(uint32_t local_index) {
     return local_processes_[local_index];
   }

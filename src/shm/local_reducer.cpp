@@ -14,15 +14,18 @@ OpState* LocalReducer::op_state(Seq seq) {
 }
 
 bool LocalReducer::run_task() {
-  const std::optional<uint32_t> place = memory_.header().tasks.claim();
-  if (!place) return false;
-  run_claimed_task(*place);
-  memory_.engine_host().wake_engine();
-  return true;
+  for (uint32_t number = 0; number < info_.engines; ++number) {
+    TaskBoard& board = memory_.header().tasks[number];
+    const std::optional<uint32_t> place = board.claim();
+    if (!place) continue;
+    run_claimed_task(board, *place);
+    memory_.engine_host(number).wake_engine();
+    return true;
+  }
+  return false;
 }
 
-void LocalReducer::run_claimed_task(uint32_t place) {
-  TaskBoard& board = memory_.header().tasks;
+void LocalReducer::run_claimed_task(TaskBoard& board, uint32_t place) {
   TaskBoard::ReduceTask& task = board.at(place);
   operands_.clear();
   for (const TaskBoard::Buffer& input : std::span(task.inputs).first(task.input_count)) {
@@ -80,9 +83,10 @@ uint32_t LocalReducer::run(OpState& op_state, Fold fold, OpState::OwnInput own) 
   paths_.record({info_.id, op_state.seq(), fold.final ? "fold_final" : "fold_early",
                  op_state.order().piece_at(fold.position), -1, fold.inputs - fold.before.inputs,
                  *bytes});
+  const uint32_t engines = info_.engines_for(op_state.operation());
   if (const std::optional<Fold> next = op_state.board().publish(fold, *bytes))
     return run(op_state, *next);
-  if (op_state.concerns_engine(fold) && !info_.single_node()) memory_.engine_host().wake_engine();
+  if (op_state.concerns_engine(fold) && !info_.single_node()) memory_.wake_engines(engines);
   return *bytes;
 }
 

@@ -32,7 +32,7 @@ class LocalReducer {
   const protocol::Complaint* complaint(Seq last);
 
  private:
-  void run_claimed_task(uint32_t place);
+  void run_claimed_task(TaskBoard& board, uint32_t place);
   CommMemory& memory_;
   const CommInfo& info_;
   PathLog& paths_;

@@ -14,6 +14,8 @@ target_compile_definitions(pause_test PRIVATE $<TARGET_PROPERTY:lc_net,INTERFACE
 target_link_libraries(pause_test PRIVATE latecomer lc_baselines CLI11::CLI11 fmt::fmt-header-only)
 
 add_test(NAME pauses.seeds COMMAND pause_test --seeds 140 --jobs 24)
+add_test(NAME pauses.stripes COMMAND pause_test --first 140 --seeds 48 --jobs 24)
+set_tests_properties(pauses.stripes PROPERTIES ENVIRONMENT LATECOMER_ENGINES=3)
 add_test(NAME pauses.planted_bugs
          COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/plant_bugs.py --build ${PROJECT_BINARY_DIR})
-set_tests_properties(pauses.seeds pauses.planted_bugs PROPERTIES LABELS pauses PROCESSORS 8)
+set_tests_properties(pauses.seeds pauses.stripes pauses.planted_bugs PROPERTIES LABELS pauses PROCESSORS 8)

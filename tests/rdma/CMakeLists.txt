@@ -4,7 +4,7 @@ if(LATECOMER_SANITIZE OR NOT LATECOMER_HAS_LIBFABRIC IN_LIST net_definitions)
   return()
 endif()
 
-foreach(class Transport LateWrites Collectives Errors LocalCompletion Benchmark Shim Auto Kills Pauses Cuts Rejoins)
+foreach(class Transport LateWrites Collectives Errors LocalCompletion Benchmark Stripes Shim Auto Kills Pauses Cuts Rejoins)
   add_test(NAME rdma.${class}
            COMMAND ${PROJECT_SOURCE_DIR}/scripts/rdma-guest -c 4 -m 3 -t 900
                    env LC_TEST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY}

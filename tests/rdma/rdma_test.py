@@ -82,6 +82,15 @@ class Benchmark(GuestTest):
             self.assertEqual([summary[key] for key in ("wrong", "inexact", "checked_share")], [0, 0, 1])
 
 
+class Stripes(GuestTest):
+    def test_every_sum_is_exact(self):
+        self.set(LATECOMER_ENGINES="3", LATECOMER_PIECE_BYTES="16384")
+        workload = self.workload("few-late", "--ranks", 5, "--ranks-per-node", 1, "--steps", 8,
+                                 "--vector-bytes", 1 << 19, "--data", "cancelling")
+        summary = self.summary_of(run_job(5, 2, LATECOMER, "bench", workload, "--json", "--check", "all"))
+        self.assertEqual([summary[key] for key in ("wrong", "inexact", "checked_share")], [0, 0, 1])
+
+
 class Shim(GuestTest):
     def test_chooses_verbs_and_says_so(self):
         if not (PROGRAMS / "openmpi_test").exists():

@@ -31,6 +31,9 @@ get_target_property(net_definitions lc_net INTERFACE_COMPILE_DEFINITIONS)
 if(LATECOMER_HAS_LIBFABRIC IN_LIST net_definitions)
   job_test(libfabric 7 3 ${api} LATECOMER_TRANSPORT=libfabric:net ASAN_OPTIONS=detect_leaks=0)
 
+  # Nodes with fewer ranks than engines run several in one process.
+  job_test(stripes 8 3 ${api} LATECOMER_ENGINES=3 LATECOMER_TRANSPORT=libfabric:net ASAN_OPTIONS=detect_leaks=0)
+
   add_executable(late_write_test late_write_test.cpp)
   set_target_properties(late_write_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   target_link_libraries(late_write_test PRIVATE latecomer lc_net lc_test_support GTest::gmock
@@ -38,6 +41,8 @@ if(LATECOMER_HAS_LIBFABRIC IN_LIST net_definitions)
   set(program late_write_test)
   job_test(late_writes 4 4 "*" LATECOMER_TRANSPORT=libfabric:net LATECOMER_PIECE_BYTES=32768
            ASAN_OPTIONS=detect_leaks=0)
+  job_test(late_writes_of_a_stripe 4 4 "*" LATECOMER_TRANSPORT=libfabric:net LATECOMER_PIECE_BYTES=32768
+           LATECOMER_ENGINES=2 ASAN_OPTIONS=detect_leaks=0)
   set(program runtime_test)
 endif()
 job_test(owner_lost_in_a_split 3 1 "LostOwner.ASplit*")

@@ -73,5 +73,26 @@ TEST(Faults, NoMomentGivesAWrongOrASplitResult) {
   }
 }
 
+// Ranks 4 and 5 run a node's main engine and that of a stripe.
+TEST(Faults, NorDoesAnyWithStripes) {
+  Scenario scenario = small_job("karsvik", 16, 4);
+  scenario.choices.tuning.engines = 3;
+  const Outcome healthy = simulate(scenario);
+  ASSERT_GT(healthy.uses[static_cast<size_t>(protocol::Mechanism::kStripes)], 0);
+  const double end_us = workload::to_us(healthy.steps[0].end);
+  for (double at_us = 700; at_us < end_us + 5; at_us += at_us < end_us - 25 ? 40 : 3) {
+    for (const auto& [form, failed] : {std::pair("kill:5@{}", 15),
+                                       {"pause:4@{}+3000000", 16},
+                                       {"pause:5@{}+3000000", 16},
+                                       {"pause:5@{}+300000", 0}}) {
+      const std::string fault = fmt::format(fmt::runtime(form), at_us);
+      scenario.faults = {parse_fault(fault, scenario.workload)};
+      const Summary summary = summary_of(scenario);
+      EXPECT_EQ(summary["wrong"], 0) << fault;
+      EXPECT_EQ(summary["failed_ranks"], failed) << fault;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace lc::sim

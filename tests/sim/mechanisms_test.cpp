@@ -26,6 +26,9 @@ Scenario job_for(Mechanism mechanism) {
       scenario.play.completion = workload::Completion::kLocal;
       scenario.warmup_steps = 30;
       break;
+    case Mechanism::kStripes:
+      scenario.workload.vector_bytes = 4 * kMiB;
+      break;
     case Mechanism::kTruncation:
       scenario.workload.data = workload::DataKind::kWide;
       break;

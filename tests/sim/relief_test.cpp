@@ -11,8 +11,8 @@ using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::Pair;
 
-// 32 nodes in rows of eight, with 16 rounds of pieces. Our own code costs nothing, so that the
-// links are the limit whatever it was last measured to cost.
+// 32 nodes in rows of eight, with 16 rounds of pieces. Our own code costs nothing and takes one
+// core, so that the links are the limit whatever it was last measured to cost.
 class Relief : public testing::Test {
  protected:
   Relief() {
@@ -22,6 +22,7 @@ class Relief : public testing::Test {
     scenario_.recorded_step = 11;
     scenario_.choices.tuning.piece_bytes = 32 * kKiB;
     scenario_.choices.tuning.row_nodes = 8;
+    scenario_.choices.tuning.engines = 1;
     scenario_.choices.tuning.piece_forced = scenario_.choices.tuning.row_forced = true;
   }
 
@@ -64,6 +65,15 @@ TEST_F(Relief, ASlowLinkCarriesOneVectorEachWay) {
   EXPECT_NEAR(vectors(relieved, &record::MessageRow::from, 13), 1.05, 0.1);
   EXPECT_NEAR(vectors(relieved, &record::MessageRow::to, 13), 1, 0.02);
   EXPECT_LT(exposed(relieved.steps.back()), 0.8 * exposed(run_without_relief().steps.back()));
+}
+
+// One stripe measures, and both must keep to the lease.
+TEST_F(Relief, SoDoesOneWithStripes) {
+  scenario_.choices.tuning.engines = 3;
+  slow_down(13, 0.6);
+  const Outcome outcome = run();
+  EXPECT_THAT(slow_nodes(outcome), ElementsAre(Pair(13, "slow link")));
+  EXPECT_NEAR(vectors(outcome, &record::MessageRow::to, 13), 1, 0.02);
 }
 
 // A substitute in another row has not heard of these, so a few of its pieces are passed on.

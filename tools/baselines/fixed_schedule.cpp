@@ -26,7 +26,7 @@ FixedSchedule::FixedSchedule(OpContext& context,
                              const std::function<PiecePath(uint32_t piece)>& path_of)
     : context_(context),
       progress_(context.operation().piece_count()),
-      results_missing_(progress_.size()) {
+      results_missing_(context.pieces().size()) {
   for (uint32_t piece = 0; piece < progress_.size(); ++piece) {
     progress_[piece].steps = path_of(piece);
     progress_[piece].received.resize(progress_[piece].steps.size());

@@ -66,6 +66,9 @@ void add_choice_options(CLI::App& command, sim::Choices& choices) {
   command.add_option("--upper-radix", choices.tuning.upper_radix, "Its other dimensions [8]")
       ->check(radix)
       ->group(kChoicesGroup);
+  command.add_option("--engines", choices.tuning.engines, "Engines on a node [by its ranks]")
+      ->check(CLI::Range(1U, protocol::kMostEngines))
+      ->group(kChoicesGroup);
   command
       .add_option("--tree-radix", choices.tuning.tree_radix,
                   "Of the agreement's tree [chosen online]")

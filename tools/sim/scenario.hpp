@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "baselines/baselines.hpp"
+#include "protocol/core/stripe.hpp"
 #include "protocol/plan/planner.hpp"
 #include "sim/fault.hpp"
 #include "sim/host/engine_costs.hpp"

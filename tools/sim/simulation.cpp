@@ -89,11 +89,13 @@ class Simulation final : Fabric::Listener {
 
   void on_sent(NodeId id, uint32_t receipt) override {
     if (nodes_[id]->stack) return;  // Its engine has not waited for this.
-    nodes_[id]->engine->note_gone(receipt);
+    nodes_[id]->engines[SimEngine::number_of(receipt)]->note_gone(receipt);
     nodes_[id]->settle();
   }
 
-  void on_lost(NodeId from, NodeId to) override { nodes_[from]->engine->note_loss(to); }
+  void on_lost(NodeId from, NodeId to) override {
+    for (const auto& engine : nodes_[from]->engines) engine->note_loss(to);
+  }
 
   void on_delivered(const Transfer& transfer) override {
     Stack* stack = transfer.datagram ? nullptr : nodes_[transfer.to]->stack.get();
@@ -119,18 +121,24 @@ class Simulation final : Fabric::Listener {
       world_.recorder->note_message(transfer, envelope.message, world_.now());
     }
     Node& node = *nodes_[transfer.to];
-    node.engine->deliver(transfer);
+    node.engines[transfer.as<Parcel>().engine]->deliver(transfer);
     node.settle();
   }
 
   void sample_links() {
     std::vector<record::LinkRow> links;
     for (const auto& node : nodes_) {
-      if (!node->engine) return;
+      if (node->engines.empty()) return;
+      uint64_t backlog_bytes = 0;
+      uint64_t window_bytes = 0;
+      for (const auto& engine : node->engines) {
+        backlog_bytes += engine->backlog_bytes();
+        window_bytes += engine->window_bytes();
+      }
       links.push_back({node->id, workload::to_us(world_.now()),
                        workload::to_us(world_.fabric.queue_delay(node->id)),
-                       1 - world_.fabric.spare(node->id).share_at(world_.now()),
-                       node->engine->backlog_bytes(), node->engine->window_bytes()});
+                       1 - world_.fabric.spare(node->id).share_at(world_.now()), backlog_bytes,
+                       window_bytes});
     }
     world_.recorder->note_links(world_.now(), std::move(links));
   }
@@ -153,7 +161,8 @@ class Simulation final : Fabric::Listener {
     Node& node = *nodes_[world_.layout.node_of(rank)];
     watchdogs_->suspend(rank, end);
     node.ranks.suspend(rank, end);
-    if (node.engine && world_.layout.local_index(rank) == 0) node.engine->suspend(end);
+    if (const uint32_t index = world_.layout.local_index(rank); index < node.engines.size())
+      node.engines[index]->suspend(end);
     node.settle();
   }
 

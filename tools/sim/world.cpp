@@ -1,5 +1,6 @@
 #include "sim/world.hpp"
 
+#include "base/error.hpp"
 #include "base/hash.hpp"
 #include "sim/clock/noise.hpp"
 #include "sim/results/floor.hpp"
@@ -28,6 +29,7 @@ World::World(const Scenario& run, Fabric::Listener& listener)
       algorithm(run.algorithm()),
       tuning(tuning_of(run)),
       layout(layout_of(run)),
+      engines(protocol::engine_count(layout, tuning)),
       neighbours(run.workload.ranks),
       program(run.workload, layout, run.play),
       costs(run),
@@ -39,8 +41,11 @@ World::World(const Scenario& run, Fabric::Listener& listener)
       fabric(run.machine.fabric, spare_capacities(run.workload),
              {run.train_packets, run.machine_seed()}, events, listener),
       totals_(events.partition_count()) {
-  for (NodeId node = 0; node < layout.node_count(); ++node)
+  for (NodeId node = 0; node < layout.node_count(); ++node) {
     ledgers.of(node).mechanisms().disable(tuning.disabled);
+    if (layout.ranks_on(node).size() < engines)
+      throw Error(LC_ERR_ARGUMENT, "the model needs a rank for each engine, on every node");
+  }
   if (run.recorded_step) recorder.emplace(run, program, *run.recorded_step);
 }
 

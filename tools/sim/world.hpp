@@ -60,6 +60,7 @@ class World {
   const protocol::Algorithm algorithm;
   const protocol::Tuning tuning;
   const protocol::Layout layout;
+  const uint32_t engines;
   const workload::NeighbourGrid neighbours;
   const Program program;
   const Costs costs;

@@ -19,8 +19,11 @@ inline constexpr uint64_t kMostTrailerBytes = 512;
 inline constexpr uint64_t kUsualTrailerBytes = 3 * kCacheLineBytes;
 inline constexpr uint64_t kMostHeadBytesInSlot = 256;
 inline constexpr uint64_t kMostHeaderAndNotesBytes = 1536;  // In a packet.
-// Of a process, granted or in use: 95 MiB.
+// Of a node, granted or in use: 95 MiB.
 inline constexpr uint32_t kMostSlots = 38 * SlotSource::kSlotsInSlab;
+constexpr uint32_t most_slots(uint32_t processes) {
+  return kMostSlots / processes / SlotSource::kSlotsInSlab * SlotSource::kSlotsInSlab;
+}
 
 // These three are for each peer. They bound what one that is paused can hold up.
 inline constexpr uint32_t kMostUnacknowledgedPackets = 32;

@@ -44,7 +44,7 @@ void Grants::add_slab() {
     source_->free_slots.push_back(slot_holders_.size());
     slot_holders_.push_back(kNobody);
   }
-  source_is_exhausted_ = slot_holders_.size() == kMostSlots;
+  source_is_exhausted_ = slot_holders_.size() >= most_slots(registry_.processes());
 }
 
 PlaceGrant Grants::grant_place(Place place) {
@@ -67,6 +67,7 @@ Grants::Place Grants::take_place(uint32_t place) {
 
 void Grants::open_window(WindowId id, Body body, uint32_t part_bytes) {
   Registry::Pin pin = registry_.pin(body.bytes, body.home, Access::kSourceAndTarget);
+  registry_.count_as_shared(pin);
   const WindowGrant grant{id, pin->target_of(body.bytes.data()),
                           static_cast<uint32_t>(body.bytes.size()), part_bytes};
   // So that abandoning one cannot fail.

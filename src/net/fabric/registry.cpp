@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace lc::net::fabric {
 namespace {
@@ -23,7 +24,7 @@ template <typename Predicate>
 void Registry::forget_if(Predicate unwanted) {
   const size_t forgotten = entries_.remove_if([&](const Entry& entry) {
     const bool goes = entry.pins == 0 && unwanted(entry);
-    if (goes) bytes_ -= entry.bytes.size();
+    if (goes) bytes_ -= entry.counted_bytes;
     return goes;
   });
   if (forgotten == 0) return;
@@ -34,6 +35,11 @@ void Registry::forget_if(Predicate unwanted) {
 
 void Registry::forget_unmapped() {
   forget_if([](const Entry& entry) { return entry.mapping.expired(); });
+}
+
+void Registry::count_as_shared(const Pin& pin) {
+  const uint64_t share_bytes = pin->bytes.size() / processes_;
+  bytes_ -= std::exchange(pin->counted_bytes, share_bytes) - share_bytes;
 }
 
 void Registry::close() {
@@ -51,11 +57,12 @@ Registry::Entry& Registry::find(std::span<std::byte> bytes, const Home& home, Ac
 }
 
 Registry::Entry& Registry::add(std::span<std::byte> bytes, const Home* home, Access access) {
-  if (bytes_ + bytes.size() > kMostBytes || entries_.size() >= kMostEntries)
+  if (bytes_ + bytes.size() > kMostBytes / processes_ || entries_.size() >= kMostEntries)
     forget_if([](const Entry&) { return true; });
   Entry& entry = entries_.emplace_front(Entry{.bytes = bytes,
                                               .access = access,
                                               .has_home = home != nullptr,
+                                              .counted_bytes = bytes.size(),
                                               .region = card_.register_memory(bytes, access)});
   entry.descriptor = entry.region->descriptor;
   if (home != nullptr) entry.mapping = home->mapping;
@@ -65,7 +72,7 @@ Registry::Entry& Registry::add(std::span<std::byte> bytes, const Home* home, Acc
 }
 
 void Registry::remove(Entry& entry) {
-  bytes_ -= entry.bytes.size();
+  bytes_ -= entry.counted_bytes;
   entries_.erase(entry.position);
 }
 

@@ -18,7 +18,7 @@ class Registry {
   struct Entry;
 
  public:
-  // Beyond this, what is not in use is forgotten.
+  // For a node. Beyond this, what is not in use is forgotten.
   static constexpr uint64_t kMostBytes = 150 * kMiB;
 
   struct Unpin {
@@ -29,6 +29,12 @@ class Registry {
   using Pin = std::unique_ptr<Entry, Unpin>;
 
   explicit Registry(Card& card) : card_(card) {}
+
+  // With so many processes in all, or as many as before if that is more.
+  void share_limit(uint32_t processes) { processes_ = std::max(processes_, processes); }
+  uint32_t processes() const { return processes_; }
+  // For pages that all of those register, and that the node therefore locks only once.
+  void count_as_shared(const Pin& pin);
 
   // For `bytes`, which lie in `home`. Without one, the registration ends with the pin.
   Pin pin(std::span<std::byte> bytes, const Home* home, Access access) {
@@ -58,6 +64,7 @@ class Registry {
     uint32_t pins = 0;
     Access access;
     bool has_home;
+    uint64_t counted_bytes;
     std::unique_ptr<Region> region;
     std::list<Entry>::iterator position;
   };
@@ -93,6 +100,7 @@ class Registry {
   Entry* last_source_ = nullptr;
   Entry* last_target_ = nullptr;
   uint64_t bytes_ = 0;
+  uint32_t processes_ = 1;
 };
 
 }  // namespace lc::net::fabric

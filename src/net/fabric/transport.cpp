@@ -53,6 +53,7 @@ class FabricTransport final : public Transport, Card::Client, Receiver {
   bool drained() override;
 
   void use_slots_of(SlotSource& source) override { station_.grants.use_slots_of(source); }
+  void share_limits(uint32_t processes) override { station_.registry.share_limit(processes); }
   void expect_body(JobRank to) override {
     if (Link* link = link_to(to)) link->expect_body();
   }

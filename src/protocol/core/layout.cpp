@@ -23,7 +23,7 @@ Layout::Layout(std::span<const uint32_t> label_of_rank) {
 
   first_member_.assign(node_of_label.size() + 1, 0);
   for (const NodeId node : node_of_) ++first_member_[node + 1];
-  has_lone_rank_ = std::ranges::count(first_member_, 1U) > 0;
+  fewest_ranks_ = *std::min_element(first_member_.begin() + 1, first_member_.end());
   std::partial_sum(first_member_.begin(), first_member_.end(), first_member_.begin());
 
   const uint32_t witness_count = std::min(kMaxWitnesses, node_count());

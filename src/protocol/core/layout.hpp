@@ -38,8 +38,8 @@ class Layout {
   uint32_t ranks_in(NodeRange nodes) const {
     return first_member_[nodes.end] - first_member_[nodes.first];
   }
-  // Whether some node has just one rank.
-  bool has_lone_rank() const { return has_lone_rank_; }
+  // On any node.
+  uint32_t fewest_ranks() const { return fewest_ranks_; }
   // The position of `rank` in ranks_on its node.
   uint32_t local_index(Rank rank) const;
   // The smallest range that holds the nodes of ranks `first` to `last` inclusive.
@@ -54,7 +54,7 @@ class Layout {
   std::vector<Rank> members_;           // Node by node.
   std::vector<uint32_t> first_member_;  // Into members_, by node, with one more at the end.
   std::vector<NodeId> witnesses_;
-  bool has_lone_rank_ = false;
+  uint32_t fewest_ranks_ = 0;
 };
 
 }  // namespace lc::protocol

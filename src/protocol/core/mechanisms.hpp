@@ -26,6 +26,7 @@ enum class Mechanism : uint8_t {
   kStraightReports,
   kMergedMessages,
   kIoThreads,
+  kStripes,
 };
 
 // In the same order.
@@ -43,10 +44,14 @@ inline constexpr auto kMechanismNames = std::to_array<std::string_view>({
     "straight-reports",
     "merged-messages",
     "io-threads",
+    "stripes",
 });
 
 // A bit for each Mechanism.
 using MechanismSet = uint32_t;
+constexpr bool includes(MechanismSet set, Mechanism mechanism) {
+  return (set >> static_cast<size_t>(mechanism) & 1) != 0;
+}
 // From names between commas. Throws if one is unknown.
 MechanismSet parse_mechanisms(std::string_view names);
 
@@ -59,7 +64,7 @@ class Mechanisms {
   void disable(MechanismSet set) { disabled_.store(set, std::memory_order_relaxed); }
 
   bool allows(Mechanism mechanism) const {
-    return (disabled_.load(std::memory_order_relaxed) >> index(mechanism) & 1) == 0;
+    return !includes(disabled_.load(std::memory_order_relaxed), mechanism);
   }
   // Ranks that count at the same instant may lose a use, which is cheaper than a locked addition.
   void count(Mechanism mechanism) {

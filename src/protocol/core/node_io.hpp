@@ -5,6 +5,8 @@
 
 namespace lc::protocol {
 
+struct StripeReport;
+
 // A message's priority on the node's link, highest first.
 enum class Urgency : uint8_t {
   kExpress,   // As kControl, but a shortcut that may be lost and that needs no connection.
@@ -87,6 +89,11 @@ class NodeIo {
                           uint64_t offset) = 0;
   // What has just been stored may be all that a rank lacks for local completion, so wake sleepers.
   virtual void output_arrived() {}
+  // These two are for an operation that is divided (stripe.hpp). The main engine has the others
+  // begin, and tells them which nodes have declined their shares. Each of those says when it is
+  // done.
+  virtual void start_stripes(Seq /*seq*/, std::span<const NodeId> /*declined*/) {}
+  virtual void stripe_finished(Seq /*seq*/, const StripeReport& /*report*/) {}
   // The ledger has committed `seq`.
   virtual void committed(Seq seq) = 0;
   // The local ranks that have not entered `seq`.

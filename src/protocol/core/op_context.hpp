@@ -2,6 +2,7 @@
 
 #include "protocol/core/mechanisms.hpp"
 #include "protocol/core/node_io.hpp"
+#include "protocol/core/stripe.hpp"
 
 namespace lc::protocol {
 
@@ -10,13 +11,14 @@ namespace lc::protocol {
 class OpContext {
  public:
   OpContext(const Layout& layout, NodeId self, NodeIo& io, Mechanisms& mechanisms, Seq seq,
-            const Operation& operation)
+            const Operation& operation, EngineRole role = {})
       : layout_(layout),
         self_(self),
         io_(io),
         mechanisms_(mechanisms),
         seq_(seq),
-        operation_(operation) {}
+        operation_(operation),
+        pieces_(operation, role) {}
 
   const Layout& layout() const { return layout_; }
   NodeId self() const { return self_; }
@@ -24,6 +26,8 @@ class OpContext {
   Mechanisms& mechanisms() const { return mechanisms_; }
   Seq seq() const { return seq_; }
   const Operation& operation() const { return operation_; }
+  // Those that this engine handles. A schedule hears of no others.
+  const PieceSet& pieces() const { return pieces_; }
   // Of the event that is being handled.
   Time now() const { return now_; }
   void set_time(Time now) { now_ = now; }
@@ -71,6 +75,7 @@ class OpContext {
   Mechanisms& mechanisms_;
   Seq seq_;
   Operation operation_;
+  PieceSet pieces_;
   Time now_{0};
   uint32_t unsent_ = 0;
   std::vector<ReduceTask> to_unpack_;

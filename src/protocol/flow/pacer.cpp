@@ -23,12 +23,16 @@ Stamp::ShortDuration for_stamp(Duration time) {
 
 }  // namespace
 
-std::optional<Envelope> Pacer::poll(Time now, uint64_t backlog_bytes) {
+std::optional<Envelope> Pacer::poll(Time now, uint64_t backlog_bytes, uint64_t others_bytes) {
+  uint64_t all_bytes = backlog_bytes + others_bytes;
   // A round trip's worth has left already. If that counted, the link would never seem to run dry.
-  if (backlog_ == Backlog::kUntilAcknowledged && is_auto())
-    backlog_bytes -= std::min(backlog_bytes, link().bytes_in(link().round_trip));
+  if (backlog_ == Backlog::kUntilAcknowledged && is_auto()) {
+    const uint64_t left_bytes = link().bytes_in(link().round_trip);
+    backlog_bytes -= std::min(backlog_bytes, left_bytes);
+    all_bytes -= std::min(all_bytes, left_bytes);
+  }
   std::optional<Envelope> envelope = take_next(now, backlog_bytes);
-  if (envelope) stamp(now, backlog_bytes, peers_.find_or_add(envelope->to), *envelope);
+  if (envelope) stamp(now, all_bytes, peers_.find_or_add(envelope->to), *envelope);
   return envelope;
 }
 

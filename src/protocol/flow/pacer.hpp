@@ -44,8 +44,10 @@ class Pacer {
         usual_delay_(backlog == Backlog::kUntilAcknowledged ? kFenceOnCard : kFenceOnSocket) {}
 
   void push(Envelope&& envelope) { outbox_.push(std::move(envelope)); }
-  // The next envelope to send, stamped. `backlog_bytes` are as the link counts them.
-  std::optional<Envelope> poll(Time now, uint64_t backlog_bytes);
+  // The next envelope to send, stamped. `backlog_bytes` are as the link counts them. The node's
+  // other engines have `others_bytes` in the same card. Those add to a payload's wait there, but
+  // each engine has a limit of its own, or one could keep another's urgent payloads out.
+  std::optional<Envelope> poll(Time now, uint64_t backlog_bytes, uint64_t others_bytes = 0);
   // When the payload that has just been given this stamp should leave the node.
   Time departure_of(const Stamp& stamp) const {
     return stamp.sent + link().time_for(stamp.backlog_bytes);

@@ -89,6 +89,15 @@ uint32_t small_limit_bytes(const Layout& layout, const Tuning& tuning, Algorithm
 
 }  // namespace
 
+// Two stripes halve the work of the busiest core, and leave most ranks to the sums. Over TCP the
+// kernel's copies are the cost, and I/O threads share those.
+uint32_t engine_count(const Layout& layout, const Tuning& tuning) {
+  constexpr uint32_t kLeastRanksForStripes = 7;
+  if (layout.node_count() == 1 || includes(tuning.disabled, Mechanism::kStripes)) return 1;
+  if (tuning.engines > 0) return tuning.engines;
+  return !tuning.over_sockets && layout.fewest_ranks() >= kLeastRanksForStripes ? 3 : 1;
+}
+
 uint32_t small_bytes_for(uint32_t datagram_bytes) {
   // A verdict's numbers and text, and the scalars that may share the window.
   constexpr uint32_t kRestOfVerdictBytes = 512;

@@ -16,10 +16,14 @@ struct Tuning {
   bool row_forced = false;
   uint32_t small_bytes = kSmallBytes;  // The longest result that rides on the commit between nodes.
   bool over_sockets = true;            // Rather than a card that carries messages by itself.
+  uint32_t engines = 0;                // Engines on each node, or zero to leave it to engine_count.
   MechanismSet disabled = 0;
 
   bool operator==(const Tuning&) const = default;
 };
+
+// How many engines each node of a communicator runs (core/stripe.hpp).
+uint32_t engine_count(const Layout& layout, const Tuning& tuning);
 
 // Recovery must be able to deliver such a result in one datagram, of at most this length.
 uint32_t small_bytes_for(uint32_t datagram_bytes);

@@ -20,11 +20,6 @@ NodeId Grid::owner(NodeGroup group, uint32_t piece) const {
   return group.index;
 }
 
-uint32_t Grid::pieces_owned(NodeId node, uint32_t piece_count) const {
-  const NodeRange row = hierarchy_.nodes(row_of(node));
-  return (piece_count + row.end - 1 - node) / row.size();
-}
-
 NodeGroup Grid::subtree(NodeId node, uint32_t piece) const {
   if (owner(row_of(node), piece) != node) return {0, node};
   NodeGroup group = row_of(node);

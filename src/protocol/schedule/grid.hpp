@@ -19,8 +19,6 @@ class Grid {
   NodeGroup row_of(NodeId node) const { return hierarchy_.parent({0, node}); }
   NodeId owner(NodeGroup group, uint32_t piece) const;
   NodeId root(uint32_t piece) const { return owner(hierarchy_.top(), piece); }
-  // In its row.
-  uint32_t pieces_owned(NodeId node, uint32_t piece_count) const;
   // The largest group in which `node` owns `piece`: of level 0 if it is not even its row's owner.
   NodeGroup subtree(NodeId node, uint32_t piece) const;
 

@@ -17,14 +17,24 @@ GridSchedule::GridSchedule(OpContext& context, bool adaptive)
       shares_(grid_, context.operation()),
       row_(grid_.row_of(self())),
       row_nodes_(grid_.hierarchy().nodes(row_)),
-      progress_(ranks_by_position(), position(self()),
-                grid_.pieces_owned(self(), context.operation().piece_count())),
+      last_owned_(row_nodes_.size(), kMaxPieces),
+      progress_(ranks_by_position(), position(self()), count_own_pieces()),
       meter_(row_nodes_.size(), context.seq()) {
   const Operation& operation = context.operation();
   for (uint32_t piece = 0; piece < operation.piece_count(); ++piece) {
-    result_awaited_.push_back(operation.sinks(piece, context.layout()).contains(self()));
+    const bool handled = context.pieces().contains(piece);
+    result_awaited_.push_back(handled && operation.sinks(piece, context.layout()).contains(self()));
     results_missing_ += result_awaited_.back();
+    if (handled) last_owned_[piece % row_nodes_.size()] = piece;
   }
+}
+
+uint32_t GridSchedule::count_own_pieces() const {
+  const uint32_t end = context_.operation().piece_count();
+  uint32_t count = 0;
+  for (uint32_t piece = position(self()); piece < end; piece += row_nodes_.size())
+    count += context_.pieces().contains(piece);
+  return count;
 }
 
 uint32_t GridSchedule::ranks_in(NodeRange nodes) const {

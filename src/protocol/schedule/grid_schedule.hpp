@@ -61,8 +61,9 @@ class GridSchedule final : public Schedule {
     return row_nodes_.first + (position(self()) + places) % row_nodes_.size();
   }
   bool is_last_owned(NodeId node, uint32_t piece) const {
-    return piece + row_nodes_.size() >= result_awaited_.size() && grid_.owner(row_, piece) == node;
+    return row_nodes_.contains(node) && last_owned_[position(node)] == piece;
   }
+  uint32_t count_own_pieces() const;
   // The group for which this row's owner of the piece, or its substitute, sums and distributes.
   NodeGroup subtree(uint32_t piece) const { return grid_.subtree(grid_.owner(row_, piece), piece); }
   // The straggler's are left out, since they pass through nobody else's sums.
@@ -102,6 +103,7 @@ class GridSchedule final : public Schedule {
   Shares shares_;
   NodeGroup row_;
   NodeRange row_nodes_;
+  std::vector<uint32_t> last_owned_;  // In this stripe, by position.
   RowProgress progress_;
   PaceMeter meter_;
   PieceSums sums_;

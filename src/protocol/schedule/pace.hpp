@@ -24,6 +24,13 @@ struct Pace {
   bool late = false;  // It began so late that it passed its results on.
 };
 
+// What the engine of an allreduce's first stripe (core/stripe.hpp) has seen, for the main one.
+struct StripeReport {
+  Pace pace;
+  Duration mean_queue_delay;
+  Duration longest_queue_delay;
+};
+
 // Nodes are named by their position in the row.
 class PaceMeter {
  public:

@@ -82,7 +82,7 @@ void Refetcher::answer_if_complete(uint32_t piece) {
 // Refetching a piece takes three times the bytes that truncating it saved, and its sums once more.
 bool Refetcher::is_frequent() const {
   constexpr uint32_t kOneIn = 8;
-  return kOneIn * requests_.size() > context_.operation().piece_count();
+  return kOneIn * requests_.size() > context_.pieces().size();
 }
 
 void TruncationPauses::note(Seq seq, const Refetcher& refetcher, Ledger& ledger) {

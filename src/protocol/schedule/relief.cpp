@@ -82,14 +82,15 @@ bool Relief::is_eligible(Algorithm algorithm, const OpContext& context) {
          operation.plan.row_nodes > 2 && 2 * operation.piece_count() > operation.plan.row_nodes;
 }
 
-void Relief::handle_entry(const OpContext& context, Entry& entry, Schedule& schedule) {
+std::vector<NodeId> Relief::handle_entry(const OpContext& context, Entry& entry) {
   entry.number = ++entered_;
   std::erase_if(others_, [&](const Declined& other) { return other.lease.end <= entered_; });
+  std::vector<NodeId> declined;
+  if (own_.covers(entered_)) declined.push_back(context.self());
   for (const auto& [node, lease] : others_) {
-    if (lease.covers(entered_)) schedule.handle_declined(node);
+    if (lease.covers(entered_)) declined.push_back(node);
   }
-  if (own_.covers(entered_)) schedule.handle_declined(context.self());
-  schedule.measure_pace();
+  return declined;
 }
 
 // Every lease is true, so it does not matter if an older one replaces a newer.
@@ -118,8 +119,7 @@ void Relief::handle_report(OpContext& context, Entry& entry, const Pace& pace, O
                      found_.cause};
   }
   if (entry.number == 0) return;
-  const Duration queue_delay =
-      std::exchange(total_queue_delay_, {}) / std::max(1U, std::exchange(queue_delays_, 0));
+  const Duration queue_delay = take_mean_queue_delay();
   const Duration limit = warn_above_[size_class(context.operation().bytes())];
   if (pace.declined || limit <= Duration::zero() || pace.turnaround <= limit) return;
   entry.own_warning = {pace.turnaround, queue_delay};

@@ -16,6 +16,7 @@
 // Leases are counted in *eligible* operations, so that small ones in between do not use them up.
 
 #include <array>
+#include <utility>
 #include <vector>
 
 #include "protocol/schedule/schedule.hpp"
@@ -36,11 +37,15 @@ class Relief {
   // With fewer pieces, the time goes on hops rather than bytes.
   static bool is_eligible(Algorithm algorithm, const OpContext& context);
 
-  // For each eligible operation, in order. Tells its schedule who has declined.
-  void handle_entry(const OpContext& context, Entry& entry, Schedule& schedule);
+  // For each eligible operation, in order. Returns who has declined, this node first.
+  std::vector<NodeId> handle_entry(const OpContext& context, Entry& entry);
   void handle_queue_delay(Duration delay) {
     total_queue_delay_ += delay;
     ++queue_delays_;
+  }
+  // Since the last call.
+  Duration take_mean_queue_delay() {
+    return std::exchange(total_queue_delay_, {}) / std::max(1U, std::exchange(queue_delays_, 0));
   }
   void handle_lease(NodeId from, Lease lease);
   static void handle_warning(const OpContext& context, Entry& entry, Warning warning);

@@ -5,7 +5,7 @@ namespace lc::protocol {
 StragglerSchedule::StragglerSchedule(OpContext& context)
     : context_(context),
       roots_(context.operation().piece_count(), context.self()),
-      results_missing_(context.operation().piece_count()) {}
+      results_missing_(context.pieces().size()) {}
 
 void StragglerSchedule::handle_ahead(uint32_t piece, Addend addend) {
   addend.direct_ranks = 1;

@@ -25,8 +25,8 @@ class Cores {
   // Whether there are more ranks than cores. They then sleep through their compute time, as in the
   // benchmark.
   bool shared() const { return shared_; }
-  // Whether there is one for the engine's thread too.
-  bool has_spare() const { return ranks_ < world_.host.cores; }
+  // Whether there is one for that engine's thread too.
+  bool has_spare(uint32_t number = 0) const { return ranks_ + number < world_.host.cores; }
   bool time_shared() const { return shared_cores_ != nullptr; }
   bool any_free() const { return free_ > 0; }
   void take() { --free_; }

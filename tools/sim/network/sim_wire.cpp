@@ -119,7 +119,7 @@ void SimWire::add_notes(Peer& to, Parcel& parcel) {
   if (std::exchange(to.windows_told, entered_) != entered_)
     parcel.added_bytes += kNoteBytes<fabric::WindowGrant>;
   notes.newest_window = entered_;
-  while (to.allowance.is_owed() && slots_granted_ + slots_in_use_ < fabric::kMostSlots &&
+  while (to.allowance.is_owed() && slots_granted_ + slots_in_use_ < most_slots_ &&
          parcel.added_bytes + kNoteBytes<fabric::SlotGrant> <= most_bytes) {
     to.allowance.note_granted();
     ++slots_granted_;

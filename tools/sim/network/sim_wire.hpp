@@ -49,11 +49,15 @@ struct Parcel {
   uint32_t added_bytes = 0;  // A header, and notes.
   uint32_t receipt = 0;      // The caller's.
   Way way = Way::kStream;
+  uint8_t engine = 0;  // Its number, at both ends.
   Notes notes;
 };
 
 class SimWire {
  public:
+  // So many of the node's processes have one.
+  explicit SimWire(uint32_t processes = 1) : most_slots_(net::fabric::most_slots(processes)) {}
+
   // The engine has entered the operations up to the one, and committed those up to the other.
   void catch_up(Time now, Seq entered, Seq committed);
   void send(Parcel&& parcel);
@@ -100,6 +104,7 @@ class SimWire {
   std::list<Parcel> waiting_;  // For a peer that has too many packets or offers.
   Pool<Parcel> offered_;
   std::vector<NodeId> short_of_slots_;
+  uint32_t most_slots_;
   uint32_t slots_granted_ = 0;
   uint32_t slots_in_use_ = 0;  // Taken to be so until the next commit.
   Seq entered_ = 0;

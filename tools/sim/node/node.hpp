@@ -16,25 +16,29 @@ class Node {
         cores(world, self, world.layout.ranks_on(self).size()),
         stack(world.host.stack ? std::make_unique<Stack>(world, self, cores, deliver) : nullptr),
         memory(world, *this),
-        engine(world.layout.node_count() > 1 ? std::make_unique<SimEngine>(world, *this) : nullptr),
-        ranks(world, *this) {}
+        ranks(world, *this) {
+    for (uint32_t number = 0; world.layout.node_count() > 1 && number < world.engines; ++number)
+      engines.push_back(std::make_unique<SimEngine>(world, *this, number));
+  }
   Node(const Node&) = delete;
 
   // Starts whatever can start. Every event on the node ends with this.
   void settle() {
     ranks.note_sleepers();
-    if (engine) engine->proceed();
+    do {
+      for (const auto& engine : engines) engine->proceed();
+    } while (std::exchange(engine_woke_another, false));
     ranks.dispatch();
   }
-  void wake_engine() const {
-    if (engine) engine->wake();
+  void wake_engines() const {
+    for (const auto& engine : engines) engine->wake();
   }
 
   // See Events::set_prefetcher.
   void prefetch(uint32_t stage) const {
     if (stage == 0) return lc::prefetch(this, sizeof *this);
     stage == 1 ? ranks.prefetch() : memory.prefetch();
-    if (engine)
+    for (const auto& engine : engines)
       stage == 1 ? lc::prefetch(engine.get(), sizeof *engine) : engine->prefetch_messages();
   }
 
@@ -43,7 +47,8 @@ class Node {
   Cores cores;
   const std::unique_ptr<Stack> stack;
   SimMemory memory;
-  const std::unique_ptr<SimEngine> engine;  // None if the job has a single node.
+  std::vector<std::unique_ptr<SimEngine>> engines;  // By engine. None if the job has one node.
+  bool engine_woke_another = false;
   SimRanks ranks;
 };
 

@@ -17,10 +17,11 @@ namespace {
 // Packing saves up to this much on doubles of which none is zero.
 constexpr double kPackedShareWithoutZeros = 0.8;
 
-protocol::Participant::Options options_of(World& world, NodeId node) {
+protocol::Participant::Options options_of(World& world, NodeId node, uint32_t number) {
   return {.algorithm = world.algorithm,
           .late_threshold = world.scenario.choices.late_threshold,
           .tuning = world.tuning,
+          .role = {number, world.engines},
           .stats = world.recorder && node == 0 ? &world.recorder->stats() : nullptr};
 }
 
@@ -61,36 +62,43 @@ Stage cpu_stage(const Transfer& transfer) {
 
 }  // namespace
 
-SimEngine::SimEngine(World& world, Node& node)
+SimEngine::SimEngine(World& world, Node& node, uint32_t number)
     : world_(world),
       node_(node),
+      number_(number),
       copies_payloads_(world.host.copies_payloads()),
       costs_(world.engine_costs),
       pacer_(pacing_of(world.scenario),
              copies_payloads_ ? protocol::Pacer::Backlog::kUntilLeft
                               : protocol::Pacer::Backlog::kUntilAcknowledged,
-             node.cores.has_spare() ? protocol::Pacer::Driver::kHasOwnCore
-                                    : protocol::Pacer::Driver::kSharesCore),
-      engine_({kComm, world.layout, node.id, world.host.cores, node.ledger, node.memory.tasks(),
-               pacer_, tally_, node.memory, *this, *this},
-              options_of(world, node.id)) {
-  if (!copies_payloads_ && costs_.turn > Duration::zero()) wire_.emplace();
-  if (world.scenario.play.victim_pause) victim_ = std::make_unique<Victim>(world, node.id, pacer_);
+             node.cores.has_spare(number) ? protocol::Pacer::Driver::kHasOwnCore
+                                          : protocol::Pacer::Driver::kSharesCore),
+      engine_({kComm, world.layout, node.id, world.host.cores, node.ledger, node.memory.stripes(),
+               node.memory.tasks(number), pacer_, tally_, node.memory, *this, *this},
+              options_of(world, node.id, number)) {
+  if (!copies_payloads_ && costs_.turn > Duration::zero()) wire_.emplace(world.engines);
+  if (world.scenario.play.victim_pause && number == 0)
+    victim_ = std::make_unique<Victim>(world, node.id, pacer_);
 }
 
 // ---- What the NodeEngine asks for ----
 
 void SimEngine::prepare_task(uint32_t place, const protocol::ReduceTask& task) {
-  node_.memory.prepare_task(place, task);
+  node_.memory.prepare_task({number_, place}, task);
 }
 
 SimEngine::TaskOutput SimEngine::take_output(uint32_t place, const protocol::ReduceTask& /*task*/) {
-  return node_.memory.take_output(place);
+  return node_.memory.take_output({number_, place});
 }
 
 uint32_t SimEngine::awake_ranks() { return node_.ranks.awake(); }
 
 void SimEngine::wake_ranks(uint32_t count) { node_.ranks.wake(count); }
+
+void SimEngine::wake_engine(uint32_t number) {
+  node_.engines[number]->wake();
+  node_.engine_woke_another = true;
+}
 
 bool SimEngine::run_task() { return start_work(node_.memory.claim_task()); }
 
@@ -127,7 +135,7 @@ void SimEngine::deliver(const Transfer& transfer) {
 }
 
 void SimEngine::note_gone(uint32_t receipt) {
-  const Outgoing gone = outgoing_.take(receipt);
+  const Outgoing gone = outgoing_.take(receipt / protocol::kMostEngines);
   gone_bytes_ += gone.bytes;
   catch_up_if_spinning();
   pacer_.handle_released(gone.to, gone.departure);
@@ -146,8 +154,8 @@ void SimEngine::prefetch_messages() {
 // ---- Turns ----
 
 bool SimEngine::is_asleep() const {
-  return !turn_ && !busy_ && !node_.ranks.drives() &&
-         world_.now() - idle_since_ > engine::spin_time(node_.cores.has_spare());
+  return !turn_ && !busy_ && !node_.ranks.drives(number_) &&
+         world_.now() - idle_since_ > engine::spin_time(node_.cores.has_spare(number_));
 }
 
 Time SimEngine::timeout() const {
@@ -163,7 +171,7 @@ bool SimEngine::has_reason_for_turn() const {
 void SimEngine::proceed() {
   while (is_free()) {
     if (!turn_ && !has_reason_for_turn()) return set_alarm(timeout());
-    driven_ = node_.ranks.drives();
+    driven_ = node_.ranks.drives(number_);
     if (!turn_ && !driven_) {
       Time resumes = thread_.resumes_at(world_.now());
       if (victim_) resumes = std::min(resumes, victim_->in_call_from());
@@ -213,7 +221,7 @@ void SimEngine::end_turn() {
   if (!progressed) return;
   has_news_ = true;
   idle_since_ = world_.now();
-  if (driven_) node_.ranks.release_driver();
+  if (driven_) node_.ranks.release_driver(number_);
 }
 
 bool SimEngine::poll_engines() {
@@ -222,13 +230,14 @@ bool SimEngine::poll_engines() {
   for (const Seq seq : released_) engine_.handle_sent(now, seq);
   released_.clear();
   const bool progressed = engine_.poll(now);
-  if (wire_) wire_->catch_up(now, engine_.entered(), node_.ledger.committed());
+  if (wire_) wire_->catch_up(now, engine_.entered(), engine_.over());
   if (victim_ && victim_->poll_timeout() <= now) victim_->handle_timeout();
   return released || progressed;
 }
 
 bool SimEngine::send_envelopes() {
   backlog_bytes_ -= std::exchange(gone_bytes_, 0);
+  others_backlog_bytes_ = engine_.backlog_of_others();
   sending_ = true;
   return start_sending();
 }
@@ -259,7 +268,7 @@ void SimEngine::occupy(Stage stage, Effort effort) {
 
 void SimEngine::vacate() {
   if (std::exchange(holds_core_, false)) node_.cores.release();
-  if (driven_) node_.ranks.note_driver_progress();
+  if (driven_) node_.ranks.note_driver_progress(number_);
   busy_ = false;
   worked_until_ = idle_since_ = world_.now();
 }
@@ -288,9 +297,10 @@ Duration SimEngine::checksum_cost(const protocol::Envelope& envelope) const {
 }
 
 bool SimEngine::start_sending() {
-  auto envelope = pacer_.poll(world_.now(), backlog_bytes_);
+  auto envelope = pacer_.poll(world_.now(), backlog_bytes_, others_backlog_bytes_);
   if (!envelope) {
     sending_ = false;
+    engine_.publish_backlog(backlog_bytes_);
     if (node_.stack) node_.stack->end_batch();
     return false;
   }
@@ -299,8 +309,9 @@ bool SimEngine::start_sending() {
   parcel.envelope = std::move(*envelope);
   if (const protocol::Message& message = parcel.envelope.message; message.payload) {
     backlog_bytes_ += parcel.wire_bytes();
-    parcel.receipt = outgoing_.put({message.seq, parcel.wire_bytes(), parcel.envelope.to,
-                                    pacer_.departure_of(parcel.envelope.stamp)});
+    const uint32_t place = outgoing_.put({message.seq, parcel.wire_bytes(), parcel.envelope.to,
+                                          pacer_.departure_of(parcel.envelope.stamp)});
+    parcel.receipt = place * protocol::kMostEngines + number_;
     if (copies_payloads_) released_.push_back(message.seq);
   }
   wire_ ? wire_->send(std::move(parcel)) : start_posting(std::move(parcel));
@@ -311,6 +322,7 @@ bool SimEngine::start_sending() {
 void SimEngine::start_posting(Parcel&& parcel) {
   if (parcel.way == Parcel::Way::kPlace) tally_.add(engine::Event::kSendResult);
   if (parcel.way > Parcel::Way::kOffer) tally_.add(engine::Event::kSendControl);
+  parcel.engine = number_;
   transfer_ = {.from = node_.id,
                .to = parcel.to,
                .bytes = parcel.wire_bytes(),
@@ -390,7 +402,7 @@ void SimEngine::on_received(uint32_t /*unused*/) {
 void SimEngine::check_sent_once(const protocol::Message& message) {
   const auto* result = std::get_if<protocol::Result>(&message.topic);
   if (!result || !engine::has_window(message.operation) || node_.ledger.frozen()) return;
-  if (message.seq <= node_.ledger.committed() ||
+  if (message.seq <= engine_.over() ||
       (message.seq <= engine_.entered() &&
        node_.memory.op_state(message.seq).is_stored(result->piece)))
     complain({.detail = "a node was sent a piece of a result that it had already"});

@@ -1,8 +1,8 @@
 #pragma once
 
 // The thread that runs a node's NodeEngine, and its card. It takes the same turns as the runtime's,
-// one thing at a time, and pays for all that the engine counts (engine_costs.hpp). While the node's
-// first rank waits and has a core of its own, that rank *drives*: it is this thread.
+// one thing at a time, and pays for all that the engine counts (engine_costs.hpp). While the rank
+// of its process waits and has a core of its own, that rank *drives*: it is this thread.
 //
 // A card that reads payloads by itself keeps each until the receiver has acknowledged it. Where a
 // core copies them, as into a socket, they are free at once, and count as backlog until they have
@@ -23,7 +23,9 @@ class Node;
 
 class SimEngine final : engine::NodeCores, engine::NodeLink {
  public:
-  SimEngine(World& world, Node& node);
+  SimEngine(World& world, Node& node, uint32_t number);
+
+  static uint32_t number_of(uint32_t receipt) { return receipt % protocol::kMostEngines; }
 
   // These three only note an event: a change in the node's memory, a message, and a payload that
   // has gone.
@@ -35,7 +37,7 @@ class SimEngine final : engine::NodeCores, engine::NodeLink {
   void proceed();
   void prefetch_messages();
 
-  // Whether the first rank is in the middle of a turn.
+  // Whether its rank is in the middle of a turn.
   bool holds_driver() const { return busy_ && driven_; }
   void note_driver_came() { thread_.note_driver_came(world_.now()); }
   void note_driver_left() { thread_.note_driver_left(world_.now()); }
@@ -65,12 +67,13 @@ class SimEngine final : engine::NodeCores, engine::NodeLink {
   TaskOutput take_output(uint32_t place, const protocol::ReduceTask& task) override;
   uint32_t awake_ranks() override;
   void wake_ranks(uint32_t count) override;
+  void wake_engine(uint32_t number) override;
   bool run_task() override;
   bool fold_final(Seq last) override;
   protocol::Payload pack(const protocol::Payload& doubles) override;
   bool seem_mostly_zeros(const protocol::Payload& doubles) override;
 
-  JobRank address_of(NodeId node) const override { return world_.layout.ranks_on(node)[0]; }
+  JobRank address_of(NodeId node) const override { return world_.layout.ranks_on(node)[number_]; }
   void expect_payload(NodeId to) override {
     if (wire_) wire_->expect_body(to);
   }
@@ -107,6 +110,7 @@ class SimEngine final : engine::NodeCores, engine::NodeLink {
 
   World& world_;
   Node& node_;
+  const uint32_t number_;
   const bool copies_payloads_;
   const EngineCosts& costs_;
   std::optional<engine::Turn> turn_;
@@ -130,9 +134,10 @@ class SimEngine final : engine::NodeCores, engine::NodeLink {
   Effort packing_;  // Done, but not paid for yet.
 
   uint64_t backlog_bytes_ = 0;  // As far as the thread knows.
-  uint64_t gone_bytes_ = 0;     // Since it last looked.
-  std::vector<Seq> released_;   // The operations of payloads that the card has finished with.
-  Pool<Outgoing> outgoing_;     // By receipt.
+  uint64_t others_backlog_bytes_ = 0;
+  uint64_t gone_bytes_ = 0;    // Since it last looked.
+  std::vector<Seq> released_;  // The operations of payloads that the card has finished with.
+  Pool<Outgoing> outgoing_;    // By receipt.
   Fifo<Transfer> arrived_control_;
   Fifo<Transfer> arrived_bulk_;
   Transfer transfer_{};  // The one in hand.

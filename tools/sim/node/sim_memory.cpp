@@ -15,7 +15,8 @@ using sum::Form;
 using TaskKind = protocol::ReduceTask::Kind;
 
 SimMemory::SimMemory(World& world, Node& node)
-    : world_(world),
+    : tasks_(world.engines),
+      world_(world),
       node_(node),
       outputs_are_news_(world.scenario.play.buffers != workload::Buffers::kShared ||
                         world.scenario.play.completion == workload::Completion::kLocal),
@@ -43,7 +44,7 @@ void SimMemory::set_ready(Seq seq, uint32_t ticket, uint32_t ready, uint32_t pas
   open.set_ready(ticket, ready, passed);
   may_have_finals_ = true;
   early_due_ = {};
-  node_.wake_engine();
+  node_.wake_engines();
   if (open.operation().is_bulk() && open.all_agree()) node_.ranks.wake(world_.host.cores - 1);
 }
 
@@ -58,9 +59,10 @@ void SimMemory::finish(Seq seq, Rank rank) {
 
 // ---- Work for all ----
 
-void SimMemory::prepare_task(uint32_t place, const protocol::ReduceTask& task) {
-  if (place == task_work_.size()) task_work_.emplace_back();
-  Work& work = task_work_[place] = {task.seq, task.piece, place};
+void SimMemory::prepare_task(Work::TaskPlace place, const protocol::ReduceTask& task) {
+  if (std::vector<Work>& all = tasks_[place.engine].work; place.place == all.size())
+    all.emplace_back();
+  Work& work = work_at(place) = {task.seq, task.piece, place};
   if (task.kind == TaskKind::kUnpack) {
     const Payload& packed = task.addends[0].payload;
     work.output =
@@ -81,10 +83,13 @@ Payload SimMemory::pack(const Payload& doubles, Effort& effort) const {
 }
 
 std::optional<Work> SimMemory::claim_task() {
-  const std::optional<uint32_t> place = tasks_.claim();
-  if (!place) return std::nullopt;
-  task_work_[*place].start = world_.now();
-  return std::move(task_work_[*place]);
+  for (Tasks& tasks : tasks_) {
+    const std::optional<uint32_t> place = tasks.queue.claim();
+    if (!place) continue;
+    tasks.work[*place].start = world_.now();
+    return std::move(tasks.work[*place]);
+  }
+  return std::nullopt;
 }
 
 std::optional<Work> SimMemory::claim_final() {
@@ -120,7 +125,7 @@ Work SimMemory::prepare(SimOp& op_state, const Fold& fold) {
   const Addend before{op_state.partials[fold.position], Form::kPartial, fold.before.inputs};
   combine(work, {&before, before.ranks > 0 ? 1U : 0U},
           std::span(op_state.entered).subspan(before.ranks, fold.inputs - before.ranks),
-          fold.final && !node_.engine ? Form::kRaw : Form::kPartial,
+          fold.final && node_.engines.empty() ? Form::kRaw : Form::kPartial,
           op_state.truncation(node_.ledger, fold));
   return work;
 }
@@ -144,18 +149,18 @@ void SimMemory::combine(Work& work, std::span<const Addend> addends, std::span<c
 
 std::optional<Work> SimMemory::publish(Work work) {
   if (const auto* place = std::get_if<Work::TaskPlace>(&work.what)) {
-    task_work_[*place].output = std::move(work.output);
-    task_work_[*place].packed = std::move(work.packed);
-    tasks_.finish(*place);
-    node_.wake_engine();
+    work_at(*place).output = std::move(work.output);
+    work_at(*place).packed = std::move(work.packed);
+    tasks(place->engine).finish(place->place);
+    node_.engines[place->engine]->wake();
     return std::nullopt;
   }
   const Fold& fold = std::get<Fold>(work.what);
   SimOp& open = op_state(work.seq);
   if (!fold.final) early_due_ = {};
   if (const auto next = open.publish(fold, std::move(work.output))) return prepare(open, *next);
-  if (open.concerns_engine(fold)) node_.wake_engine();
-  if (fold.final && !node_.engine) finish_alone(open, fold.position);
+  if (open.concerns_engine(fold)) node_.wake_engines();
+  if (fold.final && node_.engines.empty()) finish_alone(open, fold.position);
   return std::nullopt;
 }
 

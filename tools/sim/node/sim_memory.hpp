@@ -8,6 +8,7 @@
 #include "base/cache.hpp"
 #include "engine/halo_bundles.hpp"
 #include "engine/node.hpp"
+#include "engine/stripe_board.hpp"
 #include "sim/node/sim_op.hpp"
 
 namespace lc::sim {
@@ -16,7 +17,10 @@ class Node;
 
 // A fold or a task. Its output is computed at the start, and published when its time is up.
 struct Work {
-  using TaskPlace = uint32_t;
+  struct TaskPlace {
+    uint32_t engine;
+    uint32_t place;
+  };
 
   Seq seq;
   uint32_t piece;
@@ -48,15 +52,18 @@ class SimMemory final : public engine::NodeMemory {
   void set_ready(Seq seq, uint32_t ticket, uint32_t ready, uint32_t passed);
   void finish(Seq seq, Rank rank);
 
-  engine::TaskQueue& tasks() { return tasks_; }
-  void prepare_task(uint32_t place, const protocol::ReduceTask& task);
-  engine::NodeCores::TaskOutput take_output(uint32_t place) {
-    return {std::move(task_work_[place].output), std::move(task_work_[place].packed)};
+  engine::StripeBoard& stripes() { return stripes_; }
+  engine::TaskQueue& tasks(uint32_t number) { return tasks_[number].queue; }
+  void prepare_task(Work::TaskPlace place, const protocol::ReduceTask& task);
+  engine::NodeCores::TaskOutput take_output(Work::TaskPlace place) {
+    return {std::move(work_at(place).output), std::move(work_at(place).packed)};
   }
   // Adds the cost of trying to `effort`. Nothing if it does not pay.
   protocol::Payload pack(const protocol::Payload& doubles, Effort& effort) const;
 
-  bool has_tasks() const { return tasks_.waiting() > 0; }
+  bool has_tasks() const {
+    return std::ranges::any_of(tasks_, [](const Tasks& some) { return some.queue.waiting() > 0; });
+  }
   bool may_have_finals() const { return may_have_finals_; }
   std::optional<Work> claim_task();
   std::optional<Work> claim_final();
@@ -74,6 +81,13 @@ class SimMemory final : public engine::NodeMemory {
   bool take_news() { return std::exchange(news_, false); }
 
  private:
+  struct Tasks {
+    engine::TaskQueue queue{};
+    std::vector<Work> work;  // By place.
+  };
+
+  Work& work_at(Work::TaskPlace at) { return tasks_[at.engine].work[at.place]; }
+
   engine::OpView* find(Seq seq) override { return is_open(seq) ? &op_state(seq) : nullptr; }
   RankHalo halo(Seq seq, uint32_t ticket) override;
   protocol::Arrivals arrivals(Seq seq) override { return op_state(seq).arrivals(); }
@@ -86,6 +100,7 @@ class SimMemory final : public engine::NodeMemory {
   void store_halo(Seq seq, Rank rank, uint32_t index, const protocol::Payload& payload,
                   uint64_t offset) override;
   void committed(Seq seq) override;
+  void stripe_finished(Seq /*seq*/) override {}
 
   std::span<const std::unique_ptr<SimOp>> uncommitted() const {
     return std::span(op_states_).subspan(committed_ - completed_);
@@ -94,7 +109,7 @@ class SimMemory final : public engine::NodeMemory {
                sum::Form form, sum::Truncation truncation);
   void finish_alone(SimOp& op_state, uint32_t position);
 
-  engine::TaskQueue tasks_{};
+  std::vector<Tasks> tasks_;  // By engine.
   World& world_;
   Node& node_;
   engine::HaloBundles halo_bundles_{};
@@ -108,7 +123,7 @@ class SimMemory final : public engine::NodeMemory {
   Time early_due_ = kNever;
   bool outputs_are_news_;  // Whether a rank has any use for one before the commit.
   Duration early_fold_delay_;
-  std::vector<Work> task_work_;  // By place.
+  engine::StripeBoard stripes_{};
 };
 
 }  // namespace lc::sim

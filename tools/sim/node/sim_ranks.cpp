@@ -30,9 +30,10 @@ std::vector<Rank> SimRanks::absent_from(Seq seq) const {
 void SimRanks::dispatch() {
   if (idle_ == asleep_) return set_alarm();
   if (node_.memory.take_news()) own_due_ = copies_due_ = true;
-  if (idle_ == asleep_ + 1 && is_held(members_.front()) &&
-      members_.front().activity == Activity::kNone)
-    return;
+  const auto is_only_driving = [&](const Member& member) {
+    return member.activity == Activity::kNone && is_held(member);
+  };
+  if (idle_ == asleep_ + std::ranges::count_if(hosts(), is_only_driving)) return;
   if (own_due_) own_due_ = !offer(&SimRanks::start_own);
   for (const engine::WorkKind work_kind : engine::kWorkOrder) offer(work_kind);
   looked_ = node_.cores.any_free();
@@ -46,7 +47,7 @@ bool SimRanks::offer(void (SimRanks::*starter)(Member&)) {
     if (!node_.cores.any_free()) return false;
     (this->*starter)(member);
   }
-  return !is_held(members_.front());
+  return std::ranges::none_of(hosts(), [&](const Member& member) { return is_held(member); });
 }
 
 void SimRanks::offer(engine::WorkKind work_kind) {
@@ -74,12 +75,12 @@ void SimRanks::offer_work(std::optional<Work> (SimMemory::*claim)()) {
   }
 }
 
-// The first rank comes last, since any other sees new work while that one is still in its turn.
+// Those that drive come last, since any other sees new work while they are still in their turns.
 SimRanks::Member* SimRanks::find_worker() {
   if (idle_ == asleep_ || !node_.cores.any_free()) return nullptr;
   for (Member& member : members_ | std::views::reverse) {
     if (member.activity != Activity::kNone || member.asleep) continue;
-    return is_held(member) || is_spared(member) ? nullptr : &member;
+    if (!is_held(member) && !is_spared(member)) return &member;
   }
   return nullptr;
 }
@@ -117,8 +118,8 @@ void SimRanks::start_delivery(Member& member, Activity activity) {
   start(member, activity, Stage::kCopy,
         op_state.role == Role::kHalo ? halo_copy() : copy_of(op_state, pieces), 1);
   const uint64_t bytes = op_state.operation().bytes() * pieces / op_state.piece_count();
-  if (is_driver(member) && engine::hands_back_to_copy(bytes, node_.ledger, op_state.seq()))
-    node_.engine->hand_back();
+  if (member.may_drive && engine::hands_back_to_copy(bytes, node_.ledger, op_state.seq()))
+    engine_of(member)->hand_back();
 }
 
 bool SimRanks::may_post(const Member& member) const {
@@ -176,7 +177,7 @@ void SimRanks::start_work(Member& member, Work work) {
 void SimRanks::start(Member& member, Activity activity, Stage stage, Effort effort, int handoffs) {
   const Time begin =
       std::max(world_.now(), member.until) + handoffs * world_.host.shared_memory_latency;
-  if (is_driver(member)) set_driving(false);
+  if (member.may_drive) set_driving(member, false);
   --idle_;
   node_.cores.take();
   member.holds_core = true;
@@ -215,7 +216,7 @@ void SimRanks::stop(Member& member) {
   if (member.activity == Activity::kNone) --idle_;
   stop_waiting(member);
   // A program that has run its last step goes on to some other call.
-  if (is_driver(member)) node_.engine->hand_back();
+  if (member.may_drive) engine_of(member)->hand_back();
   member.activity = Activity::kGone;
   leave_core(member);
   ++world_.ranks_stopped;
@@ -265,7 +266,7 @@ void SimRanks::on_done(uint32_t index) {
   end_activity(member, std::exchange(member.activity, Activity::kNone));
   if (member.activity == Activity::kNone) {
     wait_unless_calling(member);
-    if (is_driver(member)) set_driving(member.waiting);
+    if (member.may_drive) set_driving(member, member.waiting);
     note_idle(member);
   }
   own_due_ = copies_due_ = true;
@@ -305,8 +306,8 @@ void SimRanks::post(Member& member) {
   const uint32_t ready = op_state.copies_in ? 0 : op_state.piece_count();
   node_.memory.set_ready(member.posted, member.ticket, ready, ready);
   if (!op_state.copies_in) return;
-  if (is_driver(member) && engine::hands_back_to_stage(op_state.operation().bytes()))
-    node_.engine->hand_back();
+  if (member.may_drive && engine::hands_back_to_stage(op_state.operation().bytes()))
+    engine_of(member)->hand_back();
   member.staging = {world_.layout, member.rank, member.ticket, op_state.operation(),
                     member.posted >= member.direct_folds_resume &&
                         op_state.mechanisms().allows(protocol::Mechanism::kDirectFolds)};

@@ -14,6 +14,7 @@
 namespace lc::sim {
 
 class Node;
+class SimEngine;
 
 class SimRanks {
  public:
@@ -38,15 +39,15 @@ class SimRanks {
   // The ranks that are waiting, and have not gone to sleep.
   uint32_t awake() const;
 
-  // Whether the first rank is there to take the engine's turns.
-  bool drives() const {
-    const Member& first = members_.front();
-    return may_drive_ && first.activity == Activity::kNone && first.waiting && !first.asleep &&
-           first.until <= world_.now();
+  // Whether an engine's rank is there to take its turns. Its number is the local index.
+  bool drives(uint32_t number) const {
+    const Member& host = members_[number];
+    return host.may_drive && host.activity == Activity::kNone && host.waiting && !host.asleep &&
+           host.until <= world_.now();
   }
-  void note_driver_progress();
+  void note_driver_progress(uint32_t number);
   // It has ended a turn, and may do other work before the next.
-  void release_driver();
+  void release_driver(uint32_t number);
 
   std::vector<Rank> absent_from(Seq seq) const;
 
@@ -75,6 +76,8 @@ class SimRanks {
     bool holds_core = false;
     bool waiting = false;  // For a call to end, rather than making one or computing.
     bool asleep = false;
+    bool may_drive = false;  // Its engine, in its latest wait.
+    bool driving = false;    // It is renewing the lease.
     Time since{0};
     Time until{0};  // The end of its activity, of the last one, or of its waking.
     Time woken{0};
@@ -99,11 +102,13 @@ class SimRanks {
   void note_idle(Member& member);
   void set_waiting(Member& member, bool waiting);
   uint64_t bytes_in_flight(const Member& member) const;
-  void decide_who_drives();
-  void set_driving(bool driving);
+  std::span<const Member> hosts() const { return std::span(members_).first(world_.engines); }
+  SimEngine* engine_of(const Member& member) const;
+  bool engine_carries_pieces(const Member& member) const;
+  void decide_who_drives(Member& member);
+  void set_driving(Member& member, bool driving);
   void stop_waiting(Member& member);
   void wait_unless_calling(Member& member);
-  bool is_driver(const Member& member) const { return may_drive_ && &member == members_.data(); }
   bool is_held(const Member& member) const;
   bool is_spared(const Member& member) const;
   bool may_post(const Member& member) const;
@@ -143,8 +148,6 @@ class SimRanks {
   uint32_t waiting_ = 0;
   uint32_t asleep_ = 0;  // Of those.
   Time all_woken_{0};
-  bool may_drive_ = false;    // The first rank, in its latest wait.
-  bool driving_ = false;      // It is renewing the lease.
   bool looked_ = true;        // The idle ranks have had a core on which to look for work.
   Time next_sleep_ = kNever;  // Or earlier.
   // Whether an idle rank may have something of its own to do.

@@ -12,8 +12,8 @@ void SimRanks::start_compute(Member& member) {
   }
   member.used = member.delivered;
   compute_for(member, world_.compute_time(step, member.rank));
-  if (is_driver(member) && (completes_locally() || engine::sends_after_commit(node_.ledger)))
-    node_.engine->hand_back();
+  if (member.may_drive && (completes_locally() || engine::sends_after_commit(node_.ledger)))
+    engine_of(member)->hand_back();
 }
 
 // The next whose result the rank has and must work on, or zero. It first starts all its calls.
@@ -35,8 +35,8 @@ void SimRanks::start_part_work(Member& member) {
   const Seq usable = part_to_use(member);
   usable > 0 ? member.used = usable : member.prepared = member.posted + 1;
   compute_for(member, world_.scenario.play.part_work(world_.scenario.workload));
-  if (usable > 0 && is_driver(member) && engine::hands_back_to_return(bytes_in_flight(member)))
-    node_.engine->hand_back();
+  if (usable > 0 && member.may_drive && engine::hands_back_to_return(bytes_in_flight(member)))
+    engine_of(member)->hand_back();
 }
 
 void SimRanks::compute_for(Member& member, Duration time) {

@@ -14,9 +14,9 @@ void SimRanks::put_to_sleep() {
     if (member.activity != Activity::kNone || !member.waiting || member.asleep) continue;
     member.asleep = world_.now() > member.until + node_.cores.spin() && !is_held(member);
     member.asleep ? void(++asleep_) : note_idle(member);
-    if (!member.asleep || !is_driver(member)) continue;
-    set_driving(false);
-    node_.engine->hand_back();
+    if (!member.asleep || !member.may_drive) continue;
+    set_driving(member, false);
+    engine_of(member)->hand_back();
   }
 }
 
@@ -30,7 +30,7 @@ void SimRanks::wake(uint32_t count) {
     node_.cores.note_wake_up();
     member.until = member.woken = all_woken_ = world_.now() + world_.host.wake;
     note_idle(member);
-    if (is_driver(member)) set_driving(true);
+    if (member.may_drive) set_driving(member, true);
     own_due_ = copies_due_ = true;
   }
 }
@@ -46,9 +46,8 @@ uint32_t SimRanks::awake() const {
 void SimRanks::set_waiting(Member& member, bool waiting) {
   if (std::exchange(member.waiting, waiting) == waiting) return;
   waiting ? ++waiting_ : --waiting_;
-  if (&member == members_.data() && node_.engine)
-    waiting ? decide_who_drives() : set_driving(false);
-  if (!waiting && awake() == 0) node_.wake_engine();
+  if (engine_of(member)) waiting ? decide_who_drives(member) : set_driving(member, false);
+  if (!waiting && awake() == 0) node_.wake_engines();
 }
 
 uint64_t SimRanks::bytes_in_flight(const Member& member) const {
@@ -58,15 +57,30 @@ uint64_t SimRanks::bytes_in_flight(const Member& member) const {
   return bytes;
 }
 
-void SimRanks::decide_who_drives() {
-  may_drive_ = engine::rank_drives(!node_.cores.shared(), node_.cores.has_spare(),
-                                   bytes_in_flight(members_.front()));
-  if (!may_drive_) node_.engine->hand_back();
+SimEngine* SimRanks::engine_of(const Member& member) const {
+  const size_t index = &member - members_.data();
+  return index < node_.engines.size() ? node_.engines[index].get() : nullptr;
 }
 
-void SimRanks::set_driving(bool driving) {
-  if (std::exchange(driving_, driving) == driving) return;
-  driving ? node_.engine->note_driver_came() : node_.engine->note_driver_left();
+bool SimRanks::engine_carries_pieces(const Member& member) const {
+  bool divided = false;
+  for (Seq seq = member.finished + 1; seq <= member.posted; ++seq)
+    divided |= protocol::is_divided(node_.memory.op_state(seq).operation(), world_.engines);
+  return engine::carries_pieces(&member - members_.data(), divided);
+}
+
+void SimRanks::decide_who_drives(Member& member) {
+  const uint32_t number = &member - members_.data();
+  const uint64_t bytes = bytes_in_flight(member);
+  member.may_drive =
+      (number == 0 || engine_carries_pieces(member)) &&
+      engine::rank_drives(!node_.cores.shared(), node_.cores.has_spare(number), bytes);
+  if (!member.may_drive) engine_of(member)->hand_back();
+}
+
+void SimRanks::set_driving(Member& member, bool driving) {
+  if (std::exchange(member.driving, driving) == driving) return;
+  driving ? engine_of(member)->note_driver_came() : engine_of(member)->note_driver_left();
 }
 
 void SimRanks::stop_waiting(Member& member) {
@@ -84,22 +98,22 @@ void SimRanks::wait_unless_calling(Member& member) {
   if (world_.program[member.posted + 1].first == 0) set_waiting(member, false);
 }
 
-void SimRanks::note_driver_progress() {
-  Member& driver = members_.front();
+void SimRanks::note_driver_progress(uint32_t number) {
+  Member& driver = members_[number];
   if (driver.activity == Activity::kNone) driver.until = world_.now();
 }
 
-void SimRanks::release_driver() {
-  note_driver_progress();
+void SimRanks::release_driver(uint32_t number) {
+  note_driver_progress(number);
   dispatch();
 }
 
 bool SimRanks::is_held(const Member& member) const {
-  return is_driver(member) && node_.engine->holds_driver();
+  return member.may_drive && engine_of(member)->holds_driver();
 }
 
 bool SimRanks::is_spared(const Member& member) const {
-  return is_driver(member) && engine::spares_driver(awake());
+  return member.may_drive && engine_carries_pieces(member) && engine::spares_driver(awake());
 }
 
 }  // namespace lc::sim
