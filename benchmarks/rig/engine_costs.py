@@ -4,7 +4,7 @@
     benchmarks/rig/engine_costs.py --runs 5 --algorithms all > machines/costs/engine.toml
 
 It runs `latecomer bench`, which checks every result, on one node with a core for each rank and on
-many small peers. The turns of that node's engine are timed, without the provider's time. README.md
+many small peers. The turns of that node's engines are timed, without the provider's time. README.md
 has the method. The table goes to standard output, and each run's figures to standard error.
 """
 
@@ -31,7 +31,8 @@ def ranks_of(options, turns):
     own = {"RIG_HOST": "measured", "RIG_GATHER_US": options.gather_us,
            "RIG_CARD_CORES": " ".join(map(str, options.peer_cores))}
     ranks = [job.Rank(0, [core], dict(own)) for core in options.node_cores]
-    ranks[0].variables["RIG_TURNS"] = turns
+    for rank, path in zip(ranks, turns):
+        rank.variables["RIG_TURNS"] = path
     ranks[0].prefix = shlex.split(options.prefix)
     # The last peer has a rank more. A round number of ranks gives the halo its three dimensions.
     return ranks + [job.Rank(node, options.peer_cores, {"RIG_HOST": "peers"})
@@ -39,7 +40,7 @@ def ranks_of(options, turns):
 
 
 def measure(options, algorithm, seed, folder):
-    turns = options.turns or folder / "turns.csv"
+    turns = [(options.turns or folder) / f"turns-{engine}.csv" for engine in range(options.engines)]
     ranks = ranks_of(options, turns)
     workload = folder / f"{algorithm}-{seed}"
     job.latecomer(options.build, "workload", options.workload, workload, "--ranks", len(ranks),
@@ -49,9 +50,10 @@ def measure(options, algorithm, seed, folder):
                "--warmup", WARMUP_STEPS, *job.baseline_option(algorithm)]
     variables = {**FABRIC, "RIG_SLOWDOWN": options.slowdown, "LATECOMER_ROW_NODES": options.row_nodes,
                  "LATECOMER_PIECE_BYTES": options.piece_bytes, "LATECOMER_TIMEOUT": 20 / options.slowdown}
+    variables["LATECOMER_ENGINES"] = options.engines  # A peer runs them all in its one process.
     variables["LATECOMER_DISABLE"] = "slow-relief"  # It would take the measured node's share away.
     summary = job.last_json(job.run(options.build, ranks, command, variables))
-    costs, per_step, facts = fit.costs_of(fit.read_turns(turns, WARMUP_STEPS))
+    costs, per_step, facts = fit.costs_of(fit.joined([fit.read_turns(path, WARMUP_STEPS) for path in turns]), len(turns))
     facts["us for a step, by the slow clock"] = summary["mean_step_us"]
     if algorithm in ALGORITHMS[:3] and summary["mean_step_us"] > LONGEST_STEP_US:
         print("warning: the peers were too slow, so these costs are too high", file=sys.stderr)
@@ -84,11 +86,12 @@ def parse_options():
     parser.add_argument("--nodes", type=int, default=256)
     parser.add_argument("--row-nodes", type=int, default=4, help="as the library chooses among 1,024")
     parser.add_argument("--piece-bytes", type=int, default=65536, help="likewise")
+    parser.add_argument("--engines", type=int, default=3, help="as on a node of eight ranks")
     parser.add_argument("--workload", default="karsvik")
     parser.add_argument("--slowdown", type=float, default=200, help="of the clock that the library reads")
     parser.add_argument("--gather-us", type=float, default=20, help="of traffic, handled back to back")
     parser.add_argument("--prefix", default="", help="for the rank that drives, such as 'perf record -g'")
-    parser.add_argument("--turns", type=Path, help="keep the last run's turns in this CSV file")
+    parser.add_argument("--turns", type=Path, help="keep the last run's turns in this folder")
     parser.add_argument("--verbose", "-v", action="store_true", help="show where each run's time goes")
     options = parser.parse_args()
     if not options.peer_cores:
@@ -106,7 +109,7 @@ def main():
                 runs[algorithm].append(measure(options, algorithm, seed, Path(folder)))
     print("# What our engine and libfabric transport cost, from benchmarks/rig/engine_costs.py.")
     print(f"# Medians of {options.runs} runs, on {options.nodes} nodes in rows of {options.row_nodes},"
-          f" with pieces of {options.piece_bytes} bytes.")
+          f" with pieces of {options.piece_bytes} bytes and {options.engines} engines.")
     print(f'processor = "{job.processor_name()}"')
     for algorithm in algorithms:
         print_section(algorithm, runs[algorithm])

@@ -25,6 +25,10 @@ def read_turns(path, warmup_steps):
     return dict(zip(names, rows[ends[warmup_steps] + 1:ends[-1] + 1].T))
 
 
+def joined(engines):
+    return {name: np.concatenate([turns[name] for turns in engines]) for name in engines[0]}
+
+
 def with_transports_packets(turns):
     def beyond(column, prefix):
         messages = sum(counts for name, counts in turns.items() if name.startswith(prefix))
@@ -54,7 +58,7 @@ def uninterrupted(counts, times):
     return kept
 
 
-def costs_of(turns):
+def costs_of(turns, engines=1):
     """Microseconds by name, how often each comes in a step, and some facts about the run."""
     turns = with_transports_packets(turns)
     events = [name for name in turns if name not in NOT_EVENTS]
@@ -75,7 +79,7 @@ def costs_of(turns):
     ends = counts[:, is_message].sum()
     costs[is_message] += max(transport_ns, 0) / ends
 
-    steps = turns["vector_commit"].sum()
+    steps = turns["vector_commit"].sum() / engines
     facts = {"us for each end of a message, all told": counts.sum(axis=0) @ costs / ends / 1e3,
              "of which in turns of the transport alone": transport_ns / ends / 1e3,
              "percent of turns interrupted": 100 * (1 - kept.mean()),

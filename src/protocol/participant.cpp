@@ -364,7 +364,7 @@ void Participant::finish_stripes() {
     if (oldest.refetcher) truncation_pauses_.note(seq, *oldest.refetcher, ledger_);
     const StripeReport report{oldest.schedule->pace(), relief_.take_mean_queue_delay(),
                               std::exchange(longest_queue_, {})};
-    retire(seq);
+    const std::unique_ptr<Active> finished = retire(seq);  // Freed once the main engine knows.
     io_.stripe_finished(seq, report);
   }
 }
