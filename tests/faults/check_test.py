@@ -310,6 +310,15 @@ class AfterAKill(Doctoring):
                 call.returned = start + after_s
             self.assertEqual("deadline" in self.broken(), is_late, (rank, after_s))
 
+    def test_a_success_that_is_collected_after_the_error_is_due_with_it(self):
+        start = self.cut_off_in_two_steps(0.7)
+        success = [call for call in self.member(4).calls if call.succeeded][-1]
+        for call in filter(lambda call: call.failed, self.member(4).calls):
+            call.returned = start + 2.5
+        for after_s, is_late in (2.49, True), (2.51, False), (2.71, True):
+            success.returned = start + after_s
+            self.assertEqual("deadline" in self.broken(), is_late, after_s)
+
     def cut_off_in_two_steps(self, second_after_s):
         """Of rank 4. Returns when the first began."""
         self.member(3).calls.clear()  # Without the kill, its last call would be overdue.

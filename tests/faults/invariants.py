@@ -81,8 +81,11 @@ def identity(situation):
 def deadline(situation):
     for member in situation.comm.members:
         cause = member.first_error and situation.cause_of_error(member)
+        # The client may wait for a batch from its end, and so learn of a success only after an error.
+        told = min((call.returned for call in member.calls if call.failed), default=NEVER)
         for call in member.calls:
-            faults = [cause] if call.failed and cause else situation.lasting
+            follows_error = call.failed or call.succeeded and call.started < told <= call.returned
+            faults = [cause] if follows_error and cause else situation.lasting
             yield from overdue(situation, member, call, faults, f"call {call.number}")
     for fault in situation.lasting:
         yield from _unnoticed(situation, fault)
