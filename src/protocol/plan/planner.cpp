@@ -77,7 +77,7 @@ Tuning shaped(Tuning tuning, Shape shape) {
 // a tunnel, where the connections of another tree would cost most.
 uint16_t tree_radix(const Tuning& tuning, Shape shape) {
   constexpr uint16_t kOnCard = 4;
-  constexpr uint16_t kThroughSwitch = 8;
+  constexpr uint16_t kThroughSwitch = 6;
   constexpr uint16_t kThroughTunnel = 16;
   if (tuning.tree_radix != 0) return tuning.tree_radix;
   return !tuning.over_sockets ? kOnCard : shape.short_hops ? kThroughSwitch : kThroughTunnel;
