@@ -31,6 +31,8 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [And a few kilobytes?](short-vectors.md) | Up to 1 KiB, or 4 KiB with large packets, rides on the agreement too, which saves a round. |
 | [And over loopback, where sending is the cost?](expensive-sends.md) | It had a mode of its own, which paid nowhere else and was deleted. |
 | [Can the agreement be shorter?](commit-trees.md) | A little, with a lopsided tree down and a wider one up. |
+| [And once its messages cost 1.8 us?](one-tree.md) | One lopsided tree both ways, as wide as the network wants. The last node of a branch finishes its sum. |
+| [Must each halo block be a message?](halo-bundles.md) | No. Ranks put those for one node side by side, with the copy that they make anyway. |
 | [May a rank go on before the agreement?](local-completion.md) | If it asks to. Each rank judges its own readiness, which is never called success. |
 | [What does that cost the compute?](background-work.md) | The network thread must win a core. The benchmark gained a kind of compute that cannot hide this. |
 | [Who chooses piece size and grid shape?](online-selection.md) | At first a search, with trials. The next page replaced that. |

@@ -1,5 +1,7 @@
 # Fewer messages on a card
 
+Halo blocks for one node have since come to [share a message](halo-bundles.md).
+
 **Decision.** On a card a long vector goes in pieces of 64 KiB, through rows of 8. A late rank still joins at the root, although that no longer gains anything there. Dense results are no longer packed on a fast
 link, since each one then costs a slot and a task on every node. Sizes that differ by level or by direction were worked out, and not built.
 

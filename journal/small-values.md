@@ -1,5 +1,7 @@
 # Small values, and the commit
 
+The tree and the straight reports have since been [replaced](one-tree.md).
+
 **Decision.** A small value is summed on the agreement's own messages, so agreeing adds no round.
 
 ## The problem
