@@ -39,6 +39,7 @@ JOBS = [
     *(("tcp-100g", f"calm {TCP} --data {kind}", "") for kind in ("wide", "owned")),
     ("tcp-100g", f"calm {TCP} --ranks-per-node 1 --data sparse", ""),
     *(("tcp-100g", f"one-late {TCP} --vector-bytes {size}", "") for size in (0, 8192)),
+    ("tcp-100g", f"one-late {TCP} --ranks-per-node 2 --halo-bytes 0 --vector-bytes 0", ""),
     ("capped-400m", "calm --ranks 32 --ranks-per-node 2", ""),
 ]
 

@@ -9,11 +9,11 @@ and 1.74 to receive, and a hop 6.4. The old design was last in a77d9de2, and the
 
 ## The problem
 
-With messages without a payload made free, `karsvik` at 2,048 ranks took 1,559 us and not 1,663. At 8,192 ranks, one calm step's record showed why:
+With messages without a payload made free, `karsvik` at 2,048 ranks took 1,559 us and not 1,663. At 8,192 ranks, the records of two steps showed why:
 
 - Reports took 22 us at each of three levels. They come within 35 us of each other, and a leader read ten of them one after another.
-- Two witnesses were also inner nodes of the commit's tree. They passed the commit on only after their own 22 votes, 30 us after everybody else.
-- A leader waited four round trips, about 50 us, before it sent a late node straight. That was often on the critical path.
+- Two witnesses were also inner nodes of the commit's tree. They passed the commit on only after their own 22 votes, up to 30 us after everybody else.
+- A leader waited four round trips, about 50 us, before it sent a late node straight. We blamed that for the `timer` stage of the critical path, wrongly: it stayed when straight reports were off.
 
 ## The tree
 
@@ -42,7 +42,7 @@ We had hoped for one radix everywhere. These are nodes of two ranks:
 | 272 nodes, calm | 2,820 | 3,218 | 2,710 | 2,614 | **2,470** | 1,962 |
 | 272 nodes, one late | 2,045 | 1,461 | 1,327 | 1,284 | **1,170** | 1,192 |
 
-So it is 4 on a card, 6 through a switch, and 16 in a tunnel, chosen from the agreed round trip. That model of a tunnel charges only 5 us a send, where real ones took 60, so we did not go to 32.
+So it is 4 on a card, 6 through a switch, and 16 in a tunnel, chosen from the agreed round trip. That model of a tunnel charges only 5 us a send, where a stack in software may take 60, so we did not go to 32.
 Through a switch we first took 8. Then we measured 24 real nodes over loopback, on a quiet EPYC. Exposed us of three alternated runs:
 
 | | old, six runs | 4 | 6 | 8 | 16 |
@@ -55,7 +55,7 @@ Loopback has no wire and wants 4 or less, and `tcp-10g` wants 12. Six is a compr
 ## The last node reports straight
 
 We meant to delete straight reports, which earned under 2%. But this form is smaller than the old one, and it is the project's own idea: the early nodes combine, and the late one finishes the sum.
-With one of 128 nodes late, a scalar takes 18 to 25% longer without it, in the models of both switches and of a capped link. On `karsvik` it is within the noise, since
+With one of 128 nodes late, a scalar alone takes 17 to 25% longer without it, in the models of both switches (at radix 8) and of a capped link. On `karsvik` it is within the noise, since
 a dozen nodes finish within 10 us of the last.
 
 The classical form, in which reports converge on the last node of the whole job, costs a calm step a hop. So each of the witnesses' branches does it by itself.
@@ -80,14 +80,14 @@ These were trials of a few lines, after [the halo's messages](halo-bundles.md) h
 | those votes and commits go one in each turn | 1,524 | 1,631 |
 | only in idle turns | 1,540 | 1,631 |
 
-Holding them would make a program that waits for its halo wait for the vector. With the pieces on other engines it also lost 4 to 7 us, since the ranks then copy their halos last.
+Holding them would make a program that waits for its halo wait for the vector. With the pieces on other engines it also lost 4 to 7 us, probably because the ranks then copy their halos last.
 
 A wider tree of its own for the reports cut the time from the last report to the last vote from 26 to 23 us at radix 7, and to no less at 12 or 20. That is not worth a second tree.
-Witnesses that first exchange their votes and then tell a third each would lose in the extra hop what they gain.
+By LogP, witnesses that first exchange their votes and then tell a third each would lose in the extra hop what they gain.
 
 ## What is left
 
-Among 1,024 nodes a calm step has its last vote 33 us after the last report, and the mean node its commit after 69. The last has it after 76. The old design took about 100 for that.
+Among 1,024 nodes a calm step has its last vote 33 us after the last report, and the mean node its commit after 69. The last has it after 76.
 The way down is at LogP's bound, and the way up could be 12 us at best, if one node alone were last. So the rest must come from cheaper messages: about 25 ends lie in series.
 
 ## A slow node's duties
