@@ -47,16 +47,12 @@ class NodeMemory {
 // The ranks that work while they wait, and the engine's own core.
 class NodeCores {
  public:
-  struct TaskOutput {
-    protocol::Payload output;  // Nothing if an addend was malformed.
-    protocol::Payload packed;  // The same, if that was asked for and saves enough.
-  };
-
   virtual ~NodeCores() = default;
 
   // Writes down a task for whoever claims `place` from the TaskQueue. The task outlives that work.
   virtual void prepare_task(uint32_t place, const protocol::ReduceTask& task) = 0;
-  virtual TaskOutput take_output(uint32_t place, const protocol::ReduceTask& task) = 0;
+  // Nothing if an addend was malformed.
+  virtual protocol::Payload take_output(uint32_t place, const protocol::ReduceTask& task) = 0;
 
   // Those that wait and have not gone to sleep.
   virtual uint32_t awake_ranks() = 0;

@@ -250,13 +250,10 @@ bool NodeEngine::collect_tasks(Time now) {
     occupied_ &= ~TaskQueue::bit(place);
     node_.tally.add(Event::kCollectTask);
     const ReduceTask task = std::exchange(posted_[place], {});
-    auto [output, packed] = node_.cores.take_output(place, task);
+    Payload output = node_.cores.take_output(place, task);
     if (!output) {
       abort("a malformed partial sum or packed piece was received");
       continue;
-    }
-    if (task.kind == ReduceTask::Kind::kSumAndPack) {
-      note_packing(output, std::move(packed));
     }
     participant().handle_task_done(now, task, std::move(output));
   }
@@ -273,7 +270,6 @@ bool NodeEngine::post_tasks() {
     may_have_tasks_ = task.has_value();
     if (!task) break;
 
-    if (should_pack(*task)) task->kind = ReduceTask::Kind::kSumAndPack;
     const uint32_t place = std::countr_one(occupied_);
     if (place == posted_.size()) posted_.emplace_back();
     node_.cores.prepare_task(place, posted_[place] = std::move(*task));
@@ -287,17 +283,6 @@ bool NodeEngine::post_tasks() {
   const uint32_t workers = std::min(node_.tasks.waiting(), node_.core_count);
   if (workers > 1) node_.cores.wake_ranks(workers - 1);
   return true;
-}
-
-bool NodeEngine::should_pack(const ReduceTask& task) const {
-  if (!task.final || task.kind != ReduceTask::Kind::kSum || !follows_arrivals(algorithm_))
-    return false;
-  return node_.memory.find(task.seq)->may_pack() && packs_for_slow_link();
-}
-
-bool NodeEngine::packs_for_slow_link() const {
-  return link_policy(node_.pacer.link()).packs_everything &&
-         mechanisms().try_use(Mechanism::kSlowLinkPacking);
 }
 
 // ---- The other nodes ----
@@ -352,7 +337,8 @@ void NodeEngine::pack_if_worthwhile(Message& message) {
   if (packing_.of != message.payload.get()) {
     const bool worthwhile = worth_packing(message);
     node_.tally.add(Event::kOwnWork, worthwhile);
-    note_packing(message.payload, worthwhile ? node_.cores.pack(message.payload) : nullptr);
+    Payload packed = worthwhile ? node_.cores.pack(message.payload) : nullptr;
+    packing_ = {message.payload.get(), packed ? message.payload : nullptr, std::move(packed)};
   }
   if (packing_.packed) message.payload = packing_.packed;
 }
@@ -364,15 +350,13 @@ bool NodeEngine::worth_packing(const Message& message) {
   const sum::Reduction reduction = message.operation.call.reduction();
   if (part && !part->raw && is_agreed(algorithm_) && sum::adds_floats(reduction.type, reduction.op))
     return false;
-  if (packs_for_slow_link()) return true;
+  if (link_policy(node_.pacer.link()).packs_everything &&
+      mechanisms().try_use(Mechanism::kSlowLinkPacking))
+    return true;
   // What is only passed on has been looked at by its sender, and is in no cache of this node.
   return follows_arrivals(algorithm_) && message.payload.get() != received_ &&
          node_.cores.seem_mostly_zeros(message.payload) &&
          mechanisms().try_use(Mechanism::kZeroPacking);
-}
-
-void NodeEngine::note_packing(const Payload& plain, Payload packed) {
-  packing_ = {plain.get(), packed ? plain : nullptr, std::move(packed)};
 }
 
 void NodeEngine::complain(protocol::Complaint complaint) {

@@ -149,11 +149,8 @@ class NodeEngine final : protocol::NodeIo {
   bool post_tasks();
   void hold(protocol::Envelope&& envelope);
   void send_held();
-  bool should_pack(const protocol::ReduceTask& task) const;
-  bool packs_for_slow_link() const;
   void pack_if_worthwhile(protocol::Message& message);
   bool worth_packing(const protocol::Message& message);
-  void note_packing(const protocol::Payload& plain, protocol::Payload packed);
 
   Dependencies node_;
   protocol::Algorithm algorithm_;

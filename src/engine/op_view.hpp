@@ -72,10 +72,6 @@ class OpView {
   bool last_passes_through() const {
     return is_staged(local_ranks_ - 1) || operation_.plan.straggler == node_;
   }
-  // An expected straggler's node packs nothing: its cores are what everyone waits for.
-  bool may_pack() const {
-    return operation_.call.reduction().type == LC_FLOAT64 && operation_.plan.straggler != node_;
-  }
   // For a fold, and for a task.
   sum::Truncation truncation(const protocol::Ledger& ledger, const protocol::Fold& fold) const {
     return fold.direct ? sum::Truncation::kNever : truncation(ledger);

@@ -279,10 +279,6 @@ void CommDriver::prepare_task(uint32_t place, const protocol::ReduceTask& task) 
   posted.output = {output->address, output->bytes,
                    task.final ? sum::Form::kRaw : sum::Form::kPartial};
   posted.kind = task.kind;
-  if (task.kind == protocol::ReduceTask::Kind::kSumAndPack) {
-    packed_outputs_[place] = arena_->allocate(output->bytes);
-    posted.packed = {packed_outputs_[place]->address, output->bytes};
-  }
   posted.input_count = 0;
   for (const protocol::Addend& addend : task.addends) {
     const SharedBlock& block = SharedBlock::of(addend.payload);
@@ -290,22 +286,18 @@ void CommDriver::prepare_task(uint32_t place, const protocol::ReduceTask& task) 
   }
 }
 
-CommDriver::TaskOutput CommDriver::take_output(uint32_t place, const protocol::ReduceTask& task) {
-  const auto written = [](std::shared_ptr<SharedBlock> block, const TaskBoard::Buffer& buffer) {
-    if (!block || buffer.bytes == TaskBoard::kFailed) return Payload();
-    block->bytes = buffer.bytes;
-    return with_checksum(std::move(block), buffer.checksum);
-  };
+Payload CommDriver::take_output(uint32_t place, const protocol::ReduceTask& task) {
   const TaskBoard::ReduceTask& done = tasks_.at(place);
   prefetch_for_writing(&done, 2 * kCacheLineBytes);  // The next task will take this place.
-  TaskOutput taken{written(std::move(task_outputs_[place]), done.output),
-                   written(std::move(packed_outputs_[place]), done.packed)};
-  if (taken.output && services_.paths.enabled()) {
+  std::shared_ptr<SharedBlock> output = std::move(task_outputs_[place]);
+  if (done.output.bytes == TaskBoard::kFailed) return nullptr;
+  output->bytes = done.output.bytes;
+  if (services_.paths.enabled()) {
     const char* what = task.kind == protocol::ReduceTask::Kind::kUnpack ? "unpacked" : "combined";
     services_.paths.record(
-        {group_->id(), task.seq, what, task.piece, -1, task.ranks(), taken.output->bytes});
+        {group_->id(), task.seq, what, task.piece, -1, task.ranks(), output->bytes});
   }
-  return taken;
+  return with_checksum(std::move(output), done.output.checksum);
 }
 
 void CommDriver::wake_ranks(uint32_t count) {

@@ -83,7 +83,7 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   void stripe_finished(Seq seq) override;
 
   void prepare_task(uint32_t place, const protocol::ReduceTask& task) override;
-  TaskOutput take_output(uint32_t place, const protocol::ReduceTask& task) override;
+  protocol::Payload take_output(uint32_t place, const protocol::ReduceTask& task) override;
   uint32_t awake_ranks() override { return memory_.header().awake.load(); }
   bool any_rank_sleeps() override { return memory_.header().wait_queue.has_sleepers(); }
   void wake_ranks(uint32_t count) override;
@@ -118,7 +118,6 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   std::shared_ptr<UnacknowledgedSends> unacknowledged_sends_;
   shm::LocalReducer reducer_;
   std::array<std::shared_ptr<SharedBlock>, shm::TaskBoard::kPlaces> task_outputs_;
-  std::array<std::shared_ptr<SharedBlock>, shm::TaskBoard::kPlaces> packed_outputs_;
   std::vector<HaloReceives> halo_receives_;  // Of the ranks in exchanges that are not committed.
   // Received halo blocks, until their receivers have copied them.
   std::vector<std::pair<Seq, protocol::Payload>> halo_blocks_;

@@ -37,16 +37,8 @@ void LocalReducer::run_claimed_task(TaskBoard& board, uint32_t place) {
   } else {
     task.output.bytes = sum::combine(task.reduction, task.count, operands_, task.output.form, out)
                             .value_or(TaskBoard::kFailed);
-  }
-  if (task.kind == TaskKind::kSumAndPack && task.output.bytes == out.size()) {
-    task.packed.bytes = sum::pack(out, memory_.at(task.packed.address, task.packed.bytes))
-                            .value_or(TaskBoard::kFailed);
-  } else {
-    task.packed.bytes = TaskBoard::kFailed;
-  }
-  for (TaskBoard::Buffer* written : {&task.output, &task.packed}) {
-    if (written->bytes != TaskBoard::kFailed && task.kind != TaskKind::kUnpack)
-      written->checksum = memory_.checksum_if_wanted(memory_.at(written->address, written->bytes));
+    if (task.output.bytes != TaskBoard::kFailed)
+      task.output.checksum = memory_.checksum_if_wanted(out.first(task.output.bytes));
   }
   board.finish(place);
 }

@@ -28,7 +28,6 @@ class TaskBoard : public engine::TaskQueue {
     uint32_t count;
     uint32_t input_count;
     Buffer output;  // Afterwards, `bytes` is what was written, or kFailed.
-    Buffer packed;  // Likewise, for kSumAndPack.
     std::array<Buffer, protocol::ReduceTask::kMaxAddends> inputs;
   };
 

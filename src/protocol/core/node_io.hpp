@@ -42,9 +42,8 @@ inline Addend final_addend(Payload payload, bool rest_went_ahead, uint32_t local
 struct ReduceTask {
   enum class Kind : uint8_t {
     kSum,
-    kSumAndPack,  // The driver's own choice, for a result that it will send packed.
-    kUnpack,      // The only addend is a packed result.
-    kRefetch,     // A sum that must truncate nothing.
+    kUnpack,   // The only addend is a packed result.
+    kRefetch,  // A sum that must truncate nothing.
   };
 
   static constexpr size_t kMaxAddends = 32;

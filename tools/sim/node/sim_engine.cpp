@@ -87,7 +87,7 @@ void SimEngine::prepare_task(uint32_t place, const protocol::ReduceTask& task) {
   node_.memory.prepare_task({number_, place}, task);
 }
 
-SimEngine::TaskOutput SimEngine::take_output(uint32_t place, const protocol::ReduceTask& /*task*/) {
+Payload SimEngine::take_output(uint32_t place, const protocol::ReduceTask& /*task*/) {
   return node_.memory.take_output({number_, place});
 }
 

@@ -64,7 +64,7 @@ class SimEngine final : engine::NodeCores, engine::NodeLink {
   };
 
   void prepare_task(uint32_t place, const protocol::ReduceTask& task) override;
-  TaskOutput take_output(uint32_t place, const protocol::ReduceTask& task) override;
+  protocol::Payload take_output(uint32_t place, const protocol::ReduceTask& task) override;
   uint32_t awake_ranks() override;
   void wake_ranks(uint32_t count) override;
   void wake_engine(uint32_t number) override;

@@ -72,8 +72,6 @@ void SimMemory::prepare_task(Work::TaskPlace place, const protocol::ReduceTask& 
   }
   combine(work, task.addends, {}, task.final ? Form::kRaw : Form::kPartial,
           op_state(task.seq).truncation(node_.ledger, task));
-  if (task.kind == TaskKind::kSumAndPack && work.output->bytes > 0)
-    work.packed = pack(work.output, work.effort);
 }
 
 Payload SimMemory::pack(const Payload& doubles, Effort& effort) const {
@@ -150,7 +148,6 @@ void SimMemory::combine(Work& work, std::span<const Addend> addends, std::span<c
 std::optional<Work> SimMemory::publish(Work work) {
   if (const auto* place = std::get_if<Work::TaskPlace>(&work.what)) {
     work_at(*place).output = std::move(work.output);
-    work_at(*place).packed = std::move(work.packed);
     tasks(place->engine).finish(place->place);
     node_.engines[place->engine]->wake();
     return std::nullopt;

@@ -28,7 +28,6 @@ struct Work {
   protocol::Payload output;
   Effort effort;
   Time start;
-  protocol::Payload packed;  // The output, if the task was to pack it.
 
   Stage stage() const { return what.index() == 0 ? Stage::kFold : Stage::kSum; }
 };
@@ -55,9 +54,7 @@ class SimMemory final : public engine::NodeMemory {
   engine::StripeBoard& stripes() { return stripes_; }
   engine::TaskQueue& tasks(uint32_t number) { return tasks_[number].queue; }
   void prepare_task(Work::TaskPlace place, const protocol::ReduceTask& task);
-  engine::NodeCores::TaskOutput take_output(Work::TaskPlace place) {
-    return {std::move(work_at(place).output), std::move(work_at(place).packed)};
-  }
+  protocol::Payload take_output(Work::TaskPlace place) { return std::move(work_at(place).output); }
   // Adds the cost of trying to `effort`. Nothing if it does not pay.
   protocol::Payload pack(const protocol::Payload& doubles, Effort& effort) const;
 
