@@ -20,6 +20,7 @@ lc_component(protocol
     flow/rate_meter.cpp
     flow/spacing.cpp
     participant.cpp
+    participant_commit.cpp
     plan/planner.cpp
     plan/selector.cpp
     plan/shape_rule.cpp

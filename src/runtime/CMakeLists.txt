@@ -23,6 +23,7 @@ add_library(latecomer SHARED
   process.cpp
   progress_engine.cpp
   progress_engine_receiving.cpp
+  progress_engine_sending.cpp
   rejoin.cpp
   result_copier.cpp
   slot_pool.cpp

@@ -22,6 +22,7 @@ lc_component(sim
     node/halo_lists.cpp
     node/program.cpp
     node/sim_engine.cpp
+    node/sim_engine_work.cpp
     node/sim_memory.cpp
     node/sim_op.cpp
     node/sim_ranks.cpp

@@ -1,0 +1,143 @@
+// How a participant's operations end: each is acknowledged, then committed, and then learned from.
+
+#include <utility>
+
+#include "base/check.hpp"
+#include "protocol/participant.hpp"
+
+namespace lc::protocol {
+
+namespace {
+
+Complaint call_mismatch(const Layout& layout, NodeId a, const Call& a_call, NodeId b,
+                        const Call& b_call) {
+  Complaint complaint{LC_CAUSE_MISMATCH};
+  std::ranges::merge(layout.ranks_on(a), layout.ranks_on(b), std::back_inserter(complaint.blamed));
+  complaint.detail =
+      describe_mismatch(layout.ranks_on(a)[0], a_call, layout.ranks_on(b)[0], b_call);
+  return complaint;
+}
+
+}  // namespace
+
+bool Participant::needs_agreement(const Active& active) const {
+  const Kind kind = active.context.operation().call.kind;
+  return is_agreed(options_.algorithm) ||
+         !(active.halo || (active.schedule && kind == Kind::kAllreduce));
+}
+
+bool Participant::acknowledge_next(Time now) {
+  const Seq seq = ledger_.promises().acked + 1;
+  Active* next = find(seq);
+  if (!next || !next->holds_result()) return false;
+  uint32_t unconfirmed_bytes = 0;
+  for (Seq earlier = active_.front()->context.seq(); earlier <= seq; ++earlier)
+    unconfirmed_bytes += window_share(at(earlier).context.operation().small_result_bytes());
+  if (unconfirmed_bytes > kWindowResultBytes || seq > ledger_.committed() + kWindow) return false;
+
+  if (!needs_agreement(*next)) return commit_alone(*next);
+  if (!ledger_.acknowledge(seq)) return false;
+  // A straggler may hold the result before its rank has begun to wait for it.
+  const Seq awaited = next->schedule ? ledger_.last_awaited_locally() : 0;
+  if (awaited > 0 && awaited + kWindow > seq) next->arrivals.local_wait = now - next->arrival;
+  Observation seen{.since_arrival = now - next->arrival,
+                   .arrivals = next->arrivals.shifted(-now),
+                   .queue = {std::exchange(longest_queue_, {}), self_},
+                   .damaged = std::exchange(damaged_, {})};
+  if (next->schedule)
+    relief_.handle_report(next->context, next->relief, next->schedule->pace(), seen);
+  agreement_.report(now, seen, seq, next->context.operation(), next->partial);
+  return true;
+}
+
+// A baseline's operation ends when this node has its result. What it still has to send goes out in
+// the background, for a window at most, and the ledger keeps that memory from being reused.
+bool Participant::commit_alone(Active& active) {
+  const Seq seq = active.context.seq();
+  if (seq != ledger_.committed() + 1 || ledger_.reusable(seq - 1) + kWindow < seq) return false;
+  if (!ledger_.acknowledge(seq)) return false;
+  ledger_.record_result(seq, {});
+  if (layout_.is_witness(self_) && !ledger_.vote(seq)) return false;
+  if (!active.context.drained()) {
+    unsent_after_commit_[seq] = active.context.unsent();
+    ledger_.set_oldest_sending(unsent_after_commit_.begin()->first);
+  }
+  commit(seq);
+  retire(seq);
+  io_.committed(seq);
+  return true;
+}
+
+bool Participant::commit_next() {
+  const Seq seq = ledger_.committed() + 1;
+  const Agreement::Decision* decision = agreement_.decision(seq);
+  if (!decision || seq > ledger_.promises().acked) return false;
+  if (layout_.is_witness(self_) && seq > ledger_.promises().voted) return false;  // A faulty peer.
+  // A witness recorded it when it voted, and recovery may be reading that record.
+  if (!layout_.is_witness(self_)) ledger_.record_result(seq, decision->result);
+  const Observation seen = decision->seen;
+  const Operation operation = at(seq).context.operation();
+  if (is_agreed(options_.algorithm) && seen.arrivals.local_wait < Arrivals::kLongest)
+    ledger_.record_local_completion(seq);
+  // The ranks need not wait for the learning, so what it yields is recorded with the next commit.
+  ledger_.record_shapes(seq, selector_.shapes(), forecast_.stragglers());
+  commit(seq);
+  // Before the learning, which may fail to allocate: a committed operation must not stay active.
+  const std::unique_ptr<Active> committed = retire(seq);
+  learn(*committed, seen);
+  io_.committed(seq);
+  keep_stats(operation, seen);
+  return true;
+}
+
+void Participant::keep_stats(const Operation& operation, const Observation& seen) const {
+  if (!options_.stats || !is_agreed(options_.algorithm)) return;
+  options_.stats->add(layout_, seen, late_threshold_.get());
+  options_.stats->note_choice(operation, selector_);
+}
+
+void Participant::learn(Active& active, const Observation& seen) {
+  if (!is_agreed(options_.algorithm)) return;
+  if (seen.plausible()) late_threshold_.observe(seen.round_trip);
+  if (seen.plausible() && follows_arrivals(options_.algorithm)) {
+    const Operation& operation = active.context.operation();
+    selector_.observe(operation, seen, late_threshold_.round_trip());
+    if (operation.plan.straggler != Plan::kNoStraggler)
+      ledger_.mechanisms().count(Mechanism::kStragglerAsRoot);
+    if (ledger_.mechanisms().allows(Mechanism::kStragglerAsRoot))
+      forecast_.observe(operation, seen);
+  }
+  if (active.relief.number > 0)
+    relief_.handle_commit(active.context, active.relief, seen, late_threshold_.get());
+}
+
+void Participant::commit(Seq seq) {
+  if (const auto& refetcher = at(seq).refetcher) truncation_pauses_.note(seq, *refetcher, ledger_);
+  ledger_.commit(seq);
+}
+
+std::unique_ptr<Participant::Active> Participant::retire(Seq seq) {
+  agreement_.forget(seq);
+  absence_query_.forget(seq);
+  LC_CHECK(seq == active_.front()->context.seq());
+  std::unique_ptr<Active> retired = std::move(active_.front());
+  active_.erase(active_.begin());
+  return retired;
+}
+
+// A mismatch waits until the operations before it have committed, so that those succeed.
+void Participant::complain_about_oldest() {
+  if (complained_ || active_.empty()) return;
+  const Active& oldest = *active_.front();
+  if (oldest.halo && oldest.halo->complaint()) {
+    io_.complain(*oldest.halo->complaint());
+  } else if (oldest.arrived && oldest.mismatch) {
+    const auto& [node, call] = *oldest.mismatch;
+    io_.complain(call_mismatch(layout_, node, call, self_, oldest.context.operation().call));
+  } else {
+    return;
+  }
+  complained_ = true;
+}
+
+}  // namespace lc::protocol

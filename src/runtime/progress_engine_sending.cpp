@@ -1,0 +1,118 @@
+// From the pacer to the transport.
+
+#include <utility>
+
+#include "base/clock.hpp"
+#include "engine/result_window.hpp"
+#include "runtime/progress_engine.hpp"
+
+namespace lc::runtime {
+
+namespace {
+
+using protocol::Urgency;
+
+net::Lane lane_of(Urgency urgency) {
+  if (urgency == Urgency::kExpress) return net::Lane::kExpress;
+  return urgency == Urgency::kControl ? net::Lane::kControl : net::Lane::kBulk;
+}
+
+}  // namespace
+
+// The transport drops this once a payload has left the node, which the next turn then reports.
+struct ProgressEngine::SendCompletion {
+  SendCompletion(ProgressEngine& by, const protocol::Envelope& envelope)
+      : engine(by),
+        id(envelope.comm),
+        seq(envelope.message.seq),
+        to(envelope.to),
+        departure(by.pacer_.departure_of(envelope.stamp)) {}
+  SendCompletion(const SendCompletion&) = delete;
+  ~SendCompletion() {
+    engine.pacer_.handle_released(to, departure);
+    try {
+      engine.completed_sends_.push({id, seq});
+    } catch (const std::bad_alloc&) {
+      engine.lost_a_completion_ = true;
+    }
+  }
+
+  ProgressEngine& engine;
+  CommId id;
+  Seq seq;
+  JobRank to;
+  Time departure;
+};
+
+// Each communicator hears of the same processes, as far as they are in it.
+uint64_t ProgressEngine::backlog_of_others() const {
+  uint64_t bytes = 0;
+  for (const auto& [id, driver] : drivers_)
+    bytes = std::max(bytes, driver->engine().backlog_of_others());
+  return bytes;
+}
+
+void ProgressEngine::publish_backlog() {
+  for (auto& [id, driver] : drivers_) {
+    if (driver->shares_link()) driver->engine().publish_backlog(transport_->backlog_bytes());
+  }
+}
+
+bool ProgressEngine::send_envelopes() {
+  if (!pacer_.has_envelopes() && now_ < pacer_.poll_timeout()) return false;
+  uint64_t backlog_bytes = transport_->departing_bytes();
+  const uint64_t others_bytes = backlog_of_others();
+  now_ = monotonic_now();
+  bool any = false;
+  while (std::optional<protocol::Envelope> envelope =
+             pacer_.poll(now_, backlog_bytes, others_bytes)) {
+    if (envelope->message.payload) backlog_bytes += envelope->message.payload->bytes;
+    tally_.add(engine::sending_of(envelope->message));
+    send(*envelope);
+    any = true;
+    // Each peer has one of these at most. If they were stamped together and then written one after
+    // another, the last would seem to have had a long way.
+    if (!over_tcp_ || backlog_bytes > 0 || !protocol::Agreement::handles(envelope->message))
+      continue;
+    transport_->flush();
+    now_ = monotonic_now();
+  }
+  if (std::exchange(wants_acknowledgements_, false)) transport_->request_acknowledgements();
+  if (any) transport_->flush();
+  return any;
+}
+
+void ProgressEngine::send(protocol::Envelope& envelope) {
+  protocol::Message& message = envelope.message;
+  net::Lane lane = lane_of(envelope.urgency);
+  net::Body body;
+  if (message.payload) {
+    const protocol::Result* result = engine::plain_result(message);
+    CommDriver* driver = served(envelope.comm);
+    UnacknowledgedSends* unacknowledged = driver ? driver->unacknowledged_sends() : nullptr;
+    protocol::Payload payload = unacknowledged ? message.payload : std::move(message.payload);
+    body = body_of(std::static_pointer_cast<const SharedBlock>(std::move(payload)));
+    body.until_written = std::allocate_shared<SendCompletion>(
+        SpareAllocator<SendCompletion>(completions_), *this, envelope);
+    if (unacknowledged) wants_acknowledgements_ |= unacknowledged->add(message, body);
+    if (result && !over_tcp_) {
+      const net::WindowPart part{result->piece, engine::flags_of(*result)};
+      if (transport_->send_into_window(envelope.to, {envelope.comm, message.seq}, part, body))
+        return;
+      body.has_final_place = engine::is_worth_an_offer(body.bytes.size());
+    }
+    if (over_tcp_ && driver && lane == net::Lane::kBulk) lane = bulk_lane_for(envelope, *driver);
+  }
+  head_.clear();
+  encode(envelope, head_);
+  transport_->send(envelope.to, lane, head_, std::move(body));
+}
+
+net::Lane ProgressEngine::bulk_lane_for(const protocol::Envelope& envelope,
+                                        const CommDriver& driver) {
+  const size_t lanes =
+      std::min<size_t>(net::kBulkLanes.size(), driver.connections_for(envelope.message.operation));
+  return lanes == 1 ? net::Lane::kBulk : net::kBulkLanes[payloads_spread_[envelope.to]++ % lanes];
+}
+
+}  // namespace lc::runtime
