@@ -25,6 +25,7 @@ A test plays a job for each mechanism in the simulator, and requires that it is 
 | The engine making short sums itself | 1.5% of the exposed time | 2082bcf |
 | [Packed results on a fast link](fewer-messages.md#packed-results) | a loss, once they were charged properly | the parent of 948c448 |
 | [A late input, packed on a fast link](packing.md) | 0.4% of a step, and 6% of the exposed time | 071e67fe |
+| A task that sums and packs a result at once | none: on links of 0.4 and 4 Gb/s the engine packs it, within 0.1% of the step | f811a257 |
 
 [The user's page](../docs/algorithms.md#what-each-is-worth) has the figures for what is left.
 
@@ -73,8 +74,8 @@ We meant to delete direct folds first, for 1.5% on Karsvik's machine. They earn 
 
 ## Not reached
 
-`src/` was to end the round smaller than the 35,800 lines with which it began. It had grown to 40,400, and this work took 690 off again, half of them with the baselines.
-Half of what remains of the growth is in `net/`, for the pushing transport and for telling faults from congestion. The rest is spread over the runtime, the engine, the shim and `base/`.
+`src/` was to end the round smaller than the 35,800 lines with which it began. It had grown to 40,400. This work took about 700 off, half of them with the baselines, and [stripes](../src/protocol/core/stripe.hpp) have since added about 500.
+Nearly half of the growth is in `net/`, for the pushing transport and for telling faults from congestion. The rest is spread over the runtime, the engine, the shim and `base/`.
 
 We read about two thirds of the library for what is written twice, and found little. Three codecs became one, and two wrappers of epoll. Two classes only forwarded calls, and the shim had switches where it now has tables.
 A search for similar passages finds 20 pairs within `src/`, nearly all of them lists of constants or declarations of the same shape. What is left is a documented feature, a promise, or a mechanism that passes the rule.
