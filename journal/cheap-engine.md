@@ -1,5 +1,7 @@
 # A cheap engine
 
+*Since then, [several engines on a node](stripes.md) have been built after all.*
+
 **Decision.** The engine stays one thread's work, and the path of a message was made shorter: nothing is allocated for it, it is moved once,
 the clock is read once a turn, and what the next message needs is fetched meanwhile. A commit is passed on before it is acted on. Several endpoints
 on a node were not built. The step takes 1,758 us, and misses 1,500: [the figures](#where-that-leaves-the-step) are at the end.

@@ -1,9 +1,10 @@
 #pragma once
 
-// The progress engine: does all of a node's communication with other nodes, in the process of a
-// communicator's lowest local rank. While that rank waits, it drives the engine itself. Otherwise a
+// The progress engine: does a node's communication with other nodes, in the process of a
+// communicator's lowest local rank. The next ranks may have one each for a stripe of its vectors
+// (protocol/core/stripe.hpp). While its rank waits, that drives the engine itself. Otherwise a
 // progress thread does, so nothing waits for that rank to arrive. One engine serves every
-// communicator for which its process has this role, and starts with the first.
+// communicator for which its process has such a role, and starts with the first.
 //
 // Other waiting ranks lend their cores to I/O threads, which take turns as that rank does. A turn
 // holds a lock, but may end with a long read or write that does not.
