@@ -69,14 +69,15 @@ std::vector<Introduction> introduce(Exchange& exchange, const Settings& settings
   return all;
 }
 
-// Such ranks would take each other for strangers, and so for dead.
+// Such ranks would take each other for strangers, and so for dead, or send to engines that the
+// others do not run.
 template <typename Record, typename Field>
 void require_same(const std::vector<Record>& all, Field Record::*terms) {
   if (std::ranges::count(all, all.front().*terms, terms) == std::ssize(all)) return;
   const auto differs = [&](JobRank rank) { return all[rank].*terms != all.front().*terms; };
-  throw Error(LC_ERR_STARTUP,
-              fmt::format("LATECOMER_SECRET or LATECOMER_TRANSPORT differs between rank 0 and {}",
-                          name_those("rank", all.size(), differs)));
+  throw Error(LC_ERR_STARTUP, fmt::format("LATECOMER_SECRET, LATECOMER_ENGINES, LATECOMER_DISABLE "
+                                          "or LATECOMER_TRANSPORT differs between rank 0 and {}",
+                                          name_those("rank", all.size(), differs)));
 }
 
 }  // namespace
@@ -94,8 +95,9 @@ Discovery::Discovery(std::unique_ptr<Exchange> exchange, const Settings& setting
   }
   roster_.key =
       net::derive_key(net::key_from_secret(settings.secret), "job", {all.front().key_seed});
-  const net::Mac terms =
-      net::compute_mac(roster_.key, "terms", {std::as_bytes(std::span(settings.transport))});
+  const std::string shared =
+      fmt::format("{} {} {}", settings.transport, settings.engines, settings.disable);
+  const net::Mac terms = net::compute_mac(roster_.key, "terms", {std::as_bytes(std::span(shared))});
   terms_ = WireReader(terms).get<uint32_t>();
 
   const auto beside_first = [&](const Introduction& other) {

@@ -18,8 +18,8 @@ class SlotPool final : public net::SlotSource {
   std::span<std::byte> add_slab() override;
   // The owner is a SharedBlock.
   net::Body lend(uint32_t slot, std::span<std::byte> body) override;
-  // If the payload is in a slot, that is never used again: a rank may read it at any time yet.
   bool has_lent(const SharedBlock& block) const { return block.home == &home_; }
+  // If the payload is in a slot, that is never used again: a rank may read it at any time yet.
   void forfeit(const protocol::Payload& payload) const;
 
  private:

@@ -103,6 +103,15 @@ TEST_F(CallersAllgather, AllRanksLearnWhoseSecretDiffers) {
   }
 }
 
+TEST_F(CallersAllgather, AllRanksLearnOfThoseThatWouldRunOtherEngines) {
+  settings_[1].engines = 2;
+  settings_[2].disable = "stripes";
+  for (auto& roster : meet()) {
+    EXPECT_THAT([shared = roster.share()] { shared.get(); },
+                ThrowsMessage<Error>(testing::ContainsRegex("between rank 0 and ranks 1.*2")));
+  }
+}
+
 TEST_F(CallersAllgather, AllRanksLearnOfOneThatAloneWouldChooseATransport) {
   settings_[1].transport = "auto";
   for (auto& roster : meet()) {
