@@ -164,6 +164,10 @@ bool Communicator::complete_next(Time now) {
   Posted& posted = in_flight_.front();
   const std::optional<ByteView> small_result = small_result_of(posted);
   if (!small_result) return false;
+  // The engine of a stripe has told another process that it has finished. Only these loads show
+  // that order to ThreadSanitizer.
+  memory_.header().stripes.all_have_finished(posted.seq,
+                                             group_->info.engines_for(posted.operation));
   if (delivered_ > 0) {
     --delivered_;
   } else {
