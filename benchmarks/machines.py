@@ -100,7 +100,7 @@ class Campaign:
                 and not line.startswith(('{"', "# ")) and not any(chatter in line for chatter in CHATTER)]
         if said and options.logs:
             with open(options.logs / "runs.log", "a") as log:
-                print(f"== {run.case} {run.contender}", *said[:12], sep="\n", file=log)
+                print(f"== {run.case} {run.contender}", *said[:40], sep="\n", file=log)
         return {**report, "complaint": "".join(said[:1])[:200]}, figures
 
     def record(self, run, figures, reports):
