@@ -19,8 +19,11 @@ using Cause = Observation::Relieved::Cause;
 // lasting fault costs few messages.
 constexpr uint64_t kShortestLease = 3;
 constexpr uint64_t kLongestLease = 32;
-// After a lease that has failed, a node keeps its share for so many operations.
-constexpr uint64_t kRest = 256;
+// After a lease that has failed, a node keeps its share for so many operations. One failure may be
+// a neighbour's stall, so the rest is short at first, and grows with each further one.
+constexpr uint64_t kShortestRest = 8;
+constexpr uint64_t kLongestRest = 256;
+constexpr uint64_t kRestGrowth = 4;
 constexpr double kHarm = 1.05;
 // The slowdown that a healthy node may have from its work as a substitute.
 constexpr double kBusySubstitute = 1.25;
@@ -173,7 +176,7 @@ bool Relief::should_decline(const Entry& entry, const Sample& sample) {
     if (!entry.pace.declined) return sample.gain > 1;
     const double halfway = std::max(kBusySubstitute, (1 + before_lease_.slowdown) / 2);
     if (sample.worst_other > halfway || sample.took > kHarm * before_lease_.took) return false;
-    resting_until_ = 0;
+    resting_until_ = rest_ = 0;
     return sample.gain > 1;
   }
   // A slow substitute would make its neighbour's lease fail, so it cannot wait for more evidence.
@@ -182,7 +185,8 @@ bool Relief::should_decline(const Entry& entry, const Sample& sample) {
   const bool is_slow = test_.add(sample.gain, sample.slowdown) || follows;
   if (!is_slow || !entry.own_warning || entry.number < resting_until_) return false;
   before_lease_ = sample;
-  resting_until_ = entry.number + kRest;
+  rest_ = std::clamp(kRestGrowth * rest_, kShortestRest, kLongestRest);
+  resting_until_ = entry.number + rest_;
   return true;
 }
 

@@ -83,6 +83,7 @@ class Relief {
   uint32_t queue_delays_ = 0;
   Sample before_lease_{};
   uint64_t resting_until_ = 0;   // Holds unless an operation under the lease has gone well.
+  uint64_t rest_ = 0;            // How long that is.
   Observation::Relieved found_;  // When it was last found slow.
 };
 
