@@ -121,6 +121,19 @@ TEST_F(Relief, ALeaseThatDoesHarmIsNotRenewed) {
   EXPECT_LT(with_relief, 1.05 * at_the_end(run_without_relief()));
 }
 
+// Another node holds up every operation of the first lease, which therefore seems to do harm.
+TEST_F(Relief, ALeaseThatFailedByChanceIsSoonTriedAgain) {
+  scenario_.workload.steps = 20;
+  scenario_.recorded_step = 19;
+  slow_down(13, 0.6);
+  const std::vector<StepOutcome> steps = run().steps;
+  for (size_t step = 1; step < 4; ++step) {
+    scenario_.workload.bursts.resize(1);
+    scenario_.workload.bursts.push_back({steps[step - 1].end, 15ms, 20, 0.92});
+    EXPECT_NEAR(vectors(run(), &record::MessageRow::to, 13), 1, 0.1) << step;
+  }
+}
+
 TEST_F(Relief, LatenessIsNotSlowness) {
   for (const char* name : {"same-late", "node-late", "diffuse"}) {
     scenario_.workload = workload::generate({.name = name, .ranks = 256, .steps = 12});
