@@ -1,8 +1,8 @@
 # A shorter commit
 
-The two trees have since become [one](one-tree.md).
-
 **Decision.** The commit goes down a lopsided tree, reports of a long vector climb a wider one, and operations that are issued together share their messages. Little more can be saved.
+
+**Later:** the two trees have since become [one](one-tree.md).
 
 With our own code's cost counted, a send hands over a quarter, and the wider tree is only for pieces of 128 KiB or more: see [a cheap engine](cheap-engine.md).
 

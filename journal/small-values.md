@@ -1,8 +1,8 @@
 # Small values, and the commit
 
-The tree and the straight reports have since been [replaced](one-tree.md).
-
 **Decision.** A small value is summed on the agreement's own messages, so agreeing adds no round.
+
+**Later:** the tree and the straight reports have since been [replaced](one-tree.md).
 
 ## The problem
 
