@@ -1,16 +1,16 @@
 # The model where the cores are the limit
 
-**Decision.** Spare cores play 50 Gb/s cards under the real transport, and the model is checked against that. **It misses the aim of 15%:** in the last try
-its errors ran from -29 to +17%. With a late rank it ranks the library first, rightly, but promises a gain of 40% on `grid-agreed` where the real one is 7 to 9%.
+**Decision.** Spare cores play 50 Gb/s cards under the real transport, and the model is checked against that. Three tries missed the aim of 15%, mostly through
+faults of the rig itself. With those mended, eight of nine predictions were within it. Following arrivals really gains 19 to 25% on `grid-agreed`, where the model says 34%.
 
 ## The rig
 
 Every earlier check was on links so slow that they hid the cores. [The rig](../benchmarks/rig/README.md) stands in for libfabric itself, so the
-library runs unmodified. Whoever posts a write books both links, and so knows when it is due. Threads in the receiving process copy the bytes at once, with
-`process_vm_readv`, and the completion shows when it is due. Three or four threads reach 43 to 49 Gb/s of the 50.
+library runs unmodified. Whoever posts a write books both links, and so knows when it is due. Threads in the receiving process copy the bytes at once,
+and the completion shows when it is due. In the first three tries they used `process_vm_readv`.
 
 - A ring between two card threads would have copied twice, through a memory that is already the limit.
-- Mapping the peer's memory would have saved the system call. But the stand-in would have had to find the file behind each registered address.
+- Mapping the peer's memory would have saved the system call. But the stand-in would have had to find the file behind each registered address. In the end it had to.
 - Booking the receiver's link in order of posting would leave it idle whenever one sender had a backlog. So that link is a calendar of packet times.
 
 Calibration runs no collective. The engine's table is [measured](engine-costs.md) with collectives, but in slow motion among 64 nodes, and on the same machine.
@@ -63,14 +63,29 @@ Three of nine are within 15%. `grid` had some very slow steps, which we did not 
 With one mechanism of the library switched off, `one-late` took 1,338 us without early folds, 1,301 without packing the late input, 1,273 without sums ahead
 and 1,266 without relieving the late node (three runs each). Only the first is outside the range of the full library's runs, 1,196 to 1,314.
 
-## Why the model is wrong here
+## Why the model was wrong
 
-**The rig's nodes share one memory, and the model's have one each.** A node copied at 23 GB/s while all three did, and at 52 GB/s alone. The model has one
-figure, and was given the first. So it takes a fixed schedule's late node to be short of memory while it folds all its inputs, though the other nodes are idle then.
-Given 52 GB/s, it predicts 873, 1,033 and 1,105 us for `one-late`. The fixed schedules' real times lie between the two predictions, and the gain shrinks to 21%.
+The library's 1,272 us were 31% above the prediction. We suspected a stall in the library, or a cost that the model lacks. To tell, we laid a real step's
+events beside the modelled ones, by kind and by node, and then timed every fold and sum in the running library. There was no stall. There were three faults
+in the rig, each of which hid the next.
 
-That is a fault of the rig, and not of Karsvik's machine. But it does not explain the library's own 1,272 us, which is 31% above even the slower prediction.
-The model has no caches, so it does not know that a late input and an early sum were last written on other dies. That is a guess, and we have not tested it.
+1. **The cards fell behind.** The late node's last piece left 180 us *earlier* than predicted, and then took 300 us to arrive. With the ranks at work, a
+   thread copied 1.4 GB/s, so a link carried 34 Gb/s where the calibration, among idle ranks, had seen 47. The library was bound by its links and the fixed
+   grids by their folds, so only the library suffered. Cards now read through a mapping and write past the caches. They also say how often they were late: 6%.
+2. **The nodes share one memory.** A node copied at 23 GB/s while all three did, and at 52 GB/s alone. The model had one figure, and was given the first. So it
+   took a fixed schedule's late node to be short of memory while the others were idle, and promised the gain of 40%. It now takes both figures.
+3. **Two virtual cores are often one real core.** A fold of four inputs took 1,310 us for 4 MiB on an idle machine, 2,310 with the other cores spinning, and
+   2,660 to 3,190 in a run. Calibration had timed `memcpy`, which does not feel its neighbours: 470 us against 510. It now times folds, with all cores and cards at work.
 
-So what the simulator says that following arrivals gains should be read as an upper bound.
+| `one-late`, real / model | library | `grid` | `grid-agreed` | Of all nine, within 15% |
+|---|--:|--:|--:|--:|
+| The third try | 1,272 / 973 | 1,501 / 1,586 | 1,394 / 1,633 | 3 |
+| With the first two mended | 1,206 / 845 | 1,176 / 1,085 | 1,406 / 1,188 | 5 |
+| With all three, three runs each | 1,103 / 938 | 1,161 / 1,270 | 1,462 / 1,436 | 8 |
 
+We had expected the first two to be enough. Each prediction was printed before its runs, by the script that then made them. The miss in the last row is
+the library on `karsvik`, at 1,179 / 950.
+
+**What is left** is probably the last sum of a piece. It writes the result, whose lines every rank has read two steps before. Three partials took 5,400 us for 4 MiB
+into the result and 2,980 into a partial, though the model prices both alike. Here each node rounds a third of the vector. Among 1,024 nodes a root
+rounds one piece, which would add about 10 us to a step. We did not charge it, because the fixed grids, which write the same results, are not underestimated.
