@@ -50,6 +50,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [Who drives the network?](who-drives-the-network.md) | The node's lowest rank while it waits, and a thread otherwise. |
 | [How cheap can the engine be?](cheap-engine.md) | Its time is cache misses. It costs half as much as it did, and the step still misses 1.5 ms. |
 | [Can several cores share a node's messages?](stripes.md) | Over RDMA, two more ranks run engines of their own, each for half of a vector's pieces. |
+| [What is left of the engine's cost?](what-is-left-of-the-cost.md) | 2,900 instructions an end, none of them dominant. Huge pages and prefetching were within the noise; a profile-guided build gained 15%. |
 | [Can several cores share a fast link?](several-cores-at-the-link.md) | Waiting ranks lend theirs to threads of the engine. Ranks with connections of their own were slower. |
 | [Must a private input be copied?](direct-folds.md) | All but the share that its rank folds itself. That saves 1% of a modelled step, short of the goal. |
 | [And programs with their own buffers, or a vector in parts?](ordinary-programs.md) | Pieces are copied out as they come, also in place. Blocking calls and parts miss their goals. One copy had been 28 times too slow. |
