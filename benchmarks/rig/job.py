@@ -66,7 +66,8 @@ def run(build, ranks, command, variables, timeout_s=300):
                          "env", f"LD_PRELOAD={stand_in}", *command]
                 processes.append(subprocess.Popen(map(str, words), stdout=output, stderr=errors,
                                                   env={name: str(value) for name, value in own.items()}))
-            await_success(processes, time.monotonic() + timeout_s)
+            timed = [number for number, rank in enumerate(ranks) if "RIG_TURNS" in rank.variables]
+            await_success(processes, [0, *timed], time.monotonic() + timeout_s)
         except (RuntimeError, TimeoutError) as error:
             errors.seek(0)
             raise RuntimeError(f"{error}\n{errors.read()}") from None
@@ -78,9 +79,11 @@ def run(build, ranks, command, variables, timeout_s=300):
         return output.read()
 
 
-def await_success(processes, deadline):
-    """Rank 0 speaks for the job. In slow motion, others may take a long time to go."""
-    while (statuses := [process.poll() for process in processes])[0] is None and not any(statuses):
+def await_success(processes, awaited, deadline):
+    """Only the awaited ranks have something to write. In slow motion, others may take a long time to go."""
+    while not any(statuses := [process.poll() for process in processes]):
+        if all(statuses[rank] == 0 for rank in awaited):
+            break
         if time.monotonic() > deadline:
             raise TimeoutError("the job has not ended")
         time.sleep(0.1)
