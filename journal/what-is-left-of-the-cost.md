@@ -1,7 +1,7 @@
 # What is left of the engine's cost
 
-**Decision.** A few moves, clearings and calls were taken out of a message's path, and nothing larger was built. No single change that we could ship
-was worth more than a twentieth, which is also the noise of the measurement. The cost is spread evenly over too much code for that.
+**Decision.** The engine's path was profiled again, and left as it is. No change that we could ship
+was worth clearly more than a twentieth, which is also the noise of the measurement. The cost is spread evenly over too much code for that.
 
 ## Where it lies
 
@@ -34,11 +34,11 @@ Real, by `engine_costs.py` on a virtual AMD EPYC that ran nothing else. Microsec
 | Among 16 nodes | | An empty turn |
 |---|--:|--:|
 | Before | 2.95 (2.30 to 3.28) | 0.36 |
-| **Fewer moves, clearings and calls** | **2.78** (2.00 to 3.72) | 0.28 |
+| Fewer moves, clearings and calls | 2.78 (2.00 to 3.72) | 0.28 |
 | With link-time optimisation | 2.61 (2.29 to 4.02) | 0.28 |
 | With that, `-O3` and more inlining | 2.77 (2.05 to 3.59) | 0.26 |
 
-The second row is what was kept. Its gain is within the noise, but the instructions are not: queueing a message takes 104 where it took 179, and recording a write
+The second row was not kept, for lack of time to test it beside the stripes. Its gain is within the noise, but the instructions are not: queueing a message takes 104 where it took 179, and recording a write
 110 for 162. GCC had cleared each of those structures with `rep stos` before filling it, and then moved it. Link-time optimisation may be worth as much again.
 It needs objects with both kinds of code, or every test links slowly, and clang-tidy refuses that flag.
 
