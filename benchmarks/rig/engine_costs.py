@@ -40,7 +40,8 @@ def ranks_of(options, turns):
 
 
 def measure(options, algorithm, seed, folder):
-    turns = [(options.turns or folder) / f"turns-{engine}.csv" for engine in range(options.engines)]
+    hosts = min(options.engines, len(options.node_cores))
+    turns = [(options.turns or folder) / f"turns-{host}.csv" for host in range(hosts)]
     ranks = ranks_of(options, turns)
     workload = folder / f"{algorithm}-{seed}"
     job.latecomer(options.build, "workload", options.workload, workload, "--ranks", len(ranks),
