@@ -13,7 +13,7 @@ With messages without a payload made free, `karsvik` at 2,048 ranks took 1,559 u
 
 - Reports took 22 us at each of three levels. They come within 35 us of each other, and a leader read ten of them one after another.
 - Two witnesses were also inner nodes of the commit's tree. They passed the commit on only after their own 22 votes, up to 30 us after everybody else.
-- A leader waited four round trips, about 50 us, before it sent a late node straight. We blamed that for the `timer` stage of the critical path, wrongly: it stayed when straight reports were off.
+- A leader waited four round trips, about 50 us, before it sent a late node straight. We blamed that for the `timer` stage of the critical path, wrongly: it stayed when straight reports were off. It is the pacer's gap before a congested receiver, and without pacing the same time is spent in queues.
 
 ## The tree
 
@@ -89,6 +89,9 @@ By LogP, witnesses that first exchange their votes and then tell a third each wo
 
 Among 1,024 nodes a calm step has its last vote 33 us after the last report, and the mean node its commit after 69. The last has it after 76.
 The way down is at LogP's bound, and the way up could be 12 us at best, if one node alone were last. So the rest must come from cheaper messages: about 25 ends lie in series.
+
+With three engines on a node and pieces of 32 KiB, `karsvik` at 8,192 ranks takes 1,607 us (14 steps of one seed), and 1,604 at radix 5. In one such step the mean node had the commit 75 us after the last result had landed.
+The rank that drives the engine then needs 12 more to commit.
 
 ## A slow node's duties
 
