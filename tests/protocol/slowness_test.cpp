@@ -37,6 +37,16 @@ TEST(Slowness, InNoiseOnlyAGrossOneCounts) {
   EXPECT_LE(samples_until_slow(after({1.5, 1.2}), 2.5), 3);
 }
 
+// A lease would begin after the spell that had caused it, and end in a substitute's.
+TEST(Slowness, ARateThatJumpsEveryFewOperationsIsNoise) {
+  SlownessTest test;
+  uint32_t alarms = 0;
+  for (int spell = 0; spell < 20; ++spell) {
+    for (int i = 0; i < 7; ++i) alarms += add(test, spell % 2 == 0 ? 0.85 : 1.35) && spell > 3;
+  }
+  EXPECT_EQ(alarms, 0);
+}
+
 Operation in_rows_of(uint16_t row_nodes, uint32_t pieces) {
   return {.count = pieces * 64, .plan = {.piece_elements = 64, .row_nodes = row_nodes}};
 }

@@ -21,7 +21,8 @@ class SlownessTest {
  private:
   double sum_ = 0;
   std::optional<double> last_slowdown_;
-  double noise_ = 0.25;  // Until it is known, only a gross slowdown counts.
+  double noise_ = 0;
+  double assumed_noise_ = 0.25;  // Until it is known, only a gross slowdown counts.
 };
 
 }  // namespace lc::protocol
