@@ -55,7 +55,7 @@ struct Body {
 // back in slabs. Any of the transport's methods may call these.
 class SlotSource {
  public:
-  static constexpr uint64_t kSlotBytes = 80 * kKiB;
+  static constexpr uint64_t kSlotBytes = 96 * kKiB;
   static constexpr uint32_t kSlotsInSlab = 32;
 
   virtual ~SlotSource() = default;

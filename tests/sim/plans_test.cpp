@@ -44,5 +44,17 @@ TEST_F(OwnPlan, FollowsTheQueues) {
   EXPECT_GT(piece_bytes(run(64)), congested);
 }
 
+// A sum that fits no slot is offered first, in every step.
+TEST(LongestPiecesOnACard, HaveSumsThatFitASlotEvenIfTheDataIsWide) {
+  Scenario scenario = small_job("calm", 128);
+  scenario.engine_costs = read_engine_costs(MACHINES "/costs/engine.toml");
+  scenario.workload.vector_bytes = 4 * kMiB;
+  scenario.choices.tuning.piece_bytes = 64 * kKiB;
+  scenario.choices.tuning.piece_forced = true;
+  const uint64_t usual = simulate(scenario).load.offers;
+  scenario.workload.data = workload::DataKind::kWide;
+  EXPECT_LT(simulate(scenario).load.offers, 1.5 * usual);
+}
+
 }  // namespace
 }  // namespace lc::sim

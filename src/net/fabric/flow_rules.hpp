@@ -11,16 +11,16 @@ namespace lc::net::fabric {
 
 // Up to here, copying a body twice costs less than the completion of a write.
 inline constexpr uint64_t kMostCopiedBytes = 4 * kKiB;
-// Room for the exact sum of a 64 KiB piece. Whatever is longer spends more time on the wire than
-// its offer costs.
+// Room for the sum of a 64 KiB piece, even of data so wide that it is truncated: 11 bytes an
+// element.
 inline constexpr uint64_t kSlotBytes = SlotSource::kSlotBytes;
 // What follows a body in its slot: a header, the frame's head, and notes.
 inline constexpr uint64_t kMostTrailerBytes = 512;
 inline constexpr uint64_t kUsualTrailerBytes = 3 * kCacheLineBytes;
 inline constexpr uint64_t kMostHeadBytesInSlot = 256;
 inline constexpr uint64_t kMostHeaderAndNotesBytes = 1536;  // In a packet.
-// Of a node, granted or in use: 95 MiB.
-inline constexpr uint32_t kMostSlots = 38 * SlotSource::kSlotsInSlab;
+// Of a node, granted or in use: 99 MiB.
+inline constexpr uint32_t kMostSlots = 33 * SlotSource::kSlotsInSlab;
 constexpr uint32_t most_slots(uint32_t processes) {
   return kMostSlots / processes / SlotSource::kSlotsInSlab * SlotSource::kSlotsInSlab;
 }
