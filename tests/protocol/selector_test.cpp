@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "protocol/core/stripe.hpp"
+
 namespace lc::protocol {
 namespace {
 
@@ -108,6 +110,16 @@ TEST(Selector, DoesNotTakeABusyCardForASocket) {
   Job job(kCardRoundTrip);
   job.run(8, 500us);
   EXPECT_EQ(job.piece_bytes(), 64 * kKiB);
+}
+
+TEST(Selector, HalvesACardsPiecesIfSeveralEnginesShareThem) {
+  Job job(kCardRoundTrip, 256, {.engines = 3});
+  EXPECT_EQ(job.piece_bytes(), 32 * kKiB);
+  job.run(8, 700us);
+  EXPECT_EQ(job.piece_bytes(), 32 * kKiB);
+  job.run(8, 400us, 0us, 1200 * kKiB);
+  EXPECT_TRUE(is_divided(job.operation_of(1200 * kKiB), 3));
+  EXPECT_EQ(job.piece_bytes(64 * kKiB), 8 * kKiB);
 }
 
 TEST(Selector, KeepsACardsPiecesWithinItsSlots) {

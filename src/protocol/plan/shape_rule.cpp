@@ -4,6 +4,7 @@
 
 #include "protocol/core/hierarchy.hpp"
 #include "protocol/core/link_profile.hpp"
+#include "protocol/core/stripe.hpp"
 
 namespace lc::protocol {
 
@@ -30,6 +31,10 @@ constexpr double kPassesWhenLate = 0.75;
 constexpr uint64_t kLeastPieceBytesOnSocket = 32 * kKiB;
 // Smaller ones are more than the engine can keep up with, and the sum of a larger one fits no slot.
 constexpr uint64_t kPieceBytesOnCard = 64 * kKiB;
+// Two engines keep up with shorter ones, which shorten every sum and hop. They share only a vector
+// of eight rounds, which is worth much shorter pieces still.
+constexpr uint64_t kLongestStripedPieceBytes = 32 * kKiB;
+constexpr uint64_t kLeastStripedPieces = 64;
 constexpr uint64_t kLargestPieceBytes = 256 * kKiB;
 // Less than this is not worth a message in a tunnel, even to spread the load.
 constexpr double kLeastShareBytes = 4 * kKiB;
@@ -56,6 +61,8 @@ double short_vector_factor(uint64_t call_bytes) {
 }
 
 double ideal_piece_bytes(uint64_t call_bytes, const Conditions& conditions, bool over_sockets) {
+  if (conditions.striped && !over_sockets && call_bytes >= kLeastDividedBytes)
+    return std::min(kLongestStripedPieceBytes, std::bit_floor(call_bytes / kLeastStripedPieces));
   const double factor =
       short_vector_factor(std::max(call_bytes, over_sockets ? 0 : conditions.train_bytes));
   const double passes = conditions.one_node_late ? kPassesWhenLate : kPasses;

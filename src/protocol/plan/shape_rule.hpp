@@ -30,6 +30,7 @@ struct Conditions {
   // Of the calls that are in flight with it, as the parts of one vector are, if that is more.
   uint64_t train_bytes = 0;
   uint32_t ranks_per_node = 1;
+  bool striped = false;  // Whether several engines of each node share a long vector.
 };
 
 // The piece size of `current` is kept unless it is well off, so that noise changes no plan.
