@@ -69,11 +69,12 @@ With no pieces, the main engine's rank can sum again, which gave 1,603 against 1
 
 ## What went wrong
 
-- **An eighth for the main engine** was meant to let it measure the node's pace by itself. But its few pieces passed the others' queues, and slow links went unseen.
+- **An eighth for the main engine** was meant to let it measure the node's pace by itself. But slow links went unseen, perhaps because its few pieces passed the others' queues.
   The first stripe now measures, and reports.
 - **Each pacer took the others' bytes in the card for a queue in the network,** and left gaps. A bystander's worst allreduce took 73 us, against 60 with one engine (256 ranks, no costs of ours).
   The engines now publish their backlogs, which count in a payload's wait: 65. Counting them towards the limit too was worse (79, and 1,573 against 1,537 for the step at 2,048 ranks).
-- **Two rounds in a stripe** show lateness too late: 1,547 us against 1,454, at 256 ranks in one row with no costs of ours. An operation is divided only with four for each.
+- **Two rounds in a stripe** lost: 1,547 us against 1,454, at 256 ranks in one row with no costs of ours. We suppose that lateness shows too late in them. An operation is divided only with four for each.
+- **On the rig a step took 300 ms.** Each endpoint there has card threads that spin, and three endpoints' shared the node's two cores for them. With a core for each card, the stall was gone.
 
 ## Where that leaves the step
 
@@ -92,7 +93,8 @@ their time is in the copies, which every rank makes for itself, engine or not.
 
 ## What is left
 
-- **It has not been timed on real cores.** The machine was too busy for the rig. When a stripe's rank is the late one, its thread takes the turns. The model gives that thread
+- **No gain has been shown on real cores.** The one run, on a busy machine with two nodes of three ranks at 25 Gb/s, where the link is the limit, exposed 4.9 ms against one engine's 4.6.
+  When a stripe's rank is the late one, its thread takes the turns. The model gives that thread
   a core at once, and the real one must compete for it. That now happens in three steps of eight, and not in one.
 - **A bystander is protected less,** since each engine may have a payload on its way to a congested receiver.
 - **Several slow links at once** were not relieved in a job with none of our costs: five cores fold so slowly that the links stood out too little. One slow link is.
