@@ -26,6 +26,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [And if one node is slow?](shares.md) | It declines its share by a lease, without agreement. The same substitutes serve late nodes and stragglers. |
 | [How does a node know that it is slow?](finding-slow-nodes.md) | Owners time it, and the commit carries the mean. Three simpler signals failed. |
 | [Where does a late rank's input go?](joining-at-the-root.md) | Straight to the root of each piece, instead of three hops. |
+| [Who takes it there?](relaying.md) | Its row's owners, since the late node has no time to ask every root for a slot. |
 | [And if the same rank is always late?](straggler-as-root.md) | With local completion, it is sent the others' sum beforehand and finishes the sum itself. |
 | [How are 8 bytes summed?](small-values.md) | On the agreement's own messages. |
 | [And a few kilobytes?](short-vectors.md) | Up to 1 KiB, or 4 KiB with large packets, rides on the agreement too, which saves a round. |

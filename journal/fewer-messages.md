@@ -3,7 +3,7 @@
 **Decision.** On a card a long vector goes in pieces of 64 KiB, through rows of 8. A late rank still joins at the root, although that no longer gains anything there. Dense results are no longer packed on a fast
 link, since each one then costs a slot and a task on every node. Sizes that differ by level or by direction were worked out, and not built.
 
-**Later:** halo blocks for one node have since come to [share a message](halo-bundles.md).
+**Later:** halo blocks for one node have since come to [share a message](halo-bundles.md), owners [relay](relaying.md) for a late node, and nodes with stripes use [32 KiB](plan-rule.md#later-shorter-pieces-on-slow-sockets-and-with-stripes).
 
 All figures are modelled mean steps in us: `karsvik.toml`, 8,192 ranks, library buffers, agreed completion, one seed, 4 to 6 steps. The
 [engine's costs](cheap-engine.md) changed while we worked, so only figures of one table compare.

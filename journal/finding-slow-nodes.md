@@ -52,3 +52,10 @@ subtracted from each sample: with the limit alone, uneven links in the namespace
 
 A link that has lost 40% keeps up once it is relieved, and so looks healthy. The end of each lease is therefore a trial. Leases grow from 3 operations to 32, so those
 trials cost one or two slow steps in 33, and a node that has recovered waits 32 operations at most.
+
+## Rates that jump
+
+We modelled 32 nodes on 10 Gb/s whose sending takes 1 to 2 times as long, drawn afresh every 100 ms, or seven steps, with stalls besides. Relief cost 7.5, 6.8 and 5.4% of the step on three seeds of 150 steps.
+A jump counted as noise for only a few operations, so each slow spell ended in a lease, about when it was over. Noise now rises as quickly as before and falls three times as slowly, and the cost is 2.4, 1.3 and 0.8%.
+With the shorter rest after a failed lease (2438f9fa), which came meanwhile, it is 3.3, 3.1 and 5.6%. **So the harm is not ruled out.**
+Asking for a gain of 1.2 in place of 1.05 did about as well, but a smaller step that way already cost 2% where links are slow for long.

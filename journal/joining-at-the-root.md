@@ -2,7 +2,7 @@
 
 **Decision.** A late rank's input goes straight to the root of each piece, where everybody else's sum is waiting. That is one hop in place of three.
 
-Among more than 64 nodes this now needs 16 rounds of pieces, which a card's 64 KiB do not give: see [fewer messages](fewer-messages.md).
+**Overturned in part:** the late input now goes to its row's owners, which [relay it](relaying.md) to the roots.
 
 Modelled figures are mean steps in us on `karsvik.toml`: 8,192 ranks, library buffers, agreed completion, pieces of 16 KiB in rows of 16,
 2 to 4 steps of one seed. They rank options; [the final ones](earlier-figures.md) came later.

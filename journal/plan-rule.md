@@ -5,7 +5,7 @@ judged from the round trip and from how long its own calls take. One late node h
 
 Real runs later changed the rule for tunnels: see [dropping queues](dropping-queues.md#the-late-rank-and-the-plan).
 
-A card now gets [pieces of 64 KiB in rows of 8](fewer-messages.md).
+A card now gets [pieces of 64 KiB in rows of 8](fewer-messages.md), or 32 KiB with stripes, and sockets got [shorter pieces](#later-shorter-pieces-on-slow-sockets-and-with-stripes).
 
 ## The problem
 
@@ -67,3 +67,32 @@ passed for a socket's, and the pieces ran away to 256 KiB. The transport now say
 ### Before that change
 
 At 100 Gb/s over TCP the rule stops one doubling short, and leaves 8 to 10% more exposed than the best plan. A longer time for sockets would mend that and cost 10 Gb/s as much: the two differ in what limits them, the cores or the link, and a call's time does not say which.
+
+## Later: shorter pieces on slow sockets, and with stripes
+
+**Sockets.** Pieces are now 24 KiB more than a node gets through in 70 us. Modelled exposed us, library buffers, nobody late:
+
+| | 120 us | the square root (df4d1ce2) | **24 KiB and 70 us** | the best forced piece |
+|---|--:|--:|--:|--:|
+| 10 Gb/s, 64 nodes | 8,642 | 8,141 | 8,134 | 7,833 |
+| 25 Gb/s, 32 nodes | 3,891 | 3,436 | 3,540 | 3,396 |
+| 100 Gb/s, 32 nodes | 3,044 | 3,131 | 2,950 | 2,938 |
+
+The first two columns are from before the halo's blocks were bundled, which saved up to 110. With a late rank the rule is within 4% of the best, but 10% at 25 Gb/s.
+
+We first wanted to tell a slow link from slow cores by the queue delay. In the model it does so perfectly: none where the cores are the limit, and 890 us at 10 Gb/s. But real nodes on a busy machine's loopback
+reported up to 21 ms, and the more the shorter the pieces were, so they would have been driven to the worst size. Queues therefore still count through the time of a call, and `sim.OwnPlan` tests that.
+The square root of the throughput cost four real nodes of two ranks a tenth: 5,148, 4,638 and 4,677 us exposed against 4,294, 4,217 and 4,165. The final rule gives them 172 KiB at that throughput, and was not timed there again.
+
+**A card, with two stripes.** Modelled mean steps in us at 2,048 ranks, rows of 8:
+
+| pieces, KiB | 64 | 44 | **32** | 22 | 32, rows of 16 | 32, rows of 4 |
+|---|--:|--:|--:|--:|--:|--:|
+| `karsvik` | 1,594 | 1,582 | 1,556 | 1,613 | 1,618 | 1,552 |
+| `one-late` | 1,522 | 1,491 | 1,497 | 1,593 | 1,503 | 1,511 |
+| `calm` | 1,438 | 1,389 | 1,355 | 1,399 | 1,386 | 1,383 |
+| `diffuse` | 1,805 | 1,739 | 1,725 | 1,778 | 1,775 | 1,751 |
+
+One size is within 0.5% of the best for all, so on a card it no longer moves. Only a vector of eight rounds is striped, so shorter ones get 64 pieces: `calm` with 1 MiB went from 1,189 to 1,038, and with 512 KiB from 1,119 to 1,034.
+
+**Wide data.** The sum of a 64 KiB piece takes 88 KiB, and fitted no slot of 80. Slots now have 96 KiB, and there are fewer. With one engine, `calm` went from 1,866 to 1,525; pieces of 44 KiB gave 1,554.

@@ -43,7 +43,7 @@ body that it had to offer. Used slots are replaced on whatever goes the other wa
 poll sends a packet. Slots unused for 150 ms go back. No schedule needs to be known, with one exception: a late node sends straight
 to roots that have seldom heard from it, so it asks them for slots while it waits.
 
-**One size of slot,** 80 KiB, holds the exact sum of a 64 KiB piece. Lines that are not written cost no cache, so sizes would only
+**One size of slot,** 80 KiB ([later 96](plan-rule.md#later-shorter-pieces-on-slow-sockets-and-with-stripes)), holds the exact sum of a 64 KiB piece. Lines that are not written cost no cache, so sizes would only
 save locked memory. Slots lie in the engine's own heap, which every communicator's ranks can read.
 
 **Registration** is by the pages of each body, once, for as long as its mapping lives. Whole blocks would be simpler, but the room for
