@@ -28,8 +28,8 @@ CASES = {**{name: name for name in WORKLOADS},
          **{f"calm, {kind} data": f"calm --data {kind}" for kind in ("wide", "sparse", "owned")}}
 # Steps differ from each other only where other traffic comes and goes.
 STEPS = {"karsvik": 40, "bursts": 20, "slow-link": 20, "slow-links": 20}
-SEEDS = (131, 132, 133)
-TUNING_SEED = 130
+SEEDS = (231, 232, 233)
+TUNING_SEED = 230
 COLUMNS = ("case", "side", "seed", "workload", "options", "mean_step_us", "p50_step_us", "p99_step_us",
            "exposed_us", "floor_step_us", "p99_victim_us", "plan_piece_bytes", "plan_row_nodes", "wrong")
 KIB = 1024
@@ -47,10 +47,10 @@ def grid(piece_kib, row):
 
 def rivals():
     """Tunes the fixed schedules, with and without exact sums and the commit, on a seed of their own."""
-    shapes = [plan(64, 4), plan(64, 8), plan(44, 4), f"{plan(64, 4)} --pacing off"]
+    shapes = [plan(32, 8), plan(32, 4), plan(64, 4), plan(64, 8), f"{plan(32, 4)} --pacing off"]
     sides = [*(("fixed", f"--baseline grid {shape}") for shape in shapes),
              ("fixed", f"--baseline halving --piece-bytes {64 * KIB}"),
-             *(("grid-agreed", f"--baseline grid-agreed {shape}") for shape in shapes[:2])]
+             *(("grid-agreed", f"--baseline grid-agreed {shape}") for shape in shapes[:3])]
     for (case, workload), (side, options) in itertools.product(CASES.items(), sides):
         yield case, side, TUNING_SEED, f"{workload} --steps 4", f"-w 2 {options}"
 
@@ -80,7 +80,7 @@ def programs(tuned):
 
 def plans():
     """The library's own choice against forced plans."""
-    shapes = [(44, 4), (64, 4), (64, 8), (128, 4)]
+    shapes = [(24, 8), (32, 4), (32, 8), (44, 8), (64, 8)]
     for case, workload in CASES.items():
         yield case, "library", TUNING_SEED, f"{workload} --steps 12", ""
     for (case, workload), shape in itertools.product(CASES.items(), shapes):
