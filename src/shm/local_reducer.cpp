@@ -14,15 +14,24 @@ OpState* LocalReducer::op_state(Seq seq) {
 }
 
 bool LocalReducer::run_task() {
-  for (uint32_t number = 0; number < info_.engines; ++number) {
-    TaskBoard& board = memory_.header().tasks[number];
-    const std::optional<uint32_t> place = board.claim();
-    if (!place) continue;
-    run_claimed_task(board, *place);
-    memory_.engine_host(number).wake_engine();
-    return true;
+  for (uint32_t engine = 0; engine < info_.engines; ++engine) {
+    if (run_task_of(engine)) return true;
   }
   return false;
+}
+
+bool LocalReducer::run_task_of(uint32_t engine) {
+  TaskBoard& board = memory_.header().tasks[engine];
+  const std::optional<uint32_t> place = board.claim();
+  if (!place) return false;
+#ifdef __SANITIZE_THREAD__
+  // This process's main engine may have folded an addend, and another process have posted the task.
+  for (Seq seq = 0; engine > 0 && seq < protocol::kWindow; ++seq)
+    memory_.slot(seq).counters.finished.load();
+#endif
+  run_claimed_task(board, *place);
+  memory_.engine_host(engine).wake_engine();
+  return true;
 }
 
 void LocalReducer::run_claimed_task(TaskBoard& board, uint32_t place) {

@@ -19,7 +19,9 @@ class LocalReducer {
   // Nothing if the operation is not open yet.
   OpState* op_state(Seq seq);
 
+  // A rank takes any engine's task, and an engine only its own.
   bool run_task();
+  bool run_task_of(uint32_t engine);
   bool fold_final(Seq last);
   bool fold_early(Seq last, Time now, Duration fold_delay);
   // A fold that the caller has claimed. Returns the bytes written.

@@ -71,7 +71,7 @@ void SimEngine::wake_engine(uint32_t number) {
   node_.engine_woke_another = true;
 }
 
-bool SimEngine::run_task() { return start_work(node_.memory.claim_task()); }
+bool SimEngine::run_task() { return start_work(node_.memory.claim_task_of(number_)); }
 
 bool SimEngine::fold_final(Seq /*last*/) { return start_work(node_.memory.claim_final()); }
 

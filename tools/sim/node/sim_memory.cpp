@@ -81,13 +81,18 @@ Payload SimMemory::pack(const Payload& doubles, Effort& effort) const {
 }
 
 std::optional<Work> SimMemory::claim_task() {
-  for (Tasks& tasks : tasks_) {
-    const std::optional<uint32_t> place = tasks.queue.claim();
-    if (!place) continue;
-    tasks.work[*place].start = world_.now();
-    return std::move(tasks.work[*place]);
+  for (uint32_t engine = 0; engine < tasks_.size(); ++engine) {
+    if (std::optional<Work> work = claim_task_of(engine)) return work;
   }
   return std::nullopt;
+}
+
+std::optional<Work> SimMemory::claim_task_of(uint32_t engine) {
+  const std::optional<uint32_t> place = tasks(engine).claim();
+  if (!place) return std::nullopt;
+  Work& work = work_at({engine, *place});
+  work.start = world_.now();
+  return std::move(work);
 }
 
 std::optional<Work> SimMemory::claim_final() {

@@ -63,6 +63,7 @@ class SimMemory final : public engine::NodeMemory {
   }
   bool may_have_finals() const { return may_have_finals_; }
   std::optional<Work> claim_task();
+  std::optional<Work> claim_task_of(uint32_t engine);
   std::optional<Work> claim_final();
   std::optional<Work> claim_early();
   Work prepare(SimOp& op_state, const protocol::Fold& fold);
