@@ -116,7 +116,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [What did earlier versions measure?](earlier-figures.md) | Every run and goal up to ea5763c, with the only figures on 256 machines and more. |
 | [What does the simulator model?](simulator.md) | Only cores, memory, cards and switches. The protocol is the real one. |
 | [What does our own code cost?](engine-costs.md) | Each turn of the running engine is timed, and the model charges what is fitted to its counts. |
-| [Is the model right where cores are the limit?](rig.md) | Spare cores played 50 Gb/s cards. After three faults of the rig were mended, eight of nine predictions were within 15%. The rig also found a lock held across a yield. |
+| [Is the model right where cores are the limit?](rig.md) | Spare cores played 50 Gb/s cards. With three faults of the rig mended, five to eight of nine predictions are within 15%. The model overstates what following arrivals gains. The rig also found a lock held across a yield. |
 | [Can it use many cores?](parallel-simulator.md) | Yes, with the same output on any number of threads. On 16 it is 6.2 times faster than the first version. |
 | [Does it predict real runs?](validation.md) | The first prediction was 56% off. It is calibrated without collectives, and checked against ns-3. |
 | [And machines whose cores carry packets?](tunnelled-machines.md) | It models their network stack and their freezes. Its prediction for 256 machines missed. |

@@ -1,7 +1,8 @@
 # The model where the cores are the limit
 
-**Decision.** Spare cores play 50 Gb/s cards under the real transport, and the model is checked against that. Three tries missed the aim of 15%, mostly through
-faults of the rig itself. With those mended, eight of nine predictions were within it. Following arrivals really gains 19 to 25% on `grid-agreed`, where the model says 34%.
+**Decision.** Spare cores play 50 Gb/s cards under the real transport, and the model is checked against that. **It still misses the aim of 15%:** with three faults of the rig mended,
+eight of nine predictions were within it in one try, and five in the last. With a late rank the library really gains 19 to 25% on `grid-agreed`, where the model says
+34 to 45%, and is level with the plain grid.
 
 ## The rig
 
@@ -89,3 +90,18 @@ the library on `karsvik`, at 1,179 / 950.
 **What is left** is probably the last sum of a piece. It writes the result, whose lines every rank has read two steps before. Three partials took 5,400 us for 4 MiB
 into the result and 2,980 into a partial, though the model prices both alike. Here each node rounds a third of the vector. Among 1,024 nodes a root
 rounds one piece, which would add about 10 us to a step. We did not charge it, because the fixed grids, which write the same results, are not underestimated.
+
+## Last try, at 8b21fb6f
+
+Five runs each. Nodes of four ranks run one engine, so this does not check [stripes](stripes.md). Real / model, with the misses in bold:
+
+| | library | `grid` | `grid-agreed` |
+|---|--:|--:|--:|
+| `calm` | 2,074 / 1,999 | 1,882 / 1,905 | 2,106 / 2,026 |
+| `one-late` | **1,265 / 981** | **1,243 / 1,502** | 1,573 / 1,795 |
+| `karsvik` | **1,202 / 991** | **1,198 / 1,505** | 1,581 / 1,796 |
+
+**Five of nine.** The real times are within 15% of the try before, but the calibration found folds a quarter slower (3.6 GB/s against 4.7). The fixed grids are bound by
+their folds, so their predictions rose by a fifth and overshot. The library is underestimated by 15 to 22% in both tries, whatever the calibration.
+The ranking is right against `grid-agreed`, and wrong against `grid`: the model puts the library a third ahead, and they are level.
+The calibration loads every core, where a late node folds while the others have less to do. A rig on real cores, of one die for each node, is what would settle this.
