@@ -3,6 +3,7 @@
 **Decision.** The model charges our engine and transport on top of the frozen 0.25 us, from a table that `benchmarks/rig/engine_costs.py` measures.
 It times every turn of one node in a running job of 256, and fits a cost to each thing that the engine counts. The simulator keeps the same counts.
 An end of a message costs 1.65 us all told, where 4f2490f cost 3.26 on the same Xeon. The `karsvik` step is then **1,804 us, and misses the goal of 1,500.**
+The table dates from before [stripes](stripes.md), and has only been [compared](#after-stripes) with the code since.
 
 ## The problem
 
@@ -87,3 +88,28 @@ messages without a payload, which cost 1.5 us at each end. The plain grid has al
 - The ranks' own calls into the library, beyond one handoff each.
 - The engine on a machine whose cores copy into sockets. Those models were checked without it, and a send costs 4 to 14 us there.
 - `scripts/three_failures.py` charges nothing, since it is about schedules. With the first table, one of its tested claims failed at 256 ranks.
+
+## After stripes
+
+**The table could not be measured again on its Xeon.** With nothing else of ours running there, b87bcef read 3.2 us among 256 nodes, where nearly the same engine had read 1.65,
+and later runs ranged up to 9.6. We suspect the host's other tenants, but could not see them. So the table depends on the hour by a factor of two or more, and ours is from a good one.
+
+Instead, b87bcef and 8b21fb6f took turns on a quiet virtual EPYC, among 64 nodes. Medians of 12 runs each, in us:
+
+| | b87bcef | One engine | Three engines |
+|---|--:|--:|--:|
+| Pieces, and nodes in a row | 64 KiB, 4 | 64 KiB, 4 | 32 KiB, 8 |
+| **Each end, all told** | **3.00** | **3.15** | **2.86** |
+| Its range | 2.42 to 3.53 | 2.81 to 3.98 | 2.52 to 3.29 |
+| A turn | 0.92 | 0.97 | 1.28 |
+| Sending, receiving a control message | 2.22, 2.48 | 2.35, 2.45 | 2.52, 3.05 |
+| A contribution | 2.42, 2.04 | 2.51, 2.09 | 2.53, 1.48 |
+| A local piece | 0.89 | 0.70 | 0.00 |
+| A result | 1.19, 1.10 | 1.31, 1.20 | 1.19, 0.59 |
+| A halo message | 1.91, 1.80 | 2.83, 2.27 | 2.71, 3.03 |
+| Posting, collecting a task | 1.24, 2.18 | 1.77, 2.19 | 1.36, 1.77 |
+| An entry, a commit | 10.6, 6.5 | 6.1, 7.1 | 7.6, 7.6 |
+
+The totals differ by less than their ranges. But the main engine's work has become dearer than the table says, and it lies on the critical path: some 25 control messages
+follow the last result, and a fifth more for those would be about 10 us a step. Each halo message here has one block, so it pays for bundling and gains nothing by it.
+Only the library's own schedule was compared.
