@@ -27,7 +27,10 @@ WORKLOADS = ("karsvik", "one-late", "same-late", "few-late", "node-late", "calm"
 CASES = {**{name: name for name in WORKLOADS},
          **{f"calm, {kind} data": f"calm --data {kind}" for kind in ("wide", "sparse", "owned")}}
 # Steps differ from each other only where other traffic comes and goes.
-STEPS = {"karsvik": 40, "bursts": 20, "slow-link": 20, "slow-links": 20}
+STEPS = {"karsvik": 20}
+# A step takes ten seconds to simulate, so only these get three seeds and a tuning of their own.
+TARGETS = ("karsvik", "one-late", "calm")
+CONGESTED = ("bursts", "slow-link", "slow-links")
 SEEDS = (231, 232, 233)
 TUNING_SEED = 230
 COLUMNS = ("case", "side", "seed", "workload", "options", "mean_step_us", "p50_step_us", "p99_step_us",
@@ -51,31 +54,37 @@ def rivals():
     sides = [*(("fixed", f"--baseline grid {shape}") for shape in shapes),
              ("fixed", f"--baseline halving --piece-bytes {64 * KIB}"),
              *(("grid-agreed", f"--baseline grid-agreed {shape}") for shape in shapes[:3])]
-    for (case, workload), (side, options) in itertools.product(CASES.items(), sides):
-        yield case, side, TUNING_SEED, f"{workload} --steps 4", f"-w 2 {options}"
+    for case, (side, options) in itertools.product(TARGETS, sides):
+        yield case, side, TUNING_SEED, f"{case} --steps 3", f"-w 2 {options}"
 
 
 def steps(tuned):
     """The headline. The library chooses its own plan; the others are the best of `rivals`."""
-    for case, seed in itertools.product(CASES, SEEDS):
-        workload = f"{CASES[case]} --steps {STEPS.get(case, 10)}"
-        yield case, "agreed", seed, workload, ""
-        yield case, "local", seed, workload, "--completion local" + (" -w 30" if case == "same-late" else "")
-        for side in ("fixed", "grid-agreed"):
-            yield case, side, seed, workload, tuned[case, side][0]["options"]
+    for case in (case for case in WORKLOADS if case not in CONGESTED):
+        workload = f"{case} --steps {STEPS.get(case, 6)}"
+        for seed in SEEDS if case in TARGETS else SEEDS[:1]:
+            yield case, "agreed", seed, workload, "-w 8"
+            yield case, "local", seed, workload, f"--completion local -w {30 if case == 'same-late' else 8}"
+            for side in ("fixed", "grid-agreed"):
+                yield case, side, seed, workload, tuned[case if case in TARGETS else "one-late", side][0]["options"]
+
+
+def congestion():
+    """Long enough for many slow links to come and go."""
+    yield "calm", "library", SEEDS[0], "calm --steps 10", ""
+    for case in CONGESTED:
+        yield case, "library", SEEDS[0], f"{case} --steps 200", ""
 
 
 def programs(tuned):
     """The README's table: `karsvik` as each kind of program plays it. The rivals get the same calls and buffers."""
     kinds = {"unchanged": "--order blocking --buffers private", "nonblocking": "--buffers private",
              "MPI_Alloc_mem": "--buffers in-place", "ported": "--buffers shared"}
-    workload = "karsvik --steps 20"
-    for (case, calls), seed in itertools.product(kinds.items(), SEEDS):
-        yield case, "library", seed, workload, calls
-        for side in ("fixed", "grid-agreed"):
-            yield case, side, seed, workload, f"{tuned['karsvik', side][0]['options']} {calls}"
-        for piece_kib in (32, 64):
-            yield case, "binomial", seed, workload, f"-w 2 --baseline binomial --piece-bytes {piece_kib * KIB} {calls}"
+    workload, seed = "karsvik --steps 10", SEEDS[0]
+    for case, calls in kinds.items():
+        yield case, "library", seed, workload, f"-w 8 {calls}"
+        yield case, "fixed", seed, workload, f"{tuned['karsvik', 'fixed'][0]['options']} {calls}"
+        yield case, "binomial", seed, workload, f"-w 2 --baseline binomial --piece-bytes {64 * KIB} {calls}"
 
 
 def plans():
@@ -150,7 +159,7 @@ def pacing():
                f"-w 3 {plan(64, 4)} --victim-us 100 --pacing {window} {link}")
 
 
-SUITES = {suite.__name__: suite for suite in (rivals, steps, programs, plans, variants, sizes, short, traces, pacing)}
+SUITES = {suite.__name__: suite for suite in (rivals, steps, programs, congestion, plans, variants, sizes, short, traces, pacing)}
 
 
 def results_of(arguments, suite):
@@ -219,6 +228,7 @@ def table(arguments):
         best = best_by_case(read(arguments, suite))
         cases, sides = (dict.fromkeys(names) for names in zip(*best))
         columns = {"steps": ("mean_step_us", "p99_step_us"), "programs": ("mean_step_us",),
+                   "congestion": ("mean_step_us",),
                    "variants": ("mean_step_us",),
                    "pacing": ("mean_step_us", "p99_victim_us")}.get(suite, ("exposed_us",))
         listed = lambda rows, column: ", ".join(f"{float(row[column]):,.0f}" for row in rows)
