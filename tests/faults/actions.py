@@ -170,6 +170,32 @@ class Observe:
 
 
 @dataclass
+class WhenInUse:
+    """Deals the `faults` once a mechanism's count is seen to rise on a rank's node, or else after
+    `patience_s`. The summary counts the jobs of each kind."""
+
+    mechanism: str
+    rank: int
+    faults: tuple
+    patience_s: float = 6.0
+    after_s: float = 0.0
+
+    def play(self, job):
+        def deal(fault):
+            time.sleep(fault.after_s)
+            fault.play(job)
+
+        give_up = time.monotonic() + self.patience_s
+        first = latest = job.uses_of(self.mechanism, self.rank)
+        while latest <= first and time.monotonic() < give_up:
+            time.sleep(0.1)
+            latest = job.uses_of(self.mechanism, self.rank)
+        job.paths_seen[f"jobs_{'with' if latest > first else 'without'}_{self.mechanism}"] += 1
+        with ThreadPoolExecutor(len(self.faults)) as threads:
+            list(threads.map(deal, self.faults))
+
+
+@dataclass
 class Stop:
     """A pause that the job is to wait out. It is logged, and so excuses an error, only from the
     start of the `loss`, if there is one. That is dealt `seconds` into it."""

@@ -1,6 +1,7 @@
 """Starts fault_client under `latecomer run`, and finds and signals the processes of that job."""
 
 import contextlib
+import json
 import os
 import secrets
 import signal
@@ -119,6 +120,14 @@ class Job:
             if self._ranks[rank][1] is not None:
                 with contextlib.suppress(ProcessLookupError):
                     signal.pidfd_send_signal(self._ranks[rank][1], number)
+
+    def uses_of(self, mechanism, rank):
+        """On that rank's node, as `latecomer status` counts them. For the job's first processes."""
+        self._find_ranks()
+        status = subprocess.run([self._launcher, "status", str(self._ranks[rank][0]), "--json"],
+                                capture_output=True, check=False)
+        jobs = json.loads(status.stdout)["jobs"] if status.returncode == 0 else []
+        return sum(comm["mechanisms"].get(mechanism, 0) for job in jobs for comm in job["communicators"])
 
     def environment_of(self, rank):
         text = Path(f"/proc/{self._ranks[rank][0]}/environ").read_text()

@@ -10,6 +10,7 @@ from link_scenarios import LinkScenarios
 from local_scenarios import LocalScenarios
 from mixed_scenarios import MixedScenarios
 from network_scenarios import NetworkScenarios
+from path_scenarios import PathScenarios
 from process_scenarios import ProcessScenarios
 from rejoin_scenarios import RejoinScenarios
 from situation import COMMITTEE_LIMIT, Limits
@@ -46,7 +47,7 @@ class Plan:
 
 
 class Planner(ProcessScenarios, LocalScenarios, NetworkScenarios, MixedScenarios, RejoinScenarios,
-              FastScenarios, StoppedScenarios, LinkScenarios, SoftRoceScenarios):
+              FastScenarios, StoppedScenarios, LinkScenarios, SoftRoceScenarios, PathScenarios):
     """Draws the job and its load, which a scenario then amends."""
 
     def __init__(self, name, seed, in_lab):
@@ -86,6 +87,7 @@ ON_REQUEST = ["paused_quorum", "during_create", "bypassed_link", "bypassed_wide_
               *(name for name in SCENARIOS if name.startswith(("narrowed_", "tcp_", "mixed_", "rejoin_"))),
               *(name for name in SCENARIOS if name.startswith(("quick_", "lent_", "training_", "stopped_"))),
               *(name for name in SCENARIOS if name.startswith(("link_", "verbs_"))),
+              *(name for name in SCENARIOS if name.startswith(("striped_", "relayed_", "bundled_"))),
               *COMPLETING_LOCALLY, *ON_SLOW_LINKS, *ON_COLD_PATHS]
 NEED_A_LAB = set(SCENARIOS[SCENARIOS.index("node_cut_off"):])
 WITH_ONE_NODE = {"one_rank", "rank_zero", "half_the_ranks", "brief_pauses", "very_late_rank",

@@ -15,7 +15,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "scripts"))
 
 import netlab  # noqa: E402
-from actions import Cut, Kill, Pause  # noqa: E402
+from actions import Cut, Kill, Pause, WhenInUse  # noqa: E402
 from choices import Choices  # noqa: E402
 
 # An emulated processor is ten or twenty times slower. The checker scales every limit with this.
@@ -112,6 +112,18 @@ class SoftRoceScenarios(Choices):
         node = self._over_verbs()
         self._add(Pause(self._rank_or_node(node), 0.3), self._once_connected())
         self._add(Cut([node], self._rest([node]), 0.1), self._once_connected() + 2)
+
+    def verbs_striped_loss(self):
+        """Of a rank that runs the engine of a stripe, or of its node's RDMA."""
+        node = self._over_verbs()
+        self._set_sizes([2, 2, 2])
+        self.plan.arguments[self.plan.arguments.index("--vector-bytes") + 1] = 512 << 10
+        self.plan.settings |= {"LATECOMER_ENGINES": "3", "LATECOMER_PIECE_BYTES": str(16 << 10),
+                               "LATECOMER_ROW_NODES": "3"}
+        main, host = self._ranks_on([node])
+        loss = self._random.choice([Kill([host]), Pause([host], LASTING_S),
+                                    Cut([node], self._rest([node]), LASTING_S, only_tcp=True)])
+        self._add(WhenInUse("stripes", main, (loss,), patience_s=20), self._once_connected())
 
     def verbs_rejoin_after_a_kill(self):
         self._add(Kill(self._rank_or_node(self._rejoining_over_verbs())), self._once_connected())
