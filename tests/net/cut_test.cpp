@@ -238,7 +238,9 @@ TEST_P(Cut, OfSomePacketsCostsOnlyTime) {
     a->transport->send(1, Lane::kBulk, sent.back().head, body_of(sent.back().body));
   }
   ASSERT_TRUE(run_until([&] { return b->frames.size() == sent.size(); }));
-  EXPECT_TRUE(b->frames == sent);
+  // Over a fabric, a body that finds a slot overtakes one that waits for a place.
+  EXPECT_TRUE(GetParam() == "tcp" ? b->frames == sent
+                                  : bodies_last(b->frames) == bodies_last(sent));
   EXPECT_THAT(a->losses, IsEmpty());
 }
 
