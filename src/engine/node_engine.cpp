@@ -60,6 +60,7 @@ bool NodeEngine::poll_entries(Time now) {
     while (OpView* view = node_.memory.find(entered_ + 1)) {
       watch_entered(*view);
       participant().handle_entry(now, entered_, view->operation());
+      watches_.back().is_known = true;
     }
   } else {
     while (const StripeBoard::Start* start = node_.stripes.find_start(starts_)) {
@@ -67,6 +68,7 @@ bool NodeEngine::poll_entries(Time now) {
       watch_entered(view);
       ++starts_;
       participant().handle_start(now, entered_, view.operation(), start->declined());
+      watches_.back().is_known = true;
     }
   }
   return entered_ != before;
@@ -81,6 +83,7 @@ void NodeEngine::watch_entered(OpView& view) {
 // Anything that the participant is told may commit the operation, after which its memory is no
 // longer ours to read.
 bool NodeEngine::poll_operation(Time now, Watch& watch) {
+  if (!watch.is_known) return false;
   if (poll_stripes(now, watch)) return true;
   bool progressed = false;
   if (!watch.arrived) {

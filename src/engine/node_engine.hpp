@@ -93,6 +93,7 @@ class NodeEngine final : protocol::NodeIo {
     uint32_t next_unfolded = 0;
     uint32_t next_folded = 0;
     uint32_t halo_entries = 0;
+    bool is_known = false;  // To the participant. An exception may have cut its entry short.
     bool arrived = false;
     bool all_reported = false;
     std::vector<uint32_t> folding;  // Positions below the next whose final folds still run.
