@@ -70,3 +70,8 @@ Reading stripes, the tree, relays, halo bundles, the codec and the close over ve
 
 No fault test was deleted. Three tests of speed or of paths became looser: a bound on messages in `simulation_test` went from 1.5 to 1.6, `paths_test` allows for relays and straight reports,
 and all but one of the older tests in `relief_test` force one engine.
+
+## Fixes from the last runs of the tests
+- **A failed allocation aborted the process,** if it struck while an operation was being entered. The engine went on polling an operation that the participant had never been given. The fault was older, and
+  other allocations had only moved it into the sweep's reach. Failing every allocation in turn showed it in 3 runs of 4, and in none of 4 after ace54253.
+- **`Cut.OfSomePacketsCostsOnlyTime` asked for more than the transport promises:** that frames with a body come in order. Over a fabric they had done so by chance. It now compares them in any order there, and in order over TCP.
