@@ -75,3 +75,6 @@ and all but one of the older tests in `relief_test` force one engine.
 - **A failed allocation aborted the process,** if it struck while an operation was being entered. The engine went on polling an operation that the participant had never been given. The fault was older, and
   other allocations had only moved it into the sweep's reach. Failing every allocation in turn showed it in 3 runs of 4, and in none of 4 after ace54253.
 - **`Cut.OfSomePacketsCostsOnlyTime` asked for more than the transport promises:** that frames with a body come in order. Over a fabric they had done so by chance. It now compares them in any order there, and in order over TCP.
+
+Another reviewer read both, and repeated the check on ace54253: 79 jobs with 108 faults, over TCP, with stripes and over verbs, had no violation. The slowest error took 1.66 s.
+By reading, that reviewer found a second crash after the same failed allocation, when a slow node's lease arrived for the operation. The null check that mends it, with a test, came after those jobs.

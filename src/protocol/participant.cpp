@@ -214,7 +214,8 @@ void Participant::deliver(Time now, Active& active, NodeId from, Message&& messa
 void Participant::handle_lease(NodeId from, Lease lease) {
   relief_.handle_lease(from, lease);
   for (const auto& active : active_) {
-    if (active->relief.number > 0 && lease.covers(active->relief.number))
+    // An exception during its entry leaves an operation without a schedule.
+    if (active->schedule && active->relief.number > 0 && lease.covers(active->relief.number))
       active->schedule->handle_declined(from);
   }
 }

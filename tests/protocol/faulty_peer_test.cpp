@@ -16,7 +16,8 @@ class FaultyPeer : public testing::Test, NodeIo {
   void enter(Algorithm algorithm, Kind kind, uint64_t count) {
     if (!participant)
       participant.emplace(layout, 0, ledger, host(), Participant::Options{.algorithm = algorithm});
-    operation = plan_operation({count, 0, kind, LC_FLOAT64, LC_SUM}, 0, layout, {512}, algorithm);
+    operation =
+        plan_operation({count, 0, kind, LC_FLOAT64, LC_SUM}, 0, layout, {piece_bytes}, algorithm);
     participant->handle_entry({}, ++seq, operation);
     participant->handle_arrival({}, seq, {});
   }
@@ -29,12 +30,14 @@ class FaultyPeer : public testing::Test, NodeIo {
   Layout layout = layout_of({1, 1, 1, 1});
   Ledger ledger{};
   std::optional<Participant> participant;
+  uint32_t piece_bytes = 512;
   Seq seq = 0;
   Operation operation;
   std::vector<NodeId> destinations;
 
- private:
   NodeIo& host() { return *this; }
+
+ private:
   void send(NodeId to, Urgency /*urgency*/, Message&& /*message*/) override {
     destinations.push_back(to);
   }
@@ -43,9 +46,20 @@ class FaultyPeer : public testing::Test, NodeIo {
   void store_halo(Seq /*seq*/, Rank /*rank*/, uint32_t /*index*/, const Payload&,
                   uint64_t /*offset*/) override {}
   void committed(Seq /*seq*/) override {}
+  void start_stripes(Seq /*seq*/, std::span<const NodeId> /*declined*/) override {
+    throw std::bad_alloc();
+  }
   std::vector<Rank> absent_ranks(Seq /*seq*/) override { return {}; }
   void complain(Complaint /*complaint*/) override {}
 };
+
+TEST_F(FaultyPeer, MayDeclineAnOperationWhoseEntryAnExceptionCutShort) {
+  participant.emplace(layout, 0, ledger, host(), Participant::Options{.role = {.count = 3}});
+  piece_bytes = kLeastDividedBytes / 32;
+  EXPECT_THROW(enter(Algorithm::kLatecomer, Kind::kAllreduce, kLeastDividedBytes / 8),
+               std::bad_alloc);
+  receive(1, Lease{1, 5});
+}
 
 TEST_F(FaultyPeer, DeclinesForEver) {
   enter(Algorithm::kLatecomer, Kind::kAllreduce, 256);
