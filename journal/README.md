@@ -64,6 +64,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [How fast to send?](pacing.md) | Always keep the backlog short. The next two pages replaced its grants. |
 | [Why did capped links lose so much?](dropping-queues.md) | Each node overflowed its own, hidden queue. It now sends at its link's rate, which halves the time. |
 | [Grants, or gaps?](grants-or-gaps.md) | Senders leave gaps for a slow receiver, by their own delays. The goal for a bystander's latency is still missed. |
+| [How long a piece in a tunnel?](pieces-in-a-tunnel.md) | No more than a node's share, and longer where many ranks share a node. Both halved real times. |
 | [What if the network is made of processor time?](slow-networks.md) | Send fewer and larger messages. Following arrivals gains little there. |
 | [What limits the step on real machines?](what-limits-the-real-step.md) | The tunnel, and one slow machine. Five changes were weighed, and none was worth making. |
 | [How do 8,192 ranks meet?](startup.md) | Through a tree of launchers, with 75 bytes a rank. |
@@ -114,6 +115,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [Can those survive a broken connection?](baselines-and-reconnection.md) | Now they do: their memory waits for acknowledgements that ride on other traffic. |
 | [Where did we start?](baseline.md) | The first commit that did the whole step, and its times. |
 | [How to measure on many machines?](many-machines.md) | Each works out the same list of runs. 272 could be had, and 1,000 could not. |
+| [What does the finished round do on real machines?](capped-links-measured.md) | Every run on 32, 128 and 270 machines, against an Open MPI that sleeps while it waits. |
 | [What did earlier versions measure?](earlier-figures.md) | Every run and goal up to ea5763c, with the only figures on 256 machines and more. |
 | [What does the simulator model?](simulator.md) | Only cores, memory, cards and switches. The protocol is the real one. |
 | [What does our own code cost?](engine-costs.md) | Each turn of the running engine is timed, and the model charges what is fitted to its counts. |

@@ -3,6 +3,8 @@
 **Decision.** A node that sees long delays or losses to several peers sends at the rate at which its link delivers to it. On 32 capped machines that halves the time, and
 with a late rank following arrivals now pays on real machines. Pacing no longer stands aside at any round trip, and one measured profile of the link replaces the tests for tunnels and slow links.
 
+*[The last part](#the-rate-and-how-far-ahead) changes the rate a little. [The final runs](capped-links-measured.md) replace the results here, and [the slow runs of one capped link](finding-slow-nodes.md#uneven-links) have been explained.*
+
 Real figures are exposed ms on two-core virtual machines, with two ranks each, private buffers, agreed completion and 4 MiB. Their speed varies by half from one set of machines to the next.
 
 ## The cause
@@ -111,9 +113,31 @@ the slowest error took 1.62 s, and no bystander was blamed ([raw](../benchmarks/
 
 The model has ports that drop, in `machines/capped-400m.toml`. It gives 178 with nobody late, 117 with one late and 170 for the grid then. Unpaced, with 128 KiB pieces, it gives 274, which is too kind, and with small pieces far too kind: it has no TCP windows to collapse.
 
+## The rate, and how far ahead
+
+A recorded step with a late rank showed the 126 ms: 94 until the late node's 4.2 MB had arrived, 25 until the last result had, and 7 for the agreement. The limit let a node run only one round trip ahead of its link, so a driver that woke late left it idle.
+32 machines at 400 Mbit/s, every run ([raw](../benchmarks/results/machines/capped-trials.jsonl)):
+
+| least rate, over the measured one | further ahead by | one rank late | nobody late |
+|---|---|---|---|
+| 1.03 | 0 | 133, 128, 118, 116 | 179, 180, 178 |
+| 1.03 | 10 ms | 121, 114, 116 | 179, **284** |
+| 1.03 | 25 ms | 130, 126 | **329, 351** |
+| 1.1 | 0 | 121, 118, 117 | 178, **297** |
+| 0.95 | 5 ms | 123 | 180 |
+| 0.95 | 10 ms | 118 | 181 |
+| 0.9 | 10 ms | 122 | 176 |
+
+**Tuning on the late rank alone would have gone over a cliff.** The rate is measured on the best batches, which gave 50 to 52 MB/s on a link that carries 48. So 1.03 was up to 12% too fast, the queue grew through each vector, and a few packets lost at its end
+cost a timeout in every step. The limit could never fall below that. Now it falls to 0.95 while delays are long, and in a tunnel runs three round trips ahead, 10 ms at most.
+
+We also tried again to let a node of two ranks [send its early input ahead](joining-at-the-root.md) (as in c13299d), since cores are idle under a cap. The late node then sent 3.6 MB in place of 4.2, and the step took 113 to 127 ms: no gain, since the owners' links carry as much.
+
 ## What is left
 
 - **A hidden queue of 2 ms still drops,** and the step is no shorter than at 4f2490f (80 to 84 ms against 78 to 80, in namespaces at 1 Gb/s). A token bucket lets short batches through too fast, so the rate came out at 140 to 180 MB/s for 125.
   Batches of 2 MiB measured it well and halved the drops, but gained no time. It would take a rate below the link's.
-- The first two or three vectors go unpaced.
+- The first two or three vectors go unpaced, which costs a job about half a second once. A window from the start would cure it, but cost uncapped links a tenth in the table above.
+- **Another communicator's short sums gain nothing on these machines.** Their 99th percentile was 134 ms paced and 150 unpaced, and their median 61 and 37. Even 0.85 of the rate only gave 118 and 41, and cost the step 12%.
+  We think that they wait at each hop in a receiver's hidden queue, which many senders keep filled when links are this full.
 - A cap that is lower for sending than for receiving is left to TCP.

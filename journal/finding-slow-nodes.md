@@ -41,8 +41,12 @@ rates drawn afresh between 1 and 2 Gb/s, that took 72, 78 and 74 ms against 67, 
 times that one's extra load (`break_even.hpp`).
 
 That estimate can still be wrong. With three of a row's four links slow, one node's work went to the other two, and the step rose from 1,690 to 2,430 us for good. So a lease is renewed only
-if it has brought the row halfway back to the others' pace, and has not made the operation longer. Each condition alone let a harmful lease go on for good. Otherwise its node waits 256
-operations, so such a row costs a few slow steps for each node that tries. The second condition has a price: a failed trial in one row can end a good lease in another.
+if it has brought the row halfway back to the others' pace, and has not made the operation longer. Each condition alone let a harmful lease go on for good. Otherwise its node rests,
+so such a row costs a few slow steps for each node that tries. The second condition has a price: a failed trial in one row can end a good lease in another.
+
+The rest was 256 operations at first, and that was the cause of [the slow runs that we could not explain](dropping-queues.md#results). On 32 real machines with one capped, 2 of 12 runs took 130 and 143 ms where the others took 79 to 87.
+In both, the capped node was named as relieved in just three operations, the length of a first lease, while another machine happened to be three times slower than the rest. Now the rest is 8 operations, and four times as long after each further failure, up to 256.
+The next 24 runs on those machines took 74 to 89 ms. That is not proof, as 2 in 12 could also have gone by chance, but a simulated test fails without the change.
 
 ## How soon
 

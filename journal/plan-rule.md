@@ -3,7 +3,7 @@
 **Decision.** The library no longer tries plans. It takes rows of 8, and pieces of about what a node gets through in a few times the cost of a message,
 judged from the round trip and from how long its own calls take. One late node halves that. This overturns [the search](online-selection.md), whose last commit is 0708d55.
 
-Real runs later changed the rule for tunnels: see [dropping queues](dropping-queues.md#the-late-rank-and-the-plan).
+Real runs later changed the rule for tunnels: see [dropping queues](dropping-queues.md#the-late-rank-and-the-plan) and [pieces in a tunnel](pieces-in-a-tunnel.md).
 
 A card now gets [pieces of 64 KiB in rows of 8](fewer-messages.md), or 32 KiB with stripes, and sockets got [shorter pieces](#later-shorter-pieces-on-slow-sockets-and-with-stripes).
 
