@@ -47,3 +47,7 @@ The transport already pinged a silent peer over TCP, but waited as long as a cra
 It costs two more rounds of allgather, and only with `auto`. Ranks compare that setting in the first round, since they would otherwise fall out of step.
 
 The notice of an unused card comes from rank 0, by its own node alone: if that has no card, `auto` would choose TCP anyway.
+
+## An emulated machine that hung
+Once, `rdma.Collectives` ran for 7 minutes with an empty console, past its own limit of 240 s. The machine held 281 MB, where a healthy one held 367 after 24 s, so we infer that it hung
+while booting. The test then passed alone in 93 s. The cause is not known, and `scripts/rdma-guest` does not yet notice such a boot.
