@@ -1,0 +1,34 @@
+"""Marks the test of a bug that is still open, which the README lists under "Known issues".
+
+    @expected_to_fail
+    def test_a_kill_is_reported_in_time(self):
+        self.assertTrue(job.started)                      # The set-up: this must hold.
+        promise(delay_s <= 2, f"it took {delay_s} s")     # The bug: this is expected not to.
+
+Only a broken `promise` is excused, so a test that cannot be set up still fails. One that passes is
+not a failure, since some bugs show only now and then. With the fix, delete the mark.
+"""
+
+import functools
+
+
+class BrokenPromise(AssertionError):
+    pass
+
+
+def promise(kept, otherwise):
+    if not kept:
+        raise BrokenPromise(otherwise)
+
+
+def expected_to_fail(test):
+    @functools.wraps(test)
+    def marked(self):
+        try:
+            test(self)
+        except BrokenPromise as bug:
+            print(f"Expected failure of {test.__name__}: {bug}", flush=True)
+        else:
+            print(f"The open bug of {test.__name__} did not show.", flush=True)
+
+    return marked
