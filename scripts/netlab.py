@@ -14,6 +14,7 @@ import ctypes
 import ipaddress
 import itertools
 import os
+import re
 import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -152,6 +153,7 @@ class Lab:
         """Drops a path's packets for `setup_ms` after its first use, and after each idleness.
 
         That is for the paths `among` some nodes, by default all. Of two calls, the slower counts.
+        Returns a handle for held_up_paths().
         """
         addresses = ", ".join(self.nodes[i].address for i in among or range(len(self.nodes)))
         table = f"cold{next(self._cut_numbers)}"
@@ -161,6 +163,7 @@ class Lab:
             table bridge {table} {{
               set known {{ {kind}; timeout {idle_s}s; }}
               set opening {{ {kind}; timeout {setup_ms}ms; }}
+              set held_up {{ {kind}; }}
               chain note {{
                 type filter hook forward priority -1;
                 ip saddr != {{ {addresses} }} accept
@@ -170,10 +173,17 @@ class Lab:
               }}
               chain forward {{
                 type filter hook forward priority 0;
-                {path} @opening drop
+                {path} @opening add @held_up {{ {path} }} drop
               }}
             }}
             """)
+        return table
+
+    def held_up_paths(self, table):
+        """The (sender, receiver) of every path that dropped a packet while it was opening."""
+        listing = self.switch.run("nft", "list", "set", "bridge", table, "held_up")
+        index = {node.address: number for number, node in enumerate(self.nodes)}
+        return {(index[a], index[b]) for a, b in re.findall(r"([\d.]+) \. ([\d.]+)", listing)}
 
     def filter(self, node, rule):
         """Applies nftables rules to what reaches a node. Returns a handle for unfilter().

@@ -2,7 +2,9 @@
 
 import csv
 import re
+import select
 import shutil
+import socket
 import sys
 import threading
 import time
@@ -191,15 +193,30 @@ class ShapedLinks(ProgramTest):
     def test_paths_that_open_slowly_are_no_fault_if_allowed_for(self):
         # A few nodes would need no allowance, since relays take their data round the closed paths.
         workload = self.workload("calm", "--ranks", 20, "--steps", 3, "--vector-bytes", 300_008)
+        with shaped_lab.ShapedLab(20, mbit=400) as lab:
+            cold = lab.open_paths_slowly(setup_ms=2500)
+            self.assertGreater(self.seconds_to_open(lab.outsider, lab.workers[0]), 2.4)
+            status = lab.run_job(1, [LATECOMER, "bench", workload, "--check", "all"], LATECOMER,
+                                 {"LATECOMER_PIECE_BYTES": "32768", "LATECOMER_PATH_SETUP": "15"},
+                                 timeout_s=120)
+            held_up = lab.held_up_paths(cold)
+        self.assertEqual(status, 0)
+        # Start-up opens only the paths to and from the first node. Each other met more closed ones.
+        others = range(1, 20)
+        self.assertEqual({sender for sender, receiver in held_up if receiver in others} - {0}, set(others))
 
-        def status(env):
-            with shaped_lab.ShapedLab(20, mbit=400) as lab:
-                lab.open_paths_slowly(setup_ms=2500)
-                return lab.run_job(1, [LATECOMER, "bench", workload, "--check", "all"], LATECOMER,
-                                   {"LATECOMER_PIECE_BYTES": "32768", **env}, timeout_s=120)
+    def seconds_to_open(self, sender, receiver):
+        def bound_socket():
+            udp = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+            udp.bind(("", 9))
+            return udp
 
-        self.assertEqual(status({"LATECOMER_PATH_SETUP": "15"}), 0)
-        self.assertNotEqual(status({}), 0)
+        with sender.call(bound_socket) as out, receiver.call(bound_socket) as into:
+            start = time.monotonic()
+            while not select.select([into], [], [], 0.02)[0]:
+                self.assertLess(time.monotonic() - start, 60)
+                out.sendto(b"open?", (receiver.address, 9))
+            return time.monotonic() - start
 
     def test_a_burst_loads_both_directions_of_one_link_at_its_share(self):
         (self.scratch / "bursts.csv").write_text("start_us,duration_us,node,share\n0,1e5,1,0.5\n")

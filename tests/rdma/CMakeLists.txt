@@ -10,6 +10,8 @@ foreach(class Transport LateWrites Collectives Errors LocalCompletion Benchmark 
                    env LC_TEST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
                        PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support:${PROJECT_SOURCE_DIR}/tests/faults
                    python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/rdma_test.py ${class})
-  # A machine keeps about three of its four processors busy.
-  set_tests_properties(rdma.${class} PROPERTIES LABELS rdma TIMEOUT 960 PROCESSORS 3 SKIP_RETURN_CODE 77)
+  # One thread plays a machine's processors, and others serve its files.
+  set_tests_properties(rdma.${class} PROPERTIES LABELS rdma TIMEOUT 960 PROCESSORS 2 SKIP_RETURN_CODE 77)
 endforeach()
+
+lc_program_tests(rdma machine_test.py Machine)
