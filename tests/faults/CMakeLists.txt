@@ -27,7 +27,7 @@ add_test(NAME faults.real_processes
          COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/drive.py
                  --build ${PROJECT_BINARY_DIR} --faults ${faults})
 set_tests_properties(faults.real_processes PROPERTIES LABELS "faults;serial" TIMEOUT 1800
-                                                      RUN_SERIAL ON)
+                                                      RUN_SERIAL ON SKIP_RETURN_CODE 77)
 
 function(drive_test name)
   add_test(NAME faults.${name} COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/drive.py

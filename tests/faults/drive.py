@@ -104,7 +104,9 @@ def main():
         options.summary.write_text("".join(
             json.dumps({"scenario": name} | figures) + "\n"
             for name, figures in ({"all": summary} | by_scenario).items()))
-    return 1 if total.violations else 0
+    if total.violations:
+        return 1
+    return SKIPPED if obstacle and not options.no_lab else 0
 
 
 if __name__ == "__main__":
