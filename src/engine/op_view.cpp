@@ -20,12 +20,6 @@ bool passes_through(const protocol::Layout& layout, NodeId node, protocol::Algor
          is_scheduled(layout, algorithm, operation) && !operation.call.gathers();
 }
 
-bool sends_in_place(const protocol::Layout& layout, const protocol::Ledger& ledger, Seq seq,
-                    const protocol::Operation& operation) {
-  return layout.fewest_ranks() == 1 && layout.node_count() > 1 && operation.is_bulk() &&
-         operation.call.kind == protocol::Kind::kAllreduce && !ledger.expects_local_completion(seq);
-}
-
 OpView::OpView(const protocol::Layout& layout, NodeId node, protocol::Algorithm algorithm,
                protocol::Mechanisms& mechanisms, Seq seq, const protocol::Operation& operation,
                protocol::FoldBoard board)

@@ -12,12 +12,9 @@ namespace lc::engine {
 bool is_scheduled(const protocol::Layout& layout, protocol::Algorithm algorithm,
                   const protocol::Operation& operation);
 // Whether this node has a single rank, whose input the engine sends without summing it first.
+// Even a library buffer is then copied. A rank that has had an error may overwrite its buffer, and
+// nothing can call back the frames that wait for a link.
 bool passes_through(const protocol::Layout& layout, NodeId node, protocol::Algorithm algorithm,
-                    const protocol::Operation& operation);
-// Whether a single-rank node sends a library buffer without copying it. The transport could still
-// be reading the buffer when its rank gets an error and overwrites it, so no rank may then complete
-// locally before the commit. Once local completion is in use, the buffer is copied instead.
-bool sends_in_place(const protocol::Layout& layout, const protocol::Ledger& ledger, Seq seq,
                     const protocol::Operation& operation);
 
 // From every local rank's `entered`, `stride` and `excused`. The rank in it is an index of

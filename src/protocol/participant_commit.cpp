@@ -77,8 +77,6 @@ bool Participant::commit_next() {
   if (!layout_.is_witness(self_)) ledger_.record_result(seq, decision->result);
   const Observation seen = decision->seen;
   const Operation operation = at(seq).context.operation();
-  if (is_agreed(options_.algorithm) && seen.arrivals.local_wait < Arrivals::kLongest)
-    ledger_.record_local_completion(seq);
   // The ranks need not wait for the learning, so what it yields is recorded with the next commit.
   ledger_.record_shapes(seq, selector_.shapes(), forecast_.stragglers());
   commit(seq);

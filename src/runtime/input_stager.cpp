@@ -37,12 +37,9 @@ shm::BlockPool& made(std::unique_ptr<shm::BlockPool>& pool) {
 
 // Only an allreduce may read a library buffer in place: having a piece of its result proves that no
 // fold or refetch will read this piece of the input again.
-bool may_read_in_place(const shm::CommInfo& info, const protocol::Ledger& ledger, Seq seq,
-                       const Operation& operation) {
-  const protocol::Layout& layout = *info.layout;
-  if (engine::passes_through(layout, info.node(), info.algorithm, operation))
-    return engine::sends_in_place(layout, ledger, seq, operation);
-  return operation.is_bulk() && operation.call.kind == Kind::kAllreduce;
+bool may_read_in_place(const shm::CommInfo& info, const Operation& operation) {
+  return operation.is_bulk() && operation.call.kind == Kind::kAllreduce &&
+         !engine::passes_through(*info.layout, info.node(), info.algorithm, operation);
 }
 
 }  // namespace
@@ -82,8 +79,7 @@ Posted InputStager::post(Request& request, const Operation& operation, Time now)
   if (exchange_.in_use()) memory_.ledger().commit_through(exchange_.last_decided());
 
   std::optional<uint64_t> in_heap;
-  if (may_read_in_place(group_.info, memory_.ledger(), seq, operation))
-    in_heap = process_.heap().offset_of(source);
+  if (may_read_in_place(group_.info, operation)) in_heap = process_.heap().offset_of(source);
   const bool staged = !shm::fits_entry(operation) && !in_heap && !source.empty();
   Address input{Address::kHeap, local_index_, in_heap.value_or(0)};
   if (call.kind == Kind::kHalo) input = stage_halo(seq, request);
@@ -120,10 +116,7 @@ Posted InputStager::post(Request& request, const Operation& operation, Time now)
   if (call.kind == Kind::kHalo && memory_.ledger().awaited_locally(seq))
     memory_.header().wait_queue.wake();
   if (staged) stage_pieces(ticket, source.data(), given);
-  const bool sent_as_it_lies =
-      in_heap &&
-      engine::passes_through(group_.layout(), group_.info.node(), group_.info.algorithm, operation);
-  return {seq, operation, &request, ticket, sent_as_it_lies && request.in == request.out};
+  return {seq, operation, &request, ticket};
 }
 
 Posted InputStager::exchange(Request& request, const Operation& operation, ByteView input,

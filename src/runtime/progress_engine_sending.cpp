@@ -90,8 +90,7 @@ void ProgressEngine::send(protocol::Envelope& envelope) {
     const protocol::Result* result = engine::plain_result(message);
     CommDriver* driver = served(envelope.comm);
     UnacknowledgedSends* unacknowledged = driver ? driver->unacknowledged_sends() : nullptr;
-    protocol::Payload payload = unacknowledged ? message.payload : std::move(message.payload);
-    body = body_of(std::static_pointer_cast<const SharedBlock>(std::move(payload)));
+    body = body_of(std::static_pointer_cast<const SharedBlock>(std::move(message.payload)));
     body.until_written = std::allocate_shared<SendCompletion>(
         SpareAllocator<SendCompletion>(completions_), *this, envelope);
     if (unacknowledged) wants_acknowledgements_ |= unacknowledged->add(message, body);

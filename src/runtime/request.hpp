@@ -41,9 +41,6 @@ struct Posted {
   protocol::Operation operation;
   Request* request;
   uint32_t ticket;
-  // The output is an input that the transport sends as it lies. A frame that has arrived may still
-  // be sent again, so a piece's result does not prove that its input has been read for good.
-  bool output_is_on_link;
   bool exchanged = false;  // Through the SmallExchange, without a ticket.
   uint32_t copied_pieces = 0;
   uint32_t parts_found = 0;  // Pieces or halo blocks known to be there, or not needed.

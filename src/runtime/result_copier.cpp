@@ -4,7 +4,6 @@
 
 #include "base/cache.hpp"
 #include "base/check.hpp"
-#include "engine/op_view.hpp"
 #include "shm/halo_table.hpp"
 
 namespace lc::runtime {
@@ -27,8 +26,7 @@ ResultCopier::ResultCopier(const Group& group, const shm::SmallExchange& exchang
 
 bool ResultCopier::copy_ahead(Posted& posted) {
   const Operation& operation = posted.operation;
-  if (!operation.is_bulk() || operation.call.shared_result || posted.output_is_on_link)
-    return false;
+  if (!operation.is_bulk() || operation.call.shared_result) return false;
   if (posted.exchanged || !opened_alike(posted)) return false;
   shm::PieceFlags::Taken& copied = copied_[posted.seq % protocol::kWindow];
   if (posted.copied_pieces == 0) copied = {};
@@ -61,7 +59,6 @@ ElementRange ResultCopier::wanted(const Operation& operation) const {
 bool ResultCopier::needs_commit(const Posted& posted) const {
   const Operation& operation = posted.operation;
   if (!is_agreed(group_.info.algorithm)) return true;
-  if (engine::sends_in_place(group_.layout(), memory_.ledger(), posted.seq, operation)) return true;
   if (operation.call.kind == protocol::Kind::kHalo || comes_in_pieces(posted)) return false;
   return operation.count == 0 || (wanted(operation) & operation.elements()).count > 0;
 }

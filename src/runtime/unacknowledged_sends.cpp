@@ -1,6 +1,6 @@
 #include "runtime/unacknowledged_sends.hpp"
 
-#include "runtime/arena.hpp"
+#include <utility>
 
 namespace lc::runtime {
 
@@ -18,7 +18,7 @@ struct UnacknowledgedSends::Send {
 
   std::shared_ptr<UnacknowledgedSends> all;
   Seq seq = 0;
-  net::Body kept;
+  std::shared_ptr<const void> owner;
 };
 
 bool UnacknowledgedSends::add(const protocol::Message& message, net::Body& body) {
@@ -27,20 +27,8 @@ bool UnacknowledgedSends::add(const protocol::Message& message, net::Body& body)
   publish();
   send->all = shared_from_this();
   send->seq = message.seq;
-  send->kept.owner = std::exchange(body.owner, send);
-  if (!swaps_users_buffer(message))
-    return message.seq > counts_.begin()->first + kMostOperationsKept;
-  // The schedule ends only once such a payload has left, and then the buffer is the user's again.
-  send->kept.until_written = std::move(body.until_written);
-  return true;
-}
-
-// Any other input is known to have arrived once its result has.
-bool UnacknowledgedSends::swaps_users_buffer(const protocol::Message& message) const {
-  if (SharedBlock::of(message.payload).address.area != shm::Address::kHeap) return false;
-  const protocol::Routing* routing = group_->info.algorithm.routing_of(message.operation.call);
-  return routing &&
-         routing->swaps_inputs(group_->layout().node_count(), message.operation.piece_count());
+  send->owner = std::exchange(body.owner, send);
+  return message.seq > counts_.begin()->first + kMostOperationsKept;
 }
 
 void UnacknowledgedSends::remove(Seq seq) {

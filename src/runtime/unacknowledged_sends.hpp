@@ -4,7 +4,7 @@
 // If a connection then breaks, the transport must read those payloads again. So their memory is not
 // lent again until the peers have acknowledged them. Acknowledgements usually ride on the next
 // step's traffic, and asking for them sooner would slow the baseline. They are asked for only when
-// they are overdue, or when an operation cannot end without them.
+// they are overdue.
 
 #include <map>
 
@@ -25,7 +25,6 @@ class UnacknowledgedSends : public std::enable_shared_from_this<UnacknowledgedSe
  private:
   struct Send;
 
-  bool swaps_users_buffer(const protocol::Message& message) const;
   void remove(Seq seq);
   void publish();
 

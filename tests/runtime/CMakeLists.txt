@@ -1,7 +1,7 @@
 add_executable(runtime_test collectives_test.cpp cpp_api_test.cpp errors_test.cpp fork_test.cpp job.cpp
                             io_threads_test.cpp limits_test.cpp local_completion_test.cpp
                             lost_owner_test.cpp packing_test.cpp paths_test.cpp resources_test.cpp
-                            straggler_test.cpp)
+                            reused_buffers_test.cpp straggler_test.cpp)
 set_target_properties(runtime_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 target_link_libraries(runtime_test PRIVATE latecomer lc_baselines lc_status_tools lc_test_support
                                            lc_workload GTest::gmock GTest::gtest_main)
@@ -30,6 +30,8 @@ job_test(deep_grid 13 11 ${api} LATECOMER_ROW_NODES=3 LATECOMER_TREE_RADIX=2 LAT
 get_target_property(net_definitions lc_net INTERFACE_COMPILE_DEFINITIONS)
 if(LATECOMER_HAS_LIBFABRIC IN_LIST net_definitions)
   job_test(libfabric 7 3 ${api} LATECOMER_TRANSPORT=libfabric:net ASAN_OPTIONS=detect_leaks=0)
+  job_test(reused_buffers_over_libfabric 3 3 "ReusedBuffers.*" LATECOMER_TRANSPORT=libfabric:net
+           ASAN_OPTIONS=detect_leaks=0)
 
   # Nodes with fewer ranks than engines run several in one process.
   job_test(stripes 8 3 ${api} LATECOMER_ENGINES=3 LATECOMER_TRANSPORT=libfabric:net ASAN_OPTIONS=detect_leaks=0)
@@ -48,6 +50,7 @@ endif()
 job_test(owner_lost_in_a_split 3 1 "LostOwner.ASplit*")
 job_test(owner_lost_in_a_create 2 1 "LostOwner.ACreate*")
 job_test(owners_descriptor_reused 2 1 "LostOwner.AFile*")
+job_test(reused_buffers 4 3 "ReusedBuffers.*")
 job_test(packing_by_ranks 12 3 "Packing.*")
 job_test(packing_by_engines 3 3 "Packing.*")
 job_test(direct_folds 6 3 "DirectFolds.*" LATECOMER_PIECE_BYTES=8192)

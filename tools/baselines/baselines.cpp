@@ -28,7 +28,6 @@ class BinomialRouting final : public Routing {
   uint32_t order_mask(uint32_t /*nodes*/, uint32_t /*pieces*/, NodeId /*node*/) const override {
     return 0;
   }
-  bool swaps_inputs(uint32_t /*nodes*/, uint32_t /*pieces*/) const override { return false; }
   std::unique_ptr<Schedule> make_schedule(OpContext& context) const override {
     return std::make_unique<FixedSchedule>(context, [&](uint32_t /*piece*/) {
       return binomial_path(context.layout().node_count(), context.self());
@@ -50,9 +49,6 @@ class ButterflyRouting final : public Routing {
   uint32_t order_mask(uint32_t nodes, uint32_t pieces, NodeId node) const override {
     const Butterfly paths = butterfly(nodes, pieces);
     return paths.home_piece(node) ^ (paths.period() - 1);
-  }
-  bool swaps_inputs(uint32_t nodes, uint32_t pieces) const override {
-    return butterfly(nodes, pieces).swaps_inputs();
   }
   std::unique_ptr<Schedule> make_schedule(OpContext& context) const override {
     const Butterfly paths =

@@ -48,8 +48,6 @@ class Butterfly {
   Butterfly(uint32_t node_count, uint32_t pieces_to_halve);
 
   PiecePath path(NodeId node, uint32_t piece) const;
-  // Whether a piece's first round is a swap, so that a node's own input may be what is swapped.
-  bool swaps_inputs() const { return halving_rounds_ == 0; }
   // Paths repeat after this many pieces, a power of two, and loads are level over as many.
   uint32_t period() const { return 1U << (mate_bits_ + halving_rounds_); }
   // The piece of the first period that `node` keeps to the end.

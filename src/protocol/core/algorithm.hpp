@@ -20,8 +20,6 @@ class Routing {
   virtual uint64_t piece_count(uint32_t nodes, uint64_t bytes, uint32_t piece_bytes) const = 0;
   // The bits in which a piece's number differs from its position in `node`'s PieceOrder.
   virtual uint32_t order_mask(uint32_t nodes, uint32_t pieces, NodeId node) const = 0;
-  // Whether a node can hold its result while its own input is still on its way.
-  virtual bool swaps_inputs(uint32_t nodes, uint32_t pieces) const = 0;
   virtual std::unique_ptr<Schedule> make_schedule(OpContext& context) const = 0;
 
  protected:

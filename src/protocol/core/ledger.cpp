@@ -79,15 +79,6 @@ Seq Ledger::last_awaited_locally() const {
   return last;
 }
 
-void Ledger::record_local_completion(Seq committing) {
-  if (local_completion_from_.load() == 0) local_completion_from_.store(committing + kWindow);
-}
-
-bool Ledger::expects_local_completion(Seq seq) const {
-  const Seq from = local_completion_from_.load();
-  return from != 0 && from <= seq;
-}
-
 void Ledger::record_result(Seq seq, ByteView result) {
   LC_CHECK(result.size() <= kLongestSmallBytes);
   const size_t index = seq % results_.size();

@@ -114,10 +114,6 @@ class Ledger {
   bool awaited_locally(Seq seq) const { return awaited_locally_[seq % kWindow].load() == seq; }
   // Zero if this node's ranks have never used local completion.
   Seq last_awaited_locally() const;
-  // A commit has told all nodes that local completion is in use. As with shapes, they act on it a
-  // window later, and from then on.
-  void record_local_completion(Seq committing);
-  bool expects_local_completion(Seq seq) const;
 
   // Operations before this one should not truncate their partial sums (refetch.hpp). Only speed
   // depends on it.
@@ -141,7 +137,6 @@ class Ledger {
   alignas(kCacheLineBytes) std::atomic<uint64_t> promises_;
   std::atomic<Seq> committed_;
   std::atomic<Seq> oldest_sending_;
-  std::atomic<Seq> local_completion_from_;
   // Twice the window, so that a writer who has not yet noticed a freeze overwrites nothing needed.
   std::array<Result, 2 * kWindow> results_;
   std::array<Result, kWindow> early_results_;

@@ -19,11 +19,8 @@ SimOp::SimOp(World& world, NodeId node, const protocol::Ledger& ledger, Seq seq,
       role(world.program[seq].role),
       copies_out(operation.bytes() > protocol::kSmallBytes &&
                  world.scenario.play.buffers != workload::Buffers::kShared),
-      sent_in_place(engine::sends_in_place(world.layout, ledger, seq, operation)),
       copies_in((copies_out && world.scenario.play.buffers == workload::Buffers::kPrivate) ||
-                (passes_through() && operation.is_bulk() && !sent_in_place)),
-      copies_ahead(copies_out && (copies_in || !passes_through() ||
-                                  world.scenario.play.buffers != workload::Buffers::kInPlace)),
+                (passes_through() && operation.is_bulk())),
       partials(piece_count()),
       world_(world),
       node_(node),
@@ -78,7 +75,7 @@ void SimOp::store_halo(Rank rank, uint32_t direction, const Payload& payload, ui
 
 bool SimOp::has_output(Rank rank) const {
   if (role == Role::kHalo) return exactness(rank) == Exactness::kExact;
-  return scheduled() && !sent_in_place && pieces_stored_ == piece_count();
+  return scheduled() && pieces_stored_ == piece_count();
 }
 
 Exactness SimOp::exactness(Rank rank) const {

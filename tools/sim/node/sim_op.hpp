@@ -55,9 +55,7 @@ class SimOp final : FoldCells, public engine::OpView {
   const uint32_t step;
   const Role role;
   const bool copies_out;  // The ranks' results, to private buffers.
-  const bool sent_in_place;
   const bool copies_in;
-  const bool copies_ahead;                  // Pieces of the result, before the commit.
   std::vector<Rank> entered;                // By ticket.
   std::vector<protocol::Payload> partials;  // By position.
   std::vector<HaloSample> halo_sent;

@@ -154,7 +154,7 @@ void SimRanks::start_own(Member& member) {
 void SimRanks::start_copy_out(Member& member) {
   if (member.delivered == member.posted) return;
   const SimOp& op_state = node_.memory.op_state(member.delivered + 1);
-  if (op_state.copies_ahead && member.copied_out < op_state.pieces_stored()) {
+  if (op_state.copies_out && member.copied_out < op_state.pieces_stored()) {
     start(member, Activity::kCopyOut, Stage::kCopy, copy_of(op_state, 1), 0);
   }
 }
