@@ -230,6 +230,15 @@ TEST(Pacer, AFixedWindowIsAllThatHoldsPayloadsBack) {
   EXPECT_TRUE(pacer.poll(1us, kMiB - 1));
 }
 
+TEST(Pacer, AFixedWindowIsNotFilledForGoodByAPeerThatIsGone) {
+  Pacer pacer({Pacing::Mode::kStatic, kMiB});
+  for (int i = 0; i < 2; ++i) pacer.push(piece_for(1));
+  EXPECT_FALSE(pacer.poll(1s, kMiB));
+  EXPECT_LT(pacer.poll_timeout(), 1100ms);
+  EXPECT_TRUE(pacer.poll(1100ms, kMiB));
+  EXPECT_FALSE(pacer.poll(1100ms, 2 * kMiB));
+}
+
 // Vectors of 16 pieces, with computing between them.
 LinkProfile profile_after(Duration each_piece, uint64_t piece_bytes) {
   Pacer pacer({});

@@ -9,13 +9,21 @@ namespace {
 constexpr uint32_t kRefillsToShrink = 64;
 }  // namespace
 
-bool BacklogLimit::has_room(Time now, uint64_t backlog_bytes, Bounds bounds) {
+uint64_t BacklogLimit::moving_bytes(Time now, uint64_t backlog_bytes) {
   if (std::exchange(last_bytes_, backlog_bytes) > backlog_bytes || !refused_) moved_ = now;
   stuck_bytes_ = std::min(stuck_bytes_, backlog_bytes);
   if (now >= poll_timeout()) stuck_bytes_ = backlog_bytes;
+  return backlog_bytes - stuck_bytes_;
+}
 
+bool BacklogLimit::has_room_in_window(Time now, uint64_t backlog_bytes, uint64_t window_bytes) {
+  refused_ = moving_bytes(now, backlog_bytes) >= window_bytes;
+  return !refused_;
+}
+
+bool BacklogLimit::has_room(Time now, uint64_t backlog_bytes, Bounds bounds) {
   limit_bytes_ = std::max(kLeastBytes, std::min(limit_bytes_, bounds.ceiling_bytes));
-  const uint64_t left_bytes = backlog_bytes - stuck_bytes_;
+  const uint64_t left_bytes = moving_bytes(now, backlog_bytes);
   const bool room = left_bytes < std::max(limit_bytes_, bounds.floor_bytes);
   if (std::exchange(refused_, !room) && room) adapt(left_bytes);
   return room;

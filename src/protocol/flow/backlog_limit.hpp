@@ -22,6 +22,8 @@ class BacklogLimit {
 
   // Asked only while a payload waits.
   bool has_room(Time now, uint64_t backlog_bytes, Bounds bounds);
+  // In place of that, for a limit that does not adapt.
+  bool has_room_in_window(Time now, uint64_t backlog_bytes, uint64_t window_bytes);
   // After a refusal: when there will be room even if the backlog has not moved.
   Time poll_timeout() const { return refused_ ? moved_ + kLongestStandstill : kNever; }
   void handle_idle() { refused_ = false; }
@@ -32,6 +34,7 @@ class BacklogLimit {
   // A backlog that stands still for this long is for a peer that is gone, and no longer counts.
   static constexpr Duration kLongestStandstill = std::chrono::milliseconds(10);
 
+  uint64_t moving_bytes(Time now, uint64_t backlog_bytes);
   void adapt(uint64_t left_bytes);
 
   uint64_t limit_bytes_ = kLeastBytes;

@@ -55,8 +55,9 @@ std::optional<Envelope> Pacer::take_next(Time now, uint64_t backlog_bytes) {
 
 bool Pacer::link_has_room(Time now, uint64_t backlog_bytes) {
   if (!is_auto()) {
-    awaits_backlog_ =
-        pacing_.mode == Pacing::Mode::kStatic && backlog_bytes >= pacing_.window_bytes;
+    awaits_backlog_ = pacing_.mode == Pacing::Mode::kStatic &&
+                      !backlog_limit_.has_room_in_window(now, backlog_bytes, pacing_.window_bytes);
+    poll_timeout_ = backlog_limit_.poll_timeout();
     return !awaits_backlog_;
   }
   const bool own_core = driver_ == Driver::kHasOwnCore;
