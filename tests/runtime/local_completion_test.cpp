@@ -10,12 +10,6 @@ constexpr std::array<size_t, 4> kCounts{3, 40'001, 600'000, 1'700'001};
 
 class LocalCompletion : public Job {
  protected:
-  // Where a rank is alone on its node, allreduces are not ready early at first.
-  void SetUp() override {
-    std::vector<double> data(1000);
-    for (int call = 0; call < 20; ++call) comm.iallreduce(data, data).wait_local();
-  }
-
   // Every rank but `absent` makes `call`, and waits for it locally. Only then does `absent` make
   // it, so anything that needs that rank or the commit would never end.
   template <typename Call, typename Check>

@@ -147,11 +147,11 @@ TEST(Simulation, LocalCompletionSavesTheCommit) {
   EXPECT_LT(figure(scenario, "mean_step_us"), agreed_us - 5);
 }
 
-TEST(Simulation, ANodesOnlyRankCopiesItsLibraryBufferOnlyForLocalCompletion) {
+TEST(Simulation, ANodesOnlyRankCopiesItsLibraryBuffer) {
   Scenario scenario = small_job("calm", 16, 1);
   scenario.workload.halo_bytes = 0;
   scenario.warmup_steps = 10;
-  EXPECT_EQ(figure(scenario, "node_copy_us"), 0);
+  EXPECT_GT(figure(scenario, "node_copy_us"), 50);
   scenario.play.completion = workload::Completion::kLocal;
   EXPECT_GT(figure(scenario, "node_copy_us"), 50);
 }
