@@ -19,7 +19,8 @@ pkg_check_modules(LIBFABRIC libfabric>=1.11)
 target_sources(lc_net PRIVATE fabric/grants.cpp fabric/link_receiving.cpp fabric/link_sending.cpp
                               fabric/registry.cpp fabric/transport.cpp)
 if(LIBFABRIC_FOUND)
-  target_sources(lc_net PRIVATE fabric/domain.cpp fabric/library.cpp fabric/port.cpp)
+  target_sources(lc_net PRIVATE fabric/domain.cpp fabric/library.cpp fabric/port.cpp
+                                fabric/private_copy.cpp)
   target_include_directories(lc_net SYSTEM PRIVATE ${LIBFABRIC_INCLUDE_DIRS})
   target_link_libraries(lc_net PRIVATE ${CMAKE_DL_LIBS})
   target_compile_definitions(lc_net PUBLIC LATECOMER_HAS_LIBFABRIC)

@@ -4,7 +4,13 @@ if(LATECOMER_SANITIZE OR NOT LATECOMER_HAS_LIBFABRIC IN_LIST net_definitions)
   return()
 endif()
 
-foreach(class Transport LateWrites Collectives Errors LocalCompletion Benchmark Stripes Shim Auto Kills Pauses Cuts Rejoins)
+add_executable(registrations_test registrations_test.cpp)
+set_target_properties(registrations_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests
+                                                    ENABLE_EXPORTS ON)
+target_link_libraries(registrations_test PRIVATE latecomer lc_test_support fabric GTest::gmock
+                                                 GTest::gtest_main)
+
+foreach(class Transport Registrations LateWrites Collectives Errors LocalCompletion Benchmark Stripes Shim Auto Kills Pauses Cuts Rejoins)
   add_test(NAME rdma.${class}
            COMMAND ${PROJECT_SOURCE_DIR}/scripts/rdma-guest -c 4 -m 3 -t 900
                    env LC_TEST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY}

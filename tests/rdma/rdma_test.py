@@ -51,6 +51,13 @@ class Transport(GuestTest):
         self.assertIn("(ulimit -l) is 8 MiB", refused.stdout + refused.stderr)
 
 
+class Registrations(GuestTest):
+    def test_are_never_stale_and_leave_the_programs_libfabric_alone(self):
+        for order in "Before", "After":
+            with self.subTest(order):
+                self.passing(run_job(2, 2, PROGRAMS / "registrations_test", f"--gtest_filter=*.{order}*"))
+
+
 class LateWrites(GuestTest):
     def test_spoil_no_answer(self):
         self.set(LATECOMER_PIECE_BYTES="32768")

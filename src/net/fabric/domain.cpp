@@ -148,7 +148,9 @@ std::unique_ptr<Region> Domain::register_memory(std::span<std::byte> bytes, Acce
   auto region = std::make_unique<Registration>();
   const bool is_target = access == Access::kSourceAndTarget;
   if (!is_target && !has_mode(FI_MR_LOCAL)) return region;
-  const uint64_t uses = FI_SEND | FI_RECV | FI_WRITE | (is_target ? FI_REMOTE_WRITE : 0);
+  // rxm opens what may be sent to remote reads, and verbs can send from any registered memory.
+  const uint64_t for_packets = FI_RECV | (is_rxm_on_verbs() ? 0 : FI_SEND);
+  const uint64_t uses = FI_WRITE | (is_target ? FI_REMOTE_WRITE : for_packets);
   require(try_to_register(region->object, bytes, uses), "register memory");
   if (binds_memory_to_endpoint()) {
     require(fi_mr_bind(region->object.get(), &endpoint_->fid, 0), "bind memory");

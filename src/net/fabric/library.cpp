@@ -11,6 +11,8 @@
 
 #include "base/error.hpp"
 #include "net/endpoint.hpp"
+#include "net/fabric/card.hpp"
+#include "net/fabric/private_copy.hpp"
 
 namespace lc::net::fabric {
 namespace {
@@ -37,10 +39,23 @@ void find_function(void* handle, const char* name, Function& function) {
   if (function == nullptr) throw Error(LC_ERR_STARTUP, fmt::format("libfabric lacks {}", name));
 }
 
-// The rxm layer reads these once, when the process first asks for a provider. By its defaults each
-// peer would lock 2 MiB, though all but a few of our packets are short, and a write needs no
-// buffer.
-void start_providers_for_verbs(const Library& loaded) {
+// Software providers neither cache registrations nor lock memory, and so need no settings.
+bool machine_has_cards() {
+  return ::access("/dev/infiniband", F_OK) == 0 || ::access("/dev/cxi0", F_OK) == 0;
+}
+
+// These are read once, when a provider is first asked for.
+void start_providers_for_cards(const Library& loaded) {
+  // The cache hears of unmapped memory by patching the C library. That displaces UCX's patch, and
+  // misses allocators that have a munmap of their own. The card would then use the old pages.
+  const TemporaryVariable no_cache("FI_MR_CACHE_MAX_COUNT", "0", /*overrides=*/true);
+  // A provider in a file of its own would be shared with the program's libfabric, cache and all.
+  const TemporaryVariable no_plugins("FI_PROVIDER_PATH", "/dev/null", /*overrides=*/true);
+  // A longer packet would be fetched by a remote read.
+  const TemporaryVariable longest_sent("FI_OFI_RXM_SAR_LIMIT", std::to_string(kPacketBytes).c_str(),
+                                       /*overrides=*/true);
+  // By rxm's defaults each peer would lock 2 MiB, though all but a few of our packets are short,
+  // and a write needs no buffer.
   const TemporaryVariable buffer_bytes("FI_OFI_RXM_BUFFER_SIZE", "1024");
   const TemporaryVariable receives_for_peer("FI_OFI_RXM_MSG_RX_SIZE", "32");
   const TemporaryVariable sends_for_peer("FI_OFI_RXM_MSG_TX_SIZE", "64");
@@ -54,13 +69,15 @@ Library load() {
   if (handle == nullptr) {
     throw Error(LC_ERR_STARTUP, fmt::format("cannot load libfabric: {}", ::dlerror()));
   }
+  const bool has_cards = machine_has_cards();
+  if (has_cards) handle = open_private_copy(handle);
   Library loaded{};
   find_function(handle, "fi_getinfo", loaded.getinfo);
   find_function(handle, "fi_dupinfo", loaded.dupinfo);
   find_function(handle, "fi_freeinfo", loaded.freeinfo);
   find_function(handle, "fi_fabric", loaded.fabric);
   find_function(handle, "fi_strerror", loaded.strerror);
-  if (::access("/dev/infiniband", F_OK) == 0) start_providers_for_verbs(loaded);
+  if (has_cards) start_providers_for_cards(loaded);
   return loaded;
 }
 
