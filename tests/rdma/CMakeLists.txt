@@ -19,3 +19,22 @@ foreach(class Transport Registrations LateWrites Collectives Errors LocalComplet
   # A machine keeps about three of its four processors busy.
   set_tests_properties(rdma.${class} PROPERTIES LABELS rdma TIMEOUT 960 PROCESSORS 3 SKIP_RETURN_CODE 77)
 endforeach()
+
+add_executable(fabric_client fabric_client.cpp mishaps.cpp)
+set_target_properties(fabric_client PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests
+                                               ENABLE_EXPORTS ON)
+target_include_directories(fabric_client PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(fabric_client PRIVATE latecomer fmt::fmt Threads::Threads ${CMAKE_DL_LIBS})
+
+foreach(class Software SoftwareLinks Verbs VerbsLinks)
+  set(machine)
+  if(class MATCHES Verbs)
+    set(machine ${PROJECT_SOURCE_DIR}/scripts/rdma-guest -c 4 -m 3 -t 900)
+  endif()
+  add_test(NAME rdma.open_bugs.${class}
+           COMMAND ${machine} env LC_TEST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
+                   PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support:${PROJECT_SOURCE_DIR}/tests/faults
+                   python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py ${class})
+  set_tests_properties(rdma.open_bugs.${class} PROPERTIES LABELS "rdma;open-bugs" TIMEOUT 960
+                                                          PROCESSORS 3 SKIP_RETURN_CODE 77)
+endforeach()
