@@ -35,8 +35,8 @@ fabric (`tests/net/unkind_fabric.hpp`) shuffles everything, writes the back of e
 4. **A rejoin** makes new shared memory and a new endpoint. The old memory is let go only after the old endpoint has closed. A card
    may give out the same key again, so a process never listens at the same address twice. A restarted process would have to match
    the dead one's port, key and virtual address by chance.
-5. **A source** is kept until the card has read it. A rank may overwrite its own buffer after an error, but such a buffer is sent in
-   place only when no rank may complete before the commit (`engine::sends_in_place`).
+5. **A source** is kept until the card has read it. A rank may overwrite its own buffer after an error, so such a buffer is
+   [never a source](bugs/buffer-reused-after-an-error.md).
 6. **A registration never outlives its pages.** Ours end with their mapping. `lc_free` no longer gives pages back to the system unless
    the transport is TCP. It used to, and the provider's cache then sent the old pages: 4f2490f gave a wrong sum on Soft-RoCE.
 7. **A slot outlives its communicator's engine** if a local rank has yet to copy a halo block out of it. We missed this at first, and

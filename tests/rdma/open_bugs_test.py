@@ -119,7 +119,7 @@ class SoftwareLinks(ProgramTest):
 
     @expected_to_fail
     def test_a_cut_of_tcp_is_blamed_on_its_node_in_time(self):
-        self.keeps_promises("tcp_node_cut_off", seed=1)
+        self.keeps_promises("tcp_node_cut_off", seed=2)
 
 
 class Verbs(FabricTest):
