@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <link.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #include <fstream>
 #include <iterator>
@@ -67,8 +68,10 @@ void* open_private_copy(void* original) {
   // The loader knows the copy by its path too, so that descriptor must never name another file.
   static Fd& file = *new Fd;
   file = Fd(::memfd_create("libfabric.so.1", MFD_CLOEXEC));
-  if (!file || ::write(file.get(), image.data(), image.size()) != std::ssize(image))
+  if (!file || ::fchmod(file.get(), S_IRUSR | S_IWUSR) != 0 ||
+      ::write(file.get(), image.data(), image.size()) != std::ssize(image)) {
     throw_errno(LC_ERR_STARTUP, "copy libfabric");
+  }
   void* copy = ::dlopen(fmt::format("/proc/self/fd/{}", file.get()).c_str(), kHowToOpen);
   if (copy == nullptr) give_up(::dlerror());
   return copy;
