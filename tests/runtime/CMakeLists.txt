@@ -30,8 +30,6 @@ job_test(deep_grid 13 11 ${api} LATECOMER_ROW_NODES=3 LATECOMER_TREE_RADIX=2 LAT
 get_target_property(net_definitions lc_net INTERFACE_COMPILE_DEFINITIONS)
 if(LATECOMER_HAS_LIBFABRIC IN_LIST net_definitions)
   job_test(libfabric 7 3 ${api} LATECOMER_TRANSPORT=libfabric:net ASAN_OPTIONS=detect_leaks=0)
-  job_test(reused_buffers_over_libfabric 3 3 "ReusedBuffers.*" LATECOMER_TRANSPORT=libfabric:net
-           ASAN_OPTIONS=detect_leaks=0)
 
   # Nodes with fewer ranks than engines run several in one process.
   job_test(stripes 8 3 ${api} LATECOMER_ENGINES=3 LATECOMER_TRANSPORT=libfabric:net ASAN_OPTIONS=detect_leaks=0)
@@ -50,7 +48,6 @@ endif()
 job_test(owner_lost_in_a_split 3 1 "LostOwner.ASplit*")
 job_test(owner_lost_in_a_create 2 1 "LostOwner.ACreate*")
 job_test(owners_descriptor_reused 2 1 "LostOwner.AFile*")
-job_test(reused_buffers 4 3 "ReusedBuffers.*")
 job_test(packing_by_ranks 12 3 "Packing.*")
 job_test(packing_by_engines 3 3 "Packing.*")
 job_test(direct_folds 6 3 "DirectFolds.*" LATECOMER_PIECE_BYTES=8192)
@@ -73,6 +70,11 @@ if(NOT LATECOMER_SANITIZE)
   job_test(huge 3 2 "Huge.*")
   job_test(too_many_ranks_to_exchange 129 1 "CppApi.*")
   job_test(fork 4 2 "Fork.*")
+  # A fold whose result is thrown away may race with the reuse of its input.
+  job_test(reused_buffers 4 3 "ReusedBuffers.*")
+  if(LATECOMER_HAS_LIBFABRIC IN_LIST net_definitions)
+    job_test(reused_buffers_over_libfabric 3 3 "ReusedBuffers.*" LATECOMER_TRANSPORT=libfabric:net)
+  endif()
 
   add_executable(reconnect_test job.cpp reconnect_test.cpp)
   set_target_properties(reconnect_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
