@@ -4,7 +4,13 @@ if(LATECOMER_SANITIZE OR NOT LATECOMER_HAS_LIBFABRIC IN_LIST net_definitions)
   return()
 endif()
 
-foreach(class Transport LateWrites Collectives Errors LocalCompletion Benchmark Stripes Shim Auto Kills Pauses Cuts Rejoins)
+add_executable(registrations_test registrations_test.cpp)
+set_target_properties(registrations_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests
+                                                    ENABLE_EXPORTS ON)
+target_link_libraries(registrations_test PRIVATE latecomer lc_test_support fabric GTest::gmock
+                                                 GTest::gtest_main)
+
+foreach(class Transport Registrations LateWrites Collectives Errors LocalCompletion Benchmark Stripes Shim Auto Kills Pauses Cuts Rejoins)
   add_test(NAME rdma.${class}
            COMMAND ${PROJECT_SOURCE_DIR}/scripts/rdma-guest -c 4 -m 3 -t 900
                    env LC_TEST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
@@ -15,3 +21,22 @@ foreach(class Transport LateWrites Collectives Errors LocalCompletion Benchmark 
 endforeach()
 
 lc_program_tests(rdma machine_test.py Machine)
+
+add_executable(fabric_client fabric_client.cpp mishaps.cpp)
+set_target_properties(fabric_client PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests
+                                               ENABLE_EXPORTS ON)
+target_include_directories(fabric_client PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(fabric_client PRIVATE latecomer fmt::fmt Threads::Threads ${CMAKE_DL_LIBS})
+
+foreach(class Software SoftwareLinks Verbs VerbsLinks)
+  set(machine)
+  if(class MATCHES Verbs)
+    set(machine ${PROJECT_SOURCE_DIR}/scripts/rdma-guest -c 4 -m 3 -t 900)
+  endif()
+  add_test(NAME rdma.open_bugs.${class}
+           COMMAND ${machine} env LC_TEST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
+                   PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support:${PROJECT_SOURCE_DIR}/tests/faults
+                   python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py ${class})
+  set_tests_properties(rdma.open_bugs.${class} PROPERTIES LABELS "rdma;open-bugs" TIMEOUT 960
+                                                          PROCESSORS 3 SKIP_RETURN_CODE 77)
+endforeach()

@@ -1,7 +1,7 @@
 add_executable(runtime_test collectives_test.cpp cpp_api_test.cpp errors_test.cpp fork_test.cpp job.cpp
                             io_threads_test.cpp limits_test.cpp local_completion_test.cpp
                             lost_owner_test.cpp packing_test.cpp paths_test.cpp resources_test.cpp
-                            straggler_test.cpp)
+                            reused_buffers_test.cpp straggler_test.cpp)
 set_target_properties(runtime_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 target_link_libraries(runtime_test PRIVATE latecomer lc_baselines lc_status_tools lc_test_support
                                            lc_workload GTest::gmock GTest::gtest_main)
@@ -70,6 +70,11 @@ if(NOT LATECOMER_SANITIZE)
   job_test(huge 3 2 "Huge.*")
   job_test(too_many_ranks_to_exchange 129 1 "CppApi.*")
   job_test(fork 4 2 "Fork.*")
+  # A fold whose result is thrown away may race with the reuse of its input.
+  job_test(reused_buffers 4 3 "ReusedBuffers.*")
+  if(LATECOMER_HAS_LIBFABRIC IN_LIST net_definitions)
+    job_test(reused_buffers_over_libfabric 3 3 "ReusedBuffers.*" LATECOMER_TRANSPORT=libfabric:net)
+  endif()
 
   add_executable(reconnect_test job.cpp reconnect_test.cpp)
   set_target_properties(reconnect_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
