@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import operator
 from typing import Any, Literal, get_args
 
@@ -22,28 +23,51 @@ def indexed(dtype: DTypeLike) -> np.dtype:
     return np.dtype([("value", dtype), ("index", np.int32)], align=True)
 
 
-def _dtype_named(name: str) -> np.dtype:
-    value, _, has_index = name.partition("_")
-    return indexed(value) if has_index else np.dtype("uint8" if value == "byte" else value)
+@functools.lru_cache
+def name_of(dtype: np.dtype) -> str:
+    """The same for two dtypes only if they read the same bytes as the same values."""
+    if dtype.subdtype:
+        return f"{name_of(dtype.base)}{dtype.shape}"
+    if dtype.names is None:
+        return dtype.name if dtype.isnative and dtype.kind in "biufc" else dtype.str
+    fields = (f"{name!r}: {name_of(dtype[name])} at {dtype.fields[name][1]}" for name in dtype.names)
+    return f"{{{', '.join(fields)}}} of {dtype.itemsize} bytes"
 
 
-_TYPE_CODES = {_dtype_named(name): code for code, name in enumerate(TYPES) if name != "bfloat16"}
-_PARTS = {np.dtype(np.complex128): np.dtype(np.float64), np.dtype(np.complex64): np.dtype(np.float32)}
+# The types that the library has, and so compares itself.
+_TYPE_CODES = {"uint8": TYPES.index("byte"),
+               **{name: TYPES.index(name) for name in ("float64", "float32", "float16", "bfloat16",
+                                                       "int32", "uint32", "int64", "uint64")},
+               **{name_of(indexed(name)): TYPES.index(f"{name}_index")
+                  for name in ("float64", "float32", "int32", "int64")}}
+_PARTS = {"complex128": "float64", "complex64": "float32"}
 
 
-def reduction(dtype: np.dtype, count: int, op: Op) -> tuple[int, int, int]:
-    """The count, type and op that the library takes for `count` elements of `dtype`."""
-    if dtype in _TYPE_CODES:
-        return count, _TYPE_CODES[dtype], op_code(op)
-    if dtype == np.bool_:  # As in NumPy, their sum is an or.
-        return count, TYPES.index("byte"), op_code("logical_or" if op == "sum" else op)
-    if dtype not in _PARTS:
-        raise ArgumentError(f"cannot reduce dtype {dtype}: use float64, float32, float16, complex128, "
-                            "complex64, int32, uint32, int64, uint64, uint8, bool or "
+def label_of(type_name: str) -> str | None:
+    """What the ranks must compare before a call, because the library is told another type."""
+    return None if type_name in _TYPE_CODES else type_name
+
+
+def movement(type_name: str, count: int, size_bytes: int) -> tuple[int, int]:
+    """The count and type that the library takes to move `count` elements, of `size_bytes` in all."""
+    if type_name in _TYPE_CODES:
+        return count, _TYPE_CODES[type_name]
+    return size_bytes, _TYPE_CODES["uint8"]
+
+
+def reduction(type_name: str, count: int, op: Op) -> tuple[int, int, int]:
+    """The count, type and op that the library takes to reduce `count` elements."""
+    if type_name in _TYPE_CODES:
+        return count, _TYPE_CODES[type_name], op_code(op)
+    if type_name == "bool":  # As in NumPy, their sum is an or.
+        return count, _TYPE_CODES["uint8"], op_code("logical_or" if op == "sum" else op)
+    if type_name not in _PARTS:
+        raise ArgumentError(f"cannot reduce dtype {type_name}: use float64, float32, float16, "
+                            "complex128, complex64, int32, uint32, int64, uint64, uint8, bool or "
                             "latecomer.indexed(), in native byte order")
     if op not in ("sum", "avg"):
         raise ArgumentError(f"op is {op!r}, but complex numbers have only a sum and an avg")
-    return 2 * count, _TYPE_CODES[_PARTS[dtype]], op_code(op)
+    return 2 * count, _TYPE_CODES[_PARTS[type_name]], op_code(op)
 
 
 def op_code(op: Op) -> int:

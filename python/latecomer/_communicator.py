@@ -2,19 +2,19 @@ from __future__ import annotations
 
 import functools
 import operator
-from ctypes import byref, c_void_p, sizeof
+from ctypes import byref, sizeof
 from typing import Any, Callable, Iterable, Optional, Sequence, Tuple, TypeVar, Union, cast
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
-from ._arrays import Op, c_integer, output, readable, reduction, writable
-from ._errors import ArgumentError, Error, check
+from ._arrays import Op, c_integer, label_of, movement, name_of, output, readable, reduction, writable
+from ._errors import ArgumentError, Error
+from ._labels import Block, halo_arguments
 from ._lifetime import Handle, Loan, adopt
-from ._native import TYPES, Config, TaggedBlock, lib
-from ._request import Request
+from ._native import Config, lib
+from ._request import Request, Result
 
-_BYTE = TYPES.index("byte")
 _NUMBERS = (int, float, complex, np.generic)
 
 Blocks = Iterable[Union[Tuple[Optional[int], np.ndarray], Tuple[Optional[int], np.ndarray, int]]]
@@ -54,12 +54,17 @@ def _like(given: Any, result: np.ndarray, out: np.ndarray | None = None) -> Call
     return lambda: result
 
 
-def _halo_list(blocks: list[tuple[Any, ...]]) -> Any:
-    def block(rank: int, array: np.ndarray, tag: int = 0) -> TaggedBlock:
-        return TaggedBlock(c_integer(rank, "a neighbour"), c_integer(tag, "a tag"), array.ctypes.data,
-                           array.nbytes)
+def _block(rank: int, array: np.ndarray, tag: int = 0) -> Block:
+    return Block(c_integer(rank, "a neighbour"), c_integer(tag, "a tag"), array.ctypes.data,
+                 array.nbytes, name_of(array.dtype))
 
-    return (TaggedBlock * len(blocks))(*(block(*fields) for fields in blocks))
+
+def _reduction(array: np.ndarray, op: Op) -> tuple[int, int, int]:
+    return reduction(name_of(array.dtype), array.size, op)
+
+
+def _movement(array: np.ndarray) -> tuple[int, int]:
+    return movement(name_of(array.dtype), array.size, array.nbytes)
 
 
 class Communicator:
@@ -71,8 +76,8 @@ class Communicator:
 
     def __init__(self, handle: Handle) -> None:
         self._handle = handle
-        self.rank: int = lib.lc_comm_rank(handle.pointer)
-        self.size: int = lib.lc_comm_size(handle.pointer)
+        self.rank: int = handle.rank
+        self.size: int = handle.size
         self.id: int = lib.lc_comm_id(handle.pointer)  # The same on all its ranks.
 
     def __repr__(self) -> str:
@@ -97,15 +102,17 @@ class Communicator:
 
     def node(self, rank: int) -> int:
         """The node that `rank` is on, numbered from 0."""
-        return lib.lc_comm_node(self._handle.get(), self._existing(rank))
+        return self._handle.use_if_open(lib.lc_comm_node, self._existing(rank))
 
     def host(self, rank: int) -> str:
-        return lib.lc_comm_host(self._handle.get(), self._existing(rank)).decode()
+        return self._handle.use_if_open(lib.lc_comm_host, self._existing(rank)).decode()
 
     @_collective
     def split(self, color: int, key: int = 0) -> Communicator | None:
         """Ranks of one colour form a communicator, ordered by key. A negative colour joins none."""
-        return self._derive(lib.lc_comm_split, c_integer(color, "color"), c_integer(key, "key"))
+        arguments = c_integer(color, "color"), c_integer(key, "key")
+        self._handle.calls += 1
+        return self._derive(lib.lc_comm_split, *arguments)
 
     def dup(self) -> Communicator:
         return cast(Communicator, self.split(0))
@@ -128,27 +135,26 @@ class Communicator:
 
         Not collective. It confirms what Request.wait_local has returned.
         """
-        pointer = self._handle.get()
         self._handle.settle_requests()
-        check(lib.lc_comm_agree(pointer), pointer)
+        self._handle.call(lib.lc_comm_agree)
 
     def abort(self) -> None:
         """Fails the communicator on every rank, blaming this one. Not collective."""
-        check(lib.lc_comm_abort(self._handle.get()), None)
+        self._handle.call(lib.lc_comm_abort)
 
     def dump(self, fd: int = 2) -> None:
         """Writes this rank's latest collectives to a file descriptor."""
-        check(lib.lc_comm_dump(self._handle.get(), fd), None)
+        self._handle.call(lib.lc_comm_dump, fd)
 
     def empty(self, shape: int | Sequence[int], dtype: DTypeLike = np.float64) -> np.ndarray:
         """As numpy.empty, but a library buffer, which a reduction reads without a copy."""
         model = np.broadcast_to(readable(np.empty((), dtype), "the dtype"), shape)
         if model.nbytes == 0:
             return model.copy()
-        address, job = c_void_p(), self._handle.job
-        check(lib.lc_alloc(self._handle.get(), model.nbytes, byref(address)), None)
-        loan = Loan(cast(int, address.value), model.nbytes, False, job.free_buffer)
+        job = self._handle.job
+        loan = Loan(model.nbytes, False, job.free_buffer)
         job.buffers.add(loan)
+        self._handle.call(lib.lc_alloc, model.nbytes, byref(loan.address))
         return loan.view(model.shape, model.dtype)
 
     def allreduce(self, array: ArrayLike, op: Op = "sum", *, out: np.ndarray | None = None) -> Any:
@@ -190,34 +196,33 @@ class Communicator:
                    out: np.ndarray | None = None) -> Request[Any]:
         given = readable(array)
         result = output(out, given.shape, given.dtype)
-        arguments = (given.ctypes.data, result.ctypes.data, *reduction(given.dtype, given.size, op))
-        return self._handle.start(lib.lc_iallreduce, arguments, given, _like(array, result, out))
+        arguments = (given.ctypes.data, result.ctypes.data, *_reduction(given, op))
+        return self._start(lib.lc_iallreduce, arguments, given, _like(array, result, out))
 
     @_collective
     def iallreduce_shared(self, array: ArrayLike, op: Op = "sum") -> Request[np.ndarray]:
-        given, address, handle = readable(array), c_void_p(), self._handle
+        given, handle = readable(array), self._handle
+        loan = Loan(given.nbytes, True, handle.release_result)
 
         def finish() -> np.ndarray:
-            if not address.value:
+            if not loan.address:
                 return np.empty_like(given)
-            loan = Loan(address.value, given.nbytes, True, handle.release_result)
             handle.results.add(loan)
             return loan.view(given.shape, given.dtype)
 
-        arguments = (given.ctypes.data, byref(address), *reduction(given.dtype, given.size, op))
-        return handle.start(lib.lc_iallreduce_shared, arguments, given, finish)
+        arguments = (given.ctypes.data, byref(loan.address), *_reduction(given, op))
+        return self._start(lib.lc_iallreduce_shared, arguments, given, finish)
 
     @_collective
     def ireduce(self, array: ArrayLike, op: Op = "sum", *, root: int = 0,
                 out: np.ndarray | None = None) -> Request[Any]:
         given = readable(array)
-        how = (*reduction(given.dtype, given.size, op), c_integer(root, "root"))
+        how = (*_reduction(given, op), c_integer(root, "root"))
         if root != self.rank:
-            return self._handle.start(lib.lc_ireduce, (given.ctypes.data, None, *how), given,
-                                      lambda: None)
+            return self._start(lib.lc_ireduce, (given.ctypes.data, None, *how), given, lambda: None)
         result = output(out, given.shape, given.dtype)
-        return self._handle.start(lib.lc_ireduce, (given.ctypes.data, result.ctypes.data, *how),
-                                  given, _like(array, result, out))
+        return self._start(lib.lc_ireduce, (given.ctypes.data, result.ctypes.data, *how), given,
+                           _like(array, result, out))
 
     @_collective
     def ireduce_scatter(self, array: ArrayLike, op: Op = "sum", *,
@@ -226,23 +231,23 @@ class Communicator:
         if given.ndim == 0 or len(given) % self.size != 0:
             raise ArgumentError(f"cannot cut shape {given.shape} into {self.size} equal blocks")
         result = output(out, (len(given) // self.size, *given.shape[1:]), given.dtype)
-        arguments = (given.ctypes.data, result.ctypes.data, *reduction(given.dtype, result.size, op))
-        return self._handle.start(lib.lc_ireduce_scatter, arguments, given, lambda: result)
+        arguments = (given.ctypes.data, result.ctypes.data, *_reduction(result, op))
+        return self._start(lib.lc_ireduce_scatter, arguments, given, lambda: result)
 
     @_collective
     def ibroadcast(self, array: np.ndarray | float, root: int = 0) -> Request[Any]:
         is_number = isinstance(array, _NUMBERS)
         data: Any = np.array(array) if is_number else array
         data = readable(data) if root == self.rank else writable(data, "the array")
-        arguments = (data.ctypes.data, data.nbytes, _BYTE, c_integer(root, "root"))
-        return self._handle.start(lib.lc_ibroadcast, arguments, data, _like(array, data))
+        arguments = (data.ctypes.data, *_movement(data), c_integer(root, "root"))
+        return self._start(lib.lc_ibroadcast, arguments, data, _like(array, data))
 
     @_collective
     def iallgather(self, array: ArrayLike, *, out: np.ndarray | None = None) -> Request[np.ndarray]:
         given = readable(array)
         result = output(out, (self.size, *given.shape), given.dtype)
-        arguments = (given.ctypes.data, result.ctypes.data, given.nbytes, _BYTE)
-        return self._handle.start(lib.lc_iallgather, arguments, given, lambda: result)
+        arguments = (given.ctypes.data, result.ctypes.data, *_movement(given))
+        return self._start(lib.lc_iallgather, arguments, given, lambda: result)
 
     def ibarrier(self) -> Request[None]:
         return self._handle.start(lib.lc_ibarrier, (), None, lambda: None)
@@ -253,8 +258,13 @@ class Communicator:
                 for rank, array, *tag in sends if rank is not None]
         filled = [(rank, writable(array, "a block to receive"), *tag)
                   for rank, array, *tag in receives if rank is not None]
-        arguments = (_halo_list(sent), len(sent), _halo_list(filled), len(filled))
+        arguments = halo_arguments([_block(*each) for each in sent], [_block(*each) for each in filled])
         return self._handle.start(lib.lc_ihalo_tagged, arguments, (sent, filled), lambda: None)
+
+    def _start(self, function: Any, arguments: tuple, given: np.ndarray,
+               finish: Callable[[], Result]) -> Request[Result]:
+        self._handle.compare(label_of(name_of(given.dtype)))
+        return self._handle.start(function, arguments, given, finish)
 
     def _existing(self, rank: int) -> int:
         if not 0 <= rank < self.size:

@@ -6,8 +6,9 @@ from ctypes import POINTER, byref, c_int, c_size_t
 from ._native import CAUSES, STATUSES, Failure, Suspicion, lib
 
 # How the library describes a rank's farewell (_lifetime.py), a call that users cannot make.
-_FAREWELL_CALL = "allgather(1 x int32)"
+_FAREWELL_CALL = "allgather(1 x float32_pair)"
 _FAREWELL = re.compile(rf"rank (\d+) called {re.escape(_FAREWELL_CALL)}")
+_LABEL = re.compile(r"called halo|halo block.* 0 bytes")  # See _labels.py.
 
 
 class Error(RuntimeError):
@@ -39,9 +40,9 @@ class ArgumentError(Error, TypeError, ValueError):
     """
 
 
-def error_of(status: int, comm: int | None) -> Error:
-    """Describes the call that has just returned `status` on this thread."""
-    text = lib.lc_last_error().decode(errors="replace")
+def error_of(status: int, comm: int | None, message: bytes | None = None) -> Error:
+    """Without a `message`, it describes the call that has just returned `status` on this thread."""
+    text = (message or lib.lc_last_error()).decode(errors="replace")
     error = ArgumentError(text) if STATUSES[status] == "argument" else Error(text)
     error._from_library = True
     error.status = STATUSES[status]
@@ -56,6 +57,8 @@ def error_of(status: int, comm: int | None) -> Error:
         lib.lc_comm_suspicion(comm, byref(suspicion))
         error.suspected_ranks = suspicion.ranks[: suspicion.rank_count]
         _explain_early_exit(error, comm)
+        if error.cause == "mismatch" and _LABEL.search(text) and error.exited_rank is None:
+            error.args = (f"{text} (ranks compare their dtypes by empty halo blocks, so those may differ)",)
     missing, count = POINTER(c_int)(), c_size_t()
     if error.status == "startup" and comm and lib.lc_comm_missing(comm, byref(missing), byref(count)) == 0:
         error.missing_ranks = missing[: count.value]
@@ -72,6 +75,6 @@ def _explain_early_exit(error: Error, comm: int) -> None:
                   "exited early, or freed the communicator, while others had collectives to make",)
 
 
-def check(status: int, comm: int | None) -> None:
+def check(status: int) -> None:
     if status != 0:
-        raise error_of(status, comm)
+        raise error_of(status, None)

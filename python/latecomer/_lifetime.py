@@ -1,46 +1,62 @@
-"""Decides when a C communicator may be freed.
+"""Decides when a C communicator may be freed: once no call uses it, and no array lies in its memory.
+
+Every call that is given a communicator or one of its requests goes through Handle.use, which counts
+it. Freeing turns new calls away, and waits for those that are counted.
 
 An array in the library's memory must stay valid for as long as Python refers to it, but freeing a
 communicator unmaps its shared results, and freeing a job's last one its library buffers. One rank
 cannot put that off alone, because freeing is collective. So ranks first say *farewell*: each tells
 the others whether it still needs the memory. If any does, all free the communicator at exit instead.
+The library does that, after the last line of Python has run.
 """
 
 from __future__ import annotations
 
 import atexit
+import collections
 import contextlib
 import os
 import sys
 import threading
+import time
 import weakref
 from concurrent.futures import Future
-from ctypes import byref, c_void_p
+from ctypes import byref, c_void_p, py_object, pythonapi
 from typing import Any, Callable
 
 import numpy as np
 
 from . import _interruptible
 from ._errors import ArgumentError, Error, check, error_of
+from ._labels import ring_arguments
 from ._native import TYPES, Failure, lib
 from ._request import Request, Result
 
 # With more in flight, some have probably been dropped without a wait, and must not pile up.
 _MANY_REQUESTS = 64
+_POLL_S = 0.001
+# At exit, a call that is still in the library after this long is waiting for other ranks.
+_LONGEST_TURN_S = 1
+_MOST_COMPARISONS_IN_FLIGHT = 65536
 
 _handles: list[Handle] = []  # Those not yet freed, oldest first.
-_abandoned: list[Handle] = []  # Never to be freed, because an interrupted call may still use them.
-_closing: dict[Handle, threading.Thread] = {}  # Those that a thread of their own is freeing.
+_being_freed: set[Handle] = set()
+_exiting_thread: int | None = None  # Once it is set, no other thread enters the library.
+_hand_over = threading.RLock()  # A handle is freed by some thread or at exit, and never by both.
 
 
 class Loan:
     """The base of an array in the library's memory, which goes back when its last view has gone."""
 
-    def __init__(self, address: int, size_bytes: int, read_only: bool,
-                 give_back: Callable[[int], None]) -> None:
-        self.__array_interface__ = {"version": 3, "typestr": "|u1", "shape": (size_bytes,),
-                                    "data": (address, read_only)}
-        weakref.finalize(self, give_back, address).atexit = False
+    def __init__(self, size_bytes: int, read_only: bool, give_back: Callable[[c_void_p], None]) -> None:
+        self.address = c_void_p()  # For the library to set.
+        self._size_bytes, self._read_only = size_bytes, read_only
+        weakref.finalize(self, give_back, self.address).atexit = False
+
+    @property
+    def __array_interface__(self) -> dict[str, Any]:
+        return {"version": 3, "typestr": "|u1", "shape": (self._size_bytes,),
+                "data": (self.address.value, self._read_only)}
 
     def view(self, shape: tuple[int, ...], dtype: np.dtype) -> np.ndarray:
         return np.asarray(self).view(dtype).reshape(shape)
@@ -52,12 +68,13 @@ class Job:
     def __init__(self) -> None:
         self.buffers: weakref.WeakSet[Loan] = weakref.WeakSet()
 
-    def handles(self) -> list[Handle]:
-        return [handle for handle in _handles[:] if handle.job is self]
+    def keepers(self) -> list[Handle]:
+        """Those that keep the buffers mapped, and have not been promised to anyone to be freed."""
+        return [each for each in _handles[:] if each.job is self and (each.is_open or each.stays)]
 
-    def free_buffer(self, address: int) -> None:
-        for handle in self.handles()[:1]:
-            lib.lc_free(handle.pointer, address)
+    def free_buffer(self, address: c_void_p) -> None:
+        for handle in self.keepers()[:1]:
+            handle.use_if_there(lib.lc_free, address)
 
 
 class Handle:
@@ -65,60 +82,112 @@ class Handle:
 
     def __init__(self, pointer: int, job: Job) -> None:
         self.pointer = pointer
+        self.rank: int = lib.lc_comm_rank(pointer)
+        self.size: int = lib.lc_comm_size(pointer)
         self.job = job
-        self.is_open = True
+        self.is_open = True  # The program may start new calls.
+        self.stays = False  # It is closed, but will be freed only at exit.
         self.results: weakref.WeakSet[Loan] = weakref.WeakSet()
+        self._is_there = True  # The pointer may be used.
+        self._users: dict[object, int] = {}  # The calls under way, and their threads.
+        self._closer = threading.Lock()  # Taken once, for good.
+        self._has_said_farewell = False
         # The library may write to their arrays even if the user has dropped them.
         self._requests: dict[Request[Any], None] = {}  # Oldest first; each removes itself.
+        # The library numbers our comparisons among the program's collectives.
+        self.calls = self._comparisons = 0
+        self._latest_comparisons: collections.deque[int] = collections.deque(
+            maxlen=_MOST_COMPARISONS_IN_FLIGHT)
         _handles.append(self)
 
     def get(self) -> int:
         if not self.is_open:
-            raise ArgumentError("the communicator has been freed, or belongs to a parent process")
+            raise _gone()
         return self.pointer
+
+    def use(self, function: Callable[..., Result], *arguments: Any) -> Result:
+        """Calls `function` with the pointer, which stays valid meanwhile."""
+        user = object()
+        try:
+            self._users[user] = threading.get_ident()
+            _stop_if_exiting()
+            if not self._is_there:
+                raise _gone()
+            return function(self.pointer, *arguments)
+        finally:
+            self._users.pop(user, None)
+
+    def use_if_open(self, function: Callable[..., Result], *arguments: Any) -> Result:
+        return self.use(lambda _: function(self.get(), *arguments))
+
+    def use_if_there(self, function: Any, *arguments: Any) -> None:
+        with contextlib.suppress(ArgumentError, _Exiting):
+            self.use(function, *arguments)
+
+    def call(self, function: Any, *arguments: Any) -> None:
+        """For a C function that returns a status."""
+        self.use_if_open(lambda pointer: self._check(function(pointer, *arguments)))
+
+    def error_of(self, status: int, message: bytes | None = None) -> Error:
+        error = error_of(status, self.pointer, message)
+        if error.sequence:
+            not_passed = sum(number >= error.sequence for number in list(self._latest_comparisons))
+            error.sequence -= self._comparisons - not_passed
+        return error
 
     def start(self, function: Any, arguments: tuple, arrays: Any,
               finish: Callable[[], Result]) -> Request[Result]:
-        request = Request(self.get(), self._requests, arrays, finish)
-        status = function(self.pointer, *arguments, byref(request._handle))
-        if status != 0:
-            del self._requests[request]
-            raise error_of(status, self.pointer)
+        request = self.use_if_open(self._start, function, arguments, arrays, finish)
         if len(self._requests) > _MANY_REQUESTS:
-            for oldest in list(self._requests)[:2]:
+            for oldest in self._started()[:2]:
                 oldest._settle(block=False)
         return request
+
+    def compare(self, label: str | None) -> None:
+        """Makes the next collective a mismatch unless all ranks have given it the same label."""
+        if label is not None:
+            self.start(lib.lc_ihalo_tagged, ring_arguments(label, self.rank, self.size), None, lambda: None)
+            self._comparisons += 1
+            self._latest_comparisons.append(self.calls)
 
     def refuse(self, error: Exception) -> None:
         """Takes the place of a collective that `error` has stopped: a null request is an error."""
         if self.is_open and not getattr(error, "_from_library", False):
-            lib.lc_ibarrier(self.pointer, None)
+            self.calls += 1
+            self.use_if_there(lib.lc_ibarrier, None)
 
-    def release_result(self, address: int) -> None:
-        if self in _handles:
-            lib.lc_release(self.pointer, address)
+    def forget(self, request: Request[Any]) -> None:
+        self._requests.pop(request, None)
+
+    def settle_requests(self) -> None:
+        for request in self._started():
+            request._settle(block=True)
+
+    def release_result(self, address: c_void_p) -> None:
+        self.use_if_there(lib.lc_release, address)
 
     def close(self) -> None:
         """Collective. Raises a failure only if no earlier call has reported it."""
-        if not self.is_open:
+        if not (self.is_open and self._closer.acquire(blocking=False)):
             return
-        known = Failure()
-        lib.lc_comm_failure(self.pointer, byref(known))
-        self.settle_requests()
-        needed = bool(self.results or (self.job.buffers and self.job.handles() == [self]))
-        farewell = self.say_farewell(needed)
         self.is_open = False
+        known, needed = Failure(), None
         try:
-            needed = farewell.wait()
+            self.use(lib.lc_comm_failure, byref(known))
+            self._wait_for_other_threads()
+            self.settle_requests()
+            needed = self._is_needed()
+            needed = self.use(self._say_farewell, needed).wait()
         except Error:
             if not known.cause:
                 raise
         except BaseException:
-            lib.lc_comm_abort(self.pointer)
+            self.use_if_there(lib.lc_comm_abort)
             raise
         finally:
-            if not needed:
-                self.free()
+            self.stays = needed is not False
+            if not self.stays:
+                self._free()
 
     def close_in_background(self) -> None:
         """Returns at once, so the other ranks may close theirs at any time, or only at exit."""
@@ -126,38 +195,95 @@ class Handle:
         def close() -> None:
             with contextlib.suppress(Error):
                 self.close()
-            del _closing[self]
 
-        if not self.is_open or self in _closing or self.results or self.job.buffers:
-            return
-        _closing[self] = threading.Thread(target=close, name="latecomer-close", daemon=True)
-        try:
-            _closing[self].start()
-        except RuntimeError:  # Python is exiting.
-            del _closing[self]
-
-    def say_farewell(self, needed: bool) -> Request[bool]:
-        # Users gather bytes, so a rank that is in another call gets a mismatch and not these words.
-        own = np.array(needed, np.int32)
-        everyone = np.empty(lib.lc_comm_size(self.pointer), np.int32)
-        arguments = (own.ctypes.data, everyone.ctypes.data, 1, TYPES.index("int32"))
-        return self.start(lib.lc_iallgather, arguments, own, lambda: bool(everyone.any()))
-
-    def settle_requests(self) -> None:
-        for request in list(self._requests):
-            request._settle(block=True)
-
-    def free(self) -> None:
-        self.settle_requests()
-        self.is_open = False
-        _handles.remove(self)
-        lib.lc_comm_free(self.pointer)
+        if self.is_open and not (self.results or self.job.buffers):
+            with contextlib.suppress(RuntimeError):  # Python is exiting.
+                threading.Thread(target=close, name="latecomer-close", daemon=True).start()
 
     def abandon(self) -> None:
-        lib.lc_comm_abort(self.pointer)
-        self.is_open = False
-        _handles.remove(self)
-        _abandoned.append(self)
+        """The call that was interrupted goes on, so the communicator is freed at exit, if ever."""
+        self.use_if_there(lib.lc_comm_abort)
+        self.is_open, self.stays = False, True
+
+    def _check(self, status: int) -> None:
+        if status != 0:
+            raise self.error_of(status)
+
+    def _start(self, pointer: int, function: Any, arguments: tuple, arrays: Any,
+               finish: Callable[[], Result]) -> Request[Result]:
+        request = Request(self, arrays, finish)
+        try:
+            self._requests[request] = None
+            self.calls += 1
+            self._check(function(pointer, *arguments, byref(request._handle)))
+        finally:
+            if not request._handle:
+                self.forget(request)
+            request._is_starting = False
+        return request
+
+    def _started(self) -> list[Request[Any]]:
+        return [request for request in list(self._requests) if not request._is_starting]
+
+    def _is_used_elsewhere(self) -> bool:
+        return not set(self._users.values()) <= {threading.get_ident()}
+
+    def _wait_for_other_threads(self) -> None:
+        while self._is_used_elsewhere():
+            self.settle_requests()
+            time.sleep(_POLL_S)
+
+    def _is_needed(self) -> bool:
+        within_a_call = threading.get_ident() in list(self._users.values())  # As a signal's handler is.
+        return bool(within_a_call or self.results or (self.job.buffers and not self.job.keepers()))
+
+    def _say_farewell(self, pointer: int, needed: bool) -> Request[bool]:
+        # No dtype is a pair, so a rank that is in another call gets a mismatch and not these words.
+        own = np.array(needed, np.int64)
+        everyone = np.empty(self.size, np.int64)
+        arguments = (own.ctypes.data, everyone.ctypes.data, 1, TYPES.index("float32_pair"))
+        self._has_said_farewell = True
+        return self._start(pointer, lib.lc_iallgather, arguments, own, lambda: bool(everyone.any()))
+
+    def _free(self) -> None:
+        self.settle_requests()
+        try:
+            with _hand_over:
+                _stop_if_exiting()
+                _being_freed.add(self)
+                _handles.remove(self)
+            self._is_there = False
+            self._wait_for_other_threads()
+            lib.lc_comm_free(self.pointer)
+        finally:
+            _being_freed.discard(self)
+
+    def _prepare_for_exit(self, limit_s: float) -> bool:
+        """Returns whether the library may free the communicator."""
+        self.is_open, self.stays = False, True
+        while self._is_used_elsewhere():
+            if time.monotonic() > limit_s:
+                self.abandon()
+                return False
+            time.sleep(_POLL_S)
+        if not self._has_said_farewell:
+            # So that a rank that is still at work gets an error, whichever communicator it waits on.
+            with contextlib.suppress(Error):
+                self.use(self._say_farewell, True)
+        return True
+
+
+class _Exiting(SystemExit):
+    """Ends a daemon thread without a word, as Python itself is about to."""
+
+
+def _stop_if_exiting() -> None:
+    if _exiting_thread not in (None, threading.get_ident()):
+        raise _Exiting
+
+
+def _gone() -> ArgumentError:
+    return ArgumentError("the communicator has been freed, or belongs to a parent process")
 
 
 def adopt(function: Any, parent: Handle | None, *arguments: Any,
@@ -170,7 +296,10 @@ def adopt(function: Any, parent: Handle | None, *arguments: Any,
 
     def make() -> int | None:
         made = c_void_p()
-        check(function(*arguments, byref(made)), parent.pointer if parent else None)
+        if parent:
+            parent.call(lambda _: function(*arguments, byref(made)))
+        else:
+            check(function(*arguments, byref(made)))
         return made.value
 
     def abort_if_made(future: Future[int | None]) -> None:
@@ -187,32 +316,34 @@ def adopt(function: Any, parent: Handle | None, *arguments: Any,
     return Handle(pointer, parent.job if parent and not new_job else Job()) if pointer else None
 
 
+def keep_until_exit(anything: object) -> None:
+    """Python clears every module before the library frees the last communicators."""
+    pythonapi.Py_IncRef(py_object(anything))
+
+
 @atexit.register
 def _leave() -> None:
-    # All farewells are in flight at once, so that a rank that is still at work gets an error
-    # whichever communicator it waits on. A free that was put off needs one again, since Ctrl-C
-    # could not interrupt the wait for the others in lc_comm_free.
-    crashed = hasattr(sys, "last_value") and not hasattr(sys, "ps1")
-    closing = dict(_closing)
-    handles = [handle for handle in _handles[:] if handle not in closing]
-    for handle in handles:
-        if crashed:
-            lib.lc_comm_abort(handle.pointer)
-        else:
-            handle.is_open = True
-            with contextlib.suppress(Error):
-                handle.say_farewell(needed=False)
-    for handle in handles[::-1]:
-        handle.free()
-    for thread in () if crashed else closing.values():
-        thread.join()
+    global _exiting_thread
+    if hasattr(sys, "last_value") and not hasattr(sys, "ps1"):  # An uncaught exception.
+        for handle in _handles[:]:
+            handle.use_if_there(lib.lc_comm_abort)
+    keep_until_exit(_handles)  # And so the arrays of their requests.
+    while not _exiting_thread:
+        with _hand_over:
+            _exiting_thread = None if _being_freed else threading.get_ident()
+        time.sleep(_POLL_S)
+    limit_s = time.monotonic() + _LONGEST_TURN_S
+    pointers = [handle.pointer for handle in _handles[:] if handle._prepare_for_exit(limit_s)]
+    check(lib.lc_comms_free_at_exit((c_void_p * len(pointers))(*pointers), len(pointers)))
 
 
 def _disown() -> None:
+    global _hand_over
     for handle in _handles:
-        handle.is_open = False
+        handle.is_open = handle._is_there = False
     _handles.clear()
-    _closing.clear()
+    _being_freed.clear()
+    _hand_over = threading.RLock()
 
 
 os.register_at_fork(after_in_child=_disown)

@@ -29,10 +29,6 @@ class Suspicion(Structure):
     _fields_ = [("cause", c_int), ("ranks", POINTER(c_int)), ("rank_count", c_size_t)]
 
 
-class HaloBlock(Structure):
-    _fields_ = [("rank", c_int), ("data", c_void_p), ("bytes", c_uint64)]
-
-
 class TaggedBlock(Structure):
     _fields_ = [("rank", c_int), ("tag", c_int), ("data", c_void_p), ("bytes", c_uint64)]
 
@@ -44,6 +40,7 @@ def _load() -> CDLL:
     signatures: "dict[str, list]" = {
         "init": [pointer, pointer],
         "comm_free": [pointer],
+        "comms_free_at_exit": [pointer, c_size_t],
         "comm_rank": [pointer],
         "comm_size": [pointer],
         "comm_id": [pointer],
@@ -70,7 +67,6 @@ def _load() -> CDLL:
         "ibroadcast": [pointer, pointer, c_uint64, c_int, c_int, pointer],
         "iallgather": [pointer, pointer, pointer, c_uint64, c_int, pointer],
         "ibarrier": [pointer, pointer],
-        "ihalo": [pointer, pointer, c_size_t, pointer, c_size_t, pointer],
         "ihalo_tagged": [pointer, pointer, c_size_t, pointer, c_size_t, pointer],
         "alloc": [pointer, c_uint64, pointer],
         "free": [pointer, pointer],

@@ -1,14 +1,18 @@
 from __future__ import annotations
 
+import itertools
 import math
 import threading
 import time
 from ctypes import byref, c_int, c_void_p
-from typing import Any, Callable, Generic, Iterable, TypeVar
+from typing import TYPE_CHECKING, Any, Callable, Generic, Iterable, TypeVar
 
-from ._errors import Error, error_of
+from ._errors import Error
 from ._interruptible import TURN_S
 from ._native import STATUSES, lib
+
+if TYPE_CHECKING:
+    from ._lifetime import Handle
 
 Result = TypeVar("Result")
 
@@ -16,18 +20,20 @@ Result = TypeVar("Result")
 class Request(Generic[Result]):
     """A collective in flight. Leave its arrays alone until it is over; it keeps them alive."""
 
-    def __init__(self, comm: int, in_flight: dict[Request[Any], None], arrays: Any,
-                 finish: Callable[[], Result]) -> None:
+    # A signal's handler may raise, or wait for this request, between any two lines. So the outcome is
+    # stored without running a line, and all that follows from it can be done again.
+
+    def __init__(self, comm: Handle, arrays: Any, finish: Callable[[], Result]) -> None:
         self._comm = comm
-        self._handle = c_void_p()
+        self._handle = c_void_p()  # The library clears it once the collective has ended.
+        self._failures: list[tuple[int, bytes]] = []  # Its status and text, if that was a failure.
+        self._is_starting = True  # Then there is no handle yet.
         self._arrays = arrays
-        self._finish: Callable[[], Result] | None = finish  # None once the outcome is known.
-        self._lock = threading.Lock()
+        self._finish: Callable[[], Result] | None = finish  # None once the outcome is collected.
+        self._lock = threading.RLock()
         self._error: Error | None = None
         self._has_result = False
         self._result: Result
-        self._in_flight = in_flight
-        in_flight[self] = None
 
     def wait(self) -> Result:
         """Returns what the blocking call would, or raises what it would, as often as it is asked.
@@ -60,21 +66,25 @@ class Request(Generic[Result]):
         return self._poll_locally(block=False)
 
     def _poll_locally(self, block: bool) -> bool:
-        if not self._lock.acquire(block):
-            return False
-        try:
-            if self._finish and self._handle:
-                status = STATUSES.index("pending") if block else lib.lc_test_local(self._handle)
-                while block and STATUSES[status] == "pending":
-                    status = lib.lc_wait_local_for(self._handle, TURN_S)
-                if STATUSES[status] == "ready":
-                    self._keep_result(self._finish)
-                if STATUSES[status] in ("ready", "pending"):
-                    return self._has_result
-        finally:
-            self._lock.release()
+        while self._handle:
+            status = self._in_turn(self._advance_locally, TURN_S if block else 0) or "pending"
+            if status == "ready":
+                return True
+            if status != "pending":
+                break
+            if not block:
+                return False
         self.wait()
         return True
+
+    def _advance_locally(self, timeout_s: float, finish: Callable[[], Result]) -> str:
+        handle = self._handle
+        status = lib.lc_wait_local_for(handle, timeout_s) if timeout_s else lib.lc_test_local(handle)
+        if not handle:
+            return "ended"
+        if STATUSES[status] == "ready":
+            self._keep_result(finish)
+        return STATUSES[status]
 
     def _keep_result(self, finish: Callable[[], Result]) -> None:
         if not self._has_result:
@@ -82,35 +92,37 @@ class Request(Generic[Result]):
 
     def _settle(self, block: bool, limit_s: float = math.inf) -> bool:
         """Returns whether the outcome is known, at `limit_s` on the monotonic clock at the latest."""
-        while block and (left_s := limit_s - time.monotonic()) > 0:
-            if self._take_turn(min(left_s, TURN_S)):
-                return True
-        return self._take_turn(0)
+        while block and self._finish and (left_s := limit_s - time.monotonic()) > 0:
+            self._in_turn(self._advance, min(left_s, TURN_S))
+        self._in_turn(self._advance, 0)
+        return not self._finish
 
-    def _take_turn(self, timeout_s: float) -> bool:
-        if not self._lock.acquire(timeout=timeout_s):
-            return False
+    def _in_turn(self, advance: Callable[[float, Callable[[], Result]], Any], timeout_s: float) -> Any:
+        """Returns None if the outcome has been collected, or if another thread keeps the turn."""
+        if not self._finish:
+            return None
+        held: list[bool] = []
         try:
-            if self._finish and self._advance(timeout_s, self._finish):
-                self._finish = self._arrays = None
-                del self._in_flight[self]
-            return not self._finish
+            held.extend(map(self._lock.acquire, [True], [timeout_s]))
+            finish = self._finish
+            return self._comm.use(lambda _: advance(timeout_s, finish)) if held[0] and finish else None
         finally:
-            self._lock.release()
+            if held and held[0]:
+                self._lock.release()
 
-    def _advance(self, timeout_s: float, finish: Callable[[], Result]) -> bool:
-        if not self._handle:
-            # A signal's handler raised just as the library gave its answer, which is lost.
-            self._error = Error("the wait was interrupted, so the request's outcome is unknown")
-            self._error.in_doubt = True
-            return True
+    def _advance(self, timeout_s: float, finish: Callable[[], Result]) -> None:
         handle, done = byref(self._handle), byref(c_int())
-        status = lib.lc_wait_for(handle, timeout_s, done) if timeout_s else lib.lc_test(handle, done)
-        if status != 0:
-            self._error = error_of(status, self._comm)
-        elif not self._handle:
+        call = (itertools.starmap(lib.lc_wait_for, [(handle, timeout_s, done)]) if timeout_s else
+                itertools.starmap(lib.lc_test, [(handle, done)]))
+        self._failures.extend(zip(filter(None, call), iter(lib.lc_last_error, None)))
+        if self._failures:
+            self._error = self._comm.error_of(*self._failures[0])
+        elif self._handle:
+            return
+        else:
             self._keep_result(finish)
-        return not self._handle
+        self._finish = self._arrays = None
+        self._comm.forget(self)
 
 
 def wait_all(requests: Iterable[Request[Result]]) -> list[Result]:

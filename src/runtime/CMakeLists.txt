@@ -6,6 +6,7 @@ add_library(latecomer SHARED
   api_collectives.cpp
   api_communicators.cpp
   api_errors.cpp
+  api_exit.cpp
   arena.cpp
   arguments.cpp
   comm_driver.cpp

@@ -6,11 +6,16 @@
 docs/pytorch.md says what it supports.
 """
 
+import atexit
 import inspect
 import weakref
 
 import torch.distributed as dist
+from torch.distributed.algorithms.ddp_comm_hooks.default_hooks import fp16_compress_hook
+from torch.nn.parallel import DistributedDataParallel
 
+from . import _leaving
+from ._futures import give_callbacks_turns
 from ._group import ProcessGroup
 from ._point_to_point import PointToPoint
 from ._startup import add_store_to_launcher, communicator_for
@@ -22,6 +27,7 @@ _groups: "weakref.WeakSet[ProcessGroup]" = weakref.WeakSet()
 
 def _create(options, backend_options) -> ProcessGroup:
     _shut_down_destroyed_groups()
+    _leaving.wait_for_members(options)
     communicator = communicator_for(options)
     point_to_point = PointToPoint(options, (backend_options or {}).get("point_to_point"))
     group = ProcessGroup(communicator, options.group_id, point_to_point)
@@ -38,8 +44,30 @@ def _shut_down_destroyed_groups() -> None:
             group.shutdown()
 
 
+@atexit.register
+def _leave() -> None:
+    for group in list(_groups):
+        group._point_to_point.close()
+    if _groups:
+        _leaving.announce()
+
+
+# The C++ form of this hook takes only a future that was made in C++.
+def _register_builtin_comm_hook(model: DistributedDataParallel, comm_hook_type) -> None:
+    group = model.process_group
+    if isinstance(group, ProcessGroup) and comm_hook_type == dist.BuiltinCommHookType.FP16_COMPRESS:
+        model.register_comm_hook(group, fp16_compress_hook)
+    else:
+        _register_cpp_hook(model, comm_hook_type)
+
+
+_register_cpp_hook = DistributedDataParallel._register_builtin_comm_hook
+DistributedDataParallel._register_builtin_comm_hook = _register_builtin_comm_hook
+
 # Version 2 wants to be told the devices, and version 1 must not be.
 _takes_devices = "devices" in inspect.signature(dist.Backend.register_backend).parameters
 dist.Backend.register_backend("latecomer", _create, extended_api=True,
                               **({"devices": ["cpu"]} if _takes_devices else {}))
 add_store_to_launcher()
+give_callbacks_turns()
+_leaving.watch_barriers()

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import bisect
 import functools
 from typing import Any, Callable, Iterable, Sequence, Tuple
 
@@ -9,18 +10,17 @@ import torch
 import torch.distributed as dist
 from torch import Tensor
 
-from .._arrays import op_code
-from .._communicator import Communicator
+from .._arrays import c_integer, label_of, movement, reduction
 from .._errors import ArgumentError
-from .._native import TYPES, HaloBlock, lib
+from .._labels import Block, halo_arguments
+from .._lifetime import Handle
+from .._native import lib
 from .._request import Request
 
 Blocks = Iterable[Tuple[int, Tensor]]
 
-_BYTE = TYPES.index("byte")
-_TYPES = {torch.float64: "float64", torch.float32: "float32", torch.float16: "float16",
-          torch.bfloat16: "bfloat16", torch.complex128: "float64", torch.complex64: "float32",
-          torch.int64: "int64", torch.int32: "int32", torch.uint8: "byte", torch.bool: "byte"}
+_REDUCIBLE = (torch.float64, torch.float32, torch.float16, torch.bfloat16, torch.complex128,
+              torch.complex64, torch.int64, torch.int32, torch.uint8, torch.bool)
 _WIDENED = {torch.int8: torch.int32, torch.int16: torch.int32}
 _OPS = {"SUM": "sum", "AVG": "avg", "MIN": "min", "MAX": "max",
         "BAND": "bit_and", "BOR": "bit_or", "BXOR": "bit_xor"}
@@ -48,20 +48,66 @@ def _is_plain(tensor: Tensor) -> bool:
     return check(tensor).is_contiguous() and not (tensor.is_conj() or tensor.is_neg())
 
 
-def _reduction(dtype: torch.dtype, op: str) -> tuple[int, int]:
+def _name_of(dtype: torch.dtype) -> str:
+    return str(dtype).partition(".")[2]
+
+
+def _extent(tensor: Tensor) -> tuple[int, int]:
+    """Its first byte, and the one after its last."""
+    last = sum((length - 1) * stride for length, stride in zip(tensor.shape, tensor.stride()))
+    return tensor.data_ptr(), tensor.data_ptr() + (last + 1) * tensor.element_size()
+
+
+def _movement(tensor: Tensor) -> tuple[int, int]:
+    return movement(_name_of(tensor.dtype), tensor.numel(), size_bytes(tensor))
+
+
+def _reduction(dtype: torch.dtype, count: int, op: str) -> tuple[int, int, int]:
     ops = _BOOLEAN_OPS if dtype == torch.bool else _OPS
-    if dtype not in _TYPES or op not in ops or (dtype.is_complex and op not in ("SUM", "AVG")):
+    if dtype not in _REDUCIBLE or op not in ops or (dtype.is_complex and op not in ("SUM", "AVG")):
         raise ArgumentError(f"the latecomer back end has no {op} of {dtype}")
-    return TYPES.index(_TYPES[dtype]), op_code(ops[op])  # type: ignore[arg-type]
+    return reduction(_name_of(dtype), count, ops[op])  # type: ignore[arg-type]
+
+
+def _halo_blocks(blocks: Sequence[tuple[int, Tensor]]) -> list[Block]:
+    require(all(rank >= 0 for rank, _ in blocks), "the root is negative")  # The library would skip it.
+    return [Block(c_integer(rank, "the root"), 0, tensor.data_ptr(), size_bytes(tensor),
+                  _name_of(tensor.dtype)) for rank, tensor in blocks]
 
 
 class Collective:
-    """Issues the requests for one call of a process group, and notes what must follow them."""
+    """The library's calls for one call of a process group, and the steps that must follow them.
 
-    def __init__(self, comm: Communicator) -> None:
-        self._comm = comm
-        self.requests: list[Request[None]] = []
+    The result is as if all inputs were read first, and then the outputs written one after the other.
+    So a tensor that overlaps an output goes through a copy, unless the library's call is in place.
+    """
+
+    def __init__(self, comm: Handle, run: Callable[[Collective], object]) -> None:
+        """`run` gives another Collective its turn, and waits for it."""
+        self._comm, self._run = comm, run
+        self._firsts: list[int] = []  # These two hold the outputs' extents, each in ascending order.
+        self._ends: list[int] = []
+        self._calls: list[tuple[Any, tuple[Any, ...], object]] = []
+        self.labels: list[str | None] = []  # What the ranks must have alike, and the library is not told.
+        self.refusal: Exception | None = None
         self.steps: list[Callable[[], object]] = []  # To be run in order once all have succeeded.
+
+    def issue(self) -> list[Request[None]]:
+        if self.refusal:
+            self._comm.refuse(self.refusal)
+            return []
+        self._comm.compare(" ".join(filter(None, self.labels)) or None)
+        return [self._comm.start(*call, lambda: None) for call in self._calls]
+
+    def writes(self, outputs: list[Tensor]) -> list[Tensor]:
+        """Must come first, with all that this rank's call may write."""
+        extents = [_extent(check(each)) for each in outputs if not each.is_sparse and each.numel()]
+        self._firsts, self._ends = (sorted(extent[side] for extent in extents) for side in (0, 1))
+        return outputs
+
+    def unspoilt(self, tensor: Tensor) -> Tensor:
+        """What the tensor holds now, whatever the call writes."""
+        return tensor.detach().clone() if self._overlaps(tensor) else tensor
 
     def allreduce(self, tensor: Tensor, op: dist.ReduceOp) -> None:
         if tensor.is_sparse:
@@ -70,7 +116,7 @@ class Collective:
 
     def reduce(self, source: Tensor, target: Tensor, op: dist.ReduceOp, root: int) -> None:
         own = target if root == self._comm.rank else None
-        self._reduce(lib.lc_ireduce, source, own, op, slice(None), root)
+        self._reduce(lib.lc_ireduce, source, own, op, slice(None), c_integer(root, "the root"))
 
     def reduce_scatter(self, source: Tensor, target: Tensor, op: dist.ReduceOp) -> None:
         self._require_a_block_each(source, target)
@@ -79,13 +125,15 @@ class Collective:
 
     def broadcast(self, tensor: Tensor, root: int) -> None:
         data = self._input(tensor) if root == self._comm.rank else self._output(tensor)
-        self._start(lib.lc_ibroadcast, data, data.data_ptr(), size_bytes(data), _BYTE, root)
+        self.labels.append(label_of(_name_of(tensor.dtype)))
+        self._start(lib.lc_ibroadcast, data, data.data_ptr(), *_movement(data), c_integer(root, "the root"))
 
     def allgather(self, source: Tensor, target: Tensor) -> None:
         self._require_a_block_each(target, source)
-        given, out = self._input(source), self._output(target)
-        self._start(lib.lc_iallgather, (given, out), given.data_ptr(), out.data_ptr(),
-                    size_bytes(given), _BYTE)
+        out = self._output(target)
+        given = self._input(source, in_place_at=out.data_ptr() + self._comm.rank * size_bytes(source))
+        self.labels.append(label_of(_name_of(source.dtype)))
+        self._start(lib.lc_iallgather, (given, out), given.data_ptr(), out.data_ptr(), *_movement(given))
 
     def barrier(self) -> None:
         self._start(lib.lc_ibarrier, None)
@@ -94,7 +142,8 @@ class Collective:
         """Both are (rank, tensor) pairs."""
         sent = [(rank, self._input(tensor)) for rank, tensor in sends]
         filled = [(rank, self._output(tensor)) for rank, tensor in receives]
-        self._start(lib.lc_ihalo, (sent, filled), *_halo_list(sent), *_halo_list(filled))
+        self._start(lib.lc_ihalo_tagged, (sent, filled),
+                    *halo_arguments(_halo_blocks(sent), _halo_blocks(filled)))
 
     def copy_afterwards(self, source: Tensor, target: Tensor) -> None:
         self.steps.append(lambda: target.detach().copy_(source.reshape(target.shape)))
@@ -107,11 +156,14 @@ class Collective:
                 "the output must have the input's type and number of elements")
         name = getattr(op, "op", op).name
         if name == "PRODUCT" and source.dtype != torch.bool and not source.is_complex():
+            self.labels.append(f"{function.__name__} of a product {root}")
             return self._multiply(source, target, part)
         dtype = _WIDENED.get(source.dtype, source.dtype)
-        how = (count * (2 if dtype.is_complex else 1), *_reduction(dtype, name), *root)
-        given = self._input(source, dtype)
+        how = (*_reduction(dtype, count, name), *root)
         out = None if target is None else self._output(target, dtype)
+        place = None if out is None else out.data_ptr() - (part.start or 0) * out.element_size()
+        given = self._input(source, dtype, in_place_at=place)
+        self.labels.append(label_of(_name_of(source.dtype)))
         self._start(function, (given, out), given.data_ptr(), None if out is None else out.data_ptr(), *how)
 
     # The ranks first learn which entries any of them has, and wait for that. Then those are a dense sum.
@@ -119,9 +171,10 @@ class Collective:
         require(getattr(op, "op", op).name in ("SUM", "AVG"), "sparse tensors have only SUM and AVG")
         own = tensor.detach().coalesce()
         indices, values = check(own.indices()), own.values()
-        counts = self._comm.allgather(len(values)).tolist()
+        form = f"sparse {tuple(tensor.shape)} with {len(indices)} indices"
+        counts = self._gather_now(torch.tensor(len(values)), form).tolist()
         padded = torch.nn.functional.pad(indices, (0, max(counts) - len(values)))
-        everyones = torch.from_numpy(self._comm.allgather(padded.contiguous().numpy()))
+        everyones = self._gather_now(padded)
         listed = torch.cat([each[:, :count] for each, count in zip(everyones, counts)], 1)
         union, places = listed.unique(dim=1, return_inverse=True) if any(counts) else (listed, listed[0])
         total = values.new_zeros(union.shape[1], *values.shape[1:])
@@ -134,6 +187,13 @@ class Collective:
                 tensor.copy_(torch.sparse_coo_tensor(union, total, tensor.shape)._coalesced_(True))
 
         self.steps.append(put_in_place)
+
+    def _gather_now(self, own: Tensor, label: str | None = None) -> Tensor:
+        call, everyones = Collective(self._comm, self._run), own.new_empty(self._comm.size, *own.shape)
+        call.labels.append(label)
+        call.allgather(own, everyones)
+        self._run(call)
+        return everyones
 
     # The library has no exact product. In the order of the ranks it is at least always the same.
     def _multiply(self, source: Tensor, target: Tensor | None, part: slice) -> None:
@@ -149,23 +209,26 @@ class Collective:
                 f"{whole.numel()} x {whole.dtype} is not {self._comm.size} blocks of "
                 f"{block.numel()} x {block.dtype}")
 
-    def _input(self, tensor: Tensor, dtype: torch.dtype | None = None) -> Tensor:
-        if _is_plain(tensor) and dtype in (None, tensor.dtype):
+    def _overlaps(self, tensor: Tensor) -> int:
+        """The number of outputs that it may share memory with."""
+        if not check(tensor).numel():
+            return 0
+        first, end = _extent(tensor)
+        return bisect.bisect_left(self._firsts, end) - bisect.bisect_right(self._ends, first)
+
+    def _input(self, tensor: Tensor, dtype: torch.dtype | None = None,
+               in_place_at: int | None = None) -> Tensor:
+        if (_is_plain(tensor) and dtype in (None, tensor.dtype)
+                and self._overlaps(tensor) <= (tensor.data_ptr() == in_place_at)):
             return tensor
         return tensor.new_empty(tensor.shape, dtype=dtype).copy_(tensor.detach())
 
     def _output(self, tensor: Tensor, dtype: torch.dtype | None = None) -> Tensor:
-        if _is_plain(tensor) and dtype in (None, tensor.dtype):
+        if _is_plain(tensor) and dtype in (None, tensor.dtype) and self._overlaps(tensor) <= 1:
             return tensor
         plain = tensor.new_empty(tensor.shape, dtype=dtype)
         self.copy_afterwards(plain, tensor)
         return plain
 
     def _start(self, function: Any, tensors: object, *arguments: Any) -> None:
-        self.requests.append(self._comm._handle.start(function, arguments, tensors, lambda: None))
-
-
-def _halo_list(blocks: Sequence[tuple[int, Tensor]]) -> tuple[Any, int]:
-    array = (HaloBlock * len(blocks))(*(HaloBlock(rank, tensor.data_ptr(), size_bytes(tensor))
-                                        for rank, tensor in blocks))
-    return array, len(blocks)
+        self._calls.append((function, arguments, tensors))

@@ -13,8 +13,10 @@ from torch import Tensor
 
 from .._communicator import Communicator
 from ._collective import Collective, check, require, size_bytes
+from ._futures import label_for
+from ._order import Order
 from ._point_to_point import PointToPoint, Transfer
-from ._work import Completer, Work
+from ._work import Work
 
 Tensors = List[Tensor]
 
@@ -28,15 +30,14 @@ def _collective(method: Callable[..., Tensors]) -> Callable[..., Work]:
     @functools.wraps(method)
     def issue(self: ProcessGroup, *arguments: Any, **keywords: Any) -> Work:
         require(self._release.alive, "the group has been destroyed")
-        call = Collective(self.communicator)
+        call = Collective(self.communicator._handle, self._run)
         try:
             outputs = method(self, call, *arguments, **keywords)
         except Exception as error:
-            self.communicator._handle.refuse(error)
+            call.refusal = error
+            Work(self._order, call, [])
             raise
-        work = Work(call.requests, call.steps, outputs)
-        self._completer.add(work)
-        return work
+        return self._add(call, outputs)
 
     return issue
 
@@ -62,10 +63,9 @@ def _are_small_and_alike(blocks: Tensors) -> bool:
     return len(kinds) == 1 and size_bytes(blocks[0]) < _SMALL_BLOCK_BYTES
 
 
-def _release(communicator: Communicator, completer: Completer, point_to_point: PointToPoint) -> None:
-    completer.finish()
+def _release(order: Order, point_to_point: PointToPoint) -> None:
+    order.finish()
     point_to_point.close()
-    communicator._handle.close_in_background()
 
 
 class ProcessGroup(dist.ProcessGroup):
@@ -75,9 +75,9 @@ class ProcessGroup(dist.ProcessGroup):
         super().__init__(communicator.rank, communicator.size)
         self.communicator = communicator
         self._name = name
-        self._completer = Completer()
+        self._order = Order(communicator._handle.close_in_background)
         self._point_to_point = point_to_point
-        self._release = weakref.finalize(self, _release, communicator, self._completer, point_to_point)
+        self._release = weakref.finalize(self, _release, self._order, point_to_point)
         self._release.atexit = False
 
     def shutdown(self) -> None:
@@ -96,22 +96,25 @@ class ProcessGroup(dist.ProcessGroup):
 
     @_collective
     def allreduce(self, call: Collective, tensors: Tensors, opts: Any = None) -> Tensors:
-        call.allreduce(_only(tensors), _op(opts))
-        return [_only(tensors)]
+        outputs = call.writes([_only(tensors)])
+        call.allreduce(outputs[0], _op(opts))
+        return outputs
 
     @_collective
     def allreduce_coalesced(self, call: Collective, tensors: Tensors, opts: Any = None) -> Tensors:
-        for tensor in tensors:
+        for tensor in call.writes(tensors):
             call.allreduce(tensor, _op(opts))
         return tensors
 
     @_collective
     def reduce(self, call: Collective, tensors: Tensors, opts: Any = None) -> Tensors:
+        call.writes([_only(tensors)] if _root(opts) == self.rank() else [])
         call.reduce(_only(tensors), _only(tensors), _op(opts), _root(opts))
         return [_only(tensors)]
 
     @_collective
     def broadcast(self, call: Collective, tensors: Tensors, opts: Any = None) -> Tensors:
+        call.writes([] if _root(opts) == self.rank() else [_only(tensors)])
         call.broadcast(_only(tensors), _root(opts))
         return [_only(tensors)]
 
@@ -123,30 +126,33 @@ class ProcessGroup(dist.ProcessGroup):
     @_collective
     def allgather(self, call: Collective, outputs: list[Tensors], inputs: Tensors,
                   opts: Any = None) -> Tensors:
-        blocks, own = self._block_each(_only(outputs)), check(_only(inputs))
-        require(size_bytes(own) == size_bytes(blocks[self.rank()]),
-                "the input differs in size from this rank's output")
+        blocks, own = call.writes(self._block_each(_only(outputs))), check(_only(inputs))
+        require((own.dtype, own.numel()) == (blocks[self.rank()].dtype, blocks[self.rank()].numel()),
+                "the input differs in type or size from this rank's output")
         if _are_small_and_alike(blocks):
             stacked = blocks[0].new_empty(len(blocks), blocks[0].numel())
             call.allgather(own, stacked)
             for row, block in zip(stacked, blocks):
                 call.copy_afterwards(row, block)
         else:
+            own = call.unspoilt(own)
             for rank, block in enumerate(blocks):
                 call.broadcast(own if rank == self.rank() else block, rank)
-            call.copy_afterwards(own, blocks[self.rank()])
+                if rank == self.rank():
+                    call.copy_afterwards(own, block)
         return blocks
 
     @_collective
     def _allgather_base(self, call: Collective, output: Tensor, own: Tensor,
                         opts: Any = None) -> Tensors:
+        call.writes([output])
         call.allgather(own, output)
         return [output]
 
     @_collective
     def allgather_into_tensor_coalesced(self, call: Collective, outputs: Tensors, inputs: Tensors,
                                         opts: Any = None) -> Tensors:
-        for output, own in zip(outputs, inputs):
+        for output, own in zip(call.writes(outputs), inputs):
             call.allgather(own, output)
         return outputs
 
@@ -154,6 +160,7 @@ class ProcessGroup(dist.ProcessGroup):
     def reduce_scatter(self, call: Collective, outputs: Tensors, inputs: list[Tensors],
                        opts: Any = None) -> Tensors:
         blocks, output = self._block_each(_only(inputs)), _only(outputs)
+        call.writes([output])
         if _are_small_and_alike(blocks):
             call.reduce_scatter(torch.cat([block.reshape(-1) for block in blocks]), output, _op(opts))
         else:
@@ -164,13 +171,14 @@ class ProcessGroup(dist.ProcessGroup):
     @_collective
     def _reduce_scatter_base(self, call: Collective, output: Tensor, blocks: Tensor,
                              opts: Any = None) -> Tensors:
+        call.writes([output])
         call.reduce_scatter(blocks, output, _op(opts))
         return [output]
 
     @_collective
     def reduce_scatter_tensor_coalesced(self, call: Collective, outputs: Tensors, inputs: Tensors,
                                         opts: Any = None) -> Tensors:
-        for output, blocks in zip(outputs, inputs):
+        for output, blocks in zip(call.writes(outputs), inputs):
             call.reduce_scatter(blocks, output, _op(opts))
         return outputs
 
@@ -178,19 +186,21 @@ class ProcessGroup(dist.ProcessGroup):
     def gather(self, call: Collective, outputs: list[Tensors], inputs: Tensors,
                opts: Any = None) -> Tensors:
         blocks = self._block_each(_only(outputs)) if _root(opts) == self.rank() else []
-        call.exchange([(_root(opts), _only(inputs))], enumerate(blocks))
+        call.exchange([(_root(opts), _only(inputs))], enumerate(call.writes(blocks)))
         return blocks
 
     @_collective
     def scatter(self, call: Collective, outputs: Tensors, inputs: list[Tensors],
                 opts: Any = None) -> Tensors:
         blocks = self._block_each(_only(inputs)) if _root(opts) == self.rank() else []
+        call.writes([_only(outputs)])
         call.exchange(enumerate(blocks), [(_root(opts), _only(outputs))])
         return [_only(outputs)]
 
     @_collective
     def alltoall(self, call: Collective, outputs: Tensors, inputs: Tensors,
                  opts: Any = None) -> Tensors:
+        call.writes(outputs)
         call.exchange(enumerate(self._block_each(inputs)), enumerate(self._block_each(outputs)))
         return outputs
 
@@ -198,7 +208,7 @@ class ProcessGroup(dist.ProcessGroup):
     def alltoall_base(self, call: Collective, output: Tensor, blocks: Tensor,
                       output_rows: list[int], input_rows: list[int], opts: Any = None) -> Tensors:
         call.exchange(enumerate(self._split(blocks, input_rows)),
-                      enumerate(self._split(output, output_rows)))
+                      enumerate(call.writes(self._split(output, output_rows))))
         return [output]
 
     # The latest releases' names.
@@ -221,6 +231,16 @@ class ProcessGroup(dist.ProcessGroup):
                           wait_all_ranks: bool = False) -> None:
         """The function of that name in torch.distributed refuses every back end but Gloo."""
         self._point_to_point.gloo().monitored_barrier(timeout, wait_all_ranks)
+
+    def _add(self, call: Collective, outputs: Tensors) -> Work:
+        call.labels.append(label_for(self._order))
+        work = Work(self._order, call, list(outputs))
+        if getattr(work.exception(), "status", None) == "argument":  # The library has refused it.
+            work.result()
+        return work
+
+    def _run(self, call: Collective) -> None:
+        self._add(call, []).wait()
 
     def _block_each(self, blocks: Tensors) -> Tensors:
         require(len(blocks) == self.size(), f"{len(blocks)} tensors for {self.size()} ranks")

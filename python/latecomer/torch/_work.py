@@ -1,143 +1,122 @@
-"""Collectives in flight, and the thread that completes them while the program computes."""
+"""The handle of one collective."""
 
 from __future__ import annotations
 
-import atexit
-import math
-import queue
+import ctypes
 import threading
 from datetime import timedelta
-from typing import Callable
+from typing import Any
 
 import torch
 import torch.distributed as dist
 
 from .._interruptible import TURN_S
 from .._request import Request, wait_all
+from . import _futures
+from ._collective import Collective
+from ._order import Order, Turn
 
-# PyTorch 1 forgets the Python half of a Work that only C++ refers to, and its wait() then never
-# ends. C++ asks once, and soon, so the latest are kept here until their outcome has been asked for.
-_MOST_UNCLAIMED = 64
-_unclaimed: dict[Work, None] = {}
-_completers: set[Completer] = set()
+# PyTorch 1 forgets the Python half of a Work that only C++ refers to, and its wait() then never ends.
+_FORGETS_WORKS = torch.__version__.startswith("1.")
+_held_by_cpp: dict[Work, None] = {}
+
+
+def _is_held_by_cpp(work: Work) -> bool:
+    """No function tells. A pybind11 object starts with the address of its C++ object, whose count of
+    references follows its table of methods. One of those references is Python's."""
+    address = ctypes.c_size_t.from_address(id(work) + object.__basicsize__).value
+    return bool(address) and ctypes.c_size_t.from_address(address + ctypes.sizeof(ctypes.c_void_p)).value > 1
 
 
 class Work(dist.Work):
-    """The requests of one collective, and the steps that put their outputs in place."""
+    """Making one gives the collective its place in the order."""
 
-    def __init__(self, requests: list[Request[None]], steps: list[Callable[[], object]],
-                 outputs: list[torch.Tensor]) -> None:
+    def __init__(self, order: Order, call: Collective, outputs: list[torch.Tensor]) -> None:
         super().__init__()
-        self._requests, self._steps, self._outputs = requests, steps, outputs
-        self._lock = threading.Lock()
-        self._ended = False
-        self._error: Exception | None = None
-        self._trigger: torch.futures.Future | None = None
-        self._future: torch.futures.Future | None = None
-        _unclaimed[self] = None
-        if len(_unclaimed) > _MOST_UNCLAIMED:
-            _unclaimed.pop(list(_unclaimed)[0], None)
+        for work in list(_held_by_cpp):
+            if not _is_held_by_cpp(work):
+                _held_by_cpp.pop(work, None)
+        self._order, self._turn = order, _CollectiveTurn(call, outputs)
+        order.add(self._turn)
+
+    def __del__(self, forgets: bool = _FORGETS_WORKS) -> None:
+        if forgets and _held_by_cpp is not None and _is_held_by_cpp(self):  # None as Python ends.
+            _held_by_cpp[self] = None
 
     def wait(self, timeout: timedelta | None = None) -> bool:
-        _unclaimed.pop(self, None)
-        if not self.advance(timeout.total_seconds() if timeout else math.inf):
+        if not self._order.wait_for(self._turn, timeout.total_seconds() if timeout else None):
             raise TimeoutError(f"the collective has not completed within {timeout}, and goes on")
         self.result()
         return True
 
     def get_future(self) -> torch.futures.Future:
-        _unclaimed.pop(self, None)
+        return _futures.belonging_to(self._order, self._turn.future())
+
+    def is_completed(self) -> bool:
+        return self._turn.has_outcome
+
+    def is_success(self) -> bool:
+        return self._turn.error is None
+
+    def exception(self) -> Exception | None:
+        return self._turn.error
+
+    def result(self) -> list[torch.Tensor]:
+        return self._turn.result()
+
+
+class _CollectiveTurn(Turn):
+    """The requests of one collective, and the steps that put their outputs in place."""
+
+    def __init__(self, call: Collective, outputs: list[torch.Tensor]) -> None:
+        super().__init__()
+        self._call, self._outputs = call, outputs
+        self._requests: list[Request[None]] = []
+        self._lock = threading.RLock()
+        self._trigger: torch.futures.Future | None = None
+        self._future: Any = None
+        self.has_outcome = False
+        self.error: Exception | None = None
+
+    def issue(self) -> None:
+        try:
+            self._requests = self._call.issue()
+        except Exception as error:
+            self.error = error
+
+    def end(self, order: Order) -> None:
+        try:
+            self._complete(order)
+        except Exception as error:
+            self.error = error
+        self._requests.clear()
+        del self._call
+        with self._lock:
+            self.has_outcome = True
+            if self._trigger is not None:
+                self._trigger.set_result(None)
+
+    def result(self) -> list[torch.Tensor]:
+        if self.error:
+            raise self.error
+        return self._outputs
+
+    def future(self) -> torch.futures.Future:
         with self._lock:
             if self._future is None:
                 # C++ would take set_exception() for a value. A callback's exception is an error.
                 self._trigger = torch.futures.Future()
-                self._future = self._trigger.then(lambda _: self.result())
-                if self._ended:
+                self._future = _futures.plain_then(self._trigger, lambda _: self.result())
+                if self.has_outcome:
                     self._trigger.set_result(None)
-        return self._future
+            return self._future
 
-    def is_completed(self) -> bool:
-        return self._ended
-
-    def is_success(self) -> bool:
-        return self._error is None
-
-    def exception(self) -> Exception | None:
-        return self._error
-
-    def result(self) -> list[torch.Tensor]:
-        if self._error:
-            raise self._error
-        return self._outputs
-
-    def advance(self, timeout_s: float) -> bool:
-        """Does the library's work on this thread. Returns whether the collective has ended."""
-        error = None
-        try:
-            # Requests end in order, and a failure ends them all.
-            if self._requests and not self._requests[-1].test(timeout_s):
-                return False
-            wait_all(self._requests)
-        except Exception as failure:
-            error = failure
-        with self._lock:
-            if self._ended:
-                return True
-            self._error = error or self._run_steps()
-            self._ended, trigger = True, self._trigger
-        if trigger is not None:
-            trigger.set_result(None)
-        return True
-
-    def _run_steps(self) -> Exception | None:
-        try:
-            with torch.inference_mode():  # In which even the tensors of that mode may be written.
-                for step in self._steps:
-                    step()
-        except Exception as error:
-            return error
-        return None
-
-
-class Completer:
-    """Waits for a group's collectives in turn. On one node, sums are made only by ranks that wait."""
-
-    def __init__(self) -> None:
-        self._queue: queue.SimpleQueue[Work | None] = queue.SimpleQueue()
-        self._stopping = False
-        self._thread = threading.Thread(target=self._run, name="latecomer-torch", daemon=True)
-        _completers.add(self)
-        self._thread.start()
-
-    def add(self, work: Work) -> None:
-        if threading.current_thread() is self._thread:
-            self._complete(work)  # A future's callback has issued it, and may wait for its future.
-        else:
-            self._queue.put(work)
-
-    def finish(self) -> None:
-        """Lets the thread end once it has completed what it has."""
-        self._queue.put(None)
-
-    def _run(self) -> None:
-        while self._complete(self._queue.get()):
-            pass
-        _completers.discard(self)
-
-    def _complete(self, work: Work | None) -> bool:
-        while work is not None and not self._stopping:
-            if work.advance(TURN_S):
-                return True
-        return False
-
-    def stop(self) -> None:
-        self._stopping = True
-        self._queue.put(None)
-        self._thread.join()
-
-
-# Python would end a thread wherever it was, and within PyTorch's C++ that aborts the process.
-@atexit.register
-def _stop_completers() -> None:
-    for completer in list(_completers):
-        completer.stop()
+    def _complete(self, order: Order) -> None:
+        self.result()
+        # Requests end in order, and a failure ends them all.
+        while self._requests and not self._requests[-1].test(TURN_S):
+            order.require_running()
+        wait_all(self._requests)
+        with torch.inference_mode():  # In which even the tensors of that mode may be written.
+            for step in self._call.steps:
+                step()

@@ -1,0 +1,55 @@
+"""Has the library compare what it knows nothing of, such as the dtype of the bytes in a halo block.
+
+The lists of a halo exchange must match, or the communicator fails with a mismatch on every rank. So
+a *label* is any text, and travels as empty blocks whose tags are its hash.
+"""
+
+from __future__ import annotations
+
+import functools
+import hashlib
+import struct
+from typing import Any, NamedTuple, Sequence
+
+from ._native import TaggedBlock
+
+_TAGS = 32768
+
+
+class Block(NamedTuple):
+    rank: int
+    tag: int
+    address: int
+    size_bytes: int
+    type_name: str
+
+
+def halo_arguments(sends: Sequence[Block], receives: Sequence[Block]) -> tuple[Any, ...]:
+    """For lc_ihalo_tagged. What goes from one rank to another is labelled with its types."""
+    return (*_labelled(sends), *_labelled(receives))
+
+
+def ring_arguments(label: str, rank: int, size: int) -> tuple[Any, ...]:
+    """For an lc_ihalo_tagged that succeeds only if all ranks have the same label."""
+    return (*_c_list(_spelled(label, (rank + 1) % size)), *_c_list(_spelled(label, (rank - 1) % size)))
+
+
+def _labelled(blocks: Sequence[Block]) -> tuple[Any, int]:
+    labels: dict[int, list[str]] = {}
+    for block in sorted(blocks, key=lambda block: block.tag):  # As the library pairs them.
+        if block.size_bytes:
+            labels.setdefault(block.rank, []).append(block.type_name)
+    fields = [block[:4] for block in blocks]
+    for rank, names in labels.items():
+        fields += _spelled(" ".join(names), rank)
+    return _c_list(fields)
+
+
+@functools.lru_cache(maxsize=1024)
+def _spelled(label: str, rank: int) -> tuple[tuple[int, int, int, int], ...]:
+    words = struct.unpack_from("<3H", hashlib.sha256(label.encode()).digest())
+    return tuple((rank, word % _TAGS, 0, 0) for word in words)
+
+
+def _c_list(fields: Sequence[tuple[int, ...]]) -> tuple[Any, int]:
+    return (TaggedBlock * len(fields))(*fields), len(fields)

@@ -1,0 +1,130 @@
+"""Gives the callbacks of our futures their turns (see _order.py).
+
+PyTorch runs a callback on the thread that ends the future, or on the caller's if it has ended already,
+so timing would decide when it runs. A future that can carry an error to C++ cannot be of a class of
+ours. So the methods of PyTorch's own class are replaced.
+
+A callback has a turn in one group only. What it issues in another is labelled, so that it can match
+only what the same callback issues on the other ranks: any other order is a mismatch.
+"""
+
+from __future__ import annotations
+
+import itertools
+import threading
+import time
+import weakref
+from typing import Any, Callable, NamedTuple
+
+import torch
+
+from ._order import Order, Turn
+
+Callback = Callable[[Any], Any]
+
+plain_then = torch._C.Future.then
+_plain_add_done_callback = torch._C.Future.add_done_callback
+_plain_wait = torch._C.Future.wait
+_plain_collect_all = torch._C._collect_all
+
+_POLL_S = 0.001
+
+
+class _Origin(NamedTuple):
+    """Where a callback was added. One that a callback adds has the origin of that one."""
+
+    order: Order | None  # None if the future belongs to no one group.
+    number: int  # Those of groups and the others are counted apart.
+
+
+class _Thread(threading.local):
+    origin: _Origin | None = None  # Of the callback that is running.
+
+
+_thread = _Thread()
+_order_of: weakref.WeakKeyDictionary[Any, Order] = weakref.WeakKeyDictionary()
+_waiting: dict[_CallbackTurn, _Origin] = {}  # Those that have not returned.
+_numbers_in_groups, _other_numbers = itertools.count(), itertools.count()
+
+
+def belonging_to(order: Order | None, future: Any) -> Any:
+    if order and future is not None:
+        _order_of[future] = order
+    return future
+
+
+def label_for(order: Order) -> str | None:
+    """For a collective that this thread is about to issue in that group."""
+    origin = _thread.origin
+    if origin is None or origin.order is order:
+        return None
+    if origin.order is None:
+        return f"callback {origin.number}"
+    # All groups' callbacks have one label, since ranks may be in different groups. They go in turn.
+    while any(each.order not in (None, origin.order) and each.number < origin.number
+              for each in list(_waiting.values())):
+        time.sleep(_POLL_S)
+    return "a callback of another group"
+
+
+def _call(callback: Callback, future: Any, origin: _Origin) -> Any:
+    outer, _thread.origin = _thread.origin, origin
+    try:
+        return callback(future)
+    finally:
+        _thread.origin = outer
+
+
+class _CallbackTurn(Turn):
+    is_callback = True
+
+    def __init__(self, order: Order, future: Any, callback: Callback, origin: _Origin) -> None:
+        super().__init__()
+        self._order, self._arguments = order, (callback, future, origin)
+        self.trigger: torch.futures.Future = torch.futures.Future()
+
+    def run(self, _trigger: Any) -> Any:
+        try:
+            return _call(*self._arguments)
+        finally:
+            del _waiting[self]
+            self._order.callback_has_returned()
+
+    def end(self, order: Order) -> None:
+        self.trigger.set_result(None)
+
+
+def _attach(plain: Callable[[Any, Callback], Any], future: Any, callback: Callback) -> Any:
+    order = _order_of.get(future)
+    origin = _thread.origin or _Origin(order, next(_numbers_in_groups if order else _other_numbers))
+    if order:
+        order.advance_until(future.done)
+    if not order or order.is_own_thread() or (future.done() and not order.has_callbacks()):
+        child = plain(future, lambda done: _call(callback, belonging_to(order, done), origin))
+        return belonging_to(order, child)
+    order.require_running()
+    turn = _CallbackTurn(order, future, callback, origin)
+    child = plain(turn.trigger, turn.run)
+    _waiting[turn] = origin
+    order.add(turn)
+    return belonging_to(order, child)
+
+
+def _wait(future: Any) -> Any:
+    if order := _order_of.get(future):
+        order.advance_until(future.done)
+    return _plain_wait(future)
+
+
+def _collect_all(futures: list[Any]) -> Any:
+    collected = _plain_collect_all(futures)
+    orders = {_order_of.get(future) for future in futures}
+    return belonging_to(orders.pop() if len(orders) == 1 else None, collected)
+
+
+def give_callbacks_turns() -> None:
+    torch._C.Future.then = lambda future, callback: _attach(plain_then, future, callback)
+    torch._C.Future.add_done_callback = lambda future, callback: _attach(_plain_add_done_callback, future,
+                                                                         callback)
+    torch._C.Future.wait = _wait
+    torch._C._collect_all = _collect_all

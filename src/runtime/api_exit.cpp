@@ -1,0 +1,32 @@
+#include <cstdlib>
+#include <future>
+
+#include "latecomer/extension.h"
+#include "runtime/api_support.hpp"
+
+using namespace lc::runtime;
+
+namespace {
+
+using Comms = std::vector<lc_comm*>;
+
+// All at once, because the other ranks may be freeing them in any order.
+void free_all(int exit_status, void* context) {
+  const std::unique_ptr<Comms> comms(static_cast<Comms*>(context));
+  const auto free_one = [exit_status](lc_comm* comm) {
+    if (exit_status != 0) lc_comm_abort(comm);
+    lc_comm_free(comm);
+  };
+  guarded(__func__, nullptr, [&] {
+    std::vector<std::future<void>> frees;
+    for (lc_comm* comm : *comms) frees.push_back(std::async(std::launch::async, free_one, comm));
+  });
+}
+
+}  // namespace
+
+lc_status lc_comms_free_at_exit(lc_comm* const* comms, size_t count) {
+  return guarded(__func__, nullptr, [&] {
+    if (::on_exit(free_all, new Comms(comms, comms + count)) != 0) throw std::bad_alloc();
+  });
+}
