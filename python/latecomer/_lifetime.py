@@ -121,8 +121,13 @@ class Handle:
         return self.use(lambda _: function(self.get(), *arguments))
 
     def use_if_there(self, function: Any, *arguments: Any) -> None:
-        with contextlib.suppress(ArgumentError, _Exiting):
+        try:
             self.use(function, *arguments)
+        except ArgumentError:
+            pass
+        except SystemExit:
+            if not _exiting_thread:
+                raise
 
     def call(self, function: Any, *arguments: Any) -> None:
         """For a C function that returns a status."""
@@ -273,13 +278,10 @@ class Handle:
         return True
 
 
-class _Exiting(SystemExit):
-    """Ends a daemon thread without a word, as Python itself is about to."""
-
-
 def _stop_if_exiting() -> None:
+    """Ends a daemon thread without a word, as Python itself is about to."""
     if _exiting_thread not in (None, threading.get_ident()):
-        raise _Exiting
+        raise SystemExit
 
 
 def _gone() -> ArgumentError:
@@ -321,12 +323,16 @@ def keep_until_exit(anything: object) -> None:
     pythonapi.Py_IncRef(py_object(anything))
 
 
+def abort_after_uncaught_exception() -> None:
+    if hasattr(sys, "last_value") and not hasattr(sys, "ps1"):
+        for handle in _handles[:]:
+            handle.use_if_there(lib.lc_comm_abort)
+
+
 @atexit.register
 def _leave() -> None:
     global _exiting_thread
-    if hasattr(sys, "last_value") and not hasattr(sys, "ps1"):  # An uncaught exception.
-        for handle in _handles[:]:
-            handle.use_if_there(lib.lc_comm_abort)
+    abort_after_uncaught_exception()
     keep_until_exit(_handles)  # And so the arrays of their requests.
     while not _exiting_thread:
         with _hand_over:

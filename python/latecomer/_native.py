@@ -12,6 +12,7 @@ TYPES = ("float64", "float32", "int32", "uint32", "int64", "uint64", "byte",
          "float64_pair", "float32_pair", "float16", "bfloat16")
 
 Allgather = CFUNCTYPE(c_int, c_void_p, c_void_p, c_size_t, c_void_p)  # mine, all, bytes, context
+Notify = CFUNCTYPE(None, c_int, c_char_p, c_void_p)  # cause, text, context
 
 
 class Config(Structure):
@@ -50,6 +51,7 @@ def _load() -> CDLL:
         "comm_create": [pointer, pointer, c_size_t, Allgather, pointer, pointer],
         "comm_failure": [pointer, pointer],
         "comm_suspicion": [pointer, pointer],
+        "comm_on_failure": [pointer, pointer, pointer],
         "comm_abort": [pointer],
         "comm_shrink": [pointer, pointer],
         "comm_rejoin": [pointer, c_double, pointer],

@@ -134,6 +134,73 @@ class Failures(ProgramTest):
         self.assertRegex(finished.stderr, r"Error: .*none0")
 
 
+class Lifetimes(ProgramTest):
+    def test_library_memory_can_be_read_by_any_exit_handler(self):
+        output = self.output_of(run_job(2, 1, *PYTHON, "-c", textwrap.dedent("""
+            import atexit
+            atexit.register(lambda: print("sums", own.sum(), total.sum()))
+            import latecomer
+            comm = latecomer.init()
+            own = comm.empty(100_000)
+            own[:] = 1
+            total = comm.allreduce_shared(own)""")))
+        self.assertEqual(output.count("sums 100000.0 200000.0"), 2)
+
+    def test_a_buffer_outlives_two_threads_that_free_the_last_communicators(self):
+        output = self.output_of(run_ranks("""
+            import threading, time
+            both, own = (comm, comm.dup()), comm.empty(100_000)
+            own[:] = 1
+            time.sleep(0.1 * comm.rank)  # So that both threads are in free() at once.
+            threads = [threading.Thread(target=each.free) for each in both]
+            for step in threading.Thread.start, threading.Thread.join:
+                for thread in threads:
+                    step(thread)
+            print(own.sum())"""))
+        self.assertEqual(output.count("100000.0"), 3)
+
+    def test_a_communicator_is_not_freed_under_a_thread_that_is_calling_the_library(self):
+        for end in "comm.free()", "pass":
+            output = self.output_of(run_ranks(f"""
+                import threading, time
+                lib, entered = latecomer._native.lib, threading.Event()
+                def slowly(*arguments, dump=lib.lc_comm_dump):
+                    entered.set()
+                    time.sleep(0.3)
+                    return dump(*arguments)
+                lib.lc_comm_dump = slowly
+                threading.Thread(target=comm.dump, args=(1,), daemon=True).start()
+                entered.wait()
+                {end}"""))
+            self.assertEqual(output.count("communicator 0"), 3, end)
+
+    def test_daemon_threads_may_be_at_work_at_exit(self):
+        finished = run_ranks("""
+            import contextlib, threading, time
+            def repeat(call):
+                with contextlib.suppress(latecomer.Error):
+                    while True:
+                        call()
+            side = comm.dup()
+            for call in side.barrier, side.agree, lambda: side.empty(10):
+                threading.Thread(target=repeat, args=(call,), daemon=True).start()
+            time.sleep(0.05)
+            comm.barrier()""")
+        self.assertEqual((finished.returncode, finished.stderr), (0, ""))
+
+    def test_a_rank_that_exits_with_an_error_waits_for_nobody(self):
+        output = run_ranks("""
+            import time
+            pid = comm.broadcast(os.getpid())
+            if comm.rank == 0:
+                raise SystemExit(3)
+            limit_s = time.monotonic() + 4
+            while os.path.exists(f"/proc/{pid}") and time.monotonic() < limit_s:
+                time.sleep(0.01)
+            print("still there:", os.path.exists(f"/proc/{pid}"))""").stdout
+        self.assertEqual(output.count("still there: False"), 2)
+
+
 class CtrlC(ProgramTest):
     """Rank 0 waits for a rank that comes only after the interruption, so a deaf wait never ends."""
 
@@ -171,6 +238,24 @@ class CtrlC(ProgramTest):
             output = self.run_interrupted("comm = latecomer.init()", wait, "pass",
                                           "time.sleep(0.2); comm.barrier()")
             self.assertRegex(output, "error: .* rank 0", wait)
+
+    def test_a_result_that_comes_with_the_signal_is_kept(self):
+        output = self.output_of(run_ranks("""
+            import signal, time
+            signal.signal(signal.SIGALRM, signal.default_int_handler)
+            for _ in range(3):
+                comm.barrier()
+                time.sleep(0.06 if comm.rank else 0)
+                request = comm.iallreduce(1)
+                try:
+                    if comm.rank == 0:
+                        signal.setitimer(signal.ITIMER_REAL, 0.02)
+                        request.wait()
+                        time.sleep(60)
+                except KeyboardInterrupt:
+                    pass
+                print("sum", request.wait())"""))
+        self.assertEqual(output.count("sum 3"), 9)
 
     def test_init(self):
         output = self.run_interrupted("", "latecomer.init()", "pass", "latecomer.init().barrier()")

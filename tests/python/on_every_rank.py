@@ -1,15 +1,18 @@
 """Tests that all ranks of a job run together. jobs_test.py starts them."""
 
 import gc
+import itertools
 import math
 import os
 import re
+import sys
 import threading
 import time
 import typing
 import unittest
 import weakref
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 from numpy.testing import assert_array_equal
@@ -64,6 +67,14 @@ class Collectives(unittest.TestCase):
             self.assertEqual(comm.allreduce(own, "minloc").tolist(), [(1 - comm.size, comm.size - 1)] * 2)
             self.assertEqual(comm.allreduce(own, "maxloc").tolist(), [(0, 0)] * 2)
 
+    def test_among_equal_values_the_lowest_index_wins_whatever_the_padding_holds(self):
+        for dtype in "f8", "f4", "i4", "i8":
+            own = np.zeros(1, latecomer.indexed(dtype))
+            own.view("u1")[:] = 60 - comm.rank
+            own["value"], own["index"] = 1, comm.rank - 2
+            for op in "minloc", "maxloc":
+                self.assertEqual(comm.allreduce(own, op).tolist(), [(1, -2)])
+
     def test_numbers_and_empty_arrays(self):
         self.assertIsInstance(comm.allreduce(0.5), float)
         self.assertEqual(comm.allreduce(comm.rank), RANK_SUM)
@@ -106,6 +117,43 @@ class Collectives(unittest.TestCase):
         self.assertRaises(ValueError, comm.host, comm.size)
 
 
+@unittest.skipIf(comm.size == 1, "takes two")
+class Types(unittest.TestCase):
+    ALIKE_IN_SIZE = [("f8", "i8"), ("i4", "u4"), ("<f8", ">f8"), ("i2", "u2"), ("?", "u1"), ("c8", "f8"),
+                     ("M8[s]", "M8[ms]"), ("S4", "U1"), ("f4,i4", "i4,f4"), ("<i2,u1", ">i2,u1"),
+                     ([("x", "f4"), ("y", "f4")], [("y", "f4"), ("x", "f4")])]
+
+    def assert_mismatch(self, call, own):
+        with comm.dup() as doomed, self.assertRaises(latecomer.Error, msg=own.dtype) as caught:
+            call(doomed, own)
+        self.assertEqual((caught.exception.cause, caught.exception.sequence), ("mismatch", 1))
+
+    def test_that_differ_are_a_mismatch_on_every_rank(self):
+        def shift(doomed, own):
+            doomed.halo([((comm.rank + 1) % comm.size, own)], [((comm.rank - 1) % comm.size, own.copy())])
+
+        for dtypes in self.ALIKE_IN_SIZE:
+            for call in latecomer.Communicator.broadcast, latecomer.Communicator.allgather, shift:
+                self.assert_mismatch(call, np.zeros(3, dtypes[comm.rank == comm.size - 1]))
+        for arrays in (np.ones(2), np.ones(1, complex)), (np.ones(2, "u1"), np.ones(2, bool)):
+            op = "sum" if arrays[0].dtype == float else "max"
+            self.assert_mismatch(lambda doomed, own: doomed.allreduce(own, op), arrays[comm.rank == 0])
+
+    def test_that_are_equal_match_however_they_were_spelled(self):
+        spelled_out = {"names": ["f0", "f1"], "formats": ["f8", "u1"], "offsets": [0, 8], "itemsize": 16}
+        for dtypes in ("l", "q"), (np.dtype("f8,u1", align=True), spelled_out), (">i2", ">h"):
+            own = np.ones(3, dtypes[comm.rank == 0])
+            assert_array_equal(comm.allgather(own), [own] * comm.size)
+
+    def test_comparing_them_counts_as_no_collective(self):
+        with comm.dup() as doomed, self.assertRaises(latecomer.Error) as caught:
+            doomed.allreduce(True)
+            doomed.dup().free()
+            requests = [doomed.ibroadcast(np.ones(1 + (comm.rank == 0) * extra, "i2")) for extra in (0, 1, 0)]
+            requests[-1].wait()
+        self.assertEqual(caught.exception.sequence, 4)
+
+
 class Requests(unittest.TestCase):
     def test_keep_their_temporary_inputs_alive(self):
         requests = [comm.iallreduce(np.full(600_000, i + comm.rank, float)) for i in range(6)]
@@ -124,6 +172,37 @@ class Requests(unittest.TestCase):
         for _ in range(100):
             comm.ibarrier()
         self.assertIsNone(first())
+
+    def test_are_not_disturbed_by_another_thread_that_agrees(self):
+        def agree_and_start(*arguments, start=latecomer._native.lib.lc_iallreduce):
+            other = threading.Thread(target=comm.agree)
+            other.start()
+            other.join()
+            return start(*arguments)
+
+        with mock.patch.object(latecomer._native.lib, "lc_iallreduce", agree_and_start):
+            self.assertEqual(comm.allreduce(1), comm.size)
+
+    def test_keep_their_outcome_whenever_a_signal_handler_raises_or_waits(self):
+        """A handler may run wherever a profiler would, so one plays it at each such place in turn."""
+        def interrupt():
+            raise KeyboardInterrupt
+
+        def play(handler, place):
+            request, places = comm.iallreduce_shared(np.full(9, place)), itertools.count()
+            comm.barrier()
+            try:
+                sys.setprofile(lambda _, event, __: event in ("call", "c_return") and next(places) == place
+                               and handler())
+                request.wait()
+            except KeyboardInterrupt:
+                pass
+            sys.setprofile(None)
+            return request.wait()
+
+        for handler in interrupt, comm.agree:
+            for place, total in enumerate([play(handler, place) for place in range(50)]):
+                assert_array_equal(total, place * comm.size)
 
     def test_other_threads_run_while_one_waits(self):
         """The barrier on `side` ends only after rank 0's main thread has made ten more calls."""

@@ -42,6 +42,11 @@ class Collectives(ProgramTest):
             self.output_of(finished)
             self.assertEqual(finished.stderr.count("OK"), ranks)
 
+    def test_order_overlaps_and_types(self):
+        finished = run_job(3, 2, *PYTHON, HERE / "order_on_every_rank.py")
+        self.output_of(finished)
+        self.assertEqual(finished.stderr.count("OK"), 3)
+
 
 class Training(ProgramTest):
     def test_the_weights_depend_on_no_launcher_placement_delay_or_bucket(self):
@@ -148,6 +153,34 @@ class Failures(ProgramTest):
                 except (KeyboardInterrupt, RuntimeError) as error:
                     print(repr(error))""")))
         self.assertRegex(output, r"KeyboardInterrupt.*\n.*in vain for rank 1.*\n.*rank 1 on \S+ exited early")
+
+
+class Exits(ProgramTest):
+    def assert_waits_end(self, leave):
+        """Each of the others waits in its own way, and stays until all have had their errors."""
+        finished = run_job(4, 2, *program(f"""
+            rest = dist.new_group([0, 2, 3])
+            signal.alarm(20)
+            if rank == 1:
+                time.sleep(0.2)
+                print("left at", time.monotonic(), flush=True)
+                {leave}
+            try:
+                dist.recv(torch.ones(1), 1) if rank == 3 else dist.new_group([0, 1])
+            except RuntimeError:
+                print("failed at", time.monotonic(), flush=True)
+            dist.barrier(rest)"""))
+        left_s = float(re.search(r"left at (\S+)", finished.stdout)[1])
+        failed_s = re.findall(r"failed at (\S+)", finished.stdout)
+        self.assertEqual(len(failed_s), 3, finished)
+        self.assertLess(max(map(float, failed_s)) - left_s, 2)
+
+    def test_a_worker_that_exits_ends_the_waits_in_recv_and_new_group(self):
+        for leave in "raise SystemExit(1)", "sys.exit()", "1 / 0":
+            self.assert_waits_end(leave)
+
+    def test_so_does_one_that_is_killed(self):
+        self.assert_waits_end("os.kill(os.getpid(), signal.SIGKILL)")
 
 
 if __name__ == "__main__":

@@ -8,6 +8,7 @@ docs/pytorch.md says what it supports.
 
 import atexit
 import inspect
+import os
 import weakref
 
 import torch.distributed as dist
@@ -27,10 +28,11 @@ _groups: "weakref.WeakSet[ProcessGroup]" = weakref.WeakSet()
 
 def _create(options, backend_options) -> ProcessGroup:
     _shut_down_destroyed_groups()
-    _leaving.wait_for_members(options)
+    if dist.is_initialized():
+        _leaving.wait_for_members(options)
     communicator = communicator_for(options)
     point_to_point = PointToPoint(options, (backend_options or {}).get("point_to_point"))
-    group = ProcessGroup(communicator, options.group_id, point_to_point)
+    group = ProcessGroup(communicator, options.group_id, options.timeout, point_to_point)
     _groups.add(group)
     return group
 
@@ -50,6 +52,9 @@ def _leave() -> None:
         group._point_to_point.close()
     if _groups:
         _leaving.announce()
+
+
+os.register_at_fork(after_in_child=_groups.clear)
 
 
 # The C++ form of this hook takes only a future that was made in C++.

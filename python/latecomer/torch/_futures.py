@@ -31,10 +31,10 @@ _POLL_S = 0.001
 
 
 class _Origin(NamedTuple):
-    """Where a callback was added. One that a callback adds has the origin of that one."""
+    """Where in the program a callback was added."""
 
-    order: Order | None  # None if the future belongs to no one group.
-    number: int  # Those of groups and the others are counted apart.
+    order: Order | None  # None if no one group's order says when it runs.
+    number: int  # The callbacks of groups are counted upwards, and the others downwards.
 
 
 class _Thread(threading.local):
@@ -44,7 +44,7 @@ class _Thread(threading.local):
 _thread = _Thread()
 _order_of: weakref.WeakKeyDictionary[Any, Order] = weakref.WeakKeyDictionary()
 _waiting: dict[_CallbackTurn, _Origin] = {}  # Those that have not returned.
-_numbers_in_groups, _other_numbers = itertools.count(), itertools.count()
+_numbers_in_groups, _other_numbers = itertools.count(), itertools.count(-1, -1)
 
 
 def belonging_to(order: Order | None, future: Any) -> Any:
@@ -84,25 +84,36 @@ class _CallbackTurn(Turn):
         self.trigger: torch.futures.Future = torch.futures.Future()
 
     def run(self, _trigger: Any) -> Any:
+        failed = True
         try:
-            return _call(*self._arguments)
+            if not self._arguments[1].done():  # The callback before it is stuck.
+                self._order.require_running()
+            result, failed = _call(*self._arguments), False
+            return result
         finally:
             del _waiting[self]
-            self._order.callback_has_returned()
+            self._order.callback_has_returned(failed)
 
     def end(self, order: Order) -> None:
         self.trigger.set_result(None)
 
 
+def _origin_in(order: Order | None) -> _Origin:
+    if outer := _thread.origin:
+        return outer if outer.order is order else _Origin(None, outer.number)
+    return _Origin(order, next(_numbers_in_groups if order else _other_numbers))
+
+
 def _attach(plain: Callable[[Any, Callback], Any], future: Any, callback: Callback) -> Any:
     order = _order_of.get(future)
-    origin = _thread.origin or _Origin(order, next(_numbers_in_groups if order else _other_numbers))
     if order:
         order.advance_until(future.done)
+        if order.is_own_thread() and not future.done():  # It is the running callback's own.
+            order = None
+    origin = _origin_in(order)
     if not order or order.is_own_thread() or (future.done() and not order.has_callbacks()):
         child = plain(future, lambda done: _call(callback, belonging_to(order, done), origin))
         return belonging_to(order, child)
-    order.require_running()
     turn = _CallbackTurn(order, future, callback, origin)
     child = plain(turn.trigger, turn.run)
     _waiting[turn] = origin

@@ -71,11 +71,12 @@ def _release(order: Order, point_to_point: PointToPoint) -> None:
 class ProcessGroup(dist.ProcessGroup):
     """`communicator` is the group's latecomer.Communicator. It is freed with the group."""
 
-    def __init__(self, communicator: Communicator, name: str, point_to_point: PointToPoint) -> None:
+    def __init__(self, communicator: Communicator, name: str, timeout: timedelta,
+                 point_to_point: PointToPoint) -> None:
         super().__init__(communicator.rank, communicator.size)
         self.communicator = communicator
         self._name = name
-        self._order = Order(communicator._handle.close_in_background)
+        self._order = Order(communicator._handle, timeout.total_seconds())
         self._point_to_point = point_to_point
         self._release = weakref.finalize(self, _release, self._order, point_to_point)
         self._release.atexit = False

@@ -1,4 +1,4 @@
-"""Ends the waits, outside the library, for a worker that has exited.
+"""Ends the waits, outside the library, for a worker that has exited or is lost.
 
 A worker that exits without an error stays until the others are done, since they may need it. So they
 would not see it go, if they waited for it in the store or in Gloo.
@@ -7,71 +7,91 @@ would not see it go, if they waited for it in the store or in Gloo.
 from __future__ import annotations
 
 import contextlib
-import os
 import time
-from typing import Any
+from typing import Any, Container
 
+import torch
 import torch.distributed as dist
 from torch.distributed import distributed_c10d as c10d
 
 from .._errors import Error
 from .._lifetime import keep_until_exit
+from .._native import CAUSES, Notify, lib
 
 _LEFT = "latecomer/left"  # One more than the rank of a worker that has exited.
 _POLL_S = 0.01
-_PID = os.getpid()
+# In version 1, all workers wait for each other after making a group, even those outside it.
+_ALL_WAIT = torch.__version__.startswith("1.")
+
+_losses: dict[int, str] = {}  # By the id of the communicator.
+
+
+@Notify
+def _note_failure(cause: int, text: bytes, key: int) -> None:
+    if CAUSES[cause] in ("lost", "aborted"):
+        _losses[key] = text.decode(errors="replace")
 
 
 def announce() -> None:
-    if dist.is_initialized() and os.getpid() == _PID:
-        store = c10d._get_default_store()
+    if not dist.is_initialized():
+        return
+    store = c10d._get_default_store()
+    with contextlib.suppress(RuntimeError):
+        store.set(_LEFT, str(dist.get_rank() + 1))
+    while isinstance(store, dist.PrefixStore) and hasattr(store, "underlying_store"):
+        store = store.underlying_store
+    if isinstance(store, dist.TCPStore):
         keep_until_exit(store)  # It may be this worker that serves it.
-        with contextlib.suppress(RuntimeError):
-            store.set(_LEFT, str(dist.get_rank() + 1))
 
 
-def _left_rank() -> int | None:
-    left = c10d._get_default_store().add(_LEFT, 0) if dist.is_initialized() else 0
-    return left - 1 if left else None
+def _who_is_gone(members: Container[int]) -> str | None:
+    if not dist.is_initialized():
+        return None
+    if world := getattr(c10d._get_default_group(), "communicator", None):
+        # The library tells at once of a failure that it knows.
+        world._handle.use_if_there(lib.lc_comm_on_failure, _note_failure, world.id)
+        world._handle.use_if_there(lib.lc_comm_on_failure, None, None)
+        if world.id in _losses:
+            return _losses.pop(world.id)
+    rank = c10d._get_default_store().add(_LEFT, 0) - 1
+    return f"rank {rank} exited early" if rank >= 0 and (_ALL_WAIT or rank in members) else None
 
 
 class _Barrier:
     """Stands for a store in which `size` workers count themselves, in making a group."""
 
-    def __init__(self, store: dist.Store, size: int) -> None:
-        self._store, self._size = store, size
-
-    def __getattr__(self, name: str) -> Any:
-        return getattr(self._store, name)
+    def __init__(self, store: dist.Store, size: int, members: Container[int] = ()) -> None:
+        self._store, self._size, self._members = store, size, members
 
     def add(self, key: str, amount: int) -> int:
-        left = _left_rank()  # First, because a worker may pass the barrier and then exit.
+        gone = _who_is_gone(self._members)  # First, because a worker may pass the barrier and then go.
         count = self._store.add(key, amount)
-        if left is not None and count < self._size:
-            error = Error(f"rank {left} exited early, while others had a group to make")
-            error.status, error.exited_rank = "startup", left
-            raise error
+        if gone and count < self._size and amount == 0:
+            raise _failure(f"the group cannot be made: {gone}")
         return count
+
+
+def _failure(text: str) -> Error:
+    error = Error(text)
+    error.status = "startup"
+    return error
 
 
 def wait_for_members(options: Any) -> None:
     """Before anything waits in the store for a group's members, which nothing could interrupt."""
     # The store counts the groups, because it may still hold the keys of a destroyed one.
     key = f"latecomer/members-{options.store.add(f'latecomer/groups/{options.group_rank}', 1)}"
-    barrier = _Barrier(options.store, options.group_size)
+    barrier = _Barrier(options.store, options.group_size, options.global_ranks_in_group)
     limit_s = time.monotonic() + options.timeout.total_seconds()
-    barrier.add(key, 1)
+    options.store.add(key, 1)
     while (count := barrier.add(key, 0)) < options.group_size:
         if time.monotonic() > limit_s:
-            raise Error(f"only {count} of a group's {options.group_size} ranks came in {options.timeout}")
+            raise _failure(f"only {count} of a group's {options.group_size} ranks came in {options.timeout}")
         time.sleep(_POLL_S)
 
 
 def watch_barriers() -> None:
-    """In version 1, all workers wait for each other after making a group, even those outside it."""
-    plain = c10d._store_based_barrier
-
-    def barrier(rank: int, store: dist.Store, *rest: Any, **keywords: Any) -> None:
-        plain(rank, _Barrier(store, dist.get_world_size()) if len(rest) == 1 else store, *rest, **keywords)
-
-    c10d._store_based_barrier = barrier
+    if _ALL_WAIT:
+        plain = c10d._store_based_barrier
+        c10d._store_based_barrier = lambda rank, store, timeout: plain(
+            rank, _Barrier(store, dist.get_world_size()), timeout)

@@ -10,7 +10,7 @@ from typing import Any
 import torch
 import torch.distributed as dist
 
-from .._interruptible import TURN_S
+from .._errors import Error
 from .._request import Request, wait_all
 from . import _futures
 from ._collective import Collective
@@ -78,11 +78,15 @@ class _CollectiveTurn(Turn):
         self.has_outcome = False
         self.error: Exception | None = None
 
-    def issue(self) -> None:
+    def issue(self, order: Order) -> None:
         try:
+            order.require_running()
             self._requests = self._call.issue()
         except Exception as error:
             self.error = error
+        except BaseException:
+            self.error = Error("the collective was interrupted as it started")
+            raise
 
     def end(self, order: Order) -> None:
         try:
@@ -92,9 +96,9 @@ class _CollectiveTurn(Turn):
         self._requests.clear()
         del self._call
         with self._lock:
-            self.has_outcome = True
-            if self._trigger is not None:
-                self._trigger.set_result(None)
+            self.has_outcome, trigger = True, self._trigger
+        if trigger is not None:
+            trigger.set_result(None)
 
     def result(self) -> list[torch.Tensor]:
         if self.error:
@@ -114,7 +118,7 @@ class _CollectiveTurn(Turn):
     def _complete(self, order: Order) -> None:
         self.result()
         # Requests end in order, and a failure ends them all.
-        while self._requests and not self._requests[-1].test(TURN_S):
+        while self._requests and not self._requests[-1].test(order.turn_s()):
             order.require_running()
         wait_all(self._requests)
         with torch.inference_mode():  # In which even the tensors of that mode may be written.
