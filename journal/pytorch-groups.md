@@ -9,7 +9,7 @@ Sixty cycles of making and destroying a group took 1,020 files and 850 MB. We ha
 - *Free in the call.* It would hang that rank, and version 1.13 has no such call: it only drops its reference.
 - *Free on the thread that completes the group's work.* That thread must be joined before the exit's farewells, since Python would otherwise end it inside PyTorch. If it were waiting for a rank that frees its groups
   in another order, both would wait for ever. We saw this on paper.
-- **A plain thread for each group** (kept), started by a finaliser or by version 2's `shutdown`. The exit frees the other groups first, and then joins these threads. Making a group also shuts down any that PyTorch has
+- **A plain thread for each group** (kept), started by a finaliser or by version 2's `shutdown`. The exit takes over from those that still wait. Making a group also shuts down any that PyTorch has
   forgotten, since a model may keep one until the garbage collector runs.
 
 With two ranks on two emulated nodes, each cycle making two groups and a DDP model, a process has the same 8 threads and 16 sockets after 1, 10, 60 and 100 cycles, and one thread once the last model is gone.

@@ -7,14 +7,12 @@ tensor's address, and one thread for each group waits for the requests while the
 An extension must be compiled against the user's own PyTorch and its C++ ABI, so one installed copy could not serve a cluster. DDP makes a few calls of
 megabytes a step, and Python's cost is lost in them: an allreduce of one float among 8 ranks takes 0.09 ms, and 0.9 ms or more on Gloo. The price is three traps.
 
-- **PyTorch 1.13 drops the Python half of a `Work`** once only C++ refers to it, and `wait()` then has nothing to end it. So the latest 64 are kept until their
-  outcome has been asked for. Keeping them any longer would keep their tensors. One caller asks twice, DDP's `join(divide_by_initial_world_size=False)`, and gets an error.
+- **PyTorch 1.13 drops the Python half of a `Work`** once only C++ refers to it, and `wait()` then has nothing to end it. So it is
+  [kept for as long as C++ holds it](bugs/work-forgotten-by-python.md).
 - **`Future.set_exception` is a value to C++.** It stores the exception as the result, for Python to raise later. We return the child of a `then` whose
   callback raises, which C++ does see as an error. That is how `backward()` names a lost rank.
 - **A callback may issue a collective and wait for it,** as the PowerSGD hook does. On the only completing thread that would never end, so a collective issued from
-  that thread is completed on the spot.
-
-A thread that calls `wait()` does the library's work itself, so a blocking call pays for no hand-over.
+  that thread is completed on the spot. [Its place in the order](bugs/callbacks-issue-in-any-order.md) came later.
 
 ## Starting
 Only a subgroup's members reach the back end, which rules out `lc_comm_split`. `lc_comm_create` takes just the members and an allgather, and we make that from

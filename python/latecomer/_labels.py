@@ -41,7 +41,8 @@ def _labelled(blocks: Sequence[Block]) -> tuple[Any, int]:
             labels.setdefault(block.rank, []).append(block.type_name)
     fields = [block[:4] for block in blocks]
     for rank, names in labels.items():
-        fields += _spelled(" ".join(names), rank)
+        if set(names) != {"float64"}:  # One type can be told by having no label.
+            fields += _spelled(" ".join(names), rank)
     return _c_list(fields)
 
 

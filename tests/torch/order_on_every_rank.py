@@ -254,6 +254,17 @@ class Types(Test):
             self.assertEqual(caught.exception.cause, "mismatch")
             dist.destroy_process_group(doomed)
 
+    def test_that_differ_are_an_error_for_whoever_receives(self):
+        for dtype, shape in itertools.product((torch.complex128, torch.bool, torch.float32), ((), (0,), (2, 3))):
+            own = torch.full(shape, RANK, dtype=dtype)
+            if RANK == 1:
+                dist.send(own, 0), dist.send(own, 0)
+            if RANK == 0:
+                dist.recv(own, 1)
+                self.assert_same(own, torch.ones_like(own))
+                other = torch.empty(12 * own.element_size(), dtype=torch.int8)
+                self.assertRaisesRegex(latecomer.Error, "torch.int8, but", dist.recv, other, 1)
+
 
 if __name__ == "__main__":
     unittest.main(failfast=True)

@@ -220,13 +220,13 @@ class ProcessGroup(dist.ProcessGroup):
     all_to_all_single = alltoall_base
 
     def send(self, tensors: Tensors, to: int, tag: int) -> Transfer:
-        return self._point_to_point.start("send", [check(_only(tensors))], to, tag)
+        return self._point_to_point.send(check(_only(tensors)), to, tag)
 
     def recv(self, tensors: Tensors, source: int, tag: int) -> Transfer:
-        return self._point_to_point.start("recv", [check(_only(tensors))], source, tag)
+        return self._point_to_point.receive("recv", check(_only(tensors)), source, tag)
 
     def recv_anysource(self, tensors: Tensors, tag: int) -> Transfer:
-        return self._point_to_point.start("recv_anysource", [check(_only(tensors))], tag)
+        return self._point_to_point.receive("recv_anysource", check(_only(tensors)), tag)
 
     def monitored_barrier(self, timeout: timedelta = dist.default_pg_timeout,
                           wait_all_ranks: bool = False) -> None:

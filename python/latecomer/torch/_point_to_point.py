@@ -3,15 +3,22 @@
 from __future__ import annotations
 
 import os
+import zlib
 from datetime import timedelta
-from typing import Any
+from typing import Any, Callable
 
+import torch
 import torch.distributed as dist
+from torch import Tensor
+
+from .._errors import Error
 
 # Gloo connects every two ranks before the first message, so large groups must ask for it.
 _MOST_RANKS_UNASKED = 128
 # Where Gloo cannot connect, a program that never sends must still be able to start.
 _TIME_TO_CONNECT = timedelta(seconds=30)
+# Gloo moves plain bytes, so a message starts with a hash of its type and its length, as two int64.
+_HEADER_BYTES = 16
 
 
 class PointToPoint:
@@ -34,8 +41,16 @@ class PointToPoint:
             raise RuntimeError(f"send and recv are not available: {self._obstacle}")
         return self._gloo
 
-    def start(self, name: str, *arguments: Any) -> Transfer:
-        return Transfer(getattr(self.gloo(), name)(*arguments), self._timeout)
+    def send(self, tensor: Tensor, to: int, tag: int) -> Transfer:
+        message = _message_for(tensor)
+        _header(message).copy_(torch.tensor([_type_hash(tensor), tensor.numel()]))
+        _body(message, tensor).copy_(tensor.detach())
+        return Transfer(self.gloo().send([message], to, tag), self._timeout)
+
+    def receive(self, name: str, tensor: Tensor, *arguments: int) -> Transfer:
+        message = _message_for(tensor)
+        work = getattr(self.gloo(), name)([message], *arguments)
+        return Transfer(work, self._timeout, lambda: _unpack(message, tensor))
 
     def close(self) -> None:
         self._gloo, self._obstacle = None, "the group has been destroyed"
@@ -44,18 +59,48 @@ class PointToPoint:
 class Transfer(dist.Work):
     """Gloo's own handle would wait only for as long as it had to connect."""
 
-    def __init__(self, work: dist.Work, timeout: timedelta) -> None:
+    def __init__(self, work: dist.Work, timeout: timedelta, finish: Callable[[], None] = lambda: None) -> None:
         super().__init__()
-        self._work, self._timeout = work, timeout
+        self._work, self._timeout, self._finish = work, timeout, finish
 
     def wait(self, timeout: timedelta | None = None) -> bool:
-        return self._work.wait(timeout or self._timeout)
+        completed = self._work.wait(timeout or self._timeout)
+        if completed:
+            self._finish()
+        return completed
 
     def is_completed(self) -> bool:
         return self._work.is_completed()
 
     def _source_rank(self) -> int:
         return self._work._source_rank()
+
+
+def _type_hash(tensor: Tensor) -> int:
+    return zlib.crc32(str(tensor.dtype).encode())
+
+
+def _message_for(tensor: Tensor) -> Tensor:
+    return torch.empty(_HEADER_BYTES + tensor.numel() * tensor.element_size(), dtype=torch.uint8)
+
+
+def _header(message: Tensor) -> Tensor:
+    return message[:_HEADER_BYTES].view(torch.int64)
+
+
+def _body(message: Tensor, like: Tensor) -> Tensor:
+    return message[_HEADER_BYTES:].view(like.dtype).view(like.shape)
+
+
+@torch.inference_mode()  # In which even the tensors of that mode may be written.
+def _unpack(message: Tensor, tensor: Tensor) -> None:
+    type_hash, count = _header(message).tolist()
+    if type_hash != _type_hash(tensor):
+        raise Error(f"the tensor to receive is of {tensor.dtype}, but the one that was sent is not")
+    body = _body(message, tensor)
+    if count < tensor.numel():  # Gloo allows that.
+        body.view(-1)[count:] = tensor.reshape(-1)[count:]
+    tensor.detach().copy_(body)
 
 
 def _connect(options: Any, timeout: timedelta) -> Any:

@@ -1,0 +1,18 @@
+# PowerSGD gave the ranks different gradients
+
+**Showed.** With PyTorch's own hook and several buckets, unrelated tensors of one size were summed, with no error. A callback that waited
+for a second future hung.
+
+**Cause.** Callbacks issued collectives from the group's thread while the backward pass issued others. That thread was also the only one
+that could end a future.
+
+**Fix.** A callback takes a turn in the group's queue at the line that adds it, and later collectives are held back until it has returned
+(`torch/_order.py`). PyTorch runs a callback inline if the future has ended, so its `then` had to be wrapped. One queue for all groups would
+deadlock ranks that use two groups in different orders. So what a callback issues in another group is labelled, and a race is a mismatch on
+every rank. A callback that blocks the queue for the group's timeout fails the group.
+
+**Test.** `Order` and `Hooks` in `tests/torch/order_on_every_rank.py`.
+
+**Cost.** With a Python hook, one bucket is in flight at a time, still beside the backward pass. A step of four layers of 1,024 x 1,024 with
+the FP16 hook and 4 ranks went from 49-53 to 50-55 ms on one node, and from 54-62 to 60-62 ms on two emulated ones. A callback can no longer
+wait for the program to pass a later collective of its group.
