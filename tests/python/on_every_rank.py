@@ -149,7 +149,8 @@ class Types(unittest.TestCase):
         with comm.dup() as doomed, self.assertRaises(latecomer.Error) as caught:
             doomed.allreduce(True)
             doomed.dup().free()
-            requests = [doomed.ibroadcast(np.ones(1 + (comm.rank == 0) * extra, "i2")) for extra in (0, 1, 0)]
+            doomed.allgather(np.ones(1, "i2"))
+            requests = [doomed.iallgather(np.ones(1 + (comm.rank == 0) * extra, "i2")) for extra in (1, 0)]
             requests[-1].wait()
         self.assertEqual(caught.exception.sequence, 4)
 
