@@ -8,6 +8,7 @@ import textwrap
 import unittest
 from pathlib import Path
 
+from open_bugs import expected_to_fail, promise
 from programs import BIN, LATECOMER, ProgramTest, run, run_job
 
 HERE = Path(__file__).parent
@@ -181,6 +182,16 @@ class Exits(ProgramTest):
 
     def test_so_does_one_that_is_killed(self):
         self.assert_waits_end("os.kill(os.getpid(), signal.SIGKILL)")
+
+
+class OpenBugs(ProgramTest):
+    @expected_to_fail
+    def test_the_cpp_fp16_hook_can_be_given_to_the_reducer_itself(self):
+        finished = run_job(1, 1, *program("""
+            dist._register_builtin_comm_hook(model.reducer, dist.BuiltinCommHookType.FP16_COMPRESS)
+            step()"""))
+        promise("should return TensorList" not in finished.stderr, "the hook fails its assertion")
+        self.output_of(finished)
 
 
 if __name__ == "__main__":
