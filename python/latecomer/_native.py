@@ -12,6 +12,7 @@ TYPES = ("float64", "float32", "int32", "uint32", "int64", "uint64", "byte",
          "float64_pair", "float32_pair", "float16", "bfloat16")
 
 Allgather = CFUNCTYPE(c_int, c_void_p, c_void_p, c_size_t, c_void_p)  # mine, all, bytes, context
+Notify = CFUNCTYPE(None, c_int, c_char_p, c_void_p)  # cause, text, context
 
 
 class Config(Structure):
@@ -29,10 +30,6 @@ class Suspicion(Structure):
     _fields_ = [("cause", c_int), ("ranks", POINTER(c_int)), ("rank_count", c_size_t)]
 
 
-class HaloBlock(Structure):
-    _fields_ = [("rank", c_int), ("data", c_void_p), ("bytes", c_uint64)]
-
-
 class TaggedBlock(Structure):
     _fields_ = [("rank", c_int), ("tag", c_int), ("data", c_void_p), ("bytes", c_uint64)]
 
@@ -44,6 +41,7 @@ def _load() -> CDLL:
     signatures: "dict[str, list]" = {
         "init": [pointer, pointer],
         "comm_free": [pointer],
+        "comms_free_at_exit": [pointer, c_size_t],
         "comm_rank": [pointer],
         "comm_size": [pointer],
         "comm_id": [pointer],
@@ -53,6 +51,7 @@ def _load() -> CDLL:
         "comm_create": [pointer, pointer, c_size_t, Allgather, pointer, pointer],
         "comm_failure": [pointer, pointer],
         "comm_suspicion": [pointer, pointer],
+        "comm_on_failure": [pointer, pointer, pointer],
         "comm_abort": [pointer],
         "comm_shrink": [pointer, pointer],
         "comm_rejoin": [pointer, c_double, pointer],
@@ -70,7 +69,6 @@ def _load() -> CDLL:
         "ibroadcast": [pointer, pointer, c_uint64, c_int, c_int, pointer],
         "iallgather": [pointer, pointer, pointer, c_uint64, c_int, pointer],
         "ibarrier": [pointer, pointer],
-        "ihalo": [pointer, pointer, c_size_t, pointer, c_size_t, pointer],
         "ihalo_tagged": [pointer, pointer, c_size_t, pointer, c_size_t, pointer],
         "alloc": [pointer, c_uint64, pointer],
         "free": [pointer, pointer],
