@@ -8,7 +8,7 @@ program md_loop
 
   ! Ranks form a ring. Column 1 is the left side, and 2 the right.
   real(c_double), target, asynchronous :: border(ghost_count, 2), ghosts(ghost_count, 2)
-  real(c_double), asynchronous :: energy
+  real(c_double), target, asynchronous :: energy
   real(c_double), pointer, asynchronous :: grid(:), total(:)
   real(c_double) :: state  ! Stands in for the atoms.
   type(c_ptr) :: comm, buffer, requests(3)
@@ -52,7 +52,7 @@ contains
 
   type(lc_block) function side(neighbour, tag, values)
     integer, intent(in) :: neighbour, tag
-    real(c_double), intent(in), target :: values(:)
+    real(c_double), intent(in), pointer, contiguous :: values(:)  ! Never a copy, and never with gaps.
     side = lc_block(neighbour, tag, c_loc(values), size(values) * c_sizeof(values(1)))
   end function
 

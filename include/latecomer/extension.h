@@ -1,6 +1,4 @@
-/* For the `latecomer` command, which plays other algorithms on the library's own transport to
- * compare with. This is not part of the stable interface: an algorithm is a C++ object, declared in
- * the library's sources (protocol/core/algorithm.hpp), and it may keep none of the promises. */
+/* For the project's own command and bindings. This is not part of the stable interface. */
 #ifndef LATECOMER_EXTENSION_H
 #define LATECOMER_EXTENSION_H
 
@@ -10,10 +8,16 @@
 extern "C" {
 #endif
 
-/* As lc_comm_dup, but the copy follows `algorithm`, which must outlive it. `version` is that of the
+/* As lc_comm_dup, but the copy follows `algorithm`, which must outlive it. That is a C++ object
+ * (protocol/core/algorithm.hpp), and it may keep none of the promises. `version` is that of the
  * sources from which the caller was built, and must be lc_version(). */
 LC_API lc_status lc_comm_dup_with_algorithm(lc_comm* comm, const char* version,
                                             const void* algorithm, lc_comm** copy);
+
+/* For Fortran, where a request's input may be a temporary that nothing tells from a variable. If
+ * the library has yet to read a private input, it takes a copy, so that the input may then vanish.
+ * Without the memory for that, the request fails. `request` may be NULL. */
+LC_API void lc_keep_input(lc_request* request);
 
 #ifdef __cplusplus
 }

@@ -5,7 +5,10 @@
 ! Names and arguments are those of C, with these differences:
 !   - A communicator or a request is a type(c_ptr). Ranks count from 0.
 !   - A buffer is any scalar or contiguous array, and a count any integer. An array with gaps is
-!     refused as a null buffer would be. Declare the buffers of a request `asynchronous`.
+!     refused as a null buffer would be. GFortran passes some, such as atoms%force, as a copy. That
+!     works, except as the output of a request, where it is refused too.
+!   - Declare the buffers of a request `target, asynchronous`, in every procedure that they pass
+!     through. An input may also be an expression.
 !   - lc_init takes its optional config last. lc_wait_all and lc_halo take lists without their
 !     lengths, and lc_halo is the tagged form.
 !   - Texts are returned as strings.
@@ -63,7 +66,16 @@ module latecomer_c
   end type
 
   ! Both lc_tagged_send and lc_tagged_receive: lc_block(rank, tag, c_loc(x), c_sizeof(x)).
-  type, bind(c) :: lc_block
+  type :: lc_block
+    integer(c_int) :: rank, tag
+    type(c_ptr) :: data
+    integer(c_int64_t) :: bytes
+    ! Without a pointer here, GFortran assumes that no procedure with an intent(in) list of blocks
+    ! writes to their data: neither this module's nor the program's own.
+    integer, pointer, private :: unused => null()
+  end type
+
+  type, bind(c) :: c_block
     integer(c_int) :: rank, tag
     type(c_ptr) :: data
     integer(c_int64_t) :: bytes
@@ -216,7 +228,7 @@ module latecomer_c
   interface
     integer(c_int) function c_init(config, world) bind(c, name="lc_init")
       import
-      type(lc_config), intent(in) :: config
+      type(lc_config), intent(in), target :: config
       type(c_ptr), intent(out) :: world
     end function
     type(c_ptr) function c_last_error() bind(c, name="lc_last_error")
@@ -242,6 +254,15 @@ module latecomer_c
       import
       type(c_ptr), value :: text
     end function
+    type(c_ptr) function c_memcpy(to, from, bytes) bind(c, name="memcpy")
+      import
+      type(c_ptr), value :: to, from
+      integer(c_size_t), value :: bytes
+    end function
+    subroutine c_keep_input(request) bind(c, name="lc_keep_input")
+      import
+      type(c_ptr), value :: request
+    end subroutine
     integer(c_int) function c_alloc(comm, bytes, buffer) bind(c, name="lc_alloc")
       import
       type(c_ptr), value :: comm
@@ -257,7 +278,7 @@ module latecomer_c
         request) bind(c, name="lc_ihalo_tagged")
       import
       type(c_ptr), value :: comm
-      type(lc_block), intent(in) :: sends(*), receives(*)
+      type(c_block), intent(in), target :: sends(*), receives(*)
       integer(c_size_t), value :: send_count, receive_count
       type(c_ptr), intent(out) :: request
     end function
@@ -321,18 +342,32 @@ module latecomer_c
 end module
 
 module latecomer
+  use, intrinsic :: iso_fortran_env, only: compiler_version
   use latecomer_c
   implicit none
-  private :: address_of, count_of, string_at
+  private :: address_of, lasting_address_of, has_gaps, descriptor_of, count_of, in_c, string_at
+  private :: compiler_version, c_block, c_memcpy, c_keep_input
   private :: c_init, c_last_error, c_version, c_status_name, c_comm_host, c_comm_transport, c_strlen
   private :: c_iallreduce, c_ireduce, c_ireduce_scatter, c_ibroadcast, c_iallgather
   private :: c_iallgatherv, c_iallreduce_shared, c_ihalo_tagged, c_alloc, c_wait_all
+
+  ! GFortran's description of an array, since version 8. Fortran itself does not show enough of it.
+  logical, parameter, private :: is_gfortran = index(compiler_version(), "GCC") == 1
+  type, bind(c), private :: array_axis
+    integer(c_intptr_t) :: stride, lower, upper
+  end type
+  type, bind(c), private :: array_descriptor
+    integer(c_intptr_t) :: address, offset, element_bytes
+    integer(c_int32_t) :: version, rank_and_type
+    integer(c_intptr_t) :: span_bytes  ! The unit of the strides.
+    type(array_axis) :: axes(15)
+  end type
 
 contains
 
   integer(c_int) function lc_init(world, config)
     type(c_ptr), intent(out) :: world
-    type(lc_config), intent(in), optional :: config
+    type(lc_config), intent(in), optional, target :: config
     type(lc_config) :: given
     given = lc_config()
     if (present(config)) given = config
@@ -356,8 +391,8 @@ contains
     type(c_ptr), intent(in) :: comm
     type(lc_block), intent(in) :: sends(:), receives(:)
     type(c_ptr), intent(out) :: request
-    lc_ihalo = c_ihalo_tagged(comm, sends, size(sends, kind=c_size_t), &
-        receives, size(receives, kind=c_size_t), request)
+    lc_ihalo = c_ihalo_tagged(comm, in_c(sends), size(sends, kind=c_size_t), &
+        in_c(receives), size(receives, kind=c_size_t), request)
   end function
 
   integer(c_int) function lc_halo(comm, sends, receives) result(status)
@@ -375,8 +410,9 @@ contains
     class(*), intent(in) :: count
     integer(c_int), intent(in) :: type, op
     type(c_ptr), intent(out) :: request
-    lc_iallreduce = c_iallreduce(comm, address_of(in), address_of(out), count_of(count), type, &
-        op, request)
+    lc_iallreduce = c_iallreduce(comm, address_of(in), lasting_address_of(out), count_of(count), &
+        type, op, request)
+    call c_keep_input(request)
   end function
 
   integer(c_int) function lc_allreduce(comm, in, out, count, type, op) result(status)
@@ -386,7 +422,7 @@ contains
     class(*), intent(in) :: count
     integer(c_int), intent(in) :: type, op
     type(c_ptr) :: request
-    status = lc_iallreduce(comm, in, out, count, type, op, request)
+    status = c_iallreduce(comm, address_of(in), address_of(out), count_of(count), type, op, request)
     if (status == LC_OK) status = lc_wait(request)
   end function
 
@@ -397,8 +433,9 @@ contains
     class(*), intent(in) :: count
     integer(c_int), intent(in) :: type, op, root
     type(c_ptr), intent(out) :: request
-    lc_ireduce = c_ireduce(comm, address_of(in), address_of(out), count_of(count), type, op, &
-        root, request)
+    lc_ireduce = c_ireduce(comm, address_of(in), lasting_address_of(out), count_of(count), type, &
+        op, root, request)
+    call c_keep_input(request)
   end function
 
   integer(c_int) function lc_reduce(comm, in, out, count, type, op, root) result(status)
@@ -408,7 +445,8 @@ contains
     class(*), intent(in) :: count
     integer(c_int), intent(in) :: type, op, root
     type(c_ptr) :: request
-    status = lc_ireduce(comm, in, out, count, type, op, root, request)
+    status = c_ireduce(comm, address_of(in), address_of(out), count_of(count), type, op, root, &
+        request)
     if (status == LC_OK) status = lc_wait(request)
   end function
 
@@ -419,8 +457,9 @@ contains
     class(*), intent(in) :: count
     integer(c_int), intent(in) :: type, op
     type(c_ptr), intent(out) :: request
-    lc_ireduce_scatter = c_ireduce_scatter(comm, address_of(in), address_of(out), &
+    lc_ireduce_scatter = c_ireduce_scatter(comm, address_of(in), lasting_address_of(out), &
         count_of(count), type, op, request)
+    call c_keep_input(request)
   end function
 
   integer(c_int) function lc_reduce_scatter(comm, in, out, count, type, op) result(status)
@@ -430,7 +469,8 @@ contains
     class(*), intent(in) :: count
     integer(c_int), intent(in) :: type, op
     type(c_ptr) :: request
-    status = lc_ireduce_scatter(comm, in, out, count, type, op, request)
+    status = c_ireduce_scatter(comm, address_of(in), address_of(out), count_of(count), type, op, &
+        request)
     if (status == LC_OK) status = lc_wait(request)
   end function
 
@@ -440,7 +480,8 @@ contains
     class(*), intent(in) :: count
     integer(c_int), intent(in) :: type, root
     type(c_ptr), intent(out) :: request
-    lc_ibroadcast = c_ibroadcast(comm, address_of(data), count_of(count), type, root, request)
+    lc_ibroadcast = c_ibroadcast(comm, lasting_address_of(data), count_of(count), type, root, &
+        request)
   end function
 
   integer(c_int) function lc_broadcast(comm, data, count, type, root) result(status)
@@ -449,7 +490,7 @@ contains
     class(*), intent(in) :: count
     integer(c_int), intent(in) :: type, root
     type(c_ptr) :: request
-    status = lc_ibroadcast(comm, data, count, type, root, request)
+    status = c_ibroadcast(comm, address_of(data), count_of(count), type, root, request)
     if (status == LC_OK) status = lc_wait(request)
   end function
 
@@ -460,8 +501,9 @@ contains
     class(*), intent(in) :: count
     integer(c_int), intent(in) :: type
     type(c_ptr), intent(out) :: request
-    lc_iallgather = c_iallgather(comm, address_of(in), address_of(out), count_of(count), type, &
-        request)
+    lc_iallgather = c_iallgather(comm, address_of(in), lasting_address_of(out), count_of(count), &
+        type, request)
+    call c_keep_input(request)
   end function
 
   integer(c_int) function lc_allgather(comm, in, out, count, type) result(status)
@@ -471,7 +513,7 @@ contains
     class(*), intent(in) :: count
     integer(c_int), intent(in) :: type
     type(c_ptr) :: request
-    status = lc_iallgather(comm, in, out, count, type, request)
+    status = c_iallgather(comm, address_of(in), address_of(out), count_of(count), type, request)
     if (status == LC_OK) status = lc_wait(request)
   end function
 
@@ -482,7 +524,9 @@ contains
     integer(c_int64_t), intent(in) :: counts(*)
     integer(c_int), intent(in) :: type
     type(c_ptr), intent(out) :: request
-    lc_iallgatherv = c_iallgatherv(comm, address_of(in), address_of(out), counts, type, request)
+    lc_iallgatherv = c_iallgatherv(comm, address_of(in), lasting_address_of(out), counts, type, &
+        request)
+    call c_keep_input(request)
   end function
 
   integer(c_int) function lc_allgatherv(comm, in, out, counts, type) result(status)
@@ -492,7 +536,7 @@ contains
     integer(c_int64_t), intent(in) :: counts(*)
     integer(c_int), intent(in) :: type
     type(c_ptr) :: request
-    status = lc_iallgatherv(comm, in, out, counts, type, request)
+    status = c_iallgatherv(comm, address_of(in), address_of(out), counts, type, request)
     if (status == LC_OK) status = lc_wait(request)
   end function
 
@@ -505,6 +549,7 @@ contains
     type(c_ptr), intent(out) :: request
     lc_iallreduce_shared = c_iallreduce_shared(comm, address_of(in), c_loc(result), &
         count_of(count), type, op, request)
+    call c_keep_input(request)
   end function
 
   integer(c_int) function lc_allreduce_shared(comm, in, result, count, type, op) result(status)
@@ -514,7 +559,8 @@ contains
     class(*), intent(in) :: count
     integer(c_int), intent(in) :: type, op
     type(c_ptr) :: request
-    status = lc_iallreduce_shared(comm, in, result, count, type, op, request)
+    status = c_iallreduce_shared(comm, address_of(in), c_loc(result), count_of(count), type, op, &
+        request)
     if (status == LC_OK) status = lc_wait(request)
   end function
 
@@ -547,10 +593,68 @@ contains
     text = string_at(c_comm_transport(comm))
   end function
 
+  type(c_block) elemental function in_c(block)
+    type(lc_block), intent(in) :: block
+    in_c = c_block(block%rank, block%tag, block%data, block%bytes)
+  end function
+
   type(c_ptr) function address_of(buffer)
     type(*), intent(in), target, asynchronous :: buffer(..)
     address_of = c_null_ptr
-    if (is_contiguous(buffer)) address_of = c_loc(buffer)
+    if (.not. has_gaps(buffer)) address_of = c_loc(buffer)
+  end function
+
+  ! The compiler's copy of an array is gone before the wait. GFortran numbers such a copy from 0,
+  ! and every variable from 1, except for one of assumed size, which ends at -1.
+  !
+  ! A bind(c) procedure would get no copy, but GFortran 12 then damages an allocatable `atoms` in
+  ! passing atoms%charge. With a class(*) buffer, it reads beyond the end of every descriptor.
+  type(c_ptr) function lasting_address_of(buffer) result(address)
+    type(*), intent(in), target, asynchronous :: buffer(..)
+    type(array_descriptor) :: descriptor
+    address = address_of(buffer)
+    if (.not. is_gfortran .or. rank(buffer) == 0) return
+    descriptor = descriptor_of(buffer)
+    associate (last => descriptor%axes(rank(buffer)))
+      if (last%lower == 0 .and. last%upper /= -1) address = c_null_ptr
+    end associate
+  end function
+
+  ! GFortran's is_contiguous misses the gaps of a pointer to a component, and sees some in
+  ! a(1:2, 2:2).
+  logical function has_gaps(buffer)
+    type(*), intent(in), target, asynchronous :: buffer(..)
+    type(array_descriptor) :: descriptor
+    integer(c_intptr_t) :: elements, extent
+    integer :: i
+    has_gaps = .not. is_contiguous(buffer)
+    if (.not. is_gfortran .or. rank(buffer) == 0) return
+    descriptor = descriptor_of(buffer)
+    has_gaps = descriptor%span_bytes /= descriptor%element_bytes
+    elements = 1
+    do i = 1, rank(buffer)
+      extent = descriptor%axes(i)%upper - descriptor%axes(i)%lower + 1
+      if (extent /= 1 .and. descriptor%axes(i)%stride /= elements) has_gaps = .true.
+      elements = elements * extent
+    end do
+  end function
+
+  ! GFortran passes an array as the address of its descriptor, so that is what memcpy copies.
+  type(array_descriptor) function descriptor_of(array) result(descriptor)
+    type(*), intent(in), target, asynchronous :: array(..)
+    abstract interface
+      type(c_ptr) function copy_of_descriptor(to, from, bytes)
+        import
+        type(array_descriptor), intent(inout), target :: to
+        type(*), intent(in), target, asynchronous :: from(..)
+        integer(c_size_t), value :: bytes
+      end function
+    end interface
+    procedure(copy_of_descriptor), pointer :: copy
+    type(c_ptr) :: ignored
+    call c_f_procpointer(c_funloc(c_memcpy), copy)
+    ignored = copy(descriptor, array, c_sizeof(descriptor) - &
+        (size(descriptor%axes) - rank(array)) * c_sizeof(descriptor%axes(1)))
   end function
 
   ! What is no integer becomes a count that the library refuses.
@@ -558,6 +662,10 @@ contains
     class(*), intent(in) :: count
     count_of = -1
     select type (count)
+    type is (integer(c_int8_t))
+      count_of = count
+    type is (integer(c_int16_t))
+      count_of = count
     type is (integer(c_int32_t))
       count_of = count
     type is (integer(c_int64_t))

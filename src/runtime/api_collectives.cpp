@@ -1,6 +1,7 @@
 #include <ranges>
 
 #include "base/clock.hpp"
+#include "latecomer/extension.h"
 #include "runtime/api_support.hpp"
 #include "runtime/lifecycle.hpp"
 
@@ -162,6 +163,11 @@ lc_status lc_test_local(lc_request* request) {
 lc_status lc_wait_local_for(lc_request* request, double timeout_s) {
   return complete_locally(__func__, request, /*polling=*/false,
                           [&](Request& own) { own.comm->wait_local(own, limit_after(timeout_s)); });
+}
+
+void lc_keep_input(lc_request* handle) {
+  auto* request = reinterpret_cast<Request*>(handle);
+  if (request && request->pending()) request->comm->keep_input(*request);
 }
 
 lc_status lc_comm_agree(lc_comm* comm) {

@@ -71,6 +71,21 @@ void Communicator::run(Request& request) {
   wait(request);
 }
 
+// Posting reads a private input to its end, so only the backlog needs a copy.
+void Communicator::keep_input(Request& request) noexcept {
+  const std::lock_guard lock(mutex_);
+  if (request.last_seq != 0 || request.in == request.out) return;
+  const ByteView input(request.in,
+                       request.given.count * sum::element_bytes(request.call.reduction().type));
+  if (process_->heap().offset_of(input)) return;
+  try {
+    request.kept_input.assign(input.begin(), input.end());
+    request.in = request.kept_input.data();
+  } catch (const std::bad_alloc& error) {
+    abort(error);
+  }
+}
+
 uint64_t Communicator::refuse() {
   const std::lock_guard lock(mutex_);
   refused_.remove_if([](const Request& request) { return !request.pending(); });

@@ -38,6 +38,7 @@ class Communicator {
   // Only a request that has not been queued is ever left by an exception: from then on, whatever
   // goes wrong fails the communicator, and so ends the request.
   void start(Request& request);
+  void keep_input(Request& request) noexcept;  // See lc_keep_input.
   // These three return once the request has ended, at `limit`, or as soon as there is nothing to
   // do.
   void run(Request& request);

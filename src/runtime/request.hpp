@@ -14,8 +14,9 @@ struct Request {
   enum class State : uint8_t { kPending, kSucceeded, kFailed };
 
   protocol::Call call;
-  const std::byte* in = nullptr;  // This rank's part of the vector...
-  protocol::ElementRange given;   // ...and where in the vector that lies.
+  const std::byte* in = nullptr;      // This rank's part of the vector...
+  protocol::ElementRange given;       // ...and where in the vector that lies.
+  std::vector<std::byte> kept_input;  // What `in` points to after lc_keep_input, if it had to copy.
   std::byte* out = nullptr;
   const void** shared_result = nullptr;
   std::vector<lc_tagged_send> sends;
