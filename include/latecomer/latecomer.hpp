@@ -110,32 +110,51 @@ using Element = std::ranges::range_value_t<Range>;
 template <typename Range>
 using InputLike = std::span<const Element<Range>>;
 
-// A temporary container is refused: it would be gone before a request completes.
+// A temporary container is refused: it would be gone before a request completes. So is, in
+// `Lasting`, one that is the input of a request.
 template <typename Range>
 concept Array = std::ranges::contiguous_range<Range> && std::ranges::borrowed_range<Range> &&
                 std::is_trivially_copyable_v<Element<Range>>;
 
+template <typename T>
+struct Lasting : std::span<const T> {
+  using std::span<const T>::span;
+  Lasting(std::span<const T> elements) : std::span<const T>(elements) {}
+  template <std::ranges::range Range>
+    requires(!std::ranges::borrowed_range<Range> &&
+             !std::is_same_v<std::remove_cv_t<Range>, Lasting>)
+  Lasting(Range&& temporary) = delete;
+};
+
+template <typename Range>
+using LastingLike = Lasting<Element<Range>>;
+
 }  // namespace detail
 
 // A collective in flight. Its buffers belong to the library until it is over, so dropping a
-// request waits for it; any failure then shows in the communicator's next call.
+// request waits for it; any failure then shows in the communicator's next call. But if an exception
+// drops it and it does not end promptly, its communicator is aborted: the ranks that it lacks may
+// be waiting for this one elsewhere. Once a request has thrown, it throws the same at every call.
 class [[nodiscard]] Request {
  public:
   Request() = default;
-  Request(lc_comm* comm, lc_request* request) : comm_(comm), request_(request) {}
+  Request(lc_comm* comm, lc_request* request)
+      : request_(request, Drop{comm, std::uncaught_exceptions()}) {}
 
   void wait() {
     lc_request* request = request_.release();
-    detail::check(lc_wait(&request), comm_);
+    const lc_status status = lc_wait(&request);
+    request_.reset(request);
+    check(status);
   }
 
   // Whether it has completed. Does not block.
   bool test() {
     int done = 1;
     lc_request* request = request_.release();
-    const lc_status status = request != nullptr ? lc_test(&request, &done) : LC_OK;
+    const lc_status status = lc_test(&request, &done);
     request_.reset(request);
-    detail::check(status, comm_);
+    check(status);
     return done != 0;
   }
 
@@ -145,17 +164,38 @@ class [[nodiscard]] Request {
   bool test_local() { return is_ready(lc_test_local(request_.get())); }
 
  private:
-  bool is_ready(lc_status status) const {
-    if (status != LC_READY && status != LC_PENDING) detail::check(status, comm_);
+  void check(lc_status status) {
+    if (error_) std::rethrow_exception(error_);
+    try {
+      detail::check(status, request_.get_deleter().comm);
+    } catch (...) {
+      error_ = std::current_exception();
+      throw;
+    }
+  }
+
+  bool is_ready(lc_status status) {
+    check(status == LC_READY || status == LC_PENDING ? LC_OK : status);
     return status == LC_READY;
   }
 
-  struct Wait {
-    void operator()(lc_request* request) const { lc_wait(&request); }
+  struct Drop {
+    // A program that catches its exception keeps the communicator if the others are on their way.
+    static constexpr double kPromptlyS = 0.25;
+
+    lc_comm* comm;
+    int exceptions_at_start;
+    void operator()(lc_request* request) const {
+      int done = 1;
+      if (std::uncaught_exceptions() > exceptions_at_start)
+        lc_wait_for(&request, kPromptlyS, &done);
+      if (done == 0) lc_comm_abort(comm);
+      lc_wait(&request);
+    }
   };
 
-  lc_comm* comm_ = nullptr;
-  std::unique_ptr<lc_request, Wait> request_;
+  std::unique_ptr<lc_request, Drop> request_;
+  std::exception_ptr error_;
 };
 
 // Elements in memory that the library lends, and takes back through `GiveBack`.
@@ -193,7 +233,7 @@ using SharedResult = Lent<const T, lc_release>;
 template <typename T>
 class [[nodiscard]] SharedRequest {
  public:
-  SharedRequest(lc_comm* comm, std::span<const T> in, lc_op op)
+  SharedRequest(lc_comm* comm, detail::Lasting<T> in, lc_op op)
       : state_(std::make_unique<State>(comm, in.size())) {
     lc_request* request = nullptr;
     detail::check(lc_iallreduce_shared(comm, in.data(), &state_->result, in.size(),
@@ -312,7 +352,7 @@ class Communicator {
   }
 
   template <detail::Array Out>
-  Request iallreduce(detail::InputLike<Out> in, Out&& out, lc_op op = LC_SUM) {
+  Request iallreduce(detail::LastingLike<Out> in, Out&& out, lc_op op = LC_SUM) {
     const size_t count = std::max(in.size(), std::ranges::size(out));
     return start(lc_iallreduce, if_sized(in, count), if_sized(out, count), count, kType<Out>, op);
   }
@@ -324,12 +364,14 @@ class Communicator {
 
   // `out` may be empty except at the root.
   template <detail::Array Out>
-  Request ireduce(detail::InputLike<Out> in, Out&& out, lc_op op, int root) {
-    return start(lc_ireduce, in.data(), if_sized(out, in.size()), in.size(), kType<Out>, op, root);
+  Request ireduce(detail::LastingLike<Out> in, Out&& out, lc_op op, int root) {
+    const size_t count = std::max(in.size(), rank() == root ? std::ranges::size(out) : 0);
+    return start(lc_ireduce, if_sized(in, count), if_sized(out, count), count, kType<Out>, op,
+                 root);
   }
 
   template <detail::Array Out>
-  Request ireduce_scatter(detail::InputLike<Out> in, Out&& out, lc_op op = LC_SUM) {
+  Request ireduce_scatter(detail::LastingLike<Out> in, Out&& out, lc_op op = LC_SUM) {
     const size_t count = std::max(share_of(in), std::ranges::size(out));
     return start(lc_ireduce_scatter, if_sized(in, count * size()), if_sized(out, count), count,
                  kType<Out>, op);
@@ -343,7 +385,7 @@ class Communicator {
   }
 
   template <detail::Array Out>
-  Request iallgather(detail::InputLike<Out> in, Out&& out) {
+  Request iallgather(detail::LastingLike<Out> in, Out&& out) {
     const size_t count = std::max(in.size(), share_of(out));
     return start(lc_iallgather, if_sized(in, count), if_sized(out, count * size()),
                  count * sizeof(detail::Element<Out>), LC_BYTE);

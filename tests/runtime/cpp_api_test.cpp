@@ -38,6 +38,98 @@ TEST_F(CppApi, RangesThatDoNotFitAreRefused) {
   EXPECT_EQ(comm.allreduce(1), size);
 }
 
+TEST_F(CppApi, ARootDoesNotSucceedWithItsOutputUnwritten) {
+  const std::vector<double> none;
+  std::vector<double> three(3);
+  EXPECT_THROW(comm.reduce(none, three, LC_SUM, 0), latecomer::Error);
+}
+
+// How many of the five requests take an input of this type.
+template <typename In>
+constexpr int requests_taking() {
+  using Comm = latecomer::Communicator;
+  using Out = std::span<double>;
+  return requires(Comm comm) { comm.iallreduce(std::declval<In>(), Out()); } +
+         requires(Comm comm) { comm.ireduce(std::declval<In>(), Out(), LC_SUM, 0); } +
+         requires(Comm comm) { comm.ireduce_scatter(std::declval<In>(), Out()); } +
+         requires(Comm comm) { comm.iallgather(std::declval<In>(), Out()); } +
+         requires(Comm comm) { comm.iallreduce_shared(std::declval<In>()); };
+}
+
+TEST_F(CppApi, OnlyABlockingCallTakesATemporaryInput) {
+  EXPECT_EQ(requests_taking<std::vector<double>>(), 0);
+  EXPECT_EQ(requests_taking<const std::vector<double>>(), 0);
+  EXPECT_EQ((requests_taking<std::array<double, 3>>()), 0);
+  EXPECT_EQ(requests_taking<std::initializer_list<double>>(), 0);
+  EXPECT_EQ(requests_taking<latecomer::Buffer<double>>(), 0);
+  EXPECT_EQ(requests_taking<const std::vector<double>&>(), 5);
+  EXPECT_EQ((requests_taking<std::array<double, 3>&>()), 5);
+  EXPECT_EQ(requests_taking<double(&)[3]>(), 5);
+  EXPECT_EQ(requests_taking<latecomer::Buffer<double>&>(), 5);
+  EXPECT_EQ(requests_taking<std::span<double>>(), 5);
+  EXPECT_EQ(requests_taking<std::span<const double>>(), 5);
+  EXPECT_EQ((requests_taking<std::span<const double, 3>>()), 5);
+
+  std::vector<double> sum(1);
+  comm.allreduce(std::vector{1.0}, sum);
+  comm.iallreduce({sum.data(), 1}, sum).wait();
+  EXPECT_THAT(sum, ElementsAre(size * size));
+}
+
+template <typename Request>
+void expect_every_call_to_fail(Request& request) {
+  EXPECT_THROW(request.wait(), latecomer::Failed);
+  EXPECT_THROW(request.test(), latecomer::Failed);
+  EXPECT_THROW(request.wait_local(), latecomer::Failed);
+  EXPECT_THROW(request.test_local(), latecomer::Failed);
+  Request moved = std::move(request);
+  EXPECT_THROW(moved.wait(), latecomer::Failed);
+}
+
+TEST_F(CppApi, ARequestThatHasFailedNeverSucceeds) {
+  std::vector<double> values(1 + rank);
+  const std::vector<double> input(1);
+  latecomer::Request tested = comm.iallreduce(values, values);
+  latecomer::Request waited = comm.ibarrier();
+  latecomer::SharedRequest<double> shared = comm.iallreduce_shared(input);
+  EXPECT_THROW(while (!tested.test()) std::this_thread::yield(), latecomer::Failed);
+  expect_every_call_to_fail(tested);
+  expect_every_call_to_fail(waited);
+  expect_every_call_to_fail(shared);
+  tested = {};
+  tested.wait();
+}
+
+TEST_F(CppApi, AnExceptionDoesNotWaitForRanksThatWaitForItElsewhere) {
+  try {
+    latecomer::Communicator summing = comm.dup();
+    latecomer::Communicator meeting = comm.dup();
+    comm.barrier();
+    if (rank == 0) {
+      const std::vector<double> values(4);
+      const latecomer::SharedRequest<double> sum = summing.iallreduce_shared(values);
+      throw std::logic_error("only here");
+    }
+    meeting.barrier();
+    ADD_FAILURE() << "the barrier succeeded";
+  } catch (const latecomer::Failed& failed) {
+    EXPECT_EQ(failed.failure().cause, LC_CAUSE_ABORTED);
+  } catch (const std::logic_error&) {
+    EXPECT_EQ(rank, 0);
+  }
+  comm.barrier();
+}
+
+TEST_F(CppApi, AnExceptionSparesTheCommunicatorOfARequestThatEnds) {
+  try {
+    const latecomer::Request first = comm.ibarrier();
+    comm.barrier();
+    throw std::logic_error("caught at once");
+  } catch (const std::logic_error&) {
+    EXPECT_EQ(comm.allreduce(1), size);
+  }
+}
+
 TEST_F(CppApi, OneRanksShortRangeFailsEveryone) {
   const std::vector<double> in(3);
   std::vector<double> out(rank == 1 ? 2 : 3);
