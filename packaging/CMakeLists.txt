@@ -17,6 +17,9 @@ set_property(TARGET ${libraries} APPEND PROPERTY LINK_OPTIONS -gz)
 set_property(TARGET ${libraries} APPEND PROPERTY INSTALL_RPATH $ORIGIN)
 # A site's MPI or Highway may be somewhere that the loader does not look.
 set_property(TARGET ${libraries} PROPERTY INSTALL_RPATH_USE_LINK_PATH ON)
+# To rewrite a RUNPATH on installing, CMake would pad the built one with empty entries, which the
+# loader takes for the current folder.
+set_property(TARGET ${libraries} PROPERTY BUILD_WITH_INSTALL_RPATH ON)
 
 install(TARGETS ${libraries} EXPORT latecomer INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY ../include/latecomer TYPE INCLUDE)
@@ -35,7 +38,11 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/latecomer.pc DESTINATION ${CMAKE_INSTA
 
 if(LATECOMER_BUILD_TOOLS)
   file(RELATIVE_PATH bin_to_lib ${CMAKE_INSTALL_FULL_BINDIR} ${CMAKE_INSTALL_FULL_LIBDIR})
-  set_property(TARGET latecomer_cli APPEND PROPERTY INSTALL_RPATH $ORIGIN/${bin_to_lib})
+  # The first is for the prefix, and the second for the build folder.
+  set(beside_program $ORIGIN/${bin_to_lib} $ORIGIN/../lib)
+  list(REMOVE_DUPLICATES beside_program)
+  set_property(TARGET latecomer_cli APPEND PROPERTY INSTALL_RPATH ${beside_program})
+  set_property(TARGET latecomer_cli latecomer-pmi PROPERTY BUILD_WITH_INSTALL_RPATH ON)
   set_property(TARGET latecomer_cli latecomer-pmi APPEND PROPERTY LINK_OPTIONS -gz)
   set_property(TARGET latecomer_cli PROPERTY INSTALL_RPATH_USE_LINK_PATH ON)
   install(TARGETS latecomer_cli latecomer-pmi LIBRARY DESTINATION ${CMAKE_INSTALL_LIBDIR})

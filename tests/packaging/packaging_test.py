@@ -23,6 +23,22 @@ def needs(*modules):
 
 
 class PackageTest(ProgramTest):
+    def assert_nothing_searches_the_current_folder(self, *folders):
+        """The loader starts there for an entry that is empty or relative."""
+        def is_elf(path):
+            with path.open("rb") as file:
+                return file.read(4) == b"\x7fELF"
+
+        files = [path for folder in folders for path in folder.rglob("*")
+                 if path.is_file() and path.suffix != ".o" and is_elf(path)]
+        self.assertTrue(files)
+        for path in files:
+            dynamic = self.output_of(run("env", "LC_ALL=C", "readelf", "-d", path))
+            for entries in re.findall(r"\((?:RPATH|RUNPATH)\).*?\[(.*)\]", dynamic):
+                for entry in entries.split(":"):
+                    self.assertRegex(entry, r"^(/|\$ORIGIN(/|$))", f"{path} searches {entries}")
+            self.assertNotRegex(dynamic, r"\(NEEDED\).*\[[^/\n]+/", path)
+
     def assert_python_uses(self, site, prefix):
         output = self.output_of(run("env", f"PYTHONPATH={site}", sys.executable, "-c", LOADED))
         self.assertRegex(output, rf"(?s)^2\.5 .*{re.escape(str(prefix))}/\S*liblatecomer")
@@ -81,6 +97,9 @@ class Installed(PackageTest):
             self.output_of(run("cmake", "--build", build))
             for program in "in_c", "in_fortran", "in_a_library":
                 self.assert_exact(mpi, build / program)
+
+    def test_no_built_or_installed_file_loads_from_the_current_folder(self):
+        self.assert_nothing_searches_the_current_folder(self.prefix, BIN, BIN.parent / "lib", BIN.parent / "python")
 
     def test_the_prefix_is_small(self):
         files = [path for path in self.prefix.rglob("*") if not path.is_symlink()]
@@ -164,6 +183,7 @@ class Pip(PackageTest):
                            "--no-build-isolation", "--target", site, source))
         self.assertTrue((site / "latecomer/py.typed").exists())
         self.assert_python_uses(site, site)
+        self.assert_nothing_searches_the_current_folder(site)
 
 
 class Info(ProgramTest):
