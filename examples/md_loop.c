@@ -56,7 +56,7 @@ static void integrate(double energy, const double* grid) {
   move_atoms(energy);
 }
 
-static void overlapped(lc_comm* comm) {
+static lc_status overlapped(lc_comm* comm) {
   static double grid[kGrid];
   for (int step = 0; step < kSteps; ++step) {
     double energy = compute(grid);
@@ -67,9 +67,10 @@ static void overlapped(lc_comm* comm) {
     CHECK(lc_wait_all(3, requests));
     integrate(energy, grid);
   }
+  return LC_OK;
 }
 
-static void without_copies(lc_comm* comm) {
+static lc_status without_copies(lc_comm* comm) {
   void* grid;
   CHECK(lc_alloc(comm, kGrid * sizeof(double), &grid));
   for (int step = 0; step < kSteps; ++step) {
@@ -83,10 +84,10 @@ static void without_copies(lc_comm* comm) {
     integrate(energy, total);
     CHECK(lc_release(comm, total));
   }
-  CHECK(lc_free(comm, grid));
+  return lc_free(comm, grid);
 }
 
-static void in_parts(lc_comm* comm) {
+static lc_status in_parts(lc_comm* comm) {
   double* grid;
   CHECK(lc_alloc(comm, kGrid * sizeof(double), (void**)&grid));
   for (int step = 0; step < kSteps; ++step) {
@@ -108,31 +109,32 @@ static void in_parts(lc_comm* comm) {
     CHECK(lc_wait_all(2, small));
     move_atoms(energy);
   }
-  CHECK(lc_free(comm, grid));
+  return lc_free(comm, grid);
 }
 
-/* A real program would save this state, or shrink the communicator and go on, as md/ does. */
-static void roll_back(double confirmed_state) {
+/* A real program would then recover the communicator and agree on a state, as md/ does. */
+static lc_status roll_back(double confirmed_state, lc_request** requests) {
+  lc_wait_all(3, requests); /* Only this frees them, and gives their buffers back. */
   state = confirmed_state;
-  fprintf(stderr, "%s\nthe last confirmed state is %a\n", lc_last_error(), state);
-  exit(1);
+  return LC_ERR_FAILED;
 }
 
-static void completing_locally(lc_comm* comm) {
+static lc_status completing_locally(lc_comm* comm) {
   static double grid[kGrid];
   lc_request* requests[3] = {NULL};
   double confirmed_state = state;
   for (int step = 0; step < kSteps; ++step) {
     double energy = compute(grid);
-    if (lc_wait_all(3, requests) != LC_OK) roll_back(confirmed_state);
+    if (lc_wait_all(3, requests) != LC_OK) return roll_back(confirmed_state, requests);
     confirmed_state = state;
     CHECK(lc_ihalo_tagged(comm, sends, 2, receives, 2, &requests[0]));
     CHECK(lc_iallreduce(comm, &energy, &energy, 1, LC_FLOAT64, LC_SUM, &requests[1]));
     CHECK(lc_iallreduce(comm, grid, grid, kGrid, LC_FLOAT64, LC_SUM, &requests[2]));
-    if (lc_wait_local(requests[2]) != LC_READY) roll_back(confirmed_state);
+    if (lc_wait_local(requests[2]) != LC_READY) return roll_back(confirmed_state, requests);
     integrate(energy, grid);
   }
-  if (lc_wait_all(3, requests) != LC_OK) roll_back(confirmed_state);
+  if (lc_wait_all(3, requests) != LC_OK) return roll_back(confirmed_state, requests);
+  return LC_OK;
 }
 
 int main(void) {
@@ -145,10 +147,10 @@ int main(void) {
   receives[0] = (lc_tagged_receive){left, kRightwards, ghosts[0], sizeof ghosts[0]};
   receives[1] = (lc_tagged_receive){right, kLeftwards, ghosts[1], sizeof ghosts[1]};
 
-  void (*const loops[])(lc_comm*) = {overlapped, without_copies, in_parts, completing_locally};
+  lc_status (*const loops[])(lc_comm*) = {overlapped, without_copies, in_parts, completing_locally};
   for (int i = 0; i < 4; ++i) {
     state = 1.0 / (rank + 3);
-    loops[i](comm);
+    CHECK(loops[i](comm));
     if (rank == 0) printf("final state %a\n", state);
   }
   return lc_comm_free(comm);

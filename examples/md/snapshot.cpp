@@ -1,7 +1,11 @@
 #include "snapshot.hpp"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <cmath>
 #include <fstream>
+#include <memory>
 #include <random>
 #include <span>
 
@@ -11,14 +15,68 @@ namespace {
 constexpr double kLatticeConstant = 1.6795961913825073;  // For a density of 0.8442.
 constexpr Vec3 kBasis[] = {{0, 0, 0}, {0.5, 0.5, 0}, {0.5, 0, 0.5}, {0, 0.5, 0.5}};
 
-template <typename T>
-void write(std::ostream& out, std::span<const T> items) {
-  out.write(reinterpret_cast<const char*>(items.data()), items.size_bytes());
-}
+// A file or a folder, all of whose errors are exceptions.
+class OpenFile {
+ public:
+  OpenFile(const std::filesystem::path& path, int flags)
+      : path_(path), fd_(checked(::open(path.c_str(), flags, 0666))) {}
+  OpenFile(const OpenFile&) = delete;
+  ~OpenFile() { ::close(fd_); }
+
+  template <typename T>
+  void write(std::span<const T> items) {
+    for (auto rest = std::as_bytes(items); !rest.empty();) {
+      rest = rest.subspan(checked(::write(fd_, rest.data(), rest.size())));
+    }
+  }
+  void sync() { checked(::fsync(fd_)); }
+
+ private:
+  ssize_t checked(ssize_t result) const {
+    if (result >= 0) return result;
+    const int error = errno;
+    throw std::system_error(error, std::generic_category(), "cannot write " + path_.string());
+  }
+
+  std::filesystem::path path_;
+  int fd_;
+};
 
 template <typename T>
 void read(std::istream& in, std::span<T> items) {
   in.read(reinterpret_cast<char*>(items.data()), items.size_bytes());
+}
+
+// Nodes may share a file system, and one that was paused may wake with an old draft at any point.
+// A lock would let it hold up the rest. So each writer makes its draft, removes all drafts of other
+// steps, looks at the file, and only then renames. Of two writers, either one has lost its draft
+// and cannot rename it, or the later one sees what the earlier has saved.
+//
+// Returns false if the draft was lost.
+bool try_to_save(const Snapshot& snapshot, const Model& model, const std::filesystem::path& file) {
+  const std::string of_any_step = file.string() + ".draft-";
+  const std::string of_this_step = of_any_step + std::to_string(snapshot.step) + "-";
+  const std::string draft = of_this_step + std::to_string(std::random_device()());
+  OpenFile out(draft, O_WRONLY | O_CREAT | O_EXCL);
+  const std::unique_ptr<const char, int (*)(const char*)> unless_renamed(draft.c_str(), ::unlink);
+  out.write<Model>({&model, 1});
+  out.write<uint64_t>({&snapshot.step, 1});
+  out.write<Atom>(snapshot.atoms);
+  out.sync();
+
+  for (const auto& entry : std::filesystem::directory_iterator(file.parent_path())) {
+    const std::string name = entry.path();
+    if (name.starts_with(of_any_step) && !name.starts_with(of_this_step)) {
+      std::filesystem::remove(name);
+    }
+  }
+  const std::optional<Snapshot> saved = load(model, file);
+  if (saved && saved->step >= snapshot.step) return true;
+  std::error_code error;
+  std::filesystem::rename(draft, file, error);
+  if (error == std::errc::no_such_file_or_directory) return false;
+  if (error) throw std::system_error(error, "cannot replace " + file.string());
+  return true;
 }
 
 }  // namespace
@@ -45,14 +103,10 @@ Snapshot crystal(const Model& model) {
 }
 
 void save(const Snapshot& snapshot, const Model& model, const std::filesystem::path& file) {
-  // Several nodes may be writing to one file system.
-  const std::string draft = file.string() + "." + std::to_string(std::random_device()());
-  std::ofstream out(draft, std::ios::binary);
-  write<Model>(out, {&model, 1});
-  write<uint64_t>(out, {&snapshot.step, 1});
-  write<Atom>(out, snapshot.atoms);
-  if (!out.flush()) throw std::runtime_error("cannot write " + draft);
-  std::filesystem::rename(draft, file);
+  const std::filesystem::path folder = std::filesystem::canonical(absolute(file).parent_path());
+  while (!try_to_save(snapshot, model, folder / file.filename())) {
+  }
+  OpenFile(folder, O_RDONLY).sync();
 }
 
 std::optional<Snapshot> load(const Model& model, const std::filesystem::path& file) {

@@ -37,7 +37,8 @@ struct Snapshot {
 // A face-centred cubic crystal with random velocities, about to melt.
 Snapshot crystal(const Model& model);
 
-// Replaces the file in one stroke, so a crash leaves the old checkpoint or the new.
+// Once it returns, the disk has this checkpoint or a later one. A crash or an error before that
+// leaves the old one. The file never goes back, however many nodes write to it.
 void save(const Snapshot& snapshot, const Model& model, const std::filesystem::path& file);
 // Nothing if there is no such file. Throws if it is damaged or of another model.
 std::optional<Snapshot> load(const Model& model, const std::filesystem::path& file);

@@ -5,7 +5,8 @@ from pathlib import Path
 
 from programs import BIN, ProgramTest, run, run_job
 
-ROOT = Path(__file__).parents[2]
+HERE = Path(__file__).parent
+ROOT = HERE.parents[1]
 MD = (BIN / "example-md", "--lattice", 8, "--steps", 60, "--report-every", 10)
 
 
@@ -36,6 +37,13 @@ class Guides(ProgramTest):
             self.assertGreaterEqual(len(blocks), least_blocks)
             for block in blocks:
                 self.assertTrue(words(block) in examples, f"{guide} has:\n{block}")
+
+    def test_local_completion_uses_nothing_after_an_error(self):
+        blocks = re.findall(r"```c\n(.*?)```", (ROOT / "docs/md-loop.md").read_text(), re.S)
+        (self.scratch / "step.inc").write_text(next(block for block in blocks if "lc_wait_local" in block))
+        self.output_of(run("cc", "-I", ROOT / "include", "-I", self.scratch, HERE / "failing_step.c",
+                           "-o", self.scratch / "program"))
+        self.assertEqual(self.output_of(run(self.scratch / "program")), "rolled back\n" * 2)
 
 
 @unittest.skipUnless(shutil.which("gfortran"), "needs gfortran")

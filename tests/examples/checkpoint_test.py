@@ -1,0 +1,90 @@
+"""The MD example's checkpoint, with a fault at each call that writes it."""
+
+import os
+import re
+import signal
+import subprocess
+import tempfile
+import unittest
+from pathlib import Path
+
+from programs import BIN, ProgramTest, run
+
+
+class Checkpoint(ProgramTest):
+    def setUp(self):
+        super().setUp()
+        self.faults = self.scratch / "faults.so"
+        self.output_of(run("cc", "-shared", "-fPIC", Path(__file__).with_name("disk_faults.c"), "-o", self.faults))
+        self.start_from_step_1()
+        self.calls = re.findall(r"disk: (.*)", run(*self.md(2)).stderr)
+        self.assertIn("rename", self.calls)
+
+    def md(self, steps, *settings):
+        return ["env", f"LD_PRELOAD={self.faults}", *settings, BIN / "example-md", "--lattice", "4",
+                "--steps", str(steps), "--checkpoint-every", "1", "--checkpoint", self.file]
+
+    def start_from_step_1(self):
+        self.file = Path(tempfile.mkdtemp(dir=self.scratch), "liquid")
+        self.output_of(run(*self.md(1)))
+
+    def saved_step(self):
+        return int(re.search(r"from step (\d+)", self.output_of(run(*self.md(0))))[1])
+
+    def each_fault(self, *settings):
+        """Yields the command for step 2, and the step that its fault must leave on the disk."""
+        for number in range(len(self.calls)):
+            self.start_from_step_1()
+            yield self.md(2, f"FAULT_AT={number}", *settings), 1 + (number > self.calls.index("rename"))
+
+    def stopped(self, command):
+        process = self.enterContext(subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE))
+        self.addCleanup(process.kill)
+        self.assertTrue(os.WIFSTOPPED(os.waitpid(process.pid, os.WUNTRACED)[1]))
+        return process
+
+    def resume(self, process):
+        process.send_signal(signal.SIGCONT)
+        output = process.communicate(timeout=60)
+        self.assertEqual(process.returncode, 0, output)
+
+    def assert_no_draft_is_left(self):
+        self.assertEqual(list(self.file.parent.iterdir()), [self.file])
+
+    def test_is_on_the_disk_before_it_replaces_the_last(self):
+        self.assertEqual(self.calls[-3:], ["sync file", "rename", "sync folder"])
+
+    def test_survives_a_kill(self):
+        for command, step in self.each_fault(f"FAULT_SIGNAL={signal.SIGKILL:d}"):
+            self.assertEqual(run(*command).returncode, -signal.SIGKILL)
+            self.assertEqual(self.saved_step(), step)
+            self.output_of(run(*self.md(3)))
+            self.assert_no_draft_is_left()
+
+    def test_survives_a_full_disk(self):
+        for command, step in self.each_fault():
+            finished = run(*command)
+            self.assertEqual(finished.returncode, 1)
+            self.assertIn("No space left", finished.stderr)
+            self.assertEqual(self.saved_step(), step)
+            self.assert_no_draft_is_left()
+
+    def test_a_writer_that_resumes_does_not_take_it_back(self):
+        for command, _ in self.each_fault(f"FAULT_SIGNAL={signal.SIGSTOP:d}"):
+            paused = self.stopped(command)
+            self.output_of(run(*self.md(4)))
+            self.resume(paused)
+            self.assertEqual(self.saved_step(), 4)
+
+    def test_a_writer_that_resumes_does_not_lose_a_later_draft(self):
+        stop, rename = f"FAULT_SIGNAL={signal.SIGSTOP:d}", self.calls.index("rename")
+        self.start_from_step_1()
+        earlier = self.stopped(self.md(2, "FAULT_AT=0", stop))
+        later = self.stopped(self.md(3, f"FAULT_AT={len(self.calls) + rename}", stop))
+        self.resume(earlier)
+        self.resume(later)
+        self.assertEqual(self.saved_step(), 3)
+
+
+if __name__ == "__main__":
+    unittest.main()
