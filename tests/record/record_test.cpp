@@ -55,6 +55,13 @@ TEST_F(RecordFile, AShortColumnIsNamed) {
   EXPECT_THAT([&] { read_record(path); }, ThrowsMessage<Error>(HasSubstr("steps.end_us")));
 }
 
+TEST_F(RecordFile, ANodeThatCannotExistIsNamed) {
+  Record record = two_steps();
+  record.ranks[1].node = 4'000'000'000;
+  write_record(record, path);
+  EXPECT_THAT([&] { read_record(path); }, ThrowsMessage<Error>(HasSubstr("ranks.node")));
+}
+
 TEST_F(RecordFile, OtherFilesAreRefused) {
   std::ofstream(path) << "step,rank";
   EXPECT_THAT([&] { read_record(path); }, ThrowsMessage<Error>(HasSubstr("is not a run record")));

@@ -68,6 +68,10 @@ class Sim(ProgramTest):
     def test_a_run_too_large_for_memory_is_refused(self):
         self.assert_refused(self.sim(ranks=2**30), "GiB")
 
+    def test_nan_is_in_no_range(self):
+        for option in "--engine-cost-scale", "--timeout-us", "--late-threshold-us":
+            self.assert_refused(self.sim(option, "nan"), "nan is not a number")
+
     def test_the_record_repeats_the_summary(self):
         path = self.scratch / "run.json"
         summary = self.summary_of(self.sim("--record", path))

@@ -110,6 +110,11 @@ Record parse(const Json& json, const std::string& file) {
       for (size_t row = 0; row < rows.size(); ++row) values.at(row).get_to(rows[row].*member);
     });
   });
+  for (const RankRow& rank : record.ranks) {
+    if (rank.node < record.ranks.size()) continue;
+    throw Error(LC_ERR_ARGUMENT, fmt::format("{}: ranks.node has {}, but there are only {} ranks",
+                                             file, rank.node, record.ranks.size()));
+  }
   return record;
 }
 
