@@ -13,6 +13,7 @@ program lifetimes_test
     call ways_to_end(way)
   end do
   call expressions_as_inputs()
+  call long_expression()
   call empty_and_unsized(pair)
   call refusal_on_one_rank()
   if (lc_comm_free(world) /= LC_OK) error stop lc_last_error()
@@ -101,6 +102,20 @@ contains
     call expect(lc_comm_free(gate) == LC_OK, "free")
   end subroutine
 
+  ! Its first part is read at once, and the rest when it has gone.
+  subroutine long_expression()
+    real(c_double), allocatable, target, asynchronous :: in(:), out(:)
+    type(c_ptr) :: request
+    integer :: i, status
+    allocate(in(3000000), out(3000000))
+    do i = 1, size(in)
+      in(i) = i
+    end do
+    status = lc_iallreduce(world, 2 * in, out, size(in), LC_FLOAT64, LC_SUM, request)
+    if (status == LC_OK) status = lc_wait(request)
+    call expect(status == LC_OK .and. all(out == 6 * in), "the sum of a long expression")
+  end subroutine
+
   subroutine empty_and_unsized(unsized)
     real(c_double), intent(inout), target, asynchronous :: unsized(0:0, 0:*)
     real(c_double), target, asynchronous :: out(2)
@@ -133,6 +148,7 @@ contains
       call expect(status == LC_ERR_ARGUMENT, "the refusal")
     end if
     status = lc_allreduce(comm, plain, plain, 2, LC_FLOAT64, LC_SUM)
+    if (status == LC_OK) error stop "WRONG: the calls are out of step"
     call expect(status == LC_ERR_FAILED, "the call after a refusal")
     call expect(lc_barrier(world) == LC_OK, "barrier")
     status = lc_comm_free(comm)
