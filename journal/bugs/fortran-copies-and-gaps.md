@@ -1,0 +1,21 @@
+# Fortran lost a request's result, or summed the wrong memory
+
+**Showed.** A request into `atoms%force` succeeded and left the array as it was. A blocking sum through a pointer to `atoms%charge` summed the masses
+in between. A request on an expression such as `2 * x` gave wrong sums when it was queued behind others. And `a(1:2, 2:2)`, which has no gaps, was refused.
+
+**Cause.** GFortran passes a component or an expression as a temporary, which is gone before the wait. Its `is_contiguous` ignores the span in which a
+pointer keeps its gaps, and minds the stride of a dimension of one element.
+
+**Fix.** Under GFortran the module reads the array's descriptor. That shows the true gaps, and also a temporary, which is numbered from 0 where
+variables are numbered from 1. A temporary is refused as a request's output, and the call keeps its place in the order. As an input it works: after each
+start, `lc_keep_input` copies a private input that the library has not yet read. Other compilers get `is_contiguous` as before, and are not tested.
+
+**Test.** `examples.FortranBuffers`: 25 forms of buffer as input, as output and in place, and `lifetimes_test.f90`, at `-O0`, `-O2` and `-O3 -flto`.
+
+**Cost.** A Fortran request that must queue (beyond 16 operations or 8 MiB in flight) copies its input once more and holds the copy until the wait, unless it
+is in place or from `lc_alloc`. That was not timed. The library exports one more function, in `extension.h`. As a request's output, a pointer function's result
+that is numbered from 0 is taken for a temporary, and refused.
+
+**What failed.** `bind(c)` procedures get the true address and stride. But in passing `atoms%charge` of an allocatable or pointer `atoms`, GFortran 12
+adds the component's offset to the address of `atoms` itself, for good: the call was refused, and the program's array was damaged. A `class(*)` buffer gets no
+temporary either, but the caller then copies 400 bytes from a descriptor of 64, for every array.
