@@ -110,20 +110,20 @@ using Element = std::ranges::range_value_t<Range>;
 template <typename Range>
 using InputLike = std::span<const Element<Range>>;
 
-// A temporary container is refused: it would be gone before a request completes. So is, in
-// `Lasting`, one that is the input of a request.
+// A temporary container is refused: it would be gone before a request completes.
 template <typename Range>
 concept Array = std::ranges::contiguous_range<Range> && std::ranges::borrowed_range<Range> &&
                 std::is_trivially_copyable_v<Element<Range>>;
 
+// The same for the input of a request: a span, but not of a temporary container.
 template <typename T>
 struct Lasting : std::span<const T> {
-  using std::span<const T>::span;
-  Lasting(std::span<const T> elements) : std::span<const T>(elements) {}
-  template <std::ranges::range Range>
-    requires(!std::ranges::borrowed_range<Range> &&
-             !std::is_same_v<std::remove_cv_t<Range>, Lasting>)
-  Lasting(Range&& temporary) = delete;
+  Lasting() = default;
+  template <std::convertible_to<std::span<const T>> From>
+    requires(std::ranges::borrowed_range<From> || !std::ranges::range<From>)
+  Lasting(From&& from) : std::span<const T>(std::forward<From>(from)) {}
+  template <std::contiguous_iterator First, typename Last>
+  Lasting(First first, Last end_or_count) : std::span<const T>(first, end_or_count) {}
 };
 
 template <typename Range>

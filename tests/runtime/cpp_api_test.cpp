@@ -56,7 +56,13 @@ constexpr int requests_taking() {
          requires(Comm comm) { comm.iallreduce_shared(std::declval<In>()); };
 }
 
+template <typename Comm>
+constexpr bool kTakesABracedList = requires(Comm comm, std::span<double> out) {
+  comm.iallreduce({{1.0, 2.0}}, out);
+};
+
 TEST_F(CppApi, OnlyABlockingCallTakesATemporaryInput) {
+  EXPECT_FALSE(kTakesABracedList<latecomer::Communicator>);
   EXPECT_EQ(requests_taking<std::vector<double>>(), 0);
   EXPECT_EQ(requests_taking<const std::vector<double>>(), 0);
   EXPECT_EQ((requests_taking<std::array<double, 3>>()), 0);
