@@ -1,4 +1,4 @@
-/* For the `latecomer` command and the Python package. This is not part of the stable interface. */
+/* For the project's own command and bindings. This is not part of the stable interface. */
 #ifndef LATECOMER_EXTENSION_H
 #define LATECOMER_EXTENSION_H
 
@@ -8,11 +8,16 @@
 extern "C" {
 #endif
 
-/* As lc_comm_dup, but the copy follows `algorithm`, which must outlive it. `version` is that of the
- * sources from which the caller was built, and must be lc_version(). An algorithm is a C++
- * object (protocol/core/algorithm.hpp), and it may keep none of the promises. */
+/* As lc_comm_dup, but the copy follows `algorithm`, which must outlive it. That is a C++ object
+ * (protocol/core/algorithm.hpp), and it may keep none of the promises. `version` is that of the
+ * sources from which the caller was built, and must be lc_version(). */
 LC_API lc_status lc_comm_dup_with_algorithm(lc_comm* comm, const char* version,
                                             const void* algorithm, lc_comm** copy);
+
+/* For Fortran, where a request's input may be a temporary that nothing tells from a variable. If
+ * the library has yet to read a private input, it takes a copy, so that the input may then vanish.
+ * Without the memory for that, the request fails. `request` may be NULL. */
+LC_API void lc_keep_input(lc_request* request);
 
 /* Frees these communicators when the process exits. If its exit status is not 0, they are aborted
  * first, so that it waits for nobody. Python's own exit handlers are not told the status, and run
