@@ -40,8 +40,6 @@ class NodeMemory {
   virtual void store_halo(Seq seq, Rank rank, uint32_t index, const protocol::Payload& payload,
                           uint64_t offset) = 0;
   virtual void committed(Seq seq) = 0;
-  // In place of that for the engine of a stripe, while the memory is still there.
-  virtual void stripe_finished(Seq seq) = 0;
 };
 
 // The ranks that work while they wait, and the engine's own core.

@@ -239,7 +239,6 @@ void NodeEngine::stripe_finished(Seq seq, const protocol::StripeReport& report) 
   finished_ = seq;
   node_.tally.add(Event::kCommit);
   node_.tally.add(Event::kVectorCommit);
-  node_.memory.stripe_finished(seq);
   node_.stripes.finish(seq, role_, report);
   node_.cores.wake_engine(0);
 }

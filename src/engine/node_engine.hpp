@@ -54,11 +54,6 @@ class NodeEngine final : protocol::NodeIo {
 
   // The newest operation that the participant has been told of.
   Seq entered() const { return entered_; }
-  // The first after `seq` that may still be open, or else the newest.
-  Seq entered_after(Seq seq) const {
-    const auto next = std::ranges::upper_bound(watches_, seq, {}, &Watch::seq);
-    return next == watches_.end() ? entered_ : next->seq;
-  }
   // The memory of those up to here is no longer this engine's to read.
   Seq over() const { return role_.is_main() ? node_.ledger.committed() : finished_; }
   bool busy() const { return entered_ > over(); }

@@ -6,7 +6,7 @@
 #include <array>
 #include <string_view>
 
-#include "engine/result_window.hpp"
+#include "protocol/flow/pacing.hpp"
 
 namespace lc::engine {
 
@@ -50,8 +50,7 @@ static_assert(kEventNames.size() == static_cast<size_t>(Event::kOwnWork) + 1);
 
 inline Event sending_of(const protocol::Message& message) {
   if (!message.payload) return Event::kSendControl;
-  // A packed result goes to a slot, with a head, and so costs what a contribution does.
-  if (plain_result(message)) return Event::kSendResult;
+  if (std::holds_alternative<protocol::Result>(message.topic)) return Event::kSendResult;
   const bool halo = std::holds_alternative<protocol::Halo>(message.topic);
   return halo ? Event::kSendHalo : Event::kSendContribution;
 }

@@ -48,41 +48,7 @@ struct Body {
   // Dropped as soon as a sender's bytes have been handed to the network for the first time.
   std::shared_ptr<const void> until_written;
   const Home* home = nullptr;    // Lasts as long as `owner`.
-  bool has_final_place = false;  // At the receiver, so that a slot would cost a copy.
 };
-
-// Memory that peers may write a body to without asking first: numbered *slots*, which lie back to
-// back in slabs. Any of the transport's methods may call these.
-class SlotSource {
- public:
-  static constexpr uint64_t kSlotBytes = 96 * kKiB;
-  static constexpr uint32_t kSlotsInSlab = 32;
-
-  virtual ~SlotSource() = default;
-  // For the next so many numbers, until the source is destroyed. Empty if there is no room.
-  virtual std::span<std::byte> add_slab() = 0;
-  // For the body that has landed at the front of a slot. Dropping its owner must free the slot.
-  virtual Body lend(uint32_t slot, std::span<std::byte> body) = 0;
-
-  // The last is used first. There is room for all, so freeing one does not allocate.
-  std::vector<uint32_t> free_slots;
-};
-
-// A *window* is memory that peers fill directly, in parts of equal length: see open_window.
-struct WindowId {
-  uint64_t owner = 0;
-  uint64_t number = 0;  // Consecutive, for those that are open together.
-
-  bool operator==(const WindowId&) const = default;
-};
-struct WindowPart {
-  static constexpr uint32_t kIndices = 1024;
-  static constexpr uint32_t kFlagValues = 8;
-
-  uint32_t index = 0;
-  uint32_t flags = 0;  // All that there is of a head.
-};
-enum class WindowEnd : uint8_t { kComplete, kAbandoned };
 
 // Called only from within Transport::poll. May call Transport::send. An exception passes through
 // the poll, and costs the connection to that peer.
@@ -94,9 +60,8 @@ class Receiver {
   // has been verified. The body has not until on_frame, so the place must hold nothing that is in
   // use. If the connection ends first, this is asked again for the same frame.
   virtual Body place_body(JobRank from, ByteView head, uint64_t body_bytes) = 0;
-  // The body is in that place, or else in the front of a slot, and no place was asked for.
+  // The body is in that place.
   virtual void on_frame(JobRank from, ByteView head, Body body) = 0;
-  virtual void on_window_part(JobRank /*from*/, WindowId /*window*/, WindowPart /*part*/) {}
   // Bytes for `peer` (or an attempt to connect) have had no answer for 200 ms. Repeats every 100 ms
   // while that lasts. Congestion can cause this, so it calls for a probe and not for a verdict.
   virtual void on_stalled(JobRank peer) = 0;
@@ -151,24 +116,12 @@ class Transport {
   // Whether all that was sent has reached its peer, so that closing would lose nothing.
   virtual bool drained() = 0;
 
-  // These six are for a transport that writes into its peers' memory. The source must outlive it.
-  virtual void use_slots_of(SlotSource& /*source*/) {}
+  // These three are for a transport whose peers write into its memory.
+  virtual uint32_t slots_granted() const { return 0; }
   // So many processes of this node have such a transport, and share its limits on locked memory.
-  // They all open the same windows.
   virtual void share_limits(uint32_t /*processes*/) {}
   // A hint that a body will soon go to a peer that seldom gets one.
   virtual void expect_body(JobRank /*to*/) {}
-  // Lets peers write into `memory`, once they have heard from this process. No id is used twice in
-  // a job. The caller vouches that each part is sent to this process once at most.
-  virtual void open_window(WindowId /*id*/, Body&& /*memory*/, uint32_t /*part_bytes*/) {}
-  // Complete means that every part which anybody sends has arrived. Otherwise a peer may write at
-  // any time yet: the owner is kept for good, and the memory must never be used for anything else.
-  virtual void close_window(WindowId /*id*/, WindowEnd /*end*/) {}
-  // False, and `body` is left alone, if the peer has not granted that window or the size is wrong.
-  virtual bool send_into_window(JobRank /*to*/, WindowId /*id*/, WindowPart /*part*/,
-                                Body& /*body*/) {
-    return false;
-  }
 
   // While this is on, poll and flush leave long reads and writes on the bulk lanes to `claim_io`.
   virtual void defer_io(bool /*on*/) {}

@@ -26,7 +26,6 @@ add_library(latecomer SHARED
   progress_engine_sending.cpp
   rejoin.cpp
   result_copier.cpp
-  slot_pool.cpp
   trace.cpp
   unacknowledged_sends.cpp
   failure_text.cpp)

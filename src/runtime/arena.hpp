@@ -31,11 +31,9 @@ inline net::Body body_of(std::shared_ptr<const SharedBlock> block) {
           .home = kept.home};
 }
 
-// Of a body that has arrived in what body_of gave, and may be shorter than that.
+// Of a body that has arrived in what body_of gave.
 inline protocol::Payload payload_of(net::Body&& body) {
-  auto block = std::static_pointer_cast<const SharedBlock>(std::move(body.owner));
-  if (block) const_cast<SharedBlock&>(*block).bytes = body.bytes.size();
-  return block;
+  return std::static_pointer_cast<const SharedBlock>(std::move(body.owner));
 }
 
 // Makes payloads for the engine. Each keeps the memory mapped, since the transport may hold one

@@ -5,7 +5,6 @@
 
 #include "base/cache.hpp"
 #include "base/hash.hpp"
-#include "engine/result_window.hpp"
 #include "engine/rules.hpp"
 #include "sum/packing.hpp"
 
@@ -53,48 +52,6 @@ CommDriver::CommDriver(std::shared_ptr<const Group> group, Services services,
   }
 }
 
-// Peers may still write the results of operations that have failed. Nothing here will use those
-// blocks again, and a communicator made by shrinking takes others.
-CommDriver::~CommDriver() {
-  const Seq first = windows_opened_ - std::min<Seq>(windows_opened_, protocol::kWindow) + 1;
-  for (Seq seq = first; seq <= windows_opened_; ++seq)
-    services_.transport.close_window({id_, seq}, net::WindowEnd::kAbandoned);
-  // A slower rank may still come for the blocks of a halo that has succeeded.
-  const Seq copied = memory_.completed_by_all();
-  for (const auto& [seq, block] : halo_blocks_) {
-    if (seq > copied) services_.slots.forfeit(block);
-  }
-}
-
-// Before the messages leave that the entry has caused, since the grants ride on those.
-void CommDriver::open_windows() {
-  while (windows_opened_ < engine_.entered()) {
-    const Seq seq = windows_opened_ = engine_.entered_after(windows_opened_);
-    if (!engine_.is_open(seq)) continue;
-    const shm::OpState& op_state = *reducer_.op_state(seq);
-    if (!engine::has_window(op_state.operation())) continue;
-    services_.transport.open_window(
-        {id_, seq}, body_of(arena_->view(op_state.result(0), op_state.operation().bytes())),
-        op_state.piece_bytes(0));
-  }
-}
-
-bool CommDriver::describe_result(Seq seq, protocol::Result result, Message& message) {
-  if (!engine_.is_open(seq)) return false;
-  if (memory_.slot(seq).stored.is_set(result.piece)) {
-    engine_.abort("a piece of a result was written twice");
-    return false;
-  }
-  const shm::OpState& op_state = *reducer_.op_state(seq);
-  message.seq = seq;
-  message.operation = op_state.operation();
-  message.topic = result;
-  message.value.clear();
-  message.merged.clear();
-  message.payload = arena_->view(op_state.result(result.piece), op_state.piece_bytes(result.piece));
-  return true;
-}
-
 std::shared_ptr<SharedBlock> CommDriver::place(const Message& message, uint64_t bytes) {
   const auto* result = std::get_if<protocol::Result>(&message.topic);
   if (result && engine_.is_open(message.seq)) {
@@ -137,7 +94,6 @@ void CommDriver::handle_message(Time now, JobRank from, Message&& message) {
 
 bool CommDriver::poll(Time now) {
   const bool progressed = engine_.poll(now);
-  if (!services_.over_tcp) open_windows();
   const auto* complaint = role_.is_main() ? reducer_.complaint(engine_.entered()) : nullptr;
   if (complaint) engine_.complain(*complaint);
   // A card that has registered a page would go on using it after it had been given back.
@@ -238,7 +194,6 @@ void CommDriver::store_halo(Seq seq, Rank rank, uint32_t index, const Payload& p
 
 void CommDriver::committed(Seq seq) {
   services_.paths.record({group_->id(), seq, "committed"});
-  services_.transport.close_window({id_, seq}, net::WindowEnd::kComplete);
   const engine::LinkPolicy policy = engine::link_policy(services_.pacer.link());
   if (memory_.header().link_policy.load() != policy) memory_.header().link_policy = policy;
   std::erase_if(halo_receives_, [&](const HaloReceives& each) { return each.seq == seq; });
@@ -250,19 +205,7 @@ void CommDriver::committed(Seq seq) {
   std::erase_if(halo_blocks_, [&](const auto& block) { return block.first <= copied; });
 }
 
-void CommDriver::stripe_finished(Seq seq) {
-  services_.transport.close_window({id_, seq}, net::WindowEnd::kComplete);
-}
-
 // ---- Cores ----
-
-// Slots serve all the communicators of a process, in each of which it may have another index.
-shm::Address CommDriver::address_of(const SharedBlock& block) const {
-  shm::Address address = block.address;
-  if (services_.slots.has_lent(block))
-    address.owner = engine::host_of(role_.index, memory_.local_ranks());
-  return address;
-}
 
 void CommDriver::prepare_task(uint32_t place, const protocol::ReduceTask& task) {
   const shm::OpState& op_state = *reducer_.op_state(task.seq);
@@ -282,7 +225,7 @@ void CommDriver::prepare_task(uint32_t place, const protocol::ReduceTask& task) 
   posted.input_count = 0;
   for (const protocol::Addend& addend : task.addends) {
     const SharedBlock& block = SharedBlock::of(addend.payload);
-    posted.inputs[posted.input_count++] = {address_of(block), block.bytes, addend.form};
+    posted.inputs[posted.input_count++] = {block.address, block.bytes, addend.form};
   }
 }
 

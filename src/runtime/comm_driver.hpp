@@ -5,7 +5,6 @@
 #include "runtime/arena.hpp"
 #include "runtime/core_budget.hpp"
 #include "runtime/group.hpp"
-#include "runtime/slot_pool.hpp"
 #include "runtime/unacknowledged_sends.hpp"
 #include "runtime/watchdog.hpp"
 #include "shm/halo_table.hpp"
@@ -25,17 +24,15 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
     shm::PathLog& paths;
     const CoreBudget& core_budget;
     net::Transport& transport;
-    const SlotPool& slots;
     bool over_tcp;
   };
 
   CommDriver(std::shared_ptr<const Group> group, Services services,
              protocol::Participant::Options options);
   CommDriver(const CommDriver&) = delete;
-  ~CommDriver() override;
 
   const Group& group() const { return *group_; }
-  // What its messages and windows go by: for the main engine, the communicator's own.
+  // What its messages go by: for the main engine, the communicator's own.
   CommId id() const { return id_; }
 
   // With the node's other engines, which have a process and so a pacer each.
@@ -45,9 +42,6 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   std::shared_ptr<SharedBlock> place(const protocol::Message& message, uint64_t bytes);
   // Null unless this is a baseline without the agreement.
   UnacknowledgedSends* unacknowledged_sends() { return unacknowledged_sends_.get(); }
-  // Fills in the message for a piece that a peer has written into the window of that operation.
-  // Returns whether it is of any use.
-  bool describe_result(Seq seq, protocol::Result result, protocol::Message& message);
   // The sender had overwritten a payload before it had arrived.
   void handle_withdrawn(JobRank from, Seq seq);
 
@@ -80,7 +74,6 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   void store_halo(Seq seq, Rank rank, uint32_t index, const protocol::Payload& payload,
                   uint64_t offset) override;
   void committed(Seq seq) override;
-  void stripe_finished(Seq seq) override;
 
   void prepare_task(uint32_t place, const protocol::ReduceTask& task) override;
   protocol::Payload take_output(uint32_t place, const protocol::ReduceTask& task) override;
@@ -102,8 +95,6 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
     services_.watchdog.raise(group_->id(), std::move(complaint));
   }
 
-  void open_windows();
-  shm::Address address_of(const SharedBlock& block) const;
   void record(std::string_view direction, NodeId peer, const protocol::Message& message);
 
   std::shared_ptr<const Group> group_;
@@ -121,7 +112,6 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   std::vector<HaloReceives> halo_receives_;  // Of the ranks in exchanges that are not committed.
   // Received halo blocks, until their receivers have copied them.
   std::vector<std::pair<Seq, protocol::Payload>> halo_blocks_;
-  Seq windows_opened_ = 0;  // Up to here, for the operations that have one.
   Time next_trim_{0};
   engine::NodeEngine engine_;
 };

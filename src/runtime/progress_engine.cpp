@@ -43,7 +43,6 @@ ProgressEngine::ProgressEngine(Dependencies dependencies, std::unique_ptr<net::T
   transport_->start(
       roster.self, [&roster](JobRank rank) { return roster.cards.at(rank).transport; }, roster.key,
       deps_.self.doorbell_fd());
-  transport_->use_slots_of(slots_);
 }
 
 ProgressEngine::~ProgressEngine() {
@@ -275,7 +274,7 @@ void ProgressEngine::add_driver(const std::shared_ptr<const Group>& group, uint3
                                                .stats = &group->memory->header().stats};
   const CommDriver::Services services{
       pacer_,      tally_, deps_.watchdog,           deps_.paths, deps_.core_budget,
-      *transport_, slots_, deps_.settings.over_tcp()};
+      *transport_, deps_.settings.over_tcp()};
   auto made = std::make_unique<CommDriver>(group, services, options);
   const CommId id = made->id();
   CommDriver& driver = *drivers_.emplace_back(id, std::move(made)).second;

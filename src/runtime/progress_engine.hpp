@@ -23,7 +23,6 @@
 #include "protocol/detection/stall_ages.hpp"
 #include "runtime/comm_driver.hpp"
 #include "runtime/io_thread.hpp"
-#include "runtime/slot_pool.hpp"
 #include "shm/wait_queue.hpp"
 
 namespace lc::runtime {
@@ -37,7 +36,6 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
     const bootstrap::Roster& roster;
     const CoreBudget& core_budget;
     shm::LocalProcess& self;
-    shm::Heap& heap;
     Watchdog& watchdog;
     shm::PathLog& paths;
   };
@@ -75,7 +73,6 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
 
   net::Body place_body(JobRank from, ByteView head, uint64_t body_bytes) override;
   void on_frame(JobRank from, ByteView head, net::Body body) override;
-  void on_window_part(JobRank from, net::WindowId window, net::WindowPart part) override;
   void on_withdrawn(JobRank from, ByteView head) override;
   void on_damaged(JobRank from) override;
   void on_packets_lost(JobRank peer) override { pacer_.handle_loss(peer); }
@@ -138,7 +135,6 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   SpareList completions_;
   Fifo<std::pair<CommId, Seq>> completed_sends_;  // Payloads that have left the node.
   bool lost_a_completion_ = false;                // For lack of memory.
-  SlotPool slots_{deps_.heap};
   protocol::Pacer pacer_;
   std::unique_ptr<net::Transport> transport_;  // Drops completions, so it must go before those.
   engine::Tally tally_;

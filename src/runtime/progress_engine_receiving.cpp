@@ -1,7 +1,6 @@
 // What the progress engine does with the frames and reports that its transport delivers.
 
 #include "base/clock.hpp"
-#include "engine/result_window.hpp"
 #include "runtime/progress_engine.hpp"
 
 namespace lc::runtime {
@@ -46,18 +45,6 @@ void ProgressEngine::on_frame(JobRank from, ByteView head, net::Body body) {
     if (unexpected_.size() == kMostUnexpected) unexpected_.pop_front();
     unexpected_.push_back({id, from, std::move(message)});
   }
-  incoming_.message.payload = nullptr;
-}
-
-void ProgressEngine::on_window_part(JobRank from, net::WindowId window, net::WindowPart part) {
-  CommDriver* driver = find(window.owner);
-  protocol::Message& message = incoming_.message;
-  const protocol::Result result = engine::result_from(part.index, part.flags);
-  if (driver == nullptr || !driver->describe_result(window.number, result, message)) return;
-  const Time now = time_of_arrival(/*has_payload=*/true);
-  tally_.add(engine::Event::kReceiveResult);
-  pacer_.handle_arrival(now, from, engine::kNoStamp, message.payload->bytes);
-  driver->handle_message(now, from, std::move(message));
   incoming_.message.payload = nullptr;
 }
 

@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "base/clock.hpp"
-#include "engine/result_window.hpp"
 #include "runtime/progress_engine.hpp"
 
 namespace lc::runtime {
@@ -87,7 +86,6 @@ void ProgressEngine::send(protocol::Envelope& envelope) {
   net::Lane lane = lane_of(envelope.urgency);
   net::Body body;
   if (message.payload) {
-    const protocol::Result* result = engine::plain_result(message);
     CommDriver* driver = served(envelope.comm);
     UnacknowledgedSends* unacknowledged = driver ? driver->unacknowledged_sends() : nullptr;
     protocol::Payload payload = unacknowledged ? message.payload : std::move(message.payload);
@@ -95,12 +93,6 @@ void ProgressEngine::send(protocol::Envelope& envelope) {
     body.until_written = std::allocate_shared<SendCompletion>(
         SpareAllocator<SendCompletion>(completions_), *this, envelope);
     if (unacknowledged) wants_acknowledgements_ |= unacknowledged->add(message, body);
-    if (result && !over_tcp_) {
-      const net::WindowPart part{result->piece, engine::flags_of(*result)};
-      if (transport_->send_into_window(envelope.to, {envelope.comm, message.seq}, part, body))
-        return;
-      body.has_final_place = engine::is_worth_an_offer(body.bytes.size());
-    }
     if (over_tcp_ && driver && lane == net::Lane::kBulk) lane = bulk_lane_for(envelope, *driver);
   }
   head_.clear();

@@ -40,15 +40,6 @@ void* Heap::allocate(uint64_t bytes) {
   return data;
 }
 
-std::optional<Heap::Reserved> Heap::reserve(uint64_t bytes) {
-  const std::lock_guard lock(mutex_);
-  const auto gap = find_gap(bytes);
-  if (gap == gaps_.end() || gap->first + bytes > shared_bytes_) return std::nullopt;
-  const Reserved reserved{gap->first, region_.at(gap->first, bytes)};
-  take_from(gap, bytes);
-  return reserved;
-}
-
 Heap::Gaps::iterator Heap::find_gap(uint64_t bytes) {
   return std::ranges::find_if(gaps_, [&](auto& some) { return some.second >= bytes; });
 }

@@ -12,10 +12,6 @@ class Heap {
  public:
   // A card that has registered a page would go on using it after it had been given back.
   enum class FreedPages : uint8_t { kGiveBack, kKeep };
-  struct Reserved {
-    uint64_t offset;
-    std::span<std::byte> bytes;
-  };
 
   // Other ranks are only asked to read the first `shared_bytes`.
   Heap(LocalProcess& self, uint64_t shared_bytes, FreedPages freed_pages = FreedPages::kGiveBack);
@@ -23,8 +19,6 @@ class Heap {
   void* allocate(uint64_t bytes);
   // Returns false if `buffer` did not come from allocate.
   bool free(void* buffer);
-  // Whole pages for the library itself, for good. Nothing if other ranks could not read them.
-  std::optional<Reserved> reserve(uint64_t bytes);
   // Where `bytes` is in the heap's region, if it lies within one library buffer that is shared.
   std::optional<uint64_t> offset_of(ByteView bytes) const;
 

@@ -164,32 +164,48 @@ void fuzz_datagrams(FuzzedDataProvider& input) {
   }
 }
 
-// A rank that has the password, and sends any packet or mark at all.
+// As the trailer of a write, whose body is whatever lies in its slot.
+bool land_sealed(fabric::Station& station, fabric::Link& link, const fabric::Parsed& parsed,
+                 ByteView packet, Receiver& receiver) {
+  const uint32_t slot = fabric::slot_of(parsed.header.ticket);
+  auto* trailer = const_cast<std::byte*>(station.grants.trailer_in(slot));
+  const ByteView front = packet.first(packet.size() - parsed.rest.size());
+  const uint64_t body_bytes = std::min<uint64_t>(parsed.header.body_bytes, fabric::kMostBytesInSlot);
+  station.seals.seal(station.self, {trailer, copy_bytes(front, trailer)},
+                     station.seals.checksum({trailer - body_bytes, trailer}));
+  return link.handle_landed(slot, receiver);
+}
+
+// A rank that has the key, and sends any packet or write at all.
 void fuzz_fabric_link(FuzzedDataProvider& input) {
   using namespace fabric;
-  TestSlots slots;
   WaryRecorder recorder;
   UnkindFabric unkind(0);
   const auto card = unkind.open_card();
   Station station(*card);
-  station.grants.use_slots_of(slots);
-  station.grants.open_window({}, body_of(Bytes(1000)), 300);
   Link link(*card->route_to(0, card->address()), station);
+  uint64_t serial = 0;
   for (bool sound = true; sound && input.remaining_bytes() > 0;) {
     link.send({}, body_of(Bytes(5 * kKiB)));
-    const Mark mark(input.ConsumeIntegral<uint32_t>());
     const Bytes notes = take_bytes(input, input.ConsumeIntegral<uint8_t>() % 64);
     Bytes packet;
-    WireWriter(packet).put(Header{.number = input.ConsumeIntegral<uint8_t>(),
+    const uint32_t slot = input.ConsumeIntegral<uint8_t>();
+    WireWriter(packet).put(Header{.serial = ++serial,
+                                  .serials_taken = input.ConsumeIntegral<uint8_t>(),
+                                  .ticket = station.grants.of_slot(slot).ticket,
+                                  .number = input.ConsumeIntegral<uint8_t>(),
                                   .packets_taken = input.ConsumeIntegral<uint8_t>(),
-                                  .writes_landed = input.ConsumeIntegral<uint8_t>(),
+                                  .body_bytes = input.ConsumeIntegral<uint32_t>() % (1U << 17),
                                   .notes_bytes = static_cast<uint16_t>(notes.size()),
                                   .head_bytes = input.ConsumeIntegral<uint8_t>(),
-                                  .content = Content(input.ConsumeIntegral<uint8_t>() % 5)});
+                                  .content = Content(input.ConsumeIntegral<uint8_t>() % 6)});
     WireWriter(packet).put_raw(notes);
     WireWriter(packet).put_raw(take_bytes(input, input.ConsumeIntegral<uint8_t>()));
-    sound = link.handle_packet(packet, recorder) &&
-            (station.grants.holder_of(mark) != 0 || link.handle_landed(mark.bits(), recorder));
+    const std::optional<Parsed> parsed = Parsed::from(packet);
+    if (!parsed) continue;
+    sound = station.grants.of_slot(slot).holder == 0 && input.ConsumeBool()
+                ? land_sealed(station, link, *parsed, packet, recorder)
+                : link.handle_packet(*parsed, packet, recorder);
   }
 }
 

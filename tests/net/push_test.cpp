@@ -1,7 +1,6 @@
-// Slots, windows and offers: what they cost, and that a late write does no harm. Each runs over the
+// Slots and offers: what they cost, and that a late write does no harm. Each runs over the
 // unkind fabric, and over libfabric's providers.
 
-#include <ranges>
 #include <thread>
 
 #include "net/fabric/link.hpp"
@@ -12,11 +11,7 @@
 namespace lc::net::fabric {
 namespace {
 
-using testing::IsEmpty;
-using testing::UnorderedElementsAreArray;
 
-constexpr uint32_t kPartBytes = 5000;
-constexpr WindowId kWindow{7, 1};
 
 struct HoldsFabric {
   UnkindFabric fabric{1};
@@ -25,7 +20,7 @@ struct HoldsFabric {
 class Push : protected HoldsFabric, public TransportFixture {
  protected:
   Push() {
-    fabric.checks_end_to_end = GetParam() == "unkind";
+    fabric.is_hardware = GetParam() == "unkind";
     if (is_unkind())
       open = [this](uint32_t ip) { return open_transport(settings, ip, fabric.open_card()); };
     a = &add(0);
@@ -45,18 +40,6 @@ class Push : protected HoldsFabric, public TransportFixture {
     for (int i = 0; i < misses; ++i)
       from.transport->send(to, Lane::kBulk, {}, body_of(Bytes(9000)));
     settle();
-  }
-  // Rank 1 opens it, and tells rank 0.
-  Body open_window(WindowId id, size_t bytes) {
-    Body memory = body_of(Bytes(bytes));
-    b->transport->open_window(id, {memory.bytes, memory.owner}, kPartBytes);
-    b->transport->send(0, Lane::kControl, {}, {});
-    settle();
-    return memory;
-  }
-  bool send_part(WindowId id, WindowPart part, size_t bytes = kPartBytes) {
-    Body body = body_of(pattern(bytes, part.index));
-    return a->transport->send_into_window(1, id, part, body);
   }
   // Rank 1 gives rank 0 up, while that is paused with its grants.
   void lose_a() {
@@ -116,57 +99,35 @@ TEST_P(Push, SettlesToOneOperationAFrame) {
 
 TEST_P(Push, ToAPeerThatExpectsItNeedsNoOffer) {
   a->transport->expect_body(1);
-  ASSERT_TRUE(run_until([&] { return b->slots_taken() == 1; }));
+  ASSERT_TRUE(run_until([&] { return b->transport->slots_granted() == 1; }));
   b->transport->send(0, Lane::kControl, {}, {});
-  b->place = [](uint64_t) { return Body{}; };
   settle();
   a->transport->send(1, Lane::kBulk, {}, body_of(pattern(50000, 1)));
   settle();
   EXPECT_TRUE(b->frames == (std::vector<Frame>{{0, {}, pattern(50000, 1)}}));
-  EXPECT_EQ(b->slots_taken(), 0);
+  // An offer would have earned it more.
+  EXPECT_EQ(b->transport->slots_granted(), 0);
 }
 
 TEST_P(Push, GivesBackSlotsThatItNoLongerUses) {
   earn_slots(*a, 1, 4);
-  EXPECT_GT(b->slots_taken(), 0);
-  EXPECT_TRUE(run_until([&] { return b->slots_taken() == 0; }));
+  EXPECT_GT(b->transport->slots_granted(), 0);
+  EXPECT_TRUE(run_until([&] { return b->transport->slots_granted() == 0; }));
 }
 
-TEST_P(Push, WritesPartsStraightIntoAWindow) {
-  EXPECT_FALSE(send_part(kWindow, {0}));
-  const Body memory = open_window(kWindow, 2 * kPartBytes + 10);
-  EXPECT_FALSE(send_part({7, 17}, {0}));
-  EXPECT_FALSE(send_part(kWindow, {0}, kPartBytes - 1));
-  EXPECT_FALSE(send_part(kWindow, {2}));
-  EXPECT_FALSE(send_part(kWindow, {3}, 10));
-  EXPECT_TRUE(send_part(kWindow, {2, 5}, 10));
-  EXPECT_TRUE(send_part(kWindow, {1, 7}));
+TEST_P(Push, OfferedStillArrivesWhileOthersHoldAllTheSlots) {
+  b->transport->share_limits(kMostSlots / kSlotsInSlab);
+  earn_slots(*a, 1, 16);
+  lose_a();
+  ASSERT_GE(b->transport->slots_granted(), kSlotsInSlab);
+  const uint32_t held = b->transport->slots_granted();
+  Process& c = add(2);
+  b->frames.clear();
+  const std::vector<Frame> sent(20, {2, {}, pattern(200 * kKiB, 1)});
+  for (const Frame& frame : sent) c.transport->send(1, Lane::kBulk, {}, body_of(frame.body));
+  after_each_poll = [&](Transport&) { EXPECT_LE(b->transport->slots_granted(), held + 1); };
   settle();
-  const std::vector<Recorder::Part> parts{{0, kWindow, 2, 5}, {0, kWindow, 1, 7}};
-  EXPECT_THAT(b->parts, UnorderedElementsAreArray(parts));
-  EXPECT_TRUE(std::ranges::equal(memory.bytes.first(kPartBytes), Bytes(kPartBytes)));
-  EXPECT_TRUE(
-      std::ranges::equal(memory.bytes.subspan(kPartBytes, kPartBytes), pattern(kPartBytes, 1)));
-  EXPECT_TRUE(std::ranges::equal(memory.bytes.last(10), pattern(10, 2)));
-  b->transport->close_window(kWindow, WindowEnd::kComplete);
-  EXPECT_EQ(memory.owner.use_count(), 1);
-}
-
-// As after a failure and a shrink. The two stay in touch, so the write must not break their link.
-TEST_P(Push, LateIntoAnAbandonedWindowIsNotTakenForANewerOne) {
-  const std::weak_ptr<const void> abandoned = open_window(kWindow, kPartBytes).owner;
-  b->transport->close_window(kWindow, WindowEnd::kAbandoned);
-  const Body newer = open_window({8, 1}, kPartBytes);
-  ASSERT_TRUE(send_part(kWindow, {0}));
-  settle();
-  EXPECT_FALSE(abandoned.expired());
-  EXPECT_THAT(b->parts, IsEmpty());
-  EXPECT_TRUE(std::ranges::equal(newer.bytes, Bytes(kPartBytes)));
-  EXPECT_TRUE(send_part({8, 1}, {0}));
-  settle();
-  EXPECT_EQ(b->parts.size(), 1);
-  EXPECT_THAT(a->losses, IsEmpty());
-  EXPECT_THAT(b->losses, IsEmpty());
+  EXPECT_TRUE(b->frames == sent);
 }
 
 // The receiver's slots are used again and again, so one that had been taken back would be hit.
@@ -174,6 +135,8 @@ TEST_P(Push, LateFromALostPeerSpoilsNothingThatOthersHaveSent) {
   Process& c = add(2);
   earn_slots(*a, 1, 8);
   lose_a();
+  const uint32_t held = b->transport->slots_granted();
+  EXPECT_GE(held, 8);
   std::vector<Body> kept;
   b->handle = [&](JobRank from, ByteView, const Body& body) {
     EXPECT_EQ(from, 2);
@@ -189,44 +152,43 @@ TEST_P(Push, LateFromALostPeerSpoilsNothingThatOthersHaveSent) {
   run_for(50ms);
   EXPECT_EQ(kept.size(), 64);
   for (const Body& body : kept) EXPECT_TRUE(std::ranges::equal(body.bytes, pattern(9000, 2)));
-  const auto was_hit = [&](uint32_t slot) {
-    return std::ranges::equal(b->slot(slot).first(9000), pattern(9000, 1));
-  };
-  EXPECT_EQ(std::ranges::count_if(std::views::iota(0U, b->slot_count()), was_hit), 8);
+  EXPECT_TRUE(run_until([&] { return b->transport->slots_granted() <= held; }));
+  EXPECT_EQ(b->transport->slots_granted(), held);
 }
 
-TEST_P(Push, LateFromALostPeerFindsItsPlaceKept) {
+TEST_P(Push, LateFromALostPeerDoesNotReachItsPlace) {
   if (!is_unkind()) GTEST_SKIP() << "only the unkind fabric can hold a write back";
-  std::weak_ptr<const void> placed;
-  b->place = [&](uint64_t bytes) {
-    Body body = body_of(Bytes(bytes));
-    placed = body.owner;
-    return body;
-  };
+  const Body placed = body_of(Bytes(kMiB));
+  b->place = [&](uint64_t) { return Body{placed.bytes, placed.owner}; };
   fabric.holds_writes = true;
   a->transport->send(1, Lane::kBulk, {}, body_of(pattern(kMiB, 1)));
   ASSERT_TRUE(run_until([&] { return fabric.writes == 1; }));
   lose_a();
   fabric.holds_writes = false;
   run_for(120ms);
-  EXPECT_FALSE(placed.expired());
+  EXPECT_EQ(placed.owner.use_count(), 1);
+  EXPECT_TRUE(std::ranges::equal(placed.bytes, Bytes(kMiB)));
   EXPECT_EQ(b->frame_count, 0);
 }
 
-// As after a rejoin: the same memory now serves a new transport.
-TEST_P(Push, LateAfterTheReceiverHasClosedLandsNowhere) {
-  const Body memory = open_window(kWindow, kPartBytes);
+// As after a rejoin: the same memory may now serve a new transport.
+TEST_P(Push, LateAfterTheReceiverHasClosedIsNotTaken) {
+  earn_slots(*a, 1, 8);
+  a->paused = true;
   b->transport.reset();
   addresses.erase(1);
   b = &add(1, kLoopback, key = random_key());
   Process& c = add(2);
-  b->transport->open_window(kWindow, {memory.bytes, memory.owner}, kPartBytes);
-  b->transport->send(2, Lane::kControl, {}, {});
-  ASSERT_TRUE(run_until([&] { return c.frame_count == 1; }));
-  send_part(kWindow, {0});
+  earn_slots(c, 1, 8);
+  b->frames.clear();
+  for (int i = 0; i < 8; ++i) a->transport->send(1, Lane::kBulk, {}, body_of(pattern(9000, 1)));
+  a->paused = false;
+  const std::vector<Frame> sent(8, {2, {}, pattern(9000, 2)});
+  for (const Frame& frame : sent) c.transport->send(1, Lane::kBulk, {}, body_of(frame.body));
+  ASSERT_TRUE(run_until([&] { return b->frames.size() >= sent.size(); }));
   run_for(100ms);
-  EXPECT_THAT(b->parts, IsEmpty());
-  EXPECT_TRUE(std::ranges::equal(memory.bytes, Bytes(kPartBytes)));
+  EXPECT_TRUE(b->frames == sent);
+  EXPECT_TRUE(b->losses.empty());
 }
 
 // Over verbs, the provider answers every sixteenth packet with a credit. Here that packet is a
@@ -246,11 +208,12 @@ TEST_P(Push, ClosesSafelyJustAfterItsPeer) {
 
 TEST_P(Push, RegistersAgainWhatWasMappedAgain) {
   if (!is_unkind()) GTEST_SKIP() << "only the unkind fabric counts";
+  earn_slots(*a, 1, 1);
   Bytes memory(9000);
   const auto registrations_for = [&](const Home& home) {
     const uint64_t before = fabric.registrations;
-    a->transport->open_window({1, before}, {.bytes = memory, .home = &home}, kPartBytes);
-    a->transport->close_window({1, before}, WindowEnd::kComplete);
+    a->transport->send(1, Lane::kBulk, {}, {.bytes = memory, .home = &home});
+    settle();
     return fabric.registrations - before;
   };
   auto mapping = std::make_shared<int>();
@@ -260,24 +223,8 @@ TEST_P(Push, RegistersAgainWhatWasMappedAgain) {
   EXPECT_EQ(registrations_for({mapping}), 1);
 }
 
-TEST(Password, OpensAPacketOnlyFromItsSenderToItsReceiverInItsJob) {
-  UnkindFabric fabric(1);
-  const auto card = fabric.open_card();
-  Station station(*card);
-  station.self = 1;
-  station.key = random_key();
-  const Link link(*card->route_to(0, card->address()), station);
-  const auto opens = [&](uint64_t password) { return link.is_from_peer({.password = password}); };
-  EXPECT_TRUE(opens(station.password(0, 1)));
-  EXPECT_FALSE(opens(station.password(0, 2)));
-  EXPECT_FALSE(opens(station.password(2, 1)));
-  EXPECT_FALSE(opens(station.password(1, 0)));
-  station.key = random_key();
-  EXPECT_FALSE(opens(station.password(0, 1)));
-}
-
 std::vector<std::string> fabrics() {
-  std::vector<std::string> all{"unkind", "unkind with checksums"};
+  std::vector<std::string> all{"unkind", "unkind in software"};
   std::ranges::copy_if(kTransports, std::back_inserter(all),
                        [](const std::string& name) { return name.starts_with("libfabric"); });
   return all;

@@ -60,9 +60,6 @@ struct Recorder : Receiver {
     if (handle) return handle(from, head, body);
     frames.push_back({from, {head.begin(), head.end()}, {body.bytes.begin(), body.bytes.end()}});
   }
-  void on_window_part(JobRank from, WindowId window, WindowPart part) override {
-    parts.push_back({from, window, part.index, part.flags});
-  }
   void on_stalled(JobRank peer) override { stalls.emplace_back(peer, monotonic_now()); }
   void on_withdrawn(JobRank from, ByteView head) override {
     withdrawn.push_back({from, {head.begin(), head.end()}});
@@ -71,15 +68,6 @@ struct Recorder : Receiver {
   void on_lost(JobRank peer, const std::string& reason) override {
     losses.push_back({peer, reason, frame_count});
   }
-
-  struct Part {
-    JobRank from;
-    WindowId window;
-    uint32_t index;
-    uint32_t flags;
-
-    bool operator==(const Part&) const = default;
-  };
   void on_cut_off(JobRank peer, const std::string& reason, Culprit node) override {
     losses.push_back({peer, reason, frame_count, node});
   }
@@ -97,30 +85,13 @@ struct Recorder : Receiver {
 
   size_t frame_count = 0;
   std::vector<Frame> frames;
-  std::vector<Part> parts;
   std::vector<std::pair<JobRank, Time>> stalls;
   std::vector<Frame> withdrawn;
   std::vector<JobRank> damages;
   std::vector<Loss> losses;
 };
 
-// Slots in ordinary memory.
-struct TestSlots : SlotSource {
-  std::span<std::byte> add_slab() override { return slabs.emplace_back(kSlotsInSlab * kSlotBytes); }
-  Body lend(uint32_t slot, std::span<std::byte> body) override {
-    return {body, {body.data(), [this, slot](std::byte*) { free_slots.push_back(slot); }}};
-  }
-  ByteView slot(uint32_t number) const {
-    return ByteView(slabs[number / kSlotsInSlab])
-        .subspan(number % kSlotsInSlab * kSlotBytes, kSlotBytes);
-  }
-  uint32_t slot_count() const { return slabs.size() * kSlotsInSlab; }
-  uint32_t slots_taken() const { return slot_count() - free_slots.size(); }
-
-  std::vector<Bytes> slabs;
-};
-
-struct Process : TestSlots, Recorder {
+struct Process : Recorder {
   Fd wake{::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
   std::unique_ptr<Transport> transport;  // Resetting it ends the process.
   bool paused = false;
@@ -135,7 +106,6 @@ class Rig {
     addresses.try_emplace(rank, process.transport->address());
     process.transport->start(
         rank, [this](JobRank peer) { return addresses.at(peer); }, its_key, process.wake.get());
-    process.transport->use_slots_of(process);
     return process;
   }
 

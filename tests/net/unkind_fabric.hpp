@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <functional>
 #include <random>
 
 #include "base/check.hpp"
@@ -22,11 +23,16 @@ class UnkindFabric {
   explicit UnkindFabric(uint64_t seed) : random_(seed) {}
   std::unique_ptr<UnkindCard> open_card();
 
-  bool checks_end_to_end = true;
+  bool is_hardware = true;  // And a write has only 32 bits of data, as on verbs.
   // Writes stay in the fabric, as if their senders were paused just before them.
   bool holds_writes = false;
   bool is_kind = false;  // No card is busy, and whatever is under way arrives at the next poll.
   std::optional<size_t> cut_off;  // Nothing reaches that card, or leaves it.
+  // These see all that a card has taken, and may change it.
+  std::function<void(size_t to, Bytes& packet)> on_packet;
+  std::function<void(Card::Write& write)> on_write;
+  // This sees the memory that a write has just filled, before its receiver is told.
+  std::function<void(std::span<std::byte> landed)> on_landing;
   uint64_t packets = 0;
   uint64_t writes = 0;
   uint64_t registrations = 0;
@@ -56,7 +62,8 @@ class UnkindFabric::UnkindCard final : public Card {
   UnkindCard(UnkindFabric& fabric, size_t index) : fabric_(fabric), index_(index) {}
 
   std::string_view name() const override { return "unkind"; }
-  bool checks_end_to_end() const override { return fabric_.checks_end_to_end; }
+  bool is_hardware() const override { return fabric_.is_hardware; }
+  uint64_t data_mask() const override { return is_hardware() ? UINT32_MAX : UINT64_MAX; }
   Bytes address() const override { return {bytes_of(index_).begin(), bytes_of(index_).end()}; }
   void start(Client& its_client) override { client = &its_client; }
   std::optional<Route> route_to(JobRank peer, ByteView address) override {
@@ -77,13 +84,15 @@ class UnkindFabric::UnkindCard final : public Card {
     if (fabric_.by_chance()) return false;
     ++fabric_.packets;
     incoming_of(to).push_back({index_, std::nullopt, {packet.begin(), packet.end()}});
+    if (fabric_.on_packet) fabric_.on_packet(to.address, incoming_of(to).back().packet);
     return true;
   }
   bool write(const Write& write) override {
     if (fabric_.by_chance()) return false;
-    LC_CHECK(!checks_end_to_end() || write.data <= UINT32_MAX);
+    LC_CHECK(write.data <= data_mask());
     ++fabric_.writes;
     incoming_of(write.to).push_back({index_, write});
+    if (fabric_.on_write) fabric_.on_write(*incoming_of(write.to).back().write);
     return true;
   }
 
@@ -103,6 +112,9 @@ class UnkindFabric::UnkindCard final : public Card {
   }
   bool sleep(Duration /*timeout*/, int /*other_fd*/) override { return false; }
   void close() override { own().closed = true; }
+
+  // All that a stranger who guesses every key could write to.
+  const std::vector<std::span<std::byte>>& targets() { return own().targets; }
 
   Client* client = nullptr;  // For a test to tell it lies.
 
@@ -130,6 +142,7 @@ class UnkindFabric::UnkindCard final : public Card {
       if (!fabric_.is_kind) return false;
     }
     copy_bytes(first.first(half), start);
+    if (fabric_.on_landing) fabric_.on_landing({start, first.size() + second.size()});
     sender.written.push_back(write.id);
     client->prefetch_landed(write.data);
     client->on_landed(write.data);

@@ -114,8 +114,8 @@ void TestNode::finish(const ReduceTask& task) {
   participant_.handle_task_done(now(), task, std::move(output));
 }
 
-// A piece lands in its final place, with or without a window (engine/result_window.hpp). So a
-// second copy, or one after the commit, could land in memory that has been reused.
+// A piece lands in its final place before it is verified. So a second copy, or one after the
+// commit, could land in memory that has been reused.
 void TestNode::note_result_made(Seq seq, const Operation& operation, uint32_t piece) {
   if (!operation.is_bulk()) return;
   LC_CHECK(pieces_made_.emplace(seq, piece).second);

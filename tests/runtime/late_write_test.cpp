@@ -17,7 +17,7 @@ namespace lc::test {
 namespace {
 
 using latecomer::Communicator;
-using Kind = net::fabric::Mark::Kind;
+using Kind = net::fabric::Content;  // Of a write: a whole frame, or a stretch of an offered one.
 
 constexpr int kSender = 1;
 constexpr size_t kCount = 64 * kKiB;
@@ -55,8 +55,8 @@ class Pause {
   }
   static ssize_t write(fid_ep* endpoint, const fi_msg_rma* message, uint64_t flags) {
     // The caller's own thread must stay free, to get the error.
-    const bool pauses =
-        ::gettid() != ::getpid() && net::fabric::Mark(message->data).kind() == kind_;
+    const auto* trailer = static_cast<net::fabric::Header*>(message->msg_iov[1].iov_base);
+    const bool pauses = ::gettid() != ::getpid() && trailer->content == kind_;
     if (!pauses || !leave_armed(State::kPaused)) return write_(endpoint, message, flags);
     while (!resumed_) std::this_thread::sleep_for(1ms);
     std::memset(message->msg_iov[0].iov_base, 0x7f, message->msg_iov[0].iov_len);
@@ -76,8 +76,7 @@ enum class After : uint8_t { kFailure, kShrink, kRejoin };
 class LateWrite : public testing::TestWithParam<std::tuple<Kind, After>> {
  protected:
   static void SetUpTestSuite() {
-    // The sender must write results to windows. It would seem slow and give its share away, and a
-    // packed result goes to a slot.
+    // The sender must write results too. It would seem slow and give its share away.
     ::setenv("LATECOMER_DISABLE", "late-relief,slow-relief,straggler-as-root,slow-link-packing", 1);
     world.emplace(Communicator::init());
     Pause::install();
@@ -89,13 +88,14 @@ class LateWrite : public testing::TestWithParam<std::tuple<Kind, After>> {
     const Kind kind = std::get<Kind>(GetParam());
     const std::vector<double> input = input_of(rank, kCount);
     std::vector<double> output(kCount * comm.size());
-    // Which kinds of write an operation needs depends on what has been granted by then. An
-    // allgather has no window, and so needs places.
+    // Which kinds of write an operation needs depends on what has been granted by then. Slots that
+    // are not used are given back, and then a body is offered.
     lc_status status = LC_OK;
     for (int tries = 0; status == LC_OK && tries < 100; ++tries) {
       if (rank == kSender) Pause::arm(kind);
+      if (kind == Kind::kStretch && tries > 0) std::this_thread::sleep_for(250ms);
       lc_request* request = nullptr;
-      kind == Kind::kPlace
+      kind == Kind::kStretch
           ? lc_iallgather(comm.get(), input.data(), output.data(), kCount, LC_FLOAT64, &request)
           : lc_iallreduce(comm.get(), input.data(), output.data(), kCount, LC_FLOAT64, LC_SUM,
                           &request);
@@ -154,7 +154,7 @@ TEST_P(LateWrite, SpoilsNoAnswer) {
 }
 
 INSTANTIATE_TEST_SUITE_P(All, LateWrite,
-                         testing::Combine(testing::Values(Kind::kSlot, Kind::kPlace, Kind::kWindow),
+                         testing::Combine(testing::Values(Kind::kFrame, Kind::kStretch),
                                           testing::Values(After::kFailure, After::kShrink,
                                                           After::kRejoin)));
 

@@ -154,7 +154,7 @@ HostFigures read_host(const KeyFile& keys, Rate link) {
   if (keys.has("stack")) host.stack = read_stack(keys);
   if (keys.has("host.checksum_gbyte")) {
     host.checksum_ns = 1 / keys.number("host.checksum_gbyte", kSlowest, kFastest);
-  } else if (host.copies_payloads()) {
+  } else {
     host.checksum_ns = 1 / kUsualChecksumGbyte;
   }
   return host;

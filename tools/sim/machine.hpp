@@ -76,7 +76,7 @@ struct HostFigures {
   std::optional<Rate> common_memory;  // Likewise, of all nodes together if they are one machine.
   Duration message_cpu{0};
   double byte_cpu_ns = 0;  // Like message_cpu, for each byte of a message.
-  double checksum_ns = 0;  // For each byte of a payload. Only TCP needs one.
+  double checksum_ns = 0;  // For each byte of a payload.
   Duration shared_memory_latency{0};
   Duration wake{0};      // Of a thread that has gone to sleep.
   Duration jitter{0};    // The mean of an exponential delay added to each rank's compute.

@@ -50,7 +50,7 @@ class Card {
    public:
     virtual ~Client() = default;
     virtual void on_packet(ByteView packet) = 0;
-    // A peer's write has arrived in full. The first is only a hint that the second will follow.
+    // Somebody says that a write has arrived. The first is only a hint that the second will follow.
     virtual void prefetch_landed(uint64_t /*data*/) {}
     virtual void on_landed(uint64_t data) = 0;
     // The sources of our write will not be read again.
@@ -67,13 +67,15 @@ class Card {
     uint32_t id = 0;
     std::array<Source, 2> sources;  // They land back to back. The second may be empty.
     Target target;
-    uint64_t data = 0;  // Only 32 bits, if the card checks from end to end.
+    uint64_t data = 0;  // Within `data_mask`.
   };
 
   virtual ~Card() = default;
   virtual std::string_view name() const = 0;
-  // Whether no byte can change unnoticed between two cards.
-  virtual bool checks_end_to_end() const = 0;
+  // If not, the processor moves its bytes, and it may crawl.
+  virtual bool is_hardware() const = 0;
+  // The bits of a write's data that arrive: the lower 32, or all.
+  virtual uint64_t data_mask() const = 0;
   virtual Bytes address() const = 0;
   // Must precede every call below.
   virtual void start(Client& client) = 0;

@@ -13,16 +13,18 @@ namespace lc::net::fabric {
 inline constexpr uint64_t kMostCopiedBytes = 4 * kKiB;
 // Room for the sum of a 64 KiB piece, even of data so wide that it is truncated: 11 bytes an
 // element.
-inline constexpr uint64_t kSlotBytes = SlotSource::kSlotBytes;
+inline constexpr uint64_t kSlotBytes = 96 * kKiB;
+inline constexpr uint32_t kSlotsInSlab = 32;
 // What follows a body in its slot: a header, the frame's head, and notes.
 inline constexpr uint64_t kMostTrailerBytes = 512;
+inline constexpr uint64_t kMostBytesInSlot = kSlotBytes - kMostTrailerBytes;
 inline constexpr uint64_t kUsualTrailerBytes = 3 * kCacheLineBytes;
 inline constexpr uint64_t kMostHeadBytesInSlot = 256;
 inline constexpr uint64_t kMostHeaderAndNotesBytes = 1536;  // In a packet.
-// Of a node, granted or in use: 99 MiB.
-inline constexpr uint32_t kMostSlots = 33 * SlotSource::kSlotsInSlab;
+// Of a node: 99 MiB. Beyond that, a peer gets one at a time, and only for what it has offered.
+inline constexpr uint32_t kMostSlots = 33 * kSlotsInSlab;
 constexpr uint32_t most_slots(uint32_t processes) {
-  return kMostSlots / processes / SlotSource::kSlotsInSlab * SlotSource::kSlotsInSlab;
+  return kMostSlots / processes / kSlotsInSlab * kSlotsInSlab;
 }
 
 // These three are for each peer. They bound what one that is paused can hold up.
@@ -38,7 +40,7 @@ inline constexpr uint8_t kTicksUntilSlotsReturn = 3;
 inline bool is_copied(uint64_t body_bytes) { return body_bytes <= kMostCopiedBytes; }
 
 inline bool fits_slot(uint64_t head_bytes, uint64_t body_bytes) {
-  return head_bytes <= kMostHeadBytesInSlot && body_bytes <= kSlotBytes - kMostTrailerBytes;
+  return head_bytes <= kMostHeadBytesInSlot && body_bytes <= kMostBytesInSlot;
 }
 
 // A receiver's count of the slots that one peer holds, and should hold. That starts at none, and

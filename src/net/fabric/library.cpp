@@ -79,7 +79,10 @@ Info requirements(const std::string& provider) {
   hints->domain_attr->resource_mgmt = FI_RM_ENABLED;
   hints->domain_attr->mr_mode =
       FI_MR_LOCAL | FI_MR_VIRT_ADDR | FI_MR_ALLOCATED | FI_MR_PROV_KEY | FI_MR_ENDPOINT;
-  if (!provider.empty()) hints->fabric_attr->prov_name = ::strdup(provider.c_str());
+  if (provider.empty()) return hints;
+  hints->fabric_attr->prov_name = ::strdup(provider.c_str());
+  // Without a name, any provider would match.
+  if (hints->fabric_attr->prov_name == nullptr) throw std::bad_alloc();
   return hints;
 }
 

@@ -7,41 +7,40 @@
 // 1. A head, with a short body if there is one, goes in a *packet*. Packets are numbered and taken
 // in order, whatever order they come in.
 // 2. A longer body is written, with its head behind it, into a *slot*: memory that the receiver has
-// granted to this sender beforehand. It is used where it lands.
-// 3. A part of a *window* is written straight into its final place, with no head.
+// granted to this sender beforehand. The receiver copies it from there to its *place*.
 //
-// A body for which nothing has been granted is *offered* in a packet. The receiver answers by
-// granting a *place* for it, and slots for the next ones (flow_rules.hpp). Other grants, and
-// acknowledgements, ride as *notes* on whatever goes the other way. grants.hpp says why a write
-// that comes late does no harm.
+// A body for which nothing has been granted, or that is too long, is *offered* in a packet. The
+// receiver answers by granting a slot for one *stretch* of it after another, and slots for the next
+// bodies (flow_rules.hpp). Other grants, and acknowledgements, ride as *notes* on whatever goes the
+// other way.
+//
+// What is not sealed (seals.hpp) is ignored. If it was the peer's, its serial leaves a gap beyond
+// which nothing is acknowledged, so the peer finds out.
 
 #include <map>
 
 #include "net/fabric/grants.hpp"
+#include "net/fabric/seals.hpp"
 #include "net/fabric/writes.hpp"
 
 namespace lc::net::fabric {
 
 // What the links of one process share.
 struct Station {
-  static constexpr size_t kWindowsKept = 16;  // Of each peer.
+  explicit Station(Card& its_card) : card(its_card), mark_mask(card.data_mask()) {}
 
-  explicit Station(Card& its_card) : card(its_card), checksums(!card.checks_end_to_end()) {}
-
-  uint64_t password(JobRank from, JobRank to) const;
+  uint64_t mark(Direction way, Ticket ticket) const { return seals.mark(way, ticket) & mark_mask; }
   // These two return whether anything was sent. The second is for a poll that has found nothing.
   bool retry_blocked();
   bool grant_slots_to_one();
 
   Card& card;
-  const bool checksums;
+  const uint64_t mark_mask;
   JobRank self = 0;
-  JobKey key{};
+  Seals seals;
   uint64_t backlog_bytes = 0;  // What the card has yet to read.
   std::vector<Link*> blocked;  // Those that the card has told to try again.
   std::vector<Link*> short_of_slots;
-  // By window and then by link, because a result is sent to one peer after another.
-  std::array<std::vector<WindowGrant>, kWindowsKept> windows_at_peers;
   Registry registry{card};
   Grants grants{registry};
   Writes writes{registry};
@@ -51,7 +50,7 @@ struct Station {
 
 class Link {
  public:
-  Link(Route route, Station& station);
+  Link(Route route, Station& station) : station_(station), route_(route) {}
 
   JobRank peer() const { return route_.peer; }
   void prefetch() const { prefetch_for_writing(this, kBusyBytes); }
@@ -60,7 +59,6 @@ class Link {
 
   void send(ByteView head, Body&& body);
   // As in Transport.
-  bool send_into_window(WindowId id, WindowPart part, Body& body);
   void expect_body();
   void handle_written(uint32_t id);
   // For a link that has been taken off the station's list of blocked ones. Returns whether the card
@@ -82,21 +80,21 @@ class Link {
   void fall_silent();
   // Asks the peer to do the same. It is called again and again, in case the card has no room.
   void say_goodbye();
-  // Drops what has not been handed to the card. The peer's grants stay.
+  // Drops what has not been handed to the card, and half-filled places. The peer's grants stay.
   void close();
 
   size_t queued_packets() const { return packets_beyond_limit_.size(); }
   bool awaits_peer() const;
   // Changes whenever the peer has acknowledged more.
-  uint32_t acknowledged() const { return packets_acknowledged_ + writes_acknowledged_; }
+  uint64_t acknowledged() const { return serials_acknowledged_; }
 
   // ---- Receiving: link_receiving.cpp ----
 
-  bool is_from_peer(const Header& header) const { return header.password == peers_password_; }
-  // These return false if the peer has sent nonsense, or something was damaged. `data` has the mark
-  // of a grant that this peer holds.
-  [[nodiscard]] bool handle_packet(ByteView packet, Receiver& receiver);
-  [[nodiscard]] bool handle_landed(uint64_t data, Receiver& receiver);
+  bool is_replay(const Header& header) const { return serials_taken_.contains(header.serial); }
+  // These two return false if the peer has sent nonsense, or something of its own was damaged. The
+  // packet must be new, and its seals sound. The slot must be one that this peer holds.
+  [[nodiscard]] bool handle_packet(const Parsed& parsed, ByteView packet, Receiver& receiver);
+  [[nodiscard]] bool handle_landed(uint32_t slot, Receiver& receiver);
 
  private:
   struct WaitingFrame {
@@ -107,16 +105,21 @@ class Link {
     uint32_t number;
     Body rest;
   };
+  // For a body that the peer has offered.
+  struct Place {
+    uint32_t offer;
+    Bytes head;
+    Body body;
+    uint64_t filled_bytes = 0;
+    bool has_slot = false;
+  };
   static constexpr size_t kBusyBytes = 4 * kCacheLineBytes;
-  WindowGrant& window_at_peer(WindowId id) {
-    return station_.windows_at_peers[(id.owner + id.number) % Station::kWindowsKept][index_];
-  }
 
   bool start_body(ByteView head, Body& body);
   void start_waiting_bodies();
-  void write_into_slot(ByteView head, Body&& body);
-  bool write_into_place(const PlaceGrant& grant);
-  void post_write(Writes::Pending& pending, Mark mark);
+  bool write_stretch(const StretchGrant& grant);
+  void write(const SlotGrant& slot, Header header, ByteView head, Body&& body);
+  void post_write(const Card::Write& write);
   void send_numbered(Content content, ByteView head, ByteView rest);
   void send_packet(Content content, ByteView head, ByteView rest);
   template <typename Note>
@@ -127,40 +130,36 @@ class Link {
   }
   void send_notes() { send_notes(Composer(station_.packet.data())); }
   void send_notes(Composer packet);
-  void add_notes_and_header(Composer& out, size_t most_bytes, Content content, size_t head_bytes);
-  Header header(Content content, size_t head_bytes) const;
-  void seal(Composer& packet) const;
+  void add_notes(Composer& out, size_t most_bytes);
+  void seal(Composer& out, Header header, ByteView head, Checksum of_body);
+  void seal_packet(Composer& packet, Content content, ByteView head = {}, ByteView rest = {});
   void post_packet(ByteView packet);
   void note_blocked();
   void add_backlog(int64_t bytes);
   void release_packets();
   void return_slots();
 
+  void take_serial(const Header& header);
   bool take_notes(const Parsed& parsed);
   bool take_note(Tag tag, WireReader& in);
   bool take_in_order(const Parsed& parsed, ByteView packet, Receiver& receiver);
   bool take_content(const Parsed& parsed, Receiver& receiver);
   void take_offer(uint32_t number, Offer offer, ByteView head, Receiver& receiver);
-  bool take_slot(uint64_t data, Receiver& receiver);
-  bool take_stretch(uint64_t data, Receiver& receiver);
-  bool take_window_part(uint64_t data, Receiver& receiver);
-  bool is_intact(uint64_t data, ByteView body, ByteView trailer,
-                 std::optional<Checksum>* kept) const;
+  void grant_stretches();
+  bool take_frame(const Parsed& trailer, ByteView landed, Receiver& receiver);
+  bool take_stretch(const Parsed& trailer, ByteView landed, Receiver& receiver);
+  std::optional<Checksum> copy_out(const Header& header, ByteView landed, std::byte* to);
+  bool pass_over_unsealed() const;
 
   // What every frame touches comes first.
   Station& station_;
   Route route_;
-  uint32_t index_;             // Among the station's links.
   uint32_t packets_sent_ = 0;  // Or numbered, at least.
   uint32_t packets_acknowledged_ = 0;
-  uint32_t writes_sent_ = 0;  // Likewise.
-  uint32_t writes_acknowledged_ = 0;
   uint32_t writes_at_card_ = 0;
   uint32_t bodies_expected_ = 0;
   uint32_t packets_taken_ = 0;
-  uint32_t writes_landed_ = 0;
   uint32_t packets_taken_told_ = 0;
-  uint32_t writes_landed_told_ = 0;
   Allowance allowance_;  // The peer's.
   bool is_blocked_ = false;
   bool is_short_ = false;
@@ -168,10 +167,13 @@ class Link {
   bool owes_goodbye_ = false;
   bool has_spoken_ = false;  // Since the last tick.
   uint8_t ticks_without_body_ = 0;
-  uint64_t windows_told_ = 0;
+  uint64_t serials_sent_ = 0;  // Or sealed, at least.
+  uint64_t serials_acknowledged_ = 0;
+  uint64_t last_serial_awaited_ = 0;  // Notes alone need no acknowledgement.
+  uint64_t last_serial_owed_ = 0;     // The same, of the other direction.
+  uint64_t serials_taken_told_ = 0;
+  Serials serials_taken_;
   uint64_t backlog_bytes_ = 0;
-  uint64_t password_;
-  uint64_t peers_password_;
   std::vector<SlotGrant> slots_;  // At the peer.
   std::list<WaitingFrame> waiting_bodies_;
   std::list<Bytes> packets_beyond_limit_;
@@ -179,6 +181,7 @@ class Link {
   std::list<uint32_t> blocked_writes_;
 
   std::vector<OpenOffer> offers_;
+  std::list<Place> places_;
   std::map<uint32_t, Bytes> early_packets_;  // By number.
   Bytes long_head_;                          // The parts so far.
 };

@@ -18,26 +18,28 @@ bool advance(uint32_t& acknowledged, uint32_t told, uint32_t sent) {
 
 // ---- Packets ----
 
-bool Link::handle_packet(ByteView packet, Receiver& receiver) {
-  if (station_.checksums) {
-    const auto claimed = WireReader(packet.last(sizeof(Checksum))).get<Checksum>();
-    packet = packet.first(packet.size() - sizeof(Checksum));
-    if (checksum_of(packet) != claimed) return false;
-  }
-  const std::optional<Parsed> parsed = Parsed::from(packet);
-  if (!parsed || !take_notes(*parsed)) return false;
-  if (parsed->header.content <= Content::kGoodbye) return true;
-  if (!take_in_order(*parsed, packet, receiver)) return false;
+bool Link::handle_packet(const Parsed& parsed, ByteView packet, Receiver& receiver) {
+  take_serial(parsed.header);
+  if (!take_notes(parsed)) return false;
+  if (parsed.header.content <= Content::kGoodbye) return true;
+  if (!take_in_order(parsed, packet, receiver)) return false;
   if (packets_taken_ - packets_taken_told_ >= kPacketsPerAcknowledgement) send_notes();
   return true;
+}
+
+void Link::take_serial(const Header& header) {
+  serials_taken_.add(header.serial);
+  if (header.content > Content::kGoodbye)
+    last_serial_owed_ = std::max(last_serial_owed_, header.serial);
 }
 
 bool Link::take_notes(const Parsed& parsed) {
   const uint32_t packets_posted = packets_sent_ - packets_beyond_limit_.size();
   if (!advance(packets_acknowledged_, parsed.header.packets_taken, packets_posted) ||
-      !advance(writes_acknowledged_, parsed.header.writes_landed, writes_sent_)) {
+      parsed.header.serials_taken > serials_sent_) {
     return false;
   }
+  serials_acknowledged_ = std::max(serials_acknowledged_, parsed.header.serials_taken);
   if (!packets_beyond_limit_.empty()) release_packets();
   for (WireReader in(parsed.notes); !in.finished();) {
     if (!take_note(in.get<Tag>(), in)) return false;
@@ -53,14 +55,9 @@ bool Link::take_note(Tag tag, WireReader& in) {
       if (in.ok()) slots_.push_back(grant);
       return in.ok();
     }
-    case Tag::kWindowGrant: {
-      const auto grant = in.get<WindowGrant>();
-      window_at_peer(grant.id) = grant;
-      return in.ok();
-    }
-    case Tag::kPlaceGrant: {
-      const auto grant = in.get<PlaceGrant>();
-      return in.ok() && write_into_place(grant);
+    case Tag::kStretchGrant: {
+      const auto grant = in.get<StretchGrant>();
+      return in.ok() && write_stretch(grant);
     }
     case Tag::kSlotRequest:
       allowance_.note_request(in.get<SlotRequest>().slots);
@@ -68,8 +65,8 @@ bool Link::take_note(Tag tag, WireReader& in) {
       return in.ok();
     case Tag::kSlotReturn: {
       const uint32_t number = in.get<SlotReturn>().slot;
-      if (!in.ok() || station_.grants.holder_of_slot(number) != peer()) return false;
-      station_.grants.free_slot(number);
+      if (!in.ok() || station_.grants.of_slot(number).holder != peer()) return false;
+      station_.grants.end(number);
       allowance_.note_returned();
       return true;
     }
@@ -120,85 +117,88 @@ bool Link::take_content(const Parsed& parsed, Receiver& receiver) {
 void Link::take_offer(uint32_t number, Offer offer, ByteView head, Receiver& receiver) {
   if (offer.lacked_slot != 0) allowance_.note_miss();
   Body body = receiver.place_body(peer(), head, offer.bytes);
-  if (body.bytes.size() < offer.bytes) return send_note(PlaceGrant{.offer = number});
+  if (body.bytes.size() < offer.bytes) return send_note(StretchGrant{.offer = number});
   body.bytes = body.bytes.first(offer.bytes);
-  send_note(
-      station_.grants.grant_place({peer(), number, {head.begin(), head.end()}, std::move(body)}));
+  places_.push_back({number, {head.begin(), head.end()}, std::move(body)});
+  grant_stretches();
+}
+
+// A peer can always have one, so that it never waits for what others hold.
+void Link::grant_stretches() {
+  for (Place& place : places_) {
+    if (place.has_slot) continue;
+    if (!station_.grants.has_room() && std::ranges::any_of(places_, &Place::has_slot)) return;
+    place.has_slot = true;
+    send_note(StretchGrant{station_.grants.grant(peer()), place.offer});
+  }
 }
 
 // ---- Writes ----
 
-bool Link::handle_landed(uint64_t data, Receiver& receiver) {
-  ++writes_landed_;
-  switch (Mark(data).kind()) {
-    case Mark::Kind::kSlot:
-      return take_slot(data, receiver);
-    case Mark::Kind::kPlace:
-      return take_stretch(data, receiver);
-    case Mark::Kind::kWindow:
-      return take_window_part(data, receiver);
-  }
-  return false;
+bool Link::handle_landed(uint32_t slot, Receiver& receiver) {
+  const std::byte* body_end = station_.grants.trailer_in(slot);
+  std::array<std::byte, kMostTrailerBytes> copy;
+  copy_bytes({body_end, copy.size()}, copy.data());
+  const std::optional<Parsed> trailer = station_.seals.open(station_.self, copy);
+  if (!trailer || trailer->header.ticket != station_.grants.of_slot(slot).ticket)
+    return pass_over_unsealed();
+  if (trailer->header.body_bytes > kMostBytesInSlot) return false;
+  const ByteView landed(body_end - trailer->header.body_bytes, body_end);
+  return trailer->header.content == Content::kStretch ? take_stretch(*trailer, landed, receiver)
+                                                      : take_frame(*trailer, landed, receiver);
 }
 
-// A mark that was damaged may name a grant whose write is still to come. So none ends before the
-// write has been verified.
-bool Link::take_slot(uint64_t data, Receiver& receiver) {
-  const Mark mark(data);
-  if (!fits_slot(0, mark.body_bytes())) return false;
-  const ByteView landed(station_.grants.slot_data(mark.slot()), mark.body_bytes());
-  const ByteView room(std::to_address(landed.end()), kMostTrailerBytes);
-  const std::optional<Parsed> trailer = Parsed::from(room);
-  std::optional<Checksum> checksum;
-  if (!trailer || !is_from_peer(trailer->header) ||
-      !is_intact(data, landed, room.first(room.size() - trailer->rest.size()), &checksum)) {
-    return false;
-  }
-  Body body = station_.grants.take_slot(mark.slot(), landed.size());
-  if (body.checksum != nullptr) *body.checksum = checksum;
+// A mark of 32 bits can be guessed, and the peer's own write may be yet to come. A longer one shows
+// that it has come, and was damaged.
+bool Link::pass_over_unsealed() const { return station_.mark_mask != UINT64_MAX; }
+
+// If the body is the sealed one, this ends the grant and returns its checksum. With nowhere to copy
+// it to, it is only verified.
+std::optional<Checksum> Link::copy_out(const Header& header, ByteView landed, std::byte* to) {
+  const ByteView kept = to != nullptr ? ByteView(to, copy_bytes(landed, to)) : landed;
+  const Checksum checksum = station_.seals.checksum(kept);
+  if (!station_.seals.is_body(station_.self, header, checksum)) return std::nullopt;
+  station_.grants.end(slot_of(header.ticket));
+  take_serial(header);
+  return checksum;
+}
+
+bool Link::take_frame(const Parsed& trailer, ByteView landed, Receiver& receiver) {
+  if (landed.empty()) return false;
+  Body body = receiver.place_body(peer(), trailer.head, landed.size());
+  const bool is_wanted = body.bytes.size() >= landed.size();
+  const auto checksum = copy_out(trailer.header, landed, is_wanted ? body.bytes.data() : nullptr);
+  if (!checksum) return pass_over_unsealed();
   allowance_.note_used();
   if (allowance_.is_short() && !std::exchange(is_short_, true))
     station_.short_of_slots.push_back(this);
-  if (!take_notes(*trailer)) return false;
-  // The head lies in the slot, which the receiver could drop and have granted again at once.
-  std::array<std::byte, kMostTrailerBytes> head;
-  receiver.on_frame(peer(), {head.data(), copy_bytes(trailer->head, head.data())}, std::move(body));
+  if (!take_notes(trailer)) return false;
+  if (!is_wanted) return true;
+  body.bytes = body.bytes.first(landed.size());
+  if (body.checksum != nullptr) *body.checksum = checksum;
+  receiver.on_frame(peer(), trailer.head, std::move(body));
   return true;
 }
 
-bool Link::take_stretch(uint64_t data, Receiver& receiver) {
-  const uint32_t number = Mark(data).place();
-  const Grants::Place& granted = *station_.grants.find_place(number);
-  const bool is_all = granted.stretch.size() == granted.body.bytes.size();
-  if (!is_intact(data, granted.stretch, {}, is_all ? granted.body.checksum : nullptr)) return false;
-  if (granted.bytes_after_stretch() > 0) {
-    send_note(station_.grants.grant_next_stretch(number));
-    return true;
+bool Link::take_stretch(const Parsed& trailer, ByteView landed, Receiver& receiver) {
+  const auto place = std::ranges::find(places_, trailer.header.number, &Place::offer);
+  if (place == places_.end()) return false;
+  const std::span<std::byte> rest = place->body.bytes.subspan(place->filled_bytes);
+  if (landed.size() != std::min<uint64_t>(rest.size(), kMostBytesInSlot)) return false;
+  const auto checksum = copy_out(trailer.header, landed, rest.data());
+  if (!checksum) return pass_over_unsealed();
+  if (!take_notes(trailer)) return false;
+  place->has_slot = false;
+  place->filled_bytes += landed.size();
+  if (landed.size() == rest.size()) {
+    Place full = std::move(*place);
+    places_.erase(place);
+    if (full.body.checksum != nullptr && landed.size() == full.filled_bytes)
+      *full.body.checksum = checksum;
+    receiver.on_frame(peer(), full.head, std::move(full.body));
   }
-  Grants::Place place = station_.grants.take_place(number);
-  receiver.on_frame(peer(), place.head, std::move(place.body));
+  grant_stretches();
   return true;
-}
-
-bool Link::take_window_part(uint64_t data, Receiver& receiver) {
-  const Mark mark(data);
-  const Grants::Permit& permit = *station_.grants.find_permit(mark.permit());
-  if (permit.bytes.empty()) return true;
-  const uint64_t offset = uint64_t{mark.part().index} * permit.part_bytes;
-  if (offset >= permit.bytes.size()) return false;
-  const ByteView rest = permit.bytes.subspan(offset);
-  if (!is_intact(data, rest.first(std::min<size_t>(rest.size(), permit.part_bytes)), {}, nullptr))
-    return false;
-  receiver.on_window_part(peer(), permit.window, mark.part());
-  return true;
-}
-
-bool Link::is_intact(uint64_t data, ByteView body, ByteView trailer,
-                     std::optional<Checksum>* kept) const {
-  if (!station_.checksums) return true;
-  const Checksum checksum = checksum_of(body);
-  if (kept != nullptr) *kept = checksum;
-  return Mark(data).sealed(checksum, trailer) == data;
 }
 
 }  // namespace lc::net::fabric

@@ -1,4 +1,3 @@
-#include <ranges>
 #include <utility>
 
 #include "net/fabric/link.hpp"
@@ -6,7 +5,7 @@
 namespace lc::net::fabric {
 namespace {
 
-constexpr size_t kMostContentBytes = kPacketBytes - kMostHeaderAndNotesBytes - sizeof(Checksum);
+constexpr size_t kMostContentBytes = kPacketBytes - kMostHeaderAndNotesBytes;
 static_assert(kMostCopiedBytes < kMostContentBytes);
 
 template <typename Note>
@@ -14,18 +13,13 @@ bool has_room_for(const Composer& out, size_t most_bytes) {
   return out.size() + sizeof(Tag) + sizeof(Note) <= most_bytes;
 }
 
-Checksum checksum_of_body(const Body& body) {
-  if (body.checksum == nullptr) return checksum_of(body.bytes);
-  if (!*body.checksum) *body.checksum = checksum_of(body.bytes);
+Checksum checksum_of_body(const Body& body, const Seals& seals) {
+  if (body.checksum == nullptr) return seals.checksum(body.bytes);
+  if (!*body.checksum) *body.checksum = seals.checksum(body.bytes);
   return **body.checksum;
 }
 
 }  // namespace
-
-uint64_t Station::password(JobRank from, JobRank to) const {
-  const Mac mac = compute_quick_mac(key, bytes_of(std::array{from, to}));
-  return WireReader(mac).get<uint64_t>();
-}
 
 bool Station::retry_blocked() {
   if (blocked.empty()) return false;
@@ -44,16 +38,6 @@ bool Station::grant_slots_to_one() {
   return false;
 }
 
-Link::Link(Route route, Station& station)
-    : station_(station),
-      route_(route),
-      index_(station.windows_at_peers.front().size()),
-      password_(station.password(station.self, route.peer)),
-      peers_password_(station.password(route.peer, station.self)) {
-  for (std::vector<WindowGrant>& by_link : station.windows_at_peers | std::views::reverse)
-    by_link.resize(index_ + 1);
-}
-
 // ---- Bodies ----
 
 void Link::send(ByteView head, Body&& body) {
@@ -66,10 +50,12 @@ void Link::send(ByteView head, Body&& body) {
 
 // Takes the body, unless that must wait.
 bool Link::start_body(ByteView head, Body& body) {
-  const bool for_slot = !body.has_final_place && fits_slot(head.size(), body.bytes.size());
+  const bool for_slot = fits_slot(head.size(), body.bytes.size());
   if (for_slot) ticks_without_body_ = 0;
   if (for_slot && !slots_.empty()) {
-    write_into_slot(head, std::move(body));
+    const SlotGrant slot = slots_.back();
+    slots_.pop_back();
+    write(slot, {.content = Content::kFrame}, head, std::move(body));
     return true;
   }
   if (offers_.size() == kMostOffers) return false;
@@ -85,63 +71,43 @@ void Link::start_waiting_bodies() {
   }
 }
 
-void Link::write_into_slot(ByteView head, Body&& body) {
-  __builtin_prefetch(&slots_.back());
-  station_.writes.prefetch_next();
-  Writes::Pending& pending = station_.writes.add(*this, route_, {}, std::move(body));
-  const Writes::TrailerRoom room = station_.writes.trailer_room(pending.write.id);
-  Composer trailer(room.data);
-  add_notes_and_header(trailer, kMostTrailerBytes - head.size(), Content::kFrame, head.size());
-  trailer.add(head);
-  pending.write.sources[1] = {trailer.bytes(), room.descriptor};
-  const SlotGrant slot = slots_.back();
-  slots_.pop_back();
-  pending.write.target = {slot.address, slot.key};
-  post_write(pending, Mark::of_slot(slot.slot, pending.body.bytes.size()));
-}
-
-bool Link::send_into_window(WindowId id, WindowPart part, Body& body) {
-  const WindowGrant& window = window_at_peer(id);
-  const uint64_t offset = uint64_t{part.index} * window.part_bytes;
-  if (window.id != id || offset >= window.bytes ||
-      body.bytes.size() != std::min<uint64_t>(window.part_bytes, window.bytes - offset)) {
-    return false;
-  }
-  add_backlog(std::ssize(body.bytes));
-  const Target target{window.target.address + offset, window.target.key};
-  post_write(station_.writes.add(*this, route_, target, std::move(body)),
-             Mark::of_window(window.permit, part));
-  return true;
-}
-
-bool Link::write_into_place(const PlaceGrant& grant) {
+bool Link::write_stretch(const StretchGrant& grant) {
   const auto offer = std::ranges::find(offers_, grant.offer, &OpenOffer::number);
-  if (offer == offers_.end() || grant.bytes > offer->rest.bytes.size()) return false;
+  if (offer == offers_.end()) return false;
+  const Header header{.number = offer->number, .content = Content::kStretch};
+  const bool is_wanted = grant.slot.ticket != kNoTicket;
   Body& rest = offer->rest;
   Body stretch;
-  if (grant.bytes == 0 || grant.bytes == rest.bytes.size()) {
+  if (!is_wanted || rest.bytes.size() <= kMostBytesInSlot) {
     stretch = std::move(rest);
     offers_.erase(offer);
   } else {
-    stretch = {.bytes = rest.bytes.first(grant.bytes), .owner = rest.owner, .home = rest.home};
-    rest.bytes = rest.bytes.subspan(grant.bytes);
+    stretch = {.bytes = rest.bytes.first(kMostBytesInSlot), .owner = rest.owner, .home = rest.home};
+    rest.bytes = rest.bytes.subspan(kMostBytesInSlot);
     rest.checksum = nullptr;
   }
-  if (grant.bytes == 0) {
-    add_backlog(-std::ssize(stretch.bytes));
-  } else {
-    post_write(station_.writes.add(*this, route_, grant.target, std::move(stretch)),
-               Mark::of_place(grant.place));
-  }
+  is_wanted ? write(grant.slot, header, {}, std::move(stretch))
+            : add_backlog(-std::ssize(stretch.bytes));
   return true;
 }
 
-void Link::post_write(Writes::Pending& pending, Mark mark) {
-  Card::Write& write = pending.write;
-  write.data = station_.checksums
-                   ? mark.sealed(checksum_of_body(pending.body), write.sources[1].bytes)
-                   : mark.bits();
-  ++writes_sent_;
+// The trailer comes last, so that a card which writes in order has finished once that is there.
+void Link::write(const SlotGrant& slot, Header header, ByteView head, Body&& body) {
+  station_.writes.prefetch_next();
+  Writes::Pending& pending = station_.writes.add(*this, route_, std::move(body));
+  const Writes::TrailerRoom room = station_.writes.trailer_room(pending.write.id);
+  header.ticket = slot.ticket;
+  header.body_bytes = pending.body.bytes.size();
+  Composer trailer(room.data);
+  add_notes(trailer, kMostTrailerBytes - head.size());
+  seal(trailer, header, head, checksum_of_body(pending.body, station_.seals));
+  pending.write.sources[1] = {trailer.bytes(), room.descriptor};
+  pending.write.target = {slot.trailer.address - header.body_bytes, slot.trailer.key};
+  pending.write.data = station_.mark({station_.self, peer()}, slot.ticket);
+  post_write(pending.write);
+}
+
+void Link::post_write(const Card::Write& write) {
   if (!is_mute_ && blocked_writes_.empty() && writes_at_card_ < kMostWritesAtCard &&
       station_.card.write(write)) {
     ++writes_at_card_;
@@ -178,14 +144,8 @@ void Link::send_numbered(Content content, ByteView head, ByteView rest) {
 void Link::send_packet(Content content, ByteView head, ByteView rest) {
   const bool waits = packets_sent_ - packets_acknowledged_ >= kMostUnacknowledgedPackets;
   Composer packet(station_.packet.data());
-  if (waits) {
-    packet.set_header(header(content, head.size()));
-  } else {
-    add_notes_and_header(packet, kMostHeaderAndNotesBytes, content, head.size());
-  }
-  packet.add(head);
-  packet.add(rest);
-  seal(packet);
+  if (!waits) add_notes(packet, kMostHeaderAndNotesBytes);
+  seal_packet(packet, content, head, rest);
   ++packets_sent_;
   if (!waits) return post_packet(packet.bytes());
   packets_beyond_limit_.emplace_back(packet.bytes().begin(), packet.bytes().end());
@@ -204,41 +164,41 @@ void Link::release_packets() {
 }
 
 void Link::send_notes(Composer packet) {
-  add_notes_and_header(packet, kMostHeaderAndNotesBytes, Content::kNotesOnly, 0);
-  seal(packet);
+  add_notes(packet, kMostHeaderAndNotesBytes);
+  seal_packet(packet, Content::kNotesOnly);
   post_packet(packet.bytes());
 }
 
-void Link::add_notes_and_header(Composer& out, size_t most_bytes, Content content,
-                                size_t head_bytes) {
-  Grants& grants = station_.grants;
-  while (windows_told_ < grants.newest_window() && has_room_for<WindowGrant>(out, most_bytes)) {
-    if (const auto window = grants.grant_window(peer(), windows_told_)) out.add_note(*window);
-  }
-  while (allowance_.is_owed() && has_room_for<SlotGrant>(out, most_bytes)) {
-    const std::optional<SlotGrant> slot = grants.grant_slot(peer());
-    if (!slot) break;
-    out.add_note(*slot);
+void Link::add_notes(Composer& out, size_t most_bytes) {
+  while (allowance_.is_owed() && has_room_for<SlotGrant>(out, most_bytes) &&
+         station_.grants.has_room()) {
+    out.add_note(station_.grants.grant(peer()));
     allowance_.note_granted();
   }
-  out.set_header(header(content, head_bytes));
   packets_taken_told_ = packets_taken_;
-  writes_landed_told_ = writes_landed_;
+  serials_taken_told_ = serials_taken_.without_gap();
   has_spoken_ = true;
 }
 
-Header Link::header(Content content, size_t head_bytes) const {
-  return {.password = password_,
-          .from = station_.self,
-          .number = packets_sent_,
-          .packets_taken = packets_taken_,
-          .writes_landed = writes_landed_,
-          .head_bytes = static_cast<uint16_t>(head_bytes),
-          .content = content};
+// Fills in the rest of the header, and adds the head.
+void Link::seal(Composer& out, Header header, ByteView head, Checksum of_body) {
+  header.serial = ++serials_sent_;
+  header.serials_taken = serials_taken_.without_gap();
+  header.from = station_.self;
+  header.packets_taken = packets_taken_;
+  header.head_bytes = head.size();
+  if (header.content > Content::kGoodbye) last_serial_awaited_ = header.serial;
+  out.set_header(header);
+  out.add(head);
+  station_.seals.seal(peer(), out.bytes(), of_body);
 }
 
-void Link::seal(Composer& packet) const {
-  if (station_.checksums) packet.add(bytes_of(checksum_of(packet.bytes())));
+void Link::seal_packet(Composer& packet, Content content, ByteView head, ByteView rest) {
+  const Header header{.number = packets_sent_,
+                      .body_bytes = static_cast<uint32_t>(rest.size()),
+                      .content = content};
+  seal(packet, header, head, station_.seals.checksum(rest));
+  packet.add(rest);
 }
 
 void Link::post_packet(ByteView packet) {
@@ -280,7 +240,10 @@ bool Link::grant_slots_if_short() {
 }
 
 void Link::acknowledge() {
-  if (packets_taken_told_ != packets_taken_ || writes_landed_told_ != writes_landed_) send_notes();
+  if (packets_taken_told_ != packets_taken_ ||
+      serials_taken_told_ < std::min(serials_taken_.without_gap(), last_serial_owed_)) {
+    send_notes();
+  }
 }
 
 void Link::tick() {
@@ -294,7 +257,7 @@ void Link::return_slots() {
   Composer packet(station_.packet.data());
   for (; !slots_.empty() && has_room_for<SlotReturn>(packet, kMostHeaderAndNotesBytes);
        slots_.pop_back()) {
-    packet.add_note(SlotReturn{slots_.back().slot});
+    packet.add_note(SlotReturn{slot_of(slots_.back().ticket)});
   }
   send_notes(packet);
 }
@@ -308,8 +271,7 @@ void Link::say_goodbye() {
   if (is_mute_ && !owes_goodbye_) return;
   fall_silent();
   Composer packet(station_.packet.data());
-  packet.set_header(header(Content::kGoodbye, 0));
-  seal(packet);
+  seal_packet(packet, Content::kGoodbye);
   owes_goodbye_ = !station_.card.send(route_, packet.bytes());
 }
 
@@ -319,6 +281,7 @@ void Link::close() {
   packets_beyond_limit_.clear();
   waiting_bodies_.clear();
   offers_.clear();
+  places_.clear();
   add_backlog(-static_cast<int64_t>(backlog_bytes_));
   std::erase(station_.blocked, this);
   std::erase(station_.short_of_slots, this);
@@ -326,7 +289,7 @@ void Link::close() {
 
 bool Link::awaits_peer() const {
   return backlog_bytes_ > 0 || packets_acknowledged_ != packets_sent_ ||
-         writes_acknowledged_ != writes_sent_;
+         serials_acknowledged_ < last_serial_awaited_;
 }
 
 void Link::add_backlog(int64_t bytes) {

@@ -58,7 +58,7 @@ class PathHealth {
 
  private:
   bool awaited_ = false;       // At the latest check.
-  uint32_t acknowledged_ = 0;  // Likewise.
+  uint64_t acknowledged_ = 0;  // Likewise.
   Time moved_at_{};
   StallClock clock_;
   bool pinged_ = false;

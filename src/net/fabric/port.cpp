@@ -8,7 +8,6 @@
 #include <deque>
 
 #include "base/cache.hpp"
-#include "base/error.hpp"
 #include "net/fabric/domain.hpp"
 #include "net/poller.hpp"
 
@@ -28,7 +27,10 @@ class Port final : public Card {
   ~Port() override { close(); }
 
   std::string_view name() const override { return domain_.info().fabric_attr->prov_name; }
-  bool checks_end_to_end() const override;
+  bool is_hardware() const override;
+  uint64_t data_mask() const override {
+    return domain_.info().domain_attr->cq_data_size >= sizeof(uint64_t) ? UINT64_MAX : UINT32_MAX;
+  }
   Bytes address() const override { return domain_.address(); }
   void start(Client& client) override;
   std::optional<Route> route_to(JobRank peer, ByteView address) override;
@@ -90,13 +92,10 @@ class Port final : public Card {
 };
 
 Port::Port(const std::string& provider, uint32_t ip)
-    : domain_(provider, ip), most_injected_bytes_(domain_.info().tx_attr->inject_size) {
-  if (checks_end_to_end() || domain_.info().domain_attr->cq_data_size >= sizeof(uint64_t)) return;
-  throw Error(LC_ERR_STARTUP, fmt::format("libfabric's {} has no room for a checksum", name()));
-}
+    : domain_(provider, ip), most_injected_bytes_(domain_.info().tx_attr->inject_size) {}
 
-// Their cards put a CRC on each packet that no switch may change. The last never leaves memory.
-bool Port::checks_end_to_end() const {
+// The last never leaves memory.
+bool Port::is_hardware() const {
   const std::string_view core = domain_.core_provider();
   return core == "verbs" || core == "efa" || core == "cxi" || core == "shm";
 }

@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <utility>
 
 namespace lc::net::fabric {
 namespace {
@@ -24,22 +23,17 @@ template <typename Predicate>
 void Registry::forget_if(Predicate unwanted) {
   const size_t forgotten = entries_.remove_if([&](const Entry& entry) {
     const bool goes = entry.pins == 0 && unwanted(entry);
-    if (goes) bytes_ -= entry.counted_bytes;
+    if (goes) bytes_ -= entry.bytes.size();
     return goes;
   });
   if (forgotten == 0) return;
   by_page_ = {};
-  last_source_ = last_target_ = nullptr;
+  last_source_ = nullptr;
   for (Entry& entry : entries_) entry.next = nullptr;
 }
 
 void Registry::forget_unmapped() {
   forget_if([](const Entry& entry) { return entry.mapping.expired(); });
-}
-
-void Registry::count_as_shared(const Pin& pin) {
-  const uint64_t share_bytes = pin->bytes.size() / processes_;
-  bytes_ -= std::exchange(pin->counted_bytes, share_bytes) - share_bytes;
 }
 
 void Registry::close() {
@@ -62,7 +56,6 @@ Registry::Entry& Registry::add(std::span<std::byte> bytes, const Home* home, Acc
   Entry& entry = entries_.emplace_front(Entry{.bytes = bytes,
                                               .access = access,
                                               .has_home = home != nullptr,
-                                              .counted_bytes = bytes.size(),
                                               .region = card_.register_memory(bytes, access)});
   entry.descriptor = entry.region->descriptor;
   if (home != nullptr) entry.mapping = home->mapping;
@@ -72,7 +65,7 @@ Registry::Entry& Registry::add(std::span<std::byte> bytes, const Home* home, Acc
 }
 
 void Registry::remove(Entry& entry) {
-  bytes_ -= entry.counted_bytes;
+  bytes_ -= entry.bytes.size();
   entries_.erase(entry.position);
 }
 

@@ -33,8 +33,6 @@ class Registry {
   // With so many processes in all, or as many as before if that is more.
   void share_limit(uint32_t processes) { processes_ = std::max(processes_, processes); }
   uint32_t processes() const { return processes_; }
-  // For pages that all of those register, and that the node therefore locks only once.
-  void count_as_shared(const Pin& pin);
 
   // For `bytes`, which lie in `home`. Without one, the registration ends with the pin.
   Pin pin(std::span<std::byte> bytes, const Home* home, Access access) {
@@ -64,7 +62,6 @@ class Registry {
     uint32_t pins = 0;
     Access access;
     bool has_home;
-    uint64_t counted_bytes;
     std::unique_ptr<Region> region;
     std::list<Entry>::iterator position;
   };
@@ -72,12 +69,9 @@ class Registry {
   // A lookup costs two cache misses in a row. But a result is sent to many peers in turn, and a
   // step sends the same pieces in much the same order as the one before last.
   Entry& predict(std::span<std::byte> bytes, const Home& home, Access access) {
-    for (Entry* guess : {last_target_, last_source_}) {
-      if (guess != nullptr && guess->serves(bytes, access)) return *guess;
-    }
+    if (last_source_ != nullptr && last_source_->serves(bytes, access)) return *last_source_;
     Entry* guess = last_source_ ? last_source_->next : nullptr;
     Entry& entry = guess && guess->serves(bytes, access) ? *guess : find(bytes, home, access);
-    if (entry.access == Access::kSourceAndTarget) return *(last_target_ = &entry);
     if (last_source_ != nullptr) last_source_->next = &entry;
     prefetch_for_writing(entry.next ? entry.next : &entry, kCacheLineBytes);
     return *(last_source_ = &entry);
@@ -98,7 +92,6 @@ class Registry {
   std::list<Entry> entries_;  // The newest first.
   FlatMap<Entry*> by_page_;   // A hint, for bodies that start there.
   Entry* last_source_ = nullptr;
-  Entry* last_target_ = nullptr;
   uint64_t bytes_ = 0;
   uint32_t processes_ = 1;
 };

@@ -38,7 +38,7 @@ enum class Side : uint8_t { kPing, kPong, kNudge };
 class FabricTransport final : public Transport, Card::Client, Receiver {
  public:
   FabricTransport(const Settings& settings, uint32_t ip, std::unique_ptr<Card> card)
-      : path_limits_(settings, /*in_hardware=*/card->checks_end_to_end()),
+      : path_limits_(settings, card->is_hardware()),
         side_(open_tcp_transport(settings, ip)),
         card_(std::move(card)),
         station_(*card_) {}
@@ -52,20 +52,11 @@ class FabricTransport final : public Transport, Card::Client, Receiver {
   Activity poll(Receiver& receiver, Duration timeout) override;
   bool drained() override;
 
-  void use_slots_of(SlotSource& source) override { station_.grants.use_slots_of(source); }
   void share_limits(uint32_t processes) override { station_.registry.share_limit(processes); }
   void expect_body(JobRank to) override {
     if (Link* link = link_to(to)) link->expect_body();
   }
-  void open_window(WindowId id, Body&& memory, uint32_t part_bytes) override {
-    start_card();
-    station_.grants.open_window(id, std::move(memory), part_bytes);
-  }
-  void close_window(WindowId id, WindowEnd end) override { station_.grants.close_window(id, end); }
-  bool send_into_window(JobRank to, WindowId id, WindowPart part, Body& body) override {
-    Link* link = link_to(to);
-    return link != nullptr && link->send_into_window(id, part, body);
-  }
+  uint32_t slots_granted() const override { return station_.grants.count(); }
 
  private:
   struct alignas(kCacheLineBytes) Peer {
@@ -177,7 +168,7 @@ TransportAddress FabricTransport::address() const {
 
 void FabricTransport::start(JobRank self, Directory directory, const JobKey& key, int wake_fd) {
   station_.self = self;
-  station_.key = derive_key(key, "fabric password");
+  station_.seals = Seals(derive_key(key, "fabric seals"));
   directory_ = std::move(directory);
   wake_fd_ = wake_fd;
   // With a key of its own, it turns away a rank that was wrongly set to use TCP for its frames.
@@ -272,36 +263,36 @@ void FabricTransport::receive(Peer& from, Handle handle) {
 }
 
 void FabricTransport::on_packet(ByteView packet) {
+  const Seals& seals = station_.seals;
   WireReader in(packet);
   const auto header = in.get<Header>();
-  Peer* from = find(header.from);
-  const bool genuine = from != nullptr
-                           ? from->link.is_from_peer(header)
-                           : header.password == station_.password(header.from, station_.self);
-  if (!in.ok() || !genuine) return;
+  if (!in.ok() || header.ticket != kNoTicket || !seals.has_password(station_.self, header)) return;
+  Peer* from = nullptr;
   try {
-    if (from == nullptr) from = &add_peer(header.from);
+    from = &peer(header.from);
   } catch (const std::exception&) {
     thrown_ = std::current_exception();
     return;
   }
-  receive(*from, [&] { return from->link.handle_packet(packet, *receiver_); });
-  if (header.content == Content::kGoodbye) from->link.fall_silent();
+  if (from->link.is_replay(header)) return;
+  const std::optional<Parsed> parsed = seals.open(station_.self, packet);
+  const bool intact = parsed && seals.is_body(station_.self, header, seals.checksum(parsed->rest));
+  receive(*from, [&] { return intact && from->link.handle_packet(*parsed, packet, *receiver_); });
+  if (intact && header.content == Content::kGoodbye) from->link.fall_silent();
 }
 
 void FabricTransport::prefetch_landed(uint64_t data) {
-  const Mark mark(data);
-  const JobRank holder = station_.grants.holder_of(mark);
-  if (holder == Grants::kNobody) return;
-  if (mark.kind() == Mark::Kind::kSlot)
-    prefetch(station_.grants.slot_data(mark.slot()) + mark.body_bytes(),
-             kUsualTrailerBytes + kCacheLineBytes);
-  find(holder)->link.prefetch();
+  const Peer* holder = find(station_.grants.of_slot(slot_of(data)).holder);
+  if (holder == nullptr) return;
+  prefetch(station_.grants.trailer_in(slot_of(data)), kMostTrailerBytes);
+  holder->link.prefetch();
 }
 
 void FabricTransport::on_landed(uint64_t data) {
-  if (Peer* from = find(station_.grants.holder_of(Mark(data))))
-    receive(*from, [&] { return from->link.handle_landed(data, *receiver_); });
+  const auto [holder, ticket] = station_.grants.of_slot(slot_of(data));
+  Peer* from = find(holder);
+  if (from == nullptr || data != station_.mark({holder, station_.self}, ticket)) return;
+  receive(*from, [&] { return from->link.handle_landed(slot_of(data), *receiver_); });
 }
 
 // ---- Stalls and losses ----

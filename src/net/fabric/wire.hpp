@@ -2,13 +2,11 @@
 
 // What crosses a fabric. See link.hpp for the terms.
 //
-//   A packet:            header, notes, head, and then a short body or an Offer
-//   A write to a slot:   body, header, notes, head
-//   Any other write:     body, or a part of one
+//   A packet:   header, notes, head, and then a short body or an Offer
+//   A write:    body, and then a *trailer*: header, notes, head
 //
-// Every write also hands the receiver a *mark* of 32 bits, which is all that verbs can carry. Where
-// the card does not check from end to end, a packet ends with a checksum, and a mark has one beside
-// it.
+// Every write also hands the receiver a *mark*, which says what slot to look at. Verbs can carry
+// only its lower 32 bits. seals.hpp says why any of this is believed.
 
 #include "base/checksum.hpp"
 #include "base/wire.hpp"
@@ -25,15 +23,26 @@ enum class Content : uint32_t {
   kPartOfHead,
   kFrame,
   kOffer,
+  kStretch,  // Of an offered body.
 };
 
-// The counts wrap around.
+// Names one grant of a slot. The slot's number is in its lower bits, as it is in a mark.
+using Ticket = uint64_t;
+inline constexpr Ticket kNoTicket = 0;
+inline constexpr int kSlotBits = 16;
+constexpr uint32_t slot_of(uint64_t ticket_or_mark) { return ticket_or_mark % (1U << kSlotBits); }
+
 struct Header {
-  uint64_t password;  // Known only to the job, and different for each sender and receiver.
+  uint64_t front_seal;
+  uint64_t body_seal;
+  uint64_t password;
+  uint64_t serial;
+  uint64_t serials_taken;  // Of the other direction, without a gap.
+  Ticket ticket;           // A packet has none.
   JobRank from;
-  uint32_t number;
+  uint32_t number;         // Of a packet, or of a stretch's offer. These wrap around.
   uint32_t packets_taken;  // Of the other direction.
-  uint32_t writes_landed;  // Likewise.
+  uint32_t body_bytes;
   uint16_t notes_bytes;
   uint16_t head_bytes;
   Content content;
@@ -47,29 +56,18 @@ struct Offer {
 
 // ---- Notes. Each is preceded by its tag, and may be acted on in any order. ----
 
-enum class Tag : uint8_t { kSlotGrant, kWindowGrant, kPlaceGrant, kSlotRequest, kSlotReturn };
+enum class Tag : uint8_t { kSlotGrant, kStretchGrant, kSlotRequest, kSlotReturn };
 
-struct [[gnu::packed]] SlotGrant {
+struct SlotGrant {
   static constexpr Tag kTag = Tag::kSlotGrant;
-  uint64_t address;
-  uint64_t key;
-  uint32_t slot;
+  Target trailer;
+  Ticket ticket;
 };
-struct WindowGrant {
-  static constexpr Tag kTag = Tag::kWindowGrant;
-  WindowId id;
-  Target target;
-  uint32_t bytes;
-  uint32_t part_bytes;
-  uint64_t permit;
-};
-// For the next `bytes` of an offered body. None means that the frame is not wanted.
-struct PlaceGrant {
-  static constexpr Tag kTag = Tag::kPlaceGrant;
-  Target target;
-  uint64_t bytes;
-  uint32_t offer;
-  uint32_t place;
+// For as much of an offered body as a slot holds. No ticket means that the frame is not wanted.
+struct StretchGrant {
+  static constexpr Tag kTag = Tag::kStretchGrant;
+  SlotGrant slot;
+  uint64_t offer;
 };
 struct SlotRequest {
   static constexpr Tag kTag = Tag::kSlotRequest;
@@ -79,49 +77,6 @@ struct SlotRequest {
 struct SlotReturn {
   static constexpr Tag kTag = Tag::kSlotReturn;
   uint32_t slot;
-};
-
-// ---- Marks ----
-
-class Mark {
- public:
-  enum class Kind : uint8_t { kSlot, kPlace, kWindow };
-  static constexpr uint32_t kSlots = 1U << 13;
-  static constexpr uint32_t kPlaces = 1U << 30;
-  static constexpr uint32_t kPermits = 1U << 18;
-
-  explicit Mark(uint32_t bits) : bits_(bits) {}
-  static Mark of_slot(uint32_t slot, uint32_t body_bytes) {
-    return Mark(slot << kLengthBits | body_bytes);
-  }
-  static Mark of_place(uint32_t place) { return Mark(kPlaces | place); }
-  static Mark of_window(uint32_t permit, WindowPart part) {
-    return Mark((kPermits | permit) << (kPartBits + kFlagBits) | part.index << kFlagBits |
-                part.flags);
-  }
-
-  uint32_t bits() const { return bits_; }
-  Kind kind() const { return static_cast<Kind>(std::min(bits_ >> 30, 2U)); }
-  uint32_t slot() const { return bits_ >> kLengthBits; }
-  uint32_t body_bytes() const { return bits_ % (1U << kLengthBits); }
-  uint32_t place() const { return bits_ % kPlaces; }
-  uint32_t permit() const { return (bits_ >> (kPartBits + kFlagBits)) % kPermits; }
-  WindowPart part() const {
-    return {(bits_ >> kFlagBits) % WindowPart::kIndices, bits_ % WindowPart::kFlagValues};
-  }
-
-  // The mark with a checksum of its write above it.
-  uint64_t sealed(Checksum of_body, ByteView trailer) const {
-    return checksum_of(trailer, of_body ^ bits_) << 32 | bits_;
-  }
-
- private:
-  static constexpr int kLengthBits = 17;
-  static constexpr int kPartBits = std::countr_zero(WindowPart::kIndices);
-  static constexpr int kFlagBits = std::countr_zero(WindowPart::kFlagValues);
-  static_assert(kPermits << (kPartBits + kFlagBits) == 1U << 31);
-
-  uint32_t bits_;
 };
 
 // Puts a header, notes and a head together in a buffer that is known to have room.
@@ -142,7 +97,7 @@ class Composer {
   void add(ByteView bytes) { end_ = copy_bytes(bytes, end_); }
 
   size_t size() const { return end_ - start_; }
-  ByteView bytes() const { return {start_, end_}; }
+  std::span<std::byte> bytes() const { return {start_, end_}; }
 
  private:
   std::byte* start_;

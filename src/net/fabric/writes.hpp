@@ -26,11 +26,11 @@ class Writes {
   explicit Writes(Registry& registry) : registry_(registry) {}
 
   // Valid until the next one is added.
-  Pending& add(Link& link, Route to, Target target, Body&& body) {
+  Pending& add(Link& link, Route to, Body&& body) {
     Registry::Pin pin = registry_.pin(body.bytes, body.home, Access::kSource);
     const Card::Source source{body.bytes, pin->descriptor};
     const uint32_t id = pending_.put({&link,
-                                      {.to = to, .sources = {source}, .target = target},
+                                      {.to = to, .sources = {source}},
                                       std::move(body),
                                       std::move(pin)});
     pending_[id].write.id = id;

@@ -1,6 +1,5 @@
 #include "sim/network/sim_wire.hpp"
 
-#include "engine/result_window.hpp"
 #include "net/fabric/wire.hpp"
 #include "net/stall_clock.hpp"
 
@@ -14,14 +13,14 @@ namespace {
 template <typename Note>
 constexpr uint32_t kNoteBytes = sizeof(fabric::Tag) + sizeof(Note);
 
-bool has_header(Way way) { return way != Way::kWindow && way != Way::kPlace; }
+bool is_write(Way way) {
+  return way == Way::kSlot || way == Way::kStretch || way == Way::kLastStretch;
+}
 bool is_numbered(Way way) { return way == Way::kPacket || way == Way::kOffer; }
 
 }  // namespace
 
-void SimWire::catch_up(Time now, Seq entered, Seq committed) {
-  entered_ = entered;
-  if (std::exchange(committed_, committed) != committed) slots_in_use_ = 0;
+void SimWire::catch_up(Time now) {
   if (now < next_tick_) return;
   next_tick_ = now + net::kStallCheckPeriod;
   peers_.for_each([&](Peer& each) { tick(each); });
@@ -39,8 +38,7 @@ void SimWire::tick(Peer& each) {
 
 void SimWire::send(Parcel&& parcel) {
   Peer& to = peer(parcel.to);
-  if (to.bodies_expected > 0 && !fabric::is_copied(parcel.body_bytes()) &&
-      !engine::plain_result(parcel.envelope.message))
+  if (to.bodies_expected > 0 && !fabric::is_copied(parcel.body_bytes()))
     --to.bodies_expected;
   if (start(to, parcel)) return;
   ++to.waiting;
@@ -49,15 +47,8 @@ void SimWire::send(Parcel&& parcel) {
 
 // Takes the parcel, unless that must wait.
 bool SimWire::start(Peer& to, Parcel& parcel) {
-  const protocol::Message& message = parcel.envelope.message;
   const uint64_t bytes = parcel.body_bytes();
-  const bool is_result = engine::plain_result(message) != nullptr;
-  if (is_result && engine::has_window(message.operation) && message.seq <= to.newest_window) {
-    post(to, std::move(parcel), Way::kWindow);
-    return true;
-  }
-  const bool for_slot = !fabric::is_copied(bytes) && fabric::fits_slot(parcel.head_bytes, bytes) &&
-                        !(is_result && engine::is_worth_an_offer(bytes));
+  const bool for_slot = !fabric::is_copied(bytes) && fabric::fits_slot(parcel.head_bytes, bytes);
   if (for_slot) to.ticks_without_body = 0;
   if (for_slot && to.slots > 0) {
     --to.slots;
@@ -72,7 +63,7 @@ bool SimWire::start(Peer& to, Parcel& parcel) {
   if (to.offers == fabric::kMostOffers) return false;
   ++to.offers;
   Parcel offer{.head_bytes = parcel.head_bytes, .added_bytes = sizeof(fabric::Offer)};
-  offer.notes = {.offer = offered_.put(std::move(parcel)), .lacked_slot = for_slot};
+  offer.notes = {.offer = offered_.put({std::move(parcel), bytes}), .lacked_slot = for_slot};
   post(to, std::move(offer), Way::kOffer);
   return true;
 }
@@ -80,6 +71,17 @@ bool SimWire::start(Peer& to, Parcel& parcel) {
 void SimWire::start_waiting(Peer& to) {
   to.waiting -=
       waiting_.remove_if([&](Parcel& some) { return some.to == to.node && start(to, some); });
+}
+
+void SimWire::write_stretch(Peer& to, uint32_t offer) {
+  if (offered_[offer].bytes_left > fabric::kMostBytesInSlot) {
+    offered_[offer].bytes_left -= fabric::kMostBytesInSlot;
+    return send_notes(to, {.offer = offer}, Way::kStretch);
+  }
+  --to.offers;
+  Parcel last = offered_.take(offer).parcel;
+  last.head_bytes = 0;
+  post(to, std::move(last), Way::kLastStretch);
 }
 
 void SimWire::expect_body(NodeId to) {
@@ -91,7 +93,7 @@ void SimWire::expect_body(NodeId to) {
 
 void SimWire::send_notes(Peer& to, Parcel::Notes notes, Way way) {
   const uint32_t bytes = notes.slots_returned * kNoteBytes<fabric::SlotReturn> +
-                         (way == Way::kPlaceGrant ? kNoteBytes<fabric::PlaceGrant> : 0);
+                         (way == Way::kStretchGrant ? kNoteBytes<fabric::StretchGrant> : 0);
   post(to, {.added_bytes = bytes, .notes = notes}, way);
 }
 
@@ -99,27 +101,17 @@ void SimWire::post(Peer& to, Parcel&& parcel, Way way) {
   parcel.to = to.node;
   parcel.way = way;
   to.packets_sent += is_numbered(way) ? 1 : 0;
-  if (has_header(way)) {
-    add_notes(to, parcel);
-  } else {
-    parcel.head_bytes = 0;
-  }
-  if (way == Way::kWindow) {
-    parcel.envelope.stamp = engine::kNoStamp;
-  }
+  add_notes(to, parcel);
   ready_.push(std::move(parcel));
 }
 
 void SimWire::add_notes(Peer& to, Parcel& parcel) {
   Parcel::Notes& notes = parcel.notes;
-  const uint32_t most_bytes = parcel.way == Way::kSlot
+  const uint32_t most_bytes = is_write(parcel.way)
                                   ? fabric::kMostTrailerBytes - parcel.head_bytes
                                   : fabric::kMostHeaderAndNotesBytes;
   parcel.added_bytes += sizeof(fabric::Header);
-  if (std::exchange(to.windows_told, entered_) != entered_)
-    parcel.added_bytes += kNoteBytes<fabric::WindowGrant>;
-  notes.newest_window = entered_;
-  while (to.allowance.is_owed() && slots_granted_ + slots_in_use_ < most_slots_ &&
+  while (to.allowance.is_owed() && slots_granted_ < most_slots_ &&
          parcel.added_bytes + kNoteBytes<fabric::SlotGrant> <= most_bytes) {
     to.allowance.note_granted();
     ++slots_granted_;
@@ -147,30 +139,26 @@ bool SimWire::grant_slots_to_one() {
 
 void SimWire::receive(NodeId node, const Parcel& parcel) {
   Peer& from = peer(node);
-  from.owes_acknowledgement |= parcel.way < Way::kPlaceGrant;
+  from.owes_acknowledgement |= parcel.way < Way::kStretchGrant;
   from.packets_taken += is_numbered(parcel.way) ? 1 : 0;
   if (parcel.way == Way::kSlot) {
     --slots_granted_;
-    ++slots_in_use_;
     from.allowance.note_used();
     if (from.allowance.is_short() && !std::exchange(from.is_short, true))
       short_of_slots_.push_back(node);
-  } else if (parcel.way == Way::kPlaceGrant) {
-    --from.offers;
-    post(from, offered_.take(parcel.notes.offer), Way::kPlace);
+  } else if (parcel.way == Way::kStretchGrant) {
+    write_stretch(from, parcel.notes.offer);
   }
-  if (has_header(parcel.way)) take_notes(from, parcel.notes);
-  if (parcel.way == Way::kOffer) {
-    if (parcel.notes.lacked_slot) from.allowance.note_miss();
-    send_notes(from, {.offer = parcel.notes.offer}, Way::kPlaceGrant);
-  }
+  take_notes(from, parcel.notes);
+  if (parcel.notes.lacked_slot) from.allowance.note_miss();
+  if (parcel.way == Way::kOffer || parcel.way == Way::kStretch)
+    send_notes(from, {.offer = parcel.notes.offer}, Way::kStretchGrant);
   if (from.packets_taken - from.packets_taken_told >= fabric::kPacketsPerAcknowledgement)
     send_notes(from);
 }
 
 void SimWire::take_notes(Peer& from, const Parcel::Notes& notes) {
   from.slots += notes.slots_granted;
-  from.newest_window = std::max(from.newest_window, notes.newest_window);
   from.packets_acknowledged = std::max(from.packets_acknowledged, notes.packets_taken);
   for (uint32_t i = 0; i < notes.slots_returned; ++i) from.allowance.note_returned();
   slots_granted_ -= notes.slots_returned;

@@ -1,7 +1,7 @@
 #pragma once
 
 // What the libfabric transport of one node puts on the wire for its engine's messages: packets,
-// writes to slots and windows, offers, grants and acknowledgements. It follows net/fabric/link.hpp,
+// writes to slots, offers, grants and acknowledgements. It follows net/fabric/link.hpp,
 // by the same rules (flow_rules.hpp), and keeps counts where that keeps addresses.
 
 #include <list>
@@ -20,15 +20,14 @@ struct Parcel {
     kStream,  // Not by this transport, and with nothing added.
     kPacket,
     kSlot,
-    kWindow,
-    kPlace,
+    kLastStretch,
     // The rest have no envelope.
     kOffer,
-    kPlaceGrant,
+    kStretch,  // Only its round trip: the last is charged for all the bytes.
+    kStretchGrant,
     kNotes,
   };
   struct Notes {
-    Seq newest_window = 0;
     uint32_t packets_taken = 0;
     uint32_t offer = 0;
     uint32_t slots_requested = 0;
@@ -58,8 +57,7 @@ class SimWire {
   // So many of the node's processes have one.
   explicit SimWire(uint32_t processes = 1) : most_slots_(net::fabric::most_slots(processes)) {}
 
-  // The engine has entered the operations up to the one, and committed those up to the other.
-  void catch_up(Time now, Seq entered, Seq committed);
+  void catch_up(Time now);
   void send(Parcel&& parcel);
   void expect_body(NodeId to);
   void receive(NodeId from, const Parcel& parcel);
@@ -81,18 +79,21 @@ class SimWire {
     uint32_t packets_taken = 0;
     uint32_t packets_taken_told = 0;
     uint32_t waiting = 0;
-    Seq newest_window = 0;
-    Seq windows_told = 0;
     net::fabric::Allowance allowance;
     uint8_t ticks_without_body = 0;
     bool owes_acknowledgement = false;
     bool has_spoken = false;
     bool is_short = false;
   };
+  struct Offered {
+    Parcel parcel;
+    uint64_t bytes_left;
+  };
 
   Peer& peer(NodeId node) { return peers_.find_or_add(node, {node}); }
   bool start(Peer& to, Parcel& parcel);
   void start_waiting(Peer& to);
+  void write_stretch(Peer& to, uint32_t offer);
   void post(Peer& to, Parcel&& parcel, Parcel::Way way);
   void send_notes(Peer& to, Parcel::Notes notes = {}, Parcel::Way way = Parcel::Way::kNotes);
   void add_notes(Peer& to, Parcel& parcel);
@@ -102,13 +103,10 @@ class SimWire {
   FlatMap<Peer> peers_;
   Fifo<Parcel> ready_;
   std::list<Parcel> waiting_;  // For a peer that has too many packets or offers.
-  Pool<Parcel> offered_;
+  Pool<Offered> offered_;
   std::vector<NodeId> short_of_slots_;
   uint32_t most_slots_;
   uint32_t slots_granted_ = 0;
-  uint32_t slots_in_use_ = 0;  // Taken to be so until the next commit.
-  Seq entered_ = 0;
-  Seq committed_ = 0;
   Time next_tick_{0};
 };
 

@@ -4,7 +4,6 @@
 
 #include "base/error.hpp"
 #include "base/hash.hpp"
-#include "engine/result_window.hpp"
 #include "sim/node/node.hpp"
 #include "sum/packing.hpp"
 
@@ -201,7 +200,7 @@ bool SimEngine::poll_engines() {
   for (const Seq seq : released_) engine_.handle_sent(now, seq);
   released_.clear();
   const bool progressed = engine_.poll(now);
-  if (wire_) wire_->catch_up(now, engine_.entered(), engine_.over());
+  if (wire_) wire_->catch_up(now);
   if (victim_ && victim_->poll_timeout() <= now) victim_->handle_timeout();
   return released || progressed;
 }

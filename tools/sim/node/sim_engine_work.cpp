@@ -4,7 +4,6 @@
 
 #include "base/error.hpp"
 #include "base/hash.hpp"
-#include "engine/result_window.hpp"
 #include "sim/node/node.hpp"
 #include "sim/node/sim_engine.hpp"
 
@@ -69,13 +68,13 @@ void SimEngine::on_free(uint32_t /*unused*/) {
   node_.settle();
 }
 
-// A short body is copied into its packet, into the port's buffer, and out again. A result that has
-// come in a slot is copied to its place.
+// A short body is copied into its packet, into the port's buffer, and out again. A longer one is
+// copied out of its slot.
 Effort SimEngine::effort_of_copying(const Parcel& parcel, bool receiving) const {
   if (parcel.way == Parcel::Way::kPacket)
     return world_.costs.copy(parcel.body_bytes() * (receiving ? 1 : 2));
-  const bool moves = receiving && parcel.way == Parcel::Way::kSlot &&
-                     engine::plain_result(parcel.envelope.message);
+  const bool moves =
+      receiving && (parcel.way == Parcel::Way::kSlot || parcel.way == Parcel::Way::kLastStretch);
   return moves ? world_.costs.copy(parcel.body_bytes()) : Effort();
 }
 
@@ -83,7 +82,9 @@ Duration SimEngine::byte_cost(uint64_t bytes) const {
   return Duration(static_cast<int64_t>(bytes * world_.host.byte_cpu_ns));
 }
 
+// Where cards move the bytes, it is one of the costs of our own code.
 Duration SimEngine::checksum_cost(const protocol::Envelope& envelope) const {
+  if (!copies_payloads_ && !wire_) return Duration::zero();
   return scaled(Duration(payload_bytes(envelope)), world_.host.checksum_ns);
 }
 
@@ -111,7 +112,7 @@ bool SimEngine::start_sending() {
 
 // The transport's own operations are charged as the engine's messages that are most like them.
 void SimEngine::start_posting(Parcel&& parcel) {
-  if (parcel.way == Parcel::Way::kPlace) tally_.add(engine::Event::kSendResult);
+  if (parcel.way == Parcel::Way::kLastStretch) tally_.add(engine::Event::kSendResult);
   if (parcel.way > Parcel::Way::kOffer) tally_.add(engine::Event::kSendControl);
   parcel.engine = number_;
   transfer_ = {.from = node_.id,
@@ -189,10 +190,12 @@ void SimEngine::on_received(uint32_t /*unused*/) {
   on_free(0);
 }
 
-// The safety of windows rests on this.
+// A second copy could land in the result after its memory has been reused.
 void SimEngine::check_sent_once(const protocol::Message& message) {
   const auto* result = std::get_if<protocol::Result>(&message.topic);
-  if (!result || !engine::has_window(message.operation) || node_.ledger.frozen()) return;
+  const protocol::Operation& operation = message.operation;
+  const bool is_long_sum = operation.call.kind == protocol::Kind::kAllreduce && operation.is_bulk();
+  if (!result || !is_long_sum || node_.ledger.frozen()) return;
   if (message.seq <= engine_.over() ||
       (message.seq <= engine_.entered() &&
        node_.memory.op_state(message.seq).is_stored(result->piece)))

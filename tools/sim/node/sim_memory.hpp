@@ -98,7 +98,6 @@ class SimMemory final : public engine::NodeMemory {
   void store_halo(Seq seq, Rank rank, uint32_t index, const protocol::Payload& payload,
                   uint64_t offset) override;
   void committed(Seq seq) override;
-  void stripe_finished(Seq /*seq*/) override {}
 
   std::span<const std::unique_ptr<SimOp>> uncommitted() const {
     return std::span(op_states_).subspan(committed_ - completed_);

@@ -1,0 +1,226 @@
+// What the fabric transport believes: nothing of a stranger's, and nothing that was damaged.
+
+#include "net/fabric/seals.hpp"
+
+#include <numeric>
+
+#include "net/fabric/flow_rules.hpp"
+#include "net/fabric/transport.hpp"
+#include "net/transport_fixture.hpp"
+#include "net/unkind_fabric.hpp"
+
+namespace lc::net::fabric {
+namespace {
+
+// A packet, a write to a slot once that has been earned, and an offer with three stretches.
+constexpr std::array<size_t, 3> kBodyBytes{2000, 9000, 200 * kKiB};
+
+struct HoldsFabric {
+  UnkindFabric fabric{1};
+};
+
+// The parameter says whether the cards are like verbs.
+class Believes : protected HoldsFabric, public testing::TestWithParam<bool>, protected Rig {
+ protected:
+  Believes() {
+    fabric.is_hardware = GetParam();
+    open = [this](uint32_t ip) {
+      auto card = fabric.open_card();
+      cards.push_back(card.get());
+      return open_transport(settings, ip, std::move(card));
+    };
+    start_pair();
+  }
+
+  void start_pair() {
+    for (Process& each : processes()) each.transport.reset();
+    addresses.clear();
+    key = random_key();
+    sent.clear();
+    a = &add(0);
+    b = &add(1);
+  }
+  void send(size_t body_bytes) {
+    const Frame& frame =
+        sent.emplace_back(0, pattern(40, sent.size()), pattern(body_bytes, -sent.size()));
+    a->transport->send(1, Lane::kBulk, frame.head, body_of(frame.body));
+  }
+  bool has_loss() const { return !a->losses.empty() || !b->losses.empty(); }
+  void settle() {
+    ASSERT_TRUE(run_until([&] {
+      return has_loss() || (b->frames.size() >= sent.size() && a->transport->drained());
+    }));
+  }
+  void send_all_kinds() {
+    for (int round = 0; round < 4; ++round) {
+      for (const size_t bytes : kBodyBytes) send(bytes);
+      settle();
+    }
+  }
+  void expect_all_intact() {
+    EXPECT_FALSE(has_loss());
+    EXPECT_TRUE(bodies_last(b->frames) == bodies_last(sent));
+  }
+  // The next frame is damaged by `harm`. Others keep coming, which must not hide that.
+  void expect_a_loss_and_no_damaged_frame(size_t body_bytes, const std::function<void()>& harm) {
+    settings.timeout = fabric.is_hardware ? 200ms : 20ms;
+    start_pair();
+    a->transport->expect_body(1);
+    send(0);
+    ASSERT_TRUE(run_until([&] { return a->transport->drained(); }));
+    harm();
+    send(body_bytes);
+    EXPECT_TRUE(run_until([&] { return send(0), run_for(5ms), has_loss(); }, 20s));
+    for (const Frame& frame : b->frames) EXPECT_NE(std::ranges::find(sent, frame), sent.end());
+    fabric.on_packet = nullptr;
+    fabric.on_write = nullptr;
+    fabric.on_landing = nullptr;
+  }
+  Card::Client& receiver() { return *cards.back()->client; }
+
+  std::vector<UnkindFabric::UnkindCard*> cards;
+  std::vector<Frame> sent;
+  Process* a = nullptr;
+  Process* b = nullptr;
+};
+
+TEST_P(Believes, NoMarkThatAStrangerMakesUp) {
+  std::mt19937_64 random(1);
+  send(0);
+  settle();
+  after_each_poll = [&](Transport&) {
+    for (uint64_t slot = 0; slot < kSlotsInSlab; ++slot) {
+      for (const uint64_t rest : {0UL, 1UL << 30, 1UL << 31, random() << kSlotBits})
+        receiver().on_landed((rest | slot) & cards.back()->data_mask());
+    }
+  };
+  send_all_kinds();
+  expect_all_intact();
+}
+
+// The slot then holds what an earlier write has left, or a half of this one.
+TEST_P(Believes, NoGuessedMarkBeforeItsWriteHasLanded) {
+  if (!fabric.is_hardware) GTEST_SKIP() << "only a short mark can be guessed";
+  std::vector<uint64_t> marks;
+  after_each_poll = [&](Transport&) {
+    for (const uint64_t mark : marks) receiver().on_landed(mark);
+  };
+  fabric.on_write = [&](const Card::Write& write) { marks.push_back(write.data); };
+  send(0);
+  settle();
+  send_all_kinds();
+  expect_all_intact();
+}
+
+TEST_P(Believes, NoReplayWholeOrAltered) {
+  std::vector<Bytes> packets;
+  std::vector<uint64_t> marks;
+  fabric.on_packet = [&](size_t /*to*/, const Bytes& packet) { packets.push_back(packet); };
+  fabric.on_write = [&](const Card::Write& write) {
+    marks.push_back(write.data);
+    packets.emplace_back(write.sources[1].bytes.begin(), write.sources[1].bytes.end());
+  };
+  for (int round = 0; round < 3; ++round) {
+    send_all_kinds();
+    fabric.is_kind = true;
+    run_for(1ms);
+    fabric.is_kind = false;
+    for (const uint64_t mark : std::vector(marks)) receiver().on_landed(mark);
+    for (Bytes packet : std::vector(packets)) {
+      for (auto* card : cards) card->client->on_packet(packet);
+      packet.back() ^= std::byte{1};
+      for (auto* card : cards) card->client->on_packet(packet);
+      packet[offsetof(Header, serial) + 2] ^= std::byte{1};
+      for (auto* card : cards) card->client->on_packet(packet);
+    }
+  }
+  send_all_kinds();
+  expect_all_intact();
+}
+
+TEST_P(Believes, NothingThatChangesAfterItWasVerified) {
+  b->handle = [&](JobRank from, ByteView head, const Body& body) {
+    for (const std::span<std::byte> target : cards.back()->targets())
+      std::ranges::fill(target, std::byte{0x7f});
+    b->frames.push_back({from, {head.begin(), head.end()}, {body.bytes.begin(), body.bytes.end()}});
+  };
+  for (int round = 0; round < 3; ++round) {
+    for (const size_t bytes : kBodyBytes) send(bytes), settle();
+  }
+  expect_all_intact();
+}
+
+TEST_P(Believes, NoDamagedBody) {
+  for (const size_t bytes : {kBodyBytes[1], kBodyBytes[2]}) {
+    expect_a_loss_and_no_damaged_frame(bytes, [&] {
+      fabric.on_landing = [](std::span<std::byte> landed) { landed[100] ^= std::byte{1}; };
+    });
+  }
+}
+
+TEST_P(Believes, NoDamagedLengthOrHead) {
+  for (const size_t at : {offsetof(Header, body_bytes), sizeof(Header) + 20}) {
+    expect_a_loss_and_no_damaged_frame(kBodyBytes[1], [&] {
+      fabric.on_landing = [&](std::span<std::byte> landed) {
+        landed[kBodyBytes[1] + at] ^= std::byte{8};
+      };
+    });
+  }
+}
+
+TEST_P(Believes, NoDamagedMarkAndMissesItsWrite) {
+  for (const uint64_t bit : {1U, 1U << 20}) {
+    expect_a_loss_and_no_damaged_frame(
+        kBodyBytes[1], [&] { fabric.on_write = [&](Card::Write& write) { write.data ^= bit; }; });
+  }
+}
+
+TEST_P(Believes, NoDamagedPacket) {
+  for (const size_t at : {offsetof(Header, serial), offsetof(Header, head_bytes), size_t{1000}}) {
+    expect_a_loss_and_no_damaged_frame(kBodyBytes[0], [&] {
+      fabric.on_packet = [&](size_t /*to*/, Bytes& packet) {
+        if (packet.size() > kBodyBytes[0]) packet[at] ^= std::byte{1};
+      };
+    });
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(All, Believes, testing::Bool(),
+                         [](const auto& each) { return each.param ? "hardware" : "software"; });
+
+TEST(Seals, HoldOnlyFromTheirSenderToTheirReceiverInTheirJob) {
+  const Seals seals(random_key());
+  Header header{.serial = 5, .from = 0};
+  const auto front = std::as_writable_bytes(std::span(&header, 1));
+  seals.seal(1, front, 77);
+  const auto holding = [&](const Seals& with, JobRank to) {
+    return with.has_password(to, header) + with.open(to, front).has_value() +
+           with.is_body(to, header, 77);
+  };
+  EXPECT_EQ(holding(seals, 1), 3);
+  EXPECT_EQ(holding(seals, 2), 0);
+  EXPECT_EQ(holding(Seals(random_key()), 1), 0);
+  header.from = 1;
+  EXPECT_EQ(holding(seals, 0) + holding(seals, 1), 0);
+  header.from = 0;
+  header.serial = 6;
+  EXPECT_EQ(holding(seals, 1), 0);
+}
+
+TEST(Serials, AreKnownInWhateverOrderTheyCame) {
+  std::array<uint64_t, 6> order{};
+  std::iota(order.begin(), order.end(), 1);
+  do {
+    Serials serials;
+    uint32_t added = 1;  // A bit for each.
+    for (const uint64_t serial : order) {
+      serials.add(serial);
+      added |= 1U << serial;
+      for (uint64_t each = 1; each < 8; ++each) ASSERT_EQ(serials.contains(each), added >> each & 1);
+      ASSERT_EQ(serials.without_gap(), std::countr_one(added) - 1);
+    }
+  } while (std::ranges::next_permutation(order).found);
+}
+
+}  // namespace
+}  // namespace lc::net::fabric
