@@ -47,7 +47,7 @@ struct Body {
   std::optional<Checksum>* checksum = nullptr;
   // Dropped as soon as a sender's bytes have been handed to the network for the first time.
   std::shared_ptr<const void> until_written;
-  const Home* home = nullptr;    // Lasts as long as `owner`.
+  const Home* home = nullptr;  // Lasts as long as `owner`.
 };
 
 // Called only from within Transport::poll. May call Transport::send. An exception passes through

@@ -97,8 +97,8 @@ Process::Process(const lc_config& config, Settings settings, Duration startup_ti
   summary_ = std::make_unique<status::ExitSummary>(settings_.summary && roster_.self == 0,
                                                    roster_.hosts.size() > 1 ? transport_text_ : "");
   engine_ = std::make_unique<ProgressEngine>(
-      ProgressEngine::Dependencies{settings_, tuning_, roster_, core_budget_, *self,
-                                   *watchdog_, *paths_},
+      ProgressEngine::Dependencies{settings_, tuning_, roster_, core_budget_, *self, *watchdog_,
+                                   *paths_},
       std::move(transport));
 }
 

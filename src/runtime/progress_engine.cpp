@@ -272,9 +272,13 @@ void ProgressEngine::add_driver(const std::shared_ptr<const Group>& group, uint3
                                                .tuning = deps_.tuning,
                                                .role = {number, group->info.engines},
                                                .stats = &group->memory->header().stats};
-  const CommDriver::Services services{
-      pacer_,      tally_, deps_.watchdog,           deps_.paths, deps_.core_budget,
-      *transport_, deps_.settings.over_tcp()};
+  const CommDriver::Services services{pacer_,
+                                      tally_,
+                                      deps_.watchdog,
+                                      deps_.paths,
+                                      deps_.core_budget,
+                                      *transport_,
+                                      deps_.settings.over_tcp()};
   auto made = std::make_unique<CommDriver>(group, services, options);
   const CommId id = made->id();
   CommDriver& driver = *drivers_.emplace_back(id, std::move(made)).second;

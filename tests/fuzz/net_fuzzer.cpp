@@ -170,7 +170,8 @@ bool land_sealed(fabric::Station& station, fabric::Link& link, const fabric::Par
   const uint32_t slot = fabric::slot_of(parsed.header.ticket);
   auto* trailer = const_cast<std::byte*>(station.grants.trailer_in(slot));
   const ByteView front = packet.first(packet.size() - parsed.rest.size());
-  const uint64_t body_bytes = std::min<uint64_t>(parsed.header.body_bytes, fabric::kMostBytesInSlot);
+  const uint64_t body_bytes =
+      std::min<uint64_t>(parsed.header.body_bytes, fabric::kMostBytesInSlot);
   station.seals.seal(station.self, {trailer, copy_bytes(front, trailer)},
                      station.seals.checksum({trailer - body_bytes, trailer}));
   return link.handle_landed(slot, receiver);

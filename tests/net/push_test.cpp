@@ -11,8 +11,6 @@
 namespace lc::net::fabric {
 namespace {
 
-
-
 struct HoldsFabric {
   UnkindFabric fabric{1};
 };

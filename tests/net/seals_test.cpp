@@ -216,7 +216,8 @@ TEST(Serials, AreKnownInWhateverOrderTheyCame) {
     for (const uint64_t serial : order) {
       serials.add(serial);
       added |= 1U << serial;
-      for (uint64_t each = 1; each < 8; ++each) ASSERT_EQ(serials.contains(each), added >> each & 1);
+      for (uint64_t each = 1; each < 8; ++each)
+        ASSERT_EQ(serials.contains(each), added >> each & 1);
       ASSERT_EQ(serials.without_gap(), std::countr_one(added) - 1);
     }
   } while (std::ranges::next_permutation(order).found);

@@ -41,7 +41,7 @@ class GuestTest(ProgramTest):
 
 class Transport(GuestTest):
     def test_frames(self):
-        self.passing(run(PROGRAMS / "net_test", "--gtest_brief=1", "--gtest_filter=All/Push*verbs:All/Frames*:-*Four*:*Million*", timeout_s=800))
+        self.passing(run(PROGRAMS / "net_test", "--gtest_brief=1", "--gtest_filter=All/Push*verbs:All/Provider*:All/Frames*:-*Four*:*Million*", timeout_s=800))
 
     def test_locked_memory(self):
         self.passing(run(PROGRAMS / "net_test", "--gtest_brief=1", "--gtest_filter=LockedMemory.*", timeout_s=300))

@@ -165,5 +165,22 @@ TEST_F(LocalCompletion, BlocksOfAnotherCallAreNeverReady) {
   EXPECT_EQ(failure_of(wait).failure().cause, LC_CAUSE_MISMATCH);
 }
 
+// A broadcast needs nobody's input, so its pieces are sent whatever the others have called.
+TEST_F(LocalCompletion, ASumIsNeverReadyWithTheBytesOfABroadcast) {
+  if (size < 2) GTEST_SKIP() << "one rank cannot disagree";
+  for (const size_t count : {600, 1024}) {
+    latecomer::Communicator doomed = comm.dup();
+    std::vector<double> data(count, 1);
+    doomed.allreduce(data, data);
+    const int last_node = lc_comm_node(doomed.get(), size - 1);
+    const bool sums = last_node == 0 ? rank > 0 : lc_comm_node(doomed.get(), rank) == last_node;
+    if (!sums) std::this_thread::sleep_for(50ms);
+    const auto call = [&] {
+      sums ? doomed.iallreduce(data, data).wait_local() : doomed.ibroadcast(data, 0).wait();
+    };
+    EXPECT_EQ(failure_of(call).failure().cause, LC_CAUSE_MISMATCH);
+  }
+}
+
 }  // namespace
 }  // namespace lc::test

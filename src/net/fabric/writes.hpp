@@ -29,10 +29,8 @@ class Writes {
   Pending& add(Link& link, Route to, Body&& body) {
     Registry::Pin pin = registry_.pin(body.bytes, body.home, Access::kSource);
     const Card::Source source{body.bytes, pin->descriptor};
-    const uint32_t id = pending_.put({&link,
-                                      {.to = to, .sources = {source}},
-                                      std::move(body),
-                                      std::move(pin)});
+    const uint32_t id =
+        pending_.put({&link, {.to = to, .sources = {source}}, std::move(body), std::move(pin)});
     pending_[id].write.id = id;
     return pending_[id];
   }

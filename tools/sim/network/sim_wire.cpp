@@ -38,8 +38,7 @@ void SimWire::tick(Peer& each) {
 
 void SimWire::send(Parcel&& parcel) {
   Peer& to = peer(parcel.to);
-  if (to.bodies_expected > 0 && !fabric::is_copied(parcel.body_bytes()))
-    --to.bodies_expected;
+  if (to.bodies_expected > 0 && !fabric::is_copied(parcel.body_bytes())) --to.bodies_expected;
   if (start(to, parcel)) return;
   ++to.waiting;
   waiting_.push_back(std::move(parcel));
@@ -107,9 +106,8 @@ void SimWire::post(Peer& to, Parcel&& parcel, Way way) {
 
 void SimWire::add_notes(Peer& to, Parcel& parcel) {
   Parcel::Notes& notes = parcel.notes;
-  const uint32_t most_bytes = is_write(parcel.way)
-                                  ? fabric::kMostTrailerBytes - parcel.head_bytes
-                                  : fabric::kMostHeaderAndNotesBytes;
+  const uint32_t most_bytes = is_write(parcel.way) ? fabric::kMostTrailerBytes - parcel.head_bytes
+                                                   : fabric::kMostHeaderAndNotesBytes;
   parcel.added_bytes += sizeof(fabric::Header);
   while (to.allowance.is_owed() && slots_granted_ < most_slots_ &&
          parcel.added_bytes + kNoteBytes<fabric::SlotGrant> <= most_bytes) {

@@ -1,0 +1,106 @@
+// Strangers and damage, over libfabric's own providers. seals_test.cpp has more, over a model.
+
+#ifdef LATECOMER_HAS_LIBFABRIC
+
+#include <random>
+
+#include "net/fabric/port.hpp"
+#include "net/transport_fixture.hpp"
+
+namespace lc::net::fabric {
+namespace {
+
+// It knows an address, and no key of any kind.
+class Stranger final : Card::Client {
+ public:
+  Stranger(const std::string& provider, const TransportAddress& victim)
+      : card_(open_port(provider, kLoopback)) {
+    card_->start(*this);
+    route_ =
+        card_->route_to(0, ByteView(victim.data).first(victim.bytes).last(name_bytes_)).value();
+    region_ = card_->register_memory(garbage_, Access::kSource);
+  }
+  ~Stranger() override { card_->close(); }
+
+  // One thing of each kind. Some providers take a short packet for the data of a write.
+  void meddle(bool with_writes) {
+    const uint64_t kind = random_() % 3 << 30;
+    const uint64_t data = kind | random_() % 32 << (random_() % 2 * 17);
+    taken += card_->send(route_, bytes_of(data)) ? 1 : 0;
+    card_->send(route_, ByteView(garbage_).first(1 + random_() % garbage_.size()));
+    const Card::Source nothing{ByteView(garbage_).first(0), region_->descriptor};
+    if (with_writes) card_->write({.to = route_, .sources = {nothing}, .data = data});
+    card_->progress();
+  }
+
+  uint64_t taken = 0;
+
+ private:
+  void on_packet(ByteView /*packet*/) override {}
+  void on_landed(uint64_t /*data*/) override {}
+  void on_written(uint32_t /*id*/) override {}
+  void on_failed(JobRank /*peer*/, const std::string& /*why*/) override {}
+
+  std::unique_ptr<Card> card_;
+  size_t name_bytes_ = card_->address().size();
+  Route route_;
+  Bytes garbage_ = pattern(900, 1);
+  std::unique_ptr<Region> region_;
+  std::mt19937_64 random_{1};
+};
+
+class Provider : public TransportFixture {
+ protected:
+  Process& a = add(0);
+  Process& b = add(1);
+};
+
+TEST_P(Provider, IgnoresAStranger) {
+  connect(a, b, 1);
+  Stranger stranger(GetParam().substr(GetParam().find(':') + 1), addresses.at(1));
+  std::vector<Frame> sent;
+  for (uint64_t round = 0; round < 20; ++round) {
+    for (const size_t bytes : {9000, 200'000}) {
+      const Frame& frame = sent.emplace_back(0, pattern(40, round), pattern(bytes, round));
+      a.transport->send(1, Lane::kBulk, frame.head, body_of(frame.body));
+    }
+    // Meanwhile its grants wait. The others end a connection at a write that has no key.
+    a.paused = true;
+    const uint64_t enough = stranger.taken + 20;
+    ASSERT_TRUE(run_until([&] {
+      stranger.meddle(/*with_writes=*/GetParam() == "libfabric:verbs");
+      return stranger.taken >= enough;
+    }));
+    a.paused = false;
+    ASSERT_TRUE(run_until([&] { return b.frames.size() >= sent.size() || !b.losses.empty(); }));
+    ASSERT_TRUE(a.losses.empty() && b.losses.empty());
+  }
+  EXPECT_TRUE(bodies_last(b.frames) == bodies_last(sent));
+}
+
+// To the receiver, a body that has changed since its checksum was kept is one damaged on the way.
+TEST_P(Provider, DeliversNoDamagedBody) {
+  Bytes bytes = pattern(9000, 1);
+  std::optional<Checksum> checksum;
+  a.transport->send(1, Lane::kBulk, {}, {.bytes = bytes, .checksum = &checksum});
+  ASSERT_TRUE(run_until([&] { return b.frame_count == 1 && a.transport->drained(); }));
+  bytes[100] ^= std::byte{1};
+  a.transport->send(1, Lane::kBulk, {}, {.bytes = bytes, .checksum = &checksum});
+  EXPECT_TRUE(run_until([&] { return b.frame_count + a.losses.size() + b.losses.size() > 1; }));
+  EXPECT_EQ(b.frame_count, 1);
+  a.transport.reset();
+}
+
+std::vector<std::string> providers() {
+  std::vector<std::string> all = kTransports;
+  std::erase(all, "tcp");
+  return all;
+}
+
+INSTANTIATE_TEST_SUITE_P(All, Provider, testing::ValuesIn(providers()), transport_test_name);
+GTEST_ALLOW_UNINSTANTIATED_PARAMETERIZED_TEST(Provider);
+
+}  // namespace
+}  // namespace lc::net::fabric
+
+#endif
