@@ -334,7 +334,7 @@ void NodeEngine::send_held() {
 
 // Doubles travel packed (sum/packing.hpp) on a slow link, and if they seem to be mostly zeros. Each
 // sender decides alone, since the size of a payload tells its receiver. Dense results stay plain on
-// a fast link: they then land in their final place, and no node has to unpack them.
+// a fast link: no node then has to unpack them.
 void NodeEngine::pack_if_worthwhile(Message& message) {
   if (packing_.of != message.payload.get()) {
     const bool worthwhile = worth_packing(message);

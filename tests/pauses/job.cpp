@@ -38,7 +38,7 @@ struct Setup {
     setup.row_nodes = dice.one_of({0, 2});
     setup.address_space_bytes = dice.percent(40) ? 4 * kMiB : 0;
 #ifdef LATECOMER_HAS_LIBFABRIC
-    // Peers then write straight into slots and results.
+    // Peers then write into slots.
     if (dice.percent(30)) setup.transport = "libfabric:net";
 #endif
     return setup;

@@ -9,7 +9,6 @@ namespace lc::sim {
 namespace {
 
 // XXH3 with AVX2, on bytes that are in a cache.
-constexpr double kUsualChecksumGbyte = 40;
 
 using workload::KeyFile;
 
@@ -154,7 +153,7 @@ HostFigures read_host(const KeyFile& keys, Rate link) {
   if (keys.has("stack")) host.stack = read_stack(keys);
   if (keys.has("host.checksum_gbyte")) {
     host.checksum_ns = 1 / keys.number("host.checksum_gbyte", kSlowest, kFastest);
-  } else {
+  } else if (host.copies_payloads()) {
     host.checksum_ns = 1 / kUsualChecksumGbyte;
   }
   return host;

@@ -69,6 +69,8 @@ struct StackFigures {
   std::vector<double> hypervisor_shares;  // What else the quota is charged, for the stack's time.
 };
 
+inline constexpr double kUsualChecksumGbyte = 40;
+
 struct HostFigures {
   uint32_t cores = 1;
   Rate core_copy;

@@ -4,6 +4,16 @@
 
 namespace lc::net::fabric {
 
+bool Grants::make_room() {
+  if (count() >= most_slots(registry_.processes())) return false;
+  try {
+    if (free_.empty() && !is_out_of_memory_) add_slab();
+  } catch (const std::exception&) {
+    is_out_of_memory_ = true;
+  }
+  return !free_.empty();
+}
+
 SlotGrant Grants::grant(JobRank to) {
   if (free_.empty()) add_slab();
   const uint32_t slot = free_.back();

@@ -29,8 +29,10 @@ class Grants {
   explicit Grants(Registry& registry) : registry_(registry) {}
 
   uint32_t count() const { return grants_.size() - free_.size(); }
-  // Whether another would be within this process's share of locked memory.
-  bool has_room() const { return count() < most_slots(registry_.processes()); }
+  // Whether there is another within this process's share of locked memory. Such slots only save
+  // time, so lacking the memory for them is no error.
+  bool make_room();
+  // Goes beyond that share if it must, and throws if it cannot.
   SlotGrant grant(JobRank to);
   void end(uint32_t slot) {
     grants_[slot] = {};
@@ -57,6 +59,7 @@ class Grants {
   std::vector<Grant> grants_;   // By slot.
   std::vector<uint32_t> free_;  // The last is used first.
   uint64_t grants_made_ = 0;
+  bool is_out_of_memory_ = false;
 };
 
 }  // namespace lc::net::fabric

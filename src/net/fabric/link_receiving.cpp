@@ -127,7 +127,7 @@ void Link::take_offer(uint32_t number, Offer offer, ByteView head, Receiver& rec
 void Link::grant_stretches() {
   for (Place& place : places_) {
     if (place.has_slot) continue;
-    if (!station_.grants.has_room() && std::ranges::any_of(places_, &Place::has_slot)) return;
+    if (!station_.grants.make_room() && std::ranges::any_of(places_, &Place::has_slot)) return;
     place.has_slot = true;
     send_note(StretchGrant{station_.grants.grant(peer()), place.offer});
   }

@@ -171,7 +171,7 @@ void Link::send_notes(Composer packet) {
 
 void Link::add_notes(Composer& out, size_t most_bytes) {
   while (allowance_.is_owed() && has_room_for<SlotGrant>(out, most_bytes) &&
-         station_.grants.has_room()) {
+         station_.grants.make_room()) {
     out.add_note(station_.grants.grant(peer()));
     allowance_.note_granted();
   }

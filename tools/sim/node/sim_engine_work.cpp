@@ -82,10 +82,11 @@ Duration SimEngine::byte_cost(uint64_t bytes) const {
   return Duration(static_cast<int64_t>(bytes * world_.host.byte_cpu_ns));
 }
 
-// Where cards move the bytes, it is one of the costs of our own code.
+// Where cards move the bytes, a machine need not name it: it comes with our own transport.
 Duration SimEngine::checksum_cost(const protocol::Envelope& envelope) const {
-  if (!copies_payloads_ && !wire_) return Duration::zero();
-  return scaled(Duration(payload_bytes(envelope)), world_.host.checksum_ns);
+  const double named_ns = world_.host.checksum_ns;
+  return scaled(Duration(payload_bytes(envelope)),
+                wire_ && named_ns == 0 ? 1 / kUsualChecksumGbyte : named_ns);
 }
 
 bool SimEngine::start_sending() {
