@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "net/fabric/domain.hpp"
 #include "net/fabric/port.hpp"
 #include "net/transport_fixture.hpp"
 
@@ -76,6 +77,38 @@ TEST_P(Provider, IgnoresAStranger) {
     ASSERT_TRUE(a.losses.empty() && b.losses.empty());
   }
   EXPECT_TRUE(bodies_last(b.frames) == bodies_last(sent));
+}
+
+// It crashes libfabric 1.17's net;ofi_rxm, so only tests/rdma/open_bugs_test.py runs it.
+TEST_P(Provider, DISABLED_IgnoresPacketsThatAreTooLong) {
+  connect(a, b, 1);
+  Bytes packet(20'000);
+  std::vector<fi_context2> sends(300);
+  Domain stranger(GetParam().substr(GetParam().find(':') + 1), kLoopback);
+  stranger.enable();
+  const auto region = stranger.register_memory(packet, Access::kSource);
+  const TransportAddress& victim = addresses.at(1);
+  fi_addr_t to = 0;
+  ASSERT_EQ(fi_av_insert(stranger.routes(), &victim.data[victim.bytes - stranger.address().size()],
+                         1, &to, 0, nullptr),
+            1);
+  std::cout << "SENDING" << std::endl;
+  size_t sent = 0;
+  run_until(
+      [&] {
+        if (fi_send(stranger.endpoint(), packet.data(), packet.size(), region->descriptor, to,
+                    &sends[sent]) == 0) {
+          ++sent;
+        }
+        fi_cq_data_entry entry{};
+        fi_cq_read(stranger.completions(), &entry, 1);
+        return sent == sends.size();
+      },
+      20s);
+  std::cout << "Sent " << sent << std::endl;
+  run_for(100ms);
+  connect(a, b, 1);
+  stranger.close_endpoint();
 }
 
 // To the receiver, a body that has changed since its checksum was kept is one damaged on the way.

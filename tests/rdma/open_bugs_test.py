@@ -103,6 +103,13 @@ class Software(FabricTest):
             job.promise_ends("ok", 5, seconds=10)
             job.close()
 
+    @expected_to_fail
+    def test_a_strangers_long_packets_are_ignored(self):
+        played = run("env", "LATECOMER_TRANSPORT=libfabric:net;ofi_rxm", CLIENT.with_name("net_test"),
+                     "--gtest_also_run_disabled_tests", "--gtest_filter=*IgnoresPacketsThatAreTooLong*")
+        self.assertIn("SENDING", played.stdout)
+        promise(played.returncode == 0, f"the receiver ended with status {played.returncode}")
+
 
 class SoftwareLinks(ProgramTest):
     def keeps_promises(self, scenario, seed):
@@ -133,7 +140,6 @@ class Verbs(FabricTest):
         os.kill(job.pid(1), signal.SIGCONT)
         job.promise_ends("blames", 2, seconds=20)
 
-    @expected_to_fail
     def test_failed_communicators_give_back_their_locked_memory(self):
         job = self.job(2, 2, "abandon", timeout_s=20)
         kib = [int(line.split()[0]) for line in job.await_lines("VmPin:", 3)]
