@@ -1,5 +1,7 @@
 # Why a late remote write cannot give a wrong answer
 
+Only slots are written to now, and they are copied out: [windows and places could not be made safe](bugs/strangers-write-believed.md) from strangers.
+
 **Decision.** Nothing is ever revoked. Memory that a peer may write to stays registered, mapped and unused for anything else until the write has
 landed, the peer has given the grant back, or our endpoint is closed. No timeout, failure, shrink or loss of the peer ends a grant.
 

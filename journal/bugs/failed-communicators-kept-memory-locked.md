@@ -1,0 +1,11 @@
+# Failed communicators kept their memory locked
+
+**Showed.** Over verbs, each communicator that failed in an allreduce kept up to 64 MiB locked, and after a few the healthy world failed too.
+
+**Cause.** Its results were open to remote writes, and a paused peer might still have written there.
+
+**Fix.** [Results are no longer open to writes](strangers-write-believed.md), so nothing has to be kept.
+
+**Test.** `test_failed_communicators_give_back_their_locked_memory` in `tests/rdma/open_bugs_test.py`, which is no longer expected to fail.
+
+**Cost.** None beyond that of the seals.
