@@ -15,7 +15,7 @@ replays were not recognized.
 - What is not sealed is ignored. If it was a peer's, its serial leaves a gap beyond which nothing is acknowledged, so the sender finds the path dead
   whatever other traffic there is. If its password or 64 bits of data show that it was the peer's, the error comes at once.
 
-**Test.** `Provider.IgnoresAStranger` in `tests/net/provider_test.cpp`, which failed before over `tcp;ofi_rxm` and `net;ofi_rxm`, and also runs over verbs.
+**Test.** `Provider.IgnoresAStranger` in `tests/net/provider_test.cpp`, which failed before over `verbs`, `tcp;ofi_rxm` and `net;ofi_rxm`.
 `Believes.*` in `tests/net/seals_test.cpp` has made-up and guessed marks, replays, and writes to all open memory. With any one of five checks taken out, some of those failed.
 
 **Cost.** Modelled, `karsvik` at 8,192 ranks takes **1,944 us a step in place of 1,606** (seed 231, 20 steps), and its 99th percentile 2,070 in place of 1,707. The engines
