@@ -18,7 +18,7 @@ replays were not recognized.
 **Test.** `Provider.IgnoresAStranger` in `tests/net/provider_test.cpp`, which failed before over `verbs`, `tcp;ofi_rxm` and `net;ofi_rxm`.
 `Believes.*` in `tests/net/seals_test.cpp` has made-up and guessed marks, replays, and writes to all open memory. With any one of five checks taken out, some of those failed.
 
-**Cost.** Modelled, `karsvik` at 8,192 ranks takes **1,944 us a step in place of 1,606** (seed 231, 20 steps), and its 99th percentile 2,070 in place of 1,707. The engines
+**Cost.** Modelled, `karsvik` at 8,192 ranks takes **1,944 us a step in place of 1,606** (seed 231, 20 steps), and its 99th percentile 2,070 in place of 1,707. The fixed grid, on the same transport and with its old tuning, takes 1,797 in place of 1,609. The engines
 now pay a checksum at each end (40 GB/s) and a copy at the receiver, and a result costs them as much as a contribution. That last figure is assumed: the engine's costs were not measured
 again. Nothing was tuned to win this back.
 

@@ -5,6 +5,7 @@
 
 #include "net/fabric/link.hpp"
 #include "net/fabric/transport.hpp"
+#include "net/stall_clock.hpp"
 #include "net/transport_fixture.hpp"
 #include "net/unkind_fabric.hpp"
 
@@ -33,11 +34,16 @@ class Push : protected HoldsFabric, public TransportFixture {
       });
     }));
   }
-  // Each miss earns the sender some slots.
+  // Each miss earns the sender some slots. On a busy machine, it may take so long that they have
+  // been given back.
   void earn_slots(Process& from, JobRank to, int misses) {
-    for (int i = 0; i < misses; ++i)
-      from.transport->send(to, Lane::kBulk, {}, body_of(Bytes(9000)));
-    settle();
+    for (int tries = 0; tries < 20; ++tries) {
+      const Time start = monotonic_now();
+      for (int i = 0; i < misses; ++i)
+        from.transport->send(to, Lane::kBulk, {}, body_of(Bytes(9000)));
+      settle();
+      if (monotonic_now() - start < (kTicksUntilSlotsReturn - 1) * kStallCheckPeriod) return;
+    }
   }
   // Rank 1 gives rank 0 up, while that is paused with its grants.
   void lose_a() {
