@@ -43,7 +43,6 @@ ProgressEngine::ProgressEngine(Dependencies dependencies, std::unique_ptr<net::T
   transport_->start(
       roster.self, [&roster](JobRank rank) { return roster.cards.at(rank).transport; }, roster.key,
       deps_.self.doorbell_fd());
-  transport_->use_slots_of(slots_);
 }
 
 ProgressEngine::~ProgressEngine() {
@@ -273,9 +272,13 @@ void ProgressEngine::add_driver(const std::shared_ptr<const Group>& group, uint3
                                                .tuning = deps_.tuning,
                                                .role = {number, group->info.engines},
                                                .stats = &group->memory->header().stats};
-  const CommDriver::Services services{
-      pacer_,      tally_, deps_.watchdog,           deps_.paths, deps_.core_budget,
-      *transport_, slots_, deps_.settings.over_tcp()};
+  const CommDriver::Services services{pacer_,
+                                      tally_,
+                                      deps_.watchdog,
+                                      deps_.paths,
+                                      deps_.core_budget,
+                                      *transport_,
+                                      deps_.settings.over_tcp()};
   auto made = std::make_unique<CommDriver>(group, services, options);
   const CommId id = made->id();
   CommDriver& driver = *drivers_.emplace_back(id, std::move(made)).second;

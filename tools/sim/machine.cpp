@@ -9,7 +9,6 @@ namespace lc::sim {
 namespace {
 
 // XXH3 with AVX2, on bytes that are in a cache.
-constexpr double kUsualChecksumGbyte = 40;
 
 using workload::KeyFile;
 
