@@ -1,18 +1,16 @@
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/environment.hpp"
 #include "base/error.hpp"
 #include "bootstrap/exchange.hpp"
 #include "bootstrap/interface.hpp"
+#include "bootstrap/lone_rank.hpp"
 #include "bootstrap/variables.hpp"
 
 namespace lc::bootstrap {
 namespace {
-
-// Where launchers state the size of a job, the most specific first.
-constexpr const char* kSizeVariables[] = {"WORLD_SIZE",           "PMI_SIZE",
-                                          "OMPI_COMM_WORLD_SIZE", "MV2_COMM_WORLD_SIZE",
-                                          "SLURM_STEP_NUM_TASKS", "SLURM_NTASKS"};
 
 bool is_set(const char* name) { return environment_value(name).has_value(); }
 
@@ -43,38 +41,56 @@ std::unique_ptr<Exchange> through_rendezvous(Place place, const Settings& settin
 
 // Otherwise a launcher that we cannot talk to would quietly yield many copies of rank 0 of 1.
 void require_job_of_one() {
-  for (const char* name : kSizeVariables) {
-    const auto size = environment_value(name);
-    if (size == "1") return;
-    if (!size) continue;
+  const auto* stated = std::ranges::find_if(kSizeVariables, is_set);
+  const char* name = stated != std::end(kSizeVariables) ? *stated : "SLURM_NTASKS";
+  if (const std::string size = environment_value(name).value_or("1"); size != "1") {
     throw Error(LC_ERR_STARTUP,
                 fmt::format("{}={} says that this process is not alone, but nothing says how to "
                             "reach the others: use `latecomer run`, mpirun, srun --mpi=pmix or "
                             "--mpi=pmi2, or set RANK, WORLD_SIZE, MASTER_ADDR and MASTER_PORT. To "
                             "run alone, set WORLD_SIZE=1",
-                            name, *size));
+                            name, size));
   }
   if (is_set("RANK")) number_variable("RANK", 0, 0);
+}
+
+struct Found {
+  std::unique_ptr<Exchange> exchange;
+  const char* sign = "";  // As `require_alone` wants it.
+};
+
+Found find_launcher(const Settings& settings) {
+  if (is_set(kLauncherFdVariable)) return {through_launcher(settings), kLauncherFdVariable};
+  // These are set on purpose, whereas a batch system may offer PMI to whatever it starts.
+  if (is_set("MASTER_ADDR") && is_set("RANK")) {
+    return {through_rendezvous(read_place("RANK", "WORLD_SIZE"), settings), "TORCHELASTIC_RUN_ID"};
+  }
+#ifdef LATECOMER_HAVE_PMIX
+  // An inherited descriptor can only come from the nearest launcher, so it goes first.
+  if (is_set("PMIX_RANK") && !is_set("PMI_FD")) {
+    return {open_pmix_exchange(settings), "PMIX_NAMESPACE"};
+  }
+#endif
+  if (is_set("PMI_FD")) return {open_pmi_exchange(settings), "PMI_FD"};
+  if (is_set("PMI_PORT")) return {open_pmi_exchange(settings), "PMI_PORT"};
+  if (is_set("MASTER_ADDR") && is_set("SLURM_STEP_NUM_TASKS")) {
+    return {through_rendezvous(read_place("SLURM_PROCID", "SLURM_STEP_NUM_TASKS"), settings)};
+  }
+  return {};
 }
 
 }  // namespace
 
 std::unique_ptr<Exchange> find_exchange(const lc_config& config, const Settings& settings) {
   if (config.allgather != nullptr) return open_caller_exchange(config);
-  if (is_set(kLauncherFdVariable)) return through_launcher(settings);
-  // These are set on purpose, whereas a batch system may offer PMI to whatever it starts.
-  if (is_set("MASTER_ADDR") && is_set("RANK")) {
-    return through_rendezvous(read_place("RANK", "WORLD_SIZE"), settings);
-  }
-#ifdef LATECOMER_HAVE_PMIX
-  // An inherited descriptor can only come from the nearest launcher, so it goes first.
-  if (is_set("PMIX_RANK") && !is_set("PMI_FD")) return open_pmix_exchange(settings);
-#endif
-  if (is_set("PMI_FD") || is_set("PMI_PORT")) return open_pmi_exchange(settings);
-  if (is_set("MASTER_ADDR") && is_set("SLURM_STEP_NUM_TASKS")) {
-    return through_rendezvous(read_place("SLURM_PROCID", "SLURM_STEP_NUM_TASKS"), settings);
+  auto [exchange, sign] = find_launcher(settings);
+  if (exchange) {
+    if (exchange->place().size == 1) require_alone(sign);
+    return std::move(exchange);
   }
   require_job_of_one();
+  // No launcher sets WORLD_SIZE without RANK, so that is the user's own word.
+  if (!is_set("WORLD_SIZE") || is_set("RANK")) require_alone("");
   return open_tree_exchange({}, {}, settings);
 }
 

@@ -54,6 +54,8 @@ class RejoinRendezvous {
   RejoinRendezvous(Rendezvous rendezvous, Settings settings, Welcome first);
 
   const Welcome& first_welcome() const { return first_; }
+  // Random, and the same for all its launchers.
+  uint64_t job() const { return own_.job; }
   uint32_t own_ranks() const { return rendezvous_.ranks; }
 
   // Waits until all ranks of the job are waiting, and returns the tree for a try. Returns nothing

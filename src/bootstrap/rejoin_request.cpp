@@ -7,6 +7,7 @@
 
 #include "base/clock.hpp"
 #include "base/environment.hpp"
+#include "bootstrap/lone_rank.hpp"
 #include "bootstrap/rank_list.hpp"
 #include "bootstrap/variables.hpp"
 
@@ -89,6 +90,7 @@ bool takes_replacements() { return environment_value(kRestartableVariable).value
 RejoinTry await_all_ranks(uint32_t slow_tries, Time deadline, const Settings& settings) {
   Place place{.size = number_variable("WORLD_SIZE", 1, kMaxRanks)};
   place.rank = number_variable("RANK", 0, place.size - 1);
+  if (place.size == 1) require_alone(kRejoinFdVariable);
   Link launcher = send_request({place.rank, slow_tries});
   MissingRanks missing;
   while (std::optional<Message> message = launcher.await_message(deadline)) {

@@ -126,7 +126,9 @@ JoinResult attach_to_tree(const Rendezvous& rendezvous, Welcome welcome, Link ho
 JoinResult form_tree(const Rendezvous& rendezvous, const Settings& settings) {
   if (rendezvous.members == 1) {
     const Join alone{.ranks = rendezvous.ranks, .nodes = rendezvous.nodes};
-    return {.welcome = RendezvousHost::number_ranks({&alone, 1}).front()};
+    Welcome welcome = RendezvousHost::number_ranks({&alone, 1}).front();
+    welcome.tree_key = net::random_key();  // The job's id is made from it.
+    return {.welcome = std::move(welcome)};
   }
   const Time deadline = monotonic_now() + settings.startup_timeout;
   const net::JobKey key = net::key_from_secret(settings.secret);

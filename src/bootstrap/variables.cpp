@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <climits>
+#include <fstream>
 
 #include "base/environment.hpp"
 #include "base/error.hpp"
@@ -33,6 +34,15 @@ Fd socket_variable(const char* name) {
   Fd copy(::fcntl(fd, F_DUPFD_CLOEXEC, 0));
   if (!copy) throw_errno(LC_ERR_RESOURCE, "copy the connection to the launcher");
   return copy;
+}
+
+std::optional<std::string> variable_at_start(pid_t pid, std::string_view name) {
+  const std::string prefix = fmt::format("{}=", name);
+  std::ifstream environment(fmt::format("/proc/{}/environ", pid));
+  for (std::string entry; std::getline(environment, entry, '\0');) {
+    if (entry.starts_with(prefix)) return entry.substr(prefix.size());
+  }
+  return std::nullopt;
 }
 
 }  // namespace lc::bootstrap

@@ -3,6 +3,8 @@
 // Reading what a launcher has left in the environment. Each throws LC_ERR_STARTUP if it is wrong.
 
 #include <cstdint>
+#include <optional>
+#include <string>
 
 #include "base/fd.hpp"
 
@@ -13,5 +15,8 @@ uint32_t number_variable(const char* name, uint32_t first, uint32_t last);
 
 // A copy of the inherited socket whose number is in the variable. The original stays open.
 Fd socket_variable(const char* name);
+
+// What another process's variable was when it started. Nothing if we may not look. Does not throw.
+std::optional<std::string> variable_at_start(pid_t pid, std::string_view name);
 
 }  // namespace lc::bootstrap

@@ -1,4 +1,8 @@
 #include <fmt/core.h>
+#include <unistd.h>
+
+#include <iostream>
+#include <system_error>
 
 #include "base/edit_distance.hpp"
 #include "base/error.hpp"
@@ -44,9 +48,7 @@ std::vector<const char*> with_np_as_n(std::span<char*> argv) {
   return words;
 }
 
-}  // namespace
-
-int main(int argc, char** argv) {
+int run_command(int argc, char** argv) {
   CLI::App app("Exact collectives for ranks that arrive at different times.", "latecomer");
   app.set_version_flag("--version", "latecomer " LATECOMER_VERSION);
   app.require_subcommand(1);
@@ -76,4 +78,23 @@ int main(int argc, char** argv) {
     return EXIT_FAILURE;
   }
   return EXIT_SUCCESS;
+}
+
+// Some file systems report a full disk only when a descriptor is closed.
+bool is_output_written() {
+  errno = 0;
+  if (!std::cout.flush() || std::fflush(stdout) != 0 || std::ferror(stdout) != 0) return false;
+  const int copy = ::dup(STDOUT_FILENO);
+  return copy < 0 || ::close(copy) == 0;
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  const int code = run_command(argc, argv);
+  if (is_output_written()) return code;
+  // The reason is lost if it was an earlier write that failed.
+  const std::string reason = errno != 0 ? ": " + std::generic_category().message(errno) : "";
+  std::cerr << "latecomer: cannot write standard output" << reason << '\n';
+  return code != EXIT_SUCCESS ? code : EXIT_FAILURE;
 }

@@ -41,6 +41,7 @@ void become(const ProcessSpec& spec, pid_t parent, char* const* arguments,
   for (const int fd : spec.inherited_fds) ::fcntl(fd, F_SETFD, 0);
   bind_to(spec.cpus);
   ::setrlimit(RLIMIT_NOFILE, &spec.open_files);
+  ::setrlimit(RLIMIT_LOCKS, &spec.file_locks);
   sigset_t none;
   sigemptyset(&none);
   ::sigprocmask(SIG_SETMASK, &none, nullptr);

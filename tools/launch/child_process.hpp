@@ -30,6 +30,7 @@ struct ProcessSpec {
   std::vector<int> inherited_fds;
   Cpus cpus;
   rlimit open_files{};
+  rlimit file_locks{};
 };
 
 // The program could not be run. Carries the exit code that a shell would give.

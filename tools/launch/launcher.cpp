@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
-#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -63,9 +62,11 @@ class Launcher {
         settings_(settings),
         open_files_(open_files),
         welcome_(met.rejoin.first_welcome()),
+        job_(met.rejoin.job()),
+        reaper_(mpi_folders_.tops()),
         allgather_(std::move(met.tree), bootstrap::count_ranks(welcome_.nodes), name_),
         rejoin_(std::move(met.rejoin), settings, name_),
-        pmi_(allgather_, welcome_.nodes, [this] { make_node_folders(); }),
+        pmi_(allgather_, job_, welcome_.nodes, [this] { make_mpi_folders(); }),
         shutdown_(reaper_, running_, options.grace, [this](const auto& text) { say(text); }) {}
 
   int run() {
@@ -86,7 +87,9 @@ class Launcher {
       say(fmt::format("on {}: {}", host_, exit_statuses_.summary()));
     // One more Ctrl-C should not cut the report short, but must end a wait for a stalled reader.
     if (!relay_.finish_within(2s)) signals_.release();
-    return exit_statuses_.exit_code(shutdown_.abort_code());
+    const bool all_written = relay_.finish();
+    const int code = exit_statuses_.exit_code(shutdown_.abort_code());
+    return code == 0 && !all_written ? EXIT_FAILURE : code;
   }
 
  private:
@@ -115,10 +118,10 @@ class Launcher {
     Ends pmi = open_socket_pair();
     spec.inherited_fds = {link.theirs.get(), pmi.theirs.get(), rejoin_.ranks_fd()};
     spec.variables = rank_variables(placement, welcome_);
-    spec.variables.merge(reaper_.mark(placement.rank));
-    spec.variables.merge(mpi_variables(placement, bootstrap::count_ranks(welcome_.nodes),
-                                       pmi.theirs.get(), reaper_.scratch(),
-                                       options_.ranks > allowed_cpu_count()));
+    reaper_.mark(placement.rank, spec);
+    spec.variables.merge(mpi_folders_.variables(placement.node));
+    spec.variables.merge(mpi_variables(placement, job_, bootstrap::count_ranks(welcome_.nodes),
+                                       pmi.theirs.get(), options_.ranks > allowed_cpu_count()));
     spec.variables[bootstrap::kLauncherFdVariable] = std::to_string(link.theirs.get());
     spec.variables[bootstrap::kRejoinFdVariable] = std::to_string(rejoin_.ranks_fd());
     spec.variables["LATECOMER_RESTART_COUNT"] = std::to_string(slot.restarts);
@@ -130,10 +133,9 @@ class Launcher {
     pmi_.add_rank(placement.rank, std::move(pmi.ours));
   }
 
-  void make_node_folders() const {
-    if (::mkdir(reaper_.scratch().c_str(), S_IRWXU) != 0) return;
-    for (const RankSlot& slot : slots_) {
-      ::mkdir((reaper_.scratch() / std::to_string(slot.placement.node)).c_str(), S_IRWXU);
+  void make_mpi_folders() const {
+    for (uint32_t node = 0; node < options_.emulated_nodes; ++node) {
+      mpi_folders_.make(welcome_.first_node + node);
     }
   }
 
@@ -220,6 +222,8 @@ class Launcher {
   const std::string name_ = fmt::format("the launcher of node {} ({})", options_.launcher, host_);
   const rlimit open_files_;
   const bootstrap::Welcome welcome_;
+  const uint64_t job_;
+  const MpiFolders mpi_folders_;
   Signals signals_;
   OutputRelay relay_;
   std::vector<RankSlot> slots_;

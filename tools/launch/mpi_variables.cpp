@@ -1,9 +1,24 @@
 #include "launch/mpi_variables.hpp"
 
+#include <fmt/format.h>
+#include <sys/stat.h>
+
 #include "base/environment.hpp"
+#include "bootstrap/rejoin_host.hpp"
 
 namespace lc::launch {
 namespace {
+
+constexpr const char* kFolderVariables[] = {
+    "OMPI_MCA_btl_vader_backing_directory", "OMPI_MCA_osc_sm_backing_directory",
+    "OMPI_MCA_osc_rdma_backing_directory", "OMPI_MCA_shmem_mmap_backing_file_base_dir",
+    "OMPI_MCA_orte_tmpdir_base"};
+
+// With its parents, which may be the folders of a launcher above us that has not needed them.
+void make_private_folder(const std::filesystem::path& folder) {
+  std::filesystem::path so_far;
+  for (const auto& part : folder) ::mkdir((so_far /= part).c_str(), S_IRWXU);
+}
 
 // Relative to this program, as built or as installed.
 std::filesystem::path find_pmi_library() {
@@ -16,19 +31,37 @@ std::filesystem::path find_pmi_library() {
 
 }  // namespace
 
-Variables mpi_variables(const RankPlacement& placement, uint32_t job_ranks, int pmi_fd,
-                        const std::filesystem::path& scratch, bool oversubscribed) {
-  // Nodes that share a machine would otherwise give their shared memory the same names.
-  const std::string folder = scratch / std::to_string(placement.node);
-  Variables variables = {{"OMPI_MCA_btl_vader_backing_directory", folder},
-                         {"OMPI_MCA_orte_tmpdir_base", folder}};
-  if (oversubscribed) variables.emplace("OMPI_MCA_mpi_yield_when_idle", "1");
-  // So far these were advice, and the user's own values stand.
-  std::erase_if(variables,
-                [](const auto& entry) { return environment_value(entry.first.c_str()); });
+MpiFolders::MpiFolders() {
+  const char* usual = ::access("/dev/shm", W_OK) == 0 ? "/dev/shm" : "/tmp";
+  std::map<std::filesystem::path, uint64_t> ids;
+  for (const char* variable : kFolderVariables) {
+    const auto parent = std::filesystem::absolute(environment_value(variable).value_or(usual));
+    const uint64_t id = ids.try_emplace(parent, bootstrap::random_id()).first->second;
+    tops_[variable] = parent / fmt::format("latecomer-{:016x}", id);
+  }
+}
 
+std::vector<std::filesystem::path> MpiFolders::tops() const {
+  std::vector<std::filesystem::path> tops;
+  tops.reserve(tops_.size());
+  for (const auto& [variable, top] : tops_) tops.push_back(top);
+  return tops;
+}
+
+void MpiFolders::make(uint32_t node) const {
+  for (const auto& [variable, folder] : variables(node)) make_private_folder(folder);
+}
+
+Variables MpiFolders::variables(uint32_t node) const {
+  Variables variables;
+  for (const auto& [variable, top] : tops_) variables[variable] = top / std::to_string(node);
+  return variables;
+}
+
+Variables mpi_variables(const RankPlacement& placement, uint64_t job, uint32_t job_ranks,
+                        int pmi_fd, bool oversubscribed) {
   static const std::string library = find_pmi_library();
-  variables.insert({
+  Variables variables = {
       {"PMI_FD", std::to_string(pmi_fd)},
       {"PMI_RANK", std::to_string(placement.rank)},
       {"PMI_SIZE", std::to_string(job_ranks)},
@@ -36,7 +69,11 @@ Variables mpi_variables(const RankPlacement& placement, uint32_t job_ranks, int 
       // choosing: see pmi_library.cpp. Ids from 32768 up leave its peers unreachable.
       {"FLUX_JOB_ID", "1"},
       {"FLUX_PMI_LIBRARY_PATH", library},
-  });
+      // By this PSM and libfabric tell jobs apart. Open MPI would make it from that id.
+      {"OMPI_MCA_orte_precondition_transports", fmt::format("{0:016x}-{0:016x}", job)},
+  };
+  constexpr const char* kYield = "OMPI_MCA_mpi_yield_when_idle";
+  if (oversubscribed && !environment_value(kYield)) variables.emplace(kYield, "1");
   return variables;
 }
 

@@ -6,9 +6,26 @@
 
 namespace lc::launch {
 
+// Open MPI names the files behind its shared memory by the host and by a job id that is always
+// 1 here, and opens them even if they exist. So each node of each job gets private folders for
+// them: inside those that the user has chosen, or else in memory if possible. Their names are
+// unguessable, so that nobody can have put anything there.
+class MpiFolders {
+ public:
+  MpiFolders();
+
+  // Those that hold all the others. None exists until `make` is called.
+  std::vector<std::filesystem::path> tops() const;
+  void make(uint32_t node) const;
+  Variables variables(uint32_t node) const;
+
+ private:
+  std::map<std::string, std::filesystem::path> tops_;  // By variable.
+};
+
 // What makes MPICH, and Open MPI 4, turn to the PMI server at `pmi_fd`. Harmless to other programs.
-// `scratch` must exist by the time that MPI_Init needs it, with a folder named after each node.
-Variables mpi_variables(const RankPlacement& placement, uint32_t job_ranks, int pmi_fd,
-                        const std::filesystem::path& scratch, bool oversubscribed);
+// `job` is random, and the same on every machine.
+Variables mpi_variables(const RankPlacement& placement, uint64_t job, uint32_t job_ranks,
+                        int pmi_fd, bool oversubscribed);
 
 }  // namespace lc::launch

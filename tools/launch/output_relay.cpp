@@ -1,6 +1,9 @@
 #include "launch/output_relay.hpp"
 
+#include <fmt/format.h>
 #include <poll.h>
+
+#include <system_error>
 
 #include "bootstrap/change_watcher.hpp"
 
@@ -40,6 +43,12 @@ void OutputRelay::start() {
 bool OutputRelay::finish_within(Duration time_limit) {
   stop_.theirs = Fd();
   return thread_.wait_for(time_limit) == std::future_status::ready;
+}
+
+bool OutputRelay::finish() {
+  stop_.theirs = Fd();
+  thread_.get();
+  return !failed_;
 }
 
 void OutputRelay::run() {
@@ -82,8 +91,17 @@ void OutputRelay::emit(Source& source, size_t bytes) {
     rest.remove_prefix(line.size());
   }
   source.held.erase(0, bytes);
-  // When our reader has gone, the rank should find that out as it would without us.
-  if (!write_all(source.stream, text)) source.pipe = Fd();
+  if (write_all(source.stream, text)) return;
+  note_failure(source.stream);
+  source.pipe = Fd();  // The rank should find that out, as it would without us.
+}
+
+// A rank whose last write we have accepted will never know, so it is for us to tell.
+void OutputRelay::note_failure(int stream) {
+  const std::string reason = std::generic_category().message(errno);
+  if (std::exchange(failed_, true)) return;
+  write_all(STDERR_FILENO, fmt::format("latecomer: cannot write the ranks' standard {}: {}\n",
+                                       stream == STDOUT_FILENO ? "output" : "error", reason));
 }
 
 }  // namespace lc::launch

@@ -22,6 +22,8 @@ class OutputRelay {
   void start();
   // Passes on what has been written so far, and stops. False if that is not done in time.
   bool finish_within(Duration time_limit);
+  // The same, however long it takes. False if something could not be written, which has been said.
+  bool finish();
 
  private:
   struct Source {
@@ -34,9 +36,11 @@ class OutputRelay {
   void run();
   void relay(Source& source);
   void emit(Source& source, size_t bytes);
+  void note_failure(int stream);
 
   std::vector<Source> sources_;
   std::array<const Source*, 3> mid_line_{};  // By stream: whose unfinished line it ends with.
+  bool failed_ = false;
   Ends stop_ = open_pipe();
   std::future<void> thread_;  // Last, because its destructor waits for the thread.
 };

@@ -23,9 +23,9 @@ std::string process_mapping(std::span<const NodeRun> nodes) {
 
 }  // namespace
 
-PmiServer::PmiServer(AllgatherTree& allgather, std::span<const NodeRun> nodes,
+PmiServer::PmiServer(AllgatherTree& allgather, uint64_t job, std::span<const NodeRun> nodes,
                      std::function<void()> on_init)
-    : allgather_(allgather), ranks_(count_ranks(nodes)), on_init_(std::move(on_init)) {
+    : allgather_(allgather), job_(job), ranks_(count_ranks(nodes)), on_init_(std::move(on_init)) {
   // Without it MPICH goes by host names, which is slower but right for real machines.
   if (std::string mapping = process_mapping(nodes);
       mapping.size() < kPmiValueBytes - kPmiKeyBytes) {
@@ -58,7 +58,7 @@ std::optional<std::string> PmiServer::answer(Client& client, const PmiLine& requ
   const std::string command = request["cmd"];
   if (command == "get") return look_up(request["key"]);
   if (command == "get_appnum") return "cmd=appnum appnum=0";
-  if (command == "get_my_kvsname") return "cmd=my_kvsname kvsname=latecomer";
+  if (command == "get_my_kvsname") return fmt::format("cmd=my_kvsname kvsname=lc{:016x}", job_);
   if (command == "get_universe_size") return fmt::format("cmd=universe_size size={}", ranks_);
   if (command == "get_maxes") {
     return fmt::format("cmd=maxes kvsname_max={} keylen_max={} vallen_max={}", kPmiNameBytes,

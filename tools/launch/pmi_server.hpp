@@ -16,8 +16,8 @@ namespace lc::launch {
 class PmiServer {
  public:
   // `on_init` is called before a rank's session begins.
-  PmiServer(bootstrap::AllgatherTree& allgather, std::span<const bootstrap::NodeRun> nodes,
-            std::function<void()> on_init);
+  PmiServer(bootstrap::AllgatherTree& allgather, uint64_t job,
+            std::span<const bootstrap::NodeRun> nodes, std::function<void()> on_init);
 
   void add_rank(JobRank rank, Fd socket);
 
@@ -48,6 +48,7 @@ class PmiServer {
   void end_barrier(const bootstrap::Table& table);
 
   bootstrap::AllgatherTree& allgather_;
+  uint64_t job_;  // Names the store, and MPICH takes that name for the job's identity.
   uint32_t ranks_;
   std::function<void()> on_init_;
   bootstrap::ChangeWatcher watcher_;

@@ -2,8 +2,9 @@
 
 #include <sys/types.h>
 
+#include <cstdint>
 #include <map>
-#include <string>
+#include <set>
 #include <vector>
 
 namespace lc::launch {
@@ -12,17 +13,26 @@ namespace lc::launch {
 // under a profiler, so the launcher's own children are not the whole job.
 class ProcessTable {
  public:
+  // A process's number, and when it started: numbers are used again.
+  using Identity = std::pair<pid_t, uint64_t>;
+
   ProcessTable();
 
-  // Does not include `ancestor`.
-  std::vector<pid_t> descendants(pid_t ancestor) const;
+  Identity identity(pid_t pid) const { return {pid, processes_.at(pid).started_ticks}; }
+  // All but those that only wait to be reaped.
+  std::vector<pid_t> living() const;
+  // Does not include `ancestor`, nor those that are `spared` and their descendants.
+  std::vector<pid_t> descendants(pid_t ancestor, const std::set<Identity>& spared = {}) const;
   // Whether it, or a descendant, has been stopped by a signal. A debugger's stop does not count.
   bool stopped_within(pid_t ancestor) const;
-  // Those that started with `entry` (NAME=VALUE) in their environment.
-  std::vector<pid_t> started_with(const std::string& entry) const;
 
  private:
-  std::map<pid_t, char> states_;
+  struct Process {
+    char state = 0;
+    uint64_t started_ticks = 0;
+  };
+
+  std::map<pid_t, Process> processes_;
   std::multimap<pid_t, pid_t> children_;
 };
 

@@ -1,31 +1,58 @@
 #include "launch/reaper.hpp"
 
-#include <fmt/format.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <csignal>
 #include <thread>
 
-#include "launch/process_table.hpp"
-#include "net/auth.hpp"
+#include "base/environment.hpp"
+#include "bootstrap/rejoin_host.hpp"
+#include "bootstrap/variables.hpp"
 
 namespace lc::launch {
 namespace {
 
-constexpr const char* kMarkVariable = "LATECOMER_INTERNAL_JOB";
-constexpr const char* kRankMarkVariable = "LATECOMER_INTERNAL_JOB_RANK";
+constexpr const char* kMarkVariable = "LATECOMER_INTERNAL_MARK";
 // A process may fork while we look, so sweeps repeat; one that cannot die must not keep us.
 constexpr int kMaxSweeps = 500;
 constexpr Duration kSweepPause = std::chrono::milliseconds(10);
 
-void kill_marked(const char* variable, const std::string& value) {
+// Far above any limit that somebody has meant, and far below none.
+uint64_t random_mark() { return (1ULL << 62) | bootstrap::random_id() >> 3; }
+
+bool is_marked(pid_t pid, uint64_t first, uint64_t count) {
+  rlimit locks{};
+  if (::prlimit(pid, RLIMIT_LOCKS, nullptr, &locks) == 0 && locks.rlim_cur - first < count) {
+    return true;
+  }
+  const auto text = bootstrap::variable_at_start(pid, kMarkVariable);
+  return parse_number<uint64_t>(text.value_or("")).value_or(0) - first < count;
+}
+
+// And their descendants, which a launcher among them will have marked as its own.
+void kill_marked(uint64_t first, uint64_t count) {
   for (int i = 0; i < kMaxSweeps; ++i) {
-    const auto marked = ProcessTable().started_with(fmt::format("{}={}", variable, value));
+    const ProcessTable table;
+    std::vector<pid_t> marked = table.living();
+    std::erase_if(marked, [&](pid_t pid) { return !is_marked(pid, first, count); });
     if (marked.empty()) break;
-    for (const pid_t pid : marked) ::kill(pid, SIGKILL);
+    for (const pid_t pid : marked) {
+      for (const pid_t descendant : table.descendants(pid)) ::kill(descendant, SIGKILL);
+      ::kill(pid, SIGKILL);
+    }
     std::this_thread::sleep_for(kSweepPause);
   }
+}
+
+// The guardian of a launcher that is itself a rank must outlive the sweep of the outer job. It ends
+// by itself.
+void shed_mark() {
+  rlimit locks{};
+  ::getrlimit(RLIMIT_LOCKS, &locks);
+  locks.rlim_cur = locks.rlim_max;
+  ::setrlimit(RLIMIT_LOCKS, &locks);
+  if (char* mark = std::getenv(kMarkVariable)) *mark = '\0';  // NOLINT(concurrency-mt-unsafe)
 }
 
 // Reaps those that have ended.
@@ -39,11 +66,13 @@ bool have_children() {
 
 }  // namespace
 
-Reaper::Reaper()
-    : job_(fmt::format("{:016x}", WireReader(net::random_nonce()).get<uint64_t>())),
-      scratch_(std::filesystem::path(::access("/dev/shm", W_OK) == 0 ? "/dev/shm" : "/tmp") /
-               ("latecomer-" + job_)) {
+Reaper::Reaper(std::vector<std::filesystem::path> folders)
+    : first_mark_(random_mark()), folders_(std::move(folders)) {
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
+  if (have_children()) {
+    const ProcessTable table;
+    for (const pid_t pid : table.descendants(::getpid())) spared_.insert(table.identity(pid));
+  }
   Ends lifeline = open_socket_pair();
   pid_ = ::fork();
   if (pid_ < 0) throw_errno(LC_ERR_RESOURCE, "start a process");
@@ -51,19 +80,20 @@ Reaper::Reaper()
   lifeline_ = std::move(lifeline.ours);
 }
 
-Variables Reaper::mark(JobRank rank) const {
-  return {{kMarkVariable, job_}, {kRankMarkVariable, fmt::format("{}-{}", job_, rank)}};
+void Reaper::mark(JobRank rank, ProcessSpec& spec) const {
+  spec.variables[kMarkVariable] = std::to_string(first_mark_ + rank);
+  ::getrlimit(RLIMIT_LOCKS, &spec.file_locks);
+  spec.file_locks.rlim_cur = std::min<rlim_t>(first_mark_ + rank, spec.file_locks.rlim_max);
 }
 
-void Reaper::kill_remains(JobRank rank) const {
-  kill_marked(kRankMarkVariable, mark(rank).at(kRankMarkVariable));
-}
+void Reaper::kill_remains(JobRank rank) const { kill_marked(first_mark_ + rank, 1); }
 
 void Reaper::watch_launcher(int lifeline) const {
   // Holding nothing else, and out of reach of what is sent to the launcher's process group.
   ::dup2(lifeline, STDIN_FILENO);
   ::closefrom(STDIN_FILENO + 1);
   ::setpgid(0, 0);
+  shed_mark();
   ::prctl(PR_SET_NAME, "lc-guardian");
   sigset_t all;
   sigfillset(&all);
@@ -71,15 +101,16 @@ void Reaper::watch_launcher(int lifeline) const {
 
   char nothing = 0;
   std::ignore = ::read(STDIN_FILENO, &nothing, 1);
-  kill_marked(kMarkVariable, job_);
-  remove_scratch();
+  kill_marked(first_mark_, bootstrap::kMaxRanks);
+  remove_folders();
   ::_exit(EXIT_SUCCESS);
 }
 
-void Reaper::signal(int number) const {
-  for (const pid_t pid : ProcessTable().descendants(::getpid())) {
-    if (pid != pid_) ::kill(pid, number);
-  }
+bool Reaper::signal(int number) const {
+  std::vector<pid_t> job = ProcessTable().descendants(::getpid(), spared_);
+  std::erase(job, pid_);
+  for (const pid_t pid : job) ::kill(pid, number);
+  return !job.empty();
 }
 
 void Reaper::sweep() {
@@ -89,16 +120,15 @@ void Reaper::sweep() {
     ::kill(reaper, SIGKILL);
     ::waitpid(reaper, nullptr, 0);
   }
-  for (int i = 0; i < kMaxSweeps && have_children(); ++i) {
-    signal(SIGKILL);
+  for (int i = 0; i < kMaxSweeps && have_children() && signal(SIGKILL); ++i) {
     std::this_thread::sleep_for(kSweepPause);
   }
-  remove_scratch();
+  remove_folders();
 }
 
-void Reaper::remove_scratch() const {
+void Reaper::remove_folders() const {
   std::error_code ignored;
-  std::filesystem::remove_all(scratch_, ignored);
+  for (const auto& folder : folders_) std::filesystem::remove_all(folder, ignored);
 }
 
 }  // namespace lc::launch

@@ -2,29 +2,33 @@
 
 // Makes sure that no process of a job outlives its launcher.
 //
-// The launcher adopts its orphaned descendants, and kills what is left when it ends. If it is
-// killed itself, the kernel kills the ranks (see `spawn`), but not their children. For those, a
-// second process waits for the launcher's end, and finds them by a mark in their environment.
+// The launcher adopts its orphaned descendants, and kills what is left when it ends. It spares
+// those that it had before the job began: a shell that becomes the launcher leaves it its children,
+// such as the reader of its output.
+//
+// If the launcher is killed itself, the kernel kills the ranks (see `spawn`), but not their
+// children. For those, a second process waits for the launcher's end, and finds them by a number
+// that they inherit. That is in their environment, which they may clear or overwrite, and also in
+// their limit on file locks, which Linux keeps but has not enforced since 2.4.
 
 #include <filesystem>
 
 #include "launch/child_process.hpp"
+#include "launch/process_table.hpp"
 
 namespace lc::launch {
 
 class Reaper {
  public:
-  // Forks, so the process must have one thread.
-  Reaper();
+  // Forks, so the process must have one thread. `folders` go with the job.
+  explicit Reaper(std::vector<std::filesystem::path> folders);
   ~Reaper() { sweep(); }
 
-  // Every rank must start with these.
-  Variables mark(JobRank rank) const;
-  // A private folder, in memory if possible, that does not exist yet. It goes with the job.
-  const std::filesystem::path& scratch() const { return scratch_; }
+  // Every rank must start so.
+  void mark(JobRank rank, ProcessSpec& spec) const;
 
-  // To all of the job's processes.
-  void signal(int number) const;
+  // To all of the job's processes. Returns whether there were any.
+  bool signal(int number) const;
   // Kills what a rank that has ended may have left running, as when it was a script.
   void kill_remains(JobRank rank) const;
   // Kills and reaps them all.
@@ -32,10 +36,11 @@ class Reaper {
 
  private:
   [[noreturn]] void watch_launcher(int lifeline) const;
-  void remove_scratch() const;
+  void remove_folders() const;
 
-  std::string job_;  // Unguessable, so that nobody can have put anything at `scratch_`.
-  std::filesystem::path scratch_;
+  uint64_t first_mark_;  // Rank 0's. The other ranks' follow it.
+  std::vector<std::filesystem::path> folders_;
+  std::set<ProcessTable::Identity> spared_;
   Fd lifeline_;
   pid_t pid_ = -1;
 };

@@ -1,0 +1,60 @@
+#include "bootstrap/lone_rank.hpp"
+
+#include <fmt/format.h>
+
+#include <fstream>
+
+#include "base/environment.hpp"
+#include "base/error.hpp"
+#include "bootstrap/variables.hpp"
+
+namespace lc::bootstrap {
+namespace {
+
+// Zero if there is none, or we may not look.
+pid_t parent_of(pid_t pid) {
+  std::ifstream status(fmt::format("/proc/{}/status", pid));
+  pid_t parent = 0;
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("PPid:\t")) parent = parse_number<pid_t>(line.substr(6)).value_or(0);
+  }
+  return parent;
+}
+
+// Then one of our ancestors had the variable as we have it, but not yet the sign.
+bool comes_from_outside(const char* variable, const char* sign) {
+  if (!environment_value(sign)) return false;
+  for (pid_t pid = ::getppid(); pid > 0; pid = parent_of(pid)) {
+    if (variable_at_start(pid, variable) == environment_value(variable) &&
+        variable_at_start(pid, sign) != environment_value(sign)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void refuse_unless_outer(const char* variable, const std::string& sign) {
+  if (comes_from_outside(variable, sign.c_str())) return;
+  throw Error(
+      LC_ERR_STARTUP,
+      fmt::format("{}={} says that this process is not alone, but other variables say that "
+                  "its job has one rank. Unset those that are left over, such as RANK and "
+                  "WORLD_SIZE. To run each process alone, start it with `latecomer run -n 1`",
+                  variable, environment_value(variable).value_or("")));
+}
+
+}  // namespace
+
+void require_alone(const std::string& sign) {
+  const auto number = [](const char* variable) {
+    return parse_number<uint32_t>(environment_value(variable).value_or("")).value_or(0);
+  };
+  for (const char* variable : kSizeVariables) {
+    if (number(variable) > 1) refuse_unless_outer(variable, sign);
+  }
+  // These launchers need not state a size.
+  if (number("PMIX_RANK") > 0) refuse_unless_outer("PMIX_RANK", sign);
+  if (environment_value("PMI_PORT") && sign != "PMI_PORT") refuse_unless_outer("PMI_PORT", sign);
+}
+
+}  // namespace lc::bootstrap

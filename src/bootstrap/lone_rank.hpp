@@ -1,0 +1,23 @@
+#pragma once
+
+// Whether a process may be a job by itself.
+//
+// A larger job confirms its size by meeting: ranks that have it wrong find a place empty or taken
+// twice. A job of one meets nobody, so one variable that was left in the environment would turn
+// every rank of another launcher's job into a job of its own, with its own input for every sum.
+// So no launcher may say that the job is larger, unless it has only started the launcher that says
+// "one", as in `srun -n 4 latecomer run -n 1`.
+
+#include <string>
+
+namespace lc::bootstrap {
+
+// Where launchers state the size of a job, the most specific first.
+inline constexpr const char* kSizeVariables[] = {"WORLD_SIZE", "PMI_SIZE", "OMPI_COMM_WORLD_SIZE",
+                                                 "MV2_COMM_WORLD_SIZE", "SLURM_STEP_NUM_TASKS"};
+
+// `sign` is a variable that the launcher which says "one" sets for its ranks, or empty if there is
+// no such launcher. Throws LC_ERR_STARTUP.
+void require_alone(const std::string& sign);
+
+}  // namespace lc::bootstrap
