@@ -22,9 +22,11 @@ bool was_replaced(const Presence& launcher, const Presence& newest) {
          launcher_in(newest.lineups.front(), launcher.join.member) != launcher.launcher;
 }
 
-// Ranks that have been running are preferred, because they hold the program's state.
+// Ranks that have been running are preferred, because they hold the program's state. A spare
+// that has come early must not keep a founder from its place.
 auto precedence(const Presence& launcher) {
-  return std::tuple(is_ready(launcher), launcher.generation, is_numbered(launcher));
+  return std::tuple(is_ready(launcher), launcher.generation, is_numbered(launcher),
+                    launcher.only_replaces == 0);
 }
 
 bool keeps_majority(Launchers chosen, const Lineup& earlier) {
@@ -40,11 +42,17 @@ bool keeps_majority(Launchers chosen, const Lineup& earlier) {
   return is_majority(kept_ranks, ranks, is_kept(chosen.front()));
 }
 
+bool may_found(const Presence* launcher) {
+  return !is_numbered(*launcher) && launcher->only_replaces == 0;
+}
+
 bool keeps_every_majority(Launchers chosen) {
   std::set<Lineup> lineups;
   for (const Presence* launcher : chosen) {
     lineups.insert(launcher->lineups.begin(), launcher->lineups.end());
   }
+  // Then none has been in a world of the job, and they can only be a new one.
+  if (lineups.empty()) return std::ranges::all_of(chosen, may_found);
   return std::ranges::all_of(lineups,
                              [&](const Lineup& each) { return keeps_majority(chosen, each); });
 }

@@ -10,6 +10,9 @@
 // latest success and those of all its tries since, and the rule must hold for every one of them.
 // This is dynamic voting, as by Yeger Lotem, Keidar and Dolev (1997). Shrinking follows the same
 // rule, so that a shrunk communicator and a rejoined one always share a launcher too.
+//
+// Launchers that remember no lineup found a new job, unless one of them knows that it is a
+// replacement: from its command line, or because a job has given it its numbers.
 
 #include "bootstrap/messages.hpp"
 

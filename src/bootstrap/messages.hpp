@@ -116,6 +116,7 @@ struct Presence {
   Join join;
   uint64_t launcher = 0;         // Zero for one that started the job.
   uint8_t replaceable = 0;       // Whether the job takes replacements.
+  uint8_t only_replaces = 0;     // It has been told that the job exists, so it founds none.
   uint64_t job = 0;              // Zero until it has been given...
   JobRank first_rank = 0;        // ...these...
   uint32_t job_ranks = 0;        // ...numbers.
@@ -124,8 +125,8 @@ struct Presence {
   std::vector<JobRank> waiting;  // Its ranks that have asked to rejoin.
 
   auto fields() {
-    return std::tie(join, launcher, replaceable, job, first_rank, job_ranks, generation, lineups,
-                    waiting);
+    return std::tie(join, launcher, replaceable, only_replaces, job, first_rank, job_ranks,
+                    generation, lineups, waiting);
   }
 };
 

@@ -52,11 +52,14 @@ Link call(net::Endpoint address, const Settings& settings, Duration time_limit) 
 
 }  // namespace
 
-RejoinRendezvous::RejoinRendezvous(Rendezvous rendezvous, Settings settings)
+RejoinRendezvous::RejoinRendezvous(Rendezvous rendezvous, Settings settings, bool only_replaces)
     : rendezvous_(std::move(rendezvous)),
       settings_(std::move(settings)),
       address_(address_of(rendezvous_)),
-      own_{.join = join_of(rendezvous_), .launcher = random_id(), .replaceable = 1} {
+      own_{.join = join_of(rendezvous_),
+           .launcher = random_id(),
+           .replaceable = 1,
+           .only_replaces = only_replaces} {
   if (rendezvous_.member == 0 && rendezvous_.members > 1) {
     warn_if_open_to_all(rendezvous_, settings_, "whenever the job is forming or rejoining");
   }

@@ -9,8 +9,9 @@
 // for a hang-up. Only when every rank is waiting does the host send an Admission and a Welcome, and
 // what follows is a *try*: it has a time limit, and if it fails everyone comes back here.
 //
-// A launcher that has just been started knows neither its ranks' numbers nor whether it is a
-// replacement. It comes once for those numbers, starts its ranks, and comes again like the others.
+// A launcher that has just been started does not know its ranks' numbers, and may not know whether
+// it is a replacement. It comes once for those numbers, starts its ranks, and comes again like the
+// others.
 
 #include "base/error.hpp"
 #include "bootstrap/rendezvous.hpp"
@@ -49,7 +50,7 @@ class RejoinRendezvous {
  public:
   // For a job whose machines can be replaced. Waits for this launcher's numbers, and throws
   // LC_ERR_STARTUP if they do not come within the start-up timeout.
-  RejoinRendezvous(Rendezvous rendezvous, Settings settings);
+  RejoinRendezvous(Rendezvous rendezvous, Settings settings, bool only_replaces);
   // For one that `form_tree` has started, and that goes on with the same launchers or not at all.
   RejoinRendezvous(Rendezvous rendezvous, Settings settings, Welcome first);
 

@@ -59,6 +59,8 @@ void add_process_options(CLI::App& command, launch::Options& options) {
   command.add_option("--max-restarts", options.max_restarts,
                      "Start each rank that fails again, this many times at most; also lets another "
                      "machine take a lost one's --node");
+  command.add_flag("--replacement", options.replacement,
+                   "This machine takes a lost one's --node, and must never start a new job");
   const auto set_grace = [&options](double seconds) {
     options.grace = std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
   };
@@ -76,6 +78,9 @@ void run(const launch::Options& options) {
   }
   if (options.launcher >= options.launchers) {
     throw CLI::ValidationError("--node", "must be less than --nodes");
+  }
+  if (options.replacement && (options.launchers == 1 || options.max_restarts == 0)) {
+    throw CLI::ValidationError("--replacement", "needs several --nodes, and --max-restarts");
   }
   // A mistake in these is reported once here, rather than by every rank.
   const Settings settings = load_settings(LC_CONFIG_INIT);

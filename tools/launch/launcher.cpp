@@ -50,7 +50,7 @@ MetLaunchers meet_launchers(const Options& options, const Settings& settings) {
     if (!address) throw Error(LC_ERR_ARGUMENT, "several --nodes need --rendezvous HOST:PORT");
     rendezvous.address = *address;
   }
-  if (options.max_restarts > 0) return {{rendezvous, settings}};
+  if (options.max_restarts > 0) return {{rendezvous, settings, options.replacement}};
   bootstrap::JoinResult joined = bootstrap::form_tree(rendezvous, settings);
   return {{rendezvous, settings, std::move(joined.welcome)}, std::move(joined.tree)};
 }

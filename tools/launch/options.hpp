@@ -28,6 +28,7 @@ struct Options {
   uint32_t launchers = 1;     // --nodes
   std::string rendezvous;     // HOST:PORT
   uint32_t max_restarts = 0;  // Of each rank.
+  bool replacement = false;
   Binding binding = Binding::kShare;
   Labels labels = Labels::kOthers;
   // How long ranks get to end after a signal, or to be resumed when only stopped ones are left.
