@@ -91,6 +91,7 @@ void AllgatherTree::contribute(Record record) {
 
 void AllgatherTree::collect(Record record) {
   if (failure_) return;
+  in_last_round_ = record.is_last != 0;
   if (!root_) return send_up(std::move(record));
   if (record.rank >= ranks_) {
     return fail(fmt::format("there is no rank {} in a job of {}", record.rank, ranks_));
@@ -109,7 +110,7 @@ void AllgatherTree::end_round(Table table) {
     return fail(fmt::format("{} expects {} ranks, but the job has {}", self_, ranks_,
                             table.records.size()));
   }
-  ++rounds_;
+  finished_ = in_last_round_;
   table_due_ = monotonic_now() + kTableTimeout;
   Message message = std::move(table);
   for (auto& [fd, peer] : peers_) {

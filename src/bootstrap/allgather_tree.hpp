@@ -28,8 +28,8 @@ class AllgatherTree {
   void add_leaf(Link link);
   // Those that have not hung up.
   size_t leaves() const;
-  // Those that have ended.
-  uint32_t rounds() const { return rounds_; }
+  // Whether the latest round to end was the last of a start-up.
+  bool finished() const { return finished_; }
 
   // Call `service` whenever this is readable.
   int fd() const { return watcher_.fd(); }
@@ -69,7 +69,8 @@ class AllgatherTree {
   std::string self_;
   bool root_;
   Time deadline_;
-  uint32_t rounds_ = 0;
+  bool in_last_round_ = false;
+  bool finished_ = false;
   ChangeWatcher watcher_;
   std::map<int, Peer> peers_;         // By descriptor.
   std::map<JobRank, Bytes> records_;  // At the root: the current round so far.

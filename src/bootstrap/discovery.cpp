@@ -15,23 +15,32 @@
 namespace lc::bootstrap {
 namespace {
 
+constexpr size_t kNonceBytes = 8;
+
 struct Introduction {
   JobRank rank = 0;
   Identity identity;
-  Bytes key_seed;                 // From rank 0.
+  Bytes key_seed;  // A whole key from rank 0. From the others, enough to tell a replay.
   uint8_t chooses_transport = 0;  // That takes further rounds, so it must be compared first.
 
   auto fields() { return std::tie(rank, identity, key_seed, chooses_transport); }
 };
 
-struct CardRecord {
+struct Signed {
   uint32_t terms = 0;  // Equal on ranks whose settings let them talk to each other.
-  BusinessCard card;   // Its transport address travels apart, without the unused bytes.
+  net::Mac signature{};
+  Bytes record;
+
+  auto fields() { return std::tie(terms, signature, record); }
+};
+
+struct CardRecord {
+  BusinessCard card;  // Its transport address travels apart, without the unused bytes.
   Bytes transport;
   std::string host;  // From each node's lowest rank.
 
   auto fields() {
-    return std::tie(terms, card.control.ip, card.control.port, card.safe_datagram_bytes, card.pid,
+    return std::tie(card.control.ip, card.control.port, card.safe_datagram_bytes, card.pid,
                     card.heap_fd, card.world_fd, card.doorbell_fd, transport, host);
   }
 };
@@ -44,9 +53,9 @@ struct CardRecord {
 }
 
 template <typename T>
-std::vector<T> gather(Exchange& exchange, const T& mine) {
+std::vector<T> decode(const std::vector<Bytes>& records) {
   std::vector<T> all;
-  for (const Bytes& record : exchange.allgather(to_bytes(mine))) {
+  for (const Bytes& record : records) {
     auto decoded = from_bytes<T>(record);
     if (!decoded) throw_malformed(all.size());
     all.push_back(std::move(*decoded));
@@ -54,18 +63,28 @@ std::vector<T> gather(Exchange& exchange, const T& mine) {
   return all;
 }
 
+[[noreturn]] void throw_altered(JobRank rank) {
+  throw Error(LC_ERR_STARTUP,
+              fmt::format("what rank {} said at start-up was altered on the way, or "
+                          "its LATECOMER_SECRET differs from this rank's",
+                          rank));
+}
+
 std::vector<Introduction> introduce(Exchange& exchange, const Settings& settings) {
   const JobRank self = exchange.place().rank;
-  std::vector<Introduction> all =
-      gather(exchange, Introduction{self, own_identity(settings),
-                                    self == 0 ? to_bytes(net::random_key()) : Bytes(),
-                                    settings.chooses_transport()});
+  Bytes seed = to_bytes(net::random_key());
+  if (self != 0) seed.resize(kNonceBytes);
+  const Bytes mine = to_bytes(
+      Introduction{self, own_identity(settings), std::move(seed), settings.chooses_transport()});
+  const std::vector<Bytes> records = exchange.allgather(mine);
+  std::vector<Introduction> all = decode<Introduction>(records);
   for (JobRank rank = 0; rank < all.size(); ++rank) {
     if (all[rank].rank == rank) continue;
     throw Error(LC_ERR_STARTUP,
                 fmt::format("the process in the place of rank {} claims to be rank {}", rank,
                             all[rank].rank));
   }
+  if (records.at(self) != mine) throw_altered(self);
   return all;
 }
 
@@ -93,8 +112,7 @@ Discovery::Discovery(std::unique_ptr<Exchange> exchange, const Settings& setting
     if (is_new) leaders_.push_back(process.rank);
     roster_.node_of.push_back(entry->second);
   }
-  roster_.key =
-      net::derive_key(net::key_from_secret(settings.secret), "job", {all.front().key_seed});
+  roster_.key = net::derive_key(net::key_from_secret(settings.secret), "job", {to_bytes(all)});
   const std::string shared =
       fmt::format("{} {} {}", settings.transport, settings.engines, settings.disable);
   const net::Mac terms = net::compute_mac(roster_.key, "terms", {std::as_bytes(std::span(shared))});
@@ -108,16 +126,33 @@ Discovery::Discovery(std::unique_ptr<Exchange> exchange, const Settings& setting
   local_ip_ = choose_ip(settings.interface, list_interfaces(), routes);
 }
 
+std::vector<Bytes> Discovery::signed_round(ByteView mine, bool is_last) {
+  const auto signature = [this, round = ++signed_rounds_](JobRank rank, ByteView record) {
+    return net::compute_mac(roster_.key, "record",
+                            {net::bytes_of(round), net::bytes_of(rank), record});
+  };
+  const Bytes own =
+      to_bytes(Signed{terms_, signature(roster_.self, mine), {mine.begin(), mine.end()}});
+  std::vector<Signed> all =
+      decode<Signed>(is_last ? exchange_->last_allgather(own) : exchange_->allgather(own));
+  if (is_last) require_same(all, &Signed::terms);
+  std::vector<Bytes> records;
+  for (auto& [terms, given, record] : all) {
+    const JobRank rank = records.size();
+    if (!net::same_mac(given, signature(rank, record))) throw_altered(rank);
+    records.push_back(std::move(record));
+  }
+  return records;
+}
+
 Roster Discovery::join(const BusinessCard& mine) {
   const ByteView transport = ByteView(mine.transport.data).first(mine.transport.bytes);
   const bool leads_node = leaders_[roster_.node_of[roster_.self]] == roster_.self;
-  std::vector<CardRecord> all = gather(
-      *exchange_,
-      CardRecord{
-          terms_, mine, {transport.begin(), transport.end()}, leads_node ? host_name() : ""});
+  const Bytes own = to_bytes(
+      CardRecord{mine, {transport.begin(), transport.end()}, leads_node ? host_name() : ""});
+  std::vector<CardRecord> all = decode<CardRecord>(signed_round(own, true));
   exchange_.reset();
-  require_same(all, &CardRecord::terms);
-  for (auto& [terms, card, address, host] : all) {
+  for (auto& [card, address, host] : all) {
     if (address.size() > card.transport.data.size()) throw_malformed(roster_.cards.size());
     card.transport.bytes = address.size();
     std::ranges::copy(address, card.transport.data.begin());

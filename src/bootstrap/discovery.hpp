@@ -4,6 +4,10 @@
 // where they run, which settles the nodes and whether loopback will do. In the second they exchange
 // their business cards. Whatever is the same for a node, or for the job, is said by one rank only,
 // because every process receives every record.
+//
+// The exchange may pass through other people's hands. So the job's key is made from the secret and
+// from the whole first round, to which every rank adds something fresh, and each later record is
+// signed with it. Ranks that were shown different first rounds, or an old one, have different keys.
 
 #include "bootstrap/exchange.hpp"
 #include "bootstrap/roster.hpp"
@@ -13,6 +17,9 @@ namespace lc::bootstrap {
 // Each round waits for every rank, and throws LC_ERR_STARTUP, naming those that did not come.
 class Discovery {
  public:
+  static constexpr size_t kSignatureBytes = 24;
+  static constexpr size_t kMaxRecordBytes = Exchange::kMaxRecordBytes - kSignatureBytes;
+
   // The first round.
   Discovery(std::unique_ptr<Exchange> exchange, const Settings& settings);
 
@@ -22,15 +29,18 @@ class Discovery {
   // It lacks the cards and the hosts.
   const Roster& roster_so_far() const { return roster_; }
   // For whatever else the ranks must settle before they can write their cards.
-  std::vector<Bytes> allgather(ByteView mine) { return exchange_->allgather(mine); }
+  std::vector<Bytes> allgather(ByteView mine) { return signed_round(mine, false); }
   // The last round.
   Roster join(const BusinessCard& mine);
 
  private:
+  std::vector<Bytes> signed_round(ByteView mine, bool is_last);
+
   std::unique_ptr<Exchange> exchange_;
   Roster roster_;
   std::vector<JobRank> leaders_;  // Each node's lowest rank.
   uint32_t terms_ = 0;
+  uint32_t signed_rounds_ = 0;
   uint32_t local_ip_ = 0;
 };
 

@@ -24,12 +24,14 @@ class Interrupted : public Error {
 // All that a Discovery needs from whatever started the job.
 class Exchange {
  public:
-  static constexpr size_t kMaxRecordBytes = 190;
+  static constexpr size_t kMaxRecordBytes = 214;
 
   virtual ~Exchange() = default;
   virtual Place place() const = 0;
   // Every rank's record, by rank. Throws LC_ERR_STARTUP if they cannot be had.
   virtual std::vector<Bytes> allgather(ByteView mine) = 0;
+  // The same, for the round that ends a start-up.
+  virtual std::vector<Bytes> last_allgather(ByteView mine) { return allgather(mine); }
 };
 
 // Through an AllgatherTree: under `latecomer run`, after a rendezvous, or alone.

@@ -67,8 +67,9 @@ struct Attach {
 struct Record {
   JobRank rank = 0;
   Bytes bytes;
+  uint8_t is_last = 0;  // The round ends a start-up. Only the ranks know how many one takes.
 
-  auto fields() { return std::tie(rank, bytes); }
+  auto fields() { return std::tie(rank, bytes, is_last); }
 };
 
 // From the root: the end of a round.

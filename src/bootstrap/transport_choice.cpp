@@ -51,7 +51,7 @@ Duration trial_limit(const Settings& settings) {
 
 Report failed(const std::string& reason) {
   constexpr size_t kRestOfRecordBytes = 16;
-  return {.failure = reason.substr(0, Exchange::kMaxRecordBytes - kRestOfRecordBytes)};
+  return {.failure = reason.substr(0, Discovery::kMaxRecordBytes - kRestOfRecordBytes)};
 }
 
 class Negotiation {

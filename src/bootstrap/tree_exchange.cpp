@@ -18,8 +18,12 @@ class TreeExchange : public Exchange {
 
   Place place() const override { return place_; }
 
-  std::vector<Bytes> allgather(ByteView mine) override {
-    allgather_.contribute({place_.rank, Bytes(mine.begin(), mine.end())});
+  std::vector<Bytes> allgather(ByteView mine) override { return round(mine, false); }
+  std::vector<Bytes> last_allgather(ByteView mine) override { return round(mine, true); }
+
+ private:
+  std::vector<Bytes> round(ByteView mine, bool is_last) {
+    allgather_.contribute({place_.rank, Bytes(mine.begin(), mine.end()), is_last});
     auto table = await_table(timeout_);
     if (!table) {
       allgather_.give_up();
@@ -31,7 +35,6 @@ class TreeExchange : public Exchange {
         "the way there, has stopped answering");
   }
 
- private:
   std::optional<Table> await_table(Duration time_limit) {
     for (const Time deadline = monotonic_now() + time_limit;; allgather_.service()) {
       if (auto table = allgather_.take_table()) return table;

@@ -11,7 +11,6 @@ namespace {
 using namespace bootstrap;
 using namespace std::chrono_literals;
 
-constexpr uint32_t kStartUpRounds = 2;
 constexpr uint32_t kMostDoublings = 5;
 constexpr Duration kPauseAfterError = 50ms;
 
@@ -120,7 +119,7 @@ bool RejoinServer::serve_try(JoinResult joined, Duration limit) {
     link.send(Proceed{joined.welcome.route_ip, static_cast<uint32_t>(limit / 1ms)});
     allgather.add_leaf(std::move(link));
   }
-  for (allgather.service(); allgather.rounds() < kStartUpRounds; allgather.service()) {
+  for (allgather.service(); !allgather.finished(); allgather.service()) {
     if (allgather.leaves() < rendezvous_.own_ranks()) {
       allgather.fail("a rank under " + self_ + " has left");
     } else if (!await_events({allgather.fd()}, POLLIN, deadline)) {

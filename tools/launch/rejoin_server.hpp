@@ -1,7 +1,7 @@
 #pragma once
 
 // Takes a launcher's ranks into the job's next world. While any of them waits for that, a thread
-// attends the rendezvous; once all ranks of the job do, it serves the two rounds of start-up over a
+// attends the rendezvous; once all ranks of the job do, it serves the rounds of start-up over a
 // tree that is made for that try alone. The launcher's own thread stays free to restart ranks.
 
 #include <mutex>
