@@ -13,19 +13,28 @@ namespace {
 
 static_assert(2 * Exchange::kMaxRecordBytes < kPmiValueBytes);
 
-// Slurm never answers a second beginning on one connection.
-bool mpi_has_begun_session() {
-  auto* ask = reinterpret_cast<int (*)(int*)>(::dlsym(RTLD_DEFAULT, "MPI_Initialized"));
-  int initialised = 0;
-  return environment_value("PMI_FD") && ask != nullptr && ask(&initialised) == 0 &&
-         initialised != 0;
+// Asks MPI_Initialized or MPI_Finalized, if the process has an MPI. Python loads it privately.
+bool mpi_says(const char* question) {
+  void* function = ::dlsym(RTLD_DEFAULT, question);
+  for (const char* name : {"libmpich.so.12", "libmpi.so.12"}) {
+    void* library = function == nullptr ? ::dlopen(name, RTLD_LAZY | RTLD_NOLOAD) : nullptr;
+    if (library != nullptr) function = ::dlsym(library, question);
+  }
+  int answer = 0;
+  return function != nullptr && reinterpret_cast<int (*)(int*)>(function)(&answer) == 0 &&
+         answer != 0;
 }
+
+// Slurm never answers a second beginning on one connection.
+bool mpi_has_begun_session() { return environment_value("PMI_FD") && mpi_says("MPI_Initialized"); }
 
 // A launcher allows a process one session, so it serves every lc_init and ends with the process.
 // An MPI library in the process may share the connection, and may end the session first.
 struct Session {
   explicit Session(Time deadline) : client(deadline, mpi_has_begun_session()) {}
   ~Session() {
+    // The launcher would take it for MPI_Finalize, and leave the other ranks waiting in MPI.
+    if (mpi_says("MPI_Initialized") && !mpi_says("MPI_Finalized")) return;
     try {
       if (owner == ::getpid()) client.finalize(monotonic_now() + kAnswerTimeout);
     } catch (const Error&) {
