@@ -96,8 +96,6 @@ std::optional<Message> Link::handle_frame(ByteView frame) {
       state_ = State::kGarbled;
     } else if (cipher_->role() == Cipher::Role::kAnswerer) {
       send_frame(cipher_->greeting());
-    } else {
-      trusted_ = true;  // We chose to call it.
     }
     return std::nullopt;
   }
@@ -107,7 +105,10 @@ std::optional<Message> Link::handle_frame(ByteView frame) {
     send_frame({});
     return std::nullopt;
   }
-  trusted_ = true;
+  if (!std::exchange(trusted_, true)) {
+    if (cipher_->role() == Cipher::Role::kCaller) return std::nullopt;  // That was the proof.
+    send_frame(cipher_->seal(Bytes(1)));
+  }
   auto message = from_bytes<Message>(opened ? *opened : frame);
   if (!message) state_ = State::kGarbled;
   return message;

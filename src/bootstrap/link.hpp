@@ -9,7 +9,8 @@ namespace lc::bootstrap {
 // Messages over a stream socket. Each frame follows its length. Over a network the first frame
 // each way is a Cipher's greeting and the rest are sealed. The caller must prove itself first, so
 // that merely connecting earns nothing to test guesses of the secret against; an answerer that
-// cannot open a message says so with an empty frame. Only functions that take a deadline block.
+// cannot open a message says so with an empty frame. One that can sends a sealed byte, which is its
+// own proof. Only functions that take a deadline block.
 class Link {
  public:
   enum class State {

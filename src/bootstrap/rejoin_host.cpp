@@ -32,9 +32,6 @@ std::string objection_to(const Presence& visitor, const Presence& host) {
       join.nodes > join.ranks || visitor.job_ranks > kMaxRanks) {
     return fmt::format("node {} asks for an impossible place", join.member);
   }
-  if (!is_numbered(visitor) && host.replaceable == 0) {
-    return "the job was started without --max-restarts, so it takes no replacements";
-  }
   return "";
 }
 
@@ -42,11 +39,16 @@ std::string objection_to(const Presence& visitor, const Presence& host) {
 
 uint64_t random_id() { return WireReader(net::random_nonce()).get<uint64_t>() | 1; }
 
-RejoinHost::RejoinHost(const Rendezvous& rendezvous, const Settings& settings, Presence own)
-    : longest_silence_(longest_silence(rendezvous.members, settings)), own_(std::move(own)) {
-  if (rendezvous.members == 1) return;
-  listener_.emplace(listen_as_host(rendezvous), net::key_from_secret(settings.secret),
-                    rendezvous.members);
+RejoinHost::RejoinHost(KeptPort& port, const net::JobKey& key, const Settings& settings,
+                       Presence own)
+    : port_(port),
+      longest_silence_(longest_silence(own.join.members, settings)),
+      own_(std::move(own)) {
+  if (port_) listener_.emplace(port_.listen(), key, own_.join.members);
+}
+
+RejoinHost::~RejoinHost() {
+  if (port_) port_.stop_listening();
 }
 
 std::optional<JoinResult> RejoinHost::run(WaitingRanks& ranks) {

@@ -12,7 +12,8 @@ uint64_t random_id();
 // Member 0's side of one visit to a RejoinRendezvous. A lone member opens no socket.
 class RejoinHost {
  public:
-  RejoinHost(const Rendezvous& rendezvous, const Settings& settings, Presence own);
+  RejoinHost(KeptPort& port, const net::JobKey& key, const Settings& settings, Presence own);
+  ~RejoinHost();
 
   // Returns once the host itself is admitted, or with nothing if `ranks` leave first.
   std::optional<JoinResult> run(WaitingRanks& ranks);
@@ -37,6 +38,7 @@ class RejoinHost {
   std::map<Listener::ClientId, uint32_t> clients_of(
       std::span<const Presence* const> launchers) const;
 
+  KeptPort& port_;
   Duration longest_silence_;
   Presence own_;
   std::optional<Listener> listener_;

@@ -39,13 +39,12 @@ net::Endpoint address_of(const Rendezvous& rendezvous) {
 }
 
 // A new connection each time, because the kernel's own retries back off during an outage.
-Link call(net::Endpoint address, const Settings& settings, Duration time_limit) {
+Link call(net::Endpoint address, const net::JobKey& key, Duration time_limit) {
   net::Connecting attempt = connect_once(address, monotonic_now() + time_limit);
   if (attempt.error != 0) {
     throw Error(LC_ERR_STARTUP, std::generic_category().message(attempt.error));
   }
-  Link link(std::move(attempt.socket), Cipher::Role::kCaller,
-            net::key_from_secret(settings.secret));
+  Link link(std::move(attempt.socket), Cipher::Role::kCaller, key);
   if (!link.await_greeting(monotonic_now() + time_limit)) throw Error(LC_ERR_STARTUP, "no answer");
   return link;
 }
@@ -56,6 +55,8 @@ RejoinRendezvous::RejoinRendezvous(Rendezvous rendezvous, Settings settings, boo
     : rendezvous_(std::move(rendezvous)),
       settings_(std::move(settings)),
       address_(address_of(rendezvous_)),
+      port_(take_hosts_port(rendezvous_)),
+      key_(net::key_from_secret(settings_.secret)),
       own_{.join = join_of(rendezvous_),
            .launcher = random_id(),
            .replaceable = 1,
@@ -77,10 +78,13 @@ RejoinRendezvous::RejoinRendezvous(Rendezvous rendezvous, Settings settings, boo
   set_numbers(answer->admission.job, std::move(answer->joined.welcome));
 }
 
-RejoinRendezvous::RejoinRendezvous(Rendezvous rendezvous, Settings settings, Welcome first)
+RejoinRendezvous::RejoinRendezvous(Rendezvous rendezvous, Settings settings, Welcome first,
+                                   KeptPort port)
     : rendezvous_(std::move(rendezvous)),
       settings_(std::move(settings)),
       address_(address_of(rendezvous_)),
+      port_(std::move(port)),
+      key_(net::derive_key(first.tree_key, "rejoin")),
       own_{.join = join_of(rendezvous_), .generation = 1, .lineups = {Lineup()}} {
   const uint64_t job =
       WireReader(net::compute_mac(first.tree_key, "job id", {})).get<uint64_t>() | 1;
@@ -111,7 +115,7 @@ void RejoinRendezvous::note_success() {
 std::optional<RejoinRendezvous::Answer> RejoinRendezvous::attend(WaitingRanks& ranks,
                                                                  Duration time_limit) {
   if (rendezvous_.member != 0) return visit_host(ranks, time_limit);
-  RejoinHost host(rendezvous_, settings_, own_);
+  RejoinHost host(port_, key_, settings_, own_);
   std::optional<JoinResult> joined = host.run(ranks);
   if (!joined) return std::nullopt;
   return Answer{host.admission(), std::move(*joined)};
@@ -124,7 +128,7 @@ std::optional<RejoinRendezvous::Answer> RejoinRendezvous::visit_host(WaitingRank
   for (; ranks.poll(); std::this_thread::sleep_for(redial_pause(rendezvous_.members))) {
     std::optional<Link> host;
     try {
-      host = call(address_, settings_, longest_silence(rendezvous_.members, settings_));
+      host = call(address_, key_, longest_silence(rendezvous_.members, settings_));
     } catch (const Error& error) {
       ranks.inform(attendance_without_host(error.what()));
       continue;
@@ -167,7 +171,9 @@ std::optional<RejoinRendezvous::Answer> RejoinRendezvous::await_answer(Link& hos
     }
   }
   const bool refused = host.state() == Link::State::kRefused;
-  const char* obstacle = refused ? "its LATECOMER_SECRET differs" : "it has stopped answering";
+  const char* obstacle =
+      refused ? "its LATECOMER_SECRET differs, or its job was started without --max-restarts"
+              : "it has stopped answering";
   if (refused && !is_numbered(own_)) throw Refused(attendance_without_host(obstacle).obstacle);
   ranks.inform(attendance_without_host(obstacle));
   return std::nullopt;

@@ -52,7 +52,9 @@ class RejoinRendezvous {
   // LC_ERR_STARTUP if they do not come within the start-up timeout.
   RejoinRendezvous(Rendezvous rendezvous, Settings settings, bool only_replaces);
   // For one that `form_tree` has started, and that goes on with the same launchers or not at all.
-  RejoinRendezvous(Rendezvous rendezvous, Settings settings, Welcome first);
+  // They meet again under a key from their first meeting, which keeps out others even if there is
+  // no secret.
+  RejoinRendezvous(Rendezvous rendezvous, Settings settings, Welcome first, KeptPort port);
 
   const Welcome& first_welcome() const { return first_; }
   // Random, and the same for all its launchers.
@@ -80,6 +82,8 @@ class RejoinRendezvous {
   Rendezvous rendezvous_;
   Settings settings_;
   net::Endpoint address_;
+  KeptPort port_;
+  net::JobKey key_;
   Welcome first_;
   Presence own_;
   uint64_t generation_tried_ = 0;

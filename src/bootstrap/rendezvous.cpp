@@ -88,9 +88,10 @@ Join join_of(const Rendezvous& rendezvous) {
   return {rendezvous.member, rendezvous.members, rendezvous.ranks, rendezvous.nodes};
 }
 
-Fd listen_as_host(const Rendezvous& rendezvous) {
-  return net::listen_tcp(listening_ip(rendezvous.address.host),
-                         {rendezvous.address.port, rendezvous.address.port});
+KeptPort take_hosts_port(const Rendezvous& rendezvous) {
+  if (rendezvous.member != 0 || rendezvous.members == 1) return {};
+  return KeptPort(net::listen_tcp(listening_ip(rendezvous.address.host),
+                                  {rendezvous.address.port, rendezvous.address.port}));
 }
 
 void warn_if_open_to_all(const Rendezvous& rendezvous, const Settings& settings, const char* when) {
@@ -134,9 +135,12 @@ JoinResult form_tree(const Rendezvous& rendezvous, const Settings& settings) {
   const net::JobKey key = net::key_from_secret(settings.secret);
   if (rendezvous.member != 0) return visit_host(rendezvous, settings, key, deadline);
 
-  Fd listening = listen_as_host(rendezvous);
+  KeptPort port = take_hosts_port(rendezvous);
   warn_if_open_to_all(rendezvous, settings, "until the job has formed");
-  return RendezvousHost(rendezvous, std::move(listening), key).run(deadline);
+  JoinResult mine = RendezvousHost(rendezvous, port.listen(), key).run(deadline);
+  port.stop_listening();
+  mine.port = std::move(port);
+  return mine;
 }
 
 }  // namespace lc::bootstrap

@@ -10,6 +10,7 @@
 
 #include "base/settings.hpp"
 #include "bootstrap/dial.hpp"
+#include "bootstrap/kept_port.hpp"
 
 namespace lc::bootstrap {
 
@@ -36,6 +37,7 @@ struct Tree {
 struct JoinResult {
   Welcome welcome;
   Tree tree;
+  KeptPort port;  // From `form_tree`, for the host.
 };
 
 // Throws LC_ERR_STARTUP, on every member that can be told, if the members disagree, if one is lost
@@ -44,7 +46,8 @@ JoinResult form_tree(const Rendezvous& rendezvous, const Settings& settings);
 
 // The steps of that which a RejoinRendezvous shares.
 Join join_of(const Rendezvous& rendezvous);
-Fd listen_as_host(const Rendezvous& rendezvous);
+// Nothing unless the member is a host that others will call.
+KeptPort take_hosts_port(const Rendezvous& rendezvous);
 // `when` says for how long anyone can join.
 void warn_if_open_to_all(const Rendezvous& rendezvous, const Settings& settings, const char* when);
 // Nothing if the member has no children.

@@ -52,7 +52,8 @@ MetLaunchers meet_launchers(const Options& options, const Settings& settings) {
   }
   if (options.max_restarts > 0) return {{rendezvous, settings, options.replacement}};
   bootstrap::JoinResult joined = bootstrap::form_tree(rendezvous, settings);
-  return {{rendezvous, settings, std::move(joined.welcome)}, std::move(joined.tree)};
+  return {{rendezvous, settings, std::move(joined.welcome), std::move(joined.port)},
+          std::move(joined.tree)};
 }
 
 class Launcher {
