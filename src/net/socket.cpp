@@ -168,6 +168,13 @@ WindowScales window_scales(int socket) {
   return {info.tcpi_rcv_wscale, info.tcpi_snd_wscale};
 }
 
+Duration time_since_last_send(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::chrono::milliseconds(info.tcpi_last_data_sent);
+}
+
 Fd connect_udp(Endpoint to) {
   Fd socket = open_socket(SOCK_DGRAM);
   const sockaddr_in address = to_sockaddr(to);

@@ -58,6 +58,8 @@ struct WindowScales {
   uint32_t peers = 14;
 };
 WindowScales window_scales(int socket);
+// If nothing has been sent yet, since the connection was made.
+Duration time_since_last_send(int socket);
 
 // A datagram socket that sends to `to`. If nothing is bound there, and ICMP gets through,
 // `take_socket_error` says ECONNREFUSED a round trip after a send.

@@ -14,7 +14,9 @@ namespace lc::net {
 namespace {
 
 constexpr uint64_t kListenerTag = 0;
-// A caller is not evicted before it has had this long to answer.
+// A caller is not evicted before it has been connected for this long. Its time in the kernel's
+// backlog counts, or thousands that were parked there would each keep a rank waiting behind them. A
+// rank that is evicted from among those dials again, and is then the youngest.
 constexpr Duration kCallerGrace = std::chrono::milliseconds(100);
 constexpr int kMaxAcceptsPerAdvance = 64;
 // However fast dials follow each other, each then has some time.
@@ -232,6 +234,7 @@ void TcpConnector::accept_callers(Time now) {
       evict_caller(now);
       return;
     }
+    const Time connected = now - time_since_last_send(socket.get());
     Challenge challenge = Handshake::challenge();
     challenge.scales = window_scales(socket.get());
     if (!write_message(socket.get(), challenge)) continue;
@@ -239,13 +242,13 @@ void TcpConnector::accept_callers(Time now) {
     Caller& caller = callers_[tag];
     caller.socket.emplace(poller_, std::move(socket), tag);
     caller.challenge = challenge;
-    caller.accepted = now;
+    caller.connected = connected;
   }
 }
 
 // If even the oldest is too young, new callers wait in the kernel's backlog.
 bool TcpConnector::evict_caller(Time now) {
-  if (now - callers_.begin()->second.accepted < kCallerGrace) {
+  if (now - callers_.begin()->second.connected < kCallerGrace) {
     set_accepting(false);
     return false;
   }

@@ -91,7 +91,7 @@ class TcpConnector {
     std::optional<PolledSocket> socket;
     Bytes received;
     Challenge challenge;
-    Time accepted;
+    Time connected;
   };
 
   std::vector<uint64_t> dials_with_hello(ChannelId channel) const;
