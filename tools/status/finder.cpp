@@ -48,15 +48,27 @@ std::optional<NodeView> latest_view(const std::shared_ptr<Fd>& file) {
   }
 }
 
+std::optional<uid_t> owner_of(pid_t pid) {
+  struct stat facts {};
+  if (::stat(fmt::format("/proc/{}", pid).c_str(), &facts) != 0) return std::nullopt;
+  return facts.st_uid;
+}
+
 class Finder {
  public:
   explicit Finder(std::optional<pid_t> pid) : any_of_user_(!pid) {
-    if (!pid) return;
+    if (!pid) {
+      owners_ = {::geteuid()};
+      return;
+    }
     wanted_pids_ = launch::ProcessTable().descendants(*pid);
     wanted_pids_.push_back(*pid);
+    for (const pid_t wanted : wanted_pids_) owners_.insert(owner_of(wanted));
   }
 
   void search(pid_t pid) {
+    // Root could read everybody's files, but anybody can forge some that take very long to read.
+    if (!owners_.contains(owner_of(pid))) return;
     for (const fs::path& link : list(fmt::format("/proc/{}/fd", pid))) {
       if (!is_a_ranks_file(link)) continue;
       auto file = std::make_shared<Fd>(::open(link.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
@@ -95,6 +107,7 @@ class Finder {
 
   bool any_of_user_;
   std::vector<pid_t> wanted_pids_;
+  std::set<std::optional<uid_t>> owners_;  // Of the wanted processes.
   std::set<uint64_t> wanted_jobs_;
   std::map<ino_t, std::optional<uint64_t>> job_by_inode_;
   std::map<uint64_t, std::map<CommId, std::vector<NodeView>>> views_;
