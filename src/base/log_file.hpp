@@ -1,29 +1,31 @@
 #pragma once
 
+#include <atomic>
 #include <cstdio>
-#include <memory>
 #include <string>
-
-#include "base/error.hpp"
-#include "base/fd.hpp"
 
 namespace lc {
 
-struct CloseLogFile {
-  void operator()(std::FILE* file) const {
-    note_owned(::fileno(file), false);
-    std::fclose(file);
-  }
+// A buffered file that a forked child does not flush into when it exits. Thread-safe.
+class LogFile {
+ public:
+  // Replaces whatever has that name, and never writes through a link. Throws unless `head` can be
+  // written.
+  LogFile(std::string path, std::string_view head);
+  LogFile(const LogFile&) = delete;
+  ~LogFile();
+
+  // The first failure is reported on standard error, and ends the file: one with a hole in it would
+  // pass for whole. The program, whose results are not at stake, goes on.
+  void write(std::string_view text);
+  void flush();
+
+ private:
+  void fail();
+
+  std::string path_;
+  std::FILE* file_ = nullptr;
+  std::atomic<bool> failed_ = false;
 };
-
-// A buffered file that a forked child does not flush into when it exits.
-using LogFile = std::unique_ptr<std::FILE, CloseLogFile>;
-
-inline LogFile create_log_file(const std::string& path) {
-  LogFile file(std::fopen(path.c_str(), "we"));
-  if (!file) throw_errno(LC_ERR_RESOURCE, "write " + path);
-  note_owned(::fileno(file.get()), true);
-  return file;
-}
 
 }  // namespace lc

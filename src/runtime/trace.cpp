@@ -45,12 +45,13 @@ Trace::Trace(const std::string& directory, const bootstrap::Roster& roster)
   std::error_code left_to_fopen;
   std::filesystem::create_directories(directory, left_to_fopen);
   if (roster.self == 0) {
-    fmt::print(create_log_file(directory + "/trace.toml").get(),
-               "name = \"{}\"\nranks = {}\nranks_per_node = {}\n", program_name(), job_ranks_,
-               std::ranges::count(roster.node_of, 0));
+    const LogFile keys(
+        directory + "/trace.toml",
+        fmt::format("name = \"{}\"\nranks = {}\nranks_per_node = {}\n", program_name(), job_ranks_,
+                    std::ranges::count(roster.node_of, 0)));
   }
-  file_ = create_log_file(fmt::format("{}/calls-{}.csv", directory, place_in_workload(roster)));
-  std::fputs("busy_ns,call,bytes\n", file_.get());
+  file_.emplace(fmt::format("{}/calls-{}.csv", directory, place_in_workload(roster)),
+                "busy_ns,call,bytes\n");
 }
 
 void Trace::note_wait(Duration time) {
@@ -70,7 +71,6 @@ void Trace::leave() {
   if (--threads_inside_ == 0) left_at_ = monotonic_now();
 }
 
-// A full disk costs the trace its end, and the program nothing.
 void Trace::note(const Request& request, size_t ranks, bool blocking) {
   const protocol::Call& call = request.call;
   const bool is_halo = call.kind == protocol::Kind::kHalo;
@@ -81,8 +81,8 @@ void Trace::note(const Request& request, size_t ranks, bool blocking) {
   const std::lock_guard lock(mutex_);
   const std::string row = fmt::format("{},{},{}\n", busy_.count(),
                                       is_halo ? "halo" : allreduce_name(request, blocking), bytes);
-  std::fputs(row.c_str(), file_.get());
-  if (++rows_ % kRowsInAWrite == 0) std::fflush(file_.get());
+  file_->write(row);
+  if (++rows_ % kRowsInAWrite == 0) file_->flush();
 }
 
 }  // namespace lc::runtime

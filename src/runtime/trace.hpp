@@ -8,6 +8,7 @@
 // to the next is the rank's compute time, and that is all that a workload holds.
 
 #include <mutex>
+#include <optional>
 
 #include "base/log_file.hpp"
 #include "bootstrap/roster.hpp"
@@ -51,7 +52,7 @@ class Trace {
   void note(const Request& request, size_t ranks, bool blocking);
 
   const size_t job_ranks_;
-  LogFile file_;
+  std::optional<LogFile> file_;
 
   std::mutex mutex_;
   Duration busy_{0};

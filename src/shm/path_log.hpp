@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <string>
 
 #include "base/log_file.hpp"
@@ -31,7 +32,7 @@ class PathLog {
  private:
   void write(const Event& event);
 
-  LogFile file_;
+  std::unique_ptr<LogFile> file_;
 };
 
 }  // namespace lc::shm
