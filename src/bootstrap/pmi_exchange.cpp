@@ -33,10 +33,11 @@ bool mpi_has_begun_session() { return environment_value("PMI_FD") && mpi_says("M
 struct Session {
   explicit Session(Time deadline) : client(deadline, mpi_has_begun_session()) {}
   ~Session() {
+    if (owner != ::getpid()) return;
     // The launcher would take it for MPI_Finalize, and leave the other ranks waiting in MPI.
     if (mpi_says("MPI_Initialized") && !mpi_says("MPI_Finalized")) return;
     try {
-      if (owner == ::getpid()) client.finalize(monotonic_now() + kAnswerTimeout);
+      client.finalize(monotonic_now() + kAnswerTimeout);
     } catch (const Error&) {
       // It has ended already, or a round has failed: then the launcher should end the job.
     }

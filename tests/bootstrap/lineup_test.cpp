@@ -99,6 +99,19 @@ TEST_F(Launchers, WhatIsLeftOfAnEarlierJobDoesNotKeepANewOneFromStarting) {
   EXPECT_EQ(selection.job, 0);
 }
 
+TEST_F(Launchers, ThoseThatAJobHasNumberedDoNotGoOnWithoutIt) {
+  EXPECT_EQ(select({replacement(0, 2, 5), replacement(1, 2, 6)}).step, Step::kWait);
+  EXPECT_EQ(select({newcomer(0, 2, 5), replacement(1, 2, 6)}).step, Step::kWait);
+}
+
+TEST_F(Launchers, ASpareFoundsNoJobAndHindersNone) {
+  Presence spare = newcomer(1, 2, 6);
+  spare.only_replaces = 1;
+  EXPECT_TRUE(select({newcomer(0, 2, 5), spare}).lacks_majority);
+  EXPECT_EQ(select({newcomer(0, 2, 5), spare, newcomer(1, 2, 7)}).step, Step::kNumber);
+  EXPECT_EQ(select({founder(0, 2), spare}).step, Step::kNumber);
+}
+
 // Any launchers may meet, with any replacements, and any of them may miss the Admission or the news
 // of success. A world whose launchers all still stand by it must never have a successor.
 class RandomTries {
@@ -115,9 +128,7 @@ class RandomTries {
   bool play() {
     const std::vector<Presence*> met = draw();
     const std::vector<const Presence*> view(met.begin(), met.end());
-    const bool is_new_job =
-        std::ranges::all_of(met, [](const Presence* each) { return each->lineups.empty(); });
-    if (is_new_job || select_launchers(view).step != Step::kTry) return false;
+    if (select_launchers(view).step != Step::kTry) return false;
     const bool all_admitted = random_() % 3 != 0;
     const uint64_t generation = std::ranges::max(met, {}, &Presence::generation)->generation + 1;
     for (Presence* launcher : met) {

@@ -3,7 +3,7 @@ target_link_libraries(meet PRIVATE lc_bootstrap)
 set_target_properties(meet PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
 lc_test(launch SOURCES launcher_test.cpp mpi_test.cpp namespace_test.cpp rendezvous_test.cpp
-                restart_test.cpp
+                restart_test.cpp nesting_test.cpp output_test.cpp
         LINKS lc_bootstrap lc_test_command)
 add_dependencies(launch_test latecomer latecomer_cli meet)
 target_compile_definitions(launch_test PRIVATE
@@ -24,3 +24,10 @@ foreach(mpi openmpi mpich)
     target_sources(launch_test PRIVATE ${program})
   endif()
 endforeach()
+
+lc_program_tests(launch other_users_test.py OtherUsers)
+if(NOT LATECOMER_SANITIZE)
+  lc_program_tests(launch open_bugs_test.py SlurmOpenBugs)
+  lc_program_tests(launch open_bugs_test.py TorchOpenBugs NEEDS torch)
+  set_property(TEST launch.SlurmOpenBugs launch.TorchOpenBugs APPEND PROPERTY LABELS open-bugs)
+endif()

@@ -185,6 +185,24 @@ TEST(Launcher, LeavesNothingBehindWhenItIsKilled) {
   }
 }
 
+TEST(Launcher, LeavesNothingBehindThatHasAnEnvironmentOfItsOwn) {
+  for (const std::string& outer : {std::string(), kRun + "-n 1 "}) {
+    const Command job("exec " + outer + kRun +
+                      R"(-n 1 sh -c 'env -i setsid sh -c "echo \$\$; exec sleep 1000" & wait')");
+    ASSERT_TRUE(await_lines(job, 1));
+    ::kill(job.pid(), SIGKILL);
+    EXPECT_TRUE(eventually([&] { return is_gone(job.lines().front()); }));
+  }
+}
+
+TEST(Launcher, GivesAJobOnOneMachineASecretIfItHasNone) {
+  Command jobs(
+      fmt::format("{0}; {0}; LATECOMER_SECRET=mine {0}", kRun + "-n 1 printenv LATECOMER_SECRET"));
+  ASSERT_EQ(jobs.wait(), 0);
+  ASSERT_THAT(jobs.lines(), ElementsAre(SizeIs(64), SizeIs(64), "mine"));
+  EXPECT_NE(jobs.lines()[0], jobs.lines()[1]);
+}
+
 TEST(Launcher, AMissingProgramIsReportedOnce) {
   Command job(kRun + "-n 4 /no/such/program");
   EXPECT_EQ(job.wait(), 127);
@@ -201,7 +219,8 @@ TEST(Launcher, SenselessOptionsAreRefused) {
   for (const char* options :
        {"-n 0", "-n 2 --emulate-nodes 3", "-n 1 --node 2 --nodes 2 --rendezvous localhost:1",
         "-n 1 --node 0 --nodes 2", "-n 1 --node 0 --nodes 2 --rendezvous localhost",
-        "-n 1 --ports 9-5", "-n 1 --bind tight", "-n 1 --typo"}) {
+        "-n 1 --ports 9-5", "-n 1 --bind tight", "-n 1 --typo",
+        "-n 1 --max-restarts 1 --replacement"}) {
     Command job(kRun + options + " -- echo ran");
     EXPECT_GT(job.wait(), 0) << options;
     EXPECT_EQ(job.out(), "") << options;

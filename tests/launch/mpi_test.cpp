@@ -60,6 +60,72 @@ TEST(UnderMpiexec, ARankThatNeverJoinsEndsTheJob) {
   EXPECT_THAT(job.err(), HasSubstr("did not answer within the start-up timeout"));
 }
 
+class MpichWithLatecomer : public TestWithParam<const char*> {
+ protected:
+  void SetUp() override {
+    if (!std::filesystem::exists(program_)) GTEST_SKIP() << "MPICH is not installed";
+  }
+
+  std::string line(const char* way) const {
+    return fmt::format("exec mpiexec.mpich {} -n 2 {} {} {}", GetParam(), program_, way,
+                       LATECOMER_LIBRARY);
+  }
+
+  const std::string program_ = TEST_PROGRAMS "/mpi_program_mpich";
+};
+
+TEST_P(MpichWithLatecomer, ARankThatGivesUpEndsTheJob) {
+  Command job(line("exit"));
+  EXPECT_GT(job.wait(), 0);
+  EXPECT_THAT(job.lines(), Contains("rank 1/2 beside 2"));
+}
+
+TEST_P(MpichWithLatecomer, MpiMayBeFinalizedAtAnyTime) {
+  for (const char* way : {"latecomer", "late"}) {
+    Command job(line(way));
+    EXPECT_EQ(job.wait(), 0) << way << job.out() << job.err();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, MpichWithLatecomer, Values("", "-pmi-port"),
+                         [](const auto& test) { return test.index == 0 ? "descriptor" : "port"; });
+
+TEST(TwoJobs, NeverNameTheSameFileForAWindow) {
+  const std::string program = TEST_PROGRAMS "/mpi_program_openmpi";
+  if (!std::filesystem::exists(program)) GTEST_SKIP() << "Open MPI is not installed";
+  // Also where the user has chosen the folder, or a launcher above has.
+  for (const std::string& before :
+       {std::string(), std::string("env OMPI_MCA_osc_sm_backing_directory=/tmp "),
+        kRun + "-n 1 "}) {
+    Command jobs(fmt::format("OMPI_MCA_btl=self,vader {0}sh -c '{1} && {1}'", before,
+                             kRun + "-n 2 " + program + " windows"));
+    ASSERT_EQ(jobs.wait(), 0) << jobs.err();
+    std::vector<std::string> files = jobs.lines();
+    std::erase_if(files, [](const std::string& line) { return !line.starts_with("file "); });
+    EXPECT_THAT(files, AllOf(SizeIs(Ge(2)), Each(HasSubstr("/latecomer-"))));
+    EXPECT_THAT(std::set(files.begin(), files.end()), SizeIs(files.size()));
+  }
+}
+
+TEST(TwoJobs, HaveDifferentNamesAndKeysThatAllTheirMachinesShare) {
+  const std::string ask =
+      "-n 1 bash -c 'echo cmd=get_my_kvsname >&$PMI_FD; head -n 1 <&$PMI_FD; "
+      "echo $OMPI_MCA_orte_precondition_transports'";
+  std::set<std::string> answers;
+  for (int i = 0; i < 2; ++i) {
+    Job job;
+    const Command& first = job.launcher(0, 2, ask);
+    const Command& second = job.launcher(1, 2, "--label none " + ask);
+    job.expect_success();
+    Command alone(kRun + ask);
+    ASSERT_EQ(alone.wait(), 0);
+    EXPECT_EQ(first.out(), second.out());
+    for (const auto& lines : {first.lines(), alone.lines()})
+      answers.insert(lines.begin(), lines.end());
+  }
+  EXPECT_THAT(answers, SizeIs(8));
+}
+
 class MpiProgram : public TestWithParam<const char*> {
  protected:
   void SetUp() override {

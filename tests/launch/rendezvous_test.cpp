@@ -1,9 +1,12 @@
 // Jobs that meet at a port: several launchers, or ranks that were started by hand.
 
+#include <sys/socket.h>
+
 #include <csignal>
 #include <random>
 
 #include "base/clock.hpp"
+#include "base/error.hpp"
 #include "bootstrap/interface.hpp"
 #include "bootstrap/rendezvous.hpp"
 #include "launch/jobs.hpp"
@@ -61,6 +64,40 @@ TEST(Launchers, CloseTheRendezvousOnceTheyHaveMet) {
   job.launcher(1, 2, "-n 1 sleep 1000");
   ASSERT_TRUE(eventually([&] { return host.out() == "up\n"; }));
   EXPECT_EQ(connect_once({kLoopbackIp, job.port()}, soon()).error, ECONNREFUSED);
+}
+
+TEST(Launchers, KeepTheRendezvousPortFromOthers) {
+  for (const std::string options : {"-n 1 ", "-n 1 --max-restarts 1 "}) {
+    Job job;
+    const Command& host = job.launcher(0, 2, options + "sh -c 'echo up; sleep 1000'");
+    job.launcher(1, 2, options + "sleep 1000");
+    ASSERT_TRUE(eventually([&] { return host.out() == "up\n"; }));
+    EXPECT_THROW(net::listen_tcp(kLoopbackIp, {job.port(), job.port()}), Error);
+  }
+}
+
+TEST(Launchers, WithoutRestartsRejoinOnlyThoseThatTheyFirstMet) {
+  Job job;
+  const Command& host =
+      job.launcher(0, 2, "-n 1 env LATECOMER_INTERNAL_RESTARTABLE=1 " + kMeet, kPatient);
+  const Command& other = job.launcher(1, 2, "-n 1 sh -c 'echo up; sleep 1000'");
+  ASSERT_TRUE(eventually([&] { return !other.out().empty(); }));
+  // The rendezvous opens again because the host's rank asks to rejoin.
+  Link stranger = join(job, 1, 2);
+  EXPECT_FALSE(stranger.await_message(soon()));
+  EXPECT_EQ(stranger.state(), Link::State::kRefused) << host.err();
+}
+
+TEST(Rendezvous, AnImpostorCannotMakeACallerHoldALongFrame) {
+  int ends[2];
+  ASSERT_EQ(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends), 0);
+  Link caller(Fd{ends[0]}, Cipher::Role::kCaller, net::key_from_secret("ours"));
+  Link impostor(Fd{ends[1]}, Cipher::Role::kAnswerer, net::key_from_secret("a guess"));
+  impostor.receive();
+  ASSERT_TRUE(caller.await_greeting(soon()));
+  net::send_some(impostor.fd(), net::bytes_of(uint32_t{1} << 30));
+  caller.receive();
+  EXPECT_EQ(caller.state(), Link::State::kGarbled);
 }
 
 TEST(Launchers, AllLearnOfAProgramThatIsMissingOnOne) {

@@ -33,6 +33,14 @@ TEST(Restarts, WhatAScriptHasLeftRunningIsKilledFirst) {
   EXPECT_EQ(job.wait(), 0) << job.err();
 }
 
+TEST(Restarts, AJobFormsWhileItChoosesItsTransport) {
+  Command job(fmt::format(
+      "LATECOMER_TRANSPORT=auto:pigeon LATECOMER_STARTUP_TIMEOUT=30 {} -n 2 --emulate-nodes 2 "
+      "--max-restarts 1 {} bench --sweep --end 8",
+      kRun, LATECOMER_PROGRAM));
+  EXPECT_EQ(job.wait(), 0) << job.err();
+}
+
 TEST(Restarts, LaunchersMeetAgainAndAgainInATreeOfTwoLevels) {
   constexpr int kNodes = 20;
   Job job;
@@ -44,6 +52,29 @@ TEST(Restarts, LaunchersMeetAgainAndAgainInATreeOfTwoLevels) {
   const Views views = job.expect_success();
   EXPECT_EQ(views.places, places_of(node_of, 3));
   EXPECT_EQ(views.keys.size(), 3);
+}
+
+TEST(Restarts, ReplacementsNeverStartAJobOfTheirOwn) {
+  Job job;
+  const std::string rest = "-n 1 --max-restarts 1 --replacement -- echo ran";
+  const Command& host = job.launcher(0, 2, rest, kPatient);
+  // On a busy machine, node 1 may give up before node 0 listens.
+  EXPECT_TRUE(eventually([&] {
+    Command& other = job.launcher(1, 2, rest, "LATECOMER_STARTUP_TIMEOUT=1");
+    EXPECT_GT(other.wait(), 0);
+    return other.err().find("too many machines are replacements") != std::string::npos;
+  }));
+  EXPECT_EQ(host.out(), "");
+}
+
+TEST(Restarts, AReplacementTakesTheLostMachinesPlace) {
+  Job job;
+  const std::string rest = "-n 1 --max-restarts 1 " + kMeet;
+  const std::string variables = kPatient + "LATECOMER_TIMEOUT=60";
+  Command& host = job.launcher(0, 2, rest + " 2", variables);
+  ASSERT_EQ(job.launcher(1, 2, rest, variables).wait(), 0);
+  EXPECT_EQ(job.launcher(1, 2, "--replacement " + rest, variables).wait(), 0);
+  EXPECT_EQ(host.wait(), 0);
 }
 
 TEST(Restarts, MachinesThatDoNotComeAreNamedByTheFirst) {

@@ -118,6 +118,17 @@ TEST_F(Tcp, KeepsFewIdleStrangersAndStillLetsRanksIn) {
   EXPECT_LE(open_descriptors(), before + strangers.size() + TcpConnector::kMaxCallers + 2);
 }
 
+// If each got its time to answer only now, a rank behind them would wait for them all.
+TEST_F(Tcp, StrangersThatWereParkedInTheBacklogAreClearedWithoutAPause) {
+  std::vector<Fd> strangers;
+  while (strangers.size() < 2 * TcpConnector::kMaxCallers) strangers.push_back(call_b());
+  std::this_thread::sleep_for(200ms);
+  for (size_t turn = 0; turn < TcpConnector::kMaxCallers / 4; ++turn) b.transport->poll(b, 0s);
+  char byte = 0;
+  EXPECT_EQ(::recv(strangers.back().get(), &byte, 1, MSG_DONTWAIT), 1);
+  expect_undisturbed();
+}
+
 TEST_F(Tcp, ARankEvictedWhilePausedDialsAgain) {
   a.transport->send(1, Lane::kControl, pattern(8, 1), {});
   a.transport->poll(a, 0s);

@@ -19,6 +19,7 @@
 #include "launch/reaper.hpp"
 #include "launch/rejoin_server.hpp"
 #include "launch/shutdown.hpp"
+#include "net/auth.hpp"
 #include "net/socket.hpp"
 
 namespace lc::launch {
@@ -253,7 +254,12 @@ int run_job(const Options& options, const Settings& settings) {
   ::unsetenv("PMIX_RANK");  // If srun started us, its offer was to us and not to our ranks.
   ::unsetenv("PMIX_NAMESPACE");
   ::unsetenv(bootstrap::kRestartableVariable);  // Nor was that of a launcher above us.
-  rlimit open_files{};                          // The ranks get the limit that we were given.
+  // The ranks may meet again by another way than ours, such as PyTorch's store, which has a port.
+  if (options.launchers == 1 && settings.secret.empty()) {
+    ::setenv("LATECOMER_SECRET", fmt::format("{:02x}", fmt::join(net::random_key(), "")).c_str(),
+             1);
+  }
+  rlimit open_files{};  // The ranks get the limit that we were given.
   ::getrlimit(RLIMIT_NOFILE, &open_files);
   net::raise_open_file_limit();
   return Launcher(options, settings, meet_launchers(options, settings), open_files).run();

@@ -1,0 +1,87 @@
+// A start-up whose exchange is in the hands of somebody who lacks the secret.
+
+#include <gmock/gmock.h>
+
+#include <barrier>
+#include <future>
+
+#include "bootstrap/discovery.hpp"
+
+namespace lc::bootstrap {
+namespace {
+
+using Records = std::vector<Bytes>;
+// May change what rank 0 is given in that round.
+using Meddler = std::function<void(size_t round, Records&)>;
+
+struct Board {
+  std::barrier<> barrier{2};
+  Records posted{2};
+};
+
+class MeddledExchange : public Exchange {
+ public:
+  MeddledExchange(Board& board, JobRank rank, Meddler meddle)
+      : board_(board), rank_(rank), meddle_(std::move(meddle)) {}
+  ~MeddledExchange() override { board_.barrier.arrive_and_drop(); }
+
+  Place place() const override { return {rank_, 2}; }
+
+  Records allgather(ByteView mine) override {
+    board_.posted[rank_].assign(mine.begin(), mine.end());
+    board_.barrier.arrive_and_wait();
+    Records records = board_.posted;
+    board_.barrier.arrive_and_wait();
+    if (rank_ == 0) meddle_(round_++, records);
+    return records;
+  }
+
+ private:
+  Board& board_;
+  JobRank rank_;
+  Meddler meddle_;
+  size_t round_ = 0;
+};
+
+constexpr size_t kRounds = 3;
+
+bool rank_0_starts(const Meddler& meddle) {
+  Board board;
+  const auto start = [&](JobRank rank) {
+    Settings settings;
+    settings.secret = "ours";
+    try {
+      Discovery discovery(std::make_unique<MeddledExchange>(board, rank, meddle), settings);
+      discovery.allgather(Bytes(4));
+      discovery.join({});
+      return true;
+    } catch (const Error&) {
+      return false;
+    }
+  };
+  const auto other = std::async(std::launch::async, start, 1);
+  return start(0);
+}
+
+TEST(AlteredRecords, AnyChangedByteFailsTheStart) {
+  std::vector<Records> seen;
+  ASSERT_TRUE(rank_0_starts([&](size_t, Records& records) { seen.push_back(records); }));
+  for (size_t round = 0; round < kRounds; ++round) {
+    for (size_t byte = 0; byte < seen[round][1].size(); ++byte) {
+      EXPECT_FALSE(rank_0_starts([&](size_t now, Records& records) {
+        if (now == round) records[1][byte] ^= std::byte{1};
+      })) << "byte "
+          << byte << " of round " << round;
+    }
+  }
+}
+
+TEST(AlteredRecords, ThoseOfAnEarlierJobFailTheStart) {
+  std::vector<Records> seen;
+  ASSERT_TRUE(rank_0_starts([&](size_t, Records& records) { seen.push_back(records); }));
+  EXPECT_FALSE(rank_0_starts([&](size_t round, Records& records) { records = seen[round]; }));
+  EXPECT_FALSE(rank_0_starts([&](size_t round, Records& records) { records[1] = seen[round][1]; }));
+}
+
+}  // namespace
+}  // namespace lc::bootstrap

@@ -1,0 +1,89 @@
+// Output that cannot be written, or that would be written in the wrong place.
+
+#include <filesystem>
+#include <fstream>
+
+#include "launch/jobs.hpp"
+
+namespace lc::testing {
+namespace {
+
+using namespace ::testing;
+
+class Output : public Test {
+ protected:
+  Output() { std::filesystem::create_directories(folder_); }
+  ~Output() override { std::filesystem::remove_all(folder_); }
+
+  Command start(const std::string& line) const {
+    return Command(fmt::format("cd {} && {}", folder_.string(), line));
+  }
+
+  std::string first_line_of(const char* file) const {
+    std::string line;
+    std::getline(std::ifstream(folder_ / file), line);
+    return line;
+  }
+
+  const std::filesystem::path folder_ =
+      TempDir() + "latecomer-output-" + std::to_string(::getpid());
+  const std::string latecomer_ = LATECOMER_PROGRAM " ";
+  const std::string bench_ = latecomer_ + "bench w";
+  const std::string workload_ =
+      latecomer_ +
+      "workload steady w --ranks 2 --ranks-per-node 2 --steps 200 --vector-bytes 64 >/dev/null && ";
+};
+
+TEST_F(Output, OfRanksThatIsLostFailsTheJob) {
+  Command job = start(kRun + "-n 2 echo result >/dev/full");
+  EXPECT_EQ(job.wait(), 1);
+  EXPECT_THAT(job.err(), HasSubstr("cannot write the ranks' standard output: No space left"));
+  EXPECT_EQ(start(kRun + "-n 2 sh -c 'echo warning >&2' 2>/dev/full").wait(), 1);
+  EXPECT_EQ(start(kRun + "-n 1 sh -c 'echo result; exit 7' >/dev/full").wait(), 7);
+}
+
+TEST_F(Output, ReachesAReaderThatIsTheLaunchersOwnChild) {
+  // The reader begins only when the launcher is gone. The rank's signal is not meant for it either.
+  Command job = start(fmt::format(
+      R"(bash -c 'exec > >(all=$(cat); echo $all >log); exec {} -n 1 sh -c "seq 3; kill \$PPID; sleep 1000"')",
+      kRun));
+  EXPECT_EQ(job.wait(), 143);
+  EXPECT_TRUE(eventually([&] { return first_line_of("log") == "1 2 3"; }));
+}
+
+TEST_F(Output, OfEveryCommandThatIsLostFailsIt) {
+  ASSERT_EQ(start(workload_ + latecomer_ + "sim w --record r.json").wait(), 0);
+  for (const std::string& command : std::vector<std::string>{
+           "--version", "help", "info", "status --json", "sim w", "sim w --json", "report r.json",
+           "sim w --record /dev/full 3", "report r.json -o /dev/full 3",
+           "report r.json --perfetto /dev/full 3", "run -n 2 " + bench_ + " --json",
+           "run -n 2 " + bench_ + " --record /dev/full 3"}) {
+    Command job = start(latecomer_ + command + ">/dev/full");
+    EXPECT_GT(job.wait(), 0) << command;
+    EXPECT_THAT(job.err(), HasSubstr("cannot write")) << command;
+  }
+}
+
+TEST_F(Output, OfARecordingNeverFollowsALink) {
+  Command job = start(workload_ +
+                      "echo precious >file && mkdir t && ln -s ../file t/trace.toml && "
+                      "ln -s ../file t/calls-0.csv && ln file t/calls-1.csv && LATECOMER_TRACE=t " +
+                      kRun + "-n 2 " + bench_);
+  EXPECT_EQ(job.wait(), 0) << job.err();
+  EXPECT_EQ(first_line_of("file"), "precious");
+  EXPECT_EQ(first_line_of("t/calls-0.csv"), "busy_ns,call,bytes");
+}
+
+TEST_F(Output, OfARecordingThatIsCutShortIsReported) {
+  const std::string mount =
+      "mkdir -p t && unshare --mount sh -c 'mount -t tmpfs -o nr_blocks=3 none t && ";
+  if (start(mount + "true'").wait() != 0) GTEST_SKIP() << "needs root";
+  if (::sysconf(_SC_PAGESIZE) != 4096) GTEST_SKIP() << "the recording would fit";
+  Command job = start(workload_ + mount + "LATECOMER_TRACE=t " + kRun + "-n 2 " + bench_ + "'");
+  EXPECT_EQ(job.wait(), 0);
+  EXPECT_THAT(job.err(),
+              HasSubstr("cannot write t/calls-0.csv, which is cut short: No space left"));
+}
+
+}  // namespace
+}  // namespace lc::testing
