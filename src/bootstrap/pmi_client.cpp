@@ -1,7 +1,10 @@
 #include "bootstrap/pmi_client.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
+
+#include <filesystem>
 
 #include "base/environment.hpp"
 #include "base/error.hpp"
@@ -14,13 +17,25 @@
 namespace lc::bootstrap {
 namespace {
 
-Fd connect_to_launcher(Time deadline) {
+// A copy of this process's connection to there, if it has one.
+Fd find_connection(net::Endpoint to) {
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", ignored)) {
+    const int fd = parse_number<int>(entry.path().filename().native()).value_or(-1);
+    if (net::remote_endpoint(fd) == to) return Fd(::fcntl(fd, F_DUPFD_CLOEXEC, 0));
+  }
+  return {};
+}
+
+Fd connect_to_launcher(Time deadline, bool begun) {
   if (environment_value("PMI_FD")) return socket_variable("PMI_FD");
   const std::string text = environment_value("PMI_PORT").value_or("");
   const auto address = parse_host_port(text);
   if (!address) throw Error(LC_ERR_STARTUP, fmt::format("PMI_PORT={} is not HOST:PORT", text));
-  net::Connecting attempt =
-      connect_once({net::resolve_host(address->host), address->port}, deadline);
+  const net::Endpoint launcher{net::resolve_host(address->host), address->port};
+  // MPICH's launcher stops listening to a rank's first connection when it makes a second.
+  if (Fd shared = begun ? find_connection(launcher) : Fd()) return shared;
+  net::Connecting attempt = connect_once(launcher, deadline);
   errno = attempt.error;
   if (attempt.error != 0) throw_errno(LC_ERR_STARTUP, "reach the launcher at PMI_PORT=" + text);
   return std::move(attempt.socket);
@@ -34,13 +49,14 @@ void require(bool condition, std::string_view what) {
 
 }  // namespace
 
-PmiClient::PmiClient(Time deadline, bool begun) : socket_(connect_to_launcher(deadline)) {
+PmiClient::PmiClient(Time deadline, bool begun) : socket_(connect_to_launcher(deadline, begun)) {
   if (environment_value("PMI_FD")) {
     size_ = number_variable("PMI_SIZE", 1, kMaxRanks);
     rank_ = number_variable("PMI_RANK", 0, size_ - 1);
   } else {
     introduce_at_port(deadline);
   }
+  // Slurm never answers a second beginning on one connection.
   require(begun || succeeded(ask("cmd=init pmi_version=1 pmi_subversion=1", "response_to_init",
                                  deadline)),
           "does not speak version 1");

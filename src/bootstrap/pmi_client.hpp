@@ -10,7 +10,7 @@ namespace lc::bootstrap {
 // refuses, hangs up, or has not answered by their deadline.
 class PmiClient {
  public:
-  // If `begun`, someone else in this process has begun the session on PMI_FD, and we share it.
+  // If `begun`, someone else in this process has begun the session, and we share it.
   explicit PmiClient(Time deadline, bool begun = false);
 
   JobRank rank() const { return rank_; }

@@ -25,25 +25,25 @@ bool mpi_says(const char* question) {
          answer != 0;
 }
 
-// Slurm never answers a second beginning on one connection.
-bool mpi_has_begun_session() { return environment_value("PMI_FD") && mpi_says("MPI_Initialized"); }
+bool is_mpi_running() { return mpi_says("MPI_Initialized") && !mpi_says("MPI_Finalized"); }
 
 // A launcher allows a process one session, so it serves every lc_init and ends with the process.
-// An MPI library in the process may share the connection, and may end the session first.
+// An MPI library in the process shares it, and then it is for MPI to end it.
 struct Session {
-  explicit Session(Time deadline) : client(deadline, mpi_has_begun_session()) {}
+  explicit Session(Time deadline) : client(deadline, is_mpi_running()) {}
   ~Session() {
     if (owner != ::getpid()) return;
     // The launcher would take it for MPI_Finalize, and leave the other ranks waiting in MPI.
-    if (mpi_says("MPI_Initialized") && !mpi_says("MPI_Finalized")) return;
+    if (mpi_says("MPI_Initialized") && !began_after_mpi) return;
     try {
       client.finalize(monotonic_now() + kAnswerTimeout);
     } catch (const Error&) {
-      // It has ended already, or a round has failed: then the launcher should end the job.
+      // A round has failed: then the launcher should end the job.
     }
   }
 
   PmiClient client;
+  bool began_after_mpi = mpi_says("MPI_Finalized");
   pid_t owner = ::getpid();  // Not a forked child.
   uint32_t rounds = 0;       // Keys cannot be put twice.
 };

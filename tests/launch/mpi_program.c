@@ -65,7 +65,7 @@ int main(int argc, char** argv) {
   fflush(stdout);
 
   MPI_Barrier(MPI_COMM_WORLD);
-  if (argc == 3 && !join_and_leave(argv[2])) return 1;
+  if (argc == 3 && strcmp(way, "first") != 0 && !join_and_leave(argv[2])) return 1;
   if (strcmp(way, "late") == 0) return 0;
   if (strcmp(way, "exit") == 0) {
     if (rank == size - 1) return 1;

@@ -80,8 +80,8 @@ TEST_P(MpichWithLatecomer, ARankThatGivesUpEndsTheJob) {
   EXPECT_THAT(job.lines(), Contains("rank 1/2 beside 2"));
 }
 
-TEST_P(MpichWithLatecomer, MpiMayBeFinalizedAtAnyTime) {
-  for (const char* way : {"latecomer", "late"}) {
+TEST_P(MpichWithLatecomer, MpiMayBeginAndEndAtAnyTime) {
+  for (const char* way : {"latecomer", "late", "first"}) {
     Command job(line(way));
     EXPECT_EQ(job.wait(), 0) << way << job.out() << job.err();
   }

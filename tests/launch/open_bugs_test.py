@@ -49,7 +49,7 @@ class TorchOpenBugs(ProgramTest):
     @expected_to_fail
     def test_a_job_on_one_machine_listens_only_on_loopback(self):
         output = self.output_of(run(
-            "env", f"PYTHONPATH={HERE.parent.parent / 'python'}", f"LATECOMER_LIBRARY={LIBRARY}",
+            "env", f"PYTHONPATH={BIN.parent / 'python'}",
             LATECOMER, "run", "-n", 2, "--", sys.executable, "-B", "-c", LIST_LISTENERS))
         addresses = [line.split()[-1] for line in output.splitlines() if "listens" in line]
         promise(all(each.startswith("127.") for each in addresses), f"it listens on {addresses}")

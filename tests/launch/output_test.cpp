@@ -31,7 +31,7 @@ class Output : public Test {
   const std::string bench_ = latecomer_ + "bench w";
   const std::string workload_ =
       latecomer_ +
-      "workload steady w --ranks 2 --ranks-per-node 2 --steps 200 --vector-bytes 64 >/dev/null && ";
+      "workload calm w --ranks 2 --ranks-per-node 2 --steps 200 --vector-bytes 64 >/dev/null && ";
 };
 
 TEST_F(Output, OfRanksThatIsLostFailsTheJob) {
