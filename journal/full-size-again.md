@@ -24,7 +24,7 @@ We weighed three places, and built only the last.
   backing off. Mending it needs the rendezvous anyway.
 - **Every rank calls node 0,** as with `MASTER_ADDR`. That is the least code. But the table then goes to 8,192 receivers
   over the network instead of 1,000, and a replacement machine has no ranks until someone has told it their numbers.
-- **The launchers call node 0 again.** A replacement then runs the very command that the lost machine ran.
+- **The launchers call node 0 again.** A replacement then runs the very command that the lost machine ran ([and later, one option more](bugs/replacements-start-a-second-job.md)).
 
 All long waiting happens at that rendezvous, where a loss fails nothing: a launcher calls again, on a new connection. The
 tree is built only once every rank is waiting, and gets a short time limit. That is a *try*. The limit doubles if it runs

@@ -52,10 +52,11 @@ TEST_F(Output, ReachesAReaderThatIsTheLaunchersOwnChild) {
 }
 
 TEST_F(Output, OfEveryCommandThatIsLostFailsIt) {
-  ASSERT_EQ(start(workload_ + latecomer_ + "sim w --record r.json").wait(), 0);
+  ASSERT_EQ(start(workload_ + latecomer_ + "sim w --machine karsvik --record r.json").wait(), 0);
   for (const std::string& command : std::vector<std::string>{
-           "--version", "help", "info", "status --json", "sim w", "sim w --json", "report r.json",
-           "sim w --record /dev/full 3", "report r.json -o /dev/full 3",
+           "--version", "help", "info", "status --json", "sim w --machine karsvik",
+           "sim w --machine karsvik --json", "report r.json",
+           "sim w --machine karsvik --record /dev/full 3", "report r.json -o /dev/full 3",
            "report r.json --perfetto /dev/full 3", "run -n 2 " + bench_ + " --json",
            "run -n 2 " + bench_ + " --record /dev/full 3"}) {
     Command job = start(latecomer_ + command + ">/dev/full");

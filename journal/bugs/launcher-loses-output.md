@@ -1,0 +1,15 @@
+# Output was lost, and the exit code was 0
+
+**Showed.** `latecomer run ... > >(gzip > log)` left an empty log. Output to a full disk was dropped without a word, by `run` and by the
+other commands, and so was the end of a recording.
+
+**Cause.** The launcher's last sweep killed all its children, among them those that it had inherited from the shell. The relay took every
+error for a reader that had left. Nobody checked standard output at exit, or a recording's writes.
+
+**Fix.** The launcher neither signals nor waits for processes that were below it before the job. A failed write is a message and exit code
+1, unless a rank has a code of its own. Every command checks standard output as it ends. A recording that cannot be begun fails `lc_init`.
+One that fails later says so and stops, and the program goes on: the exit code is the program's, and its results are not at stake.
+
+**Test.** `launch.Output.*`.
+
+**Cost.** `latecomer run ... | head` now says that output was lost, and exits with 1 if the ranks did not notice.
