@@ -127,19 +127,21 @@ Discovery::Discovery(std::unique_ptr<Exchange> exchange, const Settings& setting
 }
 
 std::vector<Bytes> Discovery::signed_round(ByteView mine, bool is_last) {
-  const auto signature = [this, round = ++signed_rounds_](JobRank rank, ByteView record) {
-    return net::compute_mac(roster_.key, "record",
-                            {net::bytes_of(round), net::bytes_of(rank), record});
+  const auto signature = [this, round = ++signed_rounds_](JobRank rank, uint32_t terms,
+                                                          ByteView record) {
+    return net::compute_mac(
+        roster_.key, "record",
+        {net::bytes_of(round), net::bytes_of(rank), net::bytes_of(terms), record});
   };
   const Bytes own =
-      to_bytes(Signed{terms_, signature(roster_.self, mine), {mine.begin(), mine.end()}});
+      to_bytes(Signed{terms_, signature(roster_.self, terms_, mine), {mine.begin(), mine.end()}});
   std::vector<Signed> all =
       decode<Signed>(is_last ? exchange_->last_allgather(own) : exchange_->allgather(own));
   if (is_last) require_same(all, &Signed::terms);
   std::vector<Bytes> records;
   for (auto& [terms, given, record] : all) {
     const JobRank rank = records.size();
-    if (!net::same_mac(given, signature(rank, record))) throw_altered(rank);
+    if (!net::same_mac(given, signature(rank, terms, record))) throw_altered(rank);
     records.push_back(std::move(record));
   }
   return records;
