@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
-#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -20,6 +19,7 @@
 #include "launch/reaper.hpp"
 #include "launch/rejoin_server.hpp"
 #include "launch/shutdown.hpp"
+#include "net/auth.hpp"
 #include "net/socket.hpp"
 
 namespace lc::launch {
@@ -51,9 +51,10 @@ MetLaunchers meet_launchers(const Options& options, const Settings& settings) {
     if (!address) throw Error(LC_ERR_ARGUMENT, "several --nodes need --rendezvous HOST:PORT");
     rendezvous.address = *address;
   }
-  if (options.max_restarts > 0) return {{rendezvous, settings}};
+  if (options.max_restarts > 0) return {{rendezvous, settings, options.replacement}};
   bootstrap::JoinResult joined = bootstrap::form_tree(rendezvous, settings);
-  return {{rendezvous, settings, std::move(joined.welcome)}, std::move(joined.tree)};
+  return {{rendezvous, settings, std::move(joined.welcome), std::move(joined.port)},
+          std::move(joined.tree)};
 }
 
 class Launcher {
@@ -63,9 +64,11 @@ class Launcher {
         settings_(settings),
         open_files_(open_files),
         welcome_(met.rejoin.first_welcome()),
+        job_(met.rejoin.job()),
+        reaper_(mpi_folders_.tops()),
         allgather_(std::move(met.tree), bootstrap::count_ranks(welcome_.nodes), name_),
         rejoin_(std::move(met.rejoin), settings, name_),
-        pmi_(allgather_, welcome_.nodes, [this] { make_node_folders(); }),
+        pmi_(allgather_, job_, welcome_.nodes, [this] { make_mpi_folders(); }),
         shutdown_(reaper_, running_, options.grace, [this](const auto& text) { say(text); }) {}
 
   int run() {
@@ -86,7 +89,9 @@ class Launcher {
       say(fmt::format("on {}: {}", host_, exit_statuses_.summary()));
     // One more Ctrl-C should not cut the report short, but must end a wait for a stalled reader.
     if (!relay_.finish_within(2s)) signals_.release();
-    return exit_statuses_.exit_code(shutdown_.abort_code());
+    const bool all_written = relay_.finish();
+    const int code = exit_statuses_.exit_code(shutdown_.abort_code());
+    return code == 0 && !all_written ? EXIT_FAILURE : code;
   }
 
  private:
@@ -115,10 +120,10 @@ class Launcher {
     Ends pmi = open_socket_pair();
     spec.inherited_fds = {link.theirs.get(), pmi.theirs.get(), rejoin_.ranks_fd()};
     spec.variables = rank_variables(placement, welcome_);
-    spec.variables.merge(reaper_.mark(placement.rank));
-    spec.variables.merge(mpi_variables(placement, bootstrap::count_ranks(welcome_.nodes),
-                                       pmi.theirs.get(), reaper_.scratch(),
-                                       options_.ranks > allowed_cpu_count()));
+    reaper_.mark(placement.rank, spec);
+    spec.variables.merge(mpi_folders_.variables(placement.node));
+    spec.variables.merge(mpi_variables(placement, job_, bootstrap::count_ranks(welcome_.nodes),
+                                       pmi.theirs.get(), options_.ranks > allowed_cpu_count()));
     spec.variables[bootstrap::kLauncherFdVariable] = std::to_string(link.theirs.get());
     spec.variables[bootstrap::kRejoinFdVariable] = std::to_string(rejoin_.ranks_fd());
     spec.variables["LATECOMER_RESTART_COUNT"] = std::to_string(slot.restarts);
@@ -130,10 +135,9 @@ class Launcher {
     pmi_.add_rank(placement.rank, std::move(pmi.ours));
   }
 
-  void make_node_folders() const {
-    if (::mkdir(reaper_.scratch().c_str(), S_IRWXU) != 0) return;
-    for (const RankSlot& slot : slots_) {
-      ::mkdir((reaper_.scratch() / std::to_string(slot.placement.node)).c_str(), S_IRWXU);
+  void make_mpi_folders() const {
+    for (uint32_t node = 0; node < options_.emulated_nodes; ++node) {
+      mpi_folders_.make(welcome_.first_node + node);
     }
   }
 
@@ -220,6 +224,8 @@ class Launcher {
   const std::string name_ = fmt::format("the launcher of node {} ({})", options_.launcher, host_);
   const rlimit open_files_;
   const bootstrap::Welcome welcome_;
+  const uint64_t job_;
+  const MpiFolders mpi_folders_;
   Signals signals_;
   OutputRelay relay_;
   std::vector<RankSlot> slots_;
@@ -248,7 +254,12 @@ int run_job(const Options& options, const Settings& settings) {
   ::unsetenv("PMIX_RANK");  // If srun started us, its offer was to us and not to our ranks.
   ::unsetenv("PMIX_NAMESPACE");
   ::unsetenv(bootstrap::kRestartableVariable);  // Nor was that of a launcher above us.
-  rlimit open_files{};                          // The ranks get the limit that we were given.
+  // The ranks may meet again by another way than ours, such as PyTorch's store, which has a port.
+  if (options.launchers == 1 && settings.secret.empty()) {
+    ::setenv("LATECOMER_SECRET", fmt::format("{:02x}", fmt::join(net::random_key(), "")).c_str(),
+             1);
+  }
+  rlimit open_files{};  // The ranks get the limit that we were given.
   ::getrlimit(RLIMIT_NOFILE, &open_files);
   net::raise_open_file_limit();
   return Launcher(options, settings, meet_launchers(options, settings), open_files).run();
