@@ -8,6 +8,11 @@
    they have not seen commit. Time enters in one place: a pause that is long enough for that makes
    the watchdog thread's last reading stale.
 
+   Their word may be lost, so a quarantine follows the pause (src/protocol/recovery/quarantine.hpp).
+   It ends when a silence would have been noticed, or when every other node has said that it is not
+   frozen, in answer to a question that was put after the pause. Any rank of the node may have asked.
+   Of the other nodes, one stands for the rest of the quorum, and one for those that give up.
+
    Checked: the rank succeeds at such a call only if the pause struck between its look at the clock
    and its return from that call, or from a later one. BUG_NO_EXCEPTION shows that this one case
    does occur. Each other BUG_ switch breaks one rule, and must make the check fail. */
@@ -19,11 +24,16 @@
 
 byte committed, completed, succeeded;   /* By the node, by the rank, and final for the user. */
 bool failed;
-byte given_up_after = NONE;             /* By the others. Their word lies in the socket. */
+byte given_up_after = NONE;             /* By the others. */
+bool word_lost;                         /* Otherwise it lies in the socket. */
+
+byte asked_at;                          /* The inquiry, and who has answered it. */
+bool quorum_is_clear, rest_is_clear;
+byte all_clear_at;
 
 bool paused, has_paused;
 byte clock, read_at;                    /* The clock moves only in the pause. */
-bool frozen, was_paused, outcome_known;
+bool frozen, was_paused, in_quarantine, outcome_known;
 byte outcome_given_up_after = NONE;
 
 byte returning;    /* The call that the rank is returning from, once it has looked at the clock. */
@@ -33,12 +43,36 @@ byte excused;
 active proctype world() {
   d_step { paused = true; has_paused = true; clock++;
            excused = (returning > returned -> returning : returned) };
-  given_up_after = 0;
-  do
-  :: given_up_after < committed -> given_up_after++
-  :: break
-  od;
+  if
+  :: given_up_after = 0;
+     do
+     :: given_up_after < committed -> given_up_after++
+     :: word_lost = true
+     :: break
+     od
+  :: skip
+  fi;
   paused = false
+}
+
+#ifdef BUG_A_QUORUM_IS_ENOUGH
+#define all_are_clear quorum_is_clear
+#else
+#define all_are_clear (quorum_is_clear && rest_is_clear)
+#endif
+
+active proctype inquiry() provided (!paused) {
+end:
+  do
+  :: d_step { asked_at = clock; quorum_is_clear = false; rest_is_clear = false }
+  :: quorum_is_clear = true
+  :: d_step { given_up_after == NONE -> rest_is_clear = true }
+#ifdef BUG_DATED_BY_THE_ANSWER
+  :: d_step { all_are_clear -> all_clear_at = clock }
+#else
+  :: d_step { all_are_clear -> all_clear_at = asked_at }
+#endif
+  od
 }
 
 active proctype engine() provided (!paused) {
@@ -49,7 +83,7 @@ end:
 }
 
 active proctype control() provided (!paused) {
-  byte began;
+  byte began, resumed_at;
 end:
   do
   :: began = clock;
@@ -57,10 +91,18 @@ end:
      read_at = began;
 #endif
      if
-     :: d_step { began > 0 && !frozen -> frozen = true }; was_paused = true
+     :: began > resumed_at ->
+        d_step { resumed_at = began; frozen = (given_up_after != NONE && !word_lost) };
+        was_paused = true;
+#ifndef BUG_NO_QUARANTINE
+        in_quarantine = !frozen
+#endif
      :: else
      fi;
      read_at = began
+  /* The quarantine's time is up. Whoever has given up has been silent for all of it. */
+  :: in_quarantine -> frozen = (given_up_after != NONE); in_quarantine = false
+  :: in_quarantine && all_clear_at >= resumed_at -> in_quarantine = false
   :: frozen && !outcome_known ->
 #ifndef BUG_OUTCOME_IGNORES_THE_OTHERS
      outcome_given_up_after = given_up_after;
@@ -79,7 +121,8 @@ end:
 
 inline may_return_success() {
   d_step { may = is_fresh; returning = asked };
-  may = may && !was_paused
+  may = may && !in_quarantine;
+  may = may && !(was_paused && frozen)
 }
 
 active proctype rank() provided (!paused) {
@@ -89,7 +132,7 @@ end:
   do
   :: d_step { !failed && completed < committed -> completed++;
 #ifdef BUG_SUCCESS_UNASKED
-              succeeded = (is_fresh && !was_paused && !frozen -> completed : succeeded)
+              succeeded = (is_fresh && !in_quarantine && !frozen -> completed : succeeded)
 #endif
      }
   :: select (asked : 1 .. OPS);
