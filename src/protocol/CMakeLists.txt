@@ -57,6 +57,7 @@ lc_component(recovery
     recovery/membership.cpp
     recovery/message.cpp
     recovery/overlay.cpp
+    recovery/quarantine.cpp
     recovery/rank_set.cpp
     recovery/recovery.cpp
     recovery/recovery_board.cpp

@@ -31,6 +31,7 @@ Supervisor::Supervisor(const Timing& timing, DatagramSink& sink, Time real_now,
       proxies_(timing_, is_running_),
       stopped_(timing_, sink, std::move(for_stopped)),
       ingress_(timing_, std::move(received_bytes)),
+      quarantine_(timing_, clock_, sink),
       archive_(timing_, sink) {}
 
 void Supervisor::watch(Membership member) {
@@ -96,12 +97,12 @@ bool Supervisor::line_is_open(CommId comm) const {
   });
 }
 
-// A frozen ledger completes nothing anyway, and a single node is its own quorum.
+// A frozen ledger completes nothing anyway.
 bool Supervisor::in_quarantine() const {
-  const auto at_risk = [](const auto& entry) {
-    return !entry.second.recovery && entry.second.member.layout->node_count() > 1;
+  const auto at_risk = [&](const auto& entry) {
+    return !entry.second.recovery && !quarantine_.is_clear(entry.second.member);
   };
-  return clock_.now() < quarantine_until_ && std::ranges::any_of(watched_, at_risk);
+  return quarantine_.lasts() && std::ranges::any_of(watched_, at_risk);
 }
 
 // Long enough for a silence that began with the pause to end in an outcome.
@@ -145,7 +146,7 @@ Time Supervisor::advance(Time real_now) {
   const Time now = set_time(real_now);
   replay_early_gossip();
   if (now >= round_due_at_ || round_unfinished_) run_round(now);
-  Time next = round_due_at_;
+  Time next = std::min(round_due_at_, advance_quarantine(now));
   for (auto at = recoveries_due_at_.begin(); at != recoveries_due_at_.end();) {
     auto& [comm, due_at] = *at;
     if (due_at <= now) due_at = advance_recovery(comm, now);
@@ -166,7 +167,7 @@ Time Supervisor::set_time(Time real_now) {
     if (clock_.now() - resumed_at_ >= timing_.stalled_link) paused_for_ = Duration(0);
     paused_for_ += pause;
     resumed_at_ = clock_.now();
-    if (pause >= timing_.long_pause) quarantine_until_ = clock_.now() + timing_.quarantine;
+    if (pause >= timing_.long_pause) quarantine_.begin();
     for (const auto& [comm, due_at] : recoveries_due_at_) {
       watched_.at(comm).recovery->handle_own_pause(clock_.now());
     }
@@ -247,6 +248,11 @@ void Supervisor::handle(JobRank from, const StopQuery& query) {
   stopped_.handle_query(from, query, clock_.now());
 }
 
+void Supervisor::handle(JobRank from, const Inquiry& inquiry) {
+  const auto found = watched_.find(inquiry.comm);
+  if (found != watched_.end()) quarantine_.handle(found->second.member, from, inquiry);
+}
+
 bool Supervisor::tell_if_over(JobRank to, CommId comm) {
   if (archive_.tell(to, comm)) return true;
   if (watched_.contains(comm)) return false;
@@ -275,6 +281,16 @@ void Supervisor::replay_early_gossip() {
     if (joined) handle(at->first, at->second);
     at = joined ? early_gossip_.erase(at) : std::next(at);
   }
+}
+
+Time Supervisor::advance_quarantine(Time now) {
+  if (now >= quarantine_.round_due_at()) {
+    quarantine_.begin_round();
+    for (const auto& [comm, watched] : watched_) {
+      if (!watched.recovery) quarantine_.inquire(watched.member);
+    }
+  }
+  return quarantine_.round_due_at();
 }
 
 Time Supervisor::advance_recovery(CommId comm, Time now) {

@@ -28,6 +28,7 @@
 #include "protocol/detection/proxy_heartbeats.hpp"
 #include "protocol/detection/stopped_peers.hpp"
 #include "protocol/recovery/archive.hpp"
+#include "protocol/recovery/quarantine.hpp"
 #include "protocol/recovery/recovery.hpp"
 #include "protocol/recovery/withdrawals.hpp"
 
@@ -108,6 +109,7 @@ class Supervisor {
   void handle(JobRank from, const IndirectProbe& indirect);
   void handle(JobRank from, const ProxyHeartbeat& proxy);
   void handle(JobRank from, const StopQuery& query);
+  void handle(JobRank from, const Inquiry& inquiry);
 
   // Returns whether `comm` is over for this process, or will never begin. If so, says that to `to`.
   bool tell_if_over(JobRank to, CommId comm);
@@ -132,6 +134,7 @@ class Supervisor {
   void suspect(Watched& watched, Rank peer, Duration silence);
   void announce_queue(Watched& watched);
   void keep_paths_warm();
+  Time advance_quarantine(Time now);
   Time advance_recovery(CommId comm, Time now);
   void archive_recovery(const Watched& watched);
 
@@ -143,6 +146,7 @@ class Supervisor {
   ProxyHeartbeats proxies_;
   StoppedPeers stopped_;
   IngressMonitor ingress_;
+  Quarantine quarantine_;
   Archive archive_;
   Withdrawals withdrawals_;
   std::map<CommId, Watched> watched_;
@@ -157,7 +161,6 @@ class Supervisor {
   bool round_unfinished_ = false;
   Time resumed_at_ = -kNever / 2;  // From this process's last pause.
   Duration paused_for_{0};         // In that one, and in those shortly before it.
-  Time quarantine_until_{0};
   uint32_t probes_beside_ = 0;
   Time warming_due_at_{0};
   Time archive_due_at_ = kNever;

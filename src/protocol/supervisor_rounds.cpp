@@ -34,7 +34,8 @@ void Supervisor::run_round(Time now) {
     if (!watched.reported) advance_node_probes(watched, now);
     ingress_.pool(member);
   }
-  proxies_.finish_round(sink_, clock_.to_real(now));
+  if (proxies_.finish_round(sink_, clock_.to_real(now)))
+    round_due_at_ = std::min(round_due_at_, now + timing_.probe);
   detector_.finish_round(now, node_is_well(now));
   if (now >= warming_due_at_ && !watched_.empty()) {
     keep_paths_warm();

@@ -21,8 +21,9 @@ void ProxyHeartbeats::cover(const Membership& member, uint32_t index, Time real_
   if (!answer->second) return;
   const std::vector<Rank> partners = member.partners_of(rank);
   for (const Rank partner : partners) owed_.emplace(process, member.members[partner]);
-  // Heartbeats must fall due again within a round, or a few lost ones would be a silence.
-  const Duration lasts = partners.empty() ? timing_.proxy : timing_.heartbeat * 3 / 4;
+  // Its partners are probing it by now, so heartbeats stand in for its replies, and keep their
+  // pace. Otherwise a few lost ones would be a silence.
+  const Duration lasts = partners.empty() ? timing_.proxy : timing_.probe * 3 / 4;
   board.beat(index, real_now + lasts - timing_.proxy);
 }
 
@@ -40,11 +41,13 @@ bool ProxyHeartbeats::is_overdue(const Membership& member, Time pulse, Time real
   return real_now - pulse >= timing_.proxy && !(pulse == Time(0) && member.starting);
 }
 
-void ProxyHeartbeats::finish_round(DatagramSink& sink, Time real_now) {
+bool ProxyHeartbeats::finish_round(DatagramSink& sink, Time real_now) {
+  const bool any = !owed_.empty();
   for (const auto& [starved, to] : std::exchange(owed_, {})) {
     sink.send(to, encode(ProxyHeartbeat{starved, real_now}));
   }
   running_.clear();
+  return any;
 }
 
 }  // namespace lc::protocol::recovery

@@ -27,8 +27,9 @@ class ProxyHeartbeats {
   // not. It must then watch other nodes itself, or a cut would go unnoticed until they resume. Call
   // after `cover`.
   bool needs_deputy(const Membership& member, Time real_now) const;
-  // Sends each heartbeat once, however many communicators called for it.
-  void finish_round(DatagramSink& sink, Time real_now);
+  // Sends each heartbeat once, however many communicators called for it. Returns whether there
+  // were any, in which case the next round is due as early as for a probe.
+  bool finish_round(DatagramSink& sink, Time real_now);
 
  private:
   void cover(const Membership& member, uint32_t index, Time real_now);

@@ -89,8 +89,18 @@ struct Withdrawal {
   bool operator==(const Withdrawal&) const = default;
 };
 
+// "Is that communicator still not frozen on your node?" Only a yes is answered. See quarantine.hpp.
+struct Inquiry {
+  CommId comm = 0;
+  Time began_at{};  // By the clock of the process that asks.
+  bool is_answer = false;
+
+  auto fields() { return std::tie(comm, began_at, is_answer); }
+  bool operator==(const Inquiry&) const = default;
+};
+
 using Message = std::variant<Heartbeat, StateGossip, UnknownComm, Withdrawal, IndirectProbe,
-                             ProxyHeartbeat, StopQuery>;
+                             ProxyHeartbeat, StopQuery, Inquiry>;
 
 Bytes encode(Message message);
 Bytes encode(const RecoveryState& state);

@@ -49,10 +49,18 @@ class RecoveryBoard {
   };
   Link& link() const { return header().link; }
 
+  // What the node's inquiries have come to. See Quarantine.
+  struct Inquiries {
+    std::atomic<Time> all_clear_at;  // No rank of another node had given up by then.
+    std::atomic<Time> busy_until;    // Some rank is asking, so the others need not.
+  };
+  Inquiries& inquiries() const { return header().inquiries; }
+
  private:
   struct alignas(kCacheLineBytes) Header {
     std::atomic<uint64_t> lease;
     Link link;
+    Inquiries inquiries;
   };
   struct alignas(kCacheLineBytes) Slot {
     std::atomic<Time> pulse;

@@ -1,0 +1,23 @@
+# No progress between long pauses
+
+**Showed.** A job that ran for 0.7 s between pauses of 1.6 s neither completed nor failed another call. In `fault_sim --starved`, 7 seeds of 300,000
+ran out of time for the same reason, and which ones moved with every change of the protocol.
+
+**Cause.** After a pause of over 1.45 s a rank is in quarantine for 0.95 s, in case others have given up and their alarms were lost. Each further
+pause began that again.
+
+**Fix.** If a long pause comes within 1.9 s of running since the last, one rank of the node also asks every other node whether the communicator is frozen
+there. Once all have said no, to a question put after the pause, the quarantine ends (`protocol/recovery/quarantine.hpp`). A single pause is waited
+out as before. `models/resume.pml` now has lost alarms, the quarantine and the inquiry.
+
+**Test.** `faults.a_job_makes_progress_between_long_pauses` and `recovery.StopAndGo.*`. With this and [the proxy's pace](starved-rank-and-lost-heartbeats.md),
+`fault_sim --starved` passed 320,000 new seeds. Its other modes of small jobs passed 20,000 each, except for two seeds of `--queued 110 --cut`, which fail
+in the same way without the change.
+
+**Cost.** A new kind of datagram, and two more words on the recovery board. After repeated pauses, each node asks all others, 64 of them every 50 ms and
+each up to ten times. So the bug remains where a process has more to ask than a slice allows: about 900 pairs of a communicator and a node in 0.7 s.
+`faults.hundreds_of_communicators_make_progress_between_long_pauses` shows that. Nothing completes in the slice after the first pause.
+
+**What failed.** The word of a quorum is not enough: ranks give up because they lack a quorum, so it is the paused quorum that must hear from the rest.
+The model shows it (`BUG_A_QUORUM_IS_ENOUGH`). Asking a node's ranks in turn, at doubling intervals, failed 2 starved seeds of 20,000, both with 40% loss:
+most ranks that were asked were starved too. The inquiry now keeps its pace, and returns to the rank that last answered.

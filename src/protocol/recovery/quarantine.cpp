@@ -1,0 +1,83 @@
+#include "protocol/recovery/quarantine.hpp"
+
+#include "base/hash.hpp"
+
+namespace lc::protocol::recovery {
+
+namespace {
+
+// Enough for a lossy network. More would fill the buffer of a peer that is still paused.
+constexpr uint32_t kMostPasses = 10;
+
+}  // namespace
+
+// Waiting is futile if the last quarantine has taken most of the time between two pauses.
+void Quarantine::begin() {
+  const Time now = clock_.now();
+  round_due_at_ = now < ends_at_ + timing_.quarantine ? now : kNever;
+  ends_at_ = now + timing_.quarantine;
+  resumed_at_ = real_now();
+  open_.clear();
+}
+
+bool Quarantine::is_clear(const Membership& member) const {
+  return member.layout->node_count() == 1 ||
+         member.board().inquiries().all_clear_at.load() >= resumed_at_;
+}
+
+void Quarantine::begin_round() {
+  round_due_at_ = lasts() ? clock_.now() + timing_.probe : kNever;
+  nodes_left_ = lasts() ? kMostDatagramsAtOnce : 0;
+}
+
+void Quarantine::inquire(const Membership& member) {
+  if (nodes_left_ == 0 || is_clear(member)) return;
+  const Time now = real_now();
+  std::atomic<Time>& busy_until = member.board().inquiries().busy_until;
+  if (!open_.contains(member.id)) {
+    if (now < busy_until.load()) return;
+    std::vector<bool> clear(member.layout->node_count());
+    clear[member.node()] = true;
+    open_.emplace(member.id, OpenInquiry{now, std::move(clear)});
+  }
+  busy_until = now + timing_.heartbeat;
+  ask(member, open_.at(member.id));
+}
+
+// One pass through the nodes, or a part of it. Each node begins with a different one.
+void Quarantine::ask(const Membership& member, OpenInquiry& open) {
+  const uint32_t node_count = member.layout->node_count();
+  const uint32_t pass = open.turn / node_count;
+  if (pass == kMostPasses) return;
+  const Bytes question = encode(Inquiry{member.id, open.began_at});
+  for (; open.turn < (pass + 1) * node_count; ++open.turn) {
+    const NodeId node = (member.node() + open.turn) % node_count;
+    if (open.clear[node]) continue;
+    if (nodes_left_ == 0) return;
+    --nodes_left_;
+    const std::span<const Rank> ranks = member.layout->ranks_on(node);
+    const JobRank any = member.members[ranks[mix(real_now().count(), node) % ranks.size()]];
+    const JobRank informant = informants_.try_emplace(member.members[ranks[0]], any).first->second;
+    sink_.send(informant, question);
+    if (pass > 0 && any != informant) sink_.send(any, question);
+  }
+}
+
+void Quarantine::handle(const Membership& member, JobRank from, const Inquiry& inquiry) {
+  const std::optional<Rank> rank = member.rank_of(from);
+  if (!rank || member.ledger->frozen()) return;
+  if (!inquiry.is_answer)
+    return sink_.send(from, encode(Inquiry{member.id, inquiry.began_at, true}));
+  const auto found = open_.find(member.id);
+  if (found == open_.end() || found->second.began_at != inquiry.began_at) return;
+  const NodeId node = member.layout->node_of(*rank);
+  if (found->second.clear[node]) return;
+  informants_[member.members[member.layout->ranks_on(node)[0]]] = from;
+  found->second.clear[node] = true;
+  if (!std::ranges::all_of(found->second.clear, std::identity{})) return;
+  member.board().inquiries().all_clear_at = inquiry.began_at;
+  member.board().inquiries().busy_until = Time(0);
+  open_.erase(found);
+}
+
+}  // namespace lc::protocol::recovery

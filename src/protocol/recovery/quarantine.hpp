@@ -1,0 +1,60 @@
+#pragma once
+
+// During a long pause of this process others may have given up, and their alarms may have been
+// lost. So it completes nothing until their silence would have been noticed and told.
+//
+// A process that is paused again and again may never run for that long. So once waiting has proved
+// futile, it also makes an *inquiry*: it asks each other node whether the communicator is frozen
+// there, as it would be if a rank had given up. The word of a quorum would not do, since those who
+// give up are the ones outside it. One rank asks for its whole node, and leaves the result on the
+// RecoveryBoard. A single pause is only waited out, because all nodes asking all others is costly.
+// models/resume.pml checks these rules.
+
+#include <map>
+
+#include "protocol/recovery/membership.hpp"
+#include "protocol/recovery/message.hpp"
+#include "protocol/recovery/timing.hpp"
+
+namespace lc::protocol::recovery {
+
+class Quarantine {
+ public:
+  Quarantine(const Timing& timing, const RunningClock& clock, DatagramSink& sink)
+      : timing_(timing), clock_(clock), sink_(sink) {}
+
+  // On noticing a long pause.
+  void begin();
+  bool lasts() const { return clock_.now() < ends_at_; }
+  // Whether it is known that no rank of another node gave up during the pause.
+  bool is_clear(const Membership& member) const;
+
+  // In each round, call `inquire` for every communicator that is not frozen.
+  Time round_due_at() const { return round_due_at_; }
+  void begin_round();
+  void inquire(const Membership& member);
+  void handle(const Membership& member, JobRank from, const Inquiry& inquiry);
+
+ private:
+  struct OpenInquiry {
+    Time began_at;            // A real time.
+    std::vector<bool> clear;  // By node.
+    uint32_t turn = 0;        // Counts through the nodes, again and again.
+  };
+
+  Time real_now() const { return clock_.to_real(clock_.now()); }
+  void ask(const Membership& member, OpenInquiry& open);
+
+  const Timing& timing_;
+  const RunningClock& clock_;
+  DatagramSink& sink_;
+  Time ends_at_ = -kNever / 2;
+  Time resumed_at_{0};  // A real time.
+  Time round_due_at_ = kNever;
+  size_t nodes_left_ = 0;  // To ask in this round.
+  std::map<CommId, OpenInquiry> open_;
+  // By a node's first rank, the one that last answered first. The others may be starved.
+  std::map<JobRank, JobRank> informants_;
+};
+
+}  // namespace lc::protocol::recovery

@@ -1,0 +1,89 @@
+// Processes that are paused, or starved of a core, again and again.
+
+#include "recovery/waiting_job.hpp"
+
+namespace lc::protocol::recovery {
+namespace {
+
+bool is_inquiry(const Message& message) { return std::holds_alternative<Inquiry>(message); }
+
+void pause_all(WaitingJob& job, JobRank ranks) {
+  for (JobRank rank = 0; rank < ranks; ++rank) job.stopped.insert(rank);
+  job.run(1600ms);
+  job.stopped.clear();
+}
+
+TEST(StopAndGo, TheWordOfAllNodesEndsARepeatedQuarantine) {
+  for (const auto& [nodes, ranks_per_node] : {std::pair(2U, 1U), {5U, 4U}, {150U, 2U}}) {
+    WaitingJob job(nodes, ranks_per_node);
+    const JobRank ranks = nodes * ranks_per_node;
+    pause_all(job, ranks);
+    for (int slice = 0; slice < 3; ++slice) {
+      job.run(400ms);
+      pause_all(job, ranks);
+      job.run(300ms);
+      for (JobRank rank = 0; rank < ranks; ++rank) ASSERT_FALSE(job.at(rank).in_quarantine());
+    }
+    EXPECT_FALSE(job.any_frozen());
+  }
+}
+
+// Node 3 has given up, and nothing of that gets through.
+TEST(StopAndGo, TheWordOfAQuorumDoesNot) {
+  WaitingJob job(8, 2);
+  pause_all(job, 16);
+  job.run(300ms);
+  pause_all(job, 16);
+  job.ledger_of(3).freeze();
+  job.drops = [](JobRank from, const Message& message) {
+    return from / 2 == 3 && !is_inquiry(message);
+  };
+  do {
+    job.run(5ms);
+  } while (job.at(0).in_quarantine());
+  EXPECT_TRUE(job.ledger_of(0).frozen());
+}
+
+TEST(StopAndGo, NorDoesAnAnswerFromBeforeThePause) {
+  WaitingJob job(3, 1);
+  std::vector<Bytes> answers;
+  job.drops = [&](JobRank from, const Message& message) {
+    if (from == 1 && is_inquiry(message) && std::get<Inquiry>(message).is_answer)
+      answers.push_back(encode(message));
+    return from == 1 && is_inquiry(message);
+  };
+  for (int slice = 0; slice < 3; ++slice) {
+    job.run(300ms);
+    pause_all(job, 3);
+  }
+  const std::vector<Bytes> stale = answers;
+  ASSERT_FALSE(stale.empty());
+  job.run(5ms);
+  for (const Bytes& answer : stale) job.at(0).handle_datagram(1, answer, job.now());
+  job.run(100ms);
+  EXPECT_TRUE(job.at(0).in_quarantine());
+}
+
+// The rank runs for a moment, too late for its proxy to be needed and too soon to find a probe.
+// What it sends then is lost, and so are the next four heartbeats from its node.
+TEST(StopAndGo, AStarvedRankOutlastsAFewLostHeartbeats) {
+  for (Duration phase = 0ms; phase < 100ms; phase += 5ms) {
+    WaitingJob job(2, 2);
+    job.run(phase);
+    job.starved = {2};
+    job.run(100ms);
+    int lost = 0;
+    job.drops = [&](JobRank from, const Message& message) {
+      const auto* proxy = std::get_if<ProxyHeartbeat>(&message);
+      return from == 2 || (proxy != nullptr && ++lost <= 4);
+    };
+    job.starved = {};
+    job.run(5ms);
+    job.starved = {2};
+    job.run(2s);
+    ASSERT_FALSE(job.any_frozen());
+  }
+}
+
+}  // namespace
+}  // namespace lc::protocol::recovery
