@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """Shows that the fault simulation can fail: plants one bug at a time, and expects it to be caught.
 
+A catch is a seed that fails with the bug and passes without it.
+
 Each bug is an edit to a copy of one source file. The copy is compiled as the build compiles the
 original, and linked ahead of the build's libraries.
 """
@@ -16,6 +18,14 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 sys.path.append(str(Path(__file__).resolve().parents[1] / "support"))
 from planting import compile_planted
+
+CHECKER = "../../tests/recovery/sim/checker.cpp"
+
+
+def pinned(seed):
+    """What pinned_seed of sim/CMakeLists.txt plays."""
+    return "--like", str(seed), "--first", str(seed), "--seeds", "200"
+
 
 # What is broken: the file, some of its text (spaced in any way), what replaces that, and any
 # options of the simulation.
@@ -74,23 +84,39 @@ BUGS = {
         "--straggler"),
     "a substitute sends a result back to its owner": (
         "schedule/grid_schedule.cpp", "to != has_it &&", ""),
+    "no rank deputises for stopped lanes": (
+        "detection/proxy_heartbeats.cpp", "return self >= kHeartbeatRings;", "return false;", *pinned(5250796)),
+    "a cut that nobody ran to see has a deadline": (
+        CHECKER, "|| is_seen(strike)", "|| true", *pinned(12056526)),
+    "a commit that was gossiped for long is announced as long again": (
+        "recovery/recovery.cpp", "gossiped_commit_ < member_.ledger->committed()", "true",
+        "--local", *pinned(91000592)),
 }
 
 
+def first_failure(program, *arguments):
+    """Its seed and its text, or None."""
+    run = subprocess.run([program, "--threads", "2", "--most-failures", "1", *arguments],
+                         text=True, capture_output=True)
+    return re.search(r"FAILED seed (\d+): (.*)", run.stdout + run.stderr)
+
+
 def hunt(name, options):
-    file, old, new, *_ = BUGS[name]
+    file, old, new, *arguments = BUGS[name]
     inputs = (options.build / "tests/fault_sim.inputs").read_text().split(";")
+    inputs = [each for each in inputs if file != CHECKER or not each.endswith("/checker.cpp.o")]
     with tempfile.TemporaryDirectory() as folder:
         compiler, planted = compile_planted(options.build, f"protocol/{file}", old, new, folder)
         program = Path(folder, "fault_sim")
         subprocess.run([*compiler, planted, "-Wl,--start-group", *inputs, "-Wl,--end-group", "-s", "-o", program],
                        check=True)
-        run = subprocess.run([program, "--seeds", str(options.seeds), "--threads", "2",
-                              "--most-failures", "1", *BUGS[name][3:]],
-                             text=True, capture_output=True)
-    caught = re.search("FAILED (seed .*)", run.stdout + run.stderr)
-    print(f"{name}: {caught[1] if caught else 'NOT CAUGHT'}", flush=True)
-    return bool(caught)
+        caught = first_failure(program, "--seeds", str(options.seeds), *arguments)
+    if not caught:
+        print(f"{name}: NOT CAUGHT", flush=True)
+        return False
+    anyway = first_failure(options.build / "tests/fault_sim", *arguments, "--first", caught[1], "--seeds", "1")
+    print(f"{name}: seed {caught[1]}: {caught[2]}{', BUT ALSO WITHOUT THE BUG' if anyway else ''}", flush=True)
+    return not anyway
 
 
 def main():

@@ -15,7 +15,7 @@ def compile_planted(build, file, old, new, folder):
 
     Returns the compiler and its flags, and the object file, which should be linked ahead of the original.
     """
-    source = SOURCES / file
+    source = (SOURCES / file).resolve()
     text, count = re.subn(r"\s+".join(map(re.escape, old.split())), lambda _: new, source.read_text())
     if count != 1:
         sys.exit(f"'{old}' matches {file} {count} times: bring the planted bug up to date")

@@ -33,9 +33,15 @@ add_test(NAME recovery.queued COMMAND fault_sim --queued 80 --seeds 200 --thread
 add_test(NAME recovery.queued_cut COMMAND fault_sim --queued 110 --cut --seeds 200 --threads 4)
 add_test(NAME recovery.queued_pair COMMAND fault_sim --queued 80 --pair --seeds 200 --threads 4)
 add_test(NAME recovery.queued_unevenly COMMAND fault_sim --queued 180 --uneven --seeds 200 --threads 4)
-add_test(NAME recovery.cut_while_all_lanes_are_paused COMMAND fault_sim --first 5250796)
-add_test(NAME recovery.cut_that_nobody_ran_to_see COMMAND fault_sim --first 12056526)
-add_test(NAME recovery.last_free_after_a_pause COMMAND fault_sim --local --first 91000592)
+# A seed that once failed, and its job in further interleavings, since those move with the code.
+# ../plant_bugs.py checks that each still reaches its case.
+function(pinned_seed name seed)
+  add_test(NAME recovery.${name}
+           COMMAND fault_sim --like ${seed} --first ${seed} --seeds 200 --threads 4 ${ARGN})
+endfunction()
+pinned_seed(cut_while_all_lanes_are_paused 5250796)
+pinned_seed(cut_that_nobody_ran_to_see 12056526)
+pinned_seed(last_free_after_a_pause 91000592 --local)
 add_test(NAME recovery.large_jobs COMMAND fault_sim --nodes ${nodes} --seeds 8 --threads 4)
 set_tests_properties(recovery.seeds recovery.stalls recovery.starved recovery.large_jobs
                      recovery.cut_that_nobody_ran_to_see recovery.scarce_memory

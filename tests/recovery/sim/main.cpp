@@ -2,6 +2,7 @@
 //
 //   fault_sim --seeds 20000              seeds 0 to 19,999
 //   fault_sim --first 123 --trace        replays one, event by event
+//   fault_sim --like 123 --seeds 200     the job and faults of that seed, in other interleavings
 //   fault_sim --stalls --seeds 20000     the same jobs, with one path stalled and no other fault
 //   fault_sim --starved --seeds 20000    the same jobs, with control threads kept waiting
 //   fault_sim --local --seeds 20000      the same jobs, with local completion
@@ -28,6 +29,7 @@ namespace {
 struct Options {
   uint64_t first = 0;
   uint64_t seeds = 1;
+  std::optional<uint64_t> like;
   uint32_t threads = std::min(8U, std::thread::hardware_concurrency());
   uint32_t nodes = 0;
   uint32_t ranks_per_node = 8;
@@ -150,7 +152,8 @@ Scenario scenario_of(const Options& options, uint64_t seed) {
 
 bool run_seed(const Options& options, uint64_t seed, CommStats& stats) {
   *fmt::format_to(seed_note, "FAILED seed {}: aborted\n", seed) = '\0';
-  Scenario scenario = scenario_of(options, seed);
+  Scenario scenario = scenario_of(options, options.like.value_or(seed));
+  scenario.seed = seed;
   if (options.path_setup) scenario.path_setup = 15s;
   scenario.scarce_memory = options.scarce_memory;
   scenario.uneven_queues = options.uneven;
@@ -189,8 +192,10 @@ int run(const Options& options) {
 int main(int argc, char** argv) {
   lc::faultsim::Options options;
   CLI::App app("Seeded simulation of crashes, pauses and cuts");
+  app.option_defaults()->take_last();
   app.add_option("--first", options.first, "The first seed");
   app.add_option("--seeds", options.seeds, "How many seeds");
+  app.add_option("--like", options.like, "Take every run's job and faults from this seed");
   app.add_option("--threads", options.threads);
   app.add_option("--nodes", options.nodes, "Run large jobs of this many nodes");
   app.add_option("--ranks-per-node", options.ranks_per_node, "In large jobs");
