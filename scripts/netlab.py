@@ -60,11 +60,15 @@ class Namespace:
             raise OSError(f"{' '.join(map(str, argv))}: {done.stderr.strip()}")
         return done.stdout
 
+    def enter(self):
+        """Moves the calling thread in here."""
+        _check(_libc.setns(self._fd, _CLONE_NEWNET))
+
     def call(self, function):
         """Returns function(), called in here. Sockets that it opens stay in the namespace."""
 
         def enter_and_call():
-            _check(_libc.setns(self._fd, _CLONE_NEWNET))
+            self.enter()
             return function()
 
         return _in_new_thread(enter_and_call)

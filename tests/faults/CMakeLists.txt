@@ -37,6 +37,8 @@ function(drive_test name)
 endfunction()
 
 if(NOT LATECOMER_SANITIZE)
+  add_subdirectory(detection)
+
   set(on_request during_create bypassed_link)
   get_target_property(net_definitions lc_net INTERFACE_COMPILE_DEFINITIONS)
   if(LATECOMER_HAS_LIBFABRIC IN_LIST net_definitions)

@@ -13,3 +13,8 @@ if(NOT LATECOMER_SANITIZE)
   set_tests_properties(recovery.models recovery.planted_bugs
                        PROPERTIES LABELS recovery PROCESSORS 4)
 endif()
+
+if(NOT LATECOMER_SANITIZE)
+  lc_program_tests(recovery slow_network_test.py SlowNetwork)
+  set_property(TEST recovery.SlowNetwork APPEND PROPERTY LABELS open-bugs)
+endif()

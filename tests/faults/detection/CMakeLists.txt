@@ -1,0 +1,35 @@
+add_executable(wire wire.cpp)
+set_target_properties(wire PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+add_library(detection_hooks MODULE hooks.c)
+set_target_properties(detection_hooks PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests
+                                                 C_VISIBILITY_PRESET default)
+target_link_libraries(detection_hooks PRIVATE ${CMAKE_DL_LIBS})
+
+set(environment LC_TEST_WIRE=$<TARGET_FILE:wire> LC_TEST_LIBRARY=$<TARGET_FILE:latecomer>
+                LD_PRELOAD=$<TARGET_FILE:detection_hooks>
+                PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support:${PROJECT_SOURCE_DIR}/scripts)
+
+# A CTest test for each method of `file`, with any further properties. They judge deadlines, so one
+# that loses its mark joins the serial tests.
+function(detection_tests file)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${file})
+  file(READ ${file} text)
+  string(REGEX MATCHALL "(@expected_to_fail\n +)?def test_[a-z0-9_]+" methods "${text}")
+  foreach(method ${methods})
+    string(REGEX REPLACE ".*def test_" "" name "${method}")
+    add_test(NAME faults.${name}
+             COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/${file} -v -k *.test_${name})
+    if(method MATCHES "^@")
+      set_tests_properties(faults.${name} PROPERTIES LABELS "faults;open-bugs" PROCESSORS 4)
+    else()
+      set_tests_properties(faults.${name} PROPERTIES LABELS "faults;serial" RUN_SERIAL ON)
+    endif()
+    set_tests_properties(faults.${name} PROPERTIES ENVIRONMENT "${environment}" TIMEOUT 600
+                         SKIP_REGULAR_EXPRESSION "OK \\(skipped" ${ARGN})
+  endforeach()
+endfunction()
+
+detection_tests(broken_paths_test.py)
+detection_tests(busy_cores_test.py RUN_SERIAL ON)
+detection_tests(false_alarms_test.py)
+detection_tests(lost_ranks_test.py)

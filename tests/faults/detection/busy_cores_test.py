@@ -1,0 +1,64 @@
+"""A watchdog thread that has to compete for its core. These tests take a core from everyone else."""
+
+import os
+import unittest
+from time import monotonic
+
+from open_bugs import expected_to_fail
+from wired_job import Job
+
+
+def spin(seconds):
+    until = monotonic() + seconds
+    while monotonic() < until:
+        pass
+
+
+class BusyCores(unittest.TestCase):
+    def setUp(self):
+        cores = os.sched_getaffinity(0)
+        if len(cores) < 2:
+            self.skipTest("needs two cores")
+        self.busy_core = {max(cores)}
+        os.sched_setaffinity(0, cores - self.busy_core)
+        self.addCleanup(os.sched_setaffinity, 0, cores)
+
+    @expected_to_fail
+    def test_a_real_time_rank_is_not_evicted_for_computing(self):
+        try:
+            os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+        except PermissionError:
+            self.skipTest("real-time priorities are refused")
+        os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
+
+        def prepare(me):
+            if me.rank == 2:
+                os.sched_setaffinity(0, self.busy_core)
+                os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+
+        def program(me):
+            me.sums(steps=5)
+            me.await_go()
+            spin(1.5 if me.rank == 2 else 0)
+            me.sums(steps=5)
+
+        with Job([1] * 3, program, prepare) as job:
+            job.warm_up()
+            job.go()
+            job.promise_progress()
+
+    @expected_to_fail
+    def test_starved_ranks_hear_of_a_cut_in_time(self):
+        with Job([2, 2, 16]) as job:
+            job.warm_up()
+            for _ in range(16):
+                os.sched_setaffinity(job.spawn(2, lambda: spin(60)), self.busy_core)
+            for rank in job.ranks(but_nodes=[0, 1]):
+                for thread in map(int, os.listdir(f"/proc/{job.pids[rank]}/task")):
+                    os.sched_setaffinity(thread, self.busy_core)
+                    os.setpriority(os.PRIO_PROCESS, thread, 19)
+            job.promise_errors(job.ranks(but_nodes=[1]), job.network.cut_off([1]))
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,32 @@
+// Preloaded into the tests. It does nothing until a rank sets one of these variables.
+
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdint.h>
+#include <time.h>
+
+// Taken off the monotonic clock, as if that had stood still with a paused virtual machine.
+volatile int64_t* hook_lost_ns;
+int hook_stop_at_next_thread;
+
+enum { kNsPerS = 1000000000 };
+
+int clock_gettime(clockid_t clock, struct timespec* time) {
+  static __typeof__(clock_gettime)* real;
+  if (!real) *(void**)&real = dlsym(RTLD_NEXT, "clock_gettime");
+  const int status = real(clock, time);
+  if (!hook_lost_ns || clock != CLOCK_MONOTONIC) return status;
+  const int64_t ns = (int64_t)time->tv_sec * kNsPerS + time->tv_nsec - *hook_lost_ns;
+  *time = (struct timespec){ns / kNsPerS, ns % kNsPerS};
+  return status;
+}
+
+int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*start)(void*),
+                   void* argument) {
+  __typeof__(pthread_create)* real = NULL;
+  *(void**)&real = dlsym(RTLD_NEXT, "pthread_create");
+  if (hook_stop_at_next_thread) raise(SIGSTOP);
+  return real(thread, attributes, start, argument);
+}
