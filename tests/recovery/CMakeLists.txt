@@ -1,6 +1,6 @@
 lc_test(recovery
   SOURCES recovery_board_test.cpp crowded_test.cpp recovery_state_test.cpp overlay_test.cpp roll_call_test.cpp
-          stopped_peers_test.cpp supervisor_test.cpp
+          stop_and_go_test.cpp stopped_peers_test.cpp supervisor_test.cpp
   LINKS lc_recovery)
 lc_test(watchdog SOURCES process_state_test.cpp watchdog_test.cpp LINKS lc_watchdog)
 add_subdirectory(sim)
@@ -12,4 +12,9 @@ if(NOT LATECOMER_SANITIZE)
            COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/plant_bugs.py --build ${PROJECT_BINARY_DIR})
   set_tests_properties(recovery.models recovery.planted_bugs
                        PROPERTIES LABELS recovery PROCESSORS 4)
+endif()
+
+if(NOT LATECOMER_SANITIZE)
+  lc_program_tests(recovery slow_network_test.py SlowNetwork)
+  set_property(TEST recovery.SlowNetwork APPEND PROPERTY LABELS open-bugs)
 endif()
