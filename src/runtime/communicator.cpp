@@ -121,17 +121,20 @@ Duration Communicator::fold_delay() const {
 
 bool Communicator::progress(Time now, WorkScope scope) {
   if (queue_.size() == completed_) return false;
+  if (monitor_->outcome() != nullptr) {
+    follow_outcome(now);
+    return true;
+  }
   try {
-    if (!failure_ && (complete_next(now) || deliver_next() || post_next(now))) return true;
-    if (scope == WorkScope::kOwnResults && !failure_ && copy_ahead()) return true;
-    return (scope == WorkScope::kWholeNode && !failure_ && help(now)) || check_health(now);
+    if (complete_next(now) || deliver_next() || post_next(now)) return true;
+    if (scope == WorkScope::kOwnResults && copy_ahead()) return true;
+    if (scope == WorkScope::kWholeNode && help(now)) return true;
+    check_health(now);
   } catch (const std::exception& error) {
     // This rank cannot do its part, and the others must not wait for it.
     abort(error);
-    if (monitor_->outcome() == nullptr) return false;
-    fail_all(now);
-    return true;
   }
+  return false;
 }
 
 // Nothing unless the operation has succeeded. Empty if its result comes in pieces.
@@ -266,12 +269,7 @@ bool Communicator::help(Time now) {
   });
 }
 
-bool Communicator::check_health(Time now) {
-  if (monitor_->outcome() != nullptr) {
-    if (!failure_ && complete_next(now)) return true;
-    fail_all(now);
-    return true;
-  }
+void Communicator::check_health(Time now) {
   if (const protocol::Complaint* complaint = reducer_.complaint(stager_.last_posted()))
     raise([&] { return *complaint; });
   if (const auto complaint = in_flight_.empty() || raised_
@@ -286,7 +284,6 @@ bool Communicator::check_health(Time now) {
     std::vector<Rank> absent = group_->absent_ranks(in_flight_.front().seq);
     if (!absent.empty()) raise([&] { return protocol::deadline_missed(absent); });
   }
-  return false;
 }
 
 template <typename MakeComplaint>

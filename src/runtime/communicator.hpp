@@ -108,12 +108,14 @@ class Communicator {
   bool post_next(Time now);
   bool copy_ahead();
   bool help(Time now);
-  bool check_health(Time now);
 
+  void check_health(Time now);
   void deliver(const Posted& posted, ByteView small_result);
   // Ends a completed request and those before it, if it may. Returns whether the request has ended.
   bool conclude(const Request& request);
   void succeed_up_to(Seq last);
+  // Completes every operation that the outcome lets succeed, and only then fails the rest.
+  void follow_outcome(Time now) noexcept;
   void fail_all(Time now) noexcept;
   template <typename MakeComplaint>
   void raise(MakeComplaint make) noexcept;

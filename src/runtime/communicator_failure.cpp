@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/clock.hpp"
+#include "base/error.hpp"
 #include "base/out_of_memory.hpp"
 #include "runtime/communicator.hpp"
 #include "runtime/failure_text.hpp"
@@ -35,6 +36,18 @@ void Communicator::succeed_up_to(Seq last) {
   }
 }
 
+void Communicator::follow_outcome(Time now) noexcept {
+  retry_on_bad_alloc([&] {
+    try {
+      while (complete_next(now)) {
+      }
+    } catch (const Error&) {
+      // The result cannot be mapped, so this rank must fail a call that others may complete.
+    }
+  });
+  if (completed_ < queue_.size()) fail_all(now);
+}
+
 void Communicator::fail_all(Time now) noexcept {
   const protocol::Outcome& outcome = *monitor_->outcome();
   // One that has succeeded is left here only if this rank had no memory to deliver it.
@@ -51,9 +64,11 @@ void Communicator::fail_all(Time now) noexcept {
     // If the barrier that opens the communicator fails, the first call that fails is the first.
     const uint64_t first = std::max<uint64_t>(1, queue_.front()->number);
     const bool doubt = in_doubt(*queue_.front());
-    failure_ = outcome.agreed ? lc_failure{outcome.complaint.cause, first,        doubt, true,
-                                           named_.data(),           named_.size()}
-                              : lc_failure{LC_CAUSE_LOST, first, doubt};
+    // What the others have agreed on is not the failure of a call that they may have completed.
+    failure_ =
+        outcome.agreed && !doubt
+            ? lc_failure{outcome.complaint.cause, first, false, true, named_.data(), named_.size()}
+            : lc_failure{LC_CAUSE_LOST, first, doubt};
   }
   in_flight_.clear();
   completed_ = unposted_ = delivered_ = 0;

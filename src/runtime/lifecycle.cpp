@@ -247,6 +247,8 @@ std::unique_ptr<Communicator> shrink(Communicator& parent) {
   if (!outcome) throw Error(LC_ERR_ARGUMENT, "the communicator has not failed");
   if (!outcome->agreed)
     throw Error(LC_ERR_NO_QUORUM, "this rank reached no quorum, so it may not go on");
+  if (parent.failure().in_doubt != 0)
+    throw Error(LC_ERR_NO_QUORUM, "this rank lacks a result that the others may have");
   if (!parent.monitor().has_successor())
     throw Error(LC_ERR_NO_QUORUM, "the others go on without this rank");
   require_no_rival(*parent.process(), parent.monitor().survivors());
