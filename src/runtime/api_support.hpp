@@ -52,15 +52,23 @@ lc_status guarded(const char* function, lc_comm* comm, Body body) noexcept {
   }
 }
 
-// For a collective. One that this rank has skipped for lack of memory would leave the others
-// waiting, and then be matched with its next.
+// The error of a call that has taken its place in the order.
+struct Refusal : Error {
+  using Error::Error;
+};
+
+// For a collective. One that this rank has skipped would leave the others waiting, and then be
+// matched with its next. So any exception but a refusal fails the communicator, unless it has
+// failed.
 template <typename Body>
 lc_status guarded_collective(const char* function, lc_comm* handle, Body body) noexcept {
   return guarded(function, handle, [&] {
     Communicator& comm = unwrap(handle);
     try {
       body(comm);
-    } catch (const std::bad_alloc& error) {
+    } catch (const Refusal&) {
+      throw;
+    } catch (const std::exception& error) {
       comm.abort(error);
       throw;
     }
@@ -74,7 +82,7 @@ void check_or_refuse(Communicator& comm, Checks checks) {
     checks();
   } catch (const Error& error) {
     const uint64_t number = comm.refuse();
-    throw Error(error.status(), "collective #" + std::to_string(number) + ": " + error.what());
+    throw Refusal(error.status(), "collective #" + std::to_string(number) + ": " + error.what());
   }
 }
 

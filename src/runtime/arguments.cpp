@@ -66,6 +66,7 @@ void check_block(const Spec& spec, const Group& group) {
 template <typename Tagged, typename Spec>
 std::vector<Tagged> checked_list(const Spec* specs, size_t count, const Group& group) {
   require(specs != nullptr || count == 0, "a halo list is null");
+  require(count <= INT32_MAX, "a halo list is too long, or its length is negative");
   std::vector<Tagged> list;
   list.reserve(count);
   for (const Spec& spec : std::span(specs, count)) {

@@ -84,7 +84,8 @@ class Communicator {
   bool confirm_at_once(Done done);
   Spinner make_spinner() const;
   void call_idle_hook_if_due(Time now, const Spinner& spinner, Time& due);
-  void let_others_advance() const;
+  void call_idle_hook();
+  void let_others_advance();
   bool takes_over_engine();
   bool engine_carries_pieces() const;
   bool ranks_lend_cores();  // Needs the mutex.

@@ -44,9 +44,18 @@ void Communicator::test(Request& request) {
 }
 
 // The caller may do nothing but test, which is then a wait like any other.
-void Communicator::let_others_advance() const {
-  process_->idle_hook().call();
+void Communicator::let_others_advance() {
+  call_idle_hook();
   if (!process_->core_budget().own_core) std::this_thread::yield();
+}
+
+// An exception from the program's hook must not end a wait: the request would stay in the queue.
+void Communicator::call_idle_hook() {
+  try {
+    process_->idle_hook().call();
+  } catch (const std::exception& error) {
+    abort(error);
+  }
 }
 
 void Communicator::wait_local(Request& request, Time limit) {
@@ -165,7 +174,7 @@ void Communicator::call_idle_hook_if_due(Time now, const Spinner& spinner, Time&
   due = std::min(due, now + kLongestIdleHookDelay);
   if (now < due && !spinner.has_waited_long(now)) return;
   due = kNever;
-  process_->idle_hook().call();
+  call_idle_hook();
 }
 
 template <typename Step>
@@ -256,7 +265,7 @@ void Communicator::poll_briefly(Done done) {
     const Time now = monotonic_now();
     if (now >= limit) return;
     limit = std::min(limit, now + kLongestPassiveWait);
-    process_->idle_hook().call();
+    call_idle_hook();
   }
 }
 
