@@ -1,5 +1,6 @@
 #include "mpi/intercepted_call.hpp"
 
+#include "base/float_traps.hpp"
 #include "mpi/wait_clock.hpp"
 
 namespace lc::mpi {
@@ -32,8 +33,10 @@ bool InterceptedCall::accept(int64_t bytes) {
   if (!require(chosen == Disposition::kTaken, chosen)) return false;
   if (!require(comm().disposition() == Disposition::kTaken, comm().disposition())) return false;
   count(Disposition::kTaken);
-  if (const Duration waited = wait_clock.take(); waited > Duration(0))
+  if (const Duration waited = wait_clock.take(); waited > Duration(0)) {
+    const MaskedFloatTraps masked;
     lc_note_wait(session_->world(), std::chrono::duration<double>(waited).count());
+  }
   return true;
 }
 

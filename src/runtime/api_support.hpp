@@ -3,6 +3,7 @@
 // What the functions of the C API have in common. The opaque handles are the objects themselves.
 
 #include "base/error.hpp"
+#include "base/float_traps.hpp"
 #include "runtime/arguments.hpp"
 #include "runtime/communicator.hpp"
 
@@ -40,9 +41,10 @@ inline void clear_upper_vector_halves() {
 #endif
 }
 
-// No exception crosses the C API.
+// No exception crosses the C API, and no floating-point exception either.
 template <typename Body>
 lc_status guarded(const char* function, lc_comm* comm, Body body) noexcept {
+  const MaskedFloatTraps masked;
   try {
     body();
     clear_upper_vector_halves();
