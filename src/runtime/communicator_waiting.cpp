@@ -126,6 +126,7 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
   shm::CoreLoan* loan = may_spin ? loan_of_core() : nullptr;
   const int most_tasks = group_->info.single_node() ? kTasksPerStep : 1;
   bool finished = false;
+  bool work_may_be_left = false;
   uint64_t bytes_left = 0;
   Time hook_due = kNever;
   const auto step = [&](Time now) {
@@ -144,10 +145,10 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
     if (may_spin) watch_only_operation();
     const Time now = monotonic_now();
     if (drives && process_->engine().take_turn(now)) spinner.note_progress();
-    const bool advanced = step(now);
+    work_may_be_left = step(now);
     if (loan && !finished) loan->lend_for_a_turn(group_->engine_of(group_->info.node()));
-    if (advanced) continue;
     if (now >= limit) break;
+    if (work_may_be_left) continue;
     if (may_spin) call_idle_hook_if_due(now, spinner, hook_due);
     if (may_spin && spinner.spin(now)) continue;
     if (loan) loan->end();
@@ -156,7 +157,11 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
   set_awake(false);
   if (loan) loan->end();
   if (drives && engine::hands_back_to_return(bytes_left)) process_->engine().hand_back();
-  if (!group_->info.single_node()) leave_work_to_engine();
+  if (!group_->info.single_node()) {
+    leave_work_to_engine();
+  } else if (work_may_be_left && !finished) {
+    memory_.header().wait_queue.wake();
+  }
 }
 
 Spinner Communicator::make_spinner() const {
