@@ -49,7 +49,6 @@ protocol::Tuning tuning_from(const Settings& settings) {
   override_with(tuning.engines, settings.engines, "LATECOMER_ENGINES", 1, protocol::kMostEngines);
   tuning.piece_forced = settings.piece_bytes != 0;
   tuning.row_forced = settings.row_nodes != 0;
-  tuning.over_sockets = settings.over_tcp();
   tuning.disabled = protocol::parse_mechanisms(settings.disable);
   return tuning;
 }
@@ -110,6 +109,7 @@ std::unique_ptr<net::Transport> Process::open_transport(bootstrap::Discovery& di
     if (!notice.empty() && !told.exchange(true)) fmt::print(stderr, "latecomer: {}.\n", notice);
   }
   settings_.transport = choice.name;
+  tuning_.over_sockets = settings_.over_tcp();
   transport_text_ = choice.describe();
   return std::move(choice.transport);
 }
