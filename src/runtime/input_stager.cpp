@@ -219,6 +219,8 @@ void InputStager::stage_pieces(uint32_t ticket, const std::byte* source, Element
                                                                 protocol::Mechanism::kDirectFolds));
   while (!steps.done()) {
     shm::OpState* open = reducer_.op_state(seq);
+    // If the opener's call differs, so do its pieces.
+    if (open != nullptr && open->operation() != operation) open = nullptr;
     const auto [position, fold] = steps.next(open);
     const ElementRange part = operation.piece(order.piece_at(position)) & given;
     const uint64_t offset = (part.first - given.first) * size;
