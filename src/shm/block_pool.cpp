@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <functional>
 
 #include "base/error.hpp"
 
@@ -17,19 +18,25 @@ uint64_t BlockPool::block_bytes(uint64_t bytes) {
 BlockPool::Loan BlockPool::lend(CommFile& file, uint64_t bytes, Seq seq, Seq over,
                                 uint32_t holders) {
   const uint64_t size = block_bytes(bytes);
-  const auto is_free = [&](const Block& block) {
-    return block.bytes == size && block.borrower <= over && block.holders.load() == 0;
+  const auto first_free = [&](auto suits) -> uint32_t {
+    const auto is_free = [&](const Block& block) {
+      return suits(block.bytes, size) && block.borrower <= over && block.holders.load() == 0;
+    };
+    return std::find_if(blocks_.begin(), blocks_.begin() + count_, is_free) - blocks_.begin();
   };
-  const uint32_t index =
-      std::find_if(blocks_.begin(), blocks_.begin() + count_, is_free) - blocks_.begin();
+  uint32_t index = first_free(std::equal_to());
+  // With the list full, a larger block will do, or else one makes way for a larger. As sizes
+  // double, those that have made way add up to about as much as those in the list, at most.
+  if (index == blocks_.size()) index = first_free(std::greater());
+  if (index == blocks_.size()) index = first_free(std::less());
   if (index == blocks_.size()) {
     throw Error(LC_ERR_RESOURCE, "too many shared results are held; pass some to lc_release");
   }
   Block& block = blocks_[index];
-  if (index == count_) {
+  if (block.bytes < size) {
     block.address = file.take(size);
     block.bytes = size;
-    ++count_;
+    count_ = std::max(count_, index + 1);
   }
   block.borrower = seq;
   block.holders.store(holders);
