@@ -70,8 +70,12 @@ struct alignas(kCacheLineBytes) Slot {
   protocol::FoldBoard::Counters counters;
   std::array<protocol::FoldBoard::Cell, protocol::kMaxPieces> cells;
 
+  // Whoever has a fold fail may go off before that is reported, so it tells the others.
+  alignas(kCacheLineBytes) std::atomic<Seq> failed_fold;
+  std::atomic<Rank> failed_folder;
+
   // For a scheduled operation.
-  alignas(kCacheLineBytes) Address result;
+  Address result;
   BlockPool::Loan result_loan;  // The operations of a shared result have one between them.
   Address partials;
   alignas(kCacheLineBytes) PieceFlags stored;                  // Pieces of the result.

@@ -72,14 +72,28 @@ const std::optional<Complaint>& OpState::complaint() {
       std::ranges::all_of(std::views::iota(0U, local_ranks()), is_there)) {
     complaint_ = local_mismatch(memory_, info_, seq());
   }
+  const Slot& slot = memory_.slot(seq());
+  if (!complaint_ && slot.failed_fold.load() == seq()) {
+    complaint_ =
+        operation().call.kind == Kind::kHalo
+            ? match_local_halo(memory_, info_, seq())
+            : Complaint{LC_CAUSE_ABORTED, {slot.failed_folder}, "an input changed while in use"};
+  }
   return complaint_;
+}
+
+std::nullopt_t OpState::fail_fold() {
+  Slot& slot = memory_.slot(seq());
+  slot.failed_folder = info_.rank;
+  slot.failed_fold = seq();
+  memory_.header().wait_queue.wake();
+  return std::nullopt;
 }
 
 std::optional<uint32_t> OpState::run(const Fold& fold, OwnInput own,
                                      std::vector<sum::Operand>& operands) {
   if (operation().call.kind == Kind::kHalo) {
-    complaint_ = match_local_halo(memory_, info_, seq());
-    return complaint_ ? std::nullopt : std::optional(0U);
+    return match_local_halo(memory_, info_, seq()) ? fail_fold() : std::optional(0U);
   }
   const uint32_t piece = order().piece_at(fold.position);
   if (operation().count == 0 || !is_source(piece)) return 0;
@@ -120,7 +134,7 @@ std::optional<uint32_t> OpState::reduce(const Fold& fold, OwnInput own, std::spa
   sum::Reduction reduction = info_.reduction(operation().call);
   reduction.truncation = truncation(memory_.ledger(), fold);
   const auto bytes = sum::combine(reduction, operation().piece(piece).count, operands, form, out);
-  if (!bytes) complaint_ = {LC_CAUSE_ABORTED, {info_.rank}, "an input changed while in use"};
+  if (!bytes) return fail_fold();
   return bytes;
 }
 

@@ -24,7 +24,7 @@ class OpState final : public engine::OpView {
   bool is_staged(uint32_t ticket) const override {
     return memory_.entry(seq(), ticket).input.area == Address::kBlocks;
   }
-  // Why this operation can never complete, if this thread has found out.
+  // Why this operation can never complete, if any of the node's threads has found out.
   const std::optional<protocol::Complaint>& complaint();
 
   // What a direct fold reads in place of one ticket's input.
@@ -49,6 +49,7 @@ class OpState final : public engine::OpView {
   }
   std::optional<uint32_t> reduce(const protocol::Fold& fold, OwnInput own, std::span<std::byte> out,
                                  std::vector<sum::Operand>& operands);
+  std::nullopt_t fail_fold();
   uint32_t gather(uint32_t piece, std::span<std::byte> out);
 
   CommMemory& memory_;
