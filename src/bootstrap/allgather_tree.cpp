@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/clock.hpp"
+#include "base/out_of_memory.hpp"
 #include "bootstrap/rank_list.hpp"
 
 namespace lc::bootstrap {
@@ -26,7 +27,9 @@ AllgatherTree::AllgatherTree(Tree tree, uint32_t ranks, std::string self, Time d
 AllgatherTree::~AllgatherTree() {
   const Time deadline =
       std::min(deadline_, std::max(table_due_, monotonic_now() + kFarewellTimeout));
-  for (auto& [fd, peer] : peers_) peer.link.drain(deadline);
+  if_memory_allows([&] {
+    for (auto& [fd, peer] : peers_) peer.link.drain(deadline);
+  });
 }
 
 void AllgatherTree::add_leaf(Link link) { add(std::move(link), Kind::kLeaf); }

@@ -21,6 +21,7 @@ NodeEngine::NodeEngine(Dependencies dependencies, protocol::Participant::Options
       participant_(node_.layout, node_.self, node_.ledger, *this, options) {}
 
 bool NodeEngine::poll(Time now) {
+  if (aborted_) return false;
   bool progressed = poll_entries(now);
   for (Watch& watch : watches_) progressed |= poll_operation(now, watch);
   if (busy()) progressed |= collect_tasks(now);
@@ -30,13 +31,14 @@ bool NodeEngine::poll(Time now) {
 }
 
 Time NodeEngine::poll_timeout() const {
+  if (aborted_) return kNever;
   if (!timeout_) timeout_ = participant_.poll_timeout();
   return *timeout_;
 }
 
 bool NodeEngine::help() {
   // A sum keeps the engine from the link, so it leaves them to any rank that can take them.
-  if (!busy() || node_.cores.awake_ranks() > 0) return false;
+  if (aborted_ || !busy() || node_.cores.awake_ranks() > 0) return false;
   // Only the main engine knows that none of the operations that it would fold can commit meanwhile.
   const bool helped =
       node_.cores.run_task() || (role_.is_main() && node_.cores.fold_final(entered_));
@@ -53,14 +55,12 @@ void NodeEngine::count(Event event, Event for_vector, const OpView& view) {
 
 bool NodeEngine::poll_entries(Time now) {
   while (!watches_.empty() && over(watches_.front())) watches_.erase(watches_.begin());
-  // After an exception the participant may lack an entry, and no new operation can succeed.
-  if (complained_) return false;
+  if (complained_) return false;  // No new operation can succeed.
   const Seq before = entered_;
   if (role_.is_main()) {
     while (OpView* view = node_.memory.find(entered_ + 1)) {
       watch_entered(*view);
       participant().handle_entry(now, entered_, view->operation());
-      watches_.back().is_known = true;
     }
   } else {
     while (const StripeBoard::Start* start = node_.stripes.find_start(starts_)) {
@@ -68,7 +68,6 @@ bool NodeEngine::poll_entries(Time now) {
       watch_entered(view);
       ++starts_;
       participant().handle_start(now, entered_, view.operation(), start->declined());
-      watches_.back().is_known = true;
     }
   }
   return entered_ != before;
@@ -83,7 +82,6 @@ void NodeEngine::watch_entered(OpView& view) {
 // Anything that the participant is told may commit the operation, after which its memory is no
 // longer ours to read.
 bool NodeEngine::poll_operation(Time now, Watch& watch) {
-  if (!watch.is_known) return false;
   if (poll_stripes(now, watch)) return true;
   bool progressed = false;
   if (!watch.arrived) {
@@ -291,6 +289,7 @@ bool NodeEngine::post_tasks() {
 // ---- The other nodes ----
 
 void NodeEngine::handle_message(Time now, NodeId from, Message&& message) {
+  if (aborted_) return;
   if (message.payload) participant_.handle_queue_delay(node_.pacer.queue_delay());
   received_ = message.payload.get();
   std::vector<Message> merged = std::move(message.merged);
@@ -300,6 +299,7 @@ void NodeEngine::handle_message(Time now, NodeId from, Message&& message) {
 }
 
 void NodeEngine::handle_sent(Time now, Seq seq) {
+  if (aborted_) return;
   node_.tally.add(Event::kRelease);
   participant().handle_sent(now, seq);
   if (!held_.empty()) send_held();
@@ -368,6 +368,7 @@ void NodeEngine::complain(protocol::Complaint complaint) {
 }
 
 void NodeEngine::abort(std::string reason) {
+  aborted_ = true;
   const std::span<const Rank> ranks = node_.layout.ranks_on(node_.self);
   complain({LC_CAUSE_ABORTED, {ranks[host_of(role_.index, ranks.size())]}, std::move(reason)});
 }

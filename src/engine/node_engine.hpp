@@ -73,9 +73,12 @@ class NodeEngine final : protocol::NodeIo {
       node_.stripes.set_backlog(role_.index, bytes);
   }
 
-  void handle_damage(NodeId from) { participant_.handle_damage(from); }
+  void handle_damage(NodeId from) {
+    if (!aborted_) participant_.handle_damage(from);
+  }
   // Only the first complaint counts.
   void complain(protocol::Complaint complaint) override;
+  // The participant is told nothing more, since an exception may have left it half changed.
   void abort(std::string reason);
 
  private:
@@ -93,7 +96,6 @@ class NodeEngine final : protocol::NodeIo {
     uint32_t next_unfolded = 0;
     uint32_t next_folded = 0;
     uint32_t halo_entries = 0;
-    bool is_known = false;  // To the participant. An exception may have cut its entry short.
     bool arrived = false;
     bool all_reported = false;
     std::vector<uint32_t> folding;  // Positions below the next whose final folds still run.
@@ -167,6 +169,7 @@ class NodeEngine final : protocol::NodeIo {
   bool may_have_tasks_ = false;
   bool wakeup_pending_ = false;
   bool complained_ = false;
+  bool aborted_ = false;
   mutable std::optional<Time> timeout_;
   // A result goes to many nodes in a row, and is packed, or not, for the first.
   struct Packing {

@@ -1,5 +1,6 @@
 #include <cstring>
 
+#include "base/out_of_memory.hpp"
 #include "latecomer/extension.h"
 #include "net/auth.hpp"
 #include "runtime/api_support.hpp"
@@ -101,8 +102,14 @@ lc_status lc_comm_create(lc_comm* comm, const int* ranks, size_t rank_count,
     *part = nullptr;
     require(ranks != nullptr && allgather != nullptr, "the list or the allgather is null");
     const Group& group = unwrap(comm).group();
-    const std::vector<lc::Rank> members(ranks, ranks + rank_count);
-    std::vector<bool> listed(group.members.size());
+    require(rank_count <= group.members.size(), "the list is longer than the communicator");
+    std::vector<lc::Rank> members;
+    std::vector<bool> listed;
+    // The other members wait in the allgather.
+    lc::retry_on_bad_alloc([&] {
+      members.assign(ranks, ranks + rank_count);
+      listed.resize(group.members.size());
+    });
     for (const lc::Rank rank : members) {
       require(rank < listed.size() && !listed[rank],
               "a listed rank does not exist, or is there twice");

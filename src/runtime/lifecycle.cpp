@@ -147,7 +147,8 @@ struct CreateRequest {
 
 std::vector<CreateRequest> exchange_create_requests(const Gather& gather, size_t members,
                                                     const CreateRequest& own) {
-  std::vector<CreateRequest> requests(members);
+  std::vector<CreateRequest> requests;
+  retry_on_bad_alloc([&] { requests.resize(members); });
   if (gather.function(&own, requests.data(), sizeof own, gather.context) != 0)
     throw Error(LC_ERR_STARTUP, "the caller's allgather failed");
   for (const CreateRequest& asked : requests) {
@@ -231,8 +232,11 @@ std::unique_ptr<Communicator> create(Communicator& parent, std::span<const Rank>
     }
     return exchange_create_requests(gather, ranks.size(), own);
   };
-  const auto file = std::make_shared<Fd>();
-  const std::vector<CreateRequest> requests = together([&] { own.file = offer_new_file(*file); });
+  std::shared_ptr<Fd> file;
+  const std::vector<CreateRequest> requests = together([&] {
+    file = std::make_shared<Fd>();
+    own.file = offer_new_file(*file);
+  });
   std::unique_ptr<Communicator> part;
   together([&] {
     part = make_of(
@@ -251,7 +255,9 @@ std::unique_ptr<Communicator> shrink(Communicator& parent) {
     throw Error(LC_ERR_NO_QUORUM, "this rank lacks a result that the others may have");
   if (!parent.monitor().has_successor())
     throw Error(LC_ERR_NO_QUORUM, "the others go on without this rank");
-  require_no_rival(*parent.process(), parent.monitor().survivors());
+  std::vector<JobRank> survivors;
+  retry_on_bad_alloc([&] { survivors = parent.monitor().survivors(); });
+  require_no_rival(*parent.process(), survivors);
   std::unique_ptr<Communicator> smaller = open_successor(parent);
   if (!smaller) throw Error(LC_ERR_ARGUMENT, "the communicator has been shrunk already");
   // If this fails, so will the caller's first collective.
@@ -264,7 +270,8 @@ void close(std::unique_ptr<Communicator> comm) {
   comm->monitor().listen({});  // From here on, an outcome may be an orderly end.
   const bool failure_reported = comm->failure().cause != LC_CAUSE_NONE;
   Request barrier{.call = {.kind = Kind::kFree}};
-  comm->run(barrier);
+  // Nothing else would end the requests that are still open.
+  retry_on_bad_alloc([&] { comm->run(barrier); });
   if (!failure_reported) check(barrier);
 }
 

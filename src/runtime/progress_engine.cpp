@@ -128,6 +128,7 @@ bool ProgressEngine::take_turn(Time now) {
     if (io != nullptr) io->run();
     return progressed || io != nullptr;
   } catch (const std::exception& error) {
+    if (!lock) lock.lock();
     abort_all(error);
     return false;
   }
@@ -251,6 +252,7 @@ void ProgressEngine::run_commands() {
       command.group ? begin_serving(command.group) : stop_serving(command.id);
     } catch (const std::exception& error) {
       if (!command.group) continue;
+      stop_serving(command.id);
       retry_on_bad_alloc([&] {
         deps_.watchdog.raise(command.id,
                              {LC_CAUSE_ABORTED, {command.group->info.rank}, describe(error)});

@@ -28,8 +28,8 @@ PieceSums::Sum& PieceSums::find_or_add(uint32_t piece) {
   if (piece >= places_.size()) places_.resize(round_up(piece + 1, 128), kNoPlace);
   if (sums_.empty()) sums_.reserve(16);
   if (places_[piece] == kNoPlace) {
-    places_[piece] = sums_.size();
     sums_.emplace_back();
+    places_[piece] = sums_.size() - 1;
   }
   Sum& sum = sums_[places_[piece]];
   sum.open = true;
