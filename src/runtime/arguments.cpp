@@ -146,6 +146,8 @@ void prepare_halo(Request& request, const Group& group, const Send* sends, size_
   request.call.kind = Kind::kHalo;
   request.sends = checked_list<lc_tagged_send>(sends, send_count, group);
   request.receives = checked_list<lc_tagged_receive>(receives, receive_count, group);
+  const auto address = [](const lc_tagged_send& send) { return std::pair(send.rank, send.tag); };
+  std::ranges::stable_sort(request.sends, {}, address);
 
   // Blocks to send are copied before any is received, so only those received may not overlap.
   std::vector<Extent> extents;

@@ -88,12 +88,10 @@ std::optional<Address> find_halo_block(CommMemory& memory, const CommInfo& info,
     const Entry& entry = memory.entry(seq, ticket);
     if (entry.seq.load() != seq || info.local_ranks()[entry.local_index] != receive.peer) continue;
     if (entry.operation.call.kind != protocol::Kind::kHalo) break;
-    for (const HaloTable::Item& send : HaloTable(memory, entry.input).sends()) {
-      if (send.peer == info.rank && send.ordinal == receive.ordinal &&
-          send.bytes == receive.bytes) {
-        return send.data.load();
-      }
-    }
+    const auto key = [](const HaloTable::Item& item) { return std::pair(item.peer, item.ordinal); };
+    const auto found = std::ranges::equal_range(HaloTable(memory, entry.input).sends(),
+                                                std::pair(info.rank, receive.ordinal), {}, key);
+    if (!found.empty() && found.front().bytes == receive.bytes) return found.front().data.load();
   }
   return std::nullopt;
 }

@@ -18,6 +18,7 @@ class HaloTable {
   };
 
   static uint64_t bytes_needed(std::span<const lc_tagged_send> sends, size_t receive_count);
+  // `sends` must be in order of rank and tag, so that a receiver can find its block quickly.
   static void write(CommMemory& memory, const CommInfo& info, Seq seq, Address address,
                     std::span<const lc_tagged_send> sends,
                     std::span<const lc_tagged_receive> receives);

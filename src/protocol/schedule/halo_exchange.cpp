@@ -40,6 +40,7 @@ void HaloExchange::handle_rank(Rank rank, HaloLists lists) {
   if (arrived_.empty()) unsent_.reserve(local_ranks * lists.sends.size());
   unsent_.insert(unsent_.end(), lists.sends.begin(), lists.sends.end());
   blocks_missing_ += lists.receives.size();
+  std::ranges::sort(lists.sends, {}, &HaloLists::Send::block);
   std::ranges::sort(lists.receives, {}, &HaloLists::Receive::block);
   arrived_.reserve(local_ranks);
   arrived_.emplace_back(rank, std::move(lists));
@@ -130,7 +131,7 @@ void HaloExchange::check(const HaloWanted& wanted) {
   if (!is_well_formed(wanted.block)) return;
   const auto local = std::ranges::find(arrived_, wanted.block.from, &Arrived::rank);
   if (local == arrived_.end()) return wanted_.push_back(wanted);
-  if (std::ranges::count(local->lists.sends, wanted.block, &HaloLists::Send::block) == 0)
+  if (!std::ranges::binary_search(local->lists.sends, wanted.block, {}, &HaloLists::Send::block))
     complaint_ = halo_mismatch(wanted.block, std::nullopt, wanted.bytes);
 }
 

@@ -67,7 +67,7 @@ class HaloExchange {
   const std::optional<Complaint>& complaint() const { return complaint_; }
 
  private:
-  // A local rank that has come. Its receives are sorted by block.
+  // A local rank that has come. Its lists are sorted by block.
   struct Arrived {
     Rank rank;
     HaloLists lists;
