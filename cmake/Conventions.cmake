@@ -29,6 +29,8 @@ if(LATECOMER_SANITIZE)
   add_compile_options(-fsanitize=${LATECOMER_SANITIZE} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${LATECOMER_SANITIZE})
+  # An index beyond a span of shared memory is still within the mapping, so no sanitizer sees it.
+  add_compile_definitions(_GLIBCXX_ASSERTIONS)
 endif()
 if(LATECOMER_FUZZ)
   add_compile_options(-fsanitize=fuzzer-no-link)

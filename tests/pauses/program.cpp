@@ -177,8 +177,13 @@ void play_until_abort(lc_comm* world, Dice dice) {
 
   std::array extremes{successes, -successes};
   require(lc_allreduce(world, extremes.data(), extremes.data(), 2, LC_INT32, LC_MAX));
-  if (extremes[0] != -extremes[1])
-    throw Violation(fmt::format("from {} to {} calls succeeded", -extremes[1], extremes[0]));
+  if (extremes[0] != -extremes[1]) {
+    lc_failure failure{};
+    require(lc_comm_failure(doomed, &failure));
+    throw Violation(fmt::format("from {} to {} calls succeeded; here {}, agreed {}, in doubt {}",
+                                -extremes[1], extremes[0], successes, failure.agreed,
+                                failure.in_doubt));
+  }
 
   if (dice.percent(25) && phase.aborter != lc_comm_rank(world)) {
     lc_comm* survivors = nullptr;

@@ -1,7 +1,7 @@
 add_executable(runtime_test collectives_test.cpp cpp_api_test.cpp errors_test.cpp fork_test.cpp job.cpp
-                            io_threads_test.cpp limits_test.cpp local_completion_test.cpp
+                            float_traps_test.cpp io_threads_test.cpp limits_test.cpp local_completion_test.cpp
                             lost_owner_test.cpp packing_test.cpp paths_test.cpp resources_test.cpp
-                            straggler_test.cpp)
+                            shared_work_test.cpp straggler_test.cpp)
 set_target_properties(runtime_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 target_link_libraries(runtime_test PRIVATE latecomer lc_baselines lc_status_tools lc_test_support
                                            lc_workload GTest::gmock GTest::gtest_main)
@@ -45,6 +45,9 @@ if(LATECOMER_HAS_LIBFABRIC IN_LIST net_definitions)
            LATECOMER_ENGINES=2 ASAN_OPTIONS=detect_leaks=0)
   set(program runtime_test)
 endif()
+job_test(float_traps 4 3 "FloatTraps.*")
+job_test(shared_work 2 1 "SharedWork.*")
+job_test(fallback_to_tcp 14 2 "Fallback.*" LATECOMER_TRANSPORT=auto ASAN_OPTIONS=detect_leaks=0)
 job_test(owner_lost_in_a_split 3 1 "LostOwner.ASplit*")
 job_test(owner_lost_in_a_create 2 1 "LostOwner.ACreate*")
 job_test(owners_descriptor_reused 2 1 "LostOwner.AFile*")
@@ -69,6 +72,7 @@ if(NOT LATECOMER_SANITIZE)
   job_test(resources_one_rank_a_node 3 3 "Resources.*")
   job_test(huge 3 2 "Huge.*")
   job_test(too_many_ranks_to_exchange 129 1 "CppApi.*")
+  job_test(long_halo_lists 3 2 "LongHaloLists.*")
   job_test(fork 4 2 "Fork.*")
 
   add_executable(reconnect_test job.cpp reconnect_test.cpp)
@@ -89,6 +93,15 @@ if(NOT LATECOMER_SANITIZE)
   job_test(exhaustion_two_nodes 3 2 "Exhaustion.*")
   job_test(exhaustion_at_every_allocation 3 2 "Exhaustion.InTheCaller:Exhaustion.InTheEngine"
            LATECOMER_INTERNAL_STEPS=1)
+
+  add_executable(failed_allocation_test failed_allocation_test.cpp job.cpp)
+  set_target_properties(failed_allocation_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  target_link_libraries(failed_allocation_test PRIVATE latecomer lc_bootstrap lc_protocol lc_test_support
+                                                       GTest::gmock GTest::gtest_main)
+  set(program failed_allocation_test)
+  job_test(failed_allocation_one_node 3 1 "*")
+  job_test(failed_allocation_two_nodes 4 2 "*")
+  job_test(failed_allocation_lone_ranks 3 3 "*")
 
   # The tests set the limits themselves.
   set(program runtime_test)

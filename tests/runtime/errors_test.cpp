@@ -50,6 +50,14 @@ TEST_F(Errors, RanksDisagreeOnTheCount) {
   expect_mismatch(allreduce(1000), allreduce(2'000'000));
 }
 
+// The last rank comes last, with more pieces than the first has made room for.
+TEST_F(Errors, ALateRanksVectorIsLonger) {
+  expect_mismatch(allreduce(1000), [](auto& doomed) {
+    std::this_thread::sleep_for(50ms);
+    allreduce(500'000)(doomed);
+  });
+}
+
 TEST_F(Errors, RanksDisagreeOnTheOperationOrType) {
   expect_mismatch(allreduce(5000), allreduce(5000, LC_MAX));
   expect_mismatch(allreduce(1), [](auto& doomed) { (void)doomed.allreduce(int64_t{1}); });
@@ -108,6 +116,33 @@ TEST_F(Errors, OneRanksBadArgumentsDoNotLeaveTheOthersWaiting) {
     EXPECT_EQ(lc_allreduce(doomed.get(), nullptr, &out, 1, LC_FLOAT64, LC_SUM), LC_ERR_ARGUMENT);
     doomed.barrier();
   });
+}
+
+TEST_F(Errors, AHaloWithANegativeLengthTakesItsPlace) {
+  const auto nothing = [](auto& doomed) { doomed.halo({}, {}); };
+  expect_mismatch(nothing, [&](auto& doomed) {
+    const lc_halo_send send{};
+    EXPECT_EQ(lc_halo(doomed.get(), &send, -1, nullptr, 0), LC_ERR_ARGUMENT);
+    nothing(doomed);
+  });
+}
+
+// Rank 0 waits alone, and so calls the hook.
+TEST_F(Errors, AnExceptionFromTheIdleHookFailsTheCommunicator) {
+  static bool throws = false;
+  lc_config config = LC_CONFIG_INIT;
+  config.idle = [](void* /*context*/) {
+    if (std::exchange(throws, false)) throw std::logic_error("the hook's own");
+  };
+  lc_comm* doomed = nullptr;
+  EXPECT_EQ(lc_init(&config, &doomed), LC_OK);
+  comm.barrier();
+  throws = rank == 0;
+  if (rank != 0) comm.barrier();
+  EXPECT_EQ(lc_barrier(doomed), LC_ERR_FAILED);
+  EXPECT_THAT(lc_last_error(), HasSubstr("the hook's own"));
+  if (rank == 0) comm.barrier();
+  lc_comm_free(doomed);
 }
 
 TEST_F(Errors, BadArgumentsOnEveryRankLeaveTheCommunicatorWorking) {

@@ -1,4 +1,4 @@
-// Needs two nodes of three ranks.
+// The threads that carry a node's traffic.
 
 #include <sched.h>
 
@@ -10,6 +10,7 @@
 namespace lc::test {
 namespace {
 
+// Needs two nodes of three ranks.
 class IoThreads : public Job {
  protected:
   struct Usage {
@@ -82,6 +83,21 @@ TEST_F(IoThreads, WorkOnlyWhileRanksWaitForALongVector) {
 
   sum(100, 200);
   EXPECT_EQ(settled_usage().switches, after_waiting.switches);
+}
+
+class Fallback : public Job {};
+
+// With nodes of seven ranks, a card would be given three engines.
+TEST_F(Fallback, AutoThatChoosesTcpRunsOneEngineOnANode) {
+  if (!std::string_view(lc_comm_transport(comm.get())).starts_with("tcp"))
+    GTEST_SKIP() << "this machine has a card";
+  int engines = 0;
+  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+    std::string name;
+    std::ifstream(task.path() / "comm") >> name;
+    engines += name == "lc-engine";
+  }
+  EXPECT_EQ(comm.allreduce(engines), comm.node(size - 1) + 1);
 }
 
 }  // namespace

@@ -115,6 +115,40 @@ TEST_F(Resources, CommunicatorsLeaveNothingBehind) {
   EXPECT_LE(descriptors(true), 2 * (size - 1));
 }
 
+TEST_F(Resources, ReleasedResultsMakeRoomForOtherSizes) {
+  constexpr int kMostHeld = 1024;
+  const std::vector<double> in = input_of(rank, 2000);
+  {
+    std::vector<latecomer::SharedResult<double>> held;
+    for (int i = 0; i < kMostHeld; ++i) held.push_back(comm.allreduce_shared(in));
+  }
+  comm.barrier();
+  for (const size_t count : {600, 100'000, 5000, 600}) {
+    std::vector<double> data = input_of(rank, count);
+    comm.allreduce(data, data);
+    EXPECT_TRUE(data == total_of(size, count));
+  }
+}
+
+class LongHaloLists : public Job {};
+
+// At a cost that grew with the square of their number, these blocks would take an hour.
+TEST_F(LongHaloLists, TakeSeconds) {
+  constexpr size_t kBlocks = 600'000;
+  const int before = (rank + size - 1) % size;
+  const std::vector<double> own = input_of(rank, kBlocks);
+  std::vector<double> ghosts(kBlocks);
+  std::vector<lc_halo_send> sends;
+  std::vector<lc_halo_receive> receives;
+  for (size_t i = 0; i < kBlocks; ++i) {
+    sends.push_back({(rank + 1) % size, &own[i], sizeof own[i]});
+    receives.push_back({before, &ghosts[i], sizeof ghosts[i]});
+  }
+  latecomer::Request request = comm.ihalo(sends, receives);
+  request.wait_local();
+  EXPECT_TRUE(ghosts == input_of(before, kBlocks));
+}
+
 class Huge : public Job {};
 
 TEST_F(Huge, AVectorBeyondFourGibibytes) {
