@@ -2,6 +2,7 @@
 #include <cpuid.h>
 #endif
 
+#include <cfenv>
 #include <complex>
 #include <numeric>
 #include <optional>
@@ -104,6 +105,20 @@ TEST_F(Collectives, ASumDoesNotSlowTheProgramsSseCode) {
   }
 }
 #endif
+
+// Whatever raises a flag would also spring a trap.
+TEST_F(Collectives, ASumRaisesNoFloatingPointFlag) {
+  std::vector<double> data(5000, 1);
+  for (int step = 0; step < 4; ++step) {
+    int ghost = 0;  // The shim times this wait, and tells the library at the next sum.
+    MPI_Sendrecv(&rank, 1, MPI_INT, next, 0, &ghost, 1, MPI_INT, previous, 0, comm,
+                 MPI_STATUS_IGNORE);
+    std::feclearexcept(FE_ALL_EXCEPT);
+    MPI_Allreduce(MPI_IN_PLACE, data.data(), data.size(), MPI_DOUBLE, MPI_SUM, comm);
+    // The first sum sets the communicator up, with MPI's own calls.
+    EXPECT_TRUE(step == 0 || std::fetestexcept(FE_ALL_EXCEPT) == 0);
+  }
+}
 
 TEST_F(Collectives, AReduceScatterIsExactWhateverItsCounts) {
   for (const std::vector<int>& counts : {std::vector{3, 3, 3, 3}, {2, 0, 9000, 1}, {0, 0, 0, 1}}) {
