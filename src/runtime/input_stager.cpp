@@ -77,6 +77,8 @@ Posted InputStager::post(Request& request, const Operation& operation, Time now)
                                            : ByteView(request.in + (given.first - own.first) * size,
                                                       given.count * size);
 
+  // First, since it may throw, and the others may succeed as soon as the entry is published.
+  process_.paths().record({group_.id(), seq, "entered"});
   exchanged_[seq % protocol::kWindow] = exchange_.carries(operation);
   if (exchanged_[seq % protocol::kWindow]) return exchange(request, operation, source, now);
   if (exchange_.in_use()) memory_.ledger().commit_through(exchange_.last_decided());
@@ -114,7 +116,6 @@ Posted InputStager::post(Request& request, const Operation& operation, Time now)
   if (exchange_.in_use()) exchange_.post(seq, call, {}, now - excused, stride - excused);
   entry.seq.store(seq);
   last_posted_ = seq;
-  process_.paths().record({group_.id(), seq, "entered"});
 
   announce(operation);
   if (call.kind == Kind::kHalo && memory_.ledger().awaited_locally(seq))
@@ -129,7 +130,6 @@ Posted InputStager::post(Request& request, const Operation& operation, Time now)
 Posted InputStager::exchange(Request& request, const Operation& operation, ByteView input,
                              Time now) {
   const Seq seq = last_posted_ + 1;
-  process_.paths().record({group_.id(), seq, "entered"});
   const auto [stride, excused] = since_last_entry(operation.call, now);
   exchange_.post(seq, operation.call, input, now - excused, stride - excused);
   last_posted_ = seq;
