@@ -16,32 +16,41 @@ sys.dont_write_bytecode = True
 sys.path.append(str(Path(__file__).resolve().parents[1] / "support"))
 from planting import compile_planted
 
-# What is broken: the file, some of its text, and what replaces that.
+# What a rank then finds. The kinds are those of Shape in call.hpp.
+WRONG_VALUE = r"word \d+ of \d+ is .* in a call of kind "
+WRONG_VECTOR = WRONG_VALUE + "[0-6] "
+WRONG_SHARED_RESULT = WRONG_VALUE + "1 "
+WRONG_HALO = WRONG_VALUE + "8 "
+DISAGREEMENT = r"from \d+ to \d+ calls succeeded"
+
+# What is broken: the failure that it must cause, the file, some of its text, and what replaces that.
 BUGS = {
     "a part of a shared result is placed by the previous entry": (
+        WRONG_SHARED_RESULT,
         "runtime/input_stager.cpp", "slot.result = slot.result_loan.address + (shared ? operation.first * size : 0);",
         "slot.result = shared && operation.first > 0"
         "  ? memory_.slot(seq - 1).result + memory_.entry(seq - 1, 0).operation.bytes() : slot.result_loan.address;"),
     "a result's block is lent again before every rank has copied it": (
-        "runtime/input_stager.cpp", "bytes, seq, over_for_all(), shared", "bytes, seq, over_for_engine(), shared"),
-    "two openers lend blocks at once": ("runtime/input_stager.cpp", "await_earlier_openers(seq);", ""),
+        WRONG_VECTOR, "runtime/input_stager.cpp", "bytes, seq, over_for_all(), shared", "bytes, seq, over_for_engine(), shared"),
+    "two openers lend blocks at once": (WRONG_VECTOR, "runtime/input_stager.cpp", "await_earlier_openers(seq);", ""),
     "an entry is published before its input is named": (
-        "runtime/input_stager.cpp", "entry.input = input;", "entry.seq.store(seq); entry.input = input;"),
+        WRONG_VALUE, "runtime/input_stager.cpp", "entry.input = input;", "entry.seq.store(seq); entry.input = input;"),
     "a halo's table is reused before every rank has read it": (
-        "runtime/input_stager.cpp", "bytes, seq, over_for_all()).address", "bytes, seq, over_for_engine()).address"),
+        WRONG_HALO, "runtime/input_stager.cpp", "bytes, seq, over_for_all()).address", "bytes, seq, over_for_engine()).address"),
     "a halo's blocks are dropped at the commit": (
-        "runtime/comm_driver.cpp", "memory_.completed_by_all(); if (halo_blocks_", "seq - 1; if (halo_blocks_"),
+        WRONG_HALO, "runtime/comm_driver.cpp", "memory_.completed_by_all(); if (halo_blocks_", "seq - 1; if (halo_blocks_"),
     "a slot's earlier operation counts as copied": (
-        "runtime/result_copier.cpp", "if (posted.copied_pieces == 0) copied = {};", ""),
+        WRONG_VECTOR, "runtime/result_copier.cpp", "if (posted.copied_pieces == 0) copied = {};", ""),
     "a piece is marked as stored before it is": (
-        "shm/op_state.cpp", "const auto bytes = operation().call.gathers()",
+        WRONG_VECTOR, "shm/op_state.cpp", "const auto bytes = operation().call.gathers()",
         "if (is_result) memory_.slot(seq()).stored.set(piece); const auto bytes = operation().call.gathers()"),
 }
 # These need an abort during one particular pause, and take minutes to find.
 RARE_BUGS = {
     "an output is ready on a frozen node": (
-        "runtime/result_copier.cpp", "has_pieces(posted)) && !memory_.ledger().frozen()", "has_pieces(posted))"),
+        WRONG_VECTOR, "runtime/result_copier.cpp", "has_pieces(posted)) && !memory_.ledger().frozen()", "has_pieces(posted))"),
     "a rank decides alone while the ledger closes": (
+        DISAGREEMENT,
         "shm/small_exchange.cpp", "decide_alone(self_, seq))", "decide_alone(self_, seq) || !memory_.ledger().frozen())"),
 }
 
@@ -51,19 +60,32 @@ def link_command(build):
     return shlex.split(next(part for part in re.split("&&|\n", commands) if " -shared " in part))
 
 
+def plant(build, change, folder):
+    _, planted = compile_planted(build, *change, folder)
+    link = link_command(build)
+    library = Path(folder, "planted.so")
+    output = link.index("-o")
+    link[output + 1:output + 2] = library, planted, "-Wl,--allow-multiple-definition"
+    subprocess.run(link, cwd=build, check=True)
+    return library
+
+
 def hunt(name, options):
+    """A race may also crash a job, but so may a broken set-up: only the failure that is named for it is a catch."""
+    symptom, *change = (BUGS | RARE_BUGS)[name]
+    command = [options.build / "tests/pause_test", "--seeds", str(options.seeds), "--jobs", "6", "--most-failures", "100"]
+    caught, others = None, []
     with tempfile.TemporaryDirectory() as folder:
-        _, planted = compile_planted(options.build, *(BUGS | RARE_BUGS)[name], folder)
-        link = link_command(options.build)
-        library = Path(folder, "planted.so")
-        output = link.index("-o")
-        link[output + 1:output + 2] = library, planted, "-Wl,--allow-multiple-definition"
-        subprocess.run(link, cwd=options.build, check=True)
+        environment = {**os.environ, "LD_PRELOAD": plant(options.build, change, folder)}
         start = time.monotonic()
-        run = subprocess.run([options.build / "tests/pause_test", "--seeds", str(options.seeds), "--jobs", "6"],
-                             env={**os.environ, "LD_PRELOAD": library}, text=True, capture_output=True)
-    caught = re.search("FAILED (seed .*)", run.stderr)
-    print(f"{name}: {caught[1] if caught else 'NOT CAUGHT'} ({time.monotonic() - start:.0f} s)", flush=True)
+        with subprocess.Popen(command, env=environment, text=True, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as run:
+            for line in run.stderr:
+                if caught := re.search(f"FAILED (seed .*{symptom}.*)", line):
+                    break
+                others += re.findall("FAILED (seed .*)", line)
+            run.kill()
+    print(f"{name}: {caught[1] if caught else 'NOT CAUGHT'} ({time.monotonic() - start:.0f} s)",
+          *(f"  not counted: {other}" for other in others[:5]), sep="\n", flush=True)
     return bool(caught)
 
 
