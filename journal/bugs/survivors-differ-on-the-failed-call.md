@@ -17,5 +17,6 @@ on from another step.
 
 **Test.** `FailedAllocation.InALaterCallLeavesAnAgreedSuccessAlone`, `.InDeliveringAnAgreedSuccessIsTriedAgain` and
 `.ARankThatCannotMapAnAgreedSuccessMayNotGoOn`. The pause test now prints `agreed` and `in_doubt` with a disagreement.
+With the fix the variant ran for as long without a failure, which at that rate proves little.
 
 **Cost.** None in a healthy job.
