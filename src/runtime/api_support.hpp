@@ -3,6 +3,7 @@
 // What the functions of the C API have in common. The opaque handles are the objects themselves.
 
 #include "base/error.hpp"
+#include "base/float_traps.hpp"
 #include "runtime/arguments.hpp"
 #include "runtime/communicator.hpp"
 
@@ -40,9 +41,10 @@ inline void clear_upper_vector_halves() {
 #endif
 }
 
-// No exception crosses the C API.
+// No exception crosses the C API, and no floating-point exception either.
 template <typename Body>
 lc_status guarded(const char* function, lc_comm* comm, Body body) noexcept {
+  const MaskedFloatTraps masked;
   try {
     body();
     clear_upper_vector_halves();
@@ -52,15 +54,23 @@ lc_status guarded(const char* function, lc_comm* comm, Body body) noexcept {
   }
 }
 
-// For a collective. One that this rank has skipped for lack of memory would leave the others
-// waiting, and then be matched with its next.
+// The error of a call that has taken its place in the order.
+struct Refusal : Error {
+  using Error::Error;
+};
+
+// For a collective. One that this rank has skipped would leave the others waiting, and then be
+// matched with its next. So any exception but a refusal fails the communicator, unless it has
+// failed.
 template <typename Body>
 lc_status guarded_collective(const char* function, lc_comm* handle, Body body) noexcept {
   return guarded(function, handle, [&] {
     Communicator& comm = unwrap(handle);
     try {
       body(comm);
-    } catch (const std::bad_alloc& error) {
+    } catch (const Refusal&) {
+      throw;
+    } catch (const std::exception& error) {
       comm.abort(error);
       throw;
     }
@@ -74,7 +84,7 @@ void check_or_refuse(Communicator& comm, Checks checks) {
     checks();
   } catch (const Error& error) {
     const uint64_t number = comm.refuse();
-    throw Error(error.status(), "collective #" + std::to_string(number) + ": " + error.what());
+    throw Refusal(error.status(), "collective #" + std::to_string(number) + ": " + error.what());
   }
 }
 

@@ -66,6 +66,7 @@ void check_block(const Spec& spec, const Group& group) {
 template <typename Tagged, typename Spec>
 std::vector<Tagged> checked_list(const Spec* specs, size_t count, const Group& group) {
   require(specs != nullptr || count == 0, "a halo list is null");
+  require(count <= INT32_MAX, "a halo list is too long, or its length is negative");
   std::vector<Tagged> list;
   list.reserve(count);
   for (const Spec& spec : std::span(specs, count)) {
@@ -145,6 +146,8 @@ void prepare_halo(Request& request, const Group& group, const Send* sends, size_
   request.call.kind = Kind::kHalo;
   request.sends = checked_list<lc_tagged_send>(sends, send_count, group);
   request.receives = checked_list<lc_tagged_receive>(receives, receive_count, group);
+  const auto address = [](const lc_tagged_send& send) { return std::pair(send.rank, send.tag); };
+  std::ranges::stable_sort(request.sends, {}, address);
 
   // Blocks to send are copied before any is received, so only those received may not overlap.
   std::vector<Extent> extents;

@@ -44,9 +44,18 @@ void Communicator::test(Request& request) {
 }
 
 // The caller may do nothing but test, which is then a wait like any other.
-void Communicator::let_others_advance() const {
-  process_->idle_hook().call();
+void Communicator::let_others_advance() {
+  call_idle_hook();
   if (!process_->core_budget().own_core) std::this_thread::yield();
+}
+
+// An exception from the program's hook must not end a wait: the request would stay in the queue.
+void Communicator::call_idle_hook() {
+  try {
+    process_->idle_hook().call();
+  } catch (const std::exception& error) {
+    abort(error);
+  }
 }
 
 void Communicator::wait_local(Request& request, Time limit) {
@@ -117,6 +126,7 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
   shm::CoreLoan* loan = may_spin ? loan_of_core() : nullptr;
   const int most_tasks = group_->info.single_node() ? kTasksPerStep : 1;
   bool finished = false;
+  bool work_may_be_left = false;
   uint64_t bytes_left = 0;
   Time hook_due = kNever;
   const auto step = [&](Time now) {
@@ -135,10 +145,10 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
     if (may_spin) watch_only_operation();
     const Time now = monotonic_now();
     if (drives && process_->engine().take_turn(now)) spinner.note_progress();
-    const bool advanced = step(now);
+    work_may_be_left = step(now);
     if (loan && !finished) loan->lend_for_a_turn(group_->engine_of(group_->info.node()));
-    if (advanced) continue;
     if (now >= limit) break;
+    if (work_may_be_left) continue;
     if (may_spin) call_idle_hook_if_due(now, spinner, hook_due);
     if (may_spin && spinner.spin(now)) continue;
     if (loan) loan->end();
@@ -147,7 +157,11 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
   set_awake(false);
   if (loan) loan->end();
   if (drives && engine::hands_back_to_return(bytes_left)) process_->engine().hand_back();
-  if (!group_->info.single_node()) leave_work_to_engine();
+  if (!group_->info.single_node()) {
+    leave_work_to_engine();
+  } else if (work_may_be_left && !finished) {
+    memory_.header().wait_queue.wake();
+  }
 }
 
 Spinner Communicator::make_spinner() const {
@@ -165,7 +179,7 @@ void Communicator::call_idle_hook_if_due(Time now, const Spinner& spinner, Time&
   due = std::min(due, now + kLongestIdleHookDelay);
   if (now < due && !spinner.has_waited_long(now)) return;
   due = kNever;
-  process_->idle_hook().call();
+  call_idle_hook();
 }
 
 template <typename Step>
@@ -256,7 +270,7 @@ void Communicator::poll_briefly(Done done) {
     const Time now = monotonic_now();
     if (now >= limit) return;
     limit = std::min(limit, now + kLongestPassiveWait);
-    process_->idle_hook().call();
+    call_idle_hook();
   }
 }
 
