@@ -192,6 +192,10 @@ lc_status lc_free(lc_comm* comm, void* buffer) {
   });
 }
 
+lc_status lc_keep_buffers(lc_comm* comm) {
+  return guarded(__func__, comm, [&] { unwrap(comm).process()->keep_heap_until_exit(); });
+}
+
 lc_status lc_release(lc_comm* comm, const void* result) {
   return guarded(__func__, comm, [&] {
     if (!result || unwrap_inherited(comm).process()->inherited()) return;

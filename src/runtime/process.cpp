@@ -1,5 +1,6 @@
 #include "runtime/process.hpp"
 
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 
@@ -54,6 +55,13 @@ protocol::Tuning tuning_from(const Settings& settings) {
   return tuning;
 }
 
+// An MPI keeps whatever it is given registered with its card, and not every one sees pages go.
+shm::Heap::FreedPages freed_pages_with(const Settings& settings) {
+  const bool has_mpi = ::dlsym(RTLD_DEFAULT, "MPI_Init") != nullptr;
+  return settings.over_tcp() && !has_mpi ? shm::Heap::FreedPages::kGiveBack
+                                         : shm::Heap::FreedPages::kKeep;
+}
+
 }  // namespace
 
 Process::Process(const lc_config& config, Settings settings, Duration startup_timeout,
@@ -88,10 +96,9 @@ Process::Process(const lc_config& config, Settings settings, Duration startup_ti
   local_processes_.emplace(roster_.self, self);
   open_local_processes();
   core_budget_ = CoreBudget::of(roster_);
-  heap_ = std::make_unique<shm::Heap>(
-      *self, shm::most_heap_bytes_shared(local_ranks),
-      settings_.over_tcp() ? shm::Heap::FreedPages::kGiveBack : shm::Heap::FreedPages::kKeep);
-  heap_at_fork_.emplace(*heap_);
+  heap_ = std::make_shared<shm::Heap>(*self, shm::most_heap_bytes_shared(local_ranks),
+                                      freed_pages_with(settings_));
+  heap_at_fork_ = std::make_shared<HeapAtFork>(*heap_);
   paths_ = std::make_unique<shm::PathLog>(settings_.paths_dir, roster_.self);
   if (!settings_.trace_dir.empty()) trace_ = std::make_unique<Trace>(settings_.trace_dir, roster_);
   summary_ = std::make_unique<status::ExitSummary>(settings_.summary && roster_.self == 0,
@@ -123,6 +130,11 @@ void Process::open_local_processes() {
                                        import_at_start(rank, card.pid, card.heap_fd),
                                        import_at_start(rank, card.pid, card.doorbell_fd)));
   }
+}
+
+void Process::keep_heap_until_exit() const {
+  [[maybe_unused]] static const void* kept = nullptr;
+  kept = new std::tuple(local_process(roster_.self), heap_, heap_at_fork_, kept);
 }
 
 void Process::note_wait(Duration time) {

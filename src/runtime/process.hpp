@@ -47,6 +47,9 @@ class Process {
   // A rejoin has made a later world, or may have. Nothing of this one may be shrunk any more.
   std::atomic<bool>& superseded() { return superseded_; }
 
+  // See lc_keep_buffers.
+  void keep_heap_until_exit() const;
+
   // See lc_note_wait.
   void note_wait(Duration time);
   Duration waited_elsewhere() const { return Duration(waited_elsewhere_.load()); }
@@ -71,8 +74,8 @@ class Process {
   CoreBudget core_budget_;
   Fd world_file_;
   std::map<JobRank, std::shared_ptr<shm::LocalProcess>> local_processes_;
-  std::unique_ptr<shm::Heap> heap_;
-  std::optional<HeapAtFork> heap_at_fork_;
+  std::shared_ptr<shm::Heap> heap_;
+  std::shared_ptr<HeapAtFork> heap_at_fork_;
   std::unique_ptr<shm::PathLog> paths_;
   std::unique_ptr<status::ExitSummary> summary_;
   std::unique_ptr<Trace> trace_;

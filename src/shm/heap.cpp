@@ -66,7 +66,9 @@ bool Heap::free(void* buffer) {
   if (!entry) return false;
   const uint64_t offset = entry.mapped().offset;
   uint64_t bytes = entry.mapped().bytes;
-  if (freed_pages_ == FreedPages::kGiveBack) region_.discard(offset, bytes);
+  // By address, not through the file: other libraries' caches of registered pages watch for this
+  // call, and in a forked child, whose buffers are its own, it does nothing.
+  if (freed_pages_ == FreedPages::kGiveBack) ::madvise(buffer, bytes, MADV_REMOVE);
 
   if (const auto next = gaps_.extract(offset + bytes)) bytes += next.mapped();
   const auto gap = gaps_.emplace(offset, bytes).first;

@@ -1,3 +1,4 @@
+#include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 
@@ -81,6 +82,20 @@ TEST_F(Fork, LibraryBuffersAreCopiedLikeAnyMemory) {
     comm.allreduce(data, data);
     EXPECT_EQ(std::ranges::count(data, 2 * size), count);
   }
+}
+
+// As a daemon does, it gives the descriptors' numbers to a file of its own.
+TEST_F(Fork, FreeingABufferInAChildSparesItsFiles) {
+  auto buffer = comm.allocate<double>(1000);
+  in_child([&] {
+    const std::string written(4 << 20, 'x');
+    const int file = memfd_create("output", 0);
+    if (write(file, written.data(), written.size()) != std::ssize(written)) return false;
+    for (int fd = 3; fd < 1024; ++fd) dup2(file, fd);
+    if (lc_free(comm.get(), std::span<double>(buffer).data()) != LC_OK) return false;
+    std::string found(written.size(), '\0');
+    _exit(pread(file, found.data(), found.size(), 0) > 0 && found == written ? 0 : 1);
+  });
 }
 
 // With a socket of its parent's, it would keep the parent's death from being noticed.
