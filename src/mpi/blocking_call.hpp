@@ -18,7 +18,7 @@ int block_in_mpi(Blocking blocking, Polled polled) {
 // For a call that cannot be made by polling.
 template <typename Blocking>
 int block_in_mpi(Blocking blocking) {
-  return block_in_mpi(blocking, [&](LossAlarm& alarm) { return alarm.watch_over(blocking); });
+  return wait_clock.time([&] { return LossAlarm::instance().watch_over(blocking); });
 }
 
 }  // namespace lc::mpi

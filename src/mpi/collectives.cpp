@@ -14,8 +14,16 @@ struct Vector {
   uint64_t count;
   lc_type type;
   lc_op op;
+  std::optional<PairLayout> pair;
 
   int64_t bytes() const { return count * lc_type_bytes(type); }
+  int64_t programs_bytes() const { return pair ? bytes() / pair->copies() : bytes(); }
+  const void* source(Staging& staging, const void* in, int blocks = 1) const {
+    return staging.source(in, blocks * bytes(), pair);
+  }
+  void* target(Staging& staging, void* out) const {
+    return staging.target_around(out, bytes(), 0, bytes(), pair);
+  }
 };
 
 std::optional<Vector> check_reduction(InterceptedCall& intercepted, int64_t count,
@@ -28,7 +36,8 @@ std::optional<Vector> check_reduction(InterceptedCall& intercepted, int64_t coun
   if (!intercepted.require(reduction.has_value(), Disposition::kDatatype)) return std::nullopt;
   if (reduction->op == LC_SUM && (reduction->type == LC_FLOAT64 || reduction->type == LC_FLOAT32))
     intercepted.note_exact_sum();
-  return Vector{static_cast<uint64_t>(count) * reduction->lanes, reduction->type, reduction->op};
+  const uint64_t lanes = reduction->pair ? reduction->pair->copies() : reduction->lanes;
+  return Vector{count * lanes, reduction->type, reduction->op, reduction->pair};
 }
 
 bool check_root(InterceptedCall& intercepted, int root) {
@@ -67,9 +76,12 @@ MaybeStatus reduce_for_all(InterceptedCall intercepted, Blocking blocking, Nonbl
                            const void* in, void* out, int64_t count, MPI_Datatype type, MPI_Op op) {
   const std::optional<Vector> vector = check_reduction(intercepted, count, type, op);
   if (!vector) return std::nullopt;
-  return intercepted.take(vector->bytes(), [&](lc_comm* comm, Staging&, lc_request** request) {
-    return call_either(blocking, nonblocking, request, comm, in == MPI_IN_PLACE ? out : in, out,
-                       vector->count, vector->type, vector->op);
+  const int blocks = intercepted.call() == Call::kAllreduce ? 1 : intercepted.comm().size();
+  const int64_t bytes = vector->programs_bytes();
+  return intercepted.take(bytes, [&](lc_comm* comm, Staging& staging, lc_request** request) {
+    return call_either(blocking, nonblocking, request, comm,
+                       vector->source(staging, in == MPI_IN_PLACE ? out : in, blocks),
+                       vector->target(staging, out), vector->count, vector->type, vector->op);
   });
 }
 
@@ -100,14 +112,16 @@ MaybeStatus reduce_scatter(const void* in, void* out, const Counts& counts, MPI_
                           op);
 
   const std::optional<Vector> vector = check_reduction(intercepted, division.total, type, op);
-  if (!vector || !check_copy(intercepted, vector->bytes())) return std::nullopt;
+  if (!vector || !check_copy(intercepted, vector->programs_bytes())) return std::nullopt;
   const int64_t element_bytes = vector->bytes() / division.total;
-  const int64_t mean_bytes = vector->bytes() / intercepted.comm().size();
+  const int64_t mean_bytes = vector->programs_bytes() / intercepted.comm().size();
   return intercepted.take(mean_bytes, [&](lc_comm* ours, Staging& staging, lc_request** pending) {
-    void* whole = staging.target_around(out, own * element_bytes,
-                                        division.before_own * element_bytes, vector->bytes());
-    return call_either(lc_allreduce, lc_iallreduce, pending, ours, in == MPI_IN_PLACE ? out : in,
-                       whole, vector->count, vector->type, vector->op);
+    void* whole =
+        staging.target_around(out, own * element_bytes, division.before_own * element_bytes,
+                              vector->bytes(), vector->pair);
+    return call_either(lc_allreduce, lc_iallreduce, pending, ours,
+                       vector->source(staging, in == MPI_IN_PLACE ? out : in), whole, vector->count,
+                       vector->type, vector->op);
   });
 }
 
@@ -118,9 +132,12 @@ MaybeStatus reduce(const void* in, void* out, int64_t count, MPI_Datatype type, 
   const std::optional<Vector> vector = check_reduction(intercepted, count, type, op);
   if (!vector) return std::nullopt;
   void* result = intercepted.comm().rank() == root ? out : nullptr;
-  return intercepted.take(vector->bytes(), [&](lc_comm* ours, Staging&, lc_request** pending) {
-    return call_either(lc_reduce, lc_ireduce, pending, ours, in == MPI_IN_PLACE ? result : in,
-                       result, vector->count, vector->type, vector->op, root);
+  const int64_t bytes = vector->programs_bytes();
+  return intercepted.take(bytes, [&](lc_comm* ours, Staging& staging, lc_request** pending) {
+    return call_either(lc_reduce, lc_ireduce, pending, ours,
+                       vector->source(staging, in == MPI_IN_PLACE ? result : in),
+                       result ? vector->target(staging, result) : nullptr, vector->count,
+                       vector->type, vector->op, root);
   });
 }
 

@@ -1,6 +1,7 @@
 #include "mpi/comm_pool.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace lc::mpi {
 
@@ -87,13 +88,15 @@ void CommPool::park(lc_comm* comm) {
 }
 
 void CommPool::close() {
-  const std::lock_guard lock(mutex_);
+  // Not under the lock: waiting keeps MPI moving, which may end a communicator and so park it.
+  std::unique_lock lock(mutex_);
+  std::list<Entry> entries = std::exchange(entries_, {});
+  lock.unlock();
   // Each is a barrier, so all ranks must take them in one order.
-  entries_.sort([](const Entry& a, const Entry& b) {
+  entries.sort([](const Entry& a, const Entry& b) {
     return std::tie(a.members[0], a.serial) < std::tie(b.members[0], b.serial);
   });
-  for (const Entry& entry : entries_) lc_comm_free(entry.comm);
-  entries_.clear();
+  for (const Entry& entry : entries) lc_comm_free(entry.comm);
 }
 
 }  // namespace lc::mpi

@@ -140,9 +140,12 @@ const std::optional<Neighbourhood>& Communicator::neighbourhood() {
   return neighbourhood_;
 }
 
-int Communicator::raise(const std::string& text) const { return raise_on(comm_, text); }
+int Communicator::raise(const std::string& text) const {
+  return raise_on(freed_ ? MPI_COMM_WORLD : comm_, text);
+}
 
 int raise_on(MPI_Comm comm, const std::string& text) {
+  if (LossAlarm::InFileCall::holds) LossAlarm::instance().end_job(text.c_str());
   // One code for all, because MPI has only so many and a failed communicator fails every call.
   static const int code = [] {
     // MPICH 4.0 garbles the string of a code that is added to a predefined class.

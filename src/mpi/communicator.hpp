@@ -47,14 +47,15 @@ class Communicator {
   void set_up();
   void set_up_if_cheap();
 
-  void note_freed() { comm_ = MPI_COMM_WORLD; }
+  void note_freed() { freed_ = true; }
   // Calls the error handler, and returns the code for the program.
   int raise(const std::string& text) const;
 
  private:
   bool lease(size_t limit);
 
-  std::atomic<MPI_Comm> comm_;
+  MPI_Comm comm_;
+  std::atomic<bool> freed_ = false;
   std::shared_ptr<CommPool> pool_;
   int rank_ = 0;
   int size_ = 0;

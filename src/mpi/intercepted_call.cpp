@@ -8,7 +8,7 @@ InterceptedCall::InterceptedCall(Call call, MPI_Comm comm, MPI_Request* request,
                                  TypeAndOp type_and_op)
     : call_(call), request_(request), type_and_op_(type_and_op) {
   if (!session_ || comm == MPI_COMM_NULL) return;
-  comm_ = &session_->find(comm);
+  comm_ = &session_->directory().find(comm);
   const Disposition disposition = (*comm_)->disposition();
   require(disposition == Disposition::kTaken || disposition == Disposition::kNotSetUp, disposition);
 }

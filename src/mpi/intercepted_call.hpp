@@ -19,6 +19,7 @@ class InterceptedCall {
   // Whether no check has declined the call yet. Once one has, the arguments must be left alone: on
   // an intercommunicator some mean nothing.
   bool open() const { return comm_ != nullptr; }
+  Call call() const { return call_; }
   // Valid only while the call is open.
   Communicator& comm() const { return **comm_; }
 

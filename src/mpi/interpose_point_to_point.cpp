@@ -1,7 +1,10 @@
-// Blocking sends, receives and probes. They always go to MPI, and are seen only for the sake of
+// Blocking sends and receives, and probes. They always go to MPI, and are seen only for the sake of
 // loss_alarm.hpp and wait_clock.hpp.
 
 #include "mpi/blocking_call.hpp"
+#include "mpi/forwarding.hpp"
+#include "mpi/session.hpp"
+#include "runtime/idle_hook.hpp"
 
 namespace {
 
@@ -139,15 +142,39 @@ LC_TRANSFERS(, int)
 LC_TRANSFERS(_c, MPI_Count)
 #endif
 
+// A program may count on a collective to free the room of the buffered sends that were received
+// before it. One of ours can end before MPI has heard of that, and Open MPI would refuse the next.
+#define LC_BUFFERED(Name, count)                                                                   \
+  LC_WRAP(Name, count) {                                                                           \
+    if (const lc::mpi::Session* session = lc::mpi::Session::current()) session->keep_mpi_moving(); \
+    return LC_FORWARD(Name, count);                                                                \
+  }
+
+LC_BUFFERED(Bsend, 6)
+LC_BUFFERED(Ibsend, 7)
+
+LC_INTERPOSE(Iprobe, int from, int tag, MPI_Comm comm, int* found, MPI_Status* status) {
+  const int code = LC_REAL(Iprobe)(from, tag, comm, found, status);
+  // A program that calls the library itself would never see an error in the library's probe.
+  if (code != MPI_SUCCESS || *found != 0 || tag == lc::runtime::IdleHook::kRareTag) return code;
+  return LossAlarm::instance().raise_if_untold(comm);
+}
+
+LC_INTERPOSE(Improbe, int from, int tag, MPI_Comm comm, int* found, MPI_Message* message,
+             MPI_Status* status) {
+  const int code = LC_REAL(Improbe)(from, tag, comm, found, message, status);
+  return code != MPI_SUCCESS || *found != 0 ? code : LossAlarm::instance().raise_if_untold(comm);
+}
+
 LC_INTERPOSE(Probe, int from, int tag, MPI_Comm comm, MPI_Status* status) {
-  const auto test = [&](int* found) { return PMPI_Iprobe(from, tag, comm, found, status); };
+  const auto test = [&](int* found) { return LC_REAL(Iprobe)(from, tag, comm, found, status); };
   return block_in_mpi([&] { return LC_REAL(Probe)(from, tag, comm, status); },
                       [&](LossAlarm& alarm) { return alarm.poll(comm, test); });
 }
 
 LC_INTERPOSE(Mprobe, int from, int tag, MPI_Comm comm, MPI_Message* message, MPI_Status* status) {
   const auto test = [&](int* found) {
-    return PMPI_Improbe(from, tag, comm, found, message, status);
+    return LC_REAL(Improbe)(from, tag, comm, found, message, status);
   };
   return block_in_mpi([&] { return LC_REAL(Mprobe)(from, tag, comm, message, status); },
                       [&](LossAlarm& alarm) { return alarm.poll(comm, test); });

@@ -1,5 +1,7 @@
 // MPI's wait and test calls. See requests.hpp.
 
+#include <ranges>
+
 #include "mpi/blocking_call.hpp"
 #include "mpi/session.hpp"
 
@@ -9,11 +11,9 @@ using lc::mpi::Batch;
 using lc::mpi::LossAlarm;
 using WaitMode = lc::mpi::Pending::WaitMode;
 
-Batch settled(WaitMode mode, int count, const MPI_Request* handles) {
+lc::mpi::Requests* known_requests() {
   lc::mpi::Session* session = lc::mpi::Session::current();
-  Batch batch(session ? &session->requests() : nullptr, count, handles);
-  batch.settle(mode);
-  return batch;
+  return session ? &session->requests() : nullptr;
 }
 
 // `test(done)` is the nonblocking form of `wait()`. A request does not tell its communicator.
@@ -34,56 +34,125 @@ int wait_in_both(Batch& batch, Wait wait, Test test) {
   });
 }
 
-// `found` is what a test of the real MPI has set. Our own requests fail by themselves.
+// `found` is what a test of the real MPI has set. A program that loops over tests is blocked as
+// well, so they bring the news of a loss too. Our own requests fail by themselves.
 int after_test(const Batch& batch, int code, const int* found) {
-  if (code != MPI_SUCCESS || !batch.empty()) return code;
-  lc::mpi::wait_clock.note_test(*found != 0);
-  return *found != 0 ? code : LossAlarm::instance().raise_if_untold();
+  if (code != MPI_SUCCESS) return code;
+  if (batch.empty()) lc::mpi::wait_clock.note_test(*found != 0);
+  const LossAlarm& alarm = LossAlarm::instance();
+  if (*found != 0 || !alarm.has_news() || batch.is_all_ours()) return code;
+  const bool is_due = !alarm.has_told() || batch.has_been_tested_for(alarm.patience());
+  return is_due ? alarm.raise(MPI_COMM_WORLD) : code;
 }
+
+// MPI_Waitall by polling one request after another. MPI_Testall will not do: MPICH 4.0's aborts on
+// some mixtures of requests, and lets collective writes to a file overtake each other.
+class WaitInTurn {
+ public:
+  WaitInTurn(int count, MPI_Request* requests, MPI_Status* statuses)
+      : requests_(requests), statuses_(statuses), ended_(count) {}
+
+  // File requests go first, as in MPICH, because they advance only while they are waited for.
+  int run(Batch& batch) {
+    int code = wait_for(batch.file_requests());
+    batch.settle(code == MPI_SUCCESS ? WaitMode::kWait : WaitMode::kTest);
+    if (code == MPI_SUCCESS) code = wait_for(std::views::iota(0, static_cast<int>(ended_.size())));
+    for (size_t index = 0; reports() && index < ended_.size(); ++index) {
+      if (ended_[index]) continue;
+      statuses_[index].MPI_ERROR =
+          requests_[index] == MPI_REQUEST_NULL ? MPI_SUCCESS : MPI_ERR_PENDING;
+    }
+    return code;
+  }
+
+ private:
+  bool reports() const { return statuses_ != MPI_STATUSES_IGNORE && statuses_ != nullptr; }
+
+  template <typename Indices>
+  int wait_for(const Indices& indices) {
+    if (indices.empty()) return MPI_SUCCESS;
+    auto advance = [&, next = indices.begin()](int* done) mutable {
+      for (; next != indices.end(); ++next) {
+        const int code = ended_[*next] ? MPI_SUCCESS : test(*next);
+        if (code != MPI_SUCCESS || !ended_[*next]) return code;
+      }
+      *done = 1;
+      return MPI_SUCCESS;
+    };
+    return lc::mpi::wait_clock.time(
+        [&] { return LossAlarm::instance().poll(MPI_COMM_WORLD, advance); });
+  }
+
+  // MPI_Testsome reports an error as MPI_Waitall does, in the status.
+  int test(int index) {
+    MPI_Status* status = reports() ? &statuses_[index] : statuses_;
+    int completed = 0;
+    int which = 0;
+    int code = LC_REAL(Testsome)(1, &requests_[index], &completed, &which, status);
+    // An inactive request still needs its empty status.
+    if (code == MPI_SUCCESS && completed == MPI_UNDEFINED)
+      code = LC_REAL(Waitall)(1, &requests_[index], status);
+    ended_[index] = completed != 0;
+    if (code == MPI_SUCCESS && ended_[index] && reports()) status->MPI_ERROR = MPI_SUCCESS;
+    return code;
+  }
+
+  MPI_Request* requests_;
+  MPI_Status* statuses_;
+  std::vector<bool> ended_;
+};
 
 }  // namespace
 
 LC_INTERPOSE(Wait, MPI_Request* request, MPI_Status* status) {
-  const Batch batch = settled(WaitMode::kWait, 1, request);
+  Batch batch(known_requests(), 1, request);
+  batch.settle(WaitMode::kWait);
   return batch.conclude_one(
       wait_in_mpi([&] { return LC_REAL(Wait)(request, status); },
                   [&](int* done) { return LC_REAL(Test)(request, done, status); }));
 }
 
 LC_INTERPOSE(Test, MPI_Request* request, int* done, MPI_Status* status) {
-  const Batch batch = settled(WaitMode::kTest, 1, request);
+  Batch batch(known_requests(), 1, request);
+  batch.settle(WaitMode::kTest);
   return batch.conclude_one(after_test(batch, LC_REAL(Test)(request, done, status), done));
 }
 
 LC_INTERPOSE(Request_get_status, MPI_Request request, int* done, MPI_Status* status) {
-  const Batch batch = settled(WaitMode::kTest, 1, &request);
+  Batch batch(known_requests(), 1, &request);
+  batch.settle(WaitMode::kTest);
   const int code = LC_REAL(Request_get_status)(request, done, status);
   return batch.conclude_kept(after_test(batch, code, done));
 }
 
 LC_INTERPOSE(Waitall, int count, MPI_Request requests[], MPI_Status* statuses) {
-  const Batch batch = settled(WaitMode::kWait, count, requests);
+  if (count <= 0 || !requests) return LC_REAL(Waitall)(count, requests, statuses);
+  Batch batch(known_requests(), count, requests);
+  const auto at_once = [&] { return LC_REAL(Waitall)(count, requests, statuses); };
+  const bool polls = !batch.empty() || LossAlarm::instance().program_handles_errors();
   const int code =
-      wait_in_mpi([&] { return LC_REAL(Waitall)(count, requests, statuses); },
-                  [&](int* done) { return LC_REAL(Testall)(count, requests, done, statuses); });
+      polls ? WaitInTurn(count, requests, statuses).run(batch) : lc::mpi::wait_clock.time(at_once);
   return batch.conclude_many(code, count, nullptr, statuses);
 }
 
 LC_INTERPOSE(Testall, int count, MPI_Request requests[], int* done, MPI_Status* statuses) {
-  const Batch batch = settled(WaitMode::kTest, count, requests);
+  Batch batch(known_requests(), count, requests);
+  batch.settle(WaitMode::kTest);
   const int code = after_test(batch, LC_REAL(Testall)(count, requests, done, statuses), done);
   return batch.conclude_many(code, count, nullptr, statuses);
 }
 
 LC_INTERPOSE(Testany, int count, MPI_Request requests[], int* index, int* done,
              MPI_Status* status) {
-  const Batch batch = settled(WaitMode::kTest, count, requests);
+  Batch batch(known_requests(), count, requests);
+  batch.settle(WaitMode::kTest);
   const int code = LC_REAL(Testany)(count, requests, index, done, status);
   return batch.conclude_one(after_test(batch, code, done));
 }
 
 LC_INTERPOSE(Waitany, int count, MPI_Request requests[], int* index, MPI_Status* status) {
-  Batch batch = settled(WaitMode::kTest, count, requests);
+  Batch batch(known_requests(), count, requests);
+  batch.settle(WaitMode::kTest);
   return batch.conclude_one(wait_in_both(
       batch, [&] { return LC_REAL(Waitany)(count, requests, index, status); },
       [&](int* done) { return LC_REAL(Testany)(count, requests, index, done, status); }));
@@ -91,15 +160,17 @@ LC_INTERPOSE(Waitany, int count, MPI_Request requests[], int* index, MPI_Status*
 
 LC_INTERPOSE(Testsome, int count, MPI_Request requests[], int* completed, int indices[],
              MPI_Status* statuses) {
-  const Batch batch = settled(WaitMode::kTest, count, requests);
+  Batch batch(known_requests(), count, requests);
+  batch.settle(WaitMode::kTest);
   const int code = LC_REAL(Testsome)(count, requests, completed, indices, statuses);
-  return batch.empty() ? after_test(batch, code, completed)
-                       : batch.conclude_many(code, *completed, indices, statuses);
+  const int heard = after_test(batch, code, completed);
+  return batch.empty() ? heard : batch.conclude_many(heard, *completed, indices, statuses);
 }
 
 LC_INTERPOSE(Waitsome, int count, MPI_Request requests[], int* completed, int indices[],
              MPI_Status* statuses) {
-  Batch batch = settled(WaitMode::kTest, count, requests);
+  Batch batch(known_requests(), count, requests);
+  batch.settle(WaitMode::kTest);
   const int code = wait_in_both(
       batch, [&] { return LC_REAL(Waitsome)(count, requests, completed, indices, statuses); },
       [&](int* done) {

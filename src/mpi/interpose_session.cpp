@@ -1,13 +1,15 @@
-// Start-up, error handlers, memory, and the calls that make communicators.
+// Start-up, error handlers, memory, and the calls that make and free communicators.
 
 #include <cstdio>
 #include <cstdlib>
 
+#include "mpi/allocations.hpp"
 #include "mpi/blocking_call.hpp"
 #include "mpi/session.hpp"
 
 namespace {
 
+using lc::mpi::Allocations;
 using lc::mpi::LossAlarm;
 using lc::mpi::Session;
 
@@ -31,9 +33,15 @@ int construct(const MPI_Comm* made, Constructor constructor) {
     const int code = constructor();
     Session* session = Session::current();
     if (code == MPI_SUCCESS && session && *made != MPI_COMM_NULL)
-      session->find(*made)->set_up_if_cheap();
+      session->directory().find(*made)->set_up_if_cheap();
     return code;
   });
+}
+
+int destruct(MPI_Comm* comm, int (*destructor)(MPI_Comm*)) {
+  Session* session = Session::current();
+  if (!session || !comm || *comm == MPI_COMM_NULL) return destructor(comm);
+  return session->directory().free(comm, destructor);
 }
 
 }  // namespace
@@ -64,16 +72,19 @@ LC_INTERPOSE(Comm_set_errhandler, MPI_Comm comm, MPI_Errhandler handler) {
 
 // A hint may ask for a kind of memory that only MPI has.
 LC_INTERPOSE(Alloc_mem, MPI_Aint bytes, MPI_Info hints, void* buffer) {
-  const Session* session = Session::current();
-  const bool taken = session && bytes > 0 && hints == MPI_INFO_NULL &&
-                     lc_alloc(session->world(), bytes, static_cast<void**>(buffer)) == LC_OK;
+  const bool taken = hints == MPI_INFO_NULL &&
+                     Allocations::instance().allocate(bytes, static_cast<void**>(buffer));
   return taken ? MPI_SUCCESS : LC_REAL(Alloc_mem)(bytes, hints, buffer);
 }
 
 LC_INTERPOSE(Free_mem, void* buffer) {
-  const Session* session = Session::current();
-  const bool ours = session && buffer && lc_free(session->world(), buffer) == LC_OK;
-  return ours ? MPI_SUCCESS : LC_REAL(Free_mem)(buffer);
+  return Allocations::instance().free(buffer) ? MPI_SUCCESS : LC_REAL(Free_mem)(buffer);
+}
+
+LC_INTERPOSE(Comm_free, MPI_Comm* comm) { return destruct(comm, LC_REAL(Comm_free)); }
+
+LC_INTERPOSE(Comm_disconnect, MPI_Comm* comm) {
+  return LC_BLOCKING(destruct(comm, LC_REAL(Comm_disconnect)));
 }
 
 // The last parameter, for the new communicator, is implied.
@@ -89,6 +100,9 @@ LC_CONSTRUCTOR(Comm_split_type, (comm, type, key, hints), MPI_Comm comm, int typ
                MPI_Info hints)
 LC_CONSTRUCTOR(Comm_create, (comm, group), MPI_Comm comm, MPI_Group group)
 LC_CONSTRUCTOR(Comm_create_group, (comm, group, tag), MPI_Comm comm, MPI_Group group, int tag)
+LC_CONSTRUCTOR(Intercomm_create, (comm, leader, bridge, other_leader, tag), MPI_Comm comm,
+               int leader, MPI_Comm bridge, int other_leader, int tag)
+LC_CONSTRUCTOR(Intercomm_merge, (comm, high), MPI_Comm comm, int high)
 LC_CONSTRUCTOR(Cart_create, (comm, dimensions, lengths, periodic, reorder), MPI_Comm comm,
                int dimensions, const int lengths[], const int periodic[], int reorder)
 LC_CONSTRUCTOR(Cart_sub, (comm, kept), MPI_Comm comm, const int kept[])

@@ -76,7 +76,7 @@ void LossAlarm::sound(const char* text) {
     thread->start("lc-loss", [this] { end_job_when_stuck(); });
     thread->detach();
   } catch (const std::exception&) {
-    if (!program_handles_errors()) end_job();
+    if (!program_handles_errors()) end_job(text_.data());
   }
 }
 
@@ -94,16 +94,17 @@ void LossAlarm::end_job_when_stuck() const {
     const uint64_t before = std::exchange(ended, calls_ended_);
     const bool same_call = before == ended && calls_begun_ > ended;
     if (program_handles_errors() && !same_call) stuck_for = {};
-    if (stuck_for >= (program_handles_errors() ? patience() : kPatienceAtFirst)) end_job();
+    if (stuck_for >= (program_handles_errors() ? patience() : kPatienceAtFirst))
+      end_job(text_.data());
     stuck_for += kLookPeriod;
   }
 }
 
 // MPI_Abort also has the launcher end the ranks that are frozen. But the program's thread may be
 // inside MPI, so it could hang.
-void LossAlarm::end_job() const {
+void LossAlarm::end_job(const char* text) const {
   std::fprintf(
-      stderr, "latecomer: %s%s\n", text_.data(),
+      stderr, "latecomer: %s%s\n", text,
       program_handles_errors() ? ". MPI is stuck in a call that cannot be interrupted" : "");
   wait_until_stderr_is_read();
   kill_self_after(kLongestAbort);

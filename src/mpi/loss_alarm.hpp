@@ -14,6 +14,7 @@
 // time, in which the survivors can still talk to each other.
 
 #include <atomic>
+#include <utility>
 
 #include "base/clock.hpp"
 #include "base/thread.hpp"
@@ -24,6 +25,17 @@ namespace lc::mpi {
 
 class LossAlarm {
  public:
+  // ROMIO makes collectives and waits of its own through the shim. It ignores their errors, and
+  // would write on with what they left. So they hear of no loss, and an error ends the job.
+  struct InFileCall {
+    InFileCall() = default;
+    InFileCall(const InFileCall&) = delete;
+    ~InFileCall() { holds = held_before; }
+
+    [[gnu::tls_model("initial-exec")]] static inline constinit thread_local bool holds = false;
+    const bool held_before = std::exchange(holds, true);
+  };
+
   // Never destroyed, since its thread may outlive main.
   static LossAlarm& instance() { return only; }
 
@@ -31,6 +43,8 @@ class LossAlarm {
   // Only the first call counts.
   void sound(const char* text);
   bool has_sounded() const { return lost_; }
+  bool has_news() const { return lost_ && !InFileCall::holds; }
+  [[noreturn]] void end_job(const char* text) const;
   void note_handler(MPI_Comm comm, MPI_Errhandler handler);
   void note_error_raised() { told_ = told_ || lost_; }
   void note_finalizing() { finalizing_ = true; }
@@ -45,17 +59,24 @@ class LossAlarm {
     for (Time limit = kNever;;) {
       int done = 0;
       if (const int code = test(&done); done || code != MPI_SUCCESS) return code;
-      if (!lost_) continue;
+      if (!has_news()) continue;
       const Time now = monotonic_now();
       limit = std::min(limit, now + patience());
       if (now >= limit) return raise(comm);
     }
   }
-  // For a test that has found nothing: a program that loops over one is blocked as well.
-  int raise_if_untold() { return lost_ && !told_ ? raise(MPI_COMM_WORLD) : MPI_SUCCESS; }
+  // How long a call may go on after a loss.
+  Duration patience() const;
+  bool has_told() const { return told_; }
+  int raise(MPI_Comm comm) const;
+  // For a probe that has found nothing: a program that loops over one is blocked as well.
+  int raise_if_untold(MPI_Comm comm) const {
+    return has_news() && !told_ ? raise(comm) : MPI_SUCCESS;
+  }
 
   template <typename Call>
   int watch_over(Call call) {
+    if (!program_handles_errors() || InFileCall::holds) return call();
     ++calls_begun_;
     const int code = call();
     ++calls_ended_;
@@ -65,10 +86,7 @@ class LossAlarm {
  private:
   static LossAlarm only;
 
-  Duration patience() const;
-  int raise(MPI_Comm comm) const;
   void end_job_when_stuck() const;
-  [[noreturn]] void end_job() const;
 
   std::atomic<bool> handled_ = false;
   std::atomic<bool> world_returns_ = false;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "mpi/staging.hpp"
-
 namespace lc::mpi {
 
 namespace {
@@ -77,6 +75,31 @@ std::vector<Family> list_families() {
       {{MPI_2INTEGER}, kLocating, {{8, LC_INT32_INDEX}}}};
 }
 
+// The types of Fortran's selected kinds count as predefined too.
+MPI_Datatype named_relative_of(MPI_Datatype datatype) {
+  const int combiner = combiner_of(datatype);
+  if (combiner == MPI_COMBINER_F90_REAL) return MPI_DOUBLE;
+  if (combiner == MPI_COMBINER_F90_COMPLEX) return MPI_C_DOUBLE_COMPLEX;
+  return combiner == MPI_COMBINER_F90_INTEGER ? MPI_AINT : datatype;
+}
+
+// Nothing for the types that the library treats just as MPI does.
+std::optional<PairLayout> layout_of(lc_type type) {
+  switch (type) {
+    case LC_FLOAT64_INDEX:
+      return PairLayout{8, 4, true};
+    case LC_FLOAT64_PAIR:
+      return PairLayout{8, 8, true};
+    case LC_FLOAT32_INDEX:
+    case LC_FLOAT32_PAIR:
+      return PairLayout{4, 4, true};
+    case LC_INT64_INDEX:
+      return PairLayout{8, 4, false};
+    default:
+      return std::nullopt;
+  }
+}
+
 const Family* family_of(MPI_Datatype datatype) {
   // Never destroyed: a program may reduce in a handler that runs at its exit.
   static const auto* const families = new std::vector<Family>(list_families());
@@ -88,7 +111,7 @@ const Family* family_of(MPI_Datatype datatype) {
 
 std::string name_of(MPI_Datatype datatype) {
   if (datatype == MPI_DATATYPE_NULL) return "MPI_DATATYPE_NULL";
-  if (!is_predefined(datatype)) return "a derived datatype";
+  if (combiner_of(datatype) != MPI_COMBINER_NAMED) return "a derived datatype";
   char name[MPI_MAX_OBJECT_NAME] = {};
   int length = 0;
   PMPI_Type_get_name(datatype, name, &length);
@@ -106,12 +129,14 @@ std::optional<lc_op> operation_of(MPI_Op op) { return find_operation(op).ours; }
 
 std::optional<Reduction> reduction_of(MPI_Datatype datatype, lc_op op) {
   // An MPI that lacks one of the listed datatypes defines it as null.
-  const Family* family = datatype == MPI_DATATYPE_NULL ? nullptr : family_of(datatype);
+  if (datatype == MPI_DATATYPE_NULL) return std::nullopt;
+  const Family* family = family_of(datatype);
+  if (!family) family = family_of(named_relative_of(datatype));
   if (!family || (family->operations >> op & 1) == 0) return std::nullopt;
   int bytes = 0;
   PMPI_Type_size(datatype, &bytes);
   for (const auto& [size, type] : family->types) {
-    if (size == bytes) return Reduction{type, op, family->lanes};
+    if (size == bytes) return Reduction{type, op, family->lanes, layout_of(type)};
   }
   return std::nullopt;
 }

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "latecomer/latecomer.h"
-#include "mpi/real_mpi.hpp"
+#include "mpi/staging.hpp"
 
 namespace lc::mpi {
 
@@ -21,6 +21,7 @@ struct Reduction {
   lc_type type;
   lc_op op;
   uint32_t lanes;  // Elements of `type` in one of MPI's: a complex sum is two real ones.
+  std::optional<PairLayout> pair;  // If the elements cannot be reduced where they are.
 };
 
 // MPI requires the same datatype and operation on every rank, so all get the same answers.

@@ -33,7 +33,7 @@ MPI_Request Requests::add(const std::shared_ptr<Pending>& pending) {
   PMPI_Grequest_start(describe_completion, forget, ignore_cancel, pending.get(), &pending->handle);
   const std::lock_guard lock(mutex_);
   by_handle_[pending->handle] = pending;
-  count_ = by_handle_.size();
+  recount();
   return pending->handle;
 }
 
@@ -42,22 +42,61 @@ int Requests::forget(void* pending) {
   decltype(by_handle_)::node_type entry;  // To be destroyed outside the lock.
   const std::lock_guard lock(self.mutex_);
   entry = self.by_handle_.extract(static_cast<Pending*>(pending)->handle);
-  self.count_ = self.by_handle_.size();
+  self.recount();
   return MPI_SUCCESS;
 }
 
-std::shared_ptr<Pending> Requests::find(MPI_Request handle) {
+void Requests::add_file_request(MPI_Request handle) {
   const std::lock_guard lock(mutex_);
-  const auto entry = by_handle_.find(handle);
-  return entry == by_handle_.end() ? nullptr : entry->second;
+  file_requests_.insert(handle);
+  recount();
 }
 
-Batch::Batch(Requests* requests, int count, const MPI_Request* handles) : handles_(handles) {
-  if (!requests || requests->empty() || !handles) return;
-  for (int index = 0; index < count; ++index) {
-    if (auto pending = requests->find(handles[index]))
-      members_.emplace_back(index, std::move(pending));
+Batch::Batch(Requests* requests, int count, const MPI_Request* handles)
+    : requests_(requests), handles_(handles, handles ? std::max(count, 0) : 0) {
+  if (!requests || requests->count_ == 0) return;
+  const std::lock_guard lock(requests->mutex_);
+  for (int index = 0; index < std::ssize(handles_); ++index) {
+    const MPI_Request handle = handles_[index];
+    if (const auto ours = requests->by_handle_.find(handle); ours != requests->by_handle_.end())
+      members_.emplace_back(index, ours->second);
+    if (requests->file_requests_.contains(handle)) files_.emplace_back(index, handle);
+    if (const auto tested = requests->tested_since_.extract(handle))
+      tested_since_ = std::min(tested_since_, tested.mapped());
   }
+  requests->recount();
+}
+
+Batch::~Batch() {
+  for (const auto& [index, handle] : files_) {
+    if (handles_[index] != MPI_REQUEST_NULL) continue;
+    const std::lock_guard lock(requests_->mutex_);
+    requests_->file_requests_.extract(handle);
+    requests_->recount();
+  }
+}
+
+bool Batch::is_all_ours() const {
+  return !empty() && std::ssize(members_) + std::ranges::count(handles_, MPI_REQUEST_NULL) >=
+                         std::ssize(handles_);
+}
+
+std::vector<int> Batch::file_requests() const {
+  const auto indices = files_ | std::views::keys;
+  return {indices.begin(), indices.end()};
+}
+
+bool Batch::has_been_tested_for(Duration patience) const {
+  if (!requests_) return false;
+  const Time now = monotonic_now();
+  const Time since = std::min(tested_since_, now);
+  if (now - since >= patience) return true;
+  const std::lock_guard lock(requests_->mutex_);
+  for (const MPI_Request handle : handles_) {
+    if (handle != MPI_REQUEST_NULL) requests_->tested_since_[handle] = since;
+  }
+  requests_->recount();
+  return false;
 }
 
 // Backwards, as in lc_wait_all.

@@ -8,7 +8,9 @@
 #include <atomic>
 #include <mutex>
 #include <unordered_map>
+#include <unordered_set>
 
+#include "base/clock.hpp"
 #include "mpi/communicator.hpp"
 #include "mpi/staging.hpp"
 
@@ -34,25 +36,40 @@ struct Pending {
 class Requests {
  public:
   MPI_Request add(const std::shared_ptr<Pending>& pending);
-  bool empty() const { return count_.load() == 0; }
-  std::shared_ptr<Pending> find(MPI_Request handle);
+  // One of MPI's own, for collective file access.
+  void add_file_request(MPI_Request handle);
 
  private:
+  friend class Batch;
+
   static int forget(void* pending);
+  void recount() { count_ = by_handle_.size() + file_requests_.size() + tested_since_.size(); }
 
   std::mutex mutex_;
   std::unordered_map<MPI_Request, std::shared_ptr<Pending>> by_handle_;
-  std::atomic<size_t> count_ = 0;
+  std::unordered_multiset<MPI_Request> file_requests_;  // MPI may reuse one before we drop it.
+  std::unordered_map<MPI_Request, Time> tested_since_;  // In vain, and after a loss.
+  std::atomic<size_t> count_ = 0;                       // Of all three.
 };
 
-// Those among the arguments of one wait or test that are ours.
+// What the shim knows of the arguments of one wait or test. Its members are those that are ours.
 class Batch {
  public:
   // `requests` is null while the shim is not running.
   Batch(Requests* requests, int count, const MPI_Request* handles);
+  Batch(const Batch&) = delete;
+  ~Batch();
 
   bool empty() const { return members_.empty(); }
+  // Whether it has members, and nothing else.
+  bool is_all_ours() const;
+  // The indices of the requests for collective file access, ascending.
+  std::vector<int> file_requests() const;
   void settle(Pending::WaitMode mode);
+
+  // For a test that has found nothing after a loss. Returns whether tests of these requests have
+  // done so for `patience`, in which case the time starts again.
+  bool has_been_tested_for(Duration patience) const;
 
   // Each takes the real call's code and returns the program's, after raising the failures among the
   // requests that the call has freed...
@@ -63,7 +80,10 @@ class Batch {
   int conclude_kept(int code) const;
 
  private:
-  const MPI_Request* handles_;
+  Requests* requests_;
+  std::span<const MPI_Request> handles_;
+  Time tested_since_ = kNever;
+  std::vector<std::pair<int, MPI_Request>> files_;
   std::vector<std::pair<int, std::shared_ptr<Pending>>> members_;  // With their indices.
 };
 

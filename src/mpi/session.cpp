@@ -7,28 +7,10 @@
 #include "base/environment.hpp"
 #include "base/error.hpp"
 #include "base/settings.hpp"
+#include "mpi/allocations.hpp"
 #include "mpi/loss_alarm.hpp"
 
 namespace lc::mpi {
-
-namespace {
-
-using Attribute = std::shared_ptr<Communicator>;
-
-int forget_communicator(MPI_Comm /*comm*/, int /*key*/, void* attribute, void* /*context*/) {
-  const std::unique_ptr<Attribute> owner(static_cast<Attribute*>(attribute));
-  (*owner)->note_freed();
-  return MPI_SUCCESS;
-}
-
-// Another rank may be blocked in a send that only this one's MPI can complete.
-void keep_mpi_moving(void* silent_comm) {
-  int found = 0;
-  PMPI_Iprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, *static_cast<MPI_Comm*>(silent_comm), &found,
-              MPI_STATUS_IGNORE);
-}
-
-}  // namespace
 
 int Session::start() {
   try {
@@ -53,9 +35,9 @@ Session::Session() {
   agree_on_settings();
   // Not of MPI_COMM_SELF: MPICH answers a probe of one rank without polling the network.
   LC_REAL(Comm_dup)(MPI_COMM_WORLD, &silent_comm_);
-  PMPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, forget_communicator, &comm_key_, nullptr);
-  world_ = std::make_shared<Communicator>(join());
-  pool_ = std::make_shared<CommPool>(world());
+  pool_ = std::make_shared<CommPool>(join());
+  directory_.emplace(pool_);
+  Allocations::instance().open(world());
   LossAlarm::instance().watch(world());
 }
 
@@ -77,8 +59,9 @@ lc_comm* Session::join() {
   lc_config config = LC_CONFIG_INIT;
   config.allgather = allgather_over_mpi;
   config.allgather_context = &everyone;
-  config.idle = keep_mpi_moving;
-  config.idle_context = &silent_comm_;
+  // Another rank may be blocked in a send that only this one's MPI can complete.
+  config.idle = [](void* self) { static_cast<Session*>(self)->keep_mpi_moving(); };
+  config.idle_context = this;
   config.wait_for_stopped = wait_for_stopped_;
   PMPI_Comm_rank(everyone, &config.rank);
   PMPI_Comm_size(everyone, &config.size);
@@ -88,8 +71,14 @@ lc_comm* Session::join() {
   return world;
 }
 
+void Session::keep_mpi_moving() const {
+  int found = 0;
+  LC_REAL(Iprobe)(MPI_ANY_SOURCE, MPI_ANY_TAG, silent_comm_, &found, MPI_STATUS_IGNORE);
+}
+
 void Session::stop() {
   running = nullptr;
+  Allocations::instance().close();
   pool_->close();
   const std::string transport = lc_comm_transport(world());
   // With a rank gone, the real MPI would wait for its counts for ever.
@@ -98,38 +87,29 @@ void Session::stop() {
   } else if (summary_ && !LossAlarm::instance().has_sounded()) {
     print_summary(transport);
   }
-  PMPI_Comm_free(&silent_comm_);
-  PMPI_Comm_free_keyval(&comm_key_);
+  LC_REAL(Comm_free)(&silent_comm_);
 }
 
 void Session::print_summary(const std::string& transport) const {
   const std::string own = call_counts_.serialise();
   const int own_bytes = own.size();
-  std::vector<int> bytes(world_->size());
+  int rank = 0;
+  int size = 0;
+  PMPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  PMPI_Comm_size(MPI_COMM_WORLD, &size);
+  std::vector<int> bytes(size);
   PMPI_Gather(&own_bytes, 1, MPI_INT, bytes.data(), 1, MPI_INT, 0, MPI_COMM_WORLD);
   std::vector<int> offsets(bytes.size());
   std::exclusive_scan(bytes.begin(), bytes.end(), offsets.begin(), 0);
   std::string all(offsets.back() + bytes.back(), '\0');
   PMPI_Gatherv(own.data(), own_bytes, MPI_CHAR, all.data(), bytes.data(), offsets.data(), MPI_CHAR,
                0, MPI_COMM_WORLD);
-  if (world_->rank() != 0) return;
+  if (rank != 0) return;
   CallCounts total;
   total.add(all);
-  fmt::print(stderr, "latecomer: MPI collectives, counted over all {} ranks\n{}", world_->size(),
+  fmt::print(stderr, "latecomer: MPI collectives, counted over all {} ranks\n{}", size,
              total.describe());
   fmt::print(stderr, "latecomer: transport between nodes: {}\n", transport);
-}
-
-const std::shared_ptr<Communicator>& Session::find(MPI_Comm comm) {
-  if (comm == MPI_COMM_WORLD) return world_;
-  Attribute* attribute = nullptr;
-  int found = 0;
-  PMPI_Comm_get_attr(comm, comm_key_, &attribute, &found);
-  if (!found) {
-    attribute = new Attribute(std::make_shared<Communicator>(comm, pool_));
-    PMPI_Comm_set_attr(comm, comm_key_, attribute);
-  }
-  return *attribute;
 }
 
 }  // namespace lc::mpi

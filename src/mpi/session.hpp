@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mpi/call_counts.hpp"
+#include "mpi/directory.hpp"
 #include "mpi/requests.hpp"
 
 namespace lc::mpi {
@@ -13,13 +14,13 @@ class Session {
   // Null outside that time, when every call goes to the real MPI.
   static Session* current() { return running; }
 
-  // Valid until the program frees `comm`.
-  const std::shared_ptr<Communicator>& find(MPI_Comm comm);
-  lc_comm* world() const { return world_->library(); }
+  Directory& directory() { return *directory_; }
+  lc_comm* world() const { return pool_->world(); }
   const Choice& choice() const { return choice_; }
   // Null unless a summary is wanted.
   CallCounts* call_counts() { return summary_ ? &call_counts_ : nullptr; }
   Requests& requests() { return requests_; }
+  void keep_mpi_moving() const;
 
  private:
   Session();
@@ -34,9 +35,8 @@ class Session {
   int summary_ = 0;
   int wait_for_stopped_ = 0;
   MPI_Comm silent_comm_ = MPI_COMM_NULL;  // Carries no message, so a probe of it always polls.
-  int comm_key_ = MPI_KEYVAL_INVALID;
-  std::shared_ptr<Communicator> world_;
   std::shared_ptr<CommPool> pool_;
+  std::optional<Directory> directory_;
   CallCounts call_counts_;
   Requests requests_;
 };

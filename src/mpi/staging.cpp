@@ -20,7 +20,7 @@ int64_t extent_bytes(MPI_Datatype datatype) {
 // A derived datatype without gaps may still list its bytes out of order.
 bool is_plain(const Elements& elements) {
   const int64_t bytes = elements.bytes();
-  return bytes == 0 || (is_predefined(elements.datatype) &&
+  return bytes == 0 || (combiner_of(elements.datatype) == MPI_COMBINER_NAMED &&
                         bytes == elements.count * extent_bytes(elements.datatype));
 }
 
@@ -37,7 +37,7 @@ MPI_Datatype anchored(const Elements& elements, const void* anchor) {
 
 }  // namespace
 
-bool is_predefined(MPI_Datatype datatype) {
+int combiner_of(MPI_Datatype datatype) {
   int combiner = 0;
 #if MPI_VERSION >= 4
   MPI_Count unused = 0;
@@ -46,7 +46,7 @@ bool is_predefined(MPI_Datatype datatype) {
   int unused = 0;
   PMPI_Type_get_envelope(datatype, &unused, &unused, &unused, &combiner);
 #endif
-  return combiner == MPI_COMBINER_NAMED;
+  return combiner;
 }
 
 int64_t Elements::bytes() const {
@@ -107,7 +107,7 @@ void* Staging::target_of_all(std::span<const Elements> blocks) {
     rest = rest.subspan(packed.size());
     if (is_plain(block)) {
       require_host_memory(block.address, "the output buffer");
-      excerpts_.emplace_back(packed, static_cast<std::byte*>(const_cast<void*>(block.address)));
+      excerpts_.push_back({packed, const_cast<void*>(block.address)});
     } else {
       targets_.push_back({packed, anchored(block, this)});
     }
@@ -115,16 +115,31 @@ void* Staging::target_of_all(std::span<const Elements> blocks) {
   return whole.data();
 }
 
-void* Staging::target_around(void* address, int64_t bytes, int64_t offset, int64_t whole_bytes) {
+const void* Staging::source(const void* address, int64_t bytes, std::optional<PairLayout> pair) {
+  if (!pair) return address;
+  require_host_memory(address, "the input buffer");
+  const std::span<std::byte> packed = copies_.emplace_back(bytes);
+  pair->pack(static_cast<const std::byte*>(address), packed);
+  return packed.data();
+}
+
+void* Staging::target_around(void* address, int64_t bytes, int64_t offset, int64_t whole_bytes,
+                             std::optional<PairLayout> pair) {
+  if (!pair && bytes == whole_bytes) return address;
   if (bytes > 0) require_host_memory(address, "the output buffer");
-  const std::span<std::byte> whole = allocate(whole_bytes);
-  excerpts_.emplace_back(whole.subspan(offset, bytes), static_cast<std::byte*>(address));
+  const std::span<std::byte> whole = copies_.emplace_back(whole_bytes);
+  excerpts_.push_back({whole.subspan(offset, bytes), address, pair});
   return whole.data();
 }
 
 void Staging::finish(bool succeeded) {
-  for (const auto& [from, to] : excerpts_) {
-    if (succeeded) copy_bytes(from, to);
+  if (!succeeded) excerpts_.clear();
+  for (const auto& [from, to, pair] : excerpts_) {
+    if (pair) {
+      pair->unpack(from, static_cast<std::byte*>(to));
+    } else {
+      copy_bytes(from, static_cast<std::byte*>(to));
+    }
   }
   excerpts_.clear();
   for (auto& [packed, datatype] : targets_) {

@@ -4,14 +4,17 @@
 // rank can pass a call on because of its own. Instead the library always moves plain bytes, and a
 // rank whose datatype is not a plain array has MPI pack and unpack them.
 
+#include <optional>
 #include <vector>
 
 #include "base/types.hpp"
+#include "mpi/pairs.hpp"
 #include "mpi/real_mpi.hpp"
 
 namespace lc::mpi {
 
-bool is_predefined(MPI_Datatype datatype);
+// How it was made.
+int combiner_of(MPI_Datatype datatype);
 
 // One of MPI's buffer arguments.
 struct Elements {
@@ -38,8 +41,11 @@ class Staging {
   void* target(const Elements& elements);
   // For the bytes of these blocks, one after another.
   void* target_of_all(std::span<const Elements> blocks);
+  // For reductions, whose sizes here are those in the library's form.
+  const void* source(const void* address, int64_t bytes, std::optional<PairLayout> pair);
   // Room for `whole_bytes`, of which the `bytes` at `offset` are meant for `address`.
-  void* target_around(void* address, int64_t bytes, int64_t offset, int64_t whole_bytes);
+  void* target_around(void* address, int64_t bytes, int64_t offset, int64_t whole_bytes,
+                      std::optional<PairLayout> pair);
   // Unpacks the targets if the call has succeeded. Nothing calls MPI after this.
   void finish(bool succeeded);
 
@@ -49,11 +55,17 @@ class Staging {
     MPI_Datatype datatype;  // Where the bytes belong, counted from this object.
   };
 
+  struct Excerpt {
+    ByteView from;
+    void* to;
+    std::optional<PairLayout> pair;
+  };
+
   std::span<std::byte> allocate(int64_t bytes);
 
   std::vector<Bytes> copies_;
   std::vector<Target> targets_;
-  std::vector<std::pair<ByteView, std::byte*>> excerpts_;  // From, to.
+  std::vector<Excerpt> excerpts_;
 };
 
 }  // namespace lc::mpi

@@ -8,10 +8,6 @@ namespace lc::runtime {
 
 namespace {
 
-// A probe that finds a message returns without making progress, so this is a tag that programs are
-// unlikely to use. Probing takes nothing away from one that does.
-constexpr int kRareTag = 32'717;
-
 // An interpreter may have loaded one of these without making its symbols global.
 constexpr std::array kLibraries{"libmpi.so.40", "libmpi.so.12", "libmpich.so.12"};
 

@@ -15,6 +15,10 @@ namespace lc::runtime {
 
 class IdleHook {
  public:
+  // A probe that finds a message returns without making progress, so this is a tag that programs
+  // are unlikely to use. Probing takes nothing away from one that does.
+  static constexpr int kRareTag = 32'717;
+
   explicit IdleHook(const lc_config& config);
 
   // Whether the calling thread has anything to keep moving.
