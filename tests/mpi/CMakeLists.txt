@@ -50,14 +50,14 @@ foreach(mpi openmpi mpich)
   if(NOT TARGET latecomer-${mpi})
     continue()
   endif()
-  add_executable(${mpi}_test collectives_test.cpp communicators_test.cpp failures_test.cpp main.cpp
-                             point_to_point_test.cpp requests_test.cpp)
+  add_executable(${mpi}_test collectives_test.cpp communicators_test.cpp failures_test.cpp files_test.cpp
+                             main.cpp memory_test.cpp pairs_test.cpp point_to_point_test.cpp requests_test.cpp)
   set_target_properties(${mpi}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   target_include_directories(${mpi}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${mpi}_test PRIVATE latecomer-${mpi} PkgConfig::mpi_${mpi} GTest::gmock)
 
   set(program $<TARGET_FILE:${mpi}_test> --gtest_brief=1)
-  set(most --gtest_filter=-LostRank.*:StoppedRank.*)
+  set(most --gtest_filter=-LostRank.*:StoppedRank.*:Ending.*)
   mpi_test(${mpi}_one_node ${launch} ${mpi} 4 1 ${take_all} ${program} ${most})
   mpi_test(${mpi}_three_nodes ${launch} ${mpi} 4 3 ${take_all} ${program} ${most})
   mpi_test(${mpi}_lost_rank ${launch} ${mpi} 4 3 ${take_all} ${program} --gtest_filter=LostRank.*)
@@ -69,6 +69,7 @@ foreach(mpi openmpi mpich)
     mpi_test(${mpi}_stopped_rank_on_${nodes} ${launch} ${mpi} 4 ${nodes} ${program}
              --gtest_filter=StoppedRank.*)
   endforeach()
+  mpi_test(${mpi}_ending ${launch} ${mpi} 2 1 ${program} --gtest_filter=Ending.*)
   # Four ranks never left the registers in use, but three do.
   mpi_test(${mpi}_registers ${launch} ${mpi} 3 2 ${program} --gtest_filter=*SseCode)
   mpi_test(${mpi}_default ${CMAKE_CURRENT_SOURCE_DIR}/default_test ${mpi} $<TARGET_FILE:${mpi}_test>)
@@ -84,6 +85,14 @@ if(TARGET latecomer-openmpi AND TARGET latecomer-mpich AND mpif90_mpich AND NOT 
   mpi_test(wrong_shim ${launch} mpich 1 1 LD_PRELOAD=$<TARGET_FILE:latecomer-openmpi>
            ${PROJECT_BINARY_DIR}/tests/fortran_mpich_use_f08)
   set_tests_properties(mpi.wrong_shim PROPERTIES PASS_REGULAR_EXPRESSION "needs liblatecomer-mpich")
+endif()
+
+if(TARGET latecomer-openmpi AND NOT LATECOMER_SANITIZE)
+  add_executable(serialized_openmpi serialized.c)
+  set_target_properties(serialized_openmpi PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  target_link_libraries(serialized_openmpi PRIVATE latecomer PkgConfig::mpi_openmpi)
+  lc_program_tests(mpi open_bugs_test.py OpenBugs)
+  set_property(TEST mpi.OpenBugs APPEND PROPERTY LABELS open-bugs)
 endif()
 
 # Debian builds both of these against Open MPI, and mpi4py for its own Python.

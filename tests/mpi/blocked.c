@@ -16,6 +16,34 @@ static double now_s(void) {
   return now.tv_sec + 1e-9 * now.tv_nsec;
 }
 
+/* What some of the calls need, made while every rank still runs. */
+static MPI_Comm side, bridge;
+static MPI_Win window;
+static MPI_File file;
+
+static void prepare(int rank, int victim, const char* calls) {
+  const MPI_Comm world = MPI_COMM_WORLD;
+  static int exposed;
+  if (strstr(calls, "intercomm")) {
+    MPI_Comm_split(world, rank == victim, 0, &side);
+    MPI_Intercomm_create(side, 0, world, rank == victim ? 0 : victim, 1, &bridge);
+  }
+  if (strstr(calls, "fence"))
+    MPI_Win_create(&exposed, sizeof exposed, 1, MPI_INFO_NULL, world, &window);
+  if (strstr(calls, "file"))
+    MPI_File_open(world, getenv("FILE"), MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
+}
+
+static int test_beside_a_sum(MPI_Request receive) {
+  static double sum;
+  MPI_Request requests[2] = {receive};
+  MPI_Status statuses[2];
+  MPI_Iallreduce(MPI_IN_PLACE, &sum, 1, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD, &requests[1]);
+  int done = 0, code = MPI_SUCCESS;
+  while (code == MPI_SUCCESS && !done) code = MPI_Testall(2, requests, &done, statuses);
+  return code;
+}
+
 static int block_on(int victim, const char* call) {
   const MPI_Comm world = MPI_COMM_WORLD;
   int in = 0, out = 0, done = 0, code = MPI_SUCCESS;
@@ -30,6 +58,15 @@ static int block_on(int victim, const char* call) {
   if (!strcmp(call, "scatter"))
     return MPI_Scatter(NULL, 1, MPI_INT, &in, 1, MPI_INT, victim, world);
   if (!strcmp(call, "finalize")) return MPI_Finalize();
+  if (!strcmp(call, "intercomm_create"))
+    return MPI_Intercomm_create(side, 0, world, victim, 2, &bridge);
+  if (!strcmp(call, "intercomm_merge")) return MPI_Intercomm_merge(bridge, 0, &side);
+  if (!strcmp(call, "nothing")) return pause();
+  if (!strcmp(call, "fence")) return MPI_Win_fence(0, window);
+  if (!strcmp(call, "file")) return MPI_File_set_size(file, 8);
+  while (!strcmp(call, "iprobe") && code == MPI_SUCCESS)
+    code = MPI_Iprobe(victim, 0, world, &done, &status);
+  if (code != MPI_SUCCESS) return code;
 
   static int late;
   MPI_Request request;
@@ -38,6 +75,11 @@ static int block_on(int victim, const char* call) {
   if (!strcmp(call, "waitall")) return MPI_Waitall(1, &request, &status);
   if (!strcmp(call, "waitany")) return MPI_Waitany(1, &request, &out, &status);
   if (!strcmp(call, "waitsome")) return MPI_Waitsome(1, &request, &done, &out, &status);
+  if (!strcmp(call, "testall")) return test_beside_a_sum(request);
+  if (!strcmp(call, "test_again")) {
+    MPI_Wait(&request, &status);
+    printf("told %f\n", now_s());
+  }
   while (code == MPI_SUCCESS && !done) code = MPI_Test(&request, &done, &status);
   return code;
 }
@@ -47,6 +89,7 @@ int main(int argc, char** argv) {
   int rank;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   if (!strcmp(argv[1], "return")) MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  prepare(rank, atoi(argv[3]), argv[2]);
   /* CALL is a list, of which each rank takes one. */
   const char* call = strtok(argv[2], ",");
   for (int i = 0; i < rank; ++i) {

@@ -119,5 +119,45 @@ TEST_F(Communicators, ThreadsUseOneEach) {
   }
 }
 
+// As a library does that cleans up when a communicator goes. Copies inherit its attribute.
+class Callbacks : public MpiJob {
+ protected:
+  Callbacks() {
+    sums.clear();
+    const auto on_free = [](MPI_Comm freed, int, void*, void*) {
+      sums.push_back(telltale_sum(freed));
+      return MPI_SUCCESS;
+    };
+    MPI_Comm_create_keyval(MPI_COMM_DUP_FN, on_free, &key, nullptr);
+    MPI_Comm_set_attr(comm, key, nullptr);
+  }
+  ~Callbacks() override { MPI_Comm_free_keyval(&key); }
+
+  static inline std::vector<double> sums;
+  int key = MPI_KEYVAL_INVALID;
+};
+
+TEST_F(Callbacks, MayMakeCollectivesOnTheCommunicatorThatIsFreed) {
+  constexpr int kMoreThanCanBeInUse = 130;
+  for (int round = 0; round < kMoreThanCanBeInUse; ++round) {
+    MPI_Comm copy = MPI_COMM_NULL;
+    MPI_Comm_dup(comm, &copy);
+    MPI_Comm_free(&copy);
+  }
+  EXPECT_EQ(std::ranges::count(sums, kExactSum), kMoreThanCanBeInUse);
+}
+
+TEST_F(Callbacks, MayDoSoWhenARequestHasOutlivedIt) {
+  for (int round = 1; round <= 3; ++round) {
+    MPI_Comm copy = MPI_COMM_NULL;
+    MPI_Comm_dup(comm, &copy);
+    MPI_Request request = MPI_REQUEST_NULL;
+    if (rank == 0) MPI_Recv_init(nullptr, 0, MPI_INT, 1, 0, copy, &request);
+    MPI_Comm_free(&copy);
+    if (rank == 0) MPI_Request_free(&request);
+    EXPECT_EQ(std::ranges::count(sums, kExactSum), round);
+  }
+}
+
 }  // namespace
 }  // namespace lc::test

@@ -5,12 +5,21 @@
 enum { kLong = 1 << 18 };
 static double message[kLong];
 
+/* MPI may have registered a buffer's pages with a card, so its address must keep them. */
+static int loses_freed_pages(lc_comm* comm) {
+  void *first, *second;
+  if (lc_alloc(comm, kLong, &first) != LC_OK) return 1;
+  *(int*)first = 7;
+  if (lc_free(comm, first) != LC_OK || lc_alloc(comm, kLong, &second) != LC_OK) return 1;
+  return second != first || *(int*)second != 7;
+}
+
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   lc_comm* comm;
   if (lc_init(NULL, &comm) != LC_OK) return 1;
   const int rank = lc_comm_rank(comm);
-  int wrong = 0;
+  int wrong = loses_freed_pages(comm);
   for (int testing = 0; testing < 2; ++testing) {
     MPI_Request receive = MPI_REQUEST_NULL;
     if (rank == 0) MPI_Irecv(message, kLong, MPI_DOUBLE, 1, 0, MPI_COMM_WORLD, &receive);

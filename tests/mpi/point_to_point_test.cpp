@@ -72,5 +72,64 @@ TEST_F(PointToPoint, MpisOwnErrorsAreReturned) {
   }
 }
 
+TEST_F(PointToPoint, ABufferedSendHasTheRoomOfOneThatWasReceivedBeforeABarrier) {
+  std::vector<char> message(16'384);
+  std::vector<char> buffer(message.size() + 2 * MPI_BSEND_OVERHEAD);
+  MPI_Buffer_attach(buffer.data(), buffer.size());
+  int refused = 0;
+  for (int round = 0; round < 100; ++round) {
+    if (rank == 0 &&
+        MPI_Bsend(message.data(), message.size(), MPI_CHAR, 1, 0, comm) != MPI_SUCCESS) {
+      ++refused;
+      MPI_Send(nullptr, 0, MPI_CHAR, 1, 0, comm);
+    }
+    if (rank == 1) MPI_Recv(message.data(), message.size(), MPI_CHAR, 0, 0, comm, &status);
+    MPI_Barrier(comm);
+  }
+  EXPECT_EQ(refused, 0);
+  void* detached = nullptr;
+  int bytes = 0;
+  MPI_Buffer_detach(&detached, &bytes);
+}
+
+TEST_F(PointToPoint, AWaitTakesManyRequestsOfMixedKinds) {
+  std::vector<MPI_Request> requests(83, MPI_REQUEST_NULL);
+  double sums[] = {telltale(comm), 1};
+  MPI_Iallreduce(MPI_IN_PLACE, &sums[0], 1, MPI_DOUBLE, MPI_SUM, comm, &requests[0]);
+  MPI_Recv_init(nullptr, 0, MPI_INT, previous, 99, comm, &requests[1]);  // Stays inactive.
+#if MPI_VERSION >= 4
+  MPI_Allreduce_init(MPI_IN_PLACE, &sums[1], 1, MPI_DOUBLE, MPI_MAX, comm, MPI_INFO_NULL,
+                     &requests[2]);
+  MPI_Start(&requests[2]);
+#endif
+  std::vector<int> received(40, -1);
+  for (int i = 0; i < 40; ++i) {
+    MPI_Irecv(&received[i], 1, MPI_INT, previous, i, comm, &requests[3 + 2 * i]);
+    MPI_Isend(&rank, 1, MPI_INT, next, i, comm, &requests[4 + 2 * i]);
+  }
+  EXPECT_EQ(MPI_Waitall(requests.size(), requests.data(), MPI_STATUSES_IGNORE), MPI_SUCCESS);
+  EXPECT_THAT(received, testing::Each(previous));
+  EXPECT_EQ(sums[0], kExactSum);
+  MPI_Waitall(1, &requests[1], &status);
+  expect_status(MPI_ANY_SOURCE, MPI_ANY_TAG, 0);
+  for (MPI_Request& request : requests) {
+    if (request != MPI_REQUEST_NULL) MPI_Request_free(&request);
+  }
+}
+
+TEST_F(PointToPoint, AWaitForAllPutsMpisOwnErrorInItsStatus) {
+  int values[3] = {};
+  for (int tag = 0; rank == 1 && tag < 2; ++tag) MPI_Send(values, 1 + tag, MPI_INT, 0, tag, comm);
+  if (rank != 0) return;
+  MPI_Request requests[2];
+  MPI_Status statuses[2];
+  for (int tag = 0; tag < 2; ++tag)
+    MPI_Irecv(&values[tag], 1, MPI_INT, 1, tag, comm, &requests[tag]);
+  int classes[3] = {};
+  MPI_Error_class(MPI_Waitall(2, requests, statuses), &classes[2]);
+  for (int tag = 0; tag < 2; ++tag) MPI_Error_class(statuses[tag].MPI_ERROR, &classes[tag]);
+  EXPECT_THAT(classes, testing::ElementsAre(MPI_SUCCESS, MPI_ERR_TRUNCATE, MPI_ERR_IN_STATUS));
+}
+
 }  // namespace
 }  // namespace lc::test

@@ -94,6 +94,26 @@ class Errors:
     def test_a_collective_that_cannot_return_ends_the_job(self):
         self.assert_job_ends(self.freeze(3, 3, "return", "scatter", [2]), "rank 2 .*cannot be interrupted")
 
+    def test_loops_over_a_probe_or_a_test_beside_a_sum_return_the_error(self):
+        stopped_at = self.freeze(3, 3, "return", "testall,iprobe", [2])
+        for _, found in self.await_lines(r"returned \d (\S+) (.*)", 2):
+            self.assertIn("lost rank 2 ", found[2])
+            self.assertLess(float(found[1]) - stopped_at, DEADLINE_S)
+
+    def test_a_loop_over_a_test_hears_of_the_loss_again(self):
+        self.freeze(3, 3, "return", "test_again,wait", [2])
+        (_, again), = self.await_lines(r"returned 0 (\S+) .*lost rank 2 ", 1)
+        (_, told), = self.await_lines(r"told (\S+)", 1)
+        self.assertLess(float(again[1]) - float(told[1]), DEADLINE_S)
+
+    def test_other_calls_that_cannot_return_end_the_job(self):
+        for call in "intercomm_create", "intercomm_merge", "fence", "file":
+            with self.subTest(call):
+                # A launcher may wake the victim as it ends the job, so that one must not join in.
+                stopped_at = self.freeze(3, 3, "return", f"{call},{call},nothing", [2], f"FILE={self.scratch}/file",
+                                         "LATECOMER_MPI_CALLS=all")
+                self.assert_job_ends(stopped_at, "rank 2 .*cannot be interrupted")
+
 
 class Guide:
     def play(self, nodes, move, late_ms, steps, *settings):

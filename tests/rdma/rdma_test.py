@@ -100,6 +100,14 @@ class Shim(GuestTest):
                                   "--gtest_brief=1", "--gtest_filter=Collectives.*Exact*:Requests.*"))
         self.assertIn("transport between nodes: libfabric:verbs, because", output)
 
+    def test_mpis_own_messages_over_the_card_are_fresh(self):
+        if not (PROGRAMS / "openmpi_test").exists():
+            self.skipTest("needs Open MPI")
+        self.set(LATECOMER_TRANSPORT="tcp", OMPI_MCA_pml="cm", OMPI_MCA_mtl="ofi",
+                 OMPI_MCA_mtl_ofi_provider_include="verbs;ofi_rxm")
+        self.passing(run(TESTS / "mpi/launch", "openmpi", 2, 1, PROGRAMS / "openmpi_test", "--gtest_brief=1",
+                         "--gtest_filter=Memory.Messages*"))
+
 
 class Auto(GuestTest):
     def job(self, *prefix, nodes=2):
