@@ -77,6 +77,15 @@ We left out the three cases that need over a gigabyte, and ran the generated `bc
 `nonblocking3`. The machine was overloaded, so MPICH was made to yield its core when idle, with the shim and without. In an earlier trial one file of mpi4py outran a limit of 90 s
 on that machine; it took under 17 s on free cores, and the limit became 400 s.
 
+**Again, beyond the collectives,** after [the fixes to waits, memory and callbacks](bugs/). Of MPICH 4.0.2's C tests of files, one-sided calls, point-to-point,
+threads, attributes, communicators, collectives and errors, 693 cases passed plain within 5 s on MPICH, and 537 on Open MPI. Each ran twice with every call taken: on one
+node, and on two with an error handler set. The cases that the suite's own build generates were left out. These differed:
+- Six programs that are wrong on purpose, on MPICH. The shim accepts an input that is also the output, and a broadcast of unequal lengths fails the communicator.
+- A call on a freed communicator crashed, and [buffered sends were refused](bugs/bsend-refused-after-a-barrier.md). Both are fixed.
+- Five cases outran 20 s on crowded cores, and passed alone. Three fail now and then without the shim too.
+
+Of mpi4py 3.1.4's files, without those that spawn or connect, all 50 passed on Open MPI, and 49 on MPICH, where `test_rma` also fails plain.
+
 ## Speed
 `benchmarks/compare.py shim --repeats 5` on a 32-core virtual machine (AMD EPYC) that ran nothing else, commit a285220: the MD step in plain
 MPI on 16 ranks, against tuned MPIs. Exposed us, the median run and the range.
