@@ -1,4 +1,4 @@
-/* For the project's own command and bindings. This is not part of the stable interface. */
+/* For the project's own command, bindings and shim. This is not part of the stable interface. */
 #ifndef LATECOMER_EXTENSION_H
 #define LATECOMER_EXTENSION_H
 
@@ -23,6 +23,9 @@ LC_API void lc_keep_input(lc_request* request);
  * first, so that it waits for nobody. Python's own exit handlers are not told the status, and run
  * while the program may still read library buffers. */
 LC_API lc_status lc_comms_free_at_exit(lc_comm* const* comms, size_t count);
+
+/* Makes the buffers from lc_alloc last until the process ends, whatever communicators are freed. */
+LC_API lc_status lc_keep_buffers(lc_comm* comm);
 
 #ifdef __cplusplus
 }
