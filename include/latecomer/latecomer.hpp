@@ -4,6 +4,7 @@
 #pragma once
 
 #include <algorithm>
+#include <chrono>
 #include <exception>
 #include <memory>
 #include <optional>
@@ -181,16 +182,27 @@ class [[nodiscard]] Request {
 
   struct Drop {
     // A program that catches its exception keeps the communicator if the others are on their way.
-    static constexpr double kPromptlyS = 0.25;
+    static constexpr std::chrono::milliseconds kPromptly{250};
 
     lc_comm* comm;
     int exceptions_at_start;
     void operator()(lc_request* request) const {
-      int done = 1;
-      if (std::uncaught_exceptions() > exceptions_at_start)
-        lc_wait_for(&request, kPromptlyS, &done);
-      if (done == 0) lc_comm_abort(comm);
+      if (std::uncaught_exceptions() > exceptions_at_start) end_promptly(request);
       lc_wait(&request);
+    }
+
+    // One exception may drop requests of many communicators, and their waits must not add up.
+    // Nothing tells one exception from the next, so this goes by when the thread last gave up.
+    void end_promptly(lc_request*& request) const {
+      using Clock = std::chrono::steady_clock;
+      thread_local Clock::time_point impatient_until;
+      const std::chrono::duration<double> patience = kPromptly;
+      int done = 1;
+      lc_wait_for(&request, Clock::now() < impatient_until ? 0 : patience.count(), &done);
+      if (done != 0) return;
+      lc_comm_abort(comm);
+      lc_wait(&request);
+      impatient_until = Clock::now() + kPromptly;
     }
   };
 

@@ -126,6 +126,27 @@ TEST_F(CppApi, AnExceptionDoesNotWaitForRanksThatWaitForItElsewhere) {
   comm.barrier();
 }
 
+TEST_F(CppApi, AnExceptionsWaitsDoNotAddUpOverCommunicators) {
+  using Clock = std::chrono::steady_clock;
+  std::vector<latecomer::Communicator> stuck;
+  while (stuck.size() < 10) stuck.push_back(comm.dup());
+  latecomer::Communicator meeting = comm.dup();
+  comm.barrier();
+  if (rank == 0) {
+    const Clock::time_point thrown = Clock::now();
+    try {
+      std::vector<latecomer::Request> requests;
+      for (latecomer::Communicator& each : stuck) requests.push_back(each.ibarrier());
+      throw std::logic_error("only here");
+    } catch (const std::logic_error&) {
+      EXPECT_LT(Clock::now() - thrown, std::chrono::seconds(2));
+      meeting.abort();
+    }
+  }
+  EXPECT_THROW(meeting.barrier(), latecomer::Failed);
+  comm.barrier();
+}
+
 TEST_F(CppApi, AnExceptionSparesTheCommunicatorOfARequestThatEnds) {
   try {
     const latecomer::Request first = comm.ibarrier();
