@@ -19,3 +19,13 @@ that is numbered from 0 is taken for a temporary, and refused.
 **What failed.** `bind(c)` procedures get the true address and stride. But in passing `atoms%charge` of an allocatable or pointer `atoms`, GFortran 12
 adds the component's offset to the address of `atoms` itself, for good: the call was refused, and the program's array was damaged. A `class(*)` buffer gets no
 temporary either, but the caller then copies 400 bytes from a descriptor of 64, for every array.
+
+**Still open,** from a second reading, and shown by `examples.FortranOpenBugs`:
+
+- A copy that GFortran makes for the program's own procedure, of a component or of a polymorphic array, is numbered from 1 by the time it gets here. A request
+  into it succeeds and loses its result. The caller's code is that of `copy = atoms%force; call start(copy); atoms%force = copy`, so nothing in the module can tell, and
+  only a request that blocked could fill it in time. With `contiguous` on the procedure's argument, passing a component does not compile.
+- GFortran 11 keeps a variable's own bounds, so its descriptor of `a(0:5)` equals that of a copy, field for field. Such an output is refused, where it used to work;
+  `a(:)` is accepted. GFortran 12 keeps the bounds only of a function's result, and of an assumed-rank argument that is a pointer, allocatable or polymorphic.
+
+GFortran 12 also loses the gaps of a pointer to a component when it passes it to an `x(:)` or associates a name with it. The program's own `sum(x)` is then as wrong as ours.

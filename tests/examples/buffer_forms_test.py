@@ -8,6 +8,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from open_bugs import expected_to_fail, promise
 from programs import BIN, ProgramTest, run, run_job
 
 HERE = Path(__file__).parent
@@ -164,17 +165,19 @@ def program():
 
 
 @unittest.skipUnless(shutil.which("gfortran"), "needs gfortran")
-class FortranBuffers(ProgramTest):
-    def check_at_every_level(self, *sources):
-        def build(level):
-            folder, lib = self.scratch / level, BIN.parent / "lib"
-            folder.mkdir()
-            self.output_of(run("gfortran", *level.split(), "-ffree-line-length-none", "-J", folder, MODULE, *sources,
-                               f"-L{lib}", f"-Wl,-rpath,{lib}", "-llatecomer", "-o", folder / "program"))
-            return folder / "program"
+class FortranTest(ProgramTest):
+    def build(self, level, *sources):
+        folder, lib = self.scratch / level, BIN.parent / "lib"
+        folder.mkdir()
+        self.output_of(run("gfortran", *level.split(), "-ffree-line-length-none", "-J", folder, MODULE, *sources,
+                           f"-L{lib}", f"-Wl,-rpath,{lib}", "-llatecomer", "-o", folder / "program"))
+        return folder / "program"
 
+
+class FortranBuffers(FortranTest):
+    def check_at_every_level(self, *sources):
         with ThreadPoolExecutor() as pool:
-            for level, built in zip(LEVELS, list(pool.map(build, LEVELS))):
+            for level, built in zip(LEVELS, list(pool.map(lambda level: self.build(level, *sources), LEVELS))):
                 with self.subTest(level=level):
                     self.assertEqual(self.output_of(run_job(3, 2, built)), "")
 
@@ -188,6 +191,21 @@ class FortranBuffers(ProgramTest):
 
     def test_every_wrapper_works(self):
         self.check_at_every_level(HERE / "module_test.f90")
+
+
+class FortranOpenBugs(FortranTest):
+    def setUp(self):
+        super().setUp()
+        built = self.build("-O0", HERE / "own_wrappers.f90", HERE / "hidden_copies_test.f90")
+        self.printed = self.output_of(run_job(3, 2, built))
+
+    @expected_to_fail
+    def test_a_component_passed_through_a_wrapper_gets_its_result(self):
+        promise("lost through a wrapper" not in self.printed, "the sum went to the compiler's copy")
+
+    @expected_to_fail
+    def test_a_function_result_numbered_from_0_is_accepted(self):
+        promise("refused for its bounds" not in self.printed, "it was taken for the compiler's copy")
 
 
 if __name__ == "__main__":
