@@ -8,8 +8,8 @@
 !     refused as a null buffer would be. GFortran passes some, such as atoms%force, as a copy. That
 !     works, except as the output of a request, where it is refused too.
 !   - Declare the buffers of a request `target, asynchronous`, in every procedure that they pass
-!     through, and an assumed-shape output `contiguous` too: a copy made for a procedure of yours
-!     looks like a variable here, and would swallow the result. An input may be an expression.
+!     through, and an output `type(*) :: x(..)` too: a copy made for an x(:) of yours looks like a
+!     variable here, and would swallow the result. An input may also be an expression.
 !   - lc_init takes its optional config last. lc_wait_all and lc_halo take lists without their
 !     lengths, and lc_halo is the tagged form.
 !   - Texts are returned as strings.
