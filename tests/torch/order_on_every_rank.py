@@ -101,6 +101,44 @@ class Order(Test):
             for future in futures:
                 self.assertRaisesRegex(RuntimeError, "the calls differ", future.wait)
 
+    def test_callbacks_that_one_callback_has_added_cannot_take_each_others_places(self):
+        doomed, causes = dist.new_group(), [torch.futures.Future(), torch.futures.Future()]
+        futures = start(0).then(lambda _: [cause.then(lambda _, value=value: start(value, doomed))
+                                           for value, cause in enumerate(causes)]).wait()
+        for cause in causes[::-1] if RANK == 0 else causes:
+            cause.set_result(None)
+        for future in futures:
+            self.assertRaisesRegex(RuntimeError, "the calls differ", future.wait().wait)
+
+    def test_nor_the_place_of_the_one_that_added_them(self):
+        def outer(_):
+            if RANK == 0:  # Here it runs within its line, and so the inner one cannot.
+                inner = start(0).then(lambda _: has_started.wait() and start(1, doomed))
+                dist.send(torch.ones(1), 1), dist.send(torch.ones(1), 2)
+            else:
+                dist.recv(torch.ones(1), 0)
+                inner = start(0).then(lambda _: start(1, doomed))
+                inner.wait()
+            own = start(2, doomed)
+            has_started.set()
+            return inner, own
+
+        doomed, has_started, first = dist.new_group(), threading.Event(), start(0)
+        first.wait()
+        inner, own = first.then(outer).wait()
+        for future in inner.wait(), own:
+            self.assertRaisesRegex(RuntimeError, "the calls differ", future.wait)
+
+    def test_callbacks_that_only_one_rank_has_added_disturb_no_others(self):
+        other, homemade = dist.new_group(), torch.futures.Future()
+        homemade.set_result(None)
+        for cause in homemade, start(0):
+            if RANK == 0:
+                cause.add_done_callback(lambda _: None)
+            self.assertEqual(cause.then(lambda _: total(1, other)).wait(), SIZE)
+            nested = cause.then(lambda _: start(0, other).then(lambda _: total(2, other)))
+            self.assertEqual(nested.wait().wait(), 2 * SIZE)
+
     def test_a_callback_that_waits_for_the_program_to_pass_a_later_collective_fails_the_group(self):
         dist.barrier()
         doomed, passed = dist.new_group(timeout=timedelta(seconds=3)), threading.Event()

@@ -10,11 +10,13 @@ only what the same callback issues on the other ranks: any other order is a mism
 
 from __future__ import annotations
 
+import collections
+import hashlib
 import itertools
 import threading
 import time
 import weakref
-from typing import Any, Callable, NamedTuple
+from typing import Any, Callable, Iterator
 
 import torch
 
@@ -30,11 +32,21 @@ _plain_collect_all = torch._C._collect_all
 _POLL_S = 0.001
 
 
-class _Origin(NamedTuple):
+class _Origin:
     """Where in the program a callback was added."""
 
-    order: Order | None  # None if no one group's order says when it runs.
-    number: int  # The callbacks of groups are counted upwards, and the others downwards.
+    def __init__(self, order: Order | None, number: int, name: str) -> None:
+        self.order = order  # None if no one group's order says when it runs.
+        self.number = number  # Rises with each that the program itself adds.
+        self.name = name  # The same on all ranks, and no other callback's.
+        self.label = name  # For what it issues outside that group.
+        self._counts: dict[str, Iterator[int]] = collections.defaultdict(itertools.count)
+
+    def name_for(self, callback: Callback) -> str:
+        """Each function is counted by itself, since a rank may add others that the rest do not."""
+        code = getattr(callback, "__code__", None)
+        function = f"{code.co_name}:{code.co_firstlineno}" if code else type(callback).__name__
+        return hashlib.sha256(f"{self.name} {function} {next(self._counts[function])}".encode()).hexdigest()
 
 
 class _Thread(threading.local):
@@ -44,7 +56,8 @@ class _Thread(threading.local):
 _thread = _Thread()
 _order_of: weakref.WeakKeyDictionary[Any, Order] = weakref.WeakKeyDictionary()
 _waiting: dict[_CallbackTurn, _Origin] = {}  # Those that have not returned.
-_numbers_in_groups, _other_numbers = itertools.count(), itertools.count(-1, -1)
+_numbers = itertools.count()
+_program = _Origin(None, 0, "")
 
 
 def belonging_to(order: Order | None, future: Any) -> Any:
@@ -58,13 +71,10 @@ def label_for(order: Order) -> str | None:
     origin = _thread.origin
     if origin is None or origin.order is order:
         return None
-    if origin.order is None:
-        return f"callback {origin.number}"
-    # All groups' callbacks have one label, since ranks may be in different groups. They go in turn.
-    while any(each.order not in (None, origin.order) and each.number < origin.number
-              for each in list(_waiting.values())):
+    while origin.order and any(each.order not in (None, origin.order) and each.number < origin.number
+                               for each in list(_waiting.values())):
         time.sleep(_POLL_S)
-    return "a callback of another group"
+    return origin.label
 
 
 def _call(callback: Callback, future: Any, origin: _Origin) -> Any:
@@ -98,10 +108,13 @@ class _CallbackTurn(Turn):
         self.trigger.set_result(None)
 
 
-def _origin_in(order: Order | None) -> _Origin:
+def _origin_of(callback: Callback, order: Order | None) -> _Origin:
     if outer := _thread.origin:
-        return outer if outer.order is order else _Origin(None, outer.number)
-    return _Origin(order, next(_numbers_in_groups if order else _other_numbers))
+        return _Origin(order if outer.order is order else None, outer.number, outer.name_for(callback))
+    origin = _Origin(order, next(_numbers), _program.name_for(callback))
+    if order:  # These share a label, since ranks may be in different groups. They go by their numbers.
+        origin.label = "a callback of another group"
+    return origin
 
 
 def _attach(plain: Callable[[Any, Callback], Any], future: Any, callback: Callback) -> Any:
@@ -110,7 +123,7 @@ def _attach(plain: Callable[[Any, Callback], Any], future: Any, callback: Callba
         order.advance_until(future.done)
         if order.is_own_thread() and not future.done():  # It is the running callback's own.
             order = None
-    origin = _origin_in(order)
+    origin = _origin_of(callback, order)
     if not order or order.is_own_thread() or (future.done() and not order.has_callbacks()):
         child = plain(future, lambda done: _call(callback, belonging_to(order, done), origin))
         return belonging_to(order, child)
