@@ -13,7 +13,8 @@ from typing import Any, NamedTuple, Sequence
 
 from ._native import TaggedBlock
 
-_TAGS = 32768
+# The lower the tag, the shorter the list that may have it.
+_TAGS = range(16384, 32768)
 
 
 class Block(NamedTuple):
@@ -49,7 +50,7 @@ def _labelled(blocks: Sequence[Block]) -> tuple[Any, int]:
 @functools.lru_cache(maxsize=1024)
 def _spelled(label: str, rank: int) -> tuple[tuple[int, int, int, int], ...]:
     words = struct.unpack_from("<3H", hashlib.sha256(label.encode()).digest())
-    return tuple((rank, word % _TAGS, 0, 0) for word in words)
+    return tuple((rank, _TAGS[word % len(_TAGS)], 0, 0) for word in words)
 
 
 def _c_list(fields: Sequence[tuple[int, ...]]) -> tuple[Any, int]:

@@ -68,13 +68,17 @@ std::vector<Tagged> checked_list(const Spec* specs, size_t count, const Group& g
   require(specs != nullptr || count == 0, "a halo list is null");
   std::vector<Tagged> list;
   list.reserve(count);
+  [[maybe_unused]] size_t tagged = 0;
   for (const Spec& spec : std::span(specs, count)) {
     int tag = 0;
     if constexpr (std::is_same_v<Spec, Tagged>) {
       if (spec.rank < 0) continue;
       tag = spec.tag;
       require(tag >= 0 && tag < protocol::kHaloTags, "a halo tag is not from 0 to 32767");
-      require(tag == 0 || count <= protocol::kHaloBlocksOfATag, "a halo list is too long for tags");
+      // Blocks without a tag may use the ordinals of all tags below the lowest that is given.
+      require(tag == 0 || (++tagged <= protocol::kHaloBlocksOfATag &&
+                           count <= protocol::halo_ordinal(tag, 0)),
+              "a halo list is too long for tags");
     }
     check_block(spec, group);
     list.push_back({spec.rank, tag, spec.data, spec.bytes});

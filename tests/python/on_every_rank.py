@@ -145,6 +145,12 @@ class Types(unittest.TestCase):
             own = np.ones(3, dtypes[comm.rank == 0])
             assert_array_equal(comm.allgather(own), [own] * comm.size)
 
+    def test_are_compared_in_a_halo_list_too_long_for_the_programs_own_tags(self):
+        own, theirs = np.full(1, comm.rank, "i4"), np.empty(1, "i4")
+        skipped = [(-1, own)] * (2**17 if comm.rank == 0 else 0)
+        comm.halo([((comm.rank + 1) % comm.size, own), *skipped], [((comm.rank - 1) % comm.size, theirs)])
+        self.assertEqual(theirs, (comm.rank - 1) % comm.size)
+
     def test_comparing_them_counts_as_no_collective(self):
         with comm.dup() as doomed, self.assertRaises(latecomer.Error) as caught:
             doomed.allreduce(True)
