@@ -183,8 +183,39 @@ class Exits(ProgramTest):
     def test_so_does_one_that_is_killed(self):
         self.assert_waits_end("os.kill(os.getpid(), signal.SIGKILL)")
 
+    def test_nothing_takes_the_place_of_a_collective_whose_callback_found_the_group_destroyed(self):
+        output = run_job(2, 1, *program("""
+            def start():
+                return dist.all_reduce(torch.ones(1), async_op=True).get_future()
+            destroyed = threading.Event()
+            if rank == 1:
+                dist.recv(torch.ones(1), 0)  # So that rank 0's callback cannot run within its line.
+            last = start().then(lambda _: (rank or destroyed.wait()) and start().wait())
+            if rank == 0:
+                last = start()
+                dist.send(torch.ones(1), 1)
+                dist.destroy_process_group()  # The model still refers to it.
+                destroyed.set()
+            try:
+                print("sum", last.wait())
+            except RuntimeError:
+                print("failed")""")).stdout
+        self.assertEqual(output.count("failed"), 2, output)
+
 
 class OpenBugs(ProgramTest):
+    @expected_to_fail
+    def test_a_collective_that_waits_behind_a_callback_is_still_made_at_exit(self):
+        finished = run_job(2, 1, *program("""
+            if rank == 1:
+                time.sleep(1)
+            dist.barrier(async_op=True).get_future().then(lambda _: None)
+            work = dist.broadcast(torch.ones(1), 0, async_op=True)
+            if rank == 1:
+                work.wait()"""))
+        promise("exited early" not in finished.stderr, "the rank that did not wait never made it")
+        self.output_of(finished)
+
     @expected_to_fail
     def test_the_cpp_fp16_hook_can_be_given_to_the_reducer_itself(self):
         finished = run_job(1, 1, *program("""

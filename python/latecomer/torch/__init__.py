@@ -17,7 +17,7 @@ from torch.nn.parallel import DistributedDataParallel
 
 from . import _leaving
 from ._futures import give_callbacks_turns
-from ._group import ProcessGroup
+from ._group import ProcessGroup, is_destroyed
 from ._point_to_point import PointToPoint
 from ._startup import add_store_to_launcher, communicator_for
 
@@ -40,9 +40,7 @@ def _create(options, backend_options) -> ProcessGroup:
 # A model that waits for the garbage collector would keep its group, and they would pile up.
 def _shut_down_destroyed_groups() -> None:
     for group in list(_groups):
-        try:
-            dist.get_backend(group)
-        except (AssertionError, RuntimeError, ValueError):
+        if is_destroyed(group):
             group.shutdown()
 
 

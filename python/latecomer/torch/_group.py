@@ -63,6 +63,17 @@ def _are_small_and_alike(blocks: Tensors) -> bool:
     return len(kinds) == 1 and size_bytes(blocks[0]) < _SMALL_BLOCK_BYTES
 
 
+def is_destroyed(group: ProcessGroup | None) -> bool:
+    """Version 1 does not tell a group, but only forgets it."""
+    if group is None or not (group._release.alive and dist.is_initialized()):
+        return True
+    try:
+        dist.get_backend(group)
+    except (AssertionError, RuntimeError, ValueError):
+        return True
+    return False
+
+
 def _release(order: Order, point_to_point: PointToPoint) -> None:
     order.finish()
     point_to_point.close()
@@ -76,7 +87,8 @@ class ProcessGroup(dist.ProcessGroup):
         super().__init__(communicator.rank, communicator.size)
         self.communicator = communicator
         self._name = name
-        self._order = Order(communicator._handle, timeout.total_seconds())
+        group = weakref.ref(self)
+        self._order = Order(communicator._handle, timeout.total_seconds(), lambda: is_destroyed(group()))
         self._point_to_point = point_to_point
         self._release = weakref.finalize(self, _release, self._order, point_to_point)
         self._release.atexit = False

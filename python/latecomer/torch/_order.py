@@ -46,8 +46,8 @@ class Turn:
 class Order:
     """After finish(), once every turn has ended, it closes the communicator."""
 
-    def __init__(self, comm: Handle, timeout_s: float) -> None:
-        self._comm, self._timeout_s = comm, timeout_s
+    def __init__(self, comm: Handle, timeout_s: float, is_destroyed: Callable[[], bool]) -> None:
+        self._comm, self._timeout_s, self._is_destroyed = comm, timeout_s, is_destroyed
         self._lock = threading.RLock()
         self._changed = threading.Condition(self._lock)
         self._issued: collections.deque[Turn] = collections.deque()
@@ -85,7 +85,7 @@ class Order:
         with self._lock:
             self._running_callbacks -= 1
             # If it has found its group destroyed, later collectives must not take the place of its own.
-            if failed and self._finishing:
+            if failed and self._is_destroyed():
                 self._stopped_because = self._stopped_because or "the group has been destroyed"
             while not self._running_callbacks and self._held and not self._held[0].is_callback:
                 self._issue(self._held.popleft())
