@@ -16,3 +16,16 @@ every rank. A callback that blocks the queue for the group's timeout fails the g
 **Cost.** With a Python hook, one bucket is in flight at a time, still beside the backward pass. A step of four layers of 1,024 x 1,024 with
 the FP16 hook and 4 ranks went from 49-53 to 50-55 ms on one node, and from 54-62 to 60-62 ms on two emulated ones. A callback can no longer
 wait for the program to pass a later collective of its group.
+A collective that still stands behind a callback at exit is never made, and
+the others get an error: waiting for it would also keep a rank that exits with an error (`torch.OpenBugs`).
+
+**What failed.** A second reading found four holes in the first form of this fix. Each has a test in `Order` or `torch.Exits`.
+
+- A callback passed its label on to those that it added, so their collectives in another group could swap, with no error. Each now has its own.
+- Labels counted all the callbacks of a process, so one more on one rank, for logging, made later ones a mismatch. Each function is now
+  counted by itself.
+- Version 1 does not tell a group that it is destroyed while a model refers to it. A callback then failed on the ranks that had got that
+  far, and their next collective was summed with the others' callback's. The queue now asks PyTorch.
+- A callback that waited for a later collective let the one chained to it run first. That one now fails.
+
+With 2 ranks, the FP16 hook under `join`, post-local SGD, ZeRO and `hook_with_zero_step` gave the same weights as Gloo, bit for bit.

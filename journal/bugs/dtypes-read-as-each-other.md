@@ -12,5 +12,8 @@ its own lists, unless all those blocks are `float64`. PyTorch's `send` puts the 
 **Test.** `Types` in `tests/python/on_every_rank.py` and in `tests/torch/order_on_every_rank.py`.
 
 **Cost.** With 4 ranks, an allreduce of one complex number went from 8-11 to 25-32 us on one node, and from 31-45 to 57-89 us on two
-emulated ones. `send` and `recv` copy the tensor. A C rank must name the same type as its Python peers, and a list of over 131,072 halo
-blocks must be of `float64`.
+emulated ones. `send` and `recv` copy the tensor. A C rank must name the same type as its Python peers, and cannot match a call of theirs
+that carries a label.
+
+**What failed.** At first a list of over 131,072 halo blocks was refused unless all were `float64`, because so long a list could have no
+tags. Now it may have a few high ones, and labels use only those.

@@ -84,6 +84,18 @@ class Order(Test):
             dist.send(torch.ones(1), 0)
             self.assertEqual(waiting.wait(), 5 * SIZE)
 
+    def test_a_callback_never_runs_before_its_future_has_ended(self):
+        if RANK == 0:  # So that no callback can run within its own line.
+            dist.recv(torch.ones(1), 1), dist.recv(torch.ones(1), 2)
+            start(1), total(2)
+        else:
+            later = torch.futures.Future()
+            chained = start(1).then(lambda _: later.wait()[0].wait()).then(lambda _: None)
+            later.set_result([start(2)])
+            dist.send(torch.ones(1), 0)
+            self.assertRaisesRegex(RuntimeError, "waits for a later collective", chained.wait)
+        dist.barrier()
+
     def test_callbacks_of_two_groups_may_use_a_third(self):
         groups = dist.new_group(), dist.new_group()
         futures = [start(0, groups[each % 2]).then(lambda _, each=each: dawdle() or total(each))

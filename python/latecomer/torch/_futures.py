@@ -20,6 +20,7 @@ from typing import Any, Callable, Iterator
 
 import torch
 
+from .._errors import Error
 from ._order import Order, Turn
 
 Callback = Callable[[Any], Any]
@@ -96,8 +97,9 @@ class _CallbackTurn(Turn):
     def run(self, _trigger: Any) -> Any:
         failed = True
         try:
-            if not self._arguments[1].done():  # The callback before it is stuck.
+            if not self._arguments[1].done():  # The callback before it is stuck, or has brought it forward.
                 self._order.require_running()
+                raise Error("a callback cannot run, because the one before it waits for a later collective")
             result, failed = _call(*self._arguments), False
             return result
         finally:
