@@ -11,3 +11,8 @@ set_target_properties(transport_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY
                                                  ${PROJECT_BINARY_DIR}/tests)
 target_include_directories(transport_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(transport_bench PRIVATE lc_net)
+
+if(LIBFABRIC_FOUND)
+  target_sources(net_test PRIVATE libfabric_loading_test.cpp)
+  target_include_directories(net_test SYSTEM PRIVATE ${LIBFABRIC_INCLUDE_DIRS})
+endif()

@@ -57,6 +57,10 @@ class Registrations(GuestTest):
             with self.subTest(order):
                 self.passing(run_job(2, 2, PROGRAMS / "registrations_test", f"--gtest_filter=*.{order}*"))
 
+    def test_no_packet_needs_a_remote_read_whatever_is_set_for_the_programs_mpi(self):
+        self.set(FI_OFI_RXM_SAR_LIMIT="1024", FI_OFI_RXM_BUFFER_SIZE="256")
+        self.passing(run_job(2, 2, PROGRAMS / "registrations_test", "--gtest_filter=*.Before*"))
+
 
 class LateWrites(GuestTest):
     def test_spoil_no_answer(self):

@@ -4,14 +4,17 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <csignal>
 #include <cstdlib>
 #include <cstring>
+#include <list>
 #include <map>
+#include <mutex>
+#include <vector>
 
 #include "base/error.hpp"
 #include "net/endpoint.hpp"
-#include "net/fabric/card.hpp"
 #include "net/fabric/private_copy.hpp"
 
 namespace lc::net::fabric {
@@ -51,9 +54,6 @@ void start_providers_for_cards(const Library& loaded) {
   const TemporaryVariable no_cache("FI_MR_CACHE_MAX_COUNT", "0", /*overrides=*/true);
   // A provider in a file of its own would be shared with the program's libfabric, cache and all.
   const TemporaryVariable no_plugins("FI_PROVIDER_PATH", "/dev/null", /*overrides=*/true);
-  // A longer packet would be fetched by a remote read.
-  const TemporaryVariable longest_sent("FI_OFI_RXM_SAR_LIMIT", std::to_string(kPacketBytes).c_str(),
-                                       /*overrides=*/true);
   // By rxm's defaults each peer would lock 2 MiB, though all but a few of our packets are short,
   // and a write needs no buffer.
   const TemporaryVariable buffer_bytes("FI_OFI_RXM_BUFFER_SIZE", "1024");
@@ -109,12 +109,30 @@ Info query(const std::string& provider, const char* source) {
   return Info(status == 0 ? best : nullptr);
 }
 
+// To add a name, setenv would free the list that the program's other threads may be reading. So a
+// longer list takes its place, and none is ever freed.
+void add_to_environment(const char* name, const char* value) {
+  struct Addition {
+    std::string entry;
+    std::vector<char*> list;
+  };
+  static std::mutex mutex;
+  static auto& additions = *new std::list<Addition>;
+  const std::lock_guard lock(mutex);
+  Addition& added = additions.emplace_back(Addition{.entry = fmt::format("{}={}", name, value)});
+  for (char** entry = environ; entry != nullptr && *entry != nullptr; ++entry)
+    added.list.push_back(*entry);
+  added.list.insert(added.list.end(), {added.entry.data(), nullptr});
+  std::atomic_ref(environ).store(added.list.data());
+}
+
 }  // namespace
 
 TemporaryVariable::TemporaryVariable(const char* name, const char* value, bool overrides)
     : name_(name) {
   if (const char* before = ::getenv(name)) before_ = before;
-  ::setenv(name, value, overrides ? 1 : 0);
+  if (!before_) add_to_environment(name, value);
+  if (before_ && overrides) ::setenv(name, value, 1);
 }
 
 TemporaryVariable::~TemporaryVariable() {

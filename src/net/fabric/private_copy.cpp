@@ -6,6 +6,7 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <filesystem>
 #include <fstream>
 #include <iterator>
 #include <span>
@@ -58,6 +59,15 @@ std::string file_of(void* library) {
   return {std::istreambuf_iterator<char>(file), {}};
 }
 
+// A debugger opens this path too, so it must not say "self". And the loader would return whatever
+// it had once loaded by the same path, so the spelling is our own.
+std::string path_of(const Fd& file) {
+  std::error_code error;
+  const std::filesystem::path process = std::filesystem::read_symlink("/proc/self", error);
+  if (error) give_up("/proc is not mounted");
+  return fmt::format("/proc/{}/fd/././{}", process.string(), file.get());
+}
+
 }  // namespace
 
 void* open_private_copy(void* original) {
@@ -65,14 +75,14 @@ void* open_private_copy(void* original) {
   std::string image = file_of(original);
   set_apart(image);
   if (image.size() > file_size_limit_bytes()) give_up("the limit on file size (ulimit -f) is low");
-  // The loader knows the copy by its path too, so that descriptor must never name another file.
+  // It stays open for debuggers.
   static Fd& file = *new Fd;
   file = Fd(::memfd_create("libfabric.so.1", MFD_CLOEXEC));
   if (!file || ::fchmod(file.get(), S_IRUSR | S_IWUSR) != 0 ||
       ::write(file.get(), image.data(), image.size()) != std::ssize(image)) {
     throw_errno(LC_ERR_STARTUP, "copy libfabric");
   }
-  void* copy = ::dlopen(fmt::format("/proc/self/fd/{}", file.get()).c_str(), kHowToOpen);
+  void* copy = ::dlopen(path_of(file).c_str(), kHowToOpen);
   if (copy == nullptr) give_up(::dlerror());
   return copy;
 }

@@ -1,0 +1,69 @@
+// Loading libfabric must not upset the rest of the process.
+
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+#include <link.h>
+#include <unistd.h>
+
+#include <vector>
+
+#include "base/fd.hpp"
+#include "net/fabric/library.hpp"
+#include "net/fabric/private_copy.hpp"
+
+namespace lc::net::fabric {
+namespace {
+
+void* original() {
+  library();
+  return ::dlopen("libfabric.so.1", RTLD_NOW | RTLD_NOLOAD);
+}
+
+const char* path_of(void* handle) {
+  link_map* loaded = nullptr;
+  return ::dlinfo(handle, RTLD_DI_LINKMAP, &loaded) == 0 ? loaded->l_name : "";
+}
+
+TEST(PrivateCopy, IsNotMistakenForALibraryThatWasLoadedThroughTheSameDescriptor) {
+  void* libfabric = original();
+  {
+    const Fd other(::open(path_of(::dlopen("libm.so.6", RTLD_NOW)), O_RDONLY));
+    ASSERT_TRUE(::dlopen(fmt::format("/proc/self/fd/{}", other.get()).c_str(), RTLD_NOW));
+  }
+  void* function = ::dlsym(open_private_copy(libfabric), "fi_getinfo");
+  EXPECT_NE(function, nullptr);
+  EXPECT_NE(function, ::dlsym(libfabric, "fi_getinfo"));
+}
+
+TEST(PrivateCopy, HasAPathThatADebuggerCanRead) {
+  const char* path = path_of(open_private_copy(original()));
+  EXPECT_EQ(std::system(fmt::format("grep -q fi_getinfo {}", path).c_str()), 0) << path;
+}
+
+TEST(TemporaryVariable, LeavesTheListThatAnotherThreadMayBeReading) {
+  ::setenv("LC_TEST_OWN", "1", 1);
+  char** const list = environ;
+  std::vector<char*> entries{list[0]};
+  while (entries.back() != nullptr) entries.push_back(list[entries.size()]);
+  {
+    const TemporaryVariable added("LC_TEST_ADDED", "2");
+    EXPECT_STREQ(::getenv("LC_TEST_ADDED"), "2");
+    EXPECT_TRUE(std::equal(entries.begin(), entries.end(), list));
+  }
+  EXPECT_EQ(::getenv("LC_TEST_ADDED"), nullptr);
+  EXPECT_STREQ(::getenv("LC_TEST_OWN"), "1");
+}
+
+TEST(TemporaryVariable, OverridesOnlyIfAskedToAndOnlyWhileItLasts) {
+  ::setenv("LC_TEST_OWN", "1", 1);
+  for (const bool overrides : {false, true}) {
+    const TemporaryVariable variable("LC_TEST_OWN", "2", overrides);
+    EXPECT_STREQ(::getenv("LC_TEST_OWN"), overrides ? "2" : "1");
+  }
+  EXPECT_STREQ(::getenv("LC_TEST_OWN"), "1");
+}
+
+}  // namespace
+}  // namespace lc::net::fabric
