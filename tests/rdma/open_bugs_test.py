@@ -165,11 +165,12 @@ class VerbsLinks(FabricTest):
 
     @expected_to_fail
     def test_a_late_heir_has_as_long_to_connect_as_any_rank(self):
+        job = self.job(6, 3, "shrink", 6000)
         # Only the connection manager's packets have the opcode 0x64.
         self.shape("qdisc add dev port1 root handle 1: prio priomap" + " 0" * 16,
                    "qdisc add dev port1 parent 1:3 netem delay 600ms limit 10000",
                    f"{self.TO_NODE_1} match u8 0x64 0xff at 28 flowid 1:3")
-        self.job(6, 3, "shrink", 6000).promise_ends("ok", 5, seconds=40)
+        job.promise_ends("ok", 5, seconds=40)
 
     @expected_to_fail
     def test_a_cut_just_after_anothers_pause_is_blamed_on_its_node(self):
