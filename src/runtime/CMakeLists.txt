@@ -13,6 +13,7 @@ add_library(latecomer SHARED
   communicator.cpp
   communicator_failure.cpp
   communicator_waiting.cpp
+  create_exchange.cpp
   failure_monitor.cpp
   fork.cpp
   group.cpp

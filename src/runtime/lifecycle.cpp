@@ -6,6 +6,7 @@
 #include "base/hash.hpp"
 #include "base/out_of_memory.hpp"
 #include "bootstrap/rejoin_request.hpp"
+#include "runtime/create_exchange.hpp"
 #include "runtime/rejoin.hpp"
 
 namespace lc::runtime {
@@ -138,27 +139,6 @@ std::unique_ptr<Communicator> make_part(Communicator& parent,
       [&](size_t member) { return requests[ranks[member]].file; }, algorithm);
 }
 
-// What each member tells the others in lc_comm_create.
-struct CreateRequest {
-  uint64_t list_hash;
-  uint64_t serial;  // The first member's tells this communicator from others of the same ranks.
-  ExportedFd file;  // As in a SplitRequest. Its number is negative if the member has failed.
-};
-
-std::vector<CreateRequest> exchange_create_requests(const Gather& gather, size_t members,
-                                                    const CreateRequest& own) {
-  std::vector<CreateRequest> requests(members);
-  if (gather.function(&own, requests.data(), sizeof own, gather.context) != 0)
-    throw Error(LC_ERR_STARTUP, "the caller's allgather failed");
-  for (const CreateRequest& asked : requests) {
-    if (asked.list_hash != own.list_hash)
-      throw Error(LC_ERR_ARGUMENT, "the members' lists of ranks differ");
-    if (asked.file.number < 0 && own.file.number >= 0)
-      throw Error(LC_ERR_RESOURCE, "another member ran out of a resource, or was lost");
-  }
-  return requests;
-}
-
 }  // namespace
 
 void check(const Request& request) {
@@ -218,26 +198,25 @@ std::unique_ptr<Communicator> split(Communicator& parent, int color, int key, Al
 
 std::unique_ptr<Communicator> create(Communicator& parent, std::span<const Rank> ranks,
                                      const Gather& gather) {
-  static std::atomic<uint32_t> serial = 0;
-  CreateRequest own{parent.group().id(), ++serial, {}};
-  for (const Rank rank : ranks) own.list_hash = mix(own.list_hash, rank);
+  CreateExchange exchange(parent, ranks, gather);
+  ExportedFd own_file;
   // A member that cannot do its part still tells the others, so that it ends alike for everyone.
   const auto together = [&](auto step) {
     try {
       step();
     } catch (const std::exception&) {
-      exchange_create_requests(gather, ranks.size(), {own.list_hash, own.serial, {}});
+      exchange.round({});
       throw;
     }
-    return exchange_create_requests(gather, ranks.size(), own);
+    exchange.round(own_file);
   };
   const auto file = std::make_shared<Fd>();
-  const std::vector<CreateRequest> requests = together([&] { own.file = offer_new_file(*file); });
+  together([&] { own_file = offer_new_file(*file); });
   std::unique_ptr<Communicator> part;
   together([&] {
     part = make_of(
-        parent, ranks, mix(own.list_hash, requests[0].serial), file,
-        [&](size_t member) { return requests[member].file; }, Algorithm::kLatecomer);
+        parent, ranks, exchange.take_id(), file,
+        [&](size_t member) { return exchange.take_file(member); }, Algorithm::kLatecomer);
   });
   return part;
 }
