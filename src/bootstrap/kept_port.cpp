@@ -10,20 +10,28 @@
 
 namespace lc::bootstrap {
 
-// Without SO_REUSEADDR, the connections that we accepted earlier would be in the way.
+// The listener needs SO_REUSEADDR, or the connections that it has accepted would be in its way. But
+// with that, anyone may share its port while it does not listen. The guard shares only by
+// SO_REUSEPORT, which is limited to one user.
+KeptPort::KeptPort(Fd listening)
+    : socket_(std::move(listening)), guard_(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
+  net::try_socket_option(socket_.get(), SOL_SOCKET, SO_REUSEPORT, 1);
+  net::try_socket_option(guard_.get(), SOL_SOCKET, SO_REUSEPORT, 1);
+  net::try_socket_option(guard_.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  const sockaddr_in address = net::to_sockaddr(net::local_endpoint(socket_.get()));
+  if (::bind(guard_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0)
+    throw_errno(LC_ERR_STARTUP, "keep the rendezvous's port");
+  net::try_socket_option(guard_.get(), SOL_SOCKET, SO_REUSEADDR, 0);
+}
+
 Fd KeptPort::listen() {
-  net::try_socket_option(socket_.get(), SOL_SOCKET, SO_REUSEADDR, 1);
   if (::listen(socket_.get(), INT_MAX) != 0) throw_errno(LC_ERR_STARTUP, "open the rendezvous");
   Fd copy(::fcntl(socket_.get(), F_DUPFD_CLOEXEC, 0));
   if (!copy) throw_errno(LC_ERR_RESOURCE, "open the rendezvous");
   return copy;
 }
 
-// A socket that was bound to a port by number keeps it after a shutdown. With SO_REUSEADDR it would
-// share it.
-void KeptPort::stop_listening() {
-  net::try_socket_option(socket_.get(), SOL_SOCKET, SO_REUSEADDR, 0);
-  ::shutdown(socket_.get(), SHUT_RD);
-}
+// A socket that was bound to a port by number keeps it after a shutdown.
+void KeptPort::stop_listening() { ::shutdown(socket_.get(), SHUT_RD); }
 
 }  // namespace lc::bootstrap

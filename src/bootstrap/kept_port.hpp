@@ -9,7 +9,7 @@ namespace lc::bootstrap {
 class KeptPort {
  public:
   KeptPort() = default;
-  explicit KeptPort(Fd listening) : socket_(std::move(listening)) {}
+  explicit KeptPort(Fd listening);
 
   explicit operator bool() const { return static_cast<bool>(socket_); }
   // Returns a descriptor to accept on.
@@ -18,6 +18,7 @@ class KeptPort {
 
  private:
   Fd socket_;
+  Fd guard_;  // Bound to the same port. It never listens.
 };
 
 }  // namespace lc::bootstrap

@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <random>
+#include <thread>
 
 #include "base/clock.hpp"
 #include "base/error.hpp"
@@ -74,6 +75,26 @@ TEST(Launchers, KeepTheRendezvousPortFromOthers) {
     ASSERT_TRUE(eventually([&] { return host.out() == "up\n"; }));
     EXPECT_THROW(net::listen_tcp(kLoopbackIp, {job.port(), job.port()}), Error);
   }
+}
+
+TEST(Rendezvous, KeepsItsPortEvenAsItOpensAgain) {
+  const Job job;
+  KeptPort port(net::listen_tcp(kLoopbackIp, {job.port(), job.port()}));
+  const Fd stranger(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  net::try_socket_option(stranger.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  const sockaddr_in address = net::to_sockaddr({kLoopbackIp, job.port()});
+  std::atomic<bool> taken = false;
+  const std::jthread thief([&](const std::stop_token& stop) {
+    while (!stop.stop_requested() && !taken) {
+      taken =
+          ::bind(stranger.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+    }
+  });
+  for (const Time end = monotonic_now() + std::chrono::milliseconds(300); monotonic_now() < end;) {
+    port.stop_listening();
+    port.listen();
+  }
+  EXPECT_FALSE(taken);
 }
 
 TEST(Launchers, WithoutRestartsRejoinOnlyThoseThatTheyFirstMet) {
