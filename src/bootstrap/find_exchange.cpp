@@ -48,7 +48,7 @@ void require_job_of_one() {
                 fmt::format("{}={} says that this process is not alone, but nothing says how to "
                             "reach the others: use `latecomer run`, mpirun, srun --mpi=pmix or "
                             "--mpi=pmi2, or set RANK, WORLD_SIZE, MASTER_ADDR and MASTER_PORT. To "
-                            "run alone, set WORLD_SIZE=1",
+                            "run alone, use `latecomer run -n 1`",
                             name, size));
   }
   if (is_set("RANK")) number_variable("RANK", 0, 0);
@@ -89,8 +89,8 @@ std::unique_ptr<Exchange> find_exchange(const lc_config& config, const Settings&
     return std::move(exchange);
   }
   require_job_of_one();
-  // No launcher sets WORLD_SIZE without RANK, so that is the user's own word.
-  if (!is_set("WORLD_SIZE") || is_set("RANK")) require_alone("");
+  // No launcher sets WORLD_SIZE without RANK. That is the user's own word, if it was given later.
+  require_alone(is_set("RANK") ? "" : "WORLD_SIZE");
   return open_tree_exchange({}, {}, settings);
 }
 

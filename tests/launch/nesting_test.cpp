@@ -26,7 +26,7 @@ void expect_jobs_of_one(const std::string& line, int jobs) {
 }
 
 TEST(JobOfOne, IsRefusedIfAnyOtherLauncherSaysMore) {
-  for (const std::string one : {kLeftOver.c_str(), "RANK=0 WORLD_SIZE=1 "}) {
+  for (const std::string one : {kLeftOver.c_str(), "RANK=0 WORLD_SIZE=1 ", "WORLD_SIZE=1 "}) {
     for (const char* more : {"PMI_SIZE=3 ", "OMPI_COMM_WORLD_SIZE=3 ", "MV2_COMM_WORLD_SIZE=3 ",
                              "SLURM_STEP_NUM_TASKS=3 "}) {
       expect_refusal(one + more + kMeet);
@@ -41,6 +41,18 @@ TEST(JobOfOne, NeedsNoMoreThanAnAllocationThatIsLarger) {
   expect_jobs_of_one(kLeftOver + "SLURM_NTASKS=4 " + kMeet, 1);
   expect_jobs_of_one("SLURM_NTASKS=4 SLURM_STEP_NUM_TASKS=1 " + kMeet, 1);
   expect_jobs_of_one("SLURM_STEP_NUM_TASKS=4 " + kRun + "-n 1 " + kMeet, 1);
+}
+
+TEST(JobOfOne, MayBeAskedForByAScriptThatAnotherLauncherStarted) {
+  expect_jobs_of_one("SLURM_STEP_NUM_TASKS=4 sh -c 'WORLD_SIZE=1 " + kMeet + "; true'", 1);
+}
+
+TEST(JobOfOne, NeedNotSeeOurLauncher) {
+  const std::string container = "unshare --pid --fork --mount-proc ";
+  if (Command(container + "true").wait() != 0) GTEST_SKIP() << "needs root";
+  expect_jobs_of_one("SLURM_STEP_NUM_TASKS=4 OMPI_COMM_WORLD_SIZE=4 PMI_PORT=elsewhere:1 " + kRun +
+                         "-n 1 " + container + kMeet,
+                     1);
 }
 
 class OtherLauncher : public TestWithParam<std::pair<const char*, const char*>> {

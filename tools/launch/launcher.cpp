@@ -11,6 +11,7 @@
 #include "bootstrap/allgather_tree.hpp"
 #include "bootstrap/exchange.hpp"
 #include "bootstrap/identity.hpp"
+#include "bootstrap/lone_rank.hpp"
 #include "launch/exit_statuses.hpp"
 #include "launch/mpi_variables.hpp"
 #include "launch/output_relay.hpp"
@@ -254,6 +255,11 @@ int run_job(const Options& options, const Settings& settings) {
   ::unsetenv("PMIX_RANK");  // If srun started us, its offer was to us and not to our ranks.
   ::unsetenv("PMIX_NAMESPACE");
   ::unsetenv(bootstrap::kRestartableVariable);  // Nor was that of a launcher above us.
+  // A lone rank would have to find out whose these are, and from a container it cannot.
+  if (options.launchers == 1 && options.ranks == 1) {
+    for (const char* variable : bootstrap::kSizeVariables) ::unsetenv(variable);
+    ::unsetenv("PMI_PORT");
+  }
   // The ranks may meet again by another way than ours, such as PyTorch's store, which has a port.
   if (options.launchers == 1 && settings.secret.empty()) {
     ::setenv("LATECOMER_SECRET", fmt::format("{:02x}", fmt::join(net::random_key(), "")).c_str(),
