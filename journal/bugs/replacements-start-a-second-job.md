@@ -18,4 +18,6 @@ replacements that lack the option would not help either: they are refused only b
 `ASpareFoundsNoJobAndHindersNone`. `bootstrap.Lineup.EachWorldKeepsMostLaunchersOfTheLast` had left the second cause out of its random
 meetings, and no longer does.
 
+`launch.ReplacementOpenBugs` shows what is left without the option.
+
 **Cost.** One option, and one byte in a launcher's Presence. Start-up's version is now 2.

@@ -10,6 +10,7 @@
 #include "bootstrap/allgather_tree.hpp"
 #include "bootstrap/discovery.hpp"
 #include "bootstrap/pmi_wire.hpp"
+#include "net/auth.hpp"
 #include "net/socket.hpp"
 
 namespace {
@@ -52,21 +53,48 @@ void fuzz_pmi(ByteView input) {
   }
 }
 
+// As rank 1 would sign whatever is in its slot, so that the card behind the signature is decoded.
+void sign_as_rank_one(std::span<std::byte> slot, const net::JobKey& key) {
+  struct Signed {
+    uint32_t terms = 0;
+    net::Mac signature{};
+    Bytes record;
+
+    auto fields() { return std::tie(terms, signature, record); }
+  };
+  const size_t bytes = WireReader(slot).get<uint16_t>();
+  slot = slot.subspan(sizeof(uint16_t));
+  auto said = from_bytes<Signed>(slot.first(std::min(bytes, slot.size())));
+  if (!said) return;
+  const uint32_t one = 1;  // The round, and the rank.
+  said->signature = net::compute_mac(
+      key, "record",
+      {net::bytes_of(one), net::bytes_of(one), net::bytes_of(said->terms), said->record});
+  std::ranges::copy(to_bytes(*said), slot.begin());
+}
+
 // Rank 1's record is rank 0's, with the input laid over it.
 void fuzz_records(ByteView input) {
+  struct Other {
+    ByteView rest;
+    std::optional<net::JobKey> key;
+  } rank_one{input, {}};
   lc_config config = LC_CONFIG_INIT;
   config.size = 2;
-  config.allgather_context = &input;
+  config.allgather_context = &rank_one;
   config.allgather = [](const void* mine, void* all, size_t bytes, void* context) {
-    ByteView& rest = *static_cast<ByteView*>(context);
+    auto& [rest, key] = *static_cast<Other*>(context);
     auto* other = static_cast<std::byte*>(all) + bytes;
     std::memcpy(all, mine, bytes);
     std::memcpy(other, mine, bytes);
     for (size_t i = 0; i < bytes && !rest.empty(); ++i, rest = rest.subspan(1)) other[i] ^= rest[0];
+    if (key) sign_as_rank_one({other, bytes}, *key);
     return 0;
   };
   try {
-    const Roster roster = Discovery(find_exchange(config, {}), {}).join({});
+    Discovery discovery(find_exchange(config, {}), {});
+    rank_one.key = discovery.roster_so_far().key;
+    const Roster roster = discovery.join({});
     LC_CHECK(roster.cards.size() == 2 && roster.node_of[1] < roster.hosts.size());
     LC_CHECK(roster.cards[1].transport.bytes <= roster.cards[1].transport.data.size());
   } catch (const Error&) {
