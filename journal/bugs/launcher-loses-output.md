@@ -10,6 +10,8 @@ error for a reader that had left. Nobody checked standard output at exit, or a r
 1, unless a rank has a code of its own. Every command checks standard output as it ends. A recording that cannot be begun fails `lc_init`.
 One that fails later says so and stops, and the program goes on: the exit code is the program's, and its results are not at stake.
 
+A second reading found that the last rows still failed silently if the program exited with a communicator open. They no longer do.
+
 **Test.** `launch.Output.*`.
 
 **Cost.** `latecomer run ... | head` now says that output was lost, and exits with 1 if the ranks did not notice.

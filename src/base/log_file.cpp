@@ -1,5 +1,7 @@
 #include "base/log_file.hpp"
 
+#include <fcntl.h>
+
 #include <cerrno>
 #include <cstring>
 
@@ -7,32 +9,48 @@
 #include "base/fd.hpp"
 
 namespace lc {
+namespace {
 
+bool write_all(int fd, std::string_view text) {
+  while (!text.empty()) {
+    const ssize_t count = ::write(fd, text.data(), text.size());
+    if (count < 0 && errno != EINTR) return false;
+    if (count > 0) text.remove_prefix(count);
+  }
+  return true;
+}
+
+}  // namespace
+
+// `exit` writes out the last rows of a stream that is still open, and would not say if that failed.
+// So the stream's writes are our own.
 LogFile::LogFile(std::string path, std::string_view head) : path_(std::move(path)) {
   ::unlink(path_.c_str());
-  file_ = std::fopen(path_.c_str(), "wxe");
-  if (file_ == nullptr) throw_errno(LC_ERR_RESOURCE, "write " + path_);
-  if (std::fwrite(head.data(), 1, head.size(), file_) != head.size() || std::fflush(file_) != 0) {
+  fd_ = ::open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666);
+  const auto write_out = [](void* self, const char* text, size_t bytes) -> ssize_t {
+    auto& file = *static_cast<LogFile*>(self);
+    if (!file.failed_ && !write_all(file.fd_, {text, bytes})) file.fail();
+    return bytes;
+  };
+  if (fd_ >= 0 && write_all(fd_, head)) file_ = ::fopencookie(this, "w", {.write = write_out});
+  if (file_ == nullptr) {
     const int error = errno;
-    std::fclose(file_);
+    if (fd_ >= 0) ::close(fd_);
     errno = error;
     throw_errno(LC_ERR_RESOURCE, "write " + path_);
   }
-  note_owned(::fileno(file_), true);
+  note_owned(fd_, true);
 }
 
 LogFile::~LogFile() {
-  note_owned(::fileno(file_), false);
-  if (std::fclose(file_) != 0) fail();
+  std::fclose(file_);
+  note_owned(fd_, false);
+  if (::close(fd_) != 0) fail();
 }
 
-void LogFile::write(std::string_view text) {
-  if (!failed_ && std::fwrite(text.data(), 1, text.size(), file_) != text.size()) fail();
-}
+void LogFile::write(std::string_view text) { std::fwrite(text.data(), 1, text.size(), file_); }
 
-void LogFile::flush() {
-  if (!failed_ && std::fflush(file_) != 0) fail();
-}
+void LogFile::flush() { std::fflush(file_); }
 
 void LogFile::fail() {
   if (failed_.exchange(true)) return;

@@ -24,6 +24,7 @@ class LogFile {
   void fail();
 
   std::string path_;
+  int fd_ = -1;
   std::FILE* file_ = nullptr;
   std::atomic<bool> failed_ = false;
 };

@@ -1,8 +1,12 @@
 // Output that cannot be written, or that would be written in the wrong place.
 
+#include <sys/resource.h>
+
+#include <csignal>
 #include <filesystem>
 #include <fstream>
 
+#include "base/log_file.hpp"
 #include "launch/jobs.hpp"
 
 namespace lc::testing {
@@ -84,6 +88,19 @@ TEST_F(Output, OfARecordingThatIsCutShortIsReported) {
   EXPECT_EQ(job.wait(), 0);
   EXPECT_THAT(job.err(),
               HasSubstr("cannot write t/calls-0.csv, which is cut short: No space left"));
+}
+
+void exit_with_rows_that_do_not_fit(const std::string& path) {
+  const rlimit small{1000, 1000};
+  ::setrlimit(RLIMIT_FSIZE, &small);
+  std::signal(SIGXFSZ, SIG_IGN);
+  LogFile file(path, "head\n");
+  file.write(std::string(2000, 'x'));
+  std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+}
+
+TEST_F(Output, OfARecordingThatIsCutShortAtExitIsReported) {
+  EXPECT_EXIT(exit_with_rows_that_do_not_fit(folder_ / "rows"), ExitedWithCode(0), "cut short");
 }
 
 }  // namespace
