@@ -1,4 +1,5 @@
-add_executable(runtime_test collectives_test.cpp cpp_api_test.cpp errors_test.cpp fork_test.cpp job.cpp
+add_executable(runtime_test altered_create_test.cpp collectives_test.cpp cpp_api_test.cpp
+                            errors_test.cpp fork_test.cpp job.cpp
                             float_traps_test.cpp io_threads_test.cpp limits_test.cpp local_completion_test.cpp
                             lost_owner_test.cpp packing_test.cpp paths_test.cpp resources_test.cpp
                             reused_buffers_test.cpp shared_work_test.cpp straggler_test.cpp)
@@ -48,6 +49,7 @@ endif()
 job_test(float_traps 4 3 "FloatTraps.*")
 job_test(shared_work 2 1 "SharedWork.*")
 job_test(fallback_to_tcp 14 2 "Fallback.*" LATECOMER_TRANSPORT=auto ASAN_OPTIONS=detect_leaks=0)
+job_test(altered_create 4 2 "AlteredCreate.*")
 job_test(owner_lost_in_a_split 3 1 "LostOwner.ASplit*")
 job_test(owner_lost_in_a_create 2 1 "LostOwner.ACreate*")
 job_test(owners_descriptor_reused 2 1 "LostOwner.AFile*")
