@@ -2,21 +2,24 @@
 
 #ifdef LATECOMER_HAS_LIBFABRIC
 
+#include <rdma/fi_tagged.h>
+
 #include <random>
 
 #include "net/fabric/domain.hpp"
 #include "net/fabric/port.hpp"
+#include "net/fabric/seals.hpp"
 #include "net/transport_fixture.hpp"
 
 namespace lc::net::fabric {
 namespace {
 
-// It knows an address, and no key of any kind.
+// It knows an address and the tag, so that its packets arrive, but no key of any kind.
 class Stranger final : Card::Client {
  public:
-  Stranger(const std::string& provider, const TransportAddress& victim)
+  Stranger(const std::string& provider, const TransportAddress& victim, uint64_t tag)
       : card_(open_port(provider, kLoopback)) {
-    card_->start(*this);
+    card_->start(*this, tag);
     route_ =
         card_->route_to(0, ByteView(victim.data).first(victim.bytes).last(name_bytes_)).value();
     region_ = card_->register_memory(garbage_, Access::kSource);
@@ -58,7 +61,8 @@ class Provider : public TransportFixture {
 
 TEST_P(Provider, IgnoresAStranger) {
   connect(a, b, 1);
-  Stranger stranger(GetParam().substr(GetParam().find(':') + 1), addresses.at(1));
+  Stranger stranger(GetParam().substr(GetParam().find(':') + 1), addresses.at(1),
+                    Seals(derive_key(key, "fabric seals")).tag());
   std::vector<Frame> sent;
   for (uint64_t round = 0; round < 20; ++round) {
     for (const size_t bytes : {9000, 200'000}) {
@@ -79,11 +83,11 @@ TEST_P(Provider, IgnoresAStranger) {
   EXPECT_TRUE(bodies_last(b.frames) == bodies_last(sent));
 }
 
-// It crashes libfabric 1.17's net;ofi_rxm, so only tests/rdma/open_bugs_test.py runs it.
-TEST_P(Provider, DISABLED_IgnoresPacketsThatAreTooLong) {
+// More than there are receives, which a provider might keep for the rest of them for ever.
+TEST_P(Provider, IgnoresPacketsThatAreTooLongAndNeverFinished) {
   connect(a, b, 1);
   Bytes packet(20'000);
-  std::vector<fi_context2> sends(300);
+  std::vector<fi_context2> sends(600);
   Domain stranger(GetParam().substr(GetParam().find(':') + 1), kLoopback);
   stranger.enable();
   const auto region = stranger.register_memory(packet, Access::kSource);
@@ -92,20 +96,20 @@ TEST_P(Provider, DISABLED_IgnoresPacketsThatAreTooLong) {
   ASSERT_EQ(fi_av_insert(stranger.routes(), &victim.data[victim.bytes - stranger.address().size()],
                          1, &to, 0, nullptr),
             1);
-  std::cout << "SENDING" << std::endl;
-  size_t sent = 0;
-  run_until(
-      [&] {
-        if (fi_send(stranger.endpoint(), packet.data(), packet.size(), region->descriptor, to,
-                    &sends[sent]) == 0) {
-          ++sent;
-        }
-        fi_cq_data_entry entry{};
-        fi_cq_read(stranger.completions(), &entry, 1);
-        return sent == sends.size();
-      },
-      20s);
-  std::cout << "Sent " << sent << std::endl;
+  const auto send = [&](size_t i) {
+    fid_ep* from = stranger.endpoint();
+    const size_t bytes = i == 0 ? 100 : packet.size();
+    const bool has_tag = i % 2 == 1 && GetParam().ends_with("rxm");
+    return (has_tag ? fi_tsend(from, packet.data(), bytes, region->descriptor, to, 0, &sends[i])
+                    : fi_send(from, packet.data(), bytes, region->descriptor, to, &sends[i])) == 0;
+  };
+  // Once it is connected, it answers no more.
+  ASSERT_TRUE(run_until([&] {
+    fi_cq_data_entry entry{};
+    fi_cq_read(stranger.completions(), &entry, 1);
+    return send(0);
+  }));
+  for (size_t i = 1; i < sends.size() && send(i); ++i) b.transport->poll(b, 0s);
   run_for(100ms);
   connect(a, b, 1);
   stranger.close_endpoint();

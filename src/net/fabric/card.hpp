@@ -77,8 +77,8 @@ class Card {
   // The bits of a write's data that arrive: the lower 32, or all.
   virtual uint64_t data_mask() const = 0;
   virtual Bytes address() const = 0;
-  // Must precede every call below.
-  virtual void start(Client& client) = 0;
+  // Must precede every call below. Packets need not pass between cards whose tags differ.
+  virtual void start(Client& client, uint64_t tag) = 0;
   // Nothing if that is not the address of a card like this one.
   virtual std::optional<Route> route_to(JobRank peer, ByteView address) = 0;
   // Throws if it cannot. A region must be dropped before its card.

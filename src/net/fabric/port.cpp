@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <rdma/fi_rma.h>
+#include <rdma/fi_tagged.h>
 
 #include <algorithm>
 #include <deque>
@@ -32,7 +33,7 @@ class Port final : public Card {
     return domain_.info().domain_attr->cq_data_size >= sizeof(uint64_t) ? UINT64_MAX : UINT32_MAX;
   }
   Bytes address() const override { return domain_.address(); }
-  void start(Client& client) override;
+  void start(Client& client, uint64_t tag) override;
   std::optional<Route> route_to(JobRank peer, ByteView address) override;
   std::unique_ptr<Region> register_memory(std::span<std::byte> bytes, Access access) override {
     return domain_.register_memory(bytes, access);
@@ -82,6 +83,9 @@ class Port final : public Card {
   // data. There the data follows in a packet of its own, once the write has been delivered.
   bool sends_data_apart_ = name() == "tcp;ofi_rxm" || name() == "net;ofi_rxm";
   std::vector<std::pair<Route, uint64_t>> data_of_delivered_;
+  // There a long packet also keeps its receive until its sender has finished, so a stranger could
+  // take them all. rxm has tags whether or not they were asked for.
+  std::optional<uint64_t> tag_;
   Client* client_ = nullptr;
   std::vector<Slab> slabs_;
   std::deque<Operation> operations_;
@@ -100,8 +104,9 @@ bool Port::is_hardware() const {
   return core == "verbs" || core == "efa" || core == "cxi" || core == "shm";
 }
 
-void Port::start(Client& client) {
+void Port::start(Client& client, uint64_t tag) {
   client_ = &client;
+  if (sends_data_apart_) tag_ = tag;
   domain_.enable();
   post_receives();
 }
@@ -146,13 +151,17 @@ void Port::add_slab() {
 }
 
 bool Port::send(Route to, ByteView packet) {
-  if (packet.size() <= most_injected_bytes_)
-    return accepted(fi_inject(domain_.endpoint(), packet.data(), packet.size(), to.address), to,
-                    "send");
+  fid_ep* from = domain_.endpoint();
+  if (packet.size() <= most_injected_bytes_) {
+    return accepted(tag_ ? fi_tinject(from, packet.data(), packet.size(), to.address, *tag_)
+                         : fi_inject(from, packet.data(), packet.size(), to.address),
+                    to, "send");
+  }
   Operation& send = begin(Operation::Kind::kSend, to);
   copy_bytes(packet, send.packet);
   const ssize_t status =
-      fi_send(domain_.endpoint(), send.packet, packet.size(), send.descriptor, to.address, &send);
+      tag_ ? fi_tsend(from, send.packet, packet.size(), send.descriptor, to.address, *tag_, &send)
+           : fi_send(from, send.packet, packet.size(), send.descriptor, to.address, &send);
   if (status != 0) end(send);
   return accepted(status, to, "send");
 }
@@ -192,8 +201,10 @@ bool Port::accepted(ssize_t status, Route to, const char* action) {
 void Port::post_receives() {
   for (; receives_posted_ < kPostedReceives; ++receives_posted_) {
     Operation& receive = begin(Operation::Kind::kReceive, {});
-    const ssize_t status = fi_recv(domain_.endpoint(), receive.packet, kPacketBytes,
-                                   receive.descriptor, FI_ADDR_UNSPEC, &receive);
+    const ssize_t status = tag_ ? fi_trecv(domain_.endpoint(), receive.packet, kPacketBytes,
+                                           receive.descriptor, FI_ADDR_UNSPEC, *tag_, 0, &receive)
+                                : fi_recv(domain_.endpoint(), receive.packet, kPacketBytes,
+                                          receive.descriptor, FI_ADDR_UNSPEC, &receive);
     if (status == -FI_EAGAIN) return end(receive);
     require(status, "post a receive");
   }

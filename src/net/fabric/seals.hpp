@@ -30,6 +30,8 @@ class Seals {
 
   // The same for all peers, so that it can be kept with a body.
   Checksum checksum(ByteView bytes) const { return checksum_of(bytes, seed_); }
+  // The same for the whole job. With it, a card can keep strangers away from its receives.
+  uint64_t tag() const { return of(Use::kTag, {}, 0); }
   // What the write that uses a grant must hand its receiver.
   uint64_t mark(Direction way, Ticket ticket) const {
     return of(Use::kMark, way, ticket) << kSlotBits | slot_of(ticket);
@@ -47,7 +49,7 @@ class Seals {
   }
 
  private:
-  enum class Use : uint8_t { kSeed, kMark, kPassword, kFront, kBody };
+  enum class Use : uint8_t { kSeed, kMark, kPassword, kFront, kBody, kTag };
 
   uint64_t of(Use use, Direction way, uint64_t number, Checksum checksum = 0) const;
   uint64_t seal_of_front(JobRank to, const Header& header, ByteView front) const;
