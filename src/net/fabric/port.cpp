@@ -48,6 +48,10 @@ class Port final : public Card {
   bool binds_regions() const override { return domain_.binds_memory_to_endpoint(); }
 
  private:
+  struct Receives {
+    size_t wanted = 0;
+    size_t posted = 0;
+  };
   // Something that the provider is doing for us, or could be.
   struct Operation {
     enum class Kind : uint8_t { kSend, kReceive, kWrite };
@@ -59,6 +63,7 @@ class Port final : public Card {
     uint64_t write_data;
     std::byte* packet;  // Writes have none.
     void* descriptor;
+    Receives* among;
   };
   struct Slab {
     Bytes bytes;
@@ -71,7 +76,11 @@ class Port final : public Card {
     (operation.packet ? idle_with_packet_ : idle_).push_back(&operation);
   }
   bool accepted(ssize_t status, Route to, const char* action);
-  void post_receives();
+  void post_receives() {
+    post_receives(for_ranks_, tag_);
+    post_receives(for_strangers_, std::nullopt);
+  }
+  void post_receives(Receives& receives, std::optional<uint64_t> tag);
   void send_data_of_delivered();
   void prefetch_for(const fi_cq_data_entry& entry);
   void complete(const fi_cq_data_entry& entry);
@@ -83,15 +92,16 @@ class Port final : public Card {
   // data. There the data follows in a packet of its own, once the write has been delivered.
   bool sends_data_apart_ = name() == "tcp;ofi_rxm" || name() == "net;ofi_rxm";
   std::vector<std::pair<Route, uint64_t>> data_of_delivered_;
-  // There a long packet also keeps its receive until its sender has finished, so a stranger could
-  // take them all. rxm has tags whether or not they were asked for.
+  // With rxm and rxd, a long packet keeps its receive until its sender has finished, so a stranger
+  // could take them all. Both have tags, whether or not those were asked for.
   std::optional<uint64_t> tag_;
   Client* client_ = nullptr;
   std::vector<Slab> slabs_;
   std::deque<Operation> operations_;
   std::vector<Operation*> idle_;
   std::vector<Operation*> idle_with_packet_;
-  size_t receives_posted_ = 0;
+  Receives for_ranks_{kPostedReceives};
+  Receives for_strangers_;  // Or the provider would hoard all that has no tag.
   int wakes_since_completion_ = 0;
 };
 
@@ -106,7 +116,9 @@ bool Port::is_hardware() const {
 
 void Port::start(Client& client, uint64_t tag) {
   client_ = &client;
-  if (sends_data_apart_) tag_ = tag;
+  if (name().ends_with(";ofi_rxm") || name().ends_with(";ofi_rxd")) tag_ = tag;
+  // In libfabric 1.17, that one crashes if a packet is too long for its receive.
+  if (tag_ && name() != "net;ofi_rxm") for_strangers_.wanted = kPacketsInSlab;
   domain_.enable();
   post_receives();
 }
@@ -198,13 +210,15 @@ bool Port::accepted(ssize_t status, Route to, const char* action) {
   return status == 0;
 }
 
-void Port::post_receives() {
-  for (; receives_posted_ < kPostedReceives; ++receives_posted_) {
+void Port::post_receives(Receives& receives, std::optional<uint64_t> tag) {
+  for (; receives.posted < receives.wanted; ++receives.posted) {
     Operation& receive = begin(Operation::Kind::kReceive, {});
-    const ssize_t status = tag_ ? fi_trecv(domain_.endpoint(), receive.packet, kPacketBytes,
-                                           receive.descriptor, FI_ADDR_UNSPEC, *tag_, 0, &receive)
-                                : fi_recv(domain_.endpoint(), receive.packet, kPacketBytes,
-                                          receive.descriptor, FI_ADDR_UNSPEC, &receive);
+    receive.among = &receives;
+    fid_ep* at = domain_.endpoint();
+    const ssize_t status = tag ? fi_trecv(at, receive.packet, kPacketBytes, receive.descriptor,
+                                          FI_ADDR_UNSPEC, *tag, 0, &receive)
+                               : fi_recv(at, receive.packet, kPacketBytes, receive.descriptor,
+                                         FI_ADDR_UNSPEC, &receive);
     if (status == -FI_EAGAIN) return end(receive);
     require(status, "post a receive");
   }
@@ -246,7 +260,7 @@ void Port::complete(const fi_cq_data_entry& entry) {
   if (entry.op_context == nullptr) return;
   Operation& operation = *static_cast<Operation*>(entry.op_context);
   if (operation.kind == Operation::Kind::kReceive) {
-    --receives_posted_;
+    --operation.among->posted;
     const ByteView packet(operation.packet, std::min(entry.len, kPacketBytes));
     sends_data_apart_&& packet.size() == sizeof(uint64_t)
         ? client_->on_landed(WireReader(packet).get<uint64_t>())
@@ -266,7 +280,7 @@ void Port::complete_failed() {
   Operation& operation = *static_cast<Operation*>(entry.op_context);
   const bool is_write = operation.kind == Operation::Kind::kWrite;
   if (operation.kind == Operation::Kind::kReceive) {
-    --receives_posted_;
+    --operation.among->posted;
   } else {
     accepted(-entry.err, operation.to, is_write ? "write" : "send");
   }
