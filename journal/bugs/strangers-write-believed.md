@@ -26,5 +26,5 @@ The wire format has changed, so all ranks need the same version. A header has 72
 512 KiB. Slots are now private memory. When a node's 99 MiB of them are taken, each peer that offers a body gets one more.
 
 **What is left.** A stranger who guesses a memory key and an address, and hits a slot between a write and its copy, causes [damage](damage-passes-the-links-crc.md). That is an error until frames are sent again.
-A stranger's packets of 20,000 bytes crash libfabric 1.17's `net;ofi_rxm` inside `fi_cq_read`, before we see them. Turning off rxm's dynamic buffers, or its pass-through, did not help.
-`test_a_strangers_long_packets_are_ignored` shows it. They did not crash `net`, `tcp;ofi_rxm`, `udp;ofi_rxd` or `verbs`.
+A second reading found that [a stranger could take all the receives](strangers-packets-take-the-receives.md). It also found that the model leaves out the
+SipHashes of each message and a root's one checksum of its result, so the modelled cost is a little low.

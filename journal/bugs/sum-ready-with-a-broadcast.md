@@ -9,6 +9,7 @@ before it gives the piece a place, as over TCP.
 
 We looked for the same over TCP and shared memory, and found nothing. Pieces, halo blocks, early sums and the agreement's messages are each compared with the call of the node, and that with the call of the rank.
 Thirty pairs of different calls, at three sizes, gave no wrong `LC_READY` and no `LC_OK` on one node, over TCP or over `net`.
+That sweep had missed the bug itself too. A second one, of 110 pairs, found it in the old code, and finds nothing now on any of the three.
 
 **Test.** `LocalCompletion.ASumIsNeverReadyWithTheBytesOfABroadcast`, on every layout and transport of `tests/runtime`. It failed before over `net`.
 
