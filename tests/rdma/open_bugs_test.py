@@ -103,13 +103,6 @@ class Software(FabricTest):
             job.promise_ends("ok", 5, seconds=10)
             job.close()
 
-    @expected_to_fail
-    def test_a_strangers_long_packets_are_ignored(self):
-        played = run("env", "LATECOMER_TRANSPORT=libfabric:net;ofi_rxm", CLIENT.with_name("net_test"),
-                     "--gtest_also_run_disabled_tests", "--gtest_filter=*IgnoresPacketsThatAreTooLong*")
-        self.assertIn("SENDING", played.stdout)
-        promise(played.returncode == 0, f"the receiver ended with status {played.returncode}")
-
 
 class SoftwareLinks(ProgramTest):
     def keeps_promises(self, scenario, seed):
