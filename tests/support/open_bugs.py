@@ -6,7 +6,8 @@
         promise(delay_s <= 2, f"it took {delay_s} s")     # The bug: this is expected not to.
 
 Only a broken `promise` is excused, so a test that cannot be set up still fails. One that passes is
-not a failure, since some bugs show only now and then. With the fix, delete the mark.
+not a failure, since some bugs show only now and then. Nor is a `SpoiledSetUp`, though it fails a
+test that has no mark. With the fix, delete the mark.
 """
 
 import functools
@@ -14,6 +15,10 @@ import functools
 
 class BrokenPromise(AssertionError):
     pass
+
+
+class SpoiledSetUp(AssertionError):
+    """What a busy machine can do to a job has ended it before the bug could show."""
 
 
 def promise(kept, otherwise):
@@ -28,6 +33,8 @@ def expected_to_fail(test):
             test(self)
         except BrokenPromise as bug:
             print(f"Expected failure of {test.__name__}: {bug}", flush=True)
+        except SpoiledSetUp as why:
+            print(f"The open bug of {test.__name__} did not show: {why}", flush=True)
         else:
             print(f"The open bug of {test.__name__} did not show.", flush=True)
 

@@ -1,5 +1,6 @@
 """A watchdog thread that has to compete for its core. These tests take a core from everyone else."""
 
+import contextlib
 import os
 import unittest
 from time import monotonic
@@ -55,8 +56,9 @@ class BusyCores(unittest.TestCase):
                 os.sched_setaffinity(job.spawn(2, lambda: spin(60)), self.busy_core)
             for rank in job.ranks(but_nodes=[0, 1]):
                 for thread in map(int, os.listdir(f"/proc/{job.pids[rank]}/task")):
-                    os.sched_setaffinity(thread, self.busy_core)
-                    os.setpriority(os.PRIO_PROCESS, thread, 19)
+                    with contextlib.suppress(ProcessLookupError):
+                        os.sched_setaffinity(thread, self.busy_core)
+                        os.setpriority(os.PRIO_PROCESS, thread, 19)
             job.promise_errors(job.ranks(but_nodes=[1]), job.network.cut_off([1]))
 
 

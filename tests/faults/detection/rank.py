@@ -11,7 +11,7 @@ lc = ctypes.CDLL(os.environ["LC_TEST_LIBRARY"])
 lc.lc_last_error.restype = ctypes.c_char_p
 
 LC_FLOAT64 = LC_SUM = 0
-LC_ERR_FAILED = 2
+LC_ERR_FAILED, LC_ERR_STARTUP = 2, 3
 
 
 class _Failure(ctypes.Structure):

@@ -2,7 +2,7 @@
 
 A test ends in one of three ways if not in success:
 - with a BrokenPromise, which only `promise` raises, and which the mark of an open bug excuses;
-- as skipped, if the job lost a rank before its fault, as it may on a machine that is too busy;
+- with a SpoiledSetUp, which the mark excuses too, if the job lost a rank before its fault;
 - as failed, for a wrong result, a crash, a job that never starts, or a fault that has no effect.
 """
 
@@ -13,12 +13,11 @@ import os
 import signal
 import tempfile
 import traceback
-import unittest
 from time import monotonic, sleep
 from types import SimpleNamespace
 
-from open_bugs import promise
-from rank import LC_ERR_FAILED, Rank, libc
+from open_bugs import SpoiledSetUp, promise
+from rank import LC_ERR_FAILED, LC_ERR_STARTUP, Rank, libc
 from wired_network import WiredNetwork
 
 PROMISED_S = 2
@@ -33,6 +32,11 @@ def wait_until(condition, limit):
     while not (value := condition()) and monotonic() < limit:
         sleep(0.02)
     return value
+
+
+def may_be_a_false_alarm(error):
+    """lc_init ends with a collective, whose failure it reports under another status."""
+    return error.status == LC_ERR_FAILED or (error.status == LC_ERR_STARTUP and "collective #" in error.text)
 
 
 class Job(contextlib.ExitStack):
@@ -122,8 +126,8 @@ class Job(contextlib.ExitStack):
 
     def stay_healthy(self, seconds):
         errors = wait_until(lambda: self.events("error"), monotonic() + seconds)
-        if any(error.status == LC_ERR_FAILED for error in errors):
-            raise unittest.SkipTest(f"the job failed before its fault: {errors[0].text}")
+        if any(map(may_be_a_false_alarm, errors)):
+            raise SpoiledSetUp(f"the job failed before its fault: {errors[0].text}")
         assert not errors, errors[0].text
 
     def warm_up(self, seconds=1):
