@@ -64,6 +64,27 @@ TEST(StopAndGo, NorDoesAnAnswerFromBeforeThePause) {
   EXPECT_TRUE(job.at(0).in_quarantine());
 }
 
+// Its socket must have room for the verdict, since nobody is left to ask.
+TEST(StopAndGo, InquiriesDoNotCrowdOutTheVerdictOnARankThatStaysPaused) {
+  for (const JobRank ranks : {8U, 16U, 64U, 150U, 400U}) {
+    WaitingJob job(ranks, 1);
+    job.socket_datagrams = 500;  // With Linux's usual net.core.rmem_max.
+    pause_all(job, ranks);
+    for (int slice = 0; slice < 3; ++slice) {
+      job.run(50ms);
+      pause_all(job, ranks);
+      job.stopped = {5};
+    }
+    job.run(2s);
+    ASSERT_EQ(job.blamed_by(0), std::vector<Rank>{5});
+    for (JobRank rank = 0; rank < ranks; ++rank) job.killed.insert(rank);
+    job.killed.erase(5);
+    job.stopped.clear();
+    job.run(100ms);
+    EXPECT_EQ(job.blamed_by(5), std::vector<Rank>{5}) << ranks << " nodes";
+  }
+}
+
 // The rank runs for a moment, too late for its proxy to be needed and too soon to find a probe.
 // What it sends then is lost, and so are the next four heartbeats from its node.
 TEST(StopAndGo, AStarvedRankOutlastsAFewLostHeartbeats) {

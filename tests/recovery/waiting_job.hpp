@@ -58,6 +58,7 @@ class WaitingJob {
   std::set<JobRank> killed;
   std::set<JobRank> starved;  // Of a core, for their watchdog threads.
   std::function<bool(JobRank from, const Message&)> drops = [](auto&&...) { return false; };
+  size_t socket_datagrams = 200;
   std::optional<NodeId> cut_off;
   std::optional<std::pair<JobRank, JobRank>> stall;  // Of data: from, to.
 
@@ -74,10 +75,9 @@ class WaitingJob {
                       }}) {}
 
     void send(JobRank to, ByteView datagram) override {
-      constexpr size_t kSocketDatagrams = 200;
       auto& far_socket = job.processes_[to].socket;
       const bool cut = (job.node_of_[self] == job.cut_off) != (job.node_of_[to] == job.cut_off);
-      if (!cut && far_socket.size() < kSocketDatagrams &&
+      if (!cut && far_socket.size() < job.socket_datagrams &&
           !job.drops(self, *decode_message(datagram)))
         far_socket.emplace_back(self, Bytes(datagram.begin(), datagram.end()));
     }

@@ -6,8 +6,9 @@ namespace lc::protocol::recovery {
 
 namespace {
 
-// Enough for a lossy network. More would fill the buffer of a peer that is still paused.
-constexpr uint32_t kMostPasses = 10;
+// The questions that all nodes together may send to one that is still paused. Its socket usually
+// holds 500 datagrams, and must have room for the alarm. So larger communicators make no inquiry.
+constexpr uint32_t kMostUnanswered = 160;
 
 }  // namespace
 
@@ -48,16 +49,21 @@ void Quarantine::inquire(const Membership& member) {
 void Quarantine::ask(const Membership& member, OpenInquiry& open) {
   const uint32_t node_count = member.layout->node_count();
   const uint32_t pass = open.turn / node_count;
-  if (pass == kMostPasses) return;
   const Bytes question = encode(Inquiry{member.id, open.began_at});
   for (; open.turn < (pass + 1) * node_count; ++open.turn) {
     const NodeId node = (member.node() + open.turn) % node_count;
     if (open.clear[node]) continue;
     if (nodes_left_ == 0) return;
-    --nodes_left_;
     const std::span<const Rank> ranks = member.layout->ranks_on(node);
+    Contact& contact = contacts_[member.members[ranks[0]]];
+    // A node that has been paused for all that time has been sent the alarm.
+    if (clock_.now() - contact.asked_at >= timing_.quarantine) contact.unanswered = 0;
+    if (contact.unanswered >= kMostUnanswered / node_count) continue;
+    ++contact.unanswered;
+    contact.asked_at = clock_.now();
+    --nodes_left_;
     const JobRank any = member.members[ranks[mix(real_now().count(), node) % ranks.size()]];
-    const JobRank informant = informants_.try_emplace(member.members[ranks[0]], any).first->second;
+    const JobRank informant = contact.informant.value_or(any);
     sink_.send(informant, question);
     if (pass > 0 && any != informant) sink_.send(any, question);
   }
@@ -66,13 +72,15 @@ void Quarantine::ask(const Membership& member, OpenInquiry& open) {
 void Quarantine::handle(const Membership& member, JobRank from, const Inquiry& inquiry) {
   const std::optional<Rank> rank = member.rank_of(from);
   if (!rank || member.ledger->frozen()) return;
+  const NodeId node = member.layout->node_of(*rank);
+  Contact& contact = contacts_[member.members[member.layout->ranks_on(node)[0]]];
+  contact.unanswered = 0;
   if (!inquiry.is_answer)
     return sink_.send(from, encode(Inquiry{member.id, inquiry.began_at, true}));
   const auto found = open_.find(member.id);
   if (found == open_.end() || found->second.began_at != inquiry.began_at) return;
-  const NodeId node = member.layout->node_of(*rank);
   if (found->second.clear[node]) return;
-  informants_[member.members[member.layout->ranks_on(node)[0]]] = from;
+  contact.informant = from;
   found->second.clear[node] = true;
   if (!std::ranges::all_of(found->second.clear, std::identity{})) return;
   member.board().inquiries().all_clear_at = inquiry.began_at;

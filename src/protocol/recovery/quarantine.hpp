@@ -42,6 +42,13 @@ class Quarantine {
     uint32_t turn = 0;        // Counts through the nodes, again and again.
   };
 
+  // Another node, in all communicators in which it has the same first rank.
+  struct Contact {
+    std::optional<JobRank> informant;  // It last answered first. The others may be starved.
+    uint32_t unanswered = 0;           // Questions, since the node was last heard from.
+    Time asked_at{0};
+  };
+
   Time real_now() const { return clock_.to_real(clock_.now()); }
   void ask(const Membership& member, OpenInquiry& open);
 
@@ -53,8 +60,7 @@ class Quarantine {
   Time round_due_at_ = kNever;
   size_t nodes_left_ = 0;  // To ask in this round.
   std::map<CommId, OpenInquiry> open_;
-  // By a node's first rank, the one that last answered first. The others may be starved.
-  std::map<JobRank, JobRank> informants_;
+  std::map<JobRank, Contact> contacts_;
 };
 
 }  // namespace lc::protocol::recovery
