@@ -84,6 +84,12 @@ BUGS = {
         "--straggler"),
     "a substitute sends a result back to its owner": (
         "schedule/grid_schedule.cpp", "to != has_it &&", ""),
+    "one node's word ends a quarantine": (
+        "recovery/quarantine.cpp", "std::ranges::all_of(", "std::ranges::any_of(", "--paused-again"),
+    "a frozen node answers an inquiry": (
+        "recovery/quarantine.cpp", "|| member.ledger->frozen()", "", "--paused-again"),
+    "an inquiry from before the pause ends a quarantine": (
+        "recovery/quarantine.cpp", ">= resumed_at_", "> Time(0)", "--paused-again"),
     "no rank deputises for stopped lanes": (
         "detection/proxy_heartbeats.cpp", "return self >= kHeartbeatRings;", "return false;", *pinned(5250796)),
     "a cut that nobody ran to see has a deadline": (

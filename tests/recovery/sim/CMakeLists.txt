@@ -23,6 +23,7 @@ add_test(NAME recovery.seeds COMMAND fault_sim --seeds ${seeds} --threads 4)
 math(EXPR stall_seeds "${seeds} / 4")
 add_test(NAME recovery.stalls COMMAND fault_sim --stalls --seeds ${stall_seeds} --threads 4)
 add_test(NAME recovery.starved COMMAND fault_sim --starved --seeds ${stall_seeds} --threads 4)
+add_test(NAME recovery.paused_again COMMAND fault_sim --paused-again --seeds ${stall_seeds} --threads 4)
 add_test(NAME recovery.local COMMAND fault_sim --local --seeds ${stall_seeds} --threads 4)
 add_test(NAME recovery.straggler COMMAND fault_sim --straggler --seeds ${stall_seeds} --threads 4)
 add_test(NAME recovery.shares COMMAND fault_sim --shares --seeds ${stall_seeds} --threads 4)
@@ -48,5 +49,5 @@ set_tests_properties(recovery.seeds recovery.stalls recovery.starved recovery.la
                      recovery.cut_while_all_lanes_are_paused recovery.path_setup recovery.queued
                      recovery.queued_cut recovery.queued_pair recovery.queued_unevenly recovery.local
                      recovery.straggler recovery.last_free_after_a_pause
-                     recovery.long_results recovery.shares
+                     recovery.long_results recovery.shares recovery.paused_again
                      PROPERTIES LABELS recovery PROCESSORS 4)

@@ -109,8 +109,10 @@ class Checker {
     require(!previous || (previous->result && previous->returned_at <= call.returned_at),
             "order: success before the previous call's");
     require(call.returned_at >= last_start_, "entry: success before every rank had started");
-    if (history_.strikes.size() != 1 || scenario_.hostile_network()) return;
-    const Time resumed_at = history_.strikes[0].ends_at();
+    const size_t judged = scenario_.judged_pause.value_or(0);
+    if (history_.strikes.size() <= judged || scenario_.hostile_network()) return;
+    if (history_.strikes.size() != 1 && !scenario_.judged_pause) return;
+    const Time resumed_at = history_.strikes[judged].ends_at();
     require(!(doubted_at_ < resumed_at && resumed_at <= call.returned_at &&
               stopped_during(rank_, doubted_at_, doubted_at_)),
             "pause: success after others had given up");

@@ -5,6 +5,7 @@
 //   fault_sim --like 123 --seeds 200     the job and faults of that seed, in other interleavings
 //   fault_sim --stalls --seeds 20000     the same jobs, with one path stalled and no other fault
 //   fault_sim --starved --seeds 20000    the same jobs, with control threads kept waiting
+//   fault_sim --paused-again             three long pauses in a row, and alarms that are lost
 //   fault_sim --local --seeds 20000      the same jobs, with local completion
 //   fault_sim --straggler --seeds 20000  those, with a node that is sent the others' sums ahead
 //   fault_sim --shares --seeds 20000     any of those, with nodes that decline their shares
@@ -40,6 +41,7 @@ struct Options {
   bool uneven = false;
   bool stalls = false;
   bool starved = false;
+  bool paused_again = false;
   bool local = false;
   bool straggler = false;
   bool shares = false;
@@ -144,6 +146,7 @@ Scenario scenario_of(const Options& options, uint64_t seed) {
   if (options.queued_ms != 0) return queued_scenario(seed, options.queued_ms * 1ms);
   if (options.long_results) return long_results_scenario(seed);
   if (options.starved) return starved_scenario(seed);
+  if (options.paused_again) return paused_again_scenario(seed);
   if (options.shares) return shares_scenario(seed);
   if (options.straggler) return straggler_scenario(seed);
   if (options.local) return local_scenario(seed);
@@ -207,6 +210,7 @@ int main(int argc, char** argv) {
   app.add_flag("--uneven", options.uneven, "Let only some nodes have so long a queue")
       ->needs(queued);
   app.add_flag("--stalls", options.stalls, "Stall one path, in place of the seed's faults");
+  app.add_flag("--paused-again", options.paused_again, "Pause the job, and soon a quorum again");
   app.add_flag("--starved", options.starved, "Starve control threads, in place of those faults");
   app.add_flag("--local", options.local, "Use results as soon as they are ready");
   app.add_flag("--straggler", options.straggler, "The same, and plan with a straggler");

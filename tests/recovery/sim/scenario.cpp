@@ -200,6 +200,34 @@ Scenario starved_scenario(uint64_t seed) {
   return scenario;
 }
 
+Scenario paused_again_scenario(uint64_t seed) {
+  Scenario scenario = small_scenario(seed);
+  Dice dice(mix(seed, 8));
+  scenario.ranks_by_node.resize(dice.between(3, 9), scenario.ranks_by_node.front());
+  const Layout layout = protocol::layout_of(scenario.ranks_by_node);
+  // Nothing tells of ranks that gave up unheard and have exited since.
+  scenario.habits.assign(layout.rank_count(), {.leaves_after = dice.up_to(6s), .exits_after = 6s});
+  scenario.calls.insert(scenario.calls.begin(), 4, {dice.one_of({1U, 100U}), false});
+  scenario.worst_lateness = 1ms;
+  Fault first{Kind::kPause, {}, {}, dice.between(1500ms, 2s), Anchor::kLastEntry, 2};
+  Fault again{Kind::kPause, {}, {}, dice.between(2s, 4s), Anchor::kLastEntry, 4};
+  again.delay = dice.up_to(2 * scenario.worst_latency);
+  Fault cut{Kind::kCut, {}, {}, again.lasts - 200ms, Anchor::kPreviousFault};
+  cut.delay = 100ms;
+  const NodeId paused = dice.between(layout.node_count() / 2 + 1, layout.node_count() - 1);
+  for (Rank rank = 0; rank < layout.rank_count(); ++rank) {
+    first.ranks.push_back(rank);
+    if (layout.node_of(rank) < paused) again.ranks.push_back(rank);
+  }
+  for (NodeId from = paused; from < layout.node_count(); ++from) {
+    for (NodeId to = 0; to < paused; ++to) cut.links.emplace_back(from, to);
+  }
+  scenario.faults = {first, first, again, cut};
+  scenario.faults[1].seq = 3;
+  scenario.judged_pause = 2;
+  return scenario;
+}
+
 Scenario local_scenario(uint64_t seed) {
   Scenario scenario = small_scenario(seed);
   scenario.local_completion = true;

@@ -80,6 +80,10 @@ struct Scenario {
   // All watchdog threads of a node but one may wait this long for a core.
   Duration worst_starvation{0};
 
+  // The pause after which no rank may succeed at what others gave up meanwhile. By default, a
+  // pause is judged only if it is the only fault.
+  std::optional<size_t> judged_pause;
+
   // Whether allocations fail now and then in watchdog threads.
   bool scarce_memory = false;
 
@@ -103,6 +107,8 @@ Scenario small_scenario(uint64_t seed);
 Scenario stall_scenario(uint64_t seed);
 // The same job without faults, in which watchdog threads wait for a core for up to 3 s.
 Scenario starved_scenario(uint64_t seed);
+// A job that is paused twice as a whole, and then but for a few nodes, whose alarms are lost.
+Scenario paused_again_scenario(uint64_t seed);
 // The same job with local completion. Most have more vectors, and many a fault aimed at readiness.
 Scenario local_scenario(uint64_t seed);
 // That job with a straggler, who is usually last indeed, and often lost just as it is ready.
