@@ -11,7 +11,8 @@
    Their word may be lost, so a quarantine follows the pause (src/protocol/recovery/quarantine.hpp).
    It ends when a silence would have been noticed, or when every other node has said that it is not
    frozen, in answer to a question that was put after the pause. Any rank of the node may have asked.
-   Of the other nodes, one stands for the rest of the quorum, and one for those that give up.
+   Of the other nodes, one stands for the rest of the quorum, and one for those that give up. These can
+   still be asked for the outcome: if they have exited and all their word is lost, nothing tells of it.
 
    Checked: the rank succeeds at such a call only if the pause struck between its look at the clock
    and its return from that call, or from a later one. BUG_NO_EXCEPTION shows that this one case

@@ -14,10 +14,16 @@ out as before. `models/resume.pml` now has lost alarms, the quarantine and the i
 `fault_sim --starved` passed 320,000 new seeds. Its other modes of small jobs passed 20,000 each, except for two seeds of `--queued 110 --cut`, which fail
 in the same way without the change.
 
-**Cost.** A new kind of datagram, and two more words on the recovery board. After repeated pauses, each node asks all others, 64 of them every 50 ms and
-each up to ten times. So the bug remains where a process has more to ask than a slice allows: about 900 pairs of a communicator and a node in 0.7 s.
-`faults.hundreds_of_communicators_make_progress_between_long_pauses` shows that. Nothing completes in the slice after the first pause.
+**Cost.** A new kind of datagram, and two more words on the recovery board. After repeated pauses, each node asks all others, 64 of them every 50 ms.
+The bug remains in communicators of over 160 nodes, and where a process has more to ask than a slice allows: about 900 pairs of a communicator and a node in 0.7 s.
+`faults.hundreds_of_communicators_make_progress_between_long_pauses` shows the latter. Nothing completes in the slice after the first pause.
 
 **What failed.** The word of a quorum is not enough: ranks give up because they lack a quorum, so it is the paused quorum that must hear from the rest.
 The model shows it (`BUG_A_QUORUM_IS_ENOUGH`). Asking a node's ranks in turn, at doubling intervals, failed 2 starved seeds of 20,000, both with 40% loss:
 most ranks that were asked were starved too. The inquiry now keeps its pace, and returns to the rank that last answered.
+
+A second reading found that ten questions from every node crowd out the alarm, at a node that stays paused. With 64 nodes, 750 datagrams came before it
+and not 120, where a socket usually holds 500. All nodes together now leave at most 160 questions with a silent one, whatever the number of communicators
+(`recovery.StopAndGo.InquiriesDoNotCrowdOutTheVerdictOnARankThatStaysPaused`). It also found that `fault_sim` never judged a success after an inquiry, since it held
+only a lone pause to that promise. `--paused-again` does, and catches three bugs planted in the inquiry. If the ranks that gave up unheard have also exited,
+the resumed quorum can succeed at their call, with or without the inquiry: [the guarantees](../../docs/guarantees.md) name that case, and this mode leaves it out.

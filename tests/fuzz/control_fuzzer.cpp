@@ -13,7 +13,14 @@ using namespace std::chrono_literals;
 
 // Whatever a supervisor has been told, what it says must be readable.
 struct CheckingSink : DatagramSink {
-  void send(JobRank /*to*/, ByteView datagram) override { LC_CHECK(decode_message(datagram)); }
+  void send(JobRank /*to*/, ByteView datagram) override {
+    const std::optional<Message> message = decode_message(datagram);
+    LC_CHECK(message);
+    if (const Inquiry* inquiry = std::get_if<Inquiry>(&*message))
+      answer = encode(Inquiry{inquiry->comm, inquiry->began_at, true});
+  }
+
+  Bytes answer;  // To its latest inquiry, which the fuzzer would not guess.
 };
 
 void check_round_trip(ByteView datagram) {
@@ -30,11 +37,12 @@ void run(FuzzedDataProvider& input) {
   CheckingSink sink;
   Supervisor supervisor(Timing(2s, 2s), sink);
   supervisor.watch({0, 0, layout, members, &memory.ledger(), memory.board()});
-  for (Time now{0}; input.remaining_bytes() > 0; now += 150ms) {
+  // Answers to an inquiry count only after two long pauses.
+  for (Time now{0}; input.remaining_bytes() > 0; now += input.ConsumeBool() ? 1600ms : 150ms) {
     const auto from = input.ConsumeIntegralInRange<JobRank>(1, 5);
     const auto datagram = input.ConsumeBytes<std::byte>(input.ConsumeIntegral<uint8_t>());
     check_round_trip(datagram);
-    supervisor.handle_datagram(from, datagram, now);
+    supervisor.handle_datagram(from, datagram.empty() ? Bytes(sink.answer) : datagram, now);
     supervisor.advance(now);
   }
 }
