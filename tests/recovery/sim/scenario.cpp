@@ -208,6 +208,8 @@ Scenario paused_again_scenario(uint64_t seed) {
   // Nothing tells of ranks that gave up unheard and have exited since.
   scenario.habits.assign(layout.rank_count(), {.leaves_after = dice.up_to(6s), .exits_after = 6s});
   scenario.calls.insert(scenario.calls.begin(), 4, {dice.one_of({1U, 100U}), false});
+  // A rank that has freed the communicator before the pause takes others with it, and rightly.
+  scenario.calls.back().computes_for = 500ms;
   scenario.worst_lateness = 1ms;
   Fault first{Kind::kPause, {}, {}, dice.between(1500ms, 2s), Anchor::kLastEntry, 2};
   Fault again{Kind::kPause, {}, {}, dice.between(2s, 4s), Anchor::kLastEntry, 4};
