@@ -156,7 +156,7 @@ Scenario scenario_of(const Options& options, uint64_t seed) {
 bool run_seed(const Options& options, uint64_t seed, CommStats& stats) {
   *fmt::format_to(seed_note, "FAILED seed {}: aborted\n", seed) = '\0';
   Scenario scenario = scenario_of(options, options.like.value_or(seed));
-  scenario.seed = seed;
+  if (options.like) scenario.seed = seed;
   if (options.path_setup) scenario.path_setup = 15s;
   scenario.scarce_memory = options.scarce_memory;
   scenario.uneven_queues = options.uneven;
