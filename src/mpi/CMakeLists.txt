@@ -15,6 +15,7 @@ function(lc_mpi_shim name package)
     comm_pool.cpp
     communicator.cpp
     directory.cpp
+    group_calls.cpp
     intercepted_call.cpp
     interpose_collectives.cpp
     interpose_files.cpp

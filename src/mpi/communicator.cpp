@@ -16,16 +16,7 @@ constexpr size_t kFewInUse = 8;
 
 // Nothing if some are from another job.
 std::optional<std::vector<int>> world_ranks_of(MPI_Comm comm, int size) {
-  MPI_Group group = MPI_GROUP_NULL;
-  MPI_Group world = MPI_GROUP_NULL;
-  PMPI_Comm_group(comm, &group);
-  PMPI_Comm_group(MPI_COMM_WORLD, &world);
-  std::vector<int> ranks(size);
-  std::vector<int> world_ranks(size);
-  std::iota(ranks.begin(), ranks.end(), 0);
-  PMPI_Group_translate_ranks(group, size, ranks.data(), world, world_ranks.data());
-  PMPI_Group_free(&group);
-  PMPI_Group_free(&world);
+  std::vector<int> world_ranks = world_ranks_in(comm, size);
   if (std::ranges::count(world_ranks, MPI_UNDEFINED) > 0) return std::nullopt;
   return world_ranks;
 }
@@ -77,6 +68,20 @@ Neighbourhood distributed_graph_neighbours(MPI_Comm comm) {
 }
 
 }  // namespace
+
+std::vector<int> world_ranks_in(MPI_Comm comm, int size) {
+  MPI_Group group = MPI_GROUP_NULL;
+  MPI_Group world = MPI_GROUP_NULL;
+  PMPI_Comm_group(comm, &group);
+  PMPI_Comm_group(MPI_COMM_WORLD, &world);
+  std::vector<int> ranks(size);
+  std::vector<int> world_ranks(size);
+  std::iota(ranks.begin(), ranks.end(), 0);
+  PMPI_Group_translate_ranks(group, size, ranks.data(), world, world_ranks.data());
+  PMPI_Group_free(&group);
+  PMPI_Group_free(&world);
+  return world_ranks;
+}
 
 Communicator::Communicator(lc_comm* world)
     : comm_(MPI_COMM_WORLD),

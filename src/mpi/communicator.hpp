@@ -68,4 +68,7 @@ class Communicator {
 // Calls the error handler of `comm` with a code of the shim's own class, whose string is `text`.
 int raise_on(MPI_Comm comm, const std::string& text);
 
+// With MPI_UNDEFINED for the ranks of another job.
+std::vector<int> world_ranks_in(MPI_Comm comm, int size);
+
 }  // namespace lc::mpi

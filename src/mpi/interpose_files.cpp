@@ -1,51 +1,21 @@
 // MPI-IO. It always goes to MPI, and is seen for the sake of loss_alarm.hpp and MPI_Waitall.
 
-#include <set>
-
 #include "mpi/forwarding.hpp"
-#include "mpi/loss_alarm.hpp"
+#include "mpi/group_calls.hpp"
 #include "mpi/session.hpp"
 
 namespace {
 
 using lc::mpi::LossAlarm;
 using lc::mpi::Session;
-
-// The open files whose calls may wait for a lost rank. A rank's own file is not among them, nor one
-// that survivors have opened: a long call on those may be writing the checkpoint.
-class SharedFiles {
- public:
-  static SharedFiles& instance() {
-    static auto* const only = new SharedFiles;
-    return *only;
-  }
-
-  void add(MPI_File file) {
-    const std::lock_guard lock(mutex_);
-    files_.insert(file);
-  }
-  // Each returns whether the file was among them.
-  bool remove(MPI_File file) {
-    const std::lock_guard lock(mutex_);
-    return files_.erase(file) > 0;
-  }
-  bool contains(MPI_File file) {
-    const std::lock_guard lock(mutex_);
-    return files_.contains(file);
-  }
-
- private:
-  std::mutex mutex_;
-  std::set<MPI_File> files_;
-};
+using Files = lc::mpi::Memberships<MPI_File>;
 
 template <typename Call>
-int access(bool watched, Call call) {
-  const auto inside = [&] {
+auto marked(Call call) {
+  return [call] {
     const LossAlarm::InFileCall mark;
     return call();
   };
-  return watched ? LossAlarm::instance().watch_over(inside) : inside();
 }
 
 int note_request(int code, const MPI_Request* request) {
@@ -57,26 +27,23 @@ int note_request(int code, const MPI_Request* request) {
 
 }  // namespace
 
-LC_INTERPOSE(File_open, MPI_Comm comm, const char* name, int mode, MPI_Info hints, MPI_File* file) {
-  const auto open = [&] { return LC_REAL(File_open)(comm, name, mode, hints, file); };
-  if (comm == MPI_COMM_NULL) return open();
-  int size = 0;
-  PMPI_Comm_size(comm, &size);
-  const int code = access(size > 1, open);
-  if (code == MPI_SUCCESS && size > 1 && !LossAlarm::instance().has_sounded())
-    SharedFiles::instance().add(*file);
-  return code;
+LC_WRAP(File_open, 5) {
+  return Files::instance().make(a0, a4, marked([&] { return LC_FORWARD(File_open, 5); }));
 }
 
-LC_INTERPOSE(File_close, MPI_File* file) {
-  const auto close = [&] { return LC_REAL(File_close)(file); };
-  return file ? access(SharedFiles::instance().remove(*file), close) : close();
+LC_WRAP(File_close, 1) {
+  return Files::instance().free(a0, marked([&] { return LC_FORWARD(File_close, 1); }));
 }
 
-#define LC_SHARED(Name, count)                                     \
-  LC_WRAP(File_##Name, count) {                                    \
-    return access(SharedFiles::instance().contains(a0),            \
-                  [&] { return LC_FORWARD(File_##Name, count); }); \
+#define LC_SHARED(Name, count)                                                                \
+  LC_WRAP(File_##Name, count) {                                                               \
+    return Files::instance().use(a0, marked([&] { return LC_FORWARD(File_##Name, count); })); \
+  }
+
+// Needs no other rank, and so is not watched.
+#define LC_ALONE(Name, count)                                        \
+  LC_WRAP(File_##Name, count) {                                      \
+    return marked([&] { return LC_FORWARD(File_##Name, count); })(); \
   }
 
 #define LC_BEGUN(Name, count, request) \
@@ -86,14 +53,14 @@ LC_INTERPOSE(File_close, MPI_File* file) {
   LC_SHARED(read_all##suffix, 5)            \
   LC_SHARED(read_at_all##suffix, 6)         \
   LC_SHARED(read_ordered##suffix, 5)        \
-  LC_SHARED(read_shared##suffix, 5)         \
+  LC_ALONE(read_shared##suffix, 5)          \
   LC_SHARED(read_all_begin##suffix, 4)      \
   LC_SHARED(read_at_all_begin##suffix, 5)   \
   LC_SHARED(read_ordered_begin##suffix, 4)  \
   LC_SHARED(write_all##suffix, 5)           \
   LC_SHARED(write_at_all##suffix, 6)        \
   LC_SHARED(write_ordered##suffix, 5)       \
-  LC_SHARED(write_shared##suffix, 5)        \
+  LC_ALONE(write_shared##suffix, 5)         \
   LC_SHARED(write_all_begin##suffix, 4)     \
   LC_SHARED(write_at_all_begin##suffix, 5)  \
   LC_SHARED(write_ordered_begin##suffix, 4) \

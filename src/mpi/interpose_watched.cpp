@@ -2,23 +2,41 @@
 // MPI, and are seen only for the sake of loss_alarm.hpp.
 
 #include "mpi/forwarding.hpp"
-#include "mpi/loss_alarm.hpp"
+#include "mpi/group_calls.hpp"
 
 using lc::mpi::LossAlarm;
+using Windows = lc::mpi::Memberships<MPI_Win>;
 
 #define LC_WATCHED(Name, count)                                                       \
   LC_WRAP(Name, count) {                                                              \
     return LossAlarm::instance().watch_over([&] { return LC_FORWARD(Name, count); }); \
   }
 
-#define LC_COUNTED_CALLS(suffix)             \
-  LC_WATCHED(Win_create##suffix, 6)          \
-  LC_WATCHED(Win_allocate##suffix, 6)        \
-  LC_WATCHED(Win_allocate_shared##suffix, 6) \
-  LC_WATCHED(Put##suffix, 8)                 \
-  LC_WATCHED(Get##suffix, 8)                 \
-  LC_WATCHED(Accumulate##suffix, 9)          \
-  LC_WATCHED(Get_accumulate##suffix, 12)     \
+#define LC_MAKES_WINDOW(Name, count, comm, made)                                          \
+  LC_WRAP(Name, count) {                                                                  \
+    return Windows::instance().make(comm, made, [&] { return LC_FORWARD(Name, count); }); \
+  }
+
+#define LC_ON_WINDOW(Name, count, window)                                            \
+  LC_WRAP(Name, count) {                                                             \
+    return Windows::instance().use(window, [&] { return LC_FORWARD(Name, count); }); \
+  }
+
+// Survivors may take their time to start a replacement.
+#define LC_MEETS_ANOTHER_JOB(Name, count, comm)                  \
+  LC_WRAP(Name, count) {                                         \
+    const lc::mpi::GroupCall watched(lc::mpi::members_of(comm)); \
+    return LC_FORWARD(Name, count);                              \
+  }
+
+#define LC_COUNTED_CALLS(suffix)                          \
+  LC_MAKES_WINDOW(Win_create##suffix, 6, a4, a5)          \
+  LC_MAKES_WINDOW(Win_allocate##suffix, 6, a3, a5)        \
+  LC_MAKES_WINDOW(Win_allocate_shared##suffix, 6, a3, a5) \
+  LC_ON_WINDOW(Put##suffix, 8, a7)                        \
+  LC_ON_WINDOW(Get##suffix, 8, a7)                        \
+  LC_ON_WINDOW(Accumulate##suffix, 9, a8)                 \
+  LC_ON_WINDOW(Get_accumulate##suffix, 12, a11)           \
   LC_WATCHED(Buffer_detach##suffix, 2)
 
 LC_COUNTED_CALLS()
@@ -26,27 +44,34 @@ LC_COUNTED_CALLS()
 LC_COUNTED_CALLS(_c)
 #endif
 
-LC_WATCHED(Win_create_dynamic, 3)
-LC_WATCHED(Win_free, 1)
-LC_WATCHED(Win_set_info, 2)
-LC_WATCHED(Win_fence, 2)
-LC_WATCHED(Win_start, 3)
-LC_WATCHED(Win_complete, 1)
-LC_WATCHED(Win_wait, 1)
-LC_WATCHED(Win_lock, 4)
-LC_WATCHED(Win_unlock, 2)
-LC_WATCHED(Win_lock_all, 2)
-LC_WATCHED(Win_unlock_all, 1)
-LC_WATCHED(Win_flush, 2)
-LC_WATCHED(Win_flush_all, 1)
-LC_WATCHED(Win_flush_local, 2)
-LC_WATCHED(Win_flush_local_all, 1)
-LC_WATCHED(Fetch_and_op, 7)
-LC_WATCHED(Compare_and_swap, 7)
+LC_MAKES_WINDOW(Win_create_dynamic, 3, a1, a2)
+LC_ON_WINDOW(Win_set_info, 2, a0)
+LC_ON_WINDOW(Win_fence, 2, a1)
+LC_ON_WINDOW(Win_start, 3, a2)
+LC_ON_WINDOW(Win_complete, 1, a0)
+LC_ON_WINDOW(Win_wait, 1, a0)
+LC_ON_WINDOW(Win_lock, 4, a3)
+LC_ON_WINDOW(Win_unlock, 2, a1)
+LC_ON_WINDOW(Win_lock_all, 2, a1)
+LC_ON_WINDOW(Win_unlock_all, 1, a0)
+LC_ON_WINDOW(Win_flush, 2, a1)
+LC_ON_WINDOW(Win_flush_all, 1, a0)
+LC_ON_WINDOW(Win_flush_local, 2, a1)
+LC_ON_WINDOW(Win_flush_local_all, 1, a0)
+LC_ON_WINDOW(Fetch_and_op, 7, a6)
+LC_ON_WINDOW(Compare_and_swap, 7, a6)
+LC_MEETS_ANOTHER_JOB(Comm_spawn, 8, a5)
+LC_MEETS_ANOTHER_JOB(Comm_spawn_multiple, 9, a6)
+LC_MEETS_ANOTHER_JOB(Comm_accept, 5, a3)
+LC_MEETS_ANOTHER_JOB(Comm_connect, 5, a3)
 #if MPI_VERSION >= 4
 LC_WATCHED(Comm_create_from_group, 5)
 LC_WATCHED(Intercomm_create_from_groups, 8)
 #endif
+
+LC_WRAP(Win_free, 1) {
+  return Windows::instance().free(a0, [&] { return LC_FORWARD(Win_free, 1); });
+}
 
 LC_INTERPOSE(Win_test, MPI_Win window, int* done) {
   const int code = LC_REAL(Win_test)(window, done);

@@ -9,7 +9,9 @@
 #include <cstdlib>
 #include <ctime>
 
+#include "latecomer/extension.h"
 #include "mpi/communicator.hpp"
+#include "mpi/group_calls.hpp"
 
 namespace lc::mpi {
 
@@ -55,10 +57,14 @@ void LossAlarm::watch(lc_comm* world) {
   PMPI_Comm_get_errhandler(MPI_COMM_WORLD, &initial);
   note_handler(MPI_COMM_WORLD, initial);
   PMPI_Errhandler_free(&initial);
-  const auto on_failure = [](lc_cause cause, const char* text, void* self) {
-    if (cause == LC_CAUSE_LOST) static_cast<LossAlarm*>(self)->sound(text);
+  const size_t size = lc_comm_size(world);
+  survives_ = {new int[size](), size};
+  const auto on_failure = [](lc_cause cause, const char* text, void* failed) {
+    if (cause != LC_CAUSE_LOST) return;
+    lc_find_survivors(static_cast<lc_comm*>(failed), only.survives_.data());
+    only.sound(text);
   };
-  lc_comm_on_failure(world, on_failure, this);
+  lc_comm_on_failure(world, on_failure, world);
 }
 
 void LossAlarm::note_handler(MPI_Comm comm, MPI_Errhandler handler) {
@@ -94,7 +100,9 @@ void LossAlarm::end_job_when_stuck() const {
     const uint64_t before = std::exchange(ended, calls_ended_);
     const bool same_call = before == ended && calls_begun_ > ended;
     if (program_handles_errors() && !same_call) stuck_for = {};
-    if (stuck_for >= (program_handles_errors() ? patience() : kPatienceAtFirst))
+    const Duration longest =
+        std::max(stuck_for, GroupCall::count_stuck_time(survives_, kLookPeriod));
+    if (longest >= (program_handles_errors() ? patience() : kPatienceAtFirst))
       end_job(text_.data());
     stuck_for += kLookPeriod;
   }

@@ -14,6 +14,7 @@
 // time, in which the survivors can still talk to each other.
 
 #include <atomic>
+#include <span>
 #include <utility>
 
 #include "base/clock.hpp"
@@ -96,7 +97,9 @@ class LossAlarm {
   std::atomic<bool> finalized_ = false;
   std::atomic<uint64_t> calls_begun_ = 0;  // Of those that are watched.
   std::atomic<uint64_t> calls_ended_ = 0;
-  std::array<char, 1024> text_{};  // Written once, before `lost_`.
+  // Both are written once, before `lost_`.
+  std::array<char, 1024> text_{};
+  std::span<int> survives_;  // By rank.
 };
 
 }  // namespace lc::mpi

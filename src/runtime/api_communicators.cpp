@@ -149,6 +149,20 @@ lc_status lc_comm_on_failure(lc_comm* comm, lc_failure_fn notify, void* context)
   return guarded(__func__, comm, [&] { unwrap(comm).monitor().listen({notify, context}); });
 }
 
+void lc_find_survivors(lc_comm* comm, int* survives) {
+  const lc::protocol::Outcome* outcome = unwrap(comm).monitor().outcome();
+  if (outcome == nullptr) return;
+  const int self = lc_comm_rank(comm);
+  const auto blamed = [&](int rank) {
+    return std::ranges::count(outcome->complaint.blamed, static_cast<lc::Rank>(rank)) > 0;
+  };
+  for (int rank = 0; rank < lc_comm_size(comm); ++rank) {
+    // Without a quorum, the list of suspects on other nodes may be incomplete.
+    const bool known = outcome->agreed || lc_comm_node(comm, rank) == lc_comm_node(comm, self);
+    survives[rank] = rank == self || (known && !blamed(self) && !blamed(rank)) ? 1 : 0;
+  }
+}
+
 lc_status lc_comm_abort(lc_comm* comm) {
   return guarded(__func__, comm, [&] { unwrap(comm).abort("it called lc_comm_abort"); });
 }

@@ -20,15 +20,21 @@ static double now_s(void) {
 static MPI_Comm side, bridge;
 static MPI_Win window;
 static MPI_File file;
+static int exposed;
 
 static void prepare(int rank, int victim, const char* calls) {
   const MPI_Comm world = MPI_COMM_WORLD;
-  static int exposed;
   if (strstr(calls, "intercomm")) {
     MPI_Comm_split(world, rank == victim, 0, &side);
     MPI_Intercomm_create(side, 0, world, rank == victim ? 0 : victim, 1, &bridge);
   }
-  if (strstr(calls, "fence"))
+  if (strstr(calls, "checkpoint")) {
+    MPI_Comm_split(world, rank == victim, 0, &side);
+    if (rank == victim) return;
+    MPI_Win_create(&exposed, sizeof exposed, 1, MPI_INFO_NULL, side, &window);
+    MPI_File_open(side, getenv("FILE"), MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
+  }
+  if (strstr(calls, "fence") || strstr(calls, "fetch"))
     MPI_Win_create(&exposed, sizeof exposed, 1, MPI_INFO_NULL, world, &window);
   if (strstr(calls, "file"))
     MPI_File_open(world, getenv("FILE"), MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
@@ -41,6 +47,32 @@ static int test_beside_a_sum(MPI_Request receive) {
   MPI_Iallreduce(MPI_IN_PLACE, &sum, 1, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD, &requests[1]);
   int done = 0, code = MPI_SUCCESS;
   while (code == MPI_SUCCESS && !done) code = MPI_Testall(2, requests, &done, statuses);
+  return code;
+}
+
+/* Rank 0 waits for the other survivors: as the loss is found, and then for longer than a wait may
+ * take once it has had the error. */
+static int write_checkpoint(int victim) {
+  int rank, in, found = 0;
+  MPI_Comm_rank(side, &rank);
+  while (rank != 0 && MPI_Iprobe(victim, 0, MPI_COMM_WORLD, &found, MPI_STATUS_IGNORE) == 0) {
+  }
+  if (rank != 0) sleep(1);
+  MPI_Win_fence(0, window);
+  MPI_Win_free(&window);
+  if (rank == 0) MPI_Recv(&in, 1, MPI_INT, victim, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  if (rank != 0) sleep(2);
+  const int code = MPI_File_write_ordered(file, &"ab"[rank], 1, MPI_CHAR, MPI_STATUS_IGNORE);
+  return code != MPI_SUCCESS ? code : MPI_File_close(&file);
+}
+
+/* As if for a lock that the victim holds. */
+static int fetch_until_set(void) {
+  int seen = 0, code = MPI_Win_lock_all(MPI_MODE_NOCHECK, window);
+  while (code == MPI_SUCCESS && !seen) {
+    code = MPI_Fetch_and_op(NULL, &seen, MPI_INT, 0, 0, MPI_NO_OP, window);
+    if (code == MPI_SUCCESS) code = MPI_Win_flush(0, window);
+  }
   return code;
 }
 
@@ -64,6 +96,9 @@ static int block_on(int victim, const char* call) {
   if (!strcmp(call, "nothing")) return pause();
   if (!strcmp(call, "fence")) return MPI_Win_fence(0, window);
   if (!strcmp(call, "file")) return MPI_File_set_size(file, 8);
+  if (!strcmp(call, "checkpoint")) return write_checkpoint(victim);
+  if (!strcmp(call, "fetch")) return fetch_until_set();
+  if (!strcmp(call, "accept")) return MPI_Comm_accept("", MPI_INFO_NULL, victim, world, &bridge);
   while (!strcmp(call, "iprobe") && code == MPI_SUCCESS)
     code = MPI_Iprobe(victim, 0, world, &done, &status);
   if (code != MPI_SUCCESS) return code;

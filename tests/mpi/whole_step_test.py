@@ -114,6 +114,12 @@ class Errors:
                                          "LATECOMER_MPI_CALLS=all")
                 self.assert_job_ends(stopped_at, "rank 2 .*cannot be interrupted")
 
+    def test_survivors_may_wait_for_each_other_on_their_own_file_and_window(self):
+        file = Path(self.scratch) / "file"
+        self.freeze(3, 3, "return", "checkpoint", [2], f"FILE={file}")
+        self.await_lines(r"returned [01] ", 2)
+        self.assertEqual(file.read_text(), "ab")
+
 
 class Guide:
     def play(self, nodes, move, late_ms, steps, *settings):
@@ -139,6 +145,11 @@ class Guide:
 
 class OpenMpiErrors(Errors, ProgramTest):
     mpi = "openmpi"
+
+    # Debian's MPICH cannot connect jobs.
+    def test_a_meeting_with_another_job_that_cannot_return_ends_the_job(self):
+        stopped_at = self.freeze(3, 3, "return", "accept,accept,nothing", [2])
+        self.assert_job_ends(stopped_at, "rank 2 .*cannot be interrupted")
 
 
 class MpichErrors(Errors, ProgramTest):
