@@ -21,6 +21,14 @@ int block_in_mpi(Blocking blocking) {
   return wait_clock.time([&] { return LossAlarm::instance().watch_over(blocking); });
 }
 
+// For a call that looks once and sets `found`. MPI reads what has arrived only after it has looked.
+// Its own collectives read too, and programs count on finding what was sent before one of those.
+template <typename Look>
+int look_twice(const int* found, Look look) {
+  const int code = look();
+  return code != MPI_SUCCESS || *found != 0 ? code : look();
+}
+
 }  // namespace lc::mpi
 
 #define LC_BLOCKING(call) lc::mpi::block_in_mpi([&] { return call; })

@@ -42,12 +42,11 @@ GroupCall::~GroupCall() {
   std::erase(open_calls().calls, this);
 }
 
-Duration GroupCall::count_stuck_time(std::span<const int> survives, Duration period) {
+Duration GroupCall::count_stuck_time(Duration period) {
   const std::lock_guard lock(open_calls().mutex);
   Duration longest{0};
   for (GroupCall* call : open_calls().calls) {
-    if (std::ranges::all_of(*call->members_, [&](int rank) { return survives[rank] != 0; }))
-      continue;
+    if (!LossAlarm::instance().has_lost_any(*call->members_)) continue;
     longest = std::max(longest, call->stuck_for_);
     call->stuck_for_ += period;
   }

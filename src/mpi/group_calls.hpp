@@ -6,7 +6,6 @@
 #include <map>
 #include <memory>
 #include <mutex>
-#include <span>
 #include <vector>
 
 #include "mpi/loss_alarm.hpp"
@@ -26,7 +25,7 @@ class GroupCall {
   ~GroupCall();
 
   // Adds `period` to the calls that have a lost member. Returns the longest that one had before.
-  static Duration count_stuck_time(std::span<const int> survives, Duration period);
+  static Duration count_stuck_time(Duration period);
 
  private:
   Members members_;

@@ -21,11 +21,28 @@ auto marked(Call call) {
 int note_request(int code, const MPI_Request* request) {
   Session* session = Session::current();
   if (code == MPI_SUCCESS && session && *request != MPI_REQUEST_NULL)
-    session->requests().add_file_request(*request);
+    session->requests().add_polled_request(*request);
   return code;
 }
 
 }  // namespace
+
+// A program may make requests of the kind that ROMIO does. That uses the PMPIX_ names.
+#ifdef MPICH
+extern "C" [[gnu::visibility("default")]] int MPIX_Grequest_start(
+    MPI_Grequest_query_function* query, MPI_Grequest_free_function* release,
+    MPI_Grequest_cancel_function* cancel, MPIX_Grequest_poll_function* poll,
+    MPIX_Grequest_wait_function* wait, void* state, MPI_Request* request) {
+  const int code = PMPIX_Grequest_start(query, release, cancel, poll, wait, state, request);
+  return poll && wait ? note_request(code, request) : code;
+}
+
+extern "C" [[gnu::visibility("default")]] int MPIX_Grequest_class_allocate(MPIX_Grequest_class kind,
+                                                                           void* state,
+                                                                           MPI_Request* request) {
+  return note_request(PMPIX_Grequest_class_allocate(kind, state, request), request);
+}
+#endif
 
 LC_WRAP(File_open, 5) {
   return Files::instance().make(a0, a4, marked([&] { return LC_FORWARD(File_open, 5); }));

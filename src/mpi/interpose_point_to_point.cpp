@@ -9,6 +9,7 @@
 namespace {
 
 using lc::mpi::block_in_mpi;
+using lc::mpi::look_twice;
 using lc::mpi::LossAlarm;
 
 // Withdraws what an error has left open, as far as MPI can.
@@ -154,15 +155,17 @@ LC_BUFFERED(Bsend, 6)
 LC_BUFFERED(Ibsend, 7)
 
 LC_INTERPOSE(Iprobe, int from, int tag, MPI_Comm comm, int* found, MPI_Status* status) {
-  const int code = LC_REAL(Iprobe)(from, tag, comm, found, status);
+  const auto look = [&] { return LC_REAL(Iprobe)(from, tag, comm, found, status); };
   // A program that calls the library itself would never see an error in the library's probe.
-  if (code != MPI_SUCCESS || *found != 0 || tag == lc::runtime::IdleHook::kRareTag) return code;
-  return LossAlarm::instance().raise_if_untold(comm);
+  if (tag == lc::runtime::IdleHook::kRareTag) return look();
+  const int code = look_twice(found, look);
+  return code != MPI_SUCCESS || *found != 0 ? code : LossAlarm::instance().raise_if_untold(comm);
 }
 
 LC_INTERPOSE(Improbe, int from, int tag, MPI_Comm comm, int* found, MPI_Message* message,
              MPI_Status* status) {
-  const int code = LC_REAL(Improbe)(from, tag, comm, found, message, status);
+  const int code =
+      look_twice(found, [&] { return LC_REAL(Improbe)(from, tag, comm, found, message, status); });
   return code != MPI_SUCCESS || *found != 0 ? code : LossAlarm::instance().raise_if_untold(comm);
 }
 

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "mpi/blocking_call.hpp"
+#include "mpi/forwarding.hpp"
 #include "mpi/session.hpp"
 
 namespace {
@@ -52,9 +53,9 @@ class WaitInTurn {
   WaitInTurn(int count, MPI_Request* requests, MPI_Status* statuses)
       : requests_(requests), statuses_(statuses), ended_(count) {}
 
-  // File requests go first, as in MPICH, because they advance only while they are waited for.
+  // As in MPICH, those go first that advance only while they are waited for.
   int run(Batch& batch) {
-    int code = wait_for(batch.file_requests());
+    int code = wait_for(batch.polled_requests());
     batch.settle(code == MPI_SUCCESS ? WaitMode::kWait : WaitMode::kTest);
     if (code == MPI_SUCCESS) code = wait_for(std::views::iota(0, static_cast<int>(ended_.size())));
     for (size_t index = 0; reports() && index < ended_.size(); ++index) {
@@ -102,7 +103,38 @@ class WaitInTurn {
   std::vector<bool> ended_;
 };
 
+// Open MPI's MPI_Testany drops the error of a persistent receive, which its MPI_Waitany reports.
+std::atomic<bool> testany_drops_errors = false;
+
+// One look of MPI_Waitany.
+int test_any(int count, MPI_Request* requests, int* index, int* done, MPI_Status* status) {
+  bool any_active = false;
+  for (int i = 0; testany_drops_errors && requests && i < count; ++i) {
+    MPI_Status own{};
+    int completed = 0;
+    const int code = LC_REAL(Testsome)(1, &requests[i], &completed, index, &own);
+    any_active |= completed == 0;
+    if (code == MPI_SUCCESS && completed != 1) continue;
+    const int error = code == MPI_ERR_IN_STATUS ? own.MPI_ERROR : code;
+    if (status != MPI_STATUS_IGNORE) {
+      own.MPI_ERROR = status->MPI_ERROR;
+      *status = own;
+    }
+    *index = i;
+    *done = 1;
+    return error;
+  }
+  return any_active ? MPI_SUCCESS : LC_REAL(Testany)(count, requests, index, done, status);
+}
+
 }  // namespace
+
+#ifdef OPEN_MPI
+LC_WRAP(Recv_init, 7) {
+  testany_drops_errors = true;
+  return LC_FORWARD(Recv_init, 7);
+}
+#endif
 
 LC_INTERPOSE(Wait, MPI_Request* request, MPI_Status* status) {
   Batch batch(known_requests(), 1, request);
@@ -155,7 +187,7 @@ LC_INTERPOSE(Waitany, int count, MPI_Request requests[], int* index, MPI_Status*
   batch.settle(WaitMode::kTest);
   return batch.conclude_one(wait_in_both(
       batch, [&] { return LC_REAL(Waitany)(count, requests, index, status); },
-      [&](int* done) { return LC_REAL(Testany)(count, requests, index, done, status); }));
+      [&](int* done) { return test_any(count, requests, index, done, status); }));
 }
 
 LC_INTERPOSE(Testsome, int count, MPI_Request requests[], int* completed, int indices[],

@@ -1,11 +1,26 @@
 // One-sided calls, and the others that may wait for a rank and cannot be polled. They always go to
 // MPI, and are seen only for the sake of loss_alarm.hpp.
 
+#include "mpi/blocking_call.hpp"
 #include "mpi/forwarding.hpp"
 #include "mpi/group_calls.hpp"
 
 using lc::mpi::LossAlarm;
 using Windows = lc::mpi::Memberships<MPI_Win>;
+
+namespace {
+
+// A loop over calls that each return may still wait for a lost rank, as for a lock in the window.
+template <typename Call>
+int on_window(MPI_Win window, Call call) {
+  const int code = Windows::instance().use(window, call);
+  const LossAlarm& alarm = LossAlarm::instance();
+  if (code != MPI_SUCCESS || !alarm.is_overdue()) return code;
+  const lc::mpi::Members members = Windows::instance().find(window);
+  return members && alarm.has_lost_any(*members) ? alarm.raise(MPI_COMM_WORLD) : code;
+}
+
+}  // namespace
 
 #define LC_WATCHED(Name, count)                                                       \
   LC_WRAP(Name, count) {                                                              \
@@ -17,9 +32,9 @@ using Windows = lc::mpi::Memberships<MPI_Win>;
     return Windows::instance().make(comm, made, [&] { return LC_FORWARD(Name, count); }); \
   }
 
-#define LC_ON_WINDOW(Name, count, window)                                            \
-  LC_WRAP(Name, count) {                                                             \
-    return Windows::instance().use(window, [&] { return LC_FORWARD(Name, count); }); \
+#define LC_ON_WINDOW(Name, count, window)                              \
+  LC_WRAP(Name, count) {                                               \
+    return on_window(window, [&] { return LC_FORWARD(Name, count); }); \
   }
 
 // Survivors may take their time to start a replacement.
@@ -58,6 +73,7 @@ LC_ON_WINDOW(Win_flush, 2, a1)
 LC_ON_WINDOW(Win_flush_all, 1, a0)
 LC_ON_WINDOW(Win_flush_local, 2, a1)
 LC_ON_WINDOW(Win_flush_local_all, 1, a0)
+LC_ON_WINDOW(Win_sync, 1, a0)
 LC_ON_WINDOW(Fetch_and_op, 7, a6)
 LC_ON_WINDOW(Compare_and_swap, 7, a6)
 LC_MEETS_ANOTHER_JOB(Comm_spawn, 8, a5)
@@ -74,7 +90,7 @@ LC_WRAP(Win_free, 1) {
 }
 
 LC_INTERPOSE(Win_test, MPI_Win window, int* done) {
-  const int code = LC_REAL(Win_test)(window, done);
+  const int code = lc::mpi::look_twice(done, [&] { return LC_REAL(Win_test)(window, done); });
   return code != MPI_SUCCESS || *done != 0 ? code
                                            : LossAlarm::instance().raise_if_untold(MPI_COMM_WORLD);
 }

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
@@ -22,6 +23,7 @@ using namespace std::chrono_literals;
 constexpr Duration kLookPeriod = 10ms;
 // Lets a collective that we have taken report first, since it has more to say.
 constexpr Duration kPatienceAtFirst = 40ms;
+constexpr Duration kOverdueAfter = 300ms;
 constexpr Duration kPatienceOnceTold = 1500ms;
 constexpr Duration kPatienceToFinalize = 10s;
 constexpr std::chrono::nanoseconds kLongestAbort = 200ms;
@@ -93,15 +95,20 @@ Duration LossAlarm::patience() const {
 
 int LossAlarm::raise(MPI_Comm comm) const { return raise_on(comm, text_.data()); }
 
-void LossAlarm::end_job_when_stuck() const {
+bool LossAlarm::has_lost_any(std::span<const int> ranks) const {
+  return std::ranges::any_of(ranks, [&](int rank) { return survives_[rank] == 0; });
+}
+
+void LossAlarm::end_job_when_stuck() {
+  const Time overdue_at = monotonic_now() + kOverdueAfter;
   // Counted in looks, so that a pause of this process is not held against a call.
   Duration stuck_for{0};
   for (uint64_t ended = calls_ended_; !finalized_; std::this_thread::sleep_for(kLookPeriod)) {
+    overdue_ = monotonic_now() >= overdue_at;
     const uint64_t before = std::exchange(ended, calls_ended_);
     const bool same_call = before == ended && calls_begun_ > ended;
     if (program_handles_errors() && !same_call) stuck_for = {};
-    const Duration longest =
-        std::max(stuck_for, GroupCall::count_stuck_time(survives_, kLookPeriod));
+    const Duration longest = std::max(stuck_for, GroupCall::count_stuck_time(kLookPeriod));
     if (longest >= (program_handles_errors() ? patience() : kPatienceAtFirst))
       end_job(text_.data());
     stuck_for += kLookPeriod;

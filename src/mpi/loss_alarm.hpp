@@ -69,6 +69,10 @@ class LossAlarm {
   // How long a call may go on after a loss.
   Duration patience() const;
   bool has_told() const { return told_; }
+  // Whether no call has told the program of the loss, though there has been time for one.
+  bool is_overdue() const { return overdue_ && !told_ && has_news(); }
+  // Only once it has sounded.
+  bool has_lost_any(std::span<const int> ranks) const;
   int raise(MPI_Comm comm) const;
   // For a probe that has found nothing: a program that loops over one is blocked as well.
   int raise_if_untold(MPI_Comm comm) const {
@@ -87,12 +91,13 @@ class LossAlarm {
  private:
   static LossAlarm only;
 
-  void end_job_when_stuck() const;
+  void end_job_when_stuck();
 
   std::atomic<bool> handled_ = false;
   std::atomic<bool> world_returns_ = false;
   std::atomic<bool> lost_ = false;
   std::atomic<bool> told_ = false;
+  std::atomic<bool> overdue_ = false;
   std::atomic<bool> finalizing_ = false;
   std::atomic<bool> finalized_ = false;
   std::atomic<uint64_t> calls_begun_ = 0;  // Of those that are watched.

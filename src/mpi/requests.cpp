@@ -46,9 +46,9 @@ int Requests::forget(void* pending) {
   return MPI_SUCCESS;
 }
 
-void Requests::add_file_request(MPI_Request handle) {
+void Requests::add_polled_request(MPI_Request handle) {
   const std::lock_guard lock(mutex_);
-  file_requests_.insert(handle);
+  polled_requests_.insert(handle);
   recount();
 }
 
@@ -60,7 +60,7 @@ Batch::Batch(Requests* requests, int count, const MPI_Request* handles)
     const MPI_Request handle = handles_[index];
     if (const auto ours = requests->by_handle_.find(handle); ours != requests->by_handle_.end())
       members_.emplace_back(index, ours->second);
-    if (requests->file_requests_.contains(handle)) files_.emplace_back(index, handle);
+    if (requests->polled_requests_.contains(handle)) polled_.emplace_back(index, handle);
     if (const auto tested = requests->tested_since_.extract(handle))
       tested_since_ = std::min(tested_since_, tested.mapped());
   }
@@ -68,10 +68,10 @@ Batch::Batch(Requests* requests, int count, const MPI_Request* handles)
 }
 
 Batch::~Batch() {
-  for (const auto& [index, handle] : files_) {
+  for (const auto& [index, handle] : polled_) {
     if (handles_[index] != MPI_REQUEST_NULL) continue;
     const std::lock_guard lock(requests_->mutex_);
-    requests_->file_requests_.extract(handle);
+    requests_->polled_requests_.extract(handle);
     requests_->recount();
   }
 }
@@ -81,8 +81,8 @@ bool Batch::is_all_ours() const {
                          std::ssize(handles_);
 }
 
-std::vector<int> Batch::file_requests() const {
-  const auto indices = files_ | std::views::keys;
+std::vector<int> Batch::polled_requests() const {
+  const auto indices = polled_ | std::views::keys;
   return {indices.begin(), indices.end()};
 }
 

@@ -36,20 +36,20 @@ struct Pending {
 class Requests {
  public:
   MPI_Request add(const std::shared_ptr<Pending>& pending);
-  // One of MPI's own, for collective file access.
-  void add_file_request(MPI_Request handle);
+  // One of MPI's own that advances only while it is waited for, as collective file access does.
+  void add_polled_request(MPI_Request handle);
 
  private:
   friend class Batch;
 
   static int forget(void* pending);
-  void recount() { count_ = by_handle_.size() + file_requests_.size() + tested_since_.size(); }
+  void recount() { count_ = by_handle_.size() + polled_requests_.size() + tested_since_.size(); }
 
   std::mutex mutex_;
   std::unordered_map<MPI_Request, std::shared_ptr<Pending>> by_handle_;
-  std::unordered_multiset<MPI_Request> file_requests_;  // MPI may reuse one before we drop it.
-  std::unordered_map<MPI_Request, Time> tested_since_;  // In vain, and after a loss.
-  std::atomic<size_t> count_ = 0;                       // Of all three.
+  std::unordered_multiset<MPI_Request> polled_requests_;  // MPI may reuse one before we drop it.
+  std::unordered_map<MPI_Request, Time> tested_since_;    // In vain, and after a loss.
+  std::atomic<size_t> count_ = 0;                         // Of all three.
 };
 
 // What the shim knows of the arguments of one wait or test. Its members are those that are ours.
@@ -63,8 +63,8 @@ class Batch {
   bool empty() const { return members_.empty(); }
   // Whether it has members, and nothing else.
   bool is_all_ours() const;
-  // The indices of the requests for collective file access, ascending.
-  std::vector<int> file_requests() const;
+  // The indices of those from `add_polled_request`, ascending.
+  std::vector<int> polled_requests() const;
   void settle(Pending::WaitMode mode);
 
   // For a test that has found nothing after a loss. Returns whether tests of these requests have
@@ -83,7 +83,7 @@ class Batch {
   Requests* requests_;
   std::span<const MPI_Request> handles_;
   Time tested_since_ = kNever;
-  std::vector<std::pair<int, MPI_Request>> files_;
+  std::vector<std::pair<int, MPI_Request>> polled_;
   std::vector<std::pair<int, std::shared_ptr<Pending>>> members_;  // With their indices.
 };
 

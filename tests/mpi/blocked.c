@@ -34,7 +34,13 @@ static void prepare(int rank, int victim, const char* calls) {
     MPI_Win_create(&exposed, sizeof exposed, 1, MPI_INFO_NULL, side, &window);
     MPI_File_open(side, getenv("FILE"), MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
   }
-  if (strstr(calls, "fence") || strstr(calls, "fetch"))
+  int* base;
+  if (strstr(calls, "fetch")) {
+    MPI_Win_allocate(sizeof *base, 1, MPI_INFO_NULL, world, &base, &window);
+    *base = 0;
+    MPI_Win_lock_all(MPI_MODE_NOCHECK, window);
+  }
+  if (strstr(calls, "fence"))
     MPI_Win_create(&exposed, sizeof exposed, 1, MPI_INFO_NULL, world, &window);
   if (strstr(calls, "file"))
     MPI_File_open(world, getenv("FILE"), MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
@@ -68,11 +74,27 @@ static int write_checkpoint(int victim) {
 
 /* As if for a lock that the victim holds. */
 static int fetch_until_set(void) {
-  int seen = 0, code = MPI_Win_lock_all(MPI_MODE_NOCHECK, window);
+  int seen = 0, code = MPI_SUCCESS;
   while (code == MPI_SUCCESS && !seen) {
     code = MPI_Fetch_and_op(NULL, &seen, MPI_INT, 0, 0, MPI_NO_OP, window);
     if (code == MPI_SUCCESS) code = MPI_Win_flush(0, window);
   }
+  return code;
+}
+
+static void stop(void) {
+  printf("stopping %d %f\n", getpid(), now_s());
+  fflush(stdout);
+  raise(SIGSTOP);
+}
+
+/* Once it has had the error, rank 1 stops too, and the others probe for its message. */
+static int lose_another(int victim) {
+  int rank, in, found, code = MPI_SUCCESS;
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  MPI_Recv(&in, 1, MPI_INT, victim, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  if (rank == 1) stop();
+  while (code == MPI_SUCCESS) code = MPI_Iprobe(1, 0, MPI_COMM_WORLD, &found, MPI_STATUS_IGNORE);
   return code;
 }
 
@@ -97,6 +119,7 @@ static int block_on(int victim, const char* call) {
   if (!strcmp(call, "fence")) return MPI_Win_fence(0, window);
   if (!strcmp(call, "file")) return MPI_File_set_size(file, 8);
   if (!strcmp(call, "checkpoint")) return write_checkpoint(victim);
+  if (!strcmp(call, "lose_another")) return lose_another(victim);
   if (!strcmp(call, "fetch")) return fetch_until_set();
   if (!strcmp(call, "accept")) return MPI_Comm_accept("", MPI_INFO_NULL, victim, world, &bridge);
   while (!strcmp(call, "iprobe") && code == MPI_SUCCESS)
@@ -133,10 +156,7 @@ int main(int argc, char** argv) {
   }
   MPI_Barrier(MPI_COMM_WORLD);
   for (int i = 3; i < argc; ++i) {
-    if (rank != atoi(argv[i])) continue;
-    printf("stopping %d %f\n", getpid(), now_s());
-    fflush(stdout);
-    raise(SIGSTOP);
+    if (rank == atoi(argv[i])) stop();
   }
   char text[MPI_MAX_ERROR_STRING];
   int length;

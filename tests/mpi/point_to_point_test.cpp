@@ -131,5 +131,64 @@ TEST_F(PointToPoint, AWaitForAllPutsMpisOwnErrorInItsStatus) {
   EXPECT_THAT(classes, testing::ElementsAre(MPI_SUCCESS, MPI_ERR_TRUNCATE, MPI_ERR_IN_STATUS));
 }
 
+TEST_F(PointToPoint, AWaitForAnyReportsTheErrorOfAPersistentReceive) {
+  int values[2] = {};
+  if (rank == 1) MPI_Send(values, 2, MPI_INT, 0, 0, comm);
+  if (rank != 0) return;
+  MPI_Request requests[] = {MPI_REQUEST_NULL, MPI_REQUEST_NULL};
+  MPI_Recv_init(values, 1, MPI_INT, 1, 0, comm, &requests[1]);
+  MPI_Start(&requests[1]);
+  int index = 0;
+  int error_class = MPI_SUCCESS;
+  MPI_Error_class(MPI_Waitany(2, requests, &index, &status), &error_class);
+  EXPECT_EQ(std::pair(index, error_class), std::pair(1, MPI_ERR_TRUNCATE));
+  if (requests[1] != MPI_REQUEST_NULL) MPI_Request_free(&requests[1]);
+}
+
+// MPI does not promise this, but programs count on it.
+TEST_F(PointToPoint, AProbeFindsWhatWasSentBeforeABarrier) {
+  constexpr int kRounds = 100;
+  int missed = 0;
+  for (int round = 0; round < kRounds; ++round) {
+    MPI_Send(nullptr, 0, MPI_INT, next, 0, comm);
+    MPI_Barrier(comm);
+    int found = 0;
+    MPI_Iprobe(previous, 0, comm, &found, &status);
+    missed += 1 - found;
+    MPI_Recv(nullptr, 0, MPI_INT, previous, 0, comm, &status);
+    MPI_Barrier(comm);
+  }
+  EXPECT_LT(missed, kRounds / 10);
+}
+
+#ifdef MPICH
+// Rank 1 neither sums nor sends until rank 0's last request has been polled.
+TEST_F(PointToPoint, ARequestWithAPollFunctionAdvancesWhateverStandsBeforeItInAWait) {
+  MPI_Request requests[] = {MPI_REQUEST_NULL, MPI_REQUEST_NULL, MPI_REQUEST_NULL};
+  using State = std::pair<MPI_Comm, MPI_Request>;
+  State state{comm, MPI_REQUEST_NULL};
+  static constexpr auto kPoll = [](void* own, MPI_Status*) {
+    MPI_Send(nullptr, 0, MPI_INT, 1, 0, static_cast<State*>(own)->first);
+    return MPI_Grequest_complete(static_cast<State*>(own)->second);
+  };
+  if (rank == 0) {
+    MPI_Irecv(nullptr, 0, MPI_INT, 1, 0, comm, &requests[0]);
+    MPIX_Grequest_start(
+        [](void*, MPI_Status*) { return MPI_SUCCESS; }, [](void*) { return MPI_SUCCESS; },
+        [](void*, int) { return MPI_SUCCESS; }, kPoll,
+        [](int, void** own, double, MPI_Status* ended) { return kPoll(*own, ended); }, &state,
+        &state.second);
+    requests[2] = state.second;
+  }
+  if (rank == 1) MPI_Recv(nullptr, 0, MPI_INT, 0, 0, comm, &status);
+  if (rank == 1) MPI_Send(nullptr, 0, MPI_INT, 0, 0, comm);
+  double value = telltale(comm);
+  MPI_Iallreduce(MPI_IN_PLACE, &value, 1, MPI_DOUBLE, MPI_SUM, comm, &requests[1]);
+  MPI_Status statuses[3];
+  EXPECT_EQ(MPI_Waitall(3, requests, statuses), MPI_SUCCESS);
+  EXPECT_EQ(value, kExactSum);
+}
+#endif
+
 }  // namespace
 }  // namespace lc::test

@@ -18,7 +18,7 @@ DEADLINE_S = 2
 POINT_TO_POINT = "recv,ssend,sendrecv,probe,mprobe", "wait,waitall,waitany,waitsome,test"
 
 
-class Errors:
+class FrozenJob:
     def freeze(self, ranks, nodes, handler, calls, victims, *settings, within=()):
         """Starts a job, and returns when its victims stopped. Its lines gather in self.lines, timed."""
         argv = [*within, LAUNCH, self.mpi, ranks, nodes, *settings, BIN.parent / "tests" / f"blocked_{self.mpi}",
@@ -52,6 +52,8 @@ class Errors:
             self.assertLess(time.monotonic(), limit, self.lines)
             time.sleep(0.02)
 
+
+class Errors(FrozenJob):
     def assert_job_ends(self, stopped_at, named):
         (at, _), *_ = self.await_lines(f"latecomer: .*lost {named}", 1)
         self.assertLess(at - stopped_at, DEADLINE_S)
@@ -99,6 +101,11 @@ class Errors:
         for _, found in self.await_lines(r"returned \d (\S+) (.*)", 2):
             self.assertIn("lost rank 2 ", found[2])
             self.assertLess(float(found[1]) - stopped_at, DEADLINE_S)
+
+    def test_a_loop_over_one_sided_calls_returns_the_error(self):
+        stopped_at = self.freeze(3, 3, "return", "fetch,wait,nothing", [2])
+        (_, found), = self.await_lines(r"returned 0 (\S+) .*lost rank 2 ", 1)
+        self.assertLess(float(found[1]) - stopped_at, DEADLINE_S)
 
     def test_a_loop_over_a_test_hears_of_the_loss_again(self):
         self.freeze(3, 3, "return", "test_again,wait", [2])
