@@ -5,8 +5,10 @@
 **Cause.** The shim waited for its own requests first. MPICH advances a collective file request only while that one is waited for.
 
 **Fix.** The shim notes which requests are for collective file access, and finishes those first, as MPICH does. Polling in plain order would
-have the same deadlock with a receive that stands before the file request.
+have the same deadlock with a receive that stands before the file request. A second reading found it again with a program's own requests
+from `MPIX_Grequest_start`, which are now noted too.
 
-**Test.** `Files.AWriteAdvancesWhateverStandsBeforeItInAWait`.
+**Test.** `Files.AWriteAdvancesWhateverStandsBeforeItInAWait`, and
+`PointToPoint.ARequestWithAPollFunctionAdvancesWhateverStandsBeforeItInAWait`.
 
 **Cost.** A look-up for each request of a wait, while a file request is open.
