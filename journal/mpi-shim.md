@@ -84,7 +84,8 @@ node, and on two with an error handler set. The cases that the suite's own build
 - A call on a freed communicator crashed, and [buffered sends were refused](bugs/bsend-refused-after-a-barrier.md). Both are fixed.
 - Five cases outran 20 s on crowded cores, and passed alone. Three fail now and then without the shim too.
 
-Of mpi4py 3.1.4's files, without those that spawn or connect, all 50 passed on Open MPI, and 49 on MPICH, where `test_rma` also fails plain.
+Of mpi4py 3.1.4's files, without those that spawn or connect, all 50 passed on Open MPI, and 49 on MPICH, where `test_rma` also fails plain. It hung under the shim for
+[another reason](bugs/probe-misses-after-a-barrier.md), and now passes. A second reading ran MPICH's Fortran tests too: all 121 runs that pass plain, on both MPIs, pass with the shim.
 
 ## Speed
 `benchmarks/compare.py shim --repeats 5` on a 32-core virtual machine (AMD EPYC) that ran nothing else, commit a285220: the MD step in plain
