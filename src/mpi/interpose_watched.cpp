@@ -1,24 +1,57 @@
 // One-sided calls, and the others that may wait for a rank and cannot be polled. They always go to
 // MPI, and are seen only for the sake of loss_alarm.hpp.
 
+#include "mpi/blocking_call.hpp"
 #include "mpi/forwarding.hpp"
-#include "mpi/loss_alarm.hpp"
+#include "mpi/group_calls.hpp"
 
 using lc::mpi::LossAlarm;
+using Windows = lc::mpi::Memberships<MPI_Win>;
+
+namespace {
+
+// A loop over calls that each return may still wait for a lost rank, as for a lock in the window.
+template <typename Call>
+int on_window(MPI_Win window, Call call) {
+  const int code = Windows::instance().use(window, call);
+  const LossAlarm& alarm = LossAlarm::instance();
+  if (code != MPI_SUCCESS || !alarm.is_overdue()) return code;
+  const lc::mpi::Members members = Windows::instance().find(window);
+  return members && alarm.has_lost_any(*members) ? alarm.raise(MPI_COMM_WORLD) : code;
+}
+
+}  // namespace
 
 #define LC_WATCHED(Name, count)                                                       \
   LC_WRAP(Name, count) {                                                              \
     return LossAlarm::instance().watch_over([&] { return LC_FORWARD(Name, count); }); \
   }
 
-#define LC_COUNTED_CALLS(suffix)             \
-  LC_WATCHED(Win_create##suffix, 6)          \
-  LC_WATCHED(Win_allocate##suffix, 6)        \
-  LC_WATCHED(Win_allocate_shared##suffix, 6) \
-  LC_WATCHED(Put##suffix, 8)                 \
-  LC_WATCHED(Get##suffix, 8)                 \
-  LC_WATCHED(Accumulate##suffix, 9)          \
-  LC_WATCHED(Get_accumulate##suffix, 12)     \
+#define LC_MAKES_WINDOW(Name, count, comm, made)                                          \
+  LC_WRAP(Name, count) {                                                                  \
+    return Windows::instance().make(comm, made, [&] { return LC_FORWARD(Name, count); }); \
+  }
+
+#define LC_ON_WINDOW(Name, count, window)                              \
+  LC_WRAP(Name, count) {                                               \
+    return on_window(window, [&] { return LC_FORWARD(Name, count); }); \
+  }
+
+// Survivors may take their time to start a replacement.
+#define LC_MEETS_ANOTHER_JOB(Name, count, comm)                  \
+  LC_WRAP(Name, count) {                                         \
+    const lc::mpi::GroupCall watched(lc::mpi::members_of(comm)); \
+    return LC_FORWARD(Name, count);                              \
+  }
+
+#define LC_COUNTED_CALLS(suffix)                          \
+  LC_MAKES_WINDOW(Win_create##suffix, 6, a4, a5)          \
+  LC_MAKES_WINDOW(Win_allocate##suffix, 6, a3, a5)        \
+  LC_MAKES_WINDOW(Win_allocate_shared##suffix, 6, a3, a5) \
+  LC_ON_WINDOW(Put##suffix, 8, a7)                        \
+  LC_ON_WINDOW(Get##suffix, 8, a7)                        \
+  LC_ON_WINDOW(Accumulate##suffix, 9, a8)                 \
+  LC_ON_WINDOW(Get_accumulate##suffix, 12, a11)           \
   LC_WATCHED(Buffer_detach##suffix, 2)
 
 LC_COUNTED_CALLS()
@@ -26,30 +59,38 @@ LC_COUNTED_CALLS()
 LC_COUNTED_CALLS(_c)
 #endif
 
-LC_WATCHED(Win_create_dynamic, 3)
-LC_WATCHED(Win_free, 1)
-LC_WATCHED(Win_set_info, 2)
-LC_WATCHED(Win_fence, 2)
-LC_WATCHED(Win_start, 3)
-LC_WATCHED(Win_complete, 1)
-LC_WATCHED(Win_wait, 1)
-LC_WATCHED(Win_lock, 4)
-LC_WATCHED(Win_unlock, 2)
-LC_WATCHED(Win_lock_all, 2)
-LC_WATCHED(Win_unlock_all, 1)
-LC_WATCHED(Win_flush, 2)
-LC_WATCHED(Win_flush_all, 1)
-LC_WATCHED(Win_flush_local, 2)
-LC_WATCHED(Win_flush_local_all, 1)
-LC_WATCHED(Fetch_and_op, 7)
-LC_WATCHED(Compare_and_swap, 7)
+LC_MAKES_WINDOW(Win_create_dynamic, 3, a1, a2)
+LC_ON_WINDOW(Win_set_info, 2, a0)
+LC_ON_WINDOW(Win_fence, 2, a1)
+LC_ON_WINDOW(Win_start, 3, a2)
+LC_ON_WINDOW(Win_complete, 1, a0)
+LC_ON_WINDOW(Win_wait, 1, a0)
+LC_ON_WINDOW(Win_lock, 4, a3)
+LC_ON_WINDOW(Win_unlock, 2, a1)
+LC_ON_WINDOW(Win_lock_all, 2, a1)
+LC_ON_WINDOW(Win_unlock_all, 1, a0)
+LC_ON_WINDOW(Win_flush, 2, a1)
+LC_ON_WINDOW(Win_flush_all, 1, a0)
+LC_ON_WINDOW(Win_flush_local, 2, a1)
+LC_ON_WINDOW(Win_flush_local_all, 1, a0)
+LC_ON_WINDOW(Win_sync, 1, a0)
+LC_ON_WINDOW(Fetch_and_op, 7, a6)
+LC_ON_WINDOW(Compare_and_swap, 7, a6)
+LC_MEETS_ANOTHER_JOB(Comm_spawn, 8, a5)
+LC_MEETS_ANOTHER_JOB(Comm_spawn_multiple, 9, a6)
+LC_MEETS_ANOTHER_JOB(Comm_accept, 5, a3)
+LC_MEETS_ANOTHER_JOB(Comm_connect, 5, a3)
 #if MPI_VERSION >= 4
 LC_WATCHED(Comm_create_from_group, 5)
 LC_WATCHED(Intercomm_create_from_groups, 8)
 #endif
 
+LC_WRAP(Win_free, 1) {
+  return Windows::instance().free(a0, [&] { return LC_FORWARD(Win_free, 1); });
+}
+
 LC_INTERPOSE(Win_test, MPI_Win window, int* done) {
-  const int code = LC_REAL(Win_test)(window, done);
+  const int code = lc::mpi::look_twice(done, [&] { return LC_REAL(Win_test)(window, done); });
   return code != MPI_SUCCESS || *done != 0 ? code
                                            : LossAlarm::instance().raise_if_untold(MPI_COMM_WORLD);
 }

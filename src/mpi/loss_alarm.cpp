@@ -4,12 +4,15 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
 #include <ctime>
 
+#include "latecomer/extension.h"
 #include "mpi/communicator.hpp"
+#include "mpi/group_calls.hpp"
 
 namespace lc::mpi {
 
@@ -20,6 +23,7 @@ using namespace std::chrono_literals;
 constexpr Duration kLookPeriod = 10ms;
 // Lets a collective that we have taken report first, since it has more to say.
 constexpr Duration kPatienceAtFirst = 40ms;
+constexpr Duration kOverdueAfter = 300ms;
 constexpr Duration kPatienceOnceTold = 1500ms;
 constexpr Duration kPatienceToFinalize = 10s;
 constexpr std::chrono::nanoseconds kLongestAbort = 200ms;
@@ -55,10 +59,14 @@ void LossAlarm::watch(lc_comm* world) {
   PMPI_Comm_get_errhandler(MPI_COMM_WORLD, &initial);
   note_handler(MPI_COMM_WORLD, initial);
   PMPI_Errhandler_free(&initial);
-  const auto on_failure = [](lc_cause cause, const char* text, void* self) {
-    if (cause == LC_CAUSE_LOST) static_cast<LossAlarm*>(self)->sound(text);
+  const size_t size = lc_comm_size(world);
+  survives_ = {new int[size](), size};
+  const auto on_failure = [](lc_cause cause, const char* text, void* failed) {
+    if (cause != LC_CAUSE_LOST) return;
+    lc_find_survivors(static_cast<lc_comm*>(failed), only.survives_.data());
+    only.sound(text);
   };
-  lc_comm_on_failure(world, on_failure, this);
+  lc_comm_on_failure(world, on_failure, world);
 }
 
 void LossAlarm::note_handler(MPI_Comm comm, MPI_Errhandler handler) {
@@ -87,14 +95,21 @@ Duration LossAlarm::patience() const {
 
 int LossAlarm::raise(MPI_Comm comm) const { return raise_on(comm, text_.data()); }
 
-void LossAlarm::end_job_when_stuck() const {
+bool LossAlarm::has_lost_any(std::span<const int> ranks) const {
+  return std::ranges::any_of(ranks, [&](int rank) { return survives_[rank] == 0; });
+}
+
+void LossAlarm::end_job_when_stuck() {
+  const Time overdue_at = monotonic_now() + kOverdueAfter;
   // Counted in looks, so that a pause of this process is not held against a call.
   Duration stuck_for{0};
   for (uint64_t ended = calls_ended_; !finalized_; std::this_thread::sleep_for(kLookPeriod)) {
+    overdue_ = monotonic_now() >= overdue_at;
     const uint64_t before = std::exchange(ended, calls_ended_);
     const bool same_call = before == ended && calls_begun_ > ended;
     if (program_handles_errors() && !same_call) stuck_for = {};
-    if (stuck_for >= (program_handles_errors() ? patience() : kPatienceAtFirst))
+    const Duration longest = std::max(stuck_for, GroupCall::count_stuck_time(kLookPeriod));
+    if (longest >= (program_handles_errors() ? patience() : kPatienceAtFirst))
       end_job(text_.data());
     stuck_for += kLookPeriod;
   }

@@ -18,7 +18,7 @@ DEADLINE_S = 2
 POINT_TO_POINT = "recv,ssend,sendrecv,probe,mprobe", "wait,waitall,waitany,waitsome,test"
 
 
-class Errors:
+class FrozenJob:
     def freeze(self, ranks, nodes, handler, calls, victims, *settings, within=()):
         """Starts a job, and returns when its victims stopped. Its lines gather in self.lines, timed."""
         argv = [*within, LAUNCH, self.mpi, ranks, nodes, *settings, BIN.parent / "tests" / f"blocked_{self.mpi}",
@@ -52,6 +52,8 @@ class Errors:
             self.assertLess(time.monotonic(), limit, self.lines)
             time.sleep(0.02)
 
+
+class Errors(FrozenJob):
     def assert_job_ends(self, stopped_at, named):
         (at, _), *_ = self.await_lines(f"latecomer: .*lost {named}", 1)
         self.assertLess(at - stopped_at, DEADLINE_S)
@@ -100,6 +102,11 @@ class Errors:
             self.assertIn("lost rank 2 ", found[2])
             self.assertLess(float(found[1]) - stopped_at, DEADLINE_S)
 
+    def test_a_loop_over_one_sided_calls_returns_the_error(self):
+        stopped_at = self.freeze(3, 3, "return", "fetch,wait,nothing", [2])
+        (_, found), = self.await_lines(r"returned 0 (\S+) .*lost rank 2 ", 1)
+        self.assertLess(float(found[1]) - stopped_at, DEADLINE_S)
+
     def test_a_loop_over_a_test_hears_of_the_loss_again(self):
         self.freeze(3, 3, "return", "test_again,wait", [2])
         (_, again), = self.await_lines(r"returned 0 (\S+) .*lost rank 2 ", 1)
@@ -113,6 +120,12 @@ class Errors:
                 stopped_at = self.freeze(3, 3, "return", f"{call},{call},nothing", [2], f"FILE={self.scratch}/file",
                                          "LATECOMER_MPI_CALLS=all")
                 self.assert_job_ends(stopped_at, "rank 2 .*cannot be interrupted")
+
+    def test_survivors_may_wait_for_each_other_on_their_own_file_and_window(self):
+        file = Path(self.scratch) / "file"
+        self.freeze(3, 3, "return", "checkpoint", [2], f"FILE={file}")
+        self.await_lines(r"returned [01] ", 2)
+        self.assertEqual(file.read_text(), "ab")
 
 
 class Guide:
@@ -139,6 +152,11 @@ class Guide:
 
 class OpenMpiErrors(Errors, ProgramTest):
     mpi = "openmpi"
+
+    # Debian's MPICH cannot connect jobs.
+    def test_a_meeting_with_another_job_that_cannot_return_ends_the_job(self):
+        stopped_at = self.freeze(3, 3, "return", "accept,accept,nothing", [2])
+        self.assert_job_ends(stopped_at, "rank 2 .*cannot be interrupted")
 
 
 class MpichErrors(Errors, ProgramTest):
