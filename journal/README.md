@@ -6,6 +6,11 @@ decision is made and keep the names and figures of that day. [The documents](../
 Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a late rank](joining-at-the-root.md) and
 [recovery](recovery.md).
 
+## Bugs
+
+[bugs/](bugs) has a page for each bug that was fixed after c4d0b85: how it showed, its cause, the fix, its test and its cost. See also
+[what the fixes cost together](what-the-fixes-cost.md), and [the check of the promises after them](independent-check-4.md).
+
 ## Exact sums
 
 | Question | Outcome |
