@@ -42,7 +42,8 @@ void Communicator::follow_outcome(Time now) noexcept {
       while (complete_next(now)) {
       }
     } catch (const Error&) {
-      // The result cannot be mapped, so this rank must fail a call that others may complete.
+      // The system refuses to read the result, so this rank must fail a call that others may
+      // complete.
     }
   });
   if (completed_ < queue_.size()) fail_all(now);
@@ -50,7 +51,7 @@ void Communicator::follow_outcome(Time now) noexcept {
 
 void Communicator::fail_all(Time now) noexcept {
   const protocol::Outcome& outcome = *monitor_->outcome();
-  // One that has succeeded is left here only if this rank had no memory to deliver it.
+  // One that has succeeded is left here only if this rank could not read its result.
   const auto in_doubt = [&](const Request& request) {
     return request.last_seq != 0 &&
            request.last_seq <= std::max(outcome.last_in_doubt, outcome.last_success);

@@ -90,6 +90,7 @@ Posted InputStager::post(Request& request, const Operation& operation, Time now)
 
   const uint32_t ticket = memory_.slot(seq).tickets.fetch_add(1) % memory_.local_ranks();
   if (ticket == 0) open(seq, operation);
+  if (call.shared_result) map_shared_result(seq, ticket, operation);
   if (group_.info.single_node() && ticket + 1 == memory_.local_ranks() &&
       operation.piece_count() == 1) {
     memory_.prefetch_for_folding(seq, operation.small_result_bytes());
@@ -175,14 +176,29 @@ void InputStager::open(Seq seq, const Operation& operation) {
   slot.result = slot.result_loan.address + (shared ? operation.first * size : 0);
 }
 
-// Serialises the openers' use of the block pools. An earlier opener is only a few instructions from
-// publishing, unless it has been paused.
+// Once this rank's entry is published the others may succeed, and then this must not fail any more.
+void InputStager::map_shared_result(Seq seq, uint32_t ticket, const Operation& operation) {
+  if (operation.first > 0 || !group_.info.is_scheduled(operation)) return;
+  if (ticket > 0) {
+    await_opener(seq);
+    if (memory_.entry(seq, 0).operation != operation) return;
+  }
+  memory_.read_only_result(memory_.slot(seq).result_loan.address,
+                           operation.call.count * operation.element_bytes());
+}
+
+// Serialises the openers' use of the block pools.
 void InputStager::await_earlier_openers(Seq seq) {
   for (Seq earlier = memory_.ledger().committed() + 1; earlier < seq; ++earlier) {
-    while (!exchanged_[earlier % protocol::kWindow] && !memory_.is_open(earlier)) {
-      if (memory_.ledger().frozen()) throw Error(LC_ERR_FAILED, "the communicator has failed");
-      std::this_thread::yield();
-    }
+    if (!exchanged_[earlier % protocol::kWindow]) await_opener(earlier);
+  }
+}
+
+// An opener is only a few instructions from publishing, unless it has been paused.
+void InputStager::await_opener(Seq seq) {
+  while (!memory_.is_open(seq)) {
+    if (memory_.ledger().frozen()) throw Error(LC_ERR_FAILED, "the communicator has failed");
+    std::this_thread::yield();
   }
 }
 

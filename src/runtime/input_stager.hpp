@@ -35,7 +35,9 @@ class InputStager {
   };
   Interval since_last_entry(const protocol::Call& call, Time now);
   void open(Seq seq, const protocol::Operation& operation);
+  void map_shared_result(Seq seq, uint32_t ticket, const protocol::Operation& operation);
   void await_earlier_openers(Seq seq);
+  void await_opener(Seq seq);
   shm::Address stage_halo(Seq seq, const Request& request);
   void stage_pieces(uint32_t ticket, const std::byte* source, protocol::ElementRange given);
   void note_checksum(shm::OpState* open, uint32_t position, uint32_t piece, ByteView bytes);

@@ -4,6 +4,7 @@
 
 #include "base/cache.hpp"
 #include "base/check.hpp"
+#include "base/error.hpp"
 #include "shm/halo_table.hpp"
 
 namespace lc::runtime {
@@ -37,13 +38,29 @@ bool ResultCopier::copy_ahead(Posted& posted) {
   return true;
 }
 
+// The others may have succeeded, so a lack of address space must not fail this, nor `copy_halo`.
 void ResultCopier::copy_the_rest(const Posted& posted) {
   const Operation& operation = posted.operation;
-  if (posted.copied_pieces == 0) return copy_out(posted, operation.elements(), pieces_of(posted));
+  const std::byte* pieces = nullptr;
+  try {
+    pieces = pieces_of(posted);
+  } catch (const Error&) {
+    return read_unmapped(posted);
+  }
+  if (posted.copied_pieces == 0) return copy_out(posted, operation.elements(), pieces);
   for (uint32_t piece = 0; piece < operation.piece_count(); ++piece) {
     if (!shm::PieceFlags::is_taken(piece, copied_[posted.seq % protocol::kWindow]))
-      copy_out(posted, operation.piece(piece), pieces_of(posted));
+      copy_out(posted, operation.piece(piece), pieces);
   }
+}
+
+void ResultCopier::read_unmapped(const Posted& posted) {
+  const Operation& operation = posted.operation;
+  const ElementRange own = wanted(operation);
+  const ElementRange part = own & operation.elements();
+  const size_t size = operation.element_bytes();
+  memory_.read_unmapped(memory_.slot(posted.seq).result + (part.first - operation.first) * size,
+                        {posted.request->out + (part.first - own.first) * size, part.count * size});
 }
 
 // If the opener's call differs, so do its pieces, and they may not cover ours.
@@ -162,8 +179,12 @@ void ResultCopier::copy_halo(const Posted& posted) {
   for (size_t i = 0; i < table.receives().size(); ++i) {
     const shm::HaloTable::Item& item = table.receives()[i];
     if (item.bytes == 0) continue;
-    std::memcpy(posted.request->receives[i].data, memory_.at(item.data, item.bytes).data(),
-                item.bytes);
+    auto* out = static_cast<std::byte*>(posted.request->receives[i].data);
+    try {
+      std::memcpy(out, memory_.at(item.data, item.bytes).data(), item.bytes);
+    } catch (const Error&) {
+      memory_.read_unmapped(item.data, {out, item.bytes});
+    }
   }
 }
 

@@ -49,6 +49,7 @@ class ResultCopier {
   void copy_out(const Posted& posted, protocol::ElementRange range, const std::byte* result) const;
   const std::byte* pieces_of(const Posted& posted);
   void copy_the_rest(const Posted& posted);
+  void read_unmapped(const Posted& posted);
   void copy_halo(const Posted& posted);
   void share(const Posted& posted, ByteView small_result);
 

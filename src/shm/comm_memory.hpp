@@ -190,6 +190,9 @@ class CommMemory {
         address.area == Address::kHeap ? local_processes_[address.owner]->heap() : blocks_;
     return region.at(address.offset, bytes);
   }
+  void read_unmapped(Address block, std::span<std::byte> out) const {
+    blocks_.read(block.offset, out);
+  }
   // Gives the whole pages of a block back to the system.
   void discard(Address block, uint64_t bytes) const { blocks_.discard(block.offset, bytes); }
   ByteView read_only_result(Address address, uint64_t bytes) {

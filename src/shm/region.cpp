@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <bit>
@@ -53,6 +54,17 @@ const Region::Window* Region::map(uint64_t offset, uint64_t bytes) {
   }
   recent(offset) = &*window;
   return &*window;
+}
+
+void Region::read(uint64_t offset, std::span<std::byte> out) const {
+  for (uint64_t done = 0; done < out.size();) {
+    const ssize_t count = ::pread(fd_, &out[done], out.size() - done, offset + done);
+    if (count > 0) {
+      done += count;
+    } else if (count == 0 || errno != EINTR) {
+      throw_errno(LC_ERR_RESOURCE, "read shared memory");
+    }
+  }
 }
 
 void Region::discard(uint64_t offset, uint64_t bytes) const {

@@ -33,6 +33,8 @@ class Region {
     if (!window || !window->covers(offset, bytes)) window = map(offset, bytes);
     return {window->mapping.data() + (offset - window->offset), bytes};
   }
+  // Copies without a mapping, and so needs no address space.
+  void read(uint64_t offset, std::span<std::byte> out) const;
   // Gives the whole pages among these bytes back to the system. All read as zeros afterwards.
   void discard(uint64_t offset, uint64_t bytes) const;
 

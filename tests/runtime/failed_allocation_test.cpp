@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 #include <sys/socket.h>
 
+#include <fstream>
 #include <functional>
 #include <future>
 #include <numeric>
@@ -43,6 +44,25 @@ namespace {
 // Ends the plan, and returns whether it came true.
 bool has_failed() { return !std::exchange(plan, std::nullopt); }
 
+rlim_t address_space_in_use() {
+  rlim_t pages = 0;
+  std::ifstream("/proc/self/statm") >> pages;
+  return pages * ::sysconf(_SC_PAGESIZE);
+}
+
+class AddressSpaceLimit {
+ public:
+  explicit AddressSpaceLimit(rlim_t bytes) {
+    ::getrlimit(RLIMIT_AS, &before_);
+    const rlimit limit{std::min(bytes, before_.rlim_cur), before_.rlim_max};
+    ::setrlimit(RLIMIT_AS, &limit);
+  }
+  ~AddressSpaceLimit() { ::setrlimit(RLIMIT_AS, &before_); }
+
+ private:
+  rlimit before_{};
+};
+
 // A sum that succeeds on every other rank, after which rank 0 aborts.
 class DoomedSum {
  public:
@@ -65,8 +85,13 @@ class DoomedSum {
 
   void await_verdict() { verdict_.get_future().wait(); }
 
-  void expect_success() {
-    const lc_status status = lc_wait(&request);
+  lc_status wait(rlim_t address_space) {
+    const AddressSpaceLimit limit(address_space);
+    return lc_wait(&request);
+  }
+
+  void expect_success(rlim_t address_space = RLIM_INFINITY) {
+    const lc_status status = wait(address_space);
     EXPECT_EQ(status, LC_OK) << lc_last_error();
     if (status != LC_OK) return;
     const auto* sum = shared_ ? static_cast<const double*>(result_) : data_.data();
@@ -157,24 +182,44 @@ TEST_F(FailedAllocation, InDeliveringAnAgreedSuccessIsTriedAgain) {
   }
 }
 
-TEST_F(FailedAllocation, ARankThatCannotMapAnAgreedSuccessMayNotGoOn) {
+TEST_F(FailedAllocation, NoAddressSpaceLeavesAnAgreedSharedResultAlone) {
   if (has_engines) GTEST_SKIP();
-  DoomedSum sum(comm, 50'000, /*shared=*/true);
-  be_overtaken_by_the_verdict(sum);
-  if (!is_victim) return sum.expect_that_the_second_call_failed();
-  rlimit before{};
-  ::getrlimit(RLIMIT_AS, &before);
-  const rlimit none{0, before.rlim_max};
-  ::setrlimit(RLIMIT_AS, &none);
-  const lc_status status = lc_wait(&sum.request);
-  ::setrlimit(RLIMIT_AS, &before);
-  EXPECT_EQ(status, LC_ERR_FAILED);
-  lc_failure failure{};
-  lc_comm_failure(sum.comm.get(), &failure);
-  EXPECT_TRUE(failure.in_doubt);
-  EXPECT_FALSE(failure.agreed);
-  lc_comm* survivors = nullptr;
-  EXPECT_EQ(lc_comm_shrink(sum.comm.get(), &survivors), LC_ERR_NO_QUORUM);
+  for (const bool victim_opens : {true, false}) {
+    DoomedSum sum(comm, 50'000, /*shared=*/true);
+    if (is_victim == victim_opens) sum.start();
+    comm.barrier();
+    if (is_victim != victim_opens) sum.start();
+    if (is_victim) sum.await_verdict();
+    sum.expect_success(is_victim ? 0 : RLIM_INFINITY);
+    if (rank == 0) sum.comm.abort();
+    sum.expect_that_the_second_call_failed();
+  }
+}
+
+// The victim only receives, so it has had no reason to map the place where its output lies.
+TEST_F(FailedAllocation, NoAddressSpaceLeavesAnAgreedBroadcastOrHaloAlone) {
+  if (has_engines) GTEST_SKIP();
+  for (const bool halo : {false, true}) {
+    const std::vector<double> sent = input_of(0, halo ? 3'000'000 : 50'000);
+    const size_t bytes = sent.size() * sizeof(double);
+    std::optional<DoomedSum> call;
+    {
+      const AddressSpaceLimit small_windows(address_space_in_use() + (256 << 20));
+      call.emplace(comm, 0, /*shared=*/false);
+    }
+    std::vector<double> data = rank == 0 ? sent : std::vector<double>(sent.size());
+    const lc_halo_send send{size - 1, sent.data(), bytes};
+    const lc_halo_receive receive{0, data.data(), bytes};
+    lc_comm* doomed = call->comm.get();
+    EXPECT_EQ(halo ? lc_ihalo(doomed, &send, rank == 0, &receive, is_victim, &call->request)
+                   : lc_ibroadcast(doomed, data.data(), data.size(), LC_FLOAT64, 0, &call->request),
+              LC_OK);
+    if (is_victim) call->await_verdict();
+    EXPECT_EQ(call->wait(is_victim ? 0 : RLIM_INFINITY), LC_OK) << lc_last_error();
+    EXPECT_TRUE(!is_victim || data == sent);
+    if (rank == 0) call->comm.abort();
+    call->expect_that_the_second_call_failed();
+  }
 }
 
 TEST_F(FailedAllocation, InACreateEndsItAlikeForEveryMember) {
