@@ -10,6 +10,7 @@ message. `lc_comm_create` allocated outside the steps whose failure it tells the
 first. The destructor gives up quietly. The few small allocations on which others wait, in a create, a shrink and a free, are tried again
 with the reserve.
 
-**Test.** `FailedAllocation.InACreateEndsItAlikeForEveryMember`, `.InAFreeStrandsNoRequest` and `FailedAllocationAlone.*`.
+**Test.** `FailedAllocation.InACreateEndsItAlikeForEveryMember`, `.InAFreeStrandsNoRequest`, `FailedAllocationAlone.*` and
+`NodeEngine.TellsItsParticipantNothingAfterAnAbort`.
 
 **Cost.** None.

@@ -11,12 +11,16 @@ those that the verdict lets succeed. It needed no fault: a rank that waits for a
 allocation did the same.
 
 **Fix.** One path ends requests after a verdict, `follow_outcome`. It completes all that may succeed, tries again if an allocation fails,
-and then fails the rest. An exception only aborts. One case is left in which a rank cannot have an agreed success: it has no address space
-to map the result. That error was `in_doubt` already. Now it is also not `agreed`, and `lc_comm_shrink` refuses that rank, so it cannot go
-on from another step.
+and then fails the rest. An exception only aborts.
+
+A second reading found that this left a rank with no address space for an agreed result `in_doubt`, though it had a quorum. Now an output
+that cannot be mapped is read from the shared file with `pread`. A shared result has to be mapped, so a rank does that before it publishes
+its entry, while a failure still fails the call for everybody. Should the system refuse even the read, the error is `in_doubt` and not
+`agreed`, and `lc_comm_shrink` refuses that rank. No test reaches that.
 
 **Test.** `FailedAllocation.InALaterCallLeavesAnAgreedSuccessAlone`, `.InDeliveringAnAgreedSuccessIsTriedAgain` and
-`.ARankThatCannotMapAnAgreedSuccessMayNotGoOn`. The pause test now prints `agreed` and `in_doubt` with a disagreement.
+`.NoAddressSpace*`. The pause test now prints `agreed` and `in_doubt` with a disagreement.
 With the fix the variant ran for as long without a failure, which at that rate proves little.
 
-**Cost.** None in a healthy job.
+**Cost.** A rank that starts a long shared sum waits until the node's first arriver has published its entry. That is a few instructions,
+unless that rank is paused just then.
