@@ -39,8 +39,8 @@ fabric (`tests/net/unkind_fabric.hpp`) shuffles everything, writes the back of e
    the dead one's port, key and virtual address by chance.
 5. **A source** is kept until the card has read it. A rank may overwrite its own buffer after an error, so such a buffer is
    [never a source](bugs/buffer-reused-after-an-error.md).
-6. **A registration never outlives its pages.** Ours end with their mapping. `lc_free` no longer gives pages back to the system unless
-   the transport is TCP. It used to, and the provider's cache then sent the old pages: 4f2490f gave a wrong sum on Soft-RoCE.
+6. **A registration never outlives its pages.** Ours end with their mapping. `lc_free` no longer gives pages back to the system.
+   It used to, and the provider's cache then sent the old pages: 4f2490f gave a wrong sum on Soft-RoCE.
 7. **A slot outlives its communicator's engine** if a local rank has yet to copy a halo block out of it. We missed this at first, and
    found it by writing this list: slots belong to the process, so a rank that came late for a halo that had succeeded could read the
    next communicator's block. `Errors.AHaloThatSucceededIsIntactForARankThatComesForItLate` did. Such slots are now given up for good.

@@ -4,7 +4,7 @@
 
 **Cause.** Freeing punched a hole through the number that the heap's descriptor had in the parent.
 
-**Fix.** Pages are given back by address. A child's buffers are private memory, on which that call does nothing.
+**Fix.** Freeing no longer touches the file: [the pages are kept](mpi-sends-stale-pages.md).
 
 **Test.** `Fork.FreeingABufferInAChildSparesItsFiles`.
 

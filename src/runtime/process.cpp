@@ -1,6 +1,5 @@
 #include "runtime/process.hpp"
 
-#include <dlfcn.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 
@@ -54,13 +53,6 @@ protocol::Tuning tuning_from(const Settings& settings) {
   return tuning;
 }
 
-// An MPI keeps whatever it is given registered with its card, and not every one sees pages go.
-shm::Heap::FreedPages freed_pages_with(const Settings& settings) {
-  const bool has_mpi = ::dlsym(RTLD_DEFAULT, "MPI_Init") != nullptr;
-  return settings.over_tcp() && !has_mpi ? shm::Heap::FreedPages::kGiveBack
-                                         : shm::Heap::FreedPages::kKeep;
-}
-
 }  // namespace
 
 Process::Process(const lc_config& config, Settings settings, Duration startup_timeout,
@@ -95,8 +87,7 @@ Process::Process(const lc_config& config, Settings settings, Duration startup_ti
   local_processes_.emplace(roster_.self, self);
   open_local_processes();
   core_budget_ = CoreBudget::of(roster_);
-  heap_ = std::make_shared<shm::Heap>(*self, shm::most_heap_bytes_shared(local_ranks),
-                                      freed_pages_with(settings_));
+  heap_ = std::make_shared<shm::Heap>(*self, shm::most_heap_bytes_shared(local_ranks));
   heap_at_fork_ = std::make_shared<HeapAtFork>(*heap_);
   paths_ = std::make_unique<shm::PathLog>(settings_.paths_dir, roster_.self);
   if (!settings_.trace_dir.empty()) trace_ = std::make_unique<Trace>(settings_.trace_dir, roster_);

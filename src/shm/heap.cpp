@@ -10,10 +10,9 @@
 
 namespace lc::shm {
 
-Heap::Heap(LocalProcess& self, uint64_t shared_bytes, FreedPages freed_pages)
+Heap::Heap(LocalProcess& self, uint64_t shared_bytes)
     : region_(self.heap()),
       shared_bytes_(shared_bytes),
-      freed_pages_(freed_pages),
       capacity_bytes_(file_bytes(region_.fd())),
       gaps_{{LocalProcess::kHeapStartBytes, capacity_bytes_ - LocalProcess::kHeapStartBytes}} {}
 
@@ -57,9 +56,6 @@ bool Heap::free(void* buffer) {
   if (!entry) return false;
   const uint64_t offset = entry.mapped().offset;
   uint64_t bytes = entry.mapped().bytes;
-  // By address, not through the file: other libraries' caches of registered pages watch for this
-  // call, and in a forked child, whose buffers are its own, it does nothing.
-  if (freed_pages_ == FreedPages::kGiveBack) ::madvise(buffer, bytes, MADV_REMOVE);
 
   if (const auto next = gaps_.extract(offset + bytes)) bytes += next.mapped();
   const auto gap = gaps_.emplace(offset, bytes).first;

@@ -10,14 +10,12 @@ namespace lc::shm {
 // This process's library buffers. Thread-safe.
 class Heap {
  public:
-  // A card that has registered a page would go on using it after it had been given back.
-  enum class FreedPages : uint8_t { kGiveBack, kKeep };
-
   // Other ranks are only asked to read the first `shared_bytes`.
-  Heap(LocalProcess& self, uint64_t shared_bytes, FreedPages freed_pages = FreedPages::kGiveBack);
+  Heap(LocalProcess& self, uint64_t shared_bytes);
 
   void* allocate(uint64_t bytes);
-  // Returns false if `buffer` did not come from allocate.
+  // Returns false if `buffer` did not come from allocate. Its pages stay for the next one: any
+  // library in the process may have registered them with a card, which would go on using them.
   bool free(void* buffer);
   // Where `bytes` is in the heap's region, if it lies within one library buffer that is shared.
   std::optional<uint64_t> offset_of(ByteView bytes) const;
@@ -43,7 +41,6 @@ class Heap {
 
   Region& region_;
   uint64_t shared_bytes_;
-  FreedPages freed_pages_;
   uint64_t capacity_bytes_;
   mutable std::mutex mutex_;
   std::map<std::byte*, Buffer, std::less<>> buffers_;

@@ -1,4 +1,6 @@
+#include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <filesystem>
 #include <fstream>
@@ -128,6 +130,27 @@ TEST_F(Resources, ReleasedResultsMakeRoomForOtherSizes) {
     comm.allreduce(data, data);
     EXPECT_TRUE(data == total_of(size, count));
   }
+}
+
+// A pipe that has been spliced a page holds on to it, as a card does that has registered it.
+TEST_F(Resources, AFreedBuffersAddressKeepsItsPagesWithoutAnMpi) {
+  int ends[2] = {};
+  EXPECT_EQ(pipe(ends), 0);
+  iovec registered{nullptr, sizeof(int)};
+  {
+    auto first = comm.allocate<int>(1000);
+    registered.iov_base = std::span<int>(first).data();
+    std::span<int>(first).front() = 1;
+    EXPECT_EQ(vmsplice(ends[1], &registered, 1, 0), sizeof(int));
+  }
+  auto second = comm.allocate<int>(1000);
+  EXPECT_EQ(std::span<int>(second).data(), registered.iov_base);
+  std::span<int>(second).front() = 2;
+  int sent = 0;
+  close(ends[1]);
+  EXPECT_EQ(read(ends[0], &sent, sizeof sent), sizeof sent);
+  EXPECT_EQ(sent, 2);
+  close(ends[0]);
 }
 
 class LongHaloLists : public Job {};
