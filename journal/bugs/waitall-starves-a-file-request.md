@@ -11,4 +11,8 @@ from `MPIX_Grequest_start`, which are now noted too.
 **Test.** `Files.AWriteAdvancesWhateverStandsBeforeItInAWait`, and
 `PointToPoint.ARequestWithAPollFunctionAdvancesWhateverStandsBeforeItInAWait`.
 
+**What failed.** The note outlived a request that ended by `MPI_Request_free`. MPICH gave its handle to our next sum, and `MPI_Waitall` polled that for
+ever. Freeing now drops the note, and our own requests are never polled first
+(`PointToPoint.ASumEndsThatHasTheHandleOfAFreedRequestWithAPollFunction`).
+
 **Cost.** A look-up for each request of a wait, while a file request is open.

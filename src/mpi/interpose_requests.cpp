@@ -136,6 +136,14 @@ LC_WRAP(Recv_init, 7) {
 }
 #endif
 
+// The batch forgets a polled request, whose handle MPI will give to another.
+#ifdef MPICH
+LC_INTERPOSE(Request_free, MPI_Request* request) {
+  const Batch batch(known_requests(), 1, request);
+  return LC_REAL(Request_free)(request);
+}
+#endif
+
 LC_INTERPOSE(Wait, MPI_Request* request, MPI_Status* status) {
   Batch batch(known_requests(), 1, request);
   batch.settle(WaitMode::kWait);

@@ -60,7 +60,8 @@ Batch::Batch(Requests* requests, int count, const MPI_Request* handles)
     const MPI_Request handle = handles_[index];
     if (const auto ours = requests->by_handle_.find(handle); ours != requests->by_handle_.end())
       members_.emplace_back(index, ours->second);
-    if (requests->polled_requests_.contains(handle)) polled_.emplace_back(index, handle);
+    else if (requests->polled_requests_.contains(handle))
+      polled_.emplace_back(index, handle);
     if (const auto tested = requests->tested_since_.extract(handle))
       tested_since_ = std::min(tested_since_, tested.mapped());
   }

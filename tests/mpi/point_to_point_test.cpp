@@ -188,6 +188,21 @@ TEST_F(PointToPoint, ARequestWithAPollFunctionAdvancesWhateverStandsBeforeItInAW
   EXPECT_EQ(MPI_Waitall(3, requests, statuses), MPI_SUCCESS);
   EXPECT_EQ(value, kExactSum);
 }
+
+TEST_F(PointToPoint, ASumEndsThatHasTheHandleOfAFreedRequestWithAPollFunction) {
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPIX_Grequest_start(
+      [](void*, MPI_Status*) { return MPI_SUCCESS; }, [](void*) { return MPI_SUCCESS; },
+      [](void*, int) { return MPI_SUCCESS; }, [](void*, MPI_Status*) { return MPI_SUCCESS; },
+      [](int, void**, double, MPI_Status*) { return MPI_SUCCESS; }, nullptr, &request);
+  MPI_Barrier(comm);
+  MPI_Grequest_complete(request);
+  MPI_Request_free(&request);
+  double value = telltale(comm);
+  MPI_Iallreduce(MPI_IN_PLACE, &value, 1, MPI_DOUBLE, MPI_SUM, comm, &request);
+  EXPECT_EQ(MPI_Waitall(1, &request, &status), MPI_SUCCESS);
+  EXPECT_EQ(value, kExactSum);
+}
 #endif
 
 }  // namespace
