@@ -23,8 +23,9 @@ temporary either, but the caller then copies 400 bytes from a descriptor of 64, 
 **Still open,** from a second reading, and shown by `examples.FortranOpenBugs`:
 
 - A copy that GFortran makes for the program's own procedure, of a component or of a polymorphic array, is numbered from 1 by the time it gets here. A request
-  into it succeeds and loses its result. The caller's code is that of `copy = atoms%force; call start(copy); atoms%force = copy`, so nothing in the module can tell, and
-  only a request that blocked could fill it in time. Through an argument `type(*) :: x(..)`, each form tried was right or refused.
+  into it succeeds and loses its result, which overwrote another array that had been allocated meanwhile. The caller's code is that of `copy = atoms%force; call start(copy); atoms%force = copy`, so nothing in the module can tell, and
+  only a request that blocked could fill it in time. Through an argument `type(*) :: x(..)`, each form tried was right or refused. GFortran 11 and 12 refuse to
+  compile the call if the argument is `contiguous, asynchronous`. The module could force that on its callers, but would then refuse every `x(:)` that works today.
 - GFortran 11 keeps a variable's own bounds, so its descriptor of `a(0:5)` equals that of a copy, field for field. Such an output is refused, where it used to work;
   `a(:)` is accepted. GFortran 12 keeps the bounds only of a function's result, and of an assumed-rank argument that is a pointer, allocatable or polymorphic.
 
