@@ -19,4 +19,10 @@ void disconnect_owned_descriptors() {
   ::close(nothing);
 }
 
+void reserve_standard_streams() {
+  for (int stream = 0; stream <= STDERR_FILENO; ++stream) {
+    if (::fcntl(stream, F_GETFD) < 0) ::open("/dev/null", O_RDONLY);
+  }
+}
+
 }  // namespace lc

@@ -24,6 +24,10 @@ inline void note_owned(int fd, bool is_owned) {
 // For a forked child: points them all at /dev/null.
 void disconnect_owned_descriptors();
 
+// Takes the number of each standard stream that is closed. Otherwise a file of ours would get it,
+// and with it whatever the program prints. Writes to such a stream still fail.
+void reserve_standard_streams();
+
 // Owns a file descriptor.
 class Fd {
  public:

@@ -1,12 +1,16 @@
 #include "base/log_file.hpp"
 
 #include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/mman.h>
 
 #include <cerrno>
 #include <cstring>
+#include <sstream>
 
+#include "base/environment.hpp"
 #include "base/error.hpp"
-#include "base/fd.hpp"
+#include "base/exported_fd.hpp"
 
 namespace lc {
 namespace {
@@ -20,11 +24,29 @@ bool write_all(int fd, std::string_view text) {
   return true;
 }
 
+Fd open_launchers_losses() {
+  std::istringstream address(environment_value(LogLosses::kVariable).value_or(""));
+  pid_t launcher = 0;
+  ExportedFd file;
+  address >> launcher >> file.number >> file.file_id;
+  return address && still_exports(launcher, file) ? import_fd(launcher, file) : Fd();
+}
+
 }  // namespace
+
+LogLosses::LogLosses() : file_(::memfd_create("log-losses", MFD_CLOEXEC)) {}
+
+std::string LogLosses::address() const {
+  const ExportedFd file = export_fd(file_);
+  return fmt::format("{} {} {}", ::getpid(), file.number, file.file_id);
+}
+
+bool LogLosses::any() const { return ::lseek(file_.get(), 0, SEEK_END) > 0; }
 
 // `exit` writes out the last rows of a stream that is still open, and would not say if that failed.
 // So the stream's writes are our own.
-LogFile::LogFile(std::string path, std::string_view head) : path_(std::move(path)) {
+LogFile::LogFile(std::string path, std::string_view head)
+    : path_(std::move(path)), losses_(open_launchers_losses()) {
   ::unlink(path_.c_str());
   fd_ = ::open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666);
   const auto write_out = [](void* self, const char* text, size_t bytes) -> ssize_t {
@@ -56,6 +78,7 @@ void LogFile::fail() {
   if (failed_.exchange(true)) return;
   std::fprintf(stderr, "latecomer: cannot write %s, which is cut short: %s\n", path_.c_str(),
                ::strerrordesc_np(errno));
+  if (losses_) write_all(losses_.get(), "!");
 }
 
 }  // namespace lc

@@ -57,4 +57,11 @@ void require_alone(const std::string& sign) {
   if (environment_value("PMI_PORT") && sign != "PMI_PORT") refuse_unless_outer("PMI_PORT", sign);
 }
 
+void require_no_leftover_size() {
+  // One that the program has set for itself was not left over.
+  if (environment_value("WORLD_SIZE") != "1" || variable_at_start(::getpid(), "WORLD_SIZE") != "1")
+    return;
+  require_alone(environment_value("TORCHELASTIC_RUN_ID") ? "TORCHELASTIC_RUN_ID" : "WORLD_SIZE");
+}
+
 }  // namespace lc::bootstrap

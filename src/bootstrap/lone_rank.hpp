@@ -20,4 +20,9 @@ inline constexpr const char* kSizeVariables[] = {"WORLD_SIZE", "PMI_SIZE", "OMPI
 // no such launcher. Throws LC_ERR_STARTUP.
 void require_alone(const std::string& sign);
 
+// For a caller that brings its own allgather, for one rank. It may mean that, as over
+// MPI_COMM_SELF, so it is refused only if it may have read the size from a leftover, as PyTorch
+// does.
+void require_no_leftover_size();
+
 }  // namespace lc::bootstrap

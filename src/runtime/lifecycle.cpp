@@ -147,6 +147,7 @@ void check(const Request& request) {
 }
 
 std::unique_ptr<Communicator> join_job(const lc_config& config) {
+  reserve_standard_streams();
   if (bootstrap::is_restartable() && config.allgather == nullptr)
     return join_restartable_job(config);
   const Settings settings = load_settings(config);

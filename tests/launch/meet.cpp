@@ -1,11 +1,15 @@
 // A rank that only meets the others: `meet [TIMES]`. It checks every card, and prints its view.
-// Under --max-restarts, each meeting is one try of a rejoin.
+// Under --max-restarts, each meeting is one try of a rejoin. With MEET_ALONE set, it brings an
+// allgather of its own, for one rank.
 
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <cstring>
+
 #include "base/check.hpp"
 #include "base/clock.hpp"
+#include "base/environment.hpp"
 #include "base/error.hpp"
 #include "bootstrap/discovery.hpp"
 #include "bootstrap/interface.hpp"
@@ -36,7 +40,14 @@ bool is_intact(const bootstrap::BusinessCard& card) {
 }
 
 bootstrap::Discovery discover() {
-  const lc_config config = LC_CONFIG_INIT;
+  lc_config config = LC_CONFIG_INIT;
+  if (environment_value("MEET_ALONE")) {
+    config.size = 1;
+    config.allgather = [](const void* mine, void* all, size_t bytes, void*) {
+      std::memcpy(all, mine, bytes);
+      return 0;
+    };
+  }
   const Settings settings = load_settings(config);
   if (!bootstrap::is_restartable()) return {bootstrap::find_exchange(config, settings), settings};
   const Time deadline = monotonic_now() + settings.startup_timeout;

@@ -84,6 +84,19 @@ TEST_P(OtherLauncher, MayStartLaunchersOfOneRank) {
   expect_jobs_of_one(three_ + kRun + "-n 1 --max-restarts 1 " + kMeet, 3);
 }
 
+TEST_P(OtherLauncher, IsNotSplitByACallerThatBelievesWhatWasLeftOver) {
+  expect_refusal("MEET_ALONE=1 " + kLeftOver + three_ + kMeet);
+  expect_refusal("MEET_ALONE=1 " + kTorchrun + three_ + kMeet);
+}
+
+TEST_P(OtherLauncher, MayStartCallersThatAreAloneOnPurpose) {
+  const std::string three = "MEET_ALONE=1 " + three_;
+  expect_jobs_of_one(three + kMeet, 3);
+  expect_jobs_of_one(three + "sh -c '" + kLeftOver + kMeet + "; true'", 3);
+  expect_jobs_of_one(kLeftOver + three + kTorchrun + kMeet, 3);
+  expect_jobs_of_one(kLeftOver + three + kRun + "-n 1 " + kMeet, 3);
+}
+
 INSTANTIATE_TEST_SUITE_P(
     , OtherLauncher,
     Values(std::pair("mpich", "mpiexec.mpich"), std::pair("mpich_port", "mpiexec.mpich -pmi-port"),

@@ -46,6 +46,20 @@ TEST_F(Output, OfRanksThatIsLostFailsTheJob) {
   EXPECT_EQ(start(kRun + "-n 1 sh -c 'echo result; exit 7' >/dev/full").wait(), 7);
 }
 
+TEST_F(Output, ToAClosedStreamFailsTheJobButStopsNoRank) {
+  Command job = start(kRun + "-n 2 sh -c 'seq 100000 && echo finished >&2' >&-");
+  EXPECT_EQ(job.wait(), 1);
+  EXPECT_THAT(job.err(), HasSubstr("cannot write the ranks' standard output: Bad file"));
+  EXPECT_THAT(job.err(), HasSubstr("[1] finished"));
+  EXPECT_EQ(start(kRun + "-n 2 sh -c 'echo warning >&2' 2>&-").wait(), 1);
+  EXPECT_EQ(start(kRun + "-n 2 cat <&- >&- 2>&-").wait(), 0);
+}
+
+TEST_F(Output, ToAClosedStreamNeverLandsInTheLibrarysFiles) {
+  Command job = start(kRun + "-n 2 " TEST_PROGRAMS "/without_streams");
+  EXPECT_EQ(job.wait(), 0) << job.err();
+}
+
 TEST_F(Output, ReachesAReaderThatIsTheLaunchersOwnChild) {
   // The reader begins only when the launcher is gone. The rank's signal is not meant for it either.
   Command job = start(fmt::format(
@@ -85,7 +99,8 @@ TEST_F(Output, OfARecordingThatIsCutShortIsReported) {
   if (start(mount + "true'").wait() != 0) GTEST_SKIP() << "needs root";
   if (::sysconf(_SC_PAGESIZE) != 4096) GTEST_SKIP() << "the recording would fit";
   Command job = start(workload_ + mount + "LATECOMER_TRACE=t " + kRun + "-n 2 " + bench_ + "'");
-  EXPECT_EQ(job.wait(), 0);
+  EXPECT_EQ(job.wait(), 1);
+  EXPECT_THAT(job.err(), Not(HasSubstr("exited")));  // The ranks' results are not at stake.
   EXPECT_THAT(job.err(),
               HasSubstr("cannot write t/calls-0.csv, which is cut short: No space left"));
 }

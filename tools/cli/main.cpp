@@ -8,6 +8,7 @@
 
 #include "base/edit_distance.hpp"
 #include "base/error.hpp"
+#include "base/fd.hpp"
 #include "cli/commands.hpp"
 
 namespace {
@@ -106,6 +107,7 @@ bool is_output_written() {
 }  // namespace
 
 int main(int argc, char** argv) {
+  lc::reserve_standard_streams();
   const int code = run_command(argc, argv);
   if (is_output_written()) return code;
   // The reason is lost if it was an earlier write that failed.

@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "base/clock.hpp"
+#include "base/log_file.hpp"
 #include "bootstrap/allgather_tree.hpp"
 #include "bootstrap/exchange.hpp"
 #include "bootstrap/identity.hpp"
@@ -90,7 +91,7 @@ class Launcher {
       say(fmt::format("on {}: {}", host_, exit_statuses_.summary()));
     // One more Ctrl-C should not cut the report short, but must end a wait for a stalled reader.
     if (!relay_.finish_within(2s)) signals_.release();
-    const bool all_written = relay_.finish();
+    const bool all_written = relay_.finish() && !log_losses_.any();
     const int code = exit_statuses_.exit_code(shutdown_.abort_code());
     return code == 0 && !all_written ? EXIT_FAILURE : code;
   }
@@ -127,6 +128,7 @@ class Launcher {
                                        pmi.theirs.get(), options_.ranks > allowed_cpu_count()));
     spec.variables[bootstrap::kLauncherFdVariable] = std::to_string(link.theirs.get());
     spec.variables[bootstrap::kRejoinFdVariable] = std::to_string(rejoin_.ranks_fd());
+    spec.variables[LogLosses::kVariable] = log_losses_.address();
     spec.variables["LATECOMER_RESTART_COUNT"] = std::to_string(slot.restarts);
     if (options_.max_restarts > 0) {
       spec.variables[bootstrap::kRestartableVariable] = std::to_string(options_.launchers);
@@ -227,6 +229,7 @@ class Launcher {
   const bootstrap::Welcome welcome_;
   const uint64_t job_;
   const MpiFolders mpi_folders_;
+  const LogLosses log_losses_;
   Signals signals_;
   OutputRelay relay_;
   std::vector<RankSlot> slots_;
@@ -241,17 +244,9 @@ class Launcher {
   Shutdown shutdown_;
 };
 
-// Otherwise one of our pipes would take the number of a stream that we were started without.
-void open_standard_streams() {
-  for (int stream = 0; stream < 3; ++stream) {
-    if (::fcntl(stream, F_GETFD) < 0) ::open("/dev/null", O_RDWR);
-  }
-}
-
 }  // namespace
 
 int run_job(const Options& options, const Settings& settings) {
-  open_standard_streams();
   ::unsetenv("PMIX_RANK");  // If srun started us, its offer was to us and not to our ranks.
   ::unsetenv("PMIX_NAMESPACE");
   ::unsetenv(bootstrap::kRestartableVariable);  // Nor was that of a launcher above us.

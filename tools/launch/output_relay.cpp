@@ -92,8 +92,10 @@ void OutputRelay::emit(Source& source, size_t bytes) {
   }
   source.held.erase(0, bytes);
   if (write_all(source.stream, text)) return;
+  // The rank should find that out, as it would without us. But nobody closes a stream to end a job.
+  const bool is_closed = errno == EBADF;
   note_failure(source.stream);
-  source.pipe = Fd();  // The rank should find that out, as it would without us.
+  if (!is_closed) source.pipe = Fd();
 }
 
 // A rank whose last write we have accepted will never know, so it is for us to tell.
