@@ -71,8 +71,13 @@ TEST_F(Output, ReachesAReaderThatIsTheLaunchersOwnChild) {
 
 TEST_F(Output, OfEveryCommandThatIsLostFailsIt) {
   ASSERT_EQ(start(workload_ + latecomer_ + "sim w --machine karsvik --record r.json").wait(), 0);
+  const Command running =
+      start(latecomer_ + "workload calm long --ranks 2 --steps 1000000 --vector-bytes 64 && exec " +
+            kRun + "-n 2 " + latecomer_ + "bench long");
+  const std::string status = fmt::format("status --json {} ", running.pid());
+  ASSERT_TRUE(eventually([&] { return start(latecomer_ + status).wait() == 0; })) << running.err();
   for (const std::string& command : std::vector<std::string>{
-           "--version", "help", "info", "status --json", "sim w --machine karsvik",
+           "--version", "help", "info", status, "sim w --machine karsvik",
            "sim w --machine karsvik --json", "report r.json",
            "sim w --machine karsvik --record /dev/full 3", "report r.json -o /dev/full 3",
            "report r.json --perfetto /dev/full 3", "run -n 2 " + bench_ + " --json",
