@@ -28,4 +28,8 @@ the others get an error: waiting for it would also keep a rank that exits with a
   far, and their next collective was summed with the others' callback's. The queue now asks PyTorch.
 - A callback that waited for a later collective let the one chained to it run first. That one now fails.
 
+A third reading found two more silent swaps, each with a test in the same places. A destroyed group was stopped only if the callback
+raised, so not if it caught the error or left it to a callback of its own. Now all collectives that still stand behind a callback fail, even
+behind a harmless one. And a callback that ran before a stuck one of its group could take that one's place in another group. It now has a label of its own.
+
 With 2 ranks, the FP16 hook under `join`, post-local SGD, ZeRO and `hook_with_zero_step` gave the same weights as Gloo, bit for bit.

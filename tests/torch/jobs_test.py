@@ -183,14 +183,17 @@ class Exits(ProgramTest):
     def test_so_does_one_that_is_killed(self):
         self.assert_waits_end("os.kill(os.getpid(), signal.SIGKILL)")
 
-    def test_nothing_takes_the_place_of_a_collective_whose_callback_found_the_group_destroyed(self):
-        output = run_job(2, 1, *program("""
+    def assert_nothing_takes_its_place(self, chain):
+        output = run_job(2, 1, *program(f"""
             def start():
                 return dist.all_reduce(torch.ones(1), async_op=True).get_future()
             destroyed = threading.Event()
             if rank == 1:
                 dist.recv(torch.ones(1), 0)  # So that rank 0's callback cannot run within its line.
-            last = start().then(lambda _: (rank or destroyed.wait()) and start().wait())
+            def callback(_):
+                return (rank or destroyed.wait()) and start().wait()
+            first = start()
+            last = {chain}
             if rank == 0:
                 last = start()
                 dist.send(torch.ones(1), 1)
@@ -201,6 +204,13 @@ class Exits(ProgramTest):
             except RuntimeError:
                 print("failed")""")).stdout
         self.assertEqual(output.count("failed"), 2, output)
+
+    def test_nothing_takes_the_place_of_a_collective_whose_callback_found_the_group_destroyed(self):
+        self.assert_nothing_takes_its_place("first.then(callback)")
+
+    def test_not_even_if_the_callback_hides_its_error(self):
+        self.assert_nothing_takes_its_place("first.then(lambda _: first.then(callback)); "
+                                            "last = last.wait() if rank else None")
 
 
 class OpenBugs(ProgramTest):

@@ -163,6 +163,24 @@ class Order(Test):
         self.assertRaisesRegex(RuntimeError, "callback has not returned" if RANK else "ranks? [12]", total, 2, doomed)
         passed.set()
 
+    def test_the_callback_behind_such_a_one_cannot_take_its_place_in_another_group(self):
+        def stuck(_):
+            if RANK == 0:
+                overtaken.wait()
+            return start(1, other)
+
+        dist.barrier()
+        doomed, other = dist.new_group(timeout=timedelta(seconds=3)), dist.new_group()
+        overtaken = threading.Event()
+        if RANK != 0:  # So that rank 0's callbacks cannot run within their lines.
+            dist.barrier()
+        first = start(0, doomed)
+        futures = first.then(stuck), first.then(lambda _: (start(2, other), overtaken.set())[0])
+        if RANK == 0:
+            dist.barrier()
+        for future in futures:
+            self.assertRaisesRegex(RuntimeError, "the calls differ", future.wait().wait)
+
     def test_works_and_futures_let_go_of_their_tensors(self):
         own = torch.ones(3)
         dist.all_reduce(own, async_op=True).get_future().then(lambda done: done.value()).wait()

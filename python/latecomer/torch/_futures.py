@@ -72,10 +72,16 @@ def label_for(order: Order) -> str | None:
     origin = _thread.origin
     if origin is None or origin.order is order:
         return None
-    while origin.order and any(each.order not in (None, origin.order) and each.number < origin.number
-                               for each in list(_waiting.values())):
+    if origin.order is None:
+        return origin.label
+    while (earlier := _orders_with_callbacks_before(origin)) - {None, origin.order}:
         time.sleep(_POLL_S)
-    return origin.label
+    # One that has overtaken another of its own group must not pass for it.
+    return origin.name if origin.order in earlier else origin.label
+
+
+def _orders_with_callbacks_before(origin: _Origin) -> set[Order | None]:
+    return {each.order for each in list(_waiting.values()) if each.number < origin.number}
 
 
 def _call(callback: Callback, future: Any, origin: _Origin) -> Any:
@@ -95,16 +101,14 @@ class _CallbackTurn(Turn):
         self.trigger: torch.futures.Future = torch.futures.Future()
 
     def run(self, _trigger: Any) -> Any:
-        failed = True
         try:
             if not self._arguments[1].done():  # The callback before it is stuck, or has brought it forward.
                 self._order.require_running()
                 raise Error("a callback cannot run, because the one before it waits for a later collective")
-            result, failed = _call(*self._arguments), False
-            return result
+            return _call(*self._arguments)
         finally:
             del _waiting[self]
-            self._order.callback_has_returned(failed)
+            self._order.callback_has_returned()
 
     def end(self, order: Order) -> None:
         self.trigger.set_result(None)

@@ -80,12 +80,12 @@ class Order:
     def is_own_thread(self) -> bool:
         return threading.current_thread() is self._thread
 
-    def callback_has_returned(self, failed: bool) -> None:
+    def callback_has_returned(self) -> None:
         """It says so before its own future ends, so that whoever waits for that is not held back."""
         with self._lock:
             self._running_callbacks -= 1
-            # If it has found its group destroyed, later collectives must not take the place of its own.
-            if failed and self._is_destroyed():
+            # It may have found its group destroyed, and later collectives must not take the place of its own.
+            if self._held and self._is_destroyed():
                 self._stopped_because = self._stopped_because or "the group has been destroyed"
             while not self._running_callbacks and self._held and not self._held[0].is_callback:
                 self._issue(self._held.popleft())
