@@ -151,9 +151,14 @@ class Handle:
     def compare(self, label: str | None) -> None:
         """Makes the next collective a mismatch unless all ranks have given it the same label."""
         if label is not None:
-            self.start(lib.lc_ihalo_tagged, ring_arguments(label, self.rank, self.size), None, lambda: None)
-            self._comparisons += 1
-            self._latest_comparisons.append(self.calls)
+            self.start_comparison(lib.lc_ihalo_tagged, ring_arguments(label, self.rank, self.size), None)
+
+    def start_comparison(self, function: Any, arguments: tuple[Any, ...], buffers: object) -> Request[None]:
+        """A call of our own before the next collective, which the program does not count."""
+        request = self.start(function, arguments, buffers, lambda: None)
+        self._comparisons += 1
+        self._latest_comparisons.append(self.calls)
+        return request
 
     def refuse(self, error: Exception) -> None:
         """Takes the place of a collective that `error` has stopped: a null request is an error."""

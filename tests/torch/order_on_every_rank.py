@@ -96,6 +96,45 @@ class Order(Test):
             self.assertRaisesRegex(RuntimeError, "waits for a later collective", chained.wait)
         dist.barrier()
 
+    def assert_all_fail(self, *futures):
+        for future in futures:  # The first rank to see the mismatch aborts the group.
+            self.assertRaisesRegex(RuntimeError, "the calls differ|abort", future.wait)
+
+    def test_a_callback_that_waits_for_a_later_collective_on_some_ranks_cannot_swap_with_it(self):
+        def callback(_):
+            if RANK != 0:
+                later.wait()[0].wait()
+            return total(3, doomed)
+
+        doomed, later = dist.new_group(), torch.futures.Future()
+        if RANK == 0:  # So that the others' callbacks cannot run within their lines.
+            dist.barrier()
+        own = start(1, doomed).then(callback)
+        later.set_result([start(2, doomed)])
+        if RANK != 0:
+            dist.barrier()
+        self.assert_all_fail(later.value()[0], own)
+
+    def test_a_callback_that_is_brought_forward_does_not_wait_for_one_that_waits_for_it(self):
+        second, third, later = dist.new_group(), dist.new_group(), torch.futures.Future()
+        if RANK == 0:  # So that the others' callbacks cannot run within their lines.
+            dist.recv(torch.ones(1), 1), dist.recv(torch.ones(1), 2)
+        first = start(0)
+        first.then(lambda _: RANK and later.wait()[0].wait())
+        between = start(0, second).then(lambda _: total(1, third))
+        last = first.then(lambda _: total(2, third))
+        later.set_result([start(0)])
+        if RANK != 0:
+            dist.send(torch.ones(1), 0)
+        self.assert_all_fail(between, last)
+
+    def test_nothing_takes_the_place_of_a_callback_that_fails_on_one_rank(self):
+        for is_own_group in True, False:
+            doomed = dist.new_group()
+            cause = start(0, doomed if is_own_group else None)
+            cause.then(lambda _: 1 / RANK and start(1, doomed))
+            self.assert_all_fail(cause.then(lambda _: start(2, doomed)).wait())
+
     def test_callbacks_of_two_groups_may_use_a_third(self):
         groups = dist.new_group(), dist.new_group()
         futures = [start(0, groups[each % 2]).then(lambda _, each=each: dawdle() or total(each))

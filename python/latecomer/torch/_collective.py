@@ -16,6 +16,7 @@ from .._labels import Block, halo_arguments
 from .._lifetime import Handle
 from .._native import lib
 from .._request import Request
+from ._place import Place
 
 Blocks = Iterable[Tuple[int, Tensor]]
 
@@ -89,15 +90,17 @@ class Collective:
         self._ends: list[int] = []
         self._calls: list[tuple[Any, tuple[Any, ...], object]] = []
         self.labels: list[str | None] = []  # What the ranks must have alike, and the library is not told.
+        self.callback_name: str | None = None  # Of the one that has asked for it.
         self.refusal: Exception | None = None
         self.steps: list[Callable[[], object]] = []  # To be run in order once all have succeeded.
 
-    def issue(self) -> list[Request[None]]:
+    def issue(self, place: Place) -> list[Request[None]]:
         if self.refusal:
             self._comm.refuse(self.refusal)
             return []
+        comparison = place.start_comparison(self._comm)
         self._comm.compare(" ".join(filter(None, self.labels)) or None)
-        return [self._comm.start(*call, lambda: None) for call in self._calls]
+        return [comparison, *(self._comm.start(*call, lambda: None) for call in self._calls)]
 
     def writes(self, outputs: list[Tensor]) -> list[Tensor]:
         """Must come first, with all that this rank's call may write."""

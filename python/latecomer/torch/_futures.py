@@ -21,7 +21,7 @@ from typing import Any, Callable, Iterator
 import torch
 
 from .._errors import Error
-from ._order import Order, Turn
+from ._order import Order, Turn, note_failed_callback
 
 Callback = Callable[[Any], Any]
 
@@ -67,6 +67,10 @@ def belonging_to(order: Order | None, future: Any) -> Any:
     return future
 
 
+def name_of_running_callback() -> str | None:
+    return _thread.origin.name if _thread.origin else None
+
+
 def label_for(order: Order) -> str | None:
     """For a collective that this thread is about to issue in that group."""
     origin = _thread.origin
@@ -74,20 +78,20 @@ def label_for(order: Order) -> str | None:
         return None
     if origin.order is None:
         return origin.label
-    while (earlier := _orders_with_callbacks_before(origin)) - {None, origin.order}:
+    # One that has overtaken another of its own group must neither pass for it, nor wait for those that wait for it.
+    first = min(each.number for each in [origin, *list(_waiting.values())] if each.order is origin.order)
+    while any(each.order not in (None, origin.order) and each.number < first for each in list(_waiting.values())):
         time.sleep(_POLL_S)
-    # One that has overtaken another of its own group must not pass for it.
-    return origin.name if origin.order in earlier else origin.label
-
-
-def _orders_with_callbacks_before(origin: _Origin) -> set[Order | None]:
-    return {each.order for each in list(_waiting.values()) if each.number < origin.number}
+    return origin.name if first < origin.number else origin.label
 
 
 def _call(callback: Callback, future: Any, origin: _Origin) -> Any:
     outer, _thread.origin = _thread.origin, origin
     try:
         return callback(future)
+    except BaseException:
+        note_failed_callback()
+        raise
     finally:
         _thread.origin = outer
 
@@ -103,6 +107,7 @@ class _CallbackTurn(Turn):
     def run(self, _trigger: Any) -> Any:
         try:
             if not self._arguments[1].done():  # The callback before it is stuck, or has brought it forward.
+                note_failed_callback()
                 self._order.require_running()
                 raise Error("a callback cannot run, because the one before it waits for a later collective")
             return _call(*self._arguments)

@@ -13,7 +13,7 @@ from torch import Tensor
 
 from .._communicator import Communicator
 from ._collective import Collective, check, require, size_bytes
-from ._futures import label_for
+from ._futures import label_for, name_of_running_callback
 from ._order import Order
 from ._point_to_point import PointToPoint, Transfer
 from ._work import Work
@@ -247,6 +247,7 @@ class ProcessGroup(dist.ProcessGroup):
 
     def _add(self, call: Collective, outputs: Tensors) -> Work:
         call.labels.append(label_for(self._order))
+        call.callback_name = name_of_running_callback()
         work = Work(self._order, call, list(outputs))
         if getattr(work.exception(), "status", None) == "argument":  # The library has refused it.
             work.result()

@@ -6,6 +6,9 @@ own, so those behind it are held back until it has returned. The order is thus t
 program would have if every `then` waited and ran its callback on the spot, but no such line waits.
 A callback that waits for the program to get past a later collective cannot be ordered so. After the
 group's timeout it fails the group.
+
+Two things disturb that order, perhaps on some ranks only: a callback that waits for a later turn, and
+one that fails before it has issued all its collectives. The ranks then compare places (_place.py).
 """
 
 from __future__ import annotations
@@ -26,6 +29,12 @@ from .._native import lib
 _WATCH_S = 1
 
 _orders: set[Order] = set()
+
+
+def note_failed_callback() -> None:
+    """On other ranks it may go on, to any group, and issue its collectives behind any number of later ones."""
+    for order in list(_orders):
+        order._may_lack_collectives = True
 
 
 class Turn:
@@ -54,6 +63,9 @@ class Order:
         self._held: collections.deque[Turn] = collections.deque()  # From the first callback on.
         self._running_callbacks = 0  # More than one if a callback waits for a later turn.
         self._in_callback_since_s = math.inf  # Unless that is waiting for a collective of this group.
+        self._is_out_of_order = False  # A callback has brought turns forward.
+        self._may_lack_collectives = False
+        self._places_have_differed = False
         self._finishing = False
         self._is_over = False  # Its thread ends no more turns, so whoever adds one must.
         self._stopped_because: str | None = None
@@ -109,7 +121,27 @@ class Order:
 
     def require_running(self) -> None:
         if self._stopped_because:
-            raise Error(self._stopped_because)
+            error = Error(self._stopped_because)
+            if self._places_have_differed:
+                error.status, error.cause = "failed", "mismatch"
+            raise error
+
+    def next_must_insist(self, is_the_programs: bool) -> bool:
+        """For each collective as it is issued. One of the program's own, in its turn, restores the order."""
+        insists = self._is_out_of_order or self._may_lack_collectives
+        if is_the_programs and not self._running_callbacks:
+            self._is_out_of_order = False
+        return insists
+
+    def require_same_places(self, differ: bool) -> None:
+        """Later collectives fail as well, even those that the library has completed."""
+        if differ:
+            self._places_have_differed = True
+            self._stopped_because = ("the calls differ: ranks have issued this collective from different places, "
+                                     "after a callback failed or waited for a later collective")
+            self._comm.use_if_there(lib.lc_comm_abort)
+        if self._places_have_differed:
+            self.require_running()
 
     def finish(self) -> None:
         with self._lock:
@@ -123,6 +155,8 @@ class Order:
     def _end_next(self) -> bool:
         with self._lock:
             if self._held and not self._issued:
+                if self._running_callbacks:
+                    self._is_out_of_order = True
                 self._running_callbacks += self._held[0].is_callback
                 self._issue(self._held.popleft())
             if not self._issued:

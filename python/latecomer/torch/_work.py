@@ -15,6 +15,7 @@ from .._request import Request, wait_all
 from . import _futures
 from ._collective import Collective
 from ._order import Order, Turn
+from ._place import Place
 
 # PyTorch 1 forgets the Python half of a Work that only C++ refers to, and its wait() then never ends.
 _FORGETS_WORKS = torch.__version__.startswith("1.")
@@ -81,7 +82,9 @@ class _CollectiveTurn(Turn):
     def issue(self, order: Order) -> None:
         try:
             order.require_running()
-            self._requests = self._call.issue()
+            name = self._call.callback_name
+            self._place = Place(name, order.next_must_insist(is_the_programs=name is None))
+            self._requests = self._call.issue(self._place)
         except Exception as error:
             self.error = error
         except BaseException:
@@ -121,6 +124,7 @@ class _CollectiveTurn(Turn):
         while self._requests and not self._requests[-1].test(order.turn_s()):
             order.require_running()
         wait_all(self._requests)
+        order.require_same_places(self._place.differs())
         with torch.inference_mode():  # In which even the tensors of that mode may be written.
             for step in self._call.steps:
                 step()
