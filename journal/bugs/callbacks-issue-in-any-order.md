@@ -32,4 +32,16 @@ A third reading found two more silent swaps, each with a test in the same places
 raised, so not if it caught the error or left it to a callback of its own. Now all collectives that still stand behind a callback fail, even
 behind a harmless one. And a callback that ran before a stuck one of its group could take that one's place in another group. It now has a label of its own.
 
+A fourth reading found that a callback that waits for a later collective, or fails, on some ranks only, swapped collectives with no error. So now
+every collective is preceded by a maximum of three integers, in which ranks compare the callback that it comes from (`torch/_place.py`). A
+difference counts once some rank has left the order of the text. Labels could not do it: they must be equal, and a rank may issue itself what others issue from a callback.
+With 2 ranks on a busy machine, three medians of a sum of one number went from 53-61 to 55-87 µs on one node, and from 95-111 to 91-170 µs on two emulated
+ones. At 4 MiB the noise hid any difference. The DDP steps were not measured again.
+
+`tests/torch/random_callbacks.py` plays random programs of callbacks. The old code gave wrong sums at its second seed. It also found a hang, of a callback
+that was brought forward and waited for another group's, and that a failed callback must be remembered for good. Then 900 seeds passed.
+
+**Still open** (`torch.OpenBugs`): a rank that issues everything outside callbacks matches any order, so also the wrong one, if the others' callback waits for a
+later collective. Its calls look just like those of the right order, which `Order` requires to work. To refuse both, `Place` need only treat the program's own place like any other.
+
 With 2 ranks, the FP16 hook under `join`, post-local SGD, ZeRO and `hook_with_zero_step` gave the same weights as Gloo, bit for bit.
