@@ -39,7 +39,7 @@ With 2 ranks on a busy machine, three medians of a sum of one number went from 5
 ones. At 4 MiB the noise hid any difference. The DDP steps were not measured again.
 
 `tests/torch/random_callbacks.py` plays random programs of callbacks. The old code gave wrong sums at its second seed. It also found a hang, of a callback
-that was brought forward and waited for another group's, and that a failed callback must be remembered for good. Then 900 seeds passed.
+that was brought forward and waited for another group's, and that a failed callback must be remembered for good. In its final form 1,350 seeds passed, with 2 to 4 ranks.
 
 **Still open** (`torch.OpenBugs`): a rank that issues everything outside callbacks matches any order, so also the wrong one, if the others' callback waits for a
 later collective. Its calls look just like those of the right order, which `Order` requires to work. To refuse both, `Place` need only treat the program's own place like any other.

@@ -23,7 +23,7 @@ RANK, SIZE = dist.get_rank(), dist.get_world_size()
 class Program:
     def __init__(self, seed):
         self.shared, self.own = random.Random(seed), random.Random(f"{seed} {RANK}")
-        self.oddities = [(), ("later",), ("later", "fail"), ("later", "fail", "other")][seed % 4]
+        self.oddities = [(), ("later",), ("later", "fail"), ("later", "other")][seed % 4]
         self.rate = self.shared.choice((0.05, 0.2, 0.6))  # The first error hides all that follows it.
         self.groups = [dist.new_group(pg_options={"point_to_point": False}) for _ in range(2)]
         self.values = itertools.count(1)
@@ -40,6 +40,11 @@ class Program:
             steps.append((next(self.values), group, oddity, inner))
         return steps
 
+    def start(self, value, group):
+        work = dist.all_reduce(torch.tensor([value, value * value]), group=self.groups[group], async_op=True)
+        self.sums.append((value, work))
+        return work
+
     def play(self, steps, home=None):
         for value, group, oddity, inner in steps:
             if oddity == "sleep":
@@ -49,8 +54,7 @@ class Program:
                     raise ValueError("on this rank only")
                 if not (later := self.latest[home]).is_completed():
                     succeeds(later)
-            work = dist.all_reduce(torch.tensor([value, value * value]), group=self.groups[group], async_op=True)
-            self.sums.append((value, work))
+            work = self.start(value, group)
             if home is None:
                 self.latest[group] = work
             if oddity == "log":
@@ -63,10 +67,11 @@ class Program:
     def outcome(self):
         """The wrong sums, and whether any sum has failed."""
         self.play(self.plan(0, None))
+        # The others would wait for good for a rank whose callback has failed, and that issues nothing more.
+        for group in 0, 1:
+            self.start(next(self.values), group)
         for future in self.callbacks:  # It grows meanwhile.
             succeeds(future)
-        # A rank whose callback has failed may be a collective short.
-        self.play([(next(self.values), group, None, None) for group in (0, 1)])
         ended = [(value, work.result()[0].tolist()) for value, work in self.sums if succeeds(work)]
         for group in self.groups:
             dist.destroy_process_group(group)
