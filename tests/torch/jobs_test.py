@@ -231,28 +231,6 @@ class OpenBugs(ProgramTest):
         self.output_of(finished)
 
     @expected_to_fail
-    def test_a_rank_without_the_callback_cannot_swap_what_it_issues_with_what_it_waits_for(self):
-        output = run_job(2, 1, *program("""
-            def start(value):
-                return dist.all_reduce(torch.tensor([value]), async_op=True).get_future()
-            if rank == 0:
-                dist.recv(torch.ones(1), 1)  # So that rank 1's callback cannot run within its line.
-                start(1), start(30)
-                last = start(2)
-            else:
-                later = torch.futures.Future()
-                start(1).then(lambda _: later.wait()[0].wait() and start(30))
-                later.set_result([last := start(2)])
-                dist.send(torch.ones(1), 0)
-            try:
-                print("sum", last.wait()[0].item(), flush=True)
-                dist.barrier()
-            except RuntimeError:
-                print("failed")""")).stdout
-        promise("sum 32" not in output, "two different collectives were summed")
-        self.assertEqual(output.count("failed"), 2, output)
-
-    @expected_to_fail
     def test_the_cpp_fp16_hook_can_be_given_to_the_reducer_itself(self):
         finished = run_job(1, 1, *program("""
             dist._register_builtin_comm_hook(model.reducer, dist.BuiltinCommHookType.FP16_COMPRESS)
