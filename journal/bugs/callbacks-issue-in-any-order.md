@@ -28,4 +28,21 @@ the others get an error: waiting for it would also keep a rank that exits with a
   far, and their next collective was summed with the others' callback's. The queue now asks PyTorch.
 - A callback that waited for a later collective let the one chained to it run first. That one now fails.
 
+A third reading found two more silent swaps, each with a test in the same places. A destroyed group was stopped only if the callback
+raised, so not if it caught the error or left it to a callback of its own. Now all collectives that still stand behind a callback fail, even
+behind a harmless one. And a callback that ran before a stuck one of its group could take that one's place in another group. It now has a label of its own.
+
+A fourth reading found that a callback that waits for a later collective, or fails, on some ranks only, swapped collectives with no error. So now
+every collective is preceded by a maximum of three integers, in which ranks compare the callback that it comes from (`torch/_place.py`). A
+difference counts once some rank has left the order of the text. Labels could not do it: they must be equal, and a rank may issue itself what others issue from a callback.
+With 2 ranks on a busy machine, three medians of a sum of one number went from 53-61 to 55-87 µs on one node, and from 95-111 to 91-170 µs on two emulated
+ones. At 4 MiB the noise hid any difference. The DDP steps were not measured again.
+
+`tests/torch/random_callbacks.py` plays random programs of callbacks. The old code gave wrong sums at its second seed. It also found a hang, of a callback
+that was brought forward and waited for another group's, and that a failed callback must be remembered for good. In its final form 1,350 seeds passed, with 2 to 4 ranks.
+
+**What no comparison finds.** One rank's callback waits for the program's A and then issues B, while another rank, with no callback, issues B and then A.
+The two are summed with each other. That program is wrong under any timing, since no order suits both ranks, and it is the same mistake as swapping two lines on
+one rank. We tried comparing the program's own place like any other. That did not find it, because on both ranks the collective is the program's own next one, and we undid it.
+
 With 2 ranks, the FP16 hook under `join`, post-local SGD, ZeRO and `hook_with_zero_step` gave the same weights as Gloo, bit for bit.

@@ -48,6 +48,10 @@ class Collectives(ProgramTest):
         self.output_of(finished)
         self.assertEqual(finished.stderr.count("OK"), 3)
 
+    def test_random_programs_of_callbacks_give_right_sums_or_errors_on_every_rank(self):
+        finished = run_job(3, 1, *PYTHON, HERE / "random_callbacks.py", 0, 16)
+        self.assertEqual(self.output_of(finished).count("OK"), 3)
+
 
 class Training(ProgramTest):
     def test_the_weights_depend_on_no_launcher_placement_delay_or_bucket(self):
@@ -183,14 +187,17 @@ class Exits(ProgramTest):
     def test_so_does_one_that_is_killed(self):
         self.assert_waits_end("os.kill(os.getpid(), signal.SIGKILL)")
 
-    def test_nothing_takes_the_place_of_a_collective_whose_callback_found_the_group_destroyed(self):
-        output = run_job(2, 1, *program("""
+    def assert_nothing_takes_its_place(self, chain):
+        output = run_job(2, 1, *program(f"""
             def start():
                 return dist.all_reduce(torch.ones(1), async_op=True).get_future()
             destroyed = threading.Event()
             if rank == 1:
                 dist.recv(torch.ones(1), 0)  # So that rank 0's callback cannot run within its line.
-            last = start().then(lambda _: (rank or destroyed.wait()) and start().wait())
+            def callback(_):
+                return (rank or destroyed.wait()) and start().wait()
+            first = start()
+            last = {chain}
             if rank == 0:
                 last = start()
                 dist.send(torch.ones(1), 1)
@@ -201,6 +208,13 @@ class Exits(ProgramTest):
             except RuntimeError:
                 print("failed")""")).stdout
         self.assertEqual(output.count("failed"), 2, output)
+
+    def test_nothing_takes_the_place_of_a_collective_whose_callback_found_the_group_destroyed(self):
+        self.assert_nothing_takes_its_place("first.then(callback)")
+
+    def test_not_even_if_the_callback_hides_its_error(self):
+        self.assert_nothing_takes_its_place("first.then(lambda _: first.then(callback)); "
+                                            "last = last.wait() if rank else None")
 
 
 class OpenBugs(ProgramTest):
