@@ -41,6 +41,9 @@ ones. At 4 MiB the noise hid any difference. The DDP steps were not measured aga
 `tests/torch/random_callbacks.py` plays random programs of callbacks. The old code gave wrong sums at its second seed. It also found a hang, of a callback
 that was brought forward and waited for another group's, and that a failed callback must be remembered for good. In its final form 1,350 seeds passed, with 2 to 4 ranks.
 
+A fifth reading found a false mismatch. If some ranks had used PowerSGD in a subgroup, and any callback then raised, PowerSGD failed in the whole group,
+because a function's callbacks were counted over all groups. For what a callback issues in its own group, only those of that group are now counted. The test is in `Order`.
+
 **What no comparison finds.** One rank's callback waits for the program's A and then issues B, while another rank, with no callback, issues B and then A.
 The two are summed with each other. That program is wrong under any timing, since no order suits both ranks, and it is the same mistake as swapping two lines on
 one rank. We tried comparing the program's own place like any other. That did not find it, because on both ranks the collective is the program's own next one, and we undid it.

@@ -135,6 +135,17 @@ class Order(Test):
             cause.then(lambda _: 1 / RANK and start(1, doomed))
             self.assert_all_fail(cause.then(lambda _: start(2, doomed)).wait())
 
+    def test_a_failed_callback_does_not_harm_those_that_some_ranks_have_also_used_in_a_subgroup(self):
+        def chain(group):
+            return start(0, group).then(lambda _: start(1, group).then(lambda _: total(2, group)).wait()).wait()
+
+        pair, everyone, unrelated = dist.new_group([0, 1]), dist.new_group(), torch.futures.Future()
+        if RANK < 2:
+            chain(pair)
+        unrelated.then(lambda _: 1 / RANK)
+        unrelated.set_result(None)
+        self.assertEqual(chain(everyone), total(2))
+
     def test_callbacks_of_two_groups_may_use_a_third(self):
         groups = dist.new_group(), dist.new_group()
         futures = [start(0, groups[each % 2]).then(lambda _, each=each: dawdle() or total(each))

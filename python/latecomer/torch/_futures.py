@@ -33,21 +33,29 @@ _plain_collect_all = torch._C._collect_all
 _POLL_S = 0.001
 
 
-class _Origin:
-    """Where in the program a callback was added."""
+class _Name:
+    """The same on all ranks, and no other callback's."""
 
-    def __init__(self, order: Order | None, number: int, name: str) -> None:
-        self.order = order  # None if no one group's order says when it runs.
-        self.number = number  # Rises with each that the program itself adds.
-        self.name = name  # The same on all ranks, and no other callback's.
-        self.label = name  # For what it issues outside that group.
+    def __init__(self, text: str = "") -> None:
+        self.text = text
         self._counts: dict[str, Iterator[int]] = collections.defaultdict(itertools.count)
 
-    def name_for(self, callback: Callback) -> str:
+    def next_for(self, callback: Callback) -> _Name:
         """Each function is counted by itself, since a rank may add others that the rest do not."""
         code = getattr(callback, "__code__", None)
         function = f"{code.co_name}:{code.co_firstlineno}" if code else type(callback).__name__
-        return hashlib.sha256(f"{self.name} {function} {next(self._counts[function])}".encode()).hexdigest()
+        return _Name(hashlib.sha256(f"{self.text} {function} {next(self._counts[function])}".encode()).hexdigest())
+
+
+class _Origin:
+    """Where in the program a callback was added."""
+
+    def __init__(self, order: Order | None, number: int, name: _Name, name_in_group: _Name) -> None:
+        self.order = order  # None if no one group's order says when it runs.
+        self.number = number  # Rises with each that the program itself adds.
+        self.name = name
+        self.name_in_group = name_in_group  # Some ranks may have used the function in other groups too.
+        self.label = name.text  # For what it issues outside that group.
 
 
 class _Thread(threading.local):
@@ -58,7 +66,8 @@ _thread = _Thread()
 _order_of: weakref.WeakKeyDictionary[Any, Order] = weakref.WeakKeyDictionary()
 _waiting: dict[_CallbackTurn, _Origin] = {}  # Those that have not returned.
 _numbers = itertools.count()
-_program = _Origin(None, 0, "")
+_program = _Name()
+_program_in: weakref.WeakKeyDictionary[Order, _Name] = weakref.WeakKeyDictionary()
 
 
 def belonging_to(order: Order | None, future: Any) -> Any:
@@ -67,8 +76,9 @@ def belonging_to(order: Order | None, future: Any) -> Any:
     return future
 
 
-def name_of_running_callback() -> str | None:
-    return _thread.origin.name if _thread.origin else None
+def name_of_running_callback(order: Order) -> str | None:
+    origin = _thread.origin
+    return origin and (origin.name_in_group if origin.order is order else origin.name).text
 
 
 def label_for(order: Order) -> str | None:
@@ -82,7 +92,7 @@ def label_for(order: Order) -> str | None:
     first = min(each.number for each in [origin, *list(_waiting.values())] if each.order is origin.order)
     while any(each.order not in (None, origin.order) and each.number < first for each in list(_waiting.values())):
         time.sleep(_POLL_S)
-    return origin.name if first < origin.number else origin.label
+    return origin.name.text if first < origin.number else origin.label
 
 
 def _call(callback: Callback, future: Any, origin: _Origin) -> Any:
@@ -121,8 +131,10 @@ class _CallbackTurn(Turn):
 
 def _origin_of(callback: Callback, order: Order | None) -> _Origin:
     if outer := _thread.origin:
-        return _Origin(order if outer.order is order else None, outer.number, outer.name_for(callback))
-    origin = _Origin(order, next(_numbers), _program.name_for(callback))
+        return _Origin(order if outer.order is order else None, outer.number,
+                       outer.name.next_for(callback), outer.name_in_group.next_for(callback))
+    in_group = _program_in.setdefault(order, _Name("in a group")).next_for(callback) if order else _Name()
+    origin = _Origin(order, next(_numbers), _program.next_for(callback), in_group)
     if order:  # These share a label, since ranks may be in different groups. They go by their numbers.
         origin.label = "a callback of another group"
     return origin

@@ -247,7 +247,7 @@ class ProcessGroup(dist.ProcessGroup):
 
     def _add(self, call: Collective, outputs: Tensors) -> Work:
         call.labels.append(label_for(self._order))
-        call.callback_name = name_of_running_callback()
+        call.callback_name = name_of_running_callback(self._order)
         work = Work(self._order, call, list(outputs))
         if getattr(work.exception(), "status", None) == "argument":  # The library has refused it.
             work.result()
