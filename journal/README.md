@@ -98,6 +98,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [Do the promises hold, judged from outside?](independent-check.md) | Every check by a reader who had not seen the code, with what it found and what was fixed. |
 | [Do they still hold, after pushing, pacing and relief?](independent-check-2.md) | No wrong result in 732 jobs. One lost message, and three limits that the documents had left out. |
 | [And after stripes, relays and one tree?](independent-check-3.md) | No wrong result in 751 jobs. A healthy rank was blamed in two ways, both over libfabric. |
+| [And after the fixes?](independent-check-4.md) | No wrong result in 412 jobs. Late errors, and evictions under congestion, remain. |
 
 ## Other languages and libraries
 
