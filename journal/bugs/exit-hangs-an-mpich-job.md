@@ -11,6 +11,3 @@ connection, after which MPI got no answer on its own.
 **Test.** `launch.MpichWithLatecomer.*`.
 
 **Cost.** None.
-
-**What failed.** `lc_init` before `MPI_Init` still hangs under `srun --mpi=pmi2`, which never answers MPI's second beginning of the session.
-We did not try to answer it in Slurm's place. `launch.SlurmOpenBugs` shows it.

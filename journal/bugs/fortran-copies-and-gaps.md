@@ -24,8 +24,12 @@ temporary either, but the caller then copies 400 bytes from a descriptor of 64, 
 
 - A copy that GFortran makes for the program's own procedure, of a component or of a polymorphic array, is numbered from 1 by the time it gets here. A request
   into it succeeds and loses its result, which overwrote another array that had been allocated meanwhile. The caller's code is that of `copy = atoms%force; call start(copy); atoms%force = copy`, so nothing in the module can tell, and
-  only a request that blocked could fill it in time. Through an argument `type(*) :: x(..)`, each form tried was right or refused. GFortran 11 and 12 refuse to
-  compile the call if the argument is `contiguous, asynchronous`. The module could force that on its callers, but would then refuse every `x(:)` that works today.
+  only a request that blocked could fill it in time. Through an argument `type(*) :: x(..)`, each form tried was right or refused. The copy is the compiler's
+  fault: the standard has rules for `asynchronous` arguments so that none is needed.
+- The last fix that we knew was to declare the module's outputs `contiguous, asynchronous`, so that such a procedure does not compile. That failed twice over. It refused 5 of the
+  11 forms that work, among them every pointer, and so the buffers of `lc_alloc`. And once the procedure's argument was made `contiguous`, as the compiler's message
+  leads one to do, a component of an array that is not `asynchronous` compiled, and lost its result as before.
+- Nor can the wait find out. A copy on the stack is still there, unchanged, and differs from a variable only in having been read.
 - GFortran 11 keeps a variable's own bounds, so its descriptor of `a(0:5)` equals that of a copy, field for field. Such an output is refused, where it used to work;
   `a(:)` is accepted. GFortran 12 keeps the bounds only of a function's result, and of an assumed-rank argument that is a pointer, allocatable or polymorphic.
 

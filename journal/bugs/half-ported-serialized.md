@@ -4,8 +4,12 @@
 
 **Cause.** At that level another thread may be inside MPI, and only the program knows. So the library does not probe.
 
-**Fix.** Open. A probe could corrupt MPI's state, which is worse. The program can set `lc_config.idle`, or ask for another level.
+**Fix.** Open. The program can set `lc_config.idle`, or ask for another level.
 
 **Test.** `mpi.OpenBugs`, which is expected to fail.
 
 **Cost.** None.
+
+**What failed.** Probing all the same. With one thread probing while another exchanged messages, MPICH 4.0 aborted in 3 runs of 3. Open MPI 4.1 over
+shared memory bore it, but does not promise to. Looking first whether the other threads sleep is no cure, since one can wake and enter MPI at any moment,
+and MPI's own threads cannot be told from the program's. A deadlock is the lesser harm.

@@ -11,6 +11,7 @@
 #include "bootstrap/change_watcher.hpp"
 #include "bootstrap/dial.hpp"
 #include "bootstrap/messages.hpp"
+#include "bootstrap/pmi_relay.hpp"
 #include "bootstrap/variables.hpp"
 #include "net/socket.hpp"
 
@@ -56,11 +57,17 @@ PmiClient::PmiClient(Time deadline, bool begun) : socket_(connect_to_launcher(de
   } else {
     introduce_at_port(deadline);
   }
-  // Slurm never answers a second beginning on one connection.
-  require(begun || succeeded(ask("cmd=init pmi_version=1 pmi_subversion=1", "response_to_init",
-                                 deadline)),
-          "does not speak version 1");
+  if (!begun) begin(deadline);
   store_name_ = ask("cmd=get_my_kvsname", "my_kvsname", deadline)["kvsname"];
+}
+
+void PmiClient::begin(Time deadline) {
+  require(succeeded(ask("cmd=init pmi_version=1 pmi_subversion=1", "response_to_init", deadline)),
+          "does not speak version 1");
+  const bool under_slurm = environment_value("PMI_FD") && environment_value("PMI_JOBID");
+  if (!under_slurm) return;
+  relay_begun_session(static_cast<int>(number_variable("PMI_FD", 0, INT32_MAX)));
+  socket_ = PmiSocket(socket_variable("PMI_FD"));
 }
 
 void PmiClient::introduce_at_port(Time deadline) {

@@ -25,6 +25,7 @@ class PmiClient {
   void abort(int exit_code);
 
  private:
+  void begin(Time deadline);
   void introduce_at_port(Time deadline);
   PmiLine await(std::string_view reply, Time deadline);
   PmiLine ask(std::string request, std::string_view reply, Time deadline);

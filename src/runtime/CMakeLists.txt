@@ -36,4 +36,6 @@ target_compile_definitions(latecomer PRIVATE LATECOMER_VERSION="${PROJECT_VERSIO
 target_link_libraries(latecomer PRIVATE lc_bootstrap lc_core_budget lc_shm lc_status lc_watchdog
                                         ${CMAKE_DL_LIBS})
 target_link_options(latecomer PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+# Threads and exit handlers of ours may outlast a dlclose.
+target_link_options(latecomer PRIVATE LINKER:-z,nodelete)
 set_target_properties(latecomer PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})

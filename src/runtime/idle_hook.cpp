@@ -1,8 +1,11 @@
 #include "runtime/idle_hook.hpp"
 
 #include <dlfcn.h>
+#include <link.h>
 
+#include <algorithm>
 #include <array>
+#include <string_view>
 
 namespace lc::runtime {
 
@@ -23,15 +26,34 @@ int answer_of(int (*query)(int*)) {
   return answer;
 }
 
+// Whether an MPI is there, if anything was loaded since `loads_seen`. Unlike dlopen and dlsym, this
+// does not wait for another thread's loading, which can take seconds.
+bool mpi_may_be_new(uint64_t& loads_seen) {
+  struct Search {
+    uint64_t before;
+    uint64_t& now;
+  } search{loads_seen, loads_seen};
+  const auto visit = [](dl_phdr_info* object, size_t, void* context) {
+    auto& [before, now] = *static_cast<Search*>(context);
+    now = object->dlpi_adds;
+    if (now == before) return -1;
+    return std::string_view(object->dlpi_name).find("/libmpi") != std::string_view::npos ? 1 : 0;
+  };
+  return ::dl_iterate_phdr(visit, &search) > 0;
+}
+
 }  // namespace
 
 IdleHook::IdleHook(const lc_config& config) : given_(config.idle), context_(config.idle_context) {
-  if (given_ != nullptr || find_mpi(RTLD_DEFAULT)) return;
-  for (const char* name : kLibraries) {
-    // Never closed, since we keep its functions.
-    void* library = ::dlopen(name, RTLD_LAZY | RTLD_NOLOAD);
-    if (library != nullptr && find_mpi(library)) return;
-  }
+  if (given_ == nullptr) look_for_mpi();
+}
+
+void IdleHook::look_for_mpi() {
+  has_mpi_ = find_mpi(RTLD_DEFAULT) || std::ranges::any_of(kLibraries, [&](const char* name) {
+               // Never closed, since we keep its functions.
+               void* library = ::dlopen(name, RTLD_LAZY | RTLD_NOLOAD);
+               return library != nullptr && find_mpi(library);
+             });
 }
 
 bool IdleHook::find_mpi(void* library) {
@@ -59,8 +81,12 @@ bool IdleHook::may_call_mpi() const {
   return level == kMultiple || (level <= kFunneled && answer_of(is_main_thread_));
 }
 
-void IdleHook::call() const {
+void IdleHook::call() {
   if (given_ != nullptr) return given_(context_);
+  if (!has_mpi_) {
+    const std::unique_lock lock(looking_, std::try_to_lock);
+    if (lock && !has_mpi_ && mpi_may_be_new(loads_seen_)) look_for_mpi();
+  }
   int found = 0;
   if (is_wanted()) probe_(abi_.any_source, kRareTag, abi_.world, &found, abi_.ignored_status);
 }

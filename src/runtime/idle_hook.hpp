@@ -5,9 +5,12 @@
 // MPI makes progress only inside its own calls. So a rank that has posted a receive and then waits
 // for one of our collectives would hold up the sender, who then never enters that collective.
 // Unless the caller has given a hook of its own, a waiting thread therefore probes the process's
-// MPI, if there is one. The library is not linked with any, and finds it by its symbols.
+// MPI, if there is one. The library is not linked with any, and finds it by its symbols,
+// whenever it is loaded.
 
+#include <atomic>
 #include <cstdint>
+#include <mutex>
 
 #include "latecomer/latecomer.h"
 
@@ -22,8 +25,8 @@ class IdleHook {
   explicit IdleHook(const lc_config& config);
 
   // Whether the calling thread has anything to keep moving.
-  bool is_wanted() const { return given_ != nullptr || (probe_ != nullptr && may_call_mpi()); }
-  void call() const;
+  bool is_wanted() const { return given_ != nullptr || (has_mpi_ && may_call_mpi()); }
+  void call();
 
  private:
   // The constants that differ between MPIs. A handle is an int or a pointer, and either travels in
@@ -35,12 +38,16 @@ class IdleHook {
   };
   using Query = int (*)(int* answer);
 
+  void look_for_mpi();
   bool find_mpi(void* library);
   bool may_call_mpi() const;
 
   void (*given_)(void* context);
   void* context_;
 
+  std::mutex looking_;
+  uint64_t loads_seen_ = 0;           // Of shared objects.
+  std::atomic<bool> has_mpi_{false};  // From then on, the rest is constant.
   Abi abi_{};
   int (*probe_)(int source, int tag, uintptr_t comm, int* found, uintptr_t status) = nullptr;
   Query initialized_ = nullptr;

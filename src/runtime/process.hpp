@@ -54,7 +54,7 @@ class Process {
   void note_wait(Duration time);
   Duration waited_elsewhere() const { return Duration(waited_elsewhere_.load()); }
 
-  const IdleHook& idle_hook() const { return idle_hook_; }
+  IdleHook& idle_hook() { return idle_hook_; }
 
  private:
   std::unique_ptr<net::Transport> open_transport(bootstrap::Discovery& discovery);

@@ -44,13 +44,15 @@ TEST(UnderSlurm, RanksRefuseToRunAloneWhenItOffersNoPmi) {
   EXPECT_THAT(job.err(), HasSubstr("SLURM_STEP_NUM_TASKS=2 says that this process is not alone"));
 }
 
-TEST(UnderSlurm, RanksShareTheSessionOfAnMpiThatBeganFirst) {
+TEST(UnderSlurm, RanksShareOneSessionWithMpiWhicheverBeginsFirst) {
   const std::string program = TEST_PROGRAMS "/mpi_program_mpich";
   if (!std::filesystem::exists(program)) GTEST_SKIP() << "MPICH is not installed";
-  Command job(fmt::format("{} srun --mpi=pmi2 -n 2 {} latecomer {}", WITH_SLURM, program,
-                          LATECOMER_LIBRARY));
-  if (job.wait() == kSkipped) GTEST_SKIP() << "not available here: " << job.err();
-  EXPECT_EQ(job.wait(), 0) << job.err();
+  for (const char* way : {"latecomer", "first"}) {
+    Command job(fmt::format("{} srun --mpi=pmi2 -n 2 {} {} {}", WITH_SLURM, program, way,
+                            LATECOMER_LIBRARY));
+    if (job.wait() == kSkipped) GTEST_SKIP() << "not available here: " << job.err();
+    EXPECT_EQ(job.wait(), 0) << way << ": " << job.err();
+  }
 }
 
 TEST(UnderMpiexec, ARankThatNeverJoinsEndsTheJob) {

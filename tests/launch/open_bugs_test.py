@@ -4,14 +4,9 @@ import importlib.util
 import subprocess
 import sys
 import unittest
-from pathlib import Path
 
 from open_bugs import expected_to_fail, promise
 from programs import BIN, LATECOMER, ProgramTest, run
-
-HERE = Path(__file__).parent
-LIBRARY = BIN.parent / "lib/liblatecomer.so"
-SKIPPED = 77
 
 LIST_LISTENERS = """
 import subprocess, os, torch.distributed as dist, latecomer.torch
@@ -30,28 +25,6 @@ for node in 0 1; do
 done
 wait
 """
-
-
-class SlurmOpenBugs(ProgramTest):
-    @expected_to_fail
-    def test_lc_init_may_come_before_mpi_init_under_pmi2(self):
-        program = BIN.parent / "tests/mpi_program_mpich"
-        if not program.exists():
-            self.skipTest("MPICH is not installed")
-
-        def play(way, limit_s):
-            return run(HERE / "with-slurm", "srun", "--mpi=pmi2", "-n", 2, "timeout", limit_s,
-                       program, way, LIBRARY)
-
-        usual = play("latecomer", 120)
-        if usual.returncode == SKIPPED:
-            self.skipTest(usual.stderr)
-        self.output_of(usual)
-        first = play("first", 3)
-        if "joined" not in first.stderr:  # The machine is busy.
-            first = play("first", 60)
-        self.assertIn("joined", first.stderr)
-        promise(first.returncode == 0, "MPI_Init did not return")
 
 
 class ReplacementOpenBugs(ProgramTest):

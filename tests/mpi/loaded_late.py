@@ -1,4 +1,4 @@
-"""serialized.c for an Open MPI that is loaded after lc_init. Its argument is our library's path."""
+"""A half-ported program that loads Open MPI after lc_init. Its argument is our library's path."""
 
 import sys
 from ctypes import CDLL, RTLD_GLOBAL, byref, c_char, c_double, c_int, c_void_p
@@ -14,9 +14,9 @@ assert lc.lc_barrier(comm) == 0
 if rank == 1:
     mpi.MPI_Ssend(None, 0, byte, 0, 0, world)
 assert lc.lc_ibarrier(comm, byref(barrier)) == 0
-assert lc.lc_wait_for(byref(barrier), c_double(3), byref(done)) == 0
+assert lc.lc_wait_for(byref(barrier), c_double(30), byref(done)) == 0
+assert done, "a send waited for a rank that waited in Latecomer"
 if rank == 0:
-    print("moved" if done else "stuck")
     mpi.MPI_Wait(byref(receive), None)
 assert lc.lc_wait(byref(barrier)) == 0 and lc.lc_comm_free(comm) == 0
 mpi.MPI_Finalize()

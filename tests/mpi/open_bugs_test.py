@@ -1,6 +1,5 @@
 """The open bugs of programs that use MPI."""
 
-import sys
 import time
 import unittest
 from pathlib import Path
@@ -22,15 +21,8 @@ class OpenBugs(FrozenJob, ProgramTest):
 
     @expected_to_fail
     def test_a_half_ported_program_keeps_a_serialized_mpi_moving(self):
-        self.check_that_mpi_moves(BIN.parent / "tests/serialized_openmpi")
-
-    @expected_to_fail
-    def test_a_half_ported_program_keeps_an_mpi_moving_that_it_loads_late(self):
-        self.check_that_mpi_moves(sys.executable, Path(__file__).with_name("loaded_late.py"),
-                                  BIN.parent / "lib/liblatecomer.so")
-
-    def check_that_mpi_moves(self, *program):
-        outcome = self.output_of(run(Path(__file__).with_name("launch"), "openmpi", 2, 1, *program)).strip()
+        program = BIN.parent / "tests/serialized_openmpi"
+        outcome = self.output_of(run(Path(__file__).with_name("launch"), "openmpi", 2, 1, program)).strip()
         self.assertIn(outcome, ("moved", "stuck"))
         promise(outcome == "moved", "a send waited for a rank that waited in Latecomer")
 
