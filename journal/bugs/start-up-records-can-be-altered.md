@@ -6,8 +6,7 @@
 
 **Fix.** The key is made from the secret and the whole first round, to which each rank adds fresh bytes and in which it checks its own
 record. Every later record is signed with its round and rank. This is above all the ways of starting. `latecomer run` on one machine makes a
-secret if there is none. The store still listens on every interface, which PyTorch 1.13 cannot be told otherwise, so a stranger can still
-break a start: `launch.TorchOpenBugs` shows that it listens.
+secret if there is none. Whoever reaches a store of PyTorch's can still break a start, since it asks for no proof.
 
 **Test.** `bootstrap.AlteredRecords.*` and `launch.Launcher.GivesAJobOnOneMachineASecretIfItHasNone`.
 

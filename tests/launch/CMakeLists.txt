@@ -31,7 +31,5 @@ endforeach()
 lc_program_tests(launch other_users_test.py OtherUsers)
 if(NOT LATECOMER_SANITIZE)
   lc_program_tests(launch open_bugs_test.py ReplacementOpenBugs)
-  lc_program_tests(launch open_bugs_test.py TorchOpenBugs NEEDS torch)
-  set_property(TEST launch.ReplacementOpenBugs launch.TorchOpenBugs
-               APPEND PROPERTY LABELS open-bugs)
+  set_property(TEST launch.ReplacementOpenBugs APPEND PROPERTY LABELS open-bugs)
 endif()

@@ -1,21 +1,10 @@
 """Bugs of start-up that are still open."""
 
-import importlib.util
 import subprocess
-import sys
 import unittest
 
 from open_bugs import expected_to_fail, promise
-from programs import BIN, LATECOMER, ProgramTest, run
-
-LIST_LISTENERS = """
-import subprocess, os, torch.distributed as dist, latecomer.torch
-dist.init_process_group("latecomer")
-for line in subprocess.check_output(["ss", "-ltnpH"], text=True).splitlines():
-    if f"pid={os.getpid()}," in line:
-        print("listens", line.split()[3])
-dist.barrier()
-"""
+from programs import LATECOMER, ProgramTest, run
 
 TWO_MACHINES = """
 ip link set lo up
@@ -43,17 +32,6 @@ class ReplacementOpenBugs(ProgramTest):
 
         self.assertTrue(has_started_in_a_network_of_its_own())
         promise(not has_started_in_a_network_of_its_own(), "the replacements run beside the job")
-
-
-class TorchOpenBugs(ProgramTest):
-    @unittest.skipUnless(importlib.util.find_spec("torch"), "needs PyTorch")
-    @expected_to_fail
-    def test_a_job_on_one_machine_listens_only_on_loopback(self):
-        output = self.output_of(run(
-            "env", f"PYTHONPATH={BIN.parent / 'python'}",
-            LATECOMER, "run", "-n", 2, "--", sys.executable, "-B", "-c", LIST_LISTENERS))
-        addresses = [line.split()[-1] for line in output.splitlines() if "listens" in line]
-        promise(all(each.startswith("127.") for each in addresses), f"it listens on {addresses}")
 
 
 if __name__ == "__main__":

@@ -80,6 +80,18 @@ class Training(ProgramTest):
         self.assertGreater(straggler["total_s"], 1)
         self.assertEqual(world["late_ranks"][0], straggler)
 
+    def test_a_job_on_one_machine_listens_only_on_loopback_and_leaves_no_store(self):
+        output = self.output_of(run_job(2, 2, *program("""
+            import subprocess
+            for line in subprocess.check_output(["ss", "-ltnpH"], text=True).splitlines():
+                assert f"pid={os.getpid()}," not in line or line.split()[3].startswith("127."), line
+            if rank == 0:
+                top = os.path.dirname(os.environ["LATECOMER_INTERNAL_FOLDER"])
+                assert os.stat(top).st_mode & 0o077 == 0
+                print(top)
+            dist.barrier()""")))
+        self.assertFalse(Path(output.strip()).exists())
+
     def test_a_group_can_be_made_again_and_under_another_back_end(self):
         output = self.output_of(run_job(2, 2, "env", "GLOO_SOCKET_IFNAME=lo", *program("""
             for default in "latecomer", "gloo":

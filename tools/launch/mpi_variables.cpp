@@ -9,10 +9,12 @@
 namespace lc::launch {
 namespace {
 
-constexpr const char* kFolderVariables[] = {
-    "OMPI_MCA_btl_vader_backing_directory", "OMPI_MCA_osc_sm_backing_directory",
-    "OMPI_MCA_osc_rdma_backing_directory", "OMPI_MCA_shmem_mmap_backing_file_base_dir",
-    "OMPI_MCA_orte_tmpdir_base"};
+constexpr const char* kFolderVariables[] = {"OMPI_MCA_btl_vader_backing_directory",
+                                            "OMPI_MCA_osc_sm_backing_directory",
+                                            "OMPI_MCA_osc_rdma_backing_directory",
+                                            "OMPI_MCA_shmem_mmap_backing_file_base_dir",
+                                            "OMPI_MCA_orte_tmpdir_base",
+                                            "LATECOMER_INTERNAL_FOLDER"};
 
 // With its parents, which may be the folders of a launcher above us that has not needed them.
 void make_private_folder(const std::filesystem::path& folder) {

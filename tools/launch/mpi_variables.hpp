@@ -9,7 +9,7 @@ namespace lc::launch {
 // Open MPI names the files behind its shared memory by the host and by a job id that is always
 // 1 here, and opens them even if they exist. So each node of each job gets private folders for
 // them: inside those that the user has chosen, or else in memory if possible. Their names are
-// unguessable, so that nobody can have put anything there.
+// unguessable, so that nobody can have put anything there. PyTorch's store gets one too.
 class MpiFolders {
  public:
   MpiFolders();

@@ -7,6 +7,7 @@ import importlib
 import os
 import socket
 from datetime import timedelta
+from pathlib import Path
 from typing import Any, Iterator
 
 import numpy as np
@@ -16,6 +17,8 @@ from .._communicator import Communicator, init
 from .._errors import Error
 from .._lifetime import Handle, adopt
 from .._native import Allgather, Config, lib
+
+_PATH_BYTES = 4096
 
 # The default group's communicator and timeout, if that group is ours.
 _world: tuple[Communicator, timedelta] | None = None
@@ -106,15 +109,29 @@ def add_store_to_launcher() -> None:
 
 
 def _open_store(timeout: timedelta) -> tuple[dist.Store, int, int]:
-    """Rank 0 lets the kernel choose a port, and tells the others by way of the launchers."""
     route = os.environ["LATECOMER_INTERNAL_ROUTE"]
-    host = "127.0.0.1" if route == "0.0.0.0" else route
     with init() as comm:
-        address = np.zeros((), [("ip", "V4"), ("port", int)])
-        if comm.rank == 0:
-            store = dist.TCPStore(host, 0, comm.size, True, timeout, wait_for_workers=False)
-            address[()] = socket.inet_aton(host), store.port
-        ip, port = comm.broadcast(address).item()
-    if comm.rank != 0:
-        store = dist.TCPStore(socket.inet_ntoa(ip), port, comm.size, False, timeout)
-    return store, comm.rank, comm.size
+        store = _store_in_a_file(comm) if route == "0.0.0.0" else _store_at(route, comm, timeout)
+        store.set_timeout(timeout)
+        return store, comm.rank, comm.size
+
+
+def _store_in_a_file(comm: Communicator) -> dist.Store:
+    """For one machine, since a TCPStore listens on every interface. The launcher removes the folder."""
+    path = b""
+    if comm.rank == 0:
+        folder = Path(os.environ["LATECOMER_INTERNAL_FOLDER"])
+        for each in [*reversed(folder.parents), folder]:
+            each.mkdir(0o700, exist_ok=True)
+        path = bytes(folder / f"store-{os.urandom(8).hex()}")
+    return dist.FileStore(os.fsdecode(comm.broadcast(np.array(path, f"S{_PATH_BYTES}")).item()))
+
+
+def _store_at(host: str, comm: Communicator, timeout: timedelta) -> dist.Store:
+    """Rank 0 lets the kernel choose a port, and tells the others."""
+    address = np.zeros((), [("ip", "V4"), ("port", int)])
+    if comm.rank == 0:
+        store = dist.TCPStore(host, 0, comm.size, True, timeout, wait_for_workers=False)
+        address[()] = socket.inet_aton(host), store.port
+    ip, port = comm.broadcast(address).item()
+    return store if comm.rank == 0 else dist.TCPStore(socket.inet_ntoa(ip), port, comm.size, False, timeout)

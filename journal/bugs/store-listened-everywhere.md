@@ -1,0 +1,11 @@
+# A PyTorch job on one machine listened on every interface
+
+**Showed.** Under `latecomer run`, rank 0 had a port open to the network, through which anyone could break the start.
+
+**Cause.** The back end opened a `TCPStore`, which PyTorch 1.13 cannot bind to one address.
+
+**Fix.** On one machine it opens a `FileStore`, in a private folder that the launcher removes. With `MASTER_ADDR` the store is PyTorch's own choice, as before.
+
+**Test.** `test_a_job_on_one_machine_listens_only_on_loopback_and_leaves_no_store` in `torch.Training`.
+
+**Cost.** A wait in that store polls every 10 ms. It needs `/dev/shm` or `/tmp`.
