@@ -41,7 +41,8 @@ net::Connecting connect_once(net::Endpoint to, Time deadline) {
   return attempt;
 }
 
-Link dial(net::Endpoint to, const net::JobKey& key, Time deadline, const std::string& whom) {
+Link dial(net::Endpoint to, const net::JobKey& key, Time deadline, const std::string& whom,
+          const std::function<void()>& between_tries) {
   for (Duration pause = 2ms;; pause = std::min(2 * pause, kLongestPause)) {
     std::string obstacle = "what listens there is not a Latecomer job of this version";
     net::Connecting attempt = connect_once(to, monotonic_now() + kConnectTimeout);
@@ -57,6 +58,7 @@ Link dial(net::Endpoint to, const net::JobKey& key, Time deadline, const std::st
                               net::to_string(to), obstacle));
     }
     std::this_thread::sleep_for(pause);
+    if (between_tries) between_tries();
   }
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "bootstrap/link.hpp"
 #include "net/socket.hpp"
 
@@ -18,6 +20,7 @@ net::Connecting connect_once(net::Endpoint to, Time deadline);
 
 // Calls `to` again and again until a Listener greets us: it may not be listening yet. At the
 // deadline it throws, saying that `whom` cannot be reached and why.
-Link dial(net::Endpoint to, const net::JobKey& key, Time deadline, const std::string& whom);
+Link dial(net::Endpoint to, const net::JobKey& key, Time deadline, const std::string& whom,
+          const std::function<void()>& between_tries = {});
 
 }  // namespace lc::bootstrap

@@ -16,6 +16,8 @@ namespace lc::bootstrap {
 namespace {
 
 constexpr size_t kNonceBytes = 8;
+// Shorter than any other record. It needs no signature: whoever can forge it can break the round.
+constexpr std::array kWithdrawal{std::byte{0}};
 
 struct Introduction {
   JobRank rank = 0;
@@ -88,6 +90,14 @@ std::vector<Introduction> introduce(Exchange& exchange, const Settings& settings
   return all;
 }
 
+void require_no_withdrawal(const std::vector<Bytes>& records) {
+  const auto withdrew = [](ByteView record) { return std::ranges::equal(record, kWithdrawal); };
+  if (std::ranges::none_of(records, withdrew)) return;
+  throw Interrupted(
+      "the job cannot form: lc_init has failed on " +
+      name_those("rank", records.size(), [&](JobRank rank) { return withdrew(records[rank]); }));
+}
+
 // Such ranks would take each other for strangers, and so for dead, or send to engines that the
 // others do not run.
 template <typename Record, typename Field>
@@ -121,9 +131,22 @@ Discovery::Discovery(std::unique_ptr<Exchange> exchange, const Settings& setting
   const auto beside_first = [&](const Introduction& other) {
     return other.identity.network == all.front().identity.network;
   };
-  const Routes routes{std::ranges::all_of(all, beside_first), exchange_->place().route_ip,
-                      default_route_ip()};
-  local_ip_ = choose_ip(settings.interface, list_interfaces(), routes);
+  try {
+    const Routes routes{std::ranges::all_of(all, beside_first), exchange_->place().route_ip,
+                        default_route_ip()};
+    local_ip_ = choose_ip(settings.interface, list_interfaces(), routes);
+  } catch (const std::exception&) {
+    withdraw();
+    throw;
+  }
+}
+
+void Discovery::withdraw() noexcept {
+  try {
+    if (std::exchange(between_rounds_, false)) exchange_->allgather(kWithdrawal);
+  } catch (const std::exception&) {
+    // The caller has the better explanation.
+  }
 }
 
 std::vector<Bytes> Discovery::signed_round(ByteView mine, bool is_last) {
@@ -135,8 +158,11 @@ std::vector<Bytes> Discovery::signed_round(ByteView mine, bool is_last) {
   };
   const Bytes own =
       to_bytes(Signed{terms_, signature(roster_.self, terms_, mine), {mine.begin(), mine.end()}});
-  std::vector<Signed> all =
-      decode<Signed>(is_last ? exchange_->last_allgather(own) : exchange_->allgather(own));
+  between_rounds_ = false;
+  const std::vector<Bytes> table =
+      is_last ? exchange_->last_allgather(own) : exchange_->allgather(own);
+  require_no_withdrawal(table);
+  std::vector<Signed> all = decode<Signed>(table);
   if (is_last) require_same(all, &Signed::terms);
   std::vector<Bytes> records;
   for (auto& [terms, given, record] : all) {
@@ -144,6 +170,7 @@ std::vector<Bytes> Discovery::signed_round(ByteView mine, bool is_last) {
     if (!net::same_mac(given, signature(rank, terms, record))) throw_altered(rank);
     records.push_back(std::move(record));
   }
+  between_rounds_ = !is_last;
   return records;
 }
 

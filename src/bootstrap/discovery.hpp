@@ -32,6 +32,9 @@ class Discovery {
   std::vector<Bytes> allgather(ByteView mine) { return signed_round(mine, false); }
   // The last round.
   Roster join(const BusinessCard& mine);
+  // For a rank that fails between two rounds: tells the others in the next, which they would
+  // otherwise wait for. Does nothing if a round has failed, since they then know.
+  void withdraw() noexcept;
 
  private:
   std::vector<Bytes> signed_round(ByteView mine, bool is_last);
@@ -42,6 +45,7 @@ class Discovery {
   uint32_t terms_ = 0;
   uint32_t signed_rounds_ = 0;
   uint32_t local_ip_ = 0;
+  bool between_rounds_ = true;
 };
 
 }  // namespace lc::bootstrap

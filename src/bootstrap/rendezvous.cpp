@@ -15,6 +15,8 @@
 namespace lc::bootstrap {
 namespace {
 
+constexpr Duration kHostCheckPeriod = std::chrono::milliseconds(100);
+
 // A name may stand for loopback here and for a real address elsewhere, so it rules nothing out.
 uint32_t listening_ip(const std::string& host) {
   const auto literal = host == "localhost" ? kLoopbackIp : parse_ip(host);
@@ -30,13 +32,8 @@ std::set<uint32_t> children_of(const Rendezvous& rendezvous) {
   return children;
 }
 
-Welcome await_welcome(Link& host, const Rendezvous& rendezvous, Time deadline) {
-  auto answer = host.await_message(deadline);
-  if (!answer && host.state() == Link::State::kOpen) {
-    host.send(GiveUp{});
-    answer = host.await_message(monotonic_now() + kAnswerTimeout);
-  }
-  if (answer && std::holds_alternative<Welcome>(*answer)) return std::get<Welcome>(*answer);
+[[noreturn]] void throw_hosts_failure(const Link& host, const std::optional<Message>& answer,
+                                      const Rendezvous& rendezvous) {
   if (answer && std::holds_alternative<Failure>(*answer)) {
     throw Error(LC_ERR_STARTUP, std::get<Failure>(*answer).reason);
   }
@@ -49,16 +46,38 @@ Welcome await_welcome(Link& host, const Rendezvous& rendezvous, Time deadline) {
                                           rendezvous.address.host, rendezvous.address.port, what));
 }
 
-void accept_children(Fd listening, const Rendezvous& rendezvous, Time deadline, JoinResult& mine) {
+Welcome await_welcome(Link& host, const Rendezvous& rendezvous, Time deadline) {
+  auto answer = host.await_message(deadline);
+  if (!answer && host.state() == Link::State::kOpen) {
+    host.send(GiveUp{});
+    answer = host.await_message(monotonic_now() + kAnswerTimeout);
+  }
+  if (answer && std::holds_alternative<Welcome>(*answer)) return std::get<Welcome>(*answer);
+  throw_hosts_failure(host, answer, rendezvous);
+}
+
+// Only the host can tell that a neighbour has ended before it could be connected to.
+void check_host(Link* host, const Rendezvous& rendezvous) {
+  if (host == nullptr) return;
+  const std::optional<Message> message = host->receive();
+  if (message || host->state() != Link::State::kOpen)
+    throw_hosts_failure(*host, message, rendezvous);
+}
+
+void accept_children(Fd listening, const Rendezvous& rendezvous, Time deadline, JoinResult& mine,
+                     Link* host) {
   Listener listener(std::move(listening), mine.welcome.tree_key, kFanout);
   for (std::set<uint32_t> absent = children_of(rendezvous); !absent.empty();) {
-    const auto event = listener.await_event(deadline);
+    check_host(host, rendezvous);
+    const auto event = listener.await_event(std::min(deadline, monotonic_now() + kHostCheckPeriod));
+    if (!event && monotonic_now() < deadline) continue;
     if (!event) {
       const Failure failure{
           fmt::format("{} could not connect to {} {} at {} within the start-up timeout",
                       name_all(rendezvous.noun, std::vector(absent.begin(), absent.end())),
                       rendezvous.noun, rendezvous.member, ip_to_string(mine.welcome.route_ip))};
       mine.tree.parent->send(failure);
+      if (host != nullptr) host->send(failure);
       for (Link& child : mine.tree.children) child.send(failure);
       throw Error(LC_ERR_STARTUP, failure.reason);
     }
@@ -79,7 +98,7 @@ JoinResult visit_host(const Rendezvous& rendezvous, const Settings& settings,
   host.send(join);
   Welcome welcome = await_welcome(host, rendezvous, deadline);
   return attach_to_tree(rendezvous, std::move(welcome), std::move(host), std::move(listening),
-                        settings.startup_timeout);
+                        settings.startup_timeout, is_deep(rendezvous));
 }
 
 }  // namespace
@@ -109,18 +128,22 @@ Fd listen_for_children(const Rendezvous& rendezvous, const Settings& settings) {
 }
 
 JoinResult attach_to_tree(const Rendezvous& rendezvous, Welcome welcome, Link host, Fd listening,
-                          Duration time_limit) {
+                          Duration time_limit, bool host_waits) {
   JoinResult mine{.welcome = std::move(welcome)};
   const Time deadline = monotonic_now() + time_limit;
+  Link* waiting_host = host_waits ? &host : nullptr;
   if (const uint32_t parent = (rendezvous.member - 1) / kFanout; parent == 0) {
     mine.tree.parent = std::move(host);
+    if (host_waits) waiting_host = &*mine.tree.parent;
   } else {
     mine.tree.parent = dial(
         mine.welcome.parent, mine.welcome.tree_key, deadline,
-        fmt::format("{} {} from {}", rendezvous.noun, parent, ip_to_string(mine.welcome.route_ip)));
+        fmt::format("{} {} from {}", rendezvous.noun, parent, ip_to_string(mine.welcome.route_ip)),
+        [&] { check_host(waiting_host, rendezvous); });
     mine.tree.parent->send(Attach{rendezvous.member});
   }
-  if (listening) accept_children(std::move(listening), rendezvous, deadline, mine);
+  if (listening) accept_children(std::move(listening), rendezvous, deadline, mine, waiting_host);
+  if (host_waits) waiting_host->send(Attach{rendezvous.member});
   return mine;
 }
 
@@ -137,7 +160,8 @@ JoinResult form_tree(const Rendezvous& rendezvous, const Settings& settings) {
 
   KeptPort port = take_hosts_port(rendezvous);
   warn_if_open_to_all(rendezvous, settings, "until the job has formed");
-  JoinResult mine = RendezvousHost(rendezvous, port.listen(), key).run(deadline);
+  JoinResult mine =
+      RendezvousHost(rendezvous, port.listen(), key).run(deadline, settings.startup_timeout);
   port.stop_listening();
   mine.port = std::move(port);
   return mine;

@@ -5,8 +5,8 @@
 // The *members* are the launchers of a job or, where there are none, its ranks. Member 0, the
 // *host*, listens at the address. Each other member calls it and sends a Join. When all are there,
 // the host numbers the ranks and nodes, and its Welcome tells each member where its parent listens.
-// The members attach to their parents and hang up on the host, whose port then closes. Whatever is
-// large travels down the tree afterwards, so nobody sends it more than kFanout times.
+// The members attach to their parents, tell the host so, and hang up on it. Its port then closes.
+// Whatever is large travels down the tree afterwards, so nobody sends it more than kFanout times.
 
 #include "base/settings.hpp"
 #include "bootstrap/dial.hpp"
@@ -27,6 +27,9 @@ struct Rendezvous {
   uint32_t ranks = 1;  // That this member stands for,
   uint32_t nodes = 1;  // and the nodes that they make up, as `ranks_on_node` divides them.
 };
+
+// Whether some members have connections to make besides that to the host.
+constexpr bool is_deep(const Rendezvous& rendezvous) { return rendezvous.members > kFanout + 1; }
 
 // One member's connections.
 struct Tree {
@@ -52,9 +55,10 @@ KeptPort take_hosts_port(const Rendezvous& rendezvous);
 void warn_if_open_to_all(const Rendezvous& rendezvous, const Settings& settings, const char* when);
 // Nothing if the member has no children.
 Fd listen_for_children(const Rendezvous& rendezvous, const Settings& settings);
-// Connects a member other than the host to its parent and its children.
+// Connects a member other than the host to its parent and its children. If `host_waits`, it
+// meanwhile passes on the news of a loss, and is sent an Attach at the end.
 JoinResult attach_to_tree(const Rendezvous& rendezvous, Welcome welcome, Link host, Fd listening,
-                          Duration time_limit);
+                          Duration time_limit, bool host_waits = false);
 
 // Divides ranks into blocks, of which the first ones may be larger by one.
 constexpr uint32_t ranks_on_node(uint32_t ranks, uint32_t nodes, uint32_t node) {

@@ -37,19 +37,42 @@ RendezvousHost::RendezvousHost(Rendezvous rendezvous, Fd listener, const net::Jo
   joins_[0] = {.ranks = rendezvous_.ranks, .nodes = rendezvous_.nodes};
 }
 
-JoinResult RendezvousHost::run(Time deadline) {
+JoinResult RendezvousHost::run(Time deadline, Duration time_to_attach) {
   while (member_.size() + 1 < joins_.size()) {
     const auto event = listener_.await_event(deadline);
     if (!event) fail(describe_absent());
-    if (!event->message) {
-      const auto lost = member_.extract(event->client);
-      if (!lost) continue;
-      fail(fmt::format("{} {} ended before the job had formed", rendezvous_.noun, lost.mapped()));
-    }
+    require_alive(*event);
+    if (!event->message) continue;
     if (const auto* join = std::get_if<Join>(&*event->message)) admit(event->client, *join);
     if (std::holds_alternative<GiveUp>(*event->message)) fail(describe_absent());
   }
-  return welcome_all(listener_, joins_, member_);
+  if (!is_deep(rendezvous_)) return welcome_all(listener_, joins_, member_);
+  JoinResult mine = send_welcomes(listener_, joins_, member_);
+  await_attachments(monotonic_now() + time_to_attach + kAnswerTimeout);
+  mine.tree.children = std::move(children_);
+  return mine;
+}
+
+void RendezvousHost::await_attachments(Time deadline) {
+  while (!member_.empty()) {
+    const auto event = listener_.await_event(deadline);
+    if (!event) {
+      fail(fmt::format("{} {} did not reach its neighbours within the start-up timeout",
+                       rendezvous_.noun, member_.begin()->second));
+    }
+    require_alive(*event);
+    if (!event->message || !member_.contains(event->client)) continue;
+    if (const auto* failure = std::get_if<Failure>(&*event->message)) fail(failure->reason);
+    if (!std::holds_alternative<Attach>(*event->message)) continue;
+    Link link = listener_.release(event->client);
+    if (member_.extract(event->client).mapped() <= kFanout) children_.push_back(std::move(link));
+  }
+}
+
+void RendezvousHost::require_alive(const Listener::Event& event) {
+  if (event.message) return;
+  if (const auto lost = member_.extract(event.client))
+    fail(fmt::format("{} {} ended before the job had formed", rendezvous_.noun, lost.mapped()));
 }
 
 void RendezvousHost::admit(Listener::ClientId client, const Join& join) {
@@ -86,6 +109,7 @@ std::string RendezvousHost::describe_absent() const {
 // Stays a little for those who are still on their way, who would otherwise wait out their timeout.
 void RendezvousHost::fail(const std::string& reason) {
   for (const auto& [client, member] : member_) listener_.link(client).send(Failure{reason});
+  for (Link& child : children_) child.send(Failure{reason});
   const Time deadline = monotonic_now() + std::chrono::seconds(1);
   while (const auto event = listener_.await_event(deadline)) {
     if (event->message) listener_.link(event->client).send(Failure{reason});
@@ -111,8 +135,8 @@ std::vector<Welcome> RendezvousHost::number_ranks(std::span<const Join> joins) {
   return welcomes;
 }
 
-JoinResult RendezvousHost::welcome_all(Listener& listener, std::span<const Join> joins,
-                                       const std::map<Listener::ClientId, uint32_t>& members) {
+JoinResult RendezvousHost::send_welcomes(Listener& listener, std::span<const Join> joins,
+                                         const std::map<Listener::ClientId, uint32_t>& members) {
   std::vector<Welcome> welcomes = number_ranks(joins);
   const std::vector<uint32_t> ips = route_ips(listener, members);
   const net::JobKey tree_key = net::random_key();
@@ -127,6 +151,12 @@ JoinResult RendezvousHost::welcome_all(Listener& listener, std::span<const Join>
   JoinResult mine{.welcome = welcomes[0]};
   mine.welcome.route_ip = ips[0];
   mine.welcome.tree_key = tree_key;
+  return mine;
+}
+
+JoinResult RendezvousHost::welcome_all(Listener& listener, std::span<const Join> joins,
+                                       const std::map<Listener::ClientId, uint32_t>& members) {
+  JoinResult mine = send_welcomes(listener, joins, members);
   const Time deadline = monotonic_now() + kAnswerTimeout;
   for (const auto& [client, member] : members) {
     // The host's own children keep the links that they have.

@@ -10,7 +10,7 @@ class RendezvousHost {
  public:
   RendezvousHost(Rendezvous rendezvous, Fd listener, const net::JobKey& key);
 
-  JoinResult run(Time deadline);
+  JoinResult run(Time deadline, Duration time_to_attach);
 
   // What each member is told, but for the addresses and the key, which are left empty.
   static std::vector<Welcome> number_ranks(std::span<const Join> joins);
@@ -20,6 +20,10 @@ class RendezvousHost {
                                 const std::map<Listener::ClientId, uint32_t>& members);
 
  private:
+  static JoinResult send_welcomes(Listener& listener, std::span<const Join> joins,
+                                  const std::map<Listener::ClientId, uint32_t>& members);
+  void await_attachments(Time deadline);
+  void require_alive(const Listener::Event& event);
   void admit(Listener::ClientId client, const Join& join);
   std::string describe_absent() const;
   [[noreturn]] void fail(const std::string& reason);
@@ -28,7 +32,8 @@ class RendezvousHost {
   Listener listener_;
   std::vector<Join> joins_;                        // By member. An absent one has no ranks.
   std::map<Listener::ClientId, uint32_t> member_;  // Of each admitted client.
-  uint64_t ranks_;                                 // So far.
+  std::vector<Link> children_;  // Those that have attached, and are clients no more.
+  uint64_t ranks_;              // So far.
 };
 
 }  // namespace lc::bootstrap

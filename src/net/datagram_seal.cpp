@@ -43,6 +43,16 @@ std::optional<DatagramSocket::Datagram> DatagramSeal::open(ByteView packet) {
   return DatagramSocket::Datagram{from, in.rest()};
 }
 
+std::optional<JobRank> DatagramSeal::addressee(ByteView packet) const {
+  WireReader in(packet);
+  const auto mac = in.get<Mac>();
+  if (in.get<JobRank>() != self_ || !in.ok()) return std::nullopt;
+  for (const auto& [rank, peer] : peers_) {
+    if (peer.sent > 0 && same_mac(mac, mac_of(peer.key, packet))) return rank;
+  }
+  return std::nullopt;
+}
+
 JobKey DatagramSeal::key_of(JobRank receiver) const {
   return derive_key(key_, "datagram", {bytes_of(receiver)});
 }

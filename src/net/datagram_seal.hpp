@@ -36,6 +36,8 @@ class DatagramSeal {
   ByteView seal(JobRank to, ByteView payload);
   // The payload is a part of `packet`. A packet that is refused leaves no trace.
   std::optional<DatagramSocket::Datagram> open(ByteView packet);
+  // To whom `packet` went, if it was sealed here.
+  std::optional<JobRank> addressee(ByteView packet) const;
 
  private:
   struct Peer {

@@ -1,5 +1,6 @@
 #include "net/datagram_socket.hpp"
 
+#include <linux/errqueue.h>
 #include <sys/socket.h>
 
 #include "base/check.hpp"
@@ -25,6 +26,7 @@ struct DatagramSocket::State {
   Fd socket;
   Directory directory;
   std::optional<DatagramSeal> seal;
+  bool keeps_returned = false;
   std::array<std::byte, DatagramSeal::kOverheadBytes + kMaxBytes> packet;
 };
 
@@ -73,6 +75,32 @@ std::optional<DatagramSocket::Datagram> DatagramSocket::receive() {
     const ssize_t count = ::recv(fd(), state_->packet.data(), state_->packet.size(), 0);
     if (count < 0) break;
     if (auto datagram = state_->seal->open(ByteView(state_->packet).first(count))) return datagram;
+  }
+  return std::nullopt;
+}
+
+void DatagramSocket::keep_returned(bool on) {
+  if (std::exchange(state_->keeps_returned, on) != on)
+    try_socket_option(fd(), IPPROTO_IP, IP_RECVERR, on ? 1 : 0);
+}
+
+// Anybody can send ICMP, but only one who has seen our packet can quote it.
+std::optional<JobRank> DatagramSocket::take_closed_peer() {
+  for (int i = 0; state_->keeps_returned && i < kMaxRefusalsPerReceive; ++i) {
+    iovec quoted{state_->packet.data(), state_->packet.size()};
+    alignas(cmsghdr) char control[CMSG_SPACE(sizeof(sock_extended_err) + sizeof(sockaddr_in))];
+    msghdr message{.msg_iov = &quoted,
+                   .msg_iovlen = 1,
+                   .msg_control = control,
+                   .msg_controllen = sizeof control};
+    const ssize_t count = ::recvmsg(fd(), &message, MSG_ERRQUEUE);
+    if (count < 0) break;
+    const cmsghdr* header = CMSG_FIRSTHDR(&message);
+    if (header == nullptr || header->cmsg_type != IP_RECVERR) continue;
+    sock_extended_err error{};
+    std::memcpy(&error, CMSG_DATA(header), sizeof error);
+    if (error.ee_errno != ECONNREFUSED) continue;
+    if (auto peer = state_->seal->addressee(ByteView(state_->packet).first(count))) return peer;
   }
   return std::nullopt;
 }

@@ -42,6 +42,12 @@ class DatagramSocket {
   void send(JobRank to, ByteView bytes);
   std::optional<Datagram> receive();
 
+  // While this is on, the kernel keeps the datagrams that ICMP returns, and each of them fails one
+  // later send. They make `fd` readable until they are taken.
+  void keep_returned(bool on);
+  // A peer whose machine has returned a datagram because the socket there is closed.
+  std::optional<JobRank> take_closed_peer();
+
  private:
   struct State;
   std::unique_ptr<State> state_;

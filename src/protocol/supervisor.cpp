@@ -97,6 +97,13 @@ bool Supervisor::line_is_open(CommId comm) const {
   });
 }
 
+// The job's first communicator is then the only one.
+bool Supervisor::is_starting() const {
+  if (watched_.size() != 1) return false;
+  const Watched& world = watched_.begin()->second;
+  return world.member.starting && !world.recovery && world.member.last_decided() == 0;
+}
+
 // A frozen ledger completes nothing anyway.
 bool Supervisor::in_quarantine() const {
   const auto at_risk = [&](const auto& entry) {

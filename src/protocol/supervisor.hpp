@@ -60,6 +60,9 @@ class Supervisor {
   // Whether this process has heard from its ring neighbours, whose paths get no extra time to open
   // (see Overlay).
   bool line_is_open(CommId comm) const;
+  // Whether the job has yet to complete or fail its first operation. Silence is no sign of a loss
+  // until then, so the driver must look for others.
+  bool is_starting() const;
 
   // Whether this process is just back from a long pause, and must not yet complete any operation.
   bool in_quarantine() const;

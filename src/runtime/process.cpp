@@ -60,19 +60,10 @@ Process::Process(const lc_config& config, Settings settings, Duration startup_ti
     : config_(config),
       given_settings_(settings),
       settings_(std::move(settings)),
-      tuning_(tuning_from(settings_)),
-      world_file_(shm::create_shared_file("latecomer-comm")) {
+      tuning_(tuning_from(settings_)) {
   bootstrap::Discovery discovery(connect(), settings_);
   settings_.startup_timeout = startup_timeout;
-  const uint32_t ip = discovery.local_ip();
-  std::unique_ptr<net::Transport> transport = open_transport(discovery);
-  control_socket_ = std::make_unique<net::DatagramSocket>(settings_, ip);
-  Fd heap_file = shm::create_shared_file("latecomer-heap");
-  Fd doorbell = create_doorbell();
-
-  roster_ = discovery.join({transport->address(), control_socket_->endpoint(),
-                            control_socket_->safe_bytes(bootstrap::mtu_at(ip)), ::getpid(),
-                            export_fd(heap_file), export_fd(world_file_), export_fd(doorbell)});
+  auto [transport, heap_file, doorbell] = join(discovery);
   // By the fullest node, so that ranks with the same limits all fail alike.
   std::vector<uint32_t> ranks_on(roster_.hosts.size());
   for (const uint32_t node : roster_.node_of) ++ranks_on[node];
@@ -97,6 +88,24 @@ Process::Process(const lc_config& config, Settings settings, Duration startup_ti
       ProgressEngine::Dependencies{settings_, tuning_, roster_, core_budget_, *self, *watchdog_,
                                    *paths_},
       std::move(transport));
+}
+
+Process::Offered Process::join(bootstrap::Discovery& discovery) {
+  try {
+    const uint32_t ip = discovery.local_ip();
+    world_file_ = shm::create_shared_file("latecomer-comm");
+    std::unique_ptr<net::Transport> transport = open_transport(discovery);
+    control_socket_ = std::make_unique<net::DatagramSocket>(settings_, ip);
+    Fd heap_file = shm::create_shared_file("latecomer-heap");
+    Fd doorbell = create_doorbell();
+    roster_ = discovery.join({transport->address(), control_socket_->endpoint(),
+                              control_socket_->safe_bytes(bootstrap::mtu_at(ip)), ::getpid(),
+                              export_fd(heap_file), export_fd(world_file_), export_fd(doorbell)});
+    return {std::move(transport), std::move(heap_file), std::move(doorbell)};
+  } catch (const std::exception&) {
+    discovery.withdraw();
+    throw;
+  }
 }
 
 std::unique_ptr<net::Transport> Process::open_transport(bootstrap::Discovery& discovery) {

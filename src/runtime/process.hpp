@@ -57,6 +57,14 @@ class Process {
   const IdleHook& idle_hook() const { return idle_hook_; }
 
  private:
+  // What this process's business card refers to, and is not yet in its place.
+  struct Offered {
+    std::unique_ptr<net::Transport> transport;
+    Fd heap_file;
+    Fd doorbell;
+  };
+
+  Offered join(bootstrap::Discovery& discovery);
   std::unique_ptr<net::Transport> open_transport(bootstrap::Discovery& discovery);
   void open_local_processes();
 

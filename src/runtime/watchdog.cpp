@@ -208,6 +208,7 @@ void Watchdog::run() {
 std::optional<Time> Watchdog::work() {
   std::unique_lock lock(mutex_);
   const Time began = monotonic_now();
+  look_for_closed_peers();
   receive();
   take_reports();
   const Time due_at = supervisor_.advance(monotonic_now());
@@ -221,6 +222,14 @@ std::optional<Time> Watchdog::work() {
   for (auto& [id, outcome] : outcomes) report(id, std::move(outcome));
   for (const CommId id : asked_about) handle_join_request(id);
   return due_at;
+}
+
+// A rank binds its socket before the others learn of it, and closes it if it dies or its lc_init
+// fails. That tells it from one that is only slow to start.
+void Watchdog::look_for_closed_peers() {
+  if (const std::optional<JobRank> peer = socket_.take_closed_peer())
+    report_lost(*peer, "it has ended during start-up, or its lc_init has failed");
+  socket_.keep_returned(supervisor_.is_starting());
 }
 
 void Watchdog::receive() {

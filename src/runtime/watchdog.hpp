@@ -86,6 +86,7 @@ class Watchdog : protocol::recovery::DatagramSink {
   void wake();
   void run();
   std::optional<Time> work();
+  void look_for_closed_peers();
   void receive();
   void take_reports();
   void report(CommId id, protocol::Outcome outcome);

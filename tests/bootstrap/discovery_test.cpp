@@ -120,6 +120,15 @@ TEST_F(CallersAllgather, AllRanksLearnOfOneThatAloneWouldChooseATransport) {
   }
 }
 
+TEST_F(CallersAllgather, AllRanksLearnOfOneThatFailsBetweenTheRounds) {
+  settings_[2].interface = "pigeon0";
+  auto rosters = meet();
+  for (int rank = 0; rank < kRanks; ++rank) {
+    EXPECT_THAT([shared = rosters[rank].share()] { shared.get(); },
+                ThrowsMessage<Error>(HasSubstr(rank == 2 ? "pigeon0" : "has failed on rank 2")));
+  }
+}
+
 TEST_F(CallersAllgather, AutoChoosesTcpWithoutACard) {
   if (net::find_rdma_card()) GTEST_SKIP() << "this machine has one";
   EXPECT_THAT(choose_with("auto"), AllOf(StartsWith("tcp, because"), HasSubstr("no RDMA card")));

@@ -31,6 +31,7 @@ struct Membership {
   uint32_t max_seats = kCommitteeSeats;
   NodeId seam = 0;  // See Overlay. The same on every member.
 
+  Seq last_decided() const { return std::max(ledger->committed(), ledger->last_decided_alone()); }
   NodeId node() const { return layout->node_of(self); }
   std::span<const Rank> local_ranks() const { return layout->ranks_on(node()); }
   bool is_local(Rank rank) const { return layout->node_of(rank) == node(); }

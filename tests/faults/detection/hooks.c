@@ -2,6 +2,7 @@
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <netinet/in.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stdint.h>
@@ -10,6 +11,7 @@
 // Taken off the monotonic clock, as if that had stood still with a paused virtual machine.
 volatile int64_t* hook_lost_ns;
 int hook_stop_at_next_thread;
+int hook_stop_at_port_other_than;  // Once, as it connects there.
 
 enum { kNsPerS = 1000000000 };
 
@@ -29,4 +31,16 @@ int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*
   *(void**)&real = dlsym(RTLD_NEXT, "pthread_create");
   if (hook_stop_at_next_thread) raise(SIGSTOP);
   return real(thread, attributes, start, argument);
+}
+
+int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t bytes) {
+  __typeof__(connect)* real = NULL;
+  *(void**)&real = dlsym(RTLD_NEXT, "connect");
+  const struct sockaddr_in* to = address.__sockaddr_in__;
+  if (hook_stop_at_port_other_than && to->sin_family == AF_INET &&
+      ntohs(to->sin_port) != hook_stop_at_port_other_than) {
+    hook_stop_at_port_other_than = 0;
+    raise(SIGSTOP);
+  }
+  return real(socket, address, bytes);
 }

@@ -68,7 +68,6 @@ class Deadline(unittest.TestCase):
 
 
 class Start(unittest.TestCase):
-    @expected_to_fail
     def test_a_kill_during_init_is_reported_in_time(self):
         def prepare(me):  # The library starts its first thread just after the rendezvous.
             ctypes.c_int.in_dll(libc, "hook_stop_at_next_thread").value = me.rank == 3
@@ -80,7 +79,6 @@ class Start(unittest.TestCase):
             self.assertFalse(job.events("step"))
             job.promise_errors([0, 1, 2], job.kill([3]))
 
-    @expected_to_fail
     def test_a_rank_that_cannot_open_its_trace_fails_the_start_in_time(self):
         def prepare(me):
             if me.rank == 3:
@@ -90,6 +88,41 @@ class Start(unittest.TestCase):
             job.start()
             self.assertTrue(wait_until(lambda: job.all_have("error", [3]), monotonic() + SET_UP_S))
             job.promise_errors([0, 1, 2], job.kill([3]))
+
+    def test_so_is_a_kill_of_a_rank_that_is_alone_on_its_node(self):
+        for shape, victim in [([1] * 5, 4), ([1, 1], 0)]:
+            def prepare(me):
+                ctypes.c_int.in_dll(libc, "hook_stop_at_next_thread").value = me.rank == victim
+
+            with Job(shape, prepare=prepare) as job:
+                job.start()
+                job.await_set_up(lambda: job.is_stopped(victim))
+                job.stay_healthy(1)
+                job.promise_errors(job.ranks(but=[victim]), job.kill([victim]))
+
+    def test_a_rank_that_outlives_its_failed_init_fails_the_start_in_time(self):
+        def prepare(me):
+            if me.rank == 2:
+                os.environ["LATECOMER_TRACE"] = "/dev/null/trace"
+
+        for shape in [3], [2, 1]:
+            with Job(shape, prepare=prepare) as job:
+                job.start()
+                self.assertTrue(wait_until(lambda: job.all_have("error", [2]), monotonic() + SET_UP_S))
+                job.promise_errors([0, 1], job.first_events("error", [2])[2].at)
+
+    def test_a_kill_while_the_rendezvous_builds_its_tree_is_reported_in_time(self):
+        def prepare(me):  # Rank 17 is the first whose parent is not rank 0.
+            ctypes.c_int.in_dll(libc, "hook_stop_at_port_other_than").value = 29500 * (me.rank == 17)
+
+        for victim in 17, 1:
+            with Job([10, 9], prepare=prepare) as job:
+                job.start()
+                job.await_set_up(lambda: job.is_stopped(17))
+                job.stay_healthy(0.2)
+                killed_at = job.kill([victim])
+                job.resume({17} - {victim})
+                job.promise_errors(job.ranks(but=[victim]), killed_at)
 
 
 class WaitingForStoppedRanks(unittest.TestCase):
