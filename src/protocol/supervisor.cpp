@@ -255,6 +255,15 @@ void Supervisor::handle(JobRank from, const StopQuery& query) {
   stopped_.handle_query(from, query, clock_.now());
 }
 
+void Supervisor::handle(JobRank /*from*/, const DeadlineNotice& notice) {
+  const auto found = watched_.find(notice.comm);
+  if (found == watched_.end()) return;
+  RecoveryBoard board = found->second.member.board();
+  if (notice.seq <= board.overdue()) return;
+  board.note_overdue(notice.seq);
+  start_round_early();
+}
+
 void Supervisor::handle(JobRank from, const Inquiry& inquiry) {
   const auto found = watched_.find(inquiry.comm);
   if (found != watched_.end()) quarantine_.handle(found->second.member, from, inquiry);

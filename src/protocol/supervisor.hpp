@@ -112,6 +112,7 @@ class Supervisor {
   void handle(JobRank from, const IndirectProbe& indirect);
   void handle(JobRank from, const ProxyHeartbeat& proxy);
   void handle(JobRank from, const StopQuery& query);
+  void handle(JobRank from, const DeadlineNotice& notice);
   void handle(JobRank from, const Inquiry& inquiry);
 
   // Returns whether `comm` is over for this process, or will never begin. If so, says that to `to`.
@@ -124,6 +125,7 @@ class Supervisor {
   void check_peers(Watched& watched, Time now);
   void check_local_ranks(Watched& watched, Time now);
   void check_as_deputy(Watched& watched, Time now);
+  void enforce_deadline(Watched& watched, Time now);
   // Returns how long the peer has been silent.
   Duration check_peer(Watched& watched, Rank peer, Detector::Contact contact, Time now);
   Detector::Silence measure_silence(const Membership& member, Rank peer, Detector::Contact contact,

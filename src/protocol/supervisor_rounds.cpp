@@ -61,6 +61,7 @@ void Supervisor::check_peers(Watched& watched, Time now) {
   const Membership& member = watched.member;
   check_local_ranks(watched, now);
   check_as_deputy(watched, now);
+  enforce_deadline(watched, now);
   for (const Rank partner : member.partners()) {
     check_peer(watched, partner, Detector::Contact::kHeartbeats, now);
   }
@@ -96,12 +97,29 @@ void Supervisor::check_local_ranks(Watched& watched, Time now) {
 // timeout afresh.
 void Supervisor::check_as_deputy(Watched& watched, Time now) {
   const Membership& member = watched.member;
-  const bool needed = proxies_.needs_deputy(member, clock_.to_real(now));
+  const bool needed = proxies_.needs_deputy(member, stopped_.are_waited_for(), clock_.to_real(now));
   if (!std::exchange(watched.deputy, needed) && !needed) return;
   for (const Rank partner : member.partners_of(member.local_ranks().front())) {
     const Duration silence = check_peer(watched, partner, Detector::Contact::kDeputy, now);
     watched.deputy |= silence >= timing_.overdue;
   }
+}
+
+// The notice reaches every node, or else a rank that watches the stopped one in its way.
+void Supervisor::enforce_deadline(Watched& watched, Time now) {
+  const Membership& member = watched.member;
+  const Seq overdue = member.board().overdue();
+  if (overdue == 0 || overdue <= member.last_decided() || watched.recovery) return;
+  std::vector<Rank> ranks = member.partners();
+  for (const Rank partner : ranks)
+    sink_.send(member.members[partner], encode(DeadlineNotice{member.id, overdue}));
+  ranks.insert(ranks.end(), member.local_ranks().begin(), member.local_ranks().end());
+  std::erase_if(ranks,
+                [&](Rank rank) { return !stopped_.stays_stopped(member.members[rank], now); });
+  if (ranks.empty()) return;
+  std::ranges::sort(ranks);
+  recover(watched).complain(
+      {LC_CAUSE_DEADLINE, std::move(ranks), "they were still stopped at the deadline"}, false);
 }
 
 Duration Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact contact, Time now) {

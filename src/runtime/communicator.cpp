@@ -292,13 +292,21 @@ void Communicator::check_health(Time now) {
                                  : exchange_.complaint(in_flight_.front().seq))
     raise([&] { return *complaint; });
 
-  // Between nodes the engine enforces the deadline.
   const Duration deadline = process_->settings().deadline;
-  if (deadline > 0s && group_->info.single_node() && !in_flight_.empty() &&
-      now > oldest_since_ + deadline) {
-    std::vector<Rank> absent = group_->absent_ranks(in_flight_.front().seq);
-    if (!absent.empty()) raise([&] { return protocol::deadline_missed(absent); });
+  if (deadline > 0s && !in_flight_.empty() && now > oldest_since_ + deadline)
+    enforce_deadline(in_flight_.front().seq);
+}
+
+// The watchdogs find ranks that are stopped. Between nodes, the engines find those that are absent.
+void Communicator::enforce_deadline(Seq overdue) {
+  if (process_->settings().wait_for_stopped) {
+    protocol::recovery::RecoveryBoard(memory_.recovery(), memory_.local_ranks(),
+                                      group_->members.size(), group_->local_index())
+        .note_overdue(overdue);
   }
+  if (!group_->info.single_node()) return;
+  std::vector<Rank> absent = group_->absent_ranks(overdue);
+  if (!absent.empty()) raise([&] { return protocol::deadline_missed(absent); });
 }
 
 template <typename MakeComplaint>

@@ -112,6 +112,7 @@ class Communicator {
   bool help(Time now);
 
   void check_health(Time now);
+  void enforce_deadline(Seq overdue);
   void deliver(const Posted& posted, ByteView small_result);
   // Ends a completed request and those before it, if it may. Returns whether the request has ended.
   bool conclude(const Request& request);

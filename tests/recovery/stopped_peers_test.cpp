@@ -98,5 +98,41 @@ TEST(StoppedPeers, SoIsACutOfEitherNode) {
   }
 }
 
+TEST(StoppedPeers, AndACutOfANodeWhoseWatchersAreAllStopped) {
+  for (const uint32_t nodes : {2, 4, 9, 20}) {
+    WaitingJob job(nodes, 4);
+    const Overlay overlay(nodes, kCommitteeSeats);
+    for (uint32_t ring = 0; ring < kHeartbeatRings; ++ring) {
+      for (const NodeId node : overlay.heartbeat_links(0, ring))
+        job.stopped.insert(4 * node + ring);
+    }
+    job.run(2s);
+    EXPECT_FALSE(job.any_frozen());
+    job.cut_off = 0;
+    job.run(2s);
+    EXPECT_THAT(job.running_without_an_error(), IsEmpty());
+  }
+}
+
+TEST(StoppedPeers, TheDeadlineEndsTheWaitHoweverFarAwayItPasses) {
+  for (const JobRank victim : {0, 4}) {
+    WaitingJob job(20, 5);
+    job.stopped = {victim};
+    job.run(2s);
+    job.outlast_deadline_on(11, 1);
+    job.run(1s);
+    EXPECT_THAT(job.running_without_an_error(), IsEmpty());
+    EXPECT_THAT(job.blamed_by(99), testing::ElementsAre(victim));
+  }
+}
+
+TEST(StoppedPeers, AnOperationThatIsOnlySlowOutlastsTheDeadlineAndBriefStops) {
+  WaitingJob job(3, 2);
+  job.outlast_deadline_on(1, 1);
+  expect_harmless(job, {0}, 400ms);
+  for (NodeId node = 0; node < 3; ++node) job.ledger_of(node).commit_through(1);
+  expect_harmless(job, {0});
+}
+
 }  // namespace
 }  // namespace lc::protocol::recovery

@@ -45,6 +45,10 @@ class WaitingJob {
   Time now() const { return now_; }
   Supervisor& at(JobRank rank) { return processes_[rank].supervisor; }
   Ledger& ledger_of(NodeId node) { return memories_[node].ledger(); }
+  void outlast_deadline_on(NodeId node, Seq seq) {
+    RecoveryBoard(memories_[node].board(), std::ranges::count(node_of_, node), members_.size(), 0)
+        .note_overdue(seq);
+  }
   std::vector<JobRank> running_without_an_error() const {
     std::vector<JobRank> ranks = members_;
     std::erase_if(ranks, [&](JobRank rank) { return !runs(rank) || processes_[rank].outcome; });

@@ -5,17 +5,20 @@ namespace lc::protocol::recovery {
 namespace {
 
 // The least lag rises by one part in this many of the time that passes, since a peer's clock may
-// stop with its machine.
+// run at another rate.
 constexpr int kLagDriftDivisor = 16;
 // Keeps arithmetic on what came over the wire from overflowing.
 constexpr uint64_t kTimeMask = UINT64_MAX >> 3;
 
 }  // namespace
 
-void Detector::Peer::note_lag(Duration lag, Time now) {
+// No queue is longer than a round trip through it. The rest is time that the peer's clock has lost,
+// as when it stops with a paused virtual machine.
+void Detector::Peer::note_lag(Duration lag, Duration round_trip, Time now) {
   const Duration drift = (now - heard_at.value_or(now)) / kLagDriftDivisor;
   least_lag = std::min(lag, least_lag.value_or(lag) + drift);
-  queued = lag - *least_lag;
+  queued = std::min(lag - *least_lag, round_trip);
+  least_lag = lag - queued;
 }
 
 uint64_t Detector::next_serial() {
@@ -26,17 +29,19 @@ bool Detector::handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time n
   Peer& peer = peers_[from];
   if (heartbeat.serial <= peer.serial) return false;
   peer.serial = heartbeat.serial;
-  peer.note_lag(now - Time(heartbeat.serial & kTimeMask), now);
+  const Time asked_at = heartbeat.echo != 0 ? Time(heartbeat.echo & kTimeMask) : -kNever / 2;
+  peer.note_lag(now - Time(heartbeat.serial & kTimeMask),
+                std::max(clock_.to_real(now) - asked_at, Duration(0)), now);
   peer.heard_at = now;
   if (!heartbeat.comms.empty()) peer.watched_back_at = now;
   if (heartbeat.is_reply) peer.answered_at = now;
   if (heartbeat.is_reply && peer.answers_for) peers_.at(*peer.answers_for).answered_at = now;
-  if (heartbeat.wants_reply) send_reply(from);
+  if (heartbeat.wants_reply) send_reply(from, heartbeat.serial);
   return peer.queued < timing_.heartbeat;
 }
 
-void Detector::send_reply(JobRank to) {
-  sink_.send(to, encode(Heartbeat{false, next_serial(), {}, true}));
+void Detector::send_reply(JobRank to, uint64_t echo) {
+  sink_.send(to, encode(Heartbeat{false, next_serial(), {}, true, false, echo}));
 }
 
 void Detector::handle_proxy_heartbeat(const ProxyHeartbeat& proxy, Time now) {

@@ -50,7 +50,7 @@ class Detector {
   void probe_if_due(JobRank peer, Time now);
   void send_heartbeat(JobRank to, std::vector<CommId> comms = {}, bool wants_reply = false,
                       bool all_is_well = false);
-  void send_reply(JobRank to);
+  void send_reply(JobRank to, uint64_t echo = 0);
   // Probes the path to `peer` at another process of its node, whose reply then counts as its own.
   void probe_beside(JobRank peer, JobRank neighbour);
 
@@ -83,7 +83,7 @@ class Detector {
       return {std::max(unheard, unanswered), unanswered,
               heard_at >= expected_since ? queued : Duration(0)};
     }
-    void note_lag(Duration lag, Time now);
+    void note_lag(Duration lag, Duration round_trip, Time now);
   };
 
   uint64_t next_serial();

@@ -27,12 +27,14 @@ void ProxyHeartbeats::cover(const Membership& member, uint32_t index, Time real_
   board.beat(index, real_now + lasts - timing_.proxy);
 }
 
-bool ProxyHeartbeats::needs_deputy(const Membership& member, Time real_now) const {
+bool ProxyHeartbeats::needs_deputy(const Membership& member, bool waits_for_stopped,
+                                   Time real_now) const {
   const RecoveryBoard board = member.board();
   const uint32_t self = member.layout->local_index(member.self);
   for (uint32_t index = 0; index < self; ++index) {
     if (!is_overdue(member, board.pulse(index), real_now)) return false;
   }
+  if (waits_for_stopped) return self > 0;
   return self >= kHeartbeatRings;
 }
 

@@ -18,7 +18,7 @@ std::optional<Time> StoppedPeers::check(JobRank peer, Duration silence, Time now
     if (!is_local(peer)) {
       ask_neighbours(peer, state, silence, now);
     } else if (around_.is_stopped(peer)) {
-      state.stopped_at = now;
+      note_stop(state, now);
     }
   }
   return contains(peer, now) ? std::optional(state.stopped_at) : std::nullopt;
@@ -29,6 +29,19 @@ bool StoppedPeers::contains(JobRank peer, Time now) const {
   return found != peers_.end() && now - found->second.stopped_at < timing_.silence;
 }
 
+bool StoppedPeers::stays_stopped(JobRank peer, Time now) const {
+  const auto found = peers_.find(peer);
+  if (found == peers_.end()) return false;
+  const Peer& state = found->second;
+  return now - state.stopped_at < timing_.overdue &&
+         state.stopped_at - state.stopped_since >= timing_.longest_unread;
+}
+
+void StoppedPeers::note_stop(Peer& state, Time at) const {
+  if (at - state.stopped_at >= timing_.indirect) state.stopped_since = at;
+  state.stopped_at = std::max(state.stopped_at, at);
+}
+
 void StoppedPeers::handle_query(JobRank from, const StopQuery& query, Time now) {
   if (!query.is_answer) {
     if (is_local(query.subject) && around_.is_stopped(query.subject))
@@ -37,7 +50,7 @@ void StoppedPeers::handle_query(JobRank from, const StopQuery& query, Time now) 
   }
   const auto found = peers_.find(query.subject);
   if (found == peers_.end() || query.asked_at > now) return;
-  found->second.stopped_at = std::max(found->second.stopped_at, query.asked_at);
+  note_stop(found->second, query.asked_at);
   found->second.informant = from;
 }
 

@@ -8,6 +8,11 @@
 // answer, since a communicator may have no other member there. A yes counts as a sign of life at
 // the time of the question. A peer that is then killed or cut off is therefore found as soon as
 // any.
+//
+// LATECOMER_DEADLINE ends the wait. An AbsenceQuery cannot see to that, since the stopped rank may
+// have arrived, or may run the engine that would answer. So a rank that has waited too long notes
+// that on its node's RecoveryBoard, partners pass it on in DeadlineNotices, and whoever watches a
+// stopped rank then complains.
 
 #include <functional>
 #include <unordered_map>
@@ -34,6 +39,9 @@ class StoppedPeers {
   std::optional<Time> check(JobRank peer, Duration silence, Time now);
   // Whether it was lately found stopped.
   bool contains(JobRank peer, Time now) const;
+  // Whether it still is, after a time that no harmless pause takes.
+  bool stays_stopped(JobRank peer, Time now) const;
+  bool are_waited_for() const { return around_.wait; }
   void handle_query(JobRank from, const StopQuery& query, Time now);
 
  private:
@@ -41,6 +49,7 @@ class StoppedPeers {
 
   struct Peer {
     Time stopped_at = kLongAgo;
+    Time stopped_since = kLongAgo;
     Time asked_at = kLongAgo;
     std::vector<JobRank> neighbours;  // The other processes of its node.
     size_t turn = 0;                  // Among those.
@@ -48,6 +57,7 @@ class StoppedPeers {
   };
 
   bool is_local(JobRank process) const;
+  void note_stop(Peer& state, Time at) const;
   void ask_neighbours(JobRank peer, Peer& state, Duration silence, Time now);
 
   const Timing& timing_;

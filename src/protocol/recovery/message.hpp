@@ -22,8 +22,9 @@ struct Heartbeat {
   bool is_reply = false;  // Which shows that the path works both ways.
   // The sender hears the receiver, all ranks of its node run, and it knows of no failure.
   bool all_is_well = false;
+  uint64_t echo = 0;  // The serial of the heartbeat that this one answers, if any.
 
-  auto fields() { return std::tie(wants_reply, serial, comms, is_reply, all_is_well); }
+  auto fields() { return std::tie(wants_reply, serial, comms, is_reply, all_is_well, echo); }
   bool operator==(const Heartbeat&) const = default;
 };
 
@@ -44,6 +45,15 @@ struct StopQuery {
 
   auto fields() { return std::tie(subject, asked_at, is_answer); }
   bool operator==(const StopQuery&) const = default;
+};
+
+// "That operation has outlasted LATECOMER_DEADLINE on some rank." See stopped_peers.hpp.
+struct DeadlineNotice {
+  CommId comm = 0;
+  Seq seq = 0;
+
+  auto fields() { return std::tie(comm, seq); }
+  bool operator==(const DeadlineNotice&) const = default;
 };
 
 // A probe that goes to its peer through a third process, the relay, and comes back the same way.
@@ -100,7 +110,7 @@ struct Inquiry {
 };
 
 using Message = std::variant<Heartbeat, StateGossip, UnknownComm, Withdrawal, IndirectProbe,
-                             ProxyHeartbeat, StopQuery, Inquiry>;
+                             ProxyHeartbeat, StopQuery, Inquiry, DeadlineNotice>;
 
 Bytes encode(Message message);
 Bytes encode(const RecoveryState& state);

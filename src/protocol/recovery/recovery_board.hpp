@@ -56,9 +56,17 @@ class RecoveryBoard {
   };
   Inquiries& inquiries() const { return header().inquiries; }
 
+  // The latest operation known to have outlasted the deadline. See StoppedPeers. A note that loses
+  // a race is repeated by whoever is still waiting.
+  Seq overdue() const { return header().overdue.load(); }
+  void note_overdue(Seq seq) {
+    if (seq > overdue()) header().overdue.store(seq);
+  }
+
  private:
   struct alignas(kCacheLineBytes) Header {
     std::atomic<uint64_t> lease;
+    std::atomic<Seq> overdue;
     Link link;
     Inquiries inquiries;
   };

@@ -76,7 +76,6 @@ class PassingFaults(unittest.TestCase):
             job.go()
             job.promise_progress()
 
-    @expected_to_fail
     def test_brief_pauses_with_a_stopped_clock_evict_nobody(self):
         paused = [4, 5]
         lost_ns = ctypes.c_int64.from_buffer(mmap.mmap(-1, 8))

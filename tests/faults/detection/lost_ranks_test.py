@@ -97,7 +97,8 @@ class Start(unittest.TestCase):
             with Job(shape, prepare=prepare) as job:
                 job.start()
                 job.await_set_up(lambda: job.is_stopped(victim))
-                job.stay_healthy(1)
+                job.stay_healthy(0.5)
+                job.network.cut_off([victim], protocol=socket.IPPROTO_TCP)  # Or a connection would tell.
                 job.promise_errors(job.ranks(but=[victim]), job.kill([victim]))
 
     def test_a_rank_that_outlives_its_failed_init_fails_the_start_in_time(self):
@@ -133,7 +134,6 @@ class WaitingForStoppedRanks(unittest.TestCase):
             job.await_set_up(lambda: job.is_stopped(victim))
             job.promise_errors(job.ranks(but=[victim]), monotonic(), within_s=1 + PROMISED_S)
 
-    @expected_to_fail
     def test_the_deadline_ends_the_wait_for_a_nodes_first_rank(self):
         def program(me):
             me.sums(steps=5)
@@ -144,7 +144,6 @@ class WaitingForStoppedRanks(unittest.TestCase):
 
         self.play_deadline(2, program)
 
-    @expected_to_fail
     def test_the_deadline_ends_the_wait_for_a_rank_stopped_inside_a_call(self):
         def program(me):
             me.sums(steps=5)
@@ -158,7 +157,6 @@ class WaitingForStoppedRanks(unittest.TestCase):
 
         self.play_deadline(3, program)
 
-    @expected_to_fail
     def test_a_cut_is_seen_while_the_nodes_watchers_are_stopped(self):
         watchers = [4, 5, 10, 12, 13]
         with Job([4] * 4, WAIT_FOR_STOPPED=1) as job:
