@@ -41,13 +41,11 @@ uint64_t parse_signals(std::string_view hex_set) {
   return signals;
 }
 
-enum class Activity { kDead, kStopped, kAsleep, kRunnable };
+using Activity = ProcessState::Activity;
 
 // A large process can run for seconds while it dies: then it dumps core, or has let go of its
 // memory.
-Activity read_activity(const Fd& file) {
-  Page page;
-  const std::string_view status = read_file(file, page);
+Activity parse_activity(std::string_view status) {
   const uint64_t pending =
       parse_signals(field(status, "\nSigPnd:\t")) | parse_signals(field(status, "\nShdPnd:\t"));
   if ((pending & kKill) != 0 || field(status, "\nCoreDumping:\t") != "0") return Activity::kDead;
@@ -58,35 +56,59 @@ Activity read_activity(const Fd& file) {
   return state.starts_with('S') || state.starts_with('D') ? Activity::kAsleep : Activity::kDead;
 }
 
-}  // namespace
+Activity read_activity(const Fd& file) {
+  Page page;
+  return parse_activity(read_file(file, page));
+}
 
+// Calls `visit` with each thread's open `file`, until that returns true.
 // Not std::filesystem::directory_iterator, which in GCC 12 ends the process if an allocation fails.
-ProcessState::ProcessState(pid_t pid, std::string_view thread_name)
-    : process_(open_file(fmt::format("/proc/{}/status", pid))) {
+template <typename Visit>
+void visit_threads(pid_t pid, const char* file, Visit visit) {
   const std::string folder = fmt::format("/proc/{}/task", pid);
   const std::unique_ptr<DIR, int (*)(DIR*)> threads(::opendir(folder.c_str()), ::closedir);
   if (!threads) return;
   while (const dirent* entry = ::readdir(threads.get())) {
     if (entry->d_name[0] == '.') continue;
-    Fd thread = open_file(fmt::format("{}/{}/status", folder, entry->d_name));
-    Page page;
-    if (field(read_file(thread, page), "Name:\t") != thread_name) continue;
-    thread_ = std::move(thread);
-    break;
+    if (visit(open_file(fmt::format("{}/{}/{}", folder, entry->d_name, file)))) return;
   }
 }
 
-// The main thread may hold a lock that the other waits for, and is the one that takes a stop. Just
-// after a resumption a third thread can take it, and it then shows when one of these two runs.
-bool ProcessState::is_running() const {
-  const Activity main = read_activity(process_);
-  if (main <= Activity::kStopped) return false;
-  const Activity named = read_activity(thread_);
-  return named > Activity::kStopped && std::max(main, named) == Activity::kRunnable;
+// Any thread may be the one that has taken a stop, which the others then show only once they get a
+// core. Any may also hold a lock that the others wait for.
+Activity read_activity_of_all(pid_t pid) {
+  Activity all = Activity::kAsleep;
+  visit_threads(pid, "stat", [&](const Fd& file) {
+    Page page;
+    const std::string_view stat = read_file(file, page);
+    const std::string_view after_name = stat.substr(std::min(stat.rfind(')'), stat.size()));
+    if (after_name.starts_with(") R")) all = Activity::kRunnable;
+    if (after_name.starts_with(") T")) all = Activity::kStopped;
+    return all == Activity::kStopped;
+  });
+  return all;
 }
 
-bool ProcessState::is_stopped() const {
-  return std::min(read_activity(process_), read_activity(thread_)) == Activity::kStopped;
+}  // namespace
+
+ProcessState::ProcessState(pid_t pid, std::string_view thread_name)
+    : pid_(pid), process_(open_file(fmt::format("/proc/{}/status", pid))) {
+  visit_threads(pid, "status", [&](Fd thread) {
+    Page page;
+    if (field(read_file(thread, page), "Name:\t") == thread_name) thread_ = std::move(thread);
+    return is_open();
+  });
+}
+
+ProcessState::Activity ProcessState::activity() const {
+  Page page;
+  const std::string_view status = read_file(process_, page);
+  const Activity main = parse_activity(status);
+  const Activity named = read_activity(thread_);
+  if (std::min(main, named) <= Activity::kStopped) return std::min(main, named);
+  if (field(status, "\nThreads:\t") == "2") return std::max(main, named);
+  const Activity all = read_activity_of_all(pid_);
+  return all == Activity::kStopped ? all : std::max({main, named, all});
 }
 
 }  // namespace lc::runtime

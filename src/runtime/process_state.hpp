@@ -9,20 +9,25 @@
 namespace lc::runtime {
 
 // What the kernel says of another process of this machine. It is asked when cores are scarce, so it
-// keeps two files open, and a question takes one read of each.
+// keeps two files open, and a question takes one read of each unless there are further threads.
 class ProcessState {
  public:
+  enum class Activity { kDead, kStopped, kAsleep, kRunnable };
+
   ProcessState(pid_t pid, std::string_view thread_name);
 
   // Whether the named thread was found. Without it, the process may have become another program.
   bool is_open() const { return process_ && thread_; }
-  // Whether that thread, or the main one, is on a core or waits for one, and the process is not
+  // Whether any of its threads is on a core or waits for one, and the process is not
   // stopped, traced or dying, nor about to be. In any doubt, it is not.
-  bool is_running() const;
+  bool is_running() const { return activity() == Activity::kRunnable; }
   // Whether a signal or a debugger has stopped it, or is about to, and it is not dying.
-  bool is_stopped() const;
+  bool is_stopped() const { return activity() == Activity::kStopped; }
 
  private:
+  Activity activity() const;
+
+  pid_t pid_;
   Fd process_;
   Fd thread_;
 };

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/eventfd.h>
-#include <sys/resource.h>
 
 #include <csignal>
 #include <cstdlib>
@@ -43,6 +42,11 @@ NodeId seam_of(const Watchdog::Registration& registration, const bootstrap::Rost
   return recovery::find_seam(job_nodes, roster.hosts.size());
 }
 
+bool is_alone_on_its_node(const bootstrap::Roster& roster) {
+  return roster.hosts.size() > 1 &&
+         std::ranges::count(roster.node_of, roster.node_of[roster.self]) == 1;
+}
+
 }  // namespace
 
 // Passes an event to the supervisor, and has the thread act on it.
@@ -58,6 +62,7 @@ Watchdog::Watchdog(const bootstrap::Roster& roster, net::DatagramSocket& socket,
     : socket_(socket),
       roster_(roster),
       timing_(settings.timeout, settings.startup_timeout, settings.path_setup),
+      priority_(is_alone_on_its_node(roster)),
       wake_fd_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       supervisor_(
           timing_, *this, monotonic_now(),
@@ -182,9 +187,7 @@ bool Watchdog::ask_kernel(JobRank rank, bool (ProcessState::*question)() const) 
 void Watchdog::wake() { eventfd_write(wake_fd_.get(), 1); }
 
 void Watchdog::run() {
-  // On an oversubscribed core this thread must still run on time. Few users may ask for that, and
-  // nothing relies on it.
-  setpriority(PRIO_PROCESS, gettid(), PRIO_MIN);
+  priority_.take();
   // A thread's first allocation needs new address space. Later ones can do with the reserve.
   void* volatile first = std::malloc(1);
   std::free(first);
@@ -194,6 +197,7 @@ void Watchdog::run() {
     try {
       const std::optional<Time> due_at = work();
       if (!due_at) return;
+      priority_.follow_rank(monotonic_now());
       sleep_until(*due_at);
     } catch (const std::exception&) {
       // Every step can be repeated. Whoever is using up the memory would take the reserve too, so

@@ -14,6 +14,7 @@
 #include "net/datagram_socket.hpp"
 #include "protocol/supervisor.hpp"
 #include "runtime/process_state.hpp"
+#include "runtime/watchdog_priority.hpp"
 
 namespace lc::runtime {
 
@@ -101,6 +102,7 @@ class Watchdog : protocol::recovery::DatagramSink {
   std::atomic<bool> in_quarantine_ = false;
   std::atomic<bool> was_paused_ = false;
   std::atomic<Time> data_at_{};
+  WatchdogPriority priority_;
   Fd wake_fd_;
   Mailbox<JobRank> stalled_;
   Mailbox<std::tuple<JobRank, std::string, Culprit>> lost_;

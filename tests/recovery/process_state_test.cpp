@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <atomic>
 #include <csignal>
 #include <thread>
 
@@ -80,6 +81,77 @@ TEST(ProcessState, OneThatSleepsDoesNotCount) {
   std::this_thread::sleep_for(50ms);
   child.await(false);
 }
+
+// Sanitizers bear neither threads after a fork nor a bare clone.
+#if !defined(__SANITIZE_THREAD__) && !defined(__SANITIZE_ADDRESS__)
+
+// Its main thread and the named one do `first`, and a third does `third`.
+class ThreeThreads {
+ public:
+  ThreeThreads(void (*first)(), void (*third)()) : pid_(::fork()) {
+    if (pid_ != 0) return;
+    ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+    std::thread(third).detach();
+    std::thread([first] {
+      ::prctl(PR_SET_NAME, kName);
+      first();
+    }).detach();
+    first();
+  }
+  ~ThreeThreads() {
+    ::kill(pid_, SIGKILL);
+    ::waitpid(pid_, nullptr, 0);
+  }
+
+  // Whether the answer comes to be yes, and is so ten times in a row.
+  bool comes_to(bool (ProcessState::*question)() const) const {
+    int in_a_row = 0;
+    for (int i = 0; i < 2000 && in_a_row < 10; ++i) {
+      std::this_thread::sleep_for(5ms);
+      in_a_row = (ProcessState(pid_, kName).*question)() ? in_a_row + 1 : 0;
+    }
+    return in_a_row == 10;
+  }
+
+ private:
+  pid_t pid_;
+};
+
+void sleep_for_good() {
+  for (;;) ::pause();
+}
+
+TEST(ProcessState, AThirdThreadCountsSinceItMayHoldALockThatTheOthersWaitFor) {
+  const ThreeThreads child(sleep_for_good, [] {
+    for (;;) ::getpid();
+  });
+  EXPECT_TRUE(child.comes_to(&ProcessState::is_running));
+}
+
+std::atomic<int> threads_held = 0;
+
+// A thread that waits for a vfork takes no stop, just like one that waits for a core.
+void wait_without_taking_a_stop() {
+  const auto child = [](void*) {
+    ::syscall(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
+    ++threads_held;
+    for (;;) ::syscall(SYS_ppoll, nullptr, 0, nullptr, nullptr, 0);
+    return 0;
+  };
+  std::vector<char> stack(1 << 20);
+  ::clone(child, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK, nullptr);
+}
+
+TEST(ProcessState, AStopCountsWhileOnlyAThirdThreadHasTakenIt) {
+  const ThreeThreads child(wait_without_taking_a_stop, [] {
+    while (threads_held < 2) std::this_thread::sleep_for(1ms);
+    std::this_thread::sleep_for(20ms);
+    ::raise(SIGSTOP);
+  });
+  EXPECT_TRUE(child.comes_to(&ProcessState::is_stopped));
+}
+
+#endif
 
 }  // namespace
 }  // namespace lc::runtime

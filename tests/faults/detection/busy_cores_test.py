@@ -24,7 +24,6 @@ class BusyCores(unittest.TestCase):
         os.sched_setaffinity(0, cores - self.busy_core)
         self.addCleanup(os.sched_setaffinity, 0, cores)
 
-    @expected_to_fail
     def test_a_real_time_rank_is_not_evicted_for_computing(self):
         try:
             os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
@@ -47,6 +46,38 @@ class BusyCores(unittest.TestCase):
             job.warm_up()
             job.go()
             job.promise_progress()
+
+    def play_real_time_rank(self, priority, after_init):
+        try:
+            os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(priority))
+        except PermissionError:
+            self.skipTest("real-time priorities are refused")
+        os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
+
+        def prepare(me):
+            if me.rank == 2:
+                os.sched_setaffinity(0, self.busy_core)
+                if not after_init:
+                    os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(priority))
+
+        def program(me):
+            me.sums(steps=5)
+            me.await_go()
+            if me.rank == 2:
+                os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(priority))
+                spin(1.5)
+            me.sums(steps=5)
+
+        with Job([1] * 3, program, prepare) as job:
+            job.warm_up(0.2)
+            job.go()
+            job.promise_progress()
+
+    def test_a_rank_of_the_highest_priority_is_not_evicted(self):
+        self.play_real_time_rank(99, after_init=False)
+
+    def test_a_rank_that_turns_real_time_later_is_not_evicted(self):
+        self.play_real_time_rank(1, after_init=True)
 
     @expected_to_fail
     def test_starved_ranks_hear_of_a_cut_in_time(self):
