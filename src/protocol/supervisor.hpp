@@ -64,6 +64,9 @@ class Supervisor {
   // until then, so the driver must look for others.
   bool is_starting() const;
 
+  // Those that it watched in the last round, among whom are all who watch it from other nodes.
+  const std::vector<JobRank>& watched_peers() const { return detector_.last_expected(); }
+
   // Whether this process is just back from a long pause, and must not yet complete any operation.
   bool in_quarantine() const;
   // Whether it is lately back from any pause. It must then return no success on a frozen

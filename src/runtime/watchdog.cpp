@@ -208,9 +208,22 @@ void Watchdog::run() {
   }
 }
 
+// The holder may have lost its core, so this thread is meanwhile its own proxy. No other thread
+// uses the socket. ThreadSanitizer knows a timed lock only by the system's clock.
+std::unique_lock<std::timed_mutex> Watchdog::lock_without_falling_silent(std::timed_mutex& mutex) {
+  std::unique_lock lock(mutex, std::try_to_lock);
+  while (!lock && !lock.try_lock_until(std::chrono::system_clock::now() + timing_.probe)) {
+    if_memory_allows([&] {
+      const Bytes heartbeat = encode(recovery::ProxyHeartbeat{roster_.self, monotonic_now()});
+      for (const JobRank peer : peers_) send(peer, heartbeat);
+    });
+  }
+  return lock;
+}
+
 // Returns when to come again, unless the process may exit.
 std::optional<Time> Watchdog::work() {
-  std::unique_lock lock(mutex_);
+  std::unique_lock lock = lock_without_falling_silent(mutex_);
   const Time began = monotonic_now();
   look_for_closed_peers();
   receive();
@@ -219,6 +232,7 @@ std::optional<Time> Watchdog::work() {
   was_paused_ = supervisor_.was_paused();
   in_quarantine_ = supervisor_.in_quarantine();
   read_at_ = began;
+  peers_ = supervisor_.watched_peers();
   if (exiting_ && supervisor_.may_exit()) return std::nullopt;
   auto outcomes = supervisor_.take_outcomes();
   const std::set<CommId> asked_about = supervisor_.take_unknown();
@@ -254,7 +268,7 @@ void Watchdog::take_reports() {
 }
 
 void Watchdog::report(CommId id, protocol::Outcome outcome) {
-  const std::scoped_lock lock(callback_mutex_);
+  const std::unique_lock lock = lock_without_falling_silent(callback_mutex_);
   const auto found = registrations_.find(id);
   if (found != registrations_.end()) found->second.on_outcome(std::move(outcome));
 }

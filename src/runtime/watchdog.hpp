@@ -86,6 +86,7 @@ class Watchdog : protocol::recovery::DatagramSink {
   bool ask_kernel(JobRank rank, bool (ProcessState::*question)() const);
   void wake();
   void run();
+  std::unique_lock<std::timed_mutex> lock_without_falling_silent(std::timed_mutex& mutex);
   std::optional<Time> work();
   void look_for_closed_peers();
   void receive();
@@ -107,13 +108,15 @@ class Watchdog : protocol::recovery::DatagramSink {
   Mailbox<JobRank> stalled_;
   Mailbox<std::tuple<JobRank, std::string, Culprit>> lost_;
 
-  std::mutex mutex_;
+  std::vector<JobRank> peers_;  // The thread's copy of Supervisor::watched_peers.
+
+  std::timed_mutex mutex_;
   protocol::recovery::Supervisor supervisor_;
   std::unordered_map<JobRank, ProcessState> local_processes_;
   bool exiting_ = false;
 
   // Held during a callback, so that none runs after `leave`. A callback may still `raise`.
-  std::mutex callback_mutex_;
+  std::timed_mutex callback_mutex_;
   std::unordered_map<CommId, Registration> registrations_;
 
   BackgroundThread thread_;

@@ -56,11 +56,13 @@ class Job {
     return comm;
   }
 
-  void watch(Comm& comm, Rank rank) {
+  // `attached` lives as long as the watch.
+  void watch(Comm& comm, Rank rank, std::shared_ptr<void> attached = nullptr) {
     NodeMemory& node = comm.nodes[layout_->node_of(rank)];
-    dogs_[rank]->watch(
-        {comm.id, rank, layout_, members_, &node.ledger(), node.board(), false,
-         [&comm, rank](Outcome outcome) { comm.promises[rank].set_value(std::move(outcome)); }});
+    dogs_[rank]->watch({comm.id, rank, layout_, members_, &node.ledger(), node.board(), false,
+                        [&comm, rank, attached = std::move(attached)](Outcome outcome) {
+                          comm.promises[rank].set_value(std::move(outcome));
+                        }});
   }
 
   Comm& watch_new_comm() {
@@ -133,6 +135,17 @@ TEST(Watchdog, ARaisedComplaintFailsOnlyItsCommunicator) {
     EXPECT_EQ(outcome.get().complaint.detail, "out of coffee");
   }
   EXPECT_EQ(healthy.outcomes[0].wait_for(1500ms), std::future_status::timeout);
+  for (NodeMemory& node : healthy.nodes) EXPECT_FALSE(node.ledger().frozen());
+}
+
+TEST(Watchdog, AThreadThatIsHeldUpWithItsLockRaisesNoAlarm) {
+  Job job({0, 1, 2});
+  Job::Comm& healthy = job.watch_new_comm();
+  Job::Comm& brief = job.make_comm();
+  std::this_thread::sleep_for(300ms);
+  job.watch(brief, 2, {nullptr, [](void*) { std::this_thread::sleep_for(1500ms); }});
+  job.dog(2).leave(brief.id);
+  EXPECT_EQ(healthy.outcomes[0].wait_for(300ms), std::future_status::timeout);
   for (NodeMemory& node : healthy.nodes) EXPECT_FALSE(node.ledger().frozen());
 }
 

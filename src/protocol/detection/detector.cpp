@@ -124,6 +124,7 @@ void Detector::finish_round(Time now, bool node_is_well) {
       state.sent_at = now;
     }
   }
+  last_expected_.swap(expected_);
   expected_.clear();
   ++round_;
 }

@@ -57,6 +57,7 @@ class Detector {
   Silence expect(JobRank peer, CommId comm, Contact contact, Time now);
   // Sends the round's heartbeats. See Heartbeat::all_is_well.
   void finish_round(Time now, bool node_is_well);
+  const std::vector<JobRank>& last_expected() const { return last_expected_; }
 
  private:
   struct Peer {
@@ -94,7 +95,8 @@ class Detector {
   std::unordered_map<JobRank, Peer> peers_;
   uint64_t serial_ = 0;
   std::vector<JobRank> expected_;  // In this round.
-  uint64_t round_ = 2;             // A new Peer was expected neither in this round nor in the last.
+  std::vector<JobRank> last_expected_;
+  uint64_t round_ = 2;  // A new Peer was expected neither in this round nor in the last.
 };
 
 }  // namespace lc::protocol::recovery
