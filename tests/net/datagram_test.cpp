@@ -24,6 +24,16 @@ TEST(ReplayWindow, AdmitsEachCounterOnceInAnyOrder) {
   EXPECT_FALSE(window.admit(259));
 }
 
+TEST(DatagramSeal, KnowsWhereItsOwnPacketWentButNotAForgedOne) {
+  DatagramSeal sender(3, random_key());
+  Bytes packet = copy_of(sender.seal(4, pattern(20, 1)));
+  sender.seal(5, pattern(20, 1));
+  EXPECT_EQ(sender.addressee(packet), 4);
+  EXPECT_FALSE(sender.addressee(ByteView(packet).first(8)));
+  packet.back() ^= std::byte{1};
+  EXPECT_FALSE(sender.addressee(packet));
+}
+
 TEST(DatagramSeal, OpensOnlyUnchangedOnceAndForItsReceiver) {
   const JobKey key = random_key();
   DatagramSeal sender(3, key);
