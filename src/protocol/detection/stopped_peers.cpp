@@ -33,7 +33,7 @@ bool StoppedPeers::stays_stopped(JobRank peer, Time now) const {
   const auto found = peers_.find(peer);
   if (found == peers_.end()) return false;
   const Peer& state = found->second;
-  return now - state.stopped_at < timing_.overdue &&
+  return now - state.stopped_at < timing_.indirect &&
          state.stopped_at - state.stopped_since >= timing_.longest_unread;
 }
 
