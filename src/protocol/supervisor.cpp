@@ -97,6 +97,13 @@ bool Supervisor::line_is_open(CommId comm) const {
   });
 }
 
+// The job's first communicator is then the only one.
+bool Supervisor::is_starting() const {
+  if (watched_.size() != 1) return false;
+  const Watched& world = watched_.begin()->second;
+  return world.member.starting && !world.recovery && world.member.last_decided() == 0;
+}
+
 // A frozen ledger completes nothing anyway.
 bool Supervisor::in_quarantine() const {
   const auto at_risk = [&](const auto& entry) {
@@ -246,6 +253,15 @@ void Supervisor::handle(JobRank /*from*/, const ProxyHeartbeat& proxy) {
 
 void Supervisor::handle(JobRank from, const StopQuery& query) {
   stopped_.handle_query(from, query, clock_.now());
+}
+
+void Supervisor::handle(JobRank /*from*/, const DeadlineNotice& notice) {
+  const auto found = watched_.find(notice.comm);
+  if (found == watched_.end()) return;
+  RecoveryBoard board = found->second.member.board();
+  if (notice.seq <= board.overdue()) return;
+  board.note_overdue(notice.seq);
+  start_round_early();
 }
 
 void Supervisor::handle(JobRank from, const Inquiry& inquiry) {

@@ -60,6 +60,12 @@ class Supervisor {
   // Whether this process has heard from its ring neighbours, whose paths get no extra time to open
   // (see Overlay).
   bool line_is_open(CommId comm) const;
+  // Whether the job has yet to complete or fail its first operation. Silence is no sign of a loss
+  // until then, so the driver must look for others.
+  bool is_starting() const;
+
+  // Those that it watched in the last round, among whom are all who watch it from other nodes.
+  const std::vector<JobRank>& watched_peers() const { return detector_.last_expected(); }
 
   // Whether this process is just back from a long pause, and must not yet complete any operation.
   bool in_quarantine() const;
@@ -109,6 +115,7 @@ class Supervisor {
   void handle(JobRank from, const IndirectProbe& indirect);
   void handle(JobRank from, const ProxyHeartbeat& proxy);
   void handle(JobRank from, const StopQuery& query);
+  void handle(JobRank from, const DeadlineNotice& notice);
   void handle(JobRank from, const Inquiry& inquiry);
 
   // Returns whether `comm` is over for this process, or will never begin. If so, says that to `to`.
@@ -121,6 +128,7 @@ class Supervisor {
   void check_peers(Watched& watched, Time now);
   void check_local_ranks(Watched& watched, Time now);
   void check_as_deputy(Watched& watched, Time now);
+  void enforce_deadline(Watched& watched, Time now);
   // Returns how long the peer has been silent.
   Duration check_peer(Watched& watched, Rank peer, Detector::Contact contact, Time now);
   Detector::Silence measure_silence(const Membership& member, Rank peer, Detector::Contact contact,

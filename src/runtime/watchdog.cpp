@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/eventfd.h>
-#include <sys/resource.h>
 
 #include <csignal>
 #include <cstdlib>
@@ -43,6 +42,11 @@ NodeId seam_of(const Watchdog::Registration& registration, const bootstrap::Rost
   return recovery::find_seam(job_nodes, roster.hosts.size());
 }
 
+bool is_alone_on_its_node(const bootstrap::Roster& roster) {
+  return roster.hosts.size() > 1 &&
+         std::ranges::count(roster.node_of, roster.node_of[roster.self]) == 1;
+}
+
 }  // namespace
 
 // Passes an event to the supervisor, and has the thread act on it.
@@ -58,6 +62,7 @@ Watchdog::Watchdog(const bootstrap::Roster& roster, net::DatagramSocket& socket,
     : socket_(socket),
       roster_(roster),
       timing_(settings.timeout, settings.startup_timeout, settings.path_setup),
+      priority_(is_alone_on_its_node(roster)),
       wake_fd_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       supervisor_(
           timing_, *this, monotonic_now(),
@@ -182,9 +187,7 @@ bool Watchdog::ask_kernel(JobRank rank, bool (ProcessState::*question)() const) 
 void Watchdog::wake() { eventfd_write(wake_fd_.get(), 1); }
 
 void Watchdog::run() {
-  // On an oversubscribed core this thread must still run on time. Few users may ask for that, and
-  // nothing relies on it.
-  setpriority(PRIO_PROCESS, gettid(), PRIO_MIN);
+  priority_.take();
   // A thread's first allocation needs new address space. Later ones can do with the reserve.
   void* volatile first = std::malloc(1);
   std::free(first);
@@ -194,6 +197,7 @@ void Watchdog::run() {
     try {
       const std::optional<Time> due_at = work();
       if (!due_at) return;
+      priority_.follow_rank(monotonic_now());
       sleep_until(*due_at);
     } catch (const std::exception&) {
       // Every step can be repeated. Whoever is using up the memory would take the reserve too, so
@@ -204,16 +208,31 @@ void Watchdog::run() {
   }
 }
 
+// The holder may have lost its core, so this thread is meanwhile its own proxy. No other thread
+// uses the socket. ThreadSanitizer knows a timed lock only by the system's clock.
+std::unique_lock<std::timed_mutex> Watchdog::lock_without_falling_silent(std::timed_mutex& mutex) {
+  std::unique_lock lock(mutex, std::try_to_lock);
+  while (!lock && !lock.try_lock_until(std::chrono::system_clock::now() + timing_.probe)) {
+    if_memory_allows([&] {
+      const Bytes heartbeat = encode(recovery::ProxyHeartbeat{roster_.self, monotonic_now()});
+      for (const JobRank peer : peers_) send(peer, heartbeat);
+    });
+  }
+  return lock;
+}
+
 // Returns when to come again, unless the process may exit.
 std::optional<Time> Watchdog::work() {
-  std::unique_lock lock(mutex_);
+  std::unique_lock lock = lock_without_falling_silent(mutex_);
   const Time began = monotonic_now();
+  look_for_closed_peers();
   receive();
   take_reports();
   const Time due_at = supervisor_.advance(monotonic_now());
   was_paused_ = supervisor_.was_paused();
   in_quarantine_ = supervisor_.in_quarantine();
   read_at_ = began;
+  peers_ = supervisor_.watched_peers();
   if (exiting_ && supervisor_.may_exit()) return std::nullopt;
   auto outcomes = supervisor_.take_outcomes();
   const std::set<CommId> asked_about = supervisor_.take_unknown();
@@ -221,6 +240,14 @@ std::optional<Time> Watchdog::work() {
   for (auto& [id, outcome] : outcomes) report(id, std::move(outcome));
   for (const CommId id : asked_about) handle_join_request(id);
   return due_at;
+}
+
+// A rank binds its socket before the others learn of it, and closes it if it dies or its lc_init
+// fails. That tells it from one that is only slow to start.
+void Watchdog::look_for_closed_peers() {
+  if (const std::optional<JobRank> peer = socket_.take_closed_peer())
+    report_lost(*peer, "it has ended during start-up, or its lc_init has failed");
+  socket_.keep_returned(supervisor_.is_starting());
 }
 
 void Watchdog::receive() {
@@ -241,7 +268,7 @@ void Watchdog::take_reports() {
 }
 
 void Watchdog::report(CommId id, protocol::Outcome outcome) {
-  const std::scoped_lock lock(callback_mutex_);
+  const std::unique_lock lock = lock_without_falling_silent(callback_mutex_);
   const auto found = registrations_.find(id);
   if (found != registrations_.end()) found->second.on_outcome(std::move(outcome));
 }

@@ -14,6 +14,7 @@
 #include "net/datagram_socket.hpp"
 #include "protocol/supervisor.hpp"
 #include "runtime/process_state.hpp"
+#include "runtime/watchdog_priority.hpp"
 
 namespace lc::runtime {
 
@@ -85,7 +86,9 @@ class Watchdog : protocol::recovery::DatagramSink {
   bool ask_kernel(JobRank rank, bool (ProcessState::*question)() const);
   void wake();
   void run();
+  std::unique_lock<std::timed_mutex> lock_without_falling_silent(std::timed_mutex& mutex);
   std::optional<Time> work();
+  void look_for_closed_peers();
   void receive();
   void take_reports();
   void report(CommId id, protocol::Outcome outcome);
@@ -100,17 +103,20 @@ class Watchdog : protocol::recovery::DatagramSink {
   std::atomic<bool> in_quarantine_ = false;
   std::atomic<bool> was_paused_ = false;
   std::atomic<Time> data_at_{};
+  WatchdogPriority priority_;
   Fd wake_fd_;
   Mailbox<JobRank> stalled_;
   Mailbox<std::tuple<JobRank, std::string, Culprit>> lost_;
 
-  std::mutex mutex_;
+  std::vector<JobRank> peers_;  // The thread's copy of Supervisor::watched_peers.
+
+  std::timed_mutex mutex_;
   protocol::recovery::Supervisor supervisor_;
   std::unordered_map<JobRank, ProcessState> local_processes_;
   bool exiting_ = false;
 
   // Held during a callback, so that none runs after `leave`. A callback may still `raise`.
-  std::mutex callback_mutex_;
+  std::timed_mutex callback_mutex_;
   std::unordered_map<CommId, Registration> registrations_;
 
   BackgroundThread thread_;

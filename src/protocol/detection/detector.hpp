@@ -50,13 +50,14 @@ class Detector {
   void probe_if_due(JobRank peer, Time now);
   void send_heartbeat(JobRank to, std::vector<CommId> comms = {}, bool wants_reply = false,
                       bool all_is_well = false);
-  void send_reply(JobRank to);
+  void send_reply(JobRank to, uint64_t echo = 0);
   // Probes the path to `peer` at another process of its node, whose reply then counts as its own.
   void probe_beside(JobRank peer, JobRank neighbour);
 
   Silence expect(JobRank peer, CommId comm, Contact contact, Time now);
   // Sends the round's heartbeats. See Heartbeat::all_is_well.
   void finish_round(Time now, bool node_is_well);
+  const std::vector<JobRank>& last_expected() const { return last_expected_; }
 
  private:
   struct Peer {
@@ -83,7 +84,7 @@ class Detector {
       return {std::max(unheard, unanswered), unanswered,
               heard_at >= expected_since ? queued : Duration(0)};
     }
-    void note_lag(Duration lag, Time now);
+    void note_lag(Duration lag, Duration round_trip, Time now);
   };
 
   uint64_t next_serial();
@@ -94,7 +95,8 @@ class Detector {
   std::unordered_map<JobRank, Peer> peers_;
   uint64_t serial_ = 0;
   std::vector<JobRank> expected_;  // In this round.
-  uint64_t round_ = 2;             // A new Peer was expected neither in this round nor in the last.
+  std::vector<JobRank> last_expected_;
+  uint64_t round_ = 2;  // A new Peer was expected neither in this round nor in the last.
 };
 
 }  // namespace lc::protocol::recovery

@@ -68,7 +68,6 @@ class Deadline(unittest.TestCase):
 
 
 class Start(unittest.TestCase):
-    @expected_to_fail
     def test_a_kill_during_init_is_reported_in_time(self):
         def prepare(me):  # The library starts its first thread just after the rendezvous.
             ctypes.c_int.in_dll(libc, "hook_stop_at_next_thread").value = me.rank == 3
@@ -80,7 +79,6 @@ class Start(unittest.TestCase):
             self.assertFalse(job.events("step"))
             job.promise_errors([0, 1, 2], job.kill([3]))
 
-    @expected_to_fail
     def test_a_rank_that_cannot_open_its_trace_fails_the_start_in_time(self):
         def prepare(me):
             if me.rank == 3:
@@ -91,6 +89,42 @@ class Start(unittest.TestCase):
             self.assertTrue(wait_until(lambda: job.all_have("error", [3]), monotonic() + SET_UP_S))
             job.promise_errors([0, 1, 2], job.kill([3]))
 
+    def test_so_is_a_kill_of_a_rank_that_is_alone_on_its_node(self):
+        for shape, victim in [([1] * 5, 4), ([1, 1], 0)]:
+            def prepare(me):
+                ctypes.c_int.in_dll(libc, "hook_stop_at_next_thread").value = me.rank == victim
+
+            with Job(shape, prepare=prepare) as job:
+                job.start()
+                job.await_set_up(lambda: job.is_stopped(victim))
+                job.stay_healthy(0.5)
+                job.network.cut_off([victim], protocol=socket.IPPROTO_TCP)  # Or a connection would tell.
+                job.promise_errors(job.ranks(but=[victim]), job.kill([victim]))
+
+    def test_a_rank_that_outlives_its_failed_init_fails_the_start_in_time(self):
+        def prepare(me):
+            if me.rank == 2:
+                os.environ["LATECOMER_TRACE"] = "/dev/null/trace"
+
+        for shape in [3], [2, 1]:
+            with Job(shape, prepare=prepare) as job:
+                job.start()
+                self.assertTrue(wait_until(lambda: job.all_have("error", [2]), monotonic() + SET_UP_S))
+                job.promise_errors([0, 1], job.first_events("error", [2])[2].at)
+
+    def test_a_kill_while_the_rendezvous_builds_its_tree_is_reported_in_time(self):
+        def prepare(me):  # Rank 17 is the first whose parent is not rank 0.
+            ctypes.c_int.in_dll(libc, "hook_stop_at_port_other_than").value = 29500 * (me.rank == 17)
+
+        for victim in 17, 1:
+            with Job([10, 9], prepare=prepare) as job:
+                job.start()
+                job.await_set_up(lambda: job.is_stopped(17))
+                job.stay_healthy(0.2)
+                killed_at = job.kill([victim])
+                job.resume({17} - {victim})
+                job.promise_errors(job.ranks(but=[victim]), killed_at)
+
 
 class WaitingForStoppedRanks(unittest.TestCase):
     def play_deadline(self, victim, program):
@@ -100,7 +134,6 @@ class WaitingForStoppedRanks(unittest.TestCase):
             job.await_set_up(lambda: job.is_stopped(victim))
             job.promise_errors(job.ranks(but=[victim]), monotonic(), within_s=1 + PROMISED_S)
 
-    @expected_to_fail
     def test_the_deadline_ends_the_wait_for_a_nodes_first_rank(self):
         def program(me):
             me.sums(steps=5)
@@ -111,7 +144,6 @@ class WaitingForStoppedRanks(unittest.TestCase):
 
         self.play_deadline(2, program)
 
-    @expected_to_fail
     def test_the_deadline_ends_the_wait_for_a_rank_stopped_inside_a_call(self):
         def program(me):
             me.sums(steps=5)
@@ -125,7 +157,6 @@ class WaitingForStoppedRanks(unittest.TestCase):
 
         self.play_deadline(3, program)
 
-    @expected_to_fail
     def test_a_cut_is_seen_while_the_nodes_watchers_are_stopped(self):
         watchers = [4, 5, 10, 12, 13]
         with Job([4] * 4, WAIT_FOR_STOPPED=1) as job:
