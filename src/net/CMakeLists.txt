@@ -16,7 +16,8 @@ target_link_options(lc_net INTERFACE LINKER:--exclude-libs,libsodium.a)
 
 # Only the headers are needed: the library is loaded if and when it is asked for.
 pkg_check_modules(LIBFABRIC libfabric>=1.11)
-target_sources(lc_net PRIVATE fabric/grants.cpp fabric/link_receiving.cpp fabric/link_sending.cpp
+target_sources(lc_net PRIVATE fabric/detour.cpp fabric/grants.cpp fabric/inbox.cpp
+                              fabric/link_receiving.cpp fabric/link_sending.cpp
                               fabric/registry.cpp fabric/seals.cpp fabric/transport.cpp)
 if(LIBFABRIC_FOUND)
   target_sources(lc_net PRIVATE fabric/domain.cpp fabric/library.cpp fabric/port.cpp

@@ -116,12 +116,14 @@ class Transport {
   // Whether all that was sent has reached its peer, so that closing would lose nothing.
   virtual bool drained() = 0;
 
-  // These three are for a transport whose peers write into its memory.
+  // These four are for a transport whose peers write into its memory.
   virtual uint32_t slots_granted() const { return 0; }
   // So many processes of this node have such a transport, and share its limits on locked memory.
   virtual void share_limits(uint32_t /*processes*/) {}
   // A hint that a body will soon go to a peer that seldom gets one.
   virtual void expect_body(JobRank /*to*/) {}
+  // For trying the fabric itself: what it fails to deliver is not sent over TCP instead.
+  virtual void forbid_detours() {}
 
   // While this is on, poll and flush leave long reads and writes on the bulk lanes to `claim_io`.
   virtual void defer_io(bool /*on*/) {}

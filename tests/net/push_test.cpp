@@ -25,6 +25,13 @@ class Push : protected HoldsFabric, public TransportFixture {
     a = &add(0);
     b = &add(1);
   }
+  // These tests are of the fabric's own ways.
+  template <typename... Arguments>
+  Process& add(const Arguments&... arguments) {
+    Process& added = Rig::add(arguments...);
+    added.transport->forbid_detours();
+    return added;
+  }
   static bool is_unkind() { return GetParam().starts_with("unkind"); }
 
   void settle() {

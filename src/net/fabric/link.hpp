@@ -15,11 +15,14 @@
 // other way.
 //
 // What is not sealed (seals.hpp) is ignored. If it was the peer's, its serial leaves a gap beyond
-// which nothing is acknowledged, so the peer finds out.
+// which nothing is acknowledged, so the peer finds out. Each frame is kept until it has been
+// acknowledged, so that it can still take the detour (transport.cpp).
 
 #include <map>
 
 #include "net/fabric/grants.hpp"
+#include "net/fabric/inbox.hpp"
+#include "net/fabric/outbox.hpp"
 #include "net/fabric/seals.hpp"
 #include "net/fabric/writes.hpp"
 
@@ -38,7 +41,7 @@ struct Station {
   const uint64_t mark_mask;
   JobRank self = 0;
   Seals seals;
-  uint64_t backlog_bytes = 0;  // What the card has yet to read.
+  uint64_t backlog_bytes = 0;  // What the card has yet to read, of links that are in use.
   std::vector<Link*> blocked;  // Those that the card has told to try again.
   std::vector<Link*> short_of_slots;
   Registry registry{card};
@@ -50,7 +53,7 @@ struct Station {
 
 class Link {
  public:
-  Link(Route route, Station& station) : station_(station), route_(route) {}
+  Link(Route route, Station& station) : station_(station), route_(route), inbox_(route.peer) {}
 
   JobRank peer() const { return route_.peer; }
   void prefetch() const { prefetch_for_writing(this, kBusyBytes); }
@@ -58,8 +61,9 @@ class Link {
   // ---- Sending: link_sending.cpp ----
 
   void send(ByteView head, Body&& body);
-  // As in Transport.
+  // These two are as in Transport.
   void expect_body();
+  void request_acknowledgement();
   void handle_written(uint32_t id);
   // For a link that has been taken off the station's list of blocked ones. Returns whether the card
   // took anything.
@@ -68,8 +72,6 @@ class Link {
   bool grant_slots_if_short();
   // Sends the acknowledgement that has found nothing to ride on, if there is one.
   void acknowledge();
-  // Sends a numbered packet that holds nothing.
-  void ask_for_acknowledgement() { send_packet(Content::kPartOfHead, {}, {}); }
   // A card may take seconds to notice that its last packet was lost, unless another follows it.
   void reveal_lost_packets() {
     if (blocked_packets_.empty()) send_notes();
@@ -80,34 +82,48 @@ class Link {
   void fall_silent();
   // Asks the peer to do the same. It is called again and again, in case the card has no room.
   void say_goodbye();
-  // Drops what has not been handed to the card, and half-filled places. The peer's grants stay.
+  // Drops what has not been handed to the card, and half-filled places. The peer's grants stay, and
+  // so does the outbox. A link that is closed is never used again.
   void close();
+  // Gives up the frames that it has not sealed yet. The caller must empty the outbox. What has been
+  // sealed still goes, so that the link may come to await nothing, and can then be used again.
+  void set_aside();
+  void use_again() { is_set_aside_ = false; }
+  bool is_set_aside() const { return is_set_aside_; }
+
+  FrameIds& ids() { return ids_; }
+  Outbox& outbox() { return outbox_; }
 
   size_t queued_packets() const { return packets_beyond_limit_.size(); }
   bool awaits_peer() const;
-  // Changes whenever the peer has acknowledged more.
-  uint64_t acknowledged() const { return serials_acknowledged_; }
+  // In a row, at which the oldest frame had got no further.
+  uint32_t stalled_ticks() const { return stalled_ticks_; }
 
   // ---- Receiving: link_receiving.cpp ----
 
   bool is_replay(const Header& header) const { return serials_taken_.contains(header.serial); }
-  // These two return false if the peer has sent nonsense, or something of its own was damaged. The
-  // packet must be new, and its seals sound. The slot must be one that this peer holds.
+  // These two return false if the peer has sent nonsense. The packet must be new, and its seals
+  // sound. The slot must be one that this peer holds.
   [[nodiscard]] bool handle_packet(const Parsed& parsed, ByteView packet, Receiver& receiver);
   [[nodiscard]] bool handle_landed(uint32_t slot, Receiver& receiver);
+  Inbox& inbox() { return inbox_; }
+  // For a frame that has come over the detour.
+  void forget_place(FrameId id);
 
  private:
   struct WaitingFrame {
-    Bytes head;
+    Outbox::Frame* frame;
     Body body;
   };
   struct OpenOffer {
     uint32_t number;
+    Outbox::Frame* frame;
     Body rest;
   };
   // For a body that the peer has offered.
   struct Place {
     uint32_t offer;
+    FrameId id;
     Bytes head;
     Body body;
     uint64_t filled_bytes = 0;
@@ -115,13 +131,13 @@ class Link {
   };
   static constexpr size_t kBusyBytes = 4 * kCacheLineBytes;
 
-  bool start_body(ByteView head, Body& body);
+  bool start_body(Outbox::Frame& frame, Body& body);
   void start_waiting_bodies();
-  bool write_stretch(const StretchGrant& grant);
+  void write_stretch(const StretchGrant& grant);
   void write(const SlotGrant& slot, Header header, ByteView head, Body&& body);
   void post_write(const Card::Write& write);
-  void send_numbered(Content content, ByteView head, ByteView rest);
-  void send_packet(Content content, ByteView head, ByteView rest);
+  void send_numbered(Content content, const Outbox::Frame& frame, ByteView rest);
+  void send_packet(Header header, ByteView head, ByteView rest);
   template <typename Note>
   void send_note(const Note& note) {
     Composer packet(station_.packet.data());
@@ -132,7 +148,7 @@ class Link {
   void send_notes(Composer packet);
   void add_notes(Composer& out, size_t most_bytes);
   void seal(Composer& out, Header header, ByteView head, Checksum of_body);
-  void seal_packet(Composer& packet, Content content, ByteView head = {}, ByteView rest = {});
+  void seal_packet(Composer& packet, Header header, ByteView head = {}, ByteView rest = {});
   void post_packet(ByteView packet);
   void note_blocked();
   void add_backlog(int64_t bytes);
@@ -144,12 +160,12 @@ class Link {
   bool take_note(Tag tag, WireReader& in);
   bool take_in_order(const Parsed& parsed, ByteView packet, Receiver& receiver);
   bool take_content(const Parsed& parsed, Receiver& receiver);
-  void take_offer(uint32_t number, Offer offer, ByteView head, Receiver& receiver);
+  void take_offer(const Header& header, Offer offer, ByteView head, Receiver& receiver);
   void grant_stretches();
   bool take_frame(const Parsed& trailer, ByteView landed, Receiver& receiver);
   bool take_stretch(const Parsed& trailer, ByteView landed, Receiver& receiver);
   std::optional<Checksum> copy_out(const Header& header, ByteView landed, std::byte* to);
-  bool pass_over_unsealed() const;
+  void end_grant(const Header& header);
 
   // What every frame touches comes first.
   Station& station_;
@@ -164,9 +180,11 @@ class Link {
   bool is_blocked_ = false;
   bool is_short_ = false;
   bool is_mute_ = false;
+  bool is_set_aside_ = false;
   bool owes_goodbye_ = false;
   bool has_spoken_ = false;  // Since the last tick.
   uint8_t ticks_without_body_ = 0;
+  uint32_t stalled_ticks_ = 0;
   uint64_t serials_sent_ = 0;  // Or sealed, at least.
   uint64_t serials_acknowledged_ = 0;
   uint64_t last_serial_awaited_ = 0;  // Notes alone need no acknowledgement.
@@ -175,6 +193,9 @@ class Link {
   Serials serials_taken_;
   uint64_t backlog_bytes_ = 0;
   std::vector<SlotGrant> slots_;  // At the peer.
+  FrameIds ids_;
+  Outbox outbox_;
+  Inbox inbox_;
   std::list<WaitingFrame> waiting_bodies_;
   std::list<Bytes> packets_beyond_limit_;
   std::list<Bytes> blocked_packets_;

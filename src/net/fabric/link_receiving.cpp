@@ -5,6 +5,8 @@
 namespace lc::net::fabric {
 namespace {
 
+constexpr Inbox::Way kFabric = Inbox::Way::kFabric;
+
 // Moves a count that wraps around up to `told`, unless that is old news. False if it is more than
 // was `sent`.
 bool advance(uint32_t& acknowledged, uint32_t told, uint32_t sent) {
@@ -45,6 +47,7 @@ bool Link::take_notes(const Parsed& parsed) {
     if (!take_note(in.get<Tag>(), in)) return false;
   }
   if (!waiting_bodies_.empty()) start_waiting_bodies();
+  if (outbox_.acknowledge(serials_acknowledged_)) stalled_ticks_ = 0;
   return true;
 }
 
@@ -57,17 +60,21 @@ bool Link::take_note(Tag tag, WireReader& in) {
     }
     case Tag::kStretchGrant: {
       const auto grant = in.get<StretchGrant>();
-      return in.ok() && write_stretch(grant);
+      if (in.ok()) write_stretch(grant);
+      return in.ok();
     }
     case Tag::kSlotRequest:
       allowance_.note_request(in.get<SlotRequest>().slots);
+      [[fallthrough]];
+    case Tag::kAcknowledgementRequest:
       send_notes();
       return in.ok();
-    case Tag::kSlotReturn: {
-      const uint32_t number = in.get<SlotReturn>().slot;
+    case Tag::kSlotReturn:
+    case Tag::kStretchReturn: {
+      const auto number = in.get<uint32_t>();
       if (!in.ok() || station_.grants.of_slot(number).holder != peer()) return false;
       station_.grants.end(number);
-      allowance_.note_returned();
+      if (tag == Tag::kSlotReturn) allowance_.note_returned();
       return true;
     }
   }
@@ -100,27 +107,31 @@ bool Link::take_content(const Parsed& parsed, Receiver& receiver) {
   }
   if (parsed.header.content == Content::kOffer) {
     const auto offer = WireReader(parsed.rest).get<Offer>();
-    if (offer.bytes > 0) take_offer(parsed.header.number, offer, head, receiver);
+    if (offer.bytes > 0) take_offer(parsed.header, offer, head, receiver);
     return offer.bytes > 0;
   }
+  const FrameId id = parsed.header.frame;
   Body body;
   if (!parsed.rest.empty()) {
-    body = receiver.place_body(peer(), head, parsed.rest.size());
-    if (body.bytes.size() < parsed.rest.size()) return true;
-    body.bytes = body.bytes.first(parsed.rest.size());
+    body = inbox_.place(kFabric, id, head, parsed.rest.size(), receiver);
+    if (body.bytes.empty()) return true;
     copy_bytes(parsed.rest, body.bytes.data());
   }
-  receiver.on_frame(peer(), head, std::move(body));
+  inbox_.deliver(kFabric, id, head, std::move(body), receiver);
   return true;
 }
 
-void Link::take_offer(uint32_t number, Offer offer, ByteView head, Receiver& receiver) {
+void Link::take_offer(const Header& header, Offer offer, ByteView head, Receiver& receiver) {
   if (offer.lacked_slot != 0) allowance_.note_miss();
-  Body body = receiver.place_body(peer(), head, offer.bytes);
-  if (body.bytes.size() < offer.bytes) return send_note(StretchGrant{.offer = number});
-  body.bytes = body.bytes.first(offer.bytes);
-  places_.push_back({number, {head.begin(), head.end()}, std::move(body)});
+  Body body = inbox_.place(kFabric, header.frame, head, offer.bytes, receiver);
+  if (body.bytes.empty()) return send_note(StretchGrant{.offer = header.number});
+  places_.push_back({header.number, header.frame, {head.begin(), head.end()}, std::move(body)});
   grant_stretches();
+}
+
+void Link::forget_place(FrameId id) {
+  if (std::erase_if(places_, [&](const Place& place) { return place.id == id; }) > 0)
+    grant_stretches();
 }
 
 // A peer can always have one, so that it never waits for what others hold.
@@ -140,53 +151,62 @@ bool Link::handle_landed(uint32_t slot, Receiver& receiver) {
   std::array<std::byte, kMostTrailerBytes> copy;
   copy_bytes({body_end, copy.size()}, copy.data());
   const std::optional<Parsed> trailer = station_.seals.open(station_.self, copy);
-  if (!trailer || trailer->header.ticket != station_.grants.of_slot(slot).ticket)
-    return pass_over_unsealed();
+  // The mark may have been guessed, and the peer's own write be yet to come.
+  if (!trailer || trailer->header.ticket != station_.grants.of_slot(slot).ticket) return true;
   if (trailer->header.body_bytes > kMostBytesInSlot) return false;
   const ByteView landed(body_end - trailer->header.body_bytes, body_end);
   return trailer->header.content == Content::kStretch ? take_stretch(*trailer, landed, receiver)
                                                       : take_frame(*trailer, landed, receiver);
 }
 
-// A mark of 32 bits can be guessed, and the peer's own write may be yet to come. A longer one shows
-// that it has come, and was damaged.
-bool Link::pass_over_unsealed() const { return station_.mark_mask != UINT64_MAX; }
-
-// If the body is the sealed one, this ends the grant and returns its checksum. With nowhere to copy
-// it to, it is only verified.
+// If the body is the sealed one, this ends the grant and returns its checksum.
 std::optional<Checksum> Link::copy_out(const Header& header, ByteView landed, std::byte* to) {
-  const ByteView kept = to != nullptr ? ByteView(to, copy_bytes(landed, to)) : landed;
-  const Checksum checksum = station_.seals.checksum(kept);
-  if (!station_.seals.is_body(station_.self, header, checksum)) return std::nullopt;
+  const Checksum checksum = station_.seals.checksum({to, copy_bytes(landed, to)});
+  if (!station_.seals.is_body(station_.self, header, checksum)) {
+    inbox_.note_damage();
+    return std::nullopt;
+  }
+  end_grant(header);
+  return checksum;
+}
+
+// A body that is not wanted is not verified: if it has taken the detour, its memory may have been
+// used again before the card read it.
+void Link::end_grant(const Header& header) {
   station_.grants.end(slot_of(header.ticket));
   take_serial(header);
-  return checksum;
 }
 
 bool Link::take_frame(const Parsed& trailer, ByteView landed, Receiver& receiver) {
   if (landed.empty()) return false;
-  Body body = receiver.place_body(peer(), trailer.head, landed.size());
-  const bool is_wanted = body.bytes.size() >= landed.size();
-  const auto checksum = copy_out(trailer.header, landed, is_wanted ? body.bytes.data() : nullptr);
-  if (!checksum) return pass_over_unsealed();
+  const FrameId id = trailer.header.frame;
+  Body body = inbox_.place(kFabric, id, trailer.head, landed.size(), receiver);
+  const bool is_wanted = !body.bytes.empty();
+  if (is_wanted) {
+    const auto checksum = copy_out(trailer.header, landed, body.bytes.data());
+    if (!checksum) return true;
+    if (body.checksum != nullptr) *body.checksum = checksum;
+  } else {
+    end_grant(trailer.header);
+  }
   allowance_.note_used();
   if (allowance_.is_short() && !std::exchange(is_short_, true))
     station_.short_of_slots.push_back(this);
   if (!take_notes(trailer)) return false;
-  if (!is_wanted) return true;
-  body.bytes = body.bytes.first(landed.size());
-  if (body.checksum != nullptr) *body.checksum = checksum;
-  receiver.on_frame(peer(), trailer.head, std::move(body));
+  if (is_wanted) inbox_.deliver(kFabric, id, trailer.head, std::move(body), receiver);
   return true;
 }
 
 bool Link::take_stretch(const Parsed& trailer, ByteView landed, Receiver& receiver) {
   const auto place = std::ranges::find(places_, trailer.header.number, &Place::offer);
-  if (place == places_.end()) return false;
+  if (place == places_.end()) {
+    end_grant(trailer.header);
+    return take_notes(trailer);
+  }
   const std::span<std::byte> rest = place->body.bytes.subspan(place->filled_bytes);
   if (landed.size() != std::min<uint64_t>(rest.size(), kMostBytesInSlot)) return false;
   const auto checksum = copy_out(trailer.header, landed, rest.data());
-  if (!checksum) return pass_over_unsealed();
+  if (!checksum) return true;
   if (!take_notes(trailer)) return false;
   place->has_slot = false;
   place->filled_bytes += landed.size();
@@ -195,7 +215,7 @@ bool Link::take_stretch(const Parsed& trailer, ByteView landed, Receiver& receiv
     places_.erase(place);
     if (full.body.checksum != nullptr && landed.size() == full.filled_bytes)
       *full.body.checksum = checksum;
-    receiver.on_frame(peer(), full.head, std::move(full.body));
+    inbox_.deliver(kFabric, full.id, full.head, std::move(full.body), receiver);
   }
   grant_stretches();
   return true;

@@ -41,44 +41,59 @@ bool Station::grant_slots_to_one() {
 // ---- Bodies ----
 
 void Link::send(ByteView head, Body&& body) {
-  if (is_copied(body.bytes.size())) return send_numbered(Content::kFrame, head, body.bytes);
+  const bool is_short = is_copied(body.bytes.size());
+  Outbox::Frame& frame = outbox_.add(ids_.next(!body.bytes.empty()), head, body,
+                                     is_short ? 0 : checksum_of_body(body, station_.seals));
+  ids_.use(frame.id);
+  if (is_short) {
+    send_numbered(Content::kFrame, frame, frame.short_body());
+    frame.last_serial = serials_sent_;
+    return;
+  }
   add_backlog(std::ssize(body.bytes));
   bodies_expected_ -= bodies_expected_ > 0 ? 1 : 0;
-  if (waiting_bodies_.empty() && start_body(head, body)) return;
-  waiting_bodies_.push_back({{head.begin(), head.end()}, std::move(body)});
+  if (waiting_bodies_.empty() && start_body(frame, body)) return;
+  waiting_bodies_.push_back({&frame, std::move(body)});
 }
 
 // Takes the body, unless that must wait.
-bool Link::start_body(ByteView head, Body& body) {
-  const bool for_slot = fits_slot(head.size(), body.bytes.size());
+bool Link::start_body(Outbox::Frame& frame, Body& body) {
+  const bool for_slot = fits_slot(frame.head_bytes, body.bytes.size());
   if (for_slot) ticks_without_body_ = 0;
   if (for_slot && !slots_.empty()) {
     const SlotGrant slot = slots_.back();
     slots_.pop_back();
-    write(slot, {.content = Content::kFrame}, head, std::move(body));
+    write(slot, {.frame = frame.id, .content = Content::kFrame}, frame.head(), std::move(body));
+    frame.last_serial = serials_sent_;
     return true;
   }
   if (offers_.size() == kMostOffers) return false;
-  send_numbered(Content::kOffer, head, bytes_of(Offer{body.bytes.size(), for_slot}));
-  offers_.push_back({packets_sent_ - 1, std::move(body)});
+  send_numbered(Content::kOffer, frame, bytes_of(Offer{body.bytes.size(), for_slot}));
+  offers_.push_back({packets_sent_ - 1, &frame, std::move(body)});
   return true;
 }
 
 void Link::start_waiting_bodies() {
   while (!waiting_bodies_.empty() &&
-         start_body(waiting_bodies_.front().head, waiting_bodies_.front().body)) {
+         start_body(*waiting_bodies_.front().frame, waiting_bodies_.front().body)) {
     waiting_bodies_.pop_front();
   }
 }
 
-bool Link::write_stretch(const StretchGrant& grant) {
+void Link::write_stretch(const StretchGrant& grant) {
   const auto offer = std::ranges::find(offers_, grant.offer, &OpenOffer::number);
-  if (offer == offers_.end()) return false;
-  const Header header{.number = offer->number, .content = Content::kStretch};
   const bool is_wanted = grant.slot.ticket != kNoTicket;
+  if (offer == offers_.end()) {
+    if (is_wanted) send_note(StretchReturn{slot_of(grant.slot.ticket)});
+    return;
+  }
+  Outbox::Frame& frame = *offer->frame;
+  if (&frame == &outbox_.oldest()) stalled_ticks_ = 0;
+  const Header header{.number = offer->number, .content = Content::kStretch};
   Body& rest = offer->rest;
+  const bool is_last = !is_wanted || rest.bytes.size() <= kMostBytesInSlot;
   Body stretch;
-  if (!is_wanted || rest.bytes.size() <= kMostBytesInSlot) {
+  if (is_last) {
     stretch = std::move(rest);
     offers_.erase(offer);
   } else {
@@ -88,7 +103,7 @@ bool Link::write_stretch(const StretchGrant& grant) {
   }
   is_wanted ? write(grant.slot, header, {}, std::move(stretch))
             : add_backlog(-std::ssize(stretch.bytes));
-  return true;
+  if (is_last) frame.last_serial = is_wanted ? serials_sent_ : 0;
 }
 
 // The trailer comes last, so that a card which writes in order has finished once that is there.
@@ -131,21 +146,29 @@ void Link::expect_body() {
 
 // ---- Packets ----
 
-void Link::send_numbered(Content content, ByteView head, ByteView rest) {
+void Link::request_acknowledgement() {
+  if (outbox_.empty()) return;
+  Composer packet(station_.packet.data());
+  packet.add(bytes_of(Tag::kAcknowledgementRequest));
+  send_notes(packet);
+}
+
+void Link::send_numbered(Content content, const Outbox::Frame& frame, ByteView rest) {
+  ByteView head = frame.head();
   while (head.size() + rest.size() > kMostContentBytes) {
     const ByteView part = head.first(std::min(head.size(), kMostContentBytes));
-    send_packet(Content::kPartOfHead, part, {});
+    send_packet({.content = Content::kPartOfHead}, part, {});
     head = head.subspan(part.size());
   }
-  send_packet(content, head, rest);
+  send_packet({.frame = frame.id, .content = content}, head, rest);
 }
 
 // One that must wait for the peer carries no notes, because the peer may be waiting for those.
-void Link::send_packet(Content content, ByteView head, ByteView rest) {
+void Link::send_packet(Header header, ByteView head, ByteView rest) {
   const bool waits = packets_sent_ - packets_acknowledged_ >= kMostUnacknowledgedPackets;
   Composer packet(station_.packet.data());
   if (!waits) add_notes(packet, kMostHeaderAndNotesBytes);
-  seal_packet(packet, content, head, rest);
+  seal_packet(packet, header, head, rest);
   ++packets_sent_;
   if (!waits) return post_packet(packet.bytes());
   packets_beyond_limit_.emplace_back(packet.bytes().begin(), packet.bytes().end());
@@ -165,7 +188,7 @@ void Link::release_packets() {
 
 void Link::send_notes(Composer packet) {
   add_notes(packet, kMostHeaderAndNotesBytes);
-  seal_packet(packet, Content::kNotesOnly);
+  seal_packet(packet, {.content = Content::kNotesOnly});
   post_packet(packet.bytes());
 }
 
@@ -193,10 +216,9 @@ void Link::seal(Composer& out, Header header, ByteView head, Checksum of_body) {
   station_.seals.seal(peer(), out.bytes(), of_body);
 }
 
-void Link::seal_packet(Composer& packet, Content content, ByteView head, ByteView rest) {
-  const Header header{.number = packets_sent_,
-                      .body_bytes = static_cast<uint32_t>(rest.size()),
-                      .content = content};
+void Link::seal_packet(Composer& packet, Header header, ByteView head, ByteView rest) {
+  header.number = packets_sent_;
+  header.body_bytes = rest.size();
   seal(packet, header, head, station_.seals.checksum(rest));
   packet.add(rest);
 }
@@ -247,6 +269,7 @@ void Link::acknowledge() {
 }
 
 void Link::tick() {
+  stalled_ticks_ = outbox_.empty() ? 0 : stalled_ticks_ + 1;
   if (!has_spoken_) acknowledge();
   has_spoken_ = false;
   if (!slots_.empty() && ++ticks_without_body_ >= kTicksUntilSlotsReturn) return_slots();
@@ -271,18 +294,27 @@ void Link::say_goodbye() {
   if (is_mute_ && !owes_goodbye_) return;
   fall_silent();
   Composer packet(station_.packet.data());
-  seal_packet(packet, Content::kGoodbye);
+  seal_packet(packet, {.content = Content::kGoodbye});
   owes_goodbye_ = !station_.card.send(route_, packet.bytes());
 }
 
+void Link::set_aside() {
+  if (!std::exchange(is_set_aside_, true)) station_.backlog_bytes -= backlog_bytes_;
+  for (const WaitingFrame& waiting : waiting_bodies_) backlog_bytes_ -= waiting.body.bytes.size();
+  for (const OpenOffer& offer : offers_) backlog_bytes_ -= offer.rest.bytes.size();
+  waiting_bodies_.clear();
+  offers_.clear();
+  stalled_ticks_ = 0;
+  station_.writes.disown(*this);
+}
+
 void Link::close() {
+  set_aside();
   for (const uint32_t id : std::exchange(blocked_writes_, {})) station_.writes.remove(id);
   blocked_packets_.clear();
   packets_beyond_limit_.clear();
-  waiting_bodies_.clear();
-  offers_.clear();
   places_.clear();
-  add_backlog(-static_cast<int64_t>(backlog_bytes_));
+  backlog_bytes_ = 0;
   std::erase(station_.blocked, this);
   std::erase(station_.short_of_slots, this);
 }
@@ -294,7 +326,7 @@ bool Link::awaits_peer() const {
 
 void Link::add_backlog(int64_t bytes) {
   backlog_bytes_ += bytes;
-  station_.backlog_bytes += bytes;
+  if (!is_set_aside_) station_.backlog_bytes += bytes;
 }
 
 }  // namespace lc::net::fabric

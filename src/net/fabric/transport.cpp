@@ -1,7 +1,10 @@
-// A fabric has no connections that end, and silence on it may mean a paused peer, a dead one or a
-// dead path. So a TCP transport runs alongside, the *side channel*, unused until a peer stalls.
-// Then it carries a ping. A refused connection means that the peer has gone, and no answer that it
-// is paused. path_health.hpp says what answers mean.
+// Silence on a fabric may mean a paused peer, a dead one, a dead path, a slow one, or damage. We do
+// not try to tell which. When a link's oldest frame has got no further for 0.2 s, or the card
+// reports an error, the link is *set aside*. Its unacknowledged frames, and all later ones, take
+// the *detour* over TCP (detour.hpp). So the fabric blames nobody.
+//
+// The link is used again once the peer has acknowledged all that it was given, as it does after a
+// pause or congestion. After damage or an error, that never happens.
 
 #include "net/fabric/transport.hpp"
 
@@ -9,15 +12,15 @@
 
 #include <algorithm>
 #include <deque>
-#include <ranges>
 #include <set>
 #include <utility>
 
 #include "base/clock.hpp"
 #include "base/error.hpp"
 #include "net/datagram_socket.hpp"
+#include "net/fabric/detour.hpp"
 #include "net/fabric/link.hpp"
-#include "net/fabric/path_health.hpp"
+#include "net/stall_clock.hpp"
 #include "net/tcp_transport.hpp"
 
 namespace lc::net::fabric {
@@ -26,36 +29,37 @@ namespace {
 // Enough to empty the completion queue, though other peers may keep filling it.
 constexpr int kMaxProgressBeforeLoss = 128;
 constexpr size_t kMostQueuedForExpress = 1024;
-constexpr int kThirdPeersAsked = 3;
+constexpr int kThirdPeersGreeted = 3;
+// Ticks are counted, and not time, so that a pause of this process does not look like a stall.
+constexpr uint32_t kTicksUntilDetour = StallClock::kFirstReport / kStallCheckPeriod;
 constexpr Duration kLinger = std::chrono::milliseconds(200);
 // Reading the clock costs as much as a poll that finds nothing.
 constexpr uint32_t kPollsPerLookAtClock = 16;
 
-// Nudges get no answer. While a ping awaits its own, they let TCP find out whether the peer's
-// machine is still there.
-enum class Side : uint8_t { kPing, kPong, kNudge };
-
-class FabricTransport final : public Transport, Card::Client, Receiver {
+class FabricTransport final : public Transport, Card::Client, Detour::Client {
  public:
   FabricTransport(const Settings& settings, uint32_t ip, std::unique_ptr<Card> card)
-      : path_limits_(settings, card->is_hardware()),
-        side_(open_tcp_transport(settings, ip)),
-        card_(std::move(card)),
-        station_(*card_) {}
+      : detour_(settings, ip, *this), card_(std::move(card)), station_(*card_) {}
   ~FabricTransport() override;
 
   TransportAddress address() const override;
   void start(JobRank self, Directory directory, const JobKey& key, int wake_fd) override;
   void send(JobRank to, Lane lane, ByteView head, Body body) override;
-  void flush() override { station_.retry_blocked(); }
-  uint64_t backlog_bytes() const override { return station_.backlog_bytes; }
+  void flush() override {
+    station_.retry_blocked();
+    if (detour_.is_in_use()) tcp().flush();
+  }
+  uint64_t backlog_bytes() const override { return station_.backlog_bytes + tcp().backlog_bytes(); }
+  uint64_t departing_bytes() override { return station_.backlog_bytes + tcp().departing_bytes(); }
   Activity poll(Receiver& receiver, Duration timeout) override;
+  void request_acknowledgements() override;
   bool drained() override;
 
   void share_limits(uint32_t processes) override { station_.registry.share_limit(processes); }
   void expect_body(JobRank to) override {
-    if (Link* link = link_to(to)) link->expect_body();
+    if (Link& link = peer(to).link; !link.is_set_aside()) link.expect_body();
   }
+  void forbid_detours() override { may_detour_ = false; }
   uint32_t slots_granted() const override { return station_.grants.count(); }
 
  private:
@@ -63,12 +67,13 @@ class FabricTransport final : public Transport, Card::Client, Receiver {
     // What had arrived from a peer that is lost is delivered until that has been reported.
     bool is_heard = true;
     bool is_lost = false;
+    bool is_closed = false;  // Its link.
     Link link;
 
     bool has_route = true;
+    bool has_stalled_over_tcp = false;
     std::string why_lost;
     Culprit culprit = Culprit::kPeer;
-    PathHealth health;
   };
 
   void on_packet(ByteView packet) override;
@@ -77,12 +82,11 @@ class FabricTransport final : public Transport, Card::Client, Receiver {
   void on_written(uint32_t id) override { station_.writes[id].link->handle_written(id); }
   void on_failed(JobRank peer, const std::string& why) override;
 
-  // From the side channel.
-  Body place_body(JobRank /*from*/, ByteView /*head*/, uint64_t /*bytes*/) override { return {}; }
-  void on_frame(JobRank from, ByteView head, Body body) override;
-  void on_stalled(JobRank /*peer*/) override {}
-  void on_lost(JobRank rank, const std::string& reason) override;
+  Link* link_from(JobRank rank) override;
+  void on_stalled(JobRank stalled) override;
+  void on_lost(JobRank rank, const std::string& reason, Culprit culprit) override;
 
+  Transport& tcp() const { return detour_.tcp(); }
   void await_silence();
   void start_card();
   Peer* find(JobRank rank) const {
@@ -94,21 +98,17 @@ class FabricTransport final : public Transport, Card::Client, Receiver {
     return found != nullptr ? *found : add_peer(rank);
   }
   Peer& add_peer(JobRank rank);
-  // Null if the peer is lost.
-  Link* link_to(JobRank rank) {
-    Peer& to = peer(rank);
-    to.link.prefetch();
-    return to.is_lost ? nullptr : &to.link;
-  }
   template <typename Handle>
   void receive(Peer& from, Handle handle);
   bool progress();
+  bool poll_detour();
   void tick(Time now);
-  void handle_pong(Peer& stalled);
-  void report_losses();
+  void check(Peer& each);
+  void lose(JobRank rank, const std::string& why);
+  void close_links();
 
-  PathHealth::Limits path_limits_;
-  std::unique_ptr<Transport> side_;
+  Detour detour_;
+  bool may_detour_ = true;
   std::unique_ptr<Card> card_;
   bool card_started_ = false;
   Directory directory_;
@@ -119,7 +119,7 @@ class FabricTransport final : public Transport, Card::Client, Receiver {
   uint32_t polls_ = 0;
   Time next_tick_{};
   FlatMap<Peer*> by_rank_;
-  std::set<JobRank> losses_to_report_;
+  std::set<JobRank> links_to_close_;  // If the peer is lost, that is reported then.
   Station station_;
   std::deque<Peer> peers_;
 };
@@ -153,9 +153,9 @@ void FabricTransport::await_silence() {
   for (int i = 0; i < kMaxProgressBeforeLoss && card_->progress(); ++i) continue;
 }
 
-// The side channel's address, and then the card's.
+// The detour's address, and then the card's.
 TransportAddress FabricTransport::address() const {
-  TransportAddress whole = side_->address();
+  TransportAddress whole = tcp().address();
   const Bytes name = card_->address();
   if (whole.bytes + name.size() > whole.data.size()) {
     throw Error(LC_ERR_STARTUP,
@@ -172,7 +172,7 @@ void FabricTransport::start(JobRank self, Directory directory, const JobKey& key
   directory_ = std::move(directory);
   wake_fd_ = wake_fd;
   // With a key of its own, it turns away a rank that was wrongly set to use TCP for its frames.
-  side_->start(self, directory_, derive_key(key, "fabric side channel"), -1);
+  tcp().start(self, directory_, derive_key(key, "fabric detour"), -1);
 }
 
 // Not before it is needed, since it locks memory.
@@ -183,7 +183,7 @@ void FabricTransport::start_card() {
 FabricTransport::Peer& FabricTransport::add_peer(JobRank rank) {
   start_card();
   const TransportAddress whole = directory_(rank);
-  const size_t start = side_->address().bytes;
+  const size_t start = tcp().address().bytes;
   const size_t end = std::clamp<size_t>(whole.bytes, start, whole.data.size());
   const std::optional<Route> route =
       card_->route_to(rank, std::span(whole.data).subspan(start, end - start));
@@ -191,42 +191,56 @@ FabricTransport::Peer& FabricTransport::add_peer(JobRank rank) {
   by_rank_.find_or_add(rank) = &added;
   if (!route) {
     added.is_heard = added.has_route = false;
-    on_failed(rank, "the peer uses another transport or provider");
+    lose(rank, "the peer uses another transport or provider");
   }
   return added;
 }
 
 void FabricTransport::send(JobRank to, Lane lane, ByteView head, Body body) {
   check_frame(station_.self, to, lane, head, body);
-  Link* link = link_to(to);
+  Peer& target = peer(to);
+  Link& link = target.link;
+  link.prefetch();
   // The fabric is faster than UDP. Being droppable, express frames need not pile up.
-  if (lane == Lane::kExpress && (link == nullptr || head.size() > DatagramSocket::kMaxBytes ||
-                                 link->queued_packets() > kMostQueuedForExpress)) {
+  if (lane == Lane::kExpress && (target.is_lost || head.size() > DatagramSocket::kMaxBytes ||
+                                 link.queued_packets() > kMostQueuedForExpress)) {
     return;
   }
-  if (link != nullptr) return link->send(head, std::move(body));
-  losses_to_report_.insert(to);
+  if (target.is_lost) {
+    links_to_close_.insert(to);
+  } else if (link.is_set_aside()) {
+    detour_.send(link, head, std::move(body));
+  } else {
+    link.send(head, std::move(body));
+  }
 }
 
 Transport::Activity FabricTransport::poll(Receiver& receiver, Duration timeout) {
   receiver_ = &receiver;
   start_card();
   Activity activity{.progressed = progress() || station_.grant_slots_to_one()};
-  if (activity.progressed || !losses_to_report_.empty()) timeout = Duration::zero();
   if (timeout > Duration::zero() || polls_++ % kPollsPerLookAtClock == 0) {
     const Time now = monotonic_now();
     if (now >= next_tick_) tick(now);
     timeout = std::min(timeout, next_tick_ - now);
   }
-  if (timeout > Duration::zero()) {
+  if (detour_.is_in_use()) activity.progressed |= poll_detour();
+  if (timeout > Duration::zero() && !activity.progressed && !received_ && links_to_close_.empty()) {
     // The card may have said "later", perhaps while it connects.
-    if (!station_.blocked.empty()) timeout = std::min(timeout, kBlindSleep);
+    if (!station_.blocked.empty() || detour_.is_in_use()) timeout = std::min(timeout, kBlindSleep);
     activity.woken = card_->sleep(timeout, wake_fd_);
     activity.progressed = progress();
   }
+  if (!links_to_close_.empty()) close_links();
   activity.received = std::exchange(received_, false);
-  if (!losses_to_report_.empty()) report_losses();
+  activity.progressed |= activity.received;
   return activity;
+}
+
+bool FabricTransport::poll_detour() {
+  const Activity activity = detour_.poll(*receiver_);
+  received_ |= activity.received;
+  return activity.progressed;
 }
 
 bool FabricTransport::progress() {
@@ -235,13 +249,18 @@ bool FabricTransport::progress() {
   return station_.retry_blocked() || progressed;
 }
 
+void FabricTransport::request_acknowledgements() {
+  for (Peer& each : peers_) each.link.request_acknowledgement();
+  tcp().request_acknowledgements();
+}
+
 // Whoever asks is about to close, and its peers may be waiting to do the same.
 bool FabricTransport::drained() {
-  bool awaits_any = false;
+  bool awaits_any = !tcp().drained();
   for (Peer& each : peers_) {
-    if (!each.is_heard) continue;
+    if (!each.is_heard || each.is_closed) continue;
     each.link.acknowledge();
-    awaits_any |= each.link.awaits_peer();
+    awaits_any |= !each.link.is_set_aside() && each.link.awaits_peer();
   }
   return !awaits_any;
 }
@@ -251,7 +270,7 @@ bool FabricTransport::drained() {
 // An exception must not cost other peers what the card has for them.
 template <typename Handle>
 void FabricTransport::receive(Peer& from, Handle handle) {
-  if (!from.is_heard || receiver_ == nullptr) return;
+  if (!from.is_heard || from.is_closed || receiver_ == nullptr) return;
   received_ = true;
   try {
     if (handle()) return;
@@ -259,7 +278,7 @@ void FabricTransport::receive(Peer& from, Handle handle) {
     thrown_ = std::current_exception();
   }
   from.is_heard = false;
-  on_failed(from.link.peer(), "something was damaged, or was refused");
+  lose(from.link.peer(), "a frame was refused");
 }
 
 void FabricTransport::on_packet(ByteView packet) {
@@ -276,9 +295,10 @@ void FabricTransport::on_packet(ByteView packet) {
   }
   if (from->link.is_replay(header)) return;
   const std::optional<Parsed> parsed = seals.open(station_.self, packet);
-  const bool intact = parsed && seals.is_body(station_.self, header, seals.checksum(parsed->rest));
-  receive(*from, [&] { return intact && from->link.handle_packet(*parsed, packet, *receiver_); });
-  if (intact && header.content == Content::kGoodbye) from->link.fall_silent();
+  if (!parsed || !seals.is_body(station_.self, header, seals.checksum(parsed->rest)))
+    return from->link.inbox().note_damage();
+  receive(*from, [&] { return from->link.handle_packet(*parsed, packet, *receiver_); });
+  if (header.content == Content::kGoodbye) from->link.fall_silent();
 }
 
 void FabricTransport::prefetch_landed(uint64_t data) {
@@ -295,78 +315,85 @@ void FabricTransport::on_landed(uint64_t data) {
   receive(*from, [&] { return from->link.handle_landed(slot_of(data), *receiver_); });
 }
 
+// TCP acknowledges what is dropped here, so its sender would never find out by itself.
+Link* FabricTransport::link_from(JobRank rank) {
+  Peer& from = peer(rank);
+  if (!from.is_heard) links_to_close_.insert(rank);
+  return from.is_heard ? &from.link : nullptr;
+}
+
 // ---- Stalls and losses ----
-
-void FabricTransport::on_failed(JobRank peer, const std::string& why) {
-  on_lost(peer,
-          fmt::format("the path from {} to {} over libfabric's {} failed: {}",
-                      to_string(decode_tcp_address(side_->address()).stream),
-                      to_string(decode_tcp_address(directory_(peer)).stream), card_->name(), why));
-}
-
-void FabricTransport::on_frame(JobRank from, ByteView head, Body /*body*/) {
-  const auto message = WireReader(head).get<Side>();
-  if (message == Side::kPing) side_->send(from, Lane::kControl, bytes_of(Side::kPong), {});
-  if (message == Side::kPong && find(from) != nullptr) handle_pong(*find(from));
-}
-
-// Either end's card may be the one that is cut off. It is ours if other peers cannot be reached
-// either.
-void FabricTransport::handle_pong(Peer& stalled) {
-  const Time now = monotonic_now();
-  const auto is_third = [&](const Peer& each) { return &each != &stalled && each.has_route; };
-  auto thirds = peers_ | std::views::filter(is_third);
-  if (stalled.health.handle_pong() == 2) {
-    for (Peer& third : thirds | std::views::take(kThirdPeersAsked)) {
-      if (!third.is_lost) third.link.ask_for_acknowledgement();
-    }
-  }
-  if (stalled.is_lost || !stalled.health.is_dead(path_limits_, now)) return;
-  const auto is_reached = [&](Peer& each) {
-    return each.health.has_moved_during(stalled.health, now);
-  };
-  const bool is_ours = !thirds.empty() && std::ranges::none_of(thirds, is_reached);
-  stalled.culprit = is_ours ? Culprit::kOwnNode : Culprit::kPeersNode;
-  on_failed(stalled.link.peer(),
-            stalled.health.is_new()
-                ? "nothing gets through; if paths are only slow to open, set LATECOMER_PATH_SETUP"
-                : "nothing gets through");
-}
-
-void FabricTransport::on_lost(JobRank rank, const std::string& reason) {
-  Peer& lost = peer(rank);
-  if (std::exchange(lost.is_lost, true)) return;
-  lost.why_lost = reason;
-  losses_to_report_.insert(rank);
-}
 
 void FabricTransport::tick(Time now) {
   next_tick_ = now + kStallCheckPeriod;
-  std::vector<JobRank> stalled;
-  for (Peer& each : peers_) {
-    if (each.is_lost) continue;
-    each.link.tick();
-    if (each.health.check(each.link, now)) stalled.push_back(each.link.peer());
+  // The receiver may add peers.
+  for (size_t i = 0; i < peers_.size(); ++i) {
+    if (!peers_[i].is_lost) check(peers_[i]);
   }
-  for (const JobRank rank : stalled) {
-    const Side message = peer(rank).health.take_ping() ? Side::kPing : Side::kNudge;
-    peer(rank).link.reveal_lost_packets();
-    side_->send(rank, Lane::kControl, bytes_of(message), {});
-    receiver_->on_stalled(rank);
-  }
-  // The second poll writes what the first has queued.
-  for (int i = 0; i < 2; ++i) side_->poll(*this, Duration::zero());
+  detour_.tick();
+  if (!detour_.is_in_use()) poll_detour();
   station_.registry.forget_unmapped();
 }
 
-void FabricTransport::report_losses() {
+void FabricTransport::check(Peer& each) {
+  Link& link = each.link;
+  if (!each.is_closed) link.tick();
+  if (link.is_set_aside()) {
+    detour_.send_again(link, station_.seals);  // If memory ran out.
+    if (!each.is_closed && !link.awaits_peer()) link.use_again();
+  } else if (may_detour_ && link.stalled_ticks() >= kTicksUntilDetour) {
+    link.reveal_lost_packets();
+    link.set_aside();
+    detour_.send_again(link, station_.seals);
+    receiver_->on_stalled(link.peer());
+  }
+}
+
+// TCP needs connections to third nodes, to go round a stalled path or to tell which end is cut off.
+void FabricTransport::on_stalled(JobRank stalled) {
+  int greetings = std::exchange(peer(stalled).has_stalled_over_tcp, true) ? 0 : kThirdPeersGreeted;
+  for (const Peer& third : peers_) {
+    if (!third.is_lost && !third.link.is_set_aside() && greetings-- > 0)
+      detour_.greet(third.link.peer());
+  }
+  receiver_->on_stalled(stalled);
+}
+
+void FabricTransport::on_failed(JobRank peer, const std::string& why) {
+  if (!may_detour_) lose(peer, why);
+  if (!find(peer)->is_closed) links_to_close_.insert(peer);
+}
+
+void FabricTransport::lose(JobRank rank, const std::string& why) {
+  on_lost(rank,
+          fmt::format("the path from {} to {} over libfabric's {} failed: {}",
+                      to_string(decode_tcp_address(tcp().address()).stream),
+                      to_string(decode_tcp_address(directory_(rank)).stream), card_->name(), why),
+          Culprit::kPeer);
+}
+
+void FabricTransport::on_lost(JobRank rank, const std::string& reason, Culprit culprit) {
+  Peer& lost = peer(rank);
+  if (std::exchange(lost.is_lost, true)) return;
+  lost.why_lost = reason;
+  lost.culprit = culprit;
+  links_to_close_.insert(rank);
+}
+
+void FabricTransport::close_links() {
   for (int i = 0; i < kMaxProgressBeforeLoss && progress(); ++i) continue;
-  for (const JobRank rank : std::exchange(losses_to_report_, {})) {
-    Peer& lost = peer(rank);
-    lost.is_heard = false;
-    lost.link.close();
-    lost.culprit == Culprit::kPeer ? receiver_->on_lost(rank, lost.why_lost)
-                                   : receiver_->on_cut_off(rank, lost.why_lost, lost.culprit);
+  for (const JobRank rank : std::exchange(links_to_close_, {})) {
+    Peer& each = peer(rank);
+    each.is_closed = true;
+    each.link.close();
+    if (!each.is_lost) {
+      detour_.send_again(each.link, station_.seals);
+      continue;
+    }
+    each.is_heard = false;
+    each.link.outbox().clear();
+    each.culprit == Culprit::kPeer ? receiver_->on_lost(rank, each.why_lost)
+                                   : receiver_->on_cut_off(rank, each.why_lost, each.culprit);
   }
 }
 

@@ -32,6 +32,12 @@ inline constexpr Ticket kNoTicket = 0;
 inline constexpr int kSlotBits = 16;
 constexpr uint32_t slot_of(uint64_t ticket_or_mark) { return ticket_or_mark % (1U << kSlotBits); }
 
+// Counts one peer's frames with a body from 1, and likewise those without.
+using FrameId = uint64_t;
+constexpr FrameId frame_id(uint64_t number, bool with_body) { return 2 * number + with_body; }
+constexpr uint64_t number_of(FrameId id) { return id / 2; }
+constexpr bool has_body(FrameId id) { return id % 2 == 1; }
+
 struct Header {
   uint64_t front_seal;
   uint64_t body_seal;
@@ -39,6 +45,7 @@ struct Header {
   uint64_t serial;
   uint64_t serials_taken;  // Of the other direction, without a gap.
   Ticket ticket;           // A packet has none.
+  FrameId frame;           // Of a frame or an offer.
   JobRank from;
   uint32_t number;         // Of a packet, or of a stretch's offer. These wrap around.
   uint32_t packets_taken;  // Of the other direction.
@@ -56,7 +63,14 @@ struct Offer {
 
 // ---- Notes. Each is preceded by its tag, and may be acted on in any order. ----
 
-enum class Tag : uint8_t { kSlotGrant, kStretchGrant, kSlotRequest, kSlotReturn };
+enum class Tag : uint8_t {
+  kSlotGrant,
+  kStretchGrant,
+  kSlotRequest,
+  kSlotReturn,
+  kStretchReturn,
+  kAcknowledgementRequest
+};
 
 struct SlotGrant {
   static constexpr Tag kTag = Tag::kSlotGrant;
@@ -76,6 +90,11 @@ struct SlotRequest {
 // The sender will not write there.
 struct SlotReturn {
   static constexpr Tag kTag = Tag::kSlotReturn;
+  uint32_t slot;
+};
+// The same, for a slot that was granted to an offer which has since taken the detour.
+struct StretchReturn {
+  static constexpr Tag kTag = Tag::kStretchReturn;
   uint32_t slot;
 };
 

@@ -36,6 +36,17 @@ class Writes {
   }
   Pending& operator[](uint32_t id) { return pending_[id]; }
   void remove(uint32_t id) { pending_.take(id); }
+  // A card may hold a link's writes for ever. Nobody needs what they say any more, so from now on
+  // they keep their memory mapped, but not from being used for something else.
+  void disown(const Link& link) {
+    for (uint32_t id = 0; id < pending_.bound(); ++id) {
+      Pending& each = pending_[id];
+      if (each.link != &link || !each.pin) continue;
+      each.body.until_written.reset();
+      if (const Home* home = std::exchange(each.body.home, nullptr))
+        each.body.owner = home->mapping.lock();
+    }
+  }
   // While the engine prepares the next frame. The card was the last to read its trailer's room.
   void prefetch_next() {
     const uint32_t id = pending_.next();

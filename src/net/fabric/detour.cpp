@@ -1,0 +1,114 @@
+#include "net/fabric/detour.hpp"
+
+#include "net/tcp_transport.hpp"
+
+namespace lc::net::fabric {
+namespace {
+
+// Five seconds: longer than the gap between most programs' calls.
+constexpr uint32_t kTicksInUse = 100;
+
+constexpr Inbox::Way kDetour = Inbox::Way::kDetour;
+
+Lane lane_of(FrameId id) { return has_body(id) ? Lane::kBulk : Lane::kControl; }
+
+}  // namespace
+
+Detour::Detour(const Settings& settings, uint32_t ip, Client& client)
+    : tcp_(open_tcp_transport(settings, ip)), client_(client) {}
+
+// The checksums that are kept with bodies are the fabric's, which has a seed of its own.
+void Detour::send(Link& link, ByteView head, Body body) {
+  const FrameId id = link.ids().next(!body.bytes.empty());
+  body.checksum = nullptr;
+  send_labelled(link.peer(), lane_of(id), {Kind::kFrame, id}, head, std::move(body));
+  link.ids().use(id);
+}
+
+void Detour::send_again(Link& link, const Seals& seals) {
+  for (Outbox& outbox = link.outbox(); !outbox.empty(); outbox.drop_oldest())
+    send_again(link.peer(), outbox.oldest(), seals);
+}
+
+// TCP's checksum is made first, so that no change can slip in between it and the comparison.
+void Detour::send_again(JobRank to, const Outbox::Frame& frame, const Seals& seals) {
+  const auto kept = std::make_shared<std::pair<Outbox::Frame, std::optional<Checksum>>>(frame, 0);
+  auto& [copy, checksum] = *kept;
+  const bool is_long = !copy.long_body.bytes.empty();
+  const std::span<std::byte> bytes = is_long ? copy.long_body.bytes : copy.short_body();
+  checksum = checksum_of(bytes);
+  const Lane lane = lane_of(copy.id);
+  if (is_long && seals.checksum(bytes) != copy.checksum)
+    return send_labelled(to, lane, {Kind::kWithdrawn, copy.id}, copy.head(), {});
+  send_labelled(to, lane, {Kind::kFrame, copy.id}, copy.head(), {bytes, kept, &checksum});
+}
+
+void Detour::send_labelled(JobRank to, Lane lane, Label label, ByteView head, Body body) {
+  const auto queue = [&](Kind kind, ByteView part, Body its_body) {
+    sent_head_.clear();
+    WireWriter out(sent_head_);
+    out.put(Label{kind, label.id});
+    out.put_raw(part);
+    tcp_->send(to, lane, sent_head_, std::move(its_body));
+  };
+  ticks_until_idle_ = kTicksInUse;
+  const size_t excess = head.size() + sizeof label > kMaxHeadBytes ? sizeof label : 0;
+  if (excess > 0) queue(Kind::kStartOfHead, head.first(excess), {});
+  queue(label.kind, head.subspan(excess), std::move(body));
+}
+
+Transport::Activity Detour::poll(Receiver& receiver) {
+  receiver_ = &receiver;
+  const Transport::Activity activity = tcp_->poll(*this, Duration::zero());
+  if (activity.progressed) ticks_until_idle_ = kTicksInUse;
+  return activity;
+}
+
+ByteView Detour::whole_head(JobRank from, FrameId id, ByteView end) {
+  const auto start = starts_of_heads_.find({from, has_body(id)});
+  if (start == starts_of_heads_.end() || start->second.first != id) return end;
+  received_head_ = start->second.second;
+  WireWriter(received_head_).put_raw(end);
+  return received_head_;
+}
+
+Body Detour::place_body(JobRank from, ByteView head, uint64_t body_bytes) {
+  WireReader in(head);
+  const auto [kind, id] = in.get<Label>();
+  Link* link = client_.link_from(from);
+  if (link == nullptr || !in.ok() || kind != Kind::kFrame || !has_body(id)) return {};
+  link->forget_place(id);
+  Body body =
+      link->inbox().place(kDetour, id, whole_head(from, id, in.rest()), body_bytes, *receiver_);
+  body.checksum = nullptr;
+  return body;
+}
+
+void Detour::on_frame(JobRank from, ByteView head, Body body) {
+  WireReader in(head);
+  const auto [kind, id] = in.get<Label>();
+  Link* link = in.ok() && kind != Kind::kGreeting ? client_.link_from(from) : nullptr;
+  if (link == nullptr) return;
+  const ByteView rest = in.rest();
+  if (kind == Kind::kStartOfHead)
+    starts_of_heads_[{from, has_body(id)}] = {id, {rest.begin(), rest.end()}};
+  if (kind == Kind::kWithdrawn) on_withdrawn(from, head);
+  if (kind == Kind::kFrame && has_body(id) != body.bytes.empty())
+    link->inbox().deliver(kDetour, id, whole_head(from, id, rest), std::move(body), *receiver_);
+}
+
+void Detour::on_withdrawn(JobRank from, ByteView head) {
+  WireReader in(head);
+  const FrameId id = in.get<Label>().id;
+  Link* link = client_.link_from(from);
+  if (link == nullptr || !in.ok() || !has_body(id)) return;
+  link->forget_place(id);
+  link->inbox().withdraw(id, whole_head(from, id, in.rest()), *receiver_);
+}
+
+void Detour::on_stalled(JobRank peer) {
+  ticks_until_idle_ = kTicksInUse;
+  client_.on_stalled(peer);
+}
+
+}  // namespace lc::net::fabric
