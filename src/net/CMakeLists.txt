@@ -18,7 +18,8 @@ target_link_options(lc_net INTERFACE LINKER:--exclude-libs,libsodium.a)
 pkg_check_modules(LIBFABRIC libfabric>=1.11)
 target_sources(lc_net PRIVATE fabric/detour.cpp fabric/grants.cpp fabric/inbox.cpp
                               fabric/link_receiving.cpp fabric/link_sending.cpp
-                              fabric/registry.cpp fabric/seals.cpp fabric/transport.cpp)
+                              fabric/registry.cpp fabric/seals.cpp fabric/transport.cpp
+                              fabric/transport_health.cpp)
 if(LIBFABRIC_FOUND)
   target_sources(lc_net PRIVATE fabric/domain.cpp fabric/library.cpp fabric/port.cpp
                                 fabric/private_copy.cpp)

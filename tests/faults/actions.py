@@ -74,16 +74,18 @@ class Cut:
     after_s: float = 0.0
     only_tcp: bool = False
     mtu: int | None = None  # Only longer packets are dropped, and of the job's those are all TCP's.
+    only_rdma: bool = False
 
     def play(self, job):
         start, in_effect, cut = _timed(job.lab.cut, self.nodes, self.others, not self.one_way,
-                                       self.only_tcp, self.mtu)
+                                       self.only_tcp or self.only_rdma, self.mtu)
         heals = math.isfinite(self.seconds)
         if heals:
             time.sleep(self.seconds)
             job.lab.heal(cut)
         log_fault(job, "cut", start, in_effect, lasted=heals, nodes=self.nodes, others=self.others,
-                  one_way=self.one_way, only_tcp=self.only_tcp or bool(self.mtu), mtu=self.mtu)
+                  one_way=self.one_way, only_tcp=self.only_tcp or bool(self.mtu), mtu=self.mtu,
+                  only_rdma=self.only_rdma)
 
 
 @dataclass

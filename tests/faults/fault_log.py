@@ -19,6 +19,7 @@ class Fault:
     only_tcp: bool = False
     replaced: float = NEVER  # When other machines were started in the places of those hit.
     mtu: int | None = None  # Only longer packets were dropped.
+    only_rdma: bool = False  # TCP can carry the data instead.
 
     @property
     def stops_ranks(self):
@@ -48,7 +49,7 @@ def read_faults(path, node_of):
 
 def parse_fault(entry, node_of):
     unknown = entry.keys() - {"kind", "start", "in_effect", "end", "ranks", "nodes", "others",
-                              "one_way", "only_tcp", "replaced", "mtu"}
+                              "one_way", "only_tcp", "replaced", "mtu", "only_rdma"}
     if unknown or entry["kind"] not in ("kill", "pause", "cut"):
         raise ValueError(f"not a fault: {entry}")
     times = entry["start"], entry.get("in_effect", entry["start"]), entry.get("end", NEVER)
@@ -63,4 +64,4 @@ def parse_fault(entry, node_of):
     others = frozenset(entry.get("others", set(node_of.values()) - nodes))
     return Fault("cut", *times, ranks_on(nodes | others), nodes, others,
                  entry.get("one_way", False), entry.get("only_tcp", False),
-                 entry.get("replaced", NEVER), entry.get("mtu"))
+                 entry.get("replaced", NEVER), entry.get("mtu"), entry.get("only_rdma", False))

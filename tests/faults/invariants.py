@@ -88,7 +88,8 @@ def deadline(situation):
             faults = [cause] if follows_error and cause else situation.lasting
             yield from overdue(situation, member, call, faults, f"call {call.number}")
     for fault in situation.lasting:
-        yield from _unnoticed(situation, fault)
+        if not fault.only_rdma:  # That cuts nobody off, so calls may succeed, if they do so in time.
+            yield from _unnoticed(situation, fault)
 
 
 def overdue(situation, member, call, faults, what):

@@ -106,7 +106,7 @@ class SoftRoceScenarios(Choices):
 
     def verbs_cut_of_rdma_alone(self):
         node = self._over_verbs()
-        self._add(Cut([node], self._rest([node]), LASTING_S, only_tcp=True), self._once_connected())
+        self._add(Cut([node], self._rest([node]), LASTING_S, only_rdma=True), self._once_connected())
 
     def verbs_passing_faults(self):
         node = self._over_verbs()
@@ -122,7 +122,7 @@ class SoftRoceScenarios(Choices):
                                "LATECOMER_ROW_NODES": "3"}
         main, host = self._ranks_on([node])
         loss = self._random.choice([Kill([host]), Pause([host], LASTING_S),
-                                    Cut([node], self._rest([node]), LASTING_S, only_tcp=True)])
+                                    Cut([node], self._rest([node]), LASTING_S, only_rdma=True)])
         self._add(WhenInUse("stripes", main, (loss,), patience_s=20), self._once_connected())
 
     def verbs_rejoin_after_a_kill(self):

@@ -55,11 +55,17 @@ class Stranger final : Card::Client {
 
 class Provider : public TransportFixture {
  protected:
+  // They would hide a link that a stranger has broken.
+  void forbid_detours() {
+    for (Process* each : {&a, &b}) each->transport->forbid_detours();
+  }
+
   Process& a = add(0);
   Process& b = add(1);
 };
 
 TEST_P(Provider, IgnoresAStranger) {
+  forbid_detours();
   connect(a, b, 1);
   Stranger stranger(GetParam().substr(GetParam().find(':') + 1), addresses.at(1),
                     Seals(derive_key(key, "fabric seals")).tag());
@@ -85,6 +91,7 @@ TEST_P(Provider, IgnoresAStranger) {
 
 // More than there are receives, which a provider might keep for the rest of them for ever.
 TEST_P(Provider, IgnoresPacketsThatAreTooLongAndNeverFinished) {
+  forbid_detours();
   connect(a, b, 1);
   Bytes packet(20'000);
   std::vector<fi_context2> sends(600);
@@ -123,7 +130,8 @@ TEST_P(Provider, DeliversNoDamagedBody) {
   ASSERT_TRUE(run_until([&] { return b.frame_count == 1 && a.transport->drained(); }));
   bytes[100] ^= std::byte{1};
   a.transport->send(1, Lane::kBulk, {}, {.bytes = bytes, .checksum = &checksum});
-  EXPECT_TRUE(run_until([&] { return b.frame_count + a.losses.size() + b.losses.size() > 1; }));
+  EXPECT_TRUE(run_until([&] { return b.frame_count + b.withdrawn.size() > 1; }));
+  EXPECT_TRUE(a.losses.empty() && b.losses.empty());
   EXPECT_EQ(b.frame_count, 1);
   a.transport.reset();
 }

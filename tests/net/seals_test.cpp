@@ -30,6 +30,8 @@ class Believes : protected HoldsFabric, public testing::TestWithParam<bool>, pro
       return open_transport(settings, ip, std::move(card));
     };
     start_pair();
+    // They would hide a link that a stranger has broken.
+    for (Process* each : {a, b}) each->transport->forbid_detours();
   }
 
   void start_pair() {
@@ -62,16 +64,19 @@ class Believes : protected HoldsFabric, public testing::TestWithParam<bool>, pro
     EXPECT_TRUE(bodies_last(b->frames) == bodies_last(sent));
   }
   // The next frame is damaged by `harm`. Others keep coming, which must not hide that.
-  void expect_a_loss_and_no_damaged_frame(size_t body_bytes, const std::function<void()>& harm) {
-    settings.timeout = fabric.is_hardware ? 200ms : 20ms;
+  void expect_it_to_arrive_intact(size_t body_bytes, const std::function<void()>& harm) {
     start_pair();
     a->transport->expect_body(1);
     send(0);
     ASSERT_TRUE(run_until([&] { return a->transport->drained(); }));
     harm();
     send(body_bytes);
-    EXPECT_TRUE(run_until([&] { return send(0), run_for(5ms), has_loss(); }, 20s));
-    for (const Frame& frame : b->frames) EXPECT_NE(std::ranges::find(sent, frame), sent.end());
+    const auto has_come = [&, damaged = sent.back()] {
+      return std::ranges::count(b->frames, damaged) > 0;
+    };
+    EXPECT_TRUE(run_until([&] { return send(0), run_for(5ms), has_come() || has_loss(); }, 20s));
+    settle();
+    expect_all_intact();
     fabric.on_packet = nullptr;
     fabric.on_write = nullptr;
     fabric.on_landing = nullptr;
@@ -152,7 +157,7 @@ TEST_P(Believes, NothingThatChangesAfterItWasVerified) {
 
 TEST_P(Believes, NoDamagedBody) {
   for (const size_t bytes : {kBodyBytes[1], kBodyBytes[2]}) {
-    expect_a_loss_and_no_damaged_frame(bytes, [&] {
+    expect_it_to_arrive_intact(bytes, [&] {
       fabric.on_landing = [](std::span<std::byte> landed) { landed[100] ^= std::byte{1}; };
     });
   }
@@ -160,7 +165,7 @@ TEST_P(Believes, NoDamagedBody) {
 
 TEST_P(Believes, NoDamagedLengthOrHead) {
   for (const size_t at : {offsetof(Header, body_bytes), sizeof(Header) + 20}) {
-    expect_a_loss_and_no_damaged_frame(kBodyBytes[1], [&] {
+    expect_it_to_arrive_intact(kBodyBytes[1], [&] {
       fabric.on_landing = [&](std::span<std::byte> landed) {
         landed[kBodyBytes[1] + at] ^= std::byte{8};
       };
@@ -170,16 +175,26 @@ TEST_P(Believes, NoDamagedLengthOrHead) {
 
 TEST_P(Believes, NoDamagedMarkAndMissesItsWrite) {
   for (const uint64_t bit : {1U, 1U << 20}) {
-    expect_a_loss_and_no_damaged_frame(
+    expect_it_to_arrive_intact(
         kBodyBytes[1], [&] { fabric.on_write = [&](Card::Write& write) { write.data ^= bit; }; });
   }
 }
 
 TEST_P(Believes, NoDamagedPacket) {
   for (const size_t at : {offsetof(Header, serial), offsetof(Header, head_bytes), size_t{1000}}) {
-    expect_a_loss_and_no_damaged_frame(kBodyBytes[0], [&] {
+    expect_it_to_arrive_intact(kBodyBytes[0], [&] {
       fabric.on_packet = [&](size_t /*to*/, Bytes& packet) {
         if (packet.size() > kBodyBytes[0]) packet[at] ^= std::byte{1};
+      };
+    });
+  }
+}
+
+TEST_P(Believes, NothingThatAStrangerWritesWithAGuessedKey) {
+  for (const size_t bytes : {kBodyBytes[1], kBodyBytes[2]}) {
+    expect_it_to_arrive_intact(bytes, [&] {
+      fabric.on_landing = [](std::span<std::byte> landed) {
+        std::ranges::fill(landed, std::byte{0x7f});
       };
     });
   }

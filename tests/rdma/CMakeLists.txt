@@ -28,15 +28,20 @@ set_target_properties(fabric_client PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJEC
 target_include_directories(fabric_client PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(fabric_client PRIVATE latecomer fmt::fmt Threads::Threads ${CMAKE_DL_LIBS})
 
-foreach(class Software SoftwareLinks Verbs VerbsLinks)
+foreach(test open_bugs.Software open_bugs.Verbs detours.Software detours.SoftwareLinks detours.VerbsLinks)
+  string(REPLACE "." "_test.py;" file_and_class ${test})
+  set(labels rdma)
+  if(test MATCHES open_bugs)
+    list(APPEND labels open-bugs)
+  endif()
   set(machine)
-  if(class MATCHES Verbs)
+  if(test MATCHES Verbs)
     set(machine ${PROJECT_SOURCE_DIR}/scripts/rdma-guest -c 4 -m 3 -t 900)
   endif()
-  add_test(NAME rdma.open_bugs.${class}
+  add_test(NAME rdma.${test}
            COMMAND ${machine} env LC_TEST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
                    PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support:${PROJECT_SOURCE_DIR}/tests/faults
-                   python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs_test.py ${class})
-  set_tests_properties(rdma.open_bugs.${class} PROPERTIES LABELS "rdma;open-bugs" TIMEOUT 960
-                                                          PROCESSORS 3 SKIP_RETURN_CODE 77)
+                   python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${file_and_class})
+  set_tests_properties(rdma.${test} PROPERTIES LABELS "${labels}" TIMEOUT 960 PROCESSORS 3
+                                               SKIP_RETURN_CODE 77)
 endforeach()

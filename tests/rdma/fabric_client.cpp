@@ -22,13 +22,20 @@ constexpr size_t kCount = 32768;
 
 struct WrongSum {};
 
-void sum(Communicator& comm, size_t count, int steps, std::chrono::milliseconds gap = 0ms) {
+using Seconds = std::chrono::duration<double>;
+
+// Returns the time of the longest call.
+Seconds sum(Communicator& comm, size_t count, int steps, std::chrono::milliseconds gap = 0ms) {
+  Seconds longest{};
   for (int step = 0; step < steps; ++step) {
     std::vector<double> data(count, step + 0.5);
+    const auto start = std::chrono::steady_clock::now();
     comm.allreduce(data, data);
+    longest = std::max<Seconds>(longest, std::chrono::steady_clock::now() - start);
     if (data != std::vector(count, (step + 0.5) * comm.size())) throw WrongSum();
     std::this_thread::sleep_for(gap);
   }
+  return longest;
 }
 
 void warm_up(Communicator& comm, size_t count) {
@@ -59,7 +66,7 @@ void sum_beside_a_pair(Communicator& world) {
     ::pause();
   }).detach();
   warm_up(world, 8192);
-  sum(world, 8192, INT32_MAX, 20ms);
+  fmt::print("LONGEST {}\n", sum(world, 8192, 250, 20ms).count());
 }
 
 // Copies of the world are aborted while rank 0 has a long sum open.

@@ -17,9 +17,10 @@ class Detour final : Receiver {
     virtual ~Client() = default;
     // For a frame that has come. Null if it is to be dropped.
     virtual Link* link_from(JobRank peer) = 0;
-    // These two are as in Receiver.
+    // These three are as in Receiver, which is told of the last by the detour itself.
     virtual void on_stalled(JobRank peer) = 0;
-    virtual void on_lost(JobRank peer, const std::string& reason, Culprit culprit) = 0;
+    virtual void on_lost(JobRank peer, const std::string& reason) = 0;
+    virtual void on_cut_off(JobRank peer) = 0;
   };
 
   Detour(const Settings& settings, uint32_t ip, Client& client);
@@ -55,11 +56,10 @@ class Detour final : Receiver {
   void on_frame(JobRank from, ByteView head, Body body) override;
   void on_withdrawn(JobRank from, ByteView head) override;
   void on_stalled(JobRank peer) override;
-  void on_lost(JobRank peer, const std::string& reason) override {
-    client_.on_lost(peer, reason, Culprit::kPeer);
-  }
+  void on_lost(JobRank peer, const std::string& reason) override { client_.on_lost(peer, reason); }
   void on_cut_off(JobRank peer, const std::string& reason, Culprit node) override {
-    client_.on_lost(peer, reason, node);
+    client_.on_cut_off(peer);
+    receiver_->on_cut_off(peer, reason, node);
   }
 
   std::unique_ptr<Transport> tcp_;

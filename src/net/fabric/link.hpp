@@ -16,7 +16,7 @@
 //
 // What is not sealed (seals.hpp) is ignored. If it was the peer's, its serial leaves a gap beyond
 // which nothing is acknowledged, so the peer finds out. Each frame is kept until it has been
-// acknowledged, so that it can still take the detour (transport.cpp).
+// acknowledged, so that it can still take the detour (transport_health.cpp).
 
 #include <map>
 

@@ -1,0 +1,111 @@
+#pragma once
+
+// The transport over a fabric. transport.cpp moves its frames, and transport_health.cpp decides
+// which way they go. Everybody else needs only transport.hpp.
+
+#include <deque>
+#include <set>
+
+#include "net/fabric/detour.hpp"
+#include "net/fabric/link.hpp"
+
+namespace lc::net::fabric {
+
+class FabricTransport final : public Transport, Card::Client, Detour::Client {
+ public:
+  FabricTransport(const Settings& settings, uint32_t ip, std::unique_ptr<Card> card)
+      : detour_(settings, ip, *this), card_(std::move(card)), station_(*card_) {}
+  ~FabricTransport() override;
+
+  TransportAddress address() const override;
+  void start(JobRank self, Directory directory, const JobKey& key, int wake_fd) override;
+  void send(JobRank to, Lane lane, ByteView head, Body body) override;
+  void flush() override {
+    station_.retry_blocked();
+    if (detour_.is_in_use()) tcp().flush();
+  }
+  uint64_t backlog_bytes() const override { return station_.backlog_bytes + tcp().backlog_bytes(); }
+  uint64_t departing_bytes() override { return station_.backlog_bytes + tcp().departing_bytes(); }
+  Activity poll(Receiver& receiver, Duration timeout) override;
+  void request_acknowledgements() override;
+  bool drained() override;
+
+  void share_limits(uint32_t processes) override { station_.registry.share_limit(processes); }
+  void expect_body(JobRank to) override {
+    if (Link& link = peer(to).link; !link.is_set_aside()) link.expect_body();
+  }
+  void forbid_detours() override { may_detour_ = false; }
+  uint32_t slots_granted() const override { return station_.grants.count(); }
+
+ private:
+  // Enough to empty the completion queue, though other peers may keep filling it.
+  static constexpr int kMaxProgressBeforeLoss = 128;
+
+  struct alignas(kCacheLineBytes) Peer {
+    // What had arrived from a peer that is lost is delivered until that has been reported.
+    bool is_heard = true;
+    bool is_lost = false;
+    bool is_closed = false;  // Its link.
+    bool has_sent = false;   // Since the last tick, either way.
+    Link link;
+
+    bool has_route = true;
+    bool has_stalled_over_tcp = false;
+    uint32_t busy_ticks_on_detour = 0;
+    std::string why_lost;
+  };
+
+  void on_packet(ByteView packet) override;
+  void prefetch_landed(uint64_t data) override;
+  void on_landed(uint64_t data) override;
+  void on_written(uint32_t id) override { station_.writes[id].link->handle_written(id); }
+  void on_failed(JobRank peer, const std::string& why) override;
+
+  Link* link_from(JobRank rank) override;
+  void on_stalled(JobRank stalled) override;
+  void on_lost(JobRank rank, const std::string& reason) override;
+  // Earlier frames may lie with TCP until it is given more, so it gets all from now on.
+  void on_cut_off(JobRank peer) override { links_to_close_.insert(peer); }
+
+  Transport& tcp() const { return detour_.tcp(); }
+  void await_silence();
+  void start_card();
+  Peer* find(JobRank rank) const {
+    Peer* const* found = by_rank_.find(rank);
+    return found != nullptr ? *found : nullptr;
+  }
+  Peer& peer(JobRank rank) {
+    Peer* found = find(rank);
+    return found != nullptr ? *found : add_peer(rank);
+  }
+  Peer& add_peer(JobRank rank);
+  template <typename Handle>
+  void receive(Peer& from, Handle handle);
+  bool progress();
+  bool poll_detour();
+  void tick(Time now);
+  void check(Peer& each);
+  void warn_of_long_detour(Peer& each);
+  std::string describe_path(JobRank to) const;
+  void lose(JobRank rank, const std::string& why);
+  void close_links();
+
+  Detour detour_;
+  bool may_detour_ = true;
+  bool has_warned_ = false;
+  std::unique_ptr<Card> card_;
+  bool card_started_ = false;
+  Directory directory_;
+  int wake_fd_ = -1;
+  Receiver* receiver_ = nullptr;  // That of the current poll.
+  bool received_ = false;         // In it.
+  std::exception_ptr thrown_;     // By it.
+  uint32_t polls_ = 0;
+  Time next_tick_{};
+  FlatMap<Peer*> by_rank_;
+  std::set<JobRank> links_to_close_;  // If the peer is lost, that is reported then.
+  Station station_;
+  std::deque<Peer> peers_;
+};
+
+}  // namespace lc::net::fabric

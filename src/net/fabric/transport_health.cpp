@@ -1,0 +1,116 @@
+// Silence on a fabric may mean a paused peer, a dead one, a dead path, a slow one, or damage. We do
+// not try to tell which. When a link's oldest frame has got no further for 0.2 s, or the card
+// reports an error, the link is *set aside*. Its unacknowledged frames, and all later ones, take
+// the *detour* over TCP (detour.hpp). So the fabric blames nobody.
+//
+// The link is used again once the peer has acknowledged all that it was given, as it does after a
+// pause or congestion. After damage or an error, that never happens.
+
+#include <fmt/format.h>
+
+#include <cstdio>
+#include <utility>
+
+#include "net/fabric/transport_class.hpp"
+#include "net/stall_clock.hpp"
+#include "net/tcp_transport.hpp"
+
+namespace lc::net::fabric {
+namespace {
+
+// Ticks are counted, and not time, so that a pause of this process does not look like a stall.
+constexpr uint32_t kTicksUntilDetour = StallClock::kFirstReport / kStallCheckPeriod;
+constexpr uint32_t kBusyTicksUntilWarning = 40;
+constexpr int kThirdPeersGreeted = 3;
+
+}  // namespace
+
+void FabricTransport::tick(Time now) {
+  next_tick_ = now + kStallCheckPeriod;
+  // The receiver may add peers.
+  for (size_t i = 0; i < peers_.size(); ++i) {
+    if (peers_[i].is_lost) continue;
+    check(peers_[i]);
+    warn_of_long_detour(peers_[i]);
+  }
+  detour_.tick();
+  if (!detour_.is_in_use()) poll_detour();
+  station_.registry.forget_unmapped();
+}
+
+void FabricTransport::check(Peer& each) {
+  Link& link = each.link;
+  if (!each.is_closed) link.tick();
+  if (link.is_set_aside()) {
+    detour_.send_again(link, station_.seals);  // If memory ran out.
+    if (!each.is_closed && !link.awaits_peer()) link.use_again();
+  } else if (may_detour_ && link.stalled_ticks() >= kTicksUntilDetour) {
+    link.reveal_lost_packets();
+    link.set_aside();
+    detour_.send_again(link, station_.seals);
+    receiver_->on_stalled(link.peer());
+  }
+}
+
+// Only ticks with traffic count, so a peer that is paused or has gone causes no warning.
+void FabricTransport::warn_of_long_detour(Peer& each) {
+  const uint32_t busy = std::exchange(each.has_sent, false) ? 1 : 0;
+  each.busy_ticks_on_detour = each.link.is_set_aside() ? each.busy_ticks_on_detour + busy : 0;
+  if (each.busy_ticks_on_detour < kBusyTicksUntilWarning || has_warned_) return;
+  const std::string path = describe_path(each.link.peer());
+  std::fprintf(stderr,
+               "latecomer: warning: %s has failed or stalled, so TCP is used in its place\n",
+               path.c_str());
+  has_warned_ = true;
+}
+
+// TCP needs connections to third nodes, to go round a stalled path or to tell which end is cut off.
+void FabricTransport::on_stalled(JobRank stalled) {
+  int greetings = std::exchange(peer(stalled).has_stalled_over_tcp, true) ? 0 : kThirdPeersGreeted;
+  for (const Peer& third : peers_) {
+    if (!third.is_lost && !third.link.is_set_aside() && greetings-- > 0)
+      detour_.greet(third.link.peer());
+  }
+  receiver_->on_stalled(stalled);
+}
+
+void FabricTransport::on_failed(JobRank peer, const std::string& why) {
+  if (!may_detour_) lose(peer, why);
+  if (const Peer* known = find(peer); known != nullptr && !known->is_closed)
+    links_to_close_.insert(peer);
+}
+
+std::string FabricTransport::describe_path(JobRank to) const {
+  return fmt::format("the path from {} to {} over libfabric's {}",
+                     to_string(decode_tcp_address(tcp().address()).stream),
+                     to_string(decode_tcp_address(directory_(to)).stream), card_->name());
+}
+
+void FabricTransport::lose(JobRank rank, const std::string& why) {
+  on_lost(rank, fmt::format("{} failed: {}", describe_path(rank), why));
+}
+
+void FabricTransport::on_lost(JobRank rank, const std::string& reason) {
+  Peer& lost = peer(rank);
+  if (std::exchange(lost.is_lost, true)) return;
+  lost.why_lost = reason;
+  links_to_close_.insert(rank);
+}
+
+void FabricTransport::close_links() {
+  for (int i = 0; i < kMaxProgressBeforeLoss && progress(); ++i) continue;
+  for (const JobRank rank : std::exchange(links_to_close_, {})) {
+    Peer& each = peer(rank);
+    each.is_closed = true;
+    each.link.close();
+    if (!each.is_lost) {
+      detour_.send_again(each.link, station_.seals);
+      continue;
+    }
+    each.is_heard = false;
+    each.link.outbox().clear();
+    receiver_->on_lost(rank, each.why_lost);
+  }
+}
+
+}  // namespace lc::net::fabric
