@@ -1,7 +1,7 @@
 # The libfabric transport
 
 **Decision, since overturned.** Receivers pulled each payload, so that no memory was open to remote writes. Senders now [push](pushing.md), memory is registered once,
-and the transport has run on Soft-RoCE. The side channel and the notes on providers still hold.
+and the transport has run on Soft-RoCE. The side channel has become [a detour for frames](bugs/fabric-sent-nothing-again.md). The notes on providers still hold.
 
 **It has not run on RDMA hardware.** Everything below was seen over the software providers of libfabric
 1.17. None of them needs local registration, virtual addresses or registrations bound to an endpoint,

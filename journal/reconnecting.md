@@ -96,7 +96,7 @@ We had put the bypass at 3%. We infer that it was on even over loopback, because
 - A path that passes handshakes and loses every large packet ends in the error after 20 s, since the direct dial always wins. One that *damages* them is gone round, after four tries
   and for 10 s at a time. We left the first an error, because it is usually a wrong MTU that the user should hear of.
 - A frame is sent again from its start. One of many megabytes, on a link that damages a packet in a thousand, would never arrive.
-- Over libfabric nothing is sent again. Its socket providers are there for testing, and damage there is an explicit error.
+- Over libfabric nothing was sent again, until [frames could take a detour over TCP](bugs/fabric-sent-nothing-again.md).
 - None of this has run on the tunnelled machines for which the bypass was made.
 
 ## A damaged SYN-ACK

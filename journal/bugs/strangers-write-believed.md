@@ -25,6 +25,6 @@ again. Nothing was tuned to win this back.
 The wire format has changed, so all ranks need the same version. A header has 72 bytes in place of 32, and every write has one. A body of over 95.5 KiB takes a round trip for each 95.5 KiB, in place of each
 512 KiB. Slots are now private memory. When a node's 99 MiB of them are taken, each peer that offers a body gets one more.
 
-**What is left.** A stranger who guesses a memory key and an address, and hits a slot between a write and its copy, causes [damage](damage-passes-the-links-crc.md). That is an error until frames are sent again.
+**What is left.** A stranger who guesses a memory key and an address, and hits a slot between a write and its copy, causes [damage](damage-passes-the-links-crc.md). That [now costs only time](fabric-sent-nothing-again.md).
 A second reading found that [a stranger could take all the receives](strangers-packets-take-the-receives.md). It also found that the model leaves out the
 SipHashes of each message and a root's one checksum of its result, so the modelled cost is a little low.

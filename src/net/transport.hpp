@@ -122,8 +122,8 @@ class Transport {
   virtual void share_limits(uint32_t /*processes*/) {}
   // A hint that a body will soon go to a peer that seldom gets one.
   virtual void expect_body(JobRank /*to*/) {}
-  // For trying the fabric itself: what it fails to deliver is not sent over TCP instead.
-  virtual void forbid_detours() {}
+  // Off for trying the fabric itself: what that fails to deliver is then not sent over TCP instead.
+  virtual void allow_detours(bool /*on*/) {}
 
   // While this is on, poll and flush leave long reads and writes on the bulk lanes to `claim_io`.
   virtual void defer_io(bool /*on*/) {}

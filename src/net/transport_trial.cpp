@@ -54,7 +54,7 @@ std::string TransportTrial::await_failure(Duration limit) {
 void TransportTrial::run() {
   try {
     transport_->start(ring_.self, ring_.directory, ring_.key, -1);
-    transport_->forbid_detours();
+    transport_->allow_detours(false);
     for (size_t index = 0; index < kBodyBytes.size(); ++index) {
       transport_->send(ring_.next, index == 0 ? Lane::kControl : Lane::kBulk,
                        std::array{static_cast<std::byte>(index)},

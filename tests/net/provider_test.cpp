@@ -55,18 +55,13 @@ class Stranger final : Card::Client {
 
 class Provider : public TransportFixture {
  protected:
-  // They would hide a link that a stranger has broken.
-  void forbid_detours() {
-    for (Process* each : {&a, &b}) each->transport->forbid_detours();
-  }
-
   Process& a = add(0);
   Process& b = add(1);
 };
 
 TEST_P(Provider, IgnoresAStranger) {
-  forbid_detours();
   connect(a, b, 1);
+  a.transport->allow_detours(false);  // They would hide a link that the stranger has broken.
   Stranger stranger(GetParam().substr(GetParam().find(':') + 1), addresses.at(1),
                     Seals(derive_key(key, "fabric seals")).tag());
   std::vector<Frame> sent;
@@ -91,7 +86,6 @@ TEST_P(Provider, IgnoresAStranger) {
 
 // More than there are receives, which a provider might keep for the rest of them for ever.
 TEST_P(Provider, IgnoresPacketsThatAreTooLongAndNeverFinished) {
-  forbid_detours();
   connect(a, b, 1);
   Bytes packet(20'000);
   std::vector<fi_context2> sends(600);

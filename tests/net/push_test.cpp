@@ -29,7 +29,7 @@ class Push : protected HoldsFabric, public TransportFixture {
   template <typename... Arguments>
   Process& add(const Arguments&... arguments) {
     Process& added = Rig::add(arguments...);
-    added.transport->forbid_detours();
+    added.transport->allow_detours(false);
     return added;
   }
   static bool is_unkind() { return GetParam().starts_with("unkind"); }

@@ -31,7 +31,7 @@ class Believes : protected HoldsFabric, public testing::TestWithParam<bool>, pro
     };
     start_pair();
     // They would hide a link that a stranger has broken.
-    for (Process* each : {a, b}) each->transport->forbid_detours();
+    for (Process* each : {a, b}) each->transport->allow_detours(false);
   }
 
   void start_pair() {

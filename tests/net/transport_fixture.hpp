@@ -33,11 +33,13 @@ class TransportFixture : public testing::TestWithParam<std::string>, protected R
  protected:
   TransportFixture() { settings.transport = GetParam(); }
 
-  // Leaves both reliable lanes connected and nothing on record.
+  // Leaves both reliable lanes connected, or the fabric's link, and nothing on record.
   void connect(Process& from, Process& to, JobRank to_rank) {
+    from.transport->allow_detours(false);
     from.transport->send(to_rank, Lane::kControl, pattern(8, 0), {});
     from.transport->send(to_rank, Lane::kBulk, pattern(8, 0), {});
     ASSERT_TRUE(run_until([&] { return to.frames.size() == 2 && from.transport->drained(); }));
+    from.transport->allow_detours(true);
     to.frames.clear();
     to.frame_count = 0;
     from.stalls.clear();

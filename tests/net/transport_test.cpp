@@ -179,6 +179,7 @@ TEST_P(Frames, ReleaseTheirOwnersAndTheBacklog) {
 }
 
 TEST_P(Frames, ByTheMillionLeaveMemoryFlat) {
+  a.transport->allow_detours(false);
   const Body body = body_of(Bytes(40000));
   b.place = [place = body_of(Bytes(40000))](uint64_t) { return place; };
   b.handle = [](JobRank, ByteView, const Body&) {};

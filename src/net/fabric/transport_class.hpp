@@ -34,7 +34,7 @@ class FabricTransport final : public Transport, Card::Client, Detour::Client {
   void expect_body(JobRank to) override {
     if (Link& link = peer(to).link; !link.is_set_aside()) link.expect_body();
   }
-  void forbid_detours() override { may_detour_ = false; }
+  void allow_detours(bool on) override { may_detour_ = on; }
   uint32_t slots_granted() const override { return station_.grants.count(); }
 
  private:
