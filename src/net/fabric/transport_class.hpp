@@ -84,7 +84,7 @@ class FabricTransport final : public Transport, Card::Client, Detour::Client {
   bool progress();
   bool poll_detour();
   void tick(Time now);
-  void check(Peer& each);
+  bool check(Peer& each);
   void warn_of_long_detour(Peer& each);
   std::string describe_path(JobRank to) const;
   void lose(JobRank rank, const std::string& why);

@@ -27,29 +27,32 @@ constexpr int kThirdPeersGreeted = 3;
 
 void FabricTransport::tick(Time now) {
   next_tick_ = now + kStallCheckPeriod;
-  // The receiver may add peers.
-  for (size_t i = 0; i < peers_.size(); ++i) {
-    if (peers_[i].is_lost) continue;
-    check(peers_[i]);
-    warn_of_long_detour(peers_[i]);
+  std::vector<JobRank> stalled;
+  for (Peer& each : peers_) {
+    if (each.is_lost) continue;
+    if (check(each)) stalled.push_back(each.link.peer());
+    warn_of_long_detour(each);
   }
+  for (const JobRank rank : stalled) receiver_->on_stalled(rank);
   detour_.tick();
   if (!detour_.is_in_use()) poll_detour();
   station_.registry.forget_unmapped();
 }
 
-void FabricTransport::check(Peer& each) {
+// Returns whether the link has just stalled. From then on, TCP reports the stalls.
+bool FabricTransport::check(Peer& each) {
   Link& link = each.link;
   if (!each.is_closed) link.tick();
-  if (link.is_set_aside()) {
-    detour_.send_again(link, station_.seals);  // If memory ran out.
-    if (!each.is_closed && !link.awaits_peer()) link.use_again();
-  } else if (may_detour_ && link.stalled_ticks() >= kTicksUntilDetour) {
+  const bool has_stalled = may_detour_ && link.stalled_ticks() >= kTicksUntilDetour;
+  if (has_stalled) {
     link.reveal_lost_packets();
     link.set_aside();
-    detour_.send_again(link, station_.seals);
-    receiver_->on_stalled(link.peer());
   }
+  if (!link.is_set_aside()) return false;
+  // At every tick, in case memory ran out.
+  detour_.send_again(link, station_.seals);
+  if (!has_stalled && !each.is_closed && !link.awaits_peer()) link.use_again();
+  return has_stalled;
 }
 
 // Only ticks with traffic count, so a peer that is paused or has gone causes no warning.
