@@ -19,6 +19,7 @@ namespace lc::net::fabric {
 namespace {
 
 // Ticks are counted, and not time, so that a pause of this process does not look like a stall.
+// One more must pass, since the first may come at once.
 constexpr uint32_t kTicksUntilDetour = StallClock::kFirstReport / kStallCheckPeriod;
 constexpr uint32_t kBusyTicksUntilWarning = 40;
 constexpr int kThirdPeersGreeted = 3;
@@ -43,7 +44,7 @@ void FabricTransport::tick(Time now) {
 bool FabricTransport::check(Peer& each) {
   Link& link = each.link;
   if (!each.is_closed) link.tick();
-  const bool has_stalled = may_detour_ && link.stalled_ticks() >= kTicksUntilDetour;
+  const bool has_stalled = may_detour_ && link.stalled_ticks() > kTicksUntilDetour;
   if (has_stalled) {
     link.reveal_lost_packets();
     link.set_aside();
