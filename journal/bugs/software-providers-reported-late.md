@@ -8,4 +8,4 @@
 
 **Test.** `SoftwareLinks` in `tests/rdma/detours_test.py`. That of the MTU failed before. That of the cut shows its bug only now and then, and passed the one time that it was played against the old code for this fix.
 
-**Cost.** TCP's clock starts 0.2 to 0.25 s after the fault. In two jobs of each kind, errors came within 1.53 s of a wrong MTU and 1.35 s of a cut of TCP.
+**Cost.** TCP's clock starts 0.2 to 0.25 s after the fault. In six jobs of each kind, errors came within 1.58 s of a wrong MTU and 1.40 s of a cut of TCP.
