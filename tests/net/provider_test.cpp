@@ -61,6 +61,7 @@ class Provider : public TransportFixture {
 
 TEST_P(Provider, IgnoresAStranger) {
   connect(a, b, 1);
+  a.transport->allow_detours(false);  // They would hide a link that the stranger has broken.
   Stranger stranger(GetParam().substr(GetParam().find(':') + 1), addresses.at(1),
                     Seals(derive_key(key, "fabric seals")).tag());
   std::vector<Frame> sent;
@@ -123,7 +124,8 @@ TEST_P(Provider, DeliversNoDamagedBody) {
   ASSERT_TRUE(run_until([&] { return b.frame_count == 1 && a.transport->drained(); }));
   bytes[100] ^= std::byte{1};
   a.transport->send(1, Lane::kBulk, {}, {.bytes = bytes, .checksum = &checksum});
-  EXPECT_TRUE(run_until([&] { return b.frame_count + a.losses.size() + b.losses.size() > 1; }));
+  EXPECT_TRUE(run_until([&] { return b.frame_count + b.withdrawn.size() > 1; }));
+  EXPECT_TRUE(a.losses.empty() && b.losses.empty());
   EXPECT_EQ(b.frame_count, 1);
   a.transport.reset();
 }
