@@ -26,13 +26,18 @@ FramePrefix sealed(FramePrefix prefix) {
 }
 
 // `copied` starts with the frame's prefix.
-void withdraw_if_changed(std::span<std::byte> copied, Body& body) {
+void withdraw(std::span<std::byte> copied, Body& body) {
   auto prefix = WireReader(copied).get<FramePrefix>();
-  if (body.bytes.empty() || checksum_of(body.bytes) == prefix.body_checksum) return;
   prefix.kind = FrameKind::kWithdrawn;
   prefix.body_bytes = 0;
   copy_bytes(bytes_of(sealed(prefix)), copied.data());
   body = {};
+}
+
+void withdraw_if_changed(std::span<std::byte> copied, Body& body) {
+  const auto prefix = WireReader(copied).get<FramePrefix>();
+  if (!body.bytes.empty() && checksum_of(body.bytes) != prefix.body_checksum)
+    withdraw(copied, body);
 }
 
 bool is_sound(const FramePrefix& prefix) {
@@ -130,6 +135,16 @@ void FrameQueue::rewind() {
     withdraw_if_changed(copied, frame.body);
     copied = copied.subspan(frame.copied_bytes);
     bytes_ += frame.bytes();
+  }
+}
+
+void FrameQueue::withdraw_bodies() {
+  std::span<std::byte> copied = std::span(copied_).subspan(copied_of_first_);
+  bytes_ = 0;
+  for (size_t i = 0; i < frames_.size(); ++i) {
+    if (!frames_[i].body.bytes.empty()) withdraw(copied, frames_[i].body);
+    copied = copied.subspan(frames_[i].copied_bytes);
+    if (i >= next_) bytes_ += frames_[i].bytes();
   }
 }
 

@@ -72,6 +72,8 @@ class FrameQueue {
   bool in_flight() const { return next_ > 0 || next_written_ > 0; }
   // Goes back to the first frame that has not been acknowledged.
   void rewind();
+  // Keeps only the heads. If frames are in flight, `rewind` must come before the next write.
+  void withdraw_bodies();
 
  private:
   struct Frame {

@@ -101,6 +101,13 @@ void TcpChannel::disconnect(Time now) {
   await_answer(now);
 }
 
+void TcpChannel::rest(Time now) {
+  disconnect(now);
+  queue_.withdraw_bodies();
+  failed_attempts_ = {};
+  needs_checks_ = false;
+}
+
 uint64_t TcpChannel::data_moved() const {
   return std::min(queue_.acknowledged(), pushed_at_last_data_) + data_received();
 }

@@ -99,9 +99,19 @@ void TcpDialer::handle_up(ChannelId channel, Time now, bool relayed) {
   detour.relayed = detour.relay_reached = true;
 }
 
-void TcpDialer::give_up(JobRank peer) {
-  connector_.give_up(peer);
-  for (const Lane lane : kReliableLanes) outages_.erase(ChannelId{peer, lane}.packed());
+void TcpDialer::give_up(JobRank peer, bool for_good) {
+  if (for_good) connector_.give_up(peer);
+  for (const Lane lane : kReliableLanes) {
+    connector_.cancel({peer, lane});
+    outages_.erase(ChannelId{peer, lane}.packed());
+  }
+}
+
+void TcpDialer::restart_outages(const std::function<bool(JobRank)>& of_peer, Time now) {
+  for (auto& [packed, outage] : outages_) {
+    const ChannelId channel = ChannelId::unpack(packed);
+    if (!outage.relayed && of_peer(channel.peer)) begin_outage(channel, now, outage.cause);
+  }
 }
 
 void TcpDialer::advance(Time now) {
@@ -199,6 +209,7 @@ void TcpDialer::handle_pong(JobRank peer, Time pinged_at, Time now) {
     const ChannelId channel{peer, lane};
     Outage* outage = find(channel);
     if (outage == nullptr) continue;
+    outage->first_pong_at = std::min(outage->first_pong_at, now);
     outage->ponged_at = now;
     const bool begun = connector_.stage(direct(channel)) == Stage::kShakingHands;
     const Duration allowance =
@@ -214,7 +225,9 @@ void TcpDialer::handle_pong(JobRank peer, Time pinged_at, Time now) {
 // to mend it.
 void TcpDialer::judge(ChannelId channel, const Outage& outage, Time now) {
   Duration limit = std::max(timeout_ * 23 / 40, 5 * kRetryPeriod);
-  if (outage.cause.why.empty() && !outage.relayed) limit += path_setup_;
+  // A path is open once it has carried a datagram there and back.
+  if (outage.cause.why.empty() && !outage.relayed)
+    limit += std::min(path_setup_, outage.first_pong_at - outage.began_at);
   if (!outage.relay_reached) limit += 3 * kRetryPeriod;
   if (now - outage.began_at < limit) return;
   const PathTest::Finding finding = outage.test.finding();

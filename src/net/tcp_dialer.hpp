@@ -60,8 +60,9 @@ class TcpDialer final : TcpConnector::Client {
   // Its connection works.
   void handle_up(ChannelId channel, Time now, bool relayed);
   void handle_pong(JobRank peer, Time pinged_at, Time now);
-  // As TcpConnector::give_up.
-  void give_up(JobRank peer);
+  // Stops dialing, and `for_good` also does as TcpConnector::give_up.
+  void give_up(JobRank peer, bool for_good);
+  void restart_outages(const std::function<bool(JobRank)>& of_peer, Time now);
 
   // Readable when `advance` has work.
   int fd() const { return poller_.fd(); }
@@ -85,6 +86,7 @@ class TcpDialer final : TcpConnector::Client {
     Fd exit_probe;
 
     Time ping_at{};
+    Time first_pong_at = kNever;
     Time ponged_at = -kNever / 2;
     PathTest test;
 

@@ -55,6 +55,14 @@ void TcpTransport::send(JobRank to, Lane lane, ByteView head, Body body) {
     departing_.push_back(&out);
 }
 
+TcpTransport::Channel& TcpTransport::channel(ChannelId id) {
+  if (const auto rested = shelved_.find(id.packed()); rested != shelved_.end()) {
+    channels_.reserve(channels_.size() + 1);
+    channels_.insert(shelved_.extract(rested));
+  }
+  return channels_.try_emplace(id.packed(), id).first->second;
+}
+
 uint64_t TcpTransport::backlog_bytes() const {
   uint64_t total = 0;
   for (const auto& [id, out] : channels_) total += out.queued_bytes();

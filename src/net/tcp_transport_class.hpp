@@ -25,6 +25,9 @@ class TcpTransport final : public Transport, TcpDialer::Client, ExpressLane::Pro
   uint64_t backlog_bytes() const override;
   uint64_t departing_bytes() override;
   Activity poll(Receiver& receiver, Duration timeout) override;
+  void forgive(const std::function<bool(JobRank)>& is_forgiven) override {
+    dialer_.restart_outages(is_forgiven, monotonic_now());
+  }
   void request_acknowledgements() override;
   bool drained() override;
   void defer_io(bool on) override { deferring_ = on; }
@@ -47,7 +50,7 @@ class TcpTransport final : public Transport, TcpDialer::Client, ExpressLane::Pro
   void on_ping(JobRank from) override;
   void on_pong(JobRank from, Time pinged_at) override;
 
-  Channel& channel(ChannelId id) { return channels_.try_emplace(id.packed(), id).first->second; }
+  Channel& channel(ChannelId id);
   void schedule(Channel& channel);
   bool write_all(Time now);
   bool note(Channel& channel, TcpChannel::Moved moved);
@@ -61,6 +64,7 @@ class TcpTransport final : public Transport, TcpDialer::Client, ExpressLane::Pro
   void replace_ended(Receiver& receiver);
   void replace(Channel& channel, Time now, TcpDialer::Cause cause);
   void report_losses(Receiver& receiver);
+  void drop_channel(ChannelId id, bool for_good, Receiver& receiver);
 
   Duration dead_path_timeout_;
   Duration longest_answer_time_;
@@ -71,6 +75,9 @@ class TcpTransport final : public Transport, TcpDialer::Client, ExpressLane::Pro
   Directory directory_;
 
   std::unordered_map<uint64_t, Channel> channels_;  // By packed id.
+  // Those whose path was given up while their peer ran. They rest until either end needs them, and
+  // their streams then go on, so the two ends need not agree on whether anything was given up.
+  std::unordered_map<uint64_t, Channel> shelved_;
   // By lane: channels that have frames to write, in order of asking.
   std::array<std::vector<Channel*>, kReliableLanes.size()> scheduled_;
   std::vector<Channel*> departing_;  // Bulk channels that may have such bytes.

@@ -139,20 +139,31 @@ void TcpTransport::replace(Channel& channel, Time now, TcpDialer::Cause cause) {
 void TcpTransport::report_losses(Receiver& receiver) {
   if (losses_to_report_.empty()) return;
   for (const JobRank peer : std::exchange(losses_to_report_, {})) {
-    dialer_.give_up(peer);
-    for (const Lane lane : kReliableLanes) {
-      Channel& lost = channel({peer, lane});
-      if (lost.connected()) lost.read_remains(receiver, scratch_);
-      for (auto* list :
-           {&scheduled_[static_cast<size_t>(lane)], &departing_, &ended_, &unread_, &busy_})
-        std::erase(*list, &lost);
-      channels_.erase(lost.id().packed());
-    }
+    const auto [reason, culprit] = lost_.at(peer);
+    const bool for_good = culprit == Culprit::kPeer;
+    dialer_.give_up(peer, for_good);
+    for (const Lane lane : kReliableLanes) drop_channel({peer, lane}, for_good, receiver);
     losses_to_report_.erase(peer);
-    const auto& [reason, culprit] = lost_.at(peer);
+    if (!for_good) lost_.erase(peer);
     culprit == Culprit::kPeer ? receiver.on_lost(peer, reason)
                               : receiver.on_cut_off(peer, reason, culprit);
   }
+}
+
+void TcpTransport::drop_channel(ChannelId id, bool for_good, Receiver& receiver) {
+  Channel& lost = channel(id);
+  if (lost.connected()) lost.read_remains(receiver, scratch_);
+  for (auto* list :
+       {&scheduled_[static_cast<size_t>(id.lane)], &departing_, &ended_, &unread_, &busy_})
+    std::erase(*list, &lost);
+  if (!for_good) {
+    lost.rest(monotonic_now());
+    lost.scheduled = false;
+    lost.ended = {};
+    shelved_.reserve(shelved_.size() + 1);
+    shelved_.insert(channels_.extract(id.packed()));
+  }
+  channels_.erase(id.packed());
 }
 
 }  // namespace lc::net

@@ -75,7 +75,8 @@ class Receiver {
   // This is final: whatever is sent to `peer` later is dropped, and reported here again.
   virtual void on_lost(JobRank peer, const std::string& reason) = 0;
   // In place of that, if the peer is known to be running: so it is one of the nodes that is cut
-  // off.
+  // off. That need not be final. Whatever is sent later is delivered as usual, or reported again.
+  // Earlier frames may then arrive after all, or be withdrawn.
   virtual void on_cut_off(JobRank peer, const std::string& reason, Culprit /*node*/) {
     on_lost(peer, reason);
   }
@@ -111,6 +112,9 @@ class Transport {
   // Writes and reads what it can, first waiting up to `timeout` if there is nothing to do. It may
   // return sooner. Throws if the process has run out of descriptors.
   virtual Activity poll(Receiver& receiver, Duration timeout) = 0;
+  // The paths to these peers that are in trouble get their whole time again. A receiver may call
+  // it.
+  virtual void forgive(const std::function<bool(JobRank)>& /*is_forgiven*/) {}
   // Has the peers acknowledge at once what was sent so far, so that its bodies are soon dropped.
   virtual void request_acknowledgements() {}
   // Whether all that was sent has reached its peer, so that closing would lose nothing.

@@ -49,9 +49,12 @@ lc_component(recovery
     detection/ingress_monitor.cpp
     detection/node_probe.cpp
     detection/proxy_heartbeats.cpp
+    detection/quiet_peers.cpp
     detection/stopped_peers.cpp
     recovery/accusations.cpp
     recovery/archive.cpp
+    recovery/blame.cpp
+    recovery/broken_links.cpp
     recovery/coordinator.cpp
     recovery/gossip.cpp
     recovery/membership.cpp

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/check.hpp"
+#include "protocol/recovery/blame.hpp"
 
 namespace lc::protocol::recovery {
 
@@ -40,6 +41,7 @@ void Supervisor::watch(Membership member) {
   if (timing_.path_setup > Duration(0)) warming_due_at_ = Time(0);
   const std::optional<RecoveryState> parent = archive_.find(id_before_shrink(comm));
   const bool some_node_lags = parent && parent->some_node_lags;
+  if (parent) member.retried_after = retried_after(*parent);
   LC_CHECK(watched_.emplace(comm, Watched{std::move(member), some_node_lags}).second);
 }
 
@@ -119,6 +121,7 @@ void Supervisor::handle_datagram(JobRank from, ByteView datagram, Time real_now)
 
 bool Supervisor::handle_stalled(JobRank peer, Time real_now) {
   const Time now = set_time(real_now);
+  quiet_.note(peer, now);
   const bool fresh = stalled_at_.insert_or_assign(peer, now).second;
   if (fresh) round_due_at_ = now;
   return fresh;
@@ -138,6 +141,10 @@ void Supervisor::handle_lost(JobRank peer, const std::string& reason, Time real_
           layout.node_of(culprit == Culprit::kOwnNode ? watched.member.self : *rank);
       const auto ranks = culprit == Culprit::kPeer ? std::span(&*rank, 1) : layout.ranks_on(node);
       recover(watched).complain({LC_CAUSE_LOST, {ranks.begin(), ranks.end()}, detail}, false);
+      if (culprit == Culprit::kPeer || watched.member.is_local(*rank)) continue;
+      const NodeId other_end =
+          layout.node_of(culprit == Culprit::kOwnNode ? *rank : watched.member.self);
+      watched.recovery->report({BrokenLink::Sign::kCut, 0, other_end, node});
     }
   }
 }
@@ -295,6 +302,9 @@ Time Supervisor::advance_quarantine(Time now) {
 
 Time Supervisor::advance_recovery(CommId comm, Time now) {
   Watched& watched = watched_.at(comm);
+  const bool behind_queue = ingress_.is_behind_queue(clock_.to_real(now));
+  for (const BrokenLink& link : quiet_.links(watched.member, timing_, behind_queue, now))
+    watched.recovery->report(link);
   const Time due_at = watched.recovery->advance(now);
   const RecoveryState& known = watched.recovery->known();
   const bool first_report =

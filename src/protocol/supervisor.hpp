@@ -26,6 +26,7 @@
 #include "protocol/detection/ingress_monitor.hpp"
 #include "protocol/detection/node_probe.hpp"
 #include "protocol/detection/proxy_heartbeats.hpp"
+#include "protocol/detection/quiet_peers.hpp"
 #include "protocol/detection/stopped_peers.hpp"
 #include "protocol/recovery/archive.hpp"
 #include "protocol/recovery/quarantine.hpp"
@@ -146,6 +147,7 @@ class Supervisor {
   ProxyHeartbeats proxies_;
   StoppedPeers stopped_;
   IngressMonitor ingress_;
+  QuietPeers quiet_;
   Quarantine quarantine_;
   Archive archive_;
   Withdrawals withdrawals_;

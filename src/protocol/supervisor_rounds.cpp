@@ -115,6 +115,7 @@ Duration Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact c
       left > timing_.silence_on_busy_link)
     return silence;
   round_due_at_ = std::min(round_due_at_, now + std::min(timing_.probe, left));
+  if (silence >= timing_.indirect) quiet_.note(member.members[peer], now);
   if (silence >= timing_.indirect && !member.is_local(peer) && !watched.recovery) {
     watched.indirect_probes.probe(member, peer, timing_, sink_, now);
   }
@@ -234,6 +235,9 @@ void Supervisor::suspect(Watched& watched, Rank peer, Duration silence) {
                   silence / std::chrono::milliseconds(1),
                   may_be_opening ? ", or LATECOMER_PATH_SETUP if new paths open slowly" : "");
   recover(watched).complain({LC_CAUSE_LOST, {peer}, detail}, true);
+  if (member.is_local(peer)) return;
+  watched.recovery->report(
+      {BrokenLink::Sign::kSuspected, 0, member.node(), member.layout->node_of(peer)});
 }
 
 // In a large network, the first packet on a path that has been idle can take seconds. A

@@ -22,6 +22,7 @@ add_library(latecomer SHARED
   input_stager.cpp
   io_thread.cpp
   lifecycle.cpp
+  link_survey.cpp
   process.cpp
   progress_engine.cpp
   progress_engine_receiving.cpp

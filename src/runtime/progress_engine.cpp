@@ -262,6 +262,9 @@ void ProgressEngine::run_commands() {
 
 void ProgressEngine::begin_serving(const std::shared_ptr<const Group>& group) {
   transport_->share_limits(std::min(group->info.engines, group->memory->local_ranks()));
+  // A stall that began under a failed communicator must not cut short the new one's time.
+  transport_->forgive([this](JobRank peer) { return group_in_use_with(peer) == nullptr; });
+  survey_.forget();
   for (uint32_t number = 0; number < group->info.engines; ++number) {
     if (group->engine_of(group->info.node(), number) == deps_.roster.self)
       add_driver(group, number);

@@ -23,6 +23,7 @@
 #include "protocol/detection/stall_ages.hpp"
 #include "runtime/comm_driver.hpp"
 #include "runtime/io_thread.hpp"
+#include "runtime/link_survey.hpp"
 #include "shm/wait_queue.hpp"
 
 namespace lc::runtime {
@@ -80,9 +81,7 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   void on_lost(JobRank peer, const std::string& reason) override {
     deps_.watchdog.report_lost(peer, reason);
   }
-  void on_cut_off(JobRank peer, const std::string& reason, Culprit node) override {
-    deps_.watchdog.report_lost(peer, reason, node);
-  }
+  void on_cut_off(JobRank peer, const std::string& reason, Culprit node) override;
 
   void begin_io() override { ++io_threads_at_work_; }
   void end_io() override;
@@ -104,6 +103,8 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
     return entry == drivers_.end() ? nullptr : entry->second.get();
   }
   CommDriver* find(CommId id);
+  // The largest communicator with `peer` that has not failed, if any.
+  const Group* group_in_use_with(JobRank peer) const;
   Time time_of_arrival(bool has_payload);
   uint64_t backlog_of_others() const;
   void publish_backlog();
@@ -139,6 +140,7 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   std::unique_ptr<net::Transport> transport_;  // Drops completions, so it must go before those.
   engine::Tally tally_;
   protocol::StallAges stall_ages_;
+  LinkSurvey survey_{deps_.settings.timeout};
   std::vector<std::pair<CommId, std::unique_ptr<CommDriver>>> drivers_;
   std::deque<Unexpected> unexpected_;
   bool wants_acknowledgements_ = false;

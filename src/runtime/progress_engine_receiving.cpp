@@ -31,7 +31,11 @@ net::Body ProgressEngine::place_body(JobRank from, ByteView head, uint64_t body_
 }
 
 void ProgressEngine::on_frame(JobRank from, ByteView head, net::Body body) {
-  if (!decode(head, incoming_)) return;
+  if (!decode(head, incoming_)) {
+    const Group* group = LinkSurvey::is_request(head) ? group_in_use_with(from) : nullptr;
+    if (group != nullptr) survey_.conduct(*group, *transport_, monotonic_now());
+    return;
+  }
   const Time now = time_of_arrival(body.owner != nullptr);
   protocol::Message& message = incoming_.message;
   message.payload = payload_of(std::move(body));
@@ -60,8 +64,28 @@ void ProgressEngine::on_damaged(JobRank from) {
 }
 
 void ProgressEngine::on_stalled(JobRank peer) {
-  if (stall_ages_.note_report(monotonic_now(), peer) >= deps_.settings.path_setup)
-    deps_.watchdog.report_stalled(peer);
+  const Duration age = stall_ages_.note_report(monotonic_now(), peer) - deps_.settings.path_setup;
+  if (age >= Duration(0)) deps_.watchdog.report_stalled(peer);
+  const Group* group = survey_.is_called_for(age) ? group_in_use_with(peer) : nullptr;
+  if (group == nullptr) return;
+  LinkSurvey::request(peer, *transport_);
+  survey_.conduct(*group, *transport_, monotonic_now());
+}
+
+// The watchdog may be watching a shrunk communicator already, which has lost nothing by this.
+void ProgressEngine::on_cut_off(JobRank peer, const std::string& reason, Culprit node) {
+  if (group_in_use_with(peer) != nullptr) deps_.watchdog.report_lost(peer, reason, node);
+}
+
+const Group* ProgressEngine::group_in_use_with(JobRank peer) const {
+  const Group* largest = nullptr;
+  for (const auto& [id, driver] : drivers_) {
+    const Group& group = driver->group();
+    if (largest != nullptr && largest->members.size() >= group.members.size()) continue;
+    if (!group.memory->ledger().frozen() && std::ranges::count(group.members, peer) > 0)
+      largest = &group;
+  }
+  return largest;
 }
 
 }  // namespace lc::runtime

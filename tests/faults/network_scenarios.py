@@ -204,7 +204,6 @@ class NetworkScenarios(Choices):
         self.plan.stop_after_s = 3.0
 
     def tcp_node_cut_off(self):
-        """Between just two nodes nothing could tell which is cut off, and either may be blamed."""
         self._set_sizes(self.plan.sizes + [2] * (3 - len(self._nodes)))
         self._set_load(*self._random.choice(LOADS[:11]), "--shrink")
         nodes = self._some_nodes(1)

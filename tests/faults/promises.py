@@ -121,9 +121,7 @@ def blame_is_exact(situation):
     else:
         return
     blamed = {comm.world_ranks[rank] for rank in comm.verdict.blamed}
-    # Two nodes whose datagrams pass both have a quorum, and nothing tells which is cut off.
-    either_end = fault.only_tcp and len(situation.nodes) == 2
-    if blamed != missing and not (either_end and blamed == situation.ranks - missing):
+    if blamed != missing:
         yield f"the verdict on {comm.name} blames {sorted(blamed)}; missing were {sorted(missing)}"
 
 

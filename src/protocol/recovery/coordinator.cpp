@@ -1,6 +1,7 @@
 #include "protocol/recovery/coordinator.hpp"
 
 #include "base/hash.hpp"
+#include "protocol/recovery/blame.hpp"
 
 namespace lc::protocol::recovery {
 
@@ -13,11 +14,13 @@ bool needs_roll_call(const RecoveryState& known) {
 
 // Whether all ranks that have not answered are suspects already, so that waiting longer would
 // change nothing.
-bool only_suspects_absent(const RecoveryState& known, uint32_t rank_count) {
+bool only_suspects_absent(const RecoveryState& known, const Membership& member) {
   const std::vector<Rank>& suspects = known.complaint.blamed;
   const auto absent_suspects =
       std::ranges::count_if(suspects, [&](Rank rank) { return !known.present.contains(rank); });
-  return !suspects.empty() && known.present.size() + absent_suspects == rank_count;
+  return !suspects.empty() &&
+         known.present.size() + absent_suspects == member.layout->rank_count() &&
+         (absent_suspects == 0 || !links_contradict_complaint(known, member));
 }
 
 // The same for whole nodes. An accuser that is absent may itself be the one that is cut off.
@@ -86,7 +89,7 @@ bool Coordinator::may_open_early(const RecoveryState& known) const {
 }
 
 bool Coordinator::roll_is_complete(const RecoveryState& known) const {
-  return !needs_roll_call(known) || only_suspects_absent(known, member_.layout->rank_count()) ||
+  return !needs_roll_call(known) || only_suspects_absent(known, member_) ||
          only_singled_out_absent(known, *member_.layout);
 }
 
@@ -124,21 +127,14 @@ Duration Coordinator::ballot_timeout(Rank owner) const {
   return std::clamp(round_trip * 3 / 2, timing_.stalled_ballot, timing_.longest_stalled_ballot);
 }
 
-// Those who missed the roll call are to blame. If nobody did, a link is cut or a rank has come
-// back, and the complaint names one end of the trouble.
+// A verdict that blames nobody lets all ranks try again. Once that gets them no further than the
+// last time, they are stopped, or they would try for ever.
 Verdict Coordinator::make_verdict(const RecoveryState& known) const {
   Verdict verdict{*known.safe_last_success(), !known.abandoned(), known.complaint};
   if (!needs_roll_call(known)) return verdict;
-  std::vector<Rank> absent;
-  for (Rank rank = 0; rank < member_.layout->rank_count(); ++rank) {
-    if (!known.present.contains(rank)) absent.push_back(rank);
-  }
-  if (!std::ranges::includes(known.complaint.blamed, absent)) {
-    std::string detail = "no answer to the roll call";
-    if (!known.complaint.detail.empty()) detail += ", after " + known.complaint.detail;
-    detail.resize(std::min(detail.size(), Complaint::kMaxDetailBytes));
-    verdict.complaint = {LC_CAUSE_LOST, std::move(absent), std::move(detail)};
-  }
+  verdict.complaint = assign_blame(known, member_);
+  if (verdict.complaint.blamed.empty() && member_.retried_after == verdict.last_success)
+    verdict.binding = false;
   return verdict;
 }
 

@@ -30,6 +30,8 @@ struct Membership {
   bool starting = false;
   uint32_t max_seats = kCommitteeSeats;
   NodeId seam = 0;  // See Overlay. The same on every member.
+  // If it comes of a shrink that removed nobody, the last success before that.
+  std::optional<Seq> retried_after;
 
   NodeId node() const { return layout->node_of(self); }
   std::span<const Rank> local_ranks() const { return layout->ranks_on(node()); }

@@ -69,8 +69,16 @@ void Recovery::accuse(Side neighbour) {
   learn(known_.proposed == 0 && known_.accusations.insert(node, opposite(neighbour)));
 }
 
+void Recovery::report(const BrokenLink& link) {
+  if (known_.proposed != 0) return;
+  learn(known_.links.insert(link));
+  if (2 * link.reporters_total > nodes_surveyed(member_.layout->node_count()))
+    learn(add_seat(known_.beset, member_.overlay().seat_of(link.from)));
+}
+
 void Recovery::handle_gossip(Rank from, const StateGossip& gossip) {
   if (!gossip.state.fits(member_.layout->rank_count())) return;
+  if (!gossip.state.links.fits(member_.layout->node_count())) return;
   learn(known_.merge(gossip.state));
   const NodeId node = member_.layout->node_of(from);
   if (node == member_.node()) return;
@@ -227,6 +235,14 @@ bool Recovery::sign() {
   const Seats seat = overlay.seat_of(member_.node());
   bool changed = false;
   if (known_.proposed == 0 && overlay.is_majority(known_.awake)) {
+    const auto note_away = [&](Rank rank) {
+      const NodeId node = member_.layout->node_of(rank);
+      changed |= known_.links.insert({BrokenLink::Sign::kAway, 0, node, node});
+    };
+    if (was_paused_) note_away(member_.self);
+    for (const Rank rank : excused_.ascending()) {
+      if (!known_.present.contains(rank)) note_away(rank);
+    }
     changed |= known_.present.insert(member_.self);
     changed |= known_.present.insert(excused_);
   }

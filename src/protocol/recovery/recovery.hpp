@@ -29,6 +29,7 @@ class Recovery {
   // These only take note, so that a burst of them is answered by one `advance`.
   void complain(Complaint complaint, bool urgent);
   void accuse(Side neighbour);
+  void report(const BrokenLink& link);
   void handle_gossip(Rank from, const StateGossip& gossip);
   void handle_unknown_comm(Rank from);
   void handle_all_is_well(Rank from, Time now);

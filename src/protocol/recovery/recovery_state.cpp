@@ -69,6 +69,8 @@ bool RecoveryState::merge(const RecoveryState& other) {
   learned |= assign(next.awake, awake | other.awake);
   learned |= next.proposed == 0 && next.present.insert(other.present);
   learned |= next.proposed == 0 && next.accusations.insert(other.accusations);
+  learned |= next.proposed == 0 && next.links.insert(other.links);
+  learned |= next.proposed == 0 && assign(next.beset, beset | other.beset);
   learned |= next.complain(other.complaint);
   *this = std::move(next);
   return learned;
@@ -86,6 +88,8 @@ void RecoveryState::propose(Ballot in_ballot, Verdict verdict) {
   accepted = 0;
   present = {};
   accusations = {};
+  links = {};
+  beset = 0;
   complaint = {LC_CAUSE_NONE};
 }
 

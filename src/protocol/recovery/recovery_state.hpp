@@ -18,6 +18,7 @@
 #include "protocol/core/failure.hpp"
 #include "protocol/core/ledger.hpp"
 #include "protocol/recovery/accusations.hpp"
+#include "protocol/recovery/broken_links.hpp"
 #include "protocol/recovery/rank_set.hpp"
 
 namespace lc::protocol::recovery {
@@ -58,9 +59,11 @@ struct RecoveryState {
   Seq abandoned_after = kUnbounded;
 
   Seats awake = 0;  // Frozen, and so taking part.
-  // These three are dropped once there is a proposal, as no new one will be made up.
+  // These five are dropped once there is a proposal, as no new one will be made up.
   RankSet present;  // Ranks that have heard from a majority of the seats.
   Accusations accusations;
+  BrokenLinks links;
+  Seats beset = 0;  // They miss most of the nodes that they have tried.
   Complaint complaint{LC_CAUSE_NONE};
 
   Ballot ballot = 0;
@@ -93,11 +96,11 @@ struct RecoveryState {
   bool operator==(const RecoveryState&) const = default;
 };
 
-// No encoded RecoveryState that `fits` is longer: numbers, lengths and accusations, results, a
-// detail and two sets.
+// No encoded RecoveryState that `fits` is longer: numbers, lengths and accusations, links,
+// results, a detail and two sets.
 constexpr size_t max_state_bytes(uint32_t rank_count) {
-  return 256 + most_carried_bytes(kLongestSmallBytes) + Complaint::kMaxDetailBytes +
-         2 * round_up(rank_count, 64) / 8;
+  return 256 + BrokenLinks::kMostBytes + most_carried_bytes(kLongestSmallBytes) +
+         Complaint::kMaxDetailBytes + 2 * round_up(rank_count, 64) / 8;
 }
 
 }  // namespace lc::protocol::recovery

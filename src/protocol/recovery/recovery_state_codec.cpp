@@ -71,6 +71,8 @@ void RecoveryState::encode(WireWriter& out) const {
   } else {
     present.encode(out);
     accusations.encode(out);
+    links.encode(out);
+    out.put(beset);
     put_complaint(out, complaint);
   }
 }
@@ -94,9 +96,12 @@ std::optional<RecoveryState> RecoveryState::decode(WireReader& in) {
   } else {
     std::optional<RankSet> roll = RankSet::decode(in);
     std::optional<Accusations> accused = Accusations::decode(in);
-    if (!roll || !accused || !get_complaint(in, k.complaint)) return std::nullopt;
+    std::optional<BrokenLinks> links = BrokenLinks::decode(in);
+    in.get_into(k.beset);
+    if (!roll || !accused || !links || !get_complaint(in, k.complaint)) return std::nullopt;
     k.present = std::move(*roll);
     k.accusations = std::move(*accused);
+    k.links = std::move(*links);
   }
   if (!in.ok() || !consistent(k)) return std::nullopt;
   return k;

@@ -70,7 +70,6 @@ class DatagramsPassButDataDoesNot(unittest.TestCase):
                 os.kill(pid, signal.SIGSTOP)
             job.promise_errors(job.ranks(), monotonic())
 
-    @expected_to_fail
     def test_time_for_paths_to_open_does_not_delay_the_error(self):
         def program(me):
             me.sums(steps=5)
@@ -151,7 +150,6 @@ def sum_and_shrink(me):
 
 
 class Shrinking(unittest.TestCase):
-    @expected_to_fail
     def test_two_nodes_without_tcp_are_the_ones_evicted(self):
         with Job([1] * 8, sum_and_shrink) as job:
             job.warm_up()
@@ -160,7 +158,6 @@ class Shrinking(unittest.TestCase):
             promise(wait_until(lambda: job.all_have("step", healthy, monotonic() - 0.5), monotonic() + 15),
                     "the healthy ranks do not go on")
 
-    @expected_to_fail
     def test_a_passing_outage_of_tcp_does_not_evict_most_nodes(self):
         with Job([1] * 8, sum_and_shrink) as job:
             job.warm_up()

@@ -1,0 +1,30 @@
+#pragma once
+
+// The peers on other nodes that this process cannot reach just now, though it may not have given up
+// on any. They are its evidence for a verdict: see broken_links.hpp.
+
+#include <map>
+
+#include "protocol/recovery/membership.hpp"
+#include "protocol/recovery/timing.hpp"
+
+namespace lc::protocol::recovery {
+
+class QuietPeers {
+ public:
+  // To be repeated for as long as data is held up, or heartbeats are missing.
+  void note(JobRank peer, Time now);
+  // One for each node. Behind a queue, no link counts as stuck.
+  std::vector<BrokenLink> links(const Membership& member, const Timing& timing, bool behind_queue,
+                                Time now);
+
+ private:
+  struct Spell {
+    Time first;
+    Time latest;
+  };
+
+  std::map<JobRank, Spell> spells_;
+};
+
+}  // namespace lc::protocol::recovery

@@ -1,0 +1,76 @@
+#include "protocol/recovery/blame.hpp"
+
+namespace lc::protocol::recovery {
+
+namespace {
+
+Complaint restate(const Complaint& first, std::vector<Rank> blamed, std::string why) {
+  if (!first.detail.empty()) why += ", after " + first.detail;
+  why.resize(std::min(why.size(), Complaint::kMaxDetailBytes));
+  return {LC_CAUSE_LOST, std::move(blamed), std::move(why)};
+}
+
+// If not all links could be kept, the seats speak for the rest.
+bool leaves_majority(const BrokenLinks::Cover& cover, const RecoveryState& known,
+                     const Overlay& overlay) {
+  Seats left = (Seats{1} << overlay.seat_count()) - 1;
+  for (const NodeId node : cover.nodes) left &= ~overlay.seat_of(node);
+  return overlay.is_majority(known.links.is_full() ? left & ~known.beset : left);
+}
+
+// Nothing if the complaint is not about a link.
+std::optional<std::vector<NodeId>> nodes_at_fault(const RecoveryState& known,
+                                                  const Membership& member) {
+  if (known.complaint.blamed.empty()) return std::nullopt;
+  const NodeId suspect = member.layout->node_of(known.complaint.blamed.front());
+  if (!known.links.explains(suspect)) return std::nullopt;
+  BrokenLinks::Cover cover = known.links.cover(suspect);
+  // Silence alone may be over by now, so it costs one node at a time.
+  if (!known.links.has_cut()) return {{cover.blamed.front()}};
+  // As in the quorum, node 0 breaks a tie between two halves.
+  if (!leaves_majority(cover, known, member.overlay())) cover = known.links.cover(suspect, 0);
+  if (!leaves_majority(cover, known, member.overlay())) cover = {};
+  return cover.blamed;
+}
+
+Complaint blame_for_links(const RecoveryState& known, const Membership& member) {
+  const Complaint& first = known.complaint;
+  const std::optional<std::vector<NodeId>> nodes = nodes_at_fault(known, member);
+  if (!nodes) return first;
+  if (nodes->empty()) return restate(first, {}, "too many links are broken to blame any node");
+  std::vector<Rank> blamed;
+  for (const NodeId node : *nodes) {
+    const std::span<const Rank> ranks = member.layout->ranks_on(node);
+    blamed.insert(blamed.end(), ranks.begin(), ranks.end());
+  }
+  std::ranges::sort(blamed);
+  if (*nodes != std::vector{member.layout->node_of(first.blamed.front())})
+    return restate(first, std::move(blamed), "the most links are broken there");
+  // Only if that node misses others too is it clear that more than one of its ranks is affected.
+  if (!known.links.has_report_from(nodes->front())) return first;
+  return {LC_CAUSE_LOST, std::move(blamed), first.detail};
+}
+
+}  // namespace
+
+Complaint assign_blame(const RecoveryState& known, const Membership& member) {
+  std::vector<Rank> absent;
+  for (Rank rank = 0; rank < member.layout->rank_count(); ++rank) {
+    if (!known.present.contains(rank)) absent.push_back(rank);
+  }
+  if (absent.empty()) return blame_for_links(known, member);
+  if (std::ranges::includes(known.complaint.blamed, absent)) return known.complaint;
+  return restate(known.complaint, std::move(absent), "no answer to the roll call");
+}
+
+bool links_contradict_complaint(const RecoveryState& known, const Membership& member) {
+  const std::optional<std::vector<NodeId>> nodes = nodes_at_fault(known, member);
+  return nodes && *nodes != std::vector{member.layout->node_of(known.complaint.blamed.front())};
+}
+
+std::optional<Seq> retried_after(const RecoveryState& known) {
+  if (!known.decided || !known.proposal.complaint.blamed.empty()) return std::nullopt;
+  return known.proposal.last_success;
+}
+
+}  // namespace lc::protocol::recovery

@@ -1,0 +1,21 @@
+#pragma once
+
+// Whom a verdict names. Those who missed the roll call are to blame. If nobody did, a rank has come
+// back or links are broken, and it is the fewest nodes that explain those links. If that would
+// leave no majority, the fault is the network's, and it is nobody.
+
+#include "protocol/recovery/membership.hpp"
+
+namespace lc::protocol::recovery {
+
+// For a loss, once the roll call has closed. It may name no ranks.
+Complaint assign_blame(const RecoveryState& known, const Membership& member);
+
+// Whether the links point to others than the complaint does. Its suspects may then be healthy, and
+// their answers are worth waiting for.
+bool links_contradict_complaint(const RecoveryState& known, const Membership& member);
+
+// The number of a communicator's last success, if its verdict lets all of its ranks try again.
+std::optional<Seq> retried_after(const RecoveryState& known);
+
+}  // namespace lc::protocol::recovery

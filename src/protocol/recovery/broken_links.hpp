@@ -1,0 +1,80 @@
+#pragma once
+
+// What the nodes know of the links between them, for a verdict in which everybody has answered the
+// roll call.
+//
+// One dead link does not tell which of its ends is at fault. So a node whose data is held up tries
+// third nodes too (runtime/link_survey.hpp), and every rank answers the roll call with the peers
+// that it cannot reach. The nodes at fault are a least *cover* of those links: few nodes that
+// include an end of each. It is found greedily, which is exact while the faulty nodes have more bad
+// links than any of the others.
+//
+// A link that is merely quiet may be congested. It helps to choose between two ends, but never gets
+// a node blamed by itself.
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "base/wire.hpp"
+#include "protocol/core/layout.hpp"
+
+namespace lc::protocol::recovery {
+
+// How many others a node tries.
+constexpr uint32_t nodes_surveyed(uint32_t node_count) { return std::min(node_count - 1, 8U); }
+
+struct BrokenLink {
+  // The weightiest first.
+  enum class Sign : uint8_t {
+    kCut,        // The transport has given up, although the peer runs.
+    kAway,       // From a node to itself: a rank was paused or starved, which explains its silence.
+    kSuspected,  // Silent for long enough to raise the alarm.
+    kStuck,      // Its data has stood still for as long.
+    kQuiet,
+  };
+
+  Sign sign;
+  uint8_t reporters_total;  // How many such links `from` has, of which only some may be kept.
+  NodeId from;
+  NodeId to;
+
+  bool operator==(const BrokenLink&) const = default;
+};
+
+// Only the weightiest few are kept, so that no fault adds much to a datagram.
+class BrokenLinks {
+ public:
+  static constexpr size_t kMostKept = 32;
+  static constexpr size_t kMostBytes = 1 + kMostKept * (2 + 2 * sizeof(NodeId));
+
+  // Both return whether anything changed.
+  bool insert(const BrokenLink& link);
+  bool insert(const BrokenLinks& others);
+  bool is_full() const { return links_.size() == kMostKept; }
+  bool has_cut() const { return !links_.empty() && links_.front().sign == BrokenLink::Sign::kCut; }
+  // Whether an alarm that names `node` is about a link, and not about a rank that was away.
+  bool explains(NodeId node) const;
+  bool has_report_from(NodeId node) const;
+
+  struct Cover {
+    std::vector<NodeId> nodes;   // The worst first.
+    std::vector<NodeId> blamed;  // Those of them that have more than quiet links.
+  };
+  // Ties go against `suspect`, and then against the end that was reported. `spared` is left out.
+  Cover cover(NodeId suspect, std::optional<NodeId> spared = {}) const;
+
+  bool fits(uint32_t node_count) const;
+  void encode(WireWriter& out) const;
+  static std::optional<BrokenLinks> decode(WireReader& in);
+
+  bool operator==(const BrokenLinks&) const = default;
+
+ private:
+  // Without those that a pause explains.
+  std::vector<BrokenLink> unexplained() const;
+
+  std::vector<BrokenLink> links_;  // The weightiest first, and one for each direction at most.
+};
+
+}  // namespace lc::protocol::recovery
