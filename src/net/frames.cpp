@@ -140,12 +140,11 @@ void FrameQueue::rewind() {
 
 void FrameQueue::withdraw_bodies() {
   std::span<std::byte> copied = std::span(copied_).subspan(copied_of_first_);
-  bytes_ = 0;
-  for (size_t i = 0; i < frames_.size(); ++i) {
-    if (!frames_[i].body.bytes.empty()) withdraw(copied, frames_[i].body);
-    copied = copied.subspan(frames_[i].copied_bytes);
-    if (i >= next_) bytes_ += frames_[i].bytes();
+  for (Frame& frame : frames_) {
+    if (!frame.body.bytes.empty()) withdraw(copied, frame.body);
+    copied = copied.subspan(frame.copied_bytes);
   }
+  if (!in_flight()) rewind();
 }
 
 // If the receiver throws, the rest of the bytes fed are lost with it.

@@ -225,9 +225,7 @@ void TcpDialer::handle_pong(JobRank peer, Time pinged_at, Time now) {
 // to mend it.
 void TcpDialer::judge(ChannelId channel, const Outage& outage, Time now) {
   Duration limit = std::max(timeout_ * 23 / 40, 5 * kRetryPeriod);
-  // A path is open once it has carried a datagram there and back.
-  if (outage.cause.why.empty() && !outage.relayed)
-    limit += std::min(path_setup_, outage.first_pong_at - outage.began_at);
+  if (outage.cause.why.empty() && !outage.relayed) limit += time_to_open(outage);
   if (!outage.relay_reached) limit += 3 * kRetryPeriod;
   if (now - outage.began_at < limit) return;
   const PathTest::Finding finding = outage.test.finding();
@@ -239,6 +237,13 @@ void TcpDialer::judge(ChannelId channel, const Outage& outage, Time now) {
     why = outage.failure.empty() ? "datagrams pass, but TCP does not" : outage.failure;
   }
   if (!why.empty()) report_loss(channel, outage, why, cut_off_node(channel.peer, outage));
+}
+
+// A path is open once it has carried a datagram there and back. Before its first connection a
+// process is still starting, and has no deadline to keep.
+Duration TcpDialer::time_to_open(const Outage& outage) const {
+  if (!has_connected_) return path_setup_;
+  return std::min(path_setup_, outage.first_pong_at - outage.began_at);
 }
 
 // It is this one if it has tried a third node, and failed there too.
@@ -254,6 +259,7 @@ Culprit TcpDialer::cut_off_node(JobRank peer, const Outage& outage) const {
 void TcpDialer::on_connected(Route route, Fd socket) {
   const Outage* outage = find(route.channel);
   const bool was_down = outage != nullptr && !outage->relayed;
+  has_connected_ = true;
   client_.on_connected(route, std::move(socket));
   handle_up(route.channel, monotonic_now(), route.relayed());
   if (!route.relayed() || !was_down) return;

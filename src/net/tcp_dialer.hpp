@@ -109,6 +109,7 @@ class TcpDialer final : TcpConnector::Client {
   std::vector<JobRank> healthy_peers() const;
   bool has_exited(JobRank peer, Outage& outage);
   void judge(ChannelId channel, const Outage& outage, Time now);
+  Duration time_to_open(const Outage& outage) const;
   Culprit cut_off_node(JobRank peer, const Outage& outage) const;
   void report_loss(ChannelId channel, const Outage& outage, std::string_view why, Culprit culprit);
 
@@ -123,6 +124,7 @@ class TcpDialer final : TcpConnector::Client {
 
   std::unordered_map<uint64_t, Outage> outages_;  // By packed channel.
   Time due_ = kNever;
+  bool has_connected_ = false;
 };
 
 }  // namespace lc::net

@@ -8,10 +8,31 @@
 
 namespace lc::runtime {
 
+namespace {
+
+protocol::recovery::RecoveryBoard board_of(const Group& group) {
+  return {group.memory->recovery(), group.memory->local_ranks(), group.layout().rank_count(),
+          group.local_index()};
+}
+
+void copy_withdrawals(const Group& parent, const Group& child) {
+  const std::span<const Rank> ranks = parent.info.local_ranks();
+  for (uint32_t index = 0; index < ranks.size(); ++index) {
+    if (!board_of(parent).has_withdrawn(index)) continue;
+    const auto found = std::ranges::find(child.members, parent.members[ranks[index]]);
+    if (found != child.members.end())
+      board_of(child).mark_withdrawn(child.layout().local_index(found - child.members.begin()));
+  }
+}
+
+}  // namespace
+
 FailureMonitor::~FailureMonitor() {
   retry_on_bad_alloc([&] { process_.watchdog().leave(group_->id()); });
-  if (has_successor() && !successor_taken_)
-    retry_on_bad_alloc([&] { process_.watchdog().withdraw(group_->id()); });
+  if (!has_successor() || successor_taken_) return;
+  board_of(*group_).mark_withdrawn(group_->local_index());
+  if (successor_) copy_withdrawals(*group_, *successor_->group_);
+  retry_on_bad_alloc([&] { process_.watchdog().withdraw(group_->id()); });
 }
 
 void FailureMonitor::begin(bool starting) { process_.watchdog().watch(registration(starting)); }
@@ -65,6 +86,7 @@ std::vector<JobRank> FailureMonitor::survivors() const {
 Watchdog::Registration FailureMonitor::registration(bool starting) {
   shm::CommMemory& memory = *group_->memory;
   const auto on_outcome = [this](protocol::Outcome outcome) {
+    if (!outcome.agreed) board_of(*group_).mark_withdrawn(group_->local_index());
     outcome_ = std::move(outcome);
     outcome_known_ = true;
     group_->memory->header().wait_queue.wake();
@@ -99,6 +121,7 @@ void FailureMonitor::make_successor() {
   successor_ = std::make_shared<FailureMonitor>(
       process_, make_group(process_, protocol::recovery::id_after_shrink(group_->id()), survivors(),
                            {place.file, place.generation + 1}, group_->info.algorithm));
+  copy_withdrawals(*group_, *successor_->group_);
 }
 
 }  // namespace lc::runtime

@@ -174,6 +174,51 @@ TEST_P(Reconnect, GivesUpInTimeIfOnlyDatagramsPass) {
   EXPECT_THAT(a->losses[0].reason, HasSubstr("datagrams pass"));
 }
 
+// Only one end has given up, and in the middle of a body.
+TEST_P(Reconnect, APeerThatWasCutOffIsReachedAgainFromEitherEnd) {
+  start();
+  connect(*a, *b, 1);
+  for (const bool first_from_b : {false, true}) {
+    b->withdrawn.clear();
+    Body body = body_of(pattern(32 * kMiB, 1));
+    const std::weak_ptr<const void> owner = body.owner;
+    a->transport->send(1, Lane::kBulk, pattern(8, 1), std::move(body));
+    bool begun = false;
+    b->place = [&](uint64_t bytes) {
+      begun = true;
+      return body_of(Bytes(bytes));
+    };
+    ASSERT_TRUE(run_until([&] { return begun; }));
+    b->place = nullptr;
+    drop("input ip protocol tcp");
+    time_to_loss();
+    a->losses.clear();
+    b->losses.clear();
+    EXPECT_TRUE(owner.expired());
+    EXPECT_EQ(a->transport->backlog_bytes(), 0);
+    heal();
+    (first_from_b ? b : a)->transport->send(first_from_b ? 0 : 1, Lane::kBulk, {}, {});
+    ASSERT_TRUE(run_until([&] { return !b->withdrawn.empty() || !a->losses.empty(); }));
+    ASSERT_EQ(b->withdrawn, (std::vector<Frame>{{0, pattern(8, 1)}}));
+    ASSERT_TRUE(run_until([&] { return a->transport->drained() && b->transport->drained(); }));
+    a->frames.clear();
+    b->frames.clear();
+    expect_delivery(20);
+  }
+}
+
+TEST_P(Reconnect, AnOutageThatIsForgivenGetsItsWholeTimeAgain) {
+  start();
+  connect(*a, *b, 1);
+  drop("input ip protocol tcp");
+  a->transport->send(1, Lane::kControl, {}, {});
+  run_for(900ms);
+  a->losses.clear();  // On a busy machine that can have taken longer.
+  a->transport->forgive([](JobRank) { return true; });
+  a->transport->send(1, Lane::kControl, {}, {});
+  EXPECT_GT(time_to_loss(), 1s);
+}
+
 TEST_P(Reconnect, GivesUpInTimeIfOnlyHalfTheDatagramsPass) {
   start();
   connect(*a, *b, 1);

@@ -85,8 +85,8 @@ BrokenLinks::Cover BrokenLinks::cover(NodeId suspect, std::optional<NodeId> spar
     }
     const auto badness = [&](const auto& entry) {
       const auto& [node, ends] = entry;
-      return std::tuple(node != spared, std::ssize(ends) + unlisted[node], node == suspect,
-                        std::ranges::count(open, node, &BrokenLink::to), node);
+      return std::tuple(spared && ends.contains(*spared), std::ssize(ends) + unlisted[node],
+                        node == suspect, std::ranges::count(open, node, &BrokenLink::to), node);
     };
     const NodeId worst = std::ranges::max_element(far_ends, {}, badness)->first;
     const auto obliges = [&](auto& link) {

@@ -61,7 +61,8 @@ class BrokenLinks {
     std::vector<NodeId> nodes;   // The worst first.
     std::vector<NodeId> blamed;  // Those of them that have more than quiet links.
   };
-  // Ties go against `suspect`, and then against the end that was reported. `spared` is left out.
+  // Ties go against `suspect`, and then against the end that was reported. `spared` is left out,
+  // so the far ends of its links go first.
   Cover cover(NodeId suspect, std::optional<NodeId> spared = {}) const;
 
   bool fits(uint32_t node_count) const;

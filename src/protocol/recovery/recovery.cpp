@@ -283,6 +283,7 @@ void Recovery::excuse_starved_ranks(Time now) {
   excuses_due_at_ = now + timing_.probe;
   for (const Rank rank : member_.local_ranks()) {
     if (known_.present.contains(rank) || withdrawn_.contains(rank)) continue;
+    if (board_.has_withdrawn(member_.layout->local_index(rank))) continue;
     if (is_running_(member_.members[rank])) excused_.insert(rank);
   }
 }

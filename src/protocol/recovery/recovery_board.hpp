@@ -28,6 +28,10 @@ class RecoveryBoard {
   }
   Time pulse(uint32_t index) const { return slot(index).pulse.load(std::memory_order_relaxed); }
 
+  // The rank takes no part in any shrink from here on. See withdrawals.hpp.
+  void mark_withdrawn(uint32_t index) { slot(index).withdrawn = true; }
+  bool has_withdrawn(uint32_t index) const { return slot(index).withdrawn; }
+
   // Posts and reads are sequentially consistent: of two ranks that each post and then read the
   // other's slot, at least one sees the other's post.
   void post(ByteView bytes);
@@ -65,6 +69,7 @@ class RecoveryBoard {
   struct alignas(kCacheLineBytes) Slot {
     std::atomic<Time> pulse;
     std::atomic<uint64_t> version;
+    std::atomic<bool> withdrawn;
   };
   // Its length in bytes, then its contents. Pages lie behind all the slots, where a run without
   // faults never touches them.

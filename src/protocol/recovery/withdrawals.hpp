@@ -5,7 +5,8 @@
 // Ranks that shrink a communicator wait for every rank that was not blamed, so a process that runs
 // on without shrinking would look late for ever. It therefore tells whoever asks that it is not
 // coming. That holds for all later shrinks too, since the others may go through several before
-// anybody asks.
+// anybody asks. It may have no core by then, and would be excused as starved. So it also leaves a
+// mark on the RecoveryBoard, which its node's other ranks copy to the shrunk communicator's.
 
 #include <deque>
 #include <set>
