@@ -30,10 +30,11 @@ def promise_exact_blame(errors, culprits):
 
 class BrokenLinks(unittest.TestCase):
     def test_a_node_cut_from_many_is_the_first_to_go(self):
-        with Job([1] * 8 + [2], summing(4096)) as job:
+        with Job([1] * 16, summing(4096)) as job:
             job.warm_up()
-            job.network.drop([8], range(6))
-            promise_exact_blame(job.promise_errors(job.ranks(but_nodes=[8]), job.network.drop(range(6), [8])), [8, 9])
+            far = job.network.others([12, 13, 14])
+            job.network.drop([14], far)
+            promise_exact_blame(job.promise_errors_or_progress(job.ranks(but=[14]), job.network.drop(far, [14])), [14])
 
     def test_of_two_nodes_without_tcp_the_first_goes_on(self):
         def program(me):
@@ -97,6 +98,7 @@ class Quitters(unittest.TestCase):
 
     def test_a_quitter_without_a_core_is_blamed_with_the_others(self):
         def program(me):
+            me.derive(lc.lc_comm_dup, me.world)  # So that a quitter keeps its threads.
             me.sums()
             if me.rank in (1, 3):
                 lc.lc_comm_free(me.world)
@@ -110,7 +112,8 @@ class Quitters(unittest.TestCase):
         with Job([2, 2, 2], program) as job:
             job.warm_up()
             job.kill([5])
-            self.assertTrue(wait_until(lambda: job.all_have("quit", [1, 3]), monotonic() + 30))
+            self.assertTrue(wait_until(lambda: job.all_have("quit", [1, 3]) and job.all_have("error", range(5)),
+                                       monotonic() + 30))
             began_at = job.go()
             self.assertTrue(wait_until(lambda: job.all_have("error", [0, 2, 4], began_at), began_at + 30))
             promise_exact_blame(job.events("error", began_at), [1, 3])
