@@ -48,9 +48,8 @@ is a set that spreads over the same links as everything else, and the verdict bl
 - If a quorum returns only after some ranks have given up, blaming them would accuse healthy ranks, and
   not blaming them would hang the shrink. The verdict then settles *c*, but is not `agreed`.
 
-**Known weakness.** When everyone answers, the verdict blames one end of one cut link. If one node is
-cut from many, that may be the healthy end, and it can take several shrinks to drop the right node
-(three, with one node cut from 24 of 48).
+When everyone answers, the verdict used to blame one end of one cut link, which could be the healthy one. It now blames
+[a least cover of the broken links](bugs/healthy-nodes-evicted-for-broken-links.md).
 
 ## Leaving
 LAMMPS made and freed 4,620 communicators in half a second, so a goodbye for each was out. Leaving

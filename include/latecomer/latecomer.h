@@ -125,7 +125,7 @@ typedef struct lc_failure {
   uint64_t sequence; /* The first collective that failed here; a communicator's first is 1. */
   int in_doubt;      /* For want of a quorum: that collective may have succeeded elsewhere. */
   int agreed;        /* A quorum decided `cause`, `sequence` and `ranks`, the same for everyone. */
-  const int* ranks;  /* The ranks to blame, ascending. Valid as long as the communicator. */
+  const int* ranks;  /* The ranks to blame, if any, ascending. Valid as long as the communicator. */
   size_t rank_count;
 } lc_failure;
 

@@ -26,7 +26,8 @@ std::string describe_reason(const Process& process, const Group& group,
   const protocol::Complaint& complaint = outcome.complaint;
   std::string why = fmt::format("{} {}", cause_text(complaint.cause),
                                 name_ranks(process, group, complaint.blamed));
-  if (outcome.agreed && complaint.blamed.empty()) why = "no rank is to blame";
+  if (outcome.agreed && complaint.cause == LC_CAUSE_LOST && complaint.blamed.empty())
+    why = "no rank is to blame";
   if (!complaint.detail.empty()) why += fmt::format(" ({})", complaint.detail);
   std::string text =
       outcome.agreed ? why : "ranks were lost, with no verdict on which (see LATECOMER_TIMEOUT)";

@@ -5,7 +5,7 @@ import unittest
 from socket import IPPROTO_TCP
 from time import monotonic, sleep
 
-from open_bugs import promise
+from open_bugs import expected_to_fail, promise
 from rank import lc, summing
 from wired_job import Job, promise_blame, wait_until
 
@@ -50,16 +50,13 @@ class BrokenLinks(unittest.TestCase):
             job.network.cut_off([1], protocol=IPPROTO_TCP)
             promise_exact_blame(job.promise_errors([1], job.go()), [1])
 
-    def outlast_an_outage(self, **settings):
-        with Job([1] * 5, shrinking(4096), **settings) as job:
+    def test_all_nodes_go_on_after_an_outage_of_tcp(self):
+        with Job([1] * 5, shrinking(4096)) as job:
             job.warm_up()
             job.promise_errors(job.ranks(), job.network.drop(range(5), range(5), protocol=IPPROTO_TCP))
             healed_at = job.network.heal()
             promise(wait_until(lambda: job.all_have("step", job.ranks(), healed_at), healed_at + 5),
                     f"not all ranks go on: {job.events('error')[-1].text}")
-
-    def test_all_nodes_go_on_after_an_outage_of_tcp(self):
-        self.outlast_an_outage()
 
     def test_a_lasting_outage_of_tcp_ends_the_shrinking(self):
         with Job([1] * 5, shrinking(4096)) as job:
@@ -69,6 +66,14 @@ class BrokenLinks(unittest.TestCase):
             for error in job.events("error"):
                 promise(not error.blamed, f"a rank is blamed: {error.text}")
             self.assertEqual(job.events("error")[-1].status, LC_ERR_NO_QUORUM)
+
+    @expected_to_fail
+    def test_time_for_paths_to_open_does_not_delay_the_error_for_one_link(self):
+        with Job([1] * 3, summing(1 << 16), PATH_SETUP="15s") as job:
+            job.warm_up()
+            job.network.filter(2, "type filter hook input priority 0; tcp flags syn drop")  # So it relays nothing.
+            job.network.drop([0], [1])
+            job.promise_errors_or_progress(job.ranks(), job.network.drop([1], [0]))
 
 
 def hog(core, seconds):
