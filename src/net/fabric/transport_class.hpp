@@ -27,6 +27,9 @@ class FabricTransport final : public Transport, Card::Client, Detour::Client {
   uint64_t backlog_bytes() const override { return station_.backlog_bytes + tcp().backlog_bytes(); }
   uint64_t departing_bytes() override { return station_.backlog_bytes + tcp().departing_bytes(); }
   Activity poll(Receiver& receiver, Duration timeout) override;
+  void forgive(const std::function<bool(JobRank)>& is_forgiven) override {
+    tcp().forgive(is_forgiven);
+  }
   void request_acknowledgements() override;
   bool drained() override;
 
