@@ -210,6 +210,24 @@ TEST_P(Push, ClosesSafelyJustAfterItsPeer) {
   }
 }
 
+// The receiver has room for only some of the packets, which the provider may have cut into segments.
+TEST_P(Push, ResumesAfterItsPeerHasLeftInTheMiddleOfAPacket) {
+  for (JobRank rank = 2; rank < 6; ++rank) {
+    Process& leaver = add(rank);
+    leaver.transport->send(1, Lane::kControl, Bytes(8), {});
+    settle();
+    b->paused = true;
+    for (int i = 0; i < 30; ++i) leaver.transport->send(1, Lane::kControl, Bytes(rank * 1100), {});
+    run_for(100ms);
+    leaver.transport.reset();
+    b->paused = false;
+    run_for(100ms);
+  }
+  b->frames.clear();
+  a->transport->send(1, Lane::kControl, Bytes(8), {});
+  EXPECT_TRUE(run_until([&] { return !b->frames.empty() && b->frames.back().from == 0; }));
+}
+
 TEST_P(Push, RegistersAgainWhatWasMappedAgain) {
   if (!is_unkind()) GTEST_SKIP() << "only the unkind fabric counts";
   earn_slots(*a, 1, 1);

@@ -96,7 +96,6 @@ class Software(FabricTest):
     def test_a_reset_costs_only_time(self):
         self.costs_only_time("reset")
 
-    @expected_to_fail
     def test_no_healthy_rank_is_blamed_after_a_shrink(self):
         for _ in range(8):  # It depends on the order of the ports.
             job = self.job(6, 3, "shrink", 200, mishap="slow-accept")
@@ -125,7 +124,6 @@ class SoftwareLinks(ProgramTest):
 class Verbs(FabricTest):
     provider, interface, timeout_s = "verbs", "rdma0", TIMEOUT_S
 
-    @expected_to_fail
     def test_a_rank_that_resumes_after_its_peer_has_left_gets_the_error(self):
         job = self.job(2, 2, "sums", 1, 1000000, 0, mishap="pause")
         self.assertTrue(job.await_lines("STRUCK") and job.await_lines("END 0"), job)

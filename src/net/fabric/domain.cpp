@@ -64,15 +64,10 @@ void require(ssize_t status, const char* action) {
 }
 
 Domain::Domain(const std::string& provider, uint32_t ip) : info_(find_provider(provider, ip)) {
-  std::optional<TemporaryVariable> own_queues;
-  std::optional<TemporaryVariable> longest_sent;
-  if (is_rxm_on_verbs()) {
-    // With one receive queue for all peers, verbs reports a remote write as a packet (1.16 to 2.3).
-    own_queues.emplace("FI_OFI_RXM_USE_SRX", "0", /*overrides=*/true);
-    // A longer packet would be fetched by a remote read. Each endpoint reads this as it opens.
-    longest_sent.emplace("FI_OFI_RXM_SAR_LIMIT", std::to_string(kPacketBytes).c_str(),
-                         /*overrides=*/true);
-  }
+  // One receive queue for all peers. With one for each, rxm frees it when its connection ends, and
+  // then crashes posting to it if a packet was still unread (1.17 to 2.3).
+  std::optional<TemporaryVariable> shared_queue;
+  if (is_rxm_on_verbs()) shared_queue.emplace("FI_OFI_RXM_USE_SRX", "1", /*overrides=*/true);
   fi_av_attr routes{.type = FI_AV_UNSPEC};
   const auto fabric = [&](auto** out) {
     return library().fabric(info_->fabric_attr, out, nullptr);

@@ -15,6 +15,7 @@
 
 #include "base/error.hpp"
 #include "net/endpoint.hpp"
+#include "net/fabric/card.hpp"
 #include "net/fabric/private_copy.hpp"
 
 namespace lc::net::fabric {
@@ -54,10 +55,12 @@ void start_providers_for_cards(const Library& loaded) {
   const TemporaryVariable no_cache("FI_MR_CACHE_MAX_COUNT", "0", /*overrides=*/true);
   // A provider in a file of its own would be shared with the program's libfabric, cache and all.
   const TemporaryVariable no_plugins("FI_PROVIDER_PATH", "/dev/null", /*overrides=*/true);
-  // By rxm's defaults each peer would lock 2 MiB, though all but a few of our packets are short,
-  // and a write needs no buffer.
-  const TemporaryVariable buffer_bytes("FI_OFI_RXM_BUFFER_SIZE", "1024");
-  const TemporaryVariable receives_for_peer("FI_OFI_RXM_MSG_RX_SIZE", "32");
+  // A longer packet would be fetched by a remote read, or go in segments. rxm 1.17 loops for ever
+  // if a connection ends between two of those.
+  const TemporaryVariable buffer_bytes("FI_OFI_RXM_BUFFER_SIZE",
+                                       std::to_string(kPacketBytes).c_str(), /*overrides=*/true);
+  // For all peers together. rxm locks its buffers 1,024 at a time, and needs some to spare.
+  const TemporaryVariable receives("FI_OFI_RXM_MSG_RX_SIZE", "896");
   const TemporaryVariable sends_for_peer("FI_OFI_RXM_MSG_TX_SIZE", "64");
   fi_info* providers = nullptr;
   if (loaded.getinfo(kApiVersion, nullptr, nullptr, FI_PROV_ATTR_ONLY, nullptr, &providers) == 0)
@@ -85,7 +88,7 @@ Library load() {
 Info requirements(const std::string& provider) {
   Info hints(library().dupinfo(nullptr));
   if (!hints) throw std::bad_alloc();
-  hints->caps = FI_MSG | FI_SEND | FI_RECV | FI_RMA | FI_WRITE | FI_REMOTE_WRITE;
+  hints->caps = FI_MSG | FI_TAGGED | FI_SEND | FI_RECV | FI_RMA | FI_WRITE | FI_REMOTE_WRITE;
   if (provider != kSharedMemory) hints->caps |= FI_LOCAL_COMM | FI_REMOTE_COMM;
   hints->tx_attr->iov_limit = 2;
   hints->domain_attr->cq_data_size = sizeof(uint32_t);

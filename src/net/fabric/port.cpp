@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <utility>
 
 #include "base/cache.hpp"
 #include "net/fabric/domain.hpp"
@@ -21,6 +22,18 @@ constexpr size_t kCompletionsPerProgress = 64;
 // Some providers leave their descriptor readable for ever, and an idle process would spin on it.
 // An honest one may wake us for each Ethernet packet of a write.
 constexpr int kMaxWakesWithoutCompletion = 1000;
+
+// How a write's data travels: with it, or in a packet of its own.
+enum class DataGoes : uint8_t { kWithIt, kRightBehind, kOnceDelivered };
+
+DataGoes how_data_goes(const Domain& domain) {
+  // With one receive queue for all peers, verbs reports a write with data as a packet (1.16 to
+  // 2.3). Its connections place a write before they deliver a packet that was sent later.
+  if (domain.is_rxm_on_verbs()) return DataGoes::kRightBehind;
+  // In 1.17, rxm over TCP crashes if a connection ends in the middle of a write with data.
+  const std::string_view name = domain.info().fabric_attr->prov_name;
+  return name.ends_with(";ofi_rxm") ? DataGoes::kOnceDelivered : DataGoes::kWithIt;
+}
 
 class Port final : public Card {
  public:
@@ -43,8 +56,6 @@ class Port final : public Card {
   bool progress() override;
   bool sleep(Duration timeout, int other_fd) override;
   void close() override;
-  // It would crash: rxm posts a new receive on the connection that it has just freed.
-  bool closes_only_in_silence() const override { return domain_.is_rxm_on_verbs(); }
   bool binds_regions() const override { return domain_.binds_memory_to_endpoint(); }
 
  private:
@@ -81,19 +92,17 @@ class Port final : public Card {
     post_receives(for_strangers_, std::nullopt);
   }
   void post_receives(Receives& receives, std::optional<uint64_t> tag);
-  void send_data_of_delivered();
+  void send_unsent_data();
   void prefetch_for(const fi_cq_data_entry& entry);
   void complete(const fi_cq_data_entry& entry);
   void complete_failed();
 
   Domain domain_;
   size_t most_injected_bytes_;
-  // In libfabric 1.17, rxm over TCP crashes if a connection ends in the middle of a write that has
-  // data. There the data follows in a packet of its own, once the write has been delivered.
-  bool sends_data_apart_ = name() == "tcp;ofi_rxm" || name() == "net;ofi_rxm";
-  std::vector<std::pair<Route, uint64_t>> data_of_delivered_;
+  DataGoes data_goes_ = how_data_goes(domain_);
+  std::vector<std::pair<Route, uint64_t>> unsent_data_;
   // With rxm and rxd, a long packet keeps its receive until its sender has finished, so a stranger
-  // could take them all. Both have tags, whether or not those were asked for.
+  // could take them all.
   std::optional<uint64_t> tag_;
   Client* client_ = nullptr;
   std::vector<Slab> slabs_;
@@ -117,8 +126,9 @@ bool Port::is_hardware() const {
 void Port::start(Client& client, uint64_t tag) {
   client_ = &client;
   if (name().ends_with(";ofi_rxm") || name().ends_with(";ofi_rxd")) tag_ = tag;
-  // In libfabric 1.17, that one crashes if a packet is too long for its receive.
-  if (tag_ && name() != "net;ofi_rxm") for_strangers_.wanted = kPacketsInSlab;
+  // In libfabric 1.17, these two crash if a packet is too long for its receive.
+  const bool is_frail = name() == "net;ofi_rxm" || domain_.is_rxm_on_verbs();
+  if (tag_ && !is_frail) for_strangers_.wanted = kPacketsInSlab;
   domain_.enable();
   post_receives();
 }
@@ -198,9 +208,12 @@ bool Port::write(const Write& write) {
                            .rma_iov_count = 1,
                            .context = &operation,
                            .data = write.data};
-  const uint64_t flags = sends_data_apart_ ? FI_DELIVERY_COMPLETE : FI_REMOTE_CQ_DATA;
+  const uint64_t flags = (data_goes_ == DataGoes::kWithIt ? FI_REMOTE_CQ_DATA : 0) |
+                         (data_goes_ == DataGoes::kOnceDelivered ? FI_DELIVERY_COMPLETE : 0);
   const ssize_t status = fi_writemsg(domain_.endpoint(), &message, flags | FI_COMPLETION);
   if (status != 0) end(operation);
+  if (status == 0 && data_goes_ == DataGoes::kRightBehind && !send(write.to, bytes_of(write.data)))
+    unsent_data_.emplace_back(write.to, write.data);
   return accepted(status, write.to, "write");
 }
 
@@ -224,14 +237,15 @@ void Port::post_receives(Receives& receives, std::optional<uint64_t> tag) {
   }
 }
 
-void Port::send_data_of_delivered() {
-  std::erase_if(data_of_delivered_,
-                [&](const auto& each) { return send(each.first, bytes_of(each.second)); });
+void Port::send_unsent_data() {
+  for (const auto& [to, data] : std::exchange(unsent_data_, {})) {
+    if (!send(to, bytes_of(data))) unsent_data_.emplace_back(to, data);
+  }
 }
 
 bool Port::progress() {
   post_receives();
-  send_data_of_delivered();
+  send_unsent_data();
   std::array<fi_cq_data_entry, kCompletionsPerProgress> entries;
   const ssize_t count = fi_cq_read(domain_.completions(), entries.data(), entries.size());
   if (count == -FI_EAGAIN || count == 0) return false;
@@ -244,7 +258,7 @@ bool Port::progress() {
   const auto batch = std::span(entries).first(count);
   for (const fi_cq_data_entry& entry : batch) prefetch_for(entry);
   for (const fi_cq_data_entry& entry : batch) complete(entry);
-  send_data_of_delivered();
+  send_unsent_data();
   return true;
 }
 
@@ -262,11 +276,12 @@ void Port::complete(const fi_cq_data_entry& entry) {
   if (operation.kind == Operation::Kind::kReceive) {
     --operation.among->posted;
     const ByteView packet(operation.packet, std::min(entry.len, kPacketBytes));
-    sends_data_apart_&& packet.size() == sizeof(uint64_t)
+    data_goes_ != DataGoes::kWithIt&& packet.size() == sizeof(uint64_t)
         ? client_->on_landed(WireReader(packet).get<uint64_t>())
         : client_->on_packet(packet);
   } else if (operation.kind == Operation::Kind::kWrite) {
-    if (sends_data_apart_) data_of_delivered_.emplace_back(operation.to, operation.write_data);
+    if (data_goes_ == DataGoes::kOnceDelivered)
+      unsent_data_.emplace_back(operation.to, operation.write_data);
     client_->on_written(operation.write_id);
   }
   end(operation);
@@ -284,14 +299,17 @@ void Port::complete_failed() {
   } else {
     accepted(-entry.err, operation.to, is_write ? "write" : "send");
   }
-  if (is_write) client_->on_written(operation.write_id);
+  if (is_write) {
+    std::erase_if(unsent_data_, [&](auto& each) { return each.first.peer == operation.to.peer; });
+    client_->on_written(operation.write_id);
+  }
   end(operation);
 }
 
 bool Port::sleep(Duration timeout, int other_fd) {
   std::array watched{pollfd{other_fd, POLLIN}, pollfd{-1, POLLIN}};
   fid* queue = &domain_.completions()->fid;
-  if (domain_.wait_fd() < 0 || !data_of_delivered_.empty() ||
+  if (domain_.wait_fd() < 0 || !unsent_data_.empty() ||
       wakes_since_completion_ >= kMaxWakesWithoutCompletion) {
     timeout = std::min(timeout, kBlindSleep);
   } else {
