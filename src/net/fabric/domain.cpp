@@ -86,6 +86,18 @@ Domain::Domain(const std::string& provider, uint32_t ip) : info_(find_provider(p
     refused.push_back(std::move(endpoint_));
     open_endpoint();
   }
+  if (spoils_crossing_connections()) {
+    sender_ = bound_endpoint();
+    require(fi_enable(sender_.get()), "enable the endpoint");
+  }
+}
+
+// When two endpoints connect to each other at once, `net` 1.17 may take the connection that won for
+// an earlier peer's, and reset it. It has since been renamed. If all is sent from an endpoint whose
+// address no peer has, each connection has only one end that opens it.
+bool Domain::spoils_crossing_connections() const {
+  const std::string_view name = info_->fabric_attr->prov_name;
+  return name == "net" || name == "tcp";
 }
 
 std::string_view Domain::core_provider() const {
@@ -120,15 +132,21 @@ void Domain::open_completion_queue() {
   require(open_into(completions_, queue), "open a completion queue");
 }
 
-// Every rank needs an address, but few ever run an engine. Where the address is known before the
-// endpoint is enabled, the others are spared its buffers.
-void Domain::open_endpoint() {
+Object<fid_ep> Domain::bound_endpoint() {
   const auto endpoint = [&](auto** out) {
     return fi_endpoint(domain_.get(), info_.get(), out, nullptr);
   };
-  require(open_into(endpoint_, endpoint), "open an endpoint");
-  require(fi_ep_bind(endpoint_.get(), &routes_->fid, 0), "bind the address vector");
-  require(fi_ep_bind(endpoint_.get(), &completions_->fid, FI_TRANSMIT | FI_RECV), "bind a queue");
+  Object<fid_ep> opened;
+  require(open_into(opened, endpoint), "open an endpoint");
+  require(fi_ep_bind(opened.get(), &routes_->fid, 0), "bind the address vector");
+  require(fi_ep_bind(opened.get(), &completions_->fid, FI_TRANSMIT | FI_RECV), "bind a queue");
+  return opened;
+}
+
+// Every rank needs an address, but few ever run an engine. Where the address is known before the
+// endpoint is enabled, the others are spared its buffers.
+void Domain::open_endpoint() {
+  endpoint_ = bound_endpoint();
   enabled_ = false;
   if (!is_rxm_on_verbs()) enable();
 }

@@ -27,18 +27,24 @@ class Domain {
   void enable();
   std::unique_ptr<Region> register_memory(std::span<std::byte> bytes, Access access);
   bool binds_memory_to_endpoint() const { return has_mode(FI_MR_ENDPOINT); }
-  void close_endpoint() { endpoint_.reset(); }
+  void close_endpoint() {
+    sender_.reset();
+    endpoint_.reset();
+  }
 
   fid_fabric* fabric() const { return fabric_.get(); }
   fid_av* routes() const { return routes_.get(); }
   fid_cq* completions() const { return completions_.get(); }
   fid_ep* endpoint() const { return endpoint_.get(); }
+  fid_ep* sender() const { return sender_ ? sender_.get() : endpoint(); }
   int wait_fd() const { return wait_fd_; }  // -1 if there is none.
 
  private:
   bool has_mode(int mode) const { return (info_->domain_attr->mr_mode & mode) != 0; }
   void open_completion_queue();
+  Object<fid_ep> bound_endpoint();
   void open_endpoint();
+  bool spoils_crossing_connections() const;
   void check_locked_memory_limit();
   int try_to_register(Object<fid_mr>& registration, std::span<std::byte> bytes, uint64_t access);
 
@@ -48,6 +54,7 @@ class Domain {
   Object<fid_av> routes_;
   Object<fid_cq> completions_;
   Object<fid_ep> endpoint_;
+  Object<fid_ep> sender_;  // If the other one only receives.
   int wait_fd_ = -1;
   bool enabled_ = false;
   JobKey key_seed_ = random_key();

@@ -173,7 +173,7 @@ void Port::add_slab() {
 }
 
 bool Port::send(Route to, ByteView packet) {
-  fid_ep* from = domain_.endpoint();
+  fid_ep* from = domain_.sender();
   if (packet.size() <= most_injected_bytes_) {
     return accepted(tag_ ? fi_tinject(from, packet.data(), packet.size(), to.address, *tag_)
                          : fi_inject(from, packet.data(), packet.size(), to.address),
@@ -210,7 +210,7 @@ bool Port::write(const Write& write) {
                            .data = write.data};
   const uint64_t flags = (data_goes_ == DataGoes::kWithIt ? FI_REMOTE_CQ_DATA : 0) |
                          (data_goes_ == DataGoes::kOnceDelivered ? FI_DELIVERY_COMPLETE : 0);
-  const ssize_t status = fi_writemsg(domain_.endpoint(), &message, flags | FI_COMPLETION);
+  const ssize_t status = fi_writemsg(domain_.sender(), &message, flags | FI_COMPLETION);
   if (status != 0) end(operation);
   if (status == 0 && data_goes_ == DataGoes::kRightBehind && !send(write.to, bytes_of(write.data)))
     unsent_data_.emplace_back(write.to, write.data);
