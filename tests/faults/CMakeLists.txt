@@ -43,6 +43,8 @@ if(NOT LATECOMER_SANITIZE)
   get_target_property(net_definitions lc_net INTERFACE_COMPILE_DEFINITIONS)
   if(LATECOMER_HAS_LIBFABRIC IN_LIST net_definitions)
     list(APPEND on_request over_libfabric)
+    drive_test(stripes --only striped_loss striped_loss_of_the_main_engine striped_brief_pauses
+               striped_rejoin striped_until_a_shrink)
   endif()
   drive_test(on_request --faults 9 --only ${on_request})
   drive_test(tcp_alone --only tcp_damaged_bytes tcp_one_reset tcp_all_reset tcp_silent_connections

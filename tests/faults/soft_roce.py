@@ -21,6 +21,7 @@ from choices import Choices  # noqa: E402
 # An emulated processor is ten or twenty times slower. The checker scales every limit with this.
 TIMEOUT_S = 6
 LASTING_S = TIMEOUT_S + 2
+DEFAULT_TIMEOUT_S = 2
 MTU = 4200
 
 
@@ -103,6 +104,23 @@ class SoftRoceScenarios(Choices):
     def verbs_cut(self):
         node = self._over_verbs()
         self._add(Cut([node], self._rest([node]), LASTING_S), self._once_connected())
+
+    def _with_the_default_timeout(self):
+        """Only for a machine whose clock counts instructions: rdma-guest -i."""
+        node = self._over_verbs()
+        self.plan.limits = replace(self.plan.limits, timeout_s=DEFAULT_TIMEOUT_S)
+        return node
+
+    def verbs_timed_kill(self):
+        self._add(Kill(self._rank_or_node(self._with_the_default_timeout())), self._once_connected())
+
+    def verbs_timed_pause(self):
+        ranks = self._ranks_on([self._with_the_default_timeout()])
+        self._add(Pause(ranks, DEFAULT_TIMEOUT_S + 1), self._once_connected())
+
+    def verbs_timed_cut(self):
+        node = self._with_the_default_timeout()
+        self._add(Cut([node], self._rest([node]), DEFAULT_TIMEOUT_S + 1), self._once_connected())
 
     def verbs_cut_of_rdma_alone(self):
         node = self._over_verbs()

@@ -10,9 +10,13 @@ set_target_properties(registrations_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${P
 target_link_libraries(registrations_test PRIVATE latecomer lc_test_support fabric GTest::gmock
                                                  GTest::gtest_main)
 
-foreach(class Transport Registrations LateWrites Collectives Errors LocalCompletion Benchmark Stripes Shim Auto Kills Pauses Cuts Rejoins)
+foreach(class Transport Registrations LateWrites Failures Collectives Errors LocalCompletion Benchmark Stripes Shim Auto Kills Pauses Cuts Deadlines Rejoins)
+  set(clock)
+  if(class STREQUAL Deadlines)
+    set(clock -i)
+  endif()
   add_test(NAME rdma.${class}
-           COMMAND ${PROJECT_SOURCE_DIR}/scripts/rdma-guest -c 4 -m 3 -t 900
+           COMMAND ${PROJECT_SOURCE_DIR}/scripts/rdma-guest -c 4 -m 3 -t 900 ${clock}
                    env LC_TEST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
                        PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support:${PROJECT_SOURCE_DIR}/tests/faults
                    python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/rdma_test.py ${class})

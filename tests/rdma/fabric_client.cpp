@@ -1,4 +1,4 @@
-// The ranks of open_bugs_test.py. Usage: fabric_client PLAY [NUMBER...]
+// The ranks of the tests in this folder. Usage: fabric_client PLAY [NUMBER...]
 //
 // Each prints "READY rank pid" once its connections have been used, and ends with "END rank ok",
 // "END rank wrong" or "END rank blames RANKS: text".
@@ -63,21 +63,21 @@ void sum_beside_a_pair(Communicator& world) {
 }
 
 // Copies of the world are aborted while rank 0 has a long sum open.
-void abandon_sums(Communicator& world) {
+void abandon_sums(Communicator& world, int rounds, size_t count, std::chrono::milliseconds gap) {
   warm_up(world, kCount);
-  std::vector<double> data(1 << 21);
-  for (int round = 0; round < 3; ++round) {
+  std::vector<double> data(count);
+  for (int round = 0; round < rounds; ++round) {
     {
       Communicator copy = world.dup();
       lc_request* request = nullptr;
       if (world.rank() == 0)
         lc_iallreduce(copy.get(), data.data(), data.data(), data.size(), LC_FLOAT64, LC_SUM,
                       &request);
-      sum(world, 1, 3, 100ms);
+      sum(world, 1, 3, gap);
       lc_comm_abort(copy.get());
       if (request != nullptr) lc_wait(&request);
     }
-    sum(world, 1, 3, 100ms);
+    sum(world, 1, 3, gap);
     std::ifstream status("/proc/self/status");
     for (std::string line; world.rank() == 0 && std::getline(status, line);) {
       if (line.starts_with("VmPin:")) fmt::print("{}\n", line);
@@ -89,7 +89,8 @@ void play(Communicator& world, std::string_view name, char** numbers) {
   const auto number = [&](int index) { return std::stoi(numbers[index]); };
   if (name == "shrink") return shrink(world, number(0) * 1ms);
   if (name == "pair") return sum_beside_a_pair(world);
-  if (name == "abandon") return abandon_sums(world);
+  if (name == "abandon") return abandon_sums(world, 3, 1 << 21, 100ms);
+  if (name == "abandon-many") return abandon_sums(world, number(0), 1 << 19, 10ms);
   warm_up(world, number(0));
   sum(world, number(0), number(1), number(2) * 1ms);
 }

@@ -1,6 +1,7 @@
 """The library over RDMA verbs. Runs under scripts/rdma-guest, whose card is Soft-RoCE."""
 
 import os
+import re
 import sys
 import unittest
 from pathlib import Path
@@ -66,6 +67,17 @@ class LateWrites(GuestTest):
     def test_spoil_no_answer(self):
         self.set(LATECOMER_PIECE_BYTES="32768")
         self.passing(run_job(4, 4, PROGRAMS / "late_write_test", "--gtest_brief=1"))
+
+
+class Failures(GuestTest):
+    def test_a_hundred_use_up_no_locked_memory(self):
+        output = self.output_of(run("prlimit", f"--memlock={256 << 20}", "setpriv", "--bounding-set=-ipc_lock",
+                                    LATECOMER, "run", "-n", 2, "--emulate-nodes", 2, "--bind", "none", "--",
+                                    PROGRAMS / "fabric_client", "abandon-many", 100, timeout_s=600))
+        self.assertRegex(output, r"(?s)END . ok.*END . ok")
+        kib = [int(figure) for figure in re.findall(r"VmPin:\s*(\d+)", output)]
+        self.assertEqual(len(kib), 100)
+        self.assertLess(kib[-1] - kib[0], 32 << 10, kib)
 
 
 class Collectives(GuestTest):
@@ -173,6 +185,11 @@ class Cuts(GuestTest):
         # With this seed, lone ranks free their library buffers and allocate them again. The card once went on
         # sending from the old pages.
         self.faults("verbs_cut", "verbs_cut_of_rdma_alone", seed=2)
+
+
+class Deadlines(GuestTest):
+    def test_errors_come_within_2_s(self):
+        self.faults("verbs_timed_kill", "verbs_timed_pause", "verbs_timed_cut")
 
 
 class Rejoins(GuestTest):
