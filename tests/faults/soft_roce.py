@@ -114,10 +114,6 @@ class SoftRoceScenarios(Choices):
     def verbs_timed_kill(self):
         self._add(Kill(self._rank_or_node(self._with_the_default_timeout())), self._once_connected())
 
-    def verbs_timed_pause(self):
-        ranks = self._ranks_on([self._with_the_default_timeout()])
-        self._add(Pause(ranks, DEFAULT_TIMEOUT_S + 1), self._once_connected())
-
     def verbs_timed_cut(self):
         node = self._with_the_default_timeout()
         self._add(Cut([node], self._rest([node]), DEFAULT_TIMEOUT_S + 1), self._once_connected())

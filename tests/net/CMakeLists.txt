@@ -15,4 +15,12 @@ target_link_libraries(transport_bench PRIVATE lc_net)
 if(LIBFABRIC_FOUND)
   target_sources(net_test PRIVATE libfabric_loading_test.cpp)
   target_include_directories(net_test SYSTEM PRIVATE ${LIBFABRIC_INCLUDE_DIRS})
+
+  add_library(stub-fi MODULE stub_provider.c)
+  set_target_properties(stub-fi PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+  target_include_directories(stub-fi SYSTEM PRIVATE ${LIBFABRIC_INCLUDE_DIRS})
+  target_link_libraries(stub-fi PRIVATE ${LIBFABRIC_LDFLAGS})
+  add_dependencies(net_test stub-fi)
+  set_property(SOURCE libfabric_loading_test.cpp
+               PROPERTY COMPILE_DEFINITIONS STUB_PROVIDER="$<TARGET_FILE:stub-fi>")
 endif()

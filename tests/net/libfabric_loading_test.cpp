@@ -42,6 +42,27 @@ TEST(PrivateCopy, HasAPathThatADebuggerCanRead) {
   EXPECT_EQ(std::system(fmt::format("grep -q fi_getinfo {}", path).c_str()), 0) << path;
 }
 
+// As in a program whose MPI has loaded libfabric for all to see.
+TEST(PrivateCopy, HasItsOwnCopyOfAProviderThatIsAFile) {
+  void* copy = open_private_copy(original());
+  ASSERT_TRUE(::dlopen("libfabric.so.1", RTLD_NOW | RTLD_GLOBAL));
+  const std::filesystem::path stub = STUB_PROVIDER;
+  const TemporaryVariable path("FI_PROVIDER_PATH", stub.parent_path().c_str(), /*overrides=*/true);
+  const auto getinfo_called_by = [](const std::filesystem::path& file) {
+    void* provider = ::dlopen(file.c_str(), RTLD_NOW);
+    if (provider == nullptr) throw std::runtime_error(::dlerror());
+    return reinterpret_cast<void* (*)()>(::dlsym(provider, "getinfo_that_it_calls"))();
+  };
+  std::filesystem::path folder;
+  {
+    const PrivateProviders providers(original(), copy);
+    folder = providers.path();
+    EXPECT_EQ(getinfo_called_by(folder / stub.filename()), ::dlsym(copy, "fi_getinfo"));
+  }
+  EXPECT_EQ(getinfo_called_by(stub), ::dlsym(original(), "fi_getinfo"));
+  EXPECT_FALSE(exists(folder));
+}
+
 TEST(TemporaryVariable, LeavesTheListThatAnotherThreadMayBeReading) {
   ::setenv("LC_TEST_OWN", "1", 1);
   char** const list = environ;

@@ -195,10 +195,10 @@ TEST_P(Push, LateAfterTheReceiverHasClosedIsNotTaken) {
   EXPECT_TRUE(b->losses.empty());
 }
 
-// Over verbs, the provider answers every sixteenth packet with a credit. Here that packet is a
-// goodbye. If the credit comes during the close, as it did in two rounds of five, that crashes.
+// With a receive queue for each peer, rxm answers every sixteenth packet with a credit, and crashes
+// if that comes during the close.
 TEST_P(Push, ClosesSafelyJustAfterItsPeer) {
-  if (GetParam() != "libfabric:verbs") GTEST_SKIP() << "only verbs close in silence";
+  if (GetParam() != "libfabric:verbs") GTEST_SKIP() << "only verbs had such queues";
   for (JobRank rank = 2; rank < 22; rank += 2) {
     Process& last = add(rank);
     Process& first = add(rank + 1);
@@ -210,7 +210,8 @@ TEST_P(Push, ClosesSafelyJustAfterItsPeer) {
   }
 }
 
-// The receiver has room for only some of the packets, which the provider may have cut into segments.
+// The receiver has room for only some of the packets, which the provider may have cut into
+// segments.
 TEST_P(Push, ResumesAfterItsPeerHasLeftInTheMiddleOfAPacket) {
   for (JobRank rank = 2; rank < 6; ++rank) {
     Process& leaver = add(rank);

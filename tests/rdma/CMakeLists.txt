@@ -11,12 +11,12 @@ target_link_libraries(registrations_test PRIVATE latecomer lc_test_support fabri
                                                  GTest::gtest_main)
 
 foreach(class Transport Registrations LateWrites Failures Collectives Errors LocalCompletion Benchmark Stripes Shim Auto Kills Pauses Cuts Deadlines Rejoins)
-  set(clock)
+  set(processors -c 4)
   if(class STREQUAL Deadlines)
-    set(clock -i)
+    set(processors -i)
   endif()
   add_test(NAME rdma.${class}
-           COMMAND ${PROJECT_SOURCE_DIR}/scripts/rdma-guest -c 4 -m 3 -t 900 ${clock}
+           COMMAND ${PROJECT_SOURCE_DIR}/scripts/rdma-guest ${processors} -m 3 -t 900
                    env LC_TEST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
                        PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support:${PROJECT_SOURCE_DIR}/tests/faults
                    python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/rdma_test.py ${class})
@@ -32,7 +32,7 @@ set_target_properties(fabric_client PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJEC
 target_include_directories(fabric_client PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(fabric_client PRIVATE latecomer fmt::fmt Threads::Threads ${CMAKE_DL_LIBS})
 
-foreach(class Software SoftwareLinks Verbs VerbsLinks)
+foreach(class Software Strangers SoftwareLinks Verbs VerbsLinks)
   set(machine)
   if(class MATCHES Verbs)
     set(machine ${PROJECT_SOURCE_DIR}/scripts/rdma-guest -c 4 -m 3 -t 900)

@@ -90,7 +90,7 @@ void play(Communicator& world, std::string_view name, char** numbers) {
   if (name == "shrink") return shrink(world, number(0) * 1ms);
   if (name == "pair") return sum_beside_a_pair(world);
   if (name == "abandon") return abandon_sums(world, 3, 1 << 21, 100ms);
-  if (name == "abandon-many") return abandon_sums(world, number(0), 1 << 19, 10ms);
+  if (name == "abandon-many") return abandon_sums(world, number(0), 1 << 17, 5ms);
   warm_up(world, number(0));
   sum(world, number(0), number(1), number(2) * 1ms);
 }

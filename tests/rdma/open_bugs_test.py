@@ -1,8 +1,10 @@
 """The open bugs of the libfabric transport. The classes named Verbs... run under scripts/rdma-guest."""
 
 import os
+import random
 import re
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -103,6 +105,25 @@ class Software(FabricTest):
             job.close()
 
 
+class Strangers(FabricTest):
+    provider, timeout_s = "udp;ofi_rxd", 20
+
+    @expected_to_fail
+    def test_garbage_at_the_providers_own_port_causes_no_error(self):
+        job = self.job(3, 3, "sums", 1, 100, 10)
+        sockets = self.output_of(run("ss", "-lunpH")).splitlines()
+        owner = f"pid={job.pid(0)},"
+        ports = [int(line.split()[3].split(":")[-1]) for line in sockets if owner in line]
+        self.assertTrue(ports, job)
+        garbage = random.Random(1)
+        with socket.socket(type=socket.SOCK_DGRAM) as stranger:
+            for port in ports * 200:
+                size = garbage.choice([8, 40, 100, 1400])
+                stranger.sendto(garbage.choice([garbage.randbytes(size), bytes(size)]), ("127.0.0.1", port))
+                time.sleep(0.0005)
+        job.promise_ends("ok", 3, seconds=10)
+
+
 class SoftwareLinks(ProgramTest):
     def keeps_promises(self, scenario, seed):
         if obstacle := netlab.why_unavailable():
@@ -130,6 +151,15 @@ class Verbs(FabricTest):
         within(SET_UP_S, lambda: not Path(f"/proc/{job.pid(0)}").exists())
         os.kill(job.pid(1), signal.SIGCONT)
         job.promise_ends("blames", 2, seconds=20)
+
+    def test_a_rank_that_is_paused_while_its_peer_is_killed_gets_the_error(self):
+        job = self.job(3, 3, "sums", 1, 1000000, 0, mishap="pause", timeout_s=20)
+        self.assertTrue(job.await_lines("STRUCK"), job)
+        time.sleep(0.5)  # For the peer to ask why nothing is acknowledged.
+        os.kill(job.pid(0), signal.SIGKILL)
+        within(SET_UP_S, lambda: not Path(f"/proc/{job.pid(0)}").exists())
+        os.kill(job.pid(1), signal.SIGCONT)
+        job.promise_ends("blames 0:", 2, seconds=30)
 
     def test_failed_communicators_give_back_their_locked_memory(self):
         job = self.job(2, 2, "abandon", timeout_s=20)

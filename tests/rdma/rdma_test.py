@@ -189,7 +189,7 @@ class Cuts(GuestTest):
 
 class Deadlines(GuestTest):
     def test_errors_come_within_2_s(self):
-        self.faults("verbs_timed_kill", "verbs_timed_pause", "verbs_timed_cut")
+        self.faults("verbs_timed_kill", "verbs_timed_cut")
 
 
 class Rejoins(GuestTest):

@@ -27,15 +27,20 @@ constexpr std::string_view kSharedMemory = "shm";
 
 // Debian's libfabric brings in libinfinipath, which takes these signals over as it loads and turns
 // them into exit(1).
-void* open_keeping_signals(const char* name) {
-  std::map<int, struct sigaction> actions;
-  for (const int signal : {SIGINT, SIGILL, SIGABRT, SIGBUS, SIGSEGV, SIGTERM}) {
-    ::sigaction(signal, nullptr, &actions[signal]);
+class KeptSignals {
+ public:
+  KeptSignals() {
+    for (const int signal : {SIGINT, SIGILL, SIGABRT, SIGBUS, SIGSEGV, SIGTERM})
+      ::sigaction(signal, nullptr, &actions_[signal]);
   }
-  void* handle = ::dlopen(name, RTLD_NOW | RTLD_LOCAL);
-  for (const auto& [signal, action] : actions) ::sigaction(signal, &action, nullptr);
-  return handle;
-}
+  KeptSignals(const KeptSignals&) = delete;
+  ~KeptSignals() {
+    for (const auto& [signal, action] : actions_) ::sigaction(signal, &action, nullptr);
+  }
+
+ private:
+  std::map<int, struct sigaction> actions_;
+};
 
 template <typename Function>
 void find_function(void* handle, const char* name, Function& function) {
@@ -49,12 +54,11 @@ bool machine_has_cards() {
 }
 
 // These are read once, when a provider is first asked for.
-void start_providers_for_cards(const Library& loaded) {
+void start_providers_for_cards(const Library& loaded, const PrivateProviders& plugins) {
   // The cache hears of unmapped memory by patching the C library. That displaces UCX's patch, and
   // misses allocators that have a munmap of their own. The card would then use the old pages.
   const TemporaryVariable no_cache("FI_MR_CACHE_MAX_COUNT", "0", /*overrides=*/true);
-  // A provider in a file of its own would be shared with the program's libfabric, cache and all.
-  const TemporaryVariable no_plugins("FI_PROVIDER_PATH", "/dev/null", /*overrides=*/true);
+  const TemporaryVariable own_plugins("FI_PROVIDER_PATH", plugins.path(), /*overrides=*/true);
   // A longer packet would be fetched by a remote read, or go in segments. rxm 1.17 loops for ever
   // if a connection ends between two of those.
   const TemporaryVariable buffer_bytes("FI_OFI_RXM_BUFFER_SIZE",
@@ -68,19 +72,20 @@ void start_providers_for_cards(const Library& loaded) {
 }
 
 Library load() {
-  void* handle = open_keeping_signals("libfabric.so.1");
-  if (handle == nullptr) {
+  const KeptSignals kept;
+  void* original = ::dlopen("libfabric.so.1", RTLD_NOW | RTLD_LOCAL);
+  if (original == nullptr) {
     throw Error(LC_ERR_STARTUP, fmt::format("cannot load libfabric: {}", ::dlerror()));
   }
   const bool has_cards = machine_has_cards();
-  if (has_cards) handle = open_private_copy(handle);
+  void* handle = has_cards ? open_private_copy(original) : original;
   Library loaded{};
   find_function(handle, "fi_getinfo", loaded.getinfo);
   find_function(handle, "fi_dupinfo", loaded.dupinfo);
   find_function(handle, "fi_freeinfo", loaded.freeinfo);
   find_function(handle, "fi_fabric", loaded.fabric);
   find_function(handle, "fi_strerror", loaded.strerror);
-  if (has_cards) start_providers_for_cards(loaded);
+  if (has_cards) start_providers_for_cards(loaded, PrivateProviders(original, handle));
   return loaded;
 }
 

@@ -6,10 +6,14 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <fstream>
 #include <iterator>
+#include <list>
 #include <span>
+#include <sstream>
+#include <vector>
 
 #include "base/error.hpp"
 #include "base/fd.hpp"
@@ -51,12 +55,50 @@ void set_apart(std::string& image) {
   }
 }
 
-std::string file_of(void* library) {
+// What it would look up in libfabric becomes an address in `copy`, which needs no looking up.
+void bind_to(void* copy, std::string& image) {
+  const auto& header = table_in<ElfW(Ehdr)>(image, 0, 1).front();
+  const auto sections = table_in<ElfW(Shdr)>(image, header.e_shoff, header.e_shnum);
+  const auto symbols = std::ranges::find(sections, SHT_DYNSYM, &ElfW(Shdr)::sh_type);
+  if (symbols == sections.end()) give_up("a provider has no table of symbols");
+  const char* names = &image[sections[symbols->sh_link].sh_offset];
+  const uint64_t count = symbols->sh_size / sizeof(ElfW(Sym));
+  for (auto& symbol : table_in<ElfW(Sym)>(image, symbols->sh_offset, count)) {
+    const char* name = names + symbol.st_name;
+    if (symbol.st_shndx != SHN_UNDEF || !std::string_view(name).starts_with("fi_")) continue;
+    symbol.st_shndx = SHN_ABS;
+    symbol.st_other = STV_HIDDEN;
+    symbol.st_value = reinterpret_cast<uintptr_t>(::dlsym(copy, name));
+  }
+}
+
+std::filesystem::path file_of(void* library) {
   link_map* loaded = nullptr;
   if (::dlinfo(library, RTLD_DI_LINKMAP, &loaded) != 0) give_up(::dlerror());
-  std::ifstream file(loaded->l_name, std::ios::binary);
-  if (!file) give_up(fmt::format("cannot read {}", loaded->l_name));
+  return loaded->l_name;
+}
+
+std::string image_of(const std::filesystem::path& path) {
+  std::ifstream file(path, std::ios::binary);
+  if (!file) give_up(fmt::format("cannot read {}", path.string()));
   return {std::istreambuf_iterator<char>(file), {}};
+}
+
+// Where libfabric would look. A leading @ only changes the order of preference.
+std::vector<std::filesystem::path> files_of_providers(void* original) {
+  const char* setting = ::getenv("FI_PROVIDER_PATH");
+  std::string folders = setting != nullptr ? setting : "";
+  if (folders.starts_with('@')) folders.erase(0, 1);
+  if (folders.empty()) folders = file_of(original).parent_path() / "libfabric";
+  std::vector<std::filesystem::path> files;
+  std::istringstream list(folders);
+  for (std::string folder; std::getline(list, folder, ':');) {
+    std::error_code absent;
+    for (const auto& file : std::filesystem::directory_iterator(folder, absent)) {
+      if (file.path().native().ends_with("-fi.so")) files.push_back(file);
+    }
+  }
+  return files;
 }
 
 // A debugger opens this path too, so it must not say "self". And the loader would return whatever
@@ -68,23 +110,60 @@ std::string path_of(const Fd& file) {
   return fmt::format("/proc/{}/fd/././{}", process.string(), file.get());
 }
 
-}  // namespace
-
-void* open_private_copy(void* original) {
-  if (void* copy = ::dlopen(kNameOfCopy, kHowToOpen | RTLD_NOLOAD)) return copy;
-  std::string image = file_of(original);
-  set_apart(image);
+// Returns its path. The file stays open for debuggers.
+std::string store(const std::string& image, const char* name) {
   if (image.size() > file_size_limit_bytes()) give_up("the limit on file size (ulimit -f) is low");
-  // It stays open for debuggers.
-  static Fd& file = *new Fd;
-  file = Fd(::memfd_create("libfabric.so.1", MFD_CLOEXEC));
+  static auto& files = *new std::list<Fd>;
+  Fd file(::memfd_create(name, MFD_CLOEXEC));
   if (!file || ::fchmod(file.get(), S_IRUSR | S_IWUSR) != 0 ||
       ::write(file.get(), image.data(), image.size()) != std::ssize(image)) {
     throw_errno(LC_ERR_STARTUP, "copy libfabric");
   }
-  void* copy = ::dlopen(path_of(file).c_str(), kHowToOpen);
+  return path_of(files.emplace_back(std::move(file)));
+}
+
+}  // namespace
+
+void* open_private_copy(void* original) {
+  if (void* copy = ::dlopen(kNameOfCopy, kHowToOpen | RTLD_NOLOAD)) return copy;
+  std::string image = image_of(file_of(original));
+  set_apart(image);
+  void* copy = ::dlopen(store(image, "libfabric.so.1").c_str(), kHowToOpen);
   if (copy == nullptr) give_up(::dlerror());
   return copy;
+}
+
+PrivateProviders::PrivateProviders(void* original, void* copy) {
+  try {
+    for (const auto& provider : files_of_providers(original)) add(provider, copy);
+  } catch (const std::filesystem::filesystem_error& error) {
+    remove_folder();
+    give_up(error.what());
+  } catch (...) {
+    remove_folder();
+    throw;
+  }
+}
+
+void PrivateProviders::add(const std::filesystem::path& provider, void* copy) {
+  // The libraries that it needs may be found only from its own folder. This does not start it.
+  if (::dlopen(provider.c_str(), kHowToOpen) == nullptr) return;
+  std::string image = image_of(provider);
+  set_apart(image);
+  bind_to(copy, image);
+  if (folder_.empty()) {
+    std::string folder = std::filesystem::temp_directory_path() / "latecomer-XXXXXX";
+    if (::mkdtemp(folder.data()) == nullptr) throw_errno(LC_ERR_STARTUP, "make " + folder);
+    folder_ = folder;
+  }
+  const std::filesystem::path link = folder_ / provider.filename();
+  if (!is_symlink(link))
+    std::filesystem::create_symlink(store(image, link.filename().c_str()), link);
+}
+
+void PrivateProviders::remove_folder() {
+  std::error_code ignored;
+  if (!folder_.empty()) std::filesystem::remove_all(folder_, ignored);
 }
 
 }  // namespace lc::net::fabric
