@@ -46,7 +46,7 @@ TEST_F(LockedMemory, StaysWithinItsLimitAmongAThousandNodes) {
   const uint64_t with_all = connect_each_to_next(kRanks - 1);
   std::cout << "Pinned KiB: " << unused / kKiB << " unused, " << with_two_peers / kKiB
             << " with 2 peers, " << with_all / kKiB << " with " << kRanks - 1 << '\n';
-  // The provider takes its buffers in slabs, of which these few peers fill only the first.
+  // To spare, since the provider's own buffers are for all peers together.
   constexpr uint64_t kBufferBytesForPeer = 32 * 1536;
   const uint64_t for_peer = (with_all - with_two_peers) / (kRanks - 3) + kBufferBytesForPeer;
   EXPECT_EQ(unused, 0);

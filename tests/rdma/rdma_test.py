@@ -51,6 +51,12 @@ class Transport(GuestTest):
         self.assertNotEqual(refused.returncode, 0)
         self.assertIn("(ulimit -l) is 8 MiB", refused.stdout + refused.stderr)
 
+    def test_an_endpoint_that_cannot_start_is_an_error(self):
+        self.set(FI_UNIVERSE_SIZE="1024")  # Soft-RoCE has no completion queue so long.
+        refused = run_job(2, 2, BIN / "example-allreduce")
+        self.assertEqual(refused.returncode, 1, refused.stderr)
+        self.assertIn("libfabric cannot enable the endpoint", refused.stdout + refused.stderr)
+
 
 class Registrations(GuestTest):
     def test_are_never_stale_and_leave_the_programs_libfabric_alone(self):

@@ -152,7 +152,8 @@ void Domain::open_endpoint() {
 }
 
 void Domain::enable() {
-  if (!std::exchange(enabled_, true)) require(fi_enable(endpoint_.get()), "enable the endpoint");
+  if (!enabled_) require(fi_enable(endpoint_.get()), "enable the endpoint");
+  enabled_ = true;
 }
 
 Bytes Domain::address() const {

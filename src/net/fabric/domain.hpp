@@ -23,8 +23,9 @@ class Domain {
   std::string_view core_provider() const;
   bool is_rxm_on_verbs() const;
   Bytes address() const;
-  // Before the endpoint is used.
+  // Before the endpoint is used. If this throws, using it would crash.
   void enable();
+  bool is_enabled() const { return enabled_; }
   std::unique_ptr<Region> register_memory(std::span<std::byte> bytes, Access access);
   bool binds_memory_to_endpoint() const { return has_mode(FI_MR_ENDPOINT); }
   void close_endpoint() {

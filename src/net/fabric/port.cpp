@@ -173,6 +173,7 @@ void Port::add_slab() {
 }
 
 bool Port::send(Route to, ByteView packet) {
+  if (!domain_.is_enabled()) return accepted(-FI_EOPBADSTATE, to, "send");
   fid_ep* from = domain_.sender();
   if (packet.size() <= most_injected_bytes_) {
     return accepted(tag_ ? fi_tinject(from, packet.data(), packet.size(), to.address, *tag_)
@@ -244,6 +245,7 @@ void Port::send_unsent_data() {
 }
 
 bool Port::progress() {
+  if (!domain_.is_enabled()) return false;
   post_receives();
   send_unsent_data();
   std::array<fi_cq_data_entry, kCompletionsPerProgress> entries;
@@ -309,7 +311,7 @@ void Port::complete_failed() {
 bool Port::sleep(Duration timeout, int other_fd) {
   std::array watched{pollfd{other_fd, POLLIN}, pollfd{-1, POLLIN}};
   fid* queue = &domain_.completions()->fid;
-  if (domain_.wait_fd() < 0 || !unsent_data_.empty() ||
+  if (!domain_.is_enabled() || domain_.wait_fd() < 0 || !unsent_data_.empty() ||
       wakes_since_completion_ >= kMaxWakesWithoutCompletion) {
     timeout = std::min(timeout, kBlindSleep);
   } else {
