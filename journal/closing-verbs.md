@@ -1,5 +1,7 @@
 # Closing an endpoint over verbs
 
+**Superseded** by [one receive queue for all peers](bugs/verbs-crashes-as-a-connection-ends.md), which needs no lingering.
+
 **Decision.** A transport that closes over verbs says goodbye and then lingers for 200 ms, whether or not its peers answer. It used to close as soon as each peer had said goodbye too. That
 crashed one job in 35 inside `lc_comm_free`, after every sum had been right.
 

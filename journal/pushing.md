@@ -88,7 +88,7 @@ sends for every 16 messages.
 ## What libfabric did
 | | |
 |---|---|
-| One receive queue for all peers (`FI_OFI_RXM_USE_SRX=1`; built as 5762c35) | It should have bounded locked memory and ended the crash below. But `verbs` then reports a write with data as an ordinary receive, and `rxm` parses whatever its buffer held before. The source is the same from 1.16 to 2.3. We now force it off. |
+| One receive queue for all peers (`FI_OFI_RXM_USE_SRX=1`; built as 5762c35) | It should have bounded locked memory and ended the crash below. But `verbs` then reports a write with data as an ordinary receive, and `rxm` parses whatever its buffer held before. The source is the same from 1.16 to 2.3. We forced it off, [until writes lost their data](bugs/verbs-crashes-as-a-connection-ends.md). |
 | `fi_close` on verbs | `rxm` frees a connection, reads its last completions, and posts new receives on it. Emptying the queue first leaves a race, and at the end of a job everybody is sending acknowledgements. So a closing transport says goodbye, its peers answer and fall silent, and it waits for that for up to 200 ms. That was [not enough](closing-verbs.md). |
 | `tcp;ofi_rxm`, `net;ofi_rxm` | They crash if a connection ends in the middle of a write with data. There the data follows in a packet, once the write has been delivered. |
 

@@ -27,5 +27,5 @@ grants every right. Importing a monitor that refuses to start turns the cache of
 Open MPI over libfabric's verbs gave right sums beside ours, in both orders of starting.
 
 **Cost.** 1.7 MB of memory and a descriptor in each process that uses libfabric on a machine with cards. A libfabric whose providers are
-separate files, such as Intel MPI's, no longer offers us any there. What our own registry forgets is now really registered again; that was not
+separate files, such as Intel MPI's, offered us none there, [until those were copied too](providers-in-files-not-found.md). What our own registry forgets is now really registered again; that was not
 timed, since we have only an emulated card.

@@ -13,4 +13,4 @@ the emulated machine did not open enough connections in time.
 **Cost.** Half a MiB more is locked, and the wire format has changed.
 
 **What is left.** The provider keeps a packet whose tag is wrong, so a flood of those uses up memory. `net;ofi_rxm` now keeps those with no tag too, about 10 KiB each, since receives that dropped them
-would bring its crash back. `net` was not affected, and `efa` and `cxi` were not tried: they use no tag.
+would bring its crash back. [So does verbs](verbs-crashes-as-a-connection-ends.md). `net` was not affected, and `efa` and `cxi` were not tried: they use no tag.

@@ -226,7 +226,7 @@ TEST_P(Push, ResumesAfterItsPeerHasLeftInTheMiddleOfAPacket) {
   }
   b->frames.clear();
   a->transport->send(1, Lane::kControl, Bytes(8), {});
-  EXPECT_TRUE(run_until([&] { return !b->frames.empty() && b->frames.back().from == 0; }));
+  EXPECT_TRUE(run_until([&] { return std::ranges::count(b->frames, 0U, &Frame::from) == 1; }));
 }
 
 TEST_P(Push, RegistersAgainWhatWasMappedAgain) {

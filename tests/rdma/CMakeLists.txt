@@ -26,13 +26,19 @@ endforeach()
 
 lc_program_tests(rdma machine_test.py Machine)
 
+add_test(NAME rdma.providers_ports
+         COMMAND env LC_TEST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
+                 PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support:${PROJECT_SOURCE_DIR}/tests/faults
+                 python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/providers_ports_test.py Strangers)
+set_tests_properties(rdma.providers_ports PROPERTIES LABELS "rdma;open-bugs" TIMEOUT 300)
+
 add_executable(fabric_client fabric_client.cpp mishaps.cpp)
 set_target_properties(fabric_client PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests
                                                ENABLE_EXPORTS ON)
 target_include_directories(fabric_client PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(fabric_client PRIVATE latecomer fmt::fmt Threads::Threads ${CMAKE_DL_LIBS})
 
-foreach(class Software Strangers SoftwareLinks Verbs VerbsLinks)
+foreach(class Software SoftwareLinks Verbs VerbsLinks)
   set(machine)
   if(class MATCHES Verbs)
     set(machine ${PROJECT_SOURCE_DIR}/scripts/rdma-guest -c 4 -m 3 -t 900)

@@ -1,10 +1,8 @@
 """The open bugs of the libfabric transport. The classes named Verbs... run under scripts/rdma-guest."""
 
 import os
-import random
 import re
 import signal
-import socket
 import subprocess
 import sys
 import time
@@ -103,25 +101,6 @@ class Software(FabricTest):
             job = self.job(6, 3, "shrink", 200, mishap="slow-accept")
             job.promise_ends("ok", 5, seconds=10)
             job.close()
-
-
-class Strangers(FabricTest):
-    provider, timeout_s = "udp;ofi_rxd", 20
-
-    @expected_to_fail
-    def test_garbage_at_the_providers_own_port_causes_no_error(self):
-        job = self.job(3, 3, "sums", 1, 100, 10)
-        sockets = self.output_of(run("ss", "-lunpH")).splitlines()
-        owner = f"pid={job.pid(0)},"
-        ports = [int(line.split()[3].split(":")[-1]) for line in sockets if owner in line]
-        self.assertTrue(ports, job)
-        garbage = random.Random(1)
-        with socket.socket(type=socket.SOCK_DGRAM) as stranger:
-            for port in ports * 200:
-                size = garbage.choice([8, 40, 100, 1400])
-                stranger.sendto(garbage.choice([garbage.randbytes(size), bytes(size)]), ("127.0.0.1", port))
-                time.sleep(0.0005)
-        job.promise_ends("ok", 3, seconds=10)
 
 
 class SoftwareLinks(ProgramTest):

@@ -278,9 +278,8 @@ void Port::complete(const fi_cq_data_entry& entry) {
   if (operation.kind == Operation::Kind::kReceive) {
     --operation.among->posted;
     const ByteView packet(operation.packet, std::min(entry.len, kPacketBytes));
-    data_goes_ != DataGoes::kWithIt&& packet.size() == sizeof(uint64_t)
-        ? client_->on_landed(WireReader(packet).get<uint64_t>())
-        : client_->on_packet(packet);
+    const bool is_data = data_goes_ != DataGoes::kWithIt && packet.size() == sizeof(uint64_t);
+    is_data ? client_->on_landed(WireReader(packet).get<uint64_t>()) : client_->on_packet(packet);
   } else if (operation.kind == Operation::Kind::kWrite) {
     if (data_goes_ == DataGoes::kOnceDelivered)
       unsent_data_.emplace_back(operation.to, operation.write_data);

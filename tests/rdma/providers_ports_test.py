@@ -1,0 +1,54 @@
+"""What a stranger can do at the ports that libfabric's providers open for themselves."""
+
+import contextlib
+import random
+import socket
+import struct
+import time
+import unittest
+
+from open_bugs import expected_to_fail, promise
+from open_bugs_test import FabricTest
+from programs import run
+
+
+class Strangers(FabricTest):
+    timeout_s = 20
+
+    def addresses(self, job, rank, kind):
+        owner = f"pid={job.pid(rank)},"
+        lines = self.output_of(run("ss", f"-l{kind}npH")).splitlines()
+        found = [line.split()[3].split(":") for line in lines if owner in line]
+        self.assertTrue(found, job)
+        return [(host, int(port)) for host, port in found]
+
+    @expected_to_fail
+    def test_garbage_causes_no_error(self):
+        self.provider = "udp;ofi_rxd"
+        job = self.job(3, 3, "sums", 1, 100, 10)
+        garbage = random.Random(1)
+        with socket.socket(type=socket.SOCK_DGRAM) as stranger:
+            for address in self.addresses(job, 0, "u") * 200:
+                size = garbage.choice([8, 40, 100, 1400])
+                stranger.sendto(garbage.choice([garbage.randbytes(size), bytes(size)]), address)
+                time.sleep(0.0005)
+        job.promise_ends("ok", 3, seconds=10)
+
+    @expected_to_fail
+    def test_one_who_shares_a_ranks_machine_is_sent_no_data(self):
+        job = self.job(2, 2, "sums", 32768, 1000000, 10)
+        strangers = []
+        for address in self.addresses(job, 0, "t"):
+            for _, port_of_peer in self.addresses(job, 1, "t"):
+                strangers.append(self.enterContext(socket.create_connection(address)))
+                # The net provider's request for a connection, from that port and another process.
+                strangers[-1].sendall(struct.pack(">BxH28x2xHI", 3, 8, port_of_peer, 1))
+        time.sleep(1)
+        for stranger in strangers:
+            with contextlib.suppress(OSError):
+                read = stranger.recv(1 << 20, socket.MSG_DONTWAIT)
+                promise(len(read) < 1000, f"a stranger was sent {len(read)} bytes")
+
+
+if __name__ == "__main__":
+    unittest.main()
