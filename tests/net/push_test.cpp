@@ -216,7 +216,7 @@ TEST_P(Push, ResumesAfterItsPeerHasLeftInTheMiddleOfAPacket) {
   for (JobRank rank = 2; rank < 6; ++rank) {
     Process& leaver = add(rank);
     leaver.transport->send(1, Lane::kControl, Bytes(8), {});
-    settle();
+    ASSERT_TRUE(run_until([&] { return leaver.transport->drained(); }));
     b->paused = true;
     for (int i = 0; i < 30; ++i) leaver.transport->send(1, Lane::kControl, Bytes(rank * 1100), {});
     run_for(100ms);

@@ -134,7 +134,7 @@ class Verbs(FabricTest):
     def test_a_rank_that_is_paused_while_its_peer_is_killed_gets_the_error(self):
         job = self.job(3, 3, "sums", 1, 1000000, 0, mishap="pause", timeout_s=20)
         self.assertTrue(job.await_lines("STRUCK"), job)
-        time.sleep(0.5)  # For the peer to ask why nothing is acknowledged.
+        job.await_lines("END", seconds=0.5)  # For the peer to ask why nothing is acknowledged.
         os.kill(job.pid(0), signal.SIGKILL)
         within(SET_UP_S, lambda: not Path(f"/proc/{job.pid(0)}").exists())
         os.kill(job.pid(1), signal.SIGCONT)
