@@ -202,10 +202,10 @@ TEST_P(Push, LateAfterTheReceiverHasClosedIsNotTaken) {
   EXPECT_TRUE(b->losses.empty());
 }
 
-// Over verbs, the provider answers every sixteenth packet with a credit. Here that packet is a
-// goodbye. If the credit comes during the close, as it did in two rounds of five, that crashes.
+// With a receive queue for each peer, rxm answers every sixteenth packet with a credit, and crashes
+// if that comes during the close.
 TEST_P(Push, ClosesSafelyJustAfterItsPeer) {
-  if (GetParam() != "libfabric:verbs") GTEST_SKIP() << "only verbs close in silence";
+  if (GetParam() != "libfabric:verbs") GTEST_SKIP() << "only verbs had such queues";
   for (JobRank rank = 2; rank < 22; rank += 2) {
     Process& last = add(rank);
     Process& first = add(rank + 1);
@@ -215,6 +215,25 @@ TEST_P(Push, ClosesSafelyJustAfterItsPeer) {
     std::this_thread::sleep_for(20ms);
     last.transport.reset();
   }
+}
+
+// The receiver has room for only some of the packets, which the provider may have cut into
+// segments.
+TEST_P(Push, ResumesAfterItsPeerHasLeftInTheMiddleOfAPacket) {
+  for (JobRank rank = 2; rank < 6; ++rank) {
+    Process& leaver = add(rank);
+    leaver.transport->send(1, Lane::kControl, Bytes(8), {});
+    ASSERT_TRUE(run_until([&] { return leaver.transport->drained(); }));
+    b->paused = true;
+    for (int i = 0; i < 30; ++i) leaver.transport->send(1, Lane::kControl, Bytes(rank * 1100), {});
+    run_for(100ms);
+    leaver.transport.reset();
+    b->paused = false;
+    run_for(100ms);
+  }
+  b->frames.clear();
+  a->transport->send(1, Lane::kControl, Bytes(8), {});
+  EXPECT_TRUE(run_until([&] { return std::ranges::count(b->frames, 0U, &Frame::from) == 1; }));
 }
 
 TEST_P(Push, RegistersAgainWhatWasMappedAgain) {

@@ -1,6 +1,7 @@
 """The library over RDMA verbs. Runs under scripts/rdma-guest, whose card is Soft-RoCE."""
 
 import os
+import re
 import sys
 import unittest
 from pathlib import Path
@@ -50,6 +51,12 @@ class Transport(GuestTest):
         self.assertNotEqual(refused.returncode, 0)
         self.assertIn("(ulimit -l) is 8 MiB", refused.stdout + refused.stderr)
 
+    def test_an_endpoint_that_cannot_start_is_an_error(self):
+        self.set(FI_UNIVERSE_SIZE="1024")  # Soft-RoCE has no completion queue so long.
+        refused = run_job(2, 2, BIN / "example-allreduce")
+        self.assertEqual(refused.returncode, 1, refused.stderr)
+        self.assertIn("libfabric cannot enable the endpoint", refused.stdout + refused.stderr)
+
 
 class Registrations(GuestTest):
     def test_are_never_stale_and_leave_the_programs_libfabric_alone(self):
@@ -66,6 +73,17 @@ class LateWrites(GuestTest):
     def test_spoil_no_answer(self):
         self.set(LATECOMER_PIECE_BYTES="32768")
         self.passing(run_job(4, 4, PROGRAMS / "late_write_test", "--gtest_brief=1"))
+
+
+class Failures(GuestTest):
+    def test_a_hundred_use_up_no_locked_memory(self):
+        output = self.output_of(run("prlimit", f"--memlock={256 << 20}", "setpriv", "--bounding-set=-ipc_lock",
+                                    LATECOMER, "run", "-n", 2, "--emulate-nodes", 2, "--bind", "none", "--",
+                                    PROGRAMS / "fabric_client", "abandon-many", 100, timeout_s=600))
+        self.assertRegex(output, r"(?s)END . ok.*END . ok")
+        kib = [int(figure) for figure in re.findall(r"VmPin:\s*(\d+)", output)]
+        self.assertEqual(len(kib), 100)
+        self.assertLess(kib[-1] - kib[0], 32 << 10, kib)
 
 
 class Collectives(GuestTest):
@@ -173,6 +191,11 @@ class Cuts(GuestTest):
         # With this seed, lone ranks free their library buffers and allocate them again. The card once went on
         # sending from the old pages.
         self.faults("verbs_cut", "verbs_cut_of_rdma_alone", seed=2)
+
+
+class Deadlines(GuestTest):
+    def test_errors_come_within_2_s(self):
+        self.faults("verbs_timed_kill", "verbs_timed_cut")
 
 
 class Rejoins(GuestTest):
