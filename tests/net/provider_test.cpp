@@ -116,6 +116,17 @@ TEST_P(Provider, IgnoresPacketsThatAreTooLongAndNeverFinished) {
   stranger.close_endpoint();
 }
 
+TEST_P(Provider, GivesUpAcknowledgingToAPeerThatHasLeft) {
+  connect(a, b, 1);
+  b.paused = true;
+  a.transport->send(1, Lane::kControl, Bytes(8), {});
+  run_for(50ms);
+  a.transport.reset();
+  b.paused = false;
+  run_for(200ms);
+  EXPECT_TRUE(run_until([&] { return b.transport->drained(); }, 10s));
+}
+
 // To the receiver, a body that has changed since its checksum was kept is one damaged on the way.
 TEST_P(Provider, DeliversNoDamagedBody) {
   Bytes bytes = pattern(9000, 1);

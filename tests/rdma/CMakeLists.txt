@@ -38,12 +38,8 @@ set_target_properties(fabric_client PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJEC
 target_include_directories(fabric_client PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(fabric_client PRIVATE latecomer fmt::fmt Threads::Threads ${CMAKE_DL_LIBS})
 
-foreach(test open_bugs.Software open_bugs.Verbs detours.Software detours.SoftwareLinks detours.VerbsLinks)
+foreach(test losses.Software losses.Verbs detours.Software detours.SoftwareLinks detours.VerbsLinks)
   string(REPLACE "." "_test.py;" file_and_class ${test})
-  set(labels rdma)
-  if(test MATCHES open_bugs)
-    list(APPEND labels open-bugs)
-  endif()
   set(machine)
   if(test MATCHES Verbs)
     set(machine ${PROJECT_SOURCE_DIR}/scripts/rdma-guest -c 4 -m 3 -t 900)
@@ -52,6 +48,6 @@ foreach(test open_bugs.Software open_bugs.Verbs detours.Software detours.Softwar
            COMMAND ${machine} env LC_TEST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
                    PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support:${PROJECT_SOURCE_DIR}/tests/faults
                    python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${file_and_class})
-  set_tests_properties(rdma.${test} PROPERTIES LABELS "${labels}" TIMEOUT 960 PROCESSORS 3
+  set_tests_properties(rdma.${test} PROPERTIES LABELS rdma TIMEOUT 960 PROCESSORS 3
                                                SKIP_RETURN_CODE 77)
 endforeach()

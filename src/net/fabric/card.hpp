@@ -95,8 +95,6 @@ class Card {
   virtual bool sleep(Duration timeout, int other_fd) = 0;
   // Afterwards the card touches no memory, whatever keys the peers still hold.
   virtual void close() = 0;
-  // If so, nothing may arrive while it closes.
-  virtual bool closes_only_in_silence() const { return false; }
   // If so, its regions must be dropped before it closes. Otherwise they should outlast that.
   virtual bool binds_regions() const { return false; }
 };

@@ -78,10 +78,6 @@ class Link {
   }
   // Every kStallCheckPeriod. Tidies up after traffic that has ceased.
   void tick();
-  // After this, nothing more goes to the card.
-  void fall_silent();
-  // Asks the peer to do the same. It is called again and again, in case the card has no room.
-  void say_goodbye();
   // Drops what has not been handed to the card, and half-filled places. The peer's grants stay, and
   // so does the outbox. A link that is closed is never used again.
   void close();
@@ -179,9 +175,7 @@ class Link {
   Allowance allowance_;  // The peer's.
   bool is_blocked_ = false;
   bool is_short_ = false;
-  bool is_mute_ = false;
   bool is_set_aside_ = false;
-  bool owes_goodbye_ = false;
   bool has_spoken_ = false;  // Since the last tick.
   uint8_t ticks_without_body_ = 0;
   uint32_t stalled_ticks_ = 0;

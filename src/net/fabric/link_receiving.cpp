@@ -23,7 +23,7 @@ bool advance(uint32_t& acknowledged, uint32_t told, uint32_t sent) {
 bool Link::handle_packet(const Parsed& parsed, ByteView packet, Receiver& receiver) {
   take_serial(parsed.header);
   if (!take_notes(parsed)) return false;
-  if (parsed.header.content <= Content::kGoodbye) return true;
+  if (parsed.header.content == Content::kNotesOnly) return true;
   if (!take_in_order(parsed, packet, receiver)) return false;
   if (packets_taken_ - packets_taken_told_ >= kPacketsPerAcknowledgement) send_notes();
   return true;
@@ -31,7 +31,7 @@ bool Link::handle_packet(const Parsed& parsed, ByteView packet, Receiver& receiv
 
 void Link::take_serial(const Header& header) {
   serials_taken_.add(header.serial);
-  if (header.content > Content::kGoodbye)
+  if (header.content != Content::kNotesOnly)
     last_serial_owed_ = std::max(last_serial_owed_, header.serial);
 }
 

@@ -123,7 +123,7 @@ void Link::write(const SlotGrant& slot, Header header, ByteView head, Body&& bod
 }
 
 void Link::post_write(const Card::Write& write) {
-  if (!is_mute_ && blocked_writes_.empty() && writes_at_card_ < kMostWritesAtCard &&
+  if (blocked_writes_.empty() && writes_at_card_ < kMostWritesAtCard &&
       station_.card.write(write)) {
     ++writes_at_card_;
     return station_.writes.prefetch_next();
@@ -210,7 +210,7 @@ void Link::seal(Composer& out, Header header, ByteView head, Checksum of_body) {
   header.from = station_.self;
   header.packets_taken = packets_taken_;
   header.head_bytes = head.size();
-  if (header.content > Content::kGoodbye) last_serial_awaited_ = header.serial;
+  if (header.content != Content::kNotesOnly) last_serial_awaited_ = header.serial;
   out.set_header(header);
   out.add(head);
   station_.seals.seal(peer(), out.bytes(), of_body);
@@ -224,7 +224,7 @@ void Link::seal_packet(Composer& packet, Header header, ByteView head, ByteView 
 }
 
 void Link::post_packet(ByteView packet) {
-  if (!is_mute_ && blocked_packets_.empty() && station_.card.send(route_, packet)) return;
+  if (blocked_packets_.empty() && station_.card.send(route_, packet)) return;
   blocked_packets_.emplace_back(packet.begin(), packet.end());
   add_backlog(std::ssize(packet));
   note_blocked();
@@ -233,7 +233,7 @@ void Link::post_packet(ByteView packet) {
 // ---- What is left for later ----
 
 void Link::note_blocked() {
-  if (!is_mute_ && !std::exchange(is_blocked_, true)) station_.blocked.push_back(this);
+  if (!std::exchange(is_blocked_, true)) station_.blocked.push_back(this);
 }
 
 bool Link::retry() {
@@ -269,7 +269,8 @@ void Link::acknowledge() {
 }
 
 void Link::tick() {
-  stalled_ticks_ = outbox_.empty() ? 0 : stalled_ticks_ + 1;
+  const bool waits = !outbox_.empty() || (!is_set_aside_ && !blocked_packets_.empty());
+  stalled_ticks_ = waits ? stalled_ticks_ + 1 : 0;
   if (!has_spoken_) acknowledge();
   has_spoken_ = false;
   if (!slots_.empty() && ++ticks_without_body_ >= kTicksUntilSlotsReturn) return_slots();
@@ -283,19 +284,6 @@ void Link::return_slots() {
     packet.add_note(SlotReturn{slot_of(slots_.back().ticket)});
   }
   send_notes(packet);
-}
-
-void Link::fall_silent() {
-  is_mute_ = true;
-  std::erase(station_.blocked, this);
-}
-
-void Link::say_goodbye() {
-  if (is_mute_ && !owes_goodbye_) return;
-  fall_silent();
-  Composer packet(station_.packet.data());
-  seal_packet(packet, {.content = Content::kGoodbye});
-  owes_goodbye_ = !station_.card.send(route_, packet.bytes());
 }
 
 void Link::set_aside() {

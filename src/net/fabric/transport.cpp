@@ -14,7 +14,6 @@ namespace lc::net::fabric {
 namespace {
 
 constexpr size_t kMostQueuedForExpress = 1024;
-constexpr Duration kLinger = std::chrono::milliseconds(200);
 // Reading the clock costs as much as a poll that finds nothing.
 constexpr uint32_t kPollsPerLookAtClock = 16;
 
@@ -26,27 +25,11 @@ FabricTransport::~FabricTransport() {
   try {
     drained();
     station_.retry_blocked();
-    if (card_started_ && card_->closes_only_in_silence()) await_silence();
   } catch (const std::exception&) {
     // They will find out.
   }
   if (card_->binds_regions()) station_.registry.close();
   card_->close();
-}
-
-// No answer could tell us that a peer has fallen silent, since the provider may reply to any packet
-// with one of its own, and so to the last. So we linger, as TCP does. A peer that has not read the
-// goodbye by then is dead or paused, and is silent too.
-void FabricTransport::await_silence() {
-  receiver_ = nullptr;
-  if (peers_.empty()) return;
-  for (const Time limit = monotonic_now() + kLinger; monotonic_now() < limit;) {
-    for (Peer& each : peers_) {
-      if (each.has_route) each.link.say_goodbye();
-    }
-    if (!card_->progress()) card_->sleep(kBlindSleep, -1);
-  }
-  for (int i = 0; i < kMaxProgressBeforeLoss && card_->progress(); ++i) continue;
 }
 
 // The detour's address, and then the card's.
@@ -86,7 +69,7 @@ FabricTransport::Peer& FabricTransport::add_peer(JobRank rank) {
   Peer& added = peers_.emplace_back(Peer{.link{route.value_or(Route{.peer = rank}), station_}});
   by_rank_.find_or_add(rank) = &added;
   if (!route) {
-    added.is_heard = added.has_route = false;
+    added.is_heard = false;
     lose(rank, "the peer uses another transport or provider");
   }
   return added;
@@ -196,7 +179,6 @@ void FabricTransport::on_packet(ByteView packet) {
   if (!parsed || !seals.is_body(station_.self, header, seals.checksum(parsed->rest)))
     return from->link.inbox().note_damage();
   receive(*from, [&] { return from->link.handle_packet(*parsed, packet, *receiver_); });
-  if (header.content == Content::kGoodbye) from->link.fall_silent();
 }
 
 void FabricTransport::prefetch_landed(uint64_t data) {

@@ -52,7 +52,6 @@ class FabricTransport final : public Transport, Card::Client, Detour::Client {
     bool has_sent = false;   // Since the last tick, either way.
     Link link;
 
-    bool has_route = true;
     bool has_stalled_over_tcp = false;
     uint32_t busy_ticks_on_detour = 0;
     std::string why_lost;
@@ -71,7 +70,6 @@ class FabricTransport final : public Transport, Card::Client, Detour::Client {
   void on_cut_off(JobRank peer) override { links_to_close_.insert(peer); }
 
   Transport& tcp() const { return detour_.tcp(); }
-  void await_silence();
   void start_card();
   Peer* find(JobRank rank) const {
     Peer* const* found = by_rank_.find(rank);

@@ -48,6 +48,8 @@ bool FabricTransport::check(Peer& each) {
   if (has_stalled) {
     link.reveal_lost_packets();
     link.set_aside();
+    // Only notes are stuck, so nothing else would find out that their receiver has gone.
+    if (link.outbox().empty()) detour_.greet(link.peer());
   }
   if (!link.is_set_aside()) return false;
   // At every tick, in case memory ran out.

@@ -17,9 +17,7 @@
 namespace lc::net::fabric {
 
 enum class Content : uint32_t {
-  // These two take no number.
-  kNotesOnly,
-  kGoodbye,  // The sender's last packet. Nothing is sent to it afterwards.
+  kNotesOnly,  // It takes no number.
   kPartOfHead,
   kFrame,
   kOffer,

@@ -1,4 +1,4 @@
-"""The open bugs of the libfabric transport. The classes named Verbs... run under scripts/rdma-guest."""
+"""What follows a loss over libfabric. The classes named Verbs... run under scripts/rdma-guest."""
 
 import os
 import signal
@@ -6,7 +6,7 @@ import unittest
 from pathlib import Path
 
 from fabric_jobs import SET_UP_S, FabricTest, within
-from open_bugs import expected_to_fail, promise
+from open_bugs import promise
 from soft_roce import TIMEOUT_S
 
 
