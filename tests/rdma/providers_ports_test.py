@@ -8,7 +8,7 @@ import time
 import unittest
 
 from open_bugs import expected_to_fail, promise
-from open_bugs_test import FabricTest
+from fabric_jobs import FabricTest
 from programs import run
 
 
