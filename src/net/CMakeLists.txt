@@ -5,7 +5,7 @@ find_library(LATECOMER_SODIUM NAMES libsodium.a sodium HINTS ${SODIUM_LIBRARY_DI
 lc_component(net
   SOURCES auth.cpp datagram_seal.cpp datagram_socket.cpp deferred_io.cpp
           endpoint.cpp express_lane.cpp frames.cpp handshake.cpp loss_counter.cpp path_test.cpp
-          poller.cpp send_throttle.cpp
+          packet_limit.cpp poller.cpp send_throttle.cpp
           socket.cpp tcp_address.cpp tcp_channel.cpp tcp_connector.cpp tcp_dialer.cpp tcp_relay.cpp
           tcp_transport.cpp
           tcp_transport_health.cpp transport.cpp rdma_cards.cpp transport_trial.cpp

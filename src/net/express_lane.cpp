@@ -13,6 +13,9 @@ constexpr int kMaxPacketsPerReceive = 64;
 // In place of the first head's size. The time of the ping follows.
 constexpr uint32_t kPing = UINT32_MAX;
 constexpr uint32_t kPong = UINT32_MAX - 1;
+// So do a lane and a Receipt after these.
+constexpr uint32_t kReceiptRequest = UINT32_MAX - 2;
+constexpr uint32_t kReceipt = UINT32_MAX - 3;
 
 }  // namespace
 
@@ -64,6 +67,14 @@ void ExpressLane::handle_packet(const DatagramSocket::Datagram& packet, Receiver
     send_probe(packet.from, kPong, pinged_at);
     return prober.on_ping(packet.from);
   }
+  if (kind == kReceipt || kind == kReceiptRequest) {
+    const ChannelId channel{packet.from,
+                            kReliableLanes[probe.get<uint8_t>() % kReliableLanes.size()]};
+    if (kind == kReceipt) return prober.on_receipt(channel, pinged_at, probe.get<Receipt>());
+    if (const auto receipt = prober.receipt_for(channel))
+      send_receipt(channel, kReceipt, pinged_at, *receipt);
+    return;
+  }
   WireReader in(packet.bytes);
   for (ByteView head = in.get_sized(); in.ok(); head = in.get_sized())
     receiver.on_frame(packet.from, head, {});
@@ -71,6 +82,16 @@ void ExpressLane::handle_packet(const DatagramSocket::Datagram& packet, Receiver
 
 void ExpressLane::ping(JobRank to, Time now, uint32_t packet_bytes) {
   send_probe(to, kPing, now, DatagramSocket::payload_bytes(packet_bytes));
+}
+
+void ExpressLane::ask_for_receipt(ChannelId channel, Time now) {
+  send_receipt(channel, kReceiptRequest, now, {});
+}
+
+void ExpressLane::send_receipt(ChannelId channel, uint32_t kind, Time asked_at, Receipt receipt) {
+  Bytes bytes;
+  WireWriter(bytes).put(kind, asked_at, static_cast<uint8_t>(channel.lane), receipt);
+  socket_.send(channel.peer, bytes);
 }
 
 void ExpressLane::send_probe(JobRank to, uint32_t kind, Time pinged_at, size_t least_bytes) {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include "net/channel_id.hpp"
 #include "net/datagram_socket.hpp"
+#include "net/receipt_watch.hpp"
 #include "net/transport.hpp"
 
 namespace lc::net {
@@ -15,6 +17,8 @@ class ExpressLane {
     virtual ~Prober() = default;
     virtual void on_ping(JobRank from) = 0;
     virtual void on_pong(JobRank from, Time pinged_at) = 0;
+    virtual std::optional<Receipt> receipt_for(ChannelId /*channel*/) { return std::nullopt; }
+    virtual void on_receipt(ChannelId /*channel*/, Time /*asked_at*/, Receipt /*receipt*/) {}
   };
 
   ExpressLane(const Settings& settings, uint32_t ip) : socket_(settings, ip) {}
@@ -30,6 +34,7 @@ class ExpressLane {
   bool receive(Receiver& receiver, Prober& prober);
   // Goes at once, in an IP packet of at least `packet_bytes`. The pong is always small.
   void ping(JobRank to, Time now, uint32_t packet_bytes = 0);
+  void ask_for_receipt(ChannelId channel, Time now);
 
  private:
   struct Packet {
@@ -39,6 +44,7 @@ class ExpressLane {
 
   Packet& packet_for(JobRank to, size_t bytes);
   void send_probe(JobRank to, uint32_t kind, Time pinged_at, size_t least_bytes = 0);
+  void send_receipt(ChannelId channel, uint32_t kind, Time asked_at, Receipt receipt);
   void handle_packet(const DatagramSocket::Datagram& packet, Receiver& receiver, Prober& prober);
 
   DatagramSocket socket_;

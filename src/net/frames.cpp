@@ -12,6 +12,14 @@ namespace {
 
 // Copying a body this small costs less than two more entries in a system call's vector.
 constexpr size_t kCopiedBodyBytes = 512;
+// Three packets, so that a part has a fair chance wherever a handshake has.
+constexpr size_t kPartBytes = 4 * kKiB;
+
+uint64_t parts_in(uint64_t bytes) { return bytes / kPartBytes + (bytes % kPartBytes != 0 ? 1 : 0); }
+
+std::span<std::byte> part_at(const Body& body, uint64_t offset) {
+  return body.bytes.subspan(offset, std::min(kPartBytes, body.bytes.size() - offset));
+}
 
 Checksum checksum_of_body(const Body& body) {
   if (body.bytes.empty()) return 0;
@@ -25,20 +33,12 @@ FramePrefix sealed(FramePrefix prefix) {
   return prefix;
 }
 
-// `copied` starts with the frame's prefix.
-void withdraw_if_changed(std::span<std::byte> copied, Body& body) {
-  auto prefix = WireReader(copied).get<FramePrefix>();
-  if (body.bytes.empty() || checksum_of(body.bytes) == prefix.body_checksum) return;
-  prefix.kind = FrameKind::kWithdrawn;
-  prefix.body_bytes = 0;
-  copy_bytes(bytes_of(sealed(prefix)), copied.data());
-  body = {};
-}
-
 bool is_sound(const FramePrefix& prefix) {
   return prefix.checksum == prefix.expected_checksum() && prefix.kind <= FrameKind::kResume &&
+         (prefix.in_parts == 0 || prefix.body_bytes <= INT64_MAX) &&
          prefix.head_bytes <= (prefix.is_data() ? kMaxHeadBytes : 0) &&
-         (prefix.kind == FrameKind::kData || prefix.body_bytes == 0);
+         (prefix.kind == FrameKind::kData || prefix.kind == FrameKind::kResume ||
+          prefix.body_bytes == 0);
 }
 
 }  // namespace
@@ -47,8 +47,11 @@ Checksum FramePrefix::expected_checksum() const {
   return checksum_of(bytes_of(*this).subspan(sizeof checksum));
 }
 
-FramePrefix resume_frame(uint64_t received) {
-  return sealed({.received = received, .kind = FrameKind::kResume});
+FramePrefix resume_frame(uint64_t received, Resume resume) {
+  return sealed({.body_bytes = resume.kept_bytes,
+                 .received = received,
+                 .kind = FrameKind::kResume,
+                 .short_packets = resume.short_packets});
 }
 
 void FrameQueue::push(ByteView head, Body body, FrameKind kind, uint64_t received) {
@@ -72,29 +75,59 @@ void FrameQueue::push(ByteView head, Body body, FrameKind kind, uint64_t receive
   bytes_ += frames_.back().bytes();
 }
 
+// Its methods return false once there is no room for more.
+class FrameQueue::Gatherer {
+ public:
+  Gatherer(std::span<iovec> pieces, size_t max_bytes, uint64_t skip)
+      : pieces_(pieces), max_bytes_(max_bytes), skip_(skip) {}
+
+  Gathered gathered() const { return gathered_; }
+
+  bool add(std::span<std::byte> bytes) {
+    const size_t skipped = std::min<uint64_t>(skip_, bytes.size());
+    skip_ -= skipped;
+    bytes = bytes.subspan(skipped, std::min(bytes.size() - skipped, max_bytes_ - gathered_.bytes));
+    if (bytes.empty()) return true;
+    if (bytes.data() != end_of_piece_) {
+      if (gathered_.pieces == pieces_.size()) return false;
+      pieces_[gathered_.pieces++] = {bytes.data(), 0};
+    }
+    pieces_[gathered_.pieces - 1].iov_len += bytes.size();
+    end_of_piece_ = bytes.data() + bytes.size();
+    gathered_.bytes += bytes.size();
+    return gathered_.bytes < max_bytes_;
+  }
+
+  bool add_body(Frame& frame) {
+    if (frame.part_checksums.empty()) return add(frame.body.bytes);
+    constexpr size_t kStride = kPartBytes + sizeof(Checksum);
+    size_t index = skip_ / kStride;
+    for (skip_ %= kStride; index < frame.part_checksums.size(); ++index) {
+      const uint64_t offset = frame.first_byte + index * kPartBytes;
+      const std::span<std::byte> part = part_at(frame.body, offset);
+      Checksum& checksum = frame.part_checksums[index];
+      if (checksum == kNoChecksum) checksum = checksum_of(part, offset);
+      if (!add(part) || !add(std::as_writable_bytes(std::span(&checksum, 1)))) return false;
+    }
+    return true;
+  }
+
+ private:
+  std::span<iovec> pieces_;
+  size_t max_bytes_;
+  uint64_t skip_;
+  Gathered gathered_;
+  const std::byte* end_of_piece_ = nullptr;
+};
+
 FrameQueue::Gathered FrameQueue::gather(std::span<iovec> pieces, size_t max_bytes) {
-  Gathered gathered;
+  Gatherer gatherer(pieces, max_bytes, next_written_);
   std::byte* copied = copied_.data() + copied_of_next_;
-  const std::byte* end_of_piece = nullptr;
-  uint64_t skip = next_written_;
   for (auto frame = frames_.begin() + static_cast<ptrdiff_t>(next_); frame != frames_.end();
        copied += frame++->copied_bytes) {
-    for (std::span<std::byte> part : {std::span(copied, frame->copied_bytes), frame->body.bytes}) {
-      const size_t skipped = std::min<uint64_t>(skip, part.size());
-      skip -= skipped;
-      part = part.subspan(skipped, std::min(part.size() - skipped, max_bytes - gathered.bytes));
-      if (part.empty()) continue;
-      if (part.data() != end_of_piece) {
-        if (gathered.pieces == pieces.size()) return gathered;
-        pieces[gathered.pieces++] = {part.data(), 0};
-      }
-      pieces[gathered.pieces - 1].iov_len += part.size();
-      end_of_piece = part.data() + part.size();
-      gathered.bytes += part.size();
-      if (gathered.bytes == max_bytes) return gathered;
-    }
+    if (!gatherer.add({copied, frame->copied_bytes}) || !gatherer.add_body(*frame)) break;
   }
-  return gathered;
+  return gatherer.gathered();
 }
 
 void FrameQueue::pop(size_t count) {
@@ -122,12 +155,26 @@ bool FrameQueue::acknowledge(uint64_t count) {
   return true;
 }
 
-void FrameQueue::rewind() {
+// A body that is under way is not read whole each time. If it has changed, the peer finds that out
+// at its end, and then keeps none of it.
+void FrameQueue::rewind(uint64_t kept_bytes) {
   next_ = next_written_ = bytes_ = 0;
   copied_of_next_ = copied_of_first_;
   std::span<std::byte> copied = std::span(copied_).subspan(copied_of_first_);
   for (Frame& frame : frames_) {
-    withdraw_if_changed(copied, frame.body);
+    auto prefix = WireReader(copied).get<FramePrefix>();
+    const ByteView body = frame.body.bytes;
+    frame.first_byte = kept_bytes < body.size() && body.size() > kPartBytes ? kept_bytes : 0;
+    kept_bytes = 0;
+    if (!body.empty() && frame.first_byte == 0 && checksum_of(body) != prefix.body_checksum) {
+      prefix.kind = FrameKind::kWithdrawn;
+      prefix.body_bytes = 0;
+      frame.body = {};
+    }
+    prefix.in_parts = frame.body.bytes.size() > kPartBytes;
+    frame.part_checksums.assign(prefix.in_parts ? parts_in(body.size() - frame.first_byte) : 0,
+                                kNoChecksum);
+    copy_bytes(bytes_of(sealed(prefix)), copied.data());
     copied = copied.subspan(frame.copied_bytes);
     bytes_ += frame.bytes();
   }
@@ -144,15 +191,39 @@ void FrameParser::call_receiver(Call call) {
   }
 }
 
-std::span<std::byte> FrameParser::body_room() const {
-  return body_.bytes.empty() ? body_.bytes : body_.bytes.last(body_missing_);
+std::span<std::byte> FrameParser::body_room() {
+  return (part_.empty() ? body_.bytes : std::span(part_)).last(body_room_bytes());
+}
+
+size_t FrameParser::body_room_bytes() const {
+  return !part_.empty() ? part_missing_ : body_.bytes.empty() ? 0 : body_missing_;
 }
 
 void FrameParser::body_arrived(size_t count, Receiver& receiver, std::optional<Checksum> checksum) {
   body_missing_ -= count;
-  if (body_missing_ > 0) return;
+  if (!part_.empty()) {
+    part_missing_ -= count;
+    damaged_ = part_missing_ == 0 && !take_part();
+  }
+  if (damaged_ || body_missing_ > 0) return;
+  kept_bytes_ = 0;
   damaged_ = !verify_body(checksum);
   if (!damaged_) end_frame(held_, receiver);
+}
+
+void FrameParser::begin_part() {
+  part_missing_ = part_at(body_, kept_bytes_).size() + sizeof(Checksum);
+  part_.resize(part_missing_);
+}
+
+bool FrameParser::take_part() {
+  const ByteView part = ByteView(part_).first(part_.size() - sizeof(Checksum));
+  const auto checksum = WireReader(ByteView(part_).last(sizeof(Checksum))).get<Checksum>();
+  if (checksum_of(part, kept_bytes_) != checksum) return false;
+  copy_bytes(part, part_at(body_, kept_bytes_).data());
+  kept_bytes_ += part.size();
+  if (body_missing_ > 0) begin_part();
+  return true;
 }
 
 // In one pass, since a body fits in the cache that it has just been written to.
@@ -172,15 +243,16 @@ bool FrameParser::feed(ByteView bytes, Receiver& receiver) {
 
 void FrameParser::restart() {
   damage_untold_ |= std::exchange(damaged_, false);
-  feedback_.resumed = false;
+  feedback_.resumed.reset();
   forget_frame();
 }
 
 FrameParser::Feedback FrameParser::take_feedback() { return std::exchange(feedback_, {}); }
 
 ByteView FrameParser::feed_body(ByteView bytes, Receiver& receiver) {
-  const size_t count = std::min<uint64_t>(bytes.size(), body_missing_);
-  if (!body_.bytes.empty()) std::memcpy(body_room().data(), bytes.data(), count);
+  const std::span<std::byte> room = body_room();
+  const size_t count = std::min<uint64_t>(bytes.size(), room.empty() ? body_missing_ : room.size());
+  if (!room.empty()) std::memcpy(room.data(), bytes.data(), count);
   body_arrived(count, receiver);
   return bytes.subspan(count);
 }
@@ -209,7 +281,7 @@ void FrameParser::take_prefix(ByteView bytes, Receiver& receiver) {
   feedback_.received = std::max(feedback_.received, prefix_->received);
   feedback_.wants_acknowledgement |= prefix_->kind == FrameKind::kAcknowledgementRequest;
   if (prefix_->kind == FrameKind::kResume) {
-    feedback_.resumed = true;
+    feedback_.resumed = {prefix_->body_bytes, prefix_->short_packets != 0};
     forget_frame();
   } else if (prefix_->head_bytes == 0) {
     take_head({}, receiver);
@@ -219,12 +291,22 @@ void FrameParser::take_prefix(ByteView bytes, Receiver& receiver) {
 void FrameParser::take_head(ByteView head, Receiver& receiver) {
   damaged_ = checksum_of(head, received_) != prefix_->head_checksum;
   if (damaged_) return;
-  body_missing_ = prefix_->body_bytes;
-  if (body_missing_ == 0) return end_frame(head, receiver);
+  const bool in_parts = prefix_->in_parts != 0;
+  if (!in_parts || body_.bytes.size() != prefix_->body_bytes) kept_bytes_ = 0;
+  if (kept_bytes_ == 0) body_ = {};
+  if (prefix_->body_bytes == 0) return end_frame(head, receiver);
   if (held_.empty()) WireWriter(held_).put_raw(head);
-  call_receiver([&] { body_ = receiver.place_body(from_, head, body_missing_); });
-  if (body_.bytes.size() >= body_missing_) {
-    body_.bytes = body_.bytes.first(body_missing_);
+  if (kept_bytes_ == 0) call_receiver([&] { place_body(head, receiver); });
+  body_missing_ = prefix_->body_bytes - kept_bytes_;
+  if (!in_parts) return;
+  body_missing_ += parts_in(body_missing_) * sizeof(Checksum);
+  if (!body_.bytes.empty()) begin_part();
+}
+
+void FrameParser::place_body(ByteView head, Receiver& receiver) {
+  body_ = receiver.place_body(from_, head, prefix_->body_bytes);
+  if (body_.bytes.size() >= prefix_->body_bytes) {
+    body_.bytes = body_.bytes.first(prefix_->body_bytes);
   } else {
     body_ = {};
   }
@@ -250,8 +332,9 @@ void FrameParser::end_frame(ByteView head, Receiver& receiver) {
 void FrameParser::forget_frame() {
   prefix_.reset();
   held_.clear();
-  body_ = {};
+  if (kept_bytes_ == 0) body_ = {};
   body_missing_ = 0;
+  part_.clear();
 }
 
 }  // namespace lc::net

@@ -11,6 +11,10 @@
 // each end, which says the same, and the stream goes on from there: each frame is delivered once.
 // Bodies are kept by reference. One whose memory has been reused meanwhile, as after a failed
 // collective, no longer has its checksum, and only its head is sent again.
+//
+// A long body that is sent again goes in *parts*, each followed by a checksum of its own. The
+// receiver keeps those that were right, and its resume frame says how many bytes that is. So a body
+// of any length gets through a path on which connections are short-lived.
 
 #include <sys/uio.h>
 
@@ -20,7 +24,7 @@
 
 namespace lc::net {
 
-enum class FrameKind : uint32_t {
+enum class FrameKind : uint16_t {
   kData,
   kWithdrawn,  // Data that has lost its body.
   // The rest are nothing but a prefix.
@@ -33,16 +37,22 @@ struct FramePrefix {
   Checksum checksum = 0;  // Of the other fields.
   Checksum head_checksum = 0;
   Checksum body_checksum = 0;
-  uint64_t body_bytes = 0;
-  uint64_t received = 0;  // Frames of the other direction.
+  uint64_t body_bytes = 0;  // In a resume frame: those kept of the next body.
+  uint64_t received = 0;    // Frames of the other direction.
   uint32_t head_bytes = 0;
   FrameKind kind = FrameKind::kData;
+  uint8_t in_parts = 0;       // The body is, and starts after the bytes that were kept.
+  uint8_t short_packets = 0;  // In a resume frame: its sender has a PacketLimit.
 
   Checksum expected_checksum() const;
   bool is_data() const { return kind < FrameKind::kAcknowledgement; }
 };
 
-FramePrefix resume_frame(uint64_t received);
+struct Resume {
+  uint64_t kept_bytes = 0;
+  bool short_packets = false;
+};
+FramePrefix resume_frame(uint64_t received, Resume resume = {});
 
 // The part of a stream that has not been acknowledged yet.
 class FrameQueue {
@@ -70,16 +80,24 @@ class FrameQueue {
   bool acknowledge(uint64_t count);
   // Whether the peer may have any of what is kept.
   bool in_flight() const { return next_ > 0 || next_written_ > 0; }
-  // Goes back to the first frame that has not been acknowledged.
-  void rewind();
+  // Goes back to the first frame that has not been acknowledged, of whose body the peer has
+  // `kept_bytes`.
+  void rewind(uint64_t kept_bytes = 0);
 
  private:
   struct Frame {
     size_t copied_bytes;  // In `copied_`: the prefix, the head, and a small body.
     Body body;            // A large one.
+    // If that goes in parts: where they start, and their checksums as far as they are known.
+    uint64_t first_byte = 0;
+    std::vector<Checksum> part_checksums;
 
-    uint64_t bytes() const { return copied_bytes + body.bytes.size(); }
+    uint64_t bytes() const {
+      return copied_bytes + body.bytes.size() - first_byte +
+             part_checksums.size() * sizeof(Checksum);
+    }
   };
+  class Gatherer;
 
   std::deque<Frame> frames_;
   uint64_t acknowledged_ = 0;
@@ -98,9 +116,10 @@ class FrameParser {
 
   // Where the stream's next bytes belong, if they are part of a body. Reading straight into it
   // saves a copy.
-  std::span<std::byte> body_room() const;
+  std::span<std::byte> body_room();
+  size_t body_room_bytes() const;
   ByteView body() const { return body_.bytes; }
-  // More than the room, if the body is being skipped.
+  // More than the room, if the body is being skipped or comes in parts.
   uint64_t body_missing() const { return body_missing_; }
   // Says that the next `count` bytes were put in body_room(), or were skipped. If they complete
   // the body, the caller may have computed its `checksum`.
@@ -111,8 +130,9 @@ class FrameParser {
   bool broken() const { return damaged_ || refused_; }
   // The receiver threw, so it may have acted on a part of a frame. That cannot be mended.
   bool refused() const { return refused_; }
-  // Forgets the unfinished or damaged frame, for a new connection.
+  // Forgets the unfinished or damaged frame, for a new connection, but keeps its good parts.
   void restart();
+  uint64_t kept_bytes() const { return kept_bytes_; }
 
   uint64_t received() const { return received_; }
   // What `received` was after the latest frame of data.
@@ -121,7 +141,7 @@ class FrameParser {
   // What the prefixes have said.
   struct Feedback {
     uint64_t received = 0;
-    bool resumed = false;
+    std::optional<Resume> resumed;
     bool wants_acknowledgement = false;
   };
   // Since the last call.
@@ -132,6 +152,9 @@ class FrameParser {
   ByteView feed_head(ByteView bytes, Receiver& receiver);
   void take_prefix(ByteView bytes, Receiver& receiver);
   void take_head(ByteView head, Receiver& receiver);
+  void place_body(ByteView head, Receiver& receiver);
+  void begin_part();
+  bool take_part();
   bool verify_body(std::optional<Checksum> checksum);
   template <typename Call>
   void call_receiver(Call call);
@@ -150,6 +173,10 @@ class FrameParser {
   Bytes held_;  // The prefix or the head, when it must outlast a call to feed.
   Body body_;   // Empty if the body is being skipped.
   uint64_t body_missing_ = 0;
+
+  Bytes part_;  // With its checksum. Empty unless the body comes in parts.
+  size_t part_missing_ = 0;
+  uint64_t kept_bytes_ = 0;  // While there are any, `body_` outlasts its connection.
 };
 
 }  // namespace lc::net

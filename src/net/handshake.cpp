@@ -3,9 +3,17 @@
 namespace lc::net {
 namespace {
 
-constexpr uint64_t kMagic = 0x33'70'63'74'65'74'61'4c;  // "Latetcp3"
+constexpr uint64_t kMagic = 0x34'70'63'74'65'74'61'4c;  // "Latetcp4"
 
 }  // namespace
+
+// With a proxy between them the ends rightly differ a little.
+bool has_sound_window_scales(int socket, const Challenge& challenge) {
+  constexpr uint64_t kTolerance = 3;
+  const WindowScales here = window_scales(socket);
+  const WindowScales there = challenge.scales;
+  return here.peers + kTolerance >= there.own && there.peers + kTolerance >= here.own;
+}
 
 Challenge Handshake::challenge() { return {kMagic, random_nonce()}; }
 
@@ -32,14 +40,10 @@ Welcome Handshake::welcome(const Hello& hello) const {
 }
 
 std::optional<Hello> Handshake::hello(const Challenge& challenge, ChannelId channel,
-                                      std::optional<JobRank> relay, uint16_t padding_bytes) const {
+                                      std::optional<JobRank> relay) const {
   if (challenge.magic != kMagic) return std::nullopt;
-  Hello hello{self_,
-              channel.peer,
-              relay.value_or(channel.peer),
-              static_cast<uint16_t>(channel.lane),
-              padding_bytes,
-              random_nonce()};
+  Hello hello{self_, channel.peer, relay.value_or(channel.peer),
+              static_cast<uint32_t>(channel.lane), random_nonce()};
   hello.mac = hello_mac(challenge, hello);
   return hello;
 }

@@ -9,8 +9,6 @@
 //
 // With a *relay*, the first handshake is with the relay, in a Hello that names it as the way to the
 // peer. What follows its Welcome is the peer's own Challenge.
-//
-// A Hello may be followed by *padding*. Then it is answered only if the path carries long packets.
 
 #include <optional>
 
@@ -26,18 +24,18 @@ struct Challenge {
   WindowScales scales{};  // At the acceptor's end.
 };
 
+// After a damaged SYN or SYN-ACK, one end may take a window of 64 KiB for one of 64 bytes, for
+// good. Whoever opened a connection asks this of the first Challenge that comes on it.
+bool has_sound_window_scales(int socket, const Challenge& challenge);
+
 struct Hello {
   JobRank from;
   JobRank to;
   JobRank via;  // A relay, or else the same as `to`.
-  uint16_t lane;
-  uint16_t padding_bytes;
+  uint32_t lane;
   Nonce nonce;
   Mac mac;
 };
-
-inline constexpr uint32_t kIpAndTcpHeaderBytes = 40;
-inline constexpr uint16_t kMostPaddingBytes = 9000;  // Fills a jumbo frame.
 
 struct Welcome {
   Mac mac;
@@ -56,8 +54,7 @@ class Handshake {
 
   // The dialer's part.
   std::optional<Hello> hello(const Challenge& challenge, ChannelId channel,
-                             std::optional<JobRank> relay = std::nullopt,
-                             uint16_t padding_bytes = 0) const;
+                             std::optional<JobRank> relay = std::nullopt) const;
   bool check_welcome(const Hello& hello, const Welcome& answer) const;
 
  private:

@@ -7,8 +7,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kLongestPromptTrip = 100ms;
-constexpr Duration kShortPeriod = 20ms;
+// What a prompt pong may take beyond the usual.
+constexpr Duration kLeeway = 100ms;
+constexpr Duration kLongestUsualTrip = 500ms;
 constexpr Duration kLongPeriod = 50ms;
 // Outlasts any gap in the datagrams that the heartbeats do.
 constexpr Duration kPromptMemory = 1s;
@@ -16,14 +17,15 @@ constexpr Duration kPromptMemory = 1s;
 // On a path that treats both alike, so many pongs and no SYN-ACK in over a second have a chance of
 // under 1%, and of under 10^-6 unless it loses more than half of all packets each way.
 constexpr uint32_t kPongsAgainstSyns = 6;
-// Of each length. Long packets may get a far smaller share of a full queue than small ones.
-constexpr uint32_t kPingsAgainstHandshake = 16;
+// A slow path has had fewer tries in that second, so the pongs alone must be that unlikely.
+constexpr uint32_t kSlowPongsAgainstSyns = 13;
+constexpr uint32_t kPongsAgainstHandshake = 32;
 constexpr uint32_t kAnsweredPerLost = 7;
 
 }  // namespace
 
 PathTest::Ping PathTest::begin_ping(Time now, bool shaking_hands) {
-  for (; !unanswered_.empty() && now - unanswered_.front().first > kLongestPromptTrip;
+  for (; !unanswered_.empty() && now - unanswered_.front().first > longest_prompt_trip();
        unanswered_.pop_front()) {
     ++count(unanswered_.front().second).lost;
   }
@@ -32,41 +34,37 @@ PathTest::Ping PathTest::begin_ping(Time now, bool shaking_hands) {
     std::erase_if(unanswered_, [](const auto& ping) { return ping.second == Ping::kWithSyn; });
   }
   if (!is_prompt(now)) return Ping::kAlone;
-  long_is_next_ = !long_is_next_;
-  const Ping ping = !shaking_hands ? Ping::kWithSyn : long_is_next_ ? Ping::kLong : Ping::kSmall;
-  unanswered_.emplace_back(now, ping);
-  return ping;
+  return unanswered_.emplace_back(now, shaking_hands ? Ping::kWithHandshake : Ping::kWithSyn)
+      .second;
 }
 
 Duration PathTest::period(Time now) const {
-  return is_prompt(now) ? std::clamp(round_trip_ / 2, kShortPeriod, kLongPeriod) : kLongPeriod;
+  return is_prompt(now) ? longest_prompt_trip() / int64_t{kOpenSyns} : kLongPeriod;
 }
 
 void PathTest::handle_pong(Time pinged_at, Time now) {
-  if (now - pinged_at > kLongestPromptTrip) {
+  const Duration trip = now - pinged_at;
+  if (trip > (usual_trip_ ? longest_prompt_trip() : kLongestUsualTrip)) {
     *this = {};
     return;
   }
   prompt_at_ = now;
-  round_trip_ = now - pinged_at;
+  usual_trip_ = std::min(trip, usual_trip_.value_or(trip));
   const auto ping = std::ranges::find(unanswered_, pinged_at, &std::pair<Time, Ping>::first);
   if (ping == unanswered_.end()) return;
   ++count(ping->second).answered;
   unanswered_.erase(ping);
 }
 
-PathTest::Finding PathTest::finding() const {
-  if (count(Ping::kWithSyn).answered >= kPongsAgainstSyns) return Finding::kTcpIsBlocked;
-  const auto passes = [&](Ping ping) {
-    return count(ping).answered >=
-           std::max(kPingsAgainstHandshake, kAnsweredPerLost * count(ping).lost);
-  };
-  if (!passes(Ping::kSmall)) return Finding::kNone;
-  if (passes(Ping::kLong)) return Finding::kTcpIsBlocked;
-  const auto [answered, lost] = count(Ping::kLong);
-  return answered == 0 && lost >= kPingsAgainstHandshake ? Finding::kMtuIsTooSmall : Finding::kNone;
+bool PathTest::is_tcp_blocked() const {
+  const bool slow = usual_trip_ > kLeeway / 2;
+  const auto [answered, lost] = count(Ping::kWithHandshake);
+  return count(Ping::kWithSyn).answered >= (slow ? kSlowPongsAgainstSyns : kPongsAgainstSyns) ||
+         answered >= std::max(kPongsAgainstHandshake, kAnsweredPerLost * lost);
 }
 
 bool PathTest::is_prompt(Time now) const { return now - prompt_at_ < kPromptMemory; }
+
+Duration PathTest::longest_prompt_trip() const { return usual_trip_.value_or(0s) + kLeeway; }
 
 }  // namespace lc::net

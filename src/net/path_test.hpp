@@ -6,14 +6,15 @@
 //
 // - A SYN is like a small ping. If several pings were answered and the SYNs sent with them were
 //   not, TCP is blocked. Lost pings count for nothing, so heavy loss only adds a few tries.
-// - A handshake carries a packet as long as those that are held up. While it is stuck, small pings
-//   take turns with pings of that length. If the small ones are answered and no long one is, the
-//   MTU is too small. If both are, TCP is blocked. Anything between is a full queue.
+// - While a handshake is stuck, the pings are as long as its packets. If nearly all of many are
+//   answered, TCP is blocked.
 //
-// A pong that is not prompt shows a queue or a starved core, and the comparison begins again.
+// The *usual* round trip is the shortest of the test. A pong that takes much longer is not
+// *prompt*: it shows a growing queue or a starved core, and the comparison begins again.
 
 #include <array>
 #include <deque>
+#include <optional>
 
 #include "base/types.hpp"
 
@@ -21,8 +22,9 @@ namespace lc::net {
 
 class PathTest {
  public:
-  enum class Ping : uint8_t { kAlone, kWithSyn, kSmall, kLong };
-  enum class Finding : uint8_t { kNone, kTcpIsBlocked, kMtuIsTooSmall };
+  enum class Ping : uint8_t { kAlone, kWithSyn, kWithHandshake };
+  // So many of the latest SYNs must be kept open, or one could be dropped before its answer is due.
+  static constexpr size_t kOpenSyns = 5;
 
   // Which ping is to go now, given whether the latest dial has got as far as its handshake.
   Ping begin_ping(Time now, bool shaking_hands);
@@ -33,7 +35,7 @@ class PathTest {
   // A dial was answered, but with a refusal.
   void handle_refusal() { ++count(Ping::kWithSyn).answered; }
 
-  Finding finding() const;
+  bool is_tcp_blocked() const;
 
  private:
   struct Count {
@@ -44,12 +46,12 @@ class PathTest {
   Count& count(Ping ping) { return counts_[static_cast<size_t>(ping)]; }
   const Count& count(Ping ping) const { return counts_[static_cast<size_t>(ping)]; }
   bool is_prompt(Time now) const;
+  Duration longest_prompt_trip() const;
 
   std::deque<std::pair<Time, Ping>> unanswered_;
-  std::array<Count, 4> counts_;
+  std::array<Count, 3> counts_;
   Time prompt_at_ = -kNever / 2;
-  Duration round_trip_{0};
-  bool long_is_next_ = false;
+  std::optional<Duration> usual_trip_;
 };
 
 }  // namespace lc::net

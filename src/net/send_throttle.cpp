@@ -34,11 +34,11 @@ uint64_t per_second(uint64_t bytes, Duration time) { return bytes * 1s / time; }
 
 }  // namespace
 
-bool SendThrottle::regulate(int socket, Time now) {
+bool SendThrottle::regulate(int socket, Time now, size_t most_packet_bytes) {
   tcp_info info{};
   socklen_t size = sizeof info;
   ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
-  const uint64_t packet_bytes = info.tcpi_snd_mss;
+  const uint64_t packet_bytes = std::min<uint64_t>(info.tcpi_snd_mss, most_packet_bytes);
   const uint32_t delivered =
       info.tcpi_delivered - std::exchange(delivered_packets_, info.tcpi_delivered);
   const uint32_t in_flight =

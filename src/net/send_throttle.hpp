@@ -28,7 +28,7 @@ class SendThrottle {
 
   // To be called every kStallCheckPeriod while bytes are outstanding. Returns whether the socket
   // now waits only for its limit, and so is owed no answer.
-  bool regulate(int socket, Time now);
+  bool regulate(int socket, Time now, size_t most_packet_bytes = SIZE_MAX);
 
   // The same without the socket.
   void observe(Time now, const Sample& sample);

@@ -12,7 +12,6 @@
 
 #include "base/clock.hpp"
 #include "net/auth.hpp"
-#include "net/handshake.hpp"
 #include "net/socket.hpp"
 
 namespace lc::net {
@@ -23,6 +22,12 @@ constexpr size_t kTurnBytes = 512 * kKiB;
 constexpr size_t kMaxPiecesPerWrite = 128;
 // Less is not worth passing to another core.
 constexpr size_t kLeastDeferredBytes = 16 * kKiB;
+constexpr size_t kShortPacketsPerTurn = 32;
+// Of IP and TCP, with timestamps.
+constexpr uint32_t kUsualHeaderBytes = 52;
+constexpr uint32_t kJumboFrameBytes = 9000;
+// Rare damage or resets seldom strike the first part twice in a row.
+constexpr uint32_t kFruitlessResumes = 2;
 
 // A peer that only sends is acknowledged after this much, which bounds what it keeps.
 constexpr uint64_t kMostUntoldBytes = kMiB;
@@ -67,6 +72,10 @@ Duration answer_time(const tcp_info& info) {
 // The machine of a reader that is merely paused answers every probe of its closed window.
 bool awaits_answer(const tcp_info& info) { return info.tcpi_unacked > 0 || info.tcpi_probes > 0; }
 
+bool is_window_closed(const tcp_info& info) {
+  return info.tcpi_unacked == 0 && info.tcpi_backoff > 0;
+}
+
 }  // namespace
 
 void TcpChannel::attach(Poller& poller, Fd socket, bool relayed, Time now) {
@@ -75,7 +84,9 @@ void TcpChannel::attach(Poller& poller, Fd socket, bool relayed, Time now) {
   try_socket_option(socket.get(), IPPROTO_TCP, kMaxRetransmitOption, kMaxRetransmitMs);
   try_socket_option(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, kKernelTimeoutMs);
   // A new socket has room for this. If it fails, so does the next read.
-  const bool was_reset = send_some(socket.get(), bytes_of(resume_frame(parser_.received()))) < 0;
+  const FramePrefix opening =
+      resume_frame(parser_.received(), {parser_.kept_bytes(), limit_.is_short()});
+  const bool was_reset = send_some(socket.get(), bytes_of(opening)) < 0;
   connection_.emplace(poller, std::move(socket), id_.packed());
   connection_->relayed = relayed;
   connection_->was_reset = was_reset;
@@ -95,6 +106,11 @@ void TcpChannel::disconnect(Time now) {
       data_unacknowledged() || parser_.broken() ? failed_attempts() : FailedAttempts{};
   if (failed_attempts_.connections++ == 0) failed_attempts_.since = now;
   data_moved_then_ = data_moved();
+  // Short packets are to blame only if not even one of them has arrived.
+  if (connection_->held_up &&
+      (!limit_.is_short() || connection_->progress_bytes < limit_.payload_bytes())) {
+    limit_.step_down(now);
+  }
   reset_on_close(socket());
   connection_.reset();
   parser_.restart();
@@ -102,7 +118,8 @@ void TcpChannel::disconnect(Time now) {
 }
 
 uint64_t TcpChannel::data_moved() const {
-  return std::min(queue_.acknowledged(), pushed_at_last_data_) + data_received();
+  return std::min(queue_.acknowledged(), pushed_at_last_data_) + resumed_at_.second +
+         data_received() + parser_.kept_bytes();
 }
 
 void TcpChannel::queue(ByteView head, Body body) {
@@ -142,11 +159,24 @@ void TcpChannel::await_answer(Time now) {
   if (!std::exchange(needs_checks_, true)) clock_.restart(now);
 }
 
+// MSG_EOR keeps the kernel from joining writes. Unlike a small MSS it can be undone, and it also
+// gets past a filter that sees packets before the card has cut them up.
 TcpChannel::Moved TcpChannel::write(Time now) {
+  if (!sends_short_packets()) return write_once(kTurnBytes, 0, now);
+  Moved total;
+  for (size_t packets = 0; packets < kShortPacketsPerTurn; ++packets) {
+    const Moved moved = write_once(limit_.payload_bytes(), MSG_EOR, now);
+    total = {total.bytes + moved.bytes, moved.end};
+    if (moved.end != nullptr || !can_write()) break;
+  }
+  return total;
+}
+
+TcpChannel::Moved TcpChannel::write_once(size_t most_bytes, int flags, Time now) {
   std::array<iovec, kMaxPiecesPerWrite> pieces;
-  const FrameQueue::Gathered gathered = queue_.gather(pieces, kTurnBytes);
+  const FrameQueue::Gathered gathered = queue_.gather(pieces, most_bytes);
   const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = gathered.pieces};
-  const ssize_t result = ::sendmsg(socket(), &message, MSG_NOSIGNAL);
+  const ssize_t result = ::sendmsg(socket(), &message, MSG_NOSIGNAL | flags);
   return note_written({.offered_bytes = gathered.bytes, .result = result, .error = errno}, now);
 }
 
@@ -183,11 +213,11 @@ TcpChannel::Moved TcpChannel::note_read(Moved moved) {
 }
 
 bool TcpChannel::has_long_write() const {
-  return can_write() && queue_.bytes() >= kLeastDeferredBytes;
+  return can_write() && !sends_short_packets() && queue_.bytes() >= kLeastDeferredBytes;
 }
 
 bool TcpChannel::has_long_read() const {
-  return connected() && parser_.body_room().size() >= kLeastDeferredBytes;
+  return connected() && parser_.body_room_bytes() >= kLeastDeferredBytes;
 }
 
 DeferredIo& TcpChannel::defer_write() {
@@ -216,11 +246,24 @@ TcpChannel::Moved TcpChannel::take_outcome(Receiver& receiver, Time now) {
 void TcpChannel::take_feedback() {
   const FrameParser::Feedback feedback = parser_.take_feedback();
   malformed_ |= !queue_.acknowledge(feedback.received);
-  if (feedback.resumed && std::exchange(connection_->resuming, false)) queue_.rewind();
+  if (feedback.resumed) resume(*feedback.resumed, monotonic_now());
   const bool much =
       untold_bytes_ >= kMostUntoldBytes || parser_.received() >= told_ + kMostUntoldFrames;
   if (feedback.wants_acknowledgement || (much && owes_acknowledgement()))
     push({}, {}, FrameKind::kAcknowledgement);
+}
+
+// What holds up the peer's long packets is likely to hold up ours next.
+void TcpChannel::resume(Resume peers, Time now) {
+  if (peers.short_packets && !limit_.is_short()) limit_.step_down(now);
+  if (!std::exchange(connection_->resuming, false)) return;
+  queue_.rewind(peers.kept_bytes);
+  const std::pair at(queue_.acknowledged(), peers.kept_bytes);
+  const bool fruitless = std::exchange(resumed_at_, at) == at && data_unacknowledged();
+  fruitless_resumes_ = fruitless ? fruitless_resumes_ + 1 : 0;
+  if (fruitless_resumes_ < kFruitlessResumes) return;
+  fruitless_resumes_ = 0;
+  limit_.step_down(now);
 }
 
 // One call takes the rest of a body, straight to its place, and the frames that follow it.
@@ -285,25 +328,54 @@ TcpChannel::Health TcpChannel::check(Time now, Duration longest_answer_time) {
   const uint64_t written = connection_->written_bytes;
   const uint64_t progress =
       end_to_end ? connection_->read_bytes + in_kernel : written - std::min(in_kernel, written);
-  if (std::exchange(connection_->progress_bytes, progress) != progress) clock_.restart(now);
-  if (id_.is_bulk() && connection_->throttle.regulate(socket(), now) && !end_to_end)
+  const bool moved = std::exchange(connection_->progress_bytes, progress) != progress;
+  if (moved) clock_.restart(now);
+  connection_->held_up =
+      !moved && !end_to_end && in_kernel > kShortestPacketBytes - kUsualHeaderBytes;
+  const size_t most_bytes = sends_short_packets() ? limit_.payload_bytes() : SIZE_MAX;
+  if (id_.is_bulk() && connection_->throttle.regulate(socket(), now, most_bytes) && !end_to_end)
     clock_.restart(now);
   needs_checks_ = end_to_end || in_kernel > 0;
-  if (!needs_checks_ || !clock_.is_silent(now, Duration::zero())) return {};
+  const bool data_here = end_to_end || data_unwritten() || progress < connection_->data_end_bytes;
+  if (!needs_checks_ || !clock_.is_silent(now, Duration::zero()))
+    return check_receipts(now, !data_here);
 
   // Behind a long queue every answer is slow, and a new connection would only add to it.
   const tcp_info info = tcp_info_of(socket());
   const Duration usual = std::min(answer_time(info), longest_answer_time);
-  const bool holds_data = data_unacknowledged() && (end_to_end || data_unwritten() ||
-                                                    progress < connection_->data_end_bytes);
-  return {.stalled = holds_data && clock_.take_report(now),
-          .holds_data = holds_data,
-          .packet_bytes = end_to_end ? 0
-                                     : std::min<uint32_t>(
-                                           {static_cast<uint32_t>(in_kernel) + kIpAndTcpHeaderBytes,
-                                            info.tcpi_pmtu, kMostPaddingBytes}),
-          .silent = end_to_end ? clock_.is_silent(now, 2 * (usual + kStallCheckPeriod))
-                               : clock_.is_silent(now, usual) && awaits_answer(info)};
+  const bool holds_data = data_unacknowledged() && data_here;
+  Health health = check_receipts(now, !data_here || (!end_to_end && is_window_closed(info)));
+  health.stalled = holds_data && clock_.take_report(now);
+  if (health.silent) return health;
+  health.holds_data = holds_data;
+  health.silence = clock_.silence(now);
+  health.silent = end_to_end ? clock_.is_silent(now, 2 * (usual + kStallCheckPeriod))
+                             : clock_.is_silent(now, usual) && awaits_answer(info);
+  return health;
+}
+
+TcpChannel::Health TcpChannel::check_receipts(Time now, bool handed_over) {
+  ReceiptWatch& receipts = connection_->receipts;
+  receipts.observe(now, pushed_at_last_data_, queue_.acknowledged(), handed_over);
+  if (!receipts.stuck()) return {};
+  return {.holds_data = true, .silence = now - receipts.moved_at(), .silent = true};
+}
+
+void TcpChannel::handle_receipt(Time asked_at, Receipt receipt, Time now) {
+  if (connected()) connection_->receipts.handle_receipt(asked_at, receipt, now);
+}
+
+std::optional<Receipt> TcpChannel::receipt() const {
+  if (!connected()) return Receipt{parser_.received()};
+  if (busy_ || queued_in_kernel(socket(), SIOCINQ) > 0) return std::nullopt;
+  return Receipt{parser_.received(), connection_->read_bytes};
+}
+
+std::optional<uint32_t> TcpChannel::begin_long_ping(Time pinged_at) {
+  if (!connected() || !limit_.begin_ping(pinged_at)) return std::nullopt;
+  const tcp_info info = tcp_info_of(socket());
+  return limit_.ping_bytes(
+      std::min({info.tcpi_snd_mss + kUsualHeaderBytes, info.tcpi_pmtu, kJumboFrameBytes}));
 }
 
 }  // namespace lc::net

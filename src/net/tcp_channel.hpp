@@ -5,7 +5,9 @@
 #include "net/channel_id.hpp"
 #include "net/frames.hpp"
 #include "net/loss_counter.hpp"
+#include "net/packet_limit.hpp"
 #include "net/poller.hpp"
+#include "net/receipt_watch.hpp"
 #include "net/send_throttle.hpp"
 #include "net/stall_clock.hpp"
 
@@ -82,9 +84,9 @@ class TcpChannel {
   std::optional<uint64_t> departing_bytes() const;
 
   struct Health {
-    bool stalled = false;       // Receiver::on_stalled is due.
-    bool holds_data = false;    // If it is silent: more than acknowledgements are held up.
-    uint32_t packet_bytes = 0;  // And the longest IP packet that is.
+    bool stalled = false;     // Receiver::on_stalled is due.
+    bool holds_data = false;  // If it is silent: more than acknowledgements are held up.
+    Duration silence{0};      // And for how long.
     // An answer is overdue, going by recent ones but allowing `longest_answer_time` at most.
     bool silent = false;
   };
@@ -93,6 +95,20 @@ class TcpChannel {
   // Whether the network has dropped packets of this connection, since the last call.
   bool has_lost_packets() { return connected() && connection_->losses.look(socket()); }
   bool needs_checks() const { return needs_checks_; }
+
+  // While this holds, the checks must go on too.
+  bool awaits_receipt() const { return connected() && connection_->receipts.waiting(); }
+  // Whether to ask the peer for one now.
+  bool begin_asking(Time now) { return connected() && connection_->receipts.begin_asking(now); }
+  void handle_receipt(Time asked_at, Receipt receipt, Time now);
+  // Nothing while bytes wait to be read.
+  std::optional<Receipt> receipt() const;
+
+  // The length of a ping that is to try longer packets now, if one is.
+  std::optional<uint32_t> begin_long_ping(Time pinged_at);
+  void handle_pong(Time pinged_at, Time now) { limit_.handle_pong(pinged_at, now); }
+  bool lacks_long_packets() const { return limit_.is_lasting(); }
+  bool sends_short_packets() const { return limit_.is_short() && !relayed(); }
 
  private:
   struct Connection {
@@ -107,17 +123,22 @@ class TcpChannel {
     uint64_t data_end_bytes = 0;  // What had been written with the last data.
     uint64_t read_bytes = 0;
     uint64_t progress_bytes = 0;  // At the latest check.
+    bool held_up = false;         // The network had taken nothing since the check before.
+    ReceiptWatch receipts;
     SendThrottle throttle;
     LossCounter losses;
   };
 
   int socket() const { return connection_->socket.get(); }
   void push(ByteView head, Body body, FrameKind kind);
+  Moved write_once(size_t most_bytes, int flags, Time now);
   Moved read_once(Receiver& receiver, std::span<std::byte> scratch, bool& more);
   Moved note_written(DeferredIo::Outcome outcome, Time now);
   Moved parse(DeferredIo::Outcome outcome, size_t room_bytes, ByteView scratch, Receiver& receiver);
   Moved note_read(Moved moved);
   void take_feedback();
+  void resume(Resume peers, Time now);
+  Health check_receipts(Time now, bool handed_over);
   bool owes_acknowledgement() const { return parser_.received_at_last_data() > told_; }
   bool data_unacknowledged() const { return queue_.acknowledged() < pushed_at_last_data_; }
   bool data_unwritten() const { return queue_.written() < pushed_at_last_data_; }
@@ -136,6 +157,11 @@ class TcpChannel {
   uint64_t told_ = 0;  // The count of received frames that the peer was last sent.
   uint64_t untold_bytes_ = 0;
   bool acknowledgement_is_old_ = false;
+
+  PacketLimit limit_;
+  std::pair<uint64_t, uint64_t>
+      resumed_at_;  // A frame, and the bytes of it that the peer had kept.
+  uint32_t fruitless_resumes_ = 0;
 
   FailedAttempts failed_attempts_;
   uint64_t data_moved_then_ = 0;

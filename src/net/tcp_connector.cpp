@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "net/path_test.hpp"
 #include "net/stall_clock.hpp"
 
 namespace lc::net {
@@ -20,13 +21,13 @@ constexpr uint64_t kListenerTag = 0;
 constexpr Duration kCallerGrace = std::chrono::milliseconds(100);
 constexpr int kMaxAcceptsPerAdvance = 64;
 // However fast dials follow each other, each then has some time.
-constexpr size_t kEarlierSynsKept = 4;
+constexpr size_t kEarlierSynsKept = PathTest::kOpenSyns - 1;
 
 enum class Progress { kWaiting, kComplete, kHungUp, kFailed };
 
 // Reads no further than the message's end, where frames may follow. After kFailed, errno says why.
 Progress read_message(int socket, Bytes& received, size_t message_bytes) {
-  std::array<std::byte, sizeof(Hello) + kMostPaddingBytes> buffer;
+  std::array<std::byte, std::max(sizeof(Hello), sizeof(Challenge))> buffer;
   const ssize_t count = ::recv(socket, buffer.data(), message_bytes - received.size(), 0);
   if (count == 0 || (count < 0 && errno == ECONNRESET)) return Progress::kHungUp;
   if (count < 0) return errno == EAGAIN ? Progress::kWaiting : Progress::kFailed;
@@ -36,10 +37,8 @@ Progress read_message(int socket, Bytes& received, size_t message_bytes) {
 
 // A new socket has room for the whole handshake.
 template <WireField Message>
-bool write_message(int socket, const Message& message, size_t padding_bytes = 0) {
-  Bytes bytes(sizeof message + padding_bytes);
-  std::ranges::copy(bytes_of(message), bytes.begin());
-  return send_some(socket, bytes) == std::ssize(bytes);
+bool write_message(int socket, const Message& message) {
+  return send_some(socket, bytes_of(message)) == sizeof message;
 }
 
 // The system's choice stands, unless it is BBR: that paces a step's short bursts at a rate it has
@@ -53,13 +52,6 @@ std::string choose_congestion_control(int listener, const std::string& wanted) {
     set_congestion_control(listener, "reno");  // Any user may.
   }
   return congestion_control_of(listener);
-}
-
-// After a damaged SYN or SYN-ACK, one end may take a window of 64 KiB for one of 64 bytes, for
-// good. With a proxy between them the ends rightly differ a little.
-bool are_compatible(WindowScales here, WindowScales there) {
-  constexpr uint64_t kTolerance = 3;
-  return here.peers + kTolerance >= there.own && there.peers + kTolerance >= here.own;
 }
 
 bool out_of_descriptors(int error) { return error == EMFILE || error == ENFILE; }
@@ -94,7 +86,7 @@ TcpConnector::Dial::~Dial() {
   if (socket && hello) reset_on_close(socket->get());
 }
 
-void TcpConnector::dial(Route route, uint32_t packet_bytes) {
+void TcpConnector::dial(Route route) {
   drop_superseded_dials(route);
   Connecting connecting = connect(route.via);
   if (connecting.error != 0) {
@@ -106,8 +98,6 @@ void TcpConnector::dial(Route route, uint32_t packet_bytes) {
   Dial& dial = dials_[tag];
   dial.route = route;
   dial.awaits_relay = route.relayed();
-  dial.padding_bytes = std::clamp<int64_t>(
-      int64_t{packet_bytes} - kIpAndTcpHeaderBytes - int64_t{sizeof(Hello)}, 0, kMostPaddingBytes);
   // The acceptor speaks first, so input signals success as well as failure.
   dial.socket.emplace(poller_, std::move(connecting.socket), tag);
 }
@@ -200,16 +190,15 @@ void TcpConnector::take_welcome(uint64_t tag, Dial& dial) {
 
 void TcpConnector::answer_challenge(uint64_t tag, Dial& dial) {
   const auto challenge = WireReader(dial.received).get<Challenge>();
-  const auto hello =
-      handshake_->hello(challenge, dial.route.channel, dial.route.via, dial.padding_bytes);
+  const auto hello = handshake_->hello(challenge, dial.route.channel, dial.route.via);
   if (!hello) return fail_dial(tag, 0, "some other program answers there");
-  // Through a relay, the second challenge is about another connection.
+  // Through a relay, the second challenge is about another connection, which the relay checks.
   const bool from_other_end = dial.awaits_relay || !dial.route.relayed();
-  if (from_other_end && !are_compatible(window_scales(dial.socket->get()), challenge.scales))
+  if (from_other_end && !has_sound_window_scales(dial.socket->get(), challenge))
     return fail_dial(tag, 0, "something on the way damages TCP's window scale option");
   dial.received.clear();
   // If this fails, so does the next read.
-  write_message(dial.socket->get(), *hello, dial.padding_bytes);
+  write_message(dial.socket->get(), *hello);
   dial.hello = hello;
   std::erase_if(dials_, [&, route = dial.route](const auto& other) {
     return other.first != tag && other.second.route == route;
@@ -256,23 +245,15 @@ bool TcpConnector::evict_caller(Time now) {
   return true;
 }
 
-// With its padding, once it has come and proved to be from a rank of the job.
-size_t TcpConnector::hello_bytes(const Caller& caller) const {
-  if (caller.received.size() < sizeof(Hello)) return sizeof(Hello);
-  const auto hello = WireReader(caller.received).get<Hello>();
-  const bool padded = hello.padding_bytes > 0 && handshake_->is_authentic(caller.challenge, hello);
-  return sizeof(Hello) + (padded ? std::min(hello.padding_bytes, kMostPaddingBytes) : 0);
-}
-
 void TcpConnector::advance_caller(uint64_t tag) {
   const auto entry = callers_.find(tag);
   if (entry == callers_.end()) return;
   Caller& caller = entry->second;
   // One that is kept waiting can only have hung up.
-  const bool waiting = caller.received.size() == hello_bytes(caller);
-  Progress progress = waiting ? Progress::kHungUp : Progress::kComplete;
-  while (progress == Progress::kComplete && caller.received.size() < hello_bytes(caller))
-    progress = read_message(caller.socket->get(), caller.received, hello_bytes(caller));
+  const Progress progress =
+      caller.received.size() == sizeof(Hello)
+          ? Progress::kHungUp
+          : read_message(caller.socket->get(), caller.received, sizeof(Hello));
   if (progress == Progress::kWaiting) return;
   if (progress != Progress::kComplete || answer_hello(tag, caller)) callers_.erase(tag);
 }

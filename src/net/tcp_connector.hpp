@@ -58,8 +58,8 @@ class TcpConnector {
   Connecting connect(JobRank peer);
 
   // Takes the place of an unfinished handshake on the same route. A few earlier SYNs may still be
-  // answered. The Hello is padded to fill an IP packet of `packet_bytes`.
-  void dial(Route route, uint32_t packet_bytes = 0);
+  // answered.
+  void dial(Route route);
   enum class Stage { kIdle, kConnecting, kShakingHands };
   Stage stage(Route route) const;
   void cancel(ChannelId channel);
@@ -80,7 +80,6 @@ class TcpConnector {
     Route route;
     std::optional<PolledSocket> socket;
     Bytes received;
-    uint16_t padding_bytes = 0;
     bool awaits_relay = false;   // The handshake is still the one with the relay.
     std::optional<Hello> hello;  // Until it is answered.
 
@@ -102,7 +101,6 @@ class TcpConnector {
   void fail_dial(uint64_t tag, int error, const std::string& why);
   void accept_callers(Time now);
   bool evict_caller(Time now);
-  size_t hello_bytes(const Caller& caller) const;
   void advance_caller(uint64_t tag);
   bool answer_hello(uint64_t tag, Caller& caller);
   void settle(Route route, Fd socket);

@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "base/clock.hpp"
+#include "net/packet_limit.hpp"
 #include "net/socket.hpp"
 #include "net/stall_clock.hpp"
 #include "net/tcp_transport.hpp"
@@ -26,6 +27,12 @@ constexpr uint32_t kRelays = 4;
 
 // How long a path on which connection after connection has failed is left alone.
 constexpr Duration kBadPathRest = 10s;
+
+// The limits allow for this much silence before an outage. On a slow path it takes longer to
+// notice, and they count that too. But not much more: a connection also stands still while its
+// reader is paused.
+constexpr Duration kUsualSilence = 3 * kStallCheckPeriod;
+constexpr Duration kMostSilenceCounted = 300ms;
 
 Route direct(ChannelId channel) { return {channel, channel.peer}; }
 
@@ -63,7 +70,6 @@ void TcpDialer::handle_down(ChannelId channel, Time now, Cause cause) {
   if (outage != nullptr && !outage->relayed) {
     outage->cause.closed |= cause.closed;
     outage->cause.holds_data = cause.holds_data;
-    outage->cause.packet_bytes = std::max(outage->cause.packet_bytes, cause.packet_bytes);
   } else if (Outage& begun = begin_outage(channel, now, std::move(cause)); begun.dial_at <= now) {
     dial_directly(channel, begun, now);
   }
@@ -76,10 +82,11 @@ TcpDialer::Outage& TcpDialer::begin_outage(ChannelId channel, Time now, Cause ca
   const Time dial_at = now + cause.delay;
   const Time relay_at =
       cause.damaged && cause.recurring ? now + cause.delay / 4 : std::max(help_at, dial_at) + 5ms;
+  const Time began_at = now - std::clamp(cause.silence - kUsualSilence, {}, kMostSilenceCounted);
   due_ = now;
   return outages_[channel.packed()] = {.cause = std::move(cause),
                                        .checked_at = now,
-                                       .began_at = now,
+                                       .began_at = began_at,
                                        .dial_at = dial_at,
                                        .dialed_at = now,
                                        .ping_at = help_at,
@@ -93,9 +100,8 @@ void TcpDialer::handle_up(ChannelId channel, Time now, bool relayed) {
   connector_.cancel(channel);
   outages_.erase(channel.packed());
   if (!relayed) return;
-  Outage& detour = begin_outage(channel, now,
-                                {.packet_bytes = before.packet_bytes,
-                                 .delay = before.recurring ? kBadPathRest : 2 * kRetryPeriod});
+  Outage& detour =
+      begin_outage(channel, now, {.delay = before.recurring ? kBadPathRest : 2 * kRetryPeriod});
   detour.relayed = detour.relay_reached = true;
 }
 
@@ -124,7 +130,7 @@ Time TcpDialer::advance_outage(ChannelId channel, Outage& outage, Time now, Dura
   const Duration elapsed = std::min(now - std::exchange(outage.checked_at, now), 2 * kRetryPeriod);
   if (elapsed == 2 * kRetryPeriod) outage.test = {};  // This process stood still.
   if (now >= outage.ping_at) ping(channel, outage, now);
-  judge(channel, outage, now);
+  if (!outage.relayed) judge(channel, outage, now);
   const Stage stage = connector_.stage(direct(channel));
   if (stage == Stage::kIdle && now >= outage.dial_at) dial_directly(channel, outage, now);
   const Time next =
@@ -147,22 +153,21 @@ Time TcpDialer::advance_outage(ChannelId channel, Outage& outage, Time now, Dura
   return std::min(next, outage.relay_at);
 }
 
-// While a relay serves, only a direct path that opens and then fails is of interest.
 void TcpDialer::ping(ChannelId channel, Outage& outage, Time now) {
   const bool shaking_hands = connector_.stage(direct(channel)) == Stage::kShakingHands;
-  const bool testing = shaking_hands || (!outage.relayed && now >= outage.dial_at);
+  const bool testing = !outage.relayed && (shaking_hands || now >= outage.dial_at);
   using Ping = PathTest::Ping;
   // A pong is known by its ping's time, so no two lanes may use the same.
   const Time pinged_at = now - 1ns * static_cast<int>(channel.lane);
   const Ping kind = testing ? outage.test.begin_ping(pinged_at, shaking_hands) : Ping::kAlone;
   if (kind == Ping::kWithSyn) dial_directly(channel, outage, now);
-  express_.ping(channel.peer, pinged_at, kind == Ping::kLong ? outage.cause.packet_bytes : 0);
+  express_.ping(channel.peer, pinged_at, kind == Ping::kWithHandshake ? kShortestPacketBytes : 0);
   outage.ping_at = now + (testing ? outage.test.period(now) : kRetryPeriod);
 }
 
 void TcpDialer::dial_directly(ChannelId channel, Outage& outage, Time now) {
   outage.dialed_at = now;
-  connector_.dial(direct(channel), outage.cause.packet_bytes);
+  connector_.dial(direct(channel));
 }
 
 // The gaps grow with each round, or a slow handshake would always be replaced before it ended.
@@ -177,7 +182,7 @@ void TcpDialer::dial_through_relay(ChannelId channel, Outage& outage, Time now) 
   const Route route{channel,
                     relays[outage.relay_dials++ % std::min<size_t>(kRelays, relays.size())]};
   const bool begun = connector_.stage(route) == Stage::kShakingHands;
-  if (!begun || outage.relay_dials > 2 * kRelays) connector_.dial(route, outage.cause.packet_bytes);
+  if (!begun || outage.relay_dials > 2 * kRelays) connector_.dial(route);
 }
 
 // In order of rank.
@@ -210,22 +215,15 @@ void TcpDialer::handle_pong(JobRank peer, Time pinged_at, Time now) {
 }
 
 // The limit leaves time for a verdict within the timeout. A rank that cannot reach a relay either
-// lets its peers complain first. A wrong MTU is an error even if a relay serves, since somebody has
-// to mend it.
+// lets its peers complain first.
 void TcpDialer::judge(ChannelId channel, const Outage& outage, Time now) {
   Duration limit = std::max(timeout_ * 23 / 40, 5 * kRetryPeriod);
-  if (outage.cause.why.empty() && !outage.relayed) limit += path_setup_;
+  if (outage.cause.why.empty()) limit += path_setup_;
   if (!outage.relay_reached) limit += 3 * kRetryPeriod;
-  if (now - outage.began_at < limit) return;
-  const PathTest::Finding finding = outage.test.finding();
-  std::string why;
-  if (finding == PathTest::Finding::kMtuIsTooSmall) {
-    why = fmt::format("packets of {} bytes are lost and small ones pass; check the link's MTU",
-                      outage.cause.packet_bytes);
-  } else if (finding == PathTest::Finding::kTcpIsBlocked && !outage.relayed) {
-    why = outage.failure.empty() ? "datagrams pass, but TCP does not" : outage.failure;
-  }
-  if (!why.empty()) report_loss(channel, outage, why, cut_off_node(channel.peer, outage));
+  if (now - outage.began_at < limit || !outage.test.is_tcp_blocked()) return;
+  const std::string why =
+      outage.failure.empty() ? "datagrams pass, but TCP does not" : outage.failure;
+  report_loss(channel, outage, why, cut_off_node(channel.peer, outage));
 }
 
 // It is this one if it has tried a third node, and failed there too.

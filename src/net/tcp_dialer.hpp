@@ -13,7 +13,7 @@
 //
 // The peer is lost
 // - at once, if it refuses a dial and has evidently exited;
-// - within the timeout, if the pings show that the path blocks TCP, or long packets (PathTest);
+// - within the timeout, if the pings show that the path blocks TCP (PathTest);
 // - otherwise only if data has been held up for long, and never while its machine holds our dial.
 
 #include "net/express_lane.hpp"
@@ -49,8 +49,7 @@ class TcpDialer final : TcpConnector::Client {
     std::string why;         // Empty if the channel has had no connection yet.
     bool closed = false;     // In good order, by the peer itself.
     bool holds_data = true;  // For all that is known.
-    // The longest that is held up. A new connection is of use only if it carries that too.
-    uint32_t packet_bytes = 0;
+    Duration silence{0};     // Since the connection last moved.
     bool damaged = false;
     bool recurring = false;  // Several connections in a row have carried nothing.
     Duration delay{0};       // Before the first dial.

@@ -5,6 +5,8 @@
 #include <cerrno>
 #include <utility>
 
+#include "base/wire.hpp"
+#include "net/handshake.hpp"
 #include "net/socket.hpp"
 
 namespace lc::net {
@@ -22,7 +24,8 @@ void TcpRelay::open(Fd caller, Fd target) {
   for (Fd* socket : {&caller, &target}) {
     limit_silence(socket->get(), dead_path_timeout_);
     const uint64_t tag = next_tag_++;
-    ends_.try_emplace(tag, poller_, std::move(*socket), tag);
+    ends_.try_emplace(tag, poller_, std::move(*socket), tag).first->second.awaits_challenge =
+        socket == &target;
   }
 }
 
@@ -49,7 +52,13 @@ void TcpRelay::advance() {
 bool TcpRelay::copy(End& from, End& to) {
   const ssize_t count = ::recv(from.socket.get(), scratch_.data(), scratch_.size(), 0);
   if (count <= 0) return count < 0 && errno == EAGAIN;
-  return write(to, ByteView(scratch_).first(count));
+  const ByteView bytes = ByteView(scratch_).first(count);
+  // Nobody else knows this end's window scales. The caller dials again if they are wrong.
+  if (std::exchange(from.awaits_challenge, false) && bytes.size() == sizeof(Challenge) &&
+      !has_sound_window_scales(from.socket.get(), WireReader(bytes).get<Challenge>())) {
+    return false;
+  }
+  return write(to, bytes);
 }
 
 bool TcpRelay::write(End& to, ByteView bytes) {

@@ -1,7 +1,7 @@
 #pragma once
 
 // Joins two connections of other ranks, whose direct path has stalled, by copying bytes between
-// them. It reads nothing into them: the ends shake hands, verify and acknowledge through it, so
+// them. It takes no part in them: the ends shake hands, verify and acknowledge through it, so
 // losing a relay is like losing any connection.
 
 #include <map>
@@ -29,6 +29,7 @@ class TcpRelay {
     PolledSocket socket;
     Bytes unwritten;  // For this socket. While there are any, the other is not read.
     uint32_t events = EPOLLIN;
+    bool awaits_challenge = false;
   };
 
   bool copy(End& from, End& to);

@@ -164,6 +164,7 @@ bool TcpTransport::handle(const epoll_event& event, Receiver& receiver) {
         std::span(scratch_).first(defers ? DeferredIo::kScratchBytes : kScratchBytes);
     progressed |= note_reading(ready, [&] { return ready.read(receiver, scratch, defers); });
     if (defers && ready.has_long_read()) unread_.push_back(&ready);
+    try_longer_packets(ready);
   }
   schedule(ready);
   return progressed;

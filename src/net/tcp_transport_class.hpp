@@ -46,8 +46,11 @@ class TcpTransport final : public Transport, TcpDialer::Client, ExpressLane::Pro
   std::vector<ChannelId> direct_channels() const override;
   void on_ping(JobRank from) override;
   void on_pong(JobRank from, Time pinged_at) override;
+  std::optional<Receipt> receipt_for(ChannelId id) override;
+  void on_receipt(ChannelId id, Time asked_at, Receipt receipt) override;
 
   Channel& channel(ChannelId id) { return channels_.try_emplace(id.packed(), id).first->second; }
+  Channel* find(ChannelId id);
   void schedule(Channel& channel);
   bool write_all(Time now);
   bool note(Channel& channel, TcpChannel::Moved moved);
@@ -57,6 +60,7 @@ class TcpTransport final : public Transport, TcpDialer::Client, ExpressLane::Pro
   bool note_reading(Channel& channel, Read read);
   void tick(Receiver& receiver, Time now);
   bool check(Channel& channel, Time now);
+  void try_longer_packets(Channel& channel);
   Duration time_limit(Time now) const;
   void replace_ended(Receiver& receiver);
   void replace(Channel& channel, Time now, TcpDialer::Cause cause);
@@ -81,6 +85,7 @@ class TcpTransport final : public Transport, TcpDialer::Client, ExpressLane::Pro
   bool needs_ticks_ = false;
   Time next_tick_{};
   bool received_ = false;  // In this poll.
+  bool has_warned_of_mtu_ = false;
   Time next_acknowledgements_{};
   Time bulk_read_at_ = -kNever / 2;
 

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstdio>
 
 #include "net/tcp_transport_class.hpp"
 
@@ -18,7 +19,7 @@ constexpr int kBusyLinkTimeout = 15;
 // Longer than a step, in which a frame goes the other way and takes the acknowledgement along.
 constexpr Duration kAcknowledgementPeriod = 1s;
 
-// Each new connection starts its first frame afresh, so they must not follow each other too fast.
+// Connections that carry nothing must not follow each other too fast.
 Duration delay_after(uint32_t fruitless_connections) {
   constexpr std::array<Duration, 7> kDelays{0ms, 0ms, 1ms, 4ms, 16ms, 64ms, 256ms};
   return kDelays[std::min<size_t>(fruitless_connections, kDelays.size() - 1)];
@@ -51,16 +52,56 @@ std::vector<ChannelId> TcpTransport::direct_channels() const {
 // The peer cannot reach us. Trying the way back shows which of the two is cut off from the rest.
 void TcpTransport::on_ping(JobRank from) {
   for (const Lane lane : kReliableLanes) {
-    const auto entry = channels_.find(ChannelId{from, lane}.packed());
-    if (entry == channels_.end() || entry->second.needs_checks()) continue;
-    entry->second.queue_keepalive();
-    schedule(entry->second);
+    Channel* back = find({from, lane});
+    if (back == nullptr || back->needs_checks()) continue;
+    back->queue_keepalive();
+    schedule(*back);
   }
 }
 
 void TcpTransport::on_pong(JobRank from, Time pinged_at) {
   const Time now = monotonic_now();
-  if (pinged_at <= now && pinged_at > now - 1min) dialer_.handle_pong(from, pinged_at, now);
+  if (pinged_at > now || pinged_at <= now - 1min) return;
+  dialer_.handle_pong(from, pinged_at, now);
+  for (const Lane lane : kReliableLanes) {
+    if (Channel* each = find({from, lane})) {
+      each->handle_pong(pinged_at, now);
+      try_longer_packets(*each);
+    }
+  }
+}
+
+std::optional<Receipt> TcpTransport::receipt_for(ChannelId id) {
+  const Channel* asked = find(id);
+  return asked != nullptr ? asked->receipt() : std::nullopt;
+}
+
+void TcpTransport::on_receipt(ChannelId id, Time asked_at, Receipt receipt) {
+  const Time now = monotonic_now();
+  if (Channel* asking = find(id); asking != nullptr && asked_at <= now)
+    asking->handle_receipt(asked_at, receipt, now);
+}
+
+TcpTransport::Channel* TcpTransport::find(ChannelId id) {
+  const auto entry = channels_.find(id.packed());
+  return entry == channels_.end() ? nullptr : &entry->second;
+}
+
+// A pong is known by its ping's time, so each ping reads the clock anew.
+void TcpTransport::try_longer_packets(Channel& channel) {
+  if (!channel.sends_short_packets()) return;
+  const Time now = monotonic_now();
+  const std::optional<uint32_t> bytes = channel.begin_long_ping(now);
+  if (!bytes) return;
+  const JobRank peer = channel.id().peer;
+  express_.ping(peer, now, *bytes);
+  if (!channel.lacks_long_packets() || std::exchange(has_warned_of_mtu_, true)) return;
+  const std::string warning = fmt::format(
+      "latecomer: warning: packets of {} bytes do not get from {} to {}, so shorter ones are sent,"
+      " which is slow. Unless that link is overloaded, check its MTU.\n",
+      *bytes, to_string(dialer_.endpoint()),
+      to_string(decode_tcp_address(directory_(peer)).stream));
+  std::fputs(warning.c_str(), stderr);
 }
 
 void TcpTransport::tick(Receiver& receiver, Time now) {
@@ -72,11 +113,14 @@ void TcpTransport::tick(Receiver& receiver, Time now) {
   for (auto& [id, each] : channels_) {
     if (each.needs_checks() && each.id().is_bulk() && each.has_lost_packets())
       receiver.on_packets_lost(each.id().peer);
-    if (each.needs_checks() && check(each, now)) stalled.insert(each.id().peer);
+    const bool watched = each.needs_checks() || each.awaits_receipt();
+    if (watched && check(each, now)) stalled.insert(each.id().peer);
+    if (watched) try_longer_packets(each);
+    if (each.begin_asking(now)) express_.ask_for_receipt(each.id(), now);
     if (each.relayed()) each.queue_keepalive();
     if (acknowledging) each.queue_overdue_acknowledgement();
     schedule(each);
-    needs_ticks_ |= each.needs_checks();
+    needs_ticks_ |= each.needs_checks() || each.awaits_receipt();
   }
   for (const JobRank peer : stalled) receiver.on_stalled(peer);
 }
@@ -86,9 +130,7 @@ bool TcpTransport::check(Channel& channel, Time now) {
   const TcpChannel::Health health = channel.check(now, longest_answer_time_);
   if (health.silent) {
     replace(channel, now,
-            {.why = "it fell silent",
-             .holds_data = health.holds_data,
-             .packet_bytes = health.packet_bytes});
+            {.why = "it fell silent", .holds_data = health.holds_data, .silence = health.silence});
   } else if (channel.connected()) {
     dialer_.handle_up(channel.id(), now, channel.relayed());
   }

@@ -58,7 +58,7 @@ class Receiver {
   // Where the `body_bytes` (not 0) of the frame that starts with `head` should land. If the
   // result is too small, or empty, the frame is skipped: on_frame is not called for it. The head
   // has been verified. The body has not until on_frame, so the place must hold nothing that is in
-  // use. If the connection ends first, this is asked again for the same frame.
+  // use. If the connection ends first, this may be asked again for the same frame.
   virtual Body place_body(JobRank from, ByteView head, uint64_t body_bytes) = 0;
   // The body is in that place.
   virtual void on_frame(JobRank from, ByteView head, Body body) = 0;

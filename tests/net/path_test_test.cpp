@@ -3,59 +3,64 @@
 #include <gtest/gtest.h>
 
 #include <functional>
+#include <map>
 #include <random>
 
 namespace lc::net {
 namespace {
 
 using namespace std::chrono_literals;
-using Finding = PathTest::Finding;
-using Ping = PathTest::Ping;
 
-// What a test has found after 1.2 s, in which every dial stays at one stage.
-Finding find(bool shaking_hands, const std::function<bool(Ping)>& is_answered,
-             Duration round_trip = 1ms) {
+// What a test has found after 1.2 s, in which every dial stays at one stage. `round_trip` gives
+// each ping's, or kNever.
+bool finds_blocked(bool shaking_hands, const std::function<Duration()>& round_trip) {
   PathTest test;
+  std::multimap<Time, Time> pongs;
   for (Time now{0}; now < Time(1200ms); now += test.period(now)) {
-    if (is_answered(test.begin_ping(now, shaking_hands))) test.handle_pong(now, now + round_trip);
+    for (; !pongs.empty() && pongs.begin()->first <= now; pongs.erase(pongs.begin()))
+      test.handle_pong(pongs.begin()->second, pongs.begin()->first);
+    test.begin_ping(now, shaking_hands);
+    pongs.emplace(now + round_trip(), now);
   }
-  return test.finding();
+  return test.is_tcp_blocked();
 }
 
 TEST(PathTest, FindsBlockedSynsAlthoughMostPingsAreLost) {
   int pings = 0;
-  EXPECT_EQ(find(false, [&](Ping) { return ++pings % 4 == 0; }), Finding::kTcpIsBlocked);
+  EXPECT_TRUE(finds_blocked(false, [&] { return ++pings % 4 == 0 ? 1ms : kNever; }));
+}
+
+TEST(PathTest, FindsBlockedSynsFarAway) {
+  EXPECT_TRUE(finds_blocked(false, [] { return 150ms; }));
 }
 
 TEST(PathTest, FindsNothingWithoutPromptPongs) {
   for (const bool shaking_hands : {false, true}) {
-    EXPECT_EQ(find(shaking_hands, [](Ping) { return false; }), Finding::kNone);
-    EXPECT_EQ(find(
-                  shaking_hands, [](Ping) { return true; }, 150ms),
-              Finding::kNone);
+    EXPECT_FALSE(finds_blocked(shaking_hands, [] { return kNever; }));
+    EXPECT_FALSE(finds_blocked(shaking_hands, [] { return 550ms; }));
+    Duration queue = 0ms;
+    EXPECT_FALSE(finds_blocked(shaking_hands, [&] { return queue += 30ms; }));
+    int pings = 0;
+    EXPECT_FALSE(finds_blocked(shaking_hands, [&] { return ++pings % 4 == 0 ? 150ms : 1ms; }));
   }
 }
 
-TEST(PathTest, TellsASmallMtuFromAFirewallAndFromAFullQueue) {
-  EXPECT_EQ(find(true, [](Ping ping) { return ping != Ping::kLong; }), Finding::kMtuIsTooSmall);
-  EXPECT_EQ(find(true, [](Ping) { return true; }), Finding::kTcpIsBlocked);
-  int long_pings = 0;
-  EXPECT_EQ(find(true, [&](Ping ping) { return ping != Ping::kLong || ++long_pings % 10 == 0; }),
-            Finding::kNone);
+TEST(PathTest, FindsABlockedHandshake) {
+  EXPECT_TRUE(finds_blocked(true, [] { return 1ms; }));
 }
 
 TEST(PathTest, HeavyLossDoesNotExplainAStuckHandshake) {
   std::mt19937 random(1);
   for (int i = 0; i < 1000; ++i)
-    ASSERT_EQ(find(true, [&](Ping) { return random() % 3 == 0; }), Finding::kNone);
+    ASSERT_FALSE(finds_blocked(true, [&] { return random() % 3 == 0 ? 1ms : kNever; }));
 }
 
 TEST(PathTest, ASynThatIsAnsweredEndsTheCaseAgainstSyns) {
   PathTest test;
   for (int i = 0; i < 10; ++i) test.handle_refusal();
-  ASSERT_EQ(test.finding(), Finding::kTcpIsBlocked);
+  ASSERT_TRUE(test.is_tcp_blocked());
   test.begin_ping(Time(0), /*shaking_hands=*/true);
-  EXPECT_EQ(test.finding(), Finding::kNone);
+  EXPECT_FALSE(test.is_tcp_blocked());
 }
 
 }  // namespace
