@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 
@@ -35,8 +36,16 @@ Fd open_within_limit(Open open) {
   return fd;
 }
 
+// TCP_RTO_MIN_US, of Linux 6.15. Otherwise losing the end of a burst costs 200 ms. It must be set
+// before the first round trip, or it takes dozens to have its effect. A listener passes it on.
+constexpr int kMinRetransmitOption = 45;
+constexpr int kMinRetransmitUs = 20'000;
+
 Fd open_socket(int type) {
-  return open_within_limit([&] { return ::socket(AF_INET, type | kSocketFlags, 0); });
+  Fd socket = open_within_limit([&] { return ::socket(AF_INET, type | kSocketFlags, 0); });
+  if (socket && type == SOCK_STREAM)
+    try_socket_option(socket.get(), IPPROTO_TCP, kMinRetransmitOption, kMinRetransmitUs);
+  return socket;
 }
 
 // Returns no socket if the port is in use.
@@ -157,6 +166,11 @@ void limit_silence(int socket, Duration timeout) {
 void reset_on_close(int socket) {
   const linger none{.l_onoff = 1, .l_linger = 0};
   ::setsockopt(socket, SOL_SOCKET, SO_LINGER, &none, sizeof none);
+}
+
+uint64_t queued_in_kernel(int socket, unsigned long which) {
+  int bytes = 0;
+  return ::ioctl(socket, which, &bytes) == 0 ? bytes : 0;
 }
 
 bool is_established(int socket) { return remote_endpoint(socket).port != 0; }

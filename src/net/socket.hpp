@@ -50,6 +50,8 @@ void limit_silence(int socket, Duration timeout);
 // Makes closing drop what is unsent, and tell the peer that this was no orderly end.
 void reset_on_close(int socket);
 // Whether a connect has succeeded, and the connection has not ended since.
+// `which` is SIOCINQ or one of its kind.
+uint64_t queued_in_kernel(int socket, unsigned long which);
 bool is_established(int socket);
 // The powers of two by which one end of a TCP connection multiplies its own window and its peer's.
 // If they are not known, they are those that no other end could object to.

@@ -23,9 +23,6 @@ constexpr size_t kMaxPiecesPerWrite = 128;
 // Less is not worth passing to another core.
 constexpr size_t kLeastDeferredBytes = 16 * kKiB;
 constexpr size_t kShortPacketsPerTurn = 32;
-// Of IP and TCP, with timestamps.
-constexpr uint32_t kUsualHeaderBytes = 52;
-constexpr uint32_t kJumboFrameBytes = 9000;
 // Rare damage or resets seldom strike the first part twice in a row.
 constexpr uint32_t kFruitlessResumes = 2;
 
@@ -33,21 +30,13 @@ constexpr uint32_t kFruitlessResumes = 2;
 constexpr uint64_t kMostUntoldBytes = kMiB;
 constexpr uint64_t kMostUntoldFrames = 256;
 
-// TCP_RTO_MIN_US, of Linux 6.15. Otherwise losing the end of a burst costs 200 ms.
-constexpr int kMinRetransmitOption = 45;
-constexpr int kMinRetransmitUs = 20'000;
-// TCP_RTO_MAX_MS, of the same. Otherwise a flow that loses out on a full link backs off for
+// TCP_RTO_MAX_MS, of Linux 6.15. Otherwise a flow that loses out on a full link backs off for
 // minutes.
 constexpr int kMaxRetransmitOption = 44;
 constexpr int kMaxRetransmitMs = 1000;
 // With retries that close, the kernel would give up after 14 s. This is 17 days, to outlast a
 // paused reader, and still 17 minutes where the kernel counts it in 32 bits of microseconds.
 constexpr int kKernelTimeoutMs = 1'500'000'000;
-
-uint64_t queued_in_kernel(int socket, unsigned long which) {
-  int bytes = 0;
-  return ::ioctl(socket, which, &bytes) == 0 ? bytes : 0;
-}
 
 // Packets that TCP has let go and the card has not sent yet, with their bookkeeping.
 uint64_t queued_in_device(int socket) {
@@ -57,30 +46,10 @@ uint64_t queued_in_device(int socket) {
   return memory[SK_MEMINFO_WMEM_ALLOC];
 }
 
-tcp_info tcp_info_of(int socket) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return info;
-}
-
-// TCP's own bound on a round trip (RFC 6298), without the kernel's floor and back-off.
-Duration answer_time(const tcp_info& info) {
-  return std::chrono::microseconds(info.tcpi_rtt + int64_t{4} * info.tcpi_rttvar);
-}
-
-// The machine of a reader that is merely paused answers every probe of its closed window.
-bool awaits_answer(const tcp_info& info) { return info.tcpi_unacked > 0 || info.tcpi_probes > 0; }
-
-bool is_window_closed(const tcp_info& info) {
-  return info.tcpi_unacked == 0 && info.tcpi_backoff > 0;
-}
-
 }  // namespace
 
 void TcpChannel::attach(Poller& poller, Fd socket, bool relayed, Time now) {
   disconnect(now);
-  try_socket_option(socket.get(), IPPROTO_TCP, kMinRetransmitOption, kMinRetransmitUs);
   try_socket_option(socket.get(), IPPROTO_TCP, kMaxRetransmitOption, kMaxRetransmitMs);
   try_socket_option(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, kKernelTimeoutMs);
   // A new socket has room for this. If it fails, so does the next read.
@@ -314,68 +283,6 @@ std::optional<uint64_t> TcpChannel::departing_bytes() const {
   const uint64_t in_device = queued_in_device(socket());
   if (queue_.bytes() + unsent + in_device == 0) return std::nullopt;
   return in_device > 0 ? queue_.bytes() + unsent + in_device : 0;
-}
-
-// Progress is read from the kernel, so a pause of this process does not look like a stall. What a
-// relay's machine acknowledges proves nothing, so there only the peer's own bytes count, and it
-// sends some at every check.
-TcpChannel::Health TcpChannel::check(Time now, Duration longest_answer_time) {
-  if (!connected()) return {.stalled = clock_.take_report(now)};
-  if (busy_) return {};
-  const bool end_to_end = connection_->relayed || connection_->resuming;
-  const uint64_t in_kernel = queued_in_kernel(socket(), end_to_end ? SIOCINQ : SIOCOUTQ);
-  // The Welcome was not counted as written, and may be outstanding.
-  const uint64_t written = connection_->written_bytes;
-  const uint64_t progress =
-      end_to_end ? connection_->read_bytes + in_kernel : written - std::min(in_kernel, written);
-  const bool moved = std::exchange(connection_->progress_bytes, progress) != progress;
-  if (moved) clock_.restart(now);
-  connection_->held_up =
-      !moved && !end_to_end && in_kernel > kShortestPacketBytes - kUsualHeaderBytes;
-  const size_t most_bytes = sends_short_packets() ? limit_.payload_bytes() : SIZE_MAX;
-  if (id_.is_bulk() && connection_->throttle.regulate(socket(), now, most_bytes) && !end_to_end)
-    clock_.restart(now);
-  needs_checks_ = end_to_end || in_kernel > 0;
-  const bool data_here = end_to_end || data_unwritten() || progress < connection_->data_end_bytes;
-  if (!needs_checks_ || !clock_.is_silent(now, Duration::zero()))
-    return check_receipts(now, !data_here);
-
-  // Behind a long queue every answer is slow, and a new connection would only add to it.
-  const tcp_info info = tcp_info_of(socket());
-  const Duration usual = std::min(answer_time(info), longest_answer_time);
-  const bool holds_data = data_unacknowledged() && data_here;
-  Health health = check_receipts(now, !data_here || (!end_to_end && is_window_closed(info)));
-  health.stalled = holds_data && clock_.take_report(now);
-  if (health.silent) return health;
-  health.holds_data = holds_data;
-  health.silence = clock_.silence(now);
-  health.silent = end_to_end ? clock_.is_silent(now, 2 * (usual + kStallCheckPeriod))
-                             : clock_.is_silent(now, usual) && awaits_answer(info);
-  return health;
-}
-
-TcpChannel::Health TcpChannel::check_receipts(Time now, bool handed_over) {
-  ReceiptWatch& receipts = connection_->receipts;
-  receipts.observe(now, pushed_at_last_data_, queue_.acknowledged(), handed_over);
-  if (!receipts.stuck()) return {};
-  return {.holds_data = true, .silence = now - receipts.moved_at(), .silent = true};
-}
-
-void TcpChannel::handle_receipt(Time asked_at, Receipt receipt, Time now) {
-  if (connected()) connection_->receipts.handle_receipt(asked_at, receipt, now);
-}
-
-std::optional<Receipt> TcpChannel::receipt() const {
-  if (!connected()) return Receipt{parser_.received()};
-  if (busy_ || queued_in_kernel(socket(), SIOCINQ) > 0) return std::nullopt;
-  return Receipt{parser_.received(), connection_->read_bytes};
-}
-
-std::optional<uint32_t> TcpChannel::begin_long_ping(Time pinged_at) {
-  if (!connected() || !limit_.begin_ping(pinged_at)) return std::nullopt;
-  const tcp_info info = tcp_info_of(socket());
-  return limit_.ping_bytes(
-      std::min({info.tcpi_snd_mss + kUsualHeaderBytes, info.tcpi_pmtu, kJumboFrameBytes}));
 }
 
 }  // namespace lc::net

@@ -89,6 +89,7 @@ class TcpChannel {
     Duration silence{0};      // And for how long.
     // An answer is overdue, going by recent ones but allowing `longest_answer_time` at most.
     bool silent = false;
+    bool needs_ping = false;  // To show what that time is.
   };
   // To be called every kStallCheckPeriod while it needs checks.
   Health check(Time now, Duration longest_answer_time);
@@ -106,7 +107,7 @@ class TcpChannel {
 
   // The length of a ping that is to try longer packets now, if one is.
   std::optional<uint32_t> begin_long_ping(Time pinged_at);
-  void handle_pong(Time pinged_at, Time now) { limit_.handle_pong(pinged_at, now); }
+  void handle_pong(Time pinged_at, Time now);
   bool lacks_long_packets() const { return limit_.is_lasting(); }
   bool sends_short_packets() const { return limit_.is_short() && !relayed(); }
 
@@ -138,6 +139,8 @@ class TcpChannel {
   Moved note_read(Moved moved);
   void take_feedback();
   void resume(Resume peers, Time now);
+  bool is_end_to_end() const { return connection_->relayed || connection_->resuming; }
+  void measure_progress(Time now);
   Health check_receipts(Time now, bool handed_over);
   bool owes_acknowledgement() const { return parser_.received_at_last_data() > told_; }
   bool data_unacknowledged() const { return queue_.acknowledged() < pushed_at_last_data_; }
@@ -167,6 +170,8 @@ class TcpChannel {
   uint64_t data_moved_then_ = 0;
   bool needs_checks_ = false;
   StallClock clock_;
+  Time pinged_at_ = -kNever / 2;  // Of the latest pong.
+  Duration ping_trip_{0};
 };
 
 }  // namespace lc::net

@@ -25,6 +25,10 @@ constexpr Duration kRetryPeriod = 100ms;
 // since a relay's own paths can stall.
 constexpr uint32_t kRelays = 4;
 
+// While the direct path answers pings. A relay would cross the same links at both ends, and it
+// sends long packets.
+constexpr Duration kDirectDialsFirst = 400ms;
+
 // How long a path on which connection after connection has failed is left alone.
 constexpr Duration kBadPathRest = 10s;
 
@@ -207,9 +211,14 @@ void TcpDialer::handle_pong(JobRank peer, Time pinged_at, Time now) {
     outage->ponged_at = now;
     const bool begun = connector_.stage(direct(channel)) == Stage::kShakingHands;
     const Duration allowance =
-        (begun ? 5 * kRetryPeriod : kRetryPeriod / 2) + 4 * (now - pinged_at);
-    if (now >= std::max(outage->dial_at, outage->dialed_at + allowance))
+        begun ? doubled(kRetryPeriod, outage->abandoned_handshakes, 5 * kRetryPeriod)
+              : kRetryPeriod / 2;
+    if (now >= std::max(outage->dial_at, outage->dialed_at + allowance + 4 * (now - pinged_at))) {
+      outage->abandoned_handshakes += begun ? 1 : 0;
       dial_directly(channel, *outage, now);
+    }
+    if (!outage->cause.recurring)
+      outage->relay_at = std::max(outage->relay_at, outage->began_at + kDirectDialsFirst);
     outage->test.handle_pong(pinged_at, now);
   }
 }

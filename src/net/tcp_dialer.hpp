@@ -79,6 +79,7 @@ class TcpDialer final : TcpConnector::Client {
 
     Time dial_at{};  // The earliest time for the next direct dial.
     Time dialed_at{};
+    uint32_t abandoned_handshakes = 0;
     uint32_t failures = 0;
     std::string failure;
     Fd exit_probe;

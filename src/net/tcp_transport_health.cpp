@@ -128,6 +128,7 @@ void TcpTransport::tick(Receiver& receiver, Time now) {
 // Returns whether a stall is to be reported.
 bool TcpTransport::check(Channel& channel, Time now) {
   const TcpChannel::Health health = channel.check(now, longest_answer_time_);
+  if (health.needs_ping) express_.ping(channel.id().peer, now);
   if (health.silent) {
     replace(channel, now,
             {.why = "it fell silent", .holds_data = health.holds_data, .silence = health.silence});

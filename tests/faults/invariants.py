@@ -96,15 +96,18 @@ def overdue(situation, member, call, faults, what):
     for fault in faults:
         if call.returned > fault.in_effect + situation.limits.timeout_s:
             due = situation.due_after(fault, member.process, call)
-            if call.returned > due and (call.failed or fault.end > due):
+            if call.returned > due and (call.failed or fault.end > (call.started if fault.mtu else due)):
                 yield (f"{member}: {what} returned {call.returned - due:.3f} s too late"
                        f" after the {fault.kind} at {fault.start:.3f}")
                 return
 
 
 def _unnoticed(situation, fault):
-    """What a rank had not started when it was paused or wholly cut off must fail."""
-    if fault.kind == "cut" and situation.nodes - fault.senders - fault.receivers:
+    """What a rank had not started when it was paused or wholly cut off must fail.
+
+    Short packets get past a wrong MTU. There `overdue` allows no call the timeout, however it ends.
+    """
+    if fault.mtu or fault.kind == "cut" and situation.nodes - fault.senders - fault.receivers:
         return
     limits, members = situation.limits, situation.comm.members
 

@@ -42,7 +42,8 @@ Bytes take_stream(FuzzedDataProvider& input) {
                        .body_bytes = body.size(),
                        .received = input.ConsumeIntegral<uint8_t>(),
                        .head_bytes = static_cast<uint32_t>(head.size()),
-                       .kind = FrameKind(input.ConsumeIntegral<uint8_t>() % 6)};
+                       .kind = FrameKind(input.ConsumeIntegral<uint8_t>() % 6),
+                       .in_parts = input.ConsumeBool()};
     if (input.ConsumeBool()) prefix.body_bytes = input.ConsumeIntegral<uint64_t>();
     if (input.ConsumeBool()) prefix.head_bytes = input.ConsumeIntegral<uint32_t>();
     prefix.checksum = prefix.expected_checksum();
@@ -99,7 +100,7 @@ class FaultyStream {
   void reconnect() {
     parser_.restart();
     acknowledge();
-    queue_.rewind();
+    queue_.rewind(parser_.kept_bytes());
   }
   void finish() {
     for (reconnect(); queue_.bytes() > 0;) carry(kMiB);
@@ -120,10 +121,10 @@ void fuzz_resending(FuzzedDataProvider& input) {
     const size_t size = input.ConsumeIntegral<uint8_t>();
     switch (input.ConsumeIntegral<uint8_t>() % 5) {
       case 0:
-        stream.push(size % 16, size / 16 * 70);
+        stream.push(size % 16, size / 16 * (size % 2 == 0 ? 70 : 700));
         break;
       case 1:
-        stream.carry(1 + 4 * size);
+        stream.carry(1 + size * size / 8);
         break;
       case 2:
         stream.carry(1 + size, take<std::byte>(input));

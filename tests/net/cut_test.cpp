@@ -220,13 +220,16 @@ TEST_P(Cut, IsNotAPathThatCrawls) {
   EXPECT_THAT(a->losses, IsEmpty());
 }
 
-TEST_P(Cut, OfLargePacketsOnlyIsALoss) {
+TEST_P(Cut, OfLargePacketsOnlyIsALossOrGoneRound) {
   settings.timeout = 100ms;
   start();
   connect(*a, *b, 1);
   drop("input meta length gt 1000");
-  a->transport->send(1, Lane::kBulk, {}, body_of(Bytes(kMiB)));
-  expect_loss();
+  const Frame sent{0, {}, pattern(kMiB, 1)};
+  a->transport->send(1, Lane::kBulk, {}, body_of(sent.body));
+  ASSERT_TRUE(run_until([&] { return !b->frames.empty() || !a->losses.empty(); }));
+  if (b->frames.empty()) return expect_loss();
+  EXPECT_TRUE(b->frames == std::vector{sent});
 }
 
 TEST_P(Cut, OfSomePacketsCostsOnlyTime) {
@@ -254,7 +257,9 @@ TEST_P(Cut, ByADamagedByteDeliversNothingWrong) {
   a->transport->send(1, Lane::kBulk, {}, body_of(Bytes(100'000)));
   ASSERT_TRUE(
       run_until([&] { return !b->frames.empty() || a->losses.size() + b->losses.size() > 0; }));
-  EXPECT_EQ(b->frames.size(), 0);
+  // TCP sends the body again, in packets that the rule spares.
+  EXPECT_TRUE(b->frames.empty() ||
+              (GetParam() == "tcp" && b->frames == std::vector{Frame{0, {}, Bytes(100'000)}}));
 }
 
 INSTANTIATE_TEST_SUITE_P(All, Cut, testing::ValuesIn(kTransports), transport_test_name);

@@ -90,6 +90,62 @@ TEST(FrameStream, GoesOnWhereverItsConnectionEnded) {
   }
 }
 
+// A new connection, which carries what `change` makes of the stream.
+void reconnect(FrameQueue& queue, FrameParser& parser, Recorder& recorder,
+               const std::function<void(Bytes&)>& change) {
+  parser.restart();
+  ASSERT_TRUE(queue.acknowledge(parser.received()));
+  queue.rewind(parser.kept_bytes());
+  Bytes stream = write_all(queue);
+  change(stream);
+  std::ignore = parser.feed(stream, recorder);
+}
+
+TEST(FrameStream, KeepsThePartsOfALongBodyThatCameBeforeTheDamageOrTheEnd) {
+  const std::vector<Frame> sent{{9, pattern(20, 1), pattern(50'000, 2)},
+                                {9, {}, pattern(4097, 3)},
+                                {9, pattern(5, 4), pattern(8192, 5)}};
+  for (size_t reach = 4200; reach < 14'000; reach += 7) {
+    FrameQueue queue;
+    for (const Frame& frame : sent) queue.push(frame.head, body_of(frame.body));
+    FrameParser parser(9);
+    Recorder recorder;
+    for (int i = 0; i < 20; ++i) {
+      reconnect(queue, parser, recorder, [&](Bytes& stream) {
+        if (stream.size() <= reach) return;
+        stream[reach] ^= std::byte{1};
+        if (reach % 2 == 0) stream.resize(reach);
+      });
+    }
+    ASSERT_TRUE(recorder.frames == sent) << reach;
+  }
+}
+
+TEST(FrameStream, WithdrawsABodyThatChangesBetweenItsParts) {
+  const Body reused = body_of(pattern(20'000, 1));
+  FrameQueue queue;
+  queue.push(pattern(5, 2), reused);
+  FrameParser parser(9);
+  Recorder recorder;
+  reconnect(queue, parser, recorder, [](Bytes& stream) { stream.resize(10'000); });
+  ASSERT_GT(parser.kept_bytes(), 0);
+  reused.bytes.back() ^= std::byte{1};
+  for (int i = 0; i < 2; ++i) reconnect(queue, parser, recorder, [](Bytes&) {});
+  EXPECT_TRUE(recorder.withdrawn == (std::vector<Frame>{{9, pattern(5, 2)}}));
+  EXPECT_EQ(recorder.frame_count, 0);
+}
+
+TEST(FrameStream, SkipsABodyInParts) {
+  FrameQueue queue;
+  queue.push({}, body_of(pattern(10'000, 1)));
+  queue.push(pattern(5, 2), {});
+  FrameParser parser(9);
+  Recorder recorder;
+  recorder.place = [](uint64_t) { return Body{}; };
+  reconnect(queue, parser, recorder, [](Bytes&) {});
+  EXPECT_TRUE(recorder.frames == (std::vector<Frame>{{9, pattern(5, 2)}}));
+}
+
 TEST(FrameStream, KeepsABodyUntilItIsAcknowledged) {
   Body body = body_of(Bytes(600));
   body.until_written = std::make_shared<int>();

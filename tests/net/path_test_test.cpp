@@ -11,8 +11,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr Duration kLost = 1h;
+
 // What a test has found after 1.2 s, in which every dial stays at one stage. `round_trip` gives
-// each ping's, or kNever.
+// each ping's, or kLost.
 bool finds_blocked(bool shaking_hands, const std::function<Duration()>& round_trip) {
   PathTest test;
   std::multimap<Time, Time> pongs;
@@ -27,7 +29,7 @@ bool finds_blocked(bool shaking_hands, const std::function<Duration()>& round_tr
 
 TEST(PathTest, FindsBlockedSynsAlthoughMostPingsAreLost) {
   int pings = 0;
-  EXPECT_TRUE(finds_blocked(false, [&] { return ++pings % 4 == 0 ? 1ms : kNever; }));
+  EXPECT_TRUE(finds_blocked(false, [&] { return ++pings % 4 == 0 ? 1ms : kLost; }));
 }
 
 TEST(PathTest, FindsBlockedSynsFarAway) {
@@ -36,7 +38,7 @@ TEST(PathTest, FindsBlockedSynsFarAway) {
 
 TEST(PathTest, FindsNothingWithoutPromptPongs) {
   for (const bool shaking_hands : {false, true}) {
-    EXPECT_FALSE(finds_blocked(shaking_hands, [] { return kNever; }));
+    EXPECT_FALSE(finds_blocked(shaking_hands, [] { return kLost; }));
     EXPECT_FALSE(finds_blocked(shaking_hands, [] { return 550ms; }));
     Duration queue = 0ms;
     EXPECT_FALSE(finds_blocked(shaking_hands, [&] { return queue += 30ms; }));
@@ -52,7 +54,7 @@ TEST(PathTest, FindsABlockedHandshake) {
 TEST(PathTest, HeavyLossDoesNotExplainAStuckHandshake) {
   std::mt19937 random(1);
   for (int i = 0; i < 1000; ++i)
-    ASSERT_FALSE(finds_blocked(true, [&] { return random() % 3 == 0 ? 1ms : kNever; }));
+    ASSERT_FALSE(finds_blocked(true, [&] { return random() % 3 == 0 ? 1ms : kLost; }));
 }
 
 TEST(PathTest, ASynThatIsAnsweredEndsTheCaseAgainstSyns) {

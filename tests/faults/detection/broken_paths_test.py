@@ -25,13 +25,11 @@ class JumboLinkFallsTo1500Bytes(unittest.TestCase):
             self.skipTest("net.core.rmem_max is too small for a result of 4 KiB to ride on the commit")
         self.job = self.enterContext(Job([2] * 4, summing(512), mtu=9000))
 
-    @expected_to_fail
     def test_a_smaller_mtu_one_way_is_reported_in_time(self):
         self.job.warm_up()
         fault_at = self.job.network.drop([3], [0, 1, 2], above_bytes=1500)
         self.job.promise_errors_or_progress(self.job.ranks(), fault_at)
 
-    @expected_to_fail
     def test_a_smaller_mtu_both_ways_is_reported_in_time(self):
         self.job.warm_up()
         self.job.promise_errors_or_progress(self.job.ranks(), self.job.network.cut_off([3], above_bytes=1500))
@@ -45,11 +43,9 @@ class DatagramsPassButDataDoesNot(unittest.TestCase):
             job.warm_up()
             promise_blame(job.promise_errors_or_progress(job.ranks(), fault(job.network)), [6, 7])
 
-    @expected_to_fail
     def test_a_cut_of_tcp_far_away_is_reported_in_time(self):
         self.play(lambda network: network.cut_off([3], protocol=IPPROTO_TCP), delay_s=0.06)
 
-    @expected_to_fail
     def test_a_wrong_mtu_on_a_lossy_link_is_reported_in_time(self):
         def fault(network):
             network.cut_off([3], chance=0.2)
@@ -57,11 +53,9 @@ class DatagramsPassButDataDoesNot(unittest.TestCase):
 
         self.play(fault)
 
-    @expected_to_fail
     def test_damage_to_every_long_packet_is_reported_in_time(self):
         self.play(lambda network: network.damage([3], [0, 1, 2], above_bytes=1000))
 
-    @expected_to_fail
     def test_a_stuck_proxy_is_reported_in_time(self):
         with Job([1] * 3, summing(4096), PORTS=PROXIED_PORTS) as job:
             proxies = [start_proxy(job, node) for node in job.network.everyone]
@@ -125,7 +119,6 @@ class SlowNetwork(unittest.TestCase):
             self.slow_down(job, 0.5)
             job.promise_errors(job.ranks(but_nodes=[2]), job.network.cut_off([2]))
 
-    @expected_to_fail
     def test_a_wrong_mtu_on_a_slow_network_is_reported_in_time(self):
         with Job([2] * 4, summing(4096)) as job:
             self.slow_down(job, 0.045)

@@ -16,7 +16,6 @@ class Congestion(unittest.TestCase):
         job.network.heal()
         job.promise_progress()
 
-    @expected_to_fail
     def test_an_overload_by_shorter_packets_evicts_nobody(self):
         with Job([2] * 4, summing(4096), mtu=9000) as job:
             job.warm_up()
@@ -63,7 +62,6 @@ class Congestion(unittest.TestCase):
 
 
 class PassingFaults(unittest.TestCase):
-    @expected_to_fail
     def test_a_long_halo_block_gets_through_rare_damage(self):
         def program(me):
             if me.pass_block(64 << 10):
