@@ -25,8 +25,8 @@ constexpr Duration kRetryPeriod = 100ms;
 // since a relay's own paths can stall.
 constexpr uint32_t kRelays = 4;
 
-// While the direct path answers pings. A relay would cross the same links at both ends, and it
-// sends long packets.
+// Before a relay, if the direct path answers pings or needs short packets. A relay would cross the
+// same links at both ends, and it sends long packets.
 constexpr Duration kDirectDialsFirst = 400ms;
 
 // How long a path on which connection after connection has failed is left alone.
@@ -85,7 +85,9 @@ TcpDialer::Outage& TcpDialer::begin_outage(ChannelId channel, Time now, Cause ca
   const Time help_at = cause.why.empty() ? now + kRetryPeriod : now;
   const Time dial_at = now + cause.delay;
   const Time relay_at =
-      cause.damaged && cause.recurring ? now + cause.delay / 4 : std::max(help_at, dial_at) + 5ms;
+      cause.damaged && cause.recurring
+          ? now + cause.delay / 4
+          : std::max(help_at, dial_at) + (cause.short_packets ? kDirectDialsFirst : 5ms);
   const Time began_at = now - std::clamp(cause.silence - kUsualSilence, {}, kMostSilenceCounted);
   due_ = now;
   return outages_[channel.packed()] = {.cause = std::move(cause),

@@ -50,6 +50,7 @@ class TcpDialer final : TcpConnector::Client {
     bool closed = false;     // In good order, by the peer itself.
     bool holds_data = true;  // For all that is known.
     Duration silence{0};     // Since the connection last moved.
+    bool short_packets = false;
     bool damaged = false;
     bool recurring = false;  // Several connections in a row have carried nothing.
     Duration delay{0};       // Before the first dial.

@@ -131,7 +131,10 @@ bool TcpTransport::check(Channel& channel, Time now) {
   if (health.needs_ping) express_.ping(channel.id().peer, now);
   if (health.silent) {
     replace(channel, now,
-            {.why = "it fell silent", .holds_data = health.holds_data, .silence = health.silence});
+            {.why = "it fell silent",
+             .holds_data = health.holds_data,
+             .silence = health.silence,
+             .short_packets = channel.sends_short_packets()});
   } else if (channel.connected()) {
     dialer_.handle_up(channel.id(), now, channel.relayed());
   }

@@ -228,6 +228,16 @@ class WithoutFaults(Doctoring):
         self.faults = [parse_fault(pause, self.history.node_of)]
         self.assert_breaks("deadline")
 
+    def test_a_job_may_go_on_through_a_wrong_mtu_but_not_stall(self):
+        call = self.member(0).calls[-1]
+        for rank in range(4):
+            self.member(rank).joined -= 10
+        cut = {"kind": "cut", "nodes": [1], "start": call.started - 5, "end": call.started + 0.1}
+        for mtu, wait_s, is_broken in (None, 1.99, True), (576, 1.99, False), (576, 2.01, True):
+            self.faults = [parse_fault(cut | {"mtu": mtu}, self.history.node_of)]
+            call.returned = call.started + wait_s
+            self.assertEqual("deadline" in self.broken(), is_broken, (mtu, wait_s))
+
     def test_an_abort_that_is_ignored(self):
         self.member(1).aborted = self.member(1).calls[0].started
         self.member(0).calls[-1].returned += 3
