@@ -49,7 +49,8 @@ bool SendThrottle::regulate(int socket, Time now, size_t most_packet_bytes) {
                 std::chrono::microseconds(info.tcpi_rtt)});
   if (limit_ != before)
     try_socket_option(socket, SOL_SOCKET, SO_MAX_PACING_RATE, limit_ ? *limit_ : -1);
-  return limit_ && in_flight == 0;
+  const bool window_closed = info.tcpi_backoff > 0 && info.tcpi_snd_wnd < packet_bytes;
+  return limit_ && in_flight == 0 && !window_closed;
 }
 
 void SendThrottle::observe(Time now, const Sample& sample) {

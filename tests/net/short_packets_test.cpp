@@ -63,7 +63,7 @@ TEST_P(ShortPackets, TheUserHearsOfALinkThatStaysWrong) {
     run_for(20ms);
     said = testing::internal::GetCapturedStderr();
   }
-  EXPECT_THAT(said, testing::ContainsRegex("127.0.0.1.*127.0.0.2.*MTU"));
+  EXPECT_THAT(said, testing::ContainsRegex("from 127.0.0.* to 127.0.0.*MTU"));
 }
 
 TEST_P(ShortPackets, AreNotNeededForALongBodyAmongRareDamage) {
