@@ -2,7 +2,8 @@
 
 **Decision.** A stream of frames outlives its connections. A broken or stalled one is made again, through a third node if need be, and what was not acknowledged is sent again.
 
-**Later:** the rules for a cut of TCP and for a wrong MTU have since [been changed](telling-faults-from-congestion.md).
+**Later:** the rules for a cut of TCP and for a wrong MTU have since [been changed](telling-faults-from-congestion.md). A long frame is now [sent again in parts](bugs/long-block-among-rare-damage.md),
+and [a relay checks its own connection](bugs/relay-with-a-damaged-window-scale.md).
 
 ## The problem
 

@@ -3,6 +3,8 @@
 **Decision.** A cut of TCP or a wrong MTU is found by comparing each dial with a ping that is like it, so loss on the path no longer restarts the clock. A node behind
 a long queue is not waited for and not blamed: it hears late but is heard at once, so it speaks for itself. And no job gets time for paths to open unless it asks.
 
+**Later:** the test for a wrong MTU took some congestion for one. It is gone, with the padded handshake: [the job goes on with short packets](bugs/congestion-taken-for-a-wrong-mtu.md).
+
 ## The problem
 An outside check of 709 jobs found five cases of late errors or false alarms. We wrote each as a scenario (`tests/faults/link_scenarios.py`) before changing anything.
 All figures are from real processes in network namespaces, on a 32-core virtual machine with a load of 20 to 150.

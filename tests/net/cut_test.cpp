@@ -178,6 +178,23 @@ TEST_P(Cut, ForGoodBehindAClosedWindowIsALoss) {
   expect_loss();
 }
 
+// A queue of its own making has the sender limit its rate, and it then seems to wait only for that.
+TEST_P(Cut, ForGoodBehindAClosedWindowAfterAQueueIsALoss) {
+  if (GetParam() != "tcp") GTEST_SKIP() << "a provider has its own flows";
+  settings.timeout = 100ms;
+  ASSERT_TRUE(
+      shell("ip link set lo mtu 1500 && echo 4096 131072 131072 > /proc/sys/net/ipv4/tcp_rmem &&"
+            "tc qdisc add dev lo root tbf rate 1mbit burst 2k latency 2s"));
+  start();
+  connect(*a, *b, 1);
+  a->transport->send(1, Lane::kBulk, {}, body_of(Bytes(kMiB)));
+  run_for(1500ms);
+  b->paused = true;
+  run_for(2500ms);
+  drop("input");
+  expect_loss();
+}
+
 // By now every connection that a transport makes for a stalled peer is there, and idle.
 TEST_P(Cut, ForGoodDuringASecondPauseIsALoss) {
   settings.timeout = 100ms;
