@@ -13,6 +13,9 @@ when a ping of the longer size is answered. The padded handshake and the finding
 
 The packets are kept short by writing each with `MSG_EOR`. A small MSS would need yet another connection to undo.
 
+An overload by packets of 100 bytes lost so many even of the shortest that no connection lived to carry a frame, and the job ended after 27 s. A path on which
+new connections still deliver a few packets now counts as busy, and has 5 minutes.
+
 **Test.** `faults.an_overload_by_shorter_packets_evicts_nobody`, `faults.a_smaller_mtu_*`, `faults.a_wrong_mtu_on_a_*`,
 `faults.damage_to_every_long_packet_is_reported_in_time` and `ShortPackets.*`. The tests that demanded an error at a wrong MTU now demand that error
 in time, or right results with no stall of 2 s.

@@ -10,7 +10,7 @@ replaced like any other. If new handshakes stick too while pings pass, TCP count
 
 A sibling: a connection with a rate limit never counted as silent behind a closed window, since it seemed to wait only for its limit.
 
-**Test.** `faults.a_stuck_proxy_is_reported_in_time`, and `Cut.ForGoodBehindAClosedWindowAfterAQueueIsALoss`. With all proxies stopped the error came after
+**Test.** `faults.a_stuck_proxy_is_reported_in_time`, and `Cut.ForGoodBehindAClosedWindowAfterAQueueIsALoss`, which hung in 3 runs of 8 without the fix. With all proxies stopped the error came after
 1.6 to 1.7 s. With one of four stopped, the job went on after 0.4 s.
 
 **Cost.** Two small datagrams for each connection whose last frames wait 0.1 s for their acknowledgement, as during a long computation, and up to three more

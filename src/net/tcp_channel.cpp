@@ -74,6 +74,8 @@ void TcpChannel::disconnect(Time now) {
   failed_attempts_ =
       data_unacknowledged() || parser_.broken() ? failed_attempts() : FailedAttempts{};
   if (failed_attempts_.connections++ == 0) failed_attempts_.since = now;
+  failed_attempts_.crawling |= failed_attempts_.connections > 1 && connection_->held_up &&
+                               connection_->progress_bytes > 2 * kShortestPacketBytes;
   data_moved_then_ = data_moved();
   // Short packets are to blame only if not even one of them has arrived.
   if (connection_->held_up &&

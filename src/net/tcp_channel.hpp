@@ -75,6 +75,7 @@ class TcpChannel {
   struct FailedAttempts {
     uint32_t connections = 0;
     Time since{};
+    bool crawling = false;  // Some have delivered a few packets before they fell silent.
   };
   FailedAttempts failed_attempts() const {
     return data_moved() == data_moved_then_ ? failed_attempts_ : FailedAttempts{};

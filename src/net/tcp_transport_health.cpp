@@ -164,11 +164,14 @@ void TcpTransport::replace_ended(Receiver& receiver) {
   }
 }
 
-// Where a path lets handshakes pass and loses or damages all else, no connection will help.
+// Where a path lets handshakes pass and loses or damages all else, no connection will help. One
+// that crawls is overloaded, and counts as busy.
 void TcpTransport::replace(Channel& channel, Time now, TcpDialer::Cause cause) {
   const TcpChannel::FailedAttempts failed_attempts = channel.failed_attempts();
   cause.recurring = failed_attempts.connections >= kRecurringFailures;
-  const bool hopeless = cause.recurring && now - failed_attempts.since >= time_limit(now);
+  const Duration limit =
+      failed_attempts.crawling ? kBusyLinkTimeout * dead_path_timeout_ : time_limit(now);
+  const bool hopeless = cause.recurring && now - failed_attempts.since >= limit;
   if (!hopeless && !channel.beyond_repair()) {
     cause.delay = delay_after(failed_attempts.connections);
     return dialer_.handle_down(channel.id(), now, std::move(cause));

@@ -66,6 +66,21 @@ TEST_P(ShortPackets, TheUserHearsOfALinkThatStaysWrong) {
   EXPECT_THAT(said, testing::ContainsRegex("from 127.0.0.* to 127.0.0.*MTU"));
 }
 
+// As under heavy overload, no connection lives to carry a whole part.
+TEST_P(ShortPackets, ThatCrawlAreNotGivenUp) {
+  settings.timeout = 200ms;
+  start();
+  ASSERT_TRUE(
+      shell("nft 'add set cut spent { type inet_service . inet_service; flags dynamic; }'"));
+  rule("tcp flags & rst == 0 add @spent { tcp sport . tcp dport quota over 3000 bytes } drop");
+  a->transport->send(1, Lane::kBulk, {}, body_of(Bytes(100 * kKiB)));
+  run_for(3500ms);
+  EXPECT_EQ(b->frame_count, 0);
+  heal();
+  EXPECT_TRUE(run_until([&] { return b->frame_count == 1 || !a->losses.empty(); }));
+  EXPECT_THAT(a->losses, IsEmpty());
+}
+
 TEST_P(ShortPackets, AreNotNeededForALongBodyAmongRareDamage) {
   start();
   rule("ip protocol tcp ip length > 5020 numgen inc mod 20 == 19 @th,40000,8 set 0x5a");
