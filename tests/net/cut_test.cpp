@@ -178,6 +178,23 @@ TEST_P(Cut, ForGoodBehindAClosedWindowIsALoss) {
   expect_loss();
 }
 
+// A queue of its own making has the sender limit its rate, and it then seems to wait only for that.
+TEST_P(Cut, ForGoodBehindAClosedWindowAfterAQueueIsALoss) {
+  if (GetParam() != "tcp") GTEST_SKIP() << "a provider has its own flows";
+  settings.timeout = 100ms;
+  ASSERT_TRUE(
+      shell("ip link set lo mtu 1500 && echo 4096 131072 131072 > /proc/sys/net/ipv4/tcp_rmem &&"
+            "tc qdisc add dev lo root tbf rate 1mbit burst 2k latency 2s"));
+  start();
+  connect(*a, *b, 1);
+  a->transport->send(1, Lane::kBulk, {}, body_of(Bytes(kMiB)));
+  run_for(1500ms);
+  b->paused = true;
+  run_for(2500ms);
+  drop("input");
+  expect_loss();
+}
+
 // By now every connection that a transport makes for a stalled peer is there, and idle.
 TEST_P(Cut, ForGoodDuringASecondPauseIsALoss) {
   settings.timeout = 100ms;
@@ -220,13 +237,16 @@ TEST_P(Cut, IsNotAPathThatCrawls) {
   EXPECT_THAT(a->losses, IsEmpty());
 }
 
-TEST_P(Cut, OfLargePacketsOnlyIsALoss) {
+TEST_P(Cut, OfLargePacketsOnlyIsALossOrGoneRound) {
   settings.timeout = 100ms;
   start();
   connect(*a, *b, 1);
   drop("input meta length gt 1000");
-  a->transport->send(1, Lane::kBulk, {}, body_of(Bytes(kMiB)));
-  expect_loss();
+  const Frame sent{0, {}, pattern(kMiB, 1)};
+  a->transport->send(1, Lane::kBulk, {}, body_of(sent.body));
+  ASSERT_TRUE(run_until([&] { return !b->frames.empty() || !a->losses.empty(); }));
+  if (b->frames.empty()) return expect_loss();
+  EXPECT_TRUE(b->frames == std::vector{sent});
 }
 
 TEST_P(Cut, OfSomePacketsCostsOnlyTime) {
@@ -254,7 +274,9 @@ TEST_P(Cut, ByADamagedByteDeliversNothingWrong) {
   a->transport->send(1, Lane::kBulk, {}, body_of(Bytes(100'000)));
   ASSERT_TRUE(
       run_until([&] { return !b->frames.empty() || a->losses.size() + b->losses.size() > 0; }));
-  EXPECT_EQ(b->frames.size(), 0);
+  // TCP sends the body again, in packets that the rule spares.
+  EXPECT_TRUE(b->frames.empty() ||
+              (GetParam() == "tcp" && b->frames == std::vector{Frame{0, {}, Bytes(100'000)}}));
 }
 
 INSTANTIATE_TEST_SUITE_P(All, Cut, testing::ValuesIn(kTransports), transport_test_name);
