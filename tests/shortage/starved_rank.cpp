@@ -1,0 +1,178 @@
+// One rank of a job that plays a short story, while one of its ranks runs out of something.
+//
+//   starved_rank BOARD STORY VICTIM [STACK SPARED EXTENT]
+//
+// Without the last three, the victim lists its calls instead. The exit code is 0 if every call gave
+// the right result or an error. Errors are printed.
+
+#include <unistd.h>
+
+#include <cstdio>
+#include <cstdlib>
+#include <map>
+#include <numeric>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "shortage/collectives.hpp"
+#include "shortage/referee.hpp"
+#include "shortage/shortage.hpp"
+
+namespace lc::test {
+namespace {
+
+constexpr size_t kShort = 3;
+constexpr size_t kLong = 6000;  // Several pieces.
+
+int job_rank = 0;
+int job_size = 0;
+
+// Returns whether the step succeeded on all ranks that take part.
+bool is_ok_everywhere(lc_status status) {
+  if (status != LC_OK) {
+    if (*lc_last_error() == 0) referee::fail("an error without a text");
+    dprintf(STDOUT_FILENO, "error %s: %s\n", lc_status_name(status), lc_last_error());
+  }
+  return referee::count(status != LC_OK) == 0;
+}
+
+// Once a rank has had an error, the next call must fail on the others, though that rank does
+// nothing more. `comm` is null where it could not be made.
+bool goes_on(lc_comm* comm, lc_status status) {
+  if (is_ok_everywhere(status)) return true;
+  for (const bool had_error : {false, true}) {
+    referee::begin("the call after an error");
+    if (comm && had_error == (status != LC_OK) && lc_barrier(comm) == LC_OK)
+      referee::fail("it succeeded");
+    referee::count(false);
+  }
+  return false;
+}
+
+// `comm` is null on the ranks that take no part.
+bool sums(lc_comm* comm) {
+  referee::begin("a sum");
+  return goes_on(comm, comm ? allreduce(comm, kLong) : LC_OK);
+}
+
+void free_comm(lc_comm* comm) {
+  referee::begin("lc_comm_free");
+  is_ok_everywhere(lc_comm_free(comm));
+}
+
+void shrink(lc_comm* comm) {
+  referee::begin("lc_comm_shrink");
+  lc_comm* rest = nullptr;
+  const lc_status status = lc_comm_shrink(comm, &rest);
+  if (goes_on(rest, status == LC_ERR_NO_QUORUM ? LC_OK : status)) sums(rest);
+  free_comm(rest);
+}
+
+// A call that has succeeded anywhere may fail only on a rank that says that it is in doubt.
+void play_collectives(lc_comm* world, size_t count) {
+  for (const auto& [name, call] : all_collectives()) {
+    referee::begin(name);
+    const lc_status status = call(world, count);
+    lc_failure failure{};
+    lc_comm_failure(world, &failure);
+    if (referee::count(status == LC_OK) > 0 && status != LC_OK && failure.in_doubt == 0)
+      referee::fail(lc_last_error());
+    if (!goes_on(world, status)) return shrink(world);
+  }
+}
+
+void play_requests(lc_comm*& world) {
+  referee::begin("many requests");
+  const auto compute = [](lc_comm* /*comm*/) { usleep(3000); };
+  if (!goes_on(world, overlap_sums(world, kLong, compute))) return shrink(world);
+  referee::begin("a free with open requests");
+  const auto free_now = [](lc_comm* comm) { lc_comm_free(comm); };
+  is_ok_everywhere(overlap_sums(std::exchange(world, nullptr), kShort, free_now));
+}
+
+void play_split(lc_comm*& world) {
+  referee::begin("lc_comm_split");
+  lc_comm* part = nullptr;
+  if (goes_on(world, lc_comm_split(world, 0, -job_rank, &part))) sums(part);
+  free_comm(part);
+}
+
+void play_create(lc_comm*& world) {
+  referee::begin("lc_comm_create");
+  std::vector<int> ranks(job_size);
+  std::iota(ranks.begin(), ranks.end(), 0);
+  lc_comm* part = nullptr;
+  const lc_status status =
+      lc_comm_create(world, ranks.data(), ranks.size(), referee::allgather, nullptr, &part);
+  if (referee::count(status == LC_OK) % job_size != 0) referee::fail("it did not end alike");
+  if (is_ok_everywhere(status)) sums(part);
+  free_comm(part);
+}
+
+void await_failure(lc_comm* world) {
+  referee::begin("a call that must fail");
+  if (lc_barrier(world) == LC_OK) referee::fail("it succeeded");
+  referee::count(false);
+}
+
+void abort_on_last_rank(lc_comm* world) {
+  if (job_rank == job_size - 1) lc_comm_abort(world);
+  await_failure(world);
+}
+
+void play_abort(lc_comm*& world) {
+  abort_on_last_rank(world);
+  shrink(world);
+}
+
+void play_loss(lc_comm*& world) {
+  if (!sums(world)) return;
+  if (job_rank == job_size - 1) {
+    referee::leave();
+    _exit(0);
+  }
+  await_failure(world);
+  shrink(world);
+}
+
+void play_rejoin(lc_comm*& world) {
+  abort_on_last_rank(world);
+  referee::begin("lc_comm_rejoin");
+  lc_comm* again = nullptr;
+  const lc_status status = lc_comm_rejoin(world, 0, &again);
+  if (goes_on(again, status)) sums(again);
+  free_comm(again);
+}
+
+void play(const std::string& story) {
+  const std::map<std::string, void (*)(lc_comm*&)> stories = {
+      {"join", [](lc_comm*& world) { sums(world); }},
+      {"short", [](lc_comm*& world) { play_collectives(world, kShort); }},
+      {"long", [](lc_comm*& world) { play_collectives(world, kLong); }},
+      {"requests", play_requests},
+      {"split", play_split},
+      {"create", play_create},
+      {"abort", play_abort},
+      {"loss", play_loss},
+      {"rejoin", play_rejoin}};
+  referee::count(false);  // A short time limit is not to be spent on starting processes.
+  referee::begin("lc_init");
+  lc_comm* world = nullptr;
+  const lc_status status = lc_init(nullptr, &world);
+  if (goes_on(world, status)) stories.at(story)(world);
+  free_comm(world);
+}
+
+}  // namespace
+}  // namespace lc::test
+
+int main(int argc, char** argv) {
+  using namespace lc::test;
+  job_rank = std::stoi(std::getenv("RANK"));
+  job_size = std::stoi(std::getenv("WORLD_SIZE"));
+  referee::join(argv[1], job_rank, job_size);
+  if (job_rank == std::stoi(argv[3]))
+    argc > 4 ? plan_shortage(argv[4], std::stol(argv[5]), argv[6]) : list_calls();
+  play(argv[2]);
+}
