@@ -14,11 +14,9 @@
 #include <chrono>
 #include <cstdio>
 #include <cstdlib>
+#include <cstring>
 #include <new>
-#include <span>
 #include <string_view>
-
-#include "base/hash.hpp"
 
 namespace lc::test {
 namespace {
@@ -31,59 +29,53 @@ enum Resource { kNone, kHeap, kAddresses, kDescriptors, kPages, kPorts, kThreads
 
 enum class Mode { kOff, kListing, kPlanned };
 std::atomic<Mode> mode = Mode::kOff;
-uint64_t planned_stack = 0;
+std::string_view planned_call;
 std::string_view planned_extent;
 std::atomic<long> left_to_spare = 0;
 std::atomic<Resource> exhausted = kNone;
 std::atomic<Clock::time_point> struck_at;
 std::atomic<long> freed_bytes = 0;
 
-// The library's frames. There are none if the request is the test's own, or libfabric's.
-class Stack {
+// A request's line. It has no frames if the request is the test's own, or libfabric's.
+class Call {
  public:
-  Stack() {
+  explicit Call(const char* function) : length_(std::sprintf(line_.data(), "call %s ", function)) {
     _Unwind_Backtrace(
         [](_Unwind_Context* context, void* self) {
-          const bool goes_on = static_cast<Stack*>(self)->add(_Unwind_GetIP(context));
+          const bool goes_on = static_cast<Call*>(self)->add(_Unwind_GetIP(context));
           return goes_on ? _URC_NO_REASON : _URC_END_OF_STACK;
         },
         this);
+    line_[length_++] = '\n';
   }
 
-  std::span<const uintptr_t> frames() const { return std::span(frames_).first(count_); }
-  uint64_t hash() const {
-    uint64_t hash = 0;
-    for (const uintptr_t frame : frames()) hash = mix(hash, frame);
-    return hash;
-  }
+  bool is_the_librarys() const { return frames_ > 0; }
+  std::string_view line() const { return {line_.data(), length_}; }
 
  private:
+  static constexpr size_t kMostFrames = 48;
+
   bool add(uintptr_t address) {
     dl_find_object found{};
     if (_dl_find_object(reinterpret_cast<void*>(address), &found) != 0) return false;
     const std::string_view file = found.dlfo_link_map->l_name;
     const auto is = [&](const char* name) { return file.find(name) != std::string_view::npos; };
     in_hook_ &= file.empty();
-    if (is("/liblatecomer.so")) frames_[count_++] = address - found.dlfo_link_map->l_addr - 1;
-    if (count_ > 0) return count_ < frames_.size();
-    return in_hook_ || is("/libc.so") || is("/libstdc++.so");
+    if (is("/liblatecomer.so")) {
+      length_ += std::sprintf(&line_[length_], "%lx,", address - 1 - found.dlfo_link_map->l_addr);
+      ++frames_;
+    }
+    return frames_ > 0 ? frames_ < kMostFrames : in_hook_ || is("/libc.so") || is("/libstdc++.so");
   }
 
-  std::array<uintptr_t, 48> frames_{};
-  size_t count_ = 0;
+  std::array<char, 1024> line_{};
+  size_t length_;
+  size_t frames_ = 0;
   bool in_hook_ = true;
 };
 
 void print(std::string_view line) {
   if (::write(STDOUT_FILENO, line.data(), line.size()) < 0) std::abort();
-}
-
-void print_call(const char* function, const Stack& stack) {
-  std::array<char, 1024> line{};
-  int length = std::sprintf(line.data(), "call %s %lx", function, stack.hash());
-  for (const uintptr_t frame : stack.frames()) length += std::sprintf(&line[length], " %lx", frame);
-  line[length++] = '\n';
-  print({line.data(), static_cast<size_t>(length)});
 }
 
 bool is_still_short(Resource resource, long bytes) {
@@ -99,11 +91,12 @@ bool is_still_short(Resource resource, long bytes) {
 bool refuses(const char* function, Resource resource, size_t bytes = 0) {
   if (mode == Mode::kOff || resource == kNone) return false;
   if (exhausted != kNone && exhausted != resource) return false;
-  const Stack stack;
-  if (stack.frames().empty()) return false;
-  if (mode == Mode::kListing) return print_call(function, stack), false;
+  const Call call(function);
+  if (!call.is_the_librarys()) return false;
+  if (mode == Mode::kListing) return print(call.line()), false;
   if (exhausted == resource) return is_still_short(resource, static_cast<long>(bytes));
-  if (stack.hash() != planned_stack || left_to_spare-- != 0) return false;
+  const bool matches = call.line().substr(std::strlen("call ")).starts_with(planned_call);
+  if (!matches || left_to_spare-- != 0) return false;
   print("struck\n");
   struck_at = Clock::now();
   exhausted = resource;
@@ -121,8 +114,8 @@ void note_freed(void* memory) {
 
 void list_calls() { mode = Mode::kListing; }
 
-void plan_shortage(const char* stack, long spared, const char* extent) {
-  planned_stack = std::strtoull(stack, nullptr, 16);
+void plan_shortage(const char* call, long spared, const char* extent) {
+  planned_call = call;
   planned_extent = extent;
   left_to_spare = spared;
   mode = Mode::kPlanned;

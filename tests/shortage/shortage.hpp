@@ -4,15 +4,15 @@
 
 namespace lc::test {
 
-// From now on, prints a line for each of the library's requests: `call FUNCTION STACK FRAME...`.
-// STACK is a hash of the frames, which are offsets in the library and so the same in every run.
+// From now on, prints a line for each of the library's requests: `call FUNCTION FRAME,FRAME,`.
+// The frames, innermost first, are offsets in the library and so the same in every run.
 void list_calls();
 
-// Refuses the request that comes from `stack` after `spared` others from there, and prints "struck".
-// How long the resource then stays short is `extent`:
+// Of the requests whose line goes on with `call`, spares `spared`, refuses the next, and prints
+// "struck". How long the resource then stays short is `extent`:
 //   once    not at all
 //   spell   for a moment
 //   lasting for good, except that the heap gives again what has been freed since
-void plan_shortage(const char* stack, long spared, const char* extent);
+void plan_shortage(const char* call, long spared, const char* extent);
 
 }  // namespace lc::test

@@ -1,12 +1,13 @@
 // One rank of a job that plays a short story, while one of its ranks runs out of something.
 //
-//   starved_rank BOARD STORY VICTIM [STACK SPARED EXTENT]
+//   starved_rank BOARD STORY VICTIM [CALL SPARED EXTENT]
 //
 // Without the last three, the victim lists its calls instead. The exit code is 0 if every call gave
 // the right result or an error. Errors are printed.
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <cstdlib>
 #include <map>
@@ -27,6 +28,7 @@ constexpr size_t kLong = 6000;  // Several pieces.
 
 int job_rank = 0;
 int job_size = 0;
+bool may_be_blamed = false;
 
 // Returns whether the step succeeded on all ranks that take part.
 bool is_ok_everywhere(lc_status status) {
@@ -58,6 +60,10 @@ bool sums(lc_comm* comm) {
 
 void free_comm(lc_comm* comm) {
   referee::begin("lc_comm_free");
+  lc_failure failure{};
+  if (comm) lc_comm_failure(comm, &failure);
+  if (!may_be_blamed && std::count(failure.ranks, failure.ranks + failure.rank_count, lc_comm_rank(comm)) > 0)
+    referee::fail("this rank lacked nothing, and was blamed");
   is_ok_everywhere(lc_comm_free(comm));
 }
 
@@ -117,7 +123,10 @@ void await_failure(lc_comm* world) {
 }
 
 void abort_on_last_rank(lc_comm* world) {
-  if (job_rank == job_size - 1) lc_comm_abort(world);
+  if (job_rank == job_size - 1) {
+    may_be_blamed = true;
+    lc_comm_abort(world);
+  }
   await_failure(world);
 }
 
@@ -172,7 +181,9 @@ int main(int argc, char** argv) {
   job_rank = std::stoi(std::getenv("RANK"));
   job_size = std::stoi(std::getenv("WORLD_SIZE"));
   referee::join(argv[1], job_rank, job_size);
-  if (job_rank == std::stoi(argv[3]))
+  if (job_rank == std::stoi(argv[3])) {
+    may_be_blamed = true;
     argc > 4 ? plan_shortage(argv[4], std::stol(argv[5]), argv[6]) : list_calls();
+  }
   play(argv[2]);
 }

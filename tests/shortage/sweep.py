@@ -23,17 +23,20 @@ class Role:
     ranks: int
     nodes: int
     victim: int
-    transport: str = "tcp"
+    settings: str = ""
 
 
-# In the order in which they are given the sites that several of them reach.
+RECORDING = "SUMMARY=1 DUMP=1 TRACE={folder} PATHS={folder}"
+# A site that several of them reach is played by the first. A node's lowest rank runs its engine.
 ROLES = {
     "leader": Role(4, 3, 0),
-    "far-leader": Role(4, 3, 2),
     "member": Role(4, 3, 1),
+    "far-leader": Role(4, 3, 2),
     "one-node-leader": Role(3, 1, 0),
     "one-node-member": Role(3, 1, 1),
-    "libfabric-leader": Role(4, 3, 0, "libfabric:net"),
+    "recording-leader": Role(4, 3, 0, RECORDING),
+    "libfabric-leader": Role(4, 3, 0, "TRANSPORT=libfabric:net"),
+    "libfabric-stripe": Role(4, 2, 1, "TRANSPORT=libfabric:net ENGINES=2"),
 }
 
 
@@ -42,51 +45,61 @@ class Trial:
     role: str
     story: str
     function: str = ""
-    stack: str = ""
     frames: tuple = ()
     spared: int = 0
     extent: str = ""
+
+    @property
+    def call(self):
+        return f"{self.function} {','.join(self.frames)},"
+
+
+def environment_of(trial, folder):
+    # The others wait in vain for a rank that fails in start-up, which only these stories try.
+    is_hurried = trial.function and trial.story in ("join", "rejoin")
+    settings = ["PIECE_BYTES=16384", "STARTUP_TIMEOUT=" + ("1s" if is_hurried else "15s"),
+                *ROLES[trial.role].settings.split()]
+    environment = dict(f"LATECOMER_{each}".format(folder=folder).split("=", 1) for each in settings)
+    if "libfabric" in trial.role:
+        environment["ASAN_OPTIONS"] = "detect_leaks=0"
+    return os.environ | environment
 
 
 def play(build, trial):
     """Returns the job's exit code and output."""
     role = ROLES[trial.role]
-    # The others wait in vain for a rank that fails in start-up, which only those stories try.
-    is_hurried = trial.stack and trial.story in ("join", "rejoin")
-    settings = {"LATECOMER_TRANSPORT": role.transport, "LATECOMER_PIECE_BYTES": "16384",
-                "LATECOMER_STARTUP_TIMEOUT": "1s" if is_hurried else "15s"}
-    if role.transport != "tcp":
-        settings["ASAN_OPTIONS"] = "detect_leaks=0"
-    shortage = [trial.stack, trial.spared, trial.extent] if trial.stack else []
-    with tempfile.NamedTemporaryFile() as board:
+    shortage = [trial.call, trial.spared, trial.extent] if trial.function else []
+    with tempfile.TemporaryDirectory() as folder, tempfile.NamedTemporaryFile() as board:
         argv = [build / "bin/latecomer", "run", "-n", role.ranks, "--emulate-nodes", role.nodes,
                 "--bind", "none", "--label", "none", "--", build / "tests/starved_rank", board.name,
                 trial.story, role.victim, *shortage]
-        job = subprocess.run(list(map(str, argv)), env=os.environ | settings, text=True,
+        job = subprocess.run(list(map(str, argv)), env=environment_of(trial, folder), text=True,
                              errors="replace", stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
                              stderr=subprocess.STDOUT, check=False)
     return job.returncode, job.stdout
 
 
-def list_calls(build, role, story):
-    """A trial for each call that the victim makes when nothing is short."""
-    code, output = play(build, Trial(role, story))
+def list_calls(build, control):
+    """The calls that the victim makes when nothing is short."""
+    code, output = play(build, control)
     if code != 0 or re.search("^error", output, re.M):
-        sys.exit(f"{role}, {story}: the job fails by itself\n" + re.sub("(?m)^call .*\n", "", output))
-    earlier = collections.Counter()
-    for function, stack, frames in re.findall(r"^call (\w+) (\w+) (.*)", output, re.M):
-        yield Trial(role, story, function, stack, tuple(frames.split()), earlier[stack])
-        earlier[stack] += 1
+        sys.exit(f"{control} fails by itself:\n" + re.sub("(?m)^call .*\n", "", output))
+    return [dataclasses.replace(control, function=function, frames=tuple(frames.split(",")))
+            for function, frames in re.findall(r"^call (\w+) (.*),", output, re.M)]
 
 
-def choose(calls, every):
+def choose(listings, every):
     """The first call of each kind."""
-    kind = {"site": lambda call: (call.function, call.frames[0]),
-            "stack": lambda call: (call.role, call.stack),
-            "call": lambda call: (call.role, call.stack, call.spared)}[every]
     chosen = {}
-    for call in calls:
-        chosen.setdefault(kind(call), call)
+    for calls in listings:
+        earlier = collections.Counter()
+        for call in calls:
+            if every == "site":
+                chosen.setdefault(call.frames[0], dataclasses.replace(call, frames=call.frames[:1]))
+                continue
+            call = dataclasses.replace(call, spared=earlier[call.frames])
+            chosen.setdefault((call.role, call.frames, call.spared), call)
+            earlier[call.frames] += every == "call"
     return list(chosen.values())
 
 
@@ -100,8 +113,8 @@ def name_frames(build, offsets):
 
 def report(build, trial, output):
     crash = re.findall(r"liblatecomer\.so[.\d]*\(\+0x(\w+)\)", output)
-    print(f"FAILED: {trial.role}, {trial.story}: {trial.function} is refused ({trial.extent}), "
-          f"as call {trial.spared + 1} from stack {trial.stack}\n"
+    print(f"FAILED: {trial.role}, {trial.story}: {trial.extent}, after {trial.spared} were spared: "
+          f"{trial.call}\n"
           f"  refused at {name_frames(build, trial.frames)}\n"
           f"  ended at {name_frames(build, crash)}\n" +
           re.sub(r"(?m)^(\S+\[0x\w+\]|struck)\n", "", output), flush=True)
@@ -112,10 +125,10 @@ def parse_options():
     parser.add_argument("build", type=Path)
     parser.add_argument("--every", choices=["site", "stack", "call"], default="site")
     parser.add_argument("--roles", nargs="+", choices=ROLES,
-                        default=[name for name, role in ROLES.items() if role.transport == "tcp"])
+                        default=[name for name in ROLES if "libfabric" not in name])
     parser.add_argument("--stories", nargs="+", choices=STORIES, default=STORIES)
     parser.add_argument("--extents", nargs="+", choices=EXTENTS, default=EXTENTS)
-    parser.add_argument("--stack", help="only this one, as a failure names it")
+    parser.add_argument("--call", default="", help="only those that begin so, as a failure names them")
     parser.add_argument("--jobs", type=int, default=12, help="at once; they mostly wait")
     parser.add_argument("--verbose", action="store_true", help="print what each job has said")
     return parser.parse_args()
@@ -124,11 +137,13 @@ def parse_options():
 def main():
     options = parse_options()
     # Every story begins and ends as the first does, so that one is listed in any case.
-    calls = [call for role in options.roles for story in dict.fromkeys(["join", *options.stories])
-             for call in list_calls(options.build, role, story)]
-    trials = [dataclasses.replace(call, extent=extent) for call in choose(calls, options.every)
+    controls = [Trial(role, story) for role in options.roles
+                for story in dict.fromkeys(["join", *options.stories])]
+    with ThreadPoolExecutor(4) as pool:
+        listings = list(pool.map(lambda control: list_calls(options.build, control), controls))
+    trials = [dataclasses.replace(call, extent=extent) for call in choose(listings, options.every)
               for extent in options.extents
-              if call.story in options.stories and options.stack in (None, call.stack)]
+              if call.story in options.stories and call.call.startswith(options.call)]
     print(f"{len(trials)} trials", flush=True)
 
     def judge(trial):
