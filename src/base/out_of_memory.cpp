@@ -15,11 +15,18 @@ namespace {
 // again. They are never touched, so they take few pages.
 constexpr size_t kPartBytes = 64 * kKiB;
 std::array<std::atomic<void*>, 32> reserve{};
+
+bool is_bad_alloc(const std::exception& error) {
+  return dynamic_cast<const std::bad_alloc*>(&error) != nullptr;
+}
 }  // namespace
 
 std::string describe(const std::exception& error) {
-  if (dynamic_cast<const std::bad_alloc*>(&error) == nullptr) return error.what();
-  return "cannot allocate memory" + mention_address_space_limit();
+  return describe_briefly(error) + (is_bad_alloc(error) ? mention_address_space_limit() : "");
+}
+
+const char* describe_briefly(const std::exception& error) noexcept {
+  return is_bad_alloc(error) ? "cannot allocate memory" : error.what();
 }
 
 void keep_memory_reserve() {

@@ -11,6 +11,8 @@ namespace lc {
 
 // The text of an exception, as a user would want it.
 std::string describe(const std::exception& error);
+// The same with less advice, but it takes no memory.
+const char* describe_briefly(const std::exception& error) noexcept;
 
 // Sets aside the memory that `retry_on_bad_alloc` falls back on, unless it is there already.
 void keep_memory_reserve();

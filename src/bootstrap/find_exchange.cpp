@@ -82,10 +82,7 @@ Found find_launcher(const Settings& settings) {
 }  // namespace
 
 std::unique_ptr<Exchange> find_exchange(const lc_config& config, const Settings& settings) {
-  if (config.allgather != nullptr) {
-    if (config.size == 1) require_no_leftover_size();
-    return open_caller_exchange(config);
-  }
+  if (config.allgather != nullptr) return open_caller_exchange(config);
   auto [exchange, sign] = find_launcher(settings);
   if (exchange) {
     if (exchange->place().size == 1) require_alone(sign);

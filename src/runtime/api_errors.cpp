@@ -15,7 +15,7 @@ void write_last_error(fmt::format_string<Values...> format, Values&&... values) 
 }
 
 void set_last_error(const char* function, lc_comm* handle, const std::exception& error) {
-  write_last_error("{}: {}", function, error.what());
+  write_last_error("{}: {}", function, describe_briefly(error));
   if_memory_allows([&] {
     std::string who;
     if (handle) {

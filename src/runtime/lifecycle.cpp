@@ -18,6 +18,9 @@ using protocol::Kind;
 
 constexpr CommId kWorldId = 1;
 
+// By the time of lc_init it may be too late, and other ranks may have to be told so.
+[[gnu::constructor]] void set_memory_aside() { keep_memory_reserve(); }
+
 status::Directory directory_of(const Process& process, const Group& group) {
   const bootstrap::Roster& roster = process.roster();
   const bootstrap::BusinessCard& first = roster.cards.front();
@@ -147,11 +150,14 @@ void check(const Request& request) {
 }
 
 std::unique_ptr<Communicator> join_job(const lc_config& config) {
+  // Before anything can fail, since only this tells the ranks that wait in the caller's allgather.
+  auto exchange = config.allgather ? bootstrap::open_caller_exchange(config) : nullptr;
   reserve_standard_streams();
-  if (bootstrap::is_restartable() && config.allgather == nullptr)
-    return join_restartable_job(config);
+  if (!exchange && bootstrap::is_restartable()) return join_restartable_job(config);
   const Settings settings = load_settings(config);
-  const auto connect = [&] { return bootstrap::find_exchange(config, settings); };
+  const auto connect = [&] {
+    return exchange ? std::move(exchange) : bootstrap::find_exchange(config, settings);
+  };
   auto world =
       open_world(std::make_shared<Process>(config, settings, settings.startup_timeout, connect));
   pass_first_barrier(*world);

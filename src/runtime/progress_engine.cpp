@@ -161,10 +161,12 @@ void ProgressEngine::end_io() {
     hand_back();
 }
 
-// A message may have been lost with the exception.
+// A message may have been lost with the exception, even one for a communicator that is yet to be
+// made. So this process fails those too, and takes the blame.
 void ProgressEngine::abort_all(const std::exception& error) noexcept {
   retry_on_bad_alloc([&] {
-    for (auto& [id, driver] : drivers_) driver->engine().abort(describe(error));
+    if (failure_.empty()) failure_ = describe(error);
+    for (auto& [id, driver] : drivers_) driver->engine().abort(failure_);
   });
 }
 
@@ -269,6 +271,7 @@ void ProgressEngine::begin_serving(const std::shared_ptr<const Group>& group) {
 }
 
 void ProgressEngine::add_driver(const std::shared_ptr<const Group>& group, uint32_t number) {
+  if (!failure_.empty()) throw Error(LC_ERR_RESOURCE, failure_);
   const protocol::Participant::Options options{.algorithm = group->info.algorithm,
                                                .deadline = deps_.settings.deadline,
                                                .tuning = deps_.tuning,

@@ -25,7 +25,9 @@ constexpr int kMostRanks = 8;
 struct Board {
   struct Seat {
     std::atomic<int> round;
-    std::array<std::array<char, 1024>, 2> notes;  // A rank is at most one round ahead.
+    // A rank is at most one round ahead.
+    std::array<std::array<char, 1024>, 2> notes;
+    std::array<size_t, 2> bytes;
   };
   std::atomic<bool> has_failed;
   std::array<Seat, kMostRanks> seats;
@@ -83,11 +85,13 @@ int allgather(const void* mine, void* all, size_t bytes, void* /*context*/) {
   const int round = own.round + 1;
   LC_CHECK(bytes <= own.notes[0].size());
   std::memcpy(own.notes[round % 2].data(), mine, bytes);
+  own.bytes[round % 2] = bytes;
   own.round = round;
   alarm(2 * kLongestStepS);  // The rank that hangs is to say so first.
   for (int rank = 0; rank < rank_count; ++rank) {
     const Board::Seat& seat = board->seats[rank];
     await(seat, round);
+    if (seat.bytes[round % 2] != bytes) fail("a rank was left in the program's allgather");
     std::memcpy(static_cast<char*>(all) + rank * bytes, seat.notes[round % 2].data(), bytes);
   }
   alarm(kLongestStepS);

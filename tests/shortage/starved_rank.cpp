@@ -157,6 +157,7 @@ void play_rejoin(lc_comm*& world) {
 void play(const std::string& story) {
   const std::map<std::string, void (*)(lc_comm*&)> stories = {
       {"join", [](lc_comm*& world) { sums(world); }},
+      {"meet", [](lc_comm*& /*world*/) {}},
       {"short", [](lc_comm*& world) { play_collectives(world, kShort); }},
       {"long", [](lc_comm*& world) { play_collectives(world, kLong); }},
       {"requests", play_requests},
@@ -168,7 +169,9 @@ void play(const std::string& story) {
   referee::count(false);  // A short time limit is not to be spent on starting processes.
   referee::begin("lc_init");
   lc_comm* world = nullptr;
-  const lc_status status = lc_init(nullptr, &world);
+  lc_config config = LC_CONFIG_INIT;
+  if (story == "meet") config = {sizeof config, referee::allgather, nullptr, job_rank, job_size};
+  const lc_status status = lc_init(&config, &world);
   if (goes_on(world, status)) stories.at(story)(world);
   free_comm(world);
 }

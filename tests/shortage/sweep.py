@@ -14,7 +14,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-STORIES = ["join", "short", "long", "requests", "split", "create", "abort", "loss", "rejoin"]
+STORIES = ["meet", "join", "short", "long", "requests", "split", "create", "abort", "loss", "rejoin"]
 EXTENTS = ["once", "spell", "lasting"]
 
 
@@ -56,8 +56,8 @@ class Trial:
 
 def environment_of(trial, folder):
     # The others wait in vain for a rank that fails in start-up, which only these stories try.
-    is_hurried = trial.function and trial.story in ("join", "rejoin")
-    settings = ["PIECE_BYTES=16384", "STARTUP_TIMEOUT=" + ("1s" if is_hurried else "15s"),
+    is_hurried = trial.function and trial.story in ("join", "meet", "rejoin")
+    settings = ["PIECE_BYTES=16384", "STARTUP_TIMEOUT=" + ("1s" if is_hurried else "10s"),
                 *ROLES[trial.role].settings.split()]
     environment = dict(f"LATECOMER_{each}".format(folder=folder).split("=", 1) for each in settings)
     if "libfabric" in trial.role:
@@ -98,7 +98,7 @@ def choose(listings, every):
                 chosen.setdefault(call.frames[0], dataclasses.replace(call, frames=call.frames[:1]))
                 continue
             call = dataclasses.replace(call, spared=earlier[call.frames])
-            chosen.setdefault((call.role, call.frames, call.spared), call)
+            chosen.setdefault((call.role, call.story == "meet", call.frames, call.spared), call)
             earlier[call.frames] += every == "call"
     return list(chosen.values())
 
@@ -136,9 +136,9 @@ def parse_options():
 
 def main():
     options = parse_options()
-    # Every story begins and ends as the first does, so that one is listed in any case.
+    # Every story begins and ends as one of the first two, so those are listed in any case.
     controls = [Trial(role, story) for role in options.roles
-                for story in dict.fromkeys(["join", *options.stories])]
+                for story in dict.fromkeys(["meet", "join", *options.stories])]
     with ThreadPoolExecutor(4) as pool:
         listings = list(pool.map(lambda control: list_calls(options.build, control), controls))
     trials = [dataclasses.replace(call, extent=extent) for call in choose(listings, options.every)
