@@ -4,10 +4,9 @@
 #include <fmt/format.h>
 #include <poll.h>
 
-#include <filesystem>
-
 #include "base/environment.hpp"
 #include "base/error.hpp"
+#include "base/folder.hpp"
 #include "bootstrap/change_watcher.hpp"
 #include "bootstrap/dial.hpp"
 #include "bootstrap/messages.hpp"
@@ -19,9 +18,8 @@ namespace {
 
 // A copy of this process's connection to there, if it has one.
 Fd find_connection(net::Endpoint to) {
-  std::error_code ignored;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", ignored)) {
-    const int fd = parse_number<int>(entry.path().filename().native()).value_or(-1);
+  for (const std::string& name : names_in("/proc/self/fd")) {
+    const int fd = parse_number<int>(name).value_or(-1);
     if (net::remote_endpoint(fd) == to) return Fd(::fcntl(fd, F_DUPFD_CLOEXEC, 0));
   }
   return {};

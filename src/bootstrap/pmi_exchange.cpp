@@ -37,8 +37,8 @@ struct Session {
     if (mpi_says("MPI_Initialized") && !began_after_mpi) return;
     try {
       client.finalize(monotonic_now() + kAnswerTimeout);
-    } catch (const Error&) {
-      // A round has failed: then the launcher should end the job.
+    } catch (const std::exception&) {
+      // A round has failed, or memory is short: then the launcher should end the job.
     }
   }
 

@@ -2,7 +2,8 @@
 
 #include <filesystem>
 #include <fstream>
-#include <set>
+
+#include "base/folder.hpp"
 
 namespace lc::net {
 
@@ -10,19 +11,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// In order, and empty if there is no such folder.
-std::set<fs::path> entries_of(const fs::path& folder) {
-  std::set<fs::path> entries;
-  std::error_code error;
-  for (fs::directory_iterator entry(folder, error), end; entry != end; entry.increment(error))
-    entries.insert(entry->path());
-  return entries;
-}
-
 bool has_active_port(const fs::path& card) {
-  for (const fs::path& port : entries_of(card / "ports")) {
+  for (const std::string& port : names_in(card / "ports")) {
     std::string state;
-    if (std::getline(std::ifstream(port / "state"), state) && state.ends_with(": ACTIVE"))
+    if (std::getline(std::ifstream(card / "ports" / port / "state"), state) && state.ends_with(": ACTIVE"))
       return true;
   }
   return false;
@@ -31,13 +23,14 @@ bool has_active_port(const fs::path& card) {
 }  // namespace
 
 std::optional<RdmaCard> find_rdma_card(const std::string& device_classes) {
-  if (const auto slingshot = entries_of(device_classes + "/cxi"); !slingshot.empty())
-    return RdmaCard{slingshot.begin()->filename(), "cxi"};
-  for (const fs::path& card : entries_of(device_classes + "/infiniband")) {
+  if (const auto slingshot = names_in(device_classes + "/cxi"); !slingshot.empty())
+    return RdmaCard{*slingshot.begin(), "cxi"};
+  for (const std::string& name : names_in(device_classes + "/infiniband")) {
+    const fs::path card = fs::path(device_classes) / "infiniband" / name;
     if (!has_active_port(card)) continue;
     std::error_code no_driver;
     const bool is_efa = fs::read_symlink(card / "device/driver", no_driver).filename() == "efa";
-    return RdmaCard{card.filename(), is_efa ? "efa" : "verbs"};
+    return RdmaCard{name, is_efa ? "efa" : "verbs"};
   }
   return std::nullopt;
 }

@@ -53,7 +53,7 @@ foreach(mpi openmpi mpich)
   add_executable(${mpi}_test collectives_test.cpp communicators_test.cpp failures_test.cpp files_test.cpp
                              main.cpp memory_test.cpp pairs_test.cpp point_to_point_test.cpp requests_test.cpp)
   set_target_properties(${mpi}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
-  target_include_directories(${mpi}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_include_directories(${mpi}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests ${PROJECT_SOURCE_DIR}/include)
   target_link_libraries(${mpi}_test PRIVATE latecomer-${mpi} PkgConfig::mpi_${mpi} GTest::gmock)
 
   set(program $<TARGET_FILE:${mpi}_test> --gtest_brief=1)

@@ -31,6 +31,22 @@ TEST_F(Communicators, APartWorksWithoutTheOtherRanks) {
   MPI_Comm_free(&part);
 }
 
+#ifdef MPICH  // Open MPI's handle would be a dangling pointer.
+TEST_F(Communicators, ACallOnAFreedOneGetsMpisOwnError) {
+  MPI_Comm part = split(0, 0);
+  const MPI_Comm stale = part;
+  MPI_Comm_free(&part);
+  for (MPI_Comm told : {MPI_COMM_WORLD, MPI_COMM_SELF})
+    MPI_Comm_set_errhandler(told, MPI_ERRORS_RETURN);
+  double value = 1;
+  int kind = MPI_SUCCESS;
+  MPI_Error_class(MPI_Allreduce(MPI_IN_PLACE, &value, 1, MPI_DOUBLE, MPI_SUM, stale), &kind);
+  EXPECT_EQ(kind, MPI_ERR_COMM);
+  for (MPI_Comm told : {MPI_COMM_WORLD, MPI_COMM_SELF})
+    MPI_Comm_set_errhandler(told, MPI_ERRORS_ARE_FATAL);
+}
+#endif
+
 TEST_F(Communicators, FreeingWaitsForNobody) {
   MPI_Comm both[] = {split(0, 0), split(0, 0)};
   for (MPI_Comm one : both) EXPECT_EQ(telltale_sum(one), kExactSum);

@@ -1,10 +1,24 @@
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <unistd.h>
 
 #include <cstdlib>
 #include <set>
+#include <utility>
+#include <vector>
 
+#include "latecomer/latecomer.h"
 #include "mpi/job.hpp"
+
+namespace {
+std::vector<MPI_Comm> to_end_in_a_wait;
+}  // namespace
+
+// The shim finds this one first. It does what an MPI may do whenever a wait keeps it moving.
+lc_status lc_comm_free(lc_comm* comm) {
+  for (MPI_Comm overdue : std::exchange(to_end_in_a_wait, {})) MPI_Comm_free(&overdue);
+  return reinterpret_cast<decltype(&lc_comm_free)>(dlsym(RTLD_NEXT, "lc_comm_free"))(comm);
+}
 
 namespace lc::test {
 namespace {
@@ -62,6 +76,17 @@ TEST_F(Memory, SmallBlocksShareTheirPages) {
 
 // Leaves something for MPI_Finalize, so it has a job to itself.
 class Ending : public MpiJob {};
+
+// Two, since the shim holds on to the latest that MPI has ended by itself.
+TEST_F(Ending, MpiMayEndCommunicatorsWhileItWaits) {
+  std::vector<MPI_Comm> copies(2);
+  for (MPI_Comm& copy : copies) {
+    MPI_Comm_dup(comm, &copy);
+    telltale_sum(copy);
+  }
+  to_end_in_a_wait = copies;
+  alarm(60);
+}
 
 TEST_F(Ending, AllocatedMemoryOutlastsIt) {
   MPI_Buffer_attach(allocate(), kInts * sizeof(int));

@@ -105,6 +105,7 @@ if(NOT LATECOMER_SANITIZE)
   set_target_properties(failed_allocation_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   target_link_libraries(failed_allocation_test PRIVATE latecomer lc_bootstrap lc_protocol lc_test_support
                                                        GTest::gmock GTest::gtest_main)
+  target_include_directories(failed_allocation_test SYSTEM PRIVATE ${LIBFABRIC_INCLUDE_DIRS})
   set(program failed_allocation_test)
   job_test(failed_allocation_one_node 3 1 "*")
   job_test(failed_allocation_two_nodes 4 2 "*")

@@ -3,14 +3,22 @@
 #include <sys/resource.h>
 #include <sys/socket.h>
 
+#include <cstring>
+#include <filesystem>
 #include <fstream>
 #include <functional>
 #include <future>
 #include <numeric>
 
+#include "base/out_of_memory.hpp"
 #include "bootstrap/allgather_tree.hpp"
+#include "net/rdma_cards.hpp"
 #include "protocol/schedule/piece_sums.hpp"
 #include "runtime/job.hpp"
+
+#ifdef LATECOMER_HAS_LIBFABRIC
+#include "net/fabric/library.hpp"
+#endif
 
 namespace {
 
@@ -23,7 +31,13 @@ struct Plan {
 // Empty once that allocation has failed.
 thread_local constinit std::optional<Plan> plan;
 
+constexpr const char* kNameNotCopied = "pigeon";
+
 }  // namespace
+
+extern "C" char* strdup(const char* text) noexcept {
+  return std::strcmp(text, kNameNotCopied) == 0 ? nullptr : strndup(text, SIZE_MAX / 2);
+}
 
 [[gnu::noinline]] void* operator new(size_t bytes) {
   if (plan && bytes >= plan->least_bytes && plan->spared-- == 0) {
@@ -268,6 +282,23 @@ TEST(FailedAllocationAlone, ForAPiecesSumGivesItNoOthersPlace) {
   add(piece + 1);
   EXPECT_FALSE(sums.take_complete(piece));
 }
+
+TEST(FailedAllocationAlone, WhileLookingForACardDoesNotEndTheProcess) {
+  const std::string classes = ::testing::TempDir() + "cards-" + std::to_string(::getpid());
+  std::filesystem::create_directories(classes + "/infiniband/mlx5_0/ports/1");
+  for (int64_t spared = 0, failed = 1; failed == 1; ++spared) {
+    plan = Plan{spared};
+    if_memory_allows([&] { net::find_rdma_card(classes); });
+    failed = has_failed();
+  }
+  std::filesystem::remove_all(classes);
+}
+
+#ifdef LATECOMER_HAS_LIBFABRIC
+TEST(FailedAllocationAlone, OfAProvidersNameDoesNotChooseAnother) {
+  EXPECT_THROW(net::fabric::find_provider(kNameNotCopied, 0), std::bad_alloc);
+}
+#endif
 
 TEST(FailedAllocationAlone, WhileAStartUpIsAbandonedDoesNotEndTheProcess) {
   std::array<int, 2> ends{};

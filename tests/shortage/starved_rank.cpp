@@ -5,6 +5,8 @@
 // Without the last three, the victim lists its calls instead. The exit code is 0 if every call gave
 // the right result or an error. Errors are printed.
 
+#include <netinet/in.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -25,6 +27,7 @@ namespace {
 
 constexpr size_t kShort = 3;
 constexpr size_t kLong = 6000;  // Several pieces.
+constexpr size_t kHuge = 600'000;
 
 int job_rank = 0;
 int job_size = 0;
@@ -88,6 +91,11 @@ void play_collectives(lc_comm* world, size_t count) {
   }
 }
 
+void play_huge(lc_comm*& world) {
+  referee::begin("a sum of several operations");
+  if (!goes_on(world, allreduce(world, kHuge))) shrink(world);
+}
+
 void play_requests(lc_comm*& world) {
   referee::begin("many requests");
   const auto compute = [](lc_comm* /*comm*/) { usleep(3000); };
@@ -135,6 +143,14 @@ void play_abort(lc_comm*& world) {
   shrink(world);
 }
 
+void play_mismatch(lc_comm*& world) {
+  may_be_blamed = true;
+  lc_comm_on_failure(world, [](lc_cause, const char*, void*) {}, nullptr);
+  referee::begin("calls that differ");
+  if (allreduce(world, kLong + job_rank / 2) == LC_OK) referee::fail("they succeeded");
+  lc_comm_dump(world, STDOUT_FILENO);
+}
+
 void play_loss(lc_comm*& world) {
   if (!sums(world)) return;
   if (job_rank == job_size - 1) {
@@ -154,25 +170,48 @@ void play_rejoin(lc_comm*& world) {
   free_comm(again);
 }
 
+// The socket stays open, so that no other job is given the port.
+void arrange_rendezvous() {
+  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  socklen_t bytes = sizeof address;
+  const int holder = socket(AF_INET, SOCK_STREAM, 0);
+  const int yes = 1;
+  setsockopt(holder, SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
+  if (bind(holder, reinterpret_cast<sockaddr*>(&address), bytes) != 0) referee::fail("no port");
+  getsockname(holder, reinterpret_cast<sockaddr*>(&address), &bytes);
+  std::vector<uint16_t> ports(job_size);
+  referee::allgather(&address.sin_port, ports.data(), sizeof ports[0], nullptr);
+  setenv("MASTER_ADDR", "127.0.0.1", 1);
+  setenv("MASTER_PORT", std::to_string(ntohs(ports[0])).c_str(), 1);
+}
+
+lc_status join(const std::string& story, lc_comm** world) {
+  lc_config config = LC_CONFIG_INIT;
+  if (story == "allgather")
+    config = {sizeof config, referee::allgather, nullptr, job_rank, job_size};
+  if (story == "rendezvous") arrange_rendezvous();
+  if (story == "rendezvous" || story == "pmi") unsetenv("LATECOMER_INTERNAL_LAUNCHER_FD");
+  referee::count(false);  // A short time limit is not to be spent on starting processes.
+  referee::begin("lc_init");
+  return lc_init(&config, world);
+}
+
+// A story that is not listed differs only in how the ranks meet.
 void play(const std::string& story) {
   const std::map<std::string, void (*)(lc_comm*&)> stories = {
-      {"join", [](lc_comm*& world) { sums(world); }},
-      {"meet", [](lc_comm*& /*world*/) {}},
       {"short", [](lc_comm*& world) { play_collectives(world, kShort); }},
       {"long", [](lc_comm*& world) { play_collectives(world, kLong); }},
+      {"huge", play_huge},
+      {"mismatch", play_mismatch},
       {"requests", play_requests},
       {"split", play_split},
       {"create", play_create},
       {"abort", play_abort},
       {"loss", play_loss},
       {"rejoin", play_rejoin}};
-  referee::count(false);  // A short time limit is not to be spent on starting processes.
-  referee::begin("lc_init");
   lc_comm* world = nullptr;
-  lc_config config = LC_CONFIG_INIT;
-  if (story == "meet") config = {sizeof config, referee::allgather, nullptr, job_rank, job_size};
-  const lc_status status = lc_init(&config, &world);
-  if (goes_on(world, status)) stories.at(story)(world);
+  const lc_status status = join(story, &world);
+  if (goes_on(world, status) && stories.contains(story)) stories.at(story)(world);
   free_comm(world);
 }
 

@@ -14,7 +14,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-STORIES = ["meet", "join", "short", "long", "requests", "split", "create", "abort", "loss", "rejoin"]
+START_UPS = ["allgather", "launcher", "rendezvous", "pmi"]
+STORIES = [*START_UPS, "short", "long", "huge", "requests", "split", "create", "mismatch", "abort",
+           "loss", "rejoin"]
 EXTENTS = ["once", "spell", "lasting"]
 
 
@@ -34,6 +36,7 @@ ROLES = {
     "far-leader": Role(4, 3, 2),
     "one-node-leader": Role(3, 1, 0),
     "one-node-member": Role(3, 1, 1),
+    "deep-grid": Role(5, 5, 1, "ROW_NODES=2 TREE_RADIX=2"),
     "recording-leader": Role(4, 3, 0, RECORDING),
     "libfabric-leader": Role(4, 3, 0, "TRANSPORT=libfabric:net"),
     "libfabric-stripe": Role(4, 2, 1, "TRANSPORT=libfabric:net ENGINES=2"),
@@ -56,7 +59,7 @@ class Trial:
 
 def environment_of(trial, folder):
     # The others wait in vain for a rank that fails in start-up, which only these stories try.
-    is_hurried = trial.function and trial.story in ("join", "meet", "rejoin")
+    is_hurried = trial.function and trial.story in (*START_UPS, "rejoin")
     settings = ["PIECE_BYTES=16384", "STARTUP_TIMEOUT=" + ("1s" if is_hurried else "10s"),
                 *ROLES[trial.role].settings.split()]
     environment = dict(f"LATECOMER_{each}".format(folder=folder).split("=", 1) for each in settings)
@@ -76,7 +79,9 @@ def play(build, trial):
         job = subprocess.run(list(map(str, argv)), env=environment_of(trial, folder), text=True,
                              errors="replace", stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
                              stderr=subprocess.STDOUT, check=False)
-    return job.returncode, job.stdout
+    # A launcher rightly ends a job in which a rank could not finish its PMI session.
+    is_excused = "MPI is waiting for all ranks" in job.stdout and "wrong:" not in job.stdout
+    return 0 if is_excused else job.returncode, job.stdout
 
 
 def list_calls(build, control):
@@ -98,7 +103,7 @@ def choose(listings, every):
                 chosen.setdefault(call.frames[0], dataclasses.replace(call, frames=call.frames[:1]))
                 continue
             call = dataclasses.replace(call, spared=earlier[call.frames])
-            chosen.setdefault((call.role, call.story == "meet", call.frames, call.spared), call)
+            chosen.setdefault((call.role, call.story == "allgather", call.frames, call.spared), call)
             earlier[call.frames] += every == "call"
     return list(chosen.values())
 
@@ -138,7 +143,7 @@ def main():
     options = parse_options()
     # Every story begins and ends as one of the first two, so those are listed in any case.
     controls = [Trial(role, story) for role in options.roles
-                for story in dict.fromkeys(["meet", "join", *options.stories])]
+                for story in dict.fromkeys([*START_UPS[:2], *options.stories])]
     with ThreadPoolExecutor(4) as pool:
         listings = list(pool.map(lambda control: list_calls(options.build, control), controls))
     trials = [dataclasses.replace(call, extent=extent) for call in choose(listings, options.every)
