@@ -93,18 +93,19 @@ void ProgressEngine::run() {
       if (take_threads_turn(may_sleep)) spinner.note_progress();
     } catch (const std::exception& error) {
       abort_all(error);
-      std::this_thread::sleep_for(kLongestSleep);
     }
+    if (failure_) std::this_thread::sleep_for(kLongestSleep);
   }
   try {
     const std::lock_guard lock(turn_mutex_);
-    drain();
+    if (!failure_) drain();
   } catch (const std::exception&) {
     // The watchdog also tells the peers that this process has ended.
   }
 }
 
 bool ProgressEngine::take_threads_turn(bool may_sleep) {
+  if (failure_) return run_commands(), false;
   transport_->defer_io(false);
   if (may_sleep) deps_.self.set_engine_asleep(true);
   const bool progressed = run_turn(monotonic_now(), may_sleep);
@@ -120,6 +121,7 @@ bool ProgressEngine::take_turn(Time now) {
     return false;
   }
   try {
+    if (failure_) return run_commands(), false;
     transport_->defer_io(io_threads_at_work_ > 0);
     const bool progressed = run_turn(now, /*may_sleep=*/false);
     net::DeferredIo* io = transport_->claim_io();
@@ -161,12 +163,13 @@ void ProgressEngine::end_io() {
     hand_back();
 }
 
-// A message may have been lost with the exception, even one for a communicator that is yet to be
-// made. So this process fails those too, and takes the blame.
+// The transport and the pacer may be in the middle of a change, and a message may have been lost,
+// even one for a communicator that is yet to be made. So the engine stops for good: it only fails
+// the communicators that it is given, and accuses nobody else. To its peers it looks paused.
 void ProgressEngine::abort_all(const std::exception& error) noexcept {
   retry_on_bad_alloc([&] {
-    if (failure_.empty()) failure_ = describe(error);
-    for (auto& [id, driver] : drivers_) driver->engine().abort(failure_);
+    if (!failure_) failure_ = describe(error);
+    for (auto& [id, driver] : drivers_) driver->engine().abort(*failure_);
   });
 }
 
@@ -263,6 +266,7 @@ void ProgressEngine::run_commands() {
 }
 
 void ProgressEngine::begin_serving(const std::shared_ptr<const Group>& group) {
+  if (failure_) throw Error(LC_ERR_RESOURCE, *failure_);
   transport_->share_limits(std::min(group->info.engines, group->memory->local_ranks()));
   for (uint32_t number = 0; number < group->info.engines; ++number) {
     if (group->engine_of(group->info.node(), number) == deps_.roster.self)
@@ -271,7 +275,6 @@ void ProgressEngine::begin_serving(const std::shared_ptr<const Group>& group) {
 }
 
 void ProgressEngine::add_driver(const std::shared_ptr<const Group>& group, uint32_t number) {
-  if (!failure_.empty()) throw Error(LC_ERR_RESOURCE, failure_);
   const protocol::Participant::Options options{.algorithm = group->info.algorithm,
                                                .deadline = deps_.settings.deadline,
                                                .tuning = deps_.tuning,

@@ -78,8 +78,7 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   void on_packets_lost(JobRank peer) override { pacer_.handle_loss(peer); }
   void on_stalled(JobRank peer) override;
   void on_lost(JobRank peer, const std::string& reason) override {
-    // The transport gives up on a peer whose frames this engine could not take.
-    if (failure_.empty()) deps_.watchdog.report_lost(peer, reason);
+    deps_.watchdog.report_lost(peer, reason);
   }
   void on_cut_off(JobRank peer, const std::string& reason, Culprit node) override {
     deps_.watchdog.report_lost(peer, reason, node);
@@ -136,7 +135,7 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   SpareList completions_;
   Fifo<std::pair<CommId, Seq>> completed_sends_;  // Payloads that have left the node.
   bool lost_a_completion_ = false;                // For lack of memory.
-  std::string failure_;                           // What a turn has thrown, if any has.
+  std::optional<std::string> failure_;            // What a turn has thrown.
   protocol::Pacer pacer_;
   std::unique_ptr<net::Transport> transport_;  // Drops completions, so it must go before those.
   engine::Tally tally_;
