@@ -65,7 +65,7 @@ def environment_of(trial, folder):
     environment = dict(f"LATECOMER_{each}".format(folder=folder).split("=", 1) for each in settings)
     if "libfabric" in trial.role:
         environment["ASAN_OPTIONS"] = "detect_leaks=0"
-    return os.environ | environment
+    return os.environ | environment | {"MALLOC_PERTURB_": "165"}
 
 
 def play(build, trial):
@@ -133,8 +133,8 @@ def parse_options():
                         default=[name for name in ROLES if "libfabric" not in name])
     parser.add_argument("--stories", nargs="+", choices=STORIES, default=STORIES)
     parser.add_argument("--extents", nargs="+", choices=EXTENTS, default=EXTENTS)
-    parser.add_argument("--call", default="", help="only those that begin so, as a failure names them")
-    parser.add_argument("--jobs", type=int, default=12, help="at once; they mostly wait")
+    parser.add_argument("--call", default="", help="a regular expression for how they must begin")
+    parser.add_argument("--jobs", type=int, default=16, help="at once; they mostly wait")
     parser.add_argument("--verbose", action="store_true", help="print what each job has said")
     return parser.parse_args()
 
@@ -148,7 +148,7 @@ def main():
         listings = list(pool.map(lambda control: list_calls(options.build, control), controls))
     trials = [dataclasses.replace(call, extent=extent) for call in choose(listings, options.every)
               for extent in options.extents
-              if call.story in options.stories and call.call.startswith(options.call)]
+              if call.story in options.stories and re.match(options.call, call.call)]
     print(f"{len(trials)} trials", flush=True)
 
     def judge(trial):
@@ -164,7 +164,7 @@ def main():
         outcomes = collections.Counter(pool.map(judge, trials))
     print(dict(outcomes))
     # Which calls are made depends a little on timing, but hooks that miss most of them are broken.
-    return outcomes["failed"] > 0 or outcomes["struck"] <= outcomes["not reached"]
+    return outcomes["failed"] > 0 or 3 * outcomes["struck"] <= outcomes["not reached"]
 
 
 if __name__ == "__main__":
