@@ -81,7 +81,7 @@ on that machine; it took under 17 s on free cores, and the limit became 400 s.
 threads, attributes, communicators, collectives and errors, 693 cases passed plain within 5 s on MPICH, and 537 on Open MPI. Each ran twice with every call taken: on one
 node, and on two with an error handler set. The cases that the suite's own build generates were left out. These differed:
 - Six programs that are wrong on purpose, on MPICH. The shim accepts an input that is also the output, and a broadcast of unequal lengths fails the communicator.
-- A call on a freed communicator crashed, and [buffered sends were refused](bugs/bsend-refused-after-a-barrier.md). Both are fixed.
+- [A call on a freed communicator crashed](bugs/call-on-a-freed-communicator.md), and [buffered sends were refused](bugs/bsend-refused-after-a-barrier.md). Both are fixed.
 - Five cases outran 20 s on crowded cores, and passed alone. Three fail now and then without the shim too.
 
 Of mpi4py 3.1.4's files, without those that spawn or connect, all 50 passed on Open MPI, and 49 on MPICH, where `test_rma` also fails plain. It hung under the shim for

@@ -11,6 +11,6 @@ first. The destructor gives up quietly. The few small allocations on which other
 with the reserve.
 
 **Test.** `FailedAllocation.InACreateEndsItAlikeForEveryMember`, `.InAFreeStrandsNoRequest`, `FailedAllocationAlone.*` and
-`NodeEngine.TellsItsParticipantNothingAfterAnAbort`.
+`NodeEngine.TellsItsParticipantNothingAfterAnAbort`. For the whole class, [the shortage sweep](../../tests/shortage/README.md).
 
 **Cost.** None.

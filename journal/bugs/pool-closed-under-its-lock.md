@@ -7,7 +7,7 @@ lock.
 
 **Fix.** It takes the list out first.
 
-**Test.** None. Debian's MPICH ended a communicator inside `MPI_Comm_free` or a call on its request in every case that we tried, never in a
-probe.
+**Test.** `Ending.MpiMayEndCommunicatorsWhileItWaits`, which hung before. It ends them itself, from inside the wait: Debian's MPICH ended a
+communicator inside `MPI_Comm_free` or a call on its request in every case that we tried, never in a probe.
 
 **Cost.** None.

@@ -60,8 +60,9 @@ class CallerExchange : public Exchange {
     records.reserve(slots_.size());
     for (const auto& [bytes, record, stage] : slots_) {
       if (stage == Stage::kGivenUp) {
-        throw Error(LC_ERR_STARTUP, fmt::format("the job cannot form: lc_init has failed on rank {}",
-                                                records.size()));
+        throw Error(
+            LC_ERR_STARTUP,
+            fmt::format("the job cannot form: lc_init has failed on rank {}", records.size()));
       }
       records.emplace_back(record.begin(), record.begin() + std::min<size_t>(bytes, record.size()));
     }

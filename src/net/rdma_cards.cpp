@@ -14,7 +14,8 @@ namespace fs = std::filesystem;
 bool has_active_port(const fs::path& card) {
   for (const std::string& port : names_in(card / "ports")) {
     std::string state;
-    if (std::getline(std::ifstream(card / "ports" / port / "state"), state) && state.ends_with(": ACTIVE"))
+    if (std::getline(std::ifstream(card / "ports" / port / "state"), state) &&
+        state.ends_with(": ACTIVE"))
       return true;
   }
   return false;

@@ -53,7 +53,8 @@ lc_status allreduce_wide_values(lc_comm* comm, size_t count) {
   const Buffer buffer(rank, count);
   if (rank == 0 || rank == size - 1) std::fill_n(buffer.data(), count, rank == 0 ? 1e300 : -1e300);
   return checked(lc_allreduce(comm, buffer.data(), buffer.data(), count, LC_FLOAT64, LC_SUM),
-                 buffer.data(), count, [&](size_t i) { return sum_of(size - 1, i) - value_of(0, i); });
+                 buffer.data(), count,
+                 [&](size_t i) { return sum_of(size - 1, i) - value_of(0, i); });
 }
 
 lc_status allreduce_with_a_late_rank(lc_comm* comm, size_t count) {
@@ -156,7 +157,7 @@ lc_status overlap_sums(lc_comm* comm, size_t count, void (*meanwhile)(lc_comm* c
   }
   meanwhile(comm);
   lc_status outcome = LC_OK;
-  for (size_t i = 0; lc_request*& request : requests) {
+  for (size_t i = 0; lc_request * &request : requests) {
     const lc_status status = request ? lc_wait(&request) : LC_ERR_RESOURCE;
     checked_sum(status, size, buffers[i++].data(), count);
     if (request) referee::fail("a request has outlived its wait");

@@ -12,7 +12,8 @@ void join(const char* path, int rank, int size);
 // The others no longer wait for this rank.
 void leave();
 
-// Names what this rank does next. If that crashes or hangs, the rank prints where, and the job ends.
+// Names what this rank does next. If that crashes or hangs, the rank prints where, and the job
+// ends.
 void begin(const char* step);
 [[noreturn]] void fail(const char* complaint);
 

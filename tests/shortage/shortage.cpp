@@ -123,15 +123,15 @@ void plan_shortage(const char* call, long spared, const char* extent) {
 
 // The library must find these first. All their arguments are integers or pointers, so one
 // signature serves.
-#define LC_HOOK(function, resource, code, failure)                                                \
-  [[gnu::visibility("default")]] long hook_##function(long, long, long, long, long,               \
-                                                      long) asm(#function);                       \
-  long hook_##function(long a, long b, long c, long d, long e, long f) {                          \
-    static const auto real =                                                                      \
-        reinterpret_cast<decltype(&hook_##function)>(dlsym(RTLD_NEXT, #function));                \
-    if (!refuses(#function, resource)) return real(a, b, c, d, e, f);                             \
-    errno = code;                                                                                 \
-    return failure;                                                                               \
+#define LC_HOOK(function, resource, code, failure)                                  \
+  [[gnu::visibility("default")]] long hook_##function(long, long, long, long, long, \
+                                                      long) asm(#function);         \
+  long hook_##function(long a, long b, long c, long d, long e, long f) {            \
+    static const auto real =                                                        \
+        reinterpret_cast<decltype(&hook_##function)>(dlsym(RTLD_NEXT, #function));  \
+    if (!refuses(#function, resource)) return real(a, b, c, d, e, f);               \
+    errno = code;                                                                   \
+    return failure;                                                                 \
   }
 
 LC_HOOK(mmap, kAddresses, ENOMEM, -1)

@@ -65,7 +65,8 @@ void free_comm(lc_comm* comm) {
   referee::begin("lc_comm_free");
   lc_failure failure{};
   if (comm) lc_comm_failure(comm, &failure);
-  if (!may_be_blamed && std::count(failure.ranks, failure.ranks + failure.rank_count, lc_comm_rank(comm)) > 0)
+  if (!may_be_blamed &&
+      std::count(failure.ranks, failure.ranks + failure.rank_count, lc_comm_rank(comm)) > 0)
     referee::fail("this rank lacked nothing, and was blamed");
   is_ok_everywhere(lc_comm_free(comm));
 }
@@ -145,7 +146,8 @@ void play_abort(lc_comm*& world) {
 
 void play_mismatch(lc_comm*& world) {
   may_be_blamed = true;
-  lc_comm_on_failure(world, [](lc_cause, const char*, void*) {}, nullptr);
+  lc_comm_on_failure(
+      world, [](lc_cause, const char*, void*) {}, nullptr);
   referee::begin("calls that differ");
   if (allreduce(world, kLong + job_rank / 2) == LC_OK) referee::fail("they succeeded");
   lc_comm_dump(world, STDOUT_FILENO);

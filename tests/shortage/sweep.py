@@ -103,7 +103,9 @@ def choose(listings, every):
                 chosen.setdefault(call.frames[0], dataclasses.replace(call, frames=call.frames[:1]))
                 continue
             call = dataclasses.replace(call, spared=earlier[call.frames])
-            chosen.setdefault((call.role, call.story == "allgather", call.frames, call.spared), call)
+            # There, the same failure must reach the others in another way.
+            by_allgather = call.story == "allgather"
+            chosen.setdefault((call.role, by_allgather, call.frames, call.spared), call)
             earlier[call.frames] += every == "call"
     return list(chosen.values())
 
