@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "base/clock.hpp"
+#include "base/error.hpp"
 #include "net/socket.hpp"
 #include "net/stall_clock.hpp"
 #include "net/tcp_transport.hpp"
@@ -28,6 +29,10 @@ constexpr uint32_t kRelays = 4;
 constexpr Duration kBadPathRest = 10s;
 
 Route direct(ChannelId channel) { return {channel, channel.peer}; }
+
+bool is_shortage(int error) {
+  return error == EMFILE || error == ENFILE || error == ENOMEM || error == EADDRINUSE;
+}
 
 Duration doubled(Duration first, uint32_t times, Duration most) {
   return std::min(first * (int64_t{1} << std::min(times, 20U)), most);
@@ -255,6 +260,9 @@ void TcpDialer::on_dial_failed(Route route, int error, std::string why) {
   const Time now = monotonic_now();
   outage->dial_at = now + doubled(100us, outage->failures++, outage->relayed ? 1s : kRetryPeriod);
   due_ = std::min(due_, outage->dial_at);
+  // Before the outage is judged, which would take it for a cut and blame a whole node.
+  if (is_shortage(error) && !outage->relayed && now - outage->began_at >= timeout_ / 4)
+    throw Error(LC_ERR_RESOURCE, "cannot open a connection: " + why);
   // An earlier answer says more than that the port has since been closed.
   if (outage->failure.empty() || error != ECONNREFUSED) outage->failure = std::move(why);
   if (error == ECONNREFUSED && !outage->relayed && has_exited(route.channel.peer, *outage)) {

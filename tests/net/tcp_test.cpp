@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <random>
 
+#include "base/error.hpp"
 #include "net/rig.hpp"
 #include "net/socket.hpp"
 #include "net/tcp_connector.hpp"
@@ -211,6 +212,24 @@ TEST_F(Tcp, AMalformedStreamIsALoss) {
   ASSERT_TRUE(run_until([&] { return !b.losses.empty(); }));
   EXPECT_THAT(b.losses[0].reason, HasSubstr("damaged"));
 }
+
+#ifndef __SANITIZE_ADDRESS__  // The sanitizers need descriptors of their own.
+// In a child, since a hard limit cannot be raised again.
+TEST_F(Tcp, ALackOfDescriptorsIsNotThePeersFault) {
+  const auto dial_without_any = [&] {
+    const rlimit none{0, 0};
+    ::setrlimit(RLIMIT_NOFILE, &none);
+    a.transport->send(1, Lane::kControl, pattern(8, 1), {});
+    try {
+      run_until([&] { return !a.losses.empty(); });
+    } catch (const Error& error) {
+      std::fputs(error.what(), stderr);
+    }
+    _exit(a.losses.size());
+  };
+  EXPECT_EXIT(dial_without_any(), testing::ExitedWithCode(0), "Too many open files");
+}
+#endif
 
 TEST_F(Tcp, RaisesTheLimitOnOpenFiles) {
   rlimit limit{};
