@@ -213,7 +213,8 @@ TEST_F(Tcp, AMalformedStreamIsALoss) {
   EXPECT_THAT(b.losses[0].reason, HasSubstr("damaged"));
 }
 
-#ifndef __SANITIZE_ADDRESS__  // The sanitizers need descriptors of their own.
+// The sanitizers need descriptors of their own.
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
 // In a child, since a hard limit cannot be raised again.
 TEST_F(Tcp, ALackOfDescriptorsIsNotThePeersFault) {
   const auto dial_without_any = [&] {
