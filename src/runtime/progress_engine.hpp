@@ -136,6 +136,7 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   SpareList completions_;
   Fifo<std::pair<CommId, Seq>> completed_sends_;  // Payloads that have left the node.
   bool lost_a_completion_ = false;                // For lack of memory.
+  std::optional<std::string> failure_;            // What a turn has thrown.
   protocol::Pacer pacer_;
   std::unique_ptr<net::Transport> transport_;  // Drops completions, so it must go before those.
   engine::Tally tally_;
