@@ -274,8 +274,11 @@ TEST_P(Cut, ByADamagedByteDeliversNothingWrong) {
   a->transport->send(1, Lane::kBulk, {}, body_of(Bytes(100'000)));
   ASSERT_TRUE(
       run_until([&] { return !b->frames.empty() || a->losses.size() + b->losses.size() > 0; }));
-  // TCP sends the body again, in packets that the rule spares.
-  EXPECT_TRUE(b->frames.empty() || (b->frames == std::vector{Frame{0, {}, Bytes(100'000)}}));
+  // What is sent again comes in packets that the rule spares. A fabric sends express frames again
+  // too.
+  std::vector sent{Frame{0, {}, Bytes(100'000)}};
+  if (GetParam() != "tcp") sent.push_back({0, Bytes(1200), {}});
+  EXPECT_THAT(b->frames, testing::IsSubsetOf(sent));
 }
 
 INSTANTIATE_TEST_SUITE_P(All, Cut, testing::ValuesIn(kTransports), transport_test_name);
