@@ -48,11 +48,13 @@ lc_component(recovery
     detection/indirect_probes.cpp
     detection/ingress_monitor.cpp
     detection/node_probe.cpp
+    detection/path_delay.cpp
     detection/proxy_heartbeats.cpp
     detection/stopped_peers.cpp
     recovery/accusations.cpp
     recovery/archive.cpp
     recovery/coordinator.cpp
+    recovery/deadline.cpp
     recovery/gossip.cpp
     recovery/membership.cpp
     recovery/message.cpp

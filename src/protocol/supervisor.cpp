@@ -40,7 +40,7 @@ void Supervisor::watch(Membership member) {
   if (timing_.path_setup > Duration(0)) warming_due_at_ = Time(0);
   const std::optional<RecoveryState> parent = archive_.find(id_before_shrink(comm));
   const bool some_node_lags = parent && parent->some_node_lags;
-  LC_CHECK(watched_.emplace(comm, Watched{std::move(member), some_node_lags}).second);
+  LC_CHECK(watched_.emplace(comm, Watched{std::move(member), some_node_lags, clock_.now()}).second);
 }
 
 void Supervisor::raise(CommId comm, Complaint complaint, Time real_now) {
@@ -107,7 +107,7 @@ bool Supervisor::in_quarantine() const {
 
 // Long enough for a silence that began with the pause to end in an outcome.
 bool Supervisor::was_paused() const {
-  return clock_.now() - resumed_at_ < timing_.silence + timing_.give_up + timing_.longest_gap;
+  return clock_.now() - resumed_at_ < timing_.give_up + timing_.longest_gap;
 }
 
 void Supervisor::handle_datagram(JobRank from, ByteView datagram, Time real_now) {
@@ -115,13 +115,6 @@ void Supervisor::handle_datagram(JobRank from, ByteView datagram, Time real_now)
   if (!message) return;
   set_time(real_now);
   std::visit([&](const auto& each) { handle(from, each); }, *message);
-}
-
-bool Supervisor::handle_stalled(JobRank peer, Time real_now) {
-  const Time now = set_time(real_now);
-  const bool fresh = stalled_at_.insert_or_assign(peer, now).second;
-  if (fresh) round_due_at_ = now;
-  return fresh;
 }
 
 // The peer may only have exited after an orderly end. Freezing is harmless then: the last operation
@@ -138,6 +131,7 @@ void Supervisor::handle_lost(JobRank peer, const std::string& reason, Time real_
           layout.node_of(culprit == Culprit::kOwnNode ? watched.member.self : *rank);
       const auto ranks = culprit == Culprit::kPeer ? std::span(&*rank, 1) : layout.ranks_on(node);
       recover(watched).complain({LC_CAUSE_LOST, {ranks.begin(), ranks.end()}, detail}, false);
+      if (culprit != Culprit::kPeer) watched.recovery->note_trouble(stalled_since(peer));
     }
   }
 }
@@ -178,8 +172,11 @@ Time Supervisor::set_time(Time real_now) {
 Recovery& Supervisor::recover(Watched& watched) {
   std::unique_ptr<Recovery> fresh;
   if (!watched.recovery) {
-    fresh = std::make_unique<Recovery>(watched.member, timing_, sink_, is_running_, was_paused(),
-                                       clock_.now());
+    const Deadline deadline(watched.member.board(), timing_, clock_, watched.joined_at);
+    fresh = std::make_unique<Recovery>(watched.member, timing_, sink_, is_running_, deadline,
+                                       was_paused(), clock_.now());
+    // This alarm may be of a second fault, and the first still unreported.
+    fresh->note_trouble(std::min(watched.silent_since, clock_.now()));
   }
   recoveries_due_at_[watched.member.id] = clock_.now();
   if (fresh) watched.recovery = std::move(fresh);

@@ -89,8 +89,10 @@ class Supervisor {
  private:
   struct Watched {
     Membership member;
-    bool some_node_lags = false;   // So it joins this shrunk communicator late.
-    Time lagged_at = -kNever / 2;  // When that was last still to come.
+    bool some_node_lags = false;  // So it joins this shrunk communicator late.
+    Time joined_at{};
+    Time lagged_at = -kNever / 2;  // When that node was last still to come.
+    Time silent_since = kNever;    // The peer that has been overdue for longest.
     std::vector<Time> pulses;      // Of the ranks that follow this one on its node.
     IndirectProbes indirect_probes;
     std::array<NodeProbe, 2> node_probes;  // By Side, if this is the node's first rank.
@@ -98,6 +100,11 @@ class Supervisor {
     bool reported = false;
     bool deputy = false;
     NodeId told_of_queue = 0;  // Counts through the nodes.
+  };
+
+  struct Stall {
+    Time began_at;
+    Time reported_at;
   };
 
   Time set_time(Time real_now);
@@ -131,7 +138,10 @@ class Supervisor {
   void check_stalled(Watched& watched, Rank peer, Time now);
   Duration silence_limit(const Membership& member, Rank peer) const;
   bool may_be_starting(const Membership& member, Rank peer) const;
-  void suspect(Watched& watched, Rank peer, Duration silence);
+  Duration lag_of(const Membership& member, Rank peer);
+  void note_paths(Watched& watched);
+  Time stalled_since(JobRank peer) const;
+  void suspect(Watched& watched, Rank peer, Duration silence, Time heard_at);
   void announce_queue(Watched& watched);
   void keep_paths_warm();
   Time advance_quarantine(Time now);
@@ -154,7 +164,7 @@ class Supervisor {
   // Final states on communicators that this process has not joined yet; their senders may soon be
   // gone.
   std::deque<std::pair<JobRank, StateGossip>> early_gossip_;
-  std::map<JobRank, Time> stalled_at_;
+  std::map<JobRank, Stall> stalls_;
   std::vector<std::pair<CommId, Outcome>> outcomes_;
   std::set<CommId> unknown_;
   Time round_due_at_{0};

@@ -11,15 +11,37 @@ namespace lc::protocol::recovery {
 
 namespace {
 
-// The transport repeats its report every 100 ms while a stall lasts, whatever the timeout.
+// The transport reports a stall after 200 ms, and every 100 ms while it lasts, whatever the
+// timeout.
+constexpr Duration kStallNoticedAfter = std::chrono::milliseconds(200);
 constexpr Duration kStallMemory = std::chrono::milliseconds(300);
 
 }  // namespace
 
+bool Supervisor::handle_stalled(JobRank peer, Time real_now) {
+  const Time now = set_time(real_now);
+  const auto [entry, fresh] = stalls_.try_emplace(peer);
+  Stall& stall = entry->second;
+  if (fresh || now - stall.reported_at >= kStallNoticedAfter)
+    stall.began_at = now - kStallNoticedAfter;
+  stall.reported_at = now;
+  if (fresh) round_due_at_ = now;
+  return fresh;
+}
+
+// A stall that has outlasted the deadline without an alarm was congestion, and began no trouble.
+Time Supervisor::stalled_since(JobRank peer) const {
+  const auto found = stalls_.find(peer);
+  const bool counts =
+      found != stalls_.end() && clock_.now() - found->second.began_at < timing_.give_up;
+  return counts ? found->second.began_at : clock_.now();
+}
+
 void Supervisor::run_round(Time now) {
   round_unfinished_ = true;
   round_due_at_ = now + timing_.heartbeat;
-  std::erase_if(stalled_at_, [&](const auto& stall) { return now - stall.second > kStallMemory; });
+  std::erase_if(stalls_,
+                [&](const auto& stall) { return now - stall.second.reported_at > kStallMemory; });
   for (const auto& [comm, watched] : watched_) ingress_.pool(watched.member);
   ingress_.judge();
   for (auto& [comm, watched] : watched_) {
@@ -59,15 +81,27 @@ bool Supervisor::node_is_well(Time now) const {
 
 void Supervisor::check_peers(Watched& watched, Time now) {
   const Membership& member = watched.member;
+  watched.silent_since = kNever;
+  note_paths(watched);
   check_local_ranks(watched, now);
   check_as_deputy(watched, now);
   for (const Rank partner : member.partners()) {
     check_peer(watched, partner, Detector::Contact::kHeartbeats, now);
   }
-  for (const auto& [peer, stalled_at] : stalled_at_) {
+  for (const auto& [peer, stall] : stalls_) {
     if (const std::optional<Rank> rank = member.rank_of(peer)) check_stalled(watched, *rank, now);
   }
   if (ingress_.is_behind_queue(clock_.to_real(now))) announce_queue(watched);
+}
+
+void Supervisor::note_paths(Watched& watched) {
+  const Membership& member = watched.member;
+  Duration least_lag = kNever;
+  for (const Rank partner : member.partners()) {
+    const PathDelay& path = detector_.path_to(member.members[partner]);
+    if (path.is_known()) least_lag = std::min(least_lag, path.lag());
+  }
+  if (least_lag != kNever) member.board().link().lag = least_lag;
 }
 
 // A stopped rank that is waited for watches nobody, so the one after it is watched from here.
@@ -110,7 +144,11 @@ Duration Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact c
   const Duration silence = found.total;
   const Duration left = time_left(watched, peer, found, now);
   if (contact == Detector::Contact::kHeartbeats) note_silence(watched, peer, left, now);
-  if (left <= Duration(0)) suspect(watched, peer, silence);
+  const Duration allowance = silence_limit(member, peer) - timing_.silence;
+  const Time since =
+      now + allowance - std::min(silence, watched.indirect_probes.unvouched(peer, now));
+  if (now - since >= timing_.indirect) watched.silent_since = std::min(watched.silent_since, since);
+  if (left <= Duration(0)) suspect(watched, peer, silence, since);
   if (left <= Duration(0) || found.since_sent() < timing_.overdue ||
       left > timing_.silence_on_busy_link)
     return silence;
@@ -148,8 +186,6 @@ Duration Supervisor::time_left(Watched& watched, Rank peer, const Detector::Sile
   const Time heard_at = now - since_heard;
   if (watched.lagged_at < heard_at && !ingress_.saw_queue_since(clock_.to_real(heard_at)))
     left = std::min(left, limit - since_heard);
-  if (left <= Duration(0) && !watched.recovery)
-    member.board().link().waited = since_sent - (limit - timing_.silence);
   return left;
 }
 
@@ -187,8 +223,17 @@ void Supervisor::check_stalled(Watched& watched, Rank peer, Time now) {
   // While this node is behind a queue, so are the answers, and its partners' silence sets the
   // limit.
   const bool queued = ingress_.is_behind_queue(clock_.to_real(now));
-  const Duration left = std::max(limit - unanswered, queued ? timing_.probe : Duration(0));
-  if (left <= Duration(0)) return suspect(watched, peer, unanswered);
+  const Time since = stalled_since(process);
+  // If the answers stop only later, that is a second fault, and the stall's time runs on.
+  const Duration left_of_stall =
+      std::max(limit + timing_.probe - (now - since), timing_.shortest_silence - unanswered);
+  const Duration left =
+      std::max(std::min(limit - unanswered, left_of_stall), queued ? timing_.probe : Duration(0));
+  if (left <= Duration(0)) {
+    const Time answered_at = now - std::min(unanswered, timing_.stalled_link);
+    suspect(watched, peer, unanswered, answered_at);
+    return watched.recovery->note_trouble(since);
+  }
   if (unanswered < timing_.overdue || left > timing_.stalled_link) return;
   // A link that comes back at the last moment must be able to lose a few probes.
   const Duration gap = unanswered > timing_.silence ? timing_.probe / 2 : timing_.probe;
@@ -226,7 +271,15 @@ bool Supervisor::may_be_starting(const Membership& member, Rank peer) const {
          !detector_.ever_heard(member.members[peer]);
 }
 
-void Supervisor::suspect(Watched& watched, Rank peer, Duration silence) {
+// How old the last sign of life was when it was noticed. Pulses are read once a round, and
+// a watch begins with one.
+Duration Supervisor::lag_of(const Membership& member, Rank peer) {
+  if (member.is_local(peer) || !detector_.in_contact(member.members[peer]))
+    return timing_.heartbeat;
+  return std::min(detector_.path_to(member.members[peer]).lag(), timing_.longest_queue);
+}
+
+void Supervisor::suspect(Watched& watched, Rank peer, Duration silence, Time heard_at) {
   const Membership& member = watched.member;
   const bool may_be_opening = !member.is_local(peer) && !detector_.ever_heard(member.members[peer]);
   const std::string detail =
@@ -234,6 +287,7 @@ void Supervisor::suspect(Watched& watched, Rank peer, Duration silence) {
                   silence / std::chrono::milliseconds(1),
                   may_be_opening ? ", or LATECOMER_PATH_SETUP if new paths open slowly" : "");
   recover(watched).complain({LC_CAUSE_LOST, {peer}, detail}, true);
+  watched.recovery->note_trouble(heard_at - lag_of(member, peer));
 }
 
 // In a large network, the first packet on a path that has been idle can take seconds. A

@@ -31,7 +31,7 @@ constexpr const char* kThreadName = "lc-watchdog";
 // More than the ranks that one is a proxy for, but only a few descriptors.
 constexpr size_t kMostLocalProcessesOpen = 8;
 
-constexpr size_t kGossipHeaderBytes = 16;
+constexpr size_t kGossipHeaderBytes = 24;
 static_assert(kGossipHeaderBytes + recovery::max_state_bytes(recovery::kMaxRanks) <=
               net::DatagramSocket::kMaxBytes);
 

@@ -26,6 +26,8 @@ bool Detector::handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time n
   Peer& peer = peers_[from];
   if (heartbeat.serial <= peer.serial) return false;
   peer.serial = heartbeat.serial;
+  // What has lain in the socket during a pause says nothing of the path.
+  if (now - clock_.resumed_at() >= timing_.probe) peer.path.note(heartbeat, clock_.real_now());
   peer.note_lag(now - Time(heartbeat.serial & kTimeMask), now);
   peer.heard_at = now;
   if (!heartbeat.comms.empty()) peer.watched_back_at = now;
@@ -36,7 +38,7 @@ bool Detector::handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time n
 }
 
 void Detector::send_reply(JobRank to) {
-  sink_.send(to, encode(Heartbeat{false, next_serial(), {}, true}));
+  sink_.send(to, encode(Heartbeat{false, next_serial(), {}, true, false, echo_for(to)}));
 }
 
 void Detector::handle_proxy_heartbeat(const ProxyHeartbeat& proxy, Time now) {
@@ -130,8 +132,8 @@ void Detector::send_heartbeat(JobRank to, std::vector<CommId> comms, bool wants_
     std::ranges::rotate(comms, comms.begin() + round_ * Heartbeat::kMaxComms % comms.size());
     comms.resize(Heartbeat::kMaxComms);
   }
-  sink_.send(to,
-             encode(Heartbeat{wants_reply, next_serial(), std::move(comms), false, all_is_well}));
+  sink_.send(to, encode(Heartbeat{wants_reply, next_serial(), std::move(comms), false, all_is_well,
+                                  echo_for(to)}));
 }
 
 }  // namespace lc::protocol::recovery

@@ -7,6 +7,7 @@
 
 #include <unordered_map>
 
+#include "protocol/detection/path_delay.hpp"
 #include "protocol/recovery/message.hpp"
 #include "protocol/recovery/timing.hpp"
 
@@ -42,6 +43,7 @@ class Detector {
   void handle_proxy_heartbeat(const ProxyHeartbeat& proxy, Time now);
   // Counts as both a heartbeat and a reply, unless it is stale. Returns the silence that is left.
   Silence excuse(JobRank peer, Time until, Contact contact, Time now);
+  const PathDelay& path_to(JobRank peer) { return peers_[peer].path; }
   bool ever_heard(JobRank peer) const;
   // Whether `peer` has been heard since it was last taken under watch.
   bool in_contact(JobRank peer) const;
@@ -65,6 +67,7 @@ class Detector {
     // A heartbeat's *lag* is its time on the way, plus an unknown offset between the clocks.
     std::optional<Duration> least_lag;
     Duration queued{0};
+    PathDelay path;
     Time seen_at{};  // In the newest ProxyHeartbeat for it.
     Time sent_at = -kNever / 2;
     Time probed_at = -kNever / 2;        // By `probe_if_due`.
@@ -87,6 +90,7 @@ class Detector {
   };
 
   uint64_t next_serial();
+  uint64_t echo_for(JobRank peer) { return path_to(peer).echo(clock_.real_now()); }
 
   const Timing& timing_;
   const RunningClock& clock_;

@@ -6,7 +6,7 @@
 // silent during such a time are given longer, and while it lasts, all that the 2 s deadline allows.
 //
 // The bytes may also be the last that a stopped peer's kernel still had to send, so the Supervisor
-// bounds the wait, and deducts it from the time for recovery. Other nodes are not delayed: a
+// bounds the wait. Other nodes are not delayed: a
 // node that hears any partner does not wait, and they hear this one.
 //
 // The ranks of a node pool what they have seen on their communicators' RecoveryBoards. All times

@@ -49,12 +49,12 @@ bool open_ballot(RecoveryState& known, Rank owner) {
 
 }  // namespace
 
-bool Coordinator::step(RecoveryState& known, bool may_start_ballot, Time now) {
+bool Coordinator::step(RecoveryState& known, bool may_start_ballot, Time now, Time deadline) {
   const Overlay overlay = member_.overlay();
   if (!roll_call_timed_from_ && known.urgent && overlay.is_majority(known.awake))
     roll_call_timed_from_ = now;
   if (may_start_ballot && may_open_early(known)) return open_ballot(known, member_.self);
-  if (!ready(known, now)) return false;
+  if (!ready(known, now, deadline)) return false;
 
   const bool own_ballot = known.ballot != 0 && owner_of(known.ballot) == member_.self;
   if (own_ballot && in_first_round(known) && !roll_is_complete(known)) {
@@ -90,10 +90,12 @@ bool Coordinator::roll_is_complete(const RecoveryState& known) const {
          only_singled_out_absent(known, *member_.layout);
 }
 
-bool Coordinator::ready(const RecoveryState& known, Time now) const {
+bool Coordinator::ready(const RecoveryState& known, Time now, Time deadline) const {
   if (known.proposed != 0) return true;
   if (!member_.overlay().is_majority(known.awake) || !known.safe_last_success()) return false;
-  return roll_is_complete(known) || now - roll_call_timed_from_.value_or(now) >= timing_.roll_call;
+  const Duration lasts =
+      deadline - now <= timing_.shortest_roll_call ? timing_.shortest_roll_call : timing_.roll_call;
+  return roll_is_complete(known) || now - roll_call_timed_from_.value_or(now) >= lasts;
 }
 
 // Promises and acceptances reach everyone, so a new ballot helps only when the owner of the last

@@ -22,7 +22,7 @@ class Coordinator {
   Coordinator(const Membership& member, const Timing& timing) : member_(member), timing_(timing) {}
 
   // Takes the next step that is due, if any, and returns whether that changed `known`.
-  bool step(RecoveryState& known, bool may_start_ballot, Time now);
+  bool step(RecoveryState& known, bool may_start_ballot, Time now, Time deadline = kNever);
   // The round trip of this node's first gossip to `node`. Only the first call for each node counts.
   void note_round_trip(NodeId node, Duration round_trip);
   // What this rank has timed so far means nothing, because it was paused.
@@ -31,7 +31,7 @@ class Coordinator {
  private:
   bool may_open_early(const RecoveryState& known) const;
   bool roll_is_complete(const RecoveryState& known) const;
-  bool ready(const RecoveryState& known, Time now) const;
+  bool ready(const RecoveryState& known, Time now, Time deadline) const;
   bool ballot_due(const RecoveryState& known, Time now);
   Duration ballot_timeout(Rank owner) const;
   Verdict make_verdict(const RecoveryState& known) const;

@@ -11,13 +11,15 @@ Bytes encode(const RecoveryState& state) {
   return bytes;
 }
 
-Bytes encode_gossip(bool wants_reply, bool archived, CommId comm, ByteView encoded_state) {
+Bytes encode_gossip(bool wants_reply, bool archived, CommId comm, ByteView encoded_state,
+                    TroubleAge age) {
   constexpr uint8_t kIndex = 1;
   static_assert(std::is_same_v<std::variant_alternative_t<kIndex, Message>, StateGossip>);
   Bytes datagram;
   WireWriter out(datagram);
   out.put(kIndex, wants_reply, archived, comm);
   out.put_raw(encoded_state);
+  out.put(age.real_ms, age.apparent_ms);
   return datagram;
 }
 

@@ -22,8 +22,9 @@ struct Heartbeat {
   bool is_reply = false;  // Which shows that the path works both ways.
   // The sender hears the receiver, all ranks of its node run, and it knows of no failure.
   bool all_is_well = false;
+  uint64_t echo = 0;  // See PathDelay.
 
-  auto fields() { return std::tie(wants_reply, serial, comms, is_reply, all_is_well); }
+  auto fields() { return std::tie(wants_reply, serial, comms, is_reply, all_is_well, echo); }
   bool operator==(const Heartbeat&) const = default;
 };
 
@@ -60,14 +61,24 @@ struct IndirectProbe {
   bool operator==(const IndirectProbe&) const = default;
 };
 
+// How long ago the trouble began. See Deadline.
+struct TroubleAge {
+  uint32_t real_ms = 0;
+  uint32_t apparent_ms = 0;
+
+  auto fields() { return std::tie(real_ms, apparent_ms); }
+  bool operator==(const TroubleAge&) const = default;
+};
+
 // "This communicator is frozen, and here is what I know."
 struct StateGossip {
   bool wants_reply = false;
   bool archived = false;  // The sender may no longer act for its node.
   CommId comm = 0;
   RecoveryState state;
+  TroubleAge age;
 
-  auto fields() { return std::tie(wants_reply, archived, comm, state); }
+  auto fields() { return std::tie(wants_reply, archived, comm, state, age); }
   bool operator==(const StateGossip&) const = default;
 };
 
@@ -105,7 +116,8 @@ using Message = std::variant<Heartbeat, StateGossip, UnknownComm, Withdrawal, In
 Bytes encode(Message message);
 Bytes encode(const RecoveryState& state);
 // The same as for a StateGossip, from a state that is encoded already.
-Bytes encode_gossip(bool wants_reply, bool archived, CommId comm, ByteView encoded_state);
+Bytes encode_gossip(bool wants_reply, bool archived, CommId comm, ByteView encoded_state,
+                    TroubleAge age = {});
 std::optional<Message> decode_message(ByteView datagram);
 
 // Where datagrams go. Sending never blocks, and may lose them. An address may have come from the

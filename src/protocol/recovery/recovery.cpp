@@ -32,7 +32,7 @@ RecoveryState read_commits(const Ledger& ledger) {
 }
 
 Recovery::Recovery(const Membership& member, const Timing& timing, DatagramSink& sink,
-                   const IsRunning& is_running, bool was_paused, Time now)
+                   const IsRunning& is_running, Deadline deadline, bool was_paused, Time now)
     : member_(member),
       timing_(timing),
       sink_(sink),
@@ -40,6 +40,7 @@ Recovery::Recovery(const Membership& member, const Timing& timing, DatagramSink&
       board_(member.board()),
       gossip_(member, timing),
       coordinator_(member, timing),
+      deadline_(deadline),
       versions_read_(member.local_ranks().size()),
       started_at_(now),
       commit_gossiped_since_(now),
@@ -47,6 +48,7 @@ Recovery::Recovery(const Membership& member, const Timing& timing, DatagramSink&
       local_call_at_(now),
       excuses_due_at_(now + timing.probe),
       was_paused_(was_paused) {
+  deadline_.note_trouble(now);
   member.ledger->freeze();
   const Ledger::Promises promises = member.ledger->promises();
   known_ = read_commits(*member.ledger);
@@ -74,6 +76,11 @@ void Recovery::handle_gossip(Rank from, const StateGossip& gossip) {
   learn(known_.merge(gossip.state));
   const NodeId node = member_.layout->node_of(from);
   if (node == member_.node()) return;
+  // The lag is an estimate. Added to every age, its error would grow with each exchange.
+  const bool is_first_news = board_.lease() == 0;
+  deadline_.note_trouble(gossip.age, is_first_news
+                                         ? std::min(board_.link().lag.load(), timing_.longest_queue)
+                                         : Duration(0));
   if (gossip.archived) {
     gossip_.declined(from);
   } else {
@@ -113,7 +120,6 @@ void Recovery::handle_own_pause(Time now) {
   started_at_ = now;
   commit_gossiped_since_ = now;
   was_paused_ = true;
-  urgent_at_.reset();
   coordinator_.restart_timers();
 }
 
@@ -130,7 +136,7 @@ Time Recovery::take_steps(Time now) {
   }
   if (std::exchange(gossiped_commit_, known_.committed) != known_.committed)
     commit_gossiped_since_ = now;
-  if (now - started_at_ >= timing_.silence) learn(!std::exchange(known_.urgent, true));
+  if (now - deadline_.began_at() >= timing_.silence) learn(!std::exchange(known_.urgent, true));
   for (const NodeId node : std::exchange(echoes_, {})) {
     coordinator_.note_round_trip(node, now - started_at_);
   }
@@ -140,10 +146,9 @@ Time Recovery::take_steps(Time now) {
     pool_with_node();
     if (known_.conclusive()) break;
     return_accusations();
-    learn(sign() || coordinator_.step(known_, is_representative_ && !gave_up_, now));
+    learn(sign() || coordinator_.step(known_, is_representative_ && !gave_up_, now, give_up_at()));
   } while (unposted_);
 
-  if (known_.urgent && !urgent_at_) urgent_at_ = now;
   if (!known_.conclusive() && !gave_up_ && now >= give_up_at()) give_up();
 
   const bool active = !known_.conclusive() && !gave_up_;
@@ -293,16 +298,9 @@ Time Recovery::gossip_for_node(Time now) {
 
 void Recovery::send(std::span<const Rank> ranks, bool wants_reply) {
   if (ranks.empty()) return;
-  const Bytes datagram = encode_gossip(wants_reply, /*archived=*/false, member_.id, encode(known_));
+  const Bytes datagram =
+      encode_gossip(wants_reply, /*archived=*/false, member_.id, encode(known_), deadline_.age());
   for (const Rank rank : ranks) sink_.send(member_.members[rank], datagram);
-}
-
-// An alarm that a queue has delayed leaves less time.
-Time Recovery::give_up_at() const {
-  const Duration waited = std::min(board_.link().waited.load(), timing_.silence_on_busy_link);
-  const Duration spent = std::max(waited - timing_.silence - timing_.overdue, Duration(0));
-  return urgent_at_.value_or(started_at_ + timing_.silence) +
-         std::max(timing_.give_up - spent, timing_.overdue);
 }
 
 Time Recovery::announce_commit_until() const {

@@ -12,6 +12,7 @@
 #include <set>
 
 #include "protocol/recovery/coordinator.hpp"
+#include "protocol/recovery/deadline.hpp"
 #include "protocol/recovery/gossip.hpp"
 #include "protocol/recovery/message.hpp"
 
@@ -24,15 +25,17 @@ class Recovery {
  public:
   // Freezes the ledger. `was_paused` says whether others may lately have found this rank silent.
   Recovery(const Membership& member, const Timing& timing, DatagramSink& sink,
-           const IsRunning& is_running, bool was_paused, Time now);
+           const IsRunning& is_running, Deadline deadline, bool was_paused, Time now);
 
   // These only take note, so that a burst of them is answered by one `advance`.
   void complain(Complaint complaint, bool urgent);
+  void note_trouble(Time since) { deadline_.note_trouble(since); }
   void accuse(Side neighbour);
   void handle_gossip(Rank from, const StateGossip& gossip);
   void handle_unknown_comm(Rank from);
   void handle_all_is_well(Rank from, Time now);
   void handle_withdrawal(Rank from);
+  // The roll call and the ballot are timed afresh, but the deadline stands.
   void handle_own_pause(Time now);
 
   // Returns when to call it again.
@@ -42,7 +45,7 @@ class Recovery {
 
   const RecoveryState& known() const { return known_; }
   // When this rank stops waiting for the verdict, as the others do at about the same time.
-  Time give_up_at() const;
+  Time give_up_at() const { return deadline_.ends_at(); }
   // Until when a rank that leaves after its last commit should go on announcing that commit. The
   // time for which recovery has already been gossiping it counts.
   Time announce_commit_until() const;
@@ -70,6 +73,7 @@ class Recovery {
   RecoveryBoard board_;
   Gossip gossip_;
   Coordinator coordinator_;
+  Deadline deadline_;
 
   RecoveryState known_;
   uint64_t version_ = 1;                 // Rises whenever `known_` changes.
@@ -85,7 +89,6 @@ class Recovery {
   Time started_at_;
   Seq gossiped_commit_ = 0;
   Time commit_gossiped_since_;
-  std::optional<Time> urgent_at_;
   uint64_t lease_seen_ = 0;
   Time lease_seen_at_;
   Time local_call_at_;

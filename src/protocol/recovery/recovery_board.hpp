@@ -44,10 +44,17 @@ class RecoveryBoard {
   // What has lately come over the node's link. See IngressMonitor.
   struct Link {
     std::atomic<Time> data_at;
-    std::atomic<Time> sent_at;     // Of the newest heartbeat from any partner.
-    std::atomic<Duration> waited;  // From the suspect's last heartbeat, as sent, to the alarm.
+    std::atomic<Time> sent_at;  // Of the newest heartbeat from any partner.
+    std::atomic<Duration> lag;  // The least that a rank's partners' heartbeats were on their way.
   };
   Link& link() const { return header().link; }
+
+  // When the trouble began. See Deadline.
+  struct Onset {
+    std::atomic<Duration> real;
+    std::atomic<Duration> apparent;
+  };
+  Onset& onset() const { return header().onset; }
 
   // What the node's inquiries have come to. See Quarantine.
   struct Inquiries {
@@ -60,6 +67,7 @@ class RecoveryBoard {
   struct alignas(kCacheLineBytes) Header {
     std::atomic<uint64_t> lease;
     Link link;
+    Onset onset;
     Inquiries inquiries;
   };
   struct alignas(kCacheLineBytes) Slot {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/types.hpp"
+#include "protocol/recovery/running_clock.hpp"
 
 namespace lc::protocol::recovery {
 
@@ -22,10 +23,12 @@ struct Timing {
   Duration path_setup;  // How long the network may take to open or restore a path.
 
   Duration heartbeat = 100 * unit;
-  Duration overdue = 150 * unit;   // A peer that is silent for longer is probed...
-  Duration probe = 50 * unit;      // ...this often...
-  Duration silence = 750 * unit;   // ...and suspected after this long.
-  Duration startup_silence;        // The same, for a process that may not have started yet.
+  Duration overdue = 150 * unit;  // A peer that is silent for longer is probed...
+  Duration probe = 50 * unit;     // ...this often...
+  Duration silence = 750 * unit;  // ...and suspected after this long.
+  Duration startup_silence;       // The same, for a process that may not have started yet.
+  // Outlasts a pause or cut that must cause no error, and a few lost heartbeats.
+  Duration shortest_silence = 650 * unit;
   Duration indirect = 250 * unit;  // From here on, it is probed through other nodes as well.
   Duration proxy = 200 * unit;     // A pulse this old may be given by another rank of the node.
   // The least time for a NodeProbe, which starts with the indirect probes.
@@ -58,10 +61,14 @@ struct Timing {
   // between these two.
   Duration stalled_ballot = 80 * unit;
   Duration longest_stalled_ballot = 350 * unit;
-  // A recovery is *urgent* once some rank has spent `silence` on detecting the fault, or on waiting
-  // since. By then even a node whose links have all died has noticed. These two count from there.
+  // A recovery is *urgent* once the trouble is `silence` old. The roll call counts from there.
   Duration roll_call = 350 * unit;
-  Duration give_up = 900 * unit;
+  // It is cut short, down to this, to leave as long again for the ballot before the deadline.
+  Duration shortest_roll_call = 150 * unit;
+  // From the start of the trouble (see Deadline). The rest is for the call to return.
+  Duration give_up = 1850 * unit;
+  // News that has waited in a queue for longer may be late by the difference.
+  Duration longest_queue = 1200 * unit;
 
   Duration first_retry = 20 * unit;  // Of a final state; doubles each time, up to `heartbeat`.
   // How long a final state is repeated, which may keep the process from exiting.
@@ -69,31 +76,6 @@ struct Timing {
   Duration linger_after_failure = 200 * unit;
   // Outlasts a cut that must cause no error, and still fits in after `stalled_link`.
   Duration longest_linger = 480 * unit;
-};
-
-// A clock that stops while this process is paused. A paused rank must not mistake its own absence
-// for the silence of others, so a gap longer than `longest_gap` counts as one round.
-class RunningClock {
- public:
-  RunningClock(Duration longest_gap, Duration round, Time real)
-      : longest_gap_(longest_gap), round_(round), real_(real) {}
-
-  // Returns how long the process was paused since the last call, if it was.
-  Duration set(Time real) {
-    const Duration gap = std::max(real - real_, Duration(0));
-    real_ += gap;
-    const bool paused = gap > longest_gap_;
-    now_ += paused ? round_ : gap;
-    return paused ? gap : Duration(0);
-  }
-  Time now() const { return now_; }
-  Time to_real(Time running) const { return real_ + (running - now_); }
-
- private:
-  Duration longest_gap_;
-  Duration round_;
-  Time real_;
-  Time now_{0};
 };
 
 }  // namespace lc::protocol::recovery

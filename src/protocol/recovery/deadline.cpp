@@ -1,0 +1,47 @@
+#include "protocol/recovery/deadline.hpp"
+
+namespace lc::protocol::recovery {
+
+namespace {
+
+using std::chrono::milliseconds;
+
+// The board counts backwards from here, so that its zero is later than any time.
+constexpr Time kFarAhead = kNever / 2;
+
+Time read(const std::atomic<Duration>& shared) { return kFarAhead - shared.load(); }
+
+void lower(std::atomic<Duration>& shared, Time time) {
+  Duration seen = shared.load();
+  while (seen < kFarAhead - time && !shared.compare_exchange_weak(seen, kFarAhead - time)) {
+  }
+}
+
+// Rounded down, or an age would grow each time it was passed on.
+uint32_t to_ms(Duration age) { return std::clamp<int64_t>(age / milliseconds(1), 0, UINT32_MAX); }
+
+}  // namespace
+
+void Deadline::note_trouble(Time since) {
+  lower(onset_.real, clock_.real_time_of(since));
+  lower(onset_.apparent, clock_.to_real(since));
+}
+
+void Deadline::note_trouble(TroubleAge age, Duration lag) {
+  const Time sent_at = clock_.real_now() - lag;
+  lower(onset_.real, sent_at - milliseconds(age.real_ms));
+  lower(onset_.apparent, sent_at - milliseconds(age.apparent_ms));
+}
+
+TroubleAge Deadline::age() const {
+  return {to_ms(clock_.real_now() - read(onset_.real)),
+          to_ms(clock_.real_now() - read(onset_.apparent))};
+}
+
+Time Deadline::began_at() const {
+  const Duration age =
+      std::min(clock_.ran_since(read(onset_.real)), clock_.real_now() - read(onset_.apparent));
+  return std::max(joined_at_, clock_.now() - age);
+}
+
+}  // namespace lc::protocol::recovery
