@@ -93,6 +93,7 @@ class Supervisor {
     Time joined_at{};
     Time lagged_at = -kNever / 2;  // When that node was last still to come.
     Time silent_since = kNever;    // The peer that has been overdue for longest.
+    Duration patience{0};          // With a silent peer on another node.
     std::vector<Time> pulses;      // Of the ranks that follow this one on its node.
     IndirectProbes indirect_probes;
     std::array<NodeProbe, 2> node_probes;  // By Side, if this is the node's first rank.
@@ -138,7 +139,7 @@ class Supervisor {
   void check_stalled(Watched& watched, Rank peer, Time now);
   Duration silence_limit(const Membership& member, Rank peer) const;
   bool may_be_starting(const Membership& member, Rank peer) const;
-  Duration lag_of(const Membership& member, Rank peer);
+  Time last_sign_of_life(Watched& watched, Rank peer, Duration silence, Time now) const;
   void note_paths(Watched& watched);
   Time stalled_since(JobRank peer) const;
   void suspect(Watched& watched, Rank peer, Duration silence, Time heard_at);

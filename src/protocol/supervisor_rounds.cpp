@@ -81,8 +81,8 @@ bool Supervisor::node_is_well(Time now) const {
 
 void Supervisor::check_peers(Watched& watched, Time now) {
   const Membership& member = watched.member;
-  watched.silent_since = kNever;
   note_paths(watched);
+  watched.silent_since = kNever;
   check_local_ranks(watched, now);
   check_as_deputy(watched, now);
   for (const Rank partner : member.partners()) {
@@ -91,17 +91,31 @@ void Supervisor::check_peers(Watched& watched, Time now) {
   for (const auto& [peer, stall] : stalls_) {
     if (const std::optional<Rank> rank = member.rank_of(peer)) check_stalled(watched, *rank, now);
   }
+  if (watched.recovery) watched.recovery->note_trouble(std::min(watched.silent_since, now));
   if (ingress_.is_behind_queue(clock_.to_real(now))) announce_queue(watched);
 }
 
+// A verdict takes about four round trips. A queue is crossed only once, since the node behind it
+// need not answer. After a long pause the limit is short, so that the quarantine can be too.
 void Supervisor::note_paths(Watched& watched) {
   const Membership& member = watched.member;
   Duration least_lag = kNever;
+  Duration needed{0};
   for (const Rank partner : member.partners()) {
     const PathDelay& path = detector_.path_to(member.members[partner]);
-    if (path.is_known()) least_lag = std::min(least_lag, path.lag());
+    if (!path.is_known()) continue;
+    least_lag = std::min(least_lag, path.lag());
+    needed = std::max({needed, 4 * path.usual_round_trip(), path.round_trip()});
   }
-  if (least_lag != kNever) member.board().link().lag = least_lag;
+  const bool measured = least_lag != kNever;
+  if (measured) member.board().link().lag = least_lag;
+  const Duration patience =
+      measured && !quarantine_.lasts()
+          ? std::max(timing_.longest_silence - needed, timing_.shortest_silence)
+          : timing_.silence;
+  // The first heartbeat to come through a new queue must not cut short the wait for the others.
+  const bool waiting = watched.silent_since != kNever && !quarantine_.lasts();
+  watched.patience = waiting ? std::max(watched.patience, patience) : patience;
 }
 
 // A stopped rank that is waited for watches nobody, so the one after it is watched from here.
@@ -143,10 +157,9 @@ Duration Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact c
   const Detector::Silence found = measure_silence(member, peer, contact, now);
   const Duration silence = found.total;
   const Duration left = time_left(watched, peer, found, now);
-  if (contact == Detector::Contact::kHeartbeats) note_silence(watched, peer, left, now);
-  const Duration allowance = silence_limit(member, peer) - timing_.silence;
-  const Time since =
-      now + allowance - std::min(silence, watched.indirect_probes.unvouched(peer, now));
+  if (contact == Detector::Contact::kHeartbeats)
+    note_silence(watched, peer, left - watched.patience + timing_.silence, now);
+  const Time since = last_sign_of_life(watched, peer, silence, now);
   if (now - since >= timing_.indirect) watched.silent_since = std::min(watched.silent_since, since);
   if (left <= Duration(0)) suspect(watched, peer, silence, since);
   if (left <= Duration(0) || found.since_sent() < timing_.overdue ||
@@ -176,17 +189,17 @@ Duration Supervisor::time_left(Watched& watched, Rank peer, const Detector::Sile
   const Duration since_heard = std::min(silence.total, unvouched);
   if (member.is_local(peer)) return limit - since_heard;
   ingress_.note_heartbeat(clock_.to_real(now - silence.since_sent()), clock_.to_real(now));
-  const Duration since_sent = std::min(silence.since_sent(), unvouched);
-  const Duration longest = ingress_.is_behind_queue(clock_.to_real(now))
-                               ? timing_.silence_on_busy_link
-                               : timing_.silence_behind_queue;
-  Duration left = limit + longest - timing_.silence - since_sent;
   // A lagging node's first heartbeat may come only after the commit that it has made possible.
   if (watched.some_node_lags && member.ledger->committed() == 0) watched.lagged_at = now;
+  const Duration allowance = limit - timing_.silence;
+  const Duration left = allowance + watched.patience - since_heard;
   const Time heard_at = now - since_heard;
   if (watched.lagged_at < heard_at && !ingress_.saw_queue_since(clock_.to_real(heard_at)))
-    left = std::min(left, limit - since_heard);
-  return left;
+    return left;
+  const Duration longest = ingress_.is_behind_queue(clock_.to_real(now))
+                               ? timing_.silence_on_busy_link
+                               : timing_.longest_silence;
+  return std::max(left, allowance + longest - std::min(silence.since_sent(), unvouched));
 }
 
 // The first heartbeat ring links neighbouring nodes, through each node's first rank.
@@ -271,12 +284,14 @@ bool Supervisor::may_be_starting(const Membership& member, Rank peer) const {
          !detector_.ever_heard(member.members[peer]);
 }
 
-// How old the last sign of life was when it was noticed. Pulses are read once a round, and
-// a watch begins with one.
-Duration Supervisor::lag_of(const Membership& member, Rank peer) {
-  if (member.is_local(peer) || !detector_.in_contact(member.members[peer]))
-    return timing_.heartbeat;
-  return std::min(detector_.path_to(member.members[peer]).lag(), timing_.longest_queue);
+// As it arrived. Time that a peer is given to start, or a path to open, does not count.
+Time Supervisor::last_sign_of_life(Watched& watched, Rank peer, Duration silence, Time now) const {
+  const Membership& member = watched.member;
+  const Duration allowance = silence_limit(member, peer) - timing_.silence;
+  // Pulses are read once a round, and a watch begins with one.
+  const bool seen_late = member.is_local(peer) || !detector_.in_contact(member.members[peer]);
+  return now + allowance - std::min(silence, watched.indirect_probes.unvouched(peer, now)) -
+         (seen_late ? timing_.heartbeat : Duration(0));
 }
 
 void Supervisor::suspect(Watched& watched, Rank peer, Duration silence, Time heard_at) {
@@ -287,7 +302,9 @@ void Supervisor::suspect(Watched& watched, Rank peer, Duration silence, Time hea
                   silence / std::chrono::milliseconds(1),
                   may_be_opening ? ", or LATECOMER_PATH_SETUP if new paths open slowly" : "");
   recover(watched).complain({LC_CAUSE_LOST, {peer}, detail}, true);
-  watched.recovery->note_trouble(heard_at - lag_of(member, peer));
+  const Duration lag =
+      member.is_local(peer) ? Duration(0) : detector_.path_to(member.members[peer]).lag();
+  watched.recovery->note_trouble(heard_at - std::min(lag, timing_.longest_queue));
 }
 
 // In a large network, the first packet on a path that has been idle can take seconds. A

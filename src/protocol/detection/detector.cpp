@@ -34,7 +34,7 @@ bool Detector::handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time n
   if (heartbeat.is_reply) peer.answered_at = now;
   if (heartbeat.is_reply && peer.answers_for) peers_.at(*peer.answers_for).answered_at = now;
   if (heartbeat.wants_reply) send_reply(from);
-  return peer.queued < timing_.heartbeat;
+  return true;
 }
 
 void Detector::send_reply(JobRank to) {

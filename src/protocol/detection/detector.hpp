@@ -38,7 +38,7 @@ class Detector {
       : timing_(timing), clock_(clock), sink_(sink) {}
 
   void heard(JobRank peer, Time now) { peers_[peer].heard_at = now; }
-  // Returns whether it is news: not overtaken, and not much longer on its way than usual.
+  // Returns whether it is news, and has not been overtaken.
   bool handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time now);
   void handle_proxy_heartbeat(const ProxyHeartbeat& proxy, Time now);
   // Counts as both a heartbeat and a reply, unless it is stale. Returns the silence that is left.

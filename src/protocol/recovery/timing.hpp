@@ -27,7 +27,10 @@ struct Timing {
   Duration probe = 50 * unit;     // ...this often...
   Duration silence = 750 * unit;  // ...and suspected after this long.
   Duration startup_silence;       // The same, for a process that may not have started yet.
-  // Outlasts a pause or cut that must cause no error, and a few lost heartbeats.
+  // Between nodes a queue may appear at once, so once the round trip is known, a peer gets all the
+  // time that the verdict does not need...
+  Duration longest_silence = 1350 * unit;
+  // ...and at least enough to outlast a harmless pause or cut, and a few lost heartbeats.
   Duration shortest_silence = 650 * unit;
   Duration indirect = 250 * unit;  // From here on, it is probed through other nodes as well.
   Duration proxy = 200 * unit;     // A pulse this old may be given by another rank of the node.
@@ -36,10 +39,8 @@ struct Timing {
   // How long data may stay stalled to a node that answers no probe. The transport notices a
   // stall late, so this ends about 1.5 s after the fault, and leaves the rest for the ballot.
   Duration stalled_link = 1450 * unit;
-  // Behind a queue (see IngressMonitor), a peer is suspected this long after it sent its last
-  // heartbeat. That leaves time for a roll call...
-  Duration silence_behind_queue = 1350 * unit;
-  // ...which is not needed while bytes still arrive, as this node is then not the one cut off.
+  // While bytes still arrive (see IngressMonitor), this node is not the one cut off, and need leave
+  // no time for a roll call. This counts from when the peer's last heartbeat was sent.
   Duration silence_on_busy_link = 1700 * unit;
   Duration keep_warm = 5000 * unit;
   // A longer gap between two calls means that this process was itself paused, or starved.
@@ -60,7 +61,7 @@ struct Timing {
   // Before a ballot that has its promises but no proposal is replaced. It follows the round trip,
   // between these two.
   Duration stalled_ballot = 80 * unit;
-  Duration longest_stalled_ballot = 350 * unit;
+  Duration longest_stalled_ballot = 500 * unit;
   // A recovery is *urgent* once the trouble is `silence` old. The roll call counts from there.
   Duration roll_call = 350 * unit;
   // It is cut short, down to this, to leave as long again for the ballot before the deadline.
