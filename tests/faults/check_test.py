@@ -290,6 +290,13 @@ class AfterAKill(Doctoring):
         error.returned += 0.02
         self.assertEqual(self.broken(), {"deadline"})
 
+    def test_a_pause_stops_a_ranks_clock_but_does_not_restart_it(self):
+        process = self.member(0).process
+        pause = Fault("pause", 11.5, 11.5, 11.75, frozenset([process.rank]))
+        self.assertEqual(due_time(process, 10, 2, [pause, pause]), 12.25)
+        self.assertEqual(due_time(process, 11.5, 2, [pause]), 13.75)
+        self.assertEqual(due_time(process, 12, 2, [pause]), 14)
+
     def test_only_a_lone_link_may_be_reported_later(self):
         self.limits = replace(self.limits, lone_link_s=15)
         error = self.member(4).first_error

@@ -49,11 +49,12 @@ def is_quorum(nodes, node_count):
 
 
 def due_time(process, since, wait_s, faults):
-    """When `wait_s` of uninterrupted running are over for a process. NEVER if it dies first."""
-    due = since + wait_s
+    """When a process has run for `wait_s`. NEVER if it dies first."""
+    due, runs_from = since + wait_s, since
     for fault in sorted(faults, key=lambda fault: fault.start):
-        if fault.stops_ranks and process.rank in fault.ranks and fault.start <= due:
-            due = max(due, fault.end + wait_s)
+        if fault.stops_ranks and process.rank in fault.ranks and fault.start <= due and fault.end > runs_from:
+            due += fault.end - max(fault.start, runs_from)
+            runs_from = fault.end
     return due
 
 

@@ -81,11 +81,14 @@ class QueuedJob {
     return outcome && outcome->agreed ? outcome->complaint.blamed : std::vector<Rank>{};
   }
 
+  bool has_error(Rank rank) const { return processes_[rank].outcome.has_value(); }
+
   std::set<Rank> stopped;
   std::set<Rank> awaiting_a_core;  // As the kernel tells it.
   std::optional<NodeId> deaf;
-  std::vector<Duration> delays_to;  // By rank, from other nodes.
-  RecoveryState gossip;             // All that was said about the roll.
+  std::vector<Duration> delays_to;       // By rank, from other nodes.
+  std::map<Rank, Duration> delays_from;  // On top of that.
+  RecoveryState gossip;                  // All that was said about the roll.
 
  private:
   struct Process : DatagramSink {
@@ -103,8 +106,9 @@ class QueuedJob {
       }
       const bool remote = to / kRanksPerNode != self / kRanksPerNode;
       if (remote && to / kRanksPerNode == job.deaf) return;
-      job.processes_[to].socket.emplace(job.now_ + (remote ? job.delays_to[to] : 0s),
-                                        std::pair(self, Bytes(datagram.begin(), datagram.end())));
+      job.processes_[to].socket.emplace(
+          job.now_ + (remote ? job.delays_to[to] + job.delays_from[self] : 0s),
+          std::pair(self, Bytes(datagram.begin(), datagram.end())));
     }
 
     void step() {
@@ -145,7 +149,7 @@ class QueuedJob {
 TEST(RollCall, ALostNodeIsNotWaitedFor) {
   QueuedJob job(1ms);
   job.stop(ranks_on(2));
-  job.run(850ms);
+  job.run(1450ms);
   EXPECT_THAT(job.blamed_by(0), ElementsAreArray(ranks_on(2)));
 }
 
@@ -180,7 +184,7 @@ TEST(RollCall, ANodeThatWasPausedDoesNotReturnAccusations) {
   QueuedJob job(20ms);
   job.stop(ranks_on(1));
   job.stop(ranks_on(3));
-  job.run(790ms);
+  job.run(1230ms);
   job.stopped = {};
   job.run(1s);
   EXPECT_THAT(job.gossip.accusations.singled_out(), ElementsAre(1, 3));
@@ -286,6 +290,17 @@ TEST(RollCall, NorWhenTheLossIsFoundBySilence) {
   for (const Rank rank : {0, 29}) EXPECT_THAT(job.blamed_by(rank), ElementsAreArray(ranks_on(2)));
 }
 
+TEST(RollCall, ANodeWithAQueueOnItsWayOutIsNotBlamed) {
+  for (const Duration queue : {500ms, 1100ms}) {
+    QueuedJob job(1ms);
+    for (const Rank rank : ranks_on(4)) job.delays_from[rank] = queue;
+    job.run(2s);
+    job.stop({12});
+    job.run(1900ms);
+    for (const Rank rank : {0, 29}) EXPECT_THAT(job.blamed_by(rank), ElementsAre(12));
+  }
+}
+
 TEST(RollCall, ARankThatIsLostBehindAQueueIsNotExcusedWithItsNode) {
   QueuedJob job(1ms);
   build_queue(job, 4, 600ms);
@@ -293,6 +308,49 @@ TEST(RollCall, ARankThatIsLostBehindAQueueIsNotExcusedWithItsNode) {
   job.lose_connection(12);
   job.run(1900ms);
   EXPECT_THAT(job.blamed_by(0), testing::IsSupersetOf({12, 29}));
+}
+
+TEST(Silence, AQueueMayAppearAtOnceInEitherDirection) {
+  for (const bool outwards : {false, true}) {
+    QueuedJob job(1ms);
+    for (const NodeId node : {3, 4}) {
+      for (const Rank rank : ranks_on(node))
+        (outwards ? job.delays_from[rank] : job.delays_to[rank]) = 1200ms;
+    }
+    job.run(4s);
+    EXPECT_FALSE(job.has_error(0));
+  }
+}
+
+TEST(Silence, HeartbeatsThatKeepArrivingCountHoweverOld) {
+  QueuedJob job(1ms);
+  build_queue(job, 3, 2500ms);
+  job.run(3s);
+  EXPECT_FALSE(job.has_error(0));
+}
+
+TEST(Deadline, ItCountsFromWhenTheLastHeartbeatWasSent) {
+  QueuedJob job(500ms);
+  job.run(2s);
+  job.stop(ranks_on(2));
+  job.run(1900ms);
+  for (const Rank rank : {0, 5, 11, 18, 29}) EXPECT_TRUE(job.has_error(rank));
+}
+
+// Nodes 3 and 4 are no quorum.
+TEST(Deadline, BriefPausesDoNotPutItOff) {
+  QueuedJob job(1ms);
+  for (const NodeId node : {0, 1, 2}) job.stop(ranks_on(node));
+  const std::set<Rank> lost = job.stopped;
+  for (int i = 0; i < 4; ++i) {
+    job.stop(ranks_on(3));
+    job.stop(ranks_on(4));
+    job.run(250ms);
+    job.stopped = lost;
+    job.run(475ms);
+  }
+  for (Rank rank = 3 * kRanksPerNode; rank < kNodes * kRanksPerNode; ++rank)
+    EXPECT_TRUE(job.has_error(rank));
 }
 
 }  // namespace

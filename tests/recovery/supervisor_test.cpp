@@ -207,7 +207,7 @@ TEST(Supervisor, DataDelaysNoAlarmWhileSomePartnerIsHeard) {
   job.watch(1, {0, 1, 2});
   job.run(1s);
   job.stopped = {2};
-  for (const Time end = job.now + 800ms; job.now < end; job.run(1ms)) {
+  for (const Time end = job.now + 1400ms; job.now < end; job.run(1ms)) {
     for (const JobRank rank : {0, 1}) job.at(rank).handle_data(job.now);
   }
   EXPECT_TRUE(job.frozen(1, 0));
@@ -355,7 +355,7 @@ TEST(Supervisor, ACutThatHoldsUpNoDataIsNoFault) {
   job.run(30s);
   EXPECT_THAT(job.outcomes(0), IsEmpty());
   job.stopped = {1};
-  job.run(900ms);
+  job.run(1500ms);
   EXPECT_THAT(job.outcomes(0).at(1).complaint.blamed, ElementsAre(1));
 }
 
@@ -378,6 +378,28 @@ TEST(Supervisor, ALastingOneWayCutIsFoundByTheEndWhoseDataIsStalled) {
   job.cut = {{0, 1}};
   job.run_stalled(0, 1, 1600ms);
   for (const JobRank process : {0, 1, 2, 3}) EXPECT_TRUE(job.outcomes(process).at(1).agreed);
+}
+
+TEST(Supervisor, ASecondFaultDoesNotPutOffTheErrorForAStall) {
+  Job job(4);
+  job.watch(1, {0, 1, 2, 3});
+  job.run(1s);
+  job.run_stalled(3, 2, 900ms);
+  job.cut = {{3, 0}, {3, 1}, {3, 2}, {0, 3}, {1, 3}, {2, 3}};
+  for (const Time end = job.now + 1s; job.now < end; job.run(100ms))
+    job.at(3).handle_stalled(2, job.now);
+  EXPECT_TRUE(job.outcomes(3).contains(1));
+}
+
+TEST(Supervisor, APathThatIsGivenUpCountsFromTheStartOfItsStall) {
+  Job job(2);
+  job.watch(1, {0, 1});
+  job.run(1s);
+  job.run_stalled(1, 0, 1400ms);
+  job.cut = {{0, 1}};
+  job.at(1).handle_lost(0, "long packets are lost", job.now, Culprit::kPeersNode);
+  job.run(500ms);
+  EXPECT_TRUE(job.outcomes(1).contains(1));
 }
 
 constexpr JobRank kRing = 32;

@@ -23,8 +23,10 @@ uint32_t to_ms(Duration age) { return std::clamp<int64_t>(age / milliseconds(1),
 }  // namespace
 
 void Deadline::note_trouble(Time since) {
-  lower(onset_.real, clock_.real_time_of(since));
-  lower(onset_.apparent, clock_.to_real(since));
+  const Time real = clock_.real_time_of(since);
+  const Time as_for_latest_alarm = clock_.real_now() - timing_.silence_on_busy_link;
+  lower(onset_.real, real);
+  lower(onset_.apparent, std::min(clock_.to_real(since), std::max(real, as_for_latest_alarm)));
 }
 
 void Deadline::note_trouble(TroubleAge age, Duration lag) {

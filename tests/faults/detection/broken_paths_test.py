@@ -119,7 +119,6 @@ class SlowNetwork(unittest.TestCase):
             sleep(0.2)
         job.stay_healthy(2 + 20 * one_way_s)
 
-    @expected_to_fail
     def test_a_cut_on_a_slow_network_is_reported_in_time(self):
         with Job([2] * 4) as job:
             self.slow_down(job, 0.5)
@@ -131,7 +130,6 @@ class SlowNetwork(unittest.TestCase):
             self.slow_down(job, 0.045)
             job.promise_errors_or_progress(job.ranks(but_nodes=[2]), job.network.cut_off([2], above_bytes=1400))
 
-    @expected_to_fail
     def test_a_pause_beside_a_long_queue_is_reported_in_time(self):
         with Job([2] * 4) as job:
             job.warm_up()

@@ -24,21 +24,18 @@ class Congestion(unittest.TestCase):
             job.network.cross_traffic(0, 3, mbit_per_s=110, packet_bytes=1500)
             self.outlast(job, 3)
 
-    @expected_to_fail
     def test_a_sudden_queue_out_of_a_node_evicts_nobody(self):
         with Job([2] * 4) as job:
             job.warm_up()
             job.network.queue([3], [0, 1, 2], 1, mbit_per_s=100)
             self.outlast(job, 4)
 
-    @expected_to_fail
     def test_a_sudden_queue_between_racks_evicts_nobody(self):
         with Job([2] * 4) as job:
             job.warm_up()
             job.network.queue([0, 1], [2, 3], 1, mbit_per_s=100)
             self.outlast(job, 4)
 
-    @expected_to_fail
     def test_a_slowly_growing_queue_evicts_nobody(self):
         with Job([2] * 4) as job:
             job.warm_up()
@@ -53,7 +50,6 @@ class Congestion(unittest.TestCase):
             job.network.narrow([3], [0, 1, 2], mbit_per_s=2, queue_s=2)
             self.outlast(job, 10)
 
-    @expected_to_fail
     def test_a_queued_sender_is_not_blamed_for_anothers_pause(self):
         with Job([2] * 5) as job:
             job.warm_up()

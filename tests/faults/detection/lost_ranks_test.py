@@ -19,7 +19,6 @@ USUAL_RMEM_MAX = 212992
 
 
 class Deadline(unittest.TestCase):
-    @expected_to_fail
     def test_other_traffic_does_not_delay_the_error(self):
         with Job([1, 1], summing(4096)) as job:
             job.network.cross_traffic(0, 1, mbit_per_s=2, packet_bytes=1000)
@@ -28,7 +27,6 @@ class Deadline(unittest.TestCase):
             job.network.delay([0], [1], 1, protocol=socket.IPPROTO_TCP)
             job.promise_errors([1], job.kill([0]))
 
-    @expected_to_fail
     def test_brief_pauses_do_not_put_off_the_error(self):
         with Job([1, 1]) as job:
             job.warm_up()
@@ -43,7 +41,6 @@ class Deadline(unittest.TestCase):
                 paused_s += resumed_at - stopped_at
             job.promise_errors([1], killed_at + paused_s)
 
-    @expected_to_fail
     def test_a_second_fault_does_not_put_off_the_error(self):
         with Job([1] * 4, summing(4096)) as job:
             job.warm_up()

@@ -277,6 +277,22 @@ class Checker {
     return exits ? history_.programs[rank_].exited_at : call.returned_at;
   }
 
+  bool pauses_rank(const Strike& strike) const {
+    return strike.fault->kind == Kind::kPause && names(strike.fault->ranks, rank_);
+  }
+
+  // Strikes are in order of time, and pauses may overlap.
+  Duration ran_for(Time from, Time to) const {
+    Duration ran = to - from;
+    for (const Strike& strike : history_.strikes) {
+      if (!pauses_rank(strike)) continue;
+      const Time end = std::min(strike.ends_at(), to);
+      ran -= std::max(end - std::max(strike.at, from), Duration(0));
+      from = std::max(from, end);
+    }
+    return ran;
+  }
+
   void check_deadline(const History::Call& call) const {
     if (stopped_during(rank_, kNever, kNever)) return;  // Killed.
     const Time returned_at = return_time(call);
@@ -285,15 +301,17 @@ class Checker {
     // Whatever caused an error, it must come on time.
     bool timed = call.error.has_value();
     bool unseen_cut = false;
+    const Time alarmed_at = std::min(history_.programs[rank_].alarmed_at, returned_at);
     Time clock_starts = std::max(call.started_at, all_joined_at_);
     for (const Strike& strike : history_.strikes) {
       const Kind kind = strike.fault->kind;
       const Time felt_at =
           kind == Kind::kCut && !splits_.contains(&strike) ? strike.felt_at : strike.at;
       if (strike.at > returned_at) continue;
-      clock_starts = std::max(clock_starts, felt_at < returned_at ? felt_at : strike.at);
-      if (kind == Kind::kPause && names(strike.fault->ranks, rank_)) {
-        clock_starts = std::max(clock_starts, strike.ends_at());
+      // A later fault may silence the only witnesses of the first, but only until this rank knows.
+      if (strike.at <= alarmed_at) {
+        clock_starts = std::max(clock_starts, felt_at < alarmed_at ? felt_at : strike.at);
+        if (pauses_rank(strike)) clock_starts = std::max(clock_starts, strike.ends_at());
       }
       const bool lasts = felt_at < returned_at && strike.ends_at() - felt_at >= kTimeout;
       if (!lasts || (kind != Kind::kCut && !stops_ranks(strike))) continue;
@@ -301,9 +319,9 @@ class Checker {
       timed |= seen;
       unseen_cut |= !seen && kind == Kind::kCut;
     }
-    require(!timed || returned_at <= clock_starts + kTimeout, "deadline: too late");
+    require(!timed || ran_for(clock_starts, returned_at) <= kTimeout, "deadline: too late");
     // A cut that nobody ran to see need cause no error. The call may then wait for late ranks.
-    require(!unseen_cut || returned_at - kTimeout <= std::max(clock_starts, last_start_),
+    require(!unseen_cut || ran_for(std::max(clock_starts, last_start_), returned_at) <= kTimeout,
             "deadline: too slow after a cut");
   }
 

@@ -38,6 +38,7 @@ struct History {
 
   struct Program {
     Time joined_at = kNever;
+    Time alarmed_at = kNever;  // When its watchdog thread first found the communicator frozen.
     Time left_at = kNever;
     Time exited_at = kNever;
     std::vector<Call> calls;

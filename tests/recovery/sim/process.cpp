@@ -88,6 +88,8 @@ void Process::run_control_thread() {
   attempt([&] { due_at = supervisor_.advance(scheduler_.now()); });
   wake_at(due_at);
   read_at_ = began;
+  if (is_member() && world_.memories[node_].ledger().frozen())
+    program_.alarmed_at = std::min(program_.alarmed_at, scheduler_.now());
   if (std::exchange(holds_success_, false)) nudge();
   for (auto& [comm, outcome] : supervisor_.take_outcomes()) {
     world_.trace(self_,
