@@ -192,8 +192,12 @@ Duration Supervisor::time_left(Watched& watched, Rank peer, const Detector::Sile
   // A lagging node's first heartbeat may come only after the commit that it has made possible.
   if (watched.some_node_lags && member.ledger->committed() == 0) watched.lagged_at = now;
   const Duration allowance = limit - timing_.silence;
-  const Duration left = allowance + watched.patience - since_heard;
   const Time heard_at = now - since_heard;
+  // A queue drains while this process is paused, so only the time for a peer to resume is kept.
+  const Duration paused = clock_.to_real(heard_at) - clock_.real_time_of(heard_at);
+  const Duration patience =
+      std::max(watched.patience - paused, std::min(watched.patience, timing_.silence));
+  const Duration left = allowance + patience - since_heard;
   if (watched.lagged_at < heard_at && !ingress_.saw_queue_since(clock_.to_real(heard_at)))
     return left;
   const Duration longest = ingress_.is_behind_queue(clock_.to_real(now))
@@ -242,11 +246,13 @@ void Supervisor::check_stalled(Watched& watched, Rank peer, Time now) {
       std::max(limit + timing_.probe - (now - since), timing_.shortest_silence - unanswered);
   const Duration left =
       std::max(std::min(limit - unanswered, left_of_stall), queued ? timing_.probe : Duration(0));
+  const Time answered_at = now - std::min(unanswered, timing_.stalled_link);
   if (left <= Duration(0)) {
-    const Time answered_at = now - std::min(unanswered, timing_.stalled_link);
     suspect(watched, peer, unanswered, answered_at);
     return watched.recovery->note_trouble(since);
   }
+  if (unanswered >= timing_.indirect && limit <= timing_.stalled_link)
+    watched.silent_since = std::min(watched.silent_since, answered_at);
   if (unanswered < timing_.overdue || left > timing_.stalled_link) return;
   // A link that comes back at the last moment must be able to lose a few probes.
   const Duration gap = unanswered > timing_.silence ? timing_.probe / 2 : timing_.probe;

@@ -12,12 +12,12 @@ from unittest import mock
 
 from actions import Kill, Pause, Trap
 from check import check, check_worlds
-from fault_log import parse_fault, read_faults
+from fault_log import Fault, parse_fault, read_faults
 from history import ERR_FAILED, ERR_NO_QUORUM, ERR_STARTUP, NEVER, OK, Call, History
 from job import HANG_S, wait_until
 from reference import Reference
 from scenarios import SCENARIOS, Plan, make_plan
-from situation import Limits, Situation, is_quorum
+from situation import Limits, Situation, due_time, is_quorum
 from trial import run_trial
 from worlds import World, Worlds
 

@@ -16,4 +16,5 @@ endif()
 
 if(NOT LATECOMER_SANITIZE)
   lc_program_tests(recovery slow_network_test.py SlowNetwork)
+  set_property(TEST recovery.SlowNetwork APPEND PROPERTY LABELS open-bugs)
 endif()

@@ -24,9 +24,9 @@ uint32_t to_ms(Duration age) { return std::clamp<int64_t>(age / milliseconds(1),
 
 void Deadline::note_trouble(Time since) {
   const Time real = clock_.real_time_of(since);
-  const Time as_for_latest_alarm = clock_.real_now() - timing_.silence_on_busy_link;
+  const Time as_for_a_stall = clock_.real_now() - timing_.stalled_link;
   lower(onset_.real, real);
-  lower(onset_.apparent, std::min(clock_.to_real(since), std::max(real, as_for_latest_alarm)));
+  lower(onset_.apparent, std::min(clock_.to_real(since), std::max(real, as_for_a_stall)));
 }
 
 void Deadline::note_trouble(TroubleAge age, Duration lag) {

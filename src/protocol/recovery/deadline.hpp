@@ -7,8 +7,8 @@
 //
 // The start is kept twice, because two processes' pauses matter. Each rank deducts its own from the
 // real start. But if the rank that raised the alarm was paused, the others hear late through no
-// fault of theirs, and still need time for a verdict. So that rank's pauses make the trouble
-// no older than it can be at any alarm.
+// fault of theirs, and still need time for a verdict. So that rank's pauses count only as far as
+// they leave the time that the alarm for a stall does.
 
 #include "protocol/recovery/message.hpp"
 #include "protocol/recovery/recovery_board.hpp"

@@ -18,6 +18,8 @@ using Strike = History::Strike;
 constexpr Duration kTimeout = 2s;
 constexpr Duration kHarmless = 400ms;
 constexpr Duration kHarmlessStall = 1300ms;
+constexpr Duration kNearlyTimeout = 1600ms;
+constexpr Duration kTimeForAVerdict = 600ms;
 // No rank gives up on a quorum sooner.
 constexpr Duration kShortestWait = 900ms;
 
@@ -128,7 +130,7 @@ class Checker {
     const bool one_stop = history_.strikes.size() == 1 && history_.strikes[0].fault->links.empty();
     require(!one_stop || first_verdict_at_ > error.known_at - kHarmless,
             "identity: a rank has missed the verdict");
-    if (!had_quorum(error.known_at)) return;
+    if (!had_quorum(error.known_at) || struck_again_at_the_deadline(error.known_at)) return;
     // If the survivors had a verdict before it resumed, that is the error it must get.
     const bool shares_doubt = gave_up_at_ < error.known_at &&
                               stopped_during(rank_, error.known_at - kTimeout, error.known_at) &&
@@ -244,6 +246,15 @@ class Checker {
     });
   }
 
+  // The first fault's deadline stands, even if a second leaves no time for the verdict.
+  bool struck_again_at_the_deadline(Time gave_up_at) const {
+    return !history_.strikes.empty() &&
+           history_.strikes.front().at <= gave_up_at - kNearlyTimeout &&
+           std::ranges::any_of(history_.strikes, [&](const Strike& strike) {
+             return strike.at < gave_up_at && strike.at > gave_up_at - kTimeForAVerdict;
+           });
+  }
+
   // Whether this rank ran, in two-way contact with a running quorum, throughout its wait.
   bool had_quorum(Time to) const {
     const Time from = to - kShortestWait;
@@ -301,7 +312,8 @@ class Checker {
     // Whatever caused an error, it must come on time.
     bool timed = call.error.has_value();
     bool unseen_cut = false;
-    const Time alarmed_at = std::min(history_.programs[rank_].alarmed_at, returned_at);
+    const Time alarmed_at =
+        call.error ? std::min(history_.programs[rank_].alarmed_at, returned_at) : returned_at;
     Time clock_starts = std::max(call.started_at, all_joined_at_);
     for (const Strike& strike : history_.strikes) {
       const Kind kind = strike.fault->kind;
