@@ -106,9 +106,7 @@ bool Supervisor::in_quarantine() const {
 }
 
 // Long enough for a silence that began with the pause to end in an outcome.
-bool Supervisor::was_paused() const {
-  return clock_.now() - resumed_at_ < timing_.give_up + timing_.longest_gap;
-}
+bool Supervisor::was_paused() const { return clock_.now() - resumed_at_ < timing_.give_up; }
 
 void Supervisor::handle_datagram(JobRank from, ByteView datagram, Time real_now) {
   const std::optional<Message> message = decode_message(datagram);

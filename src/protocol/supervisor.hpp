@@ -12,8 +12,8 @@
 // A silent peer is not lost if it only lacks a core (ProxyHeartbeats), if its heartbeats are
 // waiting in a queue (IngressMonitor), or if it answers through a relay (IndirectProbes). In the
 // last case only the link is dead. That is no fault until data stalls on the link, which then gets
-// all the time that the deadline allows. The ballot can be quick in that case, because the
-// neighbours of any lost rank would have raised the alarm long before.
+// all the time that the deadline allows. Whatever raises the alarm, and whatever follows it, there
+// is one Deadline.
 //
 // A node that is behind a queue hears late, but is heard at once. So its heartbeats can answer a
 // roll call for it (Heartbeat::all_is_well), and it answers probes that are still on their way.

@@ -211,7 +211,8 @@ std::optional<Time> Watchdog::work() {
   receive();
   take_reports();
   const Time due_at = supervisor_.advance(monotonic_now());
-  was_paused_ = supervisor_.was_paused();
+  const bool was_paused = supervisor_.was_paused();
+  if (was_paused) was_paused_ = true;
   in_quarantine_ = supervisor_.in_quarantine();
   read_at_ = began;
   if (exiting_ && supervisor_.may_exit()) return std::nullopt;
@@ -219,6 +220,7 @@ std::optional<Time> Watchdog::work() {
   const std::set<CommId> asked_about = supervisor_.take_unknown();
   lock.unlock();
   for (auto& [id, outcome] : outcomes) report(id, std::move(outcome));
+  was_paused_ = was_paused;  // It may end just as the outcome comes, which must be known first.
   for (const CommId id : asked_about) handle_join_request(id);
   return due_at;
 }

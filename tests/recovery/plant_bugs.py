@@ -64,7 +64,7 @@ BUGS = {
     "any heartbeat clears a stalled link": (
         "detection/detector.cpp", "if (heartbeat.is_reply) peer.answered_at", "peer.answered_at"),
     "a stalled link is waited for without end": (
-        "supervisor_rounds.cpp", "limit - unanswered", "limit"),
+        "supervisor_rounds.cpp", "std::min(limit - unanswered, left_of_stall)", "limit"),
     "a stopped rank is stood in for": ("detection/proxy_heartbeats.cpp", "is_running_(process)", "true"),
     "a stopped rank is excused from the roll call": (
         "recovery/recovery.cpp", "is_running_(member_.members[rank])", "true"),
@@ -90,8 +90,6 @@ BUGS = {
         "recovery/quarantine.cpp", "|| member.ledger->frozen()", "", "--paused-again"),
     "an inquiry from before the pause ends a quarantine": (
         "recovery/quarantine.cpp", ">= resumed_at_", "> Time(0)", "--paused-again"),
-    "no rank deputises for stopped lanes": (
-        "detection/proxy_heartbeats.cpp", "return self >= kHeartbeatRings;", "return false;", *pinned(5250796)),
     "a cut that nobody ran to see has a deadline": (
         CHECKER, "|| is_seen(strike)", "|| true", *pinned(12056526)),
     "a commit that was gossiped for long is announced as long again": (

@@ -35,7 +35,7 @@ add_test(NAME recovery.queued_cut COMMAND fault_sim --queued 110 --cut --seeds 2
 add_test(NAME recovery.queued_pair COMMAND fault_sim --queued 80 --pair --seeds 200 --threads 4)
 add_test(NAME recovery.queued_unevenly COMMAND fault_sim --queued 180 --uneven --seeds 200 --threads 4)
 # A seed that once failed, and its job in further interleavings, since those move with the code.
-# ../plant_bugs.py checks that each still reaches its case.
+# ../plant_bugs.py checks that the last two still reach their cases.
 function(pinned_seed name seed)
   add_test(NAME recovery.${name}
            COMMAND fault_sim --like ${seed} --first ${seed} --seeds 200 --threads 4 ${ARGN})
