@@ -12,9 +12,13 @@ SEEDS = 1000
 class SlowNetwork(unittest.TestCase):
     @expected_to_fail
     def test_a_resumed_rank_gets_the_error_of_the_others(self):
-        output = run(BIN.parent / "tests/fault_sim", "--queued", 200, "--first", 7000000, "--seeds", SEEDS,
-                     "--most-failures", SEEDS, "--threads", 4).stdout
-        self.assertIn(f"{SEEDS} runs", output)
+        self.play(SEEDS, "--first", 7000000)
+        self.play(20, "--like", 88000254)
+
+    def play(self, seeds, *which):
+        output = run(BIN.parent / "tests/fault_sim", "--queued", 200, *which, "--seeds", seeds,
+                     "--most-failures", seeds, "--threads", 4).stdout
+        self.assertIn(f"{seeds} runs", output)
         self.assertNotRegex(output, r"FAILED seed \d+: (value|order|entry|agreement):")
         broken = re.search(r"seed \d+: pause: .*", output)
         promise(not broken, broken and broken[0])

@@ -303,6 +303,13 @@ void Recovery::send(std::span<const Rank> ranks, bool wants_reply) {
   for (const Rank rank : ranks) sink_.send(member_.members[rank], datagram);
 }
 
+// An alarm gets time to be answered, as far as the deadline allows.
+Time Recovery::give_up_at() const {
+  if (member_.overlay().is_majority(known_.awake)) return deadline_.ends_at();
+  return std::clamp(started_at_ + timing_.overdue, deadline_.began_at() + timing_.give_up_alone,
+                    deadline_.ends_at());
+}
+
 Time Recovery::announce_commit_until() const {
   if (gossiped_commit_ < member_.ledger->committed()) return give_up_at();
   return std::min(give_up_at(), commit_gossiped_since_ + timing_.longest_linger);

@@ -45,7 +45,7 @@ class Recovery {
 
   const RecoveryState& known() const { return known_; }
   // When this rank stops waiting for the verdict, as the others do at about the same time.
-  Time give_up_at() const { return deadline_.ends_at(); }
+  Time give_up_at() const;
   // Until when a rank that leaves after its last commit should go on announcing that commit. The
   // time for which recovery has already been gossiping it counts.
   Time announce_commit_until() const;

@@ -68,6 +68,8 @@ struct Timing {
   Duration shortest_roll_call = 150 * unit;
   // From the start of the trouble (see Deadline). The rest is for the call to return.
   Duration give_up = 1850 * unit;
+  // A rank that has heard from no majority by then has nothing to wait for.
+  Duration give_up_alone = 1700 * unit;
   // News that has waited in a queue for longer may be late by the difference.
   Duration longest_queue = 1200 * unit;
 
