@@ -165,9 +165,11 @@ Duration Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact c
   if (left <= Duration(0) || found.since_sent() < timing_.overdue ||
       left > timing_.silence_on_busy_link)
     return silence;
-  // By then a few lost datagrams do not explain it, and more would only fill a paused peer's
+  // Only a full queue loses datagrams for so long. Otherwise, more would fill a paused peer's
   // buffer.
-  const Duration gap = silence < timing_.silence ? timing_.probe : timing_.heartbeat;
+  const bool may_be_lossy =
+      silence < timing_.silence || ingress_.is_behind_queue(clock_.to_real(now));
+  const Duration gap = may_be_lossy ? timing_.probe : timing_.heartbeat;
   round_due_at_ = std::min(round_due_at_, now + std::min(gap, left));
   if (silence >= timing_.indirect && !member.is_local(peer) && !watched.recovery) {
     watched.indirect_probes.probe(member, peer, timing_, sink_, now);
