@@ -48,6 +48,7 @@ lc_component(recovery
     detection/indirect_probes.cpp
     detection/ingress_monitor.cpp
     detection/node_probe.cpp
+    detection/path_delay.cpp
     detection/proxy_heartbeats.cpp
     detection/quiet_peers.cpp
     detection/stopped_peers.cpp
@@ -56,6 +57,7 @@ lc_component(recovery
     recovery/blame.cpp
     recovery/broken_links.cpp
     recovery/coordinator.cpp
+    recovery/deadline.cpp
     recovery/gossip.cpp
     recovery/membership.cpp
     recovery/message.cpp

@@ -12,8 +12,8 @@
 // A silent peer is not lost if it only lacks a core (ProxyHeartbeats), if its heartbeats are
 // waiting in a queue (IngressMonitor), or if it answers through a relay (IndirectProbes). In the
 // last case only the link is dead. That is no fault until data stalls on the link, which then gets
-// all the time that the deadline allows. The ballot can be quick in that case, because the
-// neighbours of any lost rank would have raised the alarm long before.
+// all the time that the deadline allows. Whatever raises the alarm, and whatever follows it, there
+// is one Deadline.
 //
 // A node that is behind a queue hears late, but is heard at once. So its heartbeats can answer a
 // roll call for it (Heartbeat::all_is_well), and it answers probes that are still on their way.
@@ -96,8 +96,11 @@ class Supervisor {
  private:
   struct Watched {
     Membership member;
-    bool some_node_lags = false;   // So it joins this shrunk communicator late.
-    Time lagged_at = -kNever / 2;  // When that was last still to come.
+    bool some_node_lags = false;  // So it joins this shrunk communicator late.
+    Time joined_at{};
+    Time lagged_at = -kNever / 2;  // When that node was last still to come.
+    Time silent_since = kNever;    // The peer that has been overdue for longest.
+    Duration patience{0};          // With a silent peer on another node.
     std::vector<Time> pulses;      // Of the ranks that follow this one on its node.
     IndirectProbes indirect_probes;
     std::array<NodeProbe, 2> node_probes;  // By Side, if this is the node's first rank.
@@ -105,6 +108,11 @@ class Supervisor {
     bool reported = false;
     bool deputy = false;
     NodeId told_of_queue = 0;  // Counts through the nodes.
+  };
+
+  struct Stall {
+    Time began_at;
+    Time reported_at;
   };
 
   Time set_time(Time real_now);
@@ -140,7 +148,10 @@ class Supervisor {
   void check_stalled(Watched& watched, Rank peer, Time now);
   Duration silence_limit(const Membership& member, Rank peer) const;
   bool may_be_starting(const Membership& member, Rank peer) const;
-  void suspect(Watched& watched, Rank peer, Duration silence);
+  Time last_sign_of_life(Watched& watched, Rank peer, Duration silence, Time now) const;
+  void note_paths(Watched& watched);
+  Time stalled_since(JobRank peer) const;
+  void suspect(Watched& watched, Rank peer, Duration silence, Time heard_at);
   void announce_queue(Watched& watched);
   void keep_paths_warm();
   Time advance_quarantine(Time now);
@@ -164,7 +175,7 @@ class Supervisor {
   // Final states on communicators that this process has not joined yet; their senders may soon be
   // gone.
   std::deque<std::pair<JobRank, StateGossip>> early_gossip_;
-  std::map<JobRank, Time> stalled_at_;
+  std::map<JobRank, Stall> stalls_;
   std::vector<std::pair<CommId, Outcome>> outcomes_;
   std::set<CommId> unknown_;
   Time round_due_at_{0};

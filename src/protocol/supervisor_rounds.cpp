@@ -11,15 +11,38 @@ namespace lc::protocol::recovery {
 
 namespace {
 
-// The transport repeats its report every 100 ms while a stall lasts, whatever the timeout.
+// The transport reports a stall after 200 ms, and every 100 ms while it lasts, whatever the
+// timeout.
+constexpr Duration kStallNoticedAfter = std::chrono::milliseconds(200);
 constexpr Duration kStallMemory = std::chrono::milliseconds(300);
 
 }  // namespace
 
+bool Supervisor::handle_stalled(JobRank peer, Time real_now) {
+  const Time now = set_time(real_now);
+  quiet_.note(peer, now);
+  const auto [entry, fresh] = stalls_.try_emplace(peer);
+  Stall& stall = entry->second;
+  if (fresh || now - stall.reported_at >= kStallNoticedAfter)
+    stall.began_at = now - kStallNoticedAfter;
+  stall.reported_at = now;
+  if (fresh) round_due_at_ = now;
+  return fresh;
+}
+
+// A stall that has outlasted the deadline without an alarm was congestion, and began no trouble.
+Time Supervisor::stalled_since(JobRank peer) const {
+  const auto found = stalls_.find(peer);
+  const bool counts =
+      found != stalls_.end() && clock_.now() - found->second.began_at < timing_.give_up;
+  return counts ? found->second.began_at : clock_.now();
+}
+
 void Supervisor::run_round(Time now) {
   round_unfinished_ = true;
   round_due_at_ = now + timing_.heartbeat;
-  std::erase_if(stalled_at_, [&](const auto& stall) { return now - stall.second > kStallMemory; });
+  std::erase_if(stalls_,
+                [&](const auto& stall) { return now - stall.second.reported_at > kStallMemory; });
   for (const auto& [comm, watched] : watched_) ingress_.pool(watched.member);
   ingress_.judge();
   for (auto& [comm, watched] : watched_) {
@@ -59,16 +82,42 @@ bool Supervisor::node_is_well(Time now) const {
 
 void Supervisor::check_peers(Watched& watched, Time now) {
   const Membership& member = watched.member;
+  note_paths(watched);
+  watched.silent_since = kNever;
   check_local_ranks(watched, now);
   check_as_deputy(watched, now);
   enforce_deadline(watched, now);
   for (const Rank partner : member.partners()) {
     check_peer(watched, partner, Detector::Contact::kHeartbeats, now);
   }
-  for (const auto& [peer, stalled_at] : stalled_at_) {
+  for (const auto& [peer, stall] : stalls_) {
     if (const std::optional<Rank> rank = member.rank_of(peer)) check_stalled(watched, *rank, now);
   }
+  if (watched.recovery) watched.recovery->note_trouble(std::min(watched.silent_since, now));
   if (ingress_.is_behind_queue(clock_.to_real(now))) announce_queue(watched);
+}
+
+// A verdict takes about four round trips. A queue is crossed only once, since the node behind it
+// need not answer. After a long pause the limit is short, so that the quarantine can be too.
+void Supervisor::note_paths(Watched& watched) {
+  const Membership& member = watched.member;
+  Duration least_lag = kNever;
+  Duration needed{0};
+  for (const Rank partner : member.partners()) {
+    const PathDelay& path = detector_.path_to(member.members[partner]);
+    if (!path.is_known()) continue;
+    least_lag = std::min(least_lag, path.lag());
+    needed = std::max({needed, 4 * path.usual_round_trip(), path.round_trip()});
+  }
+  const bool measured = least_lag != kNever;
+  if (measured) member.board().link().lag = least_lag;
+  const Duration patience =
+      measured && !quarantine_.lasts()
+          ? std::max(timing_.longest_silence - needed, timing_.shortest_silence)
+          : timing_.silence;
+  // The first heartbeat to come through a new queue must not cut short the wait for the others.
+  const bool waiting = watched.silent_since != kNever && !quarantine_.lasts();
+  watched.patience = waiting ? std::max(watched.patience, patience) : patience;
 }
 
 // A stopped rank that is waited for watches nobody, so the one after it is watched from here.
@@ -127,13 +176,21 @@ Duration Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact c
   const Detector::Silence found = measure_silence(member, peer, contact, now);
   const Duration silence = found.total;
   const Duration left = time_left(watched, peer, found, now);
-  if (contact == Detector::Contact::kHeartbeats) note_silence(watched, peer, left, now);
-  if (left <= Duration(0)) suspect(watched, peer, silence);
+  if (contact == Detector::Contact::kHeartbeats)
+    note_silence(watched, peer, left - watched.patience + timing_.silence, now);
+  const Time since = last_sign_of_life(watched, peer, silence, now);
+  if (now - since >= timing_.indirect) watched.silent_since = std::min(watched.silent_since, since);
+  if (left <= Duration(0)) suspect(watched, peer, silence, since);
   if (left <= Duration(0) || found.since_sent() < timing_.overdue ||
       left > timing_.silence_on_busy_link)
     return silence;
-  round_due_at_ = std::min(round_due_at_, now + std::min(timing_.probe, left));
   if (silence >= timing_.indirect) quiet_.note(member.members[peer], now);
+  // Only a full queue loses datagrams for so long. Otherwise, more would fill a paused peer's
+  // buffer.
+  const bool may_be_lossy =
+      silence < timing_.silence || ingress_.is_behind_queue(clock_.to_real(now));
+  const Duration gap = may_be_lossy ? timing_.probe : timing_.heartbeat;
+  round_due_at_ = std::min(round_due_at_, now + std::min(gap, left));
   if (silence >= timing_.indirect && !member.is_local(peer) && !watched.recovery) {
     watched.indirect_probes.probe(member, peer, timing_, sink_, now);
   }
@@ -157,19 +214,21 @@ Duration Supervisor::time_left(Watched& watched, Rank peer, const Detector::Sile
   const Duration since_heard = std::min(silence.total, unvouched);
   if (member.is_local(peer)) return limit - since_heard;
   ingress_.note_heartbeat(clock_.to_real(now - silence.since_sent()), clock_.to_real(now));
-  const Duration since_sent = std::min(silence.since_sent(), unvouched);
-  const Duration longest = ingress_.is_behind_queue(clock_.to_real(now))
-                               ? timing_.silence_on_busy_link
-                               : timing_.silence_behind_queue;
-  Duration left = limit + longest - timing_.silence - since_sent;
   // A lagging node's first heartbeat may come only after the commit that it has made possible.
   if (watched.some_node_lags && member.ledger->committed() == 0) watched.lagged_at = now;
+  const Duration allowance = limit - timing_.silence;
   const Time heard_at = now - since_heard;
+  // A queue drains while this process is paused, so only the time for a peer to resume is kept.
+  const Duration paused = clock_.to_real(heard_at) - clock_.real_time_of(heard_at);
+  const Duration patience =
+      std::max(watched.patience - paused, std::min(watched.patience, timing_.silence));
+  const Duration left = allowance + patience - since_heard;
   if (watched.lagged_at < heard_at && !ingress_.saw_queue_since(clock_.to_real(heard_at)))
-    left = std::min(left, limit - since_heard);
-  if (left <= Duration(0) && !watched.recovery)
-    member.board().link().waited = since_sent - (limit - timing_.silence);
-  return left;
+    return left;
+  const Duration longest = ingress_.is_behind_queue(clock_.to_real(now))
+                               ? timing_.silence_on_busy_link
+                               : timing_.longest_silence;
+  return std::max(left, allowance + longest - std::min(silence.since_sent(), unvouched));
 }
 
 // The first heartbeat ring links neighbouring nodes, through each node's first rank.
@@ -206,8 +265,19 @@ void Supervisor::check_stalled(Watched& watched, Rank peer, Time now) {
   // While this node is behind a queue, so are the answers, and its partners' silence sets the
   // limit.
   const bool queued = ingress_.is_behind_queue(clock_.to_real(now));
-  const Duration left = std::max(limit - unanswered, queued ? timing_.probe : Duration(0));
-  if (left <= Duration(0)) return suspect(watched, peer, unanswered);
+  const Time since = stalled_since(process);
+  // If the answers stop only later, that is a second fault, and the stall's time runs on.
+  const Duration left_of_stall =
+      std::max(limit + timing_.probe - (now - since), timing_.shortest_silence - unanswered);
+  const Duration left =
+      std::max(std::min(limit - unanswered, left_of_stall), queued ? timing_.probe : Duration(0));
+  const Time answered_at = now - std::min(unanswered, timing_.stalled_link);
+  if (left <= Duration(0)) {
+    suspect(watched, peer, unanswered, answered_at);
+    return watched.recovery->note_trouble(since);
+  }
+  if (unanswered >= timing_.indirect && limit <= timing_.stalled_link)
+    watched.silent_since = std::min(watched.silent_since, answered_at);
   if (unanswered < timing_.overdue || left > timing_.stalled_link) return;
   // A link that comes back at the last moment must be able to lose a few probes.
   const Duration gap = unanswered > timing_.silence ? timing_.probe / 2 : timing_.probe;
@@ -245,7 +315,17 @@ bool Supervisor::may_be_starting(const Membership& member, Rank peer) const {
          !detector_.ever_heard(member.members[peer]);
 }
 
-void Supervisor::suspect(Watched& watched, Rank peer, Duration silence) {
+// As it arrived. Time that a peer is given to start, or a path to open, does not count.
+Time Supervisor::last_sign_of_life(Watched& watched, Rank peer, Duration silence, Time now) const {
+  const Membership& member = watched.member;
+  const Duration allowance = silence_limit(member, peer) - timing_.silence;
+  // Pulses are read once a round, and a watch begins with one.
+  const bool seen_late = member.is_local(peer) || !detector_.in_contact(member.members[peer]);
+  return now + allowance - std::min(silence, watched.indirect_probes.unvouched(peer, now)) -
+         (seen_late ? timing_.heartbeat : Duration(0));
+}
+
+void Supervisor::suspect(Watched& watched, Rank peer, Duration silence, Time heard_at) {
   const Membership& member = watched.member;
   const bool may_be_opening = !member.is_local(peer) && !detector_.ever_heard(member.members[peer]);
   const std::string detail =
@@ -253,6 +333,9 @@ void Supervisor::suspect(Watched& watched, Rank peer, Duration silence) {
                   silence / std::chrono::milliseconds(1),
                   may_be_opening ? ", or LATECOMER_PATH_SETUP if new paths open slowly" : "");
   recover(watched).complain({LC_CAUSE_LOST, {peer}, detail}, true);
+  const Duration lag =
+      member.is_local(peer) ? Duration(0) : detector_.path_to(member.members[peer]).lag();
+  watched.recovery->note_trouble(heard_at - std::min(lag, timing_.longest_queue));
   if (member.is_local(peer)) return;
   watched.recovery->report(
       {BrokenLink::Sign::kSuspected, 0, member.node(), member.layout->node_of(peer)});

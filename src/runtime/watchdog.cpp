@@ -30,7 +30,7 @@ constexpr const char* kThreadName = "lc-watchdog";
 // More than the ranks that one is a proxy for, but only a few descriptors.
 constexpr size_t kMostLocalProcessesOpen = 8;
 
-constexpr size_t kGossipHeaderBytes = 16;
+constexpr size_t kGossipHeaderBytes = 24;
 static_assert(kGossipHeaderBytes + recovery::max_state_bytes(recovery::kMaxRanks) <=
               net::DatagramSocket::kMaxBytes);
 
@@ -229,7 +229,8 @@ std::optional<Time> Watchdog::work() {
   receive();
   take_reports();
   const Time due_at = supervisor_.advance(monotonic_now());
-  was_paused_ = supervisor_.was_paused();
+  const bool was_paused = supervisor_.was_paused();
+  if (was_paused) was_paused_ = true;
   in_quarantine_ = supervisor_.in_quarantine();
   read_at_ = began;
   peers_ = supervisor_.watched_peers();
@@ -238,6 +239,7 @@ std::optional<Time> Watchdog::work() {
   const std::set<CommId> asked_about = supervisor_.take_unknown();
   lock.unlock();
   for (auto& [id, outcome] : outcomes) report(id, std::move(outcome));
+  was_paused_ = was_paused;  // It may end just as the outcome comes, which must be known first.
   for (const CommId id : asked_about) handle_join_request(id);
   return due_at;
 }

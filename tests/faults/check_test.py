@@ -12,12 +12,12 @@ from unittest import mock
 
 from actions import Kill, Pause, Trap
 from check import check, check_worlds
-from fault_log import parse_fault, read_faults
+from fault_log import Fault, parse_fault, read_faults
 from history import ERR_FAILED, ERR_NO_QUORUM, ERR_STARTUP, NEVER, OK, Call, History
 from job import HANG_S, wait_until
 from reference import Reference
 from scenarios import SCENARIOS, Plan, make_plan
-from situation import Limits, Situation, is_quorum
+from situation import Limits, Situation, due_time, is_quorum
 from trial import run_trial
 from worlds import World, Worlds
 
@@ -299,6 +299,13 @@ class AfterAKill(Doctoring):
         self.assertEqual(self.broken(), set())
         error.returned += 0.02
         self.assertEqual(self.broken(), {"deadline"})
+
+    def test_a_pause_stops_a_ranks_clock_but_does_not_restart_it(self):
+        process = self.member(0).process
+        pause = Fault("pause", 11.5, 11.5, 11.75, frozenset([process.rank]))
+        self.assertEqual(due_time(process, 10, 2, [pause, pause]), 12.25)
+        self.assertEqual(due_time(process, 11.5, 2, [pause]), 13.75)
+        self.assertEqual(due_time(process, 12, 2, [pause]), 14)
 
     def test_only_a_lone_link_may_be_reported_later(self):
         self.limits = replace(self.limits, lone_link_s=15)

@@ -29,6 +29,8 @@ bool Detector::handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time n
   Peer& peer = peers_[from];
   if (heartbeat.serial <= peer.serial) return false;
   peer.serial = heartbeat.serial;
+  // What has lain in the socket during a pause says nothing of the path.
+  if (now - clock_.resumed_at() >= timing_.probe) peer.path.note(heartbeat, clock_.real_now());
   const Time asked_at = heartbeat.echo != 0 ? Time(heartbeat.echo & kTimeMask) : -kNever / 2;
   peer.note_lag(now - Time(heartbeat.serial & kTimeMask),
                 std::max(clock_.to_real(now) - asked_at, Duration(0)), now);
@@ -36,12 +38,12 @@ bool Detector::handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time n
   if (!heartbeat.comms.empty()) peer.watched_back_at = now;
   if (heartbeat.is_reply) peer.answered_at = now;
   if (heartbeat.is_reply && peer.answers_for) peers_.at(*peer.answers_for).answered_at = now;
-  if (heartbeat.wants_reply) send_reply(from, heartbeat.serial);
-  return peer.queued < timing_.heartbeat;
+  if (heartbeat.wants_reply) send_reply(from);
+  return true;
 }
 
-void Detector::send_reply(JobRank to, uint64_t echo) {
-  sink_.send(to, encode(Heartbeat{false, next_serial(), {}, true, false, echo}));
+void Detector::send_reply(JobRank to) {
+  sink_.send(to, encode(Heartbeat{false, next_serial(), {}, true, false, echo_for(to)}));
 }
 
 void Detector::handle_proxy_heartbeat(const ProxyHeartbeat& proxy, Time now) {
@@ -136,8 +138,8 @@ void Detector::send_heartbeat(JobRank to, std::vector<CommId> comms, bool wants_
     std::ranges::rotate(comms, comms.begin() + round_ * Heartbeat::kMaxComms % comms.size());
     comms.resize(Heartbeat::kMaxComms);
   }
-  sink_.send(to,
-             encode(Heartbeat{wants_reply, next_serial(), std::move(comms), false, all_is_well}));
+  sink_.send(to, encode(Heartbeat{wants_reply, next_serial(), std::move(comms), false, all_is_well,
+                                  echo_for(to)}));
 }
 
 }  // namespace lc::protocol::recovery

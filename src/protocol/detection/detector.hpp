@@ -7,6 +7,7 @@
 
 #include <unordered_map>
 
+#include "protocol/detection/path_delay.hpp"
 #include "protocol/recovery/message.hpp"
 #include "protocol/recovery/timing.hpp"
 
@@ -37,11 +38,12 @@ class Detector {
       : timing_(timing), clock_(clock), sink_(sink) {}
 
   void heard(JobRank peer, Time now) { peers_[peer].heard_at = now; }
-  // Returns whether it is news: not overtaken, and not much longer on its way than usual.
+  // Returns whether it is news, and has not been overtaken.
   bool handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time now);
   void handle_proxy_heartbeat(const ProxyHeartbeat& proxy, Time now);
   // Counts as both a heartbeat and a reply, unless it is stale. Returns the silence that is left.
   Silence excuse(JobRank peer, Time until, Contact contact, Time now);
+  const PathDelay& path_to(JobRank peer) { return peers_[peer].path; }
   bool ever_heard(JobRank peer) const;
   // Whether `peer` has been heard since it was last taken under watch.
   bool in_contact(JobRank peer) const;
@@ -50,7 +52,7 @@ class Detector {
   void probe_if_due(JobRank peer, Time now);
   void send_heartbeat(JobRank to, std::vector<CommId> comms = {}, bool wants_reply = false,
                       bool all_is_well = false);
-  void send_reply(JobRank to, uint64_t echo = 0);
+  void send_reply(JobRank to);
   // Probes the path to `peer` at another process of its node, whose reply then counts as its own.
   void probe_beside(JobRank peer, JobRank neighbour);
 
@@ -66,6 +68,7 @@ class Detector {
     // A heartbeat's *lag* is its time on the way, plus an unknown offset between the clocks.
     std::optional<Duration> least_lag;
     Duration queued{0};
+    PathDelay path;
     Time seen_at{};  // In the newest ProxyHeartbeat for it.
     Time sent_at = -kNever / 2;
     Time probed_at = -kNever / 2;        // By `probe_if_due`.
@@ -88,6 +91,7 @@ class Detector {
   };
 
   uint64_t next_serial();
+  uint64_t echo_for(JobRank peer) { return path_to(peer).echo(clock_.real_now()); }
 
   const Timing& timing_;
   const RunningClock& clock_;
