@@ -1,5 +1,6 @@
 """What must not depend on timing or on where tensors lie. All ranks of a job of three run it."""
 
+import functools
 import gc
 import itertools
 import random
@@ -145,6 +146,80 @@ class Order(Test):
         unrelated.then(lambda _: 1 / RANK)
         unrelated.set_result(None)
         self.assertEqual(chain(everyone), total(2))
+
+    def test_one_more_callback_on_the_others_does_not_hide_a_failed_one_of_the_same_function(self):
+        def add(value, fails_after=None):
+            def callback(_):
+                if value is None:
+                    return None
+                if RANK == 0 and fails_after is not None:
+                    raise ValueError([start(value, doomed) for _ in range(fails_after)])
+                return cause.then(lambda _: start(value, doomed)).wait() if is_nested else [
+                    start(value, doomed) for _ in range(2)][-1]
+
+            return cause.then(callback)
+
+        for is_own_group, (is_nested, issued) in itertools.product((True, False), ((0, 0), (0, 1), (1, 0))):
+            doomed = dist.new_group()
+            cause = start(0, doomed if is_own_group else None)
+            if RANK != 0:
+                add(None)
+            futures = add(1, fails_after=issued), add(2)
+            if RANK == 0:
+                add(None)
+            self.assert_all_fail(futures[RANK == 0].wait())
+
+    def test_nor_one_that_has_been_overtaken(self):
+        def add(value):
+            def callback(_):
+                if RANK == 0 and value == 1:
+                    later.wait()[0].wait()
+                return value and start(value, doomed)
+
+            return cause.then(callback)
+
+        doomed, later = dist.new_group(), torch.futures.Future()
+        if RANK != 0:  # So that rank 0's callbacks cannot run within their lines.
+            dist.barrier()
+        cause = start(0, doomed)
+        if RANK != 0:
+            add(None)
+        futures = add(1), add(2)
+        later.set_result([futures[1]])
+        if RANK == 0:
+            dist.barrier()
+        self.assert_all_fail(futures[RANK == 0].wait())
+
+    def test_nothing_takes_the_place_of_a_callback_that_failed_before_the_group_was_made(self):
+        groups, is_made = [], threading.Event()
+        if RANK == 0:  # So that the others' callbacks cannot run within their lines.
+            dist.recv(torch.ones(1), 1), dist.recv(torch.ones(1), 2)
+        early = start(0).then(lambda _: (RANK and is_made.wait(), start(1, groups[0]))[1])
+        if RANK == 0:
+            self.assertRaisesRegex(RuntimeError, "IndexError", early.wait)
+        else:
+            dist.send(torch.ones(1), 0)
+        groups.append(dist.new_group())
+        is_made.set()
+        late = early.then(lambda _: start(2, groups[0]))
+        self.assert_all_fail((early if RANK else late).wait())
+
+    def test_partial_functions_are_told_apart(self):
+        doomed, causes = dist.new_group(), [torch.futures.Future(), torch.futures.Future()]
+        if RANK == 0:
+            causes[0].then(functools.partial(id))
+        futures = [cause.then(functools.partial(lambda value, _: start(value, doomed), value))
+                   for value, cause in enumerate(causes)]
+        for cause in causes if RANK == 0 else causes[::-1]:
+            cause.set_result(None)
+        self.assert_all_fail(*(future.wait() for future in futures))
+
+    def test_once_it_has_issued_its_collectives_a_callback_may_fail_on_one_rank(self):
+        group, totals = dist.new_group(), []
+        for value in range(3):
+            start(0, group).then(lambda _, value=value: totals.append(total(value, group)) or 1 / RANK)
+        total(0, group)
+        self.assertEqual(totals, [0, SIZE, 2 * SIZE])
 
     def test_callbacks_of_two_groups_may_use_a_third(self):
         groups = dist.new_group(), dist.new_group()

@@ -91,6 +91,7 @@ class Collective:
         self._calls: list[tuple[Any, tuple[Any, ...], object]] = []
         self.labels: list[str | None] = []  # What the ranks must have alike, and the library is not told.
         self.callback_name: str | None = None  # Of the one that has asked for it.
+        self.insists = False  # On that place, even if this rank has kept the order.
         self.refusal: Exception | None = None
         self.steps: list[Callable[[], object]] = []  # To be run in order once all have succeeded.
 

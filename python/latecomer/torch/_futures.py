@@ -11,6 +11,7 @@ only what the same callback issues on the other ranks: any other order is a mism
 from __future__ import annotations
 
 import collections
+import functools
 import hashlib
 import itertools
 import threading
@@ -33,18 +34,46 @@ _plain_collect_all = torch._C._collect_all
 _POLL_S = 0.001
 
 
+def _hash(*parts: object) -> str:
+    return hashlib.sha256(repr(parts).encode()).hexdigest()
+
+
 class _Name:
     """The same on all ranks, and no other callback's."""
 
-    def __init__(self, text: str = "") -> None:
-        self.text = text
+    def __init__(self, text: str = "", parent: _Name | None = None, function: str = "", count: int = 0) -> None:
+        self.text, self._parent, self._function, self._count = text, parent, function, count
         self._counts: dict[str, Iterator[int]] = collections.defaultdict(itertools.count)
+        self._issued: dict[int, int] = collections.defaultdict(int)  # Collectives, by their group's birth.
+        self._unreturned: dict[_Name, None] = {}  # Of the callbacks that it has added: running, or failed.
 
     def next_for(self, callback: Callback) -> _Name:
         """Each function is counted by itself, since a rank may add others that the rest do not."""
+        while isinstance(callback, functools.partial):
+            callback = callback.func
         code = getattr(callback, "__code__", None)
         function = f"{code.co_name}:{code.co_firstlineno}" if code else type(callback).__name__
-        return _Name(hashlib.sha256(f"{self.text} {function} {next(self._counts[function])}".encode()).hexdigest())
+        count = next(self._counts[function])
+        return _Name(_hash(self.text, function, count), self, function, count)
+
+    def note_start(self) -> None:
+        if self._parent:
+            self._parent._unreturned[self] = None
+
+    def note_return(self) -> None:
+        if self._parent:
+            del self._parent._unreturned[self]
+
+    def next_place(self, order: Order) -> str:
+        """Of a collective. The text alone would pass for that of an earlier callback, on a rank that
+        has one more of the same function. So this also says how many earlier ones may owe theirs."""
+        self._issued[order.birth_ns] += 1
+        owing, name = [], self
+        while name._parent:
+            owing.append(sum(each._function == name._function and each._count < name._count
+                             and order.birth_ns not in each._issued for each in list(name._parent._unreturned)))
+            name = name._parent
+        return _hash(self.text, self._issued[order.birth_ns], owing)
 
 
 class _Origin:
@@ -56,6 +85,7 @@ class _Origin:
         self.name = name
         self.name_in_group = name_in_group  # Some ranks may have used the function in other groups too.
         self.label = name.text  # For what it issues outside that group.
+        self.birth_ns = time.monotonic_ns()
 
 
 class _Thread(threading.local):
@@ -76,9 +106,14 @@ def belonging_to(order: Order | None, future: Any) -> Any:
     return future
 
 
-def name_of_running_callback(order: Order) -> str | None:
+def place_in_running_callback(order: Order) -> str | None:
     origin = _thread.origin
-    return origin and (origin.name_in_group if origin.order is order else origin.name).text
+    return origin and (origin.name_in_group if origin.order is order else origin.name).next_place(order)
+
+
+def running_callback_is_older_than(order: Order) -> bool:
+    """On another rank it may then have failed before there was a group to tell."""
+    return _thread.origin is not None and _thread.origin.birth_ns < order.birth_ns
 
 
 def label_for(order: Order) -> str | None:
@@ -97,13 +132,16 @@ def label_for(order: Order) -> str | None:
 
 def _call(callback: Callback, future: Any, origin: _Origin) -> Any:
     outer, _thread.origin = _thread.origin, origin
+    origin.name.note_start(), origin.name_in_group.note_start()
     try:
-        return callback(future)
+        result = callback(future)
     except BaseException:
         note_failed_callback()
         raise
     finally:
         _thread.origin = outer
+    origin.name.note_return(), origin.name_in_group.note_return()
+    return result
 
 
 class _CallbackTurn(Turn):
@@ -117,9 +155,7 @@ class _CallbackTurn(Turn):
     def run(self, _trigger: Any) -> Any:
         try:
             if not self._arguments[1].done():  # The callback before it is stuck, or has brought it forward.
-                note_failed_callback()
-                self._order.require_running()
-                raise Error("a callback cannot run, because the one before it waits for a later collective")
+                return _call(self._refuse, *self._arguments[1:])
             return _call(*self._arguments)
         finally:
             del _waiting[self]
@@ -127,6 +163,10 @@ class _CallbackTurn(Turn):
 
     def end(self, order: Order) -> None:
         self.trigger.set_result(None)
+
+    def _refuse(self, _future: Any) -> None:
+        self._order.require_running()
+        raise Error("a callback cannot run, because the one before it waits for a later collective")
 
 
 def _origin_of(callback: Callback, order: Order | None) -> _Origin:

@@ -57,6 +57,7 @@ class Order:
 
     def __init__(self, comm: Handle, timeout_s: float, is_destroyed: Callable[[], bool]) -> None:
         self._comm, self._timeout_s, self._is_destroyed = comm, timeout_s, is_destroyed
+        self.birth_ns = time.monotonic_ns()
         self._lock = threading.RLock()
         self._changed = threading.Condition(self._lock)
         self._issued: collections.deque[Turn] = collections.deque()

@@ -83,7 +83,7 @@ class _CollectiveTurn(Turn):
         try:
             order.require_running()
             name = self._call.callback_name
-            self._place = Place(name, order.next_must_insist(is_the_programs=name is None))
+            self._place = Place(name, order.next_must_insist(is_the_programs=name is None) or self._call.insists)
             self._requests = self._call.issue(self._place)
         except Exception as error:
             self.error = error
