@@ -221,6 +221,19 @@ class Order(Test):
         total(0, group)
         self.assertEqual(totals, [0, SIZE, 2 * SIZE])
 
+    def test_one_that_still_runs_on_another_thread_on_one_rank_does_not_count_as_skipped(self):
+        group, has_started, has_summed = dist.new_group(), threading.Event(), threading.Event()
+        causes = torch.futures.Future(), torch.futures.Future()
+        start(0).then(lambda _: 1 / RANK)
+        dist.barrier()
+        steps = lambda: has_started.set() or RANK or has_summed.wait(), lambda: total(1, group)
+        futures = [cause.then(lambda _, step=step: step()) for cause, step in zip(causes, steps)]
+        threading.Thread(target=causes[0].set_result, args=[None]).start()
+        (has_started if RANK == 0 else futures[0]).wait()
+        causes[1].set_result(None)
+        has_summed.set()
+        self.assertEqual(torch.futures.wait_all(futures)[1], SIZE)
+
     def test_callbacks_of_two_groups_may_use_a_third(self):
         groups = dist.new_group(), dist.new_group()
         futures = [start(0, groups[each % 2]).then(lambda _, each=each: dawdle() or total(each))

@@ -46,6 +46,8 @@ class _Name:
         self._counts: dict[str, Iterator[int]] = collections.defaultdict(itertools.count)
         self._issued: dict[int, int] = collections.defaultdict(int)  # Collectives, by their group's birth.
         self._unreturned: dict[_Name, None] = {}  # Of the callbacks that it has added: running, or failed.
+        self._thread: int | None = None
+        self._has_failed = False
 
     def next_for(self, callback: Callback) -> _Name:
         """Each function is counted by itself, since a rank may add others that the rest do not."""
@@ -57,23 +59,29 @@ class _Name:
         return _Name(_hash(self.text, function, count), self, function, count)
 
     def note_start(self) -> None:
+        self._thread = threading.get_ident()
         if self._parent:
             self._parent._unreturned[self] = None
 
-    def note_return(self) -> None:
-        if self._parent:
+    def note_end(self, has_failed: bool) -> None:
+        self._has_failed = has_failed
+        if self._parent and not has_failed:
             del self._parent._unreturned[self]
 
     def next_place(self, order: Order) -> str:
         """Of a collective. The text alone would pass for that of an earlier callback, on a rank that
-        has one more of the same function. So this also says how many earlier ones may owe theirs."""
+        has one more of the same function. So this also says how many earlier ones were skipped."""
         self._issued[order.birth_ns] += 1
-        owing, name = [], self
+        skipped, name = [], self
         while name._parent:
-            owing.append(sum(each._function == name._function and each._count < name._count
-                             and order.birth_ns not in each._issued for each in list(name._parent._unreturned)))
+            skipped.append(sum(name._skips(each, order) for each in list(name._parent._unreturned)))
             name = name._parent
-        return _hash(self.text, self._issued[order.birth_ns], owing)
+        return _hash(self.text, self._issued[order.birth_ns], skipped)
+
+    def _skips(self, other: _Name, order: Order) -> bool:
+        """One that merely runs on another thread does not count, since that depends on timing."""
+        return (other._function == self._function and other._count < self._count
+                and order.birth_ns not in other._issued and (other._has_failed or other._thread == self._thread))
 
 
 class _Origin:
@@ -133,15 +141,16 @@ def label_for(order: Order) -> str | None:
 def _call(callback: Callback, future: Any, origin: _Origin) -> Any:
     outer, _thread.origin = _thread.origin, origin
     origin.name.note_start(), origin.name_in_group.note_start()
+    has_failed = False
     try:
-        result = callback(future)
+        return callback(future)
     except BaseException:
+        has_failed = True
         note_failed_callback()
         raise
     finally:
         _thread.origin = outer
-    origin.name.note_return(), origin.name_in_group.note_return()
-    return result
+        origin.name.note_end(has_failed), origin.name_in_group.note_end(has_failed)
 
 
 class _CallbackTurn(Turn):
