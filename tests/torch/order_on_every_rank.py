@@ -234,6 +234,34 @@ class Order(Test):
         has_summed.set()
         self.assertEqual(torch.futures.wait_all(futures)[1], SIZE)
 
+    def test_a_callback_of_an_ended_future_still_sees_the_collectives_before_its_line(self):
+        first, own = start(0), torch.ones(1)
+        first.wait()
+        if RANK == 0:  # So that the others' sum cannot have ended at that line.
+            dist.recv(torch.ones(1), 1), dist.recv(torch.ones(1), 2)
+        dist.all_reduce(own, async_op=True)
+        seen = first.then(lambda _: own.item())
+        if RANK != 0:
+            dist.send(torch.ones(1), 0)
+        self.assertEqual(seen.wait(), SIZE)
+
+    def test_a_collective_reads_what_the_callback_before_it_wrote_even_through_a_copy(self):
+        def scatter(own):
+            dist.reduce_scatter(own[:1], list(own))
+
+        def gather(own):
+            dist.all_gather([own, *(own.clone() for _ in RANKS[1:])], own)
+
+        for own, call, factor in [(torch.ones(4)[::2], dist.all_reduce, SIZE),
+                                  (torch.ones(2, dtype=torch.int8), dist.all_reduce, SIZE),
+                                  (torch.ones(2).to_sparse(), dist.all_reduce, SIZE),
+                                  (torch.ones(SIZE), scatter, SIZE), (torch.ones(20_000), gather, 1)]:
+            if RANK == 1:
+                time.sleep(0.05)
+            start(0).then(lambda _: own.mul_(10))
+            call(own)
+            self.assertEqual(own.to_dense()[0], 10 * factor)
+
     def test_callbacks_of_two_groups_may_use_a_third(self):
         groups = dist.new_group(), dist.new_group()
         futures = [start(0, groups[each % 2]).then(lambda _, each=each: dawdle() or total(each))

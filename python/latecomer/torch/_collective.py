@@ -89,6 +89,7 @@ class Collective:
         self._firsts: list[int] = []  # These two hold the outputs' extents, each in ascending order.
         self._ends: list[int] = []
         self._calls: list[tuple[Any, tuple[Any, ...], object]] = []
+        self._copies: list[tuple[Tensor, Tensor]] = []  # Made in its turn, since a callback may write until then.
         self.labels: list[str | None] = []  # What the ranks must have alike, and the library is not told.
         self.callback_name: str | None = None  # Of the one that has asked for it.
         self.insists = False  # On that place, even if this rank has kept the order.
@@ -99,6 +100,10 @@ class Collective:
         if self.refusal:
             self._comm.refuse(self.refusal)
             return []
+        while self._copies:
+            source, target = self._copies.pop(0)
+            with torch.inference_mode():
+                target.copy_(source)
         comparison = place.start_comparison(self._comm)
         self._comm.compare(" ".join(filter(None, self.labels)) or None)
         return [comparison, *(self._comm.start(*call, lambda: None) for call in self._calls)]
@@ -110,8 +115,15 @@ class Collective:
         return outputs
 
     def unspoilt(self, tensor: Tensor) -> Tensor:
-        """What the tensor holds now, whatever the call writes."""
-        return tensor.detach().clone() if self._overlaps(tensor) else tensor
+        """What the tensor holds when the call starts, whatever that writes."""
+        return self._copy(tensor, tensor.new_empty(tensor.shape)) if self._overlaps(tensor) else tensor
+
+    def joined(self, blocks: list[Tensor]) -> Tensor:
+        """They must be alike."""
+        whole = blocks[0].new_empty(len(blocks), blocks[0].numel())
+        for block, row in zip(blocks, whole):
+            self._copy(block, row.view(block.shape))
+        return whole
 
     def allreduce(self, tensor: Tensor, op: dist.ReduceOp) -> None:
         if tensor.is_sparse:
@@ -173,6 +185,9 @@ class Collective:
     # The ranks first learn which entries any of them has, and wait for that. Then those are a dense sum.
     def _sum_sparse(self, tensor: Tensor, op: dist.ReduceOp) -> None:
         require(getattr(op, "op", op).name in ("SUM", "AVG"), "sparse tensors have only SUM and AVG")
+        turn = Collective(self._comm, self._run)  # An earlier callback may still write the tensor.
+        turn.barrier()
+        self._run(turn)
         own = tensor.detach().coalesce()
         indices, values = check(own.indices()), own.values()
         form = f"sparse {tuple(tensor.shape)} with {len(indices)} indices"
@@ -225,7 +240,11 @@ class Collective:
         if (_is_plain(tensor) and dtype in (None, tensor.dtype)
                 and self._overlaps(tensor) <= (tensor.data_ptr() == in_place_at)):
             return tensor
-        return tensor.new_empty(tensor.shape, dtype=dtype).copy_(tensor.detach())
+        return self._copy(tensor, tensor.new_empty(tensor.shape, dtype=dtype))
+
+    def _copy(self, source: Tensor, target: Tensor) -> Tensor:
+        self._copies.append((source.detach(), target))
+        return target
 
     def _output(self, tensor: Tensor, dtype: torch.dtype | None = None) -> Tensor:
         if _is_plain(tensor) and dtype in (None, tensor.dtype) and self._overlaps(tensor) <= 1:

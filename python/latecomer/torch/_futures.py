@@ -196,7 +196,7 @@ def _attach(plain: Callable[[Any, Callback], Any], future: Any, callback: Callba
         if order.is_own_thread() and not future.done():  # It is the running callback's own.
             order = None
     origin = _origin_of(callback, order)
-    if not order or order.is_own_thread() or (future.done() and not order.has_callbacks()):
+    if not order or order.is_own_thread() or (future.done() and order.is_idle()):
         child = plain(future, lambda done: _call(callback, belonging_to(order, done), origin))
         return belonging_to(order, child)
     turn = _CallbackTurn(order, future, callback, origin)

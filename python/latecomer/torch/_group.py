@@ -7,7 +7,6 @@ import weakref
 from datetime import timedelta
 from typing import Any, Callable, List
 
-import torch
 import torch.distributed as dist
 from torch import Tensor
 
@@ -175,7 +174,7 @@ class ProcessGroup(dist.ProcessGroup):
         blocks, output = self._block_each(_only(inputs)), _only(outputs)
         call.writes([output])
         if _are_small_and_alike(blocks):
-            call.reduce_scatter(torch.cat([block.reshape(-1) for block in blocks]), output, _op(opts))
+            call.reduce_scatter(call.joined(blocks), output, _op(opts))
         else:
             for rank, block in enumerate(blocks):
                 call.reduce(block, output, _op(opts), rank)

@@ -62,6 +62,7 @@ class Order:
         self._changed = threading.Condition(self._lock)
         self._issued: collections.deque[Turn] = collections.deque()
         self._held: collections.deque[Turn] = collections.deque()  # From the first callback on.
+        self._open_collectives = 0  # Issued, and without an outcome.
         self._running_callbacks = 0  # More than one if a callback waits for a later turn.
         self._in_callback_since_s = math.inf  # Unless that is waiting for a collective of this group.
         self._is_out_of_order = False  # A callback has brought turns forward.
@@ -89,6 +90,14 @@ class Order:
     def has_callbacks(self) -> bool:
         with self._lock:
             return bool(self._held or self._running_callbacks)
+
+    def is_idle(self) -> bool:
+        with self._lock:
+            return not (self._open_collectives or self.has_callbacks())
+
+    def collective_has_ended(self) -> None:
+        with self._lock:
+            self._open_collectives -= 1
 
     def is_own_thread(self) -> bool:
         return threading.current_thread() is self._thread
@@ -150,6 +159,7 @@ class Order:
             self._changed.notify()
 
     def _issue(self, turn: Turn) -> None:
+        self._open_collectives += not turn.is_callback
         self._issued.append(turn)
         turn.issue(self)
 

@@ -98,6 +98,7 @@ class _CollectiveTurn(Turn):
             self.error = error
         self._requests.clear()
         del self._call
+        order.collective_has_ended()
         with self._lock:
             self.has_outcome, trigger = True, self._trigger
         if trigger is not None:
