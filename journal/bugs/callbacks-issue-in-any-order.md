@@ -44,7 +44,24 @@ that was brought forward and waited for another group's, and that a failed callb
 A fifth reading found a false mismatch. If some ranks had used PowerSGD in a subgroup, and any callback then raised, PowerSGD failed in the whole group,
 because a function's callbacks were counted over all groups. For what a callback issues in its own group, only those of that group are now counted. The test is in `Order`.
 
-**What no comparison finds.** One rank's callback waits for the program's A and then issues B, while another rank, with no callback, issues B and then A.
+A sixth reading found six silent differences, each with a test in `Order`.
+
+- One more callback of a function on some ranks, say for logging, shifted its count. That hid a callback that had failed on the others, and (second) one that had been overtaken.
+  A place now also holds the number of earlier callbacks of the function that were skipped, and the collective's number within its callback. So a callback that raises on some
+  ranks before it has issued anything makes the next of its function a mismatch, even if it would have issued nothing.
+- Every `functools.partial` counted as one function.
+- A callback that failed before a group was made could not tell that group. Now a callback that is older than a group insists on its place there.
+- A callback of an ended future ran at once, before the other collectives above its line had ended. It now takes a turn unless the group is idle.
+- An input that needs a copy (gaps, `int8`, a list, a sparse tensor) was read at its line, before or after an earlier callback had written it. It is now read in its turn.
+  A sparse sum pays a barrier for that. Nothing was timed.
+
+**Still open,** and shown by `torch.OpenBugs`: callbacks that race in a group that is not theirs, when one rank has added one more of the same function. That rank's first is
+taken for the others' second. Each rank sees just what it would in a right program in which only the second has run so far. Counting the earlier ones that have not run, or that issued
+nothing, would refuse right programs: one function may serve several groups, or only the ranks of a subgroup. We argued that, and did not try it.
+
+**What no comparison finds.** A callback raises on one rank before its collective, which another rank issues itself, with no callback. That is just what a failed logger on one rank looks like.
+
+Or one rank's callback waits for the program's A and then issues B, while another rank, with no callback, issues B and then A.
 The two are summed with each other. That program is wrong under any timing, since no order suits both ranks, and it is the same mistake as swapping two lines on
 one rank. We tried comparing the program's own place like any other. That did not find it, because on both ranks the collective is the program's own next one, and we undid it.
 

@@ -30,6 +30,7 @@ temporary either, but the caller then copies 400 bytes from a descriptor of 64, 
   11 forms that work, among them every pointer, and so the buffers of `lc_alloc`. And once the procedure's argument was made `contiguous`, as the compiler's message
   leads one to do, a component of an array that is not `asynchronous` compiled, and lost its result as before.
 - Nor can the wait find out. A copy on the stack is still there, unchanged, and differs from a variable only in having been read.
+  Nor is a mark in the output enough for a copy on the heap: it outlived the `free` of copies of 1,000, 5,000 and 10,000 numbers.
 - GFortran 11 keeps a variable's own bounds, so its descriptor of `a(0:5)` equals that of a copy, field for field. Such an output is refused, where it used to work;
   `a(:)` is accepted. GFortran 12 keeps the bounds only of a function's result, and of an assumed-rank argument that is a pointer, allocatable or polymorphic.
 

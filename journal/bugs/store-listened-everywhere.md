@@ -8,4 +8,8 @@
 
 **Test.** `test_a_job_on_one_machine_listens_only_on_loopback_and_leaves_no_store` in `torch.Training`.
 
-**Cost.** A wait in that store polls every 10 ms. It needs `/dev/shm` or `/tmp`.
+**Cost.** A wait in that store polls every 10 ms. It needs `/dev/shm` or `/tmp`. A rank that is stopped while it holds the file's lock delays the others'
+`new_group` until it goes on, as a stopped rank 0 did before.
+
+**What failed.** A second reading found that `new_group` waited for a rank 0 that had destroyed its group and exited: the end of its server used to tell.
+Every rank now says so in the file at its exit (`torch.Exits`). That uses the prefix of PyTorch 1.13's default store.

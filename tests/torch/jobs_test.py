@@ -199,6 +199,19 @@ class Exits(ProgramTest):
     def test_so_does_one_that_is_killed(self):
         self.assert_waits_end("os.kill(os.getpid(), signal.SIGKILL)")
 
+    def test_and_one_that_destroys_its_group_before_it_exits(self):
+        finished = run_job(2, 1, *program("""
+            signal.alarm(20)
+            dist.barrier()
+            if rank == 0:
+                dist.destroy_process_group()
+                sys.exit()
+            try:
+                dist.new_group()
+            except RuntimeError as error:
+                print(error)"""))
+        self.assertIn("rank 0 exited early", self.output_of(finished))
+
     def assert_nothing_takes_its_place(self, chain):
         output = run_job(2, 1, *program(f"""
             def start():
@@ -241,6 +254,23 @@ class OpenBugs(ProgramTest):
                 work.wait()"""))
         promise("exited early" not in finished.stderr, "the rank that did not wait never made it")
         self.output_of(finished)
+
+    @expected_to_fail
+    def test_racing_callbacks_are_told_apart_though_one_rank_has_one_more_of_their_function(self):
+        output = self.output_of(run_job(2, 1, *program("""
+            def add(value):
+                cause = torch.futures.Future()
+                return cause, cause.then(lambda _: (dist.all_reduce(own := torch.tensor(value)), own.item())[1])
+            if rank == 0:
+                add(0)
+            cause, total = [add(1), add(10)][rank]
+            cause.set_result(None)
+            try:
+                print("sum", total.wait())
+            except RuntimeError:
+                print("failed")""")))
+        self.assertRegex(output, "sum 11|failed")
+        promise("sum" not in output, "different collectives were summed with each other")
 
     @expected_to_fail
     def test_the_cpp_fp16_hook_can_be_given_to_the_reducer_itself(self):

@@ -6,7 +6,9 @@ would not see it go, if they waited for it in the store or in Gloo.
 
 from __future__ import annotations
 
+import atexit
 import contextlib
+import os
 import time
 from typing import Any, Container
 
@@ -42,6 +44,17 @@ def announce() -> None:
         store = store.underlying_store
     if isinstance(store, dist.TCPStore):
         keep_until_exit(store)  # It may be this worker that serves it.
+
+
+def announce_at_exit(store: dist.Store, rank: int) -> None:
+    """Even after destroy_process_group, for a store that has no server whose end would tell."""
+    owner = os.getpid()
+
+    @atexit.register
+    def tell() -> None:
+        if os.getpid() == owner:
+            with contextlib.suppress(RuntimeError):
+                dist.PrefixStore("default_pg", store).set(_LEFT, str(rank + 1))
 
 
 def _who_is_gone(members: Container[int]) -> str | None:

@@ -17,6 +17,7 @@ from .._communicator import Communicator, init
 from .._errors import Error
 from .._lifetime import Handle, adopt
 from .._native import Allgather, Config, lib
+from ._leaving import announce_at_exit
 
 _PATH_BYTES = 4096
 
@@ -124,7 +125,9 @@ def _store_in_a_file(comm: Communicator) -> dist.Store:
         for each in [*reversed(folder.parents), folder]:
             each.mkdir(0o700, exist_ok=True)
         path = bytes(folder / f"store-{os.urandom(8).hex()}")
-    return dist.FileStore(os.fsdecode(comm.broadcast(np.array(path, f"S{_PATH_BYTES}")).item()))
+    store = dist.FileStore(os.fsdecode(comm.broadcast(np.array(path, f"S{_PATH_BYTES}")).item()))
+    announce_at_exit(store, comm.rank)
+    return store
 
 
 def _store_at(host: str, comm: Communicator, timeout: timedelta) -> dist.Store:
