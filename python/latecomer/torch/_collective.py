@@ -100,10 +100,7 @@ class Collective:
         if self.refusal:
             self._comm.refuse(self.refusal)
             return []
-        while self._copies:
-            source, target = self._copies.pop(0)
-            with torch.inference_mode():
-                target.copy_(source)
+        self._make_copies()
         comparison = place.start_comparison(self._comm)
         self._comm.compare(" ".join(filter(None, self.labels)) or None)
         return [comparison, *(self._comm.start(*call, lambda: None) for call in self._calls)]
@@ -241,6 +238,16 @@ class Collective:
                 and self._overlaps(tensor) <= (tensor.data_ptr() == in_place_at)):
             return tensor
         return self._copy(tensor, tensor.new_empty(tensor.shape, dtype=dtype))
+
+    def _make_copies(self) -> None:
+        try:
+            while self._copies:
+                source, target = self._copies.pop(0)
+                with torch.inference_mode():
+                    target.copy_(source)
+        except Exception as error:
+            self._comm.refuse(error)  # Or the next collective would take this one's place.
+            raise
 
     def _copy(self, source: Tensor, target: Tensor) -> Tensor:
         self._copies.append((source.detach(), target))
