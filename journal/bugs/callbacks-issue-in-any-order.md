@@ -44,7 +44,7 @@ that was brought forward and waited for another group's, and that a failed callb
 A fifth reading found a false mismatch. If some ranks had used PowerSGD in a subgroup, and any callback then raised, PowerSGD failed in the whole group,
 because a function's callbacks were counted over all groups. For what a callback issues in its own group, only those of that group are now counted. The test is in `Order`.
 
-A sixth reading found six silent differences, each with a test in `Order`.
+A sixth reading found six silent differences, each with a test in `tests/torch/places_on_every_rank.py`.
 
 - One more callback of a function on some ranks, say for logging, shifted its count. That hid a callback that had failed on the others, and (second) one that had been overtaken.
   A place now also holds the number of earlier callbacks of the function that were skipped, and the collective's number within its callback. So a callback that raises on some

@@ -48,6 +48,11 @@ class Collectives(ProgramTest):
         self.output_of(finished)
         self.assertEqual(finished.stderr.count("OK"), 3)
 
+    def test_places_of_callbacks(self):
+        finished = run_job(3, 2, *PYTHON, HERE / "places_on_every_rank.py")
+        self.output_of(finished)
+        self.assertEqual(finished.stderr.count("OK"), 3)
+
     def test_random_programs_of_callbacks_give_right_sums_or_errors_on_every_rank(self):
         finished = run_job(3, 1, *PYTHON, HERE / "random_callbacks.py", 0, 16)
         self.assertEqual(self.output_of(finished).count("OK"), 3)
