@@ -83,7 +83,7 @@ class _CollectiveTurn(Turn):
         try:
             order.require_running()
             name = self._call.callback_name
-            self._place = Place(name, order.next_must_insist(is_the_programs=name is None))
+            self._place = Place(name, order.next_must_insist(is_the_programs=name is None) or self._call.insists)
             self._requests = self._call.issue(self._place)
         except Exception as error:
             self.error = error
@@ -98,6 +98,7 @@ class _CollectiveTurn(Turn):
             self.error = error
         self._requests.clear()
         del self._call
+        order.collective_has_ended()
         with self._lock:
             self.has_outcome, trigger = True, self._trigger
         if trigger is not None:
